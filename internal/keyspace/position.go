@@ -1,0 +1,86 @@
+// Package keyspace owns the geometry of the Kademlia keyspace: positions,
+// prefixes, sets of positions, closest-peer assignment, regions and the
+// network-size estimate. It does no I/O.
+package keyspace
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+)
+
+const (
+	// PositionBits is the width of a Position.
+	PositionBits = 32
+	// BucketBits is the prefix length of a Bucket.
+	BucketBits = 16
+	// BucketCount is the number of buckets in the keyspace.
+	BucketCount = 1 << BucketBits
+)
+
+// Position is the first 32 bits of a Kademlia ID. Keyspace order is the order
+// of positions, then the byte order of the keys that share a position.
+type Position uint32
+
+// Locate returns the position of a multihash or a binary peer ID.
+func Locate(key []byte) Position {
+	digest := sha256.Sum256(key)
+	return Position(binary.BigEndian.Uint32(digest[:]))
+}
+
+// Bucket returns the bucket that contains p.
+func (p Position) Bucket() Bucket { return Bucket(p >> (PositionBits - BucketBits)) }
+
+// Bucket is a 16-bit prefix, the unit in which saved keys are summarized in memory.
+type Bucket uint16
+
+// Prefix returns the prefix that b stands for.
+func (b Bucket) Prefix() Prefix {
+	return Prefix{Start: Position(b) << (PositionBits - BucketBits), Length: BucketBits}
+}
+
+// Range is the positions from First to Last, both included.
+type Range struct {
+	First, Last Position
+}
+
+// FullRange returns the range of all positions.
+func FullRange() Range { return Range{Last: math.MaxUint32} }
+
+// Contains reports whether position is in r.
+func (r Range) Contains(position Position) bool { return r.First <= position && position <= r.Last }
+
+// Prefix is the positions whose first Length bits equal those of Start. The
+// other bits of Start are zero. The zero value is the whole keyspace.
+type Prefix struct {
+	Start  Position
+	Length uint8
+}
+
+// NewPrefix returns the prefix of the given length that contains position.
+func NewPrefix(position Position, length uint8) Prefix {
+	return Prefix{Start: position &^ (math.MaxUint32 >> length), Length: length}
+}
+
+// Range returns the positions of p.
+func (p Prefix) Range() Range {
+	return Range{First: p.Start, Last: p.Start | math.MaxUint32>>p.Length}
+}
+
+// Contains reports whether position is in p.
+func (p Prefix) Contains(position Position) bool { return p.Range().Contains(position) }
+
+// Split returns the lower and the upper half of p. Length must be below PositionBits.
+func (p Prefix) Split() [2]Prefix {
+	return [2]Prefix{{p.Start, p.Length + 1}, {p.Start | maskBit(p.Length), p.Length + 1}}
+}
+
+// String returns the bits of p, which is the empty string for the whole keyspace.
+func (p Prefix) String() string { return fmt.Sprintf("%032b", uint32(p.Start))[:p.Length] }
+
+// maskBit returns the mask of the bit at depth, where depth 0 is the most significant bit.
+func maskBit(depth uint8) Position { return 1 << (PositionBits - 1) >> depth }
+
+// getBit returns the bit of p at depth.
+func (p Position) getBit(depth uint8) int { return int(p << depth >> (PositionBits - 1)) }

@@ -1,0 +1,116 @@
+// Package transport is the contract between the announcer and a network.
+// internal/wire implements it on libp2p, and the simulator implements it in
+// memory for runs in virtual time.
+package transport
+
+import (
+	"context"
+	"errors"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+// ErrLocal wraps a failure that says nothing about the peer, such as a dial
+// that the local resource manager refused, or a node without an address.
+var ErrLocal = errors.New("local failure")
+
+// Network opens sessions under the connection cap, the dial rate and the
+// bandwidth limit. It is safe for concurrent use.
+type Network interface {
+	// Open waits until the limits admit a connection to target, calls admitted
+	// once, and then dials unless a connection is already open. dialing tells
+	// which of the two applies. The dial timeout starts after admitted.
+	Open(ctx context.Context, target peer.AddrInfo, admitted func(dialing bool)) (Session, error)
+	// Retain replaces the set of peers whose connections stay open between
+	// sessions. It never dials or blocks, and the cap takes precedence.
+	Retain(peers []peer.ID)
+	// Addrs returns the addresses that records carry now. It may be empty.
+	Addrs() []multiaddr.Multiaddr
+	// Usage returns the current counters without blocking.
+	Usage() Usage
+	// Close closes the connections that the network opened. All sessions are closed before.
+	Close() error
+}
+
+// Session is one visit to a peer, used by one goroutine. Every method applies
+// the RPC timeout as a progress deadline, and resets its stream and returns
+// promptly when ctx ends. After an error only Close may be called.
+//
+// Announce and Renew never write a key to a stream unless they read it from
+// their source after the peer had accepted that stream. Promise P3 rests on this.
+type Session interface {
+	// FindNode returns the peers closest to key that the peer knows.
+	FindNode(ctx context.Context, key []byte) (Reply, error)
+	// GetProviders is FindNode that also sets Reply.HasRecord.
+	GetProviders(ctx context.Context, key []byte) (Reply, error)
+	// Announce sends a record for every key of source. It returns nil once all are acknowledged.
+	Announce(ctx context.Context, source KeySource) error
+	// CanRenew reports whether the peer speaks the batch protocol. It is valid after the first query.
+	CanRenew() bool
+	// Renew returns nil once the peer holds a record with a full TTL for every
+	// key of renewal.Changes and every snapshot key inside renewal.Prefixes.
+	Renew(ctx context.Context, renewal Renewal) error
+	// Close ends the session and releases its connection.
+	Close()
+}
+
+// Reply is the answer to a query.
+type Reply struct {
+	// Closer has at most 20 distinct peers, never the node itself, each with
+	// 1 to 8 addresses that the node may dial. The receiver does not modify it.
+	Closer []peer.AddrInfo
+	// HasRecord reports whether the peer named the node as a provider of the key.
+	HasRecord bool
+}
+
+// KeySource is the keys of one transfer, in keyspace order. Calls must not overlap.
+type KeySource interface {
+	// ReadKeys returns between 1 and limit keys that follow the key after, or
+	// none at the end. A nil after starts at the first key; an earlier key
+	// rewinds. The outer slice is valid until the next call; keys are immutable.
+	ReadKeys(after []byte, limit int) ([][]byte, error)
+	// Acknowledge records that the peer handled, or permanently rejected, every
+	// key up to and including last. recordCount is the number of records handled
+	// since the previous call.
+	Acknowledge(last []byte, recordCount int)
+}
+
+// Renewal asks a batch peer to extend the records that it is believed to hold.
+type Renewal struct {
+	// Prefixes are sorted and disjoint, and at most MaxRenewalPrefixes.
+	Prefixes []keyspace.Prefix
+	// Changes is the keys that the peer is known to lack, inside or outside Prefixes.
+	Changes KeySource
+	// OpenSnapshot returns a fixed view of the saved keys, which the caller closes.
+	OpenSnapshot func() (Snapshot, error)
+}
+
+// MaxRenewalPrefixes bounds Renewal.Prefixes.
+const MaxRenewalPrefixes = 256
+
+// Snapshot is the saved keys at one instant.
+type Snapshot interface {
+	// ScanKeys calls visit for each key in keyRange, in keyspace order, until
+	// visit returns false. key is valid only during the call. visit may block.
+	ScanKeys(keyRange keyspace.Range, visit func(position keyspace.Position, key []byte) bool) error
+	Close() error
+}
+
+// Usage is a network's gauges and its counters since it was created.
+type Usage struct {
+	// Connections counts open connections and dials in progress.
+	Connections     int
+	PeakConnections int
+	// MaxSessions is how many sessions can be open at once: the cap less the room reserved for inbound connections.
+	MaxSessions int
+	Dials       uint64
+	Streams     uint64
+	BytesSent   uint64
+	// RecordSize is the size in bytes of a stock frame for a 34-byte key with the current addresses.
+	RecordSize int
+	// ConnectionWaiters, DialWaiters and BandwidthWaiters count the callers that wait for each limit.
+	ConnectionWaiters, DialWaiters, BandwidthWaiters int
+}

@@ -1,0 +1,156 @@
+package keysweep
+
+import "time"
+
+// Limit names what keeps a node from keeping up.
+type Limit string
+
+// The values of Stats.BindingLimit.
+const (
+	LimitNone        Limit = ""
+	LimitOffline     Limit = "offline"     // no peer answers
+	LimitAddress     Limit = "address"     // the node has no address to announce
+	LimitDisk        Limit = "disk"        // the disk is full or returns errors
+	LimitBandwidth   Limit = "bandwidth"   // Config.MaxBandwidth
+	LimitDialRate    Limit = "dial-rate"   // Config.MaxDialRate
+	LimitConnections Limit = "connections" // Config.MaxConnections
+	LimitThroughput  Limit = "throughput"  // the CPU, the link or the peers
+)
+
+// Stats is the state of an Announcer. Counters start at zero in New.
+type Stats struct {
+	PeerID string `json:"peer_id"`
+	// Addrs is the addresses that records carry.
+	Addrs           []string  `json:"addrs"`
+	StartedAt       time.Time `json:"started_at"`
+	IntervalSeconds float64   `json:"interval_seconds"`
+
+	// KeepingUp is false if the node is offline, refuses keys or has overdue regions.
+	KeepingUp bool `json:"keeping_up"`
+	// BindingLimit is the cause when KeepingUp is false.
+	BindingLimit Limit `json:"binding_limit"`
+	// CatchUpSeconds is the backlog divided by the recent record rate, or -1 if that rate is zero.
+	CatchUpSeconds float64 `json:"catch_up_seconds"`
+
+	// Keys counts the saved keys.
+	Keys      int64 `json:"keys"`
+	DiskBytes int64 `json:"disk_bytes"`
+	// CapacityKeys is the most keys that MaxBandwidth can sweep and repair, or -1 without a bandwidth limit.
+	CapacityKeys int64 `json:"capacity_keys"`
+	// Sustainable reports whether Keys is within CapacityKeys and no region is overdue.
+	Sustainable bool `json:"sustainable"`
+	// EstimatedCoverage is the share of keys, 0 to 1, that the ledger shows on 15 of their 20 closest live peers.
+	EstimatedCoverage float64 `json:"estimated_coverage"`
+
+	Backlog BacklogStats `json:"backlog"`
+	Sweep   SweepStats   `json:"sweep"`
+	Network NetworkStats `json:"network"`
+	Totals  TotalStats   `json:"totals"`
+}
+
+// BacklogStats describes the records that are due and not yet acknowledged.
+type BacklogStats struct {
+	// Peers counts the live peers that lack records.
+	Peers int `json:"peers"`
+	// Records is an estimate of the records that they lack.
+	Records int64 `json:"records"`
+	// AgeSeconds is how long the oldest queued transfer has waited.
+	AgeSeconds float64 `json:"age_seconds"`
+}
+
+// SweepStats describes the sweep.
+type SweepStats struct {
+	// Position is the cursor's position in the keyspace, 0 to 1.
+	Position float64 `json:"position"`
+	Regions  int     `json:"regions"`
+	// OverdueRegions counts the regions in which over a quarter of the peers have lacked records for longer than the grace.
+	OverdueRegions int `json:"overdue_regions"`
+}
+
+// NetworkStats describes the network as the node sees it.
+type NetworkStats struct {
+	Online        bool `json:"online"`
+	EstimatedSize int  `json:"estimated_size"`
+	LivePeers     int  `json:"live_peers"`
+	// FailedPeers counts the known peers whose last visit failed.
+	FailedPeers int `json:"failed_peers"`
+	// ChurnPerHour is the measured share of peers that leave per hour.
+	ChurnPerHour       float64 `json:"churn_per_hour"`
+	ProbePeriodSeconds float64 `json:"probe_period_seconds"`
+	// Connections counts open connections and dials in progress.
+	Connections     int `json:"connections"`
+	PeakConnections int `json:"peak_connections"`
+	MaxConnections  int `json:"max_connections"`
+	// RecordsPerSecond is the recent rate of acknowledged records.
+	RecordsPerSecond float64 `json:"records_per_second"`
+}
+
+// TotalStats holds counters.
+type TotalStats struct {
+	// ProvidedKeys and RemovedKeys count the keys of successful calls, repeats included.
+	ProvidedKeys uint64 `json:"provided_keys"`
+	RemovedKeys  uint64 `json:"removed_keys"`
+	// RefusedKeys counts the keys of calls that returned ErrOverloaded.
+	RefusedKeys uint64 `json:"refused_keys"`
+	// Records counts acknowledged records.
+	Records uint64 `json:"records"`
+	// Renewals counts the transfers that a batch peer confirmed by digest.
+	Renewals uint64 `json:"renewals"`
+	// Queries counts lookups, probes and audits.
+	Queries      uint64 `json:"queries"`
+	Dials        uint64 `json:"dials"`
+	Streams      uint64 `json:"streams"`
+	BytesSent    uint64 `json:"bytes_sent"`
+	FailedVisits uint64 `json:"failed_visits"`
+	DiskErrors   uint64 `json:"disk_errors"`
+}
+
+// RegionStats describes one region.
+type RegionStats struct {
+	// Prefix is the region's bits, such as "0110". It is empty for the whole keyspace.
+	Prefix string `json:"prefix"`
+	Peers  int    `json:"peers"`
+	Keys   int64  `json:"keys"`
+	// Coverage is Stats.EstimatedCoverage for this region. It is 1 without keys.
+	Coverage float64 `json:"coverage"`
+	// AgeSeconds is the age of the oldest record that Coverage counts.
+	AgeSeconds float64   `json:"age_seconds"`
+	NextSlot   time.Time `json:"next_slot"`
+	Overdue    bool      `json:"overdue"`
+}
+
+// KeyStatus describes one key.
+type KeyStatus struct {
+	Saved bool `json:"saved"`
+	// Findable reports whether Holders has at least 15 peers, or every live peer in a smaller network.
+	Findable bool `json:"findable"`
+	// Holders is those of the key's 20 closest live peers that acknowledged an unexpired record, closest first.
+	Holders []Holder `json:"holders"`
+	// Region is the prefix of the key's region.
+	Region   string    `json:"region"`
+	NextSlot time.Time `json:"next_slot"`
+}
+
+// Holder is a peer that acknowledged a record.
+type Holder struct {
+	PeerID string `json:"peer_id"`
+	// SentAfter is a lower bound of the time at which the record was sent.
+	SentAfter time.Time `json:"sent_after"`
+}
+
+// SyncResult counts what Sync changed.
+type SyncResult struct {
+	Added     int64 `json:"added"`
+	Removed   int64 `json:"removed"`
+	Unchanged int64 `json:"unchanged"`
+}
+
+// Verification is the result of a fresh lookup of one key.
+type Verification struct {
+	// ClosestPeers counts the closest peers that answered, at most 20.
+	ClosestPeers int `json:"closest_peers"`
+	// Holders counts those of them that returned the node's record.
+	Holders int `json:"holders"`
+	// Findable reports whether Holders is at least 15, or all of ClosestPeers in a smaller network.
+	Findable bool `json:"findable"`
+}
