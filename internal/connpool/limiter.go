@@ -1,0 +1,154 @@
+// Package connpool owns the connection cap, the dial rate and the bandwidth
+// limit. Limiter enforces them independently of libp2p.
+package connpool
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/keysweep/keysweep/internal/transport"
+)
+
+const (
+	// dialWindow is the time over which MaxDialRate dials are spread. Its excess
+	// over one second covers pacerSlack and the jitter between a dial's
+	// admission and its arrival at the peer.
+	dialWindow = 1100 * time.Millisecond
+	// writeRound is the longest wait for bandwidth when every connection writes MaxWriteSize bytes at a time.
+	writeRound = 2 * time.Second
+)
+
+// Limits configures a Limiter.
+type Limits struct {
+	// MaxConnections caps open connections, dials in progress included. It is at least 1.
+	MaxConnections int
+	// MaxDialRate caps the dials in any one-second window. It is positive.
+	MaxDialRate float64
+	// MaxBandwidth caps the bytes sent per second. 0 is unlimited.
+	MaxBandwidth int64
+}
+
+// Limiter enforces Limits and counts their use. Waiters are served in FIFO
+// order. It starts no goroutine and is safe for concurrent use.
+type Limiter struct {
+	limits         Limits
+	permits        *semaphore.Weighted
+	dialSpacing    time.Duration
+	dialPacer      *pacer
+	bandwidthPacer *pacer
+
+	connectionWaiters         atomic.Int64
+	dials, streams, bytesSent atomic.Uint64
+
+	mutex                        sync.Mutex
+	connections, peakConnections int
+}
+
+// NewLimiter returns a Limiter with no open connection.
+func NewLimiter(limits Limits) *Limiter {
+	dialRate := limits.MaxDialRate
+	if dialRate > 1 {
+		dialRate = math.Floor(dialRate)
+	}
+	return &Limiter{
+		limits:         limits,
+		permits:        semaphore.NewWeighted(int64(limits.MaxConnections)),
+		dialSpacing:    time.Duration(float64(dialWindow) / dialRate),
+		dialPacer:      newPacer(),
+		bandwidthPacer: newPacer(),
+	}
+}
+
+// AcquireConnection waits for a permit under the cap. After a nil result the
+// caller must call ReleaseConnection once.
+func (l *Limiter) AcquireConnection(ctx context.Context) error {
+	if l.TryAcquireConnection() {
+		return nil
+	}
+	l.connectionWaiters.Add(1)
+	defer l.connectionWaiters.Add(-1)
+	if err := l.permits.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	l.addConnections(1)
+	return nil
+}
+
+// TryAcquireConnection takes a permit if one is free and nobody waits for it.
+func (l *Limiter) TryAcquireConnection() bool {
+	acquired := l.permits.TryAcquire(1)
+	if acquired {
+		l.addConnections(1)
+	}
+	return acquired
+}
+
+// ReleaseConnection returns a permit. The connection must be closed by then.
+func (l *Limiter) ReleaseConnection() {
+	l.addConnections(-1)
+	l.permits.Release(1)
+}
+
+func (l *Limiter) addConnections(delta int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.connections += delta
+	l.peakConnections = max(l.peakConnections, l.connections)
+}
+
+// WaitForDial waits until the dial rate admits one dial, and counts it. The
+// caller already holds a permit and dials at once.
+func (l *Limiter) WaitForDial(ctx context.Context) error {
+	if err := l.dialPacer.waitForTurn(ctx, l.dialSpacing); err != nil {
+		return err
+	}
+	l.dials.Add(1)
+	return nil
+}
+
+// WaitForBandwidth waits until the bandwidth limit admits byteCount bytes, and counts them.
+func (l *Limiter) WaitForBandwidth(ctx context.Context, byteCount int) error {
+	if l.limits.MaxBandwidth > 0 {
+		cost := time.Duration(float64(byteCount) / float64(l.limits.MaxBandwidth) * float64(time.Second))
+		if err := l.bandwidthPacer.waitForTurn(ctx, cost); err != nil {
+			return err
+		}
+	}
+	l.bytesSent.Add(uint64(byteCount))
+	return nil
+}
+
+// MaxWriteSize returns the most bytes to pass to one WaitForBandwidth call, so
+// that no other stream waits long enough for its peer's idle timeout.
+func (l *Limiter) MaxWriteSize() int {
+	if l.limits.MaxBandwidth == 0 {
+		return math.MaxInt32
+	}
+	share := float64(l.limits.MaxBandwidth) * writeRound.Seconds() / float64(l.limits.MaxConnections)
+	return int(min(max(share, 1), math.MaxInt32))
+}
+
+// CountStream counts an opened stream.
+func (l *Limiter) CountStream() { l.streams.Add(1) }
+
+// Usage returns the counters. MaxSessions is the cap, and RecordSize is left to the caller.
+func (l *Limiter) Usage() transport.Usage {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return transport.Usage{
+		Connections:       l.connections,
+		PeakConnections:   l.peakConnections,
+		MaxSessions:       l.limits.MaxConnections,
+		Dials:             l.dials.Load(),
+		Streams:           l.streams.Load(),
+		BytesSent:         l.bytesSent.Load(),
+		ConnectionWaiters: int(l.connectionWaiters.Load()),
+		DialWaiters:       int(l.dialPacer.waiters.Load()),
+		BandwidthWaiters:  int(l.bandwidthPacer.waiters.Load()),
+	}
+}
