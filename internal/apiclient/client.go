@@ -1,0 +1,125 @@
+// Package apiclient is the client of the daemon's HTTP API. Each method makes
+// one request and never retries.
+package apiclient
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/keyinput"
+)
+
+// Client calls one node. It is safe for concurrent use.
+type Client struct {
+	baseURL    string
+	token      string
+	httpClient *http.Client
+}
+
+// New returns a client of the node at address, which is HOST:PORT or an HTTP or HTTPS URL. token may be empty.
+func New(address, token string) (*Client, error) {
+	baseURL := address
+	if !strings.Contains(address, "://") {
+		baseURL = "http://" + address
+	}
+	parsed, err := url.Parse(baseURL)
+	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return nil, fmt.Errorf("address %q must be HOST:PORT or an http or https URL", address)
+	}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
+	return &Client{strings.TrimSuffix(baseURL, "/"), token, &http.Client{Transport: transport}}, nil
+}
+
+// Provide returns nil once the node has saved all keys.
+func (c *Client) Provide(ctx context.Context, keys []multihash.Multihash) error {
+	return c.postKeys(ctx, "/v1/provide", keys)
+}
+
+// Remove returns nil once the node has removed all keys.
+func (c *Client) Remove(ctx context.Context, keys []multihash.Multihash) error {
+	return c.postKeys(ctx, "/v1/remove", keys)
+}
+
+func (c *Client) postKeys(ctx context.Context, path string, keys []multihash.Multihash) error {
+	const typicalLineLength = 60
+	body := make([]byte, 0, len(keys)*typicalLineLength)
+	for _, key := range keys {
+		body = append(keyinput.AppendKey(body, key), '\n')
+	}
+	_, err := fetchJSON[struct{}](ctx, c, http.MethodPost, path, bytes.NewReader(body))
+	return err
+}
+
+// SyncOptions disables the node's checks of the size of a sync's input.
+type SyncOptions struct {
+	// AllowEmpty accepts input without keys.
+	AllowEmpty bool
+	// AllowShrink accepts input with less than half as many keys as are saved.
+	AllowShrink bool
+}
+
+// Sync replaces the saved keys. If keys yields an error, Sync aborts the
+// request, so that nothing is removed, and returns that error. keys is read on
+// another goroutine, which may still be blocked in it when a failed Sync returns.
+func (c *Client) Sync(ctx context.Context, keys keyinput.Stream, options SyncOptions) (keysweep.SyncResult, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	body, bodyWriter := io.Pipe()
+	context.AfterFunc(ctx, func() { bodyWriter.CloseWithError(ctx.Err()) })
+	go func() {
+		_, err := keyinput.WriteLines(bodyWriter, func(yield func(multihash.Multihash, error) bool) {
+			keys(func(key multihash.Multihash, err error) bool {
+				if err != nil {
+					cancel(err)
+				}
+				return yield(key, err)
+			})
+		})
+		bodyWriter.CloseWithError(err)
+	}()
+	path := fmt.Sprintf("/v1/sync?allow_empty=%t&allow_shrink=%t", options.AllowEmpty, options.AllowShrink)
+	result, err := fetchJSON[keysweep.SyncResult](ctx, c, http.MethodPost, path, body)
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return result, err
+}
+
+// Keys returns every saved key. The stream ends with an error if the response is incomplete.
+func (c *Client) Keys(ctx context.Context) keyinput.Stream { return c.fetchKeys(ctx, "/v1/keys") }
+
+// SampleKeys returns up to count saved keys, chosen at random.
+func (c *Client) SampleKeys(ctx context.Context, count int) ([]multihash.Multihash, error) {
+	return keyinput.CollectKeys(c.fetchKeys(ctx, "/v1/sample?count="+strconv.Itoa(count)))
+}
+
+// KeyStatus returns what the node's ledger says about key.
+func (c *Client) KeyStatus(ctx context.Context, key multihash.Multihash) (keysweep.KeyStatus, error) {
+	return fetchJSON[keysweep.KeyStatus](ctx, c, http.MethodGet, "/v1/keys/"+keyinput.FormatKey(key), nil)
+}
+
+// Verify makes the node look key up in the network.
+func (c *Client) Verify(ctx context.Context, key multihash.Multihash) (keysweep.Verification, error) {
+	return fetchJSON[keysweep.Verification](ctx, c, http.MethodPost, "/v1/verify/"+keyinput.FormatKey(key), nil)
+}
+
+// Stats returns the node's state.
+func (c *Client) Stats(ctx context.Context) (keysweep.Stats, error) {
+	return fetchJSON[keysweep.Stats](ctx, c, http.MethodGet, "/v1/stats", nil)
+}
+
+// Backup makes the node write a backup to directory, an absolute path on the node's machine.
+func (c *Client) Backup(ctx context.Context, directory string) error {
+	_, err := fetchJSON[struct{}](ctx, c, http.MethodPost, "/v1/backup?directory="+url.QueryEscape(directory), nil)
+	return err
+}

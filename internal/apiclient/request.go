@@ -1,0 +1,100 @@
+package apiclient
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep/internal/httpapi"
+	"github.com/keysweep/keysweep/internal/keyinput"
+)
+
+const maxErrorBodyBytes = 64 << 10
+
+// ErrNoResponse is wrapped by the error for a request without a complete
+// response. The request may or may not have taken effect.
+var ErrNoResponse = errors.New("no complete response")
+
+// StatusError is a response with a status other than 200.
+type StatusError struct {
+	Code    int
+	Message string
+	// RetryAfter is the Retry-After header, or 0 without one.
+	RetryAfter time.Duration
+}
+
+func (e *StatusError) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Message, e.Code) }
+
+// sendRequest returns the body of a 200 response, which the caller closes.
+func (c *Client) sendRequest(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, body)
+	if err != nil {
+		return nil, err
+	}
+	if body != nil {
+		request.Header.Set("Content-Type", "text/plain")
+	}
+	if c.token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return nil, c.newNoResponseError(errors.Unwrap(err)) // *url.Error would repeat the URL.
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		return nil, readStatusError(response)
+	}
+	return response.Body, nil
+}
+
+func (c *Client) newNoResponseError(cause error) error {
+	return fmt.Errorf("%w from %s: %w", ErrNoResponse, c.baseURL, cause)
+}
+
+func readStatusError(response *http.Response) *StatusError {
+	// A proxy's response may have neither a JSON body nor Retry-After.
+	body := httpapi.ErrorResponse{Error: http.StatusText(response.StatusCode)}
+	_ = json.NewDecoder(io.LimitReader(response.Body, maxErrorBodyBytes)).Decode(&body)
+	seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
+	return &StatusError{response.StatusCode, body.Error, time.Duration(seconds) * time.Second}
+}
+
+func fetchJSON[T any](ctx context.Context, client *Client, method, path string, requestBody io.Reader) (T, error) {
+	var result T
+	body, err := client.sendRequest(ctx, method, path, requestBody)
+	if err != nil {
+		return result, err
+	}
+	defer body.Close()
+	if err := json.NewDecoder(body).Decode(&result); err != nil {
+		return result, client.newNoResponseError(err)
+	}
+	return result, nil
+}
+
+func (c *Client) fetchKeys(ctx context.Context, path string) keyinput.Stream {
+	return func(yield func(multihash.Multihash, error) bool) {
+		body, err := c.sendRequest(ctx, http.MethodGet, path, nil)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		defer body.Close()
+		for key, err := range keyinput.ReadLines(body) {
+			if err != nil {
+				err = c.newNoResponseError(err)
+			}
+			if !yield(key, err) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,88 @@
+// Package httpapi serves a node over HTTP: the /v1 API, Prometheus metrics,
+// pprof and the status page.
+package httpapi
+
+import (
+	"context"
+	"io"
+	"iter"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"sync"
+
+	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep"
+)
+
+// Node is the part of keysweep.Announcer that the API serves. Stats must not block.
+type Node interface {
+	Provide(ctx context.Context, keys ...multihash.Multihash) error
+	Remove(ctx context.Context, keys ...multihash.Multihash) error
+	Sync(ctx context.Context, keys iter.Seq2[multihash.Multihash, error]) (keysweep.SyncResult, error)
+	Keys(ctx context.Context) iter.Seq2[multihash.Multihash, error]
+	SampleKeys(ctx context.Context, count int) ([]multihash.Multihash, error)
+	KeyStatus(ctx context.Context, key multihash.Multihash) (keysweep.KeyStatus, error)
+	Verify(ctx context.Context, key multihash.Multihash) (keysweep.Verification, error)
+	Backup(ctx context.Context, directory string) error
+	Stats() keysweep.Stats
+	Regions() []keysweep.RegionStats
+}
+
+// Config configures the handler.
+type Config struct {
+	// Token is the bearer token that requests must carry. If it is empty, the
+	// handler answers only requests addressed to a loopback host.
+	Token string
+	// Version is the label of the keysweep_build_info metric.
+	Version string
+	// Logger receives server errors and the results of syncs and backups.
+	Logger *slog.Logger
+}
+
+type server struct {
+	node        Node
+	config      Config
+	batchTiers  []batchTier
+	verifyLimit concurrencyLimit
+	syncMutex   sync.Mutex
+	backupMutex sync.Mutex
+}
+
+// handlerFunc is an HTTP handler that returns an error instead of writing an error response.
+type handlerFunc func(http.ResponseWriter, *http.Request) error
+
+// NewHandler returns the handler for every path that the daemon serves.
+func NewHandler(node Node, config Config) http.Handler {
+	s := &server{
+		node:        node,
+		config:      config,
+		batchTiers:  newBatchTiers(),
+		verifyLimit: make(concurrencyLimit, maxConcurrentVerifications),
+	}
+	metrics := newMetrics(node, config.Version)
+	mux := http.NewServeMux()
+	for pattern, handle := range map[string]handlerFunc{
+		"POST /v1/provide":         s.newBatchHandler(node.Provide),
+		"POST /v1/remove":          s.newBatchHandler(node.Remove),
+		"POST /v1/sync":            s.handleSync,
+		"POST /v1/backup":          s.handleBackup,
+		"POST /v1/verify/{cid...}": newKeyHandler(s.verifyKey),
+		"GET /v1/keys":             s.handleKeys,
+		"GET /v1/keys/{cid...}":    newKeyHandler(node.KeyStatus),
+		"GET /v1/sample":           s.handleSample,
+		"GET /v1/stats":            newValueHandler(node.Stats),
+		"GET /v1/regions":          newValueHandler(node.Regions),
+	} {
+		mux.Handle(pattern, metrics.instrumentRoute(pattern, s.requireToken(s.reportErrors(handle))))
+	}
+	mux.Handle("GET /metrics", s.requireToken(metrics.handler))
+	mux.Handle("GET /debug/pprof/", s.requireToken(http.HandlerFunc(pprof.Index)))
+	mux.Handle("GET /debug/pprof/profile", s.requireToken(http.HandlerFunc(pprof.Profile)))
+	mux.Handle("GET /debug/pprof/trace", s.requireToken(http.HandlerFunc(pprof.Trace)))
+
+	// These responses contain nothing about the node, so they need no token.
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
+	return s.requireSameOrigin(mux)
+}

@@ -1,0 +1,71 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+
+	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/keyinput"
+)
+
+func newValueHandler[T any](getValue func() T) handlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) error {
+		return writeJSON(w, http.StatusOK, getValue())
+	}
+}
+
+// newKeyHandler returns a handler that responds with the result of query for the key in the path.
+func newKeyHandler[T any](query func(context.Context, multihash.Multihash) (T, error)) handlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		key, err := keyinput.ParseKey(r.PathValue("cid"))
+		if err != nil {
+			return err
+		}
+		result, err := query(r.Context(), key)
+		if err != nil {
+			return err
+		}
+		return writeJSON(w, http.StatusOK, result)
+	}
+}
+
+func (s *server) verifyKey(ctx context.Context, key multihash.Multihash) (keysweep.Verification, error) {
+	if err := s.verifyLimit.acquirePermit(ctx); err != nil {
+		return keysweep.Verification{}, err
+	}
+	defer s.verifyLimit.releasePermit()
+	return s.node.Verify(ctx, key)
+}
+
+func (s *server) handleKeys(w http.ResponseWriter, r *http.Request) error {
+	return s.writeKeys(w, r, s.node.Keys(r.Context()))
+}
+
+func (s *server) handleSample(w http.ResponseWriter, r *http.Request) error {
+	parameter := r.URL.Query().Get("count")
+	count, err := strconv.Atoi(parameter)
+	if err != nil || count < 1 || count > MaxSampleKeys {
+		return newStatusError(http.StatusBadRequest, "parameter count is %q, must be between 1 and %d", parameter, MaxSampleKeys)
+	}
+	keys, err := s.node.SampleKeys(r.Context(), count)
+	if err != nil {
+		return err
+	}
+	return s.writeKeys(w, r, keyinput.NewStream(keys...))
+}
+
+// writeKeys streams keys. If they fail after the status line, it aborts the
+// response without the final chunk, which every HTTP/1.1 client reports as an error.
+func (s *server) writeKeys(w http.ResponseWriter, r *http.Request, keys keyinput.Stream) error {
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	keyCount, err := keyinput.WriteLines(w, keys)
+	if err != nil && keyCount > 0 {
+		s.logFailure(r, err)
+		_ = http.NewResponseController(w).Flush()
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}

@@ -1,0 +1,99 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/keysweep/keysweep"
+)
+
+const (
+	retryAfterSeconds = "1"
+	// drainTimeout bounds how long the body of a refused request is read and discarded.
+	drainTimeout = 5 * time.Second
+)
+
+// ErrorResponse is the body of an error response.
+type ErrorResponse struct {
+	Error string `json:"error"`
+}
+
+// statusError is an error with its HTTP status code.
+type statusError struct {
+	error
+	code int
+}
+
+func newStatusError(code int, format string, args ...any) error {
+	return statusError{fmt.Errorf(format, args...), code}
+}
+
+func getStatusCode(err error) int {
+	if status, ok := errors.AsType[statusError](err); ok {
+		return status.code
+	}
+	switch {
+	case errors.Is(err, keysweep.ErrInvalidKey), errors.Is(err, ErrInvalidDirectory):
+		return http.StatusBadRequest
+	case errors.Is(err, keysweep.ErrOverloaded):
+		return http.StatusTooManyRequests
+	case errors.Is(err, keysweep.ErrClosed), errors.Is(err, context.Canceled):
+		return http.StatusServiceUnavailable
+	}
+	return http.StatusInternalServerError
+}
+
+// reportErrors turns the error that handle returns into the response.
+func (s *server) reportErrors(handle handlerFunc) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := handle(w, r); err != nil {
+			s.logFailure(r, err)
+			writeError(w, r, err)
+		}
+	})
+}
+
+func (s *server) logFailure(r *http.Request, err error) {
+	log := s.config.Logger.Debug
+	if getStatusCode(err) == http.StatusInternalServerError && r.Context().Err() == nil {
+		log = s.config.Logger.Error
+	}
+	log("request failed", "method", r.Method, "path", r.URL.Path, "remote", r.RemoteAddr, "error", err)
+}
+
+// writeError responds at once and then drains the request. Otherwise a client
+// that reads only after its upload would get a connection reset, not the response.
+// Errors here mean that the client is gone, and are ignored.
+func writeError(w http.ResponseWriter, r *http.Request, err error) {
+	code := getStatusCode(err)
+	if code == http.StatusTooManyRequests {
+		w.Header().Set("Retry-After", retryAfterSeconds)
+	}
+	w.Header().Set("Connection", "close")
+	controller := http.NewResponseController(w)
+	_ = controller.EnableFullDuplex()
+	_ = writeJSON(w, code, ErrorResponse{Error: err.Error()})
+	_ = controller.Flush()
+	_ = controller.SetReadDeadline(time.Now().Add(drainTimeout))
+	_, _ = io.Copy(io.Discard, r.Body)
+}
+
+// writeJSON returns an error only if it has written nothing.
+func writeJSON(w http.ResponseWriter, code int, value any) error {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return fmt.Errorf("encode response: %w", err)
+	}
+	body = append(body, '\n')
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	w.WriteHeader(code)
+	_, _ = w.Write(body)
+	return nil
+}
