@@ -1,0 +1,41 @@
+package keyspace
+
+import "slices"
+
+const (
+	// estimateWindow is the number of recent lookups that a SizeEstimator uses.
+	estimateWindow = 255
+	// minEstimatePeers is the shortest reply that gives a usable sample.
+	minEstimatePeers = ReplicaCount / 2
+)
+
+// SizeEstimator estimates the number of peers in the network from lookup
+// replies. It takes the median of recent replies, so that false replies,
+// clustered peer IDs and early samples cannot skew it for long. The zero value is ready to use.
+type SizeEstimator struct {
+	samples     [estimateWindow]float64
+	sampleCount int
+}
+
+// Observe records the closest peers that a lookup of target returned.
+func (e *SizeEstimator) Observe(target Position, closest []Position) {
+	if len(closest) < minEstimatePeers {
+		return
+	}
+	var radius Position
+	for _, position := range closest {
+		radius = max(radius, position^target)
+	}
+	// Among N peers the distance to the k-th closest is gamma distributed, with a median of (k - 1/3) / N.
+	e.samples[e.sampleCount%estimateWindow] = (float64(len(closest)) - 1.0/3) * (1 << PositionBits) / (float64(radius) + 1)
+	e.sampleCount++
+}
+
+// Estimate returns the estimated number of peers, or 0 before the first sample.
+func (e *SizeEstimator) Estimate() int {
+	if e.sampleCount == 0 {
+		return 0
+	}
+	sorted := slices.Sorted(slices.Values(e.samples[:min(e.sampleCount, estimateWindow)]))
+	return int(sorted[len(sorted)/2])
+}

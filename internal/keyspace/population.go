@@ -1,0 +1,123 @@
+package keyspace
+
+import (
+	"iter"
+	"slices"
+)
+
+const (
+	// ReplicaCount is Kademlia's k: a lookup ends at this many closest peers.
+	ReplicaCount = 20
+	// FindableCount is how many of a key's ReplicaCount closest peers must hold its record.
+	FindableCount = 15
+	// splitCount is the number of peers at which a region splits.
+	splitCount = 2 * ReplicaCount
+	// maxPartialLevels bounds the size of an assignment when peer IDs are chosen
+	// adversarially. Deeper levels are ignored, which can only enlarge it.
+	maxPartialLevels = 12
+)
+
+// IsFindable reports whether holderCount of a key's closestCount closest peers are enough.
+func IsFindable(holderCount, closestCount int) bool {
+	return closestCount > 0 && holderCount >= min(FindableCount, closestCount)
+}
+
+// Population is the sorted positions of a set of peers. Peers that share a
+// position count as equally close to every key.
+type Population []Position
+
+// Insert adds one peer at position.
+func (p *Population) Insert(position Position) {
+	index, _ := slices.BinarySearch(*p, position)
+	*p = slices.Insert(*p, index, position)
+}
+
+// Remove removes one peer at position, if there is any.
+func (p *Population) Remove(position Position) {
+	if index, found := slices.BinarySearch(*p, position); found {
+		*p = slices.Delete(*p, index, index+1)
+	}
+}
+
+// split divides p, which lies inside prefix, between the halves of prefix.
+func (p Population) split(prefix Prefix) [2]Population {
+	index, _ := slices.BinarySearch(p, prefix.Split()[1].Start)
+	return [2]Population{p[:index], p[index:]}
+}
+
+// Enclose returns the longest prefix that contains target and at least count
+// peers, or the whole keyspace. The count closest peers of every position in
+// target are inside it.
+func (p Population) Enclose(target Prefix, count int) Prefix {
+	var prefix Prefix
+	for prefix.Length < target.Length {
+		bit := target.Start.getBit(prefix.Length)
+		if p = p.split(prefix)[bit]; len(p) < count {
+			break
+		}
+		prefix = prefix.Split()[bit]
+	}
+	return prefix
+}
+
+// FindRegion returns the region that contains position. A prefix is split while it holds at least 40 peers.
+func (p Population) FindRegion(position Position) Prefix {
+	if len(p) < splitCount {
+		return Prefix{}
+	}
+	return NewPrefix(position, p.Enclose(NewPrefix(position, PositionBits-1), splitCount).Length+1)
+}
+
+// Regions yields every region in keyspace order.
+func (p Population) Regions() iter.Seq[Prefix] {
+	return func(yield func(Prefix) bool) {
+		region := p.FindRegion(0)
+		for yield(region) && region.Range().Last != FullRange().Last {
+			region = p.FindRegion(region.Range().Last + 1)
+		}
+	}
+}
+
+// level is the peers that share exactly depth bits with the peer being assigned.
+type level struct {
+	depth     uint8
+	peerCount int
+}
+
+// Assign returns the positions for which fewer than count peers of p are
+// closer than a peer at position, whether or not that peer is in p.
+//
+// The peers of a level are all closer if the key differs from position at the
+// level's depth, and all farther otherwise. The peer's rank for a key is
+// therefore the sum of the sizes of the levels at which the two differ.
+func (p Population) Assign(position Position, count int) Set {
+	levels := make([]level, 0, PositionBits)
+	total, partialLevels := 0, 0
+	for depth := uint8(0); depth < PositionBits && len(p) > 0 && partialLevels < maxPartialLevels; depth++ {
+		halves, bit := p.split(NewPrefix(position, depth)), position.getBit(depth)
+		if peerCount := len(halves[1-bit]); peerCount > 0 {
+			levels = append(levels, level{depth, peerCount})
+			total += peerCount
+			if peerCount < count {
+				partialLevels++
+			}
+		}
+		p = halves[bit]
+	}
+	return newSet(appendAssignment(make([]byte, 0, 64), position, levels, total, count))
+}
+
+// appendAssignment appends the tree of the positions for which fewer than count of the total peers of levels are closer.
+func appendAssignment(tree []byte, position Position, levels []level, total, count int) []byte {
+	if count <= 0 || total < count {
+		return appendLeaf(tree, count > 0)
+	}
+	first := levels[0]
+	return appendBranch(tree, first.depth, func(tree []byte, bit int) []byte {
+		remaining := count
+		if bit != position.getBit(first.depth) {
+			remaining -= first.peerCount
+		}
+		return appendAssignment(tree, position, levels[1:], total-first.peerCount, remaining)
+	})
+}

@@ -1,0 +1,94 @@
+package keyspace
+
+// Contains reports whether position is in s.
+func (s Set) Contains(position Position) bool {
+	member, _ := s.FindRun(position)
+	return member
+}
+
+// FindRun reports whether position is in s, and returns a position up to which the answer stays the same.
+func (s Set) FindRun(position Position) (member bool, last Position) {
+	var length uint8
+	for depth := s.getRoot(); depth < PositionBits; depth = s.getRoot() {
+		s, length = s.Split(depth)[position.getBit(depth)], depth+1
+	}
+	return s.IsFull(), NewPrefix(position, length).Range().Last
+}
+
+// FindNext returns the first position of s at or after from.
+func (s Set) FindNext(from Position) (Position, bool) { return s.findNextIn(Prefix{}, from) }
+
+func (s Set) findNextIn(prefix Prefix, from Position) (Position, bool) {
+	if s.IsEmpty() || prefix.Range().Last < from {
+		return 0, false
+	}
+	if s.IsFull() {
+		return max(prefix.Start, from), true
+	}
+	halves, prefixes := s.Split(prefix.Length), prefix.Split()
+	if position, ok := halves[0].findNextIn(prefixes[0], from); ok {
+		return position, true
+	}
+	return halves[1].findNextIn(prefixes[1], from)
+}
+
+// Fraction returns the share of the keyspace that s covers.
+func (s Set) Fraction() float64 {
+	depth := s.getRoot()
+	if depth >= PositionBits {
+		return float64(depth - emptyLeaf)
+	}
+	halves := s.Split(depth)
+	return (halves[0].Fraction() + halves[1].Fraction()) / 2
+}
+
+// Bounds returns the longest prefix that contains s.
+func (s Set) Bounds() Prefix {
+	var prefix Prefix
+	for prefix.Length < PositionBits {
+		halves := s.Split(prefix.Length)
+		if halves[0].IsEmpty() == halves[1].IsEmpty() {
+			break
+		}
+		bit := 0
+		if halves[0].IsEmpty() {
+			bit = 1
+		}
+		s, prefix = halves[bit], prefix.Split()[bit]
+	}
+	return prefix
+}
+
+// Cover returns at most limit sorted, disjoint prefixes that contain s. They
+// equal s if it fits in limit prefixes. limit must be positive.
+func (s Set) Cover(limit int) []Prefix {
+	for length := uint8(PositionBits); ; length-- {
+		s = newSet(s.appendCoarsened(nil, length))
+		if prefixes := s.appendPrefixes(nil, Prefix{}, limit+1); len(prefixes) <= limit {
+			return prefixes
+		}
+	}
+}
+
+// appendCoarsened appends the smallest superset of s that depends only on the first length bits.
+func (s Set) appendCoarsened(tree []byte, length uint8) []byte {
+	depth := s.getRoot()
+	if depth >= length {
+		return appendLeaf(tree, !s.IsEmpty())
+	}
+	halves := s.Split(depth)
+	return appendBranch(tree, depth, func(tree []byte, bit int) []byte { return halves[bit].appendCoarsened(tree, length) })
+}
+
+func (s Set) appendPrefixes(prefixes []Prefix, prefix Prefix, limit int) []Prefix {
+	if s.IsEmpty() || len(prefixes) == limit {
+		return prefixes
+	}
+	if s.IsFull() {
+		return append(prefixes, prefix)
+	}
+	for bit, half := range s.Split(prefix.Length) {
+		prefixes = half.appendPrefixes(prefixes, prefix.Split()[bit], limit)
+	}
+	return prefixes
+}
