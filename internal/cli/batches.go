@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep/internal/keyinput"
+)
+
+const (
+	batchSize = 50_000
+	// batchDelay is how long a partial batch waits for more keys, so that the keys of a slow pipe are sent promptly.
+	batchDelay = 500 * time.Millisecond
+)
+
+// visitBatches calls visit with consecutive batches of keys, and reads the next
+// batch meanwhile. If keys fails, the batch that contains the failure is not visited.
+func visitBatches(ctx context.Context, keys keyinput.Stream, visit func([]multihash.Multihash) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	queue := make(chan multihash.Multihash, batchSize)
+	var readErr error // Read only after queue is closed.
+	// Nothing waits for this goroutine, because a read of standard input cannot be interrupted.
+	go func() {
+		defer close(queue)
+		readErr = enqueueKeys(ctx, keys, queue)
+	}()
+	for {
+		batch, isLast := receiveBatch(ctx, queue)
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if isLast && (readErr != nil || len(batch) == 0) {
+			return readErr
+		}
+		if err := visit(batch); err != nil {
+			return err
+		}
+	}
+}
+
+func enqueueKeys(ctx context.Context, keys keyinput.Stream, queue chan<- multihash.Multihash) error {
+	for key, err := range keys {
+		if err != nil {
+			return err
+		}
+		select {
+		case queue <- key:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func receiveBatch(ctx context.Context, queue <-chan multihash.Multihash) (batch []multihash.Multihash, isLast bool) {
+	var timeout <-chan time.Time
+	for len(batch) < batchSize {
+		select {
+		case key, isOpen := <-queue:
+			if !isOpen {
+				return batch, true
+			}
+			if batch == nil {
+				timeout = time.After(batchDelay)
+			}
+			batch = append(batch, key)
+		case <-timeout:
+			return batch, false
+		case <-ctx.Done():
+			return batch, false
+		}
+	}
+	return batch, false
+}

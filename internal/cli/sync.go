@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/keysweep/keysweep/internal/apiclient"
+	"github.com/keysweep/keysweep/internal/keyinput"
+)
+
+var syncParameterFlags = strings.NewReplacer("allow_empty=true", "--allow-empty", "allow_shrink=true", "--allow-shrink")
+
+func newSyncCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "sync [CID|FILE|-]...",
+		Short: "Replace the saved keys with the input",
+		Long: `Make the saved keys equal to the input, which need not be sorted: add the new keys,
+then remove those that the input lacks. If the input fails or the command is
+interrupted before the input ends, nothing is removed.
+
+` + inputHelp,
+		Example: `  ipfs refs local > cids.txt && keysweep sync cids.txt
+  keysweep sync /srv/cars/*.car
+  keysweep sync --allow-empty /dev/null    # remove every key`,
+	}
+	var options apiclient.SyncOptions
+	flags := command.Flags()
+	flags.BoolVar(&options.AllowEmpty, "allow-empty", false, "accept input without keys, which removes every key")
+	flags.BoolVar(&options.AllowShrink, "allow-shrink", false, "accept input with less than half as many keys as are saved")
+	allowTruncated := flags.Bool("allow-truncated", false, "accept input that ends inside a line or a CAR block")
+	return newClientCommand(command, func(command *cobra.Command, client *apiclient.Client, args []string) error {
+		input, err := newInput(command, args)
+		if err != nil {
+			return err
+		}
+		input.allowTruncated = *allowTruncated
+		progress := newProgress(command, input.byteCount, unitBytes)
+		result, err := client.Sync(command.Context(), input.readKeys(progress), options)
+		progress.clearLine()
+		if err != nil {
+			return explainSyncError(err)
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "added %s, removed %s, unchanged %s\n",
+			formatNumber(result.Added), formatNumber(result.Removed), formatNumber(result.Unchanged))
+		return err
+	})
+}
+
+// explainSyncError adds to an error about the input the flag that accepts it.
+func explainSyncError(err error) error {
+	if status, ok := errors.AsType[*apiclient.StatusError](err); ok && status.Code == http.StatusUnprocessableEntity {
+		err = newExitError(exitUsage, "%s", syncParameterFlags.Replace(status.Message))
+	}
+	if errors.Is(err, keyinput.ErrTruncated) {
+		err = fmt.Errorf("%w; to sync the keys before that point, use --allow-truncated", err)
+	}
+	if getExitCode(err) == exitUsage {
+		return fmt.Errorf("nothing was removed: %w", err)
+	}
+	return err
+}

@@ -1,0 +1,81 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/libp2p/go-libp2p/core/crypto"
+)
+
+const (
+	lockFileName          = "LOCK"
+	identityFileName      = "identity"
+	keystoreDirectoryName = "keystore"
+)
+
+// ErrIdentityMissing is returned for a data directory that has a keystore but no identity.
+var ErrIdentityMissing = errors.New("the data directory has a keystore but no identity file")
+
+// DataDir is a locked data directory.
+type DataDir struct {
+	// Identity is the private key of the node's peer ID.
+	Identity crypto.PrivKey
+	lock     io.Closer
+}
+
+// OpenDataDir creates and locks the directory at path, and loads its identity.
+// It generates an identity only if the file is absent, and then only in a
+// directory without a keystore unless allowNewIdentity is true.
+func OpenDataDir(fs vfs.FS, path string, allowNewIdentity bool) (*DataDir, error) {
+	if err := createDirectory(fs, path); err != nil {
+		return nil, fmt.Errorf("create data directory: %w", err)
+	}
+	lock, err := fs.Lock(fs.PathJoin(path, lockFileName))
+	if _, isPathError := errors.AsType[*os.PathError](err); isPathError {
+		return nil, fmt.Errorf("lock data directory: %w", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("data directory %s is locked: it is in use by another keysweep process (%w)", path, err)
+	}
+	identity, err := loadOrCreateIdentity(fs, path, allowNewIdentity)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return &DataDir{Identity: identity, lock: lock}, nil
+}
+
+// Close unlocks the directory.
+func (d *DataDir) Close() error { return d.lock.Close() }
+
+// createDirectory creates path and its missing parents so that they survive a power loss.
+func createDirectory(fs vfs.FS, path string) error {
+	parent := fs.PathDir(path)
+	if _, err := fs.Stat(path); !errors.Is(err, os.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := createDirectory(fs, parent); err != nil {
+		return err
+	}
+	if err := fs.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncDirectory(fs, parent)
+}
+
+func syncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// renameDurably renames a file or a directory within its parent directory, and syncs the parent.
+func renameDurably(fs vfs.FS, oldPath, newPath string) error {
+	if err := fs.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return syncDirectory(fs, fs.PathDir(newPath))
+}
