@@ -8,8 +8,7 @@ import (
 	"strings"
 )
 
-// IsLoopbackHost reports whether host is "localhost" or a loopback IP address.
-func IsLoopbackHost(host string) bool {
+func isLoopbackHost(host string) bool {
 	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
 }
 
@@ -35,7 +34,7 @@ func (s *server) requireSameOrigin(next http.Handler) http.Handler {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store")
 		// After DNS rebinding a request is same-origin, but it has the other site's Host and no token.
-		if s.config.Token == "" && !IsLoopbackHost((&url.URL{Host: r.Host}).Hostname()) {
+		if s.config.Token == "" && !isLoopbackHost((&url.URL{Host: r.Host}).Hostname()) {
 			return newStatusError(http.StatusForbidden, "host %q is not loopback; other hosts require an API token on the node", r.Host)
 		}
 		if isCrossOrigin(r) {

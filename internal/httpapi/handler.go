@@ -84,5 +84,6 @@ func NewHandler(node Node, config Config) http.Handler {
 
 	// These responses contain nothing about the node, so they need no token.
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
+	registerPage(mux)
 	return s.requireSameOrigin(mux)
 }

@@ -1,0 +1,49 @@
+// Formats values and writes them into the page. Values from the node are only ever assigned as text.
+
+const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 4 });
+
+/** @param {number} value */
+export function formatNumber(value) {
+  return value < 1e7 ? Math.round(value).toLocaleString("en") : compactFormat.format(value);
+}
+
+/**
+ * Rounds down, so that only a share of 1 is shown as 100%.
+ * @param {number} share
+ */
+export function formatPercent(share) {
+  const roundingError = 1e-9;
+  return `${Math.floor(share * 10000 + roundingError) / 100}%`;
+}
+
+/** @param {number} seconds */
+export function formatDuration(seconds) {
+  if (seconds < 120) return `${Math.max(0, Math.round(seconds))} s`;
+  if (seconds < 7200) return `${Math.round(seconds / 60)} min`;
+  return `${Math.round(seconds / 360) / 10} h`;
+}
+
+/**
+ * Returns share, clamped to 1, as a CSS percentage.
+ * @param {number} share
+ */
+export function formatLength(share) {
+  return `${Math.min(share, 1) * 100}%`;
+}
+
+/** @param {string} id */
+export function getElement(id) {
+  const element = document.getElementById(id);
+  if (!element) throw new Error(`no element has the id ${id}`);
+  return element;
+}
+
+/**
+ * @param {string} id
+ * @param {string} text
+ */
+export function setText(id, text) {
+  const element = getElement(id);
+  // An assignment would clear the selection and make screen readers repeat the text.
+  if (element.textContent !== text) element.textContent = text;
+}
