@@ -1,0 +1,52 @@
+package planner
+
+// auditClockPeriod makes about every third probe an audit, which costs a server more than a plain query.
+const auditClockPeriod = 5 * probeClockPeriod / 2
+
+// isAuditDue reports whether the next query to state should check for a record.
+// For one grace after any peer has lost its records, every query does.
+func (p *Planner) isAuditDue(state *peerState) bool {
+	return state.everAnswered && (state.nextAudit <= p.probes.clock || p.now-p.probes.lastLoss < p.config.Grace)
+}
+
+// selectAuditableKeys returns keys of its assignment that state must hold by the ledger.
+func (p *Planner) selectAuditableKeys(state *peerState) Selection {
+	selection := Selection{UpTo: p.keys.sequence}
+	for _, e := range state.ledger {
+		if held := e.Positions.Intersect(state.assignment); !held.IsEmpty() && p.now+p.periods.backoff < e.SentAfter+p.config.RecordTTL {
+			selection.Positions, selection.UpTo = selection.Positions.Union(held), min(selection.UpTo, e.Sequence)
+		}
+	}
+	return selection
+}
+
+// recordAudit handles the result of an audit.
+//
+// Absence is no proof of loss, because some servers hide a provider's own
+// record. It therefore causes one resend per interval at most, unless the peer
+// had shown a record and has been unreachable since, and none after the first
+// to a peer that has never shown one.
+func (p *Planner) recordAudit(state *peerState, hasRecord bool) {
+	state.nextAudit = p.probes.clock + auditClockPeriod
+	if hasRecord {
+		if !state.showedRecord && state.status == statusLive {
+			p.table.showingCount++
+		}
+		state.showedRecord, state.absentCount = true, 0
+		return
+	}
+	state.absentCount++
+	lost := state.showedRecord && state.absentCount == 1
+	returned := state.status != statusLive
+	if lost && !returned {
+		p.probes.lastLoss = p.now
+		p.probes.recordDeparture()
+	}
+	if state.absentCount == 1 {
+		state.nextAudit = 0
+	}
+	if lost && returned || p.now-state.lastResend >= p.config.Interval && (state.showedRecord || state.lastResend == 0) {
+		state.ledger, state.lastResend = nil, p.now
+		p.markLedgerChanged(state)
+	}
+}

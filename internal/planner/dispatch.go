@@ -1,0 +1,164 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+const (
+	// maxUnadmitted bounds the tasks that wait for the dial rate, so that a backlog waits in the planner's order.
+	maxUnadmitted = 16
+	// maxBulkTransfers bounds the repair or sweep transfers that run at once, so that they share the keystore's cache.
+	maxBulkTransfers = 128
+)
+
+// Actions is what the caller must do after Poll.
+type Actions struct {
+	Start []*Task
+	// Cancel holds running tasks to interrupt. Finish is still called for each.
+	Cancel []*Task
+	// Anchors, unless nil, is the new set of peers whose connections should stay open.
+	Anchors []peer.ID
+	// WakeAt is the latest time for the next Poll.
+	WakeAt time.Time
+}
+
+// Poll fires the timers that are due and returns the tasks to start and to cancel.
+func (p *Planner) Poll() Actions {
+	p.advanceSweep()
+	p.refillRetries()
+	for state := p.probes.queue.popDue(p.probes.clock); state != nil; state = p.probes.queue.popDue(p.probes.clock) {
+		p.markChanged(state)
+	}
+	for state := p.timers.popDue(p.now); state != nil; state = p.timers.popDue(p.now) {
+		p.markChanged(state)
+		if state.task != nil {
+			p.handleLateTask(state.task)
+		}
+	}
+	// reschedule may append to changed.
+	for index := 0; index < len(p.changed); index++ {
+		p.changed[index].changed = false
+		p.reschedule(p.changed[index])
+	}
+	clear(p.changed)
+	p.changed = p.changed[:0]
+	p.probes.watchedCount = p.probes.queue.Len() + p.ready[classProbe].Len() + p.countRunning()
+
+	actions := Actions{Cancel: p.cancelled}
+	p.cancelled = nil
+	if p.outage.active {
+		actions.Start = p.startCanaries()
+	} else if p.now >= p.pausedUntil {
+		actions.Start = p.startQueuedTasks()
+	}
+	if p.anchorsDirty {
+		actions.Anchors, p.anchorsDirty = append([]peer.ID{}, p.anchors...), false
+	}
+	actions.WakeAt = convertToTime(p.findNextWake())
+	return actions
+}
+
+func (p *Planner) findNextWake() instant {
+	_, wakeAt := p.timers.getFirst()
+	wakeAt = min(wakeAt, p.sweep.convertToInstant(p.sweep.next), p.probes.findNextWake(p.now))
+	if p.outage.active {
+		return min(wakeAt, p.outage.nextRound)
+	}
+	if p.pausedUntil > p.now {
+		wakeAt = min(wakeAt, p.pausedUntil)
+	}
+	return wakeAt
+}
+
+// startQueuedTasks serves the classes in turn, so that none starves another.
+func (p *Planner) startQueuedTasks() (tasks []*Task) {
+	for skipped := class(0); skipped < classCount && p.unadmitted < maxUnadmitted && p.countRunning() < p.config.MaxTasks; {
+		class := p.nextClass
+		p.nextClass = (class + 1) % classCount
+		if p.ready[class].Len() == 0 || p.running[class] >= p.getShare(class) || class == classRetry && p.retries.tokens < 1 {
+			skipped++
+			continue
+		}
+		skipped = 0
+		tasks = append(tasks, p.startTask(p.ready[class].popDue(never), class))
+	}
+	return tasks
+}
+
+func (p *Planner) countRunning() (total int) {
+	for _, count := range p.running {
+		total += count
+	}
+	return total
+}
+
+// getShare returns how many tasks of a class may run at once.
+func (p *Planner) getShare(class class) int {
+	quarter := max(1, p.config.MaxTasks/4)
+	switch class {
+	case classSlow, classRetry:
+		return quarter
+	case classRepair, classSweep:
+		return min(3*quarter, maxBulkTransfers)
+	default:
+		return 3 * quarter
+	}
+}
+
+func (p *Planner) setClass(task *Task, class class) {
+	p.running[task.class]--
+	p.running[class]++
+	task.class = class
+}
+
+func (p *Planner) cancelTask(task *Task) {
+	if !task.cancelled {
+		task.cancelled = true
+		p.cancelled = append(p.cancelled, task)
+	}
+}
+
+func (p *Planner) startTask(state *peerState, class class) *Task {
+	task := &Task{Peer: state.info, state: state, class: class, phaseStart: p.now, outageCount: p.outage.endedCount}
+	p.setTransfer(task, p.planTransfer(state))
+	p.chooseTargets(task)
+	p.chargeRetry(task)
+	state.task = task
+	p.running[class]++
+	p.unadmitted++
+	p.timers.set(state, never)
+	p.reschedule(state)
+	return task
+}
+
+func (p *Planner) setTransfer(task *Task, transfer Transfer) {
+	task.transfer, task.addrsDigest, task.addedCount = transfer, p.addrsDigest, p.keys.addedCount
+	task.swept = keyspace.Set{}
+}
+
+// chooseTargets lists the query keys for task. A random key of the peer's
+// assignment makes the reply name its neighbours, which reveals joins. A key
+// that is about to be sent also reveals closer peers before it is misplaced.
+func (p *Planner) chooseTargets(task *Task) {
+	state, transfer := task.state, task.transfer
+	addTarget := func(selection Selection, audit bool) {
+		if from, found := p.keys.findPosition(selection.Positions, selection.After, p.drawPosition()); found {
+			task.Targets = append(task.Targets, Target{selection, from, audit})
+		}
+	}
+	if p.isAuditDue(state) {
+		addTarget(p.selectAuditableKeys(state), true)
+	}
+	for _, selection := range transfer.New {
+		addTarget(selection, false)
+	}
+	addTarget(Selection{Positions: transfer.Missing.Union(transfer.Due), UpTo: transfer.Sequence}, false)
+	if task.class == classProbe || state.status != statusLive || p.needsAddrs(state) {
+		addTarget(Selection{Positions: state.assignment, UpTo: transfer.Sequence}, false)
+		task.QuerySelf = state.assignment.Contains(p.selfPosition)
+	}
+}

@@ -1,0 +1,93 @@
+package planner
+
+import "time"
+
+// lateFactor is how many times longer than the average a late answer or a slow transfer takes.
+// The thresholds are relative, so that an overloaded node does not blame its peers.
+const lateFactor = 4
+
+// averages holds the recent durations against which a peer is judged.
+type averages struct {
+	latency  time.Duration
+	transfer [transferClassCount]time.Duration
+}
+
+// getAnswerTimeout returns the time after which an unanswered visit to state is late.
+func (p *Planner) getAnswerTimeout(state *peerState) time.Duration {
+	timeout := max(p.periods.minLateAnswer, lateFactor*p.averages.latency, 2*state.latency)
+	if state.status == statusLive {
+		// A wrong suspicion costs a repair, and a tenth of the probe period adds little risk.
+		timeout = max(timeout, p.probes.period/10)
+	}
+	return timeout
+}
+
+// getHeaviestClass returns the last of the transfer classes that task sends.
+func getHeaviestClass(task *Task) (heaviest class) {
+	for index, sent := range task.transfer.getClasses() {
+		if sent {
+			heaviest = class(index)
+		}
+	}
+	return heaviest
+}
+
+// getTransferTimeout returns the time after which the transfer of task is slow.
+func (p *Planner) getTransferTimeout(task *Task) time.Duration {
+	return max(p.periods.minSlowTransfer, lateFactor*max(p.averages.transfer[getHeaviestClass(task)], p.averages.transfer[classSweep]))
+}
+
+// handleLateTask moves a task that has exceeded its timeout into a class with a
+// small share. It cancels the task if that share is full and other work waits.
+func (p *Planner) handleLateTask(task *Task) {
+	state, original := task.state, task.class
+	if task.phase == phaseQuery {
+		p.setPending(state, false)
+		if state.status == statusLive {
+			p.markFailed(state)
+		}
+		p.setClass(task, classRetry)
+		if original != classRetry && p.running[classRetry] > 2*p.getShare(classRetry) {
+			p.cancelTask(task)
+		}
+		return
+	}
+	elapsed := p.now - task.phaseStart
+	p.timers.set(state, p.now+p.periods.minSlowTransfer)
+	if elapsed < p.getTransferTimeout(task) {
+		return
+	}
+	if original != classSlow {
+		updateAverage(&p.averages.transfer[getHeaviestClass(task)], elapsed/2)
+	}
+	if state.slow = true; state.incompleteSince == 0 {
+		state.incompleteSince = p.now - p.periods.minSlowTransfer
+	}
+	p.setStatus(state, statusLive)
+	p.setClass(task, classSlow)
+	if original != classSlow && p.running[classSlow] > p.getShare(classSlow) && p.ready[original].Len() > 0 ||
+		elapsed > p.config.Grace && p.ready[classSlow].Len() > 0 {
+		p.cancelTask(task)
+	}
+}
+
+// recordTransferSpeed updates the peer's speed, backoff and reliability at the end of a transfer.
+func (p *Planner) recordTransferSpeed(task *Task, outcome Outcome) {
+	state, elapsed := task.state, p.now-task.phaseStart
+	state.lastTransfer = p.now
+	if outcome.Result == ResultComplete {
+		state.stalledCount, state.incompleteSince = 0, 0
+		if state.slow = elapsed >= p.getTransferTimeout(task); !state.slow {
+			updateAverage(&p.averages.transfer[getHeaviestClass(task)], elapsed)
+		}
+	} else {
+		if state.stalledCount++; !outcome.All.IsEmpty() || !outcome.New.IsEmpty() {
+			state.stalledCount = 0
+		}
+		if state.incompleteSince == 0 {
+			state.incompleteSince = task.phaseStart
+		}
+		state.notBefore = p.now + computeBackoff(p.periods.coalesce, state.stalledCount+1, p.config.Grace/2)
+	}
+	p.setStatus(state, statusLive)
+}

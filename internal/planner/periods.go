@@ -1,0 +1,57 @@
+package planner
+
+import (
+	"math"
+	"time"
+)
+
+// instant is a wall-clock time, as the duration since the Unix epoch.
+type instant = time.Duration
+
+// never is later than every instant.
+const never = instant(math.MaxInt64)
+
+func newInstant(at time.Time) instant { return instant(at.UnixNano()) }
+
+func convertToTime(at instant) time.Time { return time.Unix(0, int64(at)) }
+
+// periods holds the durations that derive from the interval. The comments give their values at 22 h.
+type periods struct {
+	// coalesce is the least time between two transfers of new keys to one peer: 1 s.
+	coalesce time.Duration
+	// backoff is the delay before the first retry of a failed peer: 5 min.
+	backoff time.Duration
+	// fresh is the age up to which a slot skips a record, which then lasts until the next slot: 1 h.
+	fresh time.Duration
+	// minLateAnswer is the least time after which an unanswered visit is late: 1 s.
+	minLateAnswer time.Duration
+	// minSlowTransfer is the least time after which a transfer is slow: 15 min.
+	minSlowTransfer time.Duration
+}
+
+func derivePeriods(config Config) periods {
+	backoff := config.Interval / 264
+	return periods{
+		coalesce:        min(backoff, time.Second),
+		backoff:         backoff,
+		fresh:           min(config.Grace/2, config.RecordTTL-config.Interval-config.Grace),
+		minLateAnswer:   min(config.Grace/8, time.Second),
+		minSlowTransfer: config.Grace / 8,
+	}
+}
+
+// computeBackoff returns base for the first failure and four times more for each further one, up to limit.
+func computeBackoff(base time.Duration, failureCount int, limit time.Duration) time.Duration {
+	for ; failureCount > 1 && base < limit; failureCount-- {
+		base *= 4
+	}
+	return min(base, limit)
+}
+
+// updateAverage moves an exponentially weighted average toward sample.
+func updateAverage(average *time.Duration, sample time.Duration) {
+	if *average == 0 {
+		*average = sample
+	}
+	*average += (sample - *average) / 32
+}

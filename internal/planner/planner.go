@@ -1,0 +1,188 @@
+// Package planner decides which peer to visit next and what to send it. It owns
+// the peer table, the ledger, the sweep cursor, the probe schedule and the
+// retry budget.
+//
+// A Planner is a pure state machine: it does no I/O, starts no goroutine and
+// reads no clock. The caller serializes all calls, and brackets every event
+// with Advance before it and Poll after it.
+package planner
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+const (
+	// HolderCount is the number of reliable peers that receive each key: the replicas and one spare.
+	HolderCount = keyspace.ReplicaCount + 1
+	// maxHolderCount bounds the peers that receive a key when some of the closest are unreliable.
+	maxHolderCount = 32
+)
+
+// Config configures a Planner.
+type Config struct {
+	Self      peer.ID
+	Interval  time.Duration
+	Grace     time.Duration
+	RecordTTL time.Duration
+	// MaxTasks bounds the tasks that run at once.
+	MaxTasks int
+	// Seed seeds probe targets and jitter.
+	Seed uint64
+}
+
+// Planner compares what each peer should hold with what it has acknowledged, and issues tasks for the difference.
+type Planner struct {
+	config       Config
+	periods      periods
+	selfPosition keyspace.Position
+	random       *rand.Rand
+	now          instant
+
+	keys        keyIndex
+	lastRemove  instant
+	addrsDigest uint64 // identifies the addresses that records carry; 0 if there are none
+
+	table     table
+	estimator keyspace.SizeEstimator
+	probes    probeSchedule
+	sweep     sweepCursor
+	retries   retryBudget
+	outage    outage
+	averages  averages
+
+	// changed holds the peers whose queue memberships are outdated.
+	changed []*peerState
+	// unsaved holds the peers whose ledger differs from the last checkpoint.
+	unsaved []*peerState
+	ready   [classCount]peerQueue
+	timers  peerQueue
+
+	running      [classCount]int
+	unadmitted   int
+	nextClass    class
+	pausedUntil  instant
+	cancelled    []*Task
+	anchors      []peer.ID
+	anchorsDirty bool
+}
+
+// New returns a planner that knows no peers and no keys.
+func New(config Config, now time.Time) *Planner {
+	p := &Planner{
+		config:       config,
+		periods:      derivePeriods(config),
+		selfPosition: keyspace.Locate([]byte(config.Self)),
+		random:       rand.New(rand.NewPCG(config.Seed, 0)),
+		now:          newInstant(now),
+		timers:       peerQueue{id: timerQueueID},
+		outage:       outage{active: true},
+	}
+	for class := range p.ready {
+		p.ready[class].id = class
+	}
+	p.table.peers = map[peer.ID]*peerState{}
+	p.probes = newProbeSchedule(config.Interval, p.now)
+	p.retries = retryBudget{tokens: minRetryBurst, refilledAt: p.now}
+	// The offset is hashed again so that it is independent of the node's own position.
+	p.sweep = sweepCursor{interval: config.Interval, offset: keyspace.Locate([]byte("slot offset " + config.Self))}
+	p.sweep.next = p.sweep.convertToCursor(p.now)
+	return p
+}
+
+// Advance sets the wall-clock time of the following calls.
+func (p *Planner) Advance(now time.Time) {
+	elapsed := newInstant(now) - p.now
+	switch {
+	case elapsed > 0:
+		p.now += elapsed
+		p.probes.advance(p.now, elapsed)
+	case elapsed < -p.periods.coalesce:
+		p.now += elapsed
+		p.rewindClock(-elapsed)
+	}
+}
+
+// rewindClock handles a backward step of the wall clock. Timers keep their
+// remaining durations, and ledger entries dated in the future are due again.
+func (p *Planner) rewindClock(step time.Duration) {
+	for _, at := range []*instant{&p.lastRemove, &p.pausedUntil, &p.outage.nextRound, &p.outage.endedAt, &p.retries.refilledAt, &p.probes.updatedAt, &p.probes.lastLoss} {
+		*at -= step
+	}
+	p.sweep.next = min(p.sweep.next, p.sweep.convertToCursor(p.now+p.periods.fresh))
+	p.timers.shift(-step)
+	for _, state := range p.table.sorted {
+		state.shiftTimes(-step)
+		state.ledger.expireAfter(p.now + p.periods.fresh)
+		p.markLedgerChanged(state)
+	}
+}
+
+// BucketUpdate is the new summary of the saved keys in one bucket.
+type BucketUpdate struct {
+	Bucket keyspace.Bucket
+	Count  int64
+	// Latest is the highest sequence of the bucket's keys.
+	Latest Sequence
+}
+
+// UpdateKeys reports that every commit up to sequence is synced, and that
+// updates describes all buckets that changed. removed tells whether a key was removed.
+func (p *Planner) UpdateKeys(sequence Sequence, updates []BucketUpdate, removed bool) {
+	p.keys.sequence = sequence
+	if removed {
+		p.lastRemove = p.now
+	}
+	var visited keyspace.Prefix
+	for index, update := range updates {
+		p.keys.update(update)
+		if index > 0 && visited.Contains(update.Bucket.Prefix().Start) {
+			continue
+		}
+		visited = p.table.encloseHolders(update.Bucket.Prefix())
+		for _, state := range p.table.sorted.slice(visited) {
+			if !p.ready[classNewKeys].contains(state) {
+				p.markChanged(state)
+			}
+		}
+	}
+}
+
+// UpdateAddrs reports a digest of the addresses that records carry, or 0 if
+// there are none. After a change each peer is sent one record; without an
+// address nothing is sent.
+func (p *Planner) UpdateAddrs(digest uint64) {
+	if digest == p.addrsDigest {
+		return
+	}
+	p.addrsDigest = digest
+	for _, state := range p.table.sorted {
+		p.markChanged(state)
+	}
+}
+
+// markChanged makes the next Poll schedule state again.
+func (p *Planner) markChanged(state *peerState) {
+	if !state.changed {
+		state.changed = true
+		p.changed = append(p.changed, state)
+	}
+}
+
+// markLedgerChanged is markChanged that also includes state in the next checkpoint.
+func (p *Planner) markLedgerChanged(state *peerState) {
+	p.markChanged(state)
+	if !state.unsaved && state.everAnswered {
+		state.unsaved = true
+		p.unsaved = append(p.unsaved, state)
+	}
+}
+
+// drawDuration returns duration times a uniform random factor between low and high.
+func (p *Planner) drawDuration(duration time.Duration, low, high float64) time.Duration {
+	return time.Duration(float64(duration) * (low + (high-low)*p.random.Float64()))
+}

@@ -1,0 +1,181 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+// coverageSampleCount is the number of positions from which a region's coverage is estimated.
+const coverageSampleCount = 4
+
+// Report is the planner's state for stats.
+type Report struct {
+	Online                 bool
+	EstimatedSize          int
+	LivePeers, FailedPeers int
+	// Churn is the share of peers that leave per interval.
+	Churn          float64
+	ProbePeriod    time.Duration
+	SweepPosition  float64
+	BacklogPeers   int
+	BacklogRecords int64
+	BacklogAge     time.Duration
+	Regions        []RegionReport
+}
+
+// RegionReport is the state of one region.
+type RegionReport struct {
+	Prefix   keyspace.Prefix
+	Peers    int
+	Keys     int64
+	Coverage float64
+	Age      time.Duration
+	NextSlot time.Time
+	Overdue  bool
+}
+
+// KeyReport is what the ledger shows of one key.
+type KeyReport struct {
+	Holders  []Holder
+	Findable bool
+	Region   keyspace.Prefix
+	NextSlot time.Time
+}
+
+// Holder is a peer that acknowledged an unexpired record.
+type Holder struct {
+	ID        peer.ID
+	SentAfter time.Time
+}
+
+// Load is what admission control needs.
+type Load struct {
+	// QueueAge is how long the next transfer of the most delayed class has waited. Slow and failed peers do not count.
+	QueueAge time.Duration
+	// Churn is the long-term share of peers that leave per interval.
+	Churn float64
+}
+
+// GetLoad returns the current load in constant time.
+func (p *Planner) GetLoad() Load {
+	load := Load{Churn: p.probes.longTerm.departedShare / p.probes.longTerm.length}
+	for class := range transferClassCount {
+		if state, _ := p.ready[class].getFirst(); state != nil && !p.outage.active && state.lackingSince[class] != 0 {
+			load.QueueAge = max(load.QueueAge, p.now-max(state.lackingSince[class], p.outage.endedAt))
+		}
+	}
+	return load
+}
+
+// BuildReport returns the current state in time linear in the number of peers.
+func (p *Planner) BuildReport() Report {
+	report := Report{
+		Online:        p.IsOnline(),
+		EstimatedSize: p.estimator.Estimate(),
+		LivePeers:     len(p.table.live),
+		Churn:         p.probes.measureChurn(),
+		ProbePeriod:   p.probes.period,
+		SweepPosition: float64(keyspace.Position(p.sweep.convertToCursor(p.now))) / lapLength,
+	}
+	backlogRecords := 0.0
+	for _, state := range p.table.sorted {
+		if state.status == statusFailed {
+			report.FailedPeers++
+		}
+		if oldest := state.getOldestLack(); state.status == statusLive && oldest != never {
+			report.BacklogPeers++
+			report.BacklogAge = max(report.BacklogAge, p.now-oldest)
+			backlogRecords += p.estimateLack(state)
+		}
+	}
+	report.BacklogRecords = int64(backlogRecords)
+	if report.LivePeers+report.FailedPeers == len(p.table.sorted) || report.EstimatedSize == 0 {
+		// Every peer that was ever named has been visited, so the count is better than the estimate.
+		report.EstimatedSize = report.LivePeers
+	}
+	for region := range p.table.live.Regions() {
+		report.Regions = append(report.Regions, p.buildRegionReport(region))
+	}
+	return report
+}
+
+// estimateLack returns about how many records a peer lacks, taking new keys to be uniform.
+func (p *Planner) estimateLack(state *peerState) float64 {
+	transfer := p.planTransfer(state)
+	newKeys := float64(p.keys.addedCount-state.addedCount) * JoinPositions(transfer.New).Subtract(transfer.Due).Fraction()
+	return max(1, p.keys.estimateCount(transfer.Missing.Union(transfer.Due))+newKeys)
+}
+
+func (p *Planner) buildRegionReport(region keyspace.Prefix) RegionReport {
+	positions := region.Range().Set()
+	report := RegionReport{Prefix: region, Keys: int64(p.keys.estimateCount(positions)), Coverage: 1, NextSlot: p.findNextSlot(region.Start)}
+	overdueCount := 0
+	for _, state := range p.table.sorted.slice(region) {
+		if state.status == statusLive {
+			report.Peers++
+			if p.now-p.config.Grace > state.getOldestLack() {
+				overdueCount++
+			}
+		}
+	}
+	report.Overdue = 4*overdueCount > report.Peers
+	step := (region.Range().Last - region.Start) / coverageSampleCount
+	for sample := range keyspace.Position(coverageSampleCount) {
+		position, found := p.keys.findPosition(positions, 0, region.Start+sample*step+step/2)
+		if !found {
+			break
+		}
+		holders, findable := p.findHolders(position, 0)
+		if !findable {
+			report.Coverage -= 1.0 / coverageSampleCount
+			continue
+		}
+		// The keys that are still queued for the holders are not findable yet.
+		var queuedKeys int64
+		for _, holder := range holders {
+			report.Age = max(report.Age, p.now-holder.sentAfter)
+			if holder.state.lackingSince[classNewKeys] != 0 {
+				queuedKeys += p.keys.addedCount - holder.state.addedCount
+			}
+		}
+		if _, current := p.findHolders(position, p.keys.getLatest(position.Bucket())); !current {
+			report.Coverage -= min(1, float64(queuedKeys)/float64(int64(len(holders))*p.keys.getTotal())) / coverageSampleCount
+		}
+	}
+	return report
+}
+
+// BuildKeyReport returns what the ledger shows of the key at position that was saved by the commit sequence.
+func (p *Planner) BuildKeyReport(position keyspace.Position, sequence Sequence) KeyReport {
+	holders, findable := p.findHolders(position, sequence)
+	report := KeyReport{Findable: findable, Region: p.table.live.FindRegion(position), NextSlot: p.findNextSlot(position)}
+	for _, holder := range holders {
+		report.Holders = append(report.Holders, Holder{holder.state.info.ID, convertToTime(holder.sentAfter)})
+	}
+	return report
+}
+
+type holder struct {
+	state     *peerState
+	sentAfter instant
+}
+
+// findHolders returns those of the closest live peers of position that
+// acknowledged an unexpired record up to sequence, and whether they are enough.
+func (p *Planner) findHolders(position keyspace.Position, sequence Sequence) (holders []holder, findable bool) {
+	enclosing := p.table.live.Enclose(keyspace.NewPrefix(position, keyspace.PositionBits), keyspace.ReplicaCount)
+	closest := slices.DeleteFunc(slices.Clone(p.table.sorted.slice(enclosing)), func(state *peerState) bool { return state.status != statusLive })
+	slices.SortFunc(closest, func(a, b *peerState) int { return cmp.Compare(a.position^position, b.position^position) })
+	closest = closest[:min(len(closest), keyspace.ReplicaCount)]
+	for _, state := range closest {
+		if e, found := state.ledger.findEntry(position); found && e.Sequence >= sequence && p.now < e.SentAfter+p.config.RecordTTL {
+			holders = append(holders, holder{state, e.SentAfter})
+		}
+	}
+	return holders, keyspace.IsFindable(len(holders), len(closest))
+}

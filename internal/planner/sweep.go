@@ -1,0 +1,91 @@
+package planner
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+// lapLength is how far the cursor moves in one interval.
+const lapLength = 1 << keyspace.PositionBits
+
+// sweepCursor crosses the keyspace once per interval on the wall clock. The low
+// 32 bits of a cursor value are a position, and the high bits count laps since
+// the Unix epoch, so the value does not depend on regions or restarts.
+type sweepCursor struct {
+	interval time.Duration
+	offset   keyspace.Position
+	// next is the first value that no slot has covered.
+	next uint64
+}
+
+func (c *sweepCursor) convertToCursor(at instant) uint64 {
+	high, low := bits.Mul64(uint64(max(0, at)), lapLength)
+	cursor, _ := bits.Div64(high%uint64(c.interval), low, uint64(c.interval))
+	return cursor + uint64(c.offset)
+}
+
+func (c *sweepCursor) convertToInstant(cursor uint64) instant {
+	high, low := bits.Mul64(cursor-uint64(c.offset), uint64(c.interval))
+	return instant(high<<keyspace.PositionBits | low>>keyspace.PositionBits)
+}
+
+// findNextSlot returns the time of the next slot that covers position.
+func (p *Planner) findNextSlot(position keyspace.Position) time.Time {
+	cursor := keyspace.Position(p.sweep.next)
+	distance := p.table.live.FindRegion(position).Start - cursor
+	if position-cursor < distance {
+		distance = 0
+	}
+	return convertToTime(p.sweep.convertToInstant(p.sweep.next + uint64(distance)))
+}
+
+// advanceSweep runs the slots that the cursor has reached, at most one lap of them.
+func (p *Planner) advanceSweep() {
+	if current := p.sweep.convertToCursor(p.now); current > p.sweep.next+lapLength {
+		p.sweep.next = current - lapLength
+	}
+	for slot := p.sweep.convertToInstant(p.sweep.next); slot <= p.now; slot = p.sweep.convertToInstant(p.sweep.next) {
+		first := keyspace.Position(p.sweep.next)
+		region := p.table.live.FindRegion(first)
+		// After a merge or a first start, the cursor is inside the region.
+		remainder := keyspace.Range{First: first, Last: region.Range().Last}
+		p.runSlot(region, remainder.Set(), slot-p.periods.fresh)
+		p.sweep.next += uint64(remainder.Last-first) + 1
+	}
+}
+
+// runSlot makes the records of positions that were sent before cutoff due, and forgets the region's departed peers.
+func (p *Planner) runSlot(region keyspace.Prefix, positions keyspace.Set, cutoff instant) {
+	// Any peer may hold records of the region from an earlier assignment.
+	for _, state := range p.table.sorted {
+		if task := state.task; task != nil {
+			p.sweepTask(task, positions, cutoff)
+		}
+		if len(state.ledger) > 0 && (state.ledgerBounds.Contains(region.Start) || region.Contains(state.ledgerBounds.Start)) {
+			state.ledger.markDue(positions, cutoff)
+			p.compactLedger(state)
+		}
+	}
+	if p.outage.active {
+		return
+	}
+	for _, state := range slices.Clone(p.table.sorted.slice(region)) {
+		if state.status != statusLive && state.task == nil && p.now-max(state.lastMention, state.lastAnswer) > p.config.Interval {
+			p.forgetPeer(state)
+		}
+	}
+}
+
+// sweepTask applies a slot to a running task. A transfer that predates a remove
+// is cancelled, because the removed key may still be in its buffers.
+func (p *Planner) sweepTask(task *Task, positions keyspace.Set, cutoff instant) {
+	if task.phaseStart < cutoff {
+		task.swept = task.swept.Union(positions)
+	}
+	if task.phase == phaseTransfer && task.phaseStart < p.lastRemove && !task.transfer.getPositions().Intersect(positions).IsEmpty() {
+		p.cancelTask(task)
+	}
+}

@@ -1,0 +1,146 @@
+package planner
+
+import (
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+// class is the reason for a task. Each class has its own queue and its own share of the task limit.
+type class int
+
+const (
+	classNewKeys class = iota
+	// classRepair sends positions that the peer has never acknowledged, which includes a first announcement.
+	classRepair
+	classSweep
+	classProbe
+	// classDiscovery is the first visit to a candidate.
+	classDiscovery
+	// classSlow is any transfer to a slow peer.
+	classSlow
+	// classRetry is a visit to a peer that failed or is late to answer.
+	classRetry
+	classCount
+
+	transferClassCount = classSweep + 1
+)
+
+// Task is one visit to a peer. The caller reports its progress in this order:
+//
+//  1. It looks for a saved key that matches one of Targets. If there is none and
+//     QuerySelf is false, it calls Finish with ResultNoKeys and does not dial.
+//  2. Admit, when the connection limits let the visit start.
+//  3. Answer, with the reply to a query for that key. It returns what to send.
+//  4. Finish, always, also after a failure or a cancellation.
+type Task struct {
+	Peer peer.AddrInfo
+	// Targets is the choices for the query key, best first.
+	Targets []Target
+	// QuerySelf makes the node's own peer ID the query key of last resort.
+	QuerySelf bool
+
+	state *peerState
+	class class
+	phase phase
+	// phaseStart is when the task entered phase.
+	phaseStart instant
+	dialing    bool
+	// retryCost is what the task took from the retry budget.
+	retryCost float64
+	// outageCount is outage.endedCount when the task started.
+	outageCount int
+	cancelled   bool
+	// transfer is what the peer lacked at the start, and from Answer on what is being sent.
+	transfer    Transfer
+	addrsDigest uint64
+	addedCount  int64
+	// swept is the positions whose slot came too long after the transfer started.
+	swept keyspace.Set
+}
+
+type phase uint8
+
+const (
+	phaseUnadmitted phase = iota
+	phaseQuery
+	phaseTransfer
+)
+
+// Selection is the saved keys in Positions with a sequence above After and at most UpTo.
+type Selection struct {
+	Positions   keyspace.Set
+	After, UpTo Sequence
+}
+
+// JoinPositions returns the union of the positions of selections.
+func JoinPositions(selections []Selection) (positions keyspace.Set) {
+	for _, selection := range selections {
+		positions = positions.Union(selection.Positions)
+	}
+	return positions
+}
+
+// Target selects a query key: the first key of Selection at or after From, wrapping around.
+type Target struct {
+	Selection
+	From keyspace.Position
+	// Audit is set if the peer should hold the key, and the query is to check that it does.
+	Audit bool
+}
+
+// Transfer is what a peer lacks.
+type Transfer struct {
+	// Missing is the positions of which the peer has acknowledged nothing.
+	Missing keyspace.Set
+	// Due is the positions whose records the peer holds and that need renewal.
+	Due keyspace.Set
+	// New is the keys that were saved after the peer acknowledged their positions. It may overlap Due.
+	New []Selection
+	// Sequence is the last commit whose keys must be sent.
+	Sequence Sequence
+}
+
+// IsEmpty reports whether there is nothing to send.
+func (t Transfer) IsEmpty() bool { return t.getClasses() == [transferClassCount]bool{} }
+
+func (t Transfer) getPositions() keyspace.Set {
+	return t.Missing.Union(t.Due).Union(JoinPositions(t.New))
+}
+
+// getClasses reports, by class, whether t has something to send.
+func (t Transfer) getClasses() [transferClassCount]bool {
+	return [...]bool{classNewKeys: len(t.New) > 0, classRepair: !t.Missing.IsEmpty(), classSweep: !t.Due.IsEmpty()}
+}
+
+// Reply is a peer's answer to a task's query.
+type Reply struct {
+	// Position is that of the query key.
+	Position keyspace.Position
+	Closer   []peer.AddrInfo
+	// Audited is set if the key came from a target with Audit. HasRecord is then the result.
+	Audited, HasRecord bool
+}
+
+// Result is how a task ended.
+type Result uint8
+
+const (
+	// ResultComplete means that the peer answered and acknowledged the whole transfer.
+	ResultComplete Result = iota
+	// ResultNoKeys means that no saved key matched a target.
+	ResultNoKeys
+	// ResultPeerFailure means that the dial, the query or the transfer failed or was cancelled.
+	ResultPeerFailure
+	// ResultLocalFailure means that the task failed through no fault of the peer.
+	ResultLocalFailure
+)
+
+// Outcome is the result of a task and the part of its transfer that the peer acknowledged.
+type Outcome struct {
+	Result Result
+	// All is the positions of Missing and Due whose keys were all acknowledged.
+	All keyspace.Set
+	// New is the positions of New whose new keys were all acknowledged.
+	New keyspace.Set
+}

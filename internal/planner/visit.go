@@ -1,0 +1,158 @@
+package planner
+
+import "github.com/keysweep/keysweep/internal/keyspace"
+
+// Admit reports that task has passed the connection limits. dialing is false if it uses an open connection.
+func (p *Planner) Admit(task *Task, dialing bool) {
+	p.unadmitted--
+	task.phase, task.phaseStart, task.dialing = phaseQuery, p.now, dialing
+	if dialing && task.state.failureCount == 0 {
+		p.addRetryTokens(retryTokensPerDial)
+	}
+	p.timers.set(task.state, p.now+p.getAnswerTimeout(task.state))
+}
+
+// Answer reports the reply to the query of task, and returns what to send on the same connection.
+func (p *Planner) Answer(task *Task, reply Reply) Transfer {
+	state := task.state
+	if task.dialing {
+		state.latency = p.now - task.phaseStart
+		updateAverage(&p.averages.latency, state.latency)
+	}
+	task.phase, task.phaseStart = phaseTransfer, p.now
+	p.endOutage()
+	p.learnPeers(state, reply)
+	if reply.Audited {
+		p.recordAudit(state, reply.HasRecord)
+	}
+	p.markAnswered(state)
+
+	p.setTransfer(task, p.chooseTransfer(task, reply.Position))
+	if task.transfer.IsEmpty() {
+		p.timers.set(state, never)
+	} else {
+		p.timers.set(state, p.now+p.getTransferTimeout(task))
+	}
+	if task.class == classProbe {
+		state.nextProbe = p.probes.clock + p.drawDuration(probeClockPeriod, 0.9, 1.1)
+	} else {
+		// A region's peers are discovered and sent to together. The wide jitter staggers their probes again.
+		state.nextProbe = p.probes.clock + p.drawDuration(probeClockPeriod, 0.3, 1.2)
+	}
+	return task.transfer
+}
+
+// markAnswered makes state a live peer.
+func (p *Planner) markAnswered(state *peerState) {
+	p.resolveCandidate(state, true)
+	state.everAnswered, state.lastAnswer, state.failureCount = true, p.now, 0
+	if state.status != statusLive {
+		state.notBefore = 0
+	}
+	p.setStatus(state, statusLive)
+}
+
+// chooseTransfer returns the part of what the peer lacks that task may send,
+// and moves task to the class of that part. A task takes on a class other than
+// its own only if this overtakes no queued peer.
+func (p *Planner) chooseTransfer(task *Task, queried keyspace.Position) Transfer {
+	state := task.state
+	hasRoom := func(class class) bool {
+		return task.class == class || p.running[class]+p.ready[class].Len() < p.getShare(class)
+	}
+	transfer := p.planTransfer(state)
+	if p.needsAddrs(state) {
+		// Servers store addresses by provider, so one record carries the change.
+		transfer.Missing = transfer.Missing.Union(keyspace.Range{First: queried, Last: queried}.Set())
+	}
+	if transfer.IsEmpty() || p.addrsDigest == 0 || p.now < state.notBefore || p.waitForCandidates(state) {
+		return Transfer{}
+	}
+	switch {
+	case state.slow && hasRoom(classSlow):
+		p.setClass(task, classSlow)
+	case state.slow:
+		return Transfer{}
+	case !transfer.Due.IsEmpty() && hasRoom(classSweep):
+		p.setClass(task, classSweep)
+	case !transfer.Missing.IsEmpty() && hasRoom(classRepair):
+		p.setClass(task, classRepair)
+		transfer.Due = keyspace.Set{}
+	case len(transfer.New) > 0 && (task.class == classNewKeys || p.running[classNewKeys] < p.getShare(classNewKeys)):
+		// Transfers of new keys are bound by dials, and this one needs none.
+		p.setClass(task, classNewKeys)
+		transfer.Due, transfer.Missing = keyspace.Set{}, keyspace.Set{}
+	default:
+		return Transfer{}
+	}
+	return transfer
+}
+
+// Finish reports the end of task.
+func (p *Planner) Finish(task *Task, outcome Outcome) {
+	state := task.state
+	state.task = nil
+	p.running[task.class]--
+	if task.phase == phaseUnadmitted {
+		p.unadmitted--
+		p.addRetryTokens(task.retryCost)
+	}
+	p.markChanged(state)
+	switch {
+	case outcome.Result == ResultNoKeys:
+		p.skipVisit(task)
+	case outcome.Result == ResultLocalFailure:
+		p.acknowledge(task, outcome)
+		p.pausedUntil = p.now + p.periods.coalesce/4
+		state.notBefore = p.now + p.drawDuration(p.periods.coalesce, 1, 8)
+		state.nextProbe = max(state.nextProbe, p.probes.clock+probeClockPeriod/8)
+	case task.phase != phaseTransfer:
+		p.recordFailure(task)
+	case !task.transfer.IsEmpty():
+		p.acknowledge(task, outcome)
+		p.recordTransferSpeed(task, outcome)
+	}
+}
+
+// skipVisit handles a task whose buckets had keys but whose positions had none.
+func (p *Planner) skipVisit(task *Task) {
+	state := task.state
+	p.acknowledge(task, Outcome{All: task.transfer.Missing.Union(task.transfer.Due), New: JoinPositions(task.transfer.New)})
+	if task.class == classProbe {
+		state.nextProbe = p.probes.clock + probeClockPeriod
+	}
+	if state.status == statusFailed {
+		state.notBefore = p.now + p.config.Grace/2
+	}
+}
+
+// acknowledge enters the progress of task into the ledger.
+func (p *Planner) acknowledge(task *Task, outcome Outcome) {
+	state := task.state
+	state.ledger.acknowledgeNew(outcome.New, task.transfer.Sequence)
+	state.ledger.acknowledgeAll(outcome.All, task.transfer.Sequence, task.phaseStart)
+	state.ledger.markDue(task.swept, never)
+	p.compactLedger(state)
+	if outcome.Result != ResultComplete {
+		return
+	}
+	state.addrsDigest, state.addedCount = task.addrsDigest, task.addedCount
+	for class, sent := range task.transfer.getClasses() {
+		if sent {
+			state.lackingSince[class] = 0
+		}
+	}
+}
+
+// compactLedger bounds the ledger of state after a change.
+func (p *Planner) compactLedger(state *peerState) {
+	for index, e := range state.ledger {
+		// Entries merge only if their sequences are equal.
+		if !p.keys.mayHaveKeys(e.Positions, e.Sequence) {
+			state.ledger[index].Sequence = p.keys.sequence
+		}
+	}
+	state.ledger.compact(p.now-p.config.RecordTTL, min(p.config.Interval, p.config.RecordTTL-p.config.Interval)/4)
+	state.ledgerBounds = state.ledger.getPositions().Bounds()
+	p.markLedgerChanged(state)
+}
