@@ -17,9 +17,6 @@ import (
 // carPrefixLength covers a CAR header's length, its CBOR map tag and its first field name.
 const carPrefixLength = 13
 
-// ErrInvalidCAR is wrapped by the error for a CAR file that cannot be read to its end.
-var ErrInvalidCAR = errors.New("invalid CAR file")
-
 func isCAR(prefix []byte) bool {
 	_, varintLength := binary.Uvarint(prefix)
 	if varintLength <= 0 {
@@ -40,7 +37,7 @@ func readCAR(input *bufio.Reader) Stream {
 			err = fmt.Errorf("unexpected end of file; %w", ErrTruncated)
 		}
 		if err != nil {
-			yield(nil, fmt.Errorf("byte %d: %w: %w", counter.offset, ErrInvalidCAR, err))
+			yield(nil, fmt.Errorf("invalid CAR file at byte %d: %w", counter.offset, err))
 		}
 	}
 }

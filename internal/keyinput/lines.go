@@ -75,6 +75,9 @@ func splitLine(data []byte, atEOF bool) (int, []byte, error) {
 
 // parseLine returns the key of line, or nil if line is blank.
 func parseLine(line []byte) (multihash.Multihash, error) {
+	if key := parseCommonKey(bytes.TrimSpace(line)); key != nil {
+		return key, nil
+	}
 	fields := strings.FieldsFunc(string(line), isSeparator)
 	if len(fields) == 0 {
 		return nil, nil

@@ -1,0 +1,159 @@
+package httpapi
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/ipfs/go-cid"
+	"github.com/multiformats/go-multibase"
+	"github.com/multiformats/go-multihash"
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/apitest"
+	"github.com/keysweep/keysweep/internal/keyinput"
+)
+
+type testServer struct {
+	*httptest.Server
+	t *testing.T
+}
+
+type testResponse struct {
+	code   int
+	header http.Header
+	body   string
+	// err is the error of the request or of reading the body.
+	err error
+}
+
+func startServer(t *testing.T, node Node, token string) testServer {
+	server := httptest.NewServer(NewHandler(node, Config{Token: token, Version: "test", Logger: slog.New(slog.DiscardHandler)}))
+	t.Cleanup(server.Close)
+	return testServer{server, t}
+}
+
+// sendRequest takes a route such as "GET /v1/keys", and headers such as "Host: example.org".
+func (s testServer) sendRequest(route string, body io.Reader, headers ...string) testResponse {
+	method, path, _ := strings.Cut(route, " ")
+	request, err := http.NewRequestWithContext(s.t.Context(), method, s.URL+path, body)
+	if err != nil {
+		return testResponse{err: err}
+	}
+	for _, header := range headers {
+		name, value, _ := strings.Cut(header, ": ")
+		request.Header.Set(name, value)
+	}
+	request.Host = request.Header.Get("Host")
+	response, err := s.Client().Do(request)
+	if err != nil {
+		return testResponse{err: err}
+	}
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	return testResponse{response.StatusCode, response.Header, string(content), err}
+}
+
+func requireResponse(t *testing.T, response testResponse, expectedCode int, expectedText string) {
+	t.Helper()
+	require.NoError(t, response.err)
+	require.Equal(t, expectedCode, response.code, response.body)
+	require.Contains(t, response.body, expectedText)
+}
+
+func formatLines(keys []multihash.Multihash) string {
+	var text strings.Builder
+	_, _ = keyinput.WriteLines(&text, keyinput.NewStream(keys...))
+	return text.String()
+}
+
+func newBody(keys []multihash.Multihash) io.Reader { return strings.NewReader(formatLines(keys)) }
+
+func TestProvideListAndRemove(t *testing.T) {
+	server, keys := startServer(t, &apitest.Node{}, ""), apitest.NewKeys(2)
+	const curlContentType = "Content-Type: application/x-www-form-urlencoded"
+	requireResponse(t, server.sendRequest("POST /v1/provide", newBody(keys), curlContentType), 200, `{"keys":2}`)
+	requireResponse(t, server.sendRequest("POST /v1/remove", strings.NewReader(keys[0].B58String())), 200, `{"keys":1}`)
+	requireResponse(t, server.sendRequest("POST /v1/provide", nil), 200, `{"keys":0}`)
+
+	require.Equal(t, formatLines(keys[1:]), server.sendRequest("GET /v1/keys", nil).body)
+	require.Equal(t, formatLines(keys[1:]), server.sendRequest("GET /v1/sample?count=5", nil).body)
+	base64CID := cid.NewCidV1(cid.DagProtobuf, keys[1]).Encode(multibase.MustNewEncoder(multibase.Base64))
+	require.Contains(t, base64CID, "/")
+	requireResponse(t, server.sendRequest("GET /v1/keys/"+url.PathEscape(base64CID), nil), 200, `"saved":true`)
+	requireResponse(t, server.sendRequest("GET /v1/keys/"+keys[0].B58String(), nil), 200, `"saved":false`)
+	requireResponse(t, server.sendRequest("POST /v1/verify/"+keys[1].B58String(), nil), 200, `"holders":20`)
+}
+
+func TestInvalidLineIsNamedAndNothingIsSaved(t *testing.T) {
+	node := &apitest.Node{}
+	body := strings.NewReader(formatLines(apitest.NewKeys(2)) + "\n<b>\n")
+	requireResponse(t, startServer(t, node, "").sendRequest("POST /v1/provide", body), 400, "line 4: invalid key")
+	require.Empty(t, node.GetSavedKeys())
+}
+
+func TestInvalidParametersAreNamed(t *testing.T) {
+	server := startServer(t, &apitest.Node{}, "")
+	for route, expected := range map[string]string{
+		"GET /v1/keys/hello":               "hello",
+		"GET /v1/sample":                   "parameter count",
+		"GET /v1/sample?count=100001":      "between 1 and 100000",
+		"POST /v1/backup?directory=backup": "must be an absolute path",
+	} {
+		requireResponse(t, server.sendRequest(route, nil), 400, expected)
+	}
+}
+
+func TestNodeErrorsMapToStatusCodes(t *testing.T) {
+	for expectedCode, cause := range map[int]error{429: keysweep.ErrOverloaded, 503: keysweep.ErrClosed, 500: errors.New("disk error")} {
+		node := &apitest.Node{Intercept: func(string) error { return fmt.Errorf("save keys: %w", cause) }}
+		response := startServer(t, node, "").sendRequest("POST /v1/provide", newBody(apitest.NewKeys(1)))
+		requireResponse(t, response, expectedCode, cause.Error())
+		require.Equal(t, expectedCode == 429, response.header.Get("Retry-After") == "1")
+	}
+}
+
+func TestFailedKeyStreamIsNeverComplete(t *testing.T) {
+	for _, keysBeforeError := range []int{0, 1, 2000} {
+		remaining := keysBeforeError
+		node := &apitest.Node{Intercept: func(string) error {
+			if remaining--; remaining < 0 {
+				return errors.New("disk error")
+			}
+			return nil
+		}}
+		node.UpdateKeys(apitest.NewKeys(3000), nil)
+		response := startServer(t, node, "").sendRequest("GET /v1/keys", nil)
+		if keysBeforeError == 0 {
+			requireResponse(t, response, 500, "disk error")
+			continue
+		}
+		require.ErrorIs(t, response.err, io.ErrUnexpectedEOF)
+		require.Contains(t, response.body, "error: this list is incomplete")
+	}
+}
+
+func TestSyncRefusesImplausibleInput(t *testing.T) {
+	keys := apitest.NewKeys(3000)
+	for _, test := range []struct {
+		savedCount, inputCount int
+		query                  string
+		expectedCode           int
+	}{
+		{10, 0, "", 422}, {10, 0, "?allow_shrink=true", 422}, {3000, 0, "?allow_empty=true", 200},
+		{3000, 1499, "", 422}, {3000, 1499, "?allow_shrink=true", 200}, {3000, 1500, "", 200}, {1001, 1, "", 200},
+	} {
+		node := &apitest.Node{}
+		node.UpdateKeys(keys[:test.savedCount], nil)
+		response := startServer(t, node, "").sendRequest("POST /v1/sync"+test.query, newBody(keys[:test.inputCount]))
+		require.Equal(t, test.expectedCode, response.code, test)
+		require.Len(t, node.GetSavedKeys(), map[int]int{200: test.inputCount, 422: test.savedCount}[test.expectedCode])
+	}
+}
