@@ -3,27 +3,15 @@ package apitest
 
 import (
 	"context"
-	"crypto/sha256"
 	"iter"
 	"maps"
 	"slices"
-	"strconv"
 	"sync"
 
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep"
 )
-
-// NewKeys returns the first count keys of a fixed sequence.
-func NewKeys(count int) []multihash.Multihash {
-	keys := make([]multihash.Multihash, count)
-	for i := range keys {
-		digest := sha256.Sum256([]byte(strconv.Itoa(i)))
-		keys[i] = append([]byte{multihash.SHA2_256, sha256.Size}, digest[:]...)
-	}
-	return keys
-}
 
 // Node is an in-memory fake of httpapi.Node whose saved keys are findable at
 // once. Set its fields before the first call.

@@ -68,13 +68,7 @@ func requireResponse(t *testing.T, response testResponse, expectedCode int, expe
 	require.Contains(t, response.body, expectedText)
 }
 
-func formatLines(keys []multihash.Multihash) string {
-	var text strings.Builder
-	_, _ = keyinput.WriteLines(&text, keyinput.NewStream(keys...))
-	return text.String()
-}
-
-func newBody(keys []multihash.Multihash) io.Reader { return strings.NewReader(formatLines(keys)) }
+func newBody(keys []multihash.Multihash) io.Reader { return strings.NewReader(apitest.FormatLines(keys)) }
 
 func TestProvideListAndRemove(t *testing.T) {
 	server, keys := startServer(t, &apitest.Node{}, ""), apitest.NewKeys(2)
@@ -83,8 +77,8 @@ func TestProvideListAndRemove(t *testing.T) {
 	requireResponse(t, server.sendRequest("POST /v1/remove", strings.NewReader(keys[0].B58String())), 200, `{"keys":1}`)
 	requireResponse(t, server.sendRequest("POST /v1/provide", nil), 200, `{"keys":0}`)
 
-	require.Equal(t, formatLines(keys[1:]), server.sendRequest("GET /v1/keys", nil).body)
-	require.Equal(t, formatLines(keys[1:]), server.sendRequest("GET /v1/sample?count=5", nil).body)
+	require.Equal(t, apitest.FormatLines(keys[1:]), server.sendRequest("GET /v1/keys", nil).body)
+	require.Equal(t, apitest.FormatLines(keys[1:]), server.sendRequest("GET /v1/sample?count=5", nil).body)
 	base64CID := cid.NewCidV1(cid.DagProtobuf, keys[1]).Encode(multibase.MustNewEncoder(multibase.Base64))
 	require.Contains(t, base64CID, "/")
 	requireResponse(t, server.sendRequest("GET /v1/keys/"+url.PathEscape(base64CID), nil), 200, `"saved":true`)
@@ -94,7 +88,7 @@ func TestProvideListAndRemove(t *testing.T) {
 
 func TestInvalidLineIsNamedAndNothingIsSaved(t *testing.T) {
 	node := &apitest.Node{}
-	body := strings.NewReader(formatLines(apitest.NewKeys(2)) + "\n<b>\n")
+	body := strings.NewReader(apitest.FormatLines(apitest.NewKeys(2)) + "\n<b>\n")
 	requireResponse(t, startServer(t, node, "").sendRequest("POST /v1/provide", body), 400, "line 4: invalid key")
 	require.Empty(t, node.GetSavedKeys())
 }

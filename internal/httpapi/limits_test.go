@@ -51,7 +51,7 @@ func TestErrorReachesClientThatReadsAfterItsUpload(t *testing.T) {
 func TestInterruptedUploadChangesNothing(t *testing.T) {
 	node, keys := &apitest.Node{}, apitest.NewKeys(3)
 	node.UpdateKeys(keys[:2], nil)
-	server, body := startServer(t, node, ""), formatLines(keys[1:])
+	server, body := startServer(t, node, ""), apitest.FormatLines(keys[1:])
 	for _, path := range []string{"/v1/provide", "/v1/remove", "/v1/sync"} {
 		require.Contains(t, server.sendRawPost(path, len(body)+1, body), `{"error":`)
 		require.ElementsMatch(t, keys[:2], node.GetSavedKeys())

@@ -3,22 +3,19 @@
 package keyinput
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"encoding/base32"
 	"fmt"
 
 	"github.com/ipfs/go-cid"
-	"github.com/mr-tron/base58"
 	"github.com/multiformats/go-multicodec"
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep"
 )
 
-const cidV0Length = 46
+const base32Alphabet = "abcdefghijklmnopqrstuvwxyz234567"
 
-var lowerBase32 = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
+var lowerBase32 = base32.NewEncoding(base32Alphabet).WithPadding(base32.NoPadding)
 
 // ParseKey returns the multihash of a CIDv0, of a CIDv1 in any multibase or of
 // a bare base58 multihash. Its errors wrap keysweep.ErrInvalidKey.
@@ -39,28 +36,6 @@ func decodeKey(text string) (multihash.Multihash, error) {
 		return key, nil
 	}
 	return nil, cidErr
-}
-
-// parseCommonKey is the fast path of ParseKey for a base32 CIDv1 and a CIDv0. It
-// returns nil for any other text. See journal/input-parsing.md.
-func parseCommonKey(text []byte) multihash.Multihash {
-	var key []byte
-	switch {
-	case bytes.HasPrefix(text, []byte("Qm")) && len(text) == cidV0Length:
-		if key, _ = base58.Decode(string(text)); !bytes.HasPrefix(key, []byte{multihash.SHA2_256, sha256.Size}) {
-			return nil
-		}
-	case bytes.HasPrefix(text, []byte("baf")): // Version 1, then a one-byte codec.
-		binary, err := lowerBase32.AppendDecode(nil, text[1:])
-		if err != nil || len(binary) < 2 || lowerBase32.EncodedLen(len(binary)) != len(text)-1 {
-			return nil
-		}
-		key = binary[2:]
-	}
-	if key == nil || keysweep.ValidateKey(key) != nil {
-		return nil
-	}
-	return key
 }
 
 // hasHashCode reports whether key names a registered or private-use hash

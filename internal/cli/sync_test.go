@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/apitest"
+)
+
+func TestSyncRemovesKeysOnlyForCompleteOrAllowedInput(t *testing.T) {
+	keys := apitest.NewKeys(1200)
+	for _, test := range []struct{ input, flag, expected string }{
+		{"\n", "--allow-empty", "added 0, removed 1,100, unchanged 0"},
+		{apitest.FormatLines(keys[:10]), "--allow-shrink", "added 0, removed 1,090, unchanged 10"},
+		{apitest.FormatLines(keys[200:]) + "bafkreia", "--allow-truncated", "added 100, removed 200, unchanged 900"},
+	} {
+		node := &apitest.Node{}
+		node.UpdateKeys(keys[:1100], nil)
+		server := serveFakeNode(t, node)
+		requireResult(t, runCommand(t, test.input, "sync"), exitUsage, "nothing was removed", test.flag)
+		server.Close() // Waits for the handler.
+		require.Len(t, node.GetSavedKeys(), 1100)
+
+		serveFakeNode(t, node)
+		requireResult(t, runCommand(t, test.input, "sync", test.flag), 0, test.expected)
+	}
+}
+
+func TestInterruptedSyncRemovesNothing(t *testing.T) {
+	started := make(chan string, 1)
+	node, keys := &apitest.Node{Intercept: func(method string) error { started <- method; return nil }}, apitest.NewKeys(2000)
+	node.UpdateKeys(keys, nil)
+	server := serveFakeNode(t, node)
+	ctx, interrupt := context.WithCancel(t.Context())
+	stdin, stdinWriter := io.Pipe()
+	result := make(chan commandResult)
+	go func() { result <- runWithStreams(ctx, stdin, io.Discard, "sync") }()
+	_, err := io.WriteString(stdinWriter, apitest.FormatLines(keys[:1500]))
+	require.NoError(t, err)
+	<-started
+	requireResult(t, runCommand(t, "bafkqaaa", "sync"), exitFailure, "another sync is in progress")
+
+	// Ctrl-C also ends the producer, which closes the pipe between two lines.
+	interrupt()
+	require.NoError(t, stdinWriter.Close())
+	requireResult(t, <-result, exitInterrupted)
+	server.Close()
+	require.Len(t, node.GetSavedKeys(), len(keys))
+}
+
+func TestSyncRefusesOutputOfFailedKeysCommand(t *testing.T) {
+	callCount := 0
+	node := &apitest.Node{Intercept: func(string) error {
+		if callCount++; callCount == 9 {
+			return errors.New("disk error")
+		}
+		return nil
+	}}
+	node.UpdateKeys(apitest.NewKeys(10), nil)
+	server := serveFakeNode(t, node)
+	listing := runCommand(t, "", "keys")
+	requireResult(t, listing, exitUnavailable)
+	requireResult(t, runCommand(t, listing.stdout, "sync"), exitUsage, "line 9", "this list is incomplete")
+	server.Close()
+	require.Len(t, node.GetSavedKeys(), 10)
+}
