@@ -139,26 +139,3 @@ func (p *Planner) setTransfer(task *Task, transfer Transfer) {
 	task.transfer, task.addrsDigest, task.addedCount = transfer, p.addrsDigest, p.keys.addedCount
 	task.swept = keyspace.Set{}
 }
-
-// chooseTargets lists the query keys for task. A random key of the peer's
-// assignment makes the reply name its neighbours, which reveals joins. A key
-// that is about to be sent also reveals closer peers before it is misplaced.
-func (p *Planner) chooseTargets(task *Task) {
-	state, transfer := task.state, task.transfer
-	addTarget := func(selection Selection, audit bool) {
-		if from, found := p.keys.findPosition(selection.Positions, selection.After, p.drawPosition()); found {
-			task.Targets = append(task.Targets, Target{selection, from, audit})
-		}
-	}
-	if p.isAuditDue(state) {
-		addTarget(p.selectAuditableKeys(state), true)
-	}
-	for _, selection := range transfer.New {
-		addTarget(selection, false)
-	}
-	addTarget(Selection{Positions: transfer.Missing.Union(transfer.Due), UpTo: transfer.Sequence}, false)
-	if task.class == classProbe || state.status != statusLive || p.needsAddrs(state) {
-		addTarget(Selection{Positions: state.assignment, UpTo: transfer.Sequence}, false)
-		task.QuerySelf = state.assignment.Contains(p.selfPosition)
-	}
-}

@@ -29,6 +29,9 @@ type outage struct {
 	bootstrap                    []peer.AddrInfo
 }
 
+// isConfirmed reports whether a whole round of canaries has brought no answer.
+func (o *outage) isConfirmed() bool { return o.active && o.roundCount > 1 }
+
 // IsOnline reports whether peers answer.
 func (p *Planner) IsOnline() bool { return !p.outage.active }
 
@@ -48,11 +51,10 @@ func (p *Planner) recordSilence(state *peerState, wasLive bool) {
 	}
 }
 
-// endOutage handles an answer. If the first round of canaries did not bring it,
-// the node was offline, and the failures since the previous answer are undone.
+// endOutage handles an answer. After a confirmed outage, the failures since the previous answer are undone.
 func (p *Planner) endOutage() {
 	o := &p.outage
-	if o.active && o.roundCount > 1 {
+	if o.isConfirmed() {
 		o.endedCount, o.endedAt = o.endedCount+1, p.now
 		p.undoFailures(o.silentLive, statusLive)
 		p.undoFailures(o.silentCandidates, statusCandidate)

@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -160,6 +158,14 @@ func (p *Planner) BuildKeyReport(position keyspace.Position, sequence Sequence) 
 	return report
 }
 
+// ListClosestPeers returns the live peers closest to position.
+func (p *Planner) ListClosestPeers(position keyspace.Position) (peers []peer.AddrInfo) {
+	for _, state := range p.table.findClosest(position) {
+		peers = append(peers, state.info)
+	}
+	return peers
+}
+
 type holder struct {
 	state     *peerState
 	sentAfter instant
@@ -168,10 +174,7 @@ type holder struct {
 // findHolders returns those of the closest live peers of position that
 // acknowledged an unexpired record up to sequence, and whether they are enough.
 func (p *Planner) findHolders(position keyspace.Position, sequence Sequence) (holders []holder, findable bool) {
-	enclosing := p.table.live.Enclose(keyspace.NewPrefix(position, keyspace.PositionBits), keyspace.ReplicaCount)
-	closest := slices.DeleteFunc(slices.Clone(p.table.sorted.slice(enclosing)), func(state *peerState) bool { return state.status != statusLive })
-	slices.SortFunc(closest, func(a, b *peerState) int { return cmp.Compare(a.position^position, b.position^position) })
-	closest = closest[:min(len(closest), keyspace.ReplicaCount)]
+	closest := p.table.findClosest(position)
 	for _, state := range closest {
 		if e, found := state.ledger.findEntry(position); found && e.Sequence >= sequence && p.now < e.SentAfter+p.config.RecordTTL {
 			holders = append(holders, holder{state, e.SentAfter})

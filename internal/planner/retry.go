@@ -35,7 +35,7 @@ func (p *Planner) chargeRetry(task *Task) {
 
 // markFailed stops counting on state, so that its records go to the next closest peers.
 func (p *Planner) markFailed(state *peerState) {
-	if state.status == statusFailed {
+	if state.status == statusFailed || p.outage.isConfirmed() {
 		return
 	}
 	wasLive := state.status == statusLive
@@ -51,7 +51,7 @@ func (p *Planner) markFailed(state *peerState) {
 // recordFailure handles a task that ended before the peer answered.
 func (p *Planner) recordFailure(task *Task) {
 	state := task.state
-	if task.outageCount != p.outage.endedCount {
+	if p.outage.isConfirmed() || task.outageCount != p.outage.endedCount {
 		// The node was offline during the task.
 		return
 	}

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
-
-	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
 const (
@@ -143,6 +141,3 @@ func (p *Planner) updateAnchor(state *peerState) {
 		p.anchors = append(p.anchors, state.info.ID)
 	}
 }
-
-// drawPosition returns a uniformly random position.
-func (p *Planner) drawPosition() keyspace.Position { return keyspace.Position(p.random.Uint32()) }

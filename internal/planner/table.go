@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -49,6 +50,14 @@ type table struct {
 // encloseHolders returns a prefix that contains every peer whose assignment overlaps target.
 func (t *table) encloseHolders(target keyspace.Prefix) keyspace.Prefix {
 	return t.reliable.Enclose(target, HolderCount)
+}
+
+// findClosest returns up to keyspace.ReplicaCount live peers, closest to position first.
+func (t *table) findClosest(position keyspace.Position) []*peerState {
+	enclosing := t.live.Enclose(keyspace.NewPrefix(position, keyspace.PositionBits), keyspace.ReplicaCount)
+	closest := slices.DeleteFunc(slices.Clone(t.sorted.slice(enclosing)), func(state *peerState) bool { return state.status != statusLive })
+	slices.SortFunc(closest, func(a, b *peerState) int { return cmp.Compare(a.position^position, b.position^position) })
+	return closest[:min(len(closest), keyspace.ReplicaCount)]
 }
 
 // getAssignment returns the positions whose keys state should hold if it is live.

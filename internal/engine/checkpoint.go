@@ -1,0 +1,94 @@
+package engine
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/protocol"
+
+	"github.com/keysweep/keysweep/internal/planner"
+)
+
+const (
+	headerName     = "header"
+	peerNamePrefix = "peer/"
+	// minCheckpointPeriod bounds the rate of synced writes at short intervals.
+	minCheckpointPeriod = 200 * time.Millisecond
+	// maxCheckpointPeriod bounds the work that a crash repeats.
+	maxCheckpointPeriod = 5 * time.Second
+)
+
+// checkpointHeader ties a ledger to the identity and the network that it describes.
+type checkpointHeader struct {
+	planner.Header
+	Self     string      `json:"self"`
+	Protocol protocol.ID `json:"protocol"`
+}
+
+func (e *Engine) runCheckpoints() {
+	for e.sleep(min(max(e.config.Planner.Interval/1000, minCheckpointPeriod), maxCheckpointPeriod)) {
+		failedBefore := len(e.unwritten) > 0
+		if err := e.writeCheckpoint(); err != nil && !failedBefore {
+			e.config.Logger.Warn("ledger checkpoint failed and will be retried", "error", err)
+		}
+	}
+}
+
+// writeCheckpoint stores the changes of the ledger. If there are none, the
+// stored cursor may lag: the slots that a restart repeats changed nothing.
+func (e *Engine) writeCheckpoint() error {
+	e.mutex.Lock()
+	header, records := e.planner.TakeCheckpoint()
+	e.mutex.Unlock()
+	if len(records) == 0 && len(e.unwritten) == 0 {
+		return nil
+	}
+	var encodeErr error
+	encode := func(name string, value any) {
+		data, err := json.Marshal(value)
+		e.unwritten[name], encodeErr = data, errors.Join(encodeErr, err)
+	}
+	encode(headerName, checkpointHeader{header, e.config.Planner.Self.String(), e.config.Protocol})
+	for id, record := range records {
+		if e.unwritten[peerNamePrefix+string(id)] = nil; record != nil {
+			encode(peerNamePrefix+string(id), record)
+		}
+	}
+	if err := errors.Join(encodeErr, e.config.Store.WriteState(e.unwritten)); err != nil {
+		return fmt.Errorf("write ledger checkpoint: %w", err)
+	}
+	e.unwritten = map[string][]byte{}
+	return nil
+}
+
+// restoreCheckpoint loads the stored ledger. After an error the planner is
+// unchanged, and the next checkpoint deletes what was stored.
+func (e *Engine) restoreCheckpoint() error {
+	var header checkpointHeader
+	var records []planner.PeerRecord
+	var decodeErr error
+	err := e.config.Store.ReadState(func(name string, value []byte) error {
+		e.unwritten[name] = nil
+		var target any = &header
+		if strings.HasPrefix(name, peerNamePrefix) {
+			records = append(records, planner.PeerRecord{})
+			target = &records[len(records)-1]
+		}
+		if err := json.Unmarshal(value, target); err != nil {
+			decodeErr = fmt.Errorf("decode ledger entry %q: %w", name, err)
+		}
+		return nil
+	})
+	if err = errors.Join(err, decodeErr); err != nil || len(e.unwritten) == 0 {
+		return err
+	}
+	if header.Self != e.config.Planner.Self.String() || header.Protocol != e.config.Protocol {
+		return fmt.Errorf("ledger belongs to peer %q on protocol %q", header.Self, header.Protocol)
+	}
+	e.unwritten = map[string][]byte{}
+	e.planner.Restore(header.Header, records)
+	return nil
+}

@@ -1,0 +1,243 @@
+// Package engine runs the planner: it feeds it the time and the keystore's
+// changes, executes its tasks on a transport, and checkpoints its ledger.
+package engine
+
+import (
+	"context"
+	"hash/fnv"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/protocol"
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/keysweep/keysweep/internal/keystore"
+	"github.com/keysweep/keysweep/internal/planner"
+	"github.com/keysweep/keysweep/internal/transport"
+)
+
+const (
+	// changeDelayPerBucket spaces reads of the keystore's changes by their size,
+	// so that one key is planned at once and a stream of keys in batches.
+	changeDelayPerBucket = 100 * time.Microsecond
+	// maxSleep bounds the wait for a timer, which does not notice a step of the wall clock.
+	maxSleep = 10 * time.Second
+)
+
+// Parts is the replaceable parts of a node.
+type Parts struct {
+	// Host is the node's libp2p host. If it is nil, Self and Network stand in for it.
+	Host    host.Host
+	Self    peer.ID
+	Network transport.Network
+	// FS holds the keystore. nil is the disk.
+	FS vfs.FS
+	// Now is the wall clock. nil is time.Now.
+	Now func() time.Time
+	// Seed seeds the planner's random choices. 0 is a random seed.
+	Seed uint64
+}
+
+// Config configures an Engine.
+type Config struct {
+	Planner   planner.Config
+	Protocol  protocol.ID
+	Store     *keystore.Store
+	Network   transport.Network
+	Bootstrap func() []peer.AddrInfo
+	Now       func() time.Time
+	Logger    *slog.Logger
+}
+
+// Engine keeps the keys of a store announced on a network.
+type Engine struct {
+	Counters Counters
+
+	config  Config
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	// load and report are published for readers that must not wait for mutex.
+	load   atomic.Pointer[planner.Load]
+	report reportCache
+	// reportRequests holds at most one request, because a second waits for the first.
+	reportRequests chan struct{}
+	rate           rateMeter
+	// unwritten holds the entries of checkpoints that the store refused.
+	unwritten map[string][]byte
+
+	mutex   sync.Mutex // guards the fields below
+	planner *planner.Planner
+	cancels map[*planner.Task]context.CancelFunc
+	timer   *time.Timer
+	wakeAt  time.Time
+	online  bool
+}
+
+// Counters counts an engine's work since Start.
+type Counters struct {
+	Records, Renewals, Queries, FailedVisits atomic.Uint64
+}
+
+// Start restores the last checkpoint and starts announcing.
+func Start(config Config) *Engine {
+	e := &Engine{
+		config:         config,
+		planner:        planner.New(config.Planner, config.Now()),
+		cancels:        map[*planner.Task]context.CancelFunc{},
+		unwritten:      map[string][]byte{},
+		timer:          time.NewTimer(0),
+		reportRequests: make(chan struct{}, 1),
+		rate:           rateMeter{updatedAt: time.Now()},
+	}
+	e.ctx, e.cancel = context.WithCancel(context.Background())
+	e.load.Store(&planner.Load{})
+	e.planner.SetBootstrap(config.Bootstrap())
+	e.planner.UpdateAddrs(digestAddrs(config.Network.Addrs()))
+	applyChanges(e.planner, config.Store.TakeChanges())
+	if err := e.restoreCheckpoint(); err != nil {
+		config.Logger.Warn("ledger is unusable, all records will be sent again", "error", err)
+	}
+	e.report.value = e.planner.BuildReport()
+	e.workers.Go(e.runTimer)
+	e.workers.Go(e.watchKeys)
+	e.workers.Go(e.watchAddrs)
+	e.workers.Go(e.runCheckpoints)
+	return e
+}
+
+// Close interrupts all tasks and writes a last checkpoint. It closes neither the store nor the network.
+func (e *Engine) Close() error {
+	e.cancel()
+	e.workers.Wait()
+	e.timer.Stop()
+	return e.writeCheckpoint()
+}
+
+// applyEvent applies event to the planner and carries out the resulting actions.
+func (e *Engine) applyEvent(event func(*planner.Planner)) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	now := e.config.Now()
+	e.planner.Advance(now)
+	event(e.planner)
+	if e.ctx.Err() != nil {
+		return
+	}
+	actions := e.planner.Poll()
+	for _, task := range actions.Cancel {
+		if cancel, running := e.cancels[task]; running {
+			cancel()
+		}
+	}
+	for _, task := range actions.Start {
+		ctx, cancel := context.WithCancel(e.ctx)
+		e.cancels[task] = cancel
+		e.workers.Go(func() {
+			defer cancel()
+			outcome := e.runTask(ctx, task)
+			e.applyEvent(func(p *planner.Planner) {
+				delete(e.cancels, task)
+				p.Finish(task, outcome)
+			})
+		})
+	}
+	if actions.Anchors != nil {
+		e.config.Network.Retain(actions.Anchors)
+	}
+	if !actions.WakeAt.Equal(e.wakeAt) {
+		e.wakeAt = actions.WakeAt
+		e.timer.Reset(min(actions.WakeAt.Sub(now), maxSleep))
+	}
+	if load := e.planner.GetLoad(); load != *e.load.Load() {
+		e.load.Store(new(load))
+	}
+	if online := e.planner.IsOnline(); online != e.online {
+		e.online = online
+		e.config.Logger.Info("connectivity changed", "online", online)
+	}
+}
+
+func (e *Engine) runTimer() {
+	for {
+		select {
+		case <-e.ctx.Done():
+			return
+		case <-e.reportRequests:
+			e.applyEvent(e.refreshReport)
+		case <-e.timer.C:
+			e.applyEvent(func(p *planner.Planner) {
+				e.wakeAt = time.Time{}
+				if !p.IsOnline() {
+					p.SetBootstrap(e.config.Bootstrap())
+				}
+			})
+		}
+	}
+}
+
+func (e *Engine) watchKeys() {
+	maxDelay := min(e.config.Planner.Grace/24, 500*time.Millisecond)
+	for delay := time.Duration(0); e.sleep(delay); {
+		select {
+		case <-e.ctx.Done():
+			return
+		case <-e.config.Store.Changed():
+		}
+		changes := e.config.Store.TakeChanges()
+		e.applyEvent(func(p *planner.Planner) { applyChanges(p, changes) })
+		delay = min(time.Duration(len(changes.Buckets))*changeDelayPerBucket, maxDelay)
+	}
+}
+
+func applyChanges(p *planner.Planner, changes keystore.Changes) {
+	updates := make([]planner.BucketUpdate, len(changes.Buckets))
+	for index, summary := range changes.Buckets {
+		updates[index] = planner.BucketUpdate{Bucket: summary.Bucket, Count: summary.Count, Latest: planner.Sequence(summary.Latest)}
+	}
+	p.UpdateKeys(planner.Sequence(changes.Sequence), updates, changes.Removed)
+}
+
+// watchAddrs polls the node's addresses. A change costs a visit to every peer,
+// so each one makes the next wait longer, until the addresses are stable again.
+func (e *Engine) watchAddrs() {
+	minPeriod := min(e.config.Planner.Grace/24, 5*time.Second)
+	var current uint64
+	for delay, penalty := minPeriod, minPeriod; e.sleep(delay); {
+		if digest := digestAddrs(e.config.Network.Addrs()); digest != current {
+			e.applyEvent(func(p *planner.Planner) { p.UpdateAddrs(digest) })
+			current, delay, penalty = digest, penalty, min(2*penalty, e.config.Planner.Grace/4)
+		} else {
+			delay, penalty = minPeriod, max(minPeriod, penalty-minPeriod/8)
+		}
+	}
+}
+
+// digestAddrs returns a hash of addrs that ignores their order, or 0 if there are none.
+func digestAddrs(addrs []multiaddr.Multiaddr) uint64 {
+	if len(addrs) == 0 {
+		return 0
+	}
+	hash := fnv.New64a()
+	for _, addr := range slices.SortedFunc(slices.Values(addrs), multiaddr.Multiaddr.Compare) {
+		hash.Write(addr.Bytes())
+	}
+	return hash.Sum64() | 1
+}
+
+// sleep waits for duration, and returns false if the engine closes first.
+func (e *Engine) sleep(duration time.Duration) bool {
+	select {
+	case <-e.ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

@@ -1,0 +1,94 @@
+package engine
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/planner"
+)
+
+const (
+	// reportCostFactor is how many times its build time a report is reused, which bounds the planner time that readers take.
+	reportCostFactor = 50
+	// maxReportWait bounds the wait for a new report.
+	maxReportWait = 100 * time.Millisecond
+	// rateWindow is the time constant of the record rate.
+	rateWindow = 30 * time.Second
+)
+
+// reportCache holds the last report.
+type reportCache struct {
+	mutex     sync.Mutex
+	value     planner.Report
+	expiresAt time.Time
+	// built is closed when the report in progress is ready. It is nil if none is in progress.
+	built chan struct{}
+}
+
+// GetLoad returns the planner's load without blocking.
+func (e *Engine) GetLoad() planner.Load { return *e.load.Load() }
+
+// GetReport returns the planner's state, or the previous one if the planner is busy.
+func (e *Engine) GetReport() planner.Report {
+	cache := &e.report
+	cache.mutex.Lock()
+	if cache.built == nil && !time.Now().Before(cache.expiresAt) {
+		cache.built = make(chan struct{})
+		e.reportRequests <- struct{}{}
+	}
+	built := cache.built
+	cache.mutex.Unlock()
+	if built != nil {
+		select {
+		case <-built:
+		case <-e.ctx.Done():
+		case <-time.After(maxReportWait):
+		}
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	return cache.value
+}
+
+// refreshReport answers a request of GetReport.
+func (e *Engine) refreshReport(p *planner.Planner) {
+	start := time.Now()
+	report := p.BuildReport()
+	cache := &e.report
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	close(cache.built)
+	cache.value, cache.expiresAt, cache.built = report, start.Add(min(reportCostFactor*time.Since(start), 2*time.Second)), nil
+}
+
+// GetKeyReport returns what the ledger shows of the key at position that the commit sequence saved.
+func (e *Engine) GetKeyReport(position keyspace.Position, sequence planner.Sequence) planner.KeyReport {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.planner.BuildKeyReport(position, sequence)
+}
+
+// GetRecordRate returns the recent number of acknowledged records per second.
+func (e *Engine) GetRecordRate() float64 { return e.rate.add(0) }
+
+// rateMeter is an exponentially weighted rate.
+type rateMeter struct {
+	mutex     sync.Mutex
+	updatedAt time.Time
+	// count and seconds decay together, so the rate is right from the first second.
+	count, seconds float64
+}
+
+// add counts events and returns the rate per second.
+func (m *rateMeter) add(count int) float64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := time.Now()
+	decay := math.Exp(-float64(now.Sub(m.updatedAt)) / float64(rateWindow))
+	m.updatedAt = now
+	m.count = m.count*decay + float64(count)
+	m.seconds = m.seconds*decay + (1-decay)*rateWindow.Seconds()
+	return math.Round(m.count / max(m.seconds, 1))
+}

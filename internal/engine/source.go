@@ -1,0 +1,148 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+	"sort"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/keystore"
+	"github.com/keysweep/keysweep/internal/planner"
+	"github.com/keysweep/keysweep/internal/transport"
+)
+
+// keySource reads the keys of disjoint selections. Every read goes to the
+// store, so it never returns a removed key and pins nothing while a peer is slow.
+type keySource struct {
+	engine     *Engine
+	selections []planner.Selection
+	positions  keyspace.Set     // the union of selections
+	after      planner.Sequence // the lowest After of selections
+	keys       [][]byte
+	lastAcked  []byte
+}
+
+// newKeySource returns a source for the keys of selections outside excluded.
+func (e *Engine) newKeySource(selections []planner.Selection, excluded keyspace.Set) *keySource {
+	source := &keySource{engine: e, after: math.MaxUint64}
+	for _, selection := range selections {
+		if selection.Positions = selection.Positions.Subtract(excluded); !selection.Positions.IsEmpty() {
+			source.selections = append(source.selections, selection)
+			source.after = min(source.after, selection.After)
+		}
+	}
+	source.positions = planner.JoinPositions(source.selections)
+	return source
+}
+
+// announce sends the keys on session, and returns the positions that were acknowledged.
+func (s *keySource) announce(ctx context.Context, session transport.Session) (keyspace.Set, error) {
+	if s.positions.IsEmpty() {
+		return keyspace.Set{}, nil
+	}
+	err := session.Announce(ctx, s)
+	return s.getAcknowledged(err == nil), err
+}
+
+// getAcknowledged returns the positions whose keys were all acknowledged.
+func (s *keySource) getAcknowledged(complete bool) keyspace.Set {
+	if complete {
+		return s.positions
+	}
+	if s.lastAcked == nil {
+		return keyspace.Set{}
+	}
+	// Further keys may share the position of the last acknowledged one.
+	return s.positions.Subtract(keyspace.Range{First: keyspace.Locate(s.lastAcked), Last: math.MaxUint32}.Set())
+}
+
+// Acknowledge implements transport.KeySource.
+func (s *keySource) Acknowledge(last []byte, recordCount int) {
+	s.lastAcked = last
+	s.engine.Counters.Records.Add(uint64(recordCount))
+	s.engine.rate.add(recordCount)
+}
+
+// ReadKeys implements transport.KeySource.
+func (s *keySource) ReadKeys(after []byte, limit int) ([][]byte, error) {
+	var start keyspace.Position
+	if after != nil {
+		start = keyspace.Locate(after)
+	}
+	s.keys = s.keys[:0]
+	last := s.positions.Bounds().Range().Last
+	for from, more := s.positions.FindNext(start); more && len(s.keys) < limit; {
+		more = false
+		err := s.engine.config.Store.Scan(keyspace.Range{First: from, Last: last}, keystore.Sequence(s.after), func(page keystore.Page) bool {
+			s.collectKeys(page, sort.Search(page.Len(), func(index int) bool {
+				return page.Position(index) > start || bytes.Compare(page.Key(index), after) > 0
+			}), limit)
+			if end := page.Position(page.Len() - 1); !s.positions.Contains(end) {
+				// The page ends in a gap of the selections: seek past it.
+				from, more = s.positions.FindNext(end)
+				return false
+			}
+			return len(s.keys) < limit
+		})
+		if err != nil {
+			return nil, wrapStoreError(err)
+		}
+	}
+	return s.keys, nil
+}
+
+// collectKeys appends the selected keys of page from index on, until there are limit.
+func (s *keySource) collectKeys(page keystore.Page, index, limit int) {
+	for index < page.Len() && len(s.keys) < limit {
+		selection, runLast := s.findSelection(page.Position(index))
+		for ; index < page.Len() && page.Position(index) <= runLast && len(s.keys) < limit; index++ {
+			if sequence := planner.Sequence(page.Sequence(index)); selection.After < sequence && sequence <= selection.UpTo {
+				s.keys = append(s.keys, page.Key(index))
+			}
+		}
+	}
+}
+
+// findSelection returns the selection that contains position, or an empty one,
+// and a position up to which the answer stays the same.
+func (s *keySource) findSelection(position keyspace.Position) (planner.Selection, keyspace.Position) {
+	gapLast := keyspace.FullRange().Last
+	for _, selection := range s.selections {
+		member, last := selection.Positions.FindRun(position)
+		if member {
+			return selection, last
+		}
+		gapLast = min(gapLast, last)
+	}
+	return planner.Selection{}, gapLast
+}
+
+// findFirstKey returns the first key of selection in keyRange, or nil.
+func findFirstKey(store *keystore.Store, selection planner.Selection, keyRange keyspace.Range) ([]byte, error) {
+	keyRange.Last = min(keyRange.Last, selection.Positions.Bounds().Range().Last)
+	for {
+		first, found := selection.Positions.FindNext(keyRange.First)
+		if !found || first > keyRange.Last {
+			return nil, nil
+		}
+		inGap := false
+		key, err := store.First(keyspace.Range{First: first, Last: keyRange.Last}, keystore.Sequence(selection.After),
+			func(position keyspace.Position, sequence keystore.Sequence) bool {
+				keyRange.First, inGap = position, !selection.Positions.Contains(position)
+				return inGap || planner.Sequence(sequence) <= selection.UpTo
+			})
+		if err != nil {
+			return nil, wrapStoreError(err)
+		}
+		if !inGap {
+			return key, nil
+		}
+	}
+}
+
+// wrapStoreError marks a keystore error as no fault of the peer.
+func wrapStoreError(err error) error {
+	return fmt.Errorf("%w: read keystore: %w", transport.ErrLocal, err)
+}

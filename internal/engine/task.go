@@ -1,0 +1,105 @@
+package engine
+
+import (
+	"context"
+	"errors"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/planner"
+	"github.com/keysweep/keysweep/internal/transport"
+)
+
+// runTask visits the peer of task and classifies the result.
+func (e *Engine) runTask(ctx context.Context, task *planner.Task) planner.Outcome {
+	outcome, err := e.visitPeer(ctx, task)
+	switch {
+	case err == nil:
+		return outcome
+	case errors.Is(err, transport.ErrLocal) || e.ctx.Err() != nil:
+		outcome.Result = planner.ResultLocalFailure
+	default:
+		outcome.Result = planner.ResultPeerFailure
+		e.Counters.FailedVisits.Add(1)
+	}
+	e.config.Logger.Debug("visit failed", "peer", task.Peer.ID, "error", err)
+	return outcome
+}
+
+func (e *Engine) visitPeer(ctx context.Context, task *planner.Task) (planner.Outcome, error) {
+	key, audit, err := e.chooseQueryKey(task)
+	if err != nil || key == nil {
+		return planner.Outcome{Result: planner.ResultNoKeys}, err
+	}
+	session, err := e.config.Network.Open(ctx, task.Peer, func(dialing bool) {
+		e.applyEvent(func(p *planner.Planner) { p.Admit(task, dialing) })
+	})
+	if err != nil {
+		return planner.Outcome{}, err
+	}
+	defer session.Close()
+
+	query := session.FindNode
+	if audit {
+		query = session.GetProviders
+	}
+	e.Counters.Queries.Add(1)
+	reply, err := query(ctx, key)
+	if err != nil {
+		return planner.Outcome{}, err
+	}
+	answer := planner.Reply{Position: keyspace.Locate(key), Closer: reply.Closer, Audited: audit, HasRecord: reply.HasRecord}
+	var transfer planner.Transfer
+	e.applyEvent(func(p *planner.Planner) { transfer = p.Answer(task, answer) })
+	return e.sendTransfer(ctx, session, transfer)
+}
+
+// chooseQueryKey returns a key for the first target of task that has one, or nil.
+func (e *Engine) chooseQueryKey(task *planner.Task) (key []byte, audit bool, err error) {
+	for _, target := range task.Targets {
+		for _, keyRange := range []keyspace.Range{{First: target.From, Last: keyspace.FullRange().Last}, {Last: target.From}} {
+			if key, err = findFirstKey(e.config.Store, target.Selection, keyRange); err != nil || key != nil {
+				return key, target.Audit, err
+			}
+		}
+	}
+	if task.QuerySelf {
+		key = []byte(e.config.Planner.Self)
+	}
+	return key, false, nil
+}
+
+// sendTransfer sends transfer and returns what was acknowledged, also after an error.
+func (e *Engine) sendTransfer(ctx context.Context, session transport.Session, transfer planner.Transfer) (outcome planner.Outcome, err error) {
+	renew := !transfer.Due.IsEmpty() && session.CanRenew()
+	all := transfer.Missing
+	if !renew {
+		all = all.Union(transfer.Due)
+	}
+	allKeys := e.newKeySource([]planner.Selection{{Positions: all, UpTo: transfer.Sequence}}, keyspace.Set{})
+	if outcome.All, err = allKeys.announce(ctx, session); err != nil {
+		return outcome, err
+	}
+	newKeys := e.newKeySource(transfer.New, all)
+	if !renew {
+		outcome.New, err = newKeys.announce(ctx, session)
+		return outcome, err
+	}
+	err = session.Renew(ctx, transport.Renewal{
+		Prefixes:     transfer.Due.Cover(transport.MaxRenewalPrefixes),
+		Changes:      newKeys,
+		OpenSnapshot: e.openSnapshot,
+	})
+	if outcome.New = newKeys.getAcknowledged(err == nil); err == nil {
+		outcome.All = outcome.All.Union(transfer.Due)
+		e.Counters.Renewals.Add(1)
+	}
+	return outcome, err
+}
+
+func (e *Engine) openSnapshot() (transport.Snapshot, error) {
+	snapshot, err := e.config.Store.Snapshot()
+	if err != nil {
+		return nil, wrapStoreError(err)
+	}
+	return snapshot, nil
+}
