@@ -4,6 +4,7 @@ package apiclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -85,7 +86,7 @@ func (c *Client) Sync(ctx context.Context, keys keyinput.Stream, options SyncOpt
 				return yield(key, err)
 			})
 		})
-		bodyWriter.CloseWithError(err)
+		bodyWriter.CloseWithError(cmp.Or(err, ctx.Err()))
 	}()
 	path := fmt.Sprintf("/v1/sync?allow_empty=%t&allow_shrink=%t", options.AllowEmpty, options.AllowShrink)
 	result, err := fetchJSON[keysweep.SyncResult](ctx, c, http.MethodPost, path, body)

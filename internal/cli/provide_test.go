@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"io"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"

@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
+	"github.com/multiformats/go-multihash"
 	"github.com/spf13/cobra"
 
 	"github.com/keysweep/keysweep/internal/apiclient"
 	"github.com/keysweep/keysweep/internal/keyinput"
 )
+
+const signalDelay = 200 * time.Millisecond
 
 var syncParameterFlags = strings.NewReplacer("allow_empty=true", "--allow-empty", "allow_shrink=true", "--allow-shrink")
 
@@ -39,7 +43,7 @@ interrupted before the input ends, nothing is removed.
 		}
 		input.allowTruncated = *allowTruncated
 		progress := newProgress(command, input.byteCount, unitBytes)
-		result, err := client.Sync(command.Context(), input.readKeys(progress), options)
+		result, err := client.Sync(command.Context(), delayEndOfInput(input.readKeys(progress)), options)
 		progress.clearLine()
 		if err != nil {
 			return explainSyncError(err)
@@ -48,6 +52,16 @@ interrupted before the input ends, nothing is removed.
 			formatNumber(result.Added), formatNumber(result.Removed), formatNumber(result.Unchanged))
 		return err
 	})
+}
+
+// delayEndOfInput ends keys signalDelay late. Ctrl-C also terminates the producer
+// of a pipe, and the resulting end of file can arrive before the signal has
+// cancelled the request. The node would then take a partial list as complete.
+func delayEndOfInput(keys keyinput.Stream) keyinput.Stream {
+	return func(yield func(multihash.Multihash, error) bool) {
+		keys(yield)
+		time.Sleep(signalDelay)
+	}
 }
 
 // explainSyncError adds to an error about the input the flag that accepts it.

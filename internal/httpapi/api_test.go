@@ -18,7 +18,6 @@ import (
 
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/apitest"
-	"github.com/keysweep/keysweep/internal/keyinput"
 )
 
 type testServer struct {
