@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -21,7 +22,8 @@ const (
 
 // progress reports a command's progress and retries on standard error. The bar is shown only on a terminal.
 type progress struct {
-	*progressbar.ProgressBar
+	mutex        sync.Mutex // ProgressBar.Clear takes no lock.
+	bar          *progressbar.ProgressBar
 	output       io.Writer
 	retryNotices rate.Sometimes
 }
@@ -34,11 +36,12 @@ func newProgress(command *cobra.Command, total int64, unit progressUnit) *progre
 		barOutput = output
 	}
 	return &progress{
-		ProgressBar: progressbar.NewOptions64(total,
+		bar: progressbar.NewOptions64(total,
 			progressbar.OptionSetWriter(barOutput),
 			progressbar.OptionSetDescription(command.Name()),
 			progressbar.OptionShowBytes(unit == unitBytes),
 			progressbar.OptionShowCount(),
+			progressbar.OptionClearOnFinish(),
 			progressbar.OptionSetWidth(20),
 			progressbar.OptionThrottle(100*time.Millisecond),
 			progressbar.OptionSetSpinnerChangeInterval(0),
@@ -55,7 +58,23 @@ func (p *progress) reportRetry(cause error) {
 	})
 }
 
-func (p *progress) clearLine() { _ = p.Clear() }
+// Write counts the bytes of data. It never fails.
+func (p *progress) Write(data []byte) (int, error) {
+	p.addCompleted(len(data))
+	return len(data), nil
+}
+
+func (p *progress) addCompleted(count int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	_ = p.bar.Add(count) // Fails past the total, as when a file grows.
+}
+
+func (p *progress) clearLine() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	_ = p.bar.Clear()
+}
 
 func isTerminal(stream any) bool {
 	file, isFile := stream.(*os.File)

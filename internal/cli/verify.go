@@ -110,7 +110,8 @@ func verifyKeys(ctx context.Context, client *apiclient.Client, keys keyinput.Str
 		mutex.Lock()
 		defer mutex.Unlock()
 		report.addResult(key, verification)
-		return progress.Add(1)
+		progress.addCompleted(1)
+		return nil
 	}
 	return report, visitBatches(ctx, keys, func(batch []multihash.Multihash) error {
 		group, ctx := errgroup.WithContext(ctx)

@@ -67,7 +67,9 @@ func requireResponse(t *testing.T, response testResponse, expectedCode int, expe
 	require.Contains(t, response.body, expectedText)
 }
 
-func newBody(keys []multihash.Multihash) io.Reader { return strings.NewReader(apitest.FormatLines(keys)) }
+func newBody(keys []multihash.Multihash) io.Reader {
+	return strings.NewReader(apitest.FormatLines(keys))
+}
 
 func TestProvideListAndRemove(t *testing.T) {
 	server, keys := startServer(t, &apitest.Node{}, ""), apitest.NewKeys(2)
