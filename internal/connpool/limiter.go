@@ -1,5 +1,6 @@
 // Package connpool owns the connection cap, the dial rate and the bandwidth
-// limit. Limiter enforces them independently of libp2p.
+// limit. Limiter enforces them independently of libp2p. Pool applies them to a
+// libp2p host: it dials, shares, reuses and evicts connections.
 package connpool
 
 import (
@@ -66,18 +67,7 @@ func NewLimiter(limits Limits) *Limiter {
 
 // AcquireConnection waits for a permit under the cap. After a nil result the
 // caller must call ReleaseConnection once.
-func (l *Limiter) AcquireConnection(ctx context.Context) error {
-	if l.TryAcquireConnection() {
-		return nil
-	}
-	l.connectionWaiters.Add(1)
-	defer l.connectionWaiters.Add(-1)
-	if err := l.permits.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	l.addConnections(1)
-	return nil
-}
+func (l *Limiter) AcquireConnection(ctx context.Context) error { return l.acquirePermits(ctx, 1) }
 
 // TryAcquireConnection takes a permit if one is free and nobody waits for it.
 func (l *Limiter) TryAcquireConnection() bool {
@@ -89,9 +79,21 @@ func (l *Limiter) TryAcquireConnection() bool {
 }
 
 // ReleaseConnection returns a permit. The connection must be closed by then.
-func (l *Limiter) ReleaseConnection() {
-	l.addConnections(-1)
-	l.permits.Release(1)
+func (l *Limiter) ReleaseConnection() { l.releasePermits(1) }
+
+func (l *Limiter) acquirePermits(ctx context.Context, count int) error {
+	l.connectionWaiters.Add(1)
+	defer l.connectionWaiters.Add(-1)
+	if err := l.permits.Acquire(ctx, int64(count)); err != nil {
+		return err
+	}
+	l.addConnections(count)
+	return nil
+}
+
+func (l *Limiter) releasePermits(count int) {
+	l.addConnections(-count)
+	l.permits.Release(int64(count))
 }
 
 func (l *Limiter) addConnections(delta int) {
@@ -103,11 +105,13 @@ func (l *Limiter) addConnections(delta int) {
 
 // WaitForDial waits until the dial rate admits one dial, and counts it. The
 // caller already holds a permit and dials at once.
-func (l *Limiter) WaitForDial(ctx context.Context) error {
-	if err := l.dialPacer.waitForTurn(ctx, l.dialSpacing); err != nil {
+func (l *Limiter) WaitForDial(ctx context.Context) error { return l.waitForDials(ctx, 1) }
+
+func (l *Limiter) waitForDials(ctx context.Context, count int) error {
+	if err := l.dialPacer.waitForTurn(ctx, time.Duration(count)*l.dialSpacing); err != nil {
 		return err
 	}
-	l.dials.Add(1)
+	l.dials.Add(uint64(count))
 	return nil
 }
 

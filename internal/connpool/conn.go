@@ -1,0 +1,82 @@
+package connpool
+
+import (
+	"container/list"
+	"sync"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/event"
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/protocol"
+)
+
+// identifyTimeout bounds the wait for identify, which runs beside a connection's first query and normally ends with it.
+const identifyTimeout = 500 * time.Millisecond
+
+// Conn is a pooled connection. It holds one permit, however many users share it.
+type Conn struct {
+	// Conn and dialed are set before settled is closed. Conn stays nil if the dial failed.
+	network.Conn
+	// dialed is false for a connection borrowed from a shared host.
+	dialed  bool
+	settled chan struct{}
+
+	pool           *Pool
+	id             peer.ID
+	identified     chan struct{}
+	markIdentified func()
+
+	// The pool's mutex guards these fields.
+	userCount   int
+	idleElement *list.Element
+	idleTimer   *time.Timer
+}
+
+func newConn(pool *Pool, id peer.ID) *Conn {
+	conn := &Conn{pool: pool, id: id, settled: make(chan struct{}), identified: make(chan struct{})}
+	conn.markIdentified = sync.OnceFunc(func() { close(conn.identified) })
+	return conn
+}
+
+// SupportsProtocol reports whether the peer listed protocolID in identify.
+func (c *Conn) SupportsProtocol(protocolID protocol.ID) bool {
+	c.waitUntilIdentified()
+	supported, err := c.pool.host.Peerstore().FirstSupportedProtocol(c.id, protocolID)
+	return err == nil && supported != ""
+}
+
+func (c *Conn) waitUntilIdentified() {
+	select {
+	case <-c.identified:
+	case <-time.After(identifyTimeout):
+		c.markIdentified()
+	}
+}
+
+// hasFailed reports whether the dial has failed or the connection has closed.
+func (c *Conn) hasFailed() bool {
+	select {
+	case <-c.settled:
+		return c.Conn == nil || c.IsClosed()
+	default:
+		return false
+	}
+}
+
+func (p *Pool) watchIdentifications() {
+	for received := range p.identifications.Out() {
+		var id peer.ID
+		switch outcome := received.(type) {
+		case event.EvtPeerIdentificationCompleted:
+			id = outcome.Peer
+		case event.EvtPeerIdentificationFailed:
+			id = outcome.Peer
+		}
+		p.mutex.Lock()
+		if conn := p.conns[id]; conn != nil {
+			conn.markIdentified()
+		}
+		p.mutex.Unlock()
+	}
+}

@@ -1,0 +1,226 @@
+package connpool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/p2p/net/swarm"
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/keysweep/keysweep/internal/transport"
+)
+
+// staggerDivisor divides DialTimeout into the delay after which a peer's next address is tried in parallel.
+const staggerDivisor = 5
+
+// attempt is the dial of one address.
+type attempt struct {
+	id   peer.ID
+	addr multiaddr.Multiaddr
+	// socketCount is how many sockets the host may open at once for this attempt.
+	socketCount int
+	// commit returns true for the first of a peer's parallel attempts that calls it.
+	commit func() bool
+	// start waits for the dial rate, then calls dial under the dial timeout.
+	start func(dial func(context.Context) (network.Conn, error)) (network.Conn, error)
+}
+
+// outcome is the result of an attempt.
+type outcome struct {
+	addr multiaddr.Multiaddr
+	conn network.Conn
+	err  error
+}
+
+// connectPeer sets conn.Conn to a borrowed or a dialled connection that holds one permit.
+func (p *Pool) connectPeer(ctx context.Context, conn *Conn, target peer.AddrInfo, admitted func(dialing bool)) error {
+	if borrowed := p.findBorrowable(target.ID); borrowed != nil {
+		if err := p.reservePermits(ctx, 1); err != nil {
+			return err
+		}
+		conn.Conn = borrowed
+		conn.markIdentified()
+		admitted(false)
+		return nil
+	}
+	admitOnce := sync.OnceFunc(func() { admitted(true) })
+	addrs, err := p.config.ResolveAddrs(ctx, target)
+	if err != nil {
+		admitOnce()
+		return fmt.Errorf("dial %s: %w", target.ID, err)
+	}
+	winner, failures := p.raceAttempts(ctx, p.planAttempts(target.ID, addrs), admitOnce)
+	switch {
+	case winner.conn != nil:
+		conn.Conn, conn.dialed = winner.conn, true
+		if len(failures) > 0 {
+			p.preferredAddrs.Add(target.ID, winner.addr)
+		}
+		return nil
+	case ctx.Err() != nil:
+		return ctx.Err()
+	default:
+		return fmt.Errorf("dial %s: %w", target.ID, joinFailures(failures))
+	}
+}
+
+func (p *Pool) findBorrowable(id peer.ID) network.Conn {
+	conns := p.driver.listConns(id)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, conn := range conns {
+		if !p.closing[conn] && !conn.IsClosed() && !conn.Stat().Limited {
+			return conn
+		}
+	}
+	return nil
+}
+
+// planAttempts returns attempts that cover addrs, starting with the address that worked last.
+func (p *Pool) planAttempts(id peer.ID, addrs []multiaddr.Multiaddr) []attempt {
+	if preferred, found := p.preferredAddrs.Get(id); found {
+		if index := slices.IndexFunc(addrs, preferred.Equal); index > 0 {
+			addrs = slices.Concat(addrs[index:], addrs[:index])
+		}
+	}
+	var committed atomic.Bool
+	commit := func() bool { return !committed.Swap(true) }
+	implicitAddrs := p.driver.listImplicitAddrs(id)
+	var attempts []attempt
+	for index, addr := range addrs {
+		socketCount := len(implicitAddrs)
+		if !multiaddr.Contains(implicitAddrs, addr) {
+			socketCount++
+		} else if index > 0 {
+			continue // The first attempt covers it.
+		}
+		attempts = append(attempts, attempt{id: id, addr: addr, socketCount: min(socketCount, swarm.DefaultPerPeerRateLimit), commit: commit})
+	}
+	return attempts
+}
+
+// raceAttempts starts each attempt when all earlier ones have failed, or beside
+// them once they are late. It returns when no attempt is running.
+func (p *Pool) raceAttempts(ctx context.Context, attempts []attempt, admitted func()) (winner outcome, failures []outcome) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes, started := make(chan outcome), make(chan struct{})
+	runningCount := 0
+	var late <-chan time.Time
+	startNext := func() {
+		next := attempts[0]
+		attempts, late = attempts[1:], nil
+		runningCount++
+		go func() {
+			conn, err := p.runAttempt(ctx, next, func() { started <- struct{}{} })
+			outcomes <- outcome{next.addr, conn, err}
+		}()
+	}
+	for startNext(); runningCount > 0; {
+		select {
+		case <-started:
+			admitted()
+			late = time.After(p.config.DialTimeout / staggerDivisor)
+		case <-late:
+			if len(attempts) > 0 && ctx.Err() == nil && p.parallelAttempts.TryAcquire(1) {
+				startNext()
+			}
+		case result := <-outcomes:
+			if result.err == nil {
+				winner = result
+				cancel()
+			} else {
+				failures = append(failures, result)
+			}
+			if runningCount--; runningCount > 0 {
+				p.parallelAttempts.Release(1)
+				late = time.After(0)
+			} else if len(attempts) > 0 && ctx.Err() == nil {
+				startNext()
+			}
+		}
+	}
+	return winner, failures
+}
+
+// runAttempt dials under the cap and the dial rate. A returned connection holds one permit.
+func (p *Pool) runAttempt(ctx context.Context, attempt attempt, started func()) (network.Conn, error) {
+	permitCount := min(attempt.socketCount, p.limits.MaxConnections)
+	if err := p.reservePermits(ctx, permitCount); err != nil {
+		return nil, err
+	}
+	attempt.start = func(dial func(context.Context) (network.Conn, error)) (network.Conn, error) {
+		if err := p.waitForDials(ctx, attempt.socketCount); err != nil {
+			return nil, err
+		}
+		started()
+		ctx, cancel := context.WithTimeout(ctx, p.config.DialTimeout)
+		defer cancel()
+		return dial(ctx)
+	}
+	conn, err := p.driver.dialAddr(ctx, attempt)
+	if err == nil {
+		permitCount--
+	}
+	p.addDemand(-permitCount)
+	p.releasePermits(permitCount)
+	return conn, err
+}
+
+// reservePermits takes count permits, evicting idle connections if necessary.
+func (p *Pool) reservePermits(ctx context.Context, count int) error {
+	p.addDemand(count)
+	err := p.acquirePermits(ctx, count)
+	if err != nil {
+		p.addDemand(-count)
+	}
+	return err
+}
+
+// joinFailures wraps transport.ErrLocal unless the failures show that the peer is unreachable.
+func joinFailures(failures []outcome) error {
+	var joined error
+	anyLocal, allFiltered := false, true
+	for _, failure := range failures {
+		joined = errors.Join(joined, fmt.Errorf("%s: %w", failure.addr, failure.err))
+		anyLocal = anyLocal || failure.isLocal()
+		allFiltered = allFiltered && errors.Is(failure.err, swarm.ErrNoGoodAddresses) && errors.Is(failure.err, swarm.ErrDialRefusedBlackHole)
+	}
+	if anyLocal || allFiltered {
+		return fmt.Errorf("%w: %w", transport.ErrLocal, joined)
+	}
+	return joined
+}
+
+// isLocal reports whether the attempt failed before it sent a packet.
+func (o outcome) isLocal() bool {
+	causes := []error{
+		network.ErrResourceLimitExceeded, swarm.ErrDialBackoff, swarm.ErrSwarmClosed,
+		syscall.EMFILE, syscall.ENFILE, syscall.ENOBUFS, syscall.ENOMEM, syscall.EADDRINUSE,
+	}
+	// Many nodes never have an IPv6 route, so its absence does not mean that the node is offline.
+	if o.addr[0].Code() == multiaddr.P_IP4 {
+		causes = append(causes, syscall.ENETUNREACH, syscall.ENETDOWN, syscall.EADDRNOTAVAIL)
+	}
+	err := o.err
+	// On a shared host the error also covers the implicit addresses, which may be of the other family.
+	if dialErr, isDialErr := errors.AsType[*swarm.DialError](err); isDialErr {
+		for _, failure := range dialErr.DialErrors {
+			if failure.Address.Equal(o.addr) {
+				err = failure.Cause
+			}
+		}
+	}
+	// The resource manager's per-IP refusals have no sentinel error.
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) }) ||
+		err.Error() == "rate limit exceeded" || strings.HasPrefix(err.Error(), "connections per ip limit exceeded")
+}

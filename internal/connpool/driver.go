@@ -1,0 +1,131 @@
+package connpool
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/p2p/net/swarm"
+	"github.com/multiformats/go-multiaddr"
+	"golang.org/x/sync/semaphore"
+)
+
+// DedicatedHost is a host that only the pool dials on, and that counts inbound
+// and outbound sockets against one cap.
+type DedicatedHost interface {
+	// MaxOutbound returns the cap less the room reserved for inbound connections.
+	MaxOutbound() int
+	// CountConnections returns the current and the highest number of reserved sockets.
+	CountConnections() (current, peak int)
+	// ReserveSocket waits for room under the cap.
+	ReserveSocket(ctx context.Context) error
+	// ReleaseSocket returns the room of a closed socket.
+	ReleaseSocket()
+	// DialAddr connects to one address, and leaves no socket open if it fails.
+	// It calls commit after the handshake, and fails if that returns false.
+	DialAddr(ctx context.Context, id peer.ID, addr multiaddr.Multiaddr, commit func() bool) (network.Conn, error)
+}
+
+// driver is what differs between a dedicated and a shared host.
+type driver interface {
+	// listConns returns the host's connections that the pool may borrow.
+	listConns(id peer.ID) []network.Conn
+	// listImplicitAddrs returns the addresses that the host adds to every dial of the peer.
+	listImplicitAddrs(id peer.ID) []multiaddr.Multiaddr
+	// dialAddr waits until the host can dial at once, calls attempt.start, and dials.
+	dialAddr(ctx context.Context, attempt attempt) (network.Conn, error)
+	// closeConn gives up a connection that dialAddr returned.
+	closeConn(conn *Conn)
+}
+
+type dedicatedDriver struct{ host DedicatedHost }
+
+func (dedicatedDriver) listConns(peer.ID) []network.Conn                { return nil }
+func (dedicatedDriver) listImplicitAddrs(peer.ID) []multiaddr.Multiaddr { return nil }
+
+func (d dedicatedDriver) dialAddr(ctx context.Context, attempt attempt) (network.Conn, error) {
+	if err := d.host.ReserveSocket(ctx); err != nil {
+		return nil, err
+	}
+	conn, err := attempt.start(func(ctx context.Context) (network.Conn, error) {
+		return d.host.DialAddr(ctx, attempt.id, attempt.addr, attempt.commit)
+	})
+	if err != nil {
+		d.host.ReleaseSocket()
+	}
+	return conn, err
+}
+
+func (d dedicatedDriver) closeConn(conn *Conn) {
+	_ = conn.Close()
+	d.host.ReleaseSocket()
+}
+
+const (
+	// maxSharedDials leaves half of the swarm's concurrent dials to the host's
+	// other users, so that no dial of the pool times out in the swarm's queue.
+	maxSharedDials = swarm.ConcurrentFdDials / 2
+	// dialAddrTTL differs from every standard TTL, so that the pool removes only the address that it added.
+	dialAddrTTL = 2*time.Minute - time.Millisecond
+	// cancelDelay is the time allowed for the swarm to close abandoned sockets, which it does not report.
+	cancelDelay = 20 * time.Millisecond
+	// connTag and connTagWeight make the host's connection manager trim pooled connections last.
+	connTag       = "keysweep"
+	connTagWeight = 20
+)
+
+type sharedDriver struct {
+	host  host.Host
+	dials *semaphore.Weighted
+}
+
+func newSharedDriver(h host.Host) sharedDriver {
+	return sharedDriver{host: h, dials: semaphore.NewWeighted(maxSharedDials)}
+}
+
+func (d sharedDriver) listConns(id peer.ID) []network.Conn { return d.host.Network().ConnsToPeer(id) }
+
+func (d sharedDriver) listImplicitAddrs(id peer.ID) []multiaddr.Multiaddr {
+	return d.host.Peerstore().Addrs(id)
+}
+
+func (d sharedDriver) dialAddr(ctx context.Context, attempt attempt) (network.Conn, error) {
+	if err := d.dials.Acquire(ctx, int64(attempt.socketCount)); err != nil {
+		return nil, err
+	}
+	defer d.dials.Release(int64(attempt.socketCount))
+	return attempt.start(func(ctx context.Context) (network.Conn, error) {
+		d.host.Peerstore().AddAddr(attempt.id, attempt.addr, dialAddrTTL)
+		defer d.host.Peerstore().UpdateAddrs(attempt.id, dialAddrTTL, 0)
+		conn, err := d.host.Network().DialPeer(network.WithForceDirectDial(ctx, "skip backoff"), attempt.id)
+		if ctx.Err() != nil || attempt.socketCount > 1 {
+			time.Sleep(cancelDelay)
+		}
+		if err == nil {
+			d.host.ConnManager().TagPeer(attempt.id, connTag, connTagWeight)
+		}
+		return conn, err
+	})
+}
+
+func (d sharedDriver) closeConn(conn *Conn) {
+	d.host.ConnManager().UntagPeer(conn.id, connTag)
+	conn.waitUntilIdentified()
+	// The swarm answers a dial with an inbound connection if that arrives first.
+	if conn.Stat().Direction == network.DirOutbound && !d.host.ConnManager().IsProtected(conn.id, "") &&
+		!slices.ContainsFunc(conn.GetStreams(), isApplicationStream) {
+		_ = conn.Close()
+	}
+}
+
+// isApplicationStream is false for identify, and for an inbound stream that has not negotiated a protocol.
+func isApplicationStream(stream network.Stream) bool {
+	if stream.Protocol() == "" {
+		return stream.Stat().Direction == network.DirOutbound
+	}
+	return !strings.HasPrefix(string(stream.Protocol()), "/ipfs/id/")
+}

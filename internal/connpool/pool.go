@@ -1,0 +1,259 @@
+package connpool
+
+import (
+	"container/list"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/libp2p/go-libp2p/core/event"
+	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multiaddr"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/keysweep/keysweep/internal/transport"
+)
+
+const (
+	// idleTimeout is how long an unused connection stays open for the next session.
+	idleTimeout = 5 * time.Second
+	// maxPreferredAddrs bounds the peers whose last working address is remembered.
+	maxPreferredAddrs = 1 << 15
+)
+
+// Config configures a Pool.
+type Config struct {
+	Limits
+	// DialTimeout bounds the attempt on one address.
+	DialTimeout time.Duration
+	// ResolveAddrs returns the IP addresses to try for target, best first: at least one, or an error.
+	ResolveAddrs func(ctx context.Context, target peer.AddrInfo) ([]multiaddr.Multiaddr, error)
+}
+
+// Pool holds at most one connection per peer. It is safe for concurrent use.
+type Pool struct {
+	*Limiter
+	config Config
+	host   host.Host
+	driver driver
+	// parallelAttempts bounds the attempts that run beside an earlier attempt on the same peer.
+	parallelAttempts *semaphore.Weighted
+	preferredAddrs   *lru.Cache[peer.ID, multiaddr.Multiaddr]
+	notifiee         network.Notifiee
+	identifications  event.Subscription
+	goroutines       sync.WaitGroup
+
+	mutex sync.Mutex
+	conns map[peer.ID]*Conn
+	// idle lists the connections without users, least recently used first.
+	idle     list.List
+	retained map[peer.ID]bool
+	// closing marks the connections that the host still lists and the pool is closing.
+	closing map[network.Conn]bool
+	// demand counts the permits that are held or awaited, less those of connections being closed.
+	demand int
+}
+
+// NewPool returns a pool on h, which is either a DedicatedHost or shared with other users.
+func NewPool(h host.Host, config Config) (*Pool, error) {
+	identifications, err := h.EventBus().Subscribe([]any{new(event.EvtPeerIdentificationCompleted), new(event.EvtPeerIdentificationFailed)})
+	if err != nil {
+		return nil, fmt.Errorf("subscribe to identify events: %w", err)
+	}
+	p := &Pool{config: config, host: h, identifications: identifications, conns: map[peer.ID]*Conn{}, closing: map[network.Conn]bool{}}
+	limits := config.Limits
+	if dedicated, isDedicated := h.(DedicatedHost); isDedicated {
+		limits.MaxConnections = min(limits.MaxConnections, dedicated.MaxOutbound())
+		p.driver = dedicatedDriver{dedicated}
+		p.parallelAttempts = semaphore.NewWeighted(int64(limits.MaxConnections / 4))
+	} else {
+		p.driver = newSharedDriver(h)
+		// The swarm merges overlapping dials of a peer, and their sockets would outlive their permits.
+		p.parallelAttempts = semaphore.NewWeighted(0)
+	}
+	p.Limiter = NewLimiter(limits)
+	p.preferredAddrs, _ = lru.New[peer.ID, multiaddr.Multiaddr](maxPreferredAddrs) // Fails only for a size below 1.
+	p.notifiee = &network.NotifyBundle{DisconnectedF: p.handleDisconnect}
+	h.Network().Notify(p.notifiee)
+	p.goroutines.Go(p.watchIdentifications)
+	return p, nil
+}
+
+// Acquire returns a connection to target, which the caller releases. It calls
+// admitted once, when the limits allow the first dial or an open connection is taken.
+func (p *Pool) Acquire(ctx context.Context, target peer.AddrInfo, admitted func(dialing bool)) (*Conn, error) {
+	for ctx.Err() == nil {
+		conn, created := p.joinConn(target.ID)
+		if created {
+			err := p.connectPeer(ctx, conn, target, admitted)
+			close(conn.settled)
+			if err != nil {
+				conn.Release()
+				return nil, err
+			}
+			return conn, nil
+		}
+		select {
+		case <-conn.settled:
+			if !conn.hasFailed() {
+				admitted(false)
+				return conn, nil
+			}
+		case <-ctx.Done():
+		}
+		conn.Release()
+	}
+	return nil, ctx.Err()
+}
+
+// joinConn adds a user to the peer's connection. If created is true, the caller must connect it.
+func (p *Pool) joinConn(id peer.ID) (conn *Conn, created bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.dropIfFailed(id)
+	conn = p.conns[id]
+	if created = conn == nil; created {
+		conn = newConn(p, id)
+		p.conns[id] = conn
+	}
+	p.removeIdle(conn)
+	conn.userCount++
+	return conn, created
+}
+
+// Release ends the caller's use of the connection.
+func (c *Conn) Release() {
+	p := c.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if c.userCount--; c.userCount > 0 {
+		return
+	}
+	if !c.dialed || c.hasFailed() {
+		p.disposeConn(c)
+		return
+	}
+	element := p.idle.PushBack(c)
+	c.idleElement = element
+	c.idleTimer = time.AfterFunc(idleTimeout, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if c.idleElement == element && !p.retained[c.id] {
+			p.disposeConn(c)
+		}
+	})
+	p.evictExcess()
+}
+
+// Retain replaces the set of peers whose connections have no idle timeout and are evicted last.
+func (p *Pool) Retain(peers []peer.ID) {
+	if p.config.MaxConnections == 1 {
+		return // The only permit must become free for inbound connections.
+	}
+	retained := make(map[peer.ID]bool, len(peers))
+	for _, id := range peers {
+		retained[id] = true
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for id := range p.retained {
+		if conn := p.conns[id]; !retained[id] && conn != nil && conn.idleElement != nil {
+			conn.idleTimer.Reset(idleTimeout)
+		}
+	}
+	p.retained = retained
+}
+
+// Usage returns the counters. On a DedicatedHost they include inbound connections.
+func (p *Pool) Usage() transport.Usage {
+	usage := p.Limiter.Usage()
+	if dedicated, isDedicated := p.host.(DedicatedHost); isDedicated {
+		usage.Connections, usage.PeakConnections = dedicated.CountConnections()
+	}
+	return usage
+}
+
+// Close closes the connections that the pool opened. All must have been released.
+func (p *Pool) Close() error {
+	p.host.Network().StopNotify(p.notifiee)
+	p.mutex.Lock()
+	for p.idle.Len() > 0 {
+		p.disposeConn(p.idle.Front().Value.(*Conn))
+	}
+	p.mutex.Unlock()
+	defer p.goroutines.Wait()
+	return p.identifications.Close()
+}
+
+func (p *Pool) handleDisconnect(_ network.Network, closed network.Conn) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.dropIfFailed(closed.RemotePeer())
+}
+
+// addDemand changes demand by delta, and evicts idle connections to make room for it.
+func (p *Pool) addDemand(delta int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.demand += delta
+	p.evictExcess()
+}
+
+// The methods below require p.mutex.
+
+// dropIfFailed unlists the peer's connection if it is unusable. Its last user disposes of it.
+func (p *Pool) dropIfFailed(id peer.ID) {
+	if conn := p.conns[id]; conn != nil && conn.hasFailed() {
+		delete(p.conns, id)
+		if conn.userCount == 0 {
+			p.disposeConn(conn)
+		}
+	}
+}
+
+func (p *Pool) evictExcess() {
+	for p.demand > p.limits.MaxConnections && p.idle.Len() > 0 {
+		victim := p.idle.Front()
+		for element := victim; element != nil; element = element.Next() {
+			if !p.retained[element.Value.(*Conn).id] {
+				victim = element
+				break
+			}
+		}
+		p.disposeConn(victim.Value.(*Conn))
+	}
+}
+
+func (p *Pool) removeIdle(conn *Conn) {
+	if conn.idleElement != nil {
+		p.idle.Remove(conn.idleElement)
+		conn.idleElement = nil
+		conn.idleTimer.Stop()
+	}
+}
+
+// disposeConn removes a connection without users. Its permit is returned only after it is closed.
+func (p *Pool) disposeConn(conn *Conn) {
+	p.removeIdle(conn)
+	if p.conns[conn.id] == conn {
+		delete(p.conns, conn.id)
+	}
+	if conn.Conn == nil {
+		return
+	}
+	p.demand--
+	p.closing[conn.Conn] = conn.dialed
+	p.goroutines.Go(func() {
+		if conn.dialed {
+			p.driver.closeConn(conn)
+		}
+		p.mutex.Lock()
+		delete(p.closing, conn.Conn)
+		p.mutex.Unlock()
+		p.ReleaseConnection()
+	})
+}

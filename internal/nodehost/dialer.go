@@ -1,0 +1,106 @@
+package nodehost
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/peerstore"
+	"github.com/libp2p/go-libp2p/core/transport"
+	"github.com/libp2p/go-libp2p/p2p/net/swarm"
+	libp2pquic "github.com/libp2p/go-libp2p/p2p/transport/quic"
+	"github.com/libp2p/go-libp2p/p2p/transport/quicreuse"
+	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
+	"github.com/multiformats/go-multiaddr"
+)
+
+var errUnmanagedDial = errors.New("this host dials only through DialAddr")
+
+// dialer connects outside libp2p's swarm, and then hands the connection over.
+// The swarm's own dials queue behind one another, back off, try addresses in
+// parallel and outlive their caller, so their sockets cannot be counted.
+type dialer struct {
+	gate           *gate
+	connectTimeout time.Duration
+	quicManager    *quicreuse.ConnManager
+	// established maps a peer.ID to the transport.CapableConn that the swarm is about to take.
+	established sync.Map
+}
+
+// DialAddr connects to one address. If it fails, its socket is closed by the
+// time it returns. Calls for one peer may overlap; commit is called after the
+// handshake and must return true for at most one of them.
+func (h *nodeHost) DialAddr(ctx context.Context, id peer.ID, addr multiaddr.Multiaddr, commit func() bool) (network.Conn, error) {
+	selected, supported := h.Network().(*swarm.Swarm).TransportForDialing(addr).(interface{ unwrapTransport() transport.Transport })
+	if !supported {
+		return nil, swarm.ErrNoTransport
+	}
+	established, err := selected.unwrapTransport().Dial(ctx, addr, id)
+	if err != nil {
+		return nil, err
+	}
+	if !commit() {
+		return nil, errors.Join(context.Canceled, established.Close())
+	}
+	// The swarm would prefer an existing inbound connection, which may be evicted at any time.
+	_ = h.Network().ClosePeer(id)
+	h.dialer.established.Store(id, established)
+	// With this TTL the address survives identify's cleanup after an earlier connection.
+	h.Peerstore().ClearAddrs(id)
+	h.Peerstore().AddAddr(id, addr, peerstore.PermanentAddrTTL)
+	defer h.Peerstore().ClearAddrs(id)
+	conn, err := h.Network().DialPeer(network.WithForceDirectDial(context.WithoutCancel(ctx), "skip backoff"), id)
+	if h.dialer.established.CompareAndDelete(id, established) {
+		_ = established.Close()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("register connection: %w", err)
+	}
+	return conn, nil
+}
+
+// handoverTransport answers the swarm's dial with the connection that DialAddr established.
+type handoverTransport struct {
+	transport.Transport
+	dialer *dialer
+}
+
+func (t *handoverTransport) unwrapTransport() transport.Transport { return t.Transport }
+
+func (t *handoverTransport) Dial(_ context.Context, _ multiaddr.Multiaddr, id peer.ID) (transport.CapableConn, error) {
+	conn, found := t.dialer.established.LoadAndDelete(id)
+	if !found {
+		return nil, errUnmanagedDial
+	}
+	return conn.(transport.CapableConn), nil
+}
+
+func (d *dialer) newQUICTransport(key crypto.PrivKey, manager *quicreuse.ConnManager) (*handoverTransport, error) {
+	d.quicManager = manager
+	inner, err := libp2pquic.NewTransport(key, manager, nil, nil, nil)
+	return &handoverTransport{Transport: inner, dialer: d}, err
+}
+
+// tcpTransport is a handoverTransport that listens through the gate.
+type tcpTransport struct {
+	handoverTransport
+	upgrader transport.Upgrader
+}
+
+func (d *dialer) newTCPTransport(upgrader transport.Upgrader) (*tcpTransport, error) {
+	inner, err := tcp.NewTCPTransport(upgrader, nil, nil, tcp.DisableReuseport(), tcp.WithConnectionTimeout(d.connectTimeout))
+	return &tcpTransport{handoverTransport{Transport: inner, dialer: d}, upgrader}, err
+}
+
+func (t *tcpTransport) Listen(addr multiaddr.Multiaddr) (transport.Listener, error) {
+	listener, err := t.dialer.gate.listenTCP(addr)
+	if err != nil {
+		return nil, err
+	}
+	return t.upgrader.UpgradeGatedMaListener(t, t.upgrader.GateMaListener(listener)), nil
+}

@@ -1,0 +1,128 @@
+// Package nodehost builds the daemon's libp2p host. The host speaks TCP and
+// QUIC, counts every socket against the connection cap, and dials only through
+// DialAddr.
+package nodehost
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/libp2p/go-libp2p"
+	"github.com/libp2p/go-libp2p/core/connmgr"
+	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/p2p/host/peerstore/pstoremem"
+	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
+	"github.com/libp2p/go-libp2p/p2p/security/noise"
+	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
+	"github.com/libp2p/go-libp2p/p2p/transport/quicreuse"
+	"github.com/multiformats/go-multiaddr"
+)
+
+// maxIncomingStreams bounds the streams that a peer opens on one TCP connection. The host serves only identify and ping.
+const maxIncomingStreams = 16
+
+// Config configures the host.
+type Config struct {
+	Identity    crypto.PrivKey
+	ListenAddrs []multiaddr.Multiaddr
+	// AnnounceAddrs, less the HTTP addresses, replaces the listen addresses in identify.
+	AnnounceAddrs []multiaddr.Multiaddr
+	// MaxConnections caps inbound and outbound connections together, handshakes included.
+	MaxConnections int
+	// DialTimeout bounds a TCP connect.
+	DialTimeout time.Duration
+}
+
+// nodeHost implements connpool.DedicatedHost.
+type nodeHost struct {
+	host.Host
+	*gate
+	dialer    *dialer
+	closeOnce sync.Once
+}
+
+// New returns a listening host that implements connpool.DedicatedHost. Its Connect method cannot dial.
+func New(config Config) (host.Host, error) {
+	if config.MaxConnections < 1 {
+		return nil, fmt.Errorf("create host: MaxConnections is %d, must be at least 1", config.MaxConnections)
+	}
+	// The announcer's peer table keeps addresses, so the peerstore keeps none of a disconnected peer.
+	peers, err := pstoremem.NewPeerstore(pstoremem.WithMaxAddresses(0))
+	if err != nil {
+		return nil, fmt.Errorf("create peerstore: %w", err)
+	}
+	muxer := *yamux.DefaultTransport
+	muxer.MaxIncomingStreams = maxIncomingStreams
+	muxer.MaxStreamWindowSize = muxer.InitialStreamWindowSize
+	h := &nodeHost{gate: newGate(config.MaxConnections)}
+	h.dialer = &dialer{gate: h.gate, connectTimeout: config.DialTimeout}
+	h.Host, err = libp2p.New(
+		libp2p.Identity(config.Identity),
+		libp2p.UserAgent("keysweep"),
+		libp2p.Peerstore(peers),
+		libp2p.NoListenAddrs,
+		libp2p.AddrsFactory(newAddrsFactory(config.AnnounceAddrs)),
+		libp2p.Transport(h.dialer.newTCPTransport),
+		libp2p.Transport(h.dialer.newQUICTransport),
+		libp2p.QUICReuse(quicreuse.NewConnManager,
+			quicreuse.ConnContext(h.admitQUIC),
+			// A packet with a forged source address must not take a permit.
+			quicreuse.VerifySourceAddress(func(net.Addr) bool { return true })),
+		libp2p.Security(noise.ID, noise.New),
+		libp2p.Security(libp2ptls.ID, libp2ptls.New),
+		libp2p.Muxer(yamux.ID, &muxer),
+		libp2p.ResourceManager(&network.NullResourceManager{}),
+		libp2p.ConnectionManager(connmgr.NullConnMgr{}),
+		libp2p.UDPBlackHoleSuccessCounter(nil),
+		libp2p.IPv6BlackHoleSuccessCounter(nil),
+		libp2p.DisableRelay(),
+		libp2p.DisableMetrics(),
+	)
+	if err != nil {
+		return nil, fmt.Errorf("create host: %w", err)
+	}
+	h.Network().Notify(&network.NotifyBundle{ConnectedF: h.watchQUIC})
+	// One call per address, because Listen succeeds if any of its addresses does.
+	for _, addr := range config.ListenAddrs {
+		if err := h.Network().Listen(addr); err != nil {
+			_ = h.Close()
+			return nil, fmt.Errorf("listen on %s: %w", addr, err)
+		}
+	}
+	return h, nil
+}
+
+// Close closes the listeners and all connections.
+func (h *nodeHost) Close() (err error) {
+	h.closeOnce.Do(func() {
+		h.stopAdmission()
+		err = errors.Join(h.Host.Close(), h.dialer.quicManager.Close())
+		h.watchers.Wait()
+	})
+	return err
+}
+
+// newAddrsFactory selects the addresses for identify. A peer forgets those 15
+// minutes after a disconnect, even if a record also carried them, so a
+// gateway's HTTP address is never among them.
+func newAddrsFactory(announceAddrs []multiaddr.Multiaddr) func([]multiaddr.Multiaddr) []multiaddr.Multiaddr {
+	identifyAddrs := slices.DeleteFunc(slices.Clone(announceAddrs), isHTTPAddr)
+	return func(listenAddrs []multiaddr.Multiaddr) []multiaddr.Multiaddr {
+		if len(identifyAddrs) == 0 {
+			return listenAddrs
+		}
+		return slices.Clone(identifyAddrs)
+	}
+}
+
+func isHTTPAddr(addr multiaddr.Multiaddr) bool {
+	return slices.ContainsFunc(addr, func(component multiaddr.Component) bool {
+		return component.Code() == multiaddr.P_HTTP || component.Code() == multiaddr.P_HTTPS
+	})
+}

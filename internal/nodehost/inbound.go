@@ -1,0 +1,129 @@
+package nodehost
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/multiformats/go-multiaddr"
+	manet "github.com/multiformats/go-multiaddr/net"
+	"github.com/quic-go/quic-go"
+	"golang.org/x/sys/unix"
+)
+
+// gatedListener accepts a socket only when it holds a permit for it. It takes
+// the permit only once a connection is pending, so an idle listener holds none.
+type gatedListener struct {
+	net.Listener
+	// file duplicates the listener's descriptor, because a net.Listener cannot wait without accepting.
+	file      *os.File
+	gate      *gate
+	closeOnce func() error
+}
+
+func (g *gate) listenTCP(addr multiaddr.Multiaddr) (manet.Listener, error) {
+	networkName, address, err := manet.DialArgs(addr)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen(networkName, address)
+	if err != nil {
+		return nil, err
+	}
+	file, err := listener.(*net.TCPListener).File()
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	closeOnce := sync.OnceValue(func() error { return errors.Join(file.Close(), listener.Close()) })
+	return manet.WrapNetListener(&gatedListener{Listener: listener, file: file, gate: g, closeOnce: closeOnce})
+}
+
+func (l *gatedListener) Accept() (net.Conn, error) {
+	// Both waits fail only at shutdown, which libp2p recognizes by net.ErrClosed.
+	if l.waitUntilPending() != nil {
+		return nil, net.ErrClosed
+	}
+	lifetime, release, err := l.gate.reserveInbound(l.gate.admission)
+	if err != nil {
+		return nil, net.ErrClosed
+	}
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		release()
+		return nil, err
+	}
+	conn := &inboundConn{Conn: socket, release: release}
+	l.gate.offerForEviction(lifetime, conn, conn.hasReceived.Load)
+	return conn, nil
+}
+
+// waitUntilPending returns when the kernel's accept queue is not empty.
+func (l *gatedListener) waitUntilPending() error {
+	raw, err := l.file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return raw.Read(func(descriptor uintptr) bool {
+		for {
+			readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0)
+			if !errors.Is(err, unix.EINTR) {
+				return readyCount != 0
+			}
+		}
+	})
+}
+
+func (l *gatedListener) Close() error { return l.closeOnce() }
+
+// inboundConn returns its permit when it is closed.
+type inboundConn struct {
+	net.Conn
+	release     func()
+	closeOnce   sync.Once
+	hasReceived atomic.Bool
+}
+
+func (c *inboundConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	c.hasReceived.Store(true)
+	return count, err
+}
+
+func (c *inboundConn) Close() (err error) {
+	c.closeOnce.Do(func() {
+		err = c.Conn.Close()
+		c.release()
+	})
+	return err
+}
+
+// lifetimeKey is the context key under which admitQUIC passes a permit's lifetime to watchQUIC.
+type lifetimeKey struct{}
+
+// admitQUIC takes a permit before an inbound QUIC handshake. ctx ends with the
+// connection. The wait delays only other inbound handshakes.
+func (g *gate) admitQUIC(ctx context.Context, _ *quic.ClientInfo) (context.Context, error) {
+	wait, cancel := context.WithTimeout(g.admission, 2*inboundGrace)
+	defer cancel()
+	lifetime, release, err := g.reserveInbound(wait)
+	if err != nil {
+		return ctx, err
+	}
+	context.AfterFunc(ctx, release)
+	return context.WithValue(ctx, lifetimeKey{}, lifetime), nil
+}
+
+// watchQUIC makes an inbound QUIC connection evictable. Until then QUIC's handshake timeout bounds it.
+func (g *gate) watchQUIC(_ network.Network, conn network.Conn) {
+	var quicConn *quic.Conn
+	if !conn.As(&quicConn) {
+		return
+	}
+	if lifetime, inbound := quicConn.Context().Value(lifetimeKey{}).(context.Context); inbound {
+		g.offerForEviction(lifetime, conn, func() bool { return true })
+	}
+}

@@ -1,0 +1,110 @@
+package wire
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/libp2p/go-libp2p/core/protocol"
+	"github.com/multiformats/go-multistream"
+
+	"github.com/keysweep/keysweep/internal/batch"
+	"github.com/keysweep/keysweep/internal/transport"
+)
+
+var errNoAddress = fmt.Errorf("%w: the node has no address to announce", transport.ErrLocal)
+
+func (s *session) Announce(ctx context.Context, source transport.KeySource) error {
+	return s.runTransfer(ctx, source, func(template *recordTemplate, source *resumableSource) error {
+		if s.CanRenew() {
+			err := s.runBatchClient(template, func(client *batch.Client) error { return client.Announce(ctx, source) })
+			if !s.profile.refusesBatch {
+				return err
+			}
+		}
+		return (&transfer{session: s, template: template, source: source}).sendAll()
+	})
+}
+
+func (s *session) CanRenew() bool {
+	s.profile.hasBatch = !s.profile.refusesBatch && s.conn.SupportsProtocol(batch.ProtocolID)
+	return s.profile.hasBatch
+}
+
+func (s *session) Renew(ctx context.Context, renewal transport.Renewal) error {
+	return s.runTransfer(ctx, renewal.Changes, func(template *recordTemplate, source *resumableSource) error {
+		renewal.Changes = source
+		return s.runBatchClient(template, func(client *batch.Client) error { return client.Renew(ctx, renewal) })
+	})
+}
+
+// runTransfer calls send once per connection, each time with the keys that are not acknowledged yet.
+func (s *session) runTransfer(ctx context.Context, keys transport.KeySource, send func(*recordTemplate, *resumableSource) error) error {
+	template := s.network.getTemplate()
+	if len(template.addrs) == 0 {
+		return errNoAddress
+	}
+	source := &resumableSource{keys: keys, session: s}
+	return s.runCall(ctx, "transfer to", func() error {
+		source.origin = source.acknowledged
+		return send(template, source)
+	})
+}
+
+// prepareBatchStream negotiates a known batch peer's stream beside the opening query, which saves a round trip.
+func (s *session) prepareBatchStream() {
+	if !s.profile.hasBatch || s.batchStream != nil {
+		return
+	}
+	// runBatchClient reports any failure, if the session gets that far.
+	if s.batchStream, _ = s.openStream(batch.ProtocolID); s.batchStream != nil {
+		_ = s.batchStream.startNegotiation()
+	}
+}
+
+func (s *session) runBatchClient(template *recordTemplate, use func(*batch.Client) error) (err error) {
+	opened := s.batchStream
+	s.batchStream = nil
+	if opened == nil {
+		if opened, err = s.openStream(batch.ProtocolID); err != nil {
+			return err
+		}
+	}
+	defer func() { opened.closeWithError(err) }()
+	if err := opened.waitUntilAccepted(); err != nil {
+		if isUnsupportedProtocol(err) {
+			s.profile.hasBatch, s.profile.refusesBatch = false, true
+			return fmt.Errorf("%w: %w", transport.ErrLocal, err) // The peer is live, and the next session uses the stock protocol.
+		}
+		return err
+	}
+	return use(batch.NewClient(opened, template.addrs, s.network.config.RPCTimeout))
+}
+
+func isUnsupportedProtocol(err error) bool {
+	return errors.Is(err, multistream.ErrNotSupported[protocol.ID]{})
+}
+
+// resumableSource is a transport.KeySource that starts after origin and tracks acknowledgements.
+type resumableSource struct {
+	keys                 transport.KeySource
+	session              *session
+	origin, acknowledged []byte
+}
+
+func (r *resumableSource) ReadKeys(after []byte, limit int) ([][]byte, error) {
+	if after == nil {
+		after = r.origin
+	}
+	keys, err := r.keys.ReadKeys(after, limit)
+	if err != nil {
+		return nil, fmt.Errorf("%w: read keys: %w", transport.ErrLocal, err)
+	}
+	return keys, nil
+}
+
+func (r *resumableSource) Acknowledge(last []byte, recordCount int) {
+	r.acknowledged = last
+	r.session.mayRedial = true
+	r.keys.Acknowledge(last, recordCount)
+}

@@ -1,0 +1,89 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"time"
+
+	pb "github.com/libp2p/go-libp2p-kad-dht/pb"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multiaddr"
+	"github.com/multiformats/go-multihash"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// The field numbers of pb.Message and pb.Message_Peer.
+const (
+	typeField          protowire.Number = 1
+	keyField           protowire.Number = 2
+	closerPeersField   protowire.Number = 8
+	providerPeersField protowire.Number = 9
+	peerIDField        protowire.Number = 1
+	peerAddrsField     protowire.Number = 2
+)
+
+const (
+	addProvider  = pb.Message_ADD_PROVIDER
+	getProviders = pb.Message_GET_PROVIDERS
+	findNode     = pb.Message_FIND_NODE
+
+	// sha256KeyLength is the length of a sha2-256 multihash.
+	sha256KeyLength = 2 + sha256.Size
+	// maxRecordSize is the size at which Go peers drop addresses. Rust peers refuse frames of twice this size.
+	maxRecordSize = 8 << 10
+)
+
+// isSHA256Key reports whether key is of the one kind that every implementation accepts.
+func isSHA256Key(key []byte) bool {
+	return len(key) == sha256KeyLength && key[0] == multihash.SHA2_256
+}
+
+// recordTemplate is an ADD_PROVIDER frame without its key. It is immutable.
+type recordTemplate struct {
+	addrs     []multiaddr.Multiaddr
+	createdAt time.Time
+	// header precedes a key of sha256KeyLength bytes, and trailer follows any key.
+	header, trailer []byte
+	// recordSize is the size of the frame for a key of sha256KeyLength bytes.
+	recordSize int
+}
+
+func newRecordTemplate(provider peer.ID, addrs []multiaddr.Multiaddr) *recordTemplate {
+	entry := appendBytesField(nil, peerIDField, []byte(provider))
+	for _, addr := range addrs {
+		entry = appendBytesField(entry, peerAddrsField, addr.Bytes())
+	}
+	trailer := appendBytesField(nil, providerPeersField, entry)
+	header := appendHeader(nil, addProvider, sha256KeyLength, len(trailer))
+	return &recordTemplate{
+		addrs: addrs, createdAt: time.Now(), header: header, trailer: trailer,
+		recordSize: len(header) + sha256KeyLength + len(trailer),
+	}
+}
+
+// appendRecord appends the frame for key.
+func (t *recordTemplate) appendRecord(buffer, key []byte) []byte {
+	if len(key) == sha256KeyLength {
+		buffer = append(buffer, t.header...)
+	} else {
+		buffer = appendHeader(buffer, addProvider, len(key), len(t.trailer))
+	}
+	return append(append(buffer, key...), t.trailer...)
+}
+
+func encodeQuery(messageType pb.Message_MessageType, key []byte) []byte {
+	return append(appendHeader(nil, messageType, len(key), 0), key...)
+}
+
+// appendHeader appends the part of a frame that precedes the key.
+func appendHeader(buffer []byte, messageType pb.Message_MessageType, keyLength, trailerLength int) []byte {
+	const fixedLength = 3 // The type's tag, the type and the key's tag.
+	buffer = protowire.AppendVarint(buffer, uint64(fixedLength+protowire.SizeBytes(keyLength)+trailerLength))
+	buffer = protowire.AppendTag(buffer, typeField, protowire.VarintType)
+	buffer = protowire.AppendVarint(buffer, uint64(messageType))
+	buffer = protowire.AppendTag(buffer, keyField, protowire.BytesType)
+	return protowire.AppendVarint(buffer, uint64(keyLength))
+}
+
+func appendBytesField(buffer []byte, number protowire.Number, value []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(buffer, number, protowire.BytesType), value)
+}

@@ -1,0 +1,130 @@
+// Package wire implements transport.Network on a libp2p host: queries, the
+// pipelined stock sender, the choice of the batch protocol, and the rules on
+// which addresses are dialled and announced.
+package wire
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/protocol"
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/keysweep/keysweep/internal/connpool"
+	"github.com/keysweep/keysweep/internal/transport"
+)
+
+// templateLifetime is how long the host's addresses are cached.
+const templateLifetime = 200 * time.Millisecond
+
+// Config configures a Network. The fields are those of keysweep.Config.
+type Config struct {
+	Protocol      protocol.ID
+	AnnounceAddrs []multiaddr.Multiaddr
+	// Bootstrap returns the bootstrap peers, whose addresses set the scopes that are dialled. It must not block.
+	Bootstrap      func() []peer.AddrInfo
+	MaxConnections int
+	MaxDialRate    float64
+	MaxBandwidth   int64
+	DialTimeout    time.Duration
+	RPCTimeout     time.Duration
+	Logger         *slog.Logger
+}
+
+// Network implements transport.Network.
+type Network struct {
+	config   Config
+	host     host.Host
+	pool     *connpool.Pool
+	policy   *addrPolicy
+	profiles *profileCache
+	template atomic.Pointer[recordTemplate]
+	// selfQuery is the FIND_NODE frame for the node's own ID, which every implementation accepts.
+	selfQuery []byte
+	// pipelineCount counts the running pipelines.
+	pipelineCount atomic.Int64
+}
+
+// New returns a Network on h. Close does not close h.
+func New(h host.Host, config Config) (*Network, error) {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if size := newRecordTemplate(h.ID(), config.AnnounceAddrs).recordSize; size > maxRecordSize {
+		return nil, fmt.Errorf("invalid config: AnnounceAddrs makes a record of %d bytes, peers accept at most %d", size, maxRecordSize)
+	}
+	n := &Network{
+		config:    config,
+		host:      h,
+		policy:    newAddrPolicy(h.Network(), config),
+		profiles:  newProfileCache(),
+		selfQuery: encodeQuery(findNode, []byte(h.ID())),
+	}
+	var err error
+	n.pool, err = connpool.NewPool(h, connpool.Config{
+		Limits:       connpool.Limits{MaxConnections: config.MaxConnections, MaxDialRate: config.MaxDialRate, MaxBandwidth: config.MaxBandwidth},
+		DialTimeout:  config.DialTimeout,
+		ResolveAddrs: n.policy.resolveAddrs,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.getTemplate()
+	return n, nil
+}
+
+// Open implements transport.Network.
+func (n *Network) Open(ctx context.Context, target peer.AddrInfo, admitted func(dialing bool)) (transport.Session, error) {
+	s := &session{network: n, target: target}
+	var err error
+	s.conn, err = n.pool.Acquire(ctx, target, func(dialing bool) {
+		s.mayRedial = !dialing
+		admitted(dialing)
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.profile = n.profiles.loadProfile(target.ID)
+	return s, nil
+}
+
+// Retain implements transport.Network.
+func (n *Network) Retain(peers []peer.ID) { n.pool.Retain(peers) }
+
+// Addrs implements transport.Network.
+func (n *Network) Addrs() []multiaddr.Multiaddr { return slices.Clone(n.getTemplate().addrs) }
+
+// Usage implements transport.Network.
+func (n *Network) Usage() transport.Usage {
+	usage := n.pool.Usage()
+	usage.RecordSize = n.template.Load().recordSize
+	if n.config.MaxBandwidth > 0 {
+		// Each session can then write a frame every second, so no stream reaches a peer's idle timeout.
+		usage.MaxSessions = int(min(int64(usage.MaxSessions), max(n.config.MaxBandwidth/int64(usage.RecordSize), 1)))
+	}
+	return usage
+}
+
+// Close implements transport.Network.
+func (n *Network) Close() error { return n.pool.Close() }
+
+// getTemplate returns the template for the current addresses.
+func (n *Network) getTemplate() *recordTemplate {
+	if cached := n.template.Load(); cached != nil && len(cached.addrs) > 0 && time.Since(cached.createdAt) < templateLifetime {
+		return cached
+	}
+	addrs := n.config.AnnounceAddrs
+	if len(addrs) == 0 {
+		addrs = selectRecordAddrs(n.host.Addrs(), n.policy.getAllowedScopes())
+	}
+	template := newRecordTemplate(n.host.ID(), addrs)
+	n.template.Store(template)
+	return template
+}

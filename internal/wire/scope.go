@@ -1,0 +1,68 @@
+package wire
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/multiformats/go-multiaddr"
+	manet "github.com/multiformats/go-multiaddr/net"
+)
+
+// maxRecordAddrBytes bounds the host's addresses in a record, because they make up most of a frame.
+const maxRecordAddrBytes = 256
+
+// scope is a set of address kinds. A higher bit is a more local kind.
+type scope uint32
+
+const (
+	publicScope scope = 1 << iota
+	privateScope
+	loopbackScope
+)
+
+// getScope returns the kind of an IP address. It is empty for an unspecified,
+// link-local or unroutable address, and for a DNS name.
+func getScope(addr multiaddr.Multiaddr) scope {
+	ip, err := manet.ToIP(addr)
+	switch {
+	case err != nil || ip.IsUnspecified() || ip.IsLinkLocalUnicast():
+		return 0
+	case ip.IsLoopback():
+		return loopbackScope
+	case manet.IsPrivateAddr(addr):
+		return privateScope
+	case manet.IsPublicAddr(addr):
+		return publicScope
+	default:
+		return 0
+	}
+}
+
+// getReferableScopes returns the kinds that a peer of kind s may refer the node to: none more local than its own.
+func (s scope) getReferableScopes() scope { return max(s, publicScope)<<1 - 1 }
+
+func isDNSAddr(addr multiaddr.Multiaddr) bool {
+	return len(addr) > 0 && slices.Contains([]int{multiaddr.P_DNS, multiaddr.P_DNS4, multiaddr.P_DNS6, multiaddr.P_DNSADDR}, addr[0].Code())
+}
+
+// selectRecordAddrs returns the host's addresses that are of use in a network
+// with the given scopes: public ones first, then the shortest, in a stable order.
+func selectRecordAddrs(hostAddrs []multiaddr.Multiaddr, allowed scope) []multiaddr.Multiaddr {
+	getRecordScope := func(addr multiaddr.Multiaddr) scope {
+		if isDNSAddr(addr) {
+			return publicScope
+		}
+		return getScope(addr)
+	}
+	addrs := slices.DeleteFunc(slices.Clone(hostAddrs), func(addr multiaddr.Multiaddr) bool { return getRecordScope(addr)&allowed == 0 })
+	slices.SortFunc(addrs, func(a, b multiaddr.Multiaddr) int {
+		return cmp.Or(cmp.Compare(getRecordScope(a), getRecordScope(b)), cmp.Compare(len(a.Bytes()), len(b.Bytes())), a.Compare(b))
+	})
+	totalBytes := 0
+	for index, addr := range addrs {
+		if totalBytes += len(addr.Bytes()); totalBytes > maxRecordAddrBytes && index > 0 {
+			return addrs[:index]
+		}
+	}
+	return addrs
+}

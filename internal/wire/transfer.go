@@ -1,0 +1,94 @@
+package wire
+
+import "time"
+
+// The pause after a refused stream starts at the RPC timeout divided by
+// minPauseDivisor, and doubles up to that timeout divided by maxPauseDivisor.
+const (
+	minPauseDivisor = 256
+	maxPauseDivisor = 8
+)
+
+// transfer sends a source's records with the stock protocol on one connection.
+// It uses one stream unless the peer ends it.
+type transfer struct {
+	*session
+	template *recordTemplate
+	source   *resumableSource
+	// acceptedAfter is a cursor whose next key the peer accepted, if hasAccepted.
+	acceptedAfter []byte
+	hasAccepted   bool
+	pause         time.Duration
+	// stallCount counts the pauses since the last acknowledgement, and stallStart is the time of the first.
+	stallCount int
+	stallStart time.Time
+}
+
+// sendAll returns nil once every key is acknowledged.
+func (t *transfer) sendAll() error {
+	for {
+		unacknowledged, err := t.runPipeline()
+		if !t.isStreamFailure(err) {
+			if err != nil && !t.mayRedial && len(unacknowledged) > 0 && unacknowledged[0].recordCount > initialWindow {
+				// The peer may close every connection before it has handled a window of this size.
+				t.profile.flow.window, t.mayRedial = initialWindow, true
+			}
+			return err
+		}
+		if isTimeout(err) {
+			// The peer may only be slow, which it can show by acknowledging a single record.
+			if len(unacknowledged) == 0 || unacknowledged[0].recordCount <= 1 {
+				return err
+			}
+			t.profile.flow.recordTimeout(unacknowledged[0].recordCount)
+			continue
+		}
+		if !t.profile.pipelines && t.readsOneMessagePerStream() {
+			return t.sendUnpipelined()
+		}
+		if err := t.recoverFromRefusal(countRecords(unacknowledged), err); err != nil {
+			return err
+		}
+	}
+}
+
+// recoverFromRefusal prepares the next stream after the peer ended one with
+// flightCount unacknowledged records. It returns cause once the peer has
+// refused even single records for the RPC timeout.
+func (t *transfer) recoverFromRefusal(flightCount int, cause error) error {
+	if flightCount > 0 {
+		t.profile.flow.recordFailure(flightCount)
+	}
+	if flightCount > 1 || flightCount == 1 && t.settleNextKey() {
+		return nil
+	}
+	timeout := t.network.config.RPCTimeout
+	if t.stallCount++; t.stallCount == 1 {
+		t.stallStart = time.Now()
+	} else if time.Since(t.stallStart) > timeout {
+		return cause
+	}
+	t.pause = min(max(2*t.pause, timeout/minPauseDivisor), timeout/maxPauseDivisor)
+	return t.sleepFor(t.pause)
+}
+
+// acknowledgeWindow passes a handled window on to the source.
+func (t *transfer) acknowledgeWindow(handled window) {
+	if handled.recordCount > 0 {
+		t.acceptedAfter, t.hasAccepted = handled.lastRecordAfter, true
+	}
+	for _, code := range handled.hashCodes {
+		t.profile.setRejections(code, hashAccepted)
+	}
+	t.stallCount = 0
+	t.source.Acknowledge(handled.last, handled.recordCount)
+}
+
+func (t *transfer) sleepFor(delay time.Duration) error {
+	select {
+	case <-time.After(delay):
+		return nil
+	case <-t.ctx.Done():
+		return t.ctx.Err()
+	}
+}
