@@ -18,18 +18,16 @@ import (
 	"github.com/keysweep/keysweep/internal/transport"
 )
 
-const (
-	// idleTimeout is how long an unused connection stays open for the next session.
-	idleTimeout = 5 * time.Second
-	// maxPreferredAddrs bounds the peers whose last working address is remembered.
-	maxPreferredAddrs = 1 << 15
-)
+// maxPreferredAddrs bounds the peers whose last working address is remembered.
+const maxPreferredAddrs = 1 << 15
 
 // Config configures a Pool.
 type Config struct {
 	Limits
 	// DialTimeout bounds the attempt on one address.
 	DialTimeout time.Duration
+	// IdleTimeout is how long an unused connection stays open for the next session.
+	IdleTimeout time.Duration
 	// ResolveAddrs returns the IP addresses to try for target, best first: at least one, or an error.
 	ResolveAddrs func(ctx context.Context, target peer.AddrInfo) ([]multiaddr.Multiaddr, error)
 }
@@ -139,7 +137,7 @@ func (c *Conn) Release() {
 	}
 	element := p.idle.PushBack(c)
 	c.idleElement = element
-	c.idleTimer = time.AfterFunc(idleTimeout, func() {
+	c.idleTimer = time.AfterFunc(p.config.IdleTimeout, func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		if c.idleElement == element && !p.retained[c.id] {
@@ -162,7 +160,7 @@ func (p *Pool) Retain(peers []peer.ID) {
 	defer p.mutex.Unlock()
 	for id := range p.retained {
 		if conn := p.conns[id]; !retained[id] && conn != nil && conn.idleElement != nil {
-			conn.idleTimer.Reset(idleTimeout)
+			conn.idleTimer.Reset(p.config.IdleTimeout)
 		}
 	}
 	p.retained = retained

@@ -50,7 +50,8 @@ func newPlainHost(t testing.TB, listenAddr string, options ...libp2p.Option) hos
 func newNetwork(t testing.TB, server host.Host, options ...func(*Config)) *Network {
 	config := Config{
 		Protocol: testProtocol, MaxConnections: 64, MaxDialRate: 1000, DialTimeout: 10 * time.Second, RPCTimeout: 10 * time.Second,
-		Bootstrap: func() []peer.AddrInfo { return []peer.AddrInfo{*host.InfoFromHost(server)} },
+		IdleTimeout: time.Minute,
+		Bootstrap:   func() []peer.AddrInfo { return []peer.AddrInfo{*host.InfoFromHost(server)} },
 	}
 	for _, option := range options {
 		option(&config)

@@ -66,6 +66,13 @@ func (f *flowControl) recordTimeout(recordCount int) {
 	f.threshold = f.flightLimit
 }
 
+// recordConnectionLoss takes a connection that was closed after recordCount
+// acknowledged records, and bounds what the next such loss makes the node resend.
+func (f *flowControl) recordConnectionLoss(recordCount int) {
+	f.flightLimit = min(f.flightLimit, max(recordCount/2, initialWindow))
+	f.threshold = f.flightLimit
+}
+
 // recordRejection undoes the failures that turned out to be caused by a key.
 func (f *flowControl) recordRejection() {
 	f.threshold, f.suspectCount = f.previousThreshold, 0

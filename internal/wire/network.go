@@ -23,7 +23,7 @@ import (
 // templateLifetime is how long the host's addresses are cached.
 const templateLifetime = 200 * time.Millisecond
 
-// Config configures a Network. The fields are those of keysweep.Config.
+// Config configures a Network. The undocumented fields are those of keysweep.Config.
 type Config struct {
 	Protocol      protocol.ID
 	AnnounceAddrs []multiaddr.Multiaddr
@@ -35,6 +35,8 @@ type Config struct {
 	DialTimeout    time.Duration
 	RPCTimeout     time.Duration
 	Logger         *slog.Logger
+	// IdleTimeout is how long an unused connection stays open for the next session.
+	IdleTimeout time.Duration
 }
 
 // Network implements transport.Network.
@@ -70,6 +72,7 @@ func New(h host.Host, config Config) (*Network, error) {
 	n.pool, err = connpool.NewPool(h, connpool.Config{
 		Limits:       connpool.Limits{MaxConnections: config.MaxConnections, MaxDialRate: config.MaxDialRate, MaxBandwidth: config.MaxBandwidth},
 		DialTimeout:  config.DialTimeout,
+		IdleTimeout:  config.IdleTimeout,
 		ResolveAddrs: n.policy.resolveAddrs,
 	})
 	if err != nil {

@@ -37,7 +37,7 @@ func (t *transfer) settleNextKey() bool {
 	if !bytes.Equal(cursor, t.source.acknowledged) {
 		return true
 	}
-	if !rejected && !t.hasAccepted && !isSHA256Key(key) {
+	if !rejected && t.recordCount == 0 && !isSHA256Key(key) {
 		// The source may have no acceptable key. A JS peer validates the keys of queries in the same way.
 		rejected = t.isRejected(newQueryTrial(key), newQueryTrial(findSubstituteKey(key)))
 	}
@@ -110,7 +110,7 @@ func newQueryTrial(key []byte) trial {
 // chooseControlCursor returns the cursor before a key that the peer is expected
 // to accept: one that it did accept, or else a random one that follows suspect.
 func (t *transfer) chooseControlCursor(suspect []byte) []byte {
-	if t.hasAccepted && t.stallCount%2 == 0 {
+	if t.recordCount > 0 && t.stallCount%2 == 0 {
 		return t.acceptedAfter
 	}
 	keys, _ := t.source.ReadKeys(suspect, controlSearchLimit)

@@ -15,10 +15,11 @@ type transfer struct {
 	*session
 	template *recordTemplate
 	source   *resumableSource
-	// acceptedAfter is a cursor whose next key the peer accepted, if hasAccepted.
+	// acceptedAfter is a cursor whose next key the peer accepted, if recordCount is positive.
 	acceptedAfter []byte
-	hasAccepted   bool
-	pause         time.Duration
+	// recordCount counts the acknowledged records.
+	recordCount int
+	pause       time.Duration
 	// stallCount counts the pauses since the last acknowledgement, and stallStart is the time of the first.
 	stallCount int
 	stallStart time.Time
@@ -29,9 +30,10 @@ func (t *transfer) sendAll() error {
 	for {
 		unacknowledged, err := t.runPipeline()
 		if !t.isStreamFailure(err) {
-			if err != nil && !t.mayRedial && len(unacknowledged) > 0 && unacknowledged[0].recordCount > initialWindow {
-				// The peer may close every connection before it has handled a window of this size.
-				t.profile.flow.window, t.mayRedial = initialWindow, true
+			if err != nil && t.isConnectionLost(err) && countRecords(unacknowledged) > 0 {
+				t.profile.flow.recordConnectionLoss(t.recordCount)
+				// A smaller window may succeed where this one was cut off.
+				t.mayRedial = t.mayRedial || unacknowledged[0].recordCount > initialWindow
 			}
 			return err
 		}
@@ -75,7 +77,8 @@ func (t *transfer) recoverFromRefusal(flightCount int, cause error) error {
 // acknowledgeWindow passes a handled window on to the source.
 func (t *transfer) acknowledgeWindow(handled window) {
 	if handled.recordCount > 0 {
-		t.acceptedAfter, t.hasAccepted = handled.lastRecordAfter, true
+		t.acceptedAfter = handled.lastRecordAfter
+		t.recordCount += handled.recordCount
 	}
 	for _, code := range handled.hashCodes {
 		t.profile.setRejections(code, hashAccepted)
