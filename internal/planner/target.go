@@ -21,16 +21,21 @@ func (p *Planner) chooseTargets(task *Task) {
 			task.Targets = append(task.Targets, Target{selection, from, audit})
 		}
 	}
+	// An audit asks for an old key, which says nothing about where new ones belong. Unless the
+	// peer has been away, it is chosen only if the bucket closest to near has such a key.
+	unbiased := state.status == statusLive
 	if p.isAuditDue(state) {
 		addTarget(p.selectAuditableKeys(state), true)
+	}
+	if unbiased && len(task.Targets) > 0 && len(transfer.New) > 0 {
+		audit := &task.Targets[0]
+		audit.Positions = audit.Positions.Intersect(audit.From.Bucket().Prefix().Range().Set())
 	}
 	addTarget(Selection{Positions: transfer.Missing.Union(transfer.Due), UpTo: transfer.Sequence}, false)
 	for _, selection := range transfer.New {
 		addTarget(selection, false)
 	}
-	// An audit asks for an old key, which says nothing about where new ones belong.
-	// It therefore goes first only on a tie, or if the peer has been away.
-	if state.status == statusLive {
+	if unbiased {
 		slices.SortStableFunc(task.Targets, func(a, b Target) int { return cmp.Compare(a.From^near, b.From^near) })
 	}
 	if task.class == classProbe || state.status != statusLive || p.needsAddrs(state) {
