@@ -38,6 +38,17 @@ func (e *Engine) visitPeer(ctx context.Context, task *planner.Task) (planner.Out
 	}
 	defer session.Close()
 
+	answer, err := e.queryPeer(ctx, session, key, audit)
+	if err != nil {
+		return planner.Outcome{}, err
+	}
+	var transfer planner.Transfer
+	e.applyEvent(func(p *planner.Planner) { transfer = p.Answer(task, answer) })
+	return e.sendTransfer(ctx, session, transfer)
+}
+
+// queryPeer asks for the peers closest to key, and for those of an adjacent prefix if the planner needs them.
+func (e *Engine) queryPeer(ctx context.Context, session transport.Session, key []byte, audit bool) (planner.Reply, error) {
 	query := session.FindNode
 	if audit {
 		query = session.GetProviders
@@ -45,12 +56,18 @@ func (e *Engine) visitPeer(ctx context.Context, task *planner.Task) (planner.Out
 	e.Counters.Queries.Add(1)
 	reply, err := query(ctx, key)
 	if err != nil {
-		return planner.Outcome{}, err
+		return planner.Reply{}, err
 	}
 	answer := planner.Reply{Position: keyspace.Locate(key), Closer: reply.Closer, Audited: audit, HasRecord: reply.HasRecord}
-	var transfer planner.Transfer
-	e.applyEvent(func(p *planner.Planner) { transfer = p.Answer(task, answer) })
-	return e.sendTransfer(ctx, session, transfer)
+	e.mutex.Lock()
+	prefix, needed := e.planner.ChooseAdjacentPrefix(answer)
+	e.mutex.Unlock()
+	if needed {
+		e.Counters.Queries.Add(1)
+		reply, err = session.FindNode(ctx, prefix.FindKey())
+		answer.Adjacent = reply.Closer
+	}
+	return answer, err
 }
 
 // chooseQueryKey returns a key for the first target of task that has one, or nil.

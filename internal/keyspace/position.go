@@ -8,6 +8,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+
+	"github.com/multiformats/go-multihash"
 )
 
 const (
@@ -74,6 +76,16 @@ func (p Prefix) Contains(position Position) bool { return p.Range().Contains(pos
 // Split returns the lower and the upper half of p. Length must be below PositionBits.
 func (p Prefix) Split() [2]Prefix {
 	return [2]Prefix{{p.Start, p.Length + 1}, {p.Start | maskBit(p.Length), p.Length + 1}}
+}
+
+// FindKey returns a sha2-256 multihash whose position is in p. It computes about 2^Length hashes.
+func (p Prefix) FindKey() []byte {
+	key := make([]byte, 2+sha256.Size)
+	key[0], key[1] = multihash.SHA2_256, sha256.Size
+	for counter := uint64(1); !p.Contains(Locate(key)); counter++ {
+		binary.BigEndian.PutUint64(key[2:], counter)
+	}
+	return key
 }
 
 // String returns the bits of p, which is the empty string for the whole keyspace.

@@ -1,8 +1,9 @@
 package planner
 
 import (
-	"slices"
+	"math/bits"
 
+	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
@@ -13,6 +14,8 @@ const (
 	maxBadReferrals = 10
 	// maxPeerAddrs bounds the addresses that are kept for one peer.
 	maxPeerAddrs = 8
+	// maxAdjacentBits bounds the hashes that the caller needs to find a key in an adjacent prefix.
+	maxAdjacentBits = 16
 )
 
 // isTrusted reports whether the referrals of referrer, which may be nil, usually answer.
@@ -25,13 +28,12 @@ func isTrusted(referrer *peerState) bool {
 // This is the whole lookup algorithm. A candidate that would hold a saved key is
 // queried for such a key, and its reply names closer candidates. The lookup of
 // a region has converged when it has no pending candidate.
-func (p *Planner) learnPeers(referrer *peerState, reply Reply) {
+func (p *Planner) learnPeers(referrer *peerState, named []peer.AddrInfo) {
 	allowance := keyspace.ReplicaCount
 	if !isTrusted(referrer) {
 		allowance = 1
 	}
-	positions := make([]keyspace.Position, 0, keyspace.ReplicaCount+1)
-	for _, info := range reply.Closer {
+	for _, info := range named {
 		state, known := p.table.peers[info.ID]
 		switch {
 		case !known && (allowance == 0 || len(p.table.peers) >= maxTableSize):
@@ -48,14 +50,44 @@ func (p *Planner) learnPeers(referrer *peerState, reply Reply) {
 			p.recordMention(state, referrer, mergeAddrs(state, info.Addrs))
 		}
 		state.lastMention = p.now
-		positions = append(positions, state.position)
 	}
-	// A reply leaves out its sender, and is complete only if the sender is close to the key.
-	if slices.ContainsFunc(positions, func(position keyspace.Position) bool {
-		return position^reply.Position > referrer.position^reply.Position
-	}) {
-		p.estimator.Observe(reply.Position, append(positions, referrer.position))
+}
+
+// observeDensity gives the size estimator a reply of sender, if sender is close enough to the key to know its closest peers.
+func (p *Planner) observeDensity(sender *peerState, reply Reply) {
+	positions := append(make([]keyspace.Position, 0, keyspace.ReplicaCount+1), sender.position)
+	isClose := false
+	for _, info := range reply.Closer {
+		if state, known := p.table.peers[info.ID]; known {
+			positions = append(positions, state.position)
+			isClose = isClose || state.position^reply.Position > sender.position^reply.Position
+		}
 	}
+	if isClose {
+		p.estimator.Observe(reply.Position, positions)
+	}
+}
+
+// ChooseAdjacentPrefix returns a prefix for a second query, if failed peers have
+// displaced live ones from reply and no saved key will lead a lookup to those.
+// The prefix is the key's own, moved into a subtree at or beyond the edge of the reply.
+func (p *Planner) ChooseAdjacentPrefix(reply Reply) (keyspace.Prefix, bool) {
+	failedCount, edgeDepth := 0, keyspace.PositionBits
+	for _, info := range reply.Closer {
+		if state, known := p.table.peers[info.ID]; known {
+			edgeDepth = min(edgeDepth, bits.LeadingZeros32(uint32(state.position^reply.Position)))
+			if state.status == statusFailed || state.task != nil && state.task.class == classRetry {
+				failedCount++
+			}
+		}
+	}
+	if failedCount < 2 || len(reply.Closer) < keyspace.FindableCount || edgeDepth >= maxAdjacentBits {
+		return keyspace.Prefix{}, false
+	}
+	depth := max(0, edgeDepth-p.random.IntN(3))
+	position := reply.Position ^ 1<<(keyspace.PositionBits-1-depth)
+	subtree := keyspace.NewPrefix(position, uint8(depth+1))
+	return keyspace.NewPrefix(position, uint8(min(edgeDepth+3, maxAdjacentBits))), !p.keys.mayHaveKeys(subtree.Range().Set(), 0)
 }
 
 // mergeAddrs puts the unknown ones of addrs before the addresses of state, and reports whether there were any.

@@ -187,6 +187,16 @@ func (m *model) findClosest(position keyspace.Position, include func(*modelPeer)
 	return closest
 }
 
+func (m *model) answerQuery(target *modelPeer, position keyspace.Position) (closer []peer.AddrInfo) {
+	for _, named := range m.findClosest(position, func(other *modelPeer) bool { return other != target && other.behavior != "departed" }) {
+		if target.behavior == "lying" {
+			named = m.generatePeer()
+		}
+		closer = append(closer, named.info)
+	}
+	return closer
+}
+
 func (m *model) visitPeer(task *Task, key modelKey, audit bool) Outcome {
 	m.counts["dials"]++
 	index := slices.IndexFunc(m.peers, func(target *modelPeer) bool { return target.info.ID == task.Peer.ID })
@@ -196,11 +206,10 @@ func (m *model) visitPeer(task *Task, key modelKey, audit bool) Outcome {
 	}
 	target := m.peers[index]
 	reply := Reply{Position: key.position, Audited: audit, HasRecord: m.now.Before(target.expiries[key])}
-	for _, named := range m.findClosest(key.position, func(other *modelPeer) bool { return other != target && other.behavior != "departed" }) {
-		if target.behavior == "lying" {
-			named = m.generatePeer()
-		}
-		reply.Closer = append(reply.Closer, named.info)
+	reply.Closer = m.answerQuery(target, key.position)
+	if prefix, needed := m.planner.ChooseAdjacentPrefix(reply); needed {
+		m.counts["second queries"]++
+		reply.Adjacent = m.answerQuery(target, prefix.Start)
 	}
 	transfer := m.planner.Answer(task, reply)
 	if target.behavior == "stalling" && !transfer.IsEmpty() {

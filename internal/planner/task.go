@@ -31,8 +31,9 @@ const (
 //  1. It looks for a saved key that matches one of Targets. If there is none and
 //     QuerySelf is false, it calls Finish with ResultNoKeys and does not dial.
 //  2. Admit, when the connection limits let the visit start.
-//  3. Answer, with the reply to a query for that key. It returns what to send.
-//  4. Finish, always, also after a failure or a cancellation.
+//  3. ChooseAdjacentPrefix, with the reply to a query for that key.
+//  4. Answer, which returns what to send.
+//  5. Finish, always, also after a failure or a cancellation.
 type Task struct {
 	Peer peer.AddrInfo
 	// Targets is the choices for the query key, best first.
@@ -118,6 +119,8 @@ type Reply struct {
 	// Position is that of the query key.
 	Position keyspace.Position
 	Closer   []peer.AddrInfo
+	// Adjacent is the reply to a second query, for a key in the prefix that ChooseAdjacentPrefix returned.
+	Adjacent []peer.AddrInfo
 	// Audited is set if the key came from a target with Audit. HasRecord is then the result.
 	Audited, HasRecord bool
 }

@@ -21,7 +21,9 @@ func (p *Planner) Answer(task *Task, reply Reply) Transfer {
 	}
 	task.phase, task.phaseStart = phaseTransfer, p.now
 	p.endOutage()
-	p.learnPeers(state, reply)
+	p.learnPeers(state, reply.Closer)
+	p.learnPeers(state, reply.Adjacent)
+	p.observeDensity(state, reply)
 	if reply.Audited {
 		p.recordAudit(state, reply.HasRecord)
 	}
