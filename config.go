@@ -32,7 +32,7 @@ type Config struct {
 	// Interval is the duration of one sweep. Probe periods, backoffs and the
 	// grace (Interval / 11) derive from it.
 	Interval time.Duration
-	// RecordTTL is how long peers keep a record. It must exceed Interval plus the grace.
+	// RecordTTL is how long peers keep a record. It must be at least Interval plus the grace.
 	RecordTTL time.Duration
 
 	// MaxConnections caps open connections, dials in progress included.
@@ -78,7 +78,7 @@ func (c Config) Validate() error {
 		{len(c.Bootstrap) > 0 || c.BootstrapFunc != nil, "Bootstrap", "empty", "list at least one peer"},
 		{strings.HasPrefix(string(c.Protocol), "/"), "Protocol", fmt.Sprintf("%q", c.Protocol), `start with "/"`},
 		{c.Interval >= time.Second, "Interval", c.Interval, "be at least 1s"},
-		{c.RecordTTL > c.Interval+c.Grace(), "RecordTTL", c.RecordTTL, fmt.Sprintf("exceed Interval plus the grace (%v)", c.Interval+c.Grace())},
+		{c.RecordTTL >= c.Interval+c.Grace(), "RecordTTL", c.RecordTTL, fmt.Sprintf("be at least Interval plus the grace (%v)", c.Interval+c.Grace())},
 		{c.MaxConnections >= 1, "MaxConnections", c.MaxConnections, "be at least 1"},
 		{c.MaxDialRate > 0, "MaxDialRate", c.MaxDialRate, "be positive"},
 		{c.MaxBandwidth >= 0, "MaxBandwidth", c.MaxBandwidth, "not be negative"},

@@ -1,0 +1,120 @@
+package keysweep
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/planner"
+)
+
+const (
+	// repairRecordsPerTurnover is the records that repair sends per key while churn replaces every peer once.
+	repairRecordsPerTurnover = 25
+	// maxUtilization is the share of MaxBandwidth that sweep and repair may take. The rest absorbs bursts.
+	maxUtilization = 0.8
+)
+
+// errBacklog is the kind of ErrOverloaded that passes without an operator's action.
+var errBacklog = fmt.Errorf("%w: announce backlog", ErrOverloaded)
+
+// demand is the measurements on which admission rests.
+type demand struct {
+	planner.Load
+	keyCount   int64
+	recordSize int
+	measuredAt time.Time
+}
+
+func (a *Announcer) measureDemand() demand {
+	return demand{Load: a.engine.GetLoad(), keyCount: a.store.Usage().Keys, recordSize: a.network.Usage().RecordSize, measuredAt: time.Now()}
+}
+
+// admission refuses new keys before they endanger the saved ones.
+type admission struct {
+	config Config
+
+	mutex sync.Mutex
+	// reservedKeys counts the keys of admitted calls that are still writing.
+	reservedKeys int64
+	// backlogKeys is a leaky bucket: growth of the key count fills it, and the spare bandwidth drains it.
+	backlogKeys float64
+	keyCount    int64
+	updatedAt   time.Time
+	// refusedAt is when MaxBandwidth last caused a refusal.
+	refusedAt time.Time
+}
+
+// computeCapacity returns the most keys that MaxBandwidth can sweep and repair, or -1 without a limit.
+// It allows for the reference churn even in a calm network, because saved keys cannot be refused later.
+func (a *admission) computeCapacity(d demand) int64 {
+	if a.config.MaxBandwidth == 0 {
+		return -1
+	}
+	return int64(min(1<<62, maxUtilization*float64(a.config.MaxBandwidth)/a.computeKeyBandwidth(d)))
+}
+
+// computeKeyBandwidth returns the bytes per second that sweep and repair send for one key.
+func (a *admission) computeKeyBandwidth(d demand) float64 {
+	recordCount := planner.HolderCount + repairRecordsPerTurnover*max(d.Churn, planner.ReferenceChurn)
+	return recordCount * float64(d.recordSize) / a.config.Interval.Seconds()
+}
+
+// reserve admits keyCount keys, or returns an error that wraps ErrOverloaded. After nil the caller calls release.
+func (a *admission) reserve(keyCount int, d demand) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.config.MaxBandwidth > 0 {
+		if err := a.checkBandwidth(int64(keyCount), d); err != nil {
+			a.refusedAt = d.measuredAt
+			return err
+		}
+	}
+	if limit := a.getMaxQueueAge(); d.QueueAge > limit {
+		return fmt.Errorf("%w is %v old, the limit is %v", errBacklog, d.QueueAge.Round(time.Second), limit)
+	}
+	a.reservedKeys += int64(keyCount)
+	return nil
+}
+
+func (a *admission) getMaxQueueAge() time.Duration { return a.config.Interval / 4 }
+
+// getLimit returns why keys are being refused, or LimitNone.
+func (a *admission) getLimit(d demand) Limit {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	recentlyRefused := d.measuredAt.Sub(a.refusedAt) < min(a.config.Grace(), time.Minute)
+	switch {
+	case recentlyRefused || a.config.MaxBandwidth > 0 && a.checkBandwidth(1, d) != nil:
+		return LimitBandwidth
+	case d.QueueAge > a.getMaxQueueAge():
+		return LimitThroughput
+	default:
+		return LimitNone
+	}
+}
+
+func (a *admission) release(keyCount int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.reservedKeys -= int64(keyCount)
+}
+
+func (a *admission) checkBandwidth(keyCount int64, d demand) error {
+	spareBandwidth := max(float64(a.config.MaxBandwidth)-float64(d.keyCount)*a.computeKeyBandwidth(d), 0)
+	spareKeyRate := spareBandwidth / float64(planner.HolderCount*d.recordSize)
+	if !d.measuredAt.Before(a.updatedAt) {
+		growth := float64(max(0, d.keyCount-a.keyCount))
+		a.backlogKeys = max(0, a.backlogKeys+growth-spareKeyRate*d.measuredAt.Sub(a.updatedAt).Seconds())
+		a.backlogKeys = min(a.backlogKeys, float64(d.keyCount))
+		a.keyCount, a.updatedAt = d.keyCount, d.measuredAt
+	}
+	if capacity := a.computeCapacity(d); a.keyCount+a.reservedKeys+keyCount > capacity {
+		return fmt.Errorf("%w: %d saved and %d new keys exceed the %d that a bandwidth of %d bytes/s can sweep and repair",
+			ErrOverloaded, a.keyCount, keyCount, capacity, a.config.MaxBandwidth)
+	}
+	if limit := a.config.Grace() / 2; a.backlogKeys > spareKeyRate*limit.Seconds() {
+		return fmt.Errorf("%w of %.0f keys needs over %v at a bandwidth of %d bytes/s", errBacklog, a.backlogKeys, limit, a.config.MaxBandwidth)
+	}
+	return nil
+}

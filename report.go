@@ -1,0 +1,129 @@
+package keysweep
+
+import (
+	"time"
+
+	"github.com/keysweep/keysweep/internal/keystore"
+	"github.com/keysweep/keysweep/internal/planner"
+	"github.com/keysweep/keysweep/internal/transport"
+)
+
+// Stats returns the node's state. It does not wait for the disk, the network or the sweep.
+func (a *Announcer) Stats() Stats {
+	report, disk, network, demand := a.engine.GetReport(), a.store.Usage(), a.network.Usage(), a.measureDemand()
+	stats := Stats{
+		PeerID:            a.self.String(),
+		Addrs:             []string{},
+		StartedAt:         a.startedAt,
+		IntervalSeconds:   a.config.Interval.Seconds(),
+		Keys:              disk.Keys,
+		DiskBytes:         disk.DiskBytes,
+		CapacityKeys:      a.admission.computeCapacity(demand),
+		EstimatedCoverage: estimateCoverage(report.Regions, disk.Keys),
+		Backlog:           BacklogStats{Peers: report.BacklogPeers, Records: report.BacklogRecords, AgeSeconds: report.BacklogAge.Seconds()},
+		Sweep:             SweepStats{Position: report.SweepPosition, Regions: len(report.Regions)},
+		Network:           a.buildNetworkStats(report, network),
+		Totals:            a.buildTotalStats(disk, network),
+	}
+	for _, addr := range a.network.Addrs() {
+		stats.Addrs = append(stats.Addrs, addr.String())
+	}
+	for _, region := range report.Regions {
+		if region.Overdue {
+			stats.Sweep.OverdueRegions++
+		}
+	}
+	if rate := stats.Network.RecordsPerSecond; rate > 0 {
+		stats.CatchUpSeconds = float64(report.BacklogRecords) / rate
+	} else if report.BacklogRecords > 0 || !report.Online {
+		stats.CatchUpSeconds = -1
+	}
+	stats.Sustainable = stats.Sweep.OverdueRegions == 0 && (stats.CapacityKeys < 0 || stats.Keys <= stats.CapacityKeys)
+	stats.BindingLimit = findBindingLimit(stats, a.admission.getLimit(demand), disk, network)
+	stats.KeepingUp = stats.BindingLimit == LimitNone
+	return stats
+}
+
+func (a *Announcer) buildNetworkStats(report planner.Report, network transport.Usage) NetworkStats {
+	return NetworkStats{
+		Online:             report.Online,
+		EstimatedSize:      report.EstimatedSize,
+		LivePeers:          report.LivePeers,
+		FailedPeers:        report.FailedPeers,
+		ChurnPerHour:       report.Churn * float64(time.Hour) / float64(a.config.Interval),
+		ProbePeriodSeconds: report.ProbePeriod.Seconds(),
+		Connections:        network.Connections,
+		PeakConnections:    network.PeakConnections,
+		MaxConnections:     a.config.MaxConnections,
+		RecordsPerSecond:   a.engine.GetRecordRate(),
+	}
+}
+
+func (a *Announcer) buildTotalStats(disk keystore.Usage, network transport.Usage) TotalStats {
+	counters := &a.engine.Counters
+	return TotalStats{
+		ProvidedKeys: a.providedKeys.Load(),
+		RemovedKeys:  a.removedKeys.Load(),
+		RefusedKeys:  a.refusedKeys.Load(),
+		Records:      counters.Records.Load(),
+		Renewals:     counters.Renewals.Load(),
+		Queries:      counters.Queries.Load(),
+		Dials:        network.Dials,
+		Streams:      network.Streams,
+		BytesSent:    network.BytesSent,
+		FailedVisits: counters.FailedVisits.Load(),
+		DiskErrors:   disk.DiskErrors,
+	}
+}
+
+// estimateCoverage returns the covered share of keyCount keys. Keys that regions does not count yet are not covered.
+func estimateCoverage(regions []planner.RegionReport, keyCount int64) float64 {
+	var covered, total float64
+	for _, region := range regions {
+		covered += region.Coverage * float64(region.Keys)
+		total += float64(region.Keys)
+	}
+	if keyCount == 0 {
+		return 1
+	}
+	return covered / max(total, float64(keyCount))
+}
+
+// findBindingLimit returns what keeps the node from keeping up. admissionLimit is why it refuses keys, if it does.
+func findBindingLimit(stats Stats, admissionLimit Limit, disk keystore.Usage, network transport.Usage) Limit {
+	switch {
+	case !stats.Network.Online:
+		return LimitOffline
+	case len(stats.Addrs) == 0:
+		return LimitAddress
+	case disk.Overloaded:
+		return LimitDisk
+	case stats.Sustainable && admissionLimit == LimitNone:
+		return LimitNone
+	case admissionLimit == LimitBandwidth || network.BandwidthWaiters > 0:
+		return LimitBandwidth
+	case network.DialWaiters > 0:
+		return LimitDialRate
+	case network.ConnectionWaiters > 0 || 4*network.Connections >= 3*network.MaxSessions:
+		return LimitConnections
+	default:
+		return LimitThroughput
+	}
+}
+
+// Regions returns the state of every region, in keyspace order. Like Stats, it does not wait.
+func (a *Announcer) Regions() []RegionStats {
+	var regions []RegionStats
+	for _, region := range a.engine.GetReport().Regions {
+		regions = append(regions, RegionStats{
+			Prefix:     region.Prefix.String(),
+			Peers:      region.Peers,
+			Keys:       region.Keys,
+			Coverage:   region.Coverage,
+			AgeSeconds: region.Age.Seconds(),
+			NextSlot:   region.NextSlot,
+			Overdue:    region.Overdue,
+		})
+	}
+	return regions
+}
