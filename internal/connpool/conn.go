@@ -77,6 +77,11 @@ func (p *Pool) watchIdentifications() {
 		if conn := p.conns[id]; conn != nil {
 			conn.markIdentified()
 		}
+		for _, conn := range p.closing {
+			if conn.id == id {
+				conn.markIdentified()
+			}
+		}
 		p.mutex.Unlock()
 	}
 }

@@ -78,7 +78,7 @@ func (p *Pool) findBorrowable(id peer.ID) network.Conn {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, conn := range conns {
-		if !p.closing[conn] && !conn.IsClosed() && !conn.Stat().Limited {
+		if p.closing[conn] == nil && !conn.IsClosed() && !conn.Stat().Limited {
 			return conn
 		}
 	}

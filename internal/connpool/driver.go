@@ -70,7 +70,8 @@ const (
 	// other users, so that no dial of the pool times out in the swarm's queue.
 	maxSharedDials = swarm.ConcurrentFdDials / 2
 	// dialAddrTTL differs from every standard TTL, so that the pool removes only the address that it added.
-	dialAddrTTL = 2*time.Minute - time.Millisecond
+	// It exceeds peerstore.TempAddrTTL, to which the swarm raises the TTL of what it dials.
+	dialAddrTTL = 2*time.Minute + time.Millisecond
 	// cancelDelay is the time allowed for the swarm to close abandoned sockets, which it does not report.
 	cancelDelay = 20 * time.Millisecond
 	// connTag and connTagWeight make the host's connection manager trim pooled connections last.

@@ -69,15 +69,6 @@ func NewLimiter(limits Limits) *Limiter {
 // caller must call ReleaseConnection once.
 func (l *Limiter) AcquireConnection(ctx context.Context) error { return l.acquirePermits(ctx, 1) }
 
-// TryAcquireConnection takes a permit if one is free and nobody waits for it.
-func (l *Limiter) TryAcquireConnection() bool {
-	acquired := l.permits.TryAcquire(1)
-	if acquired {
-		l.addConnections(1)
-	}
-	return acquired
-}
-
 // ReleaseConnection returns a permit. The connection must be closed by then.
 func (l *Limiter) ReleaseConnection() { l.releasePermits(1) }
 

@@ -50,8 +50,8 @@ type Pool struct {
 	// idle lists the connections without users, least recently used first.
 	idle     list.List
 	retained map[peer.ID]bool
-	// closing marks the connections that the host still lists and the pool is closing.
-	closing map[network.Conn]bool
+	// closing holds the connections that the host still lists and the pool is closing.
+	closing map[network.Conn]*Conn
 	// demand counts the permits that are held or awaited, less those of connections being closed.
 	demand int
 }
@@ -62,7 +62,7 @@ func NewPool(h host.Host, config Config) (*Pool, error) {
 	if err != nil {
 		return nil, fmt.Errorf("subscribe to identify events: %w", err)
 	}
-	p := &Pool{config: config, host: h, identifications: identifications, conns: map[peer.ID]*Conn{}, closing: map[network.Conn]bool{}}
+	p := &Pool{config: config, host: h, identifications: identifications, conns: map[peer.ID]*Conn{}, closing: map[network.Conn]*Conn{}}
 	limits := config.Limits
 	if dedicated, isDedicated := h.(DedicatedHost); isDedicated {
 		limits.MaxConnections = min(limits.MaxConnections, dedicated.MaxOutbound())
@@ -244,11 +244,13 @@ func (p *Pool) disposeConn(conn *Conn) {
 		return
 	}
 	p.demand--
-	p.closing[conn.Conn] = conn.dialed
+	if !conn.dialed {
+		p.ReleaseConnection()
+		return
+	}
+	p.closing[conn.Conn] = conn
 	p.goroutines.Go(func() {
-		if conn.dialed {
-			p.driver.closeConn(conn)
-		}
+		p.driver.closeConn(conn)
 		p.mutex.Lock()
 		delete(p.closing, conn.Conn)
 		p.mutex.Unlock()

@@ -1,0 +1,100 @@
+package wire
+
+import (
+	"fmt"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/p2p/net/swarm"
+	"github.com/multiformats/go-multiaddr"
+	madns "github.com/multiformats/go-multiaddr-dns"
+	"github.com/stretchr/testify/require"
+)
+
+// These addresses are only ever parsed. The policies in this file have no host and a mock resolver.
+const (
+	publicAddr   = "/ip4/1.2.3.4/tcp/1"
+	privateAddr  = "/ip4/10.0.0.1/tcp/1"
+	loopbackAddr = "/ip4/127.0.0.1/tcp/1"
+	// mixedName and mixedRecord resolve to all three.
+	mixedName   = "/dns4/mixed.invalid/tcp/1"
+	mixedRecord = "/dnsaddr/mixed.invalid"
+)
+
+func newOfflinePolicy(t testing.TB, bootstrapAddrs ...string) *addrPolicy {
+	policy := newAddrPolicy(nil, Config{
+		DialTimeout: time.Minute,
+		Bootstrap:   func() []peer.AddrInfo { return []peer.AddrInfo{{Addrs: parseAddrs(bootstrapAddrs...)}} },
+	})
+	resolver, err := madns.NewResolver(madns.WithDefaultResolver(&madns.MockResolver{
+		IP:  map[string][]net.IPAddr{"mixed.invalid": {{IP: net.IP{1, 2, 3, 4}}, {IP: net.IP{10, 0, 0, 1}}, {IP: net.IP{127, 0, 0, 1}}}},
+		TXT: map[string][]string{"_dnsaddr.mixed.invalid": {"dnsaddr=" + mixedName}},
+	}))
+	require.NoError(t, err)
+	policy.resolver = swarm.ResolverFromMaDNS{Resolver: resolver}
+	return policy
+}
+
+func TestLearnedAddressesStayWithinScope(t *testing.T) {
+	all := []string{publicAddr, privateAddr, loopbackAddr}
+	cases := []struct {
+		bootstrap []string
+		source    scope
+		expected  []string
+	}{
+		{all, publicScope, all[:1]},
+		{all, 0, all[:1]},
+		{all, privateScope, all[:2]},
+		{all, loopbackScope, all},
+		{[]string{publicAddr}, loopbackScope, all[:1]},
+		{[]string{privateAddr}, privateScope, all[:2]},
+		{[]string{loopbackAddr}, loopbackScope, []string{publicAddr, loopbackAddr}},
+	}
+	for _, c := range cases {
+		for _, learned := range [][]string{all, {mixedName}, {mixedRecord}} {
+			policy := newOfflinePolicy(t, c.bootstrap...)
+			target := peer.AddrInfo{Addrs: policy.filterLearnedAddrs(parseAddrs(learned...), c.source)}
+			dialed, err := policy.resolveAddrs(t.Context(), target)
+			require.NoError(t, err)
+			require.Equal(t, parseAddrs(c.expected...), dialed, "case %v, learned %v", c, learned)
+		}
+	}
+}
+
+func TestPublicPeerCannotReferToDisguisedAddresses(t *testing.T) {
+	policy := newOfflinePolicy(t, publicAddr, privateAddr, loopbackAddr)
+	for _, addr := range []string{
+		"/ip4/0.0.0.0/tcp/1", "/ip6/::/tcp/1", "/ip6/::1/tcp/1", "/ip6/::ffff:127.0.0.1/tcp/1", "/ip6/::ffff:10.0.0.1/tcp/1",
+		"/ip4/169.254.0.1/tcp/1", "/ip6zone/lo/ip6/fe80::1/tcp/1", "/ip6/fd00::1/tcp/1", "/ip4/100.64.0.1/tcp/1",
+		"/ip4/224.0.0.1/udp/1/quic-v1", "/unix/tmp/socket", "/tcp/1", publicAddr + "/p2p-circuit", privateAddr + publicAddr,
+		"/ip4/192.0.2.1/tcp/1" + publicAddr,
+	} {
+		require.Empty(t, policy.filterLearnedAddrs(parseAddrs(addr), publicScope), addr)
+	}
+}
+
+func TestBootstrapNameSetsTheScope(t *testing.T) {
+	policy, private := newOfflinePolicy(t, mixedName), peer.AddrInfo{Addrs: parseAddrs(privateAddr)}
+	_, err := policy.resolveAddrs(t.Context(), private)
+	require.ErrorContains(t, err, "scope")
+
+	addrs, err := policy.resolveAddrs(t.Context(), peer.AddrInfo{Addrs: parseAddrs(mixedName)})
+
+	require.NoError(t, err)
+	require.Len(t, addrs, 3)
+	_, err = policy.resolveAddrs(t.Context(), private)
+	require.NoError(t, err)
+}
+
+func TestRecordAddrsAreUsableAndFew(t *testing.T) {
+	hostAddrs := parseAddrs("/ip4/0.0.0.0/tcp/1", loopbackAddr, privateAddr, publicAddr)
+	require.Equal(t, parseAddrs(publicAddr), selectRecordAddrs(hostAddrs, publicScope))
+	require.Equal(t, parseAddrs(publicAddr, loopbackAddr), selectRecordAddrs(hostAddrs, publicScope|loopbackScope))
+	require.Empty(t, selectRecordAddrs(hostAddrs[:3], publicScope))
+	for port := range 100 {
+		hostAddrs = append(hostAddrs, multiaddr.StringCast(fmt.Sprintf("/ip4/1.2.3.4/tcp/%d", port+2)))
+	}
+	require.Len(t, selectRecordAddrs(hostAddrs, publicScope), maxRecordAddrBytes/8)
+}
