@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -40,12 +41,11 @@ func (p *Planner) Poll() Actions {
 		}
 	}
 	// reschedule may append to changed.
-	for index := 0; index < len(p.changed); index++ {
-		p.changed[index].changed = false
-		p.reschedule(p.changed[index])
+	for last := len(p.changed) - 1; last >= 0; last = len(p.changed) - 1 {
+		state := p.changed[last]
+		p.changed, state.changed = slices.Delete(p.changed, last, last+1), false
+		p.reschedule(state)
 	}
-	clear(p.changed)
-	p.changed = p.changed[:0]
 	p.probes.watchedCount = p.probes.queue.Len() + p.ready[classProbe].Len() + p.countRunning()
 
 	actions := Actions{Cancel: p.cancelled}
