@@ -50,6 +50,8 @@ type pipeline struct {
 	// sent is the windows whose query was written, oldest first. open is the window being written.
 	sent []window
 	open window
+	// expectedReplies carries one value for each window, as soon as it has a record.
+	expectedReplies chan struct{}
 	// replyTimes carries the arrival of each reply. readErr is set before it is closed.
 	replyTimes chan time.Time
 	readErr    error
@@ -68,11 +70,18 @@ func (t *transfer) runPipeline() (unacknowledged []window, err error) {
 	}
 	t.network.pipelineCount.Add(1)
 	defer t.network.pipelineCount.Add(-1)
-	p := &pipeline{transfer: t, stream: accepted, cursor: t.source.acknowledged, replyTimes: make(chan time.Time, maxWindowsInFlight)}
+	p := &pipeline{
+		transfer: t, stream: accepted, cursor: t.source.acknowledged,
+		expectedReplies: make(chan struct{}, maxWindowsInFlight), replyTimes: make(chan time.Time, maxWindowsInFlight),
+	}
 	_ = accepted.raw.SetReadDeadline(time.Time{})
 	go p.readReplies()
-	err = p.sendWindows()
-	accepted.closeWithError(err)
+	if err = p.sendWindows(); err == nil {
+		t.stockStream = accepted
+	} else {
+		accepted.closeWithError(err)
+	}
+	close(p.expectedReplies)
 	for replyTime := range p.replyTimes {
 		_ = p.handleReply(replyTime, true) // Replies that preceded a failure still count.
 	}
@@ -82,7 +91,7 @@ func (t *transfer) runPipeline() (unacknowledged []window, err error) {
 // readReplies runs beside the writer, because a peer that echoes records stops reading when nobody reads the echoes.
 func (p *pipeline) readReplies() {
 	defer close(p.replyTimes)
-	for {
+	for range p.expectedReplies {
 		if p.readErr = p.stream.readReply(findNode, maxWindow, ignoreField); p.readErr != nil {
 			return
 		}
@@ -128,16 +137,17 @@ func (p *pipeline) writeChunk(room int) error {
 		return err
 	}
 	p.exhausted = len(keys) == 0
-	if p.open.recordCount == 0 {
-		p.open.startedAt, p.stream.bandwidthWait = time.Now(), 0
-	}
 	buffer := chunkBuffers.Get().(*[maxChunkSize]byte)
 	defer chunkBuffers.Put(buffer)
-	fullCount := p.open.recordCount + room
+	earlierCount := p.open.recordCount
 	chunk := p.appendRecords(buffer[:0], keys)
+	if earlierCount == 0 && len(chunk) > 0 {
+		p.open.startedAt, p.stream.bandwidthWait = time.Now(), 0
+		p.expectedReplies <- struct{}{}
+	}
 	// Under a low bandwidth limit a full window would leave progress unrecorded for minutes.
 	isOverdue := p.open.recordCount >= initialWindow && p.stream.bandwidthWait > p.stream.timeout
-	isComplete := p.open.recordCount == fullCount || isOverdue || p.exhausted && p.open.recordCount > 0
+	isComplete := p.open.recordCount == earlierCount+room || isOverdue || p.exhausted && p.open.recordCount > 0
 	if isComplete {
 		chunk = append(chunk, p.network.selfQuery...)
 	}

@@ -2,14 +2,12 @@ package wire
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 
 	pb "github.com/libp2p/go-libp2p-kad-dht/pb"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
-	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep/internal/connpool"
 	"github.com/keysweep/keysweep/internal/keyspace"
@@ -28,7 +26,7 @@ type session struct {
 	conn *connpool.Conn
 	// mayRedial is true if conn has done work, so that its loss is no sign that the peer is down.
 	mayRedial bool
-	// stockStream has carried a query and has no outstanding reply. batchStream is unused. Either may be nil.
+	// stockStream is accepted and has no outstanding reply. batchStream is unused. Either may be nil.
 	stockStream, batchStream *stream
 }
 
@@ -126,14 +124,4 @@ func (s *session) sendQuery(messageType pb.Message_MessageType, key []byte) (_ t
 
 // findSubstituteKey returns a sha2-256 multihash in the bucket of key, which has
 // the same closest peers in a network of well under a million peers.
-func findSubstituteKey(key []byte) []byte {
-	position := keyspace.Locate(key)
-	substitute := make([]byte, sha256KeyLength)
-	substitute[0], substitute[1] = multihash.SHA2_256, sha256KeyLength-2
-	for counter := uint64(position) << 32; ; counter++ {
-		binary.BigEndian.PutUint64(substitute[2:], counter)
-		if keyspace.Locate(substitute).Bucket() == position.Bucket() {
-			return substitute
-		}
-	}
-}
+func findSubstituteKey(key []byte) []byte { return keyspace.Locate(key).Bucket().Prefix().FindKey() }
