@@ -44,6 +44,7 @@ Start a node with "keysweep serve", then control it with the other commands.
 		SilenceUsage:  true,
 	}
 	root.AddCommand(
+		newServeCommand(fs),
 		newProvideCommand(),
 		newRemoveCommand(),
 		newSyncCommand(),

@@ -1,0 +1,112 @@
+// Package daemon runs a standalone node. It owns the data directory, the
+// identity, the libp2p host and the API server, and the order in which they stop.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/engine"
+	"github.com/keysweep/keysweep/internal/httpapi"
+	"github.com/keysweep/keysweep/internal/nodehost"
+)
+
+// shutdownTimeout is how long requests in progress may continue after the context ends.
+const shutdownTimeout = 3 * time.Second
+
+// ErrHost is wrapped by the error for a libp2p host that cannot start on Config.ListenAddrs.
+var ErrHost = errors.New("start libp2p host")
+
+// Config configures Run.
+type Config struct {
+	// Announcer must be valid and have a Logger.
+	Announcer keysweep.Config
+	// FS holds Announcer.DataDir and backups.
+	FS vfs.FS
+	// AllowNewIdentity is passed to OpenDataDir.
+	AllowNewIdentity bool
+	ListenAddrs      []multiaddr.Multiaddr
+	// APIToken and Version are passed to httpapi.Config.
+	APIToken string
+	Version  string
+}
+
+// Run starts a node, prints the ready line to output, and serves the API on
+// listener until ctx ends. It returns nil after a clean shutdown.
+func Run(ctx context.Context, config Config, listener net.Listener, output io.Writer) (err error) {
+	closeOnReturn := func(closer io.Closer) { err = errors.Join(err, closer.Close()) }
+	dataDir, err := OpenDataDir(config.FS, config.Announcer.DataDir, config.AllowNewIdentity)
+	if err != nil {
+		return err
+	}
+	defer closeOnReturn(dataDir)
+	nodeHost, err := nodehost.New(nodehost.Config{
+		Identity:       dataDir.Identity,
+		ListenAddrs:    config.ListenAddrs,
+		AnnounceAddrs:  config.Announcer.AnnounceAddrs,
+		MaxConnections: config.Announcer.MaxConnections,
+		DialTimeout:    config.Announcer.DialTimeout,
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrHost, err)
+	}
+	defer closeOnReturn(nodeHost)
+	announcer, err := keysweep.Assemble(engine.Parts{Host: nodeHost, FS: config.FS}, config.Announcer)
+	if err != nil {
+		return err
+	}
+	defer closeOnReturn(announcer)
+
+	logger := config.Announcer.Logger
+	node := nodeWithIdentity{announcer, config.FS, dataDir.Identity}
+	handler := httpapi.NewHandler(node, httpapi.Config{Token: config.APIToken, Version: config.Version, Logger: logger})
+	logger.Info("node started", "version", config.Version, "peer", nodeHost.ID(), "api", listener.Addr().String(), "data_dir", config.Announcer.DataDir)
+	fmt.Fprintf(output, "keysweep ready api=http://%s peer=%s listen=%s\n", listener.Addr(), nodeHost.ID(), formatListenAddrs(nodeHost))
+	return serveAPI(ctx, listener, handler, logger)
+}
+
+func formatListenAddrs(nodeHost host.Host) string {
+	var addrs []string
+	for _, addr := range nodeHost.Network().ListenAddresses() {
+		addrs = append(addrs, addr.String())
+	}
+	return strings.Join(addrs, ",")
+}
+
+func serveAPI(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
+	server := &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       5 * time.Minute,
+		MaxHeaderBytes:    32 << 10,
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}
+	defer server.Close() // Cancels the requests that outlast shutdownTimeout.
+	serveErr := make(chan error, 1)
+	go func() { serveErr <- server.Serve(listener) }()
+	select {
+	case err := <-serveErr:
+		return fmt.Errorf("serve API: %w", err)
+	case <-ctx.Done():
+	}
+	logger.Info("shutting down", "cause", context.Cause(ctx))
+	shutdownCtx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if err := server.Shutdown(shutdownCtx); err != nil {
+		logger.Warn("closing API connections that are still active", "timeout", shutdownTimeout)
+	}
+	<-serveErr
+	return nil
+}
