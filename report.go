@@ -92,12 +92,12 @@ func estimateCoverage(regions []planner.RegionReport, keyCount int64) float64 {
 // findBindingLimit returns what keeps the node from keeping up. admissionLimit is why it refuses keys, if it does.
 func findBindingLimit(stats Stats, admissionLimit Limit, disk keystore.Usage, network transport.Usage) Limit {
 	switch {
+	case disk.Overloaded:
+		return LimitDisk
 	case !stats.Network.Online:
 		return LimitOffline
 	case len(stats.Addrs) == 0:
 		return LimitAddress
-	case disk.Overloaded:
-		return LimitDisk
 	case stats.Sustainable && admissionLimit == LimitNone:
 		return LimitNone
 	case admissionLimit == LimitBandwidth || network.BandwidthWaiters > 0:
