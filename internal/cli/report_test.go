@@ -40,7 +40,8 @@ func TestVerifyReportsCoverage(t *testing.T) {
 	require.InDeltaSlice(t, []float64{0.2553, 0.3662}, report.ConfidenceInterval[:], 0.0001)
 	require.InDelta(t, 20*81/263.0, report.MeanHolders, 1e-9)
 	require.Zero(t, report.MinHolders)
-	require.Len(t, report.Failures, maxReportedFailures)
+	require.Len(t, report.Failures, 182)
+	requireResult(t, runCommand(t, apitest.FormatLines(keys[81:93]), "verify", "-"), exitCheckFailed, "not findable: 2 more")
 }
 
 func TestFirstLineOfStatsIsTheVerdict(t *testing.T) {

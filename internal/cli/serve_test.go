@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/multiformats/go-multihash"
 	"github.com/libp2p/go-libp2p"
 	dht "github.com/libp2p/go-libp2p-kad-dht"
+	"github.com/multiformats/go-multihash"
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"

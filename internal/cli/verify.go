@@ -20,8 +20,9 @@ import (
 
 const (
 	verifyConcurrency = 16
-	// maxReportedFailures bounds the keys that a verifyReport lists.
-	maxReportedFailures = 100
+	// maxReportedFailures and maxPrintedFailures bound the keys that a verifyReport lists as JSON and as text.
+	maxReportedFailures = 100_000
+	maxPrintedFailures  = 10
 )
 
 // verifyReport summarizes the verification of a set of keys.
@@ -158,11 +159,11 @@ func (r *verifyReport) String() string {
 			formatPercent(r.ConfidenceInterval[0]), formatPercent(r.ConfidenceInterval[1])),
 		fmt.Sprintf("holders per key: minimum %d, mean %.1f", r.MinHolders, r.MeanHolders),
 	}
-	for _, failure := range r.Failures {
+	for _, failure := range r.Failures[:min(len(r.Failures), maxPrintedFailures)] {
 		lines = append(lines, fmt.Sprintf("not findable: %s (%d of %d closest peers)", failure.CID, failure.Holders, failure.ClosestPeers))
 	}
-	if omittedCount := r.Keys - r.Findable - len(r.Failures); omittedCount > 0 {
-		lines = append(lines, fmt.Sprintf("not findable: %s more", formatNumber(omittedCount)))
+	if omittedCount := r.Keys - r.Findable - maxPrintedFailures; omittedCount > 0 {
+		lines = append(lines, fmt.Sprintf("not findable: %s more (see --json)", formatNumber(omittedCount)))
 	}
 	return strings.Join(lines, "\n")
 }

@@ -75,7 +75,9 @@ func writeError(w http.ResponseWriter, r *http.Request, err error) {
 	if code == http.StatusTooManyRequests {
 		w.Header().Set("Retry-After", retryAfterSeconds)
 	}
-	w.Header().Set("Connection", "close")
+	if r.Body != http.NoBody {
+		w.Header().Set("Connection", "close") // The rest of the body must not be parsed as a request.
+	}
 	controller := http.NewResponseController(w)
 	_ = controller.EnableFullDuplex()
 	_ = writeJSON(w, code, ErrorResponse{Error: err.Error()})

@@ -45,6 +45,7 @@ func (s *server) newBatchHandler(apply func(context.Context, ...multihash.Multih
 			}
 			keys = append(keys, key)
 		}
+		r.Body = http.NoBody // Tells writeError that the connection is reusable.
 		if err := apply(r.Context(), keys...); err != nil {
 			return err
 		}
