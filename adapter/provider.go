@@ -1,0 +1,165 @@
+// Package adapter implements the content-providing interfaces of go-libp2p and
+// boxo on a [keysweep.Announcer].
+package adapter
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ipfs/boxo/provider"
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/routing"
+	"github.com/multiformats/go-multihash"
+	"golang.org/x/time/rate"
+
+	"github.com/keysweep/keysweep"
+)
+
+const (
+	// maxBatchKeys bounds the keys of one write.
+	maxBatchKeys       = 100_000
+	overloadRetryDelay = 250 * time.Millisecond
+)
+
+// Announcer is the part of [keysweep.Announcer] that a Provider uses.
+type Announcer interface {
+	Provide(ctx context.Context, keys ...multihash.Multihash) error
+	Sync(ctx context.Context, keys iter.Seq2[multihash.Multihash, error]) (keysweep.SyncResult, error)
+	Stats() keysweep.Stats
+}
+
+// Provider replaces a DHT or boxo's reprovider wherever content is announced.
+// It is safe for concurrent use.
+//
+// Callers of these interfaces log an error and do not retry, so under overload
+// a Provider waits instead of returning [keysweep.ErrOverloaded], unless the disk is full.
+type Provider struct {
+	announcer   Announcer
+	logger      *slog.Logger
+	overloadLog rate.Sometimes
+
+	// lifetime ends in Close, with the cause keysweep.ErrClosed.
+	lifetime context.Context
+	cancel   context.CancelCauseFunc
+	syncLoop sync.WaitGroup
+
+	keyProvider        atomic.Pointer[provider.KeyChanFunc]
+	keyProviderChanged chan struct{}
+	writeFailed        chan struct{}
+	syncRequests       chan chan<- syncOutcome
+}
+
+var (
+	_ routing.ContentProviding   = (*Provider)(nil)
+	_ provider.System            = (*Provider)(nil)
+	_ provider.MultihashProvider = (*Provider)(nil)
+	_ provider.ProvideMany       = (*Provider)(nil)
+)
+
+// New returns a Provider on announcer. A nil logger selects [slog.Default].
+// The caller closes the Provider, and then announcer.
+func New(announcer Announcer, logger *slog.Logger) *Provider {
+	p := &Provider{
+		announcer:          announcer,
+		logger:             cmp.Or(logger, slog.Default()),
+		overloadLog:        rate.Sometimes{Interval: time.Minute},
+		keyProviderChanged: make(chan struct{}, 1),
+		writeFailed:        make(chan struct{}, 1),
+		syncRequests:       make(chan chan<- syncOutcome),
+	}
+	p.lifetime, p.cancel = context.WithCancelCause(context.Background())
+	p.syncLoop.Go(p.runSyncLoop)
+	return p
+}
+
+// Provide saves the multihash of key as ProvideMany does. It does nothing if announce is false.
+func (p *Provider) Provide(ctx context.Context, key cid.Cid, announce bool) error {
+	if !announce {
+		return nil
+	}
+	return p.ProvideMany(ctx, []multihash.Multihash{key.Hash()})
+}
+
+// StartProviding is ProvideMany without a context. It ignores its force
+// parameter, because the announcer resends a record whenever a peer lacks it.
+func (p *Provider) StartProviding(_ bool, keys ...multihash.Multihash) error {
+	return p.ProvideMany(context.Background(), keys)
+}
+
+// ProvideMany saves keys with one synced write per 100,000, and returns before
+// they are announced. It skips identity multihashes. An invalid key causes an
+// error that wraps [keysweep.ErrInvalidKey], after the other keys are saved.
+func (p *Provider) ProvideMany(ctx context.Context, keys []multihash.Multihash) error {
+	var firstInvalid error
+	validKeys := make([]multihash.Multihash, 0, len(keys))
+	for _, key := range keys {
+		announceable, err := checkKey(key)
+		firstInvalid = cmp.Or(firstInvalid, err)
+		if announceable {
+			validKeys = append(validKeys, key)
+		}
+	}
+	for batch := range slices.Chunk(validKeys, maxBatchKeys) {
+		if err := p.saveBatch(ctx, batch); err != nil {
+			sendSignal(p.writeFailed)
+			return err
+		}
+	}
+	return firstInvalid
+}
+
+// saveBatch retries until the announcer admits keys, ctx ends or p is closed.
+func (p *Provider) saveBatch(ctx context.Context, keys []multihash.Multihash) error {
+	for {
+		err := p.announcer.Provide(ctx, keys...)
+		if !errors.Is(err, keysweep.ErrOverloaded) {
+			return err
+		}
+		p.overloadLog.Do(func() { p.logger.Error("the announcer does not admit new keys", "error", err) })
+		// The caller may hold the pin lock, which blocks the garbage collection that would free space.
+		if p.announcer.Stats().BindingLimit == keysweep.LimitDisk {
+			return err
+		}
+		select {
+		case <-time.After(overloadRetryDelay):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-p.lifetime.Done():
+			return context.Cause(p.lifetime)
+		}
+	}
+}
+
+// checkKey reports whether key may be announced. An identity multihash
+// contains its content, so a record would only disclose that content.
+func checkKey(key multihash.Multihash) (announceable bool, err error) {
+	if len(key) > 0 && key[0] == multihash.IDENTITY {
+		return false, nil
+	}
+	err = keysweep.ValidateKey(key)
+	return err == nil, err
+}
+
+// Stat returns the interval. boxo's other fields describe bursts of
+// reprovides, which a sweep does not have; see [keysweep.Announcer.Stats].
+func (p *Provider) Stat() (provider.ReproviderStats, error) {
+	return provider.ReproviderStats{ReprovideInterval: p.getInterval()}, nil
+}
+
+func (p *Provider) getInterval() time.Duration {
+	return time.Duration(p.announcer.Stats().IntervalSeconds * float64(time.Second))
+}
+
+// Close stops the periodic sync and ends the calls that wait under overload. The announcer stays open.
+func (p *Provider) Close() error {
+	p.cancel(keysweep.ErrClosed)
+	p.syncLoop.Wait()
+	return nil
+}
