@@ -1,20 +1,52 @@
 package keystore
 
-import "github.com/keysweep/keysweep/internal/keyspace"
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"slices"
+	"sort"
 
-// Page is an immutable run of saved keys in keyspace order.
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+// Page is an immutable list of saved keys in keyspace order.
+//
+// Inside the package a Page also holds changes. It may then have deletions, and
+// several entries of one key, oldest first.
 type Page struct {
-	entries []pageEntry
+	entries []entry
 	data    []byte
 }
 
-// pageEntry describes one key of a Page. It holds no pointer, so the garbage collector skips it.
-type pageEntry struct {
-	sequence Sequence
+// entry describes one key of a Page. It holds no pointer, so the garbage collector skips it.
+type entry struct {
+	// header is the sequence shifted left by 8, deletedFlag and the key's length.
+	// The sequence of a deletion is that of the key that it deletes.
+	header   uint64
 	position keyspace.Position
-	// span is the key's offset in Page.data, shifted left by 8, plus its length.
-	span uint32
+	offset   uint32
 }
+
+const (
+	entrySize    = 16
+	deletedFlag  = 0x80
+	maxKeyLength = 0x7f
+)
+
+func newEntry(position keyspace.Position, sequence Sequence, deleted bool) entry {
+	e := entry{header: uint64(sequence) << 8, position: position}
+	if deleted {
+		e.header |= deletedFlag
+	}
+	return e
+}
+
+func (e entry) sequence() Sequence { return Sequence(e.header >> 8) }
+func (e entry) isDeletion() bool   { return e.header&deletedFlag != 0 }
+func (e entry) keyLength() uint32  { return uint32(e.header & maxKeyLength) }
+
+func (e *entry) setSequence(sequence Sequence) { e.header = uint64(sequence)<<8 | e.header&0xff }
 
 // Len returns the number of keys.
 func (p Page) Len() int { return len(p.entries) }
@@ -23,17 +55,149 @@ func (p Page) Len() int { return len(p.entries) }
 func (p Page) Position(index int) keyspace.Position { return p.entries[index].position }
 
 // Sequence returns the sequence of the key at index.
-func (p Page) Sequence(index int) Sequence { return p.entries[index].sequence }
+func (p Page) Sequence(index int) Sequence { return p.entries[index].sequence() }
 
 // Key returns the key at index. The caller must not modify it.
-func (p Page) Key(index int) []byte {
-	span := p.entries[index].span
-	start, end := span>>8, span>>8+span&0xff
-	return p.data[start:end:end]
+func (p Page) Key(index int) []byte { return p.entries[index].getKey(p.data) }
+
+func (e entry) getKey(data []byte) []byte {
+	end := e.offset + e.keyLength()
+	return data[e.offset:end:end]
 }
 
-// appendKey copies key into p, which must not have been published yet.
-func (p *Page) appendKey(position keyspace.Position, key []byte, sequence Sequence) {
-	p.entries = append(p.entries, pageEntry{sequence, position, uint32(len(p.data)<<8 | len(key))})
+// appendKey adds e with a copy of key to p, which must not be shared yet.
+func (p *Page) appendKey(e entry, key []byte) {
+	e.header = e.header&^maxKeyLength | uint64(len(key))
+	e.offset = uint32(len(p.data))
+	p.entries = append(p.entries, e)
 	p.data = append(p.data, key...)
+}
+
+// reset empties p and keeps its memory.
+func (p *Page) reset() { p.entries, p.data = p.entries[:0], p.data[:0] }
+
+// clone returns a copy of p without unused memory, and with the key bytes in entry order.
+func (p Page) clone() Page { return mergePages(p, Page{}) }
+
+// memorySize returns the bytes that p holds.
+func (p Page) memorySize() int { return len(p.entries)*entrySize + len(p.data) }
+
+func (p Page) slice(start, end int) Page { return Page{p.entries[start:end], p.data} }
+
+// sliceRange returns the entries of p that are in keyRange.
+func (p Page) sliceRange(keyRange keyspace.Range) Page {
+	rest := p.entries[p.searchPosition(keyRange.First):]
+	end := sort.Search(len(rest), func(index int) bool { return rest[index].position > keyRange.Last })
+	return Page{rest[:end], p.data}
+}
+
+// searchPosition returns the index of the first entry at or after position.
+func (p Page) searchPosition(position keyspace.Position) int {
+	return sort.Search(len(p.entries), func(index int) bool { return p.entries[index].position >= position })
+}
+
+// splitByShard yields the non-empty part of p in each shard.
+func (p Page) splitByShard() iter.Seq2[shardIndex, Page] {
+	return func(yield func(shardIndex, Page) bool) {
+		for rest := p; rest.Len() > 0; {
+			index := locateShard(rest.Position(0))
+			part := rest.sliceRange(index.keyRange())
+			if !yield(index, part) {
+				return
+			}
+			rest = rest.slice(part.Len(), rest.Len())
+		}
+	}
+}
+
+// findLatest returns the last entry of key.
+func (p Page) findLatest(position keyspace.Position, key []byte) (latest entry, found bool) {
+	for _, e := range p.entries[p.searchPosition(position):] {
+		if e.position != position {
+			break
+		}
+		if bytes.Equal(e.getKey(p.data), key) {
+			latest, found = e, true
+		}
+	}
+	return latest, found
+}
+
+// sortEntries puts p in keyspace order. The entries of one key keep the order of appendKey.
+func (p Page) sortEntries() {
+	slices.SortFunc(p.entries, func(a, b entry) int {
+		if a.position != b.position {
+			return cmp.Compare(a.position, b.position)
+		}
+		return cmp.Or(bytes.Compare(a.getKey(p.data), b.getKey(p.data)), cmp.Compare(a.offset, b.offset))
+	})
+}
+
+// sortDistinct sorts p and returns one entry of each key.
+func (p Page) sortDistinct() Page {
+	p.sortEntries()
+	return p.selectLatest(func(entry) bool { return true })
+}
+
+// isSuperseded reports whether the entry after index has the same key.
+func (p *Page) isSuperseded(index int) bool {
+	pair := p.entries[index:]
+	return len(pair) > 1 && pair[0].position == pair[1].position && bytes.Equal(pair[0].getKey(p.data), pair[1].getKey(p.data))
+}
+
+// selectLatest returns each key's last entry, if keep accepts it. The result shares the key bytes of p.
+func (p Page) selectLatest(keep func(entry) bool) Page {
+	count := 0
+	for index, e := range p.entries {
+		if keep(e) && !p.isSuperseded(index) {
+			count++
+		}
+	}
+	if count == 0 || count == p.Len() {
+		return p.slice(0, count)
+	}
+	selected := make([]entry, 0, count)
+	for index, e := range p.entries {
+		if keep(e) && !p.isSuperseded(index) {
+			selected = append(selected, e)
+		}
+	}
+	return Page{selected, p.data}
+}
+
+// selectSaved returns the keys whose last entry saves them with a sequence above after.
+func (p Page) selectSaved(after Sequence) Page {
+	return p.selectLatest(func(e entry) bool { return !e.isDeletion() && e.sequence() > after })
+}
+
+// mergePages copies all entries of two sorted pages into a new sorted page.
+func mergePages(older, newer Page) Page {
+	dataSize := 0
+	for _, entries := range [][]entry{older.entries, newer.entries} {
+		for _, e := range entries {
+			dataSize += int(e.keyLength())
+		}
+	}
+	merged := Page{make([]entry, older.Len()+newer.Len()), make([]byte, dataSize)}
+	offset := uint32(0)
+	for index := range merged.entries {
+		source := &older
+		if len(older.entries) == 0 || len(newer.entries) > 0 && startsBefore(&newer, &older) {
+			source = &newer
+		}
+		e := source.entries[0]
+		source.entries = source.entries[1:]
+		merged.entries[index] = entry{e.header, e.position, offset}
+		offset += uint32(copy(merged.data[offset:], e.getKey(source.data)))
+	}
+	return merged
+}
+
+// startsBefore reports whether the first key of a precedes that of b.
+func startsBefore(a, b *Page) bool {
+	first, second := a.entries[0], b.entries[0]
+	if first.position != second.position {
+		return first.position < second.position
+	}
+	return string(first.getKey(a.data)) < string(second.getKey(b.data))
 }

@@ -1,0 +1,127 @@
+package keystore
+
+import (
+	"context"
+	"fmt"
+)
+
+// groupKeys is the key count at which a group takes no further request.
+const groupKeys = 1 << 15
+
+// runCommitter commits the waiting requests in groups, with one fsync a group.
+func (s *Store) runCommitter() {
+	for {
+		requests := s.requests
+		if s.isBufferFull(false) && s.health.flushFailure.Load() == nil {
+			requests = nil
+		}
+		select {
+		case first := <-requests:
+			s.commitGroup(first)
+		case <-s.flushed:
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+// isBufferFull reports whether the runs are at their limit. Deletes have extra
+// room, which they use while flushes fail.
+func (s *Store) isBufferFull(deleting bool) bool {
+	if deleting {
+		return s.view.Load().bufferedBytes >= s.limits.bufferBytes*5/2
+	}
+	return s.view.Load().bufferedBytes >= s.limits.bufferBytes*3/2
+}
+
+// commit is the work in progress of one group.
+type commit struct {
+	next view
+	// changes is the effective changes in the order of their requests.
+	changes  Page
+	requests []*request
+}
+
+// commitGroup commits first and the requests that are waiting, and answers them.
+func (s *Store) commitGroup(first *request) {
+	s.measureFreeSpace()
+	s.commitLock.acquire()
+	group := &commit{next: *s.view.Load()}
+	group.next.sequence++
+	group.changes = Page{make([]entry, 0, first.keys.Len()), make([]byte, 0, len(first.keys.data))}
+	for r, keyCount := first, 0; r != nil; {
+		if err := s.admitRequest(r); err != nil {
+			r.done <- err
+		} else {
+			group.addRequest(r, s.overrides)
+		}
+		if keyCount += r.keys.Len(); keyCount >= groupKeys {
+			break
+		}
+		select {
+		case r = <-s.requests:
+		default:
+			r = nil
+		}
+	}
+	err := s.publishCommit(group)
+	s.commitLock.release()
+	s.committed.notify()
+	for _, r := range group.requests {
+		r.done <- err
+	}
+}
+
+// admitRequest returns the reason why r cannot join a commit, or completes its lookup.
+func (s *Store) admitRequest(r *request) error {
+	if failure := s.health.flushFailure.Load(); failure != nil && s.isBufferFull(r.deleting) {
+		return fmt.Errorf("%w: the write buffer is full: %w", ErrOverloaded, *failure)
+	}
+	if !r.deleting && s.isSpaceLow() {
+		return fmt.Errorf("%w: the disk has %d bytes free, below the reserve of %d", ErrOverloaded, s.health.freeBytes.Load(), s.computeReserve())
+	}
+	if r.fromSync {
+		if err := s.overrides.checkCapacity(); err != nil {
+			return err
+		}
+	}
+	return s.lookUpKeys(context.Background(), s.view.Load(), &r.lookup)
+}
+
+// addRequest applies the keys of r that change the set. overrides is nil outside a Sync.
+func (c *commit) addRequest(r *request, overrides *overrideSet) {
+	for index, keys := range r.keys.splitByShard() {
+		state, start := c.next.shards[index], c.changes.Len()
+		for _, e := range keys.entries {
+			key := e.getKey(keys.data)
+			saved := state.resolveSequence(e, key)
+			switch {
+			case overrides != nil && !overrides.arbitrateChange(r, e.position, key, saved):
+			case r.deleting && saved > 0:
+				c.changes.appendKey(newEntry(e.position, saved, true), key)
+			case !r.deleting && saved == 0:
+				c.changes.appendKey(newEntry(e.position, c.next.sequence, false), key)
+			}
+		}
+		if added := c.changes.slice(start, c.changes.Len()); added.Len() > 0 {
+			r.changedCount += added.Len()
+			c.next.setShard(index, state.addRun(run{added, c.next.sequence, c.next.sequence}))
+		}
+	}
+	c.requests = append(c.requests, r)
+}
+
+// publishCommit syncs the changes of group and then shows them to readers.
+func (s *Store) publishCommit(group *commit) error {
+	// A group without changes needs this too: its answer is wrong if recovery replays an earlier, failed record.
+	err := s.log.prepareSegment(group.next.sequence)
+	if err == nil && group.changes.Len() > 0 {
+		if err = s.log.appendCommit(group.next.sequence, group.changes); err == nil {
+			published := group.next
+			s.view.Store(&published)
+			s.summaries.addChanges(group.changes, published.sequence)
+		}
+	}
+	s.health.logFailed.Store(err != nil)
+	return s.countDiskError(err)
+}

@@ -1,0 +1,182 @@
+package keystore
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// flush moves the frozen runs of one shard into the tables.
+type flush struct {
+	store  *Store
+	index  shardIndex
+	frozen *shard
+	header shardHeader
+	// prepared tells that header is complete and its filter is on disk.
+	prepared bool
+	// compacting tells that enough rows are deleted to rewrite the shard afterwards.
+	compacting bool
+}
+
+// startFlush freezes the runs of a shard, which must have some.
+func (s *Store) startFlush(index shardIndex) *flush {
+	s.commitLock.acquire()
+	defer s.commitLock.release()
+	next := *s.view.Load()
+	frozen := next.shards[index].freezeRuns()
+	next.setShard(index, frozen.dropFrozenRuns())
+	header := shardHeader{FlushedCommit: frozen.lastCommit(), LogStart: next.findLogStart(), Buckets: *s.summaries.getShardTotals(index)}
+	next.setShard(index, frozen)
+	s.view.Store(&next)
+	return &flush{store: s, index: index, frozen: frozen, header: header}
+}
+
+// writeFiles makes the flush durable. It may be repeated after an error.
+func (f *flush) writeFiles() error {
+	var changes Page
+	for _, frozenRun := range slices.Backward(f.frozen.runs) {
+		changes = mergePages(frozenRun.changes, changes)
+	}
+	if !f.prepared {
+		if err := errors.Join(f.countDeletedRows(changes), f.writeFilter(changes)); err != nil {
+			return fmt.Errorf("write filter of shard %d: %w", f.index, err)
+		}
+		f.prepared = true
+	}
+	if err := f.store.tables.ingest(func(table *sstable.Writer) error { return f.writeRows(table, changes) }); err != nil {
+		return fmt.Errorf("flush shard %d: %w", f.index, err)
+	}
+	return nil
+}
+
+// isRowDeletion reports whether e deletes a key that an earlier flush wrote.
+func (f *flush) isRowDeletion(e entry) bool {
+	return e.isDeletion() && e.sequence() <= f.frozen.flushedCommit
+}
+
+// countDeletedRows sets header.DeletedRows and compacting.
+func (f *flush) countDeletedRows(changes Page) error {
+	return f.store.tables.read(func(db *pebble.DB) error {
+		previous, err := readShardHeader(db, f.index)
+		if err != nil {
+			return err
+		}
+		f.header.DeletedRows = previous.DeletedRows
+		for _, e := range changes.entries {
+			if f.isRowDeletion(e) {
+				f.header.DeletedRows++
+			}
+		}
+		if f.compacting = f.header.DeletedRows > f.header.countKeys()/8; f.compacting {
+			f.header.DeletedRows = 0
+		}
+		return nil
+	})
+}
+
+// writeFilter writes the shard's next filter: the current one, or one rebuilt from the tables, plus the new keys.
+func (f *flush) writeFilter(changes Page) error {
+	filters, added := f.store.filters, changes.selectSaved(0)
+	size := computeFilterSize(f.index, f.header.countKeys())
+	filter, keyCount := filters.loadFilter(f.index, added.Len())
+	keyCount += int64(added.Len())
+	if filter == nil || len(filter) > 2*size {
+		filter, keyCount = filters.allocateFilter(size), f.header.countKeys()
+		if err := f.addTableKeys(filter, changes); err != nil {
+			return err
+		}
+	}
+	for index := range added.Len() {
+		filter.addKey(added.Key(index))
+	}
+	filter.writeChecksums()
+	f.header.Filter = filterInfo{Size: int64(len(filter)), KeyCount: keyCount}
+	return filters.directory.writeFile(formatFilterName(f.index, f.header.FlushedCommit), filter)
+}
+
+// addTableKeys adds the keys of the shard's tables to filter, except those in changes.
+func (f *flush) addTableKeys(filter bloomFilter, changes Page) error {
+	return f.store.tables.read(func(db *pebble.DB) error {
+		return scanKeyRows(db, f.index.keyRange(), 0, func(e entry, key []byte) bool {
+			for changes.Len() > 0 && changes.Position(0) < e.position {
+				changes.entries = changes.entries[1:]
+			}
+			if changes.Len() > 0 && changes.Position(0) == e.position {
+				if _, isChanged := changes.findLatest(e.position, key); isChanged {
+					return true
+				}
+			}
+			filter.addKey(key)
+			return true
+		})
+	})
+}
+
+// writeRows writes the header, and for each key at most the deletion of its old row and one new row.
+func (f *flush) writeRows(table *sstable.Writer, changes Page) error {
+	err := writeShardHeader(table, f.index, &f.header)
+	var oldRow, newRow []byte
+	for index := 0; index < changes.Len() && err == nil; index++ {
+		e := changes.entries[index]
+		if f.isRowDeletion(e) {
+			oldRow = appendKeyRow(oldRow, e, changes.Key(index))
+		}
+		if changes.isSuperseded(index) {
+			continue
+		}
+		if !e.isDeletion() {
+			newRow = appendKeyRow(newRow, e, changes.Key(index))
+		}
+		err = replaceRow(table, oldRow, newRow)
+		oldRow, newRow = oldRow[:0], newRow[:0]
+	}
+	return err
+}
+
+// replaceRow deletes oldRow and sets newRow in byte order, which is not that of their sequences. Either may be empty.
+func replaceRow(table *sstable.Writer, oldRow, newRow []byte) (err error) {
+	isNewFirst := bytes.Compare(newRow, oldRow) < 0
+	if len(newRow) > 0 && isNewFirst {
+		err = table.Set(newRow, nil)
+	}
+	if len(oldRow) > 0 {
+		err = cmp.Or(err, table.Delete(oldRow))
+	}
+	if len(newRow) > 0 && !isNewFirst {
+		err = cmp.Or(err, table.Set(newRow, nil))
+	}
+	return err
+}
+
+// finish drops the frozen runs, and then frees the disk space that the flush made obsolete.
+func (f *flush) finish() (err error) {
+	s := f.store
+	obsoleteFilter := s.filters.openFilter(f.index, &f.header)
+
+	s.commitLock.acquire()
+	next := *s.view.Load()
+	next.setShard(f.index, next.shards[f.index].dropFrozenRuns())
+	s.snapshotMutex.Lock()
+	s.view.Store(&next)
+	s.snapshotMutex.Unlock()
+	s.health.logFailed.Store(s.log.prepareSegment(next.sequence+1) != nil)
+	obsoleteSegments := s.log.detachSegments(f.header.LogStart)
+	s.commitLock.release()
+	s.flushed.notify()
+
+	if obsoleteFilter != "" {
+		err = s.filters.directory.removeFile(obsoleteFilter)
+	}
+	for _, name := range obsoleteSegments {
+		err = errors.Join(err, s.log.directory.removeFile(name))
+	}
+	if f.compacting {
+		err = errors.Join(err, s.tables.compactShard(f.index))
+	}
+	return err
+}

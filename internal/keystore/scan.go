@@ -1,0 +1,152 @@
+package keystore
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+// firstPageKeys is the size of the first page that First reads.
+const firstPageKeys = 4
+
+// pageBuffers holds *Page values whose memory readPage reuses.
+var pageBuffers = sync.Pool{New: func() any { return new(Page) }}
+
+// Scan visits, in keyspace order, the saved keys of keyRange whose sequence
+// exceeds after, a bounded non-empty page at a time, until visit returns false.
+//
+// A key's sequence is that of the commit that made it saved. Each page reflects
+// every Put and Delete that returned before the call, and no unsynced one. With
+// after > 0 the cost follows the new keys. visit may block and may retain pages.
+func (s *Store) Scan(keyRange keyspace.Range, after Sequence, visit func(Page) bool) error {
+	return s.walkPages(keyRange, after, visit, func(state *shard, rest keyspace.Range) (*rangePage, error) {
+		cached, gap := s.cache.findPage(rest, after)
+		return s.updateCache(cached, state, gap, after, nil)
+	})
+}
+
+// First returns the first key that Scan would visit and accept accepts, or nil.
+// It reads little more than it needs, and bypasses the cache.
+func (s *Store) First(keyRange keyspace.Range, after Sequence, accept func(keyspace.Position, Sequence) bool) (first []byte, err error) {
+	visit := func(page Page) bool {
+		for index, e := range page.entries {
+			if accept(e.position, e.sequence()) {
+				first = bytes.Clone(page.Key(index))
+				return false
+			}
+		}
+		return true
+	}
+	limit := firstPageKeys
+	err = s.walkPages(keyRange, after, visit, func(state *shard, rest keyspace.Range) (*rangePage, error) {
+		page, err := s.readPage(state, rest, after, limit, nil)
+		limit = min(8*limit, s.limits.pageKeys)
+		return page, err
+	})
+	return first, err
+}
+
+// walkPages is Scan with the pages that load returns. The argument rest of load
+// is within the shard state, and its result must contain rest.First.
+func (s *Store) walkPages(keyRange keyspace.Range, after Sequence, visit func(Page) bool, load func(state *shard, rest keyspace.Range) (*rangePage, error)) error {
+	for keyRange.First <= keyRange.Last {
+		if err := s.checkOpen(); err != nil {
+			return err
+		}
+		var found bool
+		if keyRange.First, found = s.summaries.skipBuckets(keyRange, after); !found {
+			break
+		}
+		page, err := load(s.view.Load().clipToShard(keyRange))
+		if err != nil {
+			return err
+		}
+		keys := page.keys.sliceRange(keyRange)
+		if page.after < after {
+			keys = keys.selectSaved(after)
+		}
+		if keys.Len() > 0 && !visit(keys) || page.keyRange.Last >= keyRange.Last {
+			break
+		}
+		keyRange.First = page.keyRange.Last + 1
+	}
+	return nil
+}
+
+// clipToShard returns the shard in which keyRange starts, and the part of keyRange within it.
+func (v *view) clipToShard(keyRange keyspace.Range) (*shard, keyspace.Range) {
+	index := locateShard(keyRange.First)
+	keyRange.Last = min(keyRange.Last, index.keyRange().Last)
+	return v.shards[index], keyRange
+}
+
+// updateCache refreshes cached, or else reads a page of gap, and caches the result.
+func (s *Store) updateCache(cached *rangePage, state *shard, gap keyspace.Range, after Sequence, snapshot *pebble.Snapshot) (page *rangePage, err error) {
+	if page = refreshPage(cached, state, after); page == nil {
+		if page, err = s.readPage(state, gap, after, s.limits.pageKeys, snapshot); err != nil {
+			return nil, err
+		}
+	}
+	// If a flush overtook state, the page may hold changes after asOf, which a Snapshot must not see.
+	if page != cached && page.asOf >= s.view.Load().shards[locateShard(gap.First)].frozenCommit() {
+		s.cache.addPage(page)
+	}
+	return page, nil
+}
+
+// refreshPage returns cached with the changes of state applied. It returns nil
+// if cached is nil, lacks keys above after, or is no cheaper than a new read.
+func refreshPage(cached *rangePage, state *shard, after Sequence) *rangePage {
+	if cached == nil || cached.after > after || cached.asOf < state.flushedCommit {
+		return nil
+	}
+	if cached.asOf >= state.lastCommit() {
+		return cached
+	}
+	page := *cached
+	page.asOf = state.lastCommit()
+	if changes := state.collectChanges(page.keyRange, cached.asOf); changes.Len() > 0 {
+		if after > cached.after && after >= state.flushedCommit {
+			return nil
+		}
+		page.keys = mergePages(page.keys, changes).selectSaved(page.after)
+	}
+	return &page
+}
+
+// readPage returns the page that starts at keyRange.First, with about limit keys
+// from the tables and from each run. It reads the tables through snapshot, unless that is nil.
+func (s *Store) readPage(state *shard, keyRange keyspace.Range, after Sequence, limit int, snapshot *pebble.Snapshot) (*rangePage, error) {
+	page := &rangePage{keyRange: state.narrowRange(keyRange, after, limit), after: after, asOf: state.lastCommit()}
+	stored := pageBuffers.Get().(*Page)
+	defer pageBuffers.Put(stored)
+	stored.reset()
+	if after < state.flushedCommit {
+		err := s.readTables(func(db *pebble.DB) error {
+			reader, err := s.tables.selectReader(db, snapshot)
+			if err != nil {
+				return err
+			}
+			return scanKeyRows(reader, page.keyRange, after, func(e entry, key []byte) bool {
+				if stored.Len() >= limit && e.position != stored.Position(stored.Len()-1) {
+					page.keyRange.Last = e.position - 1
+					return false
+				}
+				stored.appendKey(e, key)
+				return true
+			})
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	changes := state.collectChanges(page.keyRange, after)
+	if stored.Len() > 0 {
+		changes = mergePages(*stored, changes)
+	}
+	page.keys = changes.selectSaved(after)
+	return page, nil
+}

@@ -1,0 +1,164 @@
+package keystore
+
+import (
+	"slices"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+const (
+	shardBits       = 7
+	shardCount      = 1 << shardBits
+	bucketsPerShard = keyspace.BucketCount / shardCount
+	// runSizeRatio is the least ratio of a run's length to that of the next newer run.
+	runSizeRatio = 3
+)
+
+// shardIndex is the first shardBits bits of a position.
+type shardIndex uint8
+
+func locateShard(position keyspace.Position) shardIndex {
+	return shardIndex(position >> (keyspace.PositionBits - shardBits))
+}
+
+func (i shardIndex) keyRange() keyspace.Range {
+	return keyspace.NewPrefix(keyspace.Position(i)<<(keyspace.PositionBits-shardBits), shardBits).Range()
+}
+
+// view is the in-memory state after one commit. It is immutable once published.
+type view struct {
+	sequence Sequence
+	shards   [shardCount]*shard
+	// bufferedBytes is the sum of the shards' bufferedBytes.
+	bufferedBytes int
+}
+
+func (v *view) setShard(index shardIndex, next *shard) {
+	v.bufferedBytes += next.bufferedBytes - v.shards[index].bufferedBytes
+	v.shards[index] = next
+}
+
+// findLogStart returns the oldest commit that has a change outside the tables, or else the next commit.
+func (v *view) findLogStart() Sequence {
+	start := v.sequence + 1
+	for _, state := range v.shards {
+		if len(state.runs) > 0 {
+			start = min(start, state.runs[0].firstCommit)
+		}
+	}
+	return start
+}
+
+// run is the changes that a span of commits made in one shard.
+type run struct {
+	changes                 Page
+	firstCommit, lastCommit Sequence
+}
+
+// shard is the immutable in-memory state of one shard.
+type shard struct {
+	// runs holds every change after flushedCommit, oldest run first.
+	runs []run
+	// frozenRuns counts the leading runs that are being flushed, which addRun leaves alone.
+	frozenRuns int
+	// flushedCommit is the last commit whose changes are in the tables, or 0 if the shard has no table.
+	flushedCommit Sequence
+	bufferedBytes int
+}
+
+// lastCommit returns the last commit that changed the shard.
+func (s *shard) lastCommit() Sequence {
+	if len(s.runs) == 0 {
+		return s.flushedCommit
+	}
+	return s.runs[len(s.runs)-1].lastCommit
+}
+
+// frozenCommit returns the last commit whose changes may be in the tables.
+func (s *shard) frozenCommit() Sequence {
+	if s.frozenRuns == 0 {
+		return s.flushedCommit
+	}
+	return s.runs[s.frozenRuns-1].lastCommit
+}
+
+// addRun returns s with a copy of added, merged so that the run count stays logarithmic.
+func (s *shard) addRun(added run) *shard {
+	next := *s
+	kept := len(s.runs)
+	for ; kept > s.frozenRuns && s.runs[kept-1].changes.Len() < runSizeRatio*added.changes.Len(); kept-- {
+		older := s.runs[kept-1]
+		added.changes, added.firstCommit = mergePages(older.changes, added.changes), older.firstCommit
+		next.bufferedBytes -= older.changes.memorySize()
+	}
+	if kept == len(s.runs) {
+		added.changes = added.changes.clone()
+	}
+	next.runs = slices.Concat(s.runs[:kept], []run{added})
+	next.bufferedBytes += added.changes.memorySize()
+	return &next
+}
+
+// freezeRuns returns s with all its runs frozen.
+func (s *shard) freezeRuns() *shard {
+	next := *s
+	next.frozenRuns = len(s.runs)
+	return &next
+}
+
+// dropFrozenRuns returns s as it is once its frozen runs are in the tables.
+func (s *shard) dropFrozenRuns() *shard {
+	next := &shard{runs: append([]run(nil), s.runs[s.frozenRuns:]...), flushedCommit: s.frozenCommit()}
+	for _, kept := range next.runs {
+		next.bufferedBytes += kept.changes.memorySize()
+	}
+	return next
+}
+
+// findLatest returns the last buffered change of key.
+func (s *shard) findLatest(position keyspace.Position, key []byte) (entry, bool) {
+	for index := len(s.runs) - 1; index >= 0; index-- {
+		if latest, found := s.runs[index].changes.findLatest(position, key); found {
+			return latest, true
+		}
+	}
+	return entry{}, false
+}
+
+// resolveSequence returns the sequence of key, or 0 if it is not saved. stored
+// is its entry with the sequence that the tables held at s.flushedCommit.
+func (s *shard) resolveSequence(stored entry, key []byte) Sequence {
+	latest, found := s.findLatest(stored.position, key)
+	switch {
+	case !found:
+		return stored.sequence()
+	case latest.isDeletion():
+		return 0
+	default:
+		return latest.sequence()
+	}
+}
+
+// narrowRange lowers keyRange.Last until no run with commits above after has much more than limit entries in it.
+func (s *shard) narrowRange(keyRange keyspace.Range, after Sequence, limit int) keyspace.Range {
+	for index := len(s.runs) - 1; index >= 0 && s.runs[index].lastCommit > after; index-- {
+		if part := s.runs[index].changes.sliceRange(keyRange); part.Len() > limit {
+			keyRange.Last = part.Position(limit - 1)
+		}
+	}
+	return keyRange
+}
+
+// collectChanges returns the buffered changes in keyRange of the commits above
+// after. It may include older deletions, which are harmless to apply again.
+func (s *shard) collectChanges(keyRange keyspace.Range, after Sequence) (changes Page) {
+	for index := len(s.runs) - 1; index >= 0 && s.runs[index].lastCommit > after; index-- {
+		part := s.runs[index].changes.sliceRange(keyRange).selectLatest(func(e entry) bool {
+			return e.isDeletion() || e.sequence() > after
+		})
+		if part.Len() > 0 {
+			changes = mergePages(part, changes)
+		}
+	}
+	return changes
+}

@@ -1,0 +1,257 @@
+package keystore
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/transport"
+)
+
+var _ transport.Snapshot = (*Snapshot)(nil)
+
+func TestOpenRefusesLockedDirectory(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "new", "keystore")
+	store, err := Open(path, Options{})
+	require.NoError(t, err)
+	_, err = Open(path, Options{})
+	require.ErrorContains(t, err, "another process may be using")
+	require.NoError(t, store.Close())
+	store, err = Open(path, Options{})
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+}
+
+func TestChangesReportOnlyEffectiveWrites(t *testing.T) {
+	store, keys := openStore(t, vfs.NewMem(), limits{}), makeKeys(0, 1)
+	bucket := keyspace.Locate(keys[0]).Bucket()
+	require.Empty(t, store.Changed())
+
+	require.NoError(t, store.Put(t.Context(), keys))
+	<-store.Changed()
+	require.Equal(t, Changes{Sequence: 1, Buckets: []BucketSummary{{bucket, 1, 1}}}, store.TakeChanges())
+
+	require.NoError(t, store.Put(t.Context(), keys))
+	require.NoError(t, store.Delete(t.Context(), makeKeys(1, 1)))
+	require.Empty(t, store.Changed())
+	require.Equal(t, Changes{Sequence: 1}, store.TakeChanges())
+
+	require.NoError(t, store.Delete(t.Context(), keys))
+	<-store.Changed()
+	require.Equal(t, Changes{Sequence: 2, Buckets: []BucketSummary{{bucket, 0, 1}}, Removed: true}, store.TakeChanges())
+}
+
+func TestPutWithInvalidKeySavesNothing(t *testing.T) {
+	store := openStore(t, vfs.NewMem(), limits{})
+	require.ErrorContains(t, store.Put(t.Context(), [][]byte{makeKey(0), {}}), "key has 0 bytes")
+	require.ErrorContains(t, store.Put(t.Context(), [][]byte{makeKey(0), make([]byte, 128)}), "key has 128 bytes")
+	requireKeys(t, store, nil)
+}
+
+func TestConcurrentPutsShareAnFsync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := newFaultyDisk(vfs.NewCrashableMem())
+		store := openStore(t, disk, limits{})
+		require.NoError(t, store.Put(t.Context(), makeKeys(0, 1)))
+		var syncCount atomic.Int64
+		disk.failOperations(func(operation errorfs.Op) bool {
+			if isSync(operation) {
+				syncCount.Add(1)
+				time.Sleep(time.Millisecond)
+			}
+			return false
+		})
+		putInBatches(t, store, makeKeys(1, 10), 1)
+		require.EqualValues(t, 10, syncCount.Swap(0))
+
+		var callers errgroup.Group
+		for _, key := range makeKeys(11, 100) {
+			callers.Go(func() error { return store.Put(t.Context(), [][]byte{key}) })
+		}
+		synctest.Wait()
+		requireKeys(t, store, makeKeys(0, 11)) // an unsynced commit is invisible
+		require.NoError(t, callers.Wait())
+		require.LessOrEqual(t, syncCount.Load(), int64(2))
+		requireKeys(t, store, makeKeys(0, 111))
+	})
+}
+
+func TestConcurrentCallersReadTheirOwnWrites(t *testing.T) {
+	store := openStore(t, vfs.NewMem(), tinyLimits)
+	shared := getSkewedKeys()[:200]
+	var callers errgroup.Group
+	for own := range slices.Chunk(getSkewedKeys()[200:280], 10) {
+		callers.Go(func() error {
+			for round := range 40 {
+				deleting := round%2 == 1
+				if err := store.Put(t.Context(), shared[5*round:5*round+5]); err != nil {
+					return err
+				}
+				if err := store.writeKeys(t.Context(), own, deleting); err != nil {
+					return err
+				}
+				for _, key := range own {
+					position, isVisible := keyspace.Locate(key), false
+					err := store.Scan(keyspace.NewPrefix(position, 10).Range(), 0, func(page Page) bool {
+						_, isVisible = page.findLatest(position, key)
+						return !isVisible
+					})
+					if err != nil {
+						return err
+					} else if isVisible == deleting {
+						return fmt.Errorf("round %d: key %x has visibility %t", round, key, isVisible)
+					}
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, callers.Wait())
+	requireKeys(t, store, shared)
+	require.LessOrEqual(t, store.cache.size, tinyLimits.cacheBytes)
+}
+
+// openFlushedStore returns a reopened store whose keys are in tables, and a counter of reads from those.
+func openFlushedStore(t *testing.T, keys [][]byte) (*Store, *atomic.Int64) {
+	storeLimits := defaultLimits
+	storeLimits.bufferBytes = 32 << 10
+	disk := newFaultyDisk(vfs.NewCrashableMem())
+	store := openStore(t, disk, storeLimits)
+	putInBatches(t, store, keys, len(keys)-1)
+	time.Sleep(2 * settleDelay)
+	require.NoError(t, store.Close())
+	store, readCount := openStore(t, disk, storeLimits), new(atomic.Int64)
+	synctest.Wait()
+	disk.failOperations(func(operation errorfs.Op) bool {
+		if operation.Kind == errorfs.OpFileReadAt && filepath.Ext(operation.Path) == ".sst" {
+			readCount.Add(1)
+		}
+		return false
+	})
+	return store, readCount
+}
+
+func TestNewKeysDoNotReadOldTables(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, readCount := openFlushedStore(t, getSkewedKeys()[:3900])
+		require.NoError(t, store.Put(t.Context(), getSkewedKeys()[3900:4000]))
+		require.Len(t, scanKeys(t, store, keyspace.FullRange(), 1), 101)
+		newKeyReads := readCount.Swap(0)
+		require.Len(t, scanKeys(t, store, keyspace.FullRange(), 0), 4000)
+		require.Less(t, 3*newKeyReads, readCount.Load())
+	})
+}
+
+func TestScansShareDecodedPages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, _ := openFlushedStore(t, getSkewedKeys()[:3000])
+		var firstKeys [2][]byte
+		for index := range firstKeys {
+			require.NoError(t, store.Scan(keyspace.FullRange(), 0, func(page Page) bool {
+				firstKeys[index] = page.Key(0)
+				return false
+			}))
+		}
+		require.Same(t, &firstKeys[0][0], &firstKeys[1][0])
+	})
+}
+
+func TestPutAndDeleteCyclesDoNotGrowTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, keys := openStore(t, vfs.NewMem(), tinyLimits), getSkewedKeys()
+		var sizes []int64
+		for range 10 {
+			require.NoError(t, store.Delete(t.Context(), keys))
+			require.NoError(t, store.Put(t.Context(), keys))
+			time.Sleep(2 * settleDelay)
+			sizes = append(sizes, store.Usage().DiskBytes)
+		}
+		require.Less(t, slices.Max(sizes), sizes[0]*5/4)
+		require.NoError(t, store.Delete(t.Context(), keys))
+		time.Sleep(2 * settleDelay)
+		require.Less(t, store.Usage().DiskBytes, sizes[0]/4)
+	})
+}
+
+func TestStateSurvivesPowerLoss(t *testing.T) {
+	disk := newFaultyDisk(vfs.NewCrashableMem())
+	store := openStore(t, disk, limits{})
+	for round := range 10 {
+		require.NoError(t, store.WriteState(map[string][]byte{"cursor": {byte(round)}, "peer/\xff\xff\xff\xff\xff\xff": {1}, "empty": {}}))
+	}
+	require.NoError(t, store.WriteState(map[string][]byte{"peer/\xff\xff\xff\xff\xff\xff": nil}))
+	state := map[string]string{}
+	require.NoError(t, openStore(t, disk.cutPower(0, 0), limits{}).ReadState(func(name string, value []byte) error {
+		state[name] = string(value)
+		return nil
+	}))
+	require.Equal(t, map[string]string{"cursor": "\x09", "empty": ""}, state)
+}
+
+func TestCallsAfterCloseReturnErrClosed(t *testing.T) {
+	store := openStore(t, vfs.NewMem(), limits{})
+	snapshot, err := store.Snapshot()
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+	require.NoError(t, snapshot.Close())
+
+	_, _, getErr := store.Get(makeKey(0))
+	_, snapshotErr := store.Snapshot()
+	_, syncErr := store.Sync(t.Context(), streamKeys(makeKeys(0, 1)), admitAll)
+	for _, err := range []error{
+		getErr, snapshotErr, syncErr,
+		store.Put(t.Context(), makeKeys(0, 1)),
+		store.Delete(t.Context(), makeKeys(0, 1)),
+		store.Scan(keyspace.FullRange(), 0, nil),
+		store.WriteState(map[string][]byte{"name": {}}),
+		store.ReadState(nil),
+		store.Backup("/backup"),
+	} {
+		require.ErrorIs(t, err, ErrClosed)
+	}
+}
+
+func TestBackupDuringWritesRestores(t *testing.T) {
+	root, keys := t.TempDir(), getSkewedKeys()
+	store, err := Open(filepath.Join(root, "keystore"), Options{limits: tinyLimits})
+	require.NoError(t, err)
+	putInBatches(t, store, keys[:400], 100)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	var writer errgroup.Group
+	writer.Go(func() (err error) {
+		for batch := range slices.Chunk(keys[400:], 10) {
+			if err = store.Put(t.Context(), batch); err != nil || ctx.Err() != nil {
+				break
+			}
+		}
+		return err
+	})
+	backupPath := filepath.Join(root, "backups", "keystore")
+	require.NoError(t, store.Backup(backupPath))
+	cancel()
+	require.NoError(t, writer.Wait())
+	require.ErrorContains(t, store.Backup(backupPath), "already exists")
+	require.NoError(t, store.Delete(t.Context(), keys))
+	require.NoError(t, store.Close())
+
+	restored, err := Open(backupPath, Options{limits: tinyLimits})
+	require.NoError(t, err)
+	keyCount := restored.Usage().Keys
+	require.GreaterOrEqual(t, keyCount, int64(400))
+	requireKeys(t, restored, keys[:keyCount])
+	require.NoError(t, restored.Put(t.Context(), keys))
+	requireKeys(t, restored, keys)
+	require.NoError(t, restored.Close())
+}

@@ -1,0 +1,163 @@
+package keystore
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+// MaxCallKeys is the most keys of one Put or Delete. It keeps a log record below 4 GiB.
+const MaxCallKeys = 1 << 24
+
+// Put saves keys atomically, and returns nil only after a synced write. It waits
+// while the write buffer is full. If it returns ErrOverloaded, ErrClosed or the
+// error of ctx, it saved nothing.
+func (s *Store) Put(ctx context.Context, keys [][]byte) error { return s.writeKeys(ctx, keys, false) }
+
+// Delete is Put that removes keys. It also works when the free space is too low for Put.
+func (s *Store) Delete(ctx context.Context, keys [][]byte) error { return s.writeKeys(ctx, keys, true) }
+
+// Get returns the sequence of key, and whether it is saved.
+func (s *Store) Get(key []byte) (Sequence, bool, error) {
+	keys, err := locateKeys([][]byte{key})
+	if err != nil {
+		return 0, false, err
+	}
+	current := s.view.Load()
+	if err := s.lookUpKeys(context.Background(), current, &lookup{keys: keys}); err != nil {
+		return 0, false, err
+	}
+	sequence := current.shards[locateShard(keys.Position(0))].resolveSequence(keys.entries[0], key)
+	return sequence, sequence > 0, nil
+}
+
+// lookup is sorted, distinct keys. The sequence of each entry is what the
+// tables held, or 0, when its shard's flushedCommit was as recorded here. It is
+// meaningless for a key that had a buffered change.
+type lookup struct {
+	keys           Page
+	flushedCommits [shardCount]Sequence
+	// expectsSaved skips the filters, because they would exclude few keys.
+	expectsSaved bool
+}
+
+// request is one call for the committer.
+type request struct {
+	lookup
+	deleting bool
+	fromSync bool
+	// changedCount counts the keys that the request added or removed. It is valid after done.
+	changedCount int
+	done         chan error
+}
+
+func (s *Store) writeKeys(ctx context.Context, keys [][]byte, deleting bool) error {
+	located, err := locateKeys(keys)
+	if err != nil {
+		return err
+	}
+	return s.submitRequest(ctx, &request{lookup: lookup{keys: located}, deleting: deleting})
+}
+
+func checkKeyLength(key []byte) error {
+	if len(key) == 0 || len(key) > maxKeyLength {
+		return fmt.Errorf("key has %d bytes, must have 1 to %d", len(key), maxKeyLength)
+	}
+	return nil
+}
+
+// locateKeys returns a copy of the distinct keys in keyspace order.
+func locateKeys(keys [][]byte) (Page, error) {
+	if len(keys) > MaxCallKeys {
+		return Page{}, fmt.Errorf("call has %d keys, must have at most %d", len(keys), MaxCallKeys)
+	}
+	dataSize := 0
+	for _, key := range keys {
+		if err := checkKeyLength(key); err != nil {
+			return Page{}, err
+		}
+		dataSize += len(key)
+	}
+	located := Page{make([]entry, 0, len(keys)), make([]byte, 0, dataSize)}
+	for _, key := range keys {
+		located.appendKey(entry{position: keyspace.Locate(key)}, key)
+	}
+	return located.sortDistinct(), nil
+}
+
+// submitRequest does the request's disk reads on the caller's goroutine, and then waits for its commit.
+func (s *Store) submitRequest(ctx context.Context, r *request) error {
+	// The second pass covers the shards that were flushed during the first, which the committer would otherwise read.
+	for range 2 {
+		if err := s.lookUpKeys(ctx, s.view.Load(), &r.lookup); err != nil {
+			return err
+		}
+	}
+	if err := ctx.Err(); err != nil || r.keys.Len() == 0 {
+		return err
+	}
+	r.done = make(chan error, 1)
+	select {
+	case s.requests <- r:
+		return <-r.done
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-s.ctx.Done():
+		return ErrClosed
+	}
+}
+
+// lookUpKeys brings l up to date with the tables of current.
+func (s *Store) lookUpKeys(ctx context.Context, current *view, l *lookup) error {
+	if err := s.checkOpen(); err != nil {
+		return err
+	}
+	for index, keys := range l.keys.splitByShard() {
+		state := current.shards[index]
+		if l.flushedCommits[index] == state.flushedCommit {
+			continue
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		for keyIndex := range keys.entries {
+			keys.entries[keyIndex].setSequence(0)
+		}
+		candidates := slices.DeleteFunc(s.filters.findCandidates(index, keys, l.expectsSaved), func(keyIndex int) bool {
+			_, isBuffered := state.findLatest(keys.Position(keyIndex), keys.Key(keyIndex))
+			return isBuffered
+		})
+		if err := s.readSequences(keys, candidates); err != nil {
+			return err
+		}
+		l.flushedCommits[index] = state.flushedCommit
+	}
+	return nil
+}
+
+// readSequences sets the sequences of the entries of keys at the indexes candidates from the tables.
+func (s *Store) readSequences(keys Page, candidates []int) error {
+	if len(candidates) == 0 {
+		return nil
+	}
+	keyRange := keyspace.Range{First: keys.Position(candidates[0]), Last: keys.Position(candidates[len(candidates)-1])}
+	return s.readTables(func(db *pebble.DB) error {
+		rows, err := openKeyRows(db, keyRange, 0)
+		if err != nil {
+			return err
+		}
+		defer rows.Close()
+		for _, index := range candidates {
+			sequence, err := seekSequence(rows, keys.Position(index), keys.Key(index))
+			if err != nil {
+				return err
+			}
+			keys.entries[index].setSequence(sequence)
+		}
+		return nil
+	})
+}
