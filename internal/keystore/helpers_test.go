@@ -134,9 +134,20 @@ type faultyDisk struct {
 	freeBytes atomic.Uint64
 }
 
+// linkMutex keeps MemFS.Link, which takes a read lock twice, from deadlocking with MemFS.CrashClone.
+var linkMutex sync.Mutex
+
+type linkSafeFS struct{ *vfs.MemFS }
+
+func (fs linkSafeFS) Link(oldName, newName string) error {
+	linkMutex.Lock()
+	defer linkMutex.Unlock()
+	return fs.MemFS.Link(oldName, newName)
+}
+
 func newFaultyDisk(memory *vfs.MemFS) *faultyDisk {
 	disk := &faultyDisk{memory: memory}
-	disk.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error { return (*disk.inject.Load())(operation) }))
+	disk.FS = errorfs.Wrap(linkSafeFS{memory}, errorfs.InjectorFunc(func(operation errorfs.Op) error { return (*disk.inject.Load())(operation) }))
 	disk.clearFaults()
 	return disk
 }
@@ -163,6 +174,8 @@ func (d *faultyDisk) clearFaults() {
 
 // cutPower returns the disk as a power loss would leave it, with keptPercent of the unsynced data.
 func (d *faultyDisk) cutPower(keptPercent int, seed uint64) *faultyDisk {
+	linkMutex.Lock()
+	defer linkMutex.Unlock()
 	return newFaultyDisk(d.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: rand.New(rand.NewPCG(seed, 0))}))
 }
 

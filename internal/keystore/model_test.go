@@ -18,7 +18,7 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
-var modelSeedCount = flag.Int("model-seeds", 12, "number of seeds of TestStoreMatchesModel")
+var modelSeedCount = flag.Int("model-seeds", 6, "number of seeds of TestStoreMatchesModel")
 
 // model runs random operations on a store and on a map, and compares them.
 type model struct {

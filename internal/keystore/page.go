@@ -136,29 +136,37 @@ func (p Page) sortEntries() {
 // sortDistinct sorts p and returns one entry of each key.
 func (p Page) sortDistinct() Page {
 	p.sortEntries()
-	return p.selectLatest(func(entry) bool { return true })
+	return p.selectLatest(0, true)
 }
 
 // isSuperseded reports whether the entry after index has the same key.
 func (p *Page) isSuperseded(index int) bool {
-	pair := p.entries[index:]
-	return len(pair) > 1 && pair[0].position == pair[1].position && bytes.Equal(pair[0].getKey(p.data), pair[1].getKey(p.data))
+	return index+1 < len(p.entries) && p.entries[index].position == p.entries[index+1].position && bytes.Equal(p.Key(index), p.Key(index+1))
 }
 
-// selectLatest returns each key's last entry, if keep accepts it. The result shares the key bytes of p.
-func (p Page) selectLatest(keep func(entry) bool) Page {
+// selectLatest returns each key's last entry, if it saves the key with a sequence
+// of at least lowest, or is a deletion and keepsDeletions. It shares the key bytes of p.
+func (p Page) selectLatest(lowest Sequence, keepsDeletions bool) Page {
+	isSelected := func(index int) bool {
+		if e := p.entries[index]; !e.isDeletion() {
+			return e.sequence() >= lowest
+		}
+		return keepsDeletions
+	}
 	count := 0
-	for index, e := range p.entries {
-		if keep(e) && !p.isSuperseded(index) {
+	for index := range p.entries {
+		if isSelected(index) && !p.isSuperseded(index) {
 			count++
 		}
 	}
-	if count == 0 || count == p.Len() {
-		return p.slice(0, count)
+	if count == 0 {
+		return Page{}
+	} else if count == p.Len() {
+		return p
 	}
 	selected := make([]entry, 0, count)
 	for index, e := range p.entries {
-		if keep(e) && !p.isSuperseded(index) {
+		if isSelected(index) && !p.isSuperseded(index) {
 			selected = append(selected, e)
 		}
 	}
@@ -166,9 +174,7 @@ func (p Page) selectLatest(keep func(entry) bool) Page {
 }
 
 // selectSaved returns the keys whose last entry saves them with a sequence above after.
-func (p Page) selectSaved(after Sequence) Page {
-	return p.selectLatest(func(e entry) bool { return !e.isDeletion() && e.sequence() > after })
-}
+func (p Page) selectSaved(after Sequence) Page { return p.selectLatest(after+1, false) }
 
 // mergePages copies all entries of two sorted pages into a new sorted page.
 func mergePages(older, newer Page) Page {

@@ -98,8 +98,9 @@ func scanKeyRows(reader pebble.Reader, keyRange keyspace.Range, after Sequence, 
 
 // seekSequence returns the sequence of key in rows, or 0.
 func seekSequence(rows *pebble.Iterator, position keyspace.Position, key []byte) (Sequence, error) {
-	prefix := append(appendRowPrefix(make([]byte, 0, keyPrefixSize+len(key)), position), key...)
-	if rows.SeekGE(prefix) {
+	// A reversed uvarint starts below 0x80. Without the limit a seek would step over every deleted row that follows.
+	limit := append(append(appendRowPrefix(make([]byte, 0, keyPrefixSize+len(key)+1), position), key...), 0x80)
+	if rows.SeekGEWithLimit(limit[:len(limit)-1], limit) == pebble.IterValid {
 		if e, found := decodeKeyRow(rows.Key()); string(found) == string(key) {
 			return e.sequence(), nil
 		}

@@ -153,9 +153,7 @@ func (s *shard) narrowRange(keyRange keyspace.Range, after Sequence, limit int) 
 // after. It may include older deletions, which are harmless to apply again.
 func (s *shard) collectChanges(keyRange keyspace.Range, after Sequence) (changes Page) {
 	for index := len(s.runs) - 1; index >= 0 && s.runs[index].lastCommit > after; index-- {
-		part := s.runs[index].changes.sliceRange(keyRange).selectLatest(func(e entry) bool {
-			return e.isDeletion() || e.sequence() > after
-		})
+		part := s.runs[index].changes.sliceRange(keyRange).selectLatest(after+1, true)
 		if part.Len() > 0 {
 			changes = mergePages(part, changes)
 		}

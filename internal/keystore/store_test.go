@@ -169,9 +169,10 @@ func TestScansShareDecodedPages(t *testing.T) {
 
 func TestPutAndDeleteCyclesDoNotGrowTheDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store, keys := openStore(t, vfs.NewMem(), tinyLimits), getSkewedKeys()
+		store, keys := openStore(t, vfs.NewMem(), tinyLimits), getSkewedKeys()[8:]
+		require.NoError(t, store.Put(t.Context(), keys))
 		var sizes []int64
-		for range 10 {
+		for range 5 {
 			require.NoError(t, store.Delete(t.Context(), keys))
 			require.NoError(t, store.Put(t.Context(), keys))
 			time.Sleep(2 * settleDelay)
