@@ -1,6 +1,8 @@
 package keystore
 
 import (
+	"cmp"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -19,7 +21,7 @@ type BucketSummary struct {
 type Changes struct {
 	// Sequence is a commit up to which every commit is synced, visible to Scan and reported.
 	Sequence Sequence
-	// Buckets is in no particular order.
+	// Buckets is sorted.
 	Buckets []BucketSummary
 	// Removed reports whether a saved key was deleted.
 	Removed bool
@@ -36,6 +38,7 @@ func (s *Store) TakeChanges() Changes {
 	defer t.mutex.Unlock()
 	changes := t.pending
 	t.pending = Changes{Sequence: changes.Sequence}
+	slices.SortFunc(changes.Buckets, func(a, b BucketSummary) int { return cmp.Compare(a.Bucket, b.Bucket) })
 	for index := range changes.Buckets {
 		summary := &changes.Buckets[index]
 		summary.Count, summary.Latest = t.buckets[summary.Bucket].Count, t.buckets[summary.Bucket].Latest
