@@ -1,0 +1,77 @@
+package swarm
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// churnStep is the simulated time between two updates.
+	churnStep = 30 * time.Second
+	// The real time between two updates is at least minChurnStep, and stepPerShard for each shard.
+	minChurnStep = 10 * time.Millisecond
+	stepPerShard = 2 * time.Millisecond
+)
+
+// SetChurn sets the share of peers that are permanently replaced per simulated hour.
+func (s *Swarm) SetChurn(hourlyShare float64) {
+	defer s.FreezeMembership()()
+	s.churn = hourlyShare
+}
+
+// RunChurn replaces peers, and takes those with an Uptime offline and back, until
+// ctx ends; it then returns nil. A late step is run late, never skipped.
+func (s *Swarm) RunChurn(ctx context.Context) error {
+	step := max(s.config.Compress(churnStep), minChurnStep, time.Duration(len(s.shards))*stepPerShard)
+	for dueAt := time.Now().Add(step); ctx.Err() == nil; dueAt = dueAt.Add(step) {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(time.Until(dueAt)):
+		}
+		// A cancelled update would leave the shards with different memberships.
+		if err := s.applyChurn(context.WithoutCancel(ctx), dueAt, step); err != nil {
+			return err
+		}
+		s.churnLag.Store(max(s.churnLag.Load(), int64(time.Since(dueAt))))
+	}
+	return nil
+}
+
+func (s *Swarm) applyChurn(ctx context.Context, now time.Time, step time.Duration) error {
+	defer s.FreezeMembership()()
+	candidates := s.listRemovable()
+	toggled := false
+	for _, m := range candidates {
+		for !m.toggleAt.IsZero() && m.toggleAt.Before(now) {
+			s.toggleOffline(m)
+			toggled = true
+		}
+	}
+	expectedCount := s.churn * float64(len(candidates)+len(s.bootstrap)) * step.Hours() * s.config.Compression
+	var replacements []PeerSpec
+	for _, m := range s.markDepartures(candidates, s.drawPoisson(expectedCount)) {
+		replacement := m.spec
+		replacement.RTT = s.drawRTT(m.spec.Class)
+		replacements = append(replacements, replacement)
+	}
+	if !toggled && len(replacements) == 0 && len(s.listWorkingShards()) == len(s.shards) {
+		return nil
+	}
+	return s.commitChanges(ctx, replacements)
+}
+
+func (s *Swarm) toggleOffline(m *member) {
+	mean := m.spec.Class.Uptime
+	if m.offline = !m.offline; m.offline {
+		mean, m.lostRecords = m.spec.Class.Downtime, m.spec.Class.LosesRecords
+	}
+	m.toggleAt = m.toggleAt.Add(max(s.drawPeriod(mean), time.Microsecond))
+}
+
+func (s *Swarm) drawPoisson(mean float64) (count int) {
+	for elapsed := s.random.ExpFloat64(); elapsed < mean; elapsed += s.random.ExpFloat64() {
+		count++
+	}
+	return count
+}
