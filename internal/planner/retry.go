@@ -7,6 +7,8 @@ const (
 	retryTokensPerDial = 0.18
 	// minRetryBurst is the initial retry budget, and its capacity in a small network.
 	minRetryBurst = 8
+	// maxUnmentionedRetries bounds the retries of a peer that once answered and that replies no longer name.
+	maxUnmentionedRetries = 4
 )
 
 // retryBudget is a token bucket for dials to peers whose last visit failed.
@@ -70,10 +72,10 @@ func (p *Planner) getRetryBackoff(state *peerState) time.Duration {
 	return computeBackoff(p.periods.backoff, state.failureCount, p.config.Interval/3)
 }
 
-// scheduleRetry queues a failed peer after its backoff. One that has never
-// answered is retried more than once only while replies keep naming it.
+// scheduleRetry queues a failed peer after its backoff.
 func (p *Planner) scheduleRetry(state *peerState, next *schedule) {
-	if (state.everAnswered || state.mentioned || state.failureCount <= 1) && next.isReached(state.notBefore, p.now) {
+	eligible := state.mentioned || state.failureCount <= 1 || state.everAnswered && state.failureCount <= maxUnmentionedRetries
+	if eligible && next.isReached(state.notBefore, p.now) {
 		// When the budget is short, the peers most likely to answer go first.
 		next.deadlines[classRetry] = 2*state.notBefore - state.lastFailure
 	}
