@@ -20,7 +20,10 @@ import (
 // maxLineLength leaves room for the longest key in base2, followed by a pin name.
 const maxLineLength = 4096
 
-var errLineTooLong = fmt.Errorf("%w: the line has more than %d bytes, expected one key per line", keysweep.ErrInvalidKey, maxLineLength)
+var (
+	errBinaryInput = fmt.Errorf("%w: the line has a NUL byte; the input is compressed, binary, or UTF-16 without a byte order mark", keysweep.ErrInvalidKey)
+	errLineTooLong = fmt.Errorf("%w: the line has more than %d bytes, expected one key per line", keysweep.ErrInvalidKey, maxLineLength)
+)
 
 // pinTypes are the values of the second column of "ipfs pin ls".
 var pinTypes = []string{"recursive", "direct", "indirect"}
@@ -81,6 +84,9 @@ func parseLine(line []byte) (multihash.Multihash, error) {
 	fields := strings.FieldsFunc(string(line), isSeparator)
 	if len(fields) == 0 {
 		return nil, nil
+	}
+	if bytes.IndexByte(line, 0) >= 0 {
+		return nil, errBinaryInput
 	}
 	key, err := ParseKey(fields[0])
 	if len(fields) > 1 && !slices.Contains(pinTypes, fields[1]) {

@@ -57,6 +57,7 @@ func TestReadNamesInvalidLine(t *testing.T) {
 		isTruncated        bool
 	}{
 		{"$0\r\n\r\nhello\r\n$1\r\n", `line 3: invalid key: "hello" is not a CID`, false},
+		{"\x1f\x8b\x08\x00", "the input is compressed", false},
 		{"$0 $1\n", "has 2 fields, expected one key per line", false},
 		{"$0\n" + strings.Repeat("z", 1<<20), "line 2: invalid key: the line has more than 4096 bytes", false},
 		{"\x1b[2J\n", `line 1: invalid key: "\x1b[2J"`, false},
