@@ -93,6 +93,9 @@ func (n *Network) Open(ctx context.Context, target peer.AddrInfo, admitted func(
 	if err != nil {
 		return nil, err
 	}
+	if getScope(s.conn.RemoteMultiaddr())&n.policy.getAllowedScopes() == 0 {
+		n.policy.loadBootstrapAddrs() // A shared host may be connected to a bootstrap peer that was never dialled.
+	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.profile = n.profiles.loadProfile(target.ID)
 	return s, nil

@@ -54,6 +54,7 @@ func (s *session) runCall(ctx context.Context, operation string, work func() err
 			return nil
 		}
 		if s.mayRedial && s.isConnectionLost(err) {
+			_ = s.conn.Close() // The pool must not hand it out again.
 			s.releaseConn()
 			s.mayRedial = false
 			s.conn, err = s.network.pool.Acquire(ctx, s.target, func(bool) {})

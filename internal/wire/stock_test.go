@@ -10,6 +10,7 @@ import (
 	dht "github.com/libp2p/go-libp2p-kad-dht"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/peerstore"
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 
@@ -104,6 +105,22 @@ func TestNodeWithoutAddressSendsNoRecord(t *testing.T) {
 
 	require.Empty(t, n.Addrs())
 	require.Zero(t, server.loadCount(&server.recordCount))
+}
+
+func TestConnectedBootstrapPeerThatAppearsLaterSetsTheScope(t *testing.T) {
+	t.Parallel()
+	h, server, source := newPlainHost(t, loopbackTCP), startMock(t, &mockServer{}), newSource(1)
+	config := newNetwork(t, server).config
+	config.Bootstrap = func() []peer.AddrInfo { return peerstore.AddrInfos(h.Peerstore(), h.Network().Peers()) }
+	n, err := New(h, config)
+	require.NoError(t, err)
+	defer n.Close()
+	require.NoError(t, h.Connect(t.Context(), *host.InfoFromHost(server)))
+
+	require.NoError(t, visitPeer(t.Context(), n, server, source))
+
+	server.requireDelivered(t, source)
+	require.Zero(t, n.Usage().Dials)
 }
 
 func TestOversizedAnnounceAddrsAreRefused(t *testing.T) {

@@ -86,6 +86,20 @@ func TestTransferResumesAfterTheConnectionIsTrimmed(t *testing.T) {
 	}
 }
 
+func TestTransferReplacesAStreamThatWasResetWhileIdle(t *testing.T) {
+	t.Parallel()
+	var lastStream atomic.Value
+	server := startMock(t, &mockServer{admit: func(r request) bool { lastStream.Store(r); return true }})
+	opened, source := openSession(t, newNetwork(t, server), server), newSource(10)
+	_, err := opened.FindNode(t.Context(), source.keys[0])
+	require.NoError(t, err)
+	require.NoError(t, lastStream.Load().(request).stream.Reset())
+
+	require.NoError(t, opened.Announce(t.Context(), source))
+
+	server.requireDelivered(t, source)
+}
+
 func TestSlowPeerSurvivesTheProgressDeadline(t *testing.T) {
 	t.Parallel()
 	cases := map[string]struct{ recordsPerSecond, burst, keyCount int }{
@@ -172,6 +186,7 @@ func TestBandwidthWaitIsNeitherIdleTimeNorLackOfProgress(t *testing.T) {
 
 	require.NoError(t, group.Wait())
 
+	require.EqualValues(t, 1, n.Usage().Dials, "Go peers limit connections per IP address")
 	require.Equal(t, sessionCount, server.loadCount(&server.streamCount))
 	require.Equal(t, sessionCount*keyCount, server.loadCount(&server.recordCount))
 	require.Less(t, float64(sessionCount*keyCount*n.Usage().RecordSize)/time.Since(start).Seconds(), 1.05*bandwidth)
