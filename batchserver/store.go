@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 )
 
 // ErrClosed is returned after Store.Close.
@@ -63,15 +62,7 @@ func openStore(directory string, config Config, now func() time.Time) (*Store, e
 		return nil, err
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	options := &pebble.Options{
-		FS:                 config.FS,
-		Logger:             pebbleLogger{config.Logger},
-		FormatMajorVersion: pebble.FormatTableFormatV6,
-		CacheSize:          128 << 20,
-		MemTableSize:       32 << 20,
-	}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	database, err := pebble.Open(directory, options)
+	database, err := openDatabase(directory, config)
 	if err != nil {
 		return nil, err
 	}
@@ -182,20 +173,4 @@ func (s *Store) Close() error {
 	}
 	s.closed = true
 	return s.database.Close()
-}
-
-// pebbleLogger sends Pebble's messages to a slog.Logger.
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.logger.Debug(fmt.Sprintf(format, arguments...))
-}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.logger.Error(fmt.Sprintf(format, arguments...))
-}
-
-// Fatalf ends the process. Pebble calls it when it cannot write its log.
-func (pebbleLogger) Fatalf(format string, arguments ...any) {
-	pebble.DefaultLogger.Fatalf(format, arguments...)
 }

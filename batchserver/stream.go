@@ -15,7 +15,7 @@ import (
 const (
 	// maxStreams and maxStreamsPerProvider bound a Server's memory: a stream holds about 1 MiB at most.
 	maxStreams            = 256
-	maxStreamsPerProvider = 4
+	maxStreamsPerProvider = 8
 	// drainTimeout is how long a refused announcer has to read the refusal.
 	drainTimeout = 10 * time.Second
 )
