@@ -1,0 +1,77 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	dht "github.com/libp2p/go-libp2p-kad-dht"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/protocol"
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/keysweep/keysweep/batchserver"
+)
+
+const (
+	recordsDirectoryName = "records"
+	peerStatusPeriod     = time.Minute
+)
+
+// PeerConfig configures RunPeer.
+type PeerConfig struct {
+	// Store must be valid and have an FS, which holds DataDir, and a Logger.
+	Store       batchserver.Config
+	DataDir     string
+	ListenAddrs []multiaddr.Multiaddr
+	// AnnounceAddrs, unless empty, replaces the addresses that the peer advertises.
+	AnnounceAddrs []multiaddr.Multiaddr
+	// Bootstrap is empty for the first peer of a network.
+	Bootstrap []peer.AddrInfo
+	Protocol  protocol.ID
+}
+
+// RunPeer starts a lookup peer, prints the ready line to output, and serves the
+// Kademlia and batch protocols until ctx ends. It returns nil after a clean shutdown.
+func RunPeer(ctx context.Context, config PeerConfig, output io.Writer) (err error) {
+	closeOnReturn := func(closer io.Closer) { err = errors.Join(err, closer.Close()) }
+	fs, logger := config.Store.FS, config.Store.Logger
+	if _, err := fs.Stat(fs.PathJoin(config.DataDir, keystoreDirectoryName)); err == nil {
+		return fmt.Errorf("data directory %s has a node's keystore; a lookup peer needs its own directory and identity", config.DataDir)
+	}
+	dataDir, err := OpenDataDir(fs, config.DataDir, false)
+	if err != nil {
+		return err
+	}
+	defer closeOnReturn(dataDir)
+	store, err := batchserver.Open(fs.PathJoin(config.DataDir, recordsDirectoryName), config.Store)
+	if err != nil {
+		return err
+	}
+	defer closeOnReturn(store)
+	peerHost, err := newPeerHost(dataDir.Identity, config)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrHost, err)
+	}
+	defer closeOnReturn(peerHost)
+	server := store.NewServer(peerHost.ID(), nil)
+	kademlia, err := server.NewDHT(peerHost, dht.V1ProtocolOverride(config.Protocol), dht.BootstrapPeers(config.Bootstrap...))
+	if err != nil {
+		return fmt.Errorf("start DHT: %w", err)
+	}
+	defer closeOnReturn(kademlia)
+
+	fmt.Fprintf(output, "keysweep ready peer=%s listen=%s\n", peerHost.ID(), formatListenAddrs(peerHost))
+	for {
+		usage := server.Usage()
+		logger.Info("peer status", "records", usage.Records, "providers", usage.Providers, "routing_table", kademlia.RoutingTable().Size())
+		select {
+		case <-ctx.Done():
+			logger.Info("shutting down", "cause", context.Cause(ctx))
+			return nil
+		case <-time.After(peerStatusPeriod):
+		}
+	}
+}
