@@ -23,12 +23,7 @@ func (s *Swarm) SetChurn(hourlyShare float64) {
 // ctx ends; it then returns nil. A late step is run late, never skipped.
 func (s *Swarm) RunChurn(ctx context.Context) error {
 	step := max(s.config.Compress(churnStep), minChurnStep, time.Duration(len(s.shards))*stepPerShard)
-	for dueAt := time.Now().Add(step); ctx.Err() == nil; dueAt = dueAt.Add(step) {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(time.Until(dueAt)):
-		}
+	for dueAt := time.Now().Add(step); SleepFor(ctx, time.Until(dueAt)) == nil; dueAt = dueAt.Add(step) {
 		// A cancelled update would leave the shards with different memberships.
 		if err := s.applyChurn(context.WithoutCancel(ctx), dueAt, step); err != nil {
 			return err
@@ -74,4 +69,15 @@ func (s *Swarm) drawPoisson(mean float64) (count int) {
 		count++
 	}
 	return count
+}
+
+// SleepFor returns after delay, or with the cause once ctx ends.
+func SleepFor(ctx context.Context, delay time.Duration) error {
+	if delay > 0 {
+		select {
+		case <-ctx.Done():
+		case <-time.After(delay):
+		}
+	}
+	return context.Cause(ctx)
 }
