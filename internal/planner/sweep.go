@@ -8,8 +8,13 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
-// lapLength is how far the cursor moves in one interval.
-const lapLength = 1 << keyspace.PositionBits
+const (
+	// lapLength is how far the cursor moves in one interval.
+	lapLength = 1 << keyspace.PositionBits
+	// minSlotBits makes a slot cover at most a sixteenth of the keyspace, which the
+	// cursor crosses within the grace. A split thus never delays a renewal by more than that.
+	minSlotBits = 4
+)
 
 // sweepCursor crosses the keyspace once per interval on the wall clock. The low
 // 32 bits of a cursor value are a position, and the high bits count laps since
@@ -32,10 +37,15 @@ func (c *sweepCursor) convertToInstant(cursor uint64) instant {
 	return instant(high<<keyspace.PositionBits | low>>keyspace.PositionBits)
 }
 
+// findSlotPrefix returns the prefix whose slot covers position: its region, or a part of a wide one.
+func (p *Planner) findSlotPrefix(position keyspace.Position) keyspace.Prefix {
+	return keyspace.NewPrefix(position, max(p.table.live.FindRegion(position).Length, minSlotBits))
+}
+
 // findNextSlot returns the time of the next slot that covers position.
 func (p *Planner) findNextSlot(position keyspace.Position) time.Time {
 	cursor := keyspace.Position(p.sweep.next)
-	distance := p.table.live.FindRegion(position).Start - cursor
+	distance := p.findSlotPrefix(position).Start - cursor
 	if position-cursor < distance {
 		distance = 0
 	}
@@ -49,7 +59,7 @@ func (p *Planner) advanceSweep() {
 	}
 	for slot := p.sweep.convertToInstant(p.sweep.next); slot <= p.now; slot = p.sweep.convertToInstant(p.sweep.next) {
 		first := keyspace.Position(p.sweep.next)
-		region := p.table.live.FindRegion(first)
+		region := p.findSlotPrefix(first)
 		// After a merge or a first start, the cursor is inside the region.
 		remainder := keyspace.Range{First: first, Last: region.Range().Last}
 		p.runSlot(region, remainder.Set(), slot-p.periods.fresh)
