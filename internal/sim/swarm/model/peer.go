@@ -103,8 +103,8 @@ func (p *Peer) ListProviders(key []byte) (providers []peer.AddrInfo, err error) 
 	if p.batchServer != nil {
 		return p.batchServer.GetProviders(key)
 	}
-	for _, id := range p.Records.ListProviders(key) {
-		providers = append(providers, peer.AddrInfo{ID: id})
+	for _, record := range p.Records.ListRecords(key) {
+		providers = append(providers, peer.AddrInfo{ID: record.Provider})
 	}
 	return providers, nil
 }

@@ -108,9 +108,13 @@ func (f *filter) getWritableSegment() *segment {
 	return &f.segments[len(f.segments)-1]
 }
 
-func (f *filter) hasHash(hash uint64) bool {
-	return slices.ContainsFunc(f.segments, func(s segment) bool {
-		index, found := s.findCell(hash)
-		return found && getAge(s.cells[index], f.epoch) < epochsPerTTL
-	})
+// findAge returns the epochs since hash was last added. It is at least epochsPerTTL if the hash is absent or expired.
+func (f *filter) findAge(hash uint64) int64 {
+	age := int64(epochMask)
+	for _, s := range f.segments {
+		if index, found := s.findCell(hash); found {
+			age = min(age, getAge(s.cells[index], f.epoch))
+		}
+	}
+	return age
 }

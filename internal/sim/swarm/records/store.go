@@ -1,4 +1,4 @@
-// Package records is a simulated peer's provider store: exact expiry times for
+// Package records is a simulated peer's provider store: exact times of receipt for
 // the sampled keys, and a compact expiring filter for the rest.
 package records
 
@@ -20,9 +20,9 @@ type Store struct {
 
 	mutex     sync.Mutex
 	providers []peer.ID
-	// expiries maps a 64-bit hash of the provider and a sampled key to Unix nanoseconds.
-	expiries map[uint64]int64
-	filter   filter
+	// receiptTimes maps a 64-bit hash of the provider and a sampled key to Unix nanoseconds.
+	receiptTimes map[uint64]int64
+	filter       filter
 }
 
 // NewStore returns an empty store. It allocates its filter on first use.
@@ -30,10 +30,10 @@ func NewStore(config *swarm.Config) *Store {
 	const recordsPerKey = 21
 	unsampledKeys := float64(config.ExpectedKeys) * (1 - config.SampleRate)
 	return &Store{
-		config:   config,
-		ttl:      int64(config.Compress(config.RecordTTL)),
-		expiries: make(map[uint64]int64),
-		filter:   filter{initialCapacity: int(unsampledKeys * recordsPerKey / float64(max(config.Population.Peers, recordsPerKey)))},
+		config:       config,
+		ttl:          int64(config.Compress(config.RecordTTL)),
+		receiptTimes: make(map[uint64]int64),
+		filter:       filter{initialCapacity: int(unsampledKeys * recordsPerKey / float64(max(config.Population.Peers, recordsPerKey)))},
 	}
 }
 
@@ -41,7 +41,7 @@ func (s *Store) getEpoch(at time.Time) int64 { return at.UnixNano() / (s.ttl / e
 
 // AddRecords stores or renews provider's records of keys. receivedAt is not in the future.
 func (s *Store) AddRecords(provider peer.ID, receivedAt time.Time, keys ...[]byte) {
-	providerHash, epoch, expiry := xxhash.Sum64String(string(provider)), s.getEpoch(receivedAt), receivedAt.UnixNano()+s.ttl
+	providerHash, epoch := xxhash.Sum64String(string(provider)), s.getEpoch(receivedAt)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !slices.Contains(s.providers, provider) {
@@ -50,15 +50,22 @@ func (s *Store) AddRecords(provider peer.ID, receivedAt time.Time, keys ...[]byt
 	s.filter.advanceEpoch(s.getEpoch(time.Now()))
 	for _, key := range keys {
 		if hash, sampled := s.config.HashKey(key); sampled {
-			s.expiries[hash^providerHash] = expiry
+			s.receiptTimes[hash^providerHash] = receivedAt.UnixNano()
 		} else {
 			s.filter.addHash(hash^providerHash, epoch)
 		}
 	}
 }
 
-// ListProviders returns the providers that have an unexpired record of key.
-func (s *Store) ListProviders(key []byte) (providers []peer.ID) {
+// Record is an unexpired provider record.
+type Record struct {
+	Provider peer.ID
+	// ReceivedAt is in Unix nanoseconds. The filter rounds it down to the start of an epoch.
+	ReceivedAt int64
+}
+
+// ListRecords returns the records of key.
+func (s *Store) ListRecords(key []byte) (records []Record) {
 	keyHash, sampled := s.config.HashKey(key)
 	now := time.Now()
 	s.mutex.Lock()
@@ -66,16 +73,20 @@ func (s *Store) ListProviders(key []byte) (providers []peer.ID) {
 	s.filter.advanceEpoch(s.getEpoch(now))
 	for _, provider := range s.providers {
 		hash := keyHash ^ xxhash.Sum64String(string(provider))
-		if sampled && s.expiries[hash] > now.UnixNano() || !sampled && s.filter.hasHash(hash) {
-			providers = append(providers, provider)
+		receivedAt := s.receiptTimes[hash]
+		if !sampled {
+			receivedAt = (s.filter.epoch - s.filter.findAge(hash)) * (s.ttl / epochsPerTTL)
+		}
+		if now.UnixNano()-receivedAt < s.ttl {
+			records = append(records, Record{provider, receivedAt})
 		}
 	}
-	return providers
+	return records
 }
 
 // Clear deletes all records.
 func (s *Store) Clear() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.providers, s.expiries, s.filter.segments = nil, make(map[uint64]int64), nil
+	s.providers, s.receiptTimes, s.filter.segments = nil, make(map[uint64]int64), nil
 }

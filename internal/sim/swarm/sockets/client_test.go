@@ -1,0 +1,53 @@
+package sockets_test
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ipfs/go-cid"
+	dht "github.com/libp2p/go-libp2p-kad-dht"
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/engine"
+	"github.com/keysweep/keysweep/internal/sim/swarm"
+	"github.com/keysweep/keysweep/internal/sim/swarm/swarmtest"
+)
+
+func TestEveryKindGivesTheSameVerdictAndServesAStockClient(t *testing.T) {
+	for name, population := range map[string]swarm.Population{
+		"stock":       {Peers: 30, QUICShare: 0.2},
+		"lightweight": {Peers: 30, QUICShare: 0.2, Kind: swarm.KindLightweight},
+		"batch":       {Peers: 30, QUICShare: 0.2, BatchShare: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			peers, node := startSwarm(t, swarmtest.NewConfig(population), 2), newHost(t)
+			config := keysweep.DefaultConfig()
+			config.DataDir, config.Bootstrap = "data", peers.Bootstrap()
+			announcer, err := keysweep.Assemble(engine.Parts{Host: node, FS: vfs.NewMem()}, config)
+			require.NoError(t, err)
+			defer announcer.Close()
+			keys := swarmtest.MakeKeys(60)
+			omitted, provided := keys[:2], keys[2:]
+			require.NoError(t, announcer.Provide(t.Context(), provided...))
+			waitForAllHolders(t, peers, node.ID(), provided)
+			require.Equal(t, []int{0, 0}, swarmtest.CountHolders(t, peers, node.ID(), omitted))
+			require.GreaterOrEqual(t, observeNode(t, peers, node.ID()).Records, int64(20*len(provided)))
+
+			client, err := dht.New(newHost(t), dht.Mode(dht.ModeClient), dht.DisableAutoRefresh(), dht.BootstrapPeers(peers.Bootstrap()...))
+			require.NoError(t, err)
+			defer client.Close()
+			require.Eventually(t, func() bool { return client.RoutingTable().Size() > 0 }, waitTimeout, pollPeriod)
+			providers, err := client.FindProviders(t.Context(), cid.NewCidV1(cid.Raw, omitted[0]))
+			require.NoError(t, err)
+			require.Empty(t, providers)
+			info, err := client.FindPeer(t.Context(), node.ID())
+			require.NoError(t, err)
+			require.Equal(t, node.Addrs(), info.Addrs)
+			providers, err = client.FindProviders(t.Context(), cid.NewCidV1(cid.Raw, provided[0]))
+			require.NoError(t, err)
+			require.Len(t, providers, 1)
+			require.Equal(t, node.ID(), providers[0].ID)
+		})
+	}
+}

@@ -1,0 +1,122 @@
+package sockets
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"net"
+	"net/netip"
+	"syscall"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/transport"
+	libp2pquic "github.com/libp2p/go-libp2p/p2p/transport/quic"
+	"github.com/libp2p/go-libp2p/p2p/transport/quicreuse"
+	"github.com/quic-go/quic-go"
+
+	"github.com/keysweep/keysweep/internal/sim/swarm"
+	"github.com/keysweep/keysweep/internal/sim/swarm/model"
+)
+
+// quicCloseLag bounds the time from a node's close until the peer has processed it. No kernel state shows it earlier.
+const quicCloseLag = time.Second
+
+var errDialRefused = errors.New("dial refused")
+
+func (e *endpoint) listenQUIC() error {
+	link := &udpLink{endpoint: e}
+	err := e.shard.bindNextPort(func(address netip.AddrPort) (err error) {
+		link.bufferedPacketConn, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	e.socket = link
+	if e.addr, err = quicreuse.ToQuicMultiaddr(link.LocalAddr(), quic.Version1); err != nil {
+		return err
+	}
+	link.delayed = newDelayQueue(e.shard.ctx, e.peer.Spec.RTT)
+	e.shard.workers.Go(func() { link.delayed.forwardPackets(link.sendPacket) })
+	resetKey := sha256.Sum256(e.peer.Spec.PrivateKey)
+	manager, err := quicreuse.NewConnManager(resetKey, sha256.Sum256(resetKey[:]),
+		quicreuse.ConnContext(e.admitQUIC),
+		quicreuse.OverrideListenUDP(func(string, *net.UDPAddr) (net.PacketConn, error) { return link, nil }))
+	if err != nil {
+		return err
+	}
+	h, err := e.newPeerHost(func(key crypto.PrivKey) (transport.Transport, error) {
+		return libp2pquic.NewTransport(key, manager, nil, nil, nil)
+	})
+	if err != nil {
+		return errors.Join(err, manager.Close())
+	}
+	e.socket = manager
+	h.Network().Notify(&network.NotifyBundle{ConnectedF: e.observeQUIC})
+	e.host.Store(h)
+	return nil
+}
+
+func getUDPSource(addr net.Addr) netip.Addr { return addr.(*net.UDPAddr).AddrPort().Addr() }
+
+// admitQUIC is called for each dial. One that the peer ignores gets a connection whose packets udpLink drops.
+func (e *endpoint) admitQUIC(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
+	node := e.shard.identifyNode(getUDPSource(client.RemoteAddr))
+	response := e.peer.AdmitDial(node)
+	if response != model.Accept {
+		e.peer.CountDial(model.Dial{Node: node, StartedAt: time.Now(), Failed: true, LastOpenTime: time.Unix(0, 0)})
+	}
+	if response == model.Refuse {
+		return nil, errDialRefused
+	}
+	return ctx, nil
+}
+
+func (e *endpoint) observeQUIC(_ network.Network, upgraded network.Conn) {
+	var raw *quic.Conn
+	upgraded.As(&raw)
+	connection := e.registerConnection(upgraded.RemotePeer(), getUDPSource(raw.RemoteAddr()), time.Now().Add(-e.peer.Spec.RTT), quicLink{raw})
+	context.AfterFunc(raw.Context(), func() {
+		stats := raw.ConnectionStats()
+		e.peer.AddCounters(connection.Node, swarm.Counters{Bytes: int64(stats.BytesSent + stats.BytesReceived)})
+		connection.Close()
+	})
+}
+
+// quicLink implements model.Link.
+type quicLink struct{ *quic.Conn }
+
+func (l quicLink) Abort() { _ = l.CloseWithError(0, "") }
+
+func (l quicLink) GetLastOpenTime() time.Time { return time.Now().Add(-quicCloseLag) }
+
+// bufferedPacketConn hides the methods of a UDP socket with which quic-go would bypass WriteTo.
+type bufferedPacketConn interface {
+	net.PacketConn
+	syscall.Conn
+	SetReadBuffer(size int) error
+	SetWriteBuffer(size int) error
+}
+
+// udpLink is a peer's UDP socket with its RTT and outages.
+type udpLink struct {
+	bufferedPacketConn
+	endpoint *endpoint
+	delayed  *delayQueue
+}
+
+func (l *udpLink) LocalAddr() net.Addr {
+	return &net.UDPAddr{IP: l.endpoint.shard.options.AdvertisedIP.AsSlice(), Port: l.bufferedPacketConn.LocalAddr().(*net.UDPAddr).Port}
+}
+
+func (l *udpLink) WriteTo(data []byte, destination net.Addr) (int, error) {
+	return l.delayed.enqueuePacket(data, destination)
+}
+
+func (l *udpLink) sendPacket(p packet) {
+	if e := l.endpoint; e.peer.GetResponse(e.shard.identifyNode(getUDPSource(p.destination))) != model.Ignore {
+		_, _ = l.bufferedPacketConn.WriteTo(p.data, p.destination) // QUIC retransmits a lost packet.
+	}
+}
