@@ -15,7 +15,7 @@ const (
 	MaxSampleKeys = 100_000
 
 	// maxBatchKeys and maxBatchBytes limit one provide or remove request.
-	maxBatchKeys  = 2_000_000
+	maxBatchKeys  = 1 << 20
 	maxBatchBytes = 128 << 20
 
 	maxConcurrentVerifications = 32
@@ -62,7 +62,7 @@ func newBatchTiers() []batchTier {
 		{1_000, make(concurrencyLimit, 64)},
 		{10_000, make(concurrencyLimit, 8)},
 		{100_000, make(concurrencyLimit, 2)},
-		{1_000_000, make(concurrencyLimit, 1)},
+		{250_000, make(concurrencyLimit, 1)},
 	}
 }
 

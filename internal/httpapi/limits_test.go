@@ -39,7 +39,7 @@ func TestOversizedRequestSavesNothing(t *testing.T) {
 	server := startServer(t, node, "")
 	require.Contains(t, server.sendRawPost("/v1/provide", maxBatchBytes+1, ""), "413 Request Entity Too Large")
 	body := strings.NewReader(strings.Repeat("bafkqaaa\n", maxBatchKeys+1))
-	requireResponse(t, server.sendRequest("POST /v1/provide", body), 413, "limit of 2000000 keys or 128 MiB")
+	requireResponse(t, server.sendRequest("POST /v1/provide", body), 413, "limit of 1048576 keys or 128 MiB")
 	require.Empty(t, node.GetSavedKeys())
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/multiformats/go-multihash"
@@ -42,6 +43,9 @@ func (s *server) newBatchHandler(apply func(context.Context, ...multihash.Multih
 				}
 				defer tiers[0].limit.releasePermit()
 				tiers = tiers[1:]
+			}
+			if len(keys) == cap(keys) {
+				keys = slices.Grow(keys, len(keys)) // append grows a large slice by only a quarter, and so allocates five times its size.
 			}
 			keys = append(keys, key)
 		}
