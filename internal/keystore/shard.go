@@ -2,6 +2,7 @@ package keystore
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
@@ -12,6 +13,8 @@ const (
 	bucketsPerShard = keyspace.BucketCount / shardCount
 	// runSizeRatio is the least ratio of a run's length to that of the next newer run.
 	runSizeRatio = 3
+	// bitmapThresholdBytes is the size of a shard's runs from which it keeps a positionBitmap.
+	bitmapThresholdBytes = 32 << 10
 )
 
 // shardIndex is the first shardBits bits of a position.
@@ -64,6 +67,27 @@ type shard struct {
 	// flushedCommit is the last commit whose changes are in the tables, or 0 if the shard has no table.
 	flushedCommit Sequence
 	bufferedBytes int
+	// positions covers the runs, and spares most lookups their cache misses. It is nil while the runs are small.
+	positions *positionBitmap
+}
+
+// positionBitmap is a superset of positions, by their low bits. Successive states of a shard share and extend one.
+type positionBitmap [1 << 12]atomic.Uint64
+
+func (b *positionBitmap) locateBit(position keyspace.Position) (word *atomic.Uint64, mask uint64) {
+	return &b[int(position/64)%len(b)], 1 << (position % 64)
+}
+
+func (b *positionBitmap) addPositions(changes Page) {
+	for _, e := range changes.entries {
+		word, mask := b.locateBit(e.position)
+		word.Or(mask)
+	}
+}
+
+func (b *positionBitmap) mayContain(position keyspace.Position) bool {
+	word, mask := b.locateBit(position)
+	return word.Load()&mask != 0
 }
 
 // lastCommit returns the last commit that changed the shard.
@@ -85,6 +109,15 @@ func (s *shard) frozenCommit() Sequence {
 // addRun returns s with a copy of added, merged so that the run count stays logarithmic.
 func (s *shard) addRun(added run) *shard {
 	next := *s
+	if s.positions == nil && s.bufferedBytes >= bitmapThresholdBytes {
+		next.positions = new(positionBitmap)
+		for _, existing := range s.runs {
+			next.positions.addPositions(existing.changes)
+		}
+	}
+	if next.positions != nil {
+		next.positions.addPositions(added.changes)
+	}
 	kept := len(s.runs)
 	for ; kept > s.frozenRuns && s.runs[kept-1].changes.Len() < runSizeRatio*added.changes.Len(); kept-- {
 		older := s.runs[kept-1]
@@ -117,6 +150,9 @@ func (s *shard) dropFrozenRuns() *shard {
 
 // findLatest returns the last buffered change of key.
 func (s *shard) findLatest(position keyspace.Position, key []byte) (entry, bool) {
+	if s.positions != nil && !s.positions.mayContain(position) {
+		return entry{}, false
+	}
 	for index := len(s.runs) - 1; index >= 0; index-- {
 		if latest, found := s.runs[index].changes.findLatest(position, key); found {
 			return latest, true

@@ -256,3 +256,12 @@ func TestBackupDuringWritesRestores(t *testing.T) {
 	requireKeys(t, restored, keys)
 	require.NoError(t, restored.Close())
 }
+
+func TestLargeRunsDetectRepeatedKeys(t *testing.T) {
+	store, keys := openStore(t, vfs.NewMem(), limits{}), getSkewedKeys()
+	putInBatches(t, store, keys, 10)
+	require.NotNil(t, store.view.Load().shards[0].positions)
+	sequence := store.TakeChanges().Sequence
+	putInBatches(t, store, keys, 100)
+	require.Equal(t, Changes{Sequence: sequence}, store.TakeChanges())
+}

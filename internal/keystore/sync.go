@@ -97,10 +97,13 @@ func (j *syncJob) addListedKeys(ctx context.Context, keys iter.Seq2[[]byte, erro
 func (j *syncJob) addUnsortedBatch(ctx context.Context, batch Page) error {
 	s, current := j.store, j.store.view.Load()
 	decided := lookup{keys: Page{make([]entry, 0, batch.Len()), batch.data}}
+	deferredCount := 0
 	for index, keys := range batch.sortDistinct().splitByShard() {
 		var candidates []int
 		if decided.flushedCommits[index] = current.shards[index].flushedCommit; decided.flushedCommits[index] > 0 {
-			candidates = s.filters.findCandidates(index, keys, false)
+			// Deferring a new key is harmless, so a batch of nearly all saved keys skips the filters.
+			candidates = s.filters.findCandidates(index, keys, deferredCount > 100+10*decided.keys.Len())
+			deferredCount += len(candidates)
 		}
 		for keyIndex, e := range keys.entries {
 			if _, isCandidate := slices.BinarySearch(candidates, keyIndex); !isCandidate {
