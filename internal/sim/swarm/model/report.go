@@ -13,10 +13,9 @@ import (
 
 // period collects the next report.
 type period struct {
-	startedAt int64
-	nodes     map[peer.ID]*swarm.NodeReport
-	peaks     map[swarm.PeerIndex]swarm.PeerLoad
-	receipts  []swarm.Receipt
+	nodes    map[peer.ID]*swarm.NodeReport
+	peaks    map[swarm.PeerIndex]swarm.PeerLoad
+	receipts []swarm.Receipt
 }
 
 // load is a peer's open connections, and its records in the current second.
@@ -28,7 +27,7 @@ type load struct {
 type dialKey struct{ node, target peer.ID }
 
 func newPeriod() period {
-	return period{startedAt: time.Now().UnixNano(), nodes: make(map[peer.ID]*swarm.NodeReport), peaks: make(map[swarm.PeerIndex]swarm.PeerLoad)}
+	return period{nodes: make(map[peer.ID]*swarm.NodeReport), peaks: make(map[swarm.PeerIndex]swarm.PeerLoad)}
 }
 
 func (p *period) getNode(node peer.ID) *swarm.NodeReport {
@@ -42,7 +41,7 @@ func (p *period) getNode(node peer.ID) *swarm.NodeReport {
 
 func (p *period) addSpan(node peer.ID, start, end time.Time) {
 	report := p.getNode(node)
-	report.Connections = append(report.Connections, swarm.Span{Start: max(start.UnixNano(), p.startedAt), End: end.UnixNano()})
+	report.Connections = append(report.Connections, swarm.Span{Start: start.UnixNano(), End: end.UnixNano()})
 }
 
 func (p *period) raisePeaks(loaded *Peer, recordRate int) {

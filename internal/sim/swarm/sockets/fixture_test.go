@@ -26,8 +26,7 @@ func startSwarm(t testing.TB, config swarm.Config, shardCount int) *swarm.Swarm 
 	var shards []swarm.Shard
 	for range shardCount {
 		shard, err := sockets.NewShard(config, sockets.Options{})
-		require.NoError(t, err)
-		t.Cleanup(func() { require.NoError(t, shard.Close()) })
+		swarmtest.CloseOnCleanup(t, shard, err)
 		shards = append(shards, shard)
 	}
 	peers, err := swarm.New(t.Context(), config, shards...)

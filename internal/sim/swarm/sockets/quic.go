@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"sync"
 	"syscall"
 	"time"
 
@@ -61,23 +62,40 @@ func (e *endpoint) listenQUIC() error {
 
 func getUDPSource(addr net.Addr) netip.Addr { return addr.(*net.UDPAddr).AddrPort().Addr() }
 
+// quicDial is the value and, when zero, the key that links a connection's context to its dial.
+type quicDial struct {
+	startedAt time.Time
+	// counted keeps a dial from counting as both a success and a failure.
+	counted *sync.Once
+}
+
 // admitQUIC is called for each dial. One that the peer ignores gets a connection whose packets udpLink drops.
 func (e *endpoint) admitQUIC(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
-	node := e.shard.identifyNode(getUDPSource(client.RemoteAddr))
-	response := e.peer.AdmitDial(node)
-	if response != model.Accept {
-		e.peer.CountDial(model.Dial{Node: node, StartedAt: time.Now(), Failed: true, LastOpenTime: time.Unix(0, 0)})
+	node, dial := e.shard.identifyNode(getUDPSource(client.RemoteAddr)), quicDial{time.Now(), new(sync.Once)}
+	countFailure := func() {
+		dial.counted.Do(func() {
+			e.peer.CountDial(model.Dial{Node: node, StartedAt: dial.startedAt, Failed: true, LastOpenTime: dial.startedAt})
+		})
 	}
-	if response == model.Refuse {
+	switch e.peer.AdmitDial(node) {
+	case model.Refuse:
+		countFailure()
 		return nil, errDialRefused
+	case model.Ignore:
+		countFailure()
+	case model.Accept:
+		context.AfterFunc(ctx, countFailure)
 	}
-	return ctx, nil
+	return context.WithValue(ctx, quicDial{}, dial), nil
 }
 
 func (e *endpoint) observeQUIC(_ network.Network, upgraded network.Conn) {
 	var raw *quic.Conn
 	upgraded.As(&raw)
-	connection := e.registerConnection(upgraded.RemotePeer(), getUDPSource(raw.RemoteAddr()), time.Now().Add(-e.peer.Spec.RTT), quicLink{raw})
+	node, dial := upgraded.RemotePeer(), raw.Context().Value(quicDial{}).(quicDial)
+	e.shard.registerNode(getUDPSource(raw.RemoteAddr()), node)
+	dial.counted.Do(func() { e.peer.CountDial(model.Dial{Node: node, StartedAt: dial.startedAt}) })
+	connection := e.peer.Connect(node, dial.startedAt, quicLink{raw})
 	context.AfterFunc(raw.Context(), func() {
 		stats := raw.ConnectionStats()
 		e.peer.AddCounters(connection.Node, swarm.Counters{Bytes: int64(stats.BytesSent + stats.BytesReceived)})

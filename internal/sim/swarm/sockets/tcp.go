@@ -76,7 +76,10 @@ func (e *endpoint) serveConnection(socket *net.TCPConn, acceptedAt time.Time) {
 		return
 	}
 	defer upgraded.Close()
-	connection := e.registerConnection(upgraded.RemotePeer(), sourceIP, acceptedAt, link)
+	node := upgraded.RemotePeer()
+	e.shard.registerNode(sourceIP, node)
+	e.peer.CountDial(model.Dial{Node: node, StartedAt: acceptedAt})
+	connection := e.peer.Connect(node, acceptedAt, link)
 	defer connection.Close()
 	link.connection.Store(connection)
 	select {
@@ -84,12 +87,6 @@ func (e *endpoint) serveConnection(socket *net.TCPConn, acceptedAt time.Time) {
 		<-link.ctx.Done()
 	case <-h.tcp.closed:
 	}
-}
-
-func (e *endpoint) registerConnection(node peer.ID, sourceIP netip.Addr, openedAt time.Time, link model.Link) *model.Connection {
-	e.shard.registerNode(sourceIP, node)
-	e.peer.CountDial(model.Dial{Node: node, StartedAt: openedAt})
-	return e.peer.Connect(node, openedAt, link)
 }
 
 // answerDial returns the authenticated connection, or nil once the dial has failed.

@@ -4,6 +4,7 @@ package swarmtest
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -66,4 +67,10 @@ func CountHolders(t testing.TB, network *swarm.Swarm, node peer.ID, keys []multi
 		}
 	}
 	return counts
+}
+
+// CloseOnCleanup requires that closer was created without openErr, and closes it when the test ends.
+func CloseOnCleanup(t testing.TB, closer io.Closer, openErr error) {
+	require.NoError(t, openErr)
+	t.Cleanup(func() { require.NoError(t, closer.Close()) })
 }
