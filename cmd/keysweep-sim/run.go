@@ -1,0 +1,129 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime/pprof"
+	"slices"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/keysweep/keysweep/internal/sim/report"
+	"github.com/keysweep/keysweep/internal/sim/runner"
+	"github.com/keysweep/keysweep/internal/sim/scenario"
+	"github.com/keysweep/keysweep/scenarios"
+)
+
+// runOptions is shared by the commands that run a scenario.
+type runOptions struct {
+	overrides                            []string
+	jsonPath, profilePath, workDirectory string
+	quiet                                bool
+	roles                                runner.Roles
+	inspect                              func(runner.Deployment)
+}
+
+func (o *runOptions) addFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringArrayVar(&o.overrides, "set", nil, "override a field of the scenario, as `PATH=VALUE`")
+	flags.StringVar(&o.jsonPath, "json", "", "also write the report, with its time series, to this `file`")
+	flags.StringVar(&o.profilePath, "cpu-profile", "", "write a CPU profile of this process to this `file`")
+	flags.StringVar(&o.workDirectory, "work-dir", os.TempDir(), "create the run's directory for data and logs in this `directory`")
+	flags.BoolVarP(&o.quiet, "quiet", "q", false, "print no progress")
+}
+
+func newRunCommand() *cobra.Command {
+	var options runOptions
+	command := &cobra.Command{
+		Use:   "run SCENARIO",
+		Short: "Run a scenario file, or a built-in scenario, on this machine",
+		Example: `  keysweep-sim run scenarios/ci/churn.yaml
+  keysweep-sim run ci/churn --set network.batch_share=0.5 --json report.json`,
+		Args: cobra.ExactArgs(1),
+		RunE: options.runScenario,
+	}
+	options.addFlags(command)
+	return command
+}
+
+func newListCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: "List the built-in scenarios",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+			for _, name := range scenarios.ListNames() {
+				s, err := scenarios.Load(name)
+				if err != nil {
+					return err
+				}
+				fmt.Fprintf(table, "%s\t%s\n", name, s.Description)
+			}
+			return table.Flush()
+		},
+	}
+}
+
+func loadScenario(argument string, overrides []string) (*scenario.Scenario, error) {
+	if slices.Contains(scenarios.ListNames(), argument) {
+		return scenarios.Load(argument, overrides...)
+	}
+	return scenario.Load(os.ReadFile, argument, overrides...)
+}
+
+func (o *runOptions) runScenario(command *cobra.Command, arguments []string) error {
+	s, err := loadScenario(arguments[0], o.overrides)
+	if err != nil {
+		return err
+	}
+	// A bad output path must fail before a run of an hour, not after it.
+	jsonFile, err := os.Create(cmp.Or(o.jsonPath, os.DevNull))
+	if err != nil {
+		return err
+	}
+	defer jsonFile.Close()
+	if o.profilePath != "" {
+		if err := startProfile(o.profilePath); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
+	directory, err := os.MkdirTemp(o.workDirectory, "keysweep-sim-")
+	if err != nil {
+		return err
+	}
+	options := runner.Options{Directory: directory, Progress: command.ErrOrStderr(), Roles: o.roles, Inspect: o.inspect}
+	if o.quiet {
+		options.Progress = io.Discard
+	}
+	result, err := runner.Run(command.Context(), s, options)
+	if err != nil || result.Passed || command.Context().Err() != nil {
+		defer os.RemoveAll(directory)
+	} else {
+		defer command.PrintErrln("logs and data are kept in", directory)
+	}
+	if err != nil {
+		return err
+	}
+	return writeReport(result, command.OutOrStdout(), jsonFile)
+}
+
+func startProfile(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return pprof.StartCPUProfile(file)
+}
+
+func writeReport(result *report.Report, textOutput, jsonOutput io.Writer) error {
+	if err := errors.Join(result.WriteText(textOutput), result.WriteJSON(jsonOutput)); err != nil || result.Passed {
+		return err
+	}
+	return errFailed
+}

@@ -1,0 +1,160 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/multiformats/go-multihash"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/sim/history"
+	"github.com/keysweep/keysweep/internal/sim/scenario"
+)
+
+const (
+	bulkConcurrency = 4
+	// maxOpenLoopCalls bounds the unanswered calls of a stream. Further calls start late, which counts as latency.
+	maxOpenLoopCalls = 64
+	retryDelay       = time.Second
+)
+
+// Target is the node under load. A refusal wraps keysweep.ErrOverloaded.
+type Target interface {
+	Provide(ctx context.Context, keys []multihash.Multihash) error
+	Remove(ctx context.Context, keys []multihash.Multihash) error
+	Keys(ctx context.Context) iter.Seq2[multihash.Multihash, error]
+}
+
+// Plan is the traffic for one node.
+type Plan struct {
+	Scenario  *scenario.Scenario
+	NodeIndex int
+	Clock     scenario.Clock
+}
+
+// Generator runs a Plan.
+type Generator struct {
+	plan    Plan
+	target  Target
+	keys    *KeySet
+	cancel  context.CancelFunc
+	streams sync.WaitGroup
+
+	mutex sync.Mutex
+	calls []history.Call
+}
+
+// Start begins to send the plan's traffic to target.
+func Start(plan Plan, target Target) *Generator {
+	ctx, cancel := context.WithCancel(context.Background())
+	generator := &Generator{plan: plan, target: target, keys: NewKeySet(plan.Scenario, plan.NodeIndex), cancel: cancel}
+	for index, traffic := range plan.Scenario.Traffic {
+		if traffic.Nodes.Contains(plan.NodeIndex) {
+			random := rand.New(rand.NewPCG(plan.Scenario.Seed, uint64(plan.NodeIndex)<<32|uint64(index)))
+			generator.streams.Go(func() { generator.runStream(ctx, index, random) })
+		}
+	}
+	return generator
+}
+
+func (g *Generator) runStream(ctx context.Context, streamIndex int, random *rand.Rand) {
+	traffic := g.plan.Scenario.Traffic[streamIndex]
+	isBulk := traffic.Duration == 0
+	var group errgroup.Group
+	group.SetLimit(maxOpenLoopCalls)
+	if isBulk {
+		group.SetLimit(bulkConcurrency)
+	}
+	for call := range scheduleCalls(traffic, g.keys, g.plan.Clock, random) {
+		if scenario.SleepUntil(ctx, call.ScheduledAt) != nil {
+			break
+		}
+		call.Stream = streamIndex
+		if isBulk {
+			call.ScheduledAt = time.Time{}
+		}
+		group.Go(func() error {
+			for g.sendCall(ctx, call) != history.Acknowledged && isBulk {
+				if err := scenario.SleepUntil(ctx, time.Now().Add(retryDelay)); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // the only error is that of ctx
+}
+
+func (g *Generator) sendCall(ctx context.Context, call history.Call) history.Outcome {
+	keys := make([]multihash.Multihash, 0, call.CountKeys())
+	swarmConfig := g.plan.Scenario.GetSwarmConfig()
+	for _, span := range call.Keys {
+		for id := span.First; id < span.End(); id++ {
+			key := g.keys.MakeKey(id)
+			keys = append(keys, key)
+			if swarmConfig.IsSampled(key) {
+				call.SampledKeys = append(call.SampledKeys, id)
+			}
+		}
+	}
+	send := g.target.Provide
+	if call.Operation == history.Remove {
+		send = g.target.Remove
+	}
+	call.InvokedAt = time.Now()
+	switch err := send(ctx, keys); {
+	case err == nil:
+		call.Outcome = history.Acknowledged
+	case errors.Is(err, keysweep.ErrOverloaded):
+		call.Outcome = history.Refused
+	case ctx.Err() != nil:
+		call.Outcome = history.Canceled
+	default:
+		call.Outcome, call.Error = history.Failed, err.Error()
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	call.ReturnedAt = time.Now()
+	g.calls = append(g.calls, call)
+	return call.Outcome
+}
+
+// ReadCalls returns the finished calls from offset on, in the order in which they returned.
+func (g *Generator) ReadCalls(_ context.Context, offset int) ([]history.Call, error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if offset < 0 || offset > len(g.calls) {
+		return nil, fmt.Errorf("offset is %d, must be from 0 to %d", offset, len(g.calls))
+	}
+	return slices.Clone(g.calls[offset:]), nil
+}
+
+// Finish stops the traffic and returns the keys that the node lists as saved.
+func (g *Generator) Finish(ctx context.Context) (history.Listing, error) {
+	g.Close()
+	listing := history.NewListing(g.keys.count)
+	for key, err := range g.target.Keys(ctx) {
+		if err != nil {
+			return listing, fmt.Errorf("list saved keys: %w", err)
+		}
+		if id, found := g.keys.FindID(key); found {
+			listing.Add(id)
+		} else {
+			listing.ForeignKeys++
+		}
+	}
+	return listing, nil
+}
+
+// Close stops the traffic.
+func (g *Generator) Close() {
+	g.cancel()
+	g.streams.Wait()
+}

@@ -1,0 +1,49 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"net/http"
+
+	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/apiclient"
+)
+
+// HTTPPlan is a Plan for a daemon.
+type HTTPPlan struct {
+	Plan       Plan
+	API, Token string
+}
+
+// StartHTTP begins to send the plan's traffic to the daemon's HTTP API.
+func StartHTTP(plan HTTPPlan) (*Generator, error) {
+	client, err := apiclient.New(plan.API, plan.Token)
+	if err != nil {
+		return nil, err
+	}
+	return Start(plan.Plan, httpTarget{client}), nil
+}
+
+type httpTarget struct{ client *apiclient.Client }
+
+func (t httpTarget) Provide(ctx context.Context, keys []multihash.Multihash) error {
+	return translateRefusal(t.client.Provide(ctx, keys))
+}
+
+func (t httpTarget) Remove(ctx context.Context, keys []multihash.Multihash) error {
+	return translateRefusal(t.client.Remove(ctx, keys))
+}
+
+func (t httpTarget) Keys(ctx context.Context) iter.Seq2[multihash.Multihash, error] {
+	return t.client.Keys(ctx)
+}
+
+func translateRefusal(err error) error {
+	if statusError, ok := errors.AsType[*apiclient.StatusError](err); ok && statusError.Code == http.StatusTooManyRequests {
+		return keysweep.ErrOverloaded
+	}
+	return err
+}

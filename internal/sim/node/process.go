@@ -1,0 +1,251 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/prometheus/procfs"
+
+	"github.com/keysweep/keysweep/internal/apiclient"
+	"github.com/keysweep/keysweep/internal/cli"
+	"github.com/keysweep/keysweep/internal/sim/child"
+	"github.com/keysweep/keysweep/internal/sim/scenario"
+)
+
+// ProgramCommand is the first argument with which the executable must call RunProgram.
+const ProgramCommand = "keysweep"
+
+const statsTimeout = time.Second
+
+// RunProgram runs the keysweep program on a disk that applies the DiskFault values on standard input.
+func RunProgram(arguments []string) (exitCode int) {
+	var injector faultInjector
+	go func() {
+		for decoder := json.NewDecoder(os.Stdin); ; {
+			var fault DiskFault
+			if decoder.Decode(&fault) != nil {
+				os.Exit(1) // the parent has ended
+			}
+			injector.fault.Store(&fault)
+		}
+	}()
+	return cli.Main(arguments, injector.wrapFS(vfs.Default))
+}
+
+// Process supervises one "keysweep serve" process. It is safe for concurrent use.
+type Process struct {
+	// Directory holds the data directory and the log.
+	Directory string
+	// Host is the IPv4 address on which the node listens.
+	Host string
+	// LocalIndex numbers the nodes of this machine. It selects the cores of a pinned node.
+	LocalIndex int
+
+	peakSockets atomic.Int64
+	watchers    sync.WaitGroup
+
+	mutex                 sync.Mutex
+	daemon                *child.Process
+	client                *apiclient.Client
+	endpoint              Endpoint
+	paused                bool
+	ledger                ledgerEditor
+	cpuTime, startCPUTime time.Duration
+}
+
+// Start starts the node unless it is running.
+func (p *Process) Start(ctx context.Context, config Config) (endpoint Endpoint, err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	dataDirectory := filepath.Join(p.Directory, "data")
+	if _, err := os.Stat(dataDirectory); err == nil && config.Previous == (Endpoint{}) {
+		return endpoint, fmt.Errorf("%s holds the keys of an earlier run, use a new directory", dataDirectory)
+	}
+	if p.daemon != nil {
+		return p.endpoint, nil
+	}
+	if err := p.ledger.applyEdit(vfs.Default, dataDirectory, config.Ledger); err != nil {
+		return endpoint, err
+	}
+	if endpoint = config.Previous; endpoint == (Endpoint{}) {
+		if endpoint, err = chooseEndpoint(p.Host); err != nil {
+			return endpoint, err
+		}
+	}
+	if p.client, err = apiclient.New(endpoint.GetAPIAddress(), config.APIToken); err != nil {
+		return endpoint, err
+	}
+	if err := os.MkdirAll(p.Directory, 0o700); err != nil {
+		return endpoint, err
+	}
+	return p.startDaemon(ctx, config, endpoint, dataDirectory)
+}
+
+func (p *Process) startDaemon(ctx context.Context, config Config, endpoint Endpoint, dataDirectory string) (Endpoint, error) {
+	coreCount := config.Scenario.Nodes.Cores
+	cpus, _, err := child.ReserveCPUs((p.LocalIndex + 1) * coreCount)
+	if err != nil {
+		return endpoint, err
+	}
+	daemon, err := child.Start(ctx, child.Options{
+		Arguments:   buildArguments(config, endpoint, dataDirectory),
+		Environment: []string{"KEYSWEEP_API_TOKEN=" + config.APIToken},
+		LogPath:     filepath.Join(p.Directory, "log"),
+		CPUs:        cpus[p.LocalIndex*coreCount:],
+	})
+	if err != nil {
+		return endpoint, err
+	}
+	endpoint.PeerID, err = parsePeerID(daemon.ReadyLine)
+	p.daemon, p.endpoint, p.startCPUTime = daemon, endpoint, p.cpuTime
+	apiPort := endpoint.APIPort
+	p.watchers.Go(func() { p.watchSockets(daemon, apiPort) })
+	return endpoint, err
+}
+
+// GetAPIAddress returns the HOST:PORT of the HTTP API.
+func (e Endpoint) GetAPIAddress() string { return net.JoinHostPort(e.Host, strconv.Itoa(e.APIPort)) }
+
+// chooseEndpoint picks ports below the ephemeral range, so that no outbound connection takes them while the node is down.
+func chooseEndpoint(host string) (Endpoint, error) {
+	const firstPort, portCount = 12_000, 20_000
+	var ports []int
+	for len(ports) < 2 {
+		port := firstPort + rand.IntN(portCount)
+		listener, err := net.Listen("tcp4", net.JoinHostPort(host, strconv.Itoa(port)))
+		if errors.Is(err, syscall.EADDRINUSE) {
+			continue
+		}
+		if err != nil {
+			return Endpoint{}, err
+		}
+		defer listener.Close()
+		ports = append(ports, port)
+	}
+	return Endpoint{Host: host, APIPort: ports[0], ListenPort: ports[1]}, nil
+}
+
+func buildArguments(config Config, endpoint Endpoint, dataDirectory string) []string {
+	settings := config.Scenario.GetNodeConfig()
+	arguments := []string{
+		ProgramCommand, "serve",
+		"--data-dir=" + dataDirectory,
+		"--api=" + endpoint.GetAPIAddress(),
+		fmt.Sprintf("--listen=/ip4/%s/tcp/%d", endpoint.Host, endpoint.ListenPort),
+		fmt.Sprintf("--interval=%v", settings.Interval),
+		fmt.Sprintf("--record-ttl=%v", settings.RecordTTL),
+		fmt.Sprintf("--max-connections=%d", settings.MaxConnections),
+		fmt.Sprintf("--max-dial-rate=%g", settings.MaxDialRate),
+		fmt.Sprintf("--max-bandwidth=%d", settings.MaxBandwidth),
+		fmt.Sprintf("--dial-timeout=%v", settings.DialTimeout),
+		fmt.Sprintf("--rpc-timeout=%v", settings.RPCTimeout),
+	}
+	for _, address := range config.Bootstrap {
+		arguments = append(arguments, "--bootstrap="+address)
+	}
+	return arguments
+}
+
+func parsePeerID(readyLine string) (peer.ID, error) {
+	var api, id string
+	if _, err := fmt.Sscanf(readyLine, "keysweep ready api=%s peer=%s", &api, &id); err != nil {
+		return "", fmt.Errorf("parse %q: %w", readyLine, err)
+	}
+	return peer.Decode(id)
+}
+
+// Apply applies or undoes a fault.
+func (p *Process) Apply(_ context.Context, fault Fault) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	daemon := p.daemon
+	if daemon == nil {
+		return nil // the machine was restarted, and the node will be
+	}
+	if daemon.HasExited() {
+		return fmt.Errorf("the node crashed: %s", daemon.DescribeExit())
+	}
+	switch fault.Event.Action {
+	case scenario.ActionKill:
+		p.daemon = nil
+		daemon.Terminate(os.Kill)
+	case scenario.ActionStop:
+		p.daemon = nil
+		if !daemon.Terminate(syscall.SIGTERM) {
+			return fmt.Errorf("the node did not shut down cleanly: %s", daemon.DescribeExit())
+		}
+	case scenario.ActionPause:
+		if p.paused = fault.Active; p.paused {
+			return daemon.Signal(syscall.SIGSTOP)
+		}
+		return daemon.Signal(syscall.SIGCONT)
+	default:
+		return json.NewEncoder(daemon.Stdin).Encode(fault.getDiskFault())
+	}
+	return nil
+}
+
+// Measure returns the node's state. Sockets, memory and CPU time are zero without /proc.
+func (p *Process) Measure(ctx context.Context) (Measurement, error) {
+	if !p.mutex.TryLock() {
+		return Measurement{}, nil // the node is starting or stopping
+	}
+	measurement, client := p.measureProcess()
+	p.mutex.Unlock()
+	if client != nil {
+		ctx, cancel := context.WithTimeout(ctx, statsTimeout)
+		defer cancel()
+		if stats, err := client.Stats(ctx); err == nil {
+			measurement.Stats = &stats
+		}
+	}
+	return measurement, nil
+}
+
+// measureProcess also returns the API client if the node can answer.
+func (p *Process) measureProcess() (Measurement, *apiclient.Client) {
+	measurement := Measurement{PeakSockets: int(p.peakSockets.Swap(0)), CPUTime: p.cpuTime}
+	if p.daemon == nil {
+		return measurement, nil
+	}
+	if p.daemon.HasExited() {
+		measurement.Crash = p.daemon.DescribeExit()
+		return measurement, nil
+	}
+	if process, err := procfs.NewProc(p.daemon.Pid); err == nil {
+		if stat, err := process.Stat(); err == nil {
+			p.cpuTime = p.startCPUTime + time.Duration(stat.CPUTime()*float64(time.Second))
+			measurement.RSSBytes, measurement.CPUTime = int64(stat.ResidentMemory()), p.cpuTime
+		}
+	}
+	if p.paused {
+		return measurement, nil
+	}
+	return measurement, p.client
+}
+
+// IsStarted reports whether Start was called since the last kill or stop.
+func (p *Process) IsStarted(context.Context) (bool, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.daemon != nil, nil
+}
+
+// Close kills the node.
+func (p *Process) Close() {
+	_ = p.Apply(context.Background(), KillFault) // fails only if it has crashed
+	p.watchers.Wait()
+}

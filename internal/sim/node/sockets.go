@@ -1,0 +1,68 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/keysweep/keysweep/internal/sim/child"
+)
+
+const (
+	minSocketSamplePeriod = 20 * time.Millisecond
+	// socketSampleDutyCycle keeps sampling below one 25th of a core.
+	socketSampleDutyCycle = 25
+	tcpStateListen        = 10
+)
+
+// watchSockets raises peakSockets until the daemon exits.
+func (p *Process) watchSockets(daemon *child.Process, apiPort int) {
+	for {
+		startedAt := time.Now()
+		if count := countPeerSockets(daemon.Pid, apiPort, p.peakSockets.Load()); count > p.peakSockets.Load() {
+			p.peakSockets.Store(count)
+		}
+		select {
+		case <-time.After(max(minSocketSamplePeriod, socketSampleDutyCycle*time.Since(startedAt))):
+		case <-daemon.Done():
+			return
+		}
+	}
+}
+
+// countPeerSockets returns a number of TCP sockets to peers, dials in progress
+// included, that the process had open at one instant. It returns 0 if that
+// cannot exceed threshold, or if /proc cannot be read.
+func countPeerSockets(pid, apiPort int, threshold int64) (count int64) {
+	// Neither listing is atomic, but what is in both was open between them.
+	before, after := listSockets(pid), listSockets(pid)
+	filesystem, err := procfs.NewDefaultFS()
+	if err != nil || int64(len(after)) <= threshold {
+		return 0
+	}
+	table, _ := filesystem.NetTCP()
+	for _, socket := range table {
+		if before[socket.Inode] && after[socket.Inode] && socket.St != tcpStateListen && socket.LocalPort != uint64(apiPort) {
+			delete(after, socket.Inode) // a table that changes while it is read can repeat a row
+			count++
+		}
+	}
+	return count
+}
+
+func listSockets(pid int) map[uint64]bool {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return nil
+	}
+	targets, _ := process.FileDescriptorTargets()
+	inodes := make(map[uint64]bool)
+	for _, target := range targets {
+		var inode uint64
+		if _, err := fmt.Sscanf(target, "socket:[%d]", &inode); err == nil {
+			inodes[inode] = true
+		}
+	}
+	return inodes
+}

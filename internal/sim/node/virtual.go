@@ -1,0 +1,160 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/engine"
+	"github.com/keysweep/keysweep/internal/sim/scenario"
+	"github.com/keysweep/keysweep/internal/transport"
+)
+
+const virtualDataDirectory = "/data"
+
+// Virtual is an announcer on an in-memory network and a crashable in-memory
+// file system. Start, Apply and Close must not overlap; the rest may.
+type Virtual struct {
+	// NewNetwork returns the network for one start of the node.
+	NewNetwork func(self peer.ID, config keysweep.Config) transport.Network
+	Logger     *slog.Logger
+
+	fs          *vfs.MemFS
+	linkMutex   sync.Mutex
+	random      *rand.Rand
+	injector    faultInjector
+	ledger      ledgerEditor
+	clockOffset atomic.Int64
+	running     atomic.Pointer[instance]
+}
+
+// linkLockedFS keeps MemFS.Link from running during MemFS.CrashClone, which would deadlock.
+type linkLockedFS struct {
+	vfs.FS
+	mutex *sync.Mutex
+}
+
+func (fs linkLockedFS) Link(oldName, newName string) error {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	return fs.FS.Link(oldName, newName)
+}
+
+type instance struct {
+	announcer *keysweep.Announcer
+	gate      *gate
+}
+
+// Start starts the node.
+func (v *Virtual) Start(_ context.Context, config Config) (Endpoint, error) {
+	if v.fs == nil {
+		v.fs, v.random = vfs.NewCrashableMem(), rand.New(rand.NewPCG(config.Scenario.Seed, uint64(config.Index)))
+	}
+	if err := v.ledger.applyEdit(v.fs, virtualDataDirectory, config.Ledger); err != nil {
+		return Endpoint{}, err
+	}
+	settings := config.Scenario.GetNodeConfig()
+	settings.DataDir, settings.Logger = virtualDataDirectory, v.Logger
+	for _, address := range config.Bootstrap {
+		info, err := peer.AddrInfoFromString(address)
+		if err != nil {
+			return Endpoint{}, err
+		}
+		settings.Bootstrap = append(settings.Bootstrap, *info)
+	}
+	digest, err := multihash.Sum(fmt.Appendf(nil, "node %d %d", config.Scenario.Seed, config.Index), multihash.SHA2_256, -1)
+	if err != nil {
+		return Endpoint{}, err
+	}
+	self, gate := peer.ID(digest), newGate()
+	announcer, err := keysweep.Assemble(engine.Parts{
+		Self:    self,
+		Network: gatedNetwork{v.NewNetwork(self, settings), gate},
+		FS:      v.injector.wrapFS(linkLockedFS{v.fs, &v.linkMutex}),
+		Now:     func() time.Time { return time.Now().Add(time.Duration(v.clockOffset.Load())) },
+		Seed:    v.random.Uint64(),
+	}, settings)
+	if err != nil {
+		return Endpoint{}, err
+	}
+	v.running.Store(&instance{announcer, gate})
+	return Endpoint{PeerID: self}, nil
+}
+
+// Apply applies or undoes a fault. A kill also drops all, half or none of the unsynced data.
+func (v *Virtual) Apply(_ context.Context, fault Fault) error {
+	current := v.running.Load()
+	if current == nil {
+		return errNotRunning
+	}
+	switch fault.Event.Action {
+	case scenario.ActionKill:
+		v.running.Store(nil)
+		current.gate.kill()
+		v.linkMutex.Lock()
+		v.fs = v.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * v.random.IntN(3), RNG: v.random})
+		v.linkMutex.Unlock()
+		_ = current.announcer.Close() // writes only to the abandoned file system
+	case scenario.ActionStop:
+		v.running.Store(nil)
+		return current.announcer.Close()
+	case scenario.ActionPause:
+		current.gate.setPaused(fault.Active)
+	case scenario.ActionClockJump:
+		v.clockOffset.Add(int64(fault.Event.Offset))
+	default:
+		v.injector.fault.Store(new(fault.getDiskFault()))
+	}
+	return nil
+}
+
+// Measure returns the node's state, without sockets, memory and CPU time.
+func (v *Virtual) Measure(context.Context) (Measurement, error) {
+	current := v.running.Load()
+	var measurement Measurement
+	if current != nil && current.gate.getResumed() == nil {
+		measurement.Stats = new(current.announcer.Stats())
+	}
+	return measurement, nil
+}
+
+// Provide calls the running announcer.
+func (v *Virtual) Provide(ctx context.Context, keys []multihash.Multihash) error {
+	return v.callAnnouncer(ctx, (*keysweep.Announcer).Provide, keys)
+}
+
+// Remove calls the running announcer.
+func (v *Virtual) Remove(ctx context.Context, keys []multihash.Multihash) error {
+	return v.callAnnouncer(ctx, (*keysweep.Announcer).Remove, keys)
+}
+
+func (v *Virtual) callAnnouncer(ctx context.Context, method func(*keysweep.Announcer, context.Context, ...multihash.Multihash) error, keys []multihash.Multihash) error {
+	current := v.running.Load()
+	if current == nil {
+		return errNotRunning
+	}
+	return current.gate.runAction(ctx, func() error { return method(current.announcer, ctx, keys...) })
+}
+
+// Keys lists the saved keys. The node must be running.
+func (v *Virtual) Keys(ctx context.Context) iter.Seq2[multihash.Multihash, error] {
+	return v.running.Load().announcer.Keys(ctx)
+}
+
+// Close ends the node.
+func (v *Virtual) Close() {
+	if current := v.running.Swap(nil); current != nil {
+		current.gate.kill()
+		_ = current.announcer.Close() // its file system is discarded
+	}
+}

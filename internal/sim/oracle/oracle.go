@@ -1,0 +1,113 @@
+// Package oracle decides which keys are findable and which are due. It knows
+// only the clients' calls, the true membership and the peers' stores, and
+// shares no code with the announcer.
+package oracle
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep/internal/sim/history"
+)
+
+const (
+	// ReplicaCount is the number of closest peers that should hold a key.
+	ReplicaCount = 20
+	// Quorum is how many of them make it findable. A smaller network needs all of its peers.
+	Quorum = 15
+)
+
+// Oracle follows the sampled keys of one node.
+type Oracle struct {
+	interval, grace time.Duration
+	makeKey         func(history.KeyID) multihash.Multihash
+	keys            []*trackedKey
+	keysByID        map[history.KeyID]*trackedKey
+}
+
+type trackedKey struct {
+	key    multihash.Multihash
+	target kademliaID
+	state  history.KeyState
+	// stream is that of the first acknowledged provide.
+	stream     int
+	deliveries []delivery
+	// findableAt is when the key first became findable after it was last saved.
+	findableAt time.Time
+	// firstProvidedAt and firstFindableAt give its latency.
+	firstProvidedAt, firstFindableAt time.Time
+}
+
+// delivery is when one peer first and last received a key.
+type delivery struct {
+	peerIndex       int
+	firstAt, lastAt time.Time
+}
+
+// New returns an oracle without keys. interval and grace are wall-clock durations.
+func New(interval, grace time.Duration, makeKey func(history.KeyID) multihash.Multihash) *Oracle {
+	return &Oracle{interval: interval, grace: grace, makeKey: makeKey, keysByID: make(map[history.KeyID]*trackedKey)}
+}
+
+// AddCall accounts for a call. Calls must be added in the order of ReturnedAt.
+func (o *Oracle) AddCall(call *history.Call) {
+	if call.Outcome == history.Refused {
+		return
+	}
+	for _, id := range call.SampledKeys {
+		tracked := o.trackKey(id)
+		tracked.state.Apply(call)
+		if tracked.state.Status != history.Saved {
+			tracked.findableAt = time.Time{}
+		} else if tracked.firstProvidedAt.IsZero() {
+			tracked.firstProvidedAt, tracked.stream = call.InvokedAt, call.Stream
+		}
+	}
+}
+
+// AddReceipt dates a peer's record. It does not make the peer count as a holder: only its store does.
+func (o *Oracle) AddReceipt(id history.KeyID, peerIndex int, receivedAt time.Time) {
+	tracked := o.trackKey(id)
+	if known := tracked.findDelivery(peerIndex); known != nil {
+		known.lastAt = receivedAt
+	} else {
+		tracked.deliveries = append(tracked.deliveries, delivery{peerIndex, receivedAt, receivedAt})
+	}
+}
+
+func (o *Oracle) trackKey(id history.KeyID) *trackedKey {
+	tracked := o.keysByID[id]
+	if tracked == nil {
+		key := o.makeKey(id)
+		tracked = &trackedKey{key: key, target: sha256.Sum256(key)}
+		o.keys, o.keysByID[id] = append(o.keys, tracked), tracked
+	}
+	return tracked
+}
+
+func (k *trackedKey) findDelivery(peerIndex int) *delivery {
+	for index := range k.deliveries {
+		if k.deliveries[index].peerIndex == peerIndex {
+			return &k.deliveries[index]
+		}
+	}
+	return nil
+}
+
+func (o *Oracle) isDue(key *trackedKey, now time.Time) bool {
+	return now.Sub(key.state.Since) >= o.interval+o.grace || !key.findableAt.IsZero() && now.Sub(key.findableAt) >= o.grace
+}
+
+// VisitLatencies visits the time from each key's first acknowledged provide
+// until it became findable. A saved key that never did counts until end.
+func (o *Oracle) VisitLatencies(end time.Time, visit func(stream int, latency time.Duration)) {
+	for _, key := range o.keys {
+		if !key.firstFindableAt.IsZero() {
+			visit(key.stream, max(0, key.firstFindableAt.Sub(key.firstProvidedAt)))
+		} else if key.state.Status == history.Saved {
+			visit(key.stream, end.Sub(key.firstProvidedAt))
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package report
+
+import (
+	"github.com/keysweep/keysweep/internal/sim/oracle"
+	"github.com/keysweep/keysweep/internal/sim/scenario"
+)
+
+// A metric that the run gives no data for stays unset, so an expectation on it fails.
+
+func (r *Report) raiseMetric(metric scenario.Metric, value float64) {
+	if current, isSet := r.Metrics[metric]; !isSet || value > current {
+		r.Metrics[metric] = value
+	}
+}
+
+func (r *Report) lowerMetric(metric scenario.Metric, value float64) {
+	if current, isSet := r.Metrics[metric]; !isSet || value < current {
+		r.Metrics[metric] = value
+	}
+}
+
+func (r *Report) setRatio(metric scenario.Metric, numerator, denominator float64) {
+	if denominator > 0 {
+		r.Metrics[metric] = numerator / denominator
+	}
+}
+
+func (r *Report) addCoverageMetrics(s *scenario.Scenario) {
+	grace := s.GetGrace().Seconds()
+	var total oracle.Coverage
+	for _, point := range r.Series {
+		all, judged := point.sumCoverage()
+		total.Add(judged)
+		r.FinalHolders = all.Holders
+		r.Metrics[scenario.MetricFinalIncompleteKeys] = float64(all.Incomplete)
+		r.raiseMetric(scenario.MetricDueKeys, float64(judged.DueHolders.CountKeys()))
+	}
+	if dueCount := total.DueHolders.CountKeys(); dueCount > 0 {
+		r.Metrics[scenario.MetricMinHolders] = float64(total.DueHolders.FindMinimum())
+		r.Metrics[scenario.MetricNotFindableShare] = divideCounts(total.NotFindable, dueCount)
+		r.Metrics[scenario.MetricUnadjustedShare] = divideCounts(dueCount-total.UnadjustedFindable, dueCount)
+		r.Metrics[scenario.MetricUnadjustedGap] = divideCounts(total.UnadjustedPossible-total.UnadjustedFindable, dueCount)
+		r.Metrics[scenario.MetricSlotDelay] = max(0, total.MaxQuorumAge.Seconds()*s.Compression-s.Interval.Seconds()) / grace
+	}
+	for _, fault := range r.Faults {
+		r.raiseMetric(scenario.MetricRecovery, fault.Recovery/grace)
+	}
+}
+
+// addBudgetMetrics covers the complete intervals after the first.
+func (r *Report) addBudgetMetrics(s *scenario.Scenario) {
+	if len(r.Intervals) < 2 {
+		return
+	}
+	var mean Traffic
+	for _, interval := range r.Intervals[1:] {
+		mean = mean.AddScaled(interval.Traffic, 1/float64(len(r.Intervals)-1))
+		for _, share := range interval.RecordShares {
+			r.lowerMetric(scenario.MetricMinTenthShare, share)
+			r.raiseMetric(scenario.MetricMaxTenthShare, share)
+		}
+	}
+	peerSum, pointCount := 0, 0
+	for _, point := range r.Series {
+		if point.Time >= s.Interval.Seconds() {
+			peerSum, pointCount = peerSum+point.LivePeers, pointCount+1
+		}
+	}
+	pairCount := divideCounts(peerSum*s.Nodes.Count, pointCount)
+	r.setRatio(scenario.MetricRecordsPerKey, mean.Records, float64(r.SavedKeys))
+	r.setRatio(scenario.MetricBytesPerKey, mean.Bytes, float64(r.SavedKeys))
+	r.setRatio(scenario.MetricAnnounceBytesPerKey, mean.AnnounceBytes, float64(r.SavedKeys))
+	r.setRatio(scenario.MetricDialsPerPeer, mean.Dials, pairCount)
+	r.setRatio(scenario.MetricQueriesPerPeer, mean.Queries, pairCount)
+	r.setRatio(scenario.MetricStreamsPerPeer, mean.Streams, pairCount)
+	r.setRatio(scenario.MetricMessagesPerPeer, mean.Messages, pairCount)
+}
+
+func (r *Report) addLoadMetrics(s *scenario.Scenario) {
+	for _, point := range r.Series {
+		r.raiseMetric(scenario.MetricPeerRecordRate, point.PeerRecordRate.Max)
+		r.raiseMetric(scenario.MetricPeerConnections, point.PeerConnections.Max)
+		r.raiseMetric(scenario.MetricSimulatorLag, point.LagRealSeconds*s.Compression/s.GetGrace().Seconds())
+		r.Metrics[scenario.MetricSwarmCPU] += point.SwarmCPUUtilization / float64(len(r.Series))
+		r.setRatio(scenario.MetricRetryDialShare, point.Traffic.RetryDials, point.Traffic.Dials)
+		for _, node := range point.Nodes {
+			r.raiseMetric(scenario.MetricPeakConnections, float64(node.PeakConnections))
+			r.raiseMetric(scenario.MetricPeakDialRate, node.PeakDialRate)
+		}
+	}
+}
+
+func (r *Report) addProcessMetrics(s *scenario.Scenario, nodeIndex int) {
+	var peakRSSByThird [3]float64
+	for _, point := range r.Series {
+		if node := point.Nodes[nodeIndex]; node.RSSBytes > 0 {
+			r.raiseMetric(scenario.MetricPeakRSS, float64(node.RSSBytes))
+			r.raiseMetric(scenario.MetricNodeCPU, node.CPUSeconds)
+			third := min(2, int(3*point.Time/s.Duration.Seconds()))
+			peakRSSByThird[third] = max(peakRSSByThird[third], float64(node.RSSBytes))
+		}
+	}
+	if peakRSSByThird[1] > 0 && peakRSSByThird[2] > 0 {
+		r.raiseMetric(scenario.MetricRSSGrowth, peakRSSByThird[2]/peakRSSByThird[1]-1)
+	}
+}
+
+func (r *Report) addRegionMetrics() {
+	var initial, peak, final float64
+	for _, point := range r.Series {
+		final = float64(point.Nodes[0].ReportedRegions)
+		peak = max(peak, final)
+		if len(r.Faults) > 0 && point.Time < r.Faults[0].Start {
+			initial = final
+		}
+	}
+	if initial > 0 {
+		r.setRatio(scenario.MetricRegionSplitRatio, peak, initial)
+		r.setRatio(scenario.MetricRegionMergeRatio, peak, final)
+	}
+}
+
+func (r *Report) addStreamMetrics() {
+	r.Metrics[scenario.MetricSavedKeys] = float64(r.SavedKeys)
+	var offered, refused uint64
+	for _, stream := range r.Streams {
+		r.Metrics[scenario.MetricFailedKeys] += float64(stream.FailedKeys)
+		if !stream.OpenLoop {
+			continue
+		}
+		offered, refused = offered+stream.PlannedKeys, refused+stream.RefusedKeys
+		r.raiseMetric(scenario.MetricCallLatency, stream.CallLatency.P99)
+		if stream.FindableLatency.Count > 0 {
+			r.raiseMetric(scenario.MetricFindableLatency, stream.FindableLatency.P99)
+		}
+	}
+	r.setRatio(scenario.MetricRefusedShare, float64(refused), float64(offered))
+}

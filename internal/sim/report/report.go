@@ -1,0 +1,176 @@
+// Package report turns the observations of a run into metrics and a verdict,
+// and writes them as text, JSON and SVG plots. Times are simulated seconds since
+// the start of the run unless their name says otherwise.
+package report
+
+import (
+	"github.com/keysweep/keysweep/internal/sim/history"
+	"github.com/keysweep/keysweep/internal/sim/oracle"
+	"github.com/keysweep/keysweep/internal/sim/scenario"
+)
+
+// Report is the result of one run.
+type Report struct {
+	Setup  Setup `json:"setup"`
+	Passed bool  `json:"passed"`
+	// Failures lists every reason why Passed is false.
+	Failures []string                    `json:"failures"`
+	Promises Promises                    `json:"promises"`
+	Metrics  map[scenario.Metric]float64 `json:"metrics"`
+	// Expectations has the scenario's bounds on Metrics.
+	Expectations []Expectation `json:"expectations"`
+	// SavedKeys counts the keys that all nodes listed at the end.
+	SavedKeys uint64 `json:"saved_keys"`
+	// FinalHolders counts the sampled keys by their number of holders at the end.
+	FinalHolders oracle.Histogram `json:"final_holders"`
+	Streams      []Stream         `json:"streams"`
+	Intervals    []Interval       `json:"intervals"`
+	Faults       []Fault          `json:"faults"`
+	Dips         []Dip            `json:"dips"`
+	Series       []Point          `json:"series"`
+	// Comparison is the second run of a scenario with a compare section.
+	Comparison *Report `json:"comparison,omitempty"`
+}
+
+// Setup states the conditions of a run.
+type Setup struct {
+	Name        string   `json:"name"`
+	Overrides   []string `json:"overrides"`
+	Summary     []string `json:"summary"`
+	Compression float64  `json:"compression"`
+	// Scenario is the YAML of the scenario with its bases, defaults and overrides applied.
+	Scenario string `json:"scenario"`
+	// ElapsedRealSeconds includes the start-up.
+	ElapsedRealSeconds float64 `json:"elapsed_real_seconds"`
+}
+
+// Promises has the result for each promise.
+type Promises struct {
+	P1 history.Result `json:"p1"`
+	P2 history.Result `json:"p2"`
+	P3 history.Result `json:"p3"`
+	P4 history.Result `json:"p4"`
+	P5 history.Result `json:"p5"`
+}
+
+// Traffic counts what the peers received from all nodes.
+type Traffic struct {
+	Records  float64 `json:"records"`
+	Queries  float64 `json:"queries"`
+	Dials    float64 `json:"dials"`
+	Streams  float64 `json:"streams"`
+	Messages float64 `json:"messages"`
+	Bytes    float64 `json:"bytes"`
+	// AnnounceBytes is the part of Bytes that carries records and renewals, without transport overhead.
+	AnnounceBytes float64 `json:"announce_bytes"`
+	// RetryDials counts the dials to a peer whose last attempt failed.
+	RetryDials float64 `json:"retry_dials"`
+}
+
+// AddScaled returns t + factor × other.
+func (t Traffic) AddScaled(other Traffic, factor float64) Traffic {
+	return Traffic{
+		t.Records + factor*other.Records, t.Queries + factor*other.Queries, t.Dials + factor*other.Dials, t.Streams + factor*other.Streams,
+		t.Messages + factor*other.Messages, t.Bytes + factor*other.Bytes, t.AnnounceBytes + factor*other.AnnounceBytes, t.RetryDials + factor*other.RetryDials,
+	}
+}
+
+// Point is one snapshot. Peaks cover the time since the previous one.
+type Point struct {
+	Time      float64 `json:"time"`
+	LivePeers int     `json:"live_peers"`
+	// Traffic is cumulative.
+	Traffic Traffic `json:"traffic"`
+	// PeerRecordRate and PeerConnections are distributions of each peer's peak. The rate is per real second.
+	PeerRecordRate  Distribution `json:"peer_record_rate"`
+	PeerConnections Distribution `json:"peer_connections"`
+	// LagRealSeconds is how late the snapshot, an event or the peers' own timers ran.
+	LagRealSeconds float64 `json:"lag_real_seconds"`
+	// SwarmCPUUtilization is that of the busiest swarm process, from 0 to 1.
+	SwarmCPUUtilization float64     `json:"swarm_cpu_utilization"`
+	Nodes               []NodePoint `json:"nodes"`
+}
+
+// NodePoint is one node's part of a Point.
+type NodePoint struct {
+	Coverage oracle.Coverage `json:"coverage"`
+	// Suspended is true if a fault suspends P2.
+	Suspended       bool    `json:"suspended"`
+	PeakConnections int     `json:"peak_connections"`
+	PeakDialRate    float64 `json:"peak_dial_rate"`
+	RSSBytes        int64   `json:"rss_bytes"`
+	CPUSeconds      float64 `json:"cpu_seconds"`
+	// ReportedBacklog, in records, and ReportedRegions come from the node's own stats.
+	ReportedBacklog int64 `json:"reported_backlog"`
+	ReportedRegions int   `json:"reported_regions"`
+}
+
+// sumCoverage returns the coverage of all nodes, and that of the nodes for which P2 is not suspended.
+func (p Point) sumCoverage() (all, judged oracle.Coverage) { return p.sumNodeCoverage(nil) }
+
+func (p Point) sumNodeCoverage(nodes scenario.NodeSelection) (all, judged oracle.Coverage) {
+	for index, node := range p.Nodes {
+		if !nodes.Contains(index) {
+			continue
+		}
+		all.Add(node.Coverage)
+		if !node.Suspended {
+			judged.Add(node.Coverage)
+		}
+	}
+	return all, judged
+}
+
+// Stream summarizes one traffic stream over all nodes. Latencies are in real seconds.
+type Stream struct {
+	Name             string `json:"name"`
+	OpenLoop         bool   `json:"open_loop"`
+	PlannedKeys      uint64 `json:"planned_keys"`
+	AcknowledgedKeys uint64 `json:"acknowledged_keys"`
+	RefusedKeys      uint64 `json:"refused_keys"`
+	// FailedKeys includes the keys of calls that still waited at the end.
+	FailedKeys      uint64       `json:"failed_keys"`
+	CallLatency     Distribution `json:"call_latency"`
+	FindableLatency Distribution `json:"findable_latency"`
+}
+
+// Interval is the traffic of one complete interval.
+type Interval struct {
+	Traffic Traffic `json:"traffic"`
+	// RecordShares is the share of the records in each tenth of the interval.
+	RecordShares [10]float64 `json:"record_shares"`
+}
+
+// Fault is an event of the scenario, or a fault that was applied from outside.
+type Fault struct {
+	Description string `json:"description"`
+	// Nodes lists the affected nodes. It is empty if all are.
+	Nodes scenario.NodeSelection `json:"nodes"`
+	Start float64                `json:"start"`
+	End   float64                `json:"end"`
+	// SuspendedUntil is when P2 applies again.
+	SuspendedUntil float64 `json:"suspended_until"`
+	// MinHolders, PeerRecordRate and PeerConnections are the extremes from Start to SuspendedUntil.
+	MinHolders      int     `json:"min_holders"`
+	PeerRecordRate  float64 `json:"peer_record_rate"`
+	PeerConnections float64 `json:"peer_connections"`
+	// Recovery is the time from End to the end of the last dip that began by SuspendedUntil.
+	Recovery float64 `json:"recovery"`
+}
+
+// Dip is a period in which a due key was not findable. End is the first snapshot after it, or the end of the run.
+type Dip struct {
+	Start      float64 `json:"start"`
+	End        float64 `json:"end"`
+	MinHolders int     `json:"min_holders"`
+	// Depth is the highest share of due keys that were not findable.
+	Depth float64 `json:"depth"`
+	// Suspended is true if P2 was suspended for all of it.
+	Suspended bool `json:"suspended"`
+}
+
+// Expectation is a bound on a metric, and whether the run met it.
+type Expectation struct {
+	Description string `json:"description"`
+	Met         bool   `json:"met"`
+}

@@ -1,0 +1,108 @@
+package report
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/keysweep/keysweep/internal/sim/history"
+	"github.com/keysweep/keysweep/internal/sim/scenario"
+)
+
+// maxUnadjustedGap is how far the unadjusted share of findable keys may be below the best possible.
+const maxUnadjustedGap = 0.01
+
+// Evaluate completes a report that has its series, streams, faults and the results of the history checker.
+// runError is what ended the run early, if anything did.
+func (r *Report) Evaluate(s *scenario.Scenario, runError error) {
+	r.addIntervals(s.Interval.Seconds(), int(min(s.Duration.Seconds(), r.Series[len(r.Series)-1].Time)/s.Interval.Seconds()))
+	r.Dips = r.findDips(nil)
+	for index := range r.Faults {
+		r.measureFault(&r.Faults[index])
+	}
+	r.Metrics = make(map[scenario.Metric]float64)
+	r.addCoverageMetrics(s)
+	r.addBudgetMetrics(s)
+	r.addLoadMetrics(s)
+	r.addRegionMetrics()
+	r.addStreamMetrics()
+	for nodeIndex := range s.Nodes.Count {
+		r.addProcessMetrics(s, nodeIndex)
+	}
+
+	r.Passed = true
+	if runError != nil {
+		r.addFailure("the run was aborted: %v", runError)
+	}
+	r.checkFindability()
+	for _, promise := range r.listPromises() {
+		if promise.result.Violations > 0 {
+			r.addFailure("%s: %d violations", promise.name, promise.result.Violations)
+		}
+	}
+	for _, stream := range r.Streams {
+		if !stream.OpenLoop && stream.AcknowledgedKeys < stream.PlannedKeys {
+			r.addFailure("bulk load %s: only %d of %d keys were acknowledged", stream.Name, stream.AcknowledgedKeys, stream.PlannedKeys)
+		}
+	}
+	for _, metric := range scenario.Metrics {
+		if bound := s.Expect[metric]; bound != (scenario.Bound{}) {
+			value, isSet := r.Metrics[metric]
+			r.addExpectation(isSet && bound.Contains(value), fmt.Sprintf("%s is %s, expected %v", metric, r.formatMetric(metric), bound))
+		}
+	}
+}
+
+func (r *Report) checkFindability() {
+	for _, point := range r.Series {
+		_, judged := point.sumCoverage()
+		dueCount := judged.DueHolders.CountKeys()
+		r.Promises.P2.Checks += uint64(dueCount)
+		r.Promises.P2.AddViolations(uint64(judged.NotFindable), "%d of %d due keys were not findable at %s, with as few as %d holders",
+			judged.NotFindable, dueCount, formatTime(point.Time), judged.DueHolders.FindMinimum())
+	}
+	if r.Promises.P2.Checks == 0 {
+		r.addFailure("no key was due while P2 applied")
+	}
+	if gap := r.Metrics[scenario.MetricUnadjustedGap]; gap > maxUnadjustedGap {
+		r.addFailure("the unadjusted share of findable keys is %.2f points below the best possible, expected at most %g", 100*gap, 100*maxUnadjustedGap)
+	}
+}
+
+// Compare attaches the second run of a comparison, and checks the change of each bounded metric.
+func (r *Report) Compare(second *Report, comparison scenario.Comparison) {
+	r.Comparison = second
+	for _, failure := range second.Failures {
+		r.addFailure("second run: %s", failure)
+	}
+	for _, metric := range scenario.Metrics {
+		if maxChange, isBounded := comparison.MaxChange[metric]; isBounded {
+			change := second.Metrics[metric]/r.Metrics[metric] - 1
+			r.addExpectation(math.Abs(change) < maxChange, fmt.Sprintf("%s changed by %+.1f%%, from %s to %s, expected less than %g%%",
+				metric, 100*change, r.formatMetric(metric), second.formatMetric(metric), 100*maxChange))
+		}
+	}
+}
+
+func (r *Report) addExpectation(met bool, description string) {
+	r.Expectations = append(r.Expectations, Expectation{description, met})
+	if !met {
+		r.addFailure("%s", description)
+	}
+}
+
+func (r *Report) addFailure(format string, arguments ...any) {
+	r.Passed = false
+	r.Failures = append(r.Failures, fmt.Sprintf(format, arguments...))
+}
+
+type namedResult struct {
+	name   string
+	result history.Result
+}
+
+func (r *Report) listPromises() []namedResult {
+	return []namedResult{
+		{"P1 durability", r.Promises.P1}, {"P2 findability", r.Promises.P2}, {"P3 removal", r.Promises.P3},
+		{"P4 limits", r.Promises.P4}, {"P5 overload", r.Promises.P5},
+	}
+}

@@ -1,0 +1,142 @@
+package runner
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/keysweep/keysweep/internal/sim/load"
+	"github.com/keysweep/keysweep/internal/sim/report"
+	"github.com/keysweep/keysweep/internal/sim/scenario"
+	"github.com/keysweep/keysweep/internal/sim/swarm"
+)
+
+var errFinished = errors.New("the scenario has ended")
+
+// coordinator drives one run.
+type coordinator struct {
+	environment
+	scenario *scenario.Scenario
+	progress *log.Logger
+	// checkInterrupt returns an error once the caller has given up. In virtual time no context can carry that.
+	checkInterrupt func() error
+	swarm          *swarm.Swarm
+	managedNodes   []*managedNode
+	clock          scenario.Clock
+	series         []report.Point
+
+	// mutex guards the fields below, and each node's unreachableHosts.
+	mutex    sync.Mutex
+	faults   []fault
+	eventLag time.Duration
+}
+
+func coordinate(ctx context.Context, s *scenario.Scenario, options Options, env environment, checkInterrupt func() error) (*report.Report, error) {
+	startedAt := time.Now()
+	c := &coordinator{environment: env, scenario: s, progress: log.New(options.Progress, "", 0), checkInterrupt: checkInterrupt}
+	defer c.closeNodes()
+	if err := c.startAll(ctx); err != nil {
+		return nil, err
+	}
+	err := c.runTimeline(ctx)
+	err = cmp.Or(checkInterrupt(), err)
+	if len(c.series) == 0 {
+		return nil, err
+	}
+	if err == nil {
+		err = c.forEachNode(func(n *managedNode) error { return n.finishLoad(ctx) })
+	}
+	result := c.buildReport(err)
+	result.Setup.ElapsedRealSeconds = time.Since(startedAt).Seconds()
+	if err == nil && options.Inspect != nil {
+		c.inspectDeployment(ctx, result, options.Inspect)
+	}
+	return result, nil
+}
+
+func (c *coordinator) startAll(ctx context.Context) (err error) {
+	c.progress.Printf("starting peers: %d, nodes: %d", c.scenario.Network.Peers, len(c.nodes))
+	if c.swarm, err = swarm.New(ctx, c.swarmConfig, c.shards...); err != nil {
+		return fmt.Errorf("start peers: %w", err)
+	}
+	for index := range c.nodes {
+		c.managedNodes = append(c.managedNodes, c.newManagedNode(index))
+	}
+	if err := c.forEachNode(func(n *managedNode) error { return n.startNode(ctx, "") }); err != nil {
+		return err
+	}
+	c.clock = scenario.Clock{Start: time.Now(), Compression: c.scenario.Compression}
+	if c.scenario.Mode == scenario.ModeSockets {
+		c.progress.Printf("simulated time starts at %s and runs for %v of real time", c.clock.Start.Format(time.RFC3339), c.clock.Compress(c.scenario.Duration).Round(time.Second))
+	}
+	return c.forEachNode(func(n *managedNode) error {
+		plan := load.Plan{Scenario: c.scenario, NodeIndex: n.config.Index, Clock: c.clock}
+		controller, err := c.startLoad(ctx, load.HTTPPlan{Plan: plan, API: n.endpoint.GetAPIAddress(), Token: c.apiToken})
+		if err == nil {
+			n.load = controller
+		}
+		return err
+	})
+}
+
+func (c *coordinator) runTimeline(ctx context.Context) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.swarm.RunChurn(groupCtx) })
+	for _, event := range c.scenario.ListOccurrences() {
+		group.Go(func() error { return c.runEvent(groupCtx, event) })
+	}
+	if c.watchFaults != nil {
+		group.Go(func() error { return c.watchFaults(groupCtx, c) })
+	}
+	group.Go(func() error { return cmp.Or(c.takeSnapshots(groupCtx), errFinished) })
+	if err := group.Wait(); !errors.Is(err, errFinished) {
+		return err
+	}
+	return nil
+}
+
+func (c *coordinator) inspectDeployment(ctx context.Context, result *report.Report, inspect func(Deployment)) {
+	deployment := Deployment{Report: result, NodeConfig: c.scenario.GetNodeConfig(), Bootstrap: c.managedNodes[0].config.Bootstrap}
+	for _, n := range c.managedNodes {
+		deployment.Nodes = append(deployment.Nodes, n.endpoint)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var drainer sync.WaitGroup
+	drainer.Go(func() {
+		for scenario.SleepUntil(ctx, time.Now().Add(time.Second)) == nil {
+			_, _ = c.swarm.Observe(ctx) // only keeps the peers' logs from growing
+		}
+	})
+	defer drainer.Wait()
+	defer cancel()
+	inspect(deployment)
+}
+
+// forEachNode calls visit for all nodes in parallel.
+func (c *coordinator) forEachNode(visit func(*managedNode) error) error {
+	var group errgroup.Group
+	for index, n := range c.managedNodes {
+		group.Go(func() error {
+			if err := visit(n); err != nil {
+				return fmt.Errorf("node %d: %w", index, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (c *coordinator) closeNodes() {
+	for _, n := range c.managedNodes {
+		if n.load != nil {
+			n.load.Close()
+		}
+		n.controller.Close()
+	}
+}

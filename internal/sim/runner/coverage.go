@@ -1,0 +1,67 @@
+package runner
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/keysweep/keysweep/internal/sim/oracle"
+	"github.com/keysweep/keysweep/internal/sim/report"
+	"github.com/keysweep/keysweep/internal/sim/swarm"
+)
+
+// judgeCoverage gives each node's oracle the true membership and access to the peers' stores.
+func (c *coordinator) judgeCoverage(ctx context.Context, now time.Time, point *report.Point) error {
+	members := c.swarm.ListMembers()
+	livePeers := ListLivePeers(members, nil)
+	point.LivePeers = len(livePeers)
+	wholeNetwork := oracle.NewNetwork(livePeers)
+	return c.forEachNode(func(n *managedNode) (err error) {
+		c.mutex.Lock()
+		network, unreachableHosts := wholeNetwork, n.unreachableHosts
+		c.mutex.Unlock()
+		if len(unreachableHosts) > 0 {
+			network = oracle.NewNetwork(ListLivePeers(members, unreachableHosts))
+		}
+		point.Nodes[n.config.Index].Coverage, err = n.oracle.Judge(now, network, func(queries []oracle.Query) ([]bool, error) {
+			return ReadRecords(ctx, c.swarm, n.endpoint.PeerID, queries)
+		})
+		return err
+	})
+}
+
+// ListLivePeers returns the live members that are not on one of unreachableHosts.
+func ListLivePeers(members []swarm.Member, unreachableHosts []string) (peers []oracle.Peer) {
+	for _, member := range members {
+		if member.Live && (len(unreachableHosts) == 0 || !slices.Contains(unreachableHosts, member.Addr[0].Value())) {
+			peers = append(peers, oracle.Peer{Index: int(member.Index), ID: member.ID, NeverStores: member.NeverStores})
+		}
+	}
+	return peers
+}
+
+// ReadRecords groups the queries by peer, and returns the answers in the original order.
+func ReadRecords(ctx context.Context, peers *swarm.Swarm, nodeID peer.ID, queries []oracle.Query) ([]bool, error) {
+	var groups []swarm.RecordQuery
+	groupIndexes := make(map[int]int)
+	for _, query := range queries {
+		index, found := groupIndexes[query.PeerIndex]
+		if !found {
+			index, groupIndexes[query.PeerIndex] = len(groups), len(groups)
+			groups = append(groups, swarm.RecordQuery{Peer: swarm.PeerIndex(query.PeerIndex), Node: nodeID})
+		}
+		groups[index].Keys = append(groups[index].Keys, query.Key)
+	}
+	answers, err := peers.ReadRecords(ctx, groups)
+	if err != nil {
+		return nil, err
+	}
+	held := make([]bool, len(queries))
+	for queryIndex, query := range queries {
+		index := groupIndexes[query.PeerIndex]
+		held[queryIndex], answers[index] = answers[index][0], answers[index][1:]
+	}
+	return held, nil
+}

@@ -1,0 +1,140 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/sim/history"
+	"github.com/keysweep/keysweep/internal/sim/node"
+	"github.com/keysweep/keysweep/internal/sim/rpc"
+	"github.com/keysweep/keysweep/internal/sim/scenario"
+)
+
+// fault is an event as it happened, or one that was applied from outside.
+type fault struct {
+	description string
+	action      scenario.Action
+	nodes       scenario.NodeSelection
+	history.Window
+}
+
+// isOutage reports whether the nodes could not work during the fault.
+func (f fault) isOutage() bool {
+	return f.action == scenario.ActionKill || f.action == scenario.ActionStop || f.action == scenario.ActionPause || f.action == scenario.ActionOffline
+}
+
+// listSuspensions returns the periods in which the fault suspends P2.
+func (c *coordinator) listSuspensions(f fault) history.Windows {
+	interval, grace := c.clock.Compress(c.scenario.Interval), c.clock.Compress(c.scenario.GetGrace())
+	switch {
+	case f.isOutage():
+		return history.Windows{{Start: f.Start, End: f.End.Add(interval + grace)}}
+	case f.action == scenario.ActionJoin || f.action == scenario.ActionDepart:
+		return history.Windows{{Start: f.Start, End: f.End.Add(grace)}}
+	case f.action == scenario.ActionPartition:
+		return history.Windows{{Start: f.Start, End: f.Start.Add(grace)}, {Start: f.End, End: f.End.Add(grace)}}
+	}
+	return nil
+}
+
+func (c *coordinator) recordFault(f fault) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.faults = append(c.faults, f)
+}
+
+func (c *coordinator) runEvent(ctx context.Context, event scenario.Event) (err error) {
+	if err := scenario.SleepUntil(ctx, c.clock.ToWall(event.At)); err != nil {
+		return err
+	}
+	f := fault{describeEvent(event), event.Action, event.Nodes, history.Window{Start: time.Now()}}
+	c.progress.Printf("%9s  %s", c.clock.Format(f.Start), f.description)
+	c.mutex.Lock()
+	c.eventLag = max(c.eventLag, f.Start.Sub(c.clock.ToWall(event.At)))
+	c.mutex.Unlock()
+
+	switch event.Action {
+	case scenario.ActionJoin:
+		err = c.swarm.JoinPeers(ctx, event.Share)
+	case scenario.ActionDepart:
+		err = c.swarm.DepartPeers(ctx, event.Share)
+	case scenario.ActionChurn:
+		c.swarm.SetChurn(event.Share)
+	case scenario.ActionPartition:
+		f.End, err = c.runPartition(ctx, event)
+	default:
+		err = c.forEachNode(func(n *managedNode) error { return c.runNodeFault(ctx, n, event) })
+	}
+	if f.End.IsZero() {
+		f.End = time.Now()
+	}
+	c.recordFault(f)
+	if err != nil {
+		return fmt.Errorf("%s at %v: %w", event.Action, event.At, err)
+	}
+	return nil
+}
+
+func describeEvent(event scenario.Event) string {
+	description := string(event.Action)
+	switch {
+	case len(event.Nodes) > 0:
+		description += fmt.Sprintf(" nodes %v", event.Nodes)
+	case event.Prefix != "":
+		description += " " + event.Prefix
+	case !event.Action.TargetsNodes():
+		description += fmt.Sprintf(" %.3g%%", 100*event.Share)
+	}
+	if event.Ledger != "" {
+		description += fmt.Sprintf(", %s ledger", event.Ledger)
+	}
+	return description
+}
+
+// runPartition returns the time at which healing began.
+func (c *coordinator) runPartition(ctx context.Context, event scenario.Event) (healedAt time.Time, err error) {
+	if err := c.swarm.SetPartition(ctx, event.Prefix); err != nil {
+		return healedAt, err
+	}
+	if err := scenario.SleepUntil(ctx, c.clock.ToWall(event.At+event.Duration)); err != nil {
+		return healedAt, err
+	}
+	return time.Now(), c.swarm.SetPartition(ctx, "")
+}
+
+func (c *coordinator) runNodeFault(ctx context.Context, n *managedNode, event scenario.Event) error {
+	if !event.Nodes.Contains(n.config.Index) {
+		return nil
+	}
+	if err := n.faultLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer n.faultLock.Release(1)
+	// A node whose machine is down is left to superviseNode.
+	if err := c.applyNodeFault(ctx, n, node.Fault{Event: event, Active: true}); err != nil {
+		return ignoreUnreachable(err)
+	}
+	if err := scenario.SleepUntil(ctx, c.clock.ToWall(event.At+event.Duration)); err != nil {
+		return err
+	}
+	return ignoreUnreachable(c.applyNodeFault(ctx, n, node.Fault{Event: event}))
+}
+
+func (c *coordinator) applyNodeFault(ctx context.Context, n *managedNode, f node.Fault) error {
+	switch action := f.Event.Action; {
+	case action == scenario.ActionOffline:
+		return c.swarm.SetNodeBlocked(ctx, n.endpoint.PeerID, f.Active)
+	case !f.Active && (action == scenario.ActionKill || action == scenario.ActionStop):
+		return n.startNode(ctx, f.Event.Ledger)
+	}
+	return n.controller.Apply(ctx, f)
+}
+
+func ignoreUnreachable(err error) error {
+	if errors.Is(err, rpc.ErrUnreachable) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,111 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/keysweep/keysweep/internal/sim/history"
+	"github.com/keysweep/keysweep/internal/sim/role"
+	"github.com/keysweep/keysweep/internal/sim/scenario"
+)
+
+const pollPeriod = time.Second
+
+// watchFaults detects the faults that are applied from outside. The time of
+// one is known only to lie between two polls, so its window spans both.
+func (r Roles) watchFaults(ctx context.Context, c *coordinator) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for index, n := range c.managedNodes {
+		watcher := &nodeWatcher{coordinator: c, node: n, client: role.NodeClient(r.Nodes[index]), swarms: r.Swarms}
+		group.Go(func() error { return watcher.superviseNode(ctx) })
+		group.Go(func() error { return watcher.watchReachability(ctx) })
+	}
+	return group.Wait()
+}
+
+type nodeWatcher struct {
+	coordinator *coordinator
+	node        *managedNode
+	client      role.NodeClient
+	swarms      []string
+}
+
+// superviseNode starts the node again once its role is back from a power loss.
+func (w *nodeWatcher) superviseNode(ctx context.Context) error {
+	lastSeenAt, isDown := time.Now(), false
+	for scenario.SleepUntil(ctx, time.Now().Add(pollPeriod)) == nil && w.node.faultLock.Acquire(ctx, 1) == nil {
+		polledAt := time.Now()
+		isStarted, err := w.client.IsStarted(ctx)
+		if isDown = isDown || !isStarted; !isStarted && err == nil {
+			err = w.node.startNode(ctx, "")
+		}
+		w.node.faultLock.Release(1)
+		if err := ignoreUnreachable(err); err != nil {
+			return fmt.Errorf("node %d: %w", w.node.config.Index, err)
+		}
+		if isDown {
+			w.recordFault("node down", scenario.ActionKill, lastSeenAt)
+		}
+		if err == nil {
+			lastSeenAt, isDown = polledAt, false
+		}
+	}
+	return nil
+}
+
+// watchReachability follows which peer machines the node can reach. A node that reaches none is offline.
+func (w *nodeWatcher) watchReachability(ctx context.Context) error {
+	var previous []string
+	for previousAt := time.Now(); scenario.SleepUntil(ctx, time.Now().Add(pollPeriod)) == nil; {
+		polledAt := time.Now()
+		reachable, err := w.client.ProbeSwarms(ctx, w.swarms)
+		if err != nil {
+			continue // superviseNode accounts for a node that does not answer
+		}
+		var unreachable []string
+		for index, address := range w.swarms {
+			if host, _, _ := net.SplitHostPort(address); !reachable[index] {
+				unreachable = append(unreachable, host)
+			}
+		}
+		switch {
+		case max(len(unreachable), len(previous)) == len(w.swarms):
+			w.recordFault("node offline", scenario.ActionOffline, previousAt)
+		case len(unreachable) < len(previous):
+			w.recordFault("peer machines back", scenario.ActionJoin, previousAt)
+		case !slices.Equal(unreachable, previous):
+			w.recordFault("peer machines unreachable", scenario.ActionDepart, previousAt)
+		}
+		previous, previousAt = unreachable, polledAt
+		w.coordinator.mutex.Lock()
+		w.node.unreachableHosts = unreachable
+		w.coordinator.mutex.Unlock()
+	}
+	return nil
+}
+
+// recordFault records a fault that lasted from start until now. One that
+// continues an earlier entry, or that another node saw too, extends that entry.
+func (w *nodeWatcher) recordFault(description string, action scenario.Action, start time.Time) {
+	c, nodeIndex := w.coordinator, w.node.config.Index
+	f := fault{"external: " + description, action, scenario.NodeSelection{nodeIndex}, history.Window{Start: start, End: time.Now()}}
+	if f.isOutage() {
+		f.description += fmt.Sprintf(" %v", f.nodes)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := range c.faults {
+		if earlier := &c.faults[index]; earlier.description == f.description && earlier.End.After(start) {
+			earlier.Start = slices.MinFunc([]time.Time{earlier.Start, start}, time.Time.Compare)
+			earlier.End, earlier.nodes = f.End, slices.Compact(append(earlier.nodes, nodeIndex))
+			return
+		}
+	}
+	c.faults = append(c.faults, f)
+	c.progress.Printf("%9s  %s", c.clock.Format(start), f.description)
+}

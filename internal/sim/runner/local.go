@@ -1,0 +1,86 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+
+	"github.com/keysweep/keysweep/internal/sim/child"
+	"github.com/keysweep/keysweep/internal/sim/load"
+	"github.com/keysweep/keysweep/internal/sim/node"
+	"github.com/keysweep/keysweep/internal/sim/report"
+	"github.com/keysweep/keysweep/internal/sim/role"
+	"github.com/keysweep/keysweep/internal/sim/scenario"
+	"github.com/keysweep/keysweep/internal/sim/swarm/sockets"
+)
+
+const (
+	loopbackHost = "127.0.0.1"
+	shardCommand = "local-swarm"
+	// peersPerProcess leaves file descriptors for connections and for the sockets of departed peers.
+	peersPerProcess = 1250
+)
+
+// ExitIfChild runs the child process that os.Args describes, if any, and exits.
+// An executable that runs scenarios on real sockets calls it first.
+func ExitIfChild() {
+	switch arguments := os.Args[1:]; {
+	case len(arguments) > 0 && arguments[0] == node.ProgramCommand:
+		os.Exit(node.RunProgram(arguments[1:]))
+	case len(arguments) == 2 && arguments[0] == shardCommand:
+		if err := serveLocalSwarm(arguments[1]); err != nil {
+			fmt.Fprintln(os.Stderr, err)
+			os.Exit(1)
+		}
+		os.Exit(0)
+	}
+}
+
+func serveLocalSwarm(directory string) error {
+	listener, err := net.Listen("tcp", loopbackHost+":0")
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() {
+		_, _ = io.Copy(io.Discard, os.Stdin) // returns when the parent has ended
+		cancel()
+	}()
+	fmt.Println(listener.Addr())
+	return role.ServeSwarm(ctx, listener, sockets.Options{Directory: directory})
+}
+
+func runLocally(ctx context.Context, s *scenario.Scenario, options Options) (*report.Report, error) {
+	_, swarmCPUs, err := child.ReserveCPUs(s.Nodes.Count * s.Nodes.Cores)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	env := environment{
+		swarmConfig: s.GetSwarmConfig(),
+		startLoad:   func(_ context.Context, plan load.HTTPPlan) (loadController, error) { return load.StartHTTP(plan) },
+	}
+	for index := range (s.Network.Peers + peersPerProcess - 1) / peersPerProcess {
+		directory := filepath.Join(options.Directory, fmt.Sprintf("swarm-%d", index))
+		process, err := child.Start(ctx, child.Options{Arguments: []string{shardCommand, directory}, LogPath: directory + ".log", CPUs: swarmCPUs})
+		if err != nil {
+			return nil, err
+		}
+		defer process.Terminate(os.Kill)
+		go func() { cancel(fmt.Errorf("swarm process %d ended: %s", index, process.DescribeExit())) }()
+		shard, err := role.OpenShard(ctx, process.ReadyLine, env.swarmConfig)
+		if err != nil {
+			return nil, err
+		}
+		env.shards = append(env.shards, shard)
+	}
+	for index := range s.Nodes.Count {
+		directory := filepath.Join(options.Directory, fmt.Sprintf("node-%d", index))
+		env.nodes = append(env.nodes, &node.Process{Directory: directory, Host: loopbackHost, LocalIndex: index})
+	}
+	return coordinate(ctx, s, options, env, func() error { return context.Cause(ctx) })
+}

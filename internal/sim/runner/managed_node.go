@@ -1,0 +1,110 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/keysweep/keysweep/internal/sim/history"
+	"github.com/keysweep/keysweep/internal/sim/load"
+	"github.com/keysweep/keysweep/internal/sim/node"
+	"github.com/keysweep/keysweep/internal/sim/oracle"
+	"github.com/keysweep/keysweep/internal/sim/scenario"
+	"github.com/keysweep/keysweep/internal/sim/swarm"
+)
+
+// managedNode is the coordinator's state of one node.
+type managedNode struct {
+	controller nodeController
+	load       loadController
+	config     node.Config
+	endpoint   node.Endpoint
+	// faultLock is held for the whole of a fault.
+	faultLock *semaphore.Weighted
+	// unreachableHosts lists the peer machines from which the node is cut off.
+	unreachableHosts []string
+
+	keys    *load.KeySet
+	oracle  *oracle.Oracle
+	history history.History
+	// removedKeys is the sampled keys that any call tried to remove. The history keeps only their receipts.
+	removedKeys map[history.KeyID]bool
+}
+
+func (c *coordinator) newManagedNode(index int) *managedNode {
+	s, clock := c.scenario, scenario.Clock{Compression: c.scenario.Compression}
+	n := &managedNode{
+		controller:  c.nodes[index],
+		config:      node.Config{Scenario: s, Index: index, APIToken: c.apiToken},
+		faultLock:   semaphore.NewWeighted(1),
+		keys:        load.NewKeySet(s, index),
+		removedKeys: make(map[history.KeyID]bool),
+		history: history.History{
+			SlotDeadline: clock.Compress(s.Interval + s.GetGrace()), ClockTolerance: c.swarmConfig.ClockTolerance,
+			MaxConnections: s.Nodes.MaxConnections, MaxDialRate: s.Nodes.MaxDialRate,
+		},
+	}
+	n.oracle = oracle.New(clock.Compress(s.Interval), clock.Compress(s.GetGrace()), n.keys.MakeKey)
+	for _, info := range c.swarm.Bootstrap() {
+		n.config.Bootstrap = append(n.config.Bootstrap, fmt.Sprintf("%s/p2p/%s", info.Addrs[0], info.ID))
+	}
+	return n
+}
+
+func (n *managedNode) startNode(ctx context.Context, ledger scenario.LedgerEdit) error {
+	config := n.config
+	config.Previous, config.Ledger = n.endpoint, ledger
+	endpoint, err := n.controller.Start(ctx, config)
+	switch {
+	case err != nil:
+		return fmt.Errorf("start: %w", err)
+	case n.endpoint == (node.Endpoint{}):
+		n.endpoint = endpoint
+	case endpoint.PeerID != n.endpoint.PeerID:
+		return fmt.Errorf("a restart changed the peer ID from %s to %s", n.endpoint.PeerID, endpoint.PeerID)
+	}
+	return nil
+}
+
+func (n *managedNode) collectCalls(ctx context.Context) error {
+	calls, err := n.load.ReadCalls(ctx, len(n.history.Calls))
+	if err != nil {
+		return fmt.Errorf("read calls: %w", err)
+	}
+	for _, call := range calls {
+		n.oracle.AddCall(&call)
+		for _, id := range call.SampledKeys {
+			if call.Operation == history.Remove {
+				n.removedKeys[id] = true
+			}
+		}
+	}
+	n.history.Calls = append(n.history.Calls, calls...)
+	return nil
+}
+
+// addReceipts takes receipts that were observed before the last collectCalls.
+func (n *managedNode) addReceipts(receipts []swarm.Receipt) error {
+	for _, receipt := range receipts {
+		if receipt.Node != n.endpoint.PeerID {
+			continue
+		}
+		id, found := n.keys.FindID(receipt.Key)
+		if !found {
+			return fmt.Errorf("announced key %x, which was never provided", receipt.Key)
+		}
+		n.oracle.AddReceipt(id, int(receipt.Peer), receipt.ReceivedAt)
+		if n.removedKeys[id] {
+			n.history.Receipts = append(n.history.Receipts, history.Receipt{Key: id, StreamOpenedAt: receipt.StreamOpenedAt, ReceivedAt: receipt.ReceivedAt})
+		}
+	}
+	return nil
+}
+
+func (n *managedNode) finishLoad(ctx context.Context) (err error) {
+	if n.history.Listing, err = n.load.Finish(ctx); err != nil {
+		return err
+	}
+	return n.collectCalls(ctx)
+}

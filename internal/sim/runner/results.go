@@ -1,0 +1,101 @@
+package runner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/keysweep/keysweep/internal/sim/history"
+	"github.com/keysweep/keysweep/internal/sim/report"
+	"github.com/keysweep/keysweep/internal/sim/scenario"
+)
+
+// buildReport checks the histories and evaluates the series. runError is what ended the run early, if anything did.
+func (c *coordinator) buildReport(runError error) *report.Report {
+	s := c.scenario
+	content, _ := yaml.Marshal(s) // scenario.Load has done the same
+	result := &report.Report{
+		Setup:  report.Setup{Name: s.Name, Overrides: s.Overrides, Summary: s.Summarize(), Compression: s.Compression, Scenario: string(content)},
+		Series: c.series,
+	}
+	slices.SortFunc(c.faults, func(a, b fault) int { return a.Start.Compare(b.Start) })
+	for _, f := range c.faults {
+		result.Faults = append(result.Faults, c.accountForFault(f))
+	}
+	for index := range s.Traffic {
+		result.Streams = append(result.Streams, c.summarizeStream(index))
+	}
+	for index, n := range c.managedNodes {
+		n.history.FormatTime = c.clock.Format
+		if runError == nil {
+			provided, removed, refused := n.history.CheckListing()
+			result.Promises.P1.Merge(index, provided)
+			result.Promises.P3.Merge(index, removed)
+			result.Promises.P5.Merge(index, refused)
+			result.SavedKeys += n.history.Listing.CountKeys()
+		}
+		result.Promises.P3.Merge(index, n.history.CheckReceipts())
+		result.Promises.P4.Merge(index, n.history.CheckLimits())
+		result.Promises.P5.Merge(index, n.history.CheckOverload())
+	}
+	result.Evaluate(s, runError)
+	return result
+}
+
+// accountForFault enters a fault in the histories and the snapshots of the nodes that it affects.
+func (c *coordinator) accountForFault(f fault) report.Fault {
+	toSeconds := func(wall time.Time) float64 { return c.clock.ToSimulated(wall).Seconds() }
+	entry := report.Fault{Description: f.description, Nodes: f.nodes, Start: toSeconds(f.Start), End: toSeconds(f.End), SuspendedUntil: toSeconds(f.End)}
+	window := history.Window{Start: f.Start.Add(-c.swarmConfig.ClockTolerance), End: f.End.Add(c.swarmConfig.ClockTolerance)}
+	for index, n := range c.managedNodes {
+		switch {
+		case !f.nodes.Contains(index):
+			continue
+		case f.isOutage():
+			n.history.Outages = append(n.history.Outages, window)
+		case f.action == scenario.ActionDiskErrors:
+			n.history.DiskFaults = append(n.history.DiskFaults, window)
+		}
+		for _, suspension := range c.listSuspensions(f) {
+			entry.SuspendedUntil = toSeconds(suspension.End)
+			for _, point := range c.series {
+				if point.Time >= toSeconds(suspension.Start) && point.Time < entry.SuspendedUntil {
+					point.Nodes[index].Suspended = true
+				}
+			}
+		}
+	}
+	return entry
+}
+
+func (c *coordinator) summarizeStream(streamIndex int) report.Stream {
+	traffic := c.scenario.Traffic[streamIndex]
+	stream := report.Stream{Name: traffic.Name, OpenLoop: traffic.Duration > 0}
+	keysByOutcome := make(map[history.Outcome]uint64)
+	var callLatencies, findableLatencies []float64
+	for index, n := range c.managedNodes {
+		if traffic.Nodes.Contains(index) {
+			stream.PlannedKeys += traffic.Keys
+		}
+		for _, call := range n.history.Calls {
+			if call.Stream == streamIndex {
+				keysByOutcome[call.Outcome] += call.CountKeys()
+				callLatencies = append(callLatencies, call.ReturnedAt.Sub(cmp.Or(call.ScheduledAt, call.InvokedAt)).Seconds())
+			}
+		}
+		n.oracle.VisitLatencies(c.clock.ToWall(c.scenario.Duration), func(keyStream int, latency time.Duration) {
+			if keyStream == streamIndex {
+				findableLatencies = append(findableLatencies, latency.Seconds())
+			}
+		})
+	}
+	stream.AcknowledgedKeys, stream.RefusedKeys = keysByOutcome[history.Acknowledged], keysByOutcome[history.Refused]
+	stream.FailedKeys = keysByOutcome[history.Failed] + keysByOutcome[history.Canceled]
+	if stream.OpenLoop {
+		stream.FailedKeys = stream.PlannedKeys - stream.AcknowledgedKeys - stream.RefusedKeys
+	}
+	stream.CallLatency, stream.FindableLatency = report.NewDistribution(callLatencies), report.NewDistribution(findableLatencies)
+	return stream
+}

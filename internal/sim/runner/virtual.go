@@ -1,0 +1,86 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/connpool"
+	"github.com/keysweep/keysweep/internal/sim/load"
+	"github.com/keysweep/keysweep/internal/sim/node"
+	"github.com/keysweep/keysweep/internal/sim/report"
+	"github.com/keysweep/keysweep/internal/sim/scenario"
+	"github.com/keysweep/keysweep/internal/sim/swarm"
+	"github.com/keysweep/keysweep/internal/sim/swarm/memory"
+	"github.com/keysweep/keysweep/internal/transport"
+)
+
+// bubbleMutex allows one bubble at a time. Pebble keeps channels in global
+// pools, and a channel may be used only in the bubble that made it.
+var bubbleMutex sync.Mutex
+
+func runVirtually(ctx context.Context, s *scenario.Scenario, options Options) (result *report.Report, err error) {
+	logFile, err := os.Create(filepath.Join(options.Directory, "nodes.log"))
+	if err != nil {
+		return nil, err
+	}
+	defer logFile.Close()
+	bubbleMutex.Lock()
+	defer bubbleMutex.Unlock()
+	defer drainPools()
+
+	startedAt := time.Now()
+	// synctest has no entry point outside tests, but needs nothing from its argument.
+	synctest.Test(new(testing.T), func(*testing.T) {
+		result, err = coordinateInBubble(s, options, slog.New(slog.NewTextHandler(logFile, nil)), func() error { return context.Cause(ctx) })
+	})
+	if result != nil {
+		result.Setup.ElapsedRealSeconds = time.Since(startedAt).Seconds()
+	}
+	return result, err
+}
+
+// drainPools empties every sync.Pool, which takes two collections.
+func drainPools() {
+	runtime.GC()
+	runtime.GC()
+}
+
+func coordinateInBubble(s *scenario.Scenario, options Options, logger *slog.Logger, checkInterrupt func() error) (*report.Report, error) {
+	config := s.GetSwarmConfig()
+	shard, err := memory.NewShard(config)
+	if err != nil {
+		return nil, fmt.Errorf("start peers: %w", err)
+	}
+	defer shard.Close()
+	newNetwork := func(self peer.ID, settings keysweep.Config) transport.Network {
+		network := shard.NewNetwork(self, memory.NetworkConfig{
+			Limits:      connpool.Limits{MaxConnections: settings.MaxConnections, MaxDialRate: settings.MaxDialRate, MaxBandwidth: settings.MaxBandwidth},
+			DialTimeout: settings.DialTimeout, RPCTimeout: settings.RPCTimeout, IdleTimeout: min(settings.Interval/100, 5*time.Second),
+		})
+		if options.wrapNetwork != nil {
+			return options.wrapNetwork(network)
+		}
+		return network
+	}
+	var nodes []*node.Virtual
+	env := environment{swarmConfig: config, shards: []swarm.Shard{shard}}
+	env.startLoad = func(_ context.Context, plan load.HTTPPlan) (loadController, error) {
+		return load.Start(plan.Plan, nodes[plan.Plan.NodeIndex]), nil
+	}
+	for index := range s.Nodes.Count {
+		nodes = append(nodes, &node.Virtual{NewNetwork: newNetwork, Logger: logger.With("node", index)})
+		env.nodes = append(env.nodes, nodes[index])
+	}
+	return coordinate(context.Background(), s, options, env, checkInterrupt)
+}

@@ -1,0 +1,146 @@
+package scenario
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+// Action is the kind of an event.
+type Action string
+
+// The actions on nodes.
+const (
+	ActionKill       Action = "kill"
+	ActionStop       Action = "stop"
+	ActionPause      Action = "pause"
+	ActionOffline    Action = "offline"
+	ActionDiskErrors Action = "disk_errors"
+	ActionSlowDisk   Action = "slow_disk"
+	ActionClockJump  Action = "clock_jump"
+)
+
+// The actions on the network.
+const (
+	ActionJoin      Action = "join"
+	ActionDepart    Action = "depart"
+	ActionPartition Action = "partition"
+	ActionChurn     Action = "churn"
+)
+
+// LedgerEdit is a change to the ledger of a node that is down.
+type LedgerEdit string
+
+// The ledger edits.
+const (
+	LedgerDelete  LedgerEdit = "delete"
+	LedgerSave    LedgerEdit = "save"
+	LedgerRestore LedgerEdit = "restore"
+)
+
+// Event is a fault or a change of the network.
+type Event struct {
+	At     time.Duration `yaml:"at"`
+	Action Action        `yaml:"action"`
+	// Repeat is the number of further occurrences, Every apart.
+	Repeat int           `yaml:"repeat"`
+	Every  time.Duration `yaml:"every"`
+
+	// Duration is the time until the action is undone.
+	Duration time.Duration `yaml:"duration"`
+	Nodes    NodeSelection `yaml:"nodes"`
+	Ledger   LedgerEdit    `yaml:"ledger"`
+	// Latency is the real time added to each sync.
+	Latency time.Duration `yaml:"latency"`
+	// Offset is added to the node's clock.
+	Offset time.Duration `yaml:"offset"`
+	// Share is relative to the current network size. For ActionChurn it is per hour.
+	Share  float64 `yaml:"share"`
+	Prefix string  `yaml:"prefix"`
+}
+
+// actionFields lists the fields that each action takes.
+var actionFields = map[Action]struct{ required, optional []string }{
+	ActionKill:       {nil, []string{"nodes", "duration", "ledger"}},
+	ActionStop:       {nil, []string{"nodes", "duration", "ledger"}},
+	ActionPause:      {[]string{"duration"}, []string{"nodes"}},
+	ActionOffline:    {[]string{"duration"}, []string{"nodes"}},
+	ActionDiskErrors: {[]string{"duration"}, []string{"nodes"}},
+	ActionSlowDisk:   {[]string{"duration", "latency"}, []string{"nodes"}},
+	ActionClockJump:  {[]string{"offset"}, []string{"nodes"}},
+	ActionJoin:       {[]string{"share"}, nil},
+	ActionDepart:     {[]string{"share"}, nil},
+	ActionPartition:  {[]string{"prefix", "duration"}, nil},
+	ActionChurn:      {nil, []string{"share"}},
+}
+
+// TargetsNodes reports whether the action applies to nodes and not to the network.
+func (a Action) TargetsNodes() bool { return slices.Contains(actionFields[a].optional, "nodes") }
+
+// ListOccurrences returns one event without repeats for each occurrence of each event.
+func (s *Scenario) ListOccurrences() (occurrences []Event) {
+	for _, event := range s.Events {
+		occurrence := event
+		occurrence.Repeat, occurrence.Every = 0, 0
+		for range event.Repeat + 1 {
+			occurrences = append(occurrences, occurrence)
+			occurrence.At += event.Every
+		}
+	}
+	return occurrences
+}
+
+func (s *Scenario) validateEvent(v *validator, index int) {
+	const maxRepeat = 1000
+	event := s.Events[index]
+	v.path = fmt.Sprintf("events.%d.", index)
+	requireOneOf(v, "action", event.Action, slices.Sorted(maps.Keys(actionFields))...)
+	event.validateFields(v)
+	v.requireNodes(event.Nodes, s.Nodes.Count)
+	v.require(event.Repeat >= 0 && event.Repeat <= maxRepeat, "repeat", event.Repeat, fmt.Sprintf("be from 0 to %d", maxRepeat))
+	v.require(event.Repeat > 0 || event.Every == 0, "every", event.Every, "be combined with repeat")
+	v.require(event.Repeat == 0 || event.Every > event.Duration, "every", event.Every, "exceed duration")
+	end := event.At + time.Duration(event.Repeat)*event.Every + event.Duration
+	v.require(event.At >= 0 && end < s.Duration, "at", event.At, "let the event end before the scenario does")
+	v.require(event.Duration >= 0, "duration", event.Duration, "not be negative")
+	v.require(event.Share >= 0 && (event.Action != ActionDepart || event.Share < 1), "share", event.Share, "not be negative, and be below 1 for depart")
+	v.require(isBitString(event.Prefix), "prefix", event.Prefix, "consist of binary digits")
+	if event.Ledger != "" {
+		requireOneOf(v, "ledger", event.Ledger, LedgerDelete, LedgerSave, LedgerRestore)
+	}
+	v.require(event.Action != ActionClockJump || s.Mode == ModeVirtual, "action", event.Action, "be used with mode virtual")
+	v.require(event.Action != ActionSlowDisk || s.Mode == ModeSockets, "action", event.Action, "be used with mode sockets")
+}
+
+func (e Event) validateFields(v *validator) {
+	allowed := actionFields[e.Action]
+	for _, field := range []struct {
+		name  string
+		isSet bool
+	}{
+		{"duration", e.Duration != 0}, {"nodes", len(e.Nodes) > 0}, {"ledger", e.Ledger != ""}, {"latency", e.Latency != 0},
+		{"offset", e.Offset != 0}, {"share", e.Share != 0}, {"prefix", e.Prefix != ""},
+	} {
+		if slices.Contains(allowed.required, field.name) {
+			v.require(field.isSet, field.name, "", "be set for action "+string(e.Action))
+		} else {
+			v.require(!field.isSet || slices.Contains(allowed.optional, field.name), field.name, "set", "be omitted for action "+string(e.Action))
+		}
+	}
+}
+
+// validateOverlaps rejects two faults on one node, or two partitions, at the same time.
+func (s *Scenario) validateOverlaps() error {
+	occurrences := s.ListOccurrences()
+	for index, a := range occurrences {
+		for _, b := range occurrences[:index] {
+			shareNode := a.Action.TargetsNodes() && b.Action.TargetsNodes() && (len(a.Nodes) == 0 || slices.ContainsFunc(a.Nodes, b.Nodes.Contains))
+			bothPartition := a.Action == ActionPartition && b.Action == ActionPartition
+			if (shareNode || bothPartition) && a.At <= b.At+b.Duration && b.At <= a.At+a.Duration {
+				return fmt.Errorf("events: %s at %v overlaps %s at %v", a.Action, a.At, b.Action, b.At)
+			}
+		}
+	}
+	return nil
+}

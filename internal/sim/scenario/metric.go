@@ -1,0 +1,102 @@
+package scenario
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Metric names a figure of the report. docs/simulator.md defines each.
+type Metric string
+
+// The metrics.
+const (
+	MetricDueKeys             Metric = "due_keys"
+	MetricMinHolders          Metric = "min_holders"
+	MetricNotFindableShare    Metric = "not_findable_share"
+	MetricUnadjustedShare     Metric = "unadjusted_not_findable_share"
+	MetricUnadjustedGap       Metric = "unadjusted_gap"
+	MetricFinalIncompleteKeys Metric = "final_incomplete_keys"
+	MetricSlotDelay           Metric = "slot_delay_graces"
+	MetricRecovery            Metric = "recovery_graces"
+	MetricRecordsPerKey       Metric = "records_per_key"
+	MetricBytesPerKey         Metric = "bytes_per_key"
+	MetricAnnounceBytesPerKey Metric = "announce_bytes_per_key"
+	MetricDialsPerPeer        Metric = "dials_per_peer"
+	MetricQueriesPerPeer      Metric = "queries_per_peer"
+	MetricStreamsPerPeer      Metric = "streams_per_peer"
+	MetricMessagesPerPeer     Metric = "messages_per_peer"
+	MetricMinTenthShare       Metric = "min_tenth_share"
+	MetricMaxTenthShare       Metric = "max_tenth_share"
+	MetricRetryDialShare      Metric = "retry_dial_share"
+	MetricPeakConnections     Metric = "peak_connections"
+	MetricPeakDialRate        Metric = "peak_dial_rate"
+	MetricPeerRecordRate      Metric = "peer_peak_record_rate"
+	MetricPeerConnections     Metric = "peer_peak_connections"
+	MetricSavedKeys           Metric = "saved_keys"
+	MetricRefusedShare        Metric = "refused_share"
+	MetricFailedKeys          Metric = "failed_keys"
+	MetricCallLatency         Metric = "call_p99_seconds"
+	MetricFindableLatency     Metric = "findable_p99_seconds"
+	MetricPeakRSS             Metric = "peak_rss_bytes"
+	MetricRSSGrowth           Metric = "rss_growth"
+	MetricNodeCPU             Metric = "node_cpu_seconds"
+	MetricRegionSplitRatio    Metric = "region_split_ratio"
+	MetricRegionMergeRatio    Metric = "region_merge_ratio"
+	MetricSimulatorLag        Metric = "simulator_lag_graces"
+	MetricSwarmCPU            Metric = "swarm_cpu_utilization"
+)
+
+// Metrics lists every metric in the order of the text report.
+var Metrics = []Metric{
+	MetricDueKeys, MetricMinHolders, MetricNotFindableShare, MetricUnadjustedShare,
+	MetricUnadjustedGap, MetricFinalIncompleteKeys, MetricSlotDelay, MetricRecovery,
+	MetricRecordsPerKey, MetricBytesPerKey, MetricAnnounceBytesPerKey, MetricDialsPerPeer, MetricQueriesPerPeer,
+	MetricStreamsPerPeer, MetricMessagesPerPeer, MetricMinTenthShare, MetricMaxTenthShare,
+	MetricRetryDialShare, MetricPeakConnections, MetricPeakDialRate, MetricPeerRecordRate,
+	MetricPeerConnections, MetricSavedKeys, MetricRefusedShare, MetricFailedKeys,
+	MetricCallLatency, MetricFindableLatency, MetricPeakRSS, MetricRSSGrowth,
+	MetricNodeCPU, MetricRegionSplitRatio, MetricRegionMergeRatio, MetricSimulatorLag, MetricSwarmCPU,
+}
+
+// Bound is the allowed range of a metric, both ends included.
+type Bound struct {
+	Min *float64 `yaml:"min,omitempty"`
+	Max *float64 `yaml:"max,omitempty"`
+}
+
+// Contains reports whether value is within b.
+func (b Bound) Contains(value float64) bool {
+	return (b.Min == nil || value >= *b.Min) && (b.Max == nil || value <= *b.Max)
+}
+
+func (b Bound) String() string {
+	var parts []string
+	if b.Min != nil {
+		parts = append(parts, fmt.Sprintf("at least %.12g", *b.Min))
+	}
+	if b.Max != nil {
+		parts = append(parts, fmt.Sprintf("at most %.12g", *b.Max))
+	}
+	return strings.Join(parts, " and ")
+}
+
+// Comparison asks for a second run, and bounds how much metrics may differ between the two.
+type Comparison struct {
+	// Set is the overrides of the second run.
+	Set []string `yaml:"set"`
+	// MaxChange is relative to the first run, in either direction.
+	MaxChange map[Metric]float64 `yaml:"max_change"`
+}
+
+func (s *Scenario) validateExpectations(v *validator) {
+	v.path = ""
+	for _, metric := range slices.Sorted(maps.Keys(s.Expect)) {
+		requireOneOf(v, "a key of expect", metric, Metrics...)
+	}
+	for _, metric := range slices.Sorted(maps.Keys(s.Compare.MaxChange)) {
+		requireOneOf(v, "a key of compare.max_change", metric, Metrics...)
+		v.require(len(s.Compare.Set) > 0, "compare.set", "", "list the overrides of the second run")
+	}
+}

@@ -1,0 +1,93 @@
+package scenario
+
+import (
+	"strings"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const validScenario = `duration: 44h
+compression: 60
+network: {peers: 10, churn: 0.05}
+traffic:
+  - {name: archive, keys: 1_000}
+expect:
+  min_holders: {min: 17}
+`
+
+func loadText(text string, overrides ...string) (*Scenario, error) {
+	files := fstest.MapFS{"base.yaml": {Data: []byte(validScenario)}, "sub/test.yaml": {Data: []byte(text)}}
+	return Load(files.ReadFile, "sub/test.yaml", overrides...)
+}
+
+func TestExtendsMergesMappingsAndReplacesLists(t *testing.T) {
+	s, err := loadText("extends: [../base.yaml]\nnetwork: {peers: 30}\ntraffic: [{name: other, keys: 5}]\nexpect: {due_keys: {min: 1}}")
+	require.NoError(t, err)
+	require.Equal(t, 30, s.Network.Peers)
+	require.Equal(t, 0.05, s.Network.Churn)
+	require.Len(t, s.Traffic, 1)
+	require.Equal(t, "other", s.Traffic[0].Name)
+	require.Len(t, s.Expect, 2)
+	require.Equal(t, 22*time.Minute, s.GetNodeConfig().Interval)
+}
+
+func TestOverrides(t *testing.T) {
+	s, err := loadText(validScenario, "traffic.0.keys=20000", "mode=virtual", "expect.due_keys.max=7", "events=[{at: 1h, action: kill, repeat: 2, every: 2h}]")
+	require.NoError(t, err)
+	require.Equal(t, 0.25, s.GetSwarmConfig().SampleRate)
+	require.Equal(t, 22*time.Hour, s.GetNodeConfig().Interval)
+	require.Equal(t, "at most 7", s.Expect[MetricDueKeys].String())
+	require.Equal(t, 5*time.Hour, s.ListOccurrences()[2].At)
+}
+
+func TestByteOrderMarkAndCRLF(t *testing.T) {
+	expected, err := loadText(validScenario)
+	require.NoError(t, err)
+	actual, err := loadText("\uFEFF" + strings.ReplaceAll(validScenario, "\n", "\r\n"))
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
+func TestFileErrors(t *testing.T) {
+	for text, expected := range map[string]string{
+		"":                                "sub/test.yaml: the file is empty",
+		"seed: 1\nnetwork:\n  pears: 3":   `sub/test.yaml: line 3: unknown field "pears"`,
+		"duration: 2d":                    "a duration such as 90s",
+		"duration: 44":                    "a duration such as 90s",
+		"seed: 1\nseed: 2":                `"seed" already defined`,
+		"extends: [test.yaml]":            "extends itself",
+		"extends: [missing.yaml]":         "sub/missing.yaml",
+		validScenario + "---\nseed: 2":    "more than one YAML document",
+		"duration: 1h\nnodes: {count: 1}": "traffic is missing",
+	} {
+		_, err := loadText(text)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestValueErrors(t *testing.T) {
+	for _, test := range []struct{ override, expected string }{
+		{"seed", "PATH=VALUE"},
+		{"network.pears=3", `unknown field "pears"`},
+		{"traffic.1.keys=3", `"1" is neither`},
+		{"network.peers=0", "network.peers is 0"},
+		{"record_ttl=23h", "record_ttl is 23h0m0s"},
+		{"compression=.nan", "compression is NaN"},
+		{"expect.holders.min=1", "a key of expect is holders"},
+		{"traffic.0.from=other", "traffic.0.from is other"},
+		{"traffic.0.nodes=[1]", "traffic.0.nodes is [1]"},
+		{"traffic.0.hashes=[sha256]", "traffic.0.hashes is sha256"},
+		{"events=[{action: crash}]", "events.0.action is crash"},
+		{"events=[{action: pause}]", "events.0.duration is missing"},
+		{"events=[{action: kill, share: 1}]", "events.0.share is set, must be omitted"},
+		{"events=[{action: kill, at: 45h}]", "events.0.at is 45h0m0s"},
+		{"events=[{action: clock_jump, offset: 1h}]", "mode virtual"},
+		{"events=[{action: pause, duration: 2h}, {action: kill, at: 1h, nodes: [0]}]", "kill at 1h0m0s overlaps pause"},
+	} {
+		_, err := loadText(validScenario, test.override)
+		require.ErrorContains(t, err, test.expected)
+	}
+}

@@ -1,0 +1,1 @@
+extends: [../faulty-peers.yaml, ../base/ci.yaml]

@@ -1,0 +1,2 @@
+extends: [../resize.yaml, ../base/ci.yaml]
+compression: 1320

@@ -1,0 +1,1 @@
+extends: [../churn.yaml, ../base/virtual.yaml]

@@ -1,0 +1,1 @@
+extends: [../crashes.yaml, ../base/virtual.yaml]

@@ -1,0 +1,1 @@
+extends: [../mixed.yaml, ../base/virtual.yaml]

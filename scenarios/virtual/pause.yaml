@@ -1,0 +1,1 @@
+extends: [../pause.yaml, ../base/virtual.yaml]

@@ -1,0 +1,1 @@
+extends: [../resize.yaml, ../base/virtual.yaml]
