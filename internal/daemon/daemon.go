@@ -107,6 +107,8 @@ func serveAPI(ctx context.Context, listener net.Listener, handler http.Handler, 
 	if err := server.Shutdown(shutdownCtx); err != nil {
 		logger.Warn("closing API connections that are still active", "timeout", shutdownTimeout)
 	}
-	<-serveErr
+	if err := <-serveErr; !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve API: %w", err)
+	}
 	return nil
 }
