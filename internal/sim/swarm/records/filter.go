@@ -15,13 +15,15 @@ const (
 	minCellCount = 64
 )
 
-// filter is an expiring set of hashes, with 2 bytes a cell and false positives
-// of well under 1%. A renewal updates its cell. Fingerprints cannot be rehashed,
+// filter is an expiring set of hashes, with 2 bytes a cell and under 1% false
+// positives a segment. A renewal updates its cell. Fingerprints cannot be rehashed,
 // so a full segment is followed by a new one, and dropped once it has expired.
 type filter struct {
 	segments          []segment
 	initialCapacity   int
 	epoch, sweptEpoch int64
+	// prefetched keeps the compiler from removing the loads of addHashes.
+	prefetched uint16
 }
 
 // segment is a hash table with linear probing.
@@ -75,14 +77,24 @@ func (f *filter) advanceEpoch(epoch int64) {
 	f.epoch = max(f.epoch, epoch)
 }
 
-func (f *filter) addHash(hash uint64, receivedEpoch int64) {
-	age := f.epoch - receivedEpoch
-	if age >= epochsPerTTL {
+// addHashes first loads every home cell, so that the cache misses overlap.
+func (f *filter) addHashes(hashes []uint64, receivedEpoch int64) {
+	if len(hashes) == 0 || f.epoch-receivedEpoch >= epochsPerTTL {
 		return
 	}
 	s := f.getWritableSegment()
+	for _, hash := range hashes {
+		f.prefetched |= s.cells[s.getHomeIndex(hash)]
+	}
+	for _, hash := range hashes {
+		f.addHash(hash, receivedEpoch)
+	}
+}
+
+func (f *filter) addHash(hash uint64, receivedEpoch int64) {
+	s := f.getWritableSegment()
 	index, found := s.findCell(hash)
-	if found && getAge(s.cells[index], f.epoch) <= age {
+	if found && getAge(s.cells[index], f.epoch) <= f.epoch-receivedEpoch {
 		return
 	}
 	if !found {

@@ -48,12 +48,17 @@ func (s *Store) AddRecords(provider peer.ID, receivedAt time.Time, keys ...[]byt
 		s.providers = append(s.providers, provider)
 	}
 	s.filter.advanceEpoch(s.getEpoch(time.Now()))
-	for _, key := range keys {
-		if hash, sampled := s.config.HashKey(key); sampled {
-			s.receiptTimes[hash^providerHash] = receivedAt.UnixNano()
-		} else {
-			s.filter.addHash(hash^providerHash, epoch)
+	var buffer [64]uint64
+	for chunk := range slices.Chunk(keys, len(buffer)) {
+		unsampled := buffer[:0]
+		for _, key := range chunk {
+			if hash, sampled := s.config.HashKey(key); sampled {
+				s.receiptTimes[hash^providerHash] = receivedAt.UnixNano()
+			} else {
+				unsampled = append(unsampled, hash^providerHash)
+			}
 		}
+		s.filter.addHashes(unsampled, epoch)
 	}
 }
 

@@ -43,12 +43,9 @@ func BenchmarkReceive(b *testing.B) {
 			target, sender := startSwarm(b, config, 1).Bootstrap()[0], newHost(b)
 			providers := pb.RawPeerInfosToPBPeers([]peer.AddrInfo{*host.InfoFromHost(sender)})
 			var frames bytes.Buffer
-			appendFrame := func(message *pb.Message) {
-				_, err := protodelim.MarshalTo(&frames, message)
-				require.NoError(b, err)
-			}
 			for _, key := range keys {
-				appendFrame(&pb.Message{Type: pb.Message_ADD_PROVIDER, Key: key, ProviderPeers: providers})
+				_, err := protodelim.MarshalTo(&frames, &pb.Message{Type: pb.Message_ADD_PROVIDER, Key: key, ProviderPeers: providers})
+				require.NoError(b, err)
 			}
 			require.NoError(b, sender.Connect(b.Context(), target))
 			startCPU := getCPUNanoseconds(b)
