@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/keysweep/keysweep/internal/cli"
+	"github.com/keysweep/keysweep/internal/sim/bench"
 	"github.com/keysweep/keysweep/internal/sim/runner"
 )
 
@@ -25,6 +26,7 @@ var errFailed = errors.New("the scenario failed")
 
 func main() {
 	runner.ExitIfChild()
+	bench.ExitIfWorker()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal terminates the process.
 	switch err := newRootCommand().ExecuteContext(ctx); {
@@ -49,6 +51,7 @@ The exit code is 0 if the scenario passed, 1 if it failed, and 2 if it could not
 	root.AddCommand(
 		newDemoCommand(),
 		newRunCommand(),
+		newBenchCommand(),
 		newListCommand(),
 		newPlotCommand(),
 		newOracleCommand(),
