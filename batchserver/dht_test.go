@@ -22,8 +22,8 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
-func newLoopbackHost(t testing.TB) host.Host {
-	h, err := libp2p.New(libp2p.ListenAddrStrings("/ip4/127.0.0.1/tcp/0"))
+func newLoopbackHost(t testing.TB, options ...libp2p.Option) host.Host {
+	h, err := libp2p.New(append(options, libp2p.ListenAddrStrings("/ip4/127.0.0.1/tcp/0"))...)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, h.Close()) })
 	return h

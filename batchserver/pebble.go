@@ -12,15 +12,22 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// openDatabase configures Pebble for incompressible keys and few compactions:
+// journal/batch-record-store.md has the gain of each setting.
 func openDatabase(directory string, config Config) (*pebble.DB, error) {
 	options := &pebble.Options{
-		FS:                 manifestFS{cmp.Or(config.FS, vfs.Default)},
-		Logger:             pebbleLogger{config.Logger},
-		FormatMajorVersion: pebble.FormatTableFormatV6,
-		CacheSize:          128 << 20,
-		MemTableSize:       32 << 20,
+		FS:                    manifestFS{cmp.Or(config.FS, vfs.Default)},
+		Logger:                pebbleLogger{config.Logger},
+		FormatMajorVersion:    pebble.FormatTableFormatV6,
+		CacheSize:             128 << 20,
+		MemTableSize:          32 << 20,
+		L0CompactionThreshold: 8,
+		L0StopWritesThreshold: 24,
+		LBaseMaxBytes:         512 << 20,
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Levels[0].BlockSize = 16 << 10
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return pebble.Open(directory, options)
 }
 
