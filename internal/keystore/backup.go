@@ -50,8 +50,7 @@ func (s *Store) writeBackup(target directory) error {
 func (s *Store) stageBackup(staged directory) error {
 	s.flushLock.acquire()
 	defer s.flushLock.release()
-	err := s.tables.write(func(_ context.Context, db *pebble.DB) error { return db.Checkpoint(staged.join(tableDirectory)) })
-	if err != nil {
+	if err := s.checkpointTables(staged.join(tableDirectory)); err != nil {
 		return err
 	}
 	if err := transferFiles(s.filters.directory, staged.child(filterDirectory), vfs.LinkOrCopy); err != nil {
@@ -59,6 +58,19 @@ func (s *Store) stageBackup(staged directory) error {
 	}
 	// The last segment still grows, so it cannot be linked. A record that is copied in part reads as a torn write.
 	return transferFiles(s.log.directory, staged.child(logDirectory), vfs.Copy)
+}
+
+// checkpointTables links the tables into path, after it has moved the state to them.
+func (s *Store) checkpointTables(path string) error {
+	s.state.lock.acquire()
+	defer s.state.lock.release()
+	if err := s.checkOpen(); err != nil {
+		return err
+	}
+	if err := s.restartStateLog(); err != nil {
+		return err
+	}
+	return s.tables.write(func(_ context.Context, db *pebble.DB) error { return db.Checkpoint(path) })
 }
 
 // transferFiles durably creates target with the files of source.

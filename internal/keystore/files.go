@@ -80,6 +80,21 @@ func (d directory) writeFile(name string, content []byte) error {
 	return d.sync()
 }
 
+// createLogFile durably creates or empties the file name, and opens it for appendAndSync.
+func (d directory) createLogFile(name string) (vfs.File, error) {
+	if err := d.writeFile(name, nil); err != nil {
+		return nil, err
+	}
+	return d.fs.OpenReadWrite(d.join(name), vfs.WriteCategoryUnspecified)
+}
+
+func appendAndSync(file vfs.File, content []byte) error {
+	if _, err := file.Write(content); err != nil {
+		return err
+	}
+	return file.SyncData()
+}
+
 // removeFile removes the file name if it exists.
 func (d directory) removeFile(name string) error {
 	if err := d.fs.Remove(d.join(name)); err != nil && !errors.Is(err, os.ErrNotExist) {

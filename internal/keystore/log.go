@@ -110,27 +110,19 @@ func (l *commitLog) prepareSegment(next Sequence) error {
 		l.size.Add(-l.segments[count].size)
 	}
 	l.segments = append(l.segments[:count], segment{firstCommit: next})
-	name := l.segments[count].name()
-	if err := l.directory.writeFile(name, nil); err != nil {
-		return fmt.Errorf("create log segment %s: %w", name, err)
+	var err error
+	if l.file, err = l.directory.createLogFile(l.segments[count].name()); err != nil {
+		return fmt.Errorf("create log segment for commit %d: %w", next, err)
 	}
-	file, err := l.directory.fs.OpenReadWrite(l.directory.join(name), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return fmt.Errorf("open log segment %s: %w", name, err)
-	}
-	l.file = file
 	return nil
 }
 
 // appendCommit writes and syncs one record. prepareSegment must have succeeded.
 func (l *commitLog) appendCommit(sequence Sequence, changes Page) error {
-	written, err := l.file.Write(encodeLogRecord(sequence, changes))
-	l.segments[len(l.segments)-1].size += int64(written)
-	l.size.Add(int64(written))
-	if err == nil {
-		err = l.file.SyncData()
-	}
-	if err != nil {
+	record := encodeLogRecord(sequence, changes)
+	l.segments[len(l.segments)-1].size += int64(len(record))
+	l.size.Add(int64(len(record)))
+	if err := appendAndSync(l.file, record); err != nil {
 		l.closeSegment()
 		return fmt.Errorf("write commit %d to the log: %w", sequence, err)
 	}

@@ -23,6 +23,11 @@ func encodeLogRecord(sequence Sequence, changes Page) []byte {
 			record = binary.AppendUvarint(record, uint64(e.sequence()))
 		}
 	}
+	return sealLogRecord(record, sequence)
+}
+
+// sealLogRecord fills in the header of record, whose payload follows it.
+func sealLogRecord(record []byte, sequence Sequence) []byte {
 	binary.BigEndian.PutUint64(record[4:], uint64(sequence))
 	binary.BigEndian.PutUint32(record[12:], uint32(len(record)-logHeaderSize))
 	binary.BigEndian.PutUint32(record, crc32.Checksum(record[4:], castagnoliTable))

@@ -19,6 +19,7 @@ const (
 
 	formatFile       = "FORMAT"
 	lockFile         = "LOCK"
+	stateFile        = "state.wal"
 	logDirectory     = "log"
 	tableDirectory   = "tables"
 	filterDirectory  = "filters"
@@ -49,6 +50,7 @@ func newStore(path string, options Options) *Store {
 		logger:     cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		filters:    &filterSet{directory: root.child(filterDirectory)},
 		summaries:  &summaryTable{},
+		state:      stateLog{lock: newLock(), pending: map[string][]byte{}},
 		commitLock: newLock(),
 		flushLock:  newLock(),
 		syncLock:   newLock(),
@@ -75,7 +77,7 @@ func (s *Store) openFiles() (err error) {
 	}
 	// A disk that refuses writes leaves the tables readable, and the maintainer reports and retries it.
 	_ = s.tables.reopen()
-	if err := s.recoverState(); err != nil {
+	if err := errors.Join(s.recoverState(), s.state.replay(s.root)); err != nil {
 		return errors.Join(err, s.Close())
 	}
 	if err := errors.Join(s.root.fs.RemoveAll(s.tables.scratch.path), s.filters.directory.create(), s.filters.removeOrphans()); err != nil {

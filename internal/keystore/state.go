@@ -2,53 +2,176 @@ package keystore
 
 import (
 	"bytes"
-	"cmp"
+	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// stateLog holds the calls of WriteState that are not in the tables yet. A table
+// for each call would make compactions rewrite the whole state every few calls.
+type stateLog struct {
+	lock lock
+	// pending is the entries of the file. A nil value is a deletion.
+	pending map[string][]byte
+	// file is nil before the first write and after a failed one.
+	file        vfs.File
+	recordCount Sequence
+	// remainingBytes is how much the file may grow before pending moves to the tables.
+	remainingBytes int
+}
 
 // WriteState atomically and durably writes named values beside the keys. A nil value deletes its entry.
 func (s *Store) WriteState(entries map[string][]byte) error {
-	if err := s.checkOpen(); err != nil || len(entries) == 0 {
-		return err
+	s.state.lock.acquire()
+	defer s.state.lock.release()
+	err := s.checkOpen()
+	if err == nil && (s.state.file == nil || s.state.remainingBytes <= 0) {
+		err = s.restartStateLog()
 	}
-	err := s.tables.ingest(func(table *sstable.Writer) (err error) {
-		for _, name := range slices.Sorted(maps.Keys(entries)) {
-			row := append([]byte{statePrefix}, name...)
-			if value := entries[name]; value == nil {
-				err = table.Delete(row)
-			} else {
-				err = table.Set(row, value)
-			}
-			if err != nil {
-				break
-			}
-		}
-		return err
-	})
+	if err == nil {
+		err = s.state.appendEntries(entries)
+	}
 	if err != nil {
+		s.state.closeFile()
 		return s.countDiskError(fmt.Errorf("write %d state entries: %w", len(entries), err))
 	}
 	return nil
 }
 
-// ReadState calls visit for each entry of WriteState, in name order, until visit
-// returns an error. visit may retain value, and must not call the store.
+// ReadState calls visit for each entry of WriteState, in name order, until visit returns an error.
 func (s *Store) ReadState(visit func(name string, value []byte) error) error {
-	var visitErr error
+	entries, err := s.collectState()
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(entries)) {
+		if value := entries[name]; value != nil {
+			if err := visit(name, value); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Store) collectState() (map[string][]byte, error) {
+	s.state.lock.acquire()
+	defer s.state.lock.release()
+	entries := map[string][]byte{}
 	err := s.readTables(func(db *pebble.DB) error {
 		rows, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{statePrefix}})
 		if err != nil {
 			return err
 		}
-		for valid := rows.First(); valid && visitErr == nil; valid = rows.Next() {
-			visitErr = visit(string(rows.Key()[1:]), bytes.Clone(rows.Value()))
+		for valid := rows.First(); valid; valid = rows.Next() {
+			entries[string(rows.Key()[1:])] = append([]byte{}, rows.Value()...)
 		}
 		return rows.Close()
 	})
-	return cmp.Or(err, visitErr)
+	for name, value := range s.state.pending {
+		entries[name] = bytes.Clone(value)
+	}
+	return entries, err
+}
+
+// restartStateLog moves the pending entries to the tables and starts an empty file.
+func (s *Store) restartStateLog() error {
+	l := &s.state
+	l.closeFile()
+	l.remainingBytes = s.limits.bufferBytes / 64
+	if len(l.pending) > 0 {
+		if err := s.tables.ingest(l.writeRows); err != nil {
+			return err
+		}
+		err := s.tables.read(func(db *pebble.DB) error {
+			stateBytes, err := db.EstimateDiskUsage([]byte{statePrefix}, []byte{statePrefix + 1})
+			l.remainingBytes += int(stateBytes / 8)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		clear(l.pending)
+	}
+	var err error
+	l.recordCount = 0
+	l.file, err = s.root.createLogFile(stateFile)
+	return err
+}
+
+func (l *stateLog) writeRows(table *sstable.Writer) (err error) {
+	for _, name := range slices.Sorted(maps.Keys(l.pending)) {
+		if row := append([]byte{statePrefix}, name...); l.pending[name] == nil {
+			err = table.Delete(row)
+		} else {
+			err = table.Set(row, l.pending[name])
+		}
+		if err != nil {
+			break
+		}
+	}
+	return err
+}
+
+// appendEntries writes and syncs one record, whose payload is a Pebble batch.
+func (l *stateLog) appendEntries(entries map[string][]byte) error {
+	// Set and Delete cannot fail on a batch without an index.
+	var batch pebble.Batch
+	for name, value := range entries {
+		if value == nil {
+			_ = batch.Delete([]byte(name), nil)
+		} else {
+			_ = batch.Set([]byte(name), value, nil)
+		}
+	}
+	l.recordCount++
+	record := sealLogRecord(slices.Concat(make([]byte, logHeaderSize), batch.Repr()), l.recordCount)
+	l.remainingBytes -= len(record)
+	if err := appendAndSync(l.file, record); err != nil {
+		return err
+	}
+	return l.applyPayload(batch.Repr())
+}
+
+func (l *stateLog) applyPayload(payload []byte) error {
+	for reader := batchrepr.Read(payload); ; {
+		kind, name, value, found, err := reader.Next()
+		if !found {
+			return err
+		}
+		if l.pending[string(name)] = nil; kind == pebble.InternalKeyKindSet {
+			l.pending[string(name)] = append([]byte{}, value...)
+		}
+	}
+}
+
+// replay reads the file up to its first torn or damaged record. The state can be
+// recomputed, so an older one is no reason to refuse the store.
+func (l *stateLog) replay(root directory) error {
+	content, err := root.readFile(stateFile)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	for sequence := Sequence(1); err == nil; sequence++ {
+		payload, rest, intact := cutLogRecord(content, sequence)
+		if !intact {
+			break
+		}
+		content, err = rest, l.applyPayload(payload)
+	}
+	return err
+}
+
+func (l *stateLog) closeFile() {
+	if l.file != nil {
+		_ = l.file.Close()
+		l.file = nil
+	}
 }

@@ -69,6 +69,7 @@ type Store struct {
 	filters   *filterSet
 	summaries *summaryTable
 	cache     *pageCache
+	state     stateLog
 	health    health
 
 	view atomic.Pointer[view]
@@ -76,7 +77,7 @@ type Store struct {
 	commitLock lock
 	log        *commitLog
 	overrides  *overrideSet
-	// flushLock excludes flushes. It is taken before commitLock.
+	// flushLock excludes flushes. It is taken before commitLock and state.lock.
 	flushLock lock
 	syncLock  lock
 	// snapshotMutex keeps a flush from dropping runs between the two steps of Snapshot.
@@ -101,6 +102,9 @@ func (s *Store) Close() (err error) {
 		// A backup reads the directory under flushLock.
 		s.flushLock.acquire()
 		defer s.flushLock.release()
+		s.state.lock.acquire()
+		defer s.state.lock.release()
+		s.state.closeFile()
 		s.log.closeSegment()
 		s.filters.close()
 		err = errors.Join(s.tables.close(), s.lock.Close())

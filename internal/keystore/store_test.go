@@ -185,19 +185,38 @@ func TestPutAndDeleteCyclesDoNotGrowTheDisk(t *testing.T) {
 	})
 }
 
-func TestStateSurvivesPowerLoss(t *testing.T) {
-	disk := newFaultyDisk(vfs.NewCrashableMem())
-	store := openStore(t, disk, limits{})
-	for round := range 10 {
-		require.NoError(t, store.WriteState(map[string][]byte{"cursor": {byte(round)}, "peer/\xff\xff\xff\xff\xff\xff": {1}, "empty": {}}))
-	}
-	require.NoError(t, store.WriteState(map[string][]byte{"peer/\xff\xff\xff\xff\xff\xff": nil}))
+func TestStateSurvivesErrorsAndPowerLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, expected := newFaultyDisk(vfs.NewCrashableMem()), map[string]string{}
+		store := openStore(t, disk, tinyLimits)
+		for round := range 60 {
+			added, deleted := fmt.Sprint("peer/\xff\xff", round%11), fmt.Sprint("peer/\xff\xff", (round+5)%11)
+			entries := map[string][]byte{added: make([]byte, round%4), deleted: nil}
+			if round%7 == 0 {
+				disk.failOperations(isSync)
+				require.Error(t, store.WriteState(entries))
+				disk.clearFaults()
+				time.Sleep(3 * retryDelay)
+			}
+			require.NoError(t, store.WriteState(entries))
+			expected[added] = string(entries[added])
+			delete(expected, deleted)
+			if round%5 == 0 {
+				disk = disk.cutPower(0, 0)
+				store = openStore(t, disk, tinyLimits)
+			}
+			require.Equal(t, expected, readState(t, store))
+		}
+	})
+}
+
+func readState(t *testing.T, store *Store) map[string]string {
 	state := map[string]string{}
-	require.NoError(t, openStore(t, disk.cutPower(0, 0), limits{}).ReadState(func(name string, value []byte) error {
+	require.NoError(t, store.ReadState(func(name string, value []byte) error {
 		state[name] = string(value)
 		return nil
 	}))
-	require.Equal(t, map[string]string{"cursor": "\x09", "empty": ""}, state)
+	return state
 }
 
 func TestCallsAfterCloseReturnErrClosed(t *testing.T) {
@@ -228,6 +247,7 @@ func TestBackupDuringWritesRestores(t *testing.T) {
 	store, err := Open(filepath.Join(root, "keystore"), Options{limits: tinyLimits})
 	require.NoError(t, err)
 	putInBatches(t, store, keys[:400], 100)
+	require.NoError(t, store.WriteState(map[string][]byte{"cursor": {'7'}}))
 
 	ctx, cancel := context.WithCancel(t.Context())
 	var writer errgroup.Group
@@ -249,6 +269,7 @@ func TestBackupDuringWritesRestores(t *testing.T) {
 
 	restored, err := Open(backupPath, Options{limits: tinyLimits})
 	require.NoError(t, err)
+	require.Equal(t, map[string]string{"cursor": "7"}, readState(t, restored))
 	keyCount := restored.Usage().Keys
 	require.GreaterOrEqual(t, keyCount, int64(400))
 	requireKeys(t, restored, keys[:keyCount])
