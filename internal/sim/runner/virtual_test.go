@@ -1,0 +1,122 @@
+package runner
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/sim/scenario"
+	"github.com/keysweep/keysweep/internal/transport"
+)
+
+var seedCount = flag.Int("seeds", 6, "the number of seeds of TestPromisesHoldInVirtualTime")
+
+func loadSmallScenario(t *testing.T, overrides ...string) *scenario.Scenario {
+	return loadScenario(t, "virtual/small", overrides...)
+}
+
+// Each seed takes the next of these event lists.
+var eventLists = []string{
+	"[{at: 3h, action: kill, duration: 1m, repeat: 5, every: 47m}]",
+	"[{at: 5h, action: partition, prefix: '01', duration: 8h}, {at: 17h, action: join, share: 1}, {at: 22h, action: depart, share: 0.5}]",
+	"[{at: 3h, action: stop, ledger: save}, {at: 6h, action: kill, ledger: restore}, {at: 8h, action: kill, ledger: delete}]",
+	"[{at: 3h, action: pause, duration: 2h}, {at: 6h, action: offline, duration: 2h}]",
+	"[{at: 3h, action: disk_errors, duration: 1h}, {at: 4h1s, action: kill}]",
+	"[{at: 3h, action: clock_jump, offset: 30h}, {at: 7h, action: clock_jump, offset: -60h}]",
+}
+
+func TestPromisesHoldInVirtualTime(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			batchShare := float64((seed+seed/len(eventLists))%3) / 2
+			s := loadSmallScenario(t, fmt.Sprint("seed=", seed), fmt.Sprint("network.batch_share=", batchShare), "events="+eventLists[seed%len(eventLists)])
+			result := runScenario(t, s, Options{})
+			requirePassed(t, result)
+			require.Len(t, result.Faults, len(s.ListOccurrences()))
+			require.Positive(t, result.Promises.P3.Checks)
+		})
+	}
+}
+
+// announceFunc replaces Session.Announce in a faulty announcer.
+type announceFunc func(ctx context.Context, session faultySession, source transport.KeySource) error
+
+type faultyNetwork struct {
+	transport.Network
+	announce announceFunc
+}
+
+type faultySession struct {
+	transport.Session
+	network faultyNetwork
+	target  peer.AddrInfo
+}
+
+func (n faultyNetwork) Open(ctx context.Context, target peer.AddrInfo, admitted func(bool)) (transport.Session, error) {
+	session, err := n.Network.Open(ctx, target, admitted)
+	return faultySession{session, n, target}, err
+}
+
+func (s faultySession) Announce(ctx context.Context, source transport.KeySource) error {
+	return s.network.announce(ctx, s, source)
+}
+
+// fixedSource is a source of one key.
+type fixedSource []byte
+
+func (s fixedSource) Acknowledge([]byte, int) {}
+
+func (s fixedSource) ReadKeys(after []byte, _ int) ([][]byte, error) {
+	if after != nil {
+		return nil, nil
+	}
+	return [][]byte{s}, nil
+}
+
+func TestFaultyAnnouncerFails(t *testing.T) {
+	var firstValues sync.Map
+	for name, test := range map[string]struct {
+		expectedFailure string
+		announce        announceFunc
+	}{
+		"omits the records of half the peers": {"P2", func(ctx context.Context, session faultySession, source transport.KeySource) error {
+			if id := session.target.ID; id[len(id)-1]%2 == 0 {
+				return nil
+			}
+			return session.Session.Announce(ctx, source)
+		}},
+		"sends each peer's records to one of 16": {"P2", func(ctx context.Context, session faultySession, source transport.KeySource) error {
+			id := session.target.ID
+			target, _ := firstValues.LoadOrStore(id[len(id)-1]%16, session.target)
+			other, err := session.network.Network.Open(ctx, target.(peer.AddrInfo), func(bool) {})
+			if err != nil {
+				return err
+			}
+			defer other.Close()
+			return other.Announce(ctx, source)
+		}},
+		"keeps announcing removed keys": {"P3", func(ctx context.Context, session faultySession, source transport.KeySource) error {
+			if keys, _ := source.ReadKeys(nil, 1); len(keys) > 0 {
+				stale, _ := firstValues.LoadOrStore(session.target.ID, fixedSource(keys[0]))
+				if err := session.Session.Announce(ctx, stale.(fixedSource)); err != nil {
+					return err
+				}
+			}
+			return session.Session.Announce(ctx, source)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := loadSmallScenario(t, "network={peers: 60}", "duration=25h",
+				"traffic=[{name: archive, keys: 100}, {name: deletions, operation: remove, from: archive, keys: 50, start: 1h}]")
+			result := runScenario(t, s, Options{wrapNetwork: func(network transport.Network) transport.Network { return faultyNetwork{network, test.announce} }})
+			require.False(t, result.Passed)
+			require.Contains(t, strings.Join(result.Failures, "\n"), test.expectedFailure)
+		})
+	}
+}
