@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"context"
+	"slices"
 	"time"
 )
 
@@ -35,25 +36,25 @@ func (s *Swarm) RunChurn(ctx context.Context) error {
 
 func (s *Swarm) applyChurn(ctx context.Context, now time.Time, step time.Duration) error {
 	defer s.FreezeMembership()()
-	candidates := s.listRemovable()
-	toggled := false
-	for _, m := range candidates {
-		for !m.toggleAt.IsZero() && m.toggleAt.Before(now) {
+	expectedCount := s.churn * float64(len(s.removable)+len(s.bootstrap)) * step.Hours() * s.config.Compression
+	changed := s.markDepartures(s.drawPoisson(expectedCount))
+	replacements := make([]PeerSpec, len(changed))
+	for index, m := range changed {
+		replacements[index] = m.spec
+		replacements[index].RTT = s.drawRTT(m.spec.Class)
+	}
+	changed = append(changed, s.markLostMembers()...)
+	s.intermittent = slices.DeleteFunc(s.intermittent, (*member).isExempt)
+	for _, m := range s.intermittent {
+		for m.toggleAt.Before(now) {
 			s.toggleOffline(m)
-			toggled = true
+			changed = append(changed, m)
 		}
 	}
-	expectedCount := s.churn * float64(len(candidates)+len(s.bootstrap)) * step.Hours() * s.config.Compression
-	var replacements []PeerSpec
-	for _, m := range s.markDepartures(candidates, s.drawPoisson(expectedCount)) {
-		replacement := m.spec
-		replacement.RTT = s.drawRTT(m.spec.Class)
-		replacements = append(replacements, replacement)
-	}
-	if !toggled && len(replacements) == 0 && len(s.listWorkingShards()) == len(s.shards) {
+	if len(changed) == 0 {
 		return nil
 	}
-	return s.commitChanges(ctx, replacements)
+	return s.commitChanges(ctx, replacements, changed)
 }
 
 func (s *Swarm) toggleOffline(m *member) {

@@ -30,14 +30,13 @@ func (s *Swarm) JoinPeers(ctx context.Context, share float64) error {
 	if count > maxPeers {
 		return fmt.Errorf("share %v joins %v peers, must join at most %d", share, count, maxPeers)
 	}
-	return s.commitChanges(ctx, s.drawPopulation(int(count)))
+	return s.commitChanges(ctx, s.drawPopulation(int(count)), nil)
 }
 
 // DepartPeers permanently removes a random share of the peers.
 func (s *Swarm) DepartPeers(ctx context.Context, share float64) error {
 	defer s.FreezeMembership()()
-	s.markDepartures(s.listRemovable(), int(math.Round(share*float64(len(s.ListMembers())))))
-	return s.commitChanges(ctx, nil)
+	return s.commitChanges(ctx, nil, s.markDepartures(int(math.Round(share*float64(len(s.ListMembers()))))))
 }
 
 // SetPartition cuts off the peers whose Kademlia IDs start with the binary digits
@@ -45,7 +44,7 @@ func (s *Swarm) DepartPeers(ctx context.Context, share float64) error {
 func (s *Swarm) SetPartition(ctx context.Context, prefix string) error {
 	defer s.FreezeMembership()()
 	s.partition = prefix
-	return s.commitChanges(ctx, nil)
+	return s.commitChanges(ctx, nil, s.members)
 }
 
 // SetNodeBlocked takes a node offline, so that its dials and requests time out, or brings it back.
@@ -55,26 +54,40 @@ func (s *Swarm) SetNodeBlocked(ctx context.Context, node peer.ID, blocked bool) 
 	if blocked {
 		s.blockedNodes = append(s.blockedNodes, node)
 	}
-	return s.commitChanges(ctx, nil)
+	return s.commitChanges(ctx, nil, nil)
 }
 
-func (s *Swarm) listRemovable() []*member {
-	return slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool { return m.departed || m.isBootstrap })
-}
-
-// markDepartures marks up to count random candidates, and returns them.
-func (s *Swarm) markDepartures(candidates []*member, count int) []*member {
-	count = min(count, len(candidates))
-	for index := range count {
-		other := index + s.random.IntN(len(candidates)-index)
-		candidates[index], candidates[other] = candidates[other], candidates[index]
-		candidates[index].departed = true
+// markDepartures marks up to count random removable members, and returns them.
+func (s *Swarm) markDepartures(count int) (departed []*member) {
+	for len(departed) < count && len(s.removable) > 0 {
+		index, last := s.random.IntN(len(s.removable)), len(s.removable)-1
+		s.removable[index].departed, departed = true, append(departed, s.removable[index])
+		s.removable[index], s.removable = s.removable[last], s.removable[:last]
 	}
-	return candidates[:count]
+	return departed
 }
 
-// commitChanges creates the newcomers, and sends all shards the transitions that the members' flags imply.
-func (s *Swarm) commitChanges(ctx context.Context, newcomers []PeerSpec) error {
+// markLostMembers marks the members of the shards that were lost since the last call, and returns them.
+func (s *Swarm) markLostMembers() (lost []*member) {
+	lostCount := len(s.shards) - len(s.listWorkingShards())
+	if lostCount == s.markedShardCount {
+		return nil
+	}
+	s.markedShardCount = lostCount
+	for _, m := range s.members {
+		if !m.departed && s.lost[m.shard].Load() {
+			m.departed, lost = true, append(lost, m)
+		}
+	}
+	s.removable = slices.DeleteFunc(s.removable, (*member).isExempt)
+	return lost
+}
+
+// isExempt reports whether churn no longer applies to the member.
+func (m *member) isExempt() bool { return m.departed || m.isBootstrap }
+
+// commitChanges creates the newcomers, and sends all shards the transitions that their flags and those of changed imply.
+func (s *Swarm) commitChanges(ctx context.Context, newcomers []PeerSpec, changed []*member) error {
 	created, err := s.createMembers(ctx, newcomers)
 	if err != nil {
 		return err
@@ -82,16 +95,16 @@ func (s *Swarm) commitChanges(ctx context.Context, newcomers []PeerSpec) error {
 	update := Update{BlockedNodes: s.blockedNodes}
 	for _, m := range created {
 		update.Created = append(update.Created, Contact{m.spec.ID, m.addr.String(), m.spec.Undialable})
+		if s.removable = append(s.removable, m); m.spec.Class.Uptime > 0 {
+			m.toggleAt, s.intermittent = time.Now().Add(s.drawPeriod(m.spec.Class.Uptime)), append(s.intermittent, m)
+		}
 	}
 	s.mutex.Lock()
 	s.members = append(s.members, created...)
-	for _, m := range s.members {
-		if m.state == Departed {
-			continue
-		}
+	for _, m := range slices.Concat(changed, created, s.markLostMembers()) {
 		if state := s.deriveState(m); state != m.state || m.lostRecords {
 			update.Transitions = append(update.Transitions, Transition{m.spec.Index, state, m.lostRecords})
-			m.state, m.lostRecords, m.departed = state, false, state == Departed
+			m.state, m.lostRecords = state, false
 		}
 	}
 	s.mutex.Unlock()
@@ -100,7 +113,7 @@ func (s *Swarm) commitChanges(ctx context.Context, newcomers []PeerSpec) error {
 
 func (s *Swarm) deriveState(m *member) State {
 	switch {
-	case m.departed || s.lost[m.shard].Load():
+	case m.departed:
 		return Departed
 	case s.partition != "" && hasPrefix(m.position, s.partition):
 		return Partitioned
@@ -123,9 +136,6 @@ func (s *Swarm) createMembers(ctx context.Context, specs []PeerSpec) ([]*member,
 	specsByShard := make([][]PeerSpec, len(s.shards))
 	for index, spec := range specs {
 		m := &member{spec: spec, position: Locate([]byte(spec.ID)), shard: working[s.nextShard%len(working)]}
-		if spec.Class.Uptime > 0 {
-			m.toggleAt = time.Now().Add(s.drawPeriod(spec.Class.Uptime))
-		}
 		s.nextShard++
 		created[index], specsByShard[m.shard] = m, append(specsByShard[m.shard], spec)
 	}

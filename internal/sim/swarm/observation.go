@@ -34,7 +34,7 @@ type Observation struct {
 type NodeTraffic struct {
 	Counters
 	// PeakConnections and PeakDialRate (per second) are lower bounds, which
-	// lag in the simulator does not raise. In virtual time they are exact.
+	// lag in the simulator does not raise.
 	PeakConnections int
 	PeakDialRate    float64
 }

@@ -88,7 +88,7 @@ type ShardReport struct {
 	Nodes    []NodeReport
 	Peers    []PeerLoad
 	Receipts []Receipt
-	// SchedulerLag is the longest time by which a timer of the shard was late.
+	// SchedulerLag is the longest time by which a timer of the shard was late. It is 0 only in virtual time.
 	SchedulerLag time.Duration
 	// CPUUtilization is the process's CPU time over that of the cores that it may use.
 	CPUUtilization float64

@@ -34,12 +34,14 @@ type Swarm struct {
 
 	// changeLock serializes changes and guards the fields up to mutex. It is a
 	// channel because waiting for a mutex would stop virtual time.
-	changeLock   chan struct{}
-	random       *rand.Rand
-	churn        float64
-	partition    string
-	blockedNodes []peer.ID
-	nextShard    int
+	changeLock                  chan struct{}
+	random                      *rand.Rand
+	churn                       float64
+	partition                   string
+	blockedNodes                []peer.ID
+	nextShard, markedShardCount int
+	// removable is the members that may depart, and intermittent those with a Class.Uptime.
+	removable, intermittent []*member
 
 	// mutex is also held to change members or their state.
 	mutex   sync.Mutex
@@ -70,10 +72,11 @@ func New(ctx context.Context, config Config, shards ...Shard) (*Swarm, error) {
 		random:     rand.New(rand.NewPCG(config.Seed, 0)),
 		churn:      config.Population.Churn,
 	}
-	if err := s.commitChanges(ctx, s.drawPopulation(config.Population.Peers)); err != nil {
+	if err := s.commitChanges(ctx, s.drawPopulation(config.Population.Peers), nil); err != nil {
 		return nil, err
 	}
 	s.selectBootstrap()
+	s.removable = slices.DeleteFunc(s.removable, (*member).isExempt)
 	return s, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/multiformats/go-multiaddr"
@@ -18,7 +19,10 @@ type endpoint struct {
 	shard  *Shard
 	peer   *model.Peer
 	addr   multiaddr.Multiaddr
+	port   int
 	socket io.Closer
+	// departedAt is guarded by shard.mutex.
+	departedAt time.Time
 	// host is nil once it is closed. stock is nil unless a stock server is running.
 	host  atomic.Pointer[peerHost]
 	stock atomic.Pointer[stockServer]

@@ -27,7 +27,8 @@ const quicCloseLag = time.Second
 var errDialRefused = errors.New("dial refused")
 
 func (e *endpoint) listenQUIC() error {
-	link := &udpLink{endpoint: e}
+	ctx, cancel := context.WithCancel(e.shard.ctx)
+	link := &udpLink{endpoint: e, cancel: cancel, delayed: newDelayQueue(ctx, e.peer.Spec.RTT)}
 	err := e.shard.bindNextPort(func(address netip.AddrPort) (err error) {
 		link.bufferedPacketConn, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
 		return err
@@ -35,11 +36,10 @@ func (e *endpoint) listenQUIC() error {
 	if err != nil {
 		return err
 	}
-	e.socket = link
+	e.socket, e.port = link, link.bufferedPacketConn.LocalAddr().(*net.UDPAddr).Port
 	if e.addr, err = quicreuse.ToQuicMultiaddr(link.LocalAddr(), quic.Version1); err != nil {
 		return err
 	}
-	link.delayed = newDelayQueue(e.shard.ctx, e.peer.Spec.RTT)
 	e.shard.workers.Go(func() { link.delayed.forwardPackets(link.sendPacket) })
 	resetKey := sha256.Sum256(e.peer.Spec.PrivateKey)
 	manager, err := quicreuse.NewConnManager(resetKey, sha256.Sum256(resetKey[:]),
@@ -123,10 +123,16 @@ type udpLink struct {
 	bufferedPacketConn
 	endpoint *endpoint
 	delayed  *delayQueue
+	cancel   context.CancelFunc
+}
+
+func (l *udpLink) Close() error {
+	l.cancel()
+	return l.bufferedPacketConn.Close()
 }
 
 func (l *udpLink) LocalAddr() net.Addr {
-	return &net.UDPAddr{IP: l.endpoint.shard.options.AdvertisedIP.AsSlice(), Port: l.bufferedPacketConn.LocalAddr().(*net.UDPAddr).Port}
+	return &net.UDPAddr{IP: l.endpoint.shard.options.AdvertisedIP.AsSlice(), Port: l.endpoint.port}
 }
 
 func (l *udpLink) WriteTo(data []byte, destination net.Addr) (int, error) {

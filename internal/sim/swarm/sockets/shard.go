@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 	"golang.org/x/sync/errgroup"
@@ -20,6 +21,10 @@ import (
 	"github.com/keysweep/keysweep/internal/sim/swarm"
 	"github.com/keysweep/keysweep/internal/sim/swarm/model"
 )
+
+// portReuseDelay is the simulated time after which a newcomer takes over a departed
+// peer's port. Without reuse, a long run under churn would exhaust the ports.
+const portReuseDelay = 8 * time.Hour
 
 // Options is the settings of one process.
 type Options struct {
@@ -47,6 +52,8 @@ type Shard struct {
 	mutex     sync.Mutex
 	endpoints map[swarm.PeerIndex]*endpoint
 	links     map[*tcpLink]struct{}
+	// departed is in order of departure.
+	departed []*endpoint
 	// nodesByIP has the only node that connected from an IP, or the empty ID if several did.
 	nodesByIP map[netip.Addr]peer.ID
 }
@@ -103,8 +110,26 @@ func (s *Shard) CreatePeers(ctx context.Context, specs []swarm.PeerSpec) ([]stri
 	return addrs, group.Wait()
 }
 
-// bindNextPort calls bind with the remaining ports of the range until one is free.
+// takeReusableEndpoint removes and returns a peer that departed at least portReuseDelay ago, or nil.
+func (s *Shard) takeReusableEndpoint() *endpoint {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.departed) == 0 || time.Since(s.departed[0].departedAt) < s.config.Compress(portReuseDelay) {
+		return nil
+	}
+	e := s.departed[0]
+	s.departed = s.departed[1:]
+	delete(s.endpoints, e.peer.Spec.Index)
+	return e
+}
+
+// bindNextPort calls bind with the port of a long-departed peer, and then with the remaining ports of the range, until one is free.
 func (s *Shard) bindNextPort(bind func(netip.AddrPort) error) error {
+	if e := s.takeReusableEndpoint(); e != nil {
+		if err := errors.Join(e.close(), bind(netip.AddrPortFrom(s.options.ListenIP, uint16(e.port)))); !errors.Is(err, syscall.EADDRINUSE) {
+			return err
+		}
+	}
 	if s.options.LastPort == 0 {
 		return bind(netip.AddrPortFrom(s.options.ListenIP, 0))
 	}
@@ -139,12 +164,22 @@ func (s *Shard) ApplyUpdate(ctx context.Context, update swarm.Update) (err error
 	}
 	err = errors.Join(err, s.model.ApplyUpdate(ctx, update))
 	for _, transition := range update.Transitions {
-		// A departed peer keeps its socket, so that dials to it are counted and its port is not reused. Only QUIC needs the host for that.
-		if e := s.getEndpoint(transition.Peer); e != nil && transition.State == swarm.Departed && !e.peer.Spec.QUIC {
-			err = errors.Join(err, e.closeHost())
+		if e := s.getEndpoint(transition.Peer); e != nil && transition.State == swarm.Departed {
+			err = errors.Join(err, s.retireEndpoint(e))
 		}
 	}
 	return err
+}
+
+// retireEndpoint keeps a departed peer's socket, so that dials to it are counted. Only QUIC needs the host for that.
+func (s *Shard) retireEndpoint(e *endpoint) error {
+	s.mutex.Lock()
+	e.departedAt, s.departed = time.Now(), append(s.departed, e)
+	s.mutex.Unlock()
+	if e.peer.Spec.QUIC {
+		return nil
+	}
+	return e.closeHost()
 }
 
 // ReadRecords implements swarm.Shard.
@@ -156,7 +191,11 @@ func (s *Shard) ReadRecords(ctx context.Context, queries []swarm.RecordQuery) ([
 			return nil, err
 		}
 		held[index] = stored[0]
-		if server := s.getEndpoint(query.Peer).stock.Load(); server != nil {
+		e := s.getEndpoint(query.Peer)
+		if e == nil {
+			continue
+		}
+		if server := e.stock.Load(); server != nil {
 			for keyIndex, key := range query.Keys {
 				held[index][keyIndex] = held[index][keyIndex] || server.hasRecord(ctx, query.Node, key)
 			}

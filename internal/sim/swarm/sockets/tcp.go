@@ -34,8 +34,8 @@ func (e *endpoint) listenTCP() error {
 	if err != nil {
 		return err
 	}
-	e.socket = listener
-	if e.addr, err = manet.FromNetAddr(&net.TCPAddr{IP: e.shard.options.AdvertisedIP.AsSlice(), Port: listener.Addr().(*net.TCPAddr).Port}); err != nil {
+	e.socket, e.port = listener, listener.Addr().(*net.TCPAddr).Port
+	if e.addr, err = manet.FromNetAddr(&net.TCPAddr{IP: e.shard.options.AdvertisedIP.AsSlice(), Port: e.port}); err != nil {
 		return err
 	}
 	if !e.peer.Spec.Undialable {
@@ -54,6 +54,9 @@ func (e *endpoint) listenTCP() error {
 func (e *endpoint) acceptConnections(listener *net.TCPListener) {
 	for {
 		socket, err := listener.AcceptTCP()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
 		if err != nil {
 			// A peer that counts as live but accepts nothing would falsify the verdict.
 			e.shard.cancel(fmt.Errorf("peer %d: %w", e.peer.Spec.Index, err))

@@ -2,6 +2,7 @@ package sockets_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ipfs/go-cid"
@@ -49,5 +50,23 @@ func TestEveryKindGivesTheSameVerdictAndServesAStockClient(t *testing.T) {
 			require.Len(t, providers, 1)
 			require.Equal(t, node.ID(), providers[0].ID)
 		})
+	}
+}
+
+func TestNewcomersTakeOverThePortsOfLongDepartedPeers(t *testing.T) {
+	for _, quicShare := range []float64{0, 1} {
+		config := swarmtest.NewConfig(swarm.Population{Peers: 10, QUICShare: quicShare})
+		config.Compression = 1e6
+		peers, addrs := startSwarm(t, config, 1), make(map[string]bool)
+		for range 4 {
+			for _, member := range peers.ListMembers() {
+				addrs[member.Addr.String()] = true
+			}
+			require.NoError(t, peers.DepartPeers(t.Context(), 0.5))
+			time.Sleep(config.Compress(8 * time.Hour))
+			require.NoError(t, peers.JoinPeers(t.Context(), 1))
+		}
+		require.Less(t, len(addrs), 15, "25 peers would have 25 ports without reuse")
+		require.NoError(t, newHost(t).Connect(t.Context(), swarmtest.GetAddrInfo(peers.ListMembers()[9])))
 	}
 }
