@@ -46,6 +46,10 @@ func (p *Planner) learnPeers(referrer *peerState, named []peer.AddrInfo) {
 			p.reschedule(state)
 		case state.status == statusCandidate && isTrusted(referrer):
 			mergeAddrs(state, info.Addrs)
+			if !isTrusted(state.referrer) {
+				state.referrer = referrer
+				p.reschedule(state)
+			}
 		case state.status == statusFailed && isTrusted(referrer):
 			p.recordMention(state, referrer, mergeAddrs(state, info.Addrs))
 		}

@@ -29,7 +29,7 @@ func (p *Planner) refillRetries() {
 
 // chargeRetry takes the cost of task from the budget. A failed dial usually tries two transports if the peer has them.
 func (p *Planner) chargeRetry(task *Task) {
-	if task.state.failureCount > 0 && !p.outage.active {
+	if (task.class == classRetry || task.state.failureCount > 0) && !p.outage.active {
 		task.retryCost = float64(min(len(task.Peer.Addrs), 2))
 		p.retries.tokens -= task.retryCost
 	}

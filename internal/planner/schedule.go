@@ -49,7 +49,7 @@ func (p *Planner) reschedule(state *peerState) {
 		case statusFailed:
 			p.scheduleRetry(state, &next)
 		}
-		p.setPending(state, next.deadlines[classDiscovery] != never && isTrusted(state.referrer))
+		p.setPending(state, next.deadlines[classDiscovery] != never)
 		p.timers.set(state, next.wakeAt)
 	}
 	for class, deadline := range next.deadlines {
@@ -67,9 +67,11 @@ func (p *Planner) scheduleCandidate(state *peerState, next *schedule) {
 	if state.notBefore == 0 {
 		state.notBefore = p.now
 	}
-	next.deadlines[classDiscovery] = state.notBefore
-	if !isTrusted(state.referrer) {
-		next.deadlines[classDiscovery] += p.config.Grace
+	if isTrusted(state.referrer) {
+		next.deadlines[classDiscovery] = state.notBefore
+	} else {
+		// The dial will probably fail, so it draws on the retry budget, after every failed peer.
+		next.deadlines[classRetry] = state.notBefore + 2*p.config.Interval
 	}
 }
 
