@@ -11,3 +11,5 @@ network:
 nodes: {max_dial_rate: 2000, dial_timeout: 3s, rpc_timeout: 3s}
 traffic:
   - {name: archive, keys: 300_000}
+expect:
+  simulator_lag_graces: {max: 0.5}

@@ -41,7 +41,7 @@ func countPeerSockets(pid, apiPort int, threshold int64) (count int64) {
 	if err != nil || int64(len(after)) <= threshold {
 		return 0
 	}
-	table, _ := filesystem.NetTCP()
+	table, _ := filesystem.NetTCP() //nolint:staticcheck // Netlink is faster, but builds only on Linux.
 	for _, socket := range table {
 		if before[socket.Inode] && after[socket.Inode] && socket.St != tcpStateListen && socket.LocalPort != uint64(apiPort) {
 			delete(after, socket.Inode) // a table that changes while it is read can repeat a row

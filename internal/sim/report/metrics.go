@@ -1,6 +1,8 @@
 package report
 
 import (
+	"slices"
+
 	"github.com/keysweep/keysweep/internal/sim/oracle"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 )
@@ -80,7 +82,11 @@ func (r *Report) addLoadMetrics(s *scenario.Scenario) {
 	for _, point := range r.Series {
 		r.raiseMetric(scenario.MetricPeerRecordRate, point.PeerRecordRate.Max)
 		r.raiseMetric(scenario.MetricPeerConnections, point.PeerConnections.Max)
-		r.raiseMetric(scenario.MetricSimulatorLag, point.LagRealSeconds*s.Compression/s.GetGrace().Seconds())
+		// Creating a mass of peers, or noticing a lost machine, delays churn on any hardware. Both suspend P2 for every node.
+		if slices.ContainsFunc(point.Nodes, func(node NodePoint) bool { return !node.Suspended }) {
+			lag := max(point.Lag.Snapshot, point.Lag.Event, point.Lag.Churn, point.Lag.Peers)
+			r.raiseMetric(scenario.MetricSimulatorLag, lag*s.Compression/s.GetGrace().Seconds())
+		}
 		r.Metrics[scenario.MetricSwarmCPU] += point.SwarmCPUUtilization / float64(len(r.Series))
 		r.setRatio(scenario.MetricRetryDialShare, point.Traffic.RetryDials, point.Traffic.Dials)
 		for _, node := range point.Nodes {

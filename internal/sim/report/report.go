@@ -84,11 +84,19 @@ type Point struct {
 	// PeerRecordRate and PeerConnections are distributions of each peer's peak. The rate is per real second.
 	PeerRecordRate  Distribution `json:"peer_record_rate"`
 	PeerConnections Distribution `json:"peer_connections"`
-	// LagRealSeconds is how late the snapshot, an event or the peers' own timers ran.
-	LagRealSeconds float64 `json:"lag_real_seconds"`
+	Lag             Lag          `json:"lag"`
 	// SwarmCPUUtilization is that of the busiest swarm process, from 0 to 1.
 	SwarmCPUUtilization float64     `json:"swarm_cpu_utilization"`
 	Nodes               []NodePoint `json:"nodes"`
+}
+
+// Lag is how many real seconds the simulator was behind its own schedule.
+type Lag struct {
+	Snapshot float64 `json:"snapshot"`
+	Event    float64 `json:"event"`
+	Churn    float64 `json:"churn"`
+	// Peers is the lateness of the timers in the swarm processes.
+	Peers float64 `json:"peers"`
 }
 
 // NodePoint is one node's part of a Point.

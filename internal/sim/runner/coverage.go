@@ -13,10 +13,13 @@ import (
 )
 
 // judgeCoverage gives each node's oracle the true membership and access to the peers' stores.
-func (c *coordinator) judgeCoverage(ctx context.Context, now time.Time, point *report.Point) error {
+func (c *coordinator) judgeCoverage(ctx context.Context, point *report.Point) error {
+	// Membership is frozen before the time is read, so that a snapshot that sees a change is inside its suspension.
+	defer c.swarm.FreezeMembership()()
+	now := time.Now()
 	members := c.swarm.ListMembers()
 	livePeers := ListLivePeers(members, nil)
-	point.LivePeers = len(livePeers)
+	point.Time, point.LivePeers = c.clock.ToSimulated(now).Seconds(), len(livePeers)
 	wholeNetwork := oracle.NewNetwork(livePeers)
 	return c.forEachNode(func(n *managedNode) (err error) {
 		c.mutex.Lock()

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/keysweep/keysweep/internal/sim/history"
@@ -16,39 +15,41 @@ import (
 
 const measureTimeout = 3 * time.Second
 
+// takeSnapshots leaves a gap after a slow snapshot and skips those that it missed, because churn waits for each.
 func (c *coordinator) takeSnapshots(ctx context.Context) error {
 	s := c.scenario
-	for index, at := 1, time.Duration(0); at < s.Duration; index++ {
-		at = min(s.Duration, time.Duration(float64(s.Interval)*float64(index)/float64(s.Oracle.SnapshotsPerInterval)))
-		if err := cmp.Or(scenario.SleepUntil(ctx, c.clock.ToWall(at)), c.checkInterrupt()); err != nil {
+	period, progressPeriod := s.Interval/time.Duration(s.Oracle.SnapshotsPerInterval), s.Interval/10
+	var previous, cost time.Duration
+	for previous < s.Duration {
+		at := min(s.Duration, previous.Truncate(period)+period)
+		if err := cmp.Or(scenario.SleepUntil(ctx, time.Now().Add(min(2*cost, c.clock.Compress(period)))), scenario.SleepUntil(ctx, c.clock.ToWall(at)), c.checkInterrupt()); err != nil {
 			return err
 		}
-		point, err := c.takeSnapshot(ctx, c.clock.ToWall(at))
+		startedAt := time.Now()
+		point, err := c.takeSnapshot(ctx)
 		if err != nil {
 			return err
 		}
+		point.Lag.Snapshot, cost = startedAt.Sub(c.clock.ToWall(at)).Seconds(), time.Since(startedAt)
 		c.series = append(c.series, point)
-		if index%(s.Oracle.SnapshotsPerInterval/10) == 0 {
+		at = max(at, c.clock.ToSimulated(startedAt))
+		if at/progressPeriod > previous/progressPeriod {
 			c.progress.Print(point)
 		}
+		previous = at
 	}
 	return nil
 }
 
-func (c *coordinator) takeSnapshot(ctx context.Context, dueAt time.Time) (report.Point, error) {
-	// Membership is frozen before the time is read, so that a snapshot that sees a change is inside its suspension.
-	resume := sync.OnceFunc(c.swarm.FreezeMembership())
-	defer resume()
-	now := time.Now()
+func (c *coordinator) takeSnapshot(ctx context.Context) (report.Point, error) {
 	observation, err := c.swarm.Observe(ctx)
 	if err != nil {
 		return report.Point{}, err
 	}
 	point := summarizeObservation(observation)
-	point.Time, point.Nodes = c.clock.ToSimulated(now).Seconds(), make([]report.NodePoint, len(c.nodes))
+	point.Nodes = make([]report.NodePoint, len(c.nodes))
 	c.mutex.Lock()
-	point.LagRealSeconds = max(now.Sub(dueAt), c.eventLag, observation.ChurnLag, observation.SchedulerLag).Seconds()
-	c.eventLag = 0
+	point.Lag.Event, c.eventLag = c.eventLag.Seconds(), 0
 	c.mutex.Unlock()
 
 	err = c.forEachNode(func(n *managedNode) error { return cmp.Or(n.collectCalls(ctx), n.addReceipts(observation.Receipts)) })
@@ -56,9 +57,9 @@ func (c *coordinator) takeSnapshot(ctx context.Context, dueAt time.Time) (report
 		return point, err
 	}
 	for err = swarm.ErrShardLost; errors.Is(err, swarm.ErrShardLost); {
-		err = c.judgeCoverage(ctx, now, &point)
+		err = c.judgeCoverage(ctx, &point)
 	}
-	if resume(); err != nil {
+	if err != nil {
 		return point, err
 	}
 	return point, c.forEachNode(func(n *managedNode) error {
@@ -82,6 +83,7 @@ func summarizeObservation(observation swarm.Observation) report.Point {
 		},
 		PeerRecordRate:      report.NewDistribution(recordRates),
 		PeerConnections:     report.NewDistribution(connections),
+		Lag:                 report.Lag{Churn: observation.ChurnLag.Seconds(), Peers: observation.SchedulerLag.Seconds()},
 		SwarmCPUUtilization: observation.CPUUtilization,
 	}
 }

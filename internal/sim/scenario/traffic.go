@@ -18,9 +18,9 @@ const (
 )
 
 const (
-	maxStreamKeys    uint64 = 10_000_000_000
-	maxBatchSize            = 100_000
-	maxKeyPrefixBits        = 12 // a key with a prefix of n bits costs 2^n hashes
+	maxStreamKeys    = 10_000_000_000
+	maxBatchSize     = 100_000
+	maxKeyPrefixBits = 12 // a key with a prefix of n bits costs 2^n hashes
 )
 
 // Traffic is one stream of calls. Each selected node gets the whole stream, with keys of its own.
