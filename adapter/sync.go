@@ -22,10 +22,10 @@ type syncOutcome struct {
 	err    error
 }
 
-// SetKeyProvider makes keyProvider the source of the saved set: within a
-// minute, and then once per interval, the set is replaced by the keys that
-// keyProvider lists. After a failed write or sync, the next sync starts within
-// the grace. A nil keyProvider is ignored, as in boxo.
+// SetKeyProvider makes keyProvider the source of the saved set. Its first
+// 100,000 keys are saved at once. A minute later, and then once per interval,
+// the set is replaced by the keys that it lists. After a failed write or sync,
+// the next sync starts within the grace. A nil keyProvider is ignored, as in boxo.
 func (p *Provider) SetKeyProvider(keyProvider provider.KeyChanFunc) {
 	if keyProvider == nil {
 		return
@@ -78,6 +78,7 @@ func (p *Provider) runSyncLoop() {
 		select {
 		case <-p.keyProviderChanged:
 			dueAt = time.Now()
+			outcome.err = p.saveFirstKeys()
 		case <-p.writeFailed:
 			dueAt = time.Now().Add(min(time.Until(dueAt), timing.Grace()))
 		case <-time.After(time.Until(dueAt)):
@@ -94,6 +95,20 @@ func (p *Provider) runSyncLoop() {
 	}
 }
 
+// saveFirstKeys saves one batch of listed keys, so that they do not wait for the listing delay.
+func (p *Provider) saveFirstKeys() error {
+	var keys []multihash.Multihash
+	for key, err := range p.listKeys {
+		if err != nil {
+			return err
+		}
+		if keys = append(keys, key); len(keys) == maxBatchKeys {
+			break
+		}
+	}
+	return p.ProvideMany(p.lifetime, keys)
+}
+
 func (p *Provider) runRequestedSync(reply chan<- syncOutcome) (outcome syncOutcome) {
 	outcome.result, outcome.err = p.announcer.Sync(p.lifetime, p.listKeys)
 	reply <- outcome
@@ -105,9 +120,6 @@ func (p *Provider) runRequestedSync(reply chan<- syncOutcome) (outcome syncOutco
 // listing, for example by a pin in progress, is not removed before it is
 // announced. A request during the delay replaces the sync.
 func (p *Provider) runPeriodicSync(listingDelay time.Duration) (outcome syncOutcome) {
-	if p.announcer.Stats().Keys == 0 {
-		listingDelay = 0
-	}
 	var reply chan<- syncOutcome
 	outcome.result, outcome.err = p.announcer.Sync(p.lifetime, func(yield func(multihash.Multihash, error) bool) {
 		if reply == nil {

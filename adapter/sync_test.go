@@ -87,6 +87,9 @@ func TestCloseDuringListingRemovesNothing(t *testing.T) {
 	runWithProvider(t, func(t *testing.T, system *adapter.Provider, announcer *fakeAnnouncer) {
 		keys := generateKeys(1)
 		require.NoError(t, system.StartProviding(false, keys...))
+		system.SetKeyProvider(newKeyProvider())
+		synctest.Wait()
+		// The first sync is now in its listing delay, and will read this key provider.
 		system.SetKeyProvider(func(ctx context.Context) (<-chan cid.Cid, error) {
 			cids := make(chan cid.Cid)
 			context.AfterFunc(ctx, func() { close(cids) })
@@ -103,13 +106,14 @@ func TestKeyRefusedOnFullDiskIsSavedWithinGrace(t *testing.T) {
 	runWithProvider(t, func(t *testing.T, system *adapter.Provider, announcer *fakeAnnouncer) {
 		var stored []multihash.Multihash
 		system.SetKeyProvider(func(ctx context.Context) (<-chan cid.Cid, error) { return newKeyProvider(stored...)(ctx) })
+		time.Sleep(time.Hour)
 		synctest.Wait()
 
 		stored = generateKeys(1)
 		announcer.diskFull.Store(true)
 		require.ErrorIs(t, system.StartProviding(false, stored...), keysweep.ErrOverloaded)
 		announcer.diskFull.Store(false)
-		time.Sleep(interval/11 + time.Minute)
+		time.Sleep(interval/11 + 2*time.Minute)
 		require.Equal(t, stored, announcer.listKeys())
 	})
 }
