@@ -1,0 +1,67 @@
+package kubo
+
+import (
+	"context"
+	"sync"
+
+	"github.com/ipfs/boxo/blockstore"
+	"github.com/ipfs/go-cid"
+)
+
+// maxPendingDeletes bounds the queue of deleted blocks, and with it the keys of one removal.
+const maxPendingDeletes = 4096
+
+// removeFunc removes the keys of those candidates that blocks does not have.
+type removeFunc func(ctx context.Context, blocks blockstore.Blockstore, candidates []cid.Cid) error
+
+// removingBlockstore stops the announcement of the blocks that are deleted
+// through it. It removes their keys asynchronously and in batches, so garbage
+// collection does not wait for one fsync per block. The next sync repeats a
+// removal that a crash or an error prevented.
+type removingBlockstore struct {
+	blockstore.GCBlockstore
+	deleted chan cid.Cid
+	closed  <-chan struct{}
+	cancel  context.CancelFunc
+	worker  sync.WaitGroup
+}
+
+func newRemovingBlockstore(blocks blockstore.GCBlockstore, remove removeFunc) *removingBlockstore {
+	ctx, cancel := context.WithCancel(context.Background())
+	b := &removingBlockstore{GCBlockstore: blocks, deleted: make(chan cid.Cid, maxPendingDeletes), closed: ctx.Done(), cancel: cancel}
+	b.worker.Go(func() { b.removeKeys(ctx, remove) })
+	return b
+}
+
+func (b *removingBlockstore) DeleteBlock(ctx context.Context, block cid.Cid) error {
+	if err := b.GCBlockstore.DeleteBlock(ctx, block); err != nil {
+		return err
+	}
+	select {
+	case b.deleted <- block:
+	case <-b.closed:
+	}
+	return nil
+}
+
+func (b *removingBlockstore) removeKeys(ctx context.Context, remove removeFunc) {
+	for {
+		select {
+		case first := <-b.deleted:
+			batch := []cid.Cid{first}
+			for range len(b.deleted) {
+				batch = append(batch, <-b.deleted)
+			}
+			if err := remove(ctx, b.GCBlockstore, batch); err != nil && ctx.Err() == nil {
+				logger.Error("deleted blocks stay announced until the next sync", "block_count", len(batch), "error", err)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (b *removingBlockstore) Close() {
+	b.cancel()
+	b.worker.Wait()
+}

@@ -1,0 +1,124 @@
+package kubo
+
+import (
+	"fmt"
+	"io"
+	"reflect"
+	"sync"
+	"time"
+
+	"github.com/ipfs/boxo/provider"
+	cmds "github.com/ipfs/go-ipfs-cmds"
+	"github.com/ipfs/kubo/core/commands"
+	"github.com/ipfs/kubo/core/commands/cmdenv"
+	"github.com/libp2p/go-libp2p-kad-dht/amino"
+	sweepstats "github.com/libp2p/go-libp2p-kad-dht/provider/stats"
+	"github.com/libp2p/go-libp2p/core/protocol"
+
+	"github.com/keysweep/keysweep"
+)
+
+// stockReply has the fields of Kubo's unexported reply type, to which it is convertible.
+type stockReply struct {
+	Sweep  *sweepstats.Stats
+	Legacy *provider.ReproviderStats
+	FullRT bool
+}
+
+// statReply is the reply of `ipfs provide stat`. Clients of stock Kubo read its Sweep field.
+type statReply struct {
+	stockReply
+	Keysweep *pluginStats `json:",omitempty"`
+}
+
+type pluginStats struct {
+	Protocol protocol.ID `json:"protocol"`
+	keysweep.Stats
+}
+
+// extendStatCommands makes `ipfs provide stat` and its aliases report keysweep's stats.
+var extendStatCommands = sync.OnceFunc(func() {
+	root := commands.Root.Subcommands
+	extendStatCommand(root["provide"].Subcommands["stat"])
+	extendStatCommand(root["stats"].Subcommands["provide"])
+	extendStatCommand(root["stats"].Subcommands["reprovide"])
+})
+
+func extendStatCommand(command *cmds.Command) {
+	stock := *command
+	command.Type = statReply{}
+	command.Run = func(request *cmds.Request, emitter cmds.ResponseEmitter, environment cmds.Environment) error {
+		node, err := cmdenv.GetNode(environment)
+		if err != nil {
+			return err
+		}
+		active, ok := node.Provider.(*dhtProvider)
+		if !ok {
+			return stock.Run(request, emitter, environment)
+		}
+		announcer := active.announcer.getCurrent()
+		stats := &pluginStats{announcer.network.protocol, announcer.Stats()}
+		return emitter.Emit(&statReply{stockReply{Sweep: stats.convertToSweepStats()}, stats})
+	}
+	command.Encoders = cmds.EncoderMap{cmds.Text: cmds.MakeEncoder(func(request *cmds.Request, output io.Writer, value any) error {
+		if reply, ok := value.(*statReply); ok {
+			if reply.Keysweep != nil {
+				return reply.Keysweep.writeText(output)
+			}
+			value = reflect.ValueOf(reply.stockReply).Convert(reflect.TypeOf(stock.Type)).Interface()
+		}
+		return stock.Encoders[cmds.Text](request)(output).Encode(value)
+	})}
+}
+
+const statFormat = `Status:          %s
+Provider:        keysweep on %s
+CIDs scheduled:  %d
+Findable:        %.2f%%
+Backlog:         %d records for %d peers, oldest %v
+Sweep:           %d regions, %d overdue, interval %v
+Peers:           %d live, %d failed
+Connections:     %d of %d, peak %d
+Records sent:    %d
+`
+
+func (s *pluginStats) writeText(output io.Writer) error {
+	status := "keeping up"
+	if !s.KeepingUp {
+		status = fmt.Sprintf("not keeping up (%s)", s.BindingLimit)
+	}
+	_, err := fmt.Fprintf(output, statFormat, status, s.Protocol, s.Keys, 100*s.EstimatedCoverage,
+		s.Backlog.Records, s.Backlog.Peers, convertSeconds(s.Backlog.AgeSeconds),
+		s.Sweep.Regions, s.Sweep.OverdueRegions, convertSeconds(s.IntervalSeconds),
+		s.Network.LivePeers, s.Network.FailedPeers,
+		s.Network.Connections, s.Network.MaxConnections, s.Network.PeakConnections, s.Totals.Records)
+	return err
+}
+
+// convertToSweepStats fills those of Kubo's fields that have an equivalent. The others are zero.
+func (s *pluginStats) convertToSweepStats() *sweepstats.Stats {
+	connectivity := "offline"
+	if s.Network.Online {
+		connectivity = "online"
+	}
+	return &sweepstats.Stats{
+		Connectivity: sweepstats.Connectivity{Status: connectivity},
+		Queues: sweepstats.Queues{
+			PendingKeyProvides:      (s.Backlog.Records + amino.DefaultBucketSize - 1) / amino.DefaultBucketSize,
+			PendingRegionReprovides: int64(s.Sweep.OverdueRegions),
+		},
+		Schedule: sweepstats.Schedule{Keys: s.Keys, Regions: int64(s.Sweep.Regions)},
+		Workers:  sweepstats.Workers{Max: s.Network.MaxConnections, Active: s.Network.Connections, MaxProvideConnsPerWorker: 1},
+		Timing:   sweepstats.Timing{Uptime: time.Since(s.StartedAt), ReprovidesInterval: convertSeconds(s.IntervalSeconds)},
+		Operations: sweepstats.Operations{
+			Past: sweepstats.PastOperations{KeysProvided: int64(s.Totals.ProvidedKeys), RecordsProvided: int64(s.Totals.Records)},
+		},
+		Network: sweepstats.Network{
+			Peers:             s.Network.LivePeers + s.Network.FailedPeers,
+			Reachable:         s.Network.LivePeers,
+			ReplicationFactor: amino.DefaultBucketSize,
+		},
+	}
+}
+
+func convertSeconds(seconds float64) time.Duration { return time.Duration(seconds) * time.Second }
