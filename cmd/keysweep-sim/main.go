@@ -52,6 +52,7 @@ The exit code is 0 if the scenario passed, 1 if it failed, and 2 if it could not
 		newDemoCommand(),
 		newRunCommand(),
 		newBenchCommand(),
+		newStoreCommand(),
 		newListCommand(),
 		newPlotCommand(),
 		newOracleCommand(),

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/keysweep/keysweep/internal/sim/storebench"
+)
+
+func newStoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "store",
+		Short: "Build large keystores and measure them",
+		Long: `Build large keystores and measure them, on Linux. Each command prints one line of JSON.
+DATA_DIR must be new, empty or the result of one of these commands.`,
+	}
+	command.AddCommand(newStoreBuildCommand(), newStorePutCommand(), newStoreSyncCommand(), newStoreServeCommand())
+	return command
+}
+
+// newMeasurementCommand returns a command that prints the result of measure.
+func newMeasurementCommand[Result comparable](name, summary string, measure func(ctx context.Context, dataDir string) (Result, error)) *cobra.Command {
+	return &cobra.Command{
+		Use:   name + " DATA_DIR",
+		Short: summary,
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			var empty Result
+			result, err := measure(command.Context(), arguments[0])
+			if result != empty {
+				err = errors.Join(err, json.NewEncoder(command.OutOrStdout()).Encode(result))
+			}
+			return err
+		},
+	}
+}
+
+// addLoadFlags binds flags to load, whose values are the defaults.
+func addLoadFlags(command *cobra.Command, load *storebench.Load) {
+	flags := command.Flags()
+	flags.Int64Var(&load.Keys, "keys", load.Keys, "keys to provide")
+	flags.Int64Var(&load.BatchSize, "keys-per-call", load.BatchSize, "keys in each call")
+	flags.IntVar(&load.Callers, "callers", load.Callers, "concurrent callers")
+	flags.Float64Var(&load.KeysPerSecond, "rate", load.KeysPerSecond, "keys per second; 0 is as fast as possible")
+}
+
+func newStoreBuildCommand() *cobra.Command {
+	var keyCount int64
+	var settleTime time.Duration
+	command := newMeasurementCommand("build", "Save reproducible keys", func(ctx context.Context, dataDir string) (storebench.StoreResult, error) {
+		return storebench.Build(ctx, dataDir, keyCount, settleTime)
+	})
+	command.Flags().Int64Var(&keyCount, "keys", 9_000_000, "keys to save")
+	command.Flags().DurationVar(&settleTime, "settle", 45*time.Second, "idle time before the disk use is measured")
+	return command
+}
+
+func newStorePutCommand() *cobra.Command {
+	load := storebench.Load{Keys: 10_000_000, BatchSize: 4000, Callers: 4}
+	var repeatsKeys bool
+	command := newMeasurementCommand("put", "Measure durable ingest without a daemon", func(ctx context.Context, dataDir string) (storebench.StoreResult, error) {
+		return storebench.MeasurePut(ctx, dataDir, load, repeatsKeys)
+	})
+	addLoadFlags(command, &load)
+	command.Flags().BoolVar(&repeatsKeys, "repeat", false, `use the keys of "build" instead of new ones`)
+	return command
+}
+
+func newStoreSyncCommand() *cobra.Command {
+	var keyCount int64
+	command := newMeasurementCommand("sync", `Measure a sync to the keys of "build"`, func(ctx context.Context, dataDir string) (storebench.StoreResult, error) {
+		return storebench.MeasureSync(ctx, dataDir, keyCount)
+	})
+	command.Flags().Int64Var(&keyCount, "keys", 9_000_000, "keys to list")
+	return command
+}
+
+func newStoreServeCommand() *cobra.Command {
+	options := storebench.DaemonOptions{Load: storebench.Load{Keys: 48_000_000, BatchSize: 100, Callers: 32, KeysPerSecond: 40_000}}
+	command := newMeasurementCommand("serve", "Measure a daemon that ingests and sweeps", func(ctx context.Context, dataDir string) (storebench.DaemonResult, error) {
+		result, err := storebench.MeasureDaemon(ctx, dataDir, options)
+		if result.Verdict.NotFindable > 0 {
+			err = errFailed
+		}
+		return result, err
+	})
+	addLoadFlags(command, &options.Load)
+	command.Flags().IntVar(&options.Peers, "peers", 5000, "lightweight lookup peers")
+	command.Flags().IntVar(&options.Cores, "cores", 2, "cores that the daemon is pinned to; 0 pins nothing")
+	return command
+}

@@ -1,0 +1,96 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"syscall"
+
+	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/sim/node"
+	"github.com/keysweep/keysweep/internal/sim/swarm"
+	"github.com/keysweep/keysweep/internal/sim/swarm/sockets"
+)
+
+// Testbed is a static network and one pinned daemon at a time, for the benchmarks of other packages.
+type Testbed struct {
+	comparison comparison
+	shard      *sockets.Shard
+	daemon     *announcer
+
+	sampleMutex sync.Mutex
+	sample      *keySample
+}
+
+// NewTestbed starts the peers of config in this process, and reserves cores for the daemon.
+func NewTestbed(ctx context.Context, config swarm.Config, cores int) (_ *Testbed, err error) {
+	t := &Testbed{comparison: comparison{config: config}}
+	t.ClearSample()
+	if t.comparison.workspace, err = newWorkspace(cores); err != nil {
+		return nil, err
+	}
+	if t.shard, err = sockets.NewShard(config, sockets.Options{}); err != nil {
+		return nil, errors.Join(err, t.comparison.Close())
+	}
+	if t.comparison.swarm, err = swarm.New(ctx, config, t.shard); err != nil {
+		return nil, errors.Join(err, t.Close())
+	}
+	return t, nil
+}
+
+// StartDaemon runs "keysweep serve" on dataDir and returns its process ID. The
+// announced address is fixed, because a new one costs a visit to every peer.
+func (t *Testbed) StartDaemon(ctx context.Context, dataDir string) (pid int, err error) {
+	c := &t.comparison
+	bootstrap := c.swarm.Bootstrap()[0]
+	t.daemon, err = newAnnouncer(c.startPinned(ctx, Keysweep, node.ProgramCommand, "serve",
+		"--data-dir="+dataDir, "--api="+loopbackAPI, "--listen="+loopbackListen,
+		fmt.Sprintf("--announce-addr=/ip4/127.0.0.1/tcp/%d", c.silentListener.Addr().(*net.TCPAddr).Port),
+		fmt.Sprintf("--bootstrap=%s/p2p/%s", bootstrap.Addrs[0], bootstrap.ID)))
+	if err != nil {
+		return 0, err
+	}
+	return t.daemon.Pid, nil
+}
+
+// StopDaemon sends signal to the daemon and waits for it to end.
+func (t *Testbed) StopDaemon(signal syscall.Signal) { t.daemon.Terminate(signal) }
+
+// Provide provides keys over HTTP. It is safe for concurrent use.
+func (t *Testbed) Provide(ctx context.Context, keys []multihash.Multihash) error {
+	t.sampleMutex.Lock()
+	t.sample.addKeys(keys)
+	t.sampleMutex.Unlock()
+	return t.daemon.client.Provide(ctx, keys)
+}
+
+// GetStats returns the daemon's stats.
+func (t *Testbed) GetStats(ctx context.Context) (keysweep.Stats, error) {
+	return t.daemon.client.Stats(ctx)
+}
+
+// CountRecords returns how many records of the daemon's identity the peers have received.
+func (t *Testbed) CountRecords(ctx context.Context) (int64, error) {
+	observation, err := t.comparison.swarm.Observe(ctx)
+	return observation.Nodes[t.daemon.id].Records, err
+}
+
+// ClearSample forgets the keys provided so far.
+func (t *Testbed) ClearSample() { t.sample = newKeySample(&t.comparison.config) }
+
+// JudgeKeys judges a sample of the provided keys. No Provide may be in progress.
+func (t *Testbed) JudgeKeys(ctx context.Context) (Verdict, error) {
+	return t.sample.judgeKeys(ctx, t.comparison.swarm, t.daemon.id)
+}
+
+// Close kills the daemon and stops the peers.
+func (t *Testbed) Close() error {
+	if t.daemon != nil {
+		t.StopDaemon(syscall.SIGKILL)
+	}
+	return errors.Join(t.shard.Close(), t.comparison.Close())
+}

@@ -1,0 +1,199 @@
+package storebench
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/keystore"
+	"github.com/keysweep/keysweep/internal/planner"
+	"github.com/keysweep/keysweep/internal/sim/bench"
+	"github.com/keysweep/keysweep/internal/sim/swarm"
+)
+
+const (
+	sampleSize      = 20_000
+	pollPeriod      = 200 * time.Millisecond
+	deliveryTimeout = 5 * time.Minute
+	// statsLag exceeds the age of the backlog that stats report.
+	statsLag = 1500 * time.Millisecond
+)
+
+// DaemonOptions configures MeasureDaemon.
+type DaemonOptions struct {
+	Load
+	Peers int
+	// Cores is how many cores the daemon is pinned to. 0 pins nothing.
+	Cores int
+}
+
+// DaemonResult describes a daemon from its start until the end of the load.
+type DaemonResult struct {
+	// StartSeconds and RestartSeconds run from the start of the process to its first accepted
+	// provide: before the load, and after a SIGKILL at its end.
+	StartSeconds   float64 `json:"start_seconds"`
+	RestartSeconds float64 `json:"restart_seconds"`
+	Cost
+	LoadResult
+	// Records is what the peers had received at the end of the load: 21 for each delivered new key, and the sweep.
+	Records        int64 `json:"records"`
+	OverdueRegions int   `json:"overdue_regions"`
+	// Verdict judges the keys of the load, once the restarted daemon has no backlog.
+	Verdict bench.Verdict `json:"verdict"`
+}
+
+// daemonRun is one call of MeasureDaemon.
+type daemonRun struct {
+	*bench.Testbed
+	dataDir string
+	options DaemonOptions
+}
+
+// MeasureDaemon runs a load over HTTP on a daemon with default settings that
+// sweeps the keys of dataDir to lightweight peers. With an error it returns the figures so far.
+func MeasureDaemon(ctx context.Context, dataDir string, options DaemonOptions) (result DaemonResult, err error) {
+	testbed, err := bench.NewTestbed(ctx, swarm.Config{
+		Population: swarm.Population{Peers: options.Peers, Kind: swarm.KindLightweight}, Seed: rand.Uint64(), Compression: 1,
+		RecordTTL: keysweep.DefaultConfig().RecordTTL, SampleRate: min(sampleSize/float64(max(1, options.Keys)), 1), ExpectedKeys: options.Keys,
+	}, options.Cores)
+	if err != nil {
+		return result, err
+	}
+	defer func() { err = errors.Join(err, testbed.Close()) }()
+	run := daemonRun{testbed, dataDir, options}
+	if err := run.installFreshLedger(ctx); err != nil {
+		return result, fmt.Errorf("prepare ledger: %w", err)
+	}
+	if err := run.measureLoad(ctx, &result); err != nil {
+		return result, err
+	}
+	run.StopDaemon(syscall.SIGKILL)
+	if _, result.RestartSeconds, err = run.startAndProvide(ctx); err != nil {
+		return result, err
+	}
+	if err := run.waitForDelivery(ctx); err != nil {
+		return result, err
+	}
+	result.Verdict, err = run.JudgeKeys(ctx)
+	return result, err
+}
+
+func (r daemonRun) measureLoad(ctx context.Context, result *DaemonResult) error {
+	earlierRecords, err := r.CountRecords(ctx)
+	if err != nil {
+		return err
+	}
+	var pid int
+	if pid, result.StartSeconds, err = r.startAndProvide(ctx); err != nil {
+		return err
+	}
+	if result.LoadResult, err = r.options.run(ctx, drawNewIndex, r.provideKeys); err != nil {
+		return err
+	}
+	stats, statsErr := r.GetStats(ctx)
+	records, recordsErr := r.CountRecords(ctx)
+	result.Records, result.OverdueRegions = records-earlierRecords, stats.Sweep.OverdueRegions
+	result.Cost, err = measureCost(pid, stats.Keys, stats.DiskBytes)
+	return errors.Join(statsErr, recordsErr, err)
+}
+
+func (r daemonRun) provideKeys(ctx context.Context, keys [][]byte) error {
+	hashes := make([]multihash.Multihash, len(keys))
+	for index, key := range keys {
+		hashes[index] = key
+	}
+	return r.Provide(ctx, hashes)
+}
+
+func (r daemonRun) startAndProvide(ctx context.Context) (pid int, seconds float64, err error) {
+	start := time.Now()
+	if pid, err = r.StartDaemon(ctx, r.dataDir); err == nil {
+		err = r.provideKeys(ctx, [][]byte{appendKey(nil, rand.Uint64())})
+	}
+	return pid, time.Since(start).Seconds(), err
+}
+
+// waitForDelivery returns once the daemon knows every peer and has no backlog.
+func (r daemonRun) waitForDelivery(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
+	defer cancel()
+	for lastBacklog := time.Now(); time.Since(lastBacklog) < statsLag; time.Sleep(pollPeriod) {
+		if stats, err := r.GetStats(ctx); err != nil {
+			return fmt.Errorf("wait for an empty backlog: %w", err)
+		} else if stats.Network.LivePeers < r.options.Peers || stats.Backlog.Peers > 0 {
+			lastBacklog = time.Now()
+		}
+	}
+	return nil
+}
+
+// installFreshLedger makes the daemon sweep at its steady pace instead of
+// announcing every key at once. It lets a small store with as many commits be
+// announced, and gives that store's identity and ledger to r.dataDir.
+func (r daemonRun) installFreshLedger(ctx context.Context) error {
+	var commitCount int64
+	ledger := map[string][]byte{}
+	err := useStore(r.dataDir, func(store *keystore.Store) error {
+		commitCount = int64(store.TakeChanges().Sequence)
+		return store.ReadState(func(name string, _ []byte) error { ledger[name] = nil; return nil })
+	})
+	if err != nil || commitCount == 0 {
+		return err
+	}
+	donor, err := os.MkdirTemp(r.dataDir, "ledger-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(donor)
+	if err := r.announceCommits(ctx, donor, commitCount); err != nil {
+		return err
+	}
+	err = useStore(donor, func(store *keystore.Store) error {
+		return store.ReadState(func(name string, value []byte) (err error) {
+			ledger[name], err = suppressResend(value)
+			return err
+		})
+	})
+	if err := errors.Join(err, os.Rename(filepath.Join(donor, "identity"), filepath.Join(r.dataDir, "identity"))); err != nil {
+		return err
+	}
+	return useStore(r.dataDir, func(store *keystore.Store) error { return store.WriteState(ledger) })
+}
+
+// suppressResend returns a ledger entry whose peer has had its one resend of the
+// interval. Otherwise an audit would find that the peer lacks the older keys.
+func suppressResend(entry []byte) ([]byte, error) {
+	var record planner.PeerRecord
+	if err := json.Unmarshal(entry, &record); err != nil || record.Peer.ID == "" {
+		return entry, err
+	}
+	record.LastResend = math.MaxInt64
+	return json.Marshal(record)
+}
+
+// announceCommits runs a daemon in the empty dataDir until it has announced commitCount commits with keys for every peer.
+func (r daemonRun) announceCommits(ctx context.Context, dataDir string, commitCount int64) error {
+	if err := claimDirectory(dataDir); err != nil {
+		return err
+	}
+	if _, err := r.StartDaemon(ctx, dataDir); err != nil {
+		return err
+	}
+	defer r.StopDaemon(syscall.SIGTERM)
+	batchSize := 1 + 200*int64(r.options.Peers)/commitCount
+	if _, err := (Load{Keys: commitCount * batchSize, BatchSize: batchSize, Callers: 1}).run(ctx, drawNewIndex, r.provideKeys); err != nil {
+		return err
+	}
+	r.ClearSample()
+	return r.waitForDelivery(ctx)
+}

@@ -1,0 +1,92 @@
+package storebench
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/keysweep/keysweep/internal/keystore"
+)
+
+// Cost is what a process used, and the size of its keystore afterwards.
+type Cost struct {
+	CPUSeconds   float64 `json:"cpu_seconds"`
+	PeakRSSMiB   uint64  `json:"peak_rss_mib"`
+	WrittenBytes uint64  `json:"written_bytes"`
+	SavedKeys    int64   `json:"saved_keys"`
+	BytesPerKey  float64 `json:"disk_bytes_per_key"`
+}
+
+// measureCost reads the counters of the process pid, which requires Linux.
+func measureCost(pid int, savedKeys, diskBytes int64) (Cost, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return Cost{}, err
+	}
+	stat, statErr := process.Stat()
+	status, statusErr := process.NewStatus()
+	transfers, transfersErr := process.IO()
+	cost := Cost{stat.CPUTime(), status.VmHWM >> 20, transfers.WriteBytes, savedKeys, float64(diskBytes) / float64(max(1, savedKeys))}
+	return cost, errors.Join(statErr, statusErr, transfersErr)
+}
+
+// StoreResult describes a workload on a keystore without a daemon.
+type StoreResult struct {
+	OpenSeconds float64 `json:"open_seconds"`
+	Seconds     float64 `json:"seconds"`
+	Cost
+	*LoadResult
+	Sync *keystore.SyncResult `json:"sync,omitempty"`
+}
+
+func measureStore(dataDir string, workload func(*keystore.Store, *StoreResult) error) (result StoreResult, err error) {
+	start := time.Now()
+	err = useStore(dataDir, func(store *keystore.Store) (err error) {
+		result.OpenSeconds = time.Since(start).Seconds()
+		if err := workload(store, &result); err != nil {
+			return err
+		}
+		result.Seconds = time.Since(start).Seconds() - result.OpenSeconds
+		result.Cost, err = measureCost(os.Getpid(), store.Usage().Keys, store.Usage().DiskBytes)
+		return err
+	})
+	return result, err
+}
+
+// drawNewIndex returns the index of a key that no store holds yet.
+func drawNewIndex(int64) uint64 { return rand.Uint64() }
+
+// MeasurePut runs load on the keystore of dataDir. Its keys are new, or with
+// repeatsKeys they are those that Build saved.
+func MeasurePut(ctx context.Context, dataDir string, load Load, repeatsKeys bool) (StoreResult, error) {
+	getIndex := drawNewIndex
+	if repeatsKeys {
+		getIndex = func(index int64) uint64 { return uint64(index) }
+	}
+	return measureStore(dataDir, func(store *keystore.Store, result *StoreResult) error {
+		measured, err := load.run(ctx, getIndex, store.Put)
+		result.LoadResult = &measured
+		return err
+	})
+}
+
+// MeasureSync replaces the saved set of dataDir with the first keyCount benchmark keys.
+func MeasureSync(ctx context.Context, dataDir string, keyCount int64) (StoreResult, error) {
+	keys := func(yield func([]byte, error) bool) {
+		var key []byte
+		for index := range keyCount {
+			if key = appendKey(key[:0], uint64(index)); !yield(key, nil) {
+				return
+			}
+		}
+	}
+	return measureStore(dataDir, func(store *keystore.Store, result *StoreResult) error {
+		counts, err := store.Sync(ctx, keys, func(context.Context, int) error { return nil })
+		result.Sync = &counts
+		return err
+	})
+}

@@ -1,0 +1,55 @@
+//go:build linux
+
+package storebench
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/keystore"
+	"github.com/keysweep/keysweep/internal/sim/bench"
+	"github.com/keysweep/keysweep/internal/sim/runner"
+)
+
+func TestMain(m *testing.M) {
+	runner.ExitIfChild()
+	m.Run()
+}
+
+func TestWorkloadsUseTheSameKeys(t *testing.T) {
+	dataDir := t.TempDir()
+	require.NoError(t, useStore(dataDir, func(store *keystore.Store) error { return putSortedKeys(t.Context(), store, 300) }))
+	built, err := Build(t.Context(), dataDir, 1000, 0)
+	require.NoError(t, err)
+	require.EqualValues(t, 1000, built.SavedKeys)
+
+	for index, repeatsKeys := range []bool{true, false} {
+		result, err := MeasurePut(t.Context(), dataDir, Load{Keys: 50, BatchSize: 7, Callers: 2}, repeatsKeys)
+		require.NoError(t, err)
+		require.EqualValues(t, 1000+50*index, result.SavedKeys)
+	}
+	synced, err := MeasureSync(t.Context(), dataDir, 1010)
+	require.NoError(t, err)
+	require.Equal(t, keystore.SyncResult{Added: 10, Removed: 50, Unchanged: 1000}, *synced.Sync)
+}
+
+func TestDaemonDeliversNewKeysWithoutResendingTheStore(t *testing.T) {
+	const peerCount, savedKeyCount = 5, 10_000
+	dataDir := t.TempDir()
+	_, err := Build(t.Context(), dataDir, savedKeyCount, 0)
+	require.NoError(t, err)
+	result, err := MeasureDaemon(t.Context(), dataDir, DaemonOptions{Load: Load{Keys: 100, BatchSize: 10, Callers: 2, KeysPerSecond: 100}, Peers: peerCount})
+	require.NoError(t, err)
+	require.Equal(t, bench.Verdict{SampledKeys: 102}, result.Verdict)
+	require.Less(t, result.Records, int64(peerCount*savedKeyCount/2))
+}
+
+func TestForeignDirectoryIsRefused(t *testing.T) {
+	dataDir := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(dataDir, "identity"), nil, 0o600))
+	_, err := MeasureSync(t.Context(), dataDir, 1)
+	require.ErrorContains(t, err, "is not a benchmark's directory")
+}
