@@ -26,11 +26,17 @@ import (
 // peer's port. Without reuse, a long run under churn would exhaust the ports.
 const portReuseDelay = 8 * time.Hour
 
+// The default ports are below the ephemeral range, which the nodes' closed connections fill.
+const (
+	defaultFirstPort = 16384
+	defaultLastPort  = 32767
+)
+
 // Options is the settings of one process.
 type Options struct {
-	// ListenIP defaults to 127.0.0.1, and AdvertisedIP to ListenIP.
+	// ListenIP defaults to a loopback address, and AdvertisedIP to ListenIP.
 	ListenIP, AdvertisedIP netip.Addr
-	// FirstPort and LastPort bound the peers' ports. If both are 0, the system chooses them.
+	// FirstPort and LastPort bound the peers' ports. They default to 16384 and 32767.
 	FirstPort, LastPort int
 	// Directory holds the store of the batch peers. If it is empty, the store is in memory.
 	Directory string
@@ -60,12 +66,13 @@ type Shard struct {
 
 // NewShard returns a shard without peers.
 func NewShard(config swarm.Config, options Options) (*Shard, error) {
-	options.ListenIP = cmp.Or(options.ListenIP, netip.AddrFrom4([4]byte{127, 0, 0, 1}))
+	options.ListenIP = cmp.Or(options.ListenIP, getLoopbackIP())
+	options.FirstPort, options.LastPort = cmp.Or(options.FirstPort, defaultFirstPort), cmp.Or(options.LastPort, defaultLastPort)
 	options.AdvertisedIP = cmp.Or(options.AdvertisedIP, options.ListenIP)
 	if options.AdvertisedIP.IsUnspecified() {
 		return nil, fmt.Errorf("advertised IP is %v, must be an address that nodes can dial", options.AdvertisedIP)
 	}
-	if first, last := options.FirstPort, options.LastPort; (first != 0 || last != 0) && (first < 1 || last < first || last > 65535) {
+	if first, last := options.FirstPort, options.LastPort; first < 1 || last < first || last > 65535 {
 		return nil, fmt.Errorf("port range is %d to %d, must be ascending and within 1 to 65535", first, last)
 	}
 	peers, err := model.NewShard(config, options.Directory)
@@ -129,9 +136,6 @@ func (s *Shard) bindNextPort(bind func(netip.AddrPort) error) error {
 		if err := errors.Join(e.close(), bind(netip.AddrPortFrom(s.options.ListenIP, uint16(e.port)))); !errors.Is(err, syscall.EADDRINUSE) {
 			return err
 		}
-	}
-	if s.options.LastPort == 0 {
-		return bind(netip.AddrPortFrom(s.options.ListenIP, 0))
 	}
 	for {
 		port := int(s.nextPort.Add(1) - 1)

@@ -1,0 +1,20 @@
+package sockets
+
+import (
+	"net/netip"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// getLoopbackIP returns an address that is particular to this process, so that each process has all ports.
+func getLoopbackIP() netip.Addr {
+	pid := os.Getpid() // At most 22 bits.
+	return netip.AddrFrom4([4]byte{127, 128 | byte(pid>>16), byte(pid >> 8), byte(pid)})
+}
+
+// isEstablished reports whether neither side has closed the TCP socket.
+func isEstablished(descriptor int) bool {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err == nil && info.State == unix.BPF_TCP_ESTABLISHED
+}
