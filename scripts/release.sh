@@ -14,7 +14,7 @@ mkdir -p "$output_directory"
 for platform; do
   name=keysweep-$version-${platform/\//-}
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} \
-    go build -C "$repository" -trimpath -ldflags=-s -o "$staging_directory/$name/" ./cmd/...
+    go build -C "$repository" -trimpath -buildvcs=true -ldflags=-s -o "$staging_directory/$name/" ./cmd/...
   cp -R "$repository"/{LICENSE,README.md,deploy,docs,scenarios} "$staging_directory/$name/"
   tar -C "$staging_directory" -czf "$output_directory/$name.tar.gz" "$name"
   echo "$output_directory/$name.tar.gz"

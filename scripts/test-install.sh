@@ -27,7 +27,7 @@ read_ready_field() {
 # Runs in a subshell, whose exit stops the servers.
 test_installation() (
   cd "$1"
-  ./keysweep --version
+  ./keysweep --version | grep 'version v[0-9]'
   ./keysweep-sim demo
 
   trap 'jobs -p | xargs kill; wait' EXIT
