@@ -119,9 +119,9 @@ func (p *Process) startDaemon(ctx context.Context, config Config, endpoint Endpo
 // GetAPIAddress returns the HOST:PORT of the HTTP API.
 func (e Endpoint) GetAPIAddress() string { return net.JoinHostPort(e.Host, strconv.Itoa(e.APIPort)) }
 
-// chooseEndpoint picks ports below the ephemeral range, so that no outbound connection takes them while the node is down.
+// chooseEndpoint picks ports below those of peers and outbound connections, so that none takes them while the node is down.
 func chooseEndpoint(host string) (Endpoint, error) {
-	const firstPort, portCount = 12_000, 20_000
+	const firstPort, portCount = 10_000, 6000
 	var ports []int
 	for len(ports) < 2 {
 		port := firstPort + rand.IntN(portCount)

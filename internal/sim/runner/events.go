@@ -18,6 +18,8 @@ type fault struct {
 	action      scenario.Action
 	nodes       scenario.NodeSelection
 	history.Window
+	// staleFor is how long after End a client may still fail on a connection that the fault left half-open.
+	staleFor time.Duration
 }
 
 // isOutage reports whether the nodes could not work during the fault.
@@ -49,7 +51,7 @@ func (c *coordinator) runEvent(ctx context.Context, event scenario.Event) (err e
 	if err := scenario.SleepUntil(ctx, c.clock.ToWall(event.At)); err != nil {
 		return err
 	}
-	f := fault{describeEvent(event), event.Action, event.Nodes, history.Window{Start: time.Now()}}
+	f := fault{description: describeEvent(event), action: event.Action, nodes: event.Nodes, Window: history.Window{Start: time.Now()}}
 	c.progress.Printf("%9s  %s", c.clock.Format(f.Start), f.description)
 	c.mutex.Lock()
 	c.eventLag = max(c.eventLag, f.Start.Sub(c.clock.ToWall(event.At)))

@@ -14,7 +14,11 @@ import (
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 )
 
-const pollPeriod = time.Second
+const (
+	pollPeriod = time.Second
+	// idleConnectionTimeout is that of net/http's default transport.
+	idleConnectionTimeout = 90 * time.Second
+)
 
 // watchFaults detects the faults that are applied from outside. The time of
 // one is known only to lie between two polls, so its window spans both.
@@ -93,7 +97,7 @@ func (w *nodeWatcher) watchReachability(ctx context.Context) error {
 // continues an earlier entry, or that another node saw too, extends that entry.
 func (w *nodeWatcher) recordFault(description string, action scenario.Action, start time.Time) {
 	c, nodeIndex := w.coordinator, w.node.config.Index
-	f := fault{"external: " + description, action, scenario.NodeSelection{nodeIndex}, history.Window{Start: start, End: time.Now()}}
+	f := fault{"external: " + description, action, scenario.NodeSelection{nodeIndex}, history.Window{Start: start, End: time.Now()}, idleConnectionTimeout}
 	if f.isOutage() {
 		f.description += fmt.Sprintf(" %v", f.nodes)
 	}

@@ -38,6 +38,8 @@ func runVirtually(ctx context.Context, s *scenario.Scenario, options Options) (r
 	bubbleMutex.Lock()
 	defer bubbleMutex.Unlock()
 	defer drainPools()
+	// Little runs in parallel in virtual time, and waking other cores doubles the cost of a visit.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 
 	startedAt := time.Now()
 	// synctest has no entry point outside tests, but needs nothing from its argument.

@@ -1,0 +1,5 @@
+package history
+
+import "flag"
+
+func init() { _ = flag.Set("rapid.seed", "1") } // the command line overrides it
