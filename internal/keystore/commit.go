@@ -50,7 +50,7 @@ func (s *Store) commitGroup(first *request) {
 	group.next.sequence++
 	group.changes = Page{make([]entry, 0, first.keys.Len()), make([]byte, 0, len(first.keys.data))}
 	for r, keyCount := first, 0; r != nil; {
-		if err := s.admitRequest(r); err != nil {
+		if err := s.checkRequest(r, &group.next); err != nil {
 			r.done <- err
 		} else {
 			group.addRequest(r, s.overrides)
@@ -72,20 +72,32 @@ func (s *Store) commitGroup(first *request) {
 	}
 }
 
-// admitRequest returns the reason why r cannot join a commit, or completes its lookup.
-func (s *Store) admitRequest(r *request) error {
-	if failure := s.health.flushFailure.Load(); failure != nil && s.isBufferFull(r.deleting) {
-		return fmt.Errorf("%w: the write buffer is full: %w", ErrOverloaded, *failure)
-	}
-	if !r.deleting && s.isSpaceLow() {
-		return fmt.Errorf("%w: the disk has %d bytes free, below the reserve of %d", ErrOverloaded, s.health.freeBytes.Load(), s.computeReserve())
-	}
+// checkRequest completes the lookup of r, and returns the reason why it cannot be applied to next.
+func (s *Store) checkRequest(r *request, next *view) error {
 	if r.fromSync {
 		if err := s.overrides.checkCapacity(); err != nil {
 			return err
 		}
 	}
-	return s.lookUpKeys(context.Background(), s.view.Load(), &r.lookup)
+	if err := s.lookUpKeys(context.Background(), next, &r.lookup); err != nil {
+		return err
+	}
+	// A Put of saved keys needs no room, and must be applied because it overrides a Sync.
+	if err := s.checkRoom(r.deleting); err != nil && (r.deleting || r.countNewKeys(next) > 0) {
+		return err
+	}
+	return nil
+}
+
+// checkRoom returns an error that wraps ErrOverloaded if memory or the disk cannot take a change.
+func (s *Store) checkRoom(deleting bool) error {
+	if failure := s.health.flushFailure.Load(); failure != nil && s.isBufferFull(deleting) {
+		return fmt.Errorf("%w: the write buffer is full: %w", ErrOverloaded, *failure)
+	}
+	if !deleting && s.isSpaceLow() {
+		return fmt.Errorf("%w: the disk has %d bytes free, below the reserve of %d", ErrOverloaded, s.health.freeBytes.Load(), s.computeReserve())
+	}
+	return nil
 }
 
 // addRequest applies the keys of r that change the set. overrides is nil outside a Sync.

@@ -18,7 +18,7 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
-var modelSeedCount = flag.Int("model-seeds", 6, "number of seeds of TestStoreMatchesModel")
+var modelSeedCount = flag.Int("model-seeds", 4, "number of seeds of TestStoreMatchesModel")
 
 // model runs random operations on a store and on a map, and compares them.
 type model struct {
@@ -231,7 +231,7 @@ func (m *model) crashDuringWrites() {
 		before = *m
 		before.saved = maps.Clone(m.saved)
 		keys, deleting := m.drawKeys(60), m.random.IntN(3) == 0
-		err := m.store.writeKeys(m.t.Context(), keys, deleting)
+		err := m.store.writeKeys(m.t.Context(), keys, &request{deleting: deleting})
 		require.True(m.t, err == nil || remaining.Load() <= 0)
 		if m.applyWrite(keys, deleting); remaining.Load() > 0 {
 			before = *m

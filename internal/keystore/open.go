@@ -53,7 +53,6 @@ func newStore(path string, options Options) *Store {
 		state:      stateLog{lock: newLock(), pending: map[string][]byte{}},
 		commitLock: newLock(),
 		flushLock:  newLock(),
-		syncLock:   newLock(),
 		requests:   make(chan *request),
 		committed:  newSignal(),
 		flushed:    newSignal(),

@@ -79,7 +79,6 @@ type Store struct {
 	overrides  *overrideSet
 	// flushLock excludes flushes. It is taken before commitLock and state.lock.
 	flushLock lock
-	syncLock  lock
 	// snapshotMutex keeps a flush from dropping runs between the two steps of Snapshot.
 	snapshotMutex sync.Mutex
 

@@ -98,7 +98,7 @@ func TestConcurrentCallersReadTheirOwnWrites(t *testing.T) {
 				if err := store.Put(t.Context(), shared[5*round:5*round+5]); err != nil {
 					return err
 				}
-				if err := store.writeKeys(t.Context(), own, deleting); err != nil {
+				if err := store.writeKeys(t.Context(), own, &request{deleting: deleting}); err != nil {
 					return err
 				}
 				for _, key := range own {

@@ -3,6 +3,7 @@ package keystore
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"hash/maphash"
 	"iter"
 	"slices"
@@ -21,23 +22,18 @@ type SyncResult struct{ Added, Removed, Unchanged int64 }
 
 // Sync replaces the saved set with keys, which may be unsorted, may repeat and
 // may reuse their memory. It calls admit, which may block, before it saves each
-// batch of new keys. One Sync runs at a time.
+// batch of new keys. While another Sync runs, it returns ErrOverloaded.
 //
 // A Put or Delete during the call wins over it. Sync removes nothing until keys
 // has ended without an error, and from the first removal on it ignores ctx. The
 // keys that it added before an error stay saved.
 func (s *Store) Sync(ctx context.Context, keys iter.Seq2[[]byte, error], admit func(ctx context.Context, newKeyCount int) error) (SyncResult, error) {
-	select {
-	case s.syncLock <- struct{}{}:
-		defer s.syncLock.release()
-	case <-ctx.Done():
-		return SyncResult{}, ctx.Err()
-	case <-s.ctx.Done():
-		return SyncResult{}, ErrClosed
+	job, err := s.startSync(admit)
+	if err != nil {
+		return SyncResult{}, err
 	}
-	job := s.startSync(admit)
 	defer job.close()
-	err := job.addListedKeys(ctx, keys)
+	err = job.addListedKeys(ctx, keys)
 	if err = cmp.Or(err, ctx.Err(), s.checkOpen()); err == nil && job.startKeyCount > 0 {
 		err = job.listed.drain(func(rows *pebble.Iterator) error { return job.removeUnlistedKeys(ctx, rows) })
 	}
@@ -57,12 +53,15 @@ type syncJob struct {
 	result SyncResult
 }
 
-func (s *Store) startSync(admit func(context.Context, int) error) *syncJob {
+func (s *Store) startSync(admit func(context.Context, int) error) (*syncJob, error) {
 	s.commitLock.acquire()
 	defer s.commitLock.release()
+	if s.overrides != nil {
+		return nil, fmt.Errorf("%w: another sync is in progress", ErrOverloaded)
+	}
 	s.overrides = &overrideSet{start: s.view.Load().sequence, seed: maphash.MakeSeed(), capacity: s.limits.overrideKeys, keys: map[fingerprint]struct{}{}}
 	empty := sorter{scratch: s.tables.scratch, memoryBytes: s.limits.sortBytes}
-	return &syncJob{store: s, admit: admit, overrides: s.overrides, startKeyCount: s.summaries.keyCount.Load(), deferred: empty, listed: empty}
+	return &syncJob{store: s, admit: admit, overrides: s.overrides, startKeyCount: s.summaries.keyCount.Load(), deferred: empty, listed: empty}, nil
 }
 
 func (j *syncJob) close() {

@@ -3,11 +3,13 @@ package keystore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
@@ -96,4 +98,26 @@ func TestSyncFailsWhenOverridesExceedTheirBound(t *testing.T) {
 		require.ErrorIs(t, err, ErrOverloaded)
 		requireKeys(t, store, keys[:500])
 	})
+}
+
+func TestPutOfSavedKeysWinsOverSyncUnderOverload(t *testing.T) {
+	runWithStore(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
+		disk.freeBytes.Store(0)
+		refuse := func(newKeyCount int) error { return fmt.Errorf("refused %d keys", newKeyCount) }
+		_, err := store.Sync(t.Context(), func(func([]byte, error) bool) {
+			require.NoError(t, store.PutAdmitted(t.Context(), keys[:50], refuse))
+			require.EqualError(t, store.PutAdmitted(t.Context(), slices.Concat(keys[490:502], keys[500:502]), refuse), "refused 2 keys")
+		}, admitAll)
+		require.NoError(t, err)
+		requireKeys(t, store, keys[:50])
+	})
+}
+
+func TestSecondSyncIsRefused(t *testing.T) {
+	store := openStore(t, vfs.NewMem(), limits{})
+	_, err := store.Sync(t.Context(), func(func([]byte, error) bool) {
+		_, err := store.Sync(t.Context(), streamKeys(makeKeys(0, 1)), admitAll)
+		require.ErrorIs(t, err, ErrOverloaded)
+	}, admitAll)
+	require.NoError(t, err)
 }

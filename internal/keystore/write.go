@@ -15,11 +15,21 @@ const MaxCallKeys = 1 << 24
 
 // Put saves keys atomically, and returns nil only after a synced write. It waits
 // while the write buffer is full. If it returns ErrOverloaded, ErrClosed or the
-// error of ctx, it saved nothing.
-func (s *Store) Put(ctx context.Context, keys [][]byte) error { return s.writeKeys(ctx, keys, false) }
+// error of ctx, it saved nothing. A call without a new key never returns ErrOverloaded.
+func (s *Store) Put(ctx context.Context, keys [][]byte) error {
+	return s.writeKeys(ctx, keys, &request{})
+}
+
+// PutAdmitted is Put that first calls admit with the number of distinct keys
+// that are not saved, unless there are none. An error of admit saves nothing.
+func (s *Store) PutAdmitted(ctx context.Context, keys [][]byte, admit func(newKeyCount int) error) error {
+	return s.writeKeys(ctx, keys, &request{admit: admit})
+}
 
 // Delete is Put that removes keys. It also works when the free space is too low for Put.
-func (s *Store) Delete(ctx context.Context, keys [][]byte) error { return s.writeKeys(ctx, keys, true) }
+func (s *Store) Delete(ctx context.Context, keys [][]byte) error {
+	return s.writeKeys(ctx, keys, &request{deleting: true})
+}
 
 // Get returns the sequence of key, and whether it is saved.
 func (s *Store) Get(key []byte) (Sequence, bool, error) {
@@ -45,22 +55,44 @@ type lookup struct {
 	expectsSaved bool
 }
 
+// countNewKeys counts the keys that are not saved in current, with whose tables l is up to date.
+func (l *lookup) countNewKeys(current *view) (count int) {
+	for _, e := range l.keys.entries {
+		if current.shards[locateShard(e.position)].resolveSequence(e, e.getKey(l.keys.data)) == 0 {
+			count++
+		}
+	}
+	return count
+}
+
 // request is one call for the committer.
 type request struct {
 	lookup
 	deleting bool
 	fromSync bool
+	// admit is that of PutAdmitted, or nil.
+	admit func(newKeyCount int) error
 	// changedCount counts the keys that the request added or removed. It is valid after done.
 	changedCount int
 	done         chan error
 }
 
-func (s *Store) writeKeys(ctx context.Context, keys [][]byte, deleting bool) error {
-	located, err := locateKeys(keys)
-	if err != nil {
+func (s *Store) writeKeys(ctx context.Context, keys [][]byte, r *request) (err error) {
+	if r.keys, err = locateKeys(keys); err != nil {
 		return err
 	}
-	return s.submitRequest(ctx, &request{lookup: lookup{keys: located}, deleting: deleting})
+	if r.admit != nil {
+		current := s.view.Load()
+		if err := s.lookUpKeys(ctx, current, &r.lookup); err != nil {
+			return err
+		}
+		if newKeyCount := r.countNewKeys(current); newKeyCount > 0 {
+			if err := r.admit(newKeyCount); err != nil {
+				return err
+			}
+		}
+	}
+	return s.submitRequest(ctx, r)
 }
 
 func checkKeyLength(key []byte) error {
