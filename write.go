@@ -22,36 +22,26 @@ import (
 func (a *Announcer) Provide(ctx context.Context, keys ...multihash.Multihash) error {
 	return a.writeKeys(ctx, keys, func(ctx context.Context, rawKeys [][]byte) error {
 		err := a.putKeys(ctx, rawKeys)
-		if errors.Is(err, ErrOverloaded) {
-			if !a.areAllSaved(rawKeys) {
-				a.refusedKeys.Add(uint64(len(keys)))
-				return err
-			}
-			err = nil
-		}
 		if err == nil {
 			a.providedKeys.Add(uint64(len(keys)))
+		} else if errors.Is(err, ErrOverloaded) {
+			a.refusedKeys.Add(uint64(len(keys)))
 		}
 		return err
 	})
 }
 
+// putKeys saves keys, and reserves admission for those that are not saved yet.
 func (a *Announcer) putKeys(ctx context.Context, keys [][]byte) error {
-	if err := a.admission.reserve(len(keys), a.measureDemand()); err != nil {
-		return err
-	}
-	defer a.admission.release(len(keys))
-	return translateStoreError(a.store.Put(ctx, keys))
-}
-
-// areAllSaved reports whether every key is durably saved, so that providing it adds no load.
-func (a *Announcer) areAllSaved(keys [][]byte) bool {
-	for _, key := range keys {
-		if _, saved, err := a.store.Get(key); err != nil || !saved {
-			return false
+	reservedCount := 0
+	defer func() { a.admission.release(reservedCount) }()
+	return translateStoreError(a.store.PutAdmitted(ctx, keys, func(newKeyCount int) error {
+		err := a.admission.reserve(newKeyCount, a.measureDemand())
+		if err == nil {
+			reservedCount = newKeyCount
 		}
-	}
-	return true
+		return err
+	}))
 }
 
 // Remove stops announcing keys, all or none, and returns nil once that is synced
@@ -83,7 +73,8 @@ func (a *Announcer) writeKeys(ctx context.Context, keys []multihash.Multihash, w
 //
 // If keys yields an error, or the call fails in any other way before keys ends,
 // nothing is removed; the keys added so far stay. Sync waits while the node has
-// a backlog, and fails with ErrOverloaded if the keys exceed its capacity.
+// a backlog, and fails with ErrOverloaded if the keys exceed its capacity or
+// another Sync is in progress.
 func (a *Announcer) Sync(ctx context.Context, keys iter.Seq2[multihash.Multihash, error]) (result SyncResult, err error) {
 	validKeys := func(yield func([]byte, error) bool) {
 		for key, err := range keys {
