@@ -3,6 +3,7 @@ package sockets
 import (
 	"errors"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,8 @@ type endpoint struct {
 	// host is nil once it is closed. stock is nil unless a stock server is running.
 	host  atomic.Pointer[peerHost]
 	stock atomic.Pointer[stockServer]
+	// quicConnections maps a remote address to its *model.Connection.
+	quicConnections sync.Map
 }
 
 func (s *Shard) newEndpoint(spec swarm.PeerSpec) (*endpoint, error) {

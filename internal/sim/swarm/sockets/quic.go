@@ -96,7 +96,10 @@ func (e *endpoint) observeQUIC(_ network.Network, upgraded network.Conn) {
 	e.shard.registerNode(getUDPSource(raw.RemoteAddr()), node)
 	dial.counted.Do(func() { e.peer.CountDial(model.Dial{Node: node, StartedAt: dial.startedAt}) })
 	connection := e.peer.Connect(node, dial.startedAt, quicLink{raw})
+	source := raw.RemoteAddr().String()
+	e.quicConnections.Store(source, connection)
 	context.AfterFunc(raw.Context(), func() {
+		e.quicConnections.CompareAndDelete(source, connection)
 		stats := raw.ConnectionStats()
 		e.peer.AddCounters(connection.Node, swarm.Counters{Bytes: int64(stats.BytesSent + stats.BytesReceived)})
 		connection.Close()
@@ -140,7 +143,11 @@ func (l *udpLink) WriteTo(data []byte, destination net.Addr) (int, error) {
 }
 
 func (l *udpLink) sendPacket(p packet) {
-	if e := l.endpoint; e.peer.GetResponse(e.shard.identifyNode(getUDPSource(p.destination))) != model.Ignore {
+	e := l.endpoint
+	if connection, found := e.quicConnections.Load(p.destination.String()); found && connection.(*model.Connection).IsSilenced() {
+		return
+	}
+	if e.peer.GetResponse(e.shard.identifyNode(getUDPSource(p.destination))) != model.Ignore {
 		_, _ = l.bufferedPacketConn.WriteTo(p.data, p.destination) // QUIC retransmits a lost packet.
 	}
 }

@@ -1,12 +1,15 @@
 package sockets_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ipfs/go-cid"
 	dht "github.com/libp2p/go-libp2p-kad-dht"
+	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/multiformats/go-multistream"
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep"
@@ -68,5 +71,22 @@ func TestNewcomersTakeOverThePortsOfLongDepartedPeers(t *testing.T) {
 		}
 		require.Less(t, len(addrs), 15, "25 peers would have 25 ports without reuse")
 		require.NoError(t, newHost(t).Connect(t.Context(), swarmtest.GetAddrInfo(peers.ListMembers()[9])))
+	}
+}
+
+func TestBlockingANodeSparesAnotherOnTheSameIP(t *testing.T) {
+	for _, quicShare := range []float64{0, 1} {
+		peers, blocked, other := startSwarm(t, swarmtest.NewConfig(swarm.Population{Peers: 1, QUICShare: quicShare}), 1), newHost(t), newHost(t)
+		target := peers.Bootstrap()[0]
+		negotiateStream := func(node host.Host, timeout time.Duration) error {
+			stream, err := node.Network().NewStream(t.Context(), target.ID)
+			require.NoError(t, err)
+			require.NoError(t, stream.SetDeadline(time.Now().Add(timeout)))
+			return multistream.SelectProtoOrFail(swarm.Protocol, stream)
+		}
+		require.NoError(t, errors.Join(blocked.Connect(t.Context(), target), other.Connect(t.Context(), target)))
+		require.NoError(t, peers.SetNodeBlocked(t.Context(), blocked.ID(), true))
+		require.Error(t, negotiateStream(blocked, 200*time.Millisecond))
+		require.NoError(t, negotiateStream(other, waitTimeout))
 	}
 }
