@@ -33,7 +33,7 @@ func newStatsCommand() *cobra.Command {
 line says whether they are keeping up and, if not, which limit binds and when the
 backlog will be cleared. Each ADDRESS is a node's API; the default is --api.`,
 		Example: `  keysweep stats --watch
-  keysweep stats node1:5301 node2:5301
+  keysweep stats archive-a:5301 archive-b:5301
   keysweep stats --json | jq -e .keeping_up`,
 		RunE: options.runCommand,
 	}
