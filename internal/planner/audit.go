@@ -3,6 +3,9 @@ package planner
 // auditClockPeriod makes about every third probe an audit, which costs a server more than a plain query.
 const auditClockPeriod = 5 * probeClockPeriod / 2
 
+// maxResendCount bounds the resends to one peer per interval.
+const maxResendCount = 4
+
 // isAuditDue reports whether the next query to state should check for a record.
 // For one grace after any peer has lost its records, every query does.
 func (p *Planner) isAuditDue(state *peerState) bool {
@@ -23,9 +26,8 @@ func (p *Planner) selectAuditableKeys(state *peerState) Selection {
 // recordAudit handles the result of an audit.
 //
 // Absence is no proof of loss, because some servers hide a provider's own
-// record. It therefore causes one resend per interval at most, unless the peer
-// had shown a record and has been unreachable since, and none after the first
-// to a peer that has never shown one.
+// record. A peer that has never shown one gets a single resend. A peer that
+// showed one at its previous audit gets up to maxResendCount per interval.
 func (p *Planner) recordAudit(state *peerState, hasRecord bool) {
 	state.nextAudit = p.probes.clock + auditClockPeriod
 	if hasRecord {
@@ -37,16 +39,17 @@ func (p *Planner) recordAudit(state *peerState, hasRecord bool) {
 	}
 	state.absentCount++
 	lost := state.showedRecord && state.absentCount == 1
-	returned := state.status != statusLive
-	if lost && !returned {
+	if lost && state.status == statusLive {
 		p.probes.lastLoss = p.now
 		p.probes.recordDeparture()
 	}
 	if state.absentCount == 1 {
 		state.nextAudit = 0
 	}
-	if lost && returned || p.now-state.lastResend >= p.config.Interval && (state.showedRecord || state.lastResend == 0) {
-		state.ledger, state.lastResend = nil, p.now
+	// lastResend is a token bucket: each resend moves it forward by a share of the interval.
+	next := max(state.lastResend, p.now-p.config.Interval) + p.config.Interval/maxResendCount
+	if lost && next <= p.now || state.lastResend == 0 {
+		state.ledger, state.lastResend = nil, next
 		p.markLedgerChanged(state)
 	}
 }

@@ -1,6 +1,9 @@
 package planner
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // lateFactor is how many times longer than the average a late answer or a slow transfer takes.
 // The thresholds are relative, so that an overloaded node does not blame its peers.
@@ -38,21 +41,38 @@ func (p *Planner) getTransferTimeout(task *Task) time.Duration {
 }
 
 // handleLateTask moves a task that has exceeded its timeout into a class with a
-// small share. It cancels the task if that share is full and other work waits.
+// small share, and cancels it if that class holds up other work.
 func (p *Planner) handleLateTask(task *Task) {
-	state, original := task.state, task.class
 	if task.phase == phaseQuery {
-		p.setPending(state, false)
-		if state.status == statusLive {
-			p.markFailed(state)
-		}
-		p.setClass(task, classRetry)
-		if original != classRetry && p.running[classRetry] > 2*p.getShare(classRetry) {
-			p.cancelTask(task)
-		}
-		return
+		p.handleLateAnswer(task)
+	} else {
+		p.handleSlowTransfer(task)
 	}
-	elapsed := p.now - task.phaseStart
+}
+
+// isBlockingOtherClasses reports whether class has half of the tasks while other work waits for one.
+func (p *Planner) isBlockingOtherClasses(class class) bool {
+	waiting := slices.ContainsFunc(p.ready[:classSlow], func(queue peerQueue) bool { return queue.Len() > 0 })
+	return (waiting || p.outage.active) && p.countRunning() >= p.config.MaxTasks && p.running[class] >= p.config.MaxTasks/2
+}
+
+func (p *Planner) handleLateAnswer(task *Task) {
+	state, original := task.state, task.class
+	p.timers.set(state, p.now+p.periods.minLateAnswer)
+	p.setPending(state, false)
+	if state.status == statusLive && task.outageCount == p.outage.endedCount {
+		p.markFailed(state)
+	}
+	p.setClass(task, classRetry)
+	if original != classRetry && p.running[classRetry] > 2*p.getShare(classRetry) || p.isBlockingOtherClasses(classRetry) {
+		// The next visit gets twice as long, in case the peer is only slow.
+		state.latency = min(p.now-task.phaseStart, p.config.Grace/8)
+		p.cancelTask(task)
+	}
+}
+
+func (p *Planner) handleSlowTransfer(task *Task) {
+	state, original, elapsed := task.state, task.class, p.now-task.phaseStart
 	p.timers.set(state, p.now+p.periods.minSlowTransfer)
 	if elapsed < p.getTransferTimeout(task) {
 		return
@@ -66,7 +86,7 @@ func (p *Planner) handleLateTask(task *Task) {
 	p.setStatus(state, statusLive)
 	p.setClass(task, classSlow)
 	if original != classSlow && p.running[classSlow] > p.getShare(classSlow) && p.ready[original].Len() > 0 ||
-		elapsed > p.config.Grace && p.ready[classSlow].Len() > 0 {
+		elapsed > p.config.Grace && p.ready[classSlow].Len() > 0 || p.isBlockingOtherClasses(classSlow) {
 		p.cancelTask(task)
 	}
 }

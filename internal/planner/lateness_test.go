@@ -79,3 +79,11 @@ func TestLocalFailureIsNotBlamedOnPeer(t *testing.T) {
 	require.Zero(t, m.counts["missing records"])
 	require.Zero(t, m.planner.BuildReport().BacklogPeers)
 }
+
+func TestHangingPeerDoesNotHoldTheOnlySession(t *testing.T) {
+	m := startAnnouncedModel(t)
+	m.planner.config.MaxTasks = 1
+	task := startNextTask(m, classProbe)
+	m.runFor(5 * time.Minute)
+	require.True(t, task.cancelled)
+}

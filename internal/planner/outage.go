@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -90,7 +91,7 @@ func (p *Planner) startCanaries() (tasks []*Task) {
 	return tasks
 }
 
-// chooseCanaries returns, in random order, some bootstrap peers, a live peer and a peer that has just failed.
+// chooseCanaries returns, in random order, some bootstrap peers, a live peer and any peer that has ever answered.
 func (p *Planner) chooseCanaries() (canaries []*peerState) {
 	o := &p.outage
 	for _, index := range p.random.Perm(len(o.bootstrap))[:min(len(o.bootstrap), canaryBootstrapCount)] {
@@ -110,9 +111,10 @@ func (p *Planner) chooseCanaries() (canaries []*peerState) {
 		position := p.table.live[p.random.IntN(len(p.table.live))]
 		canaries = append(canaries, p.table.sorted[p.table.sorted.search(uint64(position))])
 	}
-	if len(o.silentLive) > 0 {
-		if state := o.silentLive[p.random.IntN(len(o.silentLive))]; state.status != statusForgotten {
-			canaries = append(canaries, state)
+	if peers := p.table.sorted; len(peers) > 0 {
+		peers = peers[p.random.IntN(len(peers)):]
+		if index := slices.IndexFunc(peers, func(state *peerState) bool { return state.everAnswered }); index >= 0 {
+			canaries = append(canaries, peers[index])
 		}
 	}
 	p.random.Shuffle(len(canaries), func(i, j int) { canaries[i], canaries[j] = canaries[j], canaries[i] })

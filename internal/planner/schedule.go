@@ -60,7 +60,9 @@ func (p *Planner) reschedule(state *peerState) {
 
 // scheduleCandidate queues the first visit to a candidate that would hold a key or the node's addresses.
 func (p *Planner) scheduleCandidate(state *peerState, next *schedule) {
-	relevant := p.table.getAssignment(state).Contains(p.selfPosition) || !p.planTransfer(state).IsEmpty()
+	assignment := p.table.getAssignment(state)
+	// The ledger of a candidate that never answered holds only positions without keys.
+	relevant := assignment.Contains(p.selfPosition) || !p.planTransfer(state).IsEmpty() || state.everAnswered && p.keys.mayHaveKeys(assignment, 0)
 	if !relevant || !next.isReached(state.notBefore, p.now) {
 		return
 	}

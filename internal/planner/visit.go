@@ -123,7 +123,7 @@ func (p *Planner) skipVisit(task *Task) {
 	if task.class == classProbe {
 		state.nextProbe = p.probes.clock + probeClockPeriod
 	}
-	if state.status == statusFailed {
+	if state.status == statusFailed || state.status == statusCandidate && state.everAnswered {
 		state.notBefore = p.now + p.config.Grace/2
 	}
 }
