@@ -104,9 +104,13 @@ func (p *Planner) getShare(class class) int {
 		return quarter
 	case classRepair, classSweep:
 		return min(3*quarter, maxBulkTransfers)
-	default:
-		return 3 * quarter
+	case classNewKeys:
+		// Concurrent transfers split the throughput evenly, so new keys yield most of it while repair is behind.
+		if _, since := p.ready[classRepair].getFirst(); since < p.now-p.periods.backoff {
+			return min(quarter, maxBulkTransfers/4)
+		}
 	}
+	return 3 * quarter
 }
 
 func (p *Planner) setClass(task *Task, class class) {
