@@ -123,6 +123,7 @@ func newSweepingProvider(router *dht.IpfsDHT, config upstreamConfig) (provideFun
 		provider.WithSelfAddrs(router.Host().Addrs), provider.WithKeystore(keys),
 		provider.WithMaxWorkers(config.Workers), provider.WithDedicatedPeriodicWorkers(0),
 		provider.WithConnectivityCallbacks(markOnline, nil, nil),
+		provider.WithSkipBootstrapReprovide(true), // Otherwise it sends every key twice.
 	)
 	if err != nil {
 		return nil, err
