@@ -28,25 +28,20 @@ func (s *Store) runCollector() {
 
 // collectGarbage deletes expired records. It scans only the providers that may have one.
 func (s *Store) collectGarbage() error {
-	return s.deleteRecordsUntil(s.now().UnixMilli(), func(partitionID) bool { return true })
-}
-
-// deleteRecordsUntil deletes the records of the selected partitions that expire at or before cutoff.
-func (s *Store) deleteRecordsUntil(cutoff int64, isSelected func(partitionID) bool) error {
 	return s.runOperation(func() error {
 		return s.scanProviders(func(owner recordOwner, state *providerState) error {
-			if state.NextExpiry > cutoff || !isSelected(owner.partition) {
+			if state.NextExpiry > s.now().UnixMilli() {
 				return nil
 			}
-			return s.runTransaction(owner, func(t *transaction) error { return t.deleteRecordsUntil(cutoff) })
+			return s.runTransaction(owner, (*transaction).deleteExpiredRecords)
 		})
 	})
 }
 
-func (t *transaction) deleteRecordsUntil(cutoff int64) error {
+func (t *transaction) deleteExpiredRecords() error {
 	nextExpiry := int64(math.MaxInt64)
 	err := t.scanRecords(keyspace.FullRange(), func(key []byte, expiry int64) error {
-		if expiry <= cutoff {
+		if expiry <= t.now {
 			return t.deleteRecord(key)
 		}
 		nextExpiry = min(nextExpiry, expiry)

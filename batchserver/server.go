@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"math"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -44,9 +44,27 @@ func (s *Server) Usage() Usage {
 	return Usage{Records: usage.records.Load(), Providers: usage.providers.Load()}
 }
 
-// Clear deletes all records of s.
+// Clear deletes all records of s. The write is not synced.
 func (s *Server) Clear() error {
-	return s.store.deleteRecordsUntil(math.MaxInt64, func(partition partitionID) bool { return partition == s.partition })
+	return s.store.runOperation(func() error {
+		usage := s.store.getUsageCounters(s.partition)
+		usage.clearLock.Lock()
+		defer usage.clearLock.Unlock()
+		writes := s.store.database.NewBatch()
+		defer writes.Close()
+		for _, tag := range []byte{tagProvider, tagRecord, tagIndex} {
+			prefix := append([]byte{tag}, s.partition[:]...)
+			if err := writes.DeleteRange(prefix, getPrefixEnd(prefix), nil); err != nil {
+				return err
+			}
+		}
+		if err := writes.Commit(pebble.NoSync); err != nil {
+			return err
+		}
+		usage.records.Store(0)
+		usage.providers.Store(0)
+		return nil
+	})
 }
 
 // AddProvider stores records that arrived as stock ADD_PROVIDER frames. The
@@ -64,10 +82,17 @@ func (s *Server) AddProvider(provider peer.ID, keys ...[]byte) error {
 
 // addStockRecords stores each key of receiveTimes for one TTL from its time.
 func (s *Server) addStockRecords(provider peer.ID, receiveTimes map[string]time.Time) error {
+	positions := make(map[string]keyspace.Position, len(receiveTimes))
+	for key := range receiveTimes {
+		positions[key] = keyspace.Locate([]byte(key))
+	}
+	keys := slices.SortedFunc(maps.Keys(positions), func(a, b string) int {
+		return cmp.Or(cmp.Compare(positions[a], positions[b]), cmp.Compare(a, b))
+	})
 	return s.runTransaction(provider, func(t *transaction) (err error) {
 		// A new key beyond the quota must not prevent the refresh of a stored one.
-		for key, receiveTime := range receiveTimes {
-			err = cmp.Or(err, t.putRecord([]byte(key), receiveTime.Add(s.store.config.RecordTTL).UnixMilli()))
+		for _, key := range keys {
+			err = cmp.Or(err, t.putRecord([]byte(key), receiveTimes[key].Add(s.store.config.RecordTTL).UnixMilli()))
 		}
 		return errors.Join(err, t.commitWrites(pebble.NoSync))
 	})

@@ -1,6 +1,7 @@
 package batchserver
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -32,9 +33,11 @@ type transaction struct {
 	// reservedRecords and reservedProviders are this owner's share of usage.
 	reservedRecords, reservedProviders int64
 
-	writes    *pebble.Batch
-	iterator  *pebble.Iterator
-	keyBuffer []byte
+	writes   *pebble.Batch
+	iterator *pebble.Iterator
+	// isPositioned is set once seekRecord has moved iterator.
+	isPositioned bool
+	keyBuffer    []byte
 }
 
 // runTransaction calls body, and discards the writes that body did not commit.
@@ -43,8 +46,11 @@ func (s *Store) runTransaction(owner recordOwner, body func(*transaction) error)
 	lock := &s.ownerLocks[maphash.Comparable(s.lockSeed, owner)%uint64(len(s.ownerLocks))]
 	lock.Lock()
 	defer lock.Unlock()
+	usage := s.getUsageCounters(owner.partition)
+	usage.clearLock.RLock()
+	defer usage.clearLock.RUnlock()
 
-	t := &transaction{store: s, owner: owner, usage: s.getUsageCounters(owner.partition), now: s.now().UnixMilli()}
+	t := &transaction{store: s, owner: owner, usage: usage, now: s.now().UnixMilli()}
 	t.state.NextExpiry = math.MaxInt64
 	_, err := readValue(s.database, owner.appendPrefix(nil, tagProvider), t.state.decodeFrom)
 	if err != nil {
@@ -92,12 +98,12 @@ func (t *transaction) scanRanges(ranges []keyspace.Range, visit func(key []byte,
 }
 
 // putRecord stores key until expiry or its current expiry, whichever is later.
-// It is called once per key. If a quota is reached, the error is a batch.Refusal.
+// Calls are in keyspace order, after all scans. If a quota is reached, the error is a batch.Refusal.
 func (t *transaction) putRecord(key []byte, expiry int64) error {
 	position := keyspace.Locate(key)
 	t.keyBuffer = t.owner.appendRecordKey(t.keyBuffer[:0], position, key)
 	var buffer [64]byte
-	if t.iterator.SeekPrefixGE(t.keyBuffer) {
+	if t.seekRecord(t.keyBuffer) {
 		var stored record
 		if err := stored.decodeFrom(t.iterator.Value()); err != nil {
 			return err
@@ -112,6 +118,19 @@ func (t *transaction) putRecord(key []byte, expiry int64) error {
 	}
 	t.state.NextExpiry = min(t.state.NextExpiry, expiry)
 	return t.writes.Set(t.keyBuffer, record{expiry, t.state.Generation}.appendTo(buffer[:0]), nil)
+}
+
+// seekRecord reports whether databaseKey exists. It seeks only if the iterator
+// is before it, so consecutive new keys cost one seek in all.
+func (t *transaction) seekRecord(databaseKey []byte) bool {
+	if !t.isPositioned {
+		t.isPositioned = true
+		t.iterator.SetBounds(databaseKey, getPrefixEnd(t.owner.appendPrefix(nil, tagRecord)))
+		t.iterator.SeekGE(databaseKey)
+	} else if t.iterator.Valid() && bytes.Compare(t.iterator.Key(), databaseKey) < 0 {
+		t.iterator.SeekGE(databaseKey)
+	}
+	return t.iterator.Valid() && bytes.Equal(t.iterator.Key(), databaseKey)
 }
 
 // reserveRecord counts one more record, or returns the batch.Refusal of the quota that it would exceed.
