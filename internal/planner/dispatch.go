@@ -12,7 +12,7 @@ import (
 const (
 	// maxUnadmitted bounds the tasks that wait for the dial rate, so that a backlog waits in the planner's order.
 	maxUnadmitted = 16
-	// maxBulkTransfers bounds the repair or sweep transfers that run at once, so that they share the keystore's cache.
+	// maxBulkTransfers bounds the transfers of whole ranges that run at once in each class, so that they share the keystore's cache.
 	maxBulkTransfers = 128
 )
 
@@ -99,18 +99,18 @@ func (p *Planner) countRunning() (total int) {
 // getShare returns how many tasks of a class may run at once.
 func (p *Planner) getShare(class class) int {
 	quarter := max(1, p.config.MaxTasks/4)
-	switch class {
-	case classSlow, classRetry:
+	_, repairSince := p.ready[classRepair].getFirst()
+	switch {
+	case class == classSlow || class == classRetry:
 		return quarter
-	case classRepair, classSweep:
+	case (class == classNewKeys || class == classFirst) && repairSince < p.now-p.periods.backoff:
+		// Concurrent transfers split the throughput evenly, so these yield most of it while repair is behind.
+		return min(quarter, maxBulkTransfers/4)
+	case class == classRepair || class == classFirst || class == classSweep:
 		return min(3*quarter, maxBulkTransfers)
-	case classNewKeys:
-		// Concurrent transfers split the throughput evenly, so new keys yield most of it while repair is behind.
-		if _, since := p.ready[classRepair].getFirst(); since < p.now-p.periods.backoff {
-			return min(quarter, maxBulkTransfers/4)
-		}
+	default:
+		return 3 * quarter
 	}
-	return 3 * quarter
 }
 
 func (p *Planner) setClass(task *Task, class class) {

@@ -18,6 +18,8 @@ type peerQueue struct {
 	// id selects the element of peerState.queueSlots that belongs to this queue.
 	id      int
 	entries []queueEntry
+	// lastPopped is the deadline of the last peer that popDue returned.
+	lastPopped time.Duration
 }
 
 type queueEntry struct {
@@ -52,9 +54,11 @@ func (q *peerQueue) getFirst() (*peerState, time.Duration) {
 
 // popDue removes and returns the first peer if its deadline is at most limit.
 func (q *peerQueue) popDue(limit time.Duration) *peerState {
-	if state, deadline := q.getFirst(); state == nil || deadline > limit {
+	state, deadline := q.getFirst()
+	if state == nil || deadline > limit {
 		return nil
 	}
+	q.lastPopped = deadline
 	return heap.Pop(q).(*peerState)
 }
 

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
 const (
@@ -104,8 +106,12 @@ func (p *Planner) scheduleTransfers(state *peerState, next *schedule) {
 					next.deadlines[class] = min(next.deadlines[class], e.SentAfter)
 				}
 			}
-		default:
+		case class == classRepair:
 			next.deadlines[class] = state.lackingSince[class]
+		default:
+			// Keys that are not findable yet go out in cyclic keyspace order, so that all holders of a key get it together.
+			turn := p.ready[class].lastPopped
+			next.deadlines[class] = turn + 1 + time.Duration(state.position-1-keyspace.Position(turn))
 		}
 	}
 }
@@ -124,7 +130,9 @@ func (p *Planner) scheduleProbe(state *peerState, next *schedule) {
 }
 
 func (p *Planner) planTransfer(state *peerState) Transfer {
-	return state.ledger.planTransfer(p.table.getAssignment(state), &p.keys)
+	transfer := state.ledger.planTransfer(p.table.getAssignment(state), &p.keys)
+	transfer.first = state.status == statusLive && len(state.ledger) == 0 && !p.table.areNeighborsHolders(state)
+	return transfer
 }
 
 // needsAddrs reports whether the peer holds records with outdated addresses.

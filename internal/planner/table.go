@@ -60,6 +60,21 @@ func (t *table) findClosest(position keyspace.Position) []*peerState {
 	return closest[:min(len(closest), keyspace.ReplicaCount)]
 }
 
+// areNeighborsHolders reports whether most of the live peers around state have acknowledged records.
+func (t *table) areNeighborsHolders(state *peerState) bool {
+	balance := 0
+	for _, neighbor := range t.sorted.slice(t.live.Enclose(keyspace.NewPrefix(state.position, keyspace.PositionBits), keyspace.ReplicaCount)) {
+		switch {
+		case neighbor.status != statusLive:
+		case len(neighbor.ledger) > 0:
+			balance++
+		default:
+			balance--
+		}
+	}
+	return balance > 0
+}
+
 // getAssignment returns the positions whose keys state should hold if it is live.
 func (t *table) getAssignment(state *peerState) keyspace.Set {
 	if !state.assignmentValid {

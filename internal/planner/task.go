@@ -11,8 +11,10 @@ type class int
 
 const (
 	classNewKeys class = iota
-	// classRepair sends positions that the peer has never acknowledged, which includes a first announcement.
+	// classRepair sends positions that the peer has never acknowledged and that its neighbours hold.
 	classRepair
+	// classFirst is the first transfer to a peer whose neighbours hold nothing either.
+	classFirst
 	classSweep
 	classProbe
 	// classDiscovery is the first visit to a candidate.
@@ -100,6 +102,16 @@ type Transfer struct {
 	New []Selection
 	// Sequence is the last commit whose keys must be sent.
 	Sequence Sequence
+
+	// first puts Missing in classFirst instead of classRepair.
+	first bool
+}
+
+func (t Transfer) getMissingClass() class {
+	if t.first {
+		return classFirst
+	}
+	return classRepair
 }
 
 // IsEmpty reports whether there is nothing to send.
@@ -111,7 +123,9 @@ func (t Transfer) getPositions() keyspace.Set {
 
 // getClasses reports, by class, whether t has something to send.
 func (t Transfer) getClasses() [transferClassCount]bool {
-	return [...]bool{classNewKeys: len(t.New) > 0, classRepair: !t.Missing.IsEmpty(), classSweep: !t.Due.IsEmpty()}
+	classes := [...]bool{classNewKeys: len(t.New) > 0, classSweep: !t.Due.IsEmpty()}
+	classes[t.getMissingClass()] = !t.Missing.IsEmpty()
+	return classes
 }
 
 // Reply is a peer's answer to a task's query.

@@ -77,11 +77,14 @@ func (p *Planner) chooseTransfer(task *Task, queried keyspace.Position) Transfer
 		return Transfer{}
 	case !transfer.Due.IsEmpty() && hasRoom(classSweep):
 		p.setClass(task, classSweep)
-	case !transfer.Missing.IsEmpty() && hasRoom(classRepair):
-		p.setClass(task, classRepair)
-		transfer.Due = keyspace.Set{}
-	case len(transfer.New) > 0 && (task.class == classNewKeys || p.running[classNewKeys] < p.getShare(classNewKeys)):
-		// Transfers of new keys are bound by dials, and this one needs none.
+	case !transfer.Missing.IsEmpty() && (task.class == classFirst || task.class == classRepair || hasRoom(transfer.getMissingClass())):
+		if task.class != classFirst {
+			p.setClass(task, transfer.getMissingClass())
+		}
+		if transfer.Due = (keyspace.Set{}); !hasRoom(classNewKeys) {
+			transfer.New = nil
+		}
+	case len(transfer.New) > 0 && hasRoom(classNewKeys):
 		p.setClass(task, classNewKeys)
 		transfer.Due, transfer.Missing = keyspace.Set{}, keyspace.Set{}
 	default:
