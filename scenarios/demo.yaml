@@ -1,7 +1,7 @@
 description: One interval in 20 s on a static network, with new keys and removes
 compression: 3960
 duration: 22h
-network: {peers: 150}
+network: {peers: 100}
 oracle: {sample_keys: 2000, snapshots_per_interval: 20}
 traffic:
   - {name: archive, keys: 10_000}

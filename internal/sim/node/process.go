@@ -53,6 +53,8 @@ type Process struct {
 	Host string
 	// LocalIndex numbers the nodes of this machine. It selects the cores of a pinned node.
 	LocalIndex int
+	// Environment is added to the daemon's.
+	Environment []string
 
 	peakSockets atomic.Int64
 	watchers    sync.WaitGroup
@@ -102,7 +104,7 @@ func (p *Process) startDaemon(ctx context.Context, config Config, endpoint Endpo
 	}
 	daemon, err := child.Start(ctx, child.Options{
 		Arguments:   buildArguments(config, endpoint, dataDirectory),
-		Environment: []string{"KEYSWEEP_API_TOKEN=" + config.APIToken},
+		Environment: append([]string{"KEYSWEEP_API_TOKEN=" + config.APIToken}, p.Environment...),
 		LogPath:     filepath.Join(p.Directory, "log"),
 		CPUs:        cpus[p.LocalIndex*coreCount:],
 	})

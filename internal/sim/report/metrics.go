@@ -79,14 +79,17 @@ func (r *Report) addBudgetMetrics(s *scenario.Scenario) {
 }
 
 func (r *Report) addLoadMetrics(s *scenario.Scenario) {
+	var previousTime float64
 	for _, point := range r.Series {
 		r.raiseMetric(scenario.MetricPeerRecordRate, point.PeerRecordRate.Max)
 		r.raiseMetric(scenario.MetricPeerConnections, point.PeerConnections.Max)
 		// Creating a mass of peers, or noticing a lost machine, delays churn on any hardware. Both suspend P2 for every node.
 		if slices.ContainsFunc(point.Nodes, func(node NodePoint) bool { return !node.Suspended }) {
-			lag := max(point.Lag.Snapshot, point.Lag.Event, point.Lag.Churn, point.Lag.Peers)
+			lag := max(point.Lag.Event, point.Lag.Churn, point.Lag.Peers)
 			r.raiseMetric(scenario.MetricSimulatorLag, lag*s.Compression/s.GetGrace().Seconds())
+			r.raiseMetric(scenario.MetricSnapshotGap, (point.Time-previousTime)/s.GetGrace().Seconds())
 		}
+		previousTime = point.Time
 		r.Metrics[scenario.MetricSwarmCPU] += point.SwarmCPUUtilization / float64(len(r.Series))
 		r.setRatio(scenario.MetricRetryDialShare, point.Traffic.RetryDials, point.Traffic.Dials)
 		for _, node := range point.Nodes {

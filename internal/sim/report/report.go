@@ -92,9 +92,8 @@ type Point struct {
 
 // Lag is how many real seconds the simulator was behind its own schedule.
 type Lag struct {
-	Snapshot float64 `json:"snapshot"`
-	Event    float64 `json:"event"`
-	Churn    float64 `json:"churn"`
+	Event float64 `json:"event"`
+	Churn float64 `json:"churn"`
 	// Peers is the lateness of the timers in the swarm processes.
 	Peers float64 `json:"peers"`
 }

@@ -32,10 +32,15 @@ func (r Roles) watchFaults(ctx context.Context, c *coordinator) error {
 	return group.Wait()
 }
 
+type nodeProber interface {
+	IsStarted(context.Context) (bool, error)
+	ProbeSwarms(ctx context.Context, addresses []string) ([]bool, error)
+}
+
 type nodeWatcher struct {
 	coordinator *coordinator
 	node        *managedNode
-	client      role.NodeClient
+	client      nodeProber
 	swarms      []string
 }
 
@@ -104,7 +109,7 @@ func (w *nodeWatcher) recordFault(description string, action scenario.Action, st
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for index := range c.faults {
-		if earlier := &c.faults[index]; earlier.description == f.description && earlier.End.After(start) {
+		if earlier := &c.faults[index]; earlier.description == f.description && !earlier.End.Before(start) {
 			earlier.Start = slices.MinFunc([]time.Time{earlier.Start, start}, time.Time.Compare)
 			earlier.End, earlier.nodes = f.End, slices.Compact(append(earlier.nodes, nodeIndex))
 			return

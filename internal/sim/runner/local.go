@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 
 	"github.com/keysweep/keysweep/internal/sim/child"
 	"github.com/keysweep/keysweep/internal/sim/load"
@@ -20,8 +21,9 @@ import (
 const (
 	loopbackHost = "127.0.0.1"
 	shardCommand = "local-swarm"
-	// peersPerProcess leaves file descriptors for connections and for the sockets of departed peers.
-	peersPerProcess = 1250
+	// pairsPerProcess bounds peers times nodes, so that a swarm process has enough
+	// file descriptors, and the swarm enough threads to compete with the nodes for CPU.
+	pairsPerProcess = 1250
 )
 
 // ExitIfChild runs the child process that os.Args describes, if any, and exits.
@@ -64,7 +66,7 @@ func runLocally(ctx context.Context, s *scenario.Scenario, options Options) (*re
 		swarmConfig: s.GetSwarmConfig(),
 		startLoad:   func(_ context.Context, plan load.HTTPPlan) (loadController, error) { return load.StartHTTP(plan) },
 	}
-	for index := range (s.Network.Peers + peersPerProcess - 1) / peersPerProcess {
+	for index := range (s.Network.Peers*s.Nodes.Count + pairsPerProcess - 1) / pairsPerProcess {
 		directory := filepath.Join(options.Directory, fmt.Sprintf("swarm-%d", index))
 		process, err := child.Start(ctx, child.Options{Arguments: []string{shardCommand, directory}, LogPath: directory + ".log", CPUs: swarmCPUs})
 		if err != nil {
@@ -80,7 +82,15 @@ func runLocally(ctx context.Context, s *scenario.Scenario, options Options) (*re
 	}
 	for index := range s.Nodes.Count {
 		directory := filepath.Join(options.Directory, fmt.Sprintf("node-%d", index))
-		env.nodes = append(env.nodes, &node.Process{Directory: directory, Host: loopbackHost, LocalIndex: index})
+		env.nodes = append(env.nodes, &node.Process{Directory: directory, Host: loopbackHost, LocalIndex: index, Environment: shareCores(s)})
 	}
 	return coordinate(ctx, s, options, env, func() error { return context.Cause(ctx) })
+}
+
+// shareCores returns the environment that divides this machine's cores among nodes that are not pinned.
+func shareCores(s *scenario.Scenario) []string {
+	if s.Nodes.Cores > 0 {
+		return nil
+	}
+	return []string{fmt.Sprint("GOMAXPROCS=", max(1, runtime.GOMAXPROCS(0)/s.Nodes.Count))}
 }

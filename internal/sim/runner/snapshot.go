@@ -30,7 +30,7 @@ func (c *coordinator) takeSnapshots(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		point.Lag.Snapshot, cost = startedAt.Sub(c.clock.ToWall(at)).Seconds(), time.Since(startedAt)
+		cost = time.Since(startedAt)
 		c.series = append(c.series, point)
 		at = max(at, c.clock.ToSimulated(startedAt))
 		if at/progressPeriod > previous/progressPeriod {

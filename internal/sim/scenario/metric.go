@@ -45,6 +45,7 @@ const (
 	MetricRegionSplitRatio    Metric = "region_split_ratio"
 	MetricRegionMergeRatio    Metric = "region_merge_ratio"
 	MetricSimulatorLag        Metric = "simulator_lag_graces"
+	MetricSnapshotGap         Metric = "snapshot_gap_graces"
 	MetricSwarmCPU            Metric = "swarm_cpu_utilization"
 )
 
@@ -57,7 +58,8 @@ var Metrics = []Metric{
 	MetricRetryDialShare, MetricPeakConnections, MetricPeakDialRate, MetricPeerRecordRate,
 	MetricPeerConnections, MetricSavedKeys, MetricRefusedShare, MetricFailedKeys,
 	MetricCallLatency, MetricFindableLatency, MetricPeakRSS, MetricRSSGrowth,
-	MetricNodeCPU, MetricRegionSplitRatio, MetricRegionMergeRatio, MetricSimulatorLag, MetricSwarmCPU,
+	MetricNodeCPU, MetricRegionSplitRatio, MetricRegionMergeRatio, MetricSimulatorLag,
+	MetricSnapshotGap, MetricSwarmCPU,
 }
 
 // Bound is the allowed range of a metric, both ends included.
