@@ -52,6 +52,10 @@ func (p *Planner) learnPeers(referrer *peerState, named []peer.AddrInfo) {
 			}
 		case state.status == statusFailed && isTrusted(referrer):
 			p.recordMention(state, referrer, mergeAddrs(state, info.Addrs))
+		case state.status == statusFailed && !state.mentioned && allowance > 0:
+			// The referrer may have lost trust only because the node could reach no other peer.
+			allowance--
+			p.recordMention(state, referrer, false)
 		}
 		state.lastMention = p.now
 	}

@@ -99,7 +99,7 @@ func (p *Planner) recordMention(state, referrer *peerState, hasNewAddr bool) {
 	case hasNewAddr || state.everAnswered && p.now-state.lastMention > p.probes.period:
 		// The peer has moved, or is in routing tables again.
 		notBefore = firstRetry
-	case state.everAnswered:
+	case state.everAnswered || len(p.table.live) < HolderCount:
 		notBefore = state.lastFailure + p.config.Grace/2
 	}
 	if notBefore < state.notBefore || !state.mentioned {
