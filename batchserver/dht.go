@@ -127,9 +127,7 @@ func (b stockBatch) Put(_ context.Context, entryKey datastore.Key, value []byte)
 func (b stockBatch) Commit(context.Context) error {
 	for provider, receiveTimes := range b.receiveTimes {
 		err := b.server.addStockRecords(provider, receiveTimes)
-		if refusal, refused := errors.AsType[batch.Refusal](err); refused {
-			b.server.store.config.Logger.Debug("stock records dropped", "provider", provider, "cause", refusal.Detail)
-		} else if err != nil {
+		if _, refused := errors.AsType[batch.Refusal](err); err != nil && !refused {
 			return err
 		}
 	}

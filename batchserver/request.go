@@ -137,7 +137,7 @@ func (h requestHandler) commitLeases(ranges []keyspace.Range) error {
 		state.leases = state.leases.addLease(lease{keyRange, h.getNewExpiry(), state.Generation})
 	}
 	if len(state.leases) > maxLeases {
-		return newQuotaRefusal(batch.ReasonProviderQuota, maxLeases, "leased ranges per provider")
+		return h.refuseByQuota(batch.ReasonProviderQuota, maxLeases, "leased ranges per provider")
 	}
 	return h.commitWrites(pebble.Sync)
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/time/rate"
 )
 
 // ErrClosed is returned after Store.Close.
@@ -40,6 +41,7 @@ type Store struct {
 	scanSlots chan struct{}
 	// partitionUsage maps a partitionID to its *usageCounters.
 	partitionUsage sync.Map
+	quotaWarning   rate.Sometimes
 }
 
 // usageCounters include the reservations of transactions in progress.
@@ -69,11 +71,12 @@ func openStore(directory string, config Config, now func() time.Time) (*Store, e
 		return nil, err
 	}
 	store := &Store{
-		config:    config,
-		database:  database,
-		now:       now,
-		lockSeed:  maphash.MakeSeed(),
-		scanSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		config:       config,
+		database:     database,
+		now:          now,
+		quotaWarning: rate.Sometimes{Interval: time.Minute},
+		lockSeed:     maphash.MakeSeed(),
+		scanSlots:    make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 	store.ctx, store.cancel = context.WithCancel(context.Background())
 	if err = store.checkFormatVersion(); err == nil {

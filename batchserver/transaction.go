@@ -137,13 +137,13 @@ func (t *transaction) seekRecord(databaseKey []byte) bool {
 func (t *transaction) reserveRecord() error {
 	config := &t.store.config
 	if t.state.RecordCount >= config.MaxRecordsPerProvider {
-		return newQuotaRefusal(batch.ReasonProviderQuota, config.MaxRecordsPerProvider, "records per provider")
+		return t.refuseByQuota(batch.ReasonProviderQuota, config.MaxRecordsPerProvider, "records per provider")
 	}
 	if !reserveQuota(&t.usage.providers, &t.reservedProviders, 1, config.MaxProviders) {
-		return newQuotaRefusal(batch.ReasonTotalQuota, config.MaxProviders, "providers")
+		return t.refuseByQuota(batch.ReasonTotalQuota, config.MaxProviders, "providers")
 	}
 	if !reserveQuota(&t.usage.records, &t.reservedRecords, t.state.RecordCount+1, config.MaxRecords) {
-		return newQuotaRefusal(batch.ReasonTotalQuota, config.MaxRecords, "records")
+		return t.refuseByQuota(batch.ReasonTotalQuota, config.MaxRecords, "records")
 	}
 	t.state.RecordCount++
 	return nil
@@ -161,8 +161,11 @@ func reserveQuota(total *atomic.Int64, reserved *int64, required, limit int64) b
 	return true
 }
 
-func newQuotaRefusal(reason batch.Reason, limit int64, unit string) error {
-	return batch.Refusal{Reason: reason, Detail: fmt.Sprintf("the limit of %d %s is reached", limit, unit)}
+// refuseByQuota returns the batch.Refusal for a quota, and warns the operator.
+func (t *transaction) refuseByQuota(reason batch.Reason, limit int64, unit string) error {
+	detail := fmt.Sprintf("the limit of %d %s is reached", limit, unit)
+	t.store.quotaWarning.Do(func() { t.store.config.Logger.Warn("refusing records", "provider", t.state.info.ID, "cause", detail) })
+	return batch.Refusal{Reason: reason, Detail: detail}
 }
 
 // deleteRecord deletes the record of key, which exists.
