@@ -60,13 +60,20 @@ func (p *Planner) handleLateAnswer(task *Task) {
 	state, original := task.state, task.class
 	p.timers.set(state, p.now+p.periods.minLateAnswer)
 	p.setPending(state, false)
-	if state.status == statusLive && task.outageCount == p.outage.endedCount {
+	if task.outageCount != p.outage.endedCount {
+		// The visit began during an outage that has ended, so a new one will be faster.
+		p.cancelTask(task)
+		return
+	}
+	if state.status == statusLive {
 		p.markFailed(state)
 	}
 	p.setClass(task, classRetry)
 	if original != classRetry && p.running[classRetry] > 2*p.getShare(classRetry) || p.isBlockingOtherClasses(classRetry) {
-		// The next visit gets twice as long, in case the peer is only slow.
-		state.latency = min(p.now-task.phaseStart, p.config.Grace/8)
+		// The next visit gets twice as long, in case the peer is only slow. That is bounded while other peers answer.
+		if state.latency = p.now - task.phaseStart; !p.outage.active {
+			state.latency = min(state.latency, p.config.Grace/8)
+		}
 		p.cancelTask(task)
 	}
 }
