@@ -74,19 +74,30 @@ func (p *Planner) findNextWake() instant {
 	return wakeAt
 }
 
-// startQueuedTasks serves the classes in turn, so that none starves another.
 func (p *Planner) startQueuedTasks() (tasks []*Task) {
-	for skipped := class(0); skipped < classCount && p.unadmitted < maxUnadmitted && p.countRunning() < p.config.MaxTasks; {
-		class := p.nextClass
-		p.nextClass = (class + 1) % classCount
-		if p.ready[class].Len() == 0 || p.running[class] >= p.getShare(class) || class == classRetry && p.retries.tokens < 1 {
-			skipped++
-			continue
+	for p.unadmitted < maxUnadmitted && p.countRunning() < p.config.MaxTasks {
+		class, found := p.chooseClass()
+		if !found {
+			break
 		}
-		skipped = 0
+		p.nextClass = (class + 1) % classCount
 		tasks = append(tasks, p.startTask(p.ready[class].popDue(never), class))
 	}
 	return tasks
+}
+
+// chooseClass returns the class with the fewest running tasks among those that
+// can start one, in rotation on a tie. Plain rotation would let long transfers
+// fill every session, and then limit probes to the rate at which those end.
+func (p *Planner) chooseClass() (chosen class, found bool) {
+	for offset := range classCount {
+		class := (p.nextClass + offset) % classCount
+		canStart := p.ready[class].Len() > 0 && p.running[class] < p.getShare(class) && (class != classRetry || p.retries.tokens >= 1)
+		if canStart && (!found || p.running[class] < p.running[chosen]) {
+			chosen, found = class, true
+		}
+	}
+	return chosen, found
 }
 
 func (p *Planner) countRunning() (total int) {

@@ -87,3 +87,22 @@ func TestHangingPeerDoesNotHoldTheOnlySession(t *testing.T) {
 	m.runFor(5 * time.Minute)
 	require.True(t, task.cancelled)
 }
+
+func TestLongTransfersDoNotStarveProbes(t *testing.T) {
+	m := startAnnouncedModel(t)
+	m.planner.config.MaxTasks = 8
+	m.advanceTo(m.now.Add(m.config.Interval / 2))
+	m.provideKeys(1000)
+	// Probes end at once, and transfers never do.
+	probeCount := 0
+	for tasks := m.planner.Poll().Start; len(tasks) > 0; tasks = m.planner.Poll().Start {
+		for _, task := range tasks {
+			m.planner.Admit(task, true)
+			if m.planner.Answer(task, Reply{}).IsEmpty() {
+				m.planner.Finish(task, Outcome{})
+				probeCount++
+			}
+		}
+	}
+	require.GreaterOrEqual(t, probeCount, len(m.peers)-8)
+}
