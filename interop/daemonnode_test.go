@@ -25,6 +25,7 @@ type daemonNode struct {
 // daemonStats is the part of keysweep's stats that the tests read.
 type daemonStats struct {
 	Protocol protocol.ID // only from the plugin
+	Backlog  struct{ Peers int }
 	Totals   struct{ Records, Streams, Dials int }
 }
 

@@ -46,11 +46,18 @@ func requireDelivery(t *testing.T, server *recordReader, acceptedKeys, rejectedK
 	start := time.Now()
 	daemon.provideKeys(slices.Concat(rejectedKeys, acceptedKeys)...)
 	require.EventuallyWithT(t, func(c *assert.CollectT) {
-		require.GreaterOrEqual(c, daemon.getStats(c).Totals.Records, len(acceptedKeys))
+		stats := daemon.getStats(c)
+		require.GreaterOrEqual(c, stats.Totals.Records, len(acceptedKeys))
+		require.Zero(c, stats.Backlog.Peers)
 	}, bulkTimeout, time.Second)
 	totals := daemon.getStats(t).Totals
 	t.Logf("acknowledged after %v: %+v", time.Since(start).Round(time.Second), totals)
 
-	require.Equal(t, len(acceptedKeys), server.countRecords(t, daemon.id, acceptedKeys...))
+	for batch := range slices.Chunk(acceptedKeys, 2000) {
+		// A busy js-libp2p server can drop the connection. Only that is retried, not a missing record.
+		var recordCount int
+		require.EventuallyWithT(t, func(c *assert.CollectT) { recordCount = server.countRecords(c, daemon.id, batch...) }, bulkTimeout, pollPeriod)
+		require.Equal(t, len(batch), recordCount)
+	}
 	require.Less(t, totals.Streams, len(acceptedKeys)/100, "records are not pipelined")
 }

@@ -1,0 +1,59 @@
+# How the plugin attaches to Kubo
+
+## No configuration change
+
+Kubo chooses its sweeping or its legacy provider from `Provide.DHT.SweepEnabled` before any plugin runs, and hands plugins
+one opaque `fx.Option`.
+
+| Option | Result |
+|---|---|
+| Require `SweepEnabled=false` and decorate the legacy provider | Not built. Users must edit the configuration in both directions, and the setting also turns off optimistic provides of roots |
+| Change the cached configuration in memory | Not built. A command that saves the configuration could write the change to disk |
+| Decorate every result of both constructors without depending on the originals | Chosen. fx never calls the constructors |
+
+Kubo's sweep hooks still run. They get an in-memory keystore and an empty listing, and the real listing goes to keysweep.
+A decorator cannot fall back to the value that it did not request, so the cases that need Kubo's provider (interval 0,
+custom routers) are decided earlier, from the configuration file.
+
+## One announcer for two DHTs
+
+Kubo runs a WAN and a LAN DHT. An announcer for each would need two keystores, and so two fsyncs per `StartProviding`, or
+an asynchronous copy with twice the disk use. The plugin follows the rule of `dual.DHT.Provide` instead and reopens its
+one announcer when the choice changes. The cost is that a node with peers in both DHTs is announced only in the WAN DHT.
+
+The first version had a bug that showed only as a slow test: `TestPluginMovesFromLANToWAN` passed in 61 s. `Close` waited
+for a sync whose iterator was in its listing delay, and every `Provide` waited for the switch. With the iterator in its
+own goroutine the test takes 8 s.
+
+## The listing delay
+
+`provide once` saves a key that the strategy may not list, so a sync right after it, or right after a crash, would remove
+the key before it was announced. A separate durable set of such keys would need a second store. A sync keeps the keys
+that are provided while it runs, so it simply starts a minute before it lists.
+
+The first version skipped that delay when the keystore was empty, so that a first start would be prompt. The guess was
+wrong: Kubo provides its MFS root while the node is built, and five tests on existing repositories took 61 to 63 s.
+Saving the first 100,000 listed keys before the delay brought them to between 7 and 13 s.
+
+## Deleted blocks
+
+Kubo never calls `StopProviding`, so stock Kubo announces a collected block for up to another interval. The plugin wraps
+`DeleteBlock`. A synchronous removal would add an fsync per collected block, so a worker removes keys in batches. It
+checks the blockstore again under a lock that `Provide` shares; otherwise it could remove a block that was added again.
+
+## Overload
+
+Kubo only logs an error from `StartProviding`, so the plugin waits. That is wrong where the overload cannot end by itself:
+`ipfs add` holds the pin lock, and `ipfs repo gc`, the remedy, needs it. There are two such cases. A bandwidth limit caps
+the key count, so the plugin has no such setting. A nearly full disk returns the error and schedules a sync, which
+recovers the keys from the blockstore.
+
+## Write cost
+
+Under strace, `ipfs add` of 10,000 small files provided 10,992 keys and made 10,997 syncs of the keystore's log, start-up
+included. Kubo itself made 12, because its default blockstore does not sync. The calls are sequential, so group commit has
+nothing to group, and the import takes 2.1 to 2.8 times as long as with stock Kubo (`docs/kubo.md`). An earlier series, during
+which the machine's load average rose from 23 to 61, gave 29.6, 33.7 and 53.8 s for stock and 42.6, 61.8 and 58.5 s for the plugin.
+
+Returning before the fsync should remove the difference, and the sync at start-up would recover the strategy's keys after
+a crash. It was not built, because it gives up P1 for `StartProviding`.
