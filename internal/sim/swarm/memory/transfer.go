@@ -12,8 +12,12 @@ import (
 	"github.com/keysweep/keysweep/internal/transport"
 )
 
-// maxWindow is the most unacknowledged records.
-const maxWindow = 32768
+const (
+	// maxWindow is the most unacknowledged records.
+	maxWindow = 32768
+	// minLimitedWindow is the fewest records to which the bandwidth limit cuts a window.
+	minLimitedWindow = 128
+)
 
 var errReset = errors.New("stream reset")
 
@@ -102,10 +106,10 @@ func (t *transfer) sendRecords(ctx context.Context) error {
 	}
 }
 
-// writeWindow reads the next window and passes it through the bandwidth limit. A window that has waited for an RTT ends early.
+// writeWindow reads the next window and passes it through the bandwidth limit. A window that has waited for the RPC timeout ends early.
 func (t *transfer) writeWindow(ctx context.Context) (keys [][]byte, size int, isLast bool, err error) {
-	pageLimit := max(1, t.network.limiter.MaxWriteSize()/(recordSize+typicalKeySize))
-	for after, startedAt := t.acknowledged, time.Now(); len(keys) < t.window && time.Since(startedAt) <= t.connection.Peer.Spec.RTT; after = keys[len(keys)-1] {
+	pageLimit := max(minLimitedWindow, t.network.limiter.MaxWriteSize()/(recordSize+typicalKeySize))
+	for after, startedAt := t.acknowledged, time.Now(); len(keys) < t.window && time.Since(startedAt) <= t.network.config.RPCTimeout; after = keys[len(keys)-1] {
 		page, err := t.ReadKeys(after, min(pageLimit, t.window-len(keys)))
 		if err != nil || len(page) == 0 {
 			return keys, size, true, err
@@ -127,6 +131,9 @@ func (t *transfer) deliverWindow(ctx context.Context, keys [][]byte, size int) e
 	remote := t.connection.Peer
 	if remote.Spec.Class.NeverReads {
 		return t.waitForPeer(ctx, math.MaxInt64)
+	}
+	if err := t.waitForBandwidth(ctx, querySize+len(t.network.self)); err != nil {
+		return err
 	}
 	admitted, delay := remote.AdmitRecords(len(keys))
 	if err := t.waitForPeer(ctx, remote.Spec.RTT/2+delay+time.Duration(admitted)*model.StockRecordCost); err != nil {
