@@ -13,6 +13,8 @@ const (
 	repairRecordsPerTurnover = 25
 	// maxUtilization is the share of MaxBandwidth that sweep and repair may take. The rest absorbs bursts.
 	maxUtilization = 0.8
+	// probeSize is the bytes of a query with its protocol negotiation.
+	probeSize = 100
 )
 
 // errBacklog is the kind of ErrOverloaded that passes without an operator's action.
@@ -51,7 +53,14 @@ func (a *admission) computeCapacity(d demand) int64 {
 	if a.config.MaxBandwidth == 0 {
 		return -1
 	}
-	return int64(min(1<<62, maxUtilization*float64(a.config.MaxBandwidth)/a.computeKeyBandwidth(d)))
+	return int64(min(1<<62, maxUtilization*a.computeRecordBandwidth(d)/a.computeKeyBandwidth(d)))
+}
+
+// computeRecordBandwidth returns the bytes per second that probes leave for records.
+// They share MaxBandwidth with transfers, so they never take all of it.
+func (a *admission) computeRecordBandwidth(d demand) float64 {
+	bandwidth := float64(a.config.MaxBandwidth)
+	return max(bandwidth-d.ProbeRate*probeSize, bandwidth/4)
 }
 
 // computeKeyBandwidth returns the bytes per second that sweep and repair send for one key.
@@ -101,7 +110,7 @@ func (a *admission) release(keyCount int) {
 }
 
 func (a *admission) checkBandwidth(keyCount int64, d demand) error {
-	spareBandwidth := max(float64(a.config.MaxBandwidth)-float64(d.keyCount)*a.computeKeyBandwidth(d), 0)
+	spareBandwidth := max(a.computeRecordBandwidth(d)-float64(d.keyCount)*a.computeKeyBandwidth(d), 0)
 	spareKeyRate := spareBandwidth / float64(planner.HolderCount*d.recordSize)
 	if !d.measuredAt.Before(a.updatedAt) {
 		growth := float64(max(0, d.keyCount-a.keyCount))

@@ -96,6 +96,8 @@ func TestKeysBeyondCapacityAreRefused(t *testing.T) {
 	_, config := startServer(t)
 	config.Interval, config.RecordTTL, config.MaxBandwidth = time.Minute, time.Hour, 100_000
 	announcer := startAnnouncer(t, startHost(t), config)
+	// The capacity depends on the number of peers to probe.
+	waitUntil(t, func() bool { return announcer.Stats().Network.Online })
 	keys := generateKeys(t, 0, int(announcer.Stats().CapacityKeys)+1)
 	require.ErrorIs(t, announcer.Provide(t.Context(), keys...), keysweep.ErrOverloaded)
 	require.Empty(t, listKeys(t, announcer))

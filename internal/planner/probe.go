@@ -99,13 +99,16 @@ func (s *probeSchedule) estimateChurn() float64 {
 	return max(s.longTerm.departedShare/s.longTerm.length, (s.recent.departedShare-2*deviation)/s.recent.length)
 }
 
-// updatePeriod makes the probe rate proportional to churn above ReferenceChurn.
-// Below it the rate falls only with the cube root, because the first departures
-// that slow probes reveal understate the churn that has begun.
 func (s *probeSchedule) updatePeriod() {
-	ratio := s.estimateChurn() / ReferenceChurn
-	probeCount := referenceProbeCount * max(ratio, math.Cbrt(ratio))
-	s.period = time.Duration(float64(s.interval) / min(max(probeCount, minProbeCount), maxProbeCount))
+	s.period = time.Duration(float64(s.interval) / countProbes(s.estimateChurn()))
+}
+
+// countProbes returns the probes per peer and interval, in proportion to churn
+// above ReferenceChurn. Below it they fall only with the cube root, because the
+// first departures that slow probes reveal understate the churn that has begun.
+func countProbes(churn float64) float64 {
+	ratio := churn / ReferenceChurn
+	return min(max(referenceProbeCount*max(ratio, math.Cbrt(ratio)), minProbeCount), maxProbeCount)
 }
 
 // findNextWake returns when the first queued probe or the next decay is due.

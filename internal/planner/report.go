@@ -57,11 +57,14 @@ type Load struct {
 	QueueAge time.Duration
 	// Churn is the long-term share of peers that leave per interval.
 	Churn float64
+	// ProbeRate is the probes per second that Churn, or at least ReferenceChurn, calls for.
+	ProbeRate float64
 }
 
 // GetLoad returns the current load in constant time.
 func (p *Planner) GetLoad() Load {
 	load := Load{Churn: p.probes.longTerm.departedShare / p.probes.longTerm.length}
+	load.ProbeRate = float64(len(p.table.live)) * countProbes(max(load.Churn, ReferenceChurn)) / p.config.Interval.Seconds()
 	for class := range transferClassCount {
 		if state, _ := p.ready[class].getFirst(); state != nil && !p.outage.active && state.lackingSince[class] != 0 {
 			load.QueueAge = max(load.QueueAge, p.now-max(state.lackingSince[class], p.outage.endedAt))
