@@ -110,18 +110,24 @@ func (p *Planner) countRunning() (total int) {
 // getShare returns how many tasks of a class may run at once.
 func (p *Planner) getShare(class class) int {
 	quarter := max(1, p.config.MaxTasks/4)
-	_, repairSince := p.ready[classRepair].getFirst()
 	switch {
 	case class == classSlow || class == classRetry:
 		return quarter
-	case (class == classNewKeys || class == classFirst) && repairSince < p.now-p.periods.backoff:
-		// Concurrent transfers split the throughput evenly, so these yield most of it while repair is behind.
+	case (class == classNewKeys || class == classFirst) && p.isUpkeepBehind():
+		// Concurrent transfers split the throughput evenly, so these yield most of it.
 		return min(quarter, maxBulkTransfers/4)
 	case class == classRepair || class == classFirst || class == classSweep:
 		return min(3*quarter, maxBulkTransfers)
 	default:
 		return 3 * quarter
 	}
+}
+
+// isUpkeepBehind reports whether a repair or a probe has waited for about a sixth of the probe period.
+func (p *Planner) isUpkeepBehind() bool {
+	_, repairSince := p.ready[classRepair].getFirst()
+	probed, _ := p.ready[classProbe].getFirst()
+	return repairSince < p.now-p.periods.backoff || probed != nil && probed.nextProbe < p.probes.clock-probeClockPeriod/6
 }
 
 func (p *Planner) setClass(task *Task, class class) {

@@ -46,6 +46,8 @@ type peerState struct {
 	anchor     bool
 	// lackingSince is when the peer began to need a transfer of each class, or 0.
 	lackingSince [transferClassCount]instant
+	// turns is the order of the peer in the queues that go by keyspace order.
+	turns        [transferClassCount]time.Duration
 	lastTransfer instant
 	// notBefore delays the next transfer to a live peer, or the next visit to any other.
 	notBefore instant

@@ -18,8 +18,8 @@ type peerQueue struct {
 	// id selects the element of peerState.queueSlots that belongs to this queue.
 	id      int
 	entries []queueEntry
-	// lastPopped is the deadline of the last peer that popDue returned.
-	lastPopped time.Duration
+	// highestPopped is the latest deadline of any peer that popDue returned.
+	highestPopped time.Duration
 }
 
 type queueEntry struct {
@@ -58,7 +58,7 @@ func (q *peerQueue) popDue(limit time.Duration) *peerState {
 	if state == nil || deadline > limit {
 		return nil
 	}
-	q.lastPopped = deadline
+	q.highestPopped = max(q.highestPopped, deadline)
 	return heap.Pop(q).(*peerState)
 }
 

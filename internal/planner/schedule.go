@@ -87,7 +87,9 @@ func (p *Planner) scheduleTransfers(state *peerState, next *schedule) {
 		if !lacks {
 			state.lackingSince[class] = 0
 		} else if state.lackingSince[class] == 0 {
-			state.lackingSince[class] = p.now
+			// Keys that are not findable yet go out in cyclic keyspace order, so that all holders of a key get it together.
+			turn := p.ready[class].highestPopped
+			state.lackingSince[class], state.turns[class] = p.now, turn+1+time.Duration(state.position-1-keyspace.Position(turn))
 		}
 	}
 	if state.getOldestLack() == never || p.addrsDigest == 0 || !next.isReached(state.notBefore, p.now) || p.waitForCandidates(state) {
@@ -109,9 +111,7 @@ func (p *Planner) scheduleTransfers(state *peerState, next *schedule) {
 		case class == classRepair:
 			next.deadlines[class] = state.lackingSince[class]
 		default:
-			// Keys that are not findable yet go out in cyclic keyspace order, so that all holders of a key get it together.
-			turn := p.ready[class].lastPopped
-			next.deadlines[class] = turn + 1 + time.Duration(state.position-1-keyspace.Position(turn))
+			next.deadlines[class] = state.turns[class]
 		}
 	}
 }
@@ -131,7 +131,7 @@ func (p *Planner) scheduleProbe(state *peerState, next *schedule) {
 
 func (p *Planner) planTransfer(state *peerState) Transfer {
 	transfer := state.ledger.planTransfer(p.table.getAssignment(state), &p.keys)
-	transfer.first = state.status == statusLive && len(state.ledger) == 0 && !p.table.areNeighborsHolders(state)
+	transfer.first = state.status == statusLive && len(state.ledger) == 0 && p.table.findNeighborSequence(state) == 0
 	return transfer
 }
 

@@ -60,19 +60,17 @@ func (t *table) findClosest(position keyspace.Position) []*peerState {
 	return closest[:min(len(closest), keyspace.ReplicaCount)]
 }
 
-// areNeighborsHolders reports whether most of the live peers around state have acknowledged records.
-func (t *table) areNeighborsHolders(state *peerState) bool {
-	balance := 0
+// findNeighborSequence returns the highest sequence that most of the live peers around state have acknowledged, or 0.
+func (t *table) findNeighborSequence(state *peerState) Sequence {
+	sequences := make([]Sequence, 0, 4*keyspace.ReplicaCount)
 	for _, neighbor := range t.sorted.slice(t.live.Enclose(keyspace.NewPrefix(state.position, keyspace.PositionBits), keyspace.ReplicaCount)) {
-		switch {
-		case neighbor.status != statusLive:
-		case len(neighbor.ledger) > 0:
-			balance++
-		default:
-			balance--
+		if neighbor.status == statusLive || neighbor == state {
+			e, _ := neighbor.ledger.findEntry(neighbor.position)
+			sequences = append(sequences, e.Sequence)
 		}
 	}
-	return balance > 0
+	slices.Sort(sequences)
+	return sequences[(len(sequences)-1)/2]
 }
 
 // getAssignment returns the positions whose keys state should hold if it is live.

@@ -100,11 +100,19 @@ type Transfer struct {
 	Due keyspace.Set
 	// New is the keys that were saved after the peer acknowledged their positions. It may overlap Due.
 	New []Selection
-	// Sequence is the last commit whose keys must be sent.
+	// Sequence is the last commit whose keys of Missing and Due must be sent.
 	Sequence Sequence
 
 	// first puts Missing in classFirst instead of classRepair.
 	first bool
+}
+
+// getNewSequence returns the UpTo that all of New share, or 0.
+func (t Transfer) getNewSequence() Sequence {
+	if len(t.New) == 0 {
+		return 0
+	}
+	return t.New[0].UpTo
 }
 
 func (t Transfer) getMissingClass() class {

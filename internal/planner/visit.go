@@ -1,6 +1,10 @@
 package planner
 
-import "github.com/keysweep/keysweep/internal/keyspace"
+import (
+	"slices"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
 
 // Admit reports that task has passed the connection limits. dialing is false if it uses an open connection.
 func (p *Planner) Admit(task *Task, dialing bool) {
@@ -78,19 +82,32 @@ func (p *Planner) chooseTransfer(task *Task, queried keyspace.Position) Transfer
 	case !transfer.Due.IsEmpty() && hasRoom(classSweep):
 		p.setClass(task, classSweep)
 	case !transfer.Missing.IsEmpty() && (task.class == classFirst || task.class == classRepair || hasRoom(transfer.getMissingClass())):
+		if transfer.Due = (keyspace.Set{}); !hasRoom(classNewKeys) {
+			transfer.New = p.limitToNeighbors(state, transfer.New)
+		}
 		if task.class != classFirst {
 			p.setClass(task, transfer.getMissingClass())
-		}
-		if transfer.Due = (keyspace.Set{}); !hasRoom(classNewKeys) {
-			transfer.New = nil
 		}
 	case len(transfer.New) > 0 && hasRoom(classNewKeys):
 		p.setClass(task, classNewKeys)
 		transfer.Due, transfer.Missing = keyspace.Set{}, keyspace.Set{}
 	default:
-		return Transfer{}
+		return Transfer{New: p.limitToNeighbors(state, transfer.New)}
 	}
 	return transfer
+}
+
+// limitToNeighbors cuts selections down to the keys that most neighbours of state
+// already hold. Those are findable, or nearly, but with no margin against churn, so they do not wait for a backlog.
+func (p *Planner) limitToNeighbors(state *peerState, selections []Selection) []Selection {
+	if len(selections) == 0 {
+		return nil
+	}
+	limit := p.table.findNeighborSequence(state)
+	for index := range selections {
+		selections[index].UpTo = limit
+	}
+	return slices.DeleteFunc(selections, func(selection Selection) bool { return selection.After >= limit })
 }
 
 // Finish reports the end of task.
@@ -134,15 +151,20 @@ func (p *Planner) skipVisit(task *Task) {
 // acknowledge enters the progress of task into the ledger.
 func (p *Planner) acknowledge(task *Task, outcome Outcome) {
 	state := task.state
-	state.ledger.acknowledgeNew(outcome.New, task.transfer.Sequence)
+	state.ledger.acknowledgeNew(outcome.New, task.transfer.getNewSequence())
 	state.ledger.acknowledgeAll(outcome.All, task.transfer.Sequence, task.phaseStart)
 	state.ledger.markDue(task.swept, never)
 	p.compactLedger(state)
 	if outcome.Result != ResultComplete {
 		return
 	}
-	state.addrsDigest, state.addedCount = task.addrsDigest, task.addedCount
-	for class, sent := range task.transfer.getClasses() {
+	state.addrsDigest = task.addrsDigest
+	completed := task.transfer.getClasses()
+	completed[classNewKeys] = completed[classNewKeys] && task.transfer.getNewSequence() == task.transfer.Sequence
+	if completed[classNewKeys] || state.lackingSince[classNewKeys] == 0 {
+		state.addedCount = task.addedCount
+	}
+	for class, sent := range completed {
 		if sent {
 			state.lackingSince[class] = 0
 		}
