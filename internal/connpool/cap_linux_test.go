@@ -90,7 +90,8 @@ func TestCapHoldsAtTheSocketLevel(t *testing.T) {
 
 			cancel()
 			sampler.Wait()
-			require.Equal(t, maxConnections, peak)
+			require.LessOrEqual(t, peak, maxConnections)
+			waitUntil(t, func() bool { return len(counter.listSockets()) == maxConnections })
 		})
 	}
 }

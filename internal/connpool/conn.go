@@ -26,6 +26,7 @@ type Conn struct {
 	id             peer.ID
 	identified     chan struct{}
 	markIdentified func()
+	disposed       chan struct{}
 
 	// The pool's mutex guards these fields.
 	userCount   int
@@ -34,7 +35,7 @@ type Conn struct {
 }
 
 func newConn(pool *Pool, id peer.ID) *Conn {
-	conn := &Conn{pool: pool, id: id, settled: make(chan struct{}), identified: make(chan struct{})}
+	conn := &Conn{pool: pool, id: id, settled: make(chan struct{}), identified: make(chan struct{}), disposed: make(chan struct{})}
 	conn.markIdentified = sync.OnceFunc(func() { close(conn.identified) })
 	return conn
 }
@@ -74,11 +75,8 @@ func (p *Pool) watchIdentifications() {
 			id = outcome.Peer
 		}
 		p.mutex.Lock()
-		if conn := p.conns[id]; conn != nil {
-			conn.markIdentified()
-		}
-		for _, conn := range p.closing {
-			if conn.id == id {
+		for _, conn := range []*Conn{p.conns[id], p.closing[id]} {
+			if conn != nil {
 				conn.markIdentified()
 			}
 		}

@@ -43,6 +43,17 @@ type outcome struct {
 
 // connectPeer sets conn.Conn to a borrowed or a dialled connection that holds one permit.
 func (p *Pool) connectPeer(ctx context.Context, conn *Conn, target peer.AddrInfo, admitted func(dialing bool)) error {
+	p.mutex.Lock()
+	previous := p.closing[target.ID]
+	p.mutex.Unlock()
+	if previous != nil {
+		// Until it is closed, a shared host would answer the dial with that connection.
+		select {
+		case <-previous.disposed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 	if borrowed := p.findBorrowable(target.ID); borrowed != nil {
 		if err := p.reservePermits(ctx, 1); err != nil {
 			return err
@@ -74,11 +85,8 @@ func (p *Pool) connectPeer(ctx context.Context, conn *Conn, target peer.AddrInfo
 }
 
 func (p *Pool) findBorrowable(id peer.ID) network.Conn {
-	conns := p.driver.listConns(id)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, conn := range conns {
-		if p.closing[conn] == nil && !conn.IsClosed() && !conn.Stat().Limited {
+	for _, conn := range p.driver.listConns(id) {
+		if !conn.IsClosed() && !conn.Stat().Limited {
 			return conn
 		}
 	}

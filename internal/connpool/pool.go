@@ -50,8 +50,8 @@ type Pool struct {
 	// idle lists the connections without users, least recently used first.
 	idle     list.List
 	retained map[peer.ID]bool
-	// closing holds the connections that the host still lists and the pool is closing.
-	closing map[network.Conn]*Conn
+	// closing holds the connections that are being closed. The next one to the same peer waits for that.
+	closing map[peer.ID]*Conn
 	// demand counts the permits that are held or awaited, less those of connections being closed.
 	demand int
 }
@@ -62,7 +62,7 @@ func NewPool(h host.Host, config Config) (*Pool, error) {
 	if err != nil {
 		return nil, fmt.Errorf("subscribe to identify events: %w", err)
 	}
-	p := &Pool{config: config, host: h, identifications: identifications, conns: map[peer.ID]*Conn{}, closing: map[network.Conn]*Conn{}}
+	p := &Pool{config: config, host: h, identifications: identifications, conns: map[peer.ID]*Conn{}, closing: map[peer.ID]*Conn{}}
 	limits := config.Limits
 	if dedicated, isDedicated := h.(DedicatedHost); isDedicated {
 		limits.MaxConnections = min(limits.MaxConnections, dedicated.MaxOutbound())
@@ -248,11 +248,14 @@ func (p *Pool) disposeConn(conn *Conn) {
 		p.ReleaseConnection()
 		return
 	}
-	p.closing[conn.Conn] = conn
+	p.closing[conn.id] = conn
 	p.goroutines.Go(func() {
 		p.driver.closeConn(conn)
+		close(conn.disposed)
 		p.mutex.Lock()
-		delete(p.closing, conn.Conn)
+		if p.closing[conn.id] == conn {
+			delete(p.closing, conn.id)
+		}
 		p.mutex.Unlock()
 		p.ReleaseConnection()
 	})

@@ -28,6 +28,8 @@ type profile struct {
 	flow      flowControl
 	// pipelines is set once the peer has handled two messages on one stream.
 	pipelines bool
+	// readsOnce is set while the peer is believed to read one message per stream.
+	readsOnce bool
 	// hasBatch is the last result of CanRenew. refusesBatch overrides what identify lists.
 	hasBatch, refusesBatch bool
 	// rejections counts rejected keys by multihash code. It never counts a sha2-256 key.

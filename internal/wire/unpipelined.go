@@ -28,9 +28,14 @@ func (t *transfer) readsOneMessagePerStream() bool {
 		}, 2)
 		t.profile.pipelines = handled
 		if !refused || answeredCount != 1 {
+			t.profile.readsOnce = false
 			return false
 		}
+		if t.profile.readsOnce {
+			break // One round confirms an earlier session's result.
+		}
 	}
+	t.profile.readsOnce = true
 	return true
 }
 
