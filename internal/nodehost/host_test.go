@@ -5,6 +5,7 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/peerstore"
 	"github.com/multiformats/go-multiaddr"
 	"github.com/stretchr/testify/require"
 )
@@ -40,5 +41,6 @@ func TestHostDoesNotDialOutsideTheCap(t *testing.T) {
 	require.NoError(t, err)
 	second, err := startHost(t)
 	require.NoError(t, err)
+	second.Peerstore().AddAddrs(first.ID(), first.Addrs(), peerstore.PermanentAddrTTL)
 	require.ErrorIs(t, second.Connect(t.Context(), *host.InfoFromHost(first)), errUnmanagedDial)
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"runtime/debug"
+	"time"
 
 	"github.com/ipfs/go-cid"
 	pebbleds "github.com/ipfs/go-ds-pebble"
@@ -51,7 +52,7 @@ func serveUpstream(ctx context.Context, config upstreamConfig) error {
 	}
 	provide := newPerKeyProvider(router)
 	if config.Announcer == Sweeping {
-		if provide, err = newSweepingProvider(router, config); err != nil {
+		if provide, err = newSweepingProvider(ctx, router, config); err != nil {
 			return err
 		}
 	}
@@ -108,7 +109,7 @@ func newPerKeyProvider(router *dht.IpfsDHT) provideFunc {
 	}
 }
 
-func newSweepingProvider(router *dht.IpfsDHT, config upstreamConfig) (provideFunc, error) {
+func newSweepingProvider(ctx context.Context, router *dht.IpfsDHT, config upstreamConfig) (provideFunc, error) {
 	datastore, err := pebbleds.NewDatastore(config.DataDir)
 	if err != nil {
 		return nil, err
@@ -117,18 +118,23 @@ func newSweepingProvider(router *dht.IpfsDHT, config upstreamConfig) (provideFun
 	if err != nil {
 		return nil, err
 	}
-	online, markOnline := context.WithCancel(context.Background())
 	sweeper, err := provider.New(
 		provider.WithHost(router.Host()), provider.WithRouter(router), provider.WithMessageSender(router.MessageSender()),
 		provider.WithSelfAddrs(router.Host().Addrs), provider.WithKeystore(keys),
 		provider.WithMaxWorkers(config.Workers), provider.WithDedicatedPeriodicWorkers(0),
-		provider.WithConnectivityCallbacks(markOnline, nil, nil),
 		provider.WithSkipBootstrapReprovide(true), // Otherwise it sends every key twice.
 	)
 	if err != nil {
 		return nil, err
 	}
-	<-online.Done() // Keys provided while it is offline wait for their region's slot.
+	// Keys provided before it has measured its prefix length would wait for their region's slot.
+	for ; ; time.Sleep(observationPeriod) {
+		if stats, err := sweeper.Stats(ctx); err != nil {
+			return nil, err
+		} else if stats.Schedule.AvgPrefixLength >= 0 {
+			break
+		}
+	}
 	return func(_ context.Context, keys []multihash.Multihash) error {
 		return sweeper.StartProviding(false, keys...)
 	}, nil
