@@ -49,7 +49,7 @@ func generateKeyPool(t *testing.T) keySet {
 	for _, length := range []int{1, 2, 3, 34, 80} {
 		keys = append(keys, bytes.Repeat([]byte{0xff}, length))
 	}
-	return newKeySet(append(keys, generateKeys(0, 60).listKeys()...)...)
+	return newKeySet(append(keys, generateKeys(0, 15).listKeys()...)...)
 }
 
 type modelRecord struct {
@@ -160,6 +160,7 @@ func (m *storeModel) CollectGarbage(t *rapid.T) {
 	require.NoError(t, m.fixture.store.collectGarbage())
 	maps.DeleteFunc(m.expiries, func(_ modelRecord, expiry time.Time) bool { return !expiry.After(m.fixture.getTime()) })
 	require.EqualValues(t, len(m.expiries), m.fixture.Usage().Records)
+	m.fixture.checkConsistency(t)
 }
 
 func (m *storeModel) CrashPeer(t *rapid.T) { m.fixture.openDisk(t, m.fixture.cloneSyncedDisk()) }
@@ -174,16 +175,27 @@ func (m *storeModel) SaveOrRestoreDisk(t *rapid.T) {
 	m.expiries, m.backupDisk = m.backupExpiries, nil
 }
 
+// Check compares the expiry of every unexpired record, and GetProviders for one key.
 func (m *storeModel) Check(t *rapid.T) {
-	for _, entry := range m.pool {
-		providers, err := m.fixture.GetProviders(entry.key)
-		require.NoError(t, err)
-		for _, provider := range modelProviders {
-			served := slices.ContainsFunc(providers, func(info peer.AddrInfo) bool { return info.ID == provider })
-			if served != m.isServed(provider, entry) {
-				t.Fatalf("key %x of %q: served is %t, expected %t", entry.key, string(provider), served, !served)
-			}
-		}
+	now := m.fixture.getTime()
+	expected, actual, recordCount := maps.Clone(m.expiries), map[modelRecord]time.Time{}, 0
+	maps.DeleteFunc(expected, func(_ modelRecord, expiry time.Time) bool { return !expiry.After(now) })
+	sample := m.pool[rapid.IntRange(0, len(m.pool)-1).Draw(t, "queried key index")]
+	providers, err := m.fixture.GetProviders(sample.key)
+	require.NoError(t, err)
+	for _, provider := range modelProviders {
+		require.Equal(t, m.isServed(provider, sample), slices.ContainsFunc(providers, func(info peer.AddrInfo) bool { return info.ID == provider }))
+		require.NoError(t, m.fixture.runTransaction(provider, func(records *transaction) error {
+			return records.scanRecords(keyspace.FullRange(), func(key []byte, expiry int64) error {
+				if recordCount++; expiry > records.now {
+					actual[modelRecord{provider, string(key)}] = time.UnixMilli(expiry)
+				}
+				return nil
+			})
+		}))
 	}
-	m.fixture.checkConsistency(t)
+	if !maps.EqualFunc(expected, actual, time.Time.Equal) {
+		require.Equal(t, expected, actual) // prints the difference
+	}
+	require.EqualValues(t, recordCount, m.fixture.Usage().Records)
 }

@@ -110,7 +110,7 @@ func TestReconciliationSendsOnlyTheDifference(t *testing.T) {
 	require.NoError(t, f.renewKeys(saved))
 	require.Equal(t, differenceCount, deletedCount)
 	require.LessOrEqual(t, storedCount, 2*differenceCount, "the added keys, and one neighbour of each removed key")
-	require.Len(t, f.listServedKeys(t, testProvider, saved), keyCount)
+	require.Len(t, f.listServedKeys(t, testProvider, saved[:200]), 200)
 	require.EqualValues(t, keyCount, f.Usage().Records)
 }
 

@@ -30,7 +30,7 @@ func TestQuotaRefusalFollowsAcknowledgementOfStoredKeys(t *testing.T) {
 			require.Equal(t, keys[limit-1].key, source.lastAcknowledged)
 
 			f.openDisk(t, f.cloneSyncedDisk())
-			require.Equal(t, keys[:limit], f.listServedKeys(t, testProvider, keys[:limit+100]))
+			require.True(t, f.sendDigest(t, keys[:limit]))
 			require.NoError(t, f.announceKeys(testProvider, keys[:limit]), "stored keys use no more quota")
 			require.Equal(t, reason == batch.ReasonTotalQuota, f.announceKeys(otherProvider, keys[:1]) != nil)
 			f.checkConsistency(t)
