@@ -30,6 +30,7 @@ func TestMain(m *testing.M) {
 // TestStoreMatchesModel runs the real client and handler against a model that
 // keeps one expiry per record and has no leases or digests.
 func TestStoreMatchesModel(t *testing.T) {
+	t.Parallel()
 	pool := generateKeyPool(t)
 	rapid.Check(t, func(t *rapid.T) {
 		t.Repeat(rapid.StateMachineActions(&storeModel{fixture: newFixture(t), pool: pool, expiries: map[modelRecord]time.Time{}}))

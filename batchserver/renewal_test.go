@@ -100,6 +100,7 @@ func TestUnchangedRenewalSendsNoKeyAndRewritesNoRecord(t *testing.T) {
 }
 
 func TestReconciliationSendsOnlyTheDifference(t *testing.T) {
+	t.Parallel()
 	// Enough differences for several Compare and Update messages at the last depth.
 	const keyCount, differenceCount = 20_000, 2500
 	f, saved := newFixture(t), generateKeys(differenceCount, keyCount)

@@ -56,6 +56,7 @@ func (r *crashRecorder) takeImages(t *testing.T) (images []crashImage) {
 }
 
 func TestCrashDuringAnnouncementKeepsAcknowledgedRecords(t *testing.T) {
+	t.Parallel()
 	keys := generateKeys(0, (batch.MaxInFlight+1)*batch.MaxKeys)
 	recorder := &crashRecorder{source: keySource{keys: keys}}
 	f := newFixture(t, recorder.wrapDisk)
@@ -72,6 +73,7 @@ func TestCrashDuringAnnouncementKeepsAcknowledgedRecords(t *testing.T) {
 }
 
 func TestCrashDuringRenewalExtendsNoRemovedOrExpiredKey(t *testing.T) {
+	t.Parallel()
 	// The expired records take several commits to delete.
 	expired, removed, saved := generateKeys(0, 3000), generateKeys(10_000, 20), generateKeys(20_000, 100)
 	recorder := &crashRecorder{}
