@@ -1,0 +1,72 @@
+# The independent promise check
+
+The simulator and the product share their assumptions. A model that wrote neither listed the promises, reviewed the root
+package, the keystore, the planner and the engine, and tested them with a harness of its own. The harness imports nothing from
+`internal/sim` or `internal/keyspace`, and is not in this repository.
+
+## Method
+
+- **Sockets, 38 scenarios.** The `keysweep serve` binary over HTTP, and in one scenario the library, with the default timeouts
+  and dial rate, mostly at intervals of 20 s to 2 min. Peers are up to 250 libp2p hosts on loopback TCP that speak the stock
+  protocol from their own k-buckets and record what they receive. One scenario uses 300 unmodified kad-dht servers.
+- **Virtual time, 38 scenarios.** The library against the same peers, up to 500, through the harness's own
+  `transport.Network`, at 20 s and at 22 h. These bypass `internal/wire` and the connection pool.
+- Coverage is computed from the peers' stores by 256-bit distance, for up to 500 keys. Connections are the TCP sockets that
+  appear in two consecutive scans of the daemon's `/proc/PID/fd`. Keys and peer IDs are random in every run.
+
+## Promises and results
+
+All figures are measured.
+
+| Promise | Test | Result |
+|---|---|---|
+| P1: acknowledged provides and removes survive a crash; calls are atomic | 26 SIGKILLs under 4 writers, 6 of them at over 1.2 million keys | Held over 1,127 calls |
+| A sync removes nothing before it has saved its whole input | 16 SIGKILLs timed around its end | Held |
+| A provide during a sync wins | Under overload; with two syncs | Findings 1, 2 |
+| A backup is a complete data directory | Restore of 1.4 million keys | Held |
+| A full disk refuses keys and loses none | tmpfs with 0 bytes free, and a restart on it | Held, and so did P2. With no byte free a remove gets 500 |
+| P2 under 5% hourly churn | Departed peers refuse or hang; 3 to 500 keys | Held; see the timing noise below |
+| P2 with faulty peers | 25% hang, stop reading, are slow or refuse | Held |
+| P2 with peers that lose records | Singly, in groups, after an absence | Findings 4, 5 |
+| P2 after node faults | SIGSTOP past the TTL; SIGKILL every 3 s; an old data directory; a peer table of dead peers | Held |
+| P2 one grace after an outage, a partition or a resize; an offline node accepts keys | Late bootstrap peer; partitions of 3 to 60 h; doubling and halving | Findings 7, 8, 10 |
+| P2 under caps of 1, 2, 4 and 8 | With hanging peers, or inbound connections | Findings 6, 9 |
+| An unmodified client finds the provider | Single keys on 300 kad-dht servers | Held, on 20 of 20 |
+| P3: no later stream announces a removed key | Provides and removes racing with slow peers and SIGKILL | None of 404,214 records. Open streams stopped within 2.9 s, at a 20 s interval |
+| P4: the cap | The same caps | Reached and never exceeded |
+| P4: streams do not follow keys | 500 and 5,000 keys | 666 and 678 streams an interval; 920 and 711 in a second run |
+| P5: a key is saved or refused, stats count refusals, removes work | Ingest beyond `--max-bandwidth` | Counts were exact. Finding 3 |
+
+Not tested: power loss (SIGKILL keeps the page cache, so the order of syncs was only reviewed), batch peers, QUIC, clock steps,
+the dial rate, `FindPeer` and the Kubo plugin.
+
+## Findings
+
+Each scenario failed before its fix and passed after it. Findings 1, 2, 3, 5, 7, 8 and 9 were predicted from the code.
+
+| | Symptom | Cause | Fix |
+|---|---|---|---|
+| 1 | Data loss: a sync removed all 900 keys that had just got 200 | Under overload, a provide of saved keys succeeded through a read, which did not override the sync | 9514075, fc3beb6 |
+| 2 | Data loss: a sync removed a key provided during its call | A sync that waited for another recorded no overrides | 9514075 |
+| 3 | A permanent 429 for 967 saved keys and 1 new one, at a capacity of 1,450 | Admission counted saved keys as new | fc3beb6 |
+| 4 | With 5% of peers an hour restarting empty, 171 of 176 snapshots failed, for up to half of the keys | One resend per interval, also after a proven loss | c79dcbf |
+| 5 | With 3 keys, after half of the peers returned empty, a key was unfindable for 19 h | A returned peer became a candidate, and a candidate with a complete ledger was never visited | c79dcbf |
+| 6 | With one session, 5 hanging peers and a 20 s interval, no record in 11 intervals | Late visits and retries held the session for the full timeout | c79dcbf |
+| 7 | Offline permanently after a restart during an outage, with the bootstrap peer down and 15 known peers live | Peers restored as failed were never canaries | c79dcbf |
+| 8 | After 60 h in which only the bootstrap peer was reachable, no key was findable 68 h later | That peer became untrusted, so the peers that it named were never retried | 8111843 |
+| 9 | With one session, a 150 ms round trip and a 20 s interval, no record was sent | The fix of 6 cancelled every canary before it could answer | 261c9cc |
+| 10 | At a 20 s interval, recovery from an outage with hanging peers took up to 6.8 s; the grace is 1.8 s | Canaries still waited for their timeout after the outage | 261c9cc |
+
+The review found no defect in the commit log, flushes or recovery.
+
+## Timing noise and wrong guesses
+
+At a 20 s interval a probe period is 0.43 s. With a load average of 36 to 94 on 8 cores, the harness's own timers ran 0.2 to
+1 s late, and the socket scenarios for churn (two), overload, resize and outage failed P2 in most of three runs, down to 6
+holders. The virtual-time scenarios were added to separate this from defects: their equivalents pass, while findings 4, 6 and
+10 reproduced. The worst of the five, churn with hanging peers, passed on sockets with at least 19 holders in a run whose
+timers were at most 41 ms late.
+
+Two failures led to corrections of the harness, with the limits unchanged. It subtracted a listener that it had not counted,
+and so reported a peak of 0 connections. Its slow peers slept once per record, so their rate fell with the machine's load; they
+now follow a deadline. One virtual scenario passed at 1,000 peers and was then cut to 400 for its run time.
