@@ -7,10 +7,13 @@ test:
 	go test ./...
 
 # Runs each small real-socket scenario with none, half and all of the peers speaking the batch protocol.
-test-scenarios: build
-	set -e; for scenario in scenarios/ci/*.yaml; do for share in 0 0.5 1; do \
-		bin/keysweep-sim run --quiet "$$scenario" --set "network.batch_share=$$share"; \
-	done; done
+# Each of the three needs 2 idle cores.
+test-scenarios: test-scenarios-0 test-scenarios-0.5 test-scenarios-1
+
+test-scenarios-%: build
+	set -e; for scenario in scenarios/ci/*.yaml; do \
+		bin/keysweep-sim run --quiet "$$scenario" --set network.batch_share=$*; \
+	done
 
 test-interop:
 	interop/run
