@@ -118,8 +118,8 @@ func (s *Server) GetProviders(key []byte) ([]peer.AddrInfo, error) {
 		if remaining--; remaining < 0 {
 			return false, nil
 		}
-		info, served, err := s.readProvider(providerID(databaseKey[len(prefix):]), key)
-		if served {
+		info, unexpired, err := s.readRecords(recordOwner{s.partition, providerID(databaseKey[len(prefix):])}, key)
+		if unexpired[0] {
 			providers = append(providers, info)
 		}
 		return true, err
@@ -131,16 +131,40 @@ func (s *Server) GetProviders(key []byte) ([]peer.AddrInfo, error) {
 	return providers, err
 }
 
-// readProvider reports whether provider has an unexpired record of key. It
-// reads the leases before the record: in the other order, a concurrent renewal
-// could delete an expired record and add a lease that appears to extend it.
-func (s *Server) readProvider(provider providerID, key []byte) (peer.AddrInfo, bool, error) {
-	owner, position, now := recordOwner{s.partition, provider}, keyspace.Locate(key), s.store.now().UnixMilli()
+// HasRecords reports, for each key, whether provider is among those from which
+// GetProviders chooses. It is cheaper than one GetProviders call per key.
+func (s *Server) HasRecords(provider peer.ID, keys [][]byte) (served []bool, err error) {
+	owner := recordOwner{s.partition, providerID(hashPeerID(provider))}
+	err = s.store.runOperation(func() (err error) {
+		_, served, err = s.readRecords(owner, keys...)
+		for index := 0; index < len(keys) && err == nil; index++ {
+			if served[index] {
+				served[index], err = readValue(s.store.database, owner.appendIndexKey(nil, keys[index]), func([]byte) error { return nil })
+			}
+		}
+		return err
+	})
+	return served, err
+}
+
+// readRecords reports which of keys have an unexpired record of owner. It reads
+// the leases before the records: in the other order, a concurrent renewal could
+// delete an expired record and add a lease that appears to extend it.
+func (s *Server) readRecords(owner recordOwner, keys ...[]byte) (peer.AddrInfo, []bool, error) {
+	now, unexpired := s.store.now().UnixMilli(), make([]bool, len(keys))
 	var state providerState
-	var stored record
-	found, err := readValue(s.store.database, owner.appendPrefix(nil, tagProvider), state.decodeFrom)
-	if found && err == nil {
-		found, err = readValue(s.store.database, owner.appendRecordKey(nil, position, key), stored.decodeFrom)
+	hasState, err := readValue(s.store.database, owner.appendPrefix(nil, tagProvider), state.decodeFrom)
+	if !hasState || err != nil {
+		return state.info, unexpired, err
 	}
-	return state.info, found && err == nil && state.leases.getExpiry(position, stored) > now, err
+	for index, key := range keys {
+		var stored record
+		position := keyspace.Locate(key)
+		found, err := readValue(s.store.database, owner.appendRecordKey(nil, position, key), stored.decodeFrom)
+		if err != nil {
+			return state.info, unexpired, err
+		}
+		unexpired[index] = found && state.leases.getExpiry(position, stored) > now
+	}
+	return state.info, unexpired, nil
 }
