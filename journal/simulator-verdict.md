@@ -44,6 +44,23 @@ its first run, because keep-alives do not cover unacknowledged data and 1,000 sh
 - **A node's dip was charged to other nodes' faults.** A clean restart of node 0 showed a recovery of 10 h, because node 2
   was offline. Recovery now looks only at the nodes that a fault affects.
 
+- **Lag mixed two things.** A skipped snapshot makes the observation coarser; late churn makes the workload easier. With batch
+  peers, whose stores are slower to read, skipped snapshots took `ci/crashes` to 0.49 of its limit of 0.5. They now have their own
+  metric, `snapshot_gap_graces`, with a limit of 1.
+
+## Keeping the schedule with 14 daemons on 8 cores
+
+`fleet-local` starts with 4,200 handshakes and 2.9 million records at once, and allows a lag of 5 s. Measured, one run each:
+
+| Change | Worst churn lag | Worst timer lag |
+|---|---|---|
+| One swarm process, daemons with 8 threads each | 26.6 s | 14.4 s |
+| Four swarm processes, and `GOMAXPROCS=1` for each daemon (not measured apart) | 9.6 s | 4.8 s |
+| A stock peer also yields its goroutine every 32 records | 4.1 s | 2.1 s |
+
+Pacing the first load was rejected because it makes the scenario easier. Lowering the daemons' priority was rejected because
+other programs on a busy machine would then starve them.
+
 ## What it found
 
 P2 alone would have missed the first product bug. With an empty peer table the first slot covered the whole keyspace, so no
