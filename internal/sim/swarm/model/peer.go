@@ -109,6 +109,18 @@ func (p *Peer) ListProviders(key []byte) (providers []peer.AddrInfo, err error) 
 	return providers, nil
 }
 
+// hasRecords is HasRecord for each of keys.
+func (p *Peer) hasRecords(provider peer.ID, keys [][]byte) (held []bool, err error) {
+	if p.batchServer != nil {
+		return p.batchServer.HasRecords(provider, keys)
+	}
+	held = make([]bool, len(keys))
+	for index := 0; index < len(keys) && err == nil; index++ {
+		held[index], err = p.HasRecord(provider, keys[index])
+	}
+	return held, err
+}
+
 // HasRecord reports whether ListProviders names provider.
 func (p *Peer) HasRecord(provider peer.ID, key []byte) (bool, error) {
 	providers, err := p.ListProviders(key)

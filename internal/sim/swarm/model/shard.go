@@ -141,15 +141,14 @@ func (s *Shard) ReadRecords(_ context.Context, queries []swarm.RecordQuery) ([][
 		if p == nil {
 			return nil, fmt.Errorf("peer %d is not in this shard", query.Peer)
 		}
-		held[queryIndex] = make([]bool, len(query.Keys))
-		for keyIndex, key := range query.Keys {
+		for _, key := range query.Keys {
 			if !s.config.IsSampled(key) {
 				return nil, fmt.Errorf("key %x is not sampled, so no exact record of it exists", key)
 			}
-			var err error
-			if held[queryIndex][keyIndex], err = p.HasRecord(query.Node, key); err != nil {
-				return nil, err
-			}
+		}
+		var err error
+		if held[queryIndex], err = p.hasRecords(query.Node, query.Keys); err != nil {
+			return nil, err
 		}
 	}
 	return held, nil
