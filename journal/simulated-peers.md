@@ -59,6 +59,10 @@ allowance for lag is wrong as soon as the machine is overloaded. The kernel proc
 so a connection counts until the last `TCP_INFO` call that showed it established, made at each write and every 100 ms.
 QUIC has no such state, and keeps a fixed allowance of one second.
 
+That proof assumes that the close arrives. A run on several machines reported up to 596 connections against a cap of 512. The
+cause was not confirmed, but a node closes with one RST, which nobody resends if it is lost. Between machines a connection
+therefore counts only until its last acknowledged write. This leaves out idle connections, which the node's own socket count still covers.
+
 Late accepts bunch dials in the same way. Dials seen within n seconds less the possible lag happened within n seconds, which
 gives a lower bound of the rate.
 

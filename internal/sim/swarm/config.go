@@ -32,7 +32,7 @@ type Config struct {
 	ExpectedKeys int64
 	// LogReceipts fills Observation.Receipts.
 	LogReceipts bool
-	// ClockTolerance bounds the clock offset plus the one-way latency between machines.
+	// ClockTolerance bounds the clock offset plus the one-way latency between machines. It is 0 on one machine.
 	ClockTolerance time.Duration
 }
 

@@ -25,7 +25,7 @@ type tcpLink struct {
 	delayed    *delayQueue
 	connection atomic.Pointer[model.Connection]
 
-	lastOpenTime, byteCount atomic.Int64
+	lastOpenTime, lastSendTime, byteCount atomic.Int64
 }
 
 func (e *endpoint) newTCPLink(socket *net.TCPConn) *tcpLink {
@@ -36,7 +36,7 @@ func (e *endpoint) newTCPLink(socket *net.TCPConn) *tcpLink {
 		// The kernel completed the TCP handshake at once, so the first reply pays for it.
 		link.delayed.notBefore = time.Now().Add(2 * rtt)
 		s.workers.Go(func() {
-			link.delayed.forwardPackets(func(p packet) { _, _ = socket.Write(p.data) }) // Read reports a broken socket.
+			link.delayed.forwardPackets(func(p packet) { _, _ = link.sendData(p.data) }) // Read reports a broken socket.
 		})
 	}
 	s.mutex.Lock()
@@ -68,18 +68,28 @@ func (l *tcpLink) Write(data []byte) (int, error) {
 	l.probeState()
 	l.byteCount.Add(int64(len(data)))
 	if l.delayed == nil {
-		return l.socket.Write(data)
+		return l.sendData(data)
 	}
 	return l.delayed.enqueuePacket(data, nil)
 }
 
-// probeState advances lastOpenTime unless the kernel has the node's FIN or RST, which it gets however far behind this process is.
+func (l *tcpLink) sendData(data []byte) (int, error) {
+	defer l.lastSendTime.Store(time.Now().UnixNano())
+	return l.socket.Write(data)
+}
+
+// probeState advances lastOpenTime. On loopback the kernel has the node's FIN or
+// RST however far behind this process is. Between machines that packet can be
+// late or lost, so only the acknowledgement of a write proves that the connection was open.
 func (l *tcpLink) probeState() {
-	now := time.Now().UnixNano()
+	now, lastSendTime := time.Now().UnixNano(), l.lastSendTime.Load()
 	if raw, err := l.socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) { // Fails only for a closed socket.
-			if isEstablished(int(descriptor)) {
+			switch isEstablished, isAcknowledged := readTCPState(int(descriptor)); {
+			case isEstablished && l.endpoint.shard.config.ClockTolerance == 0:
 				l.lastOpenTime.Store(now)
+			case isEstablished && isAcknowledged:
+				l.lastOpenTime.Store(lastSendTime)
 			}
 		})
 	}

@@ -10,11 +10,13 @@ import (
 	dht "github.com/libp2p/go-libp2p-kad-dht"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/multiformats/go-multistream"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/engine"
 	"github.com/keysweep/keysweep/internal/sim/swarm"
+	"github.com/keysweep/keysweep/internal/sim/swarm/sockets"
 	"github.com/keysweep/keysweep/internal/sim/swarm/swarmtest"
 )
 
@@ -89,4 +91,23 @@ func TestBlockingANodeSparesAnotherOnTheSameIP(t *testing.T) {
 		require.Error(t, negotiateStream(blocked, 200*time.Millisecond))
 		require.NoError(t, negotiateStream(other, waitTimeout))
 	}
+}
+
+func TestBetweenMachinesAConnectionCountsUntilItsLastAcknowledgedWrite(t *testing.T) {
+	config := swarmtest.NewConfig(swarm.Population{Peers: 1})
+	config.ClockTolerance = time.Millisecond
+	shard, err := sockets.NewShard(config, sockets.Options{})
+	swarmtest.CloseOnCleanup(t, shard, err)
+	peers, err := swarm.New(t.Context(), config, shard)
+	require.NoError(t, err)
+	node := newHost(t)
+	require.NoError(t, node.Connect(t.Context(), peers.Bootstrap()[0]))
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		report, err := shard.TakeReport(t.Context())
+		require.NoError(collector, err)
+		require.Len(collector, report.Nodes, 1)
+		span := report.Nodes[0].Connections[0]
+		require.WithinRange(collector, time.Unix(0, span.End), time.Unix(0, span.Start), time.Now().Add(-300*time.Millisecond))
+	}, waitTimeout, pollPeriod)
+	require.Len(t, node.Network().Conns(), 1)
 }

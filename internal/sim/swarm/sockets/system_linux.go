@@ -13,8 +13,8 @@ func getLoopbackIP() netip.Addr {
 	return netip.AddrFrom4([4]byte{127, 128 | byte(pid>>16), byte(pid >> 8), byte(pid)})
 }
 
-// isEstablished reports whether neither side has closed the TCP socket.
-func isEstablished(descriptor int) bool {
+// readTCPState reports whether the kernel has seen no close of the socket, and whether all written data is acknowledged.
+func readTCPState(descriptor int) (isEstablished, isAcknowledged bool) {
 	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-	return err == nil && info.State == unix.BPF_TCP_ESTABLISHED
+	return err == nil && info.State == unix.BPF_TCP_ESTABLISHED, err == nil && info.Unacked == 0 && info.Notsent_bytes == 0
 }
