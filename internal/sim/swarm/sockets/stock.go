@@ -2,6 +2,7 @@ package sockets
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -18,6 +19,9 @@ import (
 	"github.com/keysweep/keysweep/internal/sim/swarm"
 	"github.com/keysweep/keysweep/internal/sim/swarm/model"
 )
+
+// recordsPerYield keeps thousands of busy streams from delaying timers, churn and other peers by seconds.
+const recordsPerYield = 32
 
 // stockServer is an unmodified go-libp2p-kad-dht server, set up through its public options.
 type stockServer struct {
@@ -63,6 +67,9 @@ func (s *stockServer) observeRequest(_ context.Context, stream network.Stream, r
 		return
 	}
 	observed.observer.CountRecords(size, request.GetKey())
+	if observed.recordCount++; observed.recordCount%recordsPerYield == 0 {
+		runtime.Gosched()
+	}
 }
 
 // updateRoutingTable copies from the model only the entries that a query for key needs, which saves memory and start-up time.
@@ -105,6 +112,7 @@ type observedStream struct {
 	observer        *model.Stream
 	throttle        recordThrottle
 	unreportedBytes int
+	recordCount     int
 }
 
 func (s *observedStream) Read(buffer []byte) (int, error) {
