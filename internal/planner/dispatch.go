@@ -14,6 +14,8 @@ const (
 	maxUnadmitted = 16
 	// maxBulkTransfers bounds the transfers of whole ranges that run at once in each class, so that they share the keystore's cache.
 	maxBulkTransfers = 128
+	// minIngestTransfers is the lower bound of Planner.ingestTransfers.
+	minIngestTransfers = 32
 )
 
 // Actions is what the caller must do after Poll.
@@ -115,8 +117,12 @@ func (p *Planner) getShare(class class) int {
 		return quarter
 	case (class == classNewKeys || class == classFirst) && p.isUpkeepBehind():
 		// Concurrent transfers split the throughput evenly, so these yield most of it.
-		return min(quarter, maxBulkTransfers/4)
-	case class == classRepair || class == classFirst || class == classSweep:
+		return min(quarter, minIngestTransfers)
+	case class == classNewKeys:
+		return min(3*quarter, p.ingestTransfers)
+	case class == classFirst:
+		return min(3*quarter, p.ingestTransfers, maxBulkTransfers)
+	case class == classRepair || class == classSweep:
 		return min(3*quarter, maxBulkTransfers)
 	default:
 		return 3 * quarter

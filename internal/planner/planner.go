@@ -62,25 +62,28 @@ type Planner struct {
 	ready   [classCount]peerQueue
 	timers  peerQueue
 
-	running      [classCount]int
-	unadmitted   int
-	nextClass    class
-	pausedUntil  instant
-	cancelled    []*Task
-	anchors      []peer.ID
-	anchorsDirty bool
+	running    [classCount]int
+	unadmitted int
+	// ingestTransfers bounds the running tasks of classNewKeys, and of classFirst.
+	ingestTransfers int
+	nextClass       class
+	pausedUntil     instant
+	cancelled       []*Task
+	anchors         []peer.ID
+	anchorsDirty    bool
 }
 
 // New returns a planner that knows no peers and no keys.
 func New(config Config, now time.Time) *Planner {
 	p := &Planner{
-		config:       config,
-		periods:      derivePeriods(config),
-		selfPosition: keyspace.Locate([]byte(config.Self)),
-		random:       rand.New(rand.NewPCG(config.Seed, 0)),
-		now:          newInstant(now),
-		timers:       peerQueue{id: timerQueueID},
-		outage:       outage{active: true},
+		config:          config,
+		periods:         derivePeriods(config),
+		selfPosition:    keyspace.Locate([]byte(config.Self)),
+		random:          rand.New(rand.NewPCG(config.Seed, 0)),
+		now:             newInstant(now),
+		timers:          peerQueue{id: timerQueueID},
+		outage:          outage{active: true},
+		ingestTransfers: minIngestTransfers,
 	}
 	for class := range p.ready {
 		p.ready[class].id = class

@@ -131,7 +131,7 @@ func (p *Planner) scheduleProbe(state *peerState, next *schedule) {
 
 func (p *Planner) planTransfer(state *peerState) Transfer {
 	transfer := state.ledger.planTransfer(p.table.getAssignment(state), &p.keys)
-	transfer.first = state.status == statusLive && len(state.ledger) == 0 && p.table.findNeighborSequence(state) == 0
+	transfer.first = state.status == statusLive && len(state.ledger) == 0 && p.table.findMajoritySequence(state.position) == 0
 	return transfer
 }
 

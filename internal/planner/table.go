@@ -60,17 +60,15 @@ func (t *table) findClosest(position keyspace.Position) []*peerState {
 	return closest[:min(len(closest), keyspace.ReplicaCount)]
 }
 
-// findNeighborSequence returns the highest sequence that most of the live peers around state have acknowledged, or 0.
-func (t *table) findNeighborSequence(state *peerState) Sequence {
-	sequences := make([]Sequence, 0, 4*keyspace.ReplicaCount)
-	for _, neighbor := range t.sorted.slice(t.live.Enclose(keyspace.NewPrefix(state.position, keyspace.PositionBits), keyspace.ReplicaCount)) {
-		if neighbor.status == statusLive || neighbor == state {
-			e, _ := neighbor.ledger.findEntry(neighbor.position)
-			sequences = append(sequences, e.Sequence)
-		}
+// findMajoritySequence returns the highest sequence up to which most of the closest live peers have acknowledged position, or 0.
+func (t *table) findMajoritySequence(position keyspace.Position) Sequence {
+	sequences := make([]Sequence, 1, keyspace.ReplicaCount+1)
+	for _, state := range t.findClosest(position) {
+		e, _ := state.ledger.findEntry(position)
+		sequences = append(sequences, e.Sequence)
 	}
 	slices.Sort(sequences)
-	return sequences[(len(sequences)-1)/2]
+	return sequences[len(sequences)/2]
 }
 
 // getAssignment returns the positions whose keys state should hold if it is live.

@@ -6,6 +6,9 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
+// neighborSampleCount is the number of parts of an assignment whose other holders limitToNeighbors consults.
+const neighborSampleCount = 8
+
 // Admit reports that task has passed the connection limits. dialing is false if it uses an open connection.
 func (p *Planner) Admit(task *Task, dialing bool) {
 	p.unadmitted--
@@ -103,7 +106,10 @@ func (p *Planner) limitToNeighbors(state *peerState, selections []Selection) []S
 	if len(selections) == 0 {
 		return nil
 	}
-	limit := p.table.findNeighborSequence(state)
+	var limit Sequence
+	for _, prefix := range state.assignment.Cover(neighborSampleCount) {
+		limit = max(limit, p.table.findMajoritySequence(prefix.Start))
+	}
 	for index := range selections {
 		selections[index].UpTo = limit
 	}
