@@ -9,14 +9,8 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
-const (
-	// maxUnadmitted bounds the tasks that wait for the dial rate, so that a backlog waits in the planner's order.
-	maxUnadmitted = 16
-	// maxBulkTransfers bounds the transfers of whole ranges that run at once in each class, so that they share the keystore's cache.
-	maxBulkTransfers = 128
-	// minIngestTransfers is the lower bound of Planner.ingestTransfers.
-	minIngestTransfers = 32
-)
+// maxUnadmitted bounds the tasks that wait for the dial rate, so that a backlog waits in the planner's order.
+const maxUnadmitted = 16
 
 // Actions is what the caller must do after Poll.
 type Actions struct {
@@ -107,33 +101,6 @@ func (p *Planner) countRunning() (total int) {
 		total += count
 	}
 	return total
-}
-
-// getShare returns how many tasks of a class may run at once.
-func (p *Planner) getShare(class class) int {
-	quarter := max(1, p.config.MaxTasks/4)
-	switch {
-	case class == classSlow || class == classRetry:
-		return quarter
-	case (class == classNewKeys || class == classFirst) && p.isUpkeepBehind():
-		// Concurrent transfers split the throughput evenly, so these yield most of it.
-		return min(quarter, minIngestTransfers)
-	case class == classNewKeys:
-		return min(3*quarter, p.ingestTransfers)
-	case class == classFirst:
-		return min(3*quarter, p.ingestTransfers, maxBulkTransfers)
-	case class == classRepair || class == classSweep:
-		return min(3*quarter, maxBulkTransfers)
-	default:
-		return 3 * quarter
-	}
-}
-
-// isUpkeepBehind reports whether a repair or a probe has waited for about a sixth of the probe period.
-func (p *Planner) isUpkeepBehind() bool {
-	_, repairSince := p.ready[classRepair].getFirst()
-	probed, _ := p.ready[classProbe].getFirst()
-	return repairSince < p.now-p.periods.backoff || probed != nil && probed.nextProbe < p.probes.clock-probeClockPeriod/6
 }
 
 func (p *Planner) setClass(task *Task, class class) {

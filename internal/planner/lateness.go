@@ -98,18 +98,6 @@ func (p *Planner) handleSlowTransfer(task *Task) {
 	}
 }
 
-// adjustIngestTransfers keeps the median transfer of new keys near a fifth of the
-// backoff. Longer ones mean that throughput is the limit, and then more of them only slow each running repair.
-func (p *Planner) adjustIngestTransfers(class class, elapsed time.Duration) {
-	switch {
-	case class != classNewKeys && class != classFirst:
-	case elapsed > p.periods.backoff/5:
-		p.ingestTransfers = max(p.ingestTransfers-1, minIngestTransfers)
-	case p.running[class]+1 >= p.ingestTransfers:
-		p.ingestTransfers++
-	}
-}
-
 // recordTransferSpeed updates the peer's speed, backoff and reliability at the end of a transfer.
 func (p *Planner) recordTransferSpeed(task *Task, outcome Outcome) {
 	state, elapsed := task.state, p.now-task.phaseStart

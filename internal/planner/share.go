@@ -1,0 +1,73 @@
+package planner
+
+import "time"
+
+// Concurrent transfers split the throughput about evenly, so a class's share of the tasks is also its share of the throughput.
+const (
+	// maxBulkTransfers bounds the transfers of whole ranges that run at once in each class, so that they share the keystore's cache.
+	maxBulkTransfers = 128
+	// minIngestTransfers is the lower bound of Planner.ingestTransfers.
+	minIngestTransfers = 32
+	// minYieldedTransfers is the share that a class keeps while it yields to repair.
+	minYieldedTransfers = 4
+)
+
+// getShare returns how many tasks of a class may run at once.
+func (p *Planner) getShare(class class) int {
+	quarter := max(1, p.config.MaxTasks/4)
+	share := 3 * quarter
+	switch class {
+	case classSlow, classRetry:
+		return quarter
+	case classRepair:
+		return min(share, maxBulkTransfers)
+	case classSweep:
+		return p.yieldShare(class, min(share, maxBulkTransfers), maxBulkTransfers, p.config.Grace/2)
+	case classFirst:
+		return p.yieldShare(class, min(share, maxBulkTransfers, p.ingestTransfers), min(quarter, minIngestTransfers), p.config.Grace)
+	case classNewKeys:
+		return p.yieldShare(class, min(share, p.ingestTransfers), min(quarter, minIngestTransfers), p.config.Grace)
+	default:
+		return share
+	}
+}
+
+// yieldShare lowers the share of a class while upkeep is behind. So that the
+// class is not starved, it grows back to limit as its queue's wait nears maxWait.
+func (p *Planner) yieldShare(class class, share, limit int, maxWait time.Duration) int {
+	if !p.isUpkeepBehind() {
+		return share
+	}
+	urgency := 0.0
+	if state, _ := p.ready[class].getFirst(); state != nil {
+		urgency = min(1, float64(p.now-state.lackingSince[class])/float64(maxWait))
+	}
+	return min(share, limit, minYieldedTransfers+int(urgency*urgency*float64(limit)))
+}
+
+// isUpkeepBehind reports whether repairs run slowly, or a repair or a probe has waited for about a sixth of the probe period.
+func (p *Planner) isUpkeepBehind() bool {
+	if p.running[classRepair] > 0 && p.averages.transfer[classRepair] > p.getBriefTransferLimit() {
+		return true
+	}
+	_, repairSince := p.ready[classRepair].getFirst()
+	probed, _ := p.ready[classProbe].getFirst()
+	return repairSince < p.now-p.periods.backoff || probed != nil && probed.nextProbe < p.probes.clock-probeClockPeriod/6
+}
+
+// getBriefTransferLimit returns the duration beyond which a transfer is limited by throughput and not by round trips.
+func (p *Planner) getBriefTransferLimit() time.Duration {
+	return max(p.periods.backoff/5, 2*p.averages.latency)
+}
+
+// adjustIngestTransfers keeps the median transfer of new keys brief.
+// When throughput is the limit, more of them only slow each running repair.
+func (p *Planner) adjustIngestTransfers(class class, elapsed time.Duration) {
+	switch {
+	case class != classNewKeys && class != classFirst:
+	case elapsed > p.getBriefTransferLimit():
+		p.ingestTransfers = max(p.ingestTransfers-1, minIngestTransfers)
+	case p.running[class]+1 >= p.ingestTransfers:
+		p.ingestTransfers++
+	}
+}
