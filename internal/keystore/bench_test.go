@@ -59,11 +59,16 @@ func BenchmarkPut(b *testing.B) {
 	}
 }
 
-func BenchmarkRead(b *testing.B) {
+func openFilledStore(b *testing.B) *Store {
 	store := openDiskStore(b)
 	for first := 0; first < benchmarkKeyCount; first += benchmarkBatchSize {
 		require.NoError(b, store.Put(b.Context(), makeKeys(first, benchmarkBatchSize)))
 	}
+	return store
+}
+
+func BenchmarkRead(b *testing.B) {
+	store := openFilledStore(b)
 	latest := store.TakeChanges().Sequence
 	drawRegion := func() keyspace.Range { return keyspace.NewPrefix(keyspace.Position(rand.Uint32()), 5).Range() }
 	// scanRegion reads a region as transfers do: with a new call of Scan for every 256 keys.
@@ -104,4 +109,26 @@ func BenchmarkRead(b *testing.B) {
 	runPerKey(b, "lookup/saved", func() int { return lookUp(0, false) })
 	runPerKey(b, "lookup/new", func() int { return lookUp(benchmarkKeyCount, false) })
 	runPerKey(b, "lookup/new_without_filter", func() int { return lookUp(benchmarkKeyCount, true) })
+}
+
+// BenchmarkCompaction rewrites one shard an iteration, after a flush has given it an overlapping table.
+func BenchmarkCompaction(b *testing.B) {
+	store := openFilledStore(b)
+	require.NoError(b, store.Close())
+	store = newStore(store.root.path, Options{})
+	require.NoError(b, store.openFiles())
+	store.workers.Go(store.runCommitter) // The benchmark replaces the maintainer.
+	defer store.Close()
+	iteration, rowCount := 0, int64(0)
+	for ; b.Loop(); iteration++ {
+		b.StopTimer()
+		require.NoError(b, store.Put(b.Context(), makeKeys(benchmarkKeyCount+iteration*benchmarkBatchSize, benchmarkBatchSize)))
+		flushed := store.startFlush(shardIndex(iteration % shardCount))
+		require.NoError(b, flushed.writeFiles())
+		require.NoError(b, flushed.finish())
+		rowCount += flushed.header.countKeys()
+		b.StartTimer()
+		require.NoError(b, store.tables.compactShard(flushed.index))
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(rowCount), "ns/key")
 }
