@@ -110,6 +110,8 @@ type NodePoint struct {
 	// ReportedBacklog, in records, and ReportedRegions come from the node's own stats.
 	ReportedBacklog int64 `json:"reported_backlog"`
 	ReportedRegions int   `json:"reported_regions"`
+	// PeakSockets is counted in the node process alone. PeakConnections is the higher of it and the peers' count.
+	PeakSockets int `json:"peak_sockets"`
 }
 
 // sumCoverage returns the coverage of all nodes, and that of the nodes for which P2 is not suspended.

@@ -99,7 +99,7 @@ func (n *managedNode) measureNode(ctx context.Context, traffic swarm.NodeTraffic
 		return fmt.Errorf("crashed: %s", measurement.Crash)
 	}
 	point.PeakConnections, point.PeakDialRate = max(traffic.PeakConnections, measurement.PeakSockets), traffic.PeakDialRate
-	point.RSSBytes, point.CPUSeconds = measurement.RSSBytes, measurement.CPUTime.Seconds()
+	point.PeakSockets, point.RSSBytes, point.CPUSeconds = measurement.PeakSockets, measurement.RSSBytes, measurement.CPUTime.Seconds()
 	sample := history.Sample{Time: time.Now(), PeakConnections: point.PeakConnections, PeakDialRate: point.PeakDialRate}
 	if stats := measurement.Stats; stats != nil {
 		point.ReportedBacklog, point.ReportedRegions = stats.Backlog.Records, stats.Sweep.Regions
