@@ -16,6 +16,9 @@ import (
 	"golang.org/x/time/rate"
 )
 
+// transactionsPerCore is above 1 so that transactions share a sync.
+const transactionsPerCore = 4
+
 // ErrClosed is returned after Store.Close.
 var ErrClosed = errors.New("record store is closed")
 
@@ -37,8 +40,9 @@ type Store struct {
 	// ownerLocks serialize the transactions of each recordOwner. GetProviders takes none.
 	ownerLocks [1024]sync.Mutex
 	lockSeed   maphash.Seed
-	// scanSlots is a semaphore of concurrent range scans.
-	scanSlots chan struct{}
+	// transactionSlots is a semaphore of running transactions. Each pins memtables,
+	// which Pebble charges to the block cache, so without a bound a backlog empties the cache.
+	transactionSlots chan struct{}
 	// partitionUsage maps a partitionID to its *usageCounters.
 	partitionUsage sync.Map
 	quotaWarning   rate.Sometimes
@@ -71,12 +75,12 @@ func openStore(directory string, config Config, now func() time.Time) (*Store, e
 		return nil, err
 	}
 	store := &Store{
-		config:       config,
-		database:     database,
-		now:          now,
-		quotaWarning: rate.Sometimes{Interval: time.Minute},
-		lockSeed:     maphash.MakeSeed(),
-		scanSlots:    make(chan struct{}, runtime.GOMAXPROCS(0)),
+		config:           config,
+		database:         database,
+		now:              now,
+		quotaWarning:     rate.Sometimes{Interval: time.Minute},
+		lockSeed:         maphash.MakeSeed(),
+		transactionSlots: make(chan struct{}, transactionsPerCore*runtime.GOMAXPROCS(0)),
 	}
 	store.ctx, store.cancel = context.WithCancel(context.Background())
 	if err = store.checkFormatVersion(); err == nil {

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/keysweep/keysweep/internal/batch"
 )
@@ -184,4 +187,24 @@ func TestOpenNamesTheInvalidField(t *testing.T) {
 		_, err := Open(t.TempDir(), config)
 		require.ErrorContains(t, err, field+" is")
 	}
+}
+
+func TestRunningTransactionsAreBounded(t *testing.T) {
+	f := newFixture(t)
+	limit := int64(transactionsPerCore * runtime.GOMAXPROCS(0))
+	var runningCount atomic.Int64
+	var providers errgroup.Group
+	for index := range 4 * limit {
+		providers.Go(func() error {
+			return f.runTransaction(peer.ID(fmt.Sprint(index)), func(*transaction) error {
+				defer runningCount.Add(-1)
+				if count := runningCount.Add(1); count > limit {
+					return fmt.Errorf("%d transactions are running, the limit is %d", count, limit)
+				}
+				time.Sleep(20 * time.Millisecond)
+				return nil
+			})
+		})
+	}
+	require.NoError(t, providers.Wait())
 }

@@ -49,6 +49,8 @@ func (s *Store) runTransaction(owner recordOwner, body func(*transaction) error)
 	usage := s.getUsageCounters(owner.partition)
 	usage.clearLock.RLock()
 	defer usage.clearLock.RUnlock()
+	s.transactionSlots <- struct{}{}
+	defer func() { <-s.transactionSlots }()
 
 	t := &transaction{store: s, owner: owner, usage: usage, now: s.now().UnixMilli()}
 	t.state.NextExpiry = math.MaxInt64
@@ -72,8 +74,6 @@ func (s *Store) runTransaction(owner recordOwner, body func(*transaction) error)
 
 // scanRecords calls visit for each record of keyRange, expired or not, in keyspace order.
 func (t *transaction) scanRecords(keyRange keyspace.Range, visit func(key []byte, expiry int64) error) error {
-	t.store.scanSlots <- struct{}{}
-	defer func() { <-t.store.scanSlots }()
 	t.iterator.SetBounds(t.owner.appendRecordKey(nil, keyRange.First, nil), getPrefixEnd(t.owner.appendRecordKey(nil, keyRange.Last, nil)))
 	defer t.iterator.SetBounds(nil, nil)
 	return t.store.visitEntries(t.iterator, func(databaseKey, value []byte) (bool, error) {

@@ -43,7 +43,22 @@ peers accepted about 125,000 records a second. An update's keys are sorted, so a
 What remains is Pebble's own work on two entries: flushes and compactions about 60%, memtable inserts about 25%.
 
 `GetProviders` takes 19 us on a warm store, mostly in memtable seeks. Doing all its reads on one iterator gave
-18.6 us and was dropped. This cost is why the simulator's oracle needs more CPU with batch peers.
+18.6 us and was dropped. The oracle made 20,000 such calls per snapshot, and with only batch peers and 1.5 cores a
+run, 6 of the 8 CI scenarios exceeded the simulator's lag limit (0.50 to 0.89 graces against 0.5). `HasRecords` reads the
+provider's leases once, at 4.9 us a record. Under the same conditions all 8 then passed, at 0.08 to 0.27.
+
+## Overload
+
+A fleet run with 70 batch peers per store stalled with 4,739 transactions waiting. Each held an iterator, which pinned
+flushed memtables, and Pebble charges those to the block cache. Reproduced with 980 writers on 2 threads for 60 s, once each:
+
+| | Records stored | Pinned memtables | Block cache in use | Peak RSS |
+|---|---|---|---|---|
+| No bound on transactions | 7.8 million | 11 | 0 | 1.5 GB |
+| **4 transactions per core** | 11.2 million | 0 to 1 | 64 MB | 0.9 GB |
+| The same with a 512 MiB cache | 10.8 million | 1 | 448 MB | 1.4 GB |
+
+A lookup still takes 1 to 7 ms while the store is saturated.
 
 ## What the tests found
 
