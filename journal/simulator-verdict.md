@@ -50,13 +50,15 @@ its first run, because keep-alives do not cover unacknowledged data and 1,000 sh
 
 ## Keeping the schedule with 14 daemons on 8 cores
 
-`fleet-local` starts with 4,200 handshakes and 2.9 million records at once, and allows a lag of 5 s. Measured, one run each:
+`fleet-local` starts with 4,200 handshakes and 2.9 million records at once, and allows a lag of 5 s. Measured, with every run listed:
 
 | Change | Worst churn lag | Worst timer lag |
 |---|---|---|
 | One swarm process, daemons with 8 threads each | 26.6 s | 14.4 s |
 | Four swarm processes, and `GOMAXPROCS=1` for each daemon (not measured apart) | 9.6 s | 4.8 s |
-| A stock peer also yields its goroutine every 32 records | 4.1 s | 2.1 s |
+| A stock peer also yields its goroutine every 32 records | 4.1, 6.0 s | 2.1, 1.6 s |
+| The oracle's reads of busy stock servers also overlap (first 40 s only) | 2.5, 3.4, 4.5 s | 0.8, 0.9, 0.8 s |
+| Overdue churn steps also share one update (first 40 s only; no gain, not kept) | 2.7, 3.6, 4.0 s | 1.0, 1.4, 1.2 s |
 
 Pacing the first load was rejected because it makes the scenario easier. Lowering the daemons' priority was rejected because
 other programs on a busy machine would then starve them.

@@ -189,6 +189,9 @@ func (s *Shard) retireEndpoint(e *endpoint) error {
 // ReadRecords implements swarm.Shard.
 func (s *Shard) ReadRecords(ctx context.Context, queries []swarm.RecordQuery) ([][]bool, error) {
 	held := make([][]bool, len(queries))
+	// Churn waits for this call, so the waits for busy servers must overlap.
+	var serverReads sync.WaitGroup
+	defer serverReads.Wait()
 	for index, query := range queries {
 		stored, err := s.model.ReadRecords(ctx, queries[index:index+1])
 		if err != nil {
@@ -199,12 +202,15 @@ func (s *Shard) ReadRecords(ctx context.Context, queries []swarm.RecordQuery) ([
 		if e == nil {
 			continue
 		}
-		if server := e.stock.Load(); server != nil {
-			for keyIndex, key := range query.Keys {
-				held[index][keyIndex] = held[index][keyIndex] || server.hasRecord(ctx, query.Node, key)
-			}
+		if server := e.stock.Load(); server != nil && slices.Contains(held[index], false) {
+			serverReads.Go(func() {
+				for keyIndex, key := range query.Keys {
+					held[index][keyIndex] = held[index][keyIndex] || server.hasRecord(ctx, query.Node, key)
+				}
+			})
 		}
 	}
+	serverReads.Wait()
 	return held, ctx.Err()
 }
 
