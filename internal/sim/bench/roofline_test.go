@@ -162,12 +162,6 @@ func BenchmarkEncrypt(b *testing.B) {
 	}
 }
 
-func BenchmarkHash(b *testing.B) {
-	for b.Loop() {
-		keyspace.Locate(anyKey)
-	}
-}
-
 // BenchmarkAssign measures one peer's assignment among 60,000 peers.
 func BenchmarkAssign(b *testing.B) {
 	var population keyspace.Population

@@ -1,0 +1,50 @@
+# A cap that holds at the socket level
+
+## Problem
+
+P4 caps open connections, dials in progress included, as an outside observer counts them. go-libp2p v0.52.0 cannot give
+that. Its source shows why:
+
+- `DialPeer` dials every address in the peerstore, up to 8 at once, and returns before the abandoned sockets are closed.
+- It runs at most 160 TCP dials. At 200 dials/s with 10% of them hanging for 10 s, 200 are in progress, so healthy dials
+  would time out in the queue.
+- Its listener accepts a socket first and asks the gater and the resource manager afterwards.
+
+## Outbound
+
+| Option | Verdict |
+|---|---|
+| A semaphore around `Connect` | Counts peers, not sockets. Not built. |
+| A resource manager that refuses | Sees each socket, but cannot wait, and leaves the 160-dial queue in place. Not built. |
+| Dial with the transport directly, then hand the connection to the swarm | Chosen for the daemon. |
+
+`transport.Dial` is synchronous and has no queue, backoff or black-hole filter. The swarm has no method to add a
+connection, so the host registers a wrapper transport whose `Dial` returns the connection that is already established. The
+same wrapper refuses any other dial, so nothing in the process can bypass the cap.
+
+A peer's addresses are tried in turn. Strictly sequential attempts make a dead peer with 8 addresses cost 80 s. Dividing the
+timeout among the addresses fails the slow dials, whose tail is 8 s. So the next address starts after a fifth of the timeout,
+with its own permit and dial token, and such parallel attempts may hold a quarter of the cap.
+
+A shared host offers only `DialPeer`. The pool adds one address at a time, and reserves a permit and a dial token for each
+address that the host already knows. The first version removed its address by a TTL just below `TempAddrTTL`. The swarm raises
+whatever it dials to that TTL, so nothing was removed: a test that counts accepted sockets saw 9 where it expected 6.
+
+## Dial rate
+
+`rate.Limiter` gives each waiter its own timer, so all waiters are released together after the process was paused. The pacer
+gives a timer only to the first waiter. It spreads the configured number over 1.1 s, which costs 9% of the rate and leaves 80 ms
+for jitter between admission and arrival.
+
+## Inbound
+
+A listener that takes a permit and then blocks in `Accept` holds that permit while idle, which at a cap of 1 or 2 shuts out
+outbound work or QUIC. The listener instead waits for its descriptor to become readable, then takes the permit, then accepts.
+
+Inbound connections get a sixteenth of the cap, between 1 and 8. When another one is pending, the oldest is evicted: after
+100 ms if it has sent nothing, and after 2.1 s otherwise.
+
+## Check
+
+`TestCapHoldsAtTheSocketLevel` counts the process's descriptors at caps of 1, 2 and 6, with 30 concurrent visits, failing and
+hanging addresses, and 20 silent inbound sockets.
