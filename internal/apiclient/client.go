@@ -89,7 +89,10 @@ func (c *Client) Sync(ctx context.Context, keys keyinput.Stream, options SyncOpt
 		bodyWriter.CloseWithError(cmp.Or(err, ctx.Err()))
 	}()
 	path := fmt.Sprintf("/v1/sync?allow_empty=%t&allow_shrink=%t", options.AllowEmpty, options.AllowShrink)
-	result, err := fetchJSON[keysweep.SyncResult](ctx, c, http.MethodPost, path, body)
+	// net/http reports a broken connection only after its read of body returns, which idle input would prevent.
+	client := c.withCloseCallback(func() { bodyWriter.CloseWithError(errConnectionClosed) })
+	defer client.httpClient.CloseIdleConnections()
+	result, err := fetchJSON[keysweep.SyncResult](ctx, client, http.MethodPost, path, body)
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -67,4 +68,18 @@ func TestSyncRefusesOutputOfFailedKeysCommand(t *testing.T) {
 	requireResult(t, runCommand(t, listing.stdout, "sync"), exitUsage, "line 9", "this list is incomplete")
 	server.Close()
 	require.Len(t, node.GetSavedKeys(), 10)
+}
+
+func TestSyncWithIdleInputFailsWhenConnectionCloses(t *testing.T) {
+	started := make(chan string, 1)
+	server := serveFakeNode(t, &apitest.Node{Intercept: func(method string) error { started <- method; return nil }})
+	stdin, stdinWriter := io.Pipe()
+	defer stdinWriter.Close()
+	go func() {
+		<-started
+		server.CloseClientConnections()
+	}()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	requireResult(t, runWithStreams(ctx, stdin, io.Discard, "sync"), exitUnavailable, "no complete response")
 }
