@@ -50,7 +50,7 @@ func TestFirstLineOfStatsIsTheVerdict(t *testing.T) {
 		"not keeping up: limited by --max-dial-rate; catches up in 1m30s": {
 			BindingLimit: keysweep.LimitDialRate, CatchUpSeconds: 90, CapacityKeys: -1,
 		},
-		"not keeping up: offline, no peer answers (check --bootstrap); catch-up time unknown": {
+		"not keeping up: offline, no peer answers (check --bootstrap and --protocol); catch-up time unknown": {
 			BindingLimit: keysweep.LimitOffline, CatchUpSeconds: -1, CapacityKeys: -1,
 		},
 		"not keeping up: limited by --max-bandwidth; cannot catch up, because the capacity is 5 keys": {

@@ -12,7 +12,7 @@ import (
 )
 
 var limitDescriptions = map[keysweep.Limit]string{
-	keysweep.LimitOffline:     "offline, no peer answers (check --bootstrap)",
+	keysweep.LimitOffline:     "offline, no peer answers (check --bootstrap and --protocol)",
 	keysweep.LimitAddress:     "no address to announce (set --announce-addr)",
 	keysweep.LimitDisk:        "the disk is full or returns errors",
 	keysweep.LimitBandwidth:   "limited by --max-bandwidth",

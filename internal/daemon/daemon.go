@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/multiformats/go-multiaddr"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/engine"
@@ -74,7 +75,10 @@ func Run(ctx context.Context, config Config, listener net.Listener, output io.Wr
 	handler := httpapi.NewHandler(node, httpapi.Config{Token: config.APIToken, Version: config.Version, Logger: logger})
 	logger.Info("node started", "version", config.Version, "peer", nodeHost.ID(), "api", listener.Addr().String(), "data_dir", config.Announcer.DataDir)
 	fmt.Fprintf(output, "keysweep ready api=http://%s peer=%s listen=%s\n", listener.Addr(), nodeHost.ID(), formatListenAddrs(nodeHost))
-	return serveAPI(ctx, listener, handler, logger)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return serveAPI(ctx, listener, handler, logger) })
+	logLimitChanges(ctx, announcer.Stats, logger)
+	return group.Wait()
 }
 
 func formatListenAddrs(nodeHost host.Host) string {

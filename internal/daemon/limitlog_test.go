@@ -1,0 +1,30 @@
+package daemon
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep"
+)
+
+func TestEachLimitChangeIsLoggedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := []keysweep.Limit{keysweep.LimitNone, keysweep.LimitOffline, keysweep.LimitOffline, keysweep.LimitDisk, keysweep.LimitNone}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		var output strings.Builder
+		logLimitChanges(ctx, func() keysweep.Stats {
+			stats := keysweep.Stats{BindingLimit: limits[0]}
+			if limits = limits[1:]; len(limits) == 0 {
+				cancel()
+			}
+			return stats
+		}, slog.New(slog.NewTextHandler(&output, nil)))
+		require.Regexp(t, `^.*WARN.*--bootstrap.*binding_limit=offline\n.*WARN.*binding_limit=disk\n.*INFO msg="node is keeping up"\n$`, output.String())
+	})
+}
