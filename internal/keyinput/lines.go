@@ -89,6 +89,9 @@ func parseLine(line []byte) (multihash.Multihash, error) {
 		return nil, errBinaryInput
 	}
 	key, err := ParseKey(fields[0])
+	if err != nil && len(key) > keysweep.MaxKeyLength {
+		return nil, err // The key is complete, so truncation is not the cause.
+	}
 	if len(fields) > 1 && !slices.Contains(pinTypes, fields[1]) {
 		err = fmt.Errorf("%w: %.120q has %d fields, expected one key per line", keysweep.ErrInvalidKey, bytes.TrimSpace(line), len(fields))
 	}

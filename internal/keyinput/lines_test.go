@@ -61,6 +61,7 @@ func TestReadNamesInvalidLine(t *testing.T) {
 		{"$0 $1\n", "has 2 fields, expected one key per line", false},
 		{"$0\n" + strings.Repeat("z", 1<<20), "line 2: invalid key: the line has more than 4096 bytes", false},
 		{"\x1b[2J\n", `line 1: invalid key: "\x1b[2J"`, false},
+		{"f01550060" + strings.Repeat("ab", 0x60), "multihash has 98 bytes", false},
 		{"$0\nbafkreia", `line 2: invalid key: "bafkreia"`, true},
 	} {
 		_, err := CollectKeys(Read(iotest.OneByteReader(strings.NewReader(expandKeys(test.template)))))
