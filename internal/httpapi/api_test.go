@@ -20,6 +20,8 @@ import (
 	"github.com/keysweep/keysweep/internal/apitest"
 )
 
+const curlContentType = "Content-Type: application/x-www-form-urlencoded"
+
 type testServer struct {
 	*httptest.Server
 	t *testing.T
@@ -73,7 +75,6 @@ func newBody(keys []multihash.Multihash) io.Reader {
 
 func TestProvideListAndRemove(t *testing.T) {
 	server, keys := startServer(t, &apitest.Node{}, ""), apitest.NewKeys(2)
-	const curlContentType = "Content-Type: application/x-www-form-urlencoded"
 	requireResponse(t, server.sendRequest("POST /v1/provide", newBody(keys), curlContentType), 200, `{"keys":2}`)
 	requireResponse(t, server.sendRequest("POST /v1/remove", strings.NewReader(keys[0].B58String())), 200, `{"keys":1}`)
 	requireResponse(t, server.sendRequest("POST /v1/provide", nil), 200, `{"keys":0}`)
@@ -92,6 +93,17 @@ func TestInvalidLineIsNamedAndNothingIsSaved(t *testing.T) {
 	body := strings.NewReader(apitest.FormatLines(apitest.NewKeys(2)) + "\n<b>\n")
 	requireResponse(t, startServer(t, node, "").sendRequest("POST /v1/provide", body), 400, "line 4: invalid key")
 	require.Empty(t, node.GetSavedKeys())
+}
+
+func TestErrorNamesNewlinesStrippedByCurl(t *testing.T) {
+	server := startServer(t, &apitest.Node{}, "")
+	for _, keyCount := range []int{2, 200} {
+		lines := apitest.FormatLines(apitest.NewKeys(keyCount))
+		stripped := strings.NewReader(strings.ReplaceAll(lines, "\n", ""))
+		requireResponse(t, server.sendRequest("POST /v1/provide", stripped, curlContentType), 400, "--data-binary")
+		truncated := strings.NewReader(lines + "bafkreia")
+		requireResponse(t, server.sendRequest("POST /v1/provide", truncated, curlContentType), 400, `may be truncated"}`)
+	}
 }
 
 func TestInvalidParametersAreNamed(t *testing.T) {

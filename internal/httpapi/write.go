@@ -30,7 +30,7 @@ func (s *server) newBatchHandler(apply func(context.Context, ...multihash.Multih
 		}
 		var keys []multihash.Multihash
 		tiers := s.batchTiers
-		for key, err := range readBodyKeys(w, http.MaxBytesReader(w, r.Body, maxBatchBytes), batchIdleTimeout) {
+		for key, err := range readBodyKeys(w, r, http.MaxBytesReader(w, r.Body, maxBatchBytes), batchIdleTimeout) {
 			if err != nil {
 				return err
 			}
@@ -57,20 +57,30 @@ func (s *server) newBatchHandler(apply func(context.Context, ...multihash.Multih
 	}
 }
 
-// readBodyKeys returns the keys of a request body. Its errors have a 4xx status.
-func readBodyKeys(w http.ResponseWriter, body io.Reader, idleTimeout time.Duration) keyinput.Stream {
+// readBodyKeys returns the keys of body, which reads r.Body. Its errors have a 4xx status.
+func readBodyKeys(w http.ResponseWriter, r *http.Request, body io.Reader, idleTimeout time.Duration) keyinput.Stream {
 	return func(yield func(multihash.Multihash, error) bool) {
+		isFirstKey := true
 		for key, err := range keyinput.ReadLines(idleTimeoutReader{body, http.NewResponseController(w), idleTimeout}) {
 			if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 				err = errBatchTooLarge
+			} else if isFirstKey && isFormWithoutNewlines(r, err) {
+				err = newStatusError(http.StatusBadRequest, "%w; curl -d @FILE strips newlines, so use --data-binary @FILE", err)
 			} else if err != nil {
 				err = statusError{err, http.StatusBadRequest}
 			}
 			if !yield(key, err) {
 				return
 			}
+			isFirstKey = false
 		}
 	}
+}
+
+// isFormWithoutNewlines reports whether r has curl's default content type and lineErr is about an unterminated line.
+func isFormWithoutNewlines(r *http.Request, lineErr error) bool {
+	return r.Header.Get("Content-Type") == "application/x-www-form-urlencoded" &&
+		(errors.Is(lineErr, keyinput.ErrTruncated) || errors.Is(lineErr, keyinput.ErrLineTooLong))
 }
 
 func (s *server) handleSync(w http.ResponseWriter, r *http.Request) error {
@@ -81,7 +91,7 @@ func (s *server) handleSync(w http.ResponseWriter, r *http.Request) error {
 	savedCount := s.node.Stats().Keys
 	result, err := s.node.Sync(r.Context(), func(yield func(multihash.Multihash, error) bool) {
 		var inputCount int64
-		for key, err := range readBodyKeys(w, r.Body, syncIdleTimeout) {
+		for key, err := range readBodyKeys(w, r, r.Body, syncIdleTimeout) {
 			if !yield(key, err) || err != nil {
 				return
 			}

@@ -20,10 +20,10 @@ import (
 // maxLineLength leaves room for the longest key in base2, followed by a pin name.
 const maxLineLength = 4096
 
-var (
-	errBinaryInput = fmt.Errorf("%w: the line has a NUL byte; the input is compressed, binary, or UTF-16 without a byte order mark", keysweep.ErrInvalidKey)
-	errLineTooLong = fmt.Errorf("%w: the line has more than %d bytes, expected one key per line", keysweep.ErrInvalidKey, maxLineLength)
-)
+var errBinaryInput = fmt.Errorf("%w: the line has a NUL byte; the input is compressed, binary, or UTF-16 without a byte order mark", keysweep.ErrInvalidKey)
+
+// ErrLineTooLong is wrapped by the error for a line that is longer than any key.
+var ErrLineTooLong = fmt.Errorf("%w: the line has more than %d bytes, expected one key per line", keysweep.ErrInvalidKey, maxLineLength)
 
 // pinTypes are the values of the second column of "ipfs pin ls".
 var pinTypes = []string{"recursive", "direct", "indirect"}
@@ -69,7 +69,7 @@ func splitLine(data []byte, atEOF bool) (int, []byte, error) {
 	}
 	switch {
 	case lineFeed < 0 && len(data) > maxLineLength:
-		return 0, nil, errLineTooLong
+		return 0, nil, ErrLineTooLong
 	case lineFeed >= 0 || atEOF && len(line) > 0:
 		return len(line), line, nil
 	}
