@@ -62,6 +62,15 @@ func newInput(command *cobra.Command, args []string) (*input, error) {
 	return &input{arguments: args, stdin: command.InOrStdin(), byteCount: byteCount}, nil
 }
 
+func isPipeOrFile(stream io.Reader) bool {
+	file, isFile := stream.(*os.File)
+	if !isFile {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && (info.Mode().IsRegular() || info.Mode()&os.ModeNamedPipe != 0)
+}
+
 // readKeys returns the keys of all arguments in order. It copies the bytes that it reads to progress.
 func (in *input) readKeys(progress io.Writer) keyinput.Stream {
 	return func(yield func(multihash.Multihash, error) bool) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"os"
 	"strings"
 	"testing"
 
@@ -42,6 +43,20 @@ func TestVerifyReportsCoverage(t *testing.T) {
 	require.Zero(t, report.MinHolders)
 	require.Len(t, report.Failures, 182)
 	requireResult(t, runCommand(t, apitest.FormatLines(keys[81:93]), "verify", "-"), exitCheckFailed, "not findable: 2 more")
+}
+
+func TestVerifyWarnsAboutIgnoredStandardInput(t *testing.T) {
+	node := &apitest.Node{}
+	node.UpdateKeys(apitest.NewKeys(1), nil)
+	serveFakeNode(t, node)
+	for path, expectsWarning := range map[string]bool{writeFile(t, "cids.txt", "bafkqaaa\n"): true, os.DevNull: false} {
+		stdin, err := os.Open(path)
+		require.NoError(t, err)
+		result := runWithStreams(t.Context(), stdin, io.Discard, "verify")
+		require.NoError(t, stdin.Close())
+		requireResult(t, result, 0)
+		require.Equal(t, expectsWarning, strings.Contains(result.stderr, "standard input is ignored"), path)
+	}
 }
 
 func TestFirstLineOfStatsIsTheVerdict(t *testing.T) {

@@ -87,6 +87,10 @@ func selectKeys(command *cobra.Command, client *apiclient.Client, args []string,
 	case sampleSize < 1 || sampleSize > httpapi.MaxSampleKeys:
 		return nil, 0, newExitError(exitUsage, "--sample is %d, must be between 1 and %d", sampleSize, httpapi.MaxSampleKeys)
 	case len(args) == 0:
+		// Reading it unasked would block under ssh or a supervisor, which pass an open pipe.
+		if isPipeOrFile(command.InOrStdin()) && !command.Flags().Changed("sample") {
+			command.PrintErrln(`warning: standard input is ignored; to verify its keys, pass "-"`)
+		}
 		sample, err := client.SampleKeys(command.Context(), sampleSize)
 		if len(sample) > 0 {
 			command.PrintErrf("verifying a random sample of %s\n", formatCount(len(sample), "saved key"))
