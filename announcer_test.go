@@ -185,6 +185,9 @@ func TestValidateNamesInvalidField(t *testing.T) {
 		"AnnounceAddrs": func(c *keysweep.Config) {
 			c.AnnounceAddrs = []multiaddr.Multiaddr{multiaddr.StringCast("/ip4/0.0.0.0/tcp/4001")}
 		},
+		"/tcp/0": func(c *keysweep.Config) {
+			c.AnnounceAddrs = []multiaddr.Multiaddr{multiaddr.StringCast("/ip4/127.0.0.1/tcp/0")}
+		},
 	} {
 		config := valid
 		invalidate(&config)

@@ -3,6 +3,7 @@ package keysweep
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -96,9 +97,13 @@ func (c Config) Validate() error {
 		}
 	}
 	for _, addr := range c.AnnounceAddrs {
-		if len(addr) == 0 || manet.IsIPUnspecified(addr) {
+		if len(addr) == 0 || manet.IsIPUnspecified(addr) || slices.ContainsFunc(addr, isPortZero) {
 			return fmt.Errorf("invalid config: AnnounceAddrs entry %q is unspecified, must be an address that clients can dial", addr)
 		}
 	}
 	return nil
+}
+
+func isPortZero(component multiaddr.Component) bool {
+	return (component.Code() == multiaddr.P_TCP || component.Code() == multiaddr.P_UDP) && component.Value() == "0"
 }
