@@ -60,17 +60,6 @@ func (t *table) findClosest(position keyspace.Position) []*peerState {
 	return closest[:min(len(closest), keyspace.ReplicaCount)]
 }
 
-// findMajoritySequence returns the highest sequence up to which most of the closest live peers have acknowledged position, or 0.
-func (t *table) findMajoritySequence(position keyspace.Position) Sequence {
-	sequences := make([]Sequence, 1, keyspace.ReplicaCount+1)
-	for _, state := range t.findClosest(position) {
-		e, _ := state.ledger.findEntry(position)
-		sequences = append(sequences, e.Sequence)
-	}
-	slices.Sort(sequences)
-	return sequences[len(sequences)/2]
-}
-
 // getAssignment returns the positions whose keys state should hold if it is live.
 func (t *table) getAssignment(state *peerState) keyspace.Set {
 	if !state.assignmentValid {

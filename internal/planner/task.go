@@ -105,6 +105,8 @@ type Transfer struct {
 
 	// first puts Missing in classFirst instead of classRepair.
 	first bool
+	// partial is set if New may leave out keys that the peer lacks.
+	partial bool
 }
 
 // getNewSequence returns the UpTo that all of New share, or 0.

@@ -1,13 +1,8 @@
 package planner
 
 import (
-	"slices"
-
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
-
-// neighborSampleCount is the number of parts of an assignment whose other holders limitToNeighbors consults.
-const neighborSampleCount = 8
 
 // Admit reports that task has passed the connection limits. dialing is false if it uses an open connection.
 func (p *Planner) Admit(task *Task, dialing bool) {
@@ -86,7 +81,7 @@ func (p *Planner) chooseTransfer(task *Task, queried keyspace.Position) Transfer
 		p.setClass(task, classSweep)
 	case !transfer.Missing.IsEmpty() && (task.class == classFirst || task.class == classRepair || hasRoom(transfer.getMissingClass())):
 		if transfer.Due = (keyspace.Set{}); !hasRoom(classNewKeys) {
-			transfer.New = p.limitToNeighbors(state, transfer.New)
+			transfer.New, transfer.partial = p.limitToNeighbors(state, transfer.New), true
 		}
 		if task.class != classFirst {
 			p.setClass(task, transfer.getMissingClass())
@@ -95,25 +90,9 @@ func (p *Planner) chooseTransfer(task *Task, queried keyspace.Position) Transfer
 		p.setClass(task, classNewKeys)
 		transfer.Due, transfer.Missing = keyspace.Set{}, keyspace.Set{}
 	default:
-		return Transfer{New: p.limitToNeighbors(state, transfer.New)}
+		return Transfer{New: p.limitToNeighbors(state, transfer.New), partial: true}
 	}
 	return transfer
-}
-
-// limitToNeighbors cuts selections down to the keys that most neighbours of state
-// already hold. Those are findable, or nearly, but with no margin against churn, so they do not wait for a backlog.
-func (p *Planner) limitToNeighbors(state *peerState, selections []Selection) []Selection {
-	if len(selections) == 0 {
-		return nil
-	}
-	var limit Sequence
-	for _, prefix := range state.assignment.Cover(neighborSampleCount) {
-		limit = max(limit, p.table.findMajoritySequence(prefix.Start))
-	}
-	for index := range selections {
-		selections[index].UpTo = limit
-	}
-	return slices.DeleteFunc(selections, func(selection Selection) bool { return selection.After >= limit })
 }
 
 // Finish reports the end of task.
@@ -166,7 +145,7 @@ func (p *Planner) acknowledge(task *Task, outcome Outcome) {
 	}
 	state.addrsDigest = task.addrsDigest
 	completed := task.transfer.getClasses()
-	completed[classNewKeys] = completed[classNewKeys] && task.transfer.getNewSequence() == task.transfer.Sequence
+	completed[classNewKeys] = completed[classNewKeys] && !task.transfer.partial
 	if completed[classNewKeys] || state.lackingSince[classNewKeys] == 0 {
 		state.addedCount = task.addedCount
 	}
