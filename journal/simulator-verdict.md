@@ -60,6 +60,8 @@ its first run, because keep-alives do not cover unacknowledged data and 1,000 sh
 | The oracle's reads of busy stock servers also overlap (first 40 s only) | 2.5, 3.4, 4.5 s | 0.8, 0.9, 0.8 s |
 | Overdue churn steps also share one update (first 40 s only; no gain, not kept) | 2.7, 3.6, 4.0 s | 1.0, 1.4, 1.2 s |
 
+A whole run of the kept design had a worst lag of 3.2 s.
+
 Pacing the first load was rejected because it makes the scenario easier. Lowering the daemons' priority was rejected because
 other programs on a busy machine would then starve them.
 
