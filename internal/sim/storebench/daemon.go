@@ -81,11 +81,9 @@ func MeasureDaemon(ctx context.Context, dataDir string, options DaemonOptions) (
 	if _, result.RestartSeconds, err = run.startAndProvide(ctx); err != nil {
 		return result, err
 	}
-	if err := run.waitForDelivery(ctx); err != nil {
-		return result, err
-	}
+	deliveryErr := run.waitForDelivery(ctx)
 	result.Verdict, err = run.JudgeKeys(ctx)
-	return result, err
+	return result, errors.Join(deliveryErr, err)
 }
 
 func (r daemonRun) measureLoad(ctx context.Context, result *DaemonResult) error {
@@ -125,13 +123,17 @@ func (r daemonRun) startAndProvide(ctx context.Context) (pid int, seconds float6
 
 // waitForDelivery returns once the daemon knows every peer and has no backlog.
 func (r daemonRun) waitForDelivery(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
-	defer cancel()
+	deadline := time.Now().Add(deliveryTimeout)
 	for lastBacklog := time.Now(); time.Since(lastBacklog) < statsLag; time.Sleep(pollPeriod) {
-		if stats, err := r.GetStats(ctx); err != nil {
+		stats, err := r.GetStats(ctx)
+		if err != nil {
 			return fmt.Errorf("wait for an empty backlog: %w", err)
-		} else if stats.Network.LivePeers < r.options.Peers || stats.Backlog.Peers > 0 {
+		}
+		if stats.Network.LivePeers < r.options.Peers || stats.Backlog.Peers > 0 {
 			lastBacklog = time.Now()
+		}
+		if lastBacklog.After(deadline) {
+			return fmt.Errorf("after %v the daemon has %d of %d peers live and the backlog %+v", deliveryTimeout, stats.Network.LivePeers, r.options.Peers, stats.Backlog)
 		}
 	}
 	return nil
