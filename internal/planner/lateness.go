@@ -81,7 +81,7 @@ func (p *Planner) handleLateAnswer(task *Task) {
 func (p *Planner) handleSlowTransfer(task *Task) {
 	state, original, elapsed := task.state, task.class, p.now-task.phaseStart
 	p.timers.set(state, p.now+p.periods.minSlowTransfer)
-	if elapsed < p.getTransferTimeout(task) {
+	if elapsed < p.getTransferTimeout(task) || p.preemptIngest(task) {
 		return
 	}
 	if original != classSlow {
@@ -108,7 +108,7 @@ func (p *Planner) recordTransferSpeed(task *Task, outcome Outcome) {
 		if state.slow = elapsed >= p.getTransferTimeout(task); !state.slow {
 			updateAverage(&p.averages.transfer[getHeaviestClass(task)], elapsed)
 		}
-	} else {
+	} else if !task.preempted {
 		if state.stalledCount++; !outcome.All.IsEmpty() || !outcome.New.IsEmpty() {
 			state.stalledCount = 0
 		}

@@ -66,6 +66,7 @@ type Planner struct {
 	unadmitted int
 	// ingestTransfers bounds the running tasks of classNewKeys, and of classFirst.
 	ingestTransfers int
+	bandwidthBound  bool
 	nextClass       class
 	pausedUntil     instant
 	cancelled       []*Task
@@ -83,7 +84,7 @@ func New(config Config, now time.Time) *Planner {
 		now:             newInstant(now),
 		timers:          peerQueue{id: timerQueueID},
 		outage:          outage{active: true},
-		ingestTransfers: minIngestTransfers,
+		ingestTransfers: baseIngestTransfers,
 	}
 	for class := range p.ready {
 		p.ready[class].id = class

@@ -6,8 +6,8 @@ import "time"
 const (
 	// maxBulkTransfers bounds the transfers of whole ranges that run at once in each class, so that they share the keystore's cache.
 	maxBulkTransfers = 128
-	// minIngestTransfers is the lower bound of Planner.ingestTransfers.
-	minIngestTransfers = 32
+	// baseIngestTransfers is the initial Planner.ingestTransfers. Only the bandwidth limit lowers it further.
+	baseIngestTransfers = 32
 	// minYieldedTransfers is the share that a class keeps while it yields to repair.
 	minYieldedTransfers = 4
 )
@@ -24,9 +24,9 @@ func (p *Planner) getShare(class class) int {
 	case classSweep:
 		return p.yieldShare(class, min(share, maxBulkTransfers), maxBulkTransfers, p.config.Grace/2)
 	case classFirst:
-		return p.yieldShare(class, min(share, maxBulkTransfers, p.ingestTransfers), min(quarter, minIngestTransfers), p.config.Grace)
+		return p.yieldShare(class, min(share, maxBulkTransfers, p.ingestTransfers), min(quarter, baseIngestTransfers), p.config.Grace)
 	case classNewKeys:
-		return p.yieldShare(class, min(share, p.ingestTransfers), min(quarter, minIngestTransfers), p.config.Grace)
+		return p.yieldShare(class, min(share, p.ingestTransfers), min(quarter, baseIngestTransfers), p.config.Grace)
 	default:
 		return share
 	}
@@ -63,11 +63,30 @@ func (p *Planner) getBriefTransferLimit() time.Duration {
 // adjustIngestTransfers keeps the median transfer of new keys brief.
 // When throughput is the limit, more of them only slow each running repair.
 func (p *Planner) adjustIngestTransfers(class class, elapsed time.Duration) {
+	long := elapsed > p.getBriefTransferLimit()
 	switch {
-	case class != classNewKeys && class != classFirst:
-	case elapsed > p.getBriefTransferLimit():
-		p.ingestTransfers = max(p.ingestTransfers-1, minIngestTransfers)
+	case !class.isIngest():
+	case long && (p.bandwidthBound || p.ingestTransfers > baseIngestTransfers):
+		p.ingestTransfers = max(p.ingestTransfers-1, minYieldedTransfers)
 	case p.running[class]+1 >= p.ingestTransfers:
 		p.ingestTransfers++
 	}
+}
+
+// SetBandwidthBound reports whether transfers are waiting for the bandwidth limit.
+func (p *Planner) SetBandwidthBound(bound bool) { p.bandwidthBound = bound }
+
+// preemptIngest reports whether the late transfer of task is one of new keys that
+// the bandwidth limit slows, and not the peer. All but a few of those are cancelled, and resume in their turn.
+func (p *Planner) preemptIngest(task *Task) bool {
+	if !p.bandwidthBound || !task.class.isIngest() {
+		return false
+	}
+	p.ingestTransfers = minYieldedTransfers
+	if p.running[task.class] > minYieldedTransfers {
+		task.preempted = true
+		p.setClass(task, classSlow)
+		p.cancelTask(task)
+	}
+	return true
 }

@@ -28,6 +28,9 @@ const (
 	transferClassCount = classSweep + 1
 )
 
+// isIngest reports whether c sends keys that are not findable yet.
+func (c class) isIngest() bool { return c == classNewKeys || c == classFirst }
+
 // Task is one visit to a peer. The caller reports its progress in this order:
 //
 //  1. It looks for a saved key that matches one of Targets. If there is none and
@@ -54,6 +57,8 @@ type Task struct {
 	// outageCount is outage.endedCount when the task started.
 	outageCount int
 	cancelled   bool
+	// preempted is set if the task was cancelled through no fault of the peer.
+	preempted bool
 	// transfer is what the peer lacked at the start, and from Answer on what is being sent.
 	transfer    Transfer
 	addrsDigest uint64

@@ -122,3 +122,20 @@ func TestBacklogVisitSendsOnlyKeysThatMostHoldersHave(t *testing.T) {
 	expected := []Selection{{Positions: positions, After: m.sequence - 1, UpTo: m.sequence}}
 	require.Equal(t, expected, m.planner.limitToNeighbors(holders[0], m.planner.planTransfer(holders[0]).New))
 }
+
+func TestBandwidthLimitLeavesFewLongTransfersOfNewKeys(t *testing.T) {
+	m := startAnnouncedModel(t)
+	m.provideKeys(1000)
+	var running []*Task
+	for tasks := m.planner.Poll().Start; len(tasks) > 0; tasks = m.planner.Poll().Start {
+		for _, task := range tasks {
+			m.planner.Admit(task, true)
+			m.planner.Answer(task, Reply{})
+		}
+		running = append(running, tasks...)
+	}
+	m.planner.SetBandwidthBound(true)
+	m.advanceTo(m.now.Add(20 * time.Minute))
+	require.Len(t, m.planner.Poll().Cancel, len(running)-minYieldedTransfers)
+	require.False(t, slices.ContainsFunc(running, func(task *Task) bool { return task.state.slow }))
+}
