@@ -11,8 +11,8 @@ const (
 	majorityCount = keyspace.ReplicaCount/2 + 1
 	// minNeighborCount is the number of peers around a peer that include the other holders of its keys.
 	minNeighborCount = 3 * keyspace.ReplicaCount
-	// sequenceSampleCount is the number of positions per selection from which limitToNeighbors takes its sequence.
-	sequenceSampleCount = 4
+	// sequenceSampleCount bounds the positions that sampleMajoritySequence consults.
+	sequenceSampleCount = 8
 )
 
 // limitToNeighbors cuts selections down to the keys that most of their other
@@ -20,12 +20,8 @@ const (
 func (p *Planner) limitToNeighbors(state *peerState, selections []Selection) []Selection {
 	var limit Sequence
 	for index, selection := range selections {
-		positions := p.table.findMajorityPositions(state, selection)
-		selections[index].Positions = positions
-		for _, prefix := range positions.Cover(sequenceSampleCount) {
-			position, _ := positions.FindNext(prefix.Start)
-			limit = max(limit, p.table.findMajoritySequence(position))
-		}
+		selections[index].Positions = p.table.findMajorityPositions(state, selection)
+		limit = max(limit, p.table.sampleMajoritySequence(selections[index].Positions))
 	}
 	for index := range selections {
 		selections[index].UpTo = limit
@@ -49,6 +45,15 @@ func (t *table) findMajorityPositions(state *peerState, selection Selection) key
 		}
 	}
 	return heldBy[majorityCount-1]
+}
+
+// sampleMajoritySequence returns the highest findMajoritySequence of a few of positions.
+func (t *table) sampleMajoritySequence(positions keyspace.Set) (sequence Sequence) {
+	for _, prefix := range positions.Cover(sequenceSampleCount) {
+		position, _ := positions.FindNext(prefix.Start)
+		sequence = max(sequence, t.findMajoritySequence(position))
+	}
+	return sequence
 }
 
 // findMajoritySequence returns the highest sequence up to which most of the closest live peers have acknowledged position, or 0.

@@ -82,6 +82,10 @@ func (p *Planner) chooseTransfer(task *Task, queried keyspace.Position) Transfer
 	case !transfer.Missing.IsEmpty() && (task.class == classFirst || task.class == classRepair || hasRoom(transfer.getMissingClass())):
 		if transfer.Due = (keyspace.Set{}); !hasRoom(classNewKeys) {
 			transfer.New, transfer.partial = p.limitToNeighbors(state, transfer.New), true
+			if !transfer.first && task.class != classFirst {
+				// A repair restores the keys that are findable. The rest of the backlog waits for its turn.
+				transfer.Sequence = p.table.sampleMajoritySequence(transfer.Missing)
+			}
 		}
 		if task.class != classFirst {
 			p.setClass(task, transfer.getMissingClass())
