@@ -33,6 +33,17 @@ A profile of 6 million keys to 300 lightweight peers:
   of the CPU, and would need the transfers of one region to advance together. That was not built: a 1 Gbit/s link is full at a
   fifth of the present rate.
 
+## Against the baseline
+
+10 million preloaded keys to 1,000 lightweight peers, the two commits in turn:
+
+| Commit | Million records/s | CPU, s |
+|---|---|---|
+| f27d225, the baseline with the benchmark | 7.1, 9.0, 7.4 | 62.0, 49.2, 56.9 |
+| 1acb85e | 10.1, 11.5, 9.4 | 47.6, 40.5, 46.6 |
+
+The send path is the same in both, so the gain lies in the keystore and planner changes between them. They were not timed one by one.
+
 ## Upstream
 
 The first comparison showed keysweep 7.2 times faster on 49 times less CPU (41 s and 12 CPU-s against 297 s and 584 CPU-s). It was
@@ -50,3 +61,5 @@ The target of 4 times faster is missed on 8 cores. The 500 servers need 240 to 2
 Their profile has 78% in the DHT's stream handler, of which 6 points are the simulator's store. The way of sending does not change
 their cost: with 500,000 keys they used 141 CPU-s by default, 138 with a cap of 64, and 155 with one window in flight (one run
 each). The only lever left is the spare replica, which is worth 5% and which P2 needs.
+
+With 14 cores for the servers, one run took 33.5 s against 151.1 s, which is 4.5 times faster on 25 times less CPU.
