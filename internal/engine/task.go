@@ -92,8 +92,13 @@ func (e *Engine) sendTransfer(ctx context.Context, session transport.Session, tr
 	if !renew {
 		all = all.Union(transfer.Due)
 	}
-	allKeys := e.newKeySource([]planner.Selection{{Positions: all, UpTo: transfer.Sequence}}, keyspace.Set{})
+	allKeys := e.newKeySource([]planner.Selection{{Positions: transfer.Missing, UpTo: transfer.Sequence}}, keyspace.Set{})
 	if outcome.All, err = allKeys.announce(ctx, session); err != nil {
+		return outcome, err
+	}
+	dueKeys := e.newKeySource([]planner.Selection{{Positions: all, UpTo: transfer.Sequence}}, transfer.Missing)
+	renewed, err := dueKeys.announce(ctx, session)
+	if outcome.All = outcome.All.Union(renewed); err != nil {
 		return outcome, err
 	}
 	newKeys := e.newKeySource(transfer.New, all)
