@@ -7,4 +7,4 @@ traffic:
   - {name: archive, keys: 67_000_000, batch_sizes: [50_000]}
 expect:
   simulator_lag_graces: {max: 0.25}
-  snapshot_gap_graces: {max: 1}
+  snapshot_gap_graces: {max: 0.35}

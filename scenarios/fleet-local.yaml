@@ -13,4 +13,4 @@ events:
   - {at: 12h, action: kill, duration: 5m}
 expect:
   simulator_lag_graces: {max: 0.25}
-  snapshot_gap_graces: {max: 1}
+  snapshot_gap_graces: {max: 0.47}

@@ -21,4 +21,4 @@ events:
 expect:
   saved_keys: {min: 300_000_000}
   simulator_lag_graces: {max: 0.25}
-  snapshot_gap_graces: {max: 1}
+  snapshot_gap_graces: {max: 0.35}

@@ -86,22 +86,21 @@ func (e *Engine) chooseQueryKey(task *planner.Task) (key []byte, audit bool, err
 }
 
 // sendTransfer sends transfer and returns what was acknowledged, also after an error.
+// Missing records go before renewals, because a slow peer may not reach the end.
 func (e *Engine) sendTransfer(ctx context.Context, session transport.Session, transfer planner.Transfer) (outcome planner.Outcome, err error) {
 	renew := !transfer.Due.IsEmpty() && session.CanRenew()
-	all := transfer.Missing
+	parts := []keyspace.Set{transfer.Missing}
 	if !renew {
-		all = all.Union(transfer.Due)
+		parts = append(parts, transfer.Due)
 	}
-	allKeys := e.newKeySource([]planner.Selection{{Positions: transfer.Missing, UpTo: transfer.Sequence}}, keyspace.Set{})
-	if outcome.All, err = allKeys.announce(ctx, session); err != nil {
-		return outcome, err
+	for _, positions := range parts {
+		keys := e.newKeySource([]planner.Selection{{Positions: positions, UpTo: transfer.Sequence}}, outcome.All)
+		acknowledged, err := keys.announce(ctx, session)
+		if outcome.All = outcome.All.Union(acknowledged); err != nil {
+			return outcome, err
+		}
 	}
-	dueKeys := e.newKeySource([]planner.Selection{{Positions: all, UpTo: transfer.Sequence}}, transfer.Missing)
-	renewed, err := dueKeys.announce(ctx, session)
-	if outcome.All = outcome.All.Union(renewed); err != nil {
-		return outcome, err
-	}
-	newKeys := e.newKeySource(transfer.New, all)
+	newKeys := e.newKeySource(transfer.New, outcome.All)
 	if !renew {
 		outcome.New, err = newKeys.announce(ctx, session)
 		return outcome, err

@@ -7,3 +7,5 @@ nodes: {dial_timeout: 1s, rpc_timeout: 1s}
 oracle: {sample_keys: 1000, snapshots_per_interval: 50}
 traffic:
   - {name: archive, keys: 5000}
+expect:
+  snapshot_gap_graces: {max: 0.72}

@@ -13,4 +13,4 @@ traffic:
   - {name: archive, keys: 300_000}
 expect:
   simulator_lag_graces: {max: 0.5}
-  snapshot_gap_graces: {max: 1}
+  snapshot_gap_graces: {max: 0.6}
