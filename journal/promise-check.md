@@ -70,3 +70,74 @@ timers were at most 41 ms late.
 Two failures led to corrections of the harness, with the limits unchanged. It subtracted a listener that it had not counted,
 and so reported a peak of 0 connections. Its slow peers slept once per record, so their rate fell with the machine's load; they
 now follow a deadline. One virtual scenario passed at 1,000 peers and was then cut to 400 for its run time.
+
+## The repeat after the last fixes
+
+A second model, which had written no part of the product, reviewed the changes from 353361d to e99d404 and ran the harness
+again after each fix. The socket scenarios that depend on timing ran on an otherwise idle machine with 8 cores; in the last run
+their timers were at most 65 ms late. That model drafted parts of the fixes of findings 11 and 12, so its check of those is
+less independent. All figures are measured.
+
+| Commit | Of the 76 scenarios above | Failure |
+|---|---|---|
+| 006dd40 | 76 passed | |
+| 4987e66 | 75 passed | Finding 12 |
+| 9aef33f | 74 passed | Findings 12 and 13 |
+| ece10bf | 76 passed | Finding 13 is intermittent and not fixed |
+| e99d404, a refactoring | The 38 virtual and 3 socket scenarios were run, and passed | |
+
+At ece10bf, P1 held over 26 SIGKILLs and 6,400 acknowledged calls, and P3 over 536,814 records. The added scenarios gave:
+
+| Test | Result at ece10bf |
+|---|---|
+| Dial rate: TCP accepts at 300 peers in any second, also after SIGSTOP | Peaks of 5, 47 and 186 at limits of 5, 50 and 200 |
+| 30 `keysweep peer` processes, read by `GET_PROVIDERS`; SIGKILL of 24, 16 of which lose their records, then of the announcer | 20 holders for each of 100 sampled keys, in 7 snapshots. No record of 100 removed keys after interval + grace |
+| The ledger after 10 h of backlog with 4 restarts, at 2, 16 and 480 sessions | All 20,200 keys on 20 of 20 peers |
+| P2 for old keys under churn, with calls of 200 keys up to the capacity | Held in 12 runs, with at least 16 holders |
+| The same with one call of 15,000 keys | Held in 8 of 9 runs: finding 11 |
+
+### Finding 11: one large call makes old keys unfindable (partly fixed)
+
+Admission does not count a call's own keys in the backlog, so it accepted one that needed 5.4 h of the bandwidth limit. Each
+repair then carried the new keys too, and shared the bandwidth with 32 transfers of them. The scenario runs in virtual time, with
+200 peers, 5% hourly churn and 400 snapshots of 1,000 old keys over 13 h. Calls that needed 0.9 h and 1.8 h passed in 6 of 6 runs.
+
+| Variant, at 480 sessions | Failed runs | Worst unfindable samples of 400,000 | Fewest holders |
+|---|---|---|---|
+| 353361d | 3 of 3 | 57,178 | 8 |
+| ac6f535, the base of the next six | 3 of 3 | 12,475 | 9 |
+| Slow transfers yield to repair (the first guess) | 3 of 3 | 30,094 | 7 |
+| A: no transfer counts as slow | 3 of 3 | 6,127 | 12 |
+| B: a floor of 4 transfers of new keys | 4 of 6 | 1,121 | 13 |
+| C: a repair omits the keys that most holders lack | 1 of 3 | 1,380 | 14 |
+| A and B | 0 of 3 | 0 | 16 |
+| B and C | 0 of 3 | 0 | 16 |
+| The fix (36f2d1b, 9aef33f) | 0 of 9 | 0 | 15 |
+| The fix, at 2 sessions | 3 of 6 | 135 | 14 |
+| The fix, with a transport that reports no bandwidth waiters | 2 of 3 | 3,095 | 11 |
+
+The fix reads `Usage.BandwidthWaiters`, so the harness's transport now reports it, as the product's does. The last row is the
+unchanged transport, and models a saturated link without `--max-bandwidth`. The last two rows remain limits of P2.
+
+### Finding 12: renewals delay missing records on slow peers (fixed)
+
+With a third of the peers slow and constant removes, each slot cancelled their transfers. These sent missing and due records
+together in keyspace order, so keys stayed unfindable for up to 31 h, with as few as 11 holders. The scenario failed in 4 of 14
+runs at 9aef33f; the first check's three runs had passed. With missing records first (ece10bf), 12 of 12 runs passed, and the
+last unfindable snapshot was at 16 h.
+
+### Finding 13: recovery from a mass return can exceed the grace (open)
+
+With 2 keys, after 60% of 60 peers returned empty, a key had 6 holders one grace later and was findable at 1.13 graces. This
+happened in 1 of 4 socket runs. In virtual time none of 1,156 runs failed, but the slowest was still unfindable at 0.87 graces.
+The retry budget is the probable cause: 24 of 60 runs needed over an eighth of the grace, and none of 60 did with 5 retry tokens
+per dial instead of 0.18. That setting would remove the bound on the share of retries.
+
+### Reviews
+
+- b74aaed loosened a limit of the simulator: the allowed gap between snapshots grew from the snapshot period plus the lag limit,
+  0.35 to 0.72 graces, to 1. The limits of e99d404 are as strict as the original ones.
+- Not reproduced: a transfer of new keys that turns out to hold no record still marks the node's changed addresses as delivered
+  to that peer. The next record corrects this, at the latest in the next slot.
+
+Still not tested by this harness: power loss, QUIC, clock steps, `FindPeer` and the Kubo plugin.
