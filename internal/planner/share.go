@@ -15,7 +15,7 @@ const (
 // getShare returns how many tasks of a class may run at once.
 func (p *Planner) getShare(class class) int {
 	quarter := max(1, p.config.MaxTasks/4)
-	share := 3 * quarter
+	share := max(1, p.config.MaxTasks-quarter)
 	switch class {
 	case classSlow, classRetry:
 		return quarter

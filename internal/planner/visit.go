@@ -23,6 +23,8 @@ func (p *Planner) Answer(task *Task, reply Reply) Transfer {
 	}
 	task.phase, task.phaseStart = phaseTransfer, p.now
 	p.endOutage()
+	// Only failures use up the retry budget, so that it does not hold back the rest of a returning group.
+	p.addRetryTokens(task.retryCost)
 	p.learnPeers(state, reply.Closer)
 	p.learnPeers(state, reply.Adjacent)
 	p.observeDensity(state, reply)
