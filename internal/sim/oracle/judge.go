@@ -36,7 +36,7 @@ type Query struct {
 	Key       []byte
 }
 
-// Judge measures the coverage of the saved keys. readRecords answers the queries in order.
+// Judge measures the coverage of the saved keys. readRecords answers the queries in order, and may call AddCall.
 func (o *Oracle) Judge(now time.Time, network *Network, readRecords func([]Query) ([]bool, error)) (coverage Coverage, err error) {
 	var savedKeys []*trackedKey
 	queries := make([]Query, 0, ReplicaCount*len(o.keys))
@@ -56,6 +56,9 @@ func (o *Oracle) Judge(now time.Time, network *Network, readRecords func([]Query
 	closestCount := min(ReplicaCount, len(network.storing))
 	var holders []delivery
 	for keyIndex, key := range savedKeys {
+		if key.state.Status != history.Saved {
+			continue
+		}
 		holders = holders[:0]
 		for index := keyIndex * closestCount; index < (keyIndex+1)*closestCount; index++ {
 			if peerIndex := queries[index].PeerIndex; held[index] {

@@ -130,3 +130,15 @@ func TestPeersThatNeverStoreAreLeftOut(t *testing.T) {
 	require.Equal(t, 1, coverage.UnadjustedPossible)
 	require.Zero(t, coverage.UnadjustedFindable)
 }
+
+func TestKeyRemovedDuringSnapshotIsNotJudged(t *testing.T) {
+	for operation, expectedNotFindable := range map[history.Operation]int{history.Remove: 0, history.Provide: 1} {
+		oracle := newOracle()
+		coverage, err := oracle.Judge(toTime(25), NewNetwork(newPeers(50, testKey)), func(queries []Query) ([]bool, error) {
+			addCall(oracle, operation, 25)
+			return make([]bool, len(queries)), nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, expectedNotFindable, coverage.NotFindable)
+	}
+}

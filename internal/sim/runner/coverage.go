@@ -29,7 +29,12 @@ func (c *coordinator) judgeCoverage(ctx context.Context, point *report.Point) er
 			network = oracle.NewNetwork(ListLivePeers(members, unreachableHosts))
 		}
 		point.Nodes[n.config.Index].Coverage, err = n.oracle.Judge(now, network, func(queries []oracle.Query) ([]bool, error) {
-			return ReadRecords(ctx, c.swarm, n.endpoint.PeerID, queries)
+			held, err := ReadRecords(ctx, c.swarm, n.endpoint.PeerID, queries)
+			if err != nil {
+				return nil, err
+			}
+			// A batch peer deletes a removed key, so the oracle must know the removes that overlapped the read.
+			return held, n.collectCalls(ctx)
 		})
 		return err
 	})
