@@ -13,6 +13,8 @@ const (
 	repairRecordsPerTurnover = 25
 	// maxUtilization is the share of MaxBandwidth that sweep and repair may take. The rest absorbs bursts.
 	maxUtilization = 0.8
+	// maxIngestUtilization is the share that they may take together with new keys. It is below 1 so that a backlog drains.
+	maxIngestUtilization = 0.85
 	// probeSize is the bytes of a query with its protocol negotiation.
 	probeSize = 100
 )
@@ -110,7 +112,7 @@ func (a *admission) release(keyCount int) {
 }
 
 func (a *admission) checkBandwidth(keyCount int64, d demand) error {
-	spareBandwidth := max(a.computeRecordBandwidth(d)-float64(d.keyCount)*a.computeKeyBandwidth(d), 0)
+	spareBandwidth := max(maxIngestUtilization*a.computeRecordBandwidth(d)-float64(d.keyCount)*a.computeKeyBandwidth(d), 0)
 	spareKeyRate := spareBandwidth / float64(planner.HolderCount*d.recordSize)
 	if !d.measuredAt.Before(a.updatedAt) {
 		growth := float64(max(0, d.keyCount-a.keyCount))
