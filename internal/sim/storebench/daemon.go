@@ -35,6 +35,8 @@ type DaemonOptions struct {
 	Peers int
 	// Cores is how many cores the daemon is pinned to. 0 pins nothing.
 	Cores int
+	// RewindShare is the fraction of the keyspace, 0 to 1, behind the sweep cursor that is due when the load starts.
+	RewindShare float64
 }
 
 // DaemonResult describes a daemon from its start until the end of the load.
@@ -59,21 +61,35 @@ type daemonRun struct {
 	options DaemonOptions
 }
 
-// MeasureDaemon runs a load over HTTP on a daemon with default settings that
-// sweeps the keys of dataDir to lightweight peers. With an error it returns the figures so far.
-func MeasureDaemon(ctx context.Context, dataDir string, options DaemonOptions) (result DaemonResult, err error) {
+// newDaemonRun starts the peers and prepares the ledger of dataDir. The caller closes the result.
+func newDaemonRun(ctx context.Context, dataDir string, options DaemonOptions) (daemonRun, error) {
+	if !(options.RewindShare >= 0 && options.RewindShare <= 1) {
+		return daemonRun{}, fmt.Errorf("rewind share is %v, must be 0 to 1", options.RewindShare)
+	}
 	testbed, err := bench.NewTestbed(ctx, swarm.Config{
 		Population: swarm.Population{Peers: options.Peers, Kind: swarm.KindLightweight}, Seed: rand.Uint64(), Compression: 1,
 		RecordTTL: keysweep.DefaultConfig().RecordTTL, SampleRate: min(sampleSize/float64(max(1, options.Keys)), 1), ExpectedKeys: options.Keys,
+		// The peers lack the saved keys. If some passed an audit, the daemon would replace those that fail.
+		HidesRecords: true,
 	}, options.Cores)
+	if err != nil {
+		return daemonRun{}, err
+	}
+	run := daemonRun{testbed, dataDir, options}
+	if err := run.installLedger(ctx); err != nil {
+		return daemonRun{}, errors.Join(fmt.Errorf("prepare ledger: %w", err), run.Close())
+	}
+	return run, nil
+}
+
+// MeasureDaemon runs a load over HTTP on a daemon with default settings that
+// sweeps the keys of dataDir to lightweight peers. With an error it returns the figures so far.
+func MeasureDaemon(ctx context.Context, dataDir string, options DaemonOptions) (result DaemonResult, err error) {
+	run, err := newDaemonRun(ctx, dataDir, options)
 	if err != nil {
 		return result, err
 	}
-	defer func() { err = errors.Join(err, testbed.Close()) }()
-	run := daemonRun{testbed, dataDir, options}
-	if err := run.installFreshLedger(ctx); err != nil {
-		return result, fmt.Errorf("prepare ledger: %w", err)
-	}
+	defer func() { err = errors.Join(err, run.Close()) }()
 	if err := run.measureLoad(ctx, &result); err != nil {
 		return result, err
 	}
@@ -139,17 +155,17 @@ func (r daemonRun) waitForDelivery(ctx context.Context) error {
 	return nil
 }
 
-// installFreshLedger makes the daemon sweep at its steady pace instead of
-// announcing every key at once. It lets a small store with as many commits be
-// announced, and gives that store's identity and ledger to r.dataDir.
-func (r daemonRun) installFreshLedger(ctx context.Context) error {
-	var commitCount int64
+// installLedger makes the daemon sweep at its steady pace instead of
+// announcing every key at once. It lets a small store be announced,
+// and gives that store's identity and ledger to r.dataDir.
+func (r daemonRun) installLedger(ctx context.Context) error {
+	var sequence planner.Sequence
 	ledger := map[string][]byte{}
 	err := useStore(r.dataDir, func(store *keystore.Store) error {
-		commitCount = int64(store.TakeChanges().Sequence)
+		sequence = planner.Sequence(store.TakeChanges().Sequence)
 		return store.ReadState(func(name string, _ []byte) error { ledger[name] = nil; return nil })
 	})
-	if err != nil || commitCount == 0 {
+	if err != nil || sequence == 0 {
 		return err
 	}
 	donor, err := os.MkdirTemp(r.dataDir, "ledger-")
@@ -157,45 +173,54 @@ func (r daemonRun) installFreshLedger(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(donor)
-	if err := r.announceCommits(ctx, donor, commitCount); err != nil {
+	stats, err := r.announceToAllPeers(ctx, donor)
+	if err != nil {
 		return err
 	}
 	err = useStore(donor, func(store *keystore.Store) error {
 		return store.ReadState(func(name string, value []byte) (err error) {
-			ledger[name], err = suppressResend(value)
+			ledger[name], err = adoptEntry(value, sequence)
 			return err
 		})
 	})
 	if err := errors.Join(err, os.Rename(filepath.Join(donor, "identity"), filepath.Join(r.dataDir, "identity"))); err != nil {
 		return err
 	}
-	return useStore(r.dataDir, func(store *keystore.Store) error { return store.WriteState(ledger) })
+	return useStore(r.dataDir, func(store *keystore.Store) error {
+		return errors.Join(store.WriteState(ledger), rewindSweep(store, stats.Sweep.Position, r.options.RewindShare))
+	})
 }
 
-// suppressResend returns a ledger entry whose peer has had its one resend of the
-// interval. Otherwise an audit would find that the peer lacks the older keys.
-func suppressResend(entry []byte) ([]byte, error) {
+// adoptEntry returns a ledger entry whose peer has acknowledged the commit sequence and has had
+// its one resend of the interval. Otherwise an audit would make the daemon send it the older keys.
+func adoptEntry(entry []byte, sequence planner.Sequence) ([]byte, error) {
 	var record planner.PeerRecord
 	if err := json.Unmarshal(entry, &record); err != nil || record.Peer.ID == "" {
 		return entry, err
 	}
 	record.LastResend = math.MaxInt64
+	for index := range record.Ledger {
+		record.Ledger[index].Sequence = sequence
+	}
 	return json.Marshal(record)
 }
 
-// announceCommits runs a daemon in the empty dataDir until it has announced commitCount commits with keys for every peer.
-func (r daemonRun) announceCommits(ctx context.Context, dataDir string, commitCount int64) error {
+// announceToAllPeers runs a daemon in the empty dataDir until it has announced keys to every peer, and returns its stats.
+func (r daemonRun) announceToAllPeers(ctx context.Context, dataDir string) (stats keysweep.Stats, err error) {
 	if err := claimDirectory(dataDir); err != nil {
-		return err
+		return stats, err
 	}
 	if _, err := r.StartDaemon(ctx, dataDir); err != nil {
-		return err
+		return stats, err
 	}
 	defer r.StopDaemon(syscall.SIGTERM)
-	batchSize := 1 + 200*int64(r.options.Peers)/commitCount
-	if _, err := (Load{Keys: commitCount * batchSize, BatchSize: batchSize, Callers: 1}).run(ctx, drawNewIndex, r.provideKeys); err != nil {
-		return err
+	const keysPerPeer = 200
+	if _, err := (Load{Keys: keysPerPeer * int64(r.options.Peers), BatchSize: 1000, Callers: 1}).run(ctx, drawNewIndex, r.provideKeys); err != nil {
+		return stats, err
 	}
 	r.ClearSample()
-	return r.waitForDelivery(ctx)
+	if err := r.waitForDelivery(ctx); err != nil {
+		return stats, err
+	}
+	return r.GetStats(ctx)
 }

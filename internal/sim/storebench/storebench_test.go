@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,6 +46,24 @@ func TestDaemonDeliversNewKeysWithoutResendingTheStore(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, bench.Verdict{SampledKeys: 102}, result.Verdict)
 	require.Less(t, result.Records, int64(peerCount*savedKeyCount/2))
+}
+
+func TestRewindMakesDaemonRenewSavedKeys(t *testing.T) {
+	const peerCount, savedKeyCount = 5, 10_000
+	dataDir := t.TempDir()
+	_, err := Build(t.Context(), dataDir, savedKeyCount, 0)
+	require.NoError(t, err)
+	run, err := newDaemonRun(t.Context(), dataDir, DaemonOptions{Peers: peerCount, RewindShare: 1.0 / 128})
+	require.NoError(t, err)
+	defer run.Close()
+	earlierCount, err := run.CountRecords(t.Context())
+	require.NoError(t, err)
+	_, _, err = run.startAndProvide(t.Context())
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		recordCount, err := run.CountRecords(t.Context())
+		return err == nil && recordCount-earlierCount > peerCount*savedKeyCount/128/3
+	}, time.Minute, pollPeriod)
 }
 
 func TestForeignDirectoryIsRefused(t *testing.T) {

@@ -30,6 +30,8 @@ type Config struct {
 	SampleRate float64
 	// ExpectedKeys is the key count of all nodes. It sizes the filters, which grow if it is too low.
 	ExpectedKeys int64
+	// HidesRecords makes lightweight peers on sockets omit all providers from their GET_PROVIDERS replies.
+	HidesRecords bool
 	// LogReceipts fills Observation.Receipts.
 	LogReceipts bool
 	// ClockTolerance bounds the clock offset plus the one-way latency between machines. It is 0 on one machine.

@@ -192,6 +192,9 @@ func (s *lightweightStream) answerQuery(request *pb.Message) error {
 		if err != nil {
 			return err
 		}
+		if s.endpoint.shard.config.HidesRecords {
+			providers = nil
+		}
 		for index, provider := range providers {
 			if len(provider.Addrs) == 0 {
 				providers[index].Addrs = s.peers.Addrs(provider.ID)
