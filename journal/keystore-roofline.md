@@ -22,6 +22,8 @@ Packing many keys into one row would bring compaction and scans near their limit
 
 ## Provide p99
 
+The explanation below was a wrong guess: these runs renewed no slot. See [provide-latency.md](provide-latency.md).
+
 The target is 25 ms at 40,000 keys/s during a sweep. Measured: 23 ms at 9 million keys, 243 ms at 90 million and 7.4 s at
 900 million, where the median is 7.8 ms.
 
