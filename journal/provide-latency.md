@@ -81,6 +81,10 @@ omit the first 4 s, and every sampled key reached its 20 closest peers.
 The last row is `keysweep-sim bench --announcers keysweep --kind lightweight --peers 500 --keys 4000000 --preload --cores 2`.
 The change halves the longest call, but its p99 is within the noise and it costs 46% of the peak delivery rate. It was rejected.
 
+The final harness makes the current slot and the 1/128 of the keyspace before it due at the start, which is more than a steady
+sweep sends at once. One run of 60 s at 118 million keys had a p50 of 17 ms and a p99 of 1,453 ms. It delivered 68 million
+records with 1.6 cores, and all 19,688 sampled keys reached their 20 closest peers.
+
 ## Not tried
 
 - Limiting transfers only while provides are arriving, which would keep the peak delivery rate.
