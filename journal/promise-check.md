@@ -126,7 +126,7 @@ together in keyspace order, so keys stayed unfindable for up to 31 h, with as fe
 runs at 9aef33f; the first check's three runs had passed. With missing records first (ece10bf), 12 of 12 runs passed, and the
 last unfindable snapshot was at 16 h.
 
-### Finding 13: recovery from a mass return can exceed the grace (open)
+### Finding 13: recovery from a mass return can exceed the grace (fixed in 0d3fc0e)
 
 With 2 keys, after 60% of 60 peers returned empty, a key had 6 holders one grace later and was findable at 1.13 graces. This
 happened in 1 of 4 socket runs. In virtual time none of 1,156 runs failed, but the slowest was still unfindable at 0.87 graces.
@@ -139,5 +139,60 @@ per dial instead of 0.18. That setting would remove the bound on the share of re
   0.35 to 0.72 graces, to 1. The limits of e99d404 are as strict as the original ones.
 - Not reproduced: a transfer of new keys that turns out to hold no record still marks the node's changed addresses as delivered
   to that peer. The next record corrects this, at the latest in the next slot.
+
+## The check of b5a8a40
+
+A third model, which wrote no part of the product, ran the unchanged harness. All figures are measured.
+
+**All 80 scenarios passed in their one run**: the 76 above, the three for the dial rate and the one with batch peers. The 42
+socket scenarios ran 14 at a time on 8 cores, and the last four shared them with 12 repeats for finding 13. Timers were at most
+85 ms late, except in the SIGKILL test at 1.4 million keys (534 ms). P1 held over 26 SIGKILLs and 9,996 acknowledged calls, and
+P3 over 515,617 records. The burst scenarios of finding 11 are not among the 80.
+
+### Finding 13 is fixed
+
+0d3fc0e refunds the cost of a successful retry. Snapshots are an eighth of the grace apart, starting when the peers return. The
+table counts runs by their last snapshot with an unfindable key. No run failed.
+
+| Commit | Runs | At the return | 1/8 grace | 2/8 grace |
+|---|---|---|---|---|
+| d14d499, before the fix, virtual time | 60 | 29 | 28 | 3 |
+| b5a8a40, virtual time | 600 | 600 | 0 | 0 |
+| b5a8a40, sockets | 13 | 8 | 5 | 0 |
+
+### Finding 11 is not fixed at 2 sessions
+
+0d3fc0e also limits each class to one of two sessions. The failure rate, 2 of 9 runs, is not distinguishable from the earlier
+3 of 6, and the worst run is worse. The cause was not isolated. This remains a limit of P2.
+
+| Calls | Sessions | Failed runs | Unfindable samples of 400,000 | Fewest holders |
+|---|---|---|---|---|
+| One of 15,000 keys | 2 | 2 of 9 | 680 and 134 | 12 |
+| One of 15,000 keys | 16 and 480 | 0 of 6 | 0 | 15 |
+| 200 keys each, up to the capacity | 2 | 0 of 3 | 0 | 18 |
+
+### The oracle change in 11633ce is correct
+
+With half batch peers, `ci/crashes` reported one key with 11 holders in one snapshot, while the other 1,723 due keys had 20. The
+oracle collected the calls and then read the stores. It therefore required P2 of a key that was removed in between, and that batch
+peers had correctly deleted. It now collects the calls again after the read.
+
+An instrumented copy applied both rules to the same snapshots of `ci/crashes`, in one run per row. The counts are samples of due
+keys below 15 holders, and include the snapshots in which a restart suspends P2.
+
+| Injected condition | Batch peers | Old rule | New rule |
+|---|---|---|---|
+| The read of the stores starts 700 ms late | Half | 13, all removed; 7 with 11 holders | 0 |
+| The same | None | 0 | 0 |
+| 6 of 20 records are hidden for a sixteenth of the due keys | Half | 7,987 | 7,927, and P2 fails |
+| Calls reach the oracle 700 ms after they return | Half | 18 | 1 |
+
+- The new rule is as strict for every key that stays saved: the quorum, the deadlines and the limits are unchanged. Of the 60
+  samples that it omits in the third row, 56 were removed, 3 were removed and provided again, and 1 had become uncertain.
+- The original report names no key, so its cause is inferred from this reproduction and not proven.
+- A false failure remains possible. `ReadCalls` returns only finished calls, so the oracle misses a remove that has committed and
+  not yet returned. The last row models this; its one sample was not traced to a call. This race cannot hide a violation.
+- A passing rerun of `ci/crashes` is weak evidence here. Its kills suspend P2 from 3 h to 44 h, so the original run judged due
+  keys concurrently with removes in only two snapshots.
 
 Still not tested by this harness: power loss, QUIC, clock steps, `FindPeer` and the Kubo plugin.
