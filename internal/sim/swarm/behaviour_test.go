@@ -136,10 +136,10 @@ func TestPeerLosesRecordsAndStoresThemAgain(t *testing.T) {
 
 func TestRecordRateSlowsATransfer(t *testing.T) {
 	for _, resetsStreams := range []bool{false, true} {
-		runOnEachBackend(t, withClass(swarm.Class{RecordRate: keyCount * 0.8, ResetsStreams: resetsStreams}), func(t *testing.T, f *fixture) {
+		runOnEachBackend(t, withClass(swarm.Class{RecordRate: keyCount * 0.5, ResetsStreams: resetsStreams}), func(t *testing.T, f *fixture) {
 			startedAt := time.Now()
 			require.NoError(t, f.announceKeys(t.Context()))
-			require.Greater(t, time.Since(startedAt), 240*time.Millisecond)
+			require.Greater(t, time.Since(startedAt), 990*time.Millisecond)
 			require.Equal(t, keyCount, f.countRecords())
 			require.Equal(t, resetsStreams && f.population.BatchShare == 0, f.observeTraffic().Nodes[f.node].Streams > 1)
 		})
