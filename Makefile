@@ -7,7 +7,7 @@ test:
 	go test ./...
 
 # Runs each small real-socket scenario with none, half and all of the peers speaking the batch protocol.
-# Each of the three needs 2 idle cores.
+# Each of the three takes 16 minutes and needs 2 idle cores.
 test-scenarios: test-scenarios-0 test-scenarios-0.5 test-scenarios-1
 
 test-scenarios-%: build
