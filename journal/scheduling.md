@@ -38,6 +38,24 @@ The runs differ in more than the step, so the rows do not give each step's own g
 5. In `capacity` a peer holds 1.4 million records, and a newcomer's transfer shared two cores with a region's sweep and the
    bulk load. At `baseline`, 3 of 4,543 keys had 14 holders for 24 minutes.
 
+Two more steps came after that fleet run. They were tried on a load at the edge of capacity: 8 million keys, 5,000 stock peers, 90x
+and one 8-core machine, where upkeep alone needs 445,000 records/s and the three machines delivered about 340,000 to 530,000.
+
+| Commit | Change | Failed checks on the three machines |
+|---|---|---|
+| `066ce46` | Find exactly the positions that most holders have, instead of sampling them | 345, 415, 0 |
+| `9aef33f` | A repair leaves out the backlog of new keys | 589, 0, 0 |
+
+The machine that still fails delivered less than upkeep needs, and the node did not refuse the keys: without `--max-bandwidth` it
+has no estimate of its capacity. That is the next thing to build. Steps 4 and 5 also cannot tell a saturated link from uniformly slow
+peers, and then run only 32 transfers of new keys. Recovery in `pause` on real sockets took 0.5 graces before them and 1.3 after, in one run each.
+
+With `--max-bandwidth`, admitting new keys at 100% of it left `ci/overload` with 15 holders in 4 of 9 runs. At 85% (`b5a8a40`) that was 3 of 12,
+on other machines, so the gain is not established. None of these runs failed, but the scenario has no slack with stock peers.
+
+The tables in [scale](../docs/scale.md) were measured at commits from `baseline` to `9aef33f`. All of their scenarios were repeated at
+5,000 peers in virtual time, or at CI size, at `9aef33f` or later, except `sweep` and `latency-idle`.
+
 Refusing keys as soon as the backlog exceeds half of the grace would also have avoided these dips. It was rejected, because it turns
 every bulk load into a stream of 429s, and the record rate that it needs is unknown when a load starts.
 
