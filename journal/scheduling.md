@@ -61,5 +61,8 @@ every bulk load into a stream of 429s, and the record rate that it needs is unkn
 
 ## Left as it is
 
+With two sessions, a burst under `--max-bandwidth` still breaks P2 in some runs ([finding 11](promise-check.md)). Reserving one of
+the two for probes did not help: 4 of 9 runs failed, against 2 of 9 without it.
+
 A steady trickle of single keys costs 21 dials each, up to the dial rate. Delaying them to coalesce would save dials only on
 networks far smaller than 60,000 peers, and would cost minutes of latency. `--max-dial-rate` makes that trade for those who need it.
