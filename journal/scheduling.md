@@ -23,7 +23,7 @@ passed. They differ when throughput binds, which a bulk load at 60x or 90x bring
 | 1. First announcements leave the repair queue; they and new keys go in keyspace order (`d084fd1`) | The same on lightweight peers, 90x | 18 of 9,200 |
 | 2. The class with the fewest running tasks goes next (`15fb047`) | 14 such nodes, 100 peer machines | 89 of 9,380 |
 | 3. A peer keeps its turn, and any visit brings it up to its neighbours (`e2cfd2d`) | 14 nodes, 130 peer machines | 13 of 3,672 |
-| 4. Fewer concurrent transfers of new keys when they are long (`5d58067`), and 5. other classes yield while repairs run slowly (`a1602ae`) | The same | See [scale](../docs/scale.md) |
+| 4. Fewer concurrent transfers of new keys when they are long (`5d58067`), and 5. other classes yield while repairs run slowly (`a1602ae`) | The same | 3 of 4,972; see [scale](../docs/scale.md#the-fleet) |
 
 The runs differ in more than the step, so the rows do not give each step's own gain.
 
