@@ -87,7 +87,7 @@ func (s *keySource) ReadKeys(after []byte, limit int) ([][]byte, error) {
 			return len(s.keys) < limit
 		})
 		if err != nil {
-			return nil, wrapStoreError(err)
+			return nil, err
 		}
 	}
 	return s.keys, nil

@@ -71,6 +71,7 @@ type KeySource interface {
 	// ReadKeys returns between 1 and limit keys that follow the key after, or
 	// none at the end. A nil after starts at the first key; an earlier key
 	// rewinds. The outer slice is valid until the next call; keys are immutable.
+	// A Session reports its error as ErrLocal.
 	ReadKeys(after []byte, limit int) ([][]byte, error)
 	// Acknowledge records that the peer handled, or permanently rejected, every
 	// key up to and including last. recordCount is the number of records handled

@@ -15,7 +15,7 @@ import (
 var errNoAddress = fmt.Errorf("%w: the node has no address to announce", transport.ErrLocal)
 
 func (s *session) Announce(ctx context.Context, source transport.KeySource) error {
-	return s.runTransfer(ctx, source, func(template *recordTemplate, source *resumableSource) error {
+	return s.runTransfer(ctx, source, func(template *recordTemplate, source *transport.ResumableSource) error {
 		if s.CanRenew() {
 			err := s.runBatchClient(template, func(client *batch.Client) error { return client.Announce(ctx, source) })
 			if !s.profile.refusesBatch {
@@ -32,21 +32,21 @@ func (s *session) CanRenew() bool {
 }
 
 func (s *session) Renew(ctx context.Context, renewal transport.Renewal) error {
-	return s.runTransfer(ctx, renewal.Changes, func(template *recordTemplate, source *resumableSource) error {
+	return s.runTransfer(ctx, renewal.Changes, func(template *recordTemplate, source *transport.ResumableSource) error {
 		renewal.Changes = source
 		return s.runBatchClient(template, func(client *batch.Client) error { return client.Renew(ctx, renewal) })
 	})
 }
 
 // runTransfer calls send once per connection, each time with the keys that are not acknowledged yet.
-func (s *session) runTransfer(ctx context.Context, keys transport.KeySource, send func(*recordTemplate, *resumableSource) error) error {
+func (s *session) runTransfer(ctx context.Context, keys transport.KeySource, send func(*recordTemplate, *transport.ResumableSource) error) error {
 	template := s.network.getTemplate()
 	if len(template.addrs) == 0 {
 		return errNoAddress
 	}
-	source := &resumableSource{keys: keys, session: s}
+	source := transport.NewResumableSource(keys, func() { s.mayRedial = true })
 	return s.runCall(ctx, "transfer to", func() error {
-		source.origin = source.acknowledged
+		source.Resume()
 		return send(template, source)
 	})
 }
@@ -83,28 +83,4 @@ func (s *session) runBatchClient(template *recordTemplate, use func(*batch.Clien
 
 func isUnsupportedProtocol(err error) bool {
 	return errors.Is(err, multistream.ErrNotSupported[protocol.ID]{})
-}
-
-// resumableSource is a transport.KeySource that starts after origin and tracks acknowledgements.
-type resumableSource struct {
-	keys                 transport.KeySource
-	session              *session
-	origin, acknowledged []byte
-}
-
-func (r *resumableSource) ReadKeys(after []byte, limit int) ([][]byte, error) {
-	if after == nil {
-		after = r.origin
-	}
-	keys, err := r.keys.ReadKeys(after, limit)
-	if err != nil {
-		return nil, fmt.Errorf("%w: read keys: %w", transport.ErrLocal, err)
-	}
-	return keys, nil
-}
-
-func (r *resumableSource) Acknowledge(last []byte, recordCount int) {
-	r.acknowledged = last
-	r.session.mayRedial = true
-	r.keys.Acknowledge(last, recordCount)
 }

@@ -71,7 +71,7 @@ func (t *transfer) runPipeline() (unacknowledged []window, err error) {
 	t.network.pipelineCount.Add(1)
 	defer t.network.pipelineCount.Add(-1)
 	p := &pipeline{
-		transfer: t, stream: accepted, cursor: t.source.acknowledged,
+		transfer: t, stream: accepted, cursor: t.source.LastAcknowledged(),
 		expectedReplies: make(chan struct{}, maxWindowsInFlight), replyTimes: make(chan time.Time, maxWindowsInFlight),
 	}
 	_ = accepted.raw.SetReadDeadline(time.Time{})
@@ -108,7 +108,7 @@ func (p *pipeline) sendWindows() (err error) {
 			err = p.waitForReply()
 		}
 	}
-	if err == nil && !bytes.Equal(p.cursor, p.source.acknowledged) {
+	if err == nil && !bytes.Equal(p.cursor, p.source.LastAcknowledged()) {
 		p.acknowledgeWindow(window{last: p.cursor}) // The source ends with withheld keys.
 	}
 	return err

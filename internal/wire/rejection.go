@@ -27,14 +27,14 @@ type trial func(accepted *stream, count int) error
 // or refuses records in general. It returns true if it acknowledged the key, as
 // rejected or as handled. Other errors recur on the transfer's next stream.
 func (t *transfer) settleNextKey() bool {
-	cursor := t.source.acknowledged
+	cursor := t.source.LastAcknowledged()
 	keys, err := t.source.ReadKeys(cursor, 1)
 	if err != nil || len(keys) == 0 {
 		return false
 	}
 	key := keys[0]
 	rejected := t.isRejected(t.newRecordTrial(cursor, key), t.newRecordTrial(t.chooseControlCursor(key), nil))
-	if !bytes.Equal(cursor, t.source.acknowledged) {
+	if !bytes.Equal(cursor, t.source.LastAcknowledged()) {
 		return true
 	}
 	if !rejected && t.recordCount == 0 && !isSHA256Key(key) {

@@ -1,6 +1,10 @@
 package wire
 
-import "time"
+import (
+	"time"
+
+	"github.com/keysweep/keysweep/internal/transport"
+)
 
 // The pause after a refused stream starts at the RPC timeout divided by
 // minPauseDivisor, and doubles up to that timeout divided by maxPauseDivisor.
@@ -14,7 +18,7 @@ const (
 type transfer struct {
 	*session
 	template *recordTemplate
-	source   *resumableSource
+	source   *transport.ResumableSource
 	// acceptedAfter is a cursor whose next key the peer accepted, if recordCount is positive.
 	acceptedAfter []byte
 	// recordCount counts the acknowledged records.

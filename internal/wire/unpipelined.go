@@ -43,7 +43,7 @@ func (t *transfer) readsOneMessagePerStream() bool {
 func (t *transfer) sendUnpipelined() error {
 	for {
 		// This read only counts the streams to open. The keys are read again once those are accepted.
-		keys, err := t.source.ReadKeys(t.source.acknowledged, min(parallelStreams, max(t.network.pool.MaxWriteSize()/t.template.recordSize/parallelStreams, 1)))
+		keys, err := t.source.ReadKeys(t.source.LastAcknowledged(), min(parallelStreams, max(t.network.pool.MaxWriteSize()/t.template.recordSize/parallelStreams, 1)))
 		if err != nil || len(keys) == 0 {
 			return err
 		}
@@ -71,7 +71,7 @@ func (t *transfer) sendOnParallelStreams(streamCount int) (err error) {
 			return err
 		}
 	}
-	keys, err := t.source.ReadKeys(t.source.acknowledged, streamCount)
+	keys, err := t.source.ReadKeys(t.source.LastAcknowledged(), streamCount)
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package memory
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"time"
 
@@ -24,8 +23,7 @@ var errReset = errors.New("stream reset")
 // transfer is a transport.KeySource that resumes after the last acknowledged key on each connection.
 type transfer struct {
 	*session
-	source               transport.KeySource
-	origin, acknowledged []byte
+	*transport.ResumableSource
 	// window is the most records before the next acknowledgement.
 	window int
 }
@@ -47,27 +45,11 @@ func (s *session) Renew(ctx context.Context, renewal transport.Renewal) error {
 }
 
 func (s *session) runTransfer(ctx context.Context, source transport.KeySource, send func(*transfer) error) error {
-	t := &transfer{session: s, source: source, window: maxWindow}
+	t := &transfer{session: s, ResumableSource: transport.NewResumableSource(source, func() { s.mayRedial = true }), window: maxWindow}
 	return s.runWithRedial(ctx, func() error {
-		t.origin = t.acknowledged
+		t.Resume()
 		return send(t)
 	})
-}
-
-func (t *transfer) ReadKeys(after []byte, limit int) ([][]byte, error) {
-	if after == nil {
-		after = t.origin
-	}
-	keys, err := t.source.ReadKeys(after, limit)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", transport.ErrLocal, err)
-	}
-	return keys, nil
-}
-
-func (t *transfer) Acknowledge(last []byte, recordCount int) {
-	t.acknowledged, t.mayRedial = last, true
-	t.source.Acknowledge(last, recordCount)
 }
 
 // sendRecords models the stock sender: one window at a time, sized so that the
@@ -109,7 +91,7 @@ func (t *transfer) sendRecords(ctx context.Context) error {
 // writeWindow reads the next window and passes it through the bandwidth limit. A window that has waited for the RPC timeout ends early.
 func (t *transfer) writeWindow(ctx context.Context) (keys [][]byte, size int, isLast bool, err error) {
 	pageLimit := max(minLimitedWindow, t.network.limiter.MaxWriteSize()/(recordSize+typicalKeySize))
-	for after, startedAt := t.acknowledged, time.Now(); len(keys) < t.window && time.Since(startedAt) <= t.network.config.RPCTimeout; after = keys[len(keys)-1] {
+	for after, startedAt := t.LastAcknowledged(), time.Now(); len(keys) < t.window && time.Since(startedAt) <= t.network.config.RPCTimeout; after = keys[len(keys)-1] {
 		page, err := t.ReadKeys(after, min(pageLimit, t.window-len(keys)))
 		if err != nil || len(page) == 0 {
 			return keys, size, true, err
