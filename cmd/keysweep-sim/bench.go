@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"runtime/pprof"
 	"slices"
 	"time"
 
@@ -19,6 +20,7 @@ const quietPeriod = 12 * time.Second
 func newBenchCommand() *cobra.Command {
 	options := bench.Options{QuietPeriod: quietPeriod}
 	var reference bool
+	var profilePath string
 	command := &cobra.Command{
 		Use:   "bench",
 		Short: "Compare keysweep with go-libp2p-kad-dht's announcers",
@@ -28,6 +30,12 @@ have received its last record. The exit code is 1 if a key of keysweep is not fi
 		RunE: func(command *cobra.Command, _ []string) error {
 			if reference {
 				applyReferenceConditions(&options.Population)
+			}
+			if profilePath != "" {
+				if err := startProfile(profilePath); err != nil {
+					return err
+				}
+				defer pprof.StopCPUProfile()
 			}
 			results, err := bench.Compare(command.Context(), options)
 			if err != nil {
@@ -50,6 +58,7 @@ have received its last record. The exit code is 1 if a key of keysweep is not fi
 	flags.StringVar((*string)(&options.Population.Kind), "kind", string(swarm.KindStock), "the peers' implementation: stock or lightweight")
 	flags.BoolVar(&reference, "reference", false, "add a 100 ms median RTT, 10% undialable entries, 5% slow peers and 5% hourly churn")
 	flags.BoolVar(&options.Preload, "preload", false, "save keysweep's keys first, and measure only their delivery")
+	flags.StringVar(&profilePath, "cpu-profile", "", "write a CPU profile of the peers to this `file`")
 	flags.IntVar(&options.Workers, "workers", 16, "the sweeping announcer's worker count")
 	command.PersistentFlags().IntVar(&options.Cores, "cores", 2, "cores that the announcer is pinned to; 0 pins nothing")
 	command.PersistentFlags().String("json", "", "also write the results to this `file`")
