@@ -2,7 +2,6 @@ package sockets
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -10,18 +9,13 @@ import (
 	"github.com/libp2p/go-libp2p-kad-dht/amino"
 	pb "github.com/libp2p/go-libp2p-kad-dht/pb"
 	"github.com/libp2p/go-libp2p-kad-dht/records"
-	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/peerstore"
-	"github.com/libp2p/go-libp2p/core/protocol"
 
 	"github.com/keysweep/keysweep/internal/sim/swarm"
 	"github.com/keysweep/keysweep/internal/sim/swarm/model"
 )
-
-// recordsPerYield keeps thousands of busy streams from delaying timers, churn and other peers by seconds.
-const recordsPerYield = 32
 
 // stockServer is an unmodified go-libp2p-kad-dht server, set up through its public options.
 type stockServer struct {
@@ -55,9 +49,10 @@ func (e *endpoint) startStockServer() (err error) {
 // observeRequest runs before the server handles request.
 func (s *stockServer) observeRequest(_ context.Context, stream network.Stream, request *pb.Message) {
 	observed := stream.(*observedStream)
-	size := observed.unreportedBytes
-	observed.unreportedBytes = 0
+	size := observed.frameSize
+	observed.frameSize = 0
 	if request.GetType() != pb.Message_ADD_PROVIDER {
+		observed.countPending()
 		observed.observer.CountQuery(size)
 		s.updateRoutingTable(observed.throttle.endpoint.peer, request.GetKey())
 		return
@@ -66,10 +61,8 @@ func (s *stockServer) observeRequest(_ context.Context, stream network.Stream, r
 		request.Key = nil // The server rejects an empty key by resetting the stream.
 		return
 	}
-	observed.observer.CountRecords(size, request.GetKey())
-	if observed.recordCount++; observed.recordCount%recordsPerYield == 0 {
-		runtime.Gosched()
-	}
+	observed.pendingKeys = append(observed.pendingKeys, request.GetKey())
+	observed.pendingSize += size
 }
 
 // updateRoutingTable copies from the model only the entries that a query for key needs, which saves memory and start-up time.
@@ -92,31 +85,4 @@ func (s *stockServer) updateRoutingTable(owner *model.Peer, key []byte) {
 func (s *stockServer) hasRecord(ctx context.Context, provider peer.ID, key []byte) bool {
 	providers, _ := s.dht.ProviderStore().GetProviders(ctx, key) // Fails only if ctx ended or the records are being dropped.
 	return slices.ContainsFunc(providers, func(info peer.AddrInfo) bool { return info.ID == provider })
-}
-
-// observedHost gives the server streams that carry an observer.
-type observedHost struct {
-	host.Host
-	endpoint *endpoint
-}
-
-func (h observedHost) SetStreamHandler(id protocol.ID, handler network.StreamHandler) {
-	h.Host.SetStreamHandler(id, func(stream network.Stream) {
-		observer := h.endpoint.peer.OpenStream(stream.Conn().RemotePeer(), stream.Stat().Opened)
-		handler(&observedStream{Stream: stream, observer: observer, throttle: recordThrottle{endpoint: h.endpoint}})
-	})
-}
-
-type observedStream struct {
-	network.Stream
-	observer        *model.Stream
-	throttle        recordThrottle
-	unreportedBytes int
-	recordCount     int
-}
-
-func (s *observedStream) Read(buffer []byte) (int, error) {
-	count, err := s.Stream.Read(buffer)
-	s.unreportedBytes += count
-	return count, err
 }
