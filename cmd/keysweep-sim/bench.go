@@ -12,6 +12,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/sim/bench"
 	"github.com/keysweep/keysweep/internal/sim/swarm"
+	"github.com/keysweep/keysweep/internal/sim/swarm/sockets"
 )
 
 // quietPeriod exceeds the announcers' dial and RPC timeouts, so that a delivery that waits for one is not cut short.
@@ -37,6 +38,7 @@ have received its last record. The exit code is 1 if a key of keysweep is not fi
 				}
 				defer pprof.StopCPUProfile()
 			}
+			sockets.TuneProcess()
 			results, err := bench.Compare(command.Context(), options)
 			if err != nil {
 				return err

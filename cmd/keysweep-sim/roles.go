@@ -35,6 +35,7 @@ func newOracleCommand() *cobra.Command {
 func newSwarmCommand() *cobra.Command {
 	var directory string
 	command := newRoleCommand("swarm", "Role: host a share of the peers", func(ctx context.Context, listener net.Listener, host netip.Addr) error {
+		sockets.TuneProcess()
 		return role.ServeSwarm(ctx, listener, sockets.Options{ListenIP: host, AdvertisedIP: host, Directory: directory})
 	})
 	command.Flags().StringVar(&directory, "data-dir", "", "keep the records of batch peers in this `directory` instead of in memory")
