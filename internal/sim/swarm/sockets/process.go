@@ -18,6 +18,7 @@ func TuneProcess() {
 	// The default provider also records nothing, but takes one process-wide lock for each record.
 	otel.SetTracerProvider(noop.NewTracerProvider())
 	if totalBytes := memory.TotalMemory(); totalBytes > 0 && os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		requestHugePages(totalBytes / 2)
 		debug.SetGCPercent(gcPercent)
 		debug.SetMemoryLimit(int64(totalBytes / 2))
 	}

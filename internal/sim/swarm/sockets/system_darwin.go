@@ -15,3 +15,5 @@ func readTCPState(descriptor int) (isEstablished, isAcknowledged bool) {
 	info, err := unix.GetsockoptTCPConnectionInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
 	return err == nil && info.State == established, err == nil && info.Snd_sbbytes == 0
 }
+
+func requestHugePages(uint64) {}

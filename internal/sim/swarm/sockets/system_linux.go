@@ -3,6 +3,7 @@ package sockets
 import (
 	"net/netip"
 	"os"
+	"runtime/debug"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,4 +18,12 @@ func getLoopbackIP() netip.Addr {
 func readTCPState(descriptor int) (isEstablished, isAcknowledged bool) {
 	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 	return err == nil && info.State == unix.BPF_TCP_ESTABLISHED, err == nil && info.Unacked == 0 && info.Notsent_bytes == 0
+}
+
+// requestHugePages asks for transparent huge pages for up to the next size bytes of the heap, because short-lived
+// allocations cycle through all of them. The advice stays on the address range after its allocation is collected.
+func requestHugePages(size uint64) {
+	const maxSize = 8 << 30
+	_ = unix.Madvise(make([]byte, min(size, maxSize)), unix.MADV_HUGEPAGE) // A kernel without huge pages only costs CPU time.
+	debug.FreeOSMemory()
 }
