@@ -81,14 +81,24 @@ func (a *admission) reserve(keyCount int, d demand) error {
 			return err
 		}
 	}
-	if limit := a.getMaxQueueAge(); d.QueueAge > limit {
-		return fmt.Errorf("%w is %v old, the limit is %v", errBacklog, d.QueueAge.Round(time.Second), limit)
+	if err := a.checkThroughput(d); err != nil {
+		return err
 	}
 	a.reservedKeys += int64(keyCount)
 	return nil
 }
 
-func (a *admission) getMaxQueueAge() time.Duration { return a.config.Interval / 4 }
+// checkThroughput bounds the backlog by the measured delivery, whatever limits that.
+func (a *admission) checkThroughput(d demand) error {
+	switch limit := a.config.Interval / 4; {
+	case d.QueueAge > limit:
+		return fmt.Errorf("%w is %v old, the limit is %v", errBacklog, d.QueueAge.Round(time.Second), limit)
+	case d.DrainTime > limit:
+		return fmt.Errorf("%w needs %v at the measured throughput, the limit is %v", errBacklog, d.DrainTime, limit)
+	default:
+		return nil
+	}
+}
 
 // getLimit returns why keys are being refused, or LimitNone.
 func (a *admission) getLimit(d demand) Limit {
@@ -98,7 +108,7 @@ func (a *admission) getLimit(d demand) Limit {
 	switch {
 	case recentlyRefused || a.config.MaxBandwidth > 0 && a.checkBandwidth(1, d) != nil:
 		return LimitBandwidth
-	case d.QueueAge > a.getMaxQueueAge():
+	case a.checkThroughput(d) != nil:
 		return LimitThroughput
 	default:
 		return LimitNone

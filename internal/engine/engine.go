@@ -123,12 +123,10 @@ func (e *Engine) Close() error {
 
 // applyEvent applies event to the planner and carries out the resulting actions.
 func (e *Engine) applyEvent(event func(*planner.Planner)) {
-	bandwidthBound := e.config.Network.Usage().BandwidthWaiters > 0
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	now := e.config.Now()
 	e.planner.Advance(now)
-	e.planner.SetBandwidthBound(bandwidthBound)
 	event(e.planner)
 	if e.ctx.Err() != nil {
 		return

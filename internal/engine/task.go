@@ -88,13 +88,13 @@ func (e *Engine) chooseQueryKey(task *planner.Task) (key []byte, audit bool, err
 // sendTransfer sends transfer and returns what was acknowledged, also after an error.
 // Missing records go before renewals, because a slow peer may not reach the end.
 func (e *Engine) sendTransfer(ctx context.Context, session transport.Session, transfer planner.Transfer) (outcome planner.Outcome, err error) {
-	renew := !transfer.Due.IsEmpty() && session.CanRenew()
+	renew := !transfer.Due.IsEmpty() && !transfer.OmitsBacklog && session.CanRenew()
 	parts := []keyspace.Set{transfer.Missing}
 	if !renew {
 		parts = append(parts, transfer.Due)
 	}
 	for _, positions := range parts {
-		keys := e.newKeySource([]planner.Selection{{Positions: positions, UpTo: transfer.Sequence}}, outcome.All)
+		keys := e.newKeySource(transfer.Select(planner.Selection{Positions: positions}), outcome.All)
 		acknowledged, err := keys.announce(ctx, session)
 		if outcome.All = outcome.All.Union(acknowledged); err != nil {
 			return outcome, err

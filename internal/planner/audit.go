@@ -16,7 +16,7 @@ func (p *Planner) isAuditDue(state *peerState) bool {
 func (p *Planner) selectAuditableKeys(state *peerState) Selection {
 	selection := Selection{UpTo: p.keys.sequence}
 	for _, e := range state.ledger {
-		if held := e.Positions.Intersect(state.assignment); !held.IsEmpty() && p.now+p.periods.backoff < e.SentAfter+p.config.RecordTTL {
+		if held := e.Positions.Intersect(state.assignment); !held.IsEmpty() && e.Sequence > 0 && p.now+p.periods.backoff < e.SentAfter+p.config.RecordTTL {
 			selection.Positions, selection.UpTo = selection.Positions.Union(held), min(selection.UpTo, e.Sequence)
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
 // Header is the part of a checkpoint that belongs to no peer.
@@ -12,6 +14,9 @@ type Header struct {
 	Interval time.Duration `json:"interval"`
 	Cursor   uint64        `json:"cursor"`
 	SavedAt  time.Time     `json:"saved_at"`
+	// Watermarks and ReleasedKeys describe the released keys. Without watermarks, all keys are released.
+	Watermarks   []Watermark `json:"watermarks"`
+	ReleasedKeys int64       `json:"released_keys"`
 }
 
 // PeerRecord is the part of a checkpoint that belongs to one peer.
@@ -40,7 +45,10 @@ func (p *Planner) TakeCheckpoint() (Header, map[peer.ID]*PeerRecord) {
 		}
 	}
 	p.unsaved = nil
-	return Header{Interval: p.config.Interval, Cursor: p.sweep.next, SavedAt: convertToTime(p.now)}, records
+	return Header{
+		Interval: p.config.Interval, Cursor: p.sweep.next, SavedAt: convertToTime(p.now),
+		Watermarks: p.backlog.listWatermarks(), ReleasedKeys: p.backlog.released.getTotal(),
+	}, records
 }
 
 // Restore loads a checkpoint into a new planner, after the first UpdateKeys.
@@ -50,11 +58,12 @@ func (p *Planner) Restore(header Header, records []PeerRecord) {
 	valid := header.Interval == p.config.Interval && downtime >= -p.periods.fresh && header.Cursor <= p.sweep.next+2*lapLength
 	if valid {
 		p.sweep.next = header.Cursor
+		p.restoreWatermarks(header)
 	}
 	for _, record := range records {
 		state := p.addPeer(record.Peer)
 		state.everAnswered, state.addrsDigest, state.showedRecord = true, record.AddrsDigest, record.ShowedRecord
-		state.lastResend, state.addedCount = min(record.LastResend, p.now), p.keys.addedCount
+		state.lastResend = min(record.LastResend, p.now)
 		if valid {
 			state.ledger = slices.DeleteFunc(record.Ledger, func(e entry) bool { return e.Sequence > p.keys.sequence })
 			state.ledger.expireAfter(p.now + p.periods.fresh)
@@ -69,5 +78,16 @@ func (p *Planner) Restore(header Header, records []PeerRecord) {
 			state.notBefore = p.now + p.drawDuration(p.config.Interval, 0, 1)
 		}
 		p.compactLedger(state)
+	}
+}
+
+func (p *Planner) restoreWatermarks(header Header) {
+	heldShare := 1 - float64(header.ReleasedKeys)/float64(1+p.keys.getTotal())
+	previous := Watermark{Sequence: p.keys.sequence}
+	for _, next := range append(slices.Clip(header.Watermarks), Watermark{First: keyspace.BucketCount}) {
+		if next.First = min(max(next.First, previous.First), keyspace.BucketCount); next.First > previous.First {
+			p.backlog.setWatermark(bucketSpan{previous.First, next.First}, min(previous.Sequence, p.keys.sequence), heldShare, p.now)
+		}
+		previous = next
 	}
 }

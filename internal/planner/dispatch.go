@@ -26,6 +26,7 @@ type Actions struct {
 // Poll fires the timers that are due and returns the tasks to start and to cancel.
 func (p *Planner) Poll() Actions {
 	p.advanceSweep()
+	p.releaseKeys()
 	p.refillRetries()
 	for state := p.probes.queue.popDue(p.probes.clock); state != nil; state = p.probes.queue.popDue(p.probes.clock) {
 		p.markChanged(state)
@@ -64,8 +65,10 @@ func (p *Planner) findNextWake() instant {
 	if p.outage.active {
 		return min(wakeAt, p.outage.nextRound)
 	}
-	if p.pausedUntil > p.now {
-		wakeAt = min(wakeAt, p.pausedUntil)
+	for _, at := range []instant{p.pausedUntil, p.releases.notBefore} {
+		if at > p.now {
+			wakeAt = min(wakeAt, at)
+		}
 	}
 	return wakeAt
 }
@@ -129,7 +132,11 @@ func (p *Planner) startTask(state *peerState, class class) *Task {
 	return task
 }
 
+// setTransfer makes the released keys of transfer the work of task.
 func (p *Planner) setTransfer(task *Task, transfer Transfer) {
-	task.transfer, task.addrsDigest, task.addedCount = transfer, p.addrsDigest, p.keys.addedCount
+	transfer.released = p.backlog.selectReleased(transfer.getPositions())
+	transfer.New = transfer.Select(transfer.New...)
+	transfer.OmitsBacklog = p.exceedsRelease(transfer.Due)
+	task.transfer, task.addrsDigest = transfer, p.addrsDigest
 	task.swept = keyspace.Set{}
 }

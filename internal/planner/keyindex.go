@@ -1,11 +1,15 @@
 package planner
 
-import "github.com/keysweep/keysweep/internal/keyspace"
+import (
+	"math/bits"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
 
 // Sequence is the sequence number of a keystore commit.
 type Sequence = uint64
 
-// keyIndex summarizes the saved keys in a complete binary tree over the
+// keyIndex summarizes keys in a complete binary tree over the
 // buckets. Node 1 is the root, and node n has the children 2n and 2n+1.
 type keyIndex struct {
 	// sequence is the latest commit that the tree reflects.
@@ -34,6 +38,30 @@ func (k *keyIndex) getTotal() int64 { return k.counts[1] }
 
 func (k *keyIndex) getLatest(bucket keyspace.Bucket) Sequence {
 	return k.latest[keyspace.BucketCount+int(bucket)]
+}
+
+func (k *keyIndex) getCount(bucket keyspace.Bucket) int64 {
+	return k.counts[keyspace.BucketCount+int(bucket)]
+}
+
+// findNext returns the first bucket at or after first that has keys, or keyspace.BucketCount.
+func (k *keyIndex) findNext(first int) int {
+	if first == keyspace.BucketCount {
+		return first
+	}
+	node := keyspace.BucketCount + first
+	for k.counts[node] == 0 {
+		// The largest subtree that starts after node. The root stands for the end.
+		if node = (node + 1) >> bits.TrailingZeros(uint(node+1)); node == 1 {
+			return keyspace.BucketCount
+		}
+	}
+	for node < keyspace.BucketCount {
+		if node *= 2; k.counts[node] == 0 {
+			node++
+		}
+	}
+	return node - keyspace.BucketCount
 }
 
 // mayHaveKeys reports whether set overlaps a bucket that has a key with a sequence above after.

@@ -40,6 +40,11 @@ func (p *Planner) getTransferTimeout(task *Task) time.Duration {
 	return max(p.periods.minSlowTransfer, lateFactor*max(p.averages.transfer[getHeaviestClass(task)], p.averages.transfer[classSweep]))
 }
 
+// getProlongedRepairTime returns the duration beyond which a repair is limited by throughput and not by round trips.
+func (p *Planner) getProlongedRepairTime() time.Duration {
+	return max(p.periods.delivery/5, lateFactor*p.averages.latency)
+}
+
 // handleLateTask moves a task that has exceeded its timeout into a class with a
 // small share, and cancels it if that class holds up other work.
 func (p *Planner) handleLateTask(task *Task) {
@@ -80,10 +85,14 @@ func (p *Planner) handleLateAnswer(task *Task) {
 
 func (p *Planner) handleSlowTransfer(task *Task) {
 	state, original, elapsed := task.state, task.class, p.now-task.phaseStart
-	p.timers.set(state, p.now+p.periods.minSlowTransfer)
-	if elapsed < p.getTransferTimeout(task) || p.preemptIngest(task) {
+	if original == classRepair {
+		p.yieldUntil = p.now + p.config.Grace
+	}
+	if timeout := p.getTransferTimeout(task); elapsed < timeout {
+		p.timers.set(state, task.phaseStart+timeout)
 		return
 	}
+	p.timers.set(state, p.now+p.periods.minSlowTransfer)
 	if original != classSlow {
 		updateAverage(&p.averages.transfer[getHeaviestClass(task)], elapsed/2)
 	}
@@ -104,11 +113,10 @@ func (p *Planner) recordTransferSpeed(task *Task, outcome Outcome) {
 	state.lastTransfer = p.now
 	if outcome.Result == ResultComplete {
 		state.stalledCount, state.incompleteSince = 0, 0
-		p.adjustIngestTransfers(task.class, elapsed)
 		if state.slow = elapsed >= p.getTransferTimeout(task); !state.slow {
 			updateAverage(&p.averages.transfer[getHeaviestClass(task)], elapsed)
 		}
-	} else if !task.preempted {
+	} else {
 		if state.stalledCount++; !outcome.All.IsEmpty() || !outcome.New.IsEmpty() {
 			state.stalledCount = 0
 		}

@@ -106,7 +106,7 @@ func compareEntries(a, b entry) int {
 	}
 }
 
-// planTransfer returns what the peer lacks of assignment.
+// planTransfer returns what the peer lacks of keys in assignment. The caller sets the UpTo of New.
 func (l ledger) planTransfer(assignment keyspace.Set, keys *keyIndex) Transfer {
 	transfer := Transfer{Missing: assignment}
 	for _, e := range l {
@@ -116,7 +116,7 @@ func (l ledger) planTransfer(assignment keyspace.Set, keys *keyIndex) Transfer {
 			transfer.Due = transfer.Due.Union(held)
 		}
 		if keys.mayHaveKeys(held, e.Sequence) {
-			transfer.New = append(transfer.New, Selection{Positions: held, After: e.Sequence, UpTo: keys.sequence})
+			transfer.New = append(transfer.New, Selection{Positions: held, After: e.Sequence})
 		}
 	}
 	if !keys.mayHaveKeys(transfer.Missing, 0) {
@@ -125,7 +125,6 @@ func (l ledger) planTransfer(assignment keyspace.Set, keys *keyIndex) Transfer {
 	if !keys.mayHaveKeys(transfer.Due, 0) {
 		transfer.Due = keyspace.Set{}
 	}
-	transfer.Sequence = keys.sequence
 	return transfer
 }
 

@@ -218,6 +218,8 @@ func (m *model) visitPeer(task *Task, key modelKey, audit bool) Outcome {
 	}
 	for _, key := range m.keys {
 		switch {
+		case !slices.ContainsFunc(transfer.released, func(selection Selection) bool { return isSelected(key, selection) }):
+			continue
 		case transfer.Missing.Contains(key.position):
 			m.counts["missing records"]++
 		case transfer.Due.Contains(key.position):

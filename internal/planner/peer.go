@@ -37,7 +37,6 @@ type peerState struct {
 	ledger          ledger
 	ledgerBounds    keyspace.Prefix // contains every position of ledger
 	addrsDigest     uint64          // of the node's addresses at the last transfer
-	addedCount      int64           // keyIndex.addedCount at the last transfer of new keys
 
 	task       *Task
 	queueSlots [queueCount]int32 // 1 + the index in each queue, or 0
@@ -46,8 +45,6 @@ type peerState struct {
 	anchor     bool
 	// lackingSince is when the peer began to need a transfer of each class, or 0.
 	lackingSince [transferClassCount]instant
-	// turns is the order of the peer in the queues that go by keyspace order.
-	turns        [transferClassCount]time.Duration
 	lastTransfer instant
 	// notBefore delays the next transfer to a live peer, or the next visit to any other.
 	notBefore instant
@@ -93,11 +90,7 @@ func (s *peerState) shiftTimes(delta time.Duration) {
 	if s.task != nil {
 		instants = append(instants, &s.task.phaseStart)
 	}
-	for _, at := range instants {
-		if *at != 0 {
-			*at += delta
-		}
-	}
+	shiftInstants(delta, instants...)
 }
 
 // getOldestLack returns the earliest of lackingSince, or never.

@@ -15,10 +15,23 @@ func newInstant(at time.Time) instant { return instant(at.UnixNano()) }
 
 func convertToTime(at instant) time.Time { return time.Unix(0, int64(at)) }
 
+// shiftInstants adds delta to those of instants that are set.
+func shiftInstants(delta time.Duration, instants ...*instant) {
+	for _, at := range instants {
+		if *at != 0 {
+			*at += delta
+		}
+	}
+}
+
 // periods holds the durations that derive from the interval. The comments give their values at 22 h.
 type periods struct {
-	// coalesce is the least time between two transfers of new keys to one peer: 1 s.
+	// coalesce is the least time between two releases of a few new keys in one region: 1 s.
 	coalesce time.Duration
+	// delivery is the time in which released keys, or a newcomer's assignment, should be delivered: 5 min.
+	delivery time.Duration
+	// throughput is the time over which the throughput of new keys is measured: 5 min.
+	throughput time.Duration
 	// backoff is the delay before the first retry of a failed peer: 5 min.
 	backoff time.Duration
 	// fresh is the age up to which a slot skips a record, which then lasts until the next slot: 1 h.
@@ -33,6 +46,8 @@ func derivePeriods(config Config) periods {
 	backoff := config.Interval / 264
 	return periods{
 		coalesce:        min(backoff, time.Second),
+		delivery:        backoff,
+		throughput:      min(config.Interval/4, 5*time.Minute),
 		backoff:         backoff,
 		fresh:           min(config.Grace/2, config.RecordTTL-config.Interval-config.Grace),
 		minLateAnswer:   min(config.Grace/8, time.Second),

@@ -1,6 +1,6 @@
 // Package planner decides which peer to visit next and what to send it. It owns
-// the peer table, the ledger, the sweep cursor, the probe schedule and the
-// retry budget.
+// the peer table, the ledger, the sweep cursor, the backlog of new keys, the
+// probe schedule and the retry budget.
 //
 // A Planner is a pure state machine: it does no I/O, starts no goroutine and
 // reads no clock. The caller serializes all calls, and brackets every event
@@ -44,6 +44,9 @@ type Planner struct {
 	now          instant
 
 	keys        keyIndex
+	backlog     backlog
+	releases    releaseCursor
+	window      deliveryWindow
 	lastRemove  instant
 	addrsDigest uint64 // identifies the addresses that records carry; 0 if there are none
 
@@ -64,31 +67,30 @@ type Planner struct {
 
 	running    [classCount]int
 	unadmitted int
-	// ingestTransfers bounds the running tasks of classNewKeys, and of classFirst.
-	ingestTransfers int
-	bandwidthBound  bool
-	nextClass       class
-	pausedUntil     instant
-	cancelled       []*Task
-	anchors         []peer.ID
-	anchorsDirty    bool
+	// yieldUntil is the time until which new keys and the sweep yield to repair.
+	yieldUntil   instant
+	nextClass    class
+	pausedUntil  instant
+	cancelled    []*Task
+	anchors      []peer.ID
+	anchorsDirty bool
 }
 
 // New returns a planner that knows no peers and no keys.
 func New(config Config, now time.Time) *Planner {
 	p := &Planner{
-		config:          config,
-		periods:         derivePeriods(config),
-		selfPosition:    keyspace.Locate([]byte(config.Self)),
-		random:          rand.New(rand.NewPCG(config.Seed, 0)),
-		now:             newInstant(now),
-		timers:          peerQueue{id: timerQueueID},
-		outage:          outage{active: true},
-		ingestTransfers: baseIngestTransfers,
+		config:       config,
+		periods:      derivePeriods(config),
+		selfPosition: keyspace.Locate([]byte(config.Self)),
+		random:       rand.New(rand.NewPCG(config.Seed, 0)),
+		now:          newInstant(now),
+		timers:       peerQueue{id: timerQueueID},
+		outage:       outage{active: true},
 	}
 	for class := range p.ready {
 		p.ready[class].id = class
 	}
+	p.backlog.saved, p.backlog.segments = &p.keys, []segment{{}}
 	p.table.peers = map[peer.ID]*peerState{}
 	p.probes = newProbeSchedule(config.Interval, p.now)
 	p.retries = retryBudget{tokens: minRetryBurst, refilledAt: p.now}
@@ -114,8 +116,13 @@ func (p *Planner) Advance(now time.Time) {
 // rewindClock handles a backward step of the wall clock. Timers keep their
 // remaining durations, and ledger entries dated in the future are due again.
 func (p *Planner) rewindClock(step time.Duration) {
-	for _, at := range []*instant{&p.lastRemove, &p.pausedUntil, &p.outage.nextRound, &p.outage.endedAt, &p.retries.refilledAt, &p.probes.updatedAt, &p.probes.lastLoss} {
-		*at -= step
+	shiftInstants(-step, &p.lastRemove, &p.pausedUntil, &p.yieldUntil, &p.outage.nextRound, &p.outage.endedAt, &p.retries.refilledAt,
+		&p.probes.updatedAt, &p.probes.lastLoss, &p.releases.pacedUntil, &p.releases.denseSince, &p.window.sample.startedAt)
+	for index := range p.releases.pending {
+		shiftInstants(-step, &p.releases.pending[index].startedAt)
+	}
+	for index := range p.backlog.segments {
+		shiftInstants(-step, &p.backlog.segments[index].raisedAt, &p.backlog.segments[index].heldSince)
 	}
 	p.sweep.next = min(p.sweep.next, p.sweep.convertToCursor(p.now+p.periods.fresh))
 	p.timers.shift(-step)
@@ -143,13 +150,14 @@ func (p *Planner) UpdateKeys(sequence Sequence, updates []BucketUpdate, removed 
 	}
 	var visited keyspace.Prefix
 	for index, update := range updates {
-		p.keys.update(update)
+		p.backlog.update(update, p.now)
 		if index > 0 && visited.Contains(update.Bucket.Prefix().Start) {
 			continue
 		}
 		visited = p.table.encloseHolders(update.Bucket.Prefix())
 		for _, state := range p.table.sorted.slice(visited) {
-			if !p.ready[classNewKeys].contains(state) {
+			// Until their release, the keys matter only to peers that are not probed yet, or no longer need to be.
+			if !p.probes.queue.contains(state) || removed {
 				p.markChanged(state)
 			}
 		}

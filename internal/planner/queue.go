@@ -18,8 +18,6 @@ type peerQueue struct {
 	// id selects the element of peerState.queueSlots that belongs to this queue.
 	id      int
 	entries []queueEntry
-	// highestPopped is the latest deadline of any peer that popDue returned.
-	highestPopped time.Duration
 }
 
 type queueEntry struct {
@@ -58,7 +56,6 @@ func (q *peerQueue) popDue(limit time.Duration) *peerState {
 	if state == nil || deadline > limit {
 		return nil
 	}
-	q.highestPopped = max(q.highestPopped, deadline)
 	return heap.Pop(q).(*peerState)
 }
 

@@ -55,6 +55,8 @@ type Holder struct {
 type Load struct {
 	// QueueAge is how long the next transfer of the most delayed class has waited. Slow and failed peers do not count.
 	QueueAge time.Duration
+	// DrainTime is how long the held keys need at the measured throughput, or 0 if that does not limit them.
+	DrainTime time.Duration
 	// Churn is the long-term share of peers that leave per interval.
 	Churn float64
 	// ProbeRate is the probes per second that Churn, or at least ReferenceChurn, calls for.
@@ -70,6 +72,9 @@ func (p *Planner) GetLoad() Load {
 			load.QueueAge = max(load.QueueAge, p.now-max(state.lackingSince[class], p.outage.endedAt))
 		}
 	}
+	if p.window.throughput > 0 {
+		load.DrainTime = time.Duration(min(1e9, float64(p.backlog.held.getTotal())/p.window.throughput)) * time.Second
+	}
 	return load
 }
 
@@ -83,7 +88,10 @@ func (p *Planner) BuildReport() Report {
 		ProbePeriod:   p.probes.period,
 		SweepPosition: float64(keyspace.Position(p.sweep.convertToCursor(p.now))) / lapLength,
 	}
-	backlogRecords := 0.0
+	backlogRecords := float64(p.backlog.held.getTotal() * int64(min(report.LivePeers, HolderCount)))
+	if report.LivePeers > 0 {
+		report.BacklogAge = max(0, p.now-p.backlog.findOldest(allBuckets))
+	}
 	for _, state := range p.table.sorted {
 		if state.status == statusFailed {
 			report.FailedPeers++
@@ -92,6 +100,8 @@ func (p *Planner) BuildReport() Report {
 			report.BacklogPeers++
 			report.BacklogAge = max(report.BacklogAge, p.now-oldest)
 			backlogRecords += p.estimateLack(state)
+		} else if state.status == statusLive && p.backlog.held.mayHaveKeys(p.table.getAssignment(state), 0) {
+			report.BacklogPeers++
 		}
 	}
 	report.BacklogRecords = int64(backlogRecords)
@@ -105,11 +115,22 @@ func (p *Planner) BuildReport() Report {
 	return report
 }
 
-// estimateLack returns about how many records a peer lacks, taking new keys to be uniform.
+// estimateLack returns about how many records of released keys a peer lacks.
 func (p *Planner) estimateLack(state *peerState) float64 {
 	transfer := p.planTransfer(state)
-	newKeys := float64(p.keys.addedCount-state.addedCount) * JoinPositions(transfer.New).Subtract(transfer.Due).Fraction()
-	return max(1, p.keys.estimateCount(transfer.Missing.Union(transfer.Due))+newKeys)
+	recordCount := p.backlog.released.estimateCount(transfer.Missing.Union(transfer.Due))
+	newPositions := JoinPositions(transfer.New).Subtract(transfer.Due)
+	return max(1, recordCount+p.countPendingKeys(newPositions))
+}
+
+// countPendingKeys returns the keys of the pending releases that start in positions.
+func (p *Planner) countPendingKeys(positions keyspace.Set) (keyCount float64) {
+	for _, r := range p.releases.pending {
+		if positions.Contains(r.position) {
+			keyCount += float64(r.keyCount)
+		}
+	}
+	return keyCount
 }
 
 func (p *Planner) buildRegionReport(region keyspace.Prefix) RegionReport {
@@ -124,30 +145,24 @@ func (p *Planner) buildRegionReport(region keyspace.Prefix) RegionReport {
 			}
 		}
 	}
-	report.Overdue = 4*overdueCount > report.Peers
+	report.Overdue = 4*overdueCount > report.Peers || report.Peers > 0 && p.now-p.config.Grace > p.backlog.findOldest(newBucketSpan(region.Range()))
 	step := (region.Range().Last - region.Start) / coverageSampleCount
 	for sample := range keyspace.Position(coverageSampleCount) {
-		position, found := p.keys.findPosition(positions, 0, region.Start+sample*step+step/2)
+		position, found := p.backlog.released.findPosition(positions, 0, region.Start+sample*step+step/2)
 		if !found {
 			break
 		}
-		holders, findable := p.findHolders(position, 0)
+		holders, findable := p.findHolders(position, 1)
 		if !findable {
 			report.Coverage -= 1.0 / coverageSampleCount
 			continue
 		}
-		// The keys that are still queued for the holders are not findable yet.
-		var queuedKeys int64
 		for _, holder := range holders {
 			report.Age = max(report.Age, p.now-holder.sentAfter)
-			if holder.state.lackingSince[classNewKeys] != 0 {
-				queuedKeys += p.keys.addedCount - holder.state.addedCount
-			}
-		}
-		if _, current := p.findHolders(position, p.keys.getLatest(position.Bucket())); !current {
-			report.Coverage -= min(1, float64(queuedKeys)/float64(int64(len(holders))*p.keys.getTotal())) / coverageSampleCount
 		}
 	}
+	undelivered := p.backlog.held.estimateCount(positions) + p.countPendingKeys(positions)
+	report.Coverage *= 1 - min(1, undelivered/float64(max(1, report.Keys)))
 	return report
 }
 

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
-
-	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
 const (
@@ -64,7 +62,8 @@ func (p *Planner) reschedule(state *peerState) {
 func (p *Planner) scheduleCandidate(state *peerState, next *schedule) {
 	assignment := p.table.getAssignment(state)
 	// The ledger of a candidate that never answered holds only positions without keys.
-	relevant := assignment.Contains(p.selfPosition) || !p.planTransfer(state).IsEmpty() || state.everAnswered && p.keys.mayHaveKeys(assignment, 0)
+	relevant := assignment.Contains(p.selfPosition) || !state.ledger.planTransfer(assignment, &p.keys).IsEmpty() ||
+		state.everAnswered && p.keys.mayHaveKeys(assignment, 0)
 	if !relevant || !next.isReached(state.notBefore, p.now) {
 		return
 	}
@@ -87,15 +86,12 @@ func (p *Planner) scheduleTransfers(state *peerState, next *schedule) {
 		if !lacks {
 			state.lackingSince[class] = 0
 		} else if state.lackingSince[class] == 0 {
-			// Keys that are not findable yet go out in cyclic keyspace order, so that all holders of a key get it together.
-			turn := p.ready[class].highestPopped
-			state.lackingSince[class], state.turns[class] = p.now, turn+1+time.Duration(state.position-1-keyspace.Position(turn))
+			state.lackingSince[class] = p.now
 		}
 	}
 	if state.getOldestLack() == never || p.addrsDigest == 0 || !next.isReached(state.notBefore, p.now) || p.waitForCandidates(state) {
 		return
 	}
-	lacking[classNewKeys] = lacking[classNewKeys] && next.isReached(state.lastTransfer+p.periods.coalesce, p.now)
 	for class := range transferClassCount {
 		switch {
 		case !lacking[class]:
@@ -108,10 +104,8 @@ func (p *Planner) scheduleTransfers(state *peerState, next *schedule) {
 					next.deadlines[class] = min(next.deadlines[class], e.SentAfter)
 				}
 			}
-		case class == classRepair:
-			next.deadlines[class] = state.lackingSince[class]
 		default:
-			next.deadlines[class] = state.turns[class]
+			next.deadlines[class] = state.lackingSince[class]
 		}
 	}
 }
@@ -130,9 +124,7 @@ func (p *Planner) scheduleProbe(state *peerState, next *schedule) {
 }
 
 func (p *Planner) planTransfer(state *peerState) Transfer {
-	transfer := state.ledger.planTransfer(p.table.getAssignment(state), &p.keys)
-	transfer.first = state.status == statusLive && len(state.ledger) == 0 && p.table.findMajoritySequence(state.position) == 0
-	return transfer
+	return state.ledger.planTransfer(p.table.getAssignment(state), &p.backlog.released)
 }
 
 // needsAddrs reports whether the peer holds records with outdated addresses.

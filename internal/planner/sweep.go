@@ -62,13 +62,21 @@ func (p *Planner) advanceSweep() {
 		region := p.findSlotPrefix(first)
 		// After a merge or a first start, the cursor is inside the region.
 		remainder := keyspace.Range{First: first, Last: region.Range().Last}
-		p.runSlot(region, remainder.Set(), slot-p.periods.fresh)
+		p.runSlot(region, remainder, slot-p.periods.fresh)
 		p.sweep.next += uint64(remainder.Last-first) + 1
 	}
 }
 
-// runSlot makes the records of positions that were sent before cutoff due, and forgets the region's departed peers.
-func (p *Planner) runSlot(region keyspace.Prefix, positions keyspace.Set, cutoff instant) {
+// runSlot makes the records of remainder that were sent before cutoff due, and forgets the region's departed peers.
+func (p *Planner) runSlot(region keyspace.Prefix, remainder keyspace.Range, cutoff instant) {
+	positions, span := remainder.Set(), newBucketSpan(remainder)
+	if position, found := p.backlog.released.findPosition(positions, 0, remainder.First); found && p.haveRecordsExpired(position) {
+		// The keys are not findable, so they wait like new ones and do not hold up repairs.
+		p.backlog.setWatermark(span, 0, 1, p.now)
+	} else if p.backlog.hasHeldKeys(span) && !p.exceedsRelease(positions) && p.window.inFlight < p.getWindowSize() {
+		// The renewals carry these keys without further dials, and their digests then match.
+		p.releaseSpan(span)
+	}
 	// Any peer may hold records of the region from an earlier assignment.
 	for _, state := range p.table.sorted {
 		if task := state.task; task != nil {
@@ -87,6 +95,18 @@ func (p *Planner) runSlot(region keyspace.Prefix, positions keyspace.Set, cutoff
 			p.forgetPeer(state)
 		}
 	}
+}
+
+// haveRecordsExpired reports whether the records of position have expired on most of its closest peers.
+func (p *Planner) haveRecordsExpired(position keyspace.Position) bool {
+	closest := p.table.findClosest(position)
+	expiredCount := 0
+	for _, state := range closest {
+		if e, found := state.ledger.findEntry(position); found && e.SentAfter+p.config.RecordTTL <= p.now {
+			expiredCount++
+		}
+	}
+	return 2*expiredCount > len(closest)
 }
 
 // sweepTask applies a slot to a running task. A transfer that predates a remove

@@ -16,30 +16,38 @@ import (
 func (p *Planner) chooseTargets(task *Task) {
 	state, transfer := task.state, task.transfer
 	near := keyspace.Position(p.random.Uint32())
-	addTarget := func(selection Selection, audit bool) {
-		if from, found := p.keys.findPosition(selection.Positions, selection.After, near); found {
-			task.Targets = append(task.Targets, Target{selection, from, audit})
-		}
+	sortByDistance := func(targets []Target) {
+		slices.SortStableFunc(targets, func(a, b Target) int { return cmp.Compare(a.From^near, b.From^near) })
 	}
+	addTargets := func(keys *keyIndex, audit bool, selections ...Selection) {
+		firstAdded := len(task.Targets)
+		for _, selection := range selections {
+			if from, found := keys.findPosition(selection.Positions, selection.After, near); found {
+				task.Targets = append(task.Targets, Target{selection, from, audit})
+			}
+		}
+		sortByDistance(task.Targets[firstAdded:])
+	}
+	released := &p.backlog.released
 	// An audit asks for an old key, which says nothing about where new ones belong. Unless the
 	// peer has been away, it is chosen only if the bucket closest to near has such a key.
 	unbiased := state.status == statusLive
 	if p.isAuditDue(state) {
-		addTarget(p.selectAuditableKeys(state), true)
+		addTargets(released, true, p.selectAuditableKeys(state))
 	}
 	if unbiased && len(task.Targets) > 0 && len(transfer.New) > 0 {
 		audit := &task.Targets[0]
 		audit.Positions = audit.Positions.Intersect(audit.From.Bucket().Prefix().Range().Set())
 	}
-	addTarget(Selection{Positions: transfer.Missing.Union(transfer.Due), UpTo: transfer.Sequence}, false)
-	for _, selection := range transfer.New {
-		addTarget(selection, false)
-	}
+	addTargets(released, false, transfer.Select(Selection{Positions: transfer.Missing.Union(transfer.Due)})...)
+	addTargets(released, false, transfer.New...)
 	if unbiased {
-		slices.SortStableFunc(task.Targets, func(a, b Target) int { return cmp.Compare(a.From^near, b.From^near) })
+		sortByDistance(task.Targets)
 	}
 	if task.class == classProbe || state.status != statusLive || p.needsAddrs(state) {
-		addTarget(Selection{Positions: state.assignment, UpTo: transfer.Sequence}, false)
+		// A released key goes first, because its record may have to carry changed addresses.
+		addTargets(released, false, p.backlog.selectReleased(state.assignment)...)
+		addTargets(&p.backlog.held, false, Selection{Positions: state.assignment, UpTo: p.keys.sequence})
 		task.QuerySelf = state.assignment.Contains(p.selfPosition)
 	}
 }

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"time"
+
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
@@ -11,10 +13,8 @@ type class int
 
 const (
 	classNewKeys class = iota
-	// classRepair sends positions that the peer has never acknowledged and that its neighbours hold.
+	// classRepair sends positions that the peer has never acknowledged.
 	classRepair
-	// classFirst is the first transfer to a peer whose neighbours hold nothing either.
-	classFirst
 	classSweep
 	classProbe
 	// classDiscovery is the first visit to a candidate.
@@ -27,9 +27,6 @@ const (
 
 	transferClassCount = classSweep + 1
 )
-
-// isIngest reports whether c sends keys that are not findable yet.
-func (c class) isIngest() bool { return c == classNewKeys || c == classFirst }
 
 // Task is one visit to a peer. The caller reports its progress in this order:
 //
@@ -52,17 +49,16 @@ type Task struct {
 	// phaseStart is when the task entered phase.
 	phaseStart instant
 	dialing    bool
+	// queryTime is how long the dial and the query took.
+	queryTime time.Duration
 	// retryCost is what the task took from the retry budget.
 	retryCost float64
 	// outageCount is outage.endedCount when the task started.
 	outageCount int
 	cancelled   bool
-	// preempted is set if the task was cancelled through no fault of the peer.
-	preempted bool
 	// transfer is what the peer lacked at the start, and from Answer on what is being sent.
 	transfer    Transfer
 	addrsDigest uint64
-	addedCount  int64
 	// swept is the positions whose slot came too long after the transfer started.
 	swept keyspace.Set
 }
@@ -105,28 +101,23 @@ type Transfer struct {
 	Due keyspace.Set
 	// New is the keys that were saved after the peer acknowledged their positions. It may overlap Due.
 	New []Selection
-	// Sequence is the last commit whose keys of Missing and Due must be sent.
-	Sequence Sequence
+	// OmitsBacklog is set if Due has many keys that must not be sent yet, which a digest of the saved keys would include.
+	OmitsBacklog bool
 
-	// first puts Missing in classFirst instead of classRepair.
-	first bool
-	// partial is set if New may leave out keys that the peer lacks.
-	partial bool
+	// released covers the positions above and selects their released keys.
+	released []Selection
 }
 
-// getNewSequence returns the UpTo that all of New share, or 0.
-func (t Transfer) getNewSequence() Sequence {
-	if len(t.New) == 0 {
-		return 0
+// Select returns the keys to send among those that the Positions and After of selections describe.
+func (t Transfer) Select(selections ...Selection) (selected []Selection) {
+	for _, selection := range selections {
+		for _, released := range t.released {
+			if positions := selection.Positions.Intersect(released.Positions); !positions.IsEmpty() && released.UpTo > selection.After {
+				selected = append(selected, Selection{positions, selection.After, released.UpTo})
+			}
+		}
 	}
-	return t.New[0].UpTo
-}
-
-func (t Transfer) getMissingClass() class {
-	if t.first {
-		return classFirst
-	}
-	return classRepair
+	return selected
 }
 
 // IsEmpty reports whether there is nothing to send.
@@ -138,9 +129,7 @@ func (t Transfer) getPositions() keyspace.Set {
 
 // getClasses reports, by class, whether t has something to send.
 func (t Transfer) getClasses() [transferClassCount]bool {
-	classes := [...]bool{classNewKeys: len(t.New) > 0, classSweep: !t.Due.IsEmpty()}
-	classes[t.getMissingClass()] = !t.Missing.IsEmpty()
-	return classes
+	return [...]bool{classNewKeys: len(t.New) > 0, classRepair: !t.Missing.IsEmpty(), classSweep: !t.Due.IsEmpty()}
 }
 
 // Reply is a peer's answer to a task's query.

@@ -1,13 +1,10 @@
 package planner
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
 // startAnnouncedModel returns a model of 200 peers that hold all of 1,000 keys.
@@ -108,34 +105,4 @@ func TestLongTransfersDoNotStarveProbes(t *testing.T) {
 		}
 	}
 	require.GreaterOrEqual(t, probeCount, len(m.peers)-8)
-}
-
-func TestBacklogVisitSendsOnlyKeysThatMostHoldersHave(t *testing.T) {
-	m := startAnnouncedModel(t)
-	m.provideKeys(1000)
-	position := m.keys[slices.IndexFunc(m.keys, func(key modelKey) bool { return key.sequence == m.sequence })].position
-	positions, holders := keyspace.Range{First: position, Last: position}.Set(), m.planner.table.findClosest(position)
-	for _, holder := range holders[1 : majorityCount+1] {
-		require.Empty(t, m.planner.limitToNeighbors(holders[0], m.planner.planTransfer(holders[0]).New))
-		holder.ledger.acknowledgeNew(positions, m.sequence)
-	}
-	expected := []Selection{{Positions: positions, After: m.sequence - 1, UpTo: m.sequence}}
-	require.Equal(t, expected, m.planner.limitToNeighbors(holders[0], m.planner.planTransfer(holders[0]).New))
-}
-
-func TestBandwidthLimitLeavesFewLongTransfersOfNewKeys(t *testing.T) {
-	m := startAnnouncedModel(t)
-	m.provideKeys(1000)
-	var running []*Task
-	for tasks := m.planner.Poll().Start; len(tasks) > 0; tasks = m.planner.Poll().Start {
-		for _, task := range tasks {
-			m.planner.Admit(task, true)
-			m.planner.Answer(task, Reply{})
-		}
-		running = append(running, tasks...)
-	}
-	m.planner.SetBandwidthBound(true)
-	m.advanceTo(m.now.Add(20 * time.Minute))
-	require.Len(t, m.planner.Poll().Cancel, len(running)-minYieldedTransfers)
-	require.False(t, slices.ContainsFunc(running, func(task *Task) bool { return task.state.slow }))
 }

@@ -17,8 +17,8 @@ func (p *Planner) Admit(task *Task, dialing bool) {
 // Answer reports the reply to the query of task, and returns what to send on the same connection.
 func (p *Planner) Answer(task *Task, reply Reply) Transfer {
 	state := task.state
-	if task.dialing {
-		state.latency = p.now - task.phaseStart
+	if task.queryTime = p.now - task.phaseStart; task.dialing {
+		state.latency = task.queryTime
 		updateAverage(&p.averages.latency, state.latency)
 	}
 	task.phase, task.phaseStart = phaseTransfer, p.now
@@ -34,9 +34,12 @@ func (p *Planner) Answer(task *Task, reply Reply) Transfer {
 	p.markAnswered(state)
 
 	p.setTransfer(task, p.chooseTransfer(task, reply.Position))
-	if task.transfer.IsEmpty() {
+	switch {
+	case task.transfer.IsEmpty():
 		p.timers.set(state, never)
-	} else {
+	case task.class == classRepair:
+		p.timers.set(state, p.now+p.getProlongedRepairTime())
+	default:
 		p.timers.set(state, p.now+p.getTransferTimeout(task))
 	}
 	if task.class == classProbe {
@@ -81,22 +84,14 @@ func (p *Planner) chooseTransfer(task *Task, queried keyspace.Position) Transfer
 		return Transfer{}
 	case !transfer.Due.IsEmpty() && hasRoom(classSweep):
 		p.setClass(task, classSweep)
-	case !transfer.Missing.IsEmpty() && (task.class == classFirst || task.class == classRepair || hasRoom(transfer.getMissingClass())):
-		if transfer.Due = (keyspace.Set{}); !hasRoom(classNewKeys) {
-			transfer.New, transfer.partial = p.limitToNeighbors(state, transfer.New), true
-			if !transfer.first && task.class != classFirst {
-				// A repair restores the keys that are findable. The rest of the backlog waits for its turn.
-				transfer.Sequence = p.table.sampleMajoritySequence(transfer.Missing)
-			}
-		}
-		if task.class != classFirst {
-			p.setClass(task, transfer.getMissingClass())
-		}
+	case !transfer.Missing.IsEmpty() && hasRoom(classRepair):
+		p.setClass(task, classRepair)
+		transfer.Due = keyspace.Set{}
 	case len(transfer.New) > 0 && hasRoom(classNewKeys):
 		p.setClass(task, classNewKeys)
 		transfer.Due, transfer.Missing = keyspace.Set{}, keyspace.Set{}
 	default:
-		return Transfer{New: p.limitToNeighbors(state, transfer.New), partial: true}
+		return Transfer{}
 	}
 	return transfer
 }
@@ -125,6 +120,7 @@ func (p *Planner) Finish(task *Task, outcome Outcome) {
 		p.acknowledge(task, outcome)
 		p.recordTransferSpeed(task, outcome)
 	}
+	p.recordDelivery(task)
 }
 
 // skipVisit handles a task whose buckets had keys but whose positions had none.
@@ -142,20 +138,21 @@ func (p *Planner) skipVisit(task *Task) {
 // acknowledge enters the progress of task into the ledger.
 func (p *Planner) acknowledge(task *Task, outcome Outcome) {
 	state := task.state
-	state.ledger.acknowledgeNew(outcome.New, task.transfer.getNewSequence())
-	state.ledger.acknowledgeAll(outcome.All, task.transfer.Sequence, task.phaseStart)
+	for _, released := range task.transfer.released {
+		if released.UpTo == 0 {
+			// The peer lacks nothing here, and gets these keys as new ones once they are released.
+			outcome.All = outcome.All.Union(released.Positions.Intersect(task.transfer.Missing.Union(task.transfer.Due)))
+		}
+		state.ledger.acknowledgeNew(outcome.New.Intersect(released.Positions), released.UpTo)
+		state.ledger.acknowledgeAll(outcome.All.Intersect(released.Positions), released.UpTo, task.phaseStart)
+	}
 	state.ledger.markDue(task.swept, never)
 	p.compactLedger(state)
 	if outcome.Result != ResultComplete {
 		return
 	}
 	state.addrsDigest = task.addrsDigest
-	completed := task.transfer.getClasses()
-	completed[classNewKeys] = completed[classNewKeys] && !task.transfer.partial
-	if completed[classNewKeys] || state.lackingSince[classNewKeys] == 0 {
-		state.addedCount = task.addedCount
-	}
-	for class, sent := range completed {
+	for class, sent := range task.transfer.getClasses() {
 		if sent {
 			state.lackingSince[class] = 0
 		}

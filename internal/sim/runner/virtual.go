@@ -67,7 +67,7 @@ func coordinateInBubble(s *scenario.Scenario, options Options, logger *slog.Logg
 	defer shard.Close()
 	newNetwork := func(self peer.ID, settings keysweep.Config) transport.Network {
 		network := shard.NewNetwork(self, memory.NetworkConfig{
-			Limits:      connpool.Limits{MaxConnections: settings.MaxConnections, MaxDialRate: settings.MaxDialRate, MaxBandwidth: settings.MaxBandwidth},
+			Limits:      connpool.Limits{MaxConnections: settings.MaxConnections, MaxDialRate: settings.MaxDialRate, MaxBandwidth: max(settings.MaxBandwidth, s.Nodes.LinkBandwidth)},
 			DialTimeout: settings.DialTimeout, RPCTimeout: settings.RPCTimeout, IdleTimeout: min(settings.Interval/100, 5*time.Second),
 		})
 		if options.wrapNetwork != nil {

@@ -51,12 +51,14 @@ type Scenario struct {
 type Nodes struct {
 	Count int `yaml:"count"`
 	// Cores pins each node to this many cores. 0 does not pin it.
-	Cores          int           `yaml:"cores"`
-	MaxConnections int           `yaml:"max_connections"`
-	MaxDialRate    float64       `yaml:"max_dial_rate"`
-	MaxBandwidth   int64         `yaml:"max_bandwidth"`
-	DialTimeout    time.Duration `yaml:"dial_timeout"`
-	RPCTimeout     time.Duration `yaml:"rpc_timeout"`
+	Cores          int     `yaml:"cores"`
+	MaxConnections int     `yaml:"max_connections"`
+	MaxDialRate    float64 `yaml:"max_dial_rate"`
+	MaxBandwidth   int64   `yaml:"max_bandwidth"`
+	// LinkBandwidth limits the bytes per second without the node's knowledge. 0 is unlimited.
+	LinkBandwidth int64         `yaml:"link_bandwidth"`
+	DialTimeout   time.Duration `yaml:"dial_timeout"`
+	RPCTimeout    time.Duration `yaml:"rpc_timeout"`
 }
 
 // NodeSelection lists node indexes. The empty list selects all nodes.
@@ -145,6 +147,8 @@ func (s *Scenario) validateSettings(v *validator) {
 	v.require(s.Nodes.MaxConnections >= 1, "nodes.max_connections", s.Nodes.MaxConnections, "be at least 1")
 	v.require(s.Nodes.MaxDialRate > 0, "nodes.max_dial_rate", s.Nodes.MaxDialRate, "be positive")
 	v.require(s.Nodes.MaxBandwidth >= 0, "nodes.max_bandwidth", s.Nodes.MaxBandwidth, "not be negative")
+	v.require(s.Nodes.LinkBandwidth == 0 || s.Nodes.LinkBandwidth > 0 && s.Nodes.MaxBandwidth == 0 && s.Mode == ModeVirtual,
+		"nodes.link_bandwidth", s.Nodes.LinkBandwidth, "be 0, or positive in virtual time without nodes.max_bandwidth")
 	v.require(s.Nodes.DialTimeout > 0, "nodes.dial_timeout", s.Nodes.DialTimeout, "be positive")
 	v.require(s.Nodes.RPCTimeout > 0, "nodes.rpc_timeout", s.Nodes.RPCTimeout, "be positive")
 	v.require(s.Oracle.SampleKeys >= 1, "oracle.sample_keys", s.Oracle.SampleKeys, "be at least 1")

@@ -1,0 +1,81 @@
+package planner
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestWindowFollowsDeliveryRate(t *testing.T) {
+	const target = 5 * time.Minute
+	for name, test := range map[string]struct {
+		elapsed, queryTime, transferTime time.Duration
+		keyCount, expectedSize           int64
+	}{
+		"early delivery raises it":            {elapsed: time.Minute, keyCount: 1000, expectedSize: 5000},
+		"growth is bounded":                   {elapsed: time.Millisecond, keyCount: 1000, expectedSize: 1000 * maxWindowGrowth},
+		"small early delivery keeps it":       {elapsed: time.Minute, keyCount: 1, expectedSize: 1000},
+		"late delivery lowers it":             {elapsed: 2 * target, keyCount: 1000, expectedSize: 500},
+		"lateness from round trips raises it": {elapsed: 2 * target, queryTime: 3, transferTime: 5, keyCount: 1000, expectedSize: 2000},
+	} {
+		window := deliveryWindow{size: 1000}
+		d := window.start(test.keyCount, time.Hour)
+		d.queryTime, d.transferTime = test.queryTime, test.transferTime
+		window.finish(d, time.Hour+test.elapsed, target)
+		require.Equal(t, test.expectedSize, window.size, name)
+	}
+}
+
+// startStuckBacklog provides keys far beyond the window, and starts transfers of them that never end.
+func startStuckBacklog(t *testing.T) *model {
+	m := startAnnouncedModel(t)
+	m.planner.window.size = 0
+	m.provideKeys(10_000)
+	m.planner.config.MaxTasks = 480
+	for tasks := m.planner.Poll().Start; len(tasks) > 0; tasks = m.planner.Poll().Start {
+		for _, task := range tasks {
+			m.planner.Admit(task, true)
+			m.planner.Answer(task, Reply{})
+		}
+	}
+	return m
+}
+
+func TestRepairOmitsHeldKeys(t *testing.T) {
+	m := startStuckBacklog(t)
+	newcomer := m.generatePeer()
+	m.peers = append(m.peers, newcomer)
+	m.planner.addPeer(newcomer.info)
+	m.runFor(time.Minute)
+	var counts [2]int
+	for key := range newcomer.expiries {
+		counts[key.sequence-1]++
+	}
+	require.Positive(t, counts[0])
+	require.Less(t, counts[1], counts[0], "ten times as many keys are new, and most of those are held")
+}
+
+func TestBacklogShowsInLoadAndReport(t *testing.T) {
+	m := startStuckBacklog(t)
+	require.Zero(t, m.planner.GetLoad().DrainTime)
+	m.runFor(10 * time.Minute)
+	require.Greater(t, m.planner.GetLoad().DrainTime, m.config.Interval/4)
+	report := m.planner.BuildReport()
+	require.InEpsilon(t, 10_000*HolderCount, report.BacklogRecords, 0.05)
+	require.Equal(t, len(m.peers), report.BacklogPeers)
+	require.GreaterOrEqual(t, report.BacklogAge, 10*time.Minute)
+}
+
+func TestProlongedRepairLowersOtherShares(t *testing.T) {
+	m := startStuckBacklog(t)
+	state := m.planner.addPeer(m.generatePeer().info)
+	task := startNextTask(m, classDiscovery)
+	require.Same(t, state, task.state)
+	require.False(t, m.planner.Answer(task, Reply{}).IsEmpty())
+	shares := func() []int { return []int{m.planner.getShare(classNewKeys), m.planner.getShare(classSweep)} }
+	require.GreaterOrEqual(t, slices.Min(shares()), maxBulkTransfers)
+	m.runFor(2 * time.Minute)
+	require.Less(t, slices.Max(shares()), len(m.peers)/8)
+}
