@@ -5,13 +5,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/keysweep/keysweep/internal/engine"
 	"github.com/keysweep/keysweep/internal/planner"
 )
 
 const (
 	// repairRecordsPerTurnover is the records that repair sends per key while churn replaces every peer once.
 	repairRecordsPerTurnover = 25
-	// maxUtilization is the share of MaxBandwidth that sweep and repair may take. The rest absorbs bursts.
+	// maxUtilization is the share of MaxBandwidth, or of the measured throughput, that sweep and repair may take. The rest absorbs bursts.
 	maxUtilization = 0.8
 	// maxIngestUtilization is the share that they may take together with new keys. It is below 1 so that a backlog drains.
 	maxIngestUtilization = 0.85
@@ -24,7 +25,7 @@ var errBacklog = fmt.Errorf("%w: announce backlog", ErrOverloaded)
 
 // demand is the measurements on which admission rests.
 type demand struct {
-	planner.Load
+	engine.Load
 	keyCount   int64
 	recordSize int
 	measuredAt time.Time
@@ -88,16 +89,25 @@ func (a *admission) reserve(keyCount int, d demand) error {
 	return nil
 }
 
-// checkThroughput bounds the backlog by the measured delivery, whatever limits that.
+// checkThroughput judges by the measured delivery, whatever limits that.
 func (a *admission) checkThroughput(d demand) error {
-	switch limit := a.config.Interval / 4; {
-	case d.QueueAge > limit:
+	if limit := a.config.Interval / 4; d.QueueAge > limit {
 		return fmt.Errorf("%w is %v old, the limit is %v", errBacklog, d.QueueAge.Round(time.Second), limit)
-	case d.DrainTime > limit:
-		return fmt.Errorf("%w needs %v at the measured throughput, the limit is %v", errBacklog, d.DrainTime, limit)
-	default:
+	}
+	if !a.exceedsThroughput(d) {
 		return nil
 	}
+	kind := ErrOverloaded
+	if d.Backlogged {
+		// The measurement goes on, and may still rise.
+		kind = errBacklog
+	}
+	return fmt.Errorf("%w: %d saved keys are more than the measured %.0f records/s can sweep and repair", kind, d.keyCount, d.MaxRecordRate)
+}
+
+// exceedsThroughput reports whether sweep and repair of the saved keys need too much of the measured throughput.
+func (a *admission) exceedsThroughput(d demand) bool {
+	return d.MaxRecordRate > 0 && float64(d.keyCount)*a.computeKeyBandwidth(d) > maxUtilization*d.MaxRecordRate*float64(d.recordSize)
 }
 
 // getLimit returns why keys are being refused, or LimitNone.

@@ -37,7 +37,7 @@ type Stats struct {
 	DiskBytes int64 `json:"disk_bytes"`
 	// CapacityKeys is the most keys that MaxBandwidth can sweep and repair, or -1 without a bandwidth limit.
 	CapacityKeys int64 `json:"capacity_keys"`
-	// Sustainable reports whether Keys is within CapacityKeys and no region is overdue.
+	// Sustainable reports whether Keys is within CapacityKeys and the measured throughput, and no region is overdue.
 	Sustainable bool `json:"sustainable"`
 	// EstimatedCoverage is the share of keys, 0 to 1, that the ledger shows on 15 of their 20 closest live peers.
 	EstimatedCoverage float64 `json:"estimated_coverage"`

@@ -26,6 +26,8 @@ const (
 	// changeDelayPerBucket spaces reads of the keystore's changes by their size,
 	// so that one key is planned at once and a stream of keys in batches.
 	changeDelayPerBucket = 100 * time.Microsecond
+	// maxThroughputPeriod is in real time, and long against the bursts of a link or a peer.
+	maxThroughputPeriod = 5 * time.Minute
 	// maxSleep bounds the wait for a timer, which does not notice a step of the wall clock.
 	maxSleep = 10 * time.Second
 )
@@ -65,7 +67,7 @@ type Engine struct {
 	workers sync.WaitGroup
 
 	// load and report are published for readers that must not wait for mutex.
-	load   atomic.Pointer[planner.Load]
+	load   atomic.Pointer[Load]
 	report reportCache
 	// reportRequests holds at most one request, because a second waits for the first.
 	reportRequests chan struct{}
@@ -73,12 +75,13 @@ type Engine struct {
 	// unwritten holds the entries of checkpoints that the store refused.
 	unwritten map[string][]byte
 
-	mutex   sync.Mutex // guards the fields below
-	planner *planner.Planner
-	cancels map[*planner.Task]context.CancelFunc
-	timer   *time.Timer
-	wakeAt  time.Time
-	online  bool
+	mutex      sync.Mutex // guards the fields below
+	planner    *planner.Planner
+	cancels    map[*planner.Task]context.CancelFunc
+	timer      *time.Timer
+	wakeAt     time.Time
+	online     bool
+	throughput throughputMeter
 }
 
 // Counters counts an engine's work since Start.
@@ -95,10 +98,11 @@ func Start(config Config) *Engine {
 		unwritten:      map[string][]byte{},
 		timer:          time.NewTimer(0),
 		reportRequests: make(chan struct{}, 1),
+		throughput:     throughputMeter{period: min(config.Planner.Interval/4, maxThroughputPeriod)},
 		rate:           rateMeter{updatedAt: time.Now()},
 	}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
-	e.load.Store(&planner.Load{})
+	e.load.Store(&Load{})
 	e.planner.SetBootstrap(config.Bootstrap())
 	e.planner.UpdateAddrs(digestAddrs(config.Network.Addrs()))
 	applyChanges(e.planner, config.Store.TakeChanges())
@@ -156,7 +160,9 @@ func (e *Engine) applyEvent(event func(*planner.Planner)) {
 		e.wakeAt = actions.WakeAt
 		e.timer.Reset(min(actions.WakeAt.Sub(now), maxSleep))
 	}
-	if load := e.planner.GetLoad(); load != *e.load.Load() {
+	load := Load{Load: e.planner.GetLoad()}
+	load.MaxRecordRate = e.throughput.observe(time.Now(), load.Backlogged, e.Counters.Records.Load())
+	if load != *e.load.Load() {
 		e.load.Store(new(load))
 	}
 	if online := e.planner.IsOnline(); online != e.online {

@@ -27,8 +27,15 @@ type reportCache struct {
 	built chan struct{}
 }
 
-// GetLoad returns the planner's load without blocking.
-func (e *Engine) GetLoad() planner.Load { return *e.load.Load() }
+// Load is what admission control needs.
+type Load struct {
+	planner.Load
+	// MaxRecordRate is the records per second that the node delivered during a recent backlog, or 0.
+	MaxRecordRate float64
+}
+
+// GetLoad returns the current load without blocking.
+func (e *Engine) GetLoad() Load { return *e.load.Load() }
 
 // GetReport returns the planner's state, or the previous one if the planner is busy.
 func (e *Engine) GetReport() planner.Report {

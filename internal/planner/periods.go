@@ -30,8 +30,6 @@ type periods struct {
 	coalesce time.Duration
 	// delivery is the time in which released keys, or a newcomer's assignment, should be delivered: 5 min.
 	delivery time.Duration
-	// throughput is the time over which the throughput of new keys is measured: 5 min.
-	throughput time.Duration
 	// backoff is the delay before the first retry of a failed peer: 5 min.
 	backoff time.Duration
 	// fresh is the age up to which a slot skips a record, which then lasts until the next slot: 1 h.
@@ -47,7 +45,6 @@ func derivePeriods(config Config) periods {
 	return periods{
 		coalesce:        min(backoff, time.Second),
 		delivery:        backoff,
-		throughput:      min(config.Interval/4, 5*time.Minute),
 		backoff:         backoff,
 		fresh:           min(config.Grace/2, config.RecordTTL-config.Interval-config.Grace),
 		minLateAnswer:   min(config.Grace/8, time.Second),

@@ -67,7 +67,7 @@ type Planner struct {
 
 	running    [classCount]int
 	unadmitted int
-	// yieldUntil is the time until which new keys and the sweep yield to repair.
+	// yieldUntil is one grace after the last prolonged repair.
 	yieldUntil   instant
 	nextClass    class
 	pausedUntil  instant
@@ -117,7 +117,7 @@ func (p *Planner) Advance(now time.Time) {
 // remaining durations, and ledger entries dated in the future are due again.
 func (p *Planner) rewindClock(step time.Duration) {
 	shiftInstants(-step, &p.lastRemove, &p.pausedUntil, &p.yieldUntil, &p.outage.nextRound, &p.outage.endedAt, &p.retries.refilledAt,
-		&p.probes.updatedAt, &p.probes.lastLoss, &p.releases.pacedUntil, &p.releases.denseSince, &p.window.sample.startedAt)
+		&p.probes.updatedAt, &p.probes.lastLoss, &p.releases.pacedUntil, &p.releases.denseSince)
 	for index := range p.releases.pending {
 		shiftInstants(-step, &p.releases.pending[index].startedAt)
 	}

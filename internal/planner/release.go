@@ -10,6 +10,8 @@ import (
 const (
 	// releasesPerWindow is the number of regions among which a full window is divided, so that their peers work in parallel.
 	releasesPerWindow = 8
+	// minPendingCount is the number of releases that may be pending however few sessions are free.
+	minPendingCount = 2
 	// denseKeyCount is the number of held keys of one region from which ingest counts as a bulk load.
 	denseKeyCount = 100
 )
@@ -40,14 +42,13 @@ func (p *Planner) releaseKeys() {
 	p.completeReleases(func(r *release) bool {
 		late := p.now-r.startedAt > timeout
 		if late {
-			r.queryTime = 0
+			r.limited = false
 		}
 		return late
 	})
 	c.notBefore = 0
-	saturated := false
 	for p.backlog.held.getTotal() > 0 && !p.outage.active && p.addrsDigest != 0 && c.notBefore == 0 {
-		if saturated = len(c.pending) >= p.getMaxPending() || p.window.inFlight >= p.getWindowSize(); saturated {
+		if len(c.pending) >= max(minPendingCount, int(p.getUpkeepSlack()*float64(p.getMaxPending()))) || p.window.inFlight >= p.getWindowSize() {
 			break
 		}
 		p.releaseNextRegion()
@@ -55,7 +56,6 @@ func (p *Planner) releaseKeys() {
 	if p.backlog.held.getTotal() == 0 {
 		c.pacedUntil, c.denseSince = 0, 0
 	}
-	p.window.measureThroughput(saturated, p.now, p.periods.throughput)
 }
 
 // releaseNextRegion releases keys of the next region that has held ones, or sets releaseCursor.notBefore.
@@ -95,9 +95,9 @@ func (p *Planner) releaseNextRegion() {
 func (p *Planner) releaseSpan(span bucketSpan) bool {
 	released, keyCount := p.backlog.release(span, p.getReleaseSize(), p.now)
 	bucket := keyspace.Bucket(released.first)
-	if r := (release{position: bucket.Prefix().Start, sequence: p.backlog.released.getLatest(bucket)}); !p.isDelivered(&r) {
-		r.delivery = p.window.start(keyCount, p.now)
-		p.releases.pending = append(p.releases.pending, r)
+	if position, sequence := bucket.Prefix().Start, p.backlog.released.getLatest(bucket); !p.isDelivered(position, sequence) {
+		limited := keyCount >= p.getReleaseSize() || p.window.inFlight+keyCount >= p.getWindowSize()
+		p.releases.pending = append(p.releases.pending, release{position, sequence, p.window.start(keyCount, limited, p.now)})
 	}
 	for _, state := range p.table.sorted.slice(p.table.encloseHolders(released.getPositions().Bounds())) {
 		p.markChanged(state)
@@ -123,16 +123,16 @@ func (p *Planner) recordDelivery(task *Task) {
 		if task.phase == phaseTransfer {
 			r.queryTime, r.transferTime = r.queryTime+task.queryTime, r.transferTime+p.now-task.phaseStart
 		}
-		return p.isDelivered(r)
+		return p.isDelivered(r.position, r.sequence)
 	})
 }
 
-// isDelivered reports whether most holders of r have acknowledged it or failed to.
-func (p *Planner) isDelivered(r *release) bool {
-	closest := p.table.findClosest(r.position)
+// isDelivered reports whether most holders of position have acknowledged its keys up to sequence, or failed to.
+func (p *Planner) isDelivered(position keyspace.Position, sequence Sequence) bool {
+	closest := p.table.findClosest(position)
 	waitingCount := 0
 	for _, state := range closest {
-		if e, _ := state.ledger.findEntry(r.position); e.Sequence < r.sequence && state.stalledCount == 0 {
+		if e, _ := state.ledger.findEntry(position); e.Sequence < sequence && state.stalledCount == 0 {
 			waitingCount++
 		}
 	}
@@ -162,7 +162,9 @@ func (p *Planner) getWindowSize() int64 {
 }
 
 // getMaxPending returns how many releases may be pending: enough that their peers fill every session.
-func (p *Planner) getMaxPending() int { return 2 + p.config.MaxTasks/keyspace.FindableCount }
+func (p *Planner) getMaxPending() int {
+	return minPendingCount + p.config.MaxTasks/keyspace.FindableCount
+}
 
 // getReleaseSize returns the most keys of one release.
 func (p *Planner) getReleaseSize() int64 {

@@ -21,7 +21,7 @@ func TestWindowFollowsDeliveryRate(t *testing.T) {
 		"lateness from round trips raises it": {elapsed: 2 * target, queryTime: 3, transferTime: 5, keyCount: 1000, expectedSize: 2000},
 	} {
 		window := deliveryWindow{size: 1000}
-		d := window.start(test.keyCount, time.Hour)
+		d := window.start(test.keyCount, true, time.Hour)
 		d.queryTime, d.transferTime = test.queryTime, test.transferTime
 		window.finish(d, time.Hour+test.elapsed, target)
 		require.Equal(t, test.expectedSize, window.size, name)
@@ -59,9 +59,8 @@ func TestRepairOmitsHeldKeys(t *testing.T) {
 
 func TestBacklogShowsInLoadAndReport(t *testing.T) {
 	m := startStuckBacklog(t)
-	require.Zero(t, m.planner.GetLoad().DrainTime)
 	m.runFor(10 * time.Minute)
-	require.Greater(t, m.planner.GetLoad().DrainTime, m.config.Interval/4)
+	require.True(t, m.planner.GetLoad().Backlogged)
 	report := m.planner.BuildReport()
 	require.InEpsilon(t, 10_000*HolderCount, report.BacklogRecords, 0.05)
 	require.Equal(t, len(m.peers), report.BacklogPeers)

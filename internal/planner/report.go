@@ -11,6 +11,9 @@ import (
 // coverageSampleCount is the number of positions from which a region's coverage is estimated.
 const coverageSampleCount = 4
 
+// backloggedWindowCount is the number of windows of held keys from which Load.Backlogged is set.
+const backloggedWindowCount = 4
+
 // Report is the planner's state for stats.
 type Report struct {
 	Online                 bool
@@ -55,8 +58,8 @@ type Holder struct {
 type Load struct {
 	// QueueAge is how long the next transfer of the most delayed class has waited. Slow and failed peers do not count.
 	QueueAge time.Duration
-	// DrainTime is how long the held keys need at the measured throughput, or 0 if that does not limit them.
-	DrainTime time.Duration
+	// Backlogged is set if far more keys are held than the window takes, so that the node sends as fast as it can.
+	Backlogged bool
 	// Churn is the long-term share of peers that leave per interval.
 	Churn float64
 	// ProbeRate is the probes per second that Churn, or at least ReferenceChurn, calls for.
@@ -72,9 +75,7 @@ func (p *Planner) GetLoad() Load {
 			load.QueueAge = max(load.QueueAge, p.now-max(state.lackingSince[class], p.outage.endedAt))
 		}
 	}
-	if p.window.throughput > 0 {
-		load.DrainTime = time.Duration(min(1e9, float64(p.backlog.held.getTotal())/p.window.throughput)) * time.Second
-	}
+	load.Backlogged = p.backlog.held.getTotal() > backloggedWindowCount*p.getWindowSize() && len(p.releases.pending) > 0 && !p.outage.active
 	return load
 }
 

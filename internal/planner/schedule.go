@@ -117,14 +117,19 @@ func (p *Planner) scheduleProbe(state *peerState, next *schedule) {
 		return
 	}
 	if state.nextProbe <= p.probes.clock || state.anchor && next.isReached(state.lastAnswer+anchorPeriod, p.now) {
-		next.deadlines[classProbe] = state.lastAnswer
+		next.deadlines[classProbe] = min(state.nextProbe, p.probes.clock)
 	} else {
 		next.nextProbe = state.nextProbe
 	}
 }
 
+// planTransfer returns what state lacks of the released keys.
 func (p *Planner) planTransfer(state *peerState) Transfer {
-	return state.ledger.planTransfer(p.table.getAssignment(state), &p.backlog.released)
+	transfer := state.ledger.planTransfer(p.table.getAssignment(state), &p.backlog.released)
+	if position, found := p.backlog.released.findPosition(transfer.Missing, 0, state.position); found && len(p.releases.pending) > 0 {
+		transfer.first = !p.isDelivered(position, 1)
+	}
+	return transfer
 }
 
 // needsAddrs reports whether the peer holds records with outdated addresses.

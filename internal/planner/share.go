@@ -26,22 +26,34 @@ func (p *Planner) getShare(class class) int {
 	}
 }
 
-// yieldShare lowers the share of a class for one grace after a repair was prolonged.
-// A single release is too small to matter, and would only be delayed.
-//
-// Concurrent transfers split the throughput about evenly. The class keeps as
-// many as the window holds average assignments, so that a newcomer still gets
-// its whole assignment in about periods.delivery. So that the class is not
-// starved, its share doubles after a wait of half of the grace, and then grows quadratically.
+// yieldShare lowers the share of a class that would delay upkeep. So that the class is not
+// starved, the result doubles after its queue has waited for half of the grace, and then grows quadratically.
 func (p *Planner) yieldShare(class class, share int) int {
-	if p.now >= p.yieldUntil || class == classNewKeys && len(p.releases.pending) <= 1 {
+	if class == classNewKeys && len(p.releases.pending) <= 1 {
+		// A single release is too small to matter.
 		return share
 	}
-	peerShare := max(minYieldedPeerShare, float64(p.getWindowSize())/float64(1+p.backlog.released.getTotal()))
-	yielded := max(minYieldedTransfers, peerShare*float64(len(p.table.live)))
+	yielded := max(maxBulkTransfers/8, p.getUpkeepSlack()*float64(share))
+	if p.now < p.yieldUntil {
+		// Concurrent transfers split the throughput about evenly. With as many as the
+		// window holds average assignments, a newcomer gets its own in about periods.delivery.
+		peerShare := max(minYieldedPeerShare, float64(p.getWindowSize())/float64(1+p.backlog.released.getTotal()))
+		yielded = min(yielded, max(minYieldedTransfers, peerShare*float64(len(p.table.live))))
+	}
 	if state, _ := p.ready[class].getFirst(); state != nil {
 		urgency := float64(p.now-state.lackingSince[class]) / float64(p.config.Grace/2)
 		yielded *= 1 + urgency*urgency
 	}
 	return int(min(float64(share), yielded))
+}
+
+// getUpkeepSlack returns 1 if no probe, discovery or repair waits for a session.
+// It falls to 0 as the longest wait reaches half of periods.delivery.
+func (p *Planner) getUpkeepSlack() float64 {
+	_, repairSince := p.ready[classRepair].getFirst()
+	_, discoverySince := p.ready[classDiscovery].getFirst()
+	_, probeSince := p.ready[classProbe].getFirst()
+	probeWait := float64(p.probes.clock-probeSince) / float64(probeClockPeriod) * float64(p.probes.period)
+	wait := max(0, float64(p.now-min(repairSince, discoverySince)), probeWait)
+	return max(0, 1-2*wait/float64(p.periods.delivery))
 }

@@ -13,7 +13,7 @@ type class int
 
 const (
 	classNewKeys class = iota
-	// classRepair sends positions that the peer has never acknowledged.
+	// classRepair sends positions that the peer has never acknowledged and that its neighbours hold.
 	classRepair
 	classSweep
 	classProbe
@@ -104,6 +104,8 @@ type Transfer struct {
 	// OmitsBacklog is set if Due has many keys that must not be sent yet, which a digest of the saved keys would include.
 	OmitsBacklog bool
 
+	// first is set if the other holders lack Missing too, so that it is new keys and not a repair.
+	first bool
 	// released covers the positions above and selects their released keys.
 	released []Selection
 }
@@ -129,7 +131,7 @@ func (t Transfer) getPositions() keyspace.Set {
 
 // getClasses reports, by class, whether t has something to send.
 func (t Transfer) getClasses() [transferClassCount]bool {
-	return [...]bool{classNewKeys: len(t.New) > 0, classRepair: !t.Missing.IsEmpty(), classSweep: !t.Due.IsEmpty()}
+	return [...]bool{classNewKeys: len(t.New) > 0 || t.first, classRepair: !t.Missing.IsEmpty() && !t.first, classSweep: !t.Due.IsEmpty()}
 }
 
 // Reply is a peer's answer to a task's query.

@@ -77,19 +77,19 @@ func (p *Planner) chooseTransfer(task *Task, queried keyspace.Position) Transfer
 	if transfer.IsEmpty() || p.addrsDigest == 0 || p.now < state.notBefore || p.waitForCandidates(state) {
 		return Transfer{}
 	}
-	switch {
+	switch lacking := transfer.getClasses(); {
 	case state.slow && hasRoom(classSlow):
 		p.setClass(task, classSlow)
 	case state.slow:
 		return Transfer{}
-	case !transfer.Due.IsEmpty() && hasRoom(classSweep):
+	case lacking[classSweep] && hasRoom(classSweep):
 		p.setClass(task, classSweep)
-	case !transfer.Missing.IsEmpty() && hasRoom(classRepair):
+	case lacking[classRepair] && hasRoom(classRepair):
 		p.setClass(task, classRepair)
 		transfer.Due = keyspace.Set{}
-	case len(transfer.New) > 0 && hasRoom(classNewKeys):
+	case lacking[classNewKeys] && hasRoom(classNewKeys):
 		p.setClass(task, classNewKeys)
-		transfer.Due, transfer.Missing = keyspace.Set{}, keyspace.Set{}
+		transfer.Due = keyspace.Set{}
 	default:
 		return Transfer{}
 	}
