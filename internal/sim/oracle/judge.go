@@ -38,6 +38,7 @@ type Query struct {
 
 // Judge measures the coverage of the saved keys. readRecords answers the queries in order, and may call AddCall.
 func (o *Oracle) Judge(now time.Time, network *Network, readRecords func([]Query) ([]bool, error)) (coverage Coverage, err error) {
+	o.unfindable = nil
 	var savedKeys []*trackedKey
 	queries := make([]Query, 0, ReplicaCount*len(o.keys))
 	for _, key := range o.keys {
@@ -95,6 +96,7 @@ func (o *Oracle) judgeKey(now time.Time, network *Network, key *trackedKey, hold
 		coverage.MaxQuorumAge = max(coverage.MaxQuorumAge, now.Sub(holders[quorum-1].lastAt))
 	} else {
 		coverage.NotFindable++
+		o.recordUnfindable(network, key, holders)
 	}
 }
 
@@ -107,7 +109,7 @@ func (n *Network) judgeUnadjusted(key *trackedKey, holders []delivery, coverage 
 		if !closest.neverStores {
 			storingCount++
 		}
-		if slices.ContainsFunc(holders, func(holder delivery) bool { return holder.peerIndex == closest.peerIndex }) {
+		if containsPeer(holders, closest.peerIndex) {
 			holderCount++
 		}
 	}

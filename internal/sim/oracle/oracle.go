@@ -25,9 +25,11 @@ type Oracle struct {
 	makeKey         func(history.KeyID) multihash.Multihash
 	keys            []*trackedKey
 	keysByID        map[history.KeyID]*trackedKey
+	unfindable      []UnfindableKey
 }
 
 type trackedKey struct {
+	id     history.KeyID
 	key    multihash.Multihash
 	target kademliaID
 	state  history.KeyState
@@ -81,7 +83,7 @@ func (o *Oracle) trackKey(id history.KeyID) *trackedKey {
 	tracked := o.keysByID[id]
 	if tracked == nil {
 		key := o.makeKey(id)
-		tracked = &trackedKey{key: key, target: sha256.Sum256(key)}
+		tracked = &trackedKey{id: id, key: key, target: sha256.Sum256(key)}
 		o.keys, o.keysByID[id] = append(o.keys, tracked), tracked
 	}
 	return tracked

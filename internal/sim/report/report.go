@@ -27,7 +27,10 @@ type Report struct {
 	Intervals    []Interval       `json:"intervals"`
 	Faults       []Fault          `json:"faults"`
 	Dips         []Dip            `json:"dips"`
-	Series       []Point          `json:"series"`
+	// Violations describes the first violations of P2.
+	Violations []Violation      `json:"violations"`
+	PeerLoad   []PeerLoadWindow `json:"peer_load"`
+	Series     []Point          `json:"series"`
 	// Comparison is the second run of a scenario with a compare section.
 	Comparison *Report `json:"comparison,omitempty"`
 }

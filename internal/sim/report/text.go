@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	histogramWidth = 40
-	maxListedDips  = 12
+	histogramWidth      = 40
+	maxListedDips       = 12
+	maxListedViolations = 12
 )
 
 // WriteText writes everything but the series.
@@ -40,6 +41,8 @@ func (r *Report) writeRun(table io.Writer) {
 	writeSection(table, "Received by peers\trecords\tqueries\tdials\tstreams\tmessages\tbytes\trecords by tenth, %", r.formatIntervals())
 	writeSection(table, "Fault\tstart\tend\tP2 applies\tmin holders\trecovery\tpeer records/s\tpeer connections", formatRows(r.Faults, Fault.formatRow))
 	writeSection(table, fmt.Sprintf("Dips (%d)\tlength\tnot findable\tmin holders\tP2 suspended", len(r.Dips)), formatRows(r.Dips[:min(len(r.Dips), maxListedDips)], Dip.formatRow))
+	writeSection(table, "First violations of P2", formatRows(r.Violations[:min(len(r.Violations), maxListedViolations)], Violation.String))
+	writeSection(table, "Each peer's peak in one grace\tpeers\trecords/s p50\tp99\tmax\tconnections p50\tp99\tmax", r.formatPeerLoad())
 	writeSection(table, "Metrics", r.formatMetrics())
 	writeSection(table, "Promises", formatRows(r.listPromises(), namedResult.formatRow))
 	writeSection(table, "Expectations", formatRows(r.Expectations, func(e Expectation) string { return formatVerdict(e.Met) + "\t" + e.Description }))

@@ -19,6 +19,7 @@ func (r *Report) Evaluate(s *scenario.Scenario, runError error) {
 	for index := range r.Faults {
 		r.measureFault(&r.Faults[index])
 	}
+	r.labelPeerLoad(s)
 	r.Metrics = make(map[scenario.Metric]float64)
 	r.addCoverageMetrics(s)
 	r.addBudgetMetrics(s)

@@ -12,6 +12,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -29,6 +31,10 @@ var client = &http.Client{Transport: &http.Transport{
 	DialContext: (&net.Dialer{Timeout: reachabilityTimeout}).DialContext,
 	HTTP2:       &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: reachabilityTimeout},
 }}
+
+// requestBudget bounds the bytes of all unanswered requests. The membership of
+// 20,000 peers for 1,000 roles is 2 GB, behind which pings would time out.
+var requestBudget = semaphore.NewWeighted(maxRequestBytes)
 
 func newProtocols() *http.Protocols {
 	var protocols http.Protocols
@@ -48,6 +54,11 @@ func (m Method[Request, Response]) Call(ctx context.Context, address string, req
 	if err := gob.NewEncoder(&body).Encode(request); err != nil {
 		return response, fmt.Errorf("encode %s request: %w", m, err)
 	}
+	size := int64(min(body.Len(), maxRequestBytes))
+	if err := requestBudget.Acquire(ctx, size); err != nil {
+		return response, fmt.Errorf("%s is %w: %w", address, ErrUnreachable, err)
+	}
+	defer requestBudget.Release(size)
 	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address+"/"+string(m), &body)
 	if err != nil {
 		return response, err

@@ -30,6 +30,7 @@ type coordinator struct {
 	managedNodes   []*managedNode
 	clock          scenario.Clock
 	series         []report.Point
+	peerLoad       *peerLoadRecorder
 
 	// mutex guards the fields below, and each node's unreachableHosts.
 	mutex    sync.Mutex
@@ -72,6 +73,7 @@ func (c *coordinator) startAll(ctx context.Context) (err error) {
 		return err
 	}
 	c.clock = scenario.Clock{Start: time.Now(), Compression: c.scenario.Compression}
+	c.peerLoad = newPeerLoadRecorder(c.clock, c.scenario.GetGrace())
 	if c.scenario.Mode == scenario.ModeSockets {
 		c.progress.Printf("simulated time starts at %s and runs for %v of real time", c.clock.Start.Format(time.RFC3339), c.clock.Compress(c.scenario.Duration).Round(time.Second))
 	}

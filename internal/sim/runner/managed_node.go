@@ -30,6 +30,8 @@ type managedNode struct {
 	history history.History
 	// removedKeys is the sampled keys that any call tried to remove. The history keeps only their receipts.
 	removedKeys map[history.KeyID]bool
+	// unfindable has one entry for each snapshot.
+	unfindable [][]oracle.UnfindableKey
 }
 
 func (c *coordinator) newManagedNode(index int) *managedNode {

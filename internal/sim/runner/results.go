@@ -18,12 +18,13 @@ func (c *coordinator) buildReport(runError error) *report.Report {
 	content, _ := yaml.Marshal(s) // scenario.Load has done the same
 	result := &report.Report{
 		Setup:  report.Setup{Name: s.Name, Overrides: s.Overrides, Summary: s.Summarize(), Compression: s.Compression, Scenario: string(content)},
-		Series: c.series,
+		Series: c.series, PeerLoad: c.peerLoad.windows,
 	}
 	slices.SortFunc(c.faults, func(a, b fault) int { return a.Start.Compare(b.Start) })
 	for _, f := range c.faults {
 		result.Faults = append(result.Faults, c.accountForFault(f))
 	}
+	result.Violations = c.listViolations()
 	for index := range s.Traffic {
 		result.Streams = append(result.Streams, c.summarizeStream(index))
 	}

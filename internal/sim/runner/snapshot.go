@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/keysweep/keysweep/internal/sim/history"
@@ -32,6 +33,7 @@ func (c *coordinator) takeSnapshots(ctx context.Context) error {
 		}
 		cost = time.Since(startedAt)
 		c.series = append(c.series, point)
+		c.recordUnfindable(point)
 		at = max(at, c.clock.ToSimulated(startedAt))
 		if at/progressPeriod > previous/progressPeriod {
 			c.progress.Print(point)
@@ -46,6 +48,7 @@ func (c *coordinator) takeSnapshot(ctx context.Context) (report.Point, error) {
 	if err != nil {
 		return report.Point{}, err
 	}
+	c.peerLoad.addLoads(time.Now(), observation.Peers, c.swarm.GetMember)
 	point := summarizeObservation(observation)
 	point.Nodes = make([]report.NodePoint, len(c.nodes))
 	c.mutex.Lock()
@@ -72,17 +75,14 @@ func summarizeObservation(observation swarm.Observation) report.Point {
 	for _, traffic := range observation.Nodes {
 		total.Add(traffic.Counters)
 	}
-	var recordRates, connections []float64
-	for _, peerLoad := range observation.Peers {
-		recordRates, connections = append(recordRates, float64(peerLoad.PeakRecordRate)), append(connections, float64(peerLoad.PeakConnections))
-	}
+	peaks := summarizeLoads(slices.Values(observation.Peers))
 	return report.Point{
 		Traffic: report.Traffic{
 			Records: float64(total.Records), Queries: float64(total.Queries), Dials: float64(total.Dials), Streams: float64(total.Streams),
 			Messages: float64(total.Messages), Bytes: float64(total.Bytes), AnnounceBytes: float64(total.AnnounceBytes), RetryDials: float64(total.RetriedDials),
 		},
-		PeerRecordRate:      report.NewDistribution(recordRates),
-		PeerConnections:     report.NewDistribution(connections),
+		PeerRecordRate:      peaks.RecordRate,
+		PeerConnections:     peaks.Connections,
 		Lag:                 report.Lag{Churn: observation.ChurnLag.Seconds(), Peers: observation.SchedulerLag.Seconds()},
 		SwarmCPUUtilization: observation.CPUUtilization,
 	}

@@ -19,6 +19,7 @@ type member struct {
 	position                                    uint64
 	// toggleAt is when the current online or offline period ends. It is zero without Class.Uptime.
 	toggleAt time.Time
+	joinedAt time.Time
 	spec     PeerSpec
 	addr     multiaddr.Multiaddr
 }
@@ -137,6 +138,9 @@ func (s *Swarm) createMembers(ctx context.Context, specs []PeerSpec) ([]*member,
 	for index, spec := range specs {
 		m := &member{spec: spec, position: Locate([]byte(spec.ID)), shard: working[s.nextShard%len(working)]}
 		s.nextShard++
+		if len(s.members) > 0 {
+			m.joinedAt = time.Now()
+		}
 		created[index], specsByShard[m.shard] = m, append(specsByShard[m.shard], spec)
 	}
 	return created, s.callShards(func(index int, shard Shard) error {

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
@@ -48,7 +49,7 @@ type Swarm struct {
 	members []*member
 }
 
-// Member is a peer that has not departed.
+// Member describes a peer.
 type Member struct {
 	Index PeerIndex
 	ID    peer.ID
@@ -56,6 +57,9 @@ type Member struct {
 	// Live means online, dialable and outside any partition.
 	Live        bool
 	NeverStores bool
+	RTT         time.Duration
+	// JoinedAt is zero for a peer of the initial network.
+	JoinedAt time.Time
 }
 
 // New creates config.Population on shards, which were created with the same config.
@@ -104,10 +108,21 @@ func (s *Swarm) ListMembers() (members []Member) {
 	defer s.mutex.Unlock()
 	for _, m := range s.members {
 		if m.state != Departed && !s.lost[m.shard].Load() {
-			members = append(members, Member{m.spec.Index, m.spec.ID, m.addr, m.state == Online && !m.spec.Undialable, m.spec.Class.NeverStores()})
+			members = append(members, m.toMember())
 		}
 	}
 	return members
+}
+
+// GetMember returns the peer with index, even if it has departed.
+func (s *Swarm) GetMember(index PeerIndex) Member {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.members[index].toMember()
+}
+
+func (m *member) toMember() Member {
+	return Member{m.spec.Index, m.spec.ID, m.addr, m.state == Online && !m.spec.Undialable, m.spec.Class.NeverStores(), m.spec.RTT, m.joinedAt}
 }
 
 // FreezeMembership delays every change until resume is called, so that ListMembers and ReadRecords see one network.
