@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -76,10 +78,11 @@ func TestRolesAccountForExternalFaults(t *testing.T) {
 	secondSwarm, killSwarm := startRole(t, "swarm", "--listen", "127.0.0.3:0")
 	firstNode, killNode := startRole(t, "node", "--listen", "127.0.0.4:0", "--data-dir", nodeDirectory)
 	secondNode, _ := startRole(t, "node", "--listen", "127.0.0.5:0", "--data-dir", t.TempDir())
+	lostNode, destroyNode := startRole(t, "node", "--listen", "127.0.0.7:0", "--data-dir", t.TempDir())
 	load, _ := startRole(t, "load", "--listen", "127.0.0.6:0")
 	oracle := newProgram(t, "oracle", "static", "--json", reportPath,
-		"--swarms", firstSwarm+","+secondSwarm, "--nodes", firstNode+","+secondNode, "--loads", load,
-		"--set=compression=1200", "--set=duration=6h", "--set=network.peers=30", "--set=nodes.count=2",
+		"--swarms", firstSwarm+","+secondSwarm, "--nodes", firstNode+","+secondNode+","+lostNode, "--loads", load,
+		"--set=compression=1200", "--set=duration=6h", "--set=network.peers=30", "--set=nodes.count=3",
 		"--set=traffic=[{name: archive, keys: 300}, {name: uploads, keys: 300, duration: 4h, batch_sizes: [1]}]")
 	var text strings.Builder
 	oracle.Stdout = &text
@@ -93,6 +96,7 @@ func TestRolesAccountForExternalFaults(t *testing.T) {
 			hasFaults = true
 			killSwarm()
 			killNode()
+			destroyNode()
 			startRole(t, "node", "--listen", firstNode, "--data-dir", nodeDirectory)
 		}
 	}
@@ -105,4 +109,29 @@ func TestRolesAccountForExternalFaults(t *testing.T) {
 	require.Contains(t, text.String(), "external: node down [0]")
 	require.Contains(t, text.String(), "external: peer machines unreachable")
 	require.NotContains(t, text.String(), "node down [1]")
+	require.Equal(t, []report.UncheckedNode{{Node: 2, Reason: "its machine is lost"}}, result.UncheckedNodes)
+	require.Contains(t, text.String(), "node 2: its saved keys were NOT CHECKED")
+	require.Greater(t, result.Promises.P1.Checks, uint64(900), "all 600 keys of node 1, and more than the archive of node 0")
+}
+
+func TestInterruptedRunWritesItsReport(t *testing.T) {
+	t.Parallel()
+	reportPath := filepath.Join(t.TempDir(), "report.json")
+	command := newProgram(t, "run", "static", "--json", reportPath, "--set=mode=virtual", "--set=duration=10000h", "--set=network.peers=30", "--set=traffic.0.keys=100")
+	progress, err := command.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	interrupt := sync.OnceValue(func() error { return command.Process.Signal(syscall.SIGTERM) })
+	for lines := bufio.NewScanner(progress); lines.Scan(); {
+		if strings.Contains(lines.Text(), "sampled keys findable") {
+			require.NoError(t, interrupt())
+		}
+	}
+	require.Error(t, command.Wait())
+	require.Equal(t, exitFailed, command.ProcessState.ExitCode())
+
+	result, err := report.ReadJSON(reportPath)
+	require.NoError(t, err)
+	require.Contains(t, result.Failures[0], "the run was aborted")
+	require.Equal(t, []report.UncheckedNode{{Node: 0, Reason: "the run was aborted"}}, result.UncheckedNodes)
 }

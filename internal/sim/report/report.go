@@ -17,6 +17,8 @@ type Report struct {
 	Failures []string                    `json:"failures"`
 	Promises Promises                    `json:"promises"`
 	Metrics  map[scenario.Metric]float64 `json:"metrics"`
+	// UncheckedNodes lists the nodes whose saved keys could not be listed at the end.
+	UncheckedNodes []UncheckedNode `json:"unchecked_nodes"`
 	// Expectations has the scenario's bounds on Metrics.
 	Expectations []Expectation `json:"expectations"`
 	// SavedKeys counts the keys that all nodes listed at the end.
@@ -54,6 +56,12 @@ type Promises struct {
 	P3 history.Result `json:"p3"`
 	P4 history.Result `json:"p4"`
 	P5 history.Result `json:"p5"`
+}
+
+// UncheckedNode is a node that is left out of P1, of SavedKeys, and of the parts of P3 and P5 that need its key listing.
+type UncheckedNode struct {
+	Node   int    `json:"node"`
+	Reason string `json:"reason"`
 }
 
 // Traffic counts what the peers received from all nodes.

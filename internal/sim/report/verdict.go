@@ -34,6 +34,9 @@ func (r *Report) Evaluate(s *scenario.Scenario, runError error) {
 	if runError != nil {
 		r.addFailure("the run was aborted: %v", runError)
 	}
+	if len(r.UncheckedNodes) == s.Nodes.Count {
+		r.addFailure("no node listed its saved keys")
+	}
 	r.checkFindability()
 	for _, promise := range r.listPromises() {
 		if promise.result.Violations > 0 {

@@ -42,6 +42,7 @@ func probeAddresses(ctx context.Context, addresses []string) ([]bool, error) {
 		probes.Go(func() {
 			if connection, err := dialer.DialContext(ctx, "tcp", address); err == nil {
 				reachable[index] = true
+				_ = connection.(*net.TCPConn).SetLinger(0) // With 1,000 addresses, sockets in TIME_WAIT would fill the port range.
 				connection.Close()
 			}
 		})

@@ -48,35 +48,41 @@ func ServeSwarm(ctx context.Context, listener net.Listener, options sockets.Opti
 	return rpc.Serve(ctx, listener, mux)
 }
 
-// OpenShard configures the swarm role at address.
+// OpenShard configures the swarm role at address. The end of ctx cancels every
+// later call too, so that a role that hangs cannot keep an interrupted run from its report.
 func OpenShard(ctx context.Context, address string, config swarm.Config) (swarm.Shard, error) {
-	return shardClient(address), openShard.Call(ctx, address, config)
+	return shardClient{ctx, address}, openShard.Call(ctx, address, config)
 }
 
-type shardClient string
+type shardClient struct {
+	runCtx  context.Context
+	address string
+}
 
 func (c shardClient) CreatePeers(ctx context.Context, specs []swarm.PeerSpec) ([]string, error) {
-	addrs, err := createPeers.Call(ctx, string(c), specs)
-	return addrs, markLost(ctx, err)
+	return callShard(ctx, c, createPeers, specs)
 }
 
 func (c shardClient) ApplyUpdate(ctx context.Context, update swarm.Update) error {
-	return markLost(ctx, applyUpdate.Call(ctx, string(c), update))
+	_, err := callShard(ctx, c, rpc.Method[swarm.Update, rpc.Empty](applyUpdate), update)
+	return err
 }
 
 func (c shardClient) ReadRecords(ctx context.Context, queries []swarm.RecordQuery) ([][]bool, error) {
-	held, err := readRecords.Call(ctx, string(c), queries)
-	return held, markLost(ctx, err)
+	return callShard(ctx, c, readRecords, queries)
 }
 
 func (c shardClient) TakeReport(ctx context.Context) (swarm.ShardReport, error) {
-	report, err := takeReport.Call(ctx, string(c))
-	return report, markLost(ctx, err)
+	return callShard(ctx, c, rpc.Method[rpc.Empty, swarm.ShardReport](takeReport), rpc.Empty{})
 }
 
-func markLost(ctx context.Context, err error) error {
+func callShard[Request, Response any](ctx context.Context, c shardClient, method rpc.Method[Request, Response], request Request) (Response, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.runCtx, cancel)()
+	response, err := method.Call(ctx, c.address, request)
 	if errors.Is(err, rpc.ErrUnreachable) && ctx.Err() == nil {
-		return fmt.Errorf("%w: %w", swarm.ErrShardLost, err)
+		err = fmt.Errorf("%w: %w", swarm.ErrShardLost, err)
 	}
-	return err
+	return response, err
 }

@@ -51,7 +51,7 @@ func coordinate(ctx context.Context, s *scenario.Scenario, options Options, env 
 		return nil, err
 	}
 	if err == nil {
-		err = c.forEachNode(func(n *managedNode) error { return n.finishLoad(ctx) })
+		err = c.forEachNode(func(n *managedNode) error { return c.finishLoad(ctx, n) })
 	}
 	result := c.buildReport(err)
 	result.Setup.ElapsedRealSeconds = time.Since(startedAt).Seconds()
@@ -135,10 +135,11 @@ func (c *coordinator) forEachNode(visit func(*managedNode) error) error {
 }
 
 func (c *coordinator) closeNodes() {
-	for _, n := range c.managedNodes {
+	_ = c.forEachNode(func(n *managedNode) error {
 		if n.load != nil {
 			n.load.Close()
 		}
 		n.controller.Close()
-	}
+		return nil
+	})
 }

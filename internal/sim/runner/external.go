@@ -46,7 +46,8 @@ type nodeWatcher struct {
 
 // superviseNode starts the node again once its role is back from a power loss.
 func (w *nodeWatcher) superviseNode(ctx context.Context) error {
-	lastSeenAt, isDown := time.Now(), false
+	isDown := false
+	w.node.lastSeenAt = time.Now()
 	for scenario.SleepUntil(ctx, time.Now().Add(pollPeriod)) == nil && w.node.faultLock.Acquire(ctx, 1) == nil {
 		polledAt := time.Now()
 		isStarted, err := w.client.IsStarted(ctx)
@@ -58,10 +59,10 @@ func (w *nodeWatcher) superviseNode(ctx context.Context) error {
 			return fmt.Errorf("node %d: %w", w.node.config.Index, err)
 		}
 		if isDown {
-			w.recordFault("node down", scenario.ActionKill, lastSeenAt)
+			w.coordinator.recordNodeDown(w.node)
 		}
 		if err == nil {
-			lastSeenAt, isDown = polledAt, false
+			w.node.lastSeenAt, isDown = polledAt, false
 		}
 	}
 	return nil
@@ -84,11 +85,11 @@ func (w *nodeWatcher) watchReachability(ctx context.Context) error {
 		}
 		switch {
 		case max(len(unreachable), len(previous)) == len(w.swarms):
-			w.recordFault("node offline", scenario.ActionOffline, previousAt)
+			w.coordinator.recordExternalFault(w.node, "node offline", scenario.ActionOffline, previousAt)
 		case len(unreachable) < len(previous):
-			w.recordFault("peer machines back", scenario.ActionJoin, previousAt)
+			w.coordinator.recordExternalFault(w.node, "peer machines back", scenario.ActionJoin, previousAt)
 		case !slices.Equal(unreachable, previous):
-			w.recordFault("peer machines unreachable", scenario.ActionDepart, previousAt)
+			w.coordinator.recordExternalFault(w.node, "peer machines unreachable", scenario.ActionDepart, previousAt)
 		}
 		previous, previousAt = unreachable, polledAt
 		w.coordinator.mutex.Lock()
@@ -98,10 +99,14 @@ func (w *nodeWatcher) watchReachability(ctx context.Context) error {
 	return nil
 }
 
-// recordFault records a fault that lasted from start until now. One that
+func (c *coordinator) recordNodeDown(n *managedNode) {
+	c.recordExternalFault(n, "node down", scenario.ActionKill, n.lastSeenAt)
+}
+
+// recordExternalFault records a fault that lasted from start until now. One that
 // continues an earlier entry, or that another node saw too, extends that entry.
-func (w *nodeWatcher) recordFault(description string, action scenario.Action, start time.Time) {
-	c, nodeIndex := w.coordinator, w.node.config.Index
+func (c *coordinator) recordExternalFault(n *managedNode, description string, action scenario.Action, start time.Time) {
+	nodeIndex := n.config.Index
 	f := fault{"external: " + description, action, scenario.NodeSelection{nodeIndex}, history.Window{Start: start, End: time.Now()}, idleConnectionTimeout}
 	if f.isOutage() {
 		f.description += fmt.Sprintf(" %v", f.nodes)

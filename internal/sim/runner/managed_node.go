@@ -2,7 +2,9 @@ package runner
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -24,6 +26,10 @@ type managedNode struct {
 	faultLock *semaphore.Weighted
 	// unreachableHosts lists the peer machines from which the node is cut off.
 	unreachableHosts []string
+	// lastSeenAt is when the node's role last reported that the node was running.
+	lastSeenAt time.Time
+	// listingError says why history.Listing is not valid.
+	listingError error
 
 	keys    *load.KeySet
 	oracle  *oracle.Oracle
@@ -37,11 +43,12 @@ type managedNode struct {
 func (c *coordinator) newManagedNode(index int) *managedNode {
 	s, clock := c.scenario, scenario.Clock{Compression: c.scenario.Compression}
 	n := &managedNode{
-		controller:  c.nodes[index],
-		config:      node.Config{Scenario: s, Index: index, APIToken: c.apiToken},
-		faultLock:   semaphore.NewWeighted(1),
-		keys:        load.NewKeySet(s, index),
-		removedKeys: make(map[history.KeyID]bool),
+		controller:   c.nodes[index],
+		config:       node.Config{Scenario: s, Index: index, APIToken: c.apiToken},
+		listingError: errors.New("the run was aborted"),
+		faultLock:    semaphore.NewWeighted(1),
+		keys:         load.NewKeySet(s, index),
+		removedKeys:  make(map[history.KeyID]bool),
 		history: history.History{
 			SlotDeadline: clock.Compress(s.Interval + s.GetGrace()), ClockTolerance: c.swarmConfig.ClockTolerance,
 			MaxConnections: s.Nodes.MaxConnections, MaxDialRate: s.Nodes.MaxDialRate,
@@ -104,9 +111,15 @@ func (n *managedNode) addReceipts(receipts []swarm.Receipt) error {
 	return nil
 }
 
-func (n *managedNode) finishLoad(ctx context.Context) (err error) {
-	if n.history.Listing, err = n.load.Finish(ctx); err != nil {
-		return err
+// finishLoad ends a node's traffic and reads its saved keys. A lost machine leaves only that node unchecked.
+func (c *coordinator) finishLoad(ctx context.Context, n *managedNode) error {
+	n.history.Listing, n.listingError = n.load.Finish(ctx)
+	if errors.Is(n.listingError, errNodeLost) {
+		c.recordNodeDown(n)
+		return nil
 	}
-	return n.collectCalls(ctx)
+	if n.listingError == nil {
+		n.listingError = n.collectCalls(ctx)
+	}
+	return n.listingError
 }

@@ -1,15 +1,19 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/keysweep/keysweep/internal/sim/history"
 	"github.com/keysweep/keysweep/internal/sim/load"
 	"github.com/keysweep/keysweep/internal/sim/report"
 	"github.com/keysweep/keysweep/internal/sim/role"
@@ -64,8 +68,43 @@ func runRemotely(ctx context.Context, s *scenario.Scenario, options Options) (*r
 		env.nodes = append(env.nodes, role.NodeClient(address))
 	}
 	env.startLoad = func(ctx context.Context, plan load.HTTPPlan) (loadController, error) {
-		return role.StartLoad(ctx, roles.Loads[plan.Plan.NodeIndex%len(roles.Loads)], plan)
+		nodeIndex := plan.Plan.NodeIndex
+		client, err := role.StartLoad(ctx, roles.Loads[nodeIndex%len(roles.Loads)], plan)
+		return remoteLoad{client, role.NodeClient(roles.Nodes[nodeIndex])}, err
 	}
 	env.watchFaults = roles.watchFaults
 	return coordinate(ctx, s, options, env, func() error { return context.Cause(ctx) })
+}
+
+var errNodeLost = errors.New("its machine is lost")
+
+// remoteLoad is the traffic of a node on another machine.
+type remoteLoad struct {
+	role.LoadClient
+	node nodeProber
+}
+
+// Finish returns errNodeLost if the node's role is unreachable. It polls the role
+// meanwhile, because a listing from a lost machine would wait for TCP's timeout.
+func (l remoteLoad) Finish(ctx context.Context) (history.Listing, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	checkNode := func() {
+		if _, err := l.node.IsStarted(ctx); err != nil {
+			cancel(errNodeLost)
+		}
+	}
+	var poller sync.WaitGroup
+	defer poller.Wait()
+	defer cancel(nil)
+	poller.Go(func() {
+		for scenario.SleepUntil(ctx, time.Now().Add(pollPeriod)) == nil {
+			checkNode()
+		}
+	})
+	listing, err := l.LoadClient.Finish(ctx)
+	if err != nil {
+		checkNode()
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	return listing, err
 }

@@ -30,7 +30,9 @@ func (c *coordinator) buildReport(runError error) *report.Report {
 	}
 	for index, n := range c.managedNodes {
 		n.history.FormatTime = c.clock.Format
-		if runError == nil {
+		if n.listingError != nil {
+			result.UncheckedNodes = append(result.UncheckedNodes, report.UncheckedNode{Node: index, Reason: n.listingError.Error()})
+		} else {
 			provided, removed, refused := n.history.CheckListing()
 			result.Promises.P1.Merge(index, provided)
 			result.Promises.P3.Merge(index, removed)
