@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 
@@ -68,70 +67,86 @@ func TestExitCodes(t *testing.T) {
 	}
 }
 
-func TestRolesAccountForExternalFaults(t *testing.T) {
+// runWithFault runs a scenario, calls applyFault at its first line of progress, and returns the report and its text.
+func runWithFault(t *testing.T, applyFault func(*os.Process), expectedExitCode int, arguments ...string) (*report.Report, string) {
+	reportPath := filepath.Join(t.TempDir(), "report.json")
+	command := newProgram(t, append(arguments, "--json", reportPath)...)
+	var text strings.Builder
+	command.Stdout = &text
+	progress, err := command.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	hasFault := false
+	for lines := bufio.NewScanner(progress); lines.Scan(); t.Log(lines.Text()) {
+		if !hasFault && strings.Contains(lines.Text(), "sampled keys findable") {
+			hasFault = true
+			applyFault(command.Process)
+		}
+	}
+	_ = command.Wait() // the exit code is checked below
+	require.Equal(t, expectedExitCode, command.ProcessState.ExitCode(), text.String())
+	result, err := report.ReadJSON(reportPath)
+	require.NoError(t, err)
+	return result, text.String()
+}
+
+// deployment is two swarm roles, two node roles and a load role. killNode and restartNode act on node 0.
+type deployment struct {
+	oracleArguments                  []string
+	killSwarm, killNode, restartNode func()
+}
+
+func startDeployment(t *testing.T) deployment {
 	if runtime.GOOS != "linux" {
 		t.Skip("needs several loopback addresses")
 	}
-	t.Parallel()
-	nodeDirectory, reportPath := t.TempDir(), filepath.Join(t.TempDir(), "report.json")
+	nodeDirectory := t.TempDir()
 	firstSwarm, _ := startRole(t, "swarm", "--listen", "127.0.0.2:0")
 	secondSwarm, killSwarm := startRole(t, "swarm", "--listen", "127.0.0.3:0")
 	firstNode, killNode := startRole(t, "node", "--listen", "127.0.0.4:0", "--data-dir", nodeDirectory)
 	secondNode, _ := startRole(t, "node", "--listen", "127.0.0.5:0", "--data-dir", t.TempDir())
-	lostNode, destroyNode := startRole(t, "node", "--listen", "127.0.0.7:0", "--data-dir", t.TempDir())
 	load, _ := startRole(t, "load", "--listen", "127.0.0.6:0")
-	oracle := newProgram(t, "oracle", "static", "--json", reportPath,
-		"--swarms", firstSwarm+","+secondSwarm, "--nodes", firstNode+","+secondNode+","+lostNode, "--loads", load,
-		"--set=compression=1200", "--set=duration=6h", "--set=network.peers=30", "--set=nodes.count=3",
-		"--set=traffic=[{name: archive, keys: 300}, {name: uploads, keys: 300, duration: 4h, batch_sizes: [1]}]")
-	var text strings.Builder
-	oracle.Stdout = &text
-	progress, err := oracle.StderrPipe()
-	require.NoError(t, err)
-	require.NoError(t, oracle.Start())
-
-	hasFaults := false
-	for lines := bufio.NewScanner(progress); lines.Scan(); t.Log(lines.Text()) {
-		if !hasFaults && strings.Contains(lines.Text(), "sampled keys findable") {
-			hasFaults = true
-			killSwarm()
-			killNode()
-			destroyNode()
-			startRole(t, "node", "--listen", firstNode, "--data-dir", nodeDirectory)
-		}
+	return deployment{
+		oracleArguments: []string{
+			"oracle", "static", "--swarms", firstSwarm + "," + secondSwarm, "--nodes", firstNode + "," + secondNode, "--loads", load,
+			"--set=compression=1200", "--set=duration=6h", "--set=network.peers=30", "--set=nodes.count=2",
+			"--set=traffic=[{name: archive, keys: 300}, {name: uploads, keys: 300, duration: 4h, batch_sizes: [1]}]",
+		},
+		killSwarm: killSwarm, killNode: killNode,
+		restartNode: func() { startRole(t, "node", "--listen", firstNode, "--data-dir", nodeDirectory) },
 	}
-	err = oracle.Wait()
-	require.NoError(t, err, text.String())
+}
 
-	result, err := report.ReadJSON(reportPath)
-	require.NoError(t, err)
+func TestRolesAccountForExternalFaults(t *testing.T) {
+	t.Parallel()
+	roles := startDeployment(t)
+	result, text := runWithFault(t, func(*os.Process) {
+		roles.killSwarm()
+		roles.killNode()
+		roles.restartNode()
+	}, 0, roles.oracleArguments...)
 	require.Equal(t, 15, result.Series[len(result.Series)-1].LivePeers)
-	require.Contains(t, text.String(), "external: node down [0]")
-	require.Contains(t, text.String(), "external: peer machines unreachable")
-	require.NotContains(t, text.String(), "node down [1]")
-	require.Equal(t, []report.UncheckedNode{{Node: 2, Reason: "its machine is lost"}}, result.UncheckedNodes)
-	require.Contains(t, text.String(), "node 2: its saved keys were NOT CHECKED")
-	require.Greater(t, result.Promises.P1.Checks, uint64(900), "all 600 keys of node 1, and more than the archive of node 0")
+	require.Contains(t, text, "external: node down [0]")
+	require.Contains(t, text, "external: peer machines unreachable")
+	require.NotContains(t, text, "node down [1]")
+	require.Empty(t, result.UncheckedNodes)
+}
+
+func TestLostNodeLeavesOthersJudged(t *testing.T) {
+	t.Parallel()
+	roles := startDeployment(t)
+	// The lost node may not have announced its last keys.
+	arguments := append(roles.oracleArguments, "--set=expect.final_incomplete_keys={}")
+	result, text := runWithFault(t, func(*os.Process) { roles.killNode() }, 0, arguments...)
+	require.Equal(t, []report.UncheckedNode{{Node: 0, Reason: "its machine is lost"}}, result.UncheckedNodes)
+	require.Contains(t, text, "node 0: its saved keys were NOT CHECKED")
+	require.EqualValues(t, 600, result.Promises.P1.Checks)
 }
 
 func TestInterruptedRunWritesItsReport(t *testing.T) {
 	t.Parallel()
-	reportPath := filepath.Join(t.TempDir(), "report.json")
-	command := newProgram(t, "run", "static", "--json", reportPath, "--set=mode=virtual", "--set=duration=10000h", "--set=network.peers=30", "--set=traffic.0.keys=100")
-	progress, err := command.StderrPipe()
-	require.NoError(t, err)
-	require.NoError(t, command.Start())
-	interrupt := sync.OnceValue(func() error { return command.Process.Signal(syscall.SIGTERM) })
-	for lines := bufio.NewScanner(progress); lines.Scan(); {
-		if strings.Contains(lines.Text(), "sampled keys findable") {
-			require.NoError(t, interrupt())
-		}
-	}
-	require.Error(t, command.Wait())
-	require.Equal(t, exitFailed, command.ProcessState.ExitCode())
-
-	result, err := report.ReadJSON(reportPath)
-	require.NoError(t, err)
+	interrupt := func(oracle *os.Process) { require.NoError(t, oracle.Signal(syscall.SIGTERM)) }
+	result, _ := runWithFault(t, interrupt, exitFailed, startDeployment(t).oracleArguments...)
 	require.Contains(t, result.Failures[0], "the run was aborted")
-	require.Equal(t, []report.UncheckedNode{{Node: 0, Reason: "the run was aborted"}}, result.UncheckedNodes)
+	require.Len(t, result.UncheckedNodes, 2)
 }

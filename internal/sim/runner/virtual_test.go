@@ -11,6 +11,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/stretchr/testify/require"
 
+	"github.com/keysweep/keysweep/internal/sim/oracle"
+	"github.com/keysweep/keysweep/internal/sim/report"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 	"github.com/keysweep/keysweep/internal/transport"
 )
@@ -119,4 +121,45 @@ func TestFaultyAnnouncerFails(t *testing.T) {
 			require.Contains(t, strings.Join(result.Failures, "\n"), test.expectedFailure)
 		})
 	}
+}
+
+func TestViolationsNameThePeersThatLackTheKey(t *testing.T) {
+	var omittedPeers sync.Map
+	omitHalf := func(ctx context.Context, session faultySession, source transport.KeySource) error {
+		if id := session.target.ID; id[len(id)-1]%2 == 0 {
+			omittedPeers.Store(formatKademliaID([]byte(id)), true)
+			return nil
+		}
+		return session.Session.Announce(ctx, source)
+	}
+	s := loadSmallScenario(t, "network={peers: 40}", "duration=25h", "traffic=[{name: archive, keys: 20}]")
+	result := runScenario(t, s, Options{wrapNetwork: func(network transport.Network) transport.Network { return faultyNetwork{network, omitHalf} }})
+	require.NotEmpty(t, result.Violations)
+	require.Len(t, result.Violations, int(result.Promises.P2.Violations))
+	for _, violation := range result.Violations {
+		require.Equal(t, "archive", violation.Stream)
+		require.Len(t, violation.MissingPeers, oracle.ReplicaCount-violation.Holders)
+		for _, missing := range violation.MissingPeers {
+			_, isOmitted := omittedPeers.Load(missing.KademliaID)
+			require.True(t, isOmitted, missing.KademliaID)
+			require.Nil(t, missing.JoinedAt)
+			require.Nil(t, missing.ReceivedAt)
+		}
+	}
+}
+
+func TestPeerLoadSeparatesPhasesAndNewcomers(t *testing.T) {
+	s := loadSmallScenario(t, "network={peers: 40}", "nodes.count=2", "duration=12h", "traffic=[{name: archive, keys: 200}]",
+		"events=[{at: 2h10m, action: join, share: 0.25}, {at: 8h, action: kill, duration: 5m}]")
+	var phases []string
+	windows := runScenario(t, s, Options{}).PeerLoad
+	for _, window := range windows {
+		phases = append(phases, window.Phase)
+	}
+	require.Equal(t, []string{"", "", "", report.PhaseSteady, report.PhaseRestart, ""}, phases)
+	require.Equal(t, 40, windows[0].Established.RecordRate.Count)
+	require.Zero(t, windows[0].Newcomers)
+	require.Equal(t, 10, windows[1].Newcomers.RecordRate.Count)
+	require.Positive(t, windows[1].Newcomers.RecordRate.Median)
+	require.Zero(t, windows[3].Newcomers)
 }
