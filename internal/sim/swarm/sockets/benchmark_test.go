@@ -1,18 +1,13 @@
 package sockets_test
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"runtime"
 	"syscall"
 	"testing"
 
-	pb "github.com/libp2p/go-libp2p-kad-dht/pb"
-	"github.com/libp2p/go-libp2p/core/host"
-	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/keysweep/keysweep/internal/sim/swarm"
 	"github.com/keysweep/keysweep/internal/sim/swarm/swarmtest"
@@ -41,18 +36,13 @@ func BenchmarkReceive(b *testing.B) {
 			config := swarmtest.NewConfig(swarm.Population{Peers: 1, Kind: kind})
 			config.SampleRate, config.ExpectedKeys, config.LogReceipts = 0.001, int64(len(keys)), true
 			target, sender := startSwarm(b, config, 1).Bootstrap()[0], newHost(b)
-			providers := pb.RawPeerInfosToPBPeers([]peer.AddrInfo{*host.InfoFromHost(sender)})
-			var frames bytes.Buffer
-			for _, key := range keys {
-				_, err := protodelim.MarshalTo(&frames, &pb.Message{Type: pb.Message_ADD_PROVIDER, Key: key, ProviderPeers: providers})
-				require.NoError(b, err)
-			}
+			frames := encodeRecords(b, sender, keys)
 			require.NoError(b, sender.Connect(b.Context(), target))
 			startCPU := getCPUNanoseconds(b)
 			for b.Loop() {
 				stream, err := sender.NewStream(b.Context(), target.ID, swarm.Protocol)
 				require.NoError(b, err)
-				_, err = stream.Write(frames.Bytes())
+				_, err = stream.Write(frames)
 				require.NoError(b, errors.Join(err, stream.CloseWrite()))
 				_, err = io.ReadAll(stream)
 				require.NoError(b, err)

@@ -99,7 +99,7 @@ var base32Digits = func() (digits [256]byte) {
 	return digits
 }()
 
-// appendDecoded decodes text that the server itself encoded. The checks of encoding/base32 would take 4% of a swarm's CPU time.
+// appendDecoded decodes text that the server itself encoded. It validates nothing, and takes a quarter of the time of encoding/base32.
 func appendDecoded(decoded []byte, text string) []byte {
 	var bits, bitCount uint
 	for index := range len(text) {

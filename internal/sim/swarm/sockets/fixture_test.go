@@ -1,16 +1,19 @@
 package sockets_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/libp2p/go-libp2p"
+	pb "github.com/libp2p/go-libp2p-kad-dht/pb"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/keysweep/keysweep/internal/sim/swarm"
 	"github.com/keysweep/keysweep/internal/sim/swarm/sockets"
@@ -49,4 +52,14 @@ func observeNode(t testing.TB, peers *swarm.Swarm, node peer.ID) swarm.NodeTraff
 
 func waitForAllHolders(t *testing.T, peers *swarm.Swarm, node peer.ID, keys []multihash.Multihash) {
 	require.Eventually(t, func() bool { return slices.Min(swarmtest.CountHolders(t, peers, node, keys)) == 20 }, waitTimeout, pollPeriod)
+}
+
+func encodeRecords(t testing.TB, sender host.Host, keys []multihash.Multihash) []byte {
+	providers := pb.RawPeerInfosToPBPeers([]peer.AddrInfo{*host.InfoFromHost(sender)})
+	var frames bytes.Buffer
+	for _, key := range keys {
+		_, err := protodelim.MarshalTo(&frames, &pb.Message{Type: pb.Message_ADD_PROVIDER, Key: key, ProviderPeers: providers})
+		require.NoError(t, err)
+	}
+	return frames.Bytes()
 }
