@@ -82,6 +82,7 @@ type Engine struct {
 	wakeAt     time.Time
 	online     bool
 	throughput throughputMeter
+	lastEvent  reading
 }
 
 // Counters counts an engine's work since Start.
@@ -99,6 +100,7 @@ func Start(config Config) *Engine {
 		timer:          time.NewTimer(0),
 		reportRequests: make(chan struct{}, 1),
 		throughput:     throughputMeter{period: min(config.Planner.Interval/4, maxThroughputPeriod)},
+		lastEvent:      reading{wall: config.Now(), monotonic: time.Now()},
 		rate:           rateMeter{updatedAt: time.Now()},
 	}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
@@ -129,8 +131,7 @@ func (e *Engine) Close() error {
 func (e *Engine) applyEvent(event func(*planner.Planner)) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	now := e.config.Now()
-	e.planner.Advance(now)
+	now := e.advancePlanner()
 	event(e.planner)
 	if e.ctx.Err() != nil {
 		return
@@ -161,7 +162,7 @@ func (e *Engine) applyEvent(event func(*planner.Planner)) {
 		e.timer.Reset(min(actions.WakeAt.Sub(now), maxSleep))
 	}
 	load := Load{Load: e.planner.GetLoad()}
-	load.MaxRecordRate = e.throughput.observe(time.Now(), load.Backlogged, e.Counters.Records.Load())
+	load.MaxRecordRate = e.throughput.observe(e.lastEvent.monotonic, load.Backlogged, e.lastEvent.recordCount)
 	if load != *e.load.Load() {
 		e.load.Store(new(load))
 	}
@@ -169,6 +170,24 @@ func (e *Engine) applyEvent(event func(*planner.Planner)) {
 		e.online = online
 		e.config.Logger.Info("connectivity changed", "online", online)
 	}
+}
+
+// reading is the clocks and the total of acknowledged records at one event.
+type reading struct {
+	wall, monotonic time.Time
+	recordCount     uint64
+}
+
+// advancePlanner tells the planner what has passed since the last event, and returns the wall-clock time.
+func (e *Engine) advancePlanner() time.Time {
+	last, current := e.lastEvent, reading{e.config.Now().Round(0), time.Now(), e.Counters.Records.Load()}
+	e.planner.CountRecords(current.recordCount - last.recordCount)
+	e.planner.Advance(current.wall)
+	if current.wall.Sub(last.wall)-current.monotonic.Sub(last.monotonic) > e.config.Planner.Grace {
+		e.planner.ReportClockStep()
+	}
+	e.lastEvent = current
+	return current.wall
 }
 
 func (e *Engine) runTimer() {

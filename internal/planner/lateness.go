@@ -37,7 +37,11 @@ func getHeaviestClass(task *Task) (heaviest class) {
 
 // getTransferTimeout returns the time after which the transfer of task is slow.
 func (p *Planner) getTransferTimeout(task *Task) time.Duration {
-	return max(p.periods.minSlowTransfer, lateFactor*max(p.averages.transfer[getHeaviestClass(task)], p.averages.transfer[classSweep]))
+	timeout := max(p.periods.minSlowTransfer, lateFactor*max(p.averages.transfer[getHeaviestClass(task)], p.averages.transfer[classSweep]))
+	if p.now < p.saturatedUntil {
+		return max(timeout, p.config.Grace/2)
+	}
+	return timeout
 }
 
 // getProlongedRepairTime returns the duration beyond which a repair is limited by throughput and not by round trips.
@@ -89,7 +93,7 @@ func (p *Planner) handleSlowTransfer(task *Task) {
 		p.yieldUntil = p.now + p.config.Grace
 	}
 	if timeout := p.getTransferTimeout(task); elapsed < timeout {
-		p.timers.set(state, task.phaseStart+timeout)
+		p.timers.set(state, min(task.phaseStart+timeout, p.now+p.periods.minSlowTransfer))
 		return
 	}
 	p.timers.set(state, p.now+p.periods.minSlowTransfer)

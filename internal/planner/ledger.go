@@ -70,6 +70,13 @@ func (l *ledger) expireAfter(limit instant) {
 	*l = slices.DeleteFunc(*l, func(e entry) bool { return e.SentAfter > limit })
 }
 
+// rewind dates every entry back by step, and makes those that were dated after limit due.
+func (l ledger) rewind(step time.Duration, limit instant) {
+	for index, e := range l {
+		l[index].Due, l[index].SentAfter = e.Due || e.SentAfter > limit, e.SentAfter-step
+	}
+}
+
 // compact drops empty entries and due ones sent before expiry. It then merges
 // the entries that differ only in SentAfter, by at most tolerance. Above
 // maxLedgerEntries it merges the two entries with the lowest sequences.

@@ -43,12 +43,14 @@ type Planner struct {
 	random       *rand.Rand
 	now          instant
 
-	keys        keyIndex
-	backlog     backlog
-	releases    releaseCursor
-	window      deliveryWindow
-	lastRemove  instant
-	addrsDigest uint64 // identifies the addresses that records carry; 0 if there are none
+	keys keyIndex
+	// keepExpiredUntil is one interval after the last forward step of the wall clock.
+	keepExpiredUntil instant
+	backlog          backlog
+	releases         releaseCursor
+	window           deliveryWindow
+	lastRemove       instant
+	addrsDigest      uint64 // identifies the addresses that records carry; 0 if there are none
 
 	table     table
 	estimator keyspace.SizeEstimator
@@ -68,12 +70,15 @@ type Planner struct {
 	running    [classCount]int
 	unadmitted int
 	// yieldUntil is one grace after the last prolonged repair.
-	yieldUntil   instant
-	nextClass    class
-	pausedUntil  instant
-	cancelled    []*Task
-	anchors      []peer.ID
-	anchorsDirty bool
+	yieldUntil instant
+	// saturatedUntil is the time until which the node, and not a peer, is taken to slow transfers.
+	saturatedUntil instant
+	gain           concurrencyGain
+	nextClass      class
+	pausedUntil    instant
+	cancelled      []*Task
+	anchors        []peer.ID
+	anchorsDirty   bool
 }
 
 // New returns a planner that knows no peers and no keys.
@@ -107,16 +112,31 @@ func (p *Planner) Advance(now time.Time) {
 	case elapsed > 0:
 		p.now += elapsed
 		p.probes.advance(p.now, elapsed)
+		if p.gain.advance(elapsed, p.periods.delivery/2, p.countTransfers(), p.isYieldLimiting) {
+			p.saturatedUntil = p.now + p.periods.minSlowTransfer
+		}
 	case elapsed < -p.periods.coalesce:
 		p.now += elapsed
 		p.rewindClock(-elapsed)
 	}
 }
 
+// ReportClockStep reports that the last Advance included a step of the wall clock,
+// or a suspend. Records that seem expired may then still exist, so they are renewed under repair like any others.
+func (p *Planner) ReportClockStep() { p.keepExpiredUntil = p.now + p.config.Interval }
+
+// getExpiry returns the time before which a record must have been sent to be certainly expired.
+func (p *Planner) getExpiry() instant {
+	if p.now < p.keepExpiredUntil {
+		return 0
+	}
+	return p.now - p.config.RecordTTL
+}
+
 // rewindClock handles a backward step of the wall clock. Timers keep their
 // remaining durations, and ledger entries dated in the future are due again.
 func (p *Planner) rewindClock(step time.Duration) {
-	shiftInstants(-step, &p.lastRemove, &p.pausedUntil, &p.yieldUntil, &p.outage.nextRound, &p.outage.endedAt, &p.retries.refilledAt,
+	shiftInstants(-step, &p.lastRemove, &p.pausedUntil, &p.yieldUntil, &p.saturatedUntil, &p.keepExpiredUntil, &p.outage.nextRound, &p.outage.endedAt, &p.retries.refilledAt,
 		&p.probes.updatedAt, &p.probes.lastLoss, &p.releases.pacedUntil, &p.releases.denseSince)
 	for index := range p.releases.pending {
 		shiftInstants(-step, &p.releases.pending[index].startedAt)
@@ -128,7 +148,7 @@ func (p *Planner) rewindClock(step time.Duration) {
 	p.timers.shift(-step)
 	for _, state := range p.table.sorted {
 		state.shiftTimes(-step)
-		state.ledger.expireAfter(p.now + p.periods.fresh)
+		state.ledger.rewind(step, p.now+p.periods.fresh)
 		p.markLedgerChanged(state)
 	}
 }

@@ -1,5 +1,7 @@
 package planner
 
+import "math"
+
 const (
 	// maxBulkTransfers bounds the transfers of whole ranges that run at once in each class, so that they share the keystore's cache.
 	maxBulkTransfers = 128
@@ -10,41 +12,53 @@ const (
 
 // getShare returns how many tasks of a class may run at once.
 func (p *Planner) getShare(class class) int {
+	// A single release is too small to delay upkeep.
+	if class == classSweep || class == classNewKeys && len(p.releases.pending) > 1 {
+		return p.yieldShare(class, p.getFullShare(class))
+	}
+	return p.getFullShare(class)
+}
+
+func (p *Planner) getFullShare(class class) int {
 	quarter := max(1, p.config.MaxTasks/4)
 	share := max(1, p.config.MaxTasks-quarter)
 	switch class {
 	case classSlow, classRetry:
 		return quarter
-	case classRepair:
+	case classRepair, classSweep:
 		return min(share, maxBulkTransfers)
-	case classSweep:
-		return p.yieldShare(class, min(share, maxBulkTransfers))
-	case classNewKeys:
-		return p.yieldShare(class, share)
 	default:
 		return share
 	}
 }
 
-// yieldShare lowers the share of a class that would delay upkeep. So that the class is not
-// starved, the result doubles after its queue has waited for half of the grace, and then grows quadratically.
+// yieldShare lowers the share of a class that would delay upkeep. So that an overdue class
+// overtakes the other, the result grows to double while its queue waits for half of the grace.
 func (p *Planner) yieldShare(class class, share int) int {
-	if class == classNewKeys && len(p.releases.pending) <= 1 {
-		// A single release is too small to matter.
-		return share
-	}
-	yielded := max(maxBulkTransfers/8, p.getUpkeepSlack()*float64(share))
+	yielded := max(minYieldedTransfers, float64(min(share, maxBulkTransfers)/8), p.getUpkeepSlack()*float64(share))
 	if p.now < p.yieldUntil {
 		// Concurrent transfers split the throughput about evenly. With as many as the
 		// window holds average assignments, a newcomer gets its own in about periods.delivery.
 		peerShare := max(minYieldedPeerShare, float64(p.getWindowSize())/float64(1+p.backlog.released.getTotal()))
-		yielded = min(yielded, max(minYieldedTransfers, peerShare*float64(len(p.table.live))))
+		yielded = min(yielded, math.Ldexp(max(minYieldedTransfers, peerShare*float64(len(p.table.live))), p.gain.exponent))
 	}
 	if state, _ := p.ready[class].getFirst(); state != nil {
-		urgency := float64(p.now-state.lackingSince[class]) / float64(p.config.Grace/2)
-		yielded *= 1 + urgency*urgency
+		yielded *= 1 + min(1, float64(p.now-state.lackingSince[class])/float64(p.config.Grace/2))
 	}
 	return int(min(float64(share), yielded))
+}
+
+// isYieldLimiting reports whether transfers wait only because their class yields to repair.
+func (p *Planner) isYieldLimiting() bool {
+	isLimited := func(class class) bool {
+		share := p.getShare(class)
+		return p.ready[class].Len() > 0 && p.running[class] >= share && share < p.getFullShare(class)
+	}
+	return p.now < p.yieldUntil && p.countRunning() < p.config.MaxTasks && (isLimited(classNewKeys) || isLimited(classSweep))
+}
+
+func (p *Planner) countTransfers() int {
+	return p.running[classNewKeys] + p.running[classRepair] + p.running[classSweep] + p.running[classSlow]
 }
 
 // getUpkeepSlack returns 1 if no probe, discovery or repair waits for a session.

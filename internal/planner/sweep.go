@@ -102,7 +102,7 @@ func (p *Planner) haveRecordsExpired(position keyspace.Position) bool {
 	closest := p.table.findClosest(position)
 	expiredCount := 0
 	for _, state := range closest {
-		if e, found := state.ledger.findEntry(position); found && e.SentAfter+p.config.RecordTTL <= p.now {
+		if e, found := state.ledger.findEntry(position); found && e.SentAfter < p.getExpiry() {
 			expiredCount++
 		}
 	}

@@ -167,7 +167,7 @@ func (p *Planner) compactLedger(state *peerState) {
 			state.ledger[index].Sequence = p.keys.sequence
 		}
 	}
-	state.ledger.compact(p.now-p.config.RecordTTL, min(p.config.Interval, p.config.RecordTTL-p.config.Interval)/4)
+	state.ledger.compact(p.getExpiry(), min(p.config.Interval, p.config.RecordTTL-p.config.Interval)/4)
 	state.ledgerBounds = state.ledger.getPositions().Bounds()
 	p.markLedgerChanged(state)
 }
