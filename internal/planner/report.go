@@ -58,7 +58,7 @@ type Holder struct {
 type Load struct {
 	// QueueAge is how long the next transfer of the most delayed class has waited. Slow and failed peers do not count.
 	QueueAge time.Duration
-	// Backlogged is set if far more keys are held than the window takes, so that the node sends as fast as it can.
+	// Backlogged is set if renewals have long been queued or far more keys are held than the window takes, so that the node sends as fast as it can.
 	Backlogged bool
 	// Churn is the long-term share of peers that leave per interval.
 	Churn float64
@@ -75,7 +75,10 @@ func (p *Planner) GetLoad() Load {
 			load.QueueAge = max(load.QueueAge, p.now-max(state.lackingSince[class], p.outage.endedAt))
 		}
 	}
-	load.Backlogged = p.backlog.held.getTotal() > backloggedWindowCount*p.getWindowSize() && len(p.releases.pending) > 0 && !p.outage.active
+	swept, _ := p.ready[classSweep].getFirst()
+	sweepWaits := swept != nil && p.now-swept.lackingSince[classSweep] > p.periods.delivery
+	keysWait := p.backlog.held.getTotal() > backloggedWindowCount*p.getWindowSize() && len(p.releases.pending) > 0
+	load.Backlogged = (sweepWaits || keysWait) && !p.outage.active
 	return load
 }
 

@@ -88,6 +88,25 @@ func TestHangingPeerDoesNotHoldTheOnlySession(t *testing.T) {
 	require.True(t, task.cancelled)
 }
 
+func TestUnansweredVisitEndsWithinTheGrace(t *testing.T) {
+	m := startAnnouncedModel(t)
+	task := startNextTask(m, classProbe)
+	m.runFor(m.config.Grace / 5)
+	require.False(t, task.cancelled)
+	m.runFor(m.config.Grace / 5)
+	require.True(t, task.cancelled)
+}
+
+func TestRecordsThatSeemExpiredAfterClockStepAreRenewed(t *testing.T) {
+	m := startAnnouncedModel(t)
+	m.clockOffset = 2 * m.config.RecordTTL
+	m.advanceTo(m.now)
+	m.planner.ReportClockStep()
+	m.runFor(5 * time.Minute)
+	require.Zero(t, m.counts["missing records"])
+	require.Equal(t, HolderCount*len(m.keys), m.counts["renewed records"])
+}
+
 func TestLongTransfersDoNotStarveProbes(t *testing.T) {
 	m := startAnnouncedModel(t)
 	m.planner.config.MaxTasks = 8
