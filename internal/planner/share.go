@@ -32,29 +32,32 @@ func (p *Planner) getFullShare(class class) int {
 	}
 }
 
-// yieldShare lowers the share of a class that would delay upkeep. So that an overdue class
-// overtakes the other, the result grows to double while its queue waits for half of the grace.
+// yieldShare lowers the share of a class that would delay upkeep.
 func (p *Planner) yieldShare(class class, share int) int {
-	yielded := max(minYieldedTransfers, float64(min(share, maxBulkTransfers)/8), p.getUpkeepSlack()*float64(share))
+	// So that probes cannot starve the class, its floor grows as its queue's wait nears the grace.
+	urgency := 1.0 / 8
+	if state, _ := p.ready[class].getFirst(); state != nil {
+		urgency = max(urgency, float64(p.now-state.lackingSince[class])/float64(p.config.Grace))
+	}
+	yielded := max(minYieldedTransfers, urgency*float64(min(share, maxBulkTransfers)), p.getUpkeepSlack()*float64(share))
 	if p.now < p.yieldUntil {
 		// Concurrent transfers split the throughput about evenly. With as many as the
 		// window holds average assignments, a newcomer gets its own in about periods.delivery.
 		peerShare := max(minYieldedPeerShare, float64(p.getWindowSize())/float64(1+p.backlog.released.getTotal()))
 		yielded = min(yielded, math.Ldexp(max(minYieldedTransfers, peerShare*float64(len(p.table.live))), p.gain.exponent))
 	}
-	if state, _ := p.ready[class].getFirst(); state != nil {
-		yielded *= 1 + min(1, float64(p.now-state.lackingSince[class])/float64(p.config.Grace/2))
-	}
 	return int(min(float64(share), yielded))
 }
 
-// isYieldLimiting reports whether transfers wait only because their class yields to repair.
+// isYieldLimiting reports whether transfers wait only because their class yields
+// to repair, and running more of them might raise the throughput.
 func (p *Planner) isYieldLimiting() bool {
 	isLimited := func(class class) bool {
 		share := p.getShare(class)
 		return p.ready[class].Len() > 0 && p.running[class] >= share && share < p.getFullShare(class)
 	}
-	return p.now < p.yieldUntil && p.countRunning() < p.config.MaxTasks && (isLimited(classNewKeys) || isLimited(classSweep))
+	knownFutile := p.now < p.saturatedUntil && p.running[classRepair] > 0
+	return p.now < p.yieldUntil && !knownFutile && p.countRunning() < p.config.MaxTasks && (isLimited(classNewKeys) || isLimited(classSweep))
 }
 
 func (p *Planner) countTransfers() int {
