@@ -126,8 +126,8 @@ func (s *Swarm) deriveState(m *member) State {
 
 // createMembers gives each spec an index and an identity, and creates the peers on the shards in turn.
 func (s *Swarm) createMembers(ctx context.Context, specs []PeerSpec) ([]*member, error) {
-	working := s.listWorkingShards()
-	if len(working) == 0 {
+	targets := s.listPlacementShards()
+	if len(targets) == 0 {
 		return nil, errNoShard
 	}
 	if err := assignIdentities(s.config.Seed, PeerIndex(len(s.members)), specs); err != nil {
@@ -136,7 +136,7 @@ func (s *Swarm) createMembers(ctx context.Context, specs []PeerSpec) ([]*member,
 	created := make([]*member, len(specs))
 	specsByShard := make([][]PeerSpec, len(s.shards))
 	for index, spec := range specs {
-		m := &member{spec: spec, position: Locate([]byte(spec.ID)), shard: working[s.nextShard%len(working)]}
+		m := &member{spec: spec, position: Locate([]byte(spec.ID)), shard: targets[s.nextShard%len(targets)]}
 		s.nextShard++
 		if len(s.members) > 0 {
 			m.joinedAt = time.Now()

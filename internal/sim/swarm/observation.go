@@ -100,6 +100,7 @@ func (s *Swarm) Observe(ctx context.Context) (Observation, error) {
 		reports[index], err = shard.TakeReport(ctx)
 		return err
 	})
+	s.recordUtilizations(reports)
 	observation := Observation{
 		Nodes:      make(map[peer.ID]NodeTraffic),
 		ChurnLag:   time.Duration(s.churnLag.Swap(0)),

@@ -47,6 +47,8 @@ type Swarm struct {
 	// mutex is also held to change members or their state.
 	mutex   sync.Mutex
 	members []*member
+	// cpuUtilizations has the last report of each shard.
+	cpuUtilizations []float64
 }
 
 // Member describes a peer.
@@ -68,13 +70,14 @@ func New(ctx context.Context, config Config, shards ...Shard) (*Swarm, error) {
 		return nil, err
 	}
 	s := &Swarm{
-		config:     config,
-		shards:     shards,
-		lost:       make([]atomic.Bool, len(shards)),
-		histories:  make(map[peer.ID]nodeHistory),
-		changeLock: make(chan struct{}, 1),
-		random:     rand.New(rand.NewPCG(config.Seed, 0)),
-		churn:      config.Population.Churn,
+		config:          config,
+		shards:          shards,
+		lost:            make([]atomic.Bool, len(shards)),
+		cpuUtilizations: make([]float64, len(shards)),
+		histories:       make(map[peer.ID]nodeHistory),
+		changeLock:      make(chan struct{}, 1),
+		random:          rand.New(rand.NewPCG(config.Seed, 0)),
+		churn:           config.Population.Churn,
 	}
 	if err := s.commitChanges(ctx, s.drawPopulation(config.Population.Peers), nil); err != nil {
 		return nil, err

@@ -14,17 +14,24 @@ import (
 	"github.com/keysweep/keysweep/internal/sim/swarm/swarmtest"
 )
 
-// losableShard fails to create peers once it is lost.
+// losableShard fails to create peers once it is lost, and reports cpuUtilization.
 type losableShard struct {
 	swarm.Shard
-	lost bool
+	lost           bool
+	cpuUtilization float64
+	peerCount      int
 }
 
 func (s *losableShard) CreatePeers(ctx context.Context, specs []swarm.PeerSpec) ([]string, error) {
 	if s.lost {
 		return nil, swarm.ErrShardLost
 	}
+	s.peerCount += len(specs)
 	return s.Shard.CreatePeers(ctx, specs)
+}
+
+func (s *losableShard) TakeReport(context.Context) (swarm.ShardReport, error) {
+	return swarm.ShardReport{CPUUtilization: s.cpuUtilization}, nil
 }
 
 func startSwarm(t *testing.T, population swarm.Population) (*swarm.Swarm, *losableShard) {
@@ -53,7 +60,8 @@ func runChurn(t *testing.T, peers *swarm.Swarm, duration time.Duration) {
 }
 
 func TestChurnReplacesPeersAndKeepsTheShares(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	var memberships [][]swarm.Member
+	checkRun := func(t *testing.T) {
 		population := swarm.Population{Peers: 450, UndialableShare: 0.1, Churn: 0.05, Classes: []swarm.Class{{Share: 0.2, Discards: true, Prefix: "101"}}}
 		peers, _ := startSwarm(t, population)
 		runChurn(t, peers, 10*time.Hour)
@@ -61,11 +69,11 @@ func TestChurnReplacesPeersAndKeepsTheShares(t *testing.T) {
 		require.Equal(t, 450, countMembers(peers, isLive))
 		require.Equal(t, 90, countMembers(peers, func(m swarm.Member) bool { return m.NeverStores && swarm.Locate([]byte(m.ID))>>61 == 0b101 }))
 		require.InDelta(t, 303, countMembers(peers, func(m swarm.Member) bool { return m.Index < 500 }), 30, "500 * exp(-0.5) first peers remain")
-
-		sameSeed, _ := startSwarm(t, population)
-		runChurn(t, sameSeed, 10*time.Hour)
-		require.Equal(t, peers.ListMembers(), sameSeed.ListMembers())
-	})
+		memberships = append(memberships, peers.ListMembers())
+	}
+	synctest.Test(t, checkRun)
+	synctest.Test(t, checkRun)
+	require.Equal(t, memberships[0], memberships[1], "the seed fixes the churn")
 }
 
 func TestMassEventsChangeTheLivePeers(t *testing.T) {
@@ -96,6 +104,18 @@ func TestPeersOfALostShardDepart(t *testing.T) {
 	require.Len(t, peers.ListMembers(), 120)
 	_, err := peers.ReadRecords(t.Context(), []swarm.RecordQuery{{Peer: 1}})
 	require.ErrorIs(t, err, swarm.ErrShardLost)
+}
+
+func TestNewcomersAvoidABusyShard(t *testing.T) {
+	for cpuUtilization, expectedPeerCount := range map[float64]int{0.4: 100, 0.9: 50} {
+		peers, shard := startSwarm(t, swarm.Population{Peers: 100})
+		shard.cpuUtilization = cpuUtilization
+		_, err := peers.Observe(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, peers.JoinPeers(t.Context(), 1))
+		require.Len(t, peers.ListMembers(), 200)
+		require.Equal(t, expectedPeerCount, shard.peerCount)
+	}
 }
 
 func TestValidateNamesTheField(t *testing.T) {
