@@ -21,15 +21,18 @@ func (s *Swarm) SetChurn(hourlyShare float64) {
 }
 
 // RunChurn replaces peers, and takes those with an Uptime offline and back, until
-// ctx ends; it then returns nil. A late step is run late, never skipped.
+// ctx ends; it then returns nil. A late step is never skipped. All overdue steps
+// share one update, so that a slow shard delays churn without lowering its rate.
 func (s *Swarm) RunChurn(ctx context.Context) error {
 	step := max(s.config.Compress(churnStep), minChurnStep, time.Duration(len(s.shards))*stepPerShard)
 	for dueAt := time.Now().Add(step); SleepFor(ctx, time.Until(dueAt)) == nil; dueAt = dueAt.Add(step) {
+		firstDueAt, overdue := dueAt, time.Since(dueAt).Truncate(step)
+		dueAt = dueAt.Add(overdue)
 		// A cancelled update would leave the shards with different memberships.
-		if err := s.applyChurn(context.WithoutCancel(ctx), dueAt, step); err != nil {
+		if err := s.applyChurn(context.WithoutCancel(ctx), dueAt, overdue+step); err != nil {
 			return err
 		}
-		s.churnLag.Store(max(s.churnLag.Load(), int64(time.Since(dueAt))))
+		s.churnLag.Store(max(s.churnLag.Load(), int64(time.Since(firstDueAt))))
 	}
 	return nil
 }

@@ -14,15 +14,16 @@ import (
 	"github.com/keysweep/keysweep/internal/sim/swarm/swarmtest"
 )
 
-// losableShard fails to create peers once it is lost, and reports cpuUtilization.
-type losableShard struct {
+// faultyShard fails to create peers once it is lost, delays each update, and reports cpuUtilization.
+type faultyShard struct {
 	swarm.Shard
 	lost           bool
 	cpuUtilization float64
+	updateDelay    time.Duration
 	peerCount      int
 }
 
-func (s *losableShard) CreatePeers(ctx context.Context, specs []swarm.PeerSpec) ([]string, error) {
+func (s *faultyShard) CreatePeers(ctx context.Context, specs []swarm.PeerSpec) ([]string, error) {
 	if s.lost {
 		return nil, swarm.ErrShardLost
 	}
@@ -30,13 +31,18 @@ func (s *losableShard) CreatePeers(ctx context.Context, specs []swarm.PeerSpec) 
 	return s.Shard.CreatePeers(ctx, specs)
 }
 
-func (s *losableShard) TakeReport(context.Context) (swarm.ShardReport, error) {
+func (s *faultyShard) ApplyUpdate(ctx context.Context, update swarm.Update) error {
+	time.Sleep(s.updateDelay)
+	return s.Shard.ApplyUpdate(ctx, update)
+}
+
+func (s *faultyShard) TakeReport(context.Context) (swarm.ShardReport, error) {
 	return swarm.ShardReport{CPUUtilization: s.cpuUtilization}, nil
 }
 
-func startSwarm(t *testing.T, population swarm.Population) (*swarm.Swarm, *losableShard) {
+func startSwarm(t *testing.T, population swarm.Population) (*swarm.Swarm, *faultyShard) {
 	config := swarmtest.NewConfig(population)
-	var shards [2]losableShard
+	var shards [2]faultyShard
 	for index := range shards {
 		var err error
 		shards[index].Shard, err = memory.NewShard(config)
@@ -74,6 +80,19 @@ func TestChurnReplacesPeersAndKeepsTheShares(t *testing.T) {
 	synctest.Test(t, checkRun)
 	synctest.Test(t, checkRun)
 	require.Equal(t, memberships[0], memberships[1], "the seed fixes the churn")
+}
+
+func TestSlowShardDoesNotLowerTheChurnRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peers, shard := startSwarm(t, swarm.Population{Peers: 500, Churn: 0.05})
+		shard.updateDelay = 2 * time.Minute
+		runChurn(t, peers, 10*time.Hour)
+		require.InDelta(t, 303, countMembers(peers, func(m swarm.Member) bool { return m.Index < 500 }), 30, "500 * exp(-0.5) first peers remain")
+		observation, err := peers.Observe(t.Context())
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, observation.ChurnLag, shard.updateDelay)
+		require.LessOrEqual(t, observation.ChurnLag, 2*shard.updateDelay)
+	})
 }
 
 func TestMassEventsChangeTheLivePeers(t *testing.T) {
