@@ -135,12 +135,11 @@ func TestRolesAccountForExternalFaults(t *testing.T) {
 func TestLostNodeLeavesOthersJudged(t *testing.T) {
 	t.Parallel()
 	roles := startDeployment(t)
-	// The lost node may not have announced its last keys.
-	arguments := append(roles.oracleArguments, "--set=expect.final_incomplete_keys={}")
-	result, text := runWithFault(t, func(*os.Process) { roles.killNode() }, 0, arguments...)
+	result, text := runWithFault(t, func(*os.Process) { roles.killNode() }, exitFailed, roles.oracleArguments...)
 	require.Equal(t, []report.UncheckedNode{{Node: 0, Reason: "its machine is lost"}}, result.UncheckedNodes)
-	require.Contains(t, text, "node 0: its saved keys were NOT CHECKED")
+	require.Contains(t, text, "node 0: its saved keys were not checked")
 	require.EqualValues(t, 600, result.Promises.P1.Checks)
+	require.Zero(t, result.Promises.P5.Violations, "calls to a lost node may fail")
 }
 
 func TestInterruptedRunWritesItsReport(t *testing.T) {

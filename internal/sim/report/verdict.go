@@ -34,8 +34,8 @@ func (r *Report) Evaluate(s *scenario.Scenario, runError error) {
 	if runError != nil {
 		r.addFailure("the run was aborted: %v", runError)
 	}
-	if len(r.UncheckedNodes) == s.Nodes.Count {
-		r.addFailure("no node listed its saved keys")
+	for _, unchecked := range r.UncheckedNodes {
+		r.addFailure("node %d: its saved keys were not checked against P1, P3 and P5: %s", unchecked.Node, unchecked.Reason)
 	}
 	r.checkFindability()
 	for _, promise := range r.listPromises() {
