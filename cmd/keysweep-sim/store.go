@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -83,8 +84,8 @@ func newStoreServeCommand() *cobra.Command {
 	options := storebench.DaemonOptions{Load: storebench.Load{Keys: 48_000_000, BatchSize: 100, Callers: 32, KeysPerSecond: 40_000}}
 	command := newMeasurementCommand("serve", "Measure a daemon that ingests and sweeps", func(ctx context.Context, dataDir string) (storebench.DaemonResult, error) {
 		result, err := storebench.MeasureDaemon(ctx, dataDir, options)
-		if result.Verdict.NotFindable > 0 {
-			err = errFailed
+		if result.Verdict.NotFindable > 0 || result.SweepVerdict.NotFindable > 0 {
+			err = cmp.Or(err, errFailed)
 		}
 		return result, err
 	})

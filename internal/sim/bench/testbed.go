@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"sync"
 	"syscall"
 
 	"github.com/multiformats/go-multihash"
@@ -21,15 +20,11 @@ type Testbed struct {
 	comparison comparison
 	shard      *sockets.Shard
 	daemon     *announcer
-
-	sampleMutex sync.Mutex
-	sample      *keySample
 }
 
 // NewTestbed starts the peers of config in this process, and reserves cores for the daemon.
 func NewTestbed(ctx context.Context, config swarm.Config, cores int) (_ *Testbed, err error) {
 	t := &Testbed{comparison: comparison{config: config}}
-	t.ClearSample()
 	if t.comparison.workspace, err = newWorkspace(cores); err != nil {
 		return nil, err
 	}
@@ -44,13 +39,15 @@ func NewTestbed(ctx context.Context, config swarm.Config, cores int) (_ *Testbed
 
 // StartDaemon runs "keysweep serve" on dataDir and returns its process ID. The
 // announced address is fixed, because a new one costs a visit to every peer.
-func (t *Testbed) StartDaemon(ctx context.Context, dataDir string) (pid int, err error) {
+func (t *Testbed) StartDaemon(ctx context.Context, dataDir string, flags ...string) (pid int, err error) {
 	c := &t.comparison
 	bootstrap := c.swarm.Bootstrap()[0]
-	t.daemon, err = newAnnouncer(c.startPinned(ctx, Keysweep, node.ProgramCommand, "serve",
-		"--data-dir="+dataDir, "--api="+loopbackAPI, "--listen="+loopbackListen,
+	t.daemon, err = newAnnouncer(c.startPinned(ctx, Keysweep, append([]string{
+		node.ProgramCommand, "serve",
+		"--data-dir=" + dataDir, "--api=" + loopbackAPI, "--listen=" + loopbackListen,
 		fmt.Sprintf("--announce-addr=/ip4/127.0.0.1/tcp/%d", c.silentListener.Addr().(*net.TCPAddr).Port),
-		fmt.Sprintf("--bootstrap=%s/p2p/%s", bootstrap.Addrs[0], bootstrap.ID)))
+		fmt.Sprintf("--bootstrap=%s/p2p/%s", bootstrap.Addrs[0], bootstrap.ID),
+	}, flags...)...))
 	if err != nil {
 		return 0, err
 	}
@@ -62,9 +59,6 @@ func (t *Testbed) StopDaemon(signal syscall.Signal) { t.daemon.Terminate(signal)
 
 // Provide provides keys over HTTP. It is safe for concurrent use.
 func (t *Testbed) Provide(ctx context.Context, keys []multihash.Multihash) error {
-	t.sampleMutex.Lock()
-	t.sample.addKeys(keys)
-	t.sampleMutex.Unlock()
 	return t.daemon.client.Provide(ctx, keys)
 }
 
@@ -79,12 +73,12 @@ func (t *Testbed) CountRecords(ctx context.Context) (int64, error) {
 	return observation.Nodes[t.daemon.id].Records, err
 }
 
-// ClearSample forgets the keys provided so far.
-func (t *Testbed) ClearSample() { t.sample = newKeySample(&t.comparison.config) }
+// IsSampled reports whether the peers keep exact records of key.
+func (t *Testbed) IsSampled(key []byte) bool { return t.comparison.config.IsSampled(key) }
 
-// JudgeKeys judges a sample of the provided keys. No Provide may be in progress.
-func (t *Testbed) JudgeKeys(ctx context.Context) (Verdict, error) {
-	return t.sample.judgeKeys(ctx, t.comparison.swarm, t.daemon.id)
+// JudgeKeys judges keys, which must be sampled.
+func (t *Testbed) JudgeKeys(ctx context.Context, keys []multihash.Multihash) (Verdict, error) {
+	return (&keySample{keys: keys}).judgeKeys(ctx, t.comparison.swarm, t.daemon.id)
 }
 
 // Close kills the daemon and stops the peers.

@@ -24,7 +24,7 @@ import (
 const (
 	sampleSize      = 20_000
 	pollPeriod      = 200 * time.Millisecond
-	deliveryTimeout = 5 * time.Minute
+	deliveryTimeout = 10 * time.Minute
 	// statsLag exceeds the age of the backlog that stats report.
 	statsLag = 1500 * time.Millisecond
 )
@@ -48,8 +48,10 @@ type DaemonResult struct {
 	Cost
 	LoadResult
 	// Records is what the peers had received at the end of the load: 21 for each delivered new key, and the sweep.
-	Records        int64 `json:"records"`
-	OverdueRegions int   `json:"overdue_regions"`
+	Records        int64  `json:"records"`
+	Dials          uint64 `json:"dials"`
+	OverdueRegions int    `json:"overdue_regions"`
+	Progress
 	// Verdict judges the keys of the load, once the restarted daemon has no backlog.
 	Verdict bench.Verdict `json:"verdict"`
 }
@@ -59,12 +61,16 @@ type daemonRun struct {
 	*bench.Testbed
 	dataDir string
 	options DaemonOptions
+	sample  *providedSample
+	// savedSequence is the last commit before the run, and sweepStart the cursor's position, as a fraction of a lap, in the prepared ledger.
+	savedSequence keystore.Sequence
+	sweepStart    float64
 }
 
 // newDaemonRun starts the peers and prepares the ledger of dataDir. The caller closes the result.
-func newDaemonRun(ctx context.Context, dataDir string, options DaemonOptions) (daemonRun, error) {
+func newDaemonRun(ctx context.Context, dataDir string, options DaemonOptions) (*daemonRun, error) {
 	if !(options.RewindShare >= 0 && options.RewindShare <= 1) {
-		return daemonRun{}, fmt.Errorf("rewind share is %v, must be 0 to 1", options.RewindShare)
+		return nil, fmt.Errorf("rewind share is %v, must be 0 to 1", options.RewindShare)
 	}
 	testbed, err := bench.NewTestbed(ctx, swarm.Config{
 		Population: swarm.Population{Peers: options.Peers, Kind: swarm.KindLightweight}, Seed: rand.Uint64(), Compression: 1,
@@ -73,11 +79,11 @@ func newDaemonRun(ctx context.Context, dataDir string, options DaemonOptions) (d
 		HidesRecords: true,
 	}, options.Cores)
 	if err != nil {
-		return daemonRun{}, err
+		return nil, err
 	}
-	run := daemonRun{testbed, dataDir, options}
+	run := &daemonRun{Testbed: testbed, dataDir: dataDir, options: options, sample: new(providedSample)}
 	if err := run.installLedger(ctx); err != nil {
-		return daemonRun{}, errors.Join(fmt.Errorf("prepare ledger: %w", err), run.Close())
+		return nil, errors.Join(fmt.Errorf("prepare ledger: %w", err), run.Close())
 	}
 	return run, nil
 }
@@ -90,46 +96,58 @@ func MeasureDaemon(ctx context.Context, dataDir string, options DaemonOptions) (
 		return result, err
 	}
 	defer func() { err = errors.Join(err, run.Close()) }()
-	if err := run.measureLoad(ctx, &result); err != nil {
+	sweepEnd, err := run.measureLoad(ctx, &result)
+	if err != nil {
 		return result, err
 	}
 	run.StopDaemon(syscall.SIGKILL)
 	if _, result.RestartSeconds, err = run.startAndProvide(ctx); err != nil {
 		return result, err
 	}
+	// The daemon must not catch up before its progress is judged.
+	run.StopDaemon(syscall.SIGKILL)
+	if result.Progress, err = run.measureProgress(ctx, sweepEnd); err != nil {
+		return result, err
+	}
+	if _, err := run.StartDaemon(ctx, dataDir); err != nil {
+		return result, err
+	}
 	deliveryErr := run.waitForDelivery(ctx)
-	result.Verdict, err = run.JudgeKeys(ctx)
+	result.Verdict, err = run.JudgeKeys(ctx, run.sample.keys)
 	return result, errors.Join(deliveryErr, err)
 }
 
-func (r daemonRun) measureLoad(ctx context.Context, result *DaemonResult) error {
+// measureLoad starts the daemon, runs the load and returns the sweep cursor's position at its end.
+func (r *daemonRun) measureLoad(ctx context.Context, result *DaemonResult) (sweepEnd float64, err error) {
 	earlierRecords, err := r.CountRecords(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	var pid int
 	if pid, result.StartSeconds, err = r.startAndProvide(ctx); err != nil {
-		return err
+		return 0, err
 	}
 	if result.LoadResult, err = r.options.run(ctx, drawNewIndex, r.provideKeys); err != nil {
-		return err
+		return 0, err
 	}
 	stats, statsErr := r.GetStats(ctx)
 	records, recordsErr := r.CountRecords(ctx)
-	result.Records, result.OverdueRegions = records-earlierRecords, stats.Sweep.OverdueRegions
+	result.Records, result.Dials, result.OverdueRegions = records-earlierRecords, stats.Totals.Dials, stats.Sweep.OverdueRegions
 	result.Cost, err = measureCost(pid, stats.Keys, stats.DiskBytes)
-	return errors.Join(statsErr, recordsErr, err)
+	return stats.Sweep.Position, errors.Join(statsErr, recordsErr, err)
 }
 
-func (r daemonRun) provideKeys(ctx context.Context, keys [][]byte) error {
+func (r *daemonRun) provideKeys(ctx context.Context, keys [][]byte) error {
 	hashes := make([]multihash.Multihash, len(keys))
 	for index, key := range keys {
-		hashes[index] = key
+		if hashes[index] = key; r.IsSampled(key) {
+			r.sample.addKey(key)
+		}
 	}
 	return r.Provide(ctx, hashes)
 }
 
-func (r daemonRun) startAndProvide(ctx context.Context) (pid int, seconds float64, err error) {
+func (r *daemonRun) startAndProvide(ctx context.Context) (pid int, seconds float64, err error) {
 	start := time.Now()
 	if pid, err = r.StartDaemon(ctx, r.dataDir); err == nil {
 		err = r.provideKeys(ctx, [][]byte{appendKey(nil, rand.Uint64())})
@@ -138,7 +156,7 @@ func (r daemonRun) startAndProvide(ctx context.Context) (pid int, seconds float6
 }
 
 // waitForDelivery returns once the daemon knows every peer and has no backlog.
-func (r daemonRun) waitForDelivery(ctx context.Context) error {
+func (r *daemonRun) waitForDelivery(ctx context.Context) error {
 	deadline := time.Now().Add(deliveryTimeout)
 	for lastBacklog := time.Now(); time.Since(lastBacklog) < statsLag; time.Sleep(pollPeriod) {
 		stats, err := r.GetStats(ctx)
@@ -158,14 +176,13 @@ func (r daemonRun) waitForDelivery(ctx context.Context) error {
 // installLedger makes the daemon sweep at its steady pace instead of
 // announcing every key at once. It lets a small store be announced,
 // and gives that store's identity and ledger to r.dataDir.
-func (r daemonRun) installLedger(ctx context.Context) error {
-	var sequence planner.Sequence
+func (r *daemonRun) installLedger(ctx context.Context) error {
 	ledger := map[string][]byte{}
 	err := useStore(r.dataDir, func(store *keystore.Store) error {
-		sequence = planner.Sequence(store.TakeChanges().Sequence)
+		r.savedSequence = store.TakeChanges().Sequence
 		return store.ReadState(func(name string, _ []byte) error { ledger[name] = nil; return nil })
 	})
-	if err != nil || sequence == 0 {
+	if err != nil || r.savedSequence == 0 {
 		return err
 	}
 	donor, err := os.MkdirTemp(r.dataDir, "ledger-")
@@ -177,9 +194,10 @@ func (r daemonRun) installLedger(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.sweepStart, r.sample = stats.Sweep.Position-r.options.RewindShare, new(providedSample)
 	err = useStore(donor, func(store *keystore.Store) error {
 		return store.ReadState(func(name string, value []byte) (err error) {
-			ledger[name], err = adoptEntry(value, sequence)
+			ledger[name], err = adoptEntry(value, planner.Sequence(r.savedSequence))
 			return err
 		})
 	})
@@ -206,11 +224,11 @@ func adoptEntry(entry []byte, sequence planner.Sequence) ([]byte, error) {
 }
 
 // announceToAllPeers runs a daemon in the empty dataDir until it has announced keys to every peer, and returns its stats.
-func (r daemonRun) announceToAllPeers(ctx context.Context, dataDir string) (stats keysweep.Stats, err error) {
+func (r *daemonRun) announceToAllPeers(ctx context.Context, dataDir string) (stats keysweep.Stats, err error) {
 	if err := claimDirectory(dataDir); err != nil {
 		return stats, err
 	}
-	if _, err := r.StartDaemon(ctx, dataDir); err != nil {
+	if _, err := r.StartDaemon(ctx, dataDir, "--max-dial-rate=1000"); err != nil {
 		return stats, err
 	}
 	defer r.StopDaemon(syscall.SIGTERM)
@@ -218,7 +236,6 @@ func (r daemonRun) announceToAllPeers(ctx context.Context, dataDir string) (stat
 	if _, err := (Load{Keys: keysPerPeer * int64(r.options.Peers), BatchSize: 1000, Callers: 1}).run(ctx, drawNewIndex, r.provideKeys); err != nil {
 		return stats, err
 	}
-	r.ClearSample()
 	if err := r.waitForDelivery(ctx); err != nil {
 		return stats, err
 	}

@@ -12,6 +12,9 @@ import (
 	"github.com/keysweep/keysweep/internal/planner"
 )
 
+// lapLength is the number of positions in the keyspace.
+const lapLength = 1 << keyspace.PositionBits
+
 // rewindSweep sets the sweep cursor of store's checkpoint to rewindShare before sweepPosition. Both are
 // fractions of the keyspace. It also backdates the ledger, because a slot skips recently sent records.
 func rewindSweep(store *keystore.Store, sweepPosition, rewindShare float64) error {
@@ -50,7 +53,6 @@ func rewindCursor(entry []byte, sweepPosition, rewindShare float64) ([]byte, err
 		return nil, err
 	}
 	// The stored cursor is that of the next slot, up to a sixteenth of a lap after sweepPosition.
-	const lapLength = 1 << keyspace.PositionBits
 	slotDistance := int32(header.Cursor - uint64(sweepPosition*lapLength))
 	fields["cursor"] = strconv.AppendUint(nil, header.Cursor-uint64(slotDistance)-uint64(rewindShare*lapLength), 10)
 	return json.Marshal(fields)
