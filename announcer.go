@@ -19,6 +19,7 @@ import (
 	"github.com/keysweep/keysweep/internal/engine"
 	"github.com/keysweep/keysweep/internal/keystore"
 	"github.com/keysweep/keysweep/internal/planner"
+	"github.com/keysweep/keysweep/internal/priority"
 	"github.com/keysweep/keysweep/internal/transport"
 	"github.com/keysweep/keysweep/internal/wire"
 )
@@ -34,6 +35,7 @@ type Announcer struct {
 	store     *keystore.Store
 	network   transport.Network
 	engine    *engine.Engine
+	scheduler *priority.Scheduler
 	admission admission
 
 	providedKeys, removedKeys, refusedKeys atomic.Uint64
@@ -57,7 +59,7 @@ func New(h host.Host, config Config) (*Announcer, error) {
 
 // Assemble is New with a replaceable file system, network and clock. It exists
 // for this module's daemon and simulator; other programs call New.
-func Assemble(parts engine.Parts, config Config) (*Announcer, error) {
+func Assemble(parts engine.Parts, config Config) (_ *Announcer, err error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
@@ -65,7 +67,21 @@ func Assemble(parts engine.Parts, config Config) (*Announcer, error) {
 	if parts.Now == nil {
 		parts.Now = time.Now
 	}
-	store, err := keystore.Open(filepath.Join(config.DataDir, keystoreDirectory), keystore.Options{FS: parts.FS, Logger: config.Logger})
+	// A node without a host runs in virtual time, where work takes no time.
+	var scheduler *priority.Scheduler
+	if parts.Host != nil {
+		if scheduler, err = priority.NewScheduler(); err != nil {
+			return nil, err
+		}
+	}
+	defer func() {
+		if err != nil {
+			scheduler.Close()
+		}
+	}()
+	store, err := keystore.Open(filepath.Join(config.DataDir, keystoreDirectory), keystore.Options{
+		FS: parts.FS, Logger: config.Logger, Yield: func() { scheduler.Yield(priority.Maintenance) },
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +91,7 @@ func Assemble(parts engine.Parts, config Config) (*Announcer, error) {
 			return nil, errors.Join(fmt.Errorf("create network: %w", err), store.Close())
 		}
 	}
-	a := &Announcer{config: config, self: parts.Self, startedAt: parts.Now(), store: store, network: parts.Network}
+	a := &Announcer{config: config, self: parts.Self, startedAt: parts.Now(), store: store, network: parts.Network, scheduler: scheduler}
 	a.lifetime, a.endLifetime = context.WithCancel(context.Background())
 	a.admission = admission{config: config, keyCount: store.Usage().Keys}
 	a.engine = engine.Start(engine.Config{
@@ -90,6 +106,7 @@ func Assemble(parts engine.Parts, config Config) (*Announcer, error) {
 		Protocol:  config.Protocol,
 		Store:     store,
 		Network:   parts.Network,
+		Scheduler: scheduler,
 		Bootstrap: config.listBootstrapPeers,
 		Now:       parts.Now,
 		Logger:    config.Logger,
@@ -127,6 +144,7 @@ func (a *Announcer) Close() error {
 		a.calls.Lock()
 		defer a.calls.Unlock()
 		a.closeErr = errors.Join(a.engine.Close(), a.network.Close(), a.store.Close())
+		a.scheduler.Close()
 	})
 	return a.closeErr
 }

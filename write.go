@@ -13,6 +13,9 @@ import (
 	"github.com/keysweep/keysweep/internal/keystore"
 )
 
+// maxForegroundKeys is the size of the largest call for which background work yields. Larger ones are bulk loads.
+const maxForegroundKeys = 1000
+
 // Provide saves keys, all or none, and returns nil once they are synced to
 // disk. They are then announced until they are removed. A key that is already
 // saved causes no new traffic.
@@ -58,6 +61,9 @@ func (a *Announcer) Remove(ctx context.Context, keys ...multihash.Multihash) err
 
 // writeKeys validates keys and passes them to write.
 func (a *Announcer) writeKeys(ctx context.Context, keys []multihash.Multihash, write func(context.Context, [][]byte) error) error {
+	if len(keys) <= maxForegroundKeys {
+		a.scheduler.RecordForegroundCall()
+	}
 	rawKeys := make([][]byte, len(keys))
 	for index, key := range keys {
 		if err := ValidateKey(key); err != nil {

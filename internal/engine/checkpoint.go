@@ -10,6 +10,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/protocol"
 
 	"github.com/keysweep/keysweep/internal/planner"
+	"github.com/keysweep/keysweep/internal/priority"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	minCheckpointPeriod = 200 * time.Millisecond
 	// maxCheckpointPeriod bounds the work that a crash repeats.
 	maxCheckpointPeriod = 5 * time.Second
+	// entriesPerTurn is how many entries are encoded between two yields.
+	entriesPerTurn = 16
 )
 
 // checkpointHeader ties a ledger to the identity and the network that it describes.
@@ -48,6 +51,9 @@ func (e *Engine) writeCheckpoint() error {
 	}
 	var encodeErr error
 	encode := func(name string, value any) {
+		if len(e.unwritten)%entriesPerTurn == 0 {
+			e.config.Scheduler.Yield(priority.Maintenance)
+		}
 		data, err := json.Marshal(value)
 		e.unwritten[name], encodeErr = data, errors.Join(encodeErr, err)
 	}

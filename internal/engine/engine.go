@@ -19,6 +19,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keystore"
 	"github.com/keysweep/keysweep/internal/planner"
+	"github.com/keysweep/keysweep/internal/priority"
 	"github.com/keysweep/keysweep/internal/transport"
 )
 
@@ -52,6 +53,7 @@ type Config struct {
 	Protocol  protocol.ID
 	Store     *keystore.Store
 	Network   transport.Network
+	Scheduler *priority.Scheduler
 	Bootstrap func() []peer.AddrInfo
 	Now       func() time.Time
 	Logger    *slog.Logger

@@ -10,6 +10,7 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/keystore"
 	"github.com/keysweep/keysweep/internal/planner"
+	"github.com/keysweep/keysweep/internal/priority"
 	"github.com/keysweep/keysweep/internal/transport"
 )
 
@@ -67,6 +68,7 @@ func (s *keySource) Acknowledge(last []byte, recordCount int) {
 
 // ReadKeys implements transport.KeySource.
 func (s *keySource) ReadKeys(after []byte, limit int) ([][]byte, error) {
+	s.engine.config.Scheduler.Yield(priority.Transfer)
 	var start keyspace.Position
 	if after != nil {
 		start = keyspace.Locate(after)
@@ -145,4 +147,24 @@ func findFirstKey(store *keystore.Store, selection planner.Selection, keyRange k
 // wrapStoreError marks a keystore error as no fault of the peer.
 func wrapStoreError(err error) error {
 	return fmt.Errorf("%w: read keystore: %w", transport.ErrLocal, err)
+}
+
+// keysPerTurn is how many keys of a snapshot are visited between two yields.
+const keysPerTurn = 2048
+
+// yieldingSnapshot gives the scans of a renewal the priority of a transfer.
+type yieldingSnapshot struct {
+	transport.Snapshot
+	scheduler *priority.Scheduler
+}
+
+// ScanKeys implements transport.Snapshot.
+func (s yieldingSnapshot) ScanKeys(keyRange keyspace.Range, visit func(keyspace.Position, []byte) bool) error {
+	keyCount := 0
+	return s.Snapshot.ScanKeys(keyRange, func(position keyspace.Position, key []byte) bool {
+		if keyCount++; keyCount%keysPerTurn == 0 {
+			s.scheduler.Yield(priority.Transfer)
+		}
+		return visit(position, key)
+	})
 }

@@ -122,5 +122,5 @@ func (e *Engine) openSnapshot() (transport.Snapshot, error) {
 	if err != nil {
 		return nil, wrapStoreError(err)
 	}
-	return snapshot, nil
+	return yieldingSnapshot{snapshot, e.config.Scheduler}, nil
 }

@@ -22,6 +22,8 @@ const (
 	filterBlockCapacity = 48
 	filterProbeCount    = 6
 	filterGrowthFactor  = 1.5
+	// filterChunkSize is how much of a filter is verified or checksummed between two yields.
+	filterChunkSize = 512 << 10
 )
 
 // bloomFilter is the content of a filter file, or one block of it.
@@ -112,6 +114,7 @@ func (f *filterFile) mayContain(key []byte, block bloomFilter) bool {
 // methods other than findCandidates.
 type filterSet struct {
 	directory directory
+	yield     func()
 	size      atomic.Int64
 	// locks[i] guards the replacement of files[i].
 	locks [shardCount]sync.RWMutex
@@ -151,11 +154,16 @@ func (s *filterSet) loadFilter(index shardIndex, addedCount int) (bloomFilter, i
 	if current.file == nil || current.KeyCount+int64(addedCount) > current.Size/filterBlockSize*filterBlockCapacity {
 		return nil, 0
 	}
-	filter := s.allocateFilter(int(current.Size))
-	if _, err := current.file.ReadAt(filter, 0); err != nil || !filter.isIntact() {
-		return nil, 0
+	s.buffer = slices.Grow(s.buffer[:0], int(current.Size))[:current.Size]
+	var offset int64
+	for chunk := range slices.Chunk(s.buffer, filterChunkSize) {
+		s.yield()
+		if _, err := current.file.ReadAt(chunk, offset); err != nil || !chunk.isIntact() {
+			return nil, 0
+		}
+		offset += filterChunkSize
 	}
-	return filter, current.KeyCount
+	return s.buffer, current.KeyCount
 }
 
 // openFilter switches a shard to the filter that header names, and returns the

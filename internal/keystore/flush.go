@@ -94,7 +94,10 @@ func (f *flush) writeFilter(changes Page) error {
 	for index := range added.Len() {
 		filter.addKey(added.Key(index))
 	}
-	filter.writeChecksums()
+	for chunk := range slices.Chunk(filter, filterChunkSize) {
+		f.store.yield()
+		chunk.writeChecksums()
+	}
 	f.header.Filter = filterInfo{Size: int64(len(filter)), KeyCount: keyCount}
 	return filters.directory.writeFile(formatFilterName(f.index, f.header.FlushedCommit), filter)
 }
@@ -102,7 +105,11 @@ func (f *flush) writeFilter(changes Page) error {
 // addTableKeys adds the keys of the shard's tables to filter, except those in changes.
 func (f *flush) addTableKeys(filter bloomFilter, changes Page) error {
 	return f.store.tables.read(func(db *pebble.DB) error {
+		rowCount := 0
 		return scanKeyRows(db, f.index.keyRange(), 0, func(e entry, key []byte) bool {
+			if rowCount++; rowCount%yieldRows == 0 {
+				f.store.yield()
+			}
 			for changes.Len() > 0 && changes.Position(0) < e.position {
 				changes.entries = changes.entries[1:]
 			}

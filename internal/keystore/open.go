@@ -44,11 +44,16 @@ func newStore(path string, options Options) *Store {
 	if root.fs == nil {
 		root.fs = vfs.Default
 	}
+	if options.Yield == nil {
+		options.Yield = func() {}
+	}
+	root.fs = &yieldingFS{root.fs, options.Yield}
 	s := &Store{
 		root:       root,
 		limits:     cmp.Or(options.limits, defaultLimits),
 		logger:     cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		filters:    &filterSet{directory: root.child(filterDirectory)},
+		yield:      options.Yield,
+		filters:    &filterSet{directory: root.child(filterDirectory), yield: options.Yield},
 		summaries:  &summaryTable{},
 		state:      stateLog{lock: newLock(), pending: map[string][]byte{}},
 		commitLock: newLock(),

@@ -29,6 +29,8 @@ type Options struct {
 	FS vfs.FS
 	// Logger receives structured logs. nil discards them.
 	Logger *slog.Logger
+	// Yield is called, concurrently, between short steps of flushes and compactions. It may block briefly, and may be nil.
+	Yield func()
 
 	// limits replaces defaultLimits in tests.
 	limits limits
@@ -64,6 +66,7 @@ type Store struct {
 	limits limits
 	logger *slog.Logger
 	lock   io.Closer
+	yield  func()
 
 	tables    *tableStore
 	filters   *filterSet

@@ -1,0 +1,42 @@
+package keystore
+
+import (
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Maintenance calls Options.Yield after this many bytes of a table, or rows of a scan.
+const (
+	yieldBytes = 64 << 10
+	yieldRows  = 2048
+)
+
+// yieldingFS makes the writers of tables and filters call yield. It is the only hook inside a Pebble compaction.
+type yieldingFS struct {
+	vfs.FS
+	yield func()
+}
+
+func (fs *yieldingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err != nil || !strings.HasSuffix(name, ".sst") && fs.PathBase(fs.PathDir(name)) != filterDirectory {
+		return file, err
+	}
+	return &yieldingFile{File: file, yield: fs.yield}, nil
+}
+
+type yieldingFile struct {
+	vfs.File
+	yield func()
+	// writtenBytes counts from the last call of yield.
+	writtenBytes int
+}
+
+func (f *yieldingFile) Write(content []byte) (int, error) {
+	if f.writtenBytes += len(content); f.writtenBytes >= yieldBytes {
+		f.writtenBytes = 0
+		f.yield()
+	}
+	return f.File.Write(content)
+}
