@@ -5,8 +5,12 @@ import (
 	"fmt"
 )
 
-// groupKeys is the key count at which a group takes no further request.
-const groupKeys = 1 << 15
+const (
+	// groupKeys is the key count at which a group takes no further request.
+	groupKeys = 1 << 15
+	// maxCombinedKeys is the size up to which a Put has so few keys in each shard that a run of its own costs more than sorting them again.
+	maxCombinedKeys = 4 * shardCount
+)
 
 // runCommitter commits the waiting requests in groups, with one fsync a group.
 func (s *Store) runCommitter() {
@@ -40,6 +44,8 @@ type commit struct {
 	// changes is the effective changes in the order of their requests.
 	changes  Page
 	requests []*request
+	// smallPuts is the keys of the latest requests, which are not applied yet.
+	smallPuts []Page
 }
 
 // commitGroup commits first and the requests that are waiting, and answers them.
@@ -48,7 +54,6 @@ func (s *Store) commitGroup(first *request) {
 	s.commitLock.acquire()
 	group := &commit{next: *s.view.Load()}
 	group.next.sequence++
-	group.changes = Page{make([]entry, 0, first.keys.Len()), make([]byte, 0, len(first.keys.data))}
 	for r, keyCount := first, 0; r != nil; {
 		if err := s.checkRequest(r, &group.next); err != nil {
 			r.done <- err
@@ -64,6 +69,7 @@ func (s *Store) commitGroup(first *request) {
 			r = nil
 		}
 	}
+	group.applySmallPuts()
 	err := s.publishCommit(group)
 	s.commitLock.release()
 	s.committed.notify()
@@ -100,8 +106,28 @@ func (s *Store) checkRoom(deleting bool) error {
 	return nil
 }
 
-// addRequest applies the keys of r that change the set. overrides is nil outside a Sync.
+// addRequest applies r, or leaves that to applySmallPuts. overrides is nil outside a Sync.
 func (c *commit) addRequest(r *request, overrides *overrideSet) {
+	c.requests = append(c.requests, r)
+	if overrides == nil && !r.deleting && r.keys.Len() <= maxCombinedKeys {
+		c.smallPuts = append(c.smallPuts, r.keys)
+		return
+	}
+	c.applySmallPuts()
+	c.applyRequest(r, overrides)
+}
+
+// applySmallPuts applies c.smallPuts as one request.
+func (c *commit) applySmallPuts() {
+	if len(c.smallPuts) > 0 {
+		c.applyRequest(&request{lookup: lookup{keys: joinDistinct(c.smallPuts)}}, nil)
+		c.smallPuts = nil
+	}
+}
+
+// applyRequest applies the keys of r that change the set.
+func (c *commit) applyRequest(r *request, overrides *overrideSet) {
+	c.changes.grow(r.keys.Len(), len(r.keys.data))
 	for index, keys := range r.keys.splitByShard() {
 		state, start := c.next.shards[index], c.changes.Len()
 		for _, e := range keys.entries {
@@ -120,7 +146,6 @@ func (c *commit) addRequest(r *request, overrides *overrideSet) {
 			c.next.setShard(index, state.addRun(run{added, c.next.sequence, c.next.sequence}))
 		}
 	}
-	c.requests = append(c.requests, r)
 }
 
 // publishCommit syncs the changes of group and then shows them to readers.

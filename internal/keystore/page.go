@@ -73,6 +73,11 @@ func (p *Page) appendKey(e entry, key []byte) {
 	p.data = append(p.data, key...)
 }
 
+// grow makes room in p for keyCount more keys of dataSize bytes in all.
+func (p *Page) grow(keyCount, dataSize int) {
+	p.entries, p.data = slices.Grow(p.entries, keyCount), slices.Grow(p.data, dataSize)
+}
+
 // reset empties p and keeps its memory.
 func (p *Page) reset() { p.entries, p.data = p.entries[:0], p.data[:0] }
 
@@ -137,6 +142,24 @@ func (p Page) sortEntries() {
 func (p Page) sortDistinct() Page {
 	p.sortEntries()
 	return p.selectLatest(0, true)
+}
+
+// joinDistinct returns one entry of each key of pages, which are results of sortDistinct, in keyspace order.
+func joinDistinct(pages []Page) (joined Page) {
+	if len(pages) == 1 {
+		return pages[0]
+	}
+	var keyCount, dataSize int
+	for _, page := range pages {
+		keyCount, dataSize = keyCount+page.Len(), dataSize+len(page.data)
+	}
+	joined.grow(keyCount, dataSize)
+	for _, page := range pages {
+		for _, e := range page.entries {
+			joined.appendKey(e, e.getKey(page.data))
+		}
+	}
+	return joined.sortDistinct()
 }
 
 // isSuperseded reports whether the entry after index has the same key.

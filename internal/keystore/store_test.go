@@ -87,6 +87,32 @@ func TestConcurrentPutsShareAnFsync(t *testing.T) {
 	})
 }
 
+func TestGroupAppliesOverlappingCallsInOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := newFaultyDisk(vfs.NewCrashableMem())
+		store := openStore(t, disk, limits{})
+		var callers errgroup.Group
+		queueCall := func(write func(context.Context, [][]byte) error, first, count int) {
+			callers.Go(func() error { return write(t.Context(), makeKeys(first, count)) })
+			synctest.Wait()
+		}
+		store.commitLock.acquire()
+		queueCall(store.Put, 0, 20)
+		queueCall(store.Put, 10, 20)
+		queueCall(store.Delete, 0, 15)
+		queueCall(store.Put, 5, 30)
+		queueCall(store.Put, 30, maxCombinedKeys+1)
+		queueCall(store.Put, maxCombinedKeys, 40)
+		queueCall(store.Put, maxCombinedKeys, 50)
+		store.commitLock.release()
+		require.NoError(t, callers.Wait())
+		require.EqualValues(t, 1, store.TakeChanges().Sequence)
+		expected := makeKeys(5, maxCombinedKeys+45)
+		requireKeys(t, store, expected)
+		requireKeys(t, openStore(t, disk.cutPower(0, 0), limits{}), expected)
+	})
+}
+
 func TestConcurrentCallersReadTheirOwnWrites(t *testing.T) {
 	store := openStore(t, vfs.NewMem(), tinyLimits)
 	shared := getSkewedKeys()[:200]
