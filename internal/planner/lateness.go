@@ -79,11 +79,13 @@ func (p *Planner) handleLateAnswer(task *Task) {
 	}
 	p.setClass(task, classRetry)
 	// At a short interval the network timeouts exceed the grace, and would delay the recovery from a partition.
-	outdated := state.everAnswered && !p.outage.active && p.now-task.phaseStart > p.config.Grace/4
+	// A peer whose latency is unknown gets long enough to be among the slowest.
+	elapsed := p.now - task.phaseStart
+	outdated := !p.outage.active && elapsed > p.config.Grace/4 && (state.everAnswered || elapsed > lateFactor*lateFactor*p.averages.latency)
 	if outdated || original != classRetry && p.running[classRetry] > 2*p.getShare(classRetry) || p.isBlockingOtherClasses(classRetry) {
 		// The next visit gets twice as long, in case the peer is only slow. That is bounded while other peers answer.
 		limit := max(state.latency, p.config.Grace/8)
-		if state.latency = p.now - task.phaseStart; !p.outage.active {
+		if state.latency = elapsed; !p.outage.active {
 			state.latency = min(state.latency, limit)
 		}
 		p.cancelTask(task)
