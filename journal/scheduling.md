@@ -23,7 +23,7 @@ passed. They differ when throughput binds, which a bulk load at 60x or 90x bring
 | 1. First announcements leave the repair queue; they and new keys go in keyspace order (`d084fd1`) | The same on lightweight peers, 90x | 18 of 9,200 |
 | 2. The class with the fewest running tasks goes next (`15fb047`) | 14 such nodes, 100 peer machines | 89 of 9,380 |
 | 3. A peer keeps its turn, and any visit brings it up to its neighbours (`e2cfd2d`) | 14 nodes, 130 peer machines | 13 of 3,672 |
-| 4. Fewer concurrent transfers of new keys when they are long (`5d58067`), and 5. other classes yield while repairs run slowly (`a1602ae`) | The same | 3 of 4,972; see [scale](../docs/scale.md#the-fleet) |
+| 4. Fewer concurrent transfers of new keys when they are long (`5d58067`), and 5. other classes yield while repairs run slowly (`a1602ae`) | The same | 3 of 4,972; see [the fleet](fleet.md) |
 
 The runs differ in more than the step, so the rows do not give each step's own gain.
 
@@ -47,22 +47,20 @@ and one 8-core machine, where upkeep alone needs 445,000 records/s and the three
 | `9aef33f` | A repair leaves out the backlog of new keys | 589, 0, 0 |
 
 The machine that still fails delivered less than upkeep needs, and the node did not refuse the keys: without `--max-bandwidth` it
-has no estimate of its capacity. That is the next thing to build. Steps 4 and 5 also cannot tell a saturated link from uniformly slow
+had no estimate of its capacity. Steps 4 and 5 also cannot tell a saturated link from uniformly slow
 peers, and then run only 32 transfers of new keys. Recovery in `pause` on real sockets took 0.5 graces before them and 1.3 after, in one run each.
 
 With `--max-bandwidth`, admitting new keys at 100% of it left `ci/overload` with 15 holders in 4 of 9 runs. At 85% (`b5a8a40`) that was 3 of 12,
 on other machines, so the gain is not established. None of these runs failed, but the scenario has no slack with stock peers.
 
-The tables in [scale](../docs/scale.md) were measured at commits from `baseline` to `9aef33f`. All of their scenarios were repeated at
-5,000 peers in virtual time, or at CI size, at `9aef33f` or later, except `sweep` and `latency-idle`.
-
 Refusing keys as soon as the backlog exceeds half of the grace would also have avoided these dips. It was rejected, because it turns
 every bulk load into a stream of 429s, and the record rate that it needs is unknown when a load starts.
 
-## Left as it is
+With two sessions, a burst under `--max-bandwidth` still broke P2 in some runs ([finding 11](promise-check.md)). Reserving one of
+the two for probes did not help: 4 of 9 runs failed, against 2 of 9 without it. The [release window](release-window.md) then replaced
+all of these steps except the second.
 
-With two sessions, a burst under `--max-bandwidth` still breaks P2 in some runs ([finding 11](promise-check.md)). Reserving one of
-the two for probes did not help: 4 of 9 runs failed, against 2 of 9 without it.
+## Left as it is
 
 A steady trickle of single keys costs 21 dials each, up to the dial rate. Delaying them to coalesce would save dials only on
 networks far smaller than 60,000 peers, and would cost minutes of latency. `--max-dial-rate` makes that trade for those who need it.
