@@ -3,8 +3,7 @@
 // Go schedules goroutines without priorities, and polls the network only when a
 // processor has no runnable goroutine, or else every 10 ms. A hundred runnable
 // transfers therefore delay each step of a call by a hundred units of work.
-// Here they wait outside the run queues, and one is released after each network
-// poll. No processor stays idle while work waits.
+// Here they wait outside the run queues, and a few are released after each network poll.
 package priority
 
 import (
@@ -18,6 +17,8 @@ import (
 const (
 	// activePeriod is how long background work yields after a foreground call.
 	activePeriod = time.Second
+	// minTurnsPerPoll is per processor. With fewer turns, processors go idle between polls.
+	minTurnsPerPoll = 2
 	// maxTurnSpacing prevents starvation: a class gets one turn per processor in this time, however busy they are.
 	maxTurnSpacing = time.Millisecond
 )
@@ -83,10 +84,11 @@ func (s *Scheduler) Close() {
 	}
 }
 
-// dispatchTurns sends one turn per call of waitForPoll, and more if that call was slow.
+// dispatchTurns sends a few turns per call of waitForPoll, and more if that call was slow.
 // It closes turns when closed is closed or waitForPoll fails.
 func dispatchTurns(turns chan<- struct{}, closed <-chan struct{}, waitForPoll func() error) {
 	defer close(turns)
+	processorCount := runtime.GOMAXPROCS(0)
 	for {
 		select {
 		case turns <- struct{}{}:
@@ -97,13 +99,19 @@ func dispatchTurns(turns chan<- struct{}, closed <-chan struct{}, waitForPoll fu
 		if waitForPoll() != nil {
 			return
 		}
-		if elapsed := time.Since(start); elapsed >= maxTurnSpacing {
-			for range int(elapsed * time.Duration(runtime.GOMAXPROCS(0)) / maxTurnSpacing) {
-				select {
-				case turns <- struct{}{}:
-				default:
-				}
-			}
+		turnCount := processorCount * max(minTurnsPerPoll, int(time.Since(start)/maxTurnSpacing))
+		for turnCount > 1 && trySendTurn(turns) {
+			turnCount-- // The next iteration sends the last turn.
 		}
+	}
+}
+
+// trySendTurn reports whether a goroutine was waiting for a turn.
+func trySendTurn(turns chan<- struct{}) bool {
+	select {
+	case turns <- struct{}{}:
+		return true
+	default:
+		return false
 	}
 }
