@@ -18,10 +18,12 @@ const (
 	// A filter block is 480 bits and their CRC-32C. All probes of a key fall in one block.
 	filterBlockSize = 64
 	filterBitsSize  = 60
-	// filterBlockCapacity is the most keys per block, on average: 10 bits a key.
+	// filterBlockCapacity is the average keys per block, 10 bits a key, above which a filter is rebuilt between flushes.
 	filterBlockCapacity = 48
-	filterProbeCount    = 6
-	filterGrowthFactor  = 1.5
+	// maxFilterBlockKeys is the average above which a flush does not wait for that, and rebuilds the filter itself.
+	maxFilterBlockKeys = 51
+	filterProbeCount   = 6
+	filterGrowthFactor = 1.5
 	// filterChunkSize is how much of a filter is verified or checksummed between two yields.
 	filterChunkSize = 512 << 10
 )
@@ -40,6 +42,9 @@ func computeFilterSize(index shardIndex, keyCount int64) int {
 	return int(math.Ceil(capacity/filterBlockCapacity)) * filterBlockSize
 }
 
+// computeFilterCapacity returns the key count above which a filter of size bytes needs a rebuild.
+func computeFilterCapacity(size int64) int64 { return size / filterBlockSize * filterBlockCapacity }
+
 // locateFilterBlock returns the offset of the block of hash in a filter of size bytes.
 func locateFilterBlock(hash uint64, size int64) int64 {
 	return int64((hash>>32)*uint64(size/filterBlockSize)>>32) * filterBlockSize
@@ -54,8 +59,7 @@ func computeProbes(hash uint64) (bits [filterProbeCount]uint16) {
 	return bits
 }
 
-func (f bloomFilter) addKey(key []byte) {
-	hash := xxhash.Sum64(key)
+func (f bloomFilter) addHash(hash uint64) {
 	block := f[locateFilterBlock(hash, int64(len(f))):]
 	for _, bit := range computeProbes(hash) {
 		block[bit/8] |= 1 << (bit % 8)
@@ -119,7 +123,7 @@ type filterSet struct {
 	// locks[i] guards the replacement of files[i].
 	locks [shardCount]sync.RWMutex
 	files [shardCount]filterFile
-	// buffer is the memory of the filter that is being written.
+	// buffer is the memory of the filter that loadFilter returned last.
 	buffer bloomFilter
 }
 
@@ -141,17 +145,11 @@ func (s *filterSet) findCandidates(index shardIndex, keys Page, skipFilter bool)
 	return candidates
 }
 
-// allocateFilter returns an empty filter of size bytes, which is valid until the next call.
-func (s *filterSet) allocateFilter(size int) bloomFilter {
-	s.buffer = append(s.buffer[:0], make(bloomFilter, size)...)
-	return s.buffer
-}
-
 // loadFilter returns a shard's filter and its key count, or nil if it is
-// unreadable or lacks the capacity for addedCount more keys.
+// unreadable or has no room for addedCount more keys.
 func (s *filterSet) loadFilter(index shardIndex, addedCount int) (bloomFilter, int64) {
 	current := s.files[index]
-	if current.file == nil || current.KeyCount+int64(addedCount) > current.Size/filterBlockSize*filterBlockCapacity {
+	if current.file == nil || current.KeyCount+int64(addedCount) > current.Size/filterBlockSize*maxFilterBlockKeys {
 		return nil, 0
 	}
 	s.buffer = slices.Grow(s.buffer[:0], int(current.Size))[:current.Size]

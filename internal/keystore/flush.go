@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
@@ -17,6 +18,8 @@ type flush struct {
 	index  shardIndex
 	frozen *shard
 	header shardHeader
+	// rebuild is the rebuild of the shard's filter if one is complete, or nil.
+	rebuild *filterRebuild
 	// prepared tells that header is complete and its filter is on disk.
 	prepared bool
 	// compacting tells that enough rows are deleted to rewrite the shard afterwards.
@@ -79,49 +82,41 @@ func (f *flush) countDeletedRows(changes Page) error {
 	})
 }
 
-// writeFilter writes the shard's next filter: the current one, or one rebuilt from the tables, plus the new keys.
+// writeFilter writes the shard's next filter.
 func (f *flush) writeFilter(changes Page) error {
-	filters, added := f.store.filters, changes.selectSaved(0)
-	size := computeFilterSize(f.index, f.header.countKeys())
-	filter, keyCount := filters.loadFilter(f.index, added.Len())
-	keyCount += int64(added.Len())
-	if filter == nil || len(filter) > 2*size {
-		filter, keyCount = filters.allocateFilter(size), f.header.countKeys()
-		if err := f.addTableKeys(filter, changes); err != nil {
-			return err
-		}
+	added := changes.selectSaved(0)
+	filter, keyCount, err := f.prepareFilter(changes, added.Len())
+	if err != nil {
+		return err
 	}
 	for index := range added.Len() {
-		filter.addKey(added.Key(index))
+		if index%yieldRows == 0 {
+			f.store.yield()
+		}
+		filter.addHash(xxhash.Sum64(added.Key(index)))
 	}
 	for chunk := range slices.Chunk(filter, filterChunkSize) {
 		f.store.yield()
 		chunk.writeChecksums()
 	}
-	f.header.Filter = filterInfo{Size: int64(len(filter)), KeyCount: keyCount}
-	return filters.directory.writeFile(formatFilterName(f.index, f.header.FlushedCommit), filter)
+	f.header.Filter = filterInfo{Size: int64(len(filter)), KeyCount: keyCount + int64(added.Len())}
+	return f.store.filters.directory.writeFile(formatFilterName(f.index, f.header.FlushedCommit), filter)
 }
 
-// addTableKeys adds the keys of the shard's tables to filter, except those in changes.
-func (f *flush) addTableKeys(filter bloomFilter, changes Page) error {
-	return f.store.tables.read(func(db *pebble.DB) error {
-		rowCount := 0
-		return scanKeyRows(db, f.index.keyRange(), 0, func(e entry, key []byte) bool {
-			if rowCount++; rowCount%yieldRows == 0 {
-				f.store.yield()
-			}
-			for changes.Len() > 0 && changes.Position(0) < e.position {
-				changes.entries = changes.entries[1:]
-			}
-			if changes.Len() > 0 && changes.Position(0) == e.position {
-				if _, isChanged := changes.findLatest(e.position, key); isChanged {
-					return true
-				}
-			}
-			filter.addKey(key)
-			return true
-		})
-	})
+// prepareFilter returns a filter that has room for addedCount keys, and its key count: the current
+// one, or else a rebuilt one. It holds every key of the tables that is not in changes.
+func (f *flush) prepareFilter(changes Page, addedCount int) (bloomFilter, int64, error) {
+	rebuild := f.rebuild
+	f.rebuild = nil // The caller modifies its filter, so a retry must not use it.
+	if rebuild == nil || f.header.countKeys() > computeFilterCapacity(int64(len(rebuild.filter))) {
+		filter, keyCount := f.store.filters.loadFilter(f.index, addedCount)
+		if filter != nil && len(filter) <= 2*computeFilterSize(f.index, f.header.countKeys()) {
+			return filter, keyCount, nil
+		}
+		rebuild = f.store.newFilterRebuild(f.index, f.header.countKeys())
+	}
+	err := rebuild.finish(f.frozen.flushedCommit, changes)
+	return rebuild.filter, rebuild.keyCount, err
 }
 
 // writeRows writes the header, and for each key at most the deletion of its old row and one new row.

@@ -23,7 +23,7 @@ import (
 const testPath = "/data/keystore"
 
 // tinyLimits makes a few hundred keys cause flushes, segment rotation, eviction and sort files.
-var tinyLimits = limits{bufferBytes: 8 << 10, cacheBytes: 16 << 10, pageKeys: 8, syncBatchKeys: 8, sortBytes: 2 << 10, overrideKeys: 100}
+var tinyLimits = limits{bufferBytes: 8 << 10, cacheBytes: 16 << 10, pageKeys: 8, rebuildStepKeys: 8, syncBatchKeys: 8, sortBytes: 2 << 10, overrideKeys: 100}
 
 func openStore(t testing.TB, fs vfs.FS, storeLimits limits) *Store {
 	t.Helper()

@@ -18,7 +18,11 @@ const (
 type maintainer struct {
 	store *Store
 	// unfinished is a flush that failed. Its table may have reached the database, so it is repeated as it was.
-	unfinished    *flush
+	unfinished *flush
+	// rebuild replaces a filter that exceeds its capacity. It may be nil.
+	rebuild *filterRebuild
+	// stepped wakes the maintainer after a step of rebuild.
+	stepped       signal
 	sublevelCount int
 	isIdle        bool
 }
@@ -28,9 +32,9 @@ func (m *maintainer) run() {
 	idleTimer := time.NewTimer(settleDelay)
 	defer idleTimer.Stop()
 	for {
-		committed, tablesChanged := s.committed, s.tables.changed
+		committed, tablesChanged, stepped := s.committed, s.tables.changed, m.stepped
 		if !m.maintainStore() {
-			committed, tablesChanged = nil, nil
+			committed, tablesChanged, stepped = nil, nil, nil
 		}
 		var retry <-chan time.Time
 		if committed == nil || s.Usage().Overloaded {
@@ -44,6 +48,7 @@ func (m *maintainer) run() {
 			m.isIdle = true
 		case <-tablesChanged:
 			m.sublevelCount = s.updateGauges()
+		case <-stepped:
 		case <-retry:
 			m.sublevelCount = s.updateGauges()
 		case <-s.ctx.Done():
@@ -58,6 +63,12 @@ func (m *maintainer) maintainStore() bool {
 	err := m.recoverTables()
 	for flushed := true; flushed && err == nil && s.ctx.Err() == nil; {
 		flushed, err = m.flushNextShard()
+	}
+	if err == nil && m.rebuild != nil && !m.rebuild.isComplete {
+		if err = m.rebuild.runStep(Page{}); err != nil {
+			m.rebuild = nil // The current filter is still correct.
+		}
+		m.stepped.notify()
 	}
 	err = s.countDiskError(errors.Join(err, m.recoverLog()))
 	m.publishOutcome(err)
@@ -112,6 +123,9 @@ func (m *maintainer) flushNextShard() (bool, error) {
 			return false, nil
 		}
 		m.unfinished = s.startFlush(index)
+		if m.hasCompleteRebuild() && m.rebuild.index == index {
+			m.unfinished.rebuild, m.rebuild = m.rebuild, nil
+		}
 	}
 	s.flushLock.acquire()
 	defer s.flushLock.release()
@@ -124,13 +138,31 @@ func (m *maintainer) flushNextShard() (bool, error) {
 		return false, err
 	}
 	m.publishOutcome(nil)
+	m.planRebuild(finished)
 	m.sublevelCount = s.updateGauges()
 	return true, nil
+}
+
+func (m *maintainer) hasCompleteRebuild() bool { return m.rebuild != nil && m.rebuild.isComplete }
+
+// planRebuild starts a rebuild if the filter of finished exceeds its capacity, and drops one that is no longer needed.
+func (m *maintainer) planRebuild(finished *flush) {
+	needsRebuild := finished.header.Filter.KeyCount > computeFilterCapacity(finished.header.Filter.Size)
+	switch {
+	// A complete rebuild remains only if its shard has nothing to flush, and must not hold up the others.
+	case needsRebuild && (m.rebuild == nil || m.rebuild.isComplete):
+		m.rebuild = m.store.newFilterRebuild(finished.index, finished.header.countKeys())
+	case !needsRebuild && m.rebuild != nil && m.rebuild.index == finished.index:
+		m.rebuild = nil
+	}
 }
 
 // pickShard returns the shard to flush next, and whether a flush is due.
 func (m *maintainer) pickShard(current *view) (shardIndex, bool) {
 	s := m.store
+	if m.hasCompleteRebuild() && len(current.shards[m.rebuild.index].runs) > 0 {
+		return m.rebuild.index, true
+	}
 	// A small store has a small buffer, so that its memory and log follow its keys and not its history.
 	budget := min(max(s.summaries.keyCount.Load()*2*(entrySize+34), int64(s.limits.bufferBytes/8)), int64(s.limits.bufferBytes))
 	isBufferLarge := int64(current.bufferedBytes) > budget

@@ -35,7 +35,7 @@ func Open(path string, options Options) (*Store, error) {
 	}
 	s.updateGauges()
 	s.workers.Go(s.runCommitter)
-	s.workers.Go((&maintainer{store: s}).run)
+	s.workers.Go((&maintainer{store: s, stepped: newSignal()}).run)
 	return s, nil
 }
 
@@ -44,16 +44,19 @@ func newStore(path string, options Options) *Store {
 	if root.fs == nil {
 		root.fs = vfs.Default
 	}
-	if options.Yield == nil {
-		options.Yield = func() {}
+	var s *Store
+	yield := func() {
+		if options.Yield != nil && !s.areFlushesBehind() {
+			options.Yield()
+		}
 	}
-	root.fs = &yieldingFS{root.fs, options.Yield}
-	s := &Store{
+	root.fs = &yieldingFS{root.fs, yield}
+	s = &Store{
 		root:       root,
 		limits:     cmp.Or(options.limits, defaultLimits),
 		logger:     cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		yield:      options.Yield,
-		filters:    &filterSet{directory: root.child(filterDirectory), yield: options.Yield},
+		yield:      yield,
+		filters:    &filterSet{directory: root.child(filterDirectory), yield: yield},
 		summaries:  &summaryTable{},
 		state:      stateLog{lock: newLock(), pending: map[string][]byte{}},
 		commitLock: newLock(),

@@ -128,6 +128,17 @@ func (p Page) findLatest(position keyspace.Position, key []byte) (latest entry, 
 	return latest, found
 }
 
+// seekKey drops the entries before position, and reports whether key is among the rest.
+func (p *Page) seekKey(position keyspace.Position, key []byte) (found bool) {
+	for p.Len() > 0 && p.Position(0) < position {
+		p.entries = p.entries[1:]
+	}
+	if p.Len() > 0 && p.Position(0) == position {
+		_, found = p.findLatest(position, key)
+	}
+	return found
+}
+
 // sortEntries puts p in keyspace order. The entries of one key keep the order of appendKey.
 func (p Page) sortEntries() {
 	slices.SortFunc(p.entries, func(a, b entry) int {

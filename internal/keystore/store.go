@@ -30,6 +30,7 @@ type Options struct {
 	// Logger receives structured logs. nil discards them.
 	Logger *slog.Logger
 	// Yield is called, concurrently, between short steps of flushes and compactions. It may block briefly, and may be nil.
+	// It is not called while flushes are behind.
 	Yield func()
 
 	// limits replaces defaultLimits in tests.
@@ -43,6 +44,8 @@ type limits struct {
 	cacheBytes  int
 	// pageKeys is how many keys a page takes from the tables and from each run.
 	pageKeys int
+	// rebuildStepKeys is how many keys one step of a filterRebuild reads.
+	rebuildStepKeys int
 	// syncBatchKeys is how many keys Sync commits at once.
 	syncBatchKeys int
 	// sortBytes is the memory of each of Sync's two sorters.
@@ -52,12 +55,13 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	bufferBytes:   56 << 20,
-	cacheBytes:    48 << 20,
-	pageKeys:      1024,
-	syncBatchKeys: 16384,
-	sortBytes:     32 << 20,
-	overrideKeys:  2_000_000,
+	bufferBytes:     56 << 20,
+	cacheBytes:      48 << 20,
+	pageKeys:        1024,
+	rebuildStepKeys: 32768,
+	syncBatchKeys:   16384,
+	sortBytes:       32 << 20,
+	overrideKeys:    2_000_000,
 }
 
 // Store is a durable set of multihashes. It is safe for concurrent use.

@@ -12,6 +12,13 @@ const (
 	yieldRows  = 2048
 )
 
+// areFlushesBehind reports whether the runs have used a quarter of the room between the start of flushes and the wait of Put.
+func (s *Store) areFlushesBehind() bool {
+	// A compaction can start before recovery has published a view.
+	current := s.view.Load()
+	return current != nil && current.bufferedBytes > s.limits.bufferBytes*9/8
+}
+
 // yieldingFS makes the writers of tables and filters call yield. It is the only hook inside a Pebble compaction.
 type yieldingFS struct {
 	vfs.FS
