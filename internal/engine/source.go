@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
@@ -97,6 +98,7 @@ func (s *keySource) ReadKeys(after []byte, limit int) ([][]byte, error) {
 
 // collectKeys appends the selected keys of page from index on, until there are limit.
 func (s *keySource) collectKeys(page keystore.Page, index, limit int) {
+	s.keys = slices.Grow(s.keys, min(page.Len()-index, limit-len(s.keys)))
 	for index < page.Len() && len(s.keys) < limit {
 		selection, runLast := s.findSelection(page.Position(index))
 		for ; index < page.Len() && page.Position(index) <= runLast && len(s.keys) < limit; index++ {

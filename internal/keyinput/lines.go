@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 
 	"github.com/multiformats/go-multihash"
@@ -28,13 +29,20 @@ var ErrLineTooLong = fmt.Errorf("%w: the line has more than %d bytes, expected o
 // pinTypes are the values of the second column of "ipfs pin ls".
 var pinTypes = []string{"recursive", "direct", "indirect"}
 
+// lineReaders holds *bufio.Reader values. A new one would be half of the memory that a small request allocates.
+var lineReaders = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, bufferSize) }}
+
 // ReadLines returns the keys of a text with one key per line, in UTF-8 or, after
 // a byte order mark, UTF-16. It ignores blank lines, surrounding white space and
 // the columns that "ipfs pin ls" prints after a CID. The error for an invalid
 // line has its number and wraps keysweep.ErrInvalidKey.
 func ReadLines(input io.Reader) Stream {
 	return func(yield func(multihash.Multihash, error) bool) {
-		decoded := transform.NewReader(bufio.NewReaderSize(input, bufferSize), textunicode.BOMOverride(transform.Nop))
+		buffered := lineReaders.Get().(*bufio.Reader)
+		defer lineReaders.Put(buffered)
+		defer buffered.Reset(nil)
+		buffered.Reset(input)
+		decoded := transform.NewReader(buffered, textunicode.BOMOverride(transform.Nop))
 		scanner := bufio.NewScanner(decoded)
 		scanner.Split(splitLine)
 		lineNumber := 1

@@ -24,7 +24,7 @@ import (
 const (
 	sampleSize      = 20_000
 	pollPeriod      = 200 * time.Millisecond
-	deliveryTimeout = 10 * time.Minute
+	deliveryTimeout = 5 * time.Minute
 	// statsLag exceeds the age of the backlog that stats report.
 	statsLag = 1500 * time.Millisecond
 )
