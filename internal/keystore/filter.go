@@ -1,6 +1,7 @@
 package keystore
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -26,6 +27,8 @@ const (
 	filterGrowthFactor = 1.5
 	// filterChunkSize is how much of a filter is verified or checksummed between two yields.
 	filterChunkSize = 512 << 10
+	// prefetchSize is Linux's default readahead size, to which it may truncate a larger request.
+	prefetchSize = 128 << 10
 )
 
 // bloomFilter is the content of a filter file, or one block of it.
@@ -115,7 +118,7 @@ func (f *filterFile) mayContain(key []byte, block bloomFilter) bool {
 }
 
 // filterSet holds each shard's filter. One goroutine at a time calls the
-// methods other than findCandidates.
+// methods other than findCandidates and prefetchFilters.
 type filterSet struct {
 	directory directory
 	yield     func()
@@ -143,6 +146,25 @@ func (s *filterSet) findCandidates(index shardIndex, keys Page, skipFilter bool)
 		}
 	}
 	return candidates
+}
+
+// prefetchFilters asks the operating system to cache the large filters. After a reboot
+// each new key would otherwise cost a disk read until its shard's next flush.
+func (s *filterSet) prefetchFilters(ctx context.Context) {
+	for index := range shardIndex(shardCount) {
+		offset := int64(0)
+		for ctx.Err() == nil && s.prefetchChunk(index, offset) {
+			offset += prefetchSize
+		}
+	}
+}
+
+// prefetchChunk reports whether a shard's filter has prefetchSize bytes at offset, and if so prefetches them.
+func (s *filterSet) prefetchChunk(index shardIndex, offset int64) bool {
+	s.locks[index].RLock()
+	defer s.locks[index].RUnlock()
+	current := s.files[index]
+	return current.file != nil && offset+prefetchSize <= current.Size && current.file.Prefetch(offset, prefetchSize) == nil
 }
 
 // loadFilter returns a shard's filter and its key count, or nil if it is

@@ -35,6 +35,7 @@ func Open(path string, options Options) (*Store, error) {
 	}
 	s.updateGauges()
 	s.workers.Go(s.runCommitter)
+	s.workers.Go(func() { s.filters.prefetchFilters(s.ctx) })
 	s.workers.Go((&maintainer{store: s, stepped: newSignal()}).run)
 	return s, nil
 }
