@@ -89,7 +89,7 @@ func (p *Planner) recordMention(state, referrer *peerState, hasNewAddr bool) {
 	firstRetry := state.lastFailure + p.periods.backoff
 	notBefore := state.notBefore
 	switch {
-	case referrer.failureCount > 0 && state.failedSince > referrer.failedSince-p.probes.period && state.everAnswered == referrer.everAnswered:
+	case referrer.failureCount > 0 && (state.failedSince > referrer.failedSince-p.probes.period || state.everAnswered && !referrer.everAnswered):
 		// The referrer has just returned, and the two failed together, as in a
 		// partition. As a candidate, state holds back the transfers that it would take over.
 		state.notBefore = p.now
