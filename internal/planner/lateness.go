@@ -122,6 +122,9 @@ func (p *Planner) recordTransferSpeed(task *Task, outcome Outcome) {
 	state.lastTransfer = p.now
 	if outcome.Result == ResultComplete {
 		state.stalledCount, state.incompleteSince = 0, 0
+		if task.class == classSweep {
+			p.recordRenewal(elapsed)
+		}
 		if state.slow = elapsed >= p.getTransferTimeout(task); !state.slow {
 			updateAverage(&p.averages.transfer[getHeaviestClass(task)], elapsed)
 		}

@@ -74,11 +74,13 @@ type Planner struct {
 	// saturatedUntil is the time until which the node, and not a peer, is taken to slow transfers.
 	saturatedUntil instant
 	gain           concurrencyGain
-	nextClass      class
-	pausedUntil    instant
-	cancelled      []*Task
-	anchors        []peer.ID
-	anchorsDirty   bool
+	// promptRenewalCount is how many concurrent transfers of classSweep are expected to end within periods.delivery.
+	promptRenewalCount int
+	nextClass          class
+	pausedUntil        instant
+	cancelled          []*Task
+	anchors            []peer.ID
+	anchorsDirty       bool
 }
 
 // New returns a planner that knows no peers and no keys.

@@ -74,7 +74,21 @@ func TestProlongedRepairLowersOtherShares(t *testing.T) {
 	require.Same(t, state, task.state)
 	require.False(t, m.planner.Answer(task, Reply{}).IsEmpty())
 	shares := func() []int { return []int{m.planner.getShare(classNewKeys), m.planner.getShare(classSweep)} }
+	m.planner.promptRenewalCount = maxBulkTransfers
 	require.GreaterOrEqual(t, slices.Min(shares()), maxBulkTransfers)
 	m.runFor(2 * time.Minute)
 	require.Less(t, slices.Max(shares()), len(m.peers)/8)
+}
+
+func TestCatchUpStartsWithFewRenewals(t *testing.T) {
+	m := startAnnouncedModel(t)
+	m.provideKeys(10_000)
+	m.runFor(time.Minute)
+	m.saveCheckpoint()
+	m.now = m.now.Add(12 * time.Hour)
+	m.start()
+	require.Equal(t, minYieldedTransfers, m.planner.getShare(classSweep))
+	m.runFor(time.Minute)
+	require.Greater(t, m.planner.getShare(classSweep), 8*minYieldedTransfers)
+	require.Zero(t, m.planner.BuildReport().BacklogPeers)
 }

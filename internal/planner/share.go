@@ -1,6 +1,9 @@
 package planner
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// maxBulkTransfers bounds the transfers of whole ranges that run at once in each class, so that they share the keystore's cache.
@@ -40,24 +43,43 @@ func (p *Planner) yieldShare(class class, share int) int {
 		urgency = max(urgency, float64(p.now-state.lackingSince[class])/float64(p.config.Grace))
 	}
 	yielded := max(minYieldedTransfers, urgency*float64(min(share, maxBulkTransfers)), p.getUpkeepSlack()*float64(share))
-	if p.now < p.yieldUntil {
-		// Concurrent transfers split the throughput about evenly. With as many as the
-		// window holds average assignments, a newcomer gets its own in about periods.delivery.
-		peerShare := max(minYieldedPeerShare, float64(p.getWindowSize())/float64(1+p.backlog.released.getTotal()))
-		yielded = min(yielded, math.Ldexp(max(minYieldedTransfers, peerShare*float64(len(p.table.live))), p.gain.exponent))
+	switch sufficient := p.countSufficientTransfers(); {
+	case p.now < p.yieldUntil:
+		yielded = min(yielded, sufficient)
+	case class == classSweep:
+		yielded = min(yielded, max(sufficient, float64(p.promptRenewalCount)))
 	}
 	return int(min(float64(share), yielded))
 }
 
-// isYieldLimiting reports whether transfers wait only because their class yields
-// to repair, and running more of them might raise the throughput.
+// countSufficientTransfers returns how many transfers of one class reach the full throughput without delaying repair.
+//
+// Concurrent transfers split the throughput about evenly. With as many as the
+// window holds average assignments, a newcomer gets its own in about periods.delivery.
+func (p *Planner) countSufficientTransfers() float64 {
+	peerShare := max(minYieldedPeerShare, float64(p.getWindowSize())/float64(1+p.backlog.released.getTotal()))
+	return math.Ldexp(max(minYieldedTransfers, peerShare*float64(len(p.table.live))), p.gain.exponent)
+}
+
+// isYieldLimiting reports whether transfers wait only because their class
+// yields, and running more of them might raise the throughput.
 func (p *Planner) isYieldLimiting() bool {
 	isLimited := func(class class) bool {
 		share := p.getShare(class)
-		return p.ready[class].Len() > 0 && p.running[class] >= share && share < p.getFullShare(class)
+		return p.ready[class].Len() > 0 && p.running[class] >= share && share < p.getFullShare(class) && float64(share+1) > p.countSufficientTransfers()
 	}
 	knownFutile := p.now < p.saturatedUntil && p.running[classRepair] > 0
-	return p.now < p.yieldUntil && !knownFutile && p.countRunning() < p.config.MaxTasks && (isLimited(classNewKeys) || isLimited(classSweep))
+	return !knownFutile && p.countRunning() < p.config.MaxTasks && (isLimited(classNewKeys) || isLimited(classSweep))
+}
+
+// recordRenewal adjusts promptRenewalCount after a complete transfer of classSweep. The count starts
+// low, because a catch-up that began at its full share on a slow link would occupy those peers for hours.
+func (p *Planner) recordRenewal(elapsed time.Duration) {
+	if elapsed > max(p.periods.delivery, lateFactor*p.averages.latency) {
+		p.promptRenewalCount = p.promptRenewalCount * 3 / 4
+	} else if p.promptRenewalCount < 2*(p.running[classSweep]+1) {
+		p.promptRenewalCount++
+	}
 }
 
 func (p *Planner) countTransfers() int {
