@@ -55,6 +55,9 @@ func (w *nodeWatcher) superviseNode(ctx context.Context) error {
 			err = w.node.startNode(ctx, "")
 		}
 		w.node.faultLock.Release(1)
+		if ctx.Err() != nil {
+			break // a cancelled poll says nothing about the node
+		}
 		if err := ignoreUnreachable(err); err != nil {
 			return fmt.Errorf("node %d: %w", w.node.config.Index, err)
 		}

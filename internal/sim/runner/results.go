@@ -77,6 +77,7 @@ func (c *coordinator) summarizeStream(streamIndex int) report.Stream {
 	traffic := c.scenario.Traffic[streamIndex]
 	stream := report.Stream{Name: traffic.Name, OpenLoop: traffic.Duration > 0}
 	keysByOutcome := make(map[history.Outcome]uint64)
+	endedAt := c.clock.ToWall(min(c.scenario.Duration, c.clock.ToSimulated(time.Now())))
 	var callLatencies, findableLatencies []float64
 	for index, n := range c.managedNodes {
 		if traffic.Nodes.Contains(index) {
@@ -88,7 +89,7 @@ func (c *coordinator) summarizeStream(streamIndex int) report.Stream {
 				callLatencies = append(callLatencies, call.ReturnedAt.Sub(cmp.Or(call.ScheduledAt, call.InvokedAt)).Seconds())
 			}
 		}
-		n.oracle.VisitLatencies(c.clock.ToWall(c.scenario.Duration), func(keyStream int, latency time.Duration) {
+		n.oracle.VisitLatencies(endedAt, func(keyStream int, latency time.Duration) {
 			if keyStream == streamIndex {
 				findableLatencies = append(findableLatencies, latency.Seconds())
 			}
