@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"gonum.org/v1/plot"
@@ -12,6 +13,8 @@ import (
 	"gonum.org/v1/plot/plotutil"
 	"gonum.org/v1/plot/vg"
 	"gonum.org/v1/plot/vg/draw"
+
+	"github.com/keysweep/keysweep/internal/sim/oracle"
 )
 
 // chart is one SVG file with a curve over simulated time for each entry of curves.
@@ -26,14 +29,10 @@ type curve struct {
 }
 
 var charts = []chart{
-	{"coverage", "% of due keys", []curve{{"findable", func(point Point) float64 {
-		all, _ := point.sumCoverage()
-		return 100 - 100*divideCounts(all.NotFindable, all.DueHolders.CountKeys())
-	}}}},
-	{"holders", "holders of the 20 closest", []curve{{"lowest of any due key", func(point Point) float64 {
-		all, _ := point.sumCoverage()
-		return float64(all.DueHolders.FindMinimum())
-	}}}},
+	{"coverage", "% of due keys findable", newCoverageCurves(func(coverage oracle.Coverage) float64 {
+		return 100 - 100*divideCounts(coverage.NotFindable, coverage.DueHolders.CountKeys())
+	})},
+	{"holders", "fewest holders of a due key", newCoverageCurves(func(coverage oracle.Coverage) float64 { return float64(coverage.DueHolders.FindMinimum()) })},
 	{"backlog", "records, as nodes report", newNodeCurves(func(node NodePoint) float64 { return float64(node.ReportedBacklog) })},
 	{"connections", "peak connections", newNodeCurves(func(node NodePoint) float64 { return float64(node.PeakConnections) })},
 	{"peer-load", "peak records per real second", []curve{
@@ -42,17 +41,27 @@ var charts = []chart{
 	}},
 }
 
-func newNodeCurves(getValue func(NodePoint) float64) []curve {
-	summarizeNodes := func(point Point) Distribution {
-		var values []float64
-		for _, node := range point.Nodes {
-			values = append(values, getValue(node))
-		}
-		return NewDistribution(values)
+func sortNodeValues(point Point, getValue func(NodePoint) float64) (values []float64) {
+	for _, node := range point.Nodes {
+		values = append(values, getValue(node))
 	}
+	slices.Sort(values)
+	return values
+}
+
+// newCoverageCurves includes the second-lowest node, so that one paused node does not hide the dips of the others.
+func newCoverageCurves(getValue func(oracle.Coverage) float64) []curve {
+	getNodeValue := func(node NodePoint) float64 { return getValue(node.Coverage) }
 	return []curve{
-		{"highest node", func(point Point) float64 { return summarizeNodes(point).Max }},
-		{"median node", func(point Point) float64 { return summarizeNodes(point).Median }},
+		{"lowest node", func(point Point) float64 { return sortNodeValues(point, getNodeValue)[0] }},
+		{"second-lowest node", func(point Point) float64 { return sortNodeValues(point, getNodeValue)[min(1, len(point.Nodes)-1)] }},
+	}
+}
+
+func newNodeCurves(getValue func(NodePoint) float64) []curve {
+	return []curve{
+		{"highest node", func(point Point) float64 { return slices.Max(sortNodeValues(point, getValue)) }},
+		{"median node", func(point Point) float64 { return NewDistribution(sortNodeValues(point, getValue)).Median }},
 	}
 }
 
@@ -101,10 +110,12 @@ func (m faultMarks) Plot(canvas draw.Canvas, figure *plot.Plot) {
 	style := figure.X.Tick.Label
 	style.Rotation, style.XAlign, style.YAlign = math.Pi/2, draw.XLeft, draw.YTop
 	style.Font.Size, style.Color = 8, color.NRGBA{R: 150, A: 255}
+	var labelX vg.Length
 	for _, fault := range m {
 		left, right := transformX(fault.Start/time.Hour.Seconds()), transformX(fault.End/time.Hour.Seconds())+1.5
 		bottom, top := canvas.Min.Y, canvas.Max.Y
 		canvas.FillPolygon(color.NRGBA{R: 220, A: 40}, []vg.Point{{X: left, Y: bottom}, {X: right, Y: bottom}, {X: right, Y: top}, {X: left, Y: top}})
-		canvas.FillText(style, vg.Point{X: left + 2, Y: bottom + 4}, fault.Description)
+		labelX = max(left+2, labelX+style.Font.Size) // simultaneous faults must not overprint
+		canvas.FillText(style, vg.Point{X: labelX, Y: bottom + 4}, fault.Description)
 	}
 }
