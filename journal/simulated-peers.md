@@ -36,10 +36,43 @@ during a transfer was wrong: the profile had four fifths of the time in the prob
 - **Write buffer.** The server holds up to 255 records outside its datastore, with no timer. An oracle that read only the
   datastore would miss every record of a small scenario. It reads the datastore first, and asks the server on a miss.
 - **Datastore.** Storing a flush together changed 6.8, 7.4 and 9.3 µs a record to 7.3, 5.1 and 5.5 (aff2ffb): two wins and
-  one loss. `GOGC=400` on top gave 9.9, 6.0 and 5.9, so it was left alone. The rest is the server's own decoding and 47 allocations a record.
+  one loss. `GOGC=400` on top gave 9.9, 6.0 and 5.9, so it was left alone. That was wrong; see the next section.
 
 The lightweight handler decodes one frame, then compares the bytes after the key of each later frame with it: 0.21 to 0.24 µs
 a record with TLS, the kernel and the sender included, and 0.015 allocations.
+
+## The cost of many servers in one process
+
+One server on one stream cost 5 to 7 µs a record, but 500 in one process cost 12. The micro-benchmark has no contention and a
+small live heap, so it hid all of the following. The shares are from a profile of `keysweep-sim bench --cpu-profile`.
+
+| Commit | Cause, and its share of the profile | Change | Peers' CPU-s |
+|---|---|---|---|
+| b4d6d60 | | Before | 131, 110\*, 94\* |
+| d9c86f3 | The counters' process-wide lock, 5%; two reads of the muxer for each record, 4% | Read, count and yield once per 16 KiB | 105, 97\*, 83\* |
+| e64c366 | OpenTelemetry's default tracer and its process-wide lock, 9% | The no-op provider | 109, 93, 77\* |
+| 1d8fcef | Marking, assists, write barriers and allocation during a collection, about 18% | `GOGC=800` within half of the memory | 97, 69\*, 56\* |
+| 3d3ac7b | Page faults and TLB misses of the larger heap | Transparent huge pages | 84, 75, 72\* |
+| b730af7 | Decoding the datastore's names, and its allocations, 4% | A pooled batch and a decoder without checks | 83, 80, 74 |
+
+Each row includes those above it: 500,000 keys to 500 servers on 6 cores, in random order on a 32-core machine. The method was
+flawed: runs with \* had one other run beside them and the rest had three, which alone makes up to a quarter of a difference.
+The total and the collector's part stand out from that; the other steps do not. Later comparisons run their variants at the same time.
+Every sampled key had 20 holders in all runs.
+
+| Option, 1 million keys, six simultaneous sets | Peers' CPU-s | Outcome |
+|---|---|---|
+| All of the above | 156, 143, 135, 131, 131, 127 | Kept |
+| Without huge pages | 161, 153, 145, 130, 142, 129 | They gain 4%, and win five of six |
+| With profile-guided optimization | 150, 137, 131, 120, 130, 124 | Gains 4%. Not kept: the daemon under test is the same binary. |
+
+- `GOGC=300` gave 80, 71\* and 59\*, which the first method cannot tell from 800.
+- A peer with a slowdown or a record rate gets no read buffer. It would handle the buffered frames long after a reset.
+- Swarm processes that share a machine keep the default collector, because each would claim half of the memory.
+- Skipping the repeated `AddAddrs` in the peerstore would save 5%. It was not built, because a real server pays it.
+
+A process with 150 servers on 2 threads, 8 nodes, RTTs and churn then cost 7.4 µs a record with everything included (one run).
+87% of that is in the server's stream handler, of which the simulator's store and observer are 9 points.
 
 ## Routing upkeep
 
