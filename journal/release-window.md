@@ -33,6 +33,8 @@ call that needs 5.4 h of the link. *Fleet node* is 20,000 peers and 1 million ke
 | 5. The sweep and new keys also yield to waiting probes (`4cb15b5`) | 17 holders |
 | 6. Search for the concurrency that reaches full throughput (`6c465f1`) | With slow peers and a fast link, 15,000 keys take 0.8 to 1.1 h, against 20.3 h after step 5 and 3.4 h before step 1 |
 | 7. No search while repairs run on a node known to be saturated (`eda34c9`) | A week at capacity: 16 holders in 4 runs, against 14 and 15 |
+| 8. Renewals start few and double while they end promptly (`777a95a`) | Catch-up after 12 h offline or a clock step, at 77% of capacity: 3 of 14 runs fail, against 11 of 13 |
+| 9. The search waits until a decrease has taken effect | 0 of 12, with 16 to 18 holders |
 
 Steps 3 and 4 each hold two changes, which were not run apart.
 
@@ -46,6 +48,8 @@ Steps 3 and 4 each hold two changes, which were not run apart.
 - **A prolonged repair means a saturated link.** It may mean a slow peer. Only the response of throughput to concurrency tells the two apart.
 - **Time in dials never counts against the window.** Saturation inflates dials, and the window stayed at 186,000 keys while about 12,000
   were delivered in 5 min. That time is now discounted only if the window limited the release.
+- **No change of concurrency means that more is worth trying.** Long transfers outlive a lower share, so each halving was followed by
+  two doublings, up to 144 transfers on a saturated link.
 
 ## Admission from measured throughput
 

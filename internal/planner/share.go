@@ -66,7 +66,8 @@ func (p *Planner) countSufficientTransfers() float64 {
 func (p *Planner) isYieldLimiting() bool {
 	isLimited := func(class class) bool {
 		share := p.getShare(class)
-		return p.ready[class].Len() > 0 && p.running[class] >= share && share < p.getFullShare(class) && float64(share+1) > p.countSufficientTransfers()
+		// More tasks than the share means that the last decrease has not taken effect yet.
+		return p.ready[class].Len() > 0 && p.running[class] == share && share < p.getFullShare(class) && float64(share+1) > p.countSufficientTransfers()
 	}
 	knownFutile := p.now < p.saturatedUntil && p.running[classRepair] > 0
 	return !knownFutile && p.countRunning() < p.config.MaxTasks && (isLimited(classNewKeys) || isLimited(classSweep))
