@@ -49,14 +49,15 @@ small live heap, so it hid all of the following. The shares are from a profile o
 | Commit | Cause, and its share of the profile | Change | Peers' CPU-s |
 |---|---|---|---|
 | b4d6d60 | | Before | 131, 110\*, 94\* |
-| d9c86f3 | The counters' process-wide lock, 5%; two reads of the muxer for each record, 4% | Read, count and yield once per 16 KiB | 105, 97\*, 83\* |
+| d9c86f3 | The counters' process-wide lock, 5%; two reads of the muxer for each record, 4% | Read, count and yield once per 16 KiB | 105, 97\*, 83 |
 | e64c366 | OpenTelemetry's default tracer and its process-wide lock, 9% | The no-op provider | 109, 93, 77\* |
 | 1d8fcef | Marking, assists, write barriers and allocation during a collection, about 18% | `GOGC=800` within half of the memory | 97, 69\*, 56\* |
 | 3d3ac7b | Page faults and TLB misses of the larger heap | Transparent huge pages | 84, 75, 72\* |
 | b730af7 | Decoding the datastore's names, and its allocations, 4% | A pooled batch and a decoder without checks | 83, 80, 74 |
 
 Each row includes those above it: 500,000 keys to 500 servers on 6 cores, in random order on a 32-core machine. The method was
-flawed: runs with \* had one other run beside them and the rest had three, which alone makes up to a quarter of a difference.
+flawed: runs with \* had one other run beside them and the rest had three, which alone makes up to a quarter of a difference,
+and the machine grew faster during the series.
 The total and the collector's part stand out from that; the other steps do not. Later comparisons run their variants at the same time.
 Every sampled key had 20 holders in all runs.
 
