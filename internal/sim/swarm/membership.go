@@ -126,8 +126,8 @@ func (s *Swarm) deriveState(m *member) State {
 
 // createMembers gives each spec an index and an identity, and creates the peers on the shards in turn.
 func (s *Swarm) createMembers(ctx context.Context, specs []PeerSpec) ([]*member, error) {
-	targets := s.listPlacementShards()
-	if len(targets) == 0 {
+	working := s.listWorkingShards()
+	if len(working) == 0 {
 		return nil, errNoShard
 	}
 	if err := assignIdentities(s.config.Seed, PeerIndex(len(s.members)), specs); err != nil {
@@ -135,14 +135,15 @@ func (s *Swarm) createMembers(ctx context.Context, specs []PeerSpec) ([]*member,
 	}
 	created := make([]*member, len(specs))
 	specsByShard := make([][]PeerSpec, len(s.shards))
+	s.mutex.Lock()
 	for index, spec := range specs {
-		m := &member{spec: spec, position: Locate([]byte(spec.ID)), shard: targets[s.nextShard%len(targets)]}
-		s.nextShard++
+		m := &member{spec: spec, position: Locate([]byte(spec.ID)), shard: s.placement.selectShard(working)}
 		if len(s.members) > 0 {
 			m.joinedAt = time.Now()
 		}
 		created[index], specsByShard[m.shard] = m, append(specsByShard[m.shard], spec)
 	}
+	s.mutex.Unlock()
 	return created, s.callShards(func(index int, shard Shard) error {
 		if len(specsByShard[index]) == 0 {
 			return nil

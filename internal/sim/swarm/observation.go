@@ -100,7 +100,9 @@ func (s *Swarm) Observe(ctx context.Context) (Observation, error) {
 		reports[index], err = shard.TakeReport(ctx)
 		return err
 	})
-	s.recordUtilizations(reports)
+	s.mutex.Lock()
+	s.placement.recordReports(reports)
+	s.mutex.Unlock()
 	observation := Observation{
 		Nodes:      make(map[peer.ID]NodeTraffic),
 		ChurnLag:   time.Duration(s.churnLag.Swap(0)),

@@ -8,26 +8,44 @@ const (
 	maxUtilizationRatio = 1.05
 )
 
-// listPlacementShards returns the working shards that were not busy in the last Observation.
+// placement assigns new peers to shards round-robin, and redirects those of a busy shard.
 // Machines differ in speed, and a saturated one occupies the connections of every node.
 // Filling newcomers is almost half of the load under churn, so their placement evens it out.
-func (s *Swarm) listPlacementShards() []int {
-	working := s.listWorkingShards()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	var mean float64
-	for _, index := range working {
-		mean += s.cpuUtilizations[index] / float64(len(working))
-	}
-	return slices.DeleteFunc(working, func(index int) bool {
-		return s.cpuUtilizations[index] > max(minBusyUtilization, maxUtilizationRatio*mean)
-	})
+type placement struct {
+	peerCount, redirectCount int
+	// busy and spare divide the shards that received records in the last Observation. A shard
+	// behind a partition is idle, but not spare: its newcomers are all filled when it heals.
+	busy, spare []int
 }
 
-func (s *Swarm) recordUtilizations(reports []ShardReport) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (p *placement) recordReports(reports []ShardReport) {
+	var active []int
+	var totalUtilization float64
 	for index, report := range reports {
-		s.cpuUtilizations[index] = report.CPUUtilization
+		if slices.ContainsFunc(report.Nodes, func(node NodeReport) bool { return node.Counters.Records > 0 }) {
+			active, totalUtilization = append(active, index), totalUtilization+report.CPUUtilization
+		}
 	}
+	p.busy, p.spare = nil, nil
+	for _, index := range active {
+		if reports[index].CPUUtilization > max(minBusyUtilization, maxUtilizationRatio*totalUtilization/float64(len(active))) {
+			p.busy = append(p.busy, index)
+		} else {
+			p.spare = append(p.spare, index)
+		}
+	}
+}
+
+// selectShard returns the one of the working shards that gets the next peer.
+func (p *placement) selectShard(working []int) int {
+	shard := working[p.peerCount%len(working)]
+	p.peerCount++
+	if slices.Contains(p.busy, shard) {
+		p.redirectCount++
+		// Some shard is at or below the mean, so spare is not empty.
+		if spare := p.spare[p.redirectCount%len(p.spare)]; slices.Contains(working, spare) {
+			return spare
+		}
+	}
+	return shard
 }

@@ -35,20 +35,19 @@ type Swarm struct {
 
 	// changeLock serializes changes and guards the fields up to mutex. It is a
 	// channel because waiting for a mutex would stop virtual time.
-	changeLock                  chan struct{}
-	random                      *rand.Rand
-	churn                       float64
-	partition                   string
-	blockedNodes                []peer.ID
-	nextShard, markedShardCount int
+	changeLock       chan struct{}
+	random           *rand.Rand
+	churn            float64
+	partition        string
+	blockedNodes     []peer.ID
+	markedShardCount int
 	// removable is the members that may depart, and intermittent those with a Class.Uptime.
 	removable, intermittent []*member
 
 	// mutex is also held to change members or their state.
-	mutex   sync.Mutex
-	members []*member
-	// cpuUtilizations has the last report of each shard.
-	cpuUtilizations []float64
+	mutex     sync.Mutex
+	members   []*member
+	placement placement
 }
 
 // Member describes a peer.
@@ -70,14 +69,13 @@ func New(ctx context.Context, config Config, shards ...Shard) (*Swarm, error) {
 		return nil, err
 	}
 	s := &Swarm{
-		config:          config,
-		shards:          shards,
-		lost:            make([]atomic.Bool, len(shards)),
-		cpuUtilizations: make([]float64, len(shards)),
-		histories:       make(map[peer.ID]nodeHistory),
-		changeLock:      make(chan struct{}, 1),
-		random:          rand.New(rand.NewPCG(config.Seed, 0)),
-		churn:           config.Population.Churn,
+		config:     config,
+		shards:     shards,
+		lost:       make([]atomic.Bool, len(shards)),
+		histories:  make(map[peer.ID]nodeHistory),
+		changeLock: make(chan struct{}, 1),
+		random:     rand.New(rand.NewPCG(config.Seed, 0)),
+		churn:      config.Population.Churn,
 	}
 	if err := s.commitChanges(ctx, s.drawPopulation(config.Population.Peers), nil); err != nil {
 		return nil, err

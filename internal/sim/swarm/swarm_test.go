@@ -37,7 +37,7 @@ func (s *faultyShard) ApplyUpdate(ctx context.Context, update swarm.Update) erro
 }
 
 func (s *faultyShard) TakeReport(context.Context) (swarm.ShardReport, error) {
-	return swarm.ShardReport{CPUUtilization: s.cpuUtilization}, nil
+	return swarm.ShardReport{CPUUtilization: s.cpuUtilization, Nodes: []swarm.NodeReport{{Counters: swarm.Counters{Records: 1}}}}, nil
 }
 
 func startSwarm(t *testing.T, population swarm.Population) (*swarm.Swarm, *faultyShard) {
