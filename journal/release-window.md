@@ -68,3 +68,9 @@ The estimate is the best period and expires, because a false refusal blocks a he
 At 40,000 keys/s on 60,000 peers, the p99 from provide to findable rose from 6.3 to 6.7 min. The first 1,000 keys on 200 peers take
 445 dials instead of 398, because the window starts at 128 keys. Delivering 1 million keys to 500 servers took 24.2 s against
 24.1 s after steps 1 and 2, in six pairs of runs.
+
+## Commits of the published runs
+
+In [scale](../docs/scale.md), the virtual-time column was measured at `eda34c9`, the socket column and the capacity at `afe7b2a`, and
+the churn rates at `386e17f`. `sweep` on sockets predates the window. The p99 of `latency-idle` read 1.6 s before the window and 2.7 s
+after it; three shorter pairs of runs gave 1.5 to 1.9 s before and 1.4 to 1.8 s after, so the cause was not found.
