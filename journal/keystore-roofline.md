@@ -1,6 +1,6 @@
 # The keystore's roofline, and the missed latency target
 
-The current figures and their commands are in [docs/storage.md](../docs/storage.md). They were taken at commit 491971c.
+The current figures and their commands are in [docs/storage.md](../docs/storage.md). The stages were measured at commit 491971c.
 
 ## Stages
 
@@ -19,6 +19,16 @@ The limits are estimates. The other column is measured with the benchmarks of `i
 In all, ingest into 90 million keys costs 7 to 9 CPU us a key at 4,000 keys a call. At 100 keys a call it costs 13 to 22 us,
 which is below 150,000 keys/s: each key then lands alone in its shard and pays for a new run, and each call for an fsync.
 Packing many keys into one row would bring compaction and scans near their limits. It was not built.
+
+The small puts of a commit group now share one run per shard. Measured alternately, 2 million keys into 90 million, 16 callers:
+
+| | Keys/s | CPU, s |
+|---|---|---|
+| A run per call | 192,000; 183,000; 186,000 | 18.1, 19.3, 19.4 |
+| A run per group | 193,000; 197,000; 201,000 | 18.3, 18.1, 17.4 |
+
+That is 6%. The earlier figures were 74,000 to 136,000 keys/s, and 184,000 to 265,000 at 4,000 keys a call. The first row has the
+same commit path, so most of the difference is probably the machine. The largest remaining cost is the filter's `pread`, a fifth of the CPU.
 
 ## Provide p99
 
@@ -48,7 +58,7 @@ A second candidate is a full write buffer. While the 900-million store was built
 about the time that the rebuild of one shard's filter takes. At 40,000 keys/s the buffer has 14 s of room, but a flush that is
 short of CPU could use that up.
 
-Neither remedy has been tried: pacing a slot's transfers over the time until the next slot, and rebuilding filters outside the
+Neither remedy had been tried then: pacing a slot's transfers over the time until the next slot, and rebuilding filters outside the
 flush. Recording latency over time beside the slots would tell the two causes apart.
 
 ## A wrong guess in the harness

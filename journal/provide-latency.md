@@ -3,10 +3,10 @@
 ## Problem
 
 The target is a p99 of 25 ms at 40,000 keys/s in calls of 100, during a sweep, on 2 cores. `keysweep-sim store serve` had
-measured 23 ms at 9 million keys, 243 ms at 90 million and 7.4 s at 900 million. **The target is still missed.** The benchmark
-was corrected, and no change to the daemon was kept.
+measured 23 ms at 9 million keys, 243 ms at 90 million and 7.4 s at 900 million. **The target is still missed at 900 million keys.**
+With turns for background work it is met at 9 and 90 million over 12.5 minutes on a quiet host.
 
-All figures are measured. The machine was an 8-core AMD EPYC virtual machine, with mostly 1 to 6% of steal time where that was
+All figures are measured. Up to and including "Attempts", the machine was an 8-core AMD EPYC virtual machine, with mostly 1 to 6% of steal time where that was
 recorded. The store grew from 90 to 120 million keys over the runs and stayed in the page cache. There were 5,000 peers. A run
 is 35 s on a newly started daemon, and runs of one configuration differ by up to a factor of 3.
 
@@ -85,10 +85,96 @@ The final harness makes the current slot and the 1/128 of the keyspace before it
 sweep sends at once. One run of 60 s at 118 million keys had a p50 of 17 ms and a p99 of 1,453 ms. It delivered 68 million
 records with 1.6 cores, and all 19,688 sampled keys reached their 20 closest peers.
 
+## Turns after each network poll
+
+Go polls the network only when a processor has nothing to run, or every 10 ms. The first plan was to pace transfers with timers
+and feedback, so that a processor is often idle. It was not built: it wastes CPU, and an idle runtime's timers have a resolution
+of 1 ms. Instead a dispatcher writes a byte to a pipe and waits until the poller reports it. It therefore wakes when the run queues
+have emptied and requests have been noticed, and then releases a few waiting transfers. Maintenance has a second dispatcher,
+because behind 128 transfers a compaction would get 1/128 of the turns.
+
+p99 in ms of 45 s loads at 90 million keys, with one turn a poll. The variants ran side by side on a 32-core machine. The second
+column is how long the machine's CPUs waited for the host, beside about 1,100 s of use. Every sampled key reached its 20 closest peers.
+
+| Run | Withheld, s | No turns | Turns | Turns and `GOMAXPROCS=4` |
+|---|---|---|---|---|
+| 1 | 232 | 1,484 | 193 | 493 |
+| 2 | 70 | 147 | 38 | 55 |
+| 3 | 4 | 74 | 14 | 33 |
+| 4 | 2 | 106 | 15 | 30 |
+| 5 | 3 | 202 | 17 | 45 |
+| 6 | 1 | 80 | 12 | 25 |
+
+The design was expected to cost no throughput. That was wrong: with few turns, processors sleep between polls. Million records/s
+in the delivery benchmark above, with turns forced on, alternately on 8-core machines:
+
+| Turns a poll | With turns | Without, on the same machine |
+|---|---|---|
+| Not forced, and no small call | 9.5, 8.5, 9.1 | 9.5, 8.1, 9.0 |
+| 1 | 5.3, 5.6, 5.6 | the same |
+| 1 a core | 6.9, 7.9, 6.9 | 11.7, 11.3, 9.5 |
+| 2 a core (chosen) | 9.8, 9.0, 8.1 | the same |
+| 4 a core | 10.3, 10.2, 9.3 | the same |
+
+The latency side of that choice could not be measured. Ten runs on busy hosts, with 6 to 10% of the keyspace due, had a p99 of 21 to
+2,427 ms in no order by turns; one without turns had 9,241 ms. Two were chosen because a call's wait should grow with the turns.
+Those runs also show the price on a saturated CPU: most delivered 1 to 2 million records/s, and the one without turns 2.7 million.
+
+## Turns starved the filter rebuild
+
+The first runs at 900 million keys, on a busy 8-core machine, had a call that took 30 s. A flush rebuilt a full filter itself. That is
+about 5 s of CPU time for 7 million keys, half of it cache misses in the filter, and with turns it took 31 s. The write buffer has room
+for 14 s. Three changes followed, which were not timed apart:
+
+- A filter may exceed its capacity by a sixteenth, and is rebuilt in steps between flushes.
+- The rebuild sets bits in batches of 2,048 keys, so that cache misses overlap.
+- Maintenance stops yielding when flushes fall behind.
+
+The longest flush fell from 31 s to 2.5 s in each of the next two runs, and the longest time inside `Provide` from 30 s to 0.4 s.
+One of them took 5.1 s to restart while the machine was overloaded. No other run exceeded 2.3 s.
+
+Two more changes have no measured gain of their own. Pooling the request's read buffer and sizing a transfer's key list address
+a fifth of the allocated bytes in a profile. Prefetching the filters came from reasoning about a reboot.
+
+## Why the target is still missed
+
+[docs/storage.md](../docs/storage.md) has the final runs, at commit a0472f9. The best p99 at full size is 31 ms. Without turns,
+120 s on the same quiet machine had a p50 of 648 ms and a p99 of 2,874 ms, but with the default rewind, which the 31 ms run lacked.
+There is no run on a quiet host with both turns and that rewind, so the 9 s run cannot be split between the rewind and the host.
+
+In the 31 ms run, 4,022 of 300,000 calls exceeded 25 ms, where 3,000 are allowed. 1,606 did so inside `Provide`, and there were 1,094
+table lookups over 25 ms against 6 such fsyncs. So the disk's 55 MB/s of writes are not the cause, as had been suspected. The
+lookups are the filters' false positives. The traces suggest why they are slow: each uncached block is a disk read, after which the
+goroutine waits in the global run queue again.
+
+A 20 s profile at 975 million keys on an 8-core machine, at 1.63 cores, in a run whose p99 was 284 ms:
+
+| Share of CPU | |
+|---|---|
+| 22% | HTTP server, of which 9 points are filter reads and 4 are table lookups |
+| 13% | scans for transfers, of which 11 points are uncached pages |
+| 11% | encrypting and writing frames |
+| 11% | commits |
+| 9% | compactions |
+| 7% | flushes and filter rebuilds |
+| 5% | Noise handshakes |
+
+In 8 s of its trace, handlers were runnable for 35 s after their request had arrived and for 26 s after hand-offs with the
+committer, and waited 18 s for the committer. Three things there take no turns: dials, the planner's update of new keys (up to 12 ms),
+and garbage collection (a mark phase of 100 ms every 2 s).
+
+A floor of one turn a core in 8 ms was tried once on that machine. The p99 was 215 ms and the sweep fell behind, so the floor stays.
+With a dial rate of 60 as well it was 111 ms. Both 80 s runs had many more slow fsyncs than the profiled one, and no control run.
+
+## Changes to the harness
+
+The load, the rewind and the timeouts are unchanged. The oracle now also judges, at the SIGKILL, the saved keys that the cursor has
+passed and the age of the oldest new key that is not findable. Only the daemon that prepares the ledger has a raised dial rate.
+One final run used `--rewind-share 0`, which is a sweep at exactly the pace of the interval; the default adds 10 minutes of arrears.
+
 ## Not tried
 
-- Limiting transfers only while provides are arriving, which would keep the peak delivery rate.
-- Spreading a slot's transfers over the time until the next slot. That alone cannot meet the target on this machine, because
-  runs without a slot miss it too.
-- Using less CPU for a new key's delivery, or running on more than 2 cores.
-- 60,000 peers, where a slot is a twelfth of the size.
+- Fewer false positives, with more bits a key. The disk target has room for that.
+- Committing on the caller's goroutine, which would save a hand-off.
+- Spreading a region's dials over its share of the lap. They now go out together, at the full dial rate.
+- Charging a turn by its CPU time. An uncached page costs several times what a cached one does.
