@@ -2,7 +2,7 @@
 
 The simulator and the product share their assumptions. A model that wrote neither listed the promises, reviewed the root
 package, the keystore, the planner and the engine, and tested them with a harness of its own. The harness imports nothing from
-`internal/sim` or `internal/keyspace`, and is not in this repository.
+`internal/sim` or `internal/keyspace`, and is not in this repository. [The last check](#the-check-of-386e17f) lists what is open.
 
 ## Method
 
@@ -96,7 +96,7 @@ At ece10bf, P1 held over 26 SIGKILLs and 6,400 acknowledged calls, and P3 over 5
 | P2 for old keys under churn, with calls of 200 keys up to the capacity | Held in 12 runs, with at least 16 holders |
 | The same with one call of 15,000 keys | Held in 8 of 9 runs: finding 11 |
 
-### Finding 11: one large call makes old keys unfindable (partly fixed)
+### Finding 11: one large call makes old keys unfindable (fixed in 337e8c0)
 
 Admission does not count a call's own keys in the backlog, so it accepted one that needed 5.4 h of the bandwidth limit. Each
 repair then carried the new keys too, and shared the bandwidth with 32 transfers of them. The scenario runs in virtual time, with
@@ -117,7 +117,7 @@ repair then carried the new keys too, and shared the bandwidth with 32 transfers
 | The fix, with a transport that reports no bandwidth waiters | 2 of 3 | 3,095 | 11 |
 
 The fix reads `Usage.BandwidthWaiters`, so the harness's transport now reports it, as the product's does. The last row is the
-unchanged transport, and models a saturated link without `--max-bandwidth`. The last two rows remain limits of P2.
+unchanged transport, and models a saturated link without `--max-bandwidth`. The last two rows remained limits of P2 until 337e8c0.
 
 ### Finding 12: renewals delay missing records on slow peers (fixed)
 
@@ -160,10 +160,10 @@ table counts runs by their last snapshot with an unfindable key. No run failed.
 | b5a8a40, virtual time | 600 | 600 | 0 | 0 |
 | b5a8a40, sockets | 13 | 8 | 5 | 0 |
 
-### Finding 11 is not fixed at 2 sessions
+### Finding 11 was not fixed at 2 sessions
 
 0d3fc0e also limits each class to one of two sessions. The failure rate, 2 of 9 runs, is not distinguishable from the earlier
-3 of 6, and the worst run is worse. The cause was not isolated. This remains a limit of P2.
+3 of 6, and the worst run is worse. The cause was not isolated. 337e8c0 fixed it.
 
 | Calls | Sessions | Failed runs | Unfindable samples of 400,000 | Fewest holders |
 |---|---|---|---|---|
@@ -195,4 +195,90 @@ keys below 15 holders, and include the snapshots in which a restart suspends P2.
 - A passing rerun of `ci/crashes` is weak evidence here. Its kills suspend P2 from 3 h to 44 h, so the original run judged due
   keys concurrently with removes in only two snapshots.
 
-Still not tested by this harness: power loss, QUIC, clock steps, `FindPeer` and the Kubo plugin.
+## The check of 386e17f
+
+A fourth model, which wrote no part of the product, reviewed the changes since 7b72cc2. The earlier harness was lost, so it built
+a new one under the same rules. All figures are measured, with random keys and peer IDs.
+
+**P1, P3, P4 and P5 held in all 390 runs of 322 scenarios. P2 failed in 39**, each with a saturated link, slow peers or one session.
+Finding 11 is fixed. Findings 19 and 22 to 26 are open.
+
+### Method
+
+- **Sockets:** the daemon against up to 200 libp2p hosts, at intervals of 60 s and 4 min, 8 scenarios at a time on 8 otherwise idle cores.
+  Timers were at most 106 ms late.
+- **Virtual time:** the library, mostly against 200 peers at 22 h. A restart drops unsynced writes.
+- Keys become due by the simulator's rule, so new keys are judged too. A clock step suspends nothing; an outage suspends P2
+  for one grace.
+- The *large call* is that of finding 11: 15,000 keys after 1,000, at 1,500 bytes/s and 5% hourly churn. Together they are 77% of
+  the capacity. The rate is either `MaxBandwidth` or a link unknown to the node, at 2, 16 or 480 sessions. Two more variants have
+  800 peers, or half batch peers.
+
+Not tested: QUIC, `FindPeer`, a full disk, unmodified kad-dht servers, the batch protocol on sockets and the Kubo plugin.
+
+### Results
+
+| Scenarios | Runs | Failed | Findings |
+|---|---|---|---|
+| Sockets: SIGKILL, SIGSTOP, an old directory, an upgrade from 7b72cc2, syncs, racing removes, caps, overload, faulty peers, the large call | 31 | 1 | 23 |
+| Most of those in virtual time, also at short intervals | 39 | 0 | |
+| The large call | 56 | 0 | |
+| A first announcement of that size; a large call inside one prefix | 16 | 0 | |
+| Ingest beyond the capacity for 2 to 7 days | 24 | 0 | |
+| The large call with restarts, removes, address changes, clock steps, outages, partitions, resizes or faulty peers | 156 | 11 | 19 (5 runs), 22 (2), 24 (2), 25 (2) |
+| The last four rows on 45 peers | 23 | 4 | 24 (1), 25 (2), and a run in which 11% of the peers lost their records each hour |
+| The same on an unlimited link, with peers that take 1 s a record | 22 | 4 | 26 |
+| The same at 4 s a record | 23 | 19 | 26 |
+
+The table omits 8 repeats for finding 24, of which 2 failed, and one run at 1 s a record that was failing P2 when it was stopped.
+P1 held over 40 SIGKILLs and 20 power losses under 4
+writers, with 33,222 acknowledged calls and up to 2.3 million keys.
+
+### Finding 11
+
+| Limit | Sessions | Failed at 7b72cc2 | Fewest holders | Failed at 386e17f | Fewest holders |
+|---|---|---|---|---|---|
+| `MaxBandwidth` | 2 | 2 of 12 | 13 | 0 of 13 | 16 |
+| `MaxBandwidth` | 16 and 480 | 0 of 24 | 15 | 0 of 26 | 16 |
+| The link | 480 | 9 of 12 | 12 | 0 of 13 | 16 |
+| The link, on sockets | Cap of 480 | 1 of 1 | 11 | 0 of 1 | 17 |
+
+The first row alone has too few runs to prove a change.
+
+### Fixed findings
+
+| | Symptom | Cause | Fix |
+|---|---|---|---|
+| 14 | During a backlog, 91 of 200 peers had the old address one grace after a change | By the code: a transfer without a record counted as delivering it | 337e8c0 |
+| 15 | During a backlog, old keys were unfindable for 7 h after a doubling and 3 h after a partition | Not isolated | 337e8c0 |
+| 16 | During a backlog, a clock step of +5 h left old keys with 14 holders | Not isolated | 337e8c0 |
+| 17 | Without `MaxBandwidth`, 109,400 keys were accepted on a link that sustains 21,000 | No measured capacity. The first fix missed slow ingest (49,840 keys) and admitted more whenever its estimate expired | 4cb15b5, d66c1e7 |
+| 18 | With slow peers, 15,000 keys took 20 h instead of 3.4 h, and now take about 1 h | A regression of the release window: ingest yielded to repairs that it did not delay | 6c465f1 |
+| 20 | After a clock step of -20 h or +50 h, as few as 9 holders for up to 6 h | The ledger was dropped, so repairs waited behind resends | 6c465f1; see also 24 |
+| 21 | At a 60 s interval, recovery from a partition exceeded the grace in 8 of 10 runs; 0 of 30 after the fix | Peers that had joined during the partition were retried late | d66c1e7, d427bcc |
+
+### Open findings
+
+| | Symptom | Cause |
+|---|---|---|
+| 19 | A key that is removed and provided again during a backlog drops to 10 holders | Its old records make it due, but it waits without repair. P2's deadline of interval + grace holds |
+| 22 | With 2 sessions and 15% slow peers, the last keys of the large call are findable after about 40 h | Probably the slow peers' share of the sessions |
+| 23 | With one session, a 4 min interval and hanging peers, most samples are unfindable | Visits to those peers fill the session. It passes if they refuse instead |
+| 24 | The sweep's catch-up after 12 h offline or a clock step can starve repair on a saturated link: 8 holders, for up to 9 h | Too many renewals run at once, for hours, and a peer with a task gets no repair. With 200 stock peers, 777a95a and 386e17f cut the failures from 11 of 13 runs to 0 of 24. After the outage, 2 of 5 runs still fail with half batch peers, and 2 of 5 with 45 peers |
+| 25 | Near the capacity, a few keys have 14 holders for 3 to 10 min | In both traced runs, six of a key's closest peers had joined within 25 min |
+| 26 | If newcomers need half an hour or more to take their records, keys drop below 15 holders | Admission does not measure this. One node saved 140,600 keys and reported `keeping_up`, with 4% of the samples unfindable |
+
+### Reviews
+
+The review found no defect in the priority scheduler, the combined small puts or the filter rebuild. The simulator's quorum,
+deadlines, suspensions and limits are unchanged, and its verdicts are as strict as at 7b72cc2.
+
+- 9567d86 let a run pass with nodes whose saved keys were not checked. 2a9ad84 restored the failure.
+- f1b840f added a sweep verdict to the store benchmark, but doubled its delivery timeout. da1f175 restored that.
+- `virtual/slow-link` was cut from 1,000 peers to 200. The original passed at afe7b2a.
+- `fleet-batch` has twice the peers, four times the keys and more judged hours, at half the compression. Its results are not
+  comparable with the earlier ones.
+- Newcomers now avoid busy swarm processes. That changes no rule, but it makes fewer of them slow.
+
+Four errors of the harness were corrected, with the limits unchanged: a restore that it never applied, a panic with one peer, and
+two durations that it did not scale at short intervals.
