@@ -79,9 +79,10 @@ func (p *Planner) handleLateAnswer(task *Task) {
 	}
 	p.setClass(task, classRetry)
 	// At a short interval the network timeouts exceed the grace, and would delay the recovery from a partition.
-	// A peer whose latency is unknown gets long enough to be among the slowest.
+	// A peer that is not known to be down gets long enough to be among the slowest.
 	elapsed := p.now - task.phaseStart
-	outdated := !p.outage.active && elapsed > p.config.Grace/4 && (state.everAnswered || elapsed > lateFactor*lateFactor*p.averages.latency)
+	outdated := !p.outage.active && elapsed > p.config.Grace/4 &&
+		(state.everAnswered && state.failureCount > 0 || elapsed > lateFactor*lateFactor*p.averages.latency)
 	if outdated || original != classRetry && p.running[classRetry] > 2*p.getShare(classRetry) || p.isBlockingOtherClasses(classRetry) {
 		// The next visit gets twice as long, in case the peer is only slow. That is bounded while other peers answer.
 		limit := max(state.latency, p.config.Grace/8)
@@ -96,6 +97,9 @@ func (p *Planner) handleSlowTransfer(task *Task) {
 	state, original, elapsed := task.state, task.class, p.now-task.phaseStart
 	if original == classRepair {
 		p.yieldUntil = p.now + p.config.Grace
+	}
+	if original == classSweep && p.preemptRenewal(task) {
+		return
 	}
 	if timeout := p.getTransferTimeout(task); elapsed < timeout {
 		p.timers.set(state, min(task.phaseStart+timeout, p.now+p.periods.minSlowTransfer))
@@ -128,7 +132,7 @@ func (p *Planner) recordTransferSpeed(task *Task, outcome Outcome) {
 		if state.slow = elapsed >= p.getTransferTimeout(task); !state.slow {
 			updateAverage(&p.averages.transfer[getHeaviestClass(task)], elapsed)
 		}
-	} else {
+	} else if !task.preempted {
 		if state.stalledCount++; !outcome.All.IsEmpty() || !outcome.New.IsEmpty() {
 			state.stalledCount = 0
 		}

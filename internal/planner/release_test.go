@@ -92,3 +92,28 @@ func TestCatchUpStartsWithFewRenewals(t *testing.T) {
 	require.Greater(t, m.planner.getShare(classSweep), 8*minYieldedTransfers)
 	require.Zero(t, m.planner.BuildReport().BacklogPeers)
 }
+
+func TestExcessRenewalsArePreemptedWithoutBlame(t *testing.T) {
+	m := startAnnouncedModel(t)
+	m.provideKeys(10_000)
+	m.runFor(time.Minute)
+	p := m.planner
+	p.window.size, p.promptRenewalCount = 0, maxBulkTransfers
+	for _, state := range p.table.sorted[1:] {
+		state.ledger.markDue(state.assignment, never)
+		p.markChanged(state)
+	}
+	p.table.sorted[0].ledger = nil
+	p.markChanged(p.table.sorted[0])
+	for tasks := p.Poll().Start; len(tasks) > 0; tasks = p.Poll().Start {
+		for _, task := range tasks {
+			p.Admit(task, true)
+			p.Answer(task, Reply{})
+		}
+	}
+	m.advanceTo(m.now.Add(p.periods.delivery))
+	cancelled := p.Poll().Cancel
+	require.Greater(t, len(cancelled), 2*p.running[classSweep])
+	p.Finish(cancelled[0], Outcome{Result: ResultPeerFailure})
+	require.Zero(t, cancelled[0].state.stalledCount)
+}

@@ -75,9 +75,14 @@ func (p *Planner) getRetryBackoff(state *peerState) time.Duration {
 // scheduleRetry queues a failed peer after its backoff.
 func (p *Planner) scheduleRetry(state *peerState, next *schedule) {
 	eligible := state.mentioned || state.failureCount <= 1 || state.everAnswered && state.failureCount <= maxUnmentionedRetries
-	if eligible && next.isReached(state.notBefore, p.now) {
-		// When the budget is short, the peers most likely to answer go first.
-		next.deadlines[classRetry] = 2*state.notBefore - state.lastFailure
+	if !eligible || !next.isReached(state.notBefore, p.now) {
+		return
+	}
+	// When the budget is short, the peers most likely to answer go first: those that
+	// failed once, latest first, so that one transient failure does not wait behind a mass departure.
+	next.deadlines[classRetry] = 2*state.notBefore - state.lastFailure
+	if state.everAnswered && state.failureCount == 1 {
+		next.deadlines[classRetry] = -state.lastFailure
 	}
 }
 

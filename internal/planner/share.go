@@ -76,11 +76,27 @@ func (p *Planner) isYieldLimiting() bool {
 // recordRenewal adjusts promptRenewalCount after a complete transfer of classSweep. The count starts
 // low, because a catch-up that began at its full share on a slow link would occupy those peers for hours.
 func (p *Planner) recordRenewal(elapsed time.Duration) {
-	if elapsed > max(p.periods.delivery, lateFactor*p.averages.latency) {
+	if elapsed > p.getPromptRenewalTime() {
 		p.promptRenewalCount = p.promptRenewalCount * 3 / 4
 	} else if p.promptRenewalCount < 2*(p.running[classSweep]+1) {
 		p.promptRenewalCount++
 	}
+}
+
+func (p *Planner) getPromptRenewalTime() time.Duration {
+	return max(p.periods.delivery, lateFactor*p.averages.latency)
+}
+
+// preemptRenewal cancels the prolonged task of classSweep if far too many run beside repairs, and
+// reports whether it did. Renewals by digest end at once, so promptRenewalCount can be too high for the others.
+func (p *Planner) preemptRenewal(task *Task) bool {
+	if p.running[classRepair] == 0 || float64(p.running[classSweep]) <= 2*p.countSufficientTransfers() {
+		return false
+	}
+	p.promptRenewalCount, task.preempted = 0, true
+	p.setClass(task, classSlow)
+	p.cancelTask(task)
+	return true
 }
 
 func (p *Planner) countTransfers() int {

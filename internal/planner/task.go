@@ -56,6 +56,8 @@ type Task struct {
 	// outageCount is outage.endedCount when the task started.
 	outageCount int
 	cancelled   bool
+	// preempted is set if the task was cancelled through no fault of the peer.
+	preempted bool
 	// transfer is what the peer lacked at the start, and from Answer on what is being sent.
 	transfer    Transfer
 	addrsDigest uint64

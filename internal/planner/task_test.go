@@ -107,6 +107,19 @@ func TestRecordsThatSeemExpiredAfterClockStepAreRenewed(t *testing.T) {
 	require.Equal(t, HolderCount*len(m.keys), m.counts["renewed records"])
 }
 
+func TestTransientFailureDoesNotWaitBehindMassDeparture(t *testing.T) {
+	m := startAnnouncedModel(t)
+	for _, target := range m.peers[100:] {
+		target.behavior = "unreachable"
+	}
+	m.runFor(time.Hour)
+	task := startNextTask(m, classProbe)
+	m.planner.Finish(task, Outcome{Result: ResultPeerFailure})
+	require.Greater(t, m.planner.ready[classRetry].Len(), 30)
+	m.runFor(8 * time.Minute)
+	require.Equal(t, statusLive, task.state.status)
+}
+
 func TestLongTransfersDoNotStarveProbes(t *testing.T) {
 	m := startAnnouncedModel(t)
 	m.planner.config.MaxTasks = 8

@@ -39,6 +39,8 @@ func (p *Planner) Answer(task *Task, reply Reply) Transfer {
 		p.timers.set(state, never)
 	case task.class == classRepair:
 		p.timers.set(state, p.now+p.getProlongedRepairTime())
+	case task.class == classSweep:
+		p.timers.set(state, p.now+p.getPromptRenewalTime())
 	default:
 		p.timers.set(state, p.now+p.getTransferTimeout(task))
 	}
