@@ -64,3 +64,9 @@ all of these steps except the second.
 
 A steady trickle of single keys costs 21 dials each, up to the dial rate. Delaying them to coalesce would save dials only on
 networks far smaller than 60,000 peers, and would cost minutes of latency. `--max-dial-rate` makes that trade for those who need it.
+
+## The order of retries
+
+A test that kills half of 30 peers once ended with 44 keys missing on six live peers. It did not recur in 45 runs, so the cause is
+inferred: traces showed 14 dead peers queued for an empty retry budget, and a live peer that fails once waited behind them all.
+A first retry now goes ahead of later ones, latest failure first (`441018f`). A planner test fails without that.

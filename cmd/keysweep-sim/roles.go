@@ -35,9 +35,10 @@ func newOracleCommand() *cobra.Command {
 func newSwarmCommand() *cobra.Command {
 	var directory string
 	command := newRoleCommand("swarm", "Role: host a share of the peers", func(ctx context.Context, listener net.Listener, host netip.Addr) error {
-		sockets.TuneProcess()
 		return role.ServeSwarm(ctx, listener, sockets.Options{ListenIP: host, AdvertisedIP: host, Directory: directory})
 	})
+	// Tuning can take seconds, so it precedes the message that the role is ready.
+	command.PreRun = func(*cobra.Command, []string) { sockets.TuneProcess() }
 	command.Flags().StringVar(&directory, "data-dir", "", "keep the records of batch peers in this `directory` instead of in memory")
 	return command
 }

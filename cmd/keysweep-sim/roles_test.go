@@ -31,7 +31,8 @@ func newProgram(t *testing.T, arguments ...string) *exec.Cmd {
 	require.NoError(t, err)
 	command := exec.CommandContext(t.Context(), executable, arguments...)
 	command.Dir = t.TempDir()
-	command.Env = append(os.Environ(), runMainVariable+"=1", "TMPDIR="+command.Dir)
+	// The roles share this machine, so GOGC keeps each swarm role from claiming half of its memory.
+	command.Env = append(os.Environ(), runMainVariable+"=1", "GOGC=100", "TMPDIR="+command.Dir)
 	return command
 }
 
