@@ -35,7 +35,7 @@ call that needs 5.4 h of the link. *Fleet node* is 20,000 peers and 1 million ke
 | 7. No search while repairs run on a node known to be saturated (`eda34c9`) | A week at capacity: 16 holders in 4 runs, against 14 and 15 |
 | 8. Renewals start few and double while they end promptly (`777a95a`) | Catch-up after 12 h offline or a clock step, at 77% of capacity: 3 of 14 runs fail, against 11 of 13 |
 | 9. The search waits until a decrease has taken effect | 0 of 12, with 16 to 18 holders |
-| 10. Excess renewals are preempted (`441018f`) | With half batch peers or 45 peers: 0 of 16 runs fail, against 4 of 10 |
+| 10. Excess renewals are preempted (`441018f`) | With half batch peers or 45 peers: 0 of 16 runs fail, and 3 of 24 in the promise check, against 4 of 10 |
 
 Steps 3 and 4 each hold two changes, which were not run apart.
 
