@@ -1,7 +1,7 @@
 # Fleet runs
 
 The current results are in [docs/scale.md](../docs/scale.md#the-fleet). A fleet run costs about 500 core-hours, so it cannot be
-repeated until it passes. Every run is listed here, in order.
+repeated until it passes. Every run is listed here.
 
 ## The first fleet run failed P2
 
@@ -65,3 +65,34 @@ but the first announcement runs as fast as the peers accept it. They levelled of
 churn 91 s late (0.76 graces). The nodes' machines were saturated too. P2 failed for 9 of 1,162 due keys at 3.5 h, with 12 holders. In the four
 that the log shows, the peers without the key included up to three that had joined in one merged update. The run was stopped after 6 minutes. It does not show whether the
 nodes would have kept P2 with timely churn. The published run has 400,000 keys a node and 1,600 peers on more machines, with the same limits.
+
+## The second fleet run failed P2 after the partition healed
+
+At `afe7b2a`, with stock peers at 60x. The release window removed the first run's main failure: the first announcement had no dip, against 126
+violations. The heal got worse, from 2.9 h to 3.4 h, and caused all 247 violations, in five snapshots from 48.3 h to 49.2 h. The two runs differ in
+the kind of peer and the compression, so this is no comparison of the planners alone.
+
+| Hours | Million records/s | Dials/s | Cores a node | Unfindable samples, without the paused node |
+|---|---|---|---|---|
+| 44 to 46 | 11.5 | 11,900 | 3.3 | 0 |
+| 46 to 48 | 5.3 | 8,500 | 2.6 | 376 |
+| 48 to 50 | 9.7 | 8,100 | 2.7 | 305 |
+| 50 to 52 | 10.1 | 11,400 | 3.2 | 0 |
+
+At 51 h, five of the ten healed machines were still at 100% CPU, with 400 to 650 more connections each than the others, which were at about 65%. The
+13 running nodes have 6,550 connections in all. The violations list 1,540 missing records. Of those, 416 belonged on the healed machines, and 412
+of these to peers that joined during the partition. 69 of the 247 keys would have been unfindable even if the healed machines had lacked nothing. Three of the nodes had 189
+of the violations.
+
+There are two causes, and the run cannot separate them.
+
+- **The simulator made it worse.** The new placement rule took the partitioned machines for idle, and gave them the newcomers of busy ones. The
+  rehearsal ran before that rule existed. Now only a role that receives records takes others' newcomers. A unit test covers that; no fleet run has.
+- **Slow transfers delayed unrelated repair.** The nodes had idle CPU, and most peers had too, yet dials fell by a third. The likely mechanism is
+  that repairs to the saturated peers occupied the connections that probes and other repairs needed. No trace of a node confirms it.
+
+Wrong guess: a 12 s benchmark would identify the slow machines. 20 slow machines of 146 were left out, and the machine that was most overloaded in
+the first announcement had scored among the fastest. It had 17% steal time by then.
+
+The report's fault table takes its fewest holders and recovery over all affected nodes, so the paused node's dip hides those of the network faults.
+The published table was computed from the series without that node.
