@@ -69,7 +69,7 @@ nodes would have kept P2 with timely churn. The published run has 400,000 keys a
 ## The second fleet run failed P2 after the partition healed
 
 At `afe7b2a`, with stock peers at 60x. The release window removed the first run's main failure: the first announcement had no dip, against 126
-violations. The heal got worse, from 2.9 h to 3.4 h, and caused all 247 violations, in five snapshots from 48.3 h to 49.2 h. The two runs differ in
+violations. The last unfindable key came 3.2 h after the heal instead of 2.9 h. That caused all 247 violations, in five snapshots from 48.3 h to 49.2 h. The two runs differ in
 the kind of peer and the compression, so this is no comparison of the planners alone.
 
 | Hours | Million records/s | Dials/s | Cores a node | Unfindable samples, without the paused node |
