@@ -31,6 +31,8 @@ func (m *maintainer) run() {
 	s := m.store
 	idleTimer := time.NewTimer(settleDelay)
 	defer idleTimer.Stop()
+	// Pebble reports a deleted table before its metrics reflect that, so the gauges are read again after a delay.
+	var remeasure <-chan time.Time
 	for {
 		committed, tablesChanged, stepped := s.committed, s.tables.changed, m.stepped
 		if !m.maintainStore() {
@@ -47,6 +49,8 @@ func (m *maintainer) run() {
 		case <-idleTimer.C:
 			m.isIdle = true
 		case <-tablesChanged:
+			m.sublevelCount, remeasure = s.updateGauges(), time.After(retryDelay)
+		case <-remeasure:
 			m.sublevelCount = s.updateGauges()
 		case <-stepped:
 		case <-retry:
