@@ -2,7 +2,7 @@
 
 The simulator and the product share their assumptions. A model that wrote neither listed the promises, reviewed the root
 package, the keystore, the planner and the engine, and tested them with a harness of its own. The harness imports nothing from
-`internal/sim` or `internal/keyspace`, and is not in this repository. [The last check](#the-check-of-386e17f) lists what is open.
+`internal/sim` or `internal/keyspace`, and is not in this repository. [The last check](#open-findings) lists what is open.
 
 ## Method
 
@@ -201,7 +201,7 @@ A fourth model, which wrote no part of the product, reviewed the changes since 7
 a new one under the same rules. All figures are measured, with random keys and peer IDs.
 
 **P1, P3, P4 and P5 held in all 390 runs of 322 scenarios. P2 failed in 39**, each with a saturated link, slow peers or one session.
-Finding 11 is fixed. Findings 19 and 22 to 26 are open.
+Finding 11 is fixed. Findings 19 and 22 to 26 are [open](#open-findings).
 
 ### Method
 
@@ -257,17 +257,6 @@ The first row alone has too few runs to prove a change.
 | 20 | After a clock step of -20 h or +50 h, as few as 9 holders for up to 6 h | The ledger was dropped, so repairs waited behind resends | 6c465f1; see also 24 |
 | 21 | At a 60 s interval, recovery from a partition exceeded the grace in 8 of 10 runs; 0 of 30 after the fix | Peers that had joined during the partition were retried late | d66c1e7, d427bcc |
 
-### Open findings
-
-| | Symptom | Cause |
-|---|---|---|
-| 19 | A key that is removed and provided again during a backlog drops to 10 holders | Its old records make it due, but it waits without repair. P2's deadline of interval + grace holds |
-| 22 | With 2 sessions and 15% slow peers, the last keys of the large call are findable after about 40 h | Probably the slow peers' share of the sessions |
-| 23 | With one session, a 4 min interval and hanging peers, most samples are unfindable | Visits to those peers fill the session. It passes if they refuse instead |
-| 24 | The sweep's catch-up after 12 h offline or a clock step can starve repair on a saturated link: 8 holders, for up to 9 h | Too many renewals run at once, for hours, and a peer with a task gets no repair. With 200 stock peers, 777a95a and 386e17f cut the failures from 11 of 13 runs to 0 of 24. After the outage, 2 of 5 runs still fail with half batch peers, and 2 of 5 with 45 peers |
-| 25 | Near the capacity, a few keys have 14 holders for 3 to 10 min | In both traced runs, six of a key's closest peers had joined within 25 min |
-| 26 | If newcomers need half an hour or more to take their records, keys drop below 15 holders | Admission does not measure this. One node saved 140,600 keys and reported `keeping_up`, with 4% of the samples unfindable |
-
 ### Reviews
 
 The review found no defect in the priority scheduler, the combined small puts or the filter rebuild. The simulator's quorum,
@@ -282,3 +271,68 @@ deadlines, suspensions and limits are unchanged, and its verdicts are as strict 
 
 Four errors of the harness were corrected, with the limits unchanged: a restore that it never applied, a panic with one peer, and
 two durations that it did not scale at short intervals.
+
+## The check of 441018f
+
+A fifth model, which wrote no part of the product, ran the previous harness unchanged: all 323 scenarios once, and 69 repeats for
+findings 11, 21 and 24. All figures are measured, and every run count was fixed in advance.
+
+**P1, P3, P4 and P5 held in all 392 runs. P2 failed in 39**, and one more run failed only the convergence check.
+Findings 11 and 21 stay fixed. Finding 24 is rarer but not fixed. Finding 27 is new, and is also present at 386e17f.
+
+| Scenarios | Runs | Failed | Findings |
+|---|---|---|---|
+| Sockets | 31 | 1 | 23 |
+| Most of those in virtual time, also at short intervals | 58 | 0 | |
+| Large calls, with and without faults, and ingest beyond the capacity | 223 | 7 | 19 (4 runs), 22 (2), 24 (1) |
+| The same on 45 peers | 34 | 7 | 19 (1), 24 (2), 25 or 27 (3), and the run in which peers lose their records |
+| The same on an unlimited link, with peers that take 1 s a record | 23 | 5 | 26 (4), convergence (1) |
+| The same at 4 s a record | 23 | 20 | 26 |
+
+Failures are assigned to findings by scenario and symptom, without traces. The run that was stopped in the previous check, a week
+of ingest at 1 s a record, ended with 19% of its samples unfindable and as few as 5 holders. On sockets, timers were at most 77 ms
+late, except in the two SIGKILL tests of P1 (188 and 880 ms).
+
+### Comparison with 386e17f
+
+Finding 11 passed 16 of 16 runs, and finding 21 passed 20 of 20. Finding 24 passed 48 of 48, excluding the variants at 4 s a record
+and the first two rows below. The runs in the table are additional, except those of 441018f in these two rows. The last five rows
+repeat the scenarios that passed the previous check and failed this one, or failed in a new way, except those at 4 s a record.
+
+| Scenario | Runs per commit | Failed at 386e17f | Failed at 441018f |
+|---|---|---|---|
+| 24: 12 h offline, half batch peers | 12 | 6 | 1 |
+| 24: 12 h offline, 45 peers | 12 | 4 | 2 |
+| 21: a partition at a 60 s interval | 100 | 0 | 0 |
+| The same, with round trips raised from 40–170 ms to 200–300 ms | 60 | 0 | 0 |
+| 27: ingest beyond the capacity on 45 peers, two scenarios | 16 | 14 | 7 |
+| 19 on 45 peers | 8 | 6 | 6 |
+| 22 under `MaxBandwidth`, counting only violations for old keys | 8 | 3 | 5 |
+| A trickle of keys during the large call, at 1 s a record | 8 | 0 | 0 |
+| Peers that lose their records, at 1 s a record | 8 | 0 | 0 |
+
+No row shows a regression, and the second has too few runs to prove a gain. Three failures occurred once at 441018f and never at
+386e17f, so a rare regression is not excluded:
+
+- In the last row's scenario, a key had 19 holders instead of 20, 8 h after churn had stopped. P2 held.
+- In the trickle scenario, some keys had 14 holders for 4 min.
+- One run of finding 22 sent 28.1 records a key in an interval without churn, against a limit of 28.
+
+### Review
+
+The review of 441018f found no defect. It found two limits, neither of which was reproduced:
+
+- A renewal is preempted only if a repair is running when its timer fires. A repair that waits for its own peer's renewal does not count.
+- First retries go latest failure first, so a peer that fails once just before a mass departure still waits behind the departed peers.
+
+### Open findings
+
+| | Symptom | Cause |
+|---|---|---|
+| 19 | A key that is removed and provided again during a backlog drops to 10 holders | Its old records make it due, but it waits without repair. P2's deadline of interval + grace holds |
+| 22 | With 2 sessions and 15% slow peers, the last keys of the large call are findable after 40 to 48 h. Old keys also drop to 12 to 14 holders, in 5 of 8 runs | Probably the slow peers' share of the sessions |
+| 23 | With one session, a 4 min interval and hanging peers, most samples are unfindable | Visits to those peers fill the session. It passes if they refuse instead |
+| 24 | The sweep's catch-up after 12 h offline can starve repair on a saturated link. On 45 peers, 2 of 12 runs fail, with as few as 10 holders and violations over up to 8 h. With half batch peers, 1 of 12 fails, with 14 holders for 8 min | Too many renewals run at once, for hours, and a peer with a task gets no repair. With 200 stock peers, 777a95a and 386e17f cut the failures from 11 of 13 runs to 0 of 24. The check of 386e17f still had 2 of 5 failures in each of the two other variants, with 8 holders for up to 9 h. 441018f reduced them; the remaining ones were not traced |
+| 25 | Near the capacity, a few keys have 14 holders for 3 to 10 min | In both traced runs, six of a key's closest peers had joined within 25 min |
+| 26 | If newcomers need half an hour or more to take their records, keys drop below 15 holders | Admission does not measure this. One node saved 140,600 keys and reported `keeping_up`, with 4% of the samples unfindable |
+| 27 | On 45 peers, a node that has accepted keys up to its capacity fails P2 under churn alone: 7 of 16 runs, as few as 12 holders, up to 0.23% of the samples | Not isolated. The same scenarios pass on 200 and 800 peers |
