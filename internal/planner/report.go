@@ -75,8 +75,7 @@ func (p *Planner) GetLoad() Load {
 			load.QueueAge = max(load.QueueAge, p.now-max(state.lackingSince[class], p.outage.endedAt))
 		}
 	}
-	swept, _ := p.ready[classSweep].getFirst()
-	sweepWaits := swept != nil && p.now-swept.lackingSince[classSweep] > p.periods.delivery
+	sweepWaits := p.getQueueWait(classSweep) > p.periods.delivery
 	keysWait := p.backlog.held.getTotal() > backloggedWindowCount*p.getWindowSize() && len(p.releases.pending) > 0
 	load.Backlogged = (sweepWaits || keysWait) && !p.outage.active
 	return load

@@ -38,10 +38,7 @@ func (p *Planner) getFullShare(class class) int {
 // yieldShare lowers the share of a class that would delay upkeep.
 func (p *Planner) yieldShare(class class, share int) int {
 	// So that probes cannot starve the class, its floor grows as its queue's wait nears the grace.
-	urgency := 1.0 / 8
-	if state, _ := p.ready[class].getFirst(); state != nil {
-		urgency = max(urgency, float64(p.now-state.lackingSince[class])/float64(p.config.Grace))
-	}
+	urgency := max(1.0/8, float64(p.getQueueWait(class))/float64(p.config.Grace))
 	yielded := max(minYieldedTransfers, urgency*float64(min(share, maxBulkTransfers)), p.getUpkeepSlack()*float64(share))
 	switch sufficient := p.countSufficientTransfers(); {
 	case p.now < p.yieldUntil:
@@ -50,6 +47,14 @@ func (p *Planner) yieldShare(class class, share int) int {
 		yielded = min(yielded, max(sufficient, float64(p.promptRenewalCount)))
 	}
 	return int(min(float64(share), yielded))
+}
+
+// getQueueWait returns how long the next peer of a transfer class has lacked its records, or 0 if none is queued.
+func (p *Planner) getQueueWait(class class) time.Duration {
+	if state, _ := p.ready[class].getFirst(); state != nil {
+		return p.now - state.lackingSince[class]
+	}
+	return 0
 }
 
 // countSufficientTransfers returns how many transfers of one class reach the full throughput without delaying repair.
