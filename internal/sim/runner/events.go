@@ -10,6 +10,7 @@ import (
 	"github.com/keysweep/keysweep/internal/sim/node"
 	"github.com/keysweep/keysweep/internal/sim/rpc"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
+	"github.com/keysweep/keysweep/internal/sim/swarm"
 )
 
 // fault is an event as it happened, or one that was applied from outside.
@@ -57,7 +58,7 @@ func (c *coordinator) runEvent(ctx context.Context, event scenario.Event) (err e
 	c.eventLag = max(c.eventLag, f.Start.Sub(c.clock.ToWall(event.At)))
 	c.mutex.Unlock()
 
-	switch event.Action {
+	switch endAt := c.clock.ToWall(event.At + event.Duration); event.Action {
 	case scenario.ActionJoin:
 		err = c.swarm.JoinPeers(ctx, event.Share)
 	case scenario.ActionDepart:
@@ -65,7 +66,9 @@ func (c *coordinator) runEvent(ctx context.Context, event scenario.Event) (err e
 	case scenario.ActionChurn:
 		c.swarm.SetChurn(event.Share)
 	case scenario.ActionPartition:
-		f.End, err = c.runPartition(ctx, event)
+		f.End, err = runPeerFault(ctx, c.swarm.SetPartition, swarm.Partition{Prefix: event.Prefix, Share: event.Share}, endAt)
+	case scenario.ActionSlowPeers:
+		f.End, err = runPeerFault(ctx, c.swarm.SetSlowdown, swarm.Slowdown{Share: event.Share, Latency: event.Latency, RecordLatency: event.RecordLatency}, endAt)
 	default:
 		err = c.forEachNode(func(n *managedNode) error { return c.runNodeFault(ctx, n, event) })
 	}
@@ -95,15 +98,16 @@ func describeEvent(event scenario.Event) string {
 	return description
 }
 
-// runPartition returns the time at which healing began.
-func (c *coordinator) runPartition(ctx context.Context, event scenario.Event) (healedAt time.Time, err error) {
-	if err := c.swarm.SetPartition(ctx, event.Prefix); err != nil {
-		return healedAt, err
+// runPeerFault sets value, and at endAt its zero value. It returns the time at which the latter began.
+func runPeerFault[T any](ctx context.Context, setFault func(context.Context, T) error, value T, endAt time.Time) (endedAt time.Time, err error) {
+	if err := setFault(ctx, value); err != nil {
+		return endedAt, err
 	}
-	if err := scenario.SleepUntil(ctx, c.clock.ToWall(event.At+event.Duration)); err != nil {
-		return healedAt, err
+	if err := scenario.SleepUntil(ctx, endAt); err != nil {
+		return endedAt, err
 	}
-	return time.Now(), c.swarm.SetPartition(ctx, "")
+	var zero T
+	return time.Now(), setFault(ctx, zero)
 }
 
 func (c *coordinator) runNodeFault(ctx context.Context, n *managedNode, event scenario.Event) error {

@@ -26,6 +26,7 @@ const (
 	ActionJoin      Action = "join"
 	ActionDepart    Action = "depart"
 	ActionPartition Action = "partition"
+	ActionSlowPeers Action = "slow_peers"
 	ActionChurn     Action = "churn"
 )
 
@@ -51,8 +52,10 @@ type Event struct {
 	Duration time.Duration `yaml:"duration"`
 	Nodes    NodeSelection `yaml:"nodes"`
 	Ledger   LedgerEdit    `yaml:"ledger"`
-	// Latency is the real time added to each sync.
+	// Latency is the real time added to each sync of a node, or to each round trip to a peer.
 	Latency time.Duration `yaml:"latency"`
+	// RecordLatency is the real time added to each record that a peer handles.
+	RecordLatency time.Duration `yaml:"record_latency"`
 	// Offset is added to the node's clock.
 	Offset time.Duration `yaml:"offset"`
 	// Share is relative to the current network size. For ActionChurn it is per hour.
@@ -71,12 +74,16 @@ var actionFields = map[Action]struct{ required, optional []string }{
 	ActionClockJump:  {[]string{"offset"}, []string{"nodes"}},
 	ActionJoin:       {[]string{"share"}, nil},
 	ActionDepart:     {[]string{"share"}, nil},
-	ActionPartition:  {[]string{"prefix", "duration"}, nil},
+	ActionPartition:  {[]string{"duration"}, []string{"prefix", "share"}},
+	ActionSlowPeers:  {[]string{"share", "duration"}, []string{"latency", "record_latency"}},
 	ActionChurn:      {nil, []string{"share"}},
 }
 
 // TargetsNodes reports whether the action applies to nodes and not to the network.
 func (a Action) TargetsNodes() bool { return slices.Contains(actionFields[a].optional, "nodes") }
+
+// selectsPeers reports whether the action applies to a part of the peers for its duration.
+func (a Action) selectsPeers() bool { return a == ActionPartition || a == ActionSlowPeers }
 
 // ListOccurrences returns one event without repeats for each occurrence of each event.
 func (s *Scenario) ListOccurrences() (occurrences []Event) {
@@ -106,10 +113,17 @@ func (s *Scenario) validateEvent(v *validator, index int) {
 	v.require(event.Duration >= 0, "duration", event.Duration, "not be negative")
 	v.require(event.Share >= 0 && (event.Action != ActionDepart || event.Share < 1), "share", event.Share, "not be negative, and be below 1 for depart")
 	v.require(isBitString(event.Prefix), "prefix", event.Prefix, "consist of binary digits")
+	v.require(event.Latency >= 0, "latency", event.Latency, "not be negative")
+	v.require(event.RecordLatency >= 0, "record_latency", event.RecordLatency, "not be negative")
+	if event.Action.selectsPeers() {
+		v.require(event.Share <= 1, "share", event.Share, "be at most 1")
+		v.require((event.Share == 0) != (event.Prefix == ""), "share", event.Share, "be set if and only if prefix is omitted")
+	}
+	v.require(event.Action != ActionSlowPeers || event.Latency > 0 || event.RecordLatency > 0, "latency", "", "be set unless record_latency is")
 	if event.Ledger != "" {
 		requireOneOf(v, "ledger", event.Ledger, LedgerDelete, LedgerSave, LedgerRestore)
 	}
-	v.require(event.Action != ActionClockJump || s.Mode == ModeVirtual, "action", event.Action, "be used with mode virtual")
+	v.require(event.Action != ActionClockJump && event.Action != ActionSlowPeers || s.Mode == ModeVirtual, "action", event.Action, "be used with mode virtual")
 	v.require(event.Action != ActionSlowDisk || s.Mode == ModeSockets, "action", event.Action, "be used with mode sockets")
 }
 
@@ -120,7 +134,7 @@ func (e Event) validateFields(v *validator) {
 		isSet bool
 	}{
 		{"duration", e.Duration != 0}, {"nodes", len(e.Nodes) > 0}, {"ledger", e.Ledger != ""}, {"latency", e.Latency != 0},
-		{"offset", e.Offset != 0}, {"share", e.Share != 0}, {"prefix", e.Prefix != ""},
+		{"record_latency", e.RecordLatency != 0}, {"offset", e.Offset != 0}, {"share", e.Share != 0}, {"prefix", e.Prefix != ""},
 	} {
 		if slices.Contains(allowed.required, field.name) {
 			v.require(field.isSet, field.name, "", "be set for action "+string(e.Action))
@@ -130,14 +144,14 @@ func (e Event) validateFields(v *validator) {
 	}
 }
 
-// validateOverlaps rejects two faults on one node, or two partitions, at the same time.
+// validateOverlaps rejects two faults on one node, two partitions or two slowdowns of peers at the same time.
 func (s *Scenario) validateOverlaps() error {
 	occurrences := s.ListOccurrences()
 	for index, a := range occurrences {
 		for _, b := range occurrences[:index] {
 			shareNode := a.Action.TargetsNodes() && b.Action.TargetsNodes() && (len(a.Nodes) == 0 || slices.ContainsFunc(a.Nodes, b.Nodes.Contains))
-			bothPartition := a.Action == ActionPartition && b.Action == ActionPartition
-			if (shareNode || bothPartition) && a.At <= b.At+b.Duration && b.At <= a.At+a.Duration {
+			samePeerFault := a.Action == b.Action && a.Action.selectsPeers()
+			if (shareNode || samePeerFault) && a.At <= b.At+b.Duration && b.At <= a.At+a.Duration {
 				return fmt.Errorf("events: %s at %v overlaps %s at %v", a.Action, a.At, b.Action, b.At)
 			}
 		}

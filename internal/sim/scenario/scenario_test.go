@@ -85,6 +85,13 @@ func TestValueErrors(t *testing.T) {
 		{"events=[{action: kill, share: 1}]", "events.0.share is set, must be omitted"},
 		{"events=[{action: kill, at: 45h}]", "events.0.at is 45h0m0s"},
 		{"events=[{action: clock_jump, offset: 1h}]", "mode virtual"},
+		{"events=[{action: partition, duration: 1h}]", "events.0.share is 0, must be set"},
+		{"events=[{action: partition, duration: 1h, share: 0.1, prefix: '01'}]", "only if prefix is omitted"},
+		{"events=[{action: partition, duration: 1h, share: 2}]", "events.0.share is 2"},
+		{"events=[{action: slow_peers, duration: 1h, share: 0.1}]", "events.0.latency is missing"},
+		{"events=[{action: slow_peers, duration: 1h, share: 0.1, record_latency: -1s}]", "events.0.record_latency is -1s"},
+		{"events=[{action: slow_peers, duration: 1h, share: 0.1, latency: 1s}]", "mode virtual"},
+		{"events=[{action: partition, duration: 2h, share: 0.1}, {action: partition, at: 1h, duration: 2h, prefix: '0'}]", "overlaps partition"},
 		{"events=[{action: pause, duration: 2h}, {action: kill, at: 1h, nodes: [0]}]", "kill at 1h0m0s overlaps pause"},
 	} {
 		_, err := loadText(validScenario, test.override)

@@ -104,10 +104,12 @@ func TestOutagesSilencePeersAndKeepTheirRecords(t *testing.T) {
 	runOnEachBackend(t, swarm.Population{Peers: 4}, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.announceKeys(t.Context()))
 		info := swarmtest.GetAddrInfo(f.target)
-		require.NoError(t, f.SetPartition(t.Context(), string(rune('0'+swarm.Locate([]byte(info.ID))>>63))))
-		f.requireTimeout(info)
-		require.NoError(t, f.SetPartition(t.Context(), ""))
-		f.waitUntil(func() bool { return f.queryPeer(t.Context(), info) == nil })
+		for _, partition := range []swarm.Partition{{Prefix: string(rune('0' + swarm.Locate([]byte(info.ID))>>63))}, {Share: 1}} {
+			require.NoError(t, f.SetPartition(t.Context(), partition))
+			f.requireTimeout(info)
+			require.NoError(t, f.SetPartition(t.Context(), swarm.Partition{}))
+			f.waitUntil(func() bool { return f.queryPeer(t.Context(), info) == nil })
+		}
 		require.NoError(t, f.SetNodeBlocked(t.Context(), f.node, true))
 		f.requireTimeout(info)
 		require.NoError(t, f.SetNodeBlocked(t.Context(), f.node, false))

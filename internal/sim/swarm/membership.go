@@ -40,14 +40,6 @@ func (s *Swarm) DepartPeers(ctx context.Context, share float64) error {
 	return s.commitChanges(ctx, nil, s.markDepartures(int(math.Round(share*float64(len(s.ListMembers()))))))
 }
 
-// SetPartition cuts off the peers whose Kademlia IDs start with the binary digits
-// of prefix from all other peers and all nodes. They keep their records. An empty prefix heals the partition.
-func (s *Swarm) SetPartition(ctx context.Context, prefix string) error {
-	defer s.FreezeMembership()()
-	s.partition = prefix
-	return s.commitChanges(ctx, nil, s.members)
-}
-
 // SetNodeBlocked takes a node offline, so that its dials and requests time out, or brings it back.
 func (s *Swarm) SetNodeBlocked(ctx context.Context, node peer.ID, blocked bool) error {
 	defer s.FreezeMembership()()
@@ -93,7 +85,7 @@ func (s *Swarm) commitChanges(ctx context.Context, newcomers []PeerSpec, changed
 	if err != nil {
 		return err
 	}
-	update := Update{BlockedNodes: s.blockedNodes}
+	update := Update{BlockedNodes: s.blockedNodes, Slowdown: s.slowdown}
 	for _, m := range created {
 		update.Created = append(update.Created, Contact{m.spec.ID, m.addr.String(), m.spec.Undialable})
 		if s.removable = append(s.removable, m); m.spec.Class.Uptime > 0 {
@@ -116,10 +108,12 @@ func (s *Swarm) deriveState(m *member) State {
 	switch {
 	case m.departed:
 		return Departed
-	case s.partition != "" && hasPrefix(m.position, s.partition):
+	case s.partition.Prefix != "" && hasPrefix(m.position, s.partition.Prefix):
 		return Partitioned
 	case m.offline:
 		return Offline
+	case isInShare(m.position, s.partition.Share):
+		return Unreachable
 	}
 	return Online
 }

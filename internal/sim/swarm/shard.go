@@ -49,6 +49,7 @@ type Update struct {
 	Transitions []Transition
 	// BlockedNodes is the whole set of nodes that reach no peer.
 	BlockedNodes []peer.ID
+	Slowdown     Slowdown
 }
 
 // Contact is a peer's routing entry.
@@ -61,11 +62,12 @@ type Contact struct {
 // State is a peer's part in the network.
 type State uint8
 
-// The states. Departed is final.
+// The states. A Partitioned peer is cut off from nodes and peers, and an Unreachable one only from nodes. Departed is final.
 const (
 	Offline State = iota
 	Online
 	Partitioned
+	Unreachable
 	Departed
 )
 

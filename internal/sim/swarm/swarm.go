@@ -38,7 +38,8 @@ type Swarm struct {
 	changeLock       chan struct{}
 	random           *rand.Rand
 	churn            float64
-	partition        string
+	partition        Partition
+	slowdown         Slowdown
 	blockedNodes     []peer.ID
 	markedShardCount int
 	// removable is the members that may depart, and intermittent those with a Class.Uptime.

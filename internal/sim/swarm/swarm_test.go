@@ -100,9 +100,9 @@ func TestMassEventsChangeTheLivePeers(t *testing.T) {
 	require.NoError(t, peers.JoinPeers(t.Context(), 1))
 	require.Equal(t, 200, countMembers(peers, isLive))
 	require.NoError(t, peers.DepartPeers(t.Context(), 0.5))
-	require.NoError(t, peers.SetPartition(t.Context(), "01"))
+	require.NoError(t, peers.SetPartition(t.Context(), swarm.Partition{Prefix: "01"}))
 	require.Equal(t, 100, countMembers(peers, func(m swarm.Member) bool { return m.Live == (swarm.Locate([]byte(m.ID))>>62 != 0b01) }))
-	require.NoError(t, peers.SetPartition(t.Context(), ""))
+	require.NoError(t, peers.SetPartition(t.Context(), swarm.Partition{}))
 	require.Equal(t, 100, countMembers(peers, isLive))
 }
 

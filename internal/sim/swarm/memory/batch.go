@@ -81,7 +81,7 @@ func (e *pipeEnd) Write(data []byte) (int, error) {
 		}
 	}
 	select {
-	case e.outbound <- packet{bytes.Clone(data), time.Now().Add(e.session.connection.Peer.Spec.RTT / 2)}:
+	case e.outbound <- packet{bytes.Clone(data), time.Now().Add(e.session.connection.Peer.GetRTT() / 2)}:
 		return len(data), nil
 	case <-e.startTimeout():
 	case <-e.ctx.Done():

@@ -139,7 +139,7 @@ func (n *Network) dialPeer(ctx context.Context, target peer.AddrInfo) (remote *m
 	if remote = n.shard.resolveAddrs(target.Addrs); remote == nil {
 		return nil, errRefused
 	}
-	startedAt, rtt := time.Now(), remote.Spec.RTT
+	startedAt, rtt := time.Now(), remote.GetRTT()
 	delay := (handshakeRoundTrips + identifyRoundTrips) * rtt
 	switch response := remote.AdmitDial(n.self); {
 	case response == model.Ignore || handshakeRoundTrips*rtt > n.config.DialTimeout:

@@ -72,10 +72,10 @@ func (s *session) runWithRedial(ctx context.Context, work func() error) error {
 // runRoundTrip waits for one exchange on the session's stream, which it opens if necessary.
 func (s *session) runRoundTrip(ctx context.Context) error {
 	remote, startedAt := s.connection.Peer, time.Now()
-	err := s.waitForPeer(ctx, remote.Spec.RTT)
+	err := s.waitForPeer(ctx, remote.GetRTT())
 	if err == nil && s.stream == nil {
 		s.network.limiter.CountStream()
-		s.stream = remote.OpenStream(s.network.self, startedAt.Add(remote.Spec.RTT/2))
+		s.stream = remote.OpenStream(s.network.self, startedAt.Add(remote.GetRTT()/2))
 	}
 	return err
 }

@@ -56,7 +56,7 @@ func (s *session) runTransfer(ctx context.Context, source transport.KeySource, s
 // peer handles it in a quarter of the RPC timeout, and smaller after a failure.
 func (t *transfer) sendRecords(ctx context.Context) error {
 	timeout, class := t.network.config.RPCTimeout, &t.connection.Peer.Spec.Class
-	recordRate := 1 / (model.StockRecordCost.Seconds() * max(class.Slowdown, 1))
+	recordRate := 1 / t.connection.Peer.GetRecordCost().Seconds()
 	if class.RecordRate > 0 {
 		recordRate = min(recordRate, class.RecordRate)
 	}
@@ -118,7 +118,7 @@ func (t *transfer) deliverWindow(ctx context.Context, keys [][]byte, size int) e
 		return err
 	}
 	admitted, delay := remote.AdmitRecords(len(keys))
-	if err := t.waitForPeer(ctx, remote.Spec.RTT/2+delay+time.Duration(admitted)*model.StockRecordCost); err != nil {
+	if err := t.waitForPeer(ctx, remote.GetRTT()/2+delay+time.Duration(admitted)*model.StockRecordCost); err != nil {
 		return err
 	}
 	t.countBytes(size)
@@ -130,7 +130,7 @@ func (t *transfer) deliverWindow(ctx context.Context, keys [][]byte, size int) e
 		return errReset
 	}
 	t.countQuery([]byte(t.network.self))
-	err := t.waitForPeer(ctx, remote.Spec.RTT/2)
+	err := t.waitForPeer(ctx, remote.GetRTT()/2)
 	if err == nil {
 		t.Acknowledge(keys[len(keys)-1], len(keys))
 	}

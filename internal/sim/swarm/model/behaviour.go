@@ -43,7 +43,7 @@ func (p *Peer) GetResponse(node peer.ID) Response {
 	p.shard.mutex.Lock()
 	defer p.shard.mutex.Unlock()
 	switch {
-	case p.state == swarm.Partitioned || slices.Contains(p.shard.blockedNodes, node):
+	case p.state == swarm.Partitioned || p.state == swarm.Unreachable || slices.Contains(p.shard.blockedNodes, node):
 		return Ignore
 	case p.state == swarm.Online && !p.Spec.Undialable:
 		return Accept
@@ -62,6 +62,22 @@ func (p *Peer) AdmitDial(node peer.ID) Response {
 	return response
 }
 
+// GetRTT returns the peer's current round-trip time.
+func (p *Peer) GetRTT() time.Duration { return p.Spec.RTT + p.getSlowdown().Latency }
+
+// GetRecordCost returns the time that the peer currently takes to handle a record, without its Class.RecordRate.
+func (p *Peer) GetRecordCost() time.Duration {
+	return time.Duration(max(p.Spec.Class.Slowdown, 1)*float64(StockRecordCost)) + p.getSlowdown().RecordLatency
+}
+
+// getSlowdown returns the zero value unless the current slowdown selects the peer.
+func (p *Peer) getSlowdown() swarm.Slowdown {
+	if slowdown := p.shard.slowdown.Load(); slowdown != nil && slowdown.Share > 0 && slowdown.Selects(p.Spec.ID) {
+		return *slowdown
+	}
+	return swarm.Slowdown{}
+}
+
 // AdmitRecords returns how many of count records the peer handles before it
 // resets the stream, and how much longer than a fault-free peer it takes.
 func (p *Peer) AdmitRecords(count int) (admitted int, delay time.Duration) {
@@ -72,7 +88,7 @@ func (p *Peer) AdmitRecords(count int) (admitted int, delay time.Duration) {
 }
 
 func (p *Peer) reserveRecords(count int) time.Duration {
-	delay := time.Duration(float64(count) * max(p.Spec.Class.Slowdown-1, 0) * float64(StockRecordCost))
+	delay := time.Duration(count) * (p.GetRecordCost() - StockRecordCost)
 	for remaining := count; remaining > 0 && p.recordLimiter != nil; remaining -= p.recordLimiter.Burst() {
 		delay = max(delay, p.recordLimiter.ReserveN(time.Now(), min(remaining, p.recordLimiter.Burst())).Delay())
 	}

@@ -11,6 +11,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,6 +28,8 @@ type Shard struct {
 	config swarm.Config
 	// batchStore is nil in a network without batch peers.
 	batchStore *batchserver.Store
+	// slowdown is nil until the first update.
+	slowdown atomic.Pointer[swarm.Slowdown]
 
 	// mutex guards the fields below, and the state and load of every peer.
 	mutex     sync.Mutex
@@ -111,9 +114,10 @@ func (s *Shard) updateMembership(update swarm.Update) error {
 		if p := s.peers[transition.Peer]; p != nil {
 			p.state = transition.State
 		}
-		if wasOnline := s.directory.IsOnline(transition.Peer); wasOnline && transition.State != swarm.Online {
+		isOnline := transition.State == swarm.Online || transition.State == swarm.Unreachable
+		if wasOnline := s.directory.IsOnline(transition.Peer); wasOnline && !isOnline {
 			s.directory.RemovePeer(transition.Peer, now)
-		} else if !wasOnline && transition.State == swarm.Online {
+		} else if !wasOnline && isOnline {
 			joining = append(joining, transition.Peer)
 		}
 	}
@@ -123,6 +127,7 @@ func (s *Shard) updateMembership(update swarm.Update) error {
 		s.directory.JoinPeers(joining, now)
 	}
 	s.blockedNodes = update.BlockedNodes
+	s.slowdown.Store(new(update.Slowdown))
 	return nil
 }
 
