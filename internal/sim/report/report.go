@@ -126,13 +126,8 @@ type NodePoint struct {
 }
 
 // sumCoverage returns the coverage of all nodes, and that of the nodes for which P2 is not suspended.
-func (p Point) sumCoverage() (all, judged oracle.Coverage) { return p.sumNodeCoverage(nil) }
-
-func (p Point) sumNodeCoverage(nodes scenario.NodeSelection) (all, judged oracle.Coverage) {
-	for index, node := range p.Nodes {
-		if !nodes.Contains(index) {
-			continue
-		}
+func (p Point) sumCoverage() (all, judged oracle.Coverage) {
+	for _, node := range p.Nodes {
 		all.Add(node.Coverage)
 		if !node.Suspended {
 			judged.Add(node.Coverage)
@@ -168,6 +163,8 @@ type Fault struct {
 	Nodes scenario.NodeSelection `json:"nodes"`
 	Start float64                `json:"start"`
 	End   float64                `json:"end"`
+	// Outage is true if the nodes could not work from Start to End.
+	Outage bool `json:"outage"`
 	// SuspendedUntil is when P2 applies again.
 	SuspendedUntil float64 `json:"suspended_until"`
 	// MinHolders, PeerRecordRate and PeerConnections are the extremes from Start to SuspendedUntil.
@@ -175,6 +172,7 @@ type Fault struct {
 	PeerRecordRate  float64 `json:"peer_record_rate"`
 	PeerConnections float64 `json:"peer_connections"`
 	// Recovery is the time from End to the end of the last dip that began by SuspendedUntil.
+	// Like MinHolders, it leaves out a node while another fault accounts for its coverage.
 	Recovery float64 `json:"recovery"`
 }
 

@@ -4,7 +4,6 @@ import (
 	"sort"
 
 	"github.com/keysweep/keysweep/internal/sim/oracle"
-	"github.com/keysweep/keysweep/internal/sim/scenario"
 )
 
 // interpolateTraffic returns the cumulative traffic at a time between two snapshots.
@@ -33,10 +32,10 @@ func (r *Report) addIntervals(length float64, count int) {
 	}
 }
 
-func (r *Report) findDips(nodes scenario.NodeSelection) (dips []Dip) {
+func findDips(series []Point) (dips []Dip) {
 	inDip := false
-	for _, point := range r.Series {
-		all, judged := point.sumNodeCoverage(nodes)
+	for _, point := range series {
+		all, judged := point.sumCoverage()
 		if all.NotFindable > 0 && !inDip {
 			dips = append(dips, Dip{Start: point.Time, MinHolders: oracle.ReplicaCount, Suspended: true})
 		} else if !inDip {
@@ -50,23 +49,6 @@ func (r *Report) findDips(nodes scenario.NodeSelection) (dips []Dip) {
 		dip.Suspended = dip.Suspended && judged.NotFindable == 0
 	}
 	return dips
-}
-
-func (r *Report) measureFault(fault *Fault) {
-	fault.MinHolders = oracle.ReplicaCount
-	for _, point := range r.Series {
-		if point.Time >= fault.Start && point.Time <= fault.SuspendedUntil {
-			all, _ := point.sumNodeCoverage(fault.Nodes)
-			fault.MinHolders = min(fault.MinHolders, all.DueHolders.FindMinimum())
-			fault.PeerRecordRate = max(fault.PeerRecordRate, point.PeerRecordRate.Max)
-			fault.PeerConnections = max(fault.PeerConnections, point.PeerConnections.Max)
-		}
-	}
-	for _, dip := range r.findDips(fault.Nodes) {
-		if dip.Start <= fault.SuspendedUntil {
-			fault.Recovery = max(0, dip.End-fault.End)
-		}
-	}
 }
 
 // divideCounts returns 0 for an empty total.

@@ -15,7 +15,7 @@ const maxUnadjustedGap = 0.01
 // runError is what ended the run early, if anything did.
 func (r *Report) Evaluate(s *scenario.Scenario, runError error) {
 	r.addIntervals(s.Interval.Seconds(), int(min(s.Duration.Seconds(), r.Series[len(r.Series)-1].Time)/s.Interval.Seconds()))
-	r.Dips = r.findDips(nil)
+	r.Dips = findDips(r.Series)
 	for index := range r.Faults {
 		r.measureFault(&r.Faults[index])
 	}

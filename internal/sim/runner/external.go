@@ -119,7 +119,9 @@ func (c *coordinator) recordExternalFault(n *managedNode, description string, ac
 	for index := range c.faults {
 		if earlier := &c.faults[index]; earlier.description == f.description && !earlier.End.Before(start) {
 			earlier.Start = slices.MinFunc([]time.Time{earlier.Start, start}, time.Time.Compare)
-			earlier.End, earlier.nodes = f.End, slices.Compact(append(earlier.nodes, nodeIndex))
+			if earlier.End = f.End; !earlier.nodes.Contains(nodeIndex) {
+				earlier.nodes = append(earlier.nodes, nodeIndex)
+			}
 			return
 		}
 	}

@@ -50,7 +50,7 @@ func (c *coordinator) buildReport(runError error) *report.Report {
 // accountForFault enters a fault in the histories and the snapshots of the nodes that it affects.
 func (c *coordinator) accountForFault(f fault) report.Fault {
 	toSeconds := func(wall time.Time) float64 { return c.clock.ToSimulated(wall).Seconds() }
-	entry := report.Fault{Description: f.description, Nodes: f.nodes, Start: toSeconds(f.Start), End: toSeconds(f.End), SuspendedUntil: toSeconds(f.End)}
+	entry := report.Fault{Description: f.description, Nodes: f.nodes, Outage: f.isOutage(), Start: toSeconds(f.Start), End: toSeconds(f.End), SuspendedUntil: toSeconds(f.End)}
 	window := history.Window{Start: f.Start.Add(-c.swarmConfig.ClockTolerance), End: f.End.Add(c.swarmConfig.ClockTolerance + f.staleFor)}
 	for index, n := range c.managedNodes {
 		switch {
