@@ -18,17 +18,23 @@ type placement struct {
 	busy, spare []int
 }
 
+// getUtilization returns how close a shard is to saturation. Its process's share alone would
+// mislead: that is lowest on a saturated machine that loses CPU time to others.
+func getUtilization(report ShardReport) float64 {
+	return max(report.CPUUtilization, report.MachineUtilization)
+}
+
 func (p *placement) recordReports(reports []ShardReport) {
 	var active []int
 	var totalUtilization float64
 	for index, report := range reports {
 		if slices.ContainsFunc(report.Nodes, func(node NodeReport) bool { return node.Counters.Records > 0 }) {
-			active, totalUtilization = append(active, index), totalUtilization+report.CPUUtilization
+			active, totalUtilization = append(active, index), totalUtilization+getUtilization(report)
 		}
 	}
 	p.busy, p.spare = nil, nil
 	for _, index := range active {
-		if reports[index].CPUUtilization > max(minBusyUtilization, maxUtilizationRatio*totalUtilization/float64(len(active))) {
+		if getUtilization(reports[index]) > max(minBusyUtilization, maxUtilizationRatio*totalUtilization/float64(len(active))) {
 			p.busy = append(p.busy, index)
 		} else {
 			p.spare = append(p.spare, index)

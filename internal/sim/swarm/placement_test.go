@@ -32,3 +32,13 @@ func TestPlacementRedirectsPeersOfBusyShards(t *testing.T) {
 		require.Equal(t, test.expectedPeerCounts, peerCounts, name)
 	}
 }
+
+func TestShardOnASaturatedMachineIsBusyAtLowProcessUtilization(t *testing.T) {
+	nodes := []NodeReport{{Counters: Counters{Records: 1}}}
+	var p placement
+	p.recordReports([]ShardReport{
+		{CPUUtilization: 0.45, MachineUtilization: 1, Nodes: nodes},
+		{CPUUtilization: 0.6, MachineUtilization: 0.7, Nodes: nodes},
+	})
+	require.Equal(t, []int{0}, p.busy)
+}

@@ -94,6 +94,9 @@ type ShardReport struct {
 	SchedulerLag time.Duration
 	// CPUUtilization is the process's CPU time over that of the cores that it may use.
 	CPUUtilization float64
+	// MachineUtilization is the share of the machine's CPU time that was not idle, so it
+	// includes other processes and steal time. It is 0 if the system does not report it.
+	MachineUtilization float64
 }
 
 // NodeReport is one node's traffic to one shard during one period. Times are in Unix nanoseconds.

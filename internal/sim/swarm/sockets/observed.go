@@ -13,8 +13,12 @@ import (
 	"github.com/keysweep/keysweep/internal/sim/swarm/model"
 )
 
-// stockBufferSize bounds the frames that a stock server handles before they are counted and its goroutine yields.
-const stockBufferSize = 16 << 10
+const (
+	// stockBufferSize bounds the frames that a stock server handles before they are counted and its goroutine yields.
+	stockBufferSize = 16 << 10
+	// minBulkReadSize is the size from which a read needs one of Shard.bulkPermits. A query is far smaller.
+	minBulkReadSize = stockBufferSize / 4
+)
 
 var stockReaderPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, stockBufferSize) }}
 
@@ -29,6 +33,7 @@ func (h observedHost) SetStreamHandler(id protocol.ID, handler network.StreamHan
 		observer := h.endpoint.peer.OpenStream(stream.Conn().RemotePeer(), stream.Stat().Opened)
 		observed := &observedStream{Stream: stream, observer: observer, throttle: recordThrottle{endpoint: h.endpoint}}
 		defer observed.countPending()
+		defer observed.releasePermit()
 		observed.reader = readerFunc(observed.readStream)
 		// A throttled peer has no buffer, because it would still handle the buffered frames long after a reset.
 		if class := h.endpoint.peer.Spec.Class; class.Slowdown <= 1 && class.RecordRate == 0 {
@@ -57,6 +62,8 @@ type observedStream struct {
 	// pendingKeys is the records that are not counted yet. Their frames have pendingSize bytes.
 	pendingKeys [][]byte
 	pendingSize int
+	// hasPermit is true while the stream holds one of Shard.bulkPermits.
+	hasPermit bool
 }
 
 func (s *observedStream) Read(buffer []byte) (int, error) {
@@ -65,14 +72,28 @@ func (s *observedStream) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// readStream counts the pending records first, because the read can block.
+// readStream counts the pending records and releases the permit first, because the read can block.
 func (s *observedStream) readStream(buffer []byte) (int, error) {
-	isBusy := s.pendingSize > stockBufferSize/2
 	s.countPending()
-	if isBusy {
-		runtime.Gosched() // Thousands of busy streams would delay timers, churn and other peers by seconds.
+	s.releasePermit()
+	count, err := s.Stream.Read(buffer)
+	if s.hasPermit = count >= minBulkReadSize; s.hasPermit {
+		s.throttle.endpoint.shard.bulkPermits <- struct{}{}
+		runtime.Gosched() // A goroutine that a channel wakes would run before all that are already runnable.
 	}
-	return s.Stream.Read(buffer)
+	return count, err
+}
+
+func (s *observedStream) Write(data []byte) (int, error) {
+	s.releasePermit()
+	return s.Stream.Write(data)
+}
+
+func (s *observedStream) releasePermit() {
+	if s.hasPermit {
+		s.hasPermit = false
+		<-s.throttle.endpoint.shard.bulkPermits
+	}
 }
 
 func (s *observedStream) countPending() {

@@ -49,6 +49,9 @@ type Shard struct {
 	options  Options
 	nextPort atomic.Int64
 	monitor  monitor
+	// bulkPermits bounds the streams of stock servers that handle records at once. Go schedules without
+	// priorities, so thousands of runnable streams would delay timers, churn and dials by seconds.
+	bulkPermits chan struct{}
 
 	// ctx ends in Close, which waits for workers.
 	ctx     context.Context
@@ -80,16 +83,17 @@ func NewShard(config swarm.Config, options Options) (*Shard, error) {
 		return nil, err
 	}
 	s := &Shard{
-		model:     peers,
-		config:    config,
-		options:   options,
-		endpoints: make(map[swarm.PeerIndex]*endpoint),
-		links:     make(map[*tcpLink]struct{}),
-		nodesByIP: make(map[netip.Addr]peer.ID),
+		model:       peers,
+		config:      config,
+		options:     options,
+		bulkPermits: make(chan struct{}, 2*runtime.GOMAXPROCS(0)),
+		endpoints:   make(map[swarm.PeerIndex]*endpoint),
+		links:       make(map[*tcpLink]struct{}),
+		nodesByIP:   make(map[netip.Addr]peer.ID),
 	}
 	s.nextPort.Store(int64(options.FirstPort))
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
-	s.monitor.takeMeasurements()
+	s.monitor.takeMeasurements(new(swarm.ShardReport))
 	s.workers.Go(s.runMonitor)
 	return s, nil
 }
@@ -218,7 +222,7 @@ func (s *Shard) ReadRecords(ctx context.Context, queries []swarm.RecordQuery) ([
 func (s *Shard) TakeReport(ctx context.Context) (swarm.ShardReport, error) {
 	s.pollLinks()
 	report, err := s.model.TakeReport(ctx)
-	report.SchedulerLag, report.CPUUtilization = s.monitor.takeMeasurements()
+	s.monitor.takeMeasurements(&report)
 	return report, errors.Join(err, context.Cause(s.ctx))
 }
 

@@ -3,6 +3,7 @@ package sockets_test
 import (
 	"crypto/rand"
 	"io"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -47,4 +48,26 @@ func TestStockServerCountsAndStoresEveryRecordOfAnOpenStream(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestIdleAndRejectedStreamsDoNotBlockTheRecordsOfOthers(t *testing.T) {
+	const keyCount = 300
+	peers := startSwarm(t, swarmtest.NewConfig(swarm.Population{Peers: 1}), 1)
+	target, sender := swarmtest.GetAddrInfo(peers.ListMembers()[0]), newHost(t)
+	require.NoError(t, sender.Connect(t.Context(), target))
+	// Each half of the streams outnumbers the permits.
+	streamCount := 4*runtime.GOMAXPROCS(0) + 2
+	for index := range streamCount {
+		keys := swarmtest.MakeKeys(keyCount)
+		if index%2 == 0 {
+			keys = append(keys, make([]byte, 81)) // The server resets the stream at a key above 80 bytes.
+		}
+		stream, err := sender.NewStream(t.Context(), target.ID, swarm.Protocol)
+		require.NoError(t, err)
+		_, err = stream.Write(encodeRecords(t, sender, keys))
+		require.NoError(t, err)
+	}
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		require.EqualValues(collector, streamCount*keyCount+streamCount/2, observeNode(t, peers, sender.ID()).Records)
+	}, waitTimeout, pollPeriod)
 }
