@@ -89,10 +89,74 @@ There are two causes, and the run cannot separate them.
 - **The simulator made it worse.** The new placement rule took the partitioned machines for idle, and gave them the newcomers of busy ones. The
   rehearsal ran before that rule existed. Now only a role that receives records takes others' newcomers. A unit test covers that; no fleet run has.
 - **Slow transfers delayed unrelated repair.** The nodes had idle CPU, and most peers had too, yet dials fell by a third. The likely mechanism is
-  that repairs to the saturated peers occupied the connections that probes and other repairs needed. No trace of a node confirms it.
+  that repairs to the saturated peers occupied the connections that probes and other repairs needed. The run has no trace of a node; the reproduction below confirms it.
 
 Wrong guess: a 12 s benchmark would identify the slow machines. 20 slow machines of 146 were left out, and the machine that was most overloaded in
 the first announcement had scored among the fastest. It had 17% steal time by then.
 
-The report's fault table takes its fewest holders and recovery over all affected nodes, so the paused node's dip hides those of the network faults.
-The published table was computed from the series without that node.
+## The failed heal in virtual time
+
+`virtual/fleet-heal` cuts off 8.8% of the peers for 6 h, and slows them from the heal on. The slowdown is estimated from the fleet run: ten
+machines of about 150,000 records/s, shared by 13 nodes with about 250 sessions each, give 50 simulated minutes for one assignment. It is
+constant, whereas a saturated machine gets faster when the nodes open fewer sessions. All runs are at `14665f4`.
+
+| Peers; connections | Added to a round trip; to a record | Partition starts | Runs that fail P2 | Fewest holders | Real time |
+|---|---|---|---|---|---|
+| 4,500; 128, and 18,000; 512 | 20 s; 5 s | 4 h | 0 of 2 | 16 | 54 s and 160 s |
+| 4,500; 128 | 45 s; 15 s and 30 s | 2 h | 2 of 2 | 13 | 47 s |
+| 4,500; 128 | 30 s; 30 s | 2 h | 3 of 4 | 11 | 55 s |
+| 18,000; 512 | 30 s; 30 s | 2 h | 1 of 1 | 9 | 129 s |
+| 4,500; 128 | 30 s; 30 s | 3 h | 3 of 5 | 12 | 45 s |
+| **9,000; 256, as committed** | 30 s; 30 s | 3 h | 5 of 5, with 69 to 3,331 violations | 10 | 80 s |
+| 9,000; 256 | 1 ms; none | 3 h | 0 of 1 | 17 | 81 s |
+
+A partition at 2 h interrupts the first announcement, which the fleet's did not, so it was moved. As in the fleet, about three quarters of the
+missing records belonged on peers that were never cut off or slowed. Nearly all of those had joined after the heal.
+
+A trace of the planner with seed 1, 2 h after the heal:
+
+| Class | Sessions | Of them with healed peers | Queued peers | Longest wait |
+|---|---|---|---|---|
+| Repair | 57 | 53 | 1,061 | 80 min |
+| Sweep | 20 | 20 | 751 | |
+| Probe | 57 | 19 | 5,705 | 43 min |
+| Slow transfers | 59 | 59 | 70 | |
+| Retry | 58 | 8 | 1,968 | |
+
+- Repairs ran in order of arrival, and a normal one takes 20 s. One to a healed peer kept its session for 15 to 25 min before it counted as
+  slow, because the threshold was four times an average that these transfers had raised to 6 min.
+- Four classes had work, so each got a quarter of the sessions. Probes had used about 100 before the heal.
+- Retries kept their quarter throughout, mostly for dials to departed peers that time out.
+
+[Scheduling](scheduling.md) has the changes to the planner.
+
+## Brief offline periods
+
+A node suspects its own link when 16 live peers fail with no answer between them. A trace on real sockets (16,000 peers at 90x, a fifth cut off,
+later a departure and ten pauses of 0.2 s) caught three such periods. Each time, 16 timers for late answers fired within 14 ms. Two of them came
+during the series of pauses. The next answer ended each after 1 to 31 ms, before the outage was confirmed, so no failure was undone. The cost is
+up to six extra dials, a log line and a false `online` gauge. With 8,000 peers and 12% cut off there was none.
+
+## The simulator under saturation
+
+**Churn was late because of Go's run queue.** Each busy stream yielded after 16 KiB, but stayed runnable, so every step of a membership update
+waited behind all of them. Since `95da111`, two streams a core handle records and the others block. Measured with 150 stock peers on one
+saturated core and six nodes, in three alternating runs of 50 s:
+
+| | Churn lag, s | Timer lag, s | Thousand records/s | Queries served |
+|---|---|---|---|---|
+| Before | 8.3; 6.1; 7.8 | 0.93; 0.24; 0.56 | 101; 136; 156 | 6,800; 7,600; 7,600 |
+| After | 0.40; 0.12; 0.10 | 0.02; 0.02; 0.02 | 98; 136; 150 | 10,000; 9,700; 9,000 |
+
+Dials and queries no longer wait for other peers' records either, which is right for peers that stand for separate machines. It also makes a
+saturated machine easier on the nodes than it was in the second fleet run. `virtual/fleet-heal` keeps the slow dials.
+
+**Placement used the wrong signal.** It compared the CPU shares of the swarm processes. No process exceeded 74% in the fleet run, because the tunnels
+and steal time took the rest, so a saturated machine with much steal time could count as spare. It now uses the machine's idle time.
+
+**The wait for lost machines stays.** The oracle took no snapshot for 44 s while 13 machines were destroyed, and for 22 s when one failed. It cannot know the
+membership until its 15 s timeout ends. A shorter timeout could declare a stalled machine lost while the nodes still use its peers, which would give
+false violations. P2 is suspended for 120 s after such a fault, so the wait hides only the first part of the dip.
+
+**The fault table mixed dips.** It took the fewest holders and the recovery over all affected nodes, so the paused node gave four other faults 0 holders
+and 5 to 29 h of recovery. Each row now leaves out a node while another fault accounts for its coverage.
