@@ -14,6 +14,8 @@ const (
 	repairRecordsPerTurnover = 25
 	// maxUtilization is the share of MaxBandwidth, or of the measured throughput, that sweep and repair may take. The rest absorbs bursts.
 	maxUtilization = 0.8
+	// maxBurstReserve lowers that share in a network so small that one newcomer is assigned every key.
+	maxBurstReserve = 0.25
 	// maxIngestUtilization is the share that they may take together with new keys. It is below 1 so that a backlog drains.
 	maxIngestUtilization = 0.85
 	// probeSize is the bytes of a query with its protocol negotiation.
@@ -46,8 +48,9 @@ type admission struct {
 	backlogKeys float64
 	keyCount    int64
 	updatedAt   time.Time
-	// refusedAt is when MaxBandwidth last caused a refusal.
+	// refusedAt and refusedBy describe the last refusal that depended on the size of the call.
 	refusedAt time.Time
+	refusedBy Limit
 }
 
 // computeCapacity returns the most keys that MaxBandwidth can sweep and repair, or -1 without a limit.
@@ -56,7 +59,14 @@ func (a *admission) computeCapacity(d demand) int64 {
 	if a.config.MaxBandwidth == 0 {
 		return -1
 	}
-	return int64(min(1<<62, maxUtilization*a.computeRecordBandwidth(d)/a.computeKeyBandwidth(d)))
+	return int64(min(1<<62, computeMaxUtilization(d)*a.computeRecordBandwidth(d)/a.computeKeyBandwidth(d)))
+}
+
+// computeMaxUtilization returns maxUtilization less a reserve for the share of all records
+// that one join makes due. The fewer peers there are, the fewer and larger the repairs.
+func computeMaxUtilization(d demand) float64 {
+	ratio := float64(d.LivePeers) / planner.HolderCount
+	return maxUtilization - maxBurstReserve*min(ratio, 1/ratio)
 }
 
 // computeRecordBandwidth returns the bytes per second that probes leave for records.
@@ -78,9 +88,14 @@ func (a *admission) reserve(keyCount int, d demand) error {
 	defer a.mutex.Unlock()
 	if a.config.MaxBandwidth > 0 {
 		if err := a.checkBandwidth(int64(keyCount), d); err != nil {
-			a.refusedAt = d.measuredAt
+			a.refusedAt, a.refusedBy = d.measuredAt, LimitBandwidth
 			return err
 		}
+	}
+	if exceedsIntake(a.reservedKeys+int64(keyCount), d) {
+		a.refusedAt, a.refusedBy = d.measuredAt, LimitThroughput
+		return fmt.Errorf("%w: %d saved and %d new keys exceed the %d of which new peers take their records in time",
+			ErrOverloaded, d.keyCount, keyCount, d.IntakeCapacity)
 	}
 	if err := a.checkThroughput(d); err != nil {
 		return err
@@ -107,7 +122,12 @@ func (a *admission) checkThroughput(d demand) error {
 
 // exceedsThroughput reports whether sweep and repair of the saved keys need too much of the measured throughput.
 func (a *admission) exceedsThroughput(d demand) bool {
-	return d.MaxRecordRate > 0 && float64(d.keyCount)*a.computeKeyBandwidth(d) > maxUtilization*d.MaxRecordRate*float64(d.recordSize)
+	return d.MaxRecordRate > 0 && float64(d.keyCount)*a.computeKeyBandwidth(d) > computeMaxUtilization(d)*d.MaxRecordRate*float64(d.recordSize)
+}
+
+// exceedsIntake reports whether newcomers would need too long for their assignments after newKeyCount more keys.
+func exceedsIntake(newKeyCount int64, d demand) bool {
+	return d.IntakeCapacity > 0 && d.keyCount+newKeyCount > d.IntakeCapacity
 }
 
 // getLimit returns why keys are being refused, or LimitNone.
@@ -116,9 +136,11 @@ func (a *admission) getLimit(d demand) Limit {
 	defer a.mutex.Unlock()
 	recentlyRefused := d.measuredAt.Sub(a.refusedAt) < min(a.config.Grace(), time.Minute)
 	switch {
-	case recentlyRefused || a.config.MaxBandwidth > 0 && a.checkBandwidth(1, d) != nil:
+	case recentlyRefused:
+		return a.refusedBy
+	case a.config.MaxBandwidth > 0 && a.checkBandwidth(1, d) != nil:
 		return LimitBandwidth
-	case a.checkThroughput(d) != nil:
+	case exceedsIntake(1, d) || a.checkThroughput(d) != nil:
 		return LimitThroughput
 	default:
 		return LimitNone

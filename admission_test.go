@@ -25,3 +25,18 @@ func TestKeysBeyondMeasuredThroughputAreRefused(t *testing.T) {
 	d.keyCount = 1_300_000
 	require.NoError(t, a.reserve(1, d))
 }
+
+func TestKeysBeyondNewcomersIntakeAreRefused(t *testing.T) {
+	a := admission{config: DefaultConfig()}
+	d := demand{keyCount: 900, recordSize: 93, measuredAt: time.Now()}
+	d.IntakeCapacity = 1000
+	require.ErrorIs(t, a.reserve(101, d), ErrOverloaded)
+	require.NoError(t, a.reserve(60, d))
+	require.ErrorIs(t, a.reserve(60, d), ErrOverloaded, "the keys of a call in progress count")
+	require.Equal(t, LimitThroughput, a.getLimit(d))
+
+	d.measuredAt = d.measuredAt.Add(time.Hour)
+	require.Equal(t, LimitNone, a.getLimit(d))
+	d.keyCount = 1000
+	require.Equal(t, LimitThroughput, a.getLimit(d))
+}

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -37,15 +36,6 @@ func (e *Engine) newKeySource(selections []planner.Selection, excluded keyspace.
 	}
 	source.positions = planner.JoinPositions(source.selections)
 	return source
-}
-
-// announce sends the keys on session, and returns the positions that were acknowledged.
-func (s *keySource) announce(ctx context.Context, session transport.Session) (keyspace.Set, error) {
-	if s.positions.IsEmpty() {
-		return keyspace.Set{}, nil
-	}
-	err := session.Announce(ctx, s)
-	return s.getAcknowledged(err == nil), err
 }
 
 // getAcknowledged returns the positions whose keys were all acknowledged.

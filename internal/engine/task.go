@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/planner"
@@ -44,7 +45,9 @@ func (e *Engine) visitPeer(ctx context.Context, task *planner.Task) (planner.Out
 	}
 	var transfer planner.Transfer
 	e.applyEvent(func(p *planner.Planner) { transfer = p.Answer(task, answer) })
-	return e.sendTransfer(ctx, session, transfer)
+	sender := transferSender{engine: e, task: task, transfer: transfer, reportedAt: time.Now()}
+	err = sender.send(ctx, session)
+	return planner.Outcome{Progress: sender.progress}, err
 }
 
 // queryPeer asks for the peers closest to key, and for those of an adjacent prefix if the planner needs them.
@@ -83,44 +86,4 @@ func (e *Engine) chooseQueryKey(task *planner.Task) (key []byte, audit bool, err
 		key = []byte(e.config.Planner.Self)
 	}
 	return key, false, nil
-}
-
-// sendTransfer sends transfer and returns what was acknowledged, also after an error.
-// Missing records go before renewals, because a slow peer may not reach the end.
-func (e *Engine) sendTransfer(ctx context.Context, session transport.Session, transfer planner.Transfer) (outcome planner.Outcome, err error) {
-	renew := !transfer.Due.IsEmpty() && !transfer.OmitsBacklog && session.CanRenew()
-	parts := []keyspace.Set{transfer.Missing}
-	if !renew {
-		parts = append(parts, transfer.Due)
-	}
-	for _, positions := range parts {
-		keys := e.newKeySource(transfer.Select(planner.Selection{Positions: positions}), outcome.All)
-		acknowledged, err := keys.announce(ctx, session)
-		if outcome.All = outcome.All.Union(acknowledged); err != nil {
-			return outcome, err
-		}
-	}
-	newKeys := e.newKeySource(transfer.New, outcome.All)
-	if !renew {
-		outcome.New, err = newKeys.announce(ctx, session)
-		return outcome, err
-	}
-	err = session.Renew(ctx, transport.Renewal{
-		Prefixes:     transfer.Due.Cover(transport.MaxRenewalPrefixes),
-		Changes:      newKeys,
-		OpenSnapshot: e.openSnapshot,
-	})
-	if outcome.New = newKeys.getAcknowledged(err == nil); err == nil {
-		outcome.All = outcome.All.Union(transfer.Due)
-		e.Counters.Renewals.Add(1)
-	}
-	return outcome, err
-}
-
-func (e *Engine) openSnapshot() (transport.Snapshot, error) {
-	snapshot, err := e.config.Store.Snapshot()
-	if err != nil {
-		return nil, wrapStoreError(err)
-	}
-	return yieldingSnapshot{snapshot, e.config.Scheduler}, nil
 }

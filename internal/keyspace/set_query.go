@@ -63,14 +63,16 @@ func (s Set) Bounds() Prefix {
 // equal s if it fits in limit prefixes. limit must be positive.
 func (s Set) Cover(limit int) []Prefix {
 	for length := uint8(PositionBits); ; length-- {
-		s = newSet(s.appendCoarsened(nil, length))
+		s = s.Coarsen(length)
 		if prefixes := s.appendPrefixes(nil, Prefix{}, limit+1); len(prefixes) <= limit {
 			return prefixes
 		}
 	}
 }
 
-// appendCoarsened appends the smallest superset of s that depends only on the first length bits.
+// Coarsen returns the smallest superset of s that depends only on the first length bits.
+func (s Set) Coarsen(length uint8) Set { return newSet(s.appendCoarsened(nil, length)) }
+
 func (s Set) appendCoarsened(tree []byte, length uint8) []byte {
 	depth := s.getRoot()
 	if depth >= length {

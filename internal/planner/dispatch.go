@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -75,28 +76,44 @@ func (p *Planner) findNextWake() instant {
 
 func (p *Planner) startQueuedTasks() (tasks []*Task) {
 	for p.unadmitted < maxUnadmitted && p.countRunning() < p.config.MaxTasks {
+		p.updateFirstRisks()
 		class, found := p.chooseClass()
 		if !found {
 			break
 		}
-		p.nextClass = (class + 1) % classCount
+		p.limitSessionCredit(class)
 		tasks = append(tasks, p.startTask(p.ready[class].popDue(never), class))
 	}
 	return tasks
 }
 
 // chooseClass returns the class with the fewest running tasks among those that
-// can start one, in rotation on a tie. Plain rotation would let long transfers
+// can start one, and on a tie the one that has run least. Rotation would let long tasks
 // fill every session, and then limit probes to the rate at which those end.
 func (p *Planner) chooseClass() (chosen class, found bool) {
-	for offset := range classCount {
-		class := (p.nextClass + offset) % classCount
+	for class := range classCount {
 		canStart := p.ready[class].Len() > 0 && p.running[class] < p.getShare(class) && (class != classRetry || p.retries.tokens >= 1)
-		if canStart && (!found || p.running[class] < p.running[chosen]) {
+		if canStart && (!found || cmp.Or(p.running[class]-p.running[chosen], cmp.Compare(p.sessionTime[class], p.sessionTime[chosen])) < 0) {
 			chosen, found = class, true
 		}
 	}
 	return chosen, found
+}
+
+// chargeSessionTime adds the duration of task to its class. Each level of risk beyond urgentRisk halves the charge.
+func (p *Planner) chargeSessionTime(task *Task) {
+	p.sessionTime[task.class] += (task.queryTime + p.now - task.phaseStart) >> max(0, task.risk-urgentRisk)
+}
+
+// limitSessionCredit keeps every sessionTime near that of chosen, so that no class can save up time while it cannot run.
+func (p *Planner) limitSessionCredit(chosen class) {
+	reference, limit := p.sessionTime[chosen], p.periods.minSlowTransfer
+	for class := range classCount {
+		p.sessionTime[class] = min(max(p.sessionTime[class]-reference, -limit), limit)
+		if p.ready[class].Len() == 0 {
+			p.sessionTime[class] = max(0, p.sessionTime[class])
+		}
+	}
 }
 
 func (p *Planner) countRunning() (total int) {

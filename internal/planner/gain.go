@@ -11,6 +11,9 @@ const minConcurrencyChange = 0.15
 // maxGainExponent lets the smallest yielded share reach the default connection cap.
 const maxGainExponent = 8
 
+// peakRateDecay halves concurrencyGain.peakRate in about a grace.
+const peakRateDecay = 0.985
+
 // concurrencyGain finds out whether more concurrent transfers deliver more records.
 // They do if each peer is the limit, and they do not if the node's link or CPU is.
 type concurrencyGain struct {
@@ -18,6 +21,8 @@ type concurrencyGain struct {
 	exponent int
 	// previous is the last period in which a share held transfers back.
 	previous, current gainPeriod
+	// peakRate is the most records per second of a period. It decays, so that it follows a slower link.
+	peakRate float64
 }
 
 type gainPeriod struct {
@@ -36,6 +41,7 @@ func (g *concurrencyGain) advance(elapsed, period time.Duration, taskCount int, 
 	}
 	previous, current := g.previous, g.current
 	g.current = gainPeriod{}
+	g.peakRate = max(peakRateDecay*g.peakRate, current.recordCount/current.length.Seconds())
 	if !limited() {
 		g.exponent = max(0, g.exponent-1)
 		return false

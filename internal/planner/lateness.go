@@ -9,6 +9,9 @@ import (
 // The thresholds are relative, so that an overloaded node does not blame its peers.
 const lateFactor = 4
 
+// maxUnreportedRecords is the records that a sender writes before it asks for the first acknowledgement.
+const maxUnreportedRecords = 128
+
 // averages holds the recent durations against which a peer is judged.
 type averages struct {
 	latency  time.Duration
@@ -17,12 +20,14 @@ type averages struct {
 
 // getAnswerTimeout returns the time after which an unanswered visit to state is late.
 func (p *Planner) getAnswerTimeout(state *peerState) time.Duration {
-	timeout := max(p.periods.minLateAnswer, lateFactor*p.averages.latency, 2*state.latency)
+	timeout := p.periods.minLateAnswer
 	if state.status == statusLive {
 		// A wrong suspicion costs a repair, and a tenth of the probe period adds little risk.
 		timeout = max(timeout, p.probes.period/10)
 	}
-	return timeout
+	// With very few sessions, visits to departed peers must leave time for the other probes.
+	timePerProbe := p.probes.period * time.Duration(p.config.MaxTasks) / time.Duration(1+p.probes.watchedCount)
+	return max(min(timeout, 2*lateFactor*timePerProbe), lateFactor*p.averages.latency, 2*state.latency)
 }
 
 // getHeaviestClass returns the last of the transfer classes that task sends.
@@ -35,18 +40,19 @@ func getHeaviestClass(task *Task) (heaviest class) {
 	return heaviest
 }
 
-// getTransferTimeout returns the time after which the transfer of task is slow.
-func (p *Planner) getTransferTimeout(task *Task) time.Duration {
+// isOverdue reports whether the transfer of task, with those that it resumes, takes far longer than others because of its peer.
+func (p *Planner) isOverdue(task *Task) bool {
 	timeout := max(p.periods.minSlowTransfer, lateFactor*max(p.averages.transfer[getHeaviestClass(task)], p.averages.transfer[classSweep]))
-	if p.now < p.saturatedUntil {
-		return max(timeout, p.config.Grace/2)
-	}
-	return timeout
+	elapsed := p.now - task.phaseStart
+	// The last progress report can be one period old.
+	return task.state.preemptedTime+elapsed >= timeout &&
+		float64(lateFactor*task.recordCount+maxUnreportedRecords) < p.computeFairRecordCount(elapsed-task.transfer.ReportPeriod)
 }
 
-// getProlongedRepairTime returns the duration beyond which a repair is limited by throughput and not by round trips.
-func (p *Planner) getProlongedRepairTime() time.Duration {
-	return max(p.periods.delivery/5, lateFactor*p.averages.latency)
+// computeFairRecordCount returns what each running transfer delivers in elapsed if they share the node's peak throughput equally.
+// A transfer that delivers far less is limited by its peer.
+func (p *Planner) computeFairRecordCount(elapsed time.Duration) float64 {
+	return p.gain.peakRate * elapsed.Seconds() / float64(max(1, p.countTransfers()))
 }
 
 // handleLateTask moves a task that has exceeded its timeout into a class with a
@@ -55,13 +61,13 @@ func (p *Planner) handleLateTask(task *Task) {
 	if task.phase == phaseQuery {
 		p.handleLateAnswer(task)
 	} else {
-		p.handleSlowTransfer(task)
+		p.handleProlongedTransfer(task)
 	}
 }
 
 // isBlockingOtherClasses reports whether class has half of the tasks while other work waits for one.
 func (p *Planner) isBlockingOtherClasses(class class) bool {
-	waiting := slices.ContainsFunc(p.ready[:classSlow], func(queue peerQueue) bool { return queue.Len() > 0 })
+	waiting := slices.ContainsFunc(p.ready[:classSlow], func(queue peerQueue) bool { return queue.Len() > 0 && queue.id != int(class) })
 	return (waiting || p.outage.active) && p.countRunning() >= p.config.MaxTasks && p.running[class] >= p.config.MaxTasks/2
 }
 
@@ -83,7 +89,7 @@ func (p *Planner) handleLateAnswer(task *Task) {
 	elapsed := p.now - task.phaseStart
 	outdated := !p.outage.active && elapsed > p.config.Grace/4 &&
 		(state.everAnswered && state.failureCount > 0 || elapsed > lateFactor*lateFactor*p.averages.latency)
-	if outdated || original != classRetry && p.running[classRetry] > 2*p.getShare(classRetry) || p.isBlockingOtherClasses(classRetry) {
+	if outdated || original != classRetry && p.running[classRetry] > 2*p.getFullShare(classRetry) || p.isBlockingOtherClasses(classRetry) {
 		// The next visit gets twice as long, in case the peer is only slow. That is bounded while other peers answer.
 		limit := max(state.latency, p.config.Grace/8)
 		if state.latency = elapsed; !p.outage.active {
@@ -93,46 +99,57 @@ func (p *Planner) handleLateAnswer(task *Task) {
 	}
 }
 
-func (p *Planner) handleSlowTransfer(task *Task) {
-	state, original, elapsed := task.state, task.class, p.now-task.phaseStart
+func (p *Planner) handleProlongedTransfer(task *Task) {
+	state, original := task.state, task.class
+	if task.cancelled {
+		return
+	}
+	p.timers.set(state, p.now+p.getReviewPeriod())
 	if original == classRepair {
 		p.yieldUntil = p.now + p.config.Grace
 	}
-	if original == classSweep && p.preemptRenewal(task) {
+	elapsed := p.now - task.phaseStart
+	if !p.isOverdue(task) {
+		// So many transfers may take long to report any progress.
+		if p.exceedsShare(original, lateFactor) {
+			p.preemptTask(task)
+		}
 		return
 	}
-	if timeout := p.getTransferTimeout(task); elapsed < timeout {
-		p.timers.set(state, min(task.phaseStart+timeout, p.now+p.periods.minSlowTransfer))
-		return
-	}
-	p.timers.set(state, p.now+p.periods.minSlowTransfer)
 	if original != classSlow {
-		updateAverage(&p.averages.transfer[getHeaviestClass(task)], elapsed/2)
+		updateAverage(&p.averages.transfer[getHeaviestClass(task)], (state.preemptedTime+elapsed)/2)
 	}
-	if state.slow = true; state.incompleteSince == 0 {
+	if state.incompleteSince == 0 {
 		state.incompleteSince = p.now - p.periods.minSlowTransfer
 	}
+	p.markSlow(task)
 	p.setStatus(state, statusLive)
-	p.setClass(task, classSlow)
 	if original != classSlow && p.running[classSlow] > p.getShare(classSlow) && p.ready[original].Len() > 0 ||
-		elapsed > p.config.Grace && p.ready[classSlow].Len() > 0 || p.isBlockingOtherClasses(classSlow) {
+		elapsed > p.config.Grace && p.ready[classSlow].Len() > 0 || elapsed >= p.periods.minSlowTransfer && p.isBlockingOtherClasses(classSlow) {
 		p.cancelTask(task)
 	}
 }
 
+// markSlow moves task, and the next transfers to its peer, to classSlow.
+func (p *Planner) markSlow(task *Task) {
+	task.slow, task.state.slow = true, true
+	p.setClass(task, classSlow)
+}
+
 // recordTransferSpeed updates the peer's speed, backoff and reliability at the end of a transfer.
 func (p *Planner) recordTransferSpeed(task *Task, outcome Outcome) {
-	state, elapsed := task.state, p.now-task.phaseStart
-	state.lastTransfer = p.now
-	if outcome.Result == ResultComplete {
+	state := task.state
+	elapsed := state.preemptedTime + p.now - task.phaseStart
+	state.lastTransfer, state.preemptedTime = p.now, 0
+	switch {
+	case outcome.Result == ResultComplete:
 		state.stalledCount, state.incompleteSince = 0, 0
-		if task.class == classSweep {
-			p.recordRenewal(elapsed)
-		}
-		if state.slow = elapsed >= p.getTransferTimeout(task); !state.slow {
+		if state.slow = task.slow; !state.slow {
 			updateAverage(&p.averages.transfer[getHeaviestClass(task)], elapsed)
 		}
-	} else if !task.preempted {
+	case task.preempted:
+		state.preemptedTime = elapsed
+	default:
 		if state.stalledCount++; !outcome.All.IsEmpty() || !outcome.New.IsEmpty() {
 			state.stalledCount = 0
 		}

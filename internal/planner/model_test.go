@@ -216,6 +216,7 @@ func (m *model) visitPeer(task *Task, key modelKey, audit bool) Outcome {
 		m.counts["failed transfers"]++
 		return Outcome{Result: ResultPeerFailure}
 	}
+	recordCount := 0
 	for _, key := range m.keys {
 		switch {
 		case !slices.ContainsFunc(transfer.released, func(selection Selection) bool { return isSelected(key, selection) }):
@@ -229,11 +230,12 @@ func (m *model) visitPeer(task *Task, key modelKey, audit bool) Outcome {
 		default:
 			continue
 		}
-		if target.behavior != "discarding" {
+		if recordCount++; target.behavior != "discarding" {
 			target.expiries[key] = m.now.Add(m.config.RecordTTL)
 		}
 	}
-	return Outcome{All: transfer.Missing.Union(transfer.Due), New: JoinPositions(transfer.New)}
+	m.planner.CountRecords(uint64(recordCount))
+	return Outcome{Progress: Progress{RecordCount: recordCount, All: transfer.Missing.Union(transfer.Due), New: JoinPositions(transfer.New)}}
 }
 
 // countMinHolders returns the fewest holders that any key has among its 20 closest peers that can store it.

@@ -46,6 +46,13 @@ type peerState struct {
 	// lackingSince is when the peer began to need a transfer of each class, or 0.
 	lackingSince [transferClassCount]instant
 	lastTransfer instant
+	// gap is the positions at which the peer is live and lacks keys that their other holders have.
+	gap keyspace.Set
+	// risk is the highest risk in gap when the peer was queued. riskOverstated is set if it may have fallen since.
+	risk           int
+	riskOverstated bool
+	// preemptedTime is the duration of the preempted transfers that the next one resumes.
+	preemptedTime time.Duration
 	// notBefore delays the next transfer to a live peer, or the next visit to any other.
 	notBefore instant
 	// nextProbe and nextAudit are readings of the probe clock.

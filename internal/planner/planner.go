@@ -59,6 +59,7 @@ type Planner struct {
 	retries   retryBudget
 	outage    outage
 	averages  averages
+	intake    intakeMeter
 
 	// changed holds the peers whose queue memberships are outdated.
 	changed []*peerState
@@ -74,13 +75,12 @@ type Planner struct {
 	// saturatedUntil is the time until which the node, and not a peer, is taken to slow transfers.
 	saturatedUntil instant
 	gain           concurrencyGain
-	// promptRenewalCount is how many concurrent transfers of classSweep are expected to end within periods.delivery.
-	promptRenewalCount int
-	nextClass          class
-	pausedUntil        instant
-	cancelled          []*Task
-	anchors            []peer.ID
-	anchorsDirty       bool
+	// sessionTime is how long the tasks of each class have run, without the time in which it had no work.
+	sessionTime  [classCount]time.Duration
+	pausedUntil  instant
+	cancelled    []*Task
+	anchors      []peer.ID
+	anchorsDirty bool
 }
 
 // New returns a planner that knows no peers and no keys.
@@ -114,6 +114,7 @@ func (p *Planner) Advance(now time.Time) {
 	case elapsed > 0:
 		p.now += elapsed
 		p.probes.advance(p.now, elapsed)
+		p.intake.expire(p.now - p.config.Interval/2)
 		if p.gain.advance(elapsed, p.periods.delivery/2, p.countTransfers(), p.isYieldLimiting) {
 			p.saturatedUntil = p.now + p.periods.minSlowTransfer
 		}
@@ -139,12 +140,15 @@ func (p *Planner) getExpiry() instant {
 // remaining durations, and ledger entries dated in the future are due again.
 func (p *Planner) rewindClock(step time.Duration) {
 	shiftInstants(-step, &p.lastRemove, &p.pausedUntil, &p.yieldUntil, &p.saturatedUntil, &p.keepExpiredUntil, &p.outage.nextRound, &p.outage.endedAt, &p.retries.refilledAt,
-		&p.probes.updatedAt, &p.probes.lastLoss, &p.releases.pacedUntil, &p.releases.denseSince)
+		&p.probes.updatedAt, &p.probes.lastLoss, &p.releases.pacedUntil, &p.releases.denseSince, &p.releases.sparseCheckedAt)
 	for index := range p.releases.pending {
 		shiftInstants(-step, &p.releases.pending[index].startedAt)
 	}
 	for index := range p.backlog.segments {
 		shiftInstants(-step, &p.backlog.segments[index].raisedAt, &p.backlog.segments[index].heldSince)
+	}
+	for index := range p.intake.samples {
+		shiftInstants(-step, &p.intake.samples[index].measuredAt)
 	}
 	p.sweep.next = min(p.sweep.next, p.sweep.convertToCursor(p.now+p.periods.fresh))
 	p.timers.shift(-step)

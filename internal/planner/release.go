@@ -31,7 +31,9 @@ type releaseCursor struct {
 	notBefore instant
 	// pacedUntil spaces the releases of a bulk load that began at denseSince, which is 0 if there is none.
 	pacedUntil, denseSince instant
-	pending                []release
+	// sparseCheckedAt is the time of the last releaseSparseSegments.
+	sparseCheckedAt instant
+	pending         []release
 }
 
 // releaseKeys releases held keys, region by region, while the window has room.
@@ -48,6 +50,10 @@ func (p *Planner) releaseKeys() {
 	})
 	c.notBefore = 0
 	for p.backlog.held.getTotal() > 0 && !p.outage.active && p.addrsDigest != 0 && c.notBefore == 0 {
+		if p.now-c.sparseCheckedAt >= p.periods.delivery {
+			p.releaseSparseSegments()
+			continue
+		}
 		if len(c.pending) >= max(minPendingCount, int(p.getUpkeepSlack()*float64(p.getMaxPending()))) || p.window.inFlight >= p.getWindowSize() {
 			break
 		}
@@ -91,6 +97,23 @@ func (p *Planner) releaseNextRegion() {
 	}
 }
 
+// releaseSparseSegments releases the few keys that were saved behind the cursor, if a large backlog
+// elsewhere has delayed them by a quarter of the grace. Together they take at most a sixth of the throughput.
+func (p *Planner) releaseSparseSegments() {
+	p.releases.sparseCheckedAt = p.now
+	for index := range p.backlog.segments {
+		span, wait := p.backlog.getSpan(index), p.now-p.backlog.segments[index].heldSince
+		if wait < p.config.Grace/4 || !p.backlog.hasHeldKeys(span) {
+			continue
+		}
+		positions := span.getPositions()
+		limit := positions.Fraction() * float64(p.getWindowSize()) * float64(wait) / float64(p.config.Grace/4)
+		if p.backlog.held.estimateCount(positions) <= min(max(1, limit), float64(p.getReleaseSize())) && p.window.inFlight < 2*p.getWindowSize() {
+			p.releaseSpan(span)
+		}
+	}
+}
+
 // releaseSpan releases held keys of span, and reports whether that reached its end.
 func (p *Planner) releaseSpan(span bucketSpan) bool {
 	released, keyCount := p.backlog.release(span, p.getReleaseSize(), p.now)
@@ -99,7 +122,7 @@ func (p *Planner) releaseSpan(span bucketSpan) bool {
 		limited := keyCount >= p.getReleaseSize() || p.window.inFlight+keyCount >= p.getWindowSize()
 		p.releases.pending = append(p.releases.pending, release{position, sequence, p.window.start(keyCount, limited, p.now)})
 	}
-	for _, state := range p.table.sorted.slice(p.table.encloseHolders(released.getPositions().Bounds())) {
+	for _, state := range p.table.listHolders(released.getPositions().Bounds()) {
 		p.markChanged(state)
 	}
 	return released.end == span.end

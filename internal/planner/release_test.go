@@ -74,46 +74,21 @@ func TestProlongedRepairLowersOtherShares(t *testing.T) {
 	require.Same(t, state, task.state)
 	require.False(t, m.planner.Answer(task, Reply{}).IsEmpty())
 	shares := func() []int { return []int{m.planner.getShare(classNewKeys), m.planner.getShare(classSweep)} }
-	m.planner.promptRenewalCount = maxBulkTransfers
 	require.GreaterOrEqual(t, slices.Min(shares()), maxBulkTransfers)
 	m.runFor(2 * time.Minute)
 	require.Less(t, slices.Max(shares()), len(m.peers)/8)
 }
 
-func TestCatchUpStartsWithFewRenewals(t *testing.T) {
-	m := startAnnouncedModel(t)
-	m.provideKeys(10_000)
-	m.runFor(time.Minute)
-	m.saveCheckpoint()
-	m.now = m.now.Add(12 * time.Hour)
-	m.start()
-	require.Equal(t, minYieldedTransfers, m.planner.getShare(classSweep))
-	m.runFor(time.Minute)
-	require.Greater(t, m.planner.getShare(classSweep), 8*minYieldedTransfers)
-	require.Zero(t, m.planner.BuildReport().BacklogPeers)
-}
-
-func TestExcessRenewalsArePreemptedWithoutBlame(t *testing.T) {
-	m := startAnnouncedModel(t)
-	m.provideKeys(10_000)
-	m.runFor(time.Minute)
-	p := m.planner
-	p.window.size, p.promptRenewalCount = 0, maxBulkTransfers
-	for _, state := range p.table.sorted[1:] {
-		state.ledger.markDue(state.assignment, never)
-		p.markChanged(state)
-	}
-	p.table.sorted[0].ledger = nil
-	p.markChanged(p.table.sorted[0])
-	for tasks := p.Poll().Start; len(tasks) > 0; tasks = p.Poll().Start {
-		for _, task := range tasks {
-			p.Admit(task, true)
-			p.Answer(task, Reply{})
-		}
-	}
-	m.advanceTo(m.now.Add(p.periods.delivery))
-	cancelled := p.Poll().Cancel
-	require.Greater(t, len(cancelled), 2*p.running[classSweep])
-	p.Finish(cancelled[0], Outcome{Result: ResultPeerFailure})
-	require.Zero(t, cancelled[0].state.stalledCount)
+func TestFewKeysBehindTheCursorDoNotWaitForTheBacklog(t *testing.T) {
+	m := startStuckBacklog(t)
+	m.sequence++
+	key := modelKey{0, m.sequence}
+	m.keys = slices.Insert(m.keys, 0, key)
+	m.reportKeys(m.sequence)
+	held := &m.planner.backlog.held
+	m.runFor(20 * time.Minute)
+	require.Positive(t, held.getCount(0))
+	m.runFor(20 * time.Minute)
+	require.Zero(t, held.getCount(0))
+	require.Greater(t, held.getTotal(), int64(5000))
 }

@@ -64,11 +64,15 @@ type Load struct {
 	Churn float64
 	// ProbeRate is the probes per second that Churn, or at least ReferenceChurn, calls for.
 	ProbeRate float64
+	LivePeers int
+	// IntakeCapacity is the most saved keys of which a typical newcomer takes its assignment in time, or 0 if no limit is known.
+	IntakeCapacity int64
 }
 
 // GetLoad returns the current load in constant time.
 func (p *Planner) GetLoad() Load {
-	load := Load{Churn: p.probes.longTerm.departedShare / p.probes.longTerm.length}
+	load := Load{Churn: p.probes.longTerm.departedShare / p.probes.longTerm.length, LivePeers: len(p.table.live)}
+	load.IntakeCapacity = p.getIntakeCapacity(load.Churn)
 	load.ProbeRate = float64(len(p.table.live)) * countProbes(max(load.Churn, ReferenceChurn)) / p.config.Interval.Seconds()
 	for class := range transferClassCount {
 		if state, _ := p.ready[class].getFirst(); state != nil && !p.outage.active && state.lackingSince[class] != 0 {

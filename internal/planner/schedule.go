@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
 const (
@@ -39,6 +41,10 @@ func (p *Planner) reschedule(state *peerState) {
 		next.deadlines[class] = never
 	}
 	p.updateAnchor(state)
+	state.risk, state.riskOverstated = 0, false
+	if state.status != statusLive {
+		p.setGap(state, keyspace.Set{})
+	}
 	if state.task == nil {
 		switch state.status {
 		case statusCandidate:
@@ -78,9 +84,10 @@ func (p *Planner) scheduleCandidate(state *peerState, next *schedule) {
 	}
 }
 
-// scheduleTransfers queues a live peer once for each class of records that it lacks.
-func (p *Planner) scheduleTransfers(state *peerState, next *schedule) {
-	lacking := p.planTransfer(state).getClasses()
+// updateLack updates lackingSince and the gap of a live peer, and returns what it lacks, also by class.
+func (p *Planner) updateLack(state *peerState) (Transfer, [transferClassCount]bool) {
+	transfer := p.planTransfer(state)
+	lacking := transfer.getClasses()
 	lacking[classRepair] = lacking[classRepair] || p.needsAddrs(state)
 	for class, lacks := range lacking {
 		if !lacks {
@@ -89,14 +96,26 @@ func (p *Planner) scheduleTransfers(state *peerState, next *schedule) {
 			state.lackingSince[class] = p.now
 		}
 	}
+	p.updateGap(state, transfer)
+	return transfer, lacking
+}
+
+// scheduleTransfers queues a live peer once for each class of records that it lacks.
+func (p *Planner) scheduleTransfers(state *peerState, next *schedule) {
+	_, lacking := p.updateLack(state)
 	if state.getOldestLack() == never || p.addrsDigest == 0 || !next.isReached(state.notBefore, p.now) || p.waitForCandidates(state) {
 		return
 	}
+	// Each level of risk counts as a quarter of the grace of waiting.
+	state.risk, _ = p.findHighestRisk(state.gap)
+	advance := time.Duration(state.risk) * p.config.Grace / 4
 	for class := range transferClassCount {
 		switch {
 		case !lacking[class]:
 		case state.slow:
-			next.deadlines[classSlow] = max(state.getOldestLack(), state.lastTransfer)
+			next.deadlines[classSlow] = max(state.getOldestLack(), state.lastTransfer) - advance
+		case class == classRepair:
+			next.deadlines[class] = state.lackingSince[class] - advance
 		case class == classSweep:
 			// The records that expire first are renewed first.
 			for _, e := range state.ledger {

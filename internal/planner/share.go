@@ -39,14 +39,27 @@ func (p *Planner) getFullShare(class class) int {
 func (p *Planner) yieldShare(class class, share int) int {
 	// So that probes cannot starve the class, its floor grows as its queue's wait nears the grace.
 	urgency := max(1.0/8, float64(p.getQueueWait(class))/float64(p.config.Grace))
-	yielded := max(minYieldedTransfers, urgency*float64(min(share, maxBulkTransfers)), p.getUpkeepSlack()*float64(share))
-	switch sufficient := p.countSufficientTransfers(); {
-	case p.now < p.yieldUntil:
-		yielded = min(yielded, sufficient)
-	case class == classSweep:
-		yielded = min(yielded, max(sufficient, float64(p.promptRenewalCount)))
+	yielded := urgency * float64(min(share, maxBulkTransfers))
+	if slack := p.getUpkeepSlack(); slack > 0 || p.isStarved(class) {
+		yielded = max(yielded, minYieldedTransfers, slack*float64(share))
+	}
+	if p.now < p.yieldUntil {
+		remainder := p.countSufficientTransfers()
+		if !p.isStarved(class) {
+			remainder = max(0, remainder-float64(p.running[classRepair]))
+		}
+		yielded = min(yielded, remainder)
 	}
 	return int(min(float64(share), yielded))
+}
+
+// isStarved reports whether classSweep or classNewKeys can wait no longer for repairs to end.
+func (p *Planner) isStarved(class class) bool {
+	if class == classNewKeys {
+		return p.getQueueWait(class) > p.config.Grace/4
+	}
+	_, sentAfter := p.ready[classSweep].getFirst()
+	return p.now-sentAfter > p.config.RecordTTL-(p.config.RecordTTL-p.config.Interval)/4
 }
 
 // getQueueWait returns how long the next peer of a transfer class has lacked its records, or 0 if none is queued.
@@ -72,36 +85,10 @@ func (p *Planner) isYieldLimiting() bool {
 	isLimited := func(class class) bool {
 		share := p.getShare(class)
 		// More tasks than the share means that the last decrease has not taken effect yet.
-		return p.ready[class].Len() > 0 && p.running[class] == share && share < p.getFullShare(class) && float64(share+1) > p.countSufficientTransfers()
+		return p.ready[class].Len() > 0 && p.running[class] == share && share < p.getFullShare(class) && float64(share+1+p.running[classRepair]) > p.countSufficientTransfers()
 	}
 	knownFutile := p.now < p.saturatedUntil && p.running[classRepair] > 0
-	return !knownFutile && p.countRunning() < p.config.MaxTasks && (isLimited(classNewKeys) || isLimited(classSweep))
-}
-
-// recordRenewal adjusts promptRenewalCount after a complete transfer of classSweep. The count starts
-// low, because a catch-up that began at its full share on a slow link would occupy those peers for hours.
-func (p *Planner) recordRenewal(elapsed time.Duration) {
-	if elapsed > p.getPromptRenewalTime() {
-		p.promptRenewalCount = p.promptRenewalCount * 3 / 4
-	} else if p.promptRenewalCount < 2*(p.running[classSweep]+1) {
-		p.promptRenewalCount++
-	}
-}
-
-func (p *Planner) getPromptRenewalTime() time.Duration {
-	return max(p.periods.delivery, lateFactor*p.averages.latency)
-}
-
-// preemptRenewal cancels the prolonged task of classSweep if far too many run beside repairs, and
-// reports whether it did. Renewals by digest end at once, so promptRenewalCount can be too high for the others.
-func (p *Planner) preemptRenewal(task *Task) bool {
-	if p.running[classRepair] == 0 || float64(p.running[classSweep]) <= 2*p.countSufficientTransfers() {
-		return false
-	}
-	p.promptRenewalCount, task.preempted = 0, true
-	p.setClass(task, classSlow)
-	p.cancelTask(task)
-	return true
+	return p.now < p.yieldUntil && !knownFutile && p.countRunning() < p.config.MaxTasks && (isLimited(classNewKeys) || isLimited(classSweep))
 }
 
 func (p *Planner) countTransfers() int {
@@ -111,10 +98,9 @@ func (p *Planner) countTransfers() int {
 // getUpkeepSlack returns 1 if no probe, discovery or repair waits for a session.
 // It falls to 0 as the longest wait reaches half of periods.delivery.
 func (p *Planner) getUpkeepSlack() float64 {
-	_, repairSince := p.ready[classRepair].getFirst()
 	_, discoverySince := p.ready[classDiscovery].getFirst()
 	_, probeSince := p.ready[classProbe].getFirst()
 	probeWait := float64(p.probes.clock-probeSince) / float64(probeClockPeriod) * float64(p.probes.period)
-	wait := max(0, float64(p.now-min(repairSince, discoverySince)), probeWait)
+	wait := max(0, float64(p.getQueueWait(classRepair)), float64(p.now-discoverySince), probeWait)
 	return max(0, 1-2*wait/float64(p.periods.delivery))
 }

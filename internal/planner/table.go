@@ -52,6 +52,11 @@ func (t *table) encloseHolders(target keyspace.Prefix) keyspace.Prefix {
 	return t.reliable.Enclose(target, HolderCount)
 }
 
+// listHolders returns the peers of encloseHolders.
+func (t *table) listHolders(target keyspace.Prefix) peerList {
+	return t.sorted.slice(t.encloseHolders(target))
+}
+
 // findClosest returns up to keyspace.ReplicaCount live peers, closest to position first.
 func (t *table) findClosest(position keyspace.Position) []*peerState {
 	enclosing := t.live.Enclose(keyspace.NewPrefix(position, keyspace.PositionBits), keyspace.ReplicaCount)
@@ -100,7 +105,7 @@ func (p *Planner) setStatus(state *peerState, status peerStatus) {
 		return
 	}
 	p.table.unlist(state, wasLive)
-	for _, neighbor := range p.table.sorted.slice(p.table.encloseHolders(keyspace.NewPrefix(state.position, keyspace.PositionBits))) {
+	for _, neighbor := range p.table.listHolders(keyspace.NewPrefix(state.position, keyspace.PositionBits)) {
 		neighbor.assignmentValid = false
 		if neighbor.status != statusFailed {
 			p.markChanged(neighbor)
@@ -143,6 +148,6 @@ func (t *table) list(state *peerState, live bool) {
 func (p *Planner) isReliable(state *peerState) bool {
 	unreliableCount := len(p.table.live) - len(p.table.reliable)
 	hidesRecords := state.absentCount > 1 || state.absentCount == 1 && !state.showedRecord
-	lagging := state.stalledCount > 1 || state.incompleteSince != 0 && p.now-state.incompleteSince >= p.config.Grace/4
+	lagging := state.stalledCount > 1 || state.incompleteSince != 0 && p.now-max(state.incompleteSince, p.outage.endedAt) >= p.config.Grace/4
 	return (!hidesRecords || unreliableCount >= p.table.showingCount) && (!lagging || unreliableCount > len(p.table.live)/3)
 }

@@ -23,6 +23,8 @@ const (
 	classSlow
 	// classRetry is a visit to a peer that failed or is late to answer.
 	classRetry
+	// classPreempted is a transfer that is ending in favour of another. Its queue stays empty.
+	classPreempted
 	classCount
 
 	transferClassCount = classSweep + 1
@@ -35,7 +37,8 @@ const (
 //  2. Admit, when the connection limits let the visit start.
 //  3. ChooseAdjacentPrefix, with the reply to a query for that key.
 //  4. Answer, which returns what to send.
-//  5. Finish, always, also after a failure or a cancellation.
+//  5. ReportProgress, at the first acknowledgement after each Transfer.ReportPeriod.
+//  6. Finish, always, also after a failure or a cancellation.
 type Task struct {
 	Peer peer.AddrInfo
 	// Targets is the choices for the query key, best first.
@@ -58,6 +61,12 @@ type Task struct {
 	cancelled   bool
 	// preempted is set if the task was cancelled through no fault of the peer.
 	preempted bool
+	// slow is set once this transfer has shown the peer to be slow.
+	slow bool
+	// risk is that of transfer.Urgent at the start, or 0.
+	risk int
+	// recordCount is that of the last progress report.
+	recordCount int
 	// transfer is what the peer lacked at the start, and from Answer on what is being sent.
 	transfer    Transfer
 	addrsDigest uint64
@@ -105,6 +114,10 @@ type Transfer struct {
 	New []Selection
 	// OmitsBacklog is set if Due has many keys that must not be sent yet, which a digest of the saved keys would include.
 	OmitsBacklog bool
+	// Urgent is the positions of Missing and New that are sent first.
+	Urgent keyspace.Set
+	// ReportPeriod is the time between two calls of ReportProgress.
+	ReportPeriod time.Duration
 
 	// first is set if the other holders lack Missing too, so that it is new keys and not a repair.
 	first bool
@@ -127,9 +140,10 @@ func (t Transfer) Select(selections ...Selection) (selected []Selection) {
 // IsEmpty reports whether there is nothing to send.
 func (t Transfer) IsEmpty() bool { return t.getClasses() == [transferClassCount]bool{} }
 
-func (t Transfer) getPositions() keyspace.Set {
-	return t.Missing.Union(t.Due).Union(JoinPositions(t.New))
-}
+func (t Transfer) getPositions() keyspace.Set { return t.getAbsent().Union(t.Due) }
+
+// getAbsent returns the positions at which the peer lacks a record.
+func (t Transfer) getAbsent() keyspace.Set { return t.Missing.Union(JoinPositions(t.New)) }
 
 // getClasses reports, by class, whether t has something to send.
 func (t Transfer) getClasses() [transferClassCount]bool {
@@ -164,6 +178,12 @@ const (
 // Outcome is the result of a task and the part of its transfer that the peer acknowledged.
 type Outcome struct {
 	Result Result
+	Progress
+}
+
+// Progress is the part of a transfer that the peer has acknowledged.
+type Progress struct {
+	RecordCount int
 	// All is the positions of Missing and Due whose keys were all acknowledged.
 	All keyspace.Set
 	// New is the positions of New whose new keys were all acknowledged.

@@ -34,15 +34,11 @@ func (p *Planner) Answer(task *Task, reply Reply) Transfer {
 	p.markAnswered(state)
 
 	p.setTransfer(task, p.chooseTransfer(task, reply.Position))
-	switch {
-	case task.transfer.IsEmpty():
+	if task.transfer.IsEmpty() {
 		p.timers.set(state, never)
-	case task.class == classRepair:
-		p.timers.set(state, p.now+p.getProlongedRepairTime())
-	case task.class == classSweep:
-		p.timers.set(state, p.now+p.getPromptRenewalTime())
-	default:
-		p.timers.set(state, p.now+p.getTransferTimeout(task))
+	} else {
+		task.transfer.ReportPeriod = p.getReviewPeriod()
+		p.timers.set(state, p.now+task.transfer.ReportPeriod)
 	}
 	if task.class == classProbe {
 		state.nextProbe = p.probes.clock + p.drawDuration(probeClockPeriod, 0.9, 1.1)
@@ -72,6 +68,7 @@ func (p *Planner) chooseTransfer(task *Task, queried keyspace.Position) Transfer
 		return task.class == class || p.running[class]+p.ready[class].Len() < p.getShare(class)
 	}
 	transfer := p.planTransfer(state)
+	p.updateGap(state, transfer)
 	if p.needsAddrs(state) {
 		// Servers store addresses by provider, so one record carries the change.
 		transfer.Missing = transfer.Missing.Union(keyspace.Range{First: queried, Last: queried}.Set())
@@ -95,6 +92,12 @@ func (p *Planner) chooseTransfer(task *Task, queried keyspace.Position) Transfer
 	default:
 		return Transfer{}
 	}
+	// The urgent part costs a stream of its own, which gains nothing while transfers are brief.
+	if state.slow || state.preemptedTime > 0 || p.now < p.yieldUntil {
+		if risk, positions := p.findHighestRisk(state.gap.Intersect(transfer.getAbsent())); risk >= urgentRisk {
+			transfer.Urgent, task.risk = positions, risk
+		}
+	}
 	return transfer
 }
 
@@ -103,6 +106,7 @@ func (p *Planner) Finish(task *Task, outcome Outcome) {
 	state := task.state
 	state.task = nil
 	p.running[task.class]--
+	p.chargeSessionTime(task)
 	if task.phase == phaseUnadmitted {
 		p.unadmitted--
 		p.addRetryTokens(task.retryCost)
@@ -112,14 +116,18 @@ func (p *Planner) Finish(task *Task, outcome Outcome) {
 	case outcome.Result == ResultNoKeys:
 		p.skipVisit(task)
 	case outcome.Result == ResultLocalFailure:
-		p.acknowledge(task, outcome)
+		p.acknowledge(task, outcome.Progress)
 		p.pausedUntil = p.now + p.periods.coalesce/4
 		state.notBefore = p.now + p.drawDuration(p.periods.coalesce, 1, 8)
 		state.nextProbe = max(state.nextProbe, p.probes.clock+probeClockPeriod/8)
 	case task.phase != phaseTransfer:
 		p.recordFailure(task)
 	case !task.transfer.IsEmpty():
-		p.acknowledge(task, outcome)
+		p.acknowledge(task, outcome.Progress)
+		if outcome.Result == ResultComplete {
+			completeTransfer(task)
+		}
+		p.recordIntake(task, outcome.Progress)
 		p.recordTransferSpeed(task, outcome)
 	}
 	p.recordDelivery(task)
@@ -128,7 +136,8 @@ func (p *Planner) Finish(task *Task, outcome Outcome) {
 // skipVisit handles a task whose buckets had keys but whose positions had none.
 func (p *Planner) skipVisit(task *Task) {
 	state := task.state
-	p.acknowledge(task, Outcome{All: task.transfer.Missing.Union(task.transfer.Due), New: JoinPositions(task.transfer.New)})
+	p.acknowledge(task, Progress{All: task.transfer.Missing.Union(task.transfer.Due), New: JoinPositions(task.transfer.New)})
+	completeTransfer(task)
 	if task.class == classProbe {
 		state.nextProbe = p.probes.clock + probeClockPeriod
 	}
@@ -138,21 +147,23 @@ func (p *Planner) skipVisit(task *Task) {
 }
 
 // acknowledge enters the progress of task into the ledger.
-func (p *Planner) acknowledge(task *Task, outcome Outcome) {
+func (p *Planner) acknowledge(task *Task, progress Progress) {
 	state := task.state
 	for _, released := range task.transfer.released {
 		if released.UpTo == 0 {
 			// The peer lacks nothing here, and gets these keys as new ones once they are released.
-			outcome.All = outcome.All.Union(released.Positions.Intersect(task.transfer.Missing.Union(task.transfer.Due)))
+			progress.All = progress.All.Union(released.Positions.Intersect(task.transfer.Missing.Union(task.transfer.Due)))
 		}
-		state.ledger.acknowledgeNew(outcome.New.Intersect(released.Positions), released.UpTo)
-		state.ledger.acknowledgeAll(outcome.All.Intersect(released.Positions), released.UpTo, task.phaseStart)
+		state.ledger.acknowledgeNew(progress.New.Intersect(released.Positions), released.UpTo)
+		state.ledger.acknowledgeAll(progress.All.Intersect(released.Positions), released.UpTo, task.phaseStart)
 	}
 	state.ledger.markDue(task.swept, never)
 	p.compactLedger(state)
-	if outcome.Result != ResultComplete {
-		return
-	}
+}
+
+// completeTransfer notes that the peer has acknowledged the whole transfer of task.
+func completeTransfer(task *Task) {
+	state := task.state
 	state.addrsDigest = task.addrsDigest
 	for class, sent := range task.transfer.getClasses() {
 		if sent {

@@ -1,0 +1,103 @@
+package planner
+
+import (
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+// A gap is the positions at which a live peer lacks keys that their other
+// holders have. The risk of a position is the number of gaps that contain it.
+const (
+	// maxRisk is the risk from which keys are not findable.
+	maxRisk = keyspace.ReplicaCount - keyspace.FindableCount + 1
+	// urgentRisk is the risk from which positions are sent before others.
+	urgentRisk = 2
+	// gapBits limits a gap to 256 parts of the prefix around its assignment, which keeps its set small.
+	gapBits = 8
+)
+
+// updateGap derives the gap of a live peer from all that it lacks.
+func (p *Planner) updateGap(state *peerState, lack Transfer) {
+	switch since := state.lackingSince[classNewKeys]; {
+	case state.slow && since != 0 && p.now-since > p.config.Grace/4:
+		p.setGap(state, lack.getAbsent())
+	case lack.first:
+		p.setGap(state, keyspace.Set{})
+	default:
+		p.setGap(state, lack.Missing)
+	}
+}
+
+// setGap records the gap of state, and notes which queued peers have a different risk now.
+func (p *Planner) setGap(state *peerState, gap keyspace.Set) {
+	if !gap.IsEmpty() {
+		gap = gap.Coarsen(min(state.assignment.Bounds().Length+gapBits, keyspace.PositionBits))
+	}
+	if gap == state.gap {
+		return
+	}
+	added, previous := gap.Subtract(state.gap), state.gap
+	state.gap = gap
+	for _, neighbor := range p.table.listHolders(gap.Union(previous).Bounds()) {
+		if neighbor == state || neighbor.task != nil || neighbor.changed || neighbor.gap.IsEmpty() {
+			continue
+		}
+		neighbor.riskOverstated = neighbor.risk > 1
+		if neighbor.risk < maxRisk && !neighbor.gap.Intersect(added).IsEmpty() {
+			p.markChanged(neighbor)
+		}
+	}
+}
+
+// updateFirstRisks makes the first peers of the queues that risk orders the right ones.
+// The others are corrected only when they come first, because every progress report lowers some risks.
+func (p *Planner) updateFirstRisks() {
+	for _, class := range []class{classRepair, classSlow} {
+		for state, _ := p.ready[class].getFirst(); state != nil && state.riskOverstated; state, _ = p.ready[class].getFirst() {
+			p.reschedule(state)
+		}
+	}
+}
+
+// findHighestRisk returns the highest risk, up to maxRisk, of the released keys in positions, and where it applies.
+func (p *Planner) findHighestRisk(positions keyspace.Set) (risk int, riskiest keyspace.Set) {
+	if positions.IsEmpty() {
+		return 0, positions
+	}
+	// atLeast holds the positions by the least risk that they have.
+	atLeast := [maxRisk + 1]keyspace.Set{positions}
+	for _, state := range p.table.listHolders(positions.Bounds()) {
+		if state.gap.IsEmpty() {
+			continue
+		}
+		for level := maxRisk; level > 0; level-- {
+			atLeast[level] = atLeast[level].Union(atLeast[level-1].Intersect(state.gap))
+		}
+		if atLeast[maxRisk] == positions {
+			break
+		}
+	}
+	for risk = maxRisk; risk > 0 && !p.backlog.released.mayHaveKeys(atLeast[risk], 0); {
+		risk--
+	}
+	return risk, atLeast[risk]
+}
+
+// getCurrentRisk returns the risk at the position that the transfer of task has reached.
+func (p *Planner) getCurrentRisk(task *Task, progress Progress) int {
+	sent := progress.All.Union(progress.New)
+	for _, part := range []keyspace.Set{task.transfer.Urgent, task.transfer.Missing} {
+		if position, found := part.Subtract(sent).FindNext(0); found {
+			return p.countGaps(position)
+		}
+	}
+	return 0
+}
+
+func (p *Planner) countGaps(position keyspace.Position) (count int) {
+	for _, state := range p.table.listHolders(keyspace.NewPrefix(position, keyspace.PositionBits)) {
+		if state.gap.Contains(position) {
+			count++
+		}
+	}
+	return count
+}
