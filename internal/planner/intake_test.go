@@ -29,8 +29,8 @@ func TestIntakeCapacityFollowsTheTypicalNewcomer(t *testing.T) {
 	require.Zero(t, m.planner.GetLoad().IntakeCapacity, "half of the newcomers are fast")
 
 	fillNewcomers(m, 1, 100*time.Second)
-	// One record a second makes 1,800 records for each of 217 peers.
-	require.EqualValues(t, 1800*217/HolderCount, m.planner.GetLoad().IntakeCapacity)
+	// One record a second makes 900 records for each of 217 peers.
+	require.EqualValues(t, 900*217/HolderCount, m.planner.GetLoad().IntakeCapacity)
 
 	m.advanceTo(m.now.Add(m.config.Interval / 2))
 	require.Zero(t, m.planner.GetLoad().IntakeCapacity)
