@@ -31,9 +31,10 @@ type releaseCursor struct {
 	notBefore instant
 	// pacedUntil spaces the releases of a bulk load that began at denseSince, which is 0 if there is none.
 	pacedUntil, denseSince instant
-	// sparseCheckedAt is the time of the last releaseSparseSegments.
-	sparseCheckedAt instant
-	pending         []release
+	// nextSparseBucket and sparseLapAt are the position and the start of the lap of findSparseSegment.
+	nextSparseBucket int
+	sparseLapAt      instant
+	pending          []release
 }
 
 // releaseKeys releases held keys, region by region, while the window has room.
@@ -50,14 +51,14 @@ func (p *Planner) releaseKeys() {
 	})
 	c.notBefore = 0
 	for p.backlog.held.getTotal() > 0 && !p.outage.active && p.addrsDigest != 0 && c.notBefore == 0 {
-		if p.now-c.sparseCheckedAt >= p.periods.delivery {
-			p.releaseSparseSegments()
-			continue
-		}
 		if len(c.pending) >= max(minPendingCount, int(p.getUpkeepSlack()*float64(p.getMaxPending()))) || p.window.inFlight >= p.getWindowSize() {
 			break
 		}
-		p.releaseNextRegion()
+		if span, found := p.findSparseSegment(); found {
+			p.releaseSpan(span)
+		} else {
+			p.releaseNextRegion()
+		}
 	}
 	if p.backlog.held.getTotal() == 0 {
 		c.pacedUntil, c.denseSince = 0, 0
@@ -97,21 +98,26 @@ func (p *Planner) releaseNextRegion() {
 	}
 }
 
-// releaseSparseSegments releases the few keys that were saved behind the cursor, if a large backlog
-// elsewhere has delayed them by a quarter of the grace. Together they take at most a sixth of the throughput.
-func (p *Planner) releaseSparseSegments() {
-	p.releases.sparseCheckedAt = p.now
-	for index := range p.backlog.segments {
-		span, wait := p.backlog.getSpan(index), p.now-p.backlog.segments[index].heldSince
-		if wait < p.config.Grace/4 || !p.backlog.hasHeldKeys(span) {
+// findSparseSegment returns the next segment whose few held keys have waited for a quarter of the
+// grace behind a large backlog elsewhere. Such segments take at most a sixth of the throughput.
+func (p *Planner) findSparseSegment() (bucketSpan, bool) {
+	c := &p.releases
+	if c.nextSparseBucket == keyspace.BucketCount && p.now-c.sparseLapAt >= p.periods.delivery {
+		c.nextSparseBucket, c.sparseLapAt = 0, p.now
+	}
+	for c.nextSparseBucket < keyspace.BucketCount {
+		index := p.backlog.findSegment(c.nextSparseBucket)
+		span, lateness := p.backlog.getSpan(index), float64(p.now-p.backlog.segments[index].heldSince)/float64(p.config.Grace/4)
+		if c.nextSparseBucket = span.end; lateness < 1 || !p.backlog.hasHeldKeys(span) {
 			continue
 		}
 		positions := span.getPositions()
-		limit := positions.Fraction() * float64(p.getWindowSize()) * float64(wait) / float64(p.config.Grace/4)
-		if p.backlog.held.estimateCount(positions) <= min(max(1, limit), float64(p.getReleaseSize())) && p.window.inFlight < 2*p.getWindowSize() {
-			p.releaseSpan(span)
+		maxDensity := min(lateness*float64(p.getWindowSize()), float64(p.backlog.held.getTotal())/lateFactor)
+		if p.backlog.held.estimateCount(positions) <= max(1, maxDensity*positions.Fraction()) {
+			return span, true
 		}
 	}
+	return bucketSpan{}, false
 }
 
 // releaseSpan releases held keys of span, and reports whether that reached its end.

@@ -88,7 +88,7 @@ func TestFewKeysBehindTheCursorDoNotWaitForTheBacklog(t *testing.T) {
 	held := &m.planner.backlog.held
 	m.runFor(20 * time.Minute)
 	require.Positive(t, held.getCount(0))
-	m.runFor(20 * time.Minute)
+	m.runFor(50 * time.Minute)
 	require.Zero(t, held.getCount(0))
 	require.Greater(t, held.getTotal(), int64(5000))
 }
