@@ -19,7 +19,9 @@ const (
 // outage tracks whether the node is offline. While it is, the queues are not
 // served, and only a few peers, the canaries, are visited in rounds until one answers.
 type outage struct {
-	active     bool
+	active bool
+	// suspected is set if the outage began with live peers left. Many departures at once look the same until a canary answers.
+	suspected  bool
 	roundCount int
 	nextRound  instant
 	// endedCount is the number of confirmed outages that have ended.
@@ -34,7 +36,9 @@ type outage struct {
 func (o *outage) isConfirmed() bool { return o.active && o.roundCount > 1 }
 
 // IsOnline reports whether peers answer.
-func (p *Planner) IsOnline() bool { return !p.outage.active }
+func (p *Planner) IsOnline() bool {
+	return !p.outage.active || p.outage.suspected && !p.outage.isConfirmed()
+}
 
 // SetBootstrap sets the peers through which the node joins the network.
 func (p *Planner) SetBootstrap(peers []peer.AddrInfo) { p.outage.bootstrap = peers }
@@ -48,7 +52,7 @@ func (p *Planner) recordSilence(state *peerState, wasLive bool) {
 		o.silentCandidates = append(o.silentCandidates, state)
 	}
 	if !o.active && (len(o.silentLive) >= outageFailureCount || len(p.table.live) == 0) {
-		o.active, o.roundCount, o.nextRound = true, 0, p.now
+		o.active, o.suspected, o.roundCount, o.nextRound = true, len(p.table.live) > 0, 0, p.now
 	}
 }
 

@@ -138,3 +138,14 @@ func TestLongTransfersDoNotStarveProbes(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, probeCount, len(m.peers)-8)
 }
+
+func TestNodeIsOfflineOnlyAfterItsCanariesFail(t *testing.T) {
+	m := startAnnouncedModel(t)
+	m.offline = true
+	for _, state := range m.planner.table.sorted[:outageFailureCount] {
+		m.planner.markFailed(state)
+	}
+	require.True(t, m.planner.IsOnline())
+	m.runFor(time.Minute)
+	require.False(t, m.planner.IsOnline())
+}
