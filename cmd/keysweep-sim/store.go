@@ -92,6 +92,7 @@ func newStoreServeCommand() *cobra.Command {
 	addLoadFlags(command, &options.Load)
 	command.Flags().IntVar(&options.Peers, "peers", 5000, "lightweight lookup peers")
 	command.Flags().Float64Var(&options.RewindShare, "rewind-share", 1.0/128, "fraction of the keyspace behind the sweep cursor that is due at the start, besides the current slot")
+	command.Flags().StringVar(&options.TimelinePath, "timeline", "", "CSV `file` for the latency, CPU time and steal time of each second")
 	command.Flags().IntVar(&options.Cores, "cores", 2, "cores that the daemon is pinned to; 0 pins nothing")
 	return command
 }

@@ -1,6 +1,7 @@
 package storebench
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -37,6 +39,8 @@ type DaemonOptions struct {
 	Cores int
 	// RewindShare is the fraction of the keyspace, 0 to 1, behind the sweep cursor that is due when the load starts.
 	RewindShare float64
+	// TimelinePath names a CSV file for the latency and the CPU times of each second. It may be empty, and needs KeysPerSecond.
+	TimelinePath string
 }
 
 // DaemonResult describes a daemon from its start until the end of the load.
@@ -47,6 +51,8 @@ type DaemonResult struct {
 	RestartSeconds float64 `json:"restart_seconds"`
 	Cost
 	LoadResult
+	// StealShare is the machine's steal time during the load, divided by the CPU time that the machine used.
+	StealShare float64 `json:"steal_share"`
 	// Records is what the peers had received at the end of the load: 21 for each delivered new key, and the sweep.
 	Records        int64  `json:"records"`
 	Dials          uint64 `json:"dials"`
@@ -71,6 +77,9 @@ type daemonRun struct {
 func newDaemonRun(ctx context.Context, dataDir string, options DaemonOptions) (*daemonRun, error) {
 	if !(options.RewindShare >= 0 && options.RewindShare <= 1) {
 		return nil, fmt.Errorf("rewind share is %v, must be 0 to 1", options.RewindShare)
+	}
+	if options.TimelinePath != "" && options.KeysPerSecond <= 0 {
+		return nil, fmt.Errorf("rate is %v, must be positive for a timeline", options.KeysPerSecond)
 	}
 	testbed, err := bench.NewTestbed(ctx, swarm.Config{
 		Population: swarm.Population{Peers: options.Peers, Kind: swarm.KindLightweight}, Seed: rand.Uint64(), Compression: 1,
@@ -127,7 +136,7 @@ func (r *daemonRun) measureLoad(ctx context.Context, result *DaemonResult) (swee
 	if pid, result.StartSeconds, err = r.startAndProvide(ctx); err != nil {
 		return 0, err
 	}
-	if result.LoadResult, err = r.options.run(ctx, drawNewIndex, r.provideKeys); err != nil {
+	if err := r.runLoad(ctx, pid, result); err != nil {
 		return 0, err
 	}
 	stats, statsErr := r.GetStats(ctx)
@@ -135,6 +144,27 @@ func (r *daemonRun) measureLoad(ctx context.Context, result *DaemonResult) (swee
 	result.Records, result.Dials, result.OverdueRegions = records-earlierRecords, stats.Totals.Dials, stats.Sweep.OverdueRegions
 	result.Cost, err = measureCost(pid, stats.Keys, stats.DiskBytes)
 	return stats.Sweep.Position, errors.Join(statsErr, recordsErr, err)
+}
+
+// runLoad runs the load on the daemon pid, and records its latencies and the steal time.
+func (r *daemonRun) runLoad(ctx context.Context, pid int, result *DaemonResult) error {
+	var latencies []time.Duration
+	var loadErr error
+	load, done := r.options.Load, make(chan struct{})
+	load.observeLatencies = func(observed []time.Duration) { latencies = slices.Clone(observed) }
+	go func() {
+		defer close(done)
+		result.LoadResult, loadErr = load.run(ctx, drawNewIndex, r.provideKeys)
+	}()
+	samples, err := recordTimeline(pid, done)
+	<-done
+	if err := cmp.Or(loadErr, err); err != nil {
+		return err
+	}
+	if result.StealShare = samples.computeStealShare(); r.options.TimelinePath == "" {
+		return nil
+	}
+	return samples.writeCSV(r.options.TimelinePath, latencies, load.KeysPerSecond/float64(load.BatchSize))
 }
 
 func (r *daemonRun) provideKeys(ctx context.Context, keys [][]byte) error {

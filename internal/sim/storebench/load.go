@@ -17,6 +17,9 @@ type Load struct {
 	Callers   int
 	// KeysPerSecond makes the load open-loop: a call's latency then counts from its scheduled time. 0 is closed-loop.
 	KeysPerSecond float64
+
+	// observeLatencies may be nil. It receives the latencies in call order, and must not retain them.
+	observeLatencies func([]time.Duration)
 }
 
 // LoadResult is the rate of a Load and the latencies of its calls.
@@ -59,9 +62,14 @@ func (l Load) run(ctx context.Context, getIndex func(int64) uint64, save func(co
 		return LoadResult{}, err
 	}
 	rate := float64(l.Keys) / time.Since(start).Seconds()
-	slices.Sort(latencies)
-	getQuantile := func(share float64) float64 {
-		return float64(latencies[int(share*float64(len(latencies)-1))].Microseconds()) / 1000
+	if l.observeLatencies != nil {
+		l.observeLatencies(latencies)
 	}
+	slices.Sort(latencies)
+	getQuantile := func(share float64) float64 { return getQuantileMillis(latencies, share) }
 	return LoadResult{rate, getQuantile(0.5), getQuantile(0.99), getQuantile(0.999), getQuantile(1)}, nil
+}
+
+func getQuantileMillis(sorted []time.Duration, share float64) float64 {
+	return float64(sorted[int(share*float64(len(sorted)-1))].Microseconds()) / 1000
 }

@@ -42,10 +42,25 @@ func TestDaemonDeliversNewKeysWithoutResendingTheStore(t *testing.T) {
 	dataDir := t.TempDir()
 	_, err := Build(t.Context(), dataDir, savedKeyCount, 0)
 	require.NoError(t, err)
-	result, err := MeasureDaemon(t.Context(), dataDir, DaemonOptions{Load: Load{Keys: 100, BatchSize: 10, Callers: 2, KeysPerSecond: 100}, Peers: peerCount})
+	timelinePath := filepath.Join(t.TempDir(), "timeline.csv")
+	result, err := MeasureDaemon(t.Context(), dataDir, DaemonOptions{
+		Load: Load{Keys: 100, BatchSize: 10, Callers: 2, KeysPerSecond: 100}, Peers: peerCount, TimelinePath: timelinePath,
+	})
 	require.NoError(t, err)
+	content, err := os.ReadFile(timelinePath)
+	require.NoError(t, err)
+	require.Contains(t, string(content), "steal_s\n0,10,")
 	require.Equal(t, bench.Verdict{SampledKeys: 102}, result.Verdict)
 	require.Less(t, result.Records, int64(peerCount*savedKeyCount/2))
+}
+
+func TestTimelineGroupsCallsByScheduledSecond(t *testing.T) {
+	samples, path := timeline{{1, 10, 5}, {2.5, 13, 5}, {3, 14, 6}}, filepath.Join(t.TempDir(), "timeline.csv")
+	require.Equal(t, 0.25, samples.computeStealShare())
+	require.NoError(t, samples.writeCSV(path, []time.Duration{30 * time.Millisecond, time.Millisecond, targetLatency, 2 * time.Millisecond}, 3))
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Contains(t, string(content), "\n0,3,1,25.0,30.0,1.50,3.00,0.00\n1,1,0,2.0,2.0,0.50,1.00,1.00\n")
 }
 
 func TestRewindMakesDaemonRenewSavedKeys(t *testing.T) {
