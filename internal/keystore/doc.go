@@ -4,6 +4,6 @@
 // The keyspace is cut into shards. A commit appends its effective changes to the
 // commit log and adds them to their shards' in-memory runs. When the runs exceed
 // the write buffer, one shard's runs are flushed as one table into Pebble, and
-// the shard's on-disk Bloom filter is rewritten. A read overlays the runs on the
+// their keys are added to the shard's filter. A read overlays the runs on the
 // tables. docs/storage.md describes the files and recovery.
 package keystore

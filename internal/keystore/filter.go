@@ -19,8 +19,8 @@ const (
 	// A filter block is 480 bits and their CRC-32C. All probes of a key fall in one block.
 	filterBlockSize = 64
 	filterBitsSize  = 60
-	// filterBlockCapacity is the average keys per block, 10 bits a key, above which a filter is rebuilt between flushes.
-	filterBlockCapacity = 48
+	// filterBlockCapacity is the average keys per block, 16 bits a key, above which a filter is rebuilt between flushes.
+	filterBlockCapacity = 30
 	// maxFilterBlockKeys is the average above which a flush does not wait for that, and rebuilds the filter itself.
 	maxFilterBlockKeys = 51
 	filterProbeCount   = 6
@@ -69,6 +69,16 @@ func (f bloomFilter) addHash(hash uint64) {
 	}
 }
 
+// addHashes calls yield before every yieldRows hashes.
+func (f bloomFilter) addHashes(hashes []uint64, yield func()) {
+	for index, hash := range hashes {
+		if index%yieldRows == 0 {
+			yield()
+		}
+		f.addHash(hash)
+	}
+}
+
 func (f bloomFilter) writeChecksums() {
 	for block := range slices.Chunk(f, filterBlockSize) {
 		binary.BigEndian.PutUint32(block[filterBitsSize:], crc32.Checksum(block[:filterBitsSize], castagnoliTable))
@@ -84,12 +94,16 @@ func (f bloomFilter) isIntact() bool {
 	return true
 }
 
-// filterFile is an immutable on-disk Bloom filter of the keys in a shard's
-// tables. It is read a block at a time, so it takes no process memory. Without
-// a file, or with a damaged one, it excludes no key.
+// filterFile is an immutable on-disk Bloom filter and its delta, which together hold the
+// keys in a shard's tables. The Bloom filter is read a block at a time, so it takes no
+// process memory. Without a file, or in a damaged block, it excludes no key.
 type filterFile struct {
-	name string
-	file vfs.File
+	// names is that of the Bloom filter's file and that of the delta's, which need not exist.
+	names []string
+	file  vfs.File
+	delta filterDelta
+	// isDamaged is set by a failed read of file.
+	isDamaged *atomic.Bool
 	filterInfo
 }
 
@@ -106,7 +120,11 @@ func (f *filterFile) mayContain(key []byte, block bloomFilter) bool {
 		return true
 	}
 	hash := xxhash.Sum64(key)
+	if f.delta.containsHash(hash) {
+		return true
+	}
 	if _, err := f.file.ReadAt(block, locateFilterBlock(hash, f.Size)); err != nil || !block.isIntact() {
+		f.isDamaged.Store(true)
 		return true
 	}
 	for _, bit := range computeProbes(hash) {
@@ -115,6 +133,19 @@ func (f *filterFile) mayContain(key []byte, block bloomFilter) bool {
 		}
 	}
 	return true
+}
+
+func (f *filterFile) getDiskSize() int64 { return f.Size + hashSize*int64(len(f.delta.hashes)) }
+
+// isReusable reports whether f is readable, has room for addedCount more keys, and is not far too large for savedCount keys.
+func (f *filterFile) isReusable(index shardIndex, addedCount int, savedCount int64) bool {
+	return f.file != nil && !f.isDamaged.Load() &&
+		f.KeyCount+int64(addedCount) <= f.Size/filterBlockSize*maxFilterBlockKeys && f.Size <= 2*int64(computeFilterSize(index, savedCount))
+}
+
+// canExtendDelta is isReusable that also requires room in the delta.
+func (f *filterFile) canExtendDelta(index shardIndex, addedCount int, savedCount int64) bool {
+	return f.isReusable(index, addedCount, savedCount) && len(f.delta.hashes)+addedCount <= computeDeltaCapacity(f.Size)
 }
 
 // filterSet holds each shard's filter. One goroutine at a time calls the
@@ -167,11 +198,11 @@ func (s *filterSet) prefetchChunk(index shardIndex, offset int64) bool {
 	return current.file != nil && offset+prefetchSize <= current.Size && current.file.Prefetch(offset, prefetchSize) == nil
 }
 
-// loadFilter returns a shard's filter and its key count, or nil if it is
-// unreadable or has no room for addedCount more keys.
-func (s *filterSet) loadFilter(index shardIndex, addedCount int) (bloomFilter, int64) {
+// loadFilter returns a shard's Bloom filter with its delta added, and its
+// key count. It returns nil if the filter is damaged or not reusable.
+func (s *filterSet) loadFilter(index shardIndex, addedCount int, savedCount int64) (bloomFilter, int64) {
 	current := s.files[index]
-	if current.file == nil || current.KeyCount+int64(addedCount) > current.Size/filterBlockSize*maxFilterBlockKeys {
+	if !current.isReusable(index, addedCount, savedCount) {
 		return nil, 0
 	}
 	s.buffer = slices.Grow(s.buffer[:0], int(current.Size))[:current.Size]
@@ -183,36 +214,45 @@ func (s *filterSet) loadFilter(index shardIndex, addedCount int) (bloomFilter, i
 		}
 		offset += filterChunkSize
 	}
+	s.buffer.addHashes(current.delta.hashes, s.yield)
 	return s.buffer, current.KeyCount
 }
 
-// openFilter switches a shard to the filter that header names, and returns the
-// name of the previous one. If the file does not open, the next flush rebuilds it.
-func (s *filterSet) openFilter(index shardIndex, header *shardHeader) (previousName string) {
-	next := filterFile{name: formatFilterName(index, header.FlushedCommit), filterInfo: header.Filter}
-	if file, err := s.directory.fs.Open(s.directory.join(next.name), vfs.RandomReadsOption); err == nil {
+// openFilter switches a shard to the filter that header names, and returns the names of
+// the files that are obsolete. If the filter does not open, the next flush rebuilds it.
+func (s *filterSet) openFilter(index shardIndex, header *shardHeader) (obsoleteNames []string) {
+	deltaName := formatDeltaName(index, header.FlushedCommit)
+	content, _ := s.directory.readFile(deltaName) // decodeDelta handles incomplete content.
+	delta := decodeDelta(content, header.FlushedCommit)
+	baseName := formatFilterName(index, delta.baseCommit)
+	next := filterFile{names: []string{baseName, deltaName}, delta: delta, isDamaged: new(atomic.Bool), filterInfo: header.Filter}
+	if file, err := s.directory.fs.Open(s.directory.join(baseName), vfs.RandomReadsOption); err == nil {
 		next.file = file
+		// A flush that failed may have left a filter of another size under this name.
+		if info, err := file.Stat(); err != nil || info.Size() != next.Size {
+			next.file, _ = nil, file.Close()
+		}
 	}
 	return s.replaceFilter(index, next)
 }
 
-func (s *filterSet) replaceFilter(index shardIndex, next filterFile) (previousName string) {
+func (s *filterSet) replaceFilter(index shardIndex, next filterFile) (obsoleteNames []string) {
 	s.locks[index].Lock()
 	previous := s.files[index]
 	s.files[index] = next
 	s.locks[index].Unlock()
-	s.size.Add(next.Size - previous.Size)
+	s.size.Add(next.getDiskSize() - previous.getDiskSize())
 	if previous.file != nil {
 		_ = previous.file.Close()
 	}
-	return previous.name
+	return slices.DeleteFunc(previous.names, func(name string) bool { return slices.Contains(next.names, name) })
 }
 
 // removeOrphans removes the files that a crash left and no shard uses.
 func (s *filterSet) removeOrphans() error {
 	names, err := s.directory.fs.List(s.directory.path)
 	for _, name := range names {
-		if !slices.ContainsFunc(s.files[:], func(used filterFile) bool { return used.name == name }) {
+		if !slices.ContainsFunc(s.files[:], func(used filterFile) bool { return slices.Contains(used.names, name) }) {
 			err = errors.Join(err, s.directory.removeFile(name))
 		}
 	}

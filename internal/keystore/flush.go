@@ -82,25 +82,32 @@ func (f *flush) countDeletedRows(changes Page) error {
 	})
 }
 
-// writeFilter writes the shard's next filter.
+// writeFilter writes the shard's next delta, or its next Bloom filter if the delta is full or a rebuild is complete.
 func (f *flush) writeFilter(changes Page) error {
-	added := changes.selectSaved(0)
-	filter, keyCount, err := f.prepareFilter(changes, added.Len())
+	filters, added := f.store.filters, changes.selectSaved(0)
+	hashes := make([]uint64, added.Len())
+	for index := range hashes {
+		hashes[index] = xxhash.Sum64(added.Key(index))
+	}
+	if current := &filters.files[f.index]; f.rebuild == nil && current.canExtendDelta(f.index, len(hashes), f.header.countKeys()) {
+		f.store.yield()
+		slices.Sort(hashes)
+		f.store.yield()
+		f.header.Filter = filterInfo{Size: current.Size, KeyCount: current.KeyCount + int64(len(hashes))}
+		record := current.delta.addHashes(hashes).encodeRecord(f.header.FlushedCommit)
+		return filters.directory.writeFile(formatDeltaName(f.index, f.header.FlushedCommit), record)
+	}
+	filter, keyCount, err := f.prepareFilter(changes, len(hashes))
 	if err != nil {
 		return err
 	}
-	for index := range added.Len() {
-		if index%yieldRows == 0 {
-			f.store.yield()
-		}
-		filter.addHash(xxhash.Sum64(added.Key(index)))
-	}
+	filter.addHashes(hashes, f.store.yield)
 	for chunk := range slices.Chunk(filter, filterChunkSize) {
 		f.store.yield()
 		chunk.writeChecksums()
 	}
-	f.header.Filter = filterInfo{Size: int64(len(filter)), KeyCount: keyCount + int64(added.Len())}
-	return f.store.filters.directory.writeFile(formatFilterName(f.index, f.header.FlushedCommit), filter)
+	f.header.Filter = filterInfo{Size: int64(len(filter)), KeyCount: keyCount + int64(len(hashes))}
+	return filters.directory.writeFile(formatFilterName(f.index, f.header.FlushedCommit), filter)
 }
 
 // prepareFilter returns a filter that has room for addedCount keys, and its key count: the current
@@ -109,8 +116,7 @@ func (f *flush) prepareFilter(changes Page, addedCount int) (bloomFilter, int64,
 	rebuild := f.rebuild
 	f.rebuild = nil // The caller modifies its filter, so a retry must not use it.
 	if rebuild == nil || f.header.countKeys() > computeFilterCapacity(int64(len(rebuild.filter))) {
-		filter, keyCount := f.store.filters.loadFilter(f.index, addedCount)
-		if filter != nil && len(filter) <= 2*computeFilterSize(f.index, f.header.countKeys()) {
+		if filter, keyCount := f.store.filters.loadFilter(f.index, addedCount, f.header.countKeys()); filter != nil {
 			return filter, keyCount, nil
 		}
 		rebuild = f.store.newFilterRebuild(f.index, f.header.countKeys())
@@ -158,7 +164,7 @@ func replaceRow(table *sstable.Writer, oldRow, newRow []byte) (err error) {
 // finish drops the frozen runs, and then frees the disk space that the flush made obsolete.
 func (f *flush) finish() (err error) {
 	s := f.store
-	obsoleteFilter := s.filters.openFilter(f.index, &f.header)
+	obsoleteFilters := s.filters.openFilter(f.index, &f.header)
 
 	s.commitLock.acquire()
 	next := *s.view.Load()
@@ -171,8 +177,8 @@ func (f *flush) finish() (err error) {
 	s.commitLock.release()
 	s.flushed.notify()
 
-	if obsoleteFilter != "" {
-		err = s.filters.directory.removeFile(obsoleteFilter)
+	for _, name := range obsoleteFilters {
+		err = errors.Join(err, s.filters.directory.removeFile(name))
 	}
 	for _, name := range obsoleteSegments {
 		err = errors.Join(err, s.log.directory.removeFile(name))
