@@ -1,7 +1,7 @@
 package keystore
 
 import (
-	"cmp"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,12 +38,18 @@ func (s *Store) TakeChanges() Changes {
 	defer t.mutex.Unlock()
 	changes := t.pending
 	t.pending = Changes{Sequence: changes.Sequence}
-	slices.SortFunc(changes.Buckets, func(a, b BucketSummary) int { return cmp.Compare(a.Bucket, b.Bucket) })
-	for index := range changes.Buckets {
-		summary := &changes.Buckets[index]
-		summary.Count, summary.Latest = t.buckets[summary.Bucket].Count, t.buckets[summary.Bucket].Latest
-		t.isPending[summary.Bucket] = false
+	bucketCount := 0
+	for _, word := range &t.pendingBuckets {
+		bucketCount += bits.OnesCount64(word)
 	}
+	changes.Buckets = slices.Grow(changes.Buckets, bucketCount)
+	for index, word := range &t.pendingBuckets {
+		for ; word != 0; word &= word - 1 {
+			bucket := keyspace.Bucket(64*index + bits.TrailingZeros64(word))
+			changes.Buckets = append(changes.Buckets, BucketSummary{bucket, t.buckets[bucket].Count, t.buckets[bucket].Latest})
+		}
+	}
+	clear(t.pendingBuckets[:])
 	return changes
 }
 
@@ -58,10 +64,11 @@ type summaryTable struct {
 	changed  signal
 	keyCount atomic.Int64
 
-	mutex     sync.Mutex
-	buckets   [keyspace.BucketCount]bucketTotals
-	isPending [keyspace.BucketCount]bool
-	pending   Changes
+	mutex   sync.Mutex
+	buckets [keyspace.BucketCount]bucketTotals
+	// pending is the next result of TakeChanges, without the buckets. Those have a bit each in pendingBuckets.
+	pending        Changes
+	pendingBuckets [keyspace.BucketCount / 64]uint64
 }
 
 // addChanges adds the changes of the commits up to sequence to the totals.
@@ -88,10 +95,7 @@ func (t *summaryTable) addChanges(changes Page, sequence Sequence) {
 }
 
 func (t *summaryTable) markPending(bucket keyspace.Bucket) {
-	if !t.isPending[bucket] {
-		t.isPending[bucket] = true
-		t.pending.Buckets = append(t.pending.Buckets, BucketSummary{Bucket: bucket})
-	}
+	t.pendingBuckets[bucket/64] |= 1 << (bucket % 64)
 }
 
 // finishRecovery counts the keys and makes exactly the buckets that hold keys pending.
@@ -99,7 +103,7 @@ func (t *summaryTable) finishRecovery(sequence Sequence) {
 	t.pending = Changes{Sequence: sequence}
 	t.changed = newSignal()
 	t.keyCount.Store(0)
-	clear(t.isPending[:])
+	clear(t.pendingBuckets[:])
 	for bucket := range t.buckets {
 		if count := t.buckets[bucket].Count; count > 0 {
 			t.keyCount.Add(count)
