@@ -27,6 +27,8 @@ const (
 	// changeDelayPerBucket spaces reads of the keystore's changes by their size,
 	// so that one key is planned at once and a stream of keys in batches.
 	changeDelayPerBucket = 100 * time.Microsecond
+	// bucketsPerTurn is how many changed buckets the planner takes between two yields.
+	bucketsPerTurn = 2048
 	// maxThroughputPeriod is in real time, and long against the bursts of a link or a peer.
 	maxThroughputPeriod = 5 * time.Minute
 	// maxSleep bounds the wait for a timer, which does not notice a step of the wall clock.
@@ -109,7 +111,7 @@ func Start(config Config) *Engine {
 	e.load.Store(&Load{})
 	e.planner.SetBootstrap(config.Bootstrap())
 	e.planner.UpdateAddrs(digestAddrs(config.Network.Addrs()))
-	applyChanges(e.planner, config.Store.TakeChanges())
+	e.applyChanges(config.Store.TakeChanges())
 	if err := e.restoreCheckpoint(); err != nil {
 		config.Logger.Warn("ledger is unusable, all records will be sent again", "error", err)
 	}
@@ -219,17 +221,23 @@ func (e *Engine) watchKeys() {
 		case <-e.config.Store.Changed():
 		}
 		changes := e.config.Store.TakeChanges()
-		e.applyEvent(func(p *planner.Planner) { applyChanges(p, changes) })
+		e.applyEvent(func(*planner.Planner) { e.applyChanges(changes) })
 		delay = min(time.Duration(len(changes.Buckets))*changeDelayPerBucket, maxDelay)
 	}
 }
 
-func applyChanges(p *planner.Planner, changes keystore.Changes) {
-	updates := make([]planner.BucketUpdate, len(changes.Buckets))
-	for index, summary := range changes.Buckets {
-		updates[index] = planner.BucketUpdate{Bucket: summary.Bucket, Count: summary.Count, Latest: planner.Sequence(summary.Latest)}
+// applyChanges passes changes to the planner, bucketsPerTurn buckets at a time.
+func (e *Engine) applyChanges(changes keystore.Changes) {
+	updates := make([]planner.BucketUpdate, 0, min(len(changes.Buckets), bucketsPerTurn))
+	for _, summary := range changes.Buckets {
+		if len(updates) == bucketsPerTurn {
+			e.planner.UpdateKeys(planner.Sequence(changes.Sequence), updates, changes.Removed)
+			updates = updates[:0]
+			e.config.Scheduler.Yield(priority.Maintenance)
+		}
+		updates = append(updates, planner.BucketUpdate{Bucket: summary.Bucket, Count: summary.Count, Latest: planner.Sequence(summary.Latest)})
 	}
-	p.UpdateKeys(planner.Sequence(changes.Sequence), updates, changes.Removed)
+	e.planner.UpdateKeys(planner.Sequence(changes.Sequence), updates, changes.Removed)
 }
 
 // watchAddrs polls the node's addresses. A change costs a visit to every peer,

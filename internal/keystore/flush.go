@@ -43,7 +43,9 @@ func (s *Store) startFlush(index shardIndex) *flush {
 func (f *flush) writeFiles() error {
 	var changes Page
 	for _, frozenRun := range slices.Backward(f.frozen.runs) {
-		changes = mergePages(frozenRun.changes, changes)
+		if changes = mergePages(frozenRun.changes, changes); changes.Len() > yieldRows {
+			f.store.yield()
+		}
 	}
 	if !f.prepared {
 		if err := errors.Join(f.countDeletedRows(changes), f.writeFilter(changes)); err != nil {

@@ -24,10 +24,13 @@ type keyIndex struct {
 func (k *keyIndex) update(update BucketUpdate) {
 	node := keyspace.BucketCount + int(update.Bucket)
 	k.addedCount += max(0, update.Count-k.counts[node])
-	k.latest[node], k.counts[node] = update.Latest, update.Count
 	if update.Count == 0 {
-		k.latest[node] = 0
+		update.Latest = 0
 	}
+	if k.latest[node] == update.Latest && k.counts[node] == update.Count {
+		return
+	}
+	k.latest[node], k.counts[node] = update.Latest, update.Count
 	for node /= 2; node > 0; node /= 2 {
 		k.latest[node] = max(k.latest[2*node], k.latest[2*node+1])
 		k.counts[node] = k.counts[2*node] + k.counts[2*node+1]
