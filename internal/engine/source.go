@@ -14,6 +14,9 @@ import (
 	"github.com/keysweep/keysweep/internal/transport"
 )
 
+// minTurnKeys lets a small transfer finish in one turn.
+const minTurnKeys = 128
+
 // keySource reads the keys of disjoint selections. Every read goes to the
 // store, so it never returns a removed key and pins nothing while a peer is slow.
 type keySource struct {
@@ -21,6 +24,8 @@ type keySource struct {
 	selections []planner.Selection
 	positions  keyspace.Set     // the union of selections
 	after      planner.Sequence // the lowest After of selections
+	upTo       planner.Sequence // the highest UpTo of selections
+	turnKeys   int              // how many more keys may be read without a new turn
 	keys       [][]byte
 	lastAcked  []byte
 }
@@ -31,7 +36,7 @@ func (e *Engine) newKeySource(selections []planner.Selection, excluded keyspace.
 	for _, selection := range selections {
 		if selection.Positions = selection.Positions.Subtract(excluded); !selection.Positions.IsEmpty() {
 			source.selections = append(source.selections, selection)
-			source.after = min(source.after, selection.After)
+			source.after, source.upTo = min(source.after, selection.After), max(source.upTo, selection.UpTo)
 		}
 	}
 	source.positions = planner.JoinPositions(source.selections)
@@ -59,7 +64,10 @@ func (s *keySource) Acknowledge(last []byte, recordCount int) {
 
 // ReadKeys implements transport.KeySource.
 func (s *keySource) ReadKeys(after []byte, limit int) ([][]byte, error) {
-	s.engine.config.Scheduler.Yield(priority.Transfer)
+	if s.turnKeys <= 0 {
+		s.engine.config.Scheduler.Yield(priority.Transfer)
+		s.turnKeys = minTurnKeys
+	}
 	var start keyspace.Position
 	if after != nil {
 		start = keyspace.Locate(after)
@@ -68,7 +76,8 @@ func (s *keySource) ReadKeys(after []byte, limit int) ([][]byte, error) {
 	last := s.positions.Bounds().Range().Last
 	for from, more := s.positions.FindNext(start); more && len(s.keys) < limit; {
 		more = false
-		err := s.engine.config.Store.Scan(keyspace.Range{First: from, Last: last}, keystore.Sequence(s.after), func(page keystore.Page) bool {
+		keyRange := keyspace.Range{First: from, Last: last}
+		err := s.engine.config.Store.ScanUpTo(keyRange, keystore.Sequence(s.after), keystore.Sequence(s.upTo), func(page keystore.Page) bool {
 			s.collectKeys(page, sort.Search(page.Len(), func(index int) bool {
 				return page.Position(index) > start || bytes.Compare(page.Key(index), after) > 0
 			}), limit)
@@ -83,6 +92,7 @@ func (s *keySource) ReadKeys(after []byte, limit int) ([][]byte, error) {
 			return nil, err
 		}
 	}
+	s.turnKeys -= len(s.keys)
 	return s.keys, nil
 }
 

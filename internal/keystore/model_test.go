@@ -113,6 +113,7 @@ func (m *model) checkScan() {
 	keyRange := keyspace.Range{First: min(a, b), Last: max(a, b)}
 	for _, after := range []Sequence{0, m.sequence - min(m.sequence, 3), Sequence(m.random.Uint64N(uint64(m.sequence) + 1))} {
 		expected := m.selectKeys(keyRange, after)
+		m.checkScanUpTo(keyRange, after, (after+m.sequence)/2)
 		require.Equal(m.t, expected, scanKeys(m.t, m.store, keyRange, after))
 
 		first, err := m.store.First(keyRange, after, func(position keyspace.Position, _ Sequence) bool { return position%16 == 0 })
@@ -120,6 +121,22 @@ func (m *model) checkScan() {
 		accepted := slices.DeleteFunc(expected, func(saved savedKey) bool { return saved.Position%16 != 0 })
 		require.Equal(m.t, append(accepted, savedKey{})[0].Key, string(first))
 	}
+}
+
+func (m *model) checkScanUpTo(keyRange keyspace.Range, after, upTo Sequence) {
+	var required []savedKey
+	require.NoError(m.t, m.store.ScanUpTo(keyRange, after, upTo, func(page Page) bool {
+		for index := range page.Len() {
+			visited := savedKey{page.Position(index), string(page.Key(index)), page.Sequence(index)}
+			require.Equal(m.t, m.saved[visited.Key], visited)
+			if visited.Sequence <= upTo {
+				required = append(required, visited)
+			}
+		}
+		return true
+	}))
+	expected := slices.DeleteFunc(m.selectKeys(keyRange, after), func(saved savedKey) bool { return saved.Sequence > upTo })
+	require.True(m.t, slices.Equal(expected, required), "expected %v, got %v", expected, required)
 }
 
 func (m *model) checkGet() {

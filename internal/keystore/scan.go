@@ -2,6 +2,7 @@ package keystore
 
 import (
 	"bytes"
+	"math"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,8 +23,17 @@ var pageBuffers = sync.Pool{New: func() any { return new(Page) }}
 // every Put and Delete that returned before the call, and no unsynced one. With
 // after > 0 the cost follows the new keys. visit may block and may retain pages.
 func (s *Store) Scan(keyRange keyspace.Range, after Sequence, visit func(Page) bool) error {
+	return s.ScanUpTo(keyRange, after, math.MaxUint64, visit)
+}
+
+// ScanUpTo is Scan that may omit keys whose sequence exceeds upTo. During
+// ingest that saves it from copying a cached page for each new key.
+func (s *Store) ScanUpTo(keyRange keyspace.Range, after, upTo Sequence, visit func(Page) bool) error {
 	return s.walkPages(keyRange, after, visit, func(state *shard, rest keyspace.Range) (*rangePage, error) {
 		cached, gap := s.cache.findPage(rest, after)
+		if cached != nil && cached.after <= after && cached.asOf >= max(upTo, state.lastDeletion) {
+			return cached, nil
+		}
 		return s.updateCache(cached, state, gap, after, nil)
 	})
 }

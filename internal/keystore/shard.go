@@ -66,6 +66,8 @@ type shard struct {
 	frozenRuns int
 	// flushedCommit is the last commit whose changes are in the tables, or 0 if the shard has no table.
 	flushedCommit Sequence
+	// lastDeletion is at least the last commit since Open that deleted a key of the shard.
+	lastDeletion  Sequence
 	bufferedBytes int
 	// positions covers the runs, and spares most lookups their cache misses. It is nil while the runs are small.
 	positions *positionBitmap
@@ -118,6 +120,9 @@ func (s *shard) addRun(added run) *shard {
 	if next.positions != nil {
 		next.positions.addPositions(added.changes)
 	}
+	if slices.ContainsFunc(added.changes.entries, entry.isDeletion) {
+		next.lastDeletion = added.lastCommit
+	}
 	kept := len(s.runs)
 	for ; kept > s.frozenRuns && s.runs[kept-1].changes.Len() < runSizeRatio*added.changes.Len(); kept-- {
 		older := s.runs[kept-1]
@@ -141,7 +146,7 @@ func (s *shard) freezeRuns() *shard {
 
 // dropFrozenRuns returns s as it is once its frozen runs are in the tables.
 func (s *shard) dropFrozenRuns() *shard {
-	next := &shard{runs: append([]run(nil), s.runs[s.frozenRuns:]...), flushedCommit: s.frozenCommit()}
+	next := &shard{runs: append([]run(nil), s.runs[s.frozenRuns:]...), flushedCommit: s.frozenCommit(), lastDeletion: s.lastDeletion}
 	for _, kept := range next.runs {
 		next.bufferedBytes += kept.changes.memorySize()
 	}
