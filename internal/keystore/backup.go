@@ -56,8 +56,16 @@ func (s *Store) stageBackup(staged directory) error {
 	if err := transferFiles(s.filters.directory, staged.child(filterDirectory), vfs.LinkOrCopy); err != nil {
 		return err
 	}
-	// The last segment still grows, so it cannot be linked. A record that is copied in part reads as a torn write.
-	return transferFiles(s.log.directory, staged.child(logDirectory), vfs.Copy)
+	return transferFiles(s.log.directory, staged.child(logDirectory), s.copySegment)
+}
+
+// copySegment copies the records that a log segment has now. Commits still overwrite the
+// padding of the last one, so a link would change, and a longer copy could have a gap.
+func (s *Store) copySegment(fs vfs.FS, sourcePath, targetPath string) error {
+	s.commitLock.acquire()
+	size := s.log.getRecordBytes(fs.PathBase(sourcePath))
+	s.commitLock.release()
+	return vfs.LimitedCopy(fs, sourcePath, targetPath, size)
 }
 
 // checkpointTables links the tables into path, after it has moved the state to them.

@@ -10,7 +10,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const segmentNameFormat = "%016x.wal"
+const (
+	segmentNameFormat   = "%016x.wal"
+	paddingSize         = 128 << 10
+	maxPaddedRecordSize = paddingSize / 8
+)
 
 // segment is one file of the commit log. It ends where the next segment
 // starts, so a new segment voids whatever a failed write left in the last one.
@@ -26,9 +30,13 @@ type commitLog struct {
 	directory    directory
 	segmentBytes int64
 	segments     []segment
+	// setSyncing is Options.SetSyncing.
+	setSyncing func(bool)
 	// file is the last segment. It is nil before the first write and after a failed one.
 	file vfs.File
-	size atomic.Int64
+	// paddedSize is the size of file with the zeros that follow its records.
+	paddedSize int64
+	size       atomic.Int64
 }
 
 // replay calls visit for every change in the log, in order, and returns the
@@ -110,6 +118,7 @@ func (l *commitLog) prepareSegment(next Sequence) error {
 		l.size.Add(-l.segments[count].size)
 	}
 	l.segments = append(l.segments[:count], segment{firstCommit: next})
+	l.paddedSize = 0
 	var err error
 	if l.file, err = l.directory.createLogFile(l.segments[count].name()); err != nil {
 		return fmt.Errorf("create log segment for commit %d: %w", next, err)
@@ -122,11 +131,35 @@ func (l *commitLog) appendCommit(sequence Sequence, changes Page) error {
 	record := encodeLogRecord(sequence, changes)
 	l.segments[len(l.segments)-1].size += int64(len(record))
 	l.size.Add(int64(len(record)))
+	if l.setSyncing != nil {
+		l.setSyncing(true)
+		defer l.setSyncing(false)
+	}
+	l.padSegment(len(record))
 	if err := appendAndSync(l.file, record); err != nil {
 		l.closeSegment()
 		return fmt.Errorf("write commit %d to the log: %w", sequence, err)
 	}
 	return nil
+}
+
+// padSegment writes zeros after a small record that will extend the file. The next
+// records overwrite them, so that their fsync has no metadata to write.
+func (l *commitLog) padSegment(recordSize int) {
+	end := l.segments[len(l.segments)-1].size
+	if end > l.paddedSize && end < l.segmentBytes && recordSize <= maxPaddedRecordSize {
+		l.paddedSize = min(end+paddingSize, l.segmentBytes)
+		// The record may still fit on a disk that has no room for the padding.
+		_, _ = l.file.WriteAt(make([]byte, l.paddedSize-end), end)
+	}
+}
+
+// getRecordBytes returns how much of the file name holds records.
+func (l *commitLog) getRecordBytes(name string) int64 {
+	if index := slices.IndexFunc(l.segments, func(s segment) bool { return s.name() == name }); index >= 0 {
+		return l.segments[index].size
+	}
+	return math.MaxInt64
 }
 
 // closeSegment ignores the result of Close, because every acknowledged record is already synced.

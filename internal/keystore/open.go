@@ -67,7 +67,7 @@ func newStore(path string, options Options) *Store {
 		flushed:    newSignal(),
 	}
 	s.tables = &tableStore{directory: root.child(tableDirectory), scratch: root.child(scratchDirectory), logger: s.logger, changed: newSignal()}
-	s.log = &commitLog{directory: root.child(logDirectory), segmentBytes: int64(s.limits.bufferBytes / 16)}
+	s.log = &commitLog{directory: root.child(logDirectory), segmentBytes: int64(s.limits.bufferBytes / 16), setSyncing: options.SetSyncing}
 	s.cache = &pageCache{capacity: s.limits.cacheBytes}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s

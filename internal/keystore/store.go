@@ -32,6 +32,8 @@ type Options struct {
 	// Yield is called, concurrently, between short steps of flushes and compactions. It may block briefly, and may be nil.
 	// It is not called while flushes are behind.
 	Yield func()
+	// SetSyncing is called with true before a commit is written to the disk, and with false afterwards. It may be nil.
+	SetSyncing func(isSyncing bool)
 
 	// limits replaces defaultLimits in tests.
 	limits limits

@@ -304,6 +304,23 @@ func TestBackupDuringWritesRestores(t *testing.T) {
 	require.NoError(t, restored.Close())
 }
 
+func TestSmallCommitsOverwriteLogPadding(t *testing.T) {
+	disk, keys := newFaultyDisk(vfs.NewCrashableMem()), makeKeys(0, 100)
+	store := openStore(t, disk, limits{})
+	getSegmentSize := func(root directory) int64 {
+		segments, err := listSegments(root.child(logDirectory))
+		require.NoError(t, err)
+		return segments[0].size
+	}
+	require.NoError(t, store.Put(t.Context(), keys[:1]))
+	paddedSize := getSegmentSize(store.root)
+	putInBatches(t, store, keys, 10)
+	require.Equal(t, paddedSize, getSegmentSize(store.root))
+	require.NoError(t, store.Backup("/backup"))
+	require.Equal(t, store.log.size.Load(), getSegmentSize(directory{disk, "/backup"}))
+	requireKeys(t, openStore(t, disk.cutPower(0, 0), limits{}), keys)
+}
+
 func TestLargeRunsDetectRepeatedKeys(t *testing.T) {
 	store, keys := openStore(t, vfs.NewMem(), limits{}), getSkewedKeys()
 	putInBatches(t, store, keys, 10)
