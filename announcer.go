@@ -80,14 +80,14 @@ func Assemble(parts engine.Parts, config Config) (_ *Announcer, err error) {
 		}
 	}()
 	store, err := keystore.Open(filepath.Join(config.DataDir, keystoreDirectory), keystore.Options{
-		FS: parts.FS, Logger: config.Logger, Yield: func() { scheduler.Yield(priority.Maintenance) },
+		FS: parts.FS, Logger: config.Logger, SetSyncing: scheduler.SetSyncing, Yield: func() { scheduler.Yield(priority.Maintenance) },
 	})
 	if err != nil {
 		return nil, err
 	}
 	if parts.Host != nil {
 		parts.Self = parts.Host.ID()
-		if parts.Network, err = wire.New(parts.Host, buildWireConfig(config)); err != nil {
+		if parts.Network, err = wire.New(parts.Host, buildWireConfig(config, scheduler)); err != nil {
 			return nil, errors.Join(fmt.Errorf("create network: %w", err), store.Close())
 		}
 	}
@@ -114,7 +114,7 @@ func Assemble(parts engine.Parts, config Config) (_ *Announcer, err error) {
 	return a, nil
 }
 
-func buildWireConfig(config Config) wire.Config {
+func buildWireConfig(config Config, scheduler *priority.Scheduler) wire.Config {
 	return wire.Config{
 		Protocol:       config.Protocol,
 		AnnounceAddrs:  config.AnnounceAddrs,
@@ -125,6 +125,7 @@ func buildWireConfig(config Config) wire.Config {
 		DialTimeout:    config.DialTimeout,
 		RPCTimeout:     config.RPCTimeout,
 		IdleTimeout:    min(config.Interval/100, 5*time.Second),
+		YieldDial:      func() { scheduler.Yield(priority.Dial) },
 		Logger:         config.Logger,
 	}
 }

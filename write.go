@@ -62,7 +62,7 @@ func (a *Announcer) Remove(ctx context.Context, keys ...multihash.Multihash) err
 // writeKeys validates keys and passes them to write.
 func (a *Announcer) writeKeys(ctx context.Context, keys []multihash.Multihash, write func(context.Context, [][]byte) error) error {
 	if len(keys) <= maxForegroundKeys {
-		a.scheduler.RecordForegroundCall()
+		defer a.scheduler.StartForegroundCall()()
 	}
 	rawKeys := make([][]byte, len(keys))
 	for index, key := range keys {

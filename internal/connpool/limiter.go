@@ -32,6 +32,8 @@ type Limits struct {
 	MaxDialRate float64
 	// MaxBandwidth caps the bytes sent per second. 0 is unlimited.
 	MaxBandwidth int64
+	// YieldDial is called before a dial that had to wait for MaxDialRate. It may block briefly, and may be nil.
+	YieldDial func()
 }
 
 // Limiter enforces Limits and counts their use. Waiters are served in FIFO
@@ -60,8 +62,8 @@ func NewLimiter(limits Limits) *Limiter {
 		limits:         limits,
 		permits:        semaphore.NewWeighted(int64(limits.MaxConnections)),
 		dialSpacing:    time.Duration(float64(dialWindow) / dialRate),
-		dialPacer:      newPacer(),
-		bandwidthPacer: newPacer(),
+		dialPacer:      newPacer(limits.YieldDial),
+		bandwidthPacer: newPacer(nil),
 	}
 }
 

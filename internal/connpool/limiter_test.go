@@ -44,6 +44,25 @@ func TestDialRateHoldsInEveryWindow(t *testing.T) {
 	}
 }
 
+func TestYieldingDialsKeepTheirRate(t *testing.T) {
+	for _, dialRate := range []float64{200, 5000} {
+		synctest.Test(t, func(t *testing.T) {
+			yieldCount := 0
+			limiter := connpool.NewLimiter(connpool.Limits{MaxConnections: 1, MaxDialRate: dialRate, YieldDial: func() {
+				yieldCount++
+				time.Sleep(15 * time.Millisecond)
+			}})
+			var times []time.Time
+			for range 10_000 {
+				require.NoError(t, limiter.WaitForDial(t.Context()))
+				times = append(times, time.Now())
+			}
+			require.Positive(t, yieldCount)
+			require.InDelta(t, 0.95*dialRate, countPeakPerSecond(times), 0.05*dialRate)
+		})
+	}
+}
+
 func TestNoWriterWaitsLongForBandwidth(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limits := connpool.Limits{MaxConnections: 512, MaxDialRate: 1, MaxBandwidth: 100_000}

@@ -16,10 +16,12 @@ type pacer struct {
 	// nextTurn holds the time of the next turn, except while the first waiter has taken it.
 	nextTurn chan time.Time
 	waiters  atomic.Int64
+	// yield may be nil. It follows each wait for a timer, so the turns that catch up within pacerSlack do not call it.
+	yield func()
 }
 
-func newPacer() *pacer {
-	p := &pacer{nextTurn: make(chan time.Time, 1)}
+func newPacer(yield func()) *pacer {
+	p := &pacer{nextTurn: make(chan time.Time, 1), yield: yield}
 	p.nextTurn <- time.Time{}
 	return p
 }
@@ -40,6 +42,9 @@ func (p *pacer) waitForTurn(ctx context.Context, cost time.Duration) error {
 		case <-time.After(delay):
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+		if p.yield != nil {
+			p.yield()
 		}
 	}
 	if earliest := time.Now().Add(-pacerSlack); turn.Before(earliest) {

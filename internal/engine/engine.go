@@ -233,7 +233,7 @@ func (e *Engine) applyChanges(changes keystore.Changes) {
 		if len(updates) == bucketsPerTurn {
 			e.planner.UpdateKeys(planner.Sequence(changes.Sequence), updates, changes.Removed)
 			updates = updates[:0]
-			e.config.Scheduler.Yield(priority.Maintenance)
+			e.config.Scheduler.YieldProcessor()
 		}
 		updates = append(updates, planner.BucketUpdate{Bucket: summary.Bucket, Count: summary.Count, Latest: planner.Sequence(summary.Latest)})
 	}

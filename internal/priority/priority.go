@@ -4,6 +4,7 @@
 // processor has no runnable goroutine, or else every 10 ms. A hundred runnable
 // transfers therefore delay each step of a call by a hundred units of work.
 // Here they wait outside the run queues, and a few are released after each network poll.
+// None are released while polls are slow or a call is late.
 package priority
 
 import (
@@ -14,14 +15,8 @@ import (
 	"time"
 )
 
-const (
-	// activePeriod is how long background work yields after a foreground call.
-	activePeriod = time.Second
-	// minTurnsPerPoll is per processor. With fewer turns, processors go idle between polls.
-	minTurnsPerPoll = 2
-	// maxTurnSpacing prevents starvation: a class gets one turn per processor in this time, however busy they are.
-	maxTurnSpacing = time.Millisecond
-)
+// activePeriod is how long background work yields after the start of a foreground call.
+const activePeriod = time.Second
 
 // Class is a kind of background work. Each has its own queue, so one with many goroutines cannot starve another.
 type Class int
@@ -30,8 +25,12 @@ type Class int
 const (
 	Transfer Class = iota
 	Maintenance
+	Dial
 	classCount
 )
+
+// maxTurnSpacings prevents starvation: on average a class gets one turn per processor in this time, however busy they are.
+var maxTurnSpacings = [classCount]time.Duration{Transfer: 2 * time.Millisecond, Maintenance: 6 * time.Millisecond, Dial: 20 * time.Millisecond}
 
 // Scheduler gives turns to background work. It is safe for concurrent use. A nil Scheduler never blocks.
 type Scheduler struct {
@@ -39,6 +38,7 @@ type Scheduler struct {
 	// activeUntil is a duration since createdAt.
 	activeUntil atomic.Int64
 	turns       [classCount]chan struct{}
+	calls       callTracker
 	closed      chan struct{}
 	dispatchers sync.WaitGroup
 }
@@ -55,25 +55,45 @@ func NewScheduler() (*Scheduler, error) {
 		s.turns[class] = make(chan struct{})
 		s.dispatchers.Go(func() {
 			defer waiter.close()
-			dispatchTurns(s.turns[class], s.closed, waiter.waitForPoll)
+			dispatcher{s.turns[class], s.closed, waiter.waitForPoll, s.calls.hasLateCall, maxTurnSpacings[class]}.run()
 		})
 	}
 	return s, nil
 }
 
-// RecordForegroundCall makes Yield take effect for activePeriod.
-func (s *Scheduler) RecordForegroundCall() {
+// StartForegroundCall makes Yield take effect for activePeriod. The caller calls the result when its call ends.
+func (s *Scheduler) StartForegroundCall() (endCall func()) {
+	if s == nil {
+		return func() {}
+	}
+	s.activeUntil.Store(int64(time.Since(s.createdAt) + activePeriod))
+	return s.calls.addCall()
+}
+
+// SetSyncing tells whether the foreground calls wait for the disk. Background work does not pause for them meanwhile.
+func (s *Scheduler) SetSyncing(isSyncing bool) {
 	if s != nil {
-		s.activeUntil.Store(int64(time.Since(s.createdAt) + activePeriod))
+		s.calls.isSyncing.Store(isSyncing)
 	}
 }
 
 // Yield waits for a turn of class if there was a recent foreground call.
 // Background work calls it before each unit of about half a millisecond of CPU time.
 func (s *Scheduler) Yield(class Class) {
-	if s != nil && int64(time.Since(s.createdAt)) < s.activeUntil.Load() {
+	if s.isActive() {
 		<-s.turns[class]
 	}
+}
+
+// YieldProcessor is Yield for a goroutine that holds a lock. It only waits for the runnable goroutines, and never pauses.
+func (s *Scheduler) YieldProcessor() {
+	if s.isActive() {
+		runtime.Gosched()
+	}
+}
+
+func (s *Scheduler) isActive() bool {
+	return s != nil && int64(time.Since(s.createdAt)) < s.activeUntil.Load()
 }
 
 // Close releases the waiting goroutines. Yield does not block afterwards.
@@ -81,37 +101,5 @@ func (s *Scheduler) Close() {
 	if s != nil {
 		close(s.closed)
 		s.dispatchers.Wait()
-	}
-}
-
-// dispatchTurns sends a few turns per call of waitForPoll, and more if that call was slow.
-// It closes turns when closed is closed or waitForPoll fails.
-func dispatchTurns(turns chan<- struct{}, closed <-chan struct{}, waitForPoll func() error) {
-	defer close(turns)
-	processorCount := runtime.GOMAXPROCS(0)
-	for {
-		select {
-		case turns <- struct{}{}:
-		case <-closed:
-			return
-		}
-		start := time.Now()
-		if waitForPoll() != nil {
-			return
-		}
-		turnCount := processorCount * max(minTurnsPerPoll, int(time.Since(start)/maxTurnSpacing))
-		for turnCount > 1 && trySendTurn(turns) {
-			turnCount-- // The next iteration sends the last turn.
-		}
-	}
-}
-
-// trySendTurn reports whether a goroutine was waiting for a turn.
-func trySendTurn(turns chan<- struct{}) bool {
-	select {
-	case turns <- struct{}{}:
-		return true
-	default:
-		return false
 	}
 }

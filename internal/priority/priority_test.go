@@ -40,7 +40,7 @@ func countUnitsPerPoll(t *testing.T, hasForegroundCalls bool) int64 {
 	counts := make([]int64, 21)
 	for index := range counts {
 		if hasForegroundCalls {
-			scheduler.RecordForegroundCall()
+			scheduler.StartForegroundCall()()
 		}
 		require.NoError(t, waiter.waitForPoll())
 		counts[index] = unitCount.Swap(0)
@@ -57,30 +57,72 @@ func TestBackgroundWorkYieldsOnlyAfterForegroundCall(t *testing.T) {
 	require.Greater(t, countUnitsPerPoll(t, false), int64(100))
 }
 
-func TestSlowPollsCannotStarveBackgroundWork(t *testing.T) {
+const testTurnSpacing = 2 * time.Millisecond
+
+// dispatcherFixture is a dispatcher on 2 processors in virtual time, with 100 goroutines that always wait for a turn.
+type dispatcherFixture struct {
+	calls                callTracker
+	pollDelay, turnCount atomic.Int64
+}
+
+func runWithDispatcher(t *testing.T, test func(*testing.T, *dispatcherFixture)) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
 	synctest.Test(t, func(t *testing.T) {
-		turns, closed := make(chan struct{}), make(chan struct{})
+		f, turns, closed := new(dispatcherFixture), make(chan struct{}), make(chan struct{})
+		f.pollDelay.Store(int64(time.Millisecond))
 		var workers sync.WaitGroup
+		defer workers.Wait()
+		defer close(closed)
 		for range 100 {
 			workers.Go(func() {
-				for range 20 {
-					<-turns
+				for range turns {
+					f.turnCount.Add(1)
 				}
 			})
 		}
-		go dispatchTurns(turns, closed, func() error { time.Sleep(10 * time.Millisecond); return nil })
-		start := time.Now()
-		workers.Wait()
-		require.InEpsilon(t, 100*20*maxTurnSpacing/2, time.Since(start), 0.1)
-		close(closed)
-		time.Sleep(time.Second)
+		waitForPoll := func() error { time.Sleep(time.Duration(f.pollDelay.Load())); return nil }
+		workers.Go(dispatcher{turns, closed, waitForPoll, f.calls.hasLateCall, testTurnSpacing}.run)
+		test(t, f)
+	})
+}
+
+// countTurns returns the number of turns in the next duration.
+func (f *dispatcherFixture) countTurns(duration time.Duration) int64 {
+	f.turnCount.Store(0)
+	time.Sleep(duration)
+	return f.turnCount.Load()
+}
+
+// requirePauseThenFloor requires a pause of about maxCredit, and then turns at testTurnSpacing.
+func (f *dispatcherFixture) requirePauseThenFloor(t *testing.T) {
+	time.Sleep(2 * lateCallAge)
+	require.Zero(t, f.countTurns(maxCredit*9/10))
+	require.InEpsilon(t, 2*int64(2*time.Second/testTurnSpacing), f.countTurns(2*time.Second), 0.05)
+}
+
+func TestSlowPollsPauseButCannotStarveBackgroundWork(t *testing.T) {
+	runWithDispatcher(t, func(t *testing.T, f *dispatcherFixture) {
+		require.InEpsilon(t, 4000, f.countTurns(time.Second), 0.01)
+		f.pollDelay.Store(int64(10 * time.Millisecond))
+		f.requirePauseThenFloor(t)
+	})
+}
+
+func TestLateCallPausesBackgroundWorkExceptDuringSync(t *testing.T) {
+	runWithDispatcher(t, func(t *testing.T, f *dispatcherFixture) {
+		endCall := f.calls.addCall()
+		f.calls.isSyncing.Store(true)
+		require.InEpsilon(t, 4000, f.countTurns(time.Second), 0.01)
+		f.calls.isSyncing.Store(false)
+		f.requirePauseThenFloor(t)
+		endCall()
+		require.InEpsilon(t, 4000, f.countTurns(time.Second), 0.01)
 	})
 }
 
 func TestFailedPollStopsBlocking(t *testing.T) {
 	turns := make(chan struct{})
-	go dispatchTurns(turns, nil, func() error { return errors.ErrUnsupported })
+	go dispatcher{turns: turns, waitForPoll: func() error { return errors.ErrUnsupported }, hasLateCall: new(callTracker).hasLateCall}.run()
 	<-turns
 	_, isOpen := <-turns
 	require.False(t, isOpen)

@@ -37,6 +37,8 @@ type Config struct {
 	Logger         *slog.Logger
 	// IdleTimeout is how long an unused connection stays open for the next session.
 	IdleTimeout time.Duration
+	// YieldDial is that of connpool.Limits.
+	YieldDial func()
 }
 
 // Network implements transport.Network.
@@ -70,7 +72,9 @@ func New(h host.Host, config Config) (*Network, error) {
 	}
 	var err error
 	n.pool, err = connpool.NewPool(h, connpool.Config{
-		Limits:       connpool.Limits{MaxConnections: config.MaxConnections, MaxDialRate: config.MaxDialRate, MaxBandwidth: config.MaxBandwidth},
+		Limits: connpool.Limits{
+			MaxConnections: config.MaxConnections, MaxDialRate: config.MaxDialRate, MaxBandwidth: config.MaxBandwidth, YieldDial: config.YieldDial,
+		},
 		DialTimeout:  config.DialTimeout,
 		IdleTimeout:  config.IdleTimeout,
 		ResolveAddrs: n.policy.resolveAddrs,
