@@ -48,9 +48,11 @@ type admission struct {
 	backlogKeys float64
 	keyCount    int64
 	updatedAt   time.Time
-	// refusedAt and refusedBy describe the last refusal that depended on the size of the call.
+	// refusedAt is when MaxBandwidth last caused a refusal.
 	refusedAt time.Time
-	refusedBy Limit
+	// intakeRefusedAt and intakeRefusedCount describe the last call that exceeded the intake capacity.
+	intakeRefusedAt    time.Time
+	intakeRefusedCount int64
 }
 
 // computeCapacity returns the most keys that MaxBandwidth can sweep and repair, or -1 without a limit.
@@ -88,12 +90,12 @@ func (a *admission) reserve(keyCount int, d demand) error {
 	defer a.mutex.Unlock()
 	if a.config.MaxBandwidth > 0 {
 		if err := a.checkBandwidth(int64(keyCount), d); err != nil {
-			a.refusedAt, a.refusedBy = d.measuredAt, LimitBandwidth
+			a.refusedAt = d.measuredAt
 			return err
 		}
 	}
-	if exceedsIntake(a.reservedKeys+int64(keyCount), d) {
-		a.refusedAt, a.refusedBy = d.measuredAt, LimitThroughput
+	if newKeyCount := a.reservedKeys + int64(keyCount); exceedsIntake(newKeyCount, d) {
+		a.intakeRefusedAt, a.intakeRefusedCount = d.measuredAt, newKeyCount
 		return fmt.Errorf("%w: %d saved and %d new keys exceed the %d of which new peers take their records in time",
 			ErrOverloaded, d.keyCount, keyCount, d.IntakeCapacity)
 	}
@@ -135,12 +137,14 @@ func (a *admission) getLimit(d demand) Limit {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	recentlyRefused := d.measuredAt.Sub(a.refusedAt) < min(a.config.Grace(), time.Minute)
+	newKeyCount := int64(1)
+	if d.measuredAt.Sub(a.intakeRefusedAt) < a.config.Grace() {
+		newKeyCount = a.intakeRefusedCount
+	}
 	switch {
-	case recentlyRefused:
-		return a.refusedBy
-	case a.config.MaxBandwidth > 0 && a.checkBandwidth(1, d) != nil:
+	case recentlyRefused || a.config.MaxBandwidth > 0 && a.checkBandwidth(1, d) != nil:
 		return LimitBandwidth
-	case exceedsIntake(1, d) || a.checkThroughput(d) != nil:
+	case exceedsIntake(newKeyCount, d) || a.checkThroughput(d) != nil:
 		return LimitThroughput
 	default:
 		return LimitNone

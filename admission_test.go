@@ -35,7 +35,7 @@ func TestKeysBeyondNewcomersIntakeAreRefused(t *testing.T) {
 	require.ErrorIs(t, a.reserve(60, d), ErrOverloaded, "the keys of a call in progress count")
 	require.Equal(t, LimitThroughput, a.getLimit(d))
 
-	d.measuredAt = d.measuredAt.Add(time.Hour)
+	d.measuredAt = d.measuredAt.Add(a.config.Grace())
 	require.Equal(t, LimitNone, a.getLimit(d))
 	d.keyCount = 1000
 	require.Equal(t, LimitThroughput, a.getLimit(d))

@@ -1,0 +1,55 @@
+# Repairing the most endangered keys first
+
+## Problem
+
+After the [release window](release-window.md), P2 still failed wherever a repair took minutes: near the capacity, with slow peers, with
+one or two sessions ([findings 19 and 22 to 27](promise-check.md)), and in the [fleet](fleet.md) after a partition healed. The planner saw
+nothing of a transfer until it ended. It could not tell how far one had come, did not know which keys were close
+to 14 holders, and judged a peer's speed by elapsed time alone. Every newcomer was filled in keyspace order, so concurrent newcomers
+all lacked the same keys.
+
+All figures are measured in virtual time, with the promise check's harness unless a scenario is named. Its keys and peer IDs are random.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A priority queue of records, paced just below the measured throughput | Not built: an error in that estimate costs throughput all the time |
+| End every transfer after a minute and plan again | Not built: streams would grow with keys, against P4 |
+| Start each newcomer at its own position | Not built. By calculation it halves the mean number of missing holders at the worst key, but cannot react to a later join |
+| Let a preempted transfer drain its buffers | Not built: a slow peer needs minutes for that. Cancelling at an acknowledgement loses only the flight |
+| **Report progress each minute, and preempt only under contention** | Kept. It replaced the sweep's slow start and its separate preemption rule |
+
+## Steps
+
+| Step | Result |
+|---|---|
+| Before (`72cc6c8`) | 32 of 290 runs of the hardest variants fail. `virtual/fleet-heal` fails 5 of 5 seeds, with as few as 10 holders |
+| 1. Progress reports, risk order, shares less the running repairs, sparse releases, the intake limit | 14 of 268 fail. `virtual/fleet-heal` passes 3 of 3, with 15 holders |
+| 2. Slow only below a fair share; coarse gaps; classes share time; a shorter wait for answers with few sessions | Catch-up on 45 peers: 0 of 18 fail, against 2 of 33 after step 1 and 2 of 9 before it. One session: 0 of 12 |
+| 3. Urgent from a risk of 2, not 3 | Skewed keys at 1 s a record: 1 of 6 fail, against 4 of 6 |
+| 4. Riskier transfers are charged less session time | Two sessions with slow peers: a median of 900 unfindable samples of new keys, against 2,000 |
+| 5. A larger reserve in small networks | 45 peers filled to the capacity: 0 of 24 fail. One of three had failed after step 4, and 7 of 16 before step 1 |
+| 6. A newcomer's fill is limited to 15 min, not 30 | At 30 min, 2 of 24 runs at the limit had failed, for about 1e-6 of the samples |
+
+Steps 1 and 2 each hold several changes, which were not run apart.
+
+## Wrong guesses
+
+- **A long transfer means a slow peer.** On a saturated link, 43 of 45 peers were classed as slow. That class does not yield, and a third of
+  them got substitutes, which added repairs. The node stayed in that state for hours.
+- **Exact gaps are cheap.** A partly sent assignment is a tree 32 levels deep, and each report rescheduled every neighbour. One run took 156 s
+  instead of 14 s. Gaps now have 256 cells, and a queued peer's risk is corrected only when it comes first.
+- **Retries should yield to late probes.** Halving their share cut the probes' delay from 30 to 13 min, but retries are what finds the healed
+  peers. `virtual/fleet-heal` at twice its size failed 1 of 5 seeds with that rule and 0 of 5 without.
+- **A segment is sparse if it is small against the window.** In `virtual/fleet-node` that released 400,000 keys at once, and 2 of 3 seeds failed.
+  A segment must now also be small against the backlog, and counts toward the limit on pending releases. 6 of 6 seeds pass.
+
+## The intake limit
+
+A newcomer displaces a holder at once. At 5% hourly churn, one peer an hour joins a key's 20 closest, so a fill of *T* hours leaves *T* of
+them incomplete on average. No order of sending keeps P2 at *T* = 1.9: the best here had 2,007 unfindable samples of 12 million, against 46,345
+before. Admission has to prevent it.
+
+A false refusal is worse than a late one. The limit therefore rests on the median of at least 8 newcomers that began 5 min apart, so a mass
+join counts once. It expires after half an interval, rises when measured churn is below half of the reference, and allows at least 30 s of real time.
