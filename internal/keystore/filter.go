@@ -27,8 +27,8 @@ const (
 	filterGrowthFactor = 1.5
 	// filterChunkSize is how much of a filter is verified or checksummed between two yields.
 	filterChunkSize = 512 << 10
-	// prefetchSize is Linux's default readahead size, to which it may truncate a larger request.
-	prefetchSize = 128 << 10
+	// prefetchSize is how much of a filter is read at once at start-up.
+	prefetchSize = 256 << 10
 )
 
 // bloomFilter is the content of a filter file, or one block of it.
@@ -179,23 +179,28 @@ func (s *filterSet) findCandidates(index shardIndex, keys Page, skipFilter bool)
 	return candidates
 }
 
-// prefetchFilters asks the operating system to cache the large filters. After a reboot
-// each new key would otherwise cost a disk read until its shard's next flush.
+// prefetchFilters reads the large filters into the operating system's cache. After a reboot each
+// new key would otherwise cost a disk read. One read at a time leaves the disk free for commits.
 func (s *filterSet) prefetchFilters(ctx context.Context) {
+	chunk := make([]byte, prefetchSize)
 	for index := range shardIndex(shardCount) {
 		offset := int64(0)
-		for ctx.Err() == nil && s.prefetchChunk(index, offset) {
+		for ctx.Err() == nil && s.prefetchChunk(index, chunk, offset) {
 			offset += prefetchSize
 		}
 	}
 }
 
-// prefetchChunk reports whether a shard's filter has prefetchSize bytes at offset, and if so prefetches them.
-func (s *filterSet) prefetchChunk(index shardIndex, offset int64) bool {
+// prefetchChunk reads from offset in a shard's filter, and reports whether that filled chunk.
+func (s *filterSet) prefetchChunk(index shardIndex, chunk []byte, offset int64) bool {
 	s.locks[index].RLock()
 	defer s.locks[index].RUnlock()
 	current := s.files[index]
-	return current.file != nil && offset+prefetchSize <= current.Size && current.file.Prefetch(offset, prefetchSize) == nil
+	if current.file == nil || current.Size < prefetchSize {
+		return false
+	}
+	_, err := current.file.ReadAt(chunk, offset)
+	return err == nil
 }
 
 // loadFilter returns a shard's Bloom filter with its delta added, and its
