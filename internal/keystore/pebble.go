@@ -4,6 +4,7 @@ import (
 	"runtime"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -37,6 +38,9 @@ func newPebbleOptions(fs vfs.FS) *pebble.Options {
 		IndexBlockSize: 4 << 10,
 		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
+	// The kernel's own readahead can be 16 MiB at once, behind which a commit's fsync waits.
+	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
 	options.Experimental.L0CompactionConcurrency = 4
 	options.Experimental.ReadSamplingMultiplier = -1
 	// No table spans two shards, so a compaction rewrites one shard's rows only.
