@@ -14,8 +14,12 @@ import (
 	"github.com/keysweep/keysweep/internal/transport"
 )
 
-// minTurnKeys lets a small transfer finish in one turn.
-const minTurnKeys = 128
+const (
+	// minTurnKeys lets a small transfer finish in one turn.
+	minTurnKeys = 128
+	// maxReadTurns is the turns after which ReadKeys returns the keys that it has, so that its stream does not go idle.
+	maxReadTurns = 8
+)
 
 // keySource reads the keys of disjoint selections. Every read goes to the
 // store, so it never returns a removed key and pins nothing while a peer is slow.
@@ -74,10 +78,16 @@ func (s *keySource) ReadKeys(after []byte, limit int) ([][]byte, error) {
 	}
 	s.keys = s.keys[:0]
 	last := s.positions.Bounds().Range().Last
-	for from, more := s.positions.FindNext(start); more && len(s.keys) < limit; {
+	turnCount := 1
+	yield := func() {
+		turnCount++
+		s.engine.config.Scheduler.Yield(priority.Transfer)
+	}
+	needsKeys := func() bool { return len(s.keys) == 0 || len(s.keys) < limit && turnCount < maxReadTurns }
+	for from, more := s.positions.FindNext(start); more && needsKeys(); {
 		more = false
 		keyRange := keyspace.Range{First: from, Last: last}
-		err := s.engine.config.Store.ScanUpTo(keyRange, keystore.Sequence(s.after), keystore.Sequence(s.upTo), func(page keystore.Page) bool {
+		err := s.engine.config.Store.ScanUpTo(keyRange, keystore.Sequence(s.after), keystore.Sequence(s.upTo), yield, func(page keystore.Page) bool {
 			s.collectKeys(page, sort.Search(page.Len(), func(index int) bool {
 				return page.Position(index) > start || bytes.Compare(page.Key(index), after) > 0
 			}), limit)
@@ -86,7 +96,7 @@ func (s *keySource) ReadKeys(after []byte, limit int) ([][]byte, error) {
 				from, more = s.positions.FindNext(end)
 				return false
 			}
-			return len(s.keys) < limit
+			return needsKeys()
 		})
 		if err != nil {
 			return nil, err

@@ -18,6 +18,8 @@ type rangePage struct {
 	keys        Page
 	keyRange    keyspace.Range
 	after, asOf Sequence
+	// isSparse tells that maxRowsPerPageKey ended the page.
+	isSparse bool
 }
 
 // pageCache holds the most recently used pages up to capacity bytes, so that

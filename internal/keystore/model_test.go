@@ -125,7 +125,7 @@ func (m *model) checkScan() {
 
 func (m *model) checkScanUpTo(keyRange keyspace.Range, after, upTo Sequence) {
 	var required []savedKey
-	require.NoError(m.t, m.store.ScanUpTo(keyRange, after, upTo, func(page Page) bool {
+	require.NoError(m.t, m.store.ScanUpTo(keyRange, after, upTo, func() {}, func(page Page) bool {
 		for index := range page.Len() {
 			visited := savedKey{page.Position(index), string(page.Key(index)), page.Sequence(index)}
 			require.Equal(m.t, m.saved[visited.Key], visited)

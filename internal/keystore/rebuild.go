@@ -65,6 +65,7 @@ func (r *filterRebuild) addTableKeys(keyRange keyspace.Range, after Sequence, li
 	defer addHashes()
 	excluded = excluded.sliceRange(keyRange)
 	var previous keyspace.Position
+	rowCount := 0
 	err := r.store.tables.read(func(db *pebble.DB) error {
 		return scanKeyRows(db, keyRange, after, func(e entry, key []byte) bool {
 			if limit <= 0 && e.position != previous {
@@ -72,10 +73,10 @@ func (r *filterRebuild) addTableKeys(keyRange keyspace.Range, after Sequence, li
 				return false
 			}
 			limit, previous = limit-1, e.position
-			if !excluded.seekKey(e.position, key) {
+			if e.sequence() > after && !excluded.seekKey(e.position, key) {
 				hashes = append(hashes, xxhash.Sum64(key))
 			}
-			if len(hashes) == yieldRows {
+			if rowCount++; rowCount%yieldRows == 0 {
 				addHashes()
 				r.store.yield()
 			}

@@ -82,14 +82,15 @@ func openKeyRows(reader pebble.Reader, keyRange keyspace.Range, after Sequence) 
 	return reader.NewIter(&options)
 }
 
-// scanKeyRows calls visit for each row of openKeyRows with a sequence above after, until visit returns false.
+// scanKeyRows calls visit for each row of openKeyRows, until visit returns false.
+// That includes the older rows of each block that has a sequence above after.
 func scanKeyRows(reader pebble.Reader, keyRange keyspace.Range, after Sequence, visit func(e entry, key []byte) bool) error {
 	rows, err := openKeyRows(reader, keyRange, after)
 	if err != nil {
 		return err
 	}
 	for valid := rows.First(); valid; valid = rows.Next() {
-		if e, key := decodeKeyRow(rows.Key()); e.sequence() > after && !visit(e, key) {
+		if !visit(decodeKeyRow(rows.Key())) {
 			break
 		}
 	}

@@ -10,8 +10,13 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
-// firstPageKeys is the size of the first page that First reads.
-const firstPageKeys = 4
+const (
+	// firstPageKeys is the size of the first page that First reads.
+	firstPageKeys = 4
+	// maxRowsPerPageKey bounds the rows that a page examines, as a multiple of limits.pageKeys.
+	// Once a compaction has moved new keys to the last level, over a hundred older rows lie between two of them.
+	maxRowsPerPageKey = 3
+)
 
 // pageBuffers holds *Page values whose memory readPage reuses.
 var pageBuffers = sync.Pool{New: func() any { return new(Page) }}
@@ -23,18 +28,26 @@ var pageBuffers = sync.Pool{New: func() any { return new(Page) }}
 // every Put and Delete that returned before the call, and no unsynced one. With
 // after > 0 the cost follows the new keys. visit may block and may retain pages.
 func (s *Store) Scan(keyRange keyspace.Range, after Sequence, visit func(Page) bool) error {
-	return s.ScanUpTo(keyRange, after, math.MaxUint64, visit)
+	return s.ScanUpTo(keyRange, after, math.MaxUint64, func() {}, visit)
 }
 
 // ScanUpTo is Scan that may omit keys whose sequence exceeds upTo. During
 // ingest that saves it from copying a cached page for each new key.
-func (s *Store) ScanUpTo(keyRange keyspace.Range, after, upTo Sequence, visit func(Page) bool) error {
+// It calls yield after it has read a page with many rows and few keys, before it reads on.
+func (s *Store) ScanUpTo(keyRange keyspace.Range, after, upTo Sequence, yield func(), visit func(Page) bool) error {
+	mustYield := false
 	return s.walkPages(keyRange, after, visit, func(state *shard, rest keyspace.Range) (*rangePage, error) {
+		if mustYield {
+			mustYield = false
+			yield()
+		}
 		cached, gap := s.cache.findPage(rest, after)
 		if cached != nil && cached.after <= after && cached.asOf >= max(upTo, state.lastDeletion) {
 			return cached, nil
 		}
-		return s.updateCache(cached, state, gap, after, nil)
+		page, err := s.updateCache(cached, state, gap, after, nil)
+		mustYield = err == nil && page != cached && page.isSparse
+		return page, err
 	})
 }
 
@@ -140,12 +153,16 @@ func (s *Store) readPage(state *shard, keyRange keyspace.Range, after Sequence, 
 			if err != nil {
 				return err
 			}
+			var previous keyspace.Position
+			remainingRows := maxRowsPerPageKey * s.limits.pageKeys
 			return scanKeyRows(reader, page.keyRange, after, func(e entry, key []byte) bool {
-				if stored.Len() >= limit && e.position != stored.Position(stored.Len()-1) {
-					page.keyRange.Last = e.position - 1
+				if (stored.Len() >= limit || remainingRows <= 0) && e.position != previous {
+					page.keyRange.Last, page.isSparse = e.position-1, stored.Len() < limit
 					return false
 				}
-				stored.appendKey(e, key)
+				if remainingRows, previous = remainingRows-1, e.position; e.sequence() > after {
+					stored.appendKey(e, key)
+				}
 				return true
 			})
 		})

@@ -179,6 +179,41 @@ func TestNewKeysDoNotReadOldTables(t *testing.T) {
 	})
 }
 
+func TestScanYieldsBetweenSparsePages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		keys := makeLastShardKeys(100)
+		store := openStore(t, vfs.NewMem(), tinyLimits)
+		putInBatches(t, store, keys, 95)
+		synctest.Wait()
+		flushed := store.startFlush(shardCount - 1)
+		require.NoError(t, flushed.writeFiles())
+		require.NoError(t, flushed.finish())
+
+		yieldCount, keyCount := 0, 0
+		require.NoError(t, store.ScanUpTo(keyspace.FullRange(), 1, 2, func() { yieldCount++ }, func(page Page) bool {
+			keyCount += page.Len()
+			return true
+		}))
+		require.Equal(t, 5, keyCount)
+		require.Positive(t, yieldCount)
+	})
+}
+
+func TestPrefetchReadsWholeFilter(t *testing.T) {
+	disk, header := newFaultyDisk(vfs.NewMem()), &shardHeader{FlushedCommit: 1, Filter: filterInfo{Size: 5 * prefetchSize / 2}}
+	filters := &filterSet{directory: directory{disk, "/"}}
+	defer filters.close()
+	require.NoError(t, filters.directory.writeFile(formatFilterName(3, 1), make([]byte, header.Filter.Size)))
+	filters.openFilter(3, header)
+	var offsets []int64
+	disk.failOperations(func(operation errorfs.Op) bool {
+		offsets = append(offsets, operation.Offset)
+		return false
+	})
+	filters.prefetchFilters(t.Context())
+	require.Equal(t, []int64{0, prefetchSize, 2 * prefetchSize}, offsets)
+}
+
 func TestScansShareDecodedPages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, _ := openFlushedStore(t, getSkewedKeys()[:3000])
