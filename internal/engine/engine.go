@@ -154,6 +154,9 @@ func (e *Engine) applyEvent(event func(*planner.Planner)) {
 			outcome := e.runTask(ctx, task)
 			e.applyEvent(func(p *planner.Planner) {
 				delete(e.cancels, task)
+				if outcome.Result == planner.ResultPeerFailure && !task.IsPreempted() {
+					e.Counters.FailedVisits.Add(1)
+				}
 				p.Finish(task, outcome)
 			})
 		})

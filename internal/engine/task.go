@@ -20,7 +20,6 @@ func (e *Engine) runTask(ctx context.Context, task *planner.Task) planner.Outcom
 		outcome.Result = planner.ResultLocalFailure
 	default:
 		outcome.Result = planner.ResultPeerFailure
-		e.Counters.FailedVisits.Add(1)
 	}
 	e.config.Logger.Debug("visit failed", "peer", task.Peer.ID, "error", err)
 	return outcome

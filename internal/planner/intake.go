@@ -3,25 +3,35 @@ package planner
 import (
 	"math"
 	"slices"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
-// The estimate rests on at least minIntakeSamples newcomers, and on at most the latest maxIntakeSamples.
 const (
+	// The estimate rests on at least minIntakeSamples newcomers, and on at most the latest maxIntakeSamples.
 	minIntakeSamples = 8
-	maxIntakeSamples = 64
+	maxIntakeSamples = 32
+	// minIntakeSampleTime is in real time, and long against the scheduling delays of a busy machine.
+	minIntakeSampleTime = time.Second
+	// toleratedSlowShare is the share of a key's closest peers that may lack it.
+	toleratedSlowShare = 1 - float64(keyspace.FindableCount)/keyspace.ReplicaCount
 )
 
-// intakeMeter measures how many saved keys newcomers can take their assignments of in time.
+// intakeMeter measures for how many saved keys newcomers take their assignments within periods.maxIntake.
 // A newcomer displaces a holder at once, so keys lack a holder for as long as that takes.
 type intakeMeter struct {
 	samples []intakeSample
-	// capacity is the median of the samples, or 0 if they set no limit.
+	// nextSampleAt spaces the samples, so that a mass join does not outvote the other newcomers.
+	nextSampleAt instant
+	// capacity is the key count that is too high for significantly more than toleratedSlowShare of the samples, or 0.
 	capacity int64
 }
 
 type intakeSample struct {
 	measuredAt instant
-	keyCount   float64
+	// keyCount is infinite if the transfer was too brief to show a rate.
+	keyCount float64
 }
 
 func (m *intakeMeter) add(sample intakeSample) {
@@ -37,30 +47,37 @@ func (m *intakeMeter) expire(cutoff instant) {
 
 func (m *intakeMeter) setSamples(samples []intakeSample) {
 	m.samples, m.capacity = samples, 0
-	var limits []float64
-	for _, sample := range samples {
-		if !math.IsInf(sample.keyCount, 1) {
-			limits = append(limits, sample.keyCount)
-		}
+	if len(samples) < minIntakeSamples {
+		return
 	}
-	if median := len(samples) / 2; len(samples) >= minIntakeSamples && median < len(limits) {
-		slices.Sort(limits)
-		m.capacity = max(1, int64(limits[median]))
+	limits := make([]float64, len(samples))
+	for index, sample := range samples {
+		limits[index] = sample.keyCount
+	}
+	slices.Sort(limits)
+	toleratedCount := toleratedSlowShare * float64(len(samples))
+	deviation := math.Sqrt(toleratedCount * (1 - toleratedSlowShare))
+	if limit := limits[int(toleratedCount+2*deviation)]; !math.IsInf(limit, 1) {
+		m.capacity = max(1, int64(limit))
 	}
 }
 
-// recordIntake takes a sample if task has sent a newcomer its first records.
-func (p *Planner) recordIntake(task *Task, progress Progress) {
-	if task.state.lastTransfer != 0 || !task.transfer.getClasses()[classRepair] || progress.RecordCount == 0 {
+// startIntakeSample selects task for a sample if it is about to send a newcomer its first records.
+func (p *Planner) startIntakeSample(task *Task) {
+	// Repairs that queue share the node's throughput, and say nothing about one newcomer.
+	if len(task.state.ledger) == 0 && task.class == classRepair && p.ready[classRepair].Len() == 0 && p.now >= p.intake.nextSampleAt {
+		task.sampled, p.intake.nextSampleAt = true, p.now+p.periods.delivery
+	}
+}
+
+// finishIntakeSample takes the sample of task, if it has one, from its first progress.
+func (p *Planner) finishIntakeSample(task *Task, progress Progress) {
+	if !task.sampled || progress.RecordCount == 0 {
 		return
 	}
-	// After a mass join, repairs queue or start together. They share the node's throughput, and must not outvote the others.
-	samples := p.intake.samples
-	if p.ready[classRepair].Len() > 0 || len(samples) > 0 && task.phaseStart < samples[len(samples)-1].measuredAt+p.periods.delivery {
-		return
-	}
-	sample := intakeSample{task.phaseStart, math.Inf(1)}
-	if elapsed := p.now - task.phaseStart; elapsed >= task.transfer.ReportPeriod {
+	task.sampled = false
+	sample := intakeSample{p.now, math.Inf(1)}
+	if elapsed := p.now - task.phaseStart; elapsed > max(minIntakeSampleTime, 2*lateFactor*max(task.queryTime, p.averages.latency)) {
 		recordCount := float64(progress.RecordCount) * float64(p.periods.maxIntake) / float64(elapsed)
 		sample.keyCount = recordCount * max(1, float64(len(p.table.live))/HolderCount)
 	}

@@ -20,17 +20,17 @@ func fillNewcomers(m *model, peerCount int, duration time.Duration) {
 	m.advanceTo(m.now.Add(m.planner.periods.delivery))
 }
 
-func TestIntakeCapacityFollowsTheTypicalNewcomer(t *testing.T) {
+func TestIntakeCapacityFollowsSlowNewcomers(t *testing.T) {
 	m := startAnnouncedModel(t)
-	for range minIntakeSamples {
+	for range 4 {
 		fillNewcomers(m, 1, time.Second)
 		fillNewcomers(m, 1, 100*time.Second)
 	}
-	require.Zero(t, m.planner.GetLoad().IntakeCapacity, "half of the newcomers are fast")
+	require.Zero(t, m.planner.GetLoad().IntakeCapacity, "4 of 8 is not significantly more than a quarter")
 
 	fillNewcomers(m, 1, 100*time.Second)
-	// One record a second makes 900 records for each of 217 peers.
-	require.EqualValues(t, 900*217/HolderCount, m.planner.GetLoad().IntakeCapacity)
+	// One record a second makes 900 records for each of 209 peers.
+	require.EqualValues(t, 900*209/HolderCount, m.planner.GetLoad().IntakeCapacity)
 
 	m.advanceTo(m.now.Add(m.config.Interval / 2))
 	require.Zero(t, m.planner.GetLoad().IntakeCapacity)

@@ -38,7 +38,7 @@ type periods struct {
 	minLateAnswer time.Duration
 	// minSlowTransfer is the least time after which a transfer is slow: 15 min.
 	minSlowTransfer time.Duration
-	// maxIntake is the longest time in which a typical newcomer may take its assignment: 15 min.
+	// maxIntake is the longest time in which newcomers may take their assignments: 15 min.
 	maxIntake time.Duration
 }
 

@@ -15,6 +15,7 @@ func (p *Planner) ReportProgress(task *Task, progress Progress) {
 		return
 	}
 	p.acknowledge(task, progress)
+	p.finishIntakeSample(task, progress)
 	lack, _ := p.updateLack(task.state)
 	task.recordCount = progress.RecordCount
 	elapsed := p.now - task.phaseStart
@@ -26,6 +27,9 @@ func (p *Planner) ReportProgress(task *Task, progress Progress) {
 		p.preemptTask(task)
 	}
 }
+
+// IsPreempted reports whether the planner cancelled t through no fault of the peer.
+func (t *Task) IsPreempted() bool { return t.preempted }
 
 func (p *Planner) preemptTask(task *Task) {
 	if !task.cancelled {

@@ -65,7 +65,7 @@ type Load struct {
 	// ProbeRate is the probes per second that Churn, or at least ReferenceChurn, calls for.
 	ProbeRate float64
 	LivePeers int
-	// IntakeCapacity is the most saved keys of which a typical newcomer takes its assignment in time, or 0 if no limit is known.
+	// IntakeCapacity is the most saved keys for which enough newcomers take their assignments in time, or 0 if no limit is known.
 	IntakeCapacity int64
 }
 

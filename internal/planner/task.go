@@ -59,10 +59,11 @@ type Task struct {
 	// outageCount is outage.endedCount when the task started.
 	outageCount int
 	cancelled   bool
-	// preempted is set if the task was cancelled through no fault of the peer.
-	preempted bool
+	preempted   bool
 	// slow is set once this transfer has shown the peer to be slow.
 	slow bool
+	// sampled is set until the transfer has given intakeMeter its sample.
+	sampled bool
 	// risk is that of transfer.Urgent at the start, or 0.
 	risk int
 	// recordCount is that of the last progress report.

@@ -39,6 +39,7 @@ func (p *Planner) Answer(task *Task, reply Reply) Transfer {
 	} else {
 		task.transfer.ReportPeriod = p.getReviewPeriod()
 		p.timers.set(state, p.now+task.transfer.ReportPeriod)
+		p.startIntakeSample(task)
 	}
 	if task.class == classProbe {
 		state.nextProbe = p.probes.clock + p.drawDuration(probeClockPeriod, 0.9, 1.1)
@@ -127,7 +128,7 @@ func (p *Planner) Finish(task *Task, outcome Outcome) {
 		if outcome.Result == ResultComplete {
 			completeTransfer(task)
 		}
-		p.recordIntake(task, outcome.Progress)
+		p.finishIntakeSample(task, outcome.Progress)
 		p.recordTransferSpeed(task, outcome)
 	}
 	p.recordDelivery(task)
