@@ -15,7 +15,7 @@ const (
 	// maxUtilization is the share of MaxBandwidth, or of the measured throughput, that sweep and repair may take. The rest absorbs bursts.
 	maxUtilization = 0.8
 	// maxBurstReserve lowers that share in a network so small that one newcomer is assigned every key.
-	maxBurstReserve = 0.25
+	maxBurstReserve = 0.5
 	// maxIngestUtilization is the share that they may take together with new keys. It is below 1 so that a backlog drains.
 	maxIngestUtilization = 0.85
 	// probeSize is the bytes of a query with its protocol negotiation.
@@ -64,12 +64,8 @@ func (a *admission) computeCapacity(d demand) int64 {
 	return int64(min(1<<62, computeMaxUtilization(d)*a.computeRecordBandwidth(d)/a.computeKeyBandwidth(d)))
 }
 
-// computeMaxUtilization returns maxUtilization less a reserve for the share of all records
-// that one join makes due. The fewer peers there are, the fewer and larger the repairs.
-func computeMaxUtilization(d demand) float64 {
-	ratio := float64(d.LivePeers) / planner.HolderCount
-	return maxUtilization - maxBurstReserve*min(ratio, 1/ratio)
-}
+// computeMaxUtilization returns maxUtilization less a reserve for repairs, which are fewer and larger in a small network.
+func computeMaxUtilization(d demand) float64 { return maxUtilization - maxBurstReserve*d.JoinShare }
 
 // computeRecordBandwidth returns the bytes per second that probes leave for records.
 // They share MaxBandwidth with transfers, so they never take all of it.

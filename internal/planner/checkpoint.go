@@ -15,8 +15,9 @@ type Header struct {
 	Cursor   uint64        `json:"cursor"`
 	SavedAt  time.Time     `json:"saved_at"`
 	// Watermarks and ReleasedKeys describe the released keys. Without watermarks, all keys are released.
-	Watermarks   []Watermark `json:"watermarks"`
-	ReleasedKeys int64       `json:"released_keys"`
+	Watermarks    []Watermark    `json:"watermarks"`
+	ReleasedKeys  int64          `json:"released_keys"`
+	IntakeSamples []intakeSample `json:"intake_samples,omitempty"`
 }
 
 // PeerRecord is the part of a checkpoint that belongs to one peer.
@@ -47,7 +48,7 @@ func (p *Planner) TakeCheckpoint() (Header, map[peer.ID]*PeerRecord) {
 	p.unsaved = nil
 	return Header{
 		Interval: p.config.Interval, Cursor: p.sweep.next, SavedAt: convertToTime(p.now),
-		Watermarks: p.backlog.listWatermarks(), ReleasedKeys: p.backlog.released.getTotal(),
+		Watermarks: p.backlog.listWatermarks(), ReleasedKeys: p.backlog.released.getTotal(), IntakeSamples: slices.Clone(p.intake.samples),
 	}, records
 }
 
@@ -59,6 +60,7 @@ func (p *Planner) Restore(header Header, records []PeerRecord) {
 	if valid {
 		p.sweep.next = header.Cursor
 		p.restoreWatermarks(header)
+		p.intake.setSamples(header.IntakeSamples)
 	}
 	for _, record := range records {
 		state := p.addPeer(record.Peer)

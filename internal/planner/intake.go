@@ -10,8 +10,9 @@ import (
 
 const (
 	// The estimate rests on at least minIntakeSamples newcomers, and on at most the latest maxIntakeSamples.
-	minIntakeSamples = 8
-	maxIntakeSamples = 32
+	minIntakeSamples  = 8
+	maxIntakeSamples  = 64
+	unlimitedKeyCount = 1e15
 	// minIntakeSampleTime is in real time, and long against the scheduling delays of a busy machine.
 	minIntakeSampleTime = time.Second
 	// toleratedSlowShare is the share of a key's closest peers that may lack it.
@@ -26,12 +27,14 @@ type intakeMeter struct {
 	nextSampleAt instant
 	// capacity is the key count that is too high for significantly more than toleratedSlowShare of the samples, or 0.
 	capacity int64
+	// sustained is set once there have been minIntakeSamples samples, which shows that peers keep joining.
+	sustained bool
 }
 
 type intakeSample struct {
-	measuredAt instant
-	// keyCount is infinite if the transfer was too brief to show a rate.
-	keyCount float64
+	MeasuredAt instant `json:"measured_at"`
+	// KeyCount is unlimitedKeyCount if the transfer was too brief to show a rate.
+	KeyCount float64 `json:"key_count"`
 }
 
 func (m *intakeMeter) add(sample intakeSample) {
@@ -40,7 +43,7 @@ func (m *intakeMeter) add(sample intakeSample) {
 
 // expire drops the samples that were measured before cutoff.
 func (m *intakeMeter) expire(cutoff instant) {
-	for len(m.samples) > 0 && m.samples[0].measuredAt < cutoff {
+	for len(m.samples) > 0 && m.samples[0].MeasuredAt < cutoff {
 		m.setSamples(m.samples[1:])
 	}
 }
@@ -50,14 +53,15 @@ func (m *intakeMeter) setSamples(samples []intakeSample) {
 	if len(samples) < minIntakeSamples {
 		return
 	}
+	m.sustained = true
 	limits := make([]float64, len(samples))
 	for index, sample := range samples {
-		limits[index] = sample.keyCount
+		limits[index] = sample.KeyCount
 	}
 	slices.Sort(limits)
 	toleratedCount := toleratedSlowShare * float64(len(samples))
 	deviation := math.Sqrt(toleratedCount * (1 - toleratedSlowShare))
-	if limit := limits[int(toleratedCount+2*deviation)]; !math.IsInf(limit, 1) {
+	if limit := limits[int(toleratedCount+3*deviation)]; limit < unlimitedKeyCount {
 		m.capacity = max(1, int64(limit))
 	}
 }
@@ -76,10 +80,10 @@ func (p *Planner) finishIntakeSample(task *Task, progress Progress) {
 		return
 	}
 	task.sampled = false
-	sample := intakeSample{p.now, math.Inf(1)}
+	sample := intakeSample{p.now, unlimitedKeyCount}
 	if elapsed := p.now - task.phaseStart; elapsed > max(minIntakeSampleTime, 2*lateFactor*max(task.queryTime, p.averages.latency)) {
 		recordCount := float64(progress.RecordCount) * float64(p.periods.maxIntake) / float64(elapsed)
-		sample.keyCount = recordCount * max(1, float64(len(p.table.live))/HolderCount)
+		sample.KeyCount = recordCount * max(1, float64(len(p.table.live))/HolderCount)
 	}
 	p.intake.add(sample)
 }

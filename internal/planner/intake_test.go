@@ -28,9 +28,15 @@ func TestIntakeCapacityFollowsSlowNewcomers(t *testing.T) {
 	}
 	require.Zero(t, m.planner.GetLoad().IntakeCapacity, "4 of 8 is not significantly more than a quarter")
 
-	fillNewcomers(m, 1, 100*time.Second)
-	// One record a second makes 900 records for each of 209 peers.
-	require.EqualValues(t, 900*209/HolderCount, m.planner.GetLoad().IntakeCapacity)
+	for range 4 {
+		fillNewcomers(m, 1, 100*time.Second)
+	}
+	// One record a second makes 900 records for each of 212 peers.
+	require.EqualValues(t, 900*212/HolderCount, m.planner.GetLoad().IntakeCapacity)
+
+	m.saveCheckpoint()
+	m.start()
+	require.EqualValues(t, 900*212/HolderCount, m.planner.GetLoad().IntakeCapacity)
 
 	m.advanceTo(m.now.Add(m.config.Interval / 2))
 	require.Zero(t, m.planner.GetLoad().IntakeCapacity)

@@ -107,6 +107,8 @@ func (p *Planner) handleProlongedTransfer(task *Task) {
 	p.timers.set(state, p.now+p.getReviewPeriod())
 	if original == classRepair {
 		p.yieldUntil = p.now + p.config.Grace
+		// The window sizes the yielded shares, and without new keys it would not notice a slower link.
+		p.window.size = min(p.window.size, int64(2*p.gain.peakRate*p.periods.delivery.Seconds()/HolderCount))
 	}
 	elapsed := p.now - task.phaseStart
 	if !p.isOverdue(task) {
@@ -141,6 +143,7 @@ func (p *Planner) recordTransferSpeed(task *Task, outcome Outcome) {
 	state := task.state
 	elapsed := state.preemptedTime + p.now - task.phaseStart
 	state.lastTransfer, state.preemptedTime = p.now, 0
+	p.gain.recordTransfer(outcome.RecordCount, p.now-task.phaseStart)
 	switch {
 	case outcome.Result == ResultComplete:
 		state.stalledCount, state.incompleteSince = 0, 0

@@ -148,7 +148,7 @@ func (p *Planner) rewindClock(step time.Duration) {
 		shiftInstants(-step, &p.backlog.segments[index].raisedAt, &p.backlog.segments[index].heldSince)
 	}
 	for index := range p.intake.samples {
-		shiftInstants(-step, &p.intake.samples[index].measuredAt)
+		shiftInstants(-step, &p.intake.samples[index].MeasuredAt)
 	}
 	p.sweep.next = min(p.sweep.next, p.sweep.convertToCursor(p.now+p.periods.fresh))
 	p.timers.shift(-step)

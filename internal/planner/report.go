@@ -64,14 +64,19 @@ type Load struct {
 	Churn float64
 	// ProbeRate is the probes per second that Churn, or at least ReferenceChurn, calls for.
 	ProbeRate float64
-	LivePeers int
+	// JoinShare is the share of all keys that a newcomer is assigned, or 0 until peers have kept joining.
+	// With fewer than HolderCount peers it falls again, like the records of each key.
+	JoinShare float64
 	// IntakeCapacity is the most saved keys for which enough newcomers take their assignments in time, or 0 if no limit is known.
 	IntakeCapacity int64
 }
 
 // GetLoad returns the current load in constant time.
 func (p *Planner) GetLoad() Load {
-	load := Load{Churn: p.probes.longTerm.departedShare / p.probes.longTerm.length, LivePeers: len(p.table.live)}
+	load := Load{Churn: p.probes.longTerm.departedShare / p.probes.longTerm.length}
+	if ratio := float64(len(p.table.live)) / HolderCount; p.intake.sustained {
+		load.JoinShare = min(ratio, 1/ratio)
+	}
 	load.IntakeCapacity = p.getIntakeCapacity(load.Churn)
 	load.ProbeRate = float64(len(p.table.live)) * countProbes(max(load.Churn, ReferenceChurn)) / p.config.Interval.Seconds()
 	for class := range transferClassCount {
@@ -79,7 +84,9 @@ func (p *Planner) GetLoad() Load {
 			load.QueueAge = max(load.QueueAge, p.now-max(state.lackingSince[class], p.outage.endedAt))
 		}
 	}
-	sweepWaits := p.getQueueWait(classSweep) > p.periods.delivery
+	// Renewals that yield to repair show nothing about the throughput while more of them may still raise it.
+	sweepWait, searching := p.getQueueWait(classSweep), p.now < p.yieldUntil && p.gain.saturatedShare < 0.5 && !p.isSessionScarce(classSweep)
+	sweepWaits := sweepWait > p.periods.delivery && !searching || sweepWait > p.config.Grace/4
 	keysWait := p.backlog.held.getTotal() > backloggedWindowCount*p.getWindowSize() && len(p.releases.pending) > 0
 	load.Backlogged = (sweepWaits || keysWait) && !p.outage.active
 	return load
