@@ -107,6 +107,9 @@ func (a *admission) checkThroughput(d demand) error {
 	if limit := a.config.Interval / 4; d.QueueAge > limit {
 		return fmt.Errorf("%w is %v old, the limit is %v", errBacklog, d.QueueAge.Round(time.Second), limit)
 	}
+	if d.RepairOverloaded {
+		return fmt.Errorf("%w: slow peers cannot take the repairs of %d saved keys in time", ErrOverloaded, d.keyCount)
+	}
 	if !a.exceedsThroughput(d) {
 		return nil
 	}

@@ -48,7 +48,7 @@ type peerState struct {
 	lastTransfer instant
 	// gap is the positions at which the peer is live and lacks keys that their other holders have.
 	gap keyspace.Set
-	// risk is the highest risk in gap when the peer was queued. riskOverstated is set if it may have fallen since.
+	// risk is the highest risk in gap when the peer was queued or last reported progress. riskOverstated is set if it may have fallen since.
 	risk           int
 	riskOverstated bool
 	// preemptedTime is the duration of the preempted transfers that the next one resumes.

@@ -60,6 +60,7 @@ type Planner struct {
 	outage    outage
 	averages  averages
 	intake    intakeMeter
+	overdue   overdueMeter
 
 	// changed holds the peers whose queue memberships are outdated.
 	changed []*peerState
@@ -115,6 +116,7 @@ func (p *Planner) Advance(now time.Time) {
 		p.now += elapsed
 		p.probes.advance(p.now, elapsed)
 		p.intake.expire(p.now - p.config.Interval/2)
+		p.measureOverdueRepairs()
 		if p.gain.advance(elapsed, p.periods.delivery/2, p.countTransfers(), p.isYieldLimiting) {
 			p.saturatedUntil = p.now + p.periods.minSlowTransfer
 		}
@@ -140,7 +142,7 @@ func (p *Planner) getExpiry() instant {
 // remaining durations, and ledger entries dated in the future are due again.
 func (p *Planner) rewindClock(step time.Duration) {
 	shiftInstants(-step, &p.lastRemove, &p.pausedUntil, &p.yieldUntil, &p.saturatedUntil, &p.keepExpiredUntil, &p.outage.nextRound, &p.outage.endedAt, &p.retries.refilledAt,
-		&p.probes.updatedAt, &p.probes.lastLoss, &p.releases.pacedUntil, &p.releases.denseSince, &p.releases.sparseLapAt, &p.intake.nextSampleAt)
+		&p.probes.updatedAt, &p.probes.lastLoss, &p.releases.pacedUntil, &p.releases.denseSince, &p.releases.sparseLapAt, &p.intake.nextSampleAt, &p.overdue.updatedAt)
 	for index := range p.releases.pending {
 		shiftInstants(-step, &p.releases.pending[index].startedAt)
 	}

@@ -17,13 +17,14 @@ func (p *Planner) ReportProgress(task *Task, progress Progress) {
 	p.acknowledge(task, progress)
 	p.finishIntakeSample(task, progress)
 	lack, _ := p.updateLack(task.state)
+	task.state.risk, _ = p.findHighestRisk(task.state.gap.Intersect(lack.getAbsent()))
 	task.recordCount = progress.RecordCount
 	elapsed := p.now - task.phaseStart
 	if p.isSessionScarce(task.class) && float64(lateFactor*task.recordCount) < p.computeFairRecordCount(elapsed) {
 		p.markSlow(task)
 	}
 	blocking := elapsed >= p.periods.delivery && p.isBlockingOtherClasses(task.class)
-	if blocking || p.exceedsShare(task.class, 1) || p.findWaitingRisk(task, lack) > max(urgentRisk-1, p.getCurrentRisk(task, progress)) {
+	if blocking || p.exceedsShare(task.class, 1) || p.findWaitingRisk(task) > max(urgentRisk-1, p.getCurrentRisk(task, progress)) {
 		p.preemptTask(task)
 	}
 }
@@ -54,11 +55,10 @@ func (p *Planner) isSessionScarce(class class) bool {
 }
 
 // findWaitingRisk returns the highest risk that waits for task, at its own peer or at the next one of its class.
-func (p *Planner) findWaitingRisk(task *Task, lack Transfer) int {
-	risk, _ := p.findHighestRisk(task.state.gap.Intersect(lack.getAbsent()))
+func (p *Planner) findWaitingRisk(task *Task) int {
 	if p.updateFirstRisks(); p.isSessionScarce(task.class) && (task.class == classRepair || task.class == classSlow) {
 		next, _ := p.ready[task.class].getFirst()
-		return max(risk, next.risk)
+		return max(task.state.risk, next.risk)
 	}
-	return risk
+	return task.state.risk
 }

@@ -69,6 +69,8 @@ type Load struct {
 	JoinShare float64
 	// IntakeCapacity is the most saved keys for which enough newcomers take their assignments in time, or 0 if no limit is known.
 	IntakeCapacity int64
+	// RepairOverloaded is set if peers keep joining while slow peers leave keys close to being unfindable.
+	RepairOverloaded bool
 }
 
 // GetLoad returns the current load in constant time.
@@ -77,6 +79,7 @@ func (p *Planner) GetLoad() Load {
 	if ratio := float64(len(p.table.live)) / HolderCount; p.intake.sustained {
 		load.JoinShare = min(ratio, 1/ratio)
 	}
+	load.RepairOverloaded = p.intake.sustained && p.overdue.share > maxOverdueShare
 	load.IntakeCapacity = p.getIntakeCapacity(load.Churn)
 	load.ProbeRate = float64(len(p.table.live)) * countProbes(max(load.Churn, ReferenceChurn)) / p.config.Interval.Seconds()
 	for class := range transferClassCount {

@@ -41,11 +41,11 @@ func (p *Planner) reschedule(state *peerState) {
 		next.deadlines[class] = never
 	}
 	p.updateAnchor(state)
-	state.risk, state.riskOverstated = 0, false
 	if state.status != statusLive {
 		p.setGap(state, keyspace.Set{})
 	}
 	if state.task == nil {
+		state.risk, state.riskOverstated = 0, false
 		switch state.status {
 		case statusCandidate:
 			p.scheduleCandidate(state, &next)

@@ -26,7 +26,10 @@ func (p *Planner) getFullShare(class class) int {
 	quarter := max(1, p.config.MaxTasks/4)
 	share := max(1, p.config.MaxTasks-quarter)
 	switch class {
-	case classSlow, classRetry:
+	case classSlow:
+		// Beyond their quarter, slow peers may use idle sessions as long as a quarter stays free.
+		return max(quarter, share-(p.countRunning()-p.running[classSlow]))
+	case classRetry:
 		return quarter
 	case classRepair, classSweep:
 		return min(share, maxBulkTransfers)
