@@ -26,8 +26,8 @@ func (p *Planner) measureOverdueRepairs() {
 	overdueCount := 0
 	for _, state := range p.table.sorted {
 		// Fewer keys would not help a peer that takes no records at all.
-		progressing := state.status == statusLive && state.slow && state.stalledCount == 0 && !p.outage.active
-		if since := state.lackingSince[classRepair]; progressing && state.risk >= criticalRisk && since != 0 && p.now-since > p.config.Grace/4 {
+		progressing := state.stalledCount == 0 && (state.task == nil || state.task.recordCount > 0) && !p.outage.active
+		if since := state.lackingSince[classRepair]; state.slow && progressing && state.risk >= criticalRisk && since != 0 && p.now-since > p.config.Grace/4 {
 			overdueCount++
 		}
 	}

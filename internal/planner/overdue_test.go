@@ -13,9 +13,9 @@ func TestRepairIsOverloadedOnlyIfSlowPeersEndangerKeys(t *testing.T) {
 	for slowCount, expected := range map[int]bool{2: false, criticalRisk: true} {
 		m := startLoadedModel(t)
 		p := m.planner
-		p.intake.sustained = true
+		p.intake.sustained, p.pausedUntil = true, p.now+2*time.Hour
 		for _, state := range p.table.findClosest(keyspace.FullRange().Last)[:slowCount] {
-			state.slow, state.notBefore = true, p.now+2*time.Hour
+			state.slow = true
 			dropRecords(p, lastPositions, state)
 		}
 		m.runFor(40 * time.Minute)

@@ -51,7 +51,8 @@ func (p *Planner) releaseKeys() {
 	})
 	c.notBefore = 0
 	for p.backlog.held.getTotal() > 0 && !p.outage.active && p.addrsDigest != 0 && c.notBefore == 0 {
-		if len(c.pending) >= max(minPendingCount, int(p.getUpkeepSlack()*float64(p.getMaxPending()))) || p.window.inFlight >= p.getWindowSize() {
+		maxPending := max(minPendingCount, int(p.getUpkeepSlack()*float64(p.getMaxPending())))
+		if len(c.pending) >= maxPending || p.window.inFlight >= p.getWindowSize() || p.isStarved(classNewKeys) {
 			break
 		}
 		if span, found := p.findSparseSegment(); found {
