@@ -30,6 +30,10 @@ func (p *Planner) updateGap(state *peerState, lack Transfer) {
 // setGap records the gap of state, and notes which queued peers have a different risk now.
 func (p *Planner) setGap(state *peerState, gap keyspace.Set) {
 	if !gap.IsEmpty() {
+		if len(p.table.reliable) < len(p.table.live) {
+			// A substitute for an unreliable peer does not make a key findable.
+			gap = gap.Intersect(p.table.live.Assign(state.position, HolderCount))
+		}
 		gap = gap.Coarsen(min(state.assignment.Bounds().Length+gapBits, keyspace.PositionBits))
 	}
 	if gap == state.gap {
