@@ -31,8 +31,14 @@ All figures are measured in virtual time, with the promise check's harness unles
 | 4. Riskier transfers are charged less session time | Two sessions with slow peers: a median of 900 unfindable samples of new keys, against 2,000 |
 | 5. A larger reserve in small networks | 45 peers filled to the capacity: 0 of 24 fail. One of three had failed after step 4, and 7 of 16 before step 1 |
 | 6. A newcomer's fill is limited to 15 min, not 30 | At 30 min, 2 of 24 runs at the limit had failed, for about 1e-6 of the samples |
+| 7. The peak throughput halves in 8 min instead of 2 h, and bounds the window | A link that falls to a hundredth: 0 of 9 fail, against 3 of 6 |
+| 8. The reserve of step 5 doubles, but applies only once peers keep joining | A week at capacity on 25 and 45 peers under `MaxBandwidth`: 0 of 6 fail, against 2 of 4 |
+| 9. Renewals that only yield are no backlog | False refusals with 800 slow peers: 0 of 4 runs, against 3 of 3 |
+| 10. One fast transfer raises the peak throughput | False throughput refusals with a quarter of the peers slow: 0 of 3, against 4 of 4 |
+| 11. Slow peers use idle sessions; overdue repairs refuse keys | 40% slow peers: 15,000 to 21,000 keys accepted instead of 65,000, and at most 30 unfindable samples |
+| 12. Substitutes do not count toward the risk | 15% slow peers on 4 to 8 sessions: 2 of 15 fail, against 5 of 9 |
 
-Steps 1 and 2 each hold several changes, which were not run apart.
+Steps 1, 2 and 11 each hold several changes, which were not run apart.
 
 ## Wrong guesses
 
@@ -51,5 +57,15 @@ A newcomer displaces a holder at once. At 5% hourly churn, one peer an hour join
 them incomplete on average. No order of sending keeps P2 at *T* = 1.9: the best here had 2,007 unfindable samples of 12 million, against 46,345
 before. Admission has to prevent it.
 
-A false refusal is worse than a late one. The limit therefore rests on the median of at least 8 newcomers that began 5 min apart, so a mass
+A false refusal blocks a healthy node. The limit therefore rests on at least 8 newcomers that began 5 min apart, so a mass
 join counts once. It expires after half an interval, rises when measured churn is below half of the reference, and allows at least 30 s of real time.
+
+The first version took the median of finished fills. The promise check showed three holes: fast newcomers displaced the slow ones still in progress,
+fills under a minute counted as unlimited, and a restart forgot the limit. Samples are now chosen at the start, taken from 1 s on, and checkpointed.
+
+A slow minority is invisible to any quantile. Two measures for it were rejected by calculation:
+
+- The mean fill time, or the mean gap. 5% of very slow peers would block ingest for good, although the risk order sends them the few keys that depend on them.
+- The share of peers marked slow. A small transfer clears that mark.
+
+The overdue measure reacts only once keys are near the quorum, so it bounds the damage and does not prevent all of it.

@@ -1,0 +1,67 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/planner"
+	"github.com/keysweep/keysweep/internal/transport"
+)
+
+var errStreamReset = errors.New("stream reset")
+
+// recordingSession acknowledges up to maxKeyCount keys, one at a time, and then fails.
+type recordingSession struct {
+	transport.Session
+	maxKeyCount int
+	keys        [][]byte
+}
+
+func (s *recordingSession) Announce(_ context.Context, source transport.KeySource) error {
+	for after := []byte(nil); len(s.keys) < s.maxKeyCount; {
+		keys, err := source.ReadKeys(after, 1)
+		if len(keys) == 0 {
+			return err
+		}
+		after = keys[0]
+		s.keys = append(s.keys, after)
+		source.Acknowledge(after, 1)
+	}
+	return errStreamReset
+}
+
+func TestUrgentKeysGoFirstAndProgressNeverOverstates(t *testing.T) {
+	store, saved, sequences := openFilledStore(t)
+	selectNewKeys := func(positions keyspace.Set) planner.Selection {
+		return planner.Selection{Positions: positions, After: sequences[2], UpTo: sequences[3]}
+	}
+	positions, urgent := keyspace.NewPrefix(0, 4).Range().Set(), keyspace.NewPrefix(1<<27, 6).Range().Set()
+	allKeys, urgentKeys := selectKeys(saved, selectNewKeys(positions)), selectKeys(saved, selectNewKeys(urgent))
+	for _, maxKeyCount := range []int{len(urgentKeys) + 10, len(allKeys) - 10, math.MaxInt} {
+		session := &recordingSession{maxKeyCount: maxKeyCount}
+		sender := transferSender{
+			engine:     &Engine{config: Config{Store: store}},
+			transfer:   planner.Transfer{New: []planner.Selection{selectNewKeys(positions)}, Urgent: urgent, ReportPeriod: time.Hour},
+			reportedAt: time.Now(),
+		}
+		err := sender.send(t.Context(), session)
+		require.Equal(t, urgentKeys, session.keys[:len(urgentKeys)])
+		require.Len(t, session.keys, sender.progress.RecordCount)
+		expected := allKeys
+		if maxKeyCount < len(allKeys) {
+			require.ErrorIs(t, err, errStreamReset)
+			// Further keys may share the position of the last one.
+			expected = session.keys[:maxKeyCount-1]
+		} else {
+			require.NoError(t, err)
+			require.ElementsMatch(t, allKeys, session.keys)
+		}
+		require.ElementsMatch(t, expected, selectKeys(saved, selectNewKeys(sender.progress.New)))
+	}
+}
