@@ -62,6 +62,7 @@ join counts once. It expires after half an interval, rises when measured churn i
 
 The first version took the median of finished fills. The promise check showed three holes: fast newcomers displaced the slow ones still in progress,
 fills under a minute counted as unlimited, and a restart forgot the limit. Samples are now chosen at the start, taken from 1 s on, and checkpointed.
+With 40% slow peers, noise then lifted the limit often enough to admit 29,000 keys where it allowed 2,150, so a reached limit needs less evidence to stay.
 
 A slow minority is invisible to any quantile. Two measures for it were rejected by calculation:
 

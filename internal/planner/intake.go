@@ -27,6 +27,8 @@ type intakeMeter struct {
 	nextSampleAt instant
 	// capacity is the key count that is too high for significantly more than toleratedSlowShare of the samples, or 0.
 	capacity int64
+	// reached is set while the saved keys are near or above capacity.
+	reached bool
 	// sustained is set once there have been minIntakeSamples samples, which shows that peers keep joining.
 	sustained bool
 }
@@ -60,8 +62,12 @@ func (m *intakeMeter) setSamples(samples []intakeSample) {
 	}
 	slices.Sort(limits)
 	toleratedCount := toleratedSlowShare * float64(len(samples))
-	deviation := math.Sqrt(toleratedCount * (1 - toleratedSlowShare))
-	if limit := limits[int(toleratedCount+3*deviation)]; limit < unlimitedKeyCount {
+	margin := math.Sqrt(toleratedCount * (1 - toleratedSlowShare))
+	if !m.reached {
+		// The limit needs more evidence to apply than to stay, because keys that noise admits cannot be refused later.
+		margin *= 3
+	}
+	if limit := limits[int(toleratedCount+margin)]; limit < unlimitedKeyCount {
 		m.capacity = max(1, int64(limit))
 	}
 }
@@ -85,6 +91,7 @@ func (p *Planner) finishIntakeSample(task *Task, progress Progress) {
 		recordCount := float64(progress.RecordCount) * float64(p.periods.maxIntake) / float64(elapsed)
 		sample.KeyCount = recordCount * max(1, float64(len(p.table.live))/HolderCount)
 	}
+	p.intake.reached = p.intake.capacity > 0 && 10*p.keys.getTotal() >= 9*p.intake.capacity
 	p.intake.add(sample)
 }
 

@@ -48,3 +48,18 @@ func TestMassJoinSetsNoIntakeCapacity(t *testing.T) {
 	require.Len(t, m.planner.intake.samples, 1)
 	require.Zero(t, m.planner.GetLoad().IntakeCapacity)
 }
+
+func TestReachedIntakeCapacityOutlastsAFewFastNewcomers(t *testing.T) {
+	m := startAnnouncedModel(t)
+	for range minIntakeSamples {
+		fillNewcomers(m, 1, 15*time.Minute)
+	}
+	for range minIntakeSamples {
+		fillNewcomers(m, 1, time.Second)
+	}
+	require.InDelta(t, 1000, m.planner.intake.capacity, 50)
+	for range 2 * minIntakeSamples {
+		fillNewcomers(m, 1, time.Second)
+	}
+	require.Zero(t, m.planner.intake.capacity)
+}
