@@ -125,6 +125,7 @@ func buildWireConfig(config Config, scheduler *priority.Scheduler) wire.Config {
 		DialTimeout:    config.DialTimeout,
 		RPCTimeout:     config.RPCTimeout,
 		IdleTimeout:    min(config.Interval/100, 5*time.Second),
+		ProgressPeriod: min(config.Grace()/120, config.RPCTimeout),
 		YieldDial:      func() { scheduler.Yield(priority.Dial) },
 		Logger:         config.Logger,
 	}

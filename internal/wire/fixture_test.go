@@ -106,7 +106,8 @@ func getKeyIndex(key []byte) int { return int(binary.BigEndian.Uint64(key[len(ke
 
 // sliceSource is a transport.KeySource of keys from makeKey.
 type sliceSource struct {
-	keys [][]byte
+	acknowledgementCount int
+	keys                 [][]byte
 	// acknowledgedCount is the length of the acknowledged prefix of keys.
 	acknowledgedCount, recordCount int
 	beforeRead                     func() error
@@ -138,6 +139,7 @@ func (s *sliceSource) ReadKeys(after []byte, limit int) ([][]byte, error) {
 }
 
 func (s *sliceSource) Acknowledge(last []byte, recordCount int) {
+	s.acknowledgementCount++
 	s.acknowledgedCount = getKeyIndex(last) + 1
 	s.recordCount += recordCount
 }

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -146,7 +147,7 @@ func (p *pipeline) writeChunk(room int) error {
 		p.expectedReplies <- struct{}{}
 	}
 	// Under a low bandwidth limit a full window would leave progress unrecorded for minutes.
-	isOverdue := p.open.recordCount >= initialWindow && p.stream.bandwidthWait > p.stream.timeout
+	isOverdue := p.open.recordCount >= initialWindow && p.stream.bandwidthWait > cmp.Or(p.network.config.ProgressPeriod, p.stream.timeout)
 	isComplete := p.open.recordCount == earlierCount+room || isOverdue || p.exhausted && p.open.recordCount > 0
 	if isComplete {
 		chunk = append(chunk, p.network.selfQuery...)

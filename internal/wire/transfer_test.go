@@ -169,6 +169,18 @@ func TestPeerThatReadsOneMessagePerStreamStoresEveryRecord(t *testing.T) {
 	}
 }
 
+func TestBandwidthLimitDoesNotDelayAcknowledgementsBeyondProgressPeriod(t *testing.T) {
+	t.Parallel()
+	countAcknowledgements := func(period time.Duration) int {
+		server := startMock(t, &mockServer{})
+		n := newNetwork(t, server, func(config *Config) { config.MaxBandwidth, config.ProgressPeriod = 500_000, period })
+		source := newSource(8000)
+		require.NoError(t, visitPeer(t.Context(), n, server, source))
+		return source.acknowledgementCount
+	}
+	require.Greater(t, countAcknowledgements(time.Microsecond), countAcknowledgements(time.Hour))
+}
+
 func TestBandwidthWaitIsNeitherIdleTimeNorLackOfProgress(t *testing.T) {
 	t.Parallel()
 	const bandwidth, sessionCount, keyCount = 100_000, 4, 800
