@@ -50,6 +50,8 @@ Steps 1, 2 and 11 each hold several changes, which were not run apart.
   peers. `virtual/fleet-heal` at twice its size failed 1 of 5 seeds with that rule and 0 of 5 without.
 - **A segment is sparse if it is small against the window.** In `virtual/fleet-node` that released 400,000 keys at once, and 2 of 3 seeds failed.
   A segment must now also be small against the backlog, and counts toward the limit on pending releases. 6 of 6 seeds pass.
+- **Every transport acknowledges within a review period.** Under `--max-bandwidth` the stock sender asked only once per RPC timeout. At a 4 min
+  interval that is 55 review periods, so 30 renewals all seemed slow. It now also asks once per review period.
 
 ## The intake limit
 
