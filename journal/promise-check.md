@@ -2,7 +2,7 @@
 
 The simulator and the product share their assumptions. A model that wrote neither listed the promises, reviewed the root
 package, the keystore, the planner and the engine, and tested them with a harness of its own. The harness imports nothing from
-`internal/sim` or `internal/keyspace`, and is not in this repository. [The last check](#open-findings) lists what is open.
+`internal/sim` or `internal/keyspace`, and is not in this repository. [The last section](#open-findings) lists what is open.
 
 ## Method
 
@@ -201,7 +201,7 @@ A fourth model, which wrote no part of the product, reviewed the changes since 7
 a new one under the same rules. All figures are measured, with random keys and peer IDs.
 
 **P1, P3, P4 and P5 held in all 390 runs of 322 scenarios. P2 failed in 39**, each with a saturated link, slow peers or one session.
-Finding 11 is fixed. Findings 19 and 22 to 26 are [open](#open-findings).
+Finding 11 is fixed. Findings 19 and 22 to 26 [remained](#findings-that-remained-at-441018f).
 
 ### Method
 
@@ -325,7 +325,7 @@ The review of 441018f found no defect. It found two limits, neither of which was
 - A renewal is preempted only if a repair is running when its timer fires. A repair that waits for its own peer's renewal does not count.
 - First retries go latest failure first, so a peer that fails once just before a mass departure still waits behind the departed peers.
 
-### Open findings
+### Findings that remained at 441018f
 
 | | Symptom | Cause |
 |---|---|---|
@@ -336,3 +336,95 @@ The review of 441018f found no defect. It found two limits, neither of which was
 | 25 | Near the capacity, a few keys have 14 holders for 3 to 10 min | In both traced runs, six of a key's closest peers had joined within 25 min |
 | 26 | If newcomers need half an hour or more to take their records, keys drop below 15 holders | Admission does not measure this. One node saved 140,600 keys and reported `keeping_up`, with 4% of the samples unfindable |
 | 27 | On 45 peers, a node that has accepted keys up to its capacity fails P2 under churn alone: 7 of 16 runs, as few as 12 holders, up to 0.23% of the samples | Not isolated. The same scenarios pass on 200 and 800 peers |
+
+## The check of 129d3d4
+
+A sixth model, which wrote no part of the product, reviewed the changes since 72cc6c8 and extended the harness from 323 to 402
+scenarios. It suggested the fixes of findings 28 to 35, so its check of those is less independent. All figures are measured, except
+the arithmetic, and every run count was fixed before its runs began.
+
+**P1, P3 and P4 held in every run, and no key was dropped silently. P2 still fails in [several conditions](#open-findings).**
+At 2defac8, stats showed `keeping_up: false` in 1,692 of the 1,693 snapshots with a violation.
+
+| Commit | Scenarios | Runs | Failed |
+|---|---|---|---|
+| b268aac | All but the upgrade of a large store | 409 | 25 |
+| 906cd8f | Those for admission, 45 peers and few sessions, and some others | 182 | 4 |
+| 2defac8 | All, with repeats for each finding | 780 | 44: P2 in 39, only convergence in 2, a refusal in 1, a harness error in 2 |
+| 129d3d4, which changes only the stock sender | All on sockets, with repeats for finding 35 | 58 | 0 |
+
+The 549 runs at 2defac8 outside the scenarios of finding 35 and of the open P2 findings had no unfindable key in 7.2 billion samples.
+Not tested: QUIC, `FindPeer`, a full disk, unmodified kad-dht servers, the batch protocol on sockets and the Kubo plugin.
+
+### Changes to the harness
+
+- Each snapshot also reads the stats, and compares the ledger's holders of 8 random keys, and their ages, with the peers' stores.
+- Where every peer is slow, the large call is halved after each refusal, which fills the node to its last accepted key. A refusal
+  fails the run unless a newcomer already needs 10 min for its records and stats show the limit. Elsewhere any refusal of it still fails.
+- A new variant keeps the earlier workload: the peers slow to 1 s a record only after the whole call was accepted. Its first version
+  restarted the node to clear admission, which the fix of finding 29 prevents. The table omits those 19 runs at 2defac8, of which 16 were refused.
+- The age comparison failed twice in the snapshot after a backward clock step, before the node had read its clock again. It now
+  skips ages for 10 s after a step, and passed 37 more runs with such steps.
+
+### Results
+
+| Promise | Test | Result at 2defac8 |
+|---|---|---|
+| P1 | 40 SIGKILLs and 20 power losses under 4 writers; overlapping calls; syncs | Held over 33,940 calls, with up to 1.5 million keys |
+| Old data directories open | 72cc6c8 and the new build alternate on 3 million keys, with a SIGKILL between them | Held. On a small store, the upgrade kept the ledger |
+| P1 and P3 with filter deltas, log padding and reused scan pages | The keystore alone with a 4 KiB write buffer, because the daemon's scenarios are too small for deltas | Held over 736 power losses, 243 backups during writes and injected write errors |
+| P3 and the ledger under preemption | Removes race with stream resets on sockets; the comparison above in all scenarios | No record of a removed key on a later stream, and no overstated entry among 178 million |
+| P4: streams do not follow keys | 1,000, 4,000 and 16,000 keys under churn | 54, 58 and 55 streams per peer and interval on sockets; 66, 63 and 64 on a saturated link |
+| P5: no false refusal | 12 runs of a trickle into nodes at under half of their limits | Finding 36 |
+
+The node refuses the large call at 8,650 keys with peers at 1 s a record, and at 2,160 with 4 s. Both are the documented 15 min for
+a newcomer, so P5 allows them. The margin is at least twofold: 16,000 keys at 1 s passed all 23 runs, with as few as 15 holders.
+32,000 keys failed 1 of 2 runs (b268aac and 2defac8).
+
+### Fixed findings
+
+| | Symptom and cause | Fix | Failed runs since |
+|---|---|---|---|
+| 19, for keys of the backlog itself | See above | ec57f43, f312809 | 0 of 24 |
+| 23 | See above | ec57f43 | 0 of 8 |
+| 24 | See above | ec57f43 | 0 of 58 |
+| 26, for gradual ingest | See above | ec57f43, c4abcd8 | 0 of 18 |
+| 27, for gradual ingest | See above | ec57f43 to 906cd8f | 0 of 19 |
+| 28 | With 70% slow peers, 32,600 keys were accepted instead of 2,150, and 0.7% of the samples failed. Each fast newcomer's sample discarded those of the slow ones in progress | 9174212 | 0 of 6 |
+| 29 | 77,640 keys were accepted instead of 8,570, and 52,280 instead of 2,160 after a restart. Brief transfers counted as unlimited intake for hours | 9174212, 4184f86 | 0 of 8 |
+| 30 | Stats counted each preemption as a failed visit | 9174212 | Reviewed only |
+| 32, in steady state | With 4 or 6 sessions, slow peers got one while the others were idle. 4 of 4 runs failed | 413839f | 0 of 16 after the fourth hour |
+| 34 | With one session, releases outran their delivery by hours, so new keys became due with 15 holders. 1 of 7 runs failed | 12fb186 | 0 of 8, too few to prove it |
+| 35 | At a 4 min interval under `--max-bandwidth`, a catch-up delayed repairs for 1.5 graces. The sender asked for an acknowledgement only after the RPC timeout, so most peers seemed slow, and slow transfers do not yield. 3 of 7 runs failed, and 2 of 6 at 72cc6c8 | 129d3d4 | 0 of 19 |
+
+Findings 28 to 30 were predicted from the code. Only sockets showed finding 35, because the harness's own transport acknowledges every
+128 records. Its fix does not apply to the batch sender, which was not tested.
+
+Two suspicions were wrong. Finding 33, `keeping_up: false` on lightly loaded nodes, was their first announcement. A key with 19 holders
+after churn had stopped came from a peer that lost its records twice between two audits. The node then replaces that peer until the next slot,
+as designed; this happened in 1 of 32 runs at both 72cc6c8 and b268aac.
+
+### Reviews
+
+- The review found no defect in the ledger entries of multi-part transfers, or in the keystore's changes. Run times showed no growth in CPU use.
+- The simulator's quorum, deadlines, suspensions and limits are unchanged. 4ba450c can lower `recovery_graces`, which no scenario
+  bounds, and does not affect the verdict on P2. 95da111 only changes how a swarm process schedules streams and where newcomers run.
+- One planner test was removed with the slow start that it tested. The test of excess renewals became stricter, and no transcript's
+  fewest holders fell.
+
+## Open findings
+
+The counts are at 2defac8, and rates are shares of the due samples, against the design's 1e-7. A key is *due* one grace after it first became findable,
+which is stricter than P2's deadline of interval + grace. Findings 19 and 32 break only that rule.
+
+| | Condition | Failed runs | Rate | Fewest holders | Cause | Kind |
+|---|---|---|---|---|---|---|
+| 19 | An old key is removed and provided again while a large call holds its region | 15 of 24 | 8e-6 | 6 | It waits with the backlog, and its earlier records are not repaired | Defect |
+| 25 | 45 peers, and a large call that leaves sweep and repair at 56 to 59% of the link | 3 of 153 | 2e-5 | 12 | Six peers join near a key within 21 to 41 min, and each needs 8 min of the link. The dips last 10 to 64 min, although the missing records of the 1,000 or so affected keys need about 3 min. Probably all repairs share the link equally; not traced | A rare event that a defect prolongs |
+| 26 | A first load of 15,000 keys, with peers at 4 s a record | 1 of 1 | 4e-4 | 13 | Admission needs 8 joins, so it accepts 7 times its later limit. A newcomer needs 105 min | Defect of admission |
+| 27 | A first load of the whole `capacity_keys` on 45 peers | 1 of 8 | 2e-7 | 14 | The reserve also needs 8 joins, so 21,070 keys are accepted instead of 15,280 | Defect of admission |
+| 31 | Steady ingest, with 40% of the peers at 4 s a record | 4 of 16 | 1e-5 | 13 | That share is just under the 27 of 64 that the limit needs, so nodes stop anywhere from 2,200 to 33,400 keys. All failures had over 23,000. At b268aac they took 72,000. With 15% slow peers, 4 of 4 runs now pass | Defect of admission |
+| 32 | The first announcement, with 15% of the peers at 2 s a record, on 4 or 6 sessions | 7 of 16 | 6e-5 | 13 | Keys are released at the pace of the fast peers. The slow ones need 28 session-hours, so keys are due with 15 holders in hours 2 to 4 | Defect |
+| 36 | 25% of the peers need 56 min for their records | 1 of 5 | 0 | 17 | 5 of 264 keys were refused while P2 held. That share is exactly the tolerated one; which limit applied was not traced | False refusal |
+| 22 | The large call on 2 sessions, after which 15% of the peers slow to 2 s a record | 6 of 8; none converges | 8e-5 | 13 | Those peers alone need 0.15 x 16,000 keys x 46 records x 2 s in 22 h, or 2.8 sessions | Overload |
+| | On 45 peers, 5 lose their records each hour | 1 of 1 | 6e-3 | 12 | Resends, churn and the sweep need 62,000 records an hour, and the link carries 58,000 | Overload |
