@@ -128,14 +128,17 @@ A trace of the planner with seed 1, 2 h after the heal:
 - Four classes had work, so each got a quarter of the sessions. Probes had used about 100 before the heal.
 - Retries kept their quarter throughout, mostly for dials to departed peers that time out.
 
-[Scheduling](scheduling.md) has the changes to the planner.
+[Repair priority](repair-priority.md) has the changes to the planner. With them, at `2defac8`, seeds 1 to 16 were run once each. Twelve had 15 holders
+at the lowest and three had 16. Seed 12 failed 9 checks in one snapshot, with 14, which is 9e-7 of all checks. The six peers that lacked those keys had
+joined 10, 11, 11, 28 and 38 minutes and 6 h before.
 
 ## Brief offline periods
 
 A node suspects its own link when 16 live peers fail with no answer between them. A trace on real sockets (16,000 peers at 90x, a fifth cut off,
 later a departure and ten pauses of 0.2 s) caught three such periods. Each time, 16 timers for late answers fired within 14 ms. Two of them came
 during the series of pauses. The next answer ended each after 1 to 31 ms, before the outage was confirmed, so no failure was undone. The cost is
-up to six extra dials, a log line and a false `online` gauge. With 8,000 peers and 12% cut off there was none.
+up to six extra dials, a log line and a false `online` gauge. With 8,000 peers and 12% cut off there was none. Since `b268aac` a node reports an outage only
+after its canaries fail.
 
 ## The simulator under saturation
 
@@ -160,3 +163,30 @@ false violations. P2 is suspended for 120 s after such a fault, so the wait hide
 
 **The fault table mixed dips.** It took the fewest holders and the recovery over all affected nodes, so the paused node gave four other faults 0 holders
 and 5 to 29 h of recovery. Each row now leaves out a node while another fault accounts for its coverage.
+
+## Three nodes passed
+
+At `b268aac`: `fleet-small`, run once, for about 110 core-hours. The 14-node run was not repeated.
+
+No number of peer machines gives the 14-node run's load throughout, because the pause stops a third of the nodes instead of a 14th. 20 would match
+at the heal, but have a third more load after the pause. 25 were used, with no selection by speed. The power loss hit the second node only, so that P2
+applied to the first during the burst and the network faults.
+
+| Hours | Running nodes for each peer machine, against the 14-node run | Mean CPU of the peer machines | Million records/s |
+|---|---|---|---|
+| 0 to 6 | 108% | 87% | 3.6 |
+| 10 to 30 | 78% | 54% | 1.6, and up to 3.1 in the burst |
+| 40 to 50 | 79% | 66% | 2.0 to 2.4 |
+| 60 to 80 | 110% | 87% | 2.7 |
+
+The heal saturated both healed machines while the others were at about 65%, as before. Records/s went from 2.03 to 1.98 million, and no key fell below 16
+holders. The planner, the swarm process's scheduling, placement and the load all differ from the failed run, so this run cannot attribute the gain.
+Only `virtual/fleet-heal` isolates the planner.
+
+Outside the wait for the destroyed machines, churn was at most 0.3 s late, against 28 s. No node logged an offline period after a network fault. The paused node
+logged one of 67 ms when it resumed. One node warned once that no peer answers, 5 s after its start, although it was online.
+
+Two results are worse than in the 14-node run, or were not examined there. Neither was traced, and the busier peer machines and the new order of repairs could each explain them.
+
+- The paused node needed 13.2 h to make every key findable, against 6.2 h.
+- After the simultaneous restart, the node with 33 million keys never cleared its backlog. Its machine had 10% steal time, and the other nodes' had 2%.
