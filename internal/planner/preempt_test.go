@@ -120,15 +120,11 @@ func TestProlongedRepairMovesToTheRiskiestPositions(t *testing.T) {
 	require.False(t, task.cancelled)
 
 	dropRecords(p, lastPositions, neighbors[1:]...)
-	others := startTransfers(p)
+	startTransfers(p)
 	p.ReportProgress(task, Progress{RecordCount: 2})
 	require.True(t, task.cancelled)
 	p.Finish(task, Outcome{Result: ResultPeerFailure})
-	urgent := findTask(startTransfers(p), neighbors[0]).transfer.Urgent
-	first, _ := urgent.FindNext(0)
-	require.True(t, lastPositions.Contains(first))
-	require.Equal(t, keyspace.Range{First: first, Last: keyspace.FullRange().Last}.Set(), urgent)
-	require.NotEqual(t, others[0].transfer.Urgent, others[1].transfer.Urgent)
+	require.Equal(t, lastPositions, findTask(startTransfers(p), neighbors[0]).transfer.Urgent)
 }
 
 func TestSaturatedNodeDoesNotBlameItsPeers(t *testing.T) {

@@ -96,10 +96,7 @@ func (p *Planner) chooseTransfer(task *Task, queried keyspace.Position) Transfer
 	// The urgent part costs a stream of its own, which gains nothing while transfers are brief.
 	if state.slow || state.preemptedTime > 0 || p.now < p.yieldUntil {
 		if risk, positions := p.findHighestRisk(state.gap.Intersect(transfer.getAbsent())); risk >= urgentRisk {
-			// The peers that lack these positions start at different ones, so that all of them gain a holder before any gains several.
-			first, _ := p.backlog.released.findPosition(positions, 0, keyspace.Position(p.random.Uint32()))
-			transfer.Urgent = positions.Intersect(keyspace.Range{First: first.Bucket().Prefix().Start, Last: keyspace.FullRange().Last}.Set())
-			task.risk = risk
+			transfer.Urgent, task.risk = positions, risk
 		}
 	}
 	return transfer
