@@ -30,6 +30,7 @@ of new keys through.
   caller who mostly repeats scattered keys. `Sync` avoids the cost by sorting: 4.9 us a key for an unchanged set of 9 million.
 - Rewriting filters is write amplification that grows with the store: by calculation 600 bytes a key at 900 million keys, and
   four times that at 4 billion. A second, small filter per shard for recent flushes would cut it, at one more `pread` a key.
+  A list of hashes in memory was built instead; see [provide-latency.md](provide-latency.md).
 
 ## The check against the runs
 

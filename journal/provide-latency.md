@@ -3,8 +3,8 @@
 ## Problem
 
 The target is a p99 of 25 ms at 40,000 keys/s in calls of 100, during a sweep, on 2 cores. `keysweep-sim store serve` had
-measured 23 ms at 9 million keys, 243 ms at 90 million and 7.4 s at 900 million. **The target is still missed at 900 million keys.**
-With turns for background work it is met at 9 and 90 million over 12.5 minutes on a quiet host.
+measured 23 ms at 9 million keys, 243 ms at 90 million and 7.4 s at 900 million. Turns for background work were not enough at 900 million keys.
+The sections from "The cause of the seconds" on describe what was. [docs/storage.md](../docs/storage.md) has the final runs.
 
 All figures are measured. Up to and including "Attempts", the machine was an 8-core AMD EPYC virtual machine, with mostly 1 to 6% of steal time where that was
 recorded. The store grew from 90 to 120 million keys over the runs and stayed in the page cache. There were 5,000 peers. A run
@@ -136,11 +136,12 @@ One of them took 5.1 s to restart while the machine was overloaded. No other run
 Two more changes have no measured gain of their own. Pooling the request's read buffer and sizing a transfer's key list address
 a fifth of the allocated bytes in a profile. Prefetching the filters came from reasoning about a reboot.
 
-## Why the target is still missed
+## Why turns alone missed the target
 
-[docs/storage.md](../docs/storage.md) has the final runs, at commit a0472f9. The best p99 at full size is 31 ms. Without turns,
+At commit a0472f9 the p99 was 14, 23 and 31 ms at 9, 90 and 930 million keys over 12.5 minutes with 0.2% steal, and 9,005 ms at
+900 million with 20%. Over 20 minutes with 5 to 8% steal it was 48, 90 and 5,889 ms. Without turns,
 120 s on the same quiet machine had a p50 of 648 ms and a p99 of 2,874 ms, but with the default rewind, which the 31 ms run lacked.
-There is no run on a quiet host with both turns and that rewind, so the 9 s run cannot be split between the rewind and the host.
+There was no run on a quiet host with both turns and that rewind, so the 9 s run could not be split between the rewind and the host.
 
 In the 31 ms run, 4,022 of 300,000 calls exceeded 25 ms, where 3,000 are allowed. 1,606 did so inside `Provide`, and there were 1,094
 table lookups over 25 ms against 6 such fsyncs. So the disk's 55 MB/s of writes are not the cause, as had been suspected. The
@@ -163,7 +164,7 @@ In 8 s of its trace, handlers were runnable for 35 s after their request had arr
 committer, and waited 18 s for the committer. Three things there take no turns: dials, the planner's update of new keys (up to 12 ms),
 and garbage collection (a mark phase of 100 ms every 2 s).
 
-A floor of one turn a core in 8 ms was tried once on that machine. The p99 was 215 ms and the sweep fell behind, so the floor stays.
+A floor of one turn a core in 8 ms was tried once on that machine. The p99 was 215 ms and the sweep fell behind.
 With a dial rate of 60 as well it was 111 ms. Both 80 s runs had many more slow fsyncs than the profiled one, and no control run.
 
 ## Changes to the harness
@@ -172,9 +173,98 @@ The load, the rewind and the timeouts are unchanged. The oracle now also judges,
 passed and the age of the oldest new key that is not findable. Only the daemon that prepares the ledger has a raised dial rate.
 One final run used `--rewind-share 0`, which is a sweep at exactly the pace of the interval; the default adds 10 minutes of arrears.
 
+## The cause of the seconds
+
+All runs from here on are on an 8-core machine with 900 million to 1 billion keys, unless stated otherwise. The harness gained
+`--timeline` and the steal share; its load, rewind and timeouts are unchanged.
+
+With turns alone, the default rewind and only 0.7% steal, 200 s had a p99 of 211 ms. The daemon was saturated throughout, at 1.77
+cores and 1.3 million records/s, and 12% of the calls exceeded 25 ms. So saturation alone misses the target, and any slot saturates
+the CPU for a minute or more.
+
+The floor was a feedback loop: a poll that took n ms released 2n turns, which made the next poll slow too. Once the floor, the
+dials and the calls together need more CPU than there is, calls have no priority left, and 32 callers fall behind their schedule.
+That steal stretches this to seconds is an inference; it was not reproduced under control.
+
+## Pauses
+
+A class now earns credit with each turn, and spends it on pauses while polls are slow or a call is late. A pause is a real sleep,
+because Go polls before it steals work: a processor that always finds a dispatcher never takes a call from the other one's queue.
+
+Variants were switched every 3 to 6 s inside one saturated daemon, so compare rows only within a series. The first series ran
+from 100 s after the start, and the others in the first 220 s, when short laps keep the dials near their cap.
+
+| Series | Variant | p99, ms | Calls over 25 ms | Million records/s |
+|---|---|---|---|---|
+| 3 rounds | Turns alone | 182 | 22% | 1.71 |
+| | Pause while a call is 3 ms old | 35 | 2.7% | 1.57 |
+| | The same, except during an fsync | 38 | 3.6% | 1.41 |
+| | That at 6 ms, with four turns a core | 93 | 4.9% | 2.18 |
+| 6 rounds | Pause for late calls, except during an fsync | 32 | 2.0% | 1.18 |
+| | Dials take turns too, as in the rows below | 30 | 1.7% | 1.22 |
+| | Pause during an fsync too | 36 | 2.0% | 0.88 |
+| | Poll again after a poll of 0.5 ms | 28 | 1.7% | 0.80 |
+| | That with one turn a core | 24 | 0.9% | 0.92 |
+| | That with two, and a pause during an fsync | 16 | 0.1% | 1.16 |
+| | Poll again after 0.3 ms, and ignore late calls | 23 | 0.7% | 0.96 |
+| | Sleep 1 ms after a poll of 2 ms | 20 | 0.5% | 1.02 |
+| 12 rounds | Sleep for late calls and polls of 2 ms, dials take turns (chosen) | 19 | 0.4% | 1.65 |
+| | Dials take none | 23 | 0.8% | 1.65 |
+| | Dials take none, late calls ignored | 23 | 0.8% | 1.43 |
+| | The three above with polls of 1 ms | 16, 23, 19 | 0.3%, 0.9%, 0.4% | 1.18, 1.54, 1.18 |
+
+Pausing during an fsync was rejected despite its best row: on a slow disk every call is late, and delivery would stay at the floor
+with an idle CPU. After these series, turns were limited to dials that wait for the dial rate, so that a raised rate still holds.
+
+## Less work
+
+These changes were not timed end to end one by one. Each figure is from a profile, a trace or a microbenchmark.
+
+| Commit | Change | Effect |
+|---|---|---|
+| 17e3962 | Filters of 16 bits a key, not 10 | Table lookups fell from 4.0% to 0.4% of the CPU. A key takes 1 byte more of disk and page cache. |
+| 17e3962 | A delta of hashes, so that three flushes in four do not rewrite the filter | Costs 2% of the CPU, and 52 MB of live heap in one sample |
+| fd8fa29, fbc59a7 | Changed buckets come from a bitmap, and the planner takes them in parts | They had held a processor for 8 to 11 ms, twice a second |
+| 38161de | A scan up to a sequence does not refresh cached pages | Refreshes had been 19% of the allocated bytes |
+| f3fad54 | Small commits overwrite zeros | Median fsync in a write loop: 0.93, 0.79, 0.95 ms before, and 0.53, 0.56, 0.52 ms after |
+
+With the padding, `written_bytes` exceeds the device's own counter by about 15 MB/s, probably because Linux charges a whole folio
+for each overwrite. The guess that false positives were the main cause was wrong: the first row of the series above already has the larger filters.
+`runtime.Gosched` in the committer after each group changed nothing (38 against 37 ms at 60 million keys), so commits stayed there.
+
+## Three stalls that short runs hid
+
+The first run of 20 minutes with all of the above (5c00f53, 941 million keys, 6.7% steal) had a p99 of **46 ms** and a p99.9 of 209 ms,
+with 703 MiB, a restart of 2.9 s and every sampled key on its 20 closest peers. A third of its slow calls were in the first 30 s, and
+some others coincided with compilers on the daemon's cores. A log of slow file operations and the disk's counters showed:
+
+| Commit | Cause | Evidence |
+|---|---|---|
+| c81fd3a | The prefetch of the filters had never worked. Pebble's `Prefetch` returns errno 0 as a non-nil error, which ended the loop after 128 KiB. | With 15% of the filters uncached, 61,000 disk reads and 6,372 slow calls in the first 16 s. Afterwards 232 slow calls in the first 20 s; the cache was not dropped for that run. |
+| 9dfd290 | Compactions asked for sequential readahead, and this disk's is 8 MiB, doubled | Reads of 15 MB coincided with fsyncs of 21 to 31 ms, six times in 25 s. None appeared afterwards. |
+| 5a08456 | A page of new keys in the last level examines over 100,000 rows in one turn | Inferred from the code, and from stalls of up to 450 ms with a busy daemon and idle peers. Not traced. |
+
+The next run, on the same store, had a p99 of 22 ms, and one on a new store of 900 million keys (906cd8f) had 20.5 ms.
+In the former's first 12 minutes 2,025 calls exceeded 25 ms, and only 584 did so inside the
+HTTP handler. The others waited before it, or in the harness. At 9 million keys, 81% of the slow calls were in two minutes with 38 and 45% steal.
+
+## Cost elsewhere
+
+Before (c73b301) and after (5c00f53), alternately on a 32-core machine. The three commits of the last section came later. Every
+sampled key of the two delivery benchmarks reached its 20 closest peers.
+
+| | Before | After |
+|---|---|---|
+| Thousand keys/s into 90 million, 4,000 a call | 401, 404, 395 | 419, 444, 441 |
+| The same, 100 a call | 149, 171, 159 | 139, 177, 168 |
+| Thousand saved keys/s again | 33, 36, 33 | 38, 44, 38 |
+| `Sync` of 5 million keys, s | 8.0, 7.0, 7.7 | 8.5, 6.9, 7.4 |
+| CPU for 1 million keys to 500 servers, s | 11.2, 10.3, 10.0 | 10.9, 10.0, 10.2 |
+| Million records/s on 2 cores | 7.9, 9.3, 8.9 | 8.3, 9.5, 7.1 |
+
 ## Not tried
 
-- Fewer false positives, with more bits a key. The disk target has room for that.
-- Committing on the caller's goroutine, which would save a hand-off.
-- Spreading a region's dials over its share of the lap. They now go out together, at the full dial rate.
+- Fewer garbage collections. In one trace about half of the slow calls overlapped a mark phase, and merging runs is 28% of the allocation.
+- Smaller tables from a bulk load. Those of `store build` have 236 MB, and deleting one took up to 186 ms and delayed fsyncs.
+- Longer first laps of a bulk load. Their 180 dials/s take about a fifth of the CPU.
 - Charging a turn by its CPU time. An uncached page costs several times what a cached one does.
