@@ -72,3 +72,16 @@ A slow minority is invisible to any quantile. Two measures for it were rejected 
 - The share of peers marked slow. A small transfer clears that mark.
 
 The overdue measure reacts only once keys are near the quorum, so it bounds the damage and does not prevent all of it.
+
+## Tried last, and not kept
+
+Peers that lack the same urgent positions send them in the same order, so one position gains several holders before the next gains any. `ea113ef` starts each
+at a random one. With 15% slow peers on 4 and 6 sessions, 7 of 24 runs failed against 7 of 16. With 40% slow peers, 0 of 5 failed against 4 of 16.
+`virtual/fleet-heal` passed 8 of 8 seeds against 15 of 16. All three point the same way and none is significant, so it needs more runs.
+
+## Commits of the published runs
+
+The first table of [scale](../docs/scale.md) and the capacity were measured at `906cd8f`, except `virtual/overload` (`b268aac`) and `sweep` on sockets.
+Three recoveries on sockets took longer than before these changes, in one run each and on other machines: after a pause 120 min against 84, after a
+resize 66 against 35, and the fleet's paused node 13.2 h against 6.2. In virtual time the first two did not. The cause was not isolated; new keys and
+renewals now yield more to repair.
