@@ -85,3 +85,6 @@ The first table of [scale](../docs/scale.md) and the capacity were measured at `
 Three recoveries on sockets took longer than before these changes, in one run each and on other machines: after a pause 120 min against 84, after a
 resize 66 against 35, and the fleet's paused node 13.2 h against 6.2. In virtual time the first two did not. The cause was not isolated; new keys and
 renewals now yield more to repair.
+
+The comparison with upstream did not change. In three alternating pairs at `39f2f51`, keysweep took 29.4, 24.5 and 25.8 s on 14.2, 12.5 and 12.9 CPU-s.
+The corrected `SweepingProvider` took 165, 165 and 172 s on 326, 324 and 337 CPU-s. Every sampled key had 20 holders.
