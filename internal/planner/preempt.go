@@ -16,7 +16,7 @@ func (p *Planner) ReportProgress(task *Task, progress Progress) {
 	}
 	p.acknowledge(task, progress)
 	p.finishIntakeSample(task, progress)
-	lack, _ := p.updateLack(task.state)
+	lack := p.updateLack(task.state)
 	task.state.risk, _ = p.findHighestRisk(task.state.gap.Intersect(lack.getAbsent()))
 	task.recordCount = progress.RecordCount
 	elapsed := p.now - task.phaseStart

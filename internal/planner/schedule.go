@@ -84,8 +84,8 @@ func (p *Planner) scheduleCandidate(state *peerState, next *schedule) {
 	}
 }
 
-// updateLack updates lackingSince and the gap of a live peer, and returns what it lacks, also by class.
-func (p *Planner) updateLack(state *peerState) (Transfer, [transferClassCount]bool) {
+// updateLack updates lackingSince and the gap of a live peer, and returns what it lacks.
+func (p *Planner) updateLack(state *peerState) Transfer {
 	transfer := p.planTransfer(state)
 	lacking := transfer.getClasses()
 	lacking[classRepair] = lacking[classRepair] || p.needsAddrs(state)
@@ -97,12 +97,12 @@ func (p *Planner) updateLack(state *peerState) (Transfer, [transferClassCount]bo
 		}
 	}
 	p.updateGap(state, transfer)
-	return transfer, lacking
+	return transfer
 }
 
 // scheduleTransfers queues a live peer once for each class of records that it lacks.
 func (p *Planner) scheduleTransfers(state *peerState, next *schedule) {
-	_, lacking := p.updateLack(state)
+	p.updateLack(state)
 	if state.getOldestLack() == never || p.addrsDigest == 0 || !next.isReached(state.notBefore, p.now) || p.waitForCandidates(state) {
 		return
 	}
@@ -111,7 +111,7 @@ func (p *Planner) scheduleTransfers(state *peerState, next *schedule) {
 	advance := time.Duration(state.risk) * p.config.Grace / 4
 	for class := range transferClassCount {
 		switch {
-		case !lacking[class]:
+		case state.lackingSince[class] == 0:
 		case state.slow:
 			next.deadlines[classSlow] = max(state.getOldestLack(), state.lastTransfer) - advance
 		case class == classRepair:

@@ -43,12 +43,13 @@ func (p *Planner) yieldShare(class class, share int) int {
 	// So that probes cannot starve the class, its floor grows as its queue's wait nears the grace.
 	urgency := max(1.0/8, float64(p.getQueueWait(class))/float64(p.config.Grace))
 	yielded := urgency * float64(min(share, maxBulkTransfers))
-	if slack := p.getUpkeepSlack(); slack > 0 || p.isStarved(class) {
+	starved := p.isStarved(class)
+	if slack := p.getUpkeepSlack(); slack > 0 || starved {
 		yielded = max(yielded, minYieldedTransfers, slack*float64(share))
 	}
 	if p.now < p.yieldUntil {
 		remainder := p.countSufficientTransfers()
-		if !p.isStarved(class) {
+		if !starved {
 			remainder = max(0, remainder-float64(p.running[classRepair]))
 		}
 		yielded = min(yielded, remainder)
