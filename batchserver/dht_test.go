@@ -80,7 +80,7 @@ func TestUnmodifiedClientFindsStoredAndRenewedRecordsUntilExpiry(t *testing.T) {
 	f, keys, announcer := newFixture(t), generateKeys(0, 100), newLoopbackHost(t)
 	server := f.startDHT(t).Host()
 	findProviders := newLookupClient(t, server)
-	client := batch.NewClient(openStream(t, announcer, server, batch.ProtocolID), testAddrs, time.Minute)
+	client := batch.NewClient(openStream(t, announcer, server, batch.ProtocolID), batch.ClientConfig{Addrs: testAddrs, RPCTimeout: time.Minute})
 	removed, renewed, outside := keys[0], keys[1], keys[99]
 	require.Empty(t, findProviders(renewed))
 

@@ -177,9 +177,13 @@ func (f *fixture) runStream(provider peer.ID, use func(io.ReadWriter) error) err
 	return use(&clientStream{fixture: f, conn: clientEnd, replies: replies})
 }
 
+func (f *fixture) newClient(stream io.ReadWriter) *batch.Client {
+	return batch.NewClient(stream, batch.ClientConfig{Addrs: f.addrs, RPCTimeout: f.rpcTimeout})
+}
+
 func (f *fixture) announceSource(provider peer.ID, source transport.KeySource) error {
 	return f.runStream(provider, func(stream io.ReadWriter) error {
-		return batch.NewClient(stream, f.addrs, f.rpcTimeout).Announce(context.Background(), source)
+		return f.newClient(stream).Announce(context.Background(), source)
 	})
 }
 
@@ -197,7 +201,7 @@ func newRenewal(prefixes []keyspace.Prefix, saved transport.Snapshot, changes ke
 
 func (f *fixture) sendRenewal(provider peer.ID, renewal transport.Renewal) error {
 	return f.runStream(provider, func(stream io.ReadWriter) error {
-		return batch.NewClient(stream, f.addrs, f.rpcTimeout).Renew(context.Background(), renewal)
+		return f.newClient(stream).Renew(context.Background(), renewal)
 	})
 }
 

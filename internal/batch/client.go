@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,17 @@ import (
 // replyTimeoutFactor is how many RPC timeouts a peer may delay one reply by sending Progress.
 const replyTimeoutFactor = 16
 
+// ClientConfig configures a Client.
+type ClientConfig struct {
+	// Addrs is the node's addresses. Records carry the leading ones that fit the protocol's limits.
+	Addrs      []multiaddr.Multiaddr
+	RPCTimeout time.Duration
+	// ProgressPeriod is the intended maximum time between acknowledgements. 0 means RPCTimeout.
+	ProgressPeriod time.Duration
+	// UpdateSize is the most keys in the first update. It is clamped to between 128 and MaxKeys.
+	UpdateSize int
+}
+
 // Client is the announcer's side of one stream. It is used by one goroutine,
 // for any number of calls. After an error the stream must be reset.
 type Client struct {
@@ -24,29 +36,38 @@ type Client struct {
 	begin        Begin
 	replyTimeout time.Duration
 	started      bool
+	flow         flowControl
 	// inFlight is the updates that await a reply, oldest first.
 	inFlight []pendingUpdate
+	// repliedAt is when the reply to the previous update was read.
+	repliedAt time.Time
 }
 
 type pendingUpdate struct {
 	keys [][]byte
 	// source receives the acknowledgement. It is nil for keys of a snapshot.
 	source transport.KeySource
+	// startedAt and writeDuration describe the update's Write call.
+	startedAt     time.Time
+	writeDuration time.Duration
 }
 
-// NewClient returns a Client whose records carry the leading addresses of addrs
-// that fit the protocol's limits. It does no I/O.
+// NewClient returns a Client on stream. It does no I/O.
 //
-// The caller owns stream. Each Read and Write must fail after rpcTimeout
+// The caller owns stream. Each Read and Write must fail after config.RPCTimeout
 // without progress, and when the context of the current call ends. The peer
 // must be able to write a few small replies while the Client is writing.
-func NewClient(stream io.ReadWriter, addrs []multiaddr.Multiaddr, rpcTimeout time.Duration) *Client {
+func NewClient(stream io.ReadWriter, config ClientConfig) *Client {
 	return &Client{
 		conn:         NewConn(stream),
-		begin:        Begin{KeepAlive: min(max(rpcTimeout/4, MinKeepAlive), MaxKeepAlive), Addrs: limitAddrs(addrs)},
-		replyTimeout: replyTimeoutFactor * rpcTimeout,
+		begin:        Begin{KeepAlive: min(max(config.RPCTimeout/4, MinKeepAlive), MaxKeepAlive), Addrs: limitAddrs(config.Addrs)},
+		replyTimeout: replyTimeoutFactor * config.RPCTimeout,
+		flow:         newFlowControl(config.UpdateSize, cmp.Or(config.ProgressPeriod, config.RPCTimeout)),
 	}
 }
+
+// UpdateSize returns the most keys in the next update, with which a later Client for the same peer can start.
+func (c *Client) UpdateSize() int { return c.flow.updateSize }
 
 func limitAddrs(addrs []multiaddr.Multiaddr) []multiaddr.Multiaddr {
 	totalSize := 0
@@ -66,7 +87,7 @@ func (c *Client) Announce(ctx context.Context, source transport.KeySource) error
 	}
 	var after []byte
 	for ctx.Err() == nil {
-		keys, err := source.ReadKeys(after, MaxKeys)
+		keys, err := source.ReadKeys(after, c.flow.updateSize)
 		if err != nil {
 			return fmt.Errorf("%w: read keys: %w", transport.ErrLocal, err)
 		}
@@ -98,11 +119,26 @@ func (c *Client) startStream() error {
 
 // sendUpdate writes update and returns when the window has room for another request.
 func (c *Client) sendUpdate(update Update, source transport.KeySource) error {
+	startedAt := time.Now()
 	if err := c.conn.WriteMessage(update); err != nil {
 		return fmt.Errorf("send %d keys: %w", len(update.Keys), err)
 	}
-	c.inFlight = append(c.inFlight, pendingUpdate{keys: update.Keys, source: source})
-	return c.awaitUpdates(MaxInFlight - 1)
+	c.inFlight = append(c.inFlight, pendingUpdate{keys: update.Keys, source: source, startedAt: startedAt, writeDuration: time.Since(startedAt)})
+	return c.awaitUpdates(c.getFlightLimit())
+}
+
+// getFlightLimit returns how many updates may stay in flight during the next
+// Write. No reply is read while a Write blocks, so of updates whose writes took
+// targetDuration each, only one stays in flight.
+func (c *Client) getFlightLimit() (limit int) {
+	var writeDuration time.Duration
+	for _, update := range slices.Backward(c.inFlight) {
+		if writeDuration += update.writeDuration; writeDuration > c.flow.targetDuration*3/2 {
+			break
+		}
+		limit++
+	}
+	return min(limit, MaxInFlight-1)
 }
 
 // awaitUpdates reads replies until at most limit updates are in flight.
@@ -124,6 +160,8 @@ func (c *Client) awaitUpdates(limit int) error {
 		if err != nil {
 			return err
 		}
+		c.flow.recordReply(storedCount, update.writeDuration, min(time.Since(update.startedAt), time.Since(c.repliedAt)))
+		c.repliedAt = time.Now()
 	}
 	return nil
 }

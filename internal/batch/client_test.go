@@ -21,6 +21,8 @@ import (
 
 // These tests use scripted peers. Package batchserver tests the Client against the real handler.
 
+var testConfig = ClientConfig{Addrs: testAddrs, RPCTimeout: time.Minute}
+
 // scriptedPeer is a stream that sends Ready, and then what answer returns for each request.
 type scriptedPeer struct {
 	bytes.Buffer
@@ -54,7 +56,7 @@ func answerWithoutMatch(request Message) Message {
 	return Renewed{}
 }
 
-// fakeStore is a KeySource of at most one message, and a Snapshot that reports all keys at position 0.
+// fakeStore is a KeySource, and a Snapshot that reports all keys at position 0.
 type fakeStore struct {
 	keys              [][]byte
 	err               error
@@ -63,20 +65,20 @@ type fakeStore struct {
 	closed            bool
 }
 
+// newFakeStore returns keyCount keys that are encoded in 32 bytes each, as sha2-256 keys are.
 func newFakeStore(keyCount int) *fakeStore {
 	keys := make([][]byte, keyCount)
 	for index := range keys {
-		keys[index] = binary.BigEndian.AppendUint16(nil, uint16(index))
+		keys[index] = binary.BigEndian.AppendUint32(make([]byte, 30), uint32(index))
 	}
-	slices.SortFunc(keys, func(a, b []byte) int { return cmp.Compare(keyspace.Locate(a), keyspace.Locate(b)) })
+	slices.SortStableFunc(keys, func(a, b []byte) int { return cmp.Compare(keyspace.Locate(a), keyspace.Locate(b)) })
 	return &fakeStore{keys: keys}
 }
 
-func (s *fakeStore) ReadKeys(after []byte, _ int) ([][]byte, error) {
-	if s.readCount++; after != nil {
-		return nil, nil
-	}
-	return s.keys, s.err
+func (s *fakeStore) ReadKeys(after []byte, limit int) ([][]byte, error) {
+	s.readCount++
+	remaining := s.keys[1+slices.IndexFunc(s.keys, func(key []byte) bool { return bytes.Equal(key, after) }):]
+	return remaining[:min(limit, len(remaining))], s.err
 }
 
 func (s *fakeStore) Acknowledge(_ []byte, recordCount int) { s.acknowledgedCount += recordCount }
@@ -105,14 +107,14 @@ func (s *fakeStore) newRenewal() transport.Renewal {
 
 func TestClientReadsNoKeyBeforeReady(t *testing.T) {
 	source := newFakeStore(1)
-	require.ErrorIs(t, NewClient(new(bytes.Buffer), testAddrs, time.Minute).Announce(t.Context(), source), io.EOF)
+	require.ErrorIs(t, NewClient(new(bytes.Buffer), testConfig).Announce(t.Context(), source), io.EOF)
 	require.Zero(t, source.readCount)
 }
 
 func TestClientAcknowledgesNothingForInvalidReply(t *testing.T) {
 	for _, reply := range []Message{Updated{StoredCount: 1}, Updated{StoredCount: 3}, Refusal{StoredCount: 3}, Renewed{Matched: true}} {
 		peer, source := newScriptedPeer(func(Message) Message { return reply }), newFakeStore(2)
-		require.ErrorIs(t, NewClient(peer, testAddrs, time.Minute).Announce(t.Context(), source), ErrMalformed)
+		require.ErrorIs(t, NewClient(peer, testConfig).Announce(t.Context(), source), ErrMalformed)
 		require.Zero(t, source.acknowledgedCount)
 	}
 }
@@ -124,12 +126,12 @@ func TestClientRejectsWrongVerdictCount(t *testing.T) {
 		}
 		return Renewed{}
 	})
-	require.ErrorIs(t, NewClient(peer, testAddrs, time.Minute).Renew(t.Context(), newFakeStore(1).newRenewal()), ErrMalformed)
+	require.ErrorIs(t, NewClient(peer, testConfig).Renew(t.Context(), newFakeStore(1).newRenewal()), ErrMalformed)
 }
 
 func TestRenewalIsBoundedInAttemptsAndMessageSize(t *testing.T) {
 	peer, snapshot := newScriptedPeer(answerWithoutMatch), newFakeStore(MaxKeys+1)
-	err := NewClient(peer, slices.Repeat(testAddrs, MaxAddrs+1), time.Minute).Renew(t.Context(), snapshot.newRenewal())
+	err := NewClient(peer, ClientConfig{Addrs: slices.Repeat(testAddrs, MaxAddrs+1), RPCTimeout: time.Minute}).Renew(t.Context(), snapshot.newRenewal())
 	require.ErrorContains(t, err, "digests differ after 3 reconciliations")
 	require.True(t, snapshot.closed)
 	require.Len(t, peer.received[0].(Begin).Addrs, MaxAddrs)
@@ -141,8 +143,8 @@ func TestLocalFailureSendsNoRequest(t *testing.T) {
 	store := newFakeStore(1)
 	store.err = errors.New("disk error")
 	peer := newScriptedPeer(answerWithoutMatch)
-	require.ErrorIs(t, NewClient(peer, nil, time.Minute).Announce(t.Context(), newFakeStore(1)), transport.ErrLocal)
-	client := NewClient(peer, testAddrs, time.Minute)
+	require.ErrorIs(t, NewClient(peer, ClientConfig{RPCTimeout: time.Minute}).Announce(t.Context(), newFakeStore(1)), transport.ErrLocal)
+	client := NewClient(peer, testConfig)
 	require.ErrorIs(t, client.Announce(t.Context(), store), transport.ErrLocal)
 	require.ErrorIs(t, client.Renew(t.Context(), store.newRenewal()), transport.ErrLocal)
 
@@ -165,7 +167,7 @@ func (stalledPeer) Read(buffer []byte) (int, error) {
 func TestProgressCannotDelayReplyWithoutBound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
-		err := NewClient(stalledPeer{io.Discard}, testAddrs, 10*time.Second).Announce(t.Context(), newFakeStore(1))
+		err := NewClient(stalledPeer{io.Discard}, ClientConfig{Addrs: testAddrs, RPCTimeout: 10 * time.Second}).Announce(t.Context(), newFakeStore(1))
 		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 		require.Equal(t, replyTimeoutFactor*10*time.Second, time.Since(start))
 	})

@@ -137,11 +137,11 @@ func (r *renewer) replaceRanges(ctx context.Context, ranges []keyspace.Range) (e
 		ranges, err = r.scanGroups(ctx, ranges, groupVisitor{
 			addKey: func(key []byte) bool {
 				update.Keys = append(update.Keys, bytes.Clone(key))
-				return len(update.Keys) >= MaxKeys
+				return len(update.Keys) >= r.client.flow.updateSize
 			},
 			endGroup: func(group keyspace.Range) bool {
 				update.Ranges = append(update.Ranges, group)
-				return len(update.Keys) >= MaxKeys || len(update.Ranges) == MaxRanges
+				return len(update.Keys) >= r.client.flow.updateSize || len(update.Ranges) == MaxRanges
 			},
 		})
 		// Keys that share the last position can exceed MaxKeys. They follow in updates without ranges.

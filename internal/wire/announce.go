@@ -78,7 +78,16 @@ func (s *session) runBatchClient(template *recordTemplate, use func(*batch.Clien
 		}
 		return err
 	}
-	return use(batch.NewClient(opened, template.addrs, s.network.config.RPCTimeout))
+	client := batch.NewClient(opened, batch.ClientConfig{
+		Addrs: template.addrs, RPCTimeout: s.network.config.RPCTimeout, ProgressPeriod: s.network.config.ProgressPeriod,
+		// The previous session may have had a larger share of MaxBandwidth.
+		UpdateSize: min(s.profile.updateSize, opened.limiter.MaxWriteSize()/sha256KeyLength),
+	})
+	err = use(client)
+	if s.profile.updateSize = client.UpdateSize(); isTimeout(err) {
+		s.profile.updateSize = 0
+	}
+	return err
 }
 
 func isUnsupportedProtocol(err error) bool {

@@ -1,7 +1,12 @@
 package wire
 
 import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/libp2p/go-libp2p/core/network"
@@ -10,6 +15,7 @@ import (
 
 	"github.com/keysweep/keysweep/batchserver"
 	"github.com/keysweep/keysweep/internal/batch"
+	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
 // identifyBatchPeer runs a session that lasts until identify has listed the batch protocol.
@@ -19,22 +25,50 @@ func identifyBatchPeer(t *testing.T, n *Network, server *mockServer) {
 	opened.Close()
 }
 
-func TestBatchStreamIsNegotiatedBesideTheOpeningQuery(t *testing.T) {
-	t.Parallel()
+// batchHandler is the real handler of the batch protocol, with counters of its streams.
+type batchHandler struct {
+	*batchserver.Server
+	openedCount, endedCount atomic.Int64
+}
+
+// addBatchHandler makes server a batch peer that calls onStream for each batch stream.
+func addBatchHandler(t *testing.T, server *mockServer, onStream func()) *batchHandler {
 	config := batchserver.DefaultConfig()
 	config.FS = vfs.NewMem()
 	store, err := batchserver.Open("records", config)
 	require.NoError(t, err)
-	defer store.Close()
+	t.Cleanup(func() { require.NoError(t, store.Close()) })
+	handler := &batchHandler{Server: store.NewServer(server.ID(), nil)}
+	server.SetStreamHandler(batch.ProtocolID, func(stream network.Stream) {
+		defer handler.endedCount.Add(1)
+		defer stream.Close()
+		handler.openedCount.Add(1)
+		onStream()
+		_ = handler.ServeStream(stream.Conn().RemotePeer(), stream)
+	})
+	return handler
+}
+
+// orderedSource is a sliceSource in keyspace order, which the batch protocol requires. Its acknowledgedCount is not valid.
+type orderedSource struct{ *sliceSource }
+
+func newOrderedSource(keyCount int) orderedSource {
+	source := newSource(keyCount)
+	slices.SortStableFunc(source.keys, func(a, b []byte) int { return cmp.Compare(keyspace.Locate(a), keyspace.Locate(b)) })
+	return orderedSource{source}
+}
+
+func (s orderedSource) ReadKeys(after []byte, limit int) ([][]byte, error) {
+	remaining := s.keys[1+slices.IndexFunc(s.keys, func(key []byte) bool { return bytes.Equal(key, after) }):]
+	return remaining[:min(limit, len(remaining))], nil
+}
+
+func TestBatchStreamIsNegotiatedBesideTheOpeningQuery(t *testing.T) {
+	t.Parallel()
 	// The query is answered only after the batch stream has arrived.
 	negotiated := make(chan struct{})
 	server := startMock(t, &mockServer{admit: func(request) bool { <-negotiated; return true }})
-	handler := store.NewServer(server.ID(), nil)
-	server.SetStreamHandler(batch.ProtocolID, func(stream network.Stream) {
-		defer stream.Close()
-		close(negotiated)
-		_ = handler.ServeStream(stream.Conn().RemotePeer(), stream)
-	})
+	handler := addBatchHandler(t, server, func() { close(negotiated) })
 	n := newNetwork(t, server)
 	identifyBatchPeer(t, n, server)
 
@@ -42,6 +76,23 @@ func TestBatchStreamIsNegotiatedBesideTheOpeningQuery(t *testing.T) {
 
 	require.EqualValues(t, 1, handler.Usage().Records)
 	require.Zero(t, server.loadCount(&server.recordCount))
+}
+
+func TestUpdateSizeCarriesOverToTheNextSessionWithinMaxBandwidth(t *testing.T) {
+	t.Parallel()
+	// 256 keys are two updates of the initial size. At 100,000 bytes per second, MaxWriteSize is less than one.
+	for bandwidth, expectedUpdateCounts := range map[int64][]int{0: {2, 1}, 100_000: {2, 2}} {
+		server := startMock(t, &mockServer{})
+		addBatchHandler(t, server, func() {})
+		n := newNetwork(t, server, func(config *Config) { config.MaxBandwidth, config.ProgressPeriod = bandwidth, time.Hour })
+		identifyBatchPeer(t, n, server)
+		for _, expected := range expectedUpdateCounts {
+			opened, source := openSession(t, n, server), newOrderedSource(256)
+			require.NoError(t, opened.Announce(t.Context(), source))
+			opened.Close()
+			require.Equal(t, expected, source.acknowledgementCount, "MaxBandwidth is %d", bandwidth)
+		}
+	}
 }
 
 func TestRefusedBatchProtocolFallsBackToStock(t *testing.T) {

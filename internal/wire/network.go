@@ -37,7 +37,8 @@ type Config struct {
 	Logger         *slog.Logger
 	// IdleTimeout is how long an unused connection stays open for the next session.
 	IdleTimeout time.Duration
-	// ProgressPeriod is how long MaxBandwidth may delay the request for an acknowledgement. 0 means RPCTimeout.
+	// ProgressPeriod is how long MaxBandwidth may delay the request for an acknowledgement,
+	// and also batch.ClientConfig.ProgressPeriod. 0 means RPCTimeout.
 	ProgressPeriod time.Duration
 	// YieldDial is that of connpool.Limits.
 	YieldDial func()

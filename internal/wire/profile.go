@@ -32,6 +32,8 @@ type profile struct {
 	readsOnce bool
 	// hasBatch is the last result of CanRenew. refusesBatch overrides what identify lists.
 	hasBatch, refusesBatch bool
+	// updateSize is the last batch.Client.UpdateSize, or 0 if it is unknown.
+	updateSize int
 	// rejections counts rejected keys by multihash code. It never counts a sha2-256 key.
 	rejections map[uint64]int
 }

@@ -30,7 +30,8 @@ func (s *session) runBatchClient(ctx context.Context, use func(*batch.Client) er
 	})
 	defer server.Wait()
 	defer stopServer()
-	return use(batch.NewClient(&pipeEnd{ctx: ctx, session: s, inbound: replies, outbound: requests, isNode: true}, nodeAddrs, s.network.config.RPCTimeout))
+	config := batch.ClientConfig{Addrs: nodeAddrs, RPCTimeout: s.network.config.RPCTimeout}
+	return use(batch.NewClient(&pipeEnd{ctx: ctx, session: s, inbound: replies, outbound: requests, isNode: true}, config))
 }
 
 type packet struct {
