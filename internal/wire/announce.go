@@ -4,13 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/libp2p/go-libp2p/core/protocol"
+	"github.com/multiformats/go-multiaddr"
 	"github.com/multiformats/go-multistream"
 
 	"github.com/keysweep/keysweep/internal/batch"
 	"github.com/keysweep/keysweep/internal/transport"
 )
+
+// maxBatchIdleTime is how long after its last write a batch stream is reused.
+// The next message must arrive whole within the rest of batch.IdleTimeout.
+const maxBatchIdleTime = batch.IdleTimeout / 4
 
 var errNoAddress = fmt.Errorf("%w: the node has no address to announce", transport.ErrLocal)
 
@@ -62,32 +69,56 @@ func (s *session) prepareBatchStream() {
 	}
 }
 
-func (s *session) runBatchClient(template *recordTemplate, use func(*batch.Client) error) (err error) {
-	opened := s.batchStream
-	s.batchStream = nil
-	if opened == nil {
-		if opened, err = s.openStream(batch.ProtocolID); err != nil {
+// runBatchClient passes the session's batch client to use, and resets its stream after an error.
+func (s *session) runBatchClient(template *recordTemplate, use func(*batch.Client) error) error {
+	err := s.prepareBatchClient(template.addrs)
+	if err == nil {
+		err = use(s.batchClient)
+		if s.profile.updateSize = s.batchClient.UpdateSize(); isTimeout(err) {
+			s.profile.updateSize = 0
+		}
+	}
+	if err != nil {
+		s.closeBatchStream(err)
+	}
+	return err
+}
+
+// prepareBatchClient sets batchClient to a client for addrs on a stream that the peer has accepted.
+func (s *session) prepareBatchClient(addrs []multiaddr.Multiaddr) (err error) {
+	isIdle := s.batchStream != nil && time.Since(s.batchStream.writtenAt) > maxBatchIdleTime
+	hasOtherAddrs := s.batchClient != nil && !slices.EqualFunc(s.batchAddrs, addrs, multiaddr.Multiaddr.Equal)
+	if isIdle || hasOtherAddrs {
+		s.closeBatchStream(nil)
+	}
+	if s.batchClient != nil {
+		return nil
+	}
+	if s.batchStream == nil {
+		if s.batchStream, err = s.openStream(batch.ProtocolID); err != nil {
 			return err
 		}
 	}
-	defer func() { opened.closeWithError(err) }()
-	if err := opened.waitUntilAccepted(); err != nil {
+	if err := s.batchStream.waitUntilAccepted(); err != nil {
 		if isUnsupportedProtocol(err) {
 			s.profile.hasBatch, s.profile.refusesBatch = false, true
 			return fmt.Errorf("%w: %w", transport.ErrLocal, err) // The peer is live, and the next session uses the stock protocol.
 		}
 		return err
 	}
-	client := batch.NewClient(opened, batch.ClientConfig{
-		Addrs: template.addrs, RPCTimeout: s.network.config.RPCTimeout, ProgressPeriod: s.network.config.ProgressPeriod,
+	s.batchAddrs = addrs
+	s.batchClient = batch.NewClient(s.batchStream, batch.ClientConfig{
+		Addrs: addrs, RPCTimeout: s.network.config.RPCTimeout, ProgressPeriod: s.network.config.ProgressPeriod,
 		// The previous session may have had a larger share of MaxBandwidth.
-		UpdateSize: min(s.profile.updateSize, opened.limiter.MaxWriteSize()/sha256KeyLength),
+		UpdateSize: min(s.profile.updateSize, s.batchStream.limiter.MaxWriteSize()/sha256KeyLength),
 	})
-	err = use(client)
-	if s.profile.updateSize = client.UpdateSize(); isTimeout(err) {
-		s.profile.updateSize = 0
-	}
-	return err
+	return nil
+}
+
+// closeBatchStream closes the batch stream, if any, or resets it if err is not nil.
+func (s *session) closeBatchStream(err error) {
+	s.batchStream.closeWithError(err)
+	s.batchStream, s.batchClient = nil, nil
 }
 
 func isUnsupportedProtocol(err error) bool {

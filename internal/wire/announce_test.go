@@ -3,6 +3,8 @@ package wire
 import (
 	"bytes"
 	"cmp"
+	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -10,12 +12,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
+	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep/batchserver"
 	"github.com/keysweep/keysweep/internal/batch"
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/transport"
 )
 
 // identifyBatchPeer runs a session that lasts until identify has listed the batch protocol.
@@ -106,4 +111,80 @@ func TestRefusedBatchProtocolFallsBackToStock(t *testing.T) {
 
 	server.requireDelivered(t, source)
 	require.False(t, openSession(t, n, server).CanRenew())
+}
+
+// openBatchSession returns a session with a new batch peer, after one Announce call.
+func openBatchSession(t *testing.T) (*session, *batchHandler) {
+	server := startMock(t, &mockServer{})
+	handler, n := addBatchHandler(t, server, func() {}), newNetwork(t, server)
+	identifyBatchPeer(t, n, server)
+	opened := openSession(t, n, server).(*session)
+	require.NoError(t, opened.Announce(t.Context(), newSource(1)))
+	return opened, handler
+}
+
+func TestSessionKeepsOneBatchStreamUntilClose(t *testing.T) {
+	t.Parallel()
+	const callCount = 40
+	opened, handler := openBatchSession(t)
+	for keyCount := 1; keyCount < callCount; keyCount++ {
+		source := newOrderedSource(keyCount)
+		_, err := opened.FindNode(t.Context(), source.keys[0])
+		require.NoError(t, err)
+		require.NoError(t, opened.Announce(t.Context(), source))
+		require.Equal(t, keyCount, source.recordCount)
+	}
+	require.NoError(t, opened.Renew(t.Context(), transport.Renewal{Changes: newOrderedSource(callCount)}))
+
+	require.EqualValues(t, callCount, handler.Usage().Records)
+	require.EqualValues(t, 1, handler.openedCount.Load())
+	require.Zero(t, handler.endedCount.Load())
+	opened.Close()
+	waitUntil(t, func() bool { return handler.endedCount.Load() == 1 })
+}
+
+func TestFailedCallEndsTheBatchStream(t *testing.T) {
+	t.Parallel()
+	for _, expected := range []error{transport.ErrLocal, context.Canceled} {
+		opened, handler := openBatchSession(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		source := newSource(1)
+		source.beforeRead = func() error {
+			if errors.Is(expected, context.Canceled) {
+				cancel()
+				return nil
+			}
+			return errors.New("disk error")
+		}
+		require.ErrorIs(t, opened.Announce(ctx, source), expected)
+		waitUntil(t, func() bool { return handler.endedCount.Load() == 1 })
+		cancel()
+	}
+}
+
+func TestUnusableBatchStreamIsReplaced(t *testing.T) {
+	t.Parallel()
+	cases := map[string]func(*session){
+		"near the peer's idle timeout": func(s *session) { s.batchStream.writtenAt = time.Now().Add(-batch.IdleTimeout) },
+		"connection closed":            func(s *session) { _ = s.conn.Close() },
+		"addresses changed": func(s *session) {
+			s.network.config.AnnounceAddrs = parseAddrs("/ip4/127.0.0.1/tcp/4001")
+			s.network.template.Store(nil)
+		},
+	}
+	for name, invalidateStream := range cases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			opened, handler := openBatchSession(t)
+			invalidateStream(opened)
+
+			require.NoError(t, opened.Announce(t.Context(), newOrderedSource(2)))
+
+			providers, err := handler.GetProviders(makeKey(multihash.SHA2_256, 1))
+			require.NoError(t, err)
+			require.Equal(t, []peer.AddrInfo{{ID: opened.network.host.ID(), Addrs: opened.network.Addrs()}}, providers)
+			require.EqualValues(t, 2, handler.openedCount.Load())
+			waitUntil(t, func() bool { return handler.endedCount.Load() == 1 })
+		})
+	}
 }

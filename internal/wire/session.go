@@ -8,7 +8,9 @@ import (
 	pb "github.com/libp2p/go-libp2p-kad-dht/pb"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multiaddr"
 
+	"github.com/keysweep/keysweep/internal/batch"
 	"github.com/keysweep/keysweep/internal/connpool"
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/transport"
@@ -26,8 +28,11 @@ type session struct {
 	conn *connpool.Conn
 	// mayRedial is true if conn has done work, so that its loss is no sign that the peer is down.
 	mayRedial bool
-	// stockStream is accepted and has no outstanding reply. batchStream is unused. Either may be nil.
+	// stockStream is accepted and has no outstanding reply. batchStream is unused while batchClient is nil. Either may be nil.
 	stockStream, batchStream *stream
+	// batchClient runs on batchStream. Its records carry batchAddrs, which a stream cannot change.
+	batchClient *batch.Client
+	batchAddrs  []multiaddr.Multiaddr
 }
 
 func (s *session) FindNode(ctx context.Context, key []byte) (transport.Reply, error) {
@@ -83,11 +88,11 @@ func (s *session) isRefusal(err error) bool { return s.isStreamFailure(err) && !
 
 func (s *session) releaseConn() {
 	s.stockStream.closeWithError(nil)
-	s.batchStream.closeWithError(nil)
+	s.closeBatchStream(nil)
 	if s.conn != nil {
 		s.conn.Release()
 	}
-	s.conn, s.stockStream, s.batchStream = nil, nil, nil
+	s.conn, s.stockStream = nil, nil
 }
 
 func (s *session) runQuery(ctx context.Context, messageType pb.Message_MessageType, key []byte) (reply transport.Reply, err error) {

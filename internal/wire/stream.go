@@ -37,6 +37,8 @@ type stream struct {
 	stopWatch func() bool
 	// bandwidthWait is the total time that writes have waited for the bandwidth limit.
 	bandwidthWait time.Duration
+	// writtenAt is the time of the last write, or else of opening the stream.
+	writtenAt time.Time
 }
 
 func (s *session) openStream(protocolID protocol.ID) (*stream, error) {
@@ -59,7 +61,7 @@ func (s *session) openStream(protocolID protocol.ID) (*stream, error) {
 	negotiated := multistream.NewMSSelect(raw, protocolID)
 	return &stream{
 		raw: raw, negotiated: negotiated, reader: bufio.NewReaderSize(negotiated, maxFieldSize),
-		limiter: s.network.pool.Limiter, timeout: timeout,
+		limiter: s.network.pool.Limiter, timeout: timeout, writtenAt: time.Now(),
 		ctx: s.ctx, stopWatch: context.AfterFunc(s.ctx, func() { _ = raw.Reset() }),
 	}, nil
 }
@@ -98,7 +100,8 @@ func (s *stream) Write(data []byte) (writtenCount int, err error) {
 		if err := s.limiter.WaitForBandwidth(s.ctx, len(chunk)); err != nil {
 			return writtenCount, err
 		}
-		s.bandwidthWait += time.Since(waitStart)
+		s.writtenAt = time.Now()
+		s.bandwidthWait += s.writtenAt.Sub(waitStart)
 		s.extendWriteDeadline()
 		count, err := s.negotiated.Write(chunk)
 		if writtenCount += count; err != nil {
