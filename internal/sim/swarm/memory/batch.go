@@ -14,24 +14,52 @@ import (
 // pipeCapacity is the number of writes that one direction of a stream buffers.
 const pipeCapacity = 16
 
-// runBatchClient connects the real batch client to the peer's real handler through a stream with the peer's RTT.
+// batchStream connects the real batch client to the peer's real handler, with the peer's RTT.
+type batchStream struct {
+	client *batch.Client
+	// reset fails the reads and writes of both ends.
+	reset  context.CancelFunc
+	server sync.WaitGroup
+}
+
+// runBatchClient passes the session's batch client to use, and ends its stream after an error.
 func (s *session) runBatchClient(ctx context.Context, use func(*batch.Client) error) error {
-	if err := s.waitForPeer(ctx, 0); err != nil {
-		return err
+	err := s.waitForPeer(ctx, 0)
+	if err == nil {
+		if s.batchStream == nil {
+			s.batchStream = s.openBatchStream()
+		}
+		defer context.AfterFunc(ctx, s.batchStream.reset)()
+		err = use(s.batchStream.client)
 	}
+	if err != nil {
+		s.closeBatchStream()
+		return cmp.Or(ctx.Err(), err)
+	}
+	return nil
+}
+
+func (s *session) openBatchStream() *batchStream {
 	s.network.limiter.CountStream()
 	requests, replies := make(chan packet, pipeCapacity), make(chan packet, pipeCapacity)
-	serverCtx, stopServer := context.WithCancel(ctx)
-	var server sync.WaitGroup
-	server.Go(func() {
+	ctx, reset := context.WithCancel(context.Background())
+	nodeEnd := &pipeEnd{ctx: ctx, session: s, inbound: replies, outbound: requests, isNode: true}
+	opened := &batchStream{reset: reset, client: batch.NewClient(nodeEnd, batch.ClientConfig{Addrs: nodeAddrs, RPCTimeout: s.network.config.RPCTimeout})}
+	opened.server.Go(func() {
 		defer close(replies)
 		// The client receives the handler's error as a refusal or the end of the stream.
-		_ = s.connection.Peer.ServeBatch(serverCtx, s.network.self, &pipeEnd{ctx: serverCtx, session: s, inbound: requests, outbound: replies})
+		_ = s.connection.Peer.ServeBatch(ctx, s.network.self, &pipeEnd{ctx: ctx, session: s, inbound: requests, outbound: replies})
 	})
-	defer server.Wait()
-	defer stopServer()
-	config := batch.ClientConfig{Addrs: nodeAddrs, RPCTimeout: s.network.config.RPCTimeout}
-	return use(batch.NewClient(&pipeEnd{ctx: ctx, session: s, inbound: replies, outbound: requests, isNode: true}, config))
+	return opened
+}
+
+// closeBatchStream ends the batch stream, if any, and waits for its handler, which uses s.connection.
+func (s *session) closeBatchStream() {
+	if s.batchStream != nil {
+		s.batchStream.reset()
+		s.batchStream.server.Wait()
+		s.batchStream = nil
+	}
 }
 
 type packet struct {

@@ -19,6 +19,8 @@ type session struct {
 	// connection is nil after a failed redial. stream is nil until the peer has accepted one.
 	connection *connection
 	stream     *model.Stream
+	// batchStream is nil until a transfer uses the batch protocol.
+	batchStream *batchStream
 	// mayRedial is true if connection has done work, so that its loss is no sign that the peer is down.
 	mayRedial bool
 }
@@ -48,6 +50,7 @@ func (s *session) GetProviders(ctx context.Context, key []byte) (transport.Reply
 func (s *session) CanRenew() bool { return s.connection.Peer.Spec.Batch }
 
 func (s *session) Close() {
+	s.closeBatchStream()
 	if s.connection != nil {
 		s.connection.release()
 	}
