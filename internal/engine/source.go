@@ -26,10 +26,11 @@ const (
 type keySource struct {
 	engine     *Engine
 	selections []planner.Selection
-	positions  keyspace.Set     // the union of selections
-	after      planner.Sequence // the lowest After of selections
-	upTo       planner.Sequence // the highest UpTo of selections
-	turnKeys   int              // how many more keys may be read without a new turn
+	positions  keyspace.Set        // the union of selections
+	after      planner.Sequence    // the lowest After of selections
+	upTo       planner.Sequence    // the highest UpTo of selections
+	commits    planner.SequenceSet // unless nil, only their keys are read
+	turnKeys   int                 // how many more keys may be read without a new turn
 	keys       [][]byte
 	lastAcked  []byte
 }
@@ -112,7 +113,8 @@ func (s *keySource) collectKeys(page keystore.Page, index, limit int) {
 	for index < page.Len() && len(s.keys) < limit {
 		selection, runLast := s.findSelection(page.Position(index))
 		for ; index < page.Len() && page.Position(index) <= runLast && len(s.keys) < limit; index++ {
-			if sequence := planner.Sequence(page.Sequence(index)); selection.After < sequence && sequence <= selection.UpTo {
+			sequence := planner.Sequence(page.Sequence(index))
+			if selection.After < sequence && sequence <= selection.UpTo && (s.commits == nil || s.commits.Contains(sequence)) {
 				s.keys = append(s.keys, page.Key(index))
 			}
 		}

@@ -44,7 +44,16 @@ func (e *Engine) visitPeer(ctx context.Context, task *planner.Task) (planner.Out
 	}
 	var transfer planner.Transfer
 	e.applyEvent(func(p *planner.Planner) { transfer = p.Answer(task, answer) })
-	sender := transferSender{engine: e, task: task, transfer: transfer, reportedAt: time.Now()}
+	sender := transferSender{
+		engine: e, transfer: transfer, reportedAt: time.Now(),
+		reportProgress: func(progress planner.Progress) {
+			e.applyEvent(func(p *planner.Planner) { p.ReportProgress(task, progress) })
+		},
+		claimNext: func(progress planner.Progress) (urgent keyspace.Set) {
+			e.applyEvent(func(p *planner.Planner) { urgent = p.ClaimNext(task, progress) })
+			return urgent
+		},
+	}
 	err = sender.send(ctx, session)
 	return planner.Outcome{Progress: sender.progress}, err
 }

@@ -12,10 +12,12 @@ import (
 // transferSender sends the parts of one transfer in order, and tracks what the peer acknowledges.
 type transferSender struct {
 	engine     *Engine
-	task       *planner.Task
 	transfer   planner.Transfer
 	progress   planner.Progress
 	reportedAt time.Time
+	// reportProgress and claimNext call the planner's methods of those names.
+	reportProgress func(planner.Progress)
+	claimNext      func(planner.Progress) keyspace.Set
 }
 
 // send sends the transfer. Missing records go before renewals, because a slow peer may not reach the end.
@@ -23,26 +25,25 @@ func (s *transferSender) send(ctx context.Context, session transport.Session) er
 	transfer := s.transfer
 	renew := !transfer.Due.IsEmpty() && !transfer.OmitsBacklog && session.CanRenew()
 	newPositions := planner.JoinPositions(transfer.New)
-	parts := []transferPart{
-		{positions: transfer.Missing.Intersect(transfer.Urgent)},
-		{positions: newPositions.Intersect(transfer.Urgent), onlyNew: true},
-		{positions: transfer.Missing},
+	if len(transfer.Express) > 0 {
+		source := s.engine.newKeySource(transfer.Express, keyspace.Set{})
+		source.commits = transfer.ExpressCommits
+		if err := (partSource{source, s, &s.progress.Express}).announce(ctx, session); err != nil {
+			return err
+		}
 	}
+	for urgent := transfer.Urgent; !urgent.IsEmpty(); urgent = s.claimNext(s.progress) {
+		missing, added := transferPart{positions: transfer.Missing.Intersect(urgent)}, transferPart{positions: newPositions.Intersect(urgent), onlyNew: true}
+		if err := s.sendParts(ctx, session, missing, added); err != nil {
+			return err
+		}
+	}
+	parts := []transferPart{{positions: transfer.Missing}}
 	if !renew {
 		parts = append(parts, transferPart{positions: transfer.Due}, transferPart{positions: newPositions, onlyNew: true})
 	}
-	for _, part := range parts {
-		if part.positions.IsEmpty() {
-			continue
-		}
-		if source := s.openPart(part); !source.positions.IsEmpty() {
-			if err := source.finish(session.Announce(ctx, source)); err != nil {
-				return err
-			}
-		}
-	}
-	if !renew {
-		return nil
+	if err := s.sendParts(ctx, session, parts...); err != nil || !renew {
+		return err
 	}
 	changes := s.openPart(transferPart{positions: newPositions, onlyNew: true})
 	err := changes.finish(session.Renew(ctx, transport.Renewal{
@@ -55,6 +56,18 @@ func (s *transferSender) send(ctx context.Context, session transport.Session) er
 		s.engine.Counters.Renewals.Add(1)
 	}
 	return err
+}
+
+func (s *transferSender) sendParts(ctx context.Context, session transport.Session, parts ...transferPart) error {
+	for _, part := range parts {
+		if part.positions.IsEmpty() {
+			continue
+		}
+		if err := s.openPart(part).announce(ctx, session); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // transferPart is the keys of a transfer at some positions: all of them, or only the new ones.
@@ -85,8 +98,15 @@ func (p partSource) Acknowledge(last []byte, recordCount int) {
 	s := p.sender
 	if s.progress.RecordCount += recordCount; time.Since(s.reportedAt) >= s.transfer.ReportPeriod {
 		*p.acknowledged, s.reportedAt = p.acknowledged.Union(p.getAcknowledged(false)), time.Now()
-		s.engine.applyEvent(func(target *planner.Planner) { target.ReportProgress(s.task, s.progress) })
+		s.reportProgress(s.progress)
 	}
+}
+
+func (p partSource) announce(ctx context.Context, session transport.Session) error {
+	if p.positions.IsEmpty() {
+		return nil
+	}
+	return p.finish(session.Announce(ctx, p))
 }
 
 // finish enters the final progress of a part that ended with err, and returns err.

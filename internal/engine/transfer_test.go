@@ -42,13 +42,16 @@ func TestUrgentKeysGoFirstAndProgressNeverOverstates(t *testing.T) {
 		return planner.Selection{Positions: positions, After: sequences[2], UpTo: sequences[3]}
 	}
 	positions, urgent := keyspace.NewPrefix(0, 4).Range().Set(), keyspace.NewPrefix(1<<27, 6).Range().Set()
-	allKeys, urgentKeys := selectKeys(saved, selectNewKeys(positions)), selectKeys(saved, selectNewKeys(urgent))
+	nextUrgent := keyspace.NewPrefix(1<<26, 7).Range().Set()
+	allKeys := selectKeys(saved, selectNewKeys(positions))
+	urgentKeys := append(selectKeys(saved, selectNewKeys(urgent)), selectKeys(saved, selectNewKeys(nextUrgent))...)
 	for _, maxKeyCount := range []int{len(urgentKeys) + 10, len(allKeys) - 10, math.MaxInt} {
 		session := &recordingSession{maxKeyCount: maxKeyCount}
 		sender := transferSender{
 			engine:     &Engine{config: Config{Store: store}},
 			transfer:   planner.Transfer{New: []planner.Selection{selectNewKeys(positions)}, Urgent: urgent, ReportPeriod: time.Hour},
 			reportedAt: time.Now(),
+			claimNext:  func(progress planner.Progress) keyspace.Set { return nextUrgent.Subtract(progress.New) },
 		}
 		err := sender.send(t.Context(), session)
 		require.Equal(t, urgentKeys, session.keys[:len(urgentKeys)])
@@ -64,4 +67,18 @@ func TestUrgentKeysGoFirstAndProgressNeverOverstates(t *testing.T) {
 		}
 		require.ElementsMatch(t, expected, selectKeys(saved, selectNewKeys(sender.progress.New)))
 	}
+}
+
+func TestExpressPartOmitsOtherCommits(t *testing.T) {
+	store, saved, sequences := openFilledStore(t)
+	positions, session := keyspace.NewPrefix(0, 4).Range().Set(), &recordingSession{maxKeyCount: math.MaxInt}
+	sender := transferSender{engine: &Engine{config: Config{Store: store}}, reportedAt: time.Now(), transfer: planner.Transfer{
+		Express:        []planner.Selection{{Positions: positions, UpTo: sequences[3]}},
+		ExpressCommits: planner.SequenceSet{{After: sequences[1], UpTo: sequences[2]}},
+		ReportPeriod:   time.Hour,
+	}}
+	require.NoError(t, sender.send(t.Context(), session))
+	require.NotEmpty(t, session.keys)
+	require.Equal(t, selectKeys(saved, planner.Selection{Positions: positions, After: sequences[1], UpTo: sequences[2]}), session.keys)
+	require.Equal(t, planner.Progress{RecordCount: len(session.keys), Express: positions}, sender.progress)
 }

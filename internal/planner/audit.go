@@ -49,7 +49,7 @@ func (p *Planner) recordAudit(state *peerState, hasRecord bool) {
 	// lastResend is a token bucket: each resend moves it forward by a share of the interval.
 	next := max(state.lastResend, p.now-p.config.Interval) + p.config.Interval/maxResendCount
 	if lost && next <= p.now || state.lastResend == 0 {
-		state.ledger, state.lastResend = nil, next
+		state.ledger, state.expressLedger, state.lastResend = nil, nil, next
 		p.markLedgerChanged(state)
 	}
 }

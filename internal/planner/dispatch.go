@@ -28,6 +28,7 @@ type Actions struct {
 func (p *Planner) Poll() Actions {
 	p.advanceSweep()
 	p.releaseKeys()
+	p.selectExpressCommits()
 	p.refillRetries()
 	for state := p.probes.queue.popDue(p.probes.clock); state != nil; state = p.probes.queue.popDue(p.probes.clock) {
 		p.markChanged(state)

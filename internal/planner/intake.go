@@ -1,31 +1,33 @@
 package planner
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
-
-	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
 const (
 	// The estimate rests on at least minIntakeSamples newcomers, and on at most the latest maxIntakeSamples.
 	minIntakeSamples  = 8
-	maxIntakeSamples  = 64
+	maxIntakeSamples  = 128
 	unlimitedKeyCount = 1e15
 	// minIntakeSampleTime is in real time, and long against the scheduling delays of a busy machine.
 	minIntakeSampleTime = time.Second
-	// toleratedSlowShare is the share of a key's closest peers that may lack it.
-	toleratedSlowShare = 1 - float64(keyspace.FindableCount)/keyspace.ReplicaCount
+	// maxIntakeRatio bounds one newcomer's time, as a multiple of periods.maxIntake. A few
+	// very slow peers then set no limit: they are sent the keys that depend on them first.
+	maxIntakeRatio = 8
+	// maxIntakeGrowth is the growth of the key count beyond which a brief transfer is no evidence of speed.
+	maxIntakeGrowth = 100
 )
 
-// intakeMeter measures for how many saved keys newcomers take their assignments within periods.maxIntake.
+// intakeMeter measures for how many saved keys newcomers take their assignments within periods.maxIntake on average.
 // A newcomer displaces a holder at once, so keys lack a holder for as long as that takes.
 type intakeMeter struct {
 	samples []intakeSample
 	// nextSampleAt spaces the samples, so that a mass join does not outvote the other newcomers.
 	nextSampleAt instant
-	// capacity is the key count that is too high for significantly more than toleratedSlowShare of the samples, or 0.
+	// capacity is the highest key count that the samples allow, or 0 if they set no limit.
 	capacity int64
 	// reached is set while the saved keys are near or above capacity.
 	reached bool
@@ -36,17 +38,21 @@ type intakeMeter struct {
 type intakeSample struct {
 	MeasuredAt instant `json:"measured_at"`
 	// KeyCount is unlimitedKeyCount if the transfer was too brief to show a rate.
-	KeyCount float64 `json:"key_count"`
+	KeyCount     float64 `json:"key_count"`
+	ReleasedKeys int64   `json:"released_keys,omitempty"`
 }
 
 func (m *intakeMeter) add(sample intakeSample) {
 	m.setSamples(append(m.samples[max(0, len(m.samples)+1-maxIntakeSamples):], sample))
 }
 
-// expire drops the samples that were measured before cutoff.
-func (m *intakeMeter) expire(cutoff instant) {
-	for len(m.samples) > 0 && m.samples[0].MeasuredAt < cutoff {
-		m.setSamples(m.samples[1:])
+// expire drops the samples that were measured before cutoff. While they set no limit, it also drops those of far fewer than releasedKeys.
+func (m *intakeMeter) expire(cutoff instant, releasedKeys int64) {
+	isExpired := func(sample intakeSample) bool {
+		return sample.MeasuredAt < cutoff || m.capacity == 0 && releasedKeys > maxIntakeGrowth*sample.ReleasedKeys
+	}
+	if len(m.samples) > 0 && isExpired(m.samples[0]) {
+		m.setSamples(slices.DeleteFunc(m.samples, isExpired))
 	}
 }
 
@@ -56,20 +62,30 @@ func (m *intakeMeter) setSamples(samples []intakeSample) {
 		return
 	}
 	m.sustained = true
-	limits := make([]float64, len(samples))
-	for index, sample := range samples {
-		limits[index] = sample.KeyCount
+	// The limit needs more evidence to apply than to stay, because keys that noise admits cannot be refused later.
+	errorCount := 3.0
+	if m.reached {
+		errorCount = 1
 	}
-	slices.Sort(limits)
-	toleratedCount := toleratedSlowShare * float64(len(samples))
-	margin := math.Sqrt(toleratedCount * (1 - toleratedSlowShare))
-	if !m.reached {
-		// The limit needs more evidence to apply than to stay, because keys that noise admits cannot be refused later.
-		margin *= 3
+	slowest := slices.MinFunc(samples, func(a, b intakeSample) int { return cmp.Compare(a.KeyCount, b.KeyCount) })
+	const step = 1.01
+	for keyCount := max(1, slowest.KeyCount); keyCount < unlimitedKeyCount/1000 && m.capacity == 0; keyCount *= step {
+		if m.estimateRatio(step*keyCount, errorCount) > 1 {
+			m.capacity = int64(keyCount)
+		}
 	}
-	if limit := limits[int(toleratedCount+margin)]; limit < unlimitedKeyCount {
-		m.capacity = max(1, int64(limit))
+}
+
+// estimateRatio returns the mean time that the samples would need at keyCount saved
+// keys, as a multiple of periods.maxIntake, less errorCount standard errors.
+func (m *intakeMeter) estimateRatio(keyCount, errorCount float64) float64 {
+	var mean, meanSquare float64
+	sampleCount := float64(len(m.samples))
+	for _, sample := range m.samples {
+		ratio := min(keyCount/sample.KeyCount, maxIntakeRatio)
+		mean, meanSquare = mean+ratio/sampleCount, meanSquare+ratio*ratio/sampleCount
 	}
+	return mean - errorCount*math.Sqrt(max(0, meanSquare-mean*mean)/sampleCount)
 }
 
 // startIntakeSample selects task for a sample if it is about to send a newcomer its first records.
@@ -86,7 +102,7 @@ func (p *Planner) finishIntakeSample(task *Task, progress Progress) {
 		return
 	}
 	task.sampled = false
-	sample := intakeSample{p.now, unlimitedKeyCount}
+	sample := intakeSample{p.now, unlimitedKeyCount, p.backlog.released.getTotal()}
 	if elapsed := p.now - task.phaseStart; elapsed > max(minIntakeSampleTime, 2*lateFactor*max(task.queryTime, p.averages.latency)) {
 		recordCount := float64(progress.RecordCount) * float64(p.periods.maxIntake) / float64(elapsed)
 		sample.KeyCount = recordCount * max(1, float64(len(p.table.live))/HolderCount)

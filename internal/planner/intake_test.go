@@ -26,19 +26,20 @@ func TestIntakeCapacityFollowsSlowNewcomers(t *testing.T) {
 		fillNewcomers(m, 1, time.Second)
 		fillNewcomers(m, 1, 100*time.Second)
 	}
-	require.Zero(t, m.planner.GetLoad().IntakeCapacity, "4 of 8 is not significantly more than a quarter")
+	require.Zero(t, m.planner.GetLoad().IntakeCapacity, "the mean of 8 such samples is not significant")
 
 	for range 4 {
 		fillNewcomers(m, 1, 100*time.Second)
 	}
-	// One record a second makes 900 records for each of 212 peers.
-	require.EqualValues(t, 900*212/HolderCount, m.planner.GetLoad().IntakeCapacity)
+	// One record a second makes 1,200 records for each of 212 peers. 8 of 12, less three standard errors, is 0.258.
+	capacity := m.planner.GetLoad().IntakeCapacity
+	require.InEpsilon(t, 1200*212/HolderCount/0.258, capacity, 0.05)
 
 	m.saveCheckpoint()
 	m.start()
-	require.EqualValues(t, 900*212/HolderCount, m.planner.GetLoad().IntakeCapacity)
+	require.Equal(t, capacity, m.planner.GetLoad().IntakeCapacity)
 
-	m.advanceTo(m.now.Add(m.config.Interval / 2))
+	m.advanceTo(m.now.Add(m.config.Interval))
 	require.Zero(t, m.planner.GetLoad().IntakeCapacity)
 }
 
@@ -51,15 +52,38 @@ func TestMassJoinSetsNoIntakeCapacity(t *testing.T) {
 
 func TestReachedIntakeCapacityOutlastsAFewFastNewcomers(t *testing.T) {
 	m := startAnnouncedModel(t)
+	m.planner.intake = intakeMeter{}
 	for range minIntakeSamples {
-		fillNewcomers(m, 1, 15*time.Minute)
-	}
-	for range minIntakeSamples {
-		fillNewcomers(m, 1, time.Second)
+		fillNewcomers(m, 1, 20*time.Minute)
 	}
 	require.InDelta(t, 1000, m.planner.intake.capacity, 50)
-	for range 2 * minIntakeSamples {
-		fillNewcomers(m, 1, time.Second)
+	fillNewcomers(m, 1, time.Second)
+	// 8 of 9, less one standard error, is 0.78. Less three it is 0.57.
+	require.InDelta(t, 1000/0.78, m.planner.intake.capacity, 60)
+}
+
+func TestOnlyALargeSlowMinorityLimitsIntake(t *testing.T) {
+	for slowPercent, expected := range map[int]int64{10: 0, 40: 3700, 100: 1000} {
+		var samples []intakeSample
+		for index := range maxIntakeSamples {
+			if samples = append(samples, intakeSample{KeyCount: unlimitedKeyCount}); index < maxIntakeSamples*slowPercent/100 {
+				samples[index].KeyCount = 1000
+			}
+		}
+		var meter intakeMeter
+		meter.setSamples(samples)
+		require.InDelta(t, expected, meter.capacity, 50, "%d%% slow peers", slowPercent)
 	}
-	require.Zero(t, m.planner.intake.capacity)
+}
+
+func TestBriefTransfersOfFewKeysDoNotOutvoteLaterOnes(t *testing.T) {
+	var meter intakeMeter
+	for range maxIntakeSamples {
+		meter.add(intakeSample{KeyCount: unlimitedKeyCount, ReleasedKeys: 10})
+	}
+	for range minIntakeSamples {
+		meter.expire(0, 5000)
+		meter.add(intakeSample{KeyCount: 1000, ReleasedKeys: 5000})
+	}
+	require.EqualValues(t, 1000, meter.capacity)
 }

@@ -1,9 +1,6 @@
 package planner
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // lateFactor is how many times longer than the average a late answer or a slow transfer takes.
 // The thresholds are relative, so that an overloaded node does not blame its peers.
@@ -67,8 +64,7 @@ func (p *Planner) handleLateTask(task *Task) {
 
 // isBlockingOtherClasses reports whether class has half of the tasks while other work waits for one.
 func (p *Planner) isBlockingOtherClasses(class class) bool {
-	waiting := slices.ContainsFunc(p.ready[:classSlow], func(queue peerQueue) bool { return queue.Len() > 0 && queue.id != int(class) })
-	return (waiting || p.outage.active) && p.countRunning() >= p.config.MaxTasks && p.running[class] >= p.config.MaxTasks/2
+	return (p.isOtherClassQueued(class) || p.outage.active) && p.countRunning() >= p.config.MaxTasks && p.running[class] >= p.config.MaxTasks/2
 }
 
 func (p *Planner) handleLateAnswer(task *Task) {

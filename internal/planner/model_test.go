@@ -218,14 +218,17 @@ func (m *model) visitPeer(task *Task, key modelKey, audit bool) Outcome {
 	}
 	recordCount := 0
 	for _, key := range m.keys {
+		selectsKey := func(selection Selection) bool { return isSelected(key, selection) }
 		switch {
-		case !slices.ContainsFunc(transfer.released, func(selection Selection) bool { return isSelected(key, selection) }):
+		case transfer.ExpressCommits.Contains(key.sequence) && slices.ContainsFunc(transfer.Express, selectsKey):
+			m.counts["express records"]++
+		case !slices.ContainsFunc(transfer.released, selectsKey):
 			continue
 		case transfer.Missing.Contains(key.position):
 			m.counts["missing records"]++
 		case transfer.Due.Contains(key.position):
 			m.counts["renewed records"]++
-		case slices.ContainsFunc(transfer.New, func(selection Selection) bool { return isSelected(key, selection) }):
+		case slices.ContainsFunc(transfer.New, selectsKey):
 			m.counts["new records"]++
 		default:
 			continue
@@ -235,7 +238,7 @@ func (m *model) visitPeer(task *Task, key modelKey, audit bool) Outcome {
 		}
 	}
 	m.planner.CountRecords(uint64(recordCount))
-	return Outcome{Progress: Progress{RecordCount: recordCount, All: transfer.Missing.Union(transfer.Due), New: JoinPositions(transfer.New)}}
+	return Outcome{Progress: Progress{recordCount, transfer.Missing.Union(transfer.Due), JoinPositions(transfer.New), JoinPositions(transfer.Express)}}
 }
 
 // countMinHolders returns the fewest holders that any key has among its 20 closest peers that can store it.

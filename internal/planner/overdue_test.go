@@ -35,3 +35,12 @@ func TestSlowPeersUseIdleSessionsAndLeaveAQuarterFree(t *testing.T) {
 	}
 	require.Len(t, startTransfers(p), p.config.MaxTasks*3/4)
 }
+
+func TestSlowPeersUseEverySessionForEndangeredKeys(t *testing.T) {
+	p := startLoadedModel(t).planner
+	for _, state := range p.table.sorted[:100] {
+		state.slow = true
+		dropRecords(p, allPositions, state)
+	}
+	require.Len(t, startTransfers(p), p.config.MaxTasks)
+}

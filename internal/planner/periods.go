@@ -38,7 +38,7 @@ type periods struct {
 	minLateAnswer time.Duration
 	// minSlowTransfer is the least time after which a transfer is slow: 15 min.
 	minSlowTransfer time.Duration
-	// maxIntake is the longest time in which newcomers may take their assignments: 15 min.
+	// maxIntake is the longest mean time in which newcomers may take their assignments: 20 min.
 	maxIntake time.Duration
 }
 
@@ -51,7 +51,7 @@ func derivePeriods(config Config) periods {
 		fresh:           min(config.Grace/2, config.RecordTTL-config.Interval-config.Grace),
 		minLateAnswer:   min(config.Grace/8, time.Second),
 		minSlowTransfer: config.Grace / 8,
-		maxIntake:       max(config.Grace/8, 30*time.Second),
+		maxIntake:       max(config.Grace/6, 30*time.Second),
 	}
 }
 

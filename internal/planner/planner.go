@@ -48,6 +48,7 @@ type Planner struct {
 	keepExpiredUntil instant
 	backlog          backlog
 	releases         releaseCursor
+	express          expressCommits
 	window           deliveryWindow
 	lastRemove       instant
 	addrsDigest      uint64 // identifies the addresses that records carry; 0 if there are none
@@ -115,7 +116,7 @@ func (p *Planner) Advance(now time.Time) {
 	case elapsed > 0:
 		p.now += elapsed
 		p.probes.advance(p.now, elapsed)
-		p.intake.expire(p.now - p.config.Interval/2)
+		p.intake.expire(p.now-p.config.Interval, p.backlog.released.getTotal())
 		p.measureOverdueRepairs()
 		if p.gain.advance(elapsed, p.periods.delivery/2, p.countTransfers(), p.isYieldLimiting) {
 			p.saturatedUntil = p.now + p.periods.minSlowTransfer
@@ -142,7 +143,7 @@ func (p *Planner) getExpiry() instant {
 // remaining durations, and ledger entries dated in the future are due again.
 func (p *Planner) rewindClock(step time.Duration) {
 	shiftInstants(-step, &p.lastRemove, &p.pausedUntil, &p.yieldUntil, &p.saturatedUntil, &p.keepExpiredUntil, &p.outage.nextRound, &p.outage.endedAt, &p.retries.refilledAt,
-		&p.probes.updatedAt, &p.probes.lastLoss, &p.releases.pacedUntil, &p.releases.denseSince, &p.releases.sparseLapAt, &p.intake.nextSampleAt, &p.overdue.updatedAt)
+		&p.probes.updatedAt, &p.probes.lastLoss, &p.releases.pacedUntil, &p.releases.slowPacedUntil, &p.releases.denseSince, &p.express.updatedAt, &p.intake.nextSampleAt, &p.overdue.updatedAt)
 	for index := range p.releases.pending {
 		shiftInstants(-step, &p.releases.pending[index].startedAt)
 	}

@@ -11,16 +11,24 @@ func (p *Planner) getReviewPeriod() time.Duration {
 // ReportProgress reports what the peer has acknowledged of a prolonged transfer so far.
 // Poll may then cancel the task in favour of another transfer, and resume it later.
 func (p *Planner) ReportProgress(task *Task, progress Progress) {
-	if task.cancelled {
-		return
+	if !task.cancelled {
+		p.recordProgress(task, progress)
+		p.reviewTransfer(task, progress)
 	}
+}
+
+func (p *Planner) recordProgress(task *Task, progress Progress) {
 	p.acknowledge(task, progress)
-	p.finishIntakeSample(task, progress)
 	lack := p.updateLack(task.state)
 	task.state.risk, _ = p.findHighestRisk(task.state.gap.Intersect(lack.getAbsent()))
 	task.recordCount = progress.RecordCount
+}
+
+// reviewTransfer preempts a prolonged transfer that delays more important work.
+func (p *Planner) reviewTransfer(task *Task, progress Progress) {
+	p.finishIntakeSample(task, progress)
 	elapsed := p.now - task.phaseStart
-	if p.isSessionScarce(task.class) && float64(lateFactor*task.recordCount) < p.computeFairRecordCount(elapsed) {
+	if (p.isSessionScarce(task.class) || p.isSessionScarce(classSlow)) && float64(lateFactor*task.recordCount) < p.computeFairRecordCount(elapsed) {
 		p.markSlow(task)
 	}
 	blocking := elapsed >= p.periods.delivery && p.isBlockingOtherClasses(task.class)

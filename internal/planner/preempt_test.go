@@ -109,22 +109,13 @@ func TestRiskiestRepairOvertakesOlderOnes(t *testing.T) {
 	require.Equal(t, 3, first.risk)
 }
 
-func TestProlongedRepairMovesToTheRiskiestPositions(t *testing.T) {
-	m := startLoadedModel(t)
-	p := m.planner
-	neighbors := p.table.findClosest(keyspace.FullRange().Last)[:3]
-	dropRecords(p, allPositions, neighbors[0])
-	task := startTransfers(p)[0]
-	m.runFor(70 * time.Second)
-	p.ReportProgress(task, Progress{RecordCount: 1})
-	require.False(t, task.cancelled)
-
-	dropRecords(p, lastPositions, neighbors[1:]...)
-	startTransfers(p)
-	p.ReportProgress(task, Progress{RecordCount: 2})
-	require.True(t, task.cancelled)
-	p.Finish(task, Outcome{Result: ResultPeerFailure})
-	require.Equal(t, lastPositions, findTask(startTransfers(p), neighbors[0]).transfer.Urgent)
+func TestSaturatedNodeRunsFewRepairsAtOnce(t *testing.T) {
+	for saturatedShare, expected := range map[float64]int{0: 20, 1: 4} {
+		p := startLoadedModel(t).planner
+		p.yieldUntil, p.gain.saturatedShare = never, saturatedShare
+		dropRecords(p, allPositions, p.table.sorted[:20]...)
+		require.Len(t, startTransfers(p), expected)
+	}
 }
 
 func TestSaturatedNodeDoesNotBlameItsPeers(t *testing.T) {

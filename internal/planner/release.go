@@ -31,10 +31,11 @@ type releaseCursor struct {
 	notBefore instant
 	// pacedUntil spaces the releases of a bulk load that began at denseSince, which is 0 if there is none.
 	pacedUntil, denseSince instant
-	// nextSparseBucket and sparseLapAt are the position and the start of the lap of findSparseSegment.
-	nextSparseBucket int
-	sparseLapAt      instant
-	pending          []release
+	pending                []release
+	// slowPacedUntil spaces the releases of a bulk load while slow peers fall behind.
+	slowPacedUntil instant
+	// denseSequence is the latest commit at the last release of a bulk load.
+	denseSequence Sequence
 }
 
 // releaseKeys releases held keys, region by region, while the window has room.
@@ -52,14 +53,12 @@ func (p *Planner) releaseKeys() {
 	c.notBefore = 0
 	for p.backlog.held.getTotal() > 0 && !p.outage.active && p.addrsDigest != 0 && c.notBefore == 0 {
 		maxPending := max(minPendingCount, int(p.getUpkeepSlack()*float64(p.getMaxPending())))
-		if len(c.pending) >= maxPending || p.window.inFlight >= p.getWindowSize() || p.isStarved(classNewKeys) {
+		// A release is complete while many of its peers are still queued, which says nothing yet about their speed.
+		queued := p.ready[classNewKeys].Len() > 2*p.config.MaxTasks || p.isStarved(classNewKeys)
+		if len(c.pending) >= maxPending || p.window.inFlight >= p.getWindowSize() || queued {
 			break
 		}
-		if span, found := p.findSparseSegment(); found {
-			p.releaseSpan(span)
-		} else {
-			p.releaseNextRegion()
-		}
+		p.releaseNextRegion()
 	}
 	if p.backlog.held.getTotal() == 0 {
 		c.pacedUntil, c.denseSince = 0, 0
@@ -81,11 +80,17 @@ func (p *Planner) releaseNextRegion() {
 	if !dense && unfinished == span.end {
 		notBefore = max(notBefore, latest.raisedAt+p.periods.coalesce)
 	}
+	if dense && p.areSlowPeersBehind() {
+		// More keys would become findable with too few holders to stay so.
+		notBefore = max(notBefore, c.slowPacedUntil)
+	}
 	if notBefore > p.now {
 		c.notBefore = notBefore
 		return
 	}
-	c.nextBucket = span.end
+	if c.nextBucket = span.end; dense {
+		c.denseSequence = p.keys.sequence
+	}
 	finished := p.releaseSpan(span)
 	switch {
 	case !dense:
@@ -99,31 +104,11 @@ func (p *Planner) releaseNextRegion() {
 	}
 }
 
-// findSparseSegment returns the next segment whose few held keys have waited for a quarter of the
-// grace behind a large backlog elsewhere. Such segments take at most a sixth of the throughput.
-func (p *Planner) findSparseSegment() (bucketSpan, bool) {
-	c := &p.releases
-	if c.nextSparseBucket == keyspace.BucketCount && p.now-c.sparseLapAt >= p.periods.delivery {
-		c.nextSparseBucket, c.sparseLapAt = 0, p.now
-	}
-	for c.nextSparseBucket < keyspace.BucketCount {
-		index := p.backlog.findSegment(c.nextSparseBucket)
-		span, lateness := p.backlog.getSpan(index), float64(p.now-p.backlog.segments[index].heldSince)/float64(p.config.Grace/4)
-		if c.nextSparseBucket = span.end; lateness < 1 || !p.backlog.hasHeldKeys(span) {
-			continue
-		}
-		positions := span.getPositions()
-		maxDensity := min(lateness*float64(p.getWindowSize()), float64(p.backlog.held.getTotal())/lateFactor)
-		if p.backlog.held.estimateCount(positions) <= max(1, maxDensity*positions.Fraction()) {
-			return span, true
-		}
-	}
-	return bucketSpan{}, false
-}
-
 // releaseSpan releases held keys of span, and reports whether that reached its end.
 func (p *Planner) releaseSpan(span bucketSpan) bool {
 	released, keyCount := p.backlog.release(span, p.getReleaseSize(), p.now)
+	// This pace still releases every saved key in three quarters of the interval.
+	p.releases.slowPacedUntil = p.now + time.Duration(float64(keyCount)/float64(p.keys.getTotal())*float64(p.config.Interval*3/4))
 	bucket := keyspace.Bucket(released.first)
 	if position, sequence := bucket.Prefix().Start, p.backlog.released.getLatest(bucket); !p.isDelivered(position, sequence) {
 		limited := keyCount >= p.getReleaseSize() || p.window.inFlight+keyCount >= p.getWindowSize()

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
 func TestWindowFollowsDeliveryRate(t *testing.T) {
@@ -79,16 +81,19 @@ func TestProlongedRepairLowersOtherShares(t *testing.T) {
 	require.Less(t, slices.Max(shares()), len(m.peers)/8)
 }
 
-func TestFewKeysBehindTheCursorDoNotWaitForTheBacklog(t *testing.T) {
-	m := startStuckBacklog(t)
-	m.sequence++
-	key := modelKey{0, m.sequence}
-	m.keys = slices.Insert(m.keys, 0, key)
-	m.reportKeys(m.sequence)
-	held := &m.planner.backlog.held
-	m.runFor(20 * time.Minute)
-	require.Positive(t, held.getCount(0))
-	m.runFor(50 * time.Minute)
-	require.Zero(t, held.getCount(0))
-	require.Greater(t, held.getTotal(), int64(5000))
+func TestBulkLoadIsPacedWhileSlowPeersEndangerKeys(t *testing.T) {
+	for slowCount, expectedHeld := range map[int]bool{urgentRisk: false, criticalRisk: true} {
+		m := startLoadedModel(t)
+		p := m.planner
+		p.window.size, p.pausedUntil = 1e6, p.now+time.Hour
+		for _, state := range p.table.findClosest(keyspace.FullRange().Last)[:slowCount] {
+			state.slow = true
+			dropRecords(p, lastPositions, state)
+		}
+		p.config.MaxTasks = 480
+		p.Poll()
+		m.provideKeys(10_000)
+		m.runFor(time.Minute)
+		require.Equal(t, expectedHeld, p.backlog.held.getTotal() > 0)
+	}
 }

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"slices"
+
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
@@ -17,8 +19,10 @@ const (
 
 // updateGap derives the gap of a live peer from all that it lacks.
 func (p *Planner) updateGap(state *peerState, lack Transfer) {
+	// One new key makes a whole ledger entry lacking, so a few count only once they are late.
+	isDense := func(selection Selection) bool { return selection.After < p.releases.denseSequence }
 	switch since := state.lackingSince[classNewKeys]; {
-	case state.slow && since != 0 && p.now-since > p.config.Grace/4:
+	case state.slow && (since != 0 && p.now-since > p.config.Grace/4 || slices.ContainsFunc(lack.New, isDense)):
 		p.setGap(state, lack.getAbsent())
 	case lack.first:
 		p.setGap(state, keyspace.Set{})
@@ -27,14 +31,22 @@ func (p *Planner) updateGap(state *peerState, lack Transfer) {
 	}
 }
 
-// setGap records the gap of state, and notes which queued peers have a different risk now.
+// getCellLength returns the prefix length of the parts of the gap of state.
+func getCellLength(state *peerState) uint8 {
+	return min(state.assignment.Bounds().Length+gapBits, keyspace.PositionBits)
+}
+
+// setGap records the gap of state less its claim, and notes which queued peers have a different risk now.
 func (p *Planner) setGap(state *peerState, gap keyspace.Set) {
 	if !gap.IsEmpty() {
 		if len(p.table.reliable) < len(p.table.live) {
 			// A substitute for an unreliable peer does not make a key findable.
 			gap = gap.Intersect(p.table.live.Assign(state.position, HolderCount))
 		}
-		gap = gap.Coarsen(min(state.assignment.Bounds().Length+gapBits, keyspace.PositionBits))
+		gap = gap.Coarsen(getCellLength(state))
+	}
+	if state.task != nil {
+		gap = gap.Subtract(state.task.transfer.Urgent)
 	}
 	if gap == state.gap {
 		return
@@ -88,13 +100,10 @@ func (p *Planner) findHighestRisk(positions keyspace.Set) (risk int, riskiest ke
 
 // getCurrentRisk returns the risk at the position that the transfer of task has reached.
 func (p *Planner) getCurrentRisk(task *Task, progress Progress) int {
-	sent := progress.All.Union(progress.New)
-	for _, part := range []keyspace.Set{task.transfer.Urgent, task.transfer.Missing} {
-		if position, found := part.Subtract(sent).FindNext(0); found {
-			return p.countGaps(position)
-		}
+	if position, found := task.transfer.Missing.Subtract(progress.All).FindNext(0); found && task.risk == 0 {
+		return p.countGaps(position)
 	}
-	return 0
+	return task.risk
 }
 
 func (p *Planner) countGaps(position keyspace.Position) (count int) {

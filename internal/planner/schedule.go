@@ -106,9 +106,9 @@ func (p *Planner) scheduleTransfers(state *peerState, next *schedule) {
 	if state.getOldestLack() == never || p.addrsDigest == 0 || !next.isReached(state.notBefore, p.now) || p.waitForCandidates(state) {
 		return
 	}
-	// Each level of risk counts as a quarter of the grace of waiting.
+	// Risk counts as waiting: a quarter of the grace for the first level, and twice as much for each further one.
 	state.risk, _ = p.findHighestRisk(state.gap)
-	advance := time.Duration(state.risk) * p.config.Grace / 4
+	advance := time.Duration(1<<state.risk-1) * p.config.Grace / 4
 	for class := range transferClassCount {
 		switch {
 		case state.lackingSince[class] == 0:

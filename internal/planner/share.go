@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -27,16 +28,36 @@ func (p *Planner) getFullShare(class class) int {
 	share := max(1, p.config.MaxTasks-quarter)
 	switch class {
 	case classSlow:
-		// Beyond their quarter, slow peers may use idle sessions as long as a quarter stays free.
+		// Beyond their quarter, slow peers may use idle sessions. A quarter stays free, unless keys are endangered and no other work waits.
+		if p.areSlowPeersBehind() && !p.isOtherClassQueued(classSlow) {
+			share = p.config.MaxTasks
+		}
 		return max(quarter, share-(p.countRunning()-p.running[classSlow]))
 	case classRetry:
 		return quarter
 	case classRepair, classSweep:
-		return min(share, maxBulkTransfers)
-	default:
-		return share
+		share = min(share, maxBulkTransfers)
 	}
+	if class < transferClassCount && p.isSaturated() {
+		// Further transfers would only take throughput from riskier ones, and keep their peers from being probed.
+		share = int(min(float64(share), 2*p.countSufficientTransfers()))
+	}
+	return share
 }
+
+// areSlowPeersBehind reports whether endangered keys wait for a session to a slow peer.
+func (p *Planner) areSlowPeersBehind() bool {
+	next, _ := p.ready[classSlow].getFirst()
+	return next != nil && next.risk > urgentRisk
+}
+
+// isOtherClassQueued reports whether a peer waits in a class other than class, classSlow and classRetry.
+func (p *Planner) isOtherClassQueued(class class) bool {
+	return slices.ContainsFunc(p.ready[:classSlow], func(queue peerQueue) bool { return queue.Len() > 0 && queue.id != int(class) })
+}
+
+// isSaturated reports whether repairs are prolonged because of the node's own throughput.
+func (p *Planner) isSaturated() bool { return p.now < p.yieldUntil && p.gain.saturatedShare >= 0.5 }
 
 // yieldShare lowers the share of a class that would delay upkeep.
 func (p *Planner) yieldShare(class class, share int) int {
@@ -92,7 +113,8 @@ func (p *Planner) isYieldLimiting() bool {
 		return p.ready[class].Len() > 0 && p.running[class] == share && share < p.getFullShare(class) && float64(share+1+p.running[classRepair]) > p.countSufficientTransfers()
 	}
 	knownFutile := p.now < p.saturatedUntil && p.running[classRepair] > 0
-	return p.now < p.yieldUntil && !knownFutile && p.countRunning() < p.config.MaxTasks && (isLimited(classNewKeys) || isLimited(classSweep))
+	return p.now < p.yieldUntil && !knownFutile && p.countRunning() < p.config.MaxTasks &&
+		(isLimited(classNewKeys) || isLimited(classSweep) || p.isSaturated() && p.isSessionScarce(classRepair))
 }
 
 func (p *Planner) countTransfers() int {

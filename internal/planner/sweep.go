@@ -115,7 +115,8 @@ func (p *Planner) sweepTask(task *Task, positions keyspace.Set, cutoff instant) 
 	if task.phaseStart < cutoff {
 		task.swept = task.swept.Union(positions)
 	}
-	if task.phase == phaseTransfer && task.phaseStart < p.lastRemove && !task.transfer.getPositions().Intersect(positions).IsEmpty() {
+	if task.phase == phaseTransfer && task.phaseStart < p.lastRemove &&
+		!task.transfer.getPositions().Union(JoinPositions(task.transfer.Express)).Intersect(positions).IsEmpty() {
 		p.cancelTask(task)
 	}
 }

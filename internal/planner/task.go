@@ -37,7 +37,8 @@ const (
 //  2. Admit, when the connection limits let the visit start.
 //  3. ChooseAdjacentPrefix, with the reply to a query for that key.
 //  4. Answer, which returns what to send.
-//  5. ReportProgress, at the first acknowledgement after each Transfer.ReportPeriod.
+//  5. ReportProgress, at the first acknowledgement after each Transfer.ReportPeriod,
+//     and ClaimNext, whenever it has sent the urgent positions.
 //  6. Finish, always, also after a failure or a cancellation.
 type Task struct {
 	Peer peer.AddrInfo
@@ -64,8 +65,10 @@ type Task struct {
 	slow bool
 	// sampled is set until the transfer has given intakeMeter its sample.
 	sampled bool
-	// risk is that of transfer.Urgent at the start, or 0.
+	// risk is that of transfer.Urgent when it was claimed, or 0.
 	risk int
+	// unclaimed is the positions of Missing and New that no claim has covered yet.
+	unclaimed keyspace.Set
 	// recordCount is that of the last progress report.
 	recordCount int
 	// transfer is what the peer lacked at the start, and from Answer on what is being sent.
@@ -117,6 +120,9 @@ type Transfer struct {
 	OmitsBacklog bool
 	// Urgent is the positions of Missing and New that are sent first.
 	Urgent keyspace.Set
+	// Express is held keys, of which those of ExpressCommits are sent before all else.
+	Express        []Selection
+	ExpressCommits SequenceSet
 	// ReportPeriod is the time between two calls of ReportProgress.
 	ReportPeriod time.Duration
 
@@ -138,7 +144,7 @@ func (t Transfer) Select(selections ...Selection) (selected []Selection) {
 	return selected
 }
 
-// IsEmpty reports whether there is nothing to send.
+// IsEmpty reports whether there is no released key to send.
 func (t Transfer) IsEmpty() bool { return t.getClasses() == [transferClassCount]bool{} }
 
 func (t Transfer) getPositions() keyspace.Set { return t.getAbsent().Union(t.Due) }
@@ -189,4 +195,6 @@ type Progress struct {
 	All keyspace.Set
 	// New is the positions of New whose new keys were all acknowledged.
 	New keyspace.Set
+	// Express is the same for the positions of Express.
+	Express keyspace.Set
 }

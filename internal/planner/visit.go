@@ -34,12 +34,17 @@ func (p *Planner) Answer(task *Task, reply Reply) Transfer {
 	p.markAnswered(state)
 
 	p.setTransfer(task, p.chooseTransfer(task, reply.Position))
-	if task.transfer.IsEmpty() {
+	p.addExpressKeys(task)
+	if task.transfer.ReportPeriod = p.getReviewPeriod(); task.transfer.IsEmpty() {
 		p.timers.set(state, never)
 	} else {
-		task.transfer.ReportPeriod = p.getReviewPeriod()
 		p.timers.set(state, p.now+task.transfer.ReportPeriod)
 		p.startIntakeSample(task)
+		// Claims gain nothing while transfers are brief.
+		if state.slow || state.preemptedTime > 0 || p.now < p.yieldUntil {
+			task.unclaimed = task.transfer.getAbsent().Coarsen(getCellLength(state))
+			p.claimUrgent(task)
+		}
 	}
 	if task.class == classProbe {
 		state.nextProbe = p.probes.clock + p.drawDuration(probeClockPeriod, 0.9, 1.1)
@@ -60,6 +65,11 @@ func (p *Planner) markAnswered(state *peerState) {
 	p.setStatus(state, statusLive)
 }
 
+// maySend reports whether the node has an address to announce, and state is not in a backoff.
+func (p *Planner) maySend(state *peerState) bool {
+	return p.addrsDigest != 0 && p.now >= state.notBefore
+}
+
 // chooseTransfer returns the part of what the peer lacks that task may send,
 // and moves task to the class of that part. A task takes on a class other than
 // its own only if this overtakes no queued peer.
@@ -74,7 +84,7 @@ func (p *Planner) chooseTransfer(task *Task, queried keyspace.Position) Transfer
 		// Servers store addresses by provider, so one record carries the change.
 		transfer.Missing = transfer.Missing.Union(keyspace.Range{First: queried, Last: queried}.Set())
 	}
-	if transfer.IsEmpty() || p.addrsDigest == 0 || p.now < state.notBefore || p.waitForCandidates(state) {
+	if transfer.IsEmpty() || !p.maySend(state) || p.waitForCandidates(state) {
 		return Transfer{}
 	}
 	switch lacking := transfer.getClasses(); {
@@ -93,12 +103,6 @@ func (p *Planner) chooseTransfer(task *Task, queried keyspace.Position) Transfer
 	default:
 		return Transfer{}
 	}
-	// The urgent part costs a stream of its own, which gains nothing while transfers are brief.
-	if state.slow || state.preemptedTime > 0 || p.now < p.yieldUntil {
-		if risk, positions := p.findHighestRisk(state.gap.Intersect(transfer.getAbsent())); risk >= urgentRisk {
-			transfer.Urgent, task.risk = positions, risk
-		}
-	}
 	return transfer
 }
 
@@ -113,6 +117,7 @@ func (p *Planner) Finish(task *Task, outcome Outcome) {
 		p.addRetryTokens(task.retryCost)
 	}
 	p.markChanged(state)
+	acknowledgeExpressKeys(task, outcome.Progress)
 	switch {
 	case outcome.Result == ResultNoKeys:
 		p.skipVisit(task)
