@@ -74,6 +74,7 @@ func (e *Engine) refreshReport(p *planner.Planner) {
 func (e *Engine) GetKeyReport(position keyspace.Position, sequence planner.Sequence) planner.KeyReport {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	e.advancePlanner()
 	return e.planner.BuildKeyReport(position, sequence)
 }
 

@@ -1,5 +1,7 @@
 package planner
 
+import "time"
+
 // auditClockPeriod makes about every third probe an audit, which costs a server more than a plain query.
 const auditClockPeriod = 5 * probeClockPeriod / 2
 
@@ -9,8 +11,10 @@ const maxResendCount = 4
 // isAuditDue reports whether the next query to state should check for a record.
 // For one grace after any peer has lost its records, every query does.
 func (p *Planner) isAuditDue(state *peerState) bool {
-	return state.everAnswered && (state.nextAudit <= p.probes.clock || p.now-p.probes.lastLoss < p.config.Grace)
+	return state.everAnswered && (state.nextAudit <= p.probes.clock || p.arePeersLosingRecords())
 }
+
+func (p *Planner) arePeersLosingRecords() bool { return p.now-p.probes.lastLoss < p.config.Grace }
 
 // selectAuditableKeys returns keys of its assignment that state must hold by the ledger.
 func (p *Planner) selectAuditableKeys(state *peerState) Selection {
@@ -29,7 +33,9 @@ func (p *Planner) selectAuditableKeys(state *peerState) Selection {
 // record. A peer that has never shown one gets a single resend. A peer that
 // showed one at its previous audit gets up to maxResendCount per interval.
 func (p *Planner) recordAudit(state *peerState, hasRecord bool) {
-	state.nextAudit = p.probes.clock + auditClockPeriod
+	// In a calm network more of the probes are audits, so that a loss is still found within the grace.
+	periodCount := float64(p.config.Grace)/float64(p.probes.period) - maxProbeJitter
+	state.nextAudit = p.probes.clock + min(auditClockPeriod, time.Duration(periodCount*float64(probeClockPeriod)))
 	if hasRecord {
 		if !state.showedRecord && state.status == statusLive {
 			p.table.showingCount++

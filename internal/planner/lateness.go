@@ -149,7 +149,7 @@ func (p *Planner) recordTransferSpeed(task *Task, outcome Outcome) {
 	case task.preempted:
 		state.preemptedTime = elapsed
 	default:
-		if state.stalledCount++; !outcome.All.IsEmpty() || !outcome.New.IsEmpty() {
+		if state.stalledCount++; outcome.RecordCount > 0 && !outcome.All.Union(outcome.New).Union(outcome.Express).IsEmpty() {
 			state.stalledCount = 0
 		}
 		if state.incompleteSince == 0 {

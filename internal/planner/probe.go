@@ -8,6 +8,8 @@ import (
 const (
 	// probeClockPeriod is how far the probe clock advances in one probe period.
 	probeClockPeriod = time.Second
+	// maxProbeJitter is the most probe periods between two visits to a peer.
+	maxProbeJitter = 1.1
 	// ReferenceChurn is the share of peers that leave per interval at 5% an hour and 22 h.
 	ReferenceChurn = 1.1
 

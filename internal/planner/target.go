@@ -7,6 +7,25 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
+// probeDrawCount is the number of random positions among which a probe chooses.
+const probeDrawCount = 4
+
+// drawPosition returns a random position. A probe prefers one whose peers no reply has named lately, because none has named a newcomer there either.
+func (p *Planner) drawPosition(task *Task) (chosen keyspace.Position) {
+	oldestMention := never
+	for range probeDrawCount {
+		drawn := keyspace.Position(p.random.Uint32())
+		if task.class != classProbe {
+			return drawn
+		}
+		position, _ := p.keys.findPosition(task.state.assignment, 0, drawn)
+		if mention := p.table.findClosest(position)[0].lastMention; mention < oldestMention {
+			chosen, oldestMention = drawn, mention
+		}
+	}
+	return chosen
+}
+
 // chooseTargets lists the query keys for task.
 //
 // The key is the one closest to a random position among those that the peer
@@ -15,7 +34,7 @@ import (
 // keyspace in which no peer is known yet, since it makes up half of each assignment that borders on it.
 func (p *Planner) chooseTargets(task *Task) {
 	state, transfer := task.state, task.transfer
-	near := keyspace.Position(p.random.Uint32())
+	near := p.drawPosition(task)
 	sortByDistance := func(targets []Target) {
 		slices.SortStableFunc(targets, func(a, b Target) int { return cmp.Compare(a.From^near, b.From^near) })
 	}
@@ -29,9 +48,9 @@ func (p *Planner) chooseTargets(task *Task) {
 		sortByDistance(task.Targets[firstAdded:])
 	}
 	released := &p.backlog.released
-	// An audit asks for an old key, which says nothing about where new ones belong. Unless the
-	// peer has been away, it is chosen only if the bucket closest to near has such a key.
-	unbiased := state.status == statusLive
+	// An audit asks for an old key, which says nothing about where new ones belong. Unless this is
+	// a probe or the peer has been away, it is chosen only if the bucket closest to near has such a key.
+	unbiased := state.status == statusLive && task.class != classProbe
 	if p.isAuditDue(state) {
 		addTargets(released, true, p.selectAuditableKeys(state))
 	}

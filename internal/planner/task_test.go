@@ -109,7 +109,7 @@ func TestRecordsThatSeemExpiredAfterClockStepAreRenewed(t *testing.T) {
 
 func TestTransientFailureDoesNotWaitBehindMassDeparture(t *testing.T) {
 	m := startAnnouncedModel(t)
-	for _, target := range m.peers[100:] {
+	for _, target := range m.peers[80:] {
 		target.behavior = "unreachable"
 	}
 	m.runFor(time.Hour)

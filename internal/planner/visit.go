@@ -46,11 +46,12 @@ func (p *Planner) Answer(task *Task, reply Reply) Transfer {
 			p.claimUrgent(task)
 		}
 	}
-	if task.class == classProbe {
-		state.nextProbe = p.probes.clock + p.drawDuration(probeClockPeriod, 0.9, 1.1)
-	} else {
-		// A region's peers are discovered and sent to together. The wide jitter staggers their probes again.
-		state.nextProbe = p.probes.clock + p.drawDuration(probeClockPeriod, 0.3, 1.2)
+	switch {
+	case task.class == classProbe:
+		state.nextProbe = p.probes.clock + p.drawDuration(probeClockPeriod, 0.9, maxProbeJitter)
+	case reply.Audited || !p.arePeersLosingRecords():
+		// A region's peers are discovered and sent to together. The wide jitter staggers their probes again, and leaves no time without one.
+		state.nextProbe = p.probes.clock + p.drawDuration(probeClockPeriod, 0.03, maxProbeJitter)
 	}
 	return task.transfer
 }
