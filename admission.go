@@ -131,6 +131,12 @@ func exceedsIntake(newKeyCount int64, d demand) bool {
 	return d.IntakeCapacity > 0 && d.keyCount+newKeyCount > d.IntakeCapacity
 }
 
+// isSustainable reports whether the saved keys are within every limit that only an operator can lift.
+func (a *admission) isSustainable(d demand) bool {
+	capacity := a.computeCapacity(d)
+	return (capacity < 0 || d.keyCount <= capacity) && !a.exceedsThroughput(d) && !exceedsIntake(0, d) && !d.RepairOverloaded
+}
+
 // getLimit returns why keys are being refused, or LimitNone.
 func (a *admission) getLimit(d demand) Limit {
 	a.mutex.Lock()

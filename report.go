@@ -38,8 +38,7 @@ func (a *Announcer) Stats() Stats {
 	} else if report.BacklogRecords > 0 || !report.Online {
 		stats.CatchUpSeconds = -1
 	}
-	stats.Sustainable = stats.Sweep.OverdueRegions == 0 && (stats.CapacityKeys < 0 || stats.Keys <= stats.CapacityKeys) &&
-		!a.admission.exceedsThroughput(demand) && !exceedsIntake(0, demand) && !demand.RepairOverloaded
+	stats.Sustainable = stats.Sweep.OverdueRegions == 0 && a.admission.isSustainable(demand)
 	stats.BindingLimit = findBindingLimit(stats, a.admission.getLimit(demand), disk, network)
 	stats.KeepingUp = stats.BindingLimit == LimitNone
 	return stats

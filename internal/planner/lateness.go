@@ -1,13 +1,14 @@
 package planner
 
-import "time"
+import (
+	"time"
+
+	"github.com/keysweep/keysweep/internal/transport"
+)
 
 // lateFactor is how many times longer than the average a late answer or a slow transfer takes.
 // The thresholds are relative, so that an overloaded node does not blame its peers.
 const lateFactor = 4
-
-// maxUnreportedRecords is the records that a sender writes before it asks for the first acknowledgement.
-const maxUnreportedRecords = 128
 
 // averages holds the recent durations against which a peer is judged.
 type averages struct {
@@ -43,7 +44,7 @@ func (p *Planner) isOverdue(task *Task) bool {
 	elapsed := p.now - task.phaseStart
 	// The last progress report can be one period old.
 	return task.state.preemptedTime+elapsed >= timeout &&
-		float64(lateFactor*task.recordCount+maxUnreportedRecords) < p.computeFairRecordCount(elapsed-task.transfer.ReportPeriod)
+		float64(lateFactor*task.recordCount+transport.InitialWindow) < p.computeFairRecordCount(elapsed-task.transfer.ReportPeriod)
 }
 
 // computeFairRecordCount returns what each running transfer delivers in elapsed if they share the node's peak throughput equally.

@@ -89,6 +89,10 @@ type Renewal struct {
 	OpenSnapshot func() (Snapshot, error)
 }
 
+// InitialWindow is the records that a sender writes before it asks for the first
+// acknowledgement. It is small enough for a peer that syncs each record to disk.
+const InitialWindow = 128
+
 // MaxRenewalPrefixes bounds Renewal.Prefixes.
 const MaxRenewalPrefixes = 256
 

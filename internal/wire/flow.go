@@ -1,11 +1,14 @@
 package wire
 
-import "time"
+import (
+	"time"
+
+	"github.com/keysweep/keysweep/internal/transport"
+)
 
 // The bounds of flowControl, in records.
 const (
-	// initialWindow is small enough for a peer that syncs each record to disk.
-	initialWindow = 128
+	initialWindow = transport.InitialWindow
 	maxWindow     = 8192
 	maxFlight     = 4 * maxWindow
 	// maxWindowGrowth bounds a window as a multiple of the last acknowledged one.
