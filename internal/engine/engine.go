@@ -241,6 +241,7 @@ func (e *Engine) applyChanges(changes keystore.Changes) {
 		updates = append(updates, planner.BucketUpdate{Bucket: summary.Bucket, Count: summary.Count, Latest: planner.Sequence(summary.Latest)})
 	}
 	e.planner.UpdateKeys(planner.Sequence(changes.Sequence), updates, changes.Removed)
+	e.planner.ReportRestoredKeys(changes.Restored)
 }
 
 // watchAddrs polls the node's addresses. A change costs a visit to every peer,

@@ -26,13 +26,14 @@ const (
 type keySource struct {
 	engine     *Engine
 	selections []planner.Selection
-	positions  keyspace.Set        // the union of selections
-	after      planner.Sequence    // the lowest After of selections
-	upTo       planner.Sequence    // the highest UpTo of selections
-	commits    planner.SequenceSet // unless nil, only their keys are read
-	turnKeys   int                 // how many more keys may be read without a new turn
+	positions  keyspace.Set     // the union of selections
+	after      planner.Sequence // the lowest After of selections
+	upTo       planner.Sequence // the highest UpTo of selections
+	turnKeys   int              // how many more keys may be read without a new turn
 	keys       [][]byte
 	lastAcked  []byte
+	// accept, unless nil, further restricts the keys.
+	accept func(keyspace.Position, planner.Sequence) bool
 }
 
 // newKeySource returns a source for the keys of selections outside excluded.
@@ -114,7 +115,7 @@ func (s *keySource) collectKeys(page keystore.Page, index, limit int) {
 		selection, runLast := s.findSelection(page.Position(index))
 		for ; index < page.Len() && page.Position(index) <= runLast && len(s.keys) < limit; index++ {
 			sequence := planner.Sequence(page.Sequence(index))
-			if selection.After < sequence && sequence <= selection.UpTo && (s.commits == nil || s.commits.Contains(sequence)) {
+			if selection.After < sequence && sequence <= selection.UpTo && (s.accept == nil || s.accept(page.Position(index), sequence)) {
 				s.keys = append(s.keys, page.Key(index))
 			}
 		}

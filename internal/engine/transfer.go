@@ -27,7 +27,7 @@ func (s *transferSender) send(ctx context.Context, session transport.Session) er
 	newPositions := planner.JoinPositions(transfer.New)
 	if len(transfer.Express) > 0 {
 		source := s.engine.newKeySource(transfer.Express, keyspace.Set{})
-		source.commits = transfer.ExpressCommits
+		source.accept = transfer.IsExpress
 		if err := (partSource{source, s, &s.progress.Express}).announce(ctx, session); err != nil {
 			return err
 		}

@@ -73,9 +73,9 @@ func TestExpressPartOmitsOtherCommits(t *testing.T) {
 	store, saved, sequences := openFilledStore(t)
 	positions, session := keyspace.NewPrefix(0, 4).Range().Set(), &recordingSession{maxKeyCount: math.MaxInt}
 	sender := transferSender{engine: &Engine{config: Config{Store: store}}, reportedAt: time.Now(), transfer: planner.Transfer{
-		Express:        []planner.Selection{{Positions: positions, UpTo: sequences[3]}},
-		ExpressCommits: planner.SequenceSet{{After: sequences[1], UpTo: sequences[2]}},
-		ReportPeriod:   time.Hour,
+		Express:      []planner.Selection{{Positions: positions, UpTo: sequences[3]}},
+		IsExpress:    func(_ keyspace.Position, sequence planner.Sequence) bool { return sequence == sequences[2] },
+		ReportPeriod: time.Hour,
 	}}
 	require.NoError(t, sender.send(t.Context(), session))
 	require.NotEmpty(t, session.keys)

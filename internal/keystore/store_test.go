@@ -50,6 +50,9 @@ func TestChangesReportOnlyEffectiveWrites(t *testing.T) {
 	require.NoError(t, store.Delete(t.Context(), keys))
 	<-store.Changed()
 	require.Equal(t, Changes{Sequence: 2, Buckets: []BucketSummary{{bucket, 0, 1}}, Removed: true}, store.TakeChanges())
+
+	require.NoError(t, store.Put(t.Context(), makeKeys(0, 2)))
+	require.Equal(t, []keyspace.Position{keyspace.Locate(keys[0])}, store.TakeChanges().Restored)
 }
 
 func TestPutWithInvalidKeySavesNothing(t *testing.T) {

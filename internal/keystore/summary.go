@@ -25,6 +25,8 @@ type Changes struct {
 	Buckets []BucketSummary
 	// Removed reports whether a saved key was deleted.
 	Removed bool
+	// Restored is the positions of keys that were saved again after one of the latest deletions.
+	Restored []keyspace.Position
 }
 
 // Changed is signalled when TakeChanges has something to return.
@@ -69,6 +71,7 @@ type summaryTable struct {
 	// pending is the next result of TakeChanges, without the buckets. Those have a bit each in pendingBuckets.
 	pending        Changes
 	pendingBuckets [keyspace.BucketCount / 64]uint64
+	deletions      recentDeletions
 }
 
 // addChanges adds the changes of the commits up to sequence to the totals.
@@ -82,10 +85,14 @@ func (t *summaryTable) addChanges(changes Page, sequence Sequence) {
 			totals.Count--
 			keyCount--
 			t.pending.Removed = true
+			t.deletions.add(e.position)
 		} else {
 			totals.Count++
 			keyCount++
 			totals.Latest = max(totals.Latest, e.sequence())
+			if t.deletions.remove(e.position) && len(t.pending.Restored) < deletionsPerGeneration {
+				t.pending.Restored = append(t.pending.Restored, e.position)
+			}
 		}
 		t.markPending(e.position.Bucket())
 	}

@@ -173,6 +173,15 @@ func (b *backlog) listWatermarks() (watermarks []Watermark) {
 	return slices.CompactFunc(watermarks, func(a, b Watermark) bool { return a.Sequence == b.Sequence })
 }
 
+// findLowestWatermark returns a sequence up to which no key is held.
+func (b *backlog) findLowestWatermark() Sequence {
+	lowest := b.saved.sequence
+	for index := range b.segments {
+		lowest = min(lowest, b.getLimit(index))
+	}
+	return lowest
+}
+
 // getLimit returns the highest sequence up to which the segment at index is known to have no held key.
 func (b *backlog) getLimit(index int) Sequence {
 	if b.hasHeldKeys(b.getSpan(index)) {

@@ -1,8 +1,11 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"sort"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
 const (
@@ -11,81 +14,128 @@ const (
 	// expressShare is the share of the throughput that express keys may take. They are sent again at their release.
 	expressShare     = 1.0 / 6
 	maxExpressRanges = 1024
+	maxRestoredKeys  = 1 << 16
 )
 
-// SequenceSet is a set of commits, as sorted ranges.
-type SequenceSet []SequenceRange
-
-// SequenceRange is the commits above After and at most UpTo.
-type SequenceRange struct{ After, UpTo Sequence }
-
-// Contains reports whether sequence is in s.
-func (s SequenceSet) Contains(sequence Sequence) bool {
-	index := sort.Search(len(s), func(index int) bool { return s[index].UpTo >= sequence })
-	return index < len(s) && s[index].After < sequence
-}
-
-// expressCommits selects the small commits whose keys overtake a backlog. A watermark
-// releases keys only in the order of their commits, so ordinary visits carry these ahead of it.
-// That also repairs the earlier records of a key that was removed and provided again.
-type expressCommits struct {
-	selected SequenceSet
-	// sequence and addedCount are those of keyIndex at updatedAt.
+// expressKeys selects the few keys that overtake a backlog: those of small commits, and those that were removed and
+// provided again. A watermark releases keys only in the order of their commits, so ordinary visits carry these ahead of it.
+type expressKeys struct {
+	// commits and restored are sorted. restored is replaced and never changed, because running transfers read it.
+	commits  []sequenceRange
+	restored []restoredKey
+	// bounds contains the commits of all express keys. It is zero if there are none.
+	bounds sequenceRange
+	// Each kind has its own budget, so that a stream of small commits cannot displace the other.
+	commitBudget, restoredBudget leakyBucket
+	// sequence and addedCount are those of keyIndex when commits were last judged.
 	sequence   Sequence
 	addedCount int64
-	updatedAt  instant
-	// usedKeys is a leaky bucket of the selected keys.
-	usedKeys float64
+}
+
+// sequenceRange is the commits above after and at most upTo.
+type sequenceRange struct{ after, upTo Sequence }
+
+type restoredKey struct {
+	position keyspace.Position
+	upTo     Sequence
+}
+
+func comparePositions(a, b restoredKey) int { return cmp.Compare(a.position, b.position) }
+
+type leakyBucket struct {
+	keyCount  float64
+	updatedAt instant
+}
+
+// drainBucket brings bucket up to date, and returns how many more keys it can take.
+func (p *Planner) drainBucket(bucket *leakyBucket) float64 {
+	drainedCount := expressShare * float64(p.getWindowSize()) * float64(max(0, p.now-bucket.updatedAt)) / float64(p.periods.delivery)
+	*bucket = leakyBucket{max(0, bucket.keyCount-drainedCount), p.now}
+	return maxExpressKeys - bucket.keyCount
+}
+
+// ReportRestoredKeys reports the positions of removed keys that were saved again, after
+// the UpdateKeys of their commits. Their earlier records need repair before a backlog ends.
+func (p *Planner) ReportRestoredKeys(positions []keyspace.Position) {
+	e := &p.express
+	if len(positions) == 0 {
+		return
+	}
+	lowest := p.backlog.findLowestWatermark()
+	e.restored = slices.DeleteFunc(slices.Clone(e.restored), func(key restoredKey) bool { return key.upTo <= lowest })
+	// A burst may be as large as the node delivers in a grace.
+	room := p.drainBucket(&e.restoredBudget) + float64(p.getWindowSize())*float64(p.config.Grace/p.periods.delivery)
+	keyCount := min(len(positions), int(max(0, min(room, float64(maxRestoredKeys-len(e.restored))))))
+	for _, position := range positions[:keyCount] {
+		e.restored = append(e.restored, restoredKey{position, p.keys.sequence})
+	}
+	slices.SortFunc(e.restored, comparePositions)
+	e.restoredBudget.keyCount += float64(keyCount)
+	e.extendBounds(sequenceRange{e.sequence, p.keys.sequence})
+}
+
+func (e *expressKeys) extendBounds(commits sequenceRange) {
+	if e.bounds.upTo == 0 {
+		e.bounds.after = commits.after
+	}
+	e.bounds.upTo = commits.upTo
 }
 
 // selectExpressCommits judges the commits since its last call.
 func (p *Planner) selectExpressCommits() {
 	e := &p.express
+	commits, keyCount := sequenceRange{e.sequence, p.keys.sequence}, float64(p.keys.addedCount-e.addedCount)
+	e.sequence, e.addedCount = p.keys.sequence, p.keys.addedCount
 	if p.backlog.held.getTotal() == 0 {
-		*e = expressCommits{sequence: p.keys.sequence, addedCount: p.keys.addedCount}
-	}
-	if e.sequence == p.keys.sequence {
+		*e = expressKeys{sequence: e.sequence, addedCount: e.addedCount}
 		return
 	}
-	commits, keyCount := SequenceRange{e.sequence, p.keys.sequence}, float64(p.keys.addedCount-e.addedCount)
-	e.usedKeys = max(0, e.usedKeys-expressShare*float64(p.getWindowSize())*float64(p.now-e.updatedAt)/float64(p.periods.delivery))
-	e.sequence, e.addedCount, e.updatedAt = p.keys.sequence, p.keys.addedCount, p.now
-	if e.usedKeys+keyCount > maxExpressKeys {
+	if commits.after == commits.upTo || keyCount > p.drainBucket(&e.commitBudget) {
 		return
 	}
-	e.usedKeys += keyCount
-	if last := len(e.selected) - 1; last >= 0 && e.selected[last].UpTo == commits.After {
-		e.selected[last].UpTo = commits.UpTo
+	e.commitBudget.keyCount += keyCount
+	e.extendBounds(commits)
+	if last := len(e.commits) - 1; last >= 0 && e.commits[last].upTo == commits.after {
+		e.commits[last].upTo = commits.upTo
 		return
 	}
-	lowest := p.keys.sequence
-	for _, watermark := range p.backlog.listWatermarks() {
-		lowest = min(lowest, watermark.Sequence)
+	lowest := p.backlog.findLowestWatermark()
+	if e.commits = slices.DeleteFunc(e.commits, func(r sequenceRange) bool { return r.upTo <= lowest }); len(e.commits) < maxExpressRanges {
+		e.commits = append(e.commits, commits)
 	}
-	if e.selected = slices.DeleteFunc(e.selected, func(r SequenceRange) bool { return r.UpTo <= lowest }); len(e.selected) < maxExpressRanges {
-		e.selected = append(e.selected, commits)
+}
+
+// newFilter returns Transfer.IsExpress for the present express keys.
+func (e *expressKeys) newFilter() func(keyspace.Position, Sequence) bool {
+	commits, restored := slices.Clone(e.commits), e.restored
+	return func(position keyspace.Position, sequence Sequence) bool {
+		index := sort.Search(len(commits), func(index int) bool { return commits[index].upTo >= sequence })
+		_, isRestored := slices.BinarySearchFunc(restored, restoredKey{position: position}, comparePositions)
+		return isRestored || index < len(commits) && commits[index].after < sequence
 	}
 }
 
 // addExpressKeys adds the express keys that its peer lacks to task, if keys have been held there for a quarter of the grace.
 func (p *Planner) addExpressKeys(task *Task) {
-	state, selected := task.state, p.express.selected
-	if len(selected) == 0 {
+	state, bounds := task.state, p.express.bounds
+	if bounds.upTo == 0 {
 		state.expressLedger = nil
 		return
 	}
-	if p.now-p.config.Grace/4 < p.backlog.findOldest(newBucketSpan(state.assignment.Bounds().Range())) || !p.maySend(state) {
+	// Probes have no share of the throughput, so only a few of them may carry keys at once, and none while upkeep is late.
+	crowded := task.class == classProbe && (p.getUpkeepSlack() == 0 || p.now < p.yieldUntil && float64(p.running[classProbe]) > 2*p.countSufficientTransfers())
+	if crowded || p.now-p.config.Grace/4 < p.backlog.findOldest(newBucketSpan(state.assignment.Bounds().Range())) || !p.maySend(state) {
 		return
 	}
-	lack, upTo := state.expressLedger.planTransfer(state.assignment, &p.backlog.held), selected[len(selected)-1].UpTo
+	lack := state.expressLedger.planTransfer(state.assignment, &p.backlog.held)
 	for _, lacking := range append(lack.New, Selection{Positions: lack.Missing}) {
 		for _, released := range p.backlog.selectReleased(lacking.Positions) {
-			if after := max(lacking.After, released.UpTo, selected[0].After); after < upTo && p.backlog.held.mayHaveKeys(released.Positions, after) {
-				task.transfer.Express = append(task.transfer.Express, Selection{released.Positions, after, upTo})
+			if after := max(lacking.After, released.UpTo, bounds.after); after < bounds.upTo && p.backlog.held.mayHaveKeys(released.Positions, after) {
+				task.transfer.Express = append(task.transfer.Express, Selection{released.Positions, after, bounds.upTo})
 			}
 		}
 	}
-	task.transfer.ExpressCommits = slices.Clone(selected)
+	task.transfer.IsExpress = p.express.newFilter()
 }
 
 // acknowledgeExpressKeys enters the express keys that the peer of task acknowledged into its expressLedger.

@@ -50,11 +50,25 @@ func TestManySmallCommitsWaitWithTheBacklog(t *testing.T) {
 	require.Equal(t, maxExpressKeys*HolderCount, m.counts["express records"])
 }
 
+func TestRestoredKeysOfALargeCommitOvertakeABacklog(t *testing.T) {
+	m := startHeldBacklog(t)
+	m.provideKeys(5000)
+	var positions []keyspace.Position
+	for index, key := range m.keys {
+		if key.sequence == m.sequence && index%100 == 0 {
+			positions = append(positions, key.position)
+		}
+	}
+	m.planner.ReportRestoredKeys(positions)
+	m.runFor(90 * time.Minute)
+	require.Equal(t, len(positions)*HolderCount, m.counts["express records"])
+}
+
 func TestSlotCancelsExpressKeysThatPredateARemove(t *testing.T) {
 	m := startHeldBacklog(t)
+	m.runFor(time.Hour)
 	m.provideKeys(100)
-	m.runFor(time.Minute)
-	m.advanceTo(m.now.Add(time.Hour))
+	m.advanceTo(m.now.Add(time.Minute))
 	task := startNextTask(m, classProbe)
 	task.state.ledger.acknowledgeAll(allPositions, 1, m.planner.now)
 	transfer := m.planner.Answer(task, Reply{})

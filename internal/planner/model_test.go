@@ -220,7 +220,7 @@ func (m *model) visitPeer(task *Task, key modelKey, audit bool) Outcome {
 	for _, key := range m.keys {
 		selectsKey := func(selection Selection) bool { return isSelected(key, selection) }
 		switch {
-		case transfer.ExpressCommits.Contains(key.sequence) && slices.ContainsFunc(transfer.Express, selectsKey):
+		case slices.ContainsFunc(transfer.Express, selectsKey) && transfer.IsExpress(key.position, key.sequence):
 			m.counts["express records"]++
 		case !slices.ContainsFunc(transfer.released, selectsKey):
 			continue

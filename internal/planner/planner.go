@@ -48,7 +48,7 @@ type Planner struct {
 	keepExpiredUntil instant
 	backlog          backlog
 	releases         releaseCursor
-	express          expressCommits
+	express          expressKeys
 	window           deliveryWindow
 	lastRemove       instant
 	addrsDigest      uint64 // identifies the addresses that records carry; 0 if there are none
@@ -143,7 +143,7 @@ func (p *Planner) getExpiry() instant {
 // remaining durations, and ledger entries dated in the future are due again.
 func (p *Planner) rewindClock(step time.Duration) {
 	shiftInstants(-step, &p.lastRemove, &p.pausedUntil, &p.yieldUntil, &p.saturatedUntil, &p.keepExpiredUntil, &p.outage.nextRound, &p.outage.endedAt, &p.retries.refilledAt,
-		&p.probes.updatedAt, &p.probes.lastLoss, &p.releases.pacedUntil, &p.releases.slowPacedUntil, &p.releases.denseSince, &p.express.updatedAt, &p.intake.nextSampleAt, &p.overdue.updatedAt)
+		&p.probes.updatedAt, &p.probes.lastLoss, &p.releases.pacedUntil, &p.releases.slowPacedUntil, &p.releases.denseSince, &p.intake.nextSampleAt, &p.overdue.updatedAt)
 	for index := range p.releases.pending {
 		shiftInstants(-step, &p.releases.pending[index].startedAt)
 	}

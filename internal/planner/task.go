@@ -120,9 +120,9 @@ type Transfer struct {
 	OmitsBacklog bool
 	// Urgent is the positions of Missing and New that are sent first.
 	Urgent keyspace.Set
-	// Express is held keys, of which those of ExpressCommits are sent before all else.
-	Express        []Selection
-	ExpressCommits SequenceSet
+	// Express is held keys. Those that IsExpress accepts are sent before all else. Any goroutine may call it.
+	Express   []Selection
+	IsExpress func(keyspace.Position, Sequence) bool
 	// ReportPeriod is the time between two calls of ReportProgress.
 	ReportPeriod time.Duration
 

@@ -49,7 +49,11 @@ func (p *Planner) Answer(task *Task, reply Reply) Transfer {
 	switch {
 	case task.class == classProbe:
 		state.nextProbe = p.probes.clock + p.drawDuration(probeClockPeriod, 0.9, maxProbeJitter)
-	case reply.Audited || !p.arePeersLosingRecords():
+	case !reply.Audited && p.arePeersLosingRecords():
+	case task.class == classNewKeys:
+		// A bulk load visits the peer again soon, and needs the dial rate.
+		state.nextProbe = p.probes.clock + p.drawDuration(probeClockPeriod, 0.3, maxProbeJitter)
+	default:
 		// A region's peers are discovered and sent to together. The wide jitter staggers their probes again, and leaves no time without one.
 		state.nextProbe = p.probes.clock + p.drawDuration(probeClockPeriod, 0.03, maxProbeJitter)
 	}
