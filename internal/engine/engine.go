@@ -241,7 +241,13 @@ func (e *Engine) applyChanges(changes keystore.Changes) {
 		updates = append(updates, planner.BucketUpdate{Bucket: summary.Bucket, Count: summary.Count, Latest: planner.Sequence(summary.Latest)})
 	}
 	e.planner.UpdateKeys(planner.Sequence(changes.Sequence), updates, changes.Removed)
-	e.planner.ReportRestoredKeys(changes.Restored)
+	restored := make([]planner.RestoredKey, len(changes.Restored))
+	for index, deletion := range changes.Restored {
+		restored[index] = planner.RestoredKey{
+			Position: deletion.Position, EarlierSequence: planner.Sequence(deletion.Sequence), Absence: time.Since(time.Unix(0, deletion.UnixNano)),
+		}
+	}
+	e.planner.ReportRestoredKeys(restored)
 }
 
 // watchAddrs polls the node's addresses. A change costs a visit to every peer,

@@ -24,28 +24,19 @@ type transferSender struct {
 func (s *transferSender) send(ctx context.Context, session transport.Session) error {
 	transfer := s.transfer
 	renew := !transfer.Due.IsEmpty() && !transfer.OmitsBacklog && session.CanRenew()
-	newPositions := planner.JoinPositions(transfer.New)
-	if len(transfer.Express) > 0 {
-		source := s.engine.newKeySource(transfer.Express, keyspace.Set{})
-		source.accept = transfer.IsExpress
-		if err := (partSource{source, s, &s.progress.Express}).announce(ctx, session); err != nil {
-			return err
-		}
-	}
 	for urgent := transfer.Urgent; !urgent.IsEmpty(); urgent = s.claimNext(s.progress) {
-		missing, added := transferPart{positions: transfer.Missing.Intersect(urgent)}, transferPart{positions: newPositions.Intersect(urgent), onlyNew: true}
-		if err := s.sendParts(ctx, session, missing, added); err != nil {
+		if err := sendParts(ctx, session, urgent, s.openMissing, s.openExpress, s.openNew); err != nil {
 			return err
 		}
 	}
-	parts := []transferPart{{positions: transfer.Missing}}
+	allPositions := keyspace.FullRange().Set()
 	if !renew {
-		parts = append(parts, transferPart{positions: transfer.Due}, transferPart{positions: newPositions, onlyNew: true})
+		return sendParts(ctx, session, allPositions, s.openMissing, s.openExpress, s.openDue, s.openNew)
 	}
-	if err := s.sendParts(ctx, session, parts...); err != nil || !renew {
+	if err := sendParts(ctx, session, allPositions, s.openMissing, s.openExpress); err != nil {
 		return err
 	}
-	changes := s.openPart(transferPart{positions: newPositions, onlyNew: true})
+	changes := s.openNew(allPositions)
 	err := changes.finish(session.Renew(ctx, transport.Renewal{
 		Prefixes:     transfer.Due.Cover(transport.MaxRenewalPrefixes),
 		Changes:      changes,
@@ -58,31 +49,43 @@ func (s *transferSender) send(ctx context.Context, session transport.Session) er
 	return err
 }
 
-func (s *transferSender) sendParts(ctx context.Context, session transport.Session, parts ...transferPart) error {
-	for _, part := range parts {
-		if part.positions.IsEmpty() {
-			continue
-		}
-		if err := s.openPart(part).announce(ctx, session); err != nil {
-			return err
+// sendParts sends the keys in positions that are not acknowledged yet, for each part in turn.
+func sendParts(ctx context.Context, session transport.Session, positions keyspace.Set, openers ...func(keyspace.Set) partSource) error {
+	for _, open := range openers {
+		if source := open(positions); !source.positions.IsEmpty() {
+			if err := source.finish(session.Announce(ctx, source)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// transferPart is the keys of a transfer at some positions: all of them, or only the new ones.
-type transferPart struct {
-	positions keyspace.Set
-	onlyNew   bool
+func (s *transferSender) openMissing(positions keyspace.Set) partSource {
+	return s.openAll(positions.Intersect(s.transfer.Missing))
 }
 
-// openPart returns a source for the keys of part that are not acknowledged yet.
-func (s *transferSender) openPart(part transferPart) partSource {
-	if !part.onlyNew {
-		return partSource{s.engine.newKeySource(s.transfer.Select(planner.Selection{Positions: part.positions}), s.progress.All), s, &s.progress.All}
-	}
-	excluded := planner.JoinPositions(s.transfer.New).Subtract(part.positions).Union(s.progress.All).Union(s.progress.New)
-	return partSource{s.engine.newKeySource(s.transfer.New, excluded), s, &s.progress.New}
+func (s *transferSender) openDue(positions keyspace.Set) partSource {
+	return s.openAll(positions.Intersect(s.transfer.Due))
+}
+
+func (s *transferSender) openAll(positions keyspace.Set) partSource {
+	return partSource{s.engine.newKeySource(s.transfer.Select(planner.Selection{Positions: positions}), s.progress.All), s, &s.progress.All}
+}
+
+func (s *transferSender) openNew(positions keyspace.Set) partSource {
+	return s.openSelections(s.transfer.New, positions.Subtract(s.progress.All), &s.progress.New)
+}
+
+func (s *transferSender) openExpress(positions keyspace.Set) partSource {
+	source := s.openSelections(s.transfer.Express, positions, &s.progress.Express)
+	source.accept = s.transfer.IsExpress
+	return source
+}
+
+func (s *transferSender) openSelections(selections []planner.Selection, positions keyspace.Set, acknowledged *keyspace.Set) partSource {
+	excluded := planner.JoinPositions(selections).Subtract(positions).Union(*acknowledged)
+	return partSource{s.engine.newKeySource(selections, excluded), s, acknowledged}
 }
 
 // partSource is a keySource that enters its acknowledgements into the progress of sender.
@@ -100,13 +103,6 @@ func (p partSource) Acknowledge(last []byte, recordCount int) {
 		*p.acknowledged, s.reportedAt = p.acknowledged.Union(p.getAcknowledged(false)), time.Now()
 		s.reportProgress(s.progress)
 	}
-}
-
-func (p partSource) announce(ctx context.Context, session transport.Session) error {
-	if p.positions.IsEmpty() {
-		return nil
-	}
-	return p.finish(session.Announce(ctx, p))
 }
 
 // finish enters the final progress of a part that ended with err, and returns err.

@@ -2,25 +2,33 @@ package keystore
 
 import "github.com/keysweep/keysweep/internal/keyspace"
 
-const deletionsPerGeneration = 1 << 18
+const deletionsPerGeneration = 1 << 16
 
-// recentDeletions holds the positions of at least the latest deletionsPerGeneration deleted keys, newer generation first.
-type recentDeletions [2]map[keyspace.Position]bool
+// Deletion describes a deleted key.
+type Deletion struct {
+	Position keyspace.Position
+	// Sequence is the commit that had saved the key.
+	Sequence Sequence
+	UnixNano int64
+}
 
-func (d *recentDeletions) add(position keyspace.Position) {
+// recentDeletions holds at least the latest deletionsPerGeneration deletions, newer generation first.
+type recentDeletions [2]map[keyspace.Position]Deletion
+
+func (d *recentDeletions) add(deletion Deletion) {
 	if d[0] == nil || len(d[0]) == deletionsPerGeneration {
 		*d = recentDeletions{{}, d[0]}
 	}
-	d[0][position] = true
+	d[0][deletion.Position] = deletion
 }
 
-// remove reports whether d held position.
-func (d *recentDeletions) remove(position keyspace.Position) bool {
+// remove removes and returns the deletion at position.
+func (d *recentDeletions) remove(position keyspace.Position) (Deletion, bool) {
 	for _, generation := range d {
-		if generation[position] {
+		if deletion, found := generation[position]; found {
 			delete(generation, position)
-			return true
+			return deletion, true
 		}
 	}
-	return false
+	return Deletion{}, false
 }

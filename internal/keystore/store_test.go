@@ -52,7 +52,8 @@ func TestChangesReportOnlyEffectiveWrites(t *testing.T) {
 	require.Equal(t, Changes{Sequence: 2, Buckets: []BucketSummary{{bucket, 0, 1}}, Removed: true}, store.TakeChanges())
 
 	require.NoError(t, store.Put(t.Context(), makeKeys(0, 2)))
-	require.Equal(t, []keyspace.Position{keyspace.Locate(keys[0])}, store.TakeChanges().Restored)
+	restored := store.TakeChanges().Restored
+	require.Equal(t, []Deletion{{keyspace.Locate(keys[0]), 1, restored[0].UnixNano}}, restored)
 }
 
 func TestPutWithInvalidKeySavesNothing(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
@@ -25,8 +26,8 @@ type Changes struct {
 	Buckets []BucketSummary
 	// Removed reports whether a saved key was deleted.
 	Removed bool
-	// Restored is the positions of keys that were saved again after one of the latest deletions.
-	Restored []keyspace.Position
+	// Restored is those of the latest deletions whose keys were saved again.
+	Restored []Deletion
 }
 
 // Changed is signalled when TakeChanges has something to return.
@@ -78,20 +79,20 @@ type summaryTable struct {
 func (t *summaryTable) addChanges(changes Page, sequence Sequence) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	keyCount := t.keyCount.Load()
+	keyCount, now := t.keyCount.Load(), time.Now().UnixNano()
 	for _, e := range changes.entries {
 		totals := &t.buckets[e.position.Bucket()]
 		if e.isDeletion() {
 			totals.Count--
 			keyCount--
 			t.pending.Removed = true
-			t.deletions.add(e.position)
+			t.deletions.add(Deletion{e.position, e.sequence(), now})
 		} else {
 			totals.Count++
 			keyCount++
 			totals.Latest = max(totals.Latest, e.sequence())
-			if t.deletions.remove(e.position) && len(t.pending.Restored) < deletionsPerGeneration {
-				t.pending.Restored = append(t.pending.Restored, e.position)
+			if deletion, found := t.deletions.remove(e.position); found && len(t.pending.Restored) < deletionsPerGeneration {
+				t.pending.Restored = append(t.pending.Restored, deletion)
 			}
 		}
 		t.markPending(e.position.Bucket())

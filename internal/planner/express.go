@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 
@@ -14,7 +13,6 @@ const (
 	// expressShare is the share of the throughput that express keys may take. They are sent again at their release.
 	expressShare     = 1.0 / 6
 	maxExpressRanges = 1024
-	maxRestoredKeys  = 1 << 16
 )
 
 // expressKeys selects the few keys that overtake a backlog: those of small commits, and those that were removed and
@@ -22,7 +20,7 @@ const (
 type expressKeys struct {
 	// commits and restored are sorted. restored is replaced and never changed, because running transfers read it.
 	commits  []sequenceRange
-	restored []restoredKey
+	restored restoredList
 	// bounds contains the commits of all express keys. It is zero if there are none.
 	bounds sequenceRange
 	// Each kind has its own budget, so that a stream of small commits cannot displace the other.
@@ -35,13 +33,6 @@ type expressKeys struct {
 // sequenceRange is the commits above after and at most upTo.
 type sequenceRange struct{ after, upTo Sequence }
 
-type restoredKey struct {
-	position keyspace.Position
-	upTo     Sequence
-}
-
-func comparePositions(a, b restoredKey) int { return cmp.Compare(a.position, b.position) }
-
 type leakyBucket struct {
 	keyCount  float64
 	updatedAt instant
@@ -52,26 +43,6 @@ func (p *Planner) drainBucket(bucket *leakyBucket) float64 {
 	drainedCount := expressShare * float64(p.getWindowSize()) * float64(max(0, p.now-bucket.updatedAt)) / float64(p.periods.delivery)
 	*bucket = leakyBucket{max(0, bucket.keyCount-drainedCount), p.now}
 	return maxExpressKeys - bucket.keyCount
-}
-
-// ReportRestoredKeys reports the positions of removed keys that were saved again, after
-// the UpdateKeys of their commits. Their earlier records need repair before a backlog ends.
-func (p *Planner) ReportRestoredKeys(positions []keyspace.Position) {
-	e := &p.express
-	if len(positions) == 0 {
-		return
-	}
-	lowest := p.backlog.findLowestWatermark()
-	e.restored = slices.DeleteFunc(slices.Clone(e.restored), func(key restoredKey) bool { return key.upTo <= lowest })
-	// A burst may be as large as the node delivers in a grace.
-	room := p.drainBucket(&e.restoredBudget) + float64(p.getWindowSize())*float64(p.config.Grace/p.periods.delivery)
-	keyCount := min(len(positions), int(max(0, min(room, float64(maxRestoredKeys-len(e.restored))))))
-	for _, position := range positions[:keyCount] {
-		e.restored = append(e.restored, restoredKey{position, p.keys.sequence})
-	}
-	slices.SortFunc(e.restored, comparePositions)
-	e.restoredBudget.keyCount += float64(keyCount)
-	e.extendBounds(sequenceRange{e.sequence, p.keys.sequence})
 }
 
 func (e *expressKeys) extendBounds(commits sequenceRange) {
@@ -105,26 +76,26 @@ func (p *Planner) selectExpressCommits() {
 	}
 }
 
-// newFilter returns Transfer.IsExpress for the present express keys.
-func (e *expressKeys) newFilter() func(keyspace.Position, Sequence) bool {
-	commits, restored := slices.Clone(e.commits), e.restored
+// newFilter returns Transfer.IsExpress for the present express keys and a peer's ledger.
+func (e *expressKeys) newFilter(acknowledged ledger) func(keyspace.Position, Sequence) bool {
+	commits, restored, acknowledged := slices.Clone(e.commits), e.restored, slices.Clone(acknowledged)
 	return func(position keyspace.Position, sequence Sequence) bool {
 		index := sort.Search(len(commits), func(index int) bool { return commits[index].upTo >= sequence })
-		_, isRestored := slices.BinarySearchFunc(restored, restoredKey{position: position}, comparePositions)
-		return isRestored || index < len(commits) && commits[index].after < sequence
+		return index < len(commits) && commits[index].after < sequence || restored.mayBeLacking(position, acknowledged)
 	}
 }
 
-// addExpressKeys adds the express keys that its peer lacks to task, if keys have been held there for a quarter of the grace.
+// addExpressKeys adds the express keys that its peer lacks to task, if keys have been held there for an eighth of the grace.
 func (p *Planner) addExpressKeys(task *Task) {
 	state, bounds := task.state, p.express.bounds
 	if bounds.upTo == 0 {
 		state.expressLedger = nil
 		return
 	}
-	// Probes have no share of the throughput, so only a few of them may carry keys at once, and none while upkeep is late.
-	crowded := task.class == classProbe && (p.getUpkeepSlack() == 0 || p.now < p.yieldUntil && float64(p.running[classProbe]) > 2*p.countSufficientTransfers())
-	if crowded || p.now-p.config.Grace/4 < p.backlog.findOldest(newBucketSpan(state.assignment.Bounds().Range())) || !p.maySend(state) {
+	// Probes have no share of the throughput. Unless one can take that of repair, only a few may carry keys at once, and none while upkeep is late.
+	isProbe, isRepairIdle := task.class == classProbe, p.running[classRepair]+p.ready[classRepair].Len() == 0
+	crowded := p.getUpkeepSlack() == 0 || p.now < p.yieldUntil && float64(p.running[classProbe]) > p.countSufficientTransfers()
+	if isProbe && !isRepairIdle && crowded || p.now-p.config.Grace/8 < p.backlog.findOldest(newBucketSpan(state.assignment.Bounds().Range())) || !p.maySend(state) {
 		return
 	}
 	lack := state.expressLedger.planTransfer(state.assignment, &p.backlog.held)
@@ -135,13 +106,16 @@ func (p *Planner) addExpressKeys(task *Task) {
 			}
 		}
 	}
-	task.transfer.IsExpress = p.express.newFilter()
+	task.transfer.IsExpress = p.express.newFilter(state.ledger)
+	if isProbe && isRepairIdle && len(task.transfer.Express) > 0 {
+		p.setClass(task, classRepair)
+	}
 }
 
 // acknowledgeExpressKeys enters the express keys that the peer of task acknowledged into its expressLedger.
 func acknowledgeExpressKeys(task *Task, progress Progress) {
 	if express := &task.state.expressLedger; !progress.Express.IsEmpty() {
-		express.acknowledgeAll(progress.Express, task.transfer.Express[0].UpTo, 0)
+		express.acknowledgeAll(progress.Express, task.transfer.Express[0].UpTo, 0, 0)
 		express.compact(0, 0)
 	}
 }

@@ -50,6 +50,7 @@ type Planner struct {
 	releases         releaseCursor
 	express          expressKeys
 	window           deliveryWindow
+	earlyRemoves     earlyRemoves
 	lastRemove       instant
 	addrsDigest      uint64 // identifies the addresses that records carry; 0 if there are none
 
@@ -142,7 +143,7 @@ func (p *Planner) getExpiry() instant {
 // rewindClock handles a backward step of the wall clock. Timers keep their
 // remaining durations, and ledger entries dated in the future are due again.
 func (p *Planner) rewindClock(step time.Duration) {
-	shiftInstants(-step, &p.lastRemove, &p.pausedUntil, &p.yieldUntil, &p.saturatedUntil, &p.keepExpiredUntil, &p.outage.nextRound, &p.outage.endedAt, &p.retries.refilledAt,
+	shiftInstants(-step, &p.lastRemove, &p.earlyRemoves.latest, &p.pausedUntil, &p.yieldUntil, &p.saturatedUntil, &p.keepExpiredUntil, &p.outage.nextRound, &p.outage.endedAt, &p.retries.refilledAt,
 		&p.probes.updatedAt, &p.probes.lastLoss, &p.releases.pacedUntil, &p.releases.slowPacedUntil, &p.releases.denseSince, &p.intake.nextSampleAt, &p.overdue.updatedAt)
 	for index := range p.releases.pending {
 		shiftInstants(-step, &p.releases.pending[index].startedAt)
@@ -175,7 +176,7 @@ type BucketUpdate struct {
 func (p *Planner) UpdateKeys(sequence Sequence, updates []BucketUpdate, removed bool) {
 	p.keys.sequence = sequence
 	if removed {
-		p.lastRemove = p.now
+		p.recordRemove()
 	}
 	var visited keyspace.Prefix
 	for index, update := range updates {

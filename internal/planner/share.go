@@ -100,7 +100,7 @@ func (p *Planner) getQueueWait(class class) time.Duration {
 // Concurrent transfers split the throughput about evenly. With as many as the
 // window holds average assignments, a newcomer gets its own in about periods.delivery.
 func (p *Planner) countSufficientTransfers() float64 {
-	peerShare := max(minYieldedPeerShare, float64(p.getWindowSize())/float64(1+p.backlog.released.getTotal()))
+	peerShare := max(minYieldedPeerShare, float64(p.getWindowSize())/float64(1+p.backlog.released.getTotal()+int64(len(p.express.restored))))
 	return math.Ldexp(max(minYieldedTransfers, peerShare*float64(len(p.table.live))), p.gain.exponent)
 }
 

@@ -120,7 +120,7 @@ type Transfer struct {
 	OmitsBacklog bool
 	// Urgent is the positions of Missing and New that are sent first.
 	Urgent keyspace.Set
-	// Express is held keys. Those that IsExpress accepts are sent before all else. Any goroutine may call it.
+	// Express is held keys. Those that IsExpress accepts are sent after Missing. Any goroutine may call it.
 	Express   []Selection
 	IsExpress func(keyspace.Position, Sequence) bool
 	// ReportPeriod is the time between two calls of ReportProgress.

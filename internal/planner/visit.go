@@ -166,7 +166,7 @@ func (p *Planner) acknowledge(task *Task, progress Progress) {
 			progress.All = progress.All.Union(released.Positions.Intersect(task.transfer.Missing.Union(task.transfer.Due)))
 		}
 		state.ledger.acknowledgeNew(progress.New.Intersect(released.Positions), released.UpTo)
-		state.ledger.acknowledgeAll(progress.All.Intersect(released.Positions), released.UpTo, task.phaseStart)
+		state.ledger.acknowledgeAll(progress.All.Intersect(released.Positions), released.UpTo, task.phaseStart, p.now)
 	}
 	state.ledger.markDue(task.swept, never)
 	p.compactLedger(state)
