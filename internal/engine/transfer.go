@@ -43,7 +43,7 @@ func (s *transferSender) send(ctx context.Context, session transport.Session) er
 		OpenSnapshot: s.engine.openSnapshot,
 	}))
 	if err == nil {
-		s.progress.All = s.progress.All.Union(transfer.Due)
+		s.progress.All, s.progress.Reconciled = s.progress.All.Union(transfer.Due), true
 		s.engine.Counters.Renewals.Add(1)
 	}
 	return err

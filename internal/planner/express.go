@@ -76,12 +76,13 @@ func (p *Planner) selectExpressCommits() {
 	}
 }
 
-// newFilter returns Transfer.IsExpress for the present express keys and a peer's ledger.
-func (e *expressKeys) newFilter(acknowledged ledger) func(keyspace.Position, Sequence) bool {
-	commits, restored, acknowledged := slices.Clone(e.commits), e.restored, slices.Clone(acknowledged)
+// newFilter returns Transfer.IsExpress for the present express keys and state.
+func (e *expressKeys) newFilter(state *peerState) func(keyspace.Position, Sequence) bool {
+	commits, restored, fills := slices.Clone(e.commits), e.restored, slices.Clone(state.fills)
+	fills.acknowledgeAll(state.assignment.Subtract(state.ledger.getPositions()), 0, never)
 	return func(position keyspace.Position, sequence Sequence) bool {
 		index := sort.Search(len(commits), func(index int) bool { return commits[index].upTo >= sequence })
-		return index < len(commits) && commits[index].after < sequence || restored.mayBeLacking(position, acknowledged)
+		return index < len(commits) && commits[index].after < sequence || restored.mayBeLacking(position, fills)
 	}
 }
 
@@ -106,7 +107,7 @@ func (p *Planner) addExpressKeys(task *Task) {
 			}
 		}
 	}
-	task.transfer.IsExpress = p.express.newFilter(state.ledger)
+	task.transfer.IsExpress = p.express.newFilter(state)
 	if isProbe && isRepairIdle && len(task.transfer.Express) > 0 {
 		p.setClass(task, classRepair)
 	}
@@ -115,7 +116,7 @@ func (p *Planner) addExpressKeys(task *Task) {
 // acknowledgeExpressKeys enters the express keys that the peer of task acknowledged into its expressLedger.
 func acknowledgeExpressKeys(task *Task, progress Progress) {
 	if express := &task.state.expressLedger; !progress.Express.IsEmpty() {
-		express.acknowledgeAll(progress.Express, task.transfer.Express[0].UpTo, 0, 0)
+		express.acknowledgeAll(progress.Express, task.transfer.Express[0].UpTo, 0)
 		express.compact(0, 0)
 	}
 }

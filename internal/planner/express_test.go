@@ -84,7 +84,7 @@ func TestRestoredKeysGoOnlyToThePeersThatLackThem(t *testing.T) {
 			require.True(t, holder.expiries[key].After(m.now) || holder.expiries[modelKey{key.position, m.sequence}].After(m.now))
 		}
 	}
-	require.Less(t, m.counts["express records"], len(keys)*HolderCount/3)
+	require.Less(t, m.counts["express records"], len(keys)*HolderCount/8)
 }
 
 func TestRestoredKeysThatWereNeverReleasedGoToEveryHolder(t *testing.T) {
@@ -100,7 +100,7 @@ func TestSlotCancelsExpressKeysThatPredateARemove(t *testing.T) {
 	m.provideKeys(100)
 	m.advanceTo(m.now.Add(time.Minute))
 	task := startNextTask(m, classProbe)
-	task.state.ledger.acknowledgeAll(allPositions, 1, m.planner.now, m.planner.now)
+	task.state.ledger.acknowledgeAll(allPositions, 1, m.planner.now)
 	transfer := m.planner.Answer(task, Reply{})
 	require.True(t, transfer.IsEmpty())
 	m.advanceTo(m.now.Add(time.Second))

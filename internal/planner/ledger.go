@@ -19,8 +19,6 @@ type entry struct {
 	SentAfter instant      `json:"sent_after"`
 	// Due is set once the sweep has reached Positions, until the records are renewed.
 	Due bool `json:"due,omitempty"`
-	// acknowledgedAt is at least when any of Positions was last sent in full. It is 0 after a restart.
-	acknowledgedAt instant
 }
 
 // ledger is what one peer has acknowledged. Its entries are disjoint, and may only understate.
@@ -49,11 +47,11 @@ func (l *ledger) update(positions keyspace.Set, change func(*entry)) {
 	}
 }
 
-// acknowledgeAll records that every key of positions up to sequence was sent between sentAfter and now.
-func (l *ledger) acknowledgeAll(positions keyspace.Set, sequence Sequence, sentAfter, now instant) {
+// acknowledgeAll records that every key of positions up to sequence was sent after sentAfter.
+func (l *ledger) acknowledgeAll(positions keyspace.Set, sequence Sequence, sentAfter instant) {
 	if !positions.IsEmpty() {
 		l.subtract(positions)
-		*l = append(*l, entry{Positions: positions, Sequence: sequence, SentAfter: sentAfter, acknowledgedAt: now})
+		*l = append(*l, entry{Positions: positions, Sequence: sequence, SentAfter: sentAfter})
 	}
 }
 
@@ -97,7 +95,7 @@ func (l *ledger) compact(expiry instant, tolerance time.Duration) {
 			continue
 		}
 		last.Positions = last.Positions.Union(next.Positions)
-		last.SentAfter, last.acknowledgedAt = min(last.SentAfter, next.SentAfter), max(last.acknowledgedAt, next.acknowledgedAt)
+		last.SentAfter = min(last.SentAfter, next.SentAfter)
 		excess--
 	}
 	*l = kept

@@ -22,7 +22,7 @@ func TestLedgerOnlyUnderstates(t *testing.T) {
 		positions := keyspace.Range{First: keyspace.Position(first) << shift, Last: keyspace.Position(last+1)<<shift - 1}.Set()
 		operation := random.IntN(3)
 		[]func(){
-			func() { actual.acknowledgeAll(positions, sequence, now, now) },
+			func() { actual.acknowledgeAll(positions, sequence, now) },
 			func() { actual.acknowledgeNew(positions, sequence) },
 			func() { actual.markDue(positions, now-10) },
 		}[operation]()

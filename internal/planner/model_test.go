@@ -238,7 +238,9 @@ func (m *model) visitPeer(task *Task, key modelKey, audit bool) Outcome {
 		}
 	}
 	m.planner.CountRecords(uint64(recordCount))
-	return Outcome{Progress: Progress{recordCount, transfer.Missing.Union(transfer.Due), JoinPositions(transfer.New), JoinPositions(transfer.Express)}}
+	return Outcome{Progress: Progress{
+		RecordCount: recordCount, All: transfer.Missing.Union(transfer.Due), New: JoinPositions(transfer.New), Express: JoinPositions(transfer.Express),
+	}}
 }
 
 // countMinHolders returns the fewest holders that any key has among its 20 closest peers that can store it.

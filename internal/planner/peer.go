@@ -38,6 +38,8 @@ type peerState struct {
 	ledgerBounds    keyspace.Prefix // contains every position of ledger
 	expressLedger   ledger          // of the express keys, and not checkpointed
 	addrsDigest     uint64          // of the node's addresses at the last transfer
+	// fills says when positions were last sent in a way that left the peer without records of removed keys. It is kept only after a remove.
+	fills ledger
 
 	task       *Task
 	queueSlots [queueCount]int32 // 1 + the index in each queue, or 0

@@ -30,14 +30,36 @@ type restoredEntry struct {
 // restoredList is sorted by position, then by omittedSince.
 type restoredList []restoredEntry
 
-// mayBeLacking reports whether l has a key at position that a peer with the ledger acknowledged may lack.
-func (l restoredList) mayBeLacking(position keyspace.Position, acknowledged ledger) bool {
+// mayBeLacking reports whether l has a key at position that a peer with fills may lack.
+func (l restoredList) mayBeLacking(position keyspace.Position, fills ledger) bool {
 	index := sort.Search(len(l), func(index int) bool { return l[index].position >= position })
 	if index == len(l) || l[index].position != position {
 		return false
 	}
-	e, found := acknowledged.findEntry(position)
-	return !found || e.acknowledgedAt >= l[index].omittedSince
+	e, _ := fills.findEntry(position)
+	return e.SentAfter >= l[index].omittedSince
+}
+
+// getMaxAbsence returns the absence up to which a key's earlier records outlast a backlog, even if they missed a renewal.
+func (p *Planner) getMaxAbsence() time.Duration { return (p.config.RecordTTL - p.config.Interval) / 4 }
+
+// recordFill adds positions to the fills of state. It also adds the outdated entries of
+// an earlier assignment, which no longer seem outdated once their missing keys are removed.
+func (p *Planner) recordFill(state *peerState, positions keyspace.Set) {
+	expiry := p.now - p.getMaxAbsence() - p.config.Grace
+	if p.lastRemove < expiry && len(p.express.restored) == 0 {
+		state.fills = nil
+		return
+	}
+	for _, e := range state.ledger {
+		isNewer := func(other entry) bool { return other.Sequence > e.Sequence }
+		if slices.ContainsFunc(state.ledger, isNewer) && e.Positions.Intersect(state.assignment).IsEmpty() {
+			state.fills.acknowledgeAll(e.Positions, 0, p.now+p.config.Interval)
+		}
+	}
+	state.fills.acknowledgeAll(positions, 0, p.now)
+	state.fills = slices.DeleteFunc(state.fills, func(e entry) bool { return e.SentAfter < expiry })
+	state.fills.compact(0, 0)
 }
 
 // earlyRemoves describes the removes during a backlog: until latest, they may have removed keys above the sequence after before their release.
@@ -69,9 +91,10 @@ func (p *Planner) ReportRestoredKeys(keys []RestoredKey) {
 	// A burst may be as large as the node delivers in a grace.
 	room := p.drainBucket(&e.restoredBudget) + float64(p.getWindowSize())*float64(p.config.Grace/p.periods.delivery)
 	for _, key := range keys {
-		// A key costs the share of its holders that the sweep and churn reach until it is sent.
-		omittedSince, cost := p.now-key.Absence, min(1, (1+ReferenceChurn)*float64(key.Absence+p.config.Grace/2)/float64(p.config.Interval))
-		if omittedSince <= p.earlyRemoves.latest+p.periods.coalesce && key.EarlierSequence > p.earlyRemoves.after {
+		// A key costs the share of its holders that churn replaces until it is sent.
+		omittedSince, cost := p.now-key.Absence, min(1, max(ReferenceChurn, p.probes.estimateChurn())*float64(key.Absence+p.config.Grace/2)/float64(p.config.Interval))
+		unreleased := omittedSince <= p.earlyRemoves.latest+p.periods.coalesce && key.EarlierSequence > p.earlyRemoves.after
+		if unreleased || key.Absence > p.getMaxAbsence() {
 			omittedSince, cost = 0, 1
 		}
 		if cost <= room && len(e.restored) < maxRestoredKeys && key.Absence < p.config.RecordTTL {

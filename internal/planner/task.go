@@ -197,4 +197,6 @@ type Progress struct {
 	New keyspace.Set
 	// Express is the same for the positions of Express.
 	Express keyspace.Set
+	// Reconciled is set if Due was renewed by digest, at which the peer deletes removed keys.
+	Reconciled bool
 }

@@ -123,6 +123,7 @@ func (p *Planner) Finish(task *Task, outcome Outcome) {
 	}
 	p.markChanged(state)
 	acknowledgeExpressKeys(task, outcome.Progress)
+	p.recordFill(state, keyspace.Set{})
 	switch {
 	case outcome.Result == ResultNoKeys:
 		p.skipVisit(task)
@@ -166,7 +167,11 @@ func (p *Planner) acknowledge(task *Task, progress Progress) {
 			progress.All = progress.All.Union(released.Positions.Intersect(task.transfer.Missing.Union(task.transfer.Due)))
 		}
 		state.ledger.acknowledgeNew(progress.New.Intersect(released.Positions), released.UpTo)
-		state.ledger.acknowledgeAll(progress.All.Intersect(released.Positions), released.UpTo, task.phaseStart, p.now)
+		state.ledger.acknowledgeAll(progress.All.Intersect(released.Positions), released.UpTo, task.phaseStart)
+	}
+	p.recordFill(state, task.transfer.Missing)
+	if progress.Reconciled {
+		p.recordFill(state, task.transfer.Due)
 	}
 	state.ledger.markDue(task.swept, never)
 	p.compactLedger(state)
