@@ -77,7 +77,7 @@ The overdue measure reacts only once keys are near the quorum, so it bounds the 
 
 Peers that lack the same urgent positions send them in the same order, so one position gains several holders before the next gains any. `ea113ef` starts each
 at a random one. With 15% slow peers on 4 and 6 sessions, 7 of 24 runs failed against 7 of 16. With 40% slow peers, 0 of 5 failed against 4 of 16.
-`virtual/fleet-heal` passed 8 of 8 seeds against 15 of 16. All three point the same way and none is significant, so it needs more runs.
+`virtual/fleet-heal` passed 8 of 8 seeds against 15 of 16. All three point the same way and none is significant, so it was reverted. [Claims](claims.md) later solved this, and replaced the intake limit's quantile by a mean.
 
 ## Commits of the published runs
 

@@ -102,6 +102,7 @@ func (p *Planner) handleProlongedTransfer(task *Task) {
 		return
 	}
 	p.timers.set(state, p.now+p.getReviewPeriod())
+	p.prolongedAt = p.now
 	if original == classRepair {
 		p.yieldUntil = p.now + p.config.Grace
 		// The window sizes the yielded shares, and without new keys it would not notice a slower link.

@@ -73,6 +73,8 @@ type Planner struct {
 
 	running    [classCount]int
 	unadmitted int
+	// prolongedAt is the last review of a prolonged transfer.
+	prolongedAt instant
 	// yieldUntil is one grace after the last prolonged repair.
 	yieldUntil instant
 	// saturatedUntil is the time until which the node, and not a peer, is taken to slow transfers.
@@ -143,7 +145,7 @@ func (p *Planner) getExpiry() instant {
 // rewindClock handles a backward step of the wall clock. Timers keep their
 // remaining durations, and ledger entries dated in the future are due again.
 func (p *Planner) rewindClock(step time.Duration) {
-	shiftInstants(-step, &p.lastRemove, &p.earlyRemoves.latest, &p.pausedUntil, &p.yieldUntil, &p.saturatedUntil, &p.keepExpiredUntil, &p.outage.nextRound, &p.outage.endedAt, &p.retries.refilledAt,
+	shiftInstants(-step, &p.lastRemove, &p.earlyRemoves.latest, &p.pausedUntil, &p.prolongedAt, &p.yieldUntil, &p.saturatedUntil, &p.keepExpiredUntil, &p.outage.nextRound, &p.outage.endedAt, &p.retries.refilledAt,
 		&p.probes.updatedAt, &p.probes.lastLoss, &p.releases.pacedUntil, &p.releases.slowPacedUntil, &p.releases.denseSince, &p.intake.nextSampleAt, &p.overdue.updatedAt)
 	for index := range p.releases.pending {
 		shiftInstants(-step, &p.releases.pending[index].startedAt)

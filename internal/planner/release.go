@@ -45,7 +45,7 @@ func (p *Planner) releaseKeys() {
 	timeout := max(p.config.Grace/4, 4*HolderCount*p.averages.latency)
 	p.completeReleases(func(r *release) bool {
 		late := p.now-r.startedAt > timeout
-		if late {
+		if late && p.prolongedAt >= r.startedAt {
 			r.limited = false
 		}
 		return late
@@ -163,6 +163,7 @@ func (p *Planner) completeReleases(isComplete func(*release) bool) {
 		case p.backlog.released.getLatest(r.position.Bucket()) < r.sequence:
 			p.window.inFlight -= r.keyCount
 		case isComplete(r):
+			r.brief = p.prolongedAt < r.startedAt
 			p.window.finish(r.delivery, p.now, p.periods.delivery)
 		default:
 			continue

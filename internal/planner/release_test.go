@@ -30,6 +30,30 @@ func TestWindowFollowsDeliveryRate(t *testing.T) {
 	}
 }
 
+func TestSmallReleaseThatWaitedForVisitsKeepsTheWindow(t *testing.T) {
+	for brief, expectedSize := range map[bool]int64{true: 1000, false: 1} {
+		window := deliveryWindow{size: 1000}
+		d := window.start(12, false, 0)
+		d.brief, d.queryTime, d.transferTime = brief, 4, 1
+		window.finish(d, time.Hour, 5*time.Minute)
+		require.Equal(t, expectedSize, window.size)
+	}
+}
+
+func TestQueuedFirstKeysAreSentAfterTheirReleaseTimedOut(t *testing.T) {
+	m := startAnnouncedModel(t)
+	p := m.planner
+	p.releases.pending = []release{{position: m.keys[0].position, sequence: 1, delivery: delivery{startedAt: p.now}}}
+	p.pausedUntil = p.now + time.Hour
+	dropRecords(p, allPositions, p.table.sorted...)
+	p.Poll()
+	require.Equal(t, len(m.peers), p.ready[classNewKeys].Len())
+	p.releases.pending = nil
+	for _, state := range p.table.sorted {
+		require.True(t, p.planTransfer(state).first)
+	}
+}
+
 // startStuckBacklog provides keys far beyond the window, and starts transfers of them that never end.
 func startStuckBacklog(t *testing.T) *model {
 	m := startAnnouncedModel(t)

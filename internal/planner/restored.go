@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -41,7 +42,7 @@ func (l restoredList) mayBeLacking(position keyspace.Position, fills ledger) boo
 }
 
 // getMaxAbsence returns the absence up to which a key's earlier records outlast a backlog, even if they missed a renewal.
-func (p *Planner) getMaxAbsence() time.Duration { return (p.config.RecordTTL - p.config.Interval) / 4 }
+func (p *Planner) getMaxAbsence() time.Duration { return (p.config.RecordTTL - p.config.Interval) / 2 }
 
 // recordFill adds positions to the fills of state. It also adds the outdated entries of
 // an earlier assignment, which no longer seem outdated once their missing keys are removed.
@@ -92,7 +93,7 @@ func (p *Planner) ReportRestoredKeys(keys []RestoredKey) {
 	room := p.drainBucket(&e.restoredBudget) + float64(p.getWindowSize())*float64(p.config.Grace/p.periods.delivery)
 	for _, key := range keys {
 		// A key costs the share of its holders that churn replaces until it is sent.
-		omittedSince, cost := p.now-key.Absence, min(1, max(ReferenceChurn, p.probes.estimateChurn())*float64(key.Absence+p.config.Grace/2)/float64(p.config.Interval))
+		omittedSince, cost := p.now-key.Absence, 1-math.Exp(-max(ReferenceChurn, p.probes.estimateChurn())*float64(key.Absence+p.config.Grace/2)/float64(p.config.Interval))
 		unreleased := omittedSince <= p.earlyRemoves.latest+p.periods.coalesce && key.EarlierSequence > p.earlyRemoves.after
 		if unreleased || key.Absence > p.getMaxAbsence() {
 			omittedSince, cost = 0, 1

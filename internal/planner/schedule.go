@@ -145,7 +145,7 @@ func (p *Planner) scheduleProbe(state *peerState, next *schedule) {
 // planTransfer returns what state lacks of the released keys.
 func (p *Planner) planTransfer(state *peerState) Transfer {
 	transfer := state.ledger.planTransfer(p.table.getAssignment(state), &p.backlog.released)
-	if len(p.releases.pending) == 0 {
+	if len(p.releases.pending) == 0 && state.lackingSince[classNewKeys] == 0 {
 		return transfer
 	}
 	if position, found := p.backlog.released.findPosition(transfer.Missing, 0, state.position); found {

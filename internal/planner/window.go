@@ -22,6 +22,8 @@ type delivery struct {
 	startedAt instant
 	// limited is set if the window bounded the release.
 	limited bool
+	// brief is set if no transfer was prolonged meanwhile, so that the finished visits stand for all.
+	brief bool
 	// deliveredBefore is deliveryWindow.deliveredCount at startedAt.
 	deliveredBefore int64
 	// queryTime and transferTime are summed over the visits that carried the keys.
@@ -39,8 +41,12 @@ func (w *deliveryWindow) finish(d delivery, now instant, target time.Duration) {
 	w.deliveredCount += d.keyCount
 	// A larger window would not lengthen dials and round trips, so their share of the time does not keep it small.
 	elapsed := float64(now - d.startedAt)
+	recordTime := elapsed * float64(d.transferTime-d.queryTime) / float64(max(1, d.transferTime+d.queryTime))
 	if d.limited && d.queryTime > 0 {
-		elapsed *= float64(d.transferTime-d.queryTime) / float64(d.transferTime+d.queryTime)
+		elapsed = recordTime
+	} else if d.brief {
+		// A small release is mostly round trips on any link, so it is no reason to grow.
+		elapsed = max(recordTime, min(elapsed, float64(target)))
 	}
 	growth := float64(target) / max(elapsed, float64(target)/maxWindowGrowth)
 	// A delivery that was on time may have had few keys to send, so it only raises the window.

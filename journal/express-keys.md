@@ -1,0 +1,36 @@
+# Keys that overtake a backlog
+
+## Problem
+
+A watermark releases a region's keys in the order of their commits. A key that is removed and provided again behind a large call is still findable through its earlier records,
+so the oracle counts it as due after a grace. But it was held for hours, newcomers never got it, and it fell to 6 holders ([findings 19 and 37](promise-check.md)).
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Give the key its earlier sequence | Not built: the ledger would overstate for every peer that was filled during the absence |
+| Refuse keys during a long backlog, as under `--max-bandwidth` | Not built: the scenario would pass only because the key is not saved |
+| Release the key's whole bucket | Not built: at 900 million keys one key costs 13,700, and each bucket splits ledger entries |
+| Release sparse segments after 30 min | The earlier rule. It helps only behind the release cursor, and was removed |
+| **Carry selected held keys on ordinary visits, outside the ledger** | Kept. It costs no dial, and an error in the selection cannot make the ledger overstate. The keys are sent twice |
+
+## Steps
+
+All figures are measured in virtual time with the promise check's harness, on a link of 1,500 bytes/s. *Full restore* removes 15,000 of 16,000 keys for 90 min.
+
+| Step | Result |
+|---|---|
+| 1. Small commits are express | The original scenario fails 0 of 13 runs, against 15 of 24. A stream of small calls uses up the budget, and 5 of 10 runs fail |
+| 2. The keystore remembers deletions, and restored keys have their own budget | That stream: 0 of 10. 4,000 restored keys inside a large call: 3 of 3 fail |
+| 3. That budget holds a grace of throughput | 4,000 keys: 0 of 6. Full restore: 4 of 4 fail, for 3 to 6% of the samples |
+| 4. A restored key goes only to peers whose ledger entry was written since its removal | Full restore: 2 of 8 fail. In one, express keys delayed all repairs for two hours, and keys that were never removed fell to 14 holders |
+| 5. Express keys follow missing ones, and count toward the size of an assignment | Full restore: 0 of 6 fail on 480 sessions and 2 of 6 on two, for 35 min. No other key is affected |
+| 6. Renewals of stock peers do not count as omissions | Two sessions: 1 of 6 fails, for a few keys |
+| 7. Outdated entries of an earlier assignment count as omissions | Two sessions: 0 of 8 fail |
+
+Step 2 was first written around `Provide` and `Remove`. That missed `Sync`, hashed every key again and raced with the commit. The keystore's summary of a commit has none of these problems.
+
+## Limits
+
+The deletions are in memory and bounded. Covering the removal and return of a whole archive would need a tombstone for each key on disk, for a TTL. Such keys are announced like new ones, within P2's deadline.
