@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
@@ -86,7 +87,15 @@ func (e *expressKeys) newFilter(state *peerState) func(keyspace.Position, Sequen
 	}
 }
 
-// addExpressKeys adds the express keys that its peer lacks to task, if keys have been held there for an eighth of the grace.
+// getExpressDelay returns the wait for a release after which express keys are worth sending twice. Many restored keys need all of the grace.
+func (p *Planner) getExpressDelay() time.Duration {
+	if len(p.express.restored) > maxExpressKeys {
+		return p.getReviewPeriod()
+	}
+	return p.config.Grace / 8
+}
+
+// addExpressKeys adds the express keys that its peer lacks to task, if keys have been held there for getExpressDelay.
 func (p *Planner) addExpressKeys(task *Task) {
 	state, bounds := task.state, p.express.bounds
 	if bounds.upTo == 0 {
@@ -96,7 +105,7 @@ func (p *Planner) addExpressKeys(task *Task) {
 	// Probes have no share of the throughput. Unless one can take that of repair, only a few may carry keys at once, and none while upkeep is late.
 	isProbe, isRepairIdle := task.class == classProbe, p.running[classRepair]+p.ready[classRepair].Len() == 0
 	crowded := p.getUpkeepSlack() == 0 || p.now < p.yieldUntil && float64(p.running[classProbe]) > p.countSufficientTransfers()
-	if isProbe && !isRepairIdle && crowded || p.now-p.config.Grace/8 < p.backlog.findOldest(newBucketSpan(state.assignment.Bounds().Range())) || !p.maySend(state) {
+	if isProbe && !isRepairIdle && crowded || p.now-p.getExpressDelay() < p.backlog.findOldest(newBucketSpan(state.assignment.Bounds().Range())) || !p.maySend(state) {
 		return
 	}
 	lack := state.expressLedger.planTransfer(state.assignment, &p.backlog.held)
