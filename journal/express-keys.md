@@ -27,10 +27,14 @@ All figures are measured in virtual time with the promise check's harness, on a 
 | 4. A restored key goes only to peers whose ledger entry was written since its removal | Full restore: 2 of 8 fail. In one, express keys delayed all repairs for two hours, and keys that were never removed fell to 14 holders |
 | 5. Express keys follow missing ones, and count toward the size of an assignment | Full restore: 0 of 6 fail on 480 sessions and 2 of 6 on two, for 35 min. No other key is affected |
 | 6. Renewals of stock peers do not count as omissions | Two sessions: 1 of 6 fails, for a few keys |
-| 7. Outdated entries of an earlier assignment count as omissions | Two sessions: 0 of 8 fail |
+| 7. Outdated entries of an earlier assignment count as omissions | Two sessions: 0 of 8 fail. 10,000 keys that were absent for 7 h go to every holder, and 12 of 12 runs fail |
+| 8. Earlier records are trusted after up to 13 h of absence, not 6.5 h | 7 h: 1 of 4 fails, for 6 samples just after the grace |
+| 9. A large restore starts after 1 min, not 15 | See the [promise check](promise-check.md) |
 
 Step 2 was first written around `Provide` and `Remove`. That missed `Sync`, hashed every key again and raced with the commit. The keystore's summary of a commit has none of these problems.
 
 ## Limits
 
 The deletions are in memory and bounded. Covering the removal and return of a whole archive would need a tombstone for each key on disk, for a TTL. Such keys are announced like new ones, within P2's deadline.
+
+Skipping restored keys that are no longer findable would bound the cost at about a quarter of their records, for any absence. It was not built, because it needs the closest peers of every such key.
