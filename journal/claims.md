@@ -63,3 +63,4 @@ With 25%, 0 of 7 runs refused a key, against 1 of 4. These runs include steps 1 
 - **Earlier probes are nearly free.** At 40,000 keys/s they took dials from the load, and the p99 from provide to findable rose from 6.7 to 8.0 min. A visit for new keys keeps the longer delay.
 - **Without a pending release, every missing position is a repair.** The queue limit of step 7 let releases time out while 100 peers were still queued for new keys. Their visits then changed class, found no room and sent nothing (finding 40). A queued peer now keeps its class.
 - **A late release means that the window is too large.** When visits are the limit, a smaller window only needs more of them. On two sessions at a 4 min interval it stayed at its floor, and keys had no holder after 27 h (finding 41). Lateness without any prolonged transfer now counts only by the time spent on records, and the same keys are findable in 2 to 3 h.
+- **A transfer without a claim may go on while its position is the riskiest.** Four slow peers that started together then stayed in lockstep for 48 min. Claims also began at the upper end, to avoid such transfers, and so served the newest keys of a bulk load before the due ones (finding 42). Both rules are gone.

@@ -38,12 +38,11 @@ func (p *Planner) claimUrgent(task *Task) {
 	}
 	keyCount = max(keyCount, minClaimShare*released.estimateCount(state.assignment.Coarsen(cellLength)))
 	for bounds := claim.Bounds(); bounds.Length < cellLength && released.estimateCount(claim) > 2*keyCount; bounds = claim.Bounds() {
-		// Transfers without a claim advance from the lower end.
-		halves := bounds.Split()
-		if upper := claim.Intersect(halves[1].Range().Set()); released.mayHaveKeys(upper, 0) {
-			claim = upper
+		// A bulk load is released from the lower end, so those keys are due first.
+		if lower := claim.Intersect(bounds.Split()[0].Range().Set()); released.mayHaveKeys(lower, 0) {
+			claim = lower
 		} else {
-			claim = claim.Subtract(upper)
+			claim = claim.Subtract(lower)
 		}
 	}
 	task.transfer.Urgent, task.risk, task.unclaimed = claim, risk, task.unclaimed.Subtract(claim)

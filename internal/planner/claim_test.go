@@ -61,6 +61,17 @@ func TestPeersThatLackTheSameKeysSendDifferentOnesFirst(t *testing.T) {
 	require.Less(t, risk, urgentRisk)
 }
 
+func TestTransfersThatStartedTogetherDoNotStayInLockstep(t *testing.T) {
+	m := startLoadedModel(t)
+	p := m.planner
+	dropRecords(p, allPositions, p.table.findClosest(0)[:3]...)
+	task := startTransfers(p)[0]
+	require.Empty(t, task.transfer.Urgent)
+	m.runFor(70 * time.Second)
+	p.ReportProgress(task, Progress{RecordCount: 1})
+	require.True(t, task.preempted)
+}
+
 func TestFastPeerClaimsAllThatRemains(t *testing.T) {
 	m := startLoadedModel(t)
 	p := m.planner

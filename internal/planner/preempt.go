@@ -32,7 +32,7 @@ func (p *Planner) reviewTransfer(task *Task, progress Progress) {
 		p.markSlow(task)
 	}
 	blocking := elapsed >= p.periods.delivery && p.isBlockingOtherClasses(task.class)
-	if blocking || p.exceedsShare(task.class, 1) || p.findWaitingRisk(task) > max(urgentRisk-1, p.getCurrentRisk(task, progress)) {
+	if blocking || p.exceedsShare(task.class, 1) || p.findWaitingRisk(task) > max(urgentRisk-1, task.risk) {
 		p.preemptTask(task)
 	}
 }

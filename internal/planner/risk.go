@@ -97,20 +97,3 @@ func (p *Planner) findHighestRisk(positions keyspace.Set) (risk int, riskiest ke
 	}
 	return risk, atLeast[risk]
 }
-
-// getCurrentRisk returns the risk at the position that the transfer of task has reached.
-func (p *Planner) getCurrentRisk(task *Task, progress Progress) int {
-	if position, found := task.transfer.Missing.Subtract(progress.All).FindNext(0); found && task.risk == 0 {
-		return p.countGaps(position)
-	}
-	return task.risk
-}
-
-func (p *Planner) countGaps(position keyspace.Position) (count int) {
-	for _, state := range p.table.listHolders(keyspace.NewPrefix(position, keyspace.PositionBits)) {
-		if state.gap.Contains(position) {
-			count++
-		}
-	}
-	return count
-}
