@@ -64,3 +64,4 @@ With 25%, 0 of 7 runs refused a key, against 1 of 4. These runs include steps 1 
 - **Without a pending release, every missing position is a repair.** The queue limit of step 7 let releases time out while 100 peers were still queued for new keys. Their visits then changed class, found no room and sent nothing (finding 40). A queued peer now keeps its class.
 - **A late release means that the window is too large.** When visits are the limit, a smaller window only needs more of them. On two sessions at a 4 min interval it stayed at its floor, and keys had no holder after 27 h (finding 41). Lateness without any prolonged transfer now counts only by the time spent on records, and the same keys are findable in 2 to 3 h.
 - **A transfer without a claim may go on while its position is the riskiest.** Four slow peers that started together then stayed in lockstep for 48 min. Claims also began at the upper end, to avoid such transfers, and so served the newest keys of a bulk load before the due ones (finding 42). Both rules are gone.
+- **Finding the closest peers is cheap.** It sorted an enclosing prefix, which beside an unreachable eighth of 60,000 peers holds 7,500. With four draws a probe, `virtual/faulty-peers` spent two thirds of its time there. It now descends the sorted positions.

@@ -60,6 +60,21 @@ func (p Population) Enclose(target Prefix, count int) Prefix {
 	return prefix
 }
 
+// FindClosest returns the positions of up to count peers, closest to target first.
+func (p Population) FindClosest(target Position, count int) []Position {
+	return p.appendClosest(make([]Position, 0, count), target, Prefix{})
+}
+
+// appendClosest fills closest up to its capacity from p, which lies inside prefix.
+func (p Population) appendClosest(closest []Position, target Position, prefix Prefix) []Position {
+	if room := cap(closest) - len(closest); room == 0 || len(p) <= 1 || prefix.Length == PositionBits {
+		return append(closest, p[:min(room, len(p))]...)
+	}
+	halves, bit := p.split(prefix), target.getBit(prefix.Length)
+	closest = halves[bit].appendClosest(closest, target, prefix.Split()[bit])
+	return halves[1-bit].appendClosest(closest, target, prefix.Split()[1-bit])
+}
+
 // FindRegion returns the region that contains position. A prefix is split while it holds at least 40 peers.
 func (p Population) FindRegion(position Position) Prefix {
 	if len(p) < splitCount {

@@ -37,6 +37,7 @@ func TestAssignMatchesSortByDistance(t *testing.T) {
 			}
 			for range 100 {
 				key := Position(random.Uint32())
+				require.Equal(t, sortByDistance(population, key)[:min(peerCount, ReplicaCount)], population.FindClosest(key, ReplicaCount))
 				enclosing := population.Enclose(NewPrefix(key, PositionBits), ReplicaCount)
 				for rank, position := range sortByDistance(population, key) {
 					require.Equal(t, rank < ReplicaCount, assignments[position].Contains(key))

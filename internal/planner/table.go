@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 
@@ -59,10 +58,18 @@ func (t *table) listHolders(target keyspace.Prefix) peerList {
 
 // findClosest returns up to keyspace.ReplicaCount live peers, closest to position first.
 func (t *table) findClosest(position keyspace.Position) []*peerState {
-	enclosing := t.live.Enclose(keyspace.NewPrefix(position, keyspace.PositionBits), keyspace.ReplicaCount)
-	closest := slices.DeleteFunc(slices.Clone(t.sorted.slice(enclosing)), func(state *peerState) bool { return state.status != statusLive })
-	slices.SortFunc(closest, func(a, b *peerState) int { return cmp.Compare(a.position^position, b.position^position) })
-	return closest[:min(len(closest), keyspace.ReplicaCount)]
+	closest := make([]*peerState, 0, keyspace.ReplicaCount)
+	for _, found := range slices.Compact(t.live.FindClosest(position, keyspace.ReplicaCount)) {
+		for _, state := range t.sorted[t.sorted.search(uint64(found)):] {
+			if state.position != found {
+				break
+			}
+			if state.status == statusLive && len(closest) < keyspace.ReplicaCount {
+				closest = append(closest, state)
+			}
+		}
+	}
+	return closest
 }
 
 // getAssignment returns the positions whose keys state should hold if it is live.

@@ -19,7 +19,8 @@ func (p *Planner) drawPosition(task *Task) (chosen keyspace.Position) {
 			return drawn
 		}
 		position, _ := p.keys.findPosition(task.state.assignment, 0, drawn)
-		if mention := p.table.findClosest(position)[0].lastMention; mention < oldestMention {
+		closest := p.table.live.FindClosest(position, 1)[0]
+		if mention := p.table.sorted[p.table.sorted.search(uint64(closest))].lastMention; mention < oldestMention {
 			chosen, oldestMention = drawn, mention
 		}
 	}
