@@ -65,3 +65,19 @@ With 25%, 0 of 7 runs refused a key, against 1 of 4. These runs include steps 1 
 - **A late release means that the window is too large.** When visits are the limit, a smaller window only needs more of them. On two sessions at a 4 min interval it stayed at its floor, and keys had no holder after 27 h (finding 41). Lateness without any prolonged transfer now counts only by the time spent on records, and the same keys are findable in 2 to 3 h.
 - **A transfer without a claim may go on while its position is the riskiest.** Four slow peers that started together then stayed in lockstep for 48 min. Claims also began at the upper end, to avoid such transfers, and so served the newest keys of a bulk load before the due ones (finding 42). Both rules are gone.
 - **Finding the closest peers is cheap.** It sorted an enclosing prefix, which beside an unreachable eighth of 60,000 peers holds 7,500. With four draws a probe, `virtual/faulty-peers` spent two thirds of its time there. It now descends the sorted positions.
+
+## Commits of the published runs
+
+These are the commits of the first two tables of [scale](../docs/scale.md). The other cells are [older](repair-priority.md#commits-of-the-published-runs).
+
+| Commit | Runs |
+|---|---|
+| `c1b90a1` | `virtual/churn`, `virtual/latency-idle` |
+| `9bff012` | `virtual/pause`, `virtual/resize`, `virtual/crashes` |
+| `2482fdd` | `churn`, `pause`, `faulty-peers` and `overload` on sockets, on 6 cores; 75% and 90% hourly churn |
+| `0418034` | `virtual/latency-burst`. Not in the table: `virtual/faulty-peers` at 20,000 peers, and `virtual/overload` at a tenth of its size |
+
+At 60,000 peers, `virtual/overload` was stopped after 15 h for its run time, and `virtual/faulty-peers` after 26 h for the cost of sorting described above. Neither has a verdict since these changes.
+Shortly before `ca946a5`, `virtual/fleet-heal` passed 6 of 6 seeds, including the one that had failed, and `virtual/fleet-node` 2 of 2.
+
+Recovery from the pause took longer again: 156 min against 120 on sockets, with two cores fewer, and 48 against 36 in virtual time. The limit is 24 h. Expired keys are released like a bulk load, so its pacing is a possible cause; that was not isolated.
