@@ -343,7 +343,7 @@ A sixth model, which wrote no part of the product, reviewed the changes since 72
 scenarios. It suggested the fixes of findings 28 to 35, so its check of those is less independent. All figures are measured, except
 the arithmetic, and every run count was fixed before its runs began.
 
-**P1, P3 and P4 held in every run, and no key was dropped silently. P2 still fails in [several conditions](#open-findings).**
+**P1, P3 and P4 held in every run, and no key was dropped silently. P2 still failed in [several conditions](#comparison-with-2defac8).**
 At 2defac8, stats showed `keeping_up: false` in 1,692 of the 1,693 snapshots with a violation.
 
 | Commit | Scenarios | Runs | Failed |
@@ -398,7 +398,7 @@ a newcomer, so P5 allows them. The margin is at least twofold: 16,000 keys at 1 
 | 35 | At a 4 min interval under `--max-bandwidth`, a catch-up delayed repairs for 1.5 graces. The sender asked for an acknowledgement only after the RPC timeout, so most peers seemed slow, and slow transfers do not yield. 3 of 7 runs failed, and 2 of 6 at 72cc6c8 | 129d3d4 | 0 of 19 |
 
 Findings 28 to 30 were predicted from the code. Only sockets showed finding 35, because the harness's own transport acknowledges every
-128 records. Its fix does not apply to the batch sender, which was not tested.
+128 records. The batch sender was not tested then, and got [its own fix](batch-acknowledgements.md).
 
 Two suspicions were wrong. Finding 33, `keeping_up: false` on lightly loaded nodes, was their first announcement. A key with 19 holders
 after churn had stopped came from a peer that lost its records twice between two audits. The node then replaces that peer until the next slot,
@@ -412,19 +412,85 @@ as designed; this happened in 1 of 32 runs at both 72cc6c8 and b268aac.
 - One planner test was removed with the slow start that it tested. The test of excess renewals became stricter, and no transcript's
   fewest holders fell.
 
+## The check of 0418034
+
+A seventh model, which wrote no part of the product and suggested no fix, reviewed the changes since 5124221 and extended the harness
+from 402 to 524 scenarios. Figures are measured unless marked as calculated, and every run count was fixed before its runs began.
+
+**P1, P3 and P4 held in every run, and no key was dropped silently. P2 failed in 14 of 727 runs.** One defect [remains](#open-findings), and
+the fix of finding 42 is not proven. Stats showed `keeping_up: false` in all 574 snapshots with a violation.
+
+| Commit | Scenarios | Runs | Failed |
+|---|---|---|---|
+| 8911e85 | 74 of the 79 on sockets, and repeats for the findings | 197 | 19: P2 in 10, only convergence in 8, finding 39 in 1 |
+| 0418034, which changes claims and restored keys | The other 5 and the 12 for preemption on sockets; all in virtual time but a week on 800 peers, which was stopped for time; repeats | 530 | 9: P2 in 4, only convergence in 4, finding 38 in 1 |
+
+Not tested: QUIC, `FindPeer`, a full disk, unmodified kad-dht servers and the Kubo plugin. On sockets, timers were at most 0.24 s late.
+
+### Changes to the harness
+
+- Socket peers can run `batchserver`, with the same faults as stock peers. 18 socket scenarios run in real time at the default interval.
+- On sockets, P3 now uses a key's reported slot plus 0.5 s, instead of a whole interval. Ledger ages are also compared right after a clock step.
+- A snapshot recounts only the keys whose peers or records changed, and verifies that on one key in 128.
+
+### Results
+
+| Promise | Test | Result |
+|---|---|---|
+| P1 | 40 SIGKILLs, 20 power losses, overlapping calls, and alternation with 5124221 on 3 million keys | Held over 37,422 calls |
+| P2 and P3 with batch peers | 41 socket runs, with removes racing on reused streams, and under `--max-bandwidth` as in finding 35 | Held |
+| Batch throughput | 6 min of repair at 1,500 bytes/s in real time, one run each | 15,889 records. 5124221 stored 387, because its updates exceeded the peers' 60 s timeout |
+| The ledger | 128 million entries compared with the peers' stores | One overstated: finding 39 |
+| P4: streams do not follow keys | 1,000, 4,000 and 16,000 keys on sockets | 54, 51 and 51 per peer and interval; 57, 56 and 59 with batch peers. Their messages grew from 4,975 to 9,834 a run, because an update holds at most 128 to 2,048 keys |
+| CPU | The large call, three runs of each build, harness included | 12.6 to 13.0 s; 10.0 to 14.5 s at 5124221 |
+
+The review found no defect in the ledger, P3 or P4. The changed planner tests are as strict as before, apart from following the new intake
+limit, and no transcript's fewest holders fell.
+
+### Comparison with 2defac8
+
+Counts are runs that failed P2, or for finding 36 refused a key. The last column covers both commits above.
+
+| | Condition | At 2defac8 | Now |
+|---|---|---|---|
+| 19 | An old key is removed and provided again during a backlog | 15 of 24, with 6 holders | 0 of 22 |
+| 25 | 45 peers, and a large call | 3 of 153, with 12 holders | 0 of 42, with at least 17 holders. The count alone does not prove the fix |
+| 27 | A first load of the whole `capacity_keys` on 45 peers | 1 of 8 | 0 of 8, and 0 of 12 at two earlier commits. The load is still accepted |
+| 31 | Steady ingest, with 40% of the peers at 4 s a record | 4 of 16 | 0 of 8, and 0 of 14 earlier |
+| 32 | A first load with 15% of the peers at 2 s a record, on 4 or 6 sessions | 7 of 16 | 0 of 16 |
+| 36 | 25% of the peers need 56 min for their records | 1 of 5 | 0 of 8, and 0 of 6 earlier |
+| 22 | See below | 6 of 8, at a rate of 8e-5 | 1 of 12 |
+| 26 | See below | 1 of 1, at 4e-4 | 2 of 10 |
+| | Peers lose their records; see below | 1 of 1, at 6e-3 | 1 of 10 |
+
+### Findings that were fixed during the check
+
+| | Symptom and cause | Fix | Failed runs before; since |
+|---|---|---|---|
+| 19, with small calls | They used up the [express budget](express-keys.md), so keys that were provided again had 11 holders | 02495f4 | 5 of 10; 0 of 10 at 0418034 |
+| 37, up to 4 h of absence | 10,000 removed keys were provided again and had 7 holders. Each went to all its peers, which exceeded the budget | ad78cee to d5b96eb | 9 of 10; 0 of 12 at 0418034 |
+| 40 | A regression of 5629008: with one session, 5 holders. Queued peers alternated between two classes, and in one trace 71% of the visits for new keys sent nothing | 8911e85 | 14 of 16; 0 of 10 |
+| 41 | With 2 sessions and 50 visits/s at a 4 min interval, keys had no holder after interval + grace. The release window stayed small. 5124221 failed too | 8911e85 | 5 of 5; 0 of 10 |
+| 42 | After a bulk load, three slow holders lacked the same keys for hours, which left 14 holders for up to 30 min | ca946a5 | 3 of 15; 0 of 16, too few to prove it |
+
+The first guess for finding 40, a socket run on a busy machine, was timing noise. Three reruns on a quieter machine passed. Only the same slow visits
+in virtual time showed the regression.
+
+Three failures were documented behaviour, with P2 intact, and their scenarios are unchanged:
+
+- Finding 38: in a calm network, 3 of 840 lost stores were repaired after the grace, within 3.6 h. In the traced case the audit drew a key that a slot had renewed since.
+- Finding 39: a restored backup's ledger names batch peers that have deleted a key, until its due entries are sent. That took at most 2 h.
+- On 25 peers, 2 of 17 runs refused a few keys at a measured churn of 11 to 13% an hour. In the instrumented run the true churn was as high.
+
 ## Open findings
 
-The counts are at 2defac8, and rates are shares of the due samples, against the design's 1e-7. A key is *due* one grace after it first became findable,
-which is stricter than P2's deadline of interval + grace. Findings 19 and 32 break only that rule.
+The counts are at 8911e85 and 0418034, and rates are shares of the due samples, against the design's 1e-7. A key is *due* one grace after it first became findable,
+which is stricter than P2's deadline of interval + grace. Finding 37 breaks only that rule. Stats reported every violation. The arithmetic is calculated.
 
 | | Condition | Failed runs | Rate | Fewest holders | Cause | Kind |
 |---|---|---|---|---|---|---|
-| 19 | An old key is removed and provided again while a large call holds its region | 15 of 24 | 8e-6 | 6 | It waits with the backlog, and its earlier records are not repaired | Defect |
-| 25 | 45 peers, and a large call that leaves sweep and repair at 56 to 59% of the link | 3 of 153 | 2e-5 | 12 | Six peers join near a key within 21 to 41 min, and each needs 8 min of the link. The dips last 10 to 64 min, although the missing records of the 1,000 or so affected keys need about 3 min. Probably all repairs share the link equally; not traced | A rare event that a defect prolongs |
-| 26 | A first load of 15,000 keys, with peers at 4 s a record | 1 of 1 | 4e-4 | 13 | Admission needs 8 joins, so it accepts 7 times its later limit. A newcomer needs 105 min | Defect of admission |
-| 27 | A first load of the whole `capacity_keys` on 45 peers | 1 of 8 | 2e-7 | 14 | The reserve also needs 8 joins, so 21,070 keys are accepted instead of 15,280 | Defect of admission |
-| 31 | Steady ingest, with 40% of the peers at 4 s a record | 4 of 16 | 1e-5 | 13 | That share is just under the 27 of 64 that the limit needs, so nodes stop anywhere from 2,200 to 33,400 keys. All failures had over 23,000. At b268aac they took 72,000. With 15% slow peers, 4 of 4 runs now pass | Defect of admission |
-| 32 | The first announcement, with 15% of the peers at 2 s a record, on 4 or 6 sessions | 7 of 16 | 6e-5 | 13 | Keys are released at the pace of the fast peers. The slow ones need 28 session-hours, so keys are due with 15 holders in hours 2 to 4 | Defect |
-| 36 | 25% of the peers need 56 min for their records | 1 of 5 | 0 | 17 | 5 of 264 keys were refused while P2 held. That share is exactly the tolerated one; which limit applied was not traced | False refusal |
-| 22 | The large call on 2 sessions, after which 15% of the peers slow to 2 s a record | 6 of 8; none converges | 8e-5 | 13 | Those peers alone need 0.15 x 16,000 keys x 46 records x 2 s in 22 h, or 2.8 sessions | Overload |
-| | On 45 peers, 5 lose their records each hour | 1 of 1 | 6e-3 | 12 | Resends, churn and the sweep need 62,000 records an hour, and the link carries 58,000 | Overload |
+| 37 | 10,000 keys are provided again 7 h after their remove, on a saturated link | 1 of 18; 12 of 12 at 2482fdd | 2e-6 | 14 | With 4 sessions and 15% slow peers, two newcomers lacked restored keys after 2 h, although all their records need 23 min. By the code, held keys count in no risk; not traced | Defect |
+| 26 | A first load of 15,000 keys, with peers at 4 s a record | 2 of 10 | 2e-7; 2e-4 in one run at c1b90a1 | 14 | The node must accept keys before it reaches a peer, and a newcomer needs 105 min. A simulated scheduler that sees joins at once and always sends the key with the fewest holders failed 14 of 100 runs, and 31 if it sees them after 3 min | Overload |
+| 22 | The large call on 2 sessions, after which 15% of the peers slow to 2 s a record | 1 of 12; none converges | 3e-6 | 14 | Those peers alone need 0.15 x 16,000 keys x 46 records x 2 s in 22 h, or 2.8 sessions | Overload |
+| 43 | One session, 60 ms a visit, 200 peers and a 4 min interval | 7 of 7; 7 of 12 at 5124221, which announced far fewer keys | 2e-3 | 12 | Probes alone need 38 visits/s, and the session allows 17. The first 1,000 keys already fail, so a refusal would not help | Overload |
+| | On 45 peers, 5 lose their records each hour | 1 of 10, and one more did not converge | 5e-7 | 14 | Five holders of a key had lost their records when a peer joined, and the dip lasted 4 min. With all keys released, resends, churn and the sweep need 62,000 records an hour, and the link carries 58,000 | Coincidence, under overload |
