@@ -71,7 +71,23 @@ func TestPeerIsReachedOnItsLastAddress(t *testing.T) {
 			pool := newPool(t, h, maxConnections, withShortIdleTimeout, func(config *connpool.Config) { config.DialTimeout = time.Second })
 			server := newPlainHost(t)
 			addrs := slices.Concat((&deadListeners{hangs: true}).listenOnAddrs(t, 1), new(deadListeners).listenOnAddrs(t, 2), server.Addrs())
-			target := peer.AddrInfo{ID: server.ID(), Addrs: addrs}
+
+			_, err := visitPeer(t.Context(), pool, peer.AddrInfo{ID: server.ID(), Addrs: addrs})
+			require.NoError(t, err)
+			require.EqualValues(t, 4, pool.Usage().Dials)
+			waitUntil(t, func() bool { return pool.Usage().Connections == 0 })
+		})
+	}
+}
+
+func TestAddressThatWorkedIsDialledFirst(t *testing.T) {
+	t.Parallel()
+	for _, maxConnections := range []int{1, 32} {
+		runOnBothHosts(t, maxConnections, func(t *testing.T, h host.Host) {
+			// With this timeout no handshake is late, which would start a parallel dial.
+			pool := newPool(t, h, maxConnections, withShortIdleTimeout, func(config *connpool.Config) { config.DialTimeout = time.Minute })
+			server := newPlainHost(t)
+			target := peer.AddrInfo{ID: server.ID(), Addrs: slices.Concat(new(deadListeners).listenOnAddrs(t, 3), server.Addrs())}
 
 			for _, expectedDials := range []uint64{4, 5} {
 				_, err := visitPeer(t.Context(), pool, target)
