@@ -33,7 +33,7 @@ func (p *Planner) selectAuditableKeys(state *peerState) Selection {
 // record. A peer that has never shown one gets a single resend. A peer that
 // showed one at its previous audit gets up to maxResendCount per interval.
 func (p *Planner) recordAudit(state *peerState, hasRecord bool) {
-	// In a calm network more of the probes are audits, so that a loss is still found within the grace.
+	// In a calm network more of the probes are audits, so that each peer is still audited about once a grace.
 	periodCount := float64(p.config.Grace)/float64(p.probes.period) - maxProbeJitter
 	state.nextAudit = p.probes.clock + min(auditClockPeriod, time.Duration(periodCount*float64(probeClockPeriod)))
 	if hasRecord {

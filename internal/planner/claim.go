@@ -24,7 +24,7 @@ func (p *Planner) ClaimNext(task *Task, progress Progress) keyspace.Set {
 
 // claimUrgent sets Transfer.Urgent to as many of the riskiest positions as the peer takes in a review period.
 func (p *Planner) claimUrgent(task *Task) {
-	state, released := task.state, &p.backlog.released
+	state := task.state
 	task.transfer.Urgent, task.risk = keyspace.Set{}, 0
 	cellLength := getCellLength(state)
 	remaining := state.gap.Intersect(task.unclaimed)
@@ -33,13 +33,13 @@ func (p *Planner) claimUrgent(task *Task) {
 		return
 	}
 	keyCount := float64(task.recordCount) * float64(task.transfer.ReportPeriod) / float64(1+p.now-task.phaseStart)
-	if released.estimateCount(remaining) <= keyCount {
+	if p.estimateRepairableKeys(remaining) <= keyCount {
 		claim = remaining
 	}
-	keyCount = max(keyCount, minClaimShare*released.estimateCount(state.assignment.Coarsen(cellLength)))
-	for bounds := claim.Bounds(); bounds.Length < cellLength && released.estimateCount(claim) > 2*keyCount; bounds = claim.Bounds() {
+	keyCount = max(keyCount, minClaimShare*p.estimateRepairableKeys(state.assignment.Coarsen(cellLength)))
+	for bounds := claim.Bounds(); bounds.Length < cellLength && p.estimateRepairableKeys(claim) > 2*keyCount; bounds = claim.Bounds() {
 		// A bulk load is released from the lower end, so those keys are due first.
-		if lower := claim.Intersect(bounds.Split()[0].Range().Set()); released.mayHaveKeys(lower, 0) {
+		if lower := claim.Intersect(bounds.Split()[0].Range().Set()); p.mayHaveRepairableKeys(lower) {
 			claim = lower
 		} else {
 			claim = claim.Subtract(lower)

@@ -3,7 +3,6 @@ package planner
 import (
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
@@ -24,6 +23,8 @@ type expressKeys struct {
 	restored restoredList
 	// bounds contains the commits of all express keys. It is zero if there are none.
 	bounds sequenceRange
+	// expiringUpTo is the latest commit of restored keys whose earlier records may expire while they are held, or 0.
+	expiringUpTo Sequence
 	// Each kind has its own budget, so that a stream of small commits cannot displace the other.
 	commitBudget, restoredBudget leakyBucket
 	// sequence and addedCount are those of keyIndex when commits were last judged.
@@ -79,44 +80,45 @@ func (p *Planner) selectExpressCommits() {
 
 // newFilter returns Transfer.IsExpress for the present express keys and state.
 func (e *expressKeys) newFilter(state *peerState) func(keyspace.Position, Sequence) bool {
-	commits, restored, fills := slices.Clone(e.commits), e.restored, slices.Clone(state.fills)
-	fills.acknowledgeAll(state.assignment.Subtract(state.ledger.getPositions()), 0, never)
+	commits, restored, omissions := slices.Clone(e.commits), e.restored, listOmissions(state)
 	return func(position keyspace.Position, sequence Sequence) bool {
 		index := sort.Search(len(commits), func(index int) bool { return commits[index].upTo >= sequence })
-		return index < len(commits) && commits[index].after < sequence || restored.mayBeLacking(position, fills)
+		return index < len(commits) && commits[index].after < sequence || restored.mayBeLacking(position, omissions)
 	}
 }
 
-// getExpressDelay returns the wait for a release after which express keys are worth sending twice. Many restored keys need all of the grace.
-func (p *Planner) getExpressDelay() time.Duration {
-	if len(p.express.restored) > maxExpressKeys {
-		return p.getReviewPeriod()
+// selectExpressKeys returns the held keys of positions among which state has not acknowledged the express ones.
+func (p *Planner) selectExpressKeys(state *peerState, positions keyspace.Set) (selections []Selection) {
+	bounds, lack := p.express.bounds, state.expressLedger.planTransfer(positions, &p.backlog.held)
+	for _, lacking := range append(lack.New, Selection{Positions: lack.Missing}) {
+		for _, released := range p.backlog.selectReleased(lacking.Positions) {
+			if after := max(lacking.After, released.UpTo, bounds.after); after < bounds.upTo && p.backlog.held.mayHaveKeys(released.Positions, after) {
+				selections = append(selections, Selection{released.Positions, after, bounds.upTo})
+			}
+		}
 	}
-	return p.config.Grace / 8
+	return selections
 }
 
-// addExpressKeys adds the express keys that its peer lacks to task, if keys have been held there for getExpressDelay.
+// addExpressKeys adds the express keys that its peer lacks to task, if keys have been held there for so long that they are worth sending twice.
 func (p *Planner) addExpressKeys(task *Task) {
-	state, bounds := task.state, p.express.bounds
-	if bounds.upTo == 0 {
+	state := task.state
+	if p.express.bounds.upTo == 0 {
 		state.expressLedger = nil
+		return
+	}
+	task.transfer.IsExpress = p.express.newFilter(state)
+	if task.transfer.restoreDeadline != 0 && !task.transfer.fillsPeer() {
+		// Other express keys have no claim to the priority of a repair.
 		return
 	}
 	// Probes have no share of the throughput. Unless one can take that of repair, only a few may carry keys at once, and none while upkeep is late.
 	isProbe, isRepairIdle := task.class == classProbe, p.running[classRepair]+p.ready[classRepair].Len() == 0
 	crowded := p.getUpkeepSlack() == 0 || p.now < p.yieldUntil && float64(p.running[classProbe]) > p.countSufficientTransfers()
-	if isProbe && !isRepairIdle && crowded || p.now-p.getExpressDelay() < p.backlog.findOldest(newBucketSpan(state.assignment.Bounds().Range())) || !p.maySend(state) {
+	if isProbe && !isRepairIdle && crowded || p.now-p.config.Grace/8 < p.backlog.findOldest(newBucketSpan(state.assignment.Bounds().Range())) || !p.maySend(state) {
 		return
 	}
-	lack := state.expressLedger.planTransfer(state.assignment, &p.backlog.held)
-	for _, lacking := range append(lack.New, Selection{Positions: lack.Missing}) {
-		for _, released := range p.backlog.selectReleased(lacking.Positions) {
-			if after := max(lacking.After, released.UpTo, bounds.after); after < bounds.upTo && p.backlog.held.mayHaveKeys(released.Positions, after) {
-				task.transfer.Express = append(task.transfer.Express, Selection{released.Positions, after, bounds.upTo})
-			}
-		}
-	}
-	task.transfer.IsExpress = p.express.newFilter(state)
+	task.transfer.Express = p.selectExpressKeys(state, state.assignment)
 	if isProbe && isRepairIdle && len(task.transfer.Express) > 0 {
 		p.setClass(task, classRepair)
 	}

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -49,49 +48,6 @@ func TestManySmallCommitsWaitWithTheBacklog(t *testing.T) {
 	}
 	m.runFor(90 * time.Minute)
 	require.Equal(t, maxExpressKeys*HolderCount, m.counts["express records"])
-}
-
-// restoreKeys removes the keys of the commit sequence, lets 20 peers join, and saves the keys again with a backlog.
-func restoreKeys(m *model, sequence Sequence, keyCount int) {
-	var restored []RestoredKey
-	m.keys = slices.DeleteFunc(m.keys, func(key modelKey) bool {
-		selected := key.sequence == sequence && len(restored) < keyCount
-		if selected {
-			restored = append(restored, RestoredKey{key.position, sequence, 30 * time.Minute})
-		}
-		return selected
-	})
-	m.planner.UpdateKeys(m.sequence, nil, true)
-	for range 20 {
-		m.peers = append(m.peers, m.generatePeer())
-	}
-	m.runFor(30 * time.Minute)
-	for _, key := range restored {
-		m.keys = append(m.keys, modelKey{key.Position, m.sequence + 1})
-	}
-	m.planner.window = deliveryWindow{inFlight: 1e9}
-	m.provideKeys(5000)
-	m.planner.ReportRestoredKeys(restored)
-	m.runFor(2 * time.Hour)
-}
-
-func TestRestoredKeysGoOnlyToThePeersThatLackThem(t *testing.T) {
-	m := startAnnouncedModel(t)
-	keys := slices.Clone(m.keys)
-	restoreKeys(m, 1, len(keys))
-	for _, key := range keys {
-		for _, holder := range m.findClosest(key.position, (*modelPeer).isLive) {
-			require.True(t, holder.expiries[key].After(m.now) || holder.expiries[modelKey{key.position, m.sequence}].After(m.now))
-		}
-	}
-	require.Less(t, m.counts["express records"], len(keys)*HolderCount/8)
-}
-
-func TestRestoredKeysThatWereNeverReleasedGoToEveryHolder(t *testing.T) {
-	m := startHeldBacklog(t)
-	m.runFor(time.Minute)
-	restoreKeys(m, 2, 50)
-	require.Equal(t, 50*HolderCount, m.counts["express records"])
 }
 
 func TestSlotCancelsExpressKeysThatPredateARemove(t *testing.T) {

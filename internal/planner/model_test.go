@@ -243,10 +243,10 @@ func (m *model) visitPeer(task *Task, key modelKey, audit bool) Outcome {
 	}}
 }
 
-// countMinHolders returns the fewest holders that any key has among its 20 closest peers that can store it.
-func (m *model) countMinHolders() int {
+// countMinHolders returns the fewest holders that any of keys has among its 20 closest peers that can store it.
+func (m *model) countMinHolders(keys []modelKey) int {
 	minHolders := keyspace.ReplicaCount
-	for _, key := range m.keys {
+	for _, key := range keys {
 		closest := m.findClosest(key.position, func(other *modelPeer) bool { return other.behavior == "" || other.behavior == "lying" })
 		minHolders = min(minHolders, len(slices.DeleteFunc(closest, func(other *modelPeer) bool { return !m.now.Before(other.expiries[key]) })))
 	}

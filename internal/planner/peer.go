@@ -38,8 +38,7 @@ type peerState struct {
 	ledgerBounds    keyspace.Prefix // contains every position of ledger
 	expressLedger   ledger          // of the express keys, and not checkpointed
 	addrsDigest     uint64          // of the node's addresses at the last transfer
-	// fills says when positions were last sent in a way that left the peer without records of removed keys. It is kept only after a remove.
-	fills ledger
+	omissions       omissionList    // kept only after a remove
 
 	task       *Task
 	queueSlots [queueCount]int32 // 1 + the index in each queue, or 0
@@ -96,6 +95,9 @@ func (s *peerState) shiftTimes(delta time.Duration) {
 	instants := []*instant{&s.lastAnswer, &s.lastMention, &s.lastTransfer, &s.notBefore, &s.failedSince, &s.lastFailure, &s.incompleteSince, &s.lastResend}
 	for class := range s.lackingSince {
 		instants = append(instants, &s.lackingSince[class])
+	}
+	for index := range s.omissions {
+		instants = append(instants, &s.omissions[index].at, &s.omissions[index].emptyAt)
 	}
 	if s.task != nil {
 		instants = append(instants, &s.task.phaseStart)

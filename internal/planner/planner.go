@@ -158,6 +158,7 @@ func (p *Planner) rewindClock(step time.Duration) {
 	}
 	p.sweep.next = min(p.sweep.next, p.sweep.convertToCursor(p.now+p.periods.fresh))
 	p.timers.shift(-step)
+	p.express.restored = p.express.restored.shiftTimes(-step)
 	for _, state := range p.table.sorted {
 		state.shiftTimes(-step)
 		state.ledger.rewind(step, p.now+p.periods.fresh)

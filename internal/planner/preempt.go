@@ -19,6 +19,7 @@ func (p *Planner) ReportProgress(task *Task, progress Progress) {
 
 func (p *Planner) recordProgress(task *Task, progress Progress) {
 	p.acknowledge(task, progress)
+	acknowledgeExpressKeys(task, progress)
 	lack := p.updateLack(task.state)
 	task.state.risk, _ = p.findHighestRisk(task.state.gap.Intersect(lack.getAbsent()))
 	task.recordCount = progress.RecordCount

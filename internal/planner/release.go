@@ -45,7 +45,7 @@ func (p *Planner) releaseKeys() {
 	timeout := max(p.config.Grace/4, 4*HolderCount*p.averages.latency)
 	p.completeReleases(func(r *release) bool {
 		late := p.now-r.startedAt > timeout
-		if late && p.prolongedAt >= r.startedAt {
+		if late && !r.brief {
 			r.limited = false
 		}
 		return late
@@ -68,11 +68,10 @@ func (p *Planner) releaseKeys() {
 // releaseNextRegion releases keys of the next region that has held ones, or sets releaseCursor.notBefore.
 func (p *Planner) releaseNextRegion() {
 	c := &p.releases
-	next := p.backlog.held.findNext(c.nextBucket)
-	if next == keyspace.BucketCount {
-		next = p.backlog.held.findNext(0)
+	region, expiring := p.findExpiringSlot()
+	if !expiring {
+		region = p.findNextHeldRegion()
 	}
-	region := p.table.live.FindRegion(keyspace.Bucket(next).Prefix().Start).Range()
 	span, positions := newBucketSpan(region), region.Set()
 	latest, unfinished := p.backlog.findUnfinished(span)
 	dense := p.backlog.held.estimateCount(positions) >= denseKeyCount
@@ -88,7 +87,10 @@ func (p *Planner) releaseNextRegion() {
 		c.notBefore = notBefore
 		return
 	}
-	if c.nextBucket = span.end; dense {
+	if !expiring {
+		c.nextBucket = span.end
+	}
+	if dense {
 		c.denseSequence = p.keys.sequence
 	}
 	finished := p.releaseSpan(span)
@@ -102,6 +104,14 @@ func (p *Planner) releaseNextRegion() {
 		lap := min((p.now-c.denseSince)/4, p.periods.delivery/2)
 		c.pacedUntil = p.now + time.Duration(positions.Fraction()*float64(lap))
 	}
+}
+
+func (p *Planner) findNextHeldRegion() keyspace.Range {
+	next := p.backlog.held.findNext(p.releases.nextBucket)
+	if next == keyspace.BucketCount {
+		next = p.backlog.held.findNext(0)
+	}
+	return p.table.live.FindRegion(keyspace.Bucket(next).Prefix().Start).Range()
 }
 
 // releaseSpan releases held keys of span, and reports whether that reached its end.
@@ -159,11 +169,11 @@ func (p *Planner) completeReleases(isComplete func(*release) bool) {
 	c := &p.releases
 	for index := len(c.pending) - 1; index >= 0; index-- {
 		r := &c.pending[index]
+		r.brief = p.prolongedAt < r.startedAt
 		switch {
 		case p.backlog.released.getLatest(r.position.Bucket()) < r.sequence:
 			p.window.inFlight -= r.keyCount
 		case isComplete(r):
-			r.brief = p.prolongedAt < r.startedAt
 			p.window.finish(r.delivery, p.now, p.periods.delivery)
 		default:
 			continue

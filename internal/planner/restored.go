@@ -2,9 +2,7 @@ package planner
 
 import (
 	"cmp"
-	"math"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
@@ -21,64 +19,80 @@ type RestoredKey struct {
 	Absence         time.Duration
 }
 
-// restoredEntry says that the key at position was saved up to the commit upTo, and that transfers since omittedSince omitted it.
-type restoredEntry struct {
-	position     keyspace.Position
-	omittedSince instant
-	upTo         Sequence
-}
-
-// restoredList is sorted by position, then by omittedSince.
-type restoredList []restoredEntry
-
-// mayBeLacking reports whether l has a key at position that a peer with fills may lack.
-func (l restoredList) mayBeLacking(position keyspace.Position, fills ledger) bool {
-	index := sort.Search(len(l), func(index int) bool { return l[index].position >= position })
-	if index == len(l) || l[index].position != position {
-		return false
-	}
-	e, _ := fills.findEntry(position)
-	return e.SentAfter >= l[index].omittedSince
-}
-
-// getMaxAbsence returns the absence up to which a key's earlier records outlast a backlog, even if they missed a renewal.
-func (p *Planner) getMaxAbsence() time.Duration { return (p.config.RecordTTL - p.config.Interval) / 2 }
-
-// recordFill adds positions to the fills of state. It also adds the outdated entries of
-// an earlier assignment, which no longer seem outdated once their missing keys are removed.
-func (p *Planner) recordFill(state *peerState, positions keyspace.Set) {
-	expiry := p.now - p.getMaxAbsence() - p.config.Grace
-	if p.lastRemove < expiry && len(p.express.restored) == 0 {
-		state.fills = nil
+// planRestore adds to transfer the restored keys that earlier transfers to state omitted.
+//
+// They join its gap only at their deadline. Earlier, most positions would have
+// the highest risk, which would hide the risk of the keys that were never removed.
+func (p *Planner) planRestore(state *peerState, transfer *Transfer) {
+	if p.express.restored.countEntries(state.assignment) == 0 {
 		return
 	}
-	for _, e := range state.ledger {
-		isNewer := func(other entry) bool { return other.Sequence > e.Sequence }
-		if slices.ContainsFunc(state.ledger, isNewer) && e.Positions.Intersect(state.assignment).IsEmpty() {
-			state.fills.acknowledgeAll(e.Positions, 0, p.now+p.config.Interval)
+	omissions, cellLength := listOmissions(state), getCellLength(state)
+	selections := p.selectExpressKeys(state, omissions.getPositions().Intersect(state.assignment))
+	for _, selection := range selections {
+		for entries := range p.express.restored.selectEntries(selection.Positions) {
+			for _, r := range entries {
+				if r.upTo <= selection.After || transfer.restoreGap.Contains(r.position) || !r.mayBeOmitted(omissions) {
+					continue
+				}
+				transfer.Express, transfer.restoreDeadline = selections, min(cmp.Or(transfer.restoreDeadline, never), r.deadline)
+				if r.deadline <= p.now {
+					transfer.restoreGap = transfer.restoreGap.Union(keyspace.NewPrefix(r.position, cellLength).Range().Set().Intersect(selection.Positions))
+				}
+			}
 		}
 	}
-	state.fills.acknowledgeAll(positions, 0, p.now)
-	state.fills = slices.DeleteFunc(state.fills, func(e entry) bool { return e.SentAfter < expiry })
-	state.fills.compact(0, 0)
 }
 
-// earlyRemoves describes the removes during a backlog: until latest, they may have removed keys above the sequence after before their release.
-type earlyRemoves struct {
-	after  Sequence
-	latest instant
+// restoreCandidate is a restored key that may become an express key.
+type restoreCandidate struct {
+	restoredEntry
+	// omittedCount is how many of its closest peers certainly lack it.
+	omittedCount int
 }
 
-// recordRemove notes a remove, before the backlog reflects it.
-func (p *Planner) recordRemove() {
-	if p.lastRemove = p.now; p.backlog.held.getTotal() == 0 {
-		return
+// rankRestoredKeys returns the keys whose records most of their closest peers may still hold, those with the most holders first.
+// Churn does not make the others findable, so they can wait for their release like new keys.
+func (p *Planner) rankRestoredKeys(keys []RestoredKey) (candidates []restoreCandidate) {
+	for _, key := range keys {
+		c := restoreCandidate{restoredEntry: restoredEntry{position: key.Position, removedAt: p.now - key.Absence, upTo: p.keys.sequence, deadline: p.now + p.config.Grace/2}}
+		c.unreleased = c.removedAt <= p.earlyRemoves.latest+p.periods.coalesce && key.EarlierSequence > p.earlyRemoves.after
+		for _, state := range p.table.findClosest(key.Position) {
+			if _, lacks := state.omissions.checkKey(key.Position, c.removedAt); lacks {
+				c.omittedCount++
+			}
+		}
+		if 2*c.omittedCount <= keyspace.ReplicaCount && key.Absence < p.config.RecordTTL {
+			candidates = append(candidates, c)
+		}
 	}
-	lowest := p.backlog.findLowestWatermark()
-	if p.now-p.earlyRemoves.latest < p.config.RecordTTL {
-		lowest = min(lowest, p.earlyRemoves.after)
+	slices.SortStableFunc(candidates, func(a, b restoreCandidate) int { return a.omittedCount - b.omittedCount })
+	return candidates
+}
+
+// admitRestoredKeys returns the first candidates that the budget allows. Repairs take it before unreleased keys, which may not be findable.
+func (p *Planner) admitRestoredKeys(candidates []restoreCandidate) (admitted []restoredEntry) {
+	budget := &p.express.restoredBudget
+	// A burst may be as large as the node delivers in a grace.
+	room := p.drainBucket(budget) + float64(p.getWindowSize())*float64(p.config.Grace/p.periods.delivery)
+	takeRecords := func(recordCount int) bool {
+		cost := float64(recordCount) / HolderCount
+		if cost > room {
+			return false
+		}
+		room, budget.keyCount = room-cost, budget.keyCount+cost
+		return true
 	}
-	p.earlyRemoves = earlyRemoves{lowest, p.now}
+	for _, c := range candidates {
+		// About one more peer joins until the deadline.
+		if len(p.express.restored)+len(admitted) < maxRestoredKeys && takeRecords(c.omittedCount+1) {
+			admitted = append(admitted, c.restoredEntry)
+		}
+	}
+	for index, r := range admitted {
+		admitted[index].unreleased = r.unreleased && takeRecords(keyspace.ReplicaCount)
+	}
+	return admitted
 }
 
 // ReportRestoredKeys reports keys after the UpdateKeys of their commits.
@@ -89,22 +103,31 @@ func (p *Planner) ReportRestoredKeys(keys []RestoredKey) {
 	}
 	lowest := p.backlog.findLowestWatermark()
 	e.restored = slices.DeleteFunc(slices.Clone(e.restored), func(r restoredEntry) bool { return r.upTo <= lowest })
-	// A burst may be as large as the node delivers in a grace.
-	room := p.drainBucket(&e.restoredBudget) + float64(p.getWindowSize())*float64(p.config.Grace/p.periods.delivery)
-	for _, key := range keys {
-		// A key costs the share of its holders that churn replaces until it is sent.
-		omittedSince, cost := p.now-key.Absence, 1-math.Exp(-max(ReferenceChurn, p.probes.estimateChurn())*float64(key.Absence+p.config.Grace/2)/float64(p.config.Interval))
-		unreleased := omittedSince <= p.earlyRemoves.latest+p.periods.coalesce && key.EarlierSequence > p.earlyRemoves.after
-		if unreleased || key.Absence > p.getMaxAbsence() {
-			omittedSince, cost = 0, 1
-		}
-		if cost <= room && len(e.restored) < maxRestoredKeys && key.Absence < p.config.RecordTTL {
-			e.restored = append(e.restored, restoredEntry{key.Position, omittedSince, p.keys.sequence})
-			room, e.restoredBudget.keyCount = room-cost, e.restoredBudget.keyCount+cost
+	for _, r := range p.admitRestoredKeys(p.rankRestoredKeys(keys)) {
+		e.restored = append(e.restored, r)
+		for _, state := range p.table.listHolders(r.position.Bucket().Prefix()) {
+			p.markChanged(state)
 		}
 	}
-	slices.SortFunc(e.restored, func(a, b restoredEntry) int {
-		return cmp.Or(cmp.Compare(a.position, b.position), cmp.Compare(a.omittedSince, b.omittedSince))
-	})
+	slices.SortFunc(e.restored, func(a, b restoredEntry) int { return cmp.Compare(a.position, b.position) })
 	e.extendBounds(sequenceRange{e.sequence, p.keys.sequence})
+	// Records were up to an interval old at the remove, and a backlog lasts up to interval + grace.
+	safeAbsence := p.config.RecordTTL - 2*p.config.Interval - p.config.Grace
+	if slices.ContainsFunc(keys, func(key RestoredKey) bool { return safeAbsence < key.Absence && key.Absence < p.config.RecordTTL }) {
+		e.expiringUpTo = p.keys.sequence
+	}
+}
+
+// findExpiringSlot returns the first slot with held keys whose earlier records may expire within the grace.
+// Those were renewed by a sweep, so they expire in its order. A slot that was just released waits, so that it cannot starve the others.
+func (p *Planner) findExpiringSlot() (slot keyspace.Range, found bool) {
+	renewedAt := p.now - p.config.RecordTTL
+	for cursor := p.sweep.convertToCursor(renewedAt); p.express.expiringUpTo != 0 && !found && cursor <= p.sweep.convertToCursor(renewedAt+p.config.Grace); {
+		slot = p.findSlotPrefix(keyspace.Position(cursor)).Range()
+		p.backlog.visitSegments(newBucketSpan(slot), func(s segment, shared bucketSpan) {
+			found = found || s.Sequence < p.express.expiringUpTo && p.now-s.raisedAt > p.periods.delivery && p.backlog.hasHeldKeys(shared)
+		})
+		cursor += uint64(slot.Last-keyspace.Position(cursor)) + 1
+	}
+	return slot, found
 }

@@ -25,9 +25,9 @@ func (p *Planner) updateGap(state *peerState, lack Transfer) {
 	case state.slow && (since != 0 && p.now-since > p.config.Grace/4 || slices.ContainsFunc(lack.New, isDense)):
 		p.setGap(state, lack.getAbsent())
 	case lack.first:
-		p.setGap(state, keyspace.Set{})
+		p.setGap(state, lack.restoreGap)
 	default:
-		p.setGap(state, lack.Missing)
+		p.setGap(state, lack.Missing.Union(lack.restoreGap))
 	}
 }
 
@@ -74,7 +74,16 @@ func (p *Planner) updateFirstRisks() {
 	}
 }
 
-// findHighestRisk returns the highest risk, up to maxRisk, of the released keys in positions, and where it applies.
+// mayHaveRepairableKeys reports whether positions may have keys that repairs carry: released or restored ones.
+func (p *Planner) mayHaveRepairableKeys(positions keyspace.Set) bool {
+	return p.backlog.released.mayHaveKeys(positions, 0) || p.express.restored.countEntries(positions) > 0
+}
+
+func (p *Planner) estimateRepairableKeys(positions keyspace.Set) float64 {
+	return p.backlog.released.estimateCount(positions) + float64(p.express.restored.countEntries(positions))
+}
+
+// findHighestRisk returns the highest risk, up to maxRisk, of the repairable keys in positions, and where it applies.
 func (p *Planner) findHighestRisk(positions keyspace.Set) (risk int, riskiest keyspace.Set) {
 	if positions.IsEmpty() {
 		return 0, positions
@@ -92,7 +101,7 @@ func (p *Planner) findHighestRisk(positions keyspace.Set) (risk int, riskiest ke
 			break
 		}
 	}
-	for risk = maxRisk; risk > 0 && !p.backlog.released.mayHaveKeys(atLeast[risk], 0); {
+	for risk = maxRisk; risk > 0 && !p.mayHaveRepairableKeys(atLeast[risk]); {
 		risk--
 	}
 	return risk, atLeast[risk]

@@ -25,11 +25,16 @@ type schedule struct {
 	nextProbe time.Duration
 }
 
-// isReached reports whether at has passed. If not, it sets a timer for it.
-func (s *schedule) isReached(at, now instant) bool {
+// setTimer schedules the peer again at the time at, unless that has passed.
+func (s *schedule) setTimer(at, now instant) {
 	if at > now {
 		s.wakeAt = min(s.wakeAt, at)
 	}
+}
+
+// isReached reports whether at has passed. If not, it sets a timer for it.
+func (s *schedule) isReached(at, now instant) bool {
+	s.setTimer(at, now)
 	return at <= now
 }
 
@@ -102,8 +107,12 @@ func (p *Planner) updateLack(state *peerState) Transfer {
 
 // scheduleTransfers queues a live peer once for each class of records that it lacks.
 func (p *Planner) scheduleTransfers(state *peerState, next *schedule) {
-	p.updateLack(state)
-	if state.getOldestLack() == never || p.addrsDigest == 0 || !next.isReached(state.notBefore, p.now) || p.waitForCandidates(state) {
+	lack := p.updateLack(state)
+	if state.getOldestLack() == never {
+		return
+	}
+	next.setTimer(lack.restoreDeadline, p.now)
+	if next.setTimer(state.notBefore, p.now); !p.maySend(state) || p.waitForCandidates(state) {
 		return
 	}
 	// Risk counts as waiting: a quarter of the grace for the first level, and twice as much for each further one.
@@ -114,6 +123,8 @@ func (p *Planner) scheduleTransfers(state *peerState, next *schedule) {
 		case state.lackingSince[class] == 0:
 		case state.slow:
 			next.deadlines[classSlow] = max(state.getOldestLack(), state.lastTransfer) - advance
+		case class == classRepair && lack.restoreDeadline != 0 && !lack.fillsPeer():
+			next.deadlines[class] = lack.restoreDeadline - advance
 		case class == classRepair:
 			next.deadlines[class] = state.lackingSince[class] - advance
 		case class == classSweep:
@@ -142,9 +153,10 @@ func (p *Planner) scheduleProbe(state *peerState, next *schedule) {
 	}
 }
 
-// planTransfer returns what state lacks of the released keys.
+// planTransfer returns what state lacks of the released and the restored keys.
 func (p *Planner) planTransfer(state *peerState) Transfer {
 	transfer := state.ledger.planTransfer(p.table.getAssignment(state), &p.backlog.released)
+	p.planRestore(state, &transfer)
 	if len(p.releases.pending) == 0 && state.lackingSince[classNewKeys] == 0 {
 		return transfer
 	}

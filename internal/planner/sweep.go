@@ -83,7 +83,6 @@ func (p *Planner) runSlot(region keyspace.Prefix, remainder keyspace.Range, cuto
 			p.sweepTask(task, positions, cutoff)
 		}
 		if len(state.ledger) > 0 && (state.ledgerBounds.Contains(region.Start) || region.Contains(state.ledgerBounds.Start)) {
-			p.recordFill(state, keyspace.Set{})
 			state.ledger.markDue(positions, cutoff)
 			p.compactLedger(state)
 		}

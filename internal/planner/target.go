@@ -61,6 +61,7 @@ func (p *Planner) chooseTargets(task *Task) {
 	}
 	addTargets(released, false, transfer.Select(Selection{Positions: transfer.Missing.Union(transfer.Due)})...)
 	addTargets(released, false, transfer.New...)
+	addTargets(&p.backlog.held, false, transfer.Express...)
 	if unbiased {
 		sortByDistance(task.Targets)
 	}

@@ -128,6 +128,10 @@ type Transfer struct {
 
 	// first is set if the other holders lack Missing too, so that it is new keys and not a repair.
 	first bool
+	// restoreDeadline is the earliest deadline of the restored keys in Express that need a repair, or 0 if none does.
+	restoreDeadline instant
+	// restoreGap covers those of them whose deadline has passed.
+	restoreGap keyspace.Set
 	// released covers the positions above and selects their released keys.
 	released []Selection
 }
@@ -144,17 +148,22 @@ func (t Transfer) Select(selections ...Selection) (selected []Selection) {
 	return selected
 }
 
-// IsEmpty reports whether there is no released key to send.
+// IsEmpty reports whether t has nothing that is worth a visit of its own.
 func (t Transfer) IsEmpty() bool { return t.getClasses() == [transferClassCount]bool{} }
 
 func (t Transfer) getPositions() keyspace.Set { return t.getAbsent().Union(t.Due) }
 
 // getAbsent returns the positions at which the peer lacks a record.
-func (t Transfer) getAbsent() keyspace.Set { return t.Missing.Union(JoinPositions(t.New)) }
+func (t Transfer) getAbsent() keyspace.Set {
+	return t.Missing.Union(JoinPositions(t.New)).Union(t.restoreGap)
+}
+
+// fillsPeer reports whether Missing has keys that their other holders have.
+func (t Transfer) fillsPeer() bool { return !t.Missing.IsEmpty() && !t.first }
 
 // getClasses reports, by class, whether t has something to send.
 func (t Transfer) getClasses() [transferClassCount]bool {
-	return [...]bool{classNewKeys: len(t.New) > 0 || t.first, classRepair: !t.Missing.IsEmpty() && !t.first, classSweep: !t.Due.IsEmpty()}
+	return [...]bool{classNewKeys: len(t.New) > 0 || t.first, classRepair: t.fillsPeer() || t.restoreDeadline != 0, classSweep: !t.Due.IsEmpty()}
 }
 
 // Reply is a peer's answer to a task's query.

@@ -83,7 +83,7 @@ func formatTraffic(m *model) string {
 		fmt.Fprintf(&output, "%s: %d\n", name, m.counts[name])
 	}
 	clear(m.counts)
-	fmt.Fprintf(&output, "fewest holders: %d\n", m.countMinHolders())
+	fmt.Fprintf(&output, "fewest holders: %d\n", m.countMinHolders(m.keys))
 	return output.String()
 }
 

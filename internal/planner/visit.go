@@ -123,7 +123,7 @@ func (p *Planner) Finish(task *Task, outcome Outcome) {
 	}
 	p.markChanged(state)
 	acknowledgeExpressKeys(task, outcome.Progress)
-	p.recordFill(state, keyspace.Set{})
+	p.updateOmissions(state)
 	switch {
 	case outcome.Result == ResultNoKeys:
 		p.skipVisit(task)
@@ -149,6 +149,7 @@ func (p *Planner) Finish(task *Task, outcome Outcome) {
 func (p *Planner) skipVisit(task *Task) {
 	state := task.state
 	p.acknowledge(task, Progress{All: task.transfer.Missing.Union(task.transfer.Due), New: JoinPositions(task.transfer.New)})
+	acknowledgeExpressKeys(task, Progress{Express: JoinPositions(task.transfer.Express)})
 	completeTransfer(task)
 	if task.class == classProbe {
 		state.nextProbe = p.probes.clock + probeClockPeriod
@@ -169,9 +170,9 @@ func (p *Planner) acknowledge(task *Task, progress Progress) {
 		state.ledger.acknowledgeNew(progress.New.Intersect(released.Positions), released.UpTo)
 		state.ledger.acknowledgeAll(progress.All.Intersect(released.Positions), released.UpTo, task.phaseStart)
 	}
-	p.recordFill(state, task.transfer.Missing)
+	p.recordOmission(state, omission{task.transfer.Missing, p.now, task.phaseStart})
 	if progress.Reconciled {
-		p.recordFill(state, task.transfer.Due)
+		p.recordOmission(state, omission{positions: task.transfer.Due, at: p.now})
 	}
 	state.ledger.markDue(task.swept, never)
 	p.compactLedger(state)
@@ -190,6 +191,7 @@ func completeTransfer(task *Task) {
 
 // compactLedger bounds the ledger of state after a change.
 func (p *Planner) compactLedger(state *peerState) {
+	p.updateOmissions(state)
 	for index, e := range state.ledger {
 		// Entries merge only if their sequences are equal.
 		if !p.keys.mayHaveKeys(e.Positions, e.Sequence) {

@@ -1,0 +1,120 @@
+package planner
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+// restoreKeys removes keyCount keys of the commit sequence and lets joinCount peers
+// join. After absence it saves the keys again, with a backlog that is not released.
+func restoreKeys(m *model, sequence Sequence, keyCount, joinCount int, absence time.Duration) (keys []modelKey) {
+	var restored []RestoredKey
+	m.keys = slices.DeleteFunc(m.keys, func(key modelKey) bool {
+		selected := key.sequence == sequence && len(restored) < keyCount
+		if selected {
+			restored = append(restored, RestoredKey{key.position, sequence, absence})
+		}
+		return selected
+	})
+	m.planner.UpdateKeys(m.sequence, nil, true)
+	for range joinCount {
+		m.peers = append(m.peers, m.generatePeer())
+	}
+	m.runFor(absence)
+	for _, r := range restored {
+		key := modelKey{r.Position, m.sequence + 1}
+		for _, holder := range m.peers {
+			holder.expiries[key] = holder.expiries[modelKey{r.Position, sequence}]
+		}
+		keys = append(keys, key)
+	}
+	m.keys = append(m.keys, keys...)
+	m.planner.window = deliveryWindow{inFlight: 1e9}
+	m.provideKeys(5000)
+	m.planner.ReportRestoredKeys(restored)
+	return keys
+}
+
+// startRestore returns a model that has just restored 1,000 announced keys, and those keys.
+func startRestore(t *testing.T, joinCount int, absence time.Duration) (*model, []modelKey) {
+	m := startAnnouncedModel(t)
+	m.provideKeys(1000)
+	m.runFor(time.Minute)
+	return m, restoreKeys(m, 2, 1000, joinCount, absence)
+}
+
+func TestRestoredKeysAreRepairedWithoutWaitingForAProbe(t *testing.T) {
+	m, keys := startRestore(t, 20, 2*time.Hour)
+	require.Less(t, m.countMinHolders(keys), 18)
+	m.runFor(time.Minute)
+	require.Equal(t, keyspace.ReplicaCount, m.countMinHolders(keys))
+	require.Less(t, m.counts["express records"], len(keys)*HolderCount/8)
+}
+
+func TestRestoredKeysCountAsRiskOnlyAfterTheirDeadline(t *testing.T) {
+	m, _ := startRestore(t, 60, 2*time.Hour)
+	findHighestRisk := func() int {
+		m.planner.Poll()
+		risk, _ := m.planner.findHighestRisk(allPositions)
+		return risk
+	}
+	m.planner.pausedUntil = never
+	require.Zero(t, findHighestRisk())
+	m.advanceTo(m.now.Add(time.Hour))
+	require.Equal(t, maxRisk, findHighestRisk())
+}
+
+func TestPreemptedRepairOfRestoredKeysResumes(t *testing.T) {
+	m, keys := startRestore(t, 20, 2*time.Hour)
+	task := startNextTask(m, classRepair)
+	require.NotEmpty(t, m.planner.Answer(task, Reply{}).Express)
+	m.planner.preemptTask(task)
+	m.planner.Finish(task, Outcome{Result: ResultPeerFailure})
+	m.runFor(time.Minute)
+	require.Equal(t, keyspace.ReplicaCount, m.countMinHolders(keys))
+}
+
+func TestRestoredKeysWithFewHoldersWaitWithTheBacklog(t *testing.T) {
+	m, keys := startRestore(t, 200, 3*time.Hour)
+	var nearlyFindable []modelKey
+	for _, key := range keys {
+		if m.countMinHolders([]modelKey{key}) >= keyspace.ReplicaCount/2 {
+			nearlyFindable = append(nearlyFindable, key)
+		}
+	}
+	require.InDelta(t, 600, len(nearlyFindable), 200)
+	require.Len(t, m.planner.express.restored, len(nearlyFindable))
+	m.runFor(time.Minute)
+	require.Equal(t, keyspace.ReplicaCount, m.countMinHolders(nearlyFindable))
+}
+
+func TestBacklogIsReleasedWhereEarlierRecordsExpireNext(t *testing.T) {
+	m, keys := startRestore(t, 0, 30*time.Hour)
+	m.planner.window.inFlight = 0
+	for m.planner.backlog.held.getTotal() > 4000 {
+		m.runFor(visitDuration)
+	}
+	m.planner.window.inFlight = 1e9
+	findable := slices.DeleteFunc(keys, func(key modelKey) bool { return m.countMinHolders([]modelKey{key}) < keyspace.ReplicaCount })
+	require.Greater(t, len(findable), 700)
+	m.runFor(2 * time.Hour)
+	require.Equal(t, keyspace.ReplicaCount, m.countMinHolders(findable))
+}
+
+func TestMergedOmissionsOverstateAndAreNotCertain(t *testing.T) {
+	var omissions omissionList
+	for index := range keyspace.Position(maxOmissions + 1) {
+		at := instant(10 + index)
+		omissions.add(omission{keyspace.Range{First: index, Last: index}.Set(), at, at})
+	}
+	require.Len(t, omissions, maxOmissions)
+	for position, expected := range [][2]bool{{true, false}, {true, false}, {true, true}} {
+		mayLack, lacks := omissions.checkKey(keyspace.Position(position), 11)
+		require.Equal(t, expected, [2]bool{mayLack, lacks})
+	}
+}

@@ -1,0 +1,74 @@
+package planner
+
+import (
+	"iter"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+// restoredEntry says that the key at position was saved again, at the latest by the commit upTo.
+type restoredEntry struct {
+	position keyspace.Position
+	// unreleased is set if the key may have been removed before its release, so that any peer may lack it.
+	unreleased bool
+	removedAt  instant
+	upTo       Sequence
+	// deadline is the time from which a peer that lacks the key has a gap there.
+	deadline instant
+}
+
+func (r restoredEntry) mayBeOmitted(omissions omissionList) bool {
+	mayLack, _ := omissions.checkKey(r.position, r.removedAt)
+	return mayLack
+}
+
+// restoredList is sorted by position.
+type restoredList []restoredEntry
+
+// search returns the index of the first entry at or after position.
+func (l restoredList) search(position keyspace.Position) int {
+	return sort.Search(len(l), func(index int) bool { return l[index].position >= position })
+}
+
+// selectEntries yields the runs of entries that lie in positions.
+func (l restoredList) selectEntries(positions keyspace.Set) iter.Seq[restoredList] {
+	return func(yield func(restoredList) bool) {
+		for rest := l; len(rest) > 0; {
+			member, last := positions.FindRun(rest[0].position)
+			end := sort.Search(len(rest), func(index int) bool { return rest[index].position > last })
+			if member && !yield(rest[:end]) {
+				return
+			}
+			rest = rest[end:]
+		}
+	}
+}
+
+func (l restoredList) countEntries(positions keyspace.Set) (count int) {
+	for entries := range l.selectEntries(positions) {
+		count += len(entries)
+	}
+	return count
+}
+
+// shiftTimes returns l with delta added to its instants.
+func (l restoredList) shiftTimes(delta time.Duration) restoredList {
+	shifted := slices.Clone(l)
+	for index := range shifted {
+		shiftInstants(delta, &shifted[index].removedAt, &shifted[index].deadline)
+	}
+	return shifted
+}
+
+// mayBeLacking reports whether l has a key at position that a peer with omissions may lack.
+func (l restoredList) mayBeLacking(position keyspace.Position, omissions omissionList) bool {
+	for index := l.search(position); index < len(l) && l[index].position == position; index++ {
+		if l[index].unreleased || l[index].mayBeOmitted(omissions) {
+			return true
+		}
+	}
+	return false
+}
