@@ -94,12 +94,14 @@ func TestRestoredKeysWithFewHoldersWaitWithTheBacklog(t *testing.T) {
 }
 
 func TestBacklogIsReleasedWhereEarlierRecordsExpireNext(t *testing.T) {
-	m, keys := startRestore(t, 0, 30*time.Hour)
-	m.planner.window.inFlight = 0
-	for m.planner.backlog.held.getTotal() > 4000 {
-		m.runFor(visitDuration)
+	m := startAnnouncedModel(t)
+	m.runFor(23 * time.Hour)
+	keys := restoreKeys(m, 1, 1000, 0, 30*time.Hour)
+	for m.planner.backlog.held.getTotal() > 4500 {
+		m.planner.window.size = minWindowSize
+		m.planner.releaseNextRegion()
+		m.runFor(time.Second)
 	}
-	m.planner.window.inFlight = 1e9
 	findable := slices.DeleteFunc(keys, func(key modelKey) bool { return m.countMinHolders([]modelKey{key}) < keyspace.ReplicaCount })
 	require.Greater(t, len(findable), 700)
 	m.runFor(2 * time.Hour)
