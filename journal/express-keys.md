@@ -29,12 +29,21 @@ All figures are measured in virtual time with the promise check's harness, on a 
 | 6. Renewals of stock peers do not count as omissions | Two sessions: 1 of 6 fails, for a few keys |
 | 7. Outdated entries of an earlier assignment count as omissions | Two sessions: 0 of 8 fail. 10,000 keys that were absent for 7 h go to every holder, and 12 of 12 runs fail |
 | 8. Earlier records are trusted after up to 13 h of absence, not 6.5 h | 7 h: 1 of 4 fails, for 6 samples just after the grace |
-| 9. A large restore starts after 1 min, not 15 | See the [promise check](promise-check.md) |
+| 9. A large restore starts after 1 min, not 15 | 7 h with 4 sessions and slow peers: 1 of 18 fails in the [promise check](promise-check.md), and 1 of 10 afterwards. Absences of 10 h and 16 h fail 5 of 24, with as few as 6 holders |
+| 10. Restored keys are a lack that queues the peer, and are ranked by their remaining holders. Step 9 is removed | 7 h, 10 h and 16 h: 0 of 27 fail. The two parts were not measured separately. Without churn, absences of 22 h to 40 h fail 9 of 9, with no holder |
+| 11. A large restore moves the release cursor to the records that expire next | Still 6 of 6. Wrong guess: the cursor takes one slice of each region in turn, so its start does not matter. Removed |
+| 12. A slot whose earlier records expire within the grace is released first. The bound of step 8 is removed | Without churn: 0 of 6. With churn: 1 of 36, with batch peers and 11 holders |
+| 13. Only certain omissions can disqualify a key | See the [promise check](promise-check.md) |
 
 Step 2 was first written around `Provide` and `Remove`. That missed `Sync`, hashed every key again and raced with the commit. The keystore's summary of a commit has none of these problems.
+
+The trace before step 10 showed three slow peers that had joined 2 to 7 h earlier and still lacked a restored key 5 h after its return. Their transfers were ordered by a risk that did not count it.
+Counting restored keys as risk at once was not built: most positions would have the highest risk, and the keys that were never removed would lose their order. They count after half of the grace, when few peers still lack them.
+Small commits still wait for a visit. Queueing their peers would cost 21 dials for each sparse key, and a full queue stops the release of the backlog.
+
+A key is left to the backlog if 11 of its 20 closest peers certainly lack it. Churn can return a displaced holder to the closest 20, so the bound is not 6. By a rough random-walk estimate, six net returns have a
+probability of about 4e-6. Step 12's failure is put down to counting a renewal by digest as an omission, although the peer may have kept the key.
 
 ## Limits
 
 The deletions are in memory and bounded. Covering the removal and return of a whole archive would need a tombstone for each key on disk, for a TTL. Such keys are announced like new ones, within P2's deadline.
-
-Skipping restored keys that are no longer findable would bound the cost at about a quarter of their records, for any absence. It was not built, because it needs the closest peers of every such key.
