@@ -243,9 +243,7 @@ func (e *Engine) applyChanges(changes keystore.Changes) {
 	e.planner.UpdateKeys(planner.Sequence(changes.Sequence), updates, changes.Removed)
 	restored := make([]planner.RestoredKey, len(changes.Restored))
 	for index, deletion := range changes.Restored {
-		restored[index] = planner.RestoredKey{
-			Position: deletion.Position, EarlierSequence: planner.Sequence(deletion.Sequence), Absence: time.Since(time.Unix(0, deletion.UnixNano)),
-		}
+		restored[index] = planner.RestoredKey{Position: deletion.Position, SavedBy: planner.Sequence(deletion.SavedBy), RemovedBy: planner.Sequence(deletion.DeletedBy)}
 	}
 	e.planner.ReportRestoredKeys(restored)
 }

@@ -7,12 +7,11 @@ const deletionsPerGeneration = 1 << 16
 // Deletion describes a deleted key.
 type Deletion struct {
 	Position keyspace.Position
-	// Sequence is the commit that had saved the key.
-	Sequence Sequence
-	UnixNano int64
+	// SavedBy and DeletedBy are the commits that saved and deleted the key.
+	SavedBy, DeletedBy Sequence
 }
 
-// recentDeletions holds at least the latest deletionsPerGeneration deletions, newer generation first.
+// recentDeletions holds at least the latest deletionsPerGeneration deletions since Open, newer generation first.
 type recentDeletions [2]map[keyspace.Position]Deletion
 
 func (d *recentDeletions) add(deletion Deletion) {

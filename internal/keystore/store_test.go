@@ -53,7 +53,7 @@ func TestChangesReportOnlyEffectiveWrites(t *testing.T) {
 
 	require.NoError(t, store.Put(t.Context(), makeKeys(0, 2)))
 	restored := store.TakeChanges().Restored
-	require.Equal(t, []Deletion{{keyspace.Locate(keys[0]), 1, restored[0].UnixNano}}, restored)
+	require.Equal(t, []Deletion{{keyspace.Locate(keys[0]), 1, 2}}, restored)
 }
 
 func TestPutWithInvalidKeySavesNothing(t *testing.T) {

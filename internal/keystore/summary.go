@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
@@ -79,14 +78,14 @@ type summaryTable struct {
 func (t *summaryTable) addChanges(changes Page, sequence Sequence) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	keyCount, now := t.keyCount.Load(), time.Now().UnixNano()
+	keyCount := t.keyCount.Load()
 	for _, e := range changes.entries {
 		totals := &t.buckets[e.position.Bucket()]
 		if e.isDeletion() {
 			totals.Count--
 			keyCount--
 			t.pending.Removed = true
-			t.deletions.add(Deletion{e.position, e.sequence(), now})
+			t.deletions.add(Deletion{e.position, e.sequence(), sequence})
 		} else {
 			totals.Count++
 			keyCount++
@@ -109,7 +108,7 @@ func (t *summaryTable) markPending(bucket keyspace.Bucket) {
 // finishRecovery counts the keys and makes exactly the buckets that hold keys pending.
 func (t *summaryTable) finishRecovery(sequence Sequence) {
 	t.pending = Changes{Sequence: sequence}
-	t.changed = newSignal()
+	t.changed, t.deletions = newSignal(), recentDeletions{}
 	t.keyCount.Store(0)
 	clear(t.pendingBuckets[:])
 	for bucket := range t.buckets {

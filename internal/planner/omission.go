@@ -66,7 +66,7 @@ func (p *Planner) recordOmission(state *peerState, added omission) {
 }
 
 func (p *Planner) mayRestoreKeys() bool {
-	return p.now-p.lastRemove < p.config.RecordTTL || len(p.express.restored) > 0
+	return p.now-p.removes.getLatest() < p.config.RecordTTL || len(p.express.restored) > 0
 }
 
 // updateOmissions drops the omissions of state once none can matter. Until then it adds the outdated
@@ -85,22 +85,4 @@ func (p *Planner) updateOmissions(state *peerState) {
 	}
 	// This covers every remove until the next slot repeats it.
 	state.omissions.add(omission{positions: outdated, at: p.now + p.config.Interval})
-}
-
-// earlyRemoves describes the removes during a backlog: until latest, they may have removed keys above the sequence after before their release.
-type earlyRemoves struct {
-	after  Sequence
-	latest instant
-}
-
-// recordRemove notes a remove, before the backlog reflects it.
-func (p *Planner) recordRemove() {
-	if p.lastRemove = p.now; p.backlog.held.getTotal() == 0 {
-		return
-	}
-	lowest := p.backlog.findLowestWatermark()
-	if p.now-p.earlyRemoves.latest < p.config.RecordTTL {
-		lowest = min(lowest, p.earlyRemoves.after)
-	}
-	p.earlyRemoves = earlyRemoves{lowest, p.now}
 }

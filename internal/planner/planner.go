@@ -50,8 +50,7 @@ type Planner struct {
 	releases         releaseCursor
 	express          expressKeys
 	window           deliveryWindow
-	earlyRemoves     earlyRemoves
-	lastRemove       instant
+	removes          removeLog
 	addrsDigest      uint64 // identifies the addresses that records carry; 0 if there are none
 
 	table     table
@@ -145,13 +144,16 @@ func (p *Planner) getExpiry() instant {
 // rewindClock handles a backward step of the wall clock. Timers keep their
 // remaining durations, and ledger entries dated in the future are due again.
 func (p *Planner) rewindClock(step time.Duration) {
-	shiftInstants(-step, &p.lastRemove, &p.earlyRemoves.latest, &p.pausedUntil, &p.prolongedAt, &p.yieldUntil, &p.saturatedUntil, &p.keepExpiredUntil, &p.outage.nextRound, &p.outage.endedAt, &p.retries.refilledAt,
+	shiftInstants(-step, &p.pausedUntil, &p.prolongedAt, &p.yieldUntil, &p.saturatedUntil, &p.keepExpiredUntil, &p.outage.nextRound, &p.outage.endedAt, &p.retries.refilledAt,
 		&p.probes.updatedAt, &p.probes.lastLoss, &p.releases.pacedUntil, &p.releases.slowPacedUntil, &p.releases.denseSince, &p.intake.nextSampleAt, &p.overdue.updatedAt)
 	for index := range p.releases.pending {
 		shiftInstants(-step, &p.releases.pending[index].startedAt)
 	}
 	for index := range p.backlog.segments {
 		shiftInstants(-step, &p.backlog.segments[index].raisedAt, &p.backlog.segments[index].heldSince)
+	}
+	for index := range p.removes {
+		shiftInstants(-step, &p.removes[index].first, &p.removes[index].last)
 	}
 	for index := range p.intake.samples {
 		shiftInstants(-step, &p.intake.samples[index].MeasuredAt)

@@ -3,7 +3,6 @@ package planner
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
@@ -14,9 +13,8 @@ const maxRestoredKeys = 1 << 16
 // may still have its record, so the others get it as an express key.
 type RestoredKey struct {
 	Position keyspace.Position
-	// EarlierSequence is the commit that had saved the key before, and Absence is how long it was removed.
-	EarlierSequence Sequence
-	Absence         time.Duration
+	// SavedBy is the commit that had saved the key before, and RemovedBy is the one that removed it.
+	SavedBy, RemovedBy Sequence
 }
 
 // planRestore adds to transfer the restored keys that earlier transfers to state omitted.
@@ -55,14 +53,15 @@ type restoreCandidate struct {
 // Churn does not make the others findable, so they can wait for their release like new keys.
 func (p *Planner) rankRestoredKeys(keys []RestoredKey) (candidates []restoreCandidate) {
 	for _, key := range keys {
-		c := restoreCandidate{restoredEntry: restoredEntry{position: key.Position, removedAt: p.now - key.Absence, upTo: p.keys.sequence, deadline: p.now + p.config.Grace/2}}
-		c.unreleased = c.removedAt <= p.earlyRemoves.latest+p.periods.coalesce && key.EarlierSequence > p.earlyRemoves.after
+		remove := p.removes.findGroup(key.RemovedBy)
+		c := restoreCandidate{restoredEntry: restoredEntry{position: key.Position, removedAt: remove.first, upTo: p.keys.sequence, deadline: p.now + p.config.Grace/2}}
+		c.untrusted = key.SavedBy > remove.releasedUpTo || p.mayExpireOutOfOrder(key, remove)
 		for _, state := range p.table.findClosest(key.Position) {
-			if _, lacks := state.omissions.checkKey(key.Position, c.removedAt); lacks {
+			if _, lacks := state.omissions.checkKey(key.Position, remove.last); lacks {
 				c.omittedCount++
 			}
 		}
-		if 2*c.omittedCount <= keyspace.ReplicaCount && key.Absence < p.config.RecordTTL {
+		if 2*c.omittedCount <= keyspace.ReplicaCount && p.now-remove.last < p.config.RecordTTL {
 			candidates = append(candidates, c)
 		}
 	}
@@ -70,7 +69,7 @@ func (p *Planner) rankRestoredKeys(keys []RestoredKey) (candidates []restoreCand
 	return candidates
 }
 
-// admitRestoredKeys returns the first candidates that the budget allows. Repairs take it before unreleased keys, which may not be findable.
+// admitRestoredKeys returns the first candidates that the budget allows. Repairs take it before untrusted keys, which may not be findable.
 func (p *Planner) admitRestoredKeys(candidates []restoreCandidate) (admitted []restoredEntry) {
 	budget := &p.express.restoredBudget
 	// A burst may be as large as the node delivers in a grace.
@@ -90,7 +89,7 @@ func (p *Planner) admitRestoredKeys(candidates []restoreCandidate) (admitted []r
 		}
 	}
 	for index, r := range admitted {
-		admitted[index].unreleased = r.unreleased && takeRecords(keyspace.ReplicaCount)
+		admitted[index].untrusted = r.untrusted && takeRecords(keyspace.ReplicaCount)
 	}
 	return admitted
 }
@@ -103,7 +102,8 @@ func (p *Planner) ReportRestoredKeys(keys []RestoredKey) {
 	}
 	lowest := p.backlog.findLowestWatermark()
 	e.restored = slices.DeleteFunc(slices.Clone(e.restored), func(r restoredEntry) bool { return r.upTo <= lowest })
-	for _, r := range p.admitRestoredKeys(p.rankRestoredKeys(keys)) {
+	candidates := p.rankRestoredKeys(keys)
+	for _, r := range p.admitRestoredKeys(candidates) {
 		e.restored = append(e.restored, r)
 		for _, state := range p.table.listHolders(r.position.Bucket().Prefix()) {
 			p.markChanged(state)
@@ -113,21 +113,7 @@ func (p *Planner) ReportRestoredKeys(keys []RestoredKey) {
 	e.extendBounds(sequenceRange{e.sequence, p.keys.sequence})
 	// Records were up to an interval old at the remove, and a backlog lasts up to interval + grace.
 	safeAbsence := p.config.RecordTTL - 2*p.config.Interval - p.config.Grace
-	if slices.ContainsFunc(keys, func(key RestoredKey) bool { return safeAbsence < key.Absence && key.Absence < p.config.RecordTTL }) {
+	if slices.ContainsFunc(candidates, func(c restoreCandidate) bool { return p.now-c.removedAt > safeAbsence }) {
 		e.expiringUpTo = p.keys.sequence
 	}
-}
-
-// findExpiringSlot returns the first slot with held keys whose earlier records may expire within the grace.
-// Those were renewed by a sweep, so they expire in its order. A slot that was just released waits, so that it cannot starve the others.
-func (p *Planner) findExpiringSlot() (slot keyspace.Range, found bool) {
-	renewedAt := p.now - p.config.RecordTTL
-	for cursor := p.sweep.convertToCursor(renewedAt); p.express.expiringUpTo != 0 && !found && cursor <= p.sweep.convertToCursor(renewedAt+p.config.Grace); {
-		slot = p.findSlotPrefix(keyspace.Position(cursor)).Range()
-		p.backlog.visitSegments(newBucketSpan(slot), func(s segment, shared bucketSpan) {
-			found = found || s.Sequence < p.express.expiringUpTo && p.now-s.raisedAt > p.periods.delivery && p.backlog.hasHeldKeys(shared)
-		})
-		cursor += uint64(slot.Last-keyspace.Position(cursor)) + 1
-	}
-	return slot, found
 }

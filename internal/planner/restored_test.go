@@ -10,14 +10,13 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
-// restoreKeys removes keyCount keys of the commit sequence and lets joinCount peers
-// join. After absence it saves the keys again, with a backlog that is not released.
-func restoreKeys(m *model, sequence Sequence, keyCount, joinCount int, absence time.Duration) (keys []modelKey) {
-	var restored []RestoredKey
+// removeKeys removes keyCount keys of the commit sequence, lets joinCount peers join, and runs the model for absence.
+func removeKeys(m *model, sequence Sequence, keyCount, joinCount int, absence time.Duration) (restored []RestoredKey) {
+	m.sequence++
 	m.keys = slices.DeleteFunc(m.keys, func(key modelKey) bool {
 		selected := key.sequence == sequence && len(restored) < keyCount
 		if selected {
-			restored = append(restored, RestoredKey{key.position, sequence, absence})
+			restored = append(restored, RestoredKey{key.position, sequence, m.sequence})
 		}
 		return selected
 	})
@@ -26,10 +25,15 @@ func restoreKeys(m *model, sequence Sequence, keyCount, joinCount int, absence t
 		m.peers = append(m.peers, m.generatePeer())
 	}
 	m.runFor(absence)
+	return restored
+}
+
+// restoreKeys saves removed keys again, with a backlog that is not released.
+func restoreKeys(m *model, restored []RestoredKey) (keys []modelKey) {
 	for _, r := range restored {
 		key := modelKey{r.Position, m.sequence + 1}
 		for _, holder := range m.peers {
-			holder.expiries[key] = holder.expiries[modelKey{r.Position, sequence}]
+			holder.expiries[key] = holder.expiries[modelKey{r.Position, r.SavedBy}]
 		}
 		keys = append(keys, key)
 	}
@@ -45,7 +49,7 @@ func startRestore(t *testing.T, joinCount int, absence time.Duration) (*model, [
 	m := startAnnouncedModel(t)
 	m.provideKeys(1000)
 	m.runFor(time.Minute)
-	return m, restoreKeys(m, 2, 1000, joinCount, absence)
+	return m, restoreKeys(m, removeKeys(m, 2, 1000, joinCount, absence))
 }
 
 func TestRestoredKeysAreRepairedWithoutWaitingForAProbe(t *testing.T) {
@@ -96,7 +100,7 @@ func TestRestoredKeysWithFewHoldersWaitWithTheBacklog(t *testing.T) {
 func TestBacklogIsReleasedWhereEarlierRecordsExpireNext(t *testing.T) {
 	m := startAnnouncedModel(t)
 	m.runFor(23 * time.Hour)
-	keys := restoreKeys(m, 1, 1000, 0, 30*time.Hour)
+	keys := restoreKeys(m, removeKeys(m, 1, 1000, 0, 30*time.Hour))
 	for m.planner.backlog.held.getTotal() > 4500 {
 		m.planner.window.size = minWindowSize
 		m.planner.releaseNextRegion()
@@ -106,6 +110,39 @@ func TestBacklogIsReleasedWhereEarlierRecordsExpireNext(t *testing.T) {
 	require.Greater(t, len(findable), 700)
 	m.runFor(2 * time.Hour)
 	require.Equal(t, keyspace.ReplicaCount, m.countMinHolders(findable))
+}
+
+func TestRestoredKeysAreRepairedAfterABackwardClockStep(t *testing.T) {
+	m := startAnnouncedModel(t)
+	m.provideKeys(1000)
+	m.runFor(time.Minute)
+	removed := removeKeys(m, 2, 1000, 20, 2*time.Hour)
+	m.clockOffset = -9 * time.Hour
+	m.runFor(time.Hour)
+	keys := restoreKeys(m, removed)
+	require.Less(t, m.countMinHolders(keys), 18)
+	m.runFor(time.Minute)
+	require.Equal(t, keyspace.ReplicaCount, m.countMinHolders(keys))
+}
+
+func TestRestoredKeysThatNoSlotRenewedDoNotExpire(t *testing.T) {
+	m := startAnnouncedModel(t)
+	keys := restoreKeys(m, removeKeys(m, 1, 1000, 0, 45*time.Hour))
+	for range 4 * 60 {
+		if slot, found := m.planner.findExpiringSlot(); found {
+			m.planner.releaseSpan(newBucketSpan(slot))
+		}
+		m.runFor(time.Minute)
+	}
+	require.Greater(t, m.planner.backlog.held.getTotal(), int64(3000))
+	require.Equal(t, keyspace.ReplicaCount, m.countMinHolders(keys))
+}
+
+func TestRestoredKeysThatWereNeverReleasedGoToEveryHolder(t *testing.T) {
+	m := startHeldBacklog(t)
+	restoreKeys(m, removeKeys(m, 2, 50, 20, 30*time.Minute))
+	m.runFor(2 * time.Hour)
+	require.Equal(t, 50*HolderCount, m.counts["express records"])
 }
 
 func TestMergedOmissionsOverstateAndAreNotCertain(t *testing.T) {

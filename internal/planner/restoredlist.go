@@ -12,10 +12,10 @@ import (
 // restoredEntry says that the key at position was saved again, at the latest by the commit upTo.
 type restoredEntry struct {
 	position keyspace.Position
-	// unreleased is set if the key may have been removed before its release, so that any peer may lack it.
-	unreleased bool
-	removedAt  instant
-	upTo       Sequence
+	// untrusted is set if any peer may lack the key: it may have been removed before its release, or its records may expire.
+	untrusted bool
+	removedAt instant
+	upTo      Sequence
 	// deadline is the time from which a peer that lacks the key has a gap there.
 	deadline instant
 }
@@ -66,7 +66,7 @@ func (l restoredList) shiftTimes(delta time.Duration) restoredList {
 // mayBeLacking reports whether l has a key at position that a peer with omissions may lack.
 func (l restoredList) mayBeLacking(position keyspace.Position, omissions omissionList) bool {
 	for index := l.search(position); index < len(l) && l[index].position == position; index++ {
-		if l[index].unreleased || l[index].mayBeOmitted(omissions) {
+		if l[index].untrusted || l[index].mayBeOmitted(omissions) {
 			return true
 		}
 	}
