@@ -9,7 +9,8 @@ func (p *Planner) findExpiringSlot() (slot keyspace.Range, found bool) {
 		return slot, false
 	}
 	renewedAt := p.now - p.config.RecordTTL
-	cursor, last := p.sweep.convertToCursor(renewedAt), p.sweep.convertToCursor(renewedAt+p.config.Grace)
+	// Records are sent some time after their slot begins.
+	cursor, last := p.sweep.convertToCursor(renewedAt-p.config.Grace/2), p.sweep.convertToCursor(renewedAt+p.config.Grace)
 	for ; !found && cursor <= last; cursor += uint64(slot.Last-keyspace.Position(cursor)) + 1 {
 		if slot = p.findSlotPrefix(keyspace.Position(cursor)).Range(); slot.First != keyspace.Position(cursor) {
 			continue // Its records have expired.
@@ -26,5 +27,5 @@ func (p *Planner) findExpiringSlot() (slot keyspace.Range, found bool) {
 func (p *Planner) mayExpireOutOfOrder(key RestoredKey, remove removeGroup) bool {
 	cursor := p.sweep.convertToCursor(remove.first)
 	lastSlot := p.sweep.convertToInstant(cursor - uint64(keyspace.Position(cursor)-p.findSlotPrefix(key.Position).Start))
-	return key.SavedBy > remove.renewed[locateSweepPart(key.Position)] && lastSlot+p.config.RecordTTL < p.now+p.config.Grace/2
+	return key.SavedBy > remove.renewed[locateSweepPart(key.Position)] && lastSlot+p.config.RecordTTL < p.now
 }

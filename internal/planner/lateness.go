@@ -106,7 +106,7 @@ func (p *Planner) handleProlongedTransfer(task *Task) {
 	if original == classRepair {
 		p.yieldUntil = p.now + p.config.Grace
 		// The window sizes the yielded shares, and without new keys it would not notice a slower link.
-		p.window.size = min(p.window.size, int64(2*p.gain.peakRate*p.periods.delivery.Seconds()/HolderCount))
+		p.window.size = min(p.window.size, 2*p.getPeakWindowSize())
 	}
 	elapsed := p.now - task.phaseStart
 	if !p.isOverdue(task) {

@@ -187,6 +187,11 @@ func (p *Planner) getWindowSize() int64 {
 	return max(p.window.size, minWindowSize, p.keys.getTotal()/int64(p.config.Interval/p.periods.delivery))
 }
 
+// getPeakWindowSize returns how many keys the node's peak throughput would deliver in periods.delivery.
+func (p *Planner) getPeakWindowSize() int64 {
+	return int64(p.gain.peakRate * p.periods.delivery.Seconds() / HolderCount)
+}
+
 // getMaxPending returns how many releases may be pending: enough that their peers fill every session.
 func (p *Planner) getMaxPending() int {
 	return minPendingCount + p.config.MaxTasks/keyspace.FindableCount

@@ -1,13 +1,10 @@
 package planner
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
-
-const maxRestoredKeys = 1 << 16
 
 // RestoredKey is a key that was removed and saved again. Most of its holders
 // may still have its record, so the others get it as an express key.
@@ -25,20 +22,25 @@ func (p *Planner) planRestore(state *peerState, transfer *Transfer) {
 	if p.express.restored.countEntries(state.assignment) == 0 {
 		return
 	}
-	omissions, cellLength := listOmissions(state), getCellLength(state)
+	omissions, cellLength, deadline := listOmissions(state), getCellLength(state), never
 	selections := p.selectExpressKeys(state, omissions.getPositions().Intersect(state.assignment))
 	for _, selection := range selections {
 		for entries := range p.express.restored.selectEntries(selection.Positions) {
-			for _, r := range entries {
-				if r.upTo <= selection.After || transfer.restoreGap.Contains(r.position) || !r.mayBeOmitted(omissions) {
+			for index := 0; index < len(entries); index++ {
+				r := &entries[index]
+				if r.deadline >= max(deadline, p.now+1) || r.upTo <= selection.After || !r.mayBeOmitted(omissions) {
 					continue
 				}
-				transfer.Express, transfer.restoreDeadline = selections, min(cmp.Or(transfer.restoreDeadline, never), r.deadline)
-				if r.deadline <= p.now {
-					transfer.restoreGap = transfer.restoreGap.Union(keyspace.NewPrefix(r.position, cellLength).Range().Set().Intersect(selection.Positions))
+				if deadline = min(deadline, r.deadline); r.deadline <= p.now {
+					cell := keyspace.NewPrefix(r.position, cellLength).Range()
+					transfer.restoreGap = transfer.restoreGap.Union(cell.Set().Intersect(selection.Positions))
+					index = entries.searchAfter(cell.Last) - 1
 				}
 			}
 		}
+	}
+	if deadline != never {
+		transfer.Express, transfer.restoreDeadline = selections, deadline
 	}
 }
 
@@ -69,14 +71,16 @@ func (p *Planner) rankRestoredKeys(keys []RestoredKey) (candidates []restoreCand
 	return candidates
 }
 
-// admitRestoredKeys returns the first candidates that the budget allows. Repairs take it before untrusted keys, which may not be findable.
+// admitRestoredKeys returns the candidates that may be findable, and as many others as the budget allows.
+// Only the rest of the budget sends untrusted keys to every holder.
 func (p *Planner) admitRestoredKeys(candidates []restoreCandidate) (admitted []restoredEntry) {
 	budget := &p.express.restoredBudget
 	// A burst may be as large as the node delivers in a grace.
-	room := p.drainBucket(budget) + float64(p.getWindowSize())*float64(p.config.Grace/p.periods.delivery)
-	takeRecords := func(recordCount int) bool {
+	// The window alone would understate that, because it shrinks while repairs take the throughput.
+	room := p.drainBucket(budget) + float64(max(p.getWindowSize(), p.getPeakWindowSize()))*float64(p.config.Grace/p.periods.delivery)
+	takeRecords := func(recordCount int, required bool) bool {
 		cost := float64(recordCount) / HolderCount
-		if cost > room {
+		if cost > room && !required {
 			return false
 		}
 		room, budget.keyCount = room-cost, budget.keyCount+cost
@@ -84,12 +88,12 @@ func (p *Planner) admitRestoredKeys(candidates []restoreCandidate) (admitted []r
 	}
 	for _, c := range candidates {
 		// About one more peer joins until the deadline.
-		if len(p.express.restored)+len(admitted) < maxRestoredKeys && takeRecords(c.omittedCount+1) {
+		if takeRecords(c.omittedCount+1, c.omittedCount < maxRisk) {
 			admitted = append(admitted, c.restoredEntry)
 		}
 	}
 	for index, r := range admitted {
-		admitted[index].untrusted = r.untrusted && takeRecords(keyspace.ReplicaCount)
+		admitted[index].untrusted = r.untrusted && takeRecords(keyspace.ReplicaCount, false)
 	}
 	return admitted
 }
@@ -100,16 +104,14 @@ func (p *Planner) ReportRestoredKeys(keys []RestoredKey) {
 	if len(keys) == 0 {
 		return
 	}
-	lowest := p.backlog.findLowestWatermark()
-	e.restored = slices.DeleteFunc(slices.Clone(e.restored), func(r restoredEntry) bool { return r.upTo <= lowest })
 	candidates := p.rankRestoredKeys(keys)
-	for _, r := range p.admitRestoredKeys(candidates) {
-		e.restored = append(e.restored, r)
+	admitted := p.admitRestoredKeys(candidates)
+	e.restored = e.restored.merge(admitted, p.backlog.findLowestWatermark())
+	for _, r := range admitted {
 		for _, state := range p.table.listHolders(r.position.Bucket().Prefix()) {
 			p.markChanged(state)
 		}
 	}
-	slices.SortFunc(e.restored, func(a, b restoredEntry) int { return cmp.Compare(a.position, b.position) })
 	e.extendBounds(sequenceRange{e.sequence, p.keys.sequence})
 	// Records were up to an interval old at the remove, and a backlog lasts up to interval + grace.
 	safeAbsence := p.config.RecordTTL - 2*p.config.Interval - p.config.Grace

@@ -145,6 +145,31 @@ func TestRestoredKeysThatWereNeverReleasedGoToEveryHolder(t *testing.T) {
 	require.Equal(t, 50*HolderCount, m.counts["express records"])
 }
 
+func TestFindableRestoredKeysAreRepairedBeyondTheBudget(t *testing.T) {
+	m := startAnnouncedModel(t)
+	m.provideKeys(1000)
+	m.runFor(time.Minute)
+	removed := removeKeys(m, 2, 1000, 10, 2*time.Hour)
+	m.planner.express.restoredBudget = leakyBucket{1e12, m.planner.now}
+	keys := restoreKeys(m, removed)
+	require.InDelta(t, 17, m.countMinHolders(keys), 2)
+	m.runFor(time.Minute)
+	require.Equal(t, keyspace.ReplicaCount, m.countMinHolders(keys))
+}
+
+func TestMergeSortsEntriesAndDropsReleasedOnes(t *testing.T) {
+	newList := func(upTo Sequence, positions ...keyspace.Position) (list restoredList) {
+		for _, position := range positions {
+			list = append(list, restoredEntry{position: position, upTo: upTo})
+		}
+		return list
+	}
+	original := slices.Concat(newList(1, 2), newList(2, 4, 6, 7))
+	expectedOriginal := slices.Clone(original)
+	require.Equal(t, newList(2, 1, 4, 5, 6, 6, 7, 9), original.merge(newList(2, 9, 1, 6, 5), 1))
+	require.Equal(t, expectedOriginal, original)
+}
+
 func TestMergedOmissionsOverstateAndAreNotCertain(t *testing.T) {
 	var omissions omissionList
 	for index := range keyspace.Position(maxOmissions + 1) {

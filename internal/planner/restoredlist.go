@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"sort"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
+
+const maxRestoredKeys = 1 << 16
 
 // restoredEntry says that the key at position was saved again, at the latest by the commit upTo.
 type restoredEntry struct {
@@ -33,12 +36,17 @@ func (l restoredList) search(position keyspace.Position) int {
 	return sort.Search(len(l), func(index int) bool { return l[index].position >= position })
 }
 
+// searchAfter returns the index of the first entry after position.
+func (l restoredList) searchAfter(position keyspace.Position) int {
+	return sort.Search(len(l), func(index int) bool { return l[index].position > position })
+}
+
 // selectEntries yields the runs of entries that lie in positions.
 func (l restoredList) selectEntries(positions keyspace.Set) iter.Seq[restoredList] {
 	return func(yield func(restoredList) bool) {
 		for rest := l; len(rest) > 0; {
 			member, last := positions.FindRun(rest[0].position)
-			end := sort.Search(len(rest), func(index int) bool { return rest[index].position > last })
+			end := rest.searchAfter(last)
 			if member && !yield(rest[:end]) {
 				return
 			}
@@ -52,6 +60,21 @@ func (l restoredList) countEntries(positions keyspace.Set) (count int) {
 		count += len(entries)
 	}
 	return count
+}
+
+// merge returns a new list of the entries of l above the sequence released, and of as many of the first of added as fit. It reorders added.
+func (l restoredList) merge(added []restoredEntry, released Sequence) restoredList {
+	merged := slices.DeleteFunc(append(make(restoredList, 0, len(l)+len(added)), l...), func(r restoredEntry) bool { return r.upTo <= released })
+	end := len(merged)
+	added = added[:min(len(added), maxRestoredKeys-end)]
+	slices.SortFunc(added, func(a, b restoredEntry) int { return cmp.Compare(a.position, b.position) })
+	merged = merged[:end+len(added)]
+	for index, r := range slices.Backward(added) {
+		start := merged[:end].searchAfter(r.position)
+		copy(merged[start+index+1:], merged[start:end])
+		merged[start+index], end = r, start
+	}
+	return merged
 }
 
 // shiftTimes returns l with delta added to its instants.
