@@ -23,8 +23,9 @@ type expressKeys struct {
 	restored restoredList
 	// bounds contains the commits of all express keys. It is zero if there are none.
 	bounds sequenceRange
-	// expiringUpTo is the latest commit of restored keys whose earlier records may expire while they are held, or 0.
-	expiringUpTo Sequence
+	// hasExpiringKeys is false if no entry of restored is expiring.
+	hasExpiringKeys bool
+	expiry          expiryCursor
 	// Each kind has its own budget, so that a stream of small commits cannot displace the other.
 	commitBudget, restoredBudget leakyBucket
 	// sequence and addedCount are those of keyIndex when commits were last judged.
@@ -108,8 +109,8 @@ func (p *Planner) addExpressKeys(task *Task) {
 		return
 	}
 	task.transfer.IsExpress = p.express.newFilter(state)
-	if task.transfer.restoreDeadline != 0 && !task.transfer.fillsPeer() {
-		// Other express keys have no claim to the priority of a repair.
+	if (task.transfer.restoreDeadline != 0 || p.express.expiry.urgent) && !task.transfer.fillsPeer() {
+		// Other express keys must delay neither a repair of restored keys nor an expiring slot.
 		return
 	}
 	// Probes have no share of the throughput. Unless one can take that of repair, only a few may carry keys at once, and none while upkeep is late.

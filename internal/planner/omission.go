@@ -66,7 +66,7 @@ func (p *Planner) recordOmission(state *peerState, added omission) {
 }
 
 func (p *Planner) mayRestoreKeys() bool {
-	return p.now-p.removes.getLatest() < p.config.RecordTTL || len(p.express.restored) > 0
+	return p.mayHaveRecords(p.removes.getLatest()) || len(p.express.restored) > 0
 }
 
 // updateOmissions drops the omissions of state once none can matter. Until then it adds the outdated

@@ -44,14 +44,14 @@ type Planner struct {
 	now          instant
 
 	keys keyIndex
-	// keepExpiredUntil is one interval after the last forward step of the wall clock.
-	keepExpiredUntil instant
-	backlog          backlog
-	releases         releaseCursor
-	express          expressKeys
-	window           deliveryWindow
-	removes          removeLog
-	addrsDigest      uint64 // identifies the addresses that records carry; 0 if there are none
+	// steppedAt is the time of the last large step of the wall clock, or 0.
+	steppedAt   instant
+	backlog     backlog
+	releases    releaseCursor
+	express     expressKeys
+	window      deliveryWindow
+	removes     removeLog
+	addrsDigest uint64 // identifies the addresses that records carry; 0 if there are none
 
 	table     table
 	estimator keyspace.SizeEstimator
@@ -131,11 +131,11 @@ func (p *Planner) Advance(now time.Time) {
 
 // ReportClockStep reports that the last Advance included a step of the wall clock,
 // or a suspend. Records that seem expired may then still exist, so they are renewed under repair like any others.
-func (p *Planner) ReportClockStep() { p.keepExpiredUntil = p.now + p.config.Interval }
+func (p *Planner) ReportClockStep() { p.steppedAt = p.now }
 
 // getExpiry returns the time before which a record must have been sent to be certainly expired.
 func (p *Planner) getExpiry() instant {
-	if p.now < p.keepExpiredUntil {
+	if p.now-p.steppedAt < p.config.Interval {
 		return 0
 	}
 	return p.now - p.config.RecordTTL
@@ -144,8 +144,11 @@ func (p *Planner) getExpiry() instant {
 // rewindClock handles a backward step of the wall clock. Timers keep their
 // remaining durations, and ledger entries dated in the future are due again.
 func (p *Planner) rewindClock(step time.Duration) {
-	shiftInstants(-step, &p.pausedUntil, &p.prolongedAt, &p.yieldUntil, &p.saturatedUntil, &p.keepExpiredUntil, &p.outage.nextRound, &p.outage.endedAt, &p.retries.refilledAt,
+	shiftInstants(-step, &p.steppedAt, &p.express.expiry.foundAt, &p.pausedUntil, &p.prolongedAt, &p.yieldUntil, &p.saturatedUntil, &p.outage.nextRound, &p.outage.endedAt, &p.retries.refilledAt,
 		&p.probes.updatedAt, &p.probes.lastLoss, &p.releases.pacedUntil, &p.releases.slowPacedUntil, &p.releases.denseSince, &p.intake.nextSampleAt, &p.overdue.updatedAt)
+	if step > p.config.Grace/2 {
+		p.steppedAt = p.now
+	}
 	for index := range p.releases.pending {
 		shiftInstants(-step, &p.releases.pending[index].startedAt)
 	}
@@ -217,6 +220,12 @@ func (p *Planner) markChanged(state *peerState) {
 	if !state.changed {
 		state.changed = true
 		p.changed = append(p.changed, state)
+	}
+}
+
+func (p *Planner) markHoldersChanged(prefix keyspace.Prefix) {
+	for _, state := range p.table.listHolders(prefix) {
+		p.markChanged(state)
 	}
 }
 

@@ -124,9 +124,7 @@ func (p *Planner) releaseSpan(span bucketSpan) bool {
 		limited := keyCount >= p.getReleaseSize() || p.window.inFlight+keyCount >= p.getWindowSize()
 		p.releases.pending = append(p.releases.pending, release{position, sequence, p.window.start(keyCount, limited, p.now)})
 	}
-	for _, state := range p.table.listHolders(released.getPositions().Bounds()) {
-		p.markChanged(state)
-	}
+	p.markHoldersChanged(released.getPositions().Bounds())
 	return released.end == span.end
 }
 

@@ -11,7 +11,6 @@ type removeGroup struct {
 	first, last instant
 	// releasedUpTo is a sequence up to which every key was released before its remove.
 	releasedUpTo Sequence
-	renewed      renewedSequences
 }
 
 // removeLog dates the removes of the last RecordTTL on the planner's clock. Its first group stands for all earlier ones too.
@@ -33,14 +32,19 @@ func (l removeLog) getLatest() instant {
 	return l[len(l)-1].last
 }
 
+// mayHaveRecords reports whether peers may still hold records of a key that was removed at removedAt.
+func (p *Planner) mayHaveRecords(removedAt instant) bool {
+	return removedAt != 0 && (p.now-removedAt < p.config.RecordTTL || p.hasClockStepped())
+}
+
 // recordRemove notes a remove, before the backlog reflects it.
 func (p *Planner) recordRemove() {
-	for len(p.removes) > 1 && p.now-p.removes[1].last >= p.config.RecordTTL {
+	for len(p.removes) > 1 && !p.mayHaveRecords(p.removes[1].last) {
 		p.removes = p.removes[1:]
 	}
 	if len(p.removes) == 0 || p.now-p.removes[len(p.removes)-1].first > p.periods.delivery {
 		// The commit was visible shortly before it was reported.
-		p.removes = append(p.removes, removeGroup{first: p.now - p.periods.coalesce, releasedUpTo: math.MaxUint64, renewed: p.sweep.renewed})
+		p.removes = append(p.removes, removeGroup{first: p.now - p.periods.coalesce, releasedUpTo: math.MaxUint64})
 	}
 	group := &p.removes[len(p.removes)-1]
 	group.upTo, group.last = p.keys.sequence, p.now

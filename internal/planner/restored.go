@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
@@ -14,24 +15,28 @@ type RestoredKey struct {
 	SavedBy, RemovedBy Sequence
 }
 
-// planRestore adds to transfer the restored keys that earlier transfers to state omitted.
+// planRestore adds to transfer the restored keys that earlier transfers to state omitted, and the expiring ones.
 //
-// They join its gap only at their deadline. Earlier, most positions would have
+// The former join its gap only at their deadline. Earlier, most positions would have
 // the highest risk, which would hide the risk of the keys that were never removed.
 func (p *Planner) planRestore(state *peerState, transfer *Transfer) {
 	if p.express.restored.countEntries(state.assignment) == 0 {
 		return
 	}
 	omissions, cellLength, deadline := listOmissions(state), getCellLength(state), never
-	selections := p.selectExpressKeys(state, omissions.getPositions().Intersect(state.assignment))
+	positions := state.assignment
+	if !p.express.hasExpiringKeys {
+		positions = positions.Intersect(omissions.getPositions())
+	}
+	selections := p.selectExpressKeys(state, positions)
 	for _, selection := range selections {
 		for entries := range p.express.restored.selectEntries(selection.Positions) {
 			for index := 0; index < len(entries); index++ {
 				r := &entries[index]
-				if r.deadline >= max(deadline, p.now+1) || r.upTo <= selection.After || !r.mayBeOmitted(omissions) {
+				if r.deadline >= max(deadline, p.now+1) || r.upTo <= selection.After || !p.needsRepair(r, omissions) {
 					continue
 				}
-				if deadline = min(deadline, r.deadline); r.deadline <= p.now {
+				if deadline = min(deadline, r.deadline); r.deadline <= p.now && r.mayBeOmitted(omissions) {
 					cell := keyspace.NewPrefix(r.position, cellLength).Range()
 					transfer.restoreGap = transfer.restoreGap.Union(cell.Set().Intersect(selection.Positions))
 					index = entries.searchAfter(cell.Last) - 1
@@ -42,6 +47,12 @@ func (p *Planner) planRestore(state *peerState, transfer *Transfer) {
 	if deadline != never {
 		transfer.Express, transfer.restoreDeadline = selections, deadline
 	}
+}
+
+// needsRepair reports whether a peer with omissions is to be queued for r. An expiring slot goes before all but certain omissions.
+func (p *Planner) needsRepair(r *restoredEntry, omissions omissionList) bool {
+	mayLack, lacks := omissions.checkKey(r.position, r.removedAt)
+	return lacks || (mayLack || r.expiring) && (!p.express.expiry.urgent || mayLack && r.deadline <= p.now)
 }
 
 // restoreCandidate is a restored key that may become an express key.
@@ -57,13 +68,13 @@ func (p *Planner) rankRestoredKeys(keys []RestoredKey) (candidates []restoreCand
 	for _, key := range keys {
 		remove := p.removes.findGroup(key.RemovedBy)
 		c := restoreCandidate{restoredEntry: restoredEntry{position: key.Position, removedAt: remove.first, upTo: p.keys.sequence, deadline: p.now + p.config.Grace/2}}
-		c.untrusted = key.SavedBy > remove.releasedUpTo || p.mayExpireOutOfOrder(key, remove)
+		c.unreleased, c.expiring = key.SavedBy > remove.releasedUpTo, p.mayExpireOutOfOrder(c.restoredEntry)
 		for _, state := range p.table.findClosest(key.Position) {
 			if _, lacks := state.omissions.checkKey(key.Position, remove.last); lacks {
 				c.omittedCount++
 			}
 		}
-		if 2*c.omittedCount <= keyspace.ReplicaCount && p.now-remove.last < p.config.RecordTTL {
+		if 2*c.omittedCount <= keyspace.ReplicaCount && p.mayHaveRecords(remove.last) {
 			candidates = append(candidates, c)
 		}
 	}
@@ -72,7 +83,7 @@ func (p *Planner) rankRestoredKeys(keys []RestoredKey) (candidates []restoreCand
 }
 
 // admitRestoredKeys returns the candidates that may be findable, and as many others as the budget allows.
-// Only the rest of the budget sends untrusted keys to every holder.
+// Only the rest of the budget sends keys to every holder.
 func (p *Planner) admitRestoredKeys(candidates []restoreCandidate) (admitted []restoredEntry) {
 	budget := &p.express.restoredBudget
 	// A burst may be as large as the node delivers in a grace.
@@ -92,8 +103,15 @@ func (p *Planner) admitRestoredKeys(candidates []restoreCandidate) (admitted []r
 			admitted = append(admitted, c.restoredEntry)
 		}
 	}
+	// The keys of the latest slots are the most likely to have records still.
+	slices.SortFunc(admitted, func(a, b restoredEntry) int {
+		return cmp.Compare(p.findLastSlot(b.position, b.removedAt), p.findLastSlot(a.position, a.removedAt))
+	})
 	for index, r := range admitted {
-		admitted[index].untrusted = r.untrusted && takeRecords(keyspace.ReplicaCount, false)
+		if (r.unreleased || r.expiring) && !takeRecords(keyspace.ReplicaCount, false) {
+			admitted[index].unreleased, admitted[index].expiring = false, false
+		}
+		p.express.hasExpiringKeys = p.express.hasExpiringKeys || admitted[index].expiring
 	}
 	return admitted
 }
@@ -107,15 +125,19 @@ func (p *Planner) ReportRestoredKeys(keys []RestoredKey) {
 	candidates := p.rankRestoredKeys(keys)
 	admitted := p.admitRestoredKeys(candidates)
 	e.restored = e.restored.merge(admitted, p.backlog.findLowestWatermark())
-	for _, r := range admitted {
-		for _, state := range p.table.listHolders(r.position.Bucket().Prefix()) {
-			p.markChanged(state)
-		}
-	}
+	p.markRestoredHolders(admitted)
 	e.extendBounds(sequenceRange{e.sequence, p.keys.sequence})
-	// Records were up to an interval old at the remove, and a backlog lasts up to interval + grace.
-	safeAbsence := p.config.RecordTTL - 2*p.config.Interval - p.config.Grace
-	if slices.ContainsFunc(candidates, func(c restoreCandidate) bool { return p.now-c.removedAt > safeAbsence }) {
-		e.expiringUpTo = p.keys.sequence
+	firstRemove := never
+	for _, c := range candidates {
+		firstRemove = min(firstRemove, c.removedAt)
+	}
+	if p.mayExpireWhileHeld(firstRemove) && !p.hasClockStepped() {
+		p.trackExpiry(firstRemove)
+	}
+}
+
+func (p *Planner) markRestoredHolders(entries []restoredEntry) {
+	for _, r := range entries {
+		p.markHoldersChanged(r.position.Bucket().Prefix())
 	}
 }

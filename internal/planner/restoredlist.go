@@ -15,10 +15,10 @@ const maxRestoredKeys = 1 << 16
 // restoredEntry says that the key at position was saved again, at the latest by the commit upTo.
 type restoredEntry struct {
 	position keyspace.Position
-	// untrusted is set if any peer may lack the key: it may have been removed before its release, or its records may expire.
-	untrusted bool
-	removedAt instant
-	upTo      Sequence
+	// Every holder gets the key if it may have been removed before its release, or if its records may expire at any time.
+	unreleased, expiring bool
+	removedAt            instant
+	upTo                 Sequence
 	// deadline is the time from which a peer that lacks the key has a gap there.
 	deadline instant
 }
@@ -89,7 +89,7 @@ func (l restoredList) shiftTimes(delta time.Duration) restoredList {
 // mayBeLacking reports whether l has a key at position that a peer with omissions may lack.
 func (l restoredList) mayBeLacking(position keyspace.Position, omissions omissionList) bool {
 	for index := l.search(position); index < len(l) && l[index].position == position; index++ {
-		if l[index].untrusted || l[index].mayBeOmitted(omissions) {
+		if l[index].unreleased || l[index].expiring || l[index].mayBeOmitted(omissions) {
 			return true
 		}
 	}

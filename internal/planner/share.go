@@ -16,8 +16,8 @@ const (
 
 // getShare returns how many tasks of a class may run at once.
 func (p *Planner) getShare(class class) int {
-	// A single release is too small to delay upkeep.
-	if class == classSweep || class == classNewKeys && len(p.releases.pending) > 1 {
+	// A single release is too small to delay upkeep, and one that replaces expiring records is upkeep.
+	if class == classSweep || class == classNewKeys && len(p.releases.pending) > 1 && !p.express.expiry.urgent {
 		return p.yieldShare(class, p.getFullShare(class))
 	}
 	return p.getFullShare(class)

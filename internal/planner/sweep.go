@@ -23,17 +23,7 @@ type sweepCursor struct {
 	interval time.Duration
 	offset   keyspace.Position
 	// next is the first value that no slot has covered.
-	next    uint64
-	renewed renewedSequences
-	// renewing is the entry of renewed for the part that the cursor is crossing.
-	renewing Sequence
-}
-
-// renewedSequences holds, for equal parts of the keyspace, a sequence up to which their last slots renewed every key.
-type renewedSequences [1 << minSlotBits]Sequence
-
-func locateSweepPart(position keyspace.Position) int {
-	return int(position >> (keyspace.PositionBits - minSlotBits))
+	next uint64
 }
 
 func (c *sweepCursor) convertToCursor(at instant) uint64 {
@@ -74,9 +64,6 @@ func (p *Planner) advanceSweep() {
 		remainder := keyspace.Range{First: first, Last: region.Range().Last}
 		p.runSlot(region, remainder, slot-p.periods.fresh)
 		p.sweep.next += uint64(remainder.Last-first) + 1
-		if part := locateSweepPart(first); part != locateSweepPart(keyspace.Position(p.sweep.next)) {
-			p.sweep.renewed[part], p.sweep.renewing = p.sweep.renewing, p.backlog.findLowestWatermark()
-		}
 	}
 }
 
