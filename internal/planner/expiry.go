@@ -33,7 +33,7 @@ func (p *Planner) findExpiringSlot() (slot keyspace.Range, found bool) {
 	for cursor, allReleased := c.next, true; c.upTo != 0 && !found && cursor <= last; {
 		slot = p.findSlotPrefix(keyspace.Position(cursor)).Range()
 		p.backlog.visitSegments(newBucketSpan(slot), func(s segment, shared bucketSpan) {
-			if s.Sequence < c.upTo && p.backlog.hasHeldKeys(shared) {
+			if s.Sequence < c.upTo && p.backlog.hasHeldKeys(shared) && p.express.restored.countEntries(shared.getPositions()) > 0 {
 				allReleased, found = false, found || p.now-s.raisedAt > p.periods.delivery
 			}
 		})

@@ -62,6 +62,8 @@ type restoreCandidate struct {
 	omittedCount int
 }
 
+func (c restoreCandidate) mayBeFindable() bool { return c.omittedCount < maxRisk }
+
 // rankRestoredKeys returns the keys whose records most of their closest peers may still hold, those with the most holders first.
 // Churn does not make the others findable, so they can wait for their release like new keys.
 func (p *Planner) rankRestoredKeys(keys []RestoredKey) (candidates []restoreCandidate) {
@@ -97,21 +99,20 @@ func (p *Planner) admitRestoredKeys(candidates []restoreCandidate) (admitted []r
 		room, budget.keyCount = room-cost, budget.keyCount+cost
 		return true
 	}
-	for _, c := range candidates {
-		// About one more peer joins until the deadline.
-		if takeRecords(c.omittedCount+1, c.omittedCount < maxRisk) {
-			admitted = append(admitted, c.restoredEntry)
-		}
-	}
+	// About one more peer joins until the deadline.
+	chosen := slices.DeleteFunc(slices.Clone(candidates), func(c restoreCandidate) bool { return !takeRecords(c.omittedCount+1, c.mayBeFindable()) })
 	// The keys of the latest slots are the most likely to have records still.
-	slices.SortFunc(admitted, func(a, b restoredEntry) int {
+	slices.SortFunc(chosen, func(a, b restoreCandidate) int {
 		return cmp.Compare(p.findLastSlot(b.position, b.removedAt), p.findLastSlot(a.position, a.removedAt))
 	})
-	for index, r := range admitted {
-		if (r.unreleased || r.expiring) && !takeRecords(keyspace.ReplicaCount, false) {
-			admitted[index].unreleased, admitted[index].expiring = false, false
+	for _, c := range chosen {
+		if (c.unreleased || c.expiring) && !takeRecords(keyspace.ReplicaCount-c.omittedCount, false) {
+			if !c.mayBeFindable() {
+				continue // A partial repair could make it findable with too few holders to stay so.
+			}
+			c.unreleased, c.expiring = false, false
 		}
-		p.express.hasExpiringKeys = p.express.hasExpiringKeys || admitted[index].expiring
+		admitted, p.express.hasExpiringKeys = append(admitted, c.restoredEntry), p.express.hasExpiringKeys || c.expiring
 	}
 	return admitted
 }

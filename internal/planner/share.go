@@ -16,8 +16,8 @@ const (
 
 // getShare returns how many tasks of a class may run at once.
 func (p *Planner) getShare(class class) int {
-	// A single release is too small to delay upkeep, and one that replaces expiring records is upkeep.
-	if class == classSweep || class == classNewKeys && len(p.releases.pending) > 1 && !p.express.expiry.urgent {
+	// A single release is too small to delay upkeep.
+	if class == classSweep || class == classNewKeys && len(p.releases.pending) > 1 {
 		return p.yieldShare(class, p.getFullShare(class))
 	}
 	return p.getFullShare(class)
@@ -74,6 +74,10 @@ func (p *Planner) yieldShare(class class, share int) int {
 			remainder = max(0, remainder-float64(p.running[classRepair]))
 		}
 		yielded = min(yielded, remainder)
+	}
+	if class == classNewKeys && p.express.expiry.urgent {
+		// These keys replace expiring records, so they keep a third of the throughput.
+		yielded = max(yielded, p.countSufficientTransfers(), float64(p.running[classRepair])/2)
 	}
 	return int(min(float64(share), yielded))
 }
