@@ -15,7 +15,8 @@ type backlog struct {
 	// The counts of released and held are estimates, but a bucket with a held key is always in held.
 	released, held keyIndex
 	// segments is sorted, and the first one starts at bucket 0.
-	segments []segment
+	segments     []segment
+	lastReleases [keyspace.BucketCount]bucketRelease
 }
 
 // Watermark says that the keys from the bucket First to the next watermark are released up to Sequence.
@@ -148,6 +149,7 @@ func (b *backlog) release(span bucketSpan, maxKeyCount int64, now instant) (rele
 	for released.first = next; next < span.end && keyCount < maxKeyCount; next = b.held.findNext(next + 1) {
 		bucket := keyspace.Bucket(next)
 		heldCount := b.held.getCount(bucket)
+		b.lastReleases[bucket] = bucketRelease{b.released.getLatest(bucket), now}
 		b.divideBucket(bucket, target.Sequence, min(heldCount, newerCount))
 		keyCount += max(1, heldCount-newerCount)
 	}

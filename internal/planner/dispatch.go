@@ -29,6 +29,7 @@ func (p *Planner) Poll() Actions {
 	p.advanceSweep()
 	p.releaseKeys()
 	p.selectExpressCommits()
+	p.advanceExpiryHorizon()
 	p.refillRetries()
 	for state := p.probes.queue.popDue(p.probes.clock); state != nil; state = p.probes.queue.popDue(p.probes.clock) {
 		p.markChanged(state)
@@ -155,6 +156,6 @@ func (p *Planner) setTransfer(task *Task, transfer Transfer) {
 	transfer.released = p.backlog.selectReleased(transfer.getPositions())
 	transfer.New = transfer.Select(transfer.New...)
 	transfer.OmitsBacklog = p.exceedsRelease(transfer.Due)
-	task.transfer, task.addrsDigest = transfer, p.addrsDigest
+	task.transfer, task.addrsDigest, task.horizon = transfer, p.addrsDigest, p.express.horizon
 	task.swept = keyspace.Set{}
 }

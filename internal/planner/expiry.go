@@ -1,72 +1,100 @@
 package planner
 
-import "github.com/keysweep/keysweep/internal/keyspace"
+import (
+	"slices"
+	"time"
 
-// expiryCursor follows the expiry of the earlier records of restored keys. A sweep sent them, so they expire in its order.
-type expiryCursor struct {
-	// upTo is the latest commit of restored keys whose records may expire while they are held, or 0.
-	upTo Sequence
-	// next is the value of that sweep's cursor up to which those keys are released.
-	next uint64
-	// urgent is set while a slot is released ahead of its expiry, and after foundAt for as long as its delivery may take.
-	urgent  bool
-	foundAt instant
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+// maxTrackedBucketSize bounds the buckets whose send times a remove records. A node
+// that sustains larger ones sends maxRestoredKeys within the grace, in any order.
+const maxTrackedBucketSize = 16
+
+// bucketRelease says that the keys above the sequence after were released at the time at.
+type bucketRelease struct {
+	after Sequence
+	at    instant
 }
 
-// trackExpiry makes the expiry cursor cover the keys of the latest commits, the first of which was removed at removedAt.
-func (p *Planner) trackExpiry(removedAt instant) {
-	c := &p.express.expiry
-	// Records are sent some time after their slot begins.
-	next := p.sweep.convertToCursor(max(removedAt-p.config.Interval, p.now-p.config.RecordTTL) - p.config.Grace/2)
-	if next += uint64(p.findSlotPrefix(keyspace.Position(next)).Range().Last-keyspace.Position(next)) + 1; c.upTo == 0 || next < c.next {
-		c.next = next
+// sendTimes bounds when the records that keep a key findable were sent.
+type sendTimes struct{ earliest, latest instant }
+
+// removedBucket is what was known of the records of a bucket at its latest remove.
+type removedBucket struct {
+	removedAt instant
+	release   bucketRelease
+	renewal   sendTimes
+}
+
+type removedBuckets map[keyspace.Bucket]removedBucket
+
+func (m removedBuckets) shiftTimes(delta time.Duration) {
+	for bucket, b := range m {
+		shiftInstants(delta, &b.removedAt, &b.release.at, &b.renewal.earliest, &b.renewal.latest)
+		m[bucket] = b
 	}
-	c.upTo = p.keys.sequence
-	p.findExpiringSlot()
 }
 
-// findExpiringSlot updates the expiry cursor, and returns the first slot with held keys whose earlier records
-// may expire within the grace. A slot that was just released waits, so that it cannot starve the others.
-func (p *Planner) findExpiringSlot() (slot keyspace.Range, found bool) {
-	c := &p.express.expiry
-	last := p.sweep.convertToCursor(p.now + p.config.Grace - p.config.RecordTTL)
-	for cursor, allReleased := c.next, true; c.upTo != 0 && !found && cursor <= last; {
-		slot = p.findSlotPrefix(keyspace.Position(cursor)).Range()
-		p.backlog.visitSegments(newBucketSpan(slot), func(s segment, shared bucketSpan) {
-			if s.Sequence < c.upTo && p.backlog.hasHeldKeys(shared) && p.express.restored.countEntries(shared.getPositions()) > 0 {
-				allReleased, found = false, found || p.now-s.raisedAt > p.periods.delivery
-			}
-		})
-		if cursor += uint64(slot.Last-keyspace.Position(cursor)) + 1; allReleased {
-			c.next = cursor
+// recordSendTimes keeps the send times of bucket, from which a key was removed, because the next renewal replaces them.
+func (p *Planner) recordSendTimes(bucket keyspace.Bucket) {
+	if p.keys.getCount(bucket) > maxTrackedBucketSize {
+		return
+	}
+	position := bucket.Prefix().Start
+	lastSlot := p.findLastSlot(position, p.now)
+	var times []instant
+	for _, state := range p.table.findClosest(position) {
+		if e, found := state.ledger.findEntry(position); found && e.Due {
+			times = append(times, e.SentAfter)
+		} else if found {
+			// A merged entry has the time of its oldest part.
+			times = append(times, max(e.SentAfter, lastSlot-p.periods.fresh))
 		}
 	}
-	if found {
-		c.urgent, c.foundAt = true, p.now
-	} else if c.urgent && p.now-c.foundAt > 2*p.periods.delivery {
-		c.urgent = false
-		p.markRestoredHolders(p.express.restored)
+	if slices.Sort(times); len(times) >= keyspace.FindableCount {
+		renewal := sendTimes{times[urgentRisk], times[len(times)-keyspace.FindableCount]}
+		p.removedBuckets[bucket] = removedBucket{p.now, p.backlog.lastReleases[bucket], renewal}
 	}
-	return slot, found
 }
 
-// mayExpireWhileHeld allows for records that were an interval old at the remove, and a backlog of interval + grace.
-func (p *Planner) mayExpireWhileHeld(removedAt instant) bool {
-	return p.now-removedAt > p.config.RecordTTL-2*p.config.Interval-p.config.Grace
+// estimateSendTimes returns the send times of the records that key had at remove.
+func (p *Planner) estimateSendTimes(key RestoredKey, remove removeGroup) sendTimes {
+	b := p.removedBuckets[key.Position.Bucket()]
+	if b.removedAt < remove.first || b.removedAt > remove.last {
+		return sendTimes{p.findLastSlot(key.Position, remove.first-p.config.Grace), remove.last}
+	}
+	times := sendTimes{b.renewal.earliest, min(remove.last, max(b.renewal.latest, b.release.at)+p.config.Grace)}
+	if key.SavedBy > b.release.after {
+		times.earliest = max(times.earliest, b.release.at)
+	}
+	return times
 }
 
-// mayExpireOutOfOrder reports whether the earlier records of r may expire at a time that findExpiringSlot does not expect:
-// after a clock step, or if it is past their slot and they were sent later, as in a first announcement or after an outage.
-func (p *Planner) mayExpireOutOfOrder(r restoredEntry) bool {
-	lastSlot := p.findLastSlot(p.findSlotPrefix(r.position).Start, r.removedAt)
-	return p.mayExpireWhileHeld(r.removedAt) && (p.hasClockStepped() || p.now-lastSlot > p.config.RecordTTL)
+// findLastSlot returns the time of the last slot of position up to limit, or 0 if a clock step has moved the slots.
+func (p *Planner) findLastSlot(position keyspace.Position, limit instant) instant {
+	if p.hasClockStepped() {
+		return 0
+	}
+	cursor := p.sweep.convertToCursor(limit)
+	return p.sweep.convertToInstant(cursor - uint64(keyspace.Position(cursor)-p.findSlotPrefix(position).Start))
 }
 
 // hasClockStepped reports whether records from before a clock step may still exist.
 func (p *Planner) hasClockStepped() bool { return p.now-p.steppedAt < p.config.RecordTTL }
 
-// findLastSlot returns when the sweep's cursor last passed position before the time limit.
-func (p *Planner) findLastSlot(position keyspace.Position, limit instant) instant {
-	cursor := p.sweep.convertToCursor(limit)
-	return p.sweep.convertToInstant(cursor - uint64(keyspace.Position(cursor)-position))
+// advanceExpiryHorizon queues the holders of the restored keys whose earlier
+// records expire within the grace. It takes wide steps, because each costs dials.
+func (p *Planner) advanceExpiryHorizon() {
+	e := &p.express
+	if len(e.restored) == 0 || e.horizon >= p.now+p.config.Grace {
+		return
+	}
+	previous := e.horizon
+	e.horizon = p.now + p.config.Grace*5/4
+	for _, r := range e.restored {
+		if previous < r.expiresAt && r.expiresAt <= e.horizon {
+			p.markHoldersChanged(r.position.Bucket().Prefix())
+		}
+	}
 }

@@ -21,11 +21,12 @@ type expressKeys struct {
 	// commits and restored are sorted. restored is replaced and never changed, because running transfers read it.
 	commits  []sequenceRange
 	restored restoredList
+	// restoredUpTo is the latest commit of restored.
+	restoredUpTo Sequence
 	// bounds contains the commits of all express keys. It is zero if there are none.
 	bounds sequenceRange
-	// hasExpiringKeys is false if no entry of restored is expiring.
-	hasExpiringKeys bool
-	expiry          expiryCursor
+	// Restored keys whose earlier records expire by horizon go to every holder. firstExpiry is the earliest such time.
+	horizon, firstExpiry instant
 	// Each kind has its own budget, so that a stream of small commits cannot displace the other.
 	commitBudget, restoredBudget leakyBucket
 	// sequence and addedCount are those of keyIndex when commits were last judged.
@@ -81,16 +82,28 @@ func (p *Planner) selectExpressCommits() {
 
 // newFilter returns Transfer.IsExpress for the present express keys and state.
 func (e *expressKeys) newFilter(state *peerState) func(keyspace.Position, Sequence) bool {
-	commits, restored, omissions := slices.Clone(e.commits), e.restored, listOmissions(state)
+	commits, restored, holder := slices.Clone(e.commits), e.restored, e.newExpressHolder(state)
 	return func(position keyspace.Position, sequence Sequence) bool {
 		index := sort.Search(len(commits), func(index int) bool { return commits[index].upTo >= sequence })
-		return index < len(commits) && commits[index].after < sequence || restored.mayBeLacking(position, omissions)
+		if index < len(commits) && commits[index].after < sequence {
+			if acknowledged, _ := holder.acknowledged.findEntry(position); acknowledged.Sequence < sequence {
+				return true
+			}
+		}
+		return slices.ContainsFunc(restored.findEntries(position), func(r restoredEntry) bool {
+			_, needed := holder.findNeed(&r)
+			return needed
+		})
 	}
 }
 
-// selectExpressKeys returns the held keys of positions among which state has not acknowledged the express ones.
-func (p *Planner) selectExpressKeys(state *peerState, positions keyspace.Set) (selections []Selection) {
-	bounds, lack := p.express.bounds, state.expressLedger.planTransfer(positions, &p.backlog.held)
+// selectExpressKeys returns the held keys of positions among which acknowledged does not cover the express ones.
+func (p *Planner) selectExpressKeys(acknowledged ledger, positions keyspace.Set) (selections []Selection) {
+	if p.express.areRecordsExpiring() {
+		// A key may be needed again, so only the filter can omit it.
+		acknowledged = nil
+	}
+	bounds, lack := p.express.bounds, acknowledged.planTransfer(positions, &p.backlog.held)
 	for _, lacking := range append(lack.New, Selection{Positions: lack.Missing}) {
 		for _, released := range p.backlog.selectReleased(lacking.Positions) {
 			if after := max(lacking.After, released.UpTo, bounds.after); after < bounds.upTo && p.backlog.held.mayHaveKeys(released.Positions, after) {
@@ -101,6 +114,10 @@ func (p *Planner) selectExpressKeys(state *peerState, positions keyspace.Set) (s
 	return selections
 }
 
+func (e *expressKeys) areRecordsExpiring() bool {
+	return e.firstExpiry != 0 && e.firstExpiry <= e.horizon
+}
+
 // addExpressKeys adds the express keys that its peer lacks to task, if keys have been held there for so long that they are worth sending twice.
 func (p *Planner) addExpressKeys(task *Task) {
 	state := task.state
@@ -109,8 +126,8 @@ func (p *Planner) addExpressKeys(task *Task) {
 		return
 	}
 	task.transfer.IsExpress = p.express.newFilter(state)
-	if (task.transfer.restoreDeadline != 0 || p.express.expiry.urgent) && !task.transfer.fillsPeer() {
-		// Other express keys must delay neither a repair of restored keys nor an expiring slot.
+	if task.transfer.restoreDeadline != 0 && !task.transfer.fillsPeer() {
+		// Other express keys must not delay a repair of restored keys.
 		return
 	}
 	// Probes have no share of the throughput. Unless one can take that of repair, only a few may carry keys at once, and none while upkeep is late.
@@ -119,7 +136,7 @@ func (p *Planner) addExpressKeys(task *Task) {
 	if isProbe && !isRepairIdle && crowded || p.now-p.config.Grace/8 < p.backlog.findOldest(newBucketSpan(state.assignment.Bounds().Range())) || !p.maySend(state) {
 		return
 	}
-	task.transfer.Express = p.selectExpressKeys(state, state.assignment)
+	task.transfer.Express = p.selectExpressKeys(state.expressLedger, state.assignment)
 	if isProbe && isRepairIdle && len(task.transfer.Express) > 0 {
 		p.setClass(task, classRepair)
 	}
@@ -128,7 +145,7 @@ func (p *Planner) addExpressKeys(task *Task) {
 // acknowledgeExpressKeys enters the express keys that the peer of task acknowledged into its expressLedger.
 func acknowledgeExpressKeys(task *Task, progress Progress) {
 	if express := &task.state.expressLedger; !progress.Express.IsEmpty() {
-		express.acknowledgeAll(progress.Express, task.transfer.Express[0].UpTo, 0)
+		express.acknowledgeAll(progress.Express, task.transfer.Express[0].UpTo, task.horizon)
 		express.compact(0, 0)
 	}
 }

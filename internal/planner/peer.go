@@ -36,7 +36,7 @@ type peerState struct {
 	assignmentValid bool
 	ledger          ledger
 	ledgerBounds    keyspace.Prefix // contains every position of ledger
-	expressLedger   ledger          // of the express keys, and not checkpointed
+	expressLedger   ledger          // of the express keys, with the expiry horizon as SentAfter; not checkpointed
 	addrsDigest     uint64          // of the node's addresses at the last transfer
 	omissions       omissionList    // kept only after a remove
 

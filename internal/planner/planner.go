@@ -45,13 +45,14 @@ type Planner struct {
 
 	keys keyIndex
 	// steppedAt is the time of the last large step of the wall clock, or 0.
-	steppedAt   instant
-	backlog     backlog
-	releases    releaseCursor
-	express     expressKeys
-	window      deliveryWindow
-	removes     removeLog
-	addrsDigest uint64 // identifies the addresses that records carry; 0 if there are none
+	steppedAt      instant
+	backlog        backlog
+	releases       releaseCursor
+	express        expressKeys
+	window         deliveryWindow
+	removes        removeLog
+	removedBuckets removedBuckets
+	addrsDigest    uint64 // identifies the addresses that records carry; 0 if there are none
 
 	table     table
 	estimator keyspace.SizeEstimator
@@ -102,6 +103,7 @@ func New(config Config, now time.Time) *Planner {
 		p.ready[class].id = class
 	}
 	p.backlog.saved, p.backlog.segments = &p.keys, []segment{{}}
+	p.removedBuckets = removedBuckets{}
 	p.table.peers = map[peer.ID]*peerState{}
 	p.probes = newProbeSchedule(config.Interval, p.now)
 	p.retries = retryBudget{tokens: minRetryBurst, refilledAt: p.now}
@@ -144,7 +146,7 @@ func (p *Planner) getExpiry() instant {
 // rewindClock handles a backward step of the wall clock. Timers keep their
 // remaining durations, and ledger entries dated in the future are due again.
 func (p *Planner) rewindClock(step time.Duration) {
-	shiftInstants(-step, &p.steppedAt, &p.express.expiry.foundAt, &p.pausedUntil, &p.prolongedAt, &p.yieldUntil, &p.saturatedUntil, &p.outage.nextRound, &p.outage.endedAt, &p.retries.refilledAt,
+	shiftInstants(-step, &p.steppedAt, &p.express.horizon, &p.express.firstExpiry, &p.pausedUntil, &p.prolongedAt, &p.yieldUntil, &p.saturatedUntil, &p.outage.nextRound, &p.outage.endedAt, &p.retries.refilledAt,
 		&p.probes.updatedAt, &p.probes.lastLoss, &p.releases.pacedUntil, &p.releases.slowPacedUntil, &p.releases.denseSince, &p.intake.nextSampleAt, &p.overdue.updatedAt)
 	if step > p.config.Grace/2 {
 		p.steppedAt = p.now
@@ -162,11 +164,16 @@ func (p *Planner) rewindClock(step time.Duration) {
 		shiftInstants(-step, &p.intake.samples[index].MeasuredAt)
 	}
 	p.sweep.next = min(p.sweep.next, p.sweep.convertToCursor(p.now+p.periods.fresh))
+	for index := range p.backlog.lastReleases {
+		shiftInstants(-step, &p.backlog.lastReleases[index].at)
+	}
+	p.removedBuckets.shiftTimes(-step)
 	p.timers.shift(-step)
 	p.express.restored = p.express.restored.shiftTimes(-step)
 	for _, state := range p.table.sorted {
 		state.shiftTimes(-step)
 		state.ledger.rewind(step, p.now+p.periods.fresh)
+		state.expressLedger.rewind(step, never)
 		p.markLedgerChanged(state)
 	}
 }
@@ -188,6 +195,9 @@ func (p *Planner) UpdateKeys(sequence Sequence, updates []BucketUpdate, removed 
 	}
 	var visited keyspace.Prefix
 	for index, update := range updates {
+		if update.Count < p.keys.getCount(update.Bucket) {
+			p.recordSendTimes(update.Bucket)
+		}
 		p.backlog.update(update, p.now)
 		if index > 0 && visited.Contains(update.Bucket.Prefix().Start) {
 			continue

@@ -68,10 +68,7 @@ func (p *Planner) releaseKeys() {
 // releaseNextRegion releases keys of the next region that has held ones, or sets releaseCursor.notBefore.
 func (p *Planner) releaseNextRegion() {
 	c := &p.releases
-	region, expiring := p.findExpiringSlot()
-	if !expiring {
-		region = p.findNextHeldRegion()
-	}
+	region := p.findNextHeldRegion()
 	span, positions := newBucketSpan(region), region.Set()
 	latest, unfinished := p.backlog.findUnfinished(span)
 	dense := p.backlog.held.estimateCount(positions) >= denseKeyCount
@@ -87,10 +84,7 @@ func (p *Planner) releaseNextRegion() {
 		c.notBefore = notBefore
 		return
 	}
-	if !expiring {
-		c.nextBucket = span.end
-	}
-	if dense {
+	if c.nextBucket = span.end; dense {
 		c.denseSequence = p.keys.sequence
 	}
 	finished := p.releaseSpan(span)

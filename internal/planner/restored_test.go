@@ -20,7 +20,10 @@ func removeKeys(m *model, sequence Sequence, keyCount, joinCount int, absence ti
 		}
 		return selected
 	})
-	m.planner.UpdateKeys(m.sequence, nil, true)
+	for _, r := range restored {
+		bucket, saved := r.Position.Bucket(), &m.planner.keys
+		m.planner.UpdateKeys(m.sequence, []BucketUpdate{{bucket, saved.getCount(bucket) - 1, saved.getLatest(bucket)}}, true)
+	}
 	for range joinCount {
 		m.peers = append(m.peers, m.generatePeer())
 	}
@@ -97,19 +100,17 @@ func TestRestoredKeysWithFewHoldersWaitWithTheBacklog(t *testing.T) {
 	require.Equal(t, keyspace.ReplicaCount, m.countMinHolders(nearlyFindable))
 }
 
-func TestBacklogIsReleasedWhereEarlierRecordsExpireNext(t *testing.T) {
+func TestRestoredKeysAreRenewedAsTheirRecordsExpire(t *testing.T) {
 	m := startAnnouncedModel(t)
 	m.runFor(23 * time.Hour)
 	keys := restoreKeys(m, removeKeys(m, 1, 1000, 0, 30*time.Hour))
-	for m.planner.backlog.held.getTotal() > 4500 {
-		m.planner.window.size = minWindowSize
-		m.planner.releaseNextRegion()
-		m.runFor(time.Second)
-	}
 	findable := slices.DeleteFunc(keys, func(key modelKey) bool { return m.countMinHolders([]modelKey{key}) < keyspace.ReplicaCount })
 	require.Greater(t, len(findable), 700)
-	m.runFor(2 * time.Hour)
-	require.Equal(t, keyspace.ReplicaCount, m.countMinHolders(findable))
+	for range 4 {
+		m.runFor(time.Hour)
+		require.Equal(t, keyspace.ReplicaCount, m.countMinHolders(findable))
+	}
+	require.Less(t, m.counts["express records"], 600*HolderCount)
 }
 
 func TestRestoredKeysAreRepairedAfterABackwardClockStep(t *testing.T) {
@@ -125,16 +126,16 @@ func TestRestoredKeysAreRepairedAfterABackwardClockStep(t *testing.T) {
 	require.Equal(t, keyspace.ReplicaCount, m.countMinHolders(keys))
 }
 
-func TestRestoredKeysThatNoSlotRenewedDoNotExpire(t *testing.T) {
+func TestRestoredKeysThatNoSlotRenewedExpireByTheirRelease(t *testing.T) {
 	m := startAnnouncedModel(t)
-	keys := restoreKeys(m, removeKeys(m, 1, 1000, 0, 45*time.Hour))
-	for range 4 * 60 {
-		if slot, found := m.planner.findExpiringSlot(); found {
-			m.planner.releaseSpan(newBucketSpan(slot))
-		}
-		m.runFor(time.Minute)
-	}
-	require.Greater(t, m.planner.backlog.held.getTotal(), int64(3000))
+	m.runFor(23 * time.Hour)
+	m.provideKeys(1000)
+	m.runFor(time.Minute)
+	keys := restoreKeys(m, removeKeys(m, 2, 1000, 0, 44*time.Hour))
+	m.runFor(time.Hour)
+	require.Zero(t, m.counts["express records"])
+	m.runFor(4 * time.Hour)
+	require.Equal(t, len(keys)*HolderCount, m.counts["express records"])
 	require.Equal(t, keyspace.ReplicaCount, m.countMinHolders(keys))
 }
 

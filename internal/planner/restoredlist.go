@@ -15,25 +15,22 @@ const maxRestoredKeys = 1 << 16
 // restoredEntry says that the key at position was saved again, at the latest by the commit upTo.
 type restoredEntry struct {
 	position keyspace.Position
-	// Every holder gets the key if it may have been removed before its release, or if its records may expire at any time.
-	unreleased, expiring bool
-	removedAt            instant
-	upTo                 Sequence
-	// deadline is the time from which a peer that lacks the key has a gap there.
-	deadline instant
-}
-
-func (r restoredEntry) mayBeOmitted(omissions omissionList) bool {
-	mayLack, _ := omissions.checkKey(r.position, r.removedAt)
-	return mayLack
+	// unreleased is set if the key may have been removed before its release, so that any peer may lack it.
+	unreleased bool
+	// expiresAt is when its earlier records may begin to expire, or never if they are not to be renewed.
+	expiresAt instant
+	removedAt instant
+	upTo      Sequence
+	// From these times on, a peer that lacks the key or its renewal has a gap there.
+	repairDeadline, renewalDeadline instant
 }
 
 // restoredList is sorted by position.
 type restoredList []restoredEntry
 
-// search returns the index of the first entry at or after position.
-func (l restoredList) search(position keyspace.Position) int {
-	return sort.Search(len(l), func(index int) bool { return l[index].position >= position })
+// findEntries returns the entries at position.
+func (l restoredList) findEntries(position keyspace.Position) restoredList {
+	return l[sort.Search(len(l), func(index int) bool { return l[index].position >= position }):l.searchAfter(position)]
 }
 
 // searchAfter returns the index of the first entry after position.
@@ -81,17 +78,8 @@ func (l restoredList) merge(added []restoredEntry, released Sequence) restoredLi
 func (l restoredList) shiftTimes(delta time.Duration) restoredList {
 	shifted := slices.Clone(l)
 	for index := range shifted {
-		shiftInstants(delta, &shifted[index].removedAt, &shifted[index].deadline)
+		r := &shifted[index]
+		shiftInstants(delta, &r.removedAt, &r.expiresAt, &r.repairDeadline, &r.renewalDeadline)
 	}
 	return shifted
-}
-
-// mayBeLacking reports whether l has a key at position that a peer with omissions may lack.
-func (l restoredList) mayBeLacking(position keyspace.Position, omissions omissionList) bool {
-	for index := l.search(position); index < len(l) && l[index].position == position; index++ {
-		if l[index].unreleased || l[index].expiring || l[index].mayBeOmitted(omissions) {
-			return true
-		}
-	}
-	return false
 }

@@ -75,10 +75,6 @@ func (p *Planner) yieldShare(class class, share int) int {
 		}
 		yielded = min(yielded, remainder)
 	}
-	if class == classNewKeys && p.express.expiry.urgent {
-		// These keys replace expiring records, so they keep a third of the throughput.
-		yielded = max(yielded, p.countSufficientTransfers(), float64(p.running[classRepair])/2)
-	}
 	return int(min(float64(share), yielded))
 }
 

@@ -74,6 +74,8 @@ type Task struct {
 	// transfer is what the peer lacked at the start, and from Answer on what is being sent.
 	transfer    Transfer
 	addrsDigest uint64
+	// horizon is expressKeys.horizon when transfer was set.
+	horizon instant
 	// swept is the positions whose slot came too long after the transfer started.
 	swept keyspace.Set
 }
