@@ -80,9 +80,9 @@ func (p *Planner) selectExpressCommits() {
 	}
 }
 
-// newFilter returns Transfer.IsExpress for the present express keys and state.
-func (e *expressKeys) newFilter(state *peerState) func(keyspace.Position, Sequence) bool {
-	commits, restored, holder := slices.Clone(e.commits), e.restored, e.newExpressHolder(state)
+// newExpressFilter returns Transfer.IsExpress for the present express keys and state.
+func (p *Planner) newExpressFilter(state *peerState) func(keyspace.Position, Sequence) bool {
+	commits, restored, holder := slices.Clone(p.express.commits), p.express.restored, p.newExpressHolder(state)
 	return func(position keyspace.Position, sequence Sequence) bool {
 		index := sort.Search(len(commits), func(index int) bool { return commits[index].upTo >= sequence })
 		if index < len(commits) && commits[index].after < sequence {
@@ -125,7 +125,7 @@ func (p *Planner) addExpressKeys(task *Task) {
 		state.expressLedger = nil
 		return
 	}
-	task.transfer.IsExpress = p.express.newFilter(state)
+	task.transfer.IsExpress = p.newExpressFilter(state)
 	if task.transfer.restoreDeadline != 0 && !task.transfer.fillsPeer() {
 		// Other express keys must not delay a repair of restored keys.
 		return

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"slices"
+	"time"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
@@ -11,19 +12,23 @@ type expressHolder struct {
 	omissions    omissionList
 	acknowledged ledger
 	horizon      instant
+	// uncertainDelay postpones the repair of a key that the peer may have.
+	uncertainDelay time.Duration
 }
 
-func (e *expressKeys) newExpressHolder(state *peerState) expressHolder {
-	return expressHolder{listOmissions(state), slices.Clone(state.expressLedger), e.horizon}
+func (p *Planner) newExpressHolder(state *peerState) expressHolder {
+	return expressHolder{listOmissions(state), slices.Clone(state.expressLedger), p.express.horizon, p.config.Grace / 4}
 }
 
 // findNeed reports whether the peer needs r, and returns the deadline. That is never if r can wait for a visit.
 func (h *expressHolder) findNeed(r *restoredEntry) (deadline instant, needed bool) {
 	e, _ := h.acknowledged.findEntry(r.position)
-	omitted, _ := h.omissions.checkKey(r.position, r.removedAt)
+	omitted, certain := h.omissions.checkKey(r.position, r.removedAt)
 	deadline, unsent := never, e.Sequence < r.upTo
-	if omitted && unsent {
+	if certain && unsent {
 		deadline = r.repairDeadline
+	} else if omitted && unsent {
+		deadline = r.repairDeadline + h.uncertainDelay
 	}
 	if r.expiresAt <= h.horizon && (unsent || !omitted && r.expiresAt > e.SentAfter) {
 		deadline = min(deadline, r.renewalDeadline)
@@ -39,7 +44,7 @@ func (p *Planner) planRestore(state *peerState, transfer *Transfer) {
 	if p.express.restored.countEntries(state.assignment) == 0 {
 		return
 	}
-	holder, cellLength, deadline := p.express.newExpressHolder(state), getCellLength(state), never
+	holder, cellLength, deadline := p.newExpressHolder(state), getCellLength(state), never
 	positions := state.assignment
 	if !p.express.areRecordsExpiring() {
 		positions = positions.Intersect(holder.omissions.getPositions())

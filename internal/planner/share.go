@@ -57,7 +57,10 @@ func (p *Planner) isOtherClassQueued(class class) bool {
 }
 
 // isSaturated reports whether repairs are prolonged because of the node's own throughput.
-func (p *Planner) isSaturated() bool { return p.now < p.yieldUntil && p.gain.saturatedShare >= 0.5 }
+// A large restore is taken to be such a cause, because measuring that would take most of the grace.
+func (p *Planner) isSaturated() bool {
+	return p.now < p.yieldUntil && (p.gain.saturatedShare >= 0.5 || float64(len(p.express.restored)) > p.estimateKeysPerGrace())
+}
 
 // yieldShare lowers the share of a class that would delay upkeep.
 func (p *Planner) yieldShare(class class, share int) int {
