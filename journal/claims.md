@@ -75,9 +75,8 @@ These are the commits of the first two tables of [scale](../docs/scale.md). The 
 | `c1b90a1` | `virtual/churn`, `virtual/latency-idle` |
 | `9bff012` | `virtual/pause`, `virtual/resize`, `virtual/crashes` |
 | `2482fdd` | `churn`, `pause`, `faulty-peers` and `overload` on sockets, on 6 cores; 75% and 90% hourly churn |
-| `0418034` | `virtual/latency-burst`. Not in the table: `virtual/faulty-peers` at 20,000 peers, and `virtual/overload` at a tenth of its size |
+| `0418034` | `virtual/latency-burst`, `virtual/faulty-peers`, `virtual/overload` |
 
-At 60,000 peers, `virtual/overload` was stopped after 15 h for its run time, and `virtual/faulty-peers` after 26 h for the cost of sorting described above. Neither has a verdict since these changes.
 Shortly before `ca946a5`, `virtual/fleet-heal` passed 6 of 6 seeds, including the one that had failed, and `virtual/fleet-node` 2 of 2.
 
 Recovery from the pause took longer again: 156 min against 120 on sockets, with two cores fewer, and 48 against 36 in virtual time. The limit is 24 h. Expired keys are released like a bulk load, so its pacing is a possible cause; that was not isolated.
