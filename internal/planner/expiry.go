@@ -43,17 +43,26 @@ func (p *Planner) recordSendTimes(bucket keyspace.Bucket) {
 	}
 	position := bucket.Prefix().Start
 	lastSlot := p.findLastSlot(position, p.now)
-	var times []instant
+	var earliest, latest []instant
 	for _, state := range p.table.findClosest(position) {
-		if e, found := state.ledger.findEntry(position); found && e.Due {
-			times = append(times, e.SentAfter)
-		} else if found {
+		e, found := state.ledger.findEntry(position)
+		if !e.Due {
 			// A merged entry has the time of its oldest part.
-			times = append(times, max(e.SentAfter, lastSlot-p.periods.fresh))
+			e.SentAfter = max(e.SentAfter, lastSlot-p.periods.fresh)
 		}
+		if found {
+			earliest = append(earliest, e.SentAfter)
+		}
+		if e.Due || e.Sequence < p.backlog.released.getLatest(bucket) || len(state.expressLedger) > 0 {
+			// The peer may have records that its ledger does not show.
+			e.SentAfter = p.now
+		}
+		latest = append(latest, e.SentAfter)
 	}
-	if slices.Sort(times); len(times) >= keyspace.FindableCount {
-		renewal := sendTimes{times[urgentRisk], times[len(times)-keyspace.FindableCount]}
+	if len(earliest) >= keyspace.FindableCount {
+		slices.Sort(earliest)
+		slices.Sort(latest)
+		renewal := sendTimes{earliest[urgentRisk], latest[len(latest)-keyspace.FindableCount]}
 		p.removedBuckets[bucket] = removedBucket{p.now, p.backlog.lastReleases[bucket], renewal}
 	}
 }
@@ -64,7 +73,7 @@ func (p *Planner) estimateSendTimes(key RestoredKey, remove removeGroup) sendTim
 	if b.removedAt < remove.first || b.removedAt > remove.last {
 		return sendTimes{p.findLastSlot(key.Position, remove.first-p.config.Grace), remove.last}
 	}
-	times := sendTimes{b.renewal.earliest, min(remove.last, max(b.renewal.latest, b.release.at)+p.config.Grace)}
+	times := sendTimes{b.renewal.earliest, max(b.renewal.latest, b.release.at) + p.config.Grace}
 	if key.SavedBy > b.release.after {
 		times.earliest = max(times.earliest, b.release.at)
 	}

@@ -139,6 +139,16 @@ func TestRestoredKeysThatNoSlotRenewedExpireByTheirRelease(t *testing.T) {
 	require.Equal(t, keyspace.ReplicaCount, m.countMinHolders(keys))
 }
 
+func TestKeyRemovedDuringItsSlotMayHaveUnacknowledgedRecords(t *testing.T) {
+	m := startAnnouncedModel(t)
+	m.runFor(23 * time.Hour)
+	for _, state := range m.planner.table.sorted {
+		state.ledger.markDue(allPositions, never)
+	}
+	keys := restoreKeys(m, removeKeys(m, 1, 1000, 0, 40*time.Hour))
+	require.Len(t, m.planner.express.restored, len(keys))
+}
+
 func TestRestoredKeysThatWereNeverReleasedGoToEveryHolder(t *testing.T) {
 	m := startHeldBacklog(t)
 	restoreKeys(m, removeKeys(m, 2, 50, 20, 30*time.Minute))
