@@ -41,7 +41,16 @@ func (p *Planner) recordSendTimes(bucket keyspace.Bucket) {
 	if p.keys.getCount(bucket) > maxTrackedBucketSize {
 		return
 	}
-	position := bucket.Prefix().Start
+	// An interrupted transfer can divide a bucket.
+	first, last := p.readSendTimes(bucket.Prefix().Start), p.readSendTimes(bucket.Prefix().Range().Last)
+	renewal := sendTimes{min(first.earliest, last.earliest), max(first.latest, last.latest)}
+	if renewal.earliest != 0 {
+		p.removedBuckets[bucket] = removedBucket{p.now, p.backlog.lastReleases[bucket], renewal}
+	}
+}
+
+// readSendTimes returns the send times of position by the ledger, or zero times if it has too few holders.
+func (p *Planner) readSendTimes(position keyspace.Position) sendTimes {
 	lastSlot := p.findLastSlot(position, p.now)
 	var earliest, latest []instant
 	for _, state := range p.table.findClosest(position) {
@@ -53,18 +62,18 @@ func (p *Planner) recordSendTimes(bucket keyspace.Bucket) {
 		if found {
 			earliest = append(earliest, e.SentAfter)
 		}
-		if e.Due || e.Sequence < p.backlog.released.getLatest(bucket) || len(state.expressLedger) > 0 {
+		if e.Due || e.Sequence < p.backlog.released.getLatest(position.Bucket()) || len(state.expressLedger) > 0 {
 			// The peer may have records that its ledger does not show.
 			e.SentAfter = p.now
 		}
 		latest = append(latest, e.SentAfter)
 	}
-	if len(earliest) >= keyspace.FindableCount {
-		slices.Sort(earliest)
-		slices.Sort(latest)
-		renewal := sendTimes{earliest[urgentRisk], latest[len(latest)-keyspace.FindableCount]}
-		p.removedBuckets[bucket] = removedBucket{p.now, p.backlog.lastReleases[bucket], renewal}
+	if len(earliest) < keyspace.FindableCount {
+		return sendTimes{}
 	}
+	slices.Sort(earliest)
+	slices.Sort(latest)
+	return sendTimes{earliest[urgentRisk], latest[len(latest)-keyspace.FindableCount]}
 }
 
 // estimateSendTimes returns the send times of the records that key had at remove.
