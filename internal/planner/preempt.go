@@ -32,10 +32,21 @@ func (p *Planner) reviewTransfer(task *Task, progress Progress) {
 	if (p.isSessionScarce(task.class) || p.isSessionScarce(classSlow)) && float64(lateFactor*task.recordCount) < p.computeFairRecordCount(elapsed) {
 		p.markSlow(task)
 	}
+	if p.isWronglySlow(task) {
+		task.slow, task.state.slow, task.state.incompleteSince = false, false, 0
+		p.preemptTask(task)
+	}
 	blocking := elapsed >= p.periods.delivery && p.isBlockingOtherClasses(task.class)
 	if blocking || p.exceedsShare(task.class, 1) || p.findWaitingRisk(task) > max(urgentRisk-1, task.risk) {
 		p.preemptTask(task)
 	}
+}
+
+// isWronglySlow reports whether task is a renewal in classSlow, which does not yield,
+// although it takes at least half of a fair share of the throughput that repairs need.
+func (p *Planner) isWronglySlow(task *Task) bool {
+	return task.class == classSlow && !task.transfer.Due.IsEmpty() && p.isSaturated() && p.running[classRepair] > 0 &&
+		float64(2*task.recordCount) > p.computeFairRecordCount(p.now-task.phaseStart)
 }
 
 // IsPreempted reports whether the planner cancelled t through no fault of the peer.

@@ -70,6 +70,30 @@ func TestExcessRenewalsArePreemptedWithoutBlame(t *testing.T) {
 	require.Zero(t, cancelled[0].state.stalledCount)
 }
 
+func TestPauseDuringAQueryDoesNotDelayReviews(t *testing.T) {
+	m := startAnnouncedModel(t)
+	expected := m.planner.getReviewPeriod()
+	task := startNextTask(m, classProbe)
+	m.advanceTo(m.now.Add(50 * time.Hour))
+	require.Equal(t, expected, m.planner.Answer(task, Reply{}).ReportPeriod)
+}
+
+func TestSlowRenewalYieldsAgainOnceItTakesAFairShare(t *testing.T) {
+	for recordCount, expectedSlow := range map[int]bool{100: true, 1000: false} {
+		m := startLoadedModel(t)
+		p := m.planner
+		makeRecordsDue(p, p.table.sorted[100])
+		dropRecords(p, allPositions, p.table.sorted[0])
+		renewal := findTask(startTransfers(p), p.table.sorted[100])
+		p.markSlow(renewal)
+		m.advanceTo(m.now.Add(100 * time.Second))
+		p.yieldUntil, p.gain = never, concurrencyGain{saturatedShare: 1, peakRate: 20}
+		p.ReportProgress(renewal, Progress{RecordCount: recordCount})
+		require.Equal(t, expectedSlow, renewal.state.slow)
+		require.Equal(t, !expectedSlow, renewal.IsPreempted())
+	}
+}
+
 func TestRenewalStopsForRepairsAndResumesFromItsProgress(t *testing.T) {
 	m := startLoadedModel(t)
 	p := m.planner

@@ -17,9 +17,11 @@ func (p *Planner) Admit(task *Task, dialing bool) {
 // Answer reports the reply to the query of task, and returns what to send on the same connection.
 func (p *Planner) Answer(task *Task, reply Reply) Transfer {
 	state := task.state
-	if task.queryTime = p.now - task.phaseStart; task.dialing {
-		state.latency = task.queryTime
-		updateAverage(&p.averages.latency, state.latency)
+	// A pause or a clock step during the query must not stretch every timeout that derives from the average.
+	limit := lateFactor * lateFactor * max(p.averages.latency, p.periods.minLateAnswer)
+	if task.queryTime = min(p.now-task.phaseStart, limit); task.dialing {
+		state.latency = p.now - task.phaseStart
+		updateAverage(&p.averages.latency, task.queryTime)
 	}
 	task.phase, task.phaseStart = phaseTransfer, p.now
 	p.endOutage()
