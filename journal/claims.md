@@ -80,3 +80,13 @@ These are the commits of the first two tables of [scale](../docs/scale.md). The 
 Shortly before `ca946a5`, `virtual/fleet-heal` passed 6 of 6 seeds, including the one that had failed, and `virtual/fleet-node` 2 of 2.
 
 Recovery from the pause took longer again: 156 min against 120 on sockets, with two cores fewer, and 48 against 36 in virtual time. The limit is 24 h. Expired keys are released like a bulk load, so its pacing is a possible cause; that was not isolated.
+
+## Renewals that did not yield
+
+After a clock step of 50 h on a saturated link, 20 to 70 renewals kept running beside the repairs for over an hour in 3 of 15 traced runs ([finding 55](promise-check.md)). There were two causes.
+
+- A query that spanned the step entered the average latency as 50 h, and the review period derives from that average. A sample now counts for at most 16 times the average, or 16 s.
+- 128 transfers that start together acknowledge their first window together. The peak rate then read 108 records/s on a link of 16, and 27 fast peers were marked slow. That class does not yield.
+  A renewal now leaves it once it takes half of a fair share on a saturated node. Raising the threshold for slowness was not built, because the error in the peak grows with the number of transfers.
+
+With both changes, 0 of 20 runs show the pattern. They were not measured separately.
