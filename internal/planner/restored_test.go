@@ -76,6 +76,17 @@ func TestRestoredKeysCountAsRiskOnlyAfterTheirDeadline(t *testing.T) {
 	require.Equal(t, maxRisk, findHighestRisk())
 }
 
+func TestClockStepDoesNotMakeRestoredKeysARisk(t *testing.T) {
+	m, _ := startRestore(t, 0, 2*time.Hour)
+	m.planner.pausedUntil, m.clockOffset = never, 50*time.Hour
+	m.advanceTo(m.now)
+	m.planner.ReportClockStep()
+	m.planner.Poll()
+	require.Greater(t, m.planner.ready[classRepair].Len(), 100)
+	risk, _ := m.planner.findHighestRisk(allPositions)
+	require.Zero(t, risk)
+}
+
 func TestPreemptedRepairOfRestoredKeysResumes(t *testing.T) {
 	m, keys := startRestore(t, 20, 2*time.Hour)
 	task := startNextTask(m, classRepair)

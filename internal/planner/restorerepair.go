@@ -13,11 +13,17 @@ type expressHolder struct {
 	acknowledged ledger
 	horizon      instant
 	// uncertainDelay postpones the repair of a key that the peer may have.
-	uncertainDelay time.Duration
+	uncertainDelay     time.Duration
+	minRenewalDeadline instant
 }
 
 func (p *Planner) newExpressHolder(state *peerState) expressHolder {
-	return expressHolder{listOmissions(state), slices.Clone(state.expressLedger), p.express.horizon, p.config.Grace / 4}
+	holder := expressHolder{omissions: listOmissions(state), acknowledged: slices.Clone(state.expressLedger), horizon: p.express.horizon, uncertainDelay: p.config.Grace / 4}
+	if p.hasClockStepped() {
+		// All records may seem expired, and their renewal must not go before the repair of other keys.
+		holder.minRenewalDeadline = p.now + p.config.Grace/4
+	}
+	return holder
 }
 
 // findNeed reports whether the peer needs r, and returns the deadline. That is never if r can wait for a visit.
@@ -31,7 +37,7 @@ func (h *expressHolder) findNeed(r *restoredEntry) (deadline instant, needed boo
 		deadline = r.repairDeadline + h.uncertainDelay
 	}
 	if r.expiresAt <= h.horizon && (unsent || !omitted && r.expiresAt > e.SentAfter) {
-		deadline = min(deadline, r.renewalDeadline)
+		deadline = min(deadline, max(r.renewalDeadline, h.minRenewalDeadline))
 	}
 	return deadline, deadline != never || r.unreleased && unsent
 }
@@ -59,7 +65,7 @@ func (p *Planner) planRestore(state *peerState, transfer *Transfer) {
 		for entries := range p.express.restored.selectEntries(selection.Positions) {
 			for index := 0; index < len(entries); index++ {
 				r := &entries[index]
-				if min(r.repairDeadline, r.renewalDeadline) >= max(deadline, p.now+1) || r.upTo <= selection.After {
+				if min(r.repairDeadline, max(r.renewalDeadline, holder.minRenewalDeadline)) >= max(deadline, p.now+1) || r.upTo <= selection.After {
 					continue
 				}
 				keyDeadline, _ := holder.findNeed(r)

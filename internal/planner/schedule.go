@@ -124,7 +124,7 @@ func (p *Planner) scheduleTransfers(state *peerState, next *schedule) {
 		case state.slow:
 			next.deadlines[classSlow] = max(state.getOldestLack(), state.lastTransfer) - advance
 		case class == classRepair && lack.restoreDeadline != 0 && !lack.fillsPeer():
-			next.deadlines[class] = lack.restoreDeadline - advance
+			next.deadlines[class] = max(lack.restoreDeadline, p.now-p.config.Grace/2) - advance
 		case class == classRepair:
 			next.deadlines[class] = state.lackingSince[class] - advance
 		case class == classSweep:
