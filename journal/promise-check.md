@@ -417,7 +417,7 @@ as designed; this happened in 1 of 32 runs at both 72cc6c8 and b268aac.
 A seventh model, which wrote no part of the product and suggested no fix, reviewed the changes since 5124221 and extended the harness
 from 402 to 524 scenarios. Figures are measured unless marked as calculated, and every run count was fixed before its runs began.
 
-**P1, P3 and P4 held in every run, and no key was dropped silently. P2 failed in 14 of 727 runs.** One defect [remains](#open-findings), and
+**P1, P3 and P4 held in every run, and no key was dropped silently. P2 failed in 14 of 727 runs.** Finding 37 [remained](#defects-found-and-fixed), and
 the fix of finding 42 is not proven. Stats showed `keeping_up: false` in all 574 snapshots with a violation.
 
 | Commit | Scenarios | Runs | Failed |
@@ -482,15 +482,86 @@ Three failures were documented behaviour, with P2 intact, and their scenarios ar
 - Finding 39: a restored backup's ledger names batch peers that have deleted a key, until its due entries are sent. That took at most 2 h.
 - On 25 peers, 2 of 17 runs refused a few keys at a measured churn of 11 to 13% an hour. In the instrumented run the true churn was as high.
 
+## The check of e00898e
+
+An eighth model, which wrote no part of the product and suggested no fix, reviewed the changes since 0418034 and extended the harness to 801
+scenarios, of which it ran 584. The product changed eight times during the check, so most runs are of earlier commits. Figures are measured, except
+the arithmetic, and every run count was fixed before its runs began.
+
+**P1, P3, P4 and P5 held in all 1,704 runs. P2 failed in 117**, and 4 more failed only the convergence check. Every defect found was fixed, and P2 still
+fails [under overload](#open-findings). New scenarios or repeats found a defect in seven of the eight earlier commits, so further rare ones are likely
+in the repair of *restored* keys, which are removed and provided again.
+
+| Commit | Runs | Of them on sockets | Failed | Findings |
+|---|---|---|---|---|
+| 479c4ca | 239 | 0 | 16 | 44, 45, 46 |
+| 2ae893d and 3ca4ec7 | 177 | 1 | 52 | 48, 49, 50 |
+| aba8658 | 269 | 29 | 12 | 50, 51, 52 |
+| 8b694ac | 319 | 12 | 8 | 53 (6 runs), peers that keep removed keys (2) |
+| 1a3d438 | 325 | 8 | 25 | 54 (7), 55 (1), overload (17) |
+| 448703b | 76 | 0 | 0 | The delay of 55, without a violation |
+| a2484f1 | 94 | 14 | 4 | 56 (3), overload (1) |
+| e00898e, which changes only the deadlines of restored keys | 205 | 0 | 4 | Overload (3), peers that keep removed keys (1) |
+
+Not tested: QUIC, `FindPeer`, a full disk, unmodified kad-dht servers, the Kubo plugin, the socket scenarios in real time, and restores on a node with
+over 76,000 keys. On sockets, timers were at most 0.18 s late.
+
+### Results
+
+| Promise | Test | Result |
+|---|---|---|
+| P1 | SIGKILLs, power losses and overlapping calls; 60 SIGKILLs after a file size limit was imposed on the daemon's writes | Held over 100,641 calls |
+| P1 | The keystore alone, with 114 power losses, 38 backups and injected write errors | Held over 41,855 calls |
+| P1 to P5 on sockets | 41 scenarios, with kills, pauses, an old directory, partitions, faulty peers, overload and restores | All 64 runs passed |
+| The ledger | 279 million entries compared with the peers' stores | None overstated |
+| Stats report violations | 7,896 snapshots with a violation | `keeping_up` was true in 65, all in findings 44 to 54 |
+
+### Defects found and fixed
+
+Each needs a saturated link. Findings 55 and 56 affected keys that were never removed. The others affected only restored keys, after they became due
+and before P2's deadline. In each case the missing records fit the link with time to spare.
+
+| | Condition and cause | Fewest holders | Fix | Failed runs before; since |
+|---|---|---|---|---|
+| 37 | 10,000 keys return after 7 h, with 4 sessions and slow peers. Restored keys counted in no risk | 14 | 515205f | 1 of 18; 0 of 38, too few to prove it |
+| 44 | The earlier records came from a first announcement, so they did not expire in the sweep's order | 0 | 2ae893d | 6 of 8; 0 of 9 |
+| 45 | The clock steps back 9 h during the absence. By the code, the absence became negative | 12 | 2ae893d | 4 of 6; 0 of 10 |
+| 46 | A regression of 515205f: 65,000 keys return in calls of 10. The release window shrank, and with it the budget for restored keys | 10 | 3ca4ec7 | 6 of 7; 0 of 7 |
+| 48 | The clock steps forward 50 h during the absence. By the code, all earlier records seemed expired | 8 | aba8658 | 12 of 12; 0 of 20 |
+| 49 | An outage or a 5 h clock step before the remove separates the send times from the slots | 0 | aba8658 | 36 of 36; 0 of 22 with steps, and see 54 |
+| 50 | With half batch peers, expiring records were renewed late. Not traced further | 6 | 4d6c81a | 7 runs; 0 of 22 |
+| 51 | Keys with expiring records are removed and provided once more. Half of their holders got no renewal | 10 | 4d6c81a | 3 of 6; 0 of 29 |
+| 52 | A first announcement of 9,000 keys, which takes 3.3 h, starts to expire 2 h after they return | 0 | 4d6c81a | 6 of 6; 0 of 26 |
+| 53 | The remove comes during a slot. The ledger lacked the running transfers, so 62 to 184 findable keys were taken for expired | 10 | 1a3d438 | 5 of 6; 0 of 14 |
+| 54 | An outage cuts a transfer inside a bucket. The next key got the send time of the bucket's start | 0 | 448703b | 6 of 21; 0 of 25 |
+| 55 | After a 50 h clock step, [renewals did not yield](claims.md) and newcomers lacked keys for up to 126 min | 14 | a2484f1 | 1 of 13; 0 of 28 |
+| 56 | A 50 h clock step follows a restore. By the code, the renewals of all restored keys then went before other repairs | 14 | e00898e | 3 of 14; 0 of 22 |
+
+For findings 44 to 52, the second count starts at 8b694ac, because 4d6c81a replaced the earlier fixes' expiry logic. The counts of 53 and 54 are of
+scenarios written to provoke them. Finding 55 is too rare for its counts, so the delay was measured: a peer lacked a key for over an hour after 12 of 24 steps
+before the fix, and for at most 46 min after 24 steps with it.
+
+Finding 47 was CPU time. The 6,500 calls of finding 46 took 24 to 66 s, harness included. They took 16 s at e00898e and 14 s at 0418034, in one concurrent run each.
+The machine was busy, and another run at e00898e took 35 s.
+
+### Harness errors and reviews
+
+- The virtual batch peers kept removed keys after a renewal, which the [protocol](../docs/batch-protocol.md) forbids. With them, finding 52's scenario still fails
+  3 of 8 runs, with as few as 6 holders for up to 6 min. With peers that delete, it passed 18 of 18: with a half, a third and a fifth batch peers, and
+  once on sockets with `batchserver`. Both kinds of peer remain in the harness. The first version of the deleting peer deleted nothing, which affects its runs at aba8658.
+- The review found no defect in the ledger, P3 or P4.
+- bcfc7dd keeps both assertions of the pool test that it splits, and fails if the pool does not remember the working address. Its second
+  visit no longer follows a hanging address. The pool handles that case in the same branch as a refused one, so the test is as strict for the present code.
+
 ## Open findings
 
-The counts are at 8911e85 and 0418034, and rates are shares of the due samples, against the design's 1e-7. A key is *due* one grace after it first became findable,
-which is stricter than P2's deadline of interval + grace. Finding 37 breaks only that rule. Stats reported every violation. The arithmetic is calculated.
+No defect is known. The counts are from the last two checks, and rates are shares of the due samples, against the design's 1e-7. A key is *due* one grace after it first
+became findable, which is stricter than P2's deadline of interval + grace. Stats reported every violation below. The arithmetic is calculated.
 
-| | Condition | Failed runs | Rate | Fewest holders | Cause | Kind |
+| | Condition | Runs that failed P2 | Rate | Fewest holders | Cause | Kind |
 |---|---|---|---|---|---|---|
-| 37 | 10,000 keys are provided again 7 h after their remove, on a saturated link | 1 of 18; 12 of 12 at 2482fdd | 2e-6 | 14 | With 4 sessions and 15% slow peers, two newcomers lacked restored keys after 2 h, although all their records need 23 min. By the code, held keys count in no risk; not traced | Defect |
-| 26 | A first load of 15,000 keys, with peers at 4 s a record | 2 of 10 | 2e-7; 2e-4 in one run at c1b90a1 | 14 | The node must accept keys before it reaches a peer, and a newcomer needs 105 min. A simulated scheduler that sees joins at once and always sends the key with the fewest holders failed 14 of 100 runs, and 31 if it sees them after 3 min | Overload |
-| 22 | The large call on 2 sessions, after which 15% of the peers slow to 2 s a record | 1 of 12; none converges | 3e-6 | 14 | Those peers alone need 0.15 x 16,000 keys x 46 records x 2 s in 22 h, or 2.8 sessions | Overload |
-| 43 | One session, 60 ms a visit, 200 peers and a 4 min interval | 7 of 7; 7 of 12 at 5124221, which announced far fewer keys | 2e-3 | 12 | Probes alone need 38 visits/s, and the session allows 17. The first 1,000 keys already fail, so a refusal would not help | Overload |
-| | On 45 peers, 5 lose their records each hour | 1 of 10, and one more did not converge | 5e-7 | 14 | Five holders of a key had lost their records when a peer joined, and the dip lasted 4 min. With all keys released, resends, churn and the sweep need 62,000 records an hour, and the link carries 58,000 | Coincidence, under overload |
+| 26 | A first load of 15,000 keys, with peers at 4 s a record | 3 of 12 | 2e-7 and 1e-6 in the two checks; 2e-4 in one run at c1b90a1 | 14 | The node must accept keys before it reaches a peer, and a newcomer needs 105 min. A simulated scheduler that sees joins at once and always sends the key with the fewest holders failed 14 of 100 runs, and 31 if it sees them after 3 min | Overload |
+| 26 | The same with 32,000 keys at 1 s a record | 1 of 2 in the last check | 4e-6 | 14 | A newcomer needs 56 min, against the admission limit of 20, and six joined one key's closest peers within 49 min. Stats showed `sustainable: false`. The simulated scheduler was not run on this load | Overload |
+| 22 | The large call on 2 sessions, after which 15% of the peers slow to 2 s a record | 1 of 16; none converges | 3e-6 and 0 | 14 | Those peers alone need 0.15 x 16,000 keys x 46 records x 2 s in 22 h, or 2.8 sessions | Overload |
+| 43 | One session, 60 ms a visit, 200 peers and a 4 min interval | 22 of 24 | 2e-3 and 3e-3 | 8 | Probes alone need 38 visits/s, and the session allows 17. The first 1,000 keys already fail, so a refusal would not help. 14 more runs at 0418034 all failed, at 5e-3 and with 7 holders | Overload |
+| | On 45 peers, 5 lose their records each hour | 1 of 13, and one more did not converge | 5e-7 and 0 | 14 | Five holders of a key had lost their records when a peer joined, and the dip lasted 4 min. With all keys released, resends, churn and the sweep need 62,000 records an hour, and the link carries 58,000 | Coincidence, under overload |
