@@ -76,8 +76,12 @@ These are the commits of the first two tables of [scale](../docs/scale.md). The 
 | `9bff012` | `virtual/pause`, `virtual/resize`, `virtual/crashes` |
 | `2482fdd` | `churn`, `pause`, `faulty-peers` and `overload` on sockets, on 6 cores; 75% and 90% hourly churn |
 | `0418034` | `virtual/latency-burst`, `virtual/faulty-peers`, `virtual/overload` |
+| `a2484f1` | `resize` on sockets |
 
 Shortly before `ca946a5`, `virtual/fleet-heal` passed 6 of 6 seeds, including the one that had failed, and `virtual/fleet-node` 2 of 2.
+
+`resize` passed narrowly. The halving took 7 min, and the last key was findable 125 min after its start, against 66 in the previous run. Other processes took about 2.5 of the 8 cores in one sample.
+Whether they or a change in the planner caused the difference was not isolated.
 
 Recovery from the pause took longer again: 156 min against 120 on sockets, with two cores fewer, and 48 against 36 in virtual time. The limit is 24 h. Expired keys are released like a bulk load, so its pacing is a possible cause; that was not isolated.
 
