@@ -76,7 +76,9 @@ These are the commits of the first two tables of [scale](../docs/scale.md). The 
 | `9bff012` | `virtual/pause`, `virtual/resize`, `virtual/crashes` |
 | `2482fdd` | `churn`, `pause`, `faulty-peers` and `overload` on sockets, on 6 cores; 75% and 90% hourly churn |
 | `0418034` | `virtual/latency-burst`, `virtual/faulty-peers`, `virtual/overload` |
+| `8b694ac` | `virtual/crashes` |
 | `a2484f1` | `resize` on sockets |
+| `e00898e` | `crashes` on sockets |
 
 Shortly before `ca946a5`, `virtual/fleet-heal` passed 6 of 6 seeds, including the one that had failed, and `virtual/fleet-node` 2 of 2.
 
