@@ -32,9 +32,9 @@ func (l removeLog) getLatest() instant {
 	return l[len(l)-1].last
 }
 
-// mayHaveRecords reports whether peers may still hold records of a key that was removed at removedAt.
-func (p *Planner) mayHaveRecords(removedAt instant) bool {
-	return removedAt != 0 && (p.now-removedAt < p.config.RecordTTL || p.hasClockStepped())
+// mayHaveRecords reports whether peers may still hold records that were sent by lastSentAt, which is 0 if there are none.
+func (p *Planner) mayHaveRecords(lastSentAt instant) bool {
+	return lastSentAt != 0 && (p.now-lastSentAt < p.config.RecordTTL || p.hasClockStepped())
 }
 
 // recordRemove notes a remove, before the backlog reflects it.

@@ -81,7 +81,8 @@ func (p *Planner) admitRestoredKeys(candidates []restoreCandidate) (admitted []r
 			if !c.mayBeFindable() {
 				continue // A partial repair could make it findable with too few holders to stay so.
 			}
-			if c.unreleased = false; overdue {
+			c.unreleased = false
+			if overdue {
 				c.expiresAt = never
 			}
 		}

@@ -47,12 +47,18 @@ func restoreKeys(m *model, restored []RestoredKey) (keys []modelKey) {
 	return keys
 }
 
-// startRestore returns a model that has just restored 1,000 announced keys, and those keys.
-func startRestore(t *testing.T, joinCount int, absence time.Duration) (*model, []modelKey) {
+// startAbsence returns a model in which 1,000 announced keys have been removed for absence, and those keys.
+func startAbsence(t *testing.T, joinCount int, absence time.Duration) (*model, []RestoredKey) {
 	m := startAnnouncedModel(t)
 	m.provideKeys(1000)
 	m.runFor(time.Minute)
-	return m, restoreKeys(m, removeKeys(m, 2, 1000, joinCount, absence))
+	return m, removeKeys(m, 2, 1000, joinCount, absence)
+}
+
+// startRestore returns a model that has just restored 1,000 announced keys, and those keys.
+func startRestore(t *testing.T, joinCount int, absence time.Duration) (*model, []modelKey) {
+	m, removed := startAbsence(t, joinCount, absence)
+	return m, restoreKeys(m, removed)
 }
 
 func TestRestoredKeysAreRepairedWithoutWaitingForAProbe(t *testing.T) {
@@ -125,10 +131,7 @@ func TestRestoredKeysAreRenewedAsTheirRecordsExpire(t *testing.T) {
 }
 
 func TestRestoredKeysAreRepairedAfterABackwardClockStep(t *testing.T) {
-	m := startAnnouncedModel(t)
-	m.provideKeys(1000)
-	m.runFor(time.Minute)
-	removed := removeKeys(m, 2, 1000, 20, 2*time.Hour)
+	m, removed := startAbsence(t, 20, 2*time.Hour)
 	m.clockOffset = -9 * time.Hour
 	m.runFor(time.Hour)
 	keys := restoreKeys(m, removed)
@@ -168,10 +171,7 @@ func TestRestoredKeysThatWereNeverReleasedGoToEveryHolder(t *testing.T) {
 }
 
 func TestFindableRestoredKeysAreRepairedBeyondTheBudget(t *testing.T) {
-	m := startAnnouncedModel(t)
-	m.provideKeys(1000)
-	m.runFor(time.Minute)
-	removed := removeKeys(m, 2, 1000, 10, 2*time.Hour)
+	m, removed := startAbsence(t, 10, 2*time.Hour)
 	m.planner.express.restoredBudget = leakyBucket{1e12, m.planner.now}
 	keys := restoreKeys(m, removed)
 	require.InDelta(t, 17, m.countMinHolders(keys), 2)

@@ -112,7 +112,8 @@ func (p *Planner) scheduleTransfers(state *peerState, next *schedule) {
 		return
 	}
 	next.setTimer(lack.restoreDeadline, p.now)
-	if next.setTimer(state.notBefore, p.now); !p.maySend(state) || p.waitForCandidates(state) {
+	next.setTimer(state.notBefore, p.now)
+	if !p.maySend(state) || p.waitForCandidates(state) {
 		return
 	}
 	// Risk counts as waiting: a quarter of the grace for the first level, and twice as much for each further one.
