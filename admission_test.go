@@ -14,13 +14,13 @@ func TestKeysBeyondMeasuredThroughputAreRefused(t *testing.T) {
 	require.NoError(t, a.reserve(1, d), "without a measurement there is no limit")
 
 	d.MaxRecordRate, d.Backlogged = 1000, true
-	require.ErrorIs(t, a.reserve(1, d), errBacklog)
+	require.ErrorIs(t, a.reserve(1, d), ErrBacklog)
 	require.Equal(t, LimitThroughput, a.getLimit(d))
 
 	d.Backlogged = false
 	err := a.reserve(1, d)
-	require.ErrorIs(t, err, ErrOverloaded)
-	require.NotErrorIs(t, err, errBacklog, "Sync must not wait for a backlog that has drained")
+	require.ErrorIs(t, err, ErrCapacity)
+	require.NotErrorIs(t, err, ErrBacklog, "Sync must not wait for a backlog that has drained")
 
 	d.keyCount = 1_300_000
 	require.NoError(t, a.reserve(1, d))

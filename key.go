@@ -1,7 +1,6 @@
 package keysweep
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/multiformats/go-multihash"
@@ -9,15 +8,6 @@ import (
 
 // MaxKeyLength is the longest key, in bytes, that stock peers accept.
 const MaxKeyLength = 80
-
-var (
-	// ErrInvalidKey is returned for a key that is not a multihash or is longer than MaxKeyLength.
-	ErrInvalidKey = errors.New("invalid key")
-	// ErrOverloaded is returned when the node cannot take more keys now. No key of the call was saved.
-	ErrOverloaded = errors.New("overloaded")
-	// ErrClosed is returned after Close.
-	ErrClosed = errors.New("announcer is closed")
-)
 
 // ValidateKey returns an error that wraps ErrInvalidKey if Provide would refuse key.
 func ValidateKey(key multihash.Multihash) error {
@@ -29,3 +19,6 @@ func ValidateKey(key multihash.Multihash) error {
 	}
 	return nil
 }
+
+// isIdentity reports whether the valid key is an identity multihash. It holds its content, which announcing would publish.
+func isIdentity(key []byte) bool { return key[0] == multihash.IDENTITY }

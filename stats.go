@@ -143,6 +143,8 @@ type SyncResult struct {
 	Added     int64 `json:"added"`
 	Removed   int64 `json:"removed"`
 	Unchanged int64 `json:"unchanged"`
+	// Skipped counts the identity multihashes of the input.
+	Skipped int64 `json:"skipped,omitzero"`
 }
 
 // Verification is the result of a fresh lookup of one key.

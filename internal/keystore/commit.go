@@ -3,6 +3,7 @@ package keystore
 import (
 	"context"
 	"fmt"
+	"slices"
 )
 
 const (
@@ -44,8 +45,8 @@ type commit struct {
 	// changes is the effective changes in the order of their requests.
 	changes  Page
 	requests []*request
-	// smallPuts is the keys of the latest requests, which are not applied yet.
-	smallPuts []Page
+	// smallPuts is the latest requests, which are not applied yet.
+	smallPuts []*request
 }
 
 // commitGroup commits first and the requests that are waiting, and answers them.
@@ -98,10 +99,10 @@ func (s *Store) checkRequest(r *request, next *view) error {
 // checkRoom returns an error that wraps ErrOverloaded if memory or the disk cannot take a change.
 func (s *Store) checkRoom(deleting bool) error {
 	if failure := s.health.flushFailure.Load(); failure != nil && s.isBufferFull(deleting) {
-		return fmt.Errorf("%w: the write buffer is full: %w", ErrOverloaded, *failure)
+		return fmt.Errorf("%w: the write buffer is full: %w", ErrDiskFull, *failure)
 	}
 	if !deleting && s.isSpaceLow() {
-		return fmt.Errorf("%w: the disk has %d bytes free, below the reserve of %d", ErrOverloaded, s.health.freeBytes.Load(), s.computeReserve())
+		return fmt.Errorf("%w: %d bytes are free, below the reserve of %d", ErrDiskFull, s.health.freeBytes.Load(), s.computeReserve())
 	}
 	return nil
 }
@@ -110,23 +111,31 @@ func (s *Store) checkRoom(deleting bool) error {
 func (c *commit) addRequest(r *request, overrides *overrideSet) {
 	c.requests = append(c.requests, r)
 	if overrides == nil && !r.deleting && r.keys.Len() <= maxCombinedKeys {
-		c.smallPuts = append(c.smallPuts, r.keys)
+		c.smallPuts = append(c.smallPuts, r)
 		return
 	}
 	c.applySmallPuts()
-	c.applyRequest(r, overrides)
+	c.applyRequest(r, overrides, func(entry) { r.changedCount++ })
 }
 
 // applySmallPuts applies c.smallPuts as one request.
 func (c *commit) applySmallPuts() {
-	if len(c.smallPuts) > 0 {
-		c.applyRequest(&request{lookup: lookup{keys: joinDistinct(c.smallPuts)}}, nil)
-		c.smallPuts = nil
+	var joined Page
+	// The key bytes of c.smallPuts[i] end at dataEnds[i] in joined.
+	dataEnds := make([]uint32, len(c.smallPuts))
+	for index, r := range c.smallPuts {
+		joined.appendPage(r.keys)
+		dataEnds[index] = uint32(len(joined.data))
 	}
+	c.applyRequest(&request{lookup: lookup{keys: joined.sortDistinct()}}, nil, func(e entry) {
+		index, _ := slices.BinarySearch(dataEnds, e.offset+1)
+		c.smallPuts[index].changedCount++
+	})
+	c.smallPuts = nil
 }
 
-// applyRequest applies the keys of r that change the set.
-func (c *commit) applyRequest(r *request, overrides *overrideSet) {
+// applyRequest applies the keys of r that change the set, and calls countChange with their entries.
+func (c *commit) applyRequest(r *request, overrides *overrideSet, countChange func(entry)) {
 	c.changes.grow(r.keys.Len(), len(r.keys.data))
 	for index, keys := range r.keys.splitByShard() {
 		state, start := c.next.shards[index], c.changes.Len()
@@ -137,12 +146,13 @@ func (c *commit) applyRequest(r *request, overrides *overrideSet) {
 			case overrides != nil && !overrides.arbitrateChange(r, e.position, key, saved):
 			case r.deleting && saved > 0:
 				c.changes.appendKey(newEntry(e.position, saved, true), key)
+				countChange(e)
 			case !r.deleting && saved == 0:
 				c.changes.appendKey(newEntry(e.position, c.next.sequence, false), key)
+				countChange(e)
 			}
 		}
 		if added := c.changes.slice(start, c.changes.Len()); added.Len() > 0 {
-			r.changedCount += added.Len()
 			c.next.setShard(index, state.addRun(run{added, c.next.sequence, c.next.sequence}))
 		}
 	}

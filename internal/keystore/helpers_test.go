@@ -2,7 +2,6 @@ package keystore
 
 import (
 	"cmp"
-	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
@@ -124,7 +123,7 @@ func streamKeys(keys [][]byte) iter.Seq2[[]byte, error] {
 	}
 }
 
-func admitAll(context.Context, int) error { return nil }
+var unguarded = SyncOptions{AllowEmpty: true, AllowShrink: true}
 
 // faultyDisk is a crashable in-memory file system with injectable errors and free space.
 type faultyDisk struct {

@@ -162,6 +162,7 @@ func (s *Store) recoverState() error {
 		return err
 	}
 	s.summaries.finishRecovery(recovered.sequence)
+	s.subscription = s.Subscribe()
 	s.view.Store(recovered)
 	return nil
 }

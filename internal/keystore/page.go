@@ -155,22 +155,14 @@ func (p Page) sortDistinct() Page {
 	return p.selectLatest(0, true)
 }
 
-// joinDistinct returns one entry of each key of pages, which are results of sortDistinct, in keyspace order.
-func joinDistinct(pages []Page) (joined Page) {
-	if len(pages) == 1 {
-		return pages[0]
+// appendPage adds the entries and all key bytes of other to p, which must not be shared yet.
+func (p *Page) appendPage(other Page) {
+	p.grow(other.Len(), len(other.data))
+	for _, e := range other.entries {
+		e.offset += uint32(len(p.data))
+		p.entries = append(p.entries, e)
 	}
-	var keyCount, dataSize int
-	for _, page := range pages {
-		keyCount, dataSize = keyCount+page.Len(), dataSize+len(page.data)
-	}
-	joined.grow(keyCount, dataSize)
-	for _, page := range pages {
-		for _, e := range page.entries {
-			joined.appendKey(e, e.getKey(page.data))
-		}
-	}
-	return joined.sortDistinct()
+	p.data = append(p.data, other.data...)
 }
 
 // isSuperseded reports whether the entry after index has the same key.

@@ -3,6 +3,7 @@ package keystore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"sync"
@@ -14,8 +15,16 @@ import (
 var (
 	// ErrClosed is returned after Close.
 	ErrClosed = errors.New("keystore is closed")
-	// ErrOverloaded is returned when the disk cannot take the call now. The call changed nothing.
-	ErrOverloaded = errors.New("keystore is overloaded")
+	// ErrOverloaded is wrapped by every refusal that a later call may not meet.
+	ErrOverloaded = errors.New("overloaded")
+	// ErrDiskFull is returned when the disk cannot take the call now. The call changed nothing.
+	ErrDiskFull = fmt.Errorf("%w: disk is full or refuses writes", ErrOverloaded)
+	// ErrSyncInProgress is returned by Sync while another one runs.
+	ErrSyncInProgress = fmt.Errorf("%w: another sync is in progress", ErrOverloaded)
+	// ErrSyncEmpty is returned unless SyncOptions.AllowEmpty is set.
+	ErrSyncEmpty = errors.New("the input has no keys")
+	// ErrSyncShrink is returned unless SyncOptions.AllowShrink is set.
+	ErrSyncShrink = errors.New("the input may be truncated")
 	// ErrCorrupt is returned by Open when saved data is missing or damaged.
 	ErrCorrupt = errors.New("keystore is corrupt")
 )
@@ -74,12 +83,13 @@ type Store struct {
 	lock   io.Closer
 	yield  func()
 
-	tables    *tableStore
-	filters   *filterSet
-	summaries *summaryTable
-	cache     *pageCache
-	state     stateLog
-	health    health
+	tables       *tableStore
+	filters      *filterSet
+	summaries    *summaryTable
+	cache        *pageCache
+	state        stateLog
+	health       health
+	subscription *Subscription
 
 	view atomic.Pointer[view]
 	// commitLock guards log, overrides and the replacement of view.

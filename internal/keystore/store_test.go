@@ -293,7 +293,7 @@ func TestCallsAfterCloseReturnErrClosed(t *testing.T) {
 
 	_, _, getErr := store.Get(makeKey(0))
 	_, snapshotErr := store.Snapshot()
-	_, syncErr := store.Sync(t.Context(), streamKeys(makeKeys(0, 1)), admitAll)
+	_, syncErr := store.Sync(t.Context(), streamKeys(makeKeys(0, 1)), unguarded)
 	for _, err := range []error{
 		getErr, snapshotErr, syncErr,
 		store.Put(t.Context(), makeKeys(0, 1)),
@@ -367,4 +367,37 @@ func TestLargeRunsDetectRepeatedKeys(t *testing.T) {
 	sequence := store.TakeChanges().Sequence
 	putInBatches(t, store, keys, 100)
 	require.Equal(t, Changes{Sequence: sequence}, store.TakeChanges())
+}
+
+func TestSubscriptionsAreIndependent(t *testing.T) {
+	store, keys := openStore(t, vfs.NewMem(), limits{}), makeKeys(0, 2)
+	require.NoError(t, store.Put(t.Context(), keys))
+	initial, second := store.TakeChanges(), store.Subscribe()
+	<-second.Changed()
+	require.Equal(t, initial, second.TakeChanges())
+	require.NoError(t, store.Delete(t.Context(), keys[:1]))
+	changes := store.TakeChanges()
+	require.Len(t, changes.Buckets, 1)
+	<-second.Changed()
+	require.Equal(t, changes, second.TakeChanges())
+}
+
+func TestGroupCountsEachAddedKeyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := openStore(t, vfs.NewMem(), limits{})
+		var callers errgroup.Group
+		var addedCounts [3]int
+		store.commitLock.acquire()
+		for index, keys := range [][][]byte{slices.Repeat(makeKeys(0, 7), 2), makeKeys(10, 20), makeKeys(20, 20)} {
+			callers.Go(func() (err error) {
+				addedCounts[index], err = store.PutAdmitted(t.Context(), keys, nil)
+				return err
+			})
+			synctest.Wait()
+		}
+		store.commitLock.release()
+		require.NoError(t, callers.Wait())
+		require.Equal(t, 7, addedCounts[0])
+		require.Equal(t, 30, addedCounts[1]+addedCounts[2])
+	})
 }

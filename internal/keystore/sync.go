@@ -17,6 +17,19 @@ import (
 // with the tables. One pass's keys are on disk at a time.
 const syncRounds = 8
 
+// minGuardedRemovals is how many keys a Sync may remove without AllowShrink, however few are saved.
+const minGuardedRemovals = 1000
+
+// SyncOptions configures Sync.
+type SyncOptions struct {
+	// AllowEmpty accepts input without keys.
+	AllowEmpty bool
+	// AllowShrink accepts input that removes most of the saved keys.
+	AllowShrink bool
+	// Admit is called before each batch of new keys is saved. It may block, and may be nil.
+	Admit func(ctx context.Context, newKeyCount int) error
+}
+
 // SyncResult counts the distinct keys that Sync added, removed, and found both listed and saved.
 type SyncResult struct{ Added, Removed, Unchanged int64 }
 
@@ -27,13 +40,15 @@ type SyncResult struct{ Added, Removed, Unchanged int64 }
 // A Put or Delete during the call wins over it. Sync removes nothing until keys
 // has ended without an error, and from the first removal on it ignores ctx. The
 // keys that it added before an error stay saved.
-func (s *Store) Sync(ctx context.Context, keys iter.Seq2[[]byte, error], admit func(ctx context.Context, newKeyCount int) error) (SyncResult, error) {
-	job, err := s.startSync(admit)
+func (s *Store) Sync(ctx context.Context, keys iter.Seq2[[]byte, error], options SyncOptions) (SyncResult, error) {
+	job, err := s.startSync(options)
 	if err != nil {
 		return SyncResult{}, err
 	}
 	defer job.close()
-	err = job.addListedKeys(ctx, keys)
+	if err = job.addListedKeys(ctx, keys); err == nil && !job.hasInput && !options.AllowEmpty {
+		err = ErrSyncEmpty
+	}
 	if err = cmp.Or(err, ctx.Err(), s.checkOpen()); err == nil && job.startKeyCount > 0 {
 		err = job.listed.drain(func(rows *pebble.Iterator) error { return job.removeUnlistedKeys(ctx, rows) })
 	}
@@ -43,7 +58,8 @@ func (s *Store) Sync(ctx context.Context, keys iter.Seq2[[]byte, error], admit f
 // syncJob is one call of Sync.
 type syncJob struct {
 	store         *Store
-	admit         func(context.Context, int) error
+	options       SyncOptions
+	hasInput      bool
 	overrides     *overrideSet
 	startKeyCount int64
 	// deferred holds the listed keys that only the tables can tell from new ones, so that they are looked up in order.
@@ -53,15 +69,15 @@ type syncJob struct {
 	result SyncResult
 }
 
-func (s *Store) startSync(admit func(context.Context, int) error) (*syncJob, error) {
+func (s *Store) startSync(options SyncOptions) (*syncJob, error) {
 	s.commitLock.acquire()
 	defer s.commitLock.release()
 	if s.overrides != nil {
-		return nil, fmt.Errorf("%w: another sync is in progress", ErrOverloaded)
+		return nil, ErrSyncInProgress
 	}
 	s.overrides = &overrideSet{start: s.view.Load().sequence, seed: maphash.MakeSeed(), capacity: s.limits.overrideKeys, keys: map[fingerprint]struct{}{}}
 	empty := sorter{scratch: s.tables.scratch, memoryBytes: s.limits.sortBytes}
-	return &syncJob{store: s, admit: admit, overrides: s.overrides, startKeyCount: s.summaries.keyCount.Load(), deferred: empty, listed: empty}, nil
+	return &syncJob{store: s, options: options, overrides: s.overrides, startKeyCount: s.summaries.keyCount.Load(), deferred: empty, listed: empty}, nil
 }
 
 func (j *syncJob) close() {
@@ -79,6 +95,7 @@ func (j *syncJob) addListedKeys(ctx context.Context, keys iter.Seq2[[]byte, erro
 		if err = cmp.Or(err, ctx.Err(), checkKeyLength(key)); err != nil {
 			return err
 		}
+		j.hasInput = true
 		if batch.appendKey(entry{position: keyspace.Locate(key)}, key); batch.Len() == j.store.limits.syncBatchKeys {
 			if err := j.addUnsortedBatch(ctx, batch); err != nil {
 				return err
@@ -161,8 +178,10 @@ func (j *syncJob) addSortedBatch(ctx context.Context, batch lookup) error {
 	if addition.keys.Len() == 0 {
 		return nil
 	}
-	if err := j.admit(ctx, addition.keys.Len()); err != nil {
-		return err
+	if j.options.Admit != nil {
+		if err := j.options.Admit(ctx, addition.keys.Len()); err != nil {
+			return err
+		}
 	}
 	if err := j.store.submitRequest(ctx, addition); err != nil {
 		return err
@@ -174,6 +193,19 @@ func (j *syncJob) addSortedBatch(ctx context.Context, batch lookup) error {
 // removeUnlistedKeys deletes the keys from before the Sync whose fingerprints are not in rows.
 func (j *syncJob) removeUnlistedKeys(ctx context.Context, rows *pebble.Iterator) (err error) {
 	s, listed := j.store, fingerprintCursor{rows: rows}
+	if j.hasInput && !j.options.AllowShrink {
+		var keptCount int64
+		for ; rows.Valid(); rows.Next() {
+			keptCount++
+		}
+		if err := rows.Error(); err != nil {
+			return err
+		}
+		if removedCount := j.startKeyCount - keptCount; removedCount > max(keptCount, minGuardedRemovals) {
+			return fmt.Errorf("%w: it would remove %d of the %d saved keys", ErrSyncShrink, removedCount, j.startKeyCount)
+		}
+		rows.First()
+	}
 	var unlisted Page
 	visit := func(page Page) bool {
 		for index, e := range page.entries {

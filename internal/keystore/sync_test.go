@@ -24,9 +24,9 @@ func TestSyncOfUnchangedSetCommitsNothing(t *testing.T) {
 	runWithStore(t, func(t *testing.T, _ *faultyDisk, store *Store, keys [][]byte) {
 		sequence, usage := store.TakeChanges().Sequence, store.Usage()
 		for range 3 {
-			result, err := store.Sync(t.Context(), streamKeys(slices.Concat(keys[:500], keys[:100])), func(context.Context, int) error {
+			result, err := store.Sync(t.Context(), streamKeys(slices.Concat(keys[:500], keys[:100])), SyncOptions{Admit: func(context.Context, int) error {
 				return errors.New("admit was called without new keys")
-			})
+			}})
 			require.NoError(t, err)
 			require.Equal(t, SyncResult{Unchanged: 500}, result)
 		}
@@ -42,17 +42,17 @@ func TestInterruptedSyncRemovesNothing(t *testing.T) {
 		_, err := store.Sync(t.Context(), func(yield func([]byte, error) bool) {
 			streamKeys(keys[:300])(yield)
 			yield(nil, interruption)
-		}, admitAll)
+		}, unguarded)
 		require.ErrorIs(t, err, interruption)
 
 		ctx, cancel := context.WithCancel(t.Context())
 		_, err = store.Sync(ctx, func(yield func([]byte, error) bool) {
 			streamKeys(keys[:300])(yield)
 			cancel()
-		}, admitAll)
+		}, unguarded)
 		require.ErrorIs(t, err, context.Canceled)
 
-		_, err = store.Sync(t.Context(), streamKeys(keys[400:600]), func(context.Context, int) error { return interruption })
+		_, err = store.Sync(t.Context(), streamKeys(keys[400:600]), SyncOptions{Admit: func(context.Context, int) error { return interruption }})
 		require.ErrorIs(t, err, interruption)
 
 		requireKeys(t, store, keys[:500])
@@ -67,7 +67,7 @@ func TestSortFileErrorRemovesNoListedKey(t *testing.T) {
 			disk.failOperations(func(operation errorfs.Op) bool {
 				return operation.Kind == errorfs.OpFileReadAt && strings.Contains(operation.Path, scratchDirectory) && readCount.Add(1) == step
 			})
-			result, err := store.Sync(t.Context(), streamKeys(keys[:500]), admitAll)
+			result, err := store.Sync(t.Context(), streamKeys(keys[:500]), unguarded)
 			succeeded = readCount.Load() < step
 			require.Equal(t, succeeded, err == nil)
 			require.Zero(t, result.Removed)
@@ -83,7 +83,7 @@ func TestWritesDuringSyncWin(t *testing.T) {
 			require.NoError(t, store.Put(t.Context(), slices.Concat(keys[90:100], keys[700:710])))
 			require.NoError(t, store.Delete(t.Context(), slices.Concat(keys[290:310], keys[540:560])))
 			streamKeys(slices.Concat(keys[300:500], keys[550:600]))(yield)
-		}, admitAll)
+		}, unguarded)
 		require.NoError(t, err)
 		require.EqualValues(t, 90, result.Removed)
 		requireKeys(t, store, slices.Concat(keys[90:290], keys[310:540], keys[560:600], keys[700:710]))
@@ -94,7 +94,7 @@ func TestSyncFailsWhenOverridesExceedTheirBound(t *testing.T) {
 	runWithStore(t, func(t *testing.T, _ *faultyDisk, store *Store, keys [][]byte) {
 		_, err := store.Sync(t.Context(), func(func([]byte, error) bool) {
 			require.NoError(t, store.Put(t.Context(), keys[:2*tinyLimits.overrideKeys]))
-		}, admitAll)
+		}, unguarded)
 		require.ErrorIs(t, err, ErrOverloaded)
 		requireKeys(t, store, keys[:500])
 	})
@@ -105,9 +105,11 @@ func TestPutOfSavedKeysWinsOverSyncUnderOverload(t *testing.T) {
 		disk.freeBytes.Store(0)
 		refuse := func(newKeyCount int) error { return fmt.Errorf("refused %d keys", newKeyCount) }
 		_, err := store.Sync(t.Context(), func(func([]byte, error) bool) {
-			require.NoError(t, store.PutAdmitted(t.Context(), keys[:50], refuse))
-			require.EqualError(t, store.PutAdmitted(t.Context(), slices.Concat(keys[490:502], keys[500:502]), refuse), "refused 2 keys")
-		}, admitAll)
+			_, err := store.PutAdmitted(t.Context(), keys[:50], refuse)
+			require.NoError(t, err)
+			_, err = store.PutAdmitted(t.Context(), slices.Concat(keys[490:502], keys[500:502]), refuse)
+			require.EqualError(t, err, "refused 2 keys")
+		}, unguarded)
 		require.NoError(t, err)
 		requireKeys(t, store, keys[:50])
 	})
@@ -116,8 +118,8 @@ func TestPutOfSavedKeysWinsOverSyncUnderOverload(t *testing.T) {
 func TestSecondSyncIsRefused(t *testing.T) {
 	store := openStore(t, vfs.NewMem(), limits{})
 	_, err := store.Sync(t.Context(), func(func([]byte, error) bool) {
-		_, err := store.Sync(t.Context(), streamKeys(makeKeys(0, 1)), admitAll)
+		_, err := store.Sync(t.Context(), streamKeys(makeKeys(0, 1)), unguarded)
 		require.ErrorIs(t, err, ErrOverloaded)
-	}, admitAll)
+	}, unguarded)
 	require.NoError(t, err)
 }

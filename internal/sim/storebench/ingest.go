@@ -85,7 +85,7 @@ func MeasureSync(ctx context.Context, dataDir string, keyCount int64) (StoreResu
 		}
 	}
 	return measureStore(dataDir, func(store *keystore.Store, result *StoreResult) error {
-		counts, err := store.Sync(ctx, keys, func(context.Context, int) error { return nil })
+		counts, err := store.Sync(ctx, keys, keystore.SyncOptions{AllowShrink: true})
 		result.Sync = &counts
 		return err
 	})

@@ -1,0 +1,102 @@
+package keystore
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+// BucketSummary describes the saved keys of one bucket.
+type BucketSummary struct {
+	Bucket keyspace.Bucket
+	Count  int64
+	// Latest is the last commit that saved a new key in the bucket. A Delete does not lower it.
+	Latest Sequence
+}
+
+// Changes is the result of TakeChanges.
+type Changes struct {
+	// Sequence is a commit up to which every commit is synced, visible to Scan and reported.
+	Sequence Sequence
+	// Buckets is sorted.
+	Buckets []BucketSummary
+	// Removed reports whether a saved key was deleted.
+	Removed bool
+	// Restored is those of the latest deletions whose keys were saved again.
+	Restored []Deletion
+}
+
+// Subscription reports the store's changes to one consumer.
+type Subscription struct {
+	table   *summaryTable
+	changed signal
+	// pending is the next result of TakeChanges, without the buckets. Those have a bit each
+	// in pendingBuckets. table.mutex guards both.
+	pending        Changes
+	pendingBuckets [keyspace.BucketCount / 64]uint64
+}
+
+// Changed is that of the store's first Subscription.
+func (s *Store) Changed() <-chan struct{} { return s.subscription.Changed() }
+
+// TakeChanges is that of the store's first Subscription.
+func (s *Store) TakeChanges() Changes { return s.subscription.TakeChanges() }
+
+// Subscribe returns an independent Subscription, which lasts as long as the store.
+func (s *Store) Subscribe() *Subscription {
+	t := s.summaries
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	subscription := &Subscription{table: t, changed: newSignal(), pending: Changes{Sequence: t.sequence}}
+	for bucket := range t.buckets {
+		if t.buckets[bucket].Count > 0 {
+			subscription.markPending(keyspace.Bucket(bucket))
+			subscription.changed.notify()
+		}
+	}
+	t.subscriptions = append(t.subscriptions, subscription)
+	return subscription
+}
+
+// Changed is signalled when TakeChanges has something to return.
+func (s *Subscription) Changed() <-chan struct{} { return s.changed }
+
+// TakeChanges returns the buckets that changed since the last call. The first
+// call returns all that hold keys.
+func (s *Subscription) TakeChanges() Changes {
+	t := s.table
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	changes := s.pending
+	s.pending = Changes{Sequence: changes.Sequence}
+	bucketCount := 0
+	for _, word := range &s.pendingBuckets {
+		bucketCount += bits.OnesCount64(word)
+	}
+	changes.Buckets = slices.Grow(changes.Buckets, bucketCount)
+	for index, word := range &s.pendingBuckets {
+		for ; word != 0; word &= word - 1 {
+			bucket := keyspace.Bucket(64*index + bits.TrailingZeros64(word))
+			changes.Buckets = append(changes.Buckets, BucketSummary{bucket, t.buckets[bucket].Count, t.buckets[bucket].Latest})
+		}
+	}
+	clear(s.pendingBuckets[:])
+	return changes
+}
+
+// addChanges makes the buckets of changes pending. summary is the rest of their description.
+func (s *Subscription) addChanges(changes Page, summary Changes) {
+	for _, e := range changes.entries {
+		s.markPending(e.position.Bucket())
+	}
+	s.pending.Sequence = summary.Sequence
+	s.pending.Removed = s.pending.Removed || summary.Removed
+	restoredCount := min(len(summary.Restored), deletionsPerGeneration-len(s.pending.Restored))
+	s.pending.Restored = append(s.pending.Restored, summary.Restored[:restoredCount]...)
+	s.changed.notify()
+}
+
+func (s *Subscription) markPending(bucket keyspace.Bucket) {
+	s.pendingBuckets[bucket/64] |= 1 << (bucket % 64)
+}

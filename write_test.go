@@ -1,0 +1,61 @@
+package keysweep_test
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/multiformats/go-multihash"
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/keystore"
+)
+
+var identityKeys = []multihash.Multihash{{multihash.IDENTITY, 1, 'a'}, {multihash.IDENTITY, 1, 'b'}}
+
+func TestWritesReportWhatChanged(t *testing.T) {
+	_, config := startServer(t)
+	announcer, keys := startAnnouncer(t, startHost(t), config), generateKeys(t, 0, 10)
+	require.NoError(t, announcer.Provide(t.Context(), keys[:3]...))
+	provided, err := announcer.ProvideKeys(t.Context(), slices.Concat(keys[:8], identityKeys, keys[7:8]), keysweep.ProvideOptions{})
+	require.NoError(t, err)
+	require.Equal(t, keysweep.ProvideResult{Added: 5, Unchanged: 4, Skipped: 2}, provided)
+	removed, err := announcer.RemoveKeys(t.Context(), keys[5:])
+	require.NoError(t, err)
+	require.Equal(t, keysweep.RemoveResult{Removed: 3, Absent: 2}, removed)
+	require.ElementsMatch(t, keys[:5], listKeys(t, announcer))
+}
+
+func TestRemoveAndSyncDeleteSavedIdentityKeys(t *testing.T) {
+	_, config := startServer(t)
+	store, err := keystore.Open(filepath.Join(config.DataDir, "keystore"), keystore.Options{})
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(store.Put(t.Context(), [][]byte{identityKeys[0], identityKeys[1]}), store.Close()))
+
+	announcer, keys := startAnnouncer(t, startHost(t), config), generateKeys(t, 0, 1)
+	removed, err := announcer.RemoveKeys(t.Context(), identityKeys[:1])
+	require.NoError(t, err)
+	require.Equal(t, keysweep.RemoveResult{Removed: 1}, removed)
+	synced, err := announcer.Sync(t.Context(), streamKeys(slices.Concat(keys, identityKeys), nil))
+	require.NoError(t, err)
+	require.Equal(t, keysweep.SyncResult{Added: 1, Removed: 1, Skipped: 2}, synced)
+	require.Equal(t, keys, listKeys(t, announcer))
+}
+
+func TestSyncGuardsJudgeRealRemovals(t *testing.T) {
+	_, config := startServer(t)
+	announcer, keys := startAnnouncer(t, startHost(t), config), generateKeys(t, 0, 3000)
+	require.NoError(t, announcer.Provide(t.Context(), keys...))
+	_, err := announcer.SyncKeys(t.Context(), streamKeys(nil, nil), keysweep.SyncOptions{AllowShrink: true})
+	require.ErrorIs(t, err, keysweep.ErrSyncEmpty)
+	repeated := streamKeys(slices.Repeat(keys[:300], 12), nil)
+	_, err = announcer.SyncKeys(t.Context(), repeated, keysweep.SyncOptions{AllowEmpty: true})
+	require.ErrorIs(t, err, keysweep.ErrSyncShrink)
+	require.EqualValues(t, len(keys), announcer.Stats().Keys)
+
+	result, err := announcer.SyncKeys(t.Context(), repeated, keysweep.SyncOptions{AllowShrink: true})
+	require.NoError(t, err)
+	require.Equal(t, keysweep.SyncResult{Removed: 2700, Unchanged: 300}, result)
+}
