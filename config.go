@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/multiformats/go-multiaddr"
@@ -29,6 +30,10 @@ type Config struct {
 	AnnounceAddrs []multiaddr.Multiaddr
 	// Protocol is the network's Kademlia protocol ID.
 	Protocol protocol.ID
+	// SecondaryNetworks also get every key. Each has its own ledger; all share the limits below.
+	SecondaryNetworks []SecondaryNetwork
+	// Resolver resolves the DNS names in peers' addresses. nil is the system's resolver.
+	Resolver network.MultiaddrDNSResolver
 
 	// Interval is the duration of one sweep. Probe periods, backoffs and the
 	// grace (Interval / 11) derive from it.
@@ -90,6 +95,9 @@ func (c Config) Validate() error {
 		if !check.valid {
 			return fmt.Errorf("invalid config: %s is %v, must %s", check.field, check.value, check.requirement)
 		}
+	}
+	if err := c.validateSecondaryNetworks(); err != nil {
+		return err
 	}
 	for _, bootstrap := range c.Bootstrap {
 		if bootstrap.ID == "" || len(bootstrap.Addrs) == 0 {

@@ -107,7 +107,7 @@ func (a *Announcer) KeyStatus(ctx context.Context, key multihash.Multihash) (sta
 		if err != nil {
 			return err
 		}
-		report := a.engine.GetKeyReport(keyspace.Locate(key), planner.Sequence(sequence))
+		report := a.getPrimary().engine.GetKeyReport(keyspace.Locate(key), planner.Sequence(sequence))
 		status = KeyStatus{Saved: saved, Findable: saved && report.Findable, Holders: []Holder{}, Region: report.Region.String(), NextSlot: report.NextSlot}
 		if saved {
 			for _, holder := range report.Holders {
@@ -127,7 +127,7 @@ func (a *Announcer) Verify(ctx context.Context, key multihash.Multihash) (result
 		return result, err
 	}
 	err = a.runCall(ctx, func(ctx context.Context) (err error) {
-		result.ClosestPeers, result.Holders, err = a.engine.Verify(ctx, key)
+		result.ClosestPeers, result.Holders, err = a.getPrimary().engine.Verify(ctx, key)
 		result.Findable = keyspace.IsFindable(result.Holders, result.ClosestPeers)
 		return err
 	})

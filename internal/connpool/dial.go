@@ -42,7 +42,7 @@ type outcome struct {
 }
 
 // connectPeer sets conn.Conn to a borrowed or a dialled connection that holds one permit.
-func (p *Pool) connectPeer(ctx context.Context, conn *Conn, target peer.AddrInfo, admitted func(dialing bool)) error {
+func (p *Pool) connectPeer(ctx context.Context, conn *Conn, target peer.AddrInfo, resolveAddrs ResolveFunc, admitted func(dialing bool)) error {
 	p.mutex.Lock()
 	previous := p.closing[target.ID]
 	p.mutex.Unlock()
@@ -64,7 +64,7 @@ func (p *Pool) connectPeer(ctx context.Context, conn *Conn, target peer.AddrInfo
 		return nil
 	}
 	admitOnce := sync.OnceFunc(func() { admitted(true) })
-	addrs, err := p.config.ResolveAddrs(ctx, target)
+	addrs, err := resolveAddrs(ctx, target)
 	if err != nil {
 		admitOnce()
 		return fmt.Errorf("dial %s: %w", target.ID, err)

@@ -51,7 +51,6 @@ func newPool(t *testing.T, h host.Host, maxConnections int, options ...func(*con
 	config := connpool.Config{
 		Limits:      connpool.Limits{MaxConnections: maxConnections, MaxDialRate: 1000},
 		DialTimeout: 10 * time.Second, IdleTimeout: time.Hour,
-		ResolveAddrs: func(_ context.Context, target peer.AddrInfo) ([]multiaddr.Multiaddr, error) { return target.Addrs, nil },
 	}
 	for _, option := range options {
 		option(&config)
@@ -66,7 +65,7 @@ func withShortIdleTimeout(config *connpool.Config) { config.IdleTimeout = 50 * t
 
 // visitPeer acquires and releases a connection, and reports whether that took a dial.
 func visitPeer(ctx context.Context, pool *connpool.Pool, target peer.AddrInfo) (dialed bool, err error) {
-	conn, err := pool.Acquire(ctx, target, func(dialing bool) { dialed = dialing })
+	conn, err := pool.Acquire(ctx, target, getTargetAddrs, func(dialing bool) { dialed = dialing })
 	if err == nil {
 		conn.Release()
 	}
@@ -118,4 +117,8 @@ func (d *deadListeners) handleConn(conn manet.Conn) {
 	if d.hangs {
 		_, _ = io.Copy(io.Discard, conn)
 	}
+}
+
+func getTargetAddrs(_ context.Context, target peer.AddrInfo) ([]multiaddr.Multiaddr, error) {
+	return target.Addrs, nil
 }

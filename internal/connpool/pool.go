@@ -28,9 +28,10 @@ type Config struct {
 	DialTimeout time.Duration
 	// IdleTimeout is how long an unused connection stays open for the next session.
 	IdleTimeout time.Duration
-	// ResolveAddrs returns the IP addresses to try for target, best first: at least one, or an error.
-	ResolveAddrs func(ctx context.Context, target peer.AddrInfo) ([]multiaddr.Multiaddr, error)
 }
+
+// ResolveFunc returns the IP addresses to try for target, best first: at least one, or an error.
+type ResolveFunc func(ctx context.Context, target peer.AddrInfo) ([]multiaddr.Multiaddr, error)
 
 // Pool holds at most one connection per peer. It is safe for concurrent use.
 type Pool struct {
@@ -83,11 +84,11 @@ func NewPool(h host.Host, config Config) (*Pool, error) {
 
 // Acquire returns a connection to target, which the caller releases. It calls
 // admitted once, when the limits allow the first dial or an open connection is taken.
-func (p *Pool) Acquire(ctx context.Context, target peer.AddrInfo, admitted func(dialing bool)) (*Conn, error) {
+func (p *Pool) Acquire(ctx context.Context, target peer.AddrInfo, resolveAddrs ResolveFunc, admitted func(dialing bool)) (*Conn, error) {
 	for ctx.Err() == nil {
 		conn, created := p.joinConn(target.ID)
 		if created {
-			err := p.connectPeer(ctx, conn, target, admitted)
+			err := p.connectPeer(ctx, conn, target, resolveAddrs, admitted)
 			close(conn.settled)
 			if err != nil {
 				conn.Release()

@@ -64,7 +64,7 @@ func Run(ctx context.Context, config Config, listener net.Listener, output io.Wr
 		return fmt.Errorf("%w: %w", ErrHost, err)
 	}
 	defer closeOnReturn(nodeHost)
-	announcer, err := keysweep.Assemble(engine.Parts{Host: nodeHost, FS: config.FS}, config.Announcer)
+	announcer, err := keysweep.New(engine.Parts{Host: nodeHost, FS: config.FS}, config.Announcer)
 	if err != nil {
 		return err
 	}

@@ -63,7 +63,7 @@ func (e *Engine) writeCheckpoint() error {
 			encode(peerNamePrefix+string(id), record)
 		}
 	}
-	if err := errors.Join(encodeErr, e.config.Store.WriteState(e.unwritten)); err != nil {
+	if err := errors.Join(encodeErr, e.getLedgerState().WriteState(e.unwritten)); err != nil {
 		return fmt.Errorf("write ledger checkpoint: %w", err)
 	}
 	e.unwritten = map[string][]byte{}
@@ -76,7 +76,7 @@ func (e *Engine) restoreCheckpoint() error {
 	var header checkpointHeader
 	var records []planner.PeerRecord
 	var decodeErr error
-	err := e.config.Store.ReadState(func(name string, value []byte) error {
+	err := e.getLedgerState().ReadState(func(name string, value []byte) error {
 		e.unwritten[name] = nil
 		var target any = &header
 		if strings.HasPrefix(name, peerNamePrefix) {

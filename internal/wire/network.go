@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/multiformats/go-multiaddr"
@@ -29,6 +30,7 @@ type Config struct {
 	AnnounceAddrs []multiaddr.Multiaddr
 	// Bootstrap returns the bootstrap peers, whose addresses set the scopes that are dialled. It must not block.
 	Bootstrap      func() []peer.AddrInfo
+	Resolver       network.MultiaddrDNSResolver
 	MaxConnections int
 	MaxDialRate    float64
 	MaxBandwidth   int64
@@ -49,6 +51,7 @@ type Network struct {
 	config   Config
 	host     host.Host
 	pool     *connpool.Pool
+	retained *retainedPeers
 	policy   *addrPolicy
 	profiles *profileCache
 	template atomic.Pointer[recordTemplate]
@@ -66,21 +69,15 @@ func New(h host.Host, config Config) (*Network, error) {
 	if size := newRecordTemplate(h.ID(), config.AnnounceAddrs).recordSize; size > maxRecordSize {
 		return nil, fmt.Errorf("invalid config: AnnounceAddrs makes a record of %d bytes, peers accept at most %d", size, maxRecordSize)
 	}
-	n := &Network{
-		config:    config,
-		host:      h,
-		policy:    newAddrPolicy(h.Network(), config),
-		profiles:  newProfileCache(),
-		selfQuery: encodeQuery(findNode, []byte(h.ID())),
-	}
+	n := newNetworkWithoutPool(h, config)
+	n.retained = &retainedPeers{byProtocol: map[protocol.ID][]peer.ID{}}
 	var err error
 	n.pool, err = connpool.NewPool(h, connpool.Config{
 		Limits: connpool.Limits{
 			MaxConnections: config.MaxConnections, MaxDialRate: config.MaxDialRate, MaxBandwidth: config.MaxBandwidth, YieldDial: config.YieldDial,
 		},
-		DialTimeout:  config.DialTimeout,
-		IdleTimeout:  config.IdleTimeout,
-		ResolveAddrs: n.policy.resolveAddrs,
+		DialTimeout: config.DialTimeout,
+		IdleTimeout: config.IdleTimeout,
 	})
 	if err != nil {
 		return nil, err
@@ -89,11 +86,21 @@ func New(h host.Host, config Config) (*Network, error) {
 	return n, nil
 }
 
+func newNetworkWithoutPool(h host.Host, config Config) *Network {
+	return &Network{
+		config:    config,
+		host:      h,
+		policy:    newAddrPolicy(h.Network(), config),
+		profiles:  newProfileCache(),
+		selfQuery: encodeQuery(findNode, []byte(h.ID())),
+	}
+}
+
 // Open implements transport.Network.
 func (n *Network) Open(ctx context.Context, target peer.AddrInfo, admitted func(dialing bool)) (transport.Session, error) {
 	s := &session{network: n, target: target}
 	var err error
-	s.conn, err = n.pool.Acquire(ctx, target, func(dialing bool) {
+	s.conn, err = n.pool.Acquire(ctx, target, n.policy.resolveAddrs, func(dialing bool) {
 		s.mayRedial = !dialing
 		admitted(dialing)
 	})
@@ -107,9 +114,6 @@ func (n *Network) Open(ctx context.Context, target peer.AddrInfo, admitted func(
 	s.profile = n.profiles.loadProfile(target.ID)
 	return s, nil
 }
-
-// Retain implements transport.Network.
-func (n *Network) Retain(peers []peer.ID) { n.pool.Retain(peers) }
 
 // Addrs implements transport.Network.
 func (n *Network) Addrs() []multiaddr.Multiaddr { return slices.Clone(n.getTemplate().addrs) }

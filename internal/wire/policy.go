@@ -50,6 +50,9 @@ func newAddrPolicy(dialer network.Network, config Config) *addrPolicy {
 		resolver:       swarm.ResolverFromMaDNS{Resolver: madns.DefaultResolver},
 		resolveTimeout: config.DialTimeout,
 	}
+	if config.Resolver != nil {
+		p.resolver = config.Resolver
+	}
 	if transports, isSwarm := dialer.(*swarm.Swarm); isSwarm {
 		p.hasTransport = func(addr multiaddr.Multiaddr) bool { return transports.TransportForDialing(addr) != nil }
 	}

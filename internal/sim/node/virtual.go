@@ -77,12 +77,12 @@ func (v *Virtual) Start(_ context.Context, config Config) (Endpoint, error) {
 		return Endpoint{}, err
 	}
 	self, gate := peer.ID(digest), newGate()
-	announcer, err := keysweep.Assemble(engine.Parts{
-		Self:    self,
-		Network: gatedNetwork{v.NewNetwork(self, settings), gate},
-		FS:      v.injector.wrapFS(linkLockedFS{v.fs, &v.linkMutex}),
-		Now:     func() time.Time { return time.Now().Add(time.Duration(v.clockOffset.Load())) },
-		Seed:    v.random.Uint64(),
+	announcer, err := keysweep.New(engine.Parts{
+		Self:      self,
+		Transport: gatedNetwork{v.NewNetwork(self, settings), gate},
+		FS:        v.injector.wrapFS(linkLockedFS{v.fs, &v.linkMutex}),
+		Now:       func() time.Time { return time.Now().Add(time.Duration(v.clockOffset.Load())) },
+		Seed:      v.random.Uint64(),
 	}, settings)
 	if err != nil {
 		return Endpoint{}, err

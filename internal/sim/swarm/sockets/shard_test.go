@@ -30,7 +30,7 @@ func TestEveryKindGivesTheSameVerdictAndServesAStockClient(t *testing.T) {
 			peers, node := startSwarm(t, swarmtest.NewConfig(population), 2), newHost(t)
 			config := keysweep.DefaultConfig()
 			config.DataDir, config.Bootstrap = "data", peers.Bootstrap()
-			announcer, err := keysweep.Assemble(engine.Parts{Host: node, FS: vfs.NewMem()}, config)
+			announcer, err := keysweep.New(engine.Parts{Host: node, FS: vfs.NewMem()}, config)
 			require.NoError(t, err)
 			defer announcer.Close()
 			keys := swarmtest.MakeKeys(60)
