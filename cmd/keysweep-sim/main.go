@@ -51,6 +51,8 @@ The exit code is 0 if the scenario passed, 1 if it failed, and 2 if it could not
 	root.AddCommand(
 		newDemoCommand(),
 		newRunCommand(),
+		newSuiteCommand(),
+		newGenerateCommand(),
 		newBenchCommand(),
 		newStoreCommand(),
 		newListCommand(),

@@ -22,7 +22,7 @@ import (
 type runOptions struct {
 	overrides                            []string
 	jsonPath, profilePath, workDirectory string
-	quiet                                bool
+	quiet, plainSweep                    bool
 	roles                                runner.Roles
 	inspect                              func(runner.Deployment)
 }
@@ -33,6 +33,7 @@ func (o *runOptions) addFlags(command *cobra.Command) {
 	flags.StringVar(&o.jsonPath, "json", "", "also write the report, with its time series, to this `file`")
 	flags.StringVar(&o.profilePath, "cpu-profile", "", "write a CPU profile of this process to this `file`")
 	flags.StringVar(&o.workDirectory, "work-dir", os.TempDir(), "create the run's directory for data and logs in this `directory`")
+	flags.BoolVar(&o.plainSweep, "plain-sweep", false, "check the floor for a plain sweep even if no node missed it")
 	flags.BoolVarP(&o.quiet, "quiet", "q", false, "print no progress")
 }
 
@@ -97,7 +98,7 @@ func (o *runOptions) runScenario(command *cobra.Command, arguments []string) err
 	if err != nil {
 		return err
 	}
-	options := runner.Options{Directory: directory, Progress: command.ErrOrStderr(), Roles: o.roles, Inspect: o.inspect}
+	options := runner.Options{Directory: directory, Progress: command.ErrOrStderr(), Roles: o.roles, PlainSweep: o.plainSweep, Inspect: o.inspect}
 	if o.quiet {
 		options.Progress = io.Discard
 	}

@@ -113,7 +113,7 @@ func (g *Generator) sendCall(ctx context.Context, call history.Call) history.Out
 	case err == nil:
 		call.Outcome = history.Acknowledged
 	case errors.Is(err, keysweep.ErrOverloaded):
-		call.Outcome = history.Refused
+		call.Outcome, call.Error = history.Refused, err.Error()
 	case ctx.Err() != nil:
 		call.Outcome = history.Canceled
 	default:

@@ -55,6 +55,20 @@ type instance struct {
 	gate      *gate
 }
 
+// GetVirtualSettings returns the identity and the settings of a node in virtual time.
+func (c Config) GetVirtualSettings() (peer.ID, keysweep.Config, error) {
+	settings := c.Scenario.GetNodeConfig()
+	for _, address := range c.Bootstrap {
+		info, err := peer.AddrInfoFromString(address)
+		if err != nil {
+			return "", settings, err
+		}
+		settings.Bootstrap = append(settings.Bootstrap, *info)
+	}
+	digest, err := multihash.Sum(fmt.Appendf(nil, "node %d %d", c.Scenario.Seed, c.Index), multihash.SHA2_256, -1)
+	return peer.ID(digest), settings, err
+}
+
 // Start starts the node.
 func (v *Virtual) Start(_ context.Context, config Config) (Endpoint, error) {
 	if v.fs == nil {
@@ -63,20 +77,12 @@ func (v *Virtual) Start(_ context.Context, config Config) (Endpoint, error) {
 	if err := v.ledger.applyEdit(v.fs, virtualDataDirectory, config.Ledger); err != nil {
 		return Endpoint{}, err
 	}
-	settings := config.Scenario.GetNodeConfig()
-	settings.DataDir, settings.Logger = virtualDataDirectory, v.Logger
-	for _, address := range config.Bootstrap {
-		info, err := peer.AddrInfoFromString(address)
-		if err != nil {
-			return Endpoint{}, err
-		}
-		settings.Bootstrap = append(settings.Bootstrap, *info)
-	}
-	digest, err := multihash.Sum(fmt.Appendf(nil, "node %d %d", config.Scenario.Seed, config.Index), multihash.SHA2_256, -1)
+	self, settings, err := config.GetVirtualSettings()
 	if err != nil {
 		return Endpoint{}, err
 	}
-	self, gate := peer.ID(digest), newGate()
+	settings.DataDir, settings.Logger = virtualDataDirectory, v.Logger
+	gate := newGate()
 	announcer, err := keysweep.New(engine.Parts{
 		Self:      self,
 		Transport: gatedNetwork{v.NewNetwork(self, settings), gate},

@@ -2,6 +2,9 @@ package oracle
 
 import "time"
 
+// prefixBits is the length of the prefixes by which Coverage counts keys.
+const prefixBits = 5
+
 // Coverage describes the sampled keys at one instant.
 type Coverage struct {
 	// Holders counts the saved keys by how many of their closest peers hold them, and DueHolders the due keys.
@@ -12,6 +15,15 @@ type Coverage struct {
 	// Pending counts the saved keys that are neither findable nor due, and NotFindable the due keys that are not findable.
 	Pending     int `json:"pending"`
 	NotFindable int `json:"not_findable"`
+	// NotFindableByChance counts those of NotFindable that lack one holder because of recent churn.
+	NotFindableByChance int `json:"not_findable_by_chance"`
+	// DueByPrefix and NotFindableByPrefix are indexed by the leading bits of a key's Kademlia ID.
+	DueByPrefix         [1 << prefixBits]int `json:"due_by_prefix"`
+	NotFindableByPrefix [1 << prefixBits]int `json:"not_findable_by_prefix"`
+	// FloorChecks counts the keys that were saved throughout the last interval plus
+	// grace, and BelowFloor those that reached too few of their closest peers in it.
+	FloorChecks int `json:"floor_checks"`
+	BelowFloor  int `json:"below_floor"`
 	// UnadjustedFindable counts the due keys that are findable when peers that
 	// never store count among the closest, and UnadjustedPossible those that could be.
 	UnadjustedFindable int `json:"unadjusted_findable"`
@@ -26,6 +38,13 @@ func (c *Coverage) Add(other Coverage) {
 		c.Holders[holders] += other.Holders[holders]
 		c.DueHolders[holders] += other.DueHolders[holders]
 	}
+	for prefix := range c.DueByPrefix {
+		c.DueByPrefix[prefix] += other.DueByPrefix[prefix]
+		c.NotFindableByPrefix[prefix] += other.NotFindableByPrefix[prefix]
+	}
+	c.NotFindableByChance += other.NotFindableByChance
+	c.FloorChecks += other.FloorChecks
+	c.BelowFloor += other.BelowFloor
 	c.Incomplete += other.Incomplete
 	c.Pending += other.Pending
 	c.NotFindable += other.NotFindable
@@ -34,12 +53,20 @@ func (c *Coverage) Add(other Coverage) {
 	c.MaxQuorumAge = max(c.MaxQuorumAge, other.MaxQuorumAge)
 }
 
+// GetFindableShare returns the share of the saved keys that are findable, due or not. It requires a saved key.
+func (c *Coverage) GetFindableShare() float64 {
+	return 1 - float64(c.Pending+c.NotFindable)/float64(c.Holders.CountKeys())
+}
+
 // Histogram counts keys, indexed by their number of holders.
 type Histogram [ReplicaCount + 1]int
 
 // CountKeys returns the number of keys.
-func (h *Histogram) CountKeys() (total int) {
-	for _, count := range h {
+func (h *Histogram) CountKeys() int { return h.CountAtMost(ReplicaCount) }
+
+// CountAtMost returns the number of keys with at most maxHolders holders.
+func (h *Histogram) CountAtMost(maxHolders int) (total int) {
+	for _, count := range h[:maxHolders+1] {
 		total += count
 	}
 	return total

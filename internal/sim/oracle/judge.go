@@ -64,7 +64,7 @@ func (o *Oracle) Judge(now time.Time, network *Network, readRecords func([]Query
 		for index := keyIndex * closestCount; index < (keyIndex+1)*closestCount; index++ {
 			if peerIndex := queries[index].PeerIndex; held[index] {
 				// A record without a receipt arrived during this snapshot.
-				holders = append(holders, *cmp.Or(key.findDelivery(peerIndex), &delivery{peerIndex, now, now}))
+				holders = append(holders, *cmp.Or(key.findDelivery(peerIndex), &delivery{peerIndex: peerIndex, firstAt: now, lastAt: now}))
 			}
 		}
 		o.judgeKey(now, network, key, holders, &coverage)
@@ -79,6 +79,7 @@ func (o *Oracle) judgeKey(now time.Time, network *Network, key *trackedKey, hold
 		slices.SortFunc(holders, func(a, b delivery) int { return a.firstAt.Compare(b.firstAt) })
 		key.markFindable(holders[quorum-1].firstAt)
 	}
+	o.judgeFloor(now, key, quorum, coverage)
 	coverage.Holders[len(holders)]++
 	if len(holders) < min(ReplicaCount, len(network.storing)) {
 		coverage.Incomplete++
@@ -90,14 +91,20 @@ func (o *Oracle) judgeKey(now time.Time, network *Network, key *trackedKey, hold
 		return
 	}
 	coverage.DueHolders[len(holders)]++
+	prefix := key.target[0] >> (8 - prefixBits)
+	coverage.DueByPrefix[prefix]++
 	network.judgeUnadjusted(key, holders, coverage)
 	if findable {
 		slices.SortFunc(holders, func(a, b delivery) int { return b.lastAt.Compare(a.lastAt) })
 		coverage.MaxQuorumAge = max(coverage.MaxQuorumAge, now.Sub(holders[quorum-1].lastAt))
-	} else {
-		coverage.NotFindable++
-		o.recordUnfindable(network, key, holders)
+		return
 	}
+	coverage.NotFindable++
+	coverage.NotFindableByPrefix[prefix]++
+	if len(holders) == Quorum-1 && o.isChance(now, key, network.listMissingPeers(key, holders)) {
+		coverage.NotFindableByChance++
+	}
+	o.recordUnfindable(network, key, holders)
 }
 
 func (m membership) getQuorum() int { return max(1, min(Quorum, len(m))) }

@@ -26,6 +26,7 @@ type Oracle struct {
 	keys            []*trackedKey
 	keysByID        map[history.KeyID]*trackedKey
 	unfindable      []UnfindableKey
+	timeline        *Timeline
 }
 
 type trackedKey struct {
@@ -46,12 +47,18 @@ type trackedKey struct {
 type delivery struct {
 	peerIndex       int
 	firstAt, lastAt time.Time
+	// lastAmongClosestAt is the last receipt at which the peer was one of the key's closest.
+	lastAmongClosestAt time.Time
 }
 
 // New returns an oracle without keys. interval and grace are wall-clock durations.
 func New(interval, grace time.Duration, makeKey func(history.KeyID) multihash.Multihash) *Oracle {
-	return &Oracle{interval: interval, grace: grace, makeKey: makeKey, keysByID: make(map[history.KeyID]*trackedKey)}
+	return &Oracle{interval: interval, grace: grace, makeKey: makeKey, timeline: NewTimeline(nil), keysByID: make(map[history.KeyID]*trackedKey)}
 }
+
+// SetTimeline sets the membership by which the next receipts and the next call of Judge are
+// evaluated. It must cover those receipts, and the detection window before that call.
+func (o *Oracle) SetTimeline(timeline *Timeline) { o.timeline = timeline }
 
 // AddCall accounts for a call. Calls must be added in the order of ReturnedAt.
 func (o *Oracle) AddCall(call *history.Call) {
@@ -72,10 +79,14 @@ func (o *Oracle) AddCall(call *history.Call) {
 // AddReceipt dates a peer's record. It does not make the peer count as a holder: only its store does.
 func (o *Oracle) AddReceipt(id history.KeyID, peerIndex int, receivedAt time.Time) {
 	tracked := o.trackKey(id)
-	if known := tracked.findDelivery(peerIndex); known != nil {
-		known.lastAt = receivedAt
-	} else {
-		tracked.deliveries = append(tracked.deliveries, delivery{peerIndex, receivedAt, receivedAt})
+	known := tracked.findDelivery(peerIndex)
+	if known == nil {
+		tracked.deliveries = append(tracked.deliveries, delivery{peerIndex: peerIndex, firstAt: receivedAt})
+		known = &tracked.deliveries[len(tracked.deliveries)-1]
+	}
+	known.lastAt = receivedAt
+	if o.timeline.wasAmongClosest(peerIndex, &tracked.target, receivedAt) {
+		known.lastAmongClosestAt = receivedAt
 	}
 }
 
@@ -104,12 +115,12 @@ func (o *Oracle) isDue(key *trackedKey, now time.Time) bool {
 
 // VisitLatencies visits the time from each key's first acknowledged provide
 // until it became findable. A saved key that never did counts until end.
-func (o *Oracle) VisitLatencies(end time.Time, visit func(stream int, latency time.Duration)) {
+func (o *Oracle) VisitLatencies(end time.Time, visit func(stream int, providedAt time.Time, latency time.Duration)) {
 	for _, key := range o.keys {
 		if !key.firstFindableAt.IsZero() {
-			visit(key.stream, max(0, key.firstFindableAt.Sub(key.firstProvidedAt)))
+			visit(key.stream, key.firstProvidedAt, max(0, key.firstFindableAt.Sub(key.firstProvidedAt)))
 		} else if key.state.Status == history.Saved {
-			visit(key.stream, end.Sub(key.firstProvidedAt))
+			visit(key.stream, key.firstProvidedAt, end.Sub(key.firstProvidedAt))
 		}
 	}
 }

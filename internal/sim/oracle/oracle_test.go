@@ -111,7 +111,7 @@ func TestKeyIsDueOneGraceAfterItBecameFindable(t *testing.T) {
 	require.Equal(t, 1, judgeRanks(t, oracle, 5, peers, 0, 14).NotFindable)
 	require.Equal(t, toTime(6).Sub(toTime(1.875)), judgeRanks(t, oracle, 6, peers, 0, 20).MaxQuorumAge)
 	var latencies []time.Duration
-	oracle.VisitLatencies(toTime(10), func(_ int, latency time.Duration) { latencies = append(latencies, latency) })
+	oracle.VisitLatencies(toTime(10), func(_ int, _ time.Time, latency time.Duration) { latencies = append(latencies, latency) })
 	require.Equal(t, []time.Duration{2 * time.Hour}, latencies)
 
 	addCall(oracle, history.Remove, 7)

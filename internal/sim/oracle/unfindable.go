@@ -38,13 +38,18 @@ func (o *Oracle) recordUnfindable(network *Network, key *trackedKey, holders []d
 		return
 	}
 	entry := UnfindableKey{ID: key.id, Key: key.key, Stream: key.stream, SavedAt: key.state.Since, FindableAt: key.findableAt, HolderCount: len(holders)}
-	for _, closest := range network.storing.findClosest(&key.target) {
+	entry.MissingPeers = network.listMissingPeers(key, holders)
+	o.unfindable = append(o.unfindable, entry)
+}
+
+func (n *Network) listMissingPeers(key *trackedKey, holders []delivery) (peerIndexes []int) {
+	for _, closest := range n.storing.findClosest(&key.target) {
 		if !containsPeer(holders, closest.peerIndex) {
-			entry.MissingPeers = append(entry.MissingPeers, closest.peerIndex)
+			peerIndexes = append(peerIndexes, closest.peerIndex)
 		}
 	}
-	slices.Sort(entry.MissingPeers)
-	o.unfindable = append(o.unfindable, entry)
+	slices.Sort(peerIndexes)
+	return peerIndexes
 }
 
 func containsPeer(holders []delivery, peerIndex int) bool {

@@ -34,12 +34,19 @@ func (r *Report) addCoverageMetrics(s *scenario.Scenario) {
 		all, judged := point.sumCoverage()
 		total.Add(judged)
 		r.FinalHolders = all.Holders
+		if all.Holders.CountKeys() > 0 {
+			r.lowerMetric(scenario.MetricMinFindableShare, all.GetFindableShare())
+		}
 		r.Metrics[scenario.MetricFinalIncompleteKeys] = float64(all.Incomplete)
 		r.raiseMetric(scenario.MetricDueKeys, float64(judged.DueHolders.CountKeys()))
 	}
+	r.DueHolders = total.DueHolders
 	if dueCount := total.DueHolders.CountKeys(); dueCount > 0 {
 		r.Metrics[scenario.MetricMinHolders] = float64(total.DueHolders.FindMinimum())
 		r.Metrics[scenario.MetricNotFindableShare] = divideCounts(total.NotFindable, dueCount)
+		r.Metrics[scenario.MetricShareAt15] = divideCounts(total.DueHolders[15], dueCount)
+		r.Metrics[scenario.MetricShareAt16] = divideCounts(total.DueHolders[16], dueCount)
+		r.Metrics[scenario.MetricShareUpTo17] = divideCounts(total.DueHolders.CountAtMost(17), dueCount)
 		r.Metrics[scenario.MetricUnadjustedShare] = divideCounts(dueCount-total.UnadjustedFindable, dueCount)
 		r.Metrics[scenario.MetricUnadjustedGap] = divideCounts(total.UnadjustedPossible-total.UnadjustedFindable, dueCount)
 		r.Metrics[scenario.MetricSlotDelay] = max(0, total.MaxQuorumAge.Seconds()*s.Compression-s.Interval.Seconds()) / grace
@@ -62,9 +69,14 @@ func (r *Report) addBudgetMetrics(s *scenario.Scenario) {
 			r.raiseMetric(scenario.MetricMaxTenthShare, share)
 		}
 	}
+	r.addTrafficMetrics(s, mean, s.Interval.Seconds())
+}
+
+// addTrafficMetrics divides mean, the traffic of one interval, by the saved keys and by the mean live peers from start on.
+func (r *Report) addTrafficMetrics(s *scenario.Scenario, mean Traffic, start float64) {
 	peerSum, pointCount := 0, 0
 	for _, point := range r.Series {
-		if point.Time >= s.Interval.Seconds() {
+		if point.Time >= start {
 			peerSum, pointCount = peerSum+point.LivePeers, pointCount+1
 		}
 	}
@@ -97,6 +109,25 @@ func (r *Report) addLoadMetrics(s *scenario.Scenario) {
 			r.raiseMetric(scenario.MetricPeakDialRate, node.PeakDialRate)
 		}
 	}
+}
+
+func (r *Report) addStatsMetrics() {
+	var answerCount, keepingUpCount float64
+	for _, point := range r.Series {
+		for _, node := range point.Nodes {
+			r.raiseMetric(scenario.MetricUtilization, node.Utilization.GetMax())
+			if node.Claims == nil {
+				continue
+			}
+			answerCount++
+			if node.Claims.KeepingUp {
+				keepingUpCount++
+			}
+			r.raiseMetric(scenario.MetricReportedFailedPeers, float64(node.Claims.FailedPeers))
+			r.raiseMetric(scenario.MetricReportedChurn, node.Claims.ChurnPerHour)
+		}
+	}
+	r.setRatio(scenario.MetricKeepingUpShare, keepingUpCount, answerCount)
 }
 
 func (r *Report) addProcessMetrics(s *scenario.Scenario, nodeIndex int) {

@@ -7,6 +7,7 @@ import (
 	"github.com/keysweep/keysweep/internal/sim/history"
 	"github.com/keysweep/keysweep/internal/sim/oracle"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
+	"github.com/keysweep/keysweep/internal/sim/utilization"
 )
 
 // Report is the result of one run.
@@ -14,9 +15,13 @@ type Report struct {
 	Setup  Setup `json:"setup"`
 	Passed bool  `json:"passed"`
 	// Failures lists every reason why Passed is false.
-	Failures []string                    `json:"failures"`
-	Promises Promises                    `json:"promises"`
-	Metrics  map[scenario.Metric]float64 `json:"metrics"`
+	Failures   []string                    `json:"failures"`
+	Promises   Promises                    `json:"promises"`
+	Metrics    map[scenario.Metric]float64 `json:"metrics"`
+	Floor      Floor                       `json:"floor"`
+	Exceptions Exceptions                  `json:"exceptions"`
+	// DueHolders counts the checks of P2 by their number of holders.
+	DueHolders oracle.Histogram `json:"due_holders"`
 	// UncheckedNodes lists the nodes whose saved keys could not be listed at the end.
 	UncheckedNodes []UncheckedNode `json:"unchecked_nodes"`
 	// Expectations has the scenario's bounds on Metrics.
@@ -56,6 +61,7 @@ type Promises struct {
 	P3 history.Result `json:"p3"`
 	P4 history.Result `json:"p4"`
 	P5 history.Result `json:"p5"`
+	P6 history.Result `json:"p6"`
 }
 
 // UncheckedNode is a node that is left out of P1, of SavedKeys, and of the parts of P3 and P5 that need its key listing.
@@ -113,7 +119,14 @@ type Lag struct {
 type NodePoint struct {
 	Coverage oracle.Coverage `json:"coverage"`
 	// Suspended is true if a fault suspends P2.
-	Suspended       bool    `json:"suspended"`
+	Suspended bool `json:"suspended"`
+	// FloorSuspended is true within an interval plus a grace after a fault of the node.
+	FloorSuspended bool `json:"floor_suspended"`
+	// InOutage is true while the node is down, paused or offline.
+	InOutage    bool                    `json:"in_outage"`
+	Utilization utilization.Utilization `json:"utilization"`
+	// Claims is nil if the node did not answer.
+	Claims          *Claims `json:"claims"`
 	PeakConnections int     `json:"peak_connections"`
 	PeakDialRate    float64 `json:"peak_dial_rate"`
 	RSSBytes        int64   `json:"rss_bytes"`

@@ -44,7 +44,11 @@ func (r *Report) writeRun(table io.Writer) {
 	writeSection(table, "First violations of P2", formatRows(r.Violations[:min(len(r.Violations), maxListedViolations)], Violation.String))
 	writeSection(table, "Each peer's peak in one grace\tpeers\trecords/s p50\tp99\tmax\tconnections p50\tp99\tmax", r.formatPeerLoad())
 	writeSection(table, "Metrics", r.formatMetrics())
-	writeSection(table, "Promises", formatRows(r.listPromises(), namedResult.formatRow))
+	writeSection(table, "Promises", formatRows(r.Promises.listResults(), namedResult.formatRow))
+	if r.Promises.P2.Violations > 0 {
+		writeSection(table, "Violations of P2 that are explained by", []string{fmt.Sprint("overload\t", r.Exceptions.Overload), fmt.Sprint("chance\t", r.Exceptions.Chance)})
+	}
+	writeSection(table, "Floor", r.formatFloor())
 	writeSection(table, "Expectations", formatRows(r.Expectations, func(e Expectation) string { return formatVerdict(e.Met) + "\t" + e.Description }))
 }
 

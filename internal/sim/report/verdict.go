@@ -26,8 +26,12 @@ func (r *Report) Evaluate(s *scenario.Scenario, runError error) {
 	r.addLoadMetrics(s)
 	r.addRegionMetrics()
 	r.addStreamMetrics()
+	r.addStatsMetrics()
 	for nodeIndex := range s.Nodes.Count {
 		r.addProcessMetrics(s, nodeIndex)
+		r.countExceptions(s, nodeIndex)
+		r.Promises.P6.Merge(nodeIndex, r.checkStats(nodeIndex, s.GetGrace().Seconds()))
+		r.Floor.Node.Merge(nodeIndex, r.checkFloor(nodeIndex))
 	}
 
 	r.Passed = true
@@ -37,8 +41,14 @@ func (r *Report) Evaluate(s *scenario.Scenario, runError error) {
 	for _, unchecked := range r.UncheckedNodes {
 		r.addFailure("node %d: its saved keys were not checked against P1, P3 and P5: %s", unchecked.Node, unchecked.Reason)
 	}
-	r.checkFindability()
-	for _, promise := range r.listPromises() {
+	var excusedCount uint64
+	if s.Oracle.AllowExceptions {
+		excusedCount = r.Exceptions.Overload + r.Exceptions.Chance
+	}
+	r.checkFindability(excusedCount)
+	defects := r.Promises
+	defects.P2.Violations -= excusedCount
+	for _, promise := range defects.listResults() {
 		if promise.result.Violations > 0 {
 			r.addFailure("%s: %d violations", promise.name, promise.result.Violations)
 		}
@@ -48,15 +58,10 @@ func (r *Report) Evaluate(s *scenario.Scenario, runError error) {
 			r.addFailure("bulk load %s: only %d of %d keys were acknowledged", stream.Name, stream.AcknowledgedKeys, stream.PlannedKeys)
 		}
 	}
-	for _, metric := range scenario.Metrics {
-		if bound := s.Expect[metric]; bound != (scenario.Bound{}) {
-			value, isSet := r.Metrics[metric]
-			r.addExpectation(isSet && bound.Contains(value), fmt.Sprintf("%s is %s, expected %v", metric, r.formatMetric(metric), bound))
-		}
-	}
+	r.checkBounds(r, s.Expect, "")
 }
 
-func (r *Report) checkFindability() {
+func (r *Report) checkFindability(excusedCount uint64) {
 	for _, point := range r.Series {
 		_, judged := point.sumCoverage()
 		dueCount := judged.DueHolders.CountKeys()
@@ -67,7 +72,8 @@ func (r *Report) checkFindability() {
 	if r.Promises.P2.Checks == 0 {
 		r.addFailure("no key was due while P2 applied")
 	}
-	if gap := r.Metrics[scenario.MetricUnadjustedGap]; gap > maxUnadjustedGap {
+	excusedShare := divideCounts(int(excusedCount), int(r.Promises.P2.Checks))
+	if gap := r.Metrics[scenario.MetricUnadjustedGap] - excusedShare; gap > maxUnadjustedGap {
 		r.addFailure("the unadjusted share of findable keys is %.2f points below the best possible, expected at most %g", 100*gap, 100*maxUnadjustedGap)
 	}
 }
@@ -104,9 +110,9 @@ type namedResult struct {
 	result history.Result
 }
 
-func (r *Report) listPromises() []namedResult {
+func (p Promises) listResults() []namedResult {
 	return []namedResult{
-		{"P1 durability", r.Promises.P1}, {"P2 findability", r.Promises.P2}, {"P3 removal", r.Promises.P3},
-		{"P4 limits", r.Promises.P4}, {"P5 overload", r.Promises.P5},
+		{"P1 durability", p.P1}, {"P2 findability", p.P2}, {"P3 removal", p.P3},
+		{"P4 limits", p.P4}, {"P5 overload", p.P5}, {"P6 stats", p.P6},
 	}
 }

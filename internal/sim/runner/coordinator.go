@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/keysweep/keysweep/internal/sim/history"
 	"github.com/keysweep/keysweep/internal/sim/load"
 	"github.com/keysweep/keysweep/internal/sim/report"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
@@ -31,6 +32,8 @@ type coordinator struct {
 	clock          scenario.Clock
 	series         []report.Point
 	peerLoad       *peerLoadRecorder
+	// observedAt is when the last snapshot began.
+	observedAt time.Time
 
 	// mutex guards the fields below, and each node's unreachableHosts.
 	mutex    sync.Mutex
@@ -38,7 +41,18 @@ type coordinator struct {
 	eventLag time.Duration
 }
 
-func coordinate(ctx context.Context, s *scenario.Scenario, options Options, env environment, checkInterrupt func() error) (*report.Report, error) {
+// outcome is a run that took at least one snapshot.
+type outcome struct {
+	report *report.Report
+	// startedAt is the wall-clock time at which simulated time started.
+	startedAt time.Time
+	// calls is indexed by node.
+	calls [][]history.Call
+	// abortCause is nil if the run reached the scenario's duration.
+	abortCause error
+}
+
+func coordinate(ctx context.Context, s *scenario.Scenario, options Options, env environment, checkInterrupt func() error) (*outcome, error) {
 	startedAt := time.Now()
 	c := &coordinator{environment: env, scenario: s, progress: log.New(options.Progress, "", 0), checkInterrupt: checkInterrupt}
 	defer c.closeNodes()
@@ -50,6 +64,7 @@ func coordinate(ctx context.Context, s *scenario.Scenario, options Options, env 
 	if len(c.series) == 0 {
 		return nil, err
 	}
+	finished := &outcome{startedAt: c.clock.Start, abortCause: err}
 	if err == nil {
 		err = c.forEachNode(func(n *managedNode) error { return c.finishLoad(ctx, n) })
 	}
@@ -58,7 +73,11 @@ func coordinate(ctx context.Context, s *scenario.Scenario, options Options, env 
 	if err == nil && options.Inspect != nil {
 		c.inspectDeployment(ctx, result, options.Inspect)
 	}
-	return result, nil
+	finished.report = result
+	for _, n := range c.managedNodes {
+		finished.calls = append(finished.calls, n.history.Calls)
+	}
+	return finished, nil
 }
 
 func (c *coordinator) startAll(ctx context.Context) (err error) {

@@ -40,11 +40,24 @@ func (c *coordinator) judgeCoverage(ctx context.Context, point *report.Point) er
 	})
 }
 
+// buildTimeline returns the membership from one detection window before start until now.
+func (c *coordinator) buildTimeline(start time.Time) *oracle.Timeline {
+	var peers []oracle.PeerHistory
+	for _, member := range c.swarm.ListLiveSince(start.Add(-oracle.GetDetectionWindow(c.clock.Compress(c.scenario.Interval)))) {
+		peers = append(peers, oracle.PeerHistory{Peer: toOraclePeer(member.Member), LivenessChanges: member.Changes})
+	}
+	return oracle.NewTimeline(peers)
+}
+
+func toOraclePeer(member swarm.Member) oracle.Peer {
+	return oracle.Peer{Index: int(member.Index), ID: member.ID, NeverStores: member.NeverStores}
+}
+
 // ListLivePeers returns the live members that are not on one of unreachableHosts.
 func ListLivePeers(members []swarm.Member, unreachableHosts []string) (peers []oracle.Peer) {
 	for _, member := range members {
 		if member.Live && (len(unreachableHosts) == 0 || !slices.Contains(unreachableHosts, member.Addr[0].Value())) {
-			peers = append(peers, oracle.Peer{Index: int(member.Index), ID: member.ID, NeverStores: member.NeverStores})
+			peers = append(peers, toOraclePeer(member))
 		}
 	}
 	return peers

@@ -21,6 +21,8 @@ type fault struct {
 	history.Window
 	// staleFor is how long after End a client may still fail on a connection that the fault left half-open.
 	staleFor time.Duration
+	// stagger is how long before End the peers of a partition began to return.
+	stagger time.Duration
 }
 
 // isOutage reports whether the nodes could not work during the fault.
@@ -37,7 +39,7 @@ func (c *coordinator) listSuspensions(f fault) history.Windows {
 	case f.action == scenario.ActionJoin || f.action == scenario.ActionDepart:
 		return history.Windows{{Start: f.Start, End: f.End.Add(grace)}}
 	case f.action == scenario.ActionPartition:
-		return history.Windows{{Start: f.Start, End: f.Start.Add(grace)}, {Start: f.End, End: f.End.Add(grace)}}
+		return history.Windows{{Start: f.Start, End: f.Start.Add(grace)}, {Start: f.End.Add(-f.stagger), End: f.End.Add(grace)}}
 	}
 	return nil
 }
@@ -66,7 +68,8 @@ func (c *coordinator) runEvent(ctx context.Context, event scenario.Event) (err e
 	case scenario.ActionChurn:
 		c.swarm.SetChurn(event.Share)
 	case scenario.ActionPartition:
-		f.End, err = runPeerFault(ctx, c.swarm.SetPartition, swarm.Partition{Prefix: event.Prefix, Share: event.Share}, endAt)
+		f.stagger = c.clock.Compress(event.Stagger)
+		f.End, err = c.runPartition(ctx, swarm.Partition{Prefix: event.Prefix, Share: event.Share}, f.stagger, endAt)
 	case scenario.ActionSlowPeers:
 		f.End, err = runPeerFault(ctx, c.swarm.SetSlowdown, swarm.Slowdown{Share: event.Share, Latency: event.Latency, RecordLatency: event.RecordLatency}, endAt)
 	default:
@@ -96,6 +99,22 @@ func describeEvent(event scenario.Event) string {
 		description += fmt.Sprintf(", %s ledger", event.Ledger)
 	}
 	return description
+}
+
+// runPartition is runPeerFault for a partition whose share falls to zero during the last stagger before endAt.
+func (c *coordinator) runPartition(ctx context.Context, partition swarm.Partition, stagger time.Duration, endAt time.Time) (time.Time, error) {
+	const stepCount = 200
+	shareStep := partition.Share / stepCount
+	for remaining := time.Duration(stepCount - 1); stagger > 0 && remaining > 0; remaining-- {
+		if err := c.swarm.SetPartition(ctx, partition); err != nil {
+			return time.Time{}, err
+		}
+		if err := scenario.SleepUntil(ctx, endAt.Add(-stagger/stepCount*remaining)); err != nil {
+			return time.Time{}, err
+		}
+		partition.Share -= shareStep
+	}
+	return runPeerFault(ctx, c.swarm.SetPartition, partition, endAt)
 }
 
 // runPeerFault sets value, and at endAt its zero value. It returns the time at which the latter began.

@@ -110,7 +110,7 @@ func (c *coordinator) recordNodeDown(n *managedNode) {
 // continues an earlier entry, or that another node saw too, extends that entry.
 func (c *coordinator) recordExternalFault(n *managedNode, description string, action scenario.Action, start time.Time) {
 	nodeIndex := n.config.Index
-	f := fault{"external: " + description, action, scenario.NodeSelection{nodeIndex}, history.Window{Start: start, End: time.Now()}, idleConnectionTimeout}
+	f := fault{"external: " + description, action, scenario.NodeSelection{nodeIndex}, history.Window{Start: start, End: time.Now()}, idleConnectionTimeout, 0}
 	if f.isOutage() {
 		f.description += fmt.Sprintf(" %v", f.nodes)
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/keysweep/keysweep/internal/sim/child"
 	"github.com/keysweep/keysweep/internal/sim/load"
 	"github.com/keysweep/keysweep/internal/sim/node"
-	"github.com/keysweep/keysweep/internal/sim/report"
 	"github.com/keysweep/keysweep/internal/sim/role"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 	"github.com/keysweep/keysweep/internal/sim/swarm/sockets"
@@ -55,7 +54,7 @@ func serveLocalSwarm(directory string) error {
 	return role.ServeSwarm(ctx, listener, sockets.Options{Directory: directory})
 }
 
-func runLocally(ctx context.Context, s *scenario.Scenario, options Options) (*report.Report, error) {
+func runLocally(ctx context.Context, s *scenario.Scenario, options Options) (*outcome, error) {
 	_, swarmCPUs, err := child.ReserveCPUs(s.Nodes.Count * s.Nodes.Cores)
 	if err != nil {
 		return nil, err

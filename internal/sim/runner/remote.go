@@ -15,7 +15,6 @@ import (
 
 	"github.com/keysweep/keysweep/internal/sim/history"
 	"github.com/keysweep/keysweep/internal/sim/load"
-	"github.com/keysweep/keysweep/internal/sim/report"
 	"github.com/keysweep/keysweep/internal/sim/role"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 	"github.com/keysweep/keysweep/internal/sim/swarm"
@@ -40,7 +39,7 @@ func (r Roles) validate(s *scenario.Scenario) error {
 	return nil
 }
 
-func runRemotely(ctx context.Context, s *scenario.Scenario, options Options) (*report.Report, error) {
+func runRemotely(ctx context.Context, s *scenario.Scenario, options Options) (*outcome, error) {
 	roles := options.Roles
 	if err := roles.validate(s); err != nil {
 		return nil, err

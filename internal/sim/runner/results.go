@@ -10,6 +10,7 @@ import (
 	"github.com/keysweep/keysweep/internal/sim/history"
 	"github.com/keysweep/keysweep/internal/sim/report"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
+	"github.com/keysweep/keysweep/internal/sim/utilization"
 )
 
 // buildReport checks the histories and evaluates the series. runError is what ended the run early, if anything did.
@@ -26,7 +27,7 @@ func (c *coordinator) buildReport(runError error) *report.Report {
 	}
 	result.Violations = c.listViolations()
 	for index := range s.Traffic {
-		result.Streams = append(result.Streams, c.summarizeStream(index))
+		result.Streams = append(result.Streams, c.summarizeRun(index))
 	}
 	for index, n := range c.managedNodes {
 		n.history.FormatTime = c.clock.Format
@@ -42,9 +43,35 @@ func (c *coordinator) buildReport(runError error) *report.Report {
 		result.Promises.P3.Merge(index, n.history.CheckReceipts())
 		result.Promises.P4.Merge(index, n.history.CheckLimits())
 		result.Promises.P5.Merge(index, n.history.CheckOverload())
+		result.Promises.P5.Merge(index, c.accountForUtilization(n))
 	}
 	result.Evaluate(s, runError)
+	for _, window := range s.Windows {
+		var streams []report.Stream
+		for index, traffic := range s.Traffic {
+			if window.Stream == "" || window.Stream == traffic.Name {
+				streams = append(streams, c.summarizeStream(index, history.Windows{{Start: c.clock.ToWall(window.Start), End: c.clock.ToWall(window.End)}}))
+			}
+		}
+		result.CheckWindow(s, window, streams)
+	}
 	return result
+}
+
+// accountForUtilization enters a node's utilization in the snapshots, and checks its refusals against it.
+func (c *coordinator) accountForUtilization(n *managedNode) history.Result {
+	var faults history.Windows
+	for _, f := range c.faults {
+		if f.nodes.Contains(n.config.Index) && (f.action == scenario.ActionClockJump || len(c.listSuspensions(f)) > 0) {
+			faults = append(faults, f.Window)
+		}
+	}
+	tracker := utilization.NewTracker(c.scenario, c.clock, faults)
+	samples, admission := tracker.Replay(&n.history)
+	for index, point := range c.series {
+		point.Nodes[n.config.Index].Utilization = samples[index]
+	}
+	return admission
 }
 
 // accountForFault enters a fault in the histories and the snapshots of the nodes that it affects.
@@ -61,6 +88,12 @@ func (c *coordinator) accountForFault(f fault) report.Fault {
 		case f.action == scenario.ActionDiskErrors:
 			n.history.DiskFaults = append(n.history.DiskFaults, window)
 		}
+		for _, point := range c.series {
+			if node := &point.Nodes[index]; f.action.TargetsNodes() && point.Time >= entry.Start {
+				node.InOutage = node.InOutage || f.isOutage() && point.Time <= entry.End
+				node.FloorSuspended = node.FloorSuspended || point.Time <= entry.End+(c.scenario.Interval+c.scenario.GetGrace()).Seconds()
+			}
+		}
 		for _, suspension := range c.listSuspensions(f) {
 			entry.SuspendedUntil = toSeconds(suspension.End)
 			for _, point := range c.series {
@@ -73,33 +106,44 @@ func (c *coordinator) accountForFault(f fault) report.Fault {
 	return entry
 }
 
-func (c *coordinator) summarizeStream(streamIndex int) report.Stream {
+// summarizeRun is summarizeStream for the whole run, in which a key of an open-loop stream that was never sent counts as failed.
+func (c *coordinator) summarizeRun(streamIndex int) report.Stream {
+	stream, traffic := c.summarizeStream(streamIndex, history.Windows{{End: time.Now().Add(c.swarmConfig.ClockTolerance)}}), c.scenario.Traffic[streamIndex]
+	stream.PlannedKeys = 0
+	for index := range c.managedNodes {
+		if traffic.Nodes.Contains(index) {
+			stream.PlannedKeys += traffic.Keys
+		}
+	}
+	if stream.OpenLoop {
+		stream.FailedKeys = stream.PlannedKeys - stream.AcknowledgedKeys - stream.RefusedKeys
+	}
+	return stream
+}
+
+// summarizeStream covers the calls that began in period.
+func (c *coordinator) summarizeStream(streamIndex int, period history.Windows) report.Stream {
 	traffic := c.scenario.Traffic[streamIndex]
 	stream := report.Stream{Name: traffic.Name, OpenLoop: traffic.Duration > 0}
 	keysByOutcome := make(map[history.Outcome]uint64)
 	endedAt := c.clock.ToWall(min(c.scenario.Duration, c.clock.ToSimulated(time.Now())))
 	var callLatencies, findableLatencies []float64
-	for index, n := range c.managedNodes {
-		if traffic.Nodes.Contains(index) {
-			stream.PlannedKeys += traffic.Keys
-		}
+	for _, n := range c.managedNodes {
 		for _, call := range n.history.Calls {
-			if call.Stream == streamIndex {
+			if call.Stream == streamIndex && period.Overlaps(call.InvokedAt, call.InvokedAt) {
 				keysByOutcome[call.Outcome] += call.CountKeys()
 				callLatencies = append(callLatencies, call.ReturnedAt.Sub(cmp.Or(call.ScheduledAt, call.InvokedAt)).Seconds())
 			}
 		}
-		n.oracle.VisitLatencies(endedAt, func(keyStream int, latency time.Duration) {
-			if keyStream == streamIndex {
+		n.oracle.VisitLatencies(endedAt, func(keyStream int, providedAt time.Time, latency time.Duration) {
+			if keyStream == streamIndex && period.Overlaps(providedAt, providedAt) {
 				findableLatencies = append(findableLatencies, latency.Seconds())
 			}
 		})
 	}
 	stream.AcknowledgedKeys, stream.RefusedKeys = keysByOutcome[history.Acknowledged], keysByOutcome[history.Refused]
 	stream.FailedKeys = keysByOutcome[history.Failed] + keysByOutcome[history.Canceled]
-	if stream.OpenLoop {
-		stream.FailedKeys = stream.PlannedKeys - stream.AcknowledgedKeys - stream.RefusedKeys
-	}
+	stream.PlannedKeys = stream.AcknowledgedKeys + stream.RefusedKeys + stream.FailedKeys
 	stream.CallLatency, stream.FindableLatency = report.NewDistribution(callLatencies), report.NewDistribution(findableLatencies)
 	return stream
 }

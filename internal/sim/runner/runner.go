@@ -28,6 +28,8 @@ type Options struct {
 	Progress io.Writer
 	// Roles, if it lists any, replaces the processes on this machine.
 	Roles Roles
+	// PlainSweep runs the plain sweep even if no node missed the floor.
+	PlainSweep bool
 	// Inspect, if set, is called after the verdict, while the nodes and the peers still run.
 	Inspect func(Deployment)
 
@@ -95,6 +97,23 @@ func runOnce(ctx context.Context, s *scenario.Scenario, options Options) (*repor
 	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
 		return nil, err
 	}
+	first, err := runNodes(ctx, s, options)
+	if err != nil {
+		return nil, err
+	}
+	result := first.report
+	if first.abortCause == nil && (result.Floor.Node.Violations > 0 || options.PlainSweep) {
+		fmt.Fprintln(options.Progress, "repeating the run with a plain sweep")
+		second, err := runPlainSweep(ctx, s, options, first)
+		if err != nil {
+			return nil, fmt.Errorf("plain sweep: %w", err)
+		}
+		result.AddPlainSweep(second.Floor.Node)
+	}
+	return result, nil
+}
+
+func runNodes(ctx context.Context, s *scenario.Scenario, options Options) (*outcome, error) {
 	switch {
 	case len(options.Roles.Swarms) > 0:
 		return runRemotely(ctx, s, options)

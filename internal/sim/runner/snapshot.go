@@ -44,6 +44,8 @@ func (c *coordinator) takeSnapshots(ctx context.Context) error {
 }
 
 func (c *coordinator) takeSnapshot(ctx context.Context) (report.Point, error) {
+	previousAt := c.observedAt
+	c.observedAt = time.Now()
 	observation, err := c.swarm.Observe(ctx)
 	if err != nil {
 		return report.Point{}, err
@@ -55,7 +57,11 @@ func (c *coordinator) takeSnapshot(ctx context.Context) (report.Point, error) {
 	point.Lag.Event, c.eventLag = c.eventLag.Seconds(), 0
 	c.mutex.Unlock()
 
-	err = c.forEachNode(func(n *managedNode) error { return cmp.Or(n.collectCalls(ctx), n.addReceipts(observation.Receipts)) })
+	timeline := c.buildTimeline(previousAt)
+	err = c.forEachNode(func(n *managedNode) error {
+		n.oracle.SetTimeline(timeline)
+		return cmp.Or(n.collectCalls(ctx), n.addReceipts(observation.Receipts))
+	})
 	if err != nil {
 		return point, err
 	}
@@ -103,6 +109,10 @@ func (n *managedNode) measureNode(ctx context.Context, traffic swarm.NodeTraffic
 	sample := history.Sample{Time: time.Now(), PeakConnections: point.PeakConnections, PeakDialRate: point.PeakDialRate}
 	if stats := measurement.Stats; stats != nil {
 		point.ReportedBacklog, point.ReportedRegions = stats.Backlog.Records, stats.Sweep.Regions
+		point.Claims = &report.Claims{
+			EstimatedCoverage: stats.EstimatedCoverage, KeepingUp: stats.KeepingUp, BindingLimit: string(stats.BindingLimit), CapacityKeys: stats.CapacityKeys,
+			Online: stats.Network.Online, FailedPeers: stats.Network.FailedPeers, ChurnPerHour: stats.Network.ChurnPerHour / n.config.Scenario.Compression,
+		}
 		sample.ClaimsIdle = stats.KeepingUp && stats.Backlog.Records == 0
 	}
 	n.history.Samples = append(n.history.Samples, sample)

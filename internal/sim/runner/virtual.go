@@ -18,7 +18,6 @@ import (
 	"github.com/keysweep/keysweep/internal/connpool"
 	"github.com/keysweep/keysweep/internal/sim/load"
 	"github.com/keysweep/keysweep/internal/sim/node"
-	"github.com/keysweep/keysweep/internal/sim/report"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 	"github.com/keysweep/keysweep/internal/sim/swarm"
 	"github.com/keysweep/keysweep/internal/sim/swarm/memory"
@@ -29,12 +28,27 @@ import (
 // pools, and a channel may be used only in the bubble that made it.
 var bubbleMutex sync.Mutex
 
-func runVirtually(ctx context.Context, s *scenario.Scenario, options Options) (result *report.Report, err error) {
+type (
+	networkFactory = func(self peer.ID, settings keysweep.Config) transport.Network
+	loadStarter    = func(load.Plan) loadController
+	// nodeFactory returns the node with index, and the function that starts its traffic.
+	nodeFactory func(index int, newNetwork networkFactory) (nodeController, loadStarter)
+)
+
+func runVirtually(ctx context.Context, s *scenario.Scenario, options Options) (*outcome, error) {
 	logFile, err := os.Create(filepath.Join(options.Directory, "nodes.log"))
 	if err != nil {
 		return nil, err
 	}
 	defer logFile.Close()
+	logger := slog.New(slog.NewTextHandler(logFile, nil))
+	return runInBubble(ctx, s, options, func(index int, newNetwork networkFactory) (nodeController, loadStarter) {
+		virtual := &node.Virtual{NewNetwork: newNetwork, Logger: logger.With("node", index)}
+		return virtual, func(plan load.Plan) loadController { return load.Start(plan, virtual) }
+	})
+}
+
+func runInBubble(ctx context.Context, s *scenario.Scenario, options Options, newNode nodeFactory) (result *outcome, err error) {
 	bubbleMutex.Lock()
 	defer bubbleMutex.Unlock()
 	defer drainPools()
@@ -44,10 +58,10 @@ func runVirtually(ctx context.Context, s *scenario.Scenario, options Options) (r
 	startedAt := time.Now()
 	// synctest has no entry point outside tests, but needs nothing from its argument.
 	synctest.Test(new(testing.T), func(*testing.T) {
-		result, err = coordinateInBubble(s, options, slog.New(slog.NewTextHandler(logFile, nil)), func() error { return context.Cause(ctx) })
+		result, err = coordinateInBubble(s, options, newNode, func() error { return context.Cause(ctx) })
 	})
 	if result != nil {
-		result.Setup.ElapsedRealSeconds = time.Since(startedAt).Seconds()
+		result.report.Setup.ElapsedRealSeconds = time.Since(startedAt).Seconds()
 	}
 	return result, err
 }
@@ -58,7 +72,7 @@ func drainPools() {
 	runtime.GC()
 }
 
-func coordinateInBubble(s *scenario.Scenario, options Options, logger *slog.Logger, checkInterrupt func() error) (*report.Report, error) {
+func coordinateInBubble(s *scenario.Scenario, options Options, newNode nodeFactory, checkInterrupt func() error) (*outcome, error) {
 	config := s.GetSwarmConfig()
 	shard, err := memory.NewShard(config)
 	if err != nil {
@@ -75,14 +89,14 @@ func coordinateInBubble(s *scenario.Scenario, options Options, logger *slog.Logg
 		}
 		return network
 	}
-	var nodes []*node.Virtual
+	var loadStarters []loadStarter
 	env := environment{swarmConfig: config, shards: []swarm.Shard{shard}}
 	env.startLoad = func(_ context.Context, plan load.HTTPPlan) (loadController, error) {
-		return load.Start(plan.Plan, nodes[plan.Plan.NodeIndex]), nil
+		return loadStarters[plan.Plan.NodeIndex](plan.Plan), nil
 	}
 	for index := range s.Nodes.Count {
-		nodes = append(nodes, &node.Virtual{NewNetwork: newNetwork, Logger: logger.With("node", index)})
-		env.nodes = append(env.nodes, nodes[index])
+		controller, startLoad := newNode(index, newNetwork)
+		env.nodes, loadStarters = append(env.nodes, controller), append(loadStarters, startLoad)
 	}
 	return coordinate(context.Background(), s, options, env, checkInterrupt)
 }

@@ -50,8 +50,10 @@ type Event struct {
 
 	// Duration is the time until the action is undone.
 	Duration time.Duration `yaml:"duration"`
-	Nodes    NodeSelection `yaml:"nodes"`
-	Ledger   LedgerEdit    `yaml:"ledger"`
+	// Stagger is the last part of Duration, during which the peers of a partition return one by one.
+	Stagger time.Duration `yaml:"stagger"`
+	Nodes   NodeSelection `yaml:"nodes"`
+	Ledger  LedgerEdit    `yaml:"ledger"`
 	// Latency is the real time added to each sync of a node, or to each round trip to a peer.
 	Latency time.Duration `yaml:"latency"`
 	// RecordLatency is the real time added to each record that a peer handles.
@@ -74,7 +76,7 @@ var actionFields = map[Action]struct{ required, optional []string }{
 	ActionClockJump:  {[]string{"offset"}, []string{"nodes"}},
 	ActionJoin:       {[]string{"share"}, nil},
 	ActionDepart:     {[]string{"share"}, nil},
-	ActionPartition:  {[]string{"duration"}, []string{"prefix", "share"}},
+	ActionPartition:  {[]string{"duration"}, []string{"prefix", "share", "stagger"}},
 	ActionSlowPeers:  {[]string{"share", "duration"}, []string{"latency", "record_latency"}},
 	ActionChurn:      {nil, []string{"share"}},
 }
@@ -112,6 +114,8 @@ func (s *Scenario) validateEvent(v *validator, index int) {
 	v.require(event.At >= 0 && end < s.Duration, "at", event.At, "let the event end before the scenario does")
 	v.require(event.Duration >= 0, "duration", event.Duration, "not be negative")
 	v.require(event.Share >= 0 && (event.Action != ActionDepart || event.Share < 1), "share", event.Share, "not be negative, and be below 1 for depart")
+	v.require(event.Stagger >= 0 && event.Stagger <= event.Duration, "stagger", event.Stagger, "be from 0 to duration")
+	v.require(event.Stagger == 0 || event.Share > 0, "stagger", event.Stagger, "be combined with share")
 	v.require(isBitString(event.Prefix), "prefix", event.Prefix, "consist of binary digits")
 	v.require(event.Latency >= 0, "latency", event.Latency, "not be negative")
 	v.require(event.RecordLatency >= 0, "record_latency", event.RecordLatency, "not be negative")
@@ -135,6 +139,7 @@ func (e Event) validateFields(v *validator) {
 	}{
 		{"duration", e.Duration != 0}, {"nodes", len(e.Nodes) > 0}, {"ledger", e.Ledger != ""}, {"latency", e.Latency != 0},
 		{"record_latency", e.RecordLatency != 0}, {"offset", e.Offset != 0}, {"share", e.Share != 0}, {"prefix", e.Prefix != ""},
+		{"stagger", e.Stagger != 0},
 	} {
 		if slices.Contains(allowed.required, field.name) {
 			v.require(field.isSet, field.name, "", "be set for action "+string(e.Action))

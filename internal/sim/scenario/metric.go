@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Metric names a figure of the report. docs/simulator.md defines each.
@@ -15,6 +16,14 @@ const (
 	MetricDueKeys             Metric = "due_keys"
 	MetricMinHolders          Metric = "min_holders"
 	MetricNotFindableShare    Metric = "not_findable_share"
+	MetricShareAt15           Metric = "share_at_15_holders"
+	MetricShareAt16           Metric = "share_at_16_holders"
+	MetricShareUpTo17         Metric = "share_at_most_17_holders"
+	MetricMinFindableShare    Metric = "min_findable_share"
+	MetricUtilization         Metric = "peak_utilization"
+	MetricKeepingUpShare      Metric = "keeping_up_share"
+	MetricReportedFailedPeers Metric = "reported_failed_peers"
+	MetricReportedChurn       Metric = "reported_churn"
 	MetricUnadjustedShare     Metric = "unadjusted_not_findable_share"
 	MetricUnadjustedGap       Metric = "unadjusted_gap"
 	MetricFinalIncompleteKeys Metric = "final_incomplete_keys"
@@ -51,7 +60,8 @@ const (
 
 // Metrics lists every metric in the order of the text report.
 var Metrics = []Metric{
-	MetricDueKeys, MetricMinHolders, MetricNotFindableShare, MetricUnadjustedShare,
+	MetricDueKeys, MetricMinHolders, MetricNotFindableShare, MetricShareAt15, MetricShareAt16, MetricShareUpTo17,
+	MetricMinFindableShare, MetricUtilization, MetricKeepingUpShare, MetricReportedFailedPeers, MetricReportedChurn, MetricUnadjustedShare,
 	MetricUnadjustedGap, MetricFinalIncompleteKeys, MetricSlotDelay, MetricRecovery,
 	MetricRecordsPerKey, MetricBytesPerKey, MetricAnnounceBytesPerKey, MetricDialsPerPeer, MetricQueriesPerPeer,
 	MetricStreamsPerPeer, MetricMessagesPerPeer, MetricMinTenthShare, MetricMaxTenthShare,
@@ -84,6 +94,23 @@ func (b Bound) String() string {
 	return strings.Join(parts, " and ")
 }
 
+// Window bounds metrics over the snapshots from Start to End, and over the calls that began in that time.
+type Window struct {
+	Start time.Duration `yaml:"start"`
+	End   time.Duration `yaml:"end"`
+	// Stream, if set, leaves out the calls of all other streams.
+	Stream string           `yaml:"stream"`
+	Expect map[Metric]Bound `yaml:"expect"`
+}
+
+// windowMetrics lists the metrics that are defined for a Window.
+var windowMetrics = []Metric{
+	MetricDueKeys, MetricMinHolders, MetricNotFindableShare, MetricShareAt15, MetricShareAt16, MetricShareUpTo17, MetricSlotDelay,
+	MetricMinFindableShare, MetricUtilization, MetricKeepingUpShare, MetricReportedFailedPeers, MetricReportedChurn,
+	MetricRecordsPerKey, MetricBytesPerKey, MetricAnnounceBytesPerKey, MetricDialsPerPeer, MetricQueriesPerPeer, MetricStreamsPerPeer,
+	MetricMessagesPerPeer, MetricRefusedShare, MetricCallLatency, MetricFindableLatency,
+}
+
 // Comparison asks for a second run, and bounds how much metrics may differ between the two.
 type Comparison struct {
 	// Set is the overrides of the second run.
@@ -100,5 +127,16 @@ func (s *Scenario) validateExpectations(v *validator) {
 	for _, metric := range slices.Sorted(maps.Keys(s.Compare.MaxChange)) {
 		requireOneOf(v, "a key of compare.max_change", metric, Metrics...)
 		v.require(len(s.Compare.Set) > 0, "compare.set", "", "list the overrides of the second run")
+	}
+	for index, window := range s.Windows {
+		v.path = fmt.Sprintf("windows.%d.", index)
+		v.require(window.Start >= 0, "start", window.Start, "not be negative")
+		v.require(window.End > window.Start && window.End <= s.Duration, "end", window.End, "be after start and within the scenario's duration")
+		hasStream := slices.ContainsFunc(s.Traffic, func(traffic Traffic) bool { return traffic.Name == window.Stream })
+		v.require(window.Stream == "" || hasStream, "stream", window.Stream, "name a stream of traffic")
+		v.require(len(window.Expect) > 0, "expect", "", "bound at least one metric")
+		for _, metric := range slices.Sorted(maps.Keys(window.Expect)) {
+			requireOneOf(v, "expect", metric, windowMetrics...)
+		}
 	}
 }

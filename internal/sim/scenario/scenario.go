@@ -44,6 +44,7 @@ type Scenario struct {
 	Events  []Event          `yaml:"events"`
 	Oracle  Oracle           `yaml:"oracle"`
 	Expect  map[Metric]Bound `yaml:"expect"`
+	Windows []Window         `yaml:"windows"`
 	Compare Comparison       `yaml:"compare"`
 }
 
@@ -74,6 +75,8 @@ type Oracle struct {
 	// SampleKeys is the expected size of the sample, over all nodes.
 	SampleKeys           int `yaml:"sample_keys"`
 	SnapshotsPerInterval int `yaml:"snapshots_per_interval"`
+	// AllowExceptions lets a run pass if overload or chance explains each of its violations of P2.
+	AllowExceptions bool `yaml:"allow_exceptions"`
 }
 
 func newDefaultScenario() *Scenario {
@@ -114,6 +117,7 @@ func (s *Scenario) GetSwarmConfig() swarm.Config {
 	return swarm.Config{
 		Population: s.Network, Seed: s.Seed, Compression: s.Compression, RecordTTL: s.RecordTTL,
 		SampleRate: min(1, float64(s.Oracle.SampleKeys)/float64(keyCount)), ExpectedKeys: int64(keyCount), LogReceipts: true,
+		LimitsPerIP: !s.Network.NoIPLimits,
 	}
 }
 

@@ -32,6 +32,8 @@ type Config struct {
 	ExpectedKeys int64
 	// HidesRecords makes lightweight peers on sockets omit all providers from their GET_PROVIDERS replies.
 	HidesRecords bool
+	// LimitsPerIP makes every peer apply a stock server's connection limits to each node.
+	LimitsPerIP bool
 	// LogReceipts fills Observation.Receipts.
 	LogReceipts bool
 	// ClockTolerance bounds the clock offset plus the one-way latency between machines. It is 0 on one machine.
@@ -68,6 +70,8 @@ type Population struct {
 	RefusingShare float64 `yaml:"refusing_share"`
 	// Churn is the share of peers that are permanently replaced per simulated hour.
 	Churn float64 `yaml:"churn"`
+	// NoIPLimits lifts the connection limits per IP address that the peers of a scenario otherwise apply.
+	NoIPLimits bool `yaml:"no_ip_limits"`
 	// Classes are disjoint groups of the dialable peers. The rest are fault-free.
 	Classes []Class `yaml:"classes"`
 }
@@ -95,6 +99,10 @@ type Class struct {
 	TrimAfter time.Duration `yaml:"trim_after"`
 	// Discards acknowledges records without storing them.
 	Discards bool `yaml:"discards"`
+	// DiscardShare does the same for a fixed share of the keys, which differs between peers.
+	DiscardShare float64 `yaml:"discard_share"`
+	// RecordTTL replaces Config.RecordTTL without the nodes' knowledge.
+	RecordTTL time.Duration `yaml:"record_ttl"`
 	// NeverReads answers queries, but stops reading a stream at its first record.
 	NeverReads bool `yaml:"never_reads"`
 	// FalseRouting answers queries with peers that do not exist, at its own address.
@@ -106,8 +114,8 @@ type Class struct {
 	LosesRecords bool `yaml:"loses_records"`
 }
 
-// NeverStores reports whether no announcer can make the peer hold a record.
-func (c *Class) NeverStores() bool { return c.Discards || c.NeverReads }
+// NeverStores reports whether no announcer can make the peer hold all of its records.
+func (c *Class) NeverStores() bool { return c.Discards || c.DiscardShare > 0 || c.NeverReads }
 
 type fieldCheck struct {
 	valid       bool
@@ -162,6 +170,8 @@ func (c *Class) validate() error {
 		fieldCheck{!c.ResetsStreams || c.RecordRate > 0, "resets_streams", "set", "be combined with record_rate"},
 		checkRange("connection_rate", c.ConnectionRate, 0, 1e6),
 		checkRange("trim_after", c.TrimAfter, 0, maxPeriod),
+		checkRange("discard_share", c.DiscardShare, 0, 1),
+		fieldCheck{c.RecordTTL == 0 || c.RecordTTL >= time.Second, "record_ttl", c.RecordTTL, "be at least 1s"},
 		checkRange("uptime", c.Uptime, 0, maxPeriod),
 		checkRange("downtime", c.Downtime, 0, maxPeriod),
 		fieldCheck{c.Uptime > 0 || c.Downtime == 0 && !c.LosesRecords, "uptime", c.Uptime, "be set with downtime or loses_records"},

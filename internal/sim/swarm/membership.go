@@ -20,8 +20,10 @@ type member struct {
 	// toggleAt is when the current online or offline period ends. It is zero without Class.Uptime.
 	toggleAt time.Time
 	joinedAt time.Time
-	spec     PeerSpec
-	addr     multiaddr.Multiaddr
+	// livenessChanges is LivenessHistory.Changes.
+	livenessChanges []time.Time
+	spec            PeerSpec
+	addr            multiaddr.Multiaddr
 }
 
 // JoinPeers adds share times the current number of peers, drawn from the population.
@@ -85,6 +87,10 @@ func (s *Swarm) commitChanges(ctx context.Context, newcomers []PeerSpec, changed
 	if err != nil {
 		return err
 	}
+	var changedAt time.Time
+	if len(s.members) > 0 {
+		changedAt = time.Now()
+	}
 	update := Update{BlockedNodes: s.blockedNodes, Slowdown: s.slowdown}
 	for _, m := range created {
 		update.Created = append(update.Created, Contact{m.spec.ID, m.addr.String(), m.spec.Undialable})
@@ -97,7 +103,8 @@ func (s *Swarm) commitChanges(ctx context.Context, newcomers []PeerSpec, changed
 	for _, m := range slices.Concat(changed, created, s.markLostMembers()) {
 		if state := s.deriveState(m); state != m.state || m.lostRecords {
 			update.Transitions = append(update.Transitions, Transition{m.spec.Index, state, m.lostRecords})
-			m.state, m.lostRecords = state, false
+			m.setState(state, changedAt)
+			m.lostRecords = false
 		}
 	}
 	s.mutex.Unlock()

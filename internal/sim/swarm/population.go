@@ -24,7 +24,7 @@ func (s *Swarm) drawPopulation(dialableCount int) []PeerSpec {
 		}
 		specs[index].RTT = s.drawRTT(specs[index].Class)
 	}
-	s.markShare(dialable, population.BatchShare, func(spec *PeerSpec) { spec.Batch = !spec.Class.NeverStores() })
+	s.markShare(dialable, population.BatchShare, func(spec *PeerSpec) { spec.Batch = !spec.Class.NeverStores() && spec.Class.RecordTTL == 0 })
 	s.markShare(dialable, population.QUICShare, func(spec *PeerSpec) { spec.QUIC = true })
 	s.markShare(specs, population.RefusingShare, func(spec *PeerSpec) { spec.Refuses = true })
 	s.random.Shuffle(len(specs), func(a, b int) { specs[a], specs[b] = specs[b], specs[a] })

@@ -124,7 +124,7 @@ func (s *Swarm) GetMember(index PeerIndex) Member {
 }
 
 func (m *member) toMember() Member {
-	return Member{m.spec.Index, m.spec.ID, m.addr, m.state == Online && !m.spec.Undialable, m.spec.Class.NeverStores(), m.spec.RTT, m.joinedAt}
+	return Member{m.spec.Index, m.spec.ID, m.addr, m.isLive(), m.spec.Class.NeverStores(), m.spec.RTT, m.joinedAt}
 }
 
 // FreezeMembership delays every change until resume is called, so that ListMembers and ReadRecords see one network.

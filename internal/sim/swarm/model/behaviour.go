@@ -53,10 +53,10 @@ func (p *Peer) GetResponse(node peer.ID) Response {
 	return Ignore
 }
 
-// AdmitDial is GetResponse for a new connection, which also counts against the connection rate.
+// AdmitDial is GetResponse for a new connection, which also counts against the connection limits.
 func (p *Peer) AdmitDial(node peer.ID) Response {
 	response := p.GetResponse(node)
-	if response == Accept && p.connectionLimiter != nil && !p.connectionLimiter.Allow() {
+	if response == Accept && (!p.admitIP(node) || p.connectionLimiter != nil && !p.connectionLimiter.Allow()) {
 		return Refuse
 	}
 	return response

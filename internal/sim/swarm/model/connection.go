@@ -37,6 +37,7 @@ func (p *Peer) Connect(node peer.ID, openedAt time.Time, link Link) *Connection 
 	s.mutex.Lock()
 	s.connections[c] = struct{}{}
 	p.load.connections++
+	p.getIPUsage(node).connectionCount++
 	s.period.raisePeaks(p, 0)
 	s.mutex.Unlock()
 	c.silenced.Store(p.GetResponse(node) != Accept)
@@ -65,6 +66,7 @@ func (c *Connection) Close() {
 	defer s.mutex.Unlock()
 	delete(s.connections, c)
 	c.Peer.load.connections--
+	c.Peer.getIPUsage(c.Node).connectionCount--
 	s.period.addSpan(c.Node, c.openedAt, c.link.GetLastOpenTime())
 }
 

@@ -29,17 +29,24 @@ type Peer struct {
 	// shard.mutex guards the fields below.
 	state       swarm.State
 	failedDials map[dialKey]bool
+	ipUsages    map[peer.ID]*ipUsage
 	load        load
 }
 
 // AddPeer creates an offline peer.
 func (s *Shard) AddPeer(spec swarm.PeerSpec) *Peer {
+	config := &s.config
+	if spec.Class.RecordTTL > 0 {
+		config = new(s.config)
+		config.RecordTTL = spec.Class.RecordTTL
+	}
 	p := &Peer{
 		Spec:              spec,
-		Records:           records.NewStore(&s.config),
+		Records:           records.NewStore(config),
 		shard:             s,
 		recordLimiter:     newLimiter(spec.Class.RecordRate),
 		connectionLimiter: newLimiter(spec.Class.ConnectionRate),
+		ipUsages:          make(map[peer.ID]*ipUsage),
 		failedDials:       make(map[dialKey]bool),
 	}
 	if spec.Batch {
@@ -91,6 +98,12 @@ func (p *Peer) UpdateMirror(mirror map[swarm.PeerIndex]bool, key []byte) (added,
 func (p *Peer) StoreRecords(provider peer.ID, keys [][]byte) error {
 	if p.batchServer != nil {
 		return p.batchServer.AddProvider(provider, keys...)
+	}
+	if share := p.Spec.Class.DiscardShare; share > 0 {
+		keys = slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool {
+			hash, _ := p.shard.config.HashKey(key)
+			return float64(swarm.MixBits(hash+uint64(p.Spec.Index))) < share*(1<<64)
+		})
 	}
 	if !p.Spec.Class.Discards {
 		p.Records.AddRecords(provider, time.Now(), keys...)

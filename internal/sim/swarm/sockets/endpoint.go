@@ -17,11 +17,12 @@ import (
 
 // endpoint is a peer's socket and the libp2p stack behind it.
 type endpoint struct {
-	shard  *Shard
-	peer   *model.Peer
-	addr   multiaddr.Multiaddr
-	port   int
-	socket io.Closer
+	shard     *Shard
+	peer      *model.Peer
+	addr      multiaddr.Multiaddr
+	port      int
+	socket    io.Closer
+	resources network.ResourceManager
 	// departedAt is guarded by shard.mutex.
 	departedAt time.Time
 	// host is nil once it is closed. stock is nil unless a stock server is running.
@@ -32,12 +33,16 @@ type endpoint struct {
 }
 
 func (s *Shard) newEndpoint(spec swarm.PeerSpec) (*endpoint, error) {
-	e := &endpoint{shard: s, peer: s.model.AddPeer(spec)}
+	resources, err := newResourceManager(&s.config)
+	if err != nil {
+		return nil, err
+	}
+	e := &endpoint{shard: s, peer: s.model.AddPeer(spec), resources: resources}
 	listen := e.listenTCP
 	if spec.QUIC {
 		listen = e.listenQUIC
 	}
-	err := listen()
+	err = listen()
 	if err == nil && !spec.Undialable {
 		err = e.mountHandlers()
 	}
@@ -79,5 +84,5 @@ func (e *endpoint) close() (err error) {
 	if err = errors.Join(err, e.closeHost()); e.socket != nil {
 		err = errors.Join(err, e.socket.Close())
 	}
-	return err
+	return errors.Join(err, e.resources.Close())
 }

@@ -44,7 +44,7 @@ func (e *endpoint) newPeerHost(newTransport func(crypto.PrivKey) (transport.Tran
 		return nil, err
 	}
 	bus := eventbus.NewBus()
-	connections, err := libp2pswarm.NewSwarm(spec.ID, peers, bus)
+	connections, err := libp2pswarm.NewSwarm(spec.ID, peers, bus, libp2pswarm.WithResourceManager(e.resources))
 	if err != nil {
 		return nil, errors.Join(err, peers.Close())
 	}

@@ -67,17 +67,23 @@ type quicDial struct {
 	startedAt time.Time
 	// counted keeps a dial from counting as both a success and a failure.
 	counted *sync.Once
+	account *admission
 }
 
 // admitQUIC is called for each dial. One that the peer ignores gets a connection whose packets udpLink drops.
 func (e *endpoint) admitQUIC(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
-	node, dial := e.shard.identifyNode(getUDPSource(client.RemoteAddr)), quicDial{time.Now(), new(sync.Once)}
+	node, dial := e.shard.identifyNode(getUDPSource(client.RemoteAddr)), quicDial{time.Now(), new(sync.Once), &admission{resources: e.resources}}
 	countFailure := func() {
 		dial.counted.Do(func() {
 			e.peer.CountDial(model.Dial{Node: node, StartedAt: dial.startedAt, Failed: true, LastOpenTime: dial.startedAt})
 		})
 	}
-	switch e.peer.AdmitDial(node) {
+	response := e.peer.AdmitDial(node)
+	if response == model.Accept && !dial.account.admitNode(node) {
+		response = model.Refuse
+	}
+	context.AfterFunc(ctx, dial.account.release)
+	switch response {
 	case model.Refuse:
 		countFailure()
 		return nil, errDialRefused
@@ -94,6 +100,10 @@ func (e *endpoint) observeQUIC(_ network.Network, upgraded network.Conn) {
 	upgraded.As(&raw)
 	node, dial := upgraded.RemotePeer(), raw.Context().Value(quicDial{}).(quicDial)
 	e.shard.registerNode(getUDPSource(raw.RemoteAddr()), node)
+	if !dial.account.admitNode(node) {
+		quicLink{raw}.Abort()
+		return
+	}
 	dial.counted.Do(func() { e.peer.CountDial(model.Dial{Node: node, StartedAt: dial.startedAt}) })
 	connection := e.peer.Connect(node, dial.startedAt, quicLink{raw})
 	source := raw.RemoteAddr().String()

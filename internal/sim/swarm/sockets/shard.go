@@ -78,7 +78,9 @@ func NewShard(config swarm.Config, options Options) (*Shard, error) {
 	if first, last := options.FirstPort, options.LastPort; first < 1 || last < first || last > 65535 {
 		return nil, fmt.Errorf("port range is %d to %d, must be ascending and within 1 to 65535", first, last)
 	}
-	peers, err := model.NewShard(config, options.Directory)
+	modelConfig := config
+	modelConfig.LimitsPerIP = false // Each endpoint has a real resource manager instead.
+	peers, err := model.NewShard(modelConfig, options.Directory)
 	if err != nil {
 		return nil, err
 	}

@@ -73,7 +73,9 @@ func (e *endpoint) serveConnection(socket *net.TCPConn, acceptedAt time.Time) {
 	link := e.newTCPLink(socket)
 	defer link.Close()
 	h := e.host.Load()
-	upgraded := e.answerDial(h, link, e.shard.identifyNode(sourceIP))
+	account := &admission{resources: e.resources}
+	defer account.release()
+	upgraded := e.answerDial(h, link, account, e.shard.identifyNode(sourceIP))
 	if upgraded == nil {
 		e.peer.CountDial(model.Dial{Node: e.shard.identifyNode(sourceIP), StartedAt: acceptedAt, Failed: true, LastOpenTime: link.GetLastOpenTime()})
 		return
@@ -93,17 +95,22 @@ func (e *endpoint) serveConnection(socket *net.TCPConn, acceptedAt time.Time) {
 }
 
 // answerDial returns the authenticated connection, or nil once the dial has failed.
-func (e *endpoint) answerDial(h *peerHost, link *tcpLink, node peer.ID) transport.CapableConn {
+func (e *endpoint) answerDial(h *peerHost, link *tcpLink, account *admission, node peer.ID) transport.CapableConn {
 	switch response := e.peer.AdmitDial(node); {
 	case response == model.Ignore:
 		_, _ = io.Copy(io.Discard, link) // Ends when the node gives up.
-	case response == model.Refuse || h == nil:
+	case response == model.Refuse || h == nil || !account.admitNode(node):
 		_ = swarm.SleepFor(link.ctx, e.peer.Spec.RTT)
 		link.Abort()
 	default:
-		if upgraded, err := h.tcp.upgrader.Upgrade(link.ctx, h.tcp, link, network.DirInbound, "", &network.NullScope{}); err == nil {
+		upgraded, err := h.tcp.upgrader.Upgrade(link.ctx, h.tcp, link, network.DirInbound, "", &network.NullScope{})
+		if err != nil {
+			return nil
+		}
+		if account.admitNode(upgraded.RemotePeer()) {
 			return upgraded
 		}
+		_ = upgraded.Close() // The dial has failed either way.
 	}
 	return nil
 }

@@ -1,0 +1,70 @@
+package report
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/sim/oracle"
+	"github.com/keysweep/keysweep/internal/sim/scenario"
+)
+
+// maxChanceShare bounds the share of all checks of P2 that may fail by chance.
+const maxChanceShare = 1e-6
+
+// Summary pools the results of many runs. The zero value has none.
+type Summary struct {
+	runsByClass map[string]int
+	runCount    int
+	dueHolders  oracle.Histogram
+	chanceCount int
+	cpuTime     time.Duration
+}
+
+// AddRun adds a run, and returns a line about it followed by one for each failure.
+func (s *Summary) AddRun(name string, run *Report, cpuTime time.Duration) string {
+	if s.runsByClass == nil {
+		s.runsByClass = make(map[string]int)
+	}
+	s.runsByClass[run.Classify()]++
+	s.runCount++
+	s.chanceCount += int(run.Exceptions.Chance)
+	s.cpuTime += cpuTime
+	for holders, count := range run.DueHolders {
+		s.dueHolders[holders] += count
+	}
+	line := fmt.Sprintf("%-8s %-34s %4.0f s", run.Classify(), name, cpuTime.Seconds())
+	for _, column := range []struct {
+		label  string
+		metric scenario.Metric
+	}{
+		{"utilization", scenario.MetricUtilization}, {"min holders", scenario.MetricMinHolders}, {"unfindable", scenario.MetricNotFindableShare},
+		{"at most 17", scenario.MetricShareUpTo17}, {"records/key", scenario.MetricRecordsPerKey}, {"dials/peer", scenario.MetricDialsPerPeer},
+	} {
+		if value, isSet := run.Metrics[column.metric]; isSet {
+			line += fmt.Sprintf("  %s %.3g", column.label, value)
+		}
+	}
+	return strings.Join(append([]string{line}, run.Failures...), "\n    ")
+}
+
+func (s *Summary) getShare(checkCount int) float64 {
+	return divideCounts(checkCount, s.dueHolders.CountKeys())
+}
+
+// IsPassed reports whether no run had a defect, and few enough checks failed by chance.
+func (s *Summary) IsPassed() bool {
+	return s.runsByClass[classDefect] == 0 && s.getShare(s.chanceCount) < maxChanceShare
+}
+
+func (s *Summary) String() string {
+	return fmt.Sprintf(`
+%s: %d runs in %.0f CPU-seconds: %d pass, %d overload, %d chance, %d defect
+checks of P2: %d; share at 15 holders %.2g, at 16 %.2g, at 17 or fewer %.2g
+failed by chance: %d, a share of %.2g, expected under %g
+`,
+		formatVerdict(s.IsPassed()), s.runCount, s.cpuTime.Seconds(),
+		s.runsByClass[classPass], s.runsByClass[classOverload], s.runsByClass[classChance], s.runsByClass[classDefect],
+		s.dueHolders.CountKeys(), s.getShare(s.dueHolders[15]), s.getShare(s.dueHolders[16]), s.getShare(s.dueHolders.CountAtMost(17)),
+		s.chanceCount, s.getShare(s.chanceCount), maxChanceShare)
+}

@@ -1,0 +1,30 @@
+package report
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/keysweep/keysweep/internal/sim/scenario"
+)
+
+// CheckWindow checks the expectations of a time window. streams summarizes the calls that began in it. It must follow Evaluate.
+func (r *Report) CheckWindow(s *scenario.Scenario, window scenario.Window, streams []Stream) {
+	start, end := window.Start.Seconds(), window.End.Seconds()
+	part := &Report{SavedKeys: r.SavedKeys, Streams: streams, Metrics: make(map[scenario.Metric]float64)}
+	part.Series = slices.DeleteFunc(slices.Clone(r.Series), func(point Point) bool { return point.Time < start || point.Time > end })
+	part.addCoverageMetrics(s)
+	part.addStatsMetrics()
+	part.addStreamMetrics()
+	part.addTrafficMetrics(s, Traffic{}.AddScaled(r.measureTraffic(start, end-start), s.Interval.Seconds()/(end-start)), start)
+	r.checkBounds(part, window.Expect, fmt.Sprintf("from %v to %v, ", window.Start, window.End))
+}
+
+// checkBounds adds an expectation for each bound on a metric of measured.
+func (r *Report) checkBounds(measured *Report, bounds map[scenario.Metric]scenario.Bound, prefix string) {
+	for _, metric := range scenario.Metrics {
+		if bound := bounds[metric]; bound != (scenario.Bound{}) {
+			value, isSet := measured.Metrics[metric]
+			r.addExpectation(isSet && bound.Contains(value), fmt.Sprintf("%s%s is %s, expected %v", prefix, metric, measured.formatMetric(metric), bound))
+		}
+	}
+}
