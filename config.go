@@ -43,7 +43,7 @@ type Config struct {
 
 	// MaxConnections caps open connections, dials in progress included.
 	MaxConnections int
-	// MaxDialRate caps dials per second.
+	// MaxDialRate caps the peers dialled per second.
 	MaxDialRate float64
 	// MaxBandwidth caps the message bytes sent per second. 0 is unlimited.
 	MaxBandwidth int64

@@ -72,7 +72,9 @@ func (a *Announcer) startOverlays(parts engine.Parts) error {
 		a.startOverlay(parts, first)
 		return nil
 	}
-	network, err := wire.New(parts.Host, buildWireConfig(a.config, a.scheduler))
+	wireConfig := buildWireConfig(a.config, a.scheduler)
+	wireConfig.OpenSnapshot = func() (transport.Snapshot, error) { return a.store.Snapshot() }
+	network, err := wire.New(parts.Host, wireConfig)
 	if err != nil {
 		return fmt.Errorf("create network: %w", err)
 	}

@@ -80,7 +80,12 @@ type NetworkStats struct {
 	// Connections counts open connections and dials in progress.
 	Connections     int `json:"connections"`
 	PeakConnections int `json:"peak_connections"`
-	MaxConnections  int `json:"max_connections"`
+	// MaxConnections is the cap in effect. MaxConnectionsSource names the limit
+	// that sets it: "config", "open-files" or "host-resource-manager".
+	MaxConnections       int    `json:"max_connections"`
+	MaxConnectionsSource string `json:"max_connections_source"`
+	// UnroutablePeers counts the peers to which the node has no route, usually because it lacks their IP family. They get no records.
+	UnroutablePeers int `json:"unroutable_peers"`
 	// RecordsPerSecond is the recent rate of acknowledged records.
 	RecordsPerSecond float64 `json:"records_per_second"`
 }
@@ -103,6 +108,8 @@ type TotalStats struct {
 	BytesSent    uint64 `json:"bytes_sent"`
 	FailedVisits uint64 `json:"failed_visits"`
 	DiskErrors   uint64 `json:"disk_errors"`
+	// RefusedDials counts the dials that the host's resource manager or the operating system refused.
+	RefusedDials uint64 `json:"refused_dials"`
 }
 
 // RegionStats describes one region.

@@ -48,3 +48,15 @@ Inbound connections get a sixteenth of the cap, between 1 and 8. When another on
 
 `TestCapHoldsAtTheSocketLevel` counts the process's descriptors at caps of 1, 2 and 6, with 30 concurrent visits, failing and
 hanging addresses, and 20 silent inbound sockets.
+
+## Limits of the host
+
+The cap ignored the open-file limit and a shared host's resource manager, and locked out that host's clients. The pool now takes
+two thirds of what the system scope does not reserve for inbound connections, and the same share of the transient scope for
+handshakes. Computed from go-libp2p's defaults, that is 64, 84 and 128 connections at 4, 8 and 16 GiB.
+
+A lower cap alone cannot cure it: the host's DHT opens a stream on every new server connection, so the pool left all of them open.
+Kademlia streams no longer count as a claim, and other streams count only while the host has outbound capacity.
+
+Not built: one `DialPeer` with all addresses, which needs up to 8 permits for each first dial, and a routing-table lookup to tell a
+local `ENETUNREACH` from a remote one. The planner already detects an outage from consecutive failures.

@@ -26,12 +26,16 @@ func (c *Client) Renew(ctx context.Context, renewal transport.Renewal) error {
 	if err := c.Announce(ctx, renewal.Changes); err != nil || len(renewal.Prefixes) == 0 {
 		return err
 	}
-	snapshot, err := renewal.OpenSnapshot()
+	return c.runRenewer(renewal.OpenSnapshot, func(r *renewer) error { return r.renewPrefixes(ctx, renewal.Prefixes) })
+}
+
+func (c *Client) runRenewer(openSnapshot func() (transport.Snapshot, error), run func(*renewer) error) error {
+	snapshot, err := openSnapshot()
 	if err != nil {
 		return fmt.Errorf("%w: open snapshot: %w", transport.ErrLocal, err)
 	}
 	defer snapshot.Close()
-	return (&renewer{client: c, snapshot: snapshot}).renewPrefixes(ctx, renewal.Prefixes)
+	return run(&renewer{client: c, snapshot: snapshot})
 }
 
 // renewer makes a peer's keys equal to those of one snapshot. It holds at most
@@ -40,6 +44,8 @@ type renewer struct {
 	client   *Client
 	snapshot transport.Snapshot
 	salt     Salt
+	// skipsEmptyRanges leaves out the keys of ranges in which the peer has no record.
+	skipsEmptyRanges bool
 }
 
 func (r *renewer) renewPrefixes(ctx context.Context, prefixes []keyspace.Prefix) error {
@@ -78,14 +84,11 @@ func (r *renewer) reconcileRanges(ctx context.Context, ranges []keyspace.Range, 
 		if request, ranges, err = r.buildCompare(ctx, ranges, sizes[0]); err != nil {
 			return err
 		}
-		reply, err := exchangeMessages[Compared](r.client, request)
+		reply, err := r.client.compareRanges(request)
+		if err == nil && !r.skipsEmptyRanges {
+			err = r.replaceRanges(ctx, selectRanges(request, reply, VerdictEmpty))
+		}
 		if err != nil {
-			return err
-		}
-		if len(reply.Verdicts) != len(request.Ranges) {
-			return fmt.Errorf("%w: %d verdicts for %d ranges", ErrMalformed, len(reply.Verdicts), len(request.Ranges))
-		}
-		if err := r.replaceRanges(ctx, selectRanges(request, reply, VerdictEmpty)); err != nil {
 			return err
 		}
 		if err := r.reconcileRanges(ctx, selectRanges(request, reply, VerdictDifferent), sizes[1:]); err != nil {
@@ -93,6 +96,14 @@ func (r *renewer) reconcileRanges(ctx context.Context, ranges []keyspace.Range, 
 		}
 	}
 	return nil
+}
+
+func (c *Client) compareRanges(request Compare) (Compared, error) {
+	reply, err := exchangeMessages[Compared](c, request)
+	if err == nil && len(reply.Verdicts) != len(request.Ranges) {
+		err = fmt.Errorf("%w: %d verdicts for %d ranges", ErrMalformed, len(reply.Verdicts), len(request.Ranges))
+	}
+	return reply, err
 }
 
 // buildCompare returns one message for the start of ranges, and the ranges that did not fit.

@@ -9,6 +9,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
+	"github.com/multiformats/go-multiaddr"
 )
 
 // identifyTimeout bounds the wait for identify, which runs beside a connection's first query and normally ends with it.
@@ -19,8 +20,11 @@ type Conn struct {
 	// Conn and dialed are set before settled is closed. Conn stays nil if the dial failed.
 	network.Conn
 	// dialed is false for a connection borrowed from a shared host.
-	dialed  bool
-	settled chan struct{}
+	dialed bool
+	// dialErr is the result of the dial of dialedAddrs, unless its caller cancelled it.
+	dialErr     error
+	dialedAddrs []multiaddr.Multiaddr
+	settled     chan struct{}
 
 	pool           *Pool
 	id             peer.ID

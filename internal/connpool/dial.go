@@ -2,21 +2,16 @@ package connpool
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/p2p/net/swarm"
 	"github.com/multiformats/go-multiaddr"
-
-	"github.com/keysweep/keysweep/internal/transport"
 )
 
 // staggerDivisor divides DialTimeout into the delay after which a peer's next address is tried in parallel.
@@ -28,6 +23,8 @@ type attempt struct {
 	addr multiaddr.Multiaddr
 	// socketCount is how many sockets the host may open at once for this attempt.
 	socketCount int
+	// isFirst marks the one attempt on a peer that counts against the dial rate.
+	isFirst bool
 	// commit returns true for the first of a peer's parallel attempts that calls it.
 	commit func() bool
 	// start waits for the dial rate, then calls dial under the dial timeout.
@@ -70,9 +67,13 @@ func (p *Pool) connectPeer(ctx context.Context, conn *Conn, target peer.AddrInfo
 		return fmt.Errorf("dial %s: %w", target.ID, err)
 	}
 	winner, failures := p.raceAttempts(ctx, p.planAttempts(target.ID, addrs), admitOnce)
+	if winner.conn == nil {
+		p.driver.restoreAddrs(target.ID, addrs)
+	}
 	switch {
 	case winner.conn != nil:
 		conn.Conn, conn.dialed = winner.conn, true
+		p.unroutable.Remove(target.ID)
 		if len(failures) > 0 {
 			p.preferredAddrs.Add(target.ID, winner.addr)
 		}
@@ -80,7 +81,7 @@ func (p *Pool) connectPeer(ctx context.Context, conn *Conn, target peer.AddrInfo
 	case ctx.Err() != nil:
 		return ctx.Err()
 	default:
-		return fmt.Errorf("dial %s: %w", target.ID, joinFailures(failures))
+		return fmt.Errorf("dial %s: %w", target.ID, p.recordFailures(target.ID, failures))
 	}
 }
 
@@ -111,7 +112,9 @@ func (p *Pool) planAttempts(id peer.ID, addrs []multiaddr.Multiaddr) []attempt {
 		} else if index > 0 {
 			continue // The first attempt covers it.
 		}
-		attempts = append(attempts, attempt{id: id, addr: addr, socketCount: min(socketCount, swarm.DefaultPerPeerRateLimit), commit: commit})
+		attempts = append(attempts, attempt{
+			id: id, addr: addr, socketCount: min(socketCount, swarm.DefaultPerPeerRateLimit), isFirst: index == 0, commit: commit,
+		})
 	}
 	return attempts
 }
@@ -167,8 +170,10 @@ func (p *Pool) runAttempt(ctx context.Context, attempt attempt, started func()) 
 		return nil, err
 	}
 	attempt.start = func(dial func(context.Context) (network.Conn, error)) (network.Conn, error) {
-		if err := p.waitForDials(ctx, attempt.socketCount); err != nil {
-			return nil, err
+		if attempt.isFirst {
+			if err := p.WaitForDial(ctx); err != nil {
+				return nil, err
+			}
 		}
 		started()
 		ctx, cancel := context.WithTimeout(ctx, p.config.DialTimeout)
@@ -194,41 +199,6 @@ func (p *Pool) reservePermits(ctx context.Context, count int) error {
 	return err
 }
 
-// joinFailures wraps transport.ErrLocal unless the failures show that the peer is unreachable.
-func joinFailures(failures []outcome) error {
-	var joined error
-	anyLocal, allFiltered := false, true
-	for _, failure := range failures {
-		joined = errors.Join(joined, fmt.Errorf("%s: %w", failure.addr, failure.err))
-		anyLocal = anyLocal || failure.isLocal()
-		allFiltered = allFiltered && errors.Is(failure.err, swarm.ErrNoGoodAddresses) && errors.Is(failure.err, swarm.ErrDialRefusedBlackHole)
-	}
-	if anyLocal || allFiltered {
-		return fmt.Errorf("%w: %w", transport.ErrLocal, joined)
-	}
-	return joined
-}
-
-// isLocal reports whether the attempt failed before it sent a packet.
-func (o outcome) isLocal() bool {
-	causes := []error{
-		network.ErrResourceLimitExceeded, swarm.ErrDialBackoff, swarm.ErrSwarmClosed,
-		syscall.EMFILE, syscall.ENFILE, syscall.ENOBUFS, syscall.ENOMEM, syscall.EADDRINUSE,
-	}
-	// Many nodes never have an IPv6 route, so its absence does not mean that the node is offline.
-	if o.addr[0].Code() == multiaddr.P_IP4 {
-		causes = append(causes, syscall.ENETUNREACH, syscall.ENETDOWN, syscall.EADDRNOTAVAIL)
-	}
-	err := o.err
-	// On a shared host the error also covers the implicit addresses, which may be of the other family.
-	if dialErr, isDialErr := errors.AsType[*swarm.DialError](err); isDialErr {
-		for _, failure := range dialErr.DialErrors {
-			if failure.Address.Equal(o.addr) {
-				err = failure.Cause
-			}
-		}
-	}
-	// The resource manager's per-IP refusals have no sentinel error.
-	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) }) ||
-		err.Error() == "rate limit exceeded" || strings.HasPrefix(err.Error(), "connections per ip limit exceeded")
+func containsAll(addrs, subset []multiaddr.Multiaddr) bool {
+	return !slices.ContainsFunc(subset, func(addr multiaddr.Multiaddr) bool { return !multiaddr.Contains(addrs, addr) })
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/peerstore"
 	"github.com/libp2p/go-libp2p/p2p/net/swarm"
 	"github.com/multiformats/go-multiaddr"
 	"golang.org/x/sync/semaphore"
@@ -38,6 +39,8 @@ type driver interface {
 	listImplicitAddrs(id peer.ID) []multiaddr.Multiaddr
 	// dialAddr waits until the host can dial at once, calls attempt.start, and dials.
 	dialAddr(ctx context.Context, attempt attempt) (network.Conn, error)
+	// restoreAddrs is called when no attempt on addrs has succeeded.
+	restoreAddrs(id peer.ID, addrs []multiaddr.Multiaddr)
 	// closeConn gives up a connection that dialAddr returned.
 	closeConn(conn *Conn)
 }
@@ -46,6 +49,7 @@ type dedicatedDriver struct{ host DedicatedHost }
 
 func (dedicatedDriver) listConns(peer.ID) []network.Conn                { return nil }
 func (dedicatedDriver) listImplicitAddrs(peer.ID) []multiaddr.Multiaddr { return nil }
+func (dedicatedDriver) restoreAddrs(peer.ID, []multiaddr.Multiaddr)     {}
 
 func (d dedicatedDriver) dialAddr(ctx context.Context, attempt attempt) (network.Conn, error) {
 	if err := d.host.ReserveSocket(ctx); err != nil {
@@ -69,6 +73,9 @@ const (
 	// maxSharedDials leaves half of the swarm's concurrent dials to the host's
 	// other users, so that no dial of the pool times out in the swarm's queue.
 	maxSharedDials = swarm.ConcurrentFdDials / 2
+	// maxDialWeight bounds what one dial counts against that share. The swarm
+	// staggers a peer's addresses, so a live peer rarely has more in progress.
+	maxDialWeight = 2
 	// dialAddrTTL differs from every standard TTL, so that the pool removes only the address that it added.
 	// It exceeds peerstore.TempAddrTTL, to which the swarm raises the TTL of what it dials.
 	dialAddrTTL = 2*time.Minute + time.Millisecond
@@ -77,6 +84,8 @@ const (
 	// connTag and connTagWeight make the host's connection manager trim pooled connections last.
 	connTag       = "keysweep"
 	connTagWeight = 20
+	// routingTableTag is the tag that the host's DHT gives to any server that connects and fits its routing table.
+	routingTableTag = "kbucket"
 )
 
 type sharedDriver struct {
@@ -85,7 +94,9 @@ type sharedDriver struct {
 }
 
 func newSharedDriver(h host.Host) sharedDriver {
-	return sharedDriver{host: h, dials: semaphore.NewWeighted(maxSharedDials)}
+	// Handshakes count against the transient scope, which the host's inbound handshakes need too.
+	share := readScopeBudget(h.Network().ResourceManager().ViewTransient).getPoolShare()
+	return sharedDriver{host: h, dials: semaphore.NewWeighted(int64(min(max(share, maxDialWeight), maxSharedDials)))}
 }
 
 func (d sharedDriver) listConns(id peer.ID) []network.Conn { return d.host.Network().ConnsToPeer(id) }
@@ -95,13 +106,17 @@ func (d sharedDriver) listImplicitAddrs(id peer.ID) []multiaddr.Multiaddr {
 }
 
 func (d sharedDriver) dialAddr(ctx context.Context, attempt attempt) (network.Conn, error) {
-	if err := d.dials.Acquire(ctx, int64(attempt.socketCount)); err != nil {
+	weight := int64(min(attempt.socketCount, maxDialWeight))
+	if err := d.dials.Acquire(ctx, weight); err != nil {
 		return nil, err
 	}
-	defer d.dials.Release(int64(attempt.socketCount))
+	defer d.dials.Release(weight)
 	return attempt.start(func(ctx context.Context) (network.Conn, error) {
-		d.host.Peerstore().AddAddr(attempt.id, attempt.addr, dialAddrTTL)
-		defer d.host.Peerstore().UpdateAddrs(attempt.id, dialAddrTTL, 0)
+		if !multiaddr.Contains(d.listImplicitAddrs(attempt.id), attempt.addr) {
+			// The address is removed again, or the swarm would repeat it in the next attempt.
+			d.host.Peerstore().AddAddr(attempt.id, attempt.addr, dialAddrTTL)
+			defer d.host.Peerstore().UpdateAddrs(attempt.id, dialAddrTTL, 0)
+		}
 		conn, err := d.host.Network().DialPeer(network.WithForceDirectDial(ctx, "skip backoff"), attempt.id)
 		if ctx.Err() != nil || attempt.socketCount > 1 {
 			time.Sleep(cancelDelay)
@@ -113,20 +128,44 @@ func (d sharedDriver) dialAddr(ctx context.Context, attempt attempt) (network.Co
 	})
 }
 
+// restoreAddrs leaves addrs in the peerstore as a failed Host.Connect does, because another component may have added one during its attempt.
+func (d sharedDriver) restoreAddrs(id peer.ID, addrs []multiaddr.Multiaddr) {
+	d.host.Peerstore().AddAddrs(id, addrs, peerstore.TempAddrTTL)
+}
+
 func (d sharedDriver) closeConn(conn *Conn) {
 	d.host.ConnManager().UntagPeer(conn.id, connTag)
 	conn.waitUntilIdentified()
-	// The swarm answers a dial with an inbound connection if that arrives first.
-	if conn.Stat().Direction == network.DirOutbound && !d.host.ConnManager().IsProtected(conn.id, "") &&
-		!slices.ContainsFunc(conn.GetStreams(), isApplicationStream) {
+	if !d.belongsToHost(conn) {
 		_ = conn.Close()
 	}
 }
 
-// isApplicationStream is false for identify, and for an inbound stream that has not negotiated a protocol.
+// belongsToHost reports whether another component has taken over a connection that the pool dialled.
+func (d sharedDriver) belongsToHost(conn *Conn) bool {
+	manager := d.host.ConnManager()
+	// The swarm answers a dial with an inbound connection if that arrives first.
+	if conn.Stat().Direction != network.DirOutbound || manager.IsProtected(conn.id, "") {
+		return true
+	}
+	if info := manager.GetTagInfo(conn.id); info != nil {
+		for tag, weight := range info.Tags {
+			if weight > 0 && tag != routingTableTag {
+				return true
+			}
+		}
+	}
+	// Some protocols open a stream on every new connection, so streams count only while the host has capacity.
+	budget := readScopeBudget(d.host.Network().ResourceManager().ViewSystem)
+	return budget.outboundCount < budget.outboundLimit && slices.ContainsFunc(conn.GetStreams(), isApplicationStream)
+}
+
+// isApplicationStream is false for an inbound stream that has not negotiated a protocol, for identify, and
+// for Kademlia: a DHT queries each server that connects, keeps that stream open, and redials when it needs to.
 func isApplicationStream(stream network.Stream) bool {
-	if stream.Protocol() == "" {
+	id := string(stream.Protocol())
+	if id == "" {
 		return stream.Stat().Direction == network.DirOutbound
 	}
-	return !strings.HasPrefix(string(stream.Protocol()), "/ipfs/id/")
+	return !strings.HasPrefix(id, "/ipfs/id/") && !strings.Contains(id, "/kad/")
 }

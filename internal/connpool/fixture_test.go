@@ -122,3 +122,9 @@ func (d *deadListeners) handleConn(conn manet.Conn) {
 func getTargetAddrs(_ context.Context, target peer.AddrInfo) ([]multiaddr.Multiaddr, error) {
 	return target.Addrs, nil
 }
+
+func (d *deadListeners) listAcceptTimes() []time.Time {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.acceptTimes
+}

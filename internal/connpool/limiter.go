@@ -28,7 +28,7 @@ const (
 type Limits struct {
 	// MaxConnections caps open connections, dials in progress included. It is at least 1.
 	MaxConnections int
-	// MaxDialRate caps the dials in any one-second window. It is positive.
+	// MaxDialRate caps the peers dialled in any one-second window. It is positive.
 	MaxDialRate float64
 	// MaxBandwidth caps the bytes sent per second. 0 is unlimited.
 	MaxBandwidth int64
@@ -98,13 +98,11 @@ func (l *Limiter) addConnections(delta int) {
 
 // WaitForDial waits until the dial rate admits one dial, and counts it. The
 // caller already holds a permit and dials at once.
-func (l *Limiter) WaitForDial(ctx context.Context) error { return l.waitForDials(ctx, 1) }
-
-func (l *Limiter) waitForDials(ctx context.Context, count int) error {
-	if err := l.dialPacer.waitForTurn(ctx, time.Duration(count)*l.dialSpacing); err != nil {
+func (l *Limiter) WaitForDial(ctx context.Context) error {
+	if err := l.dialPacer.waitForTurn(ctx, l.dialSpacing); err != nil {
 		return err
 	}
-	l.dials.Add(uint64(count))
+	l.dials.Add(1)
 	return nil
 }
 
@@ -140,6 +138,8 @@ func (l *Limiter) Usage() transport.Usage {
 	return transport.Usage{
 		Connections:       l.connections,
 		PeakConnections:   l.peakConnections,
+		MaxConnections:    l.limits.MaxConnections,
+		CapSource:         transport.CapConfigured,
 		MaxSessions:       l.limits.MaxConnections,
 		Dials:             l.dials.Load(),
 		Streams:           l.streams.Load(),

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -18,8 +19,8 @@ import (
 	"github.com/keysweep/keysweep/internal/transport"
 )
 
-// maxPreferredAddrs bounds the peers whose last working address is remembered.
-const maxPreferredAddrs = 1 << 15
+// maxRememberedPeers bounds each cache of dial results.
+const maxRememberedPeers = 1 << 15
 
 // Config configures a Pool.
 type Config struct {
@@ -42,9 +43,14 @@ type Pool struct {
 	// parallelAttempts bounds the attempts that run beside an earlier attempt on the same peer.
 	parallelAttempts *semaphore.Weighted
 	preferredAddrs   *lru.Cache[peer.ID, multiaddr.Multiaddr]
-	notifiee         network.Notifiee
-	identifications  event.Subscription
-	goroutines       sync.WaitGroup
+	// unroutable holds the peers whose last dial found no route.
+	unroutable   *lru.Cache[peer.ID, struct{}]
+	refusedDials atomic.Uint64
+	// capSource is the limit from which config.MaxConnections derives.
+	capSource       transport.CapSource
+	notifiee        network.Notifiee
+	identifications event.Subscription
+	goroutines      sync.WaitGroup
 
 	mutex sync.Mutex
 	conns map[peer.ID]*Conn
@@ -59,27 +65,43 @@ type Pool struct {
 
 // NewPool returns a pool on h, which is either a DedicatedHost or shared with other users.
 func NewPool(h host.Host, config Config) (*Pool, error) {
+	fileBudget, err := getOpenFileBudget()
+	if err != nil {
+		return nil, fmt.Errorf("read the open-file limit: %w", err)
+	}
 	identifications, err := h.EventBus().Subscribe([]any{new(event.EvtPeerIdentificationCompleted), new(event.EvtPeerIdentificationFailed)})
 	if err != nil {
 		return nil, fmt.Errorf("subscribe to identify events: %w", err)
 	}
 	p := &Pool{config: config, host: h, identifications: identifications, conns: map[peer.ID]*Conn{}, closing: map[peer.ID]*Conn{}}
+	p.capSource = transport.CapConfigured
+	p.lowerCap(fileBudget, transport.CapOpenFiles)
 	limits := config.Limits
 	if dedicated, isDedicated := h.(DedicatedHost); isDedicated {
-		limits.MaxConnections = min(limits.MaxConnections, dedicated.MaxOutbound())
+		limits.MaxConnections = min(p.config.MaxConnections, dedicated.MaxOutbound())
 		p.driver = dedicatedDriver{dedicated}
 		p.parallelAttempts = semaphore.NewWeighted(int64(limits.MaxConnections / 4))
 	} else {
+		p.lowerCap(readScopeBudget(h.Network().ResourceManager().ViewSystem).getPoolShare(), transport.CapHost)
+		limits.MaxConnections = p.config.MaxConnections
 		p.driver = newSharedDriver(h)
 		// The swarm merges overlapping dials of a peer, and their sockets would outlive their permits.
 		p.parallelAttempts = semaphore.NewWeighted(0)
 	}
 	p.Limiter = NewLimiter(limits)
-	p.preferredAddrs, _ = lru.New[peer.ID, multiaddr.Multiaddr](maxPreferredAddrs) // Fails only for a size below 1.
+	// lru.New fails only for a size below 1.
+	p.preferredAddrs, _ = lru.New[peer.ID, multiaddr.Multiaddr](maxRememberedPeers)
+	p.unroutable, _ = lru.New[peer.ID, struct{}](maxRememberedPeers)
 	p.notifiee = &network.NotifyBundle{DisconnectedF: p.handleDisconnect}
 	h.Network().Notify(p.notifiee)
 	p.goroutines.Go(p.watchIdentifications)
 	return p, nil
+}
+
+func (p *Pool) lowerCap(limit int, source transport.CapSource) {
+	if limit < p.config.MaxConnections {
+		p.config.MaxConnections, p.capSource = limit, source
+	}
 }
 
 // Acquire returns a connection to target, which the caller releases. It calls
@@ -89,6 +111,9 @@ func (p *Pool) Acquire(ctx context.Context, target peer.AddrInfo, resolveAddrs R
 		conn, created := p.joinConn(target.ID)
 		if created {
 			err := p.connectPeer(ctx, conn, target, resolveAddrs, admitted)
+			if ctx.Err() == nil {
+				conn.dialErr, conn.dialedAddrs = err, target.Addrs
+			}
 			close(conn.settled)
 			if err != nil {
 				conn.Release()
@@ -101,6 +126,12 @@ func (p *Pool) Acquire(ctx context.Context, target peer.AddrInfo, resolveAddrs R
 			if !conn.hasFailed() {
 				admitted(false)
 				return conn, nil
+			}
+			// Otherwise each waiter would repeat the dial in turn, for one DialTimeout each.
+			if conn.dialErr != nil && containsAll(conn.dialedAddrs, target.Addrs) {
+				admitted(true)
+				conn.Release()
+				return nil, conn.dialErr
 			}
 		case <-ctx.Done():
 		}
@@ -170,6 +201,8 @@ func (p *Pool) Retain(peers []peer.ID) {
 // Usage returns the counters. On a DedicatedHost they include inbound connections.
 func (p *Pool) Usage() transport.Usage {
 	usage := p.Limiter.Usage()
+	usage.MaxConnections, usage.CapSource = p.config.MaxConnections, p.capSource
+	usage.RefusedDials, usage.UnroutablePeers = p.refusedDials.Load(), p.unroutable.Len()
 	if dedicated, isDedicated := p.host.(DedicatedHost); isDedicated {
 		usage.Connections, usage.PeakConnections = dedicated.CountConnections()
 	}

@@ -74,7 +74,7 @@ func TestPeerIsReachedOnItsLastAddress(t *testing.T) {
 
 			_, err := visitPeer(t.Context(), pool, peer.AddrInfo{ID: server.ID(), Addrs: addrs})
 			require.NoError(t, err)
-			require.EqualValues(t, 4, pool.Usage().Dials)
+			require.EqualValues(t, 1, pool.Usage().Dials)
 			waitUntil(t, func() bool { return pool.Usage().Connections == 0 })
 		})
 	}
@@ -86,37 +86,36 @@ func TestAddressThatWorkedIsDialledFirst(t *testing.T) {
 		runOnBothHosts(t, maxConnections, func(t *testing.T, h host.Host) {
 			// With this timeout no handshake is late, which would start a parallel dial.
 			pool := newPool(t, h, maxConnections, withShortIdleTimeout, func(config *connpool.Config) { config.DialTimeout = time.Minute })
-			server := newPlainHost(t)
-			target := peer.AddrInfo{ID: server.ID(), Addrs: slices.Concat(new(deadListeners).listenOnAddrs(t, 3), server.Addrs())}
+			server, listeners := newPlainHost(t), new(deadListeners)
+			target := peer.AddrInfo{ID: server.ID(), Addrs: slices.Concat(listeners.listenOnAddrs(t, 3), server.Addrs())}
 
-			for _, expectedDials := range []uint64{4, 5} {
+			for range 2 {
 				_, err := visitPeer(t.Context(), pool, target)
 				require.NoError(t, err)
-				require.Equal(t, expectedDials, pool.Usage().Dials)
+				require.Len(t, listeners.listAcceptTimes(), 3)
 				waitUntil(t, func() bool { return pool.Usage().Connections == 0 })
 			}
 		})
 	}
 }
 
-func TestDialRateCountsEveryAddressAndNoBackoffApplies(t *testing.T) {
+func TestDialRateCountsPeersAndNoBackoffApplies(t *testing.T) {
 	t.Parallel()
 	runOnBothHosts(t, 32, func(t *testing.T, h host.Host) {
-		const dialRate = 5
+		const dialRate, visitCount = 5, 6
 		pool := newPool(t, h, 32, func(config *connpool.Config) { config.MaxDialRate = dialRate })
-		listeners := new(deadListeners)
+		listeners, start := new(deadListeners), time.Now()
 		target := peer.AddrInfo{ID: test.RandPeerIDFatal(t), Addrs: listeners.listenOnAddrs(t, 3)}
 
-		for range 2 {
+		for range visitCount {
 			_, err := visitPeer(t.Context(), pool, target)
 			require.Error(t, err)
 			require.NotErrorIs(t, err, transport.ErrLocal)
 		}
 
-		listeners.mutex.Lock()
-		defer listeners.mutex.Unlock()
-		require.Len(t, listeners.acceptTimes, 6)
-		require.LessOrEqual(t, countPeakPerSecond(listeners.acceptTimes), dialRate)
+		require.Len(t, listeners.listAcceptTimes(), 3*visitCount)
+		require.EqualValues(t, visitCount, pool.Usage().Dials)
+		require.Greater(t, time.Since(start), time.Second)
 	})
 }
 

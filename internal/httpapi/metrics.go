@@ -82,6 +82,7 @@ func (s metricSink) addGauges(stats keysweep.Stats) {
 	addGauge("probe_period_seconds", network.ProbePeriodSeconds, "Time between two probes of one peer.")
 	addGauge("connections", float64(network.Connections), "Open connections and dials in progress.")
 	addGauge("peak_connections", float64(network.PeakConnections), "Highest connection count since the start.")
+	addGauge("unroutable_peers", float64(network.UnroutablePeers), "Peers to which the node has no route.")
 	addGauge("max_connections", float64(network.MaxConnections), "Connection cap.")
 }
 
@@ -98,6 +99,7 @@ func (s metricSink) addCounters(totals keysweep.TotalStats) {
 	addCounter("dials_total", totals.Dials, "Dials started.")
 	addCounter("streams_total", totals.Streams, "Streams opened.")
 	addCounter("sent_bytes_total", totals.BytesSent, "Message bytes sent to peers.")
+	addCounter("refused_dials_total", totals.RefusedDials, "Dials that a local resource limit refused.")
 	addCounter("failed_visits_total", totals.FailedVisits, "Visits to peers that failed.")
 	addCounter("disk_errors_total", totals.DiskErrors, "Errors returned by the disk.")
 }

@@ -109,6 +109,13 @@ type Usage struct {
 	// Connections counts open connections and dials in progress.
 	Connections     int
 	PeakConnections int
+	// MaxConnections is the cap in effect, and CapSource is the limit that sets it.
+	MaxConnections int
+	CapSource      CapSource
+	// RefusedDials counts the dials that failed with ErrLocal.
+	RefusedDials uint64
+	// UnroutablePeers counts the peers whose last dial found no route to any address.
+	UnroutablePeers int
 	// MaxSessions is how many sessions can be open at once: the cap less the room reserved for inbound connections.
 	MaxSessions int
 	Dials       uint64
@@ -119,3 +126,13 @@ type Usage struct {
 	// ConnectionWaiters, DialWaiters and BandwidthWaiters count the callers that wait for each limit.
 	ConnectionWaiters, DialWaiters, BandwidthWaiters int
 }
+
+// CapSource names the limit that sets the connection cap.
+type CapSource string
+
+// The values of CapSource.
+const (
+	CapConfigured CapSource = "config"
+	CapOpenFiles  CapSource = "open-files"
+	CapHost       CapSource = "host-resource-manager"
+)

@@ -54,6 +54,15 @@ func (s *session) runTransfer(ctx context.Context, keys transport.KeySource, sen
 	source := transport.NewResumableSource(keys, func() { s.mayRedial = true })
 	return s.runCall(ctx, "transfer to", func() error {
 		source.Resume()
+		openSnapshot := s.network.config.OpenSnapshot
+		if err := send(template, source); !batch.IsQuotaRefusal(err) || openSnapshot == nil {
+			return err
+		}
+		// Records of removed keys may be what fills the quota.
+		if err := s.runBatchClient(template, func(client *batch.Client) error { return client.Prune(ctx, openSnapshot) }); err != nil {
+			return err
+		}
+		source.Resume()
 		return send(template, source)
 	})
 }

@@ -39,7 +39,7 @@ type batchHandler struct {
 // addBatchHandler makes server a batch peer that calls onStream for each batch stream.
 func addBatchHandler(t *testing.T, server *mockServer, onStream func()) *batchHandler {
 	config := batchserver.DefaultConfig()
-	config.FS = vfs.NewMem()
+	config.FS, config.MaxRecordsPerProvider = vfs.NewMem(), 5000
 	store, err := batchserver.Open("records", config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
@@ -187,4 +187,43 @@ func TestUnusableBatchStreamIsReplaced(t *testing.T) {
 			waitUntil(t, func() bool { return handler.endedCount.Load() == 1 })
 		})
 	}
+}
+
+func (s orderedSource) ScanKeys(keyRange keyspace.Range, visit func(keyspace.Position, []byte) bool) error {
+	first, _ := slices.BinarySearchFunc(s.keys, keyRange.First, func(key []byte, first keyspace.Position) int {
+		return cmp.Compare(keyspace.Locate(key), first)
+	})
+	for _, key := range s.keys[first:] {
+		if position := keyspace.Locate(key); position > keyRange.Last || !visit(position, key) {
+			break
+		}
+	}
+	return nil
+}
+
+func (orderedSource) Close() error { return nil }
+
+func TestRecordsOfRemovedKeysAreDeletedAtTheQuota(t *testing.T) {
+	t.Parallel()
+	newKeyRange := func(first, end int) orderedSource {
+		source := newOrderedSource(end)
+		source.keys = slices.DeleteFunc(source.keys, func(key []byte) bool { return getKeyIndex(key) < first })
+		return source
+	}
+	opened, handler := openBatchSession(t)
+	require.NoError(t, opened.Announce(t.Context(), newKeyRange(0, 4000)))
+	saved, added := newKeyRange(3000, 7000), newKeyRange(4000, 7000)
+	opened.network.config.OpenSnapshot = func() (transport.Snapshot, error) { return saved, nil }
+
+	require.NoError(t, opened.Announce(t.Context(), added))
+
+	require.Equal(t, 3000, added.recordCount)
+	require.EqualValues(t, 4000, handler.Usage().Records)
+	for _, key := range saved.keys {
+		providers, err := handler.GetProviders(key)
+		require.NoError(t, err)
+		require.Len(t, providers, 1)
+	}
+	saved = newKeyRange(3000, 9000)
+	require.True(t, batch.IsQuotaRefusal(opened.Announce(t.Context(), newKeyRange(7000, 9000))), "the saved keys exceed the quota")
 }

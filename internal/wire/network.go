@@ -42,6 +42,8 @@ type Config struct {
 	// ProgressPeriod is how long MaxBandwidth may delay the request for an acknowledgement,
 	// and also batch.ClientConfig.ProgressPeriod. 0 means RPCTimeout.
 	ProgressPeriod time.Duration
+	// OpenSnapshot returns the saved keys, so that a batch peer at its quota can delete the others. It may be nil.
+	OpenSnapshot func() (transport.Snapshot, error)
 	// YieldDial is that of connpool.Limits.
 	YieldDial func()
 }
@@ -81,6 +83,9 @@ func New(h host.Host, config Config) (*Network, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	if usage := n.pool.Usage(); usage.CapSource != transport.CapConfigured {
+		config.Logger.Warn("connection cap lowered", "configured", config.MaxConnections, "effective", usage.MaxConnections, "limit", usage.CapSource)
 	}
 	n.getTemplate()
 	return n, nil

@@ -1,0 +1,130 @@
+// Package lookup runs the iterative Kademlia lookups that verify a key's records.
+package lookup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/transport"
+)
+
+const (
+	// stallTimeout is the time without any result after which a lookup continues past its pending queries.
+	stallTimeout = time.Second
+	// timeoutRetention is how long lookups skip a peer whose query stalled and then failed.
+	timeoutRetention = time.Minute
+)
+
+// Request describes one lookup.
+type Request struct {
+	Self     peer.ID
+	Position keyspace.Position
+	Seeds    []peer.AddrInfo
+	// Query asks target for the key's providers. It returns promptly when ctx ends.
+	Query func(ctx context.Context, target peer.AddrInfo) (transport.Reply, error)
+}
+
+// Verifier runs lookups. The zero value is ready, and safe for concurrent use.
+type Verifier struct {
+	mutex      sync.Mutex
+	timedOutAt map[peer.ID]time.Time
+}
+
+type queryState int
+
+const (
+	stateNew queryState = iota
+	statePending
+	stateStalled
+	stateAnswered
+)
+
+type candidate struct {
+	info      peer.AddrInfo
+	distance  keyspace.Position
+	state     queryState
+	hasRecord bool
+}
+
+type queryResult struct {
+	candidate *candidate
+	reply     transport.Reply
+	err       error
+}
+
+// CountHolders returns how many of the closest peers answered, and how many of those hold the
+// record. It waits for a stalled peer only if its answer could change whether the key is findable.
+// Only a local failure and the end of ctx are errors.
+func (v *Verifier) CountHolders(ctx context.Context, request Request) (closestCount, holderCount int, err error) {
+	var queries sync.WaitGroup
+	defer queries.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan queryResult)
+	list := candidateList{position: request.Position, seen: v.listTimedOutPeers()}
+	list.seen[request.Self] = true
+	list.addPeers(request.Seeds)
+	for {
+		closest := list.selectClosest(func(c *candidate) bool { return c.state != stateStalled })
+		isComplete := true
+		for _, c := range closest {
+			isComplete = isComplete && c.state == stateAnswered
+			if c.state == stateNew {
+				c.state = statePending
+				queries.Go(func() { runQuery(ctx, request, c, results) })
+			}
+		}
+		if isComplete && list.isVerdictCertain() {
+			return len(closest), countHolders(closest, false), nil
+		}
+		select {
+		case result := <-results:
+			if errors.Is(result.err, transport.ErrLocal) || ctx.Err() != nil {
+				return 0, 0, cmp.Or(ctx.Err(), result.err)
+			}
+			if result.err != nil && result.candidate.state == stateStalled && list.hasAnswer {
+				v.recordTimeout(result.candidate.info.ID)
+			}
+			list.applyResult(result)
+		case <-time.After(stallTimeout):
+			list.markStalled()
+		case <-ctx.Done():
+			return 0, 0, ctx.Err()
+		}
+	}
+}
+
+func runQuery(ctx context.Context, request Request, target *candidate, results chan<- queryResult) {
+	reply, err := request.Query(ctx, target.info)
+	select {
+	case results <- queryResult{target, reply, err}:
+	case <-ctx.Done():
+	}
+}
+
+func (v *Verifier) recordTimeout(id peer.ID) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.timedOutAt == nil {
+		v.timedOutAt = map[peer.ID]time.Time{}
+	}
+	v.timedOutAt[id] = time.Now()
+}
+
+func (v *Verifier) listTimedOutPeers() map[peer.ID]bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	maps.DeleteFunc(v.timedOutAt, func(_ peer.ID, at time.Time) bool { return time.Since(at) > timeoutRetention })
+	peers := map[peer.ID]bool{}
+	for id := range v.timedOutAt {
+		peers[id] = true
+	}
+	return peers
+}
