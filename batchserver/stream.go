@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -16,6 +15,10 @@ const (
 	// maxStreams and maxStreamsPerProvider bound a Server's memory: a stream holds about 1 MiB at most.
 	maxStreams            = 256
 	maxStreamsPerProvider = 8
+	// requestTimeout is how long Progress messages may delay the next request.
+	requestTimeout = 10 * time.Minute
+	// minEvictionIdleTime is the time without a request after which a new stream may replace an open one.
+	minEvictionIdleTime = 5 * time.Second
 	// drainTimeout is how long a refused announcer has to read the refusal.
 	drainTimeout = 10 * time.Second
 )
@@ -33,11 +36,11 @@ type Stream interface {
 // caller closes stream.
 func (s *Server) ServeStream(provider peer.ID, stream Stream) error {
 	handler := streamHandler{server: s, provider: provider, stream: stream, conn: batch.NewConn(deadlineWriter{stream})}
-	if !s.streams.acquireStream(provider) {
+	if handler.slot = s.streams.acquireSlot(provider, stream); handler.slot == nil {
 		refusal := batch.Refusal{Reason: batch.ReasonRetryLater, Detail: "too many concurrent streams"}
 		return errors.Join(refusal, handler.conn.WriteMessage(refusal))
 	}
-	defer s.streams.releaseStream(provider)
+	defer handler.slot.release()
 	if s.observe != nil {
 		handler.observer = s.observe(provider)
 	}
@@ -59,13 +62,14 @@ type streamHandler struct {
 	stream   Stream
 	conn     *batch.Conn
 	observer StreamObserver
+	slot     *streamSlot
 	// begin is nil until the announcer has sent it.
 	begin *batch.Begin
 }
 
 // serveMessage reads one message and sends its reply. The error wraps a batch.Refusal if one is due.
 func (h *streamHandler) serveMessage() error {
-	if err := h.stream.SetReadDeadline(time.Now().Add(batch.IdleTimeout)); err != nil {
+	if err := h.slot.extendReadDeadline(); err != nil {
 		return err
 	}
 	message, size, err := h.conn.ReadMessage()
@@ -102,6 +106,8 @@ func (h *streamHandler) serveMessage() error {
 
 // serveRequest runs handle in a transaction while it keeps the stream alive, and sends the reply.
 func serveRequest[Request batch.Message](h *streamHandler, request Request, handle func(requestHandler, Request) (batch.Message, error)) error {
+	h.slot.setBusy(true)
+	defer h.slot.setBusy(false)
 	var reply batch.Message
 	err := h.conn.RunWithKeepAlive(h.begin.KeepAlive, func() error {
 		err := h.server.runTransaction(h.provider, func(t *transaction) (err error) {
@@ -141,34 +147,4 @@ func (w deadlineWriter) Write(data []byte) (int, error) {
 		return 0, err
 	}
 	return w.Stream.Write(data)
-}
-
-// streamLimiter counts open streams. The zero value is ready for use.
-type streamLimiter struct {
-	mutex      sync.Mutex
-	total      int
-	byProvider map[peer.ID]int
-}
-
-func (l *streamLimiter) acquireStream(provider peer.ID) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.total == maxStreams || l.byProvider[provider] == maxStreamsPerProvider {
-		return false
-	}
-	if l.byProvider == nil {
-		l.byProvider = map[peer.ID]int{}
-	}
-	l.total++
-	l.byProvider[provider]++
-	return true
-}
-
-func (l *streamLimiter) releaseStream(provider peer.ID) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.total--
-	if l.byProvider[provider]--; l.byProvider[provider] == 0 {
-		delete(l.byProvider, provider)
-	}
 }

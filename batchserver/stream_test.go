@@ -93,7 +93,9 @@ func TestInvalidInputIsRefusedWithItsCause(t *testing.T) {
 	require.Zero(t, f.Usage())
 }
 
-func TestExcessStreamIsRefused(t *testing.T) {
+func TestExcessStreamIsRefusedUnlessAnotherIsIdle(t *testing.T) { synctest.Test(t, checkStreamLimits) }
+
+func checkStreamLimits(t *testing.T) {
 	f, keys := newFixture(t), generateKeys(0, 1)
 	var holdStreams func(providers []peer.ID, check func())
 	holdStreams = func(providers []peer.ID, check func()) {
@@ -117,6 +119,8 @@ func TestExcessStreamIsRefused(t *testing.T) {
 	})
 	holdStreams(providers, func() {
 		requireRefusal(t, f.announceKeys(testProvider, keys), batch.ReasonRetryLater, "concurrent streams")
+		time.Sleep(2 * minEvictionIdleTime)
+		require.NoError(t, f.announceKeys(testProvider, keys))
 	})
 	require.NoError(t, f.announceKeys(providers[0], keys))
 }

@@ -172,3 +172,8 @@ func TestProgressCannotDelayReplyWithoutBound(t *testing.T) {
 		require.Equal(t, replyTimeoutFactor*10*time.Second, time.Since(start))
 	})
 }
+
+func TestProgressFloodEndsTheStream(t *testing.T) {
+	stream := bytes.NewBuffer(bytes.Repeat([]byte{1, byte(typeProgress)}, 100*progressBurst))
+	require.ErrorIs(t, NewClient(stream, testConfig).Announce(t.Context(), newFakeStore(1)), ErrMalformed)
+}

@@ -10,7 +10,11 @@ import (
 	"time"
 
 	"github.com/multiformats/go-varint"
+	"golang.org/x/time/rate"
 )
+
+// progressBurst is how many Progress messages may queue while the receiver is not reading.
+const progressBurst = int(IdleTimeout / MinKeepAlive)
 
 // Conn reads and writes length-prefixed messages on a stream, for either side.
 // It is used by one goroutine.
@@ -19,11 +23,13 @@ type Conn struct {
 	writer io.Writer
 	// buffer holds the message that is being read or written.
 	buffer []byte
+	// progressRate bounds the received Progress messages, and so the CPU time that they cost.
+	progressRate *rate.Limiter
 }
 
 // NewConn returns a Conn on stream, which applies its own deadlines.
 func NewConn(stream io.ReadWriter) *Conn {
-	return &Conn{reader: bufio.NewReaderSize(stream, 512), writer: stream}
+	return &Conn{reader: bufio.NewReaderSize(stream, 512), writer: stream, progressRate: rate.NewLimiter(rate.Every(MinKeepAlive/2), progressBurst)}
 }
 
 // ReadMessage returns the next message and its size on the stream. The error is
@@ -46,6 +52,9 @@ func (c *Conn) ReadMessage() (Message, int, error) {
 		return nil, 0, err
 	}
 	message, err := decodeMessage(c.buffer)
+	if _, isProgress := message.(Progress); isProgress && !c.progressRate.Allow() {
+		return nil, 0, fmt.Errorf("%w: more than one Progress message per %v", ErrMalformed, MinKeepAlive)
+	}
 	return message, varint.UvarintSize(size) + int(size), err
 }
 
