@@ -2,11 +2,13 @@ package main
 
 import (
 	"bufio"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -58,6 +60,10 @@ func TestExitCodes(t *testing.T) {
 	}{
 		"run static --set mode=virtual --set network.peers=5 --set traffic.0.keys=9":                   {0, "PASS: static"},
 		"run static --set mode=virtual --set network.peers=5 --set traffic.0.keys=9 --set duration=1h": {exitFailed, "no key was due"},
+		"suite static --set mode=virtual --set network.peers=5 --set traffic.0.keys=9":                 {0, "1 pass, 0 overload, 0 chance, 0 defect"},
+		"suite --seeds 1-2 --set network.peers=5 --set expect.min_holders.min=21":                      {exitFailed, "files: failures/seed-2-"},
+		"suite --seeds 2-1":    {exitError, "must be a seed or an ascending range"},
+		"generate 7":           {0, "seed: 7"},
 		"run missing.yaml":     {exitError, "missing.yaml"},
 		"swarm --listen :7000": {exitError, "must name the address"},
 	} {
@@ -97,20 +103,25 @@ type deployment struct {
 	killSwarm, killNode, restartNode func()
 }
 
+var deploymentCount atomic.Int64
+
 func startDeployment(t *testing.T) deployment {
 	if runtime.GOOS != "linux" {
 		t.Skip("needs several loopback addresses")
 	}
+	// Deployments run in parallel. With shared addresses and peer IDs, the peers of one would answer for the killed peers of another.
+	index := deploymentCount.Add(1)
+	formatAddress := func(host int) string { return fmt.Sprintf("127.%d.%d.%d:0", 128+index%127, os.Getpid()%256, host) }
 	nodeDirectory := t.TempDir()
-	firstSwarm, _ := startRole(t, "swarm", "--listen", "127.0.0.2:0")
-	secondSwarm, killSwarm := startRole(t, "swarm", "--listen", "127.0.0.3:0")
-	firstNode, killNode := startRole(t, "node", "--listen", "127.0.0.4:0", "--data-dir", nodeDirectory)
-	secondNode, _ := startRole(t, "node", "--listen", "127.0.0.5:0", "--data-dir", t.TempDir())
-	load, _ := startRole(t, "load", "--listen", "127.0.0.6:0")
+	firstSwarm, _ := startRole(t, "swarm", "--listen", formatAddress(2))
+	secondSwarm, killSwarm := startRole(t, "swarm", "--listen", formatAddress(3))
+	firstNode, killNode := startRole(t, "node", "--listen", formatAddress(4), "--data-dir", nodeDirectory)
+	secondNode, _ := startRole(t, "node", "--listen", formatAddress(5), "--data-dir", t.TempDir())
+	load, _ := startRole(t, "load", "--listen", formatAddress(6))
 	return deployment{
 		oracleArguments: []string{
 			"oracle", "static", "--swarms", firstSwarm + "," + secondSwarm, "--nodes", firstNode + "," + secondNode, "--loads", load,
-			"--set=compression=1200", "--set=duration=6h", "--set=network.peers=30", "--set=nodes.count=2",
+			"--set=compression=1200", "--set=duration=6h", "--set=network.peers=30", "--set=nodes.count=2", fmt.Sprint("--set=seed=", index),
 			"--set=traffic=[{name: archive, keys: 300}, {name: uploads, keys: 300, duration: 4h, batch_sizes: [1]}]",
 		},
 		killSwarm: killSwarm, killNode: killNode,
