@@ -1,4 +1,4 @@
-.PHONY: build test test-scenarios test-interop release
+.PHONY: build test test-scenarios test-virtual test-interop release
 
 build:
 	go build -o bin/ ./cmd/...
@@ -14,6 +14,16 @@ test-scenarios-%: build
 	set -e; for scenario in scenarios/ci/*.yaml; do \
 		bin/keysweep-sim run --quiet "$$scenario" --set network.batch_share=$*; \
 	done
+
+# These have up to 60,000 peers or 36 million keys, and run here at a reduced size.
+MANY_PEERS = churn crashes faulty-peers latency-idle mixed node-faults pause public-network resize sweep
+REDUCED = $(wildcard scenarios/reduced/*.yaml)
+FULL_SIZE = $(filter-out $(MANY_PEERS:%=scenarios/virtual/%.yaml) $(subst /reduced/,/virtual/,$(REDUCED)),$(wildcard scenarios/virtual/*.yaml))
+
+# Runs every virtual-time scenario, and a fixed set of generated ones.
+test-virtual: build
+	bin/keysweep-sim suite $(REDUCED) $(FULL_SIZE) --seeds 1-60
+	bin/keysweep-sim suite $(MANY_PEERS:%=virtual/%) --set network.peers=1000 --set traffic.0.keys=50000 --set oracle.sample_keys=2000
 
 test-interop:
 	interop/run

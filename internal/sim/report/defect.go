@@ -48,6 +48,17 @@ func (r *Report) countExceptions(s *scenario.Scenario, nodeIndex int) {
 	}
 }
 
+// countExcused returns how many violations of P2 do not fail the run.
+func (r *Report) countExcused(settings scenario.Oracle) uint64 {
+	switch {
+	case settings.AllowUnfindable:
+		return r.Promises.P2.Violations
+	case settings.AllowExceptions:
+		return r.Exceptions.Overload + r.Exceptions.Chance
+	}
+	return 0
+}
+
 func (r *Report) checkFloor(nodeIndex int) (result history.Result) {
 	for _, point := range r.Series {
 		if node := point.Nodes[nodeIndex]; !node.FloorSuspended {

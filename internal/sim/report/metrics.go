@@ -40,7 +40,6 @@ func (r *Report) addCoverageMetrics(s *scenario.Scenario) {
 		r.Metrics[scenario.MetricFinalIncompleteKeys] = float64(all.Incomplete)
 		r.raiseMetric(scenario.MetricDueKeys, float64(judged.DueHolders.CountKeys()))
 	}
-	r.DueHolders = total.DueHolders
 	if dueCount := total.DueHolders.CountKeys(); dueCount > 0 {
 		r.Metrics[scenario.MetricMinHolders] = float64(total.DueHolders.FindMinimum())
 		r.Metrics[scenario.MetricNotFindableShare] = divideCounts(total.NotFindable, dueCount)

@@ -20,8 +20,6 @@ type Report struct {
 	Metrics    map[scenario.Metric]float64 `json:"metrics"`
 	Floor      Floor                       `json:"floor"`
 	Exceptions Exceptions                  `json:"exceptions"`
-	// DueHolders counts the checks of P2 by their number of holders.
-	DueHolders oracle.Histogram `json:"due_holders"`
 	// UncheckedNodes lists the nodes whose saved keys could not be listed at the end.
 	UncheckedNodes []UncheckedNode `json:"unchecked_nodes"`
 	// Expectations has the scenario's bounds on Metrics.
@@ -122,7 +120,7 @@ type NodePoint struct {
 	Suspended bool `json:"suspended"`
 	// FloorSuspended is true within an interval plus a grace after a fault of the node.
 	FloorSuspended bool `json:"floor_suspended"`
-	// InOutage is true while the node is down, paused or offline.
+	// InOutage is true while the node is down, paused or offline, or no peer is live.
 	InOutage    bool                    `json:"in_outage"`
 	Utilization utilization.Utilization `json:"utilization"`
 	// Claims is nil if the node did not answer.

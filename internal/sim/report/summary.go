@@ -30,8 +30,13 @@ func (s *Summary) AddRun(name string, run *Report, cpuTime time.Duration) string
 	s.runCount++
 	s.chanceCount += int(run.Exceptions.Chance)
 	s.cpuTime += cpuTime
-	for holders, count := range run.DueHolders {
-		s.dueHolders[holders] += count
+	for _, point := range run.Series {
+		_, judged := point.sumCoverage()
+		// In a network of under ReplicaCount peers, each absent peer counts as a holder.
+		absentCount := max(0, oracle.ReplicaCount-point.LivePeers)
+		for holders, count := range judged.DueHolders {
+			s.dueHolders[min(holders+absentCount, oracle.ReplicaCount)] += count
+		}
 	}
 	line := fmt.Sprintf("%-8s %-34s %4.0f s", run.Classify(), name, cpuTime.Seconds())
 	for _, column := range []struct {

@@ -41,13 +41,9 @@ func (r *Report) Evaluate(s *scenario.Scenario, runError error) {
 	for _, unchecked := range r.UncheckedNodes {
 		r.addFailure("node %d: its saved keys were not checked against P1, P3 and P5: %s", unchecked.Node, unchecked.Reason)
 	}
-	var excusedCount uint64
-	if s.Oracle.AllowExceptions {
-		excusedCount = r.Exceptions.Overload + r.Exceptions.Chance
-	}
-	r.checkFindability(excusedCount)
+	r.checkFindability(s.Oracle)
 	defects := r.Promises
-	defects.P2.Violations -= excusedCount
+	defects.P2.Violations -= r.countExcused(s.Oracle)
 	for _, promise := range defects.listResults() {
 		if promise.result.Violations > 0 {
 			r.addFailure("%s: %d violations", promise.name, promise.result.Violations)
@@ -61,7 +57,7 @@ func (r *Report) Evaluate(s *scenario.Scenario, runError error) {
 	r.checkBounds(r, s.Expect, "")
 }
 
-func (r *Report) checkFindability(excusedCount uint64) {
+func (r *Report) checkFindability(settings scenario.Oracle) {
 	for _, point := range r.Series {
 		_, judged := point.sumCoverage()
 		dueCount := judged.DueHolders.CountKeys()
@@ -72,7 +68,7 @@ func (r *Report) checkFindability(excusedCount uint64) {
 	if r.Promises.P2.Checks == 0 {
 		r.addFailure("no key was due while P2 applied")
 	}
-	excusedShare := divideCounts(int(excusedCount), int(r.Promises.P2.Checks))
+	excusedShare := divideCounts(int(r.countExcused(settings)), int(r.Promises.P2.Checks))
 	if gap := r.Metrics[scenario.MetricUnadjustedGap] - excusedShare; gap > maxUnadjustedGap {
 		r.addFailure("the unadjusted share of findable keys is %.2f points below the best possible, expected at most %g", 100*gap, 100*maxUnadjustedGap)
 	}

@@ -36,7 +36,7 @@ func (c *coordinator) listSuspensions(f fault) history.Windows {
 	switch {
 	case f.isOutage():
 		return history.Windows{{Start: f.Start, End: f.End.Add(interval + grace)}}
-	case f.action == scenario.ActionJoin || f.action == scenario.ActionDepart:
+	case f.action == scenario.ActionJoin || f.action == scenario.ActionDepart || f.action == scenario.ActionDepartBootstrap:
 		return history.Windows{{Start: f.Start, End: f.End.Add(grace)}}
 	case f.action == scenario.ActionPartition:
 		return history.Windows{{Start: f.Start, End: f.Start.Add(grace)}, {Start: f.End.Add(-f.stagger), End: f.End.Add(grace)}}
@@ -65,11 +65,13 @@ func (c *coordinator) runEvent(ctx context.Context, event scenario.Event) (err e
 		err = c.swarm.JoinPeers(ctx, event.Share)
 	case scenario.ActionDepart:
 		err = c.swarm.DepartPeers(ctx, event.Share)
+	case scenario.ActionDepartBootstrap:
+		err = c.swarm.DepartBootstrap(ctx)
 	case scenario.ActionChurn:
 		c.swarm.SetChurn(event.Share)
 	case scenario.ActionPartition:
 		f.stagger = c.clock.Compress(event.Stagger)
-		f.End, err = c.runPartition(ctx, swarm.Partition{Prefix: event.Prefix, Share: event.Share}, f.stagger, endAt)
+		f.End, err = c.runPartition(ctx, swarm.Partition{Prefix: event.Prefix, Share: event.Share, ExceptBootstrap: event.ExceptBootstrap}, f.stagger, endAt)
 	case scenario.ActionSlowPeers:
 		f.End, err = runPeerFault(ctx, c.swarm.SetSlowdown, swarm.Slowdown{Share: event.Share, Latency: event.Latency, RecordLatency: event.RecordLatency}, endAt)
 	default:
@@ -92,7 +94,7 @@ func describeEvent(event scenario.Event) string {
 		description += fmt.Sprintf(" nodes %v", event.Nodes)
 	case event.Prefix != "":
 		description += " " + event.Prefix
-	case !event.Action.TargetsNodes():
+	case event.Share > 0 || event.Action == scenario.ActionChurn:
 		description += fmt.Sprintf(" %.3g%%", 100*event.Share)
 	}
 	if event.Ledger != "" {

@@ -23,11 +23,13 @@ const (
 
 // The actions on the network.
 const (
-	ActionJoin      Action = "join"
-	ActionDepart    Action = "depart"
-	ActionPartition Action = "partition"
-	ActionSlowPeers Action = "slow_peers"
-	ActionChurn     Action = "churn"
+	ActionJoin   Action = "join"
+	ActionDepart Action = "depart"
+	// ActionDepartBootstrap removes the bootstrap peers, which ActionDepart and churn never do.
+	ActionDepartBootstrap Action = "depart_bootstrap"
+	ActionPartition       Action = "partition"
+	ActionSlowPeers       Action = "slow_peers"
+	ActionChurn           Action = "churn"
 )
 
 // LedgerEdit is a change to the ledger of a node that is down.
@@ -63,22 +65,25 @@ type Event struct {
 	// Share is relative to the current network size. For ActionChurn it is per hour.
 	Share  float64 `yaml:"share"`
 	Prefix string  `yaml:"prefix"`
+	// ExceptBootstrap keeps the bootstrap peers out of a partition.
+	ExceptBootstrap bool `yaml:"except_bootstrap"`
 }
 
 // actionFields lists the fields that each action takes.
 var actionFields = map[Action]struct{ required, optional []string }{
-	ActionKill:       {nil, []string{"nodes", "duration", "ledger"}},
-	ActionStop:       {nil, []string{"nodes", "duration", "ledger"}},
-	ActionPause:      {[]string{"duration"}, []string{"nodes"}},
-	ActionOffline:    {[]string{"duration"}, []string{"nodes"}},
-	ActionDiskErrors: {[]string{"duration"}, []string{"nodes"}},
-	ActionSlowDisk:   {[]string{"duration", "latency"}, []string{"nodes"}},
-	ActionClockJump:  {[]string{"offset"}, []string{"nodes"}},
-	ActionJoin:       {[]string{"share"}, nil},
-	ActionDepart:     {[]string{"share"}, nil},
-	ActionPartition:  {[]string{"duration"}, []string{"prefix", "share", "stagger"}},
-	ActionSlowPeers:  {[]string{"share", "duration"}, []string{"latency", "record_latency"}},
-	ActionChurn:      {nil, []string{"share"}},
+	ActionKill:            {nil, []string{"nodes", "duration", "ledger"}},
+	ActionStop:            {nil, []string{"nodes", "duration", "ledger"}},
+	ActionPause:           {[]string{"duration"}, []string{"nodes"}},
+	ActionOffline:         {[]string{"duration"}, []string{"nodes"}},
+	ActionDiskErrors:      {[]string{"duration"}, []string{"nodes"}},
+	ActionSlowDisk:        {[]string{"duration", "latency"}, []string{"nodes"}},
+	ActionClockJump:       {[]string{"offset"}, []string{"nodes"}},
+	ActionJoin:            {[]string{"share"}, nil},
+	ActionDepart:          {[]string{"share"}, nil},
+	ActionDepartBootstrap: {},
+	ActionPartition:       {[]string{"duration"}, []string{"prefix", "share", "stagger", "except_bootstrap"}},
+	ActionSlowPeers:       {[]string{"share", "duration"}, []string{"latency", "record_latency"}},
+	ActionChurn:           {nil, []string{"share"}},
 }
 
 // TargetsNodes reports whether the action applies to nodes and not to the network.
@@ -139,7 +144,7 @@ func (e Event) validateFields(v *validator) {
 	}{
 		{"duration", e.Duration != 0}, {"nodes", len(e.Nodes) > 0}, {"ledger", e.Ledger != ""}, {"latency", e.Latency != 0},
 		{"record_latency", e.RecordLatency != 0}, {"offset", e.Offset != 0}, {"share", e.Share != 0}, {"prefix", e.Prefix != ""},
-		{"stagger", e.Stagger != 0},
+		{"stagger", e.Stagger != 0}, {"except_bootstrap", e.ExceptBootstrap},
 	} {
 		if slices.Contains(allowed.required, field.name) {
 			v.require(field.isSet, field.name, "", "be set for action "+string(e.Action))

@@ -77,6 +77,8 @@ type Oracle struct {
 	SnapshotsPerInterval int `yaml:"snapshots_per_interval"`
 	// AllowExceptions lets a run pass if overload or chance explains each of its violations of P2.
 	AllowExceptions bool `yaml:"allow_exceptions"`
+	// AllowUnfindable lets it pass with any violation of P2, for networks on which only the other promises can hold.
+	AllowUnfindable bool `yaml:"allow_unfindable"`
 }
 
 func newDefaultScenario() *Scenario {

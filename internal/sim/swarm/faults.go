@@ -14,6 +14,8 @@ type Partition struct {
 	Prefix string
 	// Share selects by isInShare. These peers stay in the routing tables.
 	Share float64
+	// ExceptBootstrap leaves out the bootstrap peers.
+	ExceptBootstrap bool
 }
 
 // Slowdown slows the peers that isInShare selects, those that join later included. The zero value selects none.

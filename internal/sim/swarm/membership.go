@@ -42,6 +42,15 @@ func (s *Swarm) DepartPeers(ctx context.Context, share float64) error {
 	return s.commitChanges(ctx, nil, s.markDepartures(int(math.Round(share*float64(len(s.ListMembers()))))))
 }
 
+// DepartBootstrap permanently removes the bootstrap peers.
+func (s *Swarm) DepartBootstrap(ctx context.Context) error {
+	defer s.FreezeMembership()()
+	for _, m := range s.members {
+		m.departed = m.departed || m.isBootstrap
+	}
+	return s.commitChanges(ctx, nil, s.members)
+}
+
 // SetNodeBlocked takes a node offline, so that its dials and requests time out, or brings it back.
 func (s *Swarm) SetNodeBlocked(ctx context.Context, node peer.ID, blocked bool) error {
 	defer s.FreezeMembership()()
@@ -112,14 +121,18 @@ func (s *Swarm) commitChanges(ctx context.Context, newcomers []PeerSpec, changed
 }
 
 func (s *Swarm) deriveState(m *member) State {
+	partition := s.partition
+	if m.isBootstrap && partition.ExceptBootstrap {
+		partition = Partition{}
+	}
 	switch {
 	case m.departed:
 		return Departed
-	case s.partition.Prefix != "" && hasPrefix(m.position, s.partition.Prefix):
+	case partition.Prefix != "" && hasPrefix(m.position, partition.Prefix):
 		return Partitioned
 	case m.offline:
 		return Offline
-	case isInShare(m.position, s.partition.Share):
+	case isInShare(m.position, partition.Share):
 		return Unreachable
 	}
 	return Online

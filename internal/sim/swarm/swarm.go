@@ -101,7 +101,7 @@ func (s *Swarm) selectBootstrap() {
 	}
 }
 
-// Bootstrap returns up to three peers that never depart, unless their shard is lost.
+// Bootstrap returns up to three peers that depart only by DepartBootstrap or with their shard.
 func (s *Swarm) Bootstrap() []peer.AddrInfo { return slices.Clone(s.bootstrap) }
 
 // ListMembers returns the true membership.
