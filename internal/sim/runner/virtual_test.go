@@ -163,3 +163,15 @@ func TestPeerLoadSeparatesPhasesAndNewcomers(t *testing.T) {
 	require.Positive(t, windows[1].Newcomers.RecordRate.Median)
 	require.Zero(t, windows[3].Newcomers)
 }
+
+func TestStaggeredPartitionEndsGradually(t *testing.T) {
+	s := loadSmallScenario(t, "network={peers: 80}", "duration=7h", "traffic=[{name: archive, keys: 20}]",
+		"events=[{at: 30m, action: partition, share: 1, except_bootstrap: true, duration: 5h, stagger: 4h}, {at: 6h30m, action: depart_bootstrap}]")
+	var liveCounts []int
+	for _, point := range runScenario(t, s, Options{}).Series {
+		liveCounts = append(liveCounts, point.LivePeers)
+	}
+	require.Equal(t, 3, liveCounts[0])
+	require.IsIncreasing(t, liveCounts[:6])
+	require.Equal(t, []int{80, 77}, liveCounts[5:])
+}
