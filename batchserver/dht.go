@@ -20,6 +20,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/peerstore"
 
+	"github.com/keysweep/keysweep/internal/addrlimit"
 	"github.com/keysweep/keysweep/internal/batch"
 )
 
@@ -31,7 +32,7 @@ const servedAddrTTL = 10 * time.Second
 // speaks the batch protocol on h. It overrides the options dht.ProviderDatastore
 // and dht.ProviderManagerOpts. Close the DHT before the Store.
 func (s *Server) NewDHT(h host.Host, options ...dht.Option) (*dht.IpfsDHT, error) {
-	kademlia, err := dht.New(h, slices.Concat([]dht.Option{dht.Mode(dht.ModeServer)}, options, []dht.Option{
+	kademlia, err := dht.New(h, slices.Concat([]dht.Option{dht.Mode(dht.ModeServer), dht.AddressFilter(addrlimit.FilterAddrs)}, options, []dht.Option{
 		dht.ProviderDatastore(providerDatastore{datastore.NewNullDatastore(), s, h.Peerstore()}),
 		dht.ProviderManagerOpts(
 			records.ProvideValidity(s.store.config.RecordTTL),
@@ -87,7 +88,7 @@ func (d providerDatastore) Query(_ context.Context, request query.Query) (query.
 	}
 	entries := make([]query.Entry, len(providers))
 	for index, provider := range providers {
-		d.peerstore.AddAddrs(provider.ID, provider.Addrs, servedAddrTTL)
+		d.peerstore.AddAddrs(provider.ID, addrlimit.FilterAddrs(provider.Addrs), servedAddrTTL)
 		entries[index] = query.Entry{
 			Key:   request.Prefix + "/" + datastoreEncoding.EncodeToString([]byte(provider.ID)),
 			Value: binary.AppendVarint(nil, time.Now().UnixNano()),

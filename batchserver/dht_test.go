@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,6 +18,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/libp2p/go-msgio/pbio"
+	"github.com/multiformats/go-multiaddr"
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep/internal/batch"
@@ -126,4 +129,21 @@ func TestStockRecordsShareTheStore(t *testing.T) {
 	require.NoError(t, f.sendRenewal(announcer.ID(), newRenewal(wholeKeyspace, keys, nil)))
 	f.advanceClock(testTTL * 3 / 4)
 	require.Equal(t, keys, f.listServedKeys(t, announcer.ID(), keys))
+}
+
+func TestOversizedAddressesAreNotStored(t *testing.T) {
+	f, keys, announcer := newFixture(t), generateKeys(0, 1), newLoopbackHost(t)
+	oversized := multiaddr.StringCast("/ip4/127.0.0.1/tcp/1" + strings.Repeat("/tls", 100))
+	f.addrs = append(slices.Clone(testAddrs), oversized)
+	require.NoError(t, f.announceKeys(testProvider, keys))
+	providers, err := f.GetProviders(keys[0].key)
+	require.NoError(t, err)
+	require.Equal(t, testAddrs, providers[0].Addrs)
+
+	server := f.startDHT(t).Host()
+	stream, message := openStream(t, announcer, server, dht.ProtocolDHT), pb.NewMessage(pb.Message_ADD_PROVIDER, keys[0].key, 0)
+	message.ProviderPeers = pb.RawPeerInfosToPBPeers([]peer.AddrInfo{{ID: announcer.ID(), Addrs: f.addrs}})
+	require.NoError(t, pbio.NewDelimitedWriter(stream).WriteMsg(message))
+	require.NoError(t, sendStockRecords(stream, announcer.ID(), nil))
+	require.NotContains(t, server.Peerstore().Addrs(announcer.ID()), oversized)
 }

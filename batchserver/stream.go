@@ -8,6 +8,7 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/keysweep/keysweep/internal/addrlimit"
 	"github.com/keysweep/keysweep/internal/batch"
 )
 
@@ -88,6 +89,7 @@ func (h *streamHandler) serveMessage() error {
 		if !isBegin {
 			return batch.Refusal{Reason: batch.ReasonMalformed, Detail: fmt.Sprintf("received %T before batch.Begin", message)}
 		}
+		begin.Addrs = addrlimit.FilterAddrs(begin.Addrs)
 		h.begin = &begin
 		return nil
 	}

@@ -19,6 +19,9 @@ import (
 	"github.com/libp2p/go-libp2p/x/rate"
 	"github.com/multiformats/go-multiaddr"
 	manet "github.com/multiformats/go-multiaddr/net"
+
+	"github.com/keysweep/keysweep/internal/addrlimit"
+	"github.com/keysweep/keysweep/internal/wire"
 )
 
 // publicConnectionRate is go-libp2p's default for new connections of one IPv4 address or IPv6 /56.
@@ -30,7 +33,21 @@ func newPeerHost(identity crypto.PrivKey, config PeerConfig) (host.Host, error) 
 	if err != nil {
 		return nil, err
 	}
+	ownAddrs := config.AnnounceAddrs
+	if len(ownAddrs) == 0 {
+		ownAddrs = config.ListenAddrs
+	}
+	gater, err := wire.NewScopeGater(config.Bootstrap, ownAddrs)
+	if err != nil {
+		return nil, err
+	}
+	peers, err := addrlimit.NewPeerstore()
+	if err != nil {
+		return nil, err
+	}
 	options := []libp2p.Option{
+		libp2p.ConnectionGater(gater),
+		libp2p.Peerstore(peers),
 		libp2p.Identity(identity),
 		libp2p.UserAgent("keysweep-peer"),
 		libp2p.NoListenAddrs,

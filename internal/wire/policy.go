@@ -15,13 +15,17 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/net/swarm"
 	"github.com/multiformats/go-multiaddr"
 	madns "github.com/multiformats/go-multiaddr-dns"
+
+	"github.com/keysweep/keysweep/internal/addrlimit"
 )
 
 const (
 	// maxLocalNames bounds addrPolicy.nameSources.
 	maxLocalNames = 1 << 16
-	// maxDNSAddrDepth bounds the recursion of /dnsaddr records.
-	maxDNSAddrDepth = 3
+	// maxDNSAddrLookups bounds the TXT lookups for one /dnsaddr address, nested ones included.
+	maxDNSAddrLookups = 6
+	// optionalNameDivisor divides the time for resolving the names of a peer that also has an IP address.
+	optionalNameDivisor = 20
 )
 
 // placeholderIP stands in for an unresolved name when the host is asked whether it has a transport.
@@ -94,7 +98,11 @@ func (p *addrPolicy) filterLearnedAddrs(addrs []multiaddr.Multiaddr, source scop
 
 // resolveAddrs returns the IP addresses on which target may be dialled, best first.
 func (p *addrPolicy) resolveAddrs(ctx context.Context, target peer.AddrInfo) ([]multiaddr.Multiaddr, error) {
-	ctx, cancel := context.WithTimeout(ctx, p.resolveTimeout)
+	timeout := p.resolveTimeout
+	if slices.ContainsFunc(target.Addrs, func(addr multiaddr.Multiaddr) bool { return getScope(addr)&p.getAllowedScopes() != 0 }) {
+		timeout /= optionalNameDivisor
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var addrs []multiaddr.Multiaddr
 	var failures error
@@ -126,10 +134,14 @@ func (p *addrPolicy) resolveName(ctx context.Context, id peer.ID, addr multiaddr
 		return []multiaddr.Multiaddr{addr}, nil
 	}
 	names := []multiaddr.Multiaddr{addr}
-	if addr[0].Code() == multiaddr.P_DNSADDR {
-		names, failures = p.resolver.ResolveDNSAddr(ctx, id, addr, maxDNSAddrDepth, maxParsedAddrs)
+	isRecord := func(name multiaddr.Multiaddr) bool { return len(name) > 0 && name[0].Code() == multiaddr.P_DNSADDR }
+	for range maxDNSAddrLookups {
+		if index := slices.IndexFunc(names, isRecord); index >= 0 {
+			nested, err := p.resolver.ResolveDNSAddr(ctx, id, names[index], 1, maxParsedAddrs)
+			names, failures = append(slices.Delete(names, index, index+1), nested...), errors.Join(failures, err)
+		}
 	}
-	for _, name := range p.rankAddrs(names) {
+	for _, name := range p.rankAddrs(slices.DeleteFunc(names, isRecord)) {
 		addrs, err := p.resolver.ResolveDNSComponent(ctx, name, maxPeerAddrs)
 		resolved, failures = append(resolved, addrs...), errors.Join(failures, err)
 	}
@@ -139,7 +151,7 @@ func (p *addrPolicy) resolveName(ctx context.Context, id peer.ID, addr multiaddr
 // rankAddrs returns at most maxPeerAddrs distinct addresses that the host can dial directly, best first.
 func (p *addrPolicy) rankAddrs(addrs []multiaddr.Multiaddr) []multiaddr.Multiaddr {
 	var ranked []multiaddr.Multiaddr
-	for _, addr := range addrs {
+	for _, addr := range addrlimit.FilterAddrs(addrs) {
 		if addr, _ = peer.SplitAddr(addr); p.canDialDirectly(addr) && !multiaddr.Contains(ranked, addr) {
 			ranked = append(ranked, addr)
 		}

@@ -1,9 +1,11 @@
 package wire
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -97,4 +99,54 @@ func TestRecordAddrsAreUsableAndFew(t *testing.T) {
 		hostAddrs = append(hostAddrs, multiaddr.StringCast(fmt.Sprintf("/ip4/1.2.3.4/tcp/%d", port+2)))
 	}
 	require.Len(t, selectRecordAddrs(hostAddrs, publicScope), maxRecordAddrBytes/8)
+}
+
+func TestGaterAllowsOnlyTheScopesOfBootstrapPeers(t *testing.T) {
+	const reservedAddr = "/ip4/240.0.0.1/tcp/1"
+	for _, bootstrap := range []string{publicAddr, privateAddr, loopbackAddr, reservedAddr} {
+		gater, err := NewScopeGater([]peer.AddrInfo{{ID: "bootstrap", Addrs: parseAddrs(bootstrap)}}, nil)
+		require.NoError(t, err)
+		for _, addr := range []string{publicAddr, privateAddr, loopbackAddr, reservedAddr, "/ip4/169.254.0.1/tcp/1"} {
+			require.Equal(t, addr == publicAddr || addr == bootstrap, gater.InterceptAddrDial("other", multiaddr.StringCast(addr)), addr)
+		}
+	}
+}
+
+func TestOverlayNetworkIsDialledAndAnnounced(t *testing.T) {
+	for _, addr := range []string{"/ip6/200::1/tcp/1", "/ip4/240.0.0.1/tcp/1"} {
+		policy, expected := newOfflinePolicy(t, addr), parseAddrs(addr)
+		require.Equal(t, expected, policy.filterLearnedAddrs(parseAddrs(addr), getScope(expected[0])))
+		require.Equal(t, expected, selectRecordAddrs(expected, policy.getAllowedScopes()))
+		require.Empty(t, policy.filterLearnedAddrs(parseAddrs(addr), publicScope))
+	}
+}
+
+// faultyResolver never answers an IP lookup, and answers each TXT lookup with 40 nested records.
+type faultyResolver struct{ lookupCount int }
+
+func (*faultyResolver) LookupIPAddr(ctx context.Context, _ string) ([]net.IPAddr, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func (r *faultyResolver) LookupTXT(context.Context, string) (records []string, _ error) {
+	r.lookupCount++
+	for index := range 40 {
+		records = append(records, fmt.Sprintf("dnsaddr=/dnsaddr/%d.invalid", index))
+	}
+	return records, nil
+}
+
+func TestFaultyNamesHaveBoundedCost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		policy, faulty, start := newOfflinePolicy(t, publicAddr), new(faultyResolver), time.Now()
+		resolver, err := madns.NewResolver(madns.WithDefaultResolver(faulty))
+		require.NoError(t, err)
+		policy.resolver = swarm.ResolverFromMaDNS{Resolver: resolver}
+		addrs, err := policy.resolveAddrs(t.Context(), peer.AddrInfo{Addrs: parseAddrs(mixedRecord, mixedName, publicAddr)})
+		require.NoError(t, err)
+		require.Equal(t, parseAddrs(publicAddr), addrs)
+		require.Equal(t, maxDNSAddrLookups, faulty.lookupCount)
+		require.Equal(t, policy.resolveTimeout/optionalNameDivisor, time.Since(start))
+	})
 }

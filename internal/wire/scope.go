@@ -16,12 +16,14 @@ type scope uint32
 
 const (
 	publicScope scope = 1 << iota
+	// reservedScope is unicast space that the Internet does not route and overlays use, such as 200::/7 and 240/4.
+	reservedScope
 	privateScope
 	loopbackScope
 )
 
 // getScope returns the kind of an IP address. It is empty for an unspecified,
-// link-local or unroutable address, and for a DNS name.
+// link-local, multicast or broadcast address, and for a DNS name.
 func getScope(addr multiaddr.Multiaddr) scope {
 	ip, err := manet.ToIP(addr)
 	switch {
@@ -33,6 +35,8 @@ func getScope(addr multiaddr.Multiaddr) scope {
 		return privateScope
 	case manet.IsPublicAddr(addr):
 		return publicScope
+	case ip.IsGlobalUnicast():
+		return reservedScope
 	default:
 		return 0
 	}
