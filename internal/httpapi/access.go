@@ -2,14 +2,17 @@ package httpapi
 
 import (
 	"crypto/subtle"
-	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"strings"
 )
 
+// isLoopbackHost excludes IPv4-mapped addresses. Browsers send no Sec-Fetch-Site
+// header to those, so isCrossOrigin could not detect a cross-origin GET.
 func isLoopbackHost(host string) bool {
-	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
+	address, err := netip.ParseAddr(host)
+	return strings.EqualFold(host, "localhost") || err == nil && address.IsLoopback() && !address.Is4In6()
 }
 
 func (s *server) requireToken(next http.Handler) http.Handler {

@@ -36,6 +36,8 @@ func TestBrowserRequestsFromOtherSitesAreRefused(t *testing.T) {
 		{"Sec-Fetch-Site: cross-site", "Sec-Fetch-Mode: navigate"},
 		{"Host: rebound.example", "Origin: http://rebound.example", "Sec-Fetch-Site: same-origin"},
 		{"Host: 127.0.0.1.rebound.example"},
+		{"Host: [::ffff:127.0.0.1]:5301"},
+		{"Host: [::ffff:7f00:1]:5301"},
 	} {
 		require.Equal(t, 403, server.sendRequest("POST /v1/provide", newBody(keys), headers...).code, headers)
 		require.Equal(t, 403, server.sendRequest("GET /v1/keys", nil, headers...).code, headers)
