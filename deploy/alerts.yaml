@@ -17,7 +17,7 @@ groups:
           summary: "{{ $labels.instance }} is not keeping up. `keysweep stats` names the limit."
 
       - alert: KeysweepCoverageLow
-        expr: keysweep_estimated_coverage_ratio < 0.99 and keysweep_keys > 0
+        expr: (keysweep_estimated_coverage_ratio >= 0) < 0.99 and keysweep_keys > 0
         for: 2h
         labels: {severity: critical}
         annotations:

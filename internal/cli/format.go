@@ -35,3 +35,11 @@ func formatSeconds(seconds float64) string {
 func formatTime(value time.Time) string {
 	return value.Local().Format(time.RFC3339) + " (" + humanize.Time(value) + ")"
 }
+
+// formatCoverage formats Stats.EstimatedCoverage, which is negative if it is unknown.
+func formatCoverage(share float64) string {
+	if share < 0 {
+		return "unknown"
+	}
+	return formatPercent(share)
+}

@@ -109,3 +109,8 @@ func TestStatsWatchOutlivesTheNode(t *testing.T) {
 	requireResult(t, <-result, 0)
 	require.NoError(t, output.Close())
 }
+
+func TestStatsShowsUnknownCoverage(t *testing.T) {
+	serveFakeNode(t, &apitest.Node{BaseStats: keysweep.Stats{EstimatedCoverage: -1}})
+	requireResult(t, runCommand(t, "", "stats"), 0, "unknown according to the ledger")
+}

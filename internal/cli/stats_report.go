@@ -56,7 +56,7 @@ func (r nodeReport) String() string {
 	}
 	return r.formatVerdict() + "\n\n" + formatTable([]string{
 		fmt.Sprintf("keys\t%s saved, %s on disk", formatNumber(r.Keys), humanize.IBytes(uint64(r.DiskBytes))),
-		fmt.Sprintf("coverage\t%s findable according to the ledger", formatPercent(r.EstimatedCoverage)),
+		fmt.Sprintf("coverage\t%s according to the ledger", formatCoverage(r.EstimatedCoverage)),
 		"capacity\t" + capacity,
 		fmt.Sprintf("backlog\t%s for %s, oldest %s",
 			formatCount(r.Backlog.Records, "record"), formatCount(r.Backlog.Peers, "peer"), formatSeconds(r.Backlog.AgeSeconds)),
@@ -85,7 +85,7 @@ func (f fleetReport) String() string {
 	for _, r := range f {
 		columns := "-\t-\t-\t-\t-"
 		if r.Stats != nil {
-			columns = fmt.Sprintf("%s\t%s\t%s\t%s\t%d/%d", formatNumber(r.Keys), formatPercent(r.EstimatedCoverage),
+			columns = fmt.Sprintf("%s\t%s\t%s\t%s\t%d/%d", formatNumber(r.Keys), formatCoverage(r.EstimatedCoverage),
 				formatNumber(r.Backlog.Records), formatNumber(r.Network.RecordsPerSecond), r.Network.Connections, r.Network.MaxConnections)
 		}
 		rows = append(rows, r.Node+"\t"+columns+"\t"+r.formatVerdict())

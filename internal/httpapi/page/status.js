@@ -114,7 +114,8 @@ function renderGaugeTile(id, share, text, detail) {
 function renderTiles({ keys, disk_bytes, estimated_coverage, backlog, network, totals }) {
   const { connections, max_connections, peak_connections } = network;
   renderTrendTile("keys", keys, `${formatNumber(Math.ceil(disk_bytes / 2 ** 20))} MiB on disk`);
-  renderGaugeTile("coverage", estimated_coverage, formatPercent(estimated_coverage), "findable, by the ledger");
+  const coverageText = estimated_coverage < 0 ? "unknown" : formatPercent(estimated_coverage);
+  renderGaugeTile("coverage", Math.max(estimated_coverage, 0), coverageText, "findable, by the ledger");
   renderTrendTile("backlog", backlog.records, `records, oldest ${formatDuration(backlog.age_seconds)}`);
   renderTrendTile("rate", network.records_per_second, `${formatNumber(totals.records)} in total`);
   renderGaugeTile("connections", connections / max_connections, `${connections} / ${max_connections}`, `peak ${peak_connections}`);
