@@ -170,3 +170,10 @@ func TestFlagOverridesEnvironmentOverridesFile(t *testing.T) {
 	require.Equal(t, []string{"first", "second"}, options.listenAddrs)
 	require.Equal(t, "0123", options.config.APIToken)
 }
+
+func TestBlankTokenInConfigFileIsRefused(t *testing.T) {
+	for _, value := range []string{"!abc", "&abc", "#abc", `" "`} {
+		path := writeFile(t, "config.yaml", "api-token: "+value+"\n")
+		requireResult(t, runCommand(t, "", "serve", "--config", path), exitUsage, "is blank")
+	}
+}

@@ -77,6 +77,10 @@ func applyConfigFile(flags *pflag.FlagSet, path string) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", source, err)
 		}
+		isExplicitlyEmpty := node.Value == "" && node.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) != 0
+		if name == tokenFlag && !isExplicitlyEmpty && strings.TrimSpace(values[0]) == "" {
+			return fmt.Errorf(`%s is blank; quote a token that starts with "!", "&" or "#", or write "" for no token`, source)
+		}
 		if err := applySetting(flags, name, source, values...); err != nil {
 			return err
 		}
