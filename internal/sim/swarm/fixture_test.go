@@ -44,6 +44,12 @@ type fixture struct {
 
 // runOnEachBackend runs test in memory and on each kind of peer on sockets, which must all behave alike.
 func runOnEachBackend(t *testing.T, population swarm.Population, test func(*testing.T, *fixture)) {
+	config := swarmtest.NewConfig(population)
+	config.LogReceipts, config.Compression = true, 1000
+	runConfigOnEachBackend(t, config, test)
+}
+
+func runConfigOnEachBackend(t *testing.T, baseConfig swarm.Config, test func(*testing.T, *fixture)) {
 	for _, backend := range []struct {
 		name                  string
 		inMemory              bool
@@ -57,9 +63,8 @@ func runOnEachBackend(t *testing.T, population swarm.Population, test func(*test
 		{name: "lightweight", kind: swarm.KindLightweight},
 		{name: "batch", batchShare: 1},
 	} {
-		population.Kind, population.BatchShare, population.QUICShare = backend.kind, backend.batchShare, backend.quicShare
-		config := swarmtest.NewConfig(population)
-		config.LogReceipts, config.Compression = true, 1000
+		config := baseConfig
+		config.Population.Kind, config.Population.BatchShare, config.Population.QUICShare = backend.kind, backend.batchShare, backend.quicShare
 		t.Run(backend.name, func(t *testing.T) {
 			t.Parallel()
 			if backend.inMemory {

@@ -7,8 +7,8 @@ import (
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 )
 
-// Tracker follows the utilization of one node through a run. Its backlog is that of an ideal node, which drains it
-// with whatever upkeep leaves. It ignores removes, so its key count is an upper bound. Times must not decrease
+// Tracker follows the utilization of one node through a run. Its backlog drains with what upkeep leaves of
+// the Overloaded share of the limits. It ignores removes, so its key count is an upper bound. Times must not decrease
 // from one method call to the next. A copy is independent of the original.
 type Tracker struct {
 	scenario *scenario.Scenario
@@ -60,7 +60,7 @@ func (t *Tracker) advanceTo(now time.Time) {
 		t.pendingVisits = t.conditions.routingEntries
 	}
 	elapsed, upkeep := max(0, now.Sub(drainStart).Seconds()), t.conditions.computeSteady(t.keyCount)
-	spareShare := max(0, 1-max(upkeep.Bytes, upkeep.Connections))
+	spareShare := max(0, Overloaded-max(upkeep.Bytes, upkeep.Connections))
 	t.transferSeconds = max(0, t.transferSeconds-elapsed*spareShare)
 	// A visit for upkeep also carries the backlog.
 	t.pendingVisits = max(0, t.pendingVisits-elapsed*t.conditions.computeVisitRate())

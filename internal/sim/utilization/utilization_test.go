@@ -35,7 +35,7 @@ func TestRefusalNeedsUtilization(t *testing.T) {
 		expectedViolations uint64
 	}{
 		"behind a long backlog":     {newCall(10*time.Minute, 1, history.Refused), 0},
-		"behind a short backlog":    {newCall(40*time.Minute, 1, history.Refused), 1},
+		"behind a short backlog":    {newCall(50*time.Minute, 1, history.Refused), 1},
 		"a backlog of its own":      {newCall(2*time.Hour, 80_000, history.Refused), 0},
 		"during errors of the disk": {newCall(150*time.Minute, 1, history.Refused), 0},
 	} {
