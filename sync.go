@@ -8,6 +8,7 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
+	"github.com/keysweep/keysweep/internal/capacity"
 	"github.com/keysweep/keysweep/internal/keystore"
 )
 
@@ -55,9 +56,9 @@ func (a *Announcer) SyncKeys(ctx context.Context, keys iter.Seq2[multihash.Multi
 // waitForAdmission waits until the backlog admits keyCount new keys.
 func (a *Announcer) waitForAdmission(ctx context.Context, keyCount int) error {
 	for {
-		err := a.admission.reserve(keyCount, a.measureDemand())
+		_, err := a.reserveKeys(capacity.Request{KeyCount: keyCount})
 		if err == nil {
-			a.admission.release(keyCount)
+			a.admission.Release(keyCount)
 		}
 		if !errors.Is(err, ErrBacklog) {
 			return err
