@@ -8,7 +8,6 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep/internal/capacity"
 	"github.com/keysweep/keysweep/internal/keystore"
 )
 
@@ -56,9 +55,9 @@ func (a *Announcer) SyncKeys(ctx context.Context, keys iter.Seq2[multihash.Multi
 // waitForAdmission waits until the backlog admits keyCount new keys.
 func (a *Announcer) waitForAdmission(ctx context.Context, keyCount int) error {
 	for {
-		_, err := a.reserveKeys(capacity.Request{KeyCount: keyCount})
+		err := a.admission.reserve(keyCount, a.measureDemand())
 		if err == nil {
-			a.admission.Release(keyCount)
+			a.admission.release(keyCount)
 		}
 		if !errors.Is(err, ErrBacklog) {
 			return err

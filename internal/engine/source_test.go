@@ -13,21 +13,21 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/keystore"
-	"github.com/keysweep/keysweep/internal/ledger"
+	"github.com/keysweep/keysweep/internal/planner"
 )
 
 type savedKey struct {
 	key      []byte
 	position keyspace.Position
-	sequence ledger.Sequence
+	sequence planner.Sequence
 }
 
 // openFilledStore returns a store with three commits, its keys in keyspace order, and 0 followed by the commits' sequences.
-func openFilledStore(t *testing.T) (store *keystore.Store, saved []savedKey, sequences []ledger.Sequence) {
+func openFilledStore(t *testing.T) (store *keystore.Store, saved []savedKey, sequences []planner.Sequence) {
 	store, err := keystore.Open("store", keystore.Options{FS: vfs.NewMem()})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
-	sequences = []ledger.Sequence{0}
+	sequences = []planner.Sequence{0}
 	for commit := range 3 {
 		keys := make([][]byte, 5000)
 		for index := range keys {
@@ -37,9 +37,9 @@ func openFilledStore(t *testing.T) (store *keystore.Store, saved []savedKey, seq
 		require.NoError(t, store.Put(t.Context(), keys))
 		sequence, _, err := store.Get(keys[0])
 		require.NoError(t, err)
-		sequences = append(sequences, ledger.Sequence(sequence))
+		sequences = append(sequences, planner.Sequence(sequence))
 		for _, key := range keys {
-			saved = append(saved, savedKey{key, keyspace.Locate(key), ledger.Sequence(sequence)})
+			saved = append(saved, savedKey{key, keyspace.Locate(key), planner.Sequence(sequence)})
 		}
 	}
 	slices.SortFunc(saved, func(a, b savedKey) int {
@@ -48,9 +48,9 @@ func openFilledStore(t *testing.T) (store *keystore.Store, saved []savedKey, seq
 	return store, saved, sequences
 }
 
-func selectKeys(saved []savedKey, selections ...ledger.Selection) (keys [][]byte) {
+func selectKeys(saved []savedKey, selections ...planner.Selection) (keys [][]byte) {
 	for _, k := range saved {
-		if slices.ContainsFunc(selections, func(s ledger.Selection) bool {
+		if slices.ContainsFunc(selections, func(s planner.Selection) bool {
 			return s.Positions.Contains(k.position) && s.After < k.sequence && k.sequence <= s.UpTo
 		}) {
 			keys = append(keys, k.key)
@@ -72,9 +72,9 @@ func TestKeySourceReturnsExactlyTheSelectedKeys(t *testing.T) {
 	store, saved, sequences := openFilledStore(t)
 	engine, random := &Engine{config: Config{Store: store}}, rand.New(rand.NewPCG(1, 1))
 	for sharedBits := range 20 {
-		first := ledger.Selection{Positions: generateAssignment(random, sharedBits), After: sequences[random.IntN(2)], UpTo: sequences[2]}
-		second := ledger.Selection{Positions: generateAssignment(random, 0).Subtract(first.Positions), After: sequences[2], UpTo: sequences[3]}
-		source := engine.newKeySource([]ledger.Selection{first, second}, keyspace.Set{})
+		first := planner.Selection{Positions: generateAssignment(random, sharedBits), After: sequences[random.IntN(2)], UpTo: sequences[2]}
+		second := planner.Selection{Positions: generateAssignment(random, 0).Subtract(first.Positions), After: sequences[2], UpTo: sequences[3]}
+		source := engine.newKeySource([]planner.Selection{first, second}, keyspace.Set{})
 		var actual [][]byte
 		for after := []byte(nil); ; after = actual[len(actual)-1] {
 			limit := 1 + random.IntN(500)

@@ -38,8 +38,8 @@ func (s *recordingSession) Announce(_ context.Context, source transport.KeySourc
 
 func TestUrgentKeysGoFirstAndProgressNeverOverstates(t *testing.T) {
 	store, saved, sequences := openFilledStore(t)
-	selectNewKeys := func(positions keyspace.Set) ledger.Selection {
-		return ledger.Selection{Positions: positions, After: sequences[2], UpTo: sequences[3]}
+	selectNewKeys := func(positions keyspace.Set) planner.Selection {
+		return planner.Selection{Positions: positions, After: sequences[2], UpTo: sequences[3]}
 	}
 	positions, urgent := keyspace.NewPrefix(0, 4).Range().Set(), keyspace.NewPrefix(1<<27, 6).Range().Set()
 	nextUrgent := keyspace.NewPrefix(1<<26, 7).Range().Set()
@@ -49,7 +49,7 @@ func TestUrgentKeysGoFirstAndProgressNeverOverstates(t *testing.T) {
 		session := &recordingSession{maxKeyCount: maxKeyCount}
 		sender := transferSender{
 			engine:     &Engine{config: Config{Store: store}},
-			transfer:   planner.Transfer{New: []ledger.Selection{selectNewKeys(positions)}, Urgent: urgent, ReportPeriod: time.Hour},
+			transfer:   planner.Transfer{New: []planner.Selection{selectNewKeys(positions)}, Urgent: urgent, ReportPeriod: time.Hour},
 			reportedAt: time.Now(),
 			claimNext:  func(progress planner.Progress) keyspace.Set { return nextUrgent.Subtract(progress.New) },
 		}
@@ -73,12 +73,12 @@ func TestExpressPartOmitsOtherCommits(t *testing.T) {
 	store, saved, sequences := openFilledStore(t)
 	positions, session := keyspace.NewPrefix(0, 4).Range().Set(), &recordingSession{maxKeyCount: math.MaxInt}
 	sender := transferSender{engine: &Engine{config: Config{Store: store}}, reportedAt: time.Now(), transfer: planner.Transfer{
-		Express:      []ledger.Selection{{Positions: positions, UpTo: sequences[3]}},
-		IsExpress:    func(_ keyspace.Position, sequence ledger.Sequence) bool { return sequence == sequences[2] },
+		Express:      []planner.Selection{{Positions: positions, UpTo: sequences[3]}},
+		IsExpress:    func(_ keyspace.Position, sequence planner.Sequence) bool { return sequence == sequences[2] },
 		ReportPeriod: time.Hour,
 	}}
 	require.NoError(t, sender.send(t.Context(), session))
 	require.NotEmpty(t, session.keys)
-	require.Equal(t, selectKeys(saved, ledger.Selection{Positions: positions, After: sequences[1], UpTo: sequences[2]}), session.keys)
+	require.Equal(t, selectKeys(saved, planner.Selection{Positions: positions, After: sequences[1], UpTo: sequences[2]}), session.keys)
 	require.Equal(t, planner.Progress{RecordCount: len(session.keys), Express: positions}, sender.progress)
 }
