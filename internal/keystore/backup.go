@@ -131,7 +131,11 @@ func (s *Store) copyFiles(ctx context.Context, target *Store) error {
 
 // copyTables verifies and transfers the tables that the MANIFEST of target names.
 func (s *Store) copyTables(ctx context.Context, target *Store) error {
-	files, err := target.tables.ListManifestFiles()
+	names, err := s.root.FS.List(s.root.Join(tableDirectory))
+	if err != nil {
+		return err
+	}
+	files, err := target.tables.ListManifestFiles(names)
 	if err != nil {
 		return err
 	}

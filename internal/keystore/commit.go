@@ -127,7 +127,7 @@ func (s *Store) checkReserve() error {
 // addRequest applies r, or leaves that to applySmallPuts.
 func (c *commit) addRequest(r *request) {
 	c.requests = append(c.requests, r)
-	if !r.deleting && r.keys.Len() <= maxCombinedKeys {
+	if !r.deleting && !r.fromSync && r.keys.Len() <= maxCombinedKeys {
 		c.smallPuts = append(c.smallPuts, r)
 		return
 	}

@@ -107,7 +107,7 @@ func requireKeys(t testing.TB, store *Store, expected [][]byte) {
 	for _, saved := range scanKeys(t, store, keyspace.FullRange(), 0) {
 		actualSet[saved.Key]++
 	}
-	require.Len(t, actualSet, len(expectedSet))
+	require.Equal(t, len(expectedSet), len(actualSet), "key count")
 	require.Equal(t, expectedSet, actualSet)
 	require.EqualValues(t, len(expected), store.Usage().Keys)
 }

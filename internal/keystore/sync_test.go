@@ -123,6 +123,11 @@ func TestWritesDuringApplyWin(t *testing.T) {
 			_, err = plan.Apply(t.Context(), ApplyOptions{RemoveFirst: removeFirst})
 			require.NoError(t, err)
 			require.Greater(t, writtenCount, 200)
+			for index, key := range keys[:1000] {
+				_, isSaved, err := store.Get(key)
+				require.NoError(t, err)
+				require.Equal(t, index < writtenCount || index >= 500+writtenCount, isSaved, "key %d after %d writes, RemoveFirst %t", index, writtenCount, removeFirst)
+			}
 			requireKeys(t, store, slices.Concat(keys[:writtenCount], keys[500+writtenCount:1000]))
 		})
 	}

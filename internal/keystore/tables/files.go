@@ -47,8 +47,20 @@ func (t *Store) ListFiles() (files []File, err error) {
 	return files, err
 }
 
-// ListManifestFiles returns the tables that the MANIFEST of the closed database names. They need not exist.
-func (t *Store) ListManifestFiles() ([]File, error) {
+// ListManifestFiles returns the tables that the MANIFEST of the closed database names. It has no table files yet, and they are among candidates.
+func (t *Store) ListManifestFiles(candidates []string) ([]File, error) {
+	// Pebble opens only if a file of each name exists.
+	for _, name := range candidates {
+		if !pebbledb.IsTable(name) {
+			continue
+		}
+		placeholder, err := t.directory.FS.Create(t.directory.Join(name), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return nil, err
+		}
+		_ = placeholder.Close()
+		defer func() { _ = t.directory.RemoveFile(name) }()
+	}
 	if err := t.open(func(options *pebble.Options) { options.ReadOnly, options.DisableConsistencyCheck = true, true }); err != nil {
 		return nil, err
 	}
