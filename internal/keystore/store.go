@@ -32,7 +32,7 @@ var (
 	// ErrSyncShrink is returned unless SyncGuards.AllowShrink is set.
 	ErrSyncShrink = errors.New("the input may be truncated")
 	// ErrCorrupt is returned by Open when saved data is missing or damaged. Repair makes the store open again.
-	ErrCorrupt = errors.New("keystore is corrupt")
+	ErrCorrupt = errors.New(`keystore is corrupt (run "keysweep repair" or restore a backup)`)
 )
 
 // Sequence numbers a commit. It starts at 1, and a value that a caller has seen is never reused.

@@ -17,7 +17,7 @@ import (
 
 // Iterator merges the runs of a Sorter. It stops at each position that has records.
 type Iterator struct {
-	// Position and Values describe the current records. Values are distinct. The caller may shorten the slice.
+	// Position and Values describe the current records. Values are sorted and distinct. The caller may shorten the slice.
 	Position keyspace.Position
 	Values   [][]byte
 
@@ -84,6 +84,7 @@ func (i *Iterator) Next() {
 		}
 		replaceMinimum(i.heap, element)
 	}
+	slices.SortFunc(i.Values, bytes.Compare)
 	i.isValid = len(i.Values) > 0 && i.err == nil
 }
 
