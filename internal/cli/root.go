@@ -53,7 +53,6 @@ Start a node with "keysweep serve", then control it with the other commands.
 		newVerifyCommand(),
 		newStatsCommand(),
 		newBackupCommand(),
-		newRepairCommand(),
 		newPeerCommand(fs),
 	)
 	return root

@@ -85,12 +85,7 @@ func MeasureSync(ctx context.Context, dataDir string, keyCount int64) (StoreResu
 		}
 	}
 	return measureStore(dataDir, func(store *keystore.Store, result *StoreResult) error {
-		plan, err := store.PlanSync(ctx, keys)
-		if err != nil {
-			return err
-		}
-		defer plan.Close()
-		counts, err := plan.Apply(ctx, keystore.ApplyOptions{})
+		counts, err := store.Sync(ctx, keys, keystore.SyncOptions{AllowShrink: true})
 		result.Sync = &counts
 		return err
 	})
