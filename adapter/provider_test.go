@@ -23,8 +23,7 @@ const interval = 22 * time.Hour
 
 // fakeAnnouncer is a set of keys with the semantics of keysweep.Announcer.
 type fakeAnnouncer struct {
-	// refusal, if set, is the error of Provide.
-	refusal atomic.Pointer[error]
+	overloaded, diskFull atomic.Bool
 
 	mutex sync.Mutex
 	// generations maps each saved key to the number of syncs that had started when it was last written.
@@ -34,8 +33,8 @@ type fakeAnnouncer struct {
 }
 
 func (a *fakeAnnouncer) Provide(_ context.Context, keys ...multihash.Multihash) error {
-	if refusal := a.refusal.Load(); refusal != nil {
-		return *refusal
+	if a.overloaded.Load() || a.diskFull.Load() {
+		return keysweep.ErrOverloaded
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -70,7 +69,11 @@ func (a *fakeAnnouncer) Sync(ctx context.Context, keys iter.Seq2[multihash.Multi
 }
 
 func (a *fakeAnnouncer) Stats() keysweep.Stats {
-	return keysweep.Stats{Keys: int64(len(a.listKeys())), IntervalSeconds: interval.Seconds()}
+	stats := keysweep.Stats{Keys: int64(len(a.listKeys())), IntervalSeconds: interval.Seconds()}
+	if a.diskFull.Load() {
+		stats.BindingLimit = keysweep.LimitDisk
+	}
+	return stats
 }
 
 func (a *fakeAnnouncer) listKeys() (keys []multihash.Multihash) {
@@ -125,10 +128,10 @@ func TestStartProvidingSavesValidKeysInOneWrite(t *testing.T) {
 	})
 }
 
-func TestProvideManyWaitsForBacklog(t *testing.T) {
+func TestProvideManyWaitsUnderOverload(t *testing.T) {
 	for _, expected := range []error{nil, context.Canceled, keysweep.ErrClosed} {
 		runWithProvider(t, func(t *testing.T, system *adapter.Provider, announcer *fakeAnnouncer) {
-			announcer.refusal.Store(&keysweep.ErrBacklog)
+			announcer.overloaded.Store(true)
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			result := make(chan error, 1)
@@ -137,7 +140,7 @@ func TestProvideManyWaitsForBacklog(t *testing.T) {
 			require.Empty(t, result)
 
 			map[error]func(){
-				nil:                func() { announcer.refusal.Store(nil) },
+				nil:                func() { announcer.overloaded.Store(false) },
 				context.Canceled:   cancel,
 				keysweep.ErrClosed: func() { require.NoError(t, system.Close()) },
 			}[expected]()
@@ -145,11 +148,4 @@ func TestProvideManyWaitsForBacklog(t *testing.T) {
 			require.Equal(t, expected == nil, len(announcer.listKeys()) == 1)
 		})
 	}
-}
-
-func TestPermanentRefusalIsReturnedWithoutKeySource(t *testing.T) {
-	runWithProvider(t, func(t *testing.T, system *adapter.Provider, announcer *fakeAnnouncer) {
-		announcer.refusal.Store(&keysweep.ErrCapacity)
-		require.ErrorIs(t, system.StartProviding(false, generateKeys(1)...), keysweep.ErrCapacity)
-	})
 }

@@ -3,9 +3,10 @@ package adapter
 import (
 	"context"
 	"errors"
-	"math"
+	"fmt"
 	"time"
 
+	"github.com/ipfs/boxo/provider"
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep"
@@ -14,26 +15,23 @@ import (
 // maxListingDelay bounds how long a periodic sync waits before it lists keys.
 const maxListingDelay = time.Minute
 
-// SyncStatus tells how far the saved set may differ from the key source.
-type SyncStatus struct {
-	// CompletedAt is when the last successful sync ended. It is zero before the first.
-	CompletedAt time.Time `json:"completed_at,omitzero"`
-	// Error is why the last sync failed, or empty.
-	Error string `json:"error,omitempty"`
-	// UnsavedKeys counts the keys, repeats included, of the failed writes that no sync has covered yet.
-	UnsavedKeys int64 `json:"unsaved_keys"`
-}
+var errNoKeyProvider = errors.New("no key provider: call SetKeyProvider first")
 
 type syncOutcome struct {
 	result keysweep.SyncResult
 	err    error
 }
 
-// SyncStatus returns the state of the syncs without waiting.
-func (p *Provider) SyncStatus() SyncStatus {
-	status := *p.lastSync.Load()
-	status.UnsavedKeys = p.unsavedKeys.Load()
-	return status
+// SetKeyProvider makes keyProvider the source of the saved set. Its first
+// 100,000 keys are saved at once. A minute later, and then once per interval,
+// the set is replaced by the keys that it lists. After a failed write or sync,
+// the next sync starts within the grace. A nil keyProvider is ignored, as in boxo.
+func (p *Provider) SetKeyProvider(keyProvider provider.KeyChanFunc) {
+	if keyProvider == nil {
+		return
+	}
+	p.keyProvider.Store(&keyProvider)
+	sendSignal(p.keyProviderChanged)
 }
 
 // sendSignal sends on signals unless a signal is already pending.
@@ -44,7 +42,7 @@ func sendSignal(signals chan<- struct{}) {
 	}
 }
 
-// Reprovide replaces the saved set by the key source's keys now. Unchanged
+// Reprovide replaces the saved set by the key provider's keys now. Unchanged
 // keys cause no traffic. If ctx ends, a sync that has started continues.
 func (p *Provider) Reprovide(ctx context.Context) error {
 	return p.requestSync(ctx).err
@@ -75,108 +73,97 @@ func (p *Provider) requestSync(ctx context.Context) syncOutcome {
 func (p *Provider) runSyncLoop() {
 	timing := keysweep.Config{Interval: p.getInterval()}
 	listingDelay := min(timing.Grace(), maxListingDelay)
-	retryDelay := listingDelay
-	for dueAt := time.Now().Add(timing.Interval); ; {
-		var err error
+	for dueAt := time.Now().Add(timing.Interval); p.lifetime.Err() == nil; {
+		var outcome syncOutcome
 		select {
-		case <-p.keySourceChanged:
-			// The sync that follows saves the keys again, and reports an error that persists.
-			_ = p.saveListedKeys(1, p.announcer.Provide)
+		case <-p.keyProviderChanged:
 			dueAt = time.Now()
-			continue
+			outcome.err = p.saveFirstKeys()
 		case <-p.writeFailed:
-			dueAt = time.Now().Add(min(time.Until(dueAt), retryDelay))
-			continue
+			dueAt = time.Now().Add(min(time.Until(dueAt), timing.Grace()))
 		case <-time.After(time.Until(dueAt)):
 			dueAt = time.Now().Add(timing.Interval)
-			err = p.runPeriodicSync(listingDelay)
+			outcome = p.runPeriodicSync(listingDelay)
 		case reply := <-p.syncRequests:
-			err = p.runRequestedSync(reply)
+			outcome = p.runRequestedSync(reply)
 		case <-p.lifetime.Done():
 		}
-		switch {
-		case p.lifetime.Err() != nil:
-			return
-		case err == nil:
-			retryDelay = listingDelay
-		case !errors.Is(err, errNoKeySource):
-			retryDelay = min(2*retryDelay, timing.Grace())
-			p.logger.Error("sync with the key source failed", "error", err, "retry_in", retryDelay)
-			dueAt = time.Now().Add(retryDelay)
+		if outcome.err != nil && !errors.Is(outcome.err, errNoKeyProvider) && p.lifetime.Err() == nil {
+			p.logger.Error("sync with the key provider failed", "error", outcome.err, "retry_in", timing.Grace())
+			dueAt = time.Now().Add(timing.Grace())
 		}
 	}
 }
 
-// saveListedKeys passes up to batchCount batches of listed keys to save, also those that precede an error.
-func (p *Provider) saveListedKeys(batchCount int, save saveFunc) (listingErr error) {
+// saveFirstKeys saves one batch of listed keys, so that they do not wait for the listing delay.
+func (p *Provider) saveFirstKeys() error {
 	var keys []multihash.Multihash
 	for key, err := range p.listKeys {
-		if listingErr = err; err != nil {
-			break
+		if err != nil {
+			return err
 		}
 		if keys = append(keys, key); len(keys) == maxBatchKeys {
-			if err := save(p.lifetime, keys...); err != nil || batchCount == 1 {
-				return err
-			}
-			keys, batchCount = keys[:0], batchCount-1
+			break
 		}
 	}
-	if len(keys) == 0 {
-		return listingErr
-	}
-	return errors.Join(listingErr, save(p.lifetime, keys...))
+	return p.ProvideMany(p.lifetime, keys)
 }
 
-// runSync starts a sync, which lists keys once waitForListing has returned nil, and records its outcome.
-func (p *Provider) runSync(waitForListing func() error) (outcome syncOutcome) {
-	unsavedKeyCount := p.unsavedKeys.Load()
-	outcome.result, outcome.err = p.announcer.Sync(p.lifetime, func(yield func(multihash.Multihash, error) bool) {
-		if err := waitForListing(); err != nil {
-			yield(nil, err)
-			return
-		}
-		p.listKeys(yield)
-	})
-	switch {
-	case outcome.err == nil:
-		p.unsavedKeys.Add(-unsavedKeyCount)
-		p.lastSync.Store(&SyncStatus{CompletedAt: time.Now()})
-	case !errors.Is(outcome.err, context.Canceled) && !errors.Is(outcome.err, errNoKeySource):
-		p.lastSync.Store(&SyncStatus{CompletedAt: p.lastSync.Load().CompletedAt, Error: outcome.err.Error()})
-	}
-	if errors.Is(outcome.err, errIncompleteListing) {
-		// A failed sync may drop listed keys, and the source's error may be permanent. That error is already reported.
-		_ = p.saveListedKeys(math.MaxInt, p.saveAfterBacklog)
-	}
-	return outcome
-}
-
-func (p *Provider) runRequestedSync(reply chan<- syncOutcome) error {
-	outcome := p.runSync(func() error { return nil })
+func (p *Provider) runRequestedSync(reply chan<- syncOutcome) (outcome syncOutcome) {
+	outcome.result, outcome.err = p.announcer.Sync(p.lifetime, p.listKeys)
 	reply <- outcome
-	return outcome.err
+	return outcome
 }
 
 // runPeriodicSync starts a sync listingDelay before it lists keys. A sync keeps
 // the keys that are provided while it runs, so a key provided just before the
 // listing, for example by a pin in progress, is not removed before it is
 // announced. A request during the delay replaces the sync.
-func (p *Provider) runPeriodicSync(listingDelay time.Duration) error {
-	replacement := make(chan chan<- syncOutcome, 1)
-	outcome := p.runSync(func() error {
-		select {
-		case <-time.After(listingDelay):
-			return nil
-		case reply := <-p.syncRequests:
-			replacement <- reply
-		case <-p.lifetime.Done():
+func (p *Provider) runPeriodicSync(listingDelay time.Duration) (outcome syncOutcome) {
+	var reply chan<- syncOutcome
+	outcome.result, outcome.err = p.announcer.Sync(p.lifetime, func(yield func(multihash.Multihash, error) bool) {
+		if reply == nil {
+			select {
+			case <-time.After(listingDelay):
+				p.listKeys(yield)
+				return
+			case reply = <-p.syncRequests:
+			case <-p.lifetime.Done():
+			}
 		}
-		return context.Canceled
+		yield(nil, context.Canceled)
 	})
-	select {
-	case reply := <-replacement:
+	if reply != nil {
 		return p.runRequestedSync(reply)
-	default:
-		return outcome.err
+	}
+	return outcome
+}
+
+// listKeys is an iterator over the announceable keys of the key provider.
+func (p *Provider) listKeys(yield func(multihash.Multihash, error) bool) {
+	keyProvider := p.keyProvider.Load()
+	if keyProvider == nil {
+		yield(nil, errNoKeyProvider)
+		return
+	}
+	ctx, cancel := context.WithCancel(p.lifetime)
+	defer cancel()
+	cids, err := (*keyProvider)(ctx)
+	if err != nil {
+		yield(nil, fmt.Errorf("start the key provider: %w", err))
+		return
+	}
+	// The channel is drained after a cancellation too, because boxo's buffered provider blocks until then.
+	stopped := false
+	for listed := range cids {
+		key := listed.Hash()
+		if announceable, _ := checkKey(key); announceable && ctx.Err() == nil && !yield(key, nil) {
+			stopped = true
+			cancel()
+		}
+	}
+	// A cancelled key provider closes its channel as if the listing were complete.
+	if !stopped && ctx.Err() != nil {
+		yield(nil, context.Cause(ctx))
 	}
 }

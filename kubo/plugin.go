@@ -4,7 +4,6 @@ package kubo
 import (
 	"fmt"
 	"log/slog"
-	"os"
 
 	logging "github.com/ipfs/go-log/v2"
 	"github.com/ipfs/kubo/config"
@@ -18,20 +17,10 @@ import (
 // pluginName names the plugin, its directory in the repository and its log subsystem.
 const pluginName = "keysweep"
 
-const pluginVersion = "0.2.0"
-
 // Plugins is the list that Kubo's plugin loader expects of a plugin package.
-var Plugins = []plugin.Plugin{&fxPlugin{}, noticePlugin{}}
+var Plugins = []plugin.Plugin{&fxPlugin{}}
 
 var logger = slog.New(zapslog.NewHandler(logging.Logger(pluginName).Desugar().Core(), zapslog.WithName(pluginName)))
-
-// enableWarnings shows the plugin's warnings, which Kubo's default log level hides, unless the operator chose a level.
-func enableWarnings() error {
-	if os.Getenv("GOLOG_LOG_LEVEL") != "" {
-		return nil
-	}
-	return logging.SetLogLevel(pluginName, "warn")
-}
 
 type fxPlugin struct {
 	repoPath string
@@ -41,7 +30,7 @@ var _ plugin.PluginFx = (*fxPlugin)(nil)
 
 func (*fxPlugin) Name() string { return pluginName }
 
-func (*fxPlugin) Version() string { return pluginVersion }
+func (*fxPlugin) Version() string { return "0.1.0" }
 
 // Init runs for every command. It does not validate the settings, so that `ipfs config` can correct them.
 func (p *fxPlugin) Init(environment *plugin.Environment) error {
@@ -60,7 +49,7 @@ func (p *fxPlugin) Options(info core.FXNodeInfo) ([]fx.Option, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", configPath, err)
 	}
-	if findDisablingSetting(kuboConfig) != "" {
+	if !hasDHTSchedule(kuboConfig) {
 		return info.FXOptions, nil
 	}
 	return append(info.FXOptions, replaceProvider()), nil
