@@ -38,22 +38,27 @@ type Announcer interface {
 // Provider replaces a DHT or boxo's reprovider wherever content is announced.
 // It is safe for concurrent use.
 //
-// Callers of these interfaces log an error and do not retry, so under overload
-// a Provider waits instead of returning [keysweep.ErrOverloaded], unless the disk is full.
+// Callers of these interfaces log an error and do not retry, so a refused write
+// schedules a sync, which saves its keys from the key source.
 type Provider struct {
-	announcer   Announcer
-	logger      *slog.Logger
-	overloadLog rate.Sometimes
+	announcer              Announcer
+	logger                 *slog.Logger
+	failureLog, backlogLog rate.Sometimes
 
 	// lifetime ends in Close, with the cause keysweep.ErrClosed.
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
 	syncLoop sync.WaitGroup
 
-	keyProvider        atomic.Pointer[provider.KeyChanFunc]
-	keyProviderChanged chan struct{}
-	writeFailed        chan struct{}
-	syncRequests       chan chan<- syncOutcome
+	// listingMutex is held during a listing, which can outlast its sync.
+	listingMutex sync.Mutex
+	lastSync     atomic.Pointer[SyncStatus]
+	unsavedKeys  atomic.Int64
+
+	keySource        atomic.Pointer[KeySource]
+	keySourceChanged chan struct{}
+	writeFailed      chan struct{}
+	syncRequests     chan chan<- syncOutcome
 }
 
 var (
@@ -67,14 +72,16 @@ var (
 // The caller closes the Provider, and then announcer.
 func New(announcer Announcer, logger *slog.Logger) *Provider {
 	p := &Provider{
-		announcer:          announcer,
-		logger:             cmp.Or(logger, slog.Default()),
-		overloadLog:        rate.Sometimes{Interval: time.Minute},
-		keyProviderChanged: make(chan struct{}, 1),
-		writeFailed:        make(chan struct{}, 1),
-		syncRequests:       make(chan chan<- syncOutcome),
+		announcer:        announcer,
+		logger:           cmp.Or(logger, slog.Default()),
+		failureLog:       rate.Sometimes{Interval: time.Minute},
+		backlogLog:       rate.Sometimes{Interval: time.Minute},
+		keySourceChanged: make(chan struct{}, 1),
+		writeFailed:      make(chan struct{}, 1),
+		syncRequests:     make(chan chan<- syncOutcome),
 	}
 	p.lifetime, p.cancel = context.WithCancelCause(context.Background())
+	p.lastSync.Store(&SyncStatus{})
 	p.syncLoop.Go(p.runSyncLoop)
 	return p
 }
@@ -89,14 +96,28 @@ func (p *Provider) Provide(ctx context.Context, key cid.Cid, announce bool) erro
 
 // StartProviding is ProvideMany without a context. It ignores its force
 // parameter, because the announcer resends a record whenever a peer lacks it.
+//
+// Blockstores call it on their write path. With a key source it therefore
+// returns [keysweep.ErrBacklog] too, instead of waiting.
 func (p *Provider) StartProviding(_ bool, keys ...multihash.Multihash) error {
-	return p.ProvideMany(context.Background(), keys)
+	if p.keySource.Load() == nil {
+		return p.ProvideMany(context.Background(), keys)
+	}
+	return p.saveValidKeys(context.Background(), keys, p.announcer.Provide)
 }
 
 // ProvideMany saves keys with one synced write per 100,000, and returns before
 // they are announced. It skips identity multihashes. An invalid key causes an
 // error that wraps [keysweep.ErrInvalidKey], after the other keys are saved.
+// It waits during a backlog, and returns every other kind of [keysweep.ErrOverloaded].
 func (p *Provider) ProvideMany(ctx context.Context, keys []multihash.Multihash) error {
+	return p.saveValidKeys(ctx, keys, p.saveAfterBacklog)
+}
+
+// saveFunc saves one batch of keys.
+type saveFunc func(ctx context.Context, keys ...multihash.Multihash) error
+
+func (p *Provider) saveValidKeys(ctx context.Context, keys []multihash.Multihash, save saveFunc) error {
 	var firstInvalid error
 	validKeys := make([]multihash.Multihash, 0, len(keys))
 	for _, key := range keys {
@@ -106,27 +127,36 @@ func (p *Provider) ProvideMany(ctx context.Context, keys []multihash.Multihash) 
 			validKeys = append(validKeys, key)
 		}
 	}
+	remainingCount := len(validKeys)
 	for batch := range slices.Chunk(validKeys, maxBatchKeys) {
-		if err := p.saveBatch(ctx, batch); err != nil {
-			sendSignal(p.writeFailed)
+		if err := save(ctx, batch...); err != nil {
+			p.recordFailedWrite(remainingCount, err)
 			return err
 		}
+		remainingCount -= len(batch)
 	}
 	return firstInvalid
 }
 
-// saveBatch retries until the announcer admits keys, ctx ends or p is closed.
-func (p *Provider) saveBatch(ctx context.Context, keys []multihash.Multihash) error {
+// recordFailedWrite counts the keyCount keys that err left unsaved, and schedules a sync.
+func (p *Provider) recordFailedWrite(keyCount int, err error) {
+	unsavedCount := p.unsavedKeys.Add(int64(keyCount))
+	sendSignal(p.writeFailed)
+	if !errors.Is(err, context.Canceled) && !errors.Is(err, keysweep.ErrClosed) {
+		p.failureLog.Do(func() {
+			p.logger.Error("new keys are not announced until a sync saves them", "unsaved_keys", unsavedCount, "error", err)
+		})
+	}
+}
+
+// saveAfterBacklog is a saveFunc that retries until the backlog has drained, ctx ends or p is closed.
+func (p *Provider) saveAfterBacklog(ctx context.Context, keys ...multihash.Multihash) error {
 	for {
 		err := p.announcer.Provide(ctx, keys...)
-		if !errors.Is(err, keysweep.ErrOverloaded) {
+		if !errors.Is(err, keysweep.ErrBacklog) {
 			return err
 		}
-		p.overloadLog.Do(func() { p.logger.Error("the announcer does not admit new keys", "error", err) })
-		// The caller may hold the pin lock, which blocks the garbage collection that would free space.
-		if p.announcer.Stats().BindingLimit == keysweep.LimitDisk {
-			return err
-		}
+		p.backlogLog.Do(func() { p.logger.Warn("new keys wait for the backlog", "error", err) })
 		select {
 		case <-time.After(overloadRetryDelay):
 		case <-ctx.Done():
@@ -157,9 +187,12 @@ func (p *Provider) getInterval() time.Duration {
 	return time.Duration(p.announcer.Stats().IntervalSeconds * float64(time.Second))
 }
 
-// Close stops the periodic sync and ends the calls that wait under overload. The announcer stays open.
+// Close ends the calls that wait for a backlog, and returns once the key source is no longer in use.
+// The announcer stays open.
 func (p *Provider) Close() error {
 	p.cancel(keysweep.ErrClosed)
 	p.syncLoop.Wait()
+	p.listingMutex.Lock()
+	defer p.listingMutex.Unlock()
 	return nil
 }

@@ -23,7 +23,8 @@ const interval = 22 * time.Hour
 
 // fakeAnnouncer is a set of keys with the semantics of keysweep.Announcer.
 type fakeAnnouncer struct {
-	overloaded, diskFull atomic.Bool
+	// refusal, if set, is the error of Provide.
+	refusal atomic.Pointer[error]
 
 	mutex sync.Mutex
 	// generations maps each saved key to the number of syncs that had started when it was last written.
@@ -33,8 +34,8 @@ type fakeAnnouncer struct {
 }
 
 func (a *fakeAnnouncer) Provide(_ context.Context, keys ...multihash.Multihash) error {
-	if a.overloaded.Load() || a.diskFull.Load() {
-		return keysweep.ErrOverloaded
+	if refusal := a.refusal.Load(); refusal != nil {
+		return *refusal
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -69,11 +70,7 @@ func (a *fakeAnnouncer) Sync(ctx context.Context, keys iter.Seq2[multihash.Multi
 }
 
 func (a *fakeAnnouncer) Stats() keysweep.Stats {
-	stats := keysweep.Stats{Keys: int64(len(a.listKeys())), IntervalSeconds: interval.Seconds()}
-	if a.diskFull.Load() {
-		stats.BindingLimit = keysweep.LimitDisk
-	}
-	return stats
+	return keysweep.Stats{Keys: int64(len(a.listKeys())), IntervalSeconds: interval.Seconds()}
 }
 
 func (a *fakeAnnouncer) listKeys() (keys []multihash.Multihash) {
@@ -128,10 +125,10 @@ func TestStartProvidingSavesValidKeysInOneWrite(t *testing.T) {
 	})
 }
 
-func TestProvideManyWaitsUnderOverload(t *testing.T) {
+func TestProvideManyWaitsForBacklog(t *testing.T) {
 	for _, expected := range []error{nil, context.Canceled, keysweep.ErrClosed} {
 		runWithProvider(t, func(t *testing.T, system *adapter.Provider, announcer *fakeAnnouncer) {
-			announcer.overloaded.Store(true)
+			announcer.refusal.Store(&keysweep.ErrBacklog)
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			result := make(chan error, 1)
@@ -140,7 +137,7 @@ func TestProvideManyWaitsUnderOverload(t *testing.T) {
 			require.Empty(t, result)
 
 			map[error]func(){
-				nil:                func() { announcer.overloaded.Store(false) },
+				nil:                func() { announcer.refusal.Store(nil) },
 				context.Canceled:   cancel,
 				keysweep.ErrClosed: func() { require.NoError(t, system.Close()) },
 			}[expected]()
@@ -148,4 +145,11 @@ func TestProvideManyWaitsUnderOverload(t *testing.T) {
 			require.Equal(t, expected == nil, len(announcer.listKeys()) == 1)
 		})
 	}
+}
+
+func TestPermanentRefusalIsReturnedWithoutKeySource(t *testing.T) {
+	runWithProvider(t, func(t *testing.T, system *adapter.Provider, announcer *fakeAnnouncer) {
+		announcer.refusal.Store(&keysweep.ErrCapacity)
+		require.ErrorIs(t, system.StartProviding(false, generateKeys(1)...), keysweep.ErrCapacity)
+	})
 }

@@ -3,10 +3,9 @@ package adapter
 import (
 	"context"
 	"errors"
-	"fmt"
+	"math"
 	"time"
 
-	"github.com/ipfs/boxo/provider"
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep"
@@ -15,23 +14,26 @@ import (
 // maxListingDelay bounds how long a periodic sync waits before it lists keys.
 const maxListingDelay = time.Minute
 
-var errNoKeyProvider = errors.New("no key provider: call SetKeyProvider first")
+// SyncStatus tells how far the saved set may differ from the key source.
+type SyncStatus struct {
+	// CompletedAt is when the last successful sync ended. It is zero before the first.
+	CompletedAt time.Time `json:"completed_at,omitzero"`
+	// Error is why the last sync failed, or empty.
+	Error string `json:"error,omitempty"`
+	// UnsavedKeys counts the keys, repeats included, of the failed writes that no sync has covered yet.
+	UnsavedKeys int64 `json:"unsaved_keys"`
+}
 
 type syncOutcome struct {
 	result keysweep.SyncResult
 	err    error
 }
 
-// SetKeyProvider makes keyProvider the source of the saved set. Its first
-// 100,000 keys are saved at once. A minute later, and then once per interval,
-// the set is replaced by the keys that it lists. After a failed write or sync,
-// the next sync starts within the grace. A nil keyProvider is ignored, as in boxo.
-func (p *Provider) SetKeyProvider(keyProvider provider.KeyChanFunc) {
-	if keyProvider == nil {
-		return
-	}
-	p.keyProvider.Store(&keyProvider)
-	sendSignal(p.keyProviderChanged)
+// SyncStatus returns the state of the syncs without waiting.
+func (p *Provider) SyncStatus() SyncStatus {
+	status := *p.lastSync.Load()
+	status.UnsavedKeys = p.unsavedKeys.Load()
+	return status
 }
 
 // sendSignal sends on signals unless a signal is already pending.
@@ -42,7 +44,7 @@ func sendSignal(signals chan<- struct{}) {
 	}
 }
 
-// Reprovide replaces the saved set by the key provider's keys now. Unchanged
+// Reprovide replaces the saved set by the key source's keys now. Unchanged
 // keys cause no traffic. If ctx ends, a sync that has started continues.
 func (p *Provider) Reprovide(ctx context.Context) error {
 	return p.requestSync(ctx).err
@@ -73,97 +75,108 @@ func (p *Provider) requestSync(ctx context.Context) syncOutcome {
 func (p *Provider) runSyncLoop() {
 	timing := keysweep.Config{Interval: p.getInterval()}
 	listingDelay := min(timing.Grace(), maxListingDelay)
-	for dueAt := time.Now().Add(timing.Interval); p.lifetime.Err() == nil; {
-		var outcome syncOutcome
+	retryDelay := listingDelay
+	for dueAt := time.Now().Add(timing.Interval); ; {
+		var err error
 		select {
-		case <-p.keyProviderChanged:
+		case <-p.keySourceChanged:
+			// The sync that follows saves the keys again, and reports an error that persists.
+			_ = p.saveListedKeys(1, p.announcer.Provide)
 			dueAt = time.Now()
-			outcome.err = p.saveFirstKeys()
+			continue
 		case <-p.writeFailed:
-			dueAt = time.Now().Add(min(time.Until(dueAt), timing.Grace()))
+			dueAt = time.Now().Add(min(time.Until(dueAt), retryDelay))
+			continue
 		case <-time.After(time.Until(dueAt)):
 			dueAt = time.Now().Add(timing.Interval)
-			outcome = p.runPeriodicSync(listingDelay)
+			err = p.runPeriodicSync(listingDelay)
 		case reply := <-p.syncRequests:
-			outcome = p.runRequestedSync(reply)
+			err = p.runRequestedSync(reply)
 		case <-p.lifetime.Done():
 		}
-		if outcome.err != nil && !errors.Is(outcome.err, errNoKeyProvider) && p.lifetime.Err() == nil {
-			p.logger.Error("sync with the key provider failed", "error", outcome.err, "retry_in", timing.Grace())
-			dueAt = time.Now().Add(timing.Grace())
+		switch {
+		case p.lifetime.Err() != nil:
+			return
+		case err == nil:
+			retryDelay = listingDelay
+		case !errors.Is(err, errNoKeySource):
+			retryDelay = min(2*retryDelay, timing.Grace())
+			p.logger.Error("sync with the key source failed", "error", err, "retry_in", retryDelay)
+			dueAt = time.Now().Add(retryDelay)
 		}
 	}
 }
 
-// saveFirstKeys saves one batch of listed keys, so that they do not wait for the listing delay.
-func (p *Provider) saveFirstKeys() error {
+// saveListedKeys passes up to batchCount batches of listed keys to save, also those that precede an error.
+func (p *Provider) saveListedKeys(batchCount int, save saveFunc) (listingErr error) {
 	var keys []multihash.Multihash
 	for key, err := range p.listKeys {
-		if err != nil {
-			return err
-		}
-		if keys = append(keys, key); len(keys) == maxBatchKeys {
+		if listingErr = err; err != nil {
 			break
 		}
+		if keys = append(keys, key); len(keys) == maxBatchKeys {
+			if err := save(p.lifetime, keys...); err != nil || batchCount == 1 {
+				return err
+			}
+			keys, batchCount = keys[:0], batchCount-1
+		}
 	}
-	return p.ProvideMany(p.lifetime, keys)
+	if len(keys) == 0 {
+		return listingErr
+	}
+	return errors.Join(listingErr, save(p.lifetime, keys...))
 }
 
-func (p *Provider) runRequestedSync(reply chan<- syncOutcome) (outcome syncOutcome) {
-	outcome.result, outcome.err = p.announcer.Sync(p.lifetime, p.listKeys)
-	reply <- outcome
+// runSync starts a sync, which lists keys once waitForListing has returned nil, and records its outcome.
+func (p *Provider) runSync(waitForListing func() error) (outcome syncOutcome) {
+	unsavedKeyCount := p.unsavedKeys.Load()
+	outcome.result, outcome.err = p.announcer.Sync(p.lifetime, func(yield func(multihash.Multihash, error) bool) {
+		if err := waitForListing(); err != nil {
+			yield(nil, err)
+			return
+		}
+		p.listKeys(yield)
+	})
+	switch {
+	case outcome.err == nil:
+		p.unsavedKeys.Add(-unsavedKeyCount)
+		p.lastSync.Store(&SyncStatus{CompletedAt: time.Now()})
+	case !errors.Is(outcome.err, context.Canceled) && !errors.Is(outcome.err, errNoKeySource):
+		p.lastSync.Store(&SyncStatus{CompletedAt: p.lastSync.Load().CompletedAt, Error: outcome.err.Error()})
+	}
+	if errors.Is(outcome.err, errIncompleteListing) {
+		// A failed sync may drop listed keys, and the source's error may be permanent. That error is already reported.
+		_ = p.saveListedKeys(math.MaxInt, p.saveAfterBacklog)
+	}
 	return outcome
+}
+
+func (p *Provider) runRequestedSync(reply chan<- syncOutcome) error {
+	outcome := p.runSync(func() error { return nil })
+	reply <- outcome
+	return outcome.err
 }
 
 // runPeriodicSync starts a sync listingDelay before it lists keys. A sync keeps
 // the keys that are provided while it runs, so a key provided just before the
 // listing, for example by a pin in progress, is not removed before it is
 // announced. A request during the delay replaces the sync.
-func (p *Provider) runPeriodicSync(listingDelay time.Duration) (outcome syncOutcome) {
-	var reply chan<- syncOutcome
-	outcome.result, outcome.err = p.announcer.Sync(p.lifetime, func(yield func(multihash.Multihash, error) bool) {
-		if reply == nil {
-			select {
-			case <-time.After(listingDelay):
-				p.listKeys(yield)
-				return
-			case reply = <-p.syncRequests:
-			case <-p.lifetime.Done():
-			}
+func (p *Provider) runPeriodicSync(listingDelay time.Duration) error {
+	replacement := make(chan chan<- syncOutcome, 1)
+	outcome := p.runSync(func() error {
+		select {
+		case <-time.After(listingDelay):
+			return nil
+		case reply := <-p.syncRequests:
+			replacement <- reply
+		case <-p.lifetime.Done():
 		}
-		yield(nil, context.Canceled)
+		return context.Canceled
 	})
-	if reply != nil {
+	select {
+	case reply := <-replacement:
 		return p.runRequestedSync(reply)
-	}
-	return outcome
-}
-
-// listKeys is an iterator over the announceable keys of the key provider.
-func (p *Provider) listKeys(yield func(multihash.Multihash, error) bool) {
-	keyProvider := p.keyProvider.Load()
-	if keyProvider == nil {
-		yield(nil, errNoKeyProvider)
-		return
-	}
-	ctx, cancel := context.WithCancel(p.lifetime)
-	defer cancel()
-	cids, err := (*keyProvider)(ctx)
-	if err != nil {
-		yield(nil, fmt.Errorf("start the key provider: %w", err))
-		return
-	}
-	// The channel is drained after a cancellation too, because boxo's buffered provider blocks until then.
-	stopped := false
-	for listed := range cids {
-		key := listed.Hash()
-		if announceable, _ := checkKey(key); announceable && ctx.Err() == nil && !yield(key, nil) {
-			stopped = true
-			cancel()
-		}
-	}
-	// A cancelled key provider closes its channel as if the listing were complete.
-	if !stopped && ctx.Err() != nil {
-		yield(nil, context.Cause(ctx))
+	default:
+		return outcome.err
 	}
 }

@@ -3,6 +3,7 @@ package adapter_test
 import (
 	"context"
 	"errors"
+	"iter"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -102,18 +103,62 @@ func TestCloseDuringListingRemovesNothing(t *testing.T) {
 	})
 }
 
-func TestKeyRefusedOnFullDiskIsSavedWithinGrace(t *testing.T) {
-	runWithProvider(t, func(t *testing.T, system *adapter.Provider, announcer *fakeAnnouncer) {
-		var stored []multihash.Multihash
-		system.SetKeyProvider(func(ctx context.Context) (<-chan cid.Cid, error) { return newKeyProvider(stored...)(ctx) })
-		time.Sleep(time.Hour)
-		synctest.Wait()
+func TestRefusedKeysDoNotBlockAndAreSavedByLaterSync(t *testing.T) {
+	for _, refusal := range []error{keysweep.ErrBacklog, keysweep.ErrCapacity, keysweep.ErrDiskFull, keysweep.ErrSyncInProgress} {
+		runWithProvider(t, func(t *testing.T, system *adapter.Provider, announcer *fakeAnnouncer) {
+			keys := generateKeys(2)
+			var storedCount atomic.Int64
+			system.SetKeyProvider(func(ctx context.Context) (<-chan cid.Cid, error) {
+				return newKeyProvider(keys[:storedCount.Load()]...)(ctx)
+			})
+			time.Sleep(time.Hour)
 
-		stored = generateKeys(1)
-		announcer.diskFull.Store(true)
-		require.ErrorIs(t, system.StartProviding(false, stored...), keysweep.ErrOverloaded)
-		announcer.diskFull.Store(false)
-		time.Sleep(interval/11 + 2*time.Minute)
-		require.Equal(t, stored, announcer.listKeys())
+			storedCount.Store(2)
+			announcer.refusal.Store(&refusal)
+			start := time.Now()
+			require.ErrorIs(t, system.StartProviding(false, keys...), refusal)
+			require.Zero(t, time.Since(start))
+			time.Sleep(10 * time.Hour)
+			require.EqualValues(t, 2, system.SyncStatus().UnsavedKeys)
+			require.Equal(t, refusal.Error(), system.SyncStatus().Error)
+
+			announcer.refusal.Store(nil)
+			time.Sleep(interval/11 + 2*time.Minute)
+			require.ElementsMatch(t, keys, announcer.listKeys())
+			require.Zero(t, system.SyncStatus().UnsavedKeys)
+			require.Empty(t, system.SyncStatus().Error)
+		})
+	}
+}
+
+func TestIncompleteListingOnlyAddsKeys(t *testing.T) {
+	runWithProvider(t, func(t *testing.T, system *adapter.Provider, announcer *fakeAnnouncer) {
+		keys := generateKeys(2)
+		require.NoError(t, system.StartProviding(false, keys[0]))
+		system.SetKeySource(func(context.Context) iter.Seq2[multihash.Multihash, error] {
+			return func(yield func(multihash.Multihash, error) bool) {
+				_ = yield(keys[1], nil) && yield(nil, errors.New("block is unreadable"))
+			}
+		})
+		time.Sleep(time.Hour)
+		require.ElementsMatch(t, keys, announcer.listKeys())
+		require.Contains(t, system.SyncStatus().Error, "block is unreadable")
+	})
+}
+
+func TestCloseWaitsForKeySource(t *testing.T) {
+	runWithProvider(t, func(t *testing.T, system *adapter.Provider, _ *fakeAnnouncer) {
+		var inUse atomic.Bool
+		system.SetKeySource(func(context.Context) iter.Seq2[multihash.Multihash, error] {
+			return func(func(multihash.Multihash, error) bool) {
+				inUse.Store(true)
+				time.Sleep(time.Hour)
+				inUse.Store(false)
+			}
+		})
+		time.Sleep(90 * time.Minute)
+		require.True(t, inUse.Load())
+		require.NoError(t, system.Close())
+		require.False(t, inUse.Load())
 	})
 }

@@ -31,9 +31,9 @@ type kuboNode struct {
 
 // newKuboNode creates, with stock Kubo, a repository whose daemon uses only loopback. The test
 // profile disables bootstrap, AutoConf, AutoTLS, mDNS, delegated routers and port mapping.
-func newKuboNode(t testing.TB, binary string) *kuboNode {
+func newKuboNode(t testing.TB, binary string, extraProfiles ...string) *kuboNode {
 	node := &kuboNode{t: t, binary: stockBinary, repoPath: t.TempDir()}
-	node.run("init", "--profile=test")
+	node.run("init", "--profile="+strings.Join(append(extraProfiles, "test"), ","))
 	node.run("pin", "rm", node.run("pin", "ls", "--quiet")) // init pins an empty directory.
 	node.binary = binary
 	node.editConfig(func(c *config.Config) {
@@ -113,6 +113,14 @@ func (n *kuboNode) getProviderStats(t require.TestingT) (reply providerStats) {
 func (n *kuboNode) waitForKeyCount(expected int) {
 	n.t.Helper()
 	waitUntil(n.t, func(c *assert.CollectT) { require.EqualValues(c, expected, n.getProviderStats(c).Sweep.Schedule.Keys) })
+}
+
+// waitForStat waits until the output of `ipfs provide stat` matches pattern.
+func (n *kuboNode) waitForStat(pattern string) {
+	n.t.Helper()
+	waitUntil(n.t, func(c *assert.CollectT) {
+		require.Regexp(c, pattern, runCommand(c, n.newCommand("provide", "stat"), ""))
+	})
 }
 
 func (n *kuboNode) countBlocks() int { return len(strings.Fields(n.run("refs", "local"))) }

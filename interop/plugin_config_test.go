@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,9 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const settingsKey = "Plugins.Plugins.keysweep.Config"
+
 func TestPluginHonoursStrategy(t *testing.T) {
 	t.Parallel()
-	for _, strategy := range []string{"roots", "pinned", "mfs", "pinned+mfs+entities"} {
+	for _, strategy := range []string{"roots", "pinned", "mfs", "mfs+unique", "pinned+mfs+entities"} {
 		t.Run(strategy, func(t *testing.T) {
 			node := newKuboNode(t, pluginBinary)
 			node.run("config", "Provide.Strategy", strategy)
@@ -26,6 +29,7 @@ func TestPluginHonoursStrategy(t *testing.T) {
 				"roots":               {pinned.root},
 				"pinned":              {pinned.root, pinned.leaf},
 				"mfs":                 {inMFS.root}, // Kubo's listing of MFS omits a file's chunks.
+				"mfs+unique":          {inMFS.root, inMFS.leaf},
 				"pinned+mfs+entities": {pinned.root, inMFS.root},
 			}[strategy]
 
@@ -78,18 +82,19 @@ func TestPluginReplacesProvider(t *testing.T) {
 func TestPluginIsInactive(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
-		name, key, value string
-		stockProvider    bool
+		reason, key, value string
+		stockProvider      bool
 	}{
-		{"providing disabled", "Provide.Enabled", "false", false},
-		{"no schedule", "Provide", `{"Enabled": true, "DHT": {"Interval": "0s"}}`, true},
-		{"plugin disabled", "Plugins.Plugins.keysweep.Disabled", "true", true},
+		{"Provide.Enabled is false", "Provide.Enabled", "false", false},
+		{"Provide.DHT.Interval is 0", "Provide", `{"Enabled": true, "DHT": {"Interval": "0s"}}`, true},
+		{"Plugins.Plugins.keysweep.Disabled is true", "Plugins.Plugins.keysweep.Disabled", "true", true},
 	} {
-		t.Run(test.name, func(t *testing.T) {
+		t.Run(test.reason, func(t *testing.T) {
 			node := newKuboNode(t, pluginBinary)
 			node.run("config", "--json", test.key, test.value)
 			node.start().addFile()
 			require.NoDirExists(t, filepath.Join(node.repoPath, "keysweep"))
+			require.Equal(t, 1, strings.Count(node.daemon.readLog(t), "the keysweep plugin is inactive because "+test.reason))
 			if test.stockProvider {
 				require.Contains(t, node.run("provide", "stat"), "Reprovide queue")
 			} else {
@@ -101,7 +106,6 @@ func TestPluginIsInactive(t *testing.T) {
 
 func TestPluginSettings(t *testing.T) {
 	t.Parallel()
-	const settingsKey = "Plugins.Plugins.keysweep.Config"
 	node := newKuboNode(t, pluginBinary)
 	for value, message := range map[string]string{
 		`{"MaxConection": 8}`:    `invalid ` + settingsKey + `: json: unknown field "MaxConection"`,
@@ -125,16 +129,31 @@ func TestPluginAnnouncesInPrivateSwarm(t *testing.T) {
 	server.waitForRecords(t, node.id, node.start().addFile().leaf)
 }
 
-func TestPluginMovesFromLANToWAN(t *testing.T) {
+func TestPluginAnnouncesOnLANAndWANAndKeepsLedgers(t *testing.T) {
 	t.Parallel()
 	node := newKuboNode(t, pluginBinary)
 	node.extraEnv = []string{"TEST_DHT_STUB=1"} // admits loopback peers to Kubo's WAN DHT
 	before := node.start().addFile()
-	joinNewServer(t, node).waitForRecords(t, node.id, before.leaf)
+	lanServer := joinNewServer(t, node)
+	lanServer.waitForRecords(t, node.id, before.leaf)
 
 	wanServer := startServer(t, wanProtocol)
 	node.connectTo(wanServer.serverAddr)
-	wanServer.waitForRecords(t, node.id, before.leaf, node.addFile().leaf)
-	require.Equal(t, wanProtocol, node.getProviderStats(t).Keysweep.Protocol)
+	after := node.addFile()
+	wanServer.waitForRecords(t, node.id, before.leaf, after.leaf)
+	lanServer.waitForRecords(t, node.id, after.leaf)
+	const announcedOnWAN = `(?s)keysweep on /ipfs/kad/1.0.0
+.*Findable: +100.00%
+Backlog: +0 records`
+	node.waitForStat(announcedOnWAN)
 	node.daemon.stop(t)
+
+	node.start().connectTo(wanServer.serverAddr)
+	node.connectTo(lanServer.serverAddr)
+	afterRestart := node.addFile()
+	wanServer.waitForRecords(t, node.id, afterRestart.leaf)
+	lanServer.waitForRecords(t, node.id, afterRestart.leaf)
+	node.waitForStat(announcedOnWAN)
+	// A resent ledger would cover the three files.
+	require.Less(t, node.getProviderStats(t).Keysweep.Totals.Records, 2*fileBlockCount)
 }

@@ -57,3 +57,14 @@ which the machine's load average rose from 23 to 61, gave 29.6, 33.7 and 53.8 s 
 
 Returning before the fsync should remove the difference, and the sync at start-up would recover the strategy's keys after
 a crash. It was not built, because it gives up P1 for `StartProviding`.
+
+## Revisions
+
+- **Both DHTs.** Reopening one announcer lost the ledger and hid the node from its LAN. The guess that two networks need two
+  keystores was wrong: two engines share one keystore and one pool, with a ledger namespace each.
+- **Overload.** Waiting also stopped downloads, and measured capacity became a third refusal that never ends. Any wait per call
+  is unbounded over an import, so `StartProviding` does not wait, and a sync saves the keys.
+- **Listings.** Kubo's listings only log errors, and their goroutines outlive the datastore. The plugin walks pins, MFS and the
+  datastore itself. It does not read raw blocks, so a deleted `--nocopy` file does not fail the listing.
+- **Strategy changes.** Pausing announcements until the first sync would last for ever with one unreadable pin, so the plugin
+  discards the keystore, which costs one full announcement.

@@ -16,9 +16,12 @@ import (
 	routinghelpers "github.com/libp2p/go-libp2p-routing-helpers"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/routing"
+	"github.com/libp2p/go-libp2p/p2p/net/swarm"
+	madns "github.com/multiformats/go-multiaddr-dns"
 	"github.com/multiformats/go-multihash"
 	"go.uber.org/fx"
 
+	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/adapter"
 )
 
@@ -26,13 +29,16 @@ import (
 // provider constructors return. fx then never calls those constructors, so
 // their state in the repository stays untouched.
 func replaceProvider() fx.Option {
-	return fx.Decorate(newDHTProvider, newUnusedKeystore, provider.NewNoopProvider, redirectKeyProvider, observeDeletes)
+	return fx.Options(
+		fx.Decorate(newDHTProvider, newUnusedKeystore, provider.NewNoopProvider, newEmptyKeyProvider, observeDeletes),
+		fx.Invoke(startListing),
+	)
 }
 
 // dhtProvider is Kubo's provider interface on keysweep.
 type dhtProvider struct {
 	*adapter.Provider
-	announcer *dualAnnouncer
+	announcer *blockAnnouncer
 }
 
 // ProvideOnce saves keys. The next sync removes those that are outside Provide.Strategy.
@@ -48,6 +54,7 @@ type providerInput struct {
 	Lifecycle fx.Lifecycle
 	Repo      repo.Repo
 	Config    *config.Config
+	Resolver  *madns.Resolver
 	// These are nil for an offline node.
 	Host   host.Host       `optional:"true"`
 	Router routing.Routing `optional:"true" name:"initialrouting"`
@@ -66,12 +73,13 @@ func newDHTProvider(input providerInput) (node.DHTProvider, error) {
 		return nil, err
 	}
 	announcerConfig.DataDir = filepath.Join(input.Repo.Path(), pluginName)
-	bootstrapPeers, err := input.Config.BootstrapPeersWithAutoConf()
-	if err != nil {
+	announcerConfig.Resolver = swarm.ResolverFromMaDNS{Resolver: input.Resolver}
+	configureNetworks(&announcerConfig, input.DHT)
+	if err := prepareDataDir(announcerConfig.DataDir, input.Config); err != nil {
 		return nil, err
 	}
-	announcer, err := openDualAnnouncer(input.Host, announcerConfig, newNetworkSelector(input.DHT, bootstrapPeers))
-	if err != nil {
+	announcer := &blockAnnouncer{}
+	if announcer.Announcer, err = keysweep.New(input.Host, announcerConfig); err != nil {
 		return nil, err
 	}
 	// Stop hooks run in reverse order: this one follows those of the blockstore's writers and precedes the host's.
@@ -84,20 +92,14 @@ func newUnusedKeystore() (*keystore.ResettableKeystore, error) {
 	return keystore.NewResettableKeystore(dssync.MutexWrap(datastore.NewMapDatastore()))
 }
 
-type keyProviderInput struct {
-	fx.In
-	Lifecycle fx.Lifecycle
-	Provider  node.DHTProvider
-	// KeyProvider lists the keys of Provide.Strategy. It is nil for an offline node.
-	KeyProvider provider.KeyChanFunc `optional:"true"`
-}
+// newEmptyKeyProvider returns the listing on which the hooks of Kubo's own providers operate.
+func newEmptyKeyProvider() provider.KeyChanFunc { return provider.NewConcatProvider() }
 
-// redirectKeyProvider gives the strategy's keys to keysweep, and an empty listing to Kubo's own hooks.
-func redirectKeyProvider(input keyProviderInput) provider.KeyChanFunc {
-	if active, ok := input.Provider.(*dhtProvider); ok {
-		input.Lifecycle.Append(fx.StartStopHook(func() { active.SetKeyProvider(input.KeyProvider) }, active.Close))
+// startListing gives the strategy's keys to keysweep. Its stop hook precedes those of everything that lister reads.
+func startListing(lifecycle fx.Lifecycle, nodeProvider node.DHTProvider, lister strategyLister) {
+	if active, ok := nodeProvider.(*dhtProvider); ok {
+		lifecycle.Append(fx.StartStopHook(func() { active.SetKeySource(lister.listKeys) }, active.Close))
 	}
-	return provider.NewConcatProvider()
 }
 
 // observeDeletes wraps the blockstore that `ipfs repo gc` and `ipfs block rm` use.

@@ -4,6 +4,7 @@ package kubo
 import (
 	"fmt"
 	"log/slog"
+	"os"
 
 	logging "github.com/ipfs/go-log/v2"
 	"github.com/ipfs/kubo/config"
@@ -17,10 +18,20 @@ import (
 // pluginName names the plugin, its directory in the repository and its log subsystem.
 const pluginName = "keysweep"
 
+const pluginVersion = "0.2.0"
+
 // Plugins is the list that Kubo's plugin loader expects of a plugin package.
-var Plugins = []plugin.Plugin{&fxPlugin{}}
+var Plugins = []plugin.Plugin{&fxPlugin{}, noticePlugin{}}
 
 var logger = slog.New(zapslog.NewHandler(logging.Logger(pluginName).Desugar().Core(), zapslog.WithName(pluginName)))
+
+// enableWarnings shows the plugin's warnings, which Kubo's default log level hides, unless the operator chose a level.
+func enableWarnings() error {
+	if os.Getenv("GOLOG_LOG_LEVEL") != "" {
+		return nil
+	}
+	return logging.SetLogLevel(pluginName, "warn")
+}
 
 type fxPlugin struct {
 	repoPath string
@@ -30,7 +41,7 @@ var _ plugin.PluginFx = (*fxPlugin)(nil)
 
 func (*fxPlugin) Name() string { return pluginName }
 
-func (*fxPlugin) Version() string { return "0.1.0" }
+func (*fxPlugin) Version() string { return pluginVersion }
 
 // Init runs for every command. It does not validate the settings, so that `ipfs config` can correct them.
 func (p *fxPlugin) Init(environment *plugin.Environment) error {
@@ -49,7 +60,7 @@ func (p *fxPlugin) Options(info core.FXNodeInfo) ([]fx.Option, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", configPath, err)
 	}
-	if !hasDHTSchedule(kuboConfig) {
+	if findDisablingSetting(kuboConfig) != "" {
 		return info.FXOptions, nil
 	}
 	return append(info.FXOptions, replaceProvider()), nil

@@ -14,21 +14,40 @@ import (
 // settingsPath is the key of the plugin's settings in Kubo's configuration.
 const settingsPath = "Plugins.Plugins." + pluginName + ".Config"
 
-// settings has the meaning of the keysweep.Config fields with the same names. MaxBandwidth
-// is omitted: it caps the key count, and at that cap every write to the blockstore would block.
+// settings is the content of settingsPath.
 type settings struct {
+	// These are the keysweep.Config fields with the same names.
 	MaxConnections int
 	MaxDialRate    float64
+	MaxBandwidth   int64
 }
 
 // The default cap fits between the watermarks of Kubo's connection manager, 32 and 96.
 var defaultSettings = settings{MaxConnections: 48, MaxDialRate: 50}
 
-// hasDHTSchedule reports whether stock Kubo would reprovide periodically through its built-in DHT.
-func hasDHTSchedule(kuboConfig *config.Config) bool {
-	return kuboConfig.Provide.Enabled.WithDefault(config.DefaultProvideEnabled) &&
-		getInterval(kuboConfig) > 0 &&
-		kuboConfig.Routing.Type.WithDefault(config.DefaultRoutingType) != "custom"
+// findDisablingSetting describes the setting that leaves no periodic DHT announcement to the plugin, or returns "".
+func findDisablingSetting(kuboConfig *config.Config) string {
+	switch {
+	case kuboConfig.Plugins.Plugins[pluginName].Disabled:
+		return "Plugins.Plugins." + pluginName + ".Disabled is true"
+	case !kuboConfig.Provide.Enabled.WithDefault(config.DefaultProvideEnabled):
+		return "Provide.Enabled is false"
+	case getInterval(kuboConfig) <= 0:
+		return "Provide.DHT.Interval is 0"
+	case kuboConfig.Routing.Type.WithDefault(config.DefaultRoutingType) == "custom":
+		return "Routing.Type is custom"
+	default:
+		return ""
+	}
+}
+
+func getStrategyName(kuboConfig *config.Config) string {
+	return kuboConfig.Provide.Strategy.WithDefault(config.DefaultProvideStrategy)
+}
+
+// getStrategy returns Provide.Strategy, which Kubo has validated before it builds a node.
+func getStrategy(kuboConfig *config.Config) config.ProvideStrategy {
+	return config.MustParseProvideStrategy(getStrategyName(kuboConfig))
 }
 
 func getInterval(kuboConfig *config.Config) time.Duration {
@@ -47,6 +66,7 @@ func newAnnouncerConfig(kuboConfig *config.Config) (keysweep.Config, error) {
 	result.Interval = min(getInterval(kuboConfig), result.RecordTTL*7/8)
 	result.MaxConnections = limits.MaxConnections
 	result.MaxDialRate = limits.MaxDialRate
+	result.MaxBandwidth = limits.MaxBandwidth
 	result.Logger = logger
 	return result, nil
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/protocol"
 
 	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/adapter"
 )
 
 // stockReply has the fields of Kubo's unexported reply type, to which it is convertible.
@@ -34,6 +35,7 @@ type statReply struct {
 type pluginStats struct {
 	Protocol protocol.ID `json:"protocol"`
 	keysweep.Stats
+	StrategySync adapter.SyncStatus `json:"strategy_sync"`
 }
 
 // extendStatCommands makes `ipfs provide stat` and its aliases report keysweep's stats.
@@ -56,8 +58,7 @@ func extendStatCommand(command *cmds.Command) {
 		if !ok {
 			return stock.Run(request, emitter, environment)
 		}
-		announcer := active.announcer.getCurrent()
-		stats := &pluginStats{announcer.network.protocol, announcer.Stats()}
+		stats := &pluginStats{active.announcer.Protocol(), active.announcer.Stats(), active.SyncStatus()}
 		return emitter.Emit(&statReply{stockReply{Sweep: stats.convertToSweepStats()}, stats})
 	}
 	command.Encoders = cmds.EncoderMap{cmds.Text: cmds.MakeEncoder(func(request *cmds.Request, output io.Writer, value any) error {
@@ -80,19 +81,35 @@ Sweep:           %d regions, %d overdue, interval %v
 Peers:           %d live, %d failed
 Connections:     %d of %d, peak %d
 Records sent:    %d
+CIDs not saved:  %d
+Last sync:       %s
 `
 
 func (s *pluginStats) writeText(output io.Writer) error {
 	status := "keeping up"
 	if !s.KeepingUp {
 		status = fmt.Sprintf("not keeping up (%s)", s.BindingLimit)
+	} else if s.StrategySync.UnsavedKeys > 0 {
+		status = "not keeping up (refused CIDs wait for a sync)"
 	}
 	_, err := fmt.Fprintf(output, statFormat, status, s.Protocol, s.Keys, 100*s.EstimatedCoverage,
 		s.Backlog.Records, s.Backlog.Peers, convertSeconds(s.Backlog.AgeSeconds),
 		s.Sweep.Regions, s.Sweep.OverdueRegions, convertSeconds(s.IntervalSeconds),
 		s.Network.LivePeers, s.Network.FailedPeers,
-		s.Network.Connections, s.Network.MaxConnections, s.Network.PeakConnections, s.Totals.Records)
+		s.Network.Connections, s.Network.MaxConnections, s.Network.PeakConnections, s.Totals.Records,
+		s.StrategySync.UnsavedKeys, describeLastSync(s.StrategySync))
 	return err
+}
+
+func describeLastSync(status adapter.SyncStatus) string {
+	switch {
+	case status.Error != "":
+		return fmt.Sprintf("failed: %q", status.Error)
+	case status.CompletedAt.IsZero():
+		return "none since the start"
+	default:
+		return status.CompletedAt.Format(time.RFC3339)
+	}
 }
 
 // convertToSweepStats fills those of Kubo's fields that have an equivalent. The others are zero.

@@ -1,0 +1,101 @@
+package interop
+
+import (
+	"crypto/rand"
+	"encoding/base32"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ipfs/go-cid"
+	"github.com/stretchr/testify/require"
+)
+
+// addBlocks imports a file of leafCount leaves, and returns its content and its root.
+func (n *kuboNode) addBlocks(leafCount int, flags ...string) (content, root string) {
+	var chunks strings.Builder
+	for range leafCount {
+		chunks.WriteString(rand.Text())
+	}
+	return chunks.String(), n.runWithInput(chunks.String(), append([]string{"add", "-Q", fmt.Sprint("--chunker=size-", chunkSize)}, flags...)...)
+}
+
+func TestPluginOverCapacityDoesNotBlockKubo(t *testing.T) {
+	t.Parallel()
+	node, source := newKuboNode(t, pluginBinary), newKuboNode(t, stockBinary).start()
+	node.run("config", "--json", settingsKey, `{"MaxBandwidth": 1}`)
+	node.start().connectTo(source.getAddr())
+	node.addBlocks(500, "--timeout=1m")
+	content, root := source.addBlocks(500)
+	require.Equal(t, content, node.run("cat", "--timeout=1m", root))
+	node.waitForStat(`(?s)not keeping up.*CIDs not saved: +[1-9]`)
+	require.Contains(t, node.daemon.readLog(t), "new keys are not announced until a sync saves them")
+	node.daemon.stop(t)
+
+	node.run("config", "--json", settingsKey, `{}`)
+	node.start().waitForKeyCount(node.countBlocks())
+}
+
+func TestPluginAnnouncesNoKeyOfPreviousStrategy(t *testing.T) {
+	t.Parallel()
+	node := newKuboNode(t, pluginBinary).start()
+	pinned, unpinned := node.addFile(), node.addFile("--pin=false")
+	node.daemon.stop(t)
+
+	node.run("config", "Provide.Strategy", "pinned")
+	server := joinNewServer(t, node.start())
+	server.waitForRecords(t, node.id, pinned.root, pinned.leaf)
+	node.waitForStat(`Findable: +100.00%`)
+	require.Zero(t, server.countRecords(t, node.id, unpinned.root, unpinned.leaf))
+}
+
+func TestPluginKeepsKeysOfIntactPins(t *testing.T) {
+	t.Parallel()
+	node := newKuboNode(t, pluginBinary)
+	node.run("config", "--json", "Experimental.FilestoreEnabled", "true")
+	node.run("config", "Provide.Strategy", "pinned")
+	// The filestore accepts files below the repository's parent directory.
+	paths, err := filepath.Glob(filepath.Join(writeSmallFiles(t, 12), "*"))
+	require.NoError(t, err)
+	node.start().run(append([]string{"add", "--nocopy", "--chunker=size-256"}, paths...)...)
+	damaged, unpinned := node.addFile(), node.addFile()
+	const keyCount = 12*5 + 2*fileBlockCount
+
+	require.NoError(t, os.Remove(paths[0]))
+	node.run("routing", "reprovide")
+	node.waitForKeyCount(keyCount)
+
+	node.run("pin", "rm", unpinned.root.String())
+	blockPath := node.findBlockFile(damaged.root)
+	require.NoError(t, os.Rename(blockPath, blockPath+".moved"))
+	node.requireFailure("listing is incomplete", "routing", "reprovide")
+	node.waitForStat(`Last sync: +failed: .*` + damaged.root.String())
+	node.waitForKeyCount(keyCount)
+
+	require.NoError(t, os.Rename(blockPath+".moved", blockPath))
+	node.daemon.stop(t) // Kubo caches the absence of the block.
+	node.start().run("routing", "reprovide")
+	node.waitForKeyCount(keyCount - fileBlockCount)
+}
+
+// findBlockFile returns the path of block in the flatfs datastore.
+func (n *kuboNode) findBlockFile(block cid.Cid) string {
+	name := base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(block.Hash())
+	paths, err := filepath.Glob(filepath.Join(n.repoPath, "blocks", "*", name+".data"))
+	require.NoError(n.t, err)
+	require.Len(n.t, paths, 1)
+	return paths[0]
+}
+
+// A listing starts with the daemon.
+func TestPluginStopsCleanlyDuringListing(t *testing.T) {
+	t.Parallel()
+	node := newKuboNode(t, pluginBinary, "pebbleds")
+	node.run("config", "Provide.Strategy", "pinned")
+	node.addBlocks(60_000, "--raw-leaves=false")
+	node.start().daemon.stop(t)
+	require.NotContains(t, node.daemon.readLog(t), "panic")
+	require.NotContains(t, node.daemon.readLog(t), "ERROR")
+}
