@@ -35,6 +35,10 @@ type Stats struct {
 	// Keys counts the saved keys.
 	Keys      int64 `json:"keys"`
 	DiskBytes int64 `json:"disk_bytes"`
+	// Damage is what the disk has lost. BindingLimit is LimitDisk while it has entries.
+	Damage []Damage `json:"damage,omitempty"`
+	// Sync is zero unless a sync is running.
+	Sync SyncStats `json:"sync,omitzero"`
 	// CapacityKeys is the most keys that MaxBandwidth can sweep and repair, or -1 without a bandwidth limit.
 	CapacityKeys int64 `json:"capacity_keys"`
 	// Sustainable reports whether Keys is within CapacityKeys and the measured throughput, and no region is overdue.

@@ -1,6 +1,7 @@
 package keysweep
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -17,47 +18,109 @@ type SyncOptions struct {
 	AllowEmpty bool
 	// AllowShrink accepts input that removes more than half of the saved keys, and more than 1,000.
 	AllowShrink bool
+	// DryRun changes nothing, and returns what the sync would change. The guards apply as usual.
+	DryRun bool
+	// AddOnInputError saves the new keys that the input yielded before an error. Nothing is removed, and the call returns that error.
+	AddOnInputError bool
 }
 
-// Sync is SyncKeys without the guards against truncated input.
+// Sync is SyncKeys with AddOnInputError, and without the guards against truncated input.
 func (a *Announcer) Sync(ctx context.Context, keys iter.Seq2[multihash.Multihash, error]) (SyncResult, error) {
-	return a.SyncKeys(ctx, keys, SyncOptions{AllowEmpty: true, AllowShrink: true})
+	return a.SyncKeys(ctx, keys, SyncOptions{AllowEmpty: true, AllowShrink: true, AddOnInputError: true})
 }
 
 // SyncKeys replaces the saved set with keys, which may be unsorted and have repeats,
 // in bounded memory. A Provide or Remove during the call wins over it. It skips
 // identity multihashes, and so removes any that are saved.
 //
-// If keys yields an error, or the call fails in any other way before keys ends,
-// nothing is removed; the keys added so far stay. It waits while the node has
-// a backlog, and fails with ErrCapacity, ErrDiskFull or ErrSyncInProgress.
+// It first reads all of keys and checks the guards; an error until then changes
+// nothing. With the error of a guard, the result is what the sync would have changed.
+// It then saves the new keys, waiting while the node has a backlog, and removes the others.
+// It fails with ErrCapacity only if it would leave more keys than are saved and than the node
+// can announce. It may also fail with ErrDiskFull or ErrSyncInProgress. Close does not wait for keys.
 func (a *Announcer) SyncKeys(ctx context.Context, keys iter.Seq2[multihash.Multihash, error], options SyncOptions) (result SyncResult, err error) {
-	validKeys := func(yield func([]byte, error) bool) {
+	if a.lifetime.Err() != nil {
+		return result, ErrClosed
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(a.lifetime, cancel)()
+	var inputErr error
+	counts, err := a.runSync(ctx, options, &inputErr, func(yield func([]byte, error) bool) {
 		for key, err := range keys {
 			if err == nil {
 				err = ValidateKey(key)
 			}
-			if err == nil && isIdentity(key) {
+			switch {
+			case err != nil && options.AddOnInputError:
+				inputErr = err
+				return
+			case err == nil && isIdentity(key):
 				result.Skipped++
-			} else if !yield(key, err) {
+			case !yield(key, err):
 				return
 			}
 		}
-	}
-	err = a.runCall(ctx, func(ctx context.Context) error {
-		counts, err := a.store.Sync(ctx, validKeys, keystore.SyncOptions{AllowEmpty: options.AllowEmpty, AllowShrink: options.AllowShrink, Admit: a.waitForAdmission})
-		result.Added, result.Removed, result.Unchanged = counts.Added, counts.Removed, counts.Unchanged
-		return err
 	})
+	result.Added, result.Removed, result.Unchanged = counts.Added, counts.Removed, counts.Unchanged
+	if err = cmp.Or(inputErr, err); err != nil && a.lifetime.Err() != nil {
+		err = ErrClosed
+	}
 	return result, err
 }
 
-// waitForAdmission waits until the backlog admits keyCount new keys.
-func (a *Announcer) waitForAdmission(ctx context.Context, keyCount int) error {
-	for {
+// runSync plans and applies a sync. If keys sets *inputErr, it only adds.
+func (a *Announcer) runSync(ctx context.Context, options SyncOptions, inputErr *error, keys iter.Seq2[[]byte, error]) (keystore.SyncResult, error) {
+	plan, err := a.store.PlanSync(ctx, keys)
+	if err != nil {
+		return keystore.SyncResult{}, err
+	}
+	defer plan.Close()
+	planned, isIncomplete := plan.CountKeys(), *inputErr != nil
+	if isIncomplete {
+		planned.Removed = 0
+	} else {
+		err = plan.CheckGuards(keystore.SyncGuards{AllowEmpty: options.AllowEmpty, AllowShrink: options.AllowShrink})
+	}
+	if err != nil || options.DryRun {
+		return planned, err
+	}
+	applied, err := plan.Apply(ctx, keystore.ApplyOptions{Admit: a.waitForAdmission, KeepUnlisted: isIncomplete, RemoveFirst: a.needsRemovalsFirst(ctx, planned)})
+	if errors.Is(err, ErrOverloaded) {
+		a.refusedKeys.Add(uint64(planned.Added - applied.Added))
+	}
+	return applied, err
+}
+
+// needsRemovalsFirst reports whether the result of a sync fits the node, but its new keys do not fit beside those that it removes.
+func (a *Announcer) needsRemovalsFirst(ctx context.Context, planned keystore.SyncResult) bool {
+	exceedsCapacity := func(keyCount int64) bool {
+		return keyCount > 0 && errors.Is(a.checkAdmission(ctx, int(keyCount)), ErrCapacity)
+	}
+	if planned.Removed == 0 || exceedsCapacity(planned.Added-planned.Removed) {
+		return false
+	}
+	return a.store.Usage().Overloaded || exceedsCapacity(planned.Added)
+}
+
+// checkAdmission returns the error with which a provide of keyCount new keys would be refused.
+func (a *Announcer) checkAdmission(ctx context.Context, keyCount int) error {
+	return a.runCall(ctx, func(context.Context) error {
 		err := a.admission.reserve(keyCount, a.measureDemand())
 		if err == nil {
 			a.admission.release(keyCount)
+		}
+		return err
+	})
+}
+
+// waitForAdmission waits until the backlog admits keyCount new keys of a sync. Keys that replace removed ones need no capacity.
+func (a *Announcer) waitForAdmission(ctx context.Context, keyCount int, applied keystore.SyncResult) error {
+	growth := max(applied.Added+int64(keyCount)-applied.Removed, 0)
+	for {
+		err := a.checkAdmission(ctx, int(min(growth, int64(keyCount))))
+		if growth == 0 && errors.Is(err, ErrCapacity) {
+			return nil
 		}
 		if !errors.Is(err, ErrBacklog) {
 			return err

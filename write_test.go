@@ -2,9 +2,11 @@ package keysweep_test
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
@@ -58,4 +60,52 @@ func TestSyncGuardsJudgeRealRemovals(t *testing.T) {
 	result, err := announcer.SyncKeys(t.Context(), repeated, keysweep.SyncOptions{AllowShrink: true})
 	require.NoError(t, err)
 	require.Equal(t, keysweep.SyncResult{Removed: 2700, Unchanged: 300}, result)
+}
+
+func TestRepairedNodeReportsDiskUntilSync(t *testing.T) {
+	_, config := startServer(t)
+	announcer, keys := startAnnouncer(t, startHost(t), config), generateKeys(t, 0, 10)
+	require.NoError(t, errors.Join(announcer.Provide(t.Context(), keys[:1]...), announcer.Provide(t.Context(), keys...), announcer.Close()))
+	segment := filepath.Join(config.DataDir, "keystore", "log", "0000000000000001.wal")
+	require.NoError(t, os.Truncate(segment, 100))
+	_, err := keysweep.New(startHost(t), config)
+	require.ErrorIs(t, err, keysweep.ErrCorrupt)
+	require.ErrorContains(t, err, segment)
+
+	repaired, err := keysweep.Repair(t.Context(), config.DataDir, keysweep.RepairOptions{})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, repaired.Keys)
+	announcer = startAnnouncer(t, startHost(t), config)
+	require.Equal(t, keysweep.LimitDisk, announcer.Stats().BindingLimit)
+	require.Equal(t, "00000000-ffffffff", announcer.Stats().Damage[0].Positions)
+	_, err = announcer.Sync(t.Context(), streamKeys(keys, nil))
+	require.NoError(t, err)
+	require.Empty(t, announcer.Stats().Damage)
+}
+
+func TestSyncIsJudgedByItsResult(t *testing.T) {
+	_, config := startServer(t)
+	announcer, keys := startAnnouncer(t, startHost(t), config), generateKeys(t, 0, 20_001)
+	require.NoError(t, errors.Join(announcer.Provide(t.Context(), keys[1:]...), announcer.Close()))
+	config.Interval, config.RecordTTL, config.MaxBandwidth = time.Minute, time.Hour, 10_000
+	announcer = startAnnouncer(t, startHost(t), config)
+	_, err := announcer.Sync(t.Context(), streamKeys(keys, nil))
+	require.ErrorIs(t, err, keysweep.ErrCapacity)
+	require.EqualValues(t, 1, announcer.Stats().Totals.RefusedKeys)
+	for _, isDryRun := range []bool{true, false} {
+		result, err := announcer.SyncKeys(t.Context(), streamKeys(keys[:19_000], nil), keysweep.SyncOptions{DryRun: isDryRun})
+		require.NoError(t, err)
+		require.Equal(t, keysweep.SyncResult{Added: 1, Removed: 1001, Unchanged: 18_999}, result)
+	}
+}
+
+func TestCloseDoesNotWaitForSyncInput(t *testing.T) {
+	_, config := startServer(t)
+	announcer := startAnnouncer(t, startHost(t), config)
+	_, err := announcer.Sync(t.Context(), func(yield func(multihash.Multihash, error) bool) {
+		streamKeys(generateKeys(t, 0, 3), nil)(yield)
+		require.EqualValues(t, 3, announcer.Stats().Sync.ListedKeys)
+		require.NoError(t, announcer.Close())
+	})
+	require.ErrorIs(t, err, keysweep.ErrClosed)
 }

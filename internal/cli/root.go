@@ -53,6 +53,7 @@ Start a node with "keysweep serve", then control it with the other commands.
 		newVerifyCommand(),
 		newStatsCommand(),
 		newBackupCommand(),
+		newRepairCommand(),
 		newPeerCommand(fs),
 	)
 	return root

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/keystore/base"
 )
 
 const (
@@ -100,22 +101,21 @@ func BenchmarkRead(b *testing.B) {
 		require.NoError(b, err)
 		return 1
 	})
-	lookUp := func(first int, skipFilter bool) int {
+	lookUp := func(first int) int {
 		keys, err := locateKeys(makeKeys(first+rand.IntN(benchmarkKeyCount/2), 100))
 		require.NoError(b, err)
-		require.NoError(b, store.lookUpKeys(b.Context(), store.view.Load(), &lookup{keys: keys, expectsSaved: skipFilter}))
+		require.NoError(b, store.lookUpKeys(b.Context(), store.view.Load(), &lookup{keys: keys}))
 		return keys.Len()
 	}
-	runPerKey(b, "lookup/saved", func() int { return lookUp(0, false) })
-	runPerKey(b, "lookup/new", func() int { return lookUp(benchmarkKeyCount, false) })
-	runPerKey(b, "lookup/new_without_filter", func() int { return lookUp(benchmarkKeyCount, true) })
+	runPerKey(b, "lookup/saved", func() int { return lookUp(0) })
+	runPerKey(b, "lookup/new", func() int { return lookUp(benchmarkKeyCount) })
 }
 
 // BenchmarkCompaction rewrites one shard an iteration, after a flush has given it an overlapping table.
 func BenchmarkCompaction(b *testing.B) {
 	store := openFilledStore(b)
 	require.NoError(b, store.Close())
-	store = newStore(store.root.path, Options{})
+	store = newStore(store.root.Path, Options{})
 	require.NoError(b, store.openFiles())
 	store.workers.Go(store.runCommitter) // The benchmark replaces the maintainer.
 	defer store.Close()
@@ -123,12 +123,12 @@ func BenchmarkCompaction(b *testing.B) {
 	for ; b.Loop(); iteration++ {
 		b.StopTimer()
 		require.NoError(b, store.Put(b.Context(), makeKeys(benchmarkKeyCount+iteration*benchmarkBatchSize, benchmarkBatchSize)))
-		flushed := store.startFlush(shardIndex(iteration % shardCount))
+		flushed := store.startFlush(base.Shard(iteration % base.ShardCount))
 		require.NoError(b, flushed.writeFiles())
 		require.NoError(b, flushed.finish())
-		rowCount += flushed.header.countKeys()
+		rowCount += flushed.header.CountKeys()
 		b.StartTimer()
-		require.NoError(b, store.tables.compactShard(flushed.index))
+		require.NoError(b, store.tables.Compact(flushed.index))
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(rowCount), "ns/key")
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/keystore/base"
 )
 
 // cacheEntryOverhead approximates the memory of a cache entry without its keys.
@@ -33,16 +34,16 @@ type pageCache struct {
 	recency list.List
 	// complete and partial hold the elements of recency with after = 0 and after > 0, sorted and
 	// disjoint. They are separate so that scans for new keys do not evict a sweep's pages.
-	complete, partial [shardCount][]*list.Element
+	complete, partial [base.ShardCount][]*list.Element
 }
 
 func getPage(element *list.Element) *rangePage { return element.Value.(*rangePage) }
 
 // searchPages returns the list for position and after, and the index of its first page that ends at or after position.
 func (c *pageCache) searchPages(position keyspace.Position, after Sequence) (*[]*list.Element, int) {
-	pages := &c.complete[locateShard(position)]
+	pages := &c.complete[base.LocateShard(position)]
 	if after > 0 {
-		pages = &c.partial[locateShard(position)]
+		pages = &c.partial[base.LocateShard(position)]
 	}
 	return pages, sort.Search(len(*pages), func(index int) bool { return getPage((*pages)[index]).keyRange.Last >= position })
 }

@@ -4,13 +4,17 @@ import (
 	"context"
 	"fmt"
 	"slices"
+
+	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/keystore/base"
+	"github.com/keysweep/keysweep/internal/keystore/commitlog"
 )
 
 const (
 	// groupKeys is the key count at which a group takes no further request.
 	groupKeys = 1 << 15
 	// maxCombinedKeys is the size up to which a Put has so few keys in each shard that a run of its own costs more than sorting them again.
-	maxCombinedKeys = 4 * shardCount
+	maxCombinedKeys = 4 * base.ShardCount
 )
 
 // runCommitter commits the waiting requests in groups, with one fsync a group.
@@ -47,19 +51,31 @@ type commit struct {
 	requests []*request
 	// smallPuts is the latest requests, which are not applied yet.
 	smallPuts []*request
+	// arbiter is nil outside a sync.
+	arbiter *arbiter
 }
 
 // commitGroup commits first and the requests that are waiting, and answers them.
 func (s *Store) commitGroup(first *request) {
 	s.measureFreeSpace()
+	if !s.checkpoint.hasFormat.Load() {
+		// A build that reads only format 1 must not see a typed record.
+		if err := s.saveLogEnd(); err != nil {
+			first.done <- s.reportLogOutcome(err)
+			return
+		}
+	}
 	s.commitLock.acquire()
 	group := &commit{next: *s.view.Load()}
 	group.next.sequence++
+	if plan := s.activeSync.Load(); plan != nil {
+		group.arbiter = &arbiter{plan: plan, pending: map[override]struct{}{}}
+	}
 	for r, keyCount := first, 0; r != nil; {
 		if err := s.checkRequest(r, &group.next); err != nil {
 			r.done <- err
 		} else {
-			group.addRequest(r, s.overrides)
+			group.addRequest(r)
 		}
 		if keyCount += r.keys.Len(); keyCount >= groupKeys {
 			break
@@ -73,7 +89,6 @@ func (s *Store) commitGroup(first *request) {
 	group.applySmallPuts()
 	err := s.publishCommit(group)
 	s.commitLock.release()
-	s.committed.notify()
 	for _, r := range group.requests {
 		r.done <- err
 	}
@@ -81,11 +96,6 @@ func (s *Store) commitGroup(first *request) {
 
 // checkRequest completes the lookup of r, and returns the reason why it cannot be applied to next.
 func (s *Store) checkRequest(r *request, next *view) error {
-	if r.fromSync {
-		if err := s.overrides.checkCapacity(); err != nil {
-			return err
-		}
-	}
 	if err := s.lookUpKeys(context.Background(), next, &r.lookup); err != nil {
 		return err
 	}
@@ -96,26 +106,33 @@ func (s *Store) checkRequest(r *request, next *view) error {
 	return nil
 }
 
-// checkRoom returns an error that wraps ErrOverloaded if memory or the disk cannot take a change.
+// checkRoom returns an error that wraps ErrDiskFull if memory or the disk cannot take a change.
 func (s *Store) checkRoom(deleting bool) error {
 	if failure := s.health.flushFailure.Load(); failure != nil && s.isBufferFull(deleting) {
 		return fmt.Errorf("%w: the write buffer is full: %w", ErrDiskFull, *failure)
 	}
-	if !deleting && s.isSpaceLow() {
+	if deleting {
+		return nil
+	}
+	return s.checkReserve()
+}
+
+func (s *Store) checkReserve() error {
+	if s.isSpaceLow() {
 		return fmt.Errorf("%w: %d bytes are free, below the reserve of %d", ErrDiskFull, s.health.freeBytes.Load(), s.computeReserve())
 	}
 	return nil
 }
 
-// addRequest applies r, or leaves that to applySmallPuts. overrides is nil outside a Sync.
-func (c *commit) addRequest(r *request, overrides *overrideSet) {
+// addRequest applies r, or leaves that to applySmallPuts.
+func (c *commit) addRequest(r *request) {
 	c.requests = append(c.requests, r)
-	if overrides == nil && !r.deleting && r.keys.Len() <= maxCombinedKeys {
+	if !r.deleting && !r.fromSync && r.keys.Len() <= maxCombinedKeys {
 		c.smallPuts = append(c.smallPuts, r)
 		return
 	}
 	c.applySmallPuts()
-	c.applyRequest(r, overrides, func(entry) { r.changedCount++ })
+	c.applyRequest(r, func(entry) { r.changedCount++ })
 }
 
 // applySmallPuts applies c.smallPuts as one request.
@@ -127,7 +144,7 @@ func (c *commit) applySmallPuts() {
 		joined.appendPage(r.keys)
 		dataEnds[index] = uint32(len(joined.data))
 	}
-	c.applyRequest(&request{lookup: lookup{keys: joined.sortDistinct()}}, nil, func(e entry) {
+	c.applyRequest(&request{lookup: lookup{keys: joined.sortDistinct()}}, func(e entry) {
 		index, _ := slices.BinarySearch(dataEnds, e.offset+1)
 		c.smallPuts[index].changedCount++
 	})
@@ -135,7 +152,7 @@ func (c *commit) applySmallPuts() {
 }
 
 // applyRequest applies the keys of r that change the set, and calls countChange with their entries.
-func (c *commit) applyRequest(r *request, overrides *overrideSet, countChange func(entry)) {
+func (c *commit) applyRequest(r *request, countChange func(entry)) {
 	c.changes.grow(r.keys.Len(), len(r.keys.data))
 	for index, keys := range r.keys.splitByShard() {
 		state, start := c.next.shards[index], c.changes.Len()
@@ -143,7 +160,7 @@ func (c *commit) applyRequest(r *request, overrides *overrideSet, countChange fu
 			key := e.getKey(keys.data)
 			saved := state.resolveSequence(e, key)
 			switch {
-			case overrides != nil && !overrides.arbitrateChange(r, e.position, key, saved):
+			case c.arbiter != nil && !c.arbiter.allowChange(r, e.position, key, saved):
 			case r.deleting && saved > 0:
 				c.changes.appendKey(newEntry(e.position, saved, true), key)
 				countChange(e)
@@ -161,14 +178,42 @@ func (c *commit) applyRequest(r *request, overrides *overrideSet, countChange fu
 // publishCommit syncs the changes of group and then shows them to readers.
 func (s *Store) publishCommit(group *commit) error {
 	// A group without changes needs this too: its answer is wrong if recovery replays an earlier, failed record.
-	err := s.log.prepareSegment(group.next.sequence)
+	err := s.log.Prepare(group.next.sequence)
 	if err == nil && group.changes.Len() > 0 {
-		if err = s.log.appendCommit(group.next.sequence, group.changes); err == nil {
-			published := group.next
-			s.view.Store(&published)
-			s.summaries.addChanges(group.changes, published.sequence)
-		}
+		err = s.appendCommit(group.next, group.changes)
 	}
+	if err == nil && group.arbiter != nil {
+		group.arbiter.saveOverrides()
+	}
+	return s.reportLogOutcome(err)
+}
+
+// appendCommit writes changes to the prepared log, and then publishes next, which includes them.
+func (s *Store) appendCommit(next view, changes Page) error {
+	batch := commitlog.NewBatch(changes.Len(), len(changes.data))
+	for index, e := range changes.entries {
+		kind := commitlog.Put
+		if e.isDeletion() {
+			kind = commitlog.Delete
+		}
+		batch.Add(kind, changes.getRow(index))
+	}
+	s.setSyncing(true)
+	err := s.log.Append(next.sequence, batch)
+	s.setSyncing(false)
+	if err == nil {
+		s.view.Store(&next)
+		s.summaries.addChanges(changes, next.sequence)
+	}
+	return err
+}
+
+// reportLogOutcome records whether a write to the log succeeded, and returns the caller's error.
+func (s *Store) reportLogOutcome(err error) error {
 	s.health.logFailed.Store(err != nil)
+	s.committed.notify()
+	if durable.IsFull(err) {
+		err = fmt.Errorf("%w: %w", ErrDiskFull, err)
+	}
 	return s.countDiskError(err)
 }

@@ -1,32 +1,24 @@
 package keystore
 
 import (
-	"math"
-	"math/rand/v2"
+	"bytes"
+	"encoding/binary"
 	"slices"
 	"testing"
 	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/keystore/base"
 )
 
-func TestDeltaFindsExactlyItsHashes(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for _, count := range []int{0, 1, 2 * searchRadius, 2*searchRadius + 1, maxDeltaKeys} {
-		// The masks make the hashes uniform, clustered at the lowest value, and clustered at the highest.
-		for _, mask := range [][2]uint64{{math.MaxUint64, 0}, {1<<40 - 1, 0}, {math.MaxUint64, 1<<64 - 1<<40}} {
-			hashes := make([]uint64, count)
-			for index := range hashes {
-				hashes[index] = random.Uint64()&mask[0] | mask[1] | 1
-			}
-			slices.Sort(hashes[:count/3])
-			slices.Sort(hashes[count/3:])
-			delta := filterDelta{baseCommit: 3}.addHashes(hashes[:count/3]).addHashes(hashes[count/3:])
-			require.Equal(t, delta, decodeDelta(delta.encodeRecord(7), 7))
-			require.Equal(t, -1, slices.IndexFunc(hashes, func(hash uint64) bool { return !delta.containsHash(hash) || delta.containsHash(hash-1) }))
-		}
-	}
+// listFilterFiles returns the names of the filter files, in which a Bloom filter precedes its delta.
+func listFilterFiles(t *testing.T, store *Store) []string {
+	names, err := store.root.FS.List(store.root.Join(filterDirectory))
+	require.NoError(t, err)
+	return slices.Sorted(slices.Values(names))
 }
 
 // putUntilDelta saves keys of the last shard until its filter has a delta, and returns them.
@@ -34,7 +26,7 @@ func putUntilDelta(t *testing.T, store *Store) [][]byte {
 	keys := makeLastShardKeys(1000)
 	for count := 1; count <= len(keys); count++ {
 		require.NoError(t, store.Put(t.Context(), keys[count-1:count]))
-		if synctest.Wait(); len(store.filters.files[shardCount-1].delta.hashes) > 0 {
+		if synctest.Wait(); len(listFilterFiles(t, store)) == 2 {
 			return keys[:count]
 		}
 	}
@@ -44,20 +36,23 @@ func putUntilDelta(t *testing.T, store *Store) [][]byte {
 
 func TestKeysOfDeltaAreFoundAfterRestart(t *testing.T) {
 	for name, test := range map[string]struct {
-		damage    func(t *testing.T, filters directory, baseName, deltaName string) error
+		damage    func(t *testing.T, filters durable.Directory, baseName, deltaName string) error
 		hasFilter bool
 	}{
-		"intact":        {func(*testing.T, directory, string, string) error { return nil }, true},
-		"missing delta": {func(_ *testing.T, filters directory, _, deltaName string) error { return filters.removeFile(deltaName) }, false},
-		"missing base":  {func(_ *testing.T, filters directory, baseName, _ string) error { return filters.removeFile(baseName) }, false},
-		"damaged delta": {func(t *testing.T, filters directory, _, _ string) error {
-			flipBytes(t, filters, ".delta", logHeaderSize+hashSize)
+		"intact": {func(*testing.T, durable.Directory, string, string) error { return nil }, true},
+		"missing delta": {func(_ *testing.T, filters durable.Directory, _, deltaName string) error {
+			return filters.RemoveFile(deltaName)
+		}, false},
+		"missing base": {func(_ *testing.T, filters durable.Directory, baseName, _ string) error {
+			return filters.RemoveFile(baseName)
+		}, false},
+		"damaged delta": {func(t *testing.T, filters durable.Directory, _, _ string) error {
+			flipBytes(t, filters, ".delta", base.RecordHeaderSize+8)
 			return nil
 		}, false},
-		"base of another size": {func(_ *testing.T, filters directory, baseName, _ string) error {
-			empty := make(bloomFilter, 1000*filterBlockSize)
-			empty.writeChecksums()
-			return filters.writeFile(baseName, empty)
+		"base of another size": {func(_ *testing.T, filters durable.Directory, baseName, _ string) error {
+			emptyBlock := binary.BigEndian.AppendUint32(make([]byte, 60), base.ComputeChecksum(make([]byte, 60)))
+			return filters.WriteFile(baseName, bytes.Repeat(emptyBlock, 1000))
 		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -66,13 +61,13 @@ func TestKeysOfDeltaAreFoundAfterRestart(t *testing.T) {
 				smallBuffer.bufferBytes = 1 << 10
 				store := openStore(t, disk, smallBuffer)
 				keys := putUntilDelta(t, store)
-				names := store.filters.files[shardCount-1].names
+				names := listFilterFiles(t, store)
 				disk = disk.cutPower(0, 0)
-				require.NoError(t, test.damage(t, directory{disk, store.filters.directory.path}, names[0], names[1]))
+				require.NoError(t, test.damage(t, durable.Directory{FS: disk, Path: store.root.Child(filterDirectory).Path}, names[0], names[1]))
 
 				store = openStore(t, disk, smallBuffer)
 				synctest.Wait()
-				require.Equal(t, test.hasFilter, store.filters.files[shardCount-1].file != nil)
+				require.Equal(t, test.hasFilter, len(store.filters.FindCandidates(base.ShardCount-1, 20, makeKey)) < 20)
 				sequence := store.view.Load().sequence
 				require.NoError(t, store.Put(t.Context(), keys))
 				require.Equal(t, sequence, store.view.Load().sequence, "every key is saved, so the Put must make no commit")
@@ -88,15 +83,15 @@ func TestFullDeltaMovesIntoBloomFilter(t *testing.T) {
 		smallBuffer.bufferBytes = 1 << 10
 		store, keys := openStore(t, vfs.NewMem(), smallBuffer), makeLastShardKeys(1000)
 		putUntilDelta(t, store)
-		firstBase := store.filters.files[shardCount-1].delta.baseCommit
+		firstBase := listFilterFiles(t, store)[0]
 		putInBatches(t, store, slices.Concat(keys, keys), 5)
 		synctest.Wait()
-		current := store.filters.files[shardCount-1]
-		require.Greater(t, current.delta.baseCommit, firstBase)
-		require.LessOrEqual(t, len(current.delta.hashes), computeDeltaCapacity(current.Size))
-		names, err := store.root.fs.List(store.filters.directory.path)
+		names := listFilterFiles(t, store)
+		require.Greater(t, names[0], firstBase)
+		require.LessOrEqual(t, len(names), 2)
+		bloomFilter, err := store.root.Child(filterDirectory).ReadFile(names[0])
 		require.NoError(t, err)
-		require.Subset(t, current.names, names)
+		require.LessOrEqual(t, store.filters.Size(), int64(len(bloomFilter))*9/8, "a delta takes at most an eighth of its filter's size")
 		requireKeys(t, store, keys)
 	})
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/durable"
 )
 
 // runWithStore runs test in virtual time on a store that holds the first 500 skewed keys.
@@ -142,35 +142,35 @@ func TestCreationSurvivesPowerLossAtEveryStep(t *testing.T) {
 }
 
 // flipBytes inverts the byte at offset in every file of d that has the extension and is long enough.
-func flipBytes(t *testing.T, d directory, extension string, offset int) {
-	names, err := d.fs.List(d.path)
+func flipBytes(t *testing.T, d durable.Directory, extension string, offset int) {
+	names, err := d.FS.List(d.Path)
 	require.NoError(t, err)
 	for _, name := range names {
-		content, err := d.readFile(name)
+		content, err := d.ReadFile(name)
 		require.NoError(t, err)
 		if filepath.Ext(name) == extension && offset < len(content) {
 			content[offset] ^= 0xff
-			require.NoError(t, d.writeFile(name, content))
+			require.NoError(t, d.WriteFile(name, content))
 		}
 	}
 }
 
 func TestOpenRefusesDamagedStore(t *testing.T) {
 	for name, test := range map[string]struct {
-		damage   func(t *testing.T, root directory) error
+		damage   func(t *testing.T, root durable.Directory) error
 		expected string
 	}{
-		"newer format": {func(_ *testing.T, root directory) error {
-			return root.writeFile(formatFile, []byte("keysweep keystore format 2\n"))
-		}, "format version 2 is newer than version 1"},
-		"invalid format": {func(_ *testing.T, root directory) error { return root.writeFile(formatFile, []byte("other")) }, `FORMAT holds "other"`},
-		"missing format": {func(_ *testing.T, root directory) error { return root.removeFile(formatFile) }, "FORMAT is missing"},
-		"missing segment": {func(_ *testing.T, root directory) error {
-			return root.child(logDirectory).removeFile(segment{firstCommit: 1}.name())
-		}, "no segment with commit 1"},
-		"missing tables": {func(_ *testing.T, root directory) error { return root.fs.RemoveAll(root.join(tableDirectory)) }, `tables" does not exist`},
-		"damaged record": {func(t *testing.T, root directory) error {
-			flipBytes(t, root.child(logDirectory), ".wal", 68)
+		"newer format": {func(_ *testing.T, root durable.Directory) error {
+			return root.WriteFile(formatFile, []byte("keysweep keystore format 3\n"))
+		}, "format version 3 is newer than version 2"},
+		"invalid format": {func(_ *testing.T, root durable.Directory) error { return root.WriteFile(formatFile, []byte("other")) }, `FORMAT holds "other"`},
+		"missing format": {func(_ *testing.T, root durable.Directory) error { return root.RemoveFile(formatFile) }, "FORMAT is missing"},
+		"missing segment": {func(_ *testing.T, root durable.Directory) error {
+			return root.Child(logDirectory).RemoveFile(firstSegmentName)
+		}, firstSegmentName + " is missing"},
+		"missing tables": {func(_ *testing.T, root durable.Directory) error { return root.FS.RemoveAll(root.Join(tableDirectory)) }, `tables" does not exist`},
+		"damaged record": {func(t *testing.T, root durable.Directory) error {
+			flipBytes(t, root.Child(logDirectory), ".wal", 68)
 			return nil
 		}, "commit 2 is missing or damaged"},
 	} {
@@ -179,7 +179,7 @@ func TestOpenRefusesDamagedStore(t *testing.T) {
 			putInBatches(t, store, makeKeys(0, 3), 1)
 			require.NoError(t, store.Close())
 			require.NoError(t, test.damage(t, store.root))
-			_, err := Open(testPath, Options{FS: store.root.fs})
+			_, err := Open(testPath, Options{FS: store.root.FS})
 			require.ErrorContains(t, err, test.expected)
 		})
 	}
@@ -189,25 +189,13 @@ func TestDamagedOrMissingFiltersChangeNoResult(t *testing.T) {
 	runWithStore(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 		require.NoError(t, store.Close())
 		for offset := range 200 {
-			flipBytes(t, store.filters.directory, ".bloom", offset)
+			flipBytes(t, store.root.Child(filterDirectory), ".bloom", offset)
 		}
 		for _, keyCount := range []int{1000, 1500} {
 			store = openStore(t, disk, tinyLimits)
 			putInBatches(t, store, slices.Concat(keys[:keyCount], keys[:keyCount]), 100)
 			requireKeys(t, store, keys[:keyCount])
-			require.NoError(t, errors.Join(store.Close(), disk.RemoveAll(store.filters.directory.path)))
+			require.NoError(t, errors.Join(store.Close(), disk.RemoveAll(store.root.Child(filterDirectory).Path)))
 		}
-	})
-}
-
-func TestDamagedTableFailsTheScan(t *testing.T) {
-	runWithStore(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
-		require.NoError(t, store.Put(t.Context(), keys))
-		synctest.Wait()
-		require.NoError(t, store.Close())
-		flipBytes(t, store.tables.directory, ".sst", 30_000)
-		store = openStore(t, disk, tinyLimits)
-		require.ErrorContains(t, store.Scan(keyspace.FullRange(), 0, func(Page) bool { return true }), "checksum mismatch")
-		require.NotZero(t, store.Usage().DiskErrors)
 	})
 }

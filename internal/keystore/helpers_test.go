@@ -2,9 +2,12 @@ package keystore
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"iter"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -16,13 +19,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/keysweep/keysweep/internal/durable"
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/keystore/base"
 )
 
-const testPath = "/data/keystore"
+const (
+	testPath         = "/data/keystore"
+	firstSegmentName = "0000000000000001.wal"
+)
 
 // tinyLimits makes a few hundred keys cause flushes, segment rotation, eviction and sort files.
-var tinyLimits = limits{bufferBytes: 8 << 10, cacheBytes: 16 << 10, pageKeys: 8, rebuildStepKeys: 8, syncBatchKeys: 8, sortBytes: 2 << 10, overrideKeys: 100}
+var tinyLimits = limits{bufferBytes: 8 << 10, cacheBytes: 16 << 10, pageKeys: 8, rebuildStepKeys: 8, syncBatchKeys: 8, sortBytes: 16 << 10}
 
 func openStore(t testing.TB, fs vfs.FS, storeLimits limits) *Store {
 	t.Helper()
@@ -56,7 +64,7 @@ var getSkewedKeys = sync.OnceValue(func() [][]byte {
 		key[1] = byte(len(key) - 2)
 		binary.BigEndian.PutUint64(key[2:], index)
 		position := keyspace.Locate(key)
-		if shard := locateShard(position); shard < 2 || shard == shardCount-1 {
+		if shard := base.LocateShard(position); shard < 2 || shard == base.ShardCount-1 {
 			skewed = append(skewed, key)
 		} else if earlier := seen[position]; earlier != nil {
 			colliding = append(colliding, earlier, key)
@@ -99,7 +107,7 @@ func requireKeys(t testing.TB, store *Store, expected [][]byte) {
 	for _, saved := range scanKeys(t, store, keyspace.FullRange(), 0) {
 		actualSet[saved.Key]++
 	}
-	require.Len(t, actualSet, len(expectedSet))
+	require.Equal(t, len(expectedSet), len(actualSet), "key count")
 	require.Equal(t, expectedSet, actualSet)
 	require.EqualValues(t, len(expected), store.Usage().Keys)
 }
@@ -123,7 +131,15 @@ func streamKeys(keys [][]byte) iter.Seq2[[]byte, error] {
 	}
 }
 
-var unguarded = SyncOptions{AllowEmpty: true, AllowShrink: true}
+// syncKeys plans and applies a sync without guards.
+func syncKeys(ctx context.Context, store *Store, keys iter.Seq2[[]byte, error], admit func(context.Context, int, SyncResult) error) (SyncResult, error) {
+	plan, err := store.PlanSync(ctx, keys)
+	if err != nil {
+		return SyncResult{}, err
+	}
+	defer plan.Close()
+	return plan.Apply(ctx, ApplyOptions{Admit: admit})
+}
 
 // faultyDisk is a crashable in-memory file system with injectable errors and free space.
 type faultyDisk struct {
@@ -182,4 +198,34 @@ func isWrite(operation errorfs.Op) bool { return operation.Kind.ReadOrWrite() ==
 
 func isSync(operation errorfs.Op) bool {
 	return operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData
+}
+
+// readTree returns the content of every file below path.
+func readTree(t testing.TB, fs vfs.FS, path string) map[string]string {
+	files, parent := map[string]string{}, durable.Directory{FS: fs, Path: path}
+	names, err := fs.List(path)
+	require.NoError(t, err)
+	for _, name := range names {
+		info, err := fs.Stat(parent.Join(name))
+		require.NoError(t, err)
+		if info.IsDir() {
+			maps.Copy(files, readTree(t, fs, parent.Join(name)))
+			continue
+		}
+		content, err := parent.ReadFile(name)
+		require.NoError(t, err)
+		files[parent.Join(name)] = string(content)
+	}
+	return files
+}
+
+// flipBit changes one bit of a file in place.
+func flipBit(t testing.TB, fs vfs.FS, path string, bitOffset int) {
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	content := make([]byte, 1)
+	_, readErr := file.ReadAt(content, int64(bitOffset/8))
+	content[0] ^= 1 << (bitOffset % 8)
+	_, writeErr := file.WriteAt(content, int64(bitOffset/8))
+	require.NoError(t, errors.Join(readErr, writeErr, file.Sync(), file.Close()))
 }

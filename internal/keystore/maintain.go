@@ -2,7 +2,10 @@ package keystore
 
 import (
 	"errors"
+	"fmt"
 	"time"
+
+	"github.com/keysweep/keysweep/internal/keystore/base"
 )
 
 const (
@@ -12,6 +15,10 @@ const (
 	settleDelay = 30 * time.Second
 	// maxSublevels is the depth of level 0 at which flushes wait for compactions.
 	maxSublevels = 10
+	// checkpointDelay is the time from a commit to the checkpoint that covers it.
+	checkpointDelay = 5 * time.Second
+	// maxShardBytes is the size of one shard's runs from which it is flushed. Larger runs take too long to merge within a commit.
+	maxShardBytes = 4 << 20
 )
 
 // maintainer flushes runs and recovers from disk errors.
@@ -25,6 +32,24 @@ type maintainer struct {
 	stepped       signal
 	sublevelCount int
 	isIdle        bool
+	// flushUpTo is the last commit that must leave the log, however small that is.
+	flushUpTo Sequence
+}
+
+// maintenanceTask is work that another goroutine needs from the maintainer.
+type maintenanceTask struct {
+	run  func(*maintainer) error
+	done chan error
+}
+
+func (s *Store) runInMaintainer(run func(*maintainer) error) error {
+	task := maintenanceTask{run, make(chan error, 1)}
+	select {
+	case s.tasks <- task:
+		return <-task.done
+	case <-s.ctx.Done():
+		return ErrClosed
+	}
 }
 
 func (m *maintainer) run() {
@@ -32,9 +57,9 @@ func (m *maintainer) run() {
 	idleTimer := time.NewTimer(settleDelay)
 	defer idleTimer.Stop()
 	// Pebble reports a deleted table before its metrics reflect that, so the gauges are read again after a delay.
-	var remeasure <-chan time.Time
+	var remeasure, checkpointDue <-chan time.Time
 	for {
-		committed, tablesChanged, stepped := s.committed, s.tables.changed, m.stepped
+		committed, tablesChanged, stepped := s.committed, s.tablesChanged, m.stepped
 		if !m.maintainStore() {
 			committed, tablesChanged, stepped = nil, nil, nil
 		}
@@ -46,6 +71,14 @@ func (m *maintainer) run() {
 		case <-committed:
 			m.isIdle = false
 			idleTimer.Reset(settleDelay)
+			if checkpointDue == nil {
+				checkpointDue = time.After(checkpointDelay)
+			}
+		case <-checkpointDue:
+			// After an error the previous checkpoint stays valid.
+			checkpointDue, _ = nil, s.countDiskError(s.saveLogEnd())
+		case task := <-s.tasks:
+			task.done <- task.run(m)
 		case <-idleTimer.C:
 			m.isIdle = true
 		case <-tablesChanged:
@@ -65,8 +98,10 @@ func (m *maintainer) run() {
 func (m *maintainer) maintainStore() bool {
 	s := m.store
 	err := m.recoverTables()
-	for flushed := true; flushed && err == nil && s.ctx.Err() == nil; {
-		flushed, err = m.flushNextShard()
+	var salvageErr error
+	if err == nil {
+		salvageErr = m.salvageTables()
+		err = m.flushDueShards()
 	}
 	if err == nil && m.rebuild != nil && !m.rebuild.isComplete {
 		if err = m.rebuild.runStep(Page{}); err != nil {
@@ -74,7 +109,8 @@ func (m *maintainer) maintainStore() bool {
 		}
 		m.stepped.notify()
 	}
-	err = s.countDiskError(errors.Join(err, m.recoverLog()))
+	err = s.countDiskError(errors.Join(err, salvageErr, m.recoverLog()))
+	m.allocateSpares()
 	m.publishOutcome(err)
 	return err == nil
 }
@@ -86,22 +122,22 @@ func (m *maintainer) publishOutcome(err error) {
 	case errors.Is(err, ErrClosed):
 	case err != nil:
 		if s.health.flushFailure.Swap(&err) == nil {
-			s.logger.Error("keystore cannot write to its disk and will retry", "directory", s.root.path, "error", err)
+			s.logger.Error("keystore cannot write to its disk and will retry", "directory", s.root.Path, "error", err)
 			s.flushed.notify()
 		}
 	case s.health.flushFailure.Swap(nil) != nil:
-		s.logger.Info("keystore writes to its disk again", "directory", s.root.path)
+		s.logger.Info("keystore writes to its disk again", "directory", s.root.Path)
 	}
 }
 
 func (m *maintainer) recoverTables() error {
 	s := m.store
-	failure := s.tables.getFailure()
+	failure := s.tables.GetFailure()
 	if failure == nil || s.health.flushFailure.Load() == nil {
 		// A new failure is returned first, so that retryDelay precedes the reopening.
 		return failure
 	}
-	err := s.tables.reopen()
+	err := s.tables.Reopen()
 	m.sublevelCount = s.updateGauges()
 	return err
 }
@@ -113,8 +149,34 @@ func (m *maintainer) recoverLog() error {
 	}
 	s.commitLock.acquire()
 	defer s.commitLock.release()
-	err := s.log.prepareSegment(s.view.Load().sequence + 1)
+	err := s.log.Prepare(s.view.Load().sequence + 1)
 	s.health.logFailed.Store(err != nil)
+	return err
+}
+
+// allocateSpares prepares the log for a full disk while there is room.
+func (m *maintainer) allocateSpares() {
+	if s := m.store; !s.log.HasSpares() && !s.isSpaceLow() {
+		s.commitLock.acquire()
+		defer s.commitLock.release()
+		_ = s.log.AllocateSpares() // The log works without them, and the next call retries.
+	}
+}
+
+// flushLog moves all commits to the tables, so that the store no longer needs its present log segments.
+func (m *maintainer) flushLog() error {
+	s := m.store
+	s.commitLock.acquire()
+	s.log.CloseSegment()
+	m.flushUpTo = s.view.Load().sequence
+	s.commitLock.release()
+	return m.flushDueShards()
+}
+
+func (m *maintainer) flushDueShards() (err error) {
+	for flushed := true; flushed && err == nil && m.store.ctx.Err() == nil; {
+		flushed, err = m.flushNextShard()
+	}
 	return err
 }
 
@@ -130,6 +192,9 @@ func (m *maintainer) flushNextShard() (bool, error) {
 		if m.hasCompleteRebuild() && m.rebuild.index == index {
 			m.unfinished.rebuild, m.rebuild = m.rebuild, nil
 		}
+	}
+	if index := m.unfinished.index; s.tables.IsDamaged(index) {
+		return false, fmt.Errorf("flush shard %d: a damaged table must be salvaged first", index)
 	}
 	s.flushLock.acquire()
 	defer s.flushLock.release()
@@ -151,37 +216,42 @@ func (m *maintainer) hasCompleteRebuild() bool { return m.rebuild != nil && m.re
 
 // planRebuild starts a rebuild if the filter of finished exceeds its capacity, and drops one that is no longer needed.
 func (m *maintainer) planRebuild(finished *flush) {
-	needsRebuild := finished.header.Filter.KeyCount > computeFilterCapacity(finished.header.Filter.Size)
+	needsRebuild := finished.header.Filter.IsOverfull()
 	switch {
 	// A complete rebuild remains only if its shard has nothing to flush, and must not hold up the others.
 	case needsRebuild && (m.rebuild == nil || m.rebuild.isComplete):
-		m.rebuild = m.store.newFilterRebuild(finished.index, finished.header.countKeys())
+		m.rebuild = m.store.newFilterRebuild(finished.index, finished.header.CountKeys())
 	case !needsRebuild && m.rebuild != nil && m.rebuild.index == finished.index:
 		m.rebuild = nil
 	}
 }
 
 // pickShard returns the shard to flush next, and whether a flush is due.
-func (m *maintainer) pickShard(current *view) (shardIndex, bool) {
+func (m *maintainer) pickShard(current *view) (base.Shard, bool) {
 	s := m.store
 	if m.hasCompleteRebuild() && len(current.shards[m.rebuild.index].runs) > 0 {
 		return m.rebuild.index, true
 	}
+	for index, state := range current.shards {
+		if state.bufferedBytes > maxShardBytes || len(state.runs) > 0 && state.runs[0].firstCommit <= m.flushUpTo {
+			return base.Shard(index), true
+		}
+	}
 	// A small store has a small buffer, so that its memory and log follow its keys and not its history.
 	budget := min(max(s.summaries.keyCount.Load()*2*(entrySize+34), int64(s.limits.bufferBytes/8)), int64(s.limits.bufferBytes))
 	isBufferLarge := int64(current.bufferedBytes) > budget
-	isLogLong := s.log.size.Load() > 3*budget || m.isIdle && len(s.committed) == 0 && s.isWorthSettling()
+	isLogLong := s.log.Size() > 3*budget || m.isIdle && len(s.committed) == 0 && s.isWorthSettling()
 	if current.bufferedBytes == 0 || !isBufferLarge && !isLogLong {
 		return 0, false
 	}
-	var largest shardIndex
+	var largest base.Shard
 	logStart := current.findLogStart()
 	for index, state := range current.shards {
 		if isLogLong && len(state.runs) > 0 && state.runs[0].firstCommit == logStart {
-			return shardIndex(index), true
+			return base.Shard(index), true
 		}
 		if state.bufferedBytes > current.shards[largest].bufferedBytes {
-			largest = shardIndex(index)
+			largest = base.Shard(index)
 		}
 	}
 	return largest, true
@@ -189,5 +259,5 @@ func (m *maintainer) pickShard(current *view) (shardIndex, bool) {
 
 // isWorthSettling reports whether the store has tables, and a log that is large beside them.
 func (s *Store) isWorthSettling() bool {
-	return s.filters.size.Load() > 0 && s.log.size.Load() > 2*s.log.segmentBytes+s.health.tableBytes.Load()/64
+	return s.filters.Size() > 0 && s.log.Size() > 2*s.limits.getSegmentBytes()+s.health.tableBytes.Load()/64
 }

@@ -194,7 +194,7 @@ func (m *model) checkSnapshot() {
 
 func (m *model) syncKeys() {
 	listed, previous, start := m.drawKeys(600), m.saved, m.sequence
-	result, err := m.store.Sync(m.t.Context(), streamKeys(listed), unguarded)
+	result, err := syncKeys(m.t.Context(), m.store, streamKeys(listed), nil)
 	require.NoError(m.t, err)
 
 	m.saved, m.sequence = map[string]savedKey{}, m.store.view.Load().sequence

@@ -7,18 +7,24 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/keystore/commitlog"
+	"github.com/keysweep/keysweep/internal/keystore/filter"
+	"github.com/keysweep/keysweep/internal/keystore/tables"
+	"github.com/keysweep/keysweep/internal/pebbledb"
 )
 
 const (
 	// formatVersion is the version of the files, which docs/storage.md describes.
-	formatVersion = 1
+	formatVersion = 2
 	formatLine    = "keysweep keystore format %d\n"
 
 	formatFile       = "FORMAT"
-	lockFile         = "LOCK"
+	checkpointName   = "CHECKPOINT"
 	stateFile        = "state.wal"
 	logDirectory     = "log"
 	tableDirectory   = "tables"
@@ -26,171 +32,131 @@ const (
 	scratchDirectory = "scratch"
 )
 
-// Open locks and opens the store in path, and creates it if needed.
+// Open locks and opens the store in path, and creates it if needed. If it refuses a store, it has changed none of its files.
 func Open(path string, options Options) (*Store, error) {
 	s := newStore(path, options)
 	if err := s.openFiles(); err != nil {
-		s.cancel()
 		return nil, fmt.Errorf("open keystore %s: %w", path, err)
 	}
 	s.updateGauges()
 	s.workers.Go(s.runCommitter)
-	s.workers.Go(func() { s.filters.prefetchFilters(s.ctx) })
+	s.workers.Go(func() { s.filters.Prefetch(s.ctx) })
 	s.workers.Go((&maintainer{store: s, stepped: newSignal()}).run)
 	return s, nil
 }
 
 func newStore(path string, options Options) *Store {
-	root := directory{options.FS, path}
-	if root.fs == nil {
-		root.fs = vfs.Default
+	root := durable.Directory{FS: options.FS, Path: path}
+	if root.FS == nil {
+		root.FS = vfs.Default
 	}
 	var s *Store
 	yield := func() {
-		if options.Yield != nil && !s.areFlushesBehind() {
+		if options.Yield != nil && !s.areFlushesBehind() && !s.health.isSalvaging.Load() {
 			options.Yield()
 		}
 	}
-	root.fs = &yieldingFS{root.fs, yield}
-	s = &Store{
-		root:       root,
-		limits:     cmp.Or(options.limits, defaultLimits),
-		logger:     cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		yield:      yield,
-		filters:    &filterSet{directory: root.child(filterDirectory), yield: yield},
-		summaries:  &summaryTable{},
-		state:      stateLog{lock: newLock(), pending: map[string][]byte{}},
-		commitLock: newLock(),
-		flushLock:  newLock(),
-		requests:   make(chan *request),
-		committed:  newSignal(),
-		flushed:    newSignal(),
+	files := &retainingFS{FS: &yieldingFS{root.FS, yield}}
+	root.FS = files
+	if options.YieldBulk == nil {
+		options.YieldBulk = func() {}
 	}
-	s.tables = &tableStore{directory: root.child(tableDirectory), scratch: root.child(scratchDirectory), logger: s.logger, changed: newSignal()}
-	s.log = &commitLog{directory: root.child(logDirectory), segmentBytes: int64(s.limits.bufferBytes / 16), setSyncing: options.SetSyncing}
+	if options.SetSyncing == nil {
+		options.SetSyncing = func(bool) {}
+	}
+	s = &Store{
+		root:          root,
+		limits:        cmp.Or(options.limits, defaultLimits),
+		logger:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		yield:         yield,
+		filters:       filter.NewSet(root.Child(filterDirectory), yield),
+		files:         files,
+		yieldBulk:     options.YieldBulk,
+		setSyncing:    options.SetSyncing,
+		checkpoint:    checkpointFile{root: root, lock: newLock()},
+		backupLock:    newLock(),
+		tasks:         make(chan maintenanceTask),
+		tablesChanged: newSignal(),
+		summaries:     &summaryTable{},
+		state:         stateLog{lock: newLock(), pending: map[string][]byte{}},
+		commitLock:    newLock(),
+		flushLock:     newLock(),
+		requests:      make(chan *request),
+		committed:     newSignal(),
+		flushed:       newSignal(),
+	}
+	s.checkpoint.current.Store(new(checkpoint))
+	s.tables = tables.New(root.Child(tableDirectory), root.Child(scratchDirectory), s.logger, s.tablesChanged.notify)
+	s.log = commitlog.New(root.Child(logDirectory), s.limits.getSegmentBytes())
 	s.cache = &pageCache{capacity: s.limits.cacheBytes}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
 
-func (s *Store) openFiles() (err error) {
-	if err := s.root.create(); err != nil {
+func (s *Store) lockDirectory() (err error) {
+	if err := s.root.Create(); err != nil {
 		return err
 	}
-	if s.lock, err = s.root.fs.Lock(s.root.join(lockFile)); err != nil {
+	if s.lock, err = s.root.Lock(); err != nil {
 		return fmt.Errorf("cannot lock the directory, which another process may be using: %w", err)
 	}
-	if err := s.checkFormat(); err != nil {
+	return nil
+}
+
+func (s *Store) openFiles() error {
+	if isRepairInterrupted(s.root) {
+		return fmt.Errorf("%w: a repair was interrupted", ErrCorrupt)
+	}
+	if err := s.lockDirectory(); err != nil {
+		return err
+	}
+	if err := s.createIfAbsent(); err != nil {
 		return errors.Join(err, s.lock.Close())
 	}
-	// A disk that refuses writes leaves the tables readable, and the maintainer reports and retries it.
-	_ = s.tables.reopen()
-	if err := errors.Join(s.recoverState(), s.state.replay(s.root)); err != nil {
-		return errors.Join(err, s.Close())
+	if err := s.recoverStore(); err != nil {
+		return errors.Join(err, s.closeFiles(), s.lock.Close())
 	}
-	if err := errors.Join(s.root.fs.RemoveAll(s.tables.scratch.path), s.filters.directory.create(), s.filters.removeOrphans()); err != nil {
+	// Files may change from here on. A disk that refuses writes leaves the store readable, and the maintainer reports and retries it.
+	if err := errors.Join(s.root.FS.RemoveAll(s.root.Join(scratchDirectory)), s.filters.RemoveOrphans()); err != nil {
 		s.logger.Warn("cannot remove the keystore's temporary files", "error", err)
 	}
+	s.health.logFailed.Store(s.log.Confirm() != nil)
+	_ = s.tables.Reopen()
+	s.logDamage(s.ListDamage())
 	return nil
 }
 
-// checkFormat verifies the format version, or creates the store if there is none.
-func (s *Store) checkFormat() error {
-	content, err := s.root.readFile(formatFile)
-	if errors.Is(err, os.ErrNotExist) {
-		return s.createFiles()
-	} else if err != nil {
+// createIfAbsent writes an empty store unless there is one. FORMAT comes last, so an interrupted creation starts again.
+func (s *Store) createIfAbsent() error {
+	if _, err := s.root.FS.Stat(s.root.Join(formatFile)); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	var version int
+	isUnused, err := commitlog.IsUnused(s.root.Child(logDirectory))
+	if err != nil {
+		return err
+	}
+	_ = s.checkpoint.read(formatVersion) // A new store has none.
+	tableFiles, _ := s.root.FS.List(s.root.Join(tableDirectory))
+	if !isUnused || s.checkpoint.current.Load().Commit > 0 || slices.ContainsFunc(tableFiles, pebbledb.IsTable) {
+		return fmt.Errorf("%w: %s is missing, but the store has commits", ErrCorrupt, formatFile)
+	}
+	if err := errors.Join(commitlog.Create(s.root.Child(logDirectory), 1), s.tables.Create()); err != nil {
+		return err
+	}
+	return writeCheckpoint(s.root, new(checkpoint), true)
+}
+
+// readFormat returns the store's format version.
+func (s *Store) readFormat() (version int, err error) {
+	content, err := s.root.ReadFile(formatFile)
+	if err != nil {
+		return 0, err
+	}
 	if _, err := fmt.Sscanf(string(content), formatLine, &version); err != nil || version < 1 {
-		return fmt.Errorf("%w: %s holds %.40q, expected %q", ErrCorrupt, formatFile, content, fmt.Sprintf(formatLine, formatVersion))
+		return 0, fmt.Errorf("%w: %s holds %.40q, expected %q", ErrCorrupt, formatFile, content, fmt.Sprintf(formatLine, formatVersion))
 	}
 	if version > formatVersion {
-		return fmt.Errorf("format version %d is newer than version %d, which this build supports; upgrade keysweep", version, formatVersion)
+		return 0, fmt.Errorf("%s: format version %d is newer than version %d, which this build supports; upgrade keysweep", formatFile, version, formatVersion)
 	}
-	return nil
-}
-
-// createFiles writes an empty store. The format file comes last, so an interrupted creation starts again.
-func (s *Store) createFiles() error {
-	logs, firstSegment := s.log.directory, segment{firstCommit: 1}.name()
-	if err := logs.create(); err != nil {
-		return err
-	}
-	existing, err := listSegments(logs)
-	if err != nil {
-		return err
-	}
-	if len(existing) > 1 || len(existing) == 1 && existing[0] != (segment{firstCommit: 1}) {
-		return fmt.Errorf("%w: %s is missing, but %s holds commits", ErrCorrupt, formatFile, logs.path)
-	}
-	if err := errors.Join(logs.writeFile(firstSegment, nil), s.tables.create()); err != nil {
-		return err
-	}
-	return writeFormatFile(s.root)
-}
-
-func writeFormatFile(root directory) error {
-	return root.writeFile(formatFile, fmt.Appendf(nil, formatLine, formatVersion))
-}
-
-// recoverState rebuilds the view and the summaries from the shard headers and the log.
-func (s *Store) recoverState() error {
-	recovered := new(view)
-	logStart := Sequence(1)
-	err := s.tables.read(func(db *pebble.DB) error {
-		for index := range shardIndex(shardCount) {
-			header, err := readShardHeader(db, index)
-			if err != nil {
-				return err
-			}
-			recovered.shards[index] = &shard{flushedCommit: header.FlushedCommit}
-			recovered.sequence = max(recovered.sequence, header.FlushedCommit)
-			logStart = max(logStart, header.LogStart)
-			if header.FlushedCommit > 0 {
-				*s.summaries.getShardTotals(index) = header.Buckets
-				s.filters.openFilter(index, header)
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	if err := s.replayLog(recovered, logStart); err != nil {
-		return err
-	}
-	s.summaries.finishRecovery(recovered.sequence)
-	s.subscription = s.Subscribe()
-	s.view.Store(recovered)
-	return nil
-}
-
-// replayLog gives each shard of recovered one run with the changes that its tables lack.
-func (s *Store) replayLog(recovered *view, logStart Sequence) error {
-	var runs [shardCount]run
-	last, err := s.log.replay(logStart, func(commit Sequence, e entry, key []byte) {
-		if index := locateShard(e.position); commit > recovered.shards[index].flushedCommit {
-			replayed := &runs[index]
-			replayed.changes.appendKey(e, key)
-			replayed.firstCommit, replayed.lastCommit = cmp.Or(replayed.firstCommit, commit), commit
-		}
-	})
-	if err != nil {
-		return err
-	}
-	if last < recovered.sequence {
-		return fmt.Errorf("%w: the log ends at commit %d, but the tables hold commit %d", ErrCorrupt, last, recovered.sequence)
-	}
-	recovered.sequence = last
-	for index := range shardIndex(shardCount) {
-		if replayed := runs[index]; replayed.changes.Len() > 0 {
-			runs[index] = run{}
-			replayed.changes.sortEntries()
-			s.summaries.addChanges(replayed.changes, last)
-			recovered.setShard(index, recovered.shards[index].addRun(replayed))
-		}
-	}
-	return nil
+	return version, nil
 }

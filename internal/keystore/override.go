@@ -1,56 +1,86 @@
 package keystore
 
 import (
-	"encoding/binary"
-	"fmt"
-	"hash/maphash"
-
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/keystore/base"
+	"github.com/keysweep/keysweep/internal/keystore/extsort"
 )
 
-// fingerprint stands for a key during one Sync: its position and a 64-bit hash with a secret seed.
-type fingerprint struct {
-	position keyspace.Position
-	hash     [8]byte
+// fingerprint stands for a key at a known position during one sync: fingerprintTag and a 64-bit hash with a secret seed.
+type fingerprint [9]byte
+
+// override is a key that a Put or a Delete has named during a sync, and that the sync must leave alone.
+type override struct {
+	position    keyspace.Position
+	fingerprint fingerprint
+	isDeletion  bool
 }
 
-// overrideSet makes a Put or a Delete during a Sync win over that Sync. keys
-// and overflowed are guarded by Store.commitLock.
+// overrideSet holds the overrides that one pass of a sync over the shards must respect. Store.commitLock guards it.
 type overrideSet struct {
-	// start is the last commit before the Sync. A key with a higher sequence needs no entry.
-	start      Sequence
-	seed       maphash.Seed
-	capacity   int
-	keys       map[fingerprint]struct{}
-	overflowed bool
+	// waiting holds the overrides of each shard that the pass has not reached. The pass itself skips those keys.
+	waiting shardSorters
+	// recent holds the later overrides of each shard that the pass has reached. The committer skips
+	// those keys. It is nil for a shard whose changes are all committed.
+	recent [base.ShardCount]map[override]struct{}
+	// reachedCount is 1 more than the pass's current shard.
+	reachedCount int
 }
 
-func (o *overrideSet) computeFingerprint(position keyspace.Position, key []byte) fingerprint {
-	result := fingerprint{position: position}
-	binary.BigEndian.PutUint64(result.hash[:], maphash.Bytes(o.seed, key))
-	return result
-}
-
-// arbitrateChange reports whether r may change key, whose sequence is saved or
-// 0. It records key if r overrides the Sync.
-func (o *overrideSet) arbitrateChange(r *request, position keyspace.Position, key []byte, saved Sequence) bool {
-	if r.fromSync {
-		_, isOverridden := o.keys[o.computeFingerprint(position, key)]
-		return !isOverridden && saved <= o.start
+func (o *overrideSet) add(added override) {
+	if index := int(base.LocateShard(added.position)); index >= o.reachedCount {
+		_ = o.waiting[index].Add(added.position, added.fingerprint[:]) // After an error the override stays in memory.
+	} else if o.recent[index] != nil {
+		o.recent[index][added] = struct{}{}
 	}
-	if r.deleting || 0 < saved && saved <= o.start {
-		if !o.overflowed {
-			o.keys[o.computeFingerprint(position, key)] = struct{}{}
-			o.overflowed = len(o.keys) > o.capacity
-		}
+}
+
+// enterShard moves the pass that respects set to a later shard, and returns the earlier overrides there.
+func (s *Store) enterShard(set *overrideSet, index base.Shard) *extsort.Iterator {
+	s.commitLock.acquire()
+	set.reachedCount, set.recent[index] = int(index)+1, map[override]struct{}{}
+	s.commitLock.release()
+	return set.waiting[index].Iterate()
+}
+
+// dropPassedOverrides frees the overrides of the shards before the current one, after a commit of the pass.
+func (s *Store) dropPassedOverrides(set *overrideSet) {
+	s.commitLock.acquire()
+	defer s.commitLock.release()
+	clear(set.recent[:set.reachedCount-1])
+}
+
+// arbiter makes the calls of one commit win over a sync.
+type arbiter struct {
+	plan *SyncPlan
+	// pending is the overrides of this commit, which count beyond it only if it succeeds.
+	pending map[override]struct{}
+}
+
+func (a *arbiter) selectSet(o override) *overrideSet {
+	if o.isDeletion {
+		return &a.plan.deleted
+	}
+	return &a.plan.provided
+}
+
+// allowChange reports whether r may change key, whose sequence is saved or 0. It notes key if r overrides the sync.
+func (a *arbiter) allowChange(r *request, position keyspace.Position, key []byte, saved Sequence) bool {
+	if r.fromSync {
+		opposite := override{position, a.plan.computeFingerprint(key), !r.deleting}
+		_, isPending := a.pending[opposite]
+		_, isSaved := a.selectSet(opposite).recent[base.LocateShard(position)][opposite]
+		return !isPending && !isSaved && saved <= a.plan.start
+	}
+	// The sync never removes a key that is newer than itself.
+	if r.deleting || 0 < saved && saved <= a.plan.start {
+		a.pending[override{position, a.plan.computeFingerprint(key), r.deleting}] = struct{}{}
 	}
 	return true
 }
 
-// checkCapacity returns an error if an override was not recorded, so that the Sync may change nothing more.
-func (o *overrideSet) checkCapacity() error {
-	if o.overflowed {
-		return fmt.Errorf("%w: more than %d keys were removed or provided again during the sync", ErrOverloaded, o.capacity)
+func (a *arbiter) saveOverrides() {
+	for committed := range a.pending {
+		a.selectSet(committed).add(committed)
 	}
-	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/keystore/base"
 )
 
 // Page is an immutable list of saved keys in keyspace order.
@@ -65,6 +66,11 @@ func (e entry) getKey(data []byte) []byte {
 	return data[e.offset:end:end]
 }
 
+// getRow returns the entry at index.
+func (p Page) getRow(index int) base.Row {
+	return base.Row{Position: p.Position(index), Sequence: p.Sequence(index), Key: p.Key(index)}
+}
+
 // appendKey adds e with a copy of key to p, which must not be shared yet.
 func (p *Page) appendKey(e entry, key []byte) {
 	e.header = e.header&^maxKeyLength | uint64(len(key))
@@ -102,11 +108,11 @@ func (p Page) searchPosition(position keyspace.Position) int {
 }
 
 // splitByShard yields the non-empty part of p in each shard.
-func (p Page) splitByShard() iter.Seq2[shardIndex, Page] {
-	return func(yield func(shardIndex, Page) bool) {
+func (p Page) splitByShard() iter.Seq2[base.Shard, Page] {
+	return func(yield func(base.Shard, Page) bool) {
 		for rest := p; rest.Len() > 0; {
-			index := locateShard(rest.Position(0))
-			part := rest.sliceRange(index.keyRange())
+			index := base.LocateShard(rest.Position(0))
+			part := rest.sliceRange(index.Range())
 			if !yield(index, part) {
 				return
 			}

@@ -3,19 +3,17 @@ package keystore
 import (
 	"math"
 
-	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/keystore/base"
+	"github.com/keysweep/keysweep/internal/keystore/filter"
 )
 
 // filterRebuild makes a shard's filter from its tables, a step at a time. That takes
 // seconds for a large shard, so flushes, of the same shard too, may run between the steps.
 type filterRebuild struct {
-	store    *Store
-	index    shardIndex
-	filter   bloomFilter
-	keyCount int64
+	store  *Store
+	index  base.Shard
+	filter *filter.Builder
 	// startCommit is the shard's flushedCommit before the first step. The steps may miss later keys.
 	startCommit Sequence
 	// remaining is the positions that no step has read. It is meaningless once isComplete is set.
@@ -24,10 +22,10 @@ type filterRebuild struct {
 }
 
 // newFilterRebuild returns a rebuild whose filter has room for keyCount keys.
-func (s *Store) newFilterRebuild(index shardIndex, keyCount int64) *filterRebuild {
+func (s *Store) newFilterRebuild(index base.Shard, keyCount int64) *filterRebuild {
 	return &filterRebuild{
-		store: s, index: index, filter: make(bloomFilter, computeFilterSize(index, keyCount)),
-		startCommit: s.view.Load().shards[index].flushedCommit, remaining: index.keyRange(),
+		store: s, index: index, filter: filter.NewBuilder(index, keyCount),
+		startCommit: s.view.Load().shards[index].flushedCommit, remaining: index.Range(),
 	}
 }
 
@@ -46,7 +44,7 @@ func (r *filterRebuild) finish(flushedCommit Sequence, excluded Page) (err error
 		err = r.runStep(excluded)
 	}
 	if err == nil && flushedCommit > r.startCommit {
-		_, err = r.addTableKeys(r.index.keyRange(), r.startCommit, math.MaxInt, excluded)
+		_, err = r.addTableKeys(r.index.Range(), r.startCommit, math.MaxInt, excluded)
 	}
 	return err
 }
@@ -55,33 +53,29 @@ func (r *filterRebuild) finish(flushedCommit Sequence, excluded Page) (err error
 // and are not in excluded. It returns the last position that it covered.
 func (r *filterRebuild) addTableKeys(keyRange keyspace.Range, after Sequence, limit int, excluded Page) (keyspace.Position, error) {
 	// Bits are set in batches, so that the cache misses overlap.
-	hashes := make([]uint64, 0, min(limit, yieldRows))
+	hashes := make([]uint64, 0, min(limit, base.YieldRows))
 	addHashes := func() {
-		for _, hash := range hashes {
-			r.filter.addHash(hash)
-		}
-		r.keyCount, hashes = r.keyCount+int64(len(hashes)), hashes[:0]
+		r.filter.AddHashes(hashes, func() {})
+		hashes = hashes[:0]
 	}
 	defer addHashes()
 	excluded = excluded.sliceRange(keyRange)
 	var previous keyspace.Position
 	rowCount := 0
-	err := r.store.tables.read(func(db *pebble.DB) error {
-		return scanKeyRows(db, keyRange, after, func(e entry, key []byte) bool {
-			if limit <= 0 && e.position != previous {
-				keyRange.Last = previous
-				return false
-			}
-			limit, previous = limit-1, e.position
-			if e.sequence() > after && !excluded.seekKey(e.position, key) {
-				hashes = append(hashes, xxhash.Sum64(key))
-			}
-			if rowCount++; rowCount%yieldRows == 0 {
-				addHashes()
-				r.store.yield()
-			}
-			return true
-		})
+	err := r.store.tables.Scan(nil, keyRange, after, func(row base.Row) bool {
+		if limit <= 0 && row.Position != previous {
+			keyRange.Last = previous
+			return false
+		}
+		limit, previous = limit-1, row.Position
+		if row.Sequence > after && !excluded.seekKey(row.Position, row.Key) {
+			hashes = append(hashes, filter.HashKey(row.Key))
+		}
+		if rowCount++; rowCount%base.YieldRows == 0 {
+			addHashes()
+			r.store.yield()
+		}
+		return true
 	})
 	return keyRange.Last, err
 }

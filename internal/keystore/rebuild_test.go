@@ -6,17 +6,19 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/keysweep/keysweep/internal/durable"
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/keystore/base"
+	"github.com/keysweep/keysweep/internal/keystore/filter"
 )
 
 // makeLastShardKeys returns count keys of the last shard, whose range ends at the highest position.
 func makeLastShardKeys(count int) (keys [][]byte) {
 	for index := 0; len(keys) < count; index++ {
-		if key := makeKey(index); locateShard(keyspace.Locate(key)) == shardCount-1 {
+		if key := makeKey(index); base.LocateShard(keyspace.Locate(key)) == base.ShardCount-1 {
 			keys = append(keys, key)
 		}
 	}
@@ -28,20 +30,26 @@ func TestRebuildCoversKeysFlushedBetweenItsSteps(t *testing.T) {
 		store, keys := openStore(t, vfs.NewMem(), tinyLimits), makeLastShardKeys(1000)
 		require.NoError(t, store.Put(t.Context(), keys[:500]))
 		synctest.Wait()
-		rebuild := store.newFilterRebuild(shardCount-1, 1000)
+		rebuild := store.newFilterRebuild(base.ShardCount-1, 1000)
 		for range 30 {
 			require.NoError(t, rebuild.runStep(Page{}))
 		}
 		require.False(t, rebuild.isComplete)
 		require.NoError(t, store.Put(t.Context(), keys[500:]))
 		synctest.Wait()
-		require.NoError(t, rebuild.finish(store.view.Load().shards[shardCount-1].flushedCommit, Page{}))
+		require.NoError(t, rebuild.finish(store.view.Load().shards[base.ShardCount-1].flushedCommit, Page{}))
 
-		expected := make(bloomFilter, len(rebuild.filter))
+		expected := filter.NewBuilder(base.ShardCount-1, 1000)
 		for _, key := range keys {
-			expected.addHash(xxhash.Sum64(key))
+			expected.AddHashes([]uint64{filter.HashKey(key)}, func() {})
 		}
-		require.Equal(t, expected, rebuild.filter)
+		writeFilter := func(built *filter.Builder) map[string]string {
+			fs := vfs.NewMem()
+			_, err := filter.NewSet(durable.Directory{FS: fs, Path: "/"}, func() {}).Write(0, 1, built)
+			require.NoError(t, err)
+			return readTree(t, fs, "/")
+		}
+		require.Equal(t, writeFilter(expected), writeFilter(rebuild.filter))
 	})
 }
 
@@ -51,10 +59,10 @@ func TestFullFilterIsReplacedBetweenFlushes(t *testing.T) {
 		putKeys := func(keys [][]byte) (filterSize int64) {
 			require.NoError(t, store.Put(t.Context(), keys))
 			synctest.Wait()
-			return store.filters.size.Load()
+			return store.filters.Size()
 		}
 		initialSize := putKeys(keys[:500])
-		capacity := computeFilterCapacity(initialSize)
+		capacity := filter.ComputeCapacity(initialSize)
 		require.Equal(t, initialSize, putKeys(keys[:capacity+1]), "the flush must not wait for a rebuild")
 		require.Greater(t, putKeys(keys[:capacity+2]), initialSize)
 		putKeys(keys)

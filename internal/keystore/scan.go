@@ -5,9 +5,9 @@ import (
 	"math"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/keystore/base"
+	"github.com/keysweep/keysweep/internal/keystore/tables"
 )
 
 const (
@@ -83,7 +83,11 @@ func (s *Store) walkPages(keyRange keyspace.Range, after Sequence, visit func(Pa
 		if keyRange.First, found = s.summaries.skipBuckets(keyRange, after); !found {
 			break
 		}
-		page, err := load(s.view.Load().clipToShard(keyRange))
+		var page *rangePage
+		err := s.retryAfterSalvage(func() (err error) {
+			page, err = load(s.view.Load().clipToShard(keyRange))
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -101,20 +105,20 @@ func (s *Store) walkPages(keyRange keyspace.Range, after Sequence, visit func(Pa
 
 // clipToShard returns the shard in which keyRange starts, and the part of keyRange within it.
 func (v *view) clipToShard(keyRange keyspace.Range) (*shard, keyspace.Range) {
-	index := locateShard(keyRange.First)
-	keyRange.Last = min(keyRange.Last, index.keyRange().Last)
+	index := base.LocateShard(keyRange.First)
+	keyRange.Last = min(keyRange.Last, index.Range().Last)
 	return v.shards[index], keyRange
 }
 
 // updateCache refreshes cached, or else reads a page of gap, and caches the result.
-func (s *Store) updateCache(cached *rangePage, state *shard, gap keyspace.Range, after Sequence, snapshot *pebble.Snapshot) (page *rangePage, err error) {
+func (s *Store) updateCache(cached *rangePage, state *shard, gap keyspace.Range, after Sequence, snapshot *tables.Snapshot) (page *rangePage, err error) {
 	if page = refreshPage(cached, state, after); page == nil {
 		if page, err = s.readPage(state, gap, after, s.limits.pageKeys, snapshot); err != nil {
 			return nil, err
 		}
 	}
 	// If a flush overtook state, the page may hold changes after asOf, which a Snapshot must not see.
-	if page != cached && page.asOf >= s.view.Load().shards[locateShard(gap.First)].frozenCommit() {
+	if page != cached && page.asOf >= s.view.Load().shards[base.LocateShard(gap.First)].frozenCommit() {
 		s.cache.addPage(page)
 	}
 	return page, nil
@@ -142,32 +146,26 @@ func refreshPage(cached *rangePage, state *shard, after Sequence) *rangePage {
 
 // readPage returns the page that starts at keyRange.First, with about limit keys
 // from the tables and from each run. It reads the tables through snapshot, unless that is nil.
-func (s *Store) readPage(state *shard, keyRange keyspace.Range, after Sequence, limit int, snapshot *pebble.Snapshot) (*rangePage, error) {
+func (s *Store) readPage(state *shard, keyRange keyspace.Range, after Sequence, limit int, snapshot *tables.Snapshot) (*rangePage, error) {
 	page := &rangePage{keyRange: state.narrowRange(keyRange, after, limit), after: after, asOf: state.lastCommit()}
 	stored := pageBuffers.Get().(*Page)
 	defer pageBuffers.Put(stored)
 	stored.reset()
 	if after < state.flushedCommit {
-		err := s.readTables(func(db *pebble.DB) error {
-			reader, err := s.tables.selectReader(db, snapshot)
-			if err != nil {
-				return err
+		var previous keyspace.Position
+		remainingRows := maxRowsPerPageKey * s.limits.pageKeys
+		err := s.tables.Scan(snapshot, page.keyRange, after, func(row base.Row) bool {
+			if (stored.Len() >= limit || remainingRows <= 0) && row.Position != previous {
+				page.keyRange.Last, page.isSparse = row.Position-1, stored.Len() < limit
+				return false
 			}
-			var previous keyspace.Position
-			remainingRows := maxRowsPerPageKey * s.limits.pageKeys
-			return scanKeyRows(reader, page.keyRange, after, func(e entry, key []byte) bool {
-				if (stored.Len() >= limit || remainingRows <= 0) && e.position != previous {
-					page.keyRange.Last, page.isSparse = e.position-1, stored.Len() < limit
-					return false
-				}
-				if remainingRows, previous = remainingRows-1, e.position; e.sequence() > after {
-					stored.appendKey(e, key)
-				}
-				return true
-			})
+			if remainingRows, previous = remainingRows-1, row.Position; row.Sequence > after {
+				stored.appendKey(newEntry(row.Position, row.Sequence, false), row.Key)
+			}
+			return true
 		})
 		if err != nil {
-			return nil, err
+			return nil, s.checkRead(err)
 		}
 	}
 	changes := state.collectChanges(page.keyRange, after)

@@ -5,38 +5,25 @@ import (
 	"sync/atomic"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/keystore/base"
 )
 
 const (
-	shardBits       = 7
-	shardCount      = 1 << shardBits
-	bucketsPerShard = keyspace.BucketCount / shardCount
 	// runSizeRatio is the least ratio of a run's length to that of the next newer run.
 	runSizeRatio = 3
 	// bitmapThresholdBytes is the size of a shard's runs from which it keeps a positionBitmap.
 	bitmapThresholdBytes = 32 << 10
 )
 
-// shardIndex is the first shardBits bits of a position.
-type shardIndex uint8
-
-func locateShard(position keyspace.Position) shardIndex {
-	return shardIndex(position >> (keyspace.PositionBits - shardBits))
-}
-
-func (i shardIndex) keyRange() keyspace.Range {
-	return keyspace.NewPrefix(keyspace.Position(i)<<(keyspace.PositionBits-shardBits), shardBits).Range()
-}
-
 // view is the in-memory state after one commit. It is immutable once published.
 type view struct {
 	sequence Sequence
-	shards   [shardCount]*shard
+	shards   [base.ShardCount]*shard
 	// bufferedBytes is the sum of the shards' bufferedBytes.
 	bufferedBytes int
 }
 
-func (v *view) setShard(index shardIndex, next *shard) {
+func (v *view) setShard(index base.Shard, next *shard) {
 	v.bufferedBytes += next.bufferedBytes - v.shards[index].bufferedBytes
 	v.shards[index] = next
 }

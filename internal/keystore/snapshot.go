@@ -1,38 +1,27 @@
 package keystore
 
 import (
-	"errors"
-
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/keystore/tables"
 )
-
-var errSnapshotClosed = errors.New("snapshot was closed, or ended by recovery from a disk error")
 
 // Snapshot is the saved keys at one instant. It implements transport.Snapshot.
 type Snapshot struct {
 	store *Store
 	view  *view
 	// tables may hold changes that are also in the runs of view, but no later ones.
-	tables *pebble.Snapshot
+	tables *tables.Snapshot
 }
 
 // Snapshot returns a fixed view of the saved keys, which the caller closes.
 func (s *Store) Snapshot() (*Snapshot, error) {
-	snapshot := &Snapshot{store: s}
-	err := s.readTables(func(db *pebble.DB) error {
-		s.snapshotMutex.Lock()
-		defer s.snapshotMutex.Unlock()
-		snapshot.tables = db.NewSnapshot()
-		snapshot.view = s.view.Load()
-		s.tables.snapshots.Store(snapshot.tables, nil)
-		return nil
-	})
+	s.snapshotMutex.Lock()
+	defer s.snapshotMutex.Unlock()
+	rows, err := s.tables.NewSnapshot()
 	if err != nil {
-		return nil, err
+		return nil, s.checkRead(err)
 	}
-	return snapshot, nil
+	return &Snapshot{s, s.view.Load(), rows}, nil
 }
 
 // ScanKeys calls visit for each key in keyRange, in keyspace order, until visit returns false. visit may block.
@@ -66,23 +55,4 @@ func (s *Snapshot) loadPage(state *shard, rest keyspace.Range) (*rangePage, erro
 }
 
 // Close releases the snapshot.
-func (s *Snapshot) Close() error {
-	tables := s.store.tables
-	tables.mutex.RLock()
-	defer tables.mutex.RUnlock()
-	if _, isOpen := tables.snapshots.LoadAndDelete(s.tables); isOpen {
-		return s.tables.Close()
-	}
-	return nil
-}
-
-// selectReader returns snapshot, or db if snapshot is nil. It is called within read.
-func (t *tableStore) selectReader(db *pebble.DB, snapshot *pebble.Snapshot) (pebble.Reader, error) {
-	if snapshot == nil {
-		return db, nil
-	}
-	if _, isOpen := t.snapshots.Load(snapshot); !isOpen {
-		return nil, errSnapshotClosed
-	}
-	return snapshot, nil
-}
+func (s *Snapshot) Close() error { return s.tables.Close() }

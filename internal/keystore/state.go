@@ -10,8 +10,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/keystore/base"
 )
 
 // stateLog holds the calls of WriteState that are not in the tables yet. A table
@@ -32,6 +34,10 @@ func (s *Store) WriteState(entries map[string][]byte) error {
 	s.state.lock.acquire()
 	defer s.state.lock.release()
 	err := s.checkOpen()
+	if err == nil {
+		// The entries may refer to any commit so far.
+		err = s.saveLogEnd()
+	}
 	if err == nil && (s.state.file == nil || s.state.remainingBytes <= 0) {
 		err = s.restartStateLog()
 	}
@@ -64,21 +70,11 @@ func (s *Store) ReadState(visit func(name string, value []byte) error) error {
 func (s *Store) collectState() (map[string][]byte, error) {
 	s.state.lock.acquire()
 	defer s.state.lock.release()
-	entries := map[string][]byte{}
-	err := s.readTables(func(db *pebble.DB) error {
-		rows, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{statePrefix}})
-		if err != nil {
-			return err
-		}
-		for valid := rows.First(); valid; valid = rows.Next() {
-			entries[string(rows.Key()[1:])] = append([]byte{}, rows.Value()...)
-		}
-		return rows.Close()
-	})
+	entries, err := s.tables.ReadState()
 	for name, value := range s.state.pending {
 		entries[name] = bytes.Clone(value)
 	}
-	return entries, err
+	return entries, s.checkRead(err)
 }
 
 // restartStateLog moves the pending entries to the tables and starts an empty file.
@@ -87,41 +83,21 @@ func (s *Store) restartStateLog() error {
 	l.closeFile()
 	l.remainingBytes = s.limits.bufferBytes / 64
 	if len(l.pending) > 0 {
-		if err := s.tables.ingest(l.writeRows); err != nil {
-			return err
-		}
-		err := s.tables.read(func(db *pebble.DB) error {
-			stateBytes, err := db.EstimateDiskUsage([]byte{statePrefix}, []byte{statePrefix + 1})
-			l.remainingBytes += int(stateBytes / 8)
-			return err
-		})
+		stateBytes, err := s.tables.WriteState(l.pending)
 		if err != nil {
 			return err
 		}
+		l.remainingBytes += int(stateBytes / 8)
 		clear(l.pending)
 	}
 	var err error
 	l.recordCount = 0
-	l.file, err = s.root.createLogFile(stateFile)
+	l.file, err = s.root.CreateLogFile(stateFile)
 	return err
 }
 
-func (l *stateLog) writeRows(table *sstable.Writer) (err error) {
-	for _, name := range slices.Sorted(maps.Keys(l.pending)) {
-		if row := append([]byte{statePrefix}, name...); l.pending[name] == nil {
-			err = table.Delete(row)
-		} else {
-			err = table.Set(row, l.pending[name])
-		}
-		if err != nil {
-			break
-		}
-	}
-	return err
-}
-
-// appendEntries writes and syncs one record, whose payload is a Pebble batch.
-func (l *stateLog) appendEntries(entries map[string][]byte) error {
+// encodeEntries returns the payload of a record: a Pebble batch.
+func encodeEntries(entries map[string][]byte) []byte {
 	// Set and Delete cannot fail on a batch without an index.
 	var batch pebble.Batch
 	for name, value := range entries {
@@ -131,13 +107,19 @@ func (l *stateLog) appendEntries(entries map[string][]byte) error {
 			_ = batch.Set([]byte(name), value, nil)
 		}
 	}
+	return batch.Repr()
+}
+
+// appendEntries writes and syncs one record.
+func (l *stateLog) appendEntries(entries map[string][]byte) error {
 	l.recordCount++
-	record := sealLogRecord(slices.Concat(make([]byte, logHeaderSize), batch.Repr()), l.recordCount)
+	payload := encodeEntries(entries)
+	record := base.EncodeRecord(payload, l.recordCount)
 	l.remainingBytes -= len(record)
-	if err := appendAndSync(l.file, record); err != nil {
+	if err := durable.AppendAndSync(l.file, record); err != nil {
 		return err
 	}
-	return l.applyPayload(batch.Repr())
+	return l.applyPayload(payload)
 }
 
 func (l *stateLog) applyPayload(payload []byte) error {
@@ -154,13 +136,13 @@ func (l *stateLog) applyPayload(payload []byte) error {
 
 // replay reads the file up to its first torn or damaged record. The state can be
 // recomputed, so an older one is no reason to refuse the store.
-func (l *stateLog) replay(root directory) error {
-	content, err := root.readFile(stateFile)
+func (l *stateLog) replay(root durable.Directory) error {
+	content, err := root.ReadFile(stateFile)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
 	for sequence := Sequence(1); err == nil; sequence++ {
-		payload, rest, intact := cutLogRecord(content, sequence)
+		payload, rest, intact := base.CutRecord(content, sequence)
 		if !intact {
 			break
 		}

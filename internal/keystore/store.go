@@ -10,27 +10,33 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/keystore/base"
+	"github.com/keysweep/keysweep/internal/keystore/commitlog"
+	"github.com/keysweep/keysweep/internal/keystore/filter"
+	"github.com/keysweep/keysweep/internal/keystore/tables"
 )
 
 var (
 	// ErrClosed is returned after Close.
-	ErrClosed = errors.New("keystore is closed")
+	ErrClosed = tables.ErrClosed
 	// ErrOverloaded is wrapped by every refusal that a later call may not meet.
 	ErrOverloaded = errors.New("overloaded")
 	// ErrDiskFull is returned when the disk cannot take the call now. The call changed nothing.
 	ErrDiskFull = fmt.Errorf("%w: disk is full or refuses writes", ErrOverloaded)
-	// ErrSyncInProgress is returned by Sync while another one runs.
+	// ErrSyncInProgress is returned by PlanSync while another plan is open.
 	ErrSyncInProgress = fmt.Errorf("%w: another sync is in progress", ErrOverloaded)
-	// ErrSyncEmpty is returned unless SyncOptions.AllowEmpty is set.
+	// ErrSyncEmpty is returned unless SyncGuards.AllowEmpty is set.
 	ErrSyncEmpty = errors.New("the input has no keys")
-	// ErrSyncShrink is returned unless SyncOptions.AllowShrink is set.
+	// ErrSyncShrink is returned unless SyncGuards.AllowShrink is set.
 	ErrSyncShrink = errors.New("the input may be truncated")
-	// ErrCorrupt is returned by Open when saved data is missing or damaged.
-	ErrCorrupt = errors.New("keystore is corrupt")
+	// ErrCorrupt is returned by Open when saved data is missing or damaged. Repair makes the store open again.
+	ErrCorrupt = errors.New(`keystore is corrupt (run "keysweep repair" or restore a backup)`)
 )
 
 // Sequence numbers a commit. It starts at 1, and a value that a caller has seen is never reused.
-type Sequence uint64
+type Sequence = base.Sequence
 
 // Options configures Open.
 type Options struct {
@@ -41,6 +47,8 @@ type Options struct {
 	// Yield is called, concurrently, between short steps of flushes and compactions. It may block briefly, and may be nil.
 	// It is not called while flushes are behind.
 	Yield func()
+	// YieldBulk is Yield for syncs and backups.
+	YieldBulk func()
 	// SetSyncing is called with true before a commit is written to the disk, and with false afterwards. It may be nil.
 	SetSyncing func(isSyncing bool)
 
@@ -57,12 +65,10 @@ type limits struct {
 	pageKeys int
 	// rebuildStepKeys is how many keys one step of a filterRebuild reads.
 	rebuildStepKeys int
-	// syncBatchKeys is how many keys Sync commits at once.
+	// syncBatchKeys is how many keys a sync commits at once.
 	syncBatchKeys int
-	// sortBytes is the memory of each of Sync's two sorters.
+	// sortBytes is the memory in which a sync sorts its input.
 	sortBytes int
-	// overrideKeys is how many keys Put and Delete can override during one Sync.
-	overrideKeys int
 }
 
 var defaultLimits = limits{
@@ -70,21 +76,24 @@ var defaultLimits = limits{
 	cacheBytes:      48 << 20,
 	pageKeys:        1024,
 	rebuildStepKeys: 32768,
-	syncBatchKeys:   16384,
+	syncBatchKeys:   4096,
 	sortBytes:       32 << 20,
-	overrideKeys:    2_000_000,
 }
+
+func (l limits) getSegmentBytes() int64 { return int64(l.bufferBytes / 16) }
 
 // Store is a durable set of multihashes. It is safe for concurrent use.
 type Store struct {
-	root   directory
-	limits limits
-	logger *slog.Logger
-	lock   io.Closer
-	yield  func()
+	root             durable.Directory
+	limits           limits
+	logger           *slog.Logger
+	lock             io.Closer
+	files            *retainingFS
+	yield, yieldBulk func()
+	setSyncing       func(bool)
 
-	tables       *tableStore
-	filters      *filterSet
+	tables       *tables.Store
+	filters      *filter.Set
 	summaries    *summaryTable
 	cache        *pageCache
 	state        stateLog
@@ -92,18 +101,22 @@ type Store struct {
 	subscription *Subscription
 
 	view atomic.Pointer[view]
-	// commitLock guards log, overrides and the replacement of view.
+	// commitLock guards log, the overrides of activeSync, and the replacement of view and activeSync.
 	commitLock lock
-	log        *commitLog
-	overrides  *overrideSet
+	log        *commitlog.Log
+	activeSync atomic.Pointer[SyncPlan]
+	checkpoint checkpointFile
+	// backupLock is held during a backup, so that Close waits for its end.
+	backupLock lock
 	// flushLock excludes flushes. It is taken before commitLock and state.lock.
 	flushLock lock
 	// snapshotMutex keeps a flush from dropping runs between the two steps of Snapshot.
 	snapshotMutex sync.Mutex
 
 	requests chan *request
-	// committed wakes the maintainer, and flushed wakes the committer.
-	committed, flushed signal
+	tasks    chan maintenanceTask
+	// committed and tablesChanged wake the maintainer, and flushed wakes the committer.
+	committed, tablesChanged, flushed signal
 
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -117,17 +130,26 @@ func (s *Store) Close() (err error) {
 	s.closeOnce.Do(func() {
 		s.cancel()
 		s.workers.Wait()
-		// A backup reads the directory under flushLock.
-		s.flushLock.acquire()
-		defer s.flushLock.release()
+		s.backupLock.acquire()
+		defer s.backupLock.release()
 		s.state.lock.acquire()
 		defer s.state.lock.release()
-		s.state.closeFile()
-		s.log.closeSegment()
-		s.filters.close()
-		err = errors.Join(s.tables.close(), s.lock.Close())
+		if err := s.saveLogEnd(); err != nil {
+			// The previous checkpoint stays valid.
+			s.logger.Warn("cannot record the end of the keystore's log", "error", err)
+		}
+		err = errors.Join(s.closeFiles(), s.lock.Close())
 	})
 	return err
+}
+
+func (s *Store) closeFiles() error {
+	s.cancel()
+	s.checkpoint.close()
+	s.state.closeFile()
+	s.log.CloseSegment()
+	s.filters.Close()
+	return s.tables.Close()
 }
 
 // checkOpen returns ErrClosed once Close has started.

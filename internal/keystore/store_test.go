@@ -15,7 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/keysweep/keysweep/internal/durable"
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/keystore/base"
 	"github.com/keysweep/keysweep/internal/transport"
 )
 
@@ -189,7 +191,7 @@ func TestScanYieldsBetweenSparsePages(t *testing.T) {
 		store := openStore(t, vfs.NewMem(), tinyLimits)
 		putInBatches(t, store, keys, 95)
 		synctest.Wait()
-		flushed := store.startFlush(shardCount - 1)
+		flushed := store.startFlush(base.ShardCount - 1)
 		require.NoError(t, flushed.writeFiles())
 		require.NoError(t, flushed.finish())
 
@@ -201,21 +203,6 @@ func TestScanYieldsBetweenSparsePages(t *testing.T) {
 		require.Equal(t, 5, keyCount)
 		require.Positive(t, yieldCount)
 	})
-}
-
-func TestPrefetchReadsWholeFilter(t *testing.T) {
-	disk, header := newFaultyDisk(vfs.NewMem()), &shardHeader{FlushedCommit: 1, Filter: filterInfo{Size: 5 * prefetchSize / 2}}
-	filters := &filterSet{directory: directory{disk, "/"}}
-	defer filters.close()
-	require.NoError(t, filters.directory.writeFile(formatFilterName(3, 1), make([]byte, header.Filter.Size)))
-	filters.openFilter(3, header)
-	var offsets []int64
-	disk.failOperations(func(operation errorfs.Op) bool {
-		offsets = append(offsets, operation.Offset)
-		return false
-	})
-	filters.prefetchFilters(t.Context())
-	require.Equal(t, []int64{0, prefetchSize, 2 * prefetchSize}, offsets)
 }
 
 func TestScansShareDecodedPages(t *testing.T) {
@@ -293,7 +280,7 @@ func TestCallsAfterCloseReturnErrClosed(t *testing.T) {
 
 	_, _, getErr := store.Get(makeKey(0))
 	_, snapshotErr := store.Snapshot()
-	_, syncErr := store.Sync(t.Context(), streamKeys(makeKeys(0, 1)), unguarded)
+	_, syncErr := syncKeys(t.Context(), store, streamKeys(makeKeys(0, 1)), nil)
 	for _, err := range []error{
 		getErr, snapshotErr, syncErr,
 		store.Put(t.Context(), makeKeys(0, 1)),
@@ -301,7 +288,7 @@ func TestCallsAfterCloseReturnErrClosed(t *testing.T) {
 		store.Scan(keyspace.FullRange(), 0, nil),
 		store.WriteState(map[string][]byte{"name": {}}),
 		store.ReadState(nil),
-		store.Backup("/backup"),
+		store.Backup(t.Context(), "/backup"),
 	} {
 		require.ErrorIs(t, err, ErrClosed)
 	}
@@ -325,10 +312,10 @@ func TestBackupDuringWritesRestores(t *testing.T) {
 		return err
 	})
 	backupPath := filepath.Join(root, "backups", "keystore")
-	require.NoError(t, store.Backup(backupPath))
+	require.NoError(t, store.Backup(t.Context(), backupPath))
 	cancel()
 	require.NoError(t, writer.Wait())
-	require.ErrorContains(t, store.Backup(backupPath), "already exists")
+	require.ErrorContains(t, store.Backup(t.Context(), backupPath), "already exists")
 	require.NoError(t, store.Delete(t.Context(), keys))
 	require.NoError(t, store.Close())
 
@@ -346,17 +333,17 @@ func TestBackupDuringWritesRestores(t *testing.T) {
 func TestSmallCommitsOverwriteLogPadding(t *testing.T) {
 	disk, keys := newFaultyDisk(vfs.NewCrashableMem()), makeKeys(0, 100)
 	store := openStore(t, disk, limits{})
-	getSegmentSize := func(root directory) int64 {
-		segments, err := listSegments(root.child(logDirectory))
+	getSegmentSize := func(root durable.Directory) int64 {
+		info, err := disk.Stat(root.Child(logDirectory).Join(firstSegmentName))
 		require.NoError(t, err)
-		return segments[0].size
+		return info.Size()
 	}
 	require.NoError(t, store.Put(t.Context(), keys[:1]))
 	paddedSize := getSegmentSize(store.root)
 	putInBatches(t, store, keys, 10)
 	require.Equal(t, paddedSize, getSegmentSize(store.root))
-	require.NoError(t, store.Backup("/backup"))
-	require.Equal(t, store.log.size.Load(), getSegmentSize(directory{disk, "/backup"}))
+	require.NoError(t, store.Backup(t.Context(), "/backup"))
+	require.Equal(t, store.log.Size(), getSegmentSize(durable.Directory{FS: disk, Path: "/backup"}))
 	requireKeys(t, openStore(t, disk.cutPower(0, 0), limits{}), keys)
 }
 

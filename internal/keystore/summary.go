@@ -5,20 +5,16 @@ import (
 	"sync/atomic"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/keystore/base"
+	"github.com/keysweep/keysweep/internal/keystore/tables"
 )
-
-// bucketTotals is a BucketSummary without its bucket.
-type bucketTotals struct {
-	Count  int64
-	Latest Sequence
-}
 
 // summaryTable holds the totals of every bucket.
 type summaryTable struct {
 	keyCount atomic.Int64
 
 	mutex   sync.Mutex
-	buckets [keyspace.BucketCount]bucketTotals
+	buckets [keyspace.BucketCount]tables.BucketTotals
 	// sequence is the last commit that buckets reflects.
 	sequence      Sequence
 	subscriptions []*Subscription
@@ -63,8 +59,8 @@ func (t *summaryTable) finishRecovery(sequence Sequence) {
 }
 
 // getShardTotals returns the totals of a shard's buckets. The caller excludes concurrent commits.
-func (t *summaryTable) getShardTotals(index shardIndex) *[bucketsPerShard]bucketTotals {
-	return (*[bucketsPerShard]bucketTotals)(t.buckets[int(index)*bucketsPerShard:])
+func (t *summaryTable) getShardTotals(index base.Shard) *[base.BucketsPerShard]tables.BucketTotals {
+	return (*[base.BucketsPerShard]tables.BucketTotals)(t.buckets[int(index)*base.BucketsPerShard:])
 }
 
 // skipBuckets returns the first position of keyRange whose bucket may hold a key with a sequence above after.
@@ -77,4 +73,18 @@ func (t *summaryTable) skipBuckets(keyRange keyspace.Range, after Sequence) (key
 		}
 	}
 	return 0, false
+}
+
+// replaceShardTotals sets the totals of a shard that was rewritten with header.
+func (t *summaryTable) replaceShardTotals(index base.Shard, header *tables.Header) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.keyCount.Add(header.CountKeys() - (&tables.Header{Buckets: *t.getShardTotals(index)}).CountKeys())
+	*t.getShardTotals(index) = header.Buckets
+	for _, subscription := range t.subscriptions {
+		for offset := range keyspace.Bucket(base.BucketsPerShard) {
+			subscription.markPending(index.Range().First.Bucket() + offset)
+		}
+		subscription.addChanges(Page{}, Changes{Sequence: header.FlushedCommit, Removed: true})
+	}
 }

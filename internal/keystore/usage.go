@@ -1,11 +1,17 @@
 package keystore
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/keysweep/keysweep/internal/keystore/base"
+	"github.com/keysweep/keysweep/internal/keystore/tables"
 )
+
+// readFailureWindow is how long Usage shows a failed read.
+const readFailureWindow = time.Minute
 
 // Usage is the store's gauges, and its counters since Open.
 type Usage struct {
@@ -17,32 +23,38 @@ type Usage struct {
 	DiskErrors uint64
 	// Overloaded reports whether the disk is nearly full or refuses writes. It clears by itself.
 	Overloaded bool
+	// Damaged reports whether ListDamage has entries, or a read has failed within readFailureWindow.
+	Damaged bool
 }
 
 // health is what the store last saw of its disk.
 type health struct {
-	tableBytes atomic.Int64
-	freeBytes  atomic.Int64
-	diskErrors atomic.Uint64
-	logFailed  atomic.Bool
+	tableBytes   atomic.Int64
+	freeBytes    atomic.Int64
+	diskErrors   atomic.Uint64
+	logFailed    atomic.Bool
+	isSalvaging  atomic.Bool
+	readFailedAt atomic.Pointer[time.Time]
 	// flushFailure is the error that keeps the maintainer from flushing, or nil.
 	flushFailure atomic.Pointer[error]
 }
 
 // Usage returns the current values without blocking.
 func (s *Store) Usage() Usage {
+	readFailedAt := s.health.readFailedAt.Load()
 	return Usage{
 		Keys:       s.summaries.keyCount.Load(),
-		DiskBytes:  s.health.tableBytes.Load() + s.filters.size.Load() + s.log.size.Load(),
+		DiskBytes:  s.health.tableBytes.Load() + s.filters.Size() + s.log.Size(),
 		FreeBytes:  s.health.freeBytes.Load(),
 		DiskErrors: s.health.diskErrors.Load(),
 		Overloaded: s.isSpaceLow() || s.health.logFailed.Load() || s.health.flushFailure.Load() != nil,
+		Damaged:    len(s.ListDamage()) > 0 || readFailedAt != nil && time.Since(*readFailedAt) < readFailureWindow,
 	}
 }
 
 // computeReserve returns the free space below which Put is refused, so that deletes and compactions still fit.
 func (s *Store) computeReserve() int64 {
-	return int64(2*s.limits.bufferBytes) + 2*s.health.tableBytes.Load()/shardCount
+	return int64(2*s.limits.bufferBytes) + 2*s.health.tableBytes.Load()/base.ShardCount
 }
 
 func (s *Store) isSpaceLow() bool {
@@ -52,7 +64,7 @@ func (s *Store) isSpaceLow() bool {
 
 func (s *Store) measureFreeSpace() {
 	freeBytes := int64(-1)
-	if usage, err := s.root.fs.GetDiskUsage(s.root.path); err == nil {
+	if usage, err := s.root.FS.GetDiskUsage(s.root.Path); err == nil {
 		freeBytes = int64(usage.AvailBytes)
 	}
 	s.health.freeBytes.Store(freeBytes)
@@ -61,12 +73,10 @@ func (s *Store) measureFreeSpace() {
 // updateGauges measures the tables and the free space, and returns the number of sublevels in Pebble's level 0.
 func (s *Store) updateGauges() (sublevelCount int) {
 	// Without an open database the last size stands.
-	_ = s.tables.read(func(db *pebble.DB) error {
-		metrics := db.Metrics()
-		s.health.tableBytes.Store(int64(metrics.DiskSpaceUsage()))
-		sublevelCount = int(metrics.Levels[0].Sublevels)
-		return nil
-	})
+	tableBytes, sublevelCount, err := s.tables.Measure()
+	if err == nil {
+		s.health.tableBytes.Store(tableBytes)
+	}
 	s.measureFreeSpace()
 	return sublevelCount
 }
@@ -83,10 +93,13 @@ func (s *Store) countDiskError(err error) error {
 	return err
 }
 
-// readTables is tableStore.read that counts a failure.
-func (s *Store) readTables(operation func(*pebble.DB) error) error {
-	if err := s.tables.read(operation); err != nil {
-		return s.countDiskError(fmt.Errorf("read tables: %w", err))
+// checkRead counts and wraps the error of a read from the tables, if there is one.
+func (s *Store) checkRead(err error) error {
+	if err == nil {
+		return nil
 	}
-	return nil
+	if !tables.IsDamage(err) && !errors.Is(err, tables.ErrSnapshotClosed) {
+		s.health.readFailedAt.Store(new(time.Now()))
+	}
+	return s.countDiskError(fmt.Errorf("read tables: %w", err))
 }

@@ -6,11 +6,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Maintenance calls Options.Yield after this many bytes of a table, or rows of a scan.
-const (
-	yieldBytes = 64 << 10
-	yieldRows  = 2048
-)
+// yieldBytes is how much of a table maintenance writes between two calls of Options.Yield.
+const yieldBytes = 64 << 10
 
 // areFlushesBehind reports whether the runs have used a quarter of the room between the start of flushes and the wait of Put.
 func (s *Store) areFlushesBehind() bool {

@@ -26,11 +26,15 @@ const (
 	Transfer Class = iota
 	Maintenance
 	Dial
+	// Bulk is syncs and backups.
+	Bulk
 	classCount
 )
 
 // maxTurnSpacings prevents starvation: on average a class gets one turn per processor in this time, however busy they are.
-var maxTurnSpacings = [classCount]time.Duration{Transfer: 2 * time.Millisecond, Maintenance: 6 * time.Millisecond, Dial: 20 * time.Millisecond}
+var maxTurnSpacings = [classCount]time.Duration{
+	Transfer: 2 * time.Millisecond, Maintenance: 6 * time.Millisecond, Dial: 20 * time.Millisecond, Bulk: 6 * time.Millisecond,
+}
 
 // Scheduler gives turns to background work. It is safe for concurrent use. A nil Scheduler never blocks.
 type Scheduler struct {

@@ -85,7 +85,12 @@ func MeasureSync(ctx context.Context, dataDir string, keyCount int64) (StoreResu
 		}
 	}
 	return measureStore(dataDir, func(store *keystore.Store, result *StoreResult) error {
-		counts, err := store.Sync(ctx, keys, keystore.SyncOptions{AllowShrink: true})
+		plan, err := store.PlanSync(ctx, keys)
+		if err != nil {
+			return err
+		}
+		defer plan.Close()
+		counts, err := plan.Apply(ctx, keystore.ApplyOptions{})
 		result.Sync = &counts
 		return err
 	})

@@ -1,4 +1,4 @@
-package keystore
+package tables
 
 import (
 	"runtime"
@@ -23,7 +23,7 @@ func newPebbleOptions(fs vfs.FS) *pebble.Options {
 		DisableTableStats:   true,
 		MaxManifestFileSize: 1 << 20,
 		MaxOpenFiles:        4000,
-		// Pebble compacts level 0 at half this many sublevels. Its file count is a multiple of shardCount and means nothing.
+		// Pebble compacts level 0 at half this many sublevels. Its file count is a multiple of the shard count and means nothing.
 		L0CompactionThreshold:      6,
 		L0CompactionFileThreshold:  1 << 20,
 		LBaseMaxBytes:              512 << 20,

@@ -1,9 +1,11 @@
-package keystore
+package filter
 
 import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+
+	"github.com/keysweep/keysweep/internal/keystore/base"
 )
 
 const (
@@ -20,12 +22,12 @@ const (
 // It spares most flushes a rewrite of that filter. It is immutable.
 type filterDelta struct {
 	// baseCommit is the flush that wrote the Bloom filter.
-	baseCommit Sequence
+	baseCommit base.Sequence
 	// hashes is sorted.
 	hashes []uint64
 }
 
-func formatDeltaName(index shardIndex, flushedCommit Sequence) string {
+func formatDeltaName(index base.Shard, flushedCommit base.Sequence) string {
 	return fmt.Sprintf("%02x-%016x.delta", index, uint64(flushedCommit))
 }
 
@@ -62,19 +64,19 @@ func (d filterDelta) addHashes(added []uint64) filterDelta {
 }
 
 // encodeRecord returns the content of the file of d.
-func (d filterDelta) encodeRecord(flushedCommit Sequence) []byte {
-	record := make([]byte, logHeaderSize, logHeaderSize+hashSize*(1+len(d.hashes)))
+func (d filterDelta) encodeRecord(flushedCommit base.Sequence) []byte {
+	record := make([]byte, base.RecordHeaderSize, base.RecordHeaderSize+hashSize*(1+len(d.hashes)))
 	record = binary.BigEndian.AppendUint64(record, uint64(d.baseCommit))
 	for _, hash := range d.hashes {
 		record = binary.BigEndian.AppendUint64(record, hash)
 	}
-	return sealLogRecord(record, flushedCommit)
+	return base.SealRecord(record, flushedCommit)
 }
 
 // decodeDelta reverses encodeRecord. For missing or damaged content it returns
 // an empty delta, which requires a Bloom filter of flushedCommit itself.
-func decodeDelta(content []byte, flushedCommit Sequence) filterDelta {
-	payload, _, intact := cutLogRecord(content, flushedCommit)
+func decodeDelta(content []byte, flushedCommit base.Sequence) filterDelta {
+	payload, _, intact := base.CutRecord(content, flushedCommit)
 	if !intact || len(payload) < hashSize {
 		return filterDelta{baseCommit: flushedCommit}
 	}
@@ -82,5 +84,5 @@ func decodeDelta(content []byte, flushedCommit Sequence) filterDelta {
 	for index := range values {
 		values[index] = binary.BigEndian.Uint64(payload[index*hashSize:])
 	}
-	return filterDelta{Sequence(values[0]), values[1:]}
+	return filterDelta{base.Sequence(values[0]), values[1:]}
 }

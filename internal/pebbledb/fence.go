@@ -1,38 +1,52 @@
-package keystore
+package pebbledb
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"log/slog"
-	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keysweep/keysweep/internal/durable"
 )
 
 // fence isolates one pebble.DB from the disk after its first write error.
 //
-// Pebble exits or panics when it cannot write its MANIFEST or sync its
+// Pebble exits or panics when it cannot write its WAL or MANIFEST or sync its
 // directory, and retries a failed compaction without a delay. Behind a tripped
-// fence it changes no file and starts no compaction, as if it had crashed, but it
-// still serves reads. Because the fence hides errors from Pebble, an operation
-// has succeeded only if the fence has not tripped by its end.
+// fence it changes no file, as if it had crashed, but it still serves reads.
 type fence struct {
 	// ctx is cancelled, with the first error as its cause, by trip.
 	ctx    context.Context
 	trip   func(error)
 	logger *slog.Logger
+	// isStalled tells that a write waits for a flush or a compaction.
+	isStalled atomic.Bool
 }
 
 // install routes the errors, the file operations and the compactions of options through f.
 func (f *fence) install(options *pebble.Options) {
-	options.Logger = f
-	options.FS = fencedFS{options.FS, f}
-	options.EventListener = &pebble.EventListener{
-		BackgroundError: f.trip,
-		DataCorruption:  func(info pebble.DataCorruptionInfo) { f.Errorf("%s", info) },
+	fs := fencedFS{FS: options.FS, fence: f}
+	if !options.DisableWAL {
+		fs.overflow = vfs.NewMem()
 	}
+	options.Logger, options.FS = f, fs
+	listener := cmp.Or(options.EventListener, new(pebble.EventListener))
+	reportCorruption := listener.DataCorruption
+	listener.DataCorruption = func(info pebble.DataCorruptionInfo) {
+		f.logger.Error("table is damaged", "file", info.Path, "error", info.Details.Error())
+		if reportCorruption != nil {
+			reportCorruption(info)
+		}
+	}
+	listener.BackgroundError = f.recordError
+	listener.WriteStallBegin = func(pebble.WriteStallBeginInfo) { f.isStalled.Store(true) }
+	listener.WriteStallEnd = func() { f.isStalled.Store(false) }
+	options.EventListener = listener
 	// This is the default scheduler without its 100 ms ticker, which an idle store must not run.
 	options.Experimental.CompactionScheduler = fencedScheduler{pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), f}
 }
@@ -40,19 +54,18 @@ func (f *fence) install(options *pebble.Options) {
 // getFailure returns the error that tripped f, or nil.
 func (f *fence) getFailure() error { return context.Cause(f.ctx) }
 
-// attempt runs operation unless f has tripped, trips f if it fails, and returns getFailure.
-func (f *fence) attempt(operation func() error) error {
-	if f.ctx.Err() == nil {
-		if err := operation(); err != nil {
-			f.trip(err)
-		}
+// recordError trips f, unless err is nil or about a damaged table, which leaves the other tables writable.
+func (f *fence) recordError(err error) {
+	if err != nil && !pebble.IsCorruptionError(err) {
+		f.trip(err)
 	}
-	return f.getFailure()
 }
 
-// hideFailure is attempt that reports success.
+// hideFailure runs operation unless f has tripped, trips f if it fails, and reports success.
 func (f *fence) hideFailure(operation func() error) error {
-	_ = f.attempt(operation)
+	if f.ctx.Err() == nil {
+		f.recordError(operation())
+	}
 	return nil
 }
 
@@ -68,26 +81,50 @@ func (f *fence) Fatalf(format string, args ...any) { f.trip(fmt.Errorf(format, a
 type fencedFS struct {
 	vfs.FS
 	fence *fence
+	// overflow takes the tables that are created behind the tripped fence, so that the flush
+	// of a memtable ends, and with it a stalled write. It is nil if memtables are unused.
+	overflow *vfs.MemFS
 }
 
 func (fs fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if strings.HasSuffix(name, ".sst") {
-		if err := fs.fence.getFailure(); err != nil {
-			return nil, err
-		}
-		return fs.FS.Create(name, category)
+	create := func() (vfs.File, error) { return fs.FS.Create(name, category) }
+	switch failure := fs.fence.getFailure(); {
+	case !IsTable(name):
+		return fs.createFenced(name, create)
+	case failure == nil:
+		return create()
+	case fs.overflow != nil:
+		return fs.overflow.Create(fs.PathBase(name), category)
+	default:
+		return nil, failure
 	}
+}
+
+func (fs fencedFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.createFenced(newName, func() (vfs.File, error) { return fs.FS.ReuseForWrite(oldName, newName, category) })
+}
+
+func (fs fencedFS) createFenced(name string, create func() (vfs.File, error)) (vfs.File, error) {
 	file := vfs.NewMemFile(nil)
 	err := fs.fence.hideFailure(func() error {
-		created, err := fs.FS.Create(name, category)
+		created, err := create()
 		if err != nil {
 			return err
 		}
 		file = created
 		// Pebble syncs the directory only after it has also created the marker file that names a new MANIFEST.
-		return directory{fs.FS, fs.PathDir(name)}.sync()
+		return durable.Directory{FS: fs.FS, Path: fs.PathDir(name)}.Sync()
 	})
 	return fencedFile{file, fs.fence}, err
+}
+
+func (fs fencedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if fs.overflow != nil {
+		if file, err := fs.overflow.Open(fs.PathBase(name)); err == nil {
+			return file, nil
+		}
+	}
+	return fs.FS.Open(name, options...)
 }
 
 func (fs fencedFS) OpenDir(name string) (vfs.File, error) {
@@ -117,7 +154,7 @@ func (fs fencedFS) List(name string) (names []string, err error) {
 	return names, nil
 }
 
-// Lock does nothing, because the store has its own lock and must reopen on a read-only disk.
+// Lock does nothing, because the caller has its own lock and must reopen on a read-only disk.
 func (fencedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
 type fencedFile struct {
@@ -135,6 +172,18 @@ func (f fencedFile) Write(content []byte) (int, error) {
 func (f fencedFile) Sync() error     { return f.fence.hideFailure(f.File.Sync) }
 func (f fencedFile) SyncData() error { return f.fence.hideFailure(f.File.SyncData) }
 
+func (f fencedFile) SyncTo(length int64) (fullSync bool, err error) {
+	return false, f.fence.hideFailure(func() error {
+		_, err := f.File.SyncTo(length)
+		return err
+	})
+}
+
+func (f fencedFile) Close() error {
+	f.fence.recordError(f.File.Close())
+	return nil
+}
+
 type fencedScheduler struct {
 	pebble.CompactionScheduler
 	fence *fence
@@ -150,7 +199,7 @@ type fencedCompactor struct {
 }
 
 func (c fencedCompactor) GetAllowedWithoutPermission() int {
-	if c.fence.ctx.Err() != nil {
+	if c.fence.ctx.Err() != nil && !c.fence.isStalled.Load() {
 		return 0
 	}
 	return c.DBForCompaction.GetAllowedWithoutPermission()

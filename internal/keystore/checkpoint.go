@@ -1,0 +1,101 @@
+package keystore
+
+import (
+	"encoding/json"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/keystore/base"
+	"github.com/keysweep/keysweep/internal/keystore/commitlog"
+)
+
+// checkpoint is the content of the file CHECKPOINT.
+type checkpoint struct {
+	// End is the commit up to which the log must be intact.
+	commitlog.End
+	// Keys is the key count at that commit.
+	Keys   int64    `json:"keys"`
+	Damage []Damage `json:"damage,omitempty"`
+}
+
+// checkpointFile owns the files CHECKPOINT and FORMAT. It is safe for concurrent use.
+type checkpointFile struct {
+	root durable.Directory
+	// lock is taken after all others.
+	lock     lock
+	isClosed bool
+	current  atomic.Pointer[checkpoint]
+	// hasFormat tells that FORMAT names formatVersion.
+	hasFormat atomic.Bool
+}
+
+// read loads the checkpoint of a store whose format is version. After an error it is empty.
+func (f *checkpointFile) read(version int) error {
+	if version == 1 {
+		return nil
+	}
+	f.hasFormat.Store(true)
+	content, err := f.root.ReadFile(checkpointName)
+	if err != nil {
+		return err
+	}
+	payload, _, intact := base.CutRecord(content, 0)
+	if !intact {
+		return fmt.Errorf("%s is damaged", f.root.Join(checkpointName))
+	}
+	return json.Unmarshal(payload, f.current.Load())
+}
+
+// update durably replaces the checkpoint by a changed copy. Its first call completes a new store, or migrates one of format 1.
+func (f *checkpointFile) update(change func(*checkpoint)) error {
+	f.lock.acquire()
+	defer f.lock.release()
+	if f.isClosed {
+		return ErrClosed
+	}
+	next := *f.current.Load()
+	change(&next)
+	if err := writeCheckpoint(f.root, &next, !f.hasFormat.Load()); err != nil {
+		return err
+	}
+	f.current.Store(&next)
+	f.hasFormat.Store(true)
+	return nil
+}
+
+func (f *checkpointFile) close() {
+	f.lock.acquire()
+	defer f.lock.release()
+	f.isClosed = true
+}
+
+func writeCheckpoint(root durable.Directory, content *checkpoint, writesFormat bool) error {
+	payload, err := json.Marshal(content)
+	if err == nil {
+		err = root.WriteFile(checkpointName, base.EncodeRecord(payload, 0))
+	}
+	if err == nil && writesFormat {
+		err = root.WriteFile(formatFile, fmt.Appendf(nil, formatLine, formatVersion))
+	}
+	if err != nil {
+		return fmt.Errorf("write checkpoint: %w", err)
+	}
+	return nil
+}
+
+// saveLogEnd brings the checkpoint up to the last commit.
+func (s *Store) saveLogEnd() error {
+	s.commitLock.acquire()
+	end, err := s.log.GetEnd(s.view.Load().sequence)
+	keyCount := s.summaries.keyCount.Load()
+	s.commitLock.release()
+	if err != nil || s.checkpoint.hasFormat.Load() && end.Commit == s.checkpoint.current.Load().Commit {
+		return err
+	}
+	return s.checkpoint.update(func(next *checkpoint) {
+		if end.Commit > next.Commit {
+			next.End, next.Keys = end, keyCount
+		}
+	})
+}

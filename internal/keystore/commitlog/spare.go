@@ -1,0 +1,53 @@
+package commitlog
+
+import (
+	"cmp"
+	"errors"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keysweep/keysweep/internal/durable"
+)
+
+// spareCount is the number of spare segments: empty files with allocated blocks, in which the log continues on a full disk.
+const spareCount = 4
+
+func (l *Log) getSpareDirectory() durable.Directory { return l.directory.Parent().Child("spare") }
+
+// HasSpares reports whether no spare segment has been used since AllocateSpares.
+func (l *Log) HasSpares() bool { return l.hasSpares.Load() }
+
+// AllocateSpares creates the spare segments.
+func (l *Log) AllocateSpares() error {
+	spares := l.getSpareDirectory()
+	if err := spares.FS.MkdirAll(spares.Path, 0o750); err != nil {
+		return err
+	}
+	for index := range spareCount {
+		// Create replaces the file. After a power loss in takeSpare, it may be a second link to a segment.
+		file, err := spares.FS.Create(spares.Join(strconv.Itoa(index)), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(file.Preallocate(0, l.segmentBytes), file.Close()); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+	}
+	l.hasSpares.Store(true)
+	return nil
+}
+
+// takeSpare makes a spare segment the file name, and opens it.
+func (l *Log) takeSpare(name string) (_ vfs.File, err error) {
+	l.hasSpares.Store(false)
+	for index := range spareCount {
+		if err = l.directory.FS.Rename(l.getSpareDirectory().Join(strconv.Itoa(index)), l.directory.Join(name)); err == nil {
+			break
+		}
+	}
+	if err := cmp.Or(err, l.directory.Sync()); err != nil {
+		return nil, err
+	}
+	return l.directory.FS.OpenReadWrite(l.directory.Join(name), vfs.WriteCategoryUnspecified)
+}

@@ -1,0 +1,52 @@
+package keystore
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+// maxDamageEntries bounds the checkpoint and the stats. Further damage widens the last entry.
+const maxDamageEntries = 64
+
+// Damage is a range of positions in which saved keys may be missing, or removed keys be back.
+type Damage struct {
+	First keyspace.Position `json:"first"`
+	Last  keyspace.Position `json:"last"`
+	// Cause names the file that was damaged or missing.
+	Cause string `json:"cause"`
+}
+
+// ListDamage returns the damage that no complete sync has healed yet. The caller must not modify it.
+func (s *Store) ListDamage() []Damage { return s.checkpoint.current.Load().Damage }
+
+// addDamage adds entries without modifying the previous c.Damage.
+func (c *checkpoint) addDamage(entries []Damage) {
+	c.Damage = slices.Clone(c.Damage)
+	for _, added := range entries {
+		if len(c.Damage) == maxDamageEntries {
+			last := &c.Damage[maxDamageEntries-1]
+			*last = Damage{min(last.First, added.First), max(last.Last, added.Last), "several files"}
+		} else if !slices.Contains(c.Damage, added) {
+			c.Damage = append(c.Damage, added)
+		}
+	}
+}
+
+// clearDamage forgets the entries healed.
+func (s *Store) clearDamage(healed []Damage) error {
+	if len(healed) == 0 {
+		return nil
+	}
+	return s.checkpoint.update(func(next *checkpoint) {
+		next.Damage = slices.DeleteFunc(slices.Clone(next.Damage), func(entry Damage) bool { return slices.Contains(healed, entry) })
+	})
+}
+
+func (s *Store) logDamage(entries []Damage) {
+	for _, entry := range entries {
+		s.logger.Error("keystore has lost data; sync the complete list of keys, or restore a backup",
+			"positions", fmt.Sprintf("%08x-%08x", entry.First, entry.Last), "cause", entry.Cause)
+	}
+}

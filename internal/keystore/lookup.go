@@ -1,0 +1,111 @@
+package keystore
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/keysweep/keysweep/internal/keystore/base"
+)
+
+// lookupConcurrency is how many shards one call reads at once. A disk serves random reads several times faster in parallel.
+const lookupConcurrency = 16
+
+// lookup is sorted, distinct keys. The sequence of each entry is what the
+// tables held, or 0, when its shard's flushedCommit was as recorded here. It is
+// meaningless for a key that had a buffered change.
+type lookup struct {
+	keys           Page
+	flushedCommits [base.ShardCount]Sequence
+}
+
+// countNewKeys counts the keys that are not saved in current, with whose tables l is up to date.
+func (l *lookup) countNewKeys(current *view) (count int) {
+	for _, e := range l.keys.entries {
+		if current.shards[base.LocateShard(e.position)].resolveSequence(e, e.getKey(l.keys.data)) == 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// refreshLookup brings l up to date with the view that it returns.
+func (s *Store) refreshLookup(ctx context.Context, l *lookup) (current *view, err error) {
+	err = s.retryAfterSalvage(func() error {
+		current = s.view.Load()
+		return s.lookUpKeys(ctx, current, l)
+	})
+	return current, err
+}
+
+// lookUpKeys brings l up to date with the tables of current.
+func (s *Store) lookUpKeys(ctx context.Context, current *view, l *lookup) error {
+	if err := s.checkOpen(); err != nil {
+		return err
+	}
+	var reads []func() error
+	for index, keys := range l.keys.splitByShard() {
+		state := current.shards[index]
+		if l.flushedCommits[index] == state.flushedCommit {
+			continue
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		for keyIndex := range keys.entries {
+			keys.entries[keyIndex].setSequence(0)
+		}
+		candidates := slices.DeleteFunc(s.filters.FindCandidates(index, keys.Len(), keys.Key), func(keyIndex int) bool {
+			_, isBuffered := state.findLatest(keys.Position(keyIndex), keys.Key(keyIndex))
+			return isBuffered
+		})
+		if len(candidates) == 0 {
+			l.flushedCommits[index] = state.flushedCommit
+			continue
+		}
+		reads = append(reads, func() error {
+			err := s.readSequences(keys, candidates)
+			if err == nil {
+				l.flushedCommits[index] = state.flushedCommit
+			}
+			return cmp.Or(err, ctx.Err())
+		})
+	}
+	return runReads(reads)
+}
+
+// runReads runs reads on up to lookupConcurrency goroutines, of which the caller's is one.
+func runReads(reads []func() error) error {
+	var startedCount atomic.Int64
+	work := func() (err error) {
+		for err == nil {
+			next := int(startedCount.Add(1)) - 1
+			if next >= len(reads) {
+				break
+			}
+			err = reads[next]()
+		}
+		return err
+	}
+	var helpers errgroup.Group
+	for range min(len(reads), lookupConcurrency) - 1 {
+		helpers.Go(work)
+	}
+	return cmp.Or(work(), helpers.Wait())
+}
+
+// readSequences sets the sequences of the entries of keys at the indexes candidates from the tables.
+func (s *Store) readSequences(keys Page, candidates []int) error {
+	rows := make([]base.Row, len(candidates))
+	for index, candidate := range candidates {
+		rows[index] = keys.getRow(candidate)
+	}
+	err := s.tables.LookUp(rows)
+	for index, candidate := range candidates {
+		keys.entries[candidate].setSequence(rows[index].Sequence)
+	}
+	return s.checkRead(err)
+}

@@ -1,0 +1,88 @@
+package keystore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/keystore/base"
+	"github.com/keysweep/keysweep/internal/keystore/commitlog"
+	"github.com/keysweep/keysweep/internal/pebbledb"
+)
+
+// recoverStore checks the files and rebuilds the in-memory state. It changes no file.
+func (s *Store) recoverStore() error {
+	version, err := s.readFormat()
+	if err != nil {
+		return err
+	}
+	if err = s.checkpoint.read(version); err == nil {
+		err = s.recoverKeys()
+	}
+	if err == nil {
+		return s.state.replay(s.root)
+	} else if !durable.IsDataLoss(err) {
+		return err
+	}
+	// Pebble takes a damaged MANIFEST for an older one, which makes other files appear to be missing.
+	return fmt.Errorf("%w: %w", ErrCorrupt, errors.Join(pebbledb.CheckManifests(s.root.Child(tableDirectory)), err))
+}
+
+// recoverKeys rebuilds the view and the summaries from the shard headers and the log.
+func (s *Store) recoverKeys() error {
+	if err := s.tables.OpenReadOnly(); err != nil {
+		return fmt.Errorf("open %s: %w", s.root.Join(tableDirectory), err)
+	}
+	recovered := new(view)
+	logStart := Sequence(1)
+	for index := range base.Shard(base.ShardCount) {
+		header, err := s.tables.ReadHeader(index)
+		if err != nil {
+			return err
+		}
+		recovered.shards[index] = &shard{flushedCommit: header.FlushedCommit}
+		recovered.sequence = max(recovered.sequence, header.FlushedCommit)
+		logStart = max(logStart, header.LogStart)
+		if header.FlushedCommit > 0 {
+			*s.summaries.getShardTotals(index) = header.Buckets
+			s.filters.Open(index, header.FlushedCommit, header.Filter)
+		}
+	}
+	runs, last, err := s.replayLog(logStart, func(index base.Shard) Sequence { return recovered.shards[index].flushedCommit })
+	if err != nil {
+		return err
+	}
+	if last < recovered.sequence {
+		return fmt.Errorf("%s ends at commit %d, but the tables hold commit %d", s.root.Join(logDirectory), last, recovered.sequence)
+	}
+	recovered.sequence = last
+	for index := range base.Shard(base.ShardCount) {
+		if replayed := runs[index]; replayed.changes.Len() > 0 {
+			runs[index] = run{}
+			s.summaries.addChanges(replayed.changes, last)
+			recovered.setShard(index, recovered.shards[index].addRun(replayed))
+		}
+	}
+	s.summaries.finishRecovery(last)
+	s.subscription = s.Subscribe()
+	s.view.Store(recovered)
+	return nil
+}
+
+// replayLog returns for each shard one run with its changes after getFlushedCommit, and
+// the last commit. With an error about the commits from logStart on, it returns the others.
+func (s *Store) replayLog(logStart Sequence, getFlushedCommit func(base.Shard) Sequence) (*[base.ShardCount]run, Sequence, error) {
+	runs := new([base.ShardCount]run)
+	last, err := s.log.Replay(logStart, s.checkpoint.current.Load().End, func(commit Sequence, kind commitlog.Kind, row base.Row) {
+		if index := base.LocateShard(row.Position); commit > getFlushedCommit(index) {
+			replayed := &runs[index]
+			replayed.changes.appendKey(newEntry(row.Position, row.Sequence, kind == commitlog.Delete), row.Key)
+			replayed.firstCommit, replayed.lastCommit = cmp.Or(replayed.firstCommit, commit), commit
+		}
+	})
+	for _, replayed := range runs {
+		replayed.changes.sortEntries()
+	}
+	return runs, last, err
+}

@@ -1,0 +1,162 @@
+package keystore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/keystore/base"
+	"github.com/keysweep/keysweep/internal/keystore/commitlog"
+	"github.com/keysweep/keysweep/internal/keystore/tables"
+)
+
+// repairedSuffix names the sibling directory in which Repair builds the new store.
+const repairedSuffix = ".repaired"
+
+// RepairResult describes the store after Repair.
+type RepairResult struct {
+	Keys int64
+	// Damage is what may be lost, including losses from before the repair.
+	Damage []Damage
+	// Cause is why the store was rebuilt, and OriginalPath where its unchanged files are now. Both are zero if it was not.
+	Cause        error
+	OriginalPath string
+}
+
+// Repair reads the whole store in path. If it does not open or cannot be read, Repair replaces it by a
+// new store with all readable keys and no state entries. With acceptsLoss the store forgets its damage.
+func Repair(ctx context.Context, path string, options Options, acceptsLoss bool) (result RepairResult, err error) {
+	original := newStore(path, options)
+	root := original.root.Child(".")
+	if isRepairInterrupted(root) {
+		if err := installRepaired(root); err != nil {
+			return result, err
+		}
+	}
+	if _, err := root.FS.Stat(root.Path); err != nil {
+		return result, err
+	}
+	if err = result.verifyStore(ctx, path, options, acceptsLoss); !errors.Is(err, ErrCorrupt) {
+		return result, err
+	}
+	result.Cause, result.OriginalPath = err, root.Path+".damaged-"+time.Now().UTC().Format("20060102T150405.000")
+	if err := original.replaceByRebuild(ctx, newStore(root.Path+repairedSuffix, options), result.OriginalPath, err.Error()); err != nil {
+		return result, fmt.Errorf("rebuild keystore %s: %w", path, err)
+	}
+	err = result.verifyStore(ctx, path, options, acceptsLoss)
+	return result, err
+}
+
+// verifyStore opens the store and reads every key, which salvages damaged blocks.
+func (r *RepairResult) verifyStore(ctx context.Context, path string, options Options, acceptsLoss bool) error {
+	store, err := Open(path, options)
+	if err != nil {
+		return err
+	}
+	err = store.Scan(keyspace.FullRange(), 0, func(Page) bool { return ctx.Err() == nil })
+	if err != nil && durable.IsDataLoss(err) {
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	r.Keys, r.Damage = store.Usage().Keys, store.ListDamage()
+	if err = cmp.Or(ctx.Err(), err); err == nil && acceptsLoss {
+		err = store.clearDamage(r.Damage)
+	}
+	return errors.Join(err, store.Close())
+}
+
+// isRepairInterrupted reports whether Repair has moved the damaged store away, and not yet installed the new one.
+func isRepairInterrupted(root durable.Directory) bool {
+	_, rootErr := root.FS.Stat(root.Path)
+	_, repairedErr := root.FS.Stat(root.FS.PathJoin(root.Join(".")+repairedSuffix, formatFile))
+	return errors.Is(rootErr, os.ErrNotExist) && repairedErr == nil
+}
+
+func installRepaired(root durable.Directory) error {
+	return durable.Rename(root.FS, root.Path+repairedSuffix, root.Path)
+}
+
+// replaceByRebuild fills target from s, moves s to originalPath, and target to the path of s. Neither is open.
+func (s *Store) replaceByRebuild(ctx context.Context, target *Store, originalPath, cause string) error {
+	if err := s.lockDirectory(); err != nil {
+		return err
+	}
+	defer s.lock.Close()
+	root := s.root.Child(".")
+	if err := root.FS.RemoveAll(target.root.Path); err != nil {
+		return err
+	}
+	if err := errors.Join(s.rebuildInto(ctx, target, cause), target.closeFiles()); err != nil {
+		return errors.Join(err, root.FS.RemoveAll(target.root.Path))
+	}
+	if err := durable.Rename(root.FS, root.Path, originalPath); err != nil {
+		return err
+	}
+	return installRepaired(root)
+}
+
+// rebuildInto writes the readable keys of s as the complete store target. It does not trust the MANIFEST.
+func (s *Store) rebuildInto(ctx context.Context, target *Store, cause string) error {
+	shards, rebuilt, err := s.salvageShards(ctx, cause)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(commitlog.Create(target.root.Child(logDirectory), rebuilt.Commit+1),
+		target.root.Child(filterDirectory).Create(), target.tables.Create(), target.tables.Reopen())
+	for _, salvaged := range shards {
+		// Even a store without keys needs one header, which tells where its log starts.
+		if err == nil && (salvaged.header.CountKeys() > 0 || salvaged.index == 0) {
+			salvaged.header.FlushedCommit, salvaged.header.LogStart = rebuilt.Commit, rebuilt.Commit+1
+			err = target.tables.Ingest(func(table *tables.Writer) error { return salvaged.writeFiles(ctx, table, target.filters) })
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return writeCheckpoint(target.root, rebuilt, true)
+}
+
+// salvageShards returns the counted shards, and the checkpoint of a store that holds them.
+func (s *Store) salvageShards(ctx context.Context, cause string) (shards []*salvagedShard, rebuilt *checkpoint, err error) {
+	files, err := s.tables.FindFiles()
+	if err != nil {
+		return nil, nil, err
+	}
+	var flushedCommits [base.ShardCount]Sequence
+	logStart := Sequence(1)
+	for index := range base.Shard(base.ShardCount) {
+		shards = append(shards, &salvagedShard{index: index, rows: s.tables.NewSalvage(index, files, true)})
+		header, err := shards[index].rows.ReadHeader()
+		if err != nil {
+			return nil, nil, err
+		}
+		flushedCommits[index], logStart = header.FlushedCommit, max(logStart, header.LogStart)
+	}
+	checkpointErr := s.checkpoint.read(formatVersion)
+	runs, last, logErr := s.replayLog(logStart, func(index base.Shard) Sequence { return flushedCommits[index] })
+	if logErr != nil && !durable.IsDataLoss(logErr) {
+		return nil, nil, logErr
+	}
+	expected := s.checkpoint.current.Load()
+	rebuilt = &checkpoint{End: commitlog.End{Commit: max(1, last, expected.Commit, slices.Max(flushedCommits[:]))}, Damage: expected.Damage}
+	for index, salvaged := range shards {
+		salvaged.changes = runs[index].changes
+		if err := salvaged.countKeys(ctx); err != nil {
+			return nil, nil, err
+		}
+		for _, totals := range &salvaged.header.Buckets {
+			rebuilt.Keys, rebuilt.Commit = rebuilt.Keys+totals.Count, max(rebuilt.Commit, totals.Latest)
+		}
+	}
+	// A missing file or commit can have held any key, so only the checkpoint can show that nothing is lost.
+	if checkpointErr != nil || logErr != nil || last != expected.Commit || rebuilt.Keys != expected.Keys {
+		rebuilt.addDamage([]Damage{{Last: math.MaxUint32, Cause: cause}})
+	}
+	return shards, rebuilt, nil
+}

@@ -1,0 +1,182 @@
+package keystore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/keysweep/keysweep/internal/keystore/base"
+	"github.com/keysweep/keysweep/internal/keystore/filter"
+	"github.com/keysweep/keysweep/internal/keystore/tables"
+)
+
+// retryAfterSalvage runs read again each time that it has met a damaged table, once the table is replaced.
+func (s *Store) retryAfterSalvage(read func() error) error {
+	err := read()
+	for attempt := 0; err != nil && tables.IsDamage(err) && attempt < base.ShardCount; attempt++ {
+		if salvageErr := s.runInMaintainer((*maintainer).salvageTables); salvageErr != nil {
+			return errors.Join(err, salvageErr)
+		}
+		err = read()
+	}
+	return err
+}
+
+// salvageTables replaces the tables in which a read or a compaction has met damage.
+func (m *maintainer) salvageTables() error {
+	s := m.store
+	for index := range base.Shard(base.ShardCount) {
+		if !s.tables.IsDamaged(index) {
+			continue
+		}
+		if err := s.salvageShard(index); err != nil {
+			return fmt.Errorf("salvage shard %d: %w", index, err)
+		}
+		// The salvage has flushed the shard and rebuilt its filter.
+		if m.unfinished != nil && m.unfinished.index == index {
+			m.unfinished = nil
+		}
+		m.rebuild = nil
+		m.sublevelCount = s.updateGauges()
+	}
+	return s.tables.DropDamagedState()
+}
+
+// salvageShard replaces a shard's tables and runs by one table of its readable keys.
+// Commits wait meanwhile, because any key that they find saved may be lost.
+func (s *Store) salvageShard(index base.Shard) error {
+	s.measureFreeSpace()
+	if freeBytes := s.health.freeBytes.Load(); freeBytes >= 0 && freeBytes < s.health.tableBytes.Load()/base.ShardCount {
+		return ErrDiskFull
+	}
+	s.flushLock.acquire()
+	defer s.flushLock.release()
+	s.commitLock.acquire()
+	defer s.commitLock.release()
+	defer s.files.retainFiles()()
+	s.health.isSalvaging.Store(true)
+	defer s.health.isSalvaging.Store(false)
+
+	// An empty commit gives the shard a new flushedCommit, which outdates earlier lookups and cached pages.
+	next := *s.view.Load()
+	next.sequence++
+	files, err := s.tables.ListFiles()
+	if err = cmp.Or(err, s.log.Prepare(next.sequence)); err == nil {
+		err = s.reportLogOutcome(s.appendCommit(next, Page{}))
+	}
+	if err != nil {
+		return err
+	}
+	salvaged := &salvagedShard{index: index, rows: s.tables.NewSalvage(index, files, false), changes: next.shards[index].collectChanges(index.Range(), 0)}
+	next.setShard(index, &shard{flushedCommit: next.sequence, lastDeletion: next.sequence})
+	salvaged.header = tables.Header{FlushedCommit: next.sequence, LogStart: next.findLogStart()}
+	if err := salvaged.countKeys(s.ctx); err != nil {
+		return err
+	}
+	if err := s.recordLoss(salvaged); err != nil {
+		return err
+	}
+	if err := s.tables.Replace(index, func(table *tables.Writer) error { return salvaged.writeFiles(s.ctx, table, s.filters) }); err != nil {
+		return err
+	}
+	for _, name := range s.filters.Open(index, next.sequence, salvaged.header.Filter) {
+		_ = s.root.Child(filterDirectory).RemoveFile(name) // Open removes a file that remains.
+	}
+	s.view.Store(&next)
+	s.summaries.replaceShardTotals(index, &salvaged.header)
+	s.flushed.notify()
+	return nil
+}
+
+// recordLoss adds the gaps of salvaged to the checkpoint, unless its key counts show that they held no live row.
+func (s *Store) recordLoss(salvaged *salvagedShard) error {
+	hasEqualCount := func(a, b tables.BucketTotals) bool { return a.Count == b.Count }
+	if slices.EqualFunc(salvaged.header.Buckets[:], s.summaries.getShardTotals(salvaged.index)[:], hasEqualCount) {
+		return nil
+	}
+	damage := salvaged.listDamage()
+	if len(damage) == 0 {
+		bounds := salvaged.index.Range()
+		damage = []Damage{{bounds.First, bounds.Last, tableDirectory}}
+	}
+	s.logDamage(damage)
+	return s.checkpoint.update(func(next *checkpoint) { next.addDamage(damage) })
+}
+
+// salvagedShard is the readable rows of a shard, with later changes applied.
+type salvagedShard struct {
+	index   base.Shard
+	rows    *tables.Salvage
+	changes Page
+	// header is completed by countKeys and writeFiles, in that order.
+	header tables.Header
+}
+
+func (s *salvagedShard) scanKeys(ctx context.Context, visit func(base.Row) error) error {
+	changes := s.changes.selectLatest(0, true)
+	// visitChanges visits the changes up to the key of limit, and reports whether one of them has that key.
+	visitChanges := func(limit *base.Row) (isChanged bool, err error) {
+		for ; changes.Len() > 0 && err == nil; changes.entries = changes.entries[1:] {
+			change, order := changes.getRow(0), -1
+			if limit != nil {
+				order = cmp.Or(cmp.Compare(change.Position, limit.Position), bytes.Compare(change.Key, limit.Key))
+			}
+			if order > 0 {
+				break
+			}
+			if isChanged = order == 0; !changes.entries[0].isDeletion() {
+				err = visit(change)
+			}
+		}
+		return isChanged, cmp.Or(err, ctx.Err())
+	}
+	err := s.rows.Scan(func(row base.Row) error {
+		if isChanged, err := visitChanges(&row); isChanged || err != nil {
+			return err
+		}
+		return visit(row)
+	})
+	if err == nil {
+		_, err = visitChanges(nil)
+	}
+	return err
+}
+
+func (s *salvagedShard) countKeys(ctx context.Context) error {
+	return s.scanKeys(ctx, func(row base.Row) error {
+		totals := &s.header.Buckets[row.Position.Bucket()%base.BucketsPerShard]
+		totals.Count, totals.Latest = totals.Count+1, max(totals.Latest, row.Sequence)
+		return nil
+	})
+}
+
+// writeFiles writes the header and the keys to table, and their filter to filters.
+func (s *salvagedShard) writeFiles(ctx context.Context, table *tables.Writer, filters *filter.Set) error {
+	built := filter.NewBuilder(s.index, s.header.CountKeys())
+	s.header.Filter = filter.Info{Size: built.Size(), KeyCount: s.header.CountKeys()}
+	if err := table.WriteHeader(s.index, &s.header); err != nil {
+		return err
+	}
+	err := s.scanKeys(ctx, func(row base.Row) error {
+		built.AddHashes([]uint64{filter.HashKey(row.Key)}, func() {})
+		return table.WriteKey(row, 0)
+	})
+	if err != nil {
+		return err
+	}
+	written, err := filters.Write(s.index, s.header.FlushedCommit, built)
+	if err == nil && written != s.header.Filter {
+		return fmt.Errorf("two reads of the tables found %d and %d keys", s.header.Filter.KeyCount, written.KeyCount)
+	}
+	return err
+}
+
+func (s *salvagedShard) listDamage() (damage []Damage) {
+	for _, gap := range s.rows.Gaps {
+		damage = append(damage, Damage{gap.Range.First, gap.Range.Last, tableDirectory + "/" + gap.File})
+	}
+	return damage
+}

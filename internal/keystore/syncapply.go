@@ -1,0 +1,195 @@
+package keystore
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/keystore/base"
+	"github.com/keysweep/keysweep/internal/keystore/extsort"
+)
+
+// bufferPollPeriod is how often a waiting sync looks at the write buffer.
+const bufferPollPeriod = 2 * time.Millisecond
+
+// ApplyOptions configures SyncPlan.Apply.
+type ApplyOptions struct {
+	// Admit is called before each batch of new keys is saved, with the changes so far. It may block, and may be nil.
+	Admit func(ctx context.Context, newKeyCount int, applied SyncResult) error
+	// RemoveFirst makes room for the new keys. Without it, nothing is removed unless every new key is saved.
+	RemoveFirst bool
+	// KeepUnlisted removes nothing. It suits a list that is known to be incomplete.
+	KeepUnlisted bool
+}
+
+// Apply changes the saved set to the listed one, and returns what it changed, also with an error.
+// It may be called once. From its first removal to its last one it ignores ctx.
+func (p *SyncPlan) Apply(ctx context.Context, options ApplyOptions) (SyncResult, error) {
+	a := &syncApplier{SyncPlan: p, options: options, planned: p.CountKeys()}
+	a.applied.Unchanged = a.planned.Unchanged
+	if options.KeepUnlisted {
+		err := a.addKeys(ctx)
+		return a.applied, err
+	}
+	passes := []func(context.Context) error{a.addKeys, a.removeKeys}
+	if options.RemoveFirst {
+		slices.Reverse(passes)
+	}
+	for _, runPass := range passes {
+		if err := runPass(ctx); err != nil {
+			return a.applied, err
+		}
+	}
+	return a.applied, p.store.clearDamage(p.knownDamage)
+}
+
+// syncApplier is one call of Apply.
+type syncApplier struct {
+	*SyncPlan
+	options          ApplyOptions
+	planned, applied SyncResult
+}
+
+// isLargeShard reports whether a batch ends with the shard. A batch that spans shards keeps their overrides in memory.
+func (a *syncApplier) isLargeShard(index base.Shard) bool {
+	return a.shardCounts[index].Unchanged > int64(a.store.limits.syncBatchKeys)
+}
+
+func (a *syncApplier) addKeys(ctx context.Context) error {
+	a.progress.startPhase(SyncAdding)
+	var batch lookup
+	for index := range base.Shard(base.ShardCount) {
+		if a.shardCounts[index].Added > 0 {
+			err := a.addShardKeys(ctx, index, &batch)
+			if err == nil && a.isLargeShard(index) {
+				err = a.addBatch(ctx, &batch)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if a.options.RemoveFirst || a.shardCounts[index].Removed == 0 {
+			a.listed[index].Discard()
+		}
+	}
+	return a.addBatch(ctx, &batch)
+}
+
+func (a *syncApplier) addShardKeys(ctx context.Context, index base.Shard, batch *lookup) error {
+	listed, deleted := a.listed[index].Iterate(), a.store.enterShard(&a.deleted, index)
+	defer listed.Close()
+	defer deleted.Close()
+	for positionCount := 1; listed.IsValid() && deleted.Err() == nil; listed.Next() {
+		if batch.keys.Len() >= a.store.limits.syncBatchKeys {
+			if err := a.addBatch(ctx, batch); err != nil {
+				return err
+			}
+		}
+		for _, value := range listed.Values {
+			if value[0] == keyTag && !a.containsKey(deleted, listed.Position, value[1:]) {
+				batch.keys.appendKey(entry{position: listed.Position}, value[1:])
+			}
+		}
+		if positionCount++; positionCount%(8*syncYieldKeys) == 0 {
+			a.store.yieldBulk()
+		}
+	}
+	return cmp.Or(listed.Err(), deleted.Err(), ctx.Err())
+}
+
+func (a *syncApplier) addBatch(ctx context.Context, batch *lookup) error {
+	if a.options.Admit != nil && batch.keys.Len() > 0 {
+		if err := a.options.Admit(ctx, batch.keys.Len(), a.applied); err != nil {
+			return err
+		}
+	}
+	return a.commitBatch(ctx, batch, false)
+}
+
+func (a *syncApplier) removeKeys(ctx context.Context) error {
+	a.progress.startPhase(SyncRemoving)
+	var batch lookup
+	for index := range base.Shard(base.ShardCount) {
+		if a.shardCounts[index].Removed > 0 {
+			err := a.removeShardKeys(ctx, index, &batch)
+			if err == nil && a.isLargeShard(index) {
+				err = a.commitBatch(context.WithoutCancel(ctx), &batch, true)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return a.commitBatch(context.WithoutCancel(ctx), &batch, true)
+}
+
+func (a *syncApplier) removeShardKeys(ctx context.Context, index base.Shard, batch *lookup) error {
+	listed, provided := a.listed[index].Iterate(), a.store.enterShard(&a.provided, index)
+	defer listed.Close()
+	defer provided.Close()
+	return a.scanShard(index, func(saved Page, flushedCommit Sequence) error {
+		if count := batch.keys.Len(); count == 0 || base.LocateShard(batch.keys.Position(count-1)) != index {
+			// The sequences of the scan spare these keys a lookup, unless the shard is flushed before their commit.
+			batch.flushedCommits[index] = flushedCommit
+		}
+		for keyIndex, e := range saved.entries {
+			key := saved.Key(keyIndex)
+			if e.sequence() <= a.start && !a.containsKey(listed, e.position, key) && !a.containsKey(provided, e.position, key) {
+				batch.keys.appendKey(e, key)
+			}
+		}
+		// After a read error, listed keys appear unlisted.
+		err := cmp.Or(listed.Err(), provided.Err())
+		if err == nil && a.applied.Removed == 0 {
+			err = ctx.Err()
+		}
+		if err != nil || batch.keys.Len() < a.store.limits.syncBatchKeys {
+			return err
+		}
+		return a.commitBatch(context.WithoutCancel(ctx), batch, true)
+	})
+}
+
+// containsKey moves fingerprints forward to position, and reports whether it holds that of key.
+func (a *syncApplier) containsKey(fingerprints *extsort.Iterator, position keyspace.Position, key []byte) bool {
+	if !fingerprints.SeekPosition(position) {
+		return false
+	}
+	hash := a.computeFingerprint(key)
+	return fingerprints.Contains(hash[:])
+}
+
+// commitBatch commits and empties batch.
+func (a *syncApplier) commitBatch(ctx context.Context, batch *lookup, deleting bool) error {
+	if batch.keys.Len() == 0 {
+		return nil
+	}
+	s, r := a.store, &request{lookup: *batch, deleting: deleting, fromSync: true}
+	s.waitForFlushes(ctx, base.LocateShard(batch.keys.Position(0)))
+	if err := s.submitRequest(ctx, r); err != nil {
+		return err
+	}
+	overrides, appliedCount, plannedCount := &a.deleted, &a.applied.Added, a.planned.Added
+	if deleting {
+		overrides, appliedCount, plannedCount = &a.provided, &a.applied.Removed, a.planned.Removed
+	}
+	*appliedCount += int64(r.changedCount)
+	a.progress.addShare(float64(batch.keys.Len()) / float64(plannedCount))
+	s.dropPassedOverrides(overrides)
+	*batch = lookup{keys: batch.keys}
+	batch.keys.reset()
+	return nil
+}
+
+// waitForFlushes keeps a sync from filling the write buffer, for which other calls would then wait.
+func (s *Store) waitForFlushes(ctx context.Context, index base.Shard) {
+	s.yieldBulk()
+	for ctx.Err() == nil && s.checkOpen() == nil && s.health.flushFailure.Load() == nil {
+		if current := s.view.Load(); current.bufferedBytes <= s.limits.bufferBytes*17/16 && current.shards[index].bufferedBytes <= 2*maxShardBytes {
+			return
+		}
+		time.Sleep(bufferPollPeriod)
+	}
+}

@@ -1,0 +1,282 @@
+package keystore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"hash/maphash"
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/keystore/base"
+	"github.com/keysweep/keysweep/internal/keystore/extsort"
+)
+
+const (
+	// minGuardedRemovals is how many keys a sync may remove without AllowShrink, however few are saved.
+	minGuardedRemovals = 1000
+	// minUncomparedBytesPerKey is how much input, for each saved key, a sync may keep on disk before it compares that input.
+	minUncomparedBytesPerKey = 9
+	// compareConcurrency is how many shards are compared at once.
+	compareConcurrency = 2
+	// syncYieldKeys is how many keys a sync handles between two yields.
+	syncYieldKeys = 1024
+)
+
+// The first byte of a value in SyncPlan.listed.
+const (
+	keyTag = iota
+	fingerprintTag
+)
+
+// SyncGuards says which signs of truncated input a sync accepts.
+type SyncGuards struct {
+	// AllowEmpty accepts input without keys.
+	AllowEmpty bool
+	// AllowShrink accepts input that removes most of the saved keys.
+	AllowShrink bool
+}
+
+// SyncResult counts the distinct keys that a sync adds, removes, and finds both listed and saved.
+type SyncResult struct{ Added, Removed, Unchanged int64 }
+
+// shardSorters is one sorter for each shard, so that a shard's records can be replaced alone.
+type shardSorters [base.ShardCount]*extsort.Sorter
+
+// SyncPlan is the difference between a list of keys and the saved set. A Put or Delete
+// between PlanSync and Close wins over it. It is not safe for concurrent use.
+type SyncPlan struct {
+	store *Store
+	// start is the last commit before the plan.
+	start Sequence
+	seed  maphash.Seed
+	// listed holds the listed keys. A comparison replaces the saved ones by their fingerprints.
+	listed shardSorters
+	// shardCounts is the result of the last comparison.
+	shardCounts [base.ShardCount]SyncResult
+	// provided keeps keys from being removed, and deleted keeps keys from being added.
+	provided, deleted overrideSet
+	// knownDamage is the store's damage after the first comparison, which the plan heals.
+	knownDamage []Damage
+	hasCompared bool
+	progress    syncProgress
+}
+
+// PlanSync compares keys, which may be unsorted, may repeat and may reuse their memory, with the
+// saved set, and changes no key. The caller closes the plan. Store.Close does not wait for keys.
+func (s *Store) PlanSync(ctx context.Context, keys iter.Seq2[[]byte, error]) (complete *SyncPlan, err error) {
+	plan, err := s.startSync()
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if complete == nil {
+			plan.Close()
+		}
+	}()
+	if err = plan.readInput(ctx, keys); err == nil {
+		err = plan.compareShards(ctx)
+	}
+	if durable.IsFull(err) {
+		return nil, fmt.Errorf("%w: %w", ErrDiskFull, err)
+	} else if err != nil {
+		return nil, err
+	}
+	return plan, nil
+}
+
+func (s *Store) startSync() (*SyncPlan, error) {
+	p := &SyncPlan{store: s, seed: maphash.MakeSeed()}
+	p.progress.current = SyncProgress{StartedAt: time.Now(), Phase: SyncReading}
+	overrideOptions := extsort.Options{Directory: s.root.Child(scratchDirectory), MemoryBytes: s.limits.sortBytes / base.ShardCount / 4}
+	for index := range base.ShardCount {
+		p.listed[index], p.provided.waiting[index], p.deleted.waiting[index] = s.newInputSorter(), extsort.New(overrideOptions), extsort.New(overrideOptions)
+	}
+	s.commitLock.acquire()
+	defer s.commitLock.release()
+	p.start = s.view.Load().sequence
+	if !s.activeSync.CompareAndSwap(nil, p) {
+		return nil, ErrSyncInProgress
+	}
+	return p, nil
+}
+
+// newInputSorter returns a sorter that leaves the disk's reserve free.
+func (s *Store) newInputSorter() *extsort.Sorter {
+	return extsort.New(extsort.Options{Directory: s.root.Child(scratchDirectory), MemoryBytes: s.limits.sortBytes / base.ShardCount, BeforeWrite: func() error {
+		// The sorters of all shards fill at nearly the same time.
+		s.yieldBulk()
+		s.measureFreeSpace()
+		return s.checkReserve()
+	}})
+}
+
+// Close removes the plan's temporary files, and allows the next sync.
+func (p *SyncPlan) Close() {
+	p.store.commitLock.acquire()
+	p.store.activeSync.CompareAndSwap(p, nil)
+	p.store.commitLock.release()
+	for _, sorter := range slices.Concat(p.listed[:], p.provided.waiting[:], p.deleted.waiting[:]) {
+		sorter.Discard()
+	}
+}
+
+// CountKeys returns what applying the plan changes, if no other call names those keys.
+func (p *SyncPlan) CountKeys() (total SyncResult) {
+	for _, counts := range &p.shardCounts {
+		total = SyncResult{total.Added + counts.Added, total.Removed + counts.Removed, total.Unchanged + counts.Unchanged}
+	}
+	return total
+}
+
+// CheckGuards returns ErrSyncEmpty or ErrSyncShrink if the input appears truncated.
+func (p *SyncPlan) CheckGuards(guards SyncGuards) error {
+	counts := p.CountKeys()
+	switch isEmpty := counts.Added+counts.Unchanged == 0; {
+	case isEmpty && !guards.AllowEmpty:
+		return ErrSyncEmpty
+	case !isEmpty && !guards.AllowShrink && counts.Removed > max(counts.Unchanged, minGuardedRemovals):
+		return fmt.Errorf("%w: it would remove %d of the %d saved keys", ErrSyncShrink, counts.Removed, counts.Removed+counts.Unchanged)
+	}
+	return nil
+}
+
+func (p *SyncPlan) computeFingerprint(key []byte) fingerprint {
+	result := fingerprint{fingerprintTag}
+	binary.BigEndian.PutUint64(result[1:], maphash.Bytes(p.seed, key))
+	return result
+}
+
+func (p *SyncPlan) readInput(ctx context.Context, keys iter.Seq2[[]byte, error]) error {
+	s := p.store
+	var value []byte
+	var listedCount int64
+	remainingBytes := p.computeInputBudget()
+	for key, err := range keys {
+		if err = cmp.Or(err, ctx.Err(), s.checkOpen(), checkKeyLength(key)); err != nil {
+			return err
+		}
+		value = append(append(value[:0], keyTag), key...)
+		position := keyspace.Locate(key)
+		if err := p.listed[base.LocateShard(position)].Add(position, value); err != nil {
+			return err
+		}
+		listedCount++
+		if p.progress.listedKeys.Store(listedCount); listedCount%syncYieldKeys == 0 {
+			s.yieldBulk()
+		}
+		if remainingBytes -= int64(len(value)); remainingBytes < 0 {
+			if err := p.compareShards(ctx); err != nil {
+				return err
+			}
+			remainingBytes = p.computeInputBudget()
+			p.progress.startPhase(SyncReading)
+		}
+	}
+	return nil
+}
+
+// computeInputBudget returns how many bytes of input to read before the next comparison.
+// Each comparison scans all keys, so the budget is as large as the free space allows.
+func (p *SyncPlan) computeInputBudget() int64 {
+	s := p.store
+	s.measureFreeSpace()
+	keyCount := s.summaries.keyCount.Load() + p.CountKeys().Added
+	return max(keyCount*minUncomparedBytesPerKey, int64(s.limits.sortBytes), (s.health.freeBytes.Load()-s.computeReserve())/2)
+}
+
+func (p *SyncPlan) compareShards(ctx context.Context) error {
+	p.progress.startPhase(SyncComparing)
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(compareConcurrency)
+	for index := range base.Shard(base.ShardCount) {
+		workers.Go(func() error {
+			if err := cmp.Or(ctx.Err(), p.store.checkOpen()); err != nil {
+				return err
+			}
+			defer p.progress.addShare(1.0 / base.ShardCount)
+			return p.compareShard(ctx, index)
+		})
+	}
+	err := workers.Wait()
+	if !p.hasCompared {
+		p.knownDamage, p.hasCompared = p.store.ListDamage(), true
+	}
+	return err
+}
+
+// compareShard merges a shard's listed and saved keys. It counts them, and keeps only the fingerprints of those that are both.
+func (p *SyncPlan) compareShard(ctx context.Context, index base.Shard) error {
+	input, output := p.listed[index], p.store.newInputSorter()
+	p.listed[index] = output
+	defer input.Discard()
+	listed := input.Iterate()
+	defer listed.Close()
+	var counts SyncResult
+	// keepNewKeys consumes the values below end. An unmatched fingerprint is that of a key that was deleted since.
+	keepNewKeys := func(end uint64) (err error) {
+		for ; listed.IsValid() && uint64(listed.Position) < end && err == nil; listed.Next() {
+			for _, value := range listed.Values {
+				if value[0] == keyTag {
+					counts.Added++
+					err = cmp.Or(err, output.Add(listed.Position, value))
+				}
+			}
+		}
+		return err
+	}
+	err := p.scanShard(index, func(saved Page, _ Sequence) error {
+		for keyIndex, e := range saved.entries {
+			if err := keepNewKeys(uint64(e.position)); err != nil {
+				return err
+			}
+			key := saved.Key(keyIndex)
+			if hash := p.computeFingerprint(key); listed.SeekPosition(e.position) && removeValues(listed, key, hash) {
+				counts.Unchanged++
+				if err := output.Add(e.position, hash[:]); err != nil {
+					return err
+				}
+			} else if e.sequence() <= p.start {
+				counts.Removed++
+			}
+		}
+		return ctx.Err()
+	})
+	if err == nil {
+		err = keepNewKeys(math.MaxUint64)
+	}
+	p.shardCounts[index] = counts
+	return cmp.Or(err, listed.Err())
+}
+
+// removeValues removes key and its fingerprint from the current values of listed, and reports whether either was there.
+func removeValues(listed *extsort.Iterator, key []byte, hash fingerprint) bool {
+	valueCount := len(listed.Values)
+	listed.Values = slices.DeleteFunc(listed.Values, func(value []byte) bool {
+		return value[0] == keyTag && bytes.Equal(value[1:], key) || bytes.Equal(value, hash[:])
+	})
+	return len(listed.Values) < valueCount
+}
+
+// scanShard calls visit with each page of a shard's saved keys, and the shard's flushedCommit before it was read. It bypasses the cache.
+func (p *SyncPlan) scanShard(index base.Shard, visit func(saved Page, flushedCommit Sequence) error) (err error) {
+	s := p.store
+	var flushedCommit Sequence
+	scanErr := s.walkPages(index.Range(), 0, func(page Page) bool {
+		err = visit(page, flushedCommit)
+		return err == nil
+	}, func(state *shard, rest keyspace.Range) (*rangePage, error) {
+		s.yieldBulk()
+		flushedCommit = state.flushedCommit
+		return s.readPage(state, rest, 0, s.limits.pageKeys, nil)
+	})
+	return cmp.Or(err, scanErr)
+}

@@ -1,0 +1,142 @@
+package tables
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/keystore/base"
+	"github.com/keysweep/keysweep/internal/pebbledb"
+)
+
+// File is a table file. It holds rows of one shard, or state entries.
+type File struct {
+	Name string
+	// prefix is the first byte of its rows.
+	prefix byte
+}
+
+// IsDamage reports whether err is about a table whose content is wrong, which no retry cures.
+func IsDamage(err error) bool { return pebble.IsCorruptionError(err) }
+
+func (t *Store) markDamaged(prefix byte) {
+	t.damaged[prefix].Store(true)
+	t.notify()
+}
+
+// IsDamaged reports whether a read has met a damaged table of a shard. Replace clears it.
+func (t *Store) IsDamaged(index base.Shard) bool { return t.damaged[index].Load() }
+
+// ListFiles returns the current tables.
+func (t *Store) ListFiles() (files []File, err error) {
+	err = t.read(func(db *pebbledb.DB) error {
+		levels, err := db.SSTables()
+		for _, table := range slices.Concat(levels...) {
+			files = append(files, File{table.BackingSSTNum.String() + ".sst", table.Smallest.UserKey[0]})
+		}
+		return err
+	})
+	return files, err
+}
+
+// ListManifestFiles returns the tables that the MANIFEST of the closed database names. It has no table files yet, and they are among candidates.
+func (t *Store) ListManifestFiles(candidates []string) ([]File, error) {
+	// Pebble opens only if a file of each name exists.
+	for _, name := range candidates {
+		if !pebbledb.IsTable(name) {
+			continue
+		}
+		placeholder, err := t.directory.FS.Create(t.directory.Join(name), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return nil, err
+		}
+		_ = placeholder.Close()
+		defer func() { _ = t.directory.RemoveFile(name) }()
+	}
+	if err := t.open(func(options *pebble.Options) { options.ReadOnly, options.DisableConsistencyCheck = true, true }); err != nil {
+		return nil, err
+	}
+	files, err := t.ListFiles()
+	return files, errors.Join(err, t.Close())
+}
+
+// FindFiles returns the tables of the directory that have a readable row, without using the MANIFEST.
+func (t *Store) FindFiles() (files []File, err error) {
+	names, err := t.directory.FS.List(t.directory.Path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	for _, name := range names {
+		if !pebbledb.IsTable(name) {
+			continue
+		}
+		rows := t.openCursor(File{Name: name}, durable.IsDataLoss)
+		if prefix, found := rows.findPrefix(); found {
+			files = append(files, File{name, prefix})
+		}
+		if err := rows.close(); err != nil {
+			return nil, err
+		}
+	}
+	return files, nil
+}
+
+// VerifyFile checks the checksums of all blocks of file, and notes damage as any read does. It calls yield between short steps.
+func (t *Store) VerifyFile(file File, yield func()) error {
+	reader, err := t.openReader(file.Name, yield)
+	if err == nil {
+		err = reader.ValidateBlockChecksums()
+		_ = reader.Close()
+	}
+	if err == nil {
+		return nil
+	} else if isLost(err) {
+		t.markDamaged(file.prefix)
+	}
+	return fmt.Errorf("verify %s: %w", t.directory.Join(file.Name), err)
+}
+
+// yieldingReader calls yield before every yieldReads reads.
+type yieldingReader struct {
+	vfs.File
+	yield     func()
+	readCount int
+}
+
+const yieldReads = 64
+
+func (r *yieldingReader) ReadAt(block []byte, offset int64) (int, error) {
+	if r.readCount++; r.readCount%yieldReads == 0 {
+		r.yield()
+	}
+	return r.File.ReadAt(block, offset)
+}
+
+func (t *Store) openReader(name string, yield func()) (*sstable.Reader, error) {
+	file, err := t.directory.FS.Open(t.directory.Join(name))
+	if err != nil {
+		return nil, err
+	}
+	var reader *sstable.Reader
+	readable, err := sstable.NewSimpleReadable(&yieldingReader{File: file, yield: yield})
+	if err == nil {
+		reader, err = sstable.NewReader(context.Background(), readable, newPebbleOptions(t.directory.FS).MakeReaderOptions())
+	}
+	if err != nil {
+		_ = file.Close()
+	}
+	return reader, err
+}
+
+// isLost reports whether err means that content of a file is wrong or absent.
+func isLost(err error) bool {
+	return IsDamage(err) || errors.Is(err, os.ErrNotExist) || errors.Is(err, io.EOF)
+}

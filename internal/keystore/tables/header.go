@@ -1,0 +1,57 @@
+package tables
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/keysweep/keysweep/internal/keystore/base"
+	"github.com/keysweep/keysweep/internal/keystore/filter"
+	"github.com/keysweep/keysweep/internal/pebbledb"
+)
+
+// Header describes what a shard's tables hold. Each flush writes it atomically with its rows.
+type Header struct {
+	FlushedCommit base.Sequence
+	// LogStart is the oldest commit that recovery needed, in any shard, after this flush.
+	LogStart base.Sequence
+	// DeletedRows counts the rows deleted since the shard's last full compaction.
+	DeletedRows int64
+	Filter      filter.Info
+	Buckets     [base.BucketsPerShard]BucketTotals
+}
+
+// BucketTotals is the key count of a bucket, and the last commit that saved a key in it.
+type BucketTotals struct {
+	Count  int64
+	Latest base.Sequence
+}
+
+// CountKeys returns the shard's key count.
+func (h *Header) CountKeys() (count int64) {
+	for _, totals := range &h.Buckets {
+		count += totals.Count
+	}
+	return count
+}
+
+// ReadHeader returns the zero header for a shard that was never flushed.
+func (t *Store) ReadHeader(index base.Shard) (*Header, error) {
+	header := new(Header)
+	err := t.read(func(db *pebbledb.DB) error {
+		value, closer, err := db.Get([]byte{byte(index), headerTag})
+		if err == nil {
+			defer closer.Close()
+			_, err = binary.Decode(value, binary.BigEndian, header)
+		}
+		return err
+	})
+	if damage := pebble.ExtractDataCorruptionInfo(err); damage != nil {
+		return nil, fmt.Errorf("%s is damaged: %w", damage.Path, damage.Details)
+	} else if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+		return nil, fmt.Errorf("read header of shard %d: %w", index, err)
+	}
+	return header, nil
+}

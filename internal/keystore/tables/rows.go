@@ -1,0 +1,133 @@
+package tables
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/keystore/base"
+	"github.com/keysweep/keysweep/internal/pebbledb"
+)
+
+// Each kind of row has its own prefix, and every iterator is bounded by one:
+//
+//	shard, headerTag                                        value: Header
+//	shard, keyTag, position, key, reversed uvarint sequence no value
+//	statePrefix, name                                       value: a state entry
+//
+// The sequence is in the row because Pebble hides values from block-property collectors.
+const (
+	headerTag     = 0
+	keyTag        = 1
+	statePrefix   = base.ShardCount
+	keyPrefixSize = 6
+
+	sequenceProperty = "keysweep.sequence"
+)
+
+// appendRowPrefix appends the prefix of the rows of the keys at position.
+func appendRowPrefix(row []byte, position keyspace.Position) []byte {
+	return binary.BigEndian.AppendUint32(append(row, byte(base.LocateShard(position)), keyTag), uint32(position))
+}
+
+func appendKeyRow(row []byte, saved base.Row) []byte {
+	row = append(appendRowPrefix(row, saved.Position), saved.Key...)
+	keyEnd := len(row)
+	row = binary.AppendUvarint(row, uint64(saved.Sequence))
+	slices.Reverse(row[keyEnd:])
+	return row
+}
+
+func isKeyRow(row []byte) bool {
+	return len(row) > keyPrefixSize && row[0] < base.ShardCount && row[1] == keyTag
+}
+
+func decodeKeyRow(row []byte) base.Row {
+	var sequence base.Sequence
+	keyEnd := len(row)
+	for shift, more := 0, true; more; shift += 7 {
+		keyEnd--
+		sequence |= base.Sequence(row[keyEnd]&0x7f) << shift
+		more = row[keyEnd] >= 0x80
+	}
+	return base.Row{Position: keyspace.Position(binary.BigEndian.Uint32(row[2:])), Sequence: sequence, Key: row[keyPrefixSize:keyEnd]}
+}
+
+// sequenceMapper makes Pebble record the range of sequences in each block and table.
+type sequenceMapper struct{}
+
+func (sequenceMapper) MapPointKey(key sstable.InternalKey, _ []byte) (sstable.BlockInterval, error) {
+	if !isKeyRow(key.UserKey) {
+		return sstable.BlockInterval{}, nil
+	}
+	sequence := uint64(decodeKeyRow(key.UserKey).Sequence)
+	return sstable.BlockInterval{Lower: sequence, Upper: sequence + 1}, nil
+}
+
+func (sequenceMapper) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) {
+	return sstable.BlockInterval{}, nil
+}
+
+// openKeyRows returns an iterator over the rows of keyRange, which is within one
+// shard. It skips the tables and blocks that have no sequence above after.
+func openKeyRows(reader pebble.Reader, keyRange keyspace.Range, after base.Sequence) (*pebble.Iterator, error) {
+	index := base.LocateShard(keyRange.First)
+	options := pebble.IterOptions{LowerBound: appendRowPrefix(nil, keyRange.First), UpperBound: []byte{byte(index), keyTag + 1}}
+	if keyRange.Last < index.Range().Last {
+		options.UpperBound = appendRowPrefix(nil, keyRange.Last+1)
+	}
+	if after > 0 {
+		options.PointKeyFilters = []pebble.BlockPropertyFilter{sstable.NewBlockIntervalFilter(sequenceProperty, uint64(after)+1, math.MaxUint64, nil)}
+	}
+	return reader.NewIter(&options)
+}
+
+// Scan calls visit for the rows of keyRange, which is within one shard, until visit returns false.
+// It may skip rows whose sequence is at most after. It reads through snapshot, unless that is nil.
+func (t *Store) Scan(snapshot *Snapshot, keyRange keyspace.Range, after base.Sequence, visit func(base.Row) bool) error {
+	return t.read(func(db *pebbledb.DB) error {
+		reader, err := t.selectReader(db, snapshot)
+		if err != nil {
+			return err
+		}
+		rows, err := openKeyRows(reader, keyRange, after)
+		if err != nil {
+			return err
+		}
+		for valid := rows.First(); valid && visit(decodeKeyRow(rows.Key())); {
+			valid = rows.Next()
+		}
+		return rows.Close()
+	})
+}
+
+// LookUp sets the Sequence of each of keys, which are sorted and in one shard, to that of its row, or 0.
+func (t *Store) LookUp(keys []base.Row) error {
+	return t.read(func(db *pebbledb.DB) error {
+		rows, err := openKeyRows(db, keyspace.Range{First: keys[0].Position, Last: keys[len(keys)-1].Position}, 0)
+		if err != nil {
+			return err
+		}
+		defer rows.Close()
+		for index := 0; index < len(keys) && err == nil; index++ {
+			keys[index].Sequence, err = seekSequence(rows, keys[index].Position, keys[index].Key)
+		}
+		return err
+	})
+}
+
+// seekSequence returns the sequence of key in rows, or 0.
+func seekSequence(rows *pebble.Iterator, position keyspace.Position, key []byte) (base.Sequence, error) {
+	// A reversed uvarint starts below 0x80. Without the limit a seek would step over every deleted row that follows.
+	limit := append(append(appendRowPrefix(make([]byte, 0, keyPrefixSize+len(key)+1), position), key...), 0x80)
+	if rows.SeekGEWithLimit(limit[:len(limit)-1], limit) == pebble.IterValid {
+		if found := decodeKeyRow(rows.Key()); string(found.Key) == string(key) {
+			return found.Sequence, nil
+		}
+	}
+	return 0, rows.Error()
+}

@@ -1,0 +1,114 @@
+package tables
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/keystore/base"
+	"github.com/keysweep/keysweep/internal/pebbledb"
+)
+
+// Writer writes one shard's table: first its header, and then its keys in keyspace order.
+type Writer struct {
+	table          *sstable.Writer
+	oldRow, newRow []byte
+}
+
+// WriteHeader writes the header of a shard.
+func (w *Writer) WriteHeader(index base.Shard, header *Header) error {
+	value, err := binary.Append(nil, binary.BigEndian, header)
+	if err != nil {
+		return err
+	}
+	return w.table.Set([]byte{byte(index), headerTag}, value)
+}
+
+// WriteKey writes row, and deletes the row of its key that has the sequence replaced. A sequence of 0 omits either step.
+func (w *Writer) WriteKey(row base.Row, replaced base.Sequence) (err error) {
+	w.oldRow, w.newRow = w.oldRow[:0], w.newRow[:0]
+	if row.Sequence > 0 {
+		w.newRow = appendKeyRow(w.newRow, row)
+	}
+	if row.Sequence = replaced; replaced > 0 {
+		w.oldRow = appendKeyRow(w.oldRow, row)
+	}
+	// The byte order of two rows is not that of their sequences.
+	isNewFirst := bytes.Compare(w.newRow, w.oldRow) < 0
+	if len(w.newRow) > 0 && isNewFirst {
+		err = w.table.Set(w.newRow, nil)
+	}
+	if len(w.oldRow) > 0 {
+		err = cmp.Or(err, w.table.Delete(w.oldRow))
+	}
+	if len(w.newRow) > 0 && !isNewFirst {
+		err = cmp.Or(err, w.table.Set(w.newRow, nil))
+	}
+	return err
+}
+
+// Ingest atomically and durably applies the rows that fill writes.
+func (t *Store) Ingest(fill func(*Writer) error) error {
+	return t.buildTable(fill, func(path string) error {
+		return t.read(func(db *pebbledb.DB) error {
+			return t.write(func(ctx context.Context) error { return db.Ingest(ctx, []string{path}) })
+		})
+	})
+}
+
+// Replace is Ingest that also drops the earlier tables of a shard, without reading them. It ends all snapshots.
+func (t *Store) Replace(index base.Shard, fill func(*Writer) error) error {
+	return t.buildTable(fill, func(path string) error {
+		return t.excisePrefix(byte(index), func(ctx context.Context, span pebble.KeyRange) error {
+			_, err := t.db.IngestAndExcise(ctx, []string{path}, nil, nil, span)
+			return err
+		})
+	})
+}
+
+// excisePrefix runs excise on the rows of prefix, while nothing else uses the database.
+func (t *Store) excisePrefix(prefix byte, excise func(context.Context, pebble.KeyRange) error) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.closeSnapshots()
+	err := t.write(func(ctx context.Context) error {
+		return excise(ctx, pebble.KeyRange{Start: []byte{prefix}, End: []byte{prefix + 1}})
+	})
+	if err == nil {
+		// Pebble would otherwise avoid compactions of these rows for minutes. GetFailure reports an error.
+		_ = t.reopenLocked()
+		t.damaged[prefix].Store(false)
+	}
+	return err
+}
+
+// buildTable writes a table in the scratch directory, and passes it to ingest, which moves it.
+func (t *Store) buildTable(fill func(*Writer) error, ingest func(path string) error) error {
+	if err := t.scratch.Create(); err != nil {
+		return err
+	}
+	name := rand.Text() + ".sst"
+	file, err := t.scratch.FS.Create(t.scratch.Join(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: durable.WritebackBytes})
+	options := newPebbleOptions(t.scratch.FS).MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
+	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+	if err = errors.Join(fill(&Writer{table: table}), table.Close()); err == nil {
+		err = ingest(t.scratch.Join(name))
+	}
+	if err != nil {
+		_ = t.scratch.RemoveFile(name)
+	}
+	return err
+}

@@ -1,0 +1,65 @@
+package keysweep
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/keystore"
+)
+
+// ErrCorrupt is returned by New if a file of the keystore is missing or damaged. New has changed no file. Call Repair, or restore a backup.
+var ErrCorrupt = keystore.ErrCorrupt
+
+// Damage is a range of the keyspace in which saved keys may be missing, or removed keys be back. A complete sync heals it.
+type Damage struct {
+	// Positions is the first and the last 32-bit prefix of the Kademlia IDs, such as "1a2b0000-1a2bffff".
+	Positions string `json:"positions"`
+	// Cause names the damaged file.
+	Cause string `json:"cause"`
+}
+
+// SyncStats describes a running sync.
+type SyncStats struct {
+	StartedAt time.Time `json:"started_at"`
+	// Phase is "reading", "comparing", "adding" or "removing".
+	Phase string `json:"phase"`
+	// PhaseProgress is the finished share of Phase, 0 to 1. It is 0 while reading.
+	PhaseProgress float64 `json:"phase_progress"`
+	// ListedKeys counts the keys read so far, repeats included.
+	ListedKeys int64 `json:"listed_keys"`
+}
+
+// RepairOptions configures Repair.
+type RepairOptions struct {
+	// AcceptLoss clears Stats.Damage without a sync.
+	AcceptLoss bool
+}
+
+// RepairResult describes a keystore after Repair.
+type RepairResult struct {
+	Keys   int64
+	Damage []Damage
+	// OriginalPath holds the damaged keystore if it was rebuilt, and is empty otherwise.
+	OriginalPath string
+}
+
+// Repair reads the whole keystore of dataDir, which must not be in use, and makes it
+// open again with all its readable keys. It touches no other file of dataDir.
+func Repair(ctx context.Context, dataDir string, options RepairOptions) (RepairResult, error) {
+	result, err := keystore.Repair(ctx, filepath.Join(dataDir, keystoreDirectory), keystore.Options{}, options.AcceptLoss)
+	return RepairResult{Keys: result.Keys, Damage: describeDamage(result.Damage), OriginalPath: result.OriginalPath}, err
+}
+
+func describeDamage(entries []keystore.Damage) (damage []Damage) {
+	for _, entry := range entries {
+		damage = append(damage, Damage{Positions: fmt.Sprintf("%08x-%08x", entry.First, entry.Last), Cause: entry.Cause})
+	}
+	return damage
+}
+
+func (a *Announcer) buildSyncStats() SyncStats {
+	progress, _ := a.store.GetSyncProgress()
+	return SyncStats{StartedAt: progress.StartedAt, Phase: string(progress.Phase), PhaseProgress: progress.PhaseShare, ListedKeys: progress.ListedKeys}
+}
