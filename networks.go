@@ -99,7 +99,6 @@ func (a *Announcer) startOverlay(parts engine.Parts, config engine.Config) {
 		Interval:  a.config.Interval,
 		Grace:     a.config.Grace(),
 		RecordTTL: a.config.RecordTTL,
-		MaxTasks:  config.Network.Usage().MaxSessions,
 		Seed:      cmp.Or(parts.Seed, rand.Uint64()),
 	}
 	config.Store, config.Scheduler, config.Now = a.store, a.scheduler, parts.Now

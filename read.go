@@ -11,7 +11,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/keystore"
-	"github.com/keysweep/keysweep/internal/planner"
+	"github.com/keysweep/keysweep/internal/ledger"
 )
 
 // Keys yields the saved keys in keyspace order, in bounded memory. A key that is
@@ -107,7 +107,7 @@ func (a *Announcer) KeyStatus(ctx context.Context, key multihash.Multihash) (sta
 		if err != nil {
 			return err
 		}
-		report := a.getPrimary().engine.GetKeyReport(keyspace.Locate(key), planner.Sequence(sequence))
+		report := a.getPrimary().engine.GetKeyReport(keyspace.Locate(key), ledger.Sequence(sequence))
 		status = KeyStatus{Saved: saved, Findable: saved && report.Findable, Holders: []Holder{}, Region: report.Region.String(), NextSlot: report.NextSlot}
 		if saved {
 			for _, holder := range report.Holders {

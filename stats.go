@@ -15,6 +15,7 @@ const (
 	LimitDialRate    Limit = "dial-rate"   // Config.MaxDialRate
 	LimitConnections Limit = "connections" // Config.MaxConnections
 	LimitThroughput  Limit = "throughput"  // the CPU, the link or the peers
+	LimitRecordLoss  Limit = "record-loss" // peers drop records before Config.RecordTTL
 )
 
 // Stats is the state of an Announcer. Counters start at zero in New.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
+	"github.com/keysweep/keysweep/internal/capacity"
 	"github.com/keysweep/keysweep/internal/keystore"
 )
 
@@ -106,9 +107,9 @@ func (a *Announcer) needsRemovalsFirst(ctx context.Context, planned keystore.Syn
 // checkAdmission returns the error with which a provide of keyCount new keys would be refused.
 func (a *Announcer) checkAdmission(ctx context.Context, keyCount int) error {
 	return a.runCall(ctx, func(context.Context) error {
-		err := a.admission.reserve(keyCount, a.measureDemand())
+		_, err := a.reserveKeys(capacity.Request{KeyCount: keyCount})
 		if err == nil {
-			a.admission.release(keyCount)
+			a.admission.Release(keyCount)
 		}
 		return err
 	})

@@ -141,6 +141,7 @@ func (l *Limiter) Usage() transport.Usage {
 		MaxConnections:    l.limits.MaxConnections,
 		CapSource:         transport.CapConfigured,
 		MaxSessions:       l.limits.MaxConnections,
+		DialRate:          1 / max(l.dialSpacing, 1).Seconds(),
 		Dials:             l.dials.Load(),
 		Streams:           l.streams.Load(),
 		BytesSent:         l.bytesSent.Load(),

@@ -9,7 +9,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/keystore"
-	"github.com/keysweep/keysweep/internal/planner"
+	"github.com/keysweep/keysweep/internal/ledger"
 	"github.com/keysweep/keysweep/internal/priority"
 	"github.com/keysweep/keysweep/internal/transport"
 )
@@ -25,50 +25,23 @@ const (
 // store, so it never returns a removed key and pins nothing while a peer is slow.
 type keySource struct {
 	engine     *Engine
-	selections []planner.Selection
-	positions  keyspace.Set     // the union of selections
-	after      planner.Sequence // the lowest After of selections
-	upTo       planner.Sequence // the highest UpTo of selections
-	turnKeys   int              // how many more keys may be read without a new turn
+	selections []ledger.Selection
+	positions  keyspace.Set    // the union of selections
+	after      ledger.Sequence // the lowest After of selections
+	upTo       ledger.Sequence // the highest UpTo of selections
+	turnKeys   int             // how many more keys may be read without a new turn
 	keys       [][]byte
-	lastAcked  []byte
-	// accept, unless nil, further restricts the keys.
-	accept func(keyspace.Position, planner.Sequence) bool
 }
 
-// newKeySource returns a source for the keys of selections outside excluded.
-func (e *Engine) newKeySource(selections []planner.Selection, excluded keyspace.Set) *keySource {
-	source := &keySource{engine: e, after: math.MaxUint64}
+func (e *Engine) newKeySource(selections []ledger.Selection) *keySource {
+	source := &keySource{engine: e, selections: selections, positions: ledger.JoinPositions(selections), after: math.MaxUint64}
 	for _, selection := range selections {
-		if selection.Positions = selection.Positions.Subtract(excluded); !selection.Positions.IsEmpty() {
-			source.selections = append(source.selections, selection)
-			source.after, source.upTo = min(source.after, selection.After), max(source.upTo, selection.UpTo)
-		}
+		source.after, source.upTo = min(source.after, selection.After), max(source.upTo, selection.UpTo)
 	}
-	source.positions = planner.JoinPositions(source.selections)
 	return source
 }
 
-// getAcknowledged returns the positions whose keys were all acknowledged.
-func (s *keySource) getAcknowledged(complete bool) keyspace.Set {
-	if complete {
-		return s.positions
-	}
-	if s.lastAcked == nil {
-		return keyspace.Set{}
-	}
-	// Further keys may share the position of the last acknowledged one.
-	return s.positions.Subtract(keyspace.Range{First: keyspace.Locate(s.lastAcked), Last: math.MaxUint32}.Set())
-}
-
-// Acknowledge implements transport.KeySource.
-func (s *keySource) Acknowledge(last []byte, recordCount int) {
-	s.lastAcked = last
-	s.engine.Counters.Records.Add(uint64(recordCount))
-	s.engine.rate.add(recordCount)
-}
-
-// ReadKeys implements transport.KeySource.
+// ReadKeys implements keyReader.
 func (s *keySource) ReadKeys(after []byte, limit int) ([][]byte, error) {
 	if s.turnKeys <= 0 {
 		s.engine.config.Scheduler.Yield(priority.Transfer)
@@ -114,8 +87,8 @@ func (s *keySource) collectKeys(page keystore.Page, index, limit int) {
 	for index < page.Len() && len(s.keys) < limit {
 		selection, runLast := s.findSelection(page.Position(index))
 		for ; index < page.Len() && page.Position(index) <= runLast && len(s.keys) < limit; index++ {
-			sequence := planner.Sequence(page.Sequence(index))
-			if selection.After < sequence && sequence <= selection.UpTo && (s.accept == nil || s.accept(page.Position(index), sequence)) {
+			sequence := ledger.Sequence(page.Sequence(index))
+			if selection.After < sequence && sequence <= selection.UpTo {
 				s.keys = append(s.keys, page.Key(index))
 			}
 		}
@@ -124,7 +97,7 @@ func (s *keySource) collectKeys(page keystore.Page, index, limit int) {
 
 // findSelection returns the selection that contains position, or an empty one,
 // and a position up to which the answer stays the same.
-func (s *keySource) findSelection(position keyspace.Position) (planner.Selection, keyspace.Position) {
+func (s *keySource) findSelection(position keyspace.Position) (ledger.Selection, keyspace.Position) {
 	gapLast := keyspace.FullRange().Last
 	for _, selection := range s.selections {
 		member, last := selection.Positions.FindRun(position)
@@ -133,11 +106,37 @@ func (s *keySource) findSelection(position keyspace.Position) (planner.Selection
 		}
 		gapLast = min(gapLast, last)
 	}
-	return planner.Selection{}, gapLast
+	return ledger.Selection{}, gapLast
+}
+
+// positionSource reads the keys at a sorted list of positions.
+type positionSource struct {
+	store     *keystore.Store
+	positions []keyspace.Position
+}
+
+// ReadKeys implements keyReader.
+func (s positionSource) ReadKeys(after []byte, limit int) (keys [][]byte, err error) {
+	var start keyspace.Position
+	if after != nil {
+		start = keyspace.Locate(after)
+	}
+	for next, _ := slices.BinarySearch(s.positions, start); next < len(s.positions) && len(keys) < limit && err == nil; next++ {
+		position := s.positions[next]
+		err = s.store.Scan(keyspace.Range{First: position, Last: position}, 0, func(page keystore.Page) bool {
+			for index := 0; index < page.Len() && len(keys) < limit; index++ {
+				if position > start || bytes.Compare(page.Key(index), after) > 0 {
+					keys = append(keys, page.Key(index))
+				}
+			}
+			return len(keys) < limit
+		})
+	}
+	return keys, err
 }
 
 // findFirstKey returns the first key of selection in keyRange, or nil.
-func findFirstKey(store *keystore.Store, selection planner.Selection, keyRange keyspace.Range) ([]byte, error) {
+func findFirstKey(store *keystore.Store, selection ledger.Selection, keyRange keyspace.Range) ([]byte, error) {
 	keyRange.Last = min(keyRange.Last, selection.Positions.Bounds().Range().Last)
 	for {
 		first, found := selection.Positions.FindNext(keyRange.First)
@@ -148,7 +147,7 @@ func findFirstKey(store *keystore.Store, selection planner.Selection, keyRange k
 		key, err := store.First(keyspace.Range{First: first, Last: keyRange.Last}, keystore.Sequence(selection.After),
 			func(position keyspace.Position, sequence keystore.Sequence) bool {
 				keyRange.First, inGap = position, !selection.Positions.Contains(position)
-				return inGap || planner.Sequence(sequence) <= selection.UpTo
+				return inGap || ledger.Sequence(sequence) <= selection.UpTo
 			})
 		if err != nil {
 			return nil, wrapStoreError(err)

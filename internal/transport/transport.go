@@ -118,9 +118,11 @@ type Usage struct {
 	UnroutablePeers int
 	// MaxSessions is how many sessions can be open at once: the cap less the room reserved for inbound connections.
 	MaxSessions int
-	Dials       uint64
-	Streams     uint64
-	BytesSent   uint64
+	// DialRate is the dials per second that the limit allows in the long run.
+	DialRate  float64
+	Dials     uint64
+	Streams   uint64
+	BytesSent uint64
 	// RecordSize is the size in bytes of a stock frame for a 34-byte key with the current addresses.
 	RecordSize int
 	// ConnectionWaiters, DialWaiters and BandwidthWaiters count the callers that wait for each limit.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/keystore"
+	"github.com/keysweep/keysweep/internal/ledger"
 	"github.com/keysweep/keysweep/internal/planner"
 	"github.com/keysweep/keysweep/internal/sim/bench"
 	"github.com/keysweep/keysweep/internal/sim/swarm"
@@ -207,10 +208,10 @@ func (r *daemonRun) waitForDelivery(ctx context.Context) error {
 // announcing every key at once. It lets a small store be announced,
 // and gives that store's identity and ledger to r.dataDir.
 func (r *daemonRun) installLedger(ctx context.Context) error {
-	ledger := map[string][]byte{}
+	entries := map[string][]byte{}
 	err := useStore(r.dataDir, func(store *keystore.Store) error {
 		r.savedSequence = store.TakeChanges().Sequence
-		return store.ReadState(func(name string, _ []byte) error { ledger[name] = nil; return nil })
+		return store.ReadState(func(name string, _ []byte) error { entries[name] = nil; return nil })
 	})
 	if err != nil || r.savedSequence == 0 {
 		return err
@@ -227,7 +228,7 @@ func (r *daemonRun) installLedger(ctx context.Context) error {
 	r.sweepStart, r.sample = stats.Sweep.Position-r.options.RewindShare, new(providedSample)
 	err = useStore(donor, func(store *keystore.Store) error {
 		return store.ReadState(func(name string, value []byte) (err error) {
-			ledger[name], err = adoptEntry(value, planner.Sequence(r.savedSequence))
+			entries[name], err = adoptEntry(value, ledger.Sequence(r.savedSequence))
 			return err
 		})
 	})
@@ -235,13 +236,13 @@ func (r *daemonRun) installLedger(ctx context.Context) error {
 		return err
 	}
 	return useStore(r.dataDir, func(store *keystore.Store) error {
-		return errors.Join(store.WriteState(ledger), rewindSweep(store, stats.Sweep.Position, r.options.RewindShare))
+		return errors.Join(store.WriteState(entries), rewindSweep(store, stats.Sweep.Position, r.options.RewindShare))
 	})
 }
 
 // adoptEntry returns a ledger entry whose peer has acknowledged the commit sequence and has had
 // its one resend of the interval. Otherwise an audit would make the daemon send it the older keys.
-func adoptEntry(entry []byte, sequence planner.Sequence) ([]byte, error) {
+func adoptEntry(entry []byte, sequence ledger.Sequence) ([]byte, error) {
 	var record planner.PeerRecord
 	if err := json.Unmarshal(entry, &record); err != nil || record.Peer.ID == "" {
 		return entry, err

@@ -40,7 +40,7 @@ func rewindEntry(entry []byte, sweepPosition, rewindShare float64) ([]byte, erro
 	}
 	config := keysweep.DefaultConfig()
 	for index := range record.Ledger {
-		record.Ledger[index].SentAfter -= time.Duration(rewindShare*float64(config.Interval)) + config.Grace()
+		record.Ledger[index].SentAfter = record.Ledger[index].SentAfter.Add(-(time.Duration(rewindShare*float64(config.Interval)) + config.Grace()))
 	}
 	return json.Marshal(record)
 }

@@ -1,0 +1,114 @@
+// Package backlog owns the saved keys that are not announced yet: the release
+// watermarks, and the priority lane of the keys that overtake them.
+package backlog
+
+import (
+	"slices"
+
+	"github.com/keysweep/keysweep/internal/clock"
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/ledger"
+)
+
+// Backlog tracks each saved key from held to released to established. Transfers
+// carry only released keys, so all holders of a key receive it at about the same
+// time, and neither a repair nor a renewal grows with the keys that are not
+// findable yet. A key is established once all of its holders should have it.
+type Backlog struct {
+	// sequence is the latest commit, and addedCount the sum of all increases of bucket counts.
+	sequence   ledger.Sequence
+	addedCount int64
+	saved      KeyIndex
+	// The counts of released and held are estimates, but a bucket with a held key is always in held.
+	released, held KeyIndex
+	// nextEstablished and established are copies of released from the last two calls of Establish.
+	nextEstablished, established KeyIndex
+	// segments is sorted, and the first one starts at bucket 0.
+	segments []segment
+}
+
+// New returns a backlog without keys.
+func New() *Backlog { return &Backlog{segments: []segment{{}}} }
+
+// Sequence returns the latest commit.
+func (b *Backlog) Sequence() ledger.Sequence { return b.sequence }
+
+// AddedCount returns the number of keys that Update has added.
+func (b *Backlog) AddedCount() int64 { return b.addedCount }
+
+// Saved returns the index of all keys.
+func (b *Backlog) Saved() *KeyIndex { return &b.saved }
+
+// Held returns the index of the keys that are not released.
+func (b *Backlog) Held() *KeyIndex { return &b.held }
+
+// Released returns the index of the released keys.
+func (b *Backlog) Released() *KeyIndex { return &b.released }
+
+// Established returns the index of the established keys. It may include keys that were removed since.
+func (b *Backlog) Established() *KeyIndex { return &b.established }
+
+// Establish makes the keys that were released at its previous call the established ones.
+func (b *Backlog) Establish() {
+	b.established = b.nextEstablished
+	b.nextEstablished = b.released
+}
+
+// Update applies the changes of the commits up to sequence. Added keys are held.
+func (b *Backlog) Update(sequence ledger.Sequence, updates []BucketUpdate, now clock.Instant) {
+	b.sequence = sequence
+	for _, update := range updates {
+		addedCount := max(0, update.Count-b.saved.GetCount(update.Bucket))
+		b.addedCount += addedCount
+		b.saved.update(update)
+		b.divideBucket(update.Bucket, b.released.GetLatest(update.Bucket), b.held.GetCount(update.Bucket)+addedCount)
+		if s := &b.segments[b.findSegment(int(update.Bucket))]; s.heldSince == 0 && b.held.GetCount(update.Bucket) > 0 {
+			s.heldSince = now
+		}
+	}
+}
+
+// IsHeld reports whether a key at position that the commit sequence saved would still be held.
+func (b *Backlog) IsHeld(position keyspace.Position, sequence ledger.Sequence) bool {
+	return b.held.GetCount(position.Bucket()) > 0 && sequence > b.released.GetLatest(position.Bucket())
+}
+
+// FindNextHeld returns the start of the first bucket with held keys from position on, wrapping around. Some key must be held.
+func (b *Backlog) FindNextHeld(position keyspace.Position) keyspace.Position {
+	next := b.held.findNext(int(position.Bucket()))
+	if next == keyspace.BucketCount {
+		next = b.held.findNext(0)
+	}
+	return keyspace.Bucket(next).Prefix().Start
+}
+
+// Release releases about maxKeyCount held keys of region, which must have some. It returns a prefix around them and their count.
+func (b *Backlog) Release(region keyspace.Prefix, maxKeyCount int64, now clock.Instant) (keyspace.Prefix, int64) {
+	released, keyCount := b.release(newBucketSpan(region.Range()), maxKeyCount, now)
+	return released.getPositions().Bounds(), keyCount
+}
+
+// Checkpoint describes the released keys. Without watermarks, all keys are released.
+type Checkpoint struct {
+	Watermarks   []Watermark `json:"watermarks"`
+	ReleasedKeys int64       `json:"released_keys"`
+}
+
+// TakeCheckpoint returns the state for Restore.
+func (b *Backlog) TakeCheckpoint() Checkpoint {
+	return Checkpoint{b.listWatermarks(), b.released.GetTotal()}
+}
+
+// Restore releases and establishes the keys that checkpoint describes. It follows the first Update.
+func (b *Backlog) Restore(checkpoint Checkpoint, now clock.Instant) {
+	heldShare := 1 - float64(checkpoint.ReleasedKeys)/float64(1+b.saved.GetTotal())
+	previous := Watermark{Sequence: b.sequence}
+	for _, next := range append(slices.Clip(checkpoint.Watermarks), Watermark{First: keyspace.BucketCount}) {
+		if next.First = min(max(next.First, previous.First), keyspace.BucketCount); next.First > previous.First {
+			b.setWatermark(bucketSpan{previous.First, next.First}, min(previous.Sequence, b.sequence), heldShare, now)
+		}
+		previous = next
+	}
+	b.Establish()
+	b.Establish()
+}

@@ -1,0 +1,104 @@
+package engine
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/backlog"
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/keystore"
+	"github.com/keysweep/keysweep/internal/ledger"
+	"github.com/keysweep/keysweep/internal/planner"
+)
+
+const (
+	// changeDelayPerBucket spaces reads of the keystore's changes by their size,
+	// so that one key is planned at once and a stream of keys in batches.
+	changeDelayPerBucket = 100 * time.Microsecond
+	// bucketsPerTurn is how many changed buckets the planner takes between two yields.
+	bucketsPerTurn = 2048
+)
+
+// priorityQueue holds the keys that wait for the planner's priority lane.
+type priorityQueue struct {
+	mutex sync.Mutex
+	keys  [][]byte
+	// added holds one signal.
+	added chan struct{}
+}
+
+// Prioritize announces the saved ones of keys ahead of the backlog, as far as the priority lane has room. It does not block.
+func (e *Engine) Prioritize(keys [][]byte) {
+	q := &e.priorityKeys
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, key := range keys[:min(len(keys), backlog.MaxLaneKeys-len(q.keys))] {
+		q.keys = append(q.keys, bytes.Clone(key))
+	}
+	select {
+	case q.added <- struct{}{}:
+	default:
+	}
+}
+
+// takePriorityKeys returns the queued keys that are saved.
+func (e *Engine) takePriorityKeys() (laneKeys []backlog.LaneKey) {
+	q := &e.priorityKeys
+	q.mutex.Lock()
+	keys := q.keys
+	q.keys = nil
+	q.mutex.Unlock()
+	for _, key := range keys {
+		// A key that cannot be read now is still sent at its release.
+		if sequence, isSaved, err := e.config.Store.Get(key); isSaved && err == nil {
+			laneKeys = append(laneKeys, backlog.LaneKey{Position: keyspace.Locate(key), Sequence: ledger.Sequence(sequence)})
+		}
+	}
+	return laneKeys
+}
+
+func (e *Engine) watchKeys() {
+	maxDelay := min(e.config.Planner.Grace/24, 500*time.Millisecond)
+	for delay := time.Duration(0); e.sleep(delay); {
+		select {
+		case <-e.ctx.Done():
+			return
+		case <-e.subscription.Changed():
+		case <-e.priorityKeys.added:
+		}
+		// In this order, changes includes the commits of laneKeys.
+		laneKeys := e.takePriorityKeys()
+		changes := e.subscription.TakeChanges()
+		e.applyEvent(func(p *planner.Planner) {
+			keyCount := p.GetLoad().KeyCount
+			e.applyChanges(changes)
+			e.keyRate.add(int(max(0, p.GetLoad().KeyCount-keyCount)))
+			p.Prioritize(laneKeys)
+		})
+		delay = min(time.Duration(len(changes.Buckets))*changeDelayPerBucket, maxDelay)
+	}
+}
+
+// applyChanges passes changes to the planner, bucketsPerTurn buckets at a time.
+func (e *Engine) applyChanges(changes keystore.Changes) {
+	sequence := ledger.Sequence(changes.Sequence)
+	e.planner.UpdateKeys(sequence, nil, changes.Removed)
+	updates := make([]backlog.BucketUpdate, 0, min(len(changes.Buckets), bucketsPerTurn))
+	for summaries := range slices.Chunk(changes.Buckets, bucketsPerTurn) {
+		if len(updates) > 0 {
+			e.config.Scheduler.YieldProcessor()
+		}
+		updates = updates[:0]
+		for _, summary := range summaries {
+			updates = append(updates, backlog.BucketUpdate{Bucket: summary.Bucket, Count: summary.Count, Latest: ledger.Sequence(summary.Latest)})
+		}
+		e.planner.UpdateKeys(sequence, updates, changes.Removed)
+	}
+	restored := make([]backlog.LaneKey, len(changes.Restored))
+	for index, deletion := range changes.Restored {
+		restored[index] = backlog.LaneKey{Position: deletion.Position, RemovedBy: ledger.Sequence(deletion.DeletedBy)}
+	}
+	e.planner.ReportRestoredKeys(restored)
+}

@@ -1,0 +1,183 @@
+// Package ledger owns what each peer has acknowledged, and the sweep cursor that makes it due for renewal.
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/clock"
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+// maxEntries bounds one peer's ledger.
+const maxEntries = 12
+
+// Sequence numbers the commits of the keystore. The first is 1.
+type Sequence uint64
+
+// Selection is the saved keys in Positions with a sequence above After and at most UpTo.
+type Selection struct {
+	Positions   keyspace.Set
+	After, UpTo Sequence
+}
+
+// JoinPositions returns the union of the positions of selections.
+func JoinPositions(selections []Selection) (positions keyspace.Set) {
+	for _, selection := range selections {
+		positions = positions.Union(selection.Positions)
+	}
+	return positions
+}
+
+// Entry says that a peer acknowledged every saved key of Positions up to
+// Sequence, none of them sent before SentAfter.
+type Entry struct {
+	Positions keyspace.Set `json:"positions"`
+	Sequence  Sequence     `json:"sequence"`
+	SentAfter clock.Wall   `json:"sent_after"`
+	// Due is set once the sweep has reached Positions, until the records are renewed.
+	Due bool `json:"due,omitempty"`
+}
+
+// Ledger is what one peer has acknowledged. Its entries are disjoint, and may only understate.
+type Ledger []Entry
+
+// update applies change to the part of each entry that lies in positions.
+func (l *Ledger) update(positions keyspace.Set, change func(*Entry)) {
+	for index, original := range *l {
+		changed := original
+		if change(&changed); changed == original {
+			continue
+		}
+		if changed.Positions = original.Positions.Intersect(positions); changed.Positions == original.Positions {
+			(*l)[index] = changed
+		} else if !changed.Positions.IsEmpty() {
+			(*l)[index].Positions = original.Positions.Subtract(positions)
+			*l = append(*l, changed)
+		}
+	}
+}
+
+// AcknowledgeAll records that every key of positions up to sequence was sent after sentAfter.
+func (l *Ledger) AcknowledgeAll(positions keyspace.Set, sequence Sequence, sentAfter clock.Wall) {
+	if positions.IsEmpty() {
+		return
+	}
+	for index, e := range *l {
+		(*l)[index].Positions = e.Positions.Subtract(positions)
+	}
+	*l = append(*l, Entry{Positions: positions, Sequence: sequence, SentAfter: sentAfter})
+}
+
+// AcknowledgeNew records that the new keys of positions up to sequence were sent.
+func (l *Ledger) AcknowledgeNew(positions keyspace.Set, sequence Sequence) {
+	l.update(positions, func(e *Entry) { e.Sequence = max(e.Sequence, sequence) })
+}
+
+// MarkDue makes the records of positions that were sent before cutoff due for renewal.
+func (l *Ledger) MarkDue(positions keyspace.Set, cutoff clock.Wall) {
+	l.update(positions, func(e *Entry) { e.Due = e.Due || e.SentAfter < cutoff })
+}
+
+// DropExpired forgets the records outside assignment that were sent before expiry.
+func (l Ledger) DropExpired(assignment keyspace.Set, expiry clock.Wall) {
+	for index, e := range l {
+		if e.SentAfter < expiry {
+			l[index].Positions = e.Positions.Intersect(assignment)
+		}
+	}
+}
+
+// Compact drops empty entries, and merges those that differ only in SentAfter, by
+// at most tolerance. Above maxEntries it merges the entries with the lowest sequences.
+func (l *Ledger) Compact(tolerance time.Duration) {
+	*l = slices.DeleteFunc(*l, func(e Entry) bool { return e.Positions.IsEmpty() })
+	if len(*l) < 2 {
+		return
+	}
+	slices.SortFunc(*l, compareEntries)
+	kept, excess := (*l)[:1], len(*l)-maxEntries
+	for _, next := range (*l)[1:] {
+		last := &kept[len(kept)-1]
+		isSimilar := last.Sequence == next.Sequence && next.SentAfter.Sub(last.SentAfter) <= tolerance
+		if last.Due != next.Due || !isSimilar && excess <= 0 {
+			kept = append(kept, next)
+			continue
+		}
+		last.Positions = last.Positions.Union(next.Positions)
+		last.SentAfter = min(last.SentAfter, next.SentAfter)
+		excess--
+	}
+	*l = kept
+}
+
+// compareEntries puts due entries first, then orders by sequence and by time.
+func compareEntries(a, b Entry) int {
+	switch {
+	case a.Due == b.Due:
+		return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.SentAfter, b.SentAfter))
+	case a.Due:
+		return -1
+	default:
+		return 1
+	}
+}
+
+// KeyIndex tells where keys are.
+type KeyIndex interface {
+	MayHaveKeys(positions keyspace.Set, after Sequence) bool
+}
+
+// Difference is what a peer should hold and has not acknowledged.
+type Difference struct {
+	// Missing is the positions of which the peer has acknowledged nothing.
+	Missing keyspace.Set
+	// New is the keys that were saved after the peer acknowledged their positions. Their UpTo is not set.
+	New []Selection
+	// Due is the positions whose records need renewal. It may overlap New.
+	Due keyspace.Set
+	// DueSentAfter is the earliest SentAfter of Due.
+	DueSentAfter clock.Wall
+}
+
+// HasAbsentKeys reports whether the peer lacks a record, and not only a renewal.
+func (d Difference) HasAbsentKeys() bool { return !d.Missing.IsEmpty() || len(d.New) > 0 }
+
+// Compare returns what the peer lacks of the keys in assignment.
+func (l Ledger) Compare(assignment keyspace.Set, keys KeyIndex) Difference {
+	difference := Difference{Missing: assignment}
+	for _, e := range l {
+		held := e.Positions.Intersect(assignment)
+		difference.Missing = difference.Missing.Subtract(held)
+		if e.Due && keys.MayHaveKeys(held, 0) {
+			difference.Due = difference.Due.Union(held)
+			difference.DueSentAfter = min(cmp.Or(difference.DueSentAfter, e.SentAfter), e.SentAfter)
+		}
+		if keys.MayHaveKeys(held, e.Sequence) {
+			difference.New = append(difference.New, Selection{Positions: held, After: e.Sequence})
+		}
+	}
+	if !keys.MayHaveKeys(difference.Missing, 0) {
+		difference.Missing = keyspace.Set{}
+	}
+	return difference
+}
+
+// GetPositions returns the positions of all entries.
+func (l Ledger) GetPositions() (positions keyspace.Set) {
+	for _, e := range l {
+		positions = positions.Union(e.Positions)
+	}
+	return positions
+}
+
+// FindEntry returns the entry that contains position, or a zero entry.
+func (l Ledger) FindEntry(position keyspace.Position) Entry {
+	for _, e := range l {
+		if e.Positions.Contains(position) {
+			return e
+		}
+	}
+	return Entry{}
+}

@@ -1,0 +1,108 @@
+package peertable
+
+import (
+	"math"
+
+	"github.com/keysweep/keysweep/internal/clock"
+)
+
+const (
+	// auditSpacing is in probe periods. It makes about every third probe an audit, which costs a server more than a plain query.
+	auditSpacing = 2.5
+	// maxResendCount bounds the resends per interval to a peer that does not seem to have restarted.
+	maxResendCount = 4
+	// minRestartPassCount is the number of consecutive passed audits after which a loss counts as a restart.
+	minRestartPassCount = 6
+	// priorAuditCount is the number of passed audits that the loss rate assumes, so that a few failures do not dominate it.
+	priorAuditCount = 8
+)
+
+type auditState struct {
+	nextAudit ProbeTime
+	// hasShownRecord is set once an audit has found a record.
+	hasShownRecord bool
+	// presentCount and absentCount are the consecutive audits that found a record, and that found none.
+	presentCount, absentCount int
+	// mayHaveRestarted is set if a visit has failed since the last audit.
+	mayHaveRestarted bool
+	// isLossUnrepaired is set if the last audit found no record and caused no resend.
+	isLossUnrepaired bool
+	// lastResend is a token bucket: each resend moves it forward by a share of the interval.
+	lastResend clock.Wall
+}
+
+type auditTotals struct {
+	// showingCount is the number of live peers with hasShownRecord.
+	showingCount int
+	// lastLoss is when an audit last showed that a live peer had lost its records.
+	lastLoss clock.Instant
+	// auditCount and failureCount decay, and cover the peers with hasShownRecord.
+	auditCount, failureCount float64
+	updatedAt                clock.Instant
+}
+
+// IsAuditDue reports whether the next query to p should check for a record.
+func (t *Table) IsAuditDue(p *Peer) bool {
+	return p.hasAnswered && (p.nextAudit <= t.config.Probes.Now() || t.ArePeersLosingRecords())
+}
+
+// ArePeersLosingRecords reports whether a peer has lost its records within the grace. Every query is then an audit.
+func (t *Table) ArePeersLosingRecords() bool {
+	return t.clock.Since(t.audits.lastLoss) < t.config.Grace
+}
+
+// GetAuditFailureRate returns the recent share of acknowledged records that their peers no longer had.
+func (t *Table) GetAuditFailureRate() float64 {
+	return t.audits.failureCount / (t.audits.auditCount + priorAuditCount)
+}
+
+// KeepsRecords reports whether audits give no reason to doubt the peer's acknowledgements.
+func (p *Peer) KeepsRecords() bool {
+	return !p.isLossUnrepaired || !p.hasShownRecord && p.isReliable
+}
+
+// RecordAudit handles the result of an audit, and reports whether all records of p must be sent again.
+//
+// Absence is no proof of loss, because some servers hide a provider's own
+// record. A peer that has never shown one gets a single resend. A peer that showed
+// one at its previous audit gets one after each restart, and a bounded number otherwise.
+func (t *Table) RecordAudit(p *Peer, hasRecord bool) (needsResend bool) {
+	// In a calm network more of the probes are audits, so that each peer is still audited about once a grace.
+	probes := t.config.Probes
+	p.nextAudit = probes.Now().Add(min(auditSpacing, float64(t.config.Grace)/float64(probes.Period())-MaxProbeJitter))
+	hasRestarted := p.presentCount > 0 && p.mayHaveRestarted || p.presentCount >= minRestartPassCount
+	if p.hasShownRecord && !p.mayHaveRestarted {
+		t.countAudit(hasRecord)
+	}
+	p.mayHaveRestarted = false
+	if hasRecord {
+		if !p.hasShownRecord && p.status == Live {
+			t.audits.showingCount++
+		}
+		p.hasShownRecord, p.presentCount, p.absentCount, p.isLossUnrepaired = true, p.presentCount+1, 0, false
+		return false
+	}
+	if p.presentCount, p.absentCount = 0, p.absentCount+1; p.absentCount == 1 {
+		p.nextAudit = 0
+	}
+	now := t.clock.Wall()
+	nextResend := max(p.lastResend, now.Add(-t.config.Interval)).Add(t.config.Interval / maxResendCount)
+	needsResend = hasRestarted || p.lastResend == 0 || p.hasShownRecord && nextResend <= now
+	if p.isLossUnrepaired = !needsResend; needsResend && !hasRestarted {
+		p.lastResend = nextResend
+	}
+	if needsResend && p.hasShownRecord && p.status == Live {
+		t.audits.lastLoss = t.clock.Now()
+		t.recordDeparture(p)
+	}
+	return needsResend
+}
+
+func (t *Table) countAudit(hasRecord bool) {
+	a := &t.audits
+	decay := math.Exp(-2 * float64(t.clock.Since(a.updatedAt)) / float64(t.config.Grace))
+	a.auditCount, a.failureCount, a.updatedAt = decay*a.auditCount+1, decay*a.failureCount, t.clock.Now()
+	if !hasRecord {
+		a.failureCount++
+	}
+}

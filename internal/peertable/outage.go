@@ -1,0 +1,121 @@
+package peertable
+
+import (
+	"slices"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/keysweep/keysweep/internal/clock"
+)
+
+const (
+	// outageFailureCount is the number of live peers that must fail in a row before the node suspects its own link.
+	outageFailureCount = 16
+	// canaryBootstrapCount is the number of bootstrap peers that one round visits.
+	canaryBootstrapCount = 4
+	// maxCanaryPeriod is in real time, so that a node notices its link within seconds.
+	maxCanaryPeriod = 10 * time.Second
+)
+
+// failureDetector tells an outage of the node from failures of peers. During an
+// outage only a few peers, the canaries, are visited in rounds until one answers.
+type failureDetector struct {
+	isActive bool
+	// isSuspected is set if the outage began with live peers left. Many departures at once look the same until a canary answers.
+	isSuspected bool
+	roundCount  int
+	nextRound   clock.Instant
+	// endedCount is the number of confirmed outages that have ended.
+	endedCount int
+	endedAt    clock.Instant
+	// failedLive and failedCandidates hold the peers that failed since any peer last answered.
+	failedLive, failedCandidates []*Peer
+	bootstrap                    []peer.AddrInfo
+}
+
+// isConfirmed reports whether a whole round of canaries has brought no answer.
+func (d *failureDetector) isConfirmed() bool { return d.isActive && d.roundCount > 1 }
+
+// IsOnline reports whether peers answer.
+func (t *Table) IsOnline() bool {
+	return !t.detector.isActive || t.detector.isSuspected && !t.detector.isConfirmed()
+}
+
+// IsInOutage reports whether only canaries may be visited.
+func (t *Table) IsInOutage() bool { return t.detector.isActive }
+
+// IsVisitOutdated reports whether the visit to p began during an outage that has ended.
+func (t *Table) IsVisitOutdated(p *Peer) bool { return p.outageCount != t.detector.endedCount }
+
+// SetBootstrap sets the peers through which the node joins the network.
+func (t *Table) SetBootstrap(peers []peer.AddrInfo) { t.detector.bootstrap = peers }
+
+// recordConsecutiveFailure notes a failure that may be the node's own.
+func (t *Table) recordConsecutiveFailure(p *Peer, wasLive bool) {
+	d := &t.detector
+	if wasLive {
+		d.failedLive = append(d.failedLive, p)
+	} else {
+		d.failedCandidates = append(d.failedCandidates, p)
+	}
+	if !d.isActive && (len(d.failedLive) >= outageFailureCount || len(t.live) == 0) {
+		d.isActive, d.isSuspected, d.roundCount, d.nextRound = true, len(t.live) > 0, 0, t.clock.Now()
+	}
+}
+
+// EndOutage reports that a peer has answered. After a confirmed outage, the failures since the previous answer are undone.
+func (t *Table) EndOutage() {
+	d := &t.detector
+	if d.isConfirmed() {
+		d.endedCount, d.endedAt = d.endedCount+1, t.clock.Now()
+		t.undoFailures(d.failedLive, Live)
+		t.undoFailures(d.failedCandidates, Candidate)
+	}
+	d.isActive, d.failedLive, d.failedCandidates = false, nil, nil
+}
+
+func (t *Table) undoFailures(peers []*Peer, status Status) {
+	for _, p := range peers {
+		if p.status == Failed {
+			p.failureCount, p.notBefore = 0, 0
+			t.setStatus(p, status)
+		}
+	}
+}
+
+// TakeCanaries returns the peers to visit during an outage, in random order, and the time of the next round.
+// A round has some bootstrap peers, a live peer and any peer that has ever answered.
+func (t *Table) TakeCanaries() (canaries []*Peer, nextRound clock.Instant) {
+	d, random := &t.detector, t.config.Random
+	if t.clock.Now() < d.nextRound {
+		return nil, d.nextRound
+	}
+	d.roundCount++
+	period := clock.ComputeBackoff(t.GetMinAnswerTimeout(), (d.roundCount+3)/4, min(t.config.Grace/4, maxCanaryPeriod))
+	d.nextRound = t.clock.Now().Add(max(period, min(LateFactor*t.meanLatency, maxCanaryPeriod)))
+	for _, index := range random.Perm(len(d.bootstrap))[:min(len(d.bootstrap), canaryBootstrapCount)] {
+		info := d.bootstrap[index]
+		if info.ID == t.config.Self {
+			continue
+		}
+		p, isKnown := t.peers[info.ID]
+		if !isKnown {
+			p = t.addPeer(info)
+		}
+		p.mergeAddrs(info.Addrs)
+		p.lastReferral = t.clock.Now()
+		canaries = append(canaries, p)
+	}
+	if len(t.live) > 0 {
+		canaries = append(canaries, t.FindClosest(t.live[random.IntN(len(t.live))], 1)...)
+	}
+	if len(t.sorted) > 0 {
+		peers := t.sorted[random.IntN(len(t.sorted)):]
+		if index := slices.IndexFunc(peers, (*Peer).HasAnswered); index >= 0 {
+			canaries = append(canaries, peers[index])
+		}
+	}
+	random.Shuffle(len(canaries), func(i, j int) { canaries[i], canaries[j] = canaries[j], canaries[i] })
+	return canaries, d.nextRound
+}

@@ -1,0 +1,183 @@
+package peertable
+
+import (
+	"time"
+
+	"github.com/keysweep/keysweep/internal/clock"
+)
+
+const (
+	// maxUnreferredRetries bounds the retries of a peer that once answered and that replies no longer name.
+	maxUnreferredRetries = 4
+	// maxAddressRetries is the failure count up to which an untried address ends a backoff.
+	maxAddressRetries = 3
+	// LateFactor is how many times longer than the mean a late answer takes.
+	// The threshold is relative, so that an overloaded node does not blame its peers.
+	LateFactor = 4
+)
+
+type retryState struct {
+	notBefore                clock.Instant
+	failureCount             int
+	failedSince, lastFailure clock.Instant
+	// lastDeparture is when the peer last counted as churn.
+	lastDeparture clock.Instant
+	// lastRecall is when a returning neighbour last ended the peer's backoff.
+	lastRecall clock.Instant
+	// isReferred is set when a reply names the peer after its last failure.
+	isReferred bool
+	// outageCount is failureDetector.endedCount when the last visit started.
+	outageCount int
+}
+
+// HasFailed reports whether the last finished visit failed.
+func (p *Peer) HasFailed() bool { return p.failureCount > 0 }
+
+func (t *Table) getFirstBackoff() time.Duration { return t.config.Grace / 24 }
+
+// GetMinAnswerTimeout returns the least time after which an unanswered visit is late.
+func (t *Table) GetMinAnswerTimeout() time.Duration { return min(t.config.Grace/8, time.Second) }
+
+// GetMeanLatency returns the recent duration of a dial and a query.
+func (t *Table) GetMeanLatency() time.Duration { return t.meanLatency }
+
+// StartVisit reports that a visit to the current addresses of p begins.
+func (t *Table) StartVisit(p *Peer) {
+	p.isVisited, p.hasUntriedAddr, p.outageCount = true, false, t.detector.endedCount
+}
+
+// EndVisit reports the end of a visit.
+func (t *Table) EndVisit(p *Peer) {
+	p.isVisited = false
+	t.MarkChanged(p)
+}
+
+// Postpone sets the backoff of p without blaming it.
+func (t *Table) Postpone(p *Peer, delay time.Duration) { p.notBefore = t.clock.Now().Add(delay) }
+
+// RecordLatency reports how long a successful dial and query took.
+func (t *Table) RecordLatency(p *Peer, latency time.Duration) {
+	p.latency = latency
+	// Cap the sample so that a pause during the query does not stretch every timeout.
+	sample := min(latency, LateFactor*LateFactor*max(t.meanLatency, t.GetMinAnswerTimeout()))
+	if t.meanLatency == 0 {
+		t.meanLatency = sample
+	}
+	t.meanLatency += (sample - t.meanLatency) / 32
+}
+
+// RecordAbandonedQuery reports that the node cancelled a visit after elapsed without an answer.
+// That counts as the peer's latency, in case it is only slow. It is bounded while other peers answer.
+func (t *Table) RecordAbandonedQuery(p *Peer, elapsed time.Duration) {
+	if !t.detector.isActive {
+		elapsed = min(elapsed, max(p.latency, t.config.Grace/8))
+	}
+	p.latency = elapsed
+}
+
+// RecordAnswer makes p a live peer. It follows LearnPeers and RecordAudit for the same reply.
+func (t *Table) RecordAnswer(p *Peer) {
+	t.resolveCandidate(p, true)
+	p.hasAnswered, p.lastAnswer, p.failureCount = true, t.clock.Now(), 0
+	if p.status != Live {
+		p.notBefore = 0
+	}
+	t.setStatus(p, Live)
+}
+
+// MarkFailed stops counting on p, so that its records go to the next closest peers.
+func (t *Table) MarkFailed(p *Peer) {
+	if p.status == Failed || t.detector.isConfirmed() {
+		return
+	}
+	wasLive := p.status == Live
+	if p.failureCount == 0 {
+		p.failedSince = t.clock.Now()
+	}
+	p.nextAudit, p.mayHaveRestarted = 0, true
+	t.setStatus(p, Failed)
+	t.recordConsecutiveFailure(p, wasLive)
+}
+
+// RecordFailure reports a visit that ended before p answered.
+func (t *Table) RecordFailure(p *Peer) {
+	if t.detector.isConfirmed() || t.IsVisitOutdated(p) {
+		// The node was offline during the visit.
+		return
+	}
+	t.MarkFailed(p)
+	if p.failureCount == 0 && p.hasAnswered && !t.detector.isActive {
+		t.recordDeparture(p)
+	}
+	t.resolveCandidate(p, false)
+	p.failureCount++
+	p.lastFailure, p.isReferred = t.clock.Now(), false
+	backoff := clock.ComputeBackoff(t.getFirstBackoff(), p.failureCount, t.config.Interval/3)
+	t.Postpone(p, clock.Scale(backoff, 0.25+t.config.Random.Float64()))
+	if p.needsAddressRetry() {
+		t.endBackoff(p)
+	}
+}
+
+// recordDeparture counts p as churn, at a bounded rate so that a few peers cannot dominate the estimate.
+func (t *Table) recordDeparture(p *Peer) {
+	if elapsed := t.clock.Since(p.lastDeparture); elapsed > t.config.Grace/2 {
+		p.lastDeparture = t.clock.Now()
+		t.config.Probes.recordDeparture(elapsed < t.config.Interval/4)
+	}
+}
+
+// needsAddressRetry reports whether the failures of p may be due to wrong addresses from another peer.
+func (p *Peer) needsAddressRetry() bool {
+	return p.hasUntriedAddr && p.failureCount <= maxAddressRetries
+}
+
+// endBackoff makes a failed peer a candidate, which also holds back the transfers that it would take over.
+func (t *Table) endBackoff(p *Peer) {
+	p.notBefore = 0
+	t.setStatus(p, Candidate)
+}
+
+// PlanRetry reports whether a failed peer is retried after its backoff, and returns its deadline.
+// When the budget is short, the peers most likely to answer go first: those that failed
+// once, latest first, so that one transient failure does not wait behind a mass departure.
+func (t *Table) PlanRetry(p *Peer) (deadline clock.Instant, isRetried bool) {
+	isRetried = p.isReferred || p.failureCount <= 1 || p.hasAnswered && p.failureCount <= maxUnreferredRetries
+	switch {
+	case !p.hasAnswered:
+		return p.notBefore.Add(t.config.Grace/2 + p.notBefore.Sub(p.lastFailure)), isRetried
+	case p.failureCount == 1:
+		return -p.lastFailure, isRetried
+	default:
+		return p.notBefore.Add(p.notBefore.Sub(p.lastFailure)), isRetried
+	}
+}
+
+// recordReferral shortens the backoff of a failed peer that a reply of referrer names.
+func (t *Table) recordReferral(p, referrer *Peer) {
+	if p.isVisited {
+		return
+	}
+	probePeriod, notBefore := t.config.Probes.Period(), p.notBefore
+	hasFailedTogether := p.failedSince > referrer.failedSince.Add(-probePeriod) || p.hasAnswered && !referrer.hasAnswered
+	switch {
+	case referrer.HasFailed() && hasFailedTogether && t.clock.Since(p.lastRecall) > probePeriod:
+		// The referrer has just returned, as after a partition.
+		p.lastRecall = t.clock.Now()
+		t.endBackoff(p)
+		return
+	case p.needsAddressRetry():
+		p.setReferrer(referrer)
+		t.endBackoff(p)
+		return
+	case p.hasUntriedAddr || p.hasAnswered && t.clock.Since(p.lastReferral) > probePeriod:
+		// The peer has moved, or is in routing tables again.
+		notBefore = p.lastFailure.Add(t.getFirstBackoff())
+	case p.hasAnswered || len(t.live) < t.config.HolderCount:
+		notBefore = p.lastFailure.Add(min(probePeriod, t.config.Grace/2))
+	}
+	if notBefore < p.notBefore || !p.isReferred {
+		p.notBefore, p.isReferred = min(notBefore, p.notBefore), true
+		t.MarkChanged(p)
+	}
+}

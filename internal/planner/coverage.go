@@ -1,0 +1,124 @@
+package planner
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/capacity"
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/peertable"
+)
+
+// Coverage is estimated from totalCoverageSamples positions, and from at least minCoverageSamples in each region.
+const (
+	totalCoverageSamples = 256
+	minCoverageSamples   = 4
+)
+
+// RegionReport is the state of one region.
+type RegionReport struct {
+	Prefix keyspace.Prefix
+	Peers  int
+	Keys   int64
+	// Coverage is the estimated share of Keys that is findable.
+	Coverage float64
+	// LostKeys estimates the established keys that are not.
+	LostKeys float64
+	Age      time.Duration
+	NextSlot time.Time
+	Overdue  bool
+}
+
+func (p *Planner) buildRegionReport(region keyspace.Prefix, overduePeers map[*peertable.Peer]bool) RegionReport {
+	savedCount, released := p.backlog.Saved().EstimatePrefixCount(region), p.backlog.Released()
+	report := RegionReport{Prefix: region, Keys: int64(savedCount), Coverage: 1, NextSlot: p.clock.ConvertToTime(p.sweep.FindNextSlot(region.Start))}
+	overdueCount := 0
+	for _, known := range p.table.ListPeers(region) {
+		if known.Status() == peertable.Live {
+			report.Peers++
+		}
+		if overduePeers[known] {
+			overdueCount++
+		}
+	}
+	report.Overdue = 4*overdueCount > report.Peers || report.Peers > 0 && p.clock.Since(p.backlog.FindOldest(region)) > p.config.Grace
+	if savedCount == 0 {
+		return report
+	}
+	releasedCount := savedCount - p.backlog.Held().EstimatePrefixCount(region)
+	if report.Coverage = 0; releasedCount <= 0 {
+		return report
+	}
+	sampleCount := max(minCoverageSamples, int(totalCoverageSamples*savedCount/float64(p.backlog.Saved().GetTotal())))
+	for index := range sampleCount {
+		sample := p.sampleCoverage(released.FindQuantile(region, (float64(index)+0.5)/float64(sampleCount)))
+		report.Coverage += sample.findableShare
+		report.LostKeys += sample.lostShare * releasedCount / float64(sampleCount)
+		report.Age = max(report.Age, sample.age)
+	}
+	report.Coverage *= releasedCount / savedCount / float64(sampleCount)
+	return report
+}
+
+// coverageSample describes the released keys near one position.
+type coverageSample struct {
+	findableShare, lostShare float64
+	age                      time.Duration
+}
+
+// sampleCoverage counts the holders of position by the ledger, and allows for the losses that the node has not seen yet.
+func (p *Planner) sampleCoverage(position keyspace.Position) (sample coverageSample) {
+	closest, released := p.table.FindClosest(position, keyspace.ReplicaCount), p.backlog.Released()
+	// deliveredShares has, for each holder, the share of the released keys that it has.
+	var deliveredShares []float64
+	var unvisitedTime time.Duration
+	lateCount := 0
+	for _, holder := range closest {
+		state := p.peers.get(holder)
+		e := state.ledger.FindEntry(position)
+		if e.Sequence == 0 || e.SentAfter <= p.getExpiry() || !holder.KeepsRecords() {
+			continue
+		}
+		share := 1.0
+		if state.absentSince != 0 && released.MayHaveKeys(e.Positions, e.Sequence) {
+			// Without an estimate, as after a restart, the sample's own bucket decides.
+			if state.newRecords > 0 {
+				share = max(0, 1-state.newRecords/max(1, released.EstimateCount(p.table.GetAssignment(holder))))
+			} else if e.Sequence < released.GetLatest(position.Bucket()) {
+				share = 0
+			}
+			if p.clock.Since(state.absentSince) > p.config.Grace {
+				lateCount++
+			}
+		}
+		deliveredShares = append(deliveredShares, share)
+		unvisitedTime += min(p.clock.Since(holder.LastAnswer()), p.config.Interval)
+		sample.age = max(sample.age, p.clock.Wall().Sub(e.SentAfter))
+	}
+	isEstablished := p.backlog.Established().GetCount(position.Bucket()) > 0
+	if !keyspace.IsFindable(len(deliveredShares), len(closest)) {
+		if sample.age = 0; isEstablished {
+			sample.lostShare = 1
+		}
+		return sample
+	}
+	marginCount := len(deliveredShares) - min(keyspace.FindableCount, len(closest))
+	chance := 1.0
+	if len(p.table.Live()) > keyspace.ReplicaCount {
+		// In a smaller network a holder that leaves is not replaced by a peer without the key.
+		unseenChurn := p.probes.MeasureChurn() * float64(unvisitedTime) / float64(p.config.Interval) / float64(len(deliveredShares))
+		chance = capacity.EstimateFindableChance(len(deliveredShares), marginCount, unseenChurn)
+	}
+	chance *= 1 - capacity.EstimateExpiredShare(p.table.GetAuditFailureRate())
+	// Round so that a negligible risk reads as none.
+	chance = math.Round(chance*1e4) / 1e4
+	slices.Sort(deliveredShares)
+	sample.findableShare = chance * deliveredShares[marginCount]
+	if lateCount > marginCount {
+		sample.lostShare = 1 - sample.findableShare
+	} else if isEstablished {
+		sample.lostShare = 1 - chance
+	}
+	return sample
+}

@@ -1,0 +1,67 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/keysweep/keysweep/internal/backlog"
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+// Prioritize sends keys ahead of the backlog, to the peers that lack them. It follows the UpdateKeys of their commits.
+func (p *Planner) Prioritize(keys []backlog.LaneKey) {
+	if len(keys) > 0 {
+		p.markLaneHolders(p.lane.Add(keys, p.clock.Wall()))
+	}
+}
+
+// markLaneHolders schedules the holders of keys, which are sorted.
+func (p *Planner) markLaneHolders(keys []backlog.LaneKey) {
+	var visited keyspace.Prefix
+	for index, key := range keys {
+		if index == 0 || !visited.Contains(key.Position) {
+			visited = p.table.EncloseHolders(key.Position.Bucket().Prefix())
+			p.table.MarkChanged(p.table.ListPeers(visited)...)
+		}
+	}
+}
+
+// ReportRestoredKeys reports keys that were removed and saved again, with their
+// Position and RemovedBy. It follows the UpdateKeys of their commits.
+//
+// A key that most of its holders may still have goes at once to the others, and
+// to all shortly before its records expire. Churn does not make any other key findable, so those wait for their release.
+func (p *Planner) ReportRestoredKeys(keys []backlog.LaneKey) {
+	var admitted []backlog.LaneKey
+	now := p.clock.Wall()
+	for _, key := range keys {
+		remove, mayHaveRecords := p.removes.FindGroup(key.RemovedBy, p.clock.Now())
+		if !mayHaveRecords || 2*p.countMissedHolders(key) > keyspace.ReplicaCount {
+			continue
+		}
+		// The last slot before the remove may not have been sent yet. Until it is clear that it was, the previous one counts.
+		key.Sequence = p.backlog.Sequence()
+		key.ExpiresAt = p.sweep.FindLastSlot(key.Position, remove.WallTime.Add(-p.config.Grace)).Add(p.config.RecordTTL)
+		if key.ExpiresAt.Add(p.config.Grace) < now {
+			key.ExpiresAt = p.sweep.FindLastSlot(key.Position, remove.WallTime.Add(p.removes.Resolution)).Add(p.config.RecordTTL)
+		}
+		admitted = append(admitted, key)
+	}
+	// Keys whose slot has expired may have records from a later first announcement or repair. They get a grace of throughput.
+	slices.SortFunc(admitted, func(a, b backlog.LaneKey) int { return cmp.Compare(b.ExpiresAt, a.ExpiresAt) })
+	if firstExpired := slices.IndexFunc(admitted, func(key backlog.LaneKey) bool { return key.ExpiresAt < now }); firstExpired >= 0 {
+		budget := minWindowKeys + int(p.estimator.GetRate()*p.config.Grace.Seconds()/p.countRecords(1))
+		admitted = admitted[:min(len(admitted), firstExpired+budget)]
+	}
+	p.Prioritize(admitted)
+}
+
+// countMissedHolders returns how many of the closest peers of a restored key may lack it.
+func (p *Planner) countMissedHolders(key backlog.LaneKey) (count int) {
+	for _, closest := range p.table.FindClosest(key.Position, keyspace.ReplicaCount) {
+		if p.getHolder(p.peers.get(closest)).MayHaveMissed(key.Position, key.RemovedBy) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,166 @@
+package planner
+
+import (
+	"math"
+
+	"github.com/keysweep/keysweep/internal/capacity"
+	"github.com/keysweep/keysweep/internal/clock"
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/ledger"
+	"github.com/keysweep/keysweep/internal/scheduler"
+)
+
+// content is what a chunk carries.
+type content uint8
+
+const (
+	// contentAbsent is released keys that the peer lacks.
+	contentAbsent content = iota
+	contentDue
+	contentLane
+	// contentAddrs is one record with the node's new addresses. Servers store those by provider.
+	contentAddrs
+)
+
+// need is one content that a peer needs, and its position in the order of all work.
+type need struct {
+	content     content
+	work        scheduler.Work
+	recordCount float64
+	// notBefore is the earliest time at which the need is worth a visit of its own.
+	notBefore clock.Instant
+	// changesAt is when work becomes more urgent, or 0.
+	changesAt clock.Instant
+}
+
+// peerNeeds is all that a live peer needs.
+type peerNeeds struct {
+	ledger.Difference
+	deficits scheduler.Deficits
+	list     []need
+}
+
+// trackSince keeps since at the time from which isPending has held, or at 0.
+func (p *Planner) trackSince(since *clock.Instant, isPending bool) bool {
+	if !isPending {
+		*since = 0
+	} else if *since == 0 {
+		*since = p.clock.Now()
+	}
+	return isPending
+}
+
+// assessNeeds returns what a live peer without a chunk in flight needs, and updates its part of the deficits and of the release window.
+func (p *Planner) assessNeeds(state *peerState) (needs peerNeeds) {
+	assignment := p.table.GetAssignment(state.Peer)
+	needs.Difference = state.ledger.Compare(assignment, p.backlog.Released())
+	missing := p.findMissingPositions(state, needs.Difference)
+	if p.setMissingPositions(state, missing); !missing.IsEmpty() {
+		needs.deficits = p.deficits.Count(missing, p.table.EncloseHolders(missing.Bounds()), p.backlog.Established())
+	}
+	if p.trackSince(&state.absentSince, needs.HasAbsentKeys()) {
+		needs.list = append(needs.list, p.assessAbsentKeys(state, needs))
+	} else {
+		state.newRecords = 0
+	}
+	if p.trackSince(&state.dueSince, !needs.Due.IsEmpty()) {
+		needs.list = append(needs.list, p.assessRenewal(state, needs.Difference))
+	}
+	if p.trackSince(&state.prioritySince, len(p.lane.ListNeeded(p.getHolder(state), 1)) > 0) {
+		work := scheduler.Work{Kind: scheduler.Priority, Deadline: state.prioritySince}
+		needs.list = append(needs.list, need{content: contentLane, work: work, recordCount: 1, notBefore: state.priorityPacer.NotBefore()})
+	}
+	if state.addrsDigest != 0 && state.addrsDigest != p.addrsDigest && p.backlog.Saved().MayHaveKeys(assignment, 0) {
+		work := scheduler.Work{Kind: scheduler.Repair, Deficit: 1, Deadline: p.clock.Now()}
+		needs.list = append(needs.list, need{content: contentAddrs, work: work, recordCount: 1})
+	}
+	p.updateQueuedRecords(state)
+	return needs
+}
+
+// isSlow reports whether the peer needs over a chunk time for recordCount records, and far longer than most peers.
+func (p *Planner) isSlow(state *peerState, recordCount float64) bool {
+	seconds := p.estimator.GetRecordSeconds(state.rate)
+	return p.peerSpeeds.IsSlow(seconds) && seconds*recordCount > p.periods.chunk.Seconds()
+}
+
+func (p *Planner) assessAbsentKeys(state *peerState, needs peerNeeds) need {
+	recordCount := max(1, p.backlog.Released().EstimateCount(needs.Missing), state.newRecords)
+	n := need{content: contentAbsent, recordCount: recordCount}
+	deficit, isSlow := needs.deficits.Highest, p.isSlow(state, recordCount)
+	if isSlow {
+		// Other holders lower the same deficit sooner.
+		deficit = max(0, deficit-1)
+	}
+	switch {
+	case deficit > 0:
+		n.work = scheduler.Work{Kind: scheduler.Repair, Deficit: deficit, Deadline: state.absentSince}
+		n.notBefore = state.absentSince.Add(clock.Scale(p.config.Interval, p.policy.GetRepairDelay(deficit)))
+	case isSlow:
+		n.work = scheduler.Work{Kind: scheduler.Background, Deadline: state.absentSince.Add(p.config.Interval / 2)}
+	default:
+		n.work = scheduler.Work{Kind: scheduler.NewKeys, Deadline: state.absentSince.Add(p.periods.maxPacing)}
+		n.notBefore = state.newKeyPacer.NotBefore()
+	}
+	return n
+}
+
+// assessRenewal gives a renewal the deadline at which its records are one interval old.
+func (p *Planner) assessRenewal(state *peerState, difference ledger.Difference) need {
+	deadline := p.clock.ConvertToInstant(max(difference.DueSentAfter, p.getExpiry()).Add(p.config.Interval))
+	n := need{content: contentDue, recordCount: p.backlog.Released().EstimateCount(difference.Due), changesAt: deadline.Add(-p.config.Interval / 4)}
+	switch {
+	case p.isSlow(state, n.recordCount):
+		n.work = scheduler.Work{Kind: scheduler.Background, Deadline: deadline.Add(p.config.Grace / 2)}
+	case p.clock.Now() < n.changesAt:
+		// The slot has come early, which only evens out the load.
+		n.work = scheduler.Work{Kind: scheduler.Background, Deadline: deadline}
+	default:
+		n.work = scheduler.Work{Kind: scheduler.Renewal, Deadline: deadline}
+	}
+	return n
+}
+
+// getExpiry returns the send time before which a record has expired.
+func (p *Planner) getExpiry() clock.Wall { return p.clock.Wall().Add(-p.config.RecordTTL) }
+
+// findMissingPositions returns where state lacks established keys of which it is one of the closest live peers.
+func (p *Planner) findMissingPositions(state *peerState, difference ledger.Difference) (missing keyspace.Set) {
+	established := p.backlog.Established()
+	if established.MayHaveKeys(difference.Missing, 0) {
+		missing = difference.Missing
+	}
+	// If visits are so rare that new keys are late everywhere, they would hide the deficit of all other keys.
+	areLateKeysRare := clock.Scale(p.config.Interval, 1/p.policy.VisitBudget) < 2*p.periods.establish
+	for _, selection := range difference.New {
+		if areLateKeysRare && established.MayHaveKeys(selection.Positions, selection.After) {
+			missing = missing.Union(selection.Positions)
+		}
+	}
+	if missing.IsEmpty() {
+		return missing
+	}
+	return missing.Intersect(p.table.Live().Assign(state.Position(), capacity.MinHolderCount))
+}
+
+// setMissingPositions enters missing into the deficit index, and notes whose deficits that changes.
+func (p *Planner) setMissingPositions(state *peerState, missing keyspace.Set) {
+	if changed := p.deficits.Set(state.handle, missing); !changed.IsEmpty() {
+		p.deficits.VisitPeers(p.table.EncloseHolders(changed.Bounds()), func(handle scheduler.Handle, _ keyspace.Set) {
+			if neighbor := p.peers.byIndex[handle.Index]; neighbor != state && !neighbor.isDeficitStale {
+				neighbor.isDeficitStale = true
+				p.dispatch.staleDeficits = append(p.dispatch.staleDeficits, neighbor)
+			}
+		})
+	}
+}
+
+// updateQueuedRecords updates the part of the release window that state takes. A slow or stalled peer must not hold up the others.
+func (p *Planner) updateQueuedRecords(state *peerState) {
+	recordCount := int64(math.Ceil(state.newRecords))
+	if state.IsStalled() || p.isSlow(state, state.newRecords) {
+		recordCount = 0
+	}
+	p.releases.queuedRecords += recordCount - state.queuedRecords
+	state.queuedRecords = recordCount
+}

@@ -1,0 +1,100 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/keysweep/keysweep/internal/capacity"
+	"github.com/keysweep/keysweep/internal/clock"
+	"github.com/keysweep/keysweep/internal/ledger"
+	"github.com/keysweep/keysweep/internal/peertable"
+	"github.com/keysweep/keysweep/internal/scheduler"
+)
+
+// visitTimeFactor converts the mean latency into the session time of a visit, with failed dials and acknowledgements.
+const visitTimeFactor = 1.5
+
+// isPeriodOver reports whether next has passed, and if so moves it one period ahead.
+func (p *Planner) isPeriodOver(next *clock.Instant, period time.Duration) bool {
+	isOver := *next <= p.clock.Now()
+	if isOver {
+		*next = p.clock.Now().Add(period)
+	}
+	return isOver
+}
+
+// runPeriodicSteps runs the steps that cost too much for every event.
+func (p *Planner) runPeriodicSteps() {
+	d := &p.dispatch
+	if p.isPeriodOver(&d.nextReview, p.periods.chunk) {
+		p.updatePolicy()
+		for _, state := range d.staleDeficits {
+			if state.isDeficitStale {
+				p.table.MarkChanged(state.Peer)
+			}
+		}
+		d.staleDeficits = nil
+	}
+	if p.isPeriodOver(&d.nextSurvey, p.periods.survey) {
+		p.measurePeerSpeeds()
+		p.markLaneHolders(p.lane.Prune(p.backlog, p.clock.Wall().Add(p.config.Grace)))
+	}
+	if p.isPeriodOver(&d.nextEstablish, p.periods.establish) {
+		p.backlog.Establish()
+		for state := range p.peers.all() {
+			if state.absentSince != 0 {
+				p.table.MarkChanged(state.Peer)
+			}
+		}
+	}
+}
+
+func (p *Planner) updatePolicy() {
+	peerCount := float64(1 + p.countProbedPeers() + p.queue.CountWaiting(scheduler.Discovery))
+	visitRate := float64(p.limits.MaxSessions) / (visitTimeFactor * max(p.table.GetMeanLatency(), 1).Seconds())
+	p.policy = capacity.ChoosePolicy(capacity.Conditions{
+		Churn:           p.probes.EstimateChurn(),
+		MeasuredChurn:   p.probes.MeasureChurn(),
+		DialBudget:      p.limits.DialRate * p.config.Interval.Seconds() / peerCount,
+		SessionBudget:   visitRate * p.config.Interval.Seconds() / peerCount,
+		IsLinkSaturated: p.estimator.IsLinkSaturated(),
+	}, p.policy)
+	p.table.SetHolderCount(p.policy.HolderCount)
+}
+
+func (p *Planner) measurePeerSpeeds() {
+	var recordSeconds []float64
+	for state := range p.peers.all() {
+		if seconds := p.estimator.GetRecordSeconds(state.rate); seconds > 0 && state.Status() == peertable.Live {
+			recordSeconds = append(recordSeconds, seconds)
+		}
+	}
+	p.peerSpeeds = capacity.SummarizePeerSpeeds(recordSeconds, len(p.table.Live()), p.config.Grace)
+}
+
+// runSlots runs the slots that the sweep has reached.
+func (p *Planner) runSlots() {
+	for slot, isDue := p.sweep.TakeSlot(p.clock.Wall()); isDue; slot, isDue = p.sweep.TakeSlot(p.clock.Wall()) {
+		p.runSlot(slot)
+	}
+}
+
+// runSlot makes the records of slot due, and forgets its departed peers.
+func (p *Planner) runSlot(slot ledger.Slot) {
+	positions, cutoff := slot.Positions.Set(), slot.At.Add(-p.periods.fresh)
+	// Any peer may hold records of the region from an earlier assignment.
+	for state := range p.peers.all() {
+		if task := state.task; task != nil && task.inFlight != nil {
+			p.sweepChunk(task, positions, cutoff)
+		}
+		if len(state.ledger) > 0 && (state.ledgerBounds.Contains(slot.Prefix.Start) || slot.Prefix.Contains(state.ledgerBounds.Start)) {
+			state.ledger.MarkDue(positions, cutoff)
+			state.ledger.DropExpired(p.table.GetAssignment(state.Peer), p.getExpiry())
+			p.compactLedger(state)
+		}
+	}
+	for _, forgotten := range p.table.ForgetDeparted(slot.Prefix) {
+		state := p.peers.get(forgotten)
+		p.schedulePeer(state)
+		p.peers.remove(state)
+	}
+}

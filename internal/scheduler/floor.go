@@ -1,0 +1,34 @@
+package scheduler
+
+import "time"
+
+// floorMargin is how much faster than a plain sweep the floor's pace is, so that it catches up.
+const floorMargin = 1.25
+
+// floorPace measures how far overdue work is behind a plain sweep, which sends its
+// records evenly over one interval. While it is behind, that work goes before repairs.
+type floorPace struct {
+	interval, grace time.Duration
+	// recordCount is what a plain sweep sends per interval.
+	recordCount float64
+	lag         time.Duration
+}
+
+// advance adds elapsed time in which work was overdue, or was not.
+func (f *floorPace) advance(elapsed time.Duration, isOverdue bool) {
+	if f.lag = min(f.lag+elapsed, f.grace/4); !isOverdue {
+		f.lag = 0
+	}
+}
+
+// credit subtracts the time in which the pace sends recordCount records.
+func (f *floorPace) credit(recordCount int) {
+	share := min(1, float64(recordCount)/(1+floorMargin*f.recordCount))
+	f.lag = max(0, f.lag-time.Duration(share*float64(f.interval)))
+}
+
+// isBehind reports whether work that is late by lateness must go first. Records to
+// other peers can keep the pace, so the wait of each peer has a bound of its own.
+func (f *floorPace) isBehind(lateness time.Duration) bool {
+	return lateness > 0 && f.lag > f.grace/8 || lateness > f.interval/2
+}

@@ -1,0 +1,81 @@
+// Package scheduler owns the order of the node's work: one queue with strict
+// ranks, the chunks in which transfers are sent, and the replica deficits that order repairs.
+package scheduler
+
+import (
+	"github.com/keysweep/keysweep/internal/clock"
+)
+
+// Kind is the reason for a visit or a chunk.
+type Kind uint8
+
+// The kinds up to Background are transfers.
+const (
+	Priority Kind = iota
+	// Repair sends established keys that the peer lacks and most of their holders have.
+	Repair
+	NewKeys
+	Renewal
+	// Background is a transfer on which no key depends before its deadline.
+	Background
+	Probe
+	// Discovery is the first visit to a candidate.
+	Discovery
+	// Retry is a visit to a peer that failed or is late to answer.
+	Retry
+	kindCount
+)
+
+// IsTransfer reports whether work of this kind sends records.
+func (k Kind) IsTransfer() bool { return k <= Background }
+
+// Work is something that one peer needs.
+type Work struct {
+	Kind Kind
+	// Deficit is 1 to MaxDeficit for a Repair, and otherwise 0.
+	Deficit  int
+	Deadline clock.Instant
+}
+
+// rank orders work: a lower rank goes first, and equal ranks go by deadline.
+type rank int
+
+const (
+	rankPriority rank = iota
+	rankDiscovery
+	rankFloor
+	// rankRepair is that of MaxDeficit. Each lower deficit adds one.
+	rankRepair
+	rankOverdueProbe = rankRepair + MaxDeficit
+	rankSweep        = rankOverdueProbe + 1
+	rankBackground   = rankSweep + 1
+	rankCount        = rankBackground + 1
+)
+
+func (q *Queue) getRank(work Work) rank {
+	lateness := q.clock.Since(work.Deadline)
+	switch {
+	case work.Kind == Priority && q.priorityTokens >= 1:
+		return rankPriority
+	case work.Kind == Discovery || work.Kind == Retry:
+		return rankDiscovery
+	case work.Kind == NewKeys && q.newKeyFloor.isBehind(lateness):
+		return rankFloor
+	case (work.Kind == Renewal || work.Kind == Background) && q.renewalFloor.isBehind(lateness):
+		return rankFloor
+	case work.Kind == Repair:
+		return rankRepair + rank(MaxDeficit-work.Deficit)
+	case work.Kind == Probe && lateness > 0:
+		return rankOverdueProbe
+	case work.Kind == Probe || work.Kind == Background:
+		return rankBackground
+	default:
+		return rankSweep
+	}
+}
+
+// IsBefore reports whether a goes before b.
+func (q *Queue) IsBefore(a, b Work) bool {
+	rankA, rankB := q.getRank(a), q.getRank(b)
+	return rankA < rankB || rankA == rankB && a.Deadline < b.Deadline
+}
