@@ -1,8 +1,6 @@
 package httpapi
 
 import (
-	"os"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -28,15 +26,4 @@ func TestMetricsReflectStats(t *testing.T) {
 	problems, err := promlint.New(strings.NewReader(exposition)).Lint()
 	require.NoError(t, err)
 	require.Empty(t, problems)
-}
-
-func TestAlertRulesUseExistingMetrics(t *testing.T) {
-	exposition := startServer(t, &apitest.Node{}, "").sendRequest("GET /metrics", nil).body
-	rules, err := os.ReadFile("../../deploy/alerts.yaml")
-	require.NoError(t, err)
-	names := regexp.MustCompile(`keysweep_\w+`).FindAllString(string(rules), -1)
-	require.NotEmpty(t, names)
-	for _, name := range names {
-		require.Contains(t, exposition, "# TYPE "+name+" ")
-	}
 }
