@@ -1,44 +1,135 @@
-# Prometheus alert rules for nodes scraped as job "keysweep". The durations suit the default 22 h interval.
+# Prometheus alert rules for nodes that are scraped by jobs whose name starts with "keysweep".
+# The durations suit the default 22 h interval. A "runbook" is a page of the release archive.
 groups:
-  - name: keysweep
+  - name: keysweep-availability
     rules:
       - alert: KeysweepDown
-        expr: up{job="keysweep"} == 0
+        expr: up{job=~"keysweep.*"} == 0
         for: 10m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} does not answer, so its records are not repaired."
+
+      - alert: KeysweepNotRunning
+        expr: up{job=~"keysweep.*"} == 1 unless on (job, instance) keysweep_keys
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} answers without keysweep metrics. On Kubo, the plugin is missing or disabled."
+          runbook: docs/kubo.md
 
       - alert: KeysweepNotKeepingUp
         expr: keysweep_keeping_up == 0
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is not keeping up. `keysweep stats` names the limit."
+          summary: >-
+            {{ $labels.instance }} is not keeping up. Binding limit:
+            {{ range printf "keysweep_binding_limit{job=%q,instance=%q} == 1" $labels.job $labels.instance | query }}{{ .Labels.limit }}{{ end }}.
+          runbook: docs/operations.md#when-a-node-is-not-keeping-up
 
+      # -1 means that the backlog does not shrink. That is normal for moments on a node that keeps up.
+      - alert: KeysweepNotCatchingUp
+        expr: keysweep_keeping_up == 0 and keysweep_catch_up_seconds < 0
+        for: 2h
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is behind, and its backlog does not shrink."
+          runbook: docs/operations.md#when-a-node-is-not-keeping-up
+
+      # The series is absent while coverage is unknown, so the range bridges short gaps.
       - alert: KeysweepCoverageLow
-        expr: (keysweep_estimated_coverage_ratio >= 0) < 0.99 and keysweep_keys > 0
+        expr: last_over_time(keysweep_estimated_coverage_ratio[30m]) < 0.99 and keysweep_keys > 0
         for: 2h
         labels: {severity: critical}
         annotations:
           summary: "Only {{ $value | humanizePercentage }} of the keys of {{ $labels.instance }} are findable."
+          runbook: docs/operations.md#when-a-node-is-not-keeping-up
 
+      - alert: KeysweepCoverageUnknown
+        expr: keysweep_keys > 0 unless keysweep_estimated_coverage_ratio
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot estimate its coverage: it is offline, or short of dials or connections."
+          runbook: docs/operations.md#when-a-node-is-not-keeping-up
+
+      - alert: KeysweepRecordLoss
+        expr: keysweep_binding_limit{limit="record-loss"} == 1
+        for: 30m
+        labels: {severity: critical}
+        annotations:
+          summary: "Peers drop the records of {{ $labels.instance }} before its --record-ttl."
+          runbook: docs/operations.md#when-a-node-is-not-keeping-up
+
+  - name: keysweep-capacity
+    rules:
       - alert: KeysweepRefusingKeys
         expr: increase(keysweep_refused_keys_total[5m]) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} answers provides with 429."
+          summary: "{{ $labels.instance }} refuses new keys."
+          runbook: docs/operations.md#when-a-node-is-not-keeping-up
 
       - alert: KeysweepNearCapacity
         expr: keysweep_keys / (keysweep_capacity_keys >= 0) > 0.8
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of the keys that --max-bandwidth sustains."
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of the keys that it can keep findable."
+          runbook: docs/operations.md#sizing
+
+      - alert: KeysweepSyncStalled
+        expr: >-
+          keysweep_sync_running == 1
+          and changes(keysweep_sync_listed_keys[10m]) == 0
+          and changes(keysweep_sync_phase_progress_ratio[10m]) == 0
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "A sync on {{ $labels.instance }} makes no progress, and blocks other syncs."
+          runbook: docs/operations.md#when-a-node-is-not-keeping-up
+
+  - name: keysweep-data
+    rules:
+      # Fires for a day after a new peer ID appears, unless the earlier one is restored.
+      - alert: KeysweepPeerIDChanged
+        expr: >-
+          (keysweep_identity_info unless last_over_time(keysweep_identity_info[7d] offset 1d))
+          and on (job, instance) count by (job, instance) (last_over_time(keysweep_identity_info[8d])) > 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has the new peer ID {{ $labels.peer_id }}. Its data directory may be lost."
+          runbook: docs/runbooks.md#a-lost-disk
+
+      - alert: KeysweepPeerIDShared
+        expr: count by (peer_id) (keysweep_identity_info) > 1
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} nodes run with the peer ID {{ $labels.peer_id }}. Stop all but one."
+          runbook: docs/runbooks.md#adding-a-node
+
+      # After an intended removal, silence this alert for the 3 days of its range.
+      - alert: KeysweepKeysCollapsed
+        expr: keysweep_keys / max_over_time(keysweep_keys[3d]) < 0.5
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has only {{ $value | humanizePercentage }} of its recent key count."
+          runbook: docs/runbooks.md#a-lost-disk
 
       - alert: KeysweepDiskErrors
         expr: increase(keysweep_disk_errors_total[15m]) > 0
         labels: {severity: critical}
         annotations:
           summary: "The disk of {{ $labels.instance }} returns errors."
+          runbook: docs/runbooks.md#a-lost-disk
+
+      - alert: KeysweepDiskDamage
+        expr: keysweep_damaged_ranges > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The keystore of {{ $labels.instance }} is damaged, and saved keys may be missing. A complete sync heals it."
+          runbook: docs/runbooks.md#a-lost-disk

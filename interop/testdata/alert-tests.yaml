@@ -1,0 +1,151 @@
+# Unit tests for "promtool test rules". Each case lists every alert that fires, so a false alert fails it too.
+rule_files: [../../deploy/alerts.yaml]
+evaluation_interval: 5m
+
+tests:
+  - name: a healthy node with moments of unknown coverage and of a growing backlog
+    interval: 5m
+    input_series:
+      - {series: 'up{job="keysweep",instance="a"}', values: 1x60}
+      - {series: 'keysweep_identity_info{job="keysweep",instance="a",peer_id="A"}', values: 1x60}
+      - {series: 'keysweep_keys{job="keysweep",instance="a"}', values: 1000-5x60}
+      - {series: 'keysweep_capacity_keys{job="keysweep",instance="a"}', values: -1x60}
+      - {series: 'keysweep_keeping_up{job="keysweep",instance="a"}', values: 1x60}
+      - {series: 'keysweep_catch_up_seconds{job="keysweep",instance="a"}', values: -1x60}
+      - {series: 'keysweep_estimated_coverage_ratio{job="keysweep",instance="a"}', values: 1x20 stale _x5 1x33}
+      - {series: 'keysweep_binding_limit{job="keysweep",instance="a",limit="record-loss"}', values: 0x60}
+      - {series: 'keysweep_damaged_ranges{job="keysweep",instance="a"}', values: 0x60}
+      - {series: 'keysweep_disk_errors_total{job="keysweep",instance="a"}', values: 0x60}
+      - {series: 'keysweep_refused_keys_total{job="keysweep",instance="a"}', values: 9x60}
+      - {series: 'up{job="keysweep",instance="empty"}', values: 1x60}
+      - {series: 'keysweep_keys{job="keysweep",instance="empty"}', values: 0x60}
+      - {series: 'up{job="other",instance="b"}', values: 0x60}
+    promql_expr_test:
+      - expr: 'count_over_time(ALERTS{alertstate="firing"}[5h])'
+        eval_time: 5h
+
+  - name: a node that is down, and a Kubo without the plugin
+    interval: 5m
+    input_series:
+      - {series: 'up{job="keysweep",instance="a"}', values: 0x5}
+      - {series: 'up{job="keysweep-kubo",instance="b"}', values: 1x5}
+    promql_expr_test:
+      - expr: &firing 'count by (alertname, instance) (ALERTS{alertstate="firing"})'
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="KeysweepDown",instance="a"}', value: 1}
+          - {labels: '{alertname="KeysweepNotRunning",instance="b"}', value: 1}
+
+  - name: two nodes are behind, and one of them catches up
+    interval: 5m
+    input_series:
+      - {series: 'keysweep_keeping_up{job="keysweep",instance="a"}', values: 0x30}
+      - {series: 'keysweep_catch_up_seconds{job="keysweep",instance="a"}', values: 600x30}
+      - {series: 'keysweep_binding_limit{job="keysweep",instance="a",limit="bandwidth"}', values: 1x30}
+      - {series: 'keysweep_binding_limit{job="keysweep",instance="a",limit="disk"}', values: 0x30}
+      - {series: 'keysweep_keeping_up{job="keysweep",instance="b"}', values: 0x30}
+      - {series: 'keysweep_catch_up_seconds{job="keysweep",instance="b"}', values: -1x30}
+      - {series: 'keysweep_binding_limit{job="keysweep",instance="b",limit="record-loss"}', values: 1x30}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 130m
+        exp_samples:
+          - {labels: '{alertname="KeysweepNotKeepingUp",instance="a"}', value: 1}
+          - {labels: '{alertname="KeysweepNotKeepingUp",instance="b"}', value: 1}
+          - {labels: '{alertname="KeysweepNotCatchingUp",instance="b"}', value: 1}
+          - {labels: '{alertname="KeysweepRecordLoss",instance="b"}', value: 1}
+    alert_rule_test:
+      - alertname: KeysweepNotKeepingUp
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {job: keysweep, instance: a, severity: warning}
+            exp_annotations:
+              summary: "a is not keeping up. Binding limit: bandwidth."
+              runbook: docs/operations.md#when-a-node-is-not-keeping-up
+          - exp_labels: {job: keysweep, instance: b, severity: warning}
+            exp_annotations:
+              summary: "b is not keeping up. Binding limit: record-loss."
+              runbook: docs/operations.md#when-a-node-is-not-keeping-up
+
+  - name: coverage that is low between gaps, and coverage that stays unknown
+    interval: 5m
+    input_series:
+      - {series: 'keysweep_keys{instance="a"}', values: 10x30}
+      - {series: 'keysweep_estimated_coverage_ratio{instance="a"}', values: 0.5x10 stale _ 0.5x17}
+      - {series: 'keysweep_keys{instance="b"}', values: 10x30}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 130m
+        exp_samples:
+          - {labels: '{alertname="KeysweepCoverageLow",instance="a"}', value: 1}
+          - {labels: '{alertname="KeysweepCoverageUnknown",instance="b"}', value: 1}
+
+  - name: refusals, the capacity and the disk
+    interval: 1m
+    input_series:
+      - {series: 'keysweep_keys{instance="a"}', values: 81x70}
+      - {series: 'keysweep_capacity_keys{instance="a"}', values: 100x70}
+      - {series: 'keysweep_keys{instance="b"}', values: 79x70}
+      - {series: 'keysweep_capacity_keys{instance="b"}', values: 100x70}
+      - {series: 'keysweep_refused_keys_total{instance="c"}', values: 0+1x70}
+      - {series: 'keysweep_disk_errors_total{instance="d"}', values: 0x60 1x9}
+      - {series: 'keysweep_damaged_ranges{instance="e"}', values: 1x70}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{alertname="KeysweepNearCapacity",instance="a"}', value: 1}
+          - {labels: '{alertname="KeysweepRefusingKeys",instance="c"}', value: 1}
+          - {labels: '{alertname="KeysweepDiskErrors",instance="d"}', value: 1}
+          - {labels: '{alertname="KeysweepDiskDamage",instance="e"}', value: 1}
+
+  - name: a stalled sync, and long ones that advance
+    interval: 1m
+    input_series:
+      - {series: 'keysweep_sync_running{instance="stalled"}', values: 1x140}
+      - {series: 'keysweep_sync_listed_keys{instance="stalled"}', values: 7x140}
+      - {series: 'keysweep_sync_phase_progress_ratio{instance="stalled"}', values: 0x140}
+      - {series: 'keysweep_sync_running{instance="reading"}', values: 1x140}
+      - {series: 'keysweep_sync_listed_keys{instance="reading"}', values: 0+7x140}
+      - {series: 'keysweep_sync_phase_progress_ratio{instance="reading"}', values: 0x140}
+      - {series: 'keysweep_sync_running{instance="adding"}', values: 1x140}
+      - {series: 'keysweep_sync_listed_keys{instance="adding"}', values: 7x140}
+      - {series: 'keysweep_sync_phase_progress_ratio{instance="adding"}', values: 0+0.001x140}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 135m
+        exp_samples:
+          - {labels: '{alertname="KeysweepSyncStalled",instance="stalled"}', value: 1}
+
+  # Up for 30 h, down for 10 h, 2 h with an empty data directory, then restored from a backup.
+  - name: a lost data directory
+    interval: 5m
+    input_series:
+      - {series: 'keysweep_identity_info{job="keysweep",instance="a",peer_id="A"}', values: 1x359 stale _x143 1x5}
+      - {series: 'keysweep_identity_info{job="keysweep",instance="a",peer_id="B"}', values: _x480 1x23 stale}
+      - {series: 'keysweep_keys{job="keysweep",instance="a"}', values: 900x359 stale _x119 0x23 880x5}
+      - {series: 'keysweep_estimated_coverage_ratio{job="keysweep",instance="a"}', values: 1x359 stale _x143 1x5}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 40h10m
+        exp_samples:
+          - {labels: '{alertname="KeysweepPeerIDChanged",instance="a"}', value: 1}
+          - {labels: '{alertname="KeysweepKeysCollapsed",instance="a"}', value: 1}
+      - expr: *firing
+        eval_time: 42h10m
+
+  - name: a peer ID that is replaced for good, and one that two nodes share
+    interval: 5m
+    input_series:
+      - {series: 'keysweep_identity_info{job="keysweep",instance="a",peer_id="A"}', values: 1x11 stale}
+      - {series: 'keysweep_identity_info{job="keysweep",instance="a",peer_id="B"}', values: _x12 1x300}
+      - {series: 'keysweep_identity_info{job="keysweep",instance="b",peer_id="C"}', values: 1x30}
+      - {series: 'keysweep_identity_info{job="keysweep",instance="c",peer_id="C"}', values: 1x30}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2h
+        exp_samples:
+          - {labels: '{alertname="KeysweepPeerIDChanged",instance="a"}', value: 1}
+          - {labels: '{alertname="KeysweepPeerIDShared"}', value: 1}
+      - expr: *firing
+        eval_time: 25h10m
