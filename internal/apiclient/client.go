@@ -41,32 +41,34 @@ func New(address, token string) (*Client, error) {
 	return &Client{strings.TrimSuffix(baseURL, "/"), token, &http.Client{Transport: transport}}, nil
 }
 
-// Provide returns nil once the node has saved all keys.
+// Provide is ProvideKeys without options and counts.
 func (c *Client) Provide(ctx context.Context, keys []multihash.Multihash) error {
-	return c.postKeys(ctx, "/v1/provide", keys)
+	_, err := c.ProvideKeys(ctx, keys, keysweep.ProvideOptions{})
+	return err
 }
 
-// Remove returns nil once the node has removed all keys.
-func (c *Client) Remove(ctx context.Context, keys []multihash.Multihash) error {
-	return c.postKeys(ctx, "/v1/remove", keys)
+// ProvideKeys succeeds once the node has saved all keys.
+func (c *Client) ProvideKeys(ctx context.Context, keys []multihash.Multihash, options keysweep.ProvideOptions) (keysweep.ProvideResult, error) {
+	return postKeys[keysweep.ProvideResult](ctx, c, fmt.Sprintf("/v1/provide?priority=%t", options.Priority), keys)
 }
 
-func (c *Client) postKeys(ctx context.Context, path string, keys []multihash.Multihash) error {
+// RemoveKeys succeeds once the node has removed all keys.
+func (c *Client) RemoveKeys(ctx context.Context, keys []multihash.Multihash) (keysweep.RemoveResult, error) {
+	return postKeys[keysweep.RemoveResult](ctx, c, "/v1/remove", keys)
+}
+
+func postKeys[T any](ctx context.Context, client *Client, path string, keys []multihash.Multihash) (T, error) {
 	const typicalLineLength = 60
 	body := make([]byte, 0, len(keys)*typicalLineLength)
 	for _, key := range keys {
 		body = append(keyinput.AppendKey(body, key), '\n')
 	}
-	_, err := fetchJSON[struct{}](ctx, c, http.MethodPost, path, bytes.NewReader(body))
-	return err
+	return fetchJSON[T](ctx, client, http.MethodPost, path, bytes.NewReader(body))
 }
 
-// SyncOptions disables the node's checks of the size of a sync's input.
+// SyncOptions is the fields of keysweep.SyncOptions that the API accepts.
 type SyncOptions struct {
-	// AllowEmpty accepts input without keys.
-	AllowEmpty bool
-	// AllowShrink accepts input with less than half as many keys as are saved.
-	AllowShrink bool
+	AllowEmpty, AllowShrink, DryRun bool
 }
 
 // Sync replaces the saved keys. If keys yields an error, Sync aborts the
@@ -88,7 +90,11 @@ func (c *Client) Sync(ctx context.Context, keys keyinput.Stream, options SyncOpt
 		})
 		bodyWriter.CloseWithError(cmp.Or(err, ctx.Err()))
 	}()
-	path := fmt.Sprintf("/v1/sync?allow_empty=%t&allow_shrink=%t", options.AllowEmpty, options.AllowShrink)
+	path := "/v1/sync"
+	if options.DryRun {
+		path += "/dry-run" // An older node would ignore the dry_run parameter, and apply the sync.
+	}
+	path += fmt.Sprintf("?allow_empty=%t&allow_shrink=%t", options.AllowEmpty, options.AllowShrink)
 	// net/http reports a broken connection only after its read of body returns, which idle input would prevent.
 	client := c.withCloseCallback(func() { bodyWriter.CloseWithError(errConnectionClosed) })
 	defer client.httpClient.CloseIdleConnections()

@@ -22,15 +22,17 @@ const maxErrorBodyBytes = 64 << 10
 // response. The request may or may not have taken effect.
 var ErrNoResponse = errors.New("no complete response")
 
-// StatusError is a response with a status other than 200.
+// StatusError is a response with a status other than 200. It wraps the library's error, if the response names one.
 type StatusError struct {
-	Code    int
-	Message string
+	Code int
+	Body httpapi.ErrorResponse
 	// RetryAfter is the Retry-After header, or 0 without one.
 	RetryAfter time.Duration
 }
 
-func (e *StatusError) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Message, e.Code) }
+func (e *StatusError) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Body.Error, e.Code) }
+
+func (e *StatusError) Unwrap() error { return e.Body.GetCause() }
 
 // sendRequest returns the body of a 200 response, which the caller closes.
 func (c *Client) sendRequest(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
@@ -64,7 +66,7 @@ func readStatusError(response *http.Response) *StatusError {
 	body := httpapi.ErrorResponse{Error: http.StatusText(response.StatusCode)}
 	_ = json.NewDecoder(io.LimitReader(response.Body, maxErrorBodyBytes)).Decode(&body)
 	seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
-	return &StatusError{response.StatusCode, body.Error, time.Duration(seconds) * time.Second}
+	return &StatusError{response.StatusCode, body, time.Duration(seconds) * time.Second}
 }
 
 func fetchJSON[T any](ctx context.Context, client *Client, method, path string, requestBody io.Reader) (T, error) {

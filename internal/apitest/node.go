@@ -62,23 +62,38 @@ func (n *Node) isSaved(key multihash.Multihash) bool {
 	return n.saved[string(key)] != nil
 }
 
-// Provide saves keys.
-func (n *Node) Provide(_ context.Context, keys ...multihash.Multihash) error {
-	err := n.interceptCall("Provide")
-	if err == nil {
-		n.UpdateKeys(keys, nil)
+func (n *Node) countSaved(keys []multihash.Multihash) (savedCount int64) {
+	for _, key := range keys {
+		if n.isSaved(key) {
+			savedCount++
+		}
 	}
-	return err
+	return savedCount
 }
 
-// Remove deletes keys.
-func (n *Node) Remove(_ context.Context, keys ...multihash.Multihash) error {
+// ProvideKeys saves keys. With options.Priority, it passes Intercept the name "ProvidePriority".
+func (n *Node) ProvideKeys(_ context.Context, keys []multihash.Multihash, options keysweep.ProvideOptions) (keysweep.ProvideResult, error) {
+	method := "Provide"
+	if options.Priority {
+		method = "ProvidePriority"
+	}
+	if err := n.interceptCall(method); err != nil {
+		return keysweep.ProvideResult{}, err
+	}
+	savedCount := n.countSaved(keys)
+	n.UpdateKeys(keys, nil)
+	return keysweep.ProvideResult{Added: int64(len(keys)) - savedCount, Unchanged: savedCount}, nil
+}
+
+// RemoveKeys deletes keys.
+func (n *Node) RemoveKeys(_ context.Context, keys []multihash.Multihash) (keysweep.RemoveResult, error) {
+	savedCount := n.countSaved(keys)
 	n.UpdateKeys(nil, keys)
-	return nil
+	return keysweep.RemoveResult{Removed: savedCount, Absent: int64(len(keys)) - savedCount}, nil
 }
 
-// Sync replaces the saved keys with those of stream, which must be distinct.
-func (n *Node) Sync(_ context.Context, stream iter.Seq2[multihash.Multihash, error]) (result keysweep.SyncResult, err error) {
+// SyncKeys replaces the saved keys with those of stream, which must be distinct. It has no guards and ignores its options.
+func (n *Node) SyncKeys(_ context.Context, stream iter.Seq2[multihash.Multihash, error], _ keysweep.SyncOptions) (result keysweep.SyncResult, err error) {
 	if err := n.interceptCall("Sync"); err != nil {
 		return result, err
 	}

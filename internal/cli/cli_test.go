@@ -47,7 +47,7 @@ func requireResult(t *testing.T, result commandResult, expectedExitCode int, exp
 }
 
 // serveFakeNode serves node and makes it the default node of the test's commands.
-func serveFakeNode(t *testing.T, node *apitest.Node) *httptest.Server {
+func serveFakeNode(t *testing.T, node httpapi.Node) *httptest.Server {
 	server := httptest.NewServer(httpapi.NewHandler(node, httpapi.Config{Token: "secret", Logger: slog.New(slog.DiscardHandler)}))
 	t.Cleanup(server.Close)
 	t.Setenv("KEYSWEEP_API", server.URL)

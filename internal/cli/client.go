@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/apiclient"
 )
 
@@ -56,9 +57,17 @@ func newClientCommand(command *cobra.Command, run func(*cobra.Command, *apiclien
 	return command
 }
 
-// addClientHint appends to err the flag that is most likely wrong.
+// addClientHint appends to err its remedy, or the flag that is most likely wrong.
 func addClientHint(err error) error {
-	if status, ok := errors.AsType[*apiclient.StatusError](err); ok && status.Code == http.StatusUnauthorized {
+	status, hasStatus := errors.AsType[*apiclient.StatusError](err)
+	switch {
+	case errors.Is(err, keysweep.ErrSyncEmpty):
+		return fmt.Errorf("%w; if that is intended, use --allow-empty", err)
+	case errors.Is(err, keysweep.ErrSyncShrink):
+		return fmt.Errorf("%w; if the input is complete, use --allow-shrink", err)
+	case hasStatus && status.Body.Remedy != "":
+		return fmt.Errorf("%w; %s", err, status.Body.Remedy)
+	case hasStatus && status.Code == http.StatusUnauthorized:
 		return fmt.Errorf("%w; set --api-token or KEYSWEEP_API_TOKEN", err)
 	}
 	if errors.Is(err, syscall.ECONNREFUSED) {
@@ -67,13 +76,15 @@ func addClientHint(err error) error {
 	return err
 }
 
-// retryOverloaded repeats request while it gets 429, for at most timeout. It calls onRetry before each delay.
+// retryOverloaded repeats request while it gets a 429 that passes without an operator's action,
+// for at most timeout. It calls onRetry before each delay.
 func retryOverloaded(ctx context.Context, timeout time.Duration, onRetry func(error), request func() error) error {
 	deadline := time.Now().Add(timeout)
 	for {
 		err := request()
 		status, ok := errors.AsType[*apiclient.StatusError](err)
-		if !ok || status.Code != http.StatusTooManyRequests || !time.Now().Before(deadline) {
+		needsOperator := errors.Is(err, keysweep.ErrCapacity) || errors.Is(err, keysweep.ErrDiskFull)
+		if !ok || status.Code != http.StatusTooManyRequests || needsOperator || !time.Now().Before(deadline) {
 			return err
 		}
 		onRetry(err)

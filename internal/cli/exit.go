@@ -21,7 +21,7 @@ const exitCodeHelp = `Exit codes:
   1    failure
   2    invalid arguments, settings or input
   3    a key is not saved (status) or not findable (verify)
-  4    the node did not respond, or remained overloaded
+  4    the node did not respond, or refused keys (backlog, capacity or disk)
   130  interrupted`
 
 // exitError is an error with its exit code.

@@ -43,3 +43,11 @@ func formatCoverage(share float64) string {
 	}
 	return formatPercent(share)
 }
+
+// formatSkipped returns the suffix of a result that skipped skippedCount identity CIDs.
+func formatSkipped(skippedCount int64) string {
+	if skippedCount == 0 {
+		return ""
+	}
+	return "; skipped " + formatCount(skippedCount, "identity CID")
+}

@@ -8,11 +8,13 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/spf13/cobra"
 
+	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/apiclient"
 )
 
 func newProvideCommand() *cobra.Command {
-	return newBatchCommand(&cobra.Command{
+	var batches provideSender
+	command := newBatchCommand(&cobra.Command{
 		Use:   "provide [CID|FILE|-]...",
 		Short: "Save keys and announce them",
 		Long: `Save keys on the node, which announces them until they are removed. The command
@@ -22,7 +24,9 @@ succeeds once all keys are synced to disk. It is safe to repeat.
 		Example: `  keysweep provide bafybeigdyrzt5sfp7udm7hu76uh7y26nf3efuylqabf3oclgtqy55fbzdi
   keysweep provide cids.txt archive.car
   ipfs refs local | keysweep provide`,
-	}, "provided", (*apiclient.Client).Provide)
+	}, &batches)
+	command.Flags().BoolVar(&batches.options.Priority, "priority", false, "announce the keys ahead of a backlog, also if they are already saved")
+	return command
 }
 
 func newRemoveCommand() *cobra.Command {
@@ -35,34 +39,68 @@ A key that is not saved is not an error.
 ` + inputHelp,
 		Example: `  keysweep remove bafybeigdyrzt5sfp7udm7hu76uh7y26nf3efuylqabf3oclgtqy55fbzdi
   keysweep remove deleted.txt`,
-	}, "removed", (*apiclient.Client).Remove)
+	}, &removeSender{})
 }
 
-// newBatchCommand completes command as one that passes its input to send in
-// batches. participle describes the keys of a successful batch in messages.
-func newBatchCommand(
-	command *cobra.Command, participle string, send func(*apiclient.Client, context.Context, []multihash.Multihash) error,
-) *cobra.Command {
+// batchSender sends batches of keys. String describes the sum of their results.
+type batchSender interface {
+	fmt.Stringer
+	sendBatch(context.Context, *apiclient.Client, []multihash.Multihash) error
+}
+
+type provideSender struct {
+	options keysweep.ProvideOptions
+	total   keysweep.ProvideResult
+}
+
+func (s *provideSender) sendBatch(ctx context.Context, client *apiclient.Client, keys []multihash.Multihash) error {
+	result, err := client.ProvideKeys(ctx, keys, s.options)
+	s.total.Added += result.Added
+	s.total.Unchanged += result.Unchanged
+	s.total.Skipped += result.Skipped
+	return err
+}
+
+func (s *provideSender) String() string {
+	return fmt.Sprintf("provided %s (%s new, %s already saved)%s", formatCount(s.total.Added+s.total.Unchanged, "key"),
+		formatNumber(s.total.Added), formatNumber(s.total.Unchanged), formatSkipped(s.total.Skipped))
+}
+
+type removeSender struct{ total keysweep.RemoveResult }
+
+func (s *removeSender) sendBatch(ctx context.Context, client *apiclient.Client, keys []multihash.Multihash) error {
+	result, err := client.RemoveKeys(ctx, keys)
+	s.total.Removed += result.Removed
+	s.total.Absent += result.Absent
+	return err
+}
+
+func (s *removeSender) String() string {
+	text := "removed " + formatCount(s.total.Removed, "key")
+	if s.total.Absent > 0 {
+		text += fmt.Sprintf(" (%s not saved)", formatNumber(s.total.Absent))
+	}
+	return text
+}
+
+// newBatchCommand completes command as one that passes its input to sender in batches.
+func newBatchCommand(command *cobra.Command, sender batchSender) *cobra.Command {
 	var retryTimeout time.Duration
-	command.Flags().DurationVar(&retryTimeout, "retry-timeout", defaultRetryTimeout, "how long to retry one batch while the node is overloaded")
+	command.Flags().DurationVar(&retryTimeout, "retry-timeout", defaultRetryTimeout, "how long to retry one batch while the node has a backlog")
 	return newClientCommand(command, func(command *cobra.Command, client *apiclient.Client, args []string) error {
 		input, err := newInput(command, args)
 		if err != nil {
 			return err
 		}
-		ctx, progress, keyCount := command.Context(), newProgress(command, input.byteCount, unitBytes), 0
+		ctx, progress := command.Context(), newProgress(command, input.byteCount, unitBytes)
 		err = visitBatches(ctx, input.readKeys(progress), func(batch []multihash.Multihash) error {
-			err := retryOverloaded(ctx, retryTimeout, progress.reportRetry, func() error { return send(client, ctx, batch) })
-			if err == nil {
-				keyCount += len(batch)
-			}
-			return err
+			return retryOverloaded(ctx, retryTimeout, progress.reportRetry, func() error { return sender.sendBatch(ctx, client, batch) })
 		})
 		progress.clearLine()
 		if err != nil {
-			return fmt.Errorf("%w; %s %s before this error", err, participle, formatCount(keyCount, "key"))
+			command.PrintErrf("%v before this error:\n", sender)
+			return err
 		}
-		_, err = fmt.Fprintln(command.OutOrStdout(), participle, formatCount(keyCount, "key"))
-		return err
+		return printReport(command.OutOrStdout(), sender, false)
 	})
 }

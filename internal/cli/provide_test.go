@@ -21,7 +21,7 @@ func TestProvideReadsArgumentsFilesAndStandardInput(t *testing.T) {
 	serveFakeNode(t, node)
 	file := writeFile(t, "cids.txt", apitest.FormatLines(keys[2:]))
 	result := runCommand(t, apitest.FormatLines(keys[1:2]), "provide", keys[0].B58String(), "-", file)
-	require.Equal(t, commandResult{stdout: "provided 50,003 keys\n"}, result)
+	require.Equal(t, commandResult{stdout: "provided 50,003 keys (50,003 new, 0 already saved)\n"}, result)
 	require.Len(t, node.GetSavedKeys(), len(keys))
 
 	requireResult(t, runCommand(t, apitest.FormatLines(keys[1:]), "remove"), 0, "removed 50,002 keys")
@@ -39,14 +39,14 @@ func TestProvideRetriesWhileNodeIsOverloaded(t *testing.T) {
 	var callCount atomic.Int32
 	node := &apitest.Node{Intercept: func(string) error {
 		if callCount.Add(1) <= 2 {
-			return keysweep.ErrOverloaded
+			return keysweep.ErrBacklog
 		}
 		return nil
 	}}
 	serveFakeNode(t, node)
 	requireResult(t, runCommand(t, "", "provide", "--retry-timeout=0", "bafkqaaa"), exitUnavailable, "HTTP 429")
 	start := time.Now()
-	requireResult(t, runCommand(t, "", "provide", "bafkqaaa"), 0, "retrying", "provided 1 key\n")
+	requireResult(t, runCommand(t, "", "provide", "bafkqaaa"), 0, "retrying", "provided 1 key ")
 	require.GreaterOrEqual(t, time.Since(start), time.Second, "Retry-After")
 	require.Len(t, node.GetSavedKeys(), 1)
 }
@@ -79,4 +79,37 @@ func TestInputIsReadAtMostOneBatchAhead(t *testing.T) {
 			return context.Canceled
 		}), context.Canceled)
 	})
+}
+
+func TestCommandsReportWhatChanged(t *testing.T) {
+	serveFakeNode(t, apitest.StartAnnouncer(t, nil))
+	keys := apitest.NewKeys(4)
+	const identityLine = "bafkqablimvwgy3y\n"
+	for _, test := range []struct{ command, input, expected string }{
+		{"remove", apitest.FormatLines(keys[:1]), "removed 0 keys (1 not saved)"},
+		{"provide", apitest.FormatLines(keys[:2]), "provided 2 keys (2 new, 0 already saved)"},
+		{"provide", apitest.FormatLines(keys[:3]) + identityLine, "provided 3 keys (1 new, 2 already saved); skipped 1 identity CID"},
+		{"sync", apitest.FormatLines(keys[1:]) + identityLine, "added 1, removed 1, unchanged 2; skipped 1 identity CID"},
+		{"remove", apitest.FormatLines(keys), "removed 3 keys (1 not saved)"},
+	} {
+		require.Equal(t, commandResult{stdout: test.expected + "\n"}, runCommand(t, test.input, test.command))
+	}
+}
+
+func TestPermanentRefusalFailsWithoutRetryAndNamesRemedy(t *testing.T) {
+	for cause, expected := range map[error]string{keysweep.ErrCapacity: "raise the node's limits", keysweep.ErrDiskFull: "free space"} {
+		var callCount atomic.Int32
+		serveFakeNode(t, &apitest.Node{Intercept: func(string) error { callCount.Add(1); return cause }})
+		requireResult(t, runCommand(t, "", "provide", "--retry-timeout=1s", "bafkqaaa"), exitUnavailable, cause.Error(), expected)
+		require.EqualValues(t, 1, callCount.Load())
+	}
+}
+
+func TestPriorityFlagReachesNode(t *testing.T) {
+	methods := make(chan string, 1)
+	serveFakeNode(t, &apitest.Node{Intercept: func(method string) error { methods <- method; return nil }})
+	for flag, expected := range map[string]string{"--priority": "ProvidePriority", "--priority=false": "Provide"} {
+		requireResult(t, runCommand(t, "", "provide", flag, "bafkqaaa"), 0)
+		require.Equal(t, expected, <-methods)
+	}
 }

@@ -3,8 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"net/http"
-	"strings"
 	"time"
 
 	"github.com/multiformats/go-multihash"
@@ -16,25 +14,25 @@ import (
 
 const signalDelay = 200 * time.Millisecond
 
-var syncParameterFlags = strings.NewReplacer("allow_empty=true", "--allow-empty", "allow_shrink=true", "--allow-shrink")
-
 func newSyncCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "sync [CID|FILE|-]...",
 		Short: "Replace the saved keys with the input",
 		Long: `Make the saved keys equal to the input, which need not be sorted: add the new keys,
 then remove those that the input lacks. If the input fails or the command is
-interrupted before the input ends, nothing is removed.
+interrupted before the input ends, nothing changes.
 
 ` + inputHelp,
 		Example: `  ipfs refs local > cids.txt && keysweep sync cids.txt
+  keysweep sync --dry-run cids.txt
   keysweep sync /srv/cars/*.car
   keysweep sync --allow-empty /dev/null    # remove every key`,
 	}
 	var options apiclient.SyncOptions
 	flags := command.Flags()
 	flags.BoolVar(&options.AllowEmpty, "allow-empty", false, "accept input without keys, which removes every key")
-	flags.BoolVar(&options.AllowShrink, "allow-shrink", false, "accept input with less than half as many keys as are saved")
+	flags.BoolVar(&options.AllowShrink, "allow-shrink", false, "accept input that removes more than half of the saved keys")
+	flags.BoolVar(&options.DryRun, "dry-run", false, "report what would change, and change nothing")
 	allowTruncated := flags.Bool("allow-truncated", false, "accept input that ends inside a line or a CAR block")
 	return newClientCommand(command, func(command *cobra.Command, client *apiclient.Client, args []string) error {
 		input, err := newInput(command, args)
@@ -48,8 +46,12 @@ interrupted before the input ends, nothing is removed.
 		if err != nil {
 			return explainSyncError(err)
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "added %s, removed %s, unchanged %s\n",
-			formatNumber(result.Added), formatNumber(result.Removed), formatNumber(result.Unchanged))
+		format := "added %s, removed %s, unchanged %s%s\n"
+		if options.DryRun {
+			format = "dry run: would add %s, remove %s, leave unchanged %s%s\n"
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), format,
+			formatNumber(result.Added), formatNumber(result.Removed), formatNumber(result.Unchanged), formatSkipped(result.Skipped))
 		return err
 	})
 }
@@ -66,9 +68,6 @@ func delayEndOfInput(keys keyinput.Stream) keyinput.Stream {
 
 // explainSyncError adds to an error about the input the flag that accepts it.
 func explainSyncError(err error) error {
-	if status, ok := errors.AsType[*apiclient.StatusError](err); ok && status.Code == http.StatusUnprocessableEntity {
-		err = newExitError(exitUsage, "%s", syncParameterFlags.Replace(status.Message))
-	}
 	if errors.Is(err, keyinput.ErrTruncated) {
 		err = fmt.Errorf("%w; to sync the keys before that point, use --allow-truncated", err)
 	}

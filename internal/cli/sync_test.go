@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,25 +17,23 @@ func TestSyncRemovesKeysOnlyForCompleteOrAllowedInput(t *testing.T) {
 	keys := apitest.NewKeys(1200)
 	for _, test := range []struct{ input, flag, expected string }{
 		{"\n", "--allow-empty", "added 0, removed 1,100, unchanged 0"},
-		{apitest.FormatLines(keys[:10]), "--allow-shrink", "added 0, removed 1,090, unchanged 10"},
+		{strings.Repeat(apitest.FormatLines(keys[:10]), 200), "--allow-shrink", "added 0, removed 1,090, unchanged 10"},
 		{apitest.FormatLines(keys[200:]) + "bafkreia", "--allow-truncated", "added 100, removed 200, unchanged 900"},
 	} {
-		node := &apitest.Node{}
-		node.UpdateKeys(keys[:1100], nil)
-		server := serveFakeNode(t, node)
-		requireResult(t, runCommand(t, test.input, "sync"), exitUsage, "nothing was removed", test.flag)
-		server.Close() // Waits for the handler.
-		require.Len(t, node.GetSavedKeys(), 1100)
-
+		node := apitest.StartAnnouncer(t, nil)
+		require.NoError(t, node.Provide(t.Context(), keys[:1100]...))
 		serveFakeNode(t, node)
+		requireResult(t, runCommand(t, test.input, "sync"), exitUsage, "nothing was removed", test.flag)
+		require.Eventually(t, func() bool { return node.Stats().Sync.Phase == "" }, time.Minute, time.Millisecond)
+		requireResult(t, runCommand(t, test.input, "sync", "--dry-run", test.flag), 0, "dry run: would add")
+		require.EqualValues(t, 1100, node.Stats().Keys)
 		requireResult(t, runCommand(t, test.input, "sync", test.flag), 0, test.expected)
 	}
 }
 
 func TestInterruptedSyncRemovesNothing(t *testing.T) {
-	started := make(chan string, 1)
-	node, keys := &apitest.Node{Intercept: func(method string) error { started <- method; return nil }}, apitest.NewKeys(2000)
-	node.UpdateKeys(keys, nil)
+	node, keys := apitest.StartAnnouncer(t, nil), apitest.NewKeys(2000)
+	require.NoError(t, node.Provide(t.Context(), keys...))
 	server := serveFakeNode(t, node)
 	ctx, interrupt := context.WithCancel(t.Context())
 	stdin, stdinWriter := io.Pipe()
@@ -42,7 +41,7 @@ func TestInterruptedSyncRemovesNothing(t *testing.T) {
 	go func() { result <- runWithStreams(ctx, stdin, io.Discard, "sync") }()
 	_, err := io.WriteString(stdinWriter, apitest.FormatLines(keys[:1500]))
 	require.NoError(t, err)
-	<-started
+	require.Eventually(t, func() bool { return node.Stats().Sync.Phase != "" }, time.Minute, time.Millisecond)
 	requireResult(t, runCommand(t, "bafkqaaa", "sync"), exitFailure, "another sync is in progress")
 
 	// Ctrl-C also ends the producer, which closes the pipe between two lines.
@@ -50,7 +49,7 @@ func TestInterruptedSyncRemovesNothing(t *testing.T) {
 	require.NoError(t, stdinWriter.Close())
 	requireResult(t, <-result, exitInterrupted)
 	server.Close()
-	require.Len(t, node.GetSavedKeys(), len(keys))
+	require.EqualValues(t, len(keys), node.Stats().Keys)
 }
 
 func TestSyncRefusesOutputOfFailedKeysCommand(t *testing.T) {

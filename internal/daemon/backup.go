@@ -10,12 +10,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/libp2p/go-libp2p/core/crypto"
 
+	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/httpapi"
 )
 
 // nodeWithIdentity is a node whose backups include its identity.
 type nodeWithIdentity struct {
-	httpapi.Node
+	*keysweep.Announcer
 	fs       vfs.FS
 	identity crypto.PrivKey
 }
@@ -37,7 +38,7 @@ func (n nodeWithIdentity) Backup(ctx context.Context, directory string) (err err
 			err = fmt.Errorf("back up to %s: %w", directory, errors.Join(err, n.fs.RemoveAll(temporaryDirectory)))
 		}
 	}()
-	if err := n.Node.Backup(ctx, temporaryDirectory); err != nil {
+	if err := n.Announcer.Backup(ctx, temporaryDirectory); err != nil {
 		return err
 	}
 	if err := writeIdentity(n.fs, temporaryDirectory, n.identity); err != nil {

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -71,13 +73,21 @@ func TestIdentityIsReadableOnlyByItsOwner(t *testing.T) {
 
 func TestBackupIsCompleteOrAbsent(t *testing.T) {
 	fs, backupErr := vfs.NewCrashableMem(), errors.New("disk full")
-	node := nodeWithIdentity{&apitest.Node{Intercept: func(string) error { return backupErr }}, fs, loadIdentity(t, fs, "/node")}
+	var isFailing atomic.Bool
+	isFailing.Store(true)
+	announcer := apitest.StartAnnouncer(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFailing.Load() && operation.Kind == errorfs.OpCreate && strings.HasPrefix(operation.Path, "/backups") {
+			return backupErr
+		}
+		return nil
+	})))
+	node := nodeWithIdentity{announcer, fs, loadIdentity(t, fs, "/node")}
 	require.ErrorIs(t, node.Backup(t.Context(), "/backups/first"), backupErr)
 	names, err := fs.List("/backups")
 	require.NoError(t, err)
 	require.Empty(t, names)
 
-	backupErr = nil
+	isFailing.Store(false)
 	require.NoError(t, node.Backup(t.Context(), "/backups/first"))
 	require.True(t, node.identity.Equals(loadIdentity(t, fs.CrashClone(vfs.CrashCloneCfg{}), "/backups/first")))
 	require.ErrorIs(t, node.Backup(t.Context(), "/backups/first"), httpapi.ErrInvalidDirectory)

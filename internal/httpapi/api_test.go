@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 
@@ -18,6 +19,7 @@ import (
 
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/apitest"
+	"github.com/keysweep/keysweep/internal/keyinput"
 )
 
 const curlContentType = "Content-Type: application/x-www-form-urlencoded"
@@ -75,9 +77,9 @@ func newBody(keys []multihash.Multihash) io.Reader {
 
 func TestProvideListAndRemove(t *testing.T) {
 	server, keys := startServer(t, &apitest.Node{}, ""), apitest.NewKeys(2)
-	requireResponse(t, server.sendRequest("POST /v1/provide", newBody(keys), curlContentType), 200, `{"keys":2}`)
-	requireResponse(t, server.sendRequest("POST /v1/remove", strings.NewReader(keys[0].B58String())), 200, `{"keys":1}`)
-	requireResponse(t, server.sendRequest("POST /v1/provide", nil), 200, `{"keys":0}`)
+	requireResponse(t, server.sendRequest("POST /v1/provide", newBody(keys), curlContentType), 200, `{"keys":2,"added":2,"unchanged":0,"skipped":0`)
+	requireResponse(t, server.sendRequest("POST /v1/remove", strings.NewReader(keys[0].B58String())), 200, `{"keys":1,"removed":1,"absent":0`)
+	requireResponse(t, server.sendRequest("POST /v1/provide", nil), 200, `{"keys":0,`)
 
 	require.Equal(t, apitest.FormatLines(keys[1:]), server.sendRequest("GET /v1/keys", nil).body)
 	require.Equal(t, apitest.FormatLines(keys[1:]), server.sendRequest("GET /v1/sample?count=5", nil).body)
@@ -102,17 +104,23 @@ func TestErrorNamesNewlinesStrippedByCurl(t *testing.T) {
 		stripped := strings.NewReader(strings.ReplaceAll(lines, "\n", ""))
 		requireResponse(t, server.sendRequest("POST /v1/provide", stripped, curlContentType), 400, "--data-binary")
 		truncated := strings.NewReader(lines + "bafkreia")
-		requireResponse(t, server.sendRequest("POST /v1/provide", truncated, curlContentType), 400, `may be truncated"}`)
+		requireResponse(t, server.sendRequest("POST /v1/provide", truncated, curlContentType), 400, `may be truncated",`)
 	}
 }
 
 func TestInvalidParametersAreNamed(t *testing.T) {
 	server := startServer(t, &apitest.Node{}, "")
 	for route, expected := range map[string]string{
-		"GET /v1/keys/hello":               "hello",
-		"GET /v1/sample":                   "parameter count",
-		"GET /v1/sample?count=100001":      "between 1 and 100000",
-		"POST /v1/backup?directory=backup": "must be an absolute path",
+		"GET /v1/keys/hello":                  "hello",
+		"POST /v1/sync?dry-run=true":          "unknown parameter",
+		"POST /v1/sync?dry_run":               "must be true or false",
+		"POST /v1/sync?dry_run=true;a":        "invalid query",
+		"POST /v1/sync/dry-run?dry_run=false": "unknown parameter",
+		"POST /v1/remove?dry_run=true":        "unknown parameter",
+		"POST /v1/provide?priority=high":      "must be true or false",
+		"GET /v1/sample":                      "parameter count",
+		"GET /v1/sample?count=100001":         "between 1 and 100000",
+		"POST /v1/backup?directory=backup":    "must be an absolute path",
 	} {
 		requireResponse(t, server.sendRequest(route, nil), 400, expected)
 	}
@@ -147,20 +155,48 @@ func TestFailedKeyStreamIsNeverComplete(t *testing.T) {
 	}
 }
 
-func TestSyncRefusesImplausibleInput(t *testing.T) {
-	keys := apitest.NewKeys(3000)
+func TestRefusalsHaveDistinctCodes(t *testing.T) {
 	for _, test := range []struct {
-		savedCount, inputCount int
-		query                  string
-		expectedCode           int
+		cause                            error
+		expectedStatus                   int
+		expectedCode, expectedRetryAfter string
 	}{
-		{10, 0, "", 422}, {10, 0, "?allow_shrink=true", 422}, {3000, 0, "?allow_empty=true", 200},
-		{3000, 1499, "", 422}, {3000, 1499, "?allow_shrink=true", 200}, {3000, 1500, "", 200}, {1001, 1, "", 200},
+		{keysweep.ErrBacklog, 429, "backlog", "1"},
+		{keysweep.ErrCapacity, 429, "capacity", "60"},
+		{keysweep.ErrDiskFull, 429, "disk-full", "60"},
+		{keysweep.ErrSyncInProgress, 409, "sync-in-progress", ""},
 	} {
-		node := &apitest.Node{}
-		node.UpdateKeys(keys[:test.savedCount], nil)
-		response := startServer(t, node, "").sendRequest("POST /v1/sync"+test.query, newBody(keys[:test.inputCount]))
-		require.Equal(t, test.expectedCode, response.code, test)
-		require.Len(t, node.GetSavedKeys(), map[int]int{200: test.inputCount, 422: test.savedCount}[test.expectedCode])
+		node := &apitest.Node{Intercept: func(string) error { return fmt.Errorf("save keys: %w", test.cause) }}
+		response := startServer(t, node, "").sendRequest("POST /v1/sync", newBody(apitest.NewKeys(1)))
+		requireResponse(t, response, test.expectedStatus, `"code":"`+test.expectedCode+`"`)
+		require.Equal(t, test.expectedRetryAfter, response.header.Get("Retry-After"))
+		require.Equal(t, test.cause, ErrorResponse{Code: test.expectedCode}.GetCause())
+	}
+}
+
+func TestSyncGuardsCountRemovalsInsteadOfLines(t *testing.T) {
+	keys, node := apitest.NewKeys(6000), apitest.StartAnnouncer(t, nil)
+	server, saved := startServer(t, node, ""), keys[:3000]
+	for _, test := range []struct {
+		input                            []multihash.Multihash
+		query                            string
+		expectedCode, expectedSavedCount int
+		expectedText                     string
+	}{
+		{nil, "", 422, 3000, "allow_empty=true"},
+		{nil, "?allow_shrink=true", 422, 3000, "would remove all 3000"},
+		{nil, "?allow_empty=true", 200, 0, `"removed":3000`},
+		{slices.Repeat(keys[:300], 12), "", 422, 3000, "would remove 2700 of the 3000"},
+		{keys[3000:], "", 422, 3000, "allow_shrink=true"},
+		{keys[:1499], "", 422, 3000, `"code":"sync-shrink"`},
+		{keys[:1499], "?allow_shrink=true", 200, 1499, `"removed":1501`},
+		{keys[:1500], "", 200, 1500, `"removed":1500`},
+		{keys[1000:3001], "?dry_run=true", 200, 3000, `"added":1,"removed":1000,"unchanged":2000`},
+		{keys[1000:3001], "/dry-run", 200, 3000, `"added":1,"removed":1000,"unchanged":2000`},
+	} {
+		_, err := node.Sync(t.Context(), keyinput.NewStream(saved...))
+		require.NoError(t, err)
+		requireResponse(t, server.sendRequest("POST /v1/sync"+test.query, newBody(test.input)), test.expectedCode, test.expectedText)
+		require.EqualValues(t, test.expectedSavedCount, node.Stats().Keys, test.query)
 	}
 }

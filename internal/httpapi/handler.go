@@ -18,9 +18,9 @@ import (
 
 // Node is the part of keysweep.Announcer that the API serves. Stats must not block.
 type Node interface {
-	Provide(ctx context.Context, keys ...multihash.Multihash) error
-	Remove(ctx context.Context, keys ...multihash.Multihash) error
-	Sync(ctx context.Context, keys iter.Seq2[multihash.Multihash, error]) (keysweep.SyncResult, error)
+	ProvideKeys(ctx context.Context, keys []multihash.Multihash, options keysweep.ProvideOptions) (keysweep.ProvideResult, error)
+	RemoveKeys(ctx context.Context, keys []multihash.Multihash) (keysweep.RemoveResult, error)
+	SyncKeys(ctx context.Context, keys iter.Seq2[multihash.Multihash, error], options keysweep.SyncOptions) (keysweep.SyncResult, error)
 	Keys(ctx context.Context) iter.Seq2[multihash.Multihash, error]
 	SampleKeys(ctx context.Context, count int) ([]multihash.Multihash, error)
 	KeyStatus(ctx context.Context, key multihash.Multihash) (keysweep.KeyStatus, error)
@@ -46,7 +46,6 @@ type server struct {
 	config      Config
 	batchTiers  []batchTier
 	verifyLimit concurrencyLimit
-	syncMutex   sync.Mutex
 	backupMutex sync.Mutex
 }
 
@@ -64,9 +63,10 @@ func NewHandler(node Node, config Config) http.Handler {
 	metrics := newMetrics(node, config.Version)
 	mux := http.NewServeMux()
 	for pattern, handle := range map[string]handlerFunc{
-		"POST /v1/provide":         s.newBatchHandler(node.Provide),
-		"POST /v1/remove":          s.newBatchHandler(node.Remove),
-		"POST /v1/sync":            s.handleSync,
+		"POST /v1/provide":         s.handleProvide,
+		"POST /v1/remove":          s.handleRemove,
+		"POST /v1/sync":            s.newSyncHandler(keysweep.SyncOptions{}),
+		"POST /v1/sync/dry-run":    s.newSyncHandler(keysweep.SyncOptions{DryRun: true}),
 		"POST /v1/backup":          s.handleBackup,
 		"POST /v1/verify/{cid...}": newKeyHandler(s.verifyKey),
 		"GET /v1/keys":             s.handleKeys,

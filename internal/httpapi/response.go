@@ -1,53 +1,16 @@
 package httpapi
 
 import (
-	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strconv"
 	"time"
-
-	"github.com/keysweep/keysweep"
 )
 
-const (
-	retryAfterSeconds = "1"
-	// drainTimeout bounds how long the body of a refused request is read and discarded.
-	drainTimeout = 5 * time.Second
-)
-
-// ErrorResponse is the body of an error response.
-type ErrorResponse struct {
-	Error string `json:"error"`
-}
-
-// statusError is an error with its HTTP status code.
-type statusError struct {
-	error
-	code int
-}
-
-func newStatusError(code int, format string, args ...any) error {
-	return statusError{fmt.Errorf(format, args...), code}
-}
-
-func getStatusCode(err error) int {
-	if status, ok := errors.AsType[statusError](err); ok {
-		return status.code
-	}
-	switch {
-	case errors.Is(err, keysweep.ErrInvalidKey), errors.Is(err, ErrInvalidDirectory):
-		return http.StatusBadRequest
-	case errors.Is(err, keysweep.ErrOverloaded):
-		return http.StatusTooManyRequests
-	case errors.Is(err, keysweep.ErrClosed), errors.Is(err, context.Canceled):
-		return http.StatusServiceUnavailable
-	}
-	return http.StatusInternalServerError
-}
+// drainTimeout bounds how long the body of a refused request is read and discarded.
+const drainTimeout = 5 * time.Second
 
 // reportErrors turns the error that handle returns into the response.
 func (s *server) reportErrors(handle handlerFunc) http.Handler {
@@ -61,7 +24,7 @@ func (s *server) reportErrors(handle handlerFunc) http.Handler {
 
 func (s *server) logFailure(r *http.Request, err error) {
 	log := s.config.Logger.Debug
-	if getStatusCode(err) == http.StatusInternalServerError && r.Context().Err() == nil {
+	if classifyError(err).status == http.StatusInternalServerError && r.Context().Err() == nil {
 		log = s.config.Logger.Error
 	}
 	log("request failed", "method", r.Method, "path", r.URL.Path, "remote", r.RemoteAddr, "error", err)
@@ -71,16 +34,16 @@ func (s *server) logFailure(r *http.Request, err error) {
 // that reads only after its upload would get a connection reset, not the response.
 // Errors here mean that the client is gone, and are ignored.
 func writeError(w http.ResponseWriter, r *http.Request, err error) {
-	code := getStatusCode(err)
-	if code == http.StatusTooManyRequests {
-		w.Header().Set("Retry-After", retryAfterSeconds)
+	kind := classifyError(err)
+	if kind.retryAfter != "" {
+		w.Header().Set("Retry-After", kind.retryAfter)
 	}
 	if r.Body != http.NoBody {
 		w.Header().Set("Connection", "close") // The rest of the body must not be parsed as a request.
 	}
 	controller := http.NewResponseController(w)
 	_ = controller.EnableFullDuplex()
-	_ = writeJSON(w, code, ErrorResponse{Error: err.Error()})
+	_ = writeJSON(w, kind.status, ErrorResponse{Error: err.Error(), Code: kind.code, Remedy: kind.remedy})
 	_ = controller.Flush()
 	_ = controller.SetReadDeadline(time.Now().Add(drainTimeout))
 	_, _ = io.Copy(io.Discard, r.Body)

@@ -34,7 +34,8 @@ func (t httpTarget) Provide(ctx context.Context, keys []multihash.Multihash) err
 }
 
 func (t httpTarget) Remove(ctx context.Context, keys []multihash.Multihash) error {
-	return translateRefusal(t.client.Remove(ctx, keys))
+	_, err := t.client.RemoveKeys(ctx, keys)
+	return translateRefusal(err)
 }
 
 func (t httpTarget) Keys(ctx context.Context) iter.Seq2[multihash.Multihash, error] {

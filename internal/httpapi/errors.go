@@ -1,0 +1,83 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/keysweep/keysweep"
+)
+
+// ErrorResponse is the body of an error response.
+type ErrorResponse struct {
+	Error string `json:"error"`
+	// Code identifies an error on which clients branch. It is empty for any other.
+	Code string `json:"code,omitempty"`
+	// Remedy is the action that resolves the error, if Code implies one.
+	Remedy string `json:"remedy,omitempty"`
+}
+
+// GetCause returns the library's error for r.Code, or nil if the code is unknown.
+func (r ErrorResponse) GetCause() error {
+	for _, kind := range errorKinds {
+		if r.Code != "" && r.Code == kind.code {
+			return kind.cause
+		}
+	}
+	return nil
+}
+
+// errorKind is the response to the errors that wrap cause.
+type errorKind struct {
+	cause  error
+	status int
+	code   string
+	// retryAfter is the Retry-After header, in seconds.
+	retryAfter string
+	remedy     string
+}
+
+// errorKinds lists each error before any that it wraps.
+var errorKinds = []errorKind{
+	{cause: keysweep.ErrBacklog, status: http.StatusTooManyRequests, code: "backlog", retryAfter: "1"},
+	{cause: keysweep.ErrCapacity, status: http.StatusTooManyRequests, code: "capacity", retryAfter: "60", remedy: "remove keys, raise the node's limits or add a node"},
+	{cause: keysweep.ErrDiskFull, status: http.StatusTooManyRequests, code: "disk-full", retryAfter: "60", remedy: "free space on the node's disk"},
+	{cause: keysweep.ErrSyncInProgress, status: http.StatusConflict, code: "sync-in-progress"},
+	{cause: keysweep.ErrOverloaded, status: http.StatusTooManyRequests, code: "busy", retryAfter: "1"},
+	{cause: keysweep.ErrSyncEmpty, status: http.StatusUnprocessableEntity, code: "sync-empty", remedy: "if that is intended, use allow_empty=true"},
+	{cause: keysweep.ErrSyncShrink, status: http.StatusUnprocessableEntity, code: "sync-shrink", remedy: "if it is complete, use allow_shrink=true"},
+	{cause: keysweep.ErrInvalidKey, status: http.StatusBadRequest, code: "invalid-key"},
+	{cause: ErrInvalidDirectory, status: http.StatusBadRequest},
+	{cause: keysweep.ErrClosed, status: http.StatusServiceUnavailable},
+	{cause: context.Canceled, status: http.StatusServiceUnavailable},
+}
+
+// statusError is an error with its HTTP status code.
+type statusError struct {
+	error
+	code int
+}
+
+func newStatusError(code int, format string, args ...any) error {
+	return statusError{fmt.Errorf(format, args...), code}
+}
+
+// classifyError returns the first of errorKinds that err wraps. A statusError overrides its status.
+func classifyError(err error) errorKind {
+	result := errorKind{status: http.StatusInternalServerError}
+	explicit, hasStatus := errors.AsType[statusError](err)
+	if hasStatus {
+		err = explicit.error
+	}
+	for _, kind := range errorKinds {
+		if errors.Is(err, kind.cause) {
+			result = kind
+			break
+		}
+	}
+	if hasStatus {
+		result.status = explicit.code
+	}
+	return result
+}
