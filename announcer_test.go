@@ -45,7 +45,7 @@ func TestProvidedKeyIsAnnouncedAndReported(t *testing.T) {
 
 func TestRepeatedProvideSendsNothing(t *testing.T) {
 	_, config := startServer(t)
-	announcer, keys := startAnnouncer(t, startHost(t), config), generateKeys(t, 0, 101)
+	announcer, keys := startOnlineAnnouncer(t, startHost(t), config), generateKeys(t, 0, 101)
 	require.NoError(t, announcer.Provide(t.Context(), keys[:100]...))
 	waitUntilFindable(t, announcer, keys[0])
 	require.NoError(t, announcer.Provide(t.Context(), keys...))
@@ -58,7 +58,7 @@ func TestRestartTrustsOnlyItsOwnValidLedger(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			_, config := startServer(t)
 			h, keys := startHost(t), generateKeys(t, 0, 101)
-			announcer := startAnnouncer(t, h, config)
+			announcer := startOnlineAnnouncer(t, h, config)
 			require.NoError(t, announcer.Provide(t.Context(), keys[:100]...))
 			waitUntilFindable(t, announcer, keys[0])
 			require.NoError(t, announcer.Close())
@@ -71,7 +71,7 @@ func TestRestartTrustsOnlyItsOwnValidLedger(t *testing.T) {
 				require.NoError(t, err)
 				require.NoError(t, errors.Join(store.WriteState(map[string][]byte{"peer/x": []byte("{")}), store.Close()))
 			}
-			announcer = startAnnouncer(t, h, config)
+			announcer = startOnlineAnnouncer(t, h, config)
 			require.NoError(t, announcer.Provide(t.Context(), keys[100]))
 			waitUntilFindable(t, announcer, keys[100])
 			require.Equal(t, expectedRecords, announcer.Stats().Totals.Records)
@@ -95,9 +95,8 @@ func TestInvalidKeySavesNothing(t *testing.T) {
 func TestKeysBeyondCapacityAreRefused(t *testing.T) {
 	_, config := startServer(t)
 	config.Interval, config.RecordTTL, config.MaxBandwidth = time.Minute, time.Hour, 100_000
-	announcer := startAnnouncer(t, startHost(t), config)
 	// The capacity depends on the number of peers to probe.
-	waitUntil(t, func() bool { return announcer.Stats().Network.Online })
+	announcer := startOnlineAnnouncer(t, startHost(t), config)
 	keys := generateKeys(t, 0, int(announcer.Stats().CapacityKeys)+1)
 	require.ErrorIs(t, announcer.Provide(t.Context(), keys...), keysweep.ErrOverloaded)
 	require.Empty(t, listKeys(t, announcer))

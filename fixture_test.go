@@ -41,6 +41,13 @@ func startAnnouncer(t *testing.T, h host.Host, config keysweep.Config) *keysweep
 	return announcer
 }
 
+// startOnlineAnnouncer also waits for the first answer. A small call before it is sent twice: with priority, and at its release.
+func startOnlineAnnouncer(t *testing.T, h host.Host, config keysweep.Config) *keysweep.Announcer {
+	announcer := startAnnouncer(t, h, config)
+	waitUntil(t, func() bool { return announcer.Stats().Network.Online })
+	return announcer
+}
+
 // generateKeys returns the keys numbered first to first+count-1.
 func generateKeys(t *testing.T, first, count int) []multihash.Multihash {
 	keys := make([]multihash.Multihash, count)

@@ -56,8 +56,10 @@ func TestEachNetworkKeepsItsLedger(t *testing.T) {
 		{"restart with WAN peers only in the ledger", lanConfig, string(wanConfig.Protocol), 0},
 	} {
 		announcer := startAnnouncer(t, h, step.config)
-		require.NoError(t, announcer.Provide(t.Context(), key))
 		waitUntil(t, func() bool { return string(announcer.Protocol()) == step.expectedPrimary })
+		// A key that is provided before the first answer is sent twice.
+		waitUntil(t, func() bool { return announcer.Stats().Network.Online })
+		require.NoError(t, announcer.Provide(t.Context(), key))
 		waitUntilFindable(t, announcer, key)
 		require.Equal(t, step.expectedRecords, announcer.Stats().Totals.Records, step.name)
 		require.NoError(t, announcer.Close())

@@ -13,8 +13,11 @@ checked neither stats nor refusals, and its peers had no limits per IP address. 
 | 80% of two connections | Each connection idles for a fifth of the time | Rounding down, which halves the cap |
 
 The first backlog model drained with all of the limits. Under a closed-loop bulk load it then empties unless the node is perfectly
-efficient, and calls were reported as wrongly refused at a utilization just under 0.5. It now drains with 80%. The P5 counts of
-`small-calls-during-load` and `reduced/overload` were not measured again.
+efficient, and calls were reported as wrongly refused at a utilization just under 0.5. The second drained with 80%. An independent review
+found that looser than the design's definition in two ways. It excused refusals after a burst that an ideal node had already sent, and a test
+had been moved from 40 to 50 minutes for it. It also lengthened the overload that excuses P2, by 5 times at an upkeep of 0.75 (calculated).
+The backlog drains with all of the limits again. What the first model lacked was the bytes of the load itself: for a refusal these now count
+as needed, up to the backlog of the second model, so the check is nowhere looser than that one.
 
 The first generator drew up to 1,500 peers, and ten seeds took 17 CPU-seconds each on a busy machine. It now draws up to 800; that cost was not measured.
 

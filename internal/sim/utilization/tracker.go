@@ -1,14 +1,15 @@
 package utilization
 
 import (
+	"math"
 	"time"
 
 	"github.com/keysweep/keysweep/internal/sim/history"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 )
 
-// Tracker follows the utilization of one node through a run. Its backlog drains with what upkeep leaves of
-// the Overloaded share of the limits. It ignores removes, so its key count is an upper bound. Times must not decrease
+// Tracker follows the utilization of one node through a run. Its backlog is that of an ideal node, which drains it
+// with whatever upkeep leaves. It ignores removes, so its key count is an upper bound. Times must not decrease
 // from one method call to the next. A copy is independent of the original.
 type Tracker struct {
 	scenario *scenario.Scenario
@@ -21,7 +22,16 @@ type Tracker struct {
 	keyCount   float64
 	// The backlog needs transferSeconds for its records, and pendingVisits visits.
 	transferSeconds, pendingVisits float64
+	// deratedSeconds is transferSeconds for a node that uses only the Overloaded share of its limits.
+	deratedSeconds float64
+	// ingestShare is the share of the limits that recent calls need, with exponential decay.
+	ingestShare float64
 }
+
+// ingestWindowsPerGrace sets the time constant of Tracker.ingestShare.
+const ingestWindowsPerGrace = 8
+
+func (t *Tracker) getGraceSeconds() float64 { return t.clock.Compress(t.scenario.GetGrace()).Seconds() }
 
 // NewTracker returns the tracker of a node without keys.
 func NewTracker(s *scenario.Scenario, clock scenario.Clock, faults history.Windows) Tracker {
@@ -35,7 +45,9 @@ func (t *Tracker) addCall(call *history.Call) {
 	if traffic.From == "" {
 		t.keyCount += keyCount
 	}
-	t.transferSeconds += t.conditions.computeTransferSeconds(keyCount, len(traffic.Prefix))
+	seconds := t.conditions.computeTransferSeconds(keyCount, len(traffic.Prefix))
+	t.transferSeconds, t.deratedSeconds = t.transferSeconds+seconds, t.deratedSeconds+seconds
+	t.ingestShare += seconds * ingestWindowsPerGrace / t.getGraceSeconds()
 	t.pendingVisits = min(t.pendingVisits+keyCount*holderCount, t.conditions.routingEntries)
 }
 
@@ -44,8 +56,17 @@ func (t *Tracker) computeAt(now time.Time) Utilization {
 	t.advanceTo(now)
 	result := t.conditions.computeSteady(t.keyCount)
 	drainSeconds := max(t.transferSeconds, t.pendingVisits/t.conditions.computeVisitRate())
-	result.Backlog = drainSeconds / (t.clock.Compress(t.scenario.GetGrace()).Seconds() / 2)
+	result.Backlog = drainSeconds / (t.getGraceSeconds() / 2)
 	return result
+}
+
+// computeAdmissionLevel returns the utilization at now by which a refusal is judged. A closed-loop load
+// is accepted at the node's own rate, so an ideal node never has a backlog of it. Its bytes therefore
+// count as needed, but only as far as a node with the Overloaded share of the limits would have a backlog.
+func (t *Tracker) computeAdmissionLevel(now time.Time) float64 {
+	level := t.computeAt(now)
+	neededShare := max(level.Bytes, level.Connections) + t.ingestShare
+	return max(level.GetMax(), min(neededShare, t.deratedSeconds/(t.getGraceSeconds()/2)))
 }
 
 func (t *Tracker) advanceTo(now time.Time) {
@@ -57,11 +78,14 @@ func (t *Tracker) advanceTo(now time.Time) {
 		}
 		drainStart = fault.End
 		t.transferSeconds = max(t.transferSeconds, t.conditions.computeTransferSeconds(t.keyCount, 0))
+		t.deratedSeconds = max(t.deratedSeconds, t.transferSeconds)
 		t.pendingVisits = t.conditions.routingEntries
 	}
 	elapsed, upkeep := max(0, now.Sub(drainStart).Seconds()), t.conditions.computeSteady(t.keyCount)
-	spareShare := max(0, Overloaded-max(upkeep.Bytes, upkeep.Connections))
-	t.transferSeconds = max(0, t.transferSeconds-elapsed*spareShare)
+	upkeepShare := max(upkeep.Bytes, upkeep.Connections)
+	t.transferSeconds = max(0, t.transferSeconds-elapsed*max(0, 1-upkeepShare))
+	t.deratedSeconds = max(0, t.deratedSeconds-elapsed*max(0, Overloaded-upkeepShare))
+	t.ingestShare *= math.Exp(-max(0, now.Sub(t.now).Seconds()) * ingestWindowsPerGrace / t.getGraceSeconds())
 	// A visit for upkeep also carries the backlog.
 	t.pendingVisits = max(0, t.pendingVisits-elapsed*t.conditions.computeVisitRate())
 	t.now = now
@@ -88,7 +112,7 @@ func (t *Tracker) replayCall(h *history.History, call *history.Call, admission *
 	case call.Outcome == history.Refused && !hasFault:
 		admitted := *t
 		admitted.addCall(call)
-		if level := admitted.computeAt(call.ReturnedAt).GetMax(); level < MustAdmit {
+		if level := admitted.computeAdmissionLevel(call.ReturnedAt); level < MustAdmit {
 			admission.AddViolations(1, "a call of %d keys that leaves a utilization of %.3f was refused at %s: %s", call.CountKeys(), level, h.FormatTime(call.ReturnedAt), call.Error)
 		}
 	}

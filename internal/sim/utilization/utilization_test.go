@@ -35,7 +35,7 @@ func TestRefusalNeedsUtilization(t *testing.T) {
 		expectedViolations uint64
 	}{
 		"behind a long backlog":     {newCall(10*time.Minute, 1, history.Refused), 0},
-		"behind a short backlog":    {newCall(50*time.Minute, 1, history.Refused), 1},
+		"behind a short backlog":    {newCall(40*time.Minute, 1, history.Refused), 1},
 		"a backlog of its own":      {newCall(2*time.Hour, 80_000, history.Refused), 0},
 		"during errors of the disk": {newCall(150*time.Minute, 1, history.Refused), 0},
 	} {
@@ -49,5 +49,24 @@ func TestRefusalNeedsUtilization(t *testing.T) {
 		require.Equal(t, test.expectedViolations, result.Violations, name)
 		require.InDelta(t, 1, samples[0].Backlog, 0.01, name)
 		require.Zero(t, samples[1].Backlog, name)
+	}
+}
+
+func TestClosedLoopLoadExcusesRefusalsOnlyNearTheLimit(t *testing.T) {
+	// At 75,000 bytes/s, the link carries 2,300 keys a minute.
+	s, clock := loadScenario(t, "small-calls-during-load"), scenario.Clock{Start: time.Unix(0, 0), Compression: 1}
+	for keysPerMinute, expectedViolations := range map[uint64]uint64{2000: 0, 1300: 1} {
+		h := &history.History{FormatTime: clock.Format, Samples: []history.Sample{{Time: clock.ToWall(4 * time.Hour)}}}
+		for minute := range 241 {
+			at := clock.ToWall(time.Duration(minute) * time.Minute)
+			h.Calls = append(h.Calls, history.Call{
+				Operation: history.Provide, Outcome: history.Acknowledged, Keys: []history.Span{{Count: keysPerMinute}}, InvokedAt: at, ReturnedAt: at,
+			})
+		}
+		h.Calls[240].Outcome = history.Refused
+		tracker := NewTracker(s, clock, nil)
+		samples, result := tracker.Replay(h)
+		require.Equal(t, expectedViolations, result.Violations, "%d keys a minute", keysPerMinute)
+		require.Less(t, samples[0].Backlog, 0.1, "a load that fits the link must not excuse P2")
 	}
 }
