@@ -68,7 +68,7 @@ func startBenchmarkPeer(b *testing.B, protocol string) *benchmarkPeer {
 		store, err := Open(b.TempDir(), DefaultConfig())
 		require.NoError(b, err)
 		b.Cleanup(func() { require.NoError(b, store.Close()) })
-		p.database = store.database
+		p.database = store.database.DB
 		p.kademlia, dhtErr = store.NewServer(h.ID(), nil).NewDHT(h)
 	}
 	require.NoError(b, dhtErr)

@@ -147,7 +147,7 @@ func (s *providerState) decodeFrom(value []byte) error {
 }
 
 // readValue passes the value of databaseKey to decode, and reports whether it exists.
-func readValue(database *pebble.DB, databaseKey []byte, decode func(value []byte) error) (bool, error) {
+func readValue(database pebble.Reader, databaseKey []byte, decode func(value []byte) error) (bool, error) {
 	value, closer, err := database.Get(databaseKey)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return false, nil

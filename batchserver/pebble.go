@@ -1,22 +1,26 @@
 package batchserver
 
 import (
-	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keysweep/keysweep/internal/pebbledb"
 )
 
-// openDatabase configures Pebble for incompressible keys and few compactions:
+// reopenDelay separates the attempts to recover from a failing or full disk.
+const reopenDelay = 5 * time.Second
+
+var errReadOnly = errors.New("record store is read-only until its disk accepts writes")
+
+// newPebbleOptions configures Pebble for incompressible keys and few compactions:
 // journal/batch-record-store.md has the gain of each setting.
-func openDatabase(directory string, config Config) (*pebble.DB, error) {
+func newPebbleOptions(isReadOnly bool) *pebble.Options {
 	options := &pebble.Options{
-		FS:                    manifestFS{cmp.Or(config.FS, vfs.Default)},
-		Logger:                pebbleLogger{config.Logger},
+		ReadOnly:              isReadOnly,
 		FormatMajorVersion:    pebble.FormatTableFormatV6,
 		CacheSize:             128 << 20,
 		MemTableSize:          32 << 20,
@@ -26,41 +30,70 @@ func openDatabase(directory string, config Config) (*pebble.DB, error) {
 	}
 	options.Levels[0].BlockSize = 16 << 10
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	return pebble.Open(directory, options)
+	return options
 }
 
-// manifestFS syncs the directory entry of a new MANIFEST. Pebble syncs it only
-// together with the marker file that names it, so a power loss could keep the
-// marker alone and leave a database that does not open.
-type manifestFS struct{ vfs.FS }
+// openDatabase sets s.database, which is nil after an error. The caller excludes its other users.
+func (s *Store) openDatabase(isReadOnly bool) (err error) {
+	s.isReadOnly = isReadOnly
+	s.database, err = pebbledb.Open(s.directory, newPebbleOptions(isReadOnly), s.config.Logger, s.reportWriteFailure)
+	return err
+}
 
-func (fs manifestFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := fs.FS.Create(path, category)
-	if err != nil || !strings.HasPrefix(fs.PathBase(path), "MANIFEST-") {
-		return file, err
+func (s *Store) reportWriteFailure() {
+	select {
+	case s.writeFailed <- struct{}{}:
+	default:
 	}
-	directory, err := fs.OpenDir(fs.PathDir(path))
-	if err == nil {
-		err = errors.Join(directory.Sync(), directory.Close())
+}
+
+// commitBatch applies writes. After a disk error it fails until runRecovery has reopened the database.
+func (s *Store) commitBatch(writes *pebble.Batch, options *pebble.WriteOptions) error {
+	if s.isReadOnly {
+		return errReadOnly
 	}
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
+	return s.database.Write(func(context.Context) error { return writes.Commit(options) })
+}
+
+// runRecovery reopens the database after each write error.
+func (s *Store) runRecovery() {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-s.writeFailed:
+		}
+		err := s.runOperation(func() error { return s.database.GetFailure() })
+		if err == nil || errors.Is(err, ErrClosed) {
+			continue
+		}
+		s.config.Logger.Error("record store cannot write to its disk and will retry", "directory", s.directory.Path, "error", err)
+		for ; err != nil; err = s.reopenDatabase() {
+			select {
+			case <-s.ctx.Done():
+				return
+			case <-time.After(reopenDelay):
+			}
+		}
+		s.config.Logger.Info("record store writes to its disk again", "directory", s.directory.Path)
 	}
-	return file, nil
 }
 
-// pebbleLogger sends Pebble's messages to a slog.Logger.
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.logger.Debug(fmt.Sprintf(format, arguments...))
-}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.logger.Error(fmt.Sprintf(format, arguments...))
-}
-
-// Fatalf ends the process. Pebble calls it when it cannot write its log.
-func (pebbleLogger) Fatalf(format string, arguments ...any) {
-	pebble.DefaultLogger.Fatalf(format, arguments...)
+// reopenDatabase drops the writes that did not reach the disk. If the disk still refuses writes, the store serves reads.
+func (s *Store) reopenDatabase() error {
+	// Reopening interrupts reads, so it is tried only if a small write succeeds.
+	const probeFile = "write-probe"
+	if err := errors.Join(s.directory.WriteFile(probeFile, make([]byte, 1<<20)), s.directory.RemoveFile(probeFile)); err != nil {
+		return err
+	}
+	s.closeLock.Lock()
+	defer s.closeLock.Unlock()
+	if s.database != nil {
+		_ = s.database.Close() // It can only repeat the write error.
+	}
+	err := s.openDatabase(false)
+	if err != nil && s.openDatabase(true) != nil {
+		return fmt.Errorf("reopen record store: %w", err)
+	}
+	return errors.Join(err, s.loadUsage())
 }

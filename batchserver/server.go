@@ -58,7 +58,7 @@ func (s *Server) Clear() error {
 				return err
 			}
 		}
-		if err := writes.Commit(pebble.NoSync); err != nil {
+		if err := s.store.commitBatch(writes, pebble.NoSync); err != nil {
 			return err
 		}
 		usage.records.Store(0)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"io"
 	"log/slog"
 	"runtime"
 	"sync"
@@ -13,7 +14,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/pebbledb"
 )
 
 // transactionsPerCore is above 1 so that transactions share a sync.
@@ -25,14 +30,19 @@ var ErrClosed = errors.New("record store is closed")
 // Store is a database of provider records. Several Servers may share one, each
 // with its own records and quotas. It is safe for concurrent use.
 type Store struct {
-	config   Config
-	database *pebble.DB
-	now      func() time.Time
+	config    Config
+	directory durable.Directory
+	lock      io.Closer
+	now       func() time.Time
+	// database is nil while the disk refuses to reopen it.
+	database    *pebbledb.DB
+	isReadOnly  bool
+	writeFailed chan struct{}
 
 	// ctx ends when Close starts, which interrupts scans.
-	ctx       context.Context
-	cancel    context.CancelFunc
-	collector sync.WaitGroup
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
 	// closeLock is held for reading during each use of database.
 	closeLock sync.RWMutex
 	closed    bool
@@ -61,7 +71,8 @@ func Open(directory string, config Config) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open record store %s: %w", directory, err)
 	}
-	store.collector.Go(store.runCollector)
+	store.workers.Go(store.runCollector)
+	store.workers.Go(store.runRecovery)
 	return store, nil
 }
 
@@ -70,20 +81,29 @@ func openStore(directory string, config Config, now func() time.Time) (*Store, e
 		return nil, err
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	database, err := openDatabase(directory, config)
+	root := durable.Directory{FS: cmp.Or(config.FS, vfs.Default), Path: directory}
+	if err := root.Create(); err != nil {
+		return nil, err
+	}
+	lock, err := root.Lock()
 	if err != nil {
 		return nil, err
 	}
 	store := &Store{
 		config:           config,
-		database:         database,
+		directory:        root,
+		lock:             lock,
+		writeFailed:      make(chan struct{}, 1),
 		now:              now,
 		quotaWarning:     rate.Sometimes{Interval: time.Minute},
 		lockSeed:         maphash.MakeSeed(),
 		transactionSlots: make(chan struct{}, transactionsPerCore*runtime.GOMAXPROCS(0)),
 	}
 	store.ctx, store.cancel = context.WithCancel(context.Background())
-	if err = store.checkFormatVersion(); err == nil {
+	if err = store.openDatabase(false); err == nil {
+		err = store.checkFormatVersion()
+	}
+	if err == nil {
 		err = store.loadUsage()
 	}
 	if err != nil {
@@ -109,10 +129,16 @@ func (s *Store) checkFormatVersion() error {
 	if err != nil {
 		return err
 	}
-	return s.database.Set([]byte{tagVersion}, []byte(formatVersion), pebble.Sync)
+	return s.database.Write(func(context.Context) error {
+		return s.database.Set([]byte{tagVersion}, []byte(formatVersion), pebble.Sync)
+	})
 }
 
 func (s *Store) loadUsage() error {
+	for _, usage := range s.partitionUsage.Range {
+		usage.(*usageCounters).providers.Store(0)
+		usage.(*usageCounters).records.Store(0)
+	}
 	return s.scanProviders(func(owner recordOwner, state *providerState) error {
 		usage := s.getUsageCounters(owner.partition)
 		usage.providers.Add(1)
@@ -166,6 +192,8 @@ func (s *Store) runOperation(operation func() error) error {
 	defer s.closeLock.RUnlock()
 	if s.closed {
 		return ErrClosed
+	} else if s.database == nil {
+		return errors.New("record store cannot be read until its disk recovers")
 	}
 	return operation()
 }
@@ -174,12 +202,15 @@ func (s *Store) runOperation(operation func() error) error {
 // requests are refused. Close the DHT first, so that it flushes its stock records.
 func (s *Store) Close() error {
 	s.cancel()
-	s.collector.Wait()
+	s.workers.Wait()
 	s.closeLock.Lock()
 	defer s.closeLock.Unlock()
 	if s.closed {
 		return nil
 	}
 	s.closed = true
-	return s.database.Close()
+	if s.database == nil {
+		return s.lock.Close()
+	}
+	return errors.Join(s.database.Close(), s.lock.Close())
 }

@@ -185,7 +185,7 @@ func (t *transaction) commitWrites(options *pebble.WriteOptions) error {
 	if err := t.writeState(); err != nil {
 		return err
 	}
-	if err := t.writes.Commit(options); err != nil {
+	if err := t.store.commitBatch(t.writes, options); err != nil {
 		return err
 	}
 	t.committedCount = t.state.RecordCount

@@ -52,7 +52,7 @@ func (d Directory) Create() error {
 	return d.Parent().Sync()
 }
 
-// Sync makes the entries of d
+// Sync makes the entries of d durable.
 func (d Directory) Sync() error {
 	file, err := d.FS.OpenDir(d.Path)
 	if err != nil {
@@ -106,6 +106,7 @@ func (d Directory) CreateLogFile(name string) (vfs.File, error) {
 	return d.FS.OpenReadWrite(d.Join(name), vfs.WriteCategoryUnspecified)
 }
 
+// AppendAndSync writes content at the offset of file, and syncs it.
 func AppendAndSync(file vfs.File, content []byte) error {
 	if _, err := file.Write(content); err != nil {
 		return err
