@@ -18,6 +18,9 @@ These were compared by reasoning and tests; nothing here needed a measurement.
 | Refuse input with less than half of the saved keys | An early failure | Kept; `--allow-shrink`. It applies only if over 1,000 keys are missing, so that small sets can be replaced freely |
 | One `--force` for all checks | | Rejected. A cron job that needs one exception would lose the others |
 
+The guard first counted input lines. 5,000 of 50,000 saved keys, each listed 12 times, then removed the other 45,000. It now judges the
+removals of the sync's plan, in the keystore, which is why a sync reads all of its input before it changes anything.
+
 A producer that fails in the second half of its list is still undetected. The manual therefore shows `> file &&` rather
 than a pipe.
 

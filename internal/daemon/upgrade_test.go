@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/libp2p/go-libp2p"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multiaddr"
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep"
@@ -46,7 +47,7 @@ func TestReleasedNodeDirectoryOpensWhole(t *testing.T) {
 	require.NoError(t, err)
 	defer offlineHost.Close()
 	config, keys, startedAt := keysweep.DefaultConfig(), apitest.NewKeys(150), time.Now()
-	config.DataDir, config.Bootstrap = "/data", []peer.AddrInfo{{ID: offlineHost.ID()}}
+	config.DataDir, config.Bootstrap = "/data", []peer.AddrInfo{{ID: offlineHost.ID(), Addrs: []multiaddr.Multiaddr{multiaddr.StringCast("/ip4/127.0.0.1/tcp/0")}}}
 	parts := engine.Parts{Host: offlineHost, FS: fs, Now: func() time.Time { return releasedStopTime.Add(time.Since(startedAt)) }}
 	// The first clean stop migrates the keystore.
 	for range 2 {
