@@ -1,13 +1,16 @@
 package daemon
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/libp2p/go-libp2p"
+	dht "github.com/libp2p/go-libp2p-kad-dht"
+	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/peer"
+	mocknet "github.com/libp2p/go-libp2p/p2p/net/mock"
 	"github.com/multiformats/go-multiaddr"
 	"github.com/stretchr/testify/require"
 
@@ -42,13 +45,23 @@ func openReleasedDataDir(t *testing.T, name, expectedID string) (vfs.FS, *DataDi
 
 func TestReleasedNodeDirectoryOpensWhole(t *testing.T) {
 	fs, dataDir, _ := openReleasedDataDir(t, "node-191be65", releasedNodeID)
-	// Without a transport the node cannot dial the address in its ledger.
-	offlineHost, err := libp2p.New(libp2p.Identity(dataDir.Identity), libp2p.NoTransports, libp2p.NoListenAddrs)
+	_, peerDir, _ := openReleasedDataDir(t, "peer-191be65", releasedPeerID)
+	// The network is in memory, because the ledger holds an address that is not the test's own.
+	network := mocknet.New()
+	defer network.Close()
+	nodeHost, nodeErr := network.AddPeer(dataDir.Identity, multiaddr.StringCast("/ip4/127.0.0.1/tcp/1"))
+	peerHost, peerErr := network.AddPeer(peerDir.Identity, multiaddr.StringCast("/ip4/127.0.0.1/tcp/2"))
+	require.NoError(t, errors.Join(nodeErr, peerErr, network.LinkAll()))
+	server, err := dht.New(peerHost, dht.Mode(dht.ModeServer))
 	require.NoError(t, err)
-	defer offlineHost.Close()
+	defer server.Close()
 	config, keys, startedAt := keysweep.DefaultConfig(), apitest.NewKeys(150), time.Now()
-	config.DataDir, config.Bootstrap = "/data", []peer.AddrInfo{{ID: offlineHost.ID(), Addrs: []multiaddr.Multiaddr{multiaddr.StringCast("/ip4/127.0.0.1/tcp/0")}}}
-	parts := engine.Parts{Host: offlineHost, FS: fs, Now: func() time.Time { return releasedStopTime.Add(time.Since(startedAt)) }}
+	config.DataDir, config.Bootstrap = "/data", []peer.AddrInfo{*host.InfoFromHost(peerHost)}
+	// Otherwise an audit makes the node send the records again.
+	for _, key := range keys {
+		require.NoError(t, server.ProviderStore().AddProvider(t.Context(), key, *host.InfoFromHost(nodeHost)))
+	}
+	parts := engine.Parts{Host: nodeHost, FS: fs, Now: func() time.Time { return releasedStopTime.Add(time.Since(startedAt)) }}
 	// The first clean stop migrates the keystore.
 	for range 2 {
 		announcer, err := keysweep.New(parts, config)
@@ -58,8 +71,8 @@ func TestReleasedNodeDirectoryOpensWhole(t *testing.T) {
 		require.ElementsMatch(t, keys[30:], saved)
 		require.Eventually(t, func() bool {
 			status, err := announcer.KeyStatus(t.Context(), keys[40])
-			return err == nil && len(status.Holders) == 1 && status.Holders[0].PeerID == releasedPeerID
-		}, time.Minute, time.Millisecond, "the ledger names no holder")
+			return err == nil && len(status.Holders) == 1 && status.Holders[0].SentAfter.Before(releasedStopTime)
+		}, time.Minute, time.Millisecond, "the ledger lacks the record that the released node sent")
 		require.NoError(t, announcer.Close())
 	}
 }

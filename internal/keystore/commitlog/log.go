@@ -117,7 +117,8 @@ func (l *Log) appendRecord(record []byte) error {
 	l.segments[len(l.segments)-1].size += int64(len(record))
 	l.size.Add(int64(len(record)))
 	l.padSegment(len(record))
-	err := durable.AppendAndSync(l.file, record)
+	// vfs.File.Write may modify its argument, and Append may need the record again.
+	err := durable.AppendAndSync(l.file, slices.Clone(record))
 	if err != nil {
 		l.CloseSegment()
 	}

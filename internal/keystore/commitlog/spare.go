@@ -3,6 +3,7 @@ package commitlog
 import (
 	"cmp"
 	"errors"
+	"os"
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -42,7 +43,11 @@ func (l *Log) AllocateSpares() error {
 func (l *Log) takeSpare(name string) (_ vfs.File, err error) {
 	l.hasSpares.Store(false)
 	for index := range spareCount {
-		if err = l.directory.FS.Rename(l.getSpareDirectory().Join(strconv.Itoa(index)), l.directory.Join(name)); err == nil {
+		path := l.getSpareDirectory().Join(strconv.Itoa(index))
+		// A spare with content is a second link to a segment.
+		if info, statErr := l.directory.FS.Stat(path); statErr != nil || info.Size() > 0 {
+			err = cmp.Or(statErr, os.ErrExist)
+		} else if err = l.directory.FS.Rename(path, l.directory.Join(name)); err == nil {
 			break
 		}
 	}
