@@ -7,11 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
-	"net/http"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/libp2p/go-libp2p/core/host"
@@ -23,9 +20,6 @@ import (
 	"github.com/keysweep/keysweep/internal/httpapi"
 	"github.com/keysweep/keysweep/internal/nodehost"
 )
-
-// shutdownTimeout is how long requests in progress may continue after the context ends.
-const shutdownTimeout = 3 * time.Second
 
 // ErrHost is wrapped by the error for a libp2p host that cannot start on Config.ListenAddrs.
 var ErrHost = errors.New("start libp2p host")
@@ -76,7 +70,7 @@ func Run(ctx context.Context, config Config, listener net.Listener, output io.Wr
 	logger.Info("node started", "version", config.Version, "peer", nodeHost.ID(), "api", listener.Addr().String(), "data_dir", config.Announcer.DataDir)
 	fmt.Fprintf(output, "keysweep ready api=http://%s peer=%s listen=%s\n", listener.Addr(), nodeHost.ID(), formatListenAddrs(nodeHost))
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return serveAPI(ctx, listener, handler, logger) })
+	group.Go(func() error { return httpapi.Serve(ctx, listener, handler, logger) })
 	logLimitChanges(ctx, announcer.Stats, logger)
 	return group.Wait()
 }
@@ -87,32 +81,4 @@ func formatListenAddrs(nodeHost host.Host) string {
 		addrs = append(addrs, addr.String())
 	}
 	return strings.Join(addrs, ",")
-}
-
-func serveAPI(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
-	server := &http.Server{
-		Handler:           handler,
-		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       5 * time.Minute,
-		MaxHeaderBytes:    32 << 10,
-		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
-	}
-	defer server.Close() // Cancels the requests that outlast shutdownTimeout.
-	serveErr := make(chan error, 1)
-	go func() { serveErr <- server.Serve(listener) }()
-	select {
-	case err := <-serveErr:
-		return fmt.Errorf("serve API: %w", err)
-	case <-ctx.Done():
-	}
-	logger.Info("shutting down", "cause", context.Cause(ctx))
-	shutdownCtx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
-	defer cancel()
-	if err := server.Shutdown(shutdownCtx); err != nil {
-		logger.Warn("closing API connections that are still active", "timeout", shutdownTimeout)
-	}
-	if err := <-serveErr; !errors.Is(err, http.ErrServerClosed) {
-		return fmt.Errorf("serve API: %w", err)
-	}
-	return nil
 }

@@ -15,19 +15,31 @@ func isLoopbackHost(host string) bool {
 	return strings.EqualFold(host, "localhost") || err == nil && address.IsLoopback() && !address.Is4In6()
 }
 
+// requireToken passes on the requests that the token, the read-only token or the absence of a token allows.
 func (s *server) requireToken(next http.Handler) http.Handler {
-	if s.config.Token == "" {
-		return next
-	}
 	return s.reportErrors(func(w http.ResponseWriter, r *http.Request) error {
-		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-		if !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare([]byte(token), []byte(s.config.Token)) != 1 {
+		switch {
+		case s.config.Token == "" || hasToken(r, s.config.Token):
+		case s.config.ReadToken == "" || !hasToken(r, s.config.ReadToken):
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			return newStatusError(http.StatusUnauthorized, "the bearer token is missing or wrong")
+		case !isReadOnly(r):
+			return newStatusError(http.StatusForbidden, "the token is read-only; this request needs the node's api-token")
 		}
+		protectConnection(r)
 		next.ServeHTTP(w, r)
 		return nil
 	})
+}
+
+func hasToken(r *http.Request, expected string) bool {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	return strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare([]byte(token), []byte(expected)) == 1
+}
+
+// isReadOnly reports whether the route of r changes nothing. Profiles are excluded, because they slow the node.
+func isReadOnly(r *http.Request) bool {
+	return strings.HasPrefix(r.Pattern, "GET /") && !strings.HasPrefix(r.Pattern, "GET /debug/") || strings.HasPrefix(r.Pattern, "POST /v1/verify")
 }
 
 // requireSameOrigin refuses the requests that a page of another site can make a browser send.

@@ -1,10 +1,13 @@
 package httpapi
 
 import (
+	"log/slog"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/apitest"
 )
 
@@ -48,4 +51,37 @@ func TestBrowserRequestsFromOtherSitesAreRefused(t *testing.T) {
 		require.Equal(t, 200, server.sendRequest("GET /v1/keys", nil, header).code, header)
 	}
 	require.Equal(t, 200, server.sendRequest("GET /", nil, "Sec-Fetch-Site: cross-site", "Sec-Fetch-Mode: navigate").code)
+}
+
+func TestReadTokenChangesNothing(t *testing.T) {
+	node, keys := &apitest.Node{}, apitest.NewKeys(1)
+	node.UpdateKeys(keys, nil)
+	server := testServer{httptest.NewServer(NewHandler(node, Config{Token: "secret", ReadToken: "reader", Logger: slog.New(slog.DiscardHandler)})), t}
+	defer server.Close()
+	for expectedCode, routes := range map[int][]string{
+		200: {"GET /metrics", "GET /v1/stats", "GET /v1/keys", "GET /v1/regions", "POST /v1/verify/" + keys[0].B58String()},
+		403: {"POST /v1/provide", "POST /v1/remove", "POST /v1/sync?allow_empty=true", "POST /v1/backup?directory=/backup", "GET /debug/pprof/heap"},
+	} {
+		for _, route := range routes {
+			require.Equal(t, expectedCode, server.sendRequest(route, newBody(keys), "Authorization: Bearer reader").code, route)
+		}
+	}
+	require.Equal(t, keys, node.GetSavedKeys())
+	require.Equal(t, 401, startServer(t, node, "secret").sendRequest("GET /v1/stats", nil, "Authorization: Bearer ").code)
+}
+
+func TestReadinessNeedsPeerAndAddress(t *testing.T) {
+	online, addrs := keysweep.NetworkStats{Online: true}, []string{"/dns4/gateway.invalid/tcp/443/tls/http"}
+	for _, test := range []struct {
+		stats        keysweep.Stats
+		expectedCode int
+		expectedText string
+	}{
+		{keysweep.Stats{Addrs: addrs}, 503, "no peer"},
+		{keysweep.Stats{Network: online}, 503, "no address"},
+		{keysweep.Stats{Network: online, Addrs: addrs, BindingLimit: keysweep.LimitDisk}, 200, "ok"},
+	} {
+		server := startServer(t, &apitest.Node{BaseStats: test.stats}, "secret")
+		requireResponse(t, server.sendRequest("GET /readyz", nil), test.expectedCode, test.expectedText)
+	}
 }

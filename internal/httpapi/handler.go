@@ -4,7 +4,6 @@ package httpapi
 
 import (
 	"context"
-	"io"
 	"iter"
 	"log/slog"
 	"net/http"
@@ -35,6 +34,8 @@ type Config struct {
 	// Token is the bearer token that requests must carry. If it is empty, the
 	// handler answers only requests addressed to a loopback host.
 	Token string
+	// ReadToken, if Token is set too, is a second token for the requests that change nothing.
+	ReadToken string
 	// Version is the label of the keysweep_build_info metric.
 	Version string
 	// Logger receives server errors and the results of syncs and backups.
@@ -44,7 +45,7 @@ type Config struct {
 type server struct {
 	node        Node
 	config      Config
-	batchTiers  []batchTier
+	keyBudget   *keyBudget
 	verifyLimit concurrencyLimit
 	backupMutex sync.Mutex
 }
@@ -57,7 +58,7 @@ func NewHandler(node Node, config Config) http.Handler {
 	s := &server{
 		node:        node,
 		config:      config,
-		batchTiers:  newBatchTiers(),
+		keyBudget:   newKeyBudget(maxBatchKeys),
 		verifyLimit: make(concurrencyLimit, maxConcurrentVerifications),
 	}
 	metrics := newMetrics(node, config.Version)
@@ -69,21 +70,32 @@ func NewHandler(node Node, config Config) http.Handler {
 		"POST /v1/sync/dry-run":    s.newSyncHandler(keysweep.SyncOptions{DryRun: true}),
 		"POST /v1/backup":          s.handleBackup,
 		"POST /v1/verify/{cid...}": newKeyHandler(s.verifyKey),
-		"GET /v1/keys":             s.handleKeys,
+		"GET /v1/keys":             limitConcurrency(maxConcurrentListings, s.handleKeys),
 		"GET /v1/keys/{cid...}":    newKeyHandler(node.KeyStatus),
-		"GET /v1/sample":           s.handleSample,
+		"GET /v1/sample":           limitConcurrency(maxLargeResponses, s.handleSample),
 		"GET /v1/stats":            newValueHandler(node.Stats),
-		"GET /v1/regions":          newValueHandler(node.Regions),
+		"GET /v1/regions":          limitConcurrency(maxLargeResponses, newValueHandler(node.Regions)),
 	} {
 		mux.Handle(pattern, metrics.instrumentRoute(pattern, s.requireToken(s.reportErrors(handle))))
 	}
 	mux.Handle("GET /metrics", s.requireToken(metrics.handler))
-	mux.Handle("GET /debug/pprof/", s.requireToken(http.HandlerFunc(pprof.Index)))
-	mux.Handle("GET /debug/pprof/profile", s.requireToken(http.HandlerFunc(pprof.Profile)))
-	mux.Handle("GET /debug/pprof/trace", s.requireToken(http.HandlerFunc(pprof.Trace)))
+	mux.Handle("GET /debug/pprof/", s.requireToken(s.reportErrors(limitConcurrency(maxLargeResponses, handleProfile))))
 
-	// These responses contain nothing about the node, so they need no token.
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
+	// These responses contain nothing private, so they need no token.
+	mux.HandleFunc("GET /healthz", handleLiveness)
+	mux.HandleFunc("GET /readyz", s.handleReadiness)
 	registerPage(mux)
-	return s.requireSameOrigin(mux)
+	return applyDeadlines(s.requireSameOrigin(mux))
+}
+
+func handleProfile(w http.ResponseWriter, r *http.Request) error {
+	switch r.URL.Path {
+	case "/debug/pprof/profile":
+		pprof.Profile(w, r)
+	case "/debug/pprof/trace":
+		pprof.Trace(w, r)
+	default:
+		pprof.Index(w, r)
+	}
+	return nil
 }

@@ -1,19 +1,11 @@
 package httpapi
 
 import (
-	"context"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
-	"net/http"
-	"net/http/httptest"
-	"os"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,62 +48,4 @@ func TestInterruptedUploadChangesNothing(t *testing.T) {
 		require.Contains(t, server.sendRawPost(path, len(body)+1, body), `{"error":`)
 		require.ElementsMatch(t, keys[:2], node.GetSavedKeys())
 	}
-}
-
-// deadlineRecorder is a ResponseRecorder that accepts read deadlines.
-type deadlineRecorder struct{ *httptest.ResponseRecorder }
-
-func (deadlineRecorder) SetReadDeadline(time.Time) error { return nil }
-
-func TestLargeRequestsQueueWithoutBlockingOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var callCount atomic.Int32
-		blocked, unblock := context.WithCancel(t.Context())
-		node := &apitest.Node{Intercept: func(string) error {
-			callCount.Add(1)
-			<-blocked.Done()
-			return nil
-		}}
-		handler := NewHandler(node, Config{Logger: slog.New(slog.DiscardHandler)})
-		codes := make(chan int, 100)
-		sendRequest := func(method, path string, keyCount int) {
-			recorder := deadlineRecorder{httptest.NewRecorder()}
-			handler.ServeHTTP(recorder, httptest.NewRequest(method, "http://localhost"+path, newBody(apitest.NewKeys(keyCount))))
-			codes <- recorder.Code
-		}
-		tier := newBatchTiers()[2]
-		for range cap(tier.limit) + 1 {
-			go sendRequest(http.MethodPost, "/v1/provide", tier.keyCount+1)
-		}
-		synctest.Wait()
-		require.EqualValues(t, cap(tier.limit), callCount.Load())
-
-		go sendRequest(http.MethodPost, "/v1/provide", 100)
-		synctest.Wait()
-		require.EqualValues(t, cap(tier.limit)+1, callCount.Load())
-		for _, path := range []string{"/v1/stats", "/metrics", "/healthz"} {
-			sendRequest(http.MethodGet, path, 0)
-			require.Equal(t, 200, <-codes)
-		}
-		require.Equal(t, 429, <-codes, "the queued request times out")
-
-		go sendRequest(http.MethodPost, "/v1/provide", tier.keyCount+1)
-		unblock()
-		for range cap(tier.limit) + 2 {
-			require.Equal(t, 200, <-codes)
-		}
-	})
-}
-
-func TestStalledUploadTimesOut(t *testing.T) {
-	readErr := make(chan error, 1)
-	server := testServer{httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		_, err := io.ReadAll(idleTimeoutReader{r.Body, http.NewResponseController(w), time.Millisecond})
-		readErr <- err
-	})), t}
-	defer server.Close()
-	body, bodyWriter := io.Pipe()
-	defer bodyWriter.Close()
-	go server.sendRequest("POST /", body)
-	require.ErrorIs(t, <-readErr, os.ErrDeadlineExceeded)
 }

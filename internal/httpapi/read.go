@@ -40,10 +40,6 @@ func (s *server) verifyKey(ctx context.Context, key multihash.Multihash) (keyswe
 	return s.node.Verify(ctx, key)
 }
 
-func (s *server) handleKeys(w http.ResponseWriter, r *http.Request) error {
-	return s.writeKeys(w, r, s.node.Keys(r.Context()))
-}
-
 func (s *server) handleSample(w http.ResponseWriter, r *http.Request) error {
 	parameter := r.URL.Query().Get("count")
 	count, err := strconv.Atoi(parameter)
@@ -54,14 +50,20 @@ func (s *server) handleSample(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return s.writeKeys(w, r, keyinput.NewStream(keys...))
+	var body []byte
+	for _, key := range keys {
+		body = append(keyinput.AppendKey(body, key), '\n')
+	}
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	_, _ = w.Write(body) // One write, so that writeTimeout bounds the whole response.
+	return nil
 }
 
-// writeKeys streams keys. If they fail after the status line, it aborts the
+// handleKeys streams the saved keys. If they fail after the status line, it aborts the
 // response without the final chunk, which every HTTP/1.1 client reports as an error.
-func (s *server) writeKeys(w http.ResponseWriter, r *http.Request, keys keyinput.Stream) error {
+func (s *server) handleKeys(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
-	keyCount, err := keyinput.WriteLines(w, keys)
+	keyCount, err := keyinput.WriteLines(w, s.node.Keys(r.Context()))
 	if err != nil && keyCount > 0 {
 		s.logFailure(r, err)
 		_ = http.NewResponseController(w).Flush()

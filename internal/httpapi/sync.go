@@ -19,7 +19,7 @@ func (s *server) newSyncHandler(defaults keysweep.SyncOptions) handlerFunc {
 		if err := parseBoolParameters(r, parameters); err != nil {
 			return err
 		}
-		result, err := s.node.SyncKeys(r.Context(), readBodyKeys(w, r, r.Body, syncIdleTimeout), options)
+		result, err := s.node.SyncKeys(r.Context(), readBodyKeys(r, newBodyReader(w, r.Body, streamIdleTimeout)), options)
 		if errors.Is(err, keysweep.ErrSyncEmpty) {
 			err = fmt.Errorf("%w: it would remove all %d saved keys", err, result.Removed)
 		}
