@@ -55,8 +55,8 @@ type overlay struct {
 	network  transport.Network
 }
 
-// getPrimary returns the overlay that admission and reports describe: the first that has had a live
-// peer. It stays primary when it goes offline, so that a secondary network does not hide the outage.
+// getPrimary returns the overlay that admission and reports describe: the first that has had a live peer. It stays
+// primary when it goes offline, also after a restart within the TTL, so that a secondary network does not hide the outage.
 func (a *Announcer) getPrimary() overlay {
 	return a.overlays[max(0, slices.IndexFunc(a.overlays, func(o overlay) bool { return o.engine.HasBeenOnline() }))]
 }

@@ -2,17 +2,21 @@ package keysweep_test
 
 import (
 	"net"
+	"sync/atomic"
 	"testing"
 
 	dht "github.com/libp2p/go-libp2p-kad-dht"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/libp2p/go-libp2p/p2p/net/swarm"
 	"github.com/multiformats/go-multiaddr"
 	madns "github.com/multiformats/go-multiaddr-dns"
+	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/keyinput"
 )
 
 const lanProtocol = "/ipfs/lan/kad/1.0.0"
@@ -38,29 +42,48 @@ func TestNetworksShareKeysAndConnectionCap(t *testing.T) {
 	require.Equal(t, config.Protocol, announcer.Protocol())
 }
 
+// syncKeys makes keys the saved set. Unlike a small Provide, it does not use the priority lane, whose keys may be sent twice.
+func syncKeys(t *testing.T, announcer *keysweep.Announcer, keys []multihash.Multihash) {
+	_, err := announcer.Sync(t.Context(), keyinput.NewStream(keys...))
+	require.NoError(t, err)
+}
+
+// Each start saves one more key, so a network whose ledger was kept gets one record.
 func TestEachNetworkKeepsItsLedger(t *testing.T) {
-	_, wanConfig := startServer(t)
-	lanConfig := wanConfig
-	lanConfig.Bootstrap, lanConfig.BootstrapFunc = nil, func() []peer.AddrInfo { return nil }
-	startSecondaryServer(t, &lanConfig)
-	h, key := startHost(t), generateKeys(t, 0, 1)[0]
-	for _, step := range []struct {
-		name            string
-		config          keysweep.Config
-		expectedPrimary string
-		expectedRecords uint64
+	wanServer, config := startServer(t)
+	lanServer := startSecondaryServer(t, &config)
+	h, keys := startHost(t), generateKeys(t, 0, 4)
+	var wanPeers atomic.Pointer[[]peer.AddrInfo]
+	wanBootstrap := config.Bootstrap
+	config.Bootstrap, config.BootstrapFunc = nil, func() []peer.AddrInfo { return *wanPeers.Load() }
+	config.AnnounceAddrs = h.Addrs()
+	for index, step := range []struct {
+		name                   string
+		joinsWAN               bool
+		expectedInitialPrimary protocol.ID
+		expectedRecords        uint64
 	}{
-		{"first start on the LAN", lanConfig, lanProtocol, 1},
-		{"restart on the LAN", lanConfig, lanProtocol, 0},
-		{"first start on the WAN", wanConfig, string(wanConfig.Protocol), 1},
-		{"restart with WAN peers only in the ledger", lanConfig, string(wanConfig.Protocol), 0},
+		{"first start on the LAN", false, lanProtocol, 1},
+		{"restart on the LAN", false, lanProtocol, 1},
+		{"first start on the WAN", true, lanProtocol, 3},
+		// The LAN must not hide that the records on the WAN are no longer renewed.
+		{"restart on the WAN", true, config.Protocol, 1},
 	} {
-		announcer := startAnnouncer(t, h, step.config)
-		waitUntil(t, func() bool { return string(announcer.Protocol()) == step.expectedPrimary })
-		// A key that is provided before the first answer is sent twice.
-		waitUntil(t, func() bool { return announcer.Stats().Network.Online })
-		require.NoError(t, announcer.Provide(t.Context(), key))
-		waitUntilFindable(t, announcer, key)
+		// As in Kubo, the WAN has no bootstrap peer at start. Its peers in the ledger are then outside the dial scope.
+		wanPeers.Store(new([]peer.AddrInfo))
+		require.NoError(t, h.Network().ClosePeer(wanServer.PeerID()))
+		announcer := startAnnouncer(t, h, config)
+		syncKeys(t, announcer, keys[:index+1])
+		waitUntil(t, func() bool { return hasRecord(lanServer, keys[index]) })
+		require.Equal(t, step.expectedInitialPrimary, announcer.Protocol(), step.name)
+		require.Empty(t, h.Network().ConnsToPeer(wanServer.PeerID()), step.name)
+		if step.joinsWAN {
+			wanPeers.Store(&wanBootstrap)
+			waitUntil(t, func() bool { return announcer.Protocol() == config.Protocol })
+		}
+		for _, key := range keys[:index+1] {
+			waitUntilFindable(t, announcer, key)
+		}
 		require.Equal(t, step.expectedRecords, announcer.Stats().Totals.Records, step.name)
 		require.NoError(t, announcer.Close())
 	}

@@ -4,11 +4,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/protocol"
 
+	"github.com/keysweep/keysweep/internal/clock"
+	"github.com/keysweep/keysweep/internal/ledger"
 	"github.com/keysweep/keysweep/internal/planner"
 	"github.com/keysweep/keysweep/internal/priority"
 )
@@ -95,6 +98,10 @@ func (e *Engine) restoreCheckpoint() error {
 		return fmt.Errorf("ledger belongs to peer %q on protocol %q", header.Self, header.Protocol)
 	}
 	e.unwritten = map[string][]byte{}
+	expiry := clock.Wall(e.config.Now().UnixNano()).Add(header.ClockOffset - e.config.Planner.RecordTTL)
+	e.hasBeenOnline.Store(slices.ContainsFunc(records, func(record planner.PeerRecord) bool {
+		return slices.ContainsFunc(record.Ledger, func(entry ledger.Entry) bool { return entry.SentAfter > expiry })
+	}))
 	e.planner.Restore(header.Header, records)
 	return nil
 }
