@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -49,10 +52,33 @@ func waitForValue(tab context.Context, t *testing.T, expression, expected string
 	}, 30*time.Second, 20*time.Millisecond)
 }
 
-func waitForText(tab context.Context, t *testing.T, id, expected string) {
+// waitForText waits until the element with the id is visible and its text matches the regular expression pattern.
+func waitForText(tab context.Context, t *testing.T, id, pattern string) {
 	t.Helper()
-	waitForValue(tab, t, fmt.Sprintf("(e => e.checkVisibility() && e.textContent)(document.getElementById(%q))", id), expected)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		actual, err := chromedp.Run(tab, chromedp.Evaluate[string](fmt.Sprintf(`(e => e.checkVisibility() ? e.textContent : "(hidden)")(document.getElementById(%q))`, id)))
+		require.NoError(t, err)
+		require.Regexp(t, pattern, actual, id)
+	}, 30*time.Second, 20*time.Millisecond)
 }
+
+// changingNode is a node whose stats and regions the test replaces while the page polls.
+type changingNode struct {
+	*apitest.Node
+	stats   atomic.Pointer[keysweep.Stats]
+	regions atomic.Pointer[[]keysweep.RegionStats]
+}
+
+func newChangingNode(stats keysweep.Stats, regions ...keysweep.RegionStats) *changingNode {
+	node := &changingNode{Node: &apitest.Node{}}
+	node.stats.Store(&stats)
+	node.regions.Store(&regions)
+	return node
+}
+
+func (n *changingNode) Stats() keysweep.Stats { return *n.stats.Load() }
+
+func (n *changingNode) Regions() []keysweep.RegionStats { return *n.regions.Load() }
 
 // newOverloadedNode returns a node with 4,096 regions in the lower half of the keyspace and one in the upper half.
 func newOverloadedNode() *apitest.Node {
@@ -77,15 +103,13 @@ func TestPageShowsStatsAndRegions(t *testing.T) {
 	server := startServer(t, newOverloadedNode(), "")
 	tab := openPage(t, server.URL)
 	for id, expected := range map[string]string{
-		"verdict-title":  "Not keeping up",
-		"verdict-detail": "Limited by --max-bandwidth. Catches up in 10 min.",
-		"coverage":       "99.99%",
-		"backlog":        "12,345",
-		"connections":    "40 / 512",
-		"churn":          "5%",
-		"addresses":      markupAddress,
+		"coverage":    "99.99%",
+		"backlog":     "12,345",
+		"connections": "40 / 512",
+		"churn":       "5%",
+		"addresses":   markupAddress,
 	} {
-		waitForText(tab, t, id, expected)
+		waitForText(tab, t, id, "^"+regexp.QuoteMeta(expected)+"$")
 	}
 	for expression, expected := range map[string]string{
 		`[0, 1, 2, 4096].map(i => regions.children[i].dataset.state)`:                                  "findable,overdue,partial,empty",
@@ -96,19 +120,67 @@ func TestPageShowsStatsAndRegions(t *testing.T) {
 	} {
 		waitForValue(tab, t, expression, expected)
 	}
-	waitForValue(tab, t, `regions.children[2].dispatchEvent(new PointerEvent("pointerenter"))`, "true")
-	waitForValue(tab, t, `document.getElementById("region-detail").textContent.split(" · ", 4)`, "Region 0000000000010,1,000 keys,30 peers,50% findable")
+	waitForValue(tab, t, `regions.children[2].dispatchEvent(new PointerEvent("pointermove"))`, "true")
+	waitForText(tab, t, "region-detail", "^Region 0000000000010 · 1,000 keys · 30 peers · coverage 50% ")
+}
 
-	server.Close()
-	waitForText(tab, t, "verdict-title", "Node unreachable")
+func TestPageMapFollowsKeyboard(t *testing.T) {
+	tab := openPage(t, startServer(t, newOverloadedNode(), "").URL)
+	require.NoError(t, chromedp.Do(tab, chromedp.WaitVisible("#verify"), chromedp.Focus("#verify")))
+	for _, step := range []struct{ key, expectedPrefix string }{
+		{kb.Tab, "0000000000000"},
+		{kb.ArrowLeft, "0000000000000"},
+		{kb.ArrowRight, "0000000000001, overdue"},
+		{kb.ArrowDown, "0000100000001"},
+		{kb.End, "1"},
+		{kb.ArrowDown, "1"},
+		{kb.ArrowLeft, "0111111111111"},
+		{kb.ArrowUp, "0111011111111"},
+		{kb.Home, "0000000000000"},
+	} {
+		require.NoError(t, chromedp.Do(tab, chromedp.KeyEvent(step.key)))
+		waitForText(tab, t, "region-detail", "^Region "+step.expectedPrefix+" · ")
+		waitForValue(tab, t, `map.ariaValueText.split(" · ")[0]`, "Region "+step.expectedPrefix)
+	}
+}
+
+func TestPageRefreshesRegionDetails(t *testing.T) {
+	node := newChangingNode(keysweep.Stats{EstimatedCoverage: -1}, keysweep.RegionStats{Keys: 5})
+	tab := openPage(t, startServer(t, node, "").URL)
+	waitForText(tab, t, "coverage", "^unknown$")
+	require.NoError(t, chromedp.Do(tab, chromedp.Click("#map")))
+	waitForText(tab, t, "region-detail", `whole keyspace\) .* coverage 0%`)
+	node.regions.Store(&[]keysweep.RegionStats{{Prefix: "0", Keys: 2, Coverage: 1}, {Prefix: "1", Keys: 3, Coverage: -1}})
+	waitForText(tab, t, "region-detail", "^Region 0 .* coverage 100%")
+	require.NoError(t, chromedp.Do(tab, chromedp.KeyEvent(kb.End)))
+	waitForText(tab, t, "region-detail", "^Region 1 .* coverage unknown")
+}
+
+func TestPageLooksUpCID(t *testing.T) {
+	node, keys := &apitest.Node{}, apitest.NewKeys(1)
+	tab := openPage(t, startServer(t, node, "").URL)
+	require.NoError(t, chromedp.Do(tab, chromedp.SendKeys("#cid", " "+keys[0].B58String()+"\r")))
+	waitForText(tab, t, "lookup-result", "^Not announced")
+	node.UpdateKeys(keys, nil)
+	waitForText(tab, t, "lookup-result", "^Announced: 1 holder ")
+	require.NoError(t, chromedp.Do(tab, chromedp.Click("#verify")))
+	waitForText(tab, t, "verify-result", "^Findable: 20 of the 20 closest peers")
+
+	waitForValue(tab, t, `cid.value = ""`, "")
+	require.NoError(t, chromedp.Do(tab, chromedp.SendKeys("#cid", "<b>?#%\r")))
+	waitForText(tab, t, "lookup-result", `^The lookup failed. HTTP 400: .*<b>\?#%`)
+	waitForText(tab, t, "verify-result", "^$")
 }
 
 func TestPageAsksForToken(t *testing.T) {
-	tab := openPage(t, startServer(t, &apitest.Node{BaseStats: keysweep.Stats{KeepingUp: true}}, "secret").URL)
-	waitForText(tab, t, "verdict-title", "Token required")
-	require.NoError(t, chromedp.Do(tab, chromedp.SendKeys("#token", "sec\r")))
-	waitForText(tab, t, "verdict-detail", "The node rejected this token.")
-	require.NoError(t, chromedp.Do(tab, chromedp.SendKeys("#token", "ret\r")))
-	waitForText(tab, t, "verdict-title", "Keeping up")
+	const token = "pässwörd-ключ"
+	tab := openPage(t, startServer(t, newChangingNode(keysweep.Stats{KeepingUp: true, Keys: 1}), token).URL)
+	waitForText(tab, t, "banners", "Token required The node has an API token. Enter the value of --api-token")
+	require.NoError(t, chromedp.Do(tab, chromedp.SendKeys("#token", "first\r")))
+	waitForText(tab, t, "banners", `The node rejected this token\.`)
+	require.NoError(t, chromedp.Do(tab, chromedp.SendKeys("#token", "second\r")))
+	waitForText(tab, t, "banners", `The node rejected this token \(attempt 2\)`)
+	require.NoError(t, chromedp.Do(tab, chromedp.SendKeys("#token", token+"\r")))
+	waitForText(tab, t, "banners", "Keeping up")
 	waitForValue(tab, t, `token.checkVisibility()`, "false")
 }

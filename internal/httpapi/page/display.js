@@ -8,12 +8,31 @@ export function formatNumber(value) {
 }
 
 /**
+ * Returns count and noun, such as "1 key" or "1,000 keys".
+ * @param {number} count
+ * @param {string} noun
+ */
+export function formatCount(count, noun) {
+  return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/**
  * Rounds down, so that only a share of 1 is shown as 100%.
  * @param {number} share
  */
 export function formatPercent(share) {
   const roundingError = 1e-9;
   return `${Math.floor(share * 10000 + roundingError) / 100}%`;
+}
+
+/** @param {number} share negative if it is unknown */
+export function formatCoverage(share) {
+  return share < 0 ? "unknown" : formatPercent(share);
+}
+
+/** @param {string | number} time */
+export function formatTime(time) {
+  return new Date(time).toLocaleString();
 }
 
 /** @param {number} seconds */
@@ -24,11 +43,11 @@ export function formatDuration(seconds) {
 }
 
 /**
- * Returns share, clamped to 1, as a CSS percentage.
+ * Returns share, clamped to 0 to 1, as a CSS percentage.
  * @param {number} share
  */
 export function formatLength(share) {
-  return `${Math.min(share, 1) * 100}%`;
+  return `${Math.min(Math.max(share, 0), 1) * 100}%`;
 }
 
 /** @param {string} id */
@@ -39,11 +58,11 @@ export function getElement(id) {
 }
 
 /**
- * @param {string} id
+ * @param {string | Element} target an element or its id
  * @param {string} text
  */
-export function setText(id, text) {
-  const element = getElement(id);
+export function setText(target, text) {
+  const element = typeof target === "string" ? getElement(target) : target;
   // An assignment would clear the selection and make screen readers repeat the text.
   if (element.textContent !== text) element.textContent = text;
 }

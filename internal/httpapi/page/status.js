@@ -1,7 +1,10 @@
 // Polls the node's API and updates the page.
 
-import { formatDuration, formatLength, formatNumber, formatPercent, getElement, setText } from "./display.js";
+import { fetchJSON, hasToken, RequestError, setToken } from "./api.js";
+import { listBanners, renderBanners } from "./banners.js";
+import { formatCount, formatCoverage, formatDuration, formatLength, formatNumber, formatPercent, formatTime, getElement, setText } from "./display.js";
 import { renderMap } from "./keyspace-map.js";
+import { refreshLookup } from "./lookup.js";
 
 /**
  * The fields of GET /v1/stats that the page shows.
@@ -12,75 +15,30 @@ import { renderMap } from "./keyspace-map.js";
  * @property {number} interval_seconds
  * @property {boolean} keeping_up
  * @property {string} binding_limit
- * @property {number} catch_up_seconds
+ * @property {number} catch_up_seconds negative if the node is not catching up
  * @property {number} keys
  * @property {number} disk_bytes
- * @property {number} capacity_keys
- * @property {number} estimated_coverage
+ * @property {{positions: string, cause: string}[]} [damage]
+ * @property {{phase: string, phase_progress: number, listed_keys: number}} [sync]
+ * @property {number} capacity_keys negative without a known limit
+ * @property {number} estimated_coverage negative if it is unknown
  * @property {Record<"peers" | "records" | "age_seconds", number>} backlog
  * @property {Record<"position" | "regions" | "overdue_regions", number>} sweep
- * @property {Record<"estimated_size" | "live_peers" | "failed_peers" | "churn_per_hour" | "probe_period_seconds"
- *   | "connections" | "peak_connections" | "max_connections" | "records_per_second", number>} network
+ * @property {Record<"estimated_size" | "live_peers" | "failed_peers" | "unroutable_peers" | "churn_per_hour" | "probe_period_seconds"
+ *   | "connections" | "peak_connections" | "max_connections" | "records_per_second", number> & {max_connections_source: string}} network
  * @property {Record<"provided_keys" | "removed_keys" | "refused_keys" | "records" | "disk_errors", number>} totals
  */
 
 const REFRESH_MILLISECONDS = 2000;
-const REQUEST_TIMEOUT_MILLISECONDS = 10000;
 const TREND_LENGTH = 30;
-const TOKEN_STORAGE_KEY = "keysweep-token";
-
-/** @type {Record<string, string>} */
-const LIMIT_DESCRIPTIONS = {
-  offline: "No peer answers.",
-  address: "The node has no address to announce.",
-  disk: "The disk is full or returns errors.",
-  bandwidth: "Limited by --max-bandwidth.",
-  "dial-rate": "Limited by --max-dial-rate.",
-  connections: "Limited by --max-connections.",
-  throughput: "Limited by the CPU, the link or the peers.",
-};
 
 /** @type {Map<string, number[]>} recent values of each tile */
 const trends = new Map();
 
-class UnauthorizedError extends Error {}
-
-/**
- * @template T
- * @param {string} path
- * @returns {Promise<T>}
- */
-async function fetchJSON(path) {
-  const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
-  const response = await fetch(path, {
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS),
-  });
-  if (response.status === 401) {
-    throw new UnauthorizedError(token ? "The node rejected this token." : "Enter the node's API token.");
-  }
-  if (!response.ok) throw new Error(`${path} returned HTTP ${response.status}`);
-  return response.json();
-}
-
-/**
- * @param {boolean} isHealthy
- * @param {string} title
- * @param {string} detail
- */
-function renderVerdict(isHealthy, title, detail) {
-  document.title = `${title} · keysweep`;
-  getElement("verdict").dataset.healthy = String(isHealthy);
-  setText("verdict-title", title);
-  setText("verdict-detail", detail);
-}
-
-/** @param {Stats} stats */
-function describeLimit(stats) {
-  const limit = LIMIT_DESCRIPTIONS[stats.binding_limit] ?? stats.binding_limit;
-  if (stats.capacity_keys >= 0 && stats.keys > stats.capacity_keys) return `${limit} The saved keys exceed the capacity.`;
-  return stats.catch_up_seconds > 0 ? `${limit} Catches up in ${formatDuration(stats.catch_up_seconds)}.` : limit;
-}
+/** @type {number | undefined} when the figures on the page were received */
+let updatedAt;
+/** Counts the submitted tokens. The response to an earlier one is dropped. */
+let tokenAttemptCount = 0;
 
 /**
  * @param {string} id
@@ -114,8 +72,7 @@ function renderGaugeTile(id, share, text, detail) {
 function renderTiles({ keys, disk_bytes, estimated_coverage, backlog, network, totals }) {
   const { connections, max_connections, peak_connections } = network;
   renderTrendTile("keys", keys, `${formatNumber(Math.ceil(disk_bytes / 2 ** 20))} MiB on disk`);
-  const coverageText = estimated_coverage < 0 ? "unknown" : formatPercent(estimated_coverage);
-  renderGaugeTile("coverage", Math.max(estimated_coverage, 0), coverageText, "findable, by the ledger");
+  renderGaugeTile("coverage", estimated_coverage, formatCoverage(estimated_coverage), "findable, by the node's estimate");
   renderTrendTile("backlog", backlog.records, `records, oldest ${formatDuration(backlog.age_seconds)}`);
   renderTrendTile("rate", network.records_per_second, `${formatNumber(totals.records)} in total`);
   renderGaugeTile("connections", connections / max_connections, `${connections} / ${max_connections}`, `peak ${peak_connections}`);
@@ -130,44 +87,66 @@ function renderDetails(stats) {
     `sweep at ${formatPercent(sweep.position)} · interval ${formatDuration(stats.interval_seconds)}`);
   setText("peers", `${formatNumber(network.live_peers)} live, ${formatNumber(network.failed_peers)} failed, ` +
     `${formatNumber(stats.backlog.peers)} with a backlog; network size about ${formatNumber(network.estimated_size)}`);
-  setText("capacity", stats.capacity_keys < 0 ? "No bandwidth limit" : `${formatNumber(stats.capacity_keys)} keys at the bandwidth limit`);
+  setText("capacity", stats.capacity_keys < 0 ? "No known limit" : formatCount(stats.capacity_keys, "key"));
   setText("ingest", `${formatNumber(totals.provided_keys)} keys provided, ${formatNumber(totals.removed_keys)} removed, ` +
     `${formatNumber(totals.refused_keys)} refused; ${formatNumber(totals.disk_errors)} disk errors`);
   setText("addresses", stats.addrs?.join("\n") || "none");
-  setText("started", new Date(stats.started_at).toLocaleString());
+  setText("started", formatTime(stats.started_at));
+}
+
+/**
+ * @param {RequestError} error
+ * @returns {import("./banners.js").Banner}
+ */
+function describeFailure({ status, message }) {
+  if (status !== 401) {
+    return { severity: "critical", title: "Node unreachable", detail: message, remedy: "Check that the node runs, and the tunnel or proxy to it. The page keeps trying." };
+  }
+  const attempt = tokenAttemptCount > 1 ? ` (attempt ${tokenAttemptCount})` : "";
+  const detail = hasToken() ? `The node rejected this token${attempt}.` : "The node has an API token.";
+  return { severity: "warning", title: "Token required", detail, remedy: "Enter the value of --api-token." };
+}
+
+/** @param {RequestError} [error] the failure of the latest refresh */
+function renderFreshness(error) {
+  getElement("token-form").hidden = error?.status !== 401;
+  getElement("dashboard").hidden = updatedAt === undefined;
+  getElement("dashboard").classList.toggle("stale", error !== undefined);
+  getElement("data-age").hidden = error === undefined || updatedAt === undefined;
+  if (updatedAt !== undefined) setText("data-age", `The figures below are ${formatDuration((Date.now() - updatedAt) / 1000)} old, from ${formatTime(updatedAt)}.`);
 }
 
 async function refreshPage() {
-  const dashboard = getElement("dashboard");
+  const attempt = tokenAttemptCount;
   try {
-    /** @type {Stats} */
-    const stats = await fetchJSON("v1/stats");
-    /** @type {import("./keyspace-map.js").Region[] | null} */
-    const regions = await fetchJSON("v1/regions");
+    /** @type {[Stats, import("./keyspace-map.js").Region[] | null]} */
+    const [stats, regions] = await Promise.all([fetchJSON("v1/stats"), fetchJSON("v1/regions")]);
+    if (attempt !== tokenAttemptCount) return;
+    updatedAt = Date.now();
+    renderBanners(listBanners(stats));
     renderTiles(stats);
     renderDetails(stats);
     renderMap(regions ?? [], stats.sweep.position, stats.interval_seconds);
-    if (stats.keeping_up) renderVerdict(true, "Keeping up", "The node is online, accepts keys and has no overdue region.");
-    else renderVerdict(false, "Not keeping up", describeLimit(stats));
-    getElement("token-form").hidden = true;
-    dashboard.hidden = false;
-    dashboard.classList.remove("stale");
+    renderFreshness();
+    await refreshLookup();
   } catch (error) {
-    if (error instanceof UnauthorizedError) renderVerdict(false, "Token required", error.message);
-    else renderVerdict(false, "Node unreachable", `The figures are out of date. ${error}`);
-    getElement("token-form").hidden = !(error instanceof UnauthorizedError);
-    dashboard.classList.add("stale");
+    if (!(error instanceof RequestError)) throw error;
+    if (attempt !== tokenAttemptCount) return;
+    renderBanners([describeFailure(error)]);
+    renderFreshness(error);
   }
 }
 
-async function pollNode() {
-  await refreshPage();
-  setTimeout(pollNode, REFRESH_MILLISECONDS);
+function pollNode() {
+  refreshPage().finally(() => setTimeout(pollNode, REFRESH_MILLISECONDS));
 }
 
 getElement("token-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  sessionStorage.setItem(TOKEN_STORAGE_KEY, /** @type {HTMLInputElement} */ (getElement("token")).value.trim());
+  const input = /** @type {HTMLInputElement} */ (getElement("token"));
+  setToken(input.value.trim());
+  input.value = "";
+  tokenAttemptCount++;
   refreshPage();
 });
 pollNode();

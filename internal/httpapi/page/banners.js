@@ -1,0 +1,105 @@
+// Chooses the banners at the top of the page. Each one that reports a problem names its remedy.
+
+import { formatCount, formatDuration, formatPercent, getElement, setText } from "./display.js";
+
+/**
+ * @typedef {import("./status.js").Stats} Stats
+ * @typedef {{severity: "normal" | "warning" | "critical", title: string, detail: string, remedy?: string}} Banner
+ */
+
+/** @type {Record<string, {cause: string, remedy: string}>} by binding limit */
+export const LIMITS = {
+  offline: { cause: "No peer answers.", remedy: "Check --bootstrap, --protocol and the firewall." },
+  address: { cause: "The node has no address to announce.", remedy: "Set --announce-addr." },
+  disk: { cause: "The disk is full, returns errors or has lost data.", remedy: "Free space, and look for disk errors in the node's log." },
+  bandwidth: { cause: "The bandwidth limit is too low.", remedy: "Raise --max-bandwidth, or move keys to another node." },
+  "dial-rate": { cause: "Transfers wait for dials.", remedy: "Raise --max-dial-rate." },
+  connections: { cause: "Transfers wait for connections.", remedy: "Raise --max-connections." },
+  throughput: { cause: "The CPU, the link or the peers are too slow.", remedy: "Check the use of the CPU and the link, or move keys to another node." },
+  "record-loss": {
+    cause: "Peers drop records before they are due to expire.",
+    remedy: "Set --record-ttl to the peers' real lifetime, and --interval to under half of it.",
+  },
+};
+
+/** @type {Record<string, string>} by the source of the connection cap */
+const CONNECTION_CAP_REMEDIES = {
+  "open-files": "Raise the open-file limit: ulimit -n, or LimitNOFILE under systemd.",
+  "host-resource-manager": "Raise the connection limits of the libp2p host's resource manager.",
+};
+
+/** @type {Record<string, (stats: Stats) => Banner[]>} the banners below the verdict, most severe first */
+export const NOTICES = {
+  damage: ({ damage = [] }) => damage.slice(0, 1).map(({ positions, cause }) => ({
+    severity: "critical",
+    title: "Keystore damaged",
+    detail: `Keys may be missing in ${formatCount(damage.length, "range")}, starting with ${positions}: ${cause}.`,
+    remedy: "Run keysweep sync with the complete list of keys, or restore a backup.",
+  })),
+  "connection-cap": ({ network }) => network.max_connections_source in CONNECTION_CAP_REMEDIES ? [{
+    severity: "warning",
+    title: "Connection cap lowered",
+    detail: `The node can use only ${formatCount(network.max_connections, "connection")}.`,
+    remedy: CONNECTION_CAP_REMEDIES[network.max_connections_source],
+  }] : [],
+  unroutable: ({ network }) => network.unroutable_peers > 0 ? [{
+    severity: "warning",
+    title: "Peers without a route",
+    detail: `The node cannot send records to ${formatCount(network.unroutable_peers, "peer")}.`,
+    remedy: "Give the machine both IPv4 and IPv6.",
+  }] : [],
+  empty: ({ keys, sync }) => keys === 0 && !sync ? [{
+    severity: "warning",
+    title: "No keys",
+    detail: "The node announces nothing.",
+    remedy: "Run keysweep provide. If it had keys, check --data-dir and restore a backup.",
+  }] : [],
+  sync: ({ sync }) => sync ? [{
+    severity: "normal",
+    title: "Sync running",
+    detail: `${formatCount(sync.listed_keys, "key")} read; ${sync.phase}${sync.phase === "reading" ? "" : `, ${formatPercent(sync.phase_progress)} done`}.`,
+  }] : [],
+};
+
+/** @param {Stats} stats */
+function describeOutlook({ keys, capacity_keys, catch_up_seconds }) {
+  if (capacity_keys >= 0 && keys > capacity_keys) return ` The saved keys exceed the capacity of ${formatCount(capacity_keys, "key")}.`;
+  if (catch_up_seconds < 0) return " The node is not catching up.";
+  return catch_up_seconds > 0 ? ` Catches up in ${formatDuration(catch_up_seconds)}.` : "";
+}
+
+/**
+ * @param {Stats} stats
+ * @returns {Banner}
+ */
+function createVerdict(stats) {
+  if (stats.keeping_up) return { severity: "normal", title: "Keeping up", detail: "The node is online, accepts keys and has no overdue region." };
+  const { cause, remedy } = LIMITS[stats.binding_limit] ?? { cause: `The binding limit is ${stats.binding_limit}.`, remedy: "Run keysweep stats." };
+  const capRemedy = stats.binding_limit === "connections" ? CONNECTION_CAP_REMEDIES[stats.network.max_connections_source] : undefined;
+  return { severity: "critical", title: "Not keeping up", detail: cause + describeOutlook(stats), remedy: capRemedy ?? remedy };
+}
+
+/**
+ * @param {Element} element has one child each for the title, the detail and the remedy
+ * @param {Banner} banner
+ */
+function fillBanner(element, { severity, title, detail, remedy = "" }) {
+  element.setAttribute("data-severity", severity);
+  [title, detail, remedy].forEach((text, index) => setText(element.children[index], text));
+}
+
+/** @param {Banner[]} banners the verdict, then the notices */
+export function renderBanners(banners) {
+  document.title = `${banners[0].title} · keysweep`;
+  const container = getElement("banners");
+  while (container.children.length > banners.length) container.lastElementChild?.remove();
+  banners.forEach((banner, index) => {
+    if (index === container.children.length) container.append(container.children[0].cloneNode(true));
+    fillBanner(container.children[index], banner);
+  });
+}
+
+/** @param {Stats} stats */
+export function listBanners(stats) {
+  return [createVerdict(stats), ...Object.values(NOTICES).flatMap((listNotices) => listNotices(stats))];
+}
