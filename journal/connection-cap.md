@@ -41,8 +41,20 @@ for jitter between admission and arrival.
 A listener that takes a permit and then blocks in `Accept` holds that permit while idle, which at a cap of 1 or 2 shuts out
 outbound work or QUIC. The listener instead waits for its descriptor to become readable, then takes the permit, then accepts.
 
-Inbound connections get a sixteenth of the cap, between 1 and 8. When another one is pending, the oldest is evicted: after
-100 ms if it has sent nothing, and after 2.1 s otherwise.
+Inbound connections get a sixteenth of the cap, between 1 and 8, or up to half when the daemon serves Bitswap. When another one
+is pending, the oldest that is not busy is evicted: after 100 ms if it has sent nothing, and after 2 s otherwise.
+
+The first version evicted by age alone, and closed a peer's inbound connection before each dial so that no visit ran on an
+evictable one. Both cut Bitswap transfers. What "busy" could mean:
+
+| Option | Verdict |
+|---|---|
+| The connection has a stream | Every Bitswap client keeps one open to each connected peer. Not built. |
+| Bytes moved lately | Broadcast wants count as activity, and a client that waits for a slow gateway does not. Not built. |
+| The peer is tagged in the connection manager, or the node has opened a stream | Chosen. boxo's server already tags peers with queued work, and a visit has a stream. |
+
+A visit now borrows an inbound connection. A DHT server can also fetch over the connection that the pool dialled, so a busy
+outbound connection moves to the inbound share when the pool is done with it. At a cap of 1 announcing wins.
 
 ## Check
 

@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
 	manet "github.com/multiformats/go-multiaddr/net"
@@ -94,11 +93,6 @@ func TestCapHoldsAtTheSocketLevel(t *testing.T) {
 			require.Greater(t, peak, maxConnections/2, "the sampler sees the sockets")
 		})
 	}
-}
-
-func findListenAddr(h host.Host, protocolCode int) multiaddr.Multiaddr {
-	addrs := h.Addrs()
-	return addrs[slices.IndexFunc(addrs, func(addr multiaddr.Multiaddr) bool { return addr[1].Code() == protocolCode })]
 }
 
 func openSilentSockets(t *testing.T, addr multiaddr.Multiaddr, count int) {

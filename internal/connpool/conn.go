@@ -19,7 +19,7 @@ const identifyTimeout = 500 * time.Millisecond
 type Conn struct {
 	// Conn and dialed are set before settled is closed. Conn stays nil if the dial failed.
 	network.Conn
-	// dialed is false for a connection borrowed from a shared host.
+	// dialed is false for a connection that the host already had.
 	dialed bool
 	// dialErr is the result of the dial of dialedAddrs, unless its caller cancelled it.
 	dialErr     error

@@ -44,7 +44,7 @@ func (p *Pool) connectPeer(ctx context.Context, conn *Conn, target peer.AddrInfo
 	previous := p.closing[target.ID]
 	p.mutex.Unlock()
 	if previous != nil {
-		// Until it is closed, a shared host would answer the dial with that connection.
+		// Until it is closed, the host would answer the dial with that connection.
 		select {
 		case <-previous.disposed:
 		case <-ctx.Done():
@@ -86,7 +86,7 @@ func (p *Pool) connectPeer(ctx context.Context, conn *Conn, target peer.AddrInfo
 }
 
 func (p *Pool) findBorrowable(id peer.ID) network.Conn {
-	for _, conn := range p.driver.listConns(id) {
+	for _, conn := range p.host.Network().ConnsToPeer(id) {
 		if !conn.IsClosed() && !conn.Stat().Limited {
 			return conn
 		}
@@ -142,7 +142,7 @@ func (p *Pool) raceAttempts(ctx context.Context, attempts []attempt, admitted fu
 			admitted()
 			late = time.After(p.config.DialTimeout / staggerDivisor)
 		case <-late:
-			if len(attempts) > 0 && ctx.Err() == nil && p.parallelAttempts.TryAcquire(1) {
+			if len(attempts) > 0 && ctx.Err() == nil && p.parallelAttempts.TryAcquire() {
 				startNext()
 			}
 		case result := <-outcomes:
@@ -165,7 +165,7 @@ func (p *Pool) raceAttempts(ctx context.Context, attempts []attempt, admitted fu
 
 // runAttempt dials under the cap and the dial rate. A returned connection holds one permit.
 func (p *Pool) runAttempt(ctx context.Context, attempt attempt, started func()) (network.Conn, error) {
-	permitCount := min(attempt.socketCount, p.limits.MaxConnections)
+	permitCount := min(attempt.socketCount, p.getLimits().MaxConnections)
 	if err := p.reservePermits(ctx, permitCount); err != nil {
 		return nil, err
 	}
@@ -185,14 +185,14 @@ func (p *Pool) runAttempt(ctx context.Context, attempt attempt, started func()) 
 		permitCount--
 	}
 	p.addDemand(-permitCount)
-	p.releasePermits(permitCount)
+	p.permits.Release(permitCount)
 	return conn, err
 }
 
 // reservePermits takes count permits, evicting idle connections if necessary.
 func (p *Pool) reservePermits(ctx context.Context, count int) error {
 	p.addDemand(count)
-	err := p.acquirePermits(ctx, count)
+	err := p.permits.Acquire(ctx, count)
 	if err != nil {
 		p.addDemand(-count)
 	}

@@ -18,14 +18,16 @@ import (
 // DedicatedHost is a host that only the pool dials on, and that counts inbound
 // and outbound sockets against one cap.
 type DedicatedHost interface {
-	// MaxOutbound returns the cap less the room reserved for inbound connections.
-	MaxOutbound() int
+	// SetMaxConnections sets the cap, and returns it less the room reserved for inbound connections.
+	SetMaxConnections(maxConnections int) (maxOutbound int)
 	// CountConnections returns the current and the highest number of reserved sockets.
 	CountConnections() (current, peak int)
 	// ReserveSocket waits for room under the cap.
 	ReserveSocket(ctx context.Context) error
 	// ReleaseSocket returns the room of a closed socket.
 	ReleaseSocket()
+	// ReleaseConn takes a result of DialAddr and its room, and closes it unless another component uses it.
+	ReleaseConn(conn network.Conn)
 	// DialAddr connects to one address, and leaves no socket open if it fails.
 	// It calls commit after the handshake, and fails if that returns false.
 	DialAddr(ctx context.Context, id peer.ID, addr multiaddr.Multiaddr, commit func() bool) (network.Conn, error)
@@ -33,8 +35,6 @@ type DedicatedHost interface {
 
 // driver is what differs between a dedicated and a shared host.
 type driver interface {
-	// listConns returns the host's connections that the pool may borrow.
-	listConns(id peer.ID) []network.Conn
 	// listImplicitAddrs returns the addresses that the host adds to every dial of the peer.
 	listImplicitAddrs(id peer.ID) []multiaddr.Multiaddr
 	// dialAddr waits until the host can dial at once, calls attempt.start, and dials.
@@ -47,7 +47,6 @@ type driver interface {
 
 type dedicatedDriver struct{ host DedicatedHost }
 
-func (dedicatedDriver) listConns(peer.ID) []network.Conn                { return nil }
 func (dedicatedDriver) listImplicitAddrs(peer.ID) []multiaddr.Multiaddr { return nil }
 func (dedicatedDriver) restoreAddrs(peer.ID, []multiaddr.Multiaddr)     {}
 
@@ -64,10 +63,7 @@ func (d dedicatedDriver) dialAddr(ctx context.Context, attempt attempt) (network
 	return conn, err
 }
 
-func (d dedicatedDriver) closeConn(conn *Conn) {
-	_ = conn.Close()
-	d.host.ReleaseSocket()
-}
+func (d dedicatedDriver) closeConn(conn *Conn) { d.host.ReleaseConn(conn.Conn) }
 
 const (
 	// maxSharedDials leaves half of the swarm's concurrent dials to the host's
@@ -98,8 +94,6 @@ func newSharedDriver(h host.Host) sharedDriver {
 	share := readScopeBudget(h.Network().ResourceManager().ViewTransient).getPoolShare()
 	return sharedDriver{host: h, dials: semaphore.NewWeighted(int64(min(max(share, maxDialWeight), maxSharedDials)))}
 }
-
-func (d sharedDriver) listConns(id peer.ID) []network.Conn { return d.host.Network().ConnsToPeer(id) }
 
 func (d sharedDriver) listImplicitAddrs(id peer.ID) []multiaddr.Multiaddr {
 	return d.host.Peerstore().Addrs(id)

@@ -80,5 +80,5 @@ func TestOpenFileLimitLowersTheCap(t *testing.T) {
 	usage := newPool(t, newDedicatedHost(t, 512), 512).Usage()
 
 	require.Equal(t, transport.CapOpenFiles, usage.CapSource)
-	require.Equal(t, []int{100, 100}, []int{usage.MaxConnections, usage.MaxSessions})
+	require.Equal(t, []int{100, 94}, []int{usage.MaxConnections, usage.MaxSessions}, "inbound sockets count too")
 }

@@ -3,6 +3,7 @@ package connpool_test
 import (
 	"context"
 	"io"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -32,10 +33,14 @@ func newPlainHost(t *testing.T, options ...libp2p.Option) host.Host {
 	return h
 }
 
-func newDedicatedHost(t *testing.T, maxConnections int) host.Host {
+func newDedicatedHost(t *testing.T, maxConnections int, options ...func(*nodehost.Config)) host.Host {
 	identity, _, err := crypto.GenerateEd25519Key(nil)
 	require.NoError(t, err)
-	h, err := nodehost.New(nodehost.Config{Identity: identity, ListenAddrs: []multiaddr.Multiaddr{loopbackTCP, loopbackQUIC}, MaxConnections: maxConnections})
+	config := nodehost.Config{Identity: identity, ListenAddrs: []multiaddr.Multiaddr{loopbackTCP, loopbackQUIC}, MaxConnections: maxConnections}
+	for _, option := range options {
+		option(&config)
+	}
+	h, err := nodehost.New(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, h.Close()) })
 	return h
@@ -127,4 +132,9 @@ func (d *deadListeners) listAcceptTimes() []time.Time {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.acceptTimes
+}
+
+func findListenAddr(h host.Host, protocolCode int) multiaddr.Multiaddr {
+	addrs := h.Addrs()
+	return addrs[slices.IndexFunc(addrs, func(addr multiaddr.Multiaddr) bool { return addr[1].Code() == protocolCode })]
 }

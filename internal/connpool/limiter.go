@@ -6,12 +6,10 @@ package connpool
 import (
 	"context"
 	"math"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"github.com/keysweep/keysweep/internal/permits"
 	"github.com/keysweep/keysweep/internal/transport"
 )
 
@@ -39,67 +37,48 @@ type Limits struct {
 // Limiter enforces Limits and counts their use. Waiters are served in FIFO
 // order. It starts no goroutine and is safe for concurrent use.
 type Limiter struct {
-	limits         Limits
-	permits        *semaphore.Weighted
-	dialSpacing    time.Duration
+	limits         atomic.Pointer[Limits]
+	permits        *permits.Semaphore
 	dialPacer      *pacer
 	bandwidthPacer *pacer
 
-	connectionWaiters         atomic.Int64
 	dials, streams, bytesSent atomic.Uint64
-
-	mutex                        sync.Mutex
-	connections, peakConnections int
 }
 
 // NewLimiter returns a Limiter with no open connection.
 func NewLimiter(limits Limits) *Limiter {
-	dialRate := limits.MaxDialRate
+	l := &Limiter{permits: permits.NewSemaphore(0), dialPacer: newPacer(limits.YieldDial), bandwidthPacer: newPacer(nil)}
+	l.SetLimits(limits)
+	return l
+}
+
+// SetLimits replaces the limits, except YieldDial. Calls must not overlap.
+func (l *Limiter) SetLimits(limits Limits) {
+	l.limits.Store(&limits)
+	l.permits.SetLimit(limits.MaxConnections)
+}
+
+func (l *Limiter) getLimits() *Limits { return l.limits.Load() }
+
+func (l *Limits) getDialSpacing() time.Duration {
+	dialRate := l.MaxDialRate
 	if dialRate > 1 {
 		dialRate = math.Floor(dialRate)
 	}
-	return &Limiter{
-		limits:         limits,
-		permits:        semaphore.NewWeighted(int64(limits.MaxConnections)),
-		dialSpacing:    time.Duration(float64(dialWindow) / dialRate),
-		dialPacer:      newPacer(limits.YieldDial),
-		bandwidthPacer: newPacer(nil),
-	}
+	return time.Duration(float64(dialWindow) / dialRate)
 }
 
 // AcquireConnection waits for a permit under the cap. After a nil result the
 // caller must call ReleaseConnection once.
-func (l *Limiter) AcquireConnection(ctx context.Context) error { return l.acquirePermits(ctx, 1) }
+func (l *Limiter) AcquireConnection(ctx context.Context) error { return l.permits.Acquire(ctx, 1) }
 
 // ReleaseConnection returns a permit. The connection must be closed by then.
-func (l *Limiter) ReleaseConnection() { l.releasePermits(1) }
-
-func (l *Limiter) acquirePermits(ctx context.Context, count int) error {
-	l.connectionWaiters.Add(1)
-	defer l.connectionWaiters.Add(-1)
-	if err := l.permits.Acquire(ctx, int64(count)); err != nil {
-		return err
-	}
-	l.addConnections(count)
-	return nil
-}
-
-func (l *Limiter) releasePermits(count int) {
-	l.addConnections(-count)
-	l.permits.Release(int64(count))
-}
-
-func (l *Limiter) addConnections(delta int) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.connections += delta
-	l.peakConnections = max(l.peakConnections, l.connections)
-}
+func (l *Limiter) ReleaseConnection() { l.permits.Release(1) }
 
 // WaitForDial waits until the dial rate admits one dial, and counts it. The
 // caller already holds a permit and dials at once.
 func (l *Limiter) WaitForDial(ctx context.Context) error {
-	if err := l.dialPacer.waitForTurn(ctx, l.dialSpacing); err != nil {
+	if err := l.dialPacer.waitForTurn(ctx, l.getLimits().getDialSpacing()); err != nil {
 		return err
 	}
 	l.dials.Add(1)
@@ -108,8 +87,8 @@ func (l *Limiter) WaitForDial(ctx context.Context) error {
 
 // WaitForBandwidth waits until the bandwidth limit admits byteCount bytes, and counts them.
 func (l *Limiter) WaitForBandwidth(ctx context.Context, byteCount int) error {
-	if l.limits.MaxBandwidth > 0 {
-		cost := time.Duration(float64(byteCount) / float64(l.limits.MaxBandwidth) * float64(time.Second))
+	if maxBandwidth := l.getLimits().MaxBandwidth; maxBandwidth > 0 {
+		cost := time.Duration(float64(byteCount) / float64(maxBandwidth) * float64(time.Second))
 		if err := l.bandwidthPacer.waitForTurn(ctx, cost); err != nil {
 			return err
 		}
@@ -121,31 +100,34 @@ func (l *Limiter) WaitForBandwidth(ctx context.Context, byteCount int) error {
 // MaxWriteSize returns the most bytes to pass to one WaitForBandwidth call, so
 // that no other stream waits long enough for its peer's idle timeout.
 func (l *Limiter) MaxWriteSize() int {
-	if l.limits.MaxBandwidth == 0 {
+	limits := l.getLimits()
+	if limits.MaxBandwidth == 0 {
 		return math.MaxInt32
 	}
-	share := float64(l.limits.MaxBandwidth) * writeRound.Seconds() / float64(l.limits.MaxConnections)
+	share := float64(limits.MaxBandwidth) * writeRound.Seconds() / float64(limits.MaxConnections)
 	return int(min(max(share, 1), math.MaxInt32))
 }
+
+// MaxBandwidth returns the current Limits.MaxBandwidth.
+func (l *Limiter) MaxBandwidth() int64 { return l.getLimits().MaxBandwidth }
 
 // CountStream counts an opened stream.
 func (l *Limiter) CountStream() { l.streams.Add(1) }
 
 // Usage returns the counters. MaxSessions is the cap, and RecordSize is left to the caller.
 func (l *Limiter) Usage() transport.Usage {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	limits, connections := l.getLimits(), l.permits.Usage()
 	return transport.Usage{
-		Connections:       l.connections,
-		PeakConnections:   l.peakConnections,
-		MaxConnections:    l.limits.MaxConnections,
+		Connections:       connections.Held,
+		PeakConnections:   connections.Peak,
+		MaxConnections:    limits.MaxConnections,
 		CapSource:         transport.CapConfigured,
-		MaxSessions:       l.limits.MaxConnections,
-		DialRate:          1 / max(l.dialSpacing, 1).Seconds(),
+		MaxSessions:       limits.MaxConnections,
+		DialRate:          1 / max(limits.getDialSpacing(), 1).Seconds(),
 		Dials:             l.dials.Load(),
 		Streams:           l.streams.Load(),
 		BytesSent:         l.bytesSent.Load(),
-		ConnectionWaiters: int(l.connectionWaiters.Load()),
+		ConnectionWaiters: connections.Waiters,
 		DialWaiters:       int(l.dialPacer.waiters.Load()),
 		BandwidthWaiters:  int(l.bandwidthPacer.waiters.Load()),
 	}

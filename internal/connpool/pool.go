@@ -14,8 +14,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
-	"golang.org/x/sync/semaphore"
 
+	"github.com/keysweep/keysweep/internal/permits"
 	"github.com/keysweep/keysweep/internal/transport"
 )
 
@@ -41,19 +41,22 @@ type Pool struct {
 	host   host.Host
 	driver driver
 	// parallelAttempts bounds the attempts that run beside an earlier attempt on the same peer.
-	parallelAttempts *semaphore.Weighted
+	parallelAttempts *permits.Semaphore
 	preferredAddrs   *lru.Cache[peer.ID, multiaddr.Multiaddr]
 	// unroutable holds the peers whose last dial found no route.
 	unroutable   *lru.Cache[peer.ID, struct{}]
 	refusedDials atomic.Uint64
-	// capSource is the limit from which config.MaxConnections derives.
-	capSource       transport.CapSource
+	// fileBudget is the cap that the open-file limit allows.
+	fileBudget      int
 	notifiee        network.Notifiee
 	identifications event.Subscription
 	goroutines      sync.WaitGroup
 
 	mutex sync.Mutex
-	conns map[peer.ID]*Conn
+	// maxConnections is the cap in effect, inbound connections of a DedicatedHost included. It derives from capSource.
+	maxConnections int
+	capSource      transport.CapSource
+	conns          map[peer.ID]*Conn
 	// idle lists the connections without users, least recently used first.
 	idle     list.List
 	retained map[peer.ID]bool
@@ -73,22 +76,16 @@ func NewPool(h host.Host, config Config) (*Pool, error) {
 	if err != nil {
 		return nil, fmt.Errorf("subscribe to identify events: %w", err)
 	}
-	p := &Pool{config: config, host: h, identifications: identifications, conns: map[peer.ID]*Conn{}, closing: map[peer.ID]*Conn{}}
-	p.capSource = transport.CapConfigured
-	p.lowerCap(fileBudget, transport.CapOpenFiles)
-	limits := config.Limits
-	if dedicated, isDedicated := h.(DedicatedHost); isDedicated {
-		limits.MaxConnections = min(p.config.MaxConnections, dedicated.MaxOutbound())
-		p.driver = dedicatedDriver{dedicated}
-		p.parallelAttempts = semaphore.NewWeighted(int64(limits.MaxConnections / 4))
-	} else {
-		p.lowerCap(readScopeBudget(h.Network().ResourceManager().ViewSystem).getPoolShare(), transport.CapHost)
-		limits.MaxConnections = p.config.MaxConnections
-		p.driver = newSharedDriver(h)
-		// The swarm merges overlapping dials of a peer, and their sockets would outlive their permits.
-		p.parallelAttempts = semaphore.NewWeighted(0)
+	p := &Pool{
+		Limiter: NewLimiter(config.Limits), config: config, host: h, fileBudget: fileBudget, parallelAttempts: permits.NewSemaphore(0),
+		identifications: identifications, conns: map[peer.ID]*Conn{}, closing: map[peer.ID]*Conn{},
 	}
-	p.Limiter = NewLimiter(limits)
+	if dedicated, isDedicated := h.(DedicatedHost); isDedicated {
+		p.driver = dedicatedDriver{dedicated}
+	} else {
+		p.driver = newSharedDriver(h)
+	}
+	p.SetLimits(config.Limits)
 	// lru.New fails only for a size below 1.
 	p.preferredAddrs, _ = lru.New[peer.ID, multiaddr.Multiaddr](maxRememberedPeers)
 	p.unroutable, _ = lru.New[peer.ID, struct{}](maxRememberedPeers)
@@ -98,9 +95,27 @@ func NewPool(h host.Host, config Config) (*Pool, error) {
 	return p, nil
 }
 
+// SetLimits replaces the limits, except YieldDial. Under a lower cap, connections close as their sessions end.
+func (p *Pool) SetLimits(limits Limits) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.maxConnections, p.capSource = limits.MaxConnections, transport.CapConfigured
+	p.lowerCap(p.fileBudget, transport.CapOpenFiles)
+	if dedicated, isDedicated := p.host.(DedicatedHost); isDedicated {
+		limits.MaxConnections = dedicated.SetMaxConnections(p.maxConnections)
+		// A shared host gets none: its swarm merges overlapping dials of a peer, whose sockets would outlive their permits.
+		p.parallelAttempts.SetLimit(limits.MaxConnections / 4)
+	} else {
+		p.lowerCap(readScopeBudget(p.host.Network().ResourceManager().ViewSystem).getPoolShare(), transport.CapHost)
+		limits.MaxConnections = p.maxConnections
+	}
+	p.Limiter.SetLimits(limits)
+	p.evictExcess()
+}
+
 func (p *Pool) lowerCap(limit int, source transport.CapSource) {
-	if limit < p.config.MaxConnections {
-		p.config.MaxConnections, p.capSource = limit, source
+	if limit < p.maxConnections {
+		p.maxConnections, p.capSource = limit, source
 	}
 }
 
@@ -181,15 +196,15 @@ func (c *Conn) Release() {
 
 // Retain replaces the set of peers whose connections have no idle timeout and are evicted last.
 func (p *Pool) Retain(peers []peer.ID) {
-	if p.config.MaxConnections == 1 {
-		return // The only permit must become free for inbound connections.
-	}
 	retained := make(map[peer.ID]bool, len(peers))
 	for _, id := range peers {
 		retained[id] = true
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.maxConnections == 1 {
+		retained = nil // The only permit must become free for inbound connections.
+	}
 	for id := range p.retained {
 		if conn := p.conns[id]; !retained[id] && conn != nil && conn.idleElement != nil {
 			conn.idleTimer.Reset(p.config.IdleTimeout)
@@ -201,7 +216,9 @@ func (p *Pool) Retain(peers []peer.ID) {
 // Usage returns the counters. On a DedicatedHost they include inbound connections.
 func (p *Pool) Usage() transport.Usage {
 	usage := p.Limiter.Usage()
-	usage.MaxConnections, usage.CapSource = p.config.MaxConnections, p.capSource
+	p.mutex.Lock()
+	usage.MaxConnections, usage.CapSource = p.maxConnections, p.capSource
+	p.mutex.Unlock()
 	usage.RefusedDials, usage.UnroutablePeers = p.refusedDials.Load(), p.unroutable.Len()
 	if dedicated, isDedicated := p.host.(DedicatedHost); isDedicated {
 		usage.Connections, usage.PeakConnections = dedicated.CountConnections()
@@ -248,7 +265,7 @@ func (p *Pool) dropIfFailed(id peer.ID) {
 }
 
 func (p *Pool) evictExcess() {
-	for p.demand > p.limits.MaxConnections && p.idle.Len() > 0 {
+	for p.demand > p.getLimits().MaxConnections && p.idle.Len() > 0 {
 		victim := p.idle.Front()
 		for element := victim; element != nil; element = element.Next() {
 			if !p.retained[element.Value.(*Conn).id] {

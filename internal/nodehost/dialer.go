@@ -34,7 +34,8 @@ type dialer struct {
 
 // DialAddr connects to one address. If it fails, its socket is closed by the
 // time it returns. Calls for one peer may overlap; commit is called after the
-// handshake and must return true for at most one of them.
+// handshake and must return true for at most one of them. If the peer has
+// connected meanwhile, the result is that inbound connection.
 func (h *nodeHost) DialAddr(ctx context.Context, id peer.ID, addr multiaddr.Multiaddr, commit func() bool) (network.Conn, error) {
 	selected, supported := h.Network().(*swarm.Swarm).TransportForDialing(addr).(interface{ unwrapTransport() transport.Transport })
 	if !supported {
@@ -47,8 +48,6 @@ func (h *nodeHost) DialAddr(ctx context.Context, id peer.ID, addr multiaddr.Mult
 	if !commit() {
 		return nil, errors.Join(context.Canceled, established.Close())
 	}
-	// The swarm would prefer an existing inbound connection, which may be evicted at any time.
-	_ = h.Network().ClosePeer(id)
 	h.dialer.established.Store(id, established)
 	// With this TTL the address survives identify's cleanup after an earlier connection.
 	h.Peerstore().ClearAddrs(id)

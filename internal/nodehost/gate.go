@@ -2,129 +2,167 @@ package nodehost
 
 import (
 	"context"
-	"io"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+
+	"github.com/keysweep/keysweep/internal/permits"
 )
 
 const (
-	// maxInbound bounds the room reserved for inbound connections, which is otherwise a sixteenth of the cap.
-	maxInbound = 8
+	// defaultMaxInbound bounds the inbound share without Config.MaxInbound, which is otherwise a sixteenth of the cap.
+	defaultMaxInbound = 8
 	// silentGrace is how long an inbound socket that has sent nothing is safe from eviction.
 	silentGrace = 100 * time.Millisecond
-	// inboundGrace is how much longer any other inbound connection is safe: time for a handshake and identify.
+	// inboundGrace is how long any other inbound connection is safe: time for a handshake and identify.
 	inboundGrace = 2 * time.Second
+	// evictionPeriod is how often a caller that waits for a permit looks for an evictable connection.
+	evictionPeriod = 20 * time.Millisecond
 )
 
-// gate hands out one permit per socket, before the socket exists. Inbound
-// connections hold a bounded share of the permits, and the oldest is evicted
-// when another connection needs its permit.
+// gate hands out one permit per socket, before the socket exists. The connections that the pool does
+// not own hold a bounded share of the permits, the inbound share. The oldest of them that is not busy
+// is evicted when another connection needs its permit.
 type gate struct {
-	// permits and inboundPermits are semaphores. An inbound connection holds one of each.
-	permits, inboundPermits chan struct{}
-	// evictions is received from by each evictable connection, which closes the received channel once it is closed.
-	evictions chan chan struct{}
+	// A connection of the inbound share holds one permit of each semaphore.
+	sockets, inbound *permits.Semaphore
+	maxInbound       int
+	tags             *peerTags
 
 	admission     context.Context
 	stopAdmission context.CancelFunc
-	watchers      sync.WaitGroup
 
 	mutex sync.Mutex
-	peak  int
+	// slots is the inbound share's connections, oldest first.
+	slots []*inboundSlot
 }
 
-func newGate(maxConnections int) *gate {
-	g := &gate{
-		permits:        make(chan struct{}, maxConnections),
-		inboundPermits: make(chan struct{}, min(max(maxConnections/16, 1), maxInbound)),
-		evictions:      make(chan chan struct{}),
-	}
+func newGate(maxConnections, maxInbound int) *gate {
+	g := &gate{sockets: permits.NewSemaphore(0), inbound: permits.NewSemaphore(0), maxInbound: maxInbound, tags: newPeerTags()}
 	g.admission, g.stopAdmission = context.WithCancel(context.Background())
+	g.SetMaxConnections(maxConnections)
 	return g
 }
 
-// MaxOutbound returns the cap less the room for inbound connections. With a cap of 1 the two directions take turns.
-func (g *gate) MaxOutbound() int { return max(cap(g.permits)-cap(g.inboundPermits), 1) }
+// SetMaxConnections sets the cap, and returns it less the inbound share. With a cap of 1 the two directions take turns.
+func (g *gate) SetMaxConnections(maxConnections int) (maxOutbound int) {
+	inboundShare := max(min(maxConnections/16, defaultMaxInbound), min(g.maxInbound, maxConnections/2), 1)
+	g.sockets.SetLimit(maxConnections)
+	g.inbound.SetLimit(inboundShare)
+	return max(maxConnections-inboundShare, 1)
+}
 
 // CountConnections returns the current and the highest number of permits in use.
 func (g *gate) CountConnections() (current, peak int) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	current = len(g.permits)
-	g.peak = max(g.peak, current)
-	return current, g.peak
+	usage := g.sockets.Usage()
+	return usage.Held, usage.Peak
 }
 
-// ReserveSocket waits for a permit.
+// ReserveSocket waits for a permit. The inbound share can hold that permit only at a cap of 1, or
+// after the cap was lowered. A busy connection is then evicted too, so that it cannot stop announcing.
 func (g *gate) ReserveSocket(ctx context.Context) error {
-	defer g.CountConnections() // Updates the peak.
-	return g.acquirePermit(ctx, g.permits)
+	return g.acquirePermit(ctx, g.sockets, func() bool {
+		usage := g.inbound.Usage()
+		return usage.Held > usage.Limit || g.sockets.Usage().Limit == 1
+	})
 }
 
 // ReleaseSocket returns the permit of a closed socket.
-func (g *gate) ReleaseSocket() { <-g.permits }
+func (g *gate) ReleaseSocket() { g.sockets.Release(1) }
 
-// reserveInbound is ReserveSocket within the inbound share. release is idempotent, and ends lifetime.
-func (g *gate) reserveInbound(ctx context.Context) (lifetime context.Context, release func(), err error) {
-	if err := g.acquirePermit(ctx, g.inboundPermits); err != nil {
-		return nil, nil, err
+// ReleaseConn takes a connection that DialAddr returned, with its permit. It closes the
+// connection unless that is inbound, or busy and moves to the inbound share.
+func (g *gate) ReleaseConn(conn network.Conn) {
+	switch {
+	case conn.Stat().Direction == network.DirInbound: // It has a permit of its own.
+	case !conn.IsClosed() && g.tags.isBusy(conn.RemotePeer()) && g.adoptConn(conn):
+		return
+	default:
+		_ = conn.Close()
 	}
-	if err := g.ReserveSocket(ctx); err != nil {
-		<-g.inboundPermits
-		return nil, nil, err
-	}
-	lifetime, cancel := context.WithCancel(g.admission)
-	return lifetime, sync.OnceFunc(func() {
-		g.ReleaseSocket()
-		<-g.inboundPermits
-		cancel()
-	}), nil
+	g.ReleaseSocket()
 }
 
-// acquirePermit takes a permit of semaphore, and evicts inbound connections while there is none.
-func (g *gate) acquirePermit(ctx context.Context, semaphore chan<- struct{}) error {
-	for {
-		select {
-		case semaphore <- struct{}{}:
-			return nil
-		default:
-		}
-		evicted := make(chan struct{})
-		select {
-		case semaphore <- struct{}{}:
-			return nil
-		case g.evictions <- evicted:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		// Waiting on semaphore too keeps a later caller from taking the freed permit.
-		select {
-		case semaphore <- struct{}{}:
-			return nil
-		case <-evicted:
-		}
+// adoptConn moves an outbound connection to the inbound share, unless all of that share is busy.
+func (g *gate) adoptConn(conn network.Conn) bool {
+	ctx, cancel := context.WithTimeout(g.admission, inboundGrace)
+	defer cancel()
+	if g.sockets.Usage().Limit == 1 || g.acquirePermit(ctx, g.inbound, keepBusy) != nil {
+		return false
 	}
+	slot := g.addSlot()
+	slot.setConn(conn)
+	if conn.IsClosed() {
+		slot.release()
+	}
+	return true
 }
 
-// offerForEviction closes conn when its grace is over and its permit is needed.
-func (g *gate) offerForEviction(lifetime context.Context, conn io.Closer, hasReceived func() bool) {
-	waitFor := func(delay time.Duration) {
+// reserveInbound waits for the permits of an inbound connection.
+func (g *gate) reserveInbound(ctx context.Context) (*inboundSlot, error) {
+	if err := g.acquirePermit(ctx, g.inbound, keepBusy); err != nil {
+		return nil, err
+	}
+	if err := g.acquirePermit(ctx, g.sockets, keepBusy); err != nil {
+		g.inbound.Release(1)
+		return nil, err
+	}
+	return g.addSlot(), nil
+}
+
+func (g *gate) addSlot() *inboundSlot {
+	slot := &inboundSlot{gate: g, createdAt: time.Now()}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.slots = append(g.slots, slot)
+	return slot
+}
+
+func keepBusy() bool { return false }
+
+// acquirePermit takes a permit of semaphore, and evicts connections of the inbound share while there is none.
+func (g *gate) acquirePermit(ctx context.Context, semaphore *permits.Semaphore, mayEvictBusy func() bool) error {
+	if semaphore.TryAcquire() {
+		return nil
+	}
+	result := make(chan error, 1)
+	go func() { result <- semaphore.Acquire(ctx, 1) }()
+	// The first eviction follows a delay, so that the request is queued before a permit becomes free.
+	for delay := time.Millisecond; ; delay = evictionPeriod {
 		select {
+		case err := <-result:
+			return err
 		case <-time.After(delay):
-		case <-lifetime.Done():
+			if semaphore.Usage().Waiters > 0 {
+				g.evictOldest(mayEvictBusy())
+			}
 		}
 	}
-	g.watchers.Go(func() {
-		waitFor(silentGrace)
-		if hasReceived() {
-			waitFor(inboundGrace)
-		}
-		select {
-		case evicted := <-g.evictions:
-			_ = conn.Close()
-			<-lifetime.Done()
-			close(evicted)
-		case <-lifetime.Done():
-		}
-	})
+}
+
+// evictOldest closes the oldest evictable connection, unless an earlier eviction is still in progress.
+func (g *gate) evictOldest(includeBusy bool) {
+	g.mutex.Lock()
+	index := slices.IndexFunc(g.slots, func(slot *inboundSlot) bool { return slot.isEvictable(includeBusy) })
+	if index < 0 || slices.ContainsFunc(g.slots, func(slot *inboundSlot) bool { return slot.isEvicted }) {
+		g.mutex.Unlock()
+		return
+	}
+	victim := g.slots[index]
+	victim.isEvicted = true
+	closer := victim.closer
+	g.mutex.Unlock()
+	_ = closer.Close()
+}
+
+// findSlot returns the first slot that matches, or nil.
+func (g *gate) findSlot(matches func(*inboundSlot) bool) *inboundSlot {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if index := slices.IndexFunc(g.slots, matches); index >= 0 {
+		return g.slots[index]
+	}
+	return nil
 }

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p"
-	"github.com/libp2p/go-libp2p/core/connmgr"
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
@@ -35,6 +34,8 @@ type Config struct {
 	AnnounceAddrs []multiaddr.Multiaddr
 	// MaxConnections caps inbound and outbound connections together, handshakes included.
 	MaxConnections int
+	// MaxInbound raises the share of the cap for inbound connections, up to half. The default is a sixteenth, between 1 and 8.
+	MaxInbound int
 	// DialTimeout bounds a TCP connect.
 	DialTimeout time.Duration
 }
@@ -60,7 +61,7 @@ func New(config Config) (host.Host, error) {
 	muxer := *yamux.DefaultTransport
 	muxer.MaxIncomingStreams = maxIncomingStreams
 	muxer.MaxStreamWindowSize = muxer.InitialStreamWindowSize
-	h := &nodeHost{gate: newGate(config.MaxConnections)}
+	h := &nodeHost{gate: newGate(config.MaxConnections, config.MaxInbound)}
 	h.dialer = &dialer{gate: h.gate, connectTimeout: config.DialTimeout}
 	h.Host, err = libp2p.New(
 		libp2p.Identity(config.Identity),
@@ -78,7 +79,7 @@ func New(config Config) (host.Host, error) {
 		libp2p.Security(libp2ptls.ID, libp2ptls.New),
 		libp2p.Muxer(yamux.ID, &muxer),
 		libp2p.ResourceManager(&network.NullResourceManager{}),
-		libp2p.ConnectionManager(connmgr.NullConnMgr{}),
+		libp2p.ConnectionManager(h.tags),
 		libp2p.UDPBlackHoleSuccessCounter(nil),
 		libp2p.IPv6BlackHoleSuccessCounter(nil),
 		libp2p.DisableRelay(),
@@ -87,7 +88,7 @@ func New(config Config) (host.Host, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create host: %w", err)
 	}
-	h.Network().Notify(&network.NotifyBundle{ConnectedF: h.watchQUIC})
+	h.Network().Notify(&network.NotifyBundle{ConnectedF: h.handleConnected, DisconnectedF: h.handleDisconnected})
 	// One call per address, because Listen succeeds if any of its addresses does.
 	for _, addr := range config.ListenAddrs {
 		if err := h.Network().Listen(addr); err != nil {
@@ -103,7 +104,6 @@ func (h *nodeHost) Close() (err error) {
 	h.closeOnce.Do(func() {
 		h.stopAdmission()
 		err = errors.Join(h.Host.Close(), h.dialer.quicManager.Close())
-		h.watchers.Wait()
 	})
 	return err
 }

@@ -6,7 +6,6 @@ import (
 	"net"
 	"os"
 	"sync"
-	"sync/atomic"
 
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/multiformats/go-multiaddr"
@@ -47,17 +46,17 @@ func (l *gatedListener) Accept() (net.Conn, error) {
 	if l.waitUntilPending() != nil {
 		return nil, net.ErrClosed
 	}
-	lifetime, release, err := l.gate.reserveInbound(l.gate.admission)
+	slot, err := l.gate.reserveInbound(l.gate.admission)
 	if err != nil {
 		return nil, net.ErrClosed
 	}
 	socket, err := l.Listener.Accept()
 	if err != nil {
-		release()
+		slot.release()
 		return nil, err
 	}
-	conn := &inboundConn{Conn: socket, release: release}
-	l.gate.offerForEviction(lifetime, conn, conn.hasReceived.Load)
+	conn := &inboundConn{Conn: socket, slot: slot}
+	slot.setSocket(conn)
 	return conn, nil
 }
 
@@ -82,48 +81,66 @@ func (l *gatedListener) Close() error { return l.closeOnce() }
 // inboundConn returns its permit when it is closed.
 type inboundConn struct {
 	net.Conn
-	release     func()
-	closeOnce   sync.Once
-	hasReceived atomic.Bool
+	slot      *inboundSlot
+	closeOnce sync.Once
 }
 
 func (c *inboundConn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	c.hasReceived.Store(true)
+	c.slot.hasReceived.Store(true)
 	return count, err
 }
 
 func (c *inboundConn) Close() (err error) {
 	c.closeOnce.Do(func() {
 		err = c.Conn.Close()
-		c.release()
+		c.slot.release()
 	})
 	return err
 }
 
-// lifetimeKey is the context key under which admitQUIC passes a permit's lifetime to watchQUIC.
-type lifetimeKey struct{}
+// slotKey is the context key under which admitQUIC passes a slot to handleConnected.
+type slotKey struct{}
 
 // admitQUIC takes a permit before an inbound QUIC handshake. ctx ends with the
 // connection. The wait delays only other inbound handshakes.
 func (g *gate) admitQUIC(ctx context.Context, _ *quic.ClientInfo) (context.Context, error) {
 	wait, cancel := context.WithTimeout(g.admission, 2*inboundGrace)
 	defer cancel()
-	lifetime, release, err := g.reserveInbound(wait)
+	slot, err := g.reserveInbound(wait)
 	if err != nil {
 		return ctx, err
 	}
-	context.AfterFunc(ctx, release)
-	return context.WithValue(ctx, lifetimeKey{}, lifetime), nil
+	context.AfterFunc(ctx, slot.release)
+	return context.WithValue(ctx, slotKey{}, slot), nil
 }
 
-// watchQUIC makes an inbound QUIC connection evictable. Until then QUIC's handshake timeout bounds it.
-func (g *gate) watchQUIC(_ network.Network, conn network.Conn) {
+// handleConnected associates an inbound connection with the slot that its handshake took.
+func (g *gate) handleConnected(_ network.Network, conn network.Conn) {
+	var slot *inboundSlot
 	var quicConn *quic.Conn
-	if !conn.As(&quicConn) {
-		return
+	if conn.As(&quicConn) {
+		slot, _ = quicConn.Context().Value(slotKey{}).(*inboundSlot)
+	} else if conn.Stat().Direction == network.DirInbound {
+		slot = g.findSlot(func(slot *inboundSlot) bool {
+			return slot.socket != nil && isSameAddr(slot.socket.RemoteAddr(), conn.RemoteMultiaddr()) && isSameAddr(slot.socket.LocalAddr(), conn.LocalMultiaddr())
+		})
 	}
-	if lifetime, inbound := quicConn.Context().Value(lifetimeKey{}).(context.Context); inbound {
-		g.offerForEviction(lifetime, conn, func() bool { return true })
+	if slot != nil {
+		slot.setConn(conn)
 	}
+}
+
+// handleDisconnected releases the slot of a connection that adoptConn took. An inbound socket releases its own.
+func (g *gate) handleDisconnected(_ network.Network, conn network.Conn) {
+	if conn.Stat().Direction == network.DirOutbound {
+		if slot := g.findSlot(func(slot *inboundSlot) bool { return slot.conn == conn }); slot != nil {
+			slot.release()
+		}
+	}
+}
+
+func isSameAddr(socketAddr net.Addr, addr multiaddr.Multiaddr) bool {
+	converted, err := manet.FromNetAddr(socketAddr)
+	return err == nil && converted.Equal(addr)
 }

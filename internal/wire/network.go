@@ -84,11 +84,21 @@ func New(h host.Host, config Config) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	if usage := n.pool.Usage(); usage.CapSource != transport.CapConfigured {
-		config.Logger.Warn("connection cap lowered", "configured", config.MaxConnections, "effective", usage.MaxConnections, "limit", usage.CapSource)
-	}
+	n.warnIfCapLowered(config.MaxConnections)
 	n.getTemplate()
 	return n, nil
+}
+
+// SetLimits replaces the limits of n and of the networks that share its pool, except YieldDial. They must be valid.
+func (n *Network) SetLimits(limits connpool.Limits) {
+	n.pool.SetLimits(limits)
+	n.warnIfCapLowered(limits.MaxConnections)
+}
+
+func (n *Network) warnIfCapLowered(configured int) {
+	if usage := n.pool.Usage(); usage.CapSource != transport.CapConfigured {
+		n.config.Logger.Warn("connection cap lowered", "configured", configured, "effective", usage.MaxConnections, "limit", usage.CapSource)
+	}
 }
 
 func newNetworkWithoutPool(h host.Host, config Config) *Network {
@@ -127,9 +137,9 @@ func (n *Network) Addrs() []multiaddr.Multiaddr { return slices.Clone(n.getTempl
 func (n *Network) Usage() transport.Usage {
 	usage := n.pool.Usage()
 	usage.RecordSize = n.template.Load().recordSize
-	if n.config.MaxBandwidth > 0 {
+	if maxBandwidth := n.pool.MaxBandwidth(); maxBandwidth > 0 {
 		// Each session can then write a frame every second, so no stream reaches a peer's idle timeout.
-		usage.MaxSessions = int(min(int64(usage.MaxSessions), max(n.config.MaxBandwidth/int64(usage.RecordSize), 1)))
+		usage.MaxSessions = int(min(int64(usage.MaxSessions), max(maxBandwidth/int64(usage.RecordSize), 1)))
 	}
 	return usage
 }

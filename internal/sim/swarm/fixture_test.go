@@ -117,7 +117,7 @@ func newSocketFixture(t *testing.T, config swarm.Config) *fixture {
 	swarmtest.CloseOnCleanup(t, h, err)
 	f.node = h.ID()
 	f.network, err = wire.New(h, wire.Config{
-		Protocol: swarm.Protocol, Bootstrap: f.Bootstrap, MaxConnections: maxConnections, MaxDialRate: 1000,
+		Protocol: swarm.Protocol, Bootstrap: f.Bootstrap, MaxConnections: maxConnections + 1, MaxDialRate: 1000,
 		DialTimeout: longTimeout, RPCTimeout: longTimeout, IdleTimeout: longTimeout,
 	})
 	swarmtest.CloseOnCleanup(t, f.network, err)
