@@ -109,7 +109,7 @@ func (c Config) Validate() error {
 			return fmt.Errorf("invalid config: AnnounceAddrs entry %q is unspecified, must be an address that clients can dial", addr)
 		}
 	}
-	return nil
+	return c.validateAnnounceScope()
 }
 
 func isPortZero(component multiaddr.Component) bool {

@@ -12,10 +12,19 @@ import (
 // aminoNetwork is the --bootstrap value that selects the public IPFS network.
 const aminoNetwork = "amino"
 
+func parseMultiaddr(text string) (multiaddr.Multiaddr, error) {
+	addr, err := multiaddr.NewMultiaddr(text)
+	// The library flattens the *strconv.NumError into its message.
+	if err != nil && strings.Contains(err.Error(), "strconv.") {
+		return nil, fmt.Errorf("multiaddr %q has an invalid port or other number", text)
+	}
+	return addr, err
+}
+
 func parseMultiaddrs(values []string) ([]multiaddr.Multiaddr, error) {
 	addrs := make([]multiaddr.Multiaddr, len(values))
 	for i, value := range values {
-		addr, err := multiaddr.NewMultiaddr(strings.TrimSpace(value))
+		addr, err := parseMultiaddr(strings.TrimSpace(value))
 		if err != nil {
 			return nil, err
 		}
@@ -33,7 +42,7 @@ func parseBootstrap(values []string) ([]peer.AddrInfo, error) {
 			addrs = append(addrs, dht.DefaultBootstrapPeers...)
 			continue
 		}
-		addr, err := multiaddr.NewMultiaddr(value)
+		addr, err := parseMultiaddr(value)
 		if err != nil {
 			return nil, fmt.Errorf("%w; expected a multiaddr or %q", err, aminoNetwork)
 		}

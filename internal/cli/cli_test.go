@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,11 +25,33 @@ type commandResult struct {
 
 // runWithStreams runs the program in this process, and copies its standard output to output as well.
 func runWithStreams(ctx context.Context, stdin io.Reader, output io.Writer, args ...string) commandResult {
-	var stdout, stderr strings.Builder
+	return runWithLog(ctx, stdin, output, &lockedBuffer{}, args...)
+}
+
+// lockedBuffer is text that can be read while a command writes it.
+type lockedBuffer struct {
+	mutex sync.Mutex
+	text  strings.Builder
+}
+
+func (b *lockedBuffer) Write(data []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.text.Write(data)
+}
+
+func (b *lockedBuffer) String() string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.text.String()
+}
+
+func runWithLog(ctx context.Context, stdin io.Reader, output io.Writer, stderr *lockedBuffer, args ...string) commandResult {
+	var stdout strings.Builder
 	root := newRootCommand(vfs.Default)
 	root.SetIn(stdin)
 	root.SetOut(io.MultiWriter(&stdout, output))
-	root.SetErr(&stderr)
+	root.SetErr(stderr)
 	exitCode := executeCommand(ctx, root, args)
 	return commandResult{exitCode, stdout.String(), stderr.String()}
 }

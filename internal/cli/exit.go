@@ -45,7 +45,7 @@ func getExitCode(err error) int {
 	}
 	if status, ok := errors.AsType[*apiclient.StatusError](err); ok {
 		switch status.Code {
-		case http.StatusBadRequest, http.StatusUnauthorized, http.StatusUnprocessableEntity:
+		case http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden, http.StatusUnprocessableEntity:
 			return exitUsage
 		case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 			return exitUnavailable

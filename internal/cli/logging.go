@@ -12,6 +12,8 @@ import (
 type logOptions struct {
 	level  string
 	format string
+	// activeLevel is the level of the logger that newLogger returned.
+	activeLevel slog.LevelVar
 }
 
 func (o *logOptions) addFlags(flags *pflag.FlagSet) {
@@ -25,7 +27,8 @@ func (o *logOptions) newLogger(command *cobra.Command) (*slog.Logger, error) {
 	if level.UnmarshalText([]byte(o.level)) != nil {
 		return nil, newSettingError(command.Flags(), "log-level", fmt.Errorf("%q must be debug, info, warn or error", o.level))
 	}
-	options := &slog.HandlerOptions{Level: level}
+	o.activeLevel.Set(level)
+	options := &slog.HandlerOptions{Level: &o.activeLevel}
 	switch o.format {
 	case "text":
 		return slog.New(slog.NewTextHandler(command.ErrOrStderr(), options)), nil

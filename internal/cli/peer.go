@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -21,7 +23,12 @@ type peerOptions struct {
 }
 
 func newPeerCommand(fs vfs.FS) *cobra.Command {
-	options := peerOptions{config: daemon.PeerConfig{Store: batchserver.DefaultConfig()}}
+	command, _ := buildPeerCommand(fs)
+	return command
+}
+
+func buildPeerCommand(fs vfs.FS) (*cobra.Command, *peerOptions) {
+	options := &peerOptions{config: daemon.PeerConfig{Store: batchserver.DefaultConfig()}}
 	options.config.Store.FS = fs
 	command := &cobra.Command{
 		Use:   "peer --data-dir DIRECTORY",
@@ -30,7 +37,8 @@ func newPeerCommand(fs vfs.FS) *cobra.Command {
 stock ADD_PROVIDER frames and the batch protocol. When it is listening, it prints a
 line that starts with "keysweep ready".
 
-Flags can also be environment variables or keys of the --config file, as for serve.`,
+Flags can also be environment variables or keys of the --config file, as for serve.
+SIGHUP rereads the file, and applies its log level.`,
 		Example: `  # The first peer of a network, then another.
   keysweep peer --data-dir peer1 --listen /ip4/127.0.0.1/tcp/4401
   keysweep peer --data-dir peer2 --listen /ip4/127.0.0.1/tcp/4402 --bootstrap /ip4/127.0.0.1/tcp/4401/p2p/PEER_ID`,
@@ -38,7 +46,7 @@ Flags can also be environment variables or keys of the --config file, as for ser
 		RunE: options.runCommand,
 	}
 	options.addFlags(command.Flags())
-	return command
+	return command, options
 }
 
 func (o *peerOptions) addFlags(flags *pflag.FlagSet) {
@@ -59,17 +67,37 @@ func (o *peerOptions) addFlags(flags *pflag.FlagSet) {
 }
 
 func (o *peerOptions) runCommand(command *cobra.Command, _ []string) (err error) {
+	reloader := newReloader(command.Flags())
+	defer reloader.stopSignals()
 	if err := o.completeConfig(command.Flags()); err != nil {
 		return err
 	}
 	if o.config.Store.Logger, err = o.logging.newLogger(command); err != nil {
 		return err
 	}
-	err = daemon.RunPeer(command.Context(), o.config, command.OutOrStdout())
+	logSettings(o.config.Store.Logger, command.Flags())
+	ctx, cancel := context.WithCancel(command.Context())
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	group.Go(func() { reloader.handleSignals(ctx, o.config.Store.Logger, o.newReloadTarget) })
+	err = daemon.RunPeer(ctx, o.config, command.OutOrStdout())
 	if errors.Is(err, daemon.ErrHost) {
 		return fmt.Errorf("%s: %w", getSettingName(command.Flags(), "listen"), err)
 	}
 	return err
+}
+
+func (o *peerOptions) newReloadTarget() reloadTarget {
+	command, reloaded := buildPeerCommand(o.config.Store.FS)
+	return reloadTarget{command: command, reloadable: []string{"log-level"}, apply: func() error {
+		_, loggerErr := reloaded.logging.newLogger(command)
+		if err := errors.Join(reloaded.completeConfig(command.Flags()), loggerErr); err != nil {
+			return err
+		}
+		o.logging.activeLevel.Set(reloaded.logging.activeLevel.Level())
+		return nil
+	}}
 }
 
 // completeConfig parses the settings that are still text, and validates the result.

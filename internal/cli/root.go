@@ -43,6 +43,7 @@ Start a node with "keysweep serve", then control it with the other commands.
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
+	root.SetFlagErrorFunc(explainFlagError)
 	root.AddCommand(
 		newServeCommand(fs),
 		newProvideCommand(),

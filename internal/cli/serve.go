@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
 	"strings"
+	"unicode"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/daemon"
+	"github.com/keysweep/keysweep/internal/units"
 )
 
 // configFieldFlags maps the fields that keysweep.Config.Validate names to their flags.
@@ -31,6 +34,8 @@ var configFieldFlags = map[string]string{
 	"RPCTimeout":     "rpc-timeout",
 }
 
+const readTokenFlag = "api-read-token"
+
 type serveOptions struct {
 	config        daemon.Config
 	logging       logOptions
@@ -41,7 +46,12 @@ type serveOptions struct {
 }
 
 func newServeCommand(fs vfs.FS) *cobra.Command {
-	options := serveOptions{config: daemon.Config{Announcer: keysweep.DefaultConfig(), FS: fs, Version: GetVersion()}}
+	command, _ := buildServeCommand(fs)
+	return command
+}
+
+func buildServeCommand(fs vfs.FS) (*cobra.Command, *serveOptions) {
+	options := &serveOptions{config: daemon.Config{Announcer: keysweep.DefaultConfig(), FS: fs, Version: GetVersion()}}
 	command := &cobra.Command{
 		Use:   "serve --bootstrap MULTIADDR|amino",
 		Short: "Run a node",
@@ -49,7 +59,8 @@ func newServeCommand(fs vfs.FS) *cobra.Command {
 starts with "keysweep ready". Logs go to standard error.
 
 Each flag can also be an environment variable (--data-dir is KEYSWEEP_DATA_DIR) or
-a key of the --config file. A flag overrides a variable, which overrides the file.`,
+a key of the --config file. A flag overrides a variable, which overrides the file.
+SIGHUP rereads the file, and applies its log level.`,
 		Example: `  # Announce an HTTP gateway on the public IPFS network.
   keysweep serve --bootstrap amino --announce-addr /dns4/gateway.example.org/tcp/443/tls/http
 
@@ -58,7 +69,7 @@ a key of the --config file. A flag overrides a variable, which overrides the fil
 		RunE: options.runCommand,
 	}
 	options.addFlags(command.Flags())
-	return command
+	return command, options
 }
 
 func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
@@ -71,6 +82,7 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&node.DataDir, "data-dir", node.DataDir, "`directory` of the keys and the identity")
 	flags.StringVar(&o.apiAddress, apiFlag, defaultAPIAddress, "`address` of the API and the status page; loopback unless --api-token is set")
 	flags.StringVar(&o.config.APIToken, tokenFlag, "", "bearer `token` that API requests must carry")
+	flags.StringVar(&o.config.APIReadToken, readTokenFlag, "", "second bearer `token`, for the requests that change nothing")
 	flags.StringSliceVar(&o.listenAddrs, "listen", []string{"/ip4/0.0.0.0/tcp/4301", "/ip4/0.0.0.0/udp/4301/quic-v1"},
 		"libp2p `multiaddr` to listen on (repeatable)")
 	flags.StringSliceVar(&o.announceAddrs, "announce-addr", nil, "`multiaddr` that records carry instead of the listen addresses (repeatable)")
@@ -78,8 +90,8 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&node.Interval, "interval", node.Interval, "duration of one sweep")
 	flags.DurationVar(&node.RecordTTL, "record-ttl", node.RecordTTL, "how long peers keep a record")
 	flags.IntVar(&node.MaxConnections, "max-connections", node.MaxConnections, "cap on open connections, dials in progress included")
-	flags.Float64Var(&node.MaxDialRate, "max-dial-rate", node.MaxDialRate, "cap on dials per second")
-	flags.Int64Var(&node.MaxBandwidth, "max-bandwidth", node.MaxBandwidth, "cap on message `bytes` sent per second (default 0, unlimited)")
+	flags.Var((*units.EventRate)(&node.MaxDialRate), "max-dial-rate", "cap on peers dialled per second, or a rate such as 600/min")
+	flags.Var((*units.ByteRate)(&node.MaxBandwidth), "max-bandwidth", "cap on message bytes sent per second, such as 60MB or 500Mbit (default 0, unlimited)")
 	flags.DurationVar(&node.DialTimeout, "dial-timeout", node.DialTimeout, "timeout of one dial")
 	flags.DurationVar(&node.RPCTimeout, "rpc-timeout", node.RPCTimeout, "timeout of one query, and of a transfer without progress")
 	flags.BoolVar(&o.config.AllowNewIdentity, "allow-new-identity", false, "generate a new peer ID if the data directory has keys but no identity file")
@@ -88,8 +100,15 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 }
 
 func (o *serveOptions) runCommand(command *cobra.Command, _ []string) error {
+	reloader := newReloader(command.Flags())
+	defer reloader.stopSignals()
 	if err := o.completeConfig(command); err != nil {
 		return err
+	}
+	logger := o.config.Announcer.Logger
+	logSettings(logger, command.Flags())
+	o.config.HandleReloads = func(ctx context.Context, announcer *keysweep.Announcer) {
+		reloader.handleSignals(ctx, logger, func() reloadTarget { return o.newReloadTarget(announcer) })
 	}
 	listener, err := o.listenAPI(command.Flags())
 	if err != nil {
@@ -124,7 +143,9 @@ func (o *serveOptions) completeConfig(command *cobra.Command) (err error) {
 	if node.Logger, err = o.logging.newLogger(command); err != nil {
 		return err
 	}
-	o.config.APIToken = strings.TrimSpace(o.config.APIToken)
+	if err := o.completeTokens(flags); err != nil {
+		return err
+	}
 	if err := node.Validate(); err != nil {
 		replacements := []string{"invalid config: ", ""}
 		for field, flag := range configFieldFlags {
@@ -133,6 +154,34 @@ func (o *serveOptions) completeConfig(command *cobra.Command) (err error) {
 		return newExitError(exitUsage, "%s", strings.NewReplacer(replacements...).Replace(err.Error()))
 	}
 	return nil
+}
+
+// completeTokens trims the tokens, and refuses those that would not protect the API as they appear to.
+func (o *serveOptions) completeTokens(flags *pflag.FlagSet) error {
+	for name, token := range map[string]*string{tokenFlag: &o.config.APIToken, readTokenFlag: &o.config.APIReadToken} {
+		trimmed := strings.TrimSpace(*token)
+		if trimmed == "" && *token != "" {
+			return newExitError(exitUsage, `%s is blank; write "" for no token`, getSettingName(flags, name))
+		}
+		if *token = trimmed; strings.ContainsFunc(trimmed, unicode.IsControl) {
+			return newSettingError(flags, name, errors.New("a token cannot contain a line break or another control character"))
+		}
+	}
+	if o.config.APIReadToken != "" && (o.config.APIToken == "" || o.config.APIToken == o.config.APIReadToken) {
+		return newSettingError(flags, readTokenFlag, errors.New("--api-token must be set to a different token, or this one would not be read-only"))
+	}
+	return nil
+}
+
+func (o *serveOptions) newReloadTarget(_ *keysweep.Announcer) reloadTarget {
+	command, reloaded := buildServeCommand(o.config.FS)
+	return reloadTarget{command: command, reloadable: []string{"log-level"}, apply: func() error {
+		if err := reloaded.completeConfig(command); err != nil {
+			return err
+		}
+		o.logging.activeLevel.Set(reloaded.logging.activeLevel.Level())
+		return nil
+	}}
 }
 
 func (o *serveOptions) listenAPI(flags *pflag.FlagSet) (net.Listener, error) {

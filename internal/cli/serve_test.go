@@ -47,6 +47,7 @@ func setServeEnvironment(t *testing.T) (server *dht.IpfsDHT, dataDirectory strin
 
 type runningNode struct {
 	api, peerID, listenAddr string
+	log                     *lockedBuffer
 	// stop interrupts serve and waits for it.
 	stop func() commandResult
 }
@@ -54,12 +55,12 @@ type runningNode struct {
 func startNode(t *testing.T, args ...string) runningNode {
 	ctx, interrupt := context.WithCancel(t.Context())
 	output, outputWriter := io.Pipe()
-	result := make(chan commandResult, 1)
+	result, log := make(chan commandResult, 1), &lockedBuffer{}
 	go func() {
 		defer outputWriter.Close()
-		result <- runWithStreams(ctx, nil, outputWriter, append([]string{"serve"}, args...)...)
+		result <- runWithLog(ctx, nil, outputWriter, log, append([]string{"serve"}, args...)...)
 	}()
-	node := runningNode{stop: sync.OnceValue(func() commandResult {
+	node := runningNode{log: log, stop: sync.OnceValue(func() commandResult {
 		interrupt()
 		return <-result
 	})}
@@ -169,11 +170,4 @@ func TestFlagOverridesEnvironmentOverridesFile(t *testing.T) {
 	require.Equal(t, 2*time.Hour, options.config.Announcer.RecordTTL)
 	require.Equal(t, []string{"first", "second"}, options.listenAddrs)
 	require.Equal(t, "0123", options.config.APIToken)
-}
-
-func TestBlankTokenInConfigFileIsRefused(t *testing.T) {
-	for _, value := range []string{"!abc", "&abc", "#abc", `" "`} {
-		path := writeFile(t, "config.yaml", "api-token: "+value+"\n")
-		requireResult(t, runCommand(t, "", "serve", "--config", path), exitUsage, "is blank")
-	}
 }

@@ -1,15 +1,15 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
-	"maps"
+	"log/slog"
 	"os"
-	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-	"go.yaml.in/yaml/v3"
 )
 
 const (
@@ -17,6 +17,8 @@ const (
 	configFlag        = "config"
 	// sourceAnnotation holds the name under which a flag's value was given, if that was not the flag itself.
 	sourceAnnotation = "source"
+	// overriddenAnnotation holds the sources whose value for a flag was not used.
+	overriddenAnnotation = "overridden"
 )
 
 // addConfigFlag makes every flag of a command settable by environment variable and by file.
@@ -53,53 +55,18 @@ func applySettings(command *cobra.Command) error {
 	return applyConfigFile(flags, config.Value.String())
 }
 
-func applyConfigFile(flags *pflag.FlagSet, path string) error {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return fmt.Errorf("%s: %w", getSettingName(flags, configFlag), err)
-	}
-	var settings map[string]yaml.Node
-	if err := yaml.Unmarshal(content, &settings); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	for _, name := range slices.Sorted(maps.Keys(settings)) {
-		node, flag := settings[name], flags.Lookup(name)
-		source := fmt.Sprintf("%s (%s:%d)", name, path, node.Line)
-		if flag == nil || name == configFlag || name == "help" {
-			return fmt.Errorf("unknown setting %s", source)
-		}
-		values := make([]string, 1)
-		if _, isList := flag.Value.(pflag.SliceValue); isList && node.Kind == yaml.SequenceNode {
-			err = node.Decode(&values)
-		} else {
-			err = node.Decode(&values[0])
-		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", source, err)
-		}
-		isExplicitlyEmpty := node.Value == "" && node.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) != 0
-		if name == tokenFlag && !isExplicitlyEmpty && strings.TrimSpace(values[0]) == "" {
-			return fmt.Errorf(`%s is blank; quote a token that starts with "!", "&" or "#", or write "" for no token`, source)
-		}
-		if err := applySetting(flags, name, source, values...); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // applySetting sets the named flag to values unless it is already set.
 func applySetting(flags *pflag.FlagSet, name, source string, values ...string) error {
 	flag := flags.Lookup(name)
 	if flag.Changed {
-		return nil
+		return flags.SetAnnotation(name, overriddenAnnotation, append(flag.Annotations[overriddenAnnotation], source))
 	}
 	if len(values) == 0 {
 		values = []string{""} // An empty list replaces the default.
 	}
 	for _, value := range values {
 		if err := flag.Value.Set(value); err != nil {
-			return fmt.Errorf("invalid value %q for %s: %w", value, source, err)
+			return newValueError(flag, source, value, err)
 		}
 	}
 	flag.Changed = true
@@ -117,4 +84,54 @@ func getSettingName(flags *pflag.FlagSet, name string) string {
 // newSettingError returns the usage error for an invalid value of the named setting.
 func newSettingError(flags *pflag.FlagSet, name string, cause error) error {
 	return newExitError(exitUsage, "%s: %w", getSettingName(flags, name), cause)
+}
+
+// typeExpectations describes the values of pflag's own types, whose errors are those of strconv.
+var typeExpectations = map[string]string{
+	"bool":     "true or false",
+	"int":      "an integer",
+	"int64":    "an integer",
+	"uint":     "a non-negative integer",
+	"uint64":   "a non-negative integer",
+	"float64":  "a number",
+	"duration": "a duration such as 90s, 30m or 22h",
+}
+
+// newValueError returns the error for a value that flag could not parse.
+func newValueError(flag *pflag.Flag, source, value string, cause error) error {
+	if errors.Is(cause, strconv.ErrRange) {
+		cause = errors.New("out of range")
+	} else if expectation, ok := typeExpectations[flag.Value.Type()]; ok {
+		cause = errors.New("expected " + expectation)
+	}
+	return fmt.Errorf("invalid value %q for %s: %w", value, source, cause)
+}
+
+// explainFlagError is the command line's counterpart of newValueError.
+func explainFlagError(_ *cobra.Command, err error) error {
+	if invalid, ok := errors.AsType[*pflag.InvalidValueError](err); ok {
+		return newValueError(invalid.GetFlag(), "--"+invalid.GetFlag().Name, invalid.GetValue(), invalid.Unwrap())
+	}
+	return err
+}
+
+// logSettings logs each setting that does not have its default, and where it came from.
+func logSettings(logger *slog.Logger, flags *pflag.FlagSet) {
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if !flag.Changed {
+			return
+		}
+		value := flag.Value.String()
+		if isSecret(flag.Name) && value != "" {
+			value = "(hidden)"
+		}
+		logger.Info("setting", "name", flag.Name, "value", value, "source", getSettingName(flags, flag.Name))
+		logOverriddenSources(logger, flags, flag)
+	})
+}
+
+func logOverriddenSources(logger *slog.Logger, flags *pflag.FlagSet, flag *pflag.Flag) {
+	for _, source := range flag.Annotations[overriddenAnnotation] {
+		logger.Warn("setting is overridden", "ignored", source, "by", getSettingName(flags, flag.Name))
+	}
 }

@@ -33,9 +33,11 @@ type Config struct {
 	// AllowNewIdentity is passed to OpenDataDir.
 	AllowNewIdentity bool
 	ListenAddrs      []multiaddr.Multiaddr
-	// APIToken and Version are passed to httpapi.Config.
-	APIToken string
-	Version  string
+	// APIToken, APIReadToken and Version are passed to httpapi.Config.
+	APIToken, APIReadToken string
+	Version                string
+	// HandleReloads, if set, runs beside the started node, and returns when its context ends.
+	HandleReloads func(context.Context, *keysweep.Announcer)
 }
 
 // Run starts a node, prints the ready line to output, and serves the API on
@@ -47,6 +49,7 @@ func Run(ctx context.Context, config Config, listener net.Listener, output io.Wr
 		return err
 	}
 	defer closeOnReturn(dataDir)
+	dataDir.logNewIdentity(config.Announcer.Logger)
 	nodeHost, err := nodehost.New(nodehost.Config{
 		Identity:       dataDir.Identity,
 		ListenAddrs:    config.ListenAddrs,
@@ -66,11 +69,17 @@ func Run(ctx context.Context, config Config, listener net.Listener, output io.Wr
 
 	logger := config.Announcer.Logger
 	node := nodeWithIdentity{announcer, config.FS, dataDir.Identity}
-	handler := httpapi.NewHandler(node, httpapi.Config{Token: config.APIToken, Version: config.Version, Logger: logger})
+	handler := httpapi.NewHandler(node, httpapi.Config{Token: config.APIToken, ReadToken: config.APIReadToken, Version: config.Version, Logger: logger})
 	logger.Info("node started", "version", config.Version, "peer", nodeHost.ID(), "api", listener.Addr().String(), "data_dir", config.Announcer.DataDir)
 	fmt.Fprintf(output, "keysweep ready api=http://%s peer=%s listen=%s\n", listener.Addr(), nodeHost.ID(), formatListenAddrs(nodeHost))
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return httpapi.Serve(ctx, listener, handler, logger) })
+	if config.HandleReloads != nil {
+		group.Go(func() error {
+			config.HandleReloads(ctx, announcer)
+			return nil
+		})
+	}
 	logLimitChanges(ctx, announcer.Stats, logger)
 	return group.Wait()
 }

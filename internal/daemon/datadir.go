@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/peer"
 )
 
 const (
@@ -22,8 +24,10 @@ var ErrIdentityMissing = errors.New("the data directory has a keystore but no id
 // DataDir is a locked data directory.
 type DataDir struct {
 	// Identity is the private key of the node's peer ID.
-	Identity crypto.PrivKey
-	lock     io.Closer
+	Identity       crypto.PrivKey
+	path           string
+	hasNewIdentity bool
+	lock           io.Closer
 }
 
 // OpenDataDir creates and locks the directory at path, and loads its identity.
@@ -39,11 +43,19 @@ func OpenDataDir(fs vfs.FS, path string, allowNewIdentity bool) (*DataDir, error
 	} else if err != nil {
 		return nil, fmt.Errorf("data directory %s is locked: it is in use by another keysweep process (%w)", path, err)
 	}
+	_, identityErr := fs.Stat(fs.PathJoin(path, identityFileName))
 	identity, err := loadOrCreateIdentity(fs, path, allowNewIdentity)
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	return &DataDir{Identity: identity, lock: lock}, nil
+	return &DataDir{Identity: identity, path: path, hasNewIdentity: errors.Is(identityErr, os.ErrNotExist), lock: lock}, nil
+}
+
+// logNewIdentity warns if OpenDataDir generated the identity, because a lost or unmounted disk looks like a first start.
+func (d *DataDir) logNewIdentity(logger *slog.Logger) {
+	if id, err := peer.IDFromPrivateKey(d.Identity); err == nil && d.hasNewIdentity {
+		logger.Warn("generated a new identity; if this is not the first start, the data directory was lost or is not mounted", "peer", id, "data_dir", d.path)
+	}
 }
 
 // Close unlocks the directory.

@@ -46,6 +46,7 @@ func RunPeer(ctx context.Context, config PeerConfig, output io.Writer) (err erro
 		return err
 	}
 	defer closeOnReturn(dataDir)
+	dataDir.logNewIdentity(logger)
 	store, err := batchserver.Open(fs.PathJoin(config.DataDir, recordsDirectoryName), config.Store)
 	if err != nil {
 		return err
