@@ -87,6 +87,7 @@ func TestPluginIsInactive(t *testing.T) {
 	}{
 		{"Provide.Enabled is false", "Provide.Enabled", "false", false},
 		{"Provide.DHT.Interval is 0", "Provide", `{"Enabled": true, "DHT": {"Interval": "0s"}}`, true},
+		{"Routing.Type or --routing is none", "Routing.Type", `"none"`, false},
 		{"Plugins.Plugins.keysweep.Disabled is true", "Plugins.Plugins.keysweep.Disabled", "true", true},
 	} {
 		t.Run(test.reason, func(t *testing.T) {
@@ -102,6 +103,22 @@ func TestPluginIsInactive(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestPluginIsInactiveWithCustomRouting(t *testing.T) {
+	t.Parallel()
+	node := newKuboNode(t, pluginBinary)
+	const method = `{"RouterName": "lan"}`
+	node.run("config", "--json", "Routing", fmt.Sprintf(`{"Type": "custom", "Routers": {"lan": {"Type": "dht", "Parameters": {"Mode": "client"}}},
+		"Methods": {"provide": %[1]s, "find-providers": %[1]s, "find-peers": %[1]s, "get-ipns": %[1]s, "put-ipns": %[1]s}}`, method))
+	require.Equal(t, 1, strings.Count(node.start().daemon.readLog(t), "the keysweep plugin is inactive because Routing.Type is custom"))
+}
+
+func TestPluginNoticeCanBeDisabled(t *testing.T) {
+	t.Parallel()
+	node := newKuboNode(t, pluginBinary)
+	node.run("config", "--json", "Plugins.Plugins", `{"keysweep": {"Disabled": true}, "keysweep-notice": {"Disabled": true}}`)
+	require.NotContains(t, node.start().daemon.readLog(t), "keysweep")
 }
 
 func TestPluginSettings(t *testing.T) {
