@@ -32,7 +32,7 @@ func TestProvidedKeyIsAnnouncedAndReported(t *testing.T) {
 	require.False(t, status.Saved)
 	require.Empty(t, status.Holders)
 
-	for index, expected := range []keysweep.Verification{{ClosestPeers: 1, Holders: 1, Findable: true}, {ClosestPeers: 1}} {
+	for index, expected := range []keysweep.Verification{{ClosestPeers: 1, Holders: 1, HoldersWithAddr: 1, Findable: true}, {ClosestPeers: 1}} {
 		verification, err := announcer.Verify(t.Context(), keys[index])
 		require.NoError(t, err)
 		require.Equal(t, expected, verification)

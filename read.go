@@ -126,8 +126,11 @@ func (a *Announcer) Verify(ctx context.Context, key multihash.Multihash) (result
 	if err := ValidateKey(key); err != nil {
 		return result, err
 	}
-	err = a.runCall(ctx, func(ctx context.Context) (err error) {
-		result.ClosestPeers, result.Holders, err = a.getPrimary().engine.Verify(ctx, key)
+	err = a.runCall(ctx, func(ctx context.Context) error {
+		primary := a.getPrimary()
+		found, err := primary.engine.Verify(ctx, key)
+		result.ClosestPeers, result.Holders = found.ClosestCount, len(found.HolderAddrs)
+		result.HoldersWithAddr = countUsableAddrs(found.HolderAddrs, primary.network.Addrs())
 		result.Findable = keyspace.IsFindable(result.Holders, result.ClosestPeers)
 		return err
 	})

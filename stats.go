@@ -51,6 +51,8 @@ type Stats struct {
 	Sweep   SweepStats   `json:"sweep"`
 	Network NetworkStats `json:"network"`
 	Totals  TotalStats   `json:"totals"`
+	// Retrieval is set only by the daemon.
+	Retrieval *RetrievalStats `json:"retrieval,omitempty"`
 }
 
 // BacklogStats describes the records that are due and not yet acknowledged.
@@ -165,6 +167,9 @@ type Verification struct {
 	ClosestPeers int `json:"closest_peers"`
 	// Holders counts those of them that returned the node's record.
 	Holders int `json:"holders"`
+	// HoldersWithAddr counts the holders that also returned a usable address:
+	// one of the node's HTTP addresses or, if it announces none, any of its addresses.
+	HoldersWithAddr int `json:"holders_with_addr"`
 	// Findable reports whether Holders is at least 15, or all of ClosestPeers in a smaller network.
 	Findable bool `json:"findable"`
 }

@@ -95,6 +95,7 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&node.DialTimeout, "dial-timeout", node.DialTimeout, "timeout of one dial")
 	flags.DurationVar(&node.RPCTimeout, "rpc-timeout", node.RPCTimeout, "timeout of one query, and of a transfer without progress")
 	flags.BoolVar(&o.config.AllowNewIdentity, "allow-new-identity", false, "generate a new peer ID if the data directory has keys but no identity file")
+	addBitswapFlags(flags, &o.config.Bitswap)
 	o.logging.addFlags(flags)
 	addConfigFlag(flags)
 }
@@ -153,7 +154,7 @@ func (o *serveOptions) completeConfig(command *cobra.Command) (err error) {
 		}
 		return newExitError(exitUsage, "%s", strings.NewReplacer(replacements...).Replace(err.Error()))
 	}
-	return nil
+	return validateBitswapSettings(flags, o.config)
 }
 
 // completeTokens trims the tokens, and refuses those that would not protect the API as they appear to.

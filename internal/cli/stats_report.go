@@ -54,7 +54,7 @@ func (r nodeReport) String() string {
 	if r.CapacityKeys >= 0 {
 		capacity = formatCount(r.CapacityKeys, "key") + " at the bandwidth limit"
 	}
-	return r.formatVerdict() + "\n\n" + formatTable([]string{
+	return r.formatVerdict() + "\n\n" + formatTable(append([]string{
 		fmt.Sprintf("keys\t%s saved, %s on disk", formatNumber(r.Keys), humanize.IBytes(uint64(r.DiskBytes))),
 		fmt.Sprintf("coverage\t%s according to the ledger", formatCoverage(r.EstimatedCoverage)),
 		"capacity\t" + capacity,
@@ -73,7 +73,7 @@ func (r nodeReport) String() string {
 		"peer ID\t" + r.PeerID,
 		"addresses\t" + cmp.Or(strings.Join(r.Addrs, "\n\t"), "none"),
 		"started\t" + formatTime(r.StartedAt),
-	})
+	}, formatRetrievalRows(r.Retrieval)...))
 }
 
 // fleetReport is the reports of several nodes.

@@ -33,6 +33,7 @@ type Config struct {
 	// AllowNewIdentity is passed to OpenDataDir.
 	AllowNewIdentity bool
 	ListenAddrs      []multiaddr.Multiaddr
+	Bitswap          BitswapConfig
 	// APIToken, APIReadToken and Version are passed to httpapi.Config.
 	APIToken, APIReadToken string
 	Version                string
@@ -55,6 +56,7 @@ func Run(ctx context.Context, config Config, listener net.Listener, output io.Wr
 		ListenAddrs:    config.ListenAddrs,
 		AnnounceAddrs:  config.Announcer.AnnounceAddrs,
 		MaxConnections: config.Announcer.MaxConnections,
+		MaxInbound:     config.getMaxInbound(),
 		DialTimeout:    config.Announcer.DialTimeout,
 	})
 	if err != nil {
@@ -66,9 +68,14 @@ func Run(ctx context.Context, config Config, listener net.Listener, output io.Wr
 		return err
 	}
 	defer closeOnReturn(announcer)
+	retrieval, err := startRetrieval(config, nodeHost, announcer)
+	if err != nil {
+		return err
+	}
+	defer closeOnReturn(retrieval)
 
 	logger := config.Announcer.Logger
-	node := nodeWithIdentity{announcer, config.FS, dataDir.Identity}
+	node := nodeWithRetrieval{nodeWithIdentity{announcer, config.FS, dataDir.Identity}, retrieval}
 	handler := httpapi.NewHandler(node, httpapi.Config{Token: config.APIToken, ReadToken: config.APIReadToken, Version: config.Version, Logger: logger})
 	logger.Info("node started", "version", config.Version, "peer", nodeHost.ID(), "api", listener.Addr().String(), "data_dir", config.Announcer.DataDir)
 	fmt.Fprintf(output, "keysweep ready api=http://%s peer=%s listen=%s\n", listener.Addr(), nodeHost.ID(), formatListenAddrs(nodeHost))

@@ -10,14 +10,13 @@ import (
 	"github.com/keysweep/keysweep/internal/transport"
 )
 
-// Verify asks the closest peers of key for the node's record, without the
-// ledger. It returns how many answered and how many of those hold the record.
-func (e *Engine) Verify(ctx context.Context, key []byte) (closestCount, holderCount int, err error) {
+// Verify asks the closest peers of key for the node's record, without the ledger.
+func (e *Engine) Verify(ctx context.Context, key []byte) (lookup.Result, error) {
 	position := keyspace.Locate(key)
 	e.mutex.Lock()
 	named := e.planner.ListClosestPeers(position)
 	e.mutex.Unlock()
-	return e.verifier.CountHolders(ctx, lookup.Request{
+	return e.verifier.FindHolders(ctx, lookup.Request{
 		Self: e.config.Planner.Self, Position: position, Seeds: append(named, e.config.Bootstrap()...),
 		Query: func(ctx context.Context, target peer.AddrInfo) (transport.Reply, error) {
 			return e.getProviders(ctx, target, key)

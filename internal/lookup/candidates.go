@@ -34,6 +34,7 @@ func (l *candidateList) applyResult(result queryResult) {
 		return
 	}
 	result.candidate.state, result.candidate.hasRecord, l.hasAnswer = stateAnswered, result.reply.HasRecord, true
+	result.candidate.providerAddrs = result.reply.ProviderAddrs
 	l.addPeers(result.reply.Closer)
 }
 
@@ -73,4 +74,14 @@ func countHolders(candidates []*candidate, includeStalled bool) (holderCount int
 		}
 	}
 	return holderCount
+}
+
+func buildResult(closest []*candidate) Result {
+	result := Result{ClosestCount: len(closest)}
+	for _, c := range closest {
+		if c.hasRecord {
+			result.HolderAddrs = append(result.HolderAddrs, c.providerAddrs)
+		}
+	}
+	return result
 }

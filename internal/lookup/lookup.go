@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multiaddr"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/transport"
@@ -31,6 +32,13 @@ type Request struct {
 	Query func(ctx context.Context, target peer.AddrInfo) (transport.Reply, error)
 }
 
+// Result describes the closest peers that answered.
+type Result struct {
+	ClosestCount int
+	// HolderAddrs has an entry for each of them that holds the record: the addresses that it returned.
+	HolderAddrs [][]multiaddr.Multiaddr
+}
+
 // Verifier runs lookups. The zero value is ready, and safe for concurrent use.
 type Verifier struct {
 	mutex      sync.Mutex
@@ -47,10 +55,11 @@ const (
 )
 
 type candidate struct {
-	info      peer.AddrInfo
-	distance  keyspace.Position
-	state     queryState
-	hasRecord bool
+	info          peer.AddrInfo
+	distance      keyspace.Position
+	state         queryState
+	hasRecord     bool
+	providerAddrs []multiaddr.Multiaddr
 }
 
 type queryResult struct {
@@ -59,10 +68,10 @@ type queryResult struct {
 	err       error
 }
 
-// CountHolders returns how many of the closest peers answered, and how many of those hold the
-// record. It waits for a stalled peer only if its answer could change whether the key is findable.
+// FindHolders asks the closest peers for the record.
+// It waits for a stalled peer only if its answer could change whether the key is findable.
 // Only a local failure and the end of ctx are errors.
-func (v *Verifier) CountHolders(ctx context.Context, request Request) (closestCount, holderCount int, err error) {
+func (v *Verifier) FindHolders(ctx context.Context, request Request) (Result, error) {
 	var queries sync.WaitGroup
 	defer queries.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -82,12 +91,12 @@ func (v *Verifier) CountHolders(ctx context.Context, request Request) (closestCo
 			}
 		}
 		if isComplete && list.isVerdictCertain() {
-			return len(closest), countHolders(closest, false), nil
+			return buildResult(closest), nil
 		}
 		select {
 		case result := <-results:
 			if errors.Is(result.err, transport.ErrLocal) || ctx.Err() != nil {
-				return 0, 0, cmp.Or(ctx.Err(), result.err)
+				return Result{}, cmp.Or(ctx.Err(), result.err)
 			}
 			if result.err != nil && result.candidate.state == stateStalled && list.hasAnswer {
 				v.recordTimeout(result.candidate.info.ID)
@@ -96,7 +105,7 @@ func (v *Verifier) CountHolders(ctx context.Context, request Request) (closestCo
 		case <-time.After(stallTimeout):
 			list.markStalled()
 		case <-ctx.Done():
-			return 0, 0, ctx.Err()
+			return Result{}, ctx.Err()
 		}
 	}
 }

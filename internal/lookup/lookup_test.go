@@ -59,9 +59,9 @@ func TestLookupWaitsForStalledPeerOnlyIfItDecidesTheVerdict(t *testing.T) {
 				var verifier Verifier
 				for _, expectedDuration := range test.expectedDurations {
 					start := time.Now()
-					closestCount, holderCount, err := verifier.CountHolders(t.Context(), test.request)
+					result, err := verifier.FindHolders(t.Context(), test.request)
 					require.NoError(t, err)
-					require.Equal(t, []int{test.expectedClosest, test.expectedHolders}, []int{closestCount, holderCount})
+					require.Equal(t, []int{test.expectedClosest, test.expectedHolders}, []int{result.ClosestCount, len(result.HolderAddrs)})
 					require.Equal(t, expectedDuration, time.Since(start))
 				}
 			})
@@ -71,7 +71,7 @@ func TestLookupWaitsForStalledPeerOnlyIfItDecidesTheVerdict(t *testing.T) {
 
 func TestLocalFailureIsAnError(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, _, err := new(Verifier).CountHolders(t.Context(), newRequest(5, 5, transport.ErrLocal))
+		_, err := new(Verifier).FindHolders(t.Context(), newRequest(5, 5, transport.ErrLocal))
 		require.ErrorIs(t, err, transport.ErrLocal)
 	})
 }

@@ -21,9 +21,11 @@ import (
 	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 	"github.com/libp2p/go-libp2p/p2p/transport/quicreuse"
 	"github.com/multiformats/go-multiaddr"
+
+	"github.com/keysweep/keysweep/internal/httpaddr"
 )
 
-// maxIncomingStreams bounds the streams that a peer opens on one TCP connection. The host serves only identify and ping.
+// maxIncomingStreams bounds the streams that a peer opens on one TCP connection.
 const maxIncomingStreams = 16
 
 // Config configures the host.
@@ -108,21 +110,15 @@ func (h *nodeHost) Close() (err error) {
 	return err
 }
 
-// newAddrsFactory selects the addresses for identify. A peer forgets those 15
-// minutes after a disconnect, even if a record also carried them, so a
-// gateway's HTTP address is never among them.
+// newAddrsFactory selects the addresses for identify, which are the only ones that old
+// Kubo servers keep. A current server forgets those 15 minutes after a disconnect, even
+// if a record also carried them, so a gateway's address is there only as its alias.
 func newAddrsFactory(announceAddrs []multiaddr.Multiaddr) func([]multiaddr.Multiaddr) []multiaddr.Multiaddr {
-	identifyAddrs := slices.DeleteFunc(slices.Clone(announceAddrs), isHTTPAddr)
+	libp2pAddrs, aliases := slices.DeleteFunc(slices.Clone(announceAddrs), httpaddr.IsHTTP), httpaddr.ListAliases(announceAddrs)
 	return func(listenAddrs []multiaddr.Multiaddr) []multiaddr.Multiaddr {
-		if len(identifyAddrs) == 0 {
-			return listenAddrs
+		if len(libp2pAddrs) == 0 {
+			return slices.Concat(listenAddrs, aliases)
 		}
-		return slices.Clone(identifyAddrs)
+		return slices.Concat(libp2pAddrs, aliases)
 	}
-}
-
-func isHTTPAddr(addr multiaddr.Multiaddr) bool {
-	return slices.ContainsFunc(addr, func(component multiaddr.Component) bool {
-		return component.Code() == multiaddr.P_HTTP || component.Code() == multiaddr.P_HTTPS
-	})
 }

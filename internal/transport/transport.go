@@ -64,6 +64,8 @@ type Reply struct {
 	Closer []peer.AddrInfo
 	// HasRecord reports whether the peer named the node as a provider of the key.
 	HasRecord bool
+	// ProviderAddrs is the addresses that the peer returned with that record. They are never dialled.
+	ProviderAddrs []multiaddr.Multiaddr
 }
 
 // KeySource is the keys of one transfer, in keyspace order. Calls must not overlap.

@@ -133,8 +133,9 @@ type replyBuilder struct {
 func (b *replyBuilder) visitField(number protowire.Number, entry []byte) {
 	switch {
 	case number == providerPeersField:
-		id, _ := parsePeerEntry(entry)
-		b.HasRecord = b.HasRecord || string(id) == string(b.self)
+		if id, addrs := parsePeerEntry(entry); !b.HasRecord && string(id) == string(b.self) {
+			b.HasRecord, b.ProviderAddrs = true, decodeAddrs(addrs)
+		}
 	case number == closerPeersField && len(b.Closer) < maxCloserPeers && b.parsedCount < maxParsedPeers:
 		b.parsedCount++
 		b.addCloserPeer(parsePeerEntry(entry))
@@ -147,13 +148,18 @@ func (b *replyBuilder) addCloserPeer(encodedID []byte, encodedAddrs [][]byte) {
 		slices.ContainsFunc(b.Closer, func(other peer.AddrInfo) bool { return other.ID == id }) {
 		return
 	}
+	if addrs := b.policy.filterLearnedAddrs(decodeAddrs(encodedAddrs), b.source); len(addrs) > 0 {
+		b.Closer = append(b.Closer, peer.AddrInfo{ID: id, Addrs: addrs})
+	}
+}
+
+// decodeAddrs returns the valid addresses among encodedAddrs.
+func decodeAddrs(encodedAddrs [][]byte) []multiaddr.Multiaddr {
 	addrs := make([]multiaddr.Multiaddr, 0, len(encodedAddrs))
 	for _, encoded := range encodedAddrs {
 		if addr, err := multiaddr.NewMultiaddrBytes(encoded); err == nil {
 			addrs = append(addrs, addr)
 		}
 	}
-	if addrs = b.policy.filterLearnedAddrs(addrs, b.source); len(addrs) > 0 {
-		b.Closer = append(b.Closer, peer.AddrInfo{ID: id, Addrs: addrs})
-	}
+	return addrs
 }

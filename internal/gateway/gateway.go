@@ -1,0 +1,111 @@
+// Package gateway reads blocks from trustless HTTP gateways, and checks their hashes.
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/ipfs/boxo/bitswap/network"
+	blocks "github.com/ipfs/go-block-format"
+	"github.com/ipfs/go-cid"
+	"github.com/multiformats/go-multiaddr"
+)
+
+// MaxBlockSize is the size in bytes of the largest block that clients accept.
+const MaxBlockSize = 2 << 20
+
+const (
+	requestTimeout  = 20 * time.Second
+	idleConnTimeout = 30 * time.Second
+)
+
+// ErrHashMismatch is wrapped by the error for a response whose hash is not the requested one.
+var ErrHashMismatch = errors.New("the response does not match the CID's hash")
+
+// Client reads from one gateway. Like Kubo, it follows no redirect. It is safe for concurrent use.
+type Client struct {
+	endpoint   network.ParsedURL
+	httpClient *http.Client
+}
+
+// CheckAddr returns the reason why Kubo does not use addr as a gateway, or nil.
+func CheckAddr(addr multiaddr.Multiaddr) error {
+	_, err := network.ExtractHTTPAddress(addr)
+	return err
+}
+
+// New returns a client of the gateway at addr that opens at most maxConnections connections.
+func New(addr multiaddr.Multiaddr, maxConnections int) (*Client, error) {
+	// A plain HTTP address with a name or a public IP address has both a URL and an error.
+	endpoint, err := network.ExtractHTTPAddress(addr)
+	if endpoint.URL == nil {
+		return nil, fmt.Errorf("gateway address %s: %w", addr, err)
+	}
+	return &Client{endpoint, &http.Client{
+		Timeout:       requestTimeout,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		Transport: &http.Transport{
+			Proxy:               http.ProxyFromEnvironment,
+			TLSClientConfig:     &tls.Config{ServerName: endpoint.SNI},
+			TLSHandshakeTimeout: requestTimeout,
+			ForceAttemptHTTP2:   true,
+			MaxConnsPerHost:     maxConnections,
+			MaxIdleConnsPerHost: maxConnections,
+			IdleConnTimeout:     idleConnTimeout,
+		},
+	}}, nil
+}
+
+// FetchBlock returns the block of key, whose hash it has checked. receivedBytes is set even if it fails.
+func (c *Client) FetchBlock(ctx context.Context, key cid.Cid) (block blocks.Block, receivedBytes int, err error) {
+	url := fmt.Sprintf("%s/ipfs/%s?format=raw", c.endpoint.URL, key)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, 0, err
+	}
+	request.Header.Set("Accept", "application/vnd.ipld.raw")
+	request.Header.Set("User-Agent", "keysweep")
+	if c.endpoint.SNI != "" {
+		request.Host = c.endpoint.SNI
+	}
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(io.LimitReader(response.Body, MaxBlockSize+1))
+	if err == nil {
+		block, err = checkResponse(key, response.StatusCode, data)
+	}
+	if err != nil {
+		err = fmt.Errorf("GET %s: %w", url, err)
+	}
+	return block, len(data), err
+}
+
+func checkResponse(key cid.Cid, status int, data []byte) (blocks.Block, error) {
+	switch {
+	case status >= http.StatusMultipleChoices && status < http.StatusBadRequest:
+		return nil, fmt.Errorf("status %d is a redirect, which clients do not follow", status)
+	case status != http.StatusOK:
+		return nil, fmt.Errorf("status %d %s", status, http.StatusText(status))
+	case len(data) > MaxBlockSize:
+		return nil, fmt.Errorf("the response exceeds the block size limit of %d bytes", MaxBlockSize)
+	}
+	actual, err := key.Prefix().Sum(data)
+	if err != nil {
+		return nil, fmt.Errorf("hash the response: %w", err)
+	}
+	if !actual.Equals(key) {
+		return nil, ErrHashMismatch
+	}
+	return blocks.NewBlockWithCid(data, key)
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
