@@ -69,14 +69,21 @@ func (a *Announcer) Protocol() protocol.ID { return a.getPrimary().protocol }
 func (a *Announcer) startOverlays(parts engine.Parts) error {
 	first := engine.Config{Protocol: a.config.Protocol, Network: parts.Transport, Bootstrap: a.config.listBootstrapPeers, Logger: a.config.Logger}
 	if parts.Host == nil {
-		a.startOverlay(parts, first)
-		return nil
+		err := a.startGuard(parts, nil)
+		if err == nil {
+			a.startOverlay(parts, first)
+		}
+		return err
 	}
 	wireConfig := buildWireConfig(a.config, a.scheduler)
 	wireConfig.OpenSnapshot = func() (transport.Snapshot, error) { return a.store.Snapshot() }
+	wireConfig.CheckWrite = a.checkOwnership
 	network, err := wire.New(parts.Host, wireConfig)
 	if err != nil {
 		return fmt.Errorf("create network: %w", err)
+	}
+	if err := a.startGuard(parts, network); err != nil {
+		return errors.Join(err, network.Close())
 	}
 	first.Network = network
 	a.startOverlay(parts, first)
@@ -102,7 +109,9 @@ func (a *Announcer) startOverlay(parts engine.Parts, config engine.Config) {
 		Seed:      cmp.Or(parts.Seed, rand.Uint64()),
 	}
 	config.Store, config.Scheduler, config.Now = a.store, a.scheduler, parts.Now
-	a.overlays = append(a.overlays, overlay{config.Protocol, engine.Start(config), config.Network})
+	network := config.Network
+	config.Network = a.guard.GateNetwork(network)
+	a.overlays = append(a.overlays, overlay{config.Protocol, engine.Start(config), network})
 }
 
 // closeOverlays stops every engine, and then closes the connections, which the first transport owns.

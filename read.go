@@ -102,7 +102,7 @@ func (a *Announcer) KeyStatus(ctx context.Context, key multihash.Multihash) (sta
 	if err := ValidateKey(key); err != nil {
 		return status, err
 	}
-	err = a.runCall(ctx, func(context.Context) error {
+	err = a.runAsOwner(ctx, func(context.Context) error {
 		sequence, saved, err := a.store.Get(key)
 		if err != nil {
 			return err
@@ -126,7 +126,7 @@ func (a *Announcer) Verify(ctx context.Context, key multihash.Multihash) (result
 	if err := ValidateKey(key); err != nil {
 		return result, err
 	}
-	err = a.runCall(ctx, func(ctx context.Context) error {
+	err = a.runAsOwner(ctx, func(ctx context.Context) error {
 		primary := a.getPrimary()
 		found, err := primary.engine.Verify(ctx, key)
 		result.ClosestPeers, result.Holders = found.ClosestCount, len(found.HolderAddrs)

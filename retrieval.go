@@ -14,7 +14,7 @@ func (a *Announcer) IsSaved(ctx context.Context, key multihash.Multihash) (isSav
 	if err := ValidateKey(key); err != nil {
 		return false, err
 	}
-	err = a.runCall(ctx, func(context.Context) (err error) {
+	err = a.runAsOwner(ctx, func(context.Context) (err error) {
 		_, isSaved, err = a.store.Get(key)
 		return err
 	})

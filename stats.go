@@ -30,6 +30,8 @@ type Stats struct {
 	KeepingUp bool `json:"keeping_up"`
 	// BindingLimit is the cause when KeepingUp is false.
 	BindingLimit Limit `json:"binding_limit"`
+	// Stale is nil unless the node is stale.
+	Stale *Staleness `json:"stale,omitempty"`
 	// CatchUpSeconds is the backlog divided by the recent record rate, or -1 if that rate is zero.
 	CatchUpSeconds float64 `json:"catch_up_seconds"`
 

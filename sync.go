@@ -90,6 +90,9 @@ func (a *Announcer) runSync(ctx context.Context, options SyncOptions, inputErr *
 	if errors.Is(err, ErrOverloaded) {
 		a.refusedKeys.Add(uint64(planned.Added - applied.Added))
 	}
+	if err == nil && !isIncomplete {
+		a.recordCompleteSync(ctx)
+	}
 	return applied, err
 }
 
@@ -120,7 +123,8 @@ func (a *Announcer) waitForAdmission(ctx context.Context, keyCount int, applied 
 	growth := max(applied.Added+int64(keyCount)-applied.Removed, 0)
 	for {
 		err := a.checkAdmission(ctx, int(min(growth, int64(keyCount))))
-		if growth == 0 && errors.Is(err, ErrCapacity) {
+		// The backlog of a stale node does not drain.
+		if growth == 0 && errors.Is(err, ErrCapacity) || errors.Is(err, ErrBacklog) && a.guard.GetStaleness() != nil {
 			return nil
 		}
 		if !errors.Is(err, ErrBacklog) {

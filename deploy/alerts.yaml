@@ -120,6 +120,13 @@ groups:
           summary: "{{ $labels.instance }} has only {{ $value | humanizePercentage }} of its recent key count."
           runbook: docs/runbooks.md#a-lost-disk
 
+      - alert: KeysweepStale
+        expr: keysweep_stale == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is stale, and announces nothing. `keysweep stats` says why and what to do."
+          runbook: docs/lost-machine.md#a-stale-node
+
       - alert: KeysweepDiskErrors
         expr: increase(keysweep_disk_errors_total[15m]) > 0
         labels: {severity: critical}

@@ -26,6 +26,7 @@ succeeds once all keys are synced to disk. It is safe to repeat.
   ipfs refs local | keysweep provide`,
 	}, &batches)
 	command.Flags().BoolVar(&batches.options.Priority, "priority", false, "announce the keys ahead of a backlog, also if they are already saved")
+	command.Flags().DurationVar(&batches.timeout, "wait", 0, "succeed only once the keys are findable, and fail after this `duration`")
 	return command
 }
 
@@ -49,6 +50,7 @@ type batchSender interface {
 }
 
 type provideSender struct {
+	findableWaiter
 	options keysweep.ProvideOptions
 	total   keysweep.ProvideResult
 }
@@ -58,7 +60,10 @@ func (s *provideSender) sendBatch(ctx context.Context, client *apiclient.Client,
 	s.total.Added += result.Added
 	s.total.Unchanged += result.Unchanged
 	s.total.Skipped += result.Skipped
-	return err
+	if err != nil {
+		return err
+	}
+	return s.recordKeys(keys)
 }
 
 func (s *provideSender) String() string {
@@ -101,6 +106,10 @@ func newBatchCommand(command *cobra.Command, sender batchSender) *cobra.Command 
 			command.PrintErrf("%v before this error:\n", sender)
 			return err
 		}
-		return printReport(command.OutOrStdout(), sender, false)
+		err = printReport(command.OutOrStdout(), sender, false)
+		if provider, isProvide := sender.(*provideSender); isProvide && err == nil {
+			return provider.waitUntilFindable(command, client)
+		}
+		return err
 	})
 }

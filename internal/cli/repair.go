@@ -32,6 +32,8 @@ sync the complete list of keys.`,
 			}
 			if len(result.Damage) > 0 && !options.AcceptLoss {
 				report += "start the node, and run \"keysweep sync\" with the complete list of keys\n"
+			} else if result.OriginalPath != "" || options.AcceptLoss {
+				report += "start the node; if \"keysweep stats\" says that it is stale, run \"keysweep resume\"\n"
 			}
 			_, err = fmt.Fprint(command.OutOrStdout(), report)
 			return err

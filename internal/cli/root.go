@@ -55,6 +55,7 @@ Start a node with "keysweep serve", then control it with the other commands.
 		newStatsCommand(),
 		newBackupCommand(),
 		newRepairCommand(),
+		newResumeCommand(),
 		newPeerCommand(fs),
 	)
 	return root

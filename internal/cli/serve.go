@@ -94,6 +94,7 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 	flags.Var((*units.ByteRate)(&node.MaxBandwidth), "max-bandwidth", "cap on message bytes sent per second, such as 60MB or 500Mbit (default 0, unlimited)")
 	flags.DurationVar(&node.DialTimeout, "dial-timeout", node.DialTimeout, "timeout of one dial")
 	flags.DurationVar(&node.RPCTimeout, "rpc-timeout", node.RPCTimeout, "timeout of one query, and of a transfer without progress")
+	flags.StringVar(&o.config.IdentityFile, "identity-file", "", "`file` of the private key, outside the data directory and its backups (default DATA_DIR/identity)")
 	flags.BoolVar(&o.config.AllowNewIdentity, "allow-new-identity", false, "generate a new peer ID if the data directory has keys but no identity file")
 	addBitswapFlags(flags, &o.config.Bitswap)
 	o.logging.addFlags(flags)
@@ -118,7 +119,7 @@ func (o *serveOptions) runCommand(command *cobra.Command, _ []string) error {
 	defer listener.Close()
 	switch err := daemon.Run(command.Context(), o.config, listener, command.OutOrStdout()); {
 	case errors.Is(err, daemon.ErrIdentityMissing):
-		return fmt.Errorf("%w; restore it from a backup, or use --allow-new-identity to announce the keys under a new peer ID", err)
+		return fmt.Errorf("%w; restore it from a backup, name it with --identity-file, or use --allow-new-identity to announce the keys under a new peer ID", err)
 	case errors.Is(err, daemon.ErrHost):
 		return fmt.Errorf("%s: %w", getSettingName(command.Flags(), "listen"), err)
 	default:

@@ -32,6 +32,9 @@ func (r nodeReport) formatVerdict() string {
 	if r.Stats == nil {
 		return "unavailable: " + r.Error
 	}
+	if r.Stale != nil {
+		return "stale: " + r.Stale.Message
+	}
 	if r.KeepingUp {
 		return "keeping up"
 	}

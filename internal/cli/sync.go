@@ -46,6 +46,7 @@ interrupted before the input ends, nothing changes.
 		if err != nil {
 			return explainSyncError(err)
 		}
+		defer warnIfStale(command, client)
 		format := "added %s, removed %s, unchanged %s%s\n"
 		if options.DryRun {
 			format = "dry run: would add %s, remove %s, leave unchanged %s%s\n"

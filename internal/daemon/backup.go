@@ -17,7 +17,8 @@ import (
 // nodeWithIdentity is a node whose backups include its identity.
 type nodeWithIdentity struct {
 	*keysweep.Announcer
-	fs       vfs.FS
+	fs vfs.FS
+	// identity is nil if it is kept outside the data directory.
 	identity crypto.PrivKey
 }
 
@@ -41,8 +42,10 @@ func (n nodeWithIdentity) Backup(ctx context.Context, directory string) (err err
 	if err := n.Announcer.Backup(ctx, temporaryDirectory); err != nil {
 		return err
 	}
-	if err := writeIdentity(n.fs, temporaryDirectory, n.identity); err != nil {
-		return err
+	if n.identity != nil {
+		if err := writeIdentity(n.fs, n.fs.PathJoin(temporaryDirectory, identityFileName), n.identity); err != nil {
+			return err
+		}
 	}
 	return renameDurably(n.fs, temporaryDirectory, directory)
 }

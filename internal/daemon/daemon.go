@@ -32,8 +32,10 @@ type Config struct {
 	FS vfs.FS
 	// AllowNewIdentity is passed to OpenDataDir.
 	AllowNewIdentity bool
-	ListenAddrs      []multiaddr.Multiaddr
-	Bitswap          BitswapConfig
+	// IdentityFile is passed to OpenDataDir.
+	IdentityFile string
+	ListenAddrs  []multiaddr.Multiaddr
+	Bitswap      BitswapConfig
 	// APIToken, APIReadToken and Version are passed to httpapi.Config.
 	APIToken, APIReadToken string
 	Version                string
@@ -45,7 +47,7 @@ type Config struct {
 // listener until ctx ends. It returns nil after a clean shutdown.
 func Run(ctx context.Context, config Config, listener net.Listener, output io.Writer) (err error) {
 	closeOnReturn := func(closer io.Closer) { err = errors.Join(err, closer.Close()) }
-	dataDir, err := OpenDataDir(config.FS, config.Announcer.DataDir, config.AllowNewIdentity)
+	dataDir, err := OpenDataDir(config.FS, config.Announcer.DataDir, IdentityOptions{File: config.IdentityFile, AllowNew: config.AllowNewIdentity})
 	if err != nil {
 		return err
 	}
@@ -63,7 +65,7 @@ func Run(ctx context.Context, config Config, listener net.Listener, output io.Wr
 		return fmt.Errorf("%w: %w", ErrHost, err)
 	}
 	defer closeOnReturn(nodeHost)
-	announcer, err := keysweep.New(engine.Parts{Host: nodeHost, FS: config.FS}, config.Announcer)
+	announcer, err := keysweep.New(engine.Parts{Host: nodeHost, FS: config.FS, WitnessIdentity: dataDir.Identity, IsNewIdentity: dataDir.hasNewIdentity}, config.Announcer)
 	if err != nil {
 		return err
 	}
@@ -76,6 +78,9 @@ func Run(ctx context.Context, config Config, listener net.Listener, output io.Wr
 
 	logger := config.Announcer.Logger
 	node := nodeWithRetrieval{nodeWithIdentity{announcer, config.FS, dataDir.Identity}, retrieval}
+	if config.IdentityFile != "" {
+		node.identity = nil
+	}
 	handler := httpapi.NewHandler(node, httpapi.Config{Token: config.APIToken, ReadToken: config.APIReadToken, Version: config.Version, Logger: logger})
 	logger.Info("node started", "version", config.Version, "peer", nodeHost.ID(), "api", listener.Addr().String(), "data_dir", config.Announcer.DataDir)
 	fmt.Fprintf(output, "keysweep ready api=http://%s peer=%s listen=%s\n", listener.Addr(), nodeHost.ID(), formatListenAddrs(nodeHost))

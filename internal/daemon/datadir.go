@@ -32,8 +32,8 @@ type DataDir struct {
 
 // OpenDataDir creates and locks the directory at path, and loads its identity.
 // It generates an identity only if the file is absent, and then only in a
-// directory without a keystore unless allowNewIdentity is true.
-func OpenDataDir(fs vfs.FS, path string, allowNewIdentity bool) (*DataDir, error) {
+// directory without a keystore unless options.AllowNew is true.
+func OpenDataDir(fs vfs.FS, path string, options IdentityOptions) (*DataDir, error) {
 	if err := createDirectory(fs, path); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
@@ -43,12 +43,11 @@ func OpenDataDir(fs vfs.FS, path string, allowNewIdentity bool) (*DataDir, error
 	} else if err != nil {
 		return nil, fmt.Errorf("data directory %s is locked: it is in use by another keysweep process (%w)", path, err)
 	}
-	_, identityErr := fs.Stat(fs.PathJoin(path, identityFileName))
-	identity, err := loadOrCreateIdentity(fs, path, allowNewIdentity)
+	identity, isNew, err := loadOrCreateIdentity(fs, path, options)
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	return &DataDir{Identity: identity, path: path, hasNewIdentity: errors.Is(identityErr, os.ErrNotExist), lock: lock}, nil
+	return &DataDir{Identity: identity, path: path, hasNewIdentity: isNew, lock: lock}, nil
 }
 
 // logNewIdentity warns if OpenDataDir generated the identity, because a lost or unmounted disk looks like a first start.

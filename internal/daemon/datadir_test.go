@@ -21,7 +21,7 @@ import (
 
 func loadIdentity(t *testing.T, fs vfs.FS, path string) crypto.PrivKey {
 	t.Helper()
-	dataDir, err := OpenDataDir(fs, path, false)
+	dataDir, err := OpenDataDir(fs, path, IdentityOptions{})
 	require.NoError(t, err)
 	require.NoError(t, dataDir.Close())
 	return dataDir.Identity
@@ -54,7 +54,7 @@ func TestCorruptIdentityIsNeverReplaced(t *testing.T) {
 		flipped[offset] ^= 1
 		for _, corrupt := range [][]byte{flipped, original[:offset]} {
 			require.NoError(t, os.WriteFile(path, corrupt, 0o600))
-			_, err := OpenDataDir(vfs.Default, directory, true)
+			_, err := OpenDataDir(vfs.Default, directory, IdentityOptions{AllowNew: true})
 			require.ErrorContains(t, err, path+" is corrupt")
 			content, err := os.ReadFile(path)
 			require.NoError(t, err)

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -13,25 +14,40 @@ import (
 
 const maxIdentityBytes = 64 << 10
 
-func loadOrCreateIdentity(fs vfs.FS, directory string, allowNew bool) (crypto.PrivKey, error) {
-	identity, err := readIdentity(fs, fs.PathJoin(directory, identityFileName))
+// IdentityOptions tells OpenDataDir where the identity is.
+type IdentityOptions struct {
+	// File is the path of the identity. Empty means a file in the data directory.
+	File string
+	// AllowNew generates a missing identity even if the data directory has a keystore.
+	AllowNew bool
+}
+
+func loadOrCreateIdentity(fs vfs.FS, directory string, options IdentityOptions) (identity crypto.PrivKey, isNew bool, err error) {
+	defaultPath := fs.PathJoin(directory, identityFileName)
+	path := cmp.Or(options.File, defaultPath)
+	identity, err = readIdentity(fs, path)
+	if path != defaultPath && (err == nil || errors.Is(err, os.ErrNotExist)) {
+		if internal, internalErr := readIdentity(fs, defaultPath); internalErr == nil && (err != nil || !internal.Equals(identity)) {
+			return nil, false, fmt.Errorf("%s does not hold the data directory's identity; move %s there, or delete it", path, defaultPath)
+		}
+	}
 	if !errors.Is(err, os.ErrNotExist) {
-		return identity, err
+		return identity, false, err
 	}
 	switch _, err := fs.Stat(fs.PathJoin(directory, keystoreDirectoryName)); {
-	case err == nil && !allowNew:
-		return nil, fmt.Errorf("%s: %w", directory, ErrIdentityMissing)
+	case err == nil && !options.AllowNew:
+		return nil, false, fmt.Errorf("%s: %w", path, ErrIdentityMissing)
 	case err != nil && !errors.Is(err, os.ErrNotExist):
-		return nil, err
+		return nil, false, err
 	}
 	identity, _, err = crypto.GenerateEd25519Key(rand.Reader)
 	if err != nil {
-		return nil, fmt.Errorf("generate identity: %w", err)
+		return nil, false, fmt.Errorf("generate identity: %w", err)
 	}
-	if err := writeIdentity(fs, directory, identity); err != nil {
-		return nil, fmt.Errorf("write identity: %w", err)
+	if err := writeIdentity(fs, path, identity); err != nil {
+		return nil, false, fmt.Errorf("write identity: %w", err)
 	}
-	return identity, nil
+	return identity, true, nil
 }
 
 func readIdentity(fs vfs.FS, path string) (crypto.PrivKey, error) {
@@ -69,13 +85,12 @@ func decodeIdentity(encoded []byte) (crypto.PrivKey, error) {
 	return identity, nil
 }
 
-// writeIdentity creates the identity file in directory atomically and durably.
-func writeIdentity(fs vfs.FS, directory string, identity crypto.PrivKey) error {
+// writeIdentity creates the identity file at path atomically and durably.
+func writeIdentity(fs vfs.FS, path string, identity crypto.PrivKey) error {
 	encoded, err := crypto.MarshalPrivateKey(identity)
 	if err != nil {
 		return err
 	}
-	path := fs.PathJoin(directory, identityFileName)
 	temporaryPath := path + ".tmp"
 	if err := writePrivateFile(fs, temporaryPath, encoded); err != nil {
 		return err

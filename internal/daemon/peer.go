@@ -41,7 +41,7 @@ func RunPeer(ctx context.Context, config PeerConfig, output io.Writer) (err erro
 	if _, err := fs.Stat(fs.PathJoin(config.DataDir, keystoreDirectoryName)); err == nil {
 		return fmt.Errorf("data directory %s has a node's keystore; a lookup peer needs its own directory and identity", config.DataDir)
 	}
-	dataDir, err := OpenDataDir(fs, config.DataDir, false)
+	dataDir, err := OpenDataDir(fs, config.DataDir, IdentityOptions{})
 	if err != nil {
 		return err
 	}

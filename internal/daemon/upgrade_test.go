@@ -34,7 +34,7 @@ func openReleasedDataDir(t *testing.T, name, expectedID string) (vfs.FS, *DataDi
 	fs := vfs.NewMem()
 	_, err := vfs.Clone(vfs.Default, fs, "testdata/"+name, "/data")
 	require.NoError(t, err)
-	dataDir, err := OpenDataDir(fs, "/data", false)
+	dataDir, err := OpenDataDir(fs, "/data", IdentityOptions{})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, dataDir.Close()) })
 	id, err := peer.IDFromPrivateKey(dataDir.Identity)

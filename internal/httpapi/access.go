@@ -39,7 +39,8 @@ func hasToken(r *http.Request, expected string) bool {
 
 // isReadOnly reports whether the route of r changes nothing. Profiles are excluded, because they slow the node.
 func isReadOnly(r *http.Request) bool {
-	return strings.HasPrefix(r.Pattern, "GET /") && !strings.HasPrefix(r.Pattern, "GET /debug/") || strings.HasPrefix(r.Pattern, "POST /v1/verify")
+	return strings.HasPrefix(r.Pattern, "GET /") && !strings.HasPrefix(r.Pattern, "GET /debug/") ||
+		strings.HasPrefix(r.Pattern, "POST /v1/verify") || r.Pattern == "POST /v1/findable"
 }
 
 // requireSameOrigin refuses the requests that a page of another site can make a browser send.

@@ -47,6 +47,8 @@ var errorKinds = []errorKind{
 	{cause: keysweep.ErrOverloaded, status: http.StatusTooManyRequests, code: "busy", retryAfter: "1"},
 	{cause: keysweep.ErrSyncEmpty, status: http.StatusUnprocessableEntity, code: "sync-empty", remedy: "if that is intended, use allow_empty=true"},
 	{cause: keysweep.ErrSyncShrink, status: http.StatusUnprocessableEntity, code: "sync-shrink", remedy: "if it is complete, use allow_shrink=true"},
+	{cause: keysweep.ErrStale, status: http.StatusServiceUnavailable, code: "stale"},
+	{cause: keysweep.ErrOwnerActive, status: http.StatusConflict, code: "owner-active"},
 	{cause: keysweep.ErrInvalidKey, status: http.StatusBadRequest, code: "invalid-key"},
 	{cause: ErrInvalidDirectory, status: http.StatusBadRequest},
 	{cause: keysweep.ErrClosed, status: http.StatusServiceUnavailable},

@@ -68,6 +68,8 @@ func NewHandler(node Node, config Config) http.Handler {
 		"POST /v1/remove":          s.handleRemove,
 		"POST /v1/sync":            s.newSyncHandler(keysweep.SyncOptions{}),
 		"POST /v1/sync/dry-run":    s.newSyncHandler(keysweep.SyncOptions{DryRun: true}),
+		"POST /v1/resume":          s.handleResume,
+		"POST /v1/findable":        s.handleCountFindable,
 		"POST /v1/backup":          s.handleBackup,
 		"POST /v1/verify/{cid...}": newKeyHandler(s.verifyKey),
 		"GET /v1/keys":             limitConcurrency(maxConcurrentListings, s.handleKeys),

@@ -11,6 +11,8 @@ func handleLiveness(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteStr
 // fail it, because a load balancer would then withhold the removes that resolve them.
 func (s *server) handleReadiness(w http.ResponseWriter, r *http.Request) {
 	switch stats := s.node.Stats(); {
+	case stats.Stale != nil:
+		http.Error(w, "not ready: the node is stale", http.StatusServiceUnavailable)
 	case !stats.Network.Online:
 		http.Error(w, "not ready: no peer answers", http.StatusServiceUnavailable)
 	case len(stats.Addrs) == 0:

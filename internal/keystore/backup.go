@@ -90,7 +90,7 @@ func (s *Store) captureSource() (*backupSource, error) {
 	}
 	s.commitLock.acquire()
 	defer s.commitLock.release()
-	source.checkpoint, source.segmentSizes = checkpoint{Keys: s.summaries.keyCount.Load(), Damage: s.ListDamage()}, s.log.ListFiles()
+	source.checkpoint, source.segmentSizes = checkpoint{Keys: s.summaries.keyCount.Load(), Damage: s.ListDamage(), IsBackup: true}, s.log.ListFiles()
 	source.checkpoint.End, err = s.log.GetEnd(s.view.Load().sequence)
 	return source, err
 }

@@ -17,6 +17,8 @@ type checkpoint struct {
 	// Keys is the key count at that commit.
 	Keys   int64    `json:"keys"`
 	Damage []Damage `json:"damage,omitempty"`
+	// IsBackup is set by Backup.
+	IsBackup bool `json:"backup,omitempty"`
 }
 
 // checkpointFile owns the files CHECKPOINT and FORMAT. It is safe for concurrent use.

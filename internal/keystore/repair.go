@@ -144,7 +144,7 @@ func (s *Store) salvageShards(ctx context.Context, cause string) (shards []*salv
 		return nil, nil, logErr
 	}
 	expected := s.checkpoint.current.Load()
-	rebuilt = &checkpoint{End: commitlog.End{Commit: max(1, last, expected.Commit, slices.Max(flushedCommits[:]))}, Damage: expected.Damage}
+	rebuilt = &checkpoint{End: commitlog.End{Commit: max(1, last, expected.Commit, slices.Max(flushedCommits[:]))}, Damage: expected.Damage, IsBackup: expected.IsBackup}
 	for index, salvaged := range shards {
 		salvaged.changes = runs[index].changes
 		if err := salvaged.countKeys(ctx); err != nil {

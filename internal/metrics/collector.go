@@ -12,7 +12,7 @@ import (
 // bindingLimits have a series even while they do not bind.
 var bindingLimits = []keysweep.Limit{
 	keysweep.LimitOffline, keysweep.LimitAddress, keysweep.LimitDisk, keysweep.LimitBandwidth,
-	keysweep.LimitDialRate, keysweep.LimitConnections, keysweep.LimitThroughput, keysweep.LimitRecordLoss,
+	keysweep.LimitDialRate, keysweep.LimitConnections, keysweep.LimitThroughput, keysweep.LimitRecordLoss, keysweep.LimitStale,
 }
 
 // NewCollector returns a collector of the keysweep_* series. It calls getStats once per scrape.
@@ -67,6 +67,7 @@ func (s metricSink) addVerdict(stats keysweep.Stats) {
 		s.addLabelledGauge("binding_limit", convertBool(stats.BindingLimit == limit), "limit", string(limit), "1 for the limit that keeps the node from keeping up.")
 	}
 	s.addGauge("keeping_up", convertBool(stats.KeepingUp), "1 if no limit binds: the node is online, accepts keys and keeps the saved ones findable.")
+	s.addGauge("stale", convertBool(stats.Stale != nil), "1 while the node announces nothing, because its disk may not be the current one of its identity.")
 	s.addGauge("sustainable", convertBool(stats.Sustainable), "1 if the node can sweep and repair its saved keys.")
 	s.addGauge("catch_up_seconds", stats.CatchUpSeconds, "Time until the backlog is sent, or -1 if the node is not catching up.")
 	s.addGauge("capacity_keys", float64(stats.CapacityKeys), "Most keys that the node can sweep and repair, or -1 without a known limit.")

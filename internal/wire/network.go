@@ -46,6 +46,8 @@ type Config struct {
 	OpenSnapshot func() (transport.Snapshot, error)
 	// YieldDial is that of connpool.Limits.
 	YieldDial func()
+	// CheckWrite is called before each write to a stream, and its error fails the call with transport.ErrLocal. It may be nil.
+	CheckWrite func() error
 }
 
 // Network implements transport.Network.

@@ -28,6 +28,8 @@ type session struct {
 	conn *connpool.Conn
 	// mayRedial is true if conn has done work, so that its loss is no sign that the peer is down.
 	mayRedial bool
+	// isValueSession exempts the session from Config.CheckWrite.
+	isValueSession bool
 	// stockStream is accepted and has no outstanding reply. batchStream is unused while batchClient is nil. Either may be nil.
 	stockStream, batchStream *stream
 	// batchClient runs on batchStream. Its records carry batchAddrs, which a stream cannot change.

@@ -32,6 +32,7 @@ type stream struct {
 	reader     *bufio.Reader
 	limiter    *connpool.Limiter
 	timeout    time.Duration
+	checkWrite func() error
 	// ctx is the session's. It ends when a call is cancelled, which resets the stream.
 	ctx       context.Context
 	stopWatch func() bool
@@ -61,7 +62,7 @@ func (s *session) openStream(protocolID protocol.ID) (*stream, error) {
 	negotiated := multistream.NewMSSelect(raw, protocolID)
 	return &stream{
 		raw: raw, negotiated: negotiated, reader: bufio.NewReaderSize(negotiated, maxFieldSize),
-		limiter: s.network.pool.Limiter, timeout: timeout, writtenAt: time.Now(),
+		limiter: s.network.pool.Limiter, timeout: timeout, checkWrite: s.checkWrite, writtenAt: time.Now(),
 		ctx: s.ctx, stopWatch: context.AfterFunc(s.ctx, func() { _ = raw.Reset() }),
 	}, nil
 }
@@ -98,6 +99,9 @@ func (s *stream) Write(data []byte) (writtenCount int, err error) {
 	for chunk := range slices.Chunk(data, s.getChunkSize()) {
 		waitStart := time.Now()
 		if err := s.limiter.WaitForBandwidth(s.ctx, len(chunk)); err != nil {
+			return writtenCount, err
+		}
+		if err := s.checkWrite(); err != nil {
 			return writtenCount, err
 		}
 		s.writtenAt = time.Now()

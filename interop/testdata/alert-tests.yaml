@@ -149,3 +149,14 @@ tests:
           - {labels: '{alertname="KeysweepPeerIDShared"}', value: 1}
       - expr: *firing
         eval_time: 25h10m
+
+  - name: a stale node
+    interval: 5m
+    input_series:
+      - {series: 'keysweep_stale{job="keysweep",instance="a"}', values: 1x2}
+      - {series: 'keysweep_stale{job="keysweep",instance="b"}', values: 0x2}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="KeysweepStale",instance="a"}', value: 1}

@@ -1,0 +1,220 @@
+package ownership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/durable"
+)
+
+var (
+	// ErrStale is wrapped by Check.
+	ErrStale = errors.New("the node is stale")
+	// ErrOwnerActive is wrapped by Resume if another machine publishes under the identity, or may do so.
+	ErrOwnerActive = errors.New("another machine may be running under this identity")
+)
+
+// Disk is the part of the keystore that a Guard reads.
+type Disk interface {
+	// GetSyncedCommit returns a commit that no crash can lose.
+	GetSyncedCommit() uint64
+	// IsBackup reports whether the keystore is a backup, until ClearBackupMark.
+	IsBackup() bool
+	ClearBackupMark() error
+}
+
+// Lease describes the bucket from which the disk has caught up, and whose lease the node holds.
+type Lease struct {
+	// History identifies the bucket's content. It is empty without a bucket.
+	History string
+	// SeedVersion is the version of the disk from which History was seeded.
+	SeedVersion Version
+}
+
+// Config configures a Guard.
+type Config struct {
+	// Directory is the data directory.
+	Directory durable.Directory
+	PeerID    string
+	Disk      Disk
+	// HasDenials reports whether the disk denies any key. It may be nil.
+	HasDenials func() bool
+	// Registry is nil for a node without a witness.
+	Registry Registry
+	// IsNewIdentity tells that no other disk can exist, so that announcing does not wait for the first read.
+	IsNewIdentity bool
+	Lease         Lease
+	// Interval is the sweep interval, with which the periods scale.
+	Interval time.Duration
+	Logger   *slog.Logger
+}
+
+// Staleness is why a node is stale, and what its operator can do.
+type Staleness struct {
+	Cause   Cause
+	Message string
+}
+
+// Guard knows whether the node is stale. It is safe for concurrent use.
+type Guard struct {
+	config  Config
+	periods periods
+	process uint32
+	// staleness is nil while the node is not stale.
+	staleness atomic.Pointer[Staleness]
+	gate      gate
+	cancel    context.CancelFunc
+	worker    sync.WaitGroup
+
+	// lock guards the fields below and calls of the Registry. It is a channel, so that waiting for it can be cancelled.
+	lock  chan struct{}
+	state state
+	observation
+	hasPublished bool
+	// hasPendingSync is set while a completed sync waits for the previous owner's silence.
+	hasPendingSync bool
+	nextFullRound  time.Time
+}
+
+// Start loads the state of config.Directory, and starts reading and publishing the witness.
+func Start(config Config) (*Guard, error) {
+	g := &Guard{config: config, periods: computePeriods(config.Interval), process: rand.Uint32(), lock: make(chan struct{}, 1)}
+	if err := g.loadState(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	g.cancel = cancel
+	if config.Registry == nil || config.IsNewIdentity {
+		g.gate.endInitialWait()
+	}
+	if config.Registry != nil {
+		g.worker.Go(func() {
+			timer := time.AfterFunc(g.periods.firstReadTimeout, g.gate.endInitialWait)
+			defer timer.Stop()
+			g.runRounds(ctx)
+		})
+	}
+	return g, nil
+}
+
+func (g *Guard) loadState() (err error) {
+	disk := g.config.Disk
+	if g.state, err = readState(g.config.Directory, g.config.PeerID); err != nil {
+		return err
+	}
+	switch {
+	case g.config.Lease.History != "":
+		g.state.Cause, g.state.Commit, g.state.MayLackDenial = "", 0, false
+		return disk.ClearBackupMark()
+	case g.state.Cause != "":
+		g.markStale(g.state.Cause)
+	case disk.IsBackup():
+		g.markStale(CauseBackup)
+	case g.state.Commit > disk.GetSyncedCommit():
+		g.markStale(CauseBehind)
+	}
+	return nil
+}
+
+// Close stops the Guard, and publishes that the identity is free. The keystore takes no more commits.
+func (g *Guard) Close() {
+	g.cancel()
+	g.worker.Wait()
+	if g.config.Registry == nil || g.GetStaleness() != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
+	defer cancel()
+	if err := g.runLocked(ctx, func() error { return g.runRound(ctx, true) }); err != nil {
+		g.config.Logger.Debug("cannot publish the last witness", "error", err)
+	}
+}
+
+// GetStaleness returns nil unless the node is stale. It does not block.
+func (g *Guard) GetStaleness() *Staleness { return g.staleness.Load() }
+
+// Check returns an error that wraps ErrStale if the node is stale. It does not block.
+func (g *Guard) Check() error {
+	if staleness := g.GetStaleness(); staleness != nil {
+		return fmt.Errorf("%w: %s", ErrStale, staleness.Message)
+	}
+	return nil
+}
+
+// CopyState writes the state to the backup in directory, which then knows its generation.
+func (g *Guard) CopyState(directory durable.Directory) error {
+	saved, err := readState(g.config.Directory, g.config.PeerID)
+	if err != nil {
+		return err
+	}
+	saved.Commit = 0
+	return saved.write(directory)
+}
+
+func (g *Guard) runLocked(ctx context.Context, action func() error) error {
+	select {
+	case g.lock <- struct{}{}:
+		defer func() { <-g.lock }()
+		return action()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// markStale makes the node stale, or updates the cause. It takes effect even if the disk refuses the write.
+func (g *Guard) markStale(cause Cause) {
+	next := g.state
+	next.Cause, next.MayLackDenial = cause, next.MayLackDenial || g.latest.HasDenials || g.hasDenials()
+	if next == g.state && g.GetStaleness() != nil {
+		return
+	}
+	g.state = next
+	staleness := &Staleness{cause, next.describeStaleness()}
+	g.staleness.Store(staleness)
+	g.gate.setStale(true)
+	g.config.Logger.Error("node is stale, and announces nothing: "+staleness.Message, "cause", cause)
+	if err := next.write(g.config.Directory); err != nil {
+		g.config.Logger.Warn("cannot record that the node is stale", "error", err)
+	}
+}
+
+// claimIdentity ends staleness with a generation above every one that the node has seen.
+func (g *Guard) claimIdentity() error {
+	next := state{PeerID: g.config.PeerID, Version: max(g.state.Version, g.latest.Version).startNextGeneration()}
+	if err := g.config.Disk.ClearBackupMark(); err != nil {
+		return err
+	}
+	if err := next.write(g.config.Directory); err != nil {
+		return err
+	}
+	g.state, g.hasPendingSync, g.nextFullRound = next, false, time.Time{}
+	if g.staleness.Swap(nil) != nil {
+		g.config.Logger.Info("node is no longer stale", "generation", next.Version.getGeneration())
+	}
+	g.gate.setStale(false)
+	return nil
+}
+
+func (s state) isEndedBySync() bool { return s.Cause != CauseSuperseded && !s.MayLackDenial }
+
+func (s state) describeStaleness() string {
+	if s.Cause == CauseSuperseded {
+		return `another machine has taken this identity; shut this node down, or, to make it the owner, sync its keys and run "keysweep resume"`
+	}
+	reason := "its disk is older than what this identity last published"
+	if s.Cause == CauseBackup {
+		reason = "it started on a backup"
+	}
+	if s.MayLackDenial {
+		return reason + `, and may lack denials; repeat the recent denials, run "keysweep sync" with the complete list of keys, then "keysweep resume"`
+	}
+	return reason + `; run "keysweep sync" with the complete list of keys, or "keysweep resume" to announce the saved keys as they are`
+}
+
+func (g *Guard) hasDenials() bool { return g.config.HasDenials != nil && g.config.HasDenials() }

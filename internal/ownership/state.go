@@ -1,0 +1,86 @@
+// Package ownership decides whether a node's disk is the current one of its identity. A node
+// on any other disk is stale: it announces and confirms no key until it is synced or resumed.
+package ownership
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/keystore/base"
+)
+
+// stateFile is the name of the state in a data directory.
+const stateFile = "ownership"
+
+// Cause is why a node is stale. It is empty for a node that is not.
+type Cause string
+
+// The values of Cause.
+const (
+	// CauseBackup is a start on a backup.
+	CauseBackup Cause = "backup"
+	// CauseBehind is a disk that lacks something that the node had synced and published.
+	CauseBehind Cause = "behind"
+	// CauseSuperseded is another machine that has run under the identity.
+	CauseSuperseded Cause = "superseded"
+)
+
+// Version orders the publications of an identity, and is the sequence number of their IPNS records.
+// Its upper 24 bits are the generation, which counts changes of owner. The others count publications.
+type Version uint64
+
+const counterBits = 40
+
+func (v Version) getGeneration() uint64 { return uint64(v >> counterBits) }
+
+func (v Version) startNextGeneration() Version { return Version(v.getGeneration()+1) << counterBits }
+
+// state is the content of stateFile. It is synced before it is published, so no witness is ahead of a current disk.
+type state struct {
+	// PeerID is the identity to which Version applies.
+	PeerID  string  `json:"peer_id"`
+	Version Version `json:"version"`
+	// Commit is a synced commit of the keystore.
+	Commit uint64 `json:"commit"`
+	Cause  Cause  `json:"stale,omitempty"`
+	// MayLackDenial is set on a stale node once the disk or a witness has shown that the identity uses denials.
+	MayLackDenial bool `json:"may_lack_denial,omitempty"`
+}
+
+// readState returns the state of peerID in directory. A damaged file may have recorded staleness, so it reads as CauseBehind.
+func readState(directory durable.Directory, peerID string) (state, error) {
+	var saved state
+	content, err := directory.ReadFile(stateFile)
+	if errors.Is(err, os.ErrNotExist) {
+		return state{PeerID: peerID}, nil
+	} else if err != nil {
+		return saved, fmt.Errorf("read ownership state: %w", err)
+	}
+	if payload, _, isIntact := base.CutRecord(content, 0); !isIntact || json.Unmarshal(payload, &saved) != nil {
+		return state{PeerID: peerID, Cause: CauseBehind}, nil
+	}
+	if saved.PeerID != peerID {
+		saved.PeerID, saved.Version = peerID, 0
+	}
+	return saved, nil
+}
+
+func (s state) write(directory durable.Directory) error {
+	payload, err := json.Marshal(s)
+	if err == nil {
+		err = directory.WriteFile(stateFile, base.EncodeRecord(payload, 0))
+	}
+	if err != nil {
+		return fmt.Errorf("write ownership state: %w", err)
+	}
+	return nil
+}
+
+// ReadVersion returns the last version that the node in directory published as peerID, and why it is stale, if it is.
+func ReadVersion(directory durable.Directory, peerID string) (Version, Cause, error) {
+	saved, err := readState(directory, peerID)
+	return saved.Version, saved.Cause, err
+}

@@ -1,0 +1,103 @@
+package ownership
+
+import (
+	"bytes"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ipfs/boxo/ipns"
+	"github.com/ipfs/boxo/path"
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multihash"
+)
+
+// recordValidity is fixed, so that no clock affects a witness. Servers drop a record by its age, usually after 48 h.
+var recordValidity = time.Date(2200, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// Witness is what the owner of an identity publishes about its disk.
+type Witness struct {
+	Version Version `json:"-"`
+	Commit  uint64  `json:"commit"`
+	// Process is random for each start of a node.
+	Process uint32 `json:"process"`
+	// IsReleased marks the last publication before a clean stop.
+	IsReleased bool `json:"released,omitempty"`
+	HasDenials bool `json:"denials,omitempty"`
+	// History is that of the publisher's Lease, if it has one.
+	History string `json:"history,omitempty"`
+}
+
+// recordCodec converts between witnesses and IPNS records. Its key is derived from the
+// identity, because a record under the identity itself would replace the node's IPNS name.
+type recordCodec struct {
+	key  crypto.PrivKey
+	name ipns.Name
+}
+
+func newRecordCodec(identity crypto.PrivKey) (recordCodec, error) {
+	secret, err := identity.Raw()
+	if err != nil {
+		return recordCodec{}, err
+	}
+	seed, err := hkdf.Key(sha256.New, secret, nil, "keysweep witness 1", sha256.Size)
+	if err != nil {
+		return recordCodec{}, err
+	}
+	key, _, err := crypto.GenerateEd25519Key(bytes.NewReader(seed))
+	if err != nil {
+		return recordCodec{}, err
+	}
+	id, err := peer.IDFromPrivateKey(key)
+	return recordCodec{key, ipns.NameFromPeer(id)}, err
+}
+
+// encodeRecord returns a signed record whose value is an identity CID of the witness.
+func (c recordCodec) encodeRecord(witness Witness) ([]byte, error) {
+	payload, err := json.Marshal(witness)
+	if err != nil {
+		return nil, err
+	}
+	inlined, err := multihash.Encode(payload, multihash.IDENTITY)
+	if err != nil {
+		return nil, err
+	}
+	record, err := ipns.NewRecord(c.key, path.FromCid(cid.NewCidV1(cid.Raw, inlined)), uint64(witness.Version), recordValidity, 0, ipns.WithV1Compatibility(false))
+	if err != nil {
+		return nil, err
+	}
+	return ipns.MarshalRecord(record)
+}
+
+// decodeRecord returns the witness of a record with a valid signature.
+func (c recordCodec) decodeRecord(encoded []byte) (witness Witness, err error) {
+	record, err := ipns.UnmarshalRecord(encoded)
+	if err != nil {
+		return witness, err
+	}
+	// Validate checks the expiry, by the local clock, after the signature.
+	if err := ipns.Validate(record, c.key.GetPublic()); err != nil && !errors.Is(err, ipns.ErrExpiredRecord) {
+		return witness, err
+	}
+	value, valueErr := record.Value()
+	sequence, sequenceErr := record.Sequence()
+	if err := errors.Join(valueErr, sequenceErr); err != nil {
+		return witness, err
+	}
+	immutable, err := path.NewImmutablePath(value)
+	if err != nil {
+		return witness, err
+	}
+	inlined, err := multihash.Decode(immutable.RootCid().Hash())
+	if err != nil {
+		return witness, fmt.Errorf("decode value %s: %w", value, err)
+	}
+	witness.Version = Version(sequence)
+	err = json.Unmarshal(inlined.Digest, &witness)
+	return witness, err
+}

@@ -1,0 +1,54 @@
+package keysweep_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/keyinput"
+)
+
+func TestNodeOnBackupIsSilentUntilSyncOrResume(t *testing.T) {
+	offlineServer, originalConfig := startServer(t)
+	require.NoError(t, offlineServer.Host().Close())
+	original, keys := startAnnouncer(t, startHost(t), originalConfig), generateKeys(t, 0, 30)
+	require.NoError(t, original.Provide(t.Context(), keys[:20]...))
+
+	for _, usesSync := range []bool{true, false} {
+		server, config := startServer(t)
+		require.NoError(t, original.Backup(t.Context(), config.DataDir))
+		require.Nil(t, original.Stats().Stale)
+		nodeHost := startHost(t)
+		require.NoError(t, startAnnouncer(t, nodeHost, config).Close())
+		restored := startAnnouncer(t, nodeHost, config)
+		require.ErrorIs(t, restored.Provide(t.Context(), keys[20]), keysweep.ErrStale)
+		_, err := restored.KeyStatus(t.Context(), keys[0])
+		require.ErrorIs(t, err, keysweep.ErrStale)
+		_, err = restored.Verify(t.Context(), keys[0])
+		require.ErrorIs(t, err, keysweep.ErrStale)
+		require.NoError(t, restored.Remove(t.Context(), keys[0]))
+		_, err = restored.SyncKeys(t.Context(), keyinput.NewStream(keys[10:]...), keysweep.SyncOptions{DryRun: true})
+		require.NoError(t, err)
+		stats := restored.Stats()
+		require.Equal(t, "backup", stats.Stale.Cause)
+		require.Equal(t, keysweep.LimitStale, stats.BindingLimit)
+		require.Zero(t, stats.Totals.Dials)
+
+		if usesSync {
+			_, err = restored.Sync(t.Context(), keyinput.NewStream(keys[10:]...))
+		} else {
+			_, err = restored.Resume(t.Context(), keysweep.ResumeOptions{})
+		}
+		require.NoError(t, err)
+		expected := listKeys(t, restored)
+		waitUntil(t, func() bool {
+			counts, err := restored.CountFindable(t.Context(), keys)
+			return err == nil && counts == keysweep.FindableCounts{Findable: int64(len(expected)), Absent: int64(len(keys) - len(expected))}
+		})
+		require.False(t, hasRecord(server, keys[0]))
+		require.Equal(t, !usesSync, hasRecord(server, keys[1]))
+		require.NoError(t, restored.Close())
+		require.Nil(t, startAnnouncer(t, nodeHost, config).Stats().Stale)
+	}
+}
