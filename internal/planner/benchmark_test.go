@@ -1,0 +1,58 @@
+package planner_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/clock"
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/ledger"
+	"github.com/keysweep/keysweep/internal/peertable"
+	"github.com/keysweep/keysweep/internal/planner"
+)
+
+// BenchmarkPriorityKeys times the planner while it sends 50,000 priority keys to a known network of 60,000 peers, whose
+// replies name no peer. The metric poll-ms is the first event, for which the engine holds its mutex.
+func BenchmarkPriorityKeys(b *testing.B) {
+	const peerCount, keyCount = 60_000, 50_000
+	for b.Loop() {
+		b.StopTimer()
+		m := newModel(b)
+		m.limits.MaxSessions = 480
+		m.addPeers(b, peerCount)
+		m.start()
+		m.provideKeys(m.generatePositions(1))
+		var population keyspace.Population
+		for _, p := range m.peers {
+			population.Insert(p.position)
+		}
+		var records []planner.PeerRecord
+		for _, p := range m.peers {
+			entry := ledger.Entry{Positions: population.Assign(p.position, keyspace.ReplicaCount+1), Sequence: 1, SentAfter: clock.Wall(m.now.UnixNano())}
+			records = append(records, planner.PeerRecord{Checkpoint: peertable.Checkpoint{Peer: p.info, Live: true}, Ledger: ledger.Ledger{entry}})
+		}
+		header, _ := m.planner.TakeCheckpoint()
+		header.Watermarks = nil
+		m.planner.Restore(header, records)
+		peers := m.peers
+		m.peers = nil
+		m.runFor(time.Second)
+		keys := m.provideKeys(m.generatePositions(keyCount))
+		b.StartTimer()
+
+		start := time.Now()
+		m.prioritizeKeys(keys)
+		m.poll()
+		b.ReportMetric(float64(time.Since(start).Milliseconds()), "poll-ms")
+		m.runFor(10 * time.Minute)
+
+		b.StopTimer()
+		b.ReportMetric(float64(m.counts["records"])/keyCount, "records/key")
+		b.ReportMetric(float64(m.counts["dials"])/peerCount, "dials/peer")
+		m.peers = peers
+		require.Equal(b, keyspace.ReplicaCount, m.countMinHolders(keys[:500], m.now))
+		b.StartTimer()
+	}
+}
