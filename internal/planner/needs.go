@@ -133,8 +133,13 @@ func (p *Planner) findMissingPositions(state *peerState, difference ledger.Diffe
 	// If visits are so rare that new keys are late everywhere, they would hide the deficit of all other keys.
 	areLateKeysRare := clock.Scale(p.config.Interval, 1/p.policy.VisitBudget) < 2*p.periods.establish
 	for _, selection := range difference.New {
-		if areLateKeysRare && established.MayHaveKeys(selection.Positions, selection.After) {
-			missing = missing.Union(selection.Positions)
+		if !areLateKeysRare || !established.MayHaveKeys(selection.Positions, selection.After) {
+			continue
+		}
+		for _, released := range p.backlog.SelectReleased(selection.Positions) {
+			if released.UpTo > selection.After && established.MayHaveKeys(released.Positions, selection.After) {
+				missing = missing.Union(released.Positions)
+			}
 		}
 	}
 	if missing.IsEmpty() {
