@@ -110,6 +110,7 @@ func (a *Announcer) KeyStatus(ctx context.Context, key multihash.Multihash) (sta
 		report := a.getPrimary().engine.GetKeyReport(keyspace.Locate(key), ledger.Sequence(sequence))
 		status = KeyStatus{Saved: saved, Findable: saved && report.Findable, Holders: []Holder{}, Region: report.Region.String(), NextSlot: report.NextSlot}
 		if saved {
+			status.AnnounceAt = report.AnnounceAt
 			for _, holder := range report.Holders {
 				status.Holders = append(status.Holders, Holder{PeerID: holder.ID.String(), SentAfter: holder.SentAfter})
 			}

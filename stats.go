@@ -32,7 +32,7 @@ type Stats struct {
 	BindingLimit Limit `json:"binding_limit"`
 	// Stale is nil unless the node is stale.
 	Stale *Staleness `json:"stale,omitempty"`
-	// CatchUpSeconds is the backlog divided by the recent record rate, or -1 if that rate is zero.
+	// CatchUpSeconds is the backlog divided by the rate at which it shrinks, or -1 if it does not shrink.
 	CatchUpSeconds float64 `json:"catch_up_seconds"`
 
 	// Keys counts the saved keys.
@@ -46,7 +46,8 @@ type Stats struct {
 	CapacityKeys int64 `json:"capacity_keys"`
 	// Sustainable reports whether Keys is within CapacityKeys and the measured throughput, and no region is overdue.
 	Sustainable bool `json:"sustainable"`
-	// EstimatedCoverage is the share of keys, 0 to 1, that the ledger shows on 15 of their 20 closest live peers.
+	// EstimatedCoverage is the share of keys, 0 to 1, on 15 of their 20 closest live peers, by the ledger and the measured churn.
+	// It is -1 without keys or offline.
 	EstimatedCoverage float64 `json:"estimated_coverage"`
 
 	Backlog BacklogStats `json:"backlog"`
@@ -145,6 +146,8 @@ type KeyStatus struct {
 	// Region is the prefix of the key's region.
 	Region   string    `json:"region"`
 	NextSlot time.Time `json:"next_slot"`
+	// AnnounceAt estimates when a saved key that is not findable will be. It is zero if the node cannot tell.
+	AnnounceAt time.Time `json:"announce_at,omitzero"`
 }
 
 // Holder is a peer that acknowledged a record.

@@ -3,6 +3,7 @@
 package backlog
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/keysweep/keysweep/internal/clock"
@@ -18,6 +19,7 @@ type Backlog struct {
 	// sequence is the latest commit, and addedCount the sum of all increases of bucket counts.
 	sequence   ledger.Sequence
 	addedCount int64
+	arrivals   arrivalLog
 	saved      KeyIndex
 	// The counts of released and held are estimates, but a bucket with a held key is always in held.
 	released, held KeyIndex
@@ -66,6 +68,7 @@ func (b *Backlog) Update(sequence ledger.Sequence, updates []BucketUpdate, now c
 			s.heldSince = now
 		}
 	}
+	b.arrivals.add(arrival{sequence, b.addedCount})
 }
 
 // IsHeld reports whether a key at position that the commit sequence saved would still be held.
@@ -108,6 +111,12 @@ func (b *Backlog) Restore(checkpoint Checkpoint, now clock.Instant) {
 			b.setWatermark(bucketSpan{previous.First, next.First}, min(previous.Sequence, b.sequence), heldShare, now)
 		}
 		previous = next
+	}
+	if len(checkpoint.Watermarks) > 0 {
+		lowest := slices.MinFunc(checkpoint.Watermarks, func(a, b Watermark) int { return cmp.Compare(a.Sequence, b.Sequence) })
+		if lowest.Sequence > 0 && lowest.Sequence < b.sequence {
+			b.arrivals = slices.Insert(b.arrivals, 0, arrival{lowest.Sequence, min(checkpoint.ReleasedKeys, b.addedCount)})
+		}
 	}
 	b.Establish()
 	b.Establish()

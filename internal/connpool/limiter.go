@@ -122,6 +122,7 @@ func (l *Limiter) Usage() transport.Usage {
 		PeakConnections:   connections.Peak,
 		MaxConnections:    limits.MaxConnections,
 		CapSource:         transport.CapConfigured,
+		MaxBandwidth:      limits.MaxBandwidth,
 		MaxSessions:       limits.MaxConnections,
 		DialRate:          1 / max(limits.getDialSpacing(), 1).Seconds(),
 		Dials:             l.dials.Load(),

@@ -43,6 +43,9 @@ func (e *Engine) Prioritize(keys [][]byte) {
 	}
 }
 
+// ResendAll sends every record again, as overdue renewals.
+func (e *Engine) ResendAll() { e.applyEvent((*planner.Planner).ResendAll) }
+
 // takePriorityKeys returns the queued keys that are saved.
 func (e *Engine) takePriorityKeys() (laneKeys []backlog.LaneKey) {
 	q := &e.priorityKeys

@@ -11,7 +11,7 @@ import (
 )
 
 // maxEntries bounds one peer's ledger.
-const maxEntries = 12
+const maxEntries = 16
 
 // Sequence numbers the commits of the keystore. The first is 1.
 type Sequence uint64
@@ -36,8 +36,10 @@ type Entry struct {
 	Positions keyspace.Set `json:"positions"`
 	Sequence  Sequence     `json:"sequence"`
 	SentAfter clock.Wall   `json:"sent_after"`
-	// Due is set once the sweep has reached Positions, until the records are renewed.
+	// Due is set once the records are worth renewing, until they are renewed.
 	Due bool `json:"due,omitempty"`
+	// RenewsByAge is set if the records become due at their age, because their slot would find them fresh.
+	RenewsByAge bool `json:"renews_by_age,omitempty"`
 }
 
 // Ledger is what one peer has acknowledged. Its entries are disjoint, and may only understate.
@@ -75,9 +77,46 @@ func (l *Ledger) AcknowledgeNew(positions keyspace.Set, sequence Sequence) {
 	l.update(positions, func(e *Entry) { e.Sequence = max(e.Sequence, sequence) })
 }
 
+// AcknowledgeRenewal is AcknowledgeAll for positions that have entries, which keep their schedule.
+func (l *Ledger) AcknowledgeRenewal(positions keyspace.Set, sequence Sequence, sentAfter clock.Wall) {
+	l.update(positions, func(e *Entry) { e.Sequence, e.SentAfter, e.Due = sequence, sentAfter, false })
+}
+
+// RenewByAge takes the records of positions off the schedule of the slots.
+func (l *Ledger) RenewByAge(positions keyspace.Set) {
+	l.update(positions, func(e *Entry) { e.RenewsByAge = true })
+}
+
 // MarkDue makes the records of positions that were sent before cutoff due for renewal.
 func (l *Ledger) MarkDue(positions keyspace.Set, cutoff clock.Wall) {
-	l.update(positions, func(e *Entry) { e.Due = e.Due || e.SentAfter < cutoff })
+	l.update(positions, func(e *Entry) { e.Due = e.Due || e.SentAfter < cutoff && !e.RenewsByAge })
+}
+
+// RejoinSweep returns the records of positions that were sent before cutoff to the schedule of the slots.
+func (l *Ledger) RejoinSweep(positions keyspace.Set, cutoff clock.Wall) {
+	l.update(positions, func(e *Entry) { e.RenewsByAge = e.RenewsByAge && e.SentAfter >= cutoff })
+}
+
+// MarkAged makes the records that were sent by cutoff due, if they renew by age or includesAll is set.
+// It returns the earliest SentAfter of the others that it would mark later, or 0.
+func (l Ledger) MarkAged(cutoff clock.Wall, includesAll bool) (next clock.Wall) {
+	for index := range l {
+		switch e := &l[index]; {
+		case e.Due || !e.RenewsByAge && !includesAll:
+		case e.SentAfter <= cutoff:
+			e.Due, e.RenewsByAge = true, true
+		default:
+			next = min(cmp.Or(next, e.SentAfter), e.SentAfter)
+		}
+	}
+	return next
+}
+
+// Backdate makes all records due, as if they were sent no later than sentAfter.
+func (l Ledger) Backdate(sentAfter clock.Wall) {
+	for index := range l {
+		l[index].Due, l[index].SentAfter = true, min(l[index].SentAfter, sentAfter)
+	}
 }
 
 // DropExpired forgets the records outside assignment that were sent before expiry.
@@ -100,13 +139,13 @@ func (l *Ledger) Compact(tolerance time.Duration) {
 	kept, excess := (*l)[:1], len(*l)-maxEntries
 	for _, next := range (*l)[1:] {
 		last := &kept[len(kept)-1]
-		isSimilar := last.Sequence == next.Sequence && next.SentAfter.Sub(last.SentAfter) <= tolerance
+		isSimilar := last.Sequence == next.Sequence && last.RenewsByAge == next.RenewsByAge && next.SentAfter.Sub(last.SentAfter) <= tolerance
 		if last.Due != next.Due || !isSimilar && excess <= 0 {
 			kept = append(kept, next)
 			continue
 		}
 		last.Positions = last.Positions.Union(next.Positions)
-		last.SentAfter = min(last.SentAfter, next.SentAfter)
+		last.SentAfter, last.RenewsByAge = min(last.SentAfter, next.SentAfter), last.RenewsByAge && next.RenewsByAge
 		excess--
 	}
 	*l = kept
@@ -139,6 +178,8 @@ type Difference struct {
 	Due keyspace.Set
 	// DueSentAfter is the earliest SentAfter of Due.
 	DueSentAfter clock.Wall
+	// IsDueBySlot is set if a slot has made some of Due due.
+	IsDueBySlot bool
 }
 
 // HasAbsentKeys reports whether the peer lacks a record, and not only a renewal.
@@ -151,7 +192,7 @@ func (l Ledger) Compare(assignment keyspace.Set, keys KeyIndex) Difference {
 		held := e.Positions.Intersect(assignment)
 		difference.Missing = difference.Missing.Subtract(held)
 		if e.Due && keys.MayHaveKeys(held, 0) {
-			difference.Due = difference.Due.Union(held)
+			difference.Due, difference.IsDueBySlot = difference.Due.Union(held), difference.IsDueBySlot || !e.RenewsByAge
 			difference.DueSentAfter = min(cmp.Or(difference.DueSentAfter, e.SentAfter), e.SentAfter)
 		}
 		if keys.MayHaveKeys(held, e.Sequence) {

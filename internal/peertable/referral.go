@@ -49,6 +49,15 @@ func (p *Peer) IsLikelyToAnswer() bool { return isTrusted(p.referrer) }
 // LastReferral returns when a reply last named the peer.
 func (p *Peer) LastReferral() clock.Instant { return p.lastReferral }
 
+// FindFirstWaiter returns the lowest position among a candidate and the peers that wait for it.
+func (p *Peer) FindFirstWaiter() keyspace.Position {
+	first := p.position
+	for _, waiter := range p.waiters {
+		first = min(first, waiter.position)
+	}
+	return first
+}
+
 func (p *Peer) setReferrer(referrer *Peer) {
 	if p.referrer != nil {
 		p.referrer.openReferrals--
@@ -194,6 +203,7 @@ func (t *Table) WaitForCandidates(p *Peer) bool {
 	for _, candidate := range t.pending.slice(assignment.Bounds()) {
 		if !t.GetAssignment(candidate).Intersect(assignment).IsEmpty() {
 			p.blocker, candidate.waiters = candidate, append(candidate.waiters, p)
+			t.MarkChanged(candidate)
 			return true
 		}
 	}

@@ -78,6 +78,9 @@ func (t *Table) RecordAbandonedQuery(p *Peer, elapsed time.Duration) {
 // RecordAnswer makes p a live peer. It follows LearnPeers and RecordAudit for the same reply.
 func (t *Table) RecordAnswer(p *Peer) {
 	t.resolveCandidate(p, true)
+	if p.status == Live {
+		t.recordHazard(p, false)
+	}
 	p.hasAnswered, p.lastAnswer, p.failureCount = true, t.clock.Now(), 0
 	if p.status != Live {
 		p.notBefore = 0
@@ -108,6 +111,7 @@ func (t *Table) RecordFailure(p *Peer) {
 	t.MarkFailed(p)
 	if p.failureCount == 0 && p.hasAnswered && !t.detector.isActive {
 		t.recordDeparture(p)
+		t.recordHazard(p, true)
 	}
 	t.resolveCandidate(p, false)
 	p.failureCount++

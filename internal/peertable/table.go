@@ -46,6 +46,7 @@ type Table struct {
 	size     keyspace.SizeEstimator
 	detector failureDetector
 	audits   auditTotals
+	hazard   hazard
 	// meanLatency is the recent duration of a dial and a query.
 	meanLatency time.Duration
 }

@@ -51,20 +51,25 @@ func (p *Planner) buildRegionReport(region keyspace.Prefix, overduePeers map[*pe
 		return report
 	}
 	sampleCount := max(minCoverageSamples, int(totalCoverageSamples*savedCount/float64(p.backlog.Saved().GetTotal())))
+	sequenceCoverage := 0.0
 	for index := range sampleCount {
 		sample := p.sampleCoverage(released.FindQuantile(region, (float64(index)+0.5)/float64(sampleCount)))
 		report.Coverage += sample.findableShare
 		report.LostKeys += sample.lostShare * releasedCount / float64(sampleCount)
 		report.Age = max(report.Age, sample.age)
+		sequenceCoverage += sample.savedShare / float64(sampleCount)
 	}
-	report.Coverage *= releasedCount / savedCount / float64(sampleCount)
+	// The counts of a region allow for skewed keys, and the sequences for transfers in progress. Both can only overstate.
+	report.Coverage = min(report.Coverage*releasedCount/savedCount/float64(sampleCount), sequenceCoverage)
 	return report
 }
 
 // coverageSample describes the released keys near one position.
 type coverageSample struct {
 	findableShare, lostShare float64
-	age                      time.Duration
+	// savedShare is the findable share of all saved keys, if those arrive evenly over the keyspace.
+	savedShare float64
+	age        time.Duration
 }
 
 // sampleCoverage counts the holders of position by the ledger, and allows for the losses that the node has not seen yet.
@@ -72,6 +77,8 @@ func (p *Planner) sampleCoverage(position keyspace.Position) (sample coverageSam
 	closest, released := p.table.FindClosest(position, keyspace.ReplicaCount), p.backlog.Released()
 	// deliveredShares has, for each holder, the share of the released keys that it has.
 	var deliveredShares []float64
+	// lackingCounts has, for each holder, the keys of the whole keyspace that arrived after its last ones.
+	var lackingCounts []int64
 	var unvisitedTime time.Duration
 	lateCount := 0
 	for _, holder := range closest {
@@ -92,7 +99,10 @@ func (p *Planner) sampleCoverage(position keyspace.Position) (sample coverageSam
 				lateCount++
 			}
 		}
-		deliveredShares = append(deliveredShares, share)
+		deliveredShares, lackingCounts = append(deliveredShares, share), append(lackingCounts, 0)
+		if p.backlog.Saved().MayHaveKeys(e.Positions, e.Sequence) {
+			lackingCounts[len(lackingCounts)-1] = p.backlog.CountAddedAfter(e.Sequence)
+		}
 		unvisitedTime += min(p.clock.Since(holder.LastAnswer()), p.config.Interval)
 		sample.age = max(sample.age, p.clock.Wall().Sub(e.SentAfter))
 	}
@@ -107,7 +117,7 @@ func (p *Planner) sampleCoverage(position keyspace.Position) (sample coverageSam
 	chance := 1.0
 	if len(p.table.Live()) > keyspace.ReplicaCount {
 		// In a smaller network a holder that leaves is not replaced by a peer without the key.
-		unseenChurn := p.probes.MeasureChurn() * float64(unvisitedTime) / float64(p.config.Interval) / float64(len(deliveredShares))
+		unseenChurn := max(p.probes.MeasureChurn(), p.table.MeasureRecentChurn()) * float64(unvisitedTime) / float64(p.config.Interval) / float64(len(deliveredShares))
 		chance = capacity.EstimateFindableChance(len(deliveredShares), marginCount, unseenChurn)
 	}
 	chance *= 1 - capacity.EstimateExpiredShare(p.table.GetAuditFailureRate())
@@ -115,6 +125,8 @@ func (p *Planner) sampleCoverage(position keyspace.Position) (sample coverageSam
 	chance = math.Round(chance*1e4) / 1e4
 	slices.Sort(deliveredShares)
 	sample.findableShare = chance * deliveredShares[marginCount]
+	slices.Sort(lackingCounts)
+	sample.savedShare = chance * max(0, 1-float64(lackingCounts[len(lackingCounts)-1-marginCount])/float64(p.backlog.Saved().GetTotal()))
 	if lateCount > marginCount {
 		sample.lostShare = 1 - sample.findableShare
 	} else if isEstablished {

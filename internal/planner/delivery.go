@@ -3,6 +3,7 @@ package planner
 import (
 	"math"
 
+	"github.com/keysweep/keysweep/internal/capacity"
 	"github.com/keysweep/keysweep/internal/clock"
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/ledger"
@@ -22,10 +23,13 @@ type delivery struct {
 	released []ledger.Selection
 	// swept is the positions whose slot came too long after sentAfter.
 	swept keyspace.Set
+	// isRepair is set if the peer is a replacement, whose records then renew by age.
+	isRepair bool
 	// isWholeNeed is set if the peer needed nothing else of this content.
 	isWholeNeed bool
 
 	// These are the values at the start of the chunk.
+	estimatorState         capacity.ChunkStart
 	startedAt              clock.Instant
 	sentAfter              clock.Wall
 	sequence, laneRevision ledger.Sequence
@@ -35,7 +39,7 @@ type delivery struct {
 
 func (p *Planner) newDelivery(content content, chunk scheduler.Chunk) delivery {
 	return delivery{
-		Chunk: chunk, content: content, startedAt: p.clock.Now(), sentAfter: p.clock.Wall(),
+		Chunk: chunk, content: content, estimatorState: p.estimator.StartChunk(), startedAt: p.clock.Now(), sentAfter: p.clock.Wall(),
 		sequence: p.backlog.Sequence(), laneRevision: p.lane.Revision(), addrsDigest: p.addrsDigest,
 	}
 }
@@ -108,7 +112,14 @@ func (p *Planner) acknowledge(state *peerState, d *delivery, progress scheduler.
 			positions = positions.Intersect(progress.Positions)
 		}
 		state.ledger.AcknowledgeNew(positions, released.UpTo)
-		state.ledger.AcknowledgeAll(positions.Intersect(d.all), released.UpTo, d.sentAfter)
+		if positions = positions.Intersect(d.all); d.content == contentDue {
+			state.ledger.AcknowledgeRenewal(positions, released.UpTo, d.sentAfter)
+			continue
+		}
+		state.ledger.AcknowledgeAll(positions, released.UpTo, d.sentAfter)
+		if d.isRepair {
+			state.ledger.RenewByAge(positions)
+		}
 	}
 	if d.content == contentAbsent || progress.IsReconciled {
 		state.omissions.Add(d.all, p.removes.GetLatest())

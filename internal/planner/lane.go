@@ -39,15 +39,11 @@ func (p *Planner) ReportRestoredKeys(keys []backlog.LaneKey) {
 		if !mayHaveRecords || 2*p.countMissedHolders(key) > keyspace.ReplicaCount {
 			continue
 		}
-		// The last slot before the remove may not have been sent yet. Until it is clear that it was, the previous one counts.
-		key.Sequence = p.backlog.Sequence()
-		key.ExpiresAt = p.sweep.FindLastSlot(key.Position, remove.WallTime.Add(-p.config.Grace)).Add(p.config.RecordTTL)
-		if key.ExpiresAt.Add(p.config.Grace) < now {
-			key.ExpiresAt = p.sweep.FindLastSlot(key.Position, remove.WallTime.Add(p.removes.Resolution)).Add(p.config.RecordTTL)
-		}
+		// No record was older than an interval and a grace at the remove.
+		key.Sequence, key.ExpiresAt = p.backlog.Sequence(), remove.WallTime.Add(p.config.RecordTTL-p.config.Interval-p.config.Grace)
 		admitted = append(admitted, key)
 	}
-	// Keys whose slot has expired may have records from a later first announcement or repair. They get a grace of throughput.
+	// Keys past that time may still have most of their records. They get a grace of throughput.
 	slices.SortFunc(admitted, func(a, b backlog.LaneKey) int { return cmp.Compare(b.ExpiresAt, a.ExpiresAt) })
 	if firstExpired := slices.IndexFunc(admitted, func(key backlog.LaneKey) bool { return key.ExpiresAt < now }); firstExpired >= 0 {
 		budget := minWindowKeys + int(p.estimator.GetRate()*p.config.Grace.Seconds()/p.countRecords(1))

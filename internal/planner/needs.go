@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math"
+	"time"
 
 	"github.com/keysweep/keysweep/internal/capacity"
 	"github.com/keysweep/keysweep/internal/clock"
@@ -38,6 +39,8 @@ type peerNeeds struct {
 	ledger.Difference
 	deficits scheduler.Deficits
 	list     []need
+	// agesAt is when further records become due by their age, or 0.
+	agesAt clock.Instant
 }
 
 // trackSince keeps since at the time from which isPending has held, or at 0.
@@ -53,6 +56,10 @@ func (p *Planner) trackSince(since *clock.Instant, isPending bool) bool {
 // assessNeeds returns what a live peer without a chunk in flight needs, and updates its part of the deficits and of the release window.
 func (p *Planner) assessNeeds(state *peerState) (needs peerNeeds) {
 	assignment := p.table.GetAssignment(state.Peer)
+	agedAfter := p.config.Interval - p.getRenewalLead()
+	if sentAfter := state.ledger.MarkAged(p.clock.Wall().Add(-agedAfter), p.policy.AreVisitsScarce); sentAfter != 0 {
+		needs.agesAt = p.clock.ConvertToInstant(sentAfter.Add(agedAfter))
+	}
 	needs.Difference = state.ledger.Compare(assignment, p.backlog.Released())
 	missing := p.findMissingPositions(state, needs.Difference)
 	if p.setMissingPositions(state, missing); !missing.IsEmpty() {
@@ -105,10 +112,24 @@ func (p *Planner) assessAbsentKeys(state *peerState, needs peerNeeds) need {
 	return n
 }
 
+// getRenewalLead returns for how long before the age of one interval a record is renewed by a visit that happens anyway.
+func (p *Planner) getRenewalLead() time.Duration {
+	if !p.policy.AreVisitsScarce {
+		return p.config.Grace / 8
+	}
+	return clock.Scale(p.config.Interval, min(0.5, 1.5/p.policy.VisitBudget))
+}
+
 // assessRenewal gives a renewal the deadline at which its records are one interval old.
 func (p *Planner) assessRenewal(state *peerState, difference ledger.Difference) need {
 	deadline := p.clock.ConvertToInstant(max(difference.DueSentAfter, p.getExpiry()).Add(p.config.Interval))
 	n := need{content: contentDue, recordCount: p.backlog.Released().EstimateCount(difference.Due), changesAt: deadline.Add(-p.config.Interval / 4)}
+	if p.policy.AreVisitsScarce {
+		// The queue for a visit is long, and the renewal must leave it in time.
+		deadline = deadline.Add(-p.getRenewalLead() / 2)
+	} else if !difference.IsDueBySlot {
+		n.notBefore = deadline.Add(p.config.Grace / 8)
+	}
 	switch {
 	case p.isSlow(state, n.recordCount):
 		n.work = scheduler.Work{Kind: scheduler.Background, Deadline: deadline.Add(p.config.Grace / 2)}

@@ -87,6 +87,7 @@ func (p *Planner) runSlot(slot ledger.Slot) {
 			p.sweepChunk(task, positions, cutoff)
 		}
 		if len(state.ledger) > 0 && (state.ledgerBounds.Contains(slot.Prefix.Start) || slot.Prefix.Contains(state.ledgerBounds.Start)) {
+			state.ledger.RejoinSweep(positions, slot.At.Add(-p.periods.rejoin))
 			state.ledger.MarkDue(positions, cutoff)
 			state.ledger.DropExpired(p.table.GetAssignment(state.Peer), p.getExpiry())
 			p.compactLedger(state)

@@ -2,8 +2,12 @@ package scheduler
 
 import "time"
 
-// floorMargin is how much faster than a plain sweep the floor's pace is, so that it catches up.
-const floorMargin = 1.25
+const (
+	// floorMargin is how much faster than a plain sweep the floor's pace is, so that it catches up.
+	floorMargin = 1.25
+	// floorVisitsPerPeer is the pace per interval where a visit carries few records.
+	floorVisitsPerPeer = 3
+)
 
 // floorPace measures how far overdue work is behind a plain sweep, which sends its
 // records evenly over one interval. While it is behind, that work goes before repairs.
@@ -21,9 +25,9 @@ func (f *floorPace) advance(elapsed time.Duration, isOverdue bool) {
 	}
 }
 
-// credit subtracts the time in which the pace sends recordCount records.
-func (f *floorPace) credit(recordCount int) {
-	share := min(1, float64(recordCount)/(1+floorMargin*f.recordCount))
+// credit subtracts the time in which the pace sends recordCount records, or makes visitShare of its visits.
+func (f *floorPace) credit(recordCount int, visitShare float64) {
+	share := min(1, max(float64(recordCount)/(1+floorMargin*f.recordCount), visitShare/floorVisitsPerPeer))
 	f.lag = max(0, f.lag-time.Duration(share*float64(f.interval)))
 }
 

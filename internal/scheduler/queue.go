@@ -142,7 +142,7 @@ func (q *Queue) Peek(mayRetry bool) (choice Choice) {
 		for ; kind == Repair && work.Deadline < 0; work.Deficit++ {
 			work.Deadline += deficitStep
 		}
-		sendsRecords := kind.IsTransfer() || kind == Probe && q.limits.AreDialsScarce && q.needsTransfer(peer)
+		sendsRecords := kind.IsTransfer() || (kind == Discovery || kind == Probe && q.limits.AreDialsScarce) && q.needsTransfer(peer)
 		if sendsRecords && !q.isBelowConcurrency(q.getRank(work)) {
 			choice.IsBacklogged = true
 		} else if !choice.IsFound || q.IsBefore(work, choice.Work) {
@@ -215,12 +215,13 @@ func (q *Queue) Continue(session *Session, work Work, recordCount float64, elaps
 }
 
 // RecordChunk accounts for a chunk of session that delivered recordCount records in elapsed.
-func (q *Queue) RecordChunk(session *Session, isRenewal bool, recordCount int, elapsed time.Duration) {
+// completedShare is the share of all peers that the chunk has left with nothing more to get: 0, or that of one peer.
+func (q *Queue) RecordChunk(session *Session, isRenewal bool, recordCount int, completedShare float64, elapsed time.Duration) {
 	q.chargePriority(session.kind, visitsPerChunkTime*float64(elapsed)/float64(q.chunkTime))
 	if isRenewal {
-		q.renewalFloor.credit(recordCount)
+		q.renewalFloor.credit(recordCount, 0)
 	} else if session.kind == NewKeys {
-		q.newKeyFloor.credit(recordCount)
+		q.newKeyFloor.credit(recordCount, completedShare)
 	}
 }
 

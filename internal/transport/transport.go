@@ -125,6 +125,8 @@ type Usage struct {
 	Dials     uint64
 	Streams   uint64
 	BytesSent uint64
+	// MaxBandwidth is the limit in message bytes per second, or 0.
+	MaxBandwidth int64
 	// RecordSize is the size in bytes of a stock frame for a 34-byte key with the current addresses.
 	RecordSize int
 	// ConnectionWaiters, DialWaiters and BandwidthWaiters count the callers that wait for each limit.
