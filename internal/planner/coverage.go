@@ -117,7 +117,7 @@ func (p *Planner) sampleCoverage(position keyspace.Position) (sample coverageSam
 	chance := 1.0
 	if len(p.table.Live()) > keyspace.ReplicaCount {
 		// In a smaller network a holder that leaves is not replaced by a peer without the key.
-		unseenChurn := max(p.probes.MeasureChurn(), p.table.MeasureRecentChurn()) * float64(unvisitedTime) / float64(p.config.Interval) / float64(len(deliveredShares))
+		unseenChurn := p.table.EstimateUnseenChurn(unvisitedTime / time.Duration(len(deliveredShares)))
 		chance = capacity.EstimateFindableChance(len(deliveredShares), marginCount, unseenChurn)
 	}
 	chance *= 1 - capacity.EstimateExpiredShare(p.table.GetAuditFailureRate())

@@ -103,13 +103,21 @@ func (p *Planner) assessAbsentKeys(state *peerState, needs peerNeeds) need {
 	case deficit > 0:
 		n.work = scheduler.Work{Kind: scheduler.Repair, Deficit: deficit, Deadline: state.absentSince}
 		n.notBefore = state.absentSince.Add(clock.Scale(p.config.Interval, p.policy.GetRepairDelay(deficit)))
-	case isSlow:
+	case isSlow || p.policy.AreVisitsScarce && p.lacksOnlySpares(state, needs.Difference):
 		n.work = scheduler.Work{Kind: scheduler.Background, Deadline: state.absentSince.Add(p.config.Interval / 2)}
 	default:
 		n.work = scheduler.Work{Kind: scheduler.NewKeys, Deadline: state.absentSince.Add(p.periods.maxPacing)}
 		n.notBefore = state.newKeyPacer.NotBefore()
 	}
 	return n
+}
+
+// lacksOnlySpares reports whether state has all keys of which it is one of the closest peers.
+func (p *Planner) lacksOnlySpares(state *peerState, difference ledger.Difference) bool {
+	if len(difference.New) > 0 || len(state.ledger) == 0 {
+		return false
+	}
+	return !p.backlog.Released().MayHaveKeys(difference.Missing.Intersect(p.table.Live().Assign(state.Position(), keyspace.ReplicaCount)), 0)
 }
 
 // getRenewalLead returns for how long before the age of one interval a record is renewed by a visit that happens anyway.

@@ -29,6 +29,13 @@ type DialPacer struct{ drainedAt, notBefore clock.Instant }
 // NotBefore returns the earliest time for the next visit.
 func (d *DialPacer) NotBefore() clock.Instant { return d.notBefore }
 
+// RecordOtherDial counts a dial for other work toward the delay, if that is growing.
+func (d *DialPacer) RecordOtherDial(now clock.Instant, maxDelay time.Duration) {
+	if d.drainedAt > now.Add(maxDelay) {
+		d.drainedAt = min(d.drainedAt.Add(maxDelay), now.Add(pacerDepth*maxDelay))
+	}
+}
+
 // RecordVisit starts the delay after a visit that carried new keys. It is between minDelay and maxDelay.
 func (d *DialPacer) RecordVisit(now clock.Instant, hasDialed bool, minDelay, maxDelay time.Duration) {
 	if d.drainedAt = max(d.drainedAt, now); hasDialed {

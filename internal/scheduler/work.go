@@ -52,6 +52,9 @@ const (
 	rankCount        = rankBackground + 1
 )
 
+// unseenDeficit is the deficit that churn may have caused around a peer whose probe is later than maxProbeLateness.
+const unseenDeficit = 4
+
 func (q *Queue) getRank(work Work) rank {
 	lateness := q.clock.Since(work.Deadline)
 	switch {
@@ -65,6 +68,8 @@ func (q *Queue) getRank(work Work) rank {
 		return rankFloor
 	case work.Kind == Repair:
 		return rankRepair + rank(MaxDeficit-work.Deficit)
+	case work.Kind == Probe && lateness > q.maxProbeLateness && !q.limits.AreDialsScarce:
+		return rankRepair + MaxDeficit - unseenDeficit
 	case work.Kind == Probe && lateness > 0:
 		return rankOverdueProbe
 	case work.Kind == Probe || work.Kind == Background:

@@ -80,10 +80,13 @@ func coordinateInBubble(s *scenario.Scenario, options Options, newNode nodeFacto
 	}
 	defer shard.Close()
 	newNetwork := func(self peer.ID, settings keysweep.Config) transport.Network {
-		network := shard.NewNetwork(self, memory.NetworkConfig{
+		var network transport.Network = shard.NewNetwork(self, memory.NetworkConfig{
 			Limits:      connpool.Limits{MaxConnections: settings.MaxConnections, MaxDialRate: settings.MaxDialRate, MaxBandwidth: max(settings.MaxBandwidth, s.Nodes.LinkBandwidth)},
 			DialTimeout: settings.DialTimeout, RPCTimeout: settings.RPCTimeout, IdleTimeout: min(settings.Interval/100, 5*time.Second),
 		})
+		if s.Nodes.LinkBandwidth > 0 {
+			network = hiddenLink{network}
+		}
 		if options.wrapNetwork != nil {
 			return options.wrapNetwork(network)
 		}
@@ -99,4 +102,14 @@ func coordinateInBubble(s *scenario.Scenario, options Options, newNode nodeFacto
 		env.nodes, loadStarters = append(env.nodes, controller), append(loadStarters, startLoad)
 	}
 	return coordinate(context.Background(), s, options, env, checkInterrupt)
+}
+
+// hiddenLink is a network whose bandwidth limit stands for a slow link, of which the node is not told.
+type hiddenLink struct{ transport.Network }
+
+// Usage implements transport.Network.
+func (l hiddenLink) Usage() transport.Usage {
+	usage := l.Network.Usage()
+	usage.MaxBandwidth = 0
+	return usage
 }
