@@ -42,3 +42,14 @@ The plain sweep, with 80%, held it in those and 14 more. On 200 static peers it 
 
 Three scenarios did not reproduce the failure that they were written for. In `virtual/staggered-return` the peers return within half a grace.
 `ip-limits` on sockets is compressed 40 times, which raises the servers' connection rate as much. `slow-peers-restart` saved within 25% as many keys with restarts as without.
+
+## Networks of under 20 peers
+
+Up to 15 peers a key needs all of them, so a peer that joined a second ago fails P2 for any announcer (seeds 8, 37 and 48). A model that wrote neither
+the planner nor the generator chose among three fixes.
+
+| Option | Verdict |
+|---|---|
+| Generate no churn in small networks | Loses their coverage, and a departure or a partition shrinks a larger network too |
+| Count a key that lacks one holder as chance | Every key fails at every join, which would swamp the pooled limit of 1e-6 |
+| A separate exception: newcomers of the last hour, and at most five missing peers in all | Chosen. It cannot apply from 20 peers on, allows no deficit, and the violations are still counted |

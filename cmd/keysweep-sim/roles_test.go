@@ -60,7 +60,7 @@ func TestExitCodes(t *testing.T) {
 	}{
 		"run static --set mode=virtual --set network.peers=5 --set traffic.0.keys=9":                   {0, "PASS: static"},
 		"run static --set mode=virtual --set network.peers=5 --set traffic.0.keys=9 --set duration=1h": {exitFailed, "no key was due"},
-		"suite static --set mode=virtual --set network.peers=5 --set traffic.0.keys=9":                 {0, "1 pass, 0 overload, 0 chance, 0 defect"},
+		"suite static --set mode=virtual --set network.peers=5 --set traffic.0.keys=9":                 {0, "1 pass, 0 overload, 0 chance, 0 small, 0 defect"},
 		"suite --seeds 1-2 --set network.peers=5 --set expect.min_holders.min=21":                      {exitFailed, "files: failures/seed-2-"},
 		"suite --seeds 2-1":    {exitError, "must be a seed or an ascending range"},
 		"generate 7":           {0, "seed: 7"},

@@ -32,6 +32,18 @@ func (o *Oracle) isChance(now time.Time, key *trackedKey, missingPeers []int) bo
 	return true
 }
 
+// isBeyondSmallNetworkMargin reports whether only newcomers of the detection window keep a key from its quorum, and no more
+// of them than a full network would absorb. Below ReplicaCount peers a key has less margin, and none up to Quorum.
+func (o *Oracle) isBeyondSmallNetworkMargin(now time.Time, holderCount int, missingPeers []int) bool {
+	peerCount, newcomerCount := holderCount+len(missingPeers), 0
+	for _, peerIndex := range missingPeers {
+		if liveSince, isKnown := o.timeline.byIndex[peerIndex].getLiveSince(now); !isKnown || now.Sub(liveSince) <= GetDetectionWindow(o.interval) {
+			newcomerCount++
+		}
+	}
+	return holderCount > 0 && len(missingPeers) <= ReplicaCount-Quorum && holderCount+newcomerCount >= min(Quorum, peerCount)
+}
+
 // wasAmongClosestThroughout samples wasAmongClosest from start to end.
 func (t *Timeline) wasAmongClosestThroughout(peerIndex int, target *kademliaID, start, end time.Time) bool {
 	const sampleCount = 60

@@ -17,6 +17,8 @@ type Coverage struct {
 	NotFindable int `json:"not_findable"`
 	// NotFindableByChance counts those of NotFindable that lack one holder because of recent churn.
 	NotFindableByChance int `json:"not_findable_by_chance"`
+	// NotFindableInSmallNetwork counts those of NotFindable that only newcomers lack, in a network too small for the usual margin.
+	NotFindableInSmallNetwork int `json:"not_findable_in_small_network"`
 	// DueByPrefix and NotFindableByPrefix are indexed by the leading bits of a key's Kademlia ID.
 	DueByPrefix         [1 << prefixBits]int `json:"due_by_prefix"`
 	NotFindableByPrefix [1 << prefixBits]int `json:"not_findable_by_prefix"`
@@ -43,6 +45,7 @@ func (c *Coverage) Add(other Coverage) {
 		c.NotFindableByPrefix[prefix] += other.NotFindableByPrefix[prefix]
 	}
 	c.NotFindableByChance += other.NotFindableByChance
+	c.NotFindableInSmallNetwork += other.NotFindableInSmallNetwork
 	c.FloorChecks += other.FloorChecks
 	c.BelowFloor += other.BelowFloor
 	c.Incomplete += other.Incomplete

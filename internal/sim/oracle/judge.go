@@ -101,7 +101,10 @@ func (o *Oracle) judgeKey(now time.Time, network *Network, key *trackedKey, hold
 	}
 	coverage.NotFindable++
 	coverage.NotFindableByPrefix[prefix]++
-	if len(holders) == Quorum-1 && o.isChance(now, key, network.listMissingPeers(key, holders)) {
+	switch missingPeers := network.listMissingPeers(key, holders); {
+	case o.isBeyondSmallNetworkMargin(now, len(holders), missingPeers):
+		coverage.NotFindableInSmallNetwork++
+	case len(holders) == Quorum-1 && o.isChance(now, key, missingPeers):
 		coverage.NotFindableByChance++
 	}
 	o.recordUnfindable(network, key, holders)

@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"crypto/sha256"
+	"slices"
 	"testing"
 	"time"
 
@@ -68,5 +69,30 @@ func TestChanceNeedsRecentChurnForEveryMissingPeer(t *testing.T) {
 		prefix := sha256.Sum256(testKey)[0] >> 3
 		require.Equal(t, 1, coverage.DueByPrefix[prefix], name)
 		require.Equal(t, 1, coverage.NotFindableByPrefix[prefix], name)
+	}
+}
+
+func TestSmallNetworkExcusesOnlyNewcomersWithinTheUsualMargin(t *testing.T) {
+	for name, test := range map[string]struct {
+		peerCount     int
+		joinHours     []float64
+		expectedCount int
+	}{
+		"one newcomer":                  {10, []float64{29.5}, 1},
+		"a peer that had its time":      {10, []float64{28.9}, 0},
+		"a newcomer and an older peer":  {10, []float64{29.5, 23}, 0},
+		"the margin covers the older":   {16, []float64{29.5, 23}, 1},
+		"six newcomers":                 {10, slices.Repeat([]float64{29.5}, 6), 0},
+		"no holder is left":             {2, []float64{29.5, 29.5}, 0},
+		"a full network has its margin": {20, slices.Repeat([]float64{29.5}, 6), 0},
+	} {
+		oracle, peers, changeHours := newOracle(), newPeers(test.peerCount, testKey), make(map[int][]float64)
+		for rank, hours := range test.joinHours {
+			changeHours[rank] = []float64{hours}
+		}
+		oracle.SetTimeline(newTimeline(peers, changeHours))
+		coverage := judgeRanks(t, oracle, 30, peers, len(test.joinHours), test.peerCount)
+		require.Equal(t, 1, coverage.NotFindable, name)
+		require.Equal(t, test.expectedCount, coverage.NotFindableInSmallNetwork, name)
 	}
 }

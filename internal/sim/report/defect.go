@@ -13,15 +13,18 @@ const (
 	classPass     = "pass"
 	classOverload = "overload"
 	classChance   = "chance"
+	classSmall    = "small"
 	classDefect   = "defect"
 )
 
-// Exceptions counts the violations of P2 that are no defect. None is in both counts.
+// Exceptions counts the violations of P2 that are no defect. None is in two counts.
 type Exceptions struct {
 	// Overload counts those within an interval plus a grace after the utilization exceeded utilization.Overloaded.
 	Overload uint64 `json:"overload"`
 	// Chance counts those that lacked one holder because of recent churn.
 	Chance uint64 `json:"chance"`
+	// SmallNetwork counts those that only newcomers lacked, in a network too small for the usual margin.
+	SmallNetwork uint64 `json:"small_network"`
 }
 
 // Floor is the result of the floor check.
@@ -44,6 +47,7 @@ func (r *Report) countExceptions(s *scenario.Scenario, nodeIndex int) {
 			r.Exceptions.Overload += uint64(node.Coverage.NotFindable)
 		default:
 			r.Exceptions.Chance += uint64(node.Coverage.NotFindableByChance)
+			r.Exceptions.SmallNetwork += uint64(node.Coverage.NotFindableInSmallNetwork)
 		}
 	}
 }
@@ -54,7 +58,7 @@ func (r *Report) countExcused(settings scenario.Oracle) uint64 {
 	case settings.AllowUnfindable:
 		return r.Promises.P2.Violations
 	case settings.AllowExceptions:
-		return r.Exceptions.Overload + r.Exceptions.Chance
+		return r.Exceptions.Overload + r.Exceptions.Chance + r.Exceptions.SmallNetwork
 	}
 	return 0
 }
@@ -78,7 +82,7 @@ func (r *Report) AddPlainSweep(result history.Result) {
 	}
 }
 
-// Classify returns "defect" for a run that failed, "overload" or "chance" for one that passed by that exception, and otherwise "pass".
+// Classify returns "defect" for a run that failed, "overload", "chance" or "small" for one that passed by that exception, and otherwise "pass".
 func (r *Report) Classify() string {
 	switch {
 	case !r.Passed:
@@ -87,6 +91,8 @@ func (r *Report) Classify() string {
 		return classOverload
 	case r.Exceptions.Chance > 0:
 		return classChance
+	case r.Exceptions.SmallNetwork > 0:
+		return classSmall
 	}
 	return classPass
 }

@@ -64,12 +64,12 @@ func (s *Summary) IsPassed() bool {
 
 func (s *Summary) String() string {
 	return fmt.Sprintf(`
-%s: %d runs in %.0f CPU-seconds: %d pass, %d overload, %d chance, %d defect
+%s: %d runs in %.0f CPU-seconds: %d pass, %d overload, %d chance, %d small, %d defect
 checks of P2: %d; share at 15 holders %.2g, at 16 %.2g, at 17 or fewer %.2g
 failed by chance: %d, a share of %.2g, expected under %g
 `,
 		formatVerdict(s.IsPassed()), s.runCount, s.cpuTime.Seconds(),
-		s.runsByClass[classPass], s.runsByClass[classOverload], s.runsByClass[classChance], s.runsByClass[classDefect],
+		s.runsByClass[classPass], s.runsByClass[classOverload], s.runsByClass[classChance], s.runsByClass[classSmall], s.runsByClass[classDefect],
 		s.dueHolders.CountKeys(), s.getShare(s.dueHolders[15]), s.getShare(s.dueHolders[16]), s.getShare(s.dueHolders.CountAtMost(17)),
 		s.chanceCount, s.getShare(s.chanceCount), maxChanceShare)
 }

@@ -46,7 +46,9 @@ func (r *Report) writeRun(table io.Writer) {
 	writeSection(table, "Metrics", r.formatMetrics())
 	writeSection(table, "Promises", formatRows(r.Promises.listResults(), namedResult.formatRow))
 	if r.Promises.P2.Violations > 0 {
-		writeSection(table, "Violations of P2 that are explained by", []string{fmt.Sprint("overload\t", r.Exceptions.Overload), fmt.Sprint("chance\t", r.Exceptions.Chance)})
+		writeSection(table, "Violations of P2 that are explained by", []string{
+			fmt.Sprint("overload\t", r.Exceptions.Overload), fmt.Sprint("chance\t", r.Exceptions.Chance), fmt.Sprint("a small network\t", r.Exceptions.SmallNetwork),
+		})
 	}
 	writeSection(table, "Floor", r.formatFloor())
 	writeSection(table, "Expectations", formatRows(r.Expectations, func(e Expectation) string { return formatVerdict(e.Met) + "\t" + e.Description }))

@@ -75,7 +75,7 @@ type Oracle struct {
 	// SampleKeys is the expected size of the sample, over all nodes.
 	SampleKeys           int `yaml:"sample_keys"`
 	SnapshotsPerInterval int `yaml:"snapshots_per_interval"`
-	// AllowExceptions lets a run pass if overload or chance explains each of its violations of P2.
+	// AllowExceptions lets a run pass if overload, chance or a small network explains each of its violations of P2.
 	AllowExceptions bool `yaml:"allow_exceptions"`
 	// AllowUnfindable lets it pass with any violation of P2, for networks on which only the other promises can hold.
 	AllowUnfindable bool `yaml:"allow_unfindable"`
