@@ -90,7 +90,8 @@ func (s *Store) captureSource() (*backupSource, error) {
 	}
 	s.commitLock.acquire()
 	defer s.commitLock.release()
-	source.checkpoint, source.segmentSizes = checkpoint{Keys: s.summaries.keyCount.Load(), Damage: s.ListDamage(), IsBackup: true}, s.log.ListFiles()
+	source.checkpoint, source.segmentSizes = *s.checkpoint.current.Load(), s.log.ListFiles()
+	source.checkpoint.Keys, source.checkpoint.IsBackup = s.summaries.keyCount.Load(), true
 	source.checkpoint.End, err = s.log.GetEnd(s.view.Load().sequence)
 	return source, err
 }

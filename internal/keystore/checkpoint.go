@@ -19,6 +19,10 @@ type checkpoint struct {
 	Damage []Damage `json:"damage,omitempty"`
 	// IsBackup is set by Backup.
 	IsBackup bool `json:"backup,omitempty"`
+	// DamageCommit is the commit at which the last entry of Damage was found.
+	DamageCommit Sequence `json:"damage_commit,omitempty"`
+	// LastGeneration is the highest ID that a dataset has had.
+	LastGeneration generationID `json:"last_generation,omitempty"`
 }
 
 // checkpointFile owns the files CHECKPOINT and FORMAT. It is safe for concurrent use.
@@ -98,6 +102,7 @@ func (s *Store) saveLogEnd() error {
 	return s.checkpoint.update(func(next *checkpoint) {
 		if end.Commit > next.Commit {
 			next.End, next.Keys = end, keyCount
+			next.LastGeneration = s.catalog.skipIDs(next.LastGeneration)
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/keystore/base"
 	"github.com/keysweep/keysweep/internal/keystore/commitlog"
 )
@@ -13,7 +14,7 @@ import (
 const (
 	// groupKeys is the key count at which a group takes no further request.
 	groupKeys = 1 << 15
-	// maxCombinedKeys is the size up to which a Put has so few keys in each shard that a run of its own costs more than sorting them again.
+	// maxCombinedKeys is the size up to which a request has so few keys in each shard that a run of its own costs more than sorting them again.
 	maxCombinedKeys = 4 * base.ShardCount
 )
 
@@ -46,11 +47,13 @@ func (s *Store) isBufferFull(deleting bool) bool {
 // commit is the work in progress of one group.
 type commit struct {
 	next view
-	// changes is the effective changes in the order of their requests.
+	// changes is the effective changes. Those of one key are in the order of their requests.
 	changes  Page
 	requests []*request
-	// smallPuts is the latest requests, which are not applied yet.
-	smallPuts []*request
+	// The changes from appliedCount on are not in next yet. pendingPositions holds the positions of their keys.
+	appliedCount     int
+	pendingPositions map[keyspace.Position]struct{}
+	catalog          *catalogIndex
 	// arbiter is nil outside a sync.
 	arbiter *arbiter
 }
@@ -66,18 +69,22 @@ func (s *Store) commitGroup(first *request) {
 		}
 	}
 	s.commitLock.acquire()
-	group := &commit{next: *s.view.Load()}
+	group := &commit{next: *s.view.Load(), catalog: s.catalog, pendingPositions: map[keyspace.Position]struct{}{}}
 	group.next.sequence++
 	if plan := s.activeSync.Load(); plan != nil {
 		group.arbiter = &arbiter{plan: plan, pending: map[override]struct{}{}}
 	}
 	for r, keyCount := first, 0; r != nil; {
+		if !group.canCombine(r) {
+			group.applyPending()
+		}
 		if err := s.checkRequest(r, &group.next); err != nil {
 			r.done <- err
 		} else {
 			group.addRequest(r)
 		}
-		if keyCount += r.keys.Len(); keyCount >= groupKeys {
+		// Requests see a changed denial only after its commit.
+		if keyCount += r.keys.Len(); keyCount >= groupKeys || r.operation == denyKeys || r.operation == allowKeys {
 			break
 		}
 		select {
@@ -86,7 +93,7 @@ func (s *Store) commitGroup(first *request) {
 			r = nil
 		}
 	}
-	group.applySmallPuts()
+	group.applyPending()
 	err := s.publishCommit(group)
 	s.commitLock.release()
 	for _, r := range group.requests {
@@ -96,11 +103,11 @@ func (s *Store) commitGroup(first *request) {
 
 // checkRequest completes the lookup of r, and returns the reason why it cannot be applied to next.
 func (s *Store) checkRequest(r *request, next *view) error {
-	if err := s.lookUpKeys(context.Background(), next, &r.lookup); err != nil {
+	if err := s.lookUpRequest(context.Background(), next, r); err != nil {
 		return err
 	}
-	// A Put of saved keys needs no room, and must be applied because it overrides a Sync.
-	if err := s.checkRoom(r.deleting); err != nil && (r.deleting || r.countNewKeys(next) > 0) {
+	// A Put that changes nothing needs no room, and must be applied because it overrides a Sync.
+	if err := s.checkRoom(r.operation.mayUseReserve()); err != nil && (r.operation != putKeys || s.countNewKeys(next, r) > 0 || r.addsPlainHold()) {
 		return err
 	}
 	return nil
@@ -124,55 +131,47 @@ func (s *Store) checkReserve() error {
 	return nil
 }
 
-// addRequest applies r, or leaves that to applySmallPuts.
+// canCombine reports whether r is small, and independent of the pending changes.
+func (c *commit) canCombine(r *request) bool {
+	return r.keys.Len() <= maxCombinedKeys && !slices.ContainsFunc(r.keys.entries, func(e entry) bool {
+		_, isPending := c.pendingPositions[e.position]
+		return isPending
+	})
+}
+
+// addRequest appends the changes of r.
 func (c *commit) addRequest(r *request) {
 	c.requests = append(c.requests, r)
-	if !r.deleting && !r.fromSync && r.keys.Len() <= maxCombinedKeys {
-		c.smallPuts = append(c.smallPuts, r)
+	c.changes.grow(r.keys.Len(), len(r.keys.data))
+	start := c.changes.Len()
+	for keyIndex, e := range r.keys.entries {
+		update := keyUpdate{commit: c, request: r, position: e.position, key: r.keys.Key(keyIndex), holders: r.getHolders(keyIndex)}
+		update.saved = c.next.shards[base.LocateShard(e.position)].resolveSequence(e, update.key)
+		if c.arbiter == nil || c.arbiter.allowChange(r, e.position, update.key, update.saved) {
+			update.applyOperation()
+		}
+	}
+	if r.appendRows != nil {
+		r.appendRows(c)
+	}
+	if r.keys.Len() > maxCombinedKeys {
+		c.applyPending()
 		return
 	}
-	c.applySmallPuts()
-	c.applyRequest(r, func(entry) { r.changedCount++ })
+	for _, e := range c.changes.entries[start:] {
+		c.pendingPositions[e.position] = struct{}{}
+	}
 }
 
-// applySmallPuts applies c.smallPuts as one request.
-func (c *commit) applySmallPuts() {
-	var joined Page
-	// The key bytes of c.smallPuts[i] end at dataEnds[i] in joined.
-	dataEnds := make([]uint32, len(c.smallPuts))
-	for index, r := range c.smallPuts {
-		joined.appendPage(r.keys)
-		dataEnds[index] = uint32(len(joined.data))
+// applyPending adds the pending changes to next, as one run in each shard.
+func (c *commit) applyPending() {
+	pending := c.changes.slice(c.appliedCount, c.changes.Len())
+	pending.sortEntries()
+	for index, added := range pending.splitByShard() {
+		c.next.setShard(index, c.next.shards[index].addRun(run{added, c.next.sequence, c.next.sequence}))
 	}
-	c.applyRequest(&request{lookup: lookup{keys: joined.sortDistinct()}}, func(e entry) {
-		index, _ := slices.BinarySearch(dataEnds, e.offset+1)
-		c.smallPuts[index].changedCount++
-	})
-	c.smallPuts = nil
-}
-
-// applyRequest applies the keys of r that change the set, and calls countChange with their entries.
-func (c *commit) applyRequest(r *request, countChange func(entry)) {
-	c.changes.grow(r.keys.Len(), len(r.keys.data))
-	for index, keys := range r.keys.splitByShard() {
-		state, start := c.next.shards[index], c.changes.Len()
-		for _, e := range keys.entries {
-			key := e.getKey(keys.data)
-			saved := state.resolveSequence(e, key)
-			switch {
-			case c.arbiter != nil && !c.arbiter.allowChange(r, e.position, key, saved):
-			case r.deleting && saved > 0:
-				c.changes.appendKey(newEntry(e.position, saved, true), key)
-				countChange(e)
-			case !r.deleting && saved == 0:
-				c.changes.appendKey(newEntry(e.position, c.next.sequence, false), key)
-				countChange(e)
-			}
-		}
-		if added := c.changes.slice(start, c.changes.Len()); added.Len() > 0 {
-			c.next.setShard(index, state.addRun(run{added, c.next.sequence, c.next.sequence}))
-		}
-	}
+	c.appliedCount = c.changes.Len()
+	clear(c.pendingPositions)
 }
 
 // publishCommit syncs the changes of group and then shows them to readers.
@@ -203,6 +202,7 @@ func (s *Store) appendCommit(next view, changes Page) error {
 	s.setSyncing(false)
 	if err == nil {
 		s.view.Store(&next)
+		s.catalog.addChanges(changes)
 		s.summaries.addChanges(changes, next.sequence)
 	}
 	return err

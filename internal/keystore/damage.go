@@ -22,8 +22,8 @@ type Damage struct {
 func (s *Store) ListDamage() []Damage { return s.checkpoint.current.Load().Damage }
 
 // addDamage adds entries without modifying the previous c.Damage.
-func (c *checkpoint) addDamage(entries []Damage) {
-	c.Damage = slices.Clone(c.Damage)
+func (c *checkpoint) addDamage(entries []Damage, commit Sequence) {
+	c.Damage, c.DamageCommit = slices.Clone(c.Damage), commit
 	for _, added := range entries {
 		if len(c.Damage) == maxDamageEntries {
 			last := &c.Damage[maxDamageEntries-1]

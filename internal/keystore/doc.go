@@ -5,5 +5,6 @@
 // commit log and adds them to their shards' in-memory runs. When the runs exceed
 // the write buffer, one shard's runs are flushed as one table into Pebble, and
 // their keys are added to the shard's filter. A read overlays the runs on the
-// tables. docs/storage.md describes the files and recovery.
+// tables. Datasets and denials are catalog rows, which take the same path and
+// which scans skip. docs/storage.md describes the files and recovery.
 package keystore

@@ -22,14 +22,22 @@ type lookup struct {
 	flushedCommits [base.ShardCount]Sequence
 }
 
-// countNewKeys counts the keys that are not saved in current, with whose tables l is up to date.
-func (l *lookup) countNewKeys(current *view) (count int) {
-	for _, e := range l.keys.entries {
-		if current.shards[base.LocateShard(e.position)].resolveSequence(e, e.getKey(l.keys.data)) == 0 {
+// countNewKeys counts the keys of r that are neither saved in current nor denied. r is up to date with the tables of current.
+func (s *Store) countNewKeys(current *view, r *request) (count int) {
+	for _, e := range r.keys.entries {
+		if key := e.getKey(r.keys.data); current.shards[base.LocateShard(e.position)].resolveSequence(e, key) == 0 && !s.catalog.isDenied(e.position, key) {
 			count++
 		}
 	}
 	return count
+}
+
+// lookUpRequest brings the sequences and the holders of r up to date with current.
+func (s *Store) lookUpRequest(ctx context.Context, current *view, r *request) error {
+	if err := s.lookUpKeys(ctx, current, &r.lookup); err != nil {
+		return err
+	}
+	return s.lookUpHolders(ctx, current, r)
 }
 
 // refreshLookup brings l up to date with the view that it returns.

@@ -248,7 +248,7 @@ func (m *model) crashDuringWrites() {
 		before = *m
 		before.saved = maps.Clone(m.saved)
 		keys, deleting := m.drawKeys(60), m.random.IntN(3) == 0
-		err := m.store.writeKeys(m.t.Context(), keys, &request{deleting: deleting})
+		_, err := m.store.writeKeys(m.t.Context(), keys, &request{operation: map[bool]operation{true: deleteKeys}[deleting]})
 		require.True(m.t, err == nil || remaining.Load() <= 0)
 		if m.applyWrite(keys, deleting); remaining.Load() > 0 {
 			before = *m

@@ -42,6 +42,7 @@ func Open(path string, options Options) (*Store, error) {
 	s.workers.Go(s.runCommitter)
 	s.workers.Go(func() { s.filters.Prefetch(s.ctx) })
 	s.workers.Go((&maintainer{store: s, stepped: newSignal()}).run)
+	_ = s.loadCatalog() // After an error the keys can be announced, and each write tries again.
 	return s, nil
 }
 
@@ -78,6 +79,8 @@ func newStore(path string, options Options) *Store {
 		tasks:         make(chan maintenanceTask),
 		tablesChanged: newSignal(),
 		summaries:     &summaryTable{},
+		catalog:       newCatalogIndex(),
+		cleanupLock:   newLock(),
 		state:         stateLog{lock: newLock(), pending: map[string][]byte{}},
 		commitLock:    newLock(),
 		flushLock:     newLock(),

@@ -66,15 +66,16 @@ func (a *arbiter) selectSet(o override) *overrideSet {
 
 // allowChange reports whether r may change key, whose sequence is saved or 0. It notes key if r overrides the sync.
 func (a *arbiter) allowChange(r *request, position keyspace.Position, key []byte, saved Sequence) bool {
+	isDeletion := r.operation == deleteKeys
 	if r.fromSync {
-		opposite := override{position, a.plan.computeFingerprint(key), !r.deleting}
+		opposite := override{position, a.plan.computeFingerprint(key), !isDeletion}
 		_, isPending := a.pending[opposite]
 		_, isSaved := a.selectSet(opposite).recent[base.LocateShard(position)][opposite]
-		return !isPending && !isSaved && saved <= a.plan.start
+		return !isPending && !isSaved && (!isDeletion || saved <= a.plan.start)
 	}
 	// The sync never removes a key that is newer than itself.
-	if r.deleting || 0 < saved && saved <= a.plan.start {
-		a.pending[override{position, a.plan.computeFingerprint(key), r.deleting}] = struct{}{}
+	if isDeletion || r.operation == putKeys && 0 < saved && saved <= a.plan.start {
+		a.pending[override{position, a.plan.computeFingerprint(key), isDeletion}] = struct{}{}
 	}
 	return true
 }

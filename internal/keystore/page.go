@@ -13,7 +13,7 @@ import (
 
 // Page is an immutable list of saved keys in keyspace order.
 //
-// Inside the package a Page also holds changes. It may then have deletions, and
+// Inside the package a Page also holds changes. It may then have deletions, catalog rows, and
 // several entries of one key, oldest first.
 type Page struct {
 	entries []entry
@@ -22,7 +22,7 @@ type Page struct {
 
 // entry describes one key of a Page. It holds no pointer, so the garbage collector skips it.
 type entry struct {
-	// header is the sequence shifted left by 8, deletedFlag and the key's length.
+	// header is the sequence shifted left by 16, deletedFlag, catalogFlag and the key's length.
 	// The sequence of a deletion is that of the key that it deletes.
 	header   uint64
 	position keyspace.Position
@@ -30,24 +30,26 @@ type entry struct {
 }
 
 const (
-	entrySize    = 16
-	deletedFlag  = 0x80
-	maxKeyLength = 0x7f
+	entrySize   = 16
+	deletedFlag = 1 << 15
+	catalogFlag = 1 << 14
+	lengthMask  = catalogFlag - 1
 )
 
 func newEntry(position keyspace.Position, sequence Sequence, deleted bool) entry {
-	e := entry{header: uint64(sequence) << 8, position: position}
+	e := entry{header: uint64(sequence) << 16, position: position}
 	if deleted {
 		e.header |= deletedFlag
 	}
 	return e
 }
 
-func (e entry) sequence() Sequence { return Sequence(e.header >> 8) }
+func (e entry) sequence() Sequence { return Sequence(e.header >> 16) }
 func (e entry) isDeletion() bool   { return e.header&deletedFlag != 0 }
-func (e entry) keyLength() uint32  { return uint32(e.header & maxKeyLength) }
+func (e entry) isCatalogRow() bool { return e.header&catalogFlag != 0 }
+func (e entry) keyLength() uint32  { return uint32(e.header & lengthMask) }
 
-func (e *entry) setSequence(sequence Sequence) { e.header = uint64(sequence)<<8 | e.header&0xff }
+func (e *entry) setSequence(sequence Sequence) { e.header = uint64(sequence)<<16 | e.header&0xffff }
 
 // Len returns the number of keys.
 func (p Page) Len() int { return len(p.entries) }
@@ -73,10 +75,18 @@ func (p Page) getRow(index int) base.Row {
 
 // appendKey adds e with a copy of key to p, which must not be shared yet.
 func (p *Page) appendKey(e entry, key []byte) {
-	e.header = e.header&^maxKeyLength | uint64(len(key))
+	e.header = e.header&^lengthMask | uint64(len(key))
+	if base.IsCatalogRow(key) {
+		e.header |= catalogFlag
+	}
 	e.offset = uint32(len(p.data))
 	p.entries = append(p.entries, e)
 	p.data = append(p.data, key...)
+}
+
+// appendRow is appendKey for row or its deletion.
+func (p *Page) appendRow(row base.Row, isDeletion bool) {
+	p.appendKey(newEntry(row.Position, row.Sequence, isDeletion), row.Key)
 }
 
 // grow makes room in p for keyCount more keys of dataSize bytes in all.
@@ -123,15 +133,14 @@ func (p Page) splitByShard() iter.Seq2[base.Shard, Page] {
 
 // findLatest returns the last entry of key.
 func (p Page) findLatest(position keyspace.Position, key []byte) (latest entry, found bool) {
-	for _, e := range p.entries[p.searchPosition(position):] {
-		if e.position != position {
-			break
-		}
-		if bytes.Equal(e.getKey(p.data), key) {
-			latest, found = e, true
-		}
+	end := sort.Search(len(p.entries), func(index int) bool {
+		e := p.entries[index]
+		return e.position > position || e.position == position && string(e.getKey(p.data)) > string(key)
+	})
+	if end == 0 || p.Position(end-1) != position || !bytes.Equal(p.Key(end-1), key) {
+		return latest, false
 	}
-	return latest, found
+	return p.entries[end-1], true
 }
 
 // seekKey drops the entries before position, and reports whether key is among the rest.
@@ -155,6 +164,11 @@ func (p Page) sortEntries() {
 	})
 }
 
+// sortBySequence puts the oldest entry first.
+func (p Page) sortBySequence() {
+	slices.SortFunc(p.entries, func(a, b entry) int { return cmp.Compare(a.sequence(), b.sequence()) })
+}
+
 // sortDistinct sorts p and returns one entry of each key.
 func (p Page) sortDistinct() Page {
 	p.sortEntries()
@@ -176,14 +190,15 @@ func (p *Page) isSuperseded(index int) bool {
 	return index+1 < len(p.entries) && p.entries[index].position == p.entries[index+1].position && bytes.Equal(p.Key(index), p.Key(index+1))
 }
 
-// selectLatest returns each key's last entry, if it saves the key with a sequence
-// of at least lowest, or is a deletion and keepsDeletions. It shares the key bytes of p.
-func (p Page) selectLatest(lowest Sequence, keepsDeletions bool) Page {
+// selectLatest returns each key's last entry, if it saves the key with a sequence of at least lowest or is a
+// deletion. Without keepsAllKinds it drops deletions and catalog rows. It shares the key bytes of p.
+func (p Page) selectLatest(lowest Sequence, keepsAllKinds bool) Page {
 	isSelected := func(index int) bool {
-		if e := p.entries[index]; !e.isDeletion() {
-			return e.sequence() >= lowest
+		e := p.entries[index]
+		if !keepsAllKinds && e.header&(deletedFlag|catalogFlag) != 0 {
+			return false
 		}
-		return keepsDeletions
+		return e.isDeletion() || e.sequence() >= lowest
 	}
 	count := 0
 	for index := range p.entries {

@@ -111,7 +111,7 @@ func (s *Store) rebuildInto(ctx context.Context, target *Store, cause string) er
 		target.root.Child(filterDirectory).Create(), target.tables.Create(), target.tables.Reopen())
 	for _, salvaged := range shards {
 		// Even a store without keys needs one header, which tells where its log starts.
-		if err == nil && (salvaged.header.CountKeys() > 0 || salvaged.index == 0) {
+		if err == nil && (salvaged.lastSequence > 0 || salvaged.index == 0) {
 			salvaged.header.FlushedCommit, salvaged.header.LogStart = rebuilt.Commit, rebuilt.Commit+1
 			err = target.tables.Ingest(func(table *tables.Writer) error { return salvaged.writeFiles(ctx, table, target.filters) })
 		}
@@ -144,19 +144,19 @@ func (s *Store) salvageShards(ctx context.Context, cause string) (shards []*salv
 		return nil, nil, logErr
 	}
 	expected := s.checkpoint.current.Load()
-	rebuilt = &checkpoint{End: commitlog.End{Commit: max(1, last, expected.Commit, slices.Max(flushedCommits[:]))}, Damage: expected.Damage, IsBackup: expected.IsBackup}
+	rebuilt, hasCatalogRows := new(*expected), false
+	rebuilt.End, rebuilt.Keys = commitlog.End{Commit: max(1, last, expected.Commit, slices.Max(flushedCommits[:]))}, 0
 	for index, salvaged := range shards {
 		salvaged.changes = runs[index].changes
 		if err := salvaged.countKeys(ctx); err != nil {
 			return nil, nil, err
 		}
-		for _, totals := range &salvaged.header.Buckets {
-			rebuilt.Keys, rebuilt.Commit = rebuilt.Keys+totals.Count, max(rebuilt.Commit, totals.Latest)
-		}
+		rebuilt.Keys, rebuilt.Commit = rebuilt.Keys+salvaged.header.CountKeys(), max(rebuilt.Commit, salvaged.lastSequence)
+		hasCatalogRows = hasCatalogRows || salvaged.hasCatalogRows
 	}
-	// A missing file or commit can have held any key, so only the checkpoint can show that nothing is lost.
-	if checkpointErr != nil || logErr != nil || last != expected.Commit || rebuilt.Keys != expected.Keys {
-		rebuilt.addDamage([]Damage{{Last: math.MaxUint32, Cause: cause}})
+	// A missing file or commit can have held any key, so only the checkpoint can show that nothing is lost. It does not count catalog rows.
+	if hasCatalogRows || checkpointErr != nil || logErr != nil || last != expected.Commit || rebuilt.Keys != expected.Keys {
+		rebuilt.addDamage([]Damage{{Last: math.MaxUint32, Cause: cause}}, rebuilt.Commit)
 	}
 	return shards, rebuilt, nil
 }

@@ -86,6 +86,7 @@ func (s *Store) salvageShard(index base.Shard) error {
 		_ = s.root.Child(filterDirectory).RemoveFile(name) // Open removes a file that remains.
 	}
 	s.view.Store(&next)
+	s.catalog.isLoaded.Store(false)
 	s.summaries.replaceShardTotals(index, &salvaged.header)
 	s.flushed.notify()
 	return nil
@@ -94,7 +95,9 @@ func (s *Store) salvageShard(index base.Shard) error {
 // recordLoss adds the gaps of salvaged to the checkpoint, unless its key counts show that they held no live row.
 func (s *Store) recordLoss(salvaged *salvagedShard) error {
 	hasEqualCount := func(a, b tables.BucketTotals) bool { return a.Count == b.Count }
-	if slices.EqualFunc(salvaged.header.Buckets[:], s.summaries.getShardTotals(salvaged.index)[:], hasEqualCount) {
+	// Catalog rows are not counted.
+	mayLackCatalogRows := len(salvaged.rows.Gaps) > 0 && (salvaged.hasCatalogRows || s.catalog.hasDatasets.Load() || !s.catalog.isLoaded.Load())
+	if !mayLackCatalogRows && slices.EqualFunc(salvaged.header.Buckets[:], s.summaries.getShardTotals(salvaged.index)[:], hasEqualCount) {
 		return nil
 	}
 	damage := salvaged.listDamage()
@@ -103,7 +106,7 @@ func (s *Store) recordLoss(salvaged *salvagedShard) error {
 		damage = []Damage{{bounds.First, bounds.Last, tableDirectory}}
 	}
 	s.logDamage(damage)
-	return s.checkpoint.update(func(next *checkpoint) { next.addDamage(damage) })
+	return s.checkpoint.update(func(next *checkpoint) { next.addDamage(damage, salvaged.header.FlushedCommit) })
 }
 
 // salvagedShard is the readable rows of a shard, with later changes applied.
@@ -113,6 +116,9 @@ type salvagedShard struct {
 	changes Page
 	// header is completed by countKeys and writeFiles, in that order.
 	header tables.Header
+	// hasCatalogRows and lastSequence, that of the newest row, are set by countKeys.
+	hasCatalogRows bool
+	lastSequence   Sequence
 }
 
 func (s *salvagedShard) scanKeys(ctx context.Context, visit func(base.Row) error) error {
@@ -147,6 +153,10 @@ func (s *salvagedShard) scanKeys(ctx context.Context, visit func(base.Row) error
 
 func (s *salvagedShard) countKeys(ctx context.Context) error {
 	return s.scanKeys(ctx, func(row base.Row) error {
+		if s.lastSequence = max(s.lastSequence, row.Sequence); base.IsCatalogRow(row.Key) {
+			s.hasCatalogRows = true
+			return nil
+		}
 		totals := &s.header.Buckets[row.Position.Bucket()%base.BucketsPerShard]
 		totals.Count, totals.Latest = totals.Count+1, max(totals.Latest, row.Sequence)
 		return nil
@@ -161,7 +171,9 @@ func (s *salvagedShard) writeFiles(ctx context.Context, table *tables.Writer, fi
 		return err
 	}
 	err := s.scanKeys(ctx, func(row base.Row) error {
-		built.AddHashes([]uint64{filter.HashKey(row.Key)}, func() {})
+		if !base.IsCatalogRow(row.Key) {
+			built.AddHashes([]uint64{filter.HashKey(row.Key)}, func() {})
+		}
 		return table.WriteKey(row, 0)
 	})
 	if err != nil {

@@ -167,6 +167,13 @@ func (s *shard) resolveSequence(stored entry, key []byte) Sequence {
 	}
 }
 
+// mayHaveChanged reports whether a commit above after may have changed a row at position.
+func (s *shard) mayHaveChanged(position keyspace.Position, after Sequence) bool {
+	return after < s.flushedCommit || slices.ContainsFunc(s.runs, func(r run) bool {
+		return r.lastCommit > after && r.changes.sliceRange(selectPosition(position)).Len() > 0
+	})
+}
+
 // narrowRange lowers keyRange.Last until no run with commits above after has much more than limit entries in it.
 func (s *shard) narrowRange(keyRange keyspace.Range, after Sequence, limit int) keyspace.Range {
 	for index := len(s.runs) - 1; index >= 0 && s.runs[index].lastCommit > after; index-- {

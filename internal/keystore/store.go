@@ -95,6 +95,7 @@ type Store struct {
 	tables       *tables.Store
 	filters      *filter.Set
 	summaries    *summaryTable
+	catalog      *catalogIndex
 	cache        *pageCache
 	state        stateLog
 	health       health
@@ -110,6 +111,9 @@ type Store struct {
 	backupLock lock
 	// flushLock excludes flushes. It is taken before commitLock and state.lock.
 	flushLock lock
+	// cleanupLock is held during FinishRemovals.
+	cleanupLock  lock
+	datasetLocks nameLocks
 	// snapshotMutex keeps a flush from dropping runs between the two steps of Snapshot.
 	snapshotMutex sync.Mutex
 

@@ -130,7 +130,7 @@ func TestConcurrentCallersReadTheirOwnWrites(t *testing.T) {
 				if err := store.Put(t.Context(), shared[5*round:5*round+5]); err != nil {
 					return err
 				}
-				if err := store.writeKeys(t.Context(), own, &request{deleting: deleting}); err != nil {
+				if _, err := store.writeKeys(t.Context(), own, &request{operation: map[bool]operation{true: deleteKeys}[deleting]}); err != nil {
 					return err
 				}
 				for _, key := range own {
@@ -376,8 +376,9 @@ func TestGroupCountsEachAddedKeyOnce(t *testing.T) {
 		var addedCounts [3]int
 		store.commitLock.acquire()
 		for index, keys := range [][][]byte{slices.Repeat(makeKeys(0, 7), 2), makeKeys(10, 20), makeKeys(20, 20)} {
-			callers.Go(func() (err error) {
-				addedCounts[index], err = store.PutAdmitted(t.Context(), keys, nil)
+			callers.Go(func() error {
+				counts, err := store.PutAdmitted(t.Context(), keys, nil)
+				addedCounts[index] = counts.Changed
 				return err
 			})
 			synctest.Wait()

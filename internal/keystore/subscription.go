@@ -88,7 +88,9 @@ func (s *Subscription) TakeChanges() Changes {
 // addChanges makes the buckets of changes pending. summary is the rest of their description.
 func (s *Subscription) addChanges(changes Page, summary Changes) {
 	for _, e := range changes.entries {
-		s.markPending(e.position.Bucket())
+		if !e.isCatalogRow() {
+			s.markPending(e.position.Bucket())
+		}
 	}
 	s.pending.Sequence = summary.Sequence
 	s.pending.Removed = s.pending.Removed || summary.Removed

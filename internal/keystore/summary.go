@@ -28,7 +28,9 @@ func (t *summaryTable) addChanges(changes Page, sequence Sequence) {
 	keyCount, summary := t.keyCount.Load(), Changes{Sequence: sequence}
 	for _, e := range changes.entries {
 		totals := &t.buckets[e.position.Bucket()]
-		if e.isDeletion() {
+		if e.isCatalogRow() {
+			continue
+		} else if e.isDeletion() {
 			totals.Count--
 			keyCount--
 			summary.Removed = true

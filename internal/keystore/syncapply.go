@@ -28,7 +28,7 @@ type ApplyOptions struct {
 // It may be called once. From its first removal to its last one it ignores ctx.
 func (p *SyncPlan) Apply(ctx context.Context, options ApplyOptions) (SyncResult, error) {
 	a := &syncApplier{SyncPlan: p, options: options, planned: p.CountKeys()}
-	a.applied.Unchanged = a.planned.Unchanged
+	a.applied.Unchanged, a.applied.Denied = a.planned.Unchanged, a.planned.Denied
 	if options.KeepUnlisted {
 		err := a.addKeys(ctx)
 		return a.applied, err
@@ -42,7 +42,7 @@ func (p *SyncPlan) Apply(ctx context.Context, options ApplyOptions) (SyncResult,
 			return a.applied, err
 		}
 	}
-	return a.applied, p.store.clearDamage(p.knownDamage)
+	return a.applied, p.store.healDamage(ctx, p.knownDamage)
 }
 
 // syncApplier is one call of Apply.
@@ -57,24 +57,28 @@ func (a *syncApplier) isLargeShard(index base.Shard) bool {
 	return a.shardCounts[index].Unchanged > int64(a.store.limits.syncBatchKeys)
 }
 
+func (a *syncApplier) hasUnlistedKeys(index base.Shard) bool {
+	return a.shardCounts[index].Removed+a.shardCounts[index].Held > 0
+}
+
 func (a *syncApplier) addKeys(ctx context.Context) error {
 	a.progress.startPhase(SyncAdding)
 	var batch lookup
 	for index := range base.Shard(base.ShardCount) {
-		if a.shardCounts[index].Added > 0 {
+		if a.shardCounts[index].putCount > 0 {
 			err := a.addShardKeys(ctx, index, &batch)
 			if err == nil && a.isLargeShard(index) {
-				err = a.addBatch(ctx, &batch)
+				err = a.commitBatch(ctx, &batch, putKeys)
 			}
 			if err != nil {
 				return err
 			}
 		}
-		if a.options.RemoveFirst || a.shardCounts[index].Removed == 0 {
+		if a.options.RemoveFirst || !a.hasUnlistedKeys(index) {
 			a.listed[index].Discard()
 		}
 	}
-	return a.addBatch(ctx, &batch)
+	return a.commitBatch(ctx, &batch, putKeys)
 }
 
 func (a *syncApplier) addShardKeys(ctx context.Context, index base.Shard, batch *lookup) error {
@@ -83,7 +87,7 @@ func (a *syncApplier) addShardKeys(ctx context.Context, index base.Shard, batch 
 	defer deleted.Close()
 	for positionCount := 1; listed.IsValid() && deleted.Err() == nil; listed.Next() {
 		if batch.keys.Len() >= a.store.limits.syncBatchKeys {
-			if err := a.addBatch(ctx, batch); err != nil {
+			if err := a.commitBatch(ctx, batch, putKeys); err != nil {
 				return err
 			}
 		}
@@ -99,44 +103,36 @@ func (a *syncApplier) addShardKeys(ctx context.Context, index base.Shard, batch 
 	return cmp.Or(listed.Err(), deleted.Err(), ctx.Err())
 }
 
-func (a *syncApplier) addBatch(ctx context.Context, batch *lookup) error {
-	if a.options.Admit != nil && batch.keys.Len() > 0 {
-		if err := a.options.Admit(ctx, batch.keys.Len(), a.applied); err != nil {
-			return err
-		}
-	}
-	return a.commitBatch(ctx, batch, false)
-}
-
 func (a *syncApplier) removeKeys(ctx context.Context) error {
 	a.progress.startPhase(SyncRemoving)
 	var batch lookup
 	for index := range base.Shard(base.ShardCount) {
-		if a.shardCounts[index].Removed > 0 {
+		if a.hasUnlistedKeys(index) {
 			err := a.removeShardKeys(ctx, index, &batch)
 			if err == nil && a.isLargeShard(index) {
-				err = a.commitBatch(context.WithoutCancel(ctx), &batch, true)
+				err = a.commitBatch(context.WithoutCancel(ctx), &batch, deleteKeys)
 			}
 			if err != nil {
 				return err
 			}
 		}
 	}
-	return a.commitBatch(context.WithoutCancel(ctx), &batch, true)
+	return a.commitBatch(context.WithoutCancel(ctx), &batch, deleteKeys)
 }
 
 func (a *syncApplier) removeShardKeys(ctx context.Context, index base.Shard, batch *lookup) error {
 	listed, provided := a.listed[index].Iterate(), a.store.enterShard(&a.provided, index)
 	defer listed.Close()
 	defer provided.Close()
-	return a.scanShard(index, func(saved Page, flushedCommit Sequence) error {
+	return a.scanShard(index, func(saved Page, held holderSet, flushedCommit Sequence) error {
 		if count := batch.keys.Len(); count == 0 || base.LocateShard(batch.keys.Position(count-1)) != index {
 			// The sequences of the scan spare these keys a lookup, unless the shard is flushed before their commit.
 			batch.flushedCommits[index] = flushedCommit
 		}
 		for keyIndex, e := range saved.entries {
 			key := saved.Key(keyIndex)
-			if e.sequence() <= a.start && !a.containsKey(listed, e.position, key) && !a.containsKey(provided, e.position, key) {
+			isUnlisted := e.sequence() <= a.start && !a.containsKey(listed, e.position, key) && !a.containsKey(provided, e.position, key)
+			if isUnlisted && !held.getHolders(e.position, key).lacksPlainHold() {
 				batch.keys.appendKey(e, key)
 			}
 		}
@@ -148,7 +144,7 @@ func (a *syncApplier) removeShardKeys(ctx context.Context, index base.Shard, bat
 		if err != nil || batch.keys.Len() < a.store.limits.syncBatchKeys {
 			return err
 		}
-		return a.commitBatch(context.WithoutCancel(ctx), batch, true)
+		return a.commitBatch(context.WithoutCancel(ctx), batch, deleteKeys)
 	})
 }
 
@@ -162,20 +158,24 @@ func (a *syncApplier) containsKey(fingerprints *extsort.Iterator, position keysp
 }
 
 // commitBatch commits and empties batch.
-func (a *syncApplier) commitBatch(ctx context.Context, batch *lookup, deleting bool) error {
+func (a *syncApplier) commitBatch(ctx context.Context, batch *lookup, kind operation) error {
 	if batch.keys.Len() == 0 {
 		return nil
 	}
-	s, r := a.store, &request{lookup: *batch, deleting: deleting, fromSync: true}
-	s.waitForFlushes(ctx, base.LocateShard(batch.keys.Position(0)))
+	s, r := a.store, &request{lookup: *batch, operation: kind, fromSync: true}
+	if kind == putKeys && a.options.Admit != nil {
+		r.admit = func(newKeyCount int) error { return a.options.Admit(ctx, newKeyCount, a.applied) }
+	}
+	s.waitForFlushes(ctx, batch.keys)
 	if err := s.submitRequest(ctx, r); err != nil {
 		return err
 	}
 	overrides, appliedCount, plannedCount := &a.deleted, &a.applied.Added, a.planned.Added
-	if deleting {
-		overrides, appliedCount, plannedCount = &a.provided, &a.applied.Removed, a.planned.Removed
+	if kind == deleteKeys {
+		overrides, appliedCount, plannedCount = &a.provided, &a.applied.Removed, a.planned.Removed+a.planned.Held
 	}
-	*appliedCount += int64(r.changedCount)
+	*appliedCount += int64(r.counts.Changed)
+	a.applied.Held += int64(r.counts.Held)
 	a.progress.addShare(float64(batch.keys.Len()) / float64(plannedCount))
 	s.dropPassedOverrides(overrides)
 	*batch = lookup{keys: batch.keys}
@@ -183,8 +183,12 @@ func (a *syncApplier) commitBatch(ctx context.Context, batch *lookup, deleting b
 	return nil
 }
 
-// waitForFlushes keeps a sync from filling the write buffer, for which other calls would then wait.
-func (s *Store) waitForFlushes(ctx context.Context, index base.Shard) {
+// waitForFlushes keeps a bulk write of keys from filling the write buffer, for which other calls would then wait.
+func (s *Store) waitForFlushes(ctx context.Context, keys Page) {
+	if keys.Len() == 0 {
+		return
+	}
+	index := base.LocateShard(keys.Position(0))
 	s.yieldBulk()
 	for ctx.Err() == nil && s.checkOpen() == nil && s.health.flushFailure.Load() == nil {
 		if current := s.view.Load(); current.bufferedBytes <= s.limits.bufferBytes*17/16 && current.shards[index].bufferedBytes <= 2*maxShardBytes {

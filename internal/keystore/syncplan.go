@@ -46,12 +46,25 @@ type SyncGuards struct {
 }
 
 // SyncResult counts the distinct keys that a sync adds, removes, and finds both listed and saved.
-type SyncResult struct{ Added, Removed, Unchanged int64 }
+type SyncResult struct {
+	Added, Removed, Unchanged int64
+	// Held counts the unlisted keys that were Put, and stay saved because a dataset holds them.
+	Held int64
+	// Denied counts the denied keys of the input, repeats included.
+	Denied int64
+}
+
+// shardCounts is the result of the comparison of one shard.
+type shardCounts struct {
+	SyncResult
+	// putCount is Added plus the listed keys that only datasets hold.
+	putCount int64
+}
 
 // shardSorters is one sorter for each shard, so that a shard's records can be replaced alone.
 type shardSorters [base.ShardCount]*extsort.Sorter
 
-// SyncPlan is the difference between a list of keys and the saved set. A Put or Delete
+// SyncPlan is the difference between a list of keys and those that a plain Put holds. A Put or Delete
 // between PlanSync and Close wins over it. It is not safe for concurrent use.
 type SyncPlan struct {
 	store *Store
@@ -61,7 +74,8 @@ type SyncPlan struct {
 	// listed holds the listed keys. A comparison replaces the saved ones by their fingerprints.
 	listed shardSorters
 	// shardCounts is the result of the last comparison.
-	shardCounts [base.ShardCount]SyncResult
+	shardCounts [base.ShardCount]shardCounts
+	deniedCount int64
 	// provided keeps keys from being removed, and deleted keeps keys from being added.
 	provided, deleted overrideSet
 	// knownDamage is the store's damage after the first comparison, which the plan heals.
@@ -73,6 +87,9 @@ type SyncPlan struct {
 // PlanSync compares keys, which may be unsorted, may repeat and may reuse their memory, with the
 // saved set, and changes no key. The caller closes the plan. Store.Close does not wait for keys.
 func (s *Store) PlanSync(ctx context.Context, keys iter.Seq2[[]byte, error]) (complete *SyncPlan, err error) {
+	if err := cmp.Or(s.checkOpen(), s.loadCatalog()); err != nil {
+		return nil, err
+	}
 	plan, err := s.startSync()
 	if err != nil {
 		return nil, err
@@ -132,7 +149,7 @@ func (p *SyncPlan) Close() {
 // CountKeys returns what applying the plan changes, if no other call names those keys.
 func (p *SyncPlan) CountKeys() (total SyncResult) {
 	for _, counts := range &p.shardCounts {
-		total = SyncResult{total.Added + counts.Added, total.Removed + counts.Removed, total.Unchanged + counts.Unchanged}
+		total = SyncResult{total.Added + counts.Added, total.Removed + counts.Removed, total.Unchanged + counts.Unchanged, total.Held + counts.Held, p.deniedCount}
 	}
 	return total
 }
@@ -140,7 +157,7 @@ func (p *SyncPlan) CountKeys() (total SyncResult) {
 // CheckGuards returns ErrSyncEmpty or ErrSyncShrink if the input appears truncated.
 func (p *SyncPlan) CheckGuards(guards SyncGuards) error {
 	counts := p.CountKeys()
-	switch isEmpty := counts.Added+counts.Unchanged == 0; {
+	switch isEmpty := counts.Added+counts.Unchanged+counts.Denied == 0; {
 	case isEmpty && !guards.AllowEmpty:
 		return ErrSyncEmpty
 	case !isEmpty && !guards.AllowShrink && counts.Removed > max(counts.Unchanged, minGuardedRemovals):
@@ -161,12 +178,14 @@ func (p *SyncPlan) readInput(ctx context.Context, keys iter.Seq2[[]byte, error])
 	var listedCount int64
 	remainingBytes := p.computeInputBudget()
 	for key, err := range keys {
-		if err = cmp.Or(err, ctx.Err(), s.checkOpen(), checkKeyLength(key)); err != nil {
+		if err = cmp.Or(err, ctx.Err(), s.checkOpen(), checkKey(key)); err != nil {
 			return err
 		}
 		value = append(append(value[:0], keyTag), key...)
 		position := keyspace.Locate(key)
-		if err := p.listed[base.LocateShard(position)].Add(position, value); err != nil {
+		if s.catalog.isDenied(position, key) {
+			p.deniedCount++
+		} else if err := p.listed[base.LocateShard(position)].Add(position, value); err != nil {
 			return err
 		}
 		listedCount++
@@ -220,31 +239,39 @@ func (p *SyncPlan) compareShard(ctx context.Context, index base.Shard) error {
 	defer input.Discard()
 	listed := input.Iterate()
 	defer listed.Close()
-	var counts SyncResult
+	var counts shardCounts
 	// keepNewKeys consumes the values below end. An unmatched fingerprint is that of a key that was deleted since.
 	keepNewKeys := func(end uint64) (err error) {
 		for ; listed.IsValid() && uint64(listed.Position) < end && err == nil; listed.Next() {
 			for _, value := range listed.Values {
 				if value[0] == keyTag {
-					counts.Added++
+					counts.Added, counts.putCount = counts.Added+1, counts.putCount+1
 					err = cmp.Or(err, output.Add(listed.Position, value))
 				}
 			}
 		}
 		return err
 	}
-	err := p.scanShard(index, func(saved Page, _ Sequence) error {
+	err := p.scanShard(index, func(saved Page, held holderSet, _ Sequence) error {
 		for keyIndex, e := range saved.entries {
 			if err := keepNewKeys(uint64(e.position)); err != nil {
 				return err
 			}
 			key := saved.Key(keyIndex)
-			if hash := p.computeFingerprint(key); listed.SeekPosition(e.position) && removeValues(listed, key, hash) {
-				counts.Unchanged++
-				if err := output.Add(e.position, hash[:]); err != nil {
+			hash, found := p.computeFingerprint(key), held.getHolders(e.position, key)
+			switch {
+			case listed.SeekPosition(e.position) && removeValues(listed, key, hash):
+				err := output.Add(e.position, hash[:])
+				if counts.Unchanged++; found.lacksPlainHold() {
+					counts.putCount, err = counts.putCount+1, cmp.Or(err, output.Add(e.position, append([]byte{keyTag}, key...)))
+				}
+				if err != nil {
 					return err
 				}
-			} else if e.sequence() <= p.start {
+			case e.sequence() > p.start || found.lacksPlainHold():
+			case found.hasOther:
+				counts.Held++
+			default:
 				counts.Removed++
 			}
 		}
@@ -266,17 +293,29 @@ func removeValues(listed *extsort.Iterator, key []byte, hash fingerprint) bool {
 	return len(listed.Values) < valueCount
 }
 
-// scanShard calls visit with each page of a shard's saved keys, and the shard's flushedCommit before it was read. It bypasses the cache.
-func (p *SyncPlan) scanShard(index base.Shard, visit func(saved Page, flushedCommit Sequence) error) (err error) {
+// scanShard calls visit with each page of a shard's saved keys, their holders, and the shard's flushedCommit before it was read. It bypasses the cache.
+func (p *SyncPlan) scanShard(index base.Shard, visit func(saved Page, held holderSet, flushedCommit Sequence) error) (err error) {
 	s := p.store
 	var flushedCommit Sequence
+	held := holderSet{}
 	scanErr := s.walkPages(index.Range(), 0, func(page Page) bool {
-		err = visit(page, flushedCommit)
+		err = visit(page, held, flushedCommit)
 		return err == nil
 	}, func(state *shard, rest keyspace.Range) (*rangePage, error) {
 		s.yieldBulk()
-		flushedCommit = state.flushedCommit
-		return s.readPage(state, rest, 0, s.limits.pageKeys, nil)
+		for {
+			page, err := s.readPage(state, rest, 0, s.limits.pageKeys, nil)
+			if err == nil {
+				err = s.readHolderSet(state, page.keyRange, held)
+			}
+			// After a flush of later commits, the keys and the holders may be those of different commits.
+			latest := s.view.Load().shards[index]
+			if err != nil || !s.catalog.hasDatasets.Load() || latest.frozenCommit() <= state.lastCommit() {
+				flushedCommit = state.flushedCommit
+				return page, err
+			}
+			state = latest
+		}
 	})
 	return cmp.Or(err, scanErr)
 }

@@ -15,7 +15,7 @@ const readFailureWindow = time.Minute
 
 // Usage is the store's gauges, and its counters since Open.
 type Usage struct {
-	Keys int64
+	Keys, Datasets, DeniedKeys int64
 	// DiskBytes is the size of the tables, the filters and the log.
 	DiskBytes int64
 	// FreeBytes is the free space of the file system, or -1 if that is unknown.
@@ -44,6 +44,8 @@ func (s *Store) Usage() Usage {
 	readFailedAt := s.health.readFailedAt.Load()
 	return Usage{
 		Keys:       s.summaries.keyCount.Load(),
+		Datasets:   s.catalog.datasetCount.Load(),
+		DeniedKeys: s.catalog.denialCount.Load(),
 		DiskBytes:  s.health.tableBytes.Load() + s.filters.Size() + s.log.Size(),
 		FreeBytes:  s.health.freeBytes.Load(),
 		DiskErrors: s.health.diskErrors.Load(),

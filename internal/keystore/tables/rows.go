@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -19,12 +20,16 @@ import (
 //	shard, keyTag, position, key, reversed uvarint sequence no value
 //	statePrefix, name                                       value: a state entry
 //
+// A catalog row (base.IsCatalogRow) stands where a key would, so that one block holds a key and its holders.
 // The sequence is in the row because Pebble hides values from block-property collectors.
 const (
 	headerTag     = 0
 	keyTag        = 1
 	statePrefix   = base.ShardCount
 	keyPrefixSize = 6
+
+	// maxSkippedRows is how many catalog rows a Scan steps over before it seeks past those of their position.
+	maxSkippedRows = 16
 
 	sequenceProperty = "keysweep.sequence"
 )
@@ -86,7 +91,7 @@ func openKeyRows(reader pebble.Reader, keyRange keyspace.Range, after base.Seque
 	return reader.NewIter(&options)
 }
 
-// Scan calls visit for the rows of keyRange, which is within one shard, until visit returns false.
+// Scan calls visit for the keys of keyRange, which is within one shard, until visit returns false.
 // It may skip rows whose sequence is at most after. It reads through snapshot, unless that is nil.
 func (t *Store) Scan(snapshot *Snapshot, keyRange keyspace.Range, after base.Sequence, visit func(base.Row) bool) error {
 	return t.read(func(db *pebbledb.DB) error {
@@ -98,8 +103,35 @@ func (t *Store) Scan(snapshot *Snapshot, keyRange keyspace.Range, after base.Seq
 		if err != nil {
 			return err
 		}
-		for valid := rows.First(); valid && visit(decodeKeyRow(rows.Key())); {
-			valid = rows.Next()
+		skippedCount := 0
+		for valid := rows.First(); valid; {
+			row := decodeKeyRow(rows.Key())
+			if !base.IsCatalogRow(row.Key) {
+				skippedCount, valid = 0, visit(row) && rows.Next()
+			} else if skippedCount++; skippedCount%maxSkippedRows == 0 {
+				valid = rows.SeekGE(append(appendRowPrefix(nil, row.Position), 1))
+			} else {
+				valid = rows.Next()
+			}
+		}
+		return rows.Close()
+	})
+}
+
+// ScanCatalog is Scan for the catalog rows that start with prefix.
+func (t *Store) ScanCatalog(keyRange keyspace.Range, prefix []byte, visit func(base.Row) bool) error {
+	return t.read(func(db *pebbledb.DB) error {
+		upperBound := append(appendRowPrefix(nil, keyRange.Last), 1)
+		if last := len(prefix) - 1; last >= 0 && prefix[last] < 0xff {
+			upperBound = append(append(appendRowPrefix(nil, keyRange.Last), prefix[:last]...), prefix[last]+1)
+		}
+		rows, err := db.NewIter(&pebble.IterOptions{LowerBound: append(appendRowPrefix(nil, keyRange.First), prefix...), UpperBound: upperBound})
+		if err != nil {
+			return err
+		}
+		for valid := rows.First(); valid; {
+			row := decodeKeyRow(rows.Key())
+			valid = (!base.IsCatalogRow(row.Key) || !bytes.HasPrefix(row.Key, prefix) || visit(row)) && rows.Next()
 		}
 		return rows.Close()
 	})

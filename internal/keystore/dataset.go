@@ -1,0 +1,232 @@
+package keystore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+// MaxNameLength is the most bytes of a dataset's name, and of its version.
+const MaxNameLength = 1024
+
+// ErrNoDataset is returned for a name that no dataset has.
+var ErrNoDataset = errors.New("no such dataset")
+
+// Dataset describes a named set of keys.
+type Dataset struct {
+	Name, Version string
+	// Keys counts its distinct keys, denied ones included.
+	Keys int64
+	// IsDamaged tells that the store has lost data since the dataset was created or replaced.
+	IsDamaged bool
+}
+
+// DatasetOptions configures PutDataset.
+type DatasetOptions struct {
+	// Replace drops the dataset's other keys once all of the input is saved. After an error before that, its earlier keys stay and the new ones go.
+	Replace bool
+	// AllowEmpty accepts input without keys. Otherwise that returns ErrSyncEmpty.
+	AllowEmpty bool
+	// Version is stored with the dataset, if all of the input is saved.
+	Version string
+	// Admit is called before each batch that has new keys. It may block, and may be nil.
+	Admit func(newKeyCount int) error
+}
+
+// DatasetResult counts what a call changed.
+type DatasetResult struct {
+	// Keys is Dataset.Keys after the call.
+	Keys int64
+	// Added and Removed count the keys that became saved and unsaved. Denied counts the denied keys of the input.
+	Added, Removed, Denied int64
+}
+
+// PutDataset makes the dataset name hold keys, and creates it if needed. keys may reuse their memory.
+// They are committed in batches. Calls for one name wait for each other. Close does not wait for keys.
+func (s *Store) PutDataset(ctx context.Context, name string, keys iter.Seq2[[]byte, error], options DatasetOptions) (DatasetResult, error) {
+	if name == "" || max(len(name), len(options.Version)) > MaxNameLength {
+		return DatasetResult{}, fmt.Errorf("name has %d bytes and version has %d, must have 1 to %d and at most %[3]d", len(name), len(options.Version), MaxNameLength)
+	}
+	previous, unlock, err := s.lockDataset(ctx, name)
+	if err != nil {
+		return DatasetResult{}, err
+	}
+	defer unlock()
+	w := &datasetWriter{store: s, name: name, options: options, current: previous}
+	if options.Replace || previous.id == 0 {
+		w.replaced, w.current = previous, generation{id: s.catalog.claimNewID(), startCommit: s.view.Load().sequence}
+		defer s.catalog.releaseID(w.current.id)
+	}
+	if err = w.writeKeys(ctx, keys); err == nil && w.replaced.id != 0 {
+		w.result.Removed, err = s.drainGeneration(ctx, w.replaced)
+	}
+	return w.result, err
+}
+
+// datasetWriter is one call of PutDataset.
+type datasetWriter struct {
+	store   *Store
+	name    string
+	options DatasetOptions
+	// current gets the keys. replaced becomes garbage with the last batch, unless it is zero.
+	current, replaced generation
+	result            DatasetResult
+}
+
+func (w *datasetWriter) writeKeys(ctx context.Context, keys iter.Seq2[[]byte, error]) error {
+	var batch Page
+	for key, err := range keys {
+		if err = cmp.Or(err, w.store.checkOpen(), checkKey(key)); err != nil {
+			return err
+		}
+		if batch.Len() == w.store.limits.syncBatchKeys {
+			if err := w.commitBatch(ctx, batch, false); err != nil {
+				return err
+			}
+			batch.reset()
+		}
+		batch.appendKey(entry{position: keyspace.Locate(key)}, key)
+	}
+	if batch.Len() == 0 && !w.options.AllowEmpty {
+		return ErrSyncEmpty
+	}
+	return w.commitBatch(ctx, batch, true)
+}
+
+// commitBatch commits keys with their manifest and the generation's row. Until its last batch a replacement is garbage, so a crash undoes it.
+func (w *datasetWriter) commitBatch(ctx context.Context, keys Page, isLast bool) error {
+	var next, replaced generation
+	r := &request{lookup: lookup{keys: keys.sortDistinct()}, operation: holdKeys, generation: w.current.id, admit: w.options.Admit}
+	r.appendRows = func(c *commit) {
+		next, replaced = w.current, w.replaced
+		for positions := range slices.Chunk(r.heldPositions, maxManifestPositions) {
+			c.putRow(encodeManifest(next.id, next.chunkCount, positions))
+			next.chunkCount, next.keyCount = next.chunkCount+1, next.keyCount+uint64(len(positions))
+		}
+		if next.version = ""; isLast {
+			next.version = w.options.Version
+		}
+		if isLast || !w.options.Replace {
+			next.name = w.name
+		}
+		if next != w.current || next.sequence == 0 {
+			next = c.replaceGeneration(w.current, next)
+		}
+		if isLast && replaced.id != 0 {
+			replaced = c.replaceGeneration(replaced, replaced.asGarbage())
+		}
+	}
+	w.store.waitForFlushes(ctx, r.keys)
+	if err := w.store.submitRequest(ctx, r); err != nil {
+		return err
+	}
+	w.current, w.replaced = next, replaced
+	w.result = DatasetResult{Keys: int64(next.keyCount), Added: w.result.Added + int64(r.counts.Changed), Denied: w.result.Denied + int64(r.counts.Denied)}
+	return nil
+}
+
+// RemoveDataset drops the dataset name, and removes the keys that nothing else holds. Once its first
+// commit is synced, RunCleanup finishes what an error or a crash interrupts. It works when the free space is too low for Put.
+func (s *Store) RemoveDataset(ctx context.Context, name string) (result DatasetResult, err error) {
+	removed, unlock, err := s.lockDataset(ctx, name)
+	if err != nil {
+		return result, err
+	}
+	defer unlock()
+	if removed.id != 0 {
+		garbage := removed.asGarbage()
+		err = s.submitRequest(ctx, &request{operation: releaseKeys, appendRows: func(c *commit) { garbage = c.replaceGeneration(removed, garbage) }})
+		if err == nil {
+			result.Removed, err = s.drainGeneration(ctx, garbage)
+		}
+	}
+	if err != nil {
+		return result, err
+	}
+	// Earlier content of this dataset may remain from an interrupted call.
+	if err = s.FinishRemovals(ctx); err == nil && removed.id == 0 {
+		err = fmt.Errorf("%w: %q", ErrNoDataset, name)
+	}
+	return result, err
+}
+
+// lockDataset locks name, and returns and claims its generation, which is zero if it has none.
+func (s *Store) lockDataset(ctx context.Context, name string) (found generation, unlock func(), err error) {
+	if err := cmp.Or(s.checkOpen(), s.loadCatalog()); err != nil {
+		return found, nil, err
+	}
+	unlockName, err := s.datasetLocks.lockName(ctx, name)
+	if err != nil {
+		return found, nil, err
+	}
+	position, prefix := locateDataset(name)
+	rows, err := s.readCatalog(selectPosition(position), prefix)
+	// Only damage leaves two rows of one name.
+	for rows.sortBySequence(); err == nil && rows.Len() > 1; rows.entries = rows.entries[1:] {
+		err = s.submitRequest(ctx, &request{operation: releaseKeys, appendRows: func(c *commit) { c.changes.appendRow(rows.getRow(0), true) }})
+	}
+	if err != nil {
+		unlockName()
+		return found, nil, err
+	} else if rows.Len() == 0 {
+		return found, unlockName, nil
+	}
+	found = decodeGeneration(rows.getRow(0))
+	s.catalog.claimID(found.id)
+	return found, func() { s.catalog.releaseID(found.id); unlockName() }, nil
+}
+
+// ListDatasets yields the datasets in no order, in bounded memory. One that is created or removed meanwhile may or may not appear.
+func (s *Store) ListDatasets() iter.Seq2[Dataset, error] {
+	const positionsPerRead = 256
+	return func(yield func(Dataset, error) bool) {
+		if err := cmp.Or(s.checkOpen(), s.loadCatalog()); err != nil {
+			yield(Dataset{}, err)
+			return
+		}
+		for first := datasetRange.First; first < datasetRange.Last && s.catalog.hasDatasets.Load(); first += positionsPerRead {
+			rows, err := s.readCatalog(keyspace.Range{First: first, Last: first + positionsPerRead - 1}, []byte{0, datasetRow})
+			if err != nil {
+				yield(Dataset{}, err)
+				return
+			}
+			rows.sortBySequence()
+			newest, state := map[string]generation{}, s.checkpoint.current.Load()
+			for index := range rows.Len() {
+				found := decodeGeneration(rows.getRow(index))
+				newest[found.name] = found
+			}
+			for _, found := range newest {
+				if !yield(Dataset{found.name, found.version, int64(found.keyCount), len(state.Damage) > 0 && found.startCommit < state.DamageCommit}, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// nameLocks is a lock for each name. It is safe for concurrent use.
+type nameLocks struct {
+	// held maps each locked name to a chan struct{} that its unlock closes.
+	held sync.Map
+}
+
+func (l *nameLocks) lockName(ctx context.Context, name string) (unlock func(), err error) {
+	for unlocked := make(chan struct{}); ; {
+		holder, isHeld := l.held.LoadOrStore(name, unlocked)
+		if !isHeld {
+			return func() { l.held.Delete(name); close(unlocked) }, nil
+		}
+		select {
+		case <-holder.(chan struct{}):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}

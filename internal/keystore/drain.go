@@ -1,0 +1,201 @@
+package keystore
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/keystore/base"
+)
+
+// RunCleanup calls FinishRemovals whenever a call or a crash has left work, until ctx ends or the store is closed.
+func (s *Store) RunCleanup(ctx context.Context) {
+	var retry <-chan time.Time
+	for {
+		select {
+		case <-s.catalog.garbageAdded:
+		case <-retry:
+		case <-ctx.Done():
+			return
+		case <-s.ctx.Done():
+			return
+		}
+		if retry = nil; s.FinishRemovals(ctx) != nil {
+			retry = time.After(retryDelay)
+		}
+	}
+}
+
+// FinishRemovals releases the keys of interrupted removals and replacements of datasets.
+func (s *Store) FinishRemovals(ctx context.Context) error {
+	select {
+	case s.cleanupLock <- struct{}{}:
+		defer s.cleanupLock.release()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for {
+		if err := s.loadCatalog(); err != nil {
+			return err
+		}
+		garbage, found := s.catalog.findUnclaimedGarbage()
+		if !found {
+			return nil
+		}
+		if _, err := s.drainGeneration(ctx, garbage); err != nil {
+			return err
+		}
+	}
+}
+
+// drainGeneration releases the keys of garbage, from its last manifestRow to its first, and counts those that it removed.
+func (s *Store) drainGeneration(ctx context.Context, garbage generation) (removedCount int64, err error) {
+	for isDrained := false; !isDrained; {
+		var manifests Page
+		var positions []keyspace.Position
+		rest := garbage
+		for rest.chunkCount > 0 && len(positions) < s.limits.syncBatchKeys {
+			rest.chunkCount--
+			position, prefix := locateManifest(rest.id, rest.chunkCount)
+			rows, err := s.readCatalog(selectPosition(position), prefix)
+			if err != nil {
+				return removedCount, err
+			}
+			for index := range rows.Len() {
+				manifests.appendRow(rows.getRow(index), true)
+				for encoded := range slices.Chunk(rows.Key(index)[len(prefix):], 4) {
+					positions = append(positions, keyspace.Position(binary.BigEndian.Uint32(encoded)))
+				}
+			}
+		}
+		isDrained = rest.chunkCount == 0
+		counts, err := s.releasePositions(ctx, garbage.id, positions, func(c *commit) {
+			if c.changes.appendPage(manifests); isDrained {
+				c.deleteGeneration(garbage)
+			} else {
+				rest = c.replaceGeneration(garbage, rest)
+			}
+		})
+		if err != nil {
+			return removedCount, err
+		}
+		garbage, removedCount = rest, removedCount+int64(counts.Changed)
+	}
+	return removedCount, nil
+}
+
+// releasePositions drops the holds of id on the keys at positions, in one commit with the rows of appendRows.
+func (s *Store) releasePositions(ctx context.Context, id generationID, positions []keyspace.Position, appendRows func(*commit)) (Counts, error) {
+	r := &request{operation: releaseKeys, generation: id, appendRows: appendRows}
+	err := s.retryAfterSalvage(func() (err error) {
+		r.lookup, err = s.findKeys(positions)
+		return err
+	})
+	if err == nil {
+		s.waitForFlushes(ctx, r.keys)
+		err = s.submitRequest(ctx, r)
+	}
+	return r.counts, err
+}
+
+// findKeys returns the saved and the denied keys at positions.
+func (s *Store) findKeys(positions []keyspace.Position) (found lookup, err error) {
+	var keysByShard [base.ShardCount]Page
+	var positionsByShard [base.ShardCount][]keyspace.Position
+	// A key that a generation holds is saved or denied, in a view and the denials of the same commit.
+	s.commitLock.acquire()
+	current, denialChanges := s.view.Load(), s.catalog.denialChanges.Load()
+	for _, position := range positions {
+		index := base.LocateShard(position)
+		positionsByShard[index] = append(positionsByShard[index], position)
+		for _, denied := range s.catalog.listDenials(position) {
+			keysByShard[index].appendKey(entry{position: position}, []byte(denied.key))
+		}
+	}
+	s.commitLock.release()
+	var reads []func() error
+	for index, state := range current.shards {
+		if found.flushedCommits[index] = state.flushedCommit; len(positionsByShard[index]) == 0 {
+			continue
+		}
+		reads = append(reads, func() error {
+			for _, position := range positionsByShard[index] {
+				page, err := s.readPage(state, selectPosition(position), 0, s.limits.pageKeys, nil)
+				if err != nil {
+					return err
+				}
+				keysByShard[index].appendPage(page.keys)
+			}
+			return nil
+		})
+	}
+	if err := runReads(reads); err != nil {
+		return found, err
+	}
+	for index, state := range s.view.Load().shards {
+		isOvertaken := len(positionsByShard[index]) > 0 && state.frozenCommit() > current.shards[index].lastCommit()
+		if isOvertaken && s.catalog.denialChanges.Load() != denialChanges {
+			// The tables may have lost a key that was denied after current.
+			return s.findKeys(positions)
+		}
+		found.keys.appendPage(keysByShard[index])
+	}
+	found.keys = found.keys.sortDistinct()
+	return found, nil
+}
+
+// healDamage forgets the entries healed after a complete sync, unless a dataset still has to be replaced.
+func (s *Store) healDamage(ctx context.Context, healed []Damage) error {
+	if len(healed) == 0 {
+		return nil
+	}
+	for dataset, err := range s.ListDatasets() {
+		if err != nil || dataset.IsDamaged {
+			return err
+		}
+	}
+	if err := s.FinishRemovals(ctx); err != nil {
+		return err
+	}
+	if s.catalog.hasDatasets.Load() {
+		// Each step reads the holders of at most about limits.pageKeys keys.
+		prefixBits := min(max(bits.Len64(uint64(s.Usage().Keys)/uint64(s.limits.pageKeys)), bits.Len(base.ShardCount)), 24)
+		for step := range keyspace.Position(1) << prefixBits {
+			if err := s.releaseOrphans(ctx, keyspace.NewPrefix(step<<(keyspace.PositionBits-prefixBits), uint8(prefixBits)).Range()); err != nil {
+				return err
+			}
+		}
+	}
+	return s.clearDamage(healed)
+}
+
+// releaseOrphans drops the holds in keyRange of generations whose own row or manifest was lost.
+func (s *Store) releaseOrphans(ctx context.Context, keyRange keyspace.Range) error {
+	rows, err := s.readCatalog(keyRange, []byte{0, holderRow})
+	if rows.Len() > 0 {
+		s.yieldBulk()
+	}
+	err = errors.Join(err, s.loadCatalog())
+	for index := 0; index < rows.Len() && err == nil; index++ {
+		if row := rows.getRow(index); s.isOrphan(decodeHolder(row.Key)) {
+			// The row is deleted even if its key was lost too.
+			_, err = s.releasePositions(ctx, decodeHolder(row.Key), []keyspace.Position{row.Position}, func(c *commit) { c.changes.appendRow(row, true) })
+		}
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+func (s *Store) isOrphan(id generationID) bool {
+	if !s.catalog.isOrphan(id) {
+		return false
+	}
+	// commitLock excludes a load, during which every generation appears absent.
+	s.commitLock.acquire()
+	defer s.commitLock.release()
+	return s.catalog.isLoaded.Load() && s.catalog.isOrphan(id)
+}
