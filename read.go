@@ -107,8 +107,13 @@ func (a *Announcer) KeyStatus(ctx context.Context, key multihash.Multihash) (sta
 		if err != nil {
 			return err
 		}
+		deniedAt, err := a.store.FindDenial(key)
+		if err != nil {
+			return err
+		}
 		report := a.getPrimary().engine.GetKeyReport(keyspace.Locate(key), ledger.Sequence(sequence))
 		status = KeyStatus{Saved: saved, Findable: saved && report.Findable, Holders: []Holder{}, Region: report.Region.String(), NextSlot: report.NextSlot}
+		status.Denial = a.describeDenial(deniedAt)
 		if saved {
 			status.AnnounceAt = report.AnnounceAt
 			for _, holder := range report.Holders {

@@ -38,6 +38,9 @@ type Stats struct {
 	// Keys counts the saved keys.
 	Keys      int64 `json:"keys"`
 	DiskBytes int64 `json:"disk_bytes"`
+	// Datasets counts the datasets, and DeniedKeys the denied keys.
+	Datasets   int64 `json:"datasets"`
+	DeniedKeys int64 `json:"denied_keys"`
 	// Damage is what the disk has lost. BindingLimit is LimitDisk while it has entries.
 	Damage []Damage `json:"damage,omitempty"`
 	// Sync is zero unless a sync is running.
@@ -139,6 +142,8 @@ type RegionStats struct {
 // KeyStatus describes one key.
 type KeyStatus struct {
 	Saved bool `json:"saved"`
+	// Denial is zero unless the key is denied.
+	Denial Denial `json:"denial,omitzero"`
 	// Findable reports whether Holders has at least 15 peers, or every live peer in a smaller network.
 	Findable bool `json:"findable"`
 	// Holders is those of the key's 20 closest live peers that acknowledged an unexpired record, closest first.
@@ -164,6 +169,10 @@ type SyncResult struct {
 	Unchanged int64 `json:"unchanged"`
 	// Skipped counts the identity multihashes of the input.
 	Skipped int64 `json:"skipped,omitzero"`
+	// Denied counts the denied keys of the input.
+	Denied int64 `json:"denied,omitzero"`
+	// Held counts the unlisted keys that were provided, and stay announced because a dataset holds them.
+	Held int64 `json:"held,omitzero"`
 }
 
 // Verification is the result of a fresh lookup of one key.

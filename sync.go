@@ -32,7 +32,8 @@ func (a *Announcer) Sync(ctx context.Context, keys iter.Seq2[multihash.Multihash
 
 // SyncKeys replaces the saved set with keys, which may be unsorted and have repeats,
 // in bounded memory. A Provide or Remove during the call wins over it. It skips
-// identity multihashes, and so removes any that are saved.
+// identity multihashes, and so removes any that are saved. It skips denied keys, and
+// leaves datasets as they are: an unlisted key stays announced while one holds it.
 //
 // It first reads all of keys and checks the guards; an error until then changes
 // nothing. With the error of a guard, the result is what the sync would have changed.
@@ -40,34 +41,54 @@ func (a *Announcer) Sync(ctx context.Context, keys iter.Seq2[multihash.Multihash
 // It fails with ErrCapacity only if it would leave more keys than are saved and than the node
 // can announce. It may also fail with ErrDiskFull or ErrSyncInProgress. Close does not wait for keys.
 func (a *Announcer) SyncKeys(ctx context.Context, keys iter.Seq2[multihash.Multihash, error], options SyncOptions) (result SyncResult, err error) {
+	var inputErr error
+	input := func(yield func([]byte, error) bool) {
+		for key, err := range filterKeys(keys, &result.Skipped) {
+			if err != nil && options.AddOnInputError {
+				inputErr = err
+				return
+			} else if !yield(key, err) {
+				return
+			}
+		}
+	}
+	err = a.runStreamingCall(ctx, func(ctx context.Context) error {
+		counts, err := a.runSync(ctx, options, &inputErr, input)
+		result.Added, result.Removed, result.Unchanged, result.Held, result.Denied = counts.Added, counts.Removed, counts.Unchanged, counts.Held, counts.Denied
+		return cmp.Or(inputErr, err)
+	})
+	return result, err
+}
+
+// runStreamingCall is runCall for a call that may block in the caller's code, for which Close does not wait.
+func (a *Announcer) runStreamingCall(ctx context.Context, call func(context.Context) error) error {
 	if a.lifetime.Err() != nil {
-		return result, ErrClosed
+		return ErrClosed
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(a.lifetime, cancel)()
-	var inputErr error
-	counts, err := a.runSync(ctx, options, &inputErr, func(yield func([]byte, error) bool) {
+	err := call(ctx)
+	if err != nil && a.lifetime.Err() != nil {
+		return ErrClosed
+	}
+	return err
+}
+
+// filterKeys validates keys, and drops and counts the identity multihashes.
+func filterKeys(keys iter.Seq2[multihash.Multihash, error], skippedCount *int64) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
 		for key, err := range keys {
 			if err == nil {
 				err = ValidateKey(key)
 			}
-			switch {
-			case err != nil && options.AddOnInputError:
-				inputErr = err
-				return
-			case err == nil && isIdentity(key):
-				result.Skipped++
-			case !yield(key, err):
+			if err == nil && isIdentity(key) {
+				*skippedCount++
+			} else if !yield(key, err) {
 				return
 			}
 		}
-	})
-	result.Added, result.Removed, result.Unchanged = counts.Added, counts.Removed, counts.Unchanged
-	if err = cmp.Or(inputErr, err); err != nil && a.lifetime.Err() != nil {
-		err = ErrClosed
 	}
-	return result, err
 }
 
 // runSync plans and applies a sync. If keys sets *inputErr, it only adds.
@@ -79,7 +100,7 @@ func (a *Announcer) runSync(ctx context.Context, options SyncOptions, inputErr *
 	defer plan.Close()
 	planned, isIncomplete := plan.CountKeys(), *inputErr != nil
 	if isIncomplete {
-		planned.Removed = 0
+		planned.Removed, planned.Held = 0, 0
 	} else {
 		err = plan.CheckGuards(keystore.SyncGuards{AllowEmpty: options.AllowEmpty, AllowShrink: options.AllowShrink})
 	}
@@ -90,7 +111,8 @@ func (a *Announcer) runSync(ctx context.Context, options SyncOptions, inputErr *
 	if errors.Is(err, ErrOverloaded) {
 		a.refusedKeys.Add(uint64(planned.Added - applied.Added))
 	}
-	if err == nil && !isIncomplete {
+	// A sync does not bring datasets up to date.
+	if err == nil && !isIncomplete && a.store.Usage().Datasets == 0 {
 		a.recordCompleteSync(ctx)
 	}
 	return applied, err

@@ -25,6 +25,7 @@ func (o operation) mayUseReserve() bool { return o != putKeys && o != holdKeys &
 
 // Counts describes what a call did to its distinct keys.
 type Counts struct {
+	Distinct int
 	// Changed counts the keys that it added, removed or renumbered.
 	Changed int
 	// Held counts the keys that a Delete left saved, because a dataset holds them.

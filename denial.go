@@ -1,0 +1,94 @@
+package keysweep
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep/internal/keystore"
+)
+
+// maxLoggedKeys is how many keys of one call the log names.
+const maxLoggedKeys = 100
+
+// Denial describes a key that was taken down.
+type Denial struct {
+	DeniedAt time.Time `json:"denied_at"`
+	// RecordsExpireAt is when the last record that the node may have sent expires. It allows a grace for transfers that were in progress.
+	RecordsExpireAt time.Time `json:"records_expire_at"`
+}
+
+// DeniedKey is an element of Denials.
+type DeniedKey struct {
+	Key multihash.Multihash `json:"-"`
+	Denial
+}
+
+// DenyResult counts the distinct keys of Deny.
+type DenyResult struct {
+	// Denied counts the new denials, and Unchanged the keys that were already denied.
+	Denied    int64 `json:"denied"`
+	Unchanged int64 `json:"unchanged"`
+	// Removed counts the keys that were saved.
+	Removed int64 `json:"removed"`
+}
+
+// AllowResult counts the distinct keys of Allow.
+type AllowResult struct {
+	// Allowed counts the keys that were denied.
+	Allowed int64 `json:"allowed"`
+	// Added counts those of them that are announced again, because a dataset holds them.
+	Added int64 `json:"added"`
+}
+
+// Deny removes keys, all or none, whatever holds them, and succeeds once that is synced to disk. Until Allow, every
+// provide, dataset and sync skips and counts them. It works under overload. Records that are already out expire by their TTL.
+func (a *Announcer) Deny(ctx context.Context, keys []multihash.Multihash) (result DenyResult, err error) {
+	err = a.writeKeys(ctx, keys, func(ctx context.Context, rawKeys [][]byte) error {
+		counts, err := a.store.Deny(ctx, rawKeys, a.now())
+		if err == nil {
+			result = DenyResult{Denied: int64(counts.Distinct - counts.Denied), Unchanged: int64(counts.Denied), Removed: int64(counts.Changed)}
+			a.config.Logger.Info("keys denied", "keys", counts.Distinct, "removed", result.Removed, "cids", formatLoggedKeys(keys))
+		}
+		return err
+	})
+	return result, err
+}
+
+// Allow ends the denial of keys. Those that a dataset holds are announced again; the others need a provide or a sync.
+func (a *Announcer) Allow(ctx context.Context, keys []multihash.Multihash) (result AllowResult, err error) {
+	err = a.writeKeys(ctx, keys, func(ctx context.Context, rawKeys [][]byte) error {
+		counts, err := a.store.Allow(ctx, rawKeys)
+		if err == nil {
+			result = AllowResult{Allowed: int64(counts.Denied), Added: int64(counts.Changed)}
+			a.config.Logger.Info("keys allowed", "keys", counts.Distinct, "added", result.Added, "cids", formatLoggedKeys(keys))
+		}
+		return err
+	})
+	return result, err
+}
+
+// Denials yields the denied keys in no order. An error ends it.
+func (a *Announcer) Denials(ctx context.Context) iter.Seq2[DeniedKey, error] {
+	return convertListing(ctx, a, a.store.ListDenials(), func(listed keystore.Denial) DeniedKey {
+		return DeniedKey{listed.Key, a.describeDenial(listed.DeniedAt)}
+	})
+}
+
+// describeDenial returns the zero Denial for the zero time.
+func (a *Announcer) describeDenial(deniedAt time.Time) Denial {
+	if deniedAt.IsZero() {
+		return Denial{}
+	}
+	return Denial{deniedAt, deniedAt.Add(a.config.Grace() + a.config.RecordTTL)}
+}
+
+func formatLoggedKeys(keys []multihash.Multihash) (cids []string) {
+	for _, key := range keys[:min(len(keys), maxLoggedKeys)] {
+		cids = append(cids, cid.NewCidV1(cid.Raw, key).String())
+	}
+	return cids
+}
