@@ -76,8 +76,8 @@ func (a *Announcer) startOverlays(parts engine.Parts) error {
 		return err
 	}
 	wireConfig := buildWireConfig(a.config, a.scheduler)
-	wireConfig.OpenSnapshot = func() (transport.Snapshot, error) { return a.store.Snapshot() }
 	wireConfig.CheckWrite = a.checkOwnership
+	wireConfig.SavedKeys = engine.SavedKeys{Store: a.store, Scheduler: a.scheduler}
 	network, err := wire.New(parts.Host, wireConfig)
 	if err != nil {
 		return fmt.Errorf("create network: %w", err)

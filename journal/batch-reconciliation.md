@@ -46,3 +46,10 @@ the cost of the visit's handshake.
 - The peer speaks first, because the announcer may read keys only after the peer has accepted the stream (P3). The stream
   opens beside the first query, which hides the round trip but gives each probe an unused stream.
 - Churn limits the gain. At 5% an hour the ratio is 5.4 instead of 42,900, since new holders need every key.
+
+## A peer whose digest always differs
+
+One such peer got 77% of a node's traffic: each renewal made three reconciliations, failed and was retried. A flag that
+demotes the peer to plain updates would not bound a peer that matches on the last attempt. After one reconciliation the client now
+sends all keys, which needs no digest and succeeds, so nothing is retried. The worst case is 73 bytes a key (measured with 20,000 keys),
+against 91 for stock frames. An honest peer pays 32 bytes a key more, but only if records expire during the reconciliation.

@@ -129,14 +129,51 @@ func TestClientRejectsWrongVerdictCount(t *testing.T) {
 	require.ErrorIs(t, NewClient(peer, testConfig).Renew(t.Context(), newFakeStore(1).newRenewal()), ErrMalformed)
 }
 
-func TestRenewalIsBoundedInAttemptsAndMessageSize(t *testing.T) {
+func TestRenewalIsBoundedInMessageSize(t *testing.T) {
 	peer, snapshot := newScriptedPeer(answerWithoutMatch), newFakeStore(MaxKeys+1)
 	err := NewClient(peer, ClientConfig{Addrs: slices.Repeat(testAddrs, MaxAddrs+1), RPCTimeout: time.Minute}).Renew(t.Context(), snapshot.newRenewal())
-	require.ErrorContains(t, err, "digests differ after 3 reconciliations")
+	require.NoError(t, err)
 	require.True(t, snapshot.closed)
 	require.Len(t, peer.received[0].(Begin).Addrs, MaxAddrs)
 	require.Contains(t, peer.received, Update{Ranges: []keyspace.Range{keyspace.FullRange()}, Keys: snapshot.keys[:MaxKeys]})
 	require.Contains(t, peer.received, Update{Ranges: []keyspace.Range{}, Keys: snapshot.keys[MaxKeys:]})
+}
+
+// spreadStore is a fakeStore that reports the true positions.
+type spreadStore struct{ *fakeStore }
+
+func (s spreadStore) ScanKeys(keyRange keyspace.Range, visit func(keyspace.Position, []byte) bool) error {
+	first, _ := slices.BinarySearchFunc(s.keys, keyRange.First, func(key []byte, position keyspace.Position) int { return cmp.Compare(keyspace.Locate(key), position) })
+	for _, key := range s.keys[first:] {
+		if position := keyspace.Locate(key); position > keyRange.Last || !visit(position, key) {
+			break
+		}
+	}
+	return nil
+}
+
+func TestPeerWhoseDigestAlwaysDiffersCostsLessThanAStockPeer(t *testing.T) {
+	const keyCount, stockRecordSize = 20_000, 91
+	peer, store := newScriptedPeer(answerWithoutMatch), spreadStore{newFakeStore(keyCount)}
+	renewal := store.newRenewal()
+	renewal.OpenSnapshot = func() (transport.Snapshot, error) { return store, nil }
+
+	require.NoError(t, NewClient(peer, testConfig).Renew(t.Context(), renewal), "a failed renewal would be repeated")
+
+	var sent bytes.Buffer
+	var lastKeys [][]byte
+	for _, message := range peer.received {
+		require.NoError(t, NewConn(&sent).WriteMessage(message))
+		switch message := message.(type) {
+		case Renew:
+			lastKeys = nil
+		case Update:
+			lastKeys = append(lastKeys, message.Keys...)
+		}
+	}
+	t.Logf("%.1f bytes per key", float64(sent.Len())/keyCount)
+	require.Less(t, sent.Len(), keyCount*stockRecordSize)
+	require.Equal(t, store.keys, lastKeys, "every key is stored for a full TTL after the last mismatch")
 }
 
 func TestLocalFailureSendsNoRequest(t *testing.T) {

@@ -10,10 +10,6 @@ import (
 	"github.com/keysweep/keysweep/internal/transport"
 )
 
-// maxReconciliations bounds the attempts to remove a digest mismatch. The first
-// fails only if fingerprints collide or records expire while it runs.
-const maxReconciliations = 3
-
 // groupSizes is the keys per compared range at each depth of a reconciliation.
 // journal/batch-reconciliation.md compares the alternatives.
 var groupSizes = []int{512, 64, 8, 1}
@@ -59,19 +55,22 @@ func (r *renewer) renewPrefixes(ctx context.Context, prefixes []keyspace.Prefix)
 		return err
 	}
 	request.Digest = hasher.TakeDigest()
-	for attempt := 0; ; attempt++ {
-		reply, err := exchangeMessages[Renewed](r.client, request)
-		if err != nil || reply.Matched {
-			return err
-		}
-		if attempt == maxReconciliations {
-			return fmt.Errorf("renew %d prefixes: digests differ after %d reconciliations", len(prefixes), attempt)
-		}
-		_, _ = rand.Read(r.salt[:]) // crypto/rand.Read never returns an error
-		if err := r.reconcileRanges(ctx, request.Ranges(), groupSizes); err != nil {
-			return err
-		}
+	if reply, err := exchangeMessages[Renewed](r.client, request); err != nil || reply.Matched {
+		return err
 	}
+	_, _ = rand.Read(r.salt[:]) // crypto/rand.Read never returns an error
+	if err := r.reconcileRanges(ctx, request.Ranges(), groupSizes); err != nil {
+		return err
+	}
+	if reply, err := exchangeMessages[Renewed](r.client, request); err != nil || reply.Matched {
+		return err
+	}
+	// Fingerprints collided, records expired meanwhile, or the peer is faulty. Sending every key needs
+	// no digest, and keeps the cost of the whole renewal below that of stock frames, whatever the peer replies.
+	if err := r.replaceRanges(ctx, request.Ranges()); err != nil {
+		return err
+	}
+	return r.client.awaitUpdates(0)
 }
 
 // reconcileRanges compares ranges in groups of sizes[0] keys, and recurses into the groups that differ.

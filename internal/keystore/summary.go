@@ -12,6 +12,8 @@ import (
 // summaryTable holds the totals of every bucket.
 type summaryTable struct {
 	keyCount atomic.Int64
+	// removedCount counts the deletions since Open.
+	removedCount atomic.Uint64
 
 	mutex   sync.Mutex
 	buckets [keyspace.BucketCount]tables.BucketTotals
@@ -33,6 +35,7 @@ func (t *summaryTable) addChanges(changes Page, sequence Sequence) {
 		} else if e.isDeletion() {
 			totals.Count--
 			keyCount--
+			t.removedCount.Add(1)
 			summary.Removed = true
 			t.deletions.add(Deletion{e.position, e.sequence(), sequence})
 		} else {

@@ -54,6 +54,9 @@ func (s *Store) Usage() Usage {
 	}
 }
 
+// CountRemovedKeys returns how many keys were deleted since Open.
+func (s *Store) CountRemovedKeys() uint64 { return s.summaries.removedCount.Load() }
+
 // computeReserve returns the free space below which Put is refused, so that deletes and compactions still fit.
 func (s *Store) computeReserve() int64 {
 	return int64(2*s.limits.bufferBytes) + 2*s.health.tableBytes.Load()/base.ShardCount

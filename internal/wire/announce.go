@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,17 +55,29 @@ func (s *session) runTransfer(ctx context.Context, keys transport.KeySource, sen
 	source := transport.NewResumableSource(keys, func() { s.mayRedial = true })
 	return s.runCall(ctx, "transfer to", func() error {
 		source.Resume()
-		openSnapshot := s.network.config.OpenSnapshot
-		if err := send(template, source); !batch.IsQuotaRefusal(err) || openSnapshot == nil {
+		if err := send(template, source); !batch.IsQuotaRefusal(err) || s.network.config.SavedKeys == nil {
 			return err
-		}
-		// Records of removed keys may be what fills the quota.
-		if err := s.runBatchClient(template, func(client *batch.Client) error { return client.Prune(ctx, openSnapshot) }); err != nil {
-			return err
+		} else if isPruned, pruneErr := s.pruneRecords(ctx, template); !isPruned {
+			return cmp.Or(pruneErr, err)
 		}
 		source.Resume()
 		return send(template, source)
 	})
+}
+
+// pruneRecords has a batch peer delete the records of removed keys, which may be what fills
+// its quota. It scans the saved keys only if some were removed since it last did so for this peer.
+func (s *session) pruneRecords(ctx context.Context, template *recordTemplate) (isPruned bool, err error) {
+	savedKeys := s.network.config.SavedKeys
+	removedCount := savedKeys.CountRemovedKeys()
+	if s.profile.isPruned && s.profile.prunedAtCount == removedCount {
+		return false, nil
+	}
+	if err := s.runBatchClient(template, func(client *batch.Client) error { return client.Prune(ctx, savedKeys.OpenSnapshot) }); err != nil {
+		return false, err
+	}
+	s.profile.isPruned, s.profile.prunedAtCount = true, removedCount
+	return true, nil
 }
 
 // prepareBatchStream negotiates a known batch peer's stream beside the opening query, which saves a round trip.

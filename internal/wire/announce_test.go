@@ -203,6 +203,19 @@ func (s orderedSource) ScanKeys(keyRange keyspace.Range, visit func(keyspace.Pos
 
 func (orderedSource) Close() error { return nil }
 
+type fakeSavedKeys struct {
+	orderedSource
+	removedCount  uint64
+	snapshotCount int
+}
+
+func (k *fakeSavedKeys) CountRemovedKeys() uint64 { return k.removedCount }
+
+func (k *fakeSavedKeys) OpenSnapshot() (transport.Snapshot, error) {
+	k.snapshotCount++
+	return k.orderedSource, nil
+}
+
 func TestRecordsOfRemovedKeysAreDeletedAtTheQuota(t *testing.T) {
 	t.Parallel()
 	newKeyRange := func(first, end int) orderedSource {
@@ -212,8 +225,8 @@ func TestRecordsOfRemovedKeysAreDeletedAtTheQuota(t *testing.T) {
 	}
 	opened, handler := openBatchSession(t)
 	require.NoError(t, opened.Announce(t.Context(), newKeyRange(0, 4000)))
-	saved, added := newKeyRange(3000, 7000), newKeyRange(4000, 7000)
-	opened.network.config.OpenSnapshot = func() (transport.Snapshot, error) { return saved, nil }
+	saved, added := &fakeSavedKeys{orderedSource: newKeyRange(3000, 7000), removedCount: 3000}, newKeyRange(4000, 7000)
+	opened.network.config.SavedKeys = saved
 
 	require.NoError(t, opened.Announce(t.Context(), added))
 
@@ -224,6 +237,9 @@ func TestRecordsOfRemovedKeysAreDeletedAtTheQuota(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, providers, 1)
 	}
-	saved = newKeyRange(3000, 9000)
+	saved.orderedSource = newKeyRange(3000, 9000)
 	require.True(t, batch.IsQuotaRefusal(opened.Announce(t.Context(), newKeyRange(7000, 9000))), "the saved keys exceed the quota")
+	require.Equal(t, 1, saved.snapshotCount, "no key was removed since the last scan")
+	saved.orderedSource, saved.removedCount = newKeyRange(5000, 9000), 5000
+	require.NoError(t, opened.Announce(t.Context(), newKeyRange(7000, 9000)))
 }

@@ -42,12 +42,19 @@ type Config struct {
 	// ProgressPeriod is how long MaxBandwidth may delay the request for an acknowledgement,
 	// and also batch.ClientConfig.ProgressPeriod. 0 means RPCTimeout.
 	ProgressPeriod time.Duration
-	// OpenSnapshot returns the saved keys, so that a batch peer at its quota can delete the others. It may be nil.
-	OpenSnapshot func() (transport.Snapshot, error)
+	// SavedKeys lets a batch peer at its quota delete the records of other keys. It may be nil.
+	SavedKeys SavedKeys
 	// YieldDial is that of connpool.Limits.
 	YieldDial func()
 	// CheckWrite is called before each write to a stream, and its error fails the call with transport.ErrLocal. It may be nil.
 	CheckWrite func() error
+}
+
+// SavedKeys is the node's keystore.
+type SavedKeys interface {
+	OpenSnapshot() (transport.Snapshot, error)
+	// CountRemovedKeys returns a counter of the keys that were removed.
+	CountRemovedKeys() uint64
 }
 
 // Network implements transport.Network.

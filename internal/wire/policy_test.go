@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/p2p/net/swarm"
 	"github.com/multiformats/go-multiaddr"
@@ -110,6 +111,28 @@ func TestGaterAllowsOnlyTheScopesOfBootstrapPeers(t *testing.T) {
 			require.Equal(t, addr == publicAddr || addr == bootstrap, gater.InterceptAddrDial("other", multiaddr.StringCast(addr)), addr)
 		}
 	}
+}
+
+type remoteAddr struct {
+	network.ConnMultiaddrs
+	addr string
+}
+
+func (r remoteAddr) RemoteMultiaddr() multiaddr.Multiaddr { return multiaddr.StringCast(r.addr) }
+
+func TestFirstPeerDialsPrivateAddressesOnlyWherePeersConnectedFrom(t *testing.T) {
+	gater, err := NewScopeGater(nil, parseAddrs("/ip4/0.0.0.0/tcp/1"))
+	require.NoError(t, err)
+	require.True(t, gater.InterceptSecured(network.DirInbound, "neighbour", remoteAddr{addr: "/ip4/10.0.0.1/tcp/50000"}))
+
+	for _, addr := range []string{publicAddr, privateAddr, loopbackAddr, "/ip4/10.0.0.2/tcp/1"} {
+		require.Equal(t, addr == publicAddr, gater.InterceptAddrDial("other", multiaddr.StringCast(addr)), addr)
+		require.Equal(t, addr == publicAddr || addr == privateAddr, gater.InterceptAddrDial("neighbour", multiaddr.StringCast(addr)), addr)
+	}
+	gater, err = NewScopeGater(nil, parseAddrs("/ip4/10.0.0.2/tcp/1"))
+	require.NoError(t, err)
+	require.True(t, gater.InterceptAddrDial("other", multiaddr.StringCast(privateAddr)))
+	require.False(t, gater.InterceptAddrDial("other", multiaddr.StringCast(loopbackAddr)))
 }
 
 func TestOverlayNetworkIsDialledAndAnnounced(t *testing.T) {

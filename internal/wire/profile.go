@@ -34,6 +34,9 @@ type profile struct {
 	hasBatch, refusesBatch bool
 	// updateSize is the last batch.Client.UpdateSize, or 0 if it is unknown.
 	updateSize int
+	// prunedAtCount is SavedKeys.CountRemovedKeys before the last prune, if isPruned is set.
+	isPruned      bool
+	prunedAtCount uint64
 	// rejections counts rejected keys by multihash code. It never counts a sha2-256 key.
 	rejections map[uint64]int
 }
