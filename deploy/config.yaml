@@ -12,3 +12,5 @@ bootstrap: []
 # An API address other than loopback requires a token.
 # api: 0.0.0.0:5301
 # api-token: ""
+# For Prometheus and the status page. It cannot change the keys.
+# api-read-token: ""

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Installs the committed version outside the checkout, from a release archive and
 # by "go install" from a git URL, and runs the main job with each installation.
+# Also tests the release's ipfs and, on Linux, its image, which needs umoci.
 set -euo pipefail
 
 readonly module=github.com/keysweep/keysweep
@@ -47,6 +48,7 @@ OUTPUT_DIRECTORY=$PWD/dist source/scripts/release.sh "$(go env GOOS)/$(go env GO
 (cd dist && shasum -c SHA256SUMS)
 mkdir from-archive
 tar -xzf dist/*.tar.gz -C from-archive --strip-components 1
+go -C "$repository/interop" test -count=1 -tags deploy -run '^TestRelease' -release "$PWD/dist"
 
 # git redirects the module's URL to the clone. The build flags are the release's, so the build cache is shared.
 # Without "direct", go does not ask the real host about the prefixes of the module path.
