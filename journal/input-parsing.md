@@ -35,3 +35,25 @@ accepts: any other line goes to the libraries, which also produce the errors. A 
   an invalid key, so the read error takes precedence.
 - go-car's `SkipNext` returns a plain `io.EOF` for a v2 file that ends between two blocks. `sync` would then remove every
   later key. The reader counts bytes and compares them with the v2 header. A test truncates both versions at every offset.
+
+## One rule for tables, JSON and paths
+
+Archives hold CSV exports, NDJSON and the output of `ipfs add`. The options were a parser per format, a `--column` option, or
+one rule: split a line at every character that cannot be in a CID or a path, and require exactly one distinct CID. The rule
+needs no detection of the format, and lets concatenated files differ. It costs 2.8 to 4.6 us for a four-column CSV row, against
+0.22 to 0.37 us for a bare CIDv1 (measured, three runs on a loaded machine; the old parser took 0.27 to 0.36 in the runs between).
+
+Being liberal created ways to lose keys in a sync, each of which is now an error with a test:
+
+- `Error: could not find CID`, from a producer that failed, has exactly one CID and would complete a truncated list.
+- The size `11` decodes as a bare identity multihash, and so does an Ed25519 peer ID.
+- `/ipfs/CID/(1).jpg` splits into `/ipfs/CID/` and a name, which would announce the directory.
+- Wrong guess: that every line without a CID above the first key is a header. Generated variants of a one-column table showed that a
+  first row without its CID was swallowed. The last such line must now look like column names.
+
+## CAR files
+
+go-car seeks only in version 1 files and only through an `io.ReadSeeker`, and loads an index whole, with an allocation that the
+file dictates. So it parses the headers, and we walk the sections and stream the index. An index has no checksum. It is used only if it
+is sorted, ends with the file and agrees with the first and last block; one that omits a block in between goes unnoticed.
+Padding is read to its end, because a zeroed range in a damaged file starts the same way.

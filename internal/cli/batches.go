@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/multiformats/go-multihash"
@@ -74,4 +76,37 @@ func receiveBatch(ctx context.Context, queue <-chan multihash.Multihash) (batch 
 		}
 	}
 	return batch, false
+}
+
+// rootSet holds the roots of CAR files from when they are read until their batch is sent. It is safe for concurrent use.
+type rootSet struct {
+	mutex sync.Mutex
+	// counts tells how often each root was read.
+	counts map[string]int
+}
+
+func (s *rootSet) addRoot(key multihash.Multihash) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.counts == nil {
+		s.counts = map[string]int{}
+	}
+	s.counts[string(key)]++
+}
+
+// splitBatch separates the roots from the other keys of batch, which it overwrites, and removes them from the set.
+func (s *rootSet) splitBatch(batch []multihash.Multihash) (rootKeys, otherKeys []multihash.Multihash) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	otherKeys = slices.DeleteFunc(batch, func(key multihash.Multihash) bool {
+		if s.counts[string(key)] == 0 {
+			return false
+		}
+		if s.counts[string(key)]--; s.counts[string(key)] == 0 {
+			delete(s.counts, string(key))
+		}
+		rootKeys = append(rootKeys, key)
+		return true
+	})
+	return rootKeys, otherKeys
 }

@@ -10,12 +10,15 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/spf13/cobra"
 
+	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/keyinput"
 )
 
-const inputHelp = `Each argument is a CID, a base58 multihash, a file, or "-" for standard input.
-A file is a CAR (v1 or v2), or text with one key per line, such as the output of
-"ipfs refs local" or "ipfs pin ls".`
+const inputHelp = `Each argument is a CID, /ipfs/CID, a base58 multihash, a file, or "-" for standard
+input. A file is a CAR (v1 or v2), or text in which each line names one CID: a plain
+list, CSV, NDJSON, or the output of "ipfs add" or "ipfs pin ls". It may be gzipped.`
+
+const rootsOnlyFlag = "roots-only"
 
 const stdinArgument = "-"
 
@@ -23,10 +26,29 @@ const stdinArgument = "-"
 type input struct {
 	arguments []string
 	stdin     io.Reader
+	stderr    io.Writer
 	// byteCount is the size of all files, or -1 if it is unknown.
 	byteCount int64
 	// allowTruncated ignores an incomplete last key or block.
 	allowTruncated bool
+	// refuseEmptyFiles makes an argument without keys an error.
+	refuseEmptyFiles bool
+	// rootsOnly and onRoot are passed to keyinput.Options.
+	rootsOnly bool
+	onRoot    func(multihash.Multihash)
+}
+
+// addRootsOnlyFlag adds the flag that newInput reads.
+func addRootsOnlyFlag(command *cobra.Command) {
+	command.Flags().Bool(rootsOnlyFlag, false, "take only the roots of each CAR file, instead of all its blocks")
+}
+
+// parseKeyArgument returns the key that argument names. A file takes precedence over a path or a URL, but not over a bare CID.
+func parseKeyArgument(argument string) (multihash.Multihash, error) {
+	if _, err := os.Stat(argument); err == nil {
+		return keyinput.ParseKey(strings.TrimSpace(argument))
+	}
+	return keyinput.ParseReference(strings.TrimSpace(argument))
 }
 
 // newInput checks that each argument is a key or a file. Without arguments it selects standard input.
@@ -40,7 +62,7 @@ func newInput(command *cobra.Command, args []string) (*input, error) {
 	var byteCount int64
 	hasStream := false
 	for _, argument := range args {
-		_, keyErr := keyinput.ParseKey(strings.TrimSpace(argument))
+		_, keyErr := parseKeyArgument(argument)
 		if keyErr == nil {
 			continue
 		}
@@ -59,7 +81,8 @@ func newInput(command *cobra.Command, args []string) (*input, error) {
 	if hasStream || byteCount == 0 {
 		byteCount = -1
 	}
-	return &input{arguments: args, stdin: command.InOrStdin(), byteCount: byteCount}, nil
+	rootsOnly, _ := command.Flags().GetBool(rootsOnlyFlag) // false for a command without the flag.
+	return &input{arguments: args, stdin: command.InOrStdin(), stderr: command.ErrOrStderr(), byteCount: byteCount, rootsOnly: rootsOnly}, nil
 }
 
 func isPipeOrFile(stream io.Reader) bool {
@@ -71,43 +94,77 @@ func isPipeOrFile(stream io.Reader) bool {
 	return err == nil && (info.Mode().IsRegular() || info.Mode()&os.ModeNamedPipe != 0)
 }
 
-// readKeys returns the keys of all arguments in order. It copies the bytes that it reads to progress.
-func (in *input) readKeys(progress io.Writer) keyinput.Stream {
+// readKeys returns the keys of all arguments in order. It reports the bytes that it reads to progress, which may be nil.
+func (in *input) readKeys(progress *progress) keyinput.Stream {
 	return func(yield func(multihash.Multihash, error) bool) {
 		for _, argument := range in.arguments {
+			hasKey := false
 			for key, err := range in.readArgument(argument, progress) {
 				if in.allowTruncated && errors.Is(err, keyinput.ErrTruncated) {
 					break
 				}
 				if err != nil {
-					if argument == stdinArgument {
-						argument = "standard input"
-					}
-					yield(nil, exitError{fmt.Errorf("%s: %w", argument, err), exitUsage})
+					yield(nil, exitError{fmt.Errorf("%s: %w", getInputName(argument), err), exitUsage})
 					return
 				}
-				if !yield(key, nil) {
+				if hasKey = true; !yield(key, nil) {
 					return
 				}
+			}
+			if in.refuseEmptyFiles && !hasKey {
+				yield(nil, exitError{fmt.Errorf("%s: %w", getInputName(argument), keysweep.ErrSyncEmpty), exitUsage})
+				return
 			}
 		}
 	}
 }
 
-func (in *input) readArgument(argument string, progress io.Writer) keyinput.Stream {
-	if key, err := keyinput.ParseKey(strings.TrimSpace(argument)); err == nil {
+func getInputName(argument string) string {
+	if argument == stdinArgument {
+		return "standard input"
+	}
+	return argument
+}
+
+func (in *input) readArgument(argument string, progress *progress) keyinput.Stream {
+	if key, err := parseKeyArgument(argument); err == nil {
 		return keyinput.NewStream(key)
 	}
-	if argument == stdinArgument {
-		return keyinput.Read(io.TeeReader(in.stdin, progress))
+	options := keyinput.Options{RootsOnly: in.rootsOnly, OnRoot: in.onRoot}
+	printLine := func(line string) { fmt.Fprintln(in.stderr, line) }
+	if progress != nil {
+		options.OnProgress = func(byteCount int64) { progress.addCompleted(int(byteCount)) }
+		printLine = progress.printLine
 	}
-	return func(yield func(multihash.Multihash, error) bool) {
-		file, err := os.Open(argument)
-		if err != nil {
-			yield(nil, err)
-			return
+	options.OnIgnoredLines = func(ignored keyinput.IgnoredLines) {
+		var parts []string
+		if ignored.Header > 0 {
+			parts = append(parts, formatCount(ignored.Header, "header line"))
 		}
-		defer file.Close()
-		keyinput.Read(io.TeeReader(file, progress))(yield)
+		if ignored.Comments > 0 {
+			parts = append(parts, formatCount(ignored.Comments, "comment")+" with a CID")
+		}
+		printLine(fmt.Sprintf("note: %s: ignored %s", getInputName(argument), strings.Join(parts, " and ")))
+	}
+	if argument == stdinArgument {
+		return keyinput.Read(in.stdin, options)
+	}
+	return keyinput.ReadFile(argument, options)
+}
+
+// skipIdentityKeys returns keys without the identity CIDs, which are never announced. A lookup would send their content to peers.
+func skipIdentityKeys(command *cobra.Command, keys keyinput.Stream) keyinput.Stream {
+	return func(yield func(multihash.Multihash, error) bool) {
+		skippedCount := 0
+		for key, err := range keys {
+			if err == nil && key[0] == multihash.IDENTITY {
+				skippedCount++
+			} else if !yield(key, err) {
+				return
+			}
+		}
+		if skippedCount > 0 {
+			command.PrintErrln("note: skipped", formatCount(skippedCount, "identity CID"))
+		}
 	}
 }

@@ -52,16 +52,15 @@ func newProgress(command *cobra.Command, total int64, unit progressUnit) *progre
 }
 
 func (p *progress) reportRetry(cause error) {
-	p.retryNotices.Do(func() {
-		p.clearLine()
-		fmt.Fprintf(p.output, "retrying: %v\n", cause)
-	})
+	p.retryNotices.Do(func() { p.printLine("retrying: " + cause.Error()) })
 }
 
-// Write counts the bytes of data. It never fails.
-func (p *progress) Write(data []byte) (int, error) {
-	p.addCompleted(len(data))
-	return len(data), nil
+// printLine prints line in place of the bar.
+func (p *progress) printLine(line string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	_ = p.bar.Clear()
+	fmt.Fprintln(p.output, line)
 }
 
 func (p *progress) addCompleted(count int) {

@@ -18,7 +18,8 @@ func newProvideCommand() *cobra.Command {
 		Use:   "provide [CID|FILE|-]...",
 		Short: "Save keys and announce them",
 		Long: `Save keys on the node, which announces them until they are removed. The command
-succeeds once all keys are synced to disk. It is safe to repeat.
+succeeds once all keys are synced to disk. It is safe to repeat. The roots of a CAR
+file have priority.
 
 ` + inputHelp,
 		Example: `  keysweep provide bafybeigdyrzt5sfp7udm7hu76uh7y26nf3efuylqabf3oclgtqy55fbzdi
@@ -46,7 +47,8 @@ A key that is not saved is not an error.
 // batchSender sends batches of keys. String describes the sum of their results.
 type batchSender interface {
 	fmt.Stringer
-	sendBatch(context.Context, *apiclient.Client, []multihash.Multihash) error
+	// sendBatch is called separately for the roots of CAR files, with areRoots set.
+	sendBatch(ctx context.Context, client *apiclient.Client, keys []multihash.Multihash, areRoots bool) error
 }
 
 type provideSender struct {
@@ -55,8 +57,10 @@ type provideSender struct {
 	total   keysweep.ProvideResult
 }
 
-func (s *provideSender) sendBatch(ctx context.Context, client *apiclient.Client, keys []multihash.Multihash) error {
-	result, err := client.ProvideKeys(ctx, keys, s.options)
+func (s *provideSender) sendBatch(ctx context.Context, client *apiclient.Client, keys []multihash.Multihash, areRoots bool) error {
+	options := s.options
+	options.Priority = options.Priority || areRoots
+	result, err := client.ProvideKeys(ctx, keys, options)
 	s.total.Added += result.Added
 	s.total.Unchanged += result.Unchanged
 	s.total.Skipped += result.Skipped
@@ -73,7 +77,7 @@ func (s *provideSender) String() string {
 
 type removeSender struct{ total keysweep.RemoveResult }
 
-func (s *removeSender) sendBatch(ctx context.Context, client *apiclient.Client, keys []multihash.Multihash) error {
+func (s *removeSender) sendBatch(ctx context.Context, client *apiclient.Client, keys []multihash.Multihash, _ bool) error {
 	result, err := client.RemoveKeys(ctx, keys)
 	s.total.Removed += result.Removed
 	s.total.Absent += result.Absent
@@ -91,6 +95,7 @@ func (s *removeSender) String() string {
 // newBatchCommand completes command as one that passes its input to sender in batches.
 func newBatchCommand(command *cobra.Command, sender batchSender) *cobra.Command {
 	var retryTimeout time.Duration
+	addRootsOnlyFlag(command)
 	command.Flags().DurationVar(&retryTimeout, "retry-timeout", defaultRetryTimeout, "how long to retry one batch while the node has a backlog")
 	return newClientCommand(command, func(command *cobra.Command, client *apiclient.Client, args []string) error {
 		input, err := newInput(command, args)
@@ -98,8 +103,20 @@ func newBatchCommand(command *cobra.Command, sender batchSender) *cobra.Command 
 			return err
 		}
 		ctx, progress := command.Context(), newProgress(command, input.byteCount, unitBytes)
+		var roots rootSet
+		input.onRoot = roots.addRoot
+		sendKeys := func(keys []multihash.Multihash, areRoots bool) error {
+			if len(keys) == 0 {
+				return nil
+			}
+			return retryOverloaded(ctx, retryTimeout, progress.reportRetry, func() error { return sender.sendBatch(ctx, client, keys, areRoots) })
+		}
 		err = visitBatches(ctx, input.readKeys(progress), func(batch []multihash.Multihash) error {
-			return retryOverloaded(ctx, retryTimeout, progress.reportRetry, func() error { return sender.sendBatch(ctx, client, batch) })
+			rootKeys, otherKeys := roots.splitBatch(batch)
+			if err := sendKeys(rootKeys, true); err != nil {
+				return err
+			}
+			return sendKeys(otherKeys, false)
 		})
 		progress.clearLine()
 		if err != nil {

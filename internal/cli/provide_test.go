@@ -2,7 +2,10 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -57,7 +60,7 @@ func TestPartialBatchIsSentWhileInputIsOpen(t *testing.T) {
 		input, inputWriter := io.Pipe()
 		go func() { _, _ = io.WriteString(inputWriter, apitest.FormatLines(keys)) }()
 		var batches [][]multihash.Multihash
-		require.NoError(t, visitBatches(t.Context(), keyinput.Read(input), func(batch []multihash.Multihash) error {
+		require.NoError(t, visitBatches(t.Context(), keyinput.ReadLines(input), func(batch []multihash.Multihash) error {
 			batches = append(batches, batch)
 			return inputWriter.Close()
 		}))
@@ -112,4 +115,31 @@ func TestPriorityFlagReachesNode(t *testing.T) {
 		requireResult(t, runCommand(t, "", "provide", flag, "bafkqaaa"), 0)
 		require.Equal(t, expected, <-methods)
 	}
+}
+
+func TestCARRootsHavePriorityAndCanBeProvidedAlone(t *testing.T) {
+	keys, path := apitest.NewKeys(5), filepath.Join(t.TempDir(), "archive.car")
+	apitest.WriteCAR(t, path, keys, 10, false)
+	node, savedCounts := &apitest.Node{}, make(chan string, 10)
+	node.Intercept = func(method string) error {
+		savedCounts <- fmt.Sprint(method, " after ", len(node.GetSavedKeys()))
+		return nil
+	}
+	serveFakeNode(t, node)
+	requireResult(t, runCommand(t, "", "provide", path), 0, "provided 5 keys (5 new")
+	require.Equal(t, []string{"ProvidePriority after 0", "Provide after 1"}, []string{<-savedCounts, <-savedCounts})
+	requireResult(t, runCommand(t, "", "sync", "--roots-only", path), 0, "removed 4, unchanged 1")
+	requireResult(t, runCommand(t, "", "provide", "--roots-only", path), 0, "provided 1 key (0 new")
+	require.Equal(t, keys[:1], node.GetSavedKeys())
+}
+
+func TestCommandsTakePathsAndTables(t *testing.T) {
+	serveFakeNode(t, apitest.StartAnnouncer(t, nil))
+	keys := apitest.NewKeys(2)
+	path, longIdentityCID := "/ipfs/"+keys[0].B58String(), "f01550060"+strings.Repeat("ab", 0x60)
+	table := "name,cid\na," + keys[1].B58String() + "\nb," + longIdentityCID + "\n"
+	requireResult(t, runCommand(t, table, "provide", path, "-"), 0, "2 new", "skipped 1 identity CID", "note: standard input: ignored 1 header line")
+	requireResult(t, runCommand(t, "", "status", path, "ipfs://"+keys[1].B58String()), 0)
+	requireResult(t, runCommand(t, "", "remove", path+"/a.txt"), exitUsage, "is a path below a CID")
+	requireResult(t, runCommand(t, longIdentityCID, "verify", "-"), exitFailure, "skipped 1 identity CID", "no keys to verify")
 }

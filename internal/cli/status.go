@@ -34,7 +34,7 @@ the peers themselves, use "keysweep verify". Exits with 3 if a key is not saved.
 		unsavedCount := 0
 		for _, argument := range args {
 			report := keyReport{CID: strings.TrimSpace(argument)}
-			key, err := keyinput.ParseKey(report.CID)
+			key, err := keyinput.ParseReference(report.CID)
 			if err != nil {
 				return exitError{err, exitUsage}
 			}

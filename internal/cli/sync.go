@@ -30,9 +30,10 @@ interrupted before the input ends, nothing changes.
 	}
 	var options apiclient.SyncOptions
 	flags := command.Flags()
-	flags.BoolVar(&options.AllowEmpty, "allow-empty", false, "accept input without keys, which removes every key")
+	flags.BoolVar(&options.AllowEmpty, "allow-empty", false, "accept a file without keys; if all are empty, every key is removed")
 	flags.BoolVar(&options.AllowShrink, "allow-shrink", false, "accept input that removes more than half of the saved keys")
 	flags.BoolVar(&options.DryRun, "dry-run", false, "report what would change, and change nothing")
+	addRootsOnlyFlag(command)
 	allowTruncated := flags.Bool("allow-truncated", false, "accept input that ends inside a line or a CAR block")
 	return newClientCommand(command, func(command *cobra.Command, client *apiclient.Client, args []string) error {
 		input, err := newInput(command, args)
@@ -40,6 +41,8 @@ interrupted before the input ends, nothing changes.
 			return err
 		}
 		input.allowTruncated = *allowTruncated
+		// A failed export leaves an empty file, which the other files would hide from the node's guards.
+		input.refuseEmptyFiles = !options.AllowEmpty && len(args) > 1
 		progress := newProgress(command, input.byteCount, unitBytes)
 		result, err := client.Sync(command.Context(), delayEndOfInput(input.readKeys(progress)), options)
 		progress.clearLine()

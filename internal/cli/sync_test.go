@@ -82,3 +82,12 @@ func TestSyncWithIdleInputFailsWhenConnectionCloses(t *testing.T) {
 	defer cancel()
 	requireResult(t, runWithStreams(ctx, stdin, io.Discard, "sync"), exitUnavailable, "no complete response")
 }
+
+func TestSyncRefusesOneEmptyFileAmongOthers(t *testing.T) {
+	node, keys := &apitest.Node{}, apitest.NewKeys(3)
+	node.UpdateKeys(keys, nil)
+	serveFakeNode(t, node)
+	complete, empty := writeFile(t, "a.txt", apitest.FormatLines(keys[:2])), writeFile(t, "b.txt", "")
+	requireResult(t, runCommand(t, "", "sync", complete, empty), exitUsage, "b.txt: the input has no keys", "--allow-empty")
+	requireResult(t, runCommand(t, "", "sync", complete, empty, "--allow-empty"), 0, "removed 1,")
+}

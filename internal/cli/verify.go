@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"strings"
 	"sync"
 	"time"
@@ -98,7 +97,7 @@ func parseSingleKey(args []string) (_ cid.Cid, isSingleKey bool) {
 		return cid.Undef, false
 	}
 	text := strings.TrimSpace(args[0])
-	key, err := keyinput.ParseKey(text)
+	key, err := parseKeyArgument(text)
 	if parsed, cidErr := cid.Decode(text); cidErr == nil {
 		return parsed, err == nil
 	}
@@ -144,7 +143,7 @@ func selectKeys(command *cobra.Command, client *apiclient.Client, args []string,
 	if err != nil {
 		return nil, 0, err
 	}
-	return input.readKeys(io.Discard), -1, nil
+	return skipIdentityKeys(command, input.readKeys(nil)), -1, nil
 }
 
 func verifyKeys(ctx context.Context, checker *nodeChecker, keys keyinput.Stream, progress *progress) (*verifyReport, error) {

@@ -200,3 +200,10 @@ func TestSyncGuardsCountRemovalsInsteadOfLines(t *testing.T) {
 		require.EqualValues(t, test.expectedSavedCount, node.Stats().Keys, test.query)
 	}
 }
+
+func TestBodyMayBeTable(t *testing.T) {
+	body := strings.NewReader("name,cid\na," + apitest.FormatLines(apitest.NewKeys(1)))
+	response := startServer(t, &apitest.Node{}, "").sendRequest("POST /v1/provide", body)
+	requireResponse(t, response, 200, `"added":1`)
+	require.Equal(t, "1", response.header.Get(ignoredLinesHeader))
+}

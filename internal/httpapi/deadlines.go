@@ -55,9 +55,10 @@ func (w deadlineWriter) extendDeadline() {
 
 // bodyReader reads a request body. It fails a read that takes longer than idleTimeout, and measures how long it waits for the client.
 type bodyReader struct {
-	body        io.Reader
-	controller  *http.ResponseController
-	idleTimeout time.Duration
+	body           io.Reader
+	controller     *http.ResponseController
+	responseHeader http.Header
+	idleTimeout    time.Duration
 
 	mutex sync.Mutex
 	// readStartedAt is zero between reads.
@@ -67,7 +68,7 @@ type bodyReader struct {
 }
 
 func newBodyReader(w http.ResponseWriter, body io.Reader, idleTimeout time.Duration) *bodyReader {
-	return &bodyReader{body: body, controller: http.NewResponseController(w), idleTimeout: idleTimeout}
+	return &bodyReader{body: body, controller: http.NewResponseController(w), responseHeader: w.Header(), idleTimeout: idleTimeout}
 }
 
 func (r *bodyReader) Read(buffer []byte) (int, error) {

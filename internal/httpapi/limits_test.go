@@ -36,7 +36,7 @@ func TestOversizedRequestSavesNothing(t *testing.T) {
 }
 
 func TestErrorReachesClientThatReadsAfterItsUpload(t *testing.T) {
-	body := "hello\n" + strings.Repeat("\n", 16<<20)
+	body := "QmYwAP\n" + strings.Repeat("\n", 16<<20)
 	require.Contains(t, startServer(t, &apitest.Node{}, "").sendRawPost("/v1/provide", len(body), body), "line 1: invalid key")
 }
 

@@ -20,7 +20,7 @@ func newValueHandler[T any](getValue func() T) handlerFunc {
 // newKeyHandler returns a handler that responds with the result of query for the key in the path.
 func newKeyHandler[T any](query func(context.Context, multihash.Multihash) (T, error)) handlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		key, err := keyinput.ParseKey(r.PathValue("cid"))
+		key, err := keyinput.ParseReference(r.PathValue("cid"))
 		if err != nil {
 			return err
 		}

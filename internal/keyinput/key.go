@@ -27,6 +27,15 @@ func ParseKey(text string) (multihash.Multihash, error) {
 	return key, keysweep.ValidateKey(key)
 }
 
+// checkKey validates a key of a file. An identity multihash that is too long to have
+// been saved becomes the empty one, so that the node skips it like any other.
+func checkKey(key multihash.Multihash) (multihash.Multihash, error) {
+	if len(key) > keysweep.MaxKeyLength && key[0] == multihash.IDENTITY {
+		return multihash.Multihash{multihash.IDENTITY, 0}, nil
+	}
+	return key, keysweep.ValidateKey(key)
+}
+
 func decodeKey(text string) (multihash.Multihash, error) {
 	parsed, cidErr := cid.Decode(text)
 	if cidErr == nil {

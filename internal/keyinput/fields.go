@@ -1,0 +1,176 @@
+package keyinput
+
+import (
+	"bytes"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/ipfs/go-cid"
+	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep"
+)
+
+const (
+	// minCIDLength is the length of the shortest base32 CID. Shorter fields are not parsed.
+	minCIDLength = 8
+	// minBareLength keeps numbers and words in other columns from being read as bare multihashes.
+	minBareLength = 20
+	// minMistypedLength is the length from which a field that starts like a CID must be one.
+	minMistypedLength = 30
+)
+
+var (
+	errNoKey = fmt.Errorf("%w", keysweep.ErrInvalidKey)
+
+	// pinTypes are the values of the second column of "ipfs pin ls". A name or another CID may follow.
+	pinTypes = []string{"recursive", "direct", "indirect"}
+	// errorMessagePattern matches a failed producer's output, which often names the CID at which it stopped.
+	errorMessagePattern = regexp.MustCompile(`(?i)^\s*error\s*:|"err(or)?"\s*:\s*"[^"]|"type"\s*:\s*"error"`)
+	// subdomainPattern matches the URL of a subdomain gateway. Its groups are the CID and the path.
+	subdomainPattern = regexp.MustCompile(`^https?://([0-9A-Za-z]+)\.ipfs\.[^/]*(.*)`)
+)
+
+// ParseReference is ParseKey that also accepts /ipfs/CID, ipfs://CID and a gateway's URL of a CID.
+func ParseReference(text string) (multihash.Multihash, error) {
+	key, keyErr := ParseKey(text)
+	if keyErr == nil || !strings.HasPrefix(text, "/ipfs/") && !strings.Contains(text, "://") {
+		return key, keyErr
+	}
+	if key, err := parseField(text, ""); err != nil {
+		return nil, err
+	} else if key != nil {
+		return key, keysweep.ValidateKey(key)
+	}
+	return nil, keyErr
+}
+
+// findKey returns the one key that the fields of line name. Its error wraps errNoKey if they name none.
+func findKey(line string) (multihash.Multihash, error) {
+	if (strings.Contains(line, "rr") || strings.Contains(line, "RR")) && errorMessagePattern.MatchString(line) {
+		return nil, fmt.Errorf("%w: the line is an error message of the program that wrote the list: %.200q", keysweep.ErrInvalidKey, line)
+	}
+	words := strings.FieldsFunc(line, isSpace)
+	if len(words) == 1 && !strings.ContainsAny(line, `,;"`) || len(words) > 1 && slices.Contains(pinTypes, words[1]) {
+		if key, err := decodeKey(words[0]); err == nil {
+			return key, nil
+		}
+	}
+	var found multihash.Multihash
+	for rest := strings.ReplaceAll(line, `\/`, "/"); rest != ""; {
+		field, isComment := "", false
+		if field, rest, isComment = cutField(rest); isComment && found != nil {
+			break
+		}
+		key, err := parseField(field, rest)
+		if err != nil {
+			return nil, err
+		}
+		if key != nil && found != nil && !bytes.Equal(key, found) {
+			return nil, fmt.Errorf("%w: %.200q has several different CIDs; pass only the column with the keys", keysweep.ErrInvalidKey, line)
+		}
+		if key != nil {
+			found = key
+		}
+	}
+	if found == nil {
+		return nil, fmt.Errorf("%w: %.120q is not a CID or a base58 multihash, and contains none", errNoKey, line)
+	}
+	return found, nil
+}
+
+// cutField returns the first field of text and what follows it. isComment is set for a "#" after white space.
+func cutField(text string) (field, rest string, isComment bool) {
+	field = strings.TrimLeftFunc(text, func(character rune) bool { return character == ':' || isDelimiter(character) })
+	previous, _ := utf8.DecodeLastRuneInString(text[:len(text)-len(field)])
+	isComment = strings.HasPrefix(field, "#") && isSpace(previous)
+	isURL := false
+	for index, character := range field {
+		isURL = isURL || strings.HasPrefix(field[index:], "://")
+		if character == ':' && !isURL || isDelimiter(character) {
+			return field[:index], field[index:], isComment
+		}
+	}
+	return field, "", isComment
+}
+
+// isDelimiter matches the characters that occur in neither a CID, nor a URL or a file name around one.
+func isDelimiter(character rune) bool {
+	return !isAlphanumeric(character) && character != utf8.RuneError && !strings.ContainsRune(`/\:.-_+?#%&~@`, character)
+}
+
+func isAlphanumeric(character rune) bool {
+	return unicode.IsLetter(character) || unicode.IsDigit(character)
+}
+
+// isSpace matches white space and invisible format characters, such as the byte order marks inside concatenated files.
+func isSpace(character rune) bool {
+	return unicode.IsSpace(character) || character > unicode.MaxASCII && unicode.Is(unicode.Cf, character)
+}
+
+// parseField returns the key that field names, or nil if it is other text. rest is the remainder of the line.
+func parseField(field, rest string) (multihash.Multihash, error) {
+	if len(field) < minCIDLength {
+		return nil, nil
+	}
+	if key, err := decodeFieldKey(field); err == nil {
+		return key, nil
+	}
+	text, suffix := splitReference(field)
+	key, err := decodeFieldKey(text)
+	path, _, _ := strings.Cut(strings.ReplaceAll(suffix, "#", "?"), "?")
+	// A name below the CID may start with a delimiter, as in CID/(1).jpg.
+	endsInSlash := path == "/" && (path != suffix || rest == "" || strings.ContainsAny(rest[:1], "\",;\t"))
+	switch {
+	case err != nil && len(text) >= minMistypedLength && startsLikeCID(text):
+		return nil, fmt.Errorf("%w: %.120q is not a CID, but resembles a mistyped one (%w)", keysweep.ErrInvalidKey, text, err)
+	case err != nil:
+		return nil, nil
+	case path == "" || endsInSlash:
+		return key, nil
+	case path[0] == '/' || path[0] == '\\':
+		return nil, fmt.Errorf(`%w: %.200q is a path below a CID; list the CID of its target, which "ipfs resolve" prints`, keysweep.ErrInvalidKey, field)
+	}
+	return nil, nil // A file name, such as CID.car.
+}
+
+// splitReference splits field around the position at which a path or a URL has its CID.
+func splitReference(field string) (text, suffix string) {
+	if match := subdomainPattern.FindStringSubmatch(field); match != nil {
+		return match[1], match[2]
+	}
+	if _, path, isGatewayPath := strings.Cut(field, "/ipfs/"); isGatewayPath && !startsLikeCID(strings.TrimPrefix(field, "ipfs://")) {
+		field = path
+	}
+	field = strings.TrimPrefix(field, "ipfs://")
+	if end := strings.IndexFunc(field, func(character rune) bool { return !isAlphanumeric(character) }); end >= 0 {
+		return field[:end], field[end:]
+	}
+	return field, ""
+}
+
+// decodeFieldKey is decodeKey without the short and the identity bare multihashes, as which numbers and peer IDs decode.
+func decodeFieldKey(text string) (multihash.Multihash, error) {
+	if key := parseCommonKey([]byte(text)); key != nil {
+		return key, nil
+	}
+	parsed, err := cid.Decode(text)
+	if err == nil {
+		return parsed.Hash(), nil
+	}
+	if len(text) >= minBareLength {
+		if key, bareErr := decodeKey(text); bareErr == nil && key[0] != multihash.IDENTITY {
+			return key, nil
+		}
+	}
+	return nil, err
+}
+
+func startsLikeCID(text string) bool {
+	prefix := strings.ToLower(text[:min(len(text), 3)])
+	return strings.HasPrefix(prefix, "qm") || prefix == "baf" || prefix == "bag"
+}

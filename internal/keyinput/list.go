@@ -1,0 +1,143 @@
+package keyinput
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep"
+)
+
+// maxHeaderLines leaves room for a title above a table's column names.
+const maxHeaderLines = 8
+
+// emptyRowCharacters make up an empty row of a table, a horizontal rule or the brackets of a JSON array.
+const emptyRowCharacters = " \t,;|\"'[]{}-=+:"
+
+var (
+	errBinaryInput = fmt.Errorf("%w: the line has a NUL byte; the input is binary, compressed with other than gzip, or UTF-16 without a byte order mark", keysweep.ErrInvalidKey)
+
+	// keyFragmentPattern matches text that may be what remains of a key, and so is not a header.
+	keyFragmentPattern = regexp.MustCompile(`\b(Qm|baf[ky])[0-9A-Za-z]{2}|[0-9A-Za-z]{30}`)
+	// keyColumnPattern matches a header that names the column of the keys.
+	keyColumnPattern = regexp.MustCompile(`(?i)cid|hash|key|root|ref|block|content|ipfs|path|url|link|\bid\b`)
+	// numberFieldPattern matches a numeric field, which rows have and column names do not.
+	numberFieldPattern = regexp.MustCompile(`(^|[,;:|\t])[ "]*[0-9][0-9.-]*[ "]*($|[,;|}\t])`)
+	// quotedFieldPattern matches the start of a quoted CSV field.
+	quotedFieldPattern = regexp.MustCompile(`(^|[,;\t])"`)
+)
+
+// IgnoredLines counts the lines of a text that yielded no key, although they might have been meant to.
+type IgnoredLines struct {
+	// Header counts the lines without a CID above the first key.
+	Header int `json:"header"`
+	// Comments counts the comments that contain a CID.
+	Comments int `json:"comments"`
+}
+
+// listParser finds the key of each line of one text.
+type listParser struct {
+	lineNumber int
+	hasKey     bool
+	ignored    IgnoredLines
+	// header describes the last line without a CID above the first key.
+	header struct {
+		// err applies if the line turns out to be a row that lacks its key.
+		err                          error
+		namesKeyColumn, resemblesRow bool
+	}
+	// openRecord holds the lines of a CSV record whose quoted field has not ended yet.
+	openRecord []byte
+}
+
+// parseLine returns the key of the next line, or nil if it has none and needs none. line includes its terminator.
+func (p *listParser) parseLine(line []byte) (multihash.Multihash, error) {
+	p.lineNumber++
+	if p.openRecord != nil {
+		line, p.openRecord = append(p.openRecord, line...), nil
+	}
+	key, isBare := parseCommonKey(bytes.TrimSpace(line)), true
+	if key == nil {
+		text := strings.TrimFunc(string(line), isSpace)
+		if endsInsideQuotes(text) && len(line) < maxLineLength {
+			p.openRecord = bytes.Clone(line)
+			return nil, nil
+		}
+		var err error
+		if key, err = p.parseText(text); err != nil {
+			return nil, p.handleError(text, bytes.ContainsAny(line, "\r\n"), err)
+		} else if key == nil {
+			return nil, nil
+		}
+		if key, err = checkKey(key); err != nil {
+			return nil, fmt.Errorf("line %d: %w", p.lineNumber, err)
+		}
+		isBare = !p.hasKey && !strings.ContainsFunc(text, isDelimiter)
+	}
+	// Above a plain list, arbitrary text is more likely a mistake than a header.
+	if !p.hasKey && p.header.err != nil && (p.header.resemblesRow || isBare && !p.header.namesKeyColumn) {
+		return nil, p.header.err
+	}
+	p.hasKey = true
+	return key, nil
+}
+
+func endsInsideQuotes(text string) bool {
+	return strings.Count(text, `"`)%2 == 1 && text[0] != '{' && text[0] != '#' && quotedFieldPattern.MatchString(text)
+}
+
+func (p *listParser) parseText(text string) (multihash.Multihash, error) {
+	if strings.IndexByte(text, 0) >= 0 {
+		return nil, errBinaryInput
+	}
+	comment, isComment := strings.CutPrefix(text, "#")
+	switch {
+	case strings.Trim(text, emptyRowCharacters) == "":
+		return nil, nil
+	case !isComment:
+		return findKey(text)
+	}
+	if _, err := findKey(comment); errors.Is(err, errNoKey) {
+		return nil, nil
+	}
+	// "#1 hits.mp3,CID" may be a row. "# text", "#CID" and "#/ipfs/CID" are not.
+	firstField, rest, _ := cutField(comment)
+	if key, _ := parseField(firstField, rest); key == nil && !strings.ContainsAny(comment[:1], " \t#") && strings.ContainsAny(rest, ",;|\t") {
+		return nil, fmt.Errorf(`%w: %.120q may be a comment or a row; put a space after "#", or quote the first column`, keysweep.ErrInvalidKey, text)
+	}
+	p.ignored.Comments++
+	return nil, nil
+}
+
+// handleError returns nil if the line may be a header, and otherwise err with the line's number.
+func (p *listParser) handleError(text string, isTerminated bool, err error) error {
+	if !isTerminated {
+		err = fmt.Errorf("%w; %w", err, ErrTruncated)
+	}
+	err = fmt.Errorf("line %d: %w", p.lineNumber, err)
+	if p.hasKey || !errors.Is(err, errNoKey) || keyFragmentPattern.MatchString(text) {
+		return err
+	}
+	if p.ignored.Header++; p.ignored.Header > maxHeaderLines {
+		return err
+	}
+	namesKeyColumn := keyColumnPattern.MatchString(text)
+	p.header.resemblesRow = !namesKeyColumn && (p.header.namesKeyColumn || p.header.resemblesRow) || numberFieldPattern.MatchString(text)
+	p.header.err, p.header.namesKeyColumn = err, namesKeyColumn
+	return nil
+}
+
+// checkEnd refuses a text that ends inside a record, or has other lines but no key.
+func (p *listParser) checkEnd() error {
+	switch {
+	case p.openRecord != nil:
+		return fmt.Errorf("line %d: %w: %.120q has no closing quote; %w", p.lineNumber, keysweep.ErrInvalidKey, p.openRecord, ErrTruncated)
+	case p.hasKey:
+		return nil
+	}
+	return p.header.err
+}

@@ -1,0 +1,100 @@
+package keyinput
+
+import (
+	"bufio"
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// sizeAfterSeek bounds the first read after a seek. It covers a section's header, which the next seek may follow.
+const sizeAfterSeek = 512
+
+var gzipMagic = []byte{0x1f, 0x8b}
+
+// source is a buffered reader that knows its offset, and skips by seeking if its input allows that.
+type source struct {
+	*bufio.Reader
+	raw *rawReader
+}
+
+// rawReader is the unbuffered input of a source.
+type rawReader struct {
+	stream io.Reader
+	// file is nil unless the input allows random access.
+	file       *io.SectionReader
+	offset     int64
+	hasSeeked  bool
+	onProgress func(byteCount int64)
+}
+
+func newSource(input io.Reader, onProgress func(int64)) source {
+	raw := &rawReader{stream: input, onProgress: onProgress}
+	raw.file, _ = input.(*io.SectionReader)
+	return source{bufio.NewReaderSize(raw, bufferSize), raw}
+}
+
+func (r *rawReader) Read(buffer []byte) (int, error) {
+	if r.hasSeeked {
+		buffer, r.hasSeeked = buffer[:min(len(buffer), sizeAfterSeek)], false
+	}
+	byteCount, err := r.stream.Read(buffer)
+	r.advanceOffset(int64(byteCount))
+	return byteCount, err
+}
+
+func (r *rawReader) advanceOffset(byteCount int64) {
+	r.offset += byteCount
+	if r.onProgress != nil {
+		r.onProgress(byteCount)
+	}
+}
+
+func (s source) getOffset() int64 { return s.raw.offset - int64(s.Buffered()) }
+
+// skipBytes fails with io.EOF if fewer than byteCount bytes remain.
+func (s source) skipBytes(byteCount int64) error {
+	distance := byteCount - int64(s.Buffered())
+	if s.raw.file == nil || distance < sizeAfterSeek {
+		_, err := s.Discard(int(byteCount))
+		return err
+	}
+	if distance > s.raw.file.Size()-s.raw.offset {
+		return io.EOF
+	}
+	if _, err := s.raw.file.Seek(distance, io.SeekCurrent); err != nil {
+		return err
+	}
+	s.raw.advanceOffset(distance)
+	s.raw.hasSeeked = true
+	s.Reset(s.raw)
+	return nil
+}
+
+// openGzip returns the decompressed content of input, or nil if input is not compressed.
+func openGzip(input *bufio.Reader) (io.Reader, error) {
+	prefix, err := input.Peek(len(gzipMagic))
+	if errors.Is(err, io.EOF) || err == nil && !bytes.Equal(prefix, gzipMagic) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	reader, err := gzip.NewReader(input)
+	return gzipReader{reader}, explainGzipError(err)
+}
+
+type gzipReader struct{ reader *gzip.Reader }
+
+func (r gzipReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.reader.Read(buffer)
+	return byteCount, explainGzipError(err)
+}
+
+func explainGzipError(err error) error {
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("unexpected end of gzip data; %w", ErrTruncated)
+	}
+	return err
+}
