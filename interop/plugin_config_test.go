@@ -125,9 +125,9 @@ func TestPluginSettings(t *testing.T) {
 	t.Parallel()
 	node := newKuboNode(t, pluginBinary)
 	for value, message := range map[string]string{
-		`{"MaxConection": 8}`:    `invalid ` + settingsKey + `: json: unknown field "MaxConection"`,
-		`{"MaxDialRate": "8/s"}`: "MaxDialRate",
-		`{"MaxConnections": 0}`:  "MaxConnections is 0, must be at least 1",
+		`{"MaxConection": 8}`:     `invalid ` + settingsKey + `: unknown key "MaxConection"`,
+		`{"MaxDialRate": "fast"}`: "MaxDialRate: expected a number per second",
+		`{"MaxConnections": 0}`:   "MaxConnections is 0, must be at least 1",
 	} {
 		node.run("config", "--json", settingsKey, value)
 		node.requireFailure(message, "daemon")

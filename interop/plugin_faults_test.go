@@ -31,6 +31,7 @@ func TestPluginOverCapacityDoesNotBlockKubo(t *testing.T) {
 	content, root := source.addBlocks(500)
 	require.Equal(t, content, node.run("cat", "--timeout=1m", root))
 	node.waitForStat(`(?s)not keeping up.*CIDs not saved: +[1-9]`)
+	require.Regexp(t, `(?s)\nkeysweep_keeping_up 0\n.*\nkeysweep_unsaved_keys [1-9]`, node.scrapeMetrics(t))
 	require.Contains(t, node.daemon.readLog(t), "new keys are not announced until a sync saves them")
 	node.daemon.stop(t)
 

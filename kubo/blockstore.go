@@ -2,14 +2,10 @@ package kubo
 
 import (
 	"context"
-	"fmt"
 	"sync"
 
 	"github.com/ipfs/boxo/blockstore"
 	"github.com/ipfs/go-cid"
-	"github.com/multiformats/go-multihash"
-
-	"github.com/keysweep/keysweep"
 )
 
 // maxPendingDeletes bounds the queue of deleted blocks, and with it the keys of one removal.
@@ -17,37 +13,6 @@ const maxPendingDeletes = 4096
 
 // removeFunc removes the keys of those candidates that blocks does not have.
 type removeFunc func(ctx context.Context, blocks blockstore.Blockstore, candidates []cid.Cid) error
-
-// blockAnnouncer is an announcer whose keys follow a blockstore.
-type blockAnnouncer struct {
-	*keysweep.Announcer
-	// removalMutex orders Provide with RemoveAbsent.
-	removalMutex sync.RWMutex
-}
-
-func (a *blockAnnouncer) Provide(ctx context.Context, keys ...multihash.Multihash) error {
-	a.removalMutex.RLock()
-	defer a.removalMutex.RUnlock()
-	return a.Announcer.Provide(ctx, keys...)
-}
-
-// RemoveAbsent is a removeFunc. Kubo stores a block before it provides it, so a
-// block that is added again is either seen here or provided after the removal.
-func (a *blockAnnouncer) RemoveAbsent(ctx context.Context, blocks blockstore.Blockstore, candidates []cid.Cid) error {
-	a.removalMutex.Lock()
-	defer a.removalMutex.Unlock()
-	var keys []multihash.Multihash
-	for _, candidate := range candidates {
-		present, err := blocks.Has(ctx, candidate)
-		if err != nil {
-			return fmt.Errorf("look up block %s: %w", candidate, err)
-		}
-		if !present && keysweep.ValidateKey(candidate.Hash()) == nil {
-			keys = append(keys, candidate.Hash())
-		}
-	}
-	return a.Remove(ctx, keys...)
-}
 
 // removingBlockstore stops the announcement of the blocks that are deleted
 // through it. It removes their keys asynchronously and in batches, so garbage

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"path/filepath"
 
+	"github.com/ipfs-shipyard/nopfs"
 	"github.com/ipfs/boxo/blockstore"
 	"github.com/ipfs/boxo/provider"
 	"github.com/ipfs/go-datastore"
@@ -31,7 +32,7 @@ import (
 func replaceProvider() fx.Option {
 	return fx.Options(
 		fx.Decorate(newDHTProvider, newUnusedKeystore, provider.NewNoopProvider, newEmptyKeyProvider, observeDeletes),
-		fx.Invoke(startListing),
+		fx.Invoke(startServices),
 	)
 }
 
@@ -39,6 +40,7 @@ func replaceProvider() fx.Option {
 type dhtProvider struct {
 	*adapter.Provider
 	announcer *blockAnnouncer
+	settings  settings
 }
 
 // ProvideOnce saves keys. The next sync removes those that are outside Provide.Strategy.
@@ -55,6 +57,8 @@ type providerInput struct {
 	Repo      repo.Repo
 	Config    *config.Config
 	Resolver  *madns.Resolver
+	// Blocker is nil if content blocking is disabled.
+	Blocker *nopfs.Blocker `optional:"true"`
 	// These are nil for an offline node.
 	Host   host.Host       `optional:"true"`
 	Router routing.Routing `optional:"true" name:"initialrouting"`
@@ -68,23 +72,24 @@ func newDHTProvider(input providerInput) (node.DHTProvider, error) {
 	if input.DHT == nil {
 		return nil, errors.New("the keysweep plugin cannot use the router that --routing selects: set Routing.Type instead")
 	}
-	announcerConfig, err := newAnnouncerConfig(input.Config)
+	pluginSettings, err := parseSettings(input.Config.Plugins.Plugins[pluginName].Config)
 	if err != nil {
-		return nil, err
+		return nil, newSettingsError(err)
 	}
+	announcerConfig := newAnnouncerConfig(input.Config, pluginSettings)
 	announcerConfig.DataDir = filepath.Join(input.Repo.Path(), pluginName)
 	announcerConfig.Resolver = swarm.ResolverFromMaDNS{Resolver: input.Resolver}
 	configureNetworks(&announcerConfig, input.DHT)
 	if err := prepareDataDir(announcerConfig.DataDir, input.Config); err != nil {
 		return nil, err
 	}
-	announcer := &blockAnnouncer{}
+	announcer := &blockAnnouncer{denylists: denylists{input.Blocker}}
 	if announcer.Announcer, err = keysweep.New(input.Host, announcerConfig); err != nil {
 		return nil, err
 	}
 	// Stop hooks run in reverse order: this one follows those of the blockstore's writers and precedes the host's.
 	input.Lifecycle.Append(fx.StopHook(announcer.Close))
-	return &dhtProvider{adapter.New(announcer, logger), announcer}, nil
+	return &dhtProvider{adapter.New(announcer, logger), announcer, pluginSettings}, nil
 }
 
 // newUnusedKeystore returns the in-memory keystore on which the hooks of Kubo's sweeping provider operate.
@@ -95,11 +100,16 @@ func newUnusedKeystore() (*keystore.ResettableKeystore, error) {
 // newEmptyKeyProvider returns the listing on which the hooks of Kubo's own providers operate.
 func newEmptyKeyProvider() provider.KeyChanFunc { return provider.NewConcatProvider() }
 
-// startListing gives the strategy's keys to keysweep. Its stop hook precedes those of everything that lister reads.
-func startListing(lifecycle fx.Lifecycle, nodeProvider node.DHTProvider, lister strategyLister) {
-	if active, ok := nodeProvider.(*dhtProvider); ok {
-		lifecycle.Append(fx.StartStopHook(func() { active.SetKeySource(lister.listKeys) }, active.Close))
+// startServices gives the strategy's keys to keysweep, and starts its metrics and its API.
+// The stop hooks precede those of everything that lister reads.
+func startServices(lifecycle fx.Lifecycle, nodeProvider node.DHTProvider, lister strategyLister) error {
+	active, ok := nodeProvider.(*dhtProvider)
+	if !ok {
+		return nil
 	}
+	lifecycle.Append(fx.StartStopHook(func() { active.SetKeySource(lister.listKeys) }, active.Close))
+	serveAPI(lifecycle, active)
+	return exportMetrics(lifecycle, active)
 }
 
 // observeDeletes wraps the blockstore that `ipfs repo gc` and `ipfs block rm` use.

@@ -20,6 +20,9 @@ const pluginName = "keysweep"
 
 const pluginVersion = "0.2.0"
 
+// buildVersion is the label of the keysweep_build_info metric.
+const buildVersion = "kubo-plugin/" + pluginVersion
+
 // Plugins is the list that Kubo's plugin loader expects of a plugin package.
 var Plugins = []plugin.Plugin{&fxPlugin{}, noticePlugin{}}
 

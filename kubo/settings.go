@@ -1,14 +1,20 @@
 package kubo
 
 import (
-	"bytes"
-	"encoding/json"
+	"errors"
 	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
+	"unicode"
 
 	"github.com/ipfs/kubo/config"
 
 	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/units"
 )
 
 // settingsPath is the key of the plugin's settings in Kubo's configuration.
@@ -18,8 +24,11 @@ const settingsPath = "Plugins.Plugins." + pluginName + ".Config"
 type settings struct {
 	// These are the keysweep.Config fields with the same names.
 	MaxConnections int
-	MaxDialRate    float64
-	MaxBandwidth   int64
+	MaxDialRate    units.EventRate
+	MaxBandwidth   units.ByteRate
+	// API is where the daemon's API and status page are served, or nil. The tokens are those of httpapi.Config.
+	API                    *net.TCPAddr
+	APIToken, APIReadToken string
 }
 
 // The default cap fits between the watermarks of Kubo's connection manager, 32 and 96.
@@ -55,31 +64,92 @@ func getInterval(kuboConfig *config.Config) time.Duration {
 	return kuboConfig.Provide.DHT.Interval.WithDefault(config.DefaultProvideDHTInterval)
 }
 
-// newAnnouncerConfig returns the interval and the limits that kuboConfig selects.
-func newAnnouncerConfig(kuboConfig *config.Config) (keysweep.Config, error) {
-	limits, err := parseSettings(kuboConfig.Plugins.Plugins[pluginName].Config)
-	if err != nil {
-		// Kubo prints only the innermost wrapped error, so err is not wrapped.
-		return keysweep.Config{}, fmt.Errorf("invalid %s: %s", settingsPath, err.Error())
-	}
+// newAnnouncerConfig returns the interval of kuboConfig with limits.
+func newAnnouncerConfig(kuboConfig *config.Config, limits settings) keysweep.Config {
 	result := keysweep.DefaultConfig()
 	// Kubo accepts an interval as long as the TTL, which would leave no time for the grace.
 	result.Interval = min(getInterval(kuboConfig), result.RecordTTL*7/8)
 	result.MaxConnections = limits.MaxConnections
-	result.MaxDialRate = limits.MaxDialRate
-	result.MaxBandwidth = limits.MaxBandwidth
+	result.MaxDialRate = float64(limits.MaxDialRate)
+	result.MaxBandwidth = int64(limits.MaxBandwidth)
 	result.Logger = logger
-	return result, nil
+	return result
 }
 
+// newSettingsError does not wrap err, because Kubo prints only the innermost wrapped error.
+func newSettingsError(err error) error {
+	return fmt.Errorf("invalid %s: %s", settingsPath, err.Error())
+}
+
+// parseSettings parses the decoded JSON at settingsPath. Each value is parsed as text, so it may be a number or a string.
 func parseSettings(value any) (settings, error) {
-	encoded, err := json.Marshal(value)
-	if err != nil {
-		return settings{}, err
-	}
-	decoder := json.NewDecoder(bytes.NewReader(encoded))
-	decoder.DisallowUnknownFields()
 	parsed := defaultSettings
-	err = decoder.Decode(&parsed)
-	return parsed, err
+	setters := map[string]func(text string) error{
+		"MaxConnections": func(text string) (err error) {
+			if parsed.MaxConnections, err = strconv.Atoi(text); err != nil {
+				return errors.New("expected an integer")
+			}
+			return nil
+		},
+		"MaxDialRate":  parsed.MaxDialRate.Set,
+		"MaxBandwidth": parsed.MaxBandwidth.Set,
+		"API":          parsed.setAPI,
+		"APIToken":     func(text string) error { return setToken(&parsed.APIToken, text) },
+		"APIReadToken": func(text string) error { return setToken(&parsed.APIReadToken, text) },
+	}
+	entries, isObject := value.(map[string]any)
+	if !isObject && value != nil {
+		return settings{}, errors.New("expected a JSON object")
+	}
+	names := slices.Sorted(maps.Keys(setters))
+	for name, entry := range entries {
+		index := slices.IndexFunc(names, func(known string) bool { return strings.EqualFold(known, name) })
+		if index < 0 {
+			return settings{}, fmt.Errorf("unknown key %q, expected one of %s", name, strings.Join(names, ", "))
+		}
+		set := setters[names[index]]
+		var err error
+		switch entry := entry.(type) {
+		case nil:
+		case string:
+			err = set(entry)
+		case float64:
+			err = set(strconv.FormatFloat(entry, 'f', -1, 64))
+		default:
+			err = errors.New("expected a number or a string")
+		}
+		if err != nil {
+			return settings{}, fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return parsed, parsed.validateAccess()
+}
+
+func (s *settings) setAPI(text string) (err error) {
+	if text == "" {
+		return nil
+	}
+	if s.API, err = net.ResolveTCPAddr("tcp", text); err != nil {
+		return fmt.Errorf("%w; expected HOST:PORT", err)
+	}
+	return nil
+}
+
+func setToken(token *string, text string) error {
+	if text != strings.TrimSpace(text) || strings.ContainsFunc(text, unicode.IsControl) {
+		return errors.New("a token cannot contain a control character, or begin or end with a space")
+	}
+	*token = text
+	return nil
+}
+
+// validateAccess refuses the settings that would not protect the API as they appear to.
+func (s *settings) validateAccess() error {
+	if s.API != nil && !s.API.IP.IsLoopback() && s.APIToken == "" {
+		return fmt.Errorf("API %s is not a loopback address, so APIToken is required", s.API)
+	}
+	if s.APIReadToken != "" && (s.APIToken == "" || s.APIToken == s.APIReadToken) {
+		return errors.New("APIReadToken requires a different APIToken, or it would not be read-only")
+	}
+	return nil
 }

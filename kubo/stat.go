@@ -38,6 +38,17 @@ type pluginStats struct {
 	StrategySync adapter.SyncStatus `json:"strategy_sync"`
 }
 
+// limitUnsavedKeys is the binding limit of a node that would keep up, but lacks keys that it refused earlier.
+const limitUnsavedKeys keysweep.Limit = "unsaved-keys"
+
+func (p *dhtProvider) getStats() *pluginStats {
+	stats := &pluginStats{p.announcer.Protocol(), p.announcer.Stats(), p.SyncStatus()}
+	if stats.KeepingUp && stats.StrategySync.UnsavedKeys > 0 {
+		stats.KeepingUp, stats.BindingLimit = false, limitUnsavedKeys
+	}
+	return stats
+}
+
 // extendStatCommands makes `ipfs provide stat` and its aliases report keysweep's stats.
 var extendStatCommands = sync.OnceFunc(func() {
 	root := commands.Root.Subcommands
@@ -58,7 +69,7 @@ func extendStatCommand(command *cmds.Command) {
 		if !ok {
 			return stock.Run(request, emitter, environment)
 		}
-		stats := &pluginStats{active.announcer.Protocol(), active.announcer.Stats(), active.SyncStatus()}
+		stats := active.getStats()
 		return emitter.Emit(&statReply{stockReply{Sweep: stats.convertToSweepStats()}, stats})
 	}
 	command.Encoders = cmds.EncoderMap{cmds.Text: cmds.MakeEncoder(func(request *cmds.Request, output io.Writer, value any) error {
@@ -75,7 +86,7 @@ func extendStatCommand(command *cmds.Command) {
 const statFormat = `Status:          %s
 Provider:        keysweep on %s
 CIDs scheduled:  %d
-Findable:        %.2f%%
+Findable:        %s
 Backlog:         %d records for %d peers, oldest %v
 Sweep:           %d regions, %d overdue, interval %v
 Peers:           %d live, %d failed
@@ -89,16 +100,21 @@ func (s *pluginStats) writeText(output io.Writer) error {
 	status := "keeping up"
 	if !s.KeepingUp {
 		status = fmt.Sprintf("not keeping up (%s)", s.BindingLimit)
-	} else if s.StrategySync.UnsavedKeys > 0 {
-		status = "not keeping up (refused CIDs wait for a sync)"
 	}
-	_, err := fmt.Fprintf(output, statFormat, status, s.Protocol, s.Keys, 100*s.EstimatedCoverage,
+	_, err := fmt.Fprintf(output, statFormat, status, s.Protocol, s.Keys, describeCoverage(s.EstimatedCoverage),
 		s.Backlog.Records, s.Backlog.Peers, convertSeconds(s.Backlog.AgeSeconds),
 		s.Sweep.Regions, s.Sweep.OverdueRegions, convertSeconds(s.IntervalSeconds),
 		s.Network.LivePeers, s.Network.FailedPeers,
 		s.Network.Connections, s.Network.MaxConnections, s.Network.PeakConnections, s.Totals.Records,
 		s.StrategySync.UnsavedKeys, describeLastSync(s.StrategySync))
 	return err
+}
+
+func describeCoverage(coverage float64) string {
+	if coverage < 0 {
+		return "unknown"
+	}
+	return fmt.Sprintf("%.2f%%", 100*coverage)
 }
 
 func describeLastSync(status adapter.SyncStatus) string {

@@ -9,6 +9,9 @@ import (
 	"github.com/keysweep/keysweep"
 )
 
+// ErrKeysReadOnly is wrapped by the writes of a Node whose keys come from another source. The response is 409.
+var ErrKeysReadOnly = errors.New("the node's keys cannot be changed through this API")
+
 // ErrorResponse is the body of an error response.
 type ErrorResponse struct {
 	Error string `json:"error"`
@@ -50,6 +53,7 @@ var errorKinds = []errorKind{
 	{cause: keysweep.ErrStale, status: http.StatusServiceUnavailable, code: "stale"},
 	{cause: keysweep.ErrOwnerActive, status: http.StatusConflict, code: "owner-active"},
 	{cause: keysweep.ErrInvalidKey, status: http.StatusBadRequest, code: "invalid-key"},
+	{cause: ErrKeysReadOnly, status: http.StatusConflict, code: "keys-read-only"},
 	{cause: ErrInvalidDirectory, status: http.StatusBadRequest},
 	{cause: keysweep.ErrClosed, status: http.StatusServiceUnavailable},
 	{cause: context.Canceled, status: http.StatusServiceUnavailable},

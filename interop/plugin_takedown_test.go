@@ -1,0 +1,47 @@
+package interop
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// writeDenylist writes one of Kubo's denylists, which applies from the next start.
+func (n *kuboNode) writeDenylist(rules string) {
+	directory := filepath.Join(n.repoPath, "denylists")
+	require.NoError(n.t, os.MkdirAll(directory, 0o700))
+	require.NoError(n.t, os.WriteFile(filepath.Join(directory, "test.deny"), []byte(rules), 0o600))
+}
+
+func TestPluginAnnouncesNoKeyOnKuboDenylist(t *testing.T) {
+	t.Parallel()
+	for _, strategy := range []string{"all", "pinned"} {
+		t.Run(strategy, func(t *testing.T) {
+			node := newKuboNode(t, pluginBinary)
+			node.run("config", "Provide.Strategy", strategy)
+			kept, blocked, doubleHashed := node.addFile(), node.addFile(), node.addFile()
+			node.writeDenylist(fmt.Sprintf("/ipfs/%s\n//%x\n", blocked.root, sha256.Sum256([]byte(doubleHashed.root.String()+"/"))))
+			server := joinNewServer(t, node.start())
+			server.waitForRecords(t, node.id, kept.root, blocked.leaf) // Bitswap still serves the leaves of a blocked root.
+			node.run("routing", "reprovide")
+			node.waitForStat(`Findable: +100.00%`)
+			require.Zero(t, server.countRecords(t, node.id, blocked.root, doubleHashed.root))
+		})
+	}
+}
+
+func TestPluginRemovesSavedKeyOnKuboDenylist(t *testing.T) {
+	t.Parallel()
+	node := newKuboNode(t, pluginBinary)
+	node.run("config", "Provide.Strategy", "roots")
+	blocked := node.start().addFile()
+	node.waitForKeyCount(1)
+	node.daemon.stop(t)
+	node.writeDenylist(fmt.Sprintf("/ipfs/%s\n", blocked.root))
+	node.start().run("routing", "reprovide")
+	node.waitForKeyCount(0)
+}

@@ -1,0 +1,69 @@
+package kubo
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"net"
+
+	"github.com/multiformats/go-multihash"
+	"go.uber.org/fx"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/httpapi"
+)
+
+// errKeysFollowStrategy refuses the writes that the next sync with Provide.Strategy would undo.
+var errKeysFollowStrategy = fmt.Errorf("%w: they follow Kubo's Provide.Strategy, so add and remove content with ipfs", httpapi.ErrKeysReadOnly)
+
+// apiNode is the node that the API serves.
+type apiNode struct {
+	*keysweep.Announcer
+	provider *dhtProvider
+}
+
+func (n apiNode) Stats() keysweep.Stats { return n.provider.getStats().Stats }
+
+func (apiNode) ProvideKeys(context.Context, []multihash.Multihash, keysweep.ProvideOptions) (keysweep.ProvideResult, error) {
+	return keysweep.ProvideResult{}, errKeysFollowStrategy
+}
+
+func (apiNode) RemoveKeys(context.Context, []multihash.Multihash) (keysweep.RemoveResult, error) {
+	return keysweep.RemoveResult{}, errKeysFollowStrategy
+}
+
+func (apiNode) SyncKeys(context.Context, iter.Seq2[multihash.Multihash, error], keysweep.SyncOptions) (keysweep.SyncResult, error) {
+	return keysweep.SyncResult{}, errKeysFollowStrategy
+}
+
+// serveAPI serves the daemon's API and status page while the node runs, if the settings have an address.
+func serveAPI(lifecycle fx.Lifecycle, active *dhtProvider) {
+	address := active.settings.API
+	if address == nil {
+		return
+	}
+	handler := httpapi.NewHandler(apiNode{active.announcer.Announcer, active}, httpapi.Config{
+		Token: active.settings.APIToken, ReadToken: active.settings.APIReadToken, Version: buildVersion, Logger: logger,
+	})
+	ctx, cancel := context.WithCancel(context.Background())
+	var server errgroup.Group
+	lifecycle.Append(fx.StartStopHook(func() error {
+		listener, err := net.ListenTCP("tcp", address)
+		if err != nil {
+			return newSettingsError(fmt.Errorf("API: %w", err))
+		}
+		fmt.Printf("keysweep API server listening on http://%s\n", listener.Addr())
+		server.Go(func() error {
+			err := httpapi.Serve(ctx, listener, handler, logger)
+			if err != nil {
+				logger.Error("the keysweep API has stopped", "error", err)
+			}
+			return err
+		})
+		return nil
+	}, func() error {
+		cancel()
+		return server.Wait()
+	}))
+}
