@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -65,8 +66,15 @@ func TestFirstLineOfStatsIsTheVerdict(t *testing.T) {
 		"not keeping up: limited by --max-dial-rate; catches up in 1m30s": {
 			BindingLimit: keysweep.LimitDialRate, CatchUpSeconds: 90, CapacityKeys: -1,
 		},
-		"not keeping up: offline, no peer answers (check --bootstrap and --protocol); catch-up time unknown": {
+		"not keeping up: offline, no peer answers (check --bootstrap and --protocol); not catching up": {
 			BindingLimit: keysweep.LimitOffline, CatchUpSeconds: -1, CapacityKeys: -1,
+		},
+		"not keeping up: servers expire records before --record-ttl (lower it, and --interval, to the network's TTL)": {BindingLimit: keysweep.LimitRecordLoss, CapacityKeys: -1},
+		`not keeping up: the disk has lost data (run "keysweep sync" with the complete list of keys)`: {
+			BindingLimit: keysweep.LimitDisk, Damage: []keysweep.Damage{{}}, CapacityKeys: -1,
+		},
+		"not keeping up: connections are limited by the open-file limit (raise ulimit -n)": {
+			BindingLimit: keysweep.LimitConnections, Network: keysweep.NetworkStats{MaxConnectionsSource: "open-files"}, CapacityKeys: -1,
 		},
 		"not keeping up: limited by --max-bandwidth; cannot catch up, because the capacity is 5 keys": {
 			BindingLimit: keysweep.LimitBandwidth, CatchUpSeconds: 90, CapacityKeys: 5,
@@ -112,5 +120,22 @@ func TestStatsWatchOutlivesTheNode(t *testing.T) {
 
 func TestStatsShowsUnknownCoverage(t *testing.T) {
 	serveFakeNode(t, &apitest.Node{BaseStats: keysweep.Stats{EstimatedCoverage: -1}})
-	requireResult(t, runCommand(t, "", "stats"), 0, "unknown according to the ledger")
+	requireResult(t, runCommand(t, "", "stats"), 0, " unknown\n")
+}
+
+func TestStatsFlagsNodesThatSharePeerID(t *testing.T) {
+	var urls []string
+	for index, peerID := range []string{"shared", "other", "shared"} {
+		urls = append(urls, serveFakeNode(t, &apitest.Node{BaseStats: keysweep.Stats{PeerID: peerID, StartedAt: time.Unix(int64(index), 0)}}).URL)
+	}
+	requireResult(t, runCommand(t, "", "stats", urls[0], urls[1], urls[2]), 0, "warning: "+urls[0]+" and "+urls[2]+" share the peer ID shared")
+	requireResult(t, runCommand(t, "", "stats", "--json", urls[0], urls[2]), 0, `"shares_peer_id_with":["`+urls[2]+`"]`)
+	require.NotContains(t, runCommand(t, "", "stats", urls[0], urls[1], urls[0]).stdout, "warning")
+}
+
+func TestStatusOfQueuedKeyGivesExpectedTime(t *testing.T) {
+	report := keyReport{KeyStatus: keysweep.KeyStatus{Saved: true}}
+	require.Contains(t, report.String(), "expected   unknown")
+	report.AnnounceAt = time.Now().Add(330 * time.Second)
+	require.Regexp(t, `expected   .* minutes from now`, report.String())
 }

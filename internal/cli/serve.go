@@ -60,7 +60,7 @@ starts with "keysweep ready". Logs go to standard error.
 
 Each flag can also be an environment variable (--data-dir is KEYSWEEP_DATA_DIR) or
 a key of the --config file. A flag overrides a variable, which overrides the file.
-SIGHUP rereads the file, and applies its log level.`,
+SIGHUP rereads the file, and applies its limits and its log level.`,
 		Example: `  # Announce an HTTP gateway on the public IPFS network.
   keysweep serve --bootstrap amino --announce-addr /dns4/gateway.example.org/tcp/443/tls/http
 
@@ -175,10 +175,15 @@ func (o *serveOptions) completeTokens(flags *pflag.FlagSet) error {
 	return nil
 }
 
-func (o *serveOptions) newReloadTarget(_ *keysweep.Announcer) reloadTarget {
+func (o *serveOptions) newReloadTarget(announcer *keysweep.Announcer) reloadTarget {
 	command, reloaded := buildServeCommand(o.config.FS)
-	return reloadTarget{command: command, reloadable: []string{"log-level"}, apply: func() error {
+	return reloadTarget{command: command, reloadable: []string{"max-connections", "max-dial-rate", "max-bandwidth", "log-level"}, apply: func() error {
 		if err := reloaded.completeConfig(command); err != nil {
+			return err
+		}
+		node := reloaded.config.Announcer
+		limits := keysweep.Limits{MaxConnections: node.MaxConnections, MaxDialRate: node.MaxDialRate, MaxBandwidth: node.MaxBandwidth}
+		if err := announcer.SetLimits(limits); err != nil {
 			return err
 		}
 		o.logging.activeLevel.Set(reloaded.logging.activeLevel.Level())

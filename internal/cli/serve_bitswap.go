@@ -10,13 +10,15 @@ import (
 	"github.com/keysweep/keysweep/internal/daemon"
 	"github.com/keysweep/keysweep/internal/gateway"
 	"github.com/keysweep/keysweep/internal/httpaddr"
+	"github.com/keysweep/keysweep/internal/units"
 )
 
 const bitswapBandwidthFlag = "bitswap-max-bandwidth"
 
 func addBitswapFlags(flags *pflag.FlagSet, config *daemon.BitswapConfig) {
 	flags.BoolVar(&config.Enabled, "bitswap", true, "answer Bitswap with blocks from the gateway, if an HTTP address is announced")
-	flags.Int64Var(&config.MaxBandwidth, bitswapBandwidthFlag, daemon.DefaultBitswapBandwidth, "cap on `bytes` per second that Bitswap reads from the gateway")
+	config.MaxBandwidth = daemon.DefaultBitswapBandwidth
+	flags.Var((*units.ByteRate)(&config.MaxBandwidth), bitswapBandwidthFlag, "cap on bytes per second that Bitswap reads from the gateway, such as 5MB or 40Mbit")
 }
 
 func validateBitswapSettings(flags *pflag.FlagSet, config daemon.Config) error {

@@ -122,8 +122,14 @@ func TestSIGHUPReloadsValidFileOnly(t *testing.T) {
 	}
 	reloadNode(t, node, path, "log-level: debug\nmax-connections: 0", "max-connections ("+path+":2) is 0")
 	require.False(t, isDebugLogged())
-	reloadNode(t, node, path, "log-level: debug\ninterval: 1h", "settings reloaded")
+	reloadNode(t, node, path, "log-level: debug\ninterval: 1h\nmax-connections: 64\nmax-bandwidth: 1MB\nmax-dial-rate: 1", "settings reloaded")
+	require.Contains(t, node.log.String(), "max-dial-rate=10 ", "the flag still overrides the file")
+	stats := runCommand(t, "", "stats", "--json", "--api", node.api)
+	requireResult(t, stats, 0, `"max_connections":64,`)
+	require.NotContains(t, stats.stdout, `"capacity_keys":-1`)
 	require.True(t, isDebugLogged())
 	require.Equal(t, 1, strings.Count(node.log.String(), "only after a restart"))
 	require.Contains(t, node.log.String(), `setting="interval (`+path)
+	reloadNode(t, node, path, "", "settings reloaded")
+	requireResult(t, runCommand(t, "", "stats", "--json", "--api", node.api), 0, `"max_connections":512,`)
 }

@@ -97,7 +97,9 @@ func fetchReports(ctx context.Context, addresses []string, clients []*apiclient.
 			return nil
 		})
 	}
-	return reports, group.Wait()
+	err := group.Wait()
+	reports.markSharedPeerIDs()
+	return reports, err
 }
 
 func (o *statsOptions) printReports(output io.Writer, reports fleetReport) error {

@@ -3,10 +3,13 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"github.com/keysweep/keysweep"
 )
@@ -19,12 +22,15 @@ var limitDescriptions = map[keysweep.Limit]string{
 	keysweep.LimitDialRate:    "limited by --max-dial-rate",
 	keysweep.LimitConnections: "limited by --max-connections",
 	keysweep.LimitThroughput:  "limited by the throughput of the CPU, the link or the peers",
+	keysweep.LimitRecordLoss:  "servers expire records before --record-ttl (lower it, and --interval, to the network's TTL)",
 }
 
 // nodeReport is a node's stats or, if Stats is nil, the error of the request.
 type nodeReport struct {
 	Node  string `json:"node"`
 	Error string `json:"error,omitempty"`
+	// SharesPeerIDWith lists the other nodes of the same command that have this node's peer ID.
+	SharesPeerIDWith []string `json:"shares_peer_id_with,omitempty"`
 	*keysweep.Stats
 }
 
@@ -38,14 +44,43 @@ func (r nodeReport) formatVerdict() string {
 	if r.KeepingUp {
 		return "keeping up"
 	}
-	estimate := "catch-up time unknown"
+	estimate := ""
 	switch {
 	case r.CapacityKeys >= 0 && r.Keys > r.CapacityKeys:
-		estimate = "cannot catch up, because the capacity is " + formatCount(r.CapacityKeys, "key")
+		estimate = "; cannot catch up, because the capacity is " + formatCount(r.CapacityKeys, "key")
 	case r.CatchUpSeconds > 0:
-		estimate = "catches up in " + formatSeconds(r.CatchUpSeconds)
+		estimate = "; catches up in " + formatSeconds(r.CatchUpSeconds)
+	case r.CatchUpSeconds < 0:
+		estimate = "; not catching up"
 	}
-	return fmt.Sprintf("not keeping up: %s; %s", cmp.Or(limitDescriptions[r.BindingLimit], string(r.BindingLimit)), estimate)
+	return "not keeping up: " + r.describeLimit() + estimate
+}
+
+func (r nodeReport) describeLimit() string {
+	switch {
+	case r.BindingLimit == keysweep.LimitDisk && len(r.Damage) > 0:
+		return `the disk has lost data (run "keysweep sync" with the complete list of keys)`
+	case r.BindingLimit == keysweep.LimitConnections && r.Network.MaxConnectionsSource == "open-files":
+		return "connections are limited by the open-file limit (raise ulimit -n)"
+	case r.BindingLimit == keysweep.LimitConnections && r.Network.MaxConnectionsSource == "host-resource-manager":
+		return "connections are limited by the resource manager of the shared host"
+	}
+	return cmp.Or(limitDescriptions[r.BindingLimit], string(r.BindingLimit))
+}
+
+// formatConditionRows returns the rows for the conditions that a node is usually not in.
+func (r nodeReport) formatConditionRows() (rows []string) {
+	if r.Sync.Phase != "" {
+		rows = append(rows, fmt.Sprintf("sync\t%s, %s of this phase, %s read, started %s",
+			r.Sync.Phase, formatPercent(r.Sync.PhaseProgress), formatCount(r.Sync.ListedKeys, "key"), formatTime(r.Sync.StartedAt)))
+	}
+	for _, damage := range r.Damage {
+		rows = append(rows, fmt.Sprintf("damage\t%s: %s", damage.Positions, damage.Cause))
+	}
+	if r.Network.UnroutablePeers > 0 {
+		rows = append(rows, fmt.Sprintf("unroutable\t%s get no records, because the node has no route to them", formatCount(r.Network.UnroutablePeers, "peer")))
+	}
+	return rows
 }
 
 func (r nodeReport) String() string {
@@ -53,13 +88,17 @@ func (r nodeReport) String() string {
 		return r.formatVerdict()
 	}
 	network, totals := r.Network, r.Totals
-	capacity := "no bandwidth limit"
+	capacity := "no limit is set or measured"
 	if r.CapacityKeys >= 0 {
-		capacity = formatCount(r.CapacityKeys, "key") + " at the bandwidth limit"
+		capacity = formatCount(r.CapacityKeys, "key") + " within the limits and the measured throughput"
 	}
-	return r.formatVerdict() + "\n\n" + formatTable(append([]string{
+	coverage := formatCoverage(r.EstimatedCoverage)
+	if r.EstimatedCoverage >= 0 {
+		coverage += " according to the ledger"
+	}
+	return r.formatVerdict() + "\n\n" + formatTable(slices.Concat([]string{
 		fmt.Sprintf("keys\t%s saved, %s on disk", formatNumber(r.Keys), humanize.IBytes(uint64(r.DiskBytes))),
-		fmt.Sprintf("coverage\t%s according to the ledger", formatCoverage(r.EstimatedCoverage)),
+		"coverage\t" + coverage,
 		"capacity\t" + capacity,
 		fmt.Sprintf("backlog\t%s for %s, oldest %s",
 			formatCount(r.Backlog.Records, "record"), formatCount(r.Backlog.Peers, "peer"), formatSeconds(r.Backlog.AgeSeconds)),
@@ -71,20 +110,32 @@ func (r nodeReport) String() string {
 		fmt.Sprintf("connections\t%d of %d, peak %d", network.Connections, network.MaxConnections, network.PeakConnections),
 		fmt.Sprintf("records\t%s per second, %s acknowledged, %s sent",
 			formatNumber(network.RecordsPerSecond), formatNumber(totals.Records), humanize.IBytes(totals.BytesSent)),
-		fmt.Sprintf("ingest\t%s provided, %s removed, %s refused, %s", formatNumber(totals.ProvidedKeys),
+		fmt.Sprintf("ingest\t%s provided, %s removed, %s refused (keys per attempt, retries included); %s", formatNumber(totals.ProvidedKeys),
 			formatNumber(totals.RemovedKeys), formatNumber(totals.RefusedKeys), formatCount(totals.DiskErrors, "disk error")),
 		"peer ID\t" + r.PeerID,
 		"addresses\t" + cmp.Or(strings.Join(r.Addrs, "\n\t"), "none"),
 		"started\t" + formatTime(r.StartedAt),
-	}, formatRetrievalRows(r.Retrieval)...))
+	}, r.formatConditionRows(), formatRetrievalRows(r.Retrieval)))
 }
 
 // fleetReport is the reports of several nodes.
 type fleetReport []nodeReport
 
+// markSharedPeerIDs sets SharesPeerIDWith. Two addresses of one process have the same start time, and share nothing.
+func (f fleetReport) markSharedPeerIDs() {
+	for index, r := range f {
+		for _, other := range f {
+			if r.Stats != nil && other.Stats != nil && r.PeerID == other.PeerID && !r.StartedAt.Equal(other.StartedAt) {
+				f[index].SharesPeerIDWith = append(f[index].SharesPeerIDWith, other.Node)
+			}
+		}
+	}
+}
+
 func (f fleetReport) String() string {
 	rows := []string{"NODE\tKEYS\tCOVERAGE\tBACKLOG\tRECORDS/S\tCONNECTIONS\tSTATE"}
 	var failing fleetReport
+	nodesByPeerID := map[string][]string{}
 	for _, r := range f {
 		columns := "-\t-\t-\t-\t-"
 		if r.Stats != nil {
@@ -92,6 +143,9 @@ func (f fleetReport) String() string {
 				formatNumber(r.Backlog.Records), formatNumber(r.Network.RecordsPerSecond), r.Network.Connections, r.Network.MaxConnections)
 		}
 		rows = append(rows, r.Node+"\t"+columns+"\t"+r.formatVerdict())
+		if len(r.SharesPeerIDWith) > 0 {
+			nodesByPeerID[r.PeerID] = append(nodesByPeerID[r.PeerID], r.Node)
+		}
 		if r.Stats == nil || !r.KeepingUp {
 			failing = append(failing, r)
 		}
@@ -99,6 +153,9 @@ func (f fleetReport) String() string {
 	verdict := fmt.Sprintf("%d of %d nodes keeping up", len(f)-len(failing), len(f))
 	if len(failing) > 0 {
 		verdict += fmt.Sprintf("; %s is %s", failing[0].Node, failing[0].formatVerdict())
+	}
+	for _, peerID := range slices.Sorted(maps.Keys(nodesByPeerID)) {
+		verdict += fmt.Sprintf("\nwarning: %s share the peer ID %s; at most one of them may announce", english.WordSeries(nodesByPeerID[peerID], "and"), peerID)
 	}
 	return verdict + "\n\n" + formatTable(rows)
 }

@@ -77,6 +77,13 @@ func (r keyReport) String() string {
 		"  region     " + cmp.Or(r.Region, "the whole keyspace"),
 		"  next slot  " + formatTime(r.NextSlot),
 	}
+	if !r.Findable {
+		expected := "unknown; \"keysweep stats\" shows the node's state"
+		if !r.AnnounceAt.IsZero() {
+			expected = formatTime(r.AnnounceAt)
+		}
+		lines = append(lines, "  expected   "+expected)
+	}
 	for _, holder := range r.Holders {
 		lines = append(lines, fmt.Sprintf("  holder     %s  sent after %s", holder.PeerID, formatTime(holder.SentAfter)))
 	}

@@ -1,0 +1,35 @@
+package keysweep
+
+import (
+	"context"
+	"errors"
+
+	"github.com/keysweep/keysweep/internal/connpool"
+	"github.com/keysweep/keysweep/internal/wire"
+)
+
+// Limits is the fields of Config that can change while an Announcer runs.
+type Limits struct {
+	MaxConnections int
+	MaxDialRate    float64
+	MaxBandwidth   int64
+}
+
+// SetLimits replaces all three limits, or none if Config.Validate would refuse one. Under a lower cap,
+// connections close as their sessions end. A lower bandwidth refuses new keys and drops no saved one.
+func (a *Announcer) SetLimits(limits Limits) error {
+	config := a.config
+	config.MaxConnections, config.MaxDialRate, config.MaxBandwidth = limits.MaxConnections, limits.MaxDialRate, limits.MaxBandwidth
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	return a.runCall(context.Background(), func(context.Context) error {
+		// The first network owns the connection pool, which the others share.
+		network, ok := a.overlays[0].network.(*wire.Network)
+		if !ok {
+			return errors.New("set limits: the node has no libp2p host")
+		}
+		network.SetLimits(connpool.Limits{MaxConnections: limits.MaxConnections, MaxDialRate: limits.MaxDialRate, MaxBandwidth: limits.MaxBandwidth})
+		return nil
+	})
+}
