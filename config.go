@@ -36,7 +36,7 @@ type Config struct {
 	Resolver network.MultiaddrDNSResolver
 
 	// Interval is the duration of one sweep. Probe periods, backoffs and the
-	// grace (Interval / 11) derive from it.
+	// grace (see Grace) derive from it.
 	Interval time.Duration
 	// RecordTTL is how long peers keep a record. It must be at least Interval plus the grace.
 	RecordTTL time.Duration
@@ -69,8 +69,8 @@ func DefaultConfig() Config {
 	}
 }
 
-// Grace returns how late a region's records may be renewed after its slot.
-func (c Config) Grace() time.Duration { return c.Interval / 11 }
+// Grace returns how late a record may be renewed. It also sets the pace of probes and repairs, which a longer Interval therefore does not slow.
+func (c Config) Grace() time.Duration { return min(c.Interval/11, c.RecordTTL/24) }
 
 // Validate returns an error that names the first invalid field.
 func (c Config) Validate() error {

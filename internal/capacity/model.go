@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	// repairRecordsPerTurnover is the records that repair sends per key while churn replaces every peer once.
-	repairRecordsPerTurnover = 25
+	// These fit the measured records per key: see ComputeKeyRate.
+	repairRecordsPerTurnover = 22
+	savedRenewalsPerTurnover = 0.3
 	// maxUtilization is the share of a resource that sweep and repair may take. The rest absorbs bursts.
 	maxUtilization = 0.8
 	// minUtilization is the share up to which keys are admitted whatever churn may follow. Promise P5 needs over 0.5.
@@ -47,12 +48,18 @@ type Model struct {
 	PeerSpeeds
 }
 
+// countChurnPeriods returns the length of the interval in churn periods.
+func (m Model) countChurnPeriods() float64 {
+	return max(1, float64(m.Interval)/float64(GracesPerChurnPeriod*m.Grace))
+}
+
 // GetRecordRate returns the most records per second that the node can deliver, which may be infinite, and the limiting resource.
 func (m Model) GetRecordRate() (rate float64, resource Resource) {
 	rate = math.Inf(1)
 	if m.MaxBandwidth > 0 {
 		// Probes share the bandwidth with transfers, so they never take all of it.
-		probeRate := float64(m.PeerCount) * CountProbes(max(m.Turnover, ReferenceChurn)) / m.Interval.Seconds()
+		periodCount := m.countChurnPeriods()
+		probeRate := float64(m.PeerCount) * periodCount * CountProbes(max(m.Turnover/periodCount, ReferenceChurn)) / m.Interval.Seconds()
 		bandwidth := float64(m.MaxBandwidth)
 		rate, resource = max(bandwidth-probeRate*probeSize, bandwidth/4)/float64(max(m.RecordSize, 1)), Bandwidth
 	}
@@ -67,21 +74,23 @@ func (m Model) GetRecordRate() (rate float64, resource Resource) {
 }
 
 // ComputeKeyRate returns the records per second that sweep and repair send for one key at the given turnover.
+// Each replaced holder costs a record, and one that leaves before its records age saves their renewal.
 func (m Model) ComputeKeyRate(turnover float64) float64 {
-	return (float64(max(m.HolderCount, MinHolderCount)) + repairRecordsPerTurnover*turnover) / m.Interval.Seconds()
+	renewalCount := float64(max(m.HolderCount, MinHolderCount)) / (1 + savedRenewalsPerTurnover*turnover)
+	return (renewalCount + repairRecordsPerTurnover*turnover) / m.Interval.Seconds()
 }
 
 // ComputeCapacity returns the most keys that the node can sweep and repair, and the limiting resource.
 // It leaves room for ReferenceChurn even in a calm network, because saved keys cannot be refused later.
 func (m Model) ComputeCapacity() (int64, Resource) {
 	rate, resource := m.GetRecordRate()
-	ratio := float64(m.PeerCount) / MinHolderCount
+	ratio, referenceTurnover := float64(m.PeerCount)/MinHolderCount, ReferenceChurn*m.countChurnPeriods()
 	newcomerShare := min(ratio, 1/ratio)
 	keyCount := rate * max(
-		(maxUtilization-maxBurstReserve*newcomerShare)/m.ComputeKeyRate(max(m.Turnover, ReferenceChurn)),
+		(maxUtilization-maxBurstReserve*newcomerShare)/m.ComputeKeyRate(max(m.Turnover, referenceTurnover)),
 		minUtilization/m.ComputeKeyRate(m.Turnover))
 	// Where newcomers are rare, each may take longer.
-	if fillCapacity := float64(m.FillCapacity) * max(1, ReferenceChurn/(2*m.Turnover)); m.FillCapacity > 0 && fillCapacity < keyCount {
+	if fillCapacity := float64(m.FillCapacity) * max(1, referenceTurnover/(2*m.Turnover)); m.FillCapacity > 0 && fillCapacity < keyCount {
 		keyCount, resource = fillCapacity, PeerSpeed
 	}
 	return min(int64(min(keyCount, Unlimited)), Unlimited), resource

@@ -102,3 +102,9 @@ func (c *SweepCursor) FindNextSlot(position keyspace.Position) clock.Wall {
 	}
 	return c.convertToWall(c.next + uint64(distance))
 }
+
+// FindLastSlot returns the time of the last slot of position up to limit.
+func (c *SweepCursor) FindLastSlot(position keyspace.Position, limit clock.Wall) clock.Wall {
+	value := c.convertToValue(limit)
+	return c.convertToWall(value - uint64(keyspace.Position(value)-c.findSlotPrefix(position).Start))
+}

@@ -88,6 +88,7 @@ func TestFindSlotAgreesWithTakeSlot(t *testing.T) {
 	require.Len(t, slots, len(predictions))
 	for _, slot := range slots {
 		require.Equal(t, predictions[slot.Prefix], slot.At)
+		require.Equal(t, slot.At, cursor.FindLastSlot(slot.Positions.Last, slot.At.Add(interval/2)))
 	}
 }
 

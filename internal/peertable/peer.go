@@ -35,6 +35,8 @@ type Peer struct {
 	hasAnswered  bool
 	lastAnswer   clock.Instant
 	lastReferral clock.Instant
+	// upSince is the first answer after the last failure, or 0.
+	upSince clock.Wall
 	// latency is the duration of the last dial and query.
 	latency time.Duration
 

@@ -27,6 +27,7 @@ type ProbeSchedule struct {
 	// recent reacts when churn starts, and longTerm is precise in a small network.
 	// turnover leaves out the peers that keep leaving and returning, which cost few records.
 	recent, longTerm, turnover churnWindow
+	uptimes                    uptimeChurn
 	// undecayedTime has passed since the windows were last decayed.
 	undecayedTime time.Duration
 }
@@ -42,10 +43,16 @@ func (w *churnWindow) decay(elapsed float64) {
 	w.observedTime = w.observedTime*factor + w.timeConstant*(1-factor)
 }
 
+// measureLowerBound returns the churn among peerCount peers less two standard deviations, so that noise does not raise it.
+func (w *churnWindow) measureLowerBound(peerCount int) float64 {
+	return (w.departedShare - 2*math.Sqrt(w.departedShare/float64(peerCount+1))) / w.timeConstant
+}
+
 // NewProbeSchedule returns a schedule that assumes capacity.ReferenceChurn until it has measured otherwise.
 func NewProbeSchedule(interval time.Duration) *ProbeSchedule {
 	s := &ProbeSchedule{interval: interval}
 	s.recent.timeConstant, s.longTerm.timeConstant, s.turnover.timeConstant = 1.0/66, 1.0/6, 1.0/2
+	s.uptimes.young.timeConstant, s.uptimes.mature.timeConstant, s.uptimes.recentMature.timeConstant = 1.0/2, 1.0/2, s.recent.timeConstant
 	s.updatePeriod()
 	return s
 }
@@ -69,7 +76,7 @@ func (s *ProbeSchedule) Advance(elapsed time.Duration, probedCount int) {
 	}
 	// Cap the step so that a suspend does not lower departedShare.
 	intervalCount := min(float64(s.undecayedTime)/float64(s.interval), 0.01)
-	for _, window := range []*churnWindow{&s.recent, &s.longTerm, &s.turnover} {
+	for _, window := range []*churnWindow{&s.recent, &s.longTerm, &s.turnover, &s.uptimes.young, &s.uptimes.mature, &s.uptimes.recentMature} {
 		window.decay(intervalCount)
 	}
 	s.undecayedTime = 0
@@ -96,12 +103,10 @@ func (s *ProbeSchedule) MeasureChurn() float64 { return s.measureWindow(s.longTe
 // MeasureTurnover returns the part of the churn that replaces peers.
 func (s *ProbeSchedule) MeasureTurnover() float64 { return s.measureWindow(s.turnover) }
 
-// EstimateChurn returns the churn to plan for. The recent window counts less
-// two standard deviations, so that its noise does not raise the estimate.
+// EstimateChurn returns the churn to plan for.
 func (s *ProbeSchedule) EstimateChurn() float64 {
 	assumedShare := capacity.ReferenceChurn * (s.longTerm.timeConstant - s.longTerm.observedTime)
-	deviation := math.Sqrt(s.recent.departedShare / float64(s.probedCount+1))
-	return max((s.longTerm.departedShare+assumedShare)/s.longTerm.timeConstant, (s.recent.departedShare-2*deviation)/s.recent.timeConstant)
+	return max((s.longTerm.departedShare+assumedShare)/s.longTerm.timeConstant, s.recent.measureLowerBound(s.probedCount))
 }
 
 func (s *ProbeSchedule) updatePeriod() {
@@ -112,14 +117,19 @@ func (s *ProbeSchedule) updatePeriod() {
 type ChurnHistory struct {
 	ObservedTime  float64 `json:"observed_time"`
 	DepartedShare float64 `json:"departed_share"`
+	// YoungShare and MatureShare are DepartedShare by uptime.
+	YoungShare  float64 `json:"young_share,omitempty"`
+	MatureShare float64 `json:"mature_share,omitempty"`
 }
 
 // TakeCheckpoint returns the state for Restore.
 func (s *ProbeSchedule) TakeCheckpoint() ChurnHistory {
-	return ChurnHistory{s.turnover.observedTime, s.turnover.departedShare}
+	return ChurnHistory{s.turnover.observedTime, s.turnover.departedShare, s.uptimes.young.departedShare, s.uptimes.mature.departedShare}
 }
 
 // Restore continues the measurement of turnover.
 func (s *ProbeSchedule) Restore(history ChurnHistory) {
 	s.turnover.observedTime, s.turnover.departedShare = history.ObservedTime, history.DepartedShare
+	s.uptimes.young.observedTime, s.uptimes.young.departedShare = history.ObservedTime, history.YoungShare
+	s.uptimes.mature.observedTime, s.uptimes.mature.departedShare = history.ObservedTime, history.MatureShare
 }

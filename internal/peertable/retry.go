@@ -82,6 +82,9 @@ func (t *Table) RecordAnswer(p *Peer) {
 		t.recordHazard(p, false)
 	}
 	p.hasAnswered, p.lastAnswer, p.failureCount = true, t.clock.Now(), 0
+	if p.upSince == 0 {
+		p.upSince = t.clock.Wall()
+	}
 	if p.status != Live {
 		p.notBefore = 0
 	}
@@ -112,6 +115,7 @@ func (t *Table) RecordFailure(p *Peer) {
 	if p.failureCount == 0 && p.hasAnswered && !t.detector.isActive {
 		t.recordDeparture(p)
 		t.recordHazard(p, true)
+		t.endUptime(p)
 	}
 	t.resolveCandidate(p, false)
 	p.failureCount++

@@ -238,11 +238,12 @@ type Checkpoint struct {
 	Live         bool          `json:"live"`
 	ShowedRecord bool          `json:"showed_record"`
 	LastResend   clock.Wall    `json:"last_resend"`
+	UpSince      clock.Wall    `json:"up_since,omitempty"`
 }
 
 // TakeCheckpoint returns the state for Table.Restore.
 func (p *Peer) TakeCheckpoint() Checkpoint {
-	return Checkpoint{p.info, p.status == Live, p.hasShownRecord, p.lastResend}
+	return Checkpoint{p.info, p.status == Live, p.hasShownRecord, p.lastResend, p.upSince}
 }
 
 // Restore adds a checkpointed peer, before any assignment is read.
@@ -251,6 +252,7 @@ func (t *Table) Restore(checkpoint Checkpoint, downtime time.Duration) *Peer {
 	p.hasAnswered, p.hasShownRecord, p.lastResend = true, checkpoint.ShowedRecord, min(checkpoint.LastResend, t.clock.Wall())
 	if checkpoint.Live {
 		p.status, p.isReliable, p.lastAnswer = Live, true, now.Add(-min(downtime, t.config.Interval))
+		p.upSince = min(checkpoint.UpSince, t.clock.Wall())
 		t.listLive(p)
 	} else {
 		// Replies that name the peer shorten this backoff.

@@ -103,7 +103,7 @@ func (p *Planner) sampleCoverage(position keyspace.Position) (sample coverageSam
 		if p.backlog.Saved().MayHaveKeys(e.Positions, e.Sequence) {
 			lackingCounts[len(lackingCounts)-1] = p.backlog.CountAddedAfter(e.Sequence)
 		}
-		unvisitedTime += min(p.clock.Since(holder.LastAnswer()), p.config.Interval)
+		unvisitedTime += min(p.clock.Since(holder.LastAnswer()), p.periods.churn)
 		sample.age = max(sample.age, p.clock.Wall().Sub(e.SentAfter))
 	}
 	isEstablished := p.backlog.Established().GetCount(position.Bucket()) > 0

@@ -36,14 +36,23 @@ func (p *Planner) ReportRestoredKeys(keys []backlog.LaneKey) {
 	now := p.clock.Wall()
 	for _, key := range keys {
 		remove, mayHaveRecords := p.removes.FindGroup(key.RemovedBy, p.clock.Now())
-		if !mayHaveRecords || 2*p.countMissedHolders(key) > keyspace.ReplicaCount {
+		missedCount, offSlotCount := p.countRestoredHolders(key)
+		if !mayHaveRecords || 2*missedCount > keyspace.ReplicaCount {
 			continue
 		}
-		// No record was older than an interval and a grace at the remove.
-		key.Sequence, key.ExpiresAt = p.backlog.Sequence(), remove.WallTime.Add(p.config.RecordTTL-p.config.Interval-p.config.Grace)
+		// The last slot before the remove may not have been sent yet. Until it is clear that it was, the previous one counts.
+		key.Sequence = p.backlog.Sequence()
+		key.ExpiresAt = p.sweep.FindLastSlot(key.Position, remove.WallTime.Add(-p.config.Grace)).Add(p.config.RecordTTL)
+		if key.ExpiresAt.Add(p.config.Grace) < now {
+			key.ExpiresAt = p.sweep.FindLastSlot(key.Position, remove.WallTime.Add(p.removes.Resolution)).Add(p.config.RecordTTL)
+		}
+		if offSlotCount >= keyspace.ReplicaCount-keyspace.FindableCount {
+			// Records that renew by age were up to an interval and a grace old at the remove.
+			key.ExpiresAt = min(key.ExpiresAt, max(now, remove.WallTime.Add(p.config.RecordTTL-p.config.Interval-p.config.Grace)))
+		}
 		admitted = append(admitted, key)
 	}
-	// Keys past that time may still have most of their records. They get a grace of throughput.
+	// Keys whose slot has expired may have records from a later first announcement or repair. They get a grace of throughput.
 	slices.SortFunc(admitted, func(a, b backlog.LaneKey) int { return cmp.Compare(b.ExpiresAt, a.ExpiresAt) })
 	if firstExpired := slices.IndexFunc(admitted, func(key backlog.LaneKey) bool { return key.ExpiresAt < now }); firstExpired >= 0 {
 		budget := minWindowKeys + int(p.estimator.GetRate()*p.config.Grace.Seconds()/p.countRecords(1))
@@ -52,12 +61,14 @@ func (p *Planner) ReportRestoredKeys(keys []backlog.LaneKey) {
 	p.Prioritize(admitted)
 }
 
-// countMissedHolders returns how many of the closest peers of a restored key may lack it.
-func (p *Planner) countMissedHolders(key backlog.LaneKey) (count int) {
+// countRestoredHolders returns how many of the closest peers of a restored key may lack it, and how many renew it by age.
+func (p *Planner) countRestoredHolders(key backlog.LaneKey) (missedCount, offSlotCount int) {
 	for _, closest := range p.table.FindClosest(key.Position, keyspace.ReplicaCount) {
-		if p.getHolder(p.peers.get(closest)).MayHaveMissed(key.Position, key.RemovedBy) {
-			count++
+		if holder := p.getHolder(p.peers.get(closest)); holder.MayHaveMissed(key.Position, key.RemovedBy) {
+			missedCount++
+		} else if holder.Ledger.FindEntry(key.Position).RenewsByAge {
+			offSlotCount++
 		}
 	}
-	return count
+	return missedCount, offSlotCount
 }

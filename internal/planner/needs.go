@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/keysweep/keysweep/internal/backlog"
 	"github.com/keysweep/keysweep/internal/capacity"
 	"github.com/keysweep/keysweep/internal/clock"
 	"github.com/keysweep/keysweep/internal/keyspace"
@@ -37,10 +38,12 @@ type need struct {
 // peerNeeds is all that a live peer needs.
 type peerNeeds struct {
 	ledger.Difference
+	// missing is the peer's part of the deficit index.
+	missing  keyspace.Set
 	deficits scheduler.Deficits
 	list     []need
-	// agesAt is when further records become due by their age, or 0.
-	agesAt clock.Instant
+	// agesAt is when further records become due by their age, and maturesAt when deferred keys are needed, or 0.
+	agesAt, maturesAt clock.Instant
 }
 
 // trackSince keeps since at the time from which isPending has held, or at 0.
@@ -61,9 +64,11 @@ func (p *Planner) assessNeeds(state *peerState) (needs peerNeeds) {
 		needs.agesAt = p.clock.ConvertToInstant(sentAfter.Add(agedAfter))
 	}
 	needs.Difference = state.ledger.Compare(assignment, p.backlog.Released())
-	missing := p.findMissingPositions(state, needs.Difference)
-	if p.setMissingPositions(state, missing); !missing.IsEmpty() {
-		needs.deficits = p.deficits.Count(missing, p.table.EncloseHolders(missing.Bounds()), p.backlog.Established())
+	needs.missing = p.findMissingPositions(state, needs.Difference)
+	p.setMissingPositions(state, needs.missing)
+	p.deferAllowedDeficit(state, &needs)
+	if !needs.missing.IsEmpty() && needs.HasAbsentKeys() {
+		needs.deficits = p.deficits.Count(needs.missing, p.table.EncloseHolders(needs.missing.Bounds()), p.getRepairedKeys(state))
 	}
 	if p.trackSince(&state.absentSince, needs.HasAbsentKeys()) {
 		needs.list = append(needs.list, p.assessAbsentKeys(state, needs))
@@ -85,6 +90,31 @@ func (p *Planner) assessNeeds(state *peerState) (needs peerNeeds) {
 	return needs
 }
 
+// deferAllowedDeficit removes from the needs of a young peer the established keys that enough other peers have.
+func (p *Planner) deferAllowedDeficit(state *peerState, needs *peerNeeds) {
+	maturesAt := p.table.GetMaturityTime(state.Peer)
+	if p.policy.AllowedDeficit == 0 || maturesAt <= p.clock.Wall() || !p.backlog.Established().MayHaveKeys(needs.Missing, 0) {
+		return
+	}
+	needed := keyspace.Set{}
+	if !needs.missing.IsEmpty() {
+		needed = p.deficits.SelectAbove(needs.missing, p.table.EncloseHolders(needs.missing.Bounds()), p.policy.AllowedDeficit)
+	}
+	if needs.Missing = needs.Missing.Intersect(needed); !p.backlog.Released().MayHaveKeys(needs.Missing, 0) {
+		needs.Missing = keyspace.Set{}
+	}
+	needs.maturesAt = p.clock.ConvertToInstant(maturesAt)
+}
+
+// getRepairedKeys returns the keys whose deficits order the chunks of state.
+// A slow peer cannot wait until keys are established: its first hours decide which of them it has.
+func (p *Planner) getRepairedKeys(state *peerState) *backlog.KeyIndex {
+	if p.peerSpeeds.IsSlow(p.estimator.GetRecordSeconds(state.rate)) {
+		return p.backlog.Released()
+	}
+	return p.backlog.Established()
+}
+
 // isSlow reports whether the peer needs over a chunk time for recordCount records, and far longer than most peers.
 func (p *Planner) isSlow(state *peerState, recordCount float64) bool {
 	seconds := p.estimator.GetRecordSeconds(state.rate)
@@ -100,11 +130,13 @@ func (p *Planner) assessAbsentKeys(state *peerState, needs peerNeeds) need {
 		deficit = max(0, deficit-1)
 	}
 	switch {
+	case isSlow && !p.backlog.Established().MayHaveKeys(needs.missing, 0):
+		n.work = scheduler.Work{Kind: scheduler.Background, Deadline: state.absentSince.Add(p.periods.churn/2 - time.Duration(deficit)*p.periods.establish)}
 	case deficit > 0:
 		n.work = scheduler.Work{Kind: scheduler.Repair, Deficit: deficit, Deadline: state.absentSince}
-		n.notBefore = state.absentSince.Add(clock.Scale(p.config.Interval, p.policy.GetRepairDelay(deficit)))
+		n.notBefore = state.absentSince.Add(clock.Scale(p.periods.churn, p.policy.GetRepairDelay(deficit)))
 	case isSlow || p.policy.AreVisitsScarce && p.lacksOnlySpares(state, needs.Difference):
-		n.work = scheduler.Work{Kind: scheduler.Background, Deadline: state.absentSince.Add(p.config.Interval / 2)}
+		n.work = scheduler.Work{Kind: scheduler.Background, Deadline: state.absentSince.Add(p.periods.churn / 2)}
 	default:
 		n.work = scheduler.Work{Kind: scheduler.NewKeys, Deadline: state.absentSince.Add(p.periods.maxPacing)}
 		n.notBefore = state.newKeyPacer.NotBefore()
@@ -125,7 +157,7 @@ func (p *Planner) getRenewalLead() time.Duration {
 	if !p.policy.AreVisitsScarce {
 		return p.config.Grace / 8
 	}
-	return clock.Scale(p.config.Interval, min(0.5, 1.5/p.policy.VisitBudget))
+	return clock.Scale(p.periods.churn, min(0.5, 1.5/p.policy.VisitBudget))
 }
 
 // assessRenewal gives a renewal the deadline at which its records are one interval old.
@@ -156,11 +188,11 @@ func (p *Planner) getExpiry() clock.Wall { return p.clock.Wall().Add(-p.config.R
 // findMissingPositions returns where state lacks established keys of which it is one of the closest live peers.
 func (p *Planner) findMissingPositions(state *peerState, difference ledger.Difference) (missing keyspace.Set) {
 	established := p.backlog.Established()
-	if established.MayHaveKeys(difference.Missing, 0) {
+	if p.getRepairedKeys(state).MayHaveKeys(difference.Missing, 0) {
 		missing = difference.Missing
 	}
 	// If visits are so rare that new keys are late everywhere, they would hide the deficit of all other keys.
-	areLateKeysRare := clock.Scale(p.config.Interval, 1/p.policy.VisitBudget) < 2*p.periods.establish
+	areLateKeysRare := clock.Scale(p.periods.churn, 1/p.policy.VisitBudget) < 2*p.periods.establish
 	for _, selection := range difference.New {
 		if !areLateKeysRare || !established.MayHaveKeys(selection.Positions, selection.After) {
 			continue

@@ -5,6 +5,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/capacity"
 	"github.com/keysweep/keysweep/internal/clock"
+	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/ledger"
 	"github.com/keysweep/keysweep/internal/peertable"
 	"github.com/keysweep/keysweep/internal/scheduler"
@@ -36,6 +37,7 @@ func (p *Planner) runPeriodicSteps() {
 	}
 	if p.isPeriodOver(&d.nextSurvey, p.periods.survey) {
 		p.measurePeerSpeeds()
+		p.table.CountUptimes()
 		p.markLaneHolders(p.lane.Prune(p.backlog, p.clock.Wall().Add(p.config.Grace)))
 	}
 	if p.isPeriodOver(&d.nextEstablish, p.periods.establish) {
@@ -51,13 +53,18 @@ func (p *Planner) runPeriodicSteps() {
 func (p *Planner) updatePolicy() {
 	peerCount := float64(1 + p.countProbedPeers() + p.queue.CountWaiting(scheduler.Discovery))
 	visitRate := float64(p.limits.MaxSessions) / (visitTimeFactor * max(p.table.GetMeanLatency(), 1).Seconds())
+	previous := p.policy
 	p.policy = capacity.ChoosePolicy(capacity.Conditions{
 		Churn:           p.probes.EstimateChurn(),
 		MeasuredChurn:   p.probes.MeasureChurn(),
-		DialBudget:      p.limits.DialRate * p.config.Interval.Seconds() / peerCount,
-		SessionBudget:   visitRate * p.config.Interval.Seconds() / peerCount,
+		DialBudget:      p.limits.DialRate * p.periods.churn.Seconds() / peerCount,
+		SessionBudget:   visitRate * p.periods.churn.Seconds() / peerCount,
 		IsLinkSaturated: p.estimator.IsLinkSaturated(),
-	}, p.policy)
+		Uptimes:         p.probes.MeasureUptimeChurn(),
+	}, previous)
+	if p.policy.AllowedDeficit < previous.AllowedDeficit || p.policy.AreVisitsScarce && !previous.AreVisitsScarce {
+		p.table.MarkChanged(p.table.ListPeers(keyspace.Prefix{})...)
+	}
 	p.table.SetHolderCount(p.policy.HolderCount)
 }
 

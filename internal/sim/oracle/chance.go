@@ -3,22 +3,22 @@ package oracle
 import "time"
 
 const (
-	// detectionWindowsPerInterval gives two probe periods of 30 minutes at the default interval.
-	detectionWindowsPerInterval = 22
+	// detectionWindowsPerGrace gives two probe periods of 30 minutes at the default grace.
+	detectionWindowsPerGrace = 2
 	// A node may leave allowedDeficit of a key's closest peers without it, if they have been live for under youngPeerWindows.
 	allowedDeficit   = 1
 	youngPeerWindows = 8
 )
 
 // GetDetectionWindow returns the time that a node may take to notice and repair a change of a key's closest peers.
-func GetDetectionWindow(interval time.Duration) time.Duration {
-	return interval / detectionWindowsPerInterval
+func GetDetectionWindow(grace time.Duration) time.Duration {
+	return grace / detectionWindowsPerGrace
 }
 
 // isChance reports whether each of missingPeers entered the key's closest peers
 // within the detection window, or is in the allowed deficit.
 func (o *Oracle) isChance(now time.Time, key *trackedKey, missingPeers []int) bool {
-	window, deficit := GetDetectionWindow(o.interval), 0
+	window, deficit := GetDetectionWindow(o.grace), 0
 	for _, peerIndex := range missingPeers {
 		liveSince, isKnown := o.timeline.byIndex[peerIndex].getLiveSince(now)
 		isNewcomer := !isKnown || now.Sub(liveSince) <= window

@@ -44,7 +44,7 @@ func (c *coordinator) judgeCoverage(ctx context.Context, point *report.Point) er
 // buildTimeline returns the membership from one detection window before start until now.
 func (c *coordinator) buildTimeline(start time.Time) *oracle.Timeline {
 	var peers []oracle.PeerHistory
-	for _, member := range c.swarm.ListLiveSince(start.Add(-oracle.GetDetectionWindow(c.clock.Compress(c.scenario.Interval)))) {
+	for _, member := range c.swarm.ListLiveSince(start.Add(-oracle.GetDetectionWindow(c.clock.Compress(c.scenario.GetGrace())))) {
 		peers = append(peers, oracle.PeerHistory{Peer: toOraclePeer(member.Member), LivenessChanges: member.Changes})
 	}
 	return oracle.NewTimeline(peers)

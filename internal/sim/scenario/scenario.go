@@ -19,6 +19,7 @@ const (
 
 const (
 	gracesPerInterval = 11
+	gracesPerTTL      = 24
 	maxNodes          = 1000
 )
 
@@ -95,7 +96,9 @@ func newDefaultScenario() *Scenario {
 }
 
 // GetGrace returns the grace of the promises.
-func (s *Scenario) GetGrace() time.Duration { return s.Interval / gracesPerInterval }
+func (s *Scenario) GetGrace() time.Duration {
+	return min(s.Interval/gracesPerInterval, s.RecordTTL/gracesPerTTL)
+}
 
 // GetNodeConfig returns the settings of a node in real time, without DataDir and Bootstrap.
 func (s *Scenario) GetNodeConfig() keysweep.Config {

@@ -14,10 +14,10 @@ const (
 	stepPerShard = 2 * time.Millisecond
 )
 
-// SetChurn sets the share of peers that are permanently replaced per simulated hour.
+// SetChurn sets the share of peers that are permanently replaced per simulated hour, whatever their class.
 func (s *Swarm) SetChurn(hourlyShare float64) {
 	defer s.FreezeMembership()()
-	s.churn = hourlyShare
+	s.churn, s.isChurnUniform = hourlyShare, true
 }
 
 // RunChurn replaces peers, and takes those with an Uptime offline and back, until
@@ -40,7 +40,13 @@ func (s *Swarm) RunChurn(ctx context.Context) error {
 func (s *Swarm) applyChurn(ctx context.Context, now time.Time, step time.Duration) error {
 	defer s.FreezeMembership()()
 	expectedCount := s.churn * float64(len(s.removable)+len(s.bootstrap)) * step.Hours() * s.config.Compression
-	changed := s.markDepartures(s.drawPoisson(expectedCount))
+	maxWeight := 1.0
+	for _, class := range s.config.Population.Classes {
+		if !s.isChurnUniform {
+			maxWeight = max(maxWeight, class.ChurnWeight)
+		}
+	}
+	changed := s.markDepartures(s.drawPoisson(expectedCount), maxWeight)
 	replacements := make([]PeerSpec, len(changed))
 	for index, m := range changed {
 		replacements[index] = m.spec

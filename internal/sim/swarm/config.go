@@ -110,6 +110,8 @@ type Class struct {
 	// Uptime and Downtime are the means of exponentially distributed online and offline periods, in simulated time.
 	Uptime   time.Duration `yaml:"uptime"`
 	Downtime time.Duration `yaml:"downtime"`
+	// ChurnWeight is how many times likelier than others a peer is to be the one that churn replaces. 0 is 1.
+	ChurnWeight float64 `yaml:"churn_weight"`
 	// LosesRecords ends each offline period with an empty store.
 	LosesRecords bool `yaml:"loses_records"`
 }
@@ -165,6 +167,7 @@ func (c *Class) validate() error {
 	return findInvalidField(
 		checkRange("share", c.Share, 0, 1),
 		fieldCheck{len(c.Prefix) <= maxClusterBits && strings.Trim(c.Prefix, "01") == "", "prefix", c.Prefix, fmt.Sprintf("be at most %d binary digits", maxClusterBits)},
+		checkRange("churn_weight", c.ChurnWeight, 0, 10_000),
 		fieldCheck{c.Slowdown == 0 || c.Slowdown >= 1 && c.Slowdown <= 1000, "slowdown", c.Slowdown, "be from 1 to 1000"},
 		checkRange("record_rate", c.RecordRate, 0, 1e9),
 		fieldCheck{!c.ResetsStreams || c.RecordRate > 0, "resets_streams", "set", "be combined with record_rate"},

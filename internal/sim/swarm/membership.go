@@ -39,7 +39,7 @@ func (s *Swarm) JoinPeers(ctx context.Context, share float64) error {
 // DepartPeers permanently removes a random share of the peers.
 func (s *Swarm) DepartPeers(ctx context.Context, share float64) error {
 	defer s.FreezeMembership()()
-	return s.commitChanges(ctx, nil, s.markDepartures(int(math.Round(share*float64(len(s.ListMembers()))))))
+	return s.commitChanges(ctx, nil, s.markDepartures(int(math.Round(share*float64(len(s.ListMembers())))), 1))
 }
 
 // DepartBootstrap permanently removes the bootstrap peers.
@@ -61,10 +61,13 @@ func (s *Swarm) SetNodeBlocked(ctx context.Context, node peer.ID, blocked bool) 
 	return s.commitChanges(ctx, nil, nil)
 }
 
-// markDepartures marks up to count random removable members, and returns them.
-func (s *Swarm) markDepartures(count int) (departed []*member) {
+// markDepartures marks up to count random removable members, and returns them. Their ChurnWeight counts up to maxWeight.
+func (s *Swarm) markDepartures(count int, maxWeight float64) (departed []*member) {
 	for len(departed) < count && len(s.removable) > 0 {
 		index, last := s.random.IntN(len(s.removable)), len(s.removable)-1
+		if maxWeight > 1 && s.random.Float64()*maxWeight > max(1, s.removable[index].spec.Class.ChurnWeight) {
+			continue
+		}
 		s.removable[index].departed, departed = true, append(departed, s.removable[index])
 		s.removable[index], s.removable = s.removable[last], s.removable[:last]
 	}

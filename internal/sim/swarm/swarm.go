@@ -38,6 +38,7 @@ type Swarm struct {
 	changeLock       chan struct{}
 	random           *rand.Rand
 	churn            float64
+	isChurnUniform   bool
 	partition        Partition
 	slowdown         Slowdown
 	blockedNodes     []peer.ID

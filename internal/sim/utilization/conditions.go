@@ -14,9 +14,9 @@ import (
 // conditions is the expected state of the network and the node's limits at one time.
 type conditions struct {
 	nodes scenario.Nodes
-	// interval is in seconds, and bandwidth in bytes per second.
-	interval, bandwidth       float64
-	livePeers, routingEntries float64
+	// interval and grace are in seconds, and bandwidth in bytes per second.
+	interval, grace, bandwidth float64
+	livePeers, routingEntries  float64
 	// turnover is the departures per live peer and interval, temporary ones included.
 	turnover float64
 	// These are means over the peers.
@@ -26,7 +26,7 @@ type conditions struct {
 func newConditions(s *scenario.Scenario, at time.Duration) conditions {
 	network, slowdown := applyEvents(s, at)
 	c := conditions{
-		nodes: s.Nodes, interval: s.Interval.Seconds() / s.Compression,
+		nodes: s.Nodes, interval: s.Interval.Seconds() / s.Compression, grace: s.GetGrace().Seconds() / s.Compression,
 		bandwidth:      cmp.Or(float64(s.Nodes.MaxBandwidth), float64(s.Nodes.LinkBandwidth), math.Inf(1)),
 		routingEntries: float64(network.Peers) / (1 - network.UndialableShare),
 	}

@@ -30,8 +30,8 @@ const (
 	dialsPerDeparture       = 18.7
 	failedDialsPerDeparture = 2
 	roundTripsPerVisit      = 5
-	// fillTimesPerInterval allows a newcomer 20 minutes at the default interval.
-	fillTimesPerInterval = 66
+	// fillTimesPerGrace allows a newcomer 20 minutes at the default grace.
+	fillTimesPerGrace = 6
 )
 
 // Utilization is needed over allowed, for each resource.
@@ -66,7 +66,7 @@ func (c conditions) computeSteady(keyCount float64) Utilization {
 	}
 	if c.turnover > 0 {
 		fillSeconds := recordsPerCopy / c.livePeers * max(c.recordSeconds, recordSize/c.bandwidth)
-		result.FillTime = fillSeconds / (c.interval / fillTimesPerInterval)
+		result.FillTime = fillSeconds / (c.grace / fillTimesPerGrace)
 	}
 	return result
 }

@@ -1,0 +1,8 @@
+description: An interval of 44 hours under transient churn
+extends: [long-interval.yaml]
+network:
+  classes:
+    - {share: 0.05, slowdown: 10}
+    - {share: 0.1, churn_weight: 241}
+windows:
+  - {start: 88h, end: 132h, expect: {records_per_key: {max: 52}}}

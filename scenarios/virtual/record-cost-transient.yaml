@@ -1,0 +1,8 @@
+description: The records per key when a tenth of the peers cause nearly all of 5% hourly churn
+extends: [record-cost.yaml]
+network:
+  classes:
+    - {share: 0.05, slowdown: 10}
+    - {share: 0.1, churn_weight: 241}
+windows:
+  - {start: 44h, end: 88h, expect: {records_per_key: {max: 36}, dials_per_peer: {max: 70}}}
