@@ -3,6 +3,7 @@ package ledger
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -129,31 +130,60 @@ func (l Ledger) DropExpired(assignment keyspace.Set, expiry clock.Wall) {
 }
 
 // Compact drops empty entries, and merges those that differ only in SentAfter, by
-// at most tolerance. Above maxEntries it merges the entries with the lowest sequences.
+// at most tolerance. Above maxEntries it also merges the pairs that lose the least.
 func (l *Ledger) Compact(tolerance time.Duration) {
 	*l = slices.DeleteFunc(*l, func(e Entry) bool { return e.Positions.IsEmpty() })
-	if len(*l) < 2 {
-		return
-	}
 	slices.SortFunc(*l, compareEntries)
-	kept, excess := (*l)[:1], len(*l)-maxEntries
-	for _, next := range (*l)[1:] {
-		last := &kept[len(kept)-1]
-		isSimilar := last.Sequence == next.Sequence && last.RenewsByAge == next.RenewsByAge && next.SentAfter.Sub(last.SentAfter) <= tolerance
-		if last.Due != next.Due || !isSimilar && excess <= 0 {
-			kept = append(kept, next)
-			continue
+	for len(*l) > 1 {
+		best, bestLoss := 0, mergeLoss{sequence: math.MaxUint64}
+		for index := range len(*l) - 1 {
+			if loss := computeMergeLoss((*l)[index], (*l)[index+1]); loss.isBelow(bestLoss) {
+				best, bestLoss = index, loss
+			}
 		}
-		last.Positions = last.Positions.Union(next.Positions)
-		last.SentAfter, last.RenewsByAge = min(last.SentAfter, next.SentAfter), last.RenewsByAge && next.RenewsByAge
-		excess--
+		if len(*l) <= maxEntries && (mergeLoss{age: tolerance}).isBelow(bestLoss) {
+			return
+		}
+		first, second := &(*l)[best], (*l)[best+1]
+		first.Positions, first.SentAfter = first.Positions.Union(second.Positions), min(first.SentAfter, second.SentAfter)
+		first.RenewsByAge = first.RenewsByAge && second.RenewsByAge
+		*l = slices.Delete(*l, best+1, best+2)
 	}
-	*l = kept
 }
 
-// compareEntries puts due entries first, then orders by sequence and by time.
+// mergeLoss is what a merge of two entries forgets. An acknowledged sequence is worth more
+// than any age, and a later one more than an earlier one, so that each transfer makes progress.
+type mergeLoss struct {
+	sequence Sequence
+	age      time.Duration
+}
+
+func (a mergeLoss) isBelow(b mergeLoss) bool {
+	return a.sequence < b.sequence || a.sequence == b.sequence && a.age < b.age
+}
+
+// computeMergeLoss takes entries in the order of compareEntries.
+func computeMergeLoss(first, second Entry) mergeLoss {
+	switch {
+	case first.Due != second.Due:
+		return mergeLoss{sequence: math.MaxUint64}
+	case first.Sequence != second.Sequence:
+		return mergeLoss{sequence: second.Sequence}
+	case first.RenewsByAge != second.RenewsByAge:
+		return mergeLoss{age: math.MaxInt64}
+	default:
+		return mergeLoss{age: second.SentAfter.Sub(first.SentAfter).Abs()}
+	}
+}
+
+// compareEntries puts due entries first, then orders by sequence, by schedule and by time.
 func compareEntries(a, b Entry) int {
 	switch {
+	case a.Due == b.Due && a.Sequence == b.Sequence && a.RenewsByAge != b.RenewsByAge:
+		if a.RenewsByAge {
+			return 1
+		}
+		return -1
 	case a.Due == b.Due:
 		return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.SentAfter, b.SentAfter))
 	case a.Due:

@@ -76,34 +76,26 @@ type Deficits struct {
 	levels []uint8
 }
 
-// countPeers returns the cells around missing, and for each whether it overlaps missing and how many peers inside holders lack it.
-func (d *DeficitIndex) countPeers(missing keyspace.Set, holders keyspace.Prefix) (bounds keyspace.Prefix, own, all [cellCount]uint8) {
-	bounds = missing.Bounds()
-	bounds = keyspace.NewPrefix(bounds.Start, min(bounds.Length, keyspace.PositionBits-cellBits))
-	countCells(own[:], missing, bounds)
-	d.VisitPeers(holders, func(_ Handle, positions keyspace.Set) { countCells(all[:], positions, bounds) })
-	return bounds, own, all
-}
-
 // SelectAbove returns the part of missing, the positions of a peer in the index, whose deficit exceeds allowedDeficit.
-func (d *DeficitIndex) SelectAbove(missing keyspace.Set, holders keyspace.Prefix, allowedDeficit int) (positions keyspace.Set) {
-	bounds, _, all := d.countPeers(missing, holders)
-	cells := Deficits{bounds: bounds}
-	for cell := 0; cell < cellCount; cell++ {
-		first := cell
-		for cell < cellCount && int(all[cell]) > allowedDeficit {
-			cell++
+func (d *DeficitIndex) SelectAbove(missing keyspace.Set, holders keyspace.Prefix, allowedDeficit int) keyspace.Set {
+	// lackedBy[n] is the part of missing that n or more peers lack.
+	lackedBy := make([]keyspace.Set, allowedDeficit+2)
+	lackedBy[0] = missing
+	d.VisitPeers(holders, func(_ Handle, positions keyspace.Set) {
+		for count := len(lackedBy) - 1; count > 0; count-- {
+			lackedBy[count] = lackedBy[count].Union(lackedBy[count-1].Intersect(positions))
 		}
-		if cell > first {
-			positions = positions.Union(keyspace.Range{First: cells.getCell(first).Start, Last: cells.getCell(cell - 1).Range().Last}.Set())
-		}
-	}
-	return positions.Intersect(missing)
+	})
+	return lackedBy[allowedDeficit+1]
 }
 
 // Count returns the deficits of missing, the positions of a peer in the index. All their holders are inside holders.
 func (d *DeficitIndex) Count(missing keyspace.Set, holders keyspace.Prefix, keys KeyCounter) Deficits {
-	bounds, own, all := d.countPeers(missing, holders)
+	bounds := missing.Bounds()
+	bounds = keyspace.NewPrefix(bounds.Start, min(bounds.Length, keyspace.PositionBits-cellBits))
+	var own, all [cellCount]uint8
+	countCells(own[:], missing, bounds)
+	d.VisitPeers(holders, func(_ Handle, positions keyspace.Set) { countCells(all[:], positions, bounds) })
 	deficits := Deficits{bounds: bounds, keys: keys, levels: own[:]}
 	for cell, count := range all {
 		if own[cell] == 0 || count > maxRepairDeficit || keys.EstimatePrefixCount(deficits.getCell(cell)) == 0 {

@@ -29,6 +29,9 @@ type DialPacer struct{ drainedAt, notBefore clock.Instant }
 // NotBefore returns the earliest time for the next visit.
 func (d *DialPacer) NotBefore() clock.Instant { return d.notBefore }
 
+// Inherit returns a pacer with the same recent dials, which allows a visit at once.
+func (d *DialPacer) Inherit() DialPacer { return DialPacer{drainedAt: d.drainedAt} }
+
 // RecordOtherDial counts a dial for other work toward the delay, if that is growing.
 func (d *DialPacer) RecordOtherDial(now clock.Instant, maxDelay time.Duration) {
 	if d.drainedAt > now.Add(maxDelay) {

@@ -214,15 +214,18 @@ func (q *Queue) Continue(session *Session, work Work, recordCount float64, elaps
 	return true
 }
 
-// RecordChunk accounts for a chunk of session that delivered recordCount records in elapsed.
-// completedShare is the share of all peers that the chunk has left with nothing more to get: 0, or that of one peer.
-func (q *Queue) RecordChunk(session *Session, isRenewal bool, recordCount int, completedShare float64, elapsed time.Duration) {
+// RecordChunk accounts for a chunk of session that took elapsed.
+func (q *Queue) RecordChunk(session *Session, elapsed time.Duration) {
 	q.chargePriority(session.kind, visitsPerChunkTime*float64(elapsed)/float64(q.chunkTime))
-	if isRenewal {
-		q.renewalFloor.credit(recordCount, 0)
-	} else if session.kind == NewKeys {
-		q.newKeyFloor.credit(recordCount, completedShare)
-	}
+}
+
+// CreditRenewal counts recordCount renewed records toward the floor's pace.
+func (q *Queue) CreditRenewal(recordCount int) { q.renewalFloor.credit(recordCount, 0) }
+
+// CreditNewKeys counts recordCount records of new keys toward the floor's pace.
+// completedShare is the share of all peers that they have left with nothing more to get: 0, or that of one peer.
+func (q *Queue) CreditNewKeys(recordCount int, completedShare float64) {
+	q.newKeyFloor.credit(recordCount, completedShare)
 }
 
 func (q *Queue) chargePriority(kind Kind, visitCount float64) {
