@@ -186,9 +186,6 @@ func (m *storeModel) Check(t *rapid.T) {
 	require.NoError(t, err)
 	for _, provider := range modelProviders {
 		require.Equal(t, m.isServed(provider, sample), slices.ContainsFunc(providers, func(info peer.AddrInfo) bool { return info.ID == provider }))
-		served, err := m.fixture.HasRecords(provider, [][]byte{sample.key, m.pool[0].key})
-		require.NoError(t, err)
-		require.Equal(t, []bool{m.isServed(provider, sample), m.isServed(provider, m.pool[0])}, served)
 		require.NoError(t, m.fixture.runTransaction(provider, func(records *transaction) error {
 			return records.scanRecords(keyspace.FullRange(), func(key []byte, expiry int64) error {
 				if recordCount++; expiry > records.now {

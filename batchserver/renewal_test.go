@@ -44,7 +44,6 @@ func TestPeerNeverConfirmsKeysThatItLacks(t *testing.T) {
 	for name, prepare := range map[string]func(*testing.T, *fixture, vfs.FS){
 		"empty disk":      func(t *testing.T, f *fixture, _ vfs.FS) { f.openDisk(t, vfs.NewMem()) },
 		"old disk":        func(t *testing.T, f *fixture, oldDisk vfs.FS) { f.openDisk(t, oldDisk) },
-		"cleared":         func(t *testing.T, f *fixture, _ vfs.FS) { require.NoError(t, f.Clear()) },
 		"expired records": func(_ *testing.T, f *fixture, _ vfs.FS) { f.advanceClock(testTTL) },
 		"records expire during the scan": func(_ *testing.T, f *fixture, _ vfs.FS) {
 			f.store.now = func() time.Time { f.advanceClock(testTTL / 2); return f.getTime() }

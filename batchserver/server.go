@@ -44,29 +44,6 @@ func (s *Server) Usage() Usage {
 	return Usage{Records: usage.records.Load(), Providers: usage.providers.Load()}
 }
 
-// Clear deletes all records of s. The write is not synced.
-func (s *Server) Clear() error {
-	return s.store.runOperation(func() error {
-		usage := s.store.getUsageCounters(s.partition)
-		usage.clearLock.Lock()
-		defer usage.clearLock.Unlock()
-		writes := s.store.database.NewBatch()
-		defer writes.Close()
-		for _, tag := range []byte{tagProvider, tagRecord, tagIndex} {
-			prefix := append([]byte{tag}, s.partition[:]...)
-			if err := writes.DeleteRange(prefix, getPrefixEnd(prefix), nil); err != nil {
-				return err
-			}
-		}
-		if err := s.store.commitBatch(writes, pebble.NoSync); err != nil {
-			return err
-		}
-		usage.records.Store(0)
-		usage.providers.Store(0)
-		return nil
-	})
-}
-
 // AddProvider stores records that arrived as stock ADD_PROVIDER frames. The
 // caller has checked that provider sent them, and keeps its addresses. The
 // write is not synced. If a quota is reached, the keys that fit are stored and
@@ -118,8 +95,8 @@ func (s *Server) GetProviders(key []byte) ([]peer.AddrInfo, error) {
 		if remaining--; remaining < 0 {
 			return false, nil
 		}
-		info, unexpired, err := s.readRecords(recordOwner{s.partition, providerID(databaseKey[len(prefix):])}, key)
-		if unexpired[0] {
+		info, isUnexpired, err := s.readRecord(recordOwner{s.partition, providerID(databaseKey[len(prefix):])}, key)
+		if isUnexpired {
 			providers = append(providers, info)
 		}
 		return true, err
@@ -131,40 +108,18 @@ func (s *Server) GetProviders(key []byte) ([]peer.AddrInfo, error) {
 	return providers, err
 }
 
-// HasRecords reports, for each key, whether provider is among those from which
-// GetProviders chooses. It is cheaper than one GetProviders call per key.
-func (s *Server) HasRecords(provider peer.ID, keys [][]byte) (served []bool, err error) {
-	owner := recordOwner{s.partition, providerID(hashPeerID(provider))}
-	err = s.store.runOperation(func() (err error) {
-		_, served, err = s.readRecords(owner, keys...)
-		for index := 0; index < len(keys) && err == nil; index++ {
-			if served[index] {
-				served[index], err = readValue(s.store.database, owner.appendIndexKey(nil, keys[index]), func([]byte) error { return nil })
-			}
-		}
-		return err
-	})
-	return served, err
-}
-
-// readRecords reports which of keys have an unexpired record of owner. It reads
-// the leases before the records: in the other order, a concurrent renewal could
+// readRecord reports whether owner has an unexpired record of key. It reads
+// the leases before the record: in the other order, a concurrent renewal could
 // delete an expired record and add a lease that appears to extend it.
-func (s *Server) readRecords(owner recordOwner, keys ...[]byte) (peer.AddrInfo, []bool, error) {
-	now, unexpired := s.store.now().UnixMilli(), make([]bool, len(keys))
+func (s *Server) readRecord(owner recordOwner, key []byte) (info peer.AddrInfo, isUnexpired bool, err error) {
+	now := s.store.now().UnixMilli()
 	var state providerState
-	hasState, err := readValue(s.store.database, owner.appendPrefix(nil, tagProvider), state.decodeFrom)
-	if !hasState || err != nil {
-		return state.info, unexpired, err
+	found, err := readValue(s.store.database, owner.appendPrefix(nil, tagProvider), state.decodeFrom)
+	if !found || err != nil {
+		return state.info, false, err
 	}
-	for index, key := range keys {
-		var stored record
-		position := keyspace.Locate(key)
-		found, err := readValue(s.store.database, owner.appendRecordKey(nil, position, key), stored.decodeFrom)
-		if err != nil {
-			return state.info, unexpired, err
-		}
-		unexpired[index] = found && state.leases.getExpiry(position, stored) > now
-	}
-	return state.info, unexpired, nil
+	var stored record
+	position := keyspace.Locate(key)
+	found, err = readValue(s.store.database, owner.appendRecordKey(nil, position, key), stored.decodeFrom)
+	return state.info, found && err == nil && state.leases.getExpiry(position, stored) > now, err
 }

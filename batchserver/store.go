@@ -61,8 +61,6 @@ type Store struct {
 // usageCounters include the reservations of transactions in progress.
 type usageCounters struct {
 	records, providers atomic.Int64
-	// clearLock is held for reading during each transaction of the partition.
-	clearLock sync.RWMutex
 }
 
 // Open creates or opens the store in directory, locks it, and collects expired records until Close.

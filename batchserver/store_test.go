@@ -136,9 +136,7 @@ func TestServersOfOneStoreAreIndependent(t *testing.T) {
 	require.NoError(t, second.AddProvider(testProvider, keys[10:].listKeys()...))
 	require.Equal(t, keys[:10], f.listServedKeys(t, testProvider, keys))
 
-	require.NoError(t, first.Clear())
-	require.Empty(t, f.listServedKeys(t, testProvider, keys))
-	require.Zero(t, first.Usage())
+	require.Equal(t, Usage{Records: 10, Providers: 1}, first.Usage())
 	f.Server = second
 	require.Equal(t, keys[10:], f.listServedKeys(t, testProvider, keys))
 }

@@ -47,8 +47,6 @@ func (s *Store) runTransaction(owner recordOwner, body func(*transaction) error)
 	lock.Lock()
 	defer lock.Unlock()
 	usage := s.getUsageCounters(owner.partition)
-	usage.clearLock.RLock()
-	defer usage.clearLock.RUnlock()
 	s.transactionSlots <- struct{}{}
 	defer func() { <-s.transactionSlots }()
 

@@ -56,6 +56,7 @@ func (o *peerOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&o.bootstrap, "bootstrap", nil, "`multiaddr` of another peer, or \"amino\" for the public IPFS network (repeatable)")
 	flags.StringSliceVar(&o.listenAddrs, "listen", []string{"/ip4/0.0.0.0/tcp/4401", "/ip4/0.0.0.0/udp/4401/quic-v1"},
 		"libp2p `multiaddr` to listen on (repeatable)")
+	addSwarmKeyFlag(flags)
 	flags.StringSliceVar(&o.announceAddrs, "announce-addr", nil, "`multiaddr` to advertise instead of the listen addresses (repeatable)")
 	flags.StringVar((*string)(&o.config.Protocol), "protocol", string(keysweep.DefaultConfig().Protocol), "Kademlia protocol `ID`")
 	flags.DurationVar(&store.RecordTTL, "record-ttl", store.RecordTTL, "how long a record is served after it was stored or renewed")
@@ -115,6 +116,9 @@ func (o *peerOptions) completeConfig(flags *pflag.FlagSet) (err error) {
 	}
 	if o.config.ListenAddrs, err = parseMultiaddrs(o.listenAddrs); err != nil {
 		return newSettingError(flags, "listen", err)
+	}
+	if o.config.SwarmKey, o.config.ListenAddrs, err = configurePrivateNetwork(flags, o.bootstrap, o.config.ListenAddrs); err != nil {
+		return err
 	}
 	if o.config.AnnounceAddrs, err = parseMultiaddrs(o.announceAddrs); err != nil {
 		return newSettingError(flags, "announce-addr", err)

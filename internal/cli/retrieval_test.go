@@ -131,7 +131,7 @@ func TestBitswapOffSwitch(t *testing.T) {
 	node, key := startNode(t, "--announce-addr", source.Addr.String(), "--bitswap=false"), source.AddBlock([]byte("content"))
 	node.announceKeys(t, key)
 	require.Nil(t, node.getRetrievalStats(t).Bitswap)
-	client, err := fetch.NewClient(node.getAddrInfo(t), time.Minute)
+	client, err := fetch.NewClient(node.getAddrInfo(t), time.Minute, nil)
 	require.NoError(t, err)
 	defer client.Close()
 	_, err = client.FetchBlock(t.Context(), key)
@@ -146,7 +146,7 @@ func TestBitswapClientsShareTheCapWithAnnouncing(t *testing.T) {
 	node.announceKeys(t, key)
 	var group errgroup.Group
 	for range clientCount {
-		client, err := fetch.NewClient(node.getAddrInfo(t), time.Minute)
+		client, err := fetch.NewClient(node.getAddrInfo(t), time.Minute, nil)
 		require.NoError(t, err)
 		defer client.Close()
 		group.Go(func() error {

@@ -85,6 +85,7 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.config.APIReadToken, readTokenFlag, "", "second bearer `token`, for the requests that change nothing")
 	flags.StringSliceVar(&o.listenAddrs, "listen", []string{"/ip4/0.0.0.0/tcp/4301", "/ip4/0.0.0.0/udp/4301/quic-v1"},
 		"libp2p `multiaddr` to listen on (repeatable)")
+	addSwarmKeyFlag(flags)
 	flags.StringSliceVar(&o.announceAddrs, "announce-addr", nil, "`multiaddr` that records carry instead of the listen addresses (repeatable)")
 	flags.StringVar((*string)(&node.Protocol), "protocol", string(node.Protocol), "Kademlia protocol `ID`")
 	flags.DurationVar(&node.Interval, "interval", node.Interval, "duration of one sweep")
@@ -141,6 +142,9 @@ func (o *serveOptions) completeConfig(command *cobra.Command) (err error) {
 	}
 	if o.config.ListenAddrs, err = parseMultiaddrs(o.listenAddrs); err != nil {
 		return newSettingError(flags, "listen", err)
+	}
+	if o.config.SwarmKey, o.config.ListenAddrs, err = configurePrivateNetwork(flags, o.bootstrap, o.config.ListenAddrs); err != nil {
+		return err
 	}
 	if node.Logger, err = o.logging.newLogger(command); err != nil {
 		return err

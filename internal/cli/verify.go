@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/pnet"
 	"github.com/multiformats/go-multihash"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -22,6 +23,7 @@ const verifyConcurrency = 16
 
 type verifyOptions struct {
 	clientOptions
+	swarmKey      pnet.PSK
 	sampleSize    int
 	fetch, asJSON bool
 	// fetchTimeout is 0 unless fetch is set.
@@ -52,6 +54,7 @@ fails a check.
 	flags.IntVar(&options.sampleSize, "sample", 100, "`count` of saved keys to check when there are no arguments")
 	flags.BoolVar(&options.fetch, "fetch", false, "also retrieve each block over HTTP and Bitswap, and check its hash")
 	flags.DurationVar(&options.fetchTimeout, "fetch-timeout", 30*time.Second, "timeout of one retrieval")
+	addSwarmKeyFlag(flags)
 	flags.BoolVar(&options.asJSON, "json", false, "print the result as JSON")
 	return command
 }
@@ -80,8 +83,11 @@ func (o *verifyOptions) runCommand(command *cobra.Command, args []string) error 
 	}
 	var report *verifyReport
 	var err error
+	if o.swarmKey, err = readSwarmKey(command.Flags()); err != nil {
+		return err
+	}
 	if isSingleKey {
-		report, err = diagnoseKey(command.Context(), nodes, key, o.fetchTimeout, func(error) {})
+		report, err = diagnoseKey(command.Context(), nodes, key, fetchSettings{o.fetchTimeout, o.swarmKey}, func(error) {})
 	} else if report, err = o.verifyInput(command, nodes[0].client, args); err != nil {
 		return addClientHint(err)
 	}
@@ -109,7 +115,7 @@ func (o *verifyOptions) verifyInput(command *cobra.Command, client *apiclient.Cl
 	if err != nil {
 		return nil, err
 	}
-	checker, err := newNodeChecker(command.Context(), client, o.fetchTimeout)
+	checker, err := newNodeChecker(command.Context(), client, fetchSettings{o.fetchTimeout, o.swarmKey})
 	if err != nil {
 		return nil, err
 	}

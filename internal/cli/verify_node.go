@@ -11,6 +11,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/pnet"
 	"github.com/multiformats/go-multiaddr"
 	manet "github.com/multiformats/go-multiaddr/net"
 
@@ -72,13 +73,19 @@ type nodeChecker struct {
 	sources        []blockSource
 }
 
+// fetchSettings configures retrievals. With a timeout of 0 nothing is fetched.
+type fetchSettings struct {
+	timeout  time.Duration
+	swarmKey pnet.PSK
+}
+
 type blockSource struct {
 	name   string
 	client *fetch.Client
 }
 
-// newNodeChecker reads the node's addresses from its stats. With a fetchTimeout of 0 the checker fetches nothing.
-func newNodeChecker(ctx context.Context, client *apiclient.Client, fetchTimeout time.Duration) (*nodeChecker, error) {
+// newNodeChecker reads the node's addresses from its stats.
+func newNodeChecker(ctx context.Context, client *apiclient.Client, settings fetchSettings) (*nodeChecker, error) {
 	stats, err := client.Stats(ctx)
 	if err != nil {
 		return nil, err
@@ -105,8 +112,8 @@ func newNodeChecker(ctx context.Context, client *apiclient.Client, fetchTimeout 
 			}
 		}
 	}
-	if fetchTimeout > 0 {
-		if err := c.addSources(stats.PeerID, gatewayAddrs, bitswapAddrs, fetchTimeout); err != nil {
+	if settings.timeout > 0 {
+		if err := c.addSources(stats.PeerID, gatewayAddrs, bitswapAddrs, settings); err != nil {
 			c.closeSources()
 			return nil, fmt.Errorf("--fetch: %w", err)
 		}
@@ -114,13 +121,13 @@ func newNodeChecker(ctx context.Context, client *apiclient.Client, fetchTimeout 
 	return c, nil
 }
 
-func (c *nodeChecker) addSources(peerID string, gatewayAddrs, bitswapAddrs []multiaddr.Multiaddr, timeout time.Duration) error {
+func (c *nodeChecker) addSources(peerID string, gatewayAddrs, bitswapAddrs []multiaddr.Multiaddr, settings fetchSettings) error {
 	id, err := peer.Decode(peerID)
 	if err != nil {
 		return fmt.Errorf("parse the node's peer ID: %w", err)
 	}
 	addSource := func(name string, addrs ...multiaddr.Multiaddr) error {
-		client, err := fetch.NewClient(peer.AddrInfo{ID: id, Addrs: addrs}, timeout)
+		client, err := fetch.NewClient(peer.AddrInfo{ID: id, Addrs: addrs}, settings.timeout, settings.swarmKey)
 		if err == nil {
 			c.sources = append(c.sources, blockSource{name, client})
 		}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/ipfs/go-cid"
@@ -39,7 +38,7 @@ func (d *nodeDiagnosis) isSaved() bool { return d.Status != nil && d.Status.Save
 
 // diagnoseKey checks key through each of nodes that has saved it or, if none has, through the first that responds.
 // The report describes the best result. The error is that of a node which may have had a better one.
-func diagnoseKey(ctx context.Context, nodes []*nodeDiagnosis, key cid.Cid, fetchTimeout time.Duration, onRetry func(error)) (*verifyReport, error) {
+func diagnoseKey(ctx context.Context, nodes []*nodeDiagnosis, key cid.Cid, settings fetchSettings, onRetry func(error)) (*verifyReport, error) {
 	visitNodes(nodes, func(node *nodeDiagnosis) error {
 		ctx, cancel := context.WithTimeout(ctx, statsTimeout)
 		defer cancel()
@@ -54,7 +53,7 @@ func diagnoseKey(ctx context.Context, nodes []*nodeDiagnosis, key cid.Cid, fetch
 		selected = nodes[index : index+1]
 	}
 	visitNodes(selected, func(node *nodeDiagnosis) error {
-		checker, err := newNodeChecker(ctx, node.client, fetchTimeout)
+		checker, err := newNodeChecker(ctx, node.client, settings)
 		if err != nil {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/pnet"
 	"github.com/multiformats/go-multiaddr"
 	"golang.org/x/sync/errgroup"
 
@@ -36,6 +37,8 @@ type Config struct {
 	IdentityFile string
 	ListenAddrs  []multiaddr.Multiaddr
 	Bitswap      BitswapConfig
+	// SwarmKey, unless nil, is the key of a private network. ListenAddrs must then be TCP addresses.
+	SwarmKey pnet.PSK
 	// APIToken, APIReadToken and Version are passed to httpapi.Config.
 	APIToken, APIReadToken string
 	Version                string
@@ -58,6 +61,7 @@ func Run(ctx context.Context, config Config, listener net.Listener, output io.Wr
 		ListenAddrs:    config.ListenAddrs,
 		AnnounceAddrs:  config.Announcer.AnnounceAddrs,
 		MaxConnections: config.Announcer.MaxConnections,
+		SwarmKey:       config.SwarmKey,
 		MaxInbound:     config.getMaxInbound(),
 		DialTimeout:    config.Announcer.DialTimeout,
 	})

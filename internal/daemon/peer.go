@@ -9,6 +9,7 @@ import (
 
 	dht "github.com/libp2p/go-libp2p-kad-dht"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/pnet"
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/multiformats/go-multiaddr"
 
@@ -28,6 +29,8 @@ type PeerConfig struct {
 	ListenAddrs []multiaddr.Multiaddr
 	// AnnounceAddrs, unless empty, replaces the addresses that the peer advertises.
 	AnnounceAddrs []multiaddr.Multiaddr
+	// SwarmKey, unless nil, is the key of a private network. ListenAddrs must then be TCP addresses.
+	SwarmKey pnet.PSK
 	// Bootstrap is empty for the first peer of a network.
 	Bootstrap []peer.AddrInfo
 	Protocol  protocol.ID

@@ -53,8 +53,11 @@ func newPeerHost(identity crypto.PrivKey, config PeerConfig) (host.Host, error) 
 		libp2p.NoListenAddrs,
 		// With SO_REUSEPORT, a second peer on the same port would start and take a share of the connections.
 		libp2p.Transport(tcp.NewTCPTransport, tcp.DisableReuseport()),
-		libp2p.Transport(quic.NewTransport),
+		libp2p.PrivateNetwork(config.SwarmKey),
 		libp2p.ResourceManager(resources),
+	}
+	if config.SwarmKey == nil {
+		options = append(options, libp2p.Transport(quic.NewTransport))
 	}
 	if len(config.AnnounceAddrs) > 0 {
 		options = append(options, libp2p.AddrsFactory(func([]multiaddr.Multiaddr) []multiaddr.Multiaddr { return slices.Clone(config.AnnounceAddrs) }))

@@ -18,6 +18,7 @@ import (
 	"github.com/libp2p/go-libp2p"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/pnet"
 
 	"github.com/keysweep/keysweep/internal/gateway"
 	"github.com/keysweep/keysweep/internal/httpaddr"
@@ -41,13 +42,13 @@ type Client struct {
 }
 
 // NewClient returns a client of provider, whose addresses are either one HTTP address or libp2p addresses.
-// timeout bounds each call of FetchBlock.
-func NewClient(provider peer.AddrInfo, timeout time.Duration) (*Client, error) {
+// timeout bounds each call of FetchBlock. swarmKey is nil except on a private network.
+func NewClient(provider peer.AddrInfo, timeout time.Duration, swarmKey pnet.PSK) (*Client, error) {
 	if len(provider.Addrs) == 0 {
 		return nil, errors.New("the provider has no address")
 	}
 	h, err := libp2p.New(libp2p.NoListenAddrs, libp2p.DisableRelay(), libp2p.DisableMetrics(), libp2p.UserAgent("keysweep-verify"),
-		libp2p.UDPBlackHoleSuccessCounter(nil), libp2p.IPv6BlackHoleSuccessCounter(nil))
+		libp2p.PrivateNetwork(swarmKey), libp2p.UDPBlackHoleSuccessCounter(nil), libp2p.IPv6BlackHoleSuccessCounter(nil))
 	if err != nil {
 		return nil, fmt.Errorf("create host: %w", err)
 	}

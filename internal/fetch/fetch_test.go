@@ -18,7 +18,7 @@ import (
 // Fetches over Bitswap are tested in package bitswapserver.
 
 func startClient(t *testing.T, addr multiaddr.Multiaddr) *Client {
-	client, err := NewClient(peer.AddrInfo{ID: test.RandPeerIDFatal(t), Addrs: []multiaddr.Multiaddr{addr}}, time.Minute)
+	client, err := NewClient(peer.AddrInfo{ID: test.RandPeerIDFatal(t), Addrs: []multiaddr.Multiaddr{addr}}, time.Minute, nil)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, client.Close()) })
 	return client

@@ -5,14 +5,39 @@ import (
 	"slices"
 
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multiaddr"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
+// maxAddrLists bounds the queries to one peer in a lookup.
+const maxAddrLists = 3
+
+// addAddrs queues those of addrs that are new, in case an earlier reply gave wrong ones.
+func (c *candidate) addAddrs(addrs []multiaddr.Multiaddr) {
+	known := slices.Concat(c.addrLists...)
+	addrs = multiaddr.FilterAddrs(addrs, func(addr multiaddr.Multiaddr) bool { return !multiaddr.Contains(known, addr) })
+	if len(addrs) > 0 && len(c.addrLists) < maxAddrLists {
+		c.addrLists = append(c.addrLists, addrs)
+	}
+}
+
+// takeNextAddrs makes c a new candidate with its next address list, if it has one.
+func (c *candidate) takeNextAddrs() bool {
+	if c.listIndex+1 == len(c.addrLists) {
+		return false
+	}
+	c.listIndex++
+	c.info.Addrs, c.state = c.addrLists[c.listIndex], stateNew
+	return true
+}
+
 // candidateList holds the peers of one lookup that have not failed, closest first.
 type candidateList struct {
-	position   keyspace.Position
-	seen       map[peer.ID]bool
+	position keyspace.Position
+	// excluded holds the peers that are not queried, and known all others that were named.
+	excluded   map[peer.ID]bool
+	known      map[peer.ID]*candidate
 	candidates []*candidate
 	// hasAnswer is false while failures may be those of the node's own link.
 	hasAnswer bool
@@ -20,9 +45,14 @@ type candidateList struct {
 
 func (l *candidateList) addPeers(peers []peer.AddrInfo) {
 	for _, info := range peers {
-		if !l.seen[info.ID] {
-			l.seen[info.ID] = true
-			l.candidates = append(l.candidates, &candidate{info: info, distance: keyspace.Locate([]byte(info.ID)) ^ l.position})
+		c := l.known[info.ID]
+		if l.excluded[info.ID] {
+			continue
+		} else if c == nil {
+			c = &candidate{info: info, distance: keyspace.Locate([]byte(info.ID)) ^ l.position, addrLists: [][]multiaddr.Multiaddr{info.Addrs}}
+			l.known[info.ID], l.candidates = c, append(l.candidates, c)
+		} else if c.addAddrs(info.Addrs); c.state == stateFailed && c.takeNextAddrs() {
+			l.candidates = append(l.candidates, c)
 		}
 	}
 	slices.SortFunc(l.candidates, func(a, b *candidate) int { return cmp.Compare(a.distance, b.distance) })
@@ -30,7 +60,9 @@ func (l *candidateList) addPeers(peers []peer.AddrInfo) {
 
 func (l *candidateList) applyResult(result queryResult) {
 	if result.err != nil {
-		l.candidates = slices.DeleteFunc(l.candidates, func(c *candidate) bool { return c == result.candidate })
+		if result.candidate.state = stateFailed; !result.candidate.takeNextAddrs() {
+			l.candidates = slices.DeleteFunc(l.candidates, func(c *candidate) bool { return c == result.candidate })
+		}
 		return
 	}
 	result.candidate.state, result.candidate.hasRecord, l.hasAnswer = stateAnswered, result.reply.HasRecord, true

@@ -52,6 +52,7 @@ const (
 	statePending
 	stateStalled
 	stateAnswered
+	stateFailed
 )
 
 type candidate struct {
@@ -60,6 +61,9 @@ type candidate struct {
 	state         queryState
 	hasRecord     bool
 	providerAddrs []multiaddr.Multiaddr
+	// addrLists has the addresses from different replies. info has those at listIndex.
+	addrLists [][]multiaddr.Multiaddr
+	listIndex int
 }
 
 type queryResult struct {
@@ -77,8 +81,8 @@ func (v *Verifier) FindHolders(ctx context.Context, request Request) (Result, er
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan queryResult)
-	list := candidateList{position: request.Position, seen: v.listTimedOutPeers()}
-	list.seen[request.Self] = true
+	list := candidateList{position: request.Position, excluded: v.listTimedOutPeers(), known: map[peer.ID]*candidate{}}
+	list.excluded[request.Self] = true
 	list.addPeers(request.Seeds)
 	for {
 		closest := list.selectClosest(func(c *candidate) bool { return c.state != stateStalled })
@@ -98,10 +102,10 @@ func (v *Verifier) FindHolders(ctx context.Context, request Request) (Result, er
 			if errors.Is(result.err, transport.ErrLocal) || ctx.Err() != nil {
 				return Result{}, cmp.Or(ctx.Err(), result.err)
 			}
-			if result.err != nil && result.candidate.state == stateStalled && list.hasAnswer {
+			wasStalled := result.candidate.state == stateStalled
+			if list.applyResult(result); wasStalled && result.candidate.state == stateFailed && list.hasAnswer {
 				v.recordTimeout(result.candidate.info.ID)
 			}
-			list.applyResult(result)
 		case <-time.After(stallTimeout):
 			list.markStalled()
 		case <-ctx.Done():

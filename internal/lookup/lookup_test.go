@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multiaddr"
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
@@ -74,4 +75,35 @@ func TestLocalFailureIsAnError(t *testing.T) {
 		_, err := new(Verifier).FindHolders(t.Context(), newRequest(5, 5, transport.ErrLocal))
 		require.ErrorIs(t, err, transport.ErrLocal)
 	})
+}
+
+func TestWrongAddressesInOneReplyHideNoHolder(t *testing.T) {
+	correctAddrs, wrongAddrs := []multiaddr.Multiaddr{multiaddr.StringCast("/tcp/1")}, []multiaddr.Multiaddr{multiaddr.StringCast("/tcp/2")}
+	for _, failureDelay := range []time.Duration{0, slowDelay} {
+		synctest.Test(t, func(t *testing.T) {
+			request := Request{Seeds: []peer.AddrInfo{{ID: "faulty", Addrs: correctAddrs}, {ID: "honest", Addrs: correctAddrs}}}
+			request.Query = func(_ context.Context, target peer.AddrInfo) (reply transport.Reply, _ error) {
+				namedAddrs := correctAddrs
+				switch {
+				case target.Addrs[0].Equal(wrongAddrs[0]):
+					time.Sleep(failureDelay)
+					return reply, os.ErrDeadlineExceeded
+				case target.ID == "faulty":
+					namedAddrs = wrongAddrs
+				default:
+					time.Sleep(time.Millisecond)
+				}
+				for index := range 18 {
+					reply.Closer = append(reply.Closer, peer.AddrInfo{ID: peer.ID(fmt.Sprint(index)), Addrs: namedAddrs})
+				}
+				reply.HasRecord = true
+				return reply, nil
+			}
+
+			result, err := new(Verifier).FindHolders(t.Context(), request)
+
+			require.NoError(t, err)
+			require.Len(t, result.HolderAddrs, 20)
+		})
+	}
 }

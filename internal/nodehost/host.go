@@ -15,6 +15,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/pnet"
 	"github.com/libp2p/go-libp2p/p2p/host/peerstore/pstoremem"
 	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
 	"github.com/libp2p/go-libp2p/p2p/security/noise"
@@ -38,6 +39,8 @@ type Config struct {
 	MaxConnections int
 	// MaxInbound raises the share of the cap for inbound connections, up to half. The default is a sixteenth, between 1 and 8.
 	MaxInbound int
+	// SwarmKey, unless nil, is the key of a private network. ListenAddrs must then be TCP addresses.
+	SwarmKey pnet.PSK
 	// DialTimeout bounds a TCP connect.
 	DialTimeout time.Duration
 }
@@ -72,11 +75,7 @@ func New(config Config) (host.Host, error) {
 		libp2p.NoListenAddrs,
 		libp2p.AddrsFactory(newAddrsFactory(config.AnnounceAddrs)),
 		libp2p.Transport(h.dialer.newTCPTransport),
-		libp2p.Transport(h.dialer.newQUICTransport),
-		libp2p.QUICReuse(quicreuse.NewConnManager,
-			quicreuse.ConnContext(h.admitQUIC),
-			// A packet with a forged source address must not take a permit.
-			quicreuse.VerifySourceAddress(func(net.Addr) bool { return true })),
+		h.configureNetwork(config.SwarmKey),
 		libp2p.Security(noise.ID, noise.New),
 		libp2p.Security(libp2ptls.ID, libp2ptls.New),
 		libp2p.Muxer(yamux.ID, &muxer),
@@ -101,11 +100,27 @@ func New(config Config) (host.Host, error) {
 	return h, nil
 }
 
+// configureNetwork returns the option for a private network, or else those for QUIC, which cannot use a swarm key.
+func (h *nodeHost) configureNetwork(swarmKey pnet.PSK) libp2p.Option {
+	if swarmKey != nil {
+		return libp2p.PrivateNetwork(swarmKey)
+	}
+	return libp2p.ChainOptions(
+		libp2p.Transport(h.dialer.newQUICTransport),
+		libp2p.QUICReuse(quicreuse.NewConnManager,
+			quicreuse.ConnContext(h.admitQUIC),
+			// A packet with a forged source address must not take a permit.
+			quicreuse.VerifySourceAddress(func(net.Addr) bool { return true })),
+	)
+}
+
 // Close closes the listeners and all connections.
 func (h *nodeHost) Close() (err error) {
 	h.closeOnce.Do(func() {
 		h.stopAdmission()
-		err = errors.Join(h.Host.Close(), h.dialer.quicManager.Close())
+		if err = h.Host.Close(); h.dialer.quicManager != nil {
+			err = errors.Join(err, h.dialer.quicManager.Close())
+		}
 	})
 	return err
 }

@@ -12,7 +12,7 @@ import (
 
 // ServeBatch runs the real batch handler on stream. ctx ends the delays of a slow peer.
 func (p *Peer) ServeBatch(ctx context.Context, node peer.ID, stream batchserver.Stream) error {
-	return p.batchServer.ServeStream(node, throttledStream{stream, ctx, p})
+	return p.batchServer.Load().ServeStream(node, throttledStream{stream, ctx, p})
 }
 
 // observeBatchStream is called before the handler tells the node that it accepted the stream.

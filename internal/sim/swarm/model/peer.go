@@ -1,6 +1,7 @@
 package model
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -19,8 +20,10 @@ type Peer struct {
 	// Records stays empty if the peer speaks the batch protocol.
 	Records *records.Store
 
-	shard       *Shard
-	batchServer *batchserver.Server
+	shard *Shard
+	// batchServer is nil for a stock peer. clearCount numbers its replacements.
+	batchServer atomic.Pointer[batchserver.Server]
+	clearCount  atomic.Int64
 	// The limiters are nil without a limit.
 	recordLimiter, connectionLimiter *rate.Limiter
 	// undelayedRecords counts the batch records whose delay no reply has waited for yet.
@@ -49,9 +52,7 @@ func (s *Shard) AddPeer(spec swarm.PeerSpec) *Peer {
 		ipUsages:          make(map[peer.ID]*ipUsage),
 		failedDials:       make(map[dialKey]bool),
 	}
-	if spec.Batch {
-		p.batchServer = s.batchStore.NewServer(spec.ID, p.observeBatchStream)
-	}
+	p.clearRecords()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.peers[spec.Index] = p
@@ -96,8 +97,8 @@ func (p *Peer) UpdateMirror(mirror map[swarm.PeerIndex]bool, key []byte) (added,
 
 // StoreRecords stores records that arrived as ADD_PROVIDER frames.
 func (p *Peer) StoreRecords(provider peer.ID, keys [][]byte) error {
-	if p.batchServer != nil {
-		return p.batchServer.AddProvider(provider, keys...)
+	if p.Spec.Batch {
+		return p.batchServer.Load().AddProvider(provider, keys...)
 	}
 	if share := p.Spec.Class.DiscardShare; share > 0 {
 		keys = slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool {
@@ -113,8 +114,8 @@ func (p *Peer) StoreRecords(provider peer.ID, keys [][]byte) error {
 
 // ListProviders returns the providers of key. Only those that used the batch protocol have addresses.
 func (p *Peer) ListProviders(key []byte) (providers []peer.AddrInfo, err error) {
-	if p.batchServer != nil {
-		return p.batchServer.GetProviders(key)
+	if p.Spec.Batch {
+		return p.batchServer.Load().GetProviders(key)
 	}
 	for _, record := range p.Records.ListRecords(key) {
 		providers = append(providers, peer.AddrInfo{ID: record.Provider})
@@ -124,9 +125,6 @@ func (p *Peer) ListProviders(key []byte) (providers []peer.AddrInfo, err error) 
 
 // hasRecords is HasRecord for each of keys.
 func (p *Peer) hasRecords(provider peer.ID, keys [][]byte) (held []bool, err error) {
-	if p.batchServer != nil {
-		return p.batchServer.HasRecords(provider, keys)
-	}
 	held = make([]bool, len(keys))
 	for index := 0; index < len(keys) && err == nil; index++ {
 		held[index], err = p.HasRecord(provider, keys[index])
@@ -140,10 +138,11 @@ func (p *Peer) HasRecord(provider peer.ID, key []byte) (bool, error) {
 	return slices.ContainsFunc(providers, func(info peer.AddrInfo) bool { return info.ID == provider }), err
 }
 
-func (p *Peer) clearRecords() error {
-	if p.batchServer != nil {
-		return p.batchServer.Clear()
+// clearRecords gives a batch peer an empty partition of the shard's store. The previous one is collected as it expires.
+func (p *Peer) clearRecords() {
+	if p.Spec.Batch {
+		partition := peer.ID(fmt.Sprint(p.clearCount.Add(1), "/", p.Spec.ID))
+		p.batchServer.Store(p.shard.batchStore.NewServer(partition, p.observeBatchStream))
 	}
 	p.Records.Clear()
-	return nil
 }

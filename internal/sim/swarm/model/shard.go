@@ -5,7 +5,6 @@ package model
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -83,7 +82,7 @@ func (s *Shard) ApplyUpdate(_ context.Context, update swarm.Update) error {
 	err := s.updateMembership(update)
 	for _, transition := range update.Transitions {
 		if p := s.GetPeer(transition.Peer); p != nil && (transition.LosesRecords || transition.State == swarm.Departed) {
-			err = errors.Join(err, p.clearRecords())
+			p.clearRecords()
 		}
 	}
 	for _, connection := range s.ListConnections() {
