@@ -26,7 +26,10 @@ type daemonNode struct {
 type daemonStats struct {
 	Protocol protocol.ID // only from the plugin
 	Backlog  struct{ Peers int }
-	Totals   struct{ Records, Streams, Dials int }
+	Totals   struct {
+		Records, Streams, Dials int
+		BytesSent               int `json:"bytes_sent"`
+	}
 }
 
 func startDaemon(t *testing.T, bootstrapAddr string, protocolID protocol.ID, flags ...string) *daemonNode {

@@ -14,6 +14,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/libp2p/go-msgio/pbio"
+	"github.com/multiformats/go-multiaddr"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -58,7 +59,12 @@ func startServer(t testing.TB, protocolID protocol.ID, options ...libp2p.Option)
 }
 
 // countRecords returns for how many of keys the server names provider.
-func (r *recordReader) countRecords(t require.TestingT, provider peer.ID, keys ...cid.Cid) (count int) {
+func (r *recordReader) countRecords(t require.TestingT, provider peer.ID, keys ...cid.Cid) int {
+	return len(r.listRecordAddrs(t, provider, keys...))
+}
+
+// listRecordAddrs returns the addresses of each record of provider that the server has for keys.
+func (r *recordReader) listRecordAddrs(t require.TestingT, provider peer.ID, keys ...cid.Cid) (records [][]multiaddr.Multiaddr) {
 	server, err := peer.AddrInfoFromString(r.serverAddr)
 	require.NoError(t, err)
 	require.NoError(t, r.client.Connect(context.Background(), *server))
@@ -74,12 +80,12 @@ func (r *recordReader) countRecords(t require.TestingT, provider peer.ID, keys .
 		for range batch {
 			var reply pb.Message
 			require.NoError(t, reader.ReadMsg(&reply))
-			if slices.ContainsFunc(reply.ProviderPeers, func(p *pb.Message_Peer) bool { return peer.ID(p.Id) == provider }) {
-				count++
+			if index := slices.IndexFunc(reply.ProviderPeers, func(p *pb.Message_Peer) bool { return peer.ID(p.Id) == provider }); index >= 0 {
+				records = append(records, reply.ProviderPeers[index].Addresses())
 			}
 		}
 	}
-	return count
+	return records
 }
 
 func (r *recordReader) waitForRecords(t testing.TB, provider peer.ID, keys ...cid.Cid) {

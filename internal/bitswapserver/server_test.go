@@ -49,7 +49,7 @@ func startFixture(t *testing.T, maxBandwidth int64, gatewayAddrs ...multiaddr.Mu
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, f.Close()) })
-	f.client, err = fetch.NewClient(*host.InfoFromHost(h), time.Minute)
+	f.client, err = fetch.NewClient(*host.InfoFromHost(h), time.Minute, nil)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, f.client.Close()) })
 	return f

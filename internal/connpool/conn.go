@@ -51,6 +51,14 @@ func (c *Conn) SupportsProtocol(protocolID protocol.ID) bool {
 	return err == nil && supported != ""
 }
 
+// GetAgentVersion returns the agent version that the peer gave in identify, or "".
+func (c *Conn) GetAgentVersion() string {
+	c.waitUntilIdentified()
+	value, _ := c.pool.host.Peerstore().Get(c.id, "AgentVersion")
+	agent, _ := value.(string)
+	return agent
+}
+
 func (c *Conn) waitUntilIdentified() {
 	select {
 	case <-c.identified:

@@ -127,7 +127,7 @@ type Usage struct {
 	BytesSent uint64
 	// MaxBandwidth is the limit in message bytes per second, or 0.
 	MaxBandwidth int64
-	// RecordSize is the size in bytes of a stock frame for a 34-byte key with the current addresses.
+	// RecordSize is the mean size in bytes of a long transfer's stock frames, for 34-byte keys and the current addresses.
 	RecordSize int
 	// ConnectionWaiters, DialWaiters and BandwidthWaiters count the callers that wait for each limit.
 	ConnectionWaiters, DialWaiters, BandwidthWaiters int

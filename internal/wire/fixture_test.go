@@ -159,6 +159,8 @@ type mockServer struct {
 	admit             func(request) bool
 	echoes, readsOnce bool
 	closerPeers       []*pb.Message_Peer
+	// listProviders, if set, gives the providers of a reply to GET_PROVIDERS.
+	listProviders func(key []byte) []*pb.Message_Peer
 
 	mutex                                sync.Mutex
 	stored                               map[string]bool
@@ -189,7 +191,11 @@ func (m *mockServer) handleStream(stream network.Stream) {
 		}
 		if message.Type != addProvider {
 			m.withLock(func() { m.queryCount++ })
-			_ = writer.WriteMsg(&pb.Message{Type: message.Type, CloserPeers: m.closerPeers})
+			reply := &pb.Message{Type: message.Type, CloserPeers: m.closerPeers}
+			if message.Type == getProviders && m.listProviders != nil {
+				reply.ProviderPeers = m.listProviders(message.Key)
+			}
+			_ = writer.WriteMsg(reply)
 			continue
 		}
 		m.withLock(func() { m.stored[string(message.Key)], m.recordCount = true, m.recordCount+1 })

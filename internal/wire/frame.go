@@ -45,6 +45,8 @@ type recordTemplate struct {
 	header, trailer []byte
 	// recordSize is the size of the frame for a key of sha256KeyLength bytes.
 	recordSize int
+	// compact has only one of addrs. It is this template if addrs has fewer than two.
+	compact *recordTemplate
 }
 
 func newRecordTemplate(provider peer.ID, addrs []multiaddr.Multiaddr) *recordTemplate {
@@ -54,10 +56,14 @@ func newRecordTemplate(provider peer.ID, addrs []multiaddr.Multiaddr) *recordTem
 	}
 	trailer := appendBytesField(nil, providerPeersField, entry)
 	header := appendHeader(nil, addProvider, sha256KeyLength, len(trailer))
-	return &recordTemplate{
+	template := &recordTemplate{
 		addrs: addrs, createdAt: time.Now(), header: header, trailer: trailer,
 		recordSize: len(header) + sha256KeyLength + len(trailer),
 	}
+	if template.compact = template; len(addrs) > 1 {
+		template.compact = newRecordTemplate(provider, []multiaddr.Multiaddr{selectCompactAddr(addrs)})
+	}
+	return template
 }
 
 // appendRecord appends the frame for key.

@@ -70,6 +70,8 @@ type Network struct {
 	selfQuery []byte
 	// pipelineCount counts the running pipelines.
 	pipelineCount atomic.Int64
+	// fullRecordShare is the share of transfers whose peer needs every address in every record.
+	fullRecordShare runningShare
 }
 
 // New returns a Network on h. Close does not close h.
@@ -145,10 +147,11 @@ func (n *Network) Addrs() []multiaddr.Multiaddr { return slices.Clone(n.getTempl
 // Usage implements transport.Network.
 func (n *Network) Usage() transport.Usage {
 	usage := n.pool.Usage()
-	usage.RecordSize = n.template.Load().recordSize
+	template := n.template.Load()
+	usage.RecordSize = template.compact.recordSize + int(n.fullRecordShare.getShare()*float64(template.recordSize-template.compact.recordSize)+0.5)
 	if maxBandwidth := n.pool.MaxBandwidth(); maxBandwidth > 0 {
 		// Each session can then write a frame every second, so no stream reaches a peer's idle timeout.
-		usage.MaxSessions = int(min(int64(usage.MaxSessions), max(maxBandwidth/int64(usage.RecordSize), 1)))
+		usage.MaxSessions = int(min(int64(usage.MaxSessions), max(maxBandwidth/int64(template.recordSize), 1)))
 	}
 	return usage
 }

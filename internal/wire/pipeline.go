@@ -118,7 +118,7 @@ func (p *pipeline) sendWindows() (err error) {
 // getWindowRoom returns how many records the open window can still take, or 0 if a reply must come first.
 func (p *pipeline) getWindowRoom() int {
 	flow := &p.profile.flow
-	memoryLimit := max(min(totalFlightBytes/int(p.network.pipelineCount.Load()), maxFlightBytes)/p.template.recordSize, 2)
+	memoryLimit := max(min(totalFlightBytes/int(p.network.pipelineCount.Load()), maxFlightBytes)/p.bulkTemplate.recordSize, 2)
 	windowSize := min(flow.window, flow.flightLimit, memoryLimit/2)
 	switch {
 	case p.open.recordCount > 0:
@@ -132,7 +132,11 @@ func (p *pipeline) getWindowRoom() int {
 
 // writeChunk writes at most room records, and the query if they complete the window.
 func (p *pipeline) writeChunk(room int) error {
-	chunkRecords := max((p.stream.getChunkSize()-len(p.network.selfQuery))/p.template.recordSize, 1)
+	reservedSize := len(p.network.selfQuery)
+	if p.open.recordCount == 0 {
+		reservedSize += p.template.recordSize - p.bulkTemplate.recordSize
+	}
+	chunkRecords := max((p.stream.getChunkSize()-reservedSize)/p.bulkTemplate.recordSize, 1)
 	keys, err := p.source.ReadKeys(p.cursor, min(room, chunkRecords))
 	if err != nil {
 		return err
@@ -165,7 +169,11 @@ func (p *pipeline) appendRecords(chunk []byte, keys [][]byte) []byte {
 	cursor, lastRecordAfter := p.cursor, p.open.lastRecordAfter
 	for _, key := range keys {
 		if isSHA256Key(key) || p.admitOtherHash(key) {
-			chunk = p.template.appendRecord(chunk, key)
+			template := p.bulkTemplate
+			if p.open.recordCount == 0 {
+				template = p.template
+			}
+			chunk = template.appendRecord(chunk, key)
 			lastRecordAfter = cursor
 			p.open.recordCount++
 		}

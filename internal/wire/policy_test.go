@@ -91,15 +91,16 @@ func TestBootstrapNameSetsTheScope(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestRecordAddrsAreUsableAndFew(t *testing.T) {
+func TestRecordAddrsAreUsableAndFitAFrame(t *testing.T) {
 	hostAddrs := parseAddrs("/ip4/0.0.0.0/tcp/1", loopbackAddr, privateAddr, publicAddr)
 	require.Equal(t, parseAddrs(publicAddr), selectRecordAddrs(hostAddrs, publicScope))
 	require.Equal(t, parseAddrs(publicAddr, loopbackAddr), selectRecordAddrs(hostAddrs, publicScope|loopbackScope))
 	require.Empty(t, selectRecordAddrs(hostAddrs[:3], publicScope))
-	for port := range 100 {
+	for port := range 1000 {
 		hostAddrs = append(hostAddrs, multiaddr.StringCast(fmt.Sprintf("/ip4/1.2.3.4/tcp/%d", port+2)))
 	}
-	require.Len(t, selectRecordAddrs(hostAddrs, publicScope), maxRecordAddrBytes/8)
+	require.Len(t, selectRecordAddrs(hostAddrs[:104], publicScope), 101)
+	require.LessOrEqual(t, newRecordTemplate(peer.ID(make([]byte, maxPeerIDLength)), selectRecordAddrs(hostAddrs, publicScope)).recordSize, maxRecordSize)
 }
 
 func TestGaterAllowsOnlyTheScopesOfBootstrapPeers(t *testing.T) {

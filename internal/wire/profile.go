@@ -32,6 +32,7 @@ type profile struct {
 	readsOnce bool
 	// hasBatch is the last result of CanRenew. refusesBatch overrides what identify lists.
 	hasBatch, refusesBatch bool
+	addrStorage            addrStorage
 	// updateSize is the last batch.Client.UpdateSize, or 0 if it is unknown.
 	updateSize int
 	// prunedAtCount is SavedKeys.CountRemovedKeys before the last prune, if isPruned is set.

@@ -8,8 +8,8 @@ import (
 	manet "github.com/multiformats/go-multiaddr/net"
 )
 
-// maxRecordAddrBytes bounds the host's addresses in a record, because they make up most of a frame.
-const maxRecordAddrBytes = 256
+// maxRecordAddrBytes keeps a record with the host's addresses within maxRecordSize. An address takes 3 bytes more than its encoding.
+const maxRecordAddrBytes = maxRecordSize - 256
 
 // scope is a set of address kinds. A higher bit is a more local kind.
 type scope uint32
@@ -49,22 +49,24 @@ func isDNSAddr(addr multiaddr.Multiaddr) bool {
 	return len(addr) > 0 && slices.Contains([]int{multiaddr.P_DNS, multiaddr.P_DNS4, multiaddr.P_DNS6, multiaddr.P_DNSADDR}, addr[0].Code())
 }
 
+// getRecordScope is getScope for an address that the node announces, whose DNS name counts as public.
+func getRecordScope(addr multiaddr.Multiaddr) scope {
+	if isDNSAddr(addr) {
+		return publicScope
+	}
+	return getScope(addr)
+}
+
 // selectRecordAddrs returns the host's addresses that are of use in a network
 // with the given scopes: public ones first, then the shortest, in a stable order.
 func selectRecordAddrs(hostAddrs []multiaddr.Multiaddr, allowed scope) []multiaddr.Multiaddr {
-	getRecordScope := func(addr multiaddr.Multiaddr) scope {
-		if isDNSAddr(addr) {
-			return publicScope
-		}
-		return getScope(addr)
-	}
 	addrs := slices.DeleteFunc(slices.Clone(hostAddrs), func(addr multiaddr.Multiaddr) bool { return getRecordScope(addr)&allowed == 0 })
 	slices.SortFunc(addrs, func(a, b multiaddr.Multiaddr) int {
 		return cmp.Or(cmp.Compare(getRecordScope(a), getRecordScope(b)), cmp.Compare(len(a.Bytes()), len(b.Bytes())), a.Compare(b))
 	})
 	totalBytes := 0
 	for index, addr := range addrs {
-		if totalBytes += len(addr.Bytes()); totalBytes > maxRecordAddrBytes && index > 0 {
+		if totalBytes += 3 + len(addr.Bytes()); totalBytes > maxRecordAddrBytes && index > 0 {
 			return addrs[:index]
 		}
 	}

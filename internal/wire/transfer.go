@@ -17,8 +17,9 @@ const (
 // It uses one stream unless the peer ends it.
 type transfer struct {
 	*session
-	template *recordTemplate
-	source   *transport.ResumableSource
+	// template is for the first record of a window, and bulkTemplate for the others.
+	template, bulkTemplate *recordTemplate
+	source                 *transport.ResumableSource
 	// acceptedAfter is a cursor whose next key the peer accepted, if recordCount is positive.
 	acceptedAfter []byte
 	// recordCount counts the acknowledged records.
@@ -31,6 +32,7 @@ type transfer struct {
 
 // sendAll returns nil once every key is acknowledged.
 func (t *transfer) sendAll() error {
+	t.bulkTemplate = t.selectTemplate()
 	for {
 		unacknowledged, err := t.runPipeline()
 		if !t.isStreamFailure(err) {
