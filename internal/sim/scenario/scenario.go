@@ -150,7 +150,7 @@ func (s *Scenario) validateSettings(v *validator) {
 	v.require(s.Compression >= 1, "compression", s.Compression, "be at least 1")
 	v.require(s.Duration > 0, "duration", s.Duration, "be positive")
 	v.require(s.Interval.Seconds() >= s.Compression, "interval", s.Interval, "be at least 1s after compression")
-	v.require(s.RecordTTL > s.Interval+s.GetGrace(), "record_ttl", s.RecordTTL, "exceed the interval plus the grace")
+	v.require(s.RecordTTL >= s.Interval+s.GetGrace(), "record_ttl", s.RecordTTL, "be at least the interval plus the grace")
 	v.require(s.Nodes.Count >= 1 && s.Nodes.Count <= maxNodes, "nodes.count", s.Nodes.Count, fmt.Sprintf("be from 1 to %d", maxNodes))
 	v.require(s.Nodes.Cores >= 0, "nodes.cores", s.Nodes.Cores, "not be negative")
 	v.require(s.Nodes.MaxConnections >= 1, "nodes.max_connections", s.Nodes.MaxConnections, "be at least 1")
