@@ -111,3 +111,13 @@ func TestResendSendsSavedKeysAgain(t *testing.T) {
 	waitUntil(t, func() bool { return announcer.Stats().Totals.Records >= recordCount+5 })
 	require.False(t, hasRecord(server, keys[10]))
 }
+
+func TestResendAllSendsEveryRecordAgain(t *testing.T) {
+	_, config := startServer(t)
+	announcer, keys := startAnnouncer(t, startHost(t), config), generateKeys(t, 0, 50)
+	require.NoError(t, announcer.Provide(t.Context(), keys...))
+	waitUntil(t, func() bool { return announcer.Stats().Totals.Records >= 50 && announcer.Stats().Backlog.Records == 0 })
+	recordCount := announcer.Stats().Totals.Records
+	require.NoError(t, announcer.ResendAll(t.Context()))
+	waitUntil(t, func() bool { return announcer.Stats().Totals.Records >= recordCount+50 })
+}

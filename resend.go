@@ -34,3 +34,14 @@ func (a *Announcer) Resend(ctx context.Context, keys []multihash.Multihash) (res
 	})
 	return result, err
 }
+
+// ResendAll sends every record again, at the pace of a first announcement. It returns at once.
+func (a *Announcer) ResendAll(ctx context.Context) error {
+	return a.runAsOwner(ctx, func(context.Context) error {
+		for _, network := range a.overlays {
+			network.engine.ResendAll()
+		}
+		a.config.Logger.Info("resending all records")
+		return nil
+	})
+}

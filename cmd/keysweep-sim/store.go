@@ -19,7 +19,7 @@ func newStoreCommand() *cobra.Command {
 		Long: `Build large keystores and measure them, on Linux. Each command prints one line of JSON.
 DATA_DIR must be new, empty or the result of one of these commands.`,
 	}
-	command.AddCommand(newStoreBuildCommand(), newStorePutCommand(), newStoreSyncCommand(), newStoreServeCommand())
+	command.AddCommand(newStoreBuildCommand(), newStorePutCommand(), newStoreSyncCommand(), newStoreDatasetsCommand(), newStoreServeCommand())
 	return command
 }
 
@@ -61,13 +61,15 @@ func newStoreBuildCommand() *cobra.Command {
 }
 
 func newStorePutCommand() *cobra.Command {
-	load := storebench.Load{Keys: 10_000_000, BatchSize: 4000, Callers: 4}
-	var repeatsKeys bool
+	options := storebench.PutOptions{Load: storebench.Load{Keys: 10_000_000, BatchSize: 4000, Callers: 4}}
 	command := newMeasurementCommand("put", "Measure durable ingest without a daemon", func(ctx context.Context, dataDir string) (storebench.StoreResult, error) {
-		return storebench.MeasurePut(ctx, dataDir, load, repeatsKeys)
+		return storebench.MeasurePut(ctx, dataDir, options)
 	})
-	addLoadFlags(command, &load)
-	command.Flags().BoolVar(&repeatsKeys, "repeat", false, `use the keys of "build" instead of new ones`)
+	addLoadFlags(command, &options.Load)
+	command.Flags().Float64Var(&options.RepeatShare, "repeat", 0, `fraction of keys that "build" has saved; the others are new`)
+	command.Flags().Lookup("repeat").NoOptDefVal = "1"
+	command.Flags().BoolVar(&options.Removes, "remove", false, "remove the keys")
+	command.Flags().BoolVar(&options.IsCold, "cold", false, "keep the tables out of the page cache")
 	return command
 }
 
@@ -77,6 +79,21 @@ func newStoreSyncCommand() *cobra.Command {
 		return storebench.MeasureSync(ctx, dataDir, keyCount)
 	})
 	command.Flags().Int64Var(&keyCount, "keys", 9_000_000, "keys to list")
+	return command
+}
+
+func newStoreDatasetsCommand() *cobra.Command {
+	var load storebench.DatasetLoad
+	command := newMeasurementCommand("datasets", "Measure datasets in an empty store", func(ctx context.Context, dataDir string) (storebench.StoreResult, error) {
+		return storebench.MeasureDatasets(ctx, dataDir, load)
+	})
+	flags := command.Flags()
+	flags.Int64Var(&load.Datasets, "datasets", 1_000_000, "datasets to write")
+	flags.Int64Var(&load.KeysPerDataset, "keys-per-dataset", 100, "keys that only one dataset has")
+	flags.Int64Var(&load.SharedKeys, "shared-keys", 0, "further keys that every dataset has")
+	flags.Int64Var(&load.Removals, "removals", 0, "datasets to remove afterwards")
+	flags.IntVar(&load.Callers, "callers", 32, "concurrent callers")
+	flags.DurationVar(&load.SettleTime, "settle", 45*time.Second, "idle time before the disk use is measured")
 	return command
 }
 
@@ -90,6 +107,7 @@ func newStoreServeCommand() *cobra.Command {
 		return result, err
 	})
 	addLoadFlags(command, &options.Load)
+	command.Flags().Int64Var(&options.SyncKeys, "sync-keys", 0, `sync to this many keys of "build" during the load`)
 	command.Flags().IntVar(&options.Peers, "peers", 5000, "lightweight lookup peers")
 	command.Flags().Float64Var(&options.RewindShare, "rewind-share", 1.0/128, "fraction of the keyspace behind the sweep cursor that is due at the start, besides the current slot")
 	command.Flags().StringVar(&options.TimelinePath, "timeline", "", "CSV `file` for the latency, CPU time and steal time of each second")

@@ -58,12 +58,16 @@ func (c *Client) RemoveKeys(ctx context.Context, keys []multihash.Multihash) (ke
 }
 
 func postKeys[T any](ctx context.Context, client *Client, path string, keys []multihash.Multihash) (T, error) {
+	return fetchJSON[T](ctx, client, http.MethodPost, path, encodeKeys(keys))
+}
+
+func encodeKeys(keys []multihash.Multihash) io.Reader {
 	const typicalLineLength = 60
 	body := make([]byte, 0, len(keys)*typicalLineLength)
 	for _, key := range keys {
 		body = append(keyinput.AppendKey(body, key), '\n')
 	}
-	return fetchJSON[T](ctx, client, http.MethodPost, path, bytes.NewReader(body))
+	return bytes.NewReader(body)
 }
 
 // SyncOptions is the fields of keysweep.SyncOptions that the API accepts.
@@ -75,6 +79,16 @@ type SyncOptions struct {
 // request, so that nothing is removed, and returns that error. keys is read on
 // another goroutine, which may still be blocked in it when a failed Sync returns.
 func (c *Client) Sync(ctx context.Context, keys keyinput.Stream, options SyncOptions) (keysweep.SyncResult, error) {
+	path := "/v1/sync"
+	if options.DryRun {
+		path += "/dry-run" // An older node would ignore the dry_run parameter, and apply the sync.
+	}
+	path += fmt.Sprintf("?allow_empty=%t&allow_shrink=%t", options.AllowEmpty, options.AllowShrink)
+	return streamKeys[keysweep.SyncResult](ctx, c, http.MethodPost, path, keys)
+}
+
+// streamKeys sends keys as the body of one request, and aborts it if they yield an error.
+func streamKeys[T any](ctx context.Context, c *Client, method, path string, keys keyinput.Stream) (T, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	body, bodyWriter := io.Pipe()
@@ -90,15 +104,10 @@ func (c *Client) Sync(ctx context.Context, keys keyinput.Stream, options SyncOpt
 		})
 		bodyWriter.CloseWithError(cmp.Or(err, ctx.Err()))
 	}()
-	path := "/v1/sync"
-	if options.DryRun {
-		path += "/dry-run" // An older node would ignore the dry_run parameter, and apply the sync.
-	}
-	path += fmt.Sprintf("?allow_empty=%t&allow_shrink=%t", options.AllowEmpty, options.AllowShrink)
 	// net/http reports a broken connection only after its read of body returns, which idle input would prevent.
 	client := c.withCloseCallback(func() { bodyWriter.CloseWithError(errConnectionClosed) })
 	defer client.httpClient.CloseIdleConnections()
-	result, err := fetchJSON[keysweep.SyncResult](ctx, client, http.MethodPost, path, body)
+	result, err := fetchJSON[T](ctx, client, method, path, body)
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}

@@ -54,6 +54,8 @@ var errorKinds = []errorKind{
 	{cause: keysweep.ErrOwnerActive, status: http.StatusConflict, code: "owner-active"},
 	{cause: keysweep.ErrInvalidKey, status: http.StatusBadRequest, code: "invalid-key"},
 	{cause: ErrKeysReadOnly, status: http.StatusConflict, code: "keys-read-only"},
+	{cause: keysweep.ErrInvalidName, status: http.StatusBadRequest, code: "invalid-name"},
+	{cause: keysweep.ErrNoDataset, status: http.StatusNotFound, code: "no-dataset"},
 	{cause: ErrInvalidDirectory, status: http.StatusBadRequest},
 	{cause: keysweep.ErrClosed, status: http.StatusServiceUnavailable},
 	{cause: context.Canceled, status: http.StatusServiceUnavailable},

@@ -63,7 +63,7 @@ func NewHandler(node Node, config Config) http.Handler {
 	}
 	metrics := newMetrics(node, config.Version)
 	mux := http.NewServeMux()
-	for pattern, handle := range map[string]handlerFunc{
+	for pattern, handle := range s.addCatalogRoutes(map[string]handlerFunc{
 		"POST /v1/provide":         s.handleProvide,
 		"POST /v1/remove":          s.handleRemove,
 		"POST /v1/sync":            s.newSyncHandler(keysweep.SyncOptions{}),
@@ -77,7 +77,7 @@ func NewHandler(node Node, config Config) http.Handler {
 		"GET /v1/sample":           limitConcurrency(maxLargeResponses, s.handleSample),
 		"GET /v1/stats":            newValueHandler(node.Stats),
 		"GET /v1/regions":          limitConcurrency(maxLargeResponses, newValueHandler(node.Regions)),
-	} {
+	}) {
 		mux.Handle(pattern, metrics.instrumentRoute(pattern, s.requireToken(s.reportErrors(handle))))
 	}
 	mux.Handle("GET /metrics", s.requireToken(metrics.handler))

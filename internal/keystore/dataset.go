@@ -66,6 +66,10 @@ func (s *Store) PutDataset(ctx context.Context, name string, keys iter.Seq2[[]by
 	if err = w.writeKeys(ctx, keys); err == nil && w.replaced.id != 0 {
 		w.result.Removed, err = s.drainGeneration(ctx, w.replaced)
 	}
+	if err == nil && options.Replace {
+		// Earlier content of this dataset may remain from an interrupted call.
+		err = s.FinishRemovals(ctx)
+	}
 	return w.result, err
 }
 

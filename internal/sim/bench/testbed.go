@@ -10,6 +10,8 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/apiclient"
+	"github.com/keysweep/keysweep/internal/keyinput"
 	"github.com/keysweep/keysweep/internal/sim/node"
 	"github.com/keysweep/keysweep/internal/sim/swarm"
 	"github.com/keysweep/keysweep/internal/sim/swarm/sockets"
@@ -60,6 +62,11 @@ func (t *Testbed) StopDaemon(signal syscall.Signal) { t.daemon.Terminate(signal)
 // Provide provides keys over HTTP. It is safe for concurrent use.
 func (t *Testbed) Provide(ctx context.Context, keys []multihash.Multihash) error {
 	return t.daemon.client.Provide(ctx, keys)
+}
+
+// Sync replaces the daemon's keys over HTTP, without the guard against shrinking.
+func (t *Testbed) Sync(ctx context.Context, keys keyinput.Stream) (keysweep.SyncResult, error) {
+	return t.daemon.client.Sync(ctx, keys, apiclient.SyncOptions{AllowShrink: true})
 }
 
 // GetStats returns the daemon's stats.

@@ -29,6 +29,8 @@ const (
 type Target interface {
 	Provide(ctx context.Context, keys []multihash.Multihash) error
 	Remove(ctx context.Context, keys []multihash.Multihash) error
+	ReplaceDataset(ctx context.Context, name string, keys []multihash.Multihash) error
+	RemoveDataset(ctx context.Context, name string) error
 	Keys(ctx context.Context) iter.Seq2[multihash.Multihash, error]
 }
 
@@ -66,6 +68,10 @@ func Start(plan Plan, target Target) *Generator {
 
 func (g *Generator) runStream(ctx context.Context, streamIndex int, random *rand.Rand) {
 	traffic := g.plan.Scenario.Traffic[streamIndex]
+	if traffic.Operation == scenario.OperationDatasets {
+		g.runDatasetStream(ctx, streamIndex, random)
+		return
+	}
 	isBulk := traffic.Duration == 0
 	var group errgroup.Group
 	group.SetLimit(maxOpenLoopCalls)
@@ -92,7 +98,8 @@ func (g *Generator) runStream(ctx context.Context, streamIndex int, random *rand
 	_ = group.Wait() // the only error is that of ctx
 }
 
-func (g *Generator) sendCall(ctx context.Context, call history.Call) history.Outcome {
+// makeKeys returns the keys of call, and sets its SampledKeys.
+func (g *Generator) makeKeys(call *history.Call) []multihash.Multihash {
 	keys := make([]multihash.Multihash, 0, call.CountKeys())
 	swarmConfig := g.plan.Scenario.GetSwarmConfig()
 	for _, span := range call.Keys {
@@ -104,12 +111,21 @@ func (g *Generator) sendCall(ctx context.Context, call history.Call) history.Out
 			}
 		}
 	}
-	send := g.target.Provide
+	return keys
+}
+
+func (g *Generator) sendCall(ctx context.Context, call history.Call) history.Outcome {
+	keys, send := g.makeKeys(&call), g.target.Provide
 	if call.Operation == history.Remove {
 		send = g.target.Remove
 	}
+	return g.recordCall(ctx, call, func() error { return send(ctx, keys) }).Outcome
+}
+
+// recordCall completes call with the times and the outcome of send, and records it.
+func (g *Generator) recordCall(ctx context.Context, call history.Call, send func() error) history.Call {
 	call.InvokedAt = time.Now()
-	switch err := send(ctx, keys); {
+	switch err := send(); {
 	case err == nil:
 		call.Outcome = history.Acknowledged
 	case errors.Is(err, keysweep.ErrOverloaded):
@@ -123,7 +139,7 @@ func (g *Generator) sendCall(ctx context.Context, call history.Call) history.Out
 	defer g.mutex.Unlock()
 	call.ReturnedAt = time.Now()
 	g.calls = append(g.calls, call)
-	return call.Outcome
+	return call
 }
 
 // ReadCalls returns the finished calls from offset on, in the order in which they returned.

@@ -38,6 +38,16 @@ func (t httpTarget) Remove(ctx context.Context, keys []multihash.Multihash) erro
 	return translateRefusal(err)
 }
 
+func (t httpTarget) ReplaceDataset(ctx context.Context, name string, keys []multihash.Multihash) error {
+	_, err := t.client.PutDatasetKeys(ctx, name, keys, keysweep.DatasetOptions{Replace: true})
+	return translateRefusal(err)
+}
+
+func (t httpTarget) RemoveDataset(ctx context.Context, name string) error {
+	_, err := t.client.RemoveDataset(ctx, name)
+	return translateRefusal(err)
+}
+
 func (t httpTarget) Keys(ctx context.Context) iter.Seq2[multihash.Multihash, error] {
 	return t.client.Keys(ctx)
 }

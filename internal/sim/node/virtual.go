@@ -16,6 +16,7 @@ import (
 
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/engine"
+	"github.com/keysweep/keysweep/internal/keyinput"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 	"github.com/keysweep/keysweep/internal/transport"
 )
@@ -142,6 +143,22 @@ func (v *Virtual) Provide(ctx context.Context, keys []multihash.Multihash) error
 // Remove calls the running announcer.
 func (v *Virtual) Remove(ctx context.Context, keys []multihash.Multihash) error {
 	return v.callAnnouncer(ctx, (*keysweep.Announcer).Remove, keys)
+}
+
+// ReplaceDataset calls the running announcer.
+func (v *Virtual) ReplaceDataset(ctx context.Context, name string, keys []multihash.Multihash) error {
+	return v.callAnnouncer(ctx, func(announcer *keysweep.Announcer, ctx context.Context, keys ...multihash.Multihash) error {
+		_, err := announcer.PutDataset(ctx, name, keyinput.NewStream(keys...), keysweep.DatasetOptions{Replace: true})
+		return err
+	}, keys)
+}
+
+// RemoveDataset calls the running announcer.
+func (v *Virtual) RemoveDataset(ctx context.Context, name string) error {
+	return v.callAnnouncer(ctx, func(announcer *keysweep.Announcer, ctx context.Context, _ ...multihash.Multihash) error {
+		_, err := announcer.RemoveDataset(ctx, name)
+		return err
+	}, nil)
 }
 
 func (v *Virtual) callAnnouncer(ctx context.Context, method func(*keysweep.Announcer, context.Context, ...multihash.Multihash) error, keys []multihash.Multihash) error {

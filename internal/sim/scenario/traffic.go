@@ -15,12 +15,16 @@ const (
 	OperationRemove  = "remove"
 	// OperationMixed makes each call a provide or a remove with equal probability.
 	OperationMixed = "mixed"
+	// OperationDatasets replaces and removes overlapping datasets at random.
+	OperationDatasets = "datasets"
 )
 
 const (
-	maxStreamKeys    = 10_000_000_000
-	maxBatchSize     = 100_000
-	maxKeyPrefixBits = 12 // a key with a prefix of n bits costs 2^n hashes
+	maxStreamKeys = 10_000_000_000
+	maxBatchSize  = 100_000
+	// maxDatasetPartKeys keeps a dataset within one commit, so that a refused call has no effect.
+	maxDatasetPartKeys = 2000
+	maxKeyPrefixBits   = 12 // a key with a prefix of n bits costs 2^n hashes
 )
 
 // Traffic is one stream of calls. Each selected node gets the whole stream, with keys of its own.
@@ -63,7 +67,12 @@ func (s *Scenario) validateTraffic(v *validator, index int) {
 	v.path = fmt.Sprintf("traffic.%d.", index)
 	isRepeated := slices.ContainsFunc(earlier, func(other Traffic) bool { return other.Name == traffic.Name })
 	v.require(traffic.Name != "" && !isRepeated, "name", traffic.Name, "be set and unique")
-	requireOneOf(v, "operation", traffic.Operation, OperationProvide, OperationRemove, OperationMixed)
+	requireOneOf(v, "operation", traffic.Operation, OperationProvide, OperationRemove, OperationMixed, OperationDatasets)
+	if traffic.Operation == OperationDatasets {
+		v.require(traffic.From == "" && traffic.Zipf == 0 && traffic.Duration > 0, "operation", traffic.Operation, "have a duration, and neither from nor zipf")
+		v.require(len(traffic.BatchSizes) == 1 && traffic.BatchSizes[0] <= min(maxDatasetPartKeys, traffic.Keys), "batch_sizes", traffic.BatchSizes,
+			fmt.Sprintf("be one size of at most keys and %d", maxDatasetPartKeys))
+	}
 	v.requireNodes(traffic.Nodes, s.Nodes.Count)
 	v.require(traffic.Keys >= 1 && traffic.Keys <= maxStreamKeys, "keys", traffic.Keys, fmt.Sprintf("be from 1 to %d", maxStreamKeys))
 	v.require(traffic.Zipf == 0 || traffic.Zipf > 1, "zipf", traffic.Zipf, "exceed 1")
@@ -76,8 +85,10 @@ func (s *Scenario) validateTraffic(v *validator, index int) {
 		v.require(known, "hashes", name, "name a multihash function")
 	}
 	if traffic.From != "" {
-		hasSource := slices.ContainsFunc(earlier, func(other Traffic) bool { return other.Name == traffic.From && other.From == "" })
-		v.require(hasSource, "from", traffic.From, "name an earlier stream of new keys")
+		hasSource := slices.ContainsFunc(earlier, func(other Traffic) bool {
+			return other.Name == traffic.From && other.From == "" && other.Operation != OperationDatasets
+		})
+		v.require(hasSource, "from", traffic.From, "name an earlier stream of new keys outside datasets")
 		v.require(traffic.Prefix == "" && len(traffic.Hashes) == 0, "from", traffic.From, "not be combined with prefix or hashes")
 	}
 }

@@ -40,6 +40,8 @@ type DaemonOptions struct {
 	Cores int
 	// RewindShare is the fraction of the keyspace, 0 to 1, behind the sweep cursor that is due when the load starts.
 	RewindShare float64
+	// SyncKeys makes a sync of so many keys of Build run beside the load, unless it is 0.
+	SyncKeys int64
 	// TimelinePath names a CSV file for the latency and the CPU times of each second. It may be empty, and needs KeysPerSecond.
 	TimelinePath string
 }
@@ -52,6 +54,9 @@ type DaemonResult struct {
 	RestartSeconds float64 `json:"restart_seconds"`
 	Cost
 	LoadResult
+	// SyncSeconds is the duration of the sync, or 0 if it did not end before the load.
+	SyncSeconds float64             `json:"sync_seconds,omitempty"`
+	Sync        keysweep.SyncResult `json:"sync,omitzero"`
 	// StealShare is the machine's steal time during the load, divided by the CPU time that the machine used.
 	StealShare float64 `json:"steal_share"`
 	// Records is what the peers had received at the end of the load: 21 for each delivered new key, and the sweep.
@@ -137,7 +142,11 @@ func (r *daemonRun) measureLoad(ctx context.Context, result *DaemonResult) (swee
 	if pid, result.StartSeconds, err = r.startAndProvide(ctx); err != nil {
 		return 0, err
 	}
-	if err := r.runLoad(ctx, pid, result); err != nil {
+	stopSync, err := r.startSync(ctx, result)
+	if err != nil {
+		return 0, err
+	}
+	if err := errors.Join(r.runLoad(ctx, pid, result), stopSync()); err != nil {
 		return 0, err
 	}
 	stats, statsErr := r.GetStats(ctx)
@@ -145,6 +154,38 @@ func (r *daemonRun) measureLoad(ctx context.Context, result *DaemonResult) (swee
 	result.Records, result.Dials, result.OverdueRegions = records-earlierRecords, stats.Totals.Dials, stats.Sweep.OverdueRegions
 	result.Cost, err = measureCost(pid, stats.Keys, stats.DiskBytes)
 	return stats.Sweep.Position, errors.Join(statsErr, recordsErr, err)
+}
+
+// startSync starts the sync of r.options, and returns once the daemon runs it. stop cancels it and returns its error.
+func (r *daemonRun) startSync(ctx context.Context, result *DaemonResult) (stop func() error, err error) {
+	if r.options.SyncKeys == 0 {
+		return func() error { return nil }, nil
+	}
+	// The sync removes the keys that were provided before it.
+	r.sample = new(providedSample)
+	syncing, cancel := context.WithCancel(ctx)
+	done, isRunning := make(chan error, 1), make(chan struct{})
+	go func() {
+		start := time.Now()
+		counts, err := r.Sync(syncing, func(yield func(multihash.Multihash, error) bool) {
+			listBuiltKeys[multihash.Multihash](r.options.SyncKeys)(yield)
+			<-isRunning
+		})
+		if err == nil {
+			result.SyncSeconds, result.Sync = time.Since(start).Seconds(), counts
+		} else if syncing.Err() != nil {
+			err = nil
+		}
+		done <- err
+	}()
+	defer close(isRunning)
+	stop = func() error { cancel(); return <-done }
+	for stats := (keysweep.Stats{}); stats.Sync.Phase == "" && len(done) == 0; {
+		if stats, err = r.GetStats(ctx); err != nil {
+			return nil, errors.Join(err, stop())
+		}
+	}
+	return stop, nil
 }
 
 // runLoad runs the load on the daemon pid, and records its latencies and the steal time.

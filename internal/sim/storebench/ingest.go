@@ -3,8 +3,10 @@ package storebench
 import (
 	"context"
 	"errors"
+	"iter"
 	"math/rand/v2"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -17,6 +19,7 @@ type Cost struct {
 	CPUSeconds   float64 `json:"cpu_seconds"`
 	PeakRSSMiB   uint64  `json:"peak_rss_mib"`
 	WrittenBytes uint64  `json:"written_bytes"`
+	ReadBytes    uint64  `json:"read_bytes"`
 	SavedKeys    int64   `json:"saved_keys"`
 	BytesPerKey  float64 `json:"disk_bytes_per_key"`
 }
@@ -30,7 +33,7 @@ func measureCost(pid int, savedKeys, diskBytes int64) (Cost, error) {
 	stat, statErr := process.Stat()
 	status, statusErr := process.NewStatus()
 	transfers, transfersErr := process.IO()
-	cost := Cost{stat.CPUTime(), status.VmHWM >> 20, transfers.WriteBytes, savedKeys, float64(diskBytes) / float64(max(1, savedKeys))}
+	cost := Cost{stat.CPUTime(), status.VmHWM >> 20, transfers.WriteBytes, transfers.ReadBytes, savedKeys, float64(diskBytes) / float64(max(1, savedKeys))}
 	return cost, errors.Join(statErr, statusErr, transfersErr)
 }
 
@@ -40,7 +43,8 @@ type StoreResult struct {
 	Seconds     float64 `json:"seconds"`
 	Cost
 	*LoadResult
-	Sync *keystore.SyncResult `json:"sync,omitempty"`
+	Sync     *keystore.SyncResult `json:"sync,omitempty"`
+	Datasets *DatasetResult       `json:"datasets,omitempty"`
 }
 
 func measureStore(dataDir string, workload func(*keystore.Store, *StoreResult) error) (result StoreResult, err error) {
@@ -60,23 +64,46 @@ func measureStore(dataDir string, workload func(*keystore.Store, *StoreResult) e
 // drawNewIndex returns the index of a key that no store holds yet.
 func drawNewIndex(int64) uint64 { return rand.Uint64() }
 
-// MeasurePut runs load on the keystore of dataDir. Its keys are new, or with
-// repeatsKeys they are those that Build saved.
-func MeasurePut(ctx context.Context, dataDir string, load Load, repeatsKeys bool) (StoreResult, error) {
-	getIndex := drawNewIndex
-	if repeatsKeys {
-		getIndex = func(index int64) uint64 { return uint64(index) }
+// PutOptions configures MeasurePut.
+type PutOptions struct {
+	Load
+	// RepeatShare is the fraction of the keys that Build has saved. The others are new.
+	RepeatShare float64
+	// Removes makes the calls remove their keys.
+	Removes bool
+	// IsCold keeps the tables out of the page cache.
+	IsCold bool
+}
+
+// MeasurePut runs a load on the keystore of dataDir.
+func MeasurePut(ctx context.Context, dataDir string, options PutOptions) (StoreResult, error) {
+	getIndex := func(index int64) uint64 {
+		if rand.Float64() < options.RepeatShare {
+			return uint64(index)
+		}
+		return drawNewIndex(index)
+	}
+	if options.IsCold {
+		var evictor sync.WaitGroup
+		evicting, cancel := context.WithCancel(ctx)
+		evictor.Go(func() { evictTables(evicting, dataDir) })
+		defer evictor.Wait()
+		defer cancel()
 	}
 	return measureStore(dataDir, func(store *keystore.Store, result *StoreResult) error {
-		measured, err := load.run(ctx, getIndex, store.Put)
+		write := store.Put
+		if options.Removes {
+			write = store.Delete
+		}
+		measured, err := options.run(ctx, getIndex, write)
 		result.LoadResult = &measured
 		return err
 	})
 }
 
-// MeasureSync replaces the saved set of dataDir with the first keyCount benchmark keys.
-func MeasureSync(ctx context.Context, dataDir string, keyCount int64) (StoreResult, error) {
-	keys := func(yield func([]byte, error) bool) {
+// listBuiltKeys yields the first keyCount benchmark keys, in one reused buffer.
+func listBuiltKeys[Key ~[]byte](keyCount int64) iter.Seq2[Key, error] {
+	return func(yield func(Key, error) bool) {
 		var key []byte
 		for index := range keyCount {
 			if key = appendKey(key[:0], uint64(index)); !yield(key, nil) {
@@ -84,8 +111,12 @@ func MeasureSync(ctx context.Context, dataDir string, keyCount int64) (StoreResu
 			}
 		}
 	}
+}
+
+// MeasureSync replaces the saved set of dataDir with the first keyCount benchmark keys.
+func MeasureSync(ctx context.Context, dataDir string, keyCount int64) (StoreResult, error) {
 	return measureStore(dataDir, func(store *keystore.Store, result *StoreResult) error {
-		plan, err := store.PlanSync(ctx, keys)
+		plan, err := store.PlanSync(ctx, listBuiltKeys[[]byte](keyCount))
 		if err != nil {
 			return err
 		}

@@ -27,8 +27,8 @@ func TestWorkloadsUseTheSameKeys(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1000, built.SavedKeys)
 
-	for index, repeatsKeys := range []bool{true, false} {
-		result, err := MeasurePut(t.Context(), dataDir, Load{Keys: 50, BatchSize: 7, Callers: 2}, repeatsKeys)
+	for index, repeatShare := range []float64{1, 0} {
+		result, err := MeasurePut(t.Context(), dataDir, PutOptions{Load: Load{Keys: 50, BatchSize: 7, Callers: 2}, RepeatShare: repeatShare, IsCold: true})
 		require.NoError(t, err)
 		require.EqualValues(t, 1000+50*index, result.SavedKeys)
 	}
@@ -44,13 +44,13 @@ func TestDaemonDeliversNewKeysWithoutResendingTheStore(t *testing.T) {
 	require.NoError(t, err)
 	timelinePath := filepath.Join(t.TempDir(), "timeline.csv")
 	result, err := MeasureDaemon(t.Context(), dataDir, DaemonOptions{
-		Load: Load{Keys: 100, BatchSize: 10, Callers: 2, KeysPerSecond: 100}, Peers: peerCount, TimelinePath: timelinePath,
+		Load: Load{Keys: 100, BatchSize: 10, Callers: 2, KeysPerSecond: 100}, Peers: peerCount, TimelinePath: timelinePath, SyncKeys: savedKeyCount,
 	})
 	require.NoError(t, err)
 	content, err := os.ReadFile(timelinePath)
 	require.NoError(t, err)
 	require.Contains(t, string(content), "steal_s\n0,10,")
-	require.Equal(t, bench.Verdict{SampledKeys: 102}, result.Verdict)
+	require.Equal(t, bench.Verdict{SampledKeys: 101}, result.Verdict)
 	require.Less(t, result.Records, int64(peerCount*savedKeyCount/2))
 }
 
@@ -86,4 +86,13 @@ func TestForeignDirectoryIsRefused(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(dataDir, "identity"), nil, 0o600))
 	_, err := MeasureSync(t.Context(), dataDir, 1)
 	require.ErrorContains(t, err, "is not a benchmark's directory")
+}
+
+func TestDatasetsHoldTheKeysOfBuild(t *testing.T) {
+	dataDir := t.TempDir()
+	_, err := MeasureDatasets(t.Context(), dataDir, DatasetLoad{Datasets: 20, KeysPerDataset: 10, SharedKeys: 1, Removals: 5, Callers: 4})
+	require.NoError(t, err)
+	synced, err := MeasureSync(t.Context(), dataDir, 201)
+	require.NoError(t, err)
+	require.Equal(t, keystore.SyncResult{Added: 50, Unchanged: 151}, *synced.Sync)
 }

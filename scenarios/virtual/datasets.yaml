@@ -1,0 +1,1 @@
+extends: [../datasets.yaml, ../base/virtual.yaml]
