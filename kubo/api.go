@@ -37,6 +37,10 @@ func (apiNode) SyncKeys(context.Context, iter.Seq2[multihash.Multihash, error], 
 	return keysweep.SyncResult{}, errKeysFollowStrategy
 }
 
+func (apiNode) PutDataset(context.Context, string, iter.Seq2[multihash.Multihash, error], keysweep.DatasetOptions) (keysweep.DatasetResult, error) {
+	return keysweep.DatasetResult{}, errKeysFollowStrategy
+}
+
 // serveAPI serves the daemon's API and status page while the node runs, if the settings have an address.
 func serveAPI(lifecycle fx.Lifecycle, active *dhtProvider) {
 	address := active.settings.API

@@ -36,7 +36,8 @@ func newRemoveCommand() *cobra.Command {
 		Use:   "remove [CID|FILE|-]...",
 		Short: "Stop announcing keys",
 		Long: `Remove keys from the node. Records that peers already hold expire with their TTL.
-A key that is not saved is not an error.
+A key that is not saved is not an error. A key that a dataset holds stays
+announced; "keysweep deny" takes it down.
 
 ` + inputHelp,
 		Example: `  keysweep remove bafybeigdyrzt5sfp7udm7hu76uh7y26nf3efuylqabf3oclgtqy55fbzdi
@@ -64,6 +65,7 @@ func (s *provideSender) sendBatch(ctx context.Context, client *apiclient.Client,
 	s.total.Added += result.Added
 	s.total.Unchanged += result.Unchanged
 	s.total.Skipped += result.Skipped
+	s.total.Denied += result.Denied
 	if err != nil {
 		return err
 	}
@@ -72,7 +74,7 @@ func (s *provideSender) sendBatch(ctx context.Context, client *apiclient.Client,
 
 func (s *provideSender) String() string {
 	return fmt.Sprintf("provided %s (%s new, %s already saved)%s", formatCount(s.total.Added+s.total.Unchanged, "key"),
-		formatNumber(s.total.Added), formatNumber(s.total.Unchanged), formatSkipped(s.total.Skipped))
+		formatNumber(s.total.Added), formatNumber(s.total.Unchanged), formatSkipped(s.total.Skipped)+formatDenied(s.total.Denied))
 }
 
 type removeSender struct{ total keysweep.RemoveResult }
@@ -81,6 +83,7 @@ func (s *removeSender) sendBatch(ctx context.Context, client *apiclient.Client, 
 	result, err := client.RemoveKeys(ctx, keys)
 	s.total.Removed += result.Removed
 	s.total.Absent += result.Absent
+	s.total.Held += result.Held
 	return err
 }
 
@@ -89,7 +92,7 @@ func (s *removeSender) String() string {
 	if s.total.Absent > 0 {
 		text += fmt.Sprintf(" (%s not saved)", formatNumber(s.total.Absent))
 	}
-	return text
+	return text + formatHeld(s.total.Held)
 }
 
 // newBatchCommand completes command as one that passes its input to sender in batches.
@@ -98,6 +101,9 @@ func newBatchCommand(command *cobra.Command, sender batchSender) *cobra.Command 
 	addRootsOnlyFlag(command)
 	command.Flags().DurationVar(&retryTimeout, "retry-timeout", defaultRetryTimeout, "how long to retry one batch while the node has a backlog")
 	return newClientCommand(command, func(command *cobra.Command, client *apiclient.Client, args []string) error {
+		if isAll, _ := command.Flags().GetBool(allFlag); isAll { // Only resend has the flag.
+			return resendAll(command, client, args)
+		}
 		input, err := newInput(command, args)
 		if err != nil {
 			return err

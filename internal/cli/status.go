@@ -65,6 +65,9 @@ func printReport(output io.Writer, report fmt.Stringer, asJSON bool) error {
 }
 
 func (r keyReport) String() string {
+	if !r.Denial.DeniedAt.IsZero() {
+		return formatDenial(r.CID, r.Denial)
+	}
 	if !r.Saved {
 		return r.CID + ": not saved"
 	}

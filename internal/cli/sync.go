@@ -55,7 +55,7 @@ interrupted before the input ends, nothing changes.
 			format = "dry run: would add %s, remove %s, leave unchanged %s%s\n"
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), format,
-			formatNumber(result.Added), formatNumber(result.Removed), formatNumber(result.Unchanged), formatSkipped(result.Skipped))
+			formatNumber(result.Added), formatNumber(result.Removed), formatNumber(result.Unchanged), formatSkipped(result.Skipped)+formatDenied(result.Denied)+formatHeld(result.Held))
 		return err
 	})
 }
