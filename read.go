@@ -132,6 +132,9 @@ func (a *Announcer) Verify(ctx context.Context, key multihash.Multihash) (result
 	if err := ValidateKey(key); err != nil {
 		return result, err
 	}
+	if isIdentity(key) {
+		return result, fmt.Errorf("%w: an identity multihash is never announced, and a lookup would send its content to peers", ErrInvalidKey)
+	}
 	err = a.runAsOwner(ctx, func(ctx context.Context) error {
 		primary := a.getPrimary()
 		found, err := primary.engine.Verify(ctx, key)

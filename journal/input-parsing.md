@@ -56,4 +56,5 @@ Being liberal created ways to lose keys in a sync, each of which is now an error
 go-car seeks only in version 1 files and only through an `io.ReadSeeker`, and loads an index whole, with an allocation that the
 file dictates. So it parses the headers, and we walk the sections and stream the index. An index has no checksum. It is used only if it
 is sorted, ends with the file and agrees with the first and last block; one that omits a block in between goes unnoticed.
+Of a version 1 file of 4.3 GB with 16,384 blocks, 8.4 MB are read (measured as `rchar`, one run).
 Padding is read to its end, because a zeroed range in a damaged file starts the same way.

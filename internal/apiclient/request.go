@@ -91,7 +91,9 @@ func (c *Client) fetchKeys(ctx context.Context, path string) keyinput.Stream {
 		}
 		defer body.Close()
 		for key, err := range keyinput.ReadLines(body) {
-			if err != nil {
+			if incomplete, ok := errors.AsType[keyinput.IncompleteError](err); ok {
+				err = c.newNoResponseError(errors.New(incomplete.Cause))
+			} else if err != nil {
 				err = c.newNoResponseError(err)
 			}
 			if !yield(key, err) {

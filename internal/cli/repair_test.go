@@ -29,7 +29,9 @@ func TestRepairKeepsIdentityAndReadableKeys(t *testing.T) {
 
 	repaired := startNode(t)
 	require.Equal(t, node.peerID, repaired.peerID)
-	require.ElementsMatch(t, strings.Fields(apitest.FormatLines(keys[:10])), strings.Fields(runCommand(t, "", "keys", "--api", repaired.api).stdout))
+	listing, lastLine, _ := strings.Cut(runCommand(t, "", "keys", "--api", repaired.api).stdout, "error: ")
+	require.ElementsMatch(t, strings.Fields(apitest.FormatLines(keys[:10])), strings.Fields(listing))
+	require.Regexp(t, `^this list is incomplete: .*lost keys.*\n$`, lastLine)
 	require.Contains(t, runCommand(t, "", "stats", "--json", "--api", repaired.api).stdout, "00000000-ffffffff")
 	repaired.stop()
 	requireResult(t, runCommand(t, "", "repair", "--accept-loss", dataDirectory), 0)

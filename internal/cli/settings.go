@@ -124,6 +124,9 @@ func logSettings(logger *slog.Logger, flags *pflag.FlagSet) {
 		value := flag.Value.String()
 		if isSecret(flag.Name) && value != "" {
 			value = "(hidden)"
+			if flag.Annotations[sourceAnnotation] == nil {
+				logger.Warn("other users of this machine can read a command line; use the environment or the config file", "setting", "--"+flag.Name)
+			}
 		}
 		logger.Info("setting", "name", flag.Name, "value", value, "source", getSettingName(flags, flag.Name))
 		logOverriddenSources(logger, flags, flag)

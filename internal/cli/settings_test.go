@@ -99,7 +99,10 @@ func TestServeLogsSourcesOfSettingsAndNewIdentity(t *testing.T) {
 	requireResult(t, node.stop(), 0, "name=api value=127.0.0.1:0 source=KEYSWEEP_API", "name=interval value=1h0m0s source=--interval",
 		`ignored="api (`+path+`:1)" by=KEYSWEEP_API`, "generated a new identity")
 	require.NotContains(t, node.log.String(), "Zq9xw")
-	require.NotContains(t, startNode(t).stop().stderr, "new identity")
+	require.NotContains(t, node.log.String(), "can read a command line")
+	restarted := startNode(t, "--api-token=Zq9xw").stop()
+	require.NotContains(t, restarted.stderr, "new identity")
+	require.Contains(t, restarted.stderr, "can read a command line")
 }
 
 // reloadNode replaces the config file at path, sends SIGHUP, and waits until the node logs expected.

@@ -23,6 +23,8 @@ var limitDescriptions = map[keysweep.Limit]string{
 	keysweep.LimitConnections: "limited by --max-connections",
 	keysweep.LimitThroughput:  "limited by the throughput of the CPU, the link or the peers",
 	keysweep.LimitRecordLoss:  "servers expire records before --record-ttl (lower it, and --interval, to the network's TTL)",
+	// Only the Kubo plugin reports this limit.
+	"unsaved-keys": `keys that were refused earlier wait for a sync (run "ipfs routing reprovide")`,
 }
 
 // nodeReport is a node's stats or, if Stats is nil, the error of the request.
@@ -110,7 +112,7 @@ func (r nodeReport) String() string {
 		fmt.Sprintf("connections\t%d of %d, peak %d", network.Connections, network.MaxConnections, network.PeakConnections),
 		fmt.Sprintf("records\t%s per second, %s acknowledged, %s sent",
 			formatNumber(network.RecordsPerSecond), formatNumber(totals.Records), humanize.IBytes(totals.BytesSent)),
-		fmt.Sprintf("ingest\t%s provided, %s removed, %s refused (keys per attempt, retries included); %s", formatNumber(totals.ProvidedKeys),
+		fmt.Sprintf("requests\t%s keys to provide, %s to remove, %s refused, counting every retry; %s", formatNumber(totals.ProvidedKeys),
 			formatNumber(totals.RemovedKeys), formatNumber(totals.RefusedKeys), formatCount(totals.DiskErrors, "disk error")),
 		"peer ID\t" + r.PeerID,
 		"addresses\t" + cmp.Or(strings.Join(r.Addrs, "\n\t"), "none"),

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/apitest"
 )
 
@@ -90,4 +91,13 @@ func TestSyncRefusesOneEmptyFileAmongOthers(t *testing.T) {
 	complete, empty := writeFile(t, "a.txt", apitest.FormatLines(keys[:2])), writeFile(t, "b.txt", "")
 	requireResult(t, runCommand(t, "", "sync", complete, empty), exitUsage, "b.txt: the input has no keys", "--allow-empty")
 	requireResult(t, runCommand(t, "", "sync", complete, empty, "--allow-empty"), 0, "removed 1,")
+}
+
+func TestListingOfDamagedNodeIsMarkedIncomplete(t *testing.T) {
+	node := &apitest.Node{BaseStats: keysweep.Stats{Damage: []keysweep.Damage{{Positions: "1a2b0000-1a2bffff"}}}}
+	node.UpdateKeys(apitest.NewKeys(10), nil)
+	serveFakeNode(t, node)
+	listing := runCommand(t, "", "keys")
+	requireResult(t, listing, exitUnavailable, ": the disk has lost keys in the range 1a2b0000-1a2bffff", apitest.FormatLines(apitest.NewKeys(1)))
+	requireResult(t, runCommand(t, listing.stdout, "sync"), exitUsage, "line 11", "this list is incomplete")
 }

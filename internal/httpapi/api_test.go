@@ -207,3 +207,8 @@ func TestBodyMayBeTable(t *testing.T) {
 	requireResponse(t, response, 200, `"added":1`)
 	require.Equal(t, "1", response.header.Get(ignoredLinesHeader))
 }
+
+func TestVerifyDoesNotSendIdentityContentToPeers(t *testing.T) {
+	response := startServer(t, apitest.StartAnnouncer(t, nil), "").sendRequest("POST /v1/verify/bafkqablimvwgy3y", nil)
+	requireResponse(t, response, 400, "identity multihash")
+}

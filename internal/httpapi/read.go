@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"strconv"
 
@@ -59,11 +60,25 @@ func (s *server) handleSample(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
+// listKeys returns the saved keys, and then an error if the disk has lost some. Syncing that list would make the loss permanent.
+func (s *server) listKeys(ctx context.Context) keyinput.Stream {
+	return func(yield func(multihash.Multihash, error) bool) {
+		for key, err := range s.node.Keys(ctx) {
+			if !yield(key, err) || err != nil {
+				return
+			}
+		}
+		if damage := s.node.Stats().Damage; len(damage) > 0 {
+			yield(nil, fmt.Errorf("the disk has lost keys in the range %s; sync the complete list from its source", damage[0].Positions))
+		}
+	}
+}
+
 // handleKeys streams the saved keys. If they fail after the status line, it aborts the
 // response without the final chunk, which every HTTP/1.1 client reports as an error.
 func (s *server) handleKeys(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
-	keyCount, err := keyinput.WriteLines(w, s.node.Keys(r.Context()))
+	keyCount, err := keyinput.WriteLines(w, s.listKeys(r.Context()))
 	if err != nil && keyCount > 0 {
 		s.logFailure(r, err)
 		_ = http.NewResponseController(w).Flush()

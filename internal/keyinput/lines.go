@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
+	"strings"
 	"sync"
+	"unicode"
 
 	"github.com/multiformats/go-multihash"
 	textunicode "golang.org/x/text/encoding/unicode"
@@ -94,6 +97,27 @@ func splitLine(data []byte, atEOF bool) (int, []byte, error) {
 	return 0, nil, nil
 }
 
+// incompletePrefix starts the last line of a list that WriteLines could not finish. The quoted cause follows.
+const incompletePrefix = "error: this list is incomplete: "
+
+// IncompleteError is wrapped by the error for such a line.
+type IncompleteError struct{ Cause string }
+
+func (e IncompleteError) Error() string { return "this list is incomplete: " + e.Cause }
+
+// parseIncompleteLine returns an error if WriteLines wrote line to mark its list as incomplete.
+func parseIncompleteLine(line string) error {
+	quoted, hasPrefix := strings.CutPrefix(line, incompletePrefix)
+	if !hasPrefix {
+		return nil
+	}
+	cause, err := strconv.Unquote(quoted)
+	if err != nil || strings.ContainsFunc(cause, unicode.IsControl) {
+		cause = strconv.Quote(quoted)
+	}
+	return fmt.Errorf("%w: %w", keysweep.ErrInvalidKey, IncompleteError{cause})
+}
+
 // WriteLines writes the keys of stream in the form of FormatKey, one per line.
 // If stream fails after a key, the last line is an error message, so that no
 // reader accepts the output as a complete list.
@@ -102,7 +126,7 @@ func WriteLines(output io.Writer, stream Stream) (keyCount int, err error) {
 	for key, err := range stream {
 		if err != nil {
 			if keyCount > 0 {
-				fmt.Fprintf(buffered, "error: this list is incomplete: %q\n", err)
+				fmt.Fprintf(buffered, "%s%q\n", incompletePrefix, err)
 			}
 			return keyCount, errors.Join(err, buffered.Flush())
 		}

@@ -94,6 +94,9 @@ func (p *listParser) parseText(text string) (multihash.Multihash, error) {
 	if strings.IndexByte(text, 0) >= 0 {
 		return nil, errBinaryInput
 	}
+	if err := parseIncompleteLine(text); err != nil {
+		return nil, err
+	}
 	comment, isComment := strings.CutPrefix(text, "#")
 	switch {
 	case strings.Trim(text, emptyRowCharacters) == "":
