@@ -60,6 +60,7 @@ Start a node with "keysweep serve", then control it with the other commands.
 		newStatsCommand(),
 		newBackupCommand(),
 		newRepairCommand(),
+		newPlanCommand(),
 		newResumeCommand(),
 		newPeerCommand(fs),
 	)
