@@ -50,7 +50,7 @@ type Stats struct {
 	// Sustainable reports whether Keys is within CapacityKeys and the measured throughput, and no region is overdue.
 	Sustainable bool `json:"sustainable"`
 	// EstimatedCoverage is the share of keys, 0 to 1, on 15 of their 20 closest live peers, by the ledger and the measured churn.
-	// It is -1 without keys or offline.
+	// It is -1 without keys, offline, or if MaxDialRate allows hardly more than a plain sweep.
 	EstimatedCoverage float64 `json:"estimated_coverage"`
 
 	Backlog BacklogStats `json:"backlog"`

@@ -37,12 +37,15 @@ func (k *KeyIndex) update(update BucketUpdate) {
 	}
 }
 
+// GetTotal returns the number of keys.
 func (k *KeyIndex) GetTotal() int64 { return k.counts[1] }
 
+// GetLatest returns the highest sequence of the keys in bucket, or 0.
 func (k *KeyIndex) GetLatest(bucket keyspace.Bucket) ledger.Sequence {
 	return k.latest[keyspace.BucketCount+int(bucket)]
 }
 
+// GetCount returns the number of keys in bucket.
 func (k *KeyIndex) GetCount(bucket keyspace.Bucket) int64 {
 	return k.counts[keyspace.BucketCount+int(bucket)]
 }

@@ -87,6 +87,10 @@ func (p *Planner) assessNeeds(state *peerState) (needs peerNeeds) {
 		needs.list = append(needs.list, need{content: contentAddrs, work: work, recordCount: 1})
 	}
 	p.updateQueuedRecords(state)
+	if state.queuedRecords > 0 && needs.list[0].work.Kind == scheduler.Repair {
+		// The floor covers the peer's new keys whatever else it lacks.
+		needs.list = append(needs.list, p.assessNewKeys(state, needs.list[0].recordCount))
+	}
 	return needs
 }
 
@@ -98,7 +102,13 @@ func (p *Planner) deferAllowedDeficit(state *peerState, needs *peerNeeds) {
 	}
 	needed := keyspace.Set{}
 	if !needs.missing.IsEmpty() {
-		needed = p.deficits.SelectAbove(needs.missing, p.table.EncloseHolders(needs.missing.Bounds()), p.policy.AllowedDeficit)
+		// The older peers go first: they are likelier to stay, and the visit shows whether they have left.
+		isNoOlder := func(handle scheduler.Handle) bool {
+			return p.table.GetMaturityTime(p.peers.byIndex[handle.Index].Peer) >= maturesAt
+		}
+		holders := p.table.EncloseHolders(needs.missing.Bounds())
+		needed = p.deficits.SelectAbove(needs.missing, holders, p.policy.AllowedDeficit, isNoOlder).
+			Union(p.deficits.SelectAbove(needs.missing, holders, p.policy.AllowedDeficit+1, func(scheduler.Handle) bool { return true }))
 	}
 	if needs.Missing = needs.Missing.Intersect(needed); !p.backlog.Released().MayHaveKeys(needs.Missing, 0) {
 		needs.Missing = keyspace.Set{}
@@ -138,10 +148,14 @@ func (p *Planner) assessAbsentKeys(state *peerState, needs peerNeeds) need {
 	case isSlow || p.policy.AreVisitsScarce && p.lacksOnlySpares(state, needs.Difference):
 		n.work = scheduler.Work{Kind: scheduler.Background, Deadline: state.absentSince.Add(p.periods.churn / 2)}
 	default:
-		n.work = scheduler.Work{Kind: scheduler.NewKeys, Deadline: state.absentSince.Add(p.periods.maxPacing)}
-		n.notBefore = state.newKeyPacer.NotBefore()
+		return p.assessNewKeys(state, recordCount)
 	}
 	return n
+}
+
+func (p *Planner) assessNewKeys(state *peerState, recordCount float64) need {
+	work := scheduler.Work{Kind: scheduler.NewKeys, Deadline: state.absentSince.Add(p.periods.maxPacing)}
+	return need{content: contentAbsent, work: work, recordCount: recordCount, notBefore: state.newKeyPacer.NotBefore()}
 }
 
 // lacksOnlySpares reports whether state has all keys of which it is one of the closest peers.

@@ -77,12 +77,13 @@ type Deficits struct {
 }
 
 // SelectAbove returns the part of missing, the positions of a peer in the index, whose deficit exceeds allowedDeficit.
-func (d *DeficitIndex) SelectAbove(missing keyspace.Set, holders keyspace.Prefix, allowedDeficit int) keyspace.Set {
+// Only the peers that satisfy isCounted count toward it.
+func (d *DeficitIndex) SelectAbove(missing keyspace.Set, holders keyspace.Prefix, allowedDeficit int, isCounted func(Handle) bool) keyspace.Set {
 	// lackedBy[n] is the part of missing that n or more peers lack.
 	lackedBy := make([]keyspace.Set, allowedDeficit+2)
 	lackedBy[0] = missing
-	d.VisitPeers(holders, func(_ Handle, positions keyspace.Set) {
-		for count := len(lackedBy) - 1; count > 0; count-- {
+	d.VisitPeers(holders, func(peer Handle, positions keyspace.Set) {
+		for count := len(lackedBy) - 1; count > 0 && isCounted(peer); count-- {
 			lackedBy[count] = lackedBy[count].Union(lackedBy[count-1].Intersect(positions))
 		}
 	})

@@ -31,8 +31,8 @@ func (f *floorPace) credit(recordCount int, visitShare float64) {
 	f.lag = max(0, f.lag-time.Duration(share*float64(f.interval)))
 }
 
-// isBehind reports whether work that is late by lateness must go first. Records to
-// other peers can keep the pace, so the wait of each peer has a bound of its own.
-func (f *floorPace) isBehind(lateness time.Duration) bool {
-	return lateness > 0 && f.lag > f.grace/8 || lateness > f.interval/2
+// isBehind reports whether work that is late by lateness must go first. While dials are scarce,
+// visits for other work carry records that keep the pace, so the wait of each peer has a bound of its own.
+func (f *floorPace) isBehind(lateness time.Duration, areDialsScarce bool) bool {
+	return lateness > 0 && f.lag > f.grace/8 || areDialsScarce && lateness > f.interval/4
 }

@@ -143,7 +143,11 @@ func (q *Queue) Peek(mayRetry bool) (choice Choice) {
 			work.Deadline += deficitStep
 		}
 		sendsRecords := kind.IsTransfer() || (kind == Discovery || kind == Probe && q.limits.AreDialsScarce) && q.needsTransfer(peer)
-		if sendsRecords && !q.isBelowConcurrency(q.getRank(work)) {
+		transferRank := q.getRank(work)
+		if kind == Discovery {
+			transferRank = rankSweep
+		}
+		if sendsRecords && !q.isBelowConcurrency(transferRank) {
 			choice.IsBacklogged = true
 		} else if !choice.IsFound || q.IsBefore(work, choice.Work) {
 			choice.Peer, choice.Work, choice.IsFound = peer, work, true
@@ -199,7 +203,7 @@ func (q *Queue) Continue(session *Session, work Work, recordCount float64, elaps
 	if !isAdmitted && !savesDial && !q.isBelowConcurrency(q.getRank(work)) {
 		return false
 	}
-	if !isInFirstChunkTime && !q.HasFreeSession() && !(savesDial && work.Kind != Background) {
+	if mayYield := !savesDial || work.Kind == Background; mayYield && !isInFirstChunkTime && !q.HasFreeSession() {
 		if next := q.Peek(false); next.IsFound && q.IsBefore(next.Work, work) {
 			return false
 		}

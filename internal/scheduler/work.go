@@ -62,9 +62,9 @@ func (q *Queue) getRank(work Work) rank {
 		return rankPriority
 	case work.Kind == Discovery || work.Kind == Retry:
 		return rankDiscovery
-	case work.Kind == NewKeys && q.newKeyFloor.isBehind(lateness):
+	case work.Kind == NewKeys && q.newKeyFloor.isBehind(lateness, q.limits.AreDialsScarce):
 		return rankFloor
-	case (work.Kind == Renewal || work.Kind == Background) && q.renewalFloor.isBehind(lateness):
+	case (work.Kind == Renewal || work.Kind == Background) && q.renewalFloor.isBehind(lateness, q.limits.AreDialsScarce):
 		return rankFloor
 	case work.Kind == Repair:
 		return rankRepair + rank(MaxDeficit-work.Deficit)

@@ -1,6 +1,8 @@
 description: The records per key when a tenth of the peers cause nearly all of 5% hourly churn
 extends: [record-cost.yaml]
 network:
+  # Undialable entries count toward churn but hardly leave, so this replaces 5% of the live peers.
+  churn: 0.045
   classes:
     - {share: 0.05, slowdown: 10}
     - {share: 0.1, churn_weight: 241}
