@@ -55,16 +55,20 @@ func (m Model) countChurnPeriods() float64 {
 
 // GetRecordRate returns the most records per second that the node can deliver, which may be infinite, and the limiting resource.
 func (m Model) GetRecordRate() (rate float64, resource Resource) {
+	periodCount := m.countChurnPeriods()
+	return m.computeRecordRate(float64(m.PeerCount) * periodCount * CountProbes(max(m.Turnover/periodCount, ReferenceChurn)) / m.Interval.Seconds())
+}
+
+// computeRecordRate is GetRecordRate beside probeRate probes per second.
+func (m Model) computeRecordRate(probeRate float64) (rate float64, resource Resource) {
 	rate = math.Inf(1)
 	if m.MaxBandwidth > 0 {
 		// Probes share the bandwidth with transfers, so they never take all of it.
-		periodCount := m.countChurnPeriods()
-		probeRate := float64(m.PeerCount) * periodCount * CountProbes(max(m.Turnover/periodCount, ReferenceChurn)) / m.Interval.Seconds()
 		bandwidth := float64(m.MaxBandwidth)
 		rate, resource = max(bandwidth-probeRate*probeSize, bandwidth/4)/float64(max(m.RecordSize, 1)), Bandwidth
 	}
 	// A measurement near the bandwidth limit has measured that limit.
-	if m.LinkRate > 0 && minGain*m.LinkRate < rate {
+	if m.LinkRate > 0 && 2*m.LinkRate < rate {
 		rate, resource = m.LinkRate, Throughput
 	}
 	if connectionRate := float64(m.MaxSessions) / m.MeanRecordSeconds; m.MaxSessions > 0 && connectionRate < rate {
@@ -86,9 +90,10 @@ func (m Model) ComputeCapacity() (int64, Resource) {
 	rate, resource := m.GetRecordRate()
 	ratio, referenceTurnover := float64(m.PeerCount)/MinHolderCount, ReferenceChurn*m.countChurnPeriods()
 	newcomerShare := min(ratio, 1/ratio)
-	keyCount := rate * max(
-		(maxUtilization-maxBurstReserve*newcomerShare)/m.ComputeKeyRate(max(m.Turnover, referenceTurnover)),
-		minUtilization/m.ComputeKeyRate(m.Turnover))
+	grossRate, _ := m.computeRecordRate(0)
+	keyCount := max(
+		rate*(maxUtilization-maxBurstReserve*newcomerShare)/m.ComputeKeyRate(max(m.Turnover, referenceTurnover)),
+		grossRate*minUtilization/m.ComputeKeyRate(m.Turnover))
 	// Where newcomers are rare, each may take longer.
 	if fillCapacity := float64(m.FillCapacity) * max(1, referenceTurnover/(2*m.Turnover)); m.FillCapacity > 0 && fillCapacity < keyCount {
 		keyCount, resource = fillCapacity, PeerSpeed
@@ -98,7 +103,7 @@ func (m Model) ComputeCapacity() (int64, Resource) {
 
 // ComputeDrainTime returns how long the node needs for recordCount records beside the sweep and repair of keyCount keys.
 func (m Model) ComputeDrainTime(recordCount float64, keyCount int64) time.Duration {
-	rate, _ := m.GetRecordRate()
+	rate, _ := m.computeRecordRate(0)
 	spareRate := max(rate-float64(keyCount)*m.ComputeKeyRate(m.Turnover), (1-maxUtilization)*rate)
 	return time.Duration(min(recordCount/spareRate*float64(time.Second), Unlimited))
 }
