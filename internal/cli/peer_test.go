@@ -19,6 +19,7 @@ import (
 
 type runningPeer struct {
 	peerID, listenAddr string
+	log                *lockedBuffer
 	// stop interrupts the peer and waits for it.
 	stop func() commandResult
 }
@@ -31,11 +32,12 @@ func startPeer(t *testing.T, dataDirectory, listenAddr string, args ...string) r
 	output, outputWriter := io.Pipe()
 	var process sync.WaitGroup
 	var result commandResult
+	log := &lockedBuffer{}
 	process.Go(func() {
-		result = runWithStreams(ctx, nil, outputWriter, args...)
+		result = runWithLog(ctx, nil, outputWriter, log, args...)
 		_ = outputWriter.Close()
 	})
-	running := runningPeer{stop: func() commandResult { interrupt(); process.Wait(); return result }}
+	running := runningPeer{log: log, stop: func() commandResult { interrupt(); process.Wait(); return result }}
 	t.Cleanup(func() { requireResult(t, running.stop(), 0) })
 	_, err := fmt.Fscanf(output, "keysweep ready peer=%s listen=%s\n", &running.peerID, &running.listenAddr)
 	require.NoError(t, err)

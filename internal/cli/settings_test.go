@@ -105,13 +105,13 @@ func TestServeLogsSourcesOfSettingsAndNewIdentity(t *testing.T) {
 	require.Contains(t, restarted.stderr, "can read a command line")
 }
 
-// reloadNode replaces the config file at path, sends SIGHUP, and waits until the node logs expected.
-func reloadNode(t *testing.T, node runningNode, path, content, expected string) {
+// reloadSettings replaces the config file at path, sends SIGHUP, and waits until log has expected.
+func reloadSettings(t *testing.T, log *lockedBuffer, path, content, expected string) {
 	t.Helper()
-	offset := len(node.log.String())
+	offset := len(log.String())
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	require.NoError(t, syscall.Kill(os.Getpid(), syscall.SIGHUP))
-	require.Eventually(t, func() bool { return strings.Contains(node.log.String()[offset:], expected) }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return strings.Contains(log.String()[offset:], expected) }, time.Minute, time.Millisecond)
 }
 
 func TestSIGHUPReloadsValidFileOnly(t *testing.T) {
@@ -123,9 +123,9 @@ func TestSIGHUPReloadsValidFileOnly(t *testing.T) {
 		requireResult(t, runCommand(t, "", "backup", "--api", node.api, t.TempDir()), exitUsage)
 		return strings.Contains(node.log.String()[offset:], "request failed")
 	}
-	reloadNode(t, node, path, "log-level: debug\nmax-connections: 0", "max-connections ("+path+":2) is 0")
+	reloadSettings(t, node.log, path, "log-level: debug\nmax-connections: 0", "max-connections ("+path+":2) is 0")
 	require.False(t, isDebugLogged())
-	reloadNode(t, node, path, "log-level: debug\ninterval: 1h\nmax-connections: 64\nmax-bandwidth: 1MB\nmax-dial-rate: 1", "settings reloaded")
+	reloadSettings(t, node.log, path, "log-level: debug\ninterval: 1h\nmax-connections: 64\nmax-bandwidth: 1MB\nmax-dial-rate: 1", "settings reloaded")
 	require.Contains(t, node.log.String(), "max-dial-rate=10 ", "the flag still overrides the file")
 	stats := runCommand(t, "", "stats", "--json", "--api", node.api)
 	requireResult(t, stats, 0, `"max_connections":64,`)
@@ -133,6 +133,13 @@ func TestSIGHUPReloadsValidFileOnly(t *testing.T) {
 	require.True(t, isDebugLogged())
 	require.Equal(t, 1, strings.Count(node.log.String(), "only after a restart"))
 	require.Contains(t, node.log.String(), `setting="interval (`+path)
-	reloadNode(t, node, path, "", "settings reloaded")
+	reloadSettings(t, node.log, path, "", "settings reloaded")
 	requireResult(t, runCommand(t, "", "stats", "--json", "--api", node.api), 0, `"max_connections":512,`)
+}
+
+func TestPeerReloadsLogLevelOnSIGHUP(t *testing.T) {
+	path := writeFile(t, "config.yaml", "log-level: error")
+	running := startPeer(t, t.TempDir(), loopbackMultiaddr, "--config", path)
+	reloadSettings(t, running.log, path, "log-level: loud", "reload failed")
+	reloadSettings(t, running.log, path, "log-level: info", "settings reloaded")
 }

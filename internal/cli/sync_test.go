@@ -23,9 +23,11 @@ func TestSyncRemovesKeysOnlyForCompleteOrAllowedInput(t *testing.T) {
 	} {
 		node := apitest.StartAnnouncer(t, nil)
 		require.NoError(t, node.Provide(t.Context(), keys[:1100]...))
-		serveFakeNode(t, node)
+		server := serveFakeNode(t, node)
 		requireResult(t, runCommand(t, test.input, "sync"), exitUsage, "nothing was removed", test.flag)
-		require.Eventually(t, func() bool { return node.Stats().Sync.Phase == "" }, time.Minute, time.Millisecond)
+		server.Close() // Waits for the handler.
+
+		serveFakeNode(t, node)
 		requireResult(t, runCommand(t, test.input, "sync", "--dry-run", test.flag), 0, "dry run: would add")
 		require.EqualValues(t, 1100, node.Stats().Keys)
 		requireResult(t, runCommand(t, test.input, "sync", test.flag), 0, test.expected)

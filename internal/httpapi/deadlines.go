@@ -3,6 +3,7 @@ package httpapi
 import (
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 )
@@ -11,15 +12,17 @@ const (
 	// batchIdleTimeout bounds the time between two reads of a request body, and writeTimeout one write of a response.
 	batchIdleTimeout = 20 * time.Second
 	writeTimeout     = 30 * time.Second
-	// streamIdleTimeout replaces them for a sync's input and the key listing, whose other end is often a slow program.
+	// streamIdleTimeout replaces them for a sync's input and the listings, whose other end is often a slow program.
 	streamIdleTimeout = time.Hour
 )
+
+var listingPaths = []string{"/v1/keys", "/v1/datasets", "/v1/denials"}
 
 // applyDeadlines bounds the time for which a client can stall any request.
 func applyDeadlines(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		writer := deadlineWriter{w, writeTimeout}
-		if r.URL.Path == "/v1/keys" {
+		if slices.Contains(listingPaths, r.URL.Path) {
 			writer.timeout = streamIdleTimeout
 		}
 		if r.Body != http.NoBody {
