@@ -50,7 +50,7 @@ func startNetwork(t *testing.T, serverCount int, recordTTL time.Duration, limits
 		n.addServer()
 	}
 	for _, server := range n.listServers() {
-		<-server.ForceRefresh()
+		_ = <-server.ForceRefresh() // A query to a departed server may fail.
 	}
 	return n
 }
@@ -73,7 +73,7 @@ func (n *dhtNetwork) joinNetwork(mode dht.ModeOpt) *dht.IpfsDHT {
 	if servers := n.listServers(); len(servers) > 0 {
 		require.NoError(n.t, h.Connect(n.t.Context(), *host.InfoFromHost(servers[0].Host())))
 		waitUntil(n.t, time.Minute, "a routing table entry", func() bool { return server.RoutingTable().Size() > 0 })
-		<-server.ForceRefresh()
+		_ = <-server.ForceRefresh() // A query to a departed server may fail.
 	}
 	return server
 }
