@@ -14,7 +14,7 @@ var files embed.FS
 
 // ListNames returns the name of every runnable scenario, such as "ci/churn".
 func ListNames() (names []string) {
-	for _, pattern := range []string{"*.yaml", "ci/*.yaml", "virtual/*.yaml", "reduced/*.yaml"} {
+	for _, pattern := range []string{"*.yaml", "ci/*.yaml", "virtual/*.yaml", "reduced/*.yaml", "open/*.yaml"} {
 		paths, _ := fs.Glob(files, pattern) // fails only for a malformed pattern
 		for _, path := range paths {
 			names = append(names, strings.TrimSuffix(path, ".yaml"))

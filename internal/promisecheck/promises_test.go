@@ -71,9 +71,10 @@ func waitUntilFindable(t *testing.T, d *daemon, n *dhtNetwork, saved []cid.Cid, 
 
 func TestPromisesHoldThroughFaultsAtAShortInterval(t *testing.T) {
 	t.Parallel()
-	const interval, grace, recordTTL, maxConnections = 110 * time.Second, 10 * time.Second, 130 * time.Second, 16
+	// The servers' TTL is just above interval + grace, so that a late renewal shows.
+	const interval, grace, recordTTL, maxConnections = 110 * time.Second, 10 * time.Second, 125 * time.Second, 16
 	n := startNetwork(t, 50, recordTTL, false)
-	d := startDaemon(t, n, "--interval", interval.String(), "--record-ttl", recordTTL.String(), "--max-connections", fmt.Sprint(maxConnections))
+	d := startDaemon(t, n, "--interval", interval.String(), "--max-connections", fmt.Sprint(maxConnections))
 	getPeakSockets := d.watchSockets()
 	stopClients := startClients(d, load{"/v1/provide", 1, 20 * time.Millisecond}, load{"/v1/provide", 300, time.Second}, load{"/v1/provide?priority=true", 10, 200 * time.Millisecond})
 	injectFaults(d, n, 12)

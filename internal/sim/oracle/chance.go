@@ -37,7 +37,7 @@ func (o *Oracle) isChance(now time.Time, key *trackedKey, missingPeers []int) bo
 func (o *Oracle) isBeyondSmallNetworkMargin(now time.Time, holderCount int, missingPeers []int) bool {
 	peerCount, newcomerCount := holderCount+len(missingPeers), 0
 	for _, peerIndex := range missingPeers {
-		if liveSince, isKnown := o.timeline.byIndex[peerIndex].getLiveSince(now); !isKnown || now.Sub(liveSince) <= GetDetectionWindow(o.interval) {
+		if liveSince, isKnown := o.timeline.byIndex[peerIndex].getLiveSince(now); !isKnown || now.Sub(liveSince) <= GetDetectionWindow(o.grace) {
 			newcomerCount++
 		}
 	}

@@ -25,6 +25,8 @@ func TestStatsMustMatchTheOracle(t *testing.T) {
 		"keeping up":                {NodePoint{Claims: &Claims{KeepingUp: true}}, 11, true},
 		"unknown":                   {NodePoint{Claims: &Claims{EstimatedCoverage: -1, Online: true}}, 1, true},
 		"unknown with few dials":    {NodePoint{Claims: &Claims{EstimatedCoverage: -1, Online: true}, Utilization: utilization.Utilization{Dials: 0.9}}, 11, false},
+		"empty during a remove":     {NodePoint{Claims: &Claims{EstimatedCoverage: -1, Online: true, HasNoKeys: true}}, 1, false},
+		"empty with saved keys":     {NodePoint{Claims: &Claims{EstimatedCoverage: -1, Online: true, HasNoKeys: true}}, 11, true},
 		"unknown in an outage":      {NodePoint{Claims: &Claims{EstimatedCoverage: -1}, InOutage: true}, 11, false},
 		"offline without an outage": {NodePoint{Claims: &Claims{EstimatedCoverage: -1}}, 11, true},
 	} {

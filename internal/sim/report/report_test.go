@@ -24,7 +24,7 @@ func newRun() (*Report, *scenario.Scenario) {
 			Nodes: []NodePoint{{Coverage: oracle.Coverage{Holders: oracle.Histogram{20: 4}, DueHolders: oracle.Histogram{20: 4}}}},
 		})
 	}
-	return report, &scenario.Scenario{Compression: 1, Interval: 110 * time.Second, Duration: 220 * time.Second, Nodes: scenario.Nodes{Count: 1}}
+	return report, &scenario.Scenario{Compression: 1, Interval: 110 * time.Second, RecordTTL: 240 * time.Second, Duration: 220 * time.Second, Nodes: scenario.Nodes{Count: 1}}
 }
 
 func addDip(report *Report, suspended bool) {

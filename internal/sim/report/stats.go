@@ -26,6 +26,7 @@ type Claims struct {
 	FailedPeers       int     `json:"failed_peers"`
 	ChurnPerHour      float64 `json:"churn_per_hour"`
 	CapacityKeys      int64   `json:"capacity_keys"`
+	HasNoKeys         bool    `json:"has_no_keys"`
 }
 
 // checkStats checks P6 for one node. grace is in simulated seconds.
@@ -78,15 +79,18 @@ func (n NodePoint) lacksRequiredCoverage() bool {
 	return n.Claims.EstimatedCoverage < 0 && !n.InOutage && max(n.Utilization.Dials, n.Utilization.Connections) <= utilization.Overloaded
 }
 
+// explainsUnknownCoverage reports whether the node claims a state without coverage. The oracle may see its start or end a moment later.
+func (c *Claims) explainsUnknownCoverage() bool { return !c.Online || c.HasNoKeys }
+
 func describeFalseOffline(node NodePoint) string {
-	if node.Claims.Online || !node.lacksRequiredCoverage() {
+	if !node.Claims.explainsUnknownCoverage() || !node.lacksRequiredCoverage() {
 		return ""
 	}
-	return "estimated_coverage is unknown and online is false, although peers are reachable"
+	return "estimated_coverage is unknown for lack of peers or keys, although the node has both"
 }
 
 func describeUnknownCoverage(node NodePoint) string {
-	if !node.Claims.Online || !node.lacksRequiredCoverage() {
+	if node.Claims.explainsUnknownCoverage() || !node.lacksRequiredCoverage() {
 		return ""
 	}
 	return fmt.Sprintf("estimated_coverage is unknown at a utilization of %.2f for dials and %.2f for connections", node.Utilization.Dials, node.Utilization.Connections)

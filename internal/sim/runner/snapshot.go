@@ -112,6 +112,7 @@ func (n *managedNode) measureNode(ctx context.Context, traffic swarm.NodeTraffic
 		point.Claims = &report.Claims{
 			EstimatedCoverage: stats.EstimatedCoverage, KeepingUp: stats.KeepingUp, BindingLimit: string(stats.BindingLimit), CapacityKeys: stats.CapacityKeys,
 			Online: stats.Network.Online, FailedPeers: stats.Network.FailedPeers, ChurnPerHour: stats.Network.ChurnPerHour / n.config.Scenario.Compression,
+			HasNoKeys: stats.Keys == 0,
 		}
 		sample.ClaimsIdle = stats.KeepingUp && stats.Backlog.Records == 0
 	}

@@ -74,7 +74,7 @@ func TestValueErrors(t *testing.T) {
 		{"network.pears=3", `unknown field "pears"`},
 		{"traffic.1.keys=3", `"1" is neither`},
 		{"network.peers=0", "network.peers is 0"},
-		{"record_ttl=23h", "record_ttl is 23h0m0s"},
+		{"record_ttl=22h30m", "record_ttl is 22h30m0s"},
 		{"compression=.nan", "compression is NaN"},
 		{"expect.holders.min=1", "a key of expect is holders"},
 		{"traffic.0.from=other", "traffic.0.from is other"},
