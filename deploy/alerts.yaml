@@ -62,6 +62,39 @@ groups:
           summary: "Peers drop the records of {{ $labels.instance }} before its --record-ttl."
           runbook: docs/operations.md#when-a-node-is-not-keeping-up
 
+      - alert: KeysweepStrategySyncFailed
+        expr: keysweep_strategy_sync_failed == 1
+        for: 3h
+        labels: {severity: warning}
+        annotations:
+          summary: "The Kubo node {{ $labels.instance }} cannot list its keys. `ipfs provide stat` has the cause."
+          runbook: docs/kubo.md#limits
+
+  - name: keysweep-retrieval
+    rules:
+      - alert: KeysweepNotRetrievable
+        expr: keysweep_retrieval_warnings > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Clients may fail to fetch what {{ $labels.instance }} announces: {{ $labels.code }}."
+          runbook: docs/gateway.md#warnings
+
+      - alert: KeysweepGatewayFailing
+        expr: increase(keysweep_gateway_failed_fetches_total[15m]) > 0.1 * increase(keysweep_bitswap_sent_blocks_total[15m])
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The gateway of {{ $labels.instance }} does not return blocks that the node announces."
+          runbook: docs/runbooks.md#a-cid-cannot-be-fetched
+
+      - alert: KeysweepGatewayCorruptBlocks
+        expr: increase(keysweep_gateway_hash_mismatches_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The gateway of {{ $labels.instance }} returns blocks with the wrong hash."
+          runbook: docs/runbooks.md#a-cid-cannot-be-fetched
+
   - name: keysweep-capacity
     rules:
       - alert: KeysweepRefusingKeys

@@ -6,11 +6,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -140,7 +143,10 @@ func TestMonitoringAlertRulesPassUnitTests(t *testing.T) {
 func TestMonitoringFollowsRealNode(t *testing.T) {
 	t.Parallel()
 	prometheus, server := startPrometheus(t), startServer(t, wanProtocol)
-	flags := []string{"--max-bandwidth", "1000000"}
+	gateway := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(gateway.Close)
+	gatewayPort := strconv.Itoa(gateway.Listener.Addr().(*net.TCPAddr).Port)
+	flags := []string{"--max-bandwidth", "1000000", "--announce-addr", "/ip4/127.0.0.1/tcp/" + gatewayPort + "/http"}
 	node := startDaemon(t, server.serverAddr, wanProtocol, flags...)
 	prometheus.setTargets(map[string]string{"archive-a": node.api + "/metrics"})
 	node.provideKeys(generateKeys(t, 100, multihash.SHA2_256)...)

@@ -68,6 +68,8 @@ var limitBanners = map[keysweep.Limit]string{
 	keysweep.LimitDialRate:    "wait for dials. Raise --max-dial-rate",
 	keysweep.LimitConnections: "wait for connections. Raise --max-connections",
 	keysweep.LimitThroughput:  "too slow. Check the use of the CPU",
+	keysweep.LimitStale:       "is stale, and announces nothing",
+	"unsaved-keys":            "wait for a sync. Run ipfs routing reprovide",
 	keysweep.LimitRecordLoss:  "Peers drop records .* Set --record-ttl",
 }
 
@@ -85,6 +87,19 @@ var noticeBanners = map[string]bannerCase{
 	"connection-cap": {
 		func(s *keysweep.Stats) { s.Network.MaxConnectionsSource = "host-resource-manager" },
 		"Connection cap lowered .* 10,000 connections. Raise .* resource manager",
+	},
+	"stale": {func(s *keysweep.Stats) { s.Stale = &keysweep.Staleness{Message: "run " + markupAddress} }, "Stale Run " + markupAddress},
+	"retrieval": {
+		func(s *keysweep.Stats) {
+			s.Retrieval = &keysweep.RetrievalStats{Warnings: []keysweep.RetrievalWarning{{Message: "first"}, {Message: "second"}}}
+		},
+		`Not retrievable First\.\s*Not retrievable Second\.`,
+	},
+	"hash-mismatch": {
+		func(s *keysweep.Stats) {
+			s.Retrieval = &keysweep.RetrievalStats{Bitswap: &keysweep.BitswapStats{HashMismatches: 1}}
+		},
+		"Corrupt blocks .* 1 block with the wrong hash. Run keysweep verify --fetch",
 	},
 	"unroutable": {func(s *keysweep.Stats) { s.Network.UnroutablePeers = 3 }, "Peers without a route .* 3 peers. Give the machine"},
 	"empty":      {func(s *keysweep.Stats) { s.Keys = 0 }, "No keys .* Run keysweep provide"},

@@ -14,6 +14,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
+	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -90,7 +91,7 @@ func newOverloadedNode() *apitest.Node {
 	return &apitest.Node{
 		RegionStats: append(regions, keysweep.RegionStats{Prefix: "1", Peers: 25, Coverage: 1}),
 		BaseStats: keysweep.Stats{
-			Addrs: []string{markupAddress}, IntervalSeconds: 4096, CapacityKeys: -1,
+			Addrs: []string{markupAddress}, IntervalSeconds: 4096, CapacityKeys: -1, Datasets: 3, DeniedKeys: 1,
 			BindingLimit: keysweep.LimitBandwidth, CatchUpSeconds: 600, EstimatedCoverage: 0.999999,
 			Backlog: keysweep.BacklogStats{Records: 12_345},
 			Sweep:   keysweep.SweepStats{Position: 0.25 + 1.0/64, Regions: 4097, OverdueRegions: 1},
@@ -106,6 +107,7 @@ func TestPageShowsStatsAndRegions(t *testing.T) {
 		"coverage":    "99.99%",
 		"backlog":     "12,345",
 		"connections": "40 / 512",
+		"catalog":     "3 datasets, 1 denied key",
 		"churn":       "5%",
 		"addresses":   markupAddress,
 	} {
@@ -172,10 +174,34 @@ func TestPageLooksUpCID(t *testing.T) {
 	waitForText(tab, t, "verify-result", "^$")
 }
 
+// fixedStatusNode reports one status for every key.
+type fixedStatusNode struct {
+	*apitest.Node
+	status keysweep.KeyStatus
+}
+
+func (n fixedStatusNode) KeyStatus(context.Context, multihash.Multihash) (keysweep.KeyStatus, error) {
+	return n.status, nil
+}
+
+func TestPageExplainsKeysThatAreNotAnnounced(t *testing.T) {
+	getTime := func(year int) time.Time { return time.Date(year, time.June, 15, 0, 0, 0, 0, time.UTC) }
+	tab := openPage(t, "about:blank")
+	for pattern, status := range map[string]keysweep.KeyStatus{
+		"^Denied at .*2031.* expires by .*2032":             {Denial: keysweep.Denial{DeniedAt: getTime(2031), RecordsExpireAt: getTime(2032)}},
+		`^Saved, and not findable yet: 0 holders\.$`:        {Saved: true},
+		"^Saved, and not findable yet.* Expected by .*2031": {Saved: true, AnnounceAt: getTime(2031)},
+	} {
+		url := startServer(t, fixedStatusNode{&apitest.Node{}, status}, "").URL
+		require.NoError(t, chromedp.Do(tab, chromedp.Navigate(url), chromedp.SendKeys("#cid", apitest.NewKeys(1)[0].B58String()+"\r")))
+		waitForText(tab, t, "lookup-result", pattern)
+	}
+}
+
 func TestPageAsksForToken(t *testing.T) {
 	const token = "pässwörd-ключ"
 	tab := openPage(t, startServer(t, newChangingNode(keysweep.Stats{KeepingUp: true, Keys: 1}), token).URL)
-	waitForText(tab, t, "banners", "Token required The node has an API token. Enter the value of --api-token")
+	waitForText(tab, t, "banners", "Token required The node has an API token. Enter its read-only")
 	require.NoError(t, chromedp.Do(tab, chromedp.SendKeys("#token", "first\r")))
 	waitForText(tab, t, "banners", `The node rejected this token\.`)
 	require.NoError(t, chromedp.Do(tab, chromedp.SendKeys("#token", "second\r")))

@@ -37,6 +37,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	sink.addSchedule(stats)
 	sink.addNetwork(stats.Network)
 	sink.addTotals(stats.Totals)
+	sink.addRetrieval(stats.Retrieval)
 }
 
 // metricSink receives the metrics of one scrape.
@@ -79,6 +80,8 @@ func (s metricSink) addVerdict(stats keysweep.Stats) {
 
 func (s metricSink) addStorage(stats keysweep.Stats) {
 	s.addGauge("keys", float64(stats.Keys), "Saved keys.")
+	s.addGauge("datasets", float64(stats.Datasets), "Datasets.")
+	s.addGauge("denied_keys", float64(stats.DeniedKeys), "Keys that are taken down.")
 	s.addGauge("disk_bytes", float64(stats.DiskBytes), "Size of the keystore.")
 	s.addGauge("damaged_ranges", float64(len(stats.Damage)), "Ranges of the keyspace in which the disk has lost data.")
 	s.addGauge("sync_running", convertBool(stats.Sync.Phase != ""), "1 while a sync runs.")

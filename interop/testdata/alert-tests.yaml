@@ -99,6 +99,27 @@ tests:
           - {labels: '{alertname="KeysweepDiskErrors",instance="d"}', value: 1}
           - {labels: '{alertname="KeysweepDiskDamage",instance="e"}', value: 1}
 
+  - name: retrieval, and the plugin's listing
+    interval: 1m
+    input_series:
+      - {series: 'keysweep_retrieval_warnings{instance="a",code="not-dialable"}', values: 1x200}
+      - {series: 'keysweep_gateway_failed_fetches_total{instance="b"}', values: 0+1x200}
+      - {series: 'keysweep_bitswap_sent_blocks_total{instance="b"}', values: 0x200}
+      - {series: 'keysweep_gateway_failed_fetches_total{instance="busy"}', values: 0+1x200}
+      - {series: 'keysweep_bitswap_sent_blocks_total{instance="busy"}', values: 0+100x200}
+      - {series: 'keysweep_gateway_failed_fetches_total{instance="idle"}', values: 0x200}
+      - {series: 'keysweep_bitswap_sent_blocks_total{instance="idle"}', values: 0x200}
+      - {series: 'keysweep_gateway_hash_mismatches_total{instance="c"}', values: 0x170 1x29}
+      - {series: 'keysweep_strategy_sync_failed{instance="d"}', values: 1x200}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 190m
+        exp_samples:
+          - {labels: '{alertname="KeysweepNotRetrievable",instance="a"}', value: 1}
+          - {labels: '{alertname="KeysweepGatewayFailing",instance="b"}', value: 1}
+          - {labels: '{alertname="KeysweepGatewayCorruptBlocks",instance="c"}', value: 1}
+          - {labels: '{alertname="KeysweepStrategySyncFailed",instance="d"}', value: 1}
+
   - name: a stalled sync, and long ones that advance
     interval: 1m
     input_series:

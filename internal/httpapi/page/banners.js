@@ -1,6 +1,6 @@
 // Chooses the banners at the top of the page. Each one that reports a problem names its remedy.
 
-import { formatCount, formatDuration, formatPercent, getElement, setText } from "./display.js";
+import { formatCount, formatDuration, formatPercent, formatSentence, getElement, setText } from "./display.js";
 
 /**
  * @typedef {import("./status.js").Stats} Stats
@@ -20,6 +20,8 @@ export const LIMITS = {
     cause: "Peers drop records before they are due to expire.",
     remedy: "Set --record-ttl to the peers' real lifetime, and --interval to under half of it.",
   },
+  stale: { cause: "The node is stale, and announces nothing.", remedy: "See below." },
+  "unsaved-keys": { cause: "Keys that were refused earlier wait for a sync.", remedy: "Run ipfs routing reprovide." },
 };
 
 /** @type {Record<string, string>} by the source of the connection cap */
@@ -30,12 +32,24 @@ const CONNECTION_CAP_REMEDIES = {
 
 /** @type {Record<string, (stats: Stats) => Banner[]>} the banners below the verdict, most severe first */
 export const NOTICES = {
+  stale: ({ stale }) => stale ? [{ severity: "critical", title: "Stale", detail: formatSentence(stale.message) }] : [],
   damage: ({ damage = [] }) => damage.slice(0, 1).map(({ positions, cause }) => ({
     severity: "critical",
     title: "Keystore damaged",
     detail: `Keys may be missing in ${formatCount(damage.length, "range")}, starting with ${positions}: ${cause}.`,
     remedy: "Run keysweep sync with the complete list of keys, or restore a backup.",
   })),
+  retrieval: ({ retrieval }) => (retrieval?.warnings ?? []).map(({ message }) => ({
+    severity: "warning",
+    title: "Not retrievable",
+    detail: formatSentence(message),
+  })),
+  "hash-mismatch": ({ retrieval }) => retrieval?.bitswap?.hash_mismatches ? [{
+    severity: "warning",
+    title: "Corrupt blocks",
+    detail: `Since the start, the gateway has returned ${formatCount(retrieval.bitswap.hash_mismatches, "block")} with the wrong hash.`,
+    remedy: "Run keysweep verify --fetch, and check the gateway's storage.",
+  }] : [],
   "connection-cap": ({ network }) => network.max_connections_source in CONNECTION_CAP_REMEDIES ? [{
     severity: "warning",
     title: "Connection cap lowered",
@@ -48,11 +62,11 @@ export const NOTICES = {
     detail: `The node cannot send records to ${formatCount(network.unroutable_peers, "peer")}.`,
     remedy: "Give the machine both IPv4 and IPv6.",
   }] : [],
-  empty: ({ keys, sync }) => keys === 0 && !sync ? [{
+  empty: ({ keys, sync, stale }) => keys === 0 && !sync && !stale ? [{
     severity: "warning",
     title: "No keys",
     detail: "The node announces nothing.",
-    remedy: "Run keysweep provide. If it had keys, check --data-dir and restore a backup.",
+    remedy: "Run keysweep provide, or on Kubo add content. If the node had keys, check its data directory.",
   }] : [],
   sync: ({ sync }) => sync ? [{
     severity: "normal",
@@ -62,7 +76,8 @@ export const NOTICES = {
 };
 
 /** @param {Stats} stats */
-function describeOutlook({ keys, capacity_keys, catch_up_seconds }) {
+function describeOutlook({ keys, capacity_keys, catch_up_seconds, stale }) {
+  if (stale) return "";
   if (capacity_keys >= 0 && keys > capacity_keys) return ` The saved keys exceed the capacity of ${formatCount(capacity_keys, "key")}.`;
   if (catch_up_seconds < 0) return " The node is not catching up.";
   return catch_up_seconds > 0 ? ` Catches up in ${formatDuration(catch_up_seconds)}.` : "";

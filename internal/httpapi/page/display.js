@@ -30,6 +30,11 @@ export function formatCoverage(share) {
   return share < 0 ? "unknown" : formatPercent(share);
 }
 
+/** @param {string} message from the node, in lower case and without a full stop */
+export function formatSentence(message) {
+  return `${message.charAt(0).toUpperCase()}${message.slice(1)}.`;
+}
+
 /** @param {string | number} time */
 export function formatTime(time) {
   return new Date(time).toLocaleString();

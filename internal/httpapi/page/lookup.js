@@ -9,10 +9,13 @@ import { formatCount, formatTime, getElement, setText } from "./display.js";
  * @property {boolean} findable
  * @property {{peer_id: string}[] | null} holders
  * @property {string} next_slot
+ * @property {string} [announce_at]
+ * @property {{denied_at: string, records_expire_at: string}} [denial]
  *
  * @typedef {object} Verification
  * @property {number} closest_peers
  * @property {number} holders
+ * @property {number} holders_with_addr
  * @property {boolean} findable
  */
 
@@ -23,15 +26,18 @@ let query = { cid: "" };
 
 /** @param {KeyStatus} status */
 function describeStatus(status) {
+  const { denial, announce_at } = status;
+  if (denial) return `Denied at ${formatTime(denial.denied_at)}. Its last record expires by ${formatTime(denial.records_expire_at)}.`;
   if (!status.saved) return "Not announced: this node has not saved the CID.";
   const holders = formatCount(status.holders?.length ?? 0, "holder");
-  if (!status.findable) return `Saved, and not findable yet: ${holders}.`;
+  if (!status.findable) return `Saved, and not findable yet: ${holders}.${announce_at ? ` Expected by ${formatTime(announce_at)}.` : ""}`;
   return `Announced: ${holders} by the ledger. The next sweep reaches it at ${formatTime(status.next_slot)}.`;
 }
 
 /** @param {Verification} verification */
-function describeVerification({ findable, holders, closest_peers }) {
-  return `${findable ? "Findable" : "Not findable"}: ${holders} of the ${closest_peers} closest peers returned the record at ${formatTime(Date.now())}.`;
+function describeVerification({ findable, holders, holders_with_addr, closest_peers }) {
+  return `${findable ? "Findable" : "Not findable"}: ${holders} of the ${closest_peers} closest peers returned the record, ` +
+    `${holders_with_addr} with a usable address, at ${formatTime(Date.now())}.`;
 }
 
 /**

@@ -18,6 +18,10 @@ import { refreshLookup } from "./lookup.js";
  * @property {number} catch_up_seconds negative if the node is not catching up
  * @property {number} keys
  * @property {number} disk_bytes
+ * @property {number} datasets
+ * @property {number} denied_keys
+ * @property {{message: string}} [stale]
+ * @property {{warnings: {message: string}[] | null, bitswap?: Record<"sent_blocks" | "failed_fetches" | "hash_mismatches", number>}} [retrieval]
  * @property {{positions: string, cause: string}[]} [damage]
  * @property {{phase: string, phase_progress: number, listed_keys: number}} [sync]
  * @property {number} capacity_keys negative without a known limit
@@ -90,6 +94,9 @@ function renderDetails(stats) {
   setText("capacity", stats.capacity_keys < 0 ? "No known limit" : formatCount(stats.capacity_keys, "key"));
   setText("ingest", `${formatNumber(totals.provided_keys)} keys provided, ${formatNumber(totals.removed_keys)} removed, ` +
     `${formatNumber(totals.refused_keys)} refused; ${formatNumber(totals.disk_errors)} disk errors`);
+  setText("catalog", `${formatCount(stats.datasets, "dataset")}, ${formatCount(stats.denied_keys, "denied key")}`);
+  const bitswap = stats.retrieval?.bitswap;
+  setText("bitswap", bitswap ? `${formatCount(bitswap.sent_blocks, "block")} sent, ${formatCount(bitswap.failed_fetches, "failed request")} to the gateway` : "Off");
   setText("addresses", stats.addrs?.join("\n") || "none");
   setText("started", formatTime(stats.started_at));
 }
@@ -104,7 +111,7 @@ function describeFailure({ status, message }) {
   }
   const attempt = tokenAttemptCount > 1 ? ` (attempt ${tokenAttemptCount})` : "";
   const detail = hasToken() ? `The node rejected this token${attempt}.` : "The node has an API token.";
-  return { severity: "warning", title: "Token required", detail, remedy: "Enter the value of --api-token." };
+  return { severity: "warning", title: "Token required", detail, remedy: "Enter its read-only or its full token." };
 }
 
 /** @param {RequestError} [error] the failure of the latest refresh */
