@@ -73,7 +73,8 @@ func (p *Provider) requestSync(ctx context.Context) syncOutcome {
 
 // runSyncLoop runs all syncs, one at a time, until Close.
 func (p *Provider) runSyncLoop() {
-	timing := keysweep.Config{Interval: p.getInterval()}
+	timing := keysweep.DefaultConfig()
+	timing.Interval = p.getInterval()
 	listingDelay := min(timing.Grace(), maxListingDelay)
 	retryDelay := listingDelay
 	for dueAt := time.Now().Add(timing.Interval); ; {
