@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	bitswapnetwork "github.com/ipfs/boxo/bitswap/network"
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p"
 	dht "github.com/libp2p/go-libp2p-kad-dht"
@@ -161,7 +162,7 @@ func TestBitswapClientsShareTheCapWithAnnouncing(t *testing.T) {
 	require.Equal(t, clientCount+1, stats.Network.Connections, "no client was evicted")
 }
 
-func TestIdentifyCarriesAnAliasOfTheGatewayAddress(t *testing.T) {
+func TestAddressesInRecordsAndIdentifyDiffer(t *testing.T) {
 	server, _ := setServeEnvironment(t)
 	const gatewayAddr, alias = "/dns4/gateway.invalid/tcp/443/tls/http", "/dns4/gateway.invalid/tcp/443/https"
 	node := startNode(t, "--announce-addr", gatewayAddr)
@@ -179,4 +180,11 @@ func TestIdentifyCarriesAnAliasOfTheGatewayAddress(t *testing.T) {
 		addrs.UpdateAddrs(provider.ID, ttl, 0)
 	}
 	require.Contains(t, addrs.Addrs(provider.ID), multiaddr.StringCast(gatewayAddr))
+
+	// A client that resolves the peer ID through this server gives up unless it gets a libp2p address.
+	_, remaining := bitswapnetwork.SplitHTTPAddrs(addrs.PeerInfo(provider.ID))
+	resolver, err := libp2p.New(libp2p.NoListenAddrs)
+	require.NoError(t, err)
+	defer resolver.Close()
+	require.NoError(t, resolver.Connect(t.Context(), remaining))
 }

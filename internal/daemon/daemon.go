@@ -62,6 +62,7 @@ func Run(ctx context.Context, config Config, listener net.Listener, output io.Wr
 		AnnounceAddrs:  config.Announcer.AnnounceAddrs,
 		MaxConnections: config.Announcer.MaxConnections,
 		SwarmKey:       config.SwarmKey,
+		ServesBlocks:   config.servesBitswap(),
 		MaxInbound:     config.getMaxInbound(),
 		DialTimeout:    config.Announcer.DialTimeout,
 	})

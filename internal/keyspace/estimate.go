@@ -32,10 +32,22 @@ func (e *SizeEstimator) Observe(target Position, closest []Position) {
 }
 
 // Estimate returns the estimated number of peers, or 0 before the first sample.
-func (e *SizeEstimator) Estimate() int {
+func (e *SizeEstimator) Estimate() int { return e.findQuantile(2) }
+
+// EstimateLowerQuartile is an Estimate that is about 13% low, and holds while up to three
+// quarters of the replies describe a cluster of peers. It returns 0 until there are enough samples.
+func (e *SizeEstimator) EstimateLowerQuartile() int {
+	if e.sampleCount < ReplicaCount {
+		return 0
+	}
+	return e.findQuantile(4)
+}
+
+// findQuantile returns the sample that 1/divisor of the samples are below.
+func (e *SizeEstimator) findQuantile(divisor int) int {
 	if e.sampleCount == 0 {
 		return 0
 	}
 	sorted := slices.Sorted(slices.Values(e.samples[:min(e.sampleCount, estimateWindow)]))
-	return int(sorted[len(sorted)/2])
+	return int(sorted[len(sorted)/divisor])
 }

@@ -41,6 +41,8 @@ type Config struct {
 	MaxInbound int
 	// SwarmKey, unless nil, is the key of a private network. ListenAddrs must then be TCP addresses.
 	SwarmKey pnet.PSK
+	// ServesBlocks is set if clients may fetch from the host itself.
+	ServesBlocks bool
 	// DialTimeout bounds a TCP connect.
 	DialTimeout time.Duration
 }
@@ -51,6 +53,8 @@ type nodeHost struct {
 	*gate
 	dialer    *dialer
 	closeOnce sync.Once
+	// announcesSelf is set if records carry one of the host's addresses beside a gateway's.
+	announcesSelf bool
 }
 
 // New returns a listening host that implements connpool.DedicatedHost. Its Connect method cannot dial.
@@ -67,6 +71,7 @@ func New(config Config) (host.Host, error) {
 	muxer.MaxIncomingStreams = maxIncomingStreams
 	muxer.MaxStreamWindowSize = muxer.InitialStreamWindowSize
 	h := &nodeHost{gate: newGate(config.MaxConnections, config.MaxInbound)}
+	h.announcesSelf = config.ServesBlocks && len(httpaddr.ListAliases(config.AnnounceAddrs)) > 0
 	h.dialer = &dialer{gate: h.gate, connectTimeout: config.DialTimeout}
 	h.Host, err = libp2p.New(
 		libp2p.Identity(config.Identity),

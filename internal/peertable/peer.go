@@ -47,6 +47,8 @@ type Peer struct {
 	referralState
 	retryState
 	auditState
+	addrState
+	suspectState
 
 	// isReliable is set if the peer counts toward the holders of a key.
 	isReliable bool

@@ -122,15 +122,18 @@ func (t *Table) ObserveDensity(sender *Peer, target keyspace.Position, named []p
 // EstimateSize returns the size of the network by the density of replies, or 0.
 func (t *Table) EstimateSize() int { return t.size.Estimate() }
 
-// ChooseAdjacentPrefix returns a prefix for a second query, if failed peers have displaced live ones from a
+// ChooseAdjacentPrefix returns a prefix for a second query, if failed peers or suspects have displaced others from a
 // reply for target. The prefix is that of target, moved into a subtree at or beyond the edge of the reply.
 func (t *Table) ChooseAdjacentPrefix(target keyspace.Position, named []peer.AddrInfo) (prefix, subtree keyspace.Prefix, isNeeded bool) {
+	if prefix, isClustered := t.chooseSpreadPrefix(target); isClustered {
+		return prefix, prefix, true
+	}
 	failedCount, edgeDepth := 0, keyspace.PositionBits
 	for _, info := range named {
 		if p, isKnown := t.peers[info.ID]; isKnown {
 			edgeDepth = min(edgeDepth, bits.LeadingZeros32(uint32(p.position^target)))
 			isLate := p.status == Candidate && p.isVisited && !p.isPending
-			if p.status == Failed || isLate {
+			if p.status == Failed || isLate || p.isCrowded {
 				failedCount++
 			}
 		}

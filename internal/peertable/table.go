@@ -40,6 +40,7 @@ type Table struct {
 	sorted peerList
 	// reliable is a subset of live.
 	live, reliable keyspace.Population
+	unsuspected    suspectIndex
 	// pending holds the candidates whose first answer is expected soon.
 	pending  peerList
 	changed  []*Peer
@@ -85,7 +86,7 @@ func (t *Table) Live() keyspace.Population { return t.live }
 
 // EncloseHolders returns a prefix that contains every peer whose assignment overlaps target.
 func (t *Table) EncloseHolders(target keyspace.Prefix) keyspace.Prefix {
-	return t.reliable.Enclose(target, t.config.HolderCount)
+	return t.unsuspected.clusters.extendHolders(t.unsuspected.reliable.Enclose(target, t.config.HolderCount), target)
 }
 
 // ListHolders returns the peers of EncloseHolders.
@@ -112,10 +113,7 @@ func (t *Table) FindClosest(position keyspace.Position, count int) []*Peer {
 // GetAssignment returns the positions whose keys p should hold if it is live.
 func (t *Table) GetAssignment(p *Peer) keyspace.Set {
 	if !p.isAssignmentValid {
-		p.assignment, p.isAssignmentValid = t.reliable.Assign(p.position, t.config.HolderCount), true
-		if len(t.reliable) < len(t.live) {
-			p.assignment = p.assignment.Intersect(t.live.Assign(p.position, maxHolderCount))
-		}
+		p.assignment, p.isAssignmentValid = t.computeAssignment(p), true
 	}
 	return p.assignment
 }
@@ -185,6 +183,7 @@ func (t *Table) setStatus(p *Peer, status Status) {
 
 func (t *Table) unlistLive(p *Peer) {
 	t.live.Remove(p.position)
+	t.unsuspected.unlistLive(p)
 	if p.hasShownRecord {
 		t.audits.showingCount--
 	}
@@ -195,6 +194,7 @@ func (t *Table) unlistLive(p *Peer) {
 
 func (t *Table) listLive(p *Peer) {
 	t.live.Insert(p.position)
+	t.unsuspected.listLive(p)
 	if p.hasShownRecord {
 		t.audits.showingCount++
 	}

@@ -38,6 +38,7 @@ func (p *Planner) runPeriodicSteps() {
 	if p.isPeriodOver(&d.nextSurvey, p.periods.survey) {
 		p.measurePeerSpeeds()
 		p.table.CountUptimes()
+		p.table.ReviewSuspects()
 		p.markLaneHolders(p.lane.Prune(p.backlog, p.clock.Wall().Add(p.config.Grace)))
 	}
 	if p.isPeriodOver(&d.nextEstablish, p.periods.establish) {

@@ -57,6 +57,11 @@ type SavedKeys interface {
 	CountRemovedKeys() uint64
 }
 
+// RecordAddrHost is a host that adds addresses to Config.AnnounceAddrs.
+type RecordAddrHost interface {
+	ListExtraRecordAddrs() []multiaddr.Multiaddr
+}
+
 // Network implements transport.Network.
 type Network struct {
 	config   Config
@@ -167,6 +172,8 @@ func (n *Network) getTemplate() *recordTemplate {
 	addrs := n.config.AnnounceAddrs
 	if len(addrs) == 0 {
 		addrs = selectRecordAddrs(n.host.Addrs(), n.policy.getAllowedScopes())
+	} else if h, hasExtra := n.host.(RecordAddrHost); hasExtra {
+		addrs = slices.Concat(addrs, h.ListExtraRecordAddrs())
 	}
 	template := newRecordTemplate(n.host.ID(), addrs)
 	n.template.Store(template)

@@ -130,8 +130,9 @@ type NodePoint struct {
 	RSSBytes        int64   `json:"rss_bytes"`
 	CPUSeconds      float64 `json:"cpu_seconds"`
 	// ReportedBacklog, in records, and ReportedRegions come from the node's own stats.
-	ReportedBacklog int64 `json:"reported_backlog"`
-	ReportedRegions int   `json:"reported_regions"`
+	ReportedBacklog int64   `json:"reported_backlog"`
+	ReportedRegions int     `json:"reported_regions"`
+	Lookups         Lookups `json:"lookups,omitzero"`
 	// PeakSockets is counted in the node process alone. PeakConnections is the higher of it and the peers' count.
 	PeakSockets int `json:"peak_sockets"`
 }

@@ -27,6 +27,7 @@ func (r *Report) Evaluate(s *scenario.Scenario, runError error) {
 	r.addRegionMetrics()
 	r.addStreamMetrics()
 	r.addStatsMetrics()
+	r.addLookupMetrics()
 	for nodeIndex := range s.Nodes.Count {
 		r.addProcessMetrics(s, nodeIndex)
 		r.countExceptions(s, nodeIndex)

@@ -14,6 +14,7 @@ func (r *Report) CheckWindow(s *scenario.Scenario, window scenario.Window, strea
 	part.Series = slices.DeleteFunc(slices.Clone(r.Series), func(point Point) bool { return point.Time < start || point.Time > end })
 	part.addCoverageMetrics(s)
 	part.addStatsMetrics()
+	part.addLookupMetrics()
 	part.addStreamMetrics()
 	part.addTrafficMetrics(s, Traffic{}.AddScaled(r.measureTraffic(start, end-start), s.Interval.Seconds()/(end-start)), start)
 	r.checkBounds(part, window.Expect, fmt.Sprintf("from %v to %v, ", window.Start, window.End))

@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/multiformats/go-multiaddr"
+
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/sim/history"
 	"github.com/keysweep/keysweep/internal/sim/load"
@@ -17,6 +19,7 @@ import (
 	"github.com/keysweep/keysweep/internal/sim/report"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 	"github.com/keysweep/keysweep/internal/sim/swarm"
+	"github.com/keysweep/keysweep/internal/sim/swarm/model"
 	"github.com/keysweep/keysweep/internal/transport"
 )
 
@@ -53,6 +56,8 @@ type environment struct {
 	nodes       []nodeController
 	apiToken    string
 	startLoad   func(context.Context, load.HTTPPlan) (loadController, error)
+	// resolveAddrs returns the peer at an address. It is set only in virtual time.
+	resolveAddrs func([]multiaddr.Multiaddr) *model.Peer
 	// watchFaults, if set, records the faults that are applied from outside until its context ends.
 	watchFaults func(context.Context, *coordinator) error
 }

@@ -72,7 +72,8 @@ func (c *coordinator) takeSnapshot(ctx context.Context) (report.Point, error) {
 		return point, err
 	}
 	return point, c.forEachNode(func(n *managedNode) error {
-		return n.measureNode(ctx, observation.Nodes[n.endpoint.PeerID], &point.Nodes[n.config.Index])
+		nodePoint := &point.Nodes[n.config.Index]
+		return cmp.Or(n.measureNode(ctx, observation.Nodes[n.endpoint.PeerID], nodePoint), c.runLookups(ctx, n, &nodePoint.Lookups))
 	})
 }
 

@@ -70,6 +70,7 @@ var Metrics = []Metric{
 	MetricCallLatency, MetricFindableLatency, MetricPeakRSS, MetricRSSGrowth,
 	MetricNodeCPU, MetricRegionSplitRatio, MetricRegionMergeRatio, MetricSimulatorLag,
 	MetricSnapshotGap, MetricSwarmCPU,
+	MetricLookups, MetricLookupFoundShare, MetricLookupAddrShare, MetricLookupReachableShare,
 }
 
 // Bound is the allowed range of a metric, both ends included.
@@ -105,6 +106,7 @@ type Window struct {
 
 // windowMetrics lists the metrics that are defined for a Window.
 var windowMetrics = []Metric{
+	MetricLookups, MetricLookupFoundShare, MetricLookupAddrShare, MetricLookupReachableShare,
 	MetricDueKeys, MetricMinHolders, MetricNotFindableShare, MetricShareAt15, MetricShareAt16, MetricShareUpTo17, MetricSlotDelay,
 	MetricMinFindableShare, MetricUtilization, MetricKeepingUpShare, MetricReportedFailedPeers, MetricReportedChurn,
 	MetricRecordsPerKey, MetricBytesPerKey, MetricAnnounceBytesPerKey, MetricDialsPerPeer, MetricQueriesPerPeer, MetricStreamsPerPeer,

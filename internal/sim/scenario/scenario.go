@@ -43,6 +43,7 @@ type Scenario struct {
 	Nodes   Nodes            `yaml:"nodes"`
 	Traffic []Traffic        `yaml:"traffic"`
 	Events  []Event          `yaml:"events"`
+	Clients Clients          `yaml:"clients"`
 	Oracle  Oracle           `yaml:"oracle"`
 	Expect  map[Metric]Bound `yaml:"expect"`
 	Windows []Window         `yaml:"windows"`
@@ -52,6 +53,8 @@ type Scenario struct {
 // Nodes configures the announcers. Rates and timeouts are in real time.
 type Nodes struct {
 	Count int `yaml:"count"`
+	// Gateway makes records carry an HTTP address, as with --announce-addr.
+	Gateway bool `yaml:"gateway"`
 	// Cores pins each node to this many cores. 0 does not pin it.
 	Cores          int     `yaml:"cores"`
 	MaxConnections int     `yaml:"max_connections"`
@@ -122,7 +125,7 @@ func (s *Scenario) GetSwarmConfig() swarm.Config {
 	return swarm.Config{
 		Population: s.Network, Seed: s.Seed, Compression: s.Compression, RecordTTL: s.RecordTTL,
 		SampleRate: min(1, float64(s.Oracle.SampleKeys)/float64(keyCount)), ExpectedKeys: int64(keyCount), LogReceipts: true,
-		LimitsPerIP: !s.Network.NoIPLimits,
+		LimitsPerIP: !s.Network.NoIPLimits, AnnouncesGateway: s.Nodes.Gateway,
 	}
 }
 
@@ -135,6 +138,7 @@ func (s *Scenario) validate() error {
 	for index := range s.Events {
 		s.validateEvent(v, index)
 	}
+	s.validateClients(v)
 	s.validateExpectations(v)
 	if v.err != nil {
 		return v.err

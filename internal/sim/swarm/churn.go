@@ -69,7 +69,7 @@ func (s *Swarm) applyChurn(ctx context.Context, now time.Time, step time.Duratio
 func (s *Swarm) toggleOffline(m *member) {
 	mean := m.spec.Class.Uptime
 	if m.offline = !m.offline; m.offline {
-		mean, m.lostRecords = m.spec.Class.Downtime, m.spec.Class.LosesRecords
+		mean, m.lostRecords, m.lostAddrs = m.spec.Class.Downtime, m.spec.Class.LosesRecords, m.spec.Class.LosesAddrs
 	}
 	m.toggleAt = m.toggleAt.Add(max(s.drawPeriod(mean), time.Microsecond))
 }

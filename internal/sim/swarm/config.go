@@ -32,6 +32,8 @@ type Config struct {
 	ExpectedKeys int64
 	// HidesRecords makes lightweight peers on sockets omit all providers from their GET_PROVIDERS replies.
 	HidesRecords bool
+	// AnnouncesGateway makes the records of the nodes in virtual time carry an HTTP address.
+	AnnouncesGateway bool
 	// LimitsPerIP makes every peer apply a stock server's connection limits to each node.
 	LimitsPerIP bool
 	// LogReceipts fills Observation.Receipts.
@@ -114,6 +116,17 @@ type Class struct {
 	ChurnWeight float64 `yaml:"churn_weight"`
 	// LosesRecords ends each offline period with an empty store.
 	LosesRecords bool `yaml:"loses_records"`
+
+	// The fields below apply only in virtual time.
+
+	// LosesAddrs ends each offline period with an empty address book, as a restart of Kubo does. LosesRecords implies it.
+	LosesAddrs bool `yaml:"loses_addresses"`
+	// IgnoresRecordAddrs keeps only the addresses from identify, as Kubo 0.11 to 0.22 does.
+	IgnoresRecordAddrs bool `yaml:"ignores_record_addresses"`
+	// Censors shows a record only to its provider, and so passes audits.
+	Censors bool `yaml:"censors"`
+	// SharesIPGroup gives the peers addresses in one public /16.
+	SharesIPGroup bool `yaml:"shares_ip_group"`
 }
 
 // NeverStores reports whether no announcer can make the peer hold all of its records.
@@ -177,6 +190,6 @@ func (c *Class) validate() error {
 		fieldCheck{c.RecordTTL == 0 || c.RecordTTL >= time.Second, "record_ttl", c.RecordTTL, "be at least 1s"},
 		checkRange("uptime", c.Uptime, 0, maxPeriod),
 		checkRange("downtime", c.Downtime, 0, maxPeriod),
-		fieldCheck{c.Uptime > 0 || c.Downtime == 0 && !c.LosesRecords, "uptime", c.Uptime, "be set with downtime or loses_records"},
+		fieldCheck{c.Uptime > 0 || c.Downtime == 0 && !c.LosesRecords && !c.LosesAddrs, "uptime", c.Uptime, "be set with downtime, loses_records or loses_addresses"},
 	)
 }

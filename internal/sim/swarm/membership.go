@@ -13,10 +13,10 @@ import (
 
 // member is the Swarm's view of a peer. A change sets the flags, and commitChanges derives state from them.
 type member struct {
-	state                                       State
-	departed, offline, lostRecords, isBootstrap bool
-	shard                                       int
-	position                                    uint64
+	state                                                  State
+	departed, offline, lostRecords, lostAddrs, isBootstrap bool
+	shard                                                  int
+	position                                               uint64
 	// toggleAt is when the current online or offline period ends. It is zero without Class.Uptime.
 	toggleAt time.Time
 	joinedAt time.Time
@@ -113,10 +113,10 @@ func (s *Swarm) commitChanges(ctx context.Context, newcomers []PeerSpec, changed
 	s.mutex.Lock()
 	s.members = append(s.members, created...)
 	for _, m := range slices.Concat(changed, created, s.markLostMembers()) {
-		if state := s.deriveState(m); state != m.state || m.lostRecords {
-			update.Transitions = append(update.Transitions, Transition{m.spec.Index, state, m.lostRecords})
+		if state := s.deriveState(m); state != m.state || m.lostRecords || m.lostAddrs {
+			update.Transitions = append(update.Transitions, Transition{m.spec.Index, state, m.lostRecords, m.lostRecords || m.lostAddrs})
 			m.setState(state, changedAt)
-			m.lostRecords = false
+			m.lostRecords, m.lostAddrs = false, false
 		}
 	}
 	s.mutex.Unlock()

@@ -76,6 +76,7 @@ type Transition struct {
 	Peer         PeerIndex
 	State        State
 	LosesRecords bool
+	LosesAddrs   bool
 }
 
 // RecordQuery asks one peer for one node's records of sampled keys.

@@ -44,7 +44,7 @@ func (s *session) openBatchStream() *batchStream {
 	requests, replies := make(chan packet, pipeCapacity), make(chan packet, pipeCapacity)
 	ctx, reset := context.WithCancel(context.Background())
 	nodeEnd := &pipeEnd{ctx: ctx, session: s, inbound: replies, outbound: requests, isNode: true}
-	opened := &batchStream{reset: reset, client: batch.NewClient(nodeEnd, batch.ClientConfig{Addrs: nodeAddrs, RPCTimeout: s.network.config.RPCTimeout})}
+	opened := &batchStream{reset: reset, client: batch.NewClient(nodeEnd, batch.ClientConfig{Addrs: s.network.Addrs(), RPCTimeout: s.network.config.RPCTimeout})}
 	opened.server.Go(func() {
 		defer close(replies)
 		// The client receives the handler's error as a refusal or the end of the stream.

@@ -33,8 +33,6 @@ var (
 	errTimeout      = errors.New("i/o timeout")
 	errPeerMismatch = errors.New("peer ID mismatch")
 	errClosed       = errors.New("connection closed")
-
-	nodeAddrs = []multiaddr.Multiaddr{multiaddr.StringCast("/ip4/127.255.255.1/tcp/4001")}
 )
 
 // NetworkConfig is the settings of one node.
@@ -136,7 +134,7 @@ func (n *Network) reuseOrReserve(id peer.ID) *connection {
 }
 
 func (n *Network) dialPeer(ctx context.Context, target peer.AddrInfo) (remote *model.Peer, err error) {
-	if remote = n.shard.resolveAddrs(target.Addrs); remote == nil {
+	if remote = n.shard.ResolveAddrs(target.Addrs); remote == nil {
 		return nil, errRefused
 	}
 	startedAt, rtt := time.Now(), remote.GetRTT()
@@ -173,7 +171,7 @@ func (n *Network) Retain(peers []peer.ID) {
 }
 
 // Addrs implements transport.Network.
-func (n *Network) Addrs() []multiaddr.Multiaddr { return nodeAddrs }
+func (n *Network) Addrs() []multiaddr.Multiaddr { return n.shard.GetRecordAddrs() }
 
 // Usage implements transport.Network.
 func (n *Network) Usage() transport.Usage {

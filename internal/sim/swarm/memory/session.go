@@ -42,7 +42,7 @@ func (s *session) FindNode(ctx context.Context, key []byte) (reply transport.Rep
 func (s *session) GetProviders(ctx context.Context, key []byte) (transport.Reply, error) {
 	reply, err := s.FindNode(ctx, key)
 	if err == nil {
-		reply.HasRecord, err = s.connection.Peer.HasRecord(s.network.self, key)
+		reply.ProviderAddrs, reply.HasRecord, err = s.connection.Peer.FindProvider(s.network.self, s.network.self, key)
 	}
 	return reply, err
 }

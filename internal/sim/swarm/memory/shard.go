@@ -23,19 +23,27 @@ func NewShard(config swarm.Config) (*Shard, error) {
 	return &Shard{shard}, err
 }
 
-// CreatePeers implements swarm.Shard. A peer's address is its index within 127.0.0.0/8.
+// firstPort is the port of the first 65,536 peers.
+const firstPort = 4001
+
+// CreatePeers implements swarm.Shard. A peer's address is a label that encodes its index in the last two bytes and the port.
 func (s *Shard) CreatePeers(_ context.Context, specs []swarm.PeerSpec) (addrs []string, err error) {
 	for _, spec := range specs {
 		s.AddPeer(spec)
-		addrs = append(addrs, fmt.Sprintf("/ip4/127.%d.%d.%d/tcp/4001", byte(spec.Index>>16), byte(spec.Index>>8), byte(spec.Index)))
+		subnet := "127.0"
+		if spec.Class.SharesIPGroup {
+			subnet = "11.0"
+		}
+		addrs = append(addrs, fmt.Sprintf("/ip4/%s.%d.%d/tcp/%d", subnet, byte(spec.Index>>8), byte(spec.Index), firstPort+spec.Index>>16))
 	}
 	return addrs, nil
 }
 
-// resolveAddrs returns the peer at the first of addrs, or nil.
-func (s *Shard) resolveAddrs(addrs []multiaddr.Multiaddr) *model.Peer {
-	if len(addrs) == 0 || len(addrs[0]) == 0 || addrs[0][0].Code() != multiaddr.P_IP4 {
+// ResolveAddrs returns the peer at the first of addrs, or nil.
+func (s *Shard) ResolveAddrs(addrs []multiaddr.Multiaddr) *model.Peer {
+	if len(addrs) == 0 || len(addrs[0]) != 2 || addrs[0][0].Code() != multiaddr.P_IP4 || addrs[0][1].Code() != multiaddr.P_TCP {
 		return nil
 	}
-	return s.GetPeer(swarm.PeerIndex(binary.BigEndian.Uint32(addrs[0][0].RawValue()) & (1<<24 - 1)))
+	low, high := binary.BigEndian.Uint16(addrs[0][0].RawValue()[2:]), binary.BigEndian.Uint16(addrs[0][1].RawValue())-firstPort
+	return s.GetPeer(swarm.PeerIndex(high)<<16 | swarm.PeerIndex(low))
 }

@@ -126,6 +126,9 @@ func (t *transfer) deliverWindow(ctx context.Context, keys [][]byte, size int) e
 	if err := remote.StoreRecords(t.network.self, keys[:admitted]); err != nil {
 		return err
 	}
+	if admitted > 0 {
+		remote.StoreRecordAddrs(t.network.self)
+	}
 	if admitted < len(keys) {
 		return errReset
 	}

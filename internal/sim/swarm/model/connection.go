@@ -67,6 +67,9 @@ func (c *Connection) Close() {
 	delete(s.connections, c)
 	c.Peer.load.connections--
 	c.Peer.getIPUsage(c.Node).connectionCount--
+	if c.Peer.state == swarm.Online {
+		c.Peer.expireIdentifyAddrs(c.Node)
+	}
 	s.period.addSpan(c.Node, c.openedAt, c.link.GetLastOpenTime())
 }
 

@@ -17,6 +17,7 @@ const (
 type ipUsage struct {
 	limiter         *rate.Limiter
 	connectionCount int
+	addrExpiries    addrExpiries
 }
 
 // getIPUsage requires shard.mutex.

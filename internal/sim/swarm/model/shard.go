@@ -111,7 +111,9 @@ func (s *Shard) updateMembership(update swarm.Update) error {
 	var joining []swarm.PeerIndex
 	for _, transition := range update.Transitions {
 		if p := s.peers[transition.Peer]; p != nil {
-			p.state = transition.State
+			if p.state = transition.State; transition.LosesAddrs {
+				p.clearAddrs()
+			}
 		}
 		isOnline := transition.State == swarm.Online || transition.State == swarm.Unreachable
 		if wasOnline := s.directory.IsOnline(transition.Peer); wasOnline && !isOnline {
