@@ -25,5 +25,5 @@ issues:
   max-issues-per-linter: 0
   max-same-issues: 0
 run:
-  build-tags: [browser, deploy]
+  build-tags: [browser, deploy, minio]
   allow-parallel-runners: true

@@ -59,6 +59,10 @@ func (a *Announcer) startGuard(parts engine.Parts, values ownership.ValueNetwork
 	config := ownership.Config{
 		Directory: durable.Directory{FS: a.fs, Path: a.config.DataDir}, PeerID: a.self.String(), Disk: a.store,
 		IsNewIdentity: parts.IsNewIdentity, Interval: a.config.Interval, Logger: a.config.Logger,
+		HasDenials: func() bool { return a.store.Usage().DeniedKeys > 0 },
+	}
+	if a.owner != nil {
+		config.Lease = a.owner.GetLease()
 	}
 	if parts.WitnessIdentity != nil {
 		if config.Registry, err = ownership.NewRegistry(values, parts.WitnessIdentity, a.config.listBootstrapPeers); err != nil {
@@ -70,7 +74,7 @@ func (a *Announcer) startGuard(parts engine.Parts, values ownership.ValueNetwork
 }
 
 // checkOwnership returns an error unless the node may announce and confirm keys. It does not block.
-func (a *Announcer) checkOwnership() error { return a.guard.Check() }
+func (a *Announcer) checkOwnership() error { return cmp.Or(a.checkLease(), a.guard.Check()) }
 
 // runAsOwner is runCall for a call that saves or confirms keys.
 func (a *Announcer) runAsOwner(ctx context.Context, call func(context.Context) error) error {

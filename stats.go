@@ -32,6 +32,8 @@ type Stats struct {
 	BindingLimit Limit `json:"binding_limit"`
 	// Stale is nil unless the node is stale.
 	Stale *Staleness `json:"stale,omitempty"`
+	// Replication is nil unless the node is a daemon with a bucket.
+	Replication *ReplicationStats `json:"replication,omitempty"`
 	// CatchUpSeconds is the backlog divided by the rate at which it shrinks, or -1 if it does not shrink.
 	CatchUpSeconds float64 `json:"catch_up_seconds"`
 

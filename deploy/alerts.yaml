@@ -11,7 +11,7 @@ groups:
           summary: "{{ $labels.instance }} does not answer, so its records are not repaired."
 
       - alert: KeysweepNotRunning
-        expr: up{job=~"keysweep.*"} == 1 unless on (job, instance) keysweep_keys
+        expr: up{job=~"keysweep.*"} == 1 unless on (job, instance) (keysweep_keys or keysweep_replication_owner)
         for: 10m
         labels: {severity: critical}
         annotations:
@@ -94,6 +94,32 @@ groups:
         annotations:
           summary: "The gateway of {{ $labels.instance }} returns blocks with the wrong hash."
           runbook: docs/runbooks.md#a-cid-cannot-be-fetched
+
+  - name: keysweep-bucket
+    rules:
+      - alert: KeysweepBucketUnavailable
+        expr: keysweep_replication_waiting == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its bucket, so it confirms and announces nothing. `keysweep stats` has the error."
+          runbook: docs/bucket.md#an-outage-of-the-bucket
+
+      - alert: KeysweepNoOwner
+        expr: max by (peer_id) (keysweep_replication_owner) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node holds the lease of {{ $labels.peer_id }}."
+          runbook: docs/bucket.md#roles
+
+      - alert: KeysweepStandbyBehind
+        expr: keysweep_replication_lag_seconds > 60
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The standby {{ $labels.instance }} is {{ $value | humanizeDuration }} behind its bucket, so a failover would be slow."
+          runbook: docs/bucket.md#roles
 
   - name: keysweep-capacity
     rules:

@@ -55,6 +55,7 @@ The exit code is 0 if the scenario passed, 1 if it failed, and 2 if it could not
 		newGenerateCommand(),
 		newBenchCommand(),
 		newStoreCommand(),
+		newFailoverCommand(),
 		newListCommand(),
 		newPlotCommand(),
 		newOracleCommand(),

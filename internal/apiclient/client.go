@@ -1,5 +1,5 @@
 // Package apiclient is the client of the daemon's HTTP API. Each method makes
-// one request and never retries.
+// one request and never retries, except through a failover.
 package apiclient
 
 import (
@@ -24,6 +24,8 @@ type Client struct {
 	baseURL    string
 	token      string
 	httpClient *http.Client
+	// replicas is nil unless NewFailover made the client.
+	replicas *replicaSet
 }
 
 // New returns a client of the node at address, which is HOST:PORT or an HTTP or HTTPS URL. token may be empty.
@@ -38,7 +40,7 @@ func New(address, token string) (*Client, error) {
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
-	return &Client{strings.TrimSuffix(baseURL, "/"), token, &http.Client{Transport: transport}}, nil
+	return &Client{strings.TrimSuffix(baseURL, "/"), token, &http.Client{Transport: transport}, nil}, nil
 }
 
 // Provide is ProvideKeys without options and counts.

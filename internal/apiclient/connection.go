@@ -20,7 +20,7 @@ func (c *Client) withCloseCallback(onClose func()) *Client {
 		}
 		return &closeCallbackConn{connection, onClose}, nil
 	}
-	return &Client{c.baseURL, c.token, &http.Client{Transport: transport}}
+	return &Client{c.baseURL, c.token, &http.Client{Transport: transport}, c.replicas}
 }
 
 type closeCallbackConn struct {

@@ -36,6 +36,9 @@ func (e *StatusError) Unwrap() error { return e.Body.GetCause() }
 
 // sendRequest returns the body of a 200 response, which the caller closes.
 func (c *Client) sendRequest(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
+	if c.replicas != nil {
+		return c.sendToOwner(ctx, method, path, body)
+	}
 	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, body)
 	if err != nil {
 		return nil, err

@@ -32,7 +32,7 @@ type clientOptions struct {
 }
 
 func (o *clientOptions) addFlags(flags *pflag.FlagSet) {
-	flags.StringSliceVar(&o.addresses, apiFlag, []string{defaultAPIAddress}, "the node's API `address`, HOST:PORT or a URL (env KEYSWEEP_API)")
+	flags.StringSliceVar(&o.addresses, apiFlag, []string{defaultAPIAddress}, "the node's API `address`, HOST:PORT or a URL; one for each node of a bucket (env KEYSWEEP_API)")
 	flags.StringVar(&o.token, tokenFlag, "", "the node's API `token` (env KEYSWEEP_API_TOKEN)")
 }
 
@@ -45,6 +45,9 @@ func newClientCommand(command *cobra.Command, run func(*cobra.Command, *apiclien
 	var options clientOptions
 	options.addFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, args []string) error {
+		if len(options.addresses) > 1 {
+			return addClientHint(options.runOnReplicas(command, args, run))
+		}
 		if len(options.addresses) != 1 {
 			return newSettingError(command.Flags(), apiFlag, fmt.Errorf("has %d addresses, expected 1", len(options.addresses)))
 		}

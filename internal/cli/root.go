@@ -62,6 +62,7 @@ Start a node with "keysweep serve", then control it with the other commands.
 		newRepairCommand(),
 		newPlanCommand(),
 		newResumeCommand(),
+		newReseedCommand(fs),
 		newPeerCommand(fs),
 	)
 	return root

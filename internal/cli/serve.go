@@ -39,10 +39,13 @@ const readTokenFlag = "api-read-token"
 type serveOptions struct {
 	config        daemon.Config
 	logging       logOptions
+	bucket        bucketOptions
 	apiAddress    string
 	bootstrap     []string
 	listenAddrs   []string
 	announceAddrs []string
+	// reloadedLimits is nil before the first reload. With a bucket, each later period of ownership needs them again.
+	reloadedLimits *keysweep.Limits
 }
 
 func newServeCommand(fs vfs.FS) *cobra.Command {
@@ -97,6 +100,7 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&node.RPCTimeout, "rpc-timeout", node.RPCTimeout, "timeout of one query, and of a transfer without progress")
 	flags.StringVar(&o.config.IdentityFile, "identity-file", "", "`file` of the private key, outside the data directory and its backups (default DATA_DIR/identity)")
 	flags.BoolVar(&o.config.AllowNewIdentity, "allow-new-identity", false, "generate a new peer ID if the data directory has keys but no identity file")
+	o.bucket.addFlags(flags)
 	addBitswapFlags(flags, &o.config.Bitswap)
 	o.logging.addFlags(flags)
 	addConfigFlag(flags)
@@ -111,6 +115,9 @@ func (o *serveOptions) runCommand(command *cobra.Command, _ []string) error {
 	logger := o.config.Announcer.Logger
 	logSettings(logger, command.Flags())
 	o.config.HandleReloads = func(ctx context.Context, announcer *keysweep.Announcer) {
+		if o.reloadedLimits != nil {
+			_ = announcer.SetLimits(*o.reloadedLimits) // They were valid, so only the end of the ownership can fail this.
+		}
 		reloader.handleSignals(ctx, logger, func() reloadTarget { return o.newReloadTarget(announcer) })
 	}
 	listener, err := o.listenAPI(command.Flags())
@@ -147,6 +154,9 @@ func (o *serveOptions) completeConfig(command *cobra.Command) (err error) {
 		return err
 	}
 	if node.Logger, err = o.logging.newLogger(command); err != nil {
+		return err
+	}
+	if o.config.Replication, err = o.bucket.buildConfig(flags); err != nil {
 		return err
 	}
 	if err := o.completeTokens(flags); err != nil {
@@ -190,6 +200,7 @@ func (o *serveOptions) newReloadTarget(announcer *keysweep.Announcer) reloadTarg
 		if err := announcer.SetLimits(limits); err != nil {
 			return err
 		}
+		o.reloadedLimits = &limits
 		o.logging.activeLevel.Set(reloaded.logging.activeLevel.Level())
 		return nil
 	}}

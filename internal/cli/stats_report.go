@@ -40,6 +40,9 @@ func (r nodeReport) formatVerdict() string {
 	if r.Stats == nil {
 		return "unavailable: " + r.Error
 	}
+	if r.BindingLimit == keysweep.LimitStandby && r.Replication != nil {
+		return describeStandby(r.Replication)
+	}
 	if r.Stale != nil {
 		return "stale: " + r.Stale.Message
 	}
@@ -89,6 +92,9 @@ func (r nodeReport) String() string {
 	if r.Stats == nil {
 		return r.formatVerdict()
 	}
+	if r.BindingLimit == keysweep.LimitStandby {
+		return r.formatVerdict() + "\n\n" + formatTable(append(formatReplication(r.Replication), "keys\t"+formatNumber(r.Keys)+" on disk", "peer ID\t"+r.PeerID))
+	}
 	network, totals := r.Network, r.Totals
 	capacity := "no limit is set or measured"
 	if r.CapacityKeys >= 0 {
@@ -117,17 +123,22 @@ func (r nodeReport) String() string {
 		"peer ID\t" + r.PeerID,
 		"addresses\t" + cmp.Or(strings.Join(r.Addrs, "\n\t"), "none"),
 		"started\t" + formatTime(r.StartedAt),
-	}, r.formatConditionRows(), formatRetrievalRows(r.Retrieval)))
+	}, r.formatConditionRows(), formatReplication(r.Replication), formatRetrievalRows(r.Retrieval)))
 }
 
 // fleetReport is the reports of several nodes.
 type fleetReport []nodeReport
 
+// isAnnouncer is false for a node that did not answer, and for a standby.
+func (r nodeReport) isAnnouncer() bool {
+	return r.Stats != nil && r.BindingLimit != keysweep.LimitStandby
+}
+
 // markSharedPeerIDs sets SharesPeerIDWith. Two addresses of one process have the same start time, and share nothing.
 func (f fleetReport) markSharedPeerIDs() {
 	for index, r := range f {
 		for _, other := range f {
-			if r.Stats != nil && other.Stats != nil && r.PeerID == other.PeerID && !r.StartedAt.Equal(other.StartedAt) {
+			if r.isAnnouncer() && other.isAnnouncer() && r.PeerID == other.PeerID && !r.StartedAt.Equal(other.StartedAt) {
 				f[index].SharesPeerIDWith = append(f[index].SharesPeerIDWith, other.Node)
 			}
 		}

@@ -8,13 +8,14 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/pnet"
 	"github.com/multiformats/go-multiaddr"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/engine"
@@ -38,7 +39,8 @@ type Config struct {
 	ListenAddrs  []multiaddr.Multiaddr
 	Bitswap      BitswapConfig
 	// SwarmKey, unless nil, is the key of a private network. ListenAddrs must then be TCP addresses.
-	SwarmKey pnet.PSK
+	SwarmKey    pnet.PSK
+	Replication BucketConfig
 	// APIToken, APIReadToken and Version are passed to httpapi.Config.
 	APIToken, APIReadToken string
 	Version                string
@@ -70,35 +72,66 @@ func Run(ctx context.Context, config Config, listener net.Listener, output io.Wr
 		return fmt.Errorf("%w: %w", ErrHost, err)
 	}
 	defer closeOnReturn(nodeHost)
-	announcer, err := keysweep.New(engine.Parts{Host: nodeHost, FS: config.FS, WitnessIdentity: dataDir.Identity, IsNewIdentity: dataDir.hasNewIdentity}, config.Announcer)
+	p := &process{config: config, dataDir: dataDir, host: nodeHost, listener: listener, output: output}
+	if config.Replication.Bucket != nil {
+		return p.runReplicated(ctx)
+	}
+	return p.runNode(ctx, nil, func(node nodeWithRetrieval) error {
+		p.printReadyLine()
+		return p.serveAPI(ctx, httpapi.NewHandler(node, p.getAPIConfig()))
+	})
+}
+
+// process is what outlives the nodes of a daemon. With a bucket it runs one node for each period of ownership.
+type process struct {
+	config   Config
+	dataDir  *DataDir
+	host     host.Host
+	listener net.Listener
+	output   io.Writer
+}
+
+// runNode runs a node until serve returns. owner is nil without a bucket.
+func (p *process) runNode(ctx context.Context, owner engine.BucketOwner, serve func(nodeWithRetrieval) error) (err error) {
+	closeOnReturn := func(closer io.Closer) { err = errors.Join(err, closer.Close()) }
+	config, identity := p.config, p.dataDir.Identity
+	announcer, err := keysweep.New(engine.Parts{Host: p.host, FS: config.FS, WitnessIdentity: identity, IsNewIdentity: p.dataDir.hasNewIdentity, Owner: owner}, config.Announcer)
 	if err != nil {
 		return err
 	}
 	defer closeOnReturn(announcer)
-	retrieval, err := startRetrieval(config, nodeHost, announcer)
+	retrieval, err := startRetrieval(config, p.host, announcer)
 	if err != nil {
 		return err
 	}
 	defer closeOnReturn(retrieval)
 
-	logger := config.Announcer.Logger
-	node := nodeWithRetrieval{nodeWithIdentity{announcer, config.FS, dataDir.Identity}, retrieval}
-	if config.IdentityFile != "" {
-		node.identity = nil
-	}
-	handler := httpapi.NewHandler(node, httpapi.Config{Token: config.APIToken, ReadToken: config.APIReadToken, Version: config.Version, Logger: logger})
-	logger.Info("node started", "version", config.Version, "peer", nodeHost.ID(), "api", listener.Addr().String(), "data_dir", config.Announcer.DataDir)
-	fmt.Fprintf(output, "keysweep ready api=http://%s peer=%s listen=%s\n", listener.Addr(), nodeHost.ID(), formatListenAddrs(nodeHost))
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return httpapi.Serve(ctx, listener, handler, logger) })
+	ctx, cancel := context.WithCancel(ctx)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer cancel()
 	if config.HandleReloads != nil {
-		group.Go(func() error {
-			config.HandleReloads(ctx, announcer)
-			return nil
-		})
+		workers.Go(func() { config.HandleReloads(ctx, announcer) })
 	}
-	logLimitChanges(ctx, announcer.Stats, logger)
-	return group.Wait()
+	workers.Go(func() { logLimitChanges(ctx, announcer.Stats, config.Announcer.Logger) })
+	if config.IdentityFile != "" {
+		identity = nil
+	}
+	return serve(nodeWithRetrieval{nodeWithIdentity{announcer, config.FS, identity}, retrieval})
+}
+
+func (p *process) getAPIConfig() httpapi.Config {
+	return httpapi.Config{Token: p.config.APIToken, ReadToken: p.config.APIReadToken, Version: p.config.Version, Logger: p.config.Announcer.Logger}
+}
+
+func (p *process) serveAPI(ctx context.Context, handler http.Handler) error {
+	return httpapi.Serve(ctx, p.listener, handler, p.config.Announcer.Logger)
+}
+
+func (p *process) printReadyLine() {
+	config := p.config
+	config.Announcer.Logger.Info("node started", "version", config.Version, "peer", p.host.ID(), "api", p.listener.Addr().String(), "data_dir", config.Announcer.DataDir)
+	fmt.Fprintf(p.output, "keysweep ready api=http://%s peer=%s listen=%s\n", p.listener.Addr(), p.host.ID(), formatListenAddrs(p.host))
 }
 
 func formatListenAddrs(nodeHost host.Host) string {

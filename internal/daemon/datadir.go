@@ -52,9 +52,14 @@ func OpenDataDir(fs vfs.FS, path string, options IdentityOptions) (*DataDir, err
 
 // logNewIdentity warns if OpenDataDir generated the identity, because a lost or unmounted disk looks like a first start.
 func (d *DataDir) logNewIdentity(logger *slog.Logger) {
-	if id, err := peer.IDFromPrivateKey(d.Identity); err == nil && d.hasNewIdentity {
-		logger.Warn("generated a new identity; if this is not the first start, the data directory was lost or is not mounted", "peer", id, "data_dir", d.path)
+	if d.hasNewIdentity {
+		logger.Warn("generated a new identity; if this is not the first start, the data directory was lost or is not mounted", "peer", d.getPeerID(), "data_dir", d.path)
 	}
+}
+
+func (d *DataDir) getPeerID() peer.ID {
+	id, _ := peer.IDFromPrivateKey(d.Identity) // OpenDataDir has verified the key.
+	return id
 }
 
 // Close unlocks the directory.

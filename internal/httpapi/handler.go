@@ -78,7 +78,7 @@ func NewHandler(node Node, config Config) http.Handler {
 		"GET /v1/stats":            newValueHandler(node.Stats),
 		"GET /v1/regions":          limitConcurrency(maxLargeResponses, newValueHandler(node.Regions)),
 	}) {
-		mux.Handle(pattern, metrics.instrumentRoute(pattern, s.requireToken(s.reportErrors(handle))))
+		mux.Handle(pattern, metrics.instrumentRoute(pattern, s.requireToken(s.reportErrors(s.refuseOnStandby(pattern, handle)))))
 	}
 	mux.Handle("GET /metrics", s.requireToken(metrics.handler))
 	mux.Handle("GET /debug/pprof/", s.requireToken(s.reportErrors(limitConcurrency(maxLargeResponses, handleProfile))))

@@ -3,6 +3,8 @@ package httpapi
 import (
 	"io"
 	"net/http"
+
+	"github.com/keysweep/keysweep"
 )
 
 func handleLiveness(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") }
@@ -11,6 +13,8 @@ func handleLiveness(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteStr
 // fail it, because a load balancer would then withhold the removes that resolve them.
 func (s *server) handleReadiness(w http.ResponseWriter, r *http.Request) {
 	switch stats := s.node.Stats(); {
+	case stats.BindingLimit == keysweep.LimitStandby:
+		http.Error(w, "not ready: the node does not hold the bucket's lease", http.StatusServiceUnavailable)
 	case stats.Stale != nil:
 		http.Error(w, "not ready: the node is stale", http.StatusServiceUnavailable)
 	case !stats.Network.Online:

@@ -49,7 +49,7 @@ func (s *Store) writeBackup(ctx context.Context, path string) error {
 	}
 	target := newStore(path+".partial-"+rand.Text(), Options{FS: fs, limits: s.limits})
 	defer func() { _ = fs.RemoveAll(target.root.Path) }()
-	err := s.copyFiles(ctx, target)
+	err := s.copyFiles(ctx, target, func(string) bool { return false })
 	if err == nil {
 		err = target.recoverStore()
 	}
@@ -97,7 +97,7 @@ func (s *Store) captureSource() (*backupSource, error) {
 }
 
 // copyFiles writes all files of target, which is not open.
-func (s *Store) copyFiles(ctx context.Context, target *Store) error {
+func (s *Store) copyFiles(ctx context.Context, target *Store, isVerified func(name string) bool) error {
 	defer s.files.retainFiles()()
 	source, err := s.captureSource()
 	if err != nil {
@@ -122,7 +122,7 @@ func (s *Store) copyFiles(ctx context.Context, target *Store) error {
 		}
 	}
 	if err == nil {
-		err = s.copyTables(ctx, target)
+		err = s.copyTables(ctx, target, isVerified)
 	}
 	if err := cmp.Or(err, root.Child(filterDirectory).Sync()); err != nil {
 		return err
@@ -131,7 +131,7 @@ func (s *Store) copyFiles(ctx context.Context, target *Store) error {
 }
 
 // copyTables verifies and transfers the tables that the MANIFEST of target names.
-func (s *Store) copyTables(ctx context.Context, target *Store) error {
+func (s *Store) copyTables(ctx context.Context, target *Store, isVerified func(name string) bool) error {
 	names, err := s.root.FS.List(s.root.Join(tableDirectory))
 	if err != nil {
 		return err
@@ -141,8 +141,10 @@ func (s *Store) copyTables(ctx context.Context, target *Store) error {
 		return err
 	}
 	for _, file := range files {
-		if err := s.tables.VerifyFile(file, s.yieldBulk); err != nil {
-			return s.countDiskError(err)
+		if !isVerified(tableDirectory + "/" + file.Name) {
+			if err := s.tables.VerifyFile(file, s.yieldBulk); err != nil {
+				return s.countDiskError(err)
+			}
 		}
 		if err := s.linkOrCopyFile(ctx, target.root, tableDirectory, file.Name); err != nil {
 			return err

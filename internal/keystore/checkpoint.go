@@ -18,7 +18,8 @@ type checkpoint struct {
 	Keys   int64    `json:"keys"`
 	Damage []Damage `json:"damage,omitempty"`
 	// IsBackup is set by Backup.
-	IsBackup bool `json:"backup,omitempty"`
+	IsBackup    bool        `json:"backup,omitempty"`
+	Replication Replication `json:"replication,omitzero"`
 	// DamageCommit is the commit at which the last entry of Damage was found.
 	DamageCommit Sequence `json:"damage_commit,omitempty"`
 	// LastGeneration is the highest ID that a dataset has had.

@@ -2,6 +2,7 @@ package keystore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -180,6 +181,8 @@ func (s *Store) publishCommit(group *commit) error {
 	err := s.log.Prepare(group.next.sequence)
 	if err == nil && group.changes.Len() > 0 {
 		err = s.appendCommit(group.next, group.changes)
+	} else if err == nil {
+		err = s.confirmLatest()
 	}
 	if err == nil && group.arbiter != nil {
 		group.arbiter.saveOverrides()
@@ -198,7 +201,7 @@ func (s *Store) appendCommit(next view, changes Page) error {
 		batch.Add(kind, changes.getRow(index))
 	}
 	s.setSyncing(true)
-	err := s.log.Append(next.sequence, batch)
+	err := s.writeCommit(next.sequence, batch)
 	s.setSyncing(false)
 	if err == nil {
 		s.view.Store(&next)
@@ -210,6 +213,9 @@ func (s *Store) appendCommit(next view, changes Page) error {
 
 // reportLogOutcome records whether a write to the log succeeded, and returns the caller's error.
 func (s *Store) reportLogOutcome(err error) error {
+	if errors.Is(err, ErrNotOwner) {
+		return err
+	}
 	s.health.logFailed.Store(err != nil)
 	s.committed.notify()
 	if durable.IsFull(err) {

@@ -74,6 +74,7 @@ func newStore(path string, options Options) *Store {
 		files:         files,
 		yieldBulk:     options.YieldBulk,
 		setSyncing:    options.SetSyncing,
+		replicator:    options.Replicator,
 		checkpoint:    checkpointFile{root: root, lock: newLock()},
 		backupLock:    newLock(),
 		tasks:         make(chan maintenanceTask),
@@ -116,7 +117,11 @@ func (s *Store) openFiles() error {
 	if err := s.createIfAbsent(); err != nil {
 		return errors.Join(err, s.lock.Close())
 	}
-	if err := s.recoverStore(); err != nil {
+	err := s.recoverStore()
+	if err == nil {
+		err = s.markDetached()
+	}
+	if err != nil {
 		return errors.Join(err, s.closeFiles(), s.lock.Close())
 	}
 	// Files may change from here on. A disk that refuses writes leaves the store readable, and the maintainer reports and retries it.

@@ -22,6 +22,8 @@ type stateLog struct {
 	lock lock
 	// pending is the entries of the file. A nil value is a deletion.
 	pending map[string][]byte
+	// replicatedOnly is the entries that the Replicator has, and the file lacks after a failed write.
+	replicatedOnly map[string][]byte
 	// file is nil before the first write and after a failed one.
 	file        vfs.File
 	recordCount Sequence
@@ -35,9 +37,13 @@ func (s *Store) WriteState(entries map[string][]byte) error {
 	defer s.state.lock.release()
 	err := s.checkOpen()
 	if err == nil {
-		// The entries may refer to any commit so far.
-		err = s.saveLogEnd()
+		entries, err = s.replicateState(entries)
 	}
+	if err != nil {
+		return err
+	}
+	// The entries may refer to any commit so far.
+	err = s.saveLogEnd()
 	if err == nil && (s.state.file == nil || s.state.remainingBytes <= 0) {
 		err = s.restartStateLog()
 	}
@@ -48,6 +54,7 @@ func (s *Store) WriteState(entries map[string][]byte) error {
 		s.state.closeFile()
 		return s.countDiskError(fmt.Errorf("write %d state entries: %w", len(entries), err))
 	}
+	s.state.replicatedOnly = nil
 	return nil
 }
 

@@ -51,6 +51,8 @@ type Options struct {
 	YieldBulk func()
 	// SetSyncing is called with true before a commit is written to the disk, and with false afterwards. It may be nil.
 	SetSyncing func(isSyncing bool)
+	// Replicator may be nil.
+	Replicator Replicator
 
 	// limits replaces defaultLimits in tests.
 	limits limits
@@ -91,6 +93,7 @@ type Store struct {
 	files            *retainingFS
 	yield, yieldBulk func()
 	setSyncing       func(bool)
+	replicator       Replicator
 
 	tables       *tables.Store
 	filters      *filter.Set

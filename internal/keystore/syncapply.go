@@ -42,6 +42,9 @@ func (p *SyncPlan) Apply(ctx context.Context, options ApplyOptions) (SyncResult,
 			return a.applied, err
 		}
 	}
+	if err := p.store.confirmLatest(); err != nil {
+		return a.applied, err
+	}
 	return a.applied, p.store.healDamage(ctx, p.knownDamage)
 }
 

@@ -31,6 +31,10 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 func (c collector) Collect(output chan<- prometheus.Metric) {
 	sink, stats := metricSink(output), c.getStats()
 	sink.addLabelledGauge("build_info", 1, "version", c.version, "Version of keysweep.")
+	if sink.addReplication(stats.PeerID, stats.Replication); stats.BindingLimit == keysweep.LimitStandby {
+		// The other series describe announcing, and their alerts would fire.
+		return
+	}
 	sink.addLabelledGauge("identity_info", 1, "peer_id", stats.PeerID, "Peer ID under which the node announces.")
 	sink.addVerdict(stats)
 	sink.addStorage(stats)

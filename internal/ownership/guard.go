@@ -35,6 +35,8 @@ type Lease struct {
 	History string
 	// SeedVersion is the version of the disk from which History was seeded.
 	SeedVersion Version
+	// Check fails once the lease is lost, and the node then leaves the witness to its successor. It may be nil.
+	Check func() error
 }
 
 // Config configures a Guard.

@@ -65,6 +65,9 @@ func (g *Guard) runRounds(ctx context.Context) {
 
 // runRound reads the witness, and then publishes the next one unless the node is stale.
 func (g *Guard) runRound(ctx context.Context, isLast bool) error {
+	if check := g.config.Lease.Check; check != nil && check() != nil {
+		return check()
+	}
 	isFull := !time.Now().Before(g.nextFullRound) || g.hasPendingSync
 	if err := g.readWitness(ctx, isFull); err != nil {
 		return err

@@ -181,3 +181,21 @@ tests:
         eval_time: 5m
         exp_samples:
           - {labels: '{alertname="KeysweepStale",instance="a"}', value: 1}
+
+  - name: a healthy standby, and a node whose bucket is down
+    interval: 5m
+    input_series:
+      - {series: 'up{job="keysweep",instance="standby"}', values: 1x9}
+      - {series: 'keysweep_replication_owner{job="keysweep",instance="owner",peer_id="A"}', values: 1x9}
+      - {series: 'keysweep_replication_owner{job="keysweep",instance="standby",peer_id="A"}', values: 0x9}
+      - {series: 'keysweep_replication_lag_seconds{job="keysweep",instance="standby"}', values: 1x9}
+      - {series: 'keysweep_replication_owner{job="keysweep",instance="b",peer_id="B"}', values: 0x9}
+      - {series: 'keysweep_replication_waiting{job="keysweep",instance="b"}', values: 1x9}
+      - {series: 'keysweep_replication_lag_seconds{job="keysweep",instance="b"}', values: 100+300x9}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="KeysweepBucketUnavailable",instance="b"}', value: 1}
+          - {labels: '{alertname="KeysweepNoOwner"}', value: 1}
+          - {labels: '{alertname="KeysweepStandbyBehind",instance="b"}', value: 1}

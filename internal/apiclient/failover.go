@@ -1,0 +1,169 @@
+package apiclient
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/keysweep/keysweep"
+)
+
+const (
+	// failoverTimeout bounds how long a request waits for any node to become the owner.
+	failoverTimeout = 2 * time.Minute
+	// ownerPollPeriod separates two searches for the owner, and ownerPollTimeout bounds the wait for one node.
+	ownerPollPeriod  = 250 * time.Millisecond
+	ownerPollTimeout = time.Second
+)
+
+var (
+	// ErrNotReplicas is wrapped if the addresses of NewFailover are not those of one identity with a bucket.
+	ErrNotReplicas = errors.New("several addresses must be those of nodes that share a bucket")
+	// ErrStreamInterrupted is wrapped if a failover interrupted a request whose body is a stream.
+	ErrStreamInterrupted = errors.New("the owner failed during the upload")
+	errOwnerChanged      = fmt.Errorf("%w: another node has become the owner", ErrNoResponse)
+)
+
+// replicaSet finds the owner among the nodes that share a bucket.
+type replicaSet struct {
+	nodes []*Client
+	// owner is nil until a search has found one.
+	owner atomic.Pointer[Client]
+}
+
+// NewFailover returns a client of whichever node at addresses is the owner of their bucket.
+// It repeats a request through a failover, unless the request's body is a stream.
+func NewFailover(addresses []string, token string) (*Client, error) {
+	replicas := &replicaSet{}
+	for _, address := range addresses {
+		node, err := New(address, token)
+		if err != nil {
+			return nil, err
+		}
+		replicas.nodes = append(replicas.nodes, node)
+	}
+	client := *replicas.nodes[0]
+	client.replicas = replicas
+	return &client, nil
+}
+
+// IsFailover reports whether the request that failed with err may succeed on another replica.
+func IsFailover(err error) bool {
+	status, hasStatus := errors.AsType[*StatusError](err)
+	return errors.Is(err, ErrNoResponse) || hasStatus && status.Code == http.StatusServiceUnavailable && !errors.Is(err, keysweep.ErrStale)
+}
+
+// sendToOwner is sendRequest for a client with replicas.
+func (c *Client) sendToOwner(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
+	// Each attempt gets a reader of its own, because net/http may still be using that of a failed one.
+	buffered, isBuffered := body.(*bytes.Reader)
+	var deadline time.Time
+	for {
+		var err error
+		owner := c.replicas.owner.Load()
+		if owner == nil {
+			owner, err = c.replicas.findOwner(ctx, nil)
+		}
+		if owner != nil {
+			if isBuffered {
+				body = new(*buffered)
+			}
+			var response io.ReadCloser
+			if response, err = c.sendWhileOwner(ctx, owner, method, path, body); !IsFailover(err) {
+				return response, err
+			}
+			if c.replicas.owner.CompareAndSwap(owner, nil); body != nil && !isBuffered {
+				return nil, fmt.Errorf("%w: %w", ErrStreamInterrupted, err)
+			}
+		}
+		if deadline = cmp.Or(deadline, time.Now().Add(failoverTimeout)); !IsFailover(err) || time.Now().After(deadline) {
+			return nil, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-time.After(ownerPollPeriod):
+		}
+	}
+}
+
+// sendWhileOwner abandons the request once another node is the owner. A paused or partitioned node would never answer it.
+func (c *Client) sendWhileOwner(ctx context.Context, owner *Client, method, path string, body io.Reader) (io.ReadCloser, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	watchCtx, stopWatching := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer stopWatching()
+	watcher.Go(func() {
+		for {
+			select {
+			case <-watchCtx.Done():
+				return
+			case <-time.After(ownerPollTimeout):
+			}
+			if successor, _ := c.replicas.findOwner(watchCtx, owner); successor != nil {
+				cancel(errOwnerChanged)
+			}
+		}
+	})
+	target := *c
+	target.baseURL, target.replicas = owner.baseURL, nil
+	response, err := target.sendRequest(ctx, method, path, body)
+	if err != nil {
+		cancel(nil)
+		return nil, err
+	}
+	return cancellingBody{response, cancel}, nil
+}
+
+type cancellingBody struct {
+	io.ReadCloser
+	cancel context.CancelCauseFunc
+}
+
+func (b cancellingBody) Close() error {
+	defer b.cancel(nil)
+	return b.ReadCloser.Close()
+}
+
+// findOwner asks all nodes other than excluded for their role, and remembers the owner.
+func (s *replicaSet) findOwner(ctx context.Context, excluded *Client) (owner *Client, err error) {
+	ctx, cancel := context.WithTimeout(ctx, ownerPollTimeout)
+	defer cancel()
+	stats, errs := make([]keysweep.Stats, len(s.nodes)), make([]error, len(s.nodes))
+	var requests sync.WaitGroup
+	for index, node := range s.nodes {
+		if errs[index] = ErrNoResponse; node != excluded {
+			requests.Go(func() { stats[index], errs[index] = node.Stats(ctx) })
+		}
+	}
+	requests.Wait()
+	var peerID string
+	for index, node := range s.nodes {
+		switch replication := stats[index].Replication; {
+		case IsFailover(errs[index]):
+		case errs[index] != nil:
+			return nil, errs[index]
+		case replication == nil:
+			return nil, fmt.Errorf("%w, but %s has none", ErrNotReplicas, node.baseURL)
+		case stats[index].PeerID != cmp.Or(peerID, stats[index].PeerID):
+			return nil, fmt.Errorf("%w, but %s has another peer ID", ErrNotReplicas, node.baseURL)
+		default:
+			if peerID = stats[index].PeerID; replication.Role == keysweep.RoleOwner {
+				owner = node
+			}
+		}
+	}
+	if owner == nil {
+		return nil, errors.Join(append([]error{fmt.Errorf("%w from an owner of the bucket", ErrNoResponse)}, errs...)...)
+	}
+	s.owner.Store(owner)
+	return owner, nil
+}

@@ -1,0 +1,31 @@
+// Package bucket is the contract between replication and an object store.
+package bucket
+
+import (
+	"context"
+	"errors"
+)
+
+var (
+	// ErrNotFound is wrapped by Get for an absent object.
+	ErrNotFound = errors.New("object not found")
+	// ErrExists is wrapped by Create if the object exists.
+	ErrExists = errors.New("object exists")
+	// ErrRejected is wrapped by errors that a retry does not resolve, such as wrong credentials or an absent bucket.
+	ErrRejected = errors.New("the bucket rejects the request")
+)
+
+// Bucket is a strongly consistent object store. It is safe for concurrent use, and does not retry.
+// After any error other than those above, a write may have taken effect, or may still do so later.
+type Bucket interface {
+	Get(ctx context.Context, name string) ([]byte, error)
+	// Create writes an object unless it exists.
+	Create(ctx context.Context, name string, content []byte) error
+	// List returns in order up to limit of the names that start with prefix and are above after.
+	List(ctx context.Context, prefix, after string, limit int) ([]string, error)
+	// Delete removes up to MaxBatchSize objects. An absent object is no error.
+	Delete(ctx context.Context, names []string) error
+}
+
+// MaxBatchSize bounds the names of one List or Delete.
+const MaxBatchSize = 1000

@@ -1,0 +1,138 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/bucket"
+	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/httpapi"
+	"github.com/keysweep/keysweep/internal/replica"
+)
+
+// BucketConfig configures replication.
+type BucketConfig struct {
+	// Bucket is nil for a node without one.
+	Bucket bucket.Bucket
+	Lease  time.Duration
+}
+
+func newReplica(config Config, dataDir *DataDir) *replica.Replica {
+	return replica.New(replica.Config{
+		Bucket: config.Replication.Bucket, Lease: config.Replication.Lease, Logger: config.Announcer.Logger,
+		Directory: durable.Directory{FS: config.FS, Path: dataDir.path}, PeerID: dataDir.getPeerID().String(),
+	})
+}
+
+// Reseed replaces the content of the bucket by the data directory of a stopped node, and returns its key count.
+func Reseed(ctx context.Context, config Config) (keyCount int64, err error) {
+	if _, err := config.FS.Stat(config.FS.PathJoin(config.Announcer.DataDir, keystoreDirectoryName)); err != nil {
+		return 0, err
+	}
+	dataDir, err := OpenDataDir(config.FS, config.Announcer.DataDir, IdentityOptions{File: config.IdentityFile})
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, dataDir.Close()) }()
+	return newReplica(config, dataDir).Reseed(ctx)
+}
+
+// runReplicated serves the API throughout, and runs a node whenever the process holds the lease.
+func (p *process) runReplicated(ctx context.Context) error {
+	node, startedAt := newReplica(p.config, p.dataDir), time.Now()
+	standbyHandler := httpapi.NewStandbyHandler(func() keysweep.Stats {
+		status := node.GetStatus()
+		if status.Role == replica.RoleOwner {
+			// The node is opening or closing its keystore.
+			status.Role = replica.RoleStandby
+		}
+		return keysweep.Stats{
+			PeerID: p.host.ID().String(), Addrs: []string{}, StartedAt: startedAt, IntervalSeconds: p.config.Announcer.Interval.Seconds(),
+			BindingLimit: keysweep.LimitStandby, Keys: status.Keys, CatchUpSeconds: -1, CapacityKeys: -1, EstimatedCoverage: -1,
+			Replication: describeReplica(status),
+		}
+	}, p.getAPIConfig())
+	var current atomic.Pointer[http.Handler]
+	current.Store(&standbyHandler)
+
+	group, ctx := errgroup.WithContext(ctx)
+	// The last node outlives the API server, so that requests in progress can finish.
+	apiStopped := make(chan struct{})
+	group.Go(func() error {
+		defer close(apiStopped)
+		return p.serveAPI(ctx, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { (*current.Load()).ServeHTTP(w, r) }))
+	})
+	// The process is ready once it is the owner, or knows that it will not be soon.
+	printReadyLine := sync.OnceFunc(p.printReadyLine)
+	group.Go(func() error {
+		select {
+		case <-node.Blocked():
+			printReadyLine()
+		case <-ctx.Done():
+		}
+		return nil
+	})
+	group.Go(func() error {
+		for ctx.Err() == nil {
+			owner, err := node.Acquire(ctx)
+			if errors.Is(err, replica.ErrRefused) {
+				return err
+			} else if err != nil {
+				break
+			}
+			if err := p.runAsOwner(ctx, node, owner, func(handler http.Handler) {
+				current.Store(&handler)
+				defer current.Store(&standbyHandler)
+				printReadyLine()
+				select {
+				case <-owner.Done():
+				case <-apiStopped:
+				}
+			}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// runAsOwner runs a node until serve returns, and then gives up the lease. Errors after the loss of the lease are its consequence, and are not returned.
+func (p *process) runAsOwner(ctx context.Context, node *replica.Replica, owner *replica.Owner, serve func(http.Handler)) error {
+	defer owner.Close()
+	err := p.runNode(ctx, owner, func(running nodeWithRetrieval) error {
+		serve(httpapi.NewHandler(nodeWithReplica{running, node}, p.getAPIConfig()))
+		return nil
+	})
+	if owner.CheckLease() != nil {
+		return nil
+	}
+	return err
+}
+
+// nodeWithReplica is a node whose stats include those of its bucket.
+type nodeWithReplica struct {
+	nodeWithRetrieval
+	replica *replica.Replica
+}
+
+func (n nodeWithReplica) Stats() keysweep.Stats {
+	stats := n.nodeWithRetrieval.Stats()
+	stats.Replication = describeReplica(n.replica.GetStatus())
+	return stats
+}
+
+func describeReplica(status replica.Status) *keysweep.ReplicationStats {
+	stats := &keysweep.ReplicationStats{Role: string(status.Role), Error: status.Error, Requests: keysweep.BucketRequests(status.Requests)}
+	if status.Role != replica.RoleOwner {
+		stats.LagSeconds, stats.UnappliedCommits = time.Since(status.CaughtUpAt).Seconds(), status.UnappliedCommits
+	}
+	return stats
+}

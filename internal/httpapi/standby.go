@@ -1,0 +1,33 @@
+package httpapi
+
+import (
+	"fmt"
+	"net/http"
+
+	"github.com/keysweep/keysweep"
+)
+
+// NewStandbyHandler is NewHandler for a daemon that does not hold its bucket's lease. It
+// serves stats, metrics and the status page, and answers every other call with keysweep.ErrNotOwner.
+func NewStandbyHandler(getStats func() keysweep.Stats, config Config) http.Handler {
+	return NewHandler(standbyNode{getStats: getStats}, config)
+}
+
+// standbyNode embeds nil interfaces, which refuseOnStandby keeps requests from reaching.
+type standbyNode struct {
+	Node
+	CatalogNode
+	getStats func() keysweep.Stats
+}
+
+func (n standbyNode) Stats() keysweep.Stats         { return n.getStats() }
+func (standbyNode) Regions() []keysweep.RegionStats { return []keysweep.RegionStats{} }
+
+func (s *server) refuseOnStandby(pattern string, handle handlerFunc) handlerFunc {
+	if _, isStandby := s.node.(standbyNode); !isStandby || pattern == "GET /v1/stats" || pattern == "GET /v1/regions" {
+		return handle
+	}
+	return func(http.ResponseWriter, *http.Request) error {
+		return fmt.Errorf("%w: its role is %q", keysweep.ErrNotOwner, s.node.Stats().Replication.Role)
+	}
+}

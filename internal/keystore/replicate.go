@@ -1,0 +1,168 @@
+package keystore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/keystore/base"
+	"github.com/keysweep/keysweep/internal/keystore/commitlog"
+)
+
+// ErrNotOwner is wrapped by the errors of a Replicator. The call may or may not take effect on the next owner.
+var ErrNotOwner = errors.New("the node does not hold the bucket's lease")
+
+// Replicator gets every write before the disk does, so the disk never holds a commit that the Replicator lacks.
+type Replicator interface {
+	// ReplicateCommit stores the log record of the next commit. With nil it proves that no other writer has made one.
+	ReplicateCommit(record []byte) error
+	// ReplicateState stores the entries of WriteState, and returns further entries to write with them.
+	ReplicateState(entries map[string][]byte) (map[string][]byte, error)
+	// Abort tells that the disk can no longer follow the Replicator.
+	Abort(cause error)
+}
+
+// Replication is the part of the checkpoint that ties a store to the content of a bucket.
+type Replication struct {
+	// History identifies that content. It is empty for a store that was never replicated.
+	History string `json:"history"`
+	// IsDetached is set once the store has been opened without a Replicator, and DetachedAt is its last commit then.
+	IsDetached bool     `json:"detached,omitempty"`
+	DetachedAt Sequence `json:"detached_at,omitempty"`
+}
+
+// GetReplication returns the store's Replication.
+func (s *Store) GetReplication() Replication { return s.checkpoint.current.Load().Replication }
+
+// SetHistory durably records that the store's commits are those of history.
+func (s *Store) SetHistory(history string) error {
+	if err := s.saveLogEnd(); err != nil {
+		return err
+	}
+	return s.checkpoint.update(func(next *checkpoint) { next.Replication = Replication{History: history} })
+}
+
+// GetLastCommit returns the latest commit that readers see.
+func (s *Store) GetLastCommit() Sequence { return s.view.Load().sequence }
+
+// markDetached records where the commits of a replicated store may start to differ from its history.
+func (s *Store) markDetached() error {
+	if current := s.GetReplication(); s.replicator != nil || current.History == "" || current.IsDetached {
+		return nil
+	}
+	return s.checkpoint.update(func(next *checkpoint) {
+		next.Replication.IsDetached, next.Replication.DetachedAt = true, s.GetLastCommit()
+	})
+}
+
+// writeCommit writes batch to the Replicator, if there is one, and then to the log.
+func (s *Store) writeCommit(sequence Sequence, batch *commitlog.Batch) error {
+	if s.replicator == nil {
+		return s.log.Append(sequence, batch)
+	}
+	if len(s.ListDamage()) > 0 {
+		// The changes were computed from tables that differ from those of other replicas.
+		s.replicator.Abort(ErrCorrupt)
+	}
+	if err := s.replicator.ReplicateCommit(batch.Seal(sequence)); err != nil {
+		return err
+	}
+	if err := s.log.Append(sequence, batch); err != nil {
+		s.replicator.Abort(err)
+		return fmt.Errorf("%w: %w", ErrNotOwner, s.countDiskError(err))
+	}
+	return nil
+}
+
+// confirmLatest returns nil if the store has every commit, which the answer to a call without changes rests on.
+func (s *Store) confirmLatest() error {
+	if s.replicator == nil {
+		return nil
+	}
+	s.setSyncing(true)
+	defer s.setSyncing(false)
+	return s.replicator.ReplicateCommit(nil)
+}
+
+// replicateState returns the entries to write to the disk. They include those of earlier calls that reached only the Replicator.
+func (s *Store) replicateState(entries map[string][]byte) (map[string][]byte, error) {
+	if s.replicator == nil {
+		return entries, nil
+	}
+	added, err := s.replicator.ReplicateState(entries)
+	if err != nil {
+		return nil, err
+	}
+	if s.state.replicatedOnly == nil {
+		s.state.replicatedOnly = map[string][]byte{}
+	}
+	maps.Copy(s.state.replicatedOnly, entries)
+	maps.Copy(s.state.replicatedOnly, added)
+	return s.state.replicatedOnly, nil
+}
+
+// Export is Backup to a path on the same file system, which must not exist, and which is incomplete after an
+// error. It skips the check of each table for which isVerified returns true, given its path within the store.
+func (s *Store) Export(ctx context.Context, path string, isVerified func(name string) bool) error {
+	s.backupLock.acquire()
+	defer s.backupLock.release()
+	if err := s.checkOpen(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	target := newStore(path, Options{FS: s.files.FS, limits: s.limits})
+	err := s.copyFiles(ctx, target, isVerified)
+	if len(s.ListDamage()) > 0 {
+		err = ErrCorrupt
+	}
+	return errors.Join(err, target.closeFiles())
+}
+
+// YieldBulk is Options.YieldBulk.
+func (s *Store) YieldBulk() { s.yieldBulk() }
+
+// AppendRecords adds log records of a Replicator to the closed store in path. The first is that of the commit after last, the store's last.
+func AppendRecords(fs vfs.FS, path string, last Sequence, records []byte) error {
+	if _, _, isIntact := base.CutRecord(records, last+1); !isIntact {
+		return fmt.Errorf("append to the log of %s: the first record is not that of commit %d", path, last+1)
+	}
+	return commitlog.WriteSegment(durable.Directory{FS: fs, Path: path}.Child(logDirectory), last+1, records)
+}
+
+// WaitForFlushes returns once the commits that Open replayed fit the write buffer. It fails with ErrCorrupt if a table is damaged.
+func (s *Store) WaitForFlushes(ctx context.Context) error {
+	// The log drops a segment only while a later one is open.
+	s.commitLock.acquire()
+	err := s.log.Prepare(s.GetLastCommit() + 1)
+	s.commitLock.release()
+	for err == nil {
+		err = s.runInMaintainer((*maintainer).flushDueShards)
+		if s.hasDamagedShard() {
+			return ErrCorrupt
+		} else if !s.isBufferFull(false) {
+			break
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(retryDelay / 10):
+		}
+	}
+	return err
+}
+
+func (s *Store) hasDamagedShard() bool {
+	for index := range base.Shard(base.ShardCount) {
+		if s.tables.IsDamaged(index) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,218 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/bucket"
+	"github.com/keysweep/keysweep/internal/keystore"
+)
+
+// maxReadWindow bounds the entries that a standby reads at once.
+const maxReadWindow = 64
+
+// follower reads the log into the keystore, until it can claim the lease.
+type follower struct {
+	*Replica
+	history history
+	// store is open between two calls of applyPending, so that it flushes and compacts. diskCommit is its last commit.
+	store      *keystore.Store
+	diskCommit keystore.Sequence
+
+	// last is the last entry that was read, and lastReadAt a time after its writer sent it.
+	last       entry
+	lastReadAt time.Time
+	// complete is the last position outside a ledger checkpoint of several parts, and applied the one on the disk.
+	complete, applied position
+	pending           pendingChanges
+}
+
+// pendingChanges is what was read and not applied. The bucket has it too, so a crash loses nothing.
+type pendingChanges struct {
+	records []byte
+	// ledger is the state entries up to follower.complete, and ledgerParts those after it.
+	ledger, ledgerParts map[string][]byte
+	// since is when the oldest was read.
+	since time.Time
+}
+
+func (f *follower) followLog(ctx context.Context) (*Owner, error) {
+	for window := 1; ; {
+		startedAt := time.Now()
+		isAtEnd, largestSize, err := f.readEntries(ctx, window)
+		window = min(2*window, maxReadWindow, 1+f.config.limits.applyBytes/(1+2*largestSize))
+		if err == nil && f.last.Kind == kindSeal {
+			return nil, errors.Join(errors.New(`the bucket is being reseeded; if that was interrupted, repeat "keysweep reseed"`), f.applyPending(ctx))
+		}
+		if err == nil {
+			f.publishStatus(isAtEnd, startedAt)
+			err = f.applyIfDue(ctx, isAtEnd)
+		}
+		if err == nil && isAtEnd {
+			window = 1
+			var owner *Owner
+			if owner, err = f.claimIfFree(ctx, startedAt); owner != nil {
+				return owner, nil
+			}
+		}
+		if errors.Is(err, errGap) || errors.Is(err, keystore.ErrCorrupt) {
+			err = f.skipToSnapshot(ctx, err)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (f *follower) publishStatus(isAtEnd bool, readAt time.Time) {
+	f.setRole(RoleStandby, nil)
+	f.updateStatus(func(status *Status) {
+		status.Keys, status.UnappliedCommits = f.store.Usage().Keys, uint64(max(f.last.Commit, f.diskCommit)-f.diskCommit)
+		if isAtEnd {
+			status.CaughtUpAt = readAt
+		}
+	})
+}
+
+// readEntries reads up to window further entries. isAtEnd tells that the next one is absent. It waits out failures of the bucket.
+func (f *follower) readEntries(ctx context.Context, window int) (isAtEnd bool, largestSize int, err error) {
+	for {
+		entries, errs := make([]entry, window), make([]error, window)
+		var reads sync.WaitGroup
+		for offset := range entries {
+			reads.Go(func() { entries[offset], errs[offset] = f.readEntry(ctx, f.history, f.last.Index+1+uint64(offset)) })
+		}
+		reads.Wait()
+		for offset, next := range entries {
+			if err = errs[offset]; err == nil {
+				largestSize, err = max(largestSize, len(next.body)), f.acceptEntry(next)
+			}
+			if err != nil {
+				break
+			}
+		}
+		if errors.Is(err, bucket.ErrNotFound) {
+			return true, largestSize, nil
+		} else if err == nil || errors.Is(err, errGap) || errors.Is(err, ErrRefused) || ctx.Err() != nil {
+			return false, largestSize, err
+		}
+		f.setRole(RoleWaiting, err)
+		sleep(ctx, f.getPollPeriod())
+		window = 1
+	}
+}
+
+// acceptEntry adds next to the pending changes.
+func (f *follower) acceptEntry(next entry) error {
+	// A void claim can stand at a pruned index. No entry continues it.
+	if next.PreviousNonce != f.last.Nonce {
+		return fmt.Errorf("%w: entry %d does not continue the one before", errGap, next.Index)
+	}
+	p := &f.pending
+	switch next.Kind {
+	case kindCommit:
+		if next.Commit > f.diskCommit {
+			p.records = append(p.records, next.body...)
+		}
+	case kindLedger, kindLedgerPart:
+		if p.ledgerParts == nil {
+			p.ledgerParts = map[string][]byte{}
+		}
+		if err := decodeLedger(next.body, p.ledgerParts); err != nil {
+			return err
+		}
+		if next.Kind == kindLedger {
+			if p.ledger == nil {
+				p.ledger = map[string][]byte{}
+			}
+			maps.Copy(p.ledger, p.ledgerParts)
+			p.ledgerParts = nil
+		}
+	case kindClaim, kindSeal:
+		p.ledgerParts = nil
+	case kindHeartbeat, kindRelease:
+	default:
+		return fmt.Errorf("%w: entry %d has the unknown kind %q; upgrade keysweep", ErrRefused, next.Index, next.Kind)
+	}
+	next.body = nil
+	if f.last, f.lastReadAt = next, time.Now(); p.ledgerParts == nil {
+		f.complete = next.position
+	}
+	if p.since.IsZero() {
+		p.since = f.lastReadAt
+	}
+	return nil
+}
+
+// applyIfDue also applies the pending changes once a failover is likely, so that they do not delay it.
+func (f *follower) applyIfDue(ctx context.Context, isAtEnd bool) error {
+	limits, silence := f.config.limits, time.Since(f.lastReadAt)
+	isDue := len(f.pending.records) >= limits.applyBytes || time.Since(f.pending.since) >= limits.applyDelay || isAtEnd && silence > f.last.Lease/2
+	if f.pending.since.IsZero() || !isDue {
+		return nil
+	}
+	if err := f.applyPending(ctx); err != nil {
+		return err
+	}
+	return f.store.WaitForFlushes(ctx)
+}
+
+// claimIfFree returns an Owner if the log was unchanged for its lease when a read at checkedAt found its end. Otherwise it waits for the next poll.
+func (f *follower) claimIfFree(ctx context.Context, checkedAt time.Time) (*Owner, error) {
+	// This process stopped announcing before it followed the log again.
+	isFree := f.last.Kind == kindRelease || f.last.Writer == f.writer
+	if lapsesAt := f.lastReadAt.Add(f.last.Lease); !isFree && checkedAt.Before(lapsesAt) {
+		f.markBlocked()
+		sleep(ctx, min(time.Until(lapsesAt), f.getPollPeriod()))
+		return nil, ctx.Err()
+	}
+	if isBehind, err := f.hasEntryAfter(ctx, f.history, f.last.Index); err != nil {
+		return nil, err
+	} else if isBehind {
+		return nil, f.checkNextEntry(ctx)
+	}
+	if err := f.checkHistory(ctx, f.history); err != nil {
+		return nil, err
+	}
+	if f.diskCommit > f.last.Commit {
+		return nil, fmt.Errorf("%w: it ends at commit %d, and the disk at %d; %s", ErrRefused, f.last.Commit, f.diskCommit, reseedHint)
+	}
+	// A node whose disk fails must not hold the lease.
+	if err := f.applyPending(ctx); err != nil {
+		return nil, err
+	}
+	claim, sentAt := f.newEntry(f.last.position, kindClaim, nil), time.Now()
+	if err := f.writeClaim(ctx, f.history, claim); errors.Is(err, errClaimLost) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	f.setRole(RoleOwner, nil)
+	return f.startOwner(f.history, claim.position, sentAt), nil
+}
+
+// checkNextEntry returns errGap if the next entry is absent, although a later one exists.
+func (f *follower) checkNextEntry(ctx context.Context) error {
+	_, err := f.readEntry(ctx, f.history, f.last.Index+1)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return fmt.Errorf("%w: entry %d is absent", errGap, f.last.Index+1)
+	}
+	return err
+}
+
+// skipToSnapshot restores the latest snapshot, if that resolves cause.
+func (f *follower) skipToSnapshot(ctx context.Context, cause error) error {
+	if err := f.checkHistory(ctx, f.history); err != nil {
+		return errors.Join(cause, err)
+	}
+	latest, err := f.readSnapshot(ctx, f.history)
+	if err != nil || errors.Is(cause, errGap) && latest.Position.Index <= f.last.Index {
+		return errors.Join(cause, err)
+	}
+	f.config.Logger.Info("restoring a snapshot", "cause", cause)
+	return f.restoreSnapshot(ctx, false)
+}

@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/keystore"
+)
+
+const (
+	// keysPerLogEntry and storeBytesPerLogByte scale the log between two snapshots, so that replaying it takes about as long as a download.
+	keysPerLogEntry      = 3000
+	storeBytesPerLogByte = 8
+	// leasesPerHistoryCheck is the period of the check that the bucket was not emptied, in leases.
+	leasesPerHistoryCheck = 4
+)
+
+// Attach starts the snapshots and the pruning of store, whose Replicator o is.
+func (o *Owner) Attach(store *keystore.Store) {
+	ctx, cancel := context.WithCancel(o.ctx)
+	var workers sync.WaitGroup
+	workers.Go(func() { o.runSnapshots(ctx, store) })
+	workers.Go(func() { o.runChecks(ctx, store) })
+	o.stopMaintenance = func() {
+		cancel()
+		workers.Wait()
+	}
+}
+
+// runChecks saves the disk's position, so that a restart reads little of the log, and ends the ownership of a damaged disk or a replaced bucket.
+func (o *Owner) runChecks(ctx context.Context, store *keystore.Store) {
+	lease := o.replica.config.Lease
+	for checkedAt := time.Now(); sleep(ctx, lease/3); {
+		if len(store.ListDamage()) > 0 {
+			o.abort(errors.New("its keystore is damaged, and will be restored from the bucket"))
+		}
+		_ = store.WriteState(nil) // The store counts the error, and an earlier position stays valid.
+		if time.Since(checkedAt) >= leasesPerHistoryCheck*lease {
+			checkedAt = time.Now()
+			if err := o.replica.checkHistory(ctx, o.history); errors.Is(err, ErrRefused) || errors.Is(err, errHistoryReplaced) {
+				o.abort(err)
+			}
+		}
+	}
+}
+
+func (o *Owner) runSnapshots(ctx context.Context, store *keystore.Store) {
+	u := &uploader{Replica: o.replica, history: o.history, store: store}
+	for delay := o.replica.getPollPeriod(); sleep(ctx, delay); {
+		var err error
+		if u.previous.Position.Index == 0 {
+			u.previous, err = o.replica.readSnapshot(ctx, o.history)
+		} else if u.isSnapshotDue(*o.tail.Load()) {
+			err = o.takeSnapshot(ctx, u)
+		}
+		if delay = o.replica.getPollPeriod(); err != nil && ctx.Err() == nil && !errors.Is(err, keystore.ErrClosed) {
+			o.replica.config.Logger.Warn("snapshot failed and will be retried", "error", err)
+			delay = 2 * o.replica.config.Lease
+		}
+	}
+}
+
+func (u *uploader) isSnapshotDue(tail position) bool {
+	usage, limits, previous := u.store.Usage(), u.config.limits, u.previous.Position
+	return tail.LogBytes-previous.LogBytes >= max(limits.minSnapshotBytes, usage.DiskBytes/storeBytesPerLogByte) ||
+		tail.Index-previous.Index >= limits.minSnapshotEntries+uint64(usage.Keys/keysPerLogEntry)
+}
+
+// takeSnapshot uploads a snapshot, and prunes what neither it nor the previous one needs.
+func (o *Owner) takeSnapshot(ctx context.Context, u *uploader) error {
+	// The heartbeat gives the snapshot an index that no earlier attempt had.
+	if err := o.appendEntry(kindHeartbeat, nil); err != nil {
+		return err
+	}
+	at, startedAt := *o.tail.Load(), time.Now()
+	if err := u.store.WriteState(nil); err != nil {
+		return err
+	}
+	next, err := u.uploadSnapshot(ctx, at)
+	if err != nil {
+		return err
+	}
+	previous := u.previous
+	u.setPrevious(next)
+	u.config.Logger.Info("snapshot uploaded", "entry", at.Index, "files", len(next.Files), "duration", time.Since(startedAt).Round(time.Millisecond))
+	// This proves that every later owner starts from the new snapshot, and so reuses no chunk that is deleted below.
+	if err := o.appendEntry(kindHeartbeat, nil); err != nil {
+		return err
+	}
+	return u.pruneHistory(ctx, u.history, next.LogStart, at.Index, previous, next)
+}
+
+// pruneHistory deletes the entries below logStart other than claims, and the snapshots and chunks up to the index lastSnapshot other than those of kept.
+func (r *Replica) pruneHistory(ctx context.Context, h history, logStart, lastSnapshot uint64, kept ...snapshot) error {
+	isKept := map[string]bool{}
+	for _, needed := range kept {
+		isKept[h.getObjectName(snapshotObjects, needed.Position.Index)] = true
+		for _, file := range needed.Files {
+			for _, part := range file.Chunks {
+				isKept[h.getPrefix(chunkObjects)+part.Name] = true
+			}
+		}
+	}
+	fences, err := r.client.listObjects(ctx, h.getPrefix(fenceObjects))
+	for _, fence := range fences {
+		isKept[h.getPrefix(logObjects)+strings.TrimPrefix(fence, h.getPrefix(fenceObjects))] = true
+	}
+	for _, class := range []struct {
+		objects string
+		end     uint64
+	}{{snapshotObjects, lastSnapshot + 1}, {chunkObjects, lastSnapshot + 1}, {logObjects, logStart}} {
+		var names []string
+		if err == nil {
+			names, err = r.client.listObjects(ctx, h.getPrefix(class.objects))
+		}
+		if end := h.getObjectName(class.objects, class.end); err == nil {
+			err = r.client.deleteObjects(ctx, slices.DeleteFunc(names, func(name string) bool { return name >= end || isKept[name] }))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("prune: %w", err)
+	}
+	return nil
+}

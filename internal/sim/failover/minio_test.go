@@ -1,0 +1,222 @@
+//go:build minio
+
+package failover
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/libp2p/go-libp2p"
+	dht "github.com/libp2p/go-libp2p-kad-dht"
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/apiclient"
+	"github.com/keysweep/keysweep/internal/apitest"
+)
+
+const (
+	accessKey   = "keysweep-test"
+	secretKey   = "keysweep-test-secret"
+	waitTimeout = 2 * time.Minute
+	pollPeriod  = 100 * time.Millisecond
+)
+
+func reserveAddress(t *testing.T) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+// startProcess starts a program that ends with the test, which prints its output after a failure.
+func startProcess(t *testing.T, name string, args ...string) *exec.Cmd {
+	var output bytes.Buffer
+	command := exec.Command(name, args...)
+	command.Stdout, command.Stderr = &output, &output
+	require.NoError(t, command.Start())
+	t.Cleanup(func() {
+		if stopProcess(command, syscall.SIGKILL); t.Failed() {
+			t.Logf("%v:\n%s", command.Args, &output)
+		}
+	})
+	return command
+}
+
+func stopProcess(command *exec.Cmd, signal syscall.Signal) {
+	_ = command.Process.Signal(signal)
+	_ = command.Wait()
+}
+
+// cluster is MinIO, an unmodified DHT server and two daemons with one identity.
+type cluster struct {
+	t                                    *testing.T
+	binary, minioDirectory, identityFile string
+	minio                                *exec.Cmd
+	daemons                              [2]*exec.Cmd
+	addresses, directories               [2]string
+}
+
+func startCluster(t *testing.T) *cluster {
+	c := &cluster{t: t, binary: filepath.Join(t.TempDir(), "keysweep"), minioDirectory: t.TempDir(), identityFile: filepath.Join(t.TempDir(), "identity")}
+	output, err := exec.Command("go", "build", "-o", c.binary, "../../../cmd/keysweep").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	host, err := libp2p.New(libp2p.ListenAddrStrings("/ip4/127.0.0.1/tcp/0"))
+	require.NoError(t, err)
+	t.Cleanup(func() { host.Close() })
+	server, err := dht.New(host, dht.Mode(dht.ModeServer))
+	require.NoError(t, err)
+	t.Cleanup(func() { server.Close() })
+
+	minioAddress := reserveAddress(t)
+	for name, value := range map[string]string{
+		"MINIO_ROOT_USER": accessKey, "MINIO_ROOT_PASSWORD": secretKey, "MINIO_UPDATE": "off", "MINIO_BROWSER": "off",
+		"AWS_ACCESS_KEY_ID": accessKey, "AWS_SECRET_ACCESS_KEY": secretKey, "AWS_SESSION_TOKEN": "", "AWS_REGION": "",
+		"KEYSWEEP_BUCKET": "http://" + minioAddress + "/test/node", "KEYSWEEP_LEASE": "3s", "KEYSWEEP_IDENTITY_FILE": c.identityFile,
+		"KEYSWEEP_BOOTSTRAP": fmt.Sprintf("%s/p2p/%s", host.Addrs()[0], host.ID()), "KEYSWEEP_LISTEN": "/ip4/127.0.0.1/tcp/0",
+	} {
+		t.Setenv(name, value)
+	}
+	c.minio = startProcess(t, "minio", "server", "--quiet", "--address", minioAddress, "--certs-dir", t.TempDir(), c.minioDirectory)
+	client, err := minio.New(minioAddress, &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, "")})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return client.MakeBucket(t.Context(), "test", minio.MakeBucketOptions{}) == nil }, waitTimeout, pollPeriod)
+	for index := range c.daemons {
+		c.addresses[index], c.directories[index] = reserveAddress(t), t.TempDir()
+	}
+	c.startDaemon(0)
+	c.waitForRole(0, "owner")
+	c.startDaemon(1)
+	c.waitForRole(1, "standby")
+	return c
+}
+
+func (c *cluster) startDaemon(index int, args ...string) {
+	c.daemons[index] = startProcess(c.t, c.binary, append([]string{"serve", "--api", c.addresses[index], "--data-dir", c.directories[index]}, args...)...)
+}
+
+// runCommand returns the output of a keysweep command, which must have the exit code expectedCode.
+func (c *cluster) runCommand(expectedCode int, input string, args ...string) string {
+	c.t.Helper()
+	command := exec.CommandContext(c.t.Context(), c.binary, args...)
+	command.Stdin = strings.NewReader(input)
+	output, _ := command.CombinedOutput()
+	require.Equal(c.t, expectedCode, command.ProcessState.ExitCode(), "%s", output)
+	return string(output)
+}
+
+func (c *cluster) getStats(index int) keysweep.Stats {
+	client, _ := apiclient.New(c.addresses[index], "")
+	stats, _ := client.Stats(c.t.Context())
+	return stats
+}
+
+func (c *cluster) hasRole(index int, role string) bool {
+	replication := c.getStats(index).Replication
+	return replication != nil && replication.Role == role
+}
+
+func (c *cluster) waitForRole(index int, role string) {
+	c.t.Helper()
+	require.Eventually(c.t, func() bool { return c.hasRole(index, role) }, waitTimeout, pollPeriod, "node %d is not %s", index, role)
+}
+
+// waitForOwner returns the index of the owner, once the other daemon is its standby.
+func (c *cluster) waitForOwner() (index int) {
+	require.Eventually(c.t, func() bool {
+		index = 1 - index
+		return c.hasRole(index, "owner") && c.hasRole(1-index, "standby")
+	}, waitTimeout, pollPeriod)
+	return index
+}
+
+func TestMinIOFailoverLosesNoAcknowledgedCall(t *testing.T) {
+	c := startCluster(t)
+	client, err := apiclient.NewFailover(c.addresses[:], "")
+	require.NoError(t, err)
+	stop, errs := make(chan struct{}), make(chan error, 1)
+	var result Result
+	go func() {
+		var err error
+		result, err = Run(t.Context(), Options{Client: client, Callers: 8, KeysPerCall: 20, KeysPerSecond: 2000}, stop)
+		errs <- err
+	}()
+	for _, fault := range []string{"kill", "pause", "destroy", "stop", "bucket outage", "pause", "kill"} {
+		time.Sleep(time.Second)
+		owner := c.waitForOwner()
+		switch process := c.daemons[owner]; fault {
+		case "pause":
+			require.NoError(t, process.Process.Signal(syscall.SIGSTOP))
+			c.waitForRole(1-owner, "owner")
+			time.Sleep(2 * time.Second)
+			require.NoError(t, process.Process.Signal(syscall.SIGCONT))
+		case "bucket outage":
+			require.NoError(t, c.minio.Process.Signal(syscall.SIGSTOP))
+			c.waitForRole(owner, "waiting")
+			require.Contains(t, c.runCommand(4, "", "status", "--api", c.addresses[owner], strings.TrimSpace(apitest.FormatLines(apitest.NewKeys(1)))), "lease")
+			require.NoError(t, c.minio.Process.Signal(syscall.SIGCONT))
+		case "stop":
+			stopProcess(process, syscall.SIGTERM)
+			require.True(t, process.ProcessState.Success())
+			c.startDaemon(owner)
+		default:
+			if stopProcess(process, syscall.SIGKILL); fault == "destroy" {
+				c.directories[owner] = t.TempDir()
+			}
+			c.waitForRole(1-owner, "owner")
+			c.startDaemon(owner)
+		}
+	}
+	owner := c.waitForOwner()
+	close(stop)
+	require.NoError(t, <-errs)
+	t.Logf("%+v", result)
+	require.Empty(t, result.Violations)
+	require.Zero(t, result.FailedCalls)
+	require.Nil(t, c.getStats(owner).Stale)
+
+	identity, err := os.ReadFile(c.identityFile)
+	require.NoError(t, err)
+	require.NoError(t, fs.WalkDir(os.DirFS(c.minioDirectory), "test", func(path string, _ fs.DirEntry, _ error) error {
+		content, _ := os.ReadFile(filepath.Join(c.minioDirectory, path))
+		require.False(t, bytes.Contains(content, identity[4:36]), "%s holds the private key", path)
+		return nil
+	}))
+}
+
+func TestMinIOOutageRunbook(t *testing.T) {
+	c, keys := startCluster(t), apitest.NewKeys(300)
+	addresses := strings.Join(c.addresses[:], ",")
+	c.runCommand(0, apitest.FormatLines(keys[:200]), "provide", "--api", addresses, "--wait", "1m")
+	// The standby gets the ledger, so a failover sends nothing again.
+	stopProcess(c.daemons[0], syscall.SIGTERM)
+	c.runCommand(0, apitest.FormatLines(keys[:200]), "provide", "--api", addresses, "--wait", "1m")
+	require.Less(t, c.getStats(1).Totals.Records, uint64(10))
+
+	stopProcess(c.daemons[1], syscall.SIGKILL)
+	c.startDaemon(1, "--bucket", "")
+	require.Eventually(t, func() bool { return c.getStats(1).Keys == 200 }, waitTimeout, pollPeriod)
+	c.runCommand(0, apitest.FormatLines(keys[200:]), "provide", "--api", c.addresses[1], "--wait", "1m")
+	stopProcess(c.daemons[1], syscall.SIGTERM)
+	require.Contains(t, c.runCommand(1, "", "serve", "--api", c.addresses[1], "--data-dir", c.directories[1]), "keysweep reseed")
+	require.Contains(t, c.runCommand(0, "", "reseed", "--data-dir", c.directories[1]), "300 keys")
+
+	c.startDaemon(0)
+	c.runCommand(0, apitest.FormatLines(keys), "provide", "--api", addresses, "--wait", "1m")
+	require.EqualValues(t, 300, c.getStats(0).Keys)
+	require.Less(t, c.getStats(0).Totals.Records, uint64(10))
+
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong-secret-key")
+	require.Contains(t, c.runCommand(1, "", "serve", "--api", c.addresses[1], "--data-dir", c.directories[1]), "rejects the request")
+}
