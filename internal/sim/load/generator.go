@@ -27,7 +27,7 @@ const (
 
 // Target is the node under load. A refusal wraps keysweep.ErrOverloaded.
 type Target interface {
-	Provide(ctx context.Context, keys []multihash.Multihash) error
+	Provide(ctx context.Context, keys []multihash.Multihash, options keysweep.ProvideOptions) error
 	Remove(ctx context.Context, keys []multihash.Multihash) error
 	ReplaceDataset(ctx context.Context, name string, keys []multihash.Multihash) error
 	RemoveDataset(ctx context.Context, name string) error
@@ -115,11 +115,13 @@ func (g *Generator) makeKeys(call *history.Call) []multihash.Multihash {
 }
 
 func (g *Generator) sendCall(ctx context.Context, call history.Call) history.Outcome {
-	keys, send := g.makeKeys(&call), g.target.Provide
-	if call.Operation == history.Remove {
-		send = g.target.Remove
-	}
-	return g.recordCall(ctx, call, func() error { return send(ctx, keys) }).Outcome
+	keys := g.makeKeys(&call)
+	return g.recordCall(ctx, call, func() error {
+		if call.Operation == history.Remove {
+			return g.target.Remove(ctx, keys)
+		}
+		return g.target.Provide(ctx, keys, keysweep.ProvideOptions{Priority: g.plan.Scenario.Traffic[call.Stream].Priority})
+	}).Outcome
 }
 
 // recordCall completes call with the times and the outcome of send, and records it.

@@ -29,8 +29,9 @@ func StartHTTP(plan HTTPPlan) (*Generator, error) {
 
 type httpTarget struct{ client *apiclient.Client }
 
-func (t httpTarget) Provide(ctx context.Context, keys []multihash.Multihash) error {
-	return translateRefusal(t.client.Provide(ctx, keys))
+func (t httpTarget) Provide(ctx context.Context, keys []multihash.Multihash, options keysweep.ProvideOptions) error {
+	_, err := t.client.ProvideKeys(ctx, keys, options)
+	return translateRefusal(err)
 }
 
 func (t httpTarget) Remove(ctx context.Context, keys []multihash.Multihash) error {

@@ -56,7 +56,7 @@ type slowTarget struct {
 	saved  []multihash.Multihash
 }
 
-func (s *slowTarget) Provide(_ context.Context, keys []multihash.Multihash) (err error) {
+func (s *slowTarget) Provide(_ context.Context, keys []multihash.Multihash, _ keysweep.ProvideOptions) (err error) {
 	time.Sleep(5 * time.Second)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -136,8 +136,11 @@ func (v *Virtual) Measure(context.Context) (Measurement, error) {
 }
 
 // Provide calls the running announcer.
-func (v *Virtual) Provide(ctx context.Context, keys []multihash.Multihash) error {
-	return v.callAnnouncer(ctx, (*keysweep.Announcer).Provide, keys)
+func (v *Virtual) Provide(ctx context.Context, keys []multihash.Multihash, options keysweep.ProvideOptions) error {
+	return v.callAnnouncer(ctx, func(announcer *keysweep.Announcer, ctx context.Context, keys ...multihash.Multihash) error {
+		_, err := announcer.ProvideKeys(ctx, keys, options)
+		return err
+	}, keys)
 }
 
 // Remove calls the running announcer.

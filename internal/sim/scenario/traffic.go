@@ -44,6 +44,8 @@ type Traffic struct {
 	// bulk load, which is closed-loop and retries until every call is acknowledged.
 	Duration   time.Duration `yaml:"duration"`
 	BatchSizes []uint64      `yaml:"batch_sizes"`
+	// Priority marks the keys of each provide as priority keys.
+	Priority bool `yaml:"priority"`
 	// Prefix is the leading bits of the Kademlia ID of every new key.
 	Prefix string `yaml:"prefix"`
 	// Hashes is the multihash function names that new keys alternate between.
