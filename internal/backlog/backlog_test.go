@@ -215,3 +215,16 @@ func TestKeyIndexAgreesWithTheKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestCountAddedAfterIsACloseUpperBound(t *testing.T) {
+	const commitCount = 20_000
+	b := backlog.New()
+	for sequence := ledger.Sequence(1); sequence <= commitCount; sequence++ {
+		b.Update(sequence, []backlog.BucketUpdate{{Count: 3 * int64(sequence), Latest: sequence}}, 1)
+	}
+	for sequence := range ledger.Sequence(commitCount + 1) {
+		if actual, exact := b.CountAddedAfter(sequence), 3*int64(commitCount-sequence); actual < exact || actual > exact+exact/4 {
+			t.Fatalf("CountAddedAfter(%d) is %d, expected about %d", sequence, actual, exact)
+		}
+	}
+}

@@ -58,3 +58,16 @@ func TestLinkRateFollowsTheLink(t *testing.T) {
 	link{}.run(e, 2*interval)
 	require.Zero(t, e.GetLinkRate(), "an old measurement is no limit")
 }
+
+func TestOnlyAPeerFarBelowItsShareOfTheLinkIsSlow(t *testing.T) {
+	e, l := capacity.NewEstimator(chunkTime, interval), link{rate: 10_000, streamRate: 5000, maxStreams: 1e6}
+	l.run(e, time.Hour)
+	measureRecordSeconds := func(recordCount int, elapsed time.Duration) float64 {
+		start := e.StartChunk()
+		l.run(e, elapsed)
+		return e.GetRecordSeconds(e.UpdatePeerRate(0, start, recordCount, elapsed, chunkTime))
+	}
+	require.InEpsilon(t, 0.1, measureRecordSeconds(300, chunkTime), 0.01)
+	require.Zero(t, measureRecordSeconds(100_000, chunkTime), "the link set the pace")
+	require.Zero(t, measureRecordSeconds(1, 5*time.Second), "a short chunk is mostly latency")
+}

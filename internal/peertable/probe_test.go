@@ -124,3 +124,26 @@ func TestDiscardingPeersAreSupplementedOnlyWhileOthersShowRecords(t *testing.T) 
 		require.Equal(t, !othersShowRecords, live[0].KeepsRecords())
 	}
 }
+
+func TestChurnIsMeasuredByUptime(t *testing.T) {
+	f := newFixture(100)
+	f.advance(interval)
+	for range 200 {
+		young := f.addCandidate(f.peers[0])
+		f.answerVisit(young)
+		f.CountUptimes()
+		f.advance(10 * time.Minute)
+		f.failVisit(young)
+		f.answerVisit(f.peers[0])
+	}
+	churn := f.probes.MeasureUptimeChurn()
+	require.Greater(t, churn.Young, 10.0)
+	require.Zero(t, churn.Mature)
+	require.Greater(t, churn.MatureShare, 0.9)
+
+	for _, p := range f.peers[1:15] {
+		f.failVisit(p)
+	}
+	require.Greater(t, f.probes.MeasureUptimeChurn().Mature, 1.0, "departures of mature peers must show at once")
+	require.Greater(t, f.EstimateUnseenChurn(time.Minute), 0.1, "a mass departure also takes peers that were just seen")
+}

@@ -147,3 +147,20 @@ func TestTransferYieldsItsSessionUnlessDialsAreScarce(t *testing.T) {
 		require.Equal(t, areDialsScarce, f.Continue(session, renewal, 1e6, 2*chunkTime))
 	}
 }
+
+func TestSweepTakesFromRepairsOnlyItsPace(t *testing.T) {
+	// Each step has time for 100 records, of which a sweep of a million needs 13.
+	const step, stepRecords, stepCount = time.Second, 100, 20_000
+	f, renewalCount := newFixture(1, 1), 0
+	f.Set(newHandle(0), []scheduler.Work{f.newWork(scheduler.Renewal, 0, 0)})
+	f.Set(newHandle(1), []scheduler.Work{f.newWork(scheduler.Repair, 1, 0)})
+	for range stepCount {
+		if f.advance(step); f.Peek(true).Work.Kind == scheduler.Renewal {
+			f.CreditRenewal(stepRecords)
+			renewalCount++
+		}
+	}
+	neededCount := 1e6 * stepCount * step.Seconds() / interval.Seconds() / stepRecords
+	require.Greater(t, float64(renewalCount), neededCount)
+	require.Less(t, float64(renewalCount), 2*neededCount)
+}
