@@ -32,6 +32,7 @@ const (
 type Announcer interface {
 	Provide(ctx context.Context, keys ...multihash.Multihash) error
 	Sync(ctx context.Context, keys iter.Seq2[multihash.Multihash, error]) (keysweep.SyncResult, error)
+	Resend(ctx context.Context, keys []multihash.Multihash) (keysweep.ResendResult, error)
 	Stats() keysweep.Stats
 }
 
@@ -94,16 +95,24 @@ func (p *Provider) Provide(ctx context.Context, key cid.Cid, announce bool) erro
 	return p.ProvideMany(ctx, []multihash.Multihash{key.Hash()})
 }
 
-// StartProviding is ProvideMany without a context. It ignores its force
-// parameter, because the announcer resends a record whenever a peer lacks it.
+// StartProviding is ProvideMany without a context. With force, the keys that are already saved are sent again.
 //
 // Blockstores call it on their write path. With a key source it therefore
 // returns [keysweep.ErrBacklog] too, instead of waiting.
-func (p *Provider) StartProviding(_ bool, keys ...multihash.Multihash) error {
+func (p *Provider) StartProviding(force bool, keys ...multihash.Multihash) error {
+	save := p.announcer.Provide
 	if p.keySource.Load() == nil {
-		return p.ProvideMany(context.Background(), keys)
+		save = p.saveAfterBacklog
 	}
-	return p.saveValidKeys(context.Background(), keys, p.announcer.Provide)
+	return p.saveValidKeys(context.Background(), keys, func(ctx context.Context, batch ...multihash.Multihash) error {
+		// In this order, a new key is sent once.
+		if force {
+			if _, err := p.announcer.Resend(ctx, batch); err != nil {
+				return err
+			}
+		}
+		return save(ctx, batch...)
+	})
 }
 
 // ProvideMany saves keys with one synced write per 100,000, and returns before

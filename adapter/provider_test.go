@@ -31,6 +31,7 @@ type fakeAnnouncer struct {
 	generations map[string]int
 	syncCount   int
 	writeCount  int
+	resentKeys  []multihash.Multihash
 }
 
 func (a *fakeAnnouncer) Provide(_ context.Context, keys ...multihash.Multihash) error {
@@ -67,6 +68,17 @@ func (a *fakeAnnouncer) Sync(ctx context.Context, keys iter.Seq2[multihash.Multi
 		}
 	}
 	return result, nil
+}
+
+func (a *fakeAnnouncer) Resend(_ context.Context, keys []multihash.Multihash) (keysweep.ResendResult, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, key := range keys {
+		if _, isSaved := a.generations[string(key)]; isSaved {
+			a.resentKeys = append(a.resentKeys, key)
+		}
+	}
+	return keysweep.ResendResult{}, nil
 }
 
 func (a *fakeAnnouncer) Stats() keysweep.Stats {
@@ -112,6 +124,17 @@ func TestProvideHonoursAnnounceFlag(t *testing.T) {
 		require.NoError(t, system.Provide(t.Context(), cid.NewCidV0(keys[1]), false))
 		require.ErrorIs(t, system.Provide(t.Context(), cid.Undef, true), keysweep.ErrInvalidKey)
 		require.Equal(t, keys[:1], announcer.listKeys())
+	})
+}
+
+func TestStartProvidingResendsSavedKeysOnlyWithForce(t *testing.T) {
+	runWithProvider(t, func(t *testing.T, system *adapter.Provider, announcer *fakeAnnouncer) {
+		keys := generateKeys(2)
+		require.NoError(t, system.StartProviding(false, keys[0]))
+		require.NoError(t, system.StartProviding(false, keys[0]))
+		require.NoError(t, system.StartProviding(true, keys...))
+		require.ElementsMatch(t, keys, announcer.listKeys())
+		require.Equal(t, keys[:1], announcer.resentKeys)
 	})
 }
 

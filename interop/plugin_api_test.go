@@ -64,7 +64,7 @@ func TestPluginExportsMetricsOnKuboEndpoint(t *testing.T) {
 	node, _ := startPlugin(t, "pinned")
 	node.waitForStat(`Peers: +1 live`)
 	require.NotContains(t, node.daemon.readLog(t), "keysweep API server")
-	node.run("pin", "add", node.addFile("--pin=false").root.String())
+	node.addFile("--fast-provide-dag")
 	waitUntil(t, func(c *assert.CollectT) {
 		metrics := node.scrapeMetrics(c)
 		for _, line := range []string{"keysweep_keys 4", "keysweep_keeping_up 1", "keysweep_unsaved_keys 0", "keysweep_strategy_sync_failed 0", "ipfs_info{"} {

@@ -100,3 +100,40 @@ func TestPluginStopsCleanlyDuringListing(t *testing.T) {
 	require.NotContains(t, node.daemon.readLog(t), "panic")
 	require.NotContains(t, node.daemon.readLog(t), "ERROR")
 }
+
+func TestPluginAnnouncesFromRestoredBackupAfterSync(t *testing.T) {
+	t.Parallel()
+	node := newKuboNode(t, pluginBinary).enableAPI().start()
+	kept, collected := node.addFile(), node.addFile("--pin=false")
+	backupPath, dataPath := filepath.Join(t.TempDir(), "backup"), filepath.Join(node.repoPath, "keysweep")
+	node.runClient("backup", backupPath)
+	node.run("repo", "gc")
+	node.daemon.stop(t)
+	require.NoError(t, os.RemoveAll(dataPath))
+	require.NoError(t, os.Rename(backupPath, dataPath))
+
+	server := joinNewServer(t, node.start())
+	node.waitForStat(`not keeping up \(stale\)`)
+	node.run("routing", "reprovide")
+	server.waitForRecords(t, node.id, kept.leaf)
+	node.waitForStat(`Status: +keeping up`)
+	require.Zero(t, server.countRecords(t, node.id, collected.leaf))
+}
+
+func TestPluginNamesDamagedFileAndStartsAfterRepair(t *testing.T) {
+	t.Parallel()
+	node := newKuboNode(t, pluginBinary).start()
+	file, dataPath := node.addFile(), filepath.Join(node.repoPath, "keysweep")
+	node.daemon.stop(t)
+	segments, err := filepath.Glob(filepath.Join(dataPath, "keystore", "log", "*.wal"))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(segments[len(segments)-1]))
+	node.requireFailure(filepath.Base(segments[len(segments)-1]), "daemon")
+	node.requireFailure("keysweep repair "+dataPath, "daemon")
+
+	runCommand(t, newCommand(t.Context(), daemonBinary, "repair", dataPath), "")
+	server := joinNewServer(t, node.start())
+	node.run("routing", "reprovide")
+	server.waitForRecords(t, node.id, file.leaf)
+	node.waitForStat(`Status: +keeping up`)
+}

@@ -44,4 +44,29 @@ func TestPluginRemovesSavedKeyOnKuboDenylist(t *testing.T) {
 	node.writeDenylist(fmt.Sprintf("/ipfs/%s\n", blocked.root))
 	node.start().run("routing", "reprovide")
 	node.waitForKeyCount(0)
+	node.connectTo(formatAddr(newHost(t))) // `provide once` needs a connection.
+	node.requireFailure("is on a denylist", "provide", "once", blocked.root.String())
+}
+
+func TestPluginKeepsDenialsAcrossSyncsAndStrategies(t *testing.T) {
+	t.Parallel()
+	node := newKuboNode(t, pluginBinary).enableAPI().start()
+	denied := node.addFile()
+	node.runClient("deny", denied.leaf.String())
+	node.runWithInput(denied.content[:chunkSize], "block", "put")
+	node.run("routing", "reprovide")
+	node.waitForKeyCount(node.countBlocks() - 1)
+	node.daemon.stop(t)
+
+	node.run("config", "Provide.Strategy", "pinned")
+	server := joinNewServer(t, node.start())
+	node.waitForKeyCount(fileBlockCount - 1)
+	server.waitForRecords(t, node.id, denied.root)
+	node.requireFailure("is denied", "provide", "once", denied.leaf.String())
+	node.waitForStat(`Findable: +100.00%`)
+	require.Zero(t, server.countRecords(t, node.id, denied.leaf))
+
+	node.runClient("allow", denied.leaf.String())
+	node.run("routing", "reprovide")
+	server.waitForRecords(t, node.id, denied.leaf)
 }

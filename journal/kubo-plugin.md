@@ -68,3 +68,43 @@ a crash. It was not built, because it gives up P1 for `StartProviding`.
   datastore itself. It does not read raw blocks, so a deleted `--nocopy` file does not fail the listing.
 - **Strategy changes.** Pausing announcements until the first sync would last for ever with one unreadable pin, so the plugin
   discards the keystore, which costs one full announcement.
+- **Strategy changes, again.** Denials cannot be recomputed, so discarding the directory would undo a take-down. Copying them to a new
+  keystore needs a recovery protocol of its own. A sync with an empty list before the network starts needs none, and keeps the ledger.
+  It makes that one start linear in the key count.
+
+## The primary network
+
+`TestEachNetworkKeepsItsLedger` timed out now and then. The guess was that restored loopback peers fall outside the dial scope.
+They do, by design, but closing the host's connections between the starts did not make the test fail. It had passed only when it read
+the primary network before the LAN's first answer, while the WAN was merely the default. The defect was that a restart let the LAN hide
+an outage of the WAN. A network whose restored ledger has unexpired records now stays primary.
+
+## The first announcement
+
+1,000 blocks on 1,200 loopback servers, three runs each, at a load average of 14 to 23 on 8 cores:
+
+| Version | Time to findable | Dials |
+|---|---|---|
+| 50 dials/s | 47.8, 48.0, 48.1 s | 2,183 to 2,195 |
+| 200 dials/s, and addresses read at the first answer | 11.2, 11.3, 10.6 s | 1,870 to 2,051 |
+
+By calculation the dial rate explains 44 s of the first row. The rest is the 5 s poll of the node's addresses: a private address counts
+only once a bootstrap peer has one, and Kubo's routing table is empty at start. The connection cap stays at 48, because above
+Kubo's high watermark its connection manager would trim the connections of other protocols.
+
+## An installable module
+
+`go install` refuses a `replace` directive and `go get` ignores it, so `go.mod` must require a real version of the library.
+
+| Option | Result |
+|---|---|
+| One module | Not built. Every user of the library would get Kubo's requirements, and `go test ./...` would compile Kubo |
+| Rewrite `go.mod` only in tagged commits | Not built. `@main` would still fail |
+| A workspace with both modules | The build downloaded the required version's `go.mod` anyway, and an old genproto made imports ambiguous |
+| The same with a current genproto | Built, after loading about 2,000 further `go.mod` files |
+| A workspace that replaces the library, and genproto by an empty module | Chosen. It selects the same versions as `go.mod` |
+
+## Denylists
+
+With the root of one of two pinned files on a denylist, stock Kubo v0.43.2 scheduled every key under `all`, `pinned`, `pinned+unique`
+and `roots`. The guess that its walk stops at a blocked block was wrong. The plugin filters blocked keys, and still walks below them.

@@ -1,6 +1,7 @@
 package kubo
 
 import (
+	"context"
 	"errors"
 	"path/filepath"
 
@@ -43,9 +44,15 @@ type dhtProvider struct {
 	settings  settings
 }
 
-// ProvideOnce saves keys. The next sync removes those that are outside Provide.Strategy.
+// ProvideOnce saves keys, and sends the saved ones again. The next sync removes those that are outside Provide.Strategy.
 func (p *dhtProvider) ProvideOnce(keys ...multihash.Multihash) error {
-	return p.StartProviding(false, keys...)
+	for _, key := range keys {
+		// Kubo would print that the key is queued.
+		if err := p.announcer.checkAllowed(context.Background(), key); err != nil {
+			return err
+		}
+	}
+	return p.StartProviding(true, keys...)
 }
 
 // RefreshSchedule does nothing, because every saved key is scheduled.
@@ -81,15 +88,30 @@ func newDHTProvider(input providerInput) (node.DHTProvider, error) {
 	announcerConfig.Resolver = swarm.ResolverFromMaDNS{Resolver: input.Resolver}
 	configureNetworks(&announcerConfig, input.DHT)
 	if err := prepareDataDir(announcerConfig.DataDir, input.Config); err != nil {
-		return nil, err
+		return nil, newStartError(announcerConfig.DataDir, err)
 	}
 	announcer := &blockAnnouncer{denylists: denylists{input.Blocker}}
 	if announcer.Announcer, err = keysweep.New(input.Host, announcerConfig); err != nil {
-		return nil, err
+		return nil, newStartError(announcerConfig.DataDir, err)
 	}
 	// Stop hooks run in reverse order: this one follows those of the blockstore's writers and precedes the host's.
 	input.Lifecycle.Append(fx.StopHook(announcer.Close))
+	if !input.Config.Provide.DHT.ResumeEnabled.WithDefault(config.DefaultProvideDHTResumeEnabled) {
+		// A stale node sends nothing, but must start so that a sync can heal it.
+		if err := announcer.ResendAll(context.Background()); err != nil && !errors.Is(err, keysweep.ErrStale) {
+			return nil, errors.Join(err, announcer.Close())
+		}
+	}
 	return &dhtProvider{adapter.New(announcer, logger), announcer, pluginSettings}, nil
+}
+
+// newStartError does not wrap err, because Kubo prints only the innermost wrapped error.
+func newStartError(dataDir string, err error) error {
+	message := "start the keysweep plugin: " + err.Error()
+	if errors.Is(err, keysweep.ErrCorrupt) {
+		message += "; run `keysweep repair " + dataDir + "`, or delete that directory and with it all denials"
+	}
+	return errors.New(message)
 }
 
 // newUnusedKeystore returns the in-memory keystore on which the hooks of Kubo's sweeping provider operate.
