@@ -99,6 +99,8 @@ type NetworkStats struct {
 	// that sets it: "config", "open-files" or "host-resource-manager".
 	MaxConnections       int    `json:"max_connections"`
 	MaxConnectionsSource string `json:"max_connections_source"`
+	// RecordsPerPeer estimates the node's records on an average live peer, if all keys are announced.
+	RecordsPerPeer int64 `json:"records_per_peer"`
 	// UnroutablePeers counts the peers to which the node has no route, usually because it lacks their IP family. They get no records.
 	UnroutablePeers int `json:"unroutable_peers"`
 	// RecordsPerSecond is the recent rate of acknowledged records.
