@@ -16,7 +16,7 @@ test-scenarios-%: build
 	done
 
 # These have up to 60,000 peers or 36 million keys, and run here at a reduced size.
-MANY_PEERS = churn crashes faulty-peers latency-idle mixed node-faults pause public-network resize sweep
+MANY_PEERS = churn crashes faulty-peers mixed node-faults pause public-network resize
 REDUCED = $(wildcard scenarios/reduced/*.yaml)
 FULL_SIZE = $(filter-out $(MANY_PEERS:%=scenarios/virtual/%.yaml) $(subst /reduced/,/virtual/,$(REDUCED)),$(wildcard scenarios/virtual/*.yaml))
 

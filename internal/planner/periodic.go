@@ -71,7 +71,12 @@ func (p *Planner) updatePolicy() {
 
 func (p *Planner) measurePeerSpeeds() {
 	var recordSeconds []float64
+	hasRecovered := p.estimator.TakeRecovery()
 	for state := range p.peers.all() {
+		if hasRecovered && state.rate != 0 {
+			state.rate = 0
+			p.peers.markUnsaved(state)
+		}
 		if seconds := p.estimator.GetRecordSeconds(state.rate); seconds > 0 && state.Status() == peertable.Live {
 			recordSeconds = append(recordSeconds, seconds)
 		}
