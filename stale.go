@@ -59,7 +59,10 @@ func (a *Announcer) startGuard(parts engine.Parts, values ownership.ValueNetwork
 	config := ownership.Config{
 		Directory: durable.Directory{FS: a.fs, Path: a.config.DataDir}, PeerID: a.self.String(), Disk: a.store,
 		IsNewIdentity: parts.IsNewIdentity, Interval: a.config.Interval, Logger: a.config.Logger,
-		HasDenials: func() bool { return a.store.Usage().DeniedKeys > 0 },
+		HasCatalog: func() bool {
+			usage := a.store.Usage()
+			return usage.DeniedKeys > 0 || usage.Datasets > 0
+		},
 	}
 	if a.owner != nil {
 		config.Lease = a.owner.GetLease()

@@ -52,3 +52,22 @@ func TestNodeOnBackupIsSilentUntilSyncOrResume(t *testing.T) {
 		require.Nil(t, startAnnouncer(t, nodeHost, config).Stats().Stale)
 	}
 }
+
+func TestSyncLeavesBackupWithDenialsStale(t *testing.T) {
+	_, config := startServer(t)
+	original, keys := startAnnouncer(t, startHost(t), config), generateKeys(t, 0, 3)
+	_, err := original.Deny(t.Context(), keys[:1])
+	require.NoError(t, err)
+	config.DataDir = t.TempDir()
+	require.NoError(t, original.Backup(t.Context(), config.DataDir))
+	restored := startAnnouncer(t, startHost(t), config)
+	_, err = restored.Sync(t.Context(), keyinput.NewStream(keys...))
+	require.NoError(t, err)
+	require.Contains(t, restored.Stats().Stale.Message, "may lack denials")
+	_, err = restored.Deny(t.Context(), keys[1:2])
+	require.NoError(t, err)
+	_, err = restored.Resume(t.Context(), keysweep.ResumeOptions{})
+	require.NoError(t, err)
+	require.Equal(t, keys[2:], listKeys(t, restored))
+	require.Nil(t, restored.Stats().Stale)
+}

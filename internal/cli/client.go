@@ -15,6 +15,7 @@ import (
 
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/apiclient"
+	"github.com/keysweep/keysweep/internal/replica"
 )
 
 const (
@@ -80,14 +81,16 @@ func addClientHint(err error) error {
 }
 
 // retryOverloaded repeats request while it gets a 429 that passes without an operator's action,
-// for at most timeout. It calls onRetry before each delay.
+// for at most timeout. It also waits for a restarted node to regain its lease. It calls onRetry before each delay.
 func retryOverloaded(ctx context.Context, timeout time.Duration, onRetry func(error), request func() error) error {
-	deadline := time.Now().Add(timeout)
+	startedAt := time.Now()
+	deadline := startedAt.Add(timeout)
 	for {
 		err := request()
 		status, ok := errors.AsType[*apiclient.StatusError](err)
 		needsOperator := errors.Is(err, keysweep.ErrCapacity) || errors.Is(err, keysweep.ErrDiskFull)
-		if !ok || status.Code != http.StatusTooManyRequests || needsOperator || !time.Now().Before(deadline) {
+		mayRegainLease := errors.Is(err, keysweep.ErrNotOwner) && time.Since(startedAt) < 2*replica.DefaultLease
+		if !ok || status.Code != http.StatusTooManyRequests && !mayRegainLease || needsOperator || !time.Now().Before(deadline) {
 			return err
 		}
 		onRetry(err)

@@ -68,6 +68,7 @@ var limitBanners = map[keysweep.Limit]string{
 	keysweep.LimitDialRate:    "wait for dials. Raise --max-dial-rate",
 	keysweep.LimitConnections: "wait for connections. Raise --max-connections",
 	keysweep.LimitThroughput:  "too slow. Check the use of the CPU",
+	keysweep.LimitStandby:     "does not hold its bucket's lease",
 	keysweep.LimitStale:       "is stale, and announces nothing",
 	"unsaved-keys":            "wait for a sync. Run ipfs routing reprovide",
 	keysweep.LimitRecordLoss:  "Peers drop records .* Set --record-ttl",
@@ -88,7 +89,8 @@ var noticeBanners = map[string]bannerCase{
 		func(s *keysweep.Stats) { s.Network.MaxConnectionsSource = "host-resource-manager" },
 		"Connection cap lowered .* 10,000 connections. Raise .* resource manager",
 	},
-	"stale": {func(s *keysweep.Stats) { s.Stale = &keysweep.Staleness{Message: "run " + markupAddress} }, "Stale Run " + markupAddress},
+	"bucket": {func(s *keysweep.Stats) { s.Replication = &keysweep.ReplicationStats{Error: "get " + markupAddress} }, "Bucket unavailable Get " + markupAddress},
+	"stale":  {func(s *keysweep.Stats) { s.Stale = &keysweep.Staleness{Message: "run " + markupAddress} }, "Stale Run " + markupAddress},
 	"retrieval": {
 		func(s *keysweep.Stats) {
 			s.Retrieval = &keysweep.RetrievalStats{Warnings: []keysweep.RetrievalWarning{{Message: "first"}, {Message: "second"}}}

@@ -45,8 +45,8 @@ type Config struct {
 	Directory durable.Directory
 	PeerID    string
 	Disk      Disk
-	// HasDenials reports whether the disk denies any key. It may be nil.
-	HasDenials func() bool
+	// HasCatalog reports whether the disk has denials or datasets, which a sync does not bring up to date. It may be nil.
+	HasCatalog func() bool
 	// Registry is nil for a node without a witness.
 	Registry Registry
 	// IsNewIdentity tells that no other disk can exist, so that announcing does not wait for the first read.
@@ -112,7 +112,7 @@ func (g *Guard) loadState() (err error) {
 	}
 	switch {
 	case g.config.Lease.History != "":
-		g.state.Cause, g.state.Commit, g.state.MayLackDenial = "", 0, false
+		g.state.Cause, g.state.Commit, g.state.NeedsResume = "", 0, false
 		return disk.ClearBackupMark()
 	case g.state.Cause != "":
 		g.markStale(g.state.Cause)
@@ -172,7 +172,7 @@ func (g *Guard) runLocked(ctx context.Context, action func() error) error {
 // markStale makes the node stale, or updates the cause. It takes effect even if the disk refuses the write.
 func (g *Guard) markStale(cause Cause) {
 	next := g.state
-	next.Cause, next.MayLackDenial = cause, next.MayLackDenial || g.latest.HasDenials || g.hasDenials()
+	next.Cause, next.NeedsResume = cause, next.NeedsResume || g.latest.HasCatalog || g.hasCatalog()
 	if next == g.state && g.GetStaleness() != nil {
 		return
 	}
@@ -203,7 +203,7 @@ func (g *Guard) claimIdentity() error {
 	return nil
 }
 
-func (s state) isEndedBySync() bool { return s.Cause != CauseSuperseded && !s.MayLackDenial }
+func (s state) isEndedBySync() bool { return s.Cause != CauseSuperseded && !s.NeedsResume }
 
 func (s state) describeStaleness() string {
 	if s.Cause == CauseSuperseded {
@@ -213,10 +213,10 @@ func (s state) describeStaleness() string {
 	if s.Cause == CauseBackup {
 		reason = "it started on a backup"
 	}
-	if s.MayLackDenial {
-		return reason + `, and may lack denials; repeat the recent denials, run "keysweep sync" with the complete list of keys, then "keysweep resume"`
+	if s.NeedsResume {
+		return reason + `, and may lack denials or datasets; repeat the recent changes to those, run "keysweep sync" with the complete list of keys, then "keysweep resume"`
 	}
 	return reason + `; run "keysweep sync" with the complete list of keys, or "keysweep resume" to announce the saved keys as they are`
 }
 
-func (g *Guard) hasDenials() bool { return g.config.HasDenials != nil && g.config.HasDenials() }
+func (g *Guard) hasCatalog() bool { return g.config.HasCatalog != nil && g.config.HasCatalog() }

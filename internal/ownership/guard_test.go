@@ -43,7 +43,7 @@ type machine struct {
 	commit     atomic.Uint64
 	isBackup   atomic.Bool
 	isOffline  atomic.Bool
-	hasDenials bool
+	hasCatalog bool
 	lease      Lease
 	*Guard
 }
@@ -90,7 +90,7 @@ func (m *machine) start() *machine {
 	var err error
 	m.Guard, err = Start(Config{
 		Directory: durable.Directory{FS: m.fs, Path: "/"}, PeerID: "peer", Disk: m, Registry: m, Lease: m.lease,
-		HasDenials: func() bool { return m.hasDenials }, Interval: 22 * time.Hour, Logger: slog.New(slog.DiscardHandler),
+		HasCatalog: func() bool { return m.hasCatalog }, Interval: 22 * time.Hour, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(m.t, err)
 	time.Sleep(time.Second)
@@ -109,7 +109,7 @@ func (m *machine) crash() {
 
 func (m *machine) copyDisk(isBackup bool) *machine {
 	copied := newMachine(m.t, m.peers)
-	copied.fs, copied.hasDenials = m.fs.CrashClone(vfs.CrashCloneCfg{}), m.hasDenials
+	copied.fs, copied.hasCatalog = m.fs.CrashClone(vfs.CrashCloneCfg{}), m.hasCatalog
 	copied.commit.Store(m.commit.Load())
 	copied.isBackup.Store(isBackup)
 	return copied
@@ -221,7 +221,7 @@ func TestReplacementOfLostMachine(t *testing.T) {
 	runWithOwner(t, "a later denial needs resume", func(t *testing.T, owner *machine) {
 		replacement := owner.copyDisk(true)
 		owner.Close()
-		owner.hasDenials = true
+		owner.hasCatalog = true
 		owner.start().Close()
 		replacement.start().RecordSync(t.Context())
 		require.ErrorContains(t, replacement.Check(), "may lack denials")

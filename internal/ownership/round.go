@@ -146,7 +146,7 @@ func (g *Guard) publishWitness(ctx context.Context, isFull, isLast bool) error {
 	g.state = next
 	err := g.config.Registry.Publish(ctx, Witness{
 		Version: next.Version, Commit: next.Commit, Process: g.process,
-		IsReleased: isLast, HasDenials: g.hasDenials(), History: g.config.Lease.History,
+		IsReleased: isLast, HasCatalog: g.hasCatalog(), History: g.config.Lease.History,
 	}, isFull)
 	g.hasPublished = g.hasPublished || err == nil
 	return err

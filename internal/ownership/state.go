@@ -46,8 +46,8 @@ type state struct {
 	// Commit is a synced commit of the keystore.
 	Commit uint64 `json:"commit"`
 	Cause  Cause  `json:"stale,omitempty"`
-	// MayLackDenial is set on a stale node once the disk or a witness has shown that the identity uses denials.
-	MayLackDenial bool `json:"may_lack_denial,omitempty"`
+	// NeedsResume is set on a stale node once the disk or a witness has shown that the identity uses denials or datasets.
+	NeedsResume bool `json:"needs_resume,omitempty"`
 }
 
 // readState returns the state of peerID in directory. A damaged file may have recorded staleness, so it reads as CauseBehind.

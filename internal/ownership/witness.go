@@ -28,7 +28,7 @@ type Witness struct {
 	Process uint32 `json:"process"`
 	// IsReleased marks the last publication before a clean stop.
 	IsReleased bool `json:"released,omitempty"`
-	HasDenials bool `json:"denials,omitempty"`
+	HasCatalog bool `json:"catalog,omitempty"`
 	// History is that of the publisher's Lease, if it has one.
 	History string `json:"history,omitempty"`
 }

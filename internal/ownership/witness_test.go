@@ -17,7 +17,7 @@ func TestOnlyRecordsOfTheDerivedKeyAreWitnesses(t *testing.T) {
 		require.NoError(t, err)
 		require.False(t, codecs[index].name.Peer().MatchesPrivateKey(identity))
 	}
-	expected := Witness{Version: 3<<counterBits + 7, Commit: 9, Process: 5, IsReleased: true, HasDenials: true, History: "first"}
+	expected := Witness{Version: 3<<counterBits + 7, Commit: 9, Process: 5, IsReleased: true, HasCatalog: true, History: "first"}
 	record, err := codecs[0].encodeRecord(expected)
 	require.NoError(t, err)
 	decoded, err := codecs[0].decodeRecord(record)

@@ -59,9 +59,13 @@ func (c *client) runRequest(ctx context.Context, counter *atomic.Uint64, timeout
 	}
 }
 
-func (c *client) getObject(ctx context.Context, name string) (content []byte, err error) {
-	// The first timeout suits a small object, so that a lost connection costs a standby little time.
-	timeout := baseRequestTimeout
+// getObject starts with a timeout that suits a small object, so that a lost connection costs a standby little time.
+func (c *client) getObject(ctx context.Context, name string) ([]byte, error) {
+	return c.getObjectWithin(ctx, name, baseRequestTimeout)
+}
+
+// getObjectWithin triples timeout for each further attempt.
+func (c *client) getObjectWithin(ctx context.Context, name string, timeout time.Duration) (content []byte, err error) {
 	err = c.runRequest(ctx, &c.reads, bulkRequestTimeout, func(ctx context.Context) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()

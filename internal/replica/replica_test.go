@@ -14,6 +14,8 @@ import (
 
 	"github.com/keysweep/keysweep/internal/bucket"
 	"github.com/keysweep/keysweep/internal/bucket/buckettest"
+	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/keystore"
 )
 
@@ -49,6 +51,23 @@ func listObjects(t *testing.T, objects *buckettest.Memory, class string) []strin
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, class) })
 }
 
+// damageLargestTable flips a bit in the keystore's largest table.
+func damageLargestTable(t *testing.T, fs linkLockedFS) {
+	tables := durable.Directory{FS: fs, Path: "/data/keystore/tables"}
+	names, err := fs.List(tables.Path)
+	require.NoError(t, err)
+	var largestName string
+	var largest []byte
+	for _, name := range names {
+		if content, _ := tables.ReadFile(name); strings.HasSuffix(name, ".sst") && len(content) > len(largest) {
+			largestName, largest = name, content
+		}
+	}
+	require.Greater(t, len(largest), 8<<10)
+	largest[len(largest)/2] ^= 1
+	require.NoError(t, tables.WriteFile(largestName, largest))
+}
+
 func TestFailover(t *testing.T) {
 	runWithOwner(t, "takes the lease plus a poll", func(t *testing.T, objects *buckettest.Memory, owner *testProcess) {
 		standby, current := startProcess(t, newConfig(objects, newDisk(t))), owner.waitUntilOwner(t)
@@ -77,6 +96,19 @@ func TestFailover(t *testing.T) {
 		owner.crash()
 		requireKeyCount(t, standby, 9)
 		require.EqualValues(t, 1, standby.waitUntilOwner(t).store.Usage().DeniedKeys)
+	})
+	runWithOwner(t, "heals a damaged table", func(t *testing.T, objects *buckettest.Memory, owner *testProcess) {
+		require.NoError(t, owner.waitUntilOwner(t).store.Put(t.Context(), newKeys(10, 200_000)))
+		// A store of this size writes tables only to drop removed keys.
+		require.NoError(t, owner.waitUntilOwner(t).store.Delete(t.Context(), newKeys(60_010, 140_000)))
+		time.Sleep(time.Minute)
+		owner.stop()
+		damageLargestTable(t, owner.fs)
+		owner = startProcess(t, newConfig(objects, owner.fs))
+		_ = owner.waitUntilOwner(t).store.Scan(keyspace.FullRange(), 0, func(keystore.Page) bool { return true })
+		time.Sleep(DefaultLease)
+		requireKeyCount(t, owner, 60_010)
+		require.Empty(t, owner.waitUntilOwner(t).store.ListDamage())
 	})
 	runWithOwner(t, "replaces a corrupt keystore", func(t *testing.T, objects *buckettest.Memory, owner *testProcess) {
 		owner.stop()

@@ -199,7 +199,7 @@ func (f *follower) downloadFile(ctx context.Context, file snapshotFile, root dur
 	}
 	defer func() { err = errors.Join(err, target.Close()) }()
 	for _, part := range file.Chunks {
-		content, err := f.client.getObject(ctx, f.history.getPrefix(chunkObjects)+part.Name)
+		content, err := f.client.getObjectWithin(ctx, f.history.getPrefix(chunkObjects)+part.Name, bulkRequestTimeout)
 		if err != nil {
 			return err
 		} else if computeDigest(content) != part.SHA256 {

@@ -21,6 +21,7 @@ export const LIMITS = {
     remedy: "Set --record-ttl to the peers' real lifetime, and --interval to under half of it.",
   },
   stale: { cause: "The node is stale, and announces nothing.", remedy: "See below." },
+  standby: { cause: "The node does not hold its bucket's lease.", remedy: "Call the owner, or list all nodes of the bucket in --api." },
   "unsaved-keys": { cause: "Keys that were refused earlier wait for a sync.", remedy: "Run ipfs routing reprovide." },
 };
 
@@ -32,6 +33,12 @@ const CONNECTION_CAP_REMEDIES = {
 
 /** @type {Record<string, (stats: Stats) => Banner[]>} the banners below the verdict, most severe first */
 export const NOTICES = {
+  bucket: ({ replication }) => replication?.error ? [{
+    severity: "critical",
+    title: "Bucket unavailable",
+    detail: formatSentence(replication.error),
+    remedy: "Restore access to the bucket. During a long outage, restart the last owner without --bucket.",
+  }] : [],
   stale: ({ stale }) => stale ? [{ severity: "critical", title: "Stale", detail: formatSentence(stale.message) }] : [],
   damage: ({ damage = [] }) => damage.slice(0, 1).map(({ positions, cause }) => ({
     severity: "critical",
@@ -62,7 +69,7 @@ export const NOTICES = {
     detail: `The node cannot send records to ${formatCount(network.unroutable_peers, "peer")}.`,
     remedy: "Give the machine both IPv4 and IPv6.",
   }] : [],
-  empty: ({ keys, sync, stale }) => keys === 0 && !sync && !stale ? [{
+  empty: ({ keys, sync, stale, binding_limit }) => keys === 0 && !sync && !stale && binding_limit !== "standby" ? [{
     severity: "warning",
     title: "No keys",
     detail: "The node announces nothing.",
@@ -90,6 +97,10 @@ function describeOutlook({ keys, capacity_keys, catch_up_seconds, stale }) {
 function createVerdict(stats) {
   if (stats.keeping_up) return { severity: "normal", title: "Keeping up", detail: "The node is online, accepts keys and has no overdue region." };
   const { cause, remedy } = LIMITS[stats.binding_limit] ?? { cause: `The binding limit is ${stats.binding_limit}.`, remedy: "Run keysweep stats." };
+  if (stats.binding_limit === "standby" && stats.replication) {
+    const { role, lag_seconds } = stats.replication;
+    return { severity: "normal", title: "Not the owner", detail: `${cause} Its role is ${role}, and it is ${formatDuration(lag_seconds)} behind.`, remedy };
+  }
   const capRemedy = stats.binding_limit === "connections" ? CONNECTION_CAP_REMEDIES[stats.network.max_connections_source] : undefined;
   return { severity: "critical", title: "Not keeping up", detail: cause + describeOutlook(stats), remedy: capRemedy ?? remedy };
 }

@@ -21,6 +21,7 @@ import { refreshLookup } from "./lookup.js";
  * @property {number} datasets
  * @property {number} denied_keys
  * @property {{message: string}} [stale]
+ * @property {{role: string, error?: string, lag_seconds: number}} [replication]
  * @property {{warnings: {message: string}[] | null, bitswap?: Record<"sent_blocks" | "failed_fetches" | "hash_mismatches", number>}} [retrieval]
  * @property {{positions: string, cause: string}[]} [damage]
  * @property {{phase: string, phase_progress: number, listed_keys: number}} [sync]

@@ -30,6 +30,7 @@ type endpoint struct {
 	stock atomic.Pointer[stockServer]
 	// quicConnections maps a remote address to its *model.Connection.
 	quicConnections sync.Map
+	values          valueStore
 }
 
 func (s *Shard) newEndpoint(spec swarm.PeerSpec) (*endpoint, error) {

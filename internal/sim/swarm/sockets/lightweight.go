@@ -138,6 +138,8 @@ func (s *lightweightStream) handleMessage(body []byte, size int) error {
 		}
 		s.observer.CountQuery(size)
 		return s.answerQuery(&request)
+	case pb.Message_GET_VALUE, pb.Message_PUT_VALUE:
+		return s.answerValueRequest(&request)
 	default:
 		return errInvalidRequest
 	}
