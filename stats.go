@@ -119,12 +119,16 @@ type TotalStats struct {
 	// Renewals counts the transfers that a batch peer confirmed by digest.
 	Renewals uint64 `json:"renewals"`
 	// Queries counts lookups, probes and audits.
-	Queries      uint64 `json:"queries"`
-	Dials        uint64 `json:"dials"`
-	Streams      uint64 `json:"streams"`
-	BytesSent    uint64 `json:"bytes_sent"`
-	FailedVisits uint64 `json:"failed_visits"`
-	DiskErrors   uint64 `json:"disk_errors"`
+	Queries   uint64 `json:"queries"`
+	Dials     uint64 `json:"dials"`
+	Streams   uint64 `json:"streams"`
+	BytesSent uint64 `json:"bytes_sent"`
+	// BytesReceived counts the peers' replies.
+	BytesReceived uint64 `json:"bytes_received"`
+	// OverheadBytes estimates handshakes, identify and framing, in both directions. MaxBandwidth does not limit them.
+	OverheadBytes uint64 `json:"overhead_bytes"`
+	FailedVisits  uint64 `json:"failed_visits"`
+	DiskErrors    uint64 `json:"disk_errors"`
 	// RefusedDials counts the dials that the host's resource manager or the operating system refused.
 	RefusedDials uint64 `json:"refused_dials"`
 }

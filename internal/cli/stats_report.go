@@ -118,6 +118,7 @@ func (r nodeReport) String() string {
 		fmt.Sprintf("connections\t%d of %d, peak %d", network.Connections, network.MaxConnections, network.PeakConnections),
 		fmt.Sprintf("records\t%s per second, %s acknowledged, %s sent",
 			formatNumber(network.RecordsPerSecond), formatNumber(totals.Records), humanize.IBytes(totals.BytesSent)),
+		fmt.Sprintf("overhead\t%s of replies, about %s of handshakes and framing", humanize.IBytes(totals.BytesReceived), humanize.IBytes(totals.OverheadBytes)),
 		fmt.Sprintf("requests\t%s keys to provide, %s to remove, %s refused, counting every retry; %s", formatNumber(totals.ProvidedKeys),
 			formatNumber(totals.RemovedKeys), formatNumber(totals.RefusedKeys), formatCount(totals.DiskErrors, "disk error")),
 		"peer ID\t" + r.PeerID,

@@ -73,6 +73,7 @@ func (p *Pool) connectPeer(ctx context.Context, conn *Conn, target peer.AddrInfo
 	switch {
 	case winner.conn != nil:
 		conn.Conn, conn.dialed = winner.conn, true
+		p.CountOverhead(estimateHandshakeSize(winner.conn))
 		p.unroutable.Remove(target.ID)
 		if len(failures) > 0 {
 			p.preferredAddrs.Add(target.ID, winner.addr)

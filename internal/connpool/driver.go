@@ -137,21 +137,30 @@ func (d sharedDriver) closeConn(conn *Conn) {
 
 // belongsToHost reports whether another component has taken over a connection that the pool dialled.
 func (d sharedDriver) belongsToHost(conn *Conn) bool {
-	manager := d.host.ConnManager()
 	// The swarm answers a dial with an inbound connection if that arrives first.
-	if conn.Stat().Direction != network.DirOutbound || manager.IsProtected(conn.id, "") {
+	if conn.Stat().Direction != network.DirOutbound || d.isTagged(conn.id) {
 		return true
 	}
-	if info := manager.GetTagInfo(conn.id); info != nil {
+	// Some protocols open a stream on every new connection, so streams count only while the host has capacity.
+	budget := readScopeBudget(d.host.Network().ResourceManager().ViewSystem)
+	return budget.outboundCount < budget.outboundLimit && slices.ContainsFunc(conn.GetStreams(), isApplicationStream)
+}
+
+// isTagged reports whether the host's connection manager has a reason to keep the peer, other than a routing table's tag.
+func (d sharedDriver) isTagged(id peer.ID) bool {
+	manager := d.host.ConnManager()
+	if info := manager.GetTagInfo(id); info != nil {
 		for tag, weight := range info.Tags {
 			if weight > 0 && tag != routingTableTag {
 				return true
 			}
 		}
 	}
-	// Some protocols open a stream on every new connection, so streams count only while the host has capacity.
-	budget := readScopeBudget(d.host.Network().ResourceManager().ViewSystem)
-	return budget.outboundCount < budget.outboundLimit && slices.ContainsFunc(conn.GetStreams(), isApplicationStream)
+	return manager.IsProtected(id, "")
+}
+
+func isKademliaStream(stream network.Stream) bool {
+	return strings.Contains(string(stream.Protocol()), "/kad/")
 }
 
 // isApplicationStream is false for an inbound stream that has not negotiated a protocol, for identify, and
@@ -161,5 +170,5 @@ func isApplicationStream(stream network.Stream) bool {
 	if id == "" {
 		return stream.Stat().Direction == network.DirOutbound
 	}
-	return !strings.HasPrefix(id, "/ipfs/id/") && !strings.Contains(id, "/kad/")
+	return !strings.HasPrefix(id, "/ipfs/id/") && !isKademliaStream(stream)
 }

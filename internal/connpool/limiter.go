@@ -42,7 +42,7 @@ type Limiter struct {
 	dialPacer      *pacer
 	bandwidthPacer *pacer
 
-	dials, streams, bytesSent atomic.Uint64
+	dials, streams, bytesSent, bytesReceived, overheadBytes atomic.Uint64
 }
 
 // NewLimiter returns a Limiter with no open connection.
@@ -94,6 +94,7 @@ func (l *Limiter) WaitForBandwidth(ctx context.Context, byteCount int) error {
 		}
 	}
 	l.bytesSent.Add(uint64(byteCount))
+	l.overheadBytes.Add(writeOverheadSize)
 	return nil
 }
 
@@ -112,7 +113,16 @@ func (l *Limiter) MaxWriteSize() int {
 func (l *Limiter) MaxBandwidth() int64 { return l.getLimits().MaxBandwidth }
 
 // CountStream counts an opened stream.
-func (l *Limiter) CountStream() { l.streams.Add(1) }
+func (l *Limiter) CountStream() {
+	l.streams.Add(1)
+	l.overheadBytes.Add(streamOverheadSize)
+}
+
+// CountOverhead counts bytes that are not part of a message.
+func (l *Limiter) CountOverhead(byteCount int) { l.overheadBytes.Add(uint64(byteCount)) }
+
+// CountReceived counts message bytes that were read from a stream.
+func (l *Limiter) CountReceived(byteCount int) { l.bytesReceived.Add(uint64(byteCount)) }
 
 // Usage returns the counters. MaxSessions is the cap, and RecordSize is left to the caller.
 func (l *Limiter) Usage() transport.Usage {
@@ -128,6 +138,8 @@ func (l *Limiter) Usage() transport.Usage {
 		Dials:             l.dials.Load(),
 		Streams:           l.streams.Load(),
 		BytesSent:         l.bytesSent.Load(),
+		BytesReceived:     l.bytesReceived.Load(),
+		OverheadBytes:     l.overheadBytes.Load(),
 		ConnectionWaiters: connections.Waiters,
 		DialWaiters:       int(l.dialPacer.waiters.Load()),
 		BandwidthWaiters:  int(l.bandwidthPacer.waiters.Load()),

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,6 +52,7 @@ type Pool struct {
 	notifiee        network.Notifiee
 	identifications event.Subscription
 	goroutines      sync.WaitGroup
+	stopTracking    context.CancelFunc
 
 	mutex sync.Mutex
 	// maxConnections is the cap in effect, inbound connections of a DedicatedHost included. It derives from capSource.
@@ -64,6 +66,8 @@ type Pool struct {
 	closing map[peer.ID]*Conn
 	// demand counts the permits that are held or awaited, less those of connections being closed.
 	demand int
+	// headroom is the outbound connections that a shared host can spare, and permitLimit the resulting number of permits.
+	headroom, permitLimit int
 }
 
 // NewPool returns a pool on h, which is either a DedicatedHost or shared with other users.
@@ -78,6 +82,7 @@ func NewPool(h host.Host, config Config) (*Pool, error) {
 	}
 	p := &Pool{
 		Limiter: NewLimiter(config.Limits), config: config, host: h, fileBudget: fileBudget, parallelAttempts: permits.NewSemaphore(0),
+		headroom:        math.MaxInt,
 		identifications: identifications, conns: map[peer.ID]*Conn{}, closing: map[peer.ID]*Conn{},
 	}
 	if dedicated, isDedicated := h.(DedicatedHost); isDedicated {
@@ -92,6 +97,11 @@ func NewPool(h host.Host, config Config) (*Pool, error) {
 	p.notifiee = &network.NotifyBundle{DisconnectedF: p.handleDisconnect}
 	h.Network().Notify(p.notifiee)
 	p.goroutines.Go(p.watchIdentifications)
+	var ctx context.Context
+	ctx, p.stopTracking = context.WithCancel(context.Background())
+	if shared, isShared := p.driver.(sharedDriver); isShared {
+		p.goroutines.Go(func() { p.trackHeadroom(ctx, shared) })
+	}
 	return p, nil
 }
 
@@ -109,8 +119,8 @@ func (p *Pool) SetLimits(limits Limits) {
 		p.lowerCap(readScopeBudget(p.host.Network().ResourceManager().ViewSystem).getPoolShare(), transport.CapHost)
 		limits.MaxConnections = p.maxConnections
 	}
-	p.Limiter.SetLimits(limits)
-	p.evictExcess()
+	p.limits.Store(&limits)
+	p.applyPermitLimit()
 }
 
 func (p *Pool) lowerCap(limit int, source transport.CapSource) {
@@ -229,6 +239,7 @@ func (p *Pool) Usage() transport.Usage {
 // Close closes the connections that the pool opened. All must have been released.
 func (p *Pool) Close() error {
 	p.host.Network().StopNotify(p.notifiee)
+	p.stopTracking()
 	p.mutex.Lock()
 	for p.idle.Len() > 0 {
 		p.disposeConn(p.idle.Front().Value.(*Conn))
@@ -265,7 +276,7 @@ func (p *Pool) dropIfFailed(id peer.ID) {
 }
 
 func (p *Pool) evictExcess() {
-	for p.demand > p.getLimits().MaxConnections && p.idle.Len() > 0 {
+	for p.demand > p.permitLimit && p.idle.Len() > 0 {
 		victim := p.idle.Front()
 		for element := victim; element != nil; element = element.Next() {
 			if !p.retained[element.Value.(*Conn).id] {

@@ -79,3 +79,37 @@ func TestFailedDialKeepsTheAddressesOfOtherComponents(t *testing.T) {
 	require.Error(t, group.Wait())
 	require.ElementsMatch(t, target.Addrs, h.Peerstore().Addrs(target.ID))
 }
+
+func TestPoolTakesOnlyTheOutboundConnectionsThatTheHostCanSpare(t *testing.T) {
+	t.Parallel()
+	const outboundLimit = 6
+	limits := rcmgr.PartialLimitConfig{System: rcmgr.ResourceLimits{Conns: 2 * outboundLimit, ConnsInbound: outboundLimit}}
+	manager, err := rcmgr.NewResourceManager(rcmgr.NewFixedLimiter(limits.Build(rcmgr.InfiniteLimits)))
+	require.NoError(t, err)
+	h := newPlainHost(t, libp2p.ResourceManager(manager))
+	var others []host.Host
+	for _, id := range []protocol.ID{"/ipfs/kad/1.0.0", "/ipfs/kad/1.0.0", "/ipfs/kad/1.0.0", "/bitswap", "/bitswap"} {
+		other := newPlainHost(t)
+		require.NoError(t, h.Connect(t.Context(), *host.InfoFromHost(other)))
+		openIdleStream(t, h, other, id)
+		others = append(others, other)
+	}
+	h.ConnManager().Protect(others[2].ID(), "peering")
+	pool := newPool(t, h, 512)
+	for range 3 {
+		requireVisit(t, pool, newPlainHost(t), true)
+	}
+	waitUntil(t, func() bool { return len(h.Network().Conns()) == outboundLimit })
+	require.True(t, isConnected(h, others[0]) && isConnected(h, others[1]), "idle connections of the pool displace none of the host's")
+
+	for range 3 {
+		conn, err := pool.Acquire(t.Context(), *host.InfoFromHost(newPlainHost(t)), getTargetAddrs, func(bool) {})
+		require.NoError(t, err)
+		defer conn.Release()
+	}
+
+	require.Len(t, h.Network().Conns(), outboundLimit)
+	for index, other := range others {
+		require.Equal(t, index >= 2, isConnected(h, other), "only unprotected DHT connections make room; peer %d", index)
+	}
+}

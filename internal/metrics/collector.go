@@ -126,6 +126,8 @@ func (s metricSink) addTotals(totals keysweep.TotalStats) {
 	s.addCounter("dials_total", totals.Dials, "Dials started.")
 	s.addCounter("streams_total", totals.Streams, "Streams opened.")
 	s.addCounter("sent_bytes_total", totals.BytesSent, "Message bytes sent to peers.")
+	s.addCounter("received_bytes_total", totals.BytesReceived, "Message bytes received from peers.")
+	s.addCounter("overhead_bytes_total", totals.OverheadBytes, "Estimated bytes of handshakes and framing, in both directions.")
 	s.addCounter("refused_dials_total", totals.RefusedDials, "Dials that a local resource limit refused.")
 	s.addCounter("failed_visits_total", totals.FailedVisits, "Visits to peers that failed.")
 	s.addCounter("disk_errors_total", totals.DiskErrors, "Errors returned by the disk.")

@@ -121,10 +121,11 @@ type Usage struct {
 	// MaxSessions is how many sessions can be open at once: the cap less the room reserved for inbound connections.
 	MaxSessions int
 	// DialRate is the dials per second that the limit allows in the long run.
-	DialRate  float64
-	Dials     uint64
-	Streams   uint64
-	BytesSent uint64
+	DialRate float64
+	Dials    uint64
+	Streams  uint64
+	// BytesSent and BytesReceived count messages. OverheadBytes estimates the handshakes and the framing, in both directions.
+	BytesSent, BytesReceived, OverheadBytes uint64
 	// MaxBandwidth is the limit in message bytes per second, or 0.
 	MaxBandwidth int64
 	// RecordSize is the mean size in bytes of a long transfer's stock frames, for 34-byte keys and the current addresses.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"time"
@@ -61,10 +62,21 @@ func (s *session) openStream(protocolID protocol.ID) (*stream, error) {
 	s.network.pool.CountStream()
 	negotiated := multistream.NewMSSelect(raw, protocolID)
 	return &stream{
-		raw: raw, negotiated: negotiated, reader: bufio.NewReaderSize(negotiated, maxFieldSize),
+		raw: raw, negotiated: negotiated, reader: bufio.NewReaderSize(countingReader{negotiated, s.network.pool.Limiter}, maxFieldSize),
 		limiter: s.network.pool.Limiter, timeout: timeout, checkWrite: s.checkWrite, writtenAt: time.Now(),
 		ctx: s.ctx, stopWatch: context.AfterFunc(s.ctx, func() { _ = raw.Reset() }),
 	}, nil
+}
+
+type countingReader struct {
+	io.Reader
+	limiter *connpool.Limiter
+}
+
+func (r countingReader) Read(buffer []byte) (int, error) {
+	count, err := r.Reader.Read(buffer)
+	r.limiter.CountReceived(count)
+	return count, err
 }
 
 // openAcceptedStream returns a stock stream that the peer has accepted, so that keys may be read for it.

@@ -153,6 +153,7 @@ func (n *Network) dialPeer(ctx context.Context, target peer.AddrInfo) (remote *m
 	remote.CountDial(model.Dial{Node: n.self, Target: target.ID, StartedAt: startedAt, Failed: err != nil, LastOpenTime: time.Now()})
 	if err == nil {
 		remote.AddCounters(n.self, swarm.Counters{Bytes: connectionSize})
+		n.limiter.CountOverhead(connectionSize)
 	}
 	return remote, err
 }

@@ -125,6 +125,7 @@ func (s *session) waitForBandwidth(ctx context.Context, size int) (err error) {
 func (s *session) countQuery(key []byte) {
 	s.stream.CountQuery(querySize + len(key))
 	s.countBytes(querySize + len(key) + replySize)
+	s.network.limiter.CountReceived(replySize)
 }
 
 func (s *session) countBytes(size int) {
