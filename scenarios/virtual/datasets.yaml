@@ -1,1 +1,2 @@
 extends: [../datasets.yaml, ../base/virtual.yaml]
+network: {peers: 300}

@@ -77,16 +77,21 @@ func (sequenceMapper) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) 
 	return sstable.BlockInterval{}, nil
 }
 
+// sequenceRange is the sequences above after, up to upTo.
+type sequenceRange struct{ after, upTo base.Sequence }
+
+const maxSequence = math.MaxUint64 - 1
+
 // openKeyRows returns an iterator over the rows of keyRange, which is within one
-// shard. It skips the tables and blocks that have no sequence above after.
-func openKeyRows(reader pebble.Reader, keyRange keyspace.Range, after base.Sequence) (*pebble.Iterator, error) {
+// shard. It skips the tables and blocks that have no sequence in sequences, so any other row that it shows may be deleted.
+func openKeyRows(reader pebble.Reader, keyRange keyspace.Range, sequences sequenceRange) (*pebble.Iterator, error) {
 	index := base.LocateShard(keyRange.First)
 	options := pebble.IterOptions{LowerBound: appendRowPrefix(nil, keyRange.First), UpperBound: []byte{byte(index), keyTag + 1}}
 	if keyRange.Last < index.Range().Last {
 		options.UpperBound = appendRowPrefix(nil, keyRange.Last+1)
 	}
-	if after > 0 {
-		options.PointKeyFilters = []pebble.BlockPropertyFilter{sstable.NewBlockIntervalFilter(sequenceProperty, uint64(after)+1, math.MaxUint64, nil)}
+	if sequences != (sequenceRange{0, maxSequence}) {
+		options.PointKeyFilters = []pebble.BlockPropertyFilter{sstable.NewBlockIntervalFilter(sequenceProperty, uint64(sequences.after)+1, uint64(sequences.upTo)+1, nil)}
 	}
 	return reader.NewIter(&options)
 }
@@ -99,7 +104,7 @@ func (t *Store) Scan(snapshot *Snapshot, keyRange keyspace.Range, after base.Seq
 		if err != nil {
 			return err
 		}
-		rows, err := openKeyRows(reader, keyRange, after)
+		rows, err := openKeyRows(reader, keyRange, sequenceRange{after, maxSequence})
 		if err != nil {
 			return err
 		}
@@ -135,31 +140,4 @@ func (t *Store) ScanCatalog(keyRange keyspace.Range, prefix []byte, visit func(b
 		}
 		return rows.Close()
 	})
-}
-
-// LookUp sets the Sequence of each of keys, which are sorted and in one shard, to that of its row, or 0.
-func (t *Store) LookUp(keys []base.Row) error {
-	return t.read(func(db *pebbledb.DB) error {
-		rows, err := openKeyRows(db, keyspace.Range{First: keys[0].Position, Last: keys[len(keys)-1].Position}, 0)
-		if err != nil {
-			return err
-		}
-		defer rows.Close()
-		for index := 0; index < len(keys) && err == nil; index++ {
-			keys[index].Sequence, err = seekSequence(rows, keys[index].Position, keys[index].Key)
-		}
-		return err
-	})
-}
-
-// seekSequence returns the sequence of key in rows, or 0.
-func seekSequence(rows *pebble.Iterator, position keyspace.Position, key []byte) (base.Sequence, error) {
-	// A reversed uvarint starts below 0x80. Without the limit a seek would step over every deleted row that follows.
-	limit := append(append(appendRowPrefix(make([]byte, 0, keyPrefixSize+len(key)+1), position), key...), 0x80)
-	if rows.SeekGEWithLimit(limit[:len(limit)-1], limit) == pebble.IterValid {
-		if found := decodeKeyRow(rows.Key()); string(found.Key) == string(key) {
-			return found.Sequence, nil
-		}
-	}
-	return 0, rows.Error()
 }

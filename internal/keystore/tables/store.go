@@ -28,6 +28,9 @@ type Store struct {
 	// damaged tells, for each first byte of a row, that a read has met a damaged table.
 	damaged [statePrefix + 1]atomic.Bool
 
+	// lastLevels caches the last level of each shard. nil is unknown.
+	lastLevels [base.ShardCount]atomic.Pointer[[]lastLevelTable]
+
 	// mutex is held for reading while db is in use, and for writing while it is replaced.
 	mutex sync.RWMutex
 	db    *pebbledb.DB
@@ -47,7 +50,17 @@ func New(directory, scratch durable.Directory, logger *slog.Logger, notify func(
 func (t *Store) open(configure func(*pebble.Options)) error {
 	options := newPebbleOptions(t.directory.FS)
 	options.EventListener = &pebble.EventListener{
-		CompactionEnd:  func(pebble.CompactionInfo) { t.notify() },
+		CompactionEnd: func(info pebble.CompactionInfo) {
+			for _, table := range info.Output.Tables {
+				t.noteTable(info.Output.Level, table)
+			}
+			t.notify()
+		},
+		TableIngested: func(info pebble.TableIngestInfo) {
+			for _, table := range info.Tables {
+				t.noteTable(table.Level, table.TableInfo)
+			}
+		},
 		TableDeleted:   func(pebble.TableDeleteInfo) { t.notify() },
 		DataCorruption: func(info pebble.DataCorruptionInfo) { t.markDamaged(info.Bounds.Start[0]) },
 	}

@@ -109,6 +109,9 @@ func (c *coordinator) accountForFault(f fault) report.Fault {
 // summarizeRun is summarizeStream for the whole run, in which a key of an open-loop stream that was never sent counts as failed.
 func (c *coordinator) summarizeRun(streamIndex int) report.Stream {
 	stream, traffic := c.summarizeStream(streamIndex, history.Windows{{End: time.Now().Add(c.swarmConfig.ClockTolerance)}}), c.scenario.Traffic[streamIndex]
+	if traffic.Operation == scenario.OperationDatasets {
+		return stream // Its calls overlap, and are repeated until they succeed.
+	}
 	stream.PlannedKeys = 0
 	for index := range c.managedNodes {
 		if traffic.Nodes.Contains(index) {
