@@ -1,7 +1,6 @@
 package keystore
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"sync"
@@ -224,17 +223,11 @@ func (s *Store) loadCatalog() error {
 // scanCatalog visits, in no order, the catalog rows of keyRange that start with prefix, until visit returns false.
 // keyRange is within the shard state. visit must not block or retain row.Key. It may also see rows that are newer than state.
 func (s *Store) scanCatalog(state *shard, keyRange keyspace.Range, prefix []byte, visit func(row base.Row) bool) error {
-	changes := state.collectChanges(keyRange, 0).selectLatest(0, true)
-	for index, e := range changes.entries {
-		if e.isCatalogRow() && !e.isDeletion() && bytes.HasPrefix(changes.Key(index), prefix) && !visit(changes.getRow(index)) {
-			return nil
-		}
-	}
-	if state.flushedCommit == 0 {
+	if !state.visitCatalogRows(keyRange, prefix, visit) || state.flushedCommit == 0 {
 		return nil
 	}
 	return s.checkRead(s.tables.ScanCatalog(keyRange, prefix, func(row base.Row) bool {
-		_, isChanged := changes.findLatest(row.Position, row.Key)
+		_, isChanged := state.findLatest(row.Position, row.Key)
 		return isChanged || visit(row)
 	}))
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +16,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/keystore/base"
 )
 
 func replaceDataset(t testing.TB, store *Store, name string, keys [][]byte) DatasetResult {
@@ -180,4 +184,20 @@ func healDatasets(ctx context.Context, t *testing.T, store *Store, keys [][]byte
 	require.NoError(t, err)
 	requireKeys(t, store, slices.Concat(keys[1:500], keys[850:1000]))
 	require.Empty(t, store.ListDamage())
+}
+
+func TestKeyOfManyDatasetsIsNotCopiedForEach(t *testing.T) {
+	store, shared := openStore(t, vfs.NewMem(), limits{}), makeKey(0)
+	for index := range 2000 {
+		replaceDataset(t, store, fmt.Sprint(index), [][]byte{shared})
+	}
+	row := base.Row{Position: keyspace.Locate(shared), Key: shared}
+	state := store.view.Load().shards[base.LocateShard(row.Position)]
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	found, err := store.readHolders(state, row, 1000)
+	runtime.ReadMemStats(&after)
+	require.NoError(t, err)
+	require.True(t, found.own > 0 && found.hasOther && found.plain == 0, "holders are %+v", found)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(2000*entrySize))
 }

@@ -112,6 +112,13 @@ func (p Page) sliceRange(keyRange keyspace.Range) Page {
 	return Page{rest[:end], p.data}
 }
 
+// slicePrefix returns the entries whose keys start with prefix. All entries of p have one position.
+func (p Page) slicePrefix(prefix []byte) Page {
+	start := sort.Search(p.Len(), func(index int) bool { return bytes.Compare(p.Key(index), prefix) >= 0 })
+	count := sort.Search(p.Len()-start, func(index int) bool { return !bytes.HasPrefix(p.Key(start+index), prefix) })
+	return p.slice(start, start+count)
+}
+
 // searchPosition returns the index of the first entry at or after position.
 func (p Page) searchPosition(position keyspace.Position) int {
 	return sort.Search(len(p.entries), func(index int) bool { return p.entries[index].position >= position })
@@ -172,7 +179,7 @@ func (p Page) sortBySequence() {
 // sortDistinct sorts p and returns one entry of each key.
 func (p Page) sortDistinct() Page {
 	p.sortEntries()
-	return p.selectLatest(0, true)
+	return p.selectLatest(0, 0)
 }
 
 // appendPage adds the entries and all key bytes of other to p, which must not be shared yet.
@@ -190,15 +197,12 @@ func (p *Page) isSuperseded(index int) bool {
 	return index+1 < len(p.entries) && p.entries[index].position == p.entries[index+1].position && bytes.Equal(p.Key(index), p.Key(index+1))
 }
 
-// selectLatest returns each key's last entry, if it saves the key with a sequence of at least lowest or is a
-// deletion. Without keepsAllKinds it drops deletions and catalog rows. It shares the key bytes of p.
-func (p Page) selectLatest(lowest Sequence, keepsAllKinds bool) Page {
+// selectLatest returns each key's last entry, if it saves the key with a sequence of at least
+// lowest or is a deletion, and has none of excludedFlags. It shares the key bytes of p.
+func (p Page) selectLatest(lowest Sequence, excludedFlags uint64) Page {
 	isSelected := func(index int) bool {
 		e := p.entries[index]
-		if !keepsAllKinds && e.header&(deletedFlag|catalogFlag) != 0 {
-			return false
-		}
-		return e.isDeletion() || e.sequence() >= lowest
+		return e.header&excludedFlags == 0 && (e.isDeletion() || e.sequence() >= lowest)
 	}
 	count := 0
 	for index := range p.entries {
@@ -221,7 +225,9 @@ func (p Page) selectLatest(lowest Sequence, keepsAllKinds bool) Page {
 }
 
 // selectSaved returns the keys whose last entry saves them with a sequence above after.
-func (p Page) selectSaved(after Sequence) Page { return p.selectLatest(after+1, false) }
+func (p Page) selectSaved(after Sequence) Page {
+	return p.selectLatest(after+1, deletedFlag|catalogFlag)
+}
 
 // mergePages copies all entries of two sorted pages into a new sorted page.
 func mergePages(older, newer Page) Page {

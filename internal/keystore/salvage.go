@@ -70,7 +70,7 @@ func (s *Store) salvageShard(index base.Shard) error {
 	if err != nil {
 		return err
 	}
-	salvaged := &salvagedShard{index: index, rows: s.tables.NewSalvage(index, files, false), changes: next.shards[index].collectChanges(index.Range(), 0)}
+	salvaged := &salvagedShard{index: index, rows: s.tables.NewSalvage(index, files, false), changes: next.shards[index].collectChanges(index.Range(), 0, 0)}
 	next.setShard(index, &shard{flushedCommit: next.sequence, lastDeletion: next.sequence})
 	salvaged.header = tables.Header{FlushedCommit: next.sequence, LogStart: next.findLogStart()}
 	if err := salvaged.countKeys(s.ctx); err != nil {
@@ -122,7 +122,7 @@ type salvagedShard struct {
 }
 
 func (s *salvagedShard) scanKeys(ctx context.Context, visit func(base.Row) error) error {
-	changes := s.changes.selectLatest(0, true)
+	changes := s.changes.selectLatest(0, 0)
 	// visitChanges visits the changes up to the key of limit, and reports whether one of them has that key.
 	visitChanges := func(limit *base.Row) (isChanged bool, err error) {
 		for ; changes.Len() > 0 && err == nil; changes.entries = changes.entries[1:] {

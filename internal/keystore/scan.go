@@ -135,7 +135,7 @@ func refreshPage(cached *rangePage, state *shard, after Sequence) *rangePage {
 	}
 	page := *cached
 	page.asOf = state.lastCommit()
-	if changes := state.collectChanges(page.keyRange, cached.asOf); changes.Len() > 0 {
+	if changes := state.collectChanges(page.keyRange, cached.asOf, catalogFlag); changes.Len() > 0 {
 		if after > cached.after && after >= state.flushedCommit {
 			return nil
 		}
@@ -168,7 +168,7 @@ func (s *Store) readPage(state *shard, keyRange keyspace.Range, after Sequence, 
 			return nil, s.checkRead(err)
 		}
 	}
-	changes := state.collectChanges(page.keyRange, after)
+	changes := state.collectChanges(page.keyRange, after, catalogFlag)
 	if stored.Len() > 0 {
 		changes = mergePages(*stored, changes)
 	}

@@ -1,6 +1,7 @@
 package keystore
 
 import (
+	"bytes"
 	"slices"
 	"sync/atomic"
 
@@ -167,6 +168,29 @@ func (s *shard) resolveSequence(stored entry, key []byte) Sequence {
 	}
 }
 
+// visitCatalogRows visits the live buffered catalog rows of keyRange that start with prefix, and reports whether visit
+// always returned true. It copies nothing, because one position has a row for each dataset that holds its key.
+func (s *shard) visitCatalogRows(keyRange keyspace.Range, prefix []byte, visit func(base.Row) bool) bool {
+	if keyRange.First == keyRange.Last && s.positions != nil && !s.positions.mayContain(keyRange.First) {
+		return true
+	}
+	for runIndex, current := range slices.Backward(s.runs) {
+		part, newer := current.changes.sliceRange(keyRange), shard{runs: s.runs[runIndex+1:]}
+		if keyRange.First == keyRange.Last {
+			part = part.slicePrefix(prefix)
+		}
+		for index, e := range part.entries {
+			if !e.isCatalogRow() || e.isDeletion() || part.isSuperseded(index) || !bytes.HasPrefix(part.Key(index), prefix) {
+				continue
+			}
+			if _, isChanged := newer.findLatest(e.position, part.Key(index)); !isChanged && !visit(part.getRow(index)) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // mayHaveChanged reports whether a commit above after may have changed a row at position.
 func (s *shard) mayHaveChanged(position keyspace.Position, after Sequence) bool {
 	return after < s.flushedCommit || slices.ContainsFunc(s.runs, func(r run) bool {
@@ -185,10 +209,10 @@ func (s *shard) narrowRange(keyRange keyspace.Range, after Sequence, limit int) 
 }
 
 // collectChanges returns the buffered changes in keyRange of the commits above
-// after. It may include older deletions, which are harmless to apply again.
-func (s *shard) collectChanges(keyRange keyspace.Range, after Sequence) (changes Page) {
+// after that have none of excludedFlags. It may include older deletions, which are harmless to apply again.
+func (s *shard) collectChanges(keyRange keyspace.Range, after Sequence, excludedFlags uint64) (changes Page) {
 	for index := len(s.runs) - 1; index >= 0 && s.runs[index].lastCommit > after; index-- {
-		part := s.runs[index].changes.sliceRange(keyRange).selectLatest(after+1, true)
+		part := s.runs[index].changes.sliceRange(keyRange).selectLatest(after+1, excludedFlags)
 		if part.Len() > 0 {
 			changes = mergePages(part, changes)
 		}
