@@ -20,5 +20,8 @@ table's limit admitted 794 of its 900 million keys. With 93 bytes it sat at 97% 
 | Dials per peer and interval | 59.8 | 59.6 |
 | Records per key, second interval | 48.5 | 39.5; the planner already renewed by age, and the model followed later |
 
+A second run, with the model at 40 records a key, 300,000 keys and 25,000 bytes/s: capacity 419,351 planned and about 419,400 reported;
+40.0 and 39.4 records a key; first announcement 9.6 h and 9.0 h.
+
 The plan overstates the first announcement, because it charges the announced keys a full sweep, and their first renewal is hours away.
 Dividing the records by the link rate alone gives 5.6 h, which understates it.
