@@ -91,6 +91,7 @@ func startDaemon(t *testing.T, n *dhtNetwork, flags ...string) *daemon {
 
 func (d *daemon) start() {
 	d.command = exec.Command(programPath, append([]string{"serve", "--data-dir", d.dataDir}, d.flags...)...)
+	d.command.Env = []string{"HOME=" + d.dataDir, "AWS_ACCESS_KEY_ID=" + bucketUser, "AWS_SECRET_ACCESS_KEY=" + bucketPassword}
 	d.command.Stdout, d.command.Stderr = d.log, d.log
 	require.NoError(d.t, d.command.Start())
 	d.pid.Store(int64(d.command.Process.Pid))

@@ -50,7 +50,7 @@ func startNetwork(t *testing.T, serverCount int, recordTTL time.Duration, limits
 		n.addServer()
 	}
 	for _, server := range n.listServers() {
-		_ = <-server.ForceRefresh() // A query to a departed server may fail.
+		refreshRoutingTable(n.t, server)
 	}
 	return n
 }
@@ -73,9 +73,15 @@ func (n *dhtNetwork) joinNetwork(mode dht.ModeOpt) *dht.IpfsDHT {
 	if servers := n.listServers(); len(servers) > 0 {
 		require.NoError(n.t, h.Connect(n.t.Context(), *host.InfoFromHost(servers[0].Host())))
 		waitUntil(n.t, time.Minute, "a routing table entry", func() bool { return server.RoutingTable().Size() > 0 })
-		_ = <-server.ForceRefresh() // A query to a departed server may fail.
+		refreshRoutingTable(n.t, server)
 	}
 	return server
+}
+
+func refreshRoutingTable(t *testing.T, server *dht.IpfsDHT) {
+	if err := <-server.ForceRefresh(); err != nil {
+		t.Logf("refresh of a routing table: %v", err)
+	}
 }
 
 func stopServer(server *dht.IpfsDHT) {
