@@ -15,6 +15,8 @@ type Coverage struct {
 	// Pending counts the saved keys that are neither findable nor due, and NotFindable the due keys that are not findable.
 	Pending     int `json:"pending"`
 	NotFindable int `json:"not_findable"`
+	// Regressed counts the saved keys, due or not, that are not findable but have been since they were last saved.
+	Regressed int `json:"regressed"`
 	// NotFindableByChance counts those of NotFindable that lack one holder because of recent churn.
 	NotFindableByChance int `json:"not_findable_by_chance"`
 	// NotFindableInSmallNetwork counts those of NotFindable that only newcomers lack, in a network too small for the usual margin.
@@ -50,6 +52,7 @@ func (c *Coverage) Add(other Coverage) {
 	c.BelowFloor += other.BelowFloor
 	c.Incomplete += other.Incomplete
 	c.Pending += other.Pending
+	c.Regressed += other.Regressed
 	c.NotFindable += other.NotFindable
 	c.UnadjustedFindable += other.UnadjustedFindable
 	c.UnadjustedPossible += other.UnadjustedPossible

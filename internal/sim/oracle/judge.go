@@ -79,6 +79,9 @@ func (o *Oracle) judgeKey(now time.Time, network *Network, key *trackedKey, hold
 		slices.SortFunc(holders, func(a, b delivery) int { return a.firstAt.Compare(b.firstAt) })
 		key.markFindable(holders[quorum-1].firstAt)
 	}
+	if !findable && !key.findableAt.IsZero() {
+		coverage.Regressed++
+	}
 	o.judgeFloor(now, key, quorum, coverage)
 	coverage.Holders[len(holders)]++
 	if len(holders) < min(ReplicaCount, len(network.storing)) {

@@ -36,6 +36,7 @@ func (r *Report) addCoverageMetrics(s *scenario.Scenario) {
 		r.FinalHolders = all.Holders
 		if all.Holders.CountKeys() > 0 {
 			r.lowerMetric(scenario.MetricMinFindableShare, all.GetFindableShare())
+			r.raiseMetric(scenario.MetricRegressedKeys, float64(all.Regressed))
 		}
 		r.Metrics[scenario.MetricFinalIncompleteKeys] = float64(all.Incomplete)
 		r.raiseMetric(scenario.MetricDueKeys, float64(judged.DueHolders.CountKeys()))
@@ -133,7 +134,6 @@ func (r *Report) addProcessMetrics(s *scenario.Scenario, nodeIndex int) {
 	var peakRSSByThird [3]float64
 	for _, point := range r.Series {
 		if node := point.Nodes[nodeIndex]; node.RSSBytes > 0 {
-			r.raiseMetric(scenario.MetricPeakRSS, float64(node.RSSBytes))
 			r.raiseMetric(scenario.MetricNodeCPU, node.CPUSeconds)
 			third := min(2, int(3*point.Time/s.Duration.Seconds()))
 			peakRSSByThird[third] = max(peakRSSByThird[third], float64(node.RSSBytes))

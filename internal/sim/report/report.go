@@ -30,6 +30,7 @@ type Report struct {
 	FinalHolders oracle.Histogram `json:"final_holders"`
 	Streams      []Stream         `json:"streams"`
 	Intervals    []Interval       `json:"intervals"`
+	Phases       []Phase          `json:"phases,omitempty"`
 	Faults       []Fault          `json:"faults"`
 	Dips         []Dip            `json:"dips"`
 	// Violations describes the first violations of P2.

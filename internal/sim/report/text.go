@@ -39,6 +39,7 @@ func (r *Report) writeRun(table io.Writer) {
 	writeSection(table, "Holders among the 20 closest peers at the end\tsampled keys", r.formatHistogram())
 	writeSection(table, "Traffic\tacknowledged\trefused\tfailed\tcall p50\tp99\tfindable p50\tp99", formatRows(r.Streams, Stream.formatRow))
 	writeSection(table, "Received by peers\trecords\tqueries\tdials\tstreams\tmessages\tbytes\trecords by tenth, %", r.formatIntervals())
+	writeSection(table, phaseHeading, formatRows(r.Phases, Phase.formatRow))
 	writeSection(table, "Fault\tstart\tend\tP2 applies\tmin holders\trecovery\tpeer records/s\tpeer connections", formatRows(r.Faults, Fault.formatRow))
 	writeSection(table, fmt.Sprintf("Dips (%d)\tlength\tnot findable\tmin holders\tP2 suspended", len(r.Dips)), formatRows(r.Dips[:min(len(r.Dips), maxListedDips)], Dip.formatRow))
 	writeSection(table, "First violations of P2", formatRows(r.Violations[:min(len(r.Violations), maxListedViolations)], Violation.String))
@@ -100,14 +101,17 @@ func (r *Report) formatMetrics() (rows []string) {
 }
 
 func (r *Report) formatMetric(metric scenario.Metric) string {
-	switch value, isSet := r.Metrics[metric]; {
-	case !isSet:
-		return "not measured"
-	case math.Abs(value) >= 1000:
-		return fmt.Sprintf("%.0f", value)
-	default:
-		return fmt.Sprintf("%.4g", value)
+	if value, isSet := r.Metrics[metric]; isSet {
+		return formatValue(value)
 	}
+	return "not measured"
+}
+
+func formatValue(value float64) string {
+	if math.Abs(value) >= 1000 {
+		return fmt.Sprintf("%.0f", value)
+	}
+	return fmt.Sprintf("%.4g", value)
 }
 
 func (t Traffic) formatRow() string {

@@ -28,6 +28,7 @@ func (r *Report) Evaluate(s *scenario.Scenario, runError error) {
 	r.addStreamMetrics()
 	r.addStatsMetrics()
 	r.addLookupMetrics()
+	r.addResourceMetrics(s)
 	for nodeIndex := range s.Nodes.Count {
 		r.addProcessMetrics(s, nodeIndex)
 		r.countExceptions(s, nodeIndex)

@@ -17,6 +17,10 @@ func (r *Report) CheckWindow(s *scenario.Scenario, window scenario.Window, strea
 	part.addLookupMetrics()
 	part.addStreamMetrics()
 	part.addTrafficMetrics(s, Traffic{}.AddScaled(r.measureTraffic(start, end-start), s.Interval.Seconds()/(end-start)), start)
+	part.addResourceMetrics(s)
+	if window.Name != "" {
+		r.Phases = append(r.Phases, Phase{Name: window.Name, Start: start, End: end, Metrics: part.Metrics})
+	}
 	r.checkBounds(part, window.Expect, fmt.Sprintf("from %v to %v, ", window.Start, window.End))
 }
 

@@ -20,6 +20,7 @@ const (
 	MetricShareAt16           Metric = "share_at_16_holders"
 	MetricShareUpTo17         Metric = "share_at_most_17_holders"
 	MetricMinFindableShare    Metric = "min_findable_share"
+	MetricRegressedKeys       Metric = "regressed_keys"
 	MetricUtilization         Metric = "peak_utilization"
 	MetricKeepingUpShare      Metric = "keeping_up_share"
 	MetricReportedFailedPeers Metric = "reported_failed_peers"
@@ -51,6 +52,10 @@ const (
 	MetricPeakRSS             Metric = "peak_rss_bytes"
 	MetricRSSGrowth           Metric = "rss_growth"
 	MetricNodeCPU             Metric = "node_cpu_seconds"
+	MetricNodeCores           Metric = "node_cores"
+	MetricCPUPerRecord        Metric = "cpu_microseconds_per_record"
+	MetricRecordRate          Metric = "record_rate"
+	MetricDialRate            Metric = "dial_rate"
 	MetricRegionSplitRatio    Metric = "region_split_ratio"
 	MetricRegionMergeRatio    Metric = "region_merge_ratio"
 	MetricSimulatorLag        Metric = "simulator_lag_graces"
@@ -61,13 +66,14 @@ const (
 // Metrics lists every metric in the order of the text report.
 var Metrics = []Metric{
 	MetricDueKeys, MetricMinHolders, MetricNotFindableShare, MetricShareAt15, MetricShareAt16, MetricShareUpTo17,
-	MetricMinFindableShare, MetricUtilization, MetricKeepingUpShare, MetricReportedFailedPeers, MetricReportedChurn, MetricUnadjustedShare,
+	MetricMinFindableShare, MetricRegressedKeys, MetricUtilization, MetricKeepingUpShare, MetricReportedFailedPeers, MetricReportedChurn, MetricUnadjustedShare,
 	MetricUnadjustedGap, MetricFinalIncompleteKeys, MetricSlotDelay, MetricRecovery,
 	MetricRecordsPerKey, MetricBytesPerKey, MetricAnnounceBytesPerKey, MetricDialsPerPeer, MetricQueriesPerPeer,
 	MetricStreamsPerPeer, MetricMessagesPerPeer, MetricMinTenthShare, MetricMaxTenthShare,
 	MetricRetryDialShare, MetricPeakConnections, MetricPeakDialRate, MetricPeerRecordRate,
 	MetricPeerConnections, MetricSavedKeys, MetricRefusedShare, MetricFailedKeys,
 	MetricCallLatency, MetricFindableLatency, MetricPeakRSS, MetricRSSGrowth,
+	MetricNodeCores, MetricCPUPerRecord, MetricRecordRate, MetricDialRate,
 	MetricNodeCPU, MetricRegionSplitRatio, MetricRegionMergeRatio, MetricSimulatorLag,
 	MetricSnapshotGap, MetricSwarmCPU,
 	MetricLookups, MetricLookupFoundShare, MetricLookupAddrShare, MetricLookupReachableShare,
@@ -97,6 +103,8 @@ func (b Bound) String() string {
 
 // Window bounds metrics over the snapshots from Start to End, and over the calls that began in that time.
 type Window struct {
+	// Name, if set, makes the window a phase, whose metrics the report lists.
+	Name  string        `yaml:"name,omitempty"`
 	Start time.Duration `yaml:"start"`
 	End   time.Duration `yaml:"end"`
 	// Stream, if set, leaves out the calls of all other streams.
@@ -108,9 +116,10 @@ type Window struct {
 var windowMetrics = []Metric{
 	MetricLookups, MetricLookupFoundShare, MetricLookupAddrShare, MetricLookupReachableShare,
 	MetricDueKeys, MetricMinHolders, MetricNotFindableShare, MetricShareAt15, MetricShareAt16, MetricShareUpTo17, MetricSlotDelay,
-	MetricMinFindableShare, MetricUtilization, MetricKeepingUpShare, MetricReportedFailedPeers, MetricReportedChurn,
+	MetricMinFindableShare, MetricRegressedKeys, MetricUtilization, MetricKeepingUpShare, MetricReportedFailedPeers, MetricReportedChurn,
 	MetricRecordsPerKey, MetricBytesPerKey, MetricAnnounceBytesPerKey, MetricDialsPerPeer, MetricQueriesPerPeer, MetricStreamsPerPeer,
 	MetricMessagesPerPeer, MetricRefusedShare, MetricCallLatency, MetricFindableLatency,
+	MetricPeakRSS, MetricNodeCores, MetricCPUPerRecord, MetricRecordRate, MetricDialRate,
 }
 
 // Comparison asks for a second run, and bounds how much metrics may differ between the two.
@@ -136,7 +145,7 @@ func (s *Scenario) validateExpectations(v *validator) {
 		v.require(window.End > window.Start && window.End <= s.Duration, "end", window.End, "be after start and within the scenario's duration")
 		hasStream := slices.ContainsFunc(s.Traffic, func(traffic Traffic) bool { return traffic.Name == window.Stream })
 		v.require(window.Stream == "" || hasStream, "stream", window.Stream, "name a stream of traffic")
-		v.require(len(window.Expect) > 0, "expect", "", "bound at least one metric")
+		v.require(len(window.Expect) > 0 || window.Name != "", "expect", "", "bound at least one metric, unless the window has a name")
 		for _, metric := range slices.Sorted(maps.Keys(window.Expect)) {
 			requireOneOf(v, "expect", metric, windowMetrics...)
 		}

@@ -1,0 +1,37 @@
+package report
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/sim/scenario"
+)
+
+func TestPhaseReportsItsOwnResources(t *testing.T) {
+	report, s := newRun()
+	s.Compression = 2
+	for index, point := range report.Series {
+		// The node is down from 101 s to 109 s, and its CPU time then restarts from zero.
+		if node := &point.Nodes[0]; index < 100 {
+			node.RSSBytes, node.CPUSeconds = 300<<20, point.Time/4
+		} else if index >= 109 {
+			node.RSSBytes, node.CPUSeconds = 100<<20, point.Time-109
+		}
+	}
+	report.Evaluate(s, nil)
+	report.CheckWindow(s, scenario.Window{Name: "steady", Start: 10 * time.Second, End: 50 * time.Second}, nil)
+	report.CheckWindow(s, scenario.Window{Name: "restart", Start: 100 * time.Second, End: 120 * time.Second}, nil)
+	report.CheckWindow(s, scenario.Window{Start: 120 * time.Second, End: 220 * time.Second, Expect: map[scenario.Metric]scenario.Bound{
+		scenario.MetricPeakRSS: {Max: new(float64(100 << 20))}, scenario.MetricNodeCores: {Max: new(1.0)},
+	}}, nil)
+	require.Equal(t, []string{"from 2m0s to 3m40s, node_cores is 2, expected at most 1"}, report.Failures)
+
+	var text strings.Builder
+	require.NoError(t, report.WriteText(&text))
+	require.Len(t, report.Phases, 2)
+	require.Regexp(t, `steady +10s +50s +300 +0.5 +6250 +80 +6 +- +- +0\n`, text.String())
+	require.Regexp(t, `restart +1m40s +2m0s +300 +1 +12500 `, text.String())
+}

@@ -1,0 +1,14 @@
+description: The CPU time of a node with 122,000 records per peer, 100 ms RTTs, 5% churn and a trickle of uploads
+# A 120th of the peers and keys of real-time.yaml at 120 times its compression,
+# so records, visits and calls arrive at the same real rates.
+extends: [base/reference.yaml]
+compression: 240
+duration: 28h
+network:
+  peers: 500
+  kind: lightweight
+  rtt: {median: 100ms}
+oracle: {sample_keys: 3000, snapshots_per_interval: 44}
+traffic:
+  - {name: archive, keys: 2_900_000, batch_sizes: [50_000]}
+  - {name: uploads, keys: 20_000, start: 1h, duration: 27h, batch_sizes: [1, 10]}
