@@ -23,6 +23,9 @@ const (
 	fullLeaf
 )
 
+// stackTreeSize is the size of a buffer on the stack that holds nearly every tree.
+const stackTreeSize = 256
+
 // newSet returns the set that tree encodes.
 func newSet[T string | []byte](tree T) Set {
 	if tree[0] == emptyLeaf {
@@ -52,8 +55,12 @@ func appendBranch(tree []byte, depth uint8, appendSubtree func(tree []byte, bit 
 	start := len(tree)
 	tree = appendSubtree(append(tree, depth), 0)
 	middle := len(tree)
-	tree = appendSubtree(tree, 1)
-	if bytes.Equal(tree[start+1:middle], tree[middle:]) {
+	return reduceBranch(appendSubtree(tree, 1), start, middle)
+}
+
+// reduceBranch replaces the test at start, whose second subtree runs from middle to the end, by one subtree if both are equal.
+func reduceBranch(tree []byte, start, middle int) []byte {
+	if string(tree[start+1:middle]) == string(tree[middle:]) {
 		return append(tree[:start], tree[middle:]...)
 	}
 	return tree
@@ -85,70 +92,17 @@ func (s Set) Split(depth uint8) [2]Set {
 	if s.getRoot() != depth {
 		return [2]Set{s, s}
 	}
-	end := 1
-	for open := 1; open > 0; end++ {
-		if s.tree[end] < PositionBits {
-			open++
-		} else {
-			open--
-		}
-	}
+	end := 1 + measureTree(s.tree[1:])
 	return [2]Set{newSet(s.tree[1:end]), newSet(s.tree[end:])}
 }
 
-// Union returns the positions in s or other.
-func (s Set) Union(other Set) Set { return s.combine(other, func(a, b bool) bool { return a || b }) }
-
-// Intersect returns the positions in both s and other.
-func (s Set) Intersect(other Set) Set {
-	return s.combine(other, func(a, b bool) bool { return a && b })
-}
-
-// Subtract returns the positions in s and not in other.
-func (s Set) Subtract(other Set) Set {
-	return s.combine(other, func(a, b bool) bool { return a && !b })
-}
-
-func (s Set) combine(other Set, operator func(a, b bool) bool) Set {
-	if result, ok := combineTrivially(s, other, operator); ok {
-		return result
+// measureTree returns the size of the tree at the start of data.
+func measureTree(data string) (size int) {
+	// A test adds one open subtree and a leaf closes one. A branch on that would be unpredictable.
+	for open := 1; open > 0; size++ {
+		open += 1 - 2*int(data[size]/PositionBits)
 	}
-	return newSet(appendCombination(make([]byte, 0, len(s.tree)+len(other.tree)), s, other, operator))
-}
-
-// combineTrivially returns the result of operator if it is a, b or empty
-// without a descent. operator(false, false) must be false.
-func combineTrivially(a, b Set, operator func(a, b bool) bool) (Set, bool) {
-	var result Set
-	var keep bool
-	switch {
-	case a.IsEmpty():
-		result, keep = b, operator(false, true)
-	case b.IsEmpty():
-		result, keep = a, operator(true, false)
-	case a == b:
-		result, keep = a, operator(true, true)
-	default:
-		return Set{}, false
-	}
-	if !keep {
-		return Set{}, true
-	}
-	return result, true
-}
-
-func appendCombination(tree []byte, a, b Set, operator func(a, b bool) bool) []byte {
-	if result, ok := combineTrivially(a, b, operator); ok {
-		if result.IsEmpty() {
-			return append(tree, emptyLeaf)
-		}
-		return append(tree, result.tree...)
-	}
-	depth := min(a.getRoot(), b.getRoot())
-	halvesA, halvesB := a.Split(depth), b.Split(depth)
-	return appendBranch(tree, depth, func(tree []byte, bit int) []byte {
-		return appendCombination(tree, halvesA[bit], halvesB[bit], operator)
-	})
+	return size
 }
 
 // MarshalText returns the tree in hexadecimal.
