@@ -112,8 +112,11 @@ func (g *Guard) loadState() (err error) {
 	}
 	switch {
 	case g.config.Lease.History != "":
-		g.state.Cause, g.state.Commit, g.state.NeedsResume = "", 0, false
-		return disk.ClearBackupMark()
+		wasStale := g.state.Cause != ""
+		if g.state.Cause, g.state.Commit, g.state.NeedsResume = "", 0, false; wasStale {
+			err = g.state.write(g.config.Directory)
+		}
+		return errors.Join(err, disk.ClearBackupMark())
 	case g.state.Cause != "":
 		g.markStale(g.state.Cause)
 	case disk.IsBackup():

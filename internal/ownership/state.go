@@ -84,3 +84,13 @@ func ReadVersion(directory durable.Directory, peerID string) (Version, Cause, er
 	saved, err := readState(directory, peerID)
 	return saved.Version, saved.Cause, err
 }
+
+// MarkBehind records that another machine owns peerID. The stopped node in directory is then stale at any start without a Lease.
+func MarkBehind(directory durable.Directory, peerID string) error {
+	saved, err := readState(directory, peerID)
+	if err != nil || saved.Cause != "" {
+		return err
+	}
+	saved.Cause = CauseBehind
+	return saved.write(directory)
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/durable"
 	"github.com/keysweep/keysweep/internal/keystore"
+	"github.com/keysweep/keysweep/internal/ownership"
 )
 
 // positionName is the state entry that tells up to which entry the disk has the log. Its namespace is that of no network.
@@ -96,7 +97,7 @@ func (f *follower) restoreSnapshot(ctx context.Context, keepsOriginal bool) erro
 	}
 	directory := f.config.Directory
 	current, downloaded, replaced := directory.Join(keystoreDirectory), directory.Child(transferDirectory), directory.Join("keystore.tmp")
-	if err := errors.Join(directory.FS.RemoveAll(replaced), f.downloadSnapshot(ctx, latest, downloaded)); err != nil {
+	if err := errors.Join(ownership.MarkBehind(directory, f.config.PeerID), directory.FS.RemoveAll(replaced), f.downloadSnapshot(ctx, latest, downloaded)); err != nil {
 		return err
 	}
 	if keepsOriginal {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/bucket"
 	"github.com/keysweep/keysweep/internal/keystore"
+	"github.com/keysweep/keysweep/internal/ownership"
 )
 
 // maxReadWindow bounds the entries that a standby reads at once.
@@ -101,6 +102,10 @@ func (f *follower) readEntries(ctx context.Context, window int) (isAtEnd bool, l
 			return false, largestSize, err
 		}
 		f.setRole(RoleWaiting, err)
+		// The disk may turn out to be the last copy of what was read.
+		if err := f.applyPending(ctx); err != nil {
+			return false, largestSize, err
+		}
 		sleep(ctx, f.getPollPeriod())
 		window = 1
 	}
@@ -133,7 +138,11 @@ func (f *follower) acceptEntry(next entry) error {
 			p.ledgerParts = nil
 		}
 	case kindClaim, kindSeal:
-		p.ledgerParts = nil
+		if p.ledgerParts = nil; next.Kind == kindClaim && next.Writer != f.writer {
+			if err := ownership.MarkBehind(f.config.Directory, f.config.PeerID); err != nil {
+				return err
+			}
+		}
 	case kindHeartbeat, kindRelease:
 	default:
 		return fmt.Errorf("%w: entry %d has the unknown kind %q; upgrade keysweep", ErrRefused, next.Index, next.Kind)

@@ -164,6 +164,19 @@ func TestRefusals(t *testing.T) {
 		config.Directory.Path = "/backup"
 		startProcess(t, config).requireRefusal(t, "stale")
 	})
+	runWithOwner(t, "a standby's disk as a seed", func(t *testing.T, objects *buckettest.Memory, owner *testProcess) {
+		standby := startProcess(t, newConfig(objects, newDisk(t)))
+		require.NoError(t, owner.waitUntilOwner(t).store.Put(t.Context(), newKeys(10, 1)))
+		time.Sleep(2 * time.Second)
+		standby.isDisconnected.Store(true)
+		time.Sleep(3 * time.Second)
+		fs := standby.crash()
+		startProcess(t, newConfig(&buckettest.Memory{}, fs)).requireRefusal(t, "stale")
+		store, err := openKeystore(fs, nil)
+		require.NoError(t, err)
+		require.EqualValues(t, 11, store.Usage().Keys)
+		require.NoError(t, store.Close())
+	})
 	runWithOwner(t, "a store without conditional writes", func(t *testing.T, _ *buckettest.Memory, _ *testProcess) {
 		objects := &buckettest.Memory{IgnoresCondition: true}
 		startProcess(t, newConfig(objects, newDisk(t))).requireRefusal(t, "If-None-Match")

@@ -4,6 +4,7 @@ package failover
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"net"
@@ -11,6 +12,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -19,11 +22,14 @@ import (
 	dht "github.com/libp2p/go-libp2p-kad-dht"
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/apiclient"
 	"github.com/keysweep/keysweep/internal/apitest"
+	"github.com/keysweep/keysweep/internal/bucket"
+	"github.com/keysweep/keysweep/internal/bucket/s3"
 )
 
 const (
@@ -219,4 +225,39 @@ func TestMinIOOutageRunbook(t *testing.T) {
 
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong-secret-key")
 	require.Contains(t, c.runCommand(1, "", "serve", "--api", c.addresses[1], "--data-dir", c.directories[1]), "rejects the request")
+}
+
+func TestMinIOKeepsTheBucketContract(t *testing.T) {
+	startCluster(t)
+	objects, err := s3.New(os.Getenv("KEYSWEEP_BUCKET") + "-contract")
+	require.NoError(t, err)
+	var names []string
+	for index := range 20 {
+		name := fmt.Sprintf("log/%02d", index)
+		var winnerCount atomic.Int64
+		var writers sync.WaitGroup
+		for writer := range 8 {
+			writers.Go(func() {
+				// MinIO closes the connection after a refusal, so the next request on it may get no answer.
+				assert.Eventually(t, func() bool {
+					err := objects.Create(t.Context(), name, []byte{byte(writer)})
+					if err == nil {
+						winnerCount.Add(1)
+					}
+					return err == nil || errors.Is(err, bucket.ErrExists)
+				}, waitTimeout, time.Millisecond)
+			})
+		}
+		writers.Wait()
+		require.EqualValues(t, 1, winnerCount.Load())
+		names = append(names, name)
+	}
+	require.NoError(t, objects.Delete(t.Context(), append(names[:10:10], "absent")))
+	_, err = objects.Get(t.Context(), names[0])
+	require.ErrorIs(t, err, bucket.ErrNotFound)
+	for after, expected := range map[string][]string{"": names[10:13], names[4]: names[10:13], names[17]: names[18:], names[19]: nil} {
+		listed, err := objects.List(t.Context(), "log/", after, 3)
+		require.NoError(t, err)
+		require.Equal(t, expected, listed)
+	}
 }
