@@ -53,9 +53,10 @@ func openNarrowPage(t *testing.T, url string) context.Context {
 func newLargeStats() keysweep.Stats {
 	return keysweep.Stats{
 		PeerID: "12D3KooW" + strings.Repeat("m", 44), KeepingUp: true, Keys: 9_999_999, CapacityKeys: -1, EstimatedCoverage: 0.9999,
-		Addrs:   []string{"/ip4/192.0.2.1/udp/4001/quic-v1/webtransport/certhash/" + strings.Repeat("u", 47)},
-		Backlog: keysweep.BacklogStats{Records: 9_999_999},
-		Network: keysweep.NetworkStats{Connections: 10_000, MaxConnections: 10_000, MaxConnectionsSource: "config", RecordsPerSecond: 7_900_000},
+		Addrs:     []string{"/ip4/192.0.2.1/udp/4001/quic-v1/webtransport/certhash/" + strings.Repeat("u", 47)},
+		Backlog:   keysweep.BacklogStats{Records: 9_999_999},
+		Retrieval: &keysweep.RetrievalStats{},
+		Network:   keysweep.NetworkStats{Connections: 10_000, MaxConnections: 10_000, MaxConnectionsSource: "config", RecordsPerSecond: 7_900_000},
 	}
 }
 
@@ -128,10 +129,20 @@ func listBannerCases() map[string]bannerCase {
 		"over capacity":   newLimitCase(keysweep.LimitBandwidth, func(s *keysweep.Stats) { s.CapacityKeys, s.CatchUpSeconds = 5, 600 }, "capacity of 5 keys. Raise"),
 		"open files": newLimitCase(keysweep.LimitConnections, func(s *keysweep.Stats) { s.Network.MaxConnectionsSource = "open-files" },
 			"wait for connections. Raise the open-file limit"),
+		"Kubo damage": {func(s *keysweep.Stats) { s.Retrieval, s.Damage = nil, make([]keysweep.Damage, 1) }, "Keystore damaged .* Run ipfs routing reprovide"},
+		"standby role": {func(s *keysweep.Stats) {
+			s.KeepingUp, s.BindingLimit, s.Replication = false, keysweep.LimitStandby, &keysweep.ReplicationStats{Role: "restoring", LagSeconds: 3}
+		}, "Not the owner .* role is restoring, and it is 3 s behind. Call the owner"},
 		"unknown limit": newLimitCase("future", func(*keysweep.Stats) {}, "The binding limit is future. Run keysweep stats"),
 	}
 	for limit, pattern := range limitBanners {
 		cases["limit "+string(limit)] = newLimitCase(limit, func(*keysweep.Stats) {}, pattern)
+	}
+	for limit, pattern := range map[keysweep.Limit]string{
+		keysweep.LimitOffline: "ipfs swarm peers", keysweep.LimitAddress: "Addresses.Announce", keysweep.LimitBandwidth: "Config.MaxBandwidth",
+		keysweep.LimitDialRate: "Config.MaxDialRate", keysweep.LimitConnections: "Config.MaxConnections", keysweep.LimitRecordLoss: "Provide.DHT.Interval",
+	} {
+		cases["Kubo "+string(limit)] = newLimitCase(limit, func(s *keysweep.Stats) { s.Retrieval = nil }, pattern)
 	}
 	maps.Copy(cases, noticeBanners)
 	return cases

@@ -25,6 +25,16 @@ export const LIMITS = {
   "unsaved-keys": { cause: "Keys that were refused earlier wait for a sync.", remedy: "Run ipfs routing reprovide." },
 };
 
+/** @type {Record<string, string>} by binding limit, where the remedy in LIMITS names a flag of the daemon */
+const KUBO_REMEDIES = {
+  offline: "Check ipfs swarm peers, Kubo's Bootstrap list and the firewall.",
+  address: "Make Kubo reachable, or set Addresses.Announce.",
+  bandwidth: "Raise Plugins.Plugins.keysweep.Config.MaxBandwidth.",
+  "dial-rate": "Raise Plugins.Plugins.keysweep.Config.MaxDialRate.",
+  connections: "Raise Plugins.Plugins.keysweep.Config.MaxConnections, and Swarm.ConnMgr with it.",
+  "record-loss": "Set Provide.DHT.Interval to under half of the time for which peers keep a record.",
+};
+
 /** @type {Record<string, string>} by the source of the connection cap */
 const CONNECTION_CAP_REMEDIES = {
   "open-files": "Raise the open-file limit: ulimit -n, or LimitNOFILE under systemd.",
@@ -40,11 +50,11 @@ export const NOTICES = {
     remedy: "Restore access to the bucket. During a long outage, restart the last owner without --bucket.",
   }] : [],
   stale: ({ stale }) => stale ? [{ severity: "critical", title: "Stale", detail: formatSentence(stale.message) }] : [],
-  damage: ({ damage = [] }) => damage.slice(0, 1).map(({ positions, cause }) => ({
+  damage: ({ damage = [], retrieval }) => damage.slice(0, 1).map(({ positions, cause }) => ({
     severity: "critical",
     title: "Keystore damaged",
     detail: `Keys may be missing in ${formatCount(damage.length, "range")}, starting with ${positions}: ${cause}.`,
-    remedy: "Run keysweep sync with the complete list of keys, or restore a backup.",
+    remedy: retrieval ? "Run keysweep sync with the complete list of keys, after keysweep dataset sync if you use it." : "Run ipfs routing reprovide.",
   })),
   retrieval: ({ retrieval }) => (retrieval?.warnings ?? []).map(({ message }) => ({
     severity: "warning",
@@ -102,7 +112,9 @@ function createVerdict(stats) {
     return { severity: "normal", title: "Not the owner", detail: `${cause} Its role is ${role}, and it is ${formatDuration(lag_seconds)} behind.`, remedy };
   }
   const capRemedy = stats.binding_limit === "connections" ? CONNECTION_CAP_REMEDIES[stats.network.max_connections_source] : undefined;
-  return { severity: "critical", title: "Not keeping up", detail: cause + describeOutlook(stats), remedy: capRemedy ?? remedy };
+  // Only the daemon reports retrieval, and only the Kubo plugin also serves this page.
+  const kuboRemedy = stats.retrieval ? undefined : KUBO_REMEDIES[stats.binding_limit];
+  return { severity: "critical", title: "Not keeping up", detail: cause + describeOutlook(stats), remedy: capRemedy ?? kuboRemedy ?? remedy };
 }
 
 /**
