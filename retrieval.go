@@ -10,6 +10,7 @@ import (
 )
 
 // IsSaved reports whether key is saved. Unlike KeyStatus, it reads only the keystore.
+// It fails on a stale node, whose keystore may lack a takedown.
 func (a *Announcer) IsSaved(ctx context.Context, key multihash.Multihash) (isSaved bool, err error) {
 	if err := ValidateKey(key); err != nil {
 		return false, err

@@ -45,6 +45,8 @@ var protocols = []protocol.ID{bsnet.ProtocolBitswap, bsnet.ProtocolBitswapOneOne
 type Config struct {
 	// GatewayAddrs are tried in order. There is at least one.
 	GatewayAddrs []multiaddr.Multiaddr
+	// ConnectionsPerGateway bounds the HTTP connections to each of them. 0 means 1.
+	ConnectionsPerGateway int
 	// IsSaved reports whether the node may serve key.
 	IsSaved func(ctx context.Context, key multihash.Multihash) (bool, error)
 	// MaxBandwidth caps the bytes per second that are read from the gateways, and so those sent. It is positive.

@@ -22,8 +22,6 @@ const (
 	nominalBlockSize = 256 << 10
 	// minRequestCost is the bytes that any gateway request is charged, so that MaxBandwidth also caps the request rate.
 	minRequestCost = 8 << 10
-	// maxGatewayConnections bounds the connections to each gateway.
-	maxGatewayConnections = 16
 	// failureLogPeriod is the shortest time between two warnings about failed fetches.
 	failureLogPeriod = time.Minute
 )
@@ -52,7 +50,7 @@ func newGatewayStore(config Config) (*gatewayStore, error) {
 		failureLog: rate.Sometimes{Interval: failureLogPeriod},
 	}
 	for _, addr := range config.GatewayAddrs {
-		client, err := gateway.New(addr, maxGatewayConnections)
+		client, err := gateway.New(addr, max(config.ConnectionsPerGateway, 1))
 		if err != nil {
 			return nil, fmt.Errorf("serve Bitswap: %w", err)
 		}

@@ -78,6 +78,9 @@ func TestVerifyFetchesFromGatewayAndOverBitswap(t *testing.T) {
 	requireResult(t, runCommand(t, "", "stats", "--api", node.api), 0, "2 blocks and 14 B sent")
 	requireResult(t, runCommand(t, "", "remove", "--api", node.api, valid.String()), 0)
 	requireSteps(t, runCommand(t, "", "verify", "--fetch", "--api", node.api, valid.String()), exitCheckFailed, `saved +no`, `fetched +no +bitswap`)
+	node.announceKeys(t, valid)
+	requireResult(t, runCommand(t, "", "deny", "--api", node.api, valid.String()), 0)
+	requireSteps(t, runCommand(t, "", "verify", "--fetch", "--api", node.api, valid.String()), exitCheckFailed, `saved +no +denied`, `fetched +no +bitswap`)
 }
 
 func TestVerifyFailsIfHoldersDropTheGatewayAddress(t *testing.T) {
@@ -140,7 +143,7 @@ func TestBitswapOffSwitch(t *testing.T) {
 }
 
 func TestBitswapClientsShareTheCapWithAnnouncing(t *testing.T) {
-	const maxConnections, clientCount = 64, 16
+	const maxConnections, clientCount = 64, 14
 	setServeEnvironment(t)
 	source := gatewaytest.Start(t)
 	node, key := startNode(t, "--announce-addr", source.Addr.String(), fmt.Sprint("--max-connections=", maxConnections)), source.AddBlock([]byte("content"))

@@ -108,6 +108,8 @@ func (d *nodeDiagnosis) String() string {
 	if status := d.Status; d.isSaved() {
 		addStep("saved", true, "in the node's keystore")
 		addStep("announced", status.Findable, "%s acknowledged a record", formatCount(len(status.Holders), "peer"))
+	} else if status != nil && !status.Denial.DeniedAt.IsZero() {
+		addStep("saved", false, `denied at %s; "keysweep allow" lifts that`, formatTime(status.Denial.DeniedAt))
 	} else if status != nil {
 		addStep("saved", false, `"keysweep provide" saves it`)
 	}

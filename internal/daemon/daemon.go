@@ -59,14 +59,15 @@ func Run(ctx context.Context, config Config, listener net.Listener, output io.Wr
 	defer closeOnReturn(dataDir)
 	dataDir.logNewIdentity(config.Announcer.Logger)
 	nodeHost, err := nodehost.New(nodehost.Config{
-		Identity:       dataDir.Identity,
-		ListenAddrs:    config.ListenAddrs,
-		AnnounceAddrs:  config.Announcer.AnnounceAddrs,
-		MaxConnections: config.Announcer.MaxConnections,
-		SwarmKey:       config.SwarmKey,
-		ServesBlocks:   config.servesBitswap(),
-		MaxInbound:     config.getMaxInbound(),
-		DialTimeout:    config.Announcer.DialTimeout,
+		Identity:            dataDir.Identity,
+		ListenAddrs:         config.ListenAddrs,
+		AnnounceAddrs:       config.Announcer.AnnounceAddrs,
+		MaxConnections:      config.Announcer.MaxConnections,
+		SwarmKey:            config.SwarmKey,
+		ServesBlocks:        config.servesBitswap(),
+		ExternalConnections: config.countGatewayConnections(),
+		MaxInbound:          config.getMaxInbound(),
+		DialTimeout:         config.Announcer.DialTimeout,
 	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrHost, err)

@@ -21,6 +21,9 @@ import (
 // DefaultBitswapBandwidth is 40 Mbit/s, in bytes per second. The gateway's egress is usually billed.
 const DefaultBitswapBandwidth = 5_000_000
 
+// maxGatewayConnections bounds the HTTP connections of the Bitswap server.
+const maxGatewayConnections = 16
+
 // BitswapConfig configures the Bitswap server, which runs only if an HTTP address is announced.
 type BitswapConfig struct {
 	Enabled bool
@@ -32,12 +35,25 @@ func (c Config) servesBitswap() bool {
 	return c.Bitswap.Enabled && slices.ContainsFunc(c.Announcer.AnnounceAddrs, httpaddr.IsHTTP)
 }
 
-// getMaxInbound returns the part of the connection cap that is reserved for Bitswap clients, or 0 for the host's default.
+// getConnectionsPerGateway returns the HTTP connections that the Bitswap server may open to each gateway.
+func (c Config) getConnectionsPerGateway() int {
+	return max(min(c.Announcer.MaxConnections/32, maxGatewayConnections)/len(httpaddr.Select(c.Announcer.AnnounceAddrs)), 1)
+}
+
+// countGatewayConnections returns the part of the connection cap that is reserved for all gateways.
+func (c Config) countGatewayConnections() int {
+	if !c.servesBitswap() {
+		return 0
+	}
+	return c.getConnectionsPerGateway() * len(httpaddr.Select(c.Announcer.AnnounceAddrs))
+}
+
+// getMaxInbound returns the part that is reserved for Bitswap clients, or 0 for the host's default. Both parts make a quarter.
 func (c Config) getMaxInbound() int {
 	if !c.servesBitswap() {
 		return 0
 	}
-	return max(c.Announcer.MaxConnections/4, 1)
+	return max(c.Announcer.MaxConnections/4-c.countGatewayConnections(), 1)
 }
 
 var undialableCauses = map[reachability.Status]string{
@@ -60,10 +76,11 @@ func startRetrieval(config Config, h host.Host, announcer *keysweep.Announcer) (
 	s := &retrievalService{config: config}
 	if config.servesBitswap() {
 		s.bitswap, err = bitswapserver.New(h, bitswapserver.Config{
-			GatewayAddrs: httpaddr.Select(config.Announcer.AnnounceAddrs),
-			IsSaved:      announcer.IsSaved,
-			MaxBandwidth: config.Bitswap.MaxBandwidth,
-			Logger:       config.Announcer.Logger,
+			GatewayAddrs:          httpaddr.Select(config.Announcer.AnnounceAddrs),
+			ConnectionsPerGateway: config.getConnectionsPerGateway(),
+			IsSaved:               announcer.IsSaved,
+			MaxBandwidth:          config.Bitswap.MaxBandwidth,
+			Logger:                config.Announcer.Logger,
 		})
 		if err != nil {
 			return nil, err

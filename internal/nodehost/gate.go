@@ -29,7 +29,9 @@ type gate struct {
 	// A connection of the inbound share holds one permit of each semaphore.
 	sockets, inbound *permits.Semaphore
 	maxInbound       int
-	tags             *peerTags
+	// externalCount is Config.ExternalConnections.
+	externalCount int
+	tags          *peerTags
 
 	admission     context.Context
 	stopAdmission context.CancelFunc
@@ -39,8 +41,8 @@ type gate struct {
 	slots []*inboundSlot
 }
 
-func newGate(maxConnections, maxInbound int) *gate {
-	g := &gate{sockets: permits.NewSemaphore(0), inbound: permits.NewSemaphore(0), maxInbound: maxInbound, tags: newPeerTags()}
+func newGate(maxConnections, maxInbound, externalCount int) *gate {
+	g := &gate{sockets: permits.NewSemaphore(0), inbound: permits.NewSemaphore(0), maxInbound: maxInbound, externalCount: externalCount, tags: newPeerTags()}
 	g.admission, g.stopAdmission = context.WithCancel(context.Background())
 	g.SetMaxConnections(maxConnections)
 	return g
@@ -48,6 +50,7 @@ func newGate(maxConnections, maxInbound int) *gate {
 
 // SetMaxConnections sets the cap, and returns it less the inbound share. With a cap of 1 the two directions take turns.
 func (g *gate) SetMaxConnections(maxConnections int) (maxOutbound int) {
+	maxConnections = max(maxConnections-g.externalCount, min(maxConnections, 2))
 	inboundShare := max(min(maxConnections/16, defaultMaxInbound), min(g.maxInbound, maxConnections/2), 1)
 	g.sockets.SetLimit(maxConnections)
 	g.inbound.SetLimit(inboundShare)

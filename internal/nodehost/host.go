@@ -41,6 +41,8 @@ type Config struct {
 	MaxInbound int
 	// SwarmKey, unless nil, is the key of a private network. ListenAddrs must then be TCP addresses.
 	SwarmKey pnet.PSK
+	// ExternalConnections is the part of the cap that is left to sockets which the host does not open. The host keeps at least 2.
+	ExternalConnections int
 	// ServesBlocks is set if clients may fetch from the host itself.
 	ServesBlocks bool
 	// DialTimeout bounds a TCP connect.
@@ -70,7 +72,7 @@ func New(config Config) (host.Host, error) {
 	muxer := *yamux.DefaultTransport
 	muxer.MaxIncomingStreams = maxIncomingStreams
 	muxer.MaxStreamWindowSize = muxer.InitialStreamWindowSize
-	h := &nodeHost{gate: newGate(config.MaxConnections, config.MaxInbound)}
+	h := &nodeHost{gate: newGate(config.MaxConnections, config.MaxInbound, config.ExternalConnections)}
 	h.announcesSelf = config.ServesBlocks && len(httpaddr.ListAliases(config.AnnounceAddrs)) > 0
 	h.dialer = &dialer{gate: h.gate, connectTimeout: config.DialTimeout}
 	h.Host, err = libp2p.New(
