@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,12 +20,17 @@ func (n *kuboNode) writeDenylist(rules string) {
 
 func TestPluginAnnouncesNoKeyOnKuboDenylist(t *testing.T) {
 	t.Parallel()
+	// Kubo is still loading a list of this size when the first listing starts.
+	var padding strings.Builder
+	for index := range 200_000 {
+		fmt.Fprintf(&padding, "//%064x\n", index)
+	}
 	for _, strategy := range []string{"all", "pinned"} {
 		t.Run(strategy, func(t *testing.T) {
 			node := newKuboNode(t, pluginBinary)
 			node.run("config", "Provide.Strategy", strategy)
 			kept, blocked, doubleHashed := node.addFile(), node.addFile(), node.addFile()
-			node.writeDenylist(fmt.Sprintf("/ipfs/%s\n//%x\n", blocked.root, sha256.Sum256([]byte(doubleHashed.root.String()+"/"))))
+			node.writeDenylist(padding.String() + fmt.Sprintf("/ipfs/%s\n//%x\n", blocked.root, sha256.Sum256([]byte(doubleHashed.root.String()+"/"))))
 			server := joinNewServer(t, node.start())
 			server.waitForRecords(t, node.id, kept.root, blocked.leaf) // Bitswap still serves the leaves of a blocked root.
 			node.run("routing", "reprovide")

@@ -108,3 +108,6 @@ Kubo's high watermark its connection manager would trim the connections of other
 
 With the root of one of two pinned files on a denylist, stock Kubo v0.43.2 scheduled every key under `all`, `pinned`, `pinned+unique`
 and `roots`. The guess that its walk stops at a blocked block was wrong. The plugin filters blocked keys, and still walks below them.
+
+The race detector, run over the plugin's interop tests, reported only Kubo's own unsynchronized loading of the lists. That showed a
+defect in the first version: the listing at start ran before a large list was loaded. Each listing now reads the files itself.

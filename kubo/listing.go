@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 
+	"github.com/ipfs-shipyard/nopfs"
 	"github.com/ipfs/boxo/blockstore"
 	"github.com/ipfs/boxo/dag/walker"
 	"github.com/ipfs/boxo/datastore/dshelp"
@@ -21,7 +22,7 @@ import (
 	"go.uber.org/fx"
 )
 
-// strategyLister lists the keys of Provide.Strategy. It replaces Kubo's own listings,
+// strategyLister lists the keys of Provide.Strategy that no denylist blocks. It replaces Kubo's own listings,
 // which only log an error, and read the datastore in goroutines that nothing waits for.
 type strategyLister struct {
 	fx.In
@@ -30,6 +31,7 @@ type strategyLister struct {
 	Blocks    blockstore.Blockstore
 	Pinner    pin.Pinner
 	MFSRoot   *mfs.Root
+	Blocker   *nopfs.Blocker `optional:"true"`
 }
 
 // listKeys is an adapter.KeySource. It lists all keys that it can reach before it yields the first error.
@@ -37,9 +39,9 @@ func (s strategyLister) listKeys(ctx context.Context) iter.Seq2[multihash.Multih
 	return func(yield func(multihash.Multihash, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		stopped := false
+		stopped, blocked := false, denylists{s.Blocker}.loadSnapshot()
 		l := &listing{strategyLister: s, emit: func(key multihash.Multihash) {
-			if stopped = stopped || !yield(key, nil); stopped {
+			if stopped = stopped || !blocked.isKeyBlocked(key) && !yield(key, nil); stopped {
 				cancel()
 			}
 		}}
