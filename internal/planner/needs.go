@@ -94,13 +94,17 @@ func (p *Planner) assessNeeds(state *peerState) (needs peerNeeds) {
 	return needs
 }
 
+// mayDefer reports whether state is young while the policy allows a deficit. It is then no spare.
+func (p *Planner) mayDefer(state *peerState) bool {
+	return p.policy.AllowedDeficit > 0 && p.table.GetMaturityTime(state.Peer) > p.clock.Wall()
+}
+
 // deferAllowedDeficit removes from the needs of a young peer the established keys that enough other peers have.
 func (p *Planner) deferAllowedDeficit(state *peerState, needs *peerNeeds) {
-	maturesAt := p.table.GetMaturityTime(state.Peer)
-	if p.policy.AllowedDeficit == 0 || maturesAt <= p.clock.Wall() || !p.backlog.Established().MayHaveKeys(needs.Missing, 0) {
+	if !p.mayDefer(state) || !p.backlog.Established().MayHaveKeys(needs.Missing, 0) {
 		return
 	}
-	needed := keyspace.Set{}
+	maturesAt, needed := p.table.GetMaturityTime(state.Peer), keyspace.Set{}
 	if !needs.missing.IsEmpty() {
 		// The older peers go first: they are likelier to stay, and the visit shows whether they have left.
 		isNoOlder := func(handle scheduler.Handle) bool {
@@ -169,7 +173,7 @@ func (p *Planner) lacksOnlySpares(state *peerState, difference ledger.Difference
 // getRenewalLead returns for how long before the age of one interval a record is renewed by a visit that happens anyway.
 func (p *Planner) getRenewalLead() time.Duration {
 	if !p.policy.AreVisitsScarce {
-		return p.config.Grace / 8
+		return 0
 	}
 	return clock.Scale(p.periods.churn, min(0.5, 1.5/p.policy.VisitBudget))
 }
@@ -182,7 +186,8 @@ func (p *Planner) assessRenewal(state *peerState, difference ledger.Difference) 
 		// The queue for a visit is long, and the renewal must leave it in time.
 		deadline = deadline.Add(-p.getRenewalLead() / 2)
 	} else if !difference.IsDueBySlot {
-		n.notBefore = deadline.Add(p.config.Grace / 8)
+		// A probe usually comes sooner, and saves the dial.
+		n.notBefore = deadline.Add(p.config.Grace / 3)
 	}
 	switch {
 	case p.isSlow(state, n.recordCount):
@@ -220,7 +225,11 @@ func (p *Planner) findMissingPositions(state *peerState, difference ledger.Diffe
 	if missing.IsEmpty() {
 		return missing
 	}
-	return missing.Intersect(p.table.Live().Assign(state.Position(), capacity.MinHolderCount))
+	holderCount := capacity.MinHolderCount
+	if p.mayDefer(state) {
+		holderCount = keyspace.ReplicaCount
+	}
+	return missing.Intersect(p.table.Live().Assign(state.Position(), holderCount))
 }
 
 // setMissingPositions enters missing into the deficit index, and notes whose deficits that changes.
