@@ -3,6 +3,7 @@
 package peertable
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -108,6 +109,16 @@ func (t *Table) FindClosest(position keyspace.Position, count int) []*Peer {
 		}
 	}
 	return closest
+}
+
+// FindLikelyClosest is FindClosest among the live peers and the candidates that are expected to answer.
+func (t *Table) FindLikelyClosest(position keyspace.Position, count int) []*Peer {
+	closest := t.FindClosest(position, count)
+	if pending := t.pending.slice(t.live.Enclose(keyspace.NewPrefix(position, keyspace.PositionBits), count)); len(pending) > 0 {
+		closest = append(closest, pending[:min(len(pending), maxOpenReferrals)]...)
+		slices.SortFunc(closest, func(a, b *Peer) int { return cmp.Compare(a.position^position, b.position^position) })
+	}
+	return closest[:min(len(closest), count)]
 }
 
 // GetAssignment returns the positions whose keys p should hold if it is live.

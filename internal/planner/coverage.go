@@ -16,6 +16,9 @@ const (
 	minCoverageSamples   = 4
 )
 
+// minObservingDials is the dials per peer and churn period below which all of them go to lookups and records.
+const minObservingDials = 3.7
+
 // RegionReport is the state of one region.
 type RegionReport struct {
 	Prefix keyspace.Prefix
@@ -74,7 +77,7 @@ type coverageSample struct {
 
 // sampleCoverage counts the holders of position by the ledger, and allows for the losses that the node has not seen yet.
 func (p *Planner) sampleCoverage(position keyspace.Position) (sample coverageSample) {
-	closest, released := p.table.FindClosest(position, keyspace.ReplicaCount), p.backlog.Released()
+	closest, released := p.table.FindLikelyClosest(position, keyspace.ReplicaCount), p.backlog.Released()
 	// deliveredShares has, for each holder, the share of the released keys that it has.
 	var deliveredShares []float64
 	// lackingCounts has, for each holder, the keys of the whole keyspace that arrived after its last ones.
