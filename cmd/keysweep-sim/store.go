@@ -111,6 +111,7 @@ func newStoreServeCommand() *cobra.Command {
 	command.Flags().IntVar(&options.Peers, "peers", 5000, "lightweight lookup peers")
 	command.Flags().Float64Var(&options.RewindShare, "rewind-share", 1.0/128, "fraction of the keyspace behind the sweep cursor that is due at the start, besides the current slot")
 	command.Flags().StringVar(&options.TimelinePath, "timeline", "", "CSV `file` for the latency, CPU time and steal time of each second")
+	command.Flags().StringArrayVar(&options.DaemonFlags, "daemon-flag", nil, "further `flag` of the daemon, such as --bucket=URL (repeatable)")
 	command.Flags().IntVar(&options.Cores, "cores", 2, "cores that the daemon is pinned to; 0 pins nothing")
 	return command
 }

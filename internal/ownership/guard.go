@@ -152,16 +152,6 @@ func (g *Guard) Check() error {
 	return nil
 }
 
-// CopyState writes the state to the backup in directory, which then knows its generation.
-func (g *Guard) CopyState(directory durable.Directory) error {
-	saved, err := readState(g.config.Directory, g.config.PeerID)
-	if err != nil {
-		return err
-	}
-	saved.Commit = 0
-	return saved.write(directory)
-}
-
 func (g *Guard) runLocked(ctx context.Context, action func() error) error {
 	select {
 	case g.lock <- struct{}{}:

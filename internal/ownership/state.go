@@ -94,3 +94,13 @@ func MarkBehind(directory durable.Directory, peerID string) error {
 	saved.Cause = CauseBehind
 	return saved.write(directory)
 }
+
+// CopyState gives the keystore in target the generation of source, but not its commit.
+func CopyState(source, target durable.Directory, peerID string) error {
+	saved, err := readState(source, peerID)
+	if err != nil {
+		return err
+	}
+	saved.Commit = 0
+	return saved.write(target)
+}

@@ -14,11 +14,14 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/durable"
 	"github.com/keysweep/keysweep/internal/keystore"
 	"github.com/keysweep/keysweep/internal/ledger"
+	"github.com/keysweep/keysweep/internal/ownership"
 	"github.com/keysweep/keysweep/internal/planner"
 	"github.com/keysweep/keysweep/internal/sim/bench"
 	"github.com/keysweep/keysweep/internal/sim/swarm"
@@ -44,6 +47,8 @@ type DaemonOptions struct {
 	SyncKeys int64
 	// TimelinePath names a CSV file for the latency and the CPU times of each second. It may be empty, and needs KeysPerSecond.
 	TimelinePath string
+	// DaemonFlags is added to the daemon's command line.
+	DaemonFlags []string
 }
 
 // DaemonResult describes a daemon from its start until the end of the load.
@@ -124,7 +129,7 @@ func MeasureDaemon(ctx context.Context, dataDir string, options DaemonOptions) (
 	if result.Progress, err = run.measureProgress(ctx, sweepEnd); err != nil {
 		return result, err
 	}
-	if _, err := run.StartDaemon(ctx, dataDir); err != nil {
+	if _, _, err := run.startAndProvide(ctx); err != nil {
 		return result, err
 	}
 	deliveryErr := run.waitForDelivery(ctx)
@@ -221,10 +226,16 @@ func (r *daemonRun) provideKeys(ctx context.Context, keys [][]byte) error {
 
 func (r *daemonRun) startAndProvide(ctx context.Context) (pid int, seconds float64, err error) {
 	start := time.Now()
-	if pid, err = r.StartDaemon(ctx, r.dataDir); err == nil {
-		err = r.provideKeys(ctx, [][]byte{appendKey(nil, rand.Uint64())})
+	if pid, err = r.StartDaemon(ctx, r.dataDir, r.options.DaemonFlags...); err != nil {
+		return 0, 0, err
 	}
-	return pid, time.Since(start).Seconds(), err
+	// A daemon with a bucket waits for the lease of its killed predecessor.
+	for {
+		if err = r.provideKeys(ctx, [][]byte{appendKey(nil, rand.Uint64())}); !errors.Is(err, keysweep.ErrNotOwner) {
+			return pid, time.Since(start).Seconds(), err
+		}
+		time.Sleep(pollPeriod)
+	}
 }
 
 // waitForDelivery returns once the daemon knows every peer and has no backlog.
@@ -274,6 +285,10 @@ func (r *daemonRun) installLedger(ctx context.Context) error {
 		})
 	})
 	if err := errors.Join(err, os.Rename(filepath.Join(donor, "identity"), filepath.Join(r.dataDir, "identity"))); err != nil {
+		return err
+	}
+	// Otherwise the donor's witness would make the daemon stale.
+	if err := ownership.CopyState(durable.Directory{FS: vfs.Default, Path: donor}, durable.Directory{FS: vfs.Default, Path: r.dataDir}, stats.PeerID); err != nil {
 		return err
 	}
 	return useStore(r.dataDir, func(store *keystore.Store) error {
