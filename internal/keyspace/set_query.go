@@ -9,8 +9,11 @@ func (s Set) Contains(position Position) bool {
 // FindRun reports whether position is in s, and returns a position up to which the answer stays the same.
 func (s Set) FindRun(position Position) (member bool, last Position) {
 	var length uint8
-	for depth := s.getRoot(); depth < PositionBits; depth = s.getRoot() {
-		s, length = s.Split(depth)[position.getBit(depth)], depth+1
+	for depth := s.getRoot(); depth < PositionBits; depth = s.tree[0] {
+		// s.tree keeps whatever follows the chosen subtree, which saves measuring it.
+		if s.tree, length = s.tree[1:], depth+1; position.getBit(depth) == 1 {
+			s.tree = s.tree[measureTree(s.tree):]
+		}
 	}
 	return s.IsFull(), NewPrefix(position, length).Range().Last
 }
