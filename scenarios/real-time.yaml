@@ -36,7 +36,7 @@ expect:
 # Keys may regress only for one probe period after the departure.
 windows:
   - {name: load, start: 0s, end: 1h30m, expect: {regressed_keys: {max: 0}}}
-  - {name: steady, start: 1h30m, end: 2h10m, expect: {regressed_keys: {max: 0}, refused_share: {max: 0}}}
+  - {name: steady, start: 1h30m, end: 2h10m, expect: {min_findable_share: {min: 0.99}, regressed_keys: {max: 0}, refused_share: {max: 0}}}
   - {start: 2h10m, end: 2h13m, expect: {regressed_keys: {max: 0}}}
   - {name: burst, start: 2h10m, end: 2h20m, stream: burst, expect: {findable_p99_seconds: {max: 600}, refused_share: {max: 0}}}
   - {name: repair, start: 2h20m, end: 2h44m}

@@ -3,7 +3,7 @@ description: The CPU time of a node with 122,000 records per peer, 100 ms RTTs, 
 # so records, visits and calls arrive at the same real rates.
 extends: [base/reference.yaml]
 compression: 240
-duration: 28h
+duration: 30h
 network:
   peers: 500
   kind: lightweight
@@ -11,4 +11,6 @@ network:
 oracle: {sample_keys: 3000, snapshots_per_interval: 44}
 traffic:
   - {name: archive, keys: 2_900_000, batch_sizes: [50_000]}
-  - {name: uploads, keys: 20_000, start: 1h, duration: 27h, batch_sizes: [1, 10]}
+  - {name: uploads, keys: 20_000, start: 4h, duration: 26h, batch_sizes: [1, 10]}
+windows:
+  - {name: steady, start: 22h, end: 30h, expect: {min_findable_share: {min: 0.99}}}
