@@ -24,6 +24,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/keysweep/keysweep/internal/httpaddr"
+	"github.com/keysweep/keysweep/internal/noisedial"
 )
 
 // maxIncomingStreams bounds the streams that a peer opens on one TCP connection.
@@ -83,7 +84,7 @@ func New(config Config) (host.Host, error) {
 		libp2p.AddrsFactory(newAddrsFactory(config.AnnounceAddrs)),
 		libp2p.Transport(h.dialer.newTCPTransport),
 		h.configureNetwork(config.SwarmKey),
-		libp2p.Security(noise.ID, noise.New),
+		libp2p.Security(noise.ID, noisedial.New),
 		libp2p.Security(libp2ptls.ID, libp2ptls.New),
 		libp2p.Muxer(yamux.ID, &muxer),
 		libp2p.ResourceManager(&network.NullResourceManager{}),
