@@ -129,7 +129,7 @@ func MeasureDaemon(ctx context.Context, dataDir string, options DaemonOptions) (
 	if result.Progress, err = run.measureProgress(ctx, sweepEnd); err != nil {
 		return result, err
 	}
-	if _, _, err := run.startAndProvide(ctx); err != nil {
+	if _, err := run.StartDaemon(ctx, dataDir, options.DaemonFlags...); err != nil {
 		return result, err
 	}
 	deliveryErr := run.waitForDelivery(ctx)
