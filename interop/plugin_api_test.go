@@ -94,8 +94,8 @@ func TestPluginServesAPIAndStatusPage(t *testing.T) {
 	require.Contains(t, fetchURL(t, node.getAPIURL(), http.StatusOK), "<title>")
 	fetchURL(t, node.getAPIURL()+"/v1/stats", http.StatusUnauthorized)
 
-	for _, name := range []string{"provide", "remove", "sync"} {
-		command := node.newClientCommand(name)
+	for _, args := range [][]string{{"provide"}, {"remove"}, {"sync"}, {"dataset", "add", "name"}} {
+		command := node.newClientCommand(args...)
 		command.Stdin = strings.NewReader(root.String() + "\n")
 		output, err := command.CombinedOutput()
 		require.Error(t, err)
