@@ -25,7 +25,7 @@ const (
 	firstImportSize  = 1000
 	// firstAnnouncementTarget is the time from the start of an import until all of its blocks are findable.
 	firstAnnouncementTarget = 15 * time.Second
-	defaultDialRate         = 200
+	defaultDialRate         = 400
 	minFindableHolders      = 15
 )
 

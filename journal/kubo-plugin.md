@@ -87,6 +87,8 @@ an outage of the WAN. A network whose restored ledger has unexpired records now 
 |---|---|---|
 | 50 dials/s | 47.8, 48.0, 48.1 s | 2,183 to 2,195 |
 | 200 dials/s, and addresses read at the first answer | 11.2, 11.3, 10.6 s | 1,870 to 2,051 |
+| The same after later changes to the planner and the pool, load average 30 | 11.8, 13.3, 15.6 s | 1,956 to 2,678 |
+| 400 dials/s, load average 30, six runs (chosen) | 10.4, 6.2, 7.5, 9.2, 9.9, 9.4 s | 1,823 to 2,436 |
 
 By calculation the dial rate explains 44 s of the first row. The rest is the 5 s poll of the node's addresses: a private address counts
 only once a bootstrap peer has one, and Kubo's routing table is empty at start. The connection cap stays at 48, because above

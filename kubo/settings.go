@@ -33,7 +33,7 @@ type settings struct {
 
 // The default cap fits between the watermarks of Kubo's connection manager, 32 and 96.
 // A first announcement dials each server about twice, so the dial rate decides its duration on a fast network.
-var defaultSettings = settings{MaxConnections: 48, MaxDialRate: 200}
+var defaultSettings = settings{MaxConnections: 48, MaxDialRate: 400}
 
 // findDisablingSetting describes the setting that leaves no periodic DHT announcement to the plugin, or returns "".
 func findDisablingSetting(kuboConfig *config.Config) string {
