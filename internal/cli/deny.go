@@ -38,7 +38,7 @@ func (s *denySender) sendBatch(ctx context.Context, client *apiclient.Client, ke
 
 func (s *denySender) String() string {
 	return fmt.Sprintf("denied %s (%s removed, %s already denied)",
-		formatCount(s.total.Denied+s.total.Unchanged, "key"), formatNumber(s.total.Removed), formatNumber(s.total.Unchanged))
+		formatCount(s.total.Denied, "key"), formatNumber(s.total.Removed), formatNumber(s.total.Unchanged))
 }
 
 func newAllowCommand() *cobra.Command {
