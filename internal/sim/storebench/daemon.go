@@ -18,6 +18,7 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/backlog"
 	"github.com/keysweep/keysweep/internal/durable"
 	"github.com/keysweep/keysweep/internal/keystore"
 	"github.com/keysweep/keysweep/internal/ledger"
@@ -261,7 +262,9 @@ func (r *daemonRun) waitForDelivery(ctx context.Context) error {
 // and gives that store's identity and ledger to r.dataDir.
 func (r *daemonRun) installLedger(ctx context.Context) error {
 	entries := map[string][]byte{}
+	var keyCount int64
 	err := useStore(r.dataDir, func(store *keystore.Store) error {
+		keyCount = store.Usage().Keys
 		r.savedSequence = store.TakeChanges().Sequence
 		return store.ReadState(func(name string, _ []byte) error { entries[name] = nil; return nil })
 	})
@@ -280,7 +283,7 @@ func (r *daemonRun) installLedger(ctx context.Context) error {
 	r.sweepStart, r.sample = stats.Sweep.Position-r.options.RewindShare, new(providedSample)
 	err = useStore(donor, func(store *keystore.Store) error {
 		return store.ReadState(func(name string, value []byte) (err error) {
-			entries[name], err = adoptEntry(value, ledger.Sequence(r.savedSequence))
+			entries[name], err = adoptEntry(value, ledger.Sequence(r.savedSequence), keyCount)
 			return err
 		})
 	})
@@ -298,16 +301,29 @@ func (r *daemonRun) installLedger(ctx context.Context) error {
 
 // adoptEntry returns a ledger entry whose peer has acknowledged the commit sequence and has had
 // its one resend of the interval. Otherwise an audit would make the daemon send it the older keys.
-func adoptEntry(entry []byte, sequence ledger.Sequence) ([]byte, error) {
+// For the header it returns one in which all keyCount keys are released, so that new keys do not wait behind them.
+func adoptEntry(entry []byte, sequence ledger.Sequence, keyCount int64) ([]byte, error) {
 	var record planner.PeerRecord
-	if err := json.Unmarshal(entry, &record); err != nil || record.Peer.ID == "" {
-		return entry, err
+	if err := json.Unmarshal(entry, &record); err != nil {
+		return nil, err
+	} else if record.Peer.ID == "" {
+		return replaceFields(entry, backlog.Checkpoint{Watermarks: []backlog.Watermark{{Sequence: sequence}}, ReleasedKeys: keyCount})
 	}
 	record.LastResend = math.MaxInt64
 	for index := range record.Ledger {
 		record.Ledger[index].Sequence = sequence
 	}
 	return json.Marshal(record)
+}
+
+// replaceFields returns the JSON object with the fields of replacement, and preserves its others.
+func replaceFields(object []byte, replacement any) ([]byte, error) {
+	var fields map[string]json.RawMessage
+	encoded, err := json.Marshal(replacement)
+	if err = errors.Join(err, json.Unmarshal(object, &fields), json.Unmarshal(encoded, &fields)); err != nil {
+		return nil, err
+	}
+	return json.Marshal(fields)
 }
 
 // announceToAllPeers runs a daemon in the empty dataDir until it has announced keys to every peer, and returns its stats.
