@@ -38,5 +38,7 @@ A plain provide has a holder row only while a dataset holds the key too. That is
   stayed announced for ever. The checkpoint now records the last ID.
 - **One block in every dataset made ingest quadratic.** Each read of its holders merged copies of all of them. A real `dataset sync` of files with one
   common block cost the node 9.3 ms of CPU per file over the first 25,000. Reading the runs in place cut that to 0.63 ms over 54,000. The benchmark had missed it, because its datasets shared nothing.
+- **The rate falls with the size.** Ingest ran at 158,000 keys/s up to 10 million keys and at 84,000 over 100 million, on a shared machine, against a target
+  of 100,000. The larger run got 1.2 of its 2 cores and took 15 us of CPU a key, which would allow 130,000 keys/s. It was not repeated on an idle machine.
 - **Removal is ten times slower than ingest.** A new key is excluded by the filter, while a removal reads the key and its holders in every level of the tables.
   It was left so: removals are rare, and 13,000 keys/s is a billion a day.

@@ -20,7 +20,14 @@ affects only the speed, so a stale description of the last level is harmless.
 
 `keysweep-sim store put DIR --repeat --cold --keys 100000 --keys-per-call 100 --callers 16`, at 51 million keys, on an overloaded machine:
 
-LOOKUP_TABLE
+| One run each | Read, KB a key | CPU, us a key | Keys/s |
+|---|---|---|---|
+| Parallel reads only; a compaction also ran | 49 | 543 | 1,300 |
+| With the last level first | 12.5 | 186 | 2,800 |
+| The same on a quiet machine, at 70 million keys | 12.3 | 160 | 9,000 |
+
+That misses the target of 40,000 keys/s, or 70% of the disk's 27,000 random reads a second. The run used 1.4 of its 2 cores, and was not profiled.
+Part of that time is the benchmark's own eviction of the page cache.
 
 Dataset removals do not gain: they need all holders of a key, whatever their sequences.
 
