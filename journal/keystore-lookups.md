@@ -46,3 +46,10 @@ By calculation for 900 million keys, where 1 to 1.5 KB a key were measured:
 
 Nothing here is cheap to cut. Deltas of twice the size would save 150 bytes and cost 64 MiB of a budget that a sync nearly fills. A level ratio of 5 would save about
 240 bytes, and double the share of keys that miss the first search above. Neither was built. The figure is under sizing instead.
+
+## A sync beside ingest
+
+The first run of `store serve --sync-keys` missed 499 of 1,199 swept keys and had a median latency of 24 s. Its daemon got one core on an overloaded machine,
+and the benchmark's prepared ledger kept its donor's release watermarks, so all 50 million saved keys counted as a backlog. The two causes were not separated.
+With the watermarks corrected and more CPU, two runs missed no swept key, at a p99 of 170 and 112 ms. A run without the sync had 56 ms and sent as many records,
+so the sync no longer stops announcing, but it still doubles the tail.
