@@ -72,3 +72,24 @@ Kademlia streams no longer count as a claim, and other streams count only while 
 
 Not built: one `DialPeer` with all addresses, which needs up to 8 permits for each first dial, and a routing-table lookup to tell a
 local `ENETUNREACH` from a remote one. The planner already detects an outage from consecutive failures.
+
+## A host that fills its own limits
+
+The fixed share was not enough. In `BenchmarkSharedHostClients` at 4 GiB, the host's own DHT left over 140 of 192 connections open, because the
+default connection manager trims only at 192. Most of the pool's dials were refused, and no record was sent in the first 35 s.
+
+The pool now follows the outbound connections that the host can spare, down to an eighth of its cap, and makes room by closing
+untagged connections that only the DHT has used. `TrimOpenConns` would stop at 160 and was not tried. The session limit that the planner
+sees stays at the cap, so that a busy host does not lower the capacity estimate.
+
+500,000 keys on 1,000 lightweight peers with a median RTT of 100 ms, and ten stock Bitswap clients a second, each with 5 s for one block:
+
+| Limits | Host runs a DHT | Findable after | Failed clients | In as long without keysweep |
+|---|---|---|---|---|
+| 4 GiB | no; yes | 55; 66 s | 0 of 544; 0 of 659 | 0; 32 |
+| 8 GiB | no; yes | 40; 47 s | 0 of 403; 0 of 471 | 0; 0 |
+| 16 GiB | no; yes | 33; 32 s | 0 of 332; 0 of 316 | 0; 0 |
+
+Earlier 4 GiB runs on an overloaded machine: with a DHT 0 against 145 failures, and 2 against 5; without one 1 of 907 against 0, which fails the
+benchmark. That client timed out. In a diagnostic run at 8 GiB and a load average of 90, one timed out too: it had taken 1.5 s to connect, was still
+connected, and got the block 0.1 s later. The peers share the process with the clients, so the benchmark needs idle cores.

@@ -133,7 +133,7 @@ func (s sharedHost) announceKeys(b *testing.B, peers *swarm.Swarm, keys, sample 
 }
 
 // BenchmarkSharedHostClients fails if more Bitswap clients of a shared host fail during a first
-// announcement than in as long a time without keysweep. Run it with -benchtime=1x; it takes about a quarter of an hour.
+// announcement than in as long a time without keysweep. Run it with -benchtime=1x; it takes ten minutes, and needs idle cores.
 func BenchmarkSharedHostClients(b *testing.B) {
 	config := swarmtest.NewConfig(swarm.Population{
 		Peers: 1000, Kind: swarm.KindLightweight, RTT: swarm.RTT{Median: 100 * time.Millisecond, Sigma: 0.5}, UndialableShare: 0.1, RefusingShare: 0.33,

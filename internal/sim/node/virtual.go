@@ -66,8 +66,7 @@ func (c Config) GetVirtualSettings() (peer.ID, keysweep.Config, error) {
 		}
 		settings.Bootstrap = append(settings.Bootstrap, *info)
 	}
-	// The ID has the length of an Ed25519 one, so that records have their real size.
-	digest, err := multihash.Sum(fmt.Appendf(nil, "node %d %d", c.Scenario.Seed, c.Index), multihash.SHA2_512, 36)
+	digest, err := multihash.Sum(fmt.Appendf(nil, "node %d %d", c.Scenario.Seed, c.Index), multihash.SHA2_256, -1)
 	return peer.ID(digest), settings, err
 }
 
