@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -168,6 +169,7 @@ func TestPageShowsEveryBanner(t *testing.T) {
 			node.stats.Store(&stats)
 			require.NoError(t, chromedp.Do(tab, chromedp.Navigate(url)))
 			waitForText(tab, t, "banners", testCase.pattern)
+			waitForValue(tab, t, `dashboard.checkVisibility()`, strconv.FormatBool(stats.BindingLimit != keysweep.LimitStandby))
 			requireLegible(tab, t)
 		})
 	}

@@ -130,7 +130,8 @@ async function refreshPage() {
     /** @type {[Stats, import("./keyspace-map.js").Region[] | null]} */
     const [stats, regions] = await Promise.all([fetchJSON("v1/stats"), fetchJSON("v1/regions")]);
     if (attempt !== tokenAttemptCount) return;
-    updatedAt = Date.now();
+    // A standby has not opened its keystore, so its zeros are no figures.
+    updatedAt = stats.binding_limit === "standby" ? undefined : Date.now();
     renderBanners(listBanners(stats));
     renderTiles(stats);
     renderDetails(stats);
