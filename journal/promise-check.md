@@ -553,9 +553,44 @@ The machine was busy, and another run at e00898e took 35 s.
 - bcfc7dd keeps both assertions of the pool test that it splits, and fails if the pool does not remember the working address. Its second
   visit no longer follows a hanging address. The pool handles that case in the same branch as a refused one, so the test is as strict for the present code.
 
+## The check of the chunk scheduler
+
+A ninth model, which did not write the new planner, checked the commits from 0136588 to cf8c10b while they changed. Its harness is in the repository:
+`internal/promisecheck` runs the daemon against unmodified kad-dht servers, and imports no package of this module. All figures are measured, in one run each,
+on 8 cores with a load average of 20 to 90.
+
+| Promise | Test on sockets | Result |
+|---|---|---|
+| P1, P3 | 20 kills, stops and pauses under several clients, at intervals of 110 s and 22 h | Held over 1,774 provides |
+| P1, P3 | A model of datasets, denials and syncs through 30 restarts | Held over 820 calls |
+| P2, P6 | Recovery after those faults; at 110 s also renewal under churn until every earlier record had expired | Held |
+| P4 | The daemon's sockets at a cap of 16 | Peak of 15 |
+| P5 | Ingest beyond `--max-bandwidth` | Refused keys were counted exactly, and none was saved or sent |
+| P7 | An unmodified DHT client looks up 50 keys | Each lookup returned the gateway's address. Bitswap was not tested |
+| P8 | A backup, an old copy and an identity alone | No record was sent. Finding 59 |
+| P8 | Two daemons on MinIO, through 12 kills, pauses, lost disks and bucket outages | Held over 615 calls |
+| Limits per IP address | Single-key calls for 90 s, on 50 servers at a cap of 16 | No server was marked failed |
+
+In virtual time, 56 new scenarios covered nightly stops, crash loops, clocks ten years off, intervals of 1 to 140 h, short TTLs, regions of faulty peers,
+changes of the network's size by up to 50 times, and marked keys. Not tested: power loss on sockets, QUIC, the Kubo plugin, and the floor beyond the simulator's own check.
+
+| | Symptom | Cause | State |
+|---|---|---|---|
+| 57 | A bulk load on a cold table left keys with 12 or 13 holders for over 10 min, at a reported coverage of 1.00, in 3 of 24 runs | A visit queried only for the keys released before it, but sent later ones too | Fixed in 1be8953: 0 of 24 |
+| 58 | P5: for hours after slow peers had recovered, calls were refused at a utilization of 0.000 | Measured peer rates did not age | Its scenario is `virtual/recovered-peers` |
+| 59 | P8: an old disk acknowledged a provide right after its start, in 2 of 2 runs | Provides do not wait for the first read of the witness | Documented; the test logs it |
+| 60 | Marked keys that need 4.5 h of the link left 6% of the keys unfindable, all of them earlier ones, with as few as 12 holders | Marked keys skip the backlog test. The utilization was 4.4, so this is overload | `open/priority-flood` |
+| 61 | On a first start at 10 dials/s, 50 marked keys took 809 s | Probably the discovery of the whole network goes first | `open/priority-cold-start` |
+
+Three errors were the simulator's. It took a remove during a snapshot for a false claim of unknown coverage, and it rejected a TTL of exactly interval + grace.
+For a few commits the exception for small networks used half an interval as its window; its unit test showed that.
+
+Three failures were the scenarios' own: one had no due key, one required P2 with no live peer, and one bounded the traffic of a flapping link by a guess.
+With 45% of the peers discarding records, or a region of peers that never read, 6 to 7% of the checks failed P2 and P6 held. Peers that expire records early also cause dips.
+
 ## Open findings
 
-No defect is known. The counts are from the last two checks, and rates are shares of the due samples, against the design's 1e-7. A key is *due* one grace after it first
+Besides findings 59 to 61, these are from the last two checks of the earlier planner. Rates are shares of the due samples, against the design's 1e-7. A key is *due* one grace after it first
 became findable, which is stricter than P2's deadline of interval + grace. Stats reported every violation below. The arithmetic is calculated.
 
 | | Condition | Runs that failed P2 | Rate | Fewest holders | Cause | Kind |
