@@ -8,6 +8,8 @@ network:
   peers: 500
   kind: lightweight
   rtt: {median: 100ms}
+# A cap below the peer count makes most visits dial, as they do among 60,000 peers.
+nodes: {max_connections: 128}
 oracle: {sample_keys: 3000, snapshots_per_interval: 44}
 traffic:
   - {name: archive, keys: 2_900_000, batch_sizes: [50_000]}
