@@ -571,13 +571,15 @@ on 8 cores with a load average of 20 to 90.
 | P8 | Two daemons on MinIO, through 12 kills, pauses, lost disks and bucket outages | Held over 615 calls |
 | Limits per IP address | Single-key calls for 90 s, on 50 servers at a cap of 16 | No server was marked failed |
 
+All socket tests passed again at dc9e5ae.
+
 In virtual time, 56 new scenarios covered nightly stops, crash loops, clocks ten years off, intervals of 1 to 140 h, short TTLs, regions of faulty peers,
 changes of the network's size by up to 50 times, and marked keys. Not tested: power loss on sockets, QUIC, the Kubo plugin, and the floor beyond the simulator's own check.
 
 | | Symptom | Cause | State |
 |---|---|---|---|
 | 57 | A bulk load on a cold table left keys with 12 or 13 holders for over 10 min, at a reported coverage of 1.00, in 3 of 24 runs | A visit queried only for the keys released before it, but sent later ones too | Fixed in 1be8953: 0 of 24 |
-| 58 | P5: for hours after slow peers had recovered, calls were refused at a utilization of 0.000 | Measured peer rates did not age | Its scenario is `virtual/recovered-peers` |
+| 58 | P5: for hours after slow peers had recovered, calls were refused at a utilization of 0.000 | Measured peer rates did not age | Fixed: `virtual/recovered-peers` passes |
 | 59 | P8: an old disk acknowledged a provide right after its start, in 2 of 2 runs | Provides do not wait for the first read of the witness | Documented; the test logs it |
 | 60 | Marked keys that need 4.5 h of the link left 6% of the keys unfindable, all of them earlier ones, with as few as 12 holders | Marked keys skip the backlog test. The utilization was 4.4, so this is overload | `open/priority-flood` |
 | 61 | On a first start at 10 dials/s, 50 marked keys took 809 s | Probably the discovery of the whole network goes first | `open/priority-cold-start` |
