@@ -72,7 +72,7 @@ func (q *Queue) getRank(work Work) rank {
 		return rankRepair + MaxDeficit - unseenDeficit
 	case work.Kind == Probe && lateness > 0:
 		return rankOverdueProbe
-	case work.Kind == Probe || work.Kind == Background:
+	case work.Kind == Probe || work.Kind == Background || work.Kind == Priority:
 		return rankBackground
 	default:
 		return rankSweep
