@@ -24,16 +24,16 @@ type Limits struct {
 	Concurrency capacity.Concurrency
 	// AreDialsScarce makes a visit send all that its peer needs, so every visit waits for the Concurrency.
 	AreDialsScarce bool
-	// IsLinkSaturated exempts Background work from that.
+	// IsLinkSaturated exempts Background work from that, and priority keys from excessPriorityDelay.
 	IsLinkSaturated bool
 }
 
 // Queue holds the work that waits and counts the sessions that run.
 type Queue struct {
-	clock                       *clock.Clock
-	chunkTime, maxProbeLateness time.Duration
-	limits                      Limits
-	waiting                     [kindCount]Heap[clock.Instant]
+	clock                                            *clock.Clock
+	chunkTime, maxProbeLateness, excessPriorityDelay time.Duration
+	limits                                           Limits
+	waiting                                          [kindCount]Heap[clock.Instant]
 
 	sessionCount, retryCount int
 	// streams and records count the running transfers and what they have left to send.
@@ -57,7 +57,7 @@ func (s *Session) Kind() Kind { return s.kind }
 // NewQueue returns an empty queue.
 func NewQueue(now *clock.Clock, interval, grace, chunkTime time.Duration) *Queue {
 	pace := floorPace{interval: interval, grace: grace}
-	return &Queue{clock: now, chunkTime: chunkTime, maxProbeLateness: grace / 8, renewalFloor: pace, newKeyFloor: pace, priorityTokens: maxPriorityTokens}
+	return &Queue{clock: now, chunkTime: chunkTime, maxProbeLateness: grace / 8, excessPriorityDelay: grace / 5, renewalFloor: pace, newKeyFloor: pace, priorityTokens: maxPriorityTokens}
 }
 
 // SetLimits sets the limits for the following calls.

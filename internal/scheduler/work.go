@@ -72,7 +72,7 @@ func (q *Queue) getRank(work Work) rank {
 		return rankRepair + MaxDeficit - unseenDeficit
 	case work.Kind == Probe && lateness > 0:
 		return rankOverdueProbe
-	case work.Kind == Probe || work.Kind == Background || work.Kind == Priority:
+	case work.Kind == Probe || work.Kind == Background:
 		return rankBackground
 	default:
 		return rankSweep
@@ -82,5 +82,14 @@ func (q *Queue) getRank(work Work) rank {
 // IsBefore reports whether a goes before b.
 func (q *Queue) IsBefore(a, b Work) bool {
 	rankA, rankB := q.getRank(a), q.getRank(b)
-	return rankA < rankB || rankA == rankB && a.Deadline < b.Deadline
+	return rankA < rankB || rankA == rankB && q.getDeadline(a, rankA) < q.getDeadline(b, rankB)
+}
+
+// getDeadline delays priority keys that exceed their share, so that they wait somewhat longer than other new keys.
+// Their many small visits would otherwise take the connections and leave the link idle.
+func (q *Queue) getDeadline(work Work, workRank rank) clock.Instant {
+	if work.Kind == Priority && workRank != rankPriority && !q.limits.IsLinkSaturated {
+		return work.Deadline.Add(q.excessPriorityDelay)
+	}
+	return work.Deadline
 }
