@@ -17,7 +17,7 @@ const (
 )
 
 // minObservingDials is the dials per peer and churn period below which all of them go to lookups and records.
-const minObservingDials = 3.7
+const minObservingDials = 3.3
 
 // RegionReport is the state of one region.
 type RegionReport struct {
@@ -118,8 +118,8 @@ func (p *Planner) sampleCoverage(position keyspace.Position) (sample coverageSam
 	}
 	marginCount := len(deliveredShares) - min(keyspace.FindableCount, len(closest))
 	chance := 1.0
-	if len(p.table.Live()) > keyspace.ReplicaCount {
-		// In a smaller network a holder that leaves is not replaced by a peer without the key.
+	if len(p.table.Live()) > keyspace.ReplicaCount || p.policy.AreVisitsScarce {
+		// In a smaller network only a newcomer costs a holder, and any visit reveals it.
 		unseenChurn := p.table.EstimateUnseenChurn(unvisitedTime / time.Duration(len(deliveredShares)))
 		chance = capacity.EstimateFindableChance(len(deliveredShares), marginCount, unseenChurn)
 	}

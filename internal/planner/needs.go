@@ -42,7 +42,7 @@ type peerNeeds struct {
 	missing  keyspace.Set
 	deficits scheduler.Deficits
 	list     []need
-	// agesAt is when further records become due by their age, and maturesAt when deferred keys are needed, or 0.
+	// agesAt is when further records become due by their age. maturesAt is when deferred keys are needed, or 0.
 	agesAt, maturesAt clock.Instant
 }
 
@@ -59,10 +59,10 @@ func (p *Planner) trackSince(since *clock.Instant, isPending bool) bool {
 // assessNeeds returns what a live peer without a chunk in flight needs, and updates its part of the deficits and of the release window.
 func (p *Planner) assessNeeds(state *peerState) (needs peerNeeds) {
 	assignment := p.table.GetAssignment(state.Peer)
-	agedAfter := p.config.Interval - p.getRenewalLead()
-	if sentAfter := state.ledger.MarkAged(p.clock.Wall().Add(-agedAfter), p.policy.AreVisitsScarce); sentAfter != 0 {
-		needs.agesAt = p.clock.ConvertToInstant(sentAfter.Add(agedAfter))
-	}
+	needs.agesAt = min(
+		p.markAged(state, p.config.Interval-p.getRenewalLead(), p.policy.AreVisitsScarce),
+		// A slot that skipped fresh records and then moved, as when its region splits, would renew them too late.
+		p.markAged(state, p.config.Interval+p.config.Grace/2, true))
 	needs.Difference = state.ledger.Compare(assignment, p.backlog.Released())
 	needs.missing = p.findMissingPositions(state, needs.Difference)
 	p.setMissingPositions(state, needs.missing)
@@ -92,6 +92,14 @@ func (p *Planner) assessNeeds(state *peerState) (needs peerNeeds) {
 		needs.list = append(needs.list, p.assessNewKeys(state, needs.list[0].recordCount))
 	}
 	return needs
+}
+
+// markAged makes the records of state due at maxAge, and returns when the next ones reach it.
+func (p *Planner) markAged(state *peerState, maxAge time.Duration, includesAll bool) clock.Instant {
+	if sentAfter := state.ledger.MarkAged(p.clock.Wall().Add(-maxAge), includesAll); sentAfter != 0 {
+		return p.clock.ConvertToInstant(sentAfter.Add(maxAge))
+	}
+	return clock.Never
 }
 
 // mayDefer reports whether state is young while the policy allows a deficit. It is then no spare.
