@@ -51,3 +51,15 @@ Old and new alternately on one 8-core virtual machine, two runs each. Every samp
 |---|---|---|
 | 1 million keys to 500 servers: wall time; CPU, s | 25.7, 33.1; 14.4, 17.9 | 28.3, 34.0; 14.4, 17.9 |
 | 10 million keys to lightweight peers, million records/s | 5.7, 6.6 | 6.7, 7.2 |
+
+## Priority keys beyond their share
+
+| Order | `reduced/real-time-load` | `restore` |
+|---|---|---|
+| With new keys, by their earlier deadline | The archive is 62% done after 88 min; `191be65` needs 29. Small visits held all 21 connections | Passed every run |
+| Last rank | 99% within 28 min | Failed 1 of 2 |
+| With new keys, 24 min later | Passed 8 of 8 | Failed 1 of 8 |
+| **The same, unless the link is saturated** | Kept | Kept |
+
+With the last rank, a visit for priority keys sent them as new keys and did not count in their pacer: 332 dials a peer against 170. Every dial now counts in both pacers.
+In `reduced/overload`, small calls at a quarter of the rate took half of the bytes, because they are sent twice. While the backlog is too long they get a twentieth.

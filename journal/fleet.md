@@ -190,3 +190,17 @@ Two results are worse than in the 14-node run, or were not examined there. Neith
 
 - The paused node needed 13.2 h to make every key findable, against 6.2 h.
 - After the simultaneous restart, the node with 33 million keys never cleared its backlog. Its machine had 10% steal time, and the other nodes' had 2%.
+
+## The first run with the chunk scheduler ended without a report
+
+At `ea8673d`, with stock peers at 60x, 14 nodes on 8-core machines and 126 peer machines of 2 cores. The machines were shut down from outside before the later faults
+were applied. The log was last read at 15.4 h of 82, after the pause and the power loss on three nodes. There is no verdict.
+
+- The first announcement was slower than in the second run, which ended it by 12 h: 56% of the sampled keys were findable at 11 h, and 67% at 15.4 h.
+  Up to then the log showed no violation on a running node, as far as it was read; the paused node's keys decayed as expected.
+- One node made about 900 visits/s on 493 of 504 connections, of which probes need 700. New keys therefore ran at the floor's pace, 463,000 records/s. It reported
+  `connections` and a coverage of 0.58. The policy did not count visits as scarce, because it estimates their time from successful ones.
+- That node used 3.7 cores: 25% for Noise handshakes, 11% under the engine's mutex and 7% for choosing query keys.
+- The peer machines that were sampled ran at 51 to 99% CPU.
+
+At `ea8673d`, `virtual/fleet-heal` passed 29 of 32 seeds. The others had 1, 2 and 16 checks at 14 holders, each with three to six newcomers of the last 25 minutes. `fleet-local` passed.
