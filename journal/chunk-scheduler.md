@@ -62,4 +62,10 @@ Old and new alternately on one 8-core virtual machine, two runs each. Every samp
 | **The same, unless the link is saturated** | Kept | Kept |
 
 With the last rank, a visit for priority keys sent them as new keys and did not count in their pacer: 332 dials a peer against 170. Every dial now counts in both pacers.
-In `reduced/overload`, small calls at a quarter of the rate took half of the bytes, because they are sent twice. While the backlog is too long they get a twentieth.
+In `reduced/overload`, small calls at a quarter of the rate took half of the bytes, because they are sent twice. While the backlog is too long only a twentieth gets priority.
+Refusing the others instead failed `small-calls-behind-bulk`.
+
+## Probes that stayed together
+
+`fewest-dials` failed 4 of 19 runs, with six newcomers of the last 40 minutes. They looked like chance. But where the visit budget set the time of a probe it had no jitter,
+so a region was probed all at once and then not for an hour. With jitter 30 of 30 runs passed, and the checks at 15 holders fell from up to 3e-4 to at most 6e-6.
