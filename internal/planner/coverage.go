@@ -56,10 +56,15 @@ func (p *Planner) buildRegionReport(region keyspace.Prefix, overduePeers map[*pe
 	sampleCount := max(minCoverageSamples, int(totalCoverageSamples*savedCount/float64(p.backlog.Saved().GetTotal())))
 	sequenceCoverage := 0.0
 	for index := range sampleCount {
-		sample := p.sampleCoverage(released.FindQuantile(region, (float64(index)+0.5)/float64(sampleCount)))
+		quantile := (float64(index) + 0.5) / float64(sampleCount)
+		sample := p.sampleCoverage(released.FindQuantile(region, quantile))
 		report.Coverage += sample.findableShare
 		report.LostKeys += sample.lostShare * releasedCount / float64(sampleCount)
 		report.Age = max(report.Age, sample.age)
+		if releasedCount < savedCount {
+			// Positions with many released keys are ahead of the others.
+			sample = p.sampleCoverage(p.backlog.Saved().FindQuantile(region, quantile))
+		}
 		sequenceCoverage += sample.savedShare / float64(sampleCount)
 	}
 	// The counts of a region allow for skewed keys, and the sequences for transfers in progress. Both can only overstate.
