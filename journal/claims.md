@@ -68,7 +68,7 @@ With 25%, 0 of 7 runs refused a key, against 1 of 4. These runs include steps 1 
 
 ## Commits of the published runs
 
-These are the commits of the first two tables of [scale](../docs/scale.md). The other cells are [older](repair-priority.md#commits-of-the-published-runs).
+These are the commits of the first two tables of [the earlier runs](fleet.md). The other cells are [older](repair-priority.md#commits-of-the-published-runs).
 
 | Commit | Runs |
 |---|---|

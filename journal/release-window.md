@@ -72,6 +72,6 @@ At 40,000 keys/s on 60,000 peers, the p99 from provide to findable rose from 6.3
 
 ## Commits of the published runs
 
-In [scale](../docs/scale.md), the churn rates were measured at `386e17f`, and the other runs [later](repair-priority.md#commits-of-the-published-runs).
+In [the earlier runs](fleet.md), the churn rates were measured at `386e17f`, and the other runs [later](repair-priority.md#commits-of-the-published-runs).
 `sweep` on sockets predates the window. The p99 of `latency-idle` read 1.6 s before the window and 2.7 s
 after it; three shorter pairs of runs gave 1.5 to 1.9 s before and 1.4 to 1.8 s after, so the cause was not found.

@@ -81,7 +81,7 @@ at a random one. With 15% slow peers on 4 and 6 sessions, 7 of 24 runs failed ag
 
 ## Commits of the published runs
 
-The first table of [scale](../docs/scale.md) and the capacity were measured at `906cd8f`, except `virtual/overload` (`b268aac`) and `sweep` on sockets.
+The first table of [the earlier runs](fleet.md) and the capacity were measured at `906cd8f`, except `virtual/overload` (`b268aac`) and `sweep` on sockets.
 Three recoveries on sockets took longer than before these changes, in one run each and on other machines: after a pause 120 min against 84, after a
 resize 66 against 35, and the fleet's paused node 13.2 h against 6.2. In virtual time the first two did not. The cause was not isolated; new keys and
 renewals now yield more to repair.

@@ -1,6 +1,6 @@
 # Scaling runs
 
-The results are in [docs/scale.md](../docs/scale.md). The hardware was three 8-core and seven 3-core machines, for 40 minutes.
+The results are in [the earlier runs](fleet.md). The hardware was three 8-core and seven 3-core machines, for 40 minutes.
 The 10,000- and 20,000-peer points used a build of about `5969e08`; all other published runs used `5d58067`. Later planner changes
 were not rerun.
 
