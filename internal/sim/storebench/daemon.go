@@ -230,9 +230,9 @@ func (r *daemonRun) startAndProvide(ctx context.Context) (pid int, seconds float
 	if pid, err = r.StartDaemon(ctx, r.dataDir, r.options.DaemonFlags...); err != nil {
 		return 0, 0, err
 	}
-	// A daemon with a bucket waits for the lease of its killed predecessor.
+	// A daemon with a bucket waits for the lease of its killed predecessor. The keys that it refuses must not enter the sample.
 	for {
-		if err = r.provideKeys(ctx, [][]byte{appendKey(nil, rand.Uint64())}); !errors.Is(err, keysweep.ErrNotOwner) {
+		if err = r.Provide(ctx, []multihash.Multihash{appendKey(nil, rand.Uint64())}); !errors.Is(err, keysweep.ErrNotOwner) {
 			return pid, time.Since(start).Seconds(), err
 		}
 		time.Sleep(pollPeriod)
