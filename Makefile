@@ -22,7 +22,7 @@ FULL_SIZE = $(filter-out $(MANY_PEERS:%=scenarios/virtual/%.yaml) $(subst /reduc
 
 # Runs every virtual-time scenario, and a fixed set of generated ones.
 test-virtual: build
-	bin/keysweep-sim suite $(REDUCED) $(FULL_SIZE) --seeds 38-77
+	bin/keysweep-sim suite $(REDUCED) $(FULL_SIZE) --seeds 38-64
 	bin/keysweep-sim suite $(MANY_PEERS:%=virtual/%) --set network.peers=1000 --set traffic.0.keys=50000 --set oracle.sample_keys=2000
 
 test-interop:

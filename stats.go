@@ -114,6 +114,8 @@ type TotalStats struct {
 	RemovedKeys  uint64 `json:"removed_keys"`
 	// RefusedKeys counts the keys of calls that returned ErrOverloaded.
 	RefusedKeys uint64 `json:"refused_keys"`
+	// RefusedCalls counts those calls, including syncs that were refused before their keys were known.
+	RefusedCalls uint64 `json:"refused_calls"`
 	// Records counts acknowledged records.
 	Records uint64 `json:"records"`
 	// Renewals counts the transfers that a batch peer confirmed by digest.

@@ -60,7 +60,7 @@ func (a *Announcer) SyncKeys(ctx context.Context, keys iter.Seq2[multihash.Multi
 	return result, err
 }
 
-// runStreamingCall is runCall for a call that may block in the caller's code, for which Close does not wait.
+// runStreamingCall is runCall for a call that may block in the caller's code, for which Close does not wait. It counts a refusal.
 func (a *Announcer) runStreamingCall(ctx context.Context, call func(context.Context) error) error {
 	if a.lifetime.Err() != nil {
 		return ErrClosed
@@ -71,6 +71,9 @@ func (a *Announcer) runStreamingCall(ctx context.Context, call func(context.Cont
 	err := call(ctx)
 	if err != nil && a.lifetime.Err() != nil {
 		return ErrClosed
+	}
+	if errors.Is(err, ErrOverloaded) {
+		a.refusedCalls.Add(1)
 	}
 	return err
 }

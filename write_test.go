@@ -109,3 +109,17 @@ func TestCloseDoesNotWaitForSyncInput(t *testing.T) {
 	})
 	require.ErrorIs(t, err, keysweep.ErrClosed)
 }
+
+func TestSyncThatIsRefusedBeforeItsInputIsCounted(t *testing.T) {
+	_, config := startServer(t)
+	announcer := startAnnouncer(t, startHost(t), config)
+	_, err := announcer.Sync(t.Context(), func(yield func(multihash.Multihash, error) bool) {
+		_, secondErr := announcer.Sync(t.Context(), streamKeys(generateKeys(t, 0, 1), nil))
+		yield(generateKeys(t, 0, 1)[0], nil)
+		if !errors.Is(secondErr, keysweep.ErrSyncInProgress) {
+			t.Errorf("the second sync returned %v, expected ErrSyncInProgress", secondErr)
+		}
+	})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, announcer.Stats().Totals.RefusedCalls)
+}

@@ -14,5 +14,5 @@ A standby appends log segments and reopens the store, so it needs no code for ea
 after a claim and the position inside a split checkpoint have directed tests. Its first version corrupted snapshot chunks by mistake and hardly made progress,
 yet passed, so it now requires acknowledged calls.
 
-**Open.** In 4 of 4 `store serve` runs with a bucket, 1 to 4 of 20,000 sampled keys were not findable at the end, against none in 3 runs without. The key count was
-exact in the one run where it was checked. The benchmark's last start restores a snapshot and replays the log, which is the first place to look.
+**A false alarm.** In 4 of 4 `store serve` runs with a bucket, 1 to 4 of 20,000 sampled keys were not findable at the end, against none in 3 runs without. The wrong guess was
+the snapshot's replay. While the daemon waited for its lease, the benchmark polled it with new random keys, and sampled those that it refused. Without them, 4 of 4 runs have none.

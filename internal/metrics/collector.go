@@ -120,6 +120,7 @@ func (s metricSink) addNetwork(network keysweep.NetworkStats) {
 func (s metricSink) addTotals(totals keysweep.TotalStats) {
 	s.addCounter("provided_keys_total", totals.ProvidedKeys, "Keys of successful provides, repeats included.")
 	s.addCounter("removed_keys_total", totals.RemovedKeys, "Keys of successful removes, repeats included.")
+	s.addCounter("refused_calls_total", totals.RefusedCalls, "Calls refused because of overload.")
 	s.addCounter("refused_keys_total", totals.RefusedKeys, "Keys refused because of overload.")
 	s.addCounter("records_total", totals.Records, "Records that peers acknowledged.")
 	s.addCounter("renewals_total", totals.Renewals, "Transfers that a batch peer confirmed by digest.")
