@@ -15,4 +15,4 @@ after a claim and the position inside a split checkpoint have directed tests. It
 yet passed, so it now requires acknowledged calls.
 
 **A false alarm.** In 4 of 4 `store serve` runs with a bucket, 1 to 4 of 20,000 sampled keys were not findable at the end, against none in 3 runs without. The wrong guess was
-the snapshot's replay. While the daemon waited for its lease, the benchmark polled it with new random keys, and sampled those that it refused. Without them, 4 of 4 runs have none.
+the snapshot's replay. While the daemon waited for its lease, the benchmark polled it with new random keys, and sampled those that it refused. Without them, 5 of 5 runs have none.
