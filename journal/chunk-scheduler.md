@@ -59,7 +59,8 @@ Old and new alternately on one 8-core virtual machine, two runs each. Every samp
 | With new keys, by their earlier deadline | The archive is 62% done after 88 min; `191be65` needs 29. Small visits held all 21 connections | Passed every run |
 | Last rank | 99% within 28 min | Failed 1 of 2 |
 | With new keys, 24 min later | Passed 8 of 8 | Failed 1 of 8 |
-| **The same, unless the link is saturated** | Kept | Kept |
+| The same, unless the link is saturated | Passed | Failed 1 of about 15: overdue renewals went first |
+| **The same, and first in their rank if it is** | Passed | Failed 1 of 46, always in one region; not traced |
 
 With the last rank, a visit for priority keys sent them as new keys and did not count in their pacer: 332 dials a peer against 170. Every dial now counts in both pacers.
 In `reduced/overload`, small calls at a quarter of the rate took half of the bytes, because they are sent twice. While the backlog is too long only a twentieth gets priority.

@@ -85,11 +85,15 @@ func (q *Queue) IsBefore(a, b Work) bool {
 	return rankA < rankB || rankA == rankB && q.getDeadline(a, rankA) < q.getDeadline(b, rankB)
 }
 
-// getDeadline delays priority keys that exceed their share, so that they wait somewhat longer than other new keys.
-// Their many small visits would otherwise take the connections and leave the link idle.
+// getDeadline orders priority keys that exceed their share within their rank. On a saturated link they go first.
+// Otherwise they wait somewhat longer than other new keys, because their many small visits would take the connections and leave the link idle.
 func (q *Queue) getDeadline(work Work, workRank rank) clock.Instant {
-	if work.Kind == Priority && workRank != rankPriority && !q.limits.IsLinkSaturated {
+	switch {
+	case work.Kind != Priority || workRank == rankPriority:
+		return work.Deadline
+	case q.limits.IsLinkSaturated:
+		return 0
+	default:
 		return work.Deadline.Add(q.excessPriorityDelay)
 	}
-	return work.Deadline
 }
