@@ -42,3 +42,5 @@ A plain provide has a holder row only while a dataset holds the key too. That is
   of 100,000. The larger run got 1.2 of its 2 cores and took 15 us of CPU a key, which would allow 130,000 keys/s. It was not repeated on an idle machine.
 - **Removal is ten times slower than ingest.** A new key is excluded by the filter, while a removal reads the key and its holders in every level of the tables.
   It was left so: removals are rare, and 13,000 keys/s is a billion a day.
+
+On 2 cores of an idle machine the 100 million keys took 115,000 keys/s, in one run.
