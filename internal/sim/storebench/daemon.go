@@ -231,8 +231,11 @@ func (r *daemonRun) startAndProvide(ctx context.Context) (pid int, seconds float
 		return 0, 0, err
 	}
 	// A daemon with a bucket waits for the lease of its killed predecessor. The keys that it refuses must not enter the sample.
-	for {
-		if err = r.Provide(ctx, []multihash.Multihash{appendKey(nil, rand.Uint64())}); !errors.Is(err, keysweep.ErrNotOwner) {
+	for key := appendKey(nil, rand.Uint64()); ; {
+		if err = r.Provide(ctx, []multihash.Multihash{key}); !errors.Is(err, keysweep.ErrNotOwner) {
+			if r.IsSampled(key) {
+				r.sample.addKey(key)
+			}
 			return pid, time.Since(start).Seconds(), err
 		}
 		time.Sleep(pollPeriod)
