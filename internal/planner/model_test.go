@@ -51,6 +51,7 @@ type model struct {
 	// events is sorted by time. running has the tasks that have not finished, with true if they are cancelled.
 	events  []event
 	running map[*planner.Task]bool
+	anchors []peer.ID
 	// tick collects the counters for the next Advance.
 	tick planner.Tick
 
@@ -194,6 +195,9 @@ func (m *model) scheduleEvent(delay time.Duration, apply func()) {
 
 func (m *model) poll() {
 	actions := m.planner.Poll()
+	if actions.Anchors != nil {
+		m.anchors = actions.Anchors
+	}
 	for _, task := range actions.Cancel {
 		if _, isRunning := m.running[task]; isRunning {
 			m.running[task] = true

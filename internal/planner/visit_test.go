@@ -59,6 +59,9 @@ func (m *model) startVisit(task *planner.Task) {
 		if prefix, isNeeded := m.planner.ChooseAdjacentPrefix(reply); isNeeded {
 			reply.Adjacent = m.answerQuery(m.t, target, prefix.Start)
 		}
+		if selfPosition := keyspace.Locate([]byte(m.config.Self)); task.NeedsNearSelf && position != selfPosition {
+			reply.NearSelf = m.answerQuery(m.t, target, selfPosition)
+		}
 		m.planner.Answer(task, reply)
 		m.sendNextChunk(task)
 	})
