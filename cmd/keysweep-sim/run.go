@@ -22,6 +22,7 @@ import (
 type runOptions struct {
 	overrides                            []string
 	jsonPath, profilePath, workDirectory string
+	nodeExecutable                       string
 	quiet, plainSweep                    bool
 	roles                                runner.Roles
 	inspect                              func(runner.Deployment)
@@ -48,6 +49,7 @@ func newRunCommand() *cobra.Command {
 		RunE: options.runScenario,
 	}
 	options.addFlags(command)
+	command.Flags().StringVar(&options.nodeExecutable, "node-executable", "", "run the daemons from this `file`, another build of keysweep-sim")
 	return command
 }
 
@@ -82,6 +84,9 @@ func (o *runOptions) runScenario(command *cobra.Command, arguments []string) err
 	if err != nil {
 		return err
 	}
+	if o.nodeExecutable != "" && s.Mode == scenario.ModeVirtual {
+		return fmt.Errorf("--node-executable needs real sockets, but mode is %s", s.Mode)
+	}
 	// A bad output path must fail before a run of an hour, not after it.
 	jsonFile, err := os.Create(cmp.Or(o.jsonPath, os.DevNull))
 	if err != nil {
@@ -98,7 +103,9 @@ func (o *runOptions) runScenario(command *cobra.Command, arguments []string) err
 	if err != nil {
 		return err
 	}
-	options := runner.Options{Directory: directory, Progress: command.ErrOrStderr(), Roles: o.roles, PlainSweep: o.plainSweep, Inspect: o.inspect}
+	options := runner.Options{
+		Directory: directory, Progress: command.ErrOrStderr(), Roles: o.roles, NodeExecutable: o.nodeExecutable, PlainSweep: o.plainSweep, Inspect: o.inspect,
+	}
 	if o.quiet {
 		options.Progress = io.Discard
 	}

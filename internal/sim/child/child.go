@@ -5,6 +5,7 @@ package child
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -21,7 +22,9 @@ const logTailBytes = 2000
 
 // Options describes a child process.
 type Options struct {
-	Arguments []string
+	// Executable is another build of this program. Empty is the current executable.
+	Executable string
+	Arguments  []string
 	// Environment is added to the parent's.
 	Environment []string
 	// LogPath is the file to which standard error is appended.
@@ -82,7 +85,7 @@ func newCommand(options Options) (*exec.Cmd, error) {
 	if err != nil {
 		return nil, err
 	}
-	commandLine := append([]string{executable}, options.Arguments...)
+	commandLine := append([]string{cmp.Or(options.Executable, executable)}, options.Arguments...)
 	if len(options.CPUs) > 0 {
 		var cpus []string
 		for _, cpu := range options.CPUs {

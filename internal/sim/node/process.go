@@ -55,6 +55,8 @@ type Process struct {
 	LocalIndex int
 	// Environment is added to the daemon's.
 	Environment []string
+	// Executable is the build of the simulator whose daemon runs. Empty is the current executable.
+	Executable string
 
 	peakSockets atomic.Int64
 	watchers    sync.WaitGroup
@@ -103,6 +105,7 @@ func (p *Process) startDaemon(ctx context.Context, config Config, endpoint Endpo
 		return endpoint, err
 	}
 	daemon, err := child.Start(ctx, child.Options{
+		Executable:  p.Executable,
 		Arguments:   buildArguments(config, endpoint, dataDirectory),
 		Environment: append([]string{"KEYSWEEP_API_TOKEN=" + config.APIToken}, p.Environment...),
 		LogPath:     filepath.Join(p.Directory, "log"),
@@ -157,6 +160,9 @@ func buildArguments(config Config, endpoint Endpoint, dataDirectory string) []st
 	}
 	for _, address := range config.Bootstrap {
 		arguments = append(arguments, "--bootstrap="+address)
+	}
+	for _, address := range config.Scenario.Nodes.AnnounceAddrs {
+		arguments = append(arguments, "--announce-addr="+address)
 	}
 	return arguments
 }

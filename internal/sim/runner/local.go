@@ -81,7 +81,9 @@ func runLocally(ctx context.Context, s *scenario.Scenario, options Options) (*ou
 	}
 	for index := range s.Nodes.Count {
 		directory := filepath.Join(options.Directory, fmt.Sprintf("node-%d", index))
-		env.nodes = append(env.nodes, &node.Process{Directory: directory, Host: loopbackHost, LocalIndex: index, Environment: shareCores(s)})
+		env.nodes = append(env.nodes, &node.Process{
+			Directory: directory, Host: loopbackHost, LocalIndex: index, Environment: shareCores(s), Executable: options.NodeExecutable,
+		})
 	}
 	return coordinate(ctx, s, options, env, func() error { return context.Cause(ctx) })
 }

@@ -31,6 +31,8 @@ type Options struct {
 	Progress io.Writer
 	// Roles, if it lists any, replaces the processes on this machine.
 	Roles Roles
+	// NodeExecutable, if set, is another build of the simulator, which runs the daemons on this machine.
+	NodeExecutable string
 	// PlainSweep runs the plain sweep even if no node missed the floor.
 	PlainSweep bool
 	// Inspect, if set, is called after the verdict, while the nodes and the peers still run.

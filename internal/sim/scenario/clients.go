@@ -33,6 +33,7 @@ func (s *Scenario) validateClients(v *validator) {
 	v.require(clients.Stream == "" || hasStream, "clients.stream", clients.Stream, "name a stream of traffic")
 	v.require(isVirtual || clients.Lookups == 0, "clients.lookups", clients.Lookups, "be 0 on real sockets")
 	v.require(isVirtual || !s.Nodes.Gateway, "nodes.gateway", s.Nodes.Gateway, "be false on real sockets")
+	v.require(!isVirtual || len(s.Nodes.AnnounceAddrs) == 0, "nodes.announce_addrs", s.Nodes.AnnounceAddrs, "be empty in virtual time")
 	index := slices.IndexFunc(s.Network.Classes, func(class swarm.Class) bool {
 		return class.IgnoresRecordAddrs || class.LosesAddrs || class.Censors || class.SharesIPGroup
 	})

@@ -55,6 +55,8 @@ type Nodes struct {
 	Count int `yaml:"count"`
 	// Gateway makes records carry an HTTP address, as with --announce-addr.
 	Gateway bool `yaml:"gateway"`
+	// AnnounceAddrs are the values of --announce-addr.
+	AnnounceAddrs []string `yaml:"announce_addrs,omitempty"`
 	// Cores pins each node to this many cores. 0 does not pin it.
 	Cores          int     `yaml:"cores"`
 	MaxConnections int     `yaml:"max_connections"`
