@@ -1,11 +1,9 @@
 description: Records per key and bytes per record with ten addresses, on unmodified servers with 20,000 records each
 extends: [base/reference.yaml]
-compression: 240
+compression: 160
 duration: 88h
-network: {peers: 500}
+network: {peers: 300}
 nodes:
-  # A cap below the peer count makes most visits dial, as they do among 60,000 peers.
-  max_connections: 128
   dial_timeout: 1s
   # The forms of a public Kubo's addresses. Nothing listens on them.
   announce_addrs:
@@ -21,7 +19,7 @@ nodes:
     - /ip6/::1/tcp/9/tls/sni/0--1.k51qzi5uqu5dhb3p1l2ctbblbl2x8xkqfwsy0bmh4cdx3sy1xkz1z9oq7q7q7q.libp2p.invalid/ws
 oracle: {snapshots_per_interval: 44}
 traffic:
-  - {name: archive, keys: 480_000, batch_sizes: [10_000]}
+  - {name: archive, keys: 290_000, batch_sizes: [10_000]}
 windows:
   - name: steady
     start: 44h

@@ -51,6 +51,10 @@ type fakeNetwork struct {
 	recordTime time.Duration
 	// resetAfter, unless 0, is the number of records after which a stream is reset.
 	resetAfter int
+	// movedAddrs holds the only address of each peer that has changed it.
+	movedAddrs map[peer.ID]multiaddr.Multiaddr
+	// omittedCount counts the peers that replies named without addresses.
+	omittedCount int
 }
 
 func (n *fakeNetwork) Retain([]peer.ID) {}
@@ -101,7 +105,13 @@ func (n *fakeNetwork) countMinHolders(keys ...[]byte) int {
 
 func (n *fakeNetwork) Open(ctx context.Context, target peer.AddrInfo, admitted func(bool)) (transport.Session, error) {
 	admitted(true)
-	return fakeSession{network: n, id: target.ID}, waitFor(ctx, roundTripTime)
+	n.mutex.Lock()
+	addr, hasMoved := n.movedAddrs[target.ID]
+	n.mutex.Unlock()
+	if hasMoved && !multiaddr.Contains(target.Addrs, addr) {
+		return nil, errors.New("connection refused")
+	}
+	return fakeSession{network: n, id: target.ID, hasAddrs: transport.GetKnownPeers(ctx)}, waitFor(ctx, roundTripTime)
 }
 
 func waitFor(ctx context.Context, duration time.Duration) error {
@@ -114,19 +124,36 @@ func waitFor(ctx context.Context, duration time.Duration) error {
 
 type fakeSession struct {
 	transport.Session
-	network *fakeNetwork
-	id      peer.ID
+	network  *fakeNetwork
+	id       peer.ID
+	hasAddrs func(peer.ID) bool
+}
+
+// listCloser omits the addresses that the engine does not ask for.
+func (s fakeSession) listCloser(key []byte) []peer.AddrInfo {
+	s.network.mutex.Lock()
+	defer s.network.mutex.Unlock()
+	closer := s.network.findClosest(key)
+	for index, info := range closer {
+		if s.hasAddrs != nil && s.hasAddrs(info.ID) {
+			closer[index].Addrs = nil
+			s.network.omittedCount++
+		} else if addr, hasMoved := s.network.movedAddrs[info.ID]; hasMoved {
+			closer[index].Addrs = []multiaddr.Multiaddr{addr}
+		}
+	}
+	return closer
 }
 
 func (s fakeSession) Close()         {}
 func (s fakeSession) CanRenew() bool { return false }
 
 func (s fakeSession) FindNode(ctx context.Context, key []byte) (transport.Reply, error) {
-	return transport.Reply{Closer: s.network.findClosest(key)}, waitFor(ctx, roundTripTime)
+	return transport.Reply{Closer: s.listCloser(key)}, waitFor(ctx, roundTripTime)
 }
 
 func (s fakeSession) GetProviders(ctx context.Context, key []byte) (transport.Reply, error) {
-	return transport.Reply{Closer: s.network.findClosest(key), HasRecord: s.network.hasRecord(s.id, key)}, waitFor(ctx, roundTripTime)
+	return transport.Reply{Closer: s.listCloser(key), HasRecord: s.network.hasRecord(s.id, key)}, waitFor(ctx, roundTripTime)
 }
 
 func (s fakeSession) Announce(ctx context.Context, source transport.KeySource) error {

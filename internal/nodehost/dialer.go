@@ -27,6 +27,7 @@ var errUnmanagedDial = errors.New("this host dials only through DialAddr")
 type dialer struct {
 	gate           *gate
 	connectTimeout time.Duration
+	acceptsNoise   func(peer.ID) bool
 	quicManager    *quicreuse.ConnManager
 	// established maps a peer.ID to the transport.CapableConn that the swarm is about to take.
 	established sync.Map
@@ -43,10 +44,16 @@ func (h *nodeHost) DialAddr(ctx context.Context, id peer.ID, addr multiaddr.Mult
 	}
 	established, err := selected.unwrapTransport().Dial(ctx, addr, id)
 	if err != nil {
+		// The peer may be restarting with another version.
+		h.identities.removePeer(id)
 		return nil, err
 	}
 	if !commit() {
 		return nil, errors.Join(context.Canceled, established.Close())
+	}
+	cached := h.identities.takeIdentity(established)
+	if cached != nil {
+		established = identifiedConn{established}
 	}
 	h.dialer.established.Store(id, established)
 	// With this TTL the address survives identify's cleanup after an earlier connection.
@@ -59,6 +66,9 @@ func (h *nodeHost) DialAddr(ctx context.Context, id peer.ID, addr multiaddr.Mult
 	}
 	if err != nil {
 		return nil, fmt.Errorf("register connection: %w", err)
+	}
+	if cached != nil {
+		cached.restoreTo(h.Peerstore(), id)
 	}
 	return conn, nil
 }
@@ -92,8 +102,9 @@ type tcpTransport struct {
 }
 
 func (d *dialer) newTCPTransport(upgrader transport.Upgrader) (*tcpTransport, error) {
-	inner, err := tcp.NewTCPTransport(upgrader, nil, nil, tcp.DisableReuseport(), tcp.WithConnectionTimeout(d.connectTimeout))
-	return &tcpTransport{handoverTransport{Transport: inner, dialer: d}, upgrader}, err
+	inner, err := tcp.NewTCPTransport(upgrader, nil, nil, tcp.DisableReuseport())
+	outbound := outboundTCP{inner, upgrader, d.connectTimeout, d.acceptsNoise}
+	return &tcpTransport{handoverTransport{Transport: outbound, dialer: d}, upgrader}, err
 }
 
 func (t *tcpTransport) Listen(addr multiaddr.Multiaddr) (transport.Listener, error) {

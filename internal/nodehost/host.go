@@ -15,6 +15,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/pnet"
 	"github.com/libp2p/go-libp2p/p2p/host/peerstore/pstoremem"
 	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
@@ -54,8 +55,9 @@ type Config struct {
 type nodeHost struct {
 	host.Host
 	*gate
-	dialer    *dialer
-	closeOnce sync.Once
+	dialer     *dialer
+	identities *identityCache
+	closeOnce  sync.Once
 	// announcesSelf is set if records carry one of the host's addresses beside a gateway's.
 	announcesSelf bool
 }
@@ -76,6 +78,8 @@ func New(config Config) (host.Host, error) {
 	h := &nodeHost{gate: newGate(config.MaxConnections, config.MaxInbound, config.ExternalConnections)}
 	h.announcesSelf = config.ServesBlocks && len(httpaddr.ListAliases(config.AnnounceAddrs)) > 0
 	h.dialer = &dialer{gate: h.gate, connectTimeout: config.DialTimeout}
+	// A swarm key encrypts the negotiation.
+	h.dialer.acceptsNoise = func(id peer.ID) bool { return config.SwarmKey == nil && h.identities.acceptsNoise(id) }
 	h.Host, err = libp2p.New(
 		libp2p.Identity(config.Identity),
 		libp2p.UserAgent("keysweep"),
@@ -96,6 +100,9 @@ func New(config Config) (host.Host, error) {
 	)
 	if err != nil {
 		return nil, fmt.Errorf("create host: %w", err)
+	}
+	if h.identities, err = newIdentityCache(h.EventBus()); err != nil {
+		return nil, errors.Join(err, h.Host.Close())
 	}
 	h.Network().Notify(&network.NotifyBundle{ConnectedF: h.handleConnected, DisconnectedF: h.handleDisconnected})
 	// One call per address, because Listen succeeds if any of its addresses does.
@@ -126,6 +133,7 @@ func (h *nodeHost) configureNetwork(swarmKey pnet.PSK) libp2p.Option {
 func (h *nodeHost) Close() (err error) {
 	h.closeOnce.Do(func() {
 		h.stopAdmission()
+		h.identities.close()
 		if err = h.Host.Close(); h.dialer.quicManager != nil {
 			err = errors.Join(err, h.dialer.quicManager.Close())
 		}

@@ -126,7 +126,9 @@ type replyBuilder struct {
 	self   peer.ID
 	policy *addrPolicy
 	// source is the scope of the connection that the reply arrived on.
-	source      scope
+	source scope
+	// hasAddrs, unless nil, selects the peers that are returned without addresses.
+	hasAddrs    func(peer.ID) bool
 	parsedCount int
 }
 
@@ -148,7 +150,9 @@ func (b *replyBuilder) addCloserPeer(encodedID []byte, encodedAddrs [][]byte) {
 		slices.ContainsFunc(b.Closer, func(other peer.AddrInfo) bool { return other.ID == id }) {
 		return
 	}
-	if addrs := b.policy.filterLearnedAddrs(decodeAddrs(encodedAddrs), b.source); len(addrs) > 0 {
+	if b.hasAddrs != nil && b.hasAddrs(id) {
+		b.Closer = append(b.Closer, peer.AddrInfo{ID: id})
+	} else if addrs := b.policy.filterLearnedAddrs(decodeAddrs(encodedAddrs), b.source); len(addrs) > 0 {
 		b.Closer = append(b.Closer, peer.AddrInfo{ID: id, Addrs: addrs})
 	}
 }

@@ -89,3 +89,31 @@ func FuzzReadFrame(f *testing.F) {
 		}
 	})
 }
+
+func TestReplyOmitsOnlyTheAddressesOfKnownPeers(t *testing.T) {
+	known, unknown := makePeerEntry(1, 2), makePeerEntry(2, 2)
+	builder := replyBuilder{policy: newOfflinePolicy(t, loopbackAddr), source: loopbackScope, hasAddrs: func(id peer.ID) bool { return id == peer.ID(known.Id) }}
+	for _, entry := range []*pb.Message_Peer{known, unknown, known} {
+		builder.addCloserPeer(entry.Id, entry.Addrs)
+	}
+	require.Equal(t, []peer.AddrInfo{{ID: peer.ID(known.Id)}, {ID: peer.ID(unknown.Id), Addrs: decodeAddrs(unknown.Addrs)}}, builder.Closer)
+}
+
+// BenchmarkReply decodes 20 peers with ten addresses each.
+func BenchmarkReply(b *testing.B) {
+	message := &pb.Message{Type: findNode}
+	for index := range maxCloserPeers {
+		message.CloserPeers = append(message.CloserPeers, makePeerEntry(index+1, 10))
+	}
+	frame, policy, reader := encodeFrame(message), newOfflinePolicy(b, loopbackAddr), bufio.NewReaderSize(nil, maxFieldSize)
+	for _, isKnown := range []bool{false, true} {
+		b.Run(fmt.Sprint("known=", isKnown), func(b *testing.B) {
+			for b.Loop() {
+				builder := replyBuilder{policy: policy, source: loopbackScope, hasAddrs: func(peer.ID) bool { return isKnown }}
+				reader.Reset(bytes.NewReader(frame))
+				_, err := readFrame(reader, builder.visitField)
+				require.NoError(b, err)
+			}
+		})
+	}
+}
