@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/keysweep/keysweep/internal/backlog"
+	"github.com/keysweep/keysweep/internal/clock"
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
@@ -33,7 +34,7 @@ func (p *Planner) markLaneHolders(keys []backlog.LaneKey) {
 // to all shortly before its records expire. Churn does not make any other key findable, so those wait for their release.
 func (p *Planner) ReportRestoredKeys(keys []backlog.LaneKey) {
 	var admitted []backlog.LaneKey
-	now := p.clock.Wall()
+	now, urgentRecords := p.clock.Wall(), 0.0
 	for _, key := range keys {
 		remove, mayHaveRecords := p.removes.FindGroup(key.RemovedBy, p.clock.Now())
 		missedCount, offSlotCount := p.countRestoredHolders(key)
@@ -50,15 +51,35 @@ func (p *Planner) ReportRestoredKeys(keys []backlog.LaneKey) {
 			// Records that renew by age were up to an interval and a grace old at the remove.
 			key.ExpiresAt = min(key.ExpiresAt, max(now, remove.WallTime.Add(p.config.RecordTTL-p.config.Interval-p.config.Grace)))
 		}
+		if key.ExpiresAt > now.Add(2*p.config.Grace) {
+			urgentRecords += float64(missedCount)
+		} else if key.ExpiresAt >= now {
+			urgentRecords += p.countRecords(1)
+		}
 		admitted = append(admitted, key)
 	}
-	// Keys whose slot has expired may have records from a later first announcement or repair. They get a grace of throughput.
-	slices.SortFunc(admitted, func(a, b backlog.LaneKey) int { return cmp.Compare(b.ExpiresAt, a.ExpiresAt) })
-	if firstExpired := slices.IndexFunc(admitted, func(key backlog.LaneKey) bool { return key.ExpiresAt < now }); firstExpired >= 0 {
-		budget := minWindowKeys + int(p.estimator.GetRate()*p.config.Grace.Seconds()/p.countRecords(1))
-		admitted = admitted[:min(len(admitted), firstExpired+budget)]
+	p.Prioritize(p.deferExpiredKeys(admitted, urgentRecords))
+}
+
+// deferExpiredKeys sorts keys by ExpiresAt, latest first, and returns those that the lane can send in time.
+//
+// A key whose slot has expired may have records from a later first announcement or repair. The lane sends by position, so
+// such keys are deferred behind the urgentRecords that the others need in the next grace. All together get half a grace of throughput.
+func (p *Planner) deferExpiredKeys(keys []backlog.LaneKey, urgentRecords float64) []backlog.LaneKey {
+	slices.SortFunc(keys, func(a, b backlog.LaneKey) int { return cmp.Compare(b.ExpiresAt, a.ExpiresAt) })
+	now, expiredCount := p.clock.Wall(), int64(0)
+	maxRecords := 1 + p.estimator.GetRate()*p.config.Grace.Seconds()/2
+	for index, key := range keys {
+		if key.ExpiresAt >= now {
+			continue
+		}
+		usedShare := (urgentRecords + p.countRecords(expiredCount)) / maxRecords
+		if expiredCount++; usedShare > 1 && expiredCount > minWindowKeys {
+			return keys[:index]
+		}
+		keys[index].ExpiresAt = now.Add(p.config.Grace + clock.Scale(p.config.Grace/2, min(1, usedShare)))
 	}
-	p.Prioritize(admitted)
+	return keys
 }
 
 // countRestoredHolders returns how many of the closest peers of a restored key may lack it, and how many renew it by age.
