@@ -66,7 +66,8 @@ func (c Config) GetVirtualSettings() (peer.ID, keysweep.Config, error) {
 		}
 		settings.Bootstrap = append(settings.Bootstrap, *info)
 	}
-	digest, err := multihash.Sum(fmt.Appendf(nil, "node %d %d", c.Scenario.Seed, c.Index), multihash.SHA2_256, -1)
+	// The ID has the length of an Ed25519 one, so that records have their real size.
+	digest, err := multihash.Sum(fmt.Appendf(nil, "node %d %d", c.Scenario.Seed, c.Index), multihash.SHA2_512, 36)
 	return peer.ID(digest), settings, err
 }
 

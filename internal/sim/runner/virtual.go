@@ -15,13 +15,13 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/connpool"
 	"github.com/keysweep/keysweep/internal/sim/load"
 	"github.com/keysweep/keysweep/internal/sim/node"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 	"github.com/keysweep/keysweep/internal/sim/swarm"
 	"github.com/keysweep/keysweep/internal/sim/swarm/memory"
 	"github.com/keysweep/keysweep/internal/transport"
+	"github.com/keysweep/keysweep/internal/wire"
 )
 
 // bubbleMutex allows one bubble at a time. Pebble keeps channels in global
@@ -80,9 +80,10 @@ func coordinateInBubble(s *scenario.Scenario, options Options, newNode nodeFacto
 	}
 	defer shard.Close()
 	newNetwork := func(self peer.ID, settings keysweep.Config) transport.Network {
-		var network transport.Network = shard.NewNetwork(self, memory.NetworkConfig{
-			Limits:      connpool.Limits{MaxConnections: settings.MaxConnections, MaxDialRate: settings.MaxDialRate, MaxBandwidth: max(settings.MaxBandwidth, s.Nodes.LinkBandwidth)},
-			DialTimeout: settings.DialTimeout, RPCTimeout: settings.RPCTimeout, IdleTimeout: min(settings.Interval/100, 5*time.Second),
+		var network transport.Network = shard.NewNetwork(self, wire.Config{
+			MaxConnections: settings.MaxConnections, MaxDialRate: settings.MaxDialRate, MaxBandwidth: max(settings.MaxBandwidth, s.Nodes.LinkBandwidth),
+			DialTimeout: settings.DialTimeout, RPCTimeout: settings.RPCTimeout,
+			IdleTimeout: min(settings.Interval/100, 5*time.Second), ProgressPeriod: min(settings.Grace()/120, settings.RPCTimeout),
 		})
 		if s.Nodes.LinkBandwidth > 0 {
 			network = hiddenLink{network}

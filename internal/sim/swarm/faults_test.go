@@ -49,7 +49,7 @@ func TestSlowdownDelaysThePeersOfAnEqualPartitionUntilItEnds(t *testing.T) {
 		members := f.ListMembers()
 		require.InDelta(t, 10, countMembers(f.Swarm, isLive), 9)
 		require.NoError(t, f.SetPartition(t.Context(), swarm.Partition{}))
-		for _, slowdown := range []swarm.Slowdown{{Share: 0.5, Latency: time.Second}, {Share: 0.5, RecordLatency: time.Second}, {}} {
+		for _, slowdown := range []swarm.Slowdown{{Share: 0.5, Latency: time.Second}, {Share: 0.5, RecordLatency: 50 * time.Millisecond}, {}} {
 			require.NoError(t, f.SetSlowdown(t.Context(), slowdown))
 			for _, f.target = range members {
 				var expected time.Duration

@@ -13,7 +13,6 @@ import (
 	"github.com/multiformats/go-multiaddr"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep/internal/connpool"
 	"github.com/keysweep/keysweep/internal/nodehost"
 	"github.com/keysweep/keysweep/internal/sim/swarm"
 	"github.com/keysweep/keysweep/internal/sim/swarm/memory"
@@ -96,8 +95,8 @@ func newMemoryFixture(t *testing.T, config swarm.Config) *fixture {
 	swarmtest.CloseOnCleanup(t, shard, err)
 	f := newFixture(t, config, shard)
 	f.node = peer.ID(f.keys[0])
-	f.network = shard.NewNetwork(f.node, memory.NetworkConfig{
-		Limits:      connpool.Limits{MaxConnections: maxConnections, MaxDialRate: 1000},
+	f.network = shard.NewNetwork(f.node, wire.Config{
+		MaxConnections: maxConnections, MaxDialRate: 1000,
 		DialTimeout: longTimeout, RPCTimeout: longTimeout, IdleTimeout: longTimeout,
 	})
 	swarmtest.CloseOnCleanup(t, f.network, nil)

@@ -19,7 +19,7 @@ const (
 
 const (
 	holderCount = 21
-	recordSize  = 93
+	recordSize  = 91
 	querySize   = 41
 	// repairShare is the records that replacing a holder adds. It is below 1 because a repair postpones a renewal.
 	repairShare = 0.8

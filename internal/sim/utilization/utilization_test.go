@@ -25,7 +25,7 @@ func TestSteadyUtilizationMatchesTheScenariosDescriptions(t *testing.T) {
 }
 
 func TestRefusalNeedsUtilization(t *testing.T) {
-	// At 75,000 bytes/s, 138,000 keys take half a grace.
+	// At 75,000 bytes/s, 141,000 keys take half a grace.
 	s, clock := loadScenario(t, "small-calls-during-load"), scenario.Clock{Start: time.Unix(0, 0), Compression: 1}
 	newCall := func(at time.Duration, keyCount uint64, outcome history.Outcome) history.Call {
 		return history.Call{Operation: history.Provide, Outcome: outcome, Keys: []history.Span{{Count: keyCount}}, InvokedAt: clock.ToWall(at), ReturnedAt: clock.ToWall(at)}
@@ -41,7 +41,7 @@ func TestRefusalNeedsUtilization(t *testing.T) {
 	} {
 		tracker := NewTracker(s, clock, nil)
 		samples, result := tracker.Replay(&history.History{
-			Calls:      []history.Call{newCall(0, 138_000, history.Acknowledged), test.refusal},
+			Calls:      []history.Call{newCall(0, 141_000, history.Acknowledged), test.refusal},
 			Samples:    []history.Sample{{Time: clock.Start}, {Time: clock.ToWall(3 * time.Hour)}},
 			DiskFaults: history.Windows{{Start: clock.ToWall(140 * time.Minute), End: clock.ToWall(160 * time.Minute)}},
 			FormatTime: clock.Format,

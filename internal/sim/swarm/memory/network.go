@@ -1,264 +1,161 @@
 package memory
 
 import (
-	"container/list"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
+	"github.com/libp2p/go-libp2p/core/event"
+	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/peerstore"
+	"github.com/libp2p/go-libp2p/core/protocol"
+	"github.com/libp2p/go-libp2p/p2p/host/eventbus"
 	"github.com/multiformats/go-multiaddr"
 
-	"github.com/keysweep/keysweep/internal/connpool"
+	"github.com/keysweep/keysweep/internal/batch"
 	"github.com/keysweep/keysweep/internal/sim/swarm"
 	"github.com/keysweep/keysweep/internal/sim/swarm/model"
-	"github.com/keysweep/keysweep/internal/transport"
+	"github.com/keysweep/keysweep/internal/wire"
 )
 
-// The costs of libp2p over TCP. Sizes are in bytes, and exclude the key.
+// The costs of a libp2p connection over TCP and TLS. connectionSize is in bytes.
 const (
 	handshakeRoundTrips = 3
 	identifyRoundTrips  = 1
 	connectionSize      = 5900
-	querySize           = 7
-	replySize           = 1100
-	recordSize          = 59
-	typicalKeySize      = 34
 )
 
 var (
 	errRefused      = errors.New("connection refused")
-	errTimeout      = errors.New("i/o timeout")
 	errPeerMismatch = errors.New("peer ID mismatch")
-	errClosed       = errors.New("connection closed")
 )
 
-// NetworkConfig is the settings of one node.
-type NetworkConfig struct {
-	connpool.Limits
-	DialTimeout, RPCTimeout time.Duration
-	// IdleTimeout is how long an unused connection stays open for the next session.
-	IdleTimeout time.Duration
-}
-
-// Network is one node's view of a Shard. It implements transport.Network.
-type Network struct {
-	shard   *Shard
-	self    peer.ID
-	config  NetworkConfig
-	limiter *connpool.Limiter
-
-	mutex       sync.Mutex
-	connections map[peer.ID]*connection
-	// idle lists the unused connections, oldest first.
-	idle     list.List
-	retained []peer.ID
-	// demand counts the permits that are held or waited for.
-	demand int
-}
-
-// connection holds one permit of the limiter from its dial until closeLocked.
-type connection struct {
-	*model.Connection
-	network *Network
-	// closed is closed by closeLocked. network.mutex guards the fields below.
-	closed    chan struct{}
-	userCount int
-	idleEntry *list.Element
-	idleTimer *time.Timer
-}
-
-// NewNetwork returns the network of the node self.
-func (s *Shard) NewNetwork(self peer.ID, config NetworkConfig) *Network {
-	return &Network{shard: s, self: self, config: config, limiter: connpool.NewLimiter(config.Limits), connections: make(map[peer.ID]*connection)}
-}
-
-// Open implements transport.Network.
-func (n *Network) Open(ctx context.Context, target peer.AddrInfo, admitted func(dialing bool)) (transport.Session, error) {
-	c, err := n.acquireConnection(ctx, target, admitted)
+// NewNetwork returns the product's pool and senders for the node self, on a host whose
+// connections lead to the peers of s. It sets the protocol and the addresses of config.
+func (s *Shard) NewNetwork(self peer.ID, config wire.Config) *wire.Network {
+	h := &nodeHost{shard: s, self: self, bus: eventbus.NewBus()}
+	h.identified, _ = h.bus.Emitter(new(event.EvtPeerIdentificationCompleted)) // Fails only for a type that is not a pointer.
+	config.Protocol, config.AnnounceAddrs = swarm.Protocol, s.GetRecordAddrs()
+	config.Bootstrap = func() []peer.AddrInfo { return []peer.AddrInfo{{Addrs: []multiaddr.Multiaddr{model.ListenAddr}}} }
+	created, err := wire.New(h, config)
 	if err != nil {
-		return nil, err
+		panic(err) // The addresses are constants, and the bus is new.
 	}
-	return &session{network: n, target: target, connection: c}, nil
+	return created
 }
 
-func (n *Network) acquireConnection(ctx context.Context, target peer.AddrInfo, admitted func(dialing bool)) (*connection, error) {
-	if c := n.reuseOrReserve(target.ID); c != nil {
-		admitted(false)
-		return c, nil
-	}
-	var remote *model.Peer
-	var startedAt time.Time
-	err := n.limiter.AcquireConnection(ctx)
-	if err == nil {
-		if err = n.limiter.WaitForDial(ctx); err == nil {
-			admitted(true)
-			startedAt = time.Now()
-			remote, err = n.dialPeer(ctx, target)
-		}
-		if err != nil {
-			n.limiter.ReleaseConnection()
-		}
-	}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if err != nil {
-		n.demand--
-		return nil, err
-	}
-	c := &connection{network: n, closed: make(chan struct{}), userCount: 1}
-	c.Connection = remote.Connect(n.self, startedAt, c)
-	n.connections[target.ID] = c
-	return c, nil
+// nodeHost implements connpool.DedicatedHost, and those methods of host.Host that package wire calls. It accepts no connection.
+type nodeHost struct {
+	host.Host
+	shard      *Shard
+	self       peer.ID
+	bus        event.Bus
+	identified event.Emitter
+	// batchPeers holds the IDs that listed the batch protocol.
+	batchPeers sync.Map
+
+	mutex                  sync.Mutex
+	notifiee               network.Notifiee
+	socketCount, peakCount int
 }
 
-// reuseOrReserve takes the open connection to id. If there is none, it makes room for one and returns nil.
-func (n *Network) reuseOrReserve(id peer.ID) *connection {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if c := n.connections[id]; c != nil {
-		c.stopIdling()
-		c.userCount++
-		return c
-	}
-	if n.demand++; n.demand > n.config.MaxConnections && n.idle.Len() > 0 {
-		victim := n.idle.Front()
-		for victim.Next() != nil && victim.Value.(*connection).isRetained() {
-			victim = victim.Next()
-		}
-		victim.Value.(*connection).closeLocked()
-	}
-	return nil
+func (h *nodeHost) ID() peer.ID                    { return h.self }
+func (h *nodeHost) EventBus() event.Bus            { return h.bus }
+func (h *nodeHost) Network() network.Network       { return hostNetwork{host: h} }
+func (h *nodeHost) Peerstore() peerstore.Peerstore { return hostPeerstore{host: h} }
+
+func (h *nodeHost) SetMaxConnections(maxConnections int) int { return maxConnections }
+func (h *nodeHost) ReserveSocket(context.Context) error      { h.addSockets(1); return nil }
+func (h *nodeHost) ReleaseSocket()                           { h.addSockets(-1) }
+
+func (h *nodeHost) ReleaseConn(conn network.Conn) {
+	_ = conn.Close()
+	h.ReleaseSocket()
 }
 
-func (n *Network) dialPeer(ctx context.Context, target peer.AddrInfo) (remote *model.Peer, err error) {
-	if remote = n.shard.ResolveAddrs(target.Addrs); remote == nil {
+func (h *nodeHost) addSockets(delta int) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.socketCount += delta
+	h.peakCount = max(h.peakCount, h.socketCount)
+}
+
+func (h *nodeHost) CountConnections() (current, peak int) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.socketCount, h.peakCount
+}
+
+func (h *nodeHost) DialAddr(ctx context.Context, id peer.ID, addr multiaddr.Multiaddr, commit func() bool) (_ network.Conn, err error) {
+	remote := h.shard.ResolveAddrs([]multiaddr.Multiaddr{addr})
+	if remote == nil {
 		return nil, errRefused
 	}
 	startedAt, rtt := time.Now(), remote.GetRTT()
-	delay := (handshakeRoundTrips + identifyRoundTrips) * rtt
-	switch response := remote.AdmitDial(n.self); {
-	case response == model.Ignore || handshakeRoundTrips*rtt > n.config.DialTimeout:
-		delay, err = n.config.DialTimeout, errTimeout
+	delay := handshakeRoundTrips * rtt
+	switch response := remote.AdmitDial(h.self); {
+	case response == model.Ignore:
+		<-ctx.Done()
 	case response == model.Refuse:
 		delay, err = rtt, errRefused
-	case remote.Spec.ID != target.ID:
-		delay, err = handshakeRoundTrips*rtt, errPeerMismatch
+	case remote.Spec.ID != id:
+		err = errPeerMismatch
 	}
-	if cause := swarm.SleepFor(ctx, delay); cause != nil {
+	if swarm.SleepFor(ctx, delay) != nil || ctx.Err() != nil {
 		err = ctx.Err()
+	} else if err == nil && !commit() {
+		err = context.Canceled
+	} else if err == nil {
+		time.Sleep(identifyRoundTrips * rtt) // The dial timeout does not cover identify.
 	}
-	remote.CountDial(model.Dial{Node: n.self, Target: target.ID, StartedAt: startedAt, Failed: err != nil, LastOpenTime: time.Now()})
-	if err == nil {
-		remote.AddCounters(n.self, swarm.Counters{Bytes: connectionSize})
-		n.limiter.CountOverhead(connectionSize)
+	remote.CountDial(model.Dial{Node: h.self, Target: id, StartedAt: startedAt, Failed: err != nil, LastOpenTime: time.Now()})
+	if err != nil {
+		return nil, err
 	}
-	return remote, err
-}
-
-// Retain implements transport.Network.
-func (n *Network) Retain(peers []peer.ID) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	previous := n.retained
-	n.retained = slices.Clone(peers)
-	for _, id := range previous {
-		if c := n.connections[id]; c != nil {
-			c.closeIfUnneeded()
-		}
+	remote.AddCounters(h.self, swarm.Counters{Bytes: connectionSize})
+	if remote.Spec.Batch {
+		h.batchPeers.Store(id, true)
 	}
+	return newConnection(h, remote, startedAt), h.identified.Emit(event.EvtPeerIdentificationCompleted{Peer: id})
 }
 
-// Addrs implements transport.Network.
-func (n *Network) Addrs() []multiaddr.Multiaddr { return n.shard.GetRecordAddrs() }
-
-// Usage implements transport.Network.
-func (n *Network) Usage() transport.Usage {
-	usage := n.limiter.Usage()
-	usage.RecordSize = recordSize + typicalKeySize
-	return usage
-}
-
-// Close implements transport.Network.
-func (n *Network) Close() error {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	for n.idle.Len() > 0 {
-		n.idle.Front().Value.(*connection).closeLocked()
-	}
-	return nil
-}
-
-// release ends a session's use of the connection.
-func (c *connection) release() {
-	n := c.network
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if c.userCount--; c.userCount > 0 || c.isClosed() {
-		return
-	}
-	if n.demand > n.config.MaxConnections || n.connections[c.Peer.Spec.ID] != c || c.IsSilenced() {
-		c.closeLocked()
-		return
-	}
-	c.idleEntry = n.idle.PushBack(c)
-	c.idleTimer = time.AfterFunc(n.config.IdleTimeout, func() {
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
-		c.closeIfUnneeded()
-	})
-}
-
-// Abort implements model.Link.
-func (c *connection) Abort() {
-	c.network.mutex.Lock()
-	defer c.network.mutex.Unlock()
-	c.closeLocked()
-}
-
-// GetLastOpenTime implements model.Link.
-func (c *connection) GetLastOpenTime() time.Time { return time.Now() }
-
-func (c *connection) isRetained() bool {
-	return slices.Contains(c.network.retained, c.Peer.Spec.ID) && c.network.connections[c.Peer.Spec.ID] == c
-}
-
-func (c *connection) isClosed() bool {
-	select {
-	case <-c.closed:
-		return true
-	default:
-		return false
+func (h *nodeHost) notifyDisconnect(conn network.Conn) {
+	h.mutex.Lock()
+	notifiee := h.notifiee
+	h.mutex.Unlock()
+	if notifiee != nil {
+		notifiee.Disconnected(h.Network(), conn)
 	}
 }
 
-func (c *connection) stopIdling() {
-	if c.idleEntry != nil {
-		c.network.idle.Remove(c.idleEntry)
-		c.idleTimer.Stop()
-		c.idleEntry = nil
-	}
+type hostNetwork struct {
+	network.Network
+	host *nodeHost
 }
 
-func (c *connection) closeIfUnneeded() {
-	if c.userCount == 0 && !c.isRetained() {
-		c.closeLocked()
-	}
+func (n hostNetwork) ConnsToPeer(peer.ID) []network.Conn { return nil }
+func (n hostNetwork) StopNotify(network.Notifiee)        { n.Notify(nil) }
+
+func (n hostNetwork) Notify(notifiee network.Notifiee) {
+	n.host.mutex.Lock()
+	defer n.host.mutex.Unlock()
+	n.host.notifiee = notifiee
 }
 
-func (c *connection) closeLocked() {
-	if c.isClosed() {
-		return
+// hostPeerstore has what identify gives.
+type hostPeerstore struct {
+	peerstore.Peerstore
+	host *nodeHost
+}
+
+func (hostPeerstore) Get(peer.ID, string) (any, error) { return "kubo/simulated", nil }
+
+func (s hostPeerstore) FirstSupportedProtocol(id peer.ID, _ ...protocol.ID) (protocol.ID, error) {
+	if _, hasBatch := s.host.batchPeers.Load(id); hasBatch {
+		return batch.ProtocolID, nil
 	}
-	close(c.closed)
-	c.stopIdling()
-	c.Close()
-	n := c.network
-	if n.connections[c.Peer.Spec.ID] == c {
-		delete(n.connections, c.Peer.Spec.ID)
-	}
-	n.demand--
-	n.limiter.ReleaseConnection()
+	return "", nil
 }
