@@ -6,6 +6,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 	dht "github.com/libp2p/go-libp2p-kad-dht"
+	kbucket "github.com/libp2p/go-libp2p-kbucket"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/peerstore"
 	"github.com/multiformats/go-multiaddr"
@@ -14,15 +15,19 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// findDistantKey returns a key none of whose holders is among the servers closest to provider.
+// findDistantKey returns a key none of whose holders, the spare included, is a server to which the daemon
+// provider may stay connected: one of the closest to its ID, or of the few closest to its witness.
 func (n *serverNetwork) findDistantKey(t *testing.T, provider peer.ID) cid.Cid {
-	neighbours := n.getClosestServers(string(provider))
+	const witnessConnectionCount = 4
+	waitUntil(t, func(c *assert.CollectT) { require.NotNil(c, n.valueKey.Load()) })
+	excluded := slices.Concat(n.getClosestServers(string(provider)), n.getClosestServers(*n.valueKey.Load())[:witnessConnectionCount])
 	for _, key := range generateKeys(t, 1000, multihash.SHA2_256) {
-		if !slices.ContainsFunc(n.getClosestServers(string(key.Hash())), func(id peer.ID) bool { return slices.Contains(neighbours, id) }) {
+		holders := kbucket.SortClosestPeers(n.ids, kbucket.ConvertKey(string(key.Hash())))[:bucketSize+1]
+		if !slices.ContainsFunc(holders, func(id peer.ID) bool { return slices.Contains(excluded, id) }) {
 			return key
 		}
 	}
-	t.Fatalf("every key has a holder that is close to %s", provider)
+	t.Fatalf("every key has a holder that is close to %s or to its witness", provider)
 	return cid.Undef
 }
 

@@ -34,7 +34,11 @@ func newHost(t testing.TB, options ...libp2p.Option) host.Host {
 
 // startKademlia starts an unmodified go-libp2p-kad-dht node in this process.
 func startKademlia(t testing.TB, mode dht.ModeOpt, protocolID protocol.ID, options ...libp2p.Option) *dht.IpfsDHT {
-	node, err := dht.New(newHost(t, options...), dht.Mode(mode), dht.V1ProtocolOverride(protocolID))
+	return startDHT(t, newHost(t, options...), dht.Mode(mode), dht.V1ProtocolOverride(protocolID))
+}
+
+func startDHT(t testing.TB, h host.Host, options ...dht.Option) *dht.IpfsDHT {
+	node, err := dht.New(h, options...)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, node.Close()) })
 	return node

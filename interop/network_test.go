@@ -1,6 +1,7 @@
 package interop
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -8,8 +9,10 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p"
 	dht "github.com/libp2p/go-libp2p-kad-dht"
+	pb "github.com/libp2p/go-libp2p-kad-dht/pb"
 	kbucket "github.com/libp2p/go-libp2p-kbucket"
 	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/libp2p/go-libp2p/p2p/host/peerstore/pstoremem"
@@ -24,6 +27,14 @@ type serverNetwork struct {
 	servers     map[peer.ID]*dht.IpfsDHT
 	ids         []peer.ID
 	clockOffset atomic.Int64
+	// valueKey is the key of the last PUT_VALUE, with which a daemon publishes its witness.
+	valueKey atomic.Pointer[string]
+}
+
+func (n *serverNetwork) observeRequest(_ context.Context, _ network.Stream, request *pb.Message) {
+	if request.GetType() == pb.Message_PUT_VALUE {
+		n.valueKey.Store(new(string(request.GetKey())))
+	}
 }
 
 func (n *serverNetwork) Now() time.Time { return time.Now().Add(time.Duration(n.clockOffset.Load())) }
@@ -33,7 +44,7 @@ func startServerNetwork(t *testing.T, protocolID protocol.ID) *serverNetwork {
 	for range 4 * bucketSize {
 		store, err := pstoremem.NewPeerstore(pstoremem.WithClock(n))
 		require.NoError(t, err)
-		server := startKademlia(t, dht.ModeServer, protocolID, libp2p.Peerstore(store))
+		server := startDHT(t, newHost(t, libp2p.Peerstore(store)), dht.Mode(dht.ModeServer), dht.V1ProtocolOverride(protocolID), dht.OnRequestHook(n.observeRequest))
 		n.servers[server.PeerID()], n.ids = server, append(n.ids, server.PeerID())
 	}
 	for _, id := range n.ids[1:] {

@@ -1,0 +1,30 @@
+# Tests that failed intermittently
+
+All figures are measured.
+
+## `TestGatewayAddressOutlivesIdentifyAddresses`
+
+The test waits until the daemon has disconnected from every holder of a key. That wait timed out in 10 of about 60 runs.
+
+1. Wrong guess: the daemon had chosen the wrong anchors. A model test confirmed such a defect. With one key saved before the first visit, the node
+   never looked up its own ID, and 99 of 100 networks of 1,000 peers ended with wrong anchors. Each prospective anchor is now asked for that ID once.
+   The interop test still failed 8 of 34 runs, because its key arrives after the first visit.
+2. A list of the open connections showed the 8 right anchors and 4 other peers: the holders of the witness, whose connections stay open by design.
+   The test predates the witness and avoided only the daemon's neighbours. It now also avoids those four, and its assertions are unchanged.
+
+Listing the connections first would have taken one run.
+
+## `virtual/restore`
+
+About 1 run in 46 had some 30 keys with 14 holders, exactly one grace after their restore. A trace of the lane's records by prefix showed why.
+Keys whose slot had expired were allowed a whole grace of throughput, the lane got three quarters of the link, and it sends by position.
+The keys that were still findable came last. A link of 1,400 bytes/s, not 1,600, makes that reproducible.
+
+| | Runs that failed at 1,400 bytes/s | `regressed_keys` | Planner model test, by time of the remove |
+|---|---|---|---|
+| Before | 3 of 3 | 347 to 409 | 3 of 3 fail |
+| Expired keys get what the others leave of half a grace | 0 of 3 | 355 to 409 | 1 of 3 fails |
+| They also enter the lane after the others | 0 of 3 | 5 to 267 | 0 of 12 fail |
+
+The cost: fewer keys that only a first announcement or a repair has kept findable are renewed ahead of the backlog.
+A lane that sends by deadline would need no deferral. It was not built, because a receipt covers a range of positions.
