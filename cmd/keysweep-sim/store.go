@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"runtime/pprof"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,17 +20,24 @@ func newStoreCommand() *cobra.Command {
 		Long: `Build large keystores and measure them, on Linux. Each command prints one line of JSON.
 DATA_DIR must be new, empty or the result of one of these commands.`,
 	}
-	command.AddCommand(newStoreBuildCommand(), newStorePutCommand(), newStoreSyncCommand(), newStoreDatasetsCommand(), newStoreServeCommand())
+	command.AddCommand(newStoreBuildCommand(), newStorePutCommand(), newStoreDiskCommand(), newStoreSyncCommand(), newStoreDatasetsCommand(), newStoreServeCommand())
 	return command
 }
 
 // newMeasurementCommand returns a command that prints the result of measure.
 func newMeasurementCommand[Result comparable](name, summary string, measure func(ctx context.Context, dataDir string) (Result, error)) *cobra.Command {
-	return &cobra.Command{
+	var profilePath string
+	command := &cobra.Command{
 		Use:   name + " DATA_DIR",
 		Short: summary,
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if profilePath != "" {
+				if err := startProfile(profilePath); err != nil {
+					return err
+				}
+				defer pprof.StopCPUProfile()
+			}
 			var empty Result
 			result, err := measure(command.Context(), arguments[0])
 			if result != empty {
@@ -38,6 +46,8 @@ func newMeasurementCommand[Result comparable](name, summary string, measure func
 			return err
 		},
 	}
+	command.Flags().StringVar(&profilePath, "cpu-profile", "", "`file` for a CPU profile of this process")
+	return command
 }
 
 // addLoadFlags binds flags to load, whose values are the defaults.
@@ -68,8 +78,20 @@ func newStorePutCommand() *cobra.Command {
 	addLoadFlags(command, &options.Load)
 	command.Flags().Float64Var(&options.RepeatShare, "repeat", 0, `fraction of keys that "build" has saved; the others are new`)
 	command.Flags().Lookup("repeat").NoOptDefVal = "1"
+	command.Flags().Uint64Var(&options.BuiltKeys, "built-keys", 0, `draw the repeats at random from this many keys of "build"; 0 takes its oldest keys`)
 	command.Flags().BoolVar(&options.Removes, "remove", false, "remove the keys")
 	command.Flags().BoolVar(&options.IsCold, "cold", false, "keep the tables out of the page cache")
+	return command
+}
+
+func newStoreDiskCommand() *cobra.Command {
+	var options storebench.DiskOptions
+	command := newMeasurementCommand("disk", "Measure uncached random reads of the tables", func(ctx context.Context, dataDir string) (storebench.DiskResult, error) {
+		return storebench.MeasureDisk(ctx, dataDir, options)
+	})
+	command.Flags().IntVar(&options.Readers, "readers", 32, "concurrent readers")
+	command.Flags().IntVar(&options.ReadBytes, "read-bytes", 4096, "size of each read")
+	command.Flags().DurationVar(&options.Duration, "duration", 5*time.Second, "time to read for")
 	return command
 }
 

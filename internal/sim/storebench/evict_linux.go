@@ -3,7 +3,6 @@ package storebench
 import (
 	"context"
 	"os"
-	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -14,11 +13,10 @@ const evictionPeriod = 250 * time.Millisecond
 // evictTables drops the tables of dataDir from the page cache, and goes on doing so until ctx ends.
 func evictTables(ctx context.Context, dataDir string) {
 	for {
-		paths, _ := filepath.Glob(filepath.Join(dataDir, "keystore", "tables", "*.sst")) // fails only for an invalid pattern
-		for _, path := range paths {
+		for _, path := range listTables(dataDir) {
 			// A compaction may have deleted the file.
 			if file, err := os.Open(path); err == nil {
-				_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+				evictFile(file)
 				_ = file.Close()
 			}
 		}
@@ -28,4 +26,10 @@ func evictTables(ctx context.Context, dataDir string) {
 		case <-time.After(evictionPeriod):
 		}
 	}
+}
+
+// evictFile drops file from the page cache, and turns off readahead for its descriptor.
+func evictFile(file *os.File) {
+	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM)
 }

@@ -2,7 +2,12 @@
 
 package storebench
 
-import "context"
+import (
+	"context"
+	"os"
+)
 
 // evictTables does nothing, because the benchmarks run only on Linux.
 func evictTables(context.Context, string) {}
+
+func evictFile(*os.File) {}

@@ -69,6 +69,8 @@ type PutOptions struct {
 	Load
 	// RepeatShare is the fraction of the keys that Build has saved. The others are new.
 	RepeatShare float64
+	// BuiltKeys is how many of the first keys of Build the repeats are drawn from. With 0 they are its oldest keys, in order.
+	BuiltKeys uint64
 	// Removes makes the calls remove their keys.
 	Removes bool
 	// IsCold keeps the tables out of the page cache.
@@ -78,10 +80,14 @@ type PutOptions struct {
 // MeasurePut runs a load on the keystore of dataDir.
 func MeasurePut(ctx context.Context, dataDir string, options PutOptions) (StoreResult, error) {
 	getIndex := func(index int64) uint64 {
-		if rand.Float64() < options.RepeatShare {
+		switch {
+		case rand.Float64() >= options.RepeatShare:
+			return drawNewIndex(index)
+		case options.BuiltKeys > 0:
+			return rand.Uint64N(options.BuiltKeys)
+		default:
 			return uint64(index)
 		}
-		return drawNewIndex(index)
 	}
 	if options.IsCold {
 		var evictor sync.WaitGroup
