@@ -11,8 +11,13 @@ import (
 	"github.com/keysweep/keysweep/internal/keystore/base"
 )
 
-// lookupConcurrency is how many shards one call reads at once. A disk serves random reads several times faster in parallel.
-const lookupConcurrency = 16
+// A disk serves random reads several times faster in parallel.
+const (
+	// lookupBatchKeys is how many keys one call reads at once. A commit's fsync may wait behind those reads.
+	lookupBatchKeys = 64
+	// lookupConcurrency is how many shards' holders one call reads at once.
+	lookupConcurrency = 16
+)
 
 // lookup is sorted, distinct keys. The sequence of each entry is what the
 // tables held, or 0, when its shard's flushedCommit was as recorded here. It is
@@ -21,6 +26,9 @@ type lookup struct {
 	keys           Page
 	flushedCommits [base.ShardCount]Sequence
 }
+
+// outdatedCommit in lookup.flushedCommits differs from that of every shard.
+const outdatedCommit = ^Sequence(0)
 
 // countNewKeys counts the keys of r that are neither saved in current nor denied. r is up to date with the tables of current.
 func (s *Store) countNewKeys(current *view, r *request) (count int) {
@@ -54,7 +62,8 @@ func (s *Store) lookUpKeys(ctx context.Context, current *view, l *lookup) error 
 	if err := s.checkOpen(); err != nil {
 		return err
 	}
-	var reads []func() error
+	var candidates []*entry
+	flushedCommits := l.flushedCommits
 	for index, keys := range l.keys.splitByShard() {
 		state := current.shards[index]
 		if l.flushedCommits[index] == state.flushedCommit {
@@ -66,23 +75,20 @@ func (s *Store) lookUpKeys(ctx context.Context, current *view, l *lookup) error 
 		for keyIndex := range keys.entries {
 			keys.entries[keyIndex].setSequence(0)
 		}
-		candidates := slices.DeleteFunc(s.filters.FindCandidates(index, keys.Len(), keys.Key), func(keyIndex int) bool {
-			_, isBuffered := state.findLatest(keys.Position(keyIndex), keys.Key(keyIndex))
-			return isBuffered
-		})
-		if len(candidates) == 0 {
-			l.flushedCommits[index] = state.flushedCommit
-			continue
-		}
-		reads = append(reads, func() error {
-			err := s.readSequences(keys, candidates)
-			if err == nil {
-				l.flushedCommits[index] = state.flushedCommit
+		for _, keyIndex := range s.filters.FindCandidates(index, keys.Len(), keys.Key) {
+			if _, isBuffered := state.findLatest(keys.Position(keyIndex), keys.Key(keyIndex)); !isBuffered {
+				candidates = append(candidates, &keys.entries[keyIndex])
 			}
-			return cmp.Or(err, ctx.Err())
-		})
+		}
+		l.flushedCommits[index], flushedCommits[index] = outdatedCommit, state.flushedCommit
 	}
-	return runReads(reads)
+	for batch := range slices.Chunk(candidates, lookupBatchKeys) {
+		if err := cmp.Or(s.readSequences(batch, l.keys.data), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	l.flushedCommits = flushedCommits
+	return nil
 }
 
 // runReads runs reads on up to lookupConcurrency goroutines, of which the caller's is one.
@@ -105,15 +111,15 @@ func runReads(reads []func() error) error {
 	return cmp.Or(work(), helpers.Wait())
 }
 
-// readSequences sets the sequences of the entries of keys at the indexes candidates from the tables.
-func (s *Store) readSequences(keys Page, candidates []int) error {
-	rows := make([]base.Row, len(candidates))
-	for index, candidate := range candidates {
-		rows[index] = keys.getRow(candidate)
+// readSequences sets the sequences of entries, whose keys are in data, from the tables.
+func (s *Store) readSequences(entries []*entry, data []byte) error {
+	rows := make([]base.Row, len(entries))
+	for index, e := range entries {
+		rows[index] = base.Row{Position: e.position, Key: e.getKey(data)}
 	}
 	err := s.tables.LookUp(rows)
-	for index, candidate := range candidates {
-		keys.entries[candidate].setSequence(rows[index].Sequence)
+	for index, e := range entries {
+		e.setSequence(rows[index].Sequence)
 	}
 	return s.checkRead(err)
 }

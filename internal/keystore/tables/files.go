@@ -24,6 +24,8 @@ type File struct {
 	prefix byte
 }
 
+func formatTableName(fileNumber fmt.Stringer) string { return fileNumber.String() + ".sst" }
+
 // IsDamage reports whether err is about a table whose content is wrong, which no retry cures.
 func IsDamage(err error) bool { return pebble.IsCorruptionError(err) }
 
@@ -40,7 +42,7 @@ func (t *Store) ListFiles() (files []File, err error) {
 	err = t.read(func(db *pebbledb.DB) error {
 		levels, err := db.SSTables()
 		for _, table := range slices.Concat(levels...) {
-			files = append(files, File{table.BackingSSTNum.String() + ".sst", table.Smallest.UserKey[0]})
+			files = append(files, File{formatTableName(table.BackingSSTNum), table.Smallest.UserKey[0]})
 		}
 		return err
 	})

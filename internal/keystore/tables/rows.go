@@ -77,21 +77,16 @@ func (sequenceMapper) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) 
 	return sstable.BlockInterval{}, nil
 }
 
-// sequenceRange is the sequences above after, up to upTo.
-type sequenceRange struct{ after, upTo base.Sequence }
-
-const maxSequence = math.MaxUint64 - 1
-
 // openKeyRows returns an iterator over the rows of keyRange, which is within one
-// shard. It skips the tables and blocks that have no sequence in sequences, so any other row that it shows may be deleted.
-func openKeyRows(reader pebble.Reader, keyRange keyspace.Range, sequences sequenceRange) (*pebble.Iterator, error) {
+// shard. It skips the tables and blocks that have no sequence above after, so any other row that it shows may be deleted.
+func openKeyRows(reader pebble.Reader, keyRange keyspace.Range, after base.Sequence) (*pebble.Iterator, error) {
 	index := base.LocateShard(keyRange.First)
 	options := pebble.IterOptions{LowerBound: appendRowPrefix(nil, keyRange.First), UpperBound: []byte{byte(index), keyTag + 1}}
 	if keyRange.Last < index.Range().Last {
 		options.UpperBound = appendRowPrefix(nil, keyRange.Last+1)
 	}
-	if sequences != (sequenceRange{0, maxSequence}) {
-		options.PointKeyFilters = []pebble.BlockPropertyFilter{sstable.NewBlockIntervalFilter(sequenceProperty, uint64(sequences.after)+1, uint64(sequences.upTo)+1, nil)}
+	if after > 0 {
+		options.PointKeyFilters = []pebble.BlockPropertyFilter{sstable.NewBlockIntervalFilter(sequenceProperty, uint64(after)+1, math.MaxUint64, nil)}
 	}
 	return reader.NewIter(&options)
 }
@@ -104,7 +99,7 @@ func (t *Store) Scan(snapshot *Snapshot, keyRange keyspace.Range, after base.Seq
 		if err != nil {
 			return err
 		}
-		rows, err := openKeyRows(reader, keyRange, sequenceRange{after, maxSequence})
+		rows, err := openKeyRows(reader, keyRange, after)
 		if err != nil {
 			return err
 		}

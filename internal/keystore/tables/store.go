@@ -28,8 +28,7 @@ type Store struct {
 	// damaged tells, for each first byte of a row, that a read has met a damaged table.
 	damaged [statePrefix + 1]atomic.Bool
 
-	// lastLevels caches the last level of each shard. nil is unknown.
-	lastLevels [base.ShardCount]atomic.Pointer[[]lastLevelTable]
+	shards [base.ShardCount]shardTables
 
 	// mutex is held for reading while db is in use, and for writing while it is replaced.
 	mutex sync.RWMutex
@@ -51,22 +50,38 @@ func (t *Store) open(configure func(*pebble.Options)) error {
 	options := newPebbleOptions(t.directory.FS)
 	options.EventListener = &pebble.EventListener{
 		CompactionEnd: func(info pebble.CompactionInfo) {
-			for _, table := range info.Output.Tables {
-				t.noteTable(info.Output.Level, table)
+			// Windows cannot delete a file that is open.
+			for _, level := range info.Input {
+				for _, table := range level.Tables {
+					t.closeTable(table.FileNum)
+				}
 			}
 			t.notify()
 		},
 		TableIngested: func(info pebble.TableIngestInfo) {
 			for _, table := range info.Tables {
-				t.noteTable(table.Level, table.TableInfo)
+				if prefix := table.Smallest.UserKey[0]; prefix < base.ShardCount {
+					t.shards[prefix].isCurrent.Store(false)
+				}
 			}
 		},
-		TableDeleted:   func(pebble.TableDeleteInfo) { t.notify() },
+		TableDeleted: func(info pebble.TableDeleteInfo) {
+			t.closeTable(info.FileNum)
+			t.notify()
+		},
 		DataCorruption: func(info pebble.DataCorruptionInfo) { t.markDamaged(info.Bounds.Start[0]) },
 	}
 	configure(options)
 	t.db, t.openErr = pebbledb.Open(t.directory, options, t.logger, t.notify)
 	return t.openErr
+}
+
+// closeTable ends the lookups in a table file, so that its deletion frees its space.
+func (t *Store) closeTable(fileNumber fmt.Stringer) {
+	path := t.directory.Join(formatTableName(fileNumber))
+	for index := range t.shards {
+		t.shards[index].closeTable(path)
+	}
 }
 
 // Create makes an empty database and leaves it closed.
@@ -150,6 +165,9 @@ func (t *Store) Close() error {
 
 func (t *Store) closeDatabase() error {
 	t.closeSnapshots()
+	for index := range t.shards {
+		t.shards[index].closeAll()
+	}
 	db := t.db
 	if t.db, t.openErr = nil, ErrClosed; db == nil {
 		return nil
