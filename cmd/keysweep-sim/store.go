@@ -130,6 +130,7 @@ func newStoreServeCommand() *cobra.Command {
 	})
 	addLoadFlags(command, &options.Load)
 	command.Flags().Int64Var(&options.SyncKeys, "sync-keys", 0, `sync to this many keys of "build" during the load`)
+	command.Flags().BoolVar(&options.EndsWithSync, "until-synced", false, "stop the load when the sync ends")
 	command.Flags().IntVar(&options.Peers, "peers", 5000, "lightweight lookup peers")
 	command.Flags().Float64Var(&options.RewindShare, "rewind-share", 1.0/128, "fraction of the keyspace behind the sweep cursor that is due at the start, besides the current slot")
 	command.Flags().StringVar(&options.TimelinePath, "timeline", "", "CSV `file` for the latency, CPU time and steal time of each second")

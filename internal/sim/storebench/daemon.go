@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -46,6 +47,8 @@ type DaemonOptions struct {
 	RewindShare float64
 	// SyncKeys makes a sync of so many keys of Build run beside the load, unless it is 0.
 	SyncKeys int64
+	// EndsWithSync stops the load when that sync ends.
+	EndsWithSync bool
 	// TimelinePath names a CSV file for the latency and the CPU times of each second. It may be empty, and needs KeysPerSecond.
 	TimelinePath string
 	// DaemonFlags is added to the daemon's command line.
@@ -83,6 +86,7 @@ type daemonRun struct {
 	// savedSequence is the last commit before the run, and sweepStart the cursor's position, as a fraction of a lap, in the prepared ledger.
 	savedSequence keystore.Sequence
 	sweepStart    float64
+	hasSyncEnded  atomic.Bool
 }
 
 // newDaemonRun starts the peers and prepares the ledger of dataDir. The caller closes the result.
@@ -182,6 +186,7 @@ func (r *daemonRun) startSync(ctx context.Context, result *DaemonResult) (stop f
 		} else if syncing.Err() != nil {
 			err = nil
 		}
+		r.hasSyncEnded.Store(true)
 		done <- err
 	}()
 	defer close(isRunning)
@@ -200,6 +205,9 @@ func (r *daemonRun) runLoad(ctx context.Context, pid int, result *DaemonResult) 
 	var loadErr error
 	load, done := r.options.Load, make(chan struct{})
 	load.observeLatencies = func(observed []time.Duration) { latencies = slices.Clone(observed) }
+	if r.options.EndsWithSync {
+		load.isStopped = r.hasSyncEnded.Load
+	}
 	go func() {
 		defer close(done)
 		result.LoadResult, loadErr = load.run(ctx, drawNewIndex, r.provideKeys)

@@ -20,6 +20,8 @@ type Load struct {
 
 	// observeLatencies may be nil. It receives the latencies in call order, and must not retain them.
 	observeLatencies func([]time.Duration)
+	// isStopped ends the load early, after at least one call. It may be nil.
+	isStopped func() bool
 }
 
 // LoadResult is the rate of a Load and the latencies of its calls.
@@ -54,6 +56,9 @@ func (l Load) run(ctx context.Context, getIndex func(int64) uint64, save func(co
 					return err
 				}
 				latencies[call] = time.Since(scheduled)
+				if l.isStopped != nil && l.isStopped() {
+					break
+				}
 			}
 			return nil
 		})
@@ -61,7 +66,8 @@ func (l Load) run(ctx context.Context, getIndex func(int64) uint64, save func(co
 	if err := callers.Wait(); err != nil {
 		return LoadResult{}, err
 	}
-	rate := float64(l.Keys) / time.Since(start).Seconds()
+	latencies = latencies[:min(startedCalls.Load(), int64(len(latencies)))]
+	rate := float64(min(l.Keys, int64(len(latencies))*l.BatchSize)) / time.Since(start).Seconds()
 	if l.observeLatencies != nil {
 		l.observeLatencies(latencies)
 	}

@@ -3,6 +3,7 @@
 package storebench
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -95,4 +96,26 @@ func TestDatasetsHoldTheKeysOfBuild(t *testing.T) {
 	synced, err := MeasureSync(t.Context(), dataDir, 201)
 	require.NoError(t, err)
 	require.Equal(t, keystore.SyncResult{Added: 50, Unchanged: 151}, *synced.Sync)
+}
+
+func TestStoppedLoadReportsOnlyItsCalls(t *testing.T) {
+	callCount, latencyCount := 0, 0
+	load := Load{Keys: 100, BatchSize: 1, Callers: 1, isStopped: func() bool { return callCount == 3 }}
+	load.observeLatencies = func(latencies []time.Duration) { latencyCount = len(latencies) }
+	_, err := load.run(t.Context(), drawNewIndex, func(context.Context, [][]byte) error { callCount++; return nil })
+	require.NoError(t, err)
+	require.Equal(t, []int{3, 3}, []int{callCount, latencyCount})
+}
+
+func TestDiskReadsStayWithinTables(t *testing.T) {
+	dataDir, options := t.TempDir(), DiskOptions{Readers: 2, ReadBytes: 2 * diskPageSize, Duration: 50 * time.Millisecond}
+	_, err := MeasureDisk(t.Context(), dataDir, options)
+	require.ErrorContains(t, err, "has no table")
+	directory := filepath.Join(dataDir, "keystore", "tables")
+	require.NoError(t, os.MkdirAll(directory, 0o700))
+	for name, size := range map[string]int{"1.sst": 10, "2.sst": 5*diskPageSize + 1, "3.sst": 0, "4.sst": 3 * diskPageSize} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), make([]byte, size), 0o600))
+	}
+	_, err = MeasureDisk(t.Context(), dataDir, options)
+	require.NoError(t, err)
 }
