@@ -93,7 +93,8 @@ func TestLookUpMatchesModel(t *testing.T) {
 			if round == 3 {
 				_, err := store.NewSnapshot()
 				require.NoError(t, err)
-			} else if round == 6 {
+			}
+			if round == 6 {
 				require.NoError(t, store.Compact(0))
 			}
 			var expected, actual []base.Row
