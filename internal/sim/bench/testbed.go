@@ -12,28 +12,35 @@ import (
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/apiclient"
 	"github.com/keysweep/keysweep/internal/keyinput"
+	"github.com/keysweep/keysweep/internal/sim/child"
 	"github.com/keysweep/keysweep/internal/sim/node"
+	"github.com/keysweep/keysweep/internal/sim/role"
+	"github.com/keysweep/keysweep/internal/sim/runner"
 	"github.com/keysweep/keysweep/internal/sim/swarm"
-	"github.com/keysweep/keysweep/internal/sim/swarm/sockets"
 )
 
 // Testbed is a static network and one pinned daemon at a time, for the benchmarks of other packages.
 type Testbed struct {
 	comparison comparison
-	shard      *sockets.Shard
+	peers      *child.Process
 	daemon     *announcer
 }
 
-// NewTestbed starts the peers of config in this process, and reserves cores for the daemon.
+// NewTestbed starts the peers of config and reserves cores for the daemon. The peers have their own
+// process, because their garbage collections would otherwise stall the callers whose latency is measured.
 func NewTestbed(ctx context.Context, config swarm.Config, cores int) (_ *Testbed, err error) {
 	t := &Testbed{comparison: comparison{config: config}}
 	if t.comparison.workspace, err = newWorkspace(cores); err != nil {
 		return nil, err
 	}
-	if t.shard, err = sockets.NewShard(config, sockets.Options{}); err != nil {
+	if t.peers, err = runner.StartSwarmProcess(ctx, t.comparison.getDataDir("swarm"), nil); err != nil {
 		return nil, errors.Join(err, t.comparison.Close())
 	}
-	if t.comparison.swarm, err = swarm.New(ctx, config, t.shard); err != nil {
+	shard, err := role.OpenShard(ctx, t.peers.ReadyLine, config)
+	if err != nil {
+		return nil, errors.Join(err, t.Close())
+	}
+	if t.comparison.swarm, err = swarm.New(ctx, config, shard); err != nil {
 		return nil, errors.Join(err, t.Close())
 	}
 	return t, nil
@@ -93,5 +100,6 @@ func (t *Testbed) Close() error {
 	if t.daemon != nil {
 		t.StopDaemon(syscall.SIGKILL)
 	}
-	return errors.Join(t.shard.Close(), t.comparison.Close())
+	t.peers.Terminate(syscall.SIGKILL)
+	return t.comparison.Close()
 }

@@ -54,6 +54,11 @@ func serveLocalSwarm(directory string) error {
 	return role.ServeSwarm(ctx, listener, sockets.Options{Directory: directory})
 }
 
+// StartSwarmProcess starts a child on cpus whose ReadyLine is the address for role.OpenShard.
+func StartSwarmProcess(ctx context.Context, directory string, cpus []uint64) (*child.Process, error) {
+	return child.Start(ctx, child.Options{Arguments: []string{shardCommand, directory}, LogPath: directory + ".log", CPUs: cpus})
+}
+
 func runLocally(ctx context.Context, s *scenario.Scenario, options Options) (*outcome, error) {
 	_, swarmCPUs, err := child.ReserveCPUs(s.Nodes.Count * s.Nodes.Cores)
 	if err != nil {
@@ -67,7 +72,7 @@ func runLocally(ctx context.Context, s *scenario.Scenario, options Options) (*ou
 	}
 	for index := range (s.Network.Peers*s.Nodes.Count + pairsPerProcess - 1) / pairsPerProcess {
 		directory := filepath.Join(options.Directory, fmt.Sprintf("swarm-%d", index))
-		process, err := child.Start(ctx, child.Options{Arguments: []string{shardCommand, directory}, LogPath: directory + ".log", CPUs: swarmCPUs})
+		process, err := StartSwarmProcess(ctx, directory, swarmCPUs)
 		if err != nil {
 			return nil, err
 		}
