@@ -132,3 +132,17 @@ func BenchmarkCompaction(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(rowCount), "ns/key")
 }
+
+// BenchmarkAddRun fills one shard's runs as small calls do, a key at a time, up to the usual size of a flush.
+func BenchmarkAddRun(b *testing.B) {
+	keys, err := locateKeys(makeKeys(0, 18_000))
+	require.NoError(b, err)
+	order := rand.Perm(keys.Len())
+	b.ReportAllocs()
+	for b.Loop() {
+		state := new(shard)
+		for _, index := range order {
+			state = state.addRun(run{changes: keys.slice(index, index+1)})
+		}
+	}
+}

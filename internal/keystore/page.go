@@ -97,9 +97,6 @@ func (p *Page) grow(keyCount, dataSize int) {
 // reset empties p and keeps its memory.
 func (p *Page) reset() { p.entries, p.data = p.entries[:0], p.data[:0] }
 
-// clone returns a copy of p without unused memory, and with the key bytes in entry order.
-func (p Page) clone() Page { return mergePages(p, Page{}) }
-
 // memorySize returns the bytes that p holds.
 func (p Page) memorySize() int { return len(p.entries)*entrySize + len(p.data) }
 
@@ -229,27 +226,37 @@ func (p Page) selectSaved(after Sequence) Page {
 	return p.selectLatest(after+1, deletedFlag|catalogFlag)
 }
 
-// mergePages copies all entries of two sorted pages into a new sorted page.
-func mergePages(older, newer Page) Page {
-	dataSize := 0
-	for _, entries := range [][]entry{older.entries, newer.entries} {
-		for _, e := range entries {
-			dataSize += int(e.keyLength())
-		}
+// mergePages copies all entries of sorted pages, which are given oldest first, into a new sorted page.
+// It allocates only the result. An entry is copied once more for each older page, so the largest pages should be the oldest.
+func mergePages(pages ...Page) Page {
+	entryStart, dataStart := 0, 0
+	for _, page := range pages {
+		entryStart, dataStart = entryStart+page.Len(), dataStart+page.sumKeyLengths()
 	}
-	merged := Page{make([]entry, older.Len()+newer.Len()), make([]byte, dataSize)}
-	offset := uint32(0)
-	for index := range merged.entries {
-		source := &older
-		if len(older.entries) == 0 || len(newer.entries) > 0 && startsBefore(&newer, &older) {
-			source = &newer
+	merged := Page{make([]entry, entryStart), make([]byte, dataStart)}
+	// The pages merged so far fill the end of merged. The next merge starts before them, and never overtakes its reads.
+	for _, older := range slices.Backward(pages) {
+		newer := merged.slice(entryStart, merged.Len())
+		entryStart, dataStart = entryStart-older.Len(), dataStart-older.sumKeyLengths()
+		for index, offset := entryStart, uint32(dataStart); older.Len() > 0; index++ {
+			source := &older
+			if len(newer.entries) > 0 && startsBefore(&newer, &older) {
+				source = &newer
+			}
+			e := source.entries[0]
+			source.entries = source.entries[1:]
+			merged.entries[index] = entry{e.header, e.position, offset}
+			offset += uint32(copy(merged.data[offset:], e.getKey(source.data)))
 		}
-		e := source.entries[0]
-		source.entries = source.entries[1:]
-		merged.entries[index] = entry{e.header, e.position, offset}
-		offset += uint32(copy(merged.data[offset:], e.getKey(source.data)))
 	}
 	return merged
+}
+
+func (p Page) sumKeyLengths() (size int) {
+	for _, e := range p.entries {
+		size += int(e.keyLength())
+	}
+	return size
 }
 
 // startsBefore reports whether the first key of a precedes that of b.

@@ -11,7 +11,9 @@ import (
 
 const (
 	// runSizeRatio is the least ratio of a run's length to that of the next newer run.
-	runSizeRatio = 3
+	runSizeRatio = 2
+	// usualRunCount exceeds the number of runs in a shard before its flush. It sizes slices so that they stay on the stack.
+	usualRunCount = 16
 	// bitmapThresholdBytes is the size of a shard's runs from which it keeps a positionBitmap.
 	bitmapThresholdBytes = 32 << 10
 )
@@ -111,15 +113,15 @@ func (s *shard) addRun(added run) *shard {
 	if slices.ContainsFunc(added.changes.entries, entry.isDeletion) {
 		next.lastDeletion = added.lastCommit
 	}
-	kept := len(s.runs)
-	for ; kept > s.frozenRuns && s.runs[kept-1].changes.Len() < runSizeRatio*added.changes.Len(); kept-- {
-		older := s.runs[kept-1]
-		added.changes, added.firstCommit = mergePages(older.changes, added.changes), older.firstCommit
+	kept, pages := len(s.runs), make([]Page, 0, usualRunCount)
+	for count := added.changes.Len(); kept > s.frozenRuns && s.runs[kept-1].changes.Len() < runSizeRatio*count; kept-- {
+		count, added.firstCommit = count+s.runs[kept-1].changes.Len(), s.runs[kept-1].firstCommit
+	}
+	for _, older := range s.runs[kept:] {
+		pages = append(pages, older.changes)
 		next.bufferedBytes -= older.changes.memorySize()
 	}
-	if kept == len(s.runs) {
-		added.changes = added.changes.clone()
-	}
+	added.changes = mergePages(append(pages, added.changes)...)
 	next.runs = slices.Concat(s.runs[:kept], []run{added})
 	next.bufferedBytes += added.changes.memorySize()
 	return &next
@@ -210,12 +212,12 @@ func (s *shard) narrowRange(keyRange keyspace.Range, after Sequence, limit int) 
 
 // collectChanges returns the buffered changes in keyRange of the commits above
 // after that have none of excludedFlags. It may include older deletions, which are harmless to apply again.
-func (s *shard) collectChanges(keyRange keyspace.Range, after Sequence, excludedFlags uint64) (changes Page) {
-	for index := len(s.runs) - 1; index >= 0 && s.runs[index].lastCommit > after; index-- {
-		part := s.runs[index].changes.sliceRange(keyRange).selectLatest(after+1, excludedFlags)
-		if part.Len() > 0 {
-			changes = mergePages(part, changes)
+func (s *shard) collectChanges(keyRange keyspace.Range, after Sequence, excludedFlags uint64) Page {
+	parts := make([]Page, 0, usualRunCount)
+	for _, current := range s.runs {
+		if current.lastCommit > after {
+			parts = append(parts, current.changes.sliceRange(keyRange).selectLatest(after+1, excludedFlags))
 		}
 	}
-	return changes
+	return mergePages(parts...)
 }
