@@ -44,6 +44,15 @@ func parseCommonKey(text []byte) multihash.Multihash {
 // decodeBase32 decodes unpadded lower-case base32, and returns nil if text is invalid.
 func decodeBase32(text []byte) []byte {
 	binary := make([]byte, 0, len(text)*5/8)
+	for ; len(text) >= 8; text = text[8:] {
+		// An invalid character makes group negative.
+		digit := func(index int) int64 { return int64(base32Digits[text[index]]) << (35 - 5*index) }
+		group := digit(0) | digit(1) | digit(2) | digit(3) | digit(4) | digit(5) | digit(6) | digit(7)
+		if group < 0 {
+			return nil
+		}
+		binary = append(binary, byte(group>>32), byte(group>>24), byte(group>>16), byte(group>>8), byte(group))
+	}
 	var bits, bitCount uint
 	for _, character := range text {
 		digit := base32Digits[character]

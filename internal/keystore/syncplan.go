@@ -278,7 +278,7 @@ func (p *SyncPlan) compareShard(ctx context.Context, index base.Shard) error {
 		return ctx.Err()
 	})
 	if err == nil {
-		err = keepNewKeys(math.MaxUint64)
+		err = cmp.Or(keepNewKeys(math.MaxUint64), output.ReleaseMemory())
 	}
 	p.shardCounts[index] = counts
 	return cmp.Or(err, listed.Err())

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -28,7 +27,7 @@ const (
 type Options struct {
 	// Directory is created when the file is.
 	Directory durable.Directory
-	// MemoryBytes is the size at which the records in memory are written as a sorted run.
+	// MemoryBytes is the size at which the records in memory, with 8 bytes of index each, are written as a sorted run.
 	MemoryBytes int
 	// BeforeWrite may refuse the write of a run. It may be nil.
 	BeforeWrite func() error
@@ -48,7 +47,7 @@ type Sorter struct {
 	// index holds the position of each record in its high half, and the offset in records in its low half.
 	index []uint64
 	runs  []run
-	// spillBytes is the length of records at which Add writes a run.
+	// spillBytes is the size of records and index at which Add writes a run.
 	spillBytes int
 }
 
@@ -61,16 +60,18 @@ func New(options Options) *Sorter {
 func (s *Sorter) Add(position keyspace.Position, value []byte) error {
 	s.index = append(s.index, uint64(position)<<32|uint64(len(s.records)))
 	s.records = append(append(binary.BigEndian.AppendUint32(s.records, uint32(position)), byte(len(value))), value...)
-	if len(s.records) < s.spillBytes {
+	if s.getMemorySize() < s.spillBytes {
 		return nil
 	}
 	err := s.writeRun()
-	s.spillBytes = max(s.options.MemoryBytes, 2*len(s.records))
+	s.spillBytes = max(s.options.MemoryBytes, 2*s.getMemorySize())
 	if err != nil {
 		return fmt.Errorf("write sort file: %w", err)
 	}
 	return nil
 }
+
+func (s *Sorter) getMemorySize() int { return len(s.records) + 8*len(s.index) }
 
 func (s *Sorter) getBlockSize() int { return max(s.options.MemoryBytes/blocksPerRun, minBlockSize) }
 
@@ -79,7 +80,7 @@ var runBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // appendBlocks sorts the records in memory, and appends them as the blocks of a run that starts at fileOffset.
 func (s *Sorter) appendBlocks(blocks []byte, fileOffset int64) []byte {
-	slices.Sort(s.index)
+	sortIndex(s.index)
 	for rest, blockSize := s.index, s.getBlockSize(); len(rest) > 0; {
 		start := len(blocks)
 		for blocks = append(blocks, make([]byte, base.RecordHeaderSize)...); len(rest) > 0; rest = rest[1:] {
@@ -132,6 +133,17 @@ func (s *Sorter) writeRun() error {
 		s.runs = append(s.runs, written)
 	}
 	s.records, s.index = s.records[:0], s.index[:0]
+	return nil
+}
+
+// ReleaseMemory moves the records in memory to the file, if there is one already.
+func (s *Sorter) ReleaseMemory() error {
+	if len(s.runs) > 0 && len(s.index) > 0 {
+		if err := s.writeRun(); err != nil {
+			return fmt.Errorf("write sort file: %w", err)
+		}
+		s.records, s.index = nil, nil
+	}
 	return nil
 }
 
