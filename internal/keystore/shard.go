@@ -51,7 +51,7 @@ type run struct {
 // shard is the immutable in-memory state of one shard.
 type shard struct {
 	// runs holds every change after flushedCommit, oldest run first.
-	runs []run
+	runs []*run
 	// frozenRuns counts the leading runs that are being flushed, which addRun leaves alone.
 	frozenRuns int
 	// flushedCommit is the last commit whose changes are in the tables, or 0 if the shard has no table.
@@ -122,7 +122,7 @@ func (s *shard) addRun(added run) *shard {
 		next.bufferedBytes -= older.changes.memorySize()
 	}
 	added.changes = mergePages(append(pages, added.changes)...)
-	next.runs = slices.Concat(s.runs[:kept], []run{added})
+	next.runs = slices.Concat(s.runs[:kept], []*run{&added})
 	next.bufferedBytes += added.changes.memorySize()
 	return &next
 }
@@ -136,7 +136,7 @@ func (s *shard) freezeRuns() *shard {
 
 // dropFrozenRuns returns s as it is once its frozen runs are in the tables.
 func (s *shard) dropFrozenRuns() *shard {
-	next := &shard{runs: append([]run(nil), s.runs[s.frozenRuns:]...), flushedCommit: s.frozenCommit(), lastDeletion: s.lastDeletion}
+	next := &shard{runs: append([]*run(nil), s.runs[s.frozenRuns:]...), flushedCommit: s.frozenCommit(), lastDeletion: s.lastDeletion}
 	for _, kept := range next.runs {
 		next.bufferedBytes += kept.changes.memorySize()
 	}
@@ -195,7 +195,7 @@ func (s *shard) visitCatalogRows(keyRange keyspace.Range, prefix []byte, visit f
 
 // mayHaveChanged reports whether a commit above after may have changed a row at position.
 func (s *shard) mayHaveChanged(position keyspace.Position, after Sequence) bool {
-	return after < s.flushedCommit || slices.ContainsFunc(s.runs, func(r run) bool {
+	return after < s.flushedCommit || slices.ContainsFunc(s.runs, func(r *run) bool {
 		return r.lastCommit > after && r.changes.sliceRange(selectPosition(position)).Len() > 0
 	})
 }
