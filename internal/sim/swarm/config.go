@@ -30,7 +30,7 @@ type Config struct {
 	SampleRate float64
 	// ExpectedKeys is the key count of all nodes. It sizes the filters, which grow if it is too low.
 	ExpectedKeys int64
-	// HidesRecords makes lightweight peers on sockets omit all providers from their GET_PROVIDERS replies.
+	// HidesRecords makes lightweight peers on sockets omit all providers from their GET_PROVIDERS replies. They then keep only sampled keys.
 	HidesRecords bool
 	// AnnouncesGateway makes the records of the nodes in virtual time carry an HTTP address.
 	AnnouncesGateway bool

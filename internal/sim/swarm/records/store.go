@@ -54,7 +54,7 @@ func (s *Store) AddRecords(provider peer.ID, receivedAt time.Time, keys ...[]byt
 		for _, key := range chunk {
 			if hash, sampled := s.config.HashKey(key); sampled {
 				s.receiptTimes[hash^providerHash] = receivedAt.UnixNano()
-			} else {
+			} else if !s.config.HidesRecords {
 				unsampled = append(unsampled, hash^providerHash)
 			}
 		}
