@@ -17,7 +17,7 @@ func newPebbleOptions(fs vfs.FS) *pebble.Options {
 	options := &pebble.Options{
 		FS:                  fs,
 		FormatMajorVersion:  pebbleFormat,
-		CacheSize:           32 << 20,
+		CacheSize:           16 << 20,
 		DisableWAL:          true,
 		MemTableSize:        64 << 10,
 		DisableTableStats:   true,
