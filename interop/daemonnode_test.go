@@ -29,6 +29,7 @@ type daemonStats struct {
 	Totals   struct {
 		Records, Streams, Dials int
 		BytesSent               int `json:"bytes_sent"`
+		FailedVisits            int `json:"failed_visits"`
 	}
 }
 
