@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -105,4 +106,38 @@ func TestPositionSourceReturnsOnlySavedKeysAtItsPositions(t *testing.T) {
 	keys, err = source.ReadKeys(saved[9].key, 2)
 	require.NoError(t, err)
 	require.Equal(t, [][]byte{saved[99].key}, keys)
+}
+
+// BenchmarkRepairScan reads the keys that peers gain when one joins or leaves, at 120,000 records per peer.
+func BenchmarkRepairScan(b *testing.B) {
+	const peerCount, keysPerPeer, holderCount = 1000, 5800, keyspace.ReplicaCount + 1
+	store, err := keystore.Open(b.TempDir(), keystore.Options{})
+	require.NoError(b, err)
+	defer store.Close()
+	random := rand.New(rand.NewPCG(1, 1))
+	var population keyspace.Population
+	for commit := range peerCount {
+		keys := make([][]byte, keysPerPeer)
+		for index := range keys {
+			keys[index], _ = multihash.Sum(fmt.Append(nil, commit, index), multihash.SHA2_256, -1)
+		}
+		require.NoError(b, store.Put(b.Context(), keys))
+		population.Insert(keyspace.Position(random.Uint32()))
+	}
+	engine, recordCount := &Engine{config: Config{Store: store}}, 0
+	readAll := func(positions keyspace.Set) {
+		source := engine.newKeySource([]ledger.Selection{{Positions: positions, UpTo: math.MaxInt64}})
+		for keys, _ := source.ReadKeys(nil, 700); len(keys) > 0; keys, _ = source.ReadKeys(keys[len(keys)-1], 700) {
+			recordCount += len(keys)
+		}
+	}
+	for b.Loop() {
+		readAll(population.Assign(population[random.IntN(peerCount)], holderCount))
+		departed := random.IntN(peerCount)
+		remaining := slices.Delete(slices.Clone(population), departed, departed+1)
+		for _, neighbor := range remaining[max(0, departed-64):min(len(remaining), departed+64)] {
+			readAll(remaining.Assign(neighbor, holderCount).Subtract(population.Assign(neighbor, holderCount)))
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(recordCount), "ns/record")
 }
