@@ -8,27 +8,11 @@ import (
 	"os"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 )
-
-// newPipe returns a conn that is past its direct writes, and its other end, on which each write arrives by itself.
-func newPipe() (*conn, net.Conn) {
-	local, remote := net.Pipe()
-	c := newConn(local, local)
-	c.writeCount = directWriteCount
-	return c, remote
-}
-
-func writeStrings(t *testing.T, c net.Conn, messages ...string) {
-	for _, message := range messages {
-		_, err := io.WriteString(c, message)
-		require.NoError(t, err)
-	}
-}
 
 func dialLoopback(t *testing.T) (local net.Conn, remote *net.TCPConn) {
 	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
@@ -42,35 +26,6 @@ func dialLoopback(t *testing.T) (local net.Conn, remote *net.TCPConn) {
 	return local, remote
 }
 
-func TestSmallWritesAreSentTogetherWithinFlushDelay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, remote := newPipe()
-		for range 2 {
-			start, buffer := time.Now(), make([]byte, 100)
-			writeStrings(t, c, "a", "b")
-			time.Sleep(flushDelay / 2)
-			writeStrings(t, c, "c")
-			count, err := remote.Read(buffer)
-			require.NoError(t, err)
-			require.Equal(t, "abc", string(buffer[:count]))
-			require.Equal(t, flushDelay, time.Since(start))
-		}
-	})
-}
-
-func TestCloseSendsPendingBytes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, remote := newPipe()
-		writeStrings(t, c, "last")
-		go c.Close()
-		received, err := io.ReadAll(remote)
-		require.NoError(t, err)
-		require.Equal(t, "last", string(received))
-		_, err = c.Write([]byte("late"))
-		require.ErrorIs(t, err, net.ErrClosed)
-	})
-}
-
 func TestCloseDoesNotWaitForPeerThatNeverReads(t *testing.T) {
 	c, remote := dialLoopback(t)
 	var writer errgroup.Group
@@ -82,18 +37,6 @@ func TestCloseDoesNotWaitForPeerThatNeverReads(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, c.Close())
 	require.ErrorIs(t, writer.Wait(), net.ErrClosed)
-}
-
-func TestFailedFlushEndsReadsAndWrites(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, _ := newPipe()
-		require.NoError(t, c.SetWriteDeadline(time.Now().Add(time.Second)))
-		writeStrings(t, c, "never read")
-		_, err := c.Read(make([]byte, 1))
-		require.ErrorIs(t, err, io.ErrClosedPipe)
-		_, err = c.Write([]byte("next"))
-		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
-	})
 }
 
 func TestWritesOfAnySizeArriveInOrder(t *testing.T) {

@@ -8,20 +8,20 @@ import (
 	"unsafe"
 )
 
-// rawIO reads and writes a non-blocking socket without telling Go's scheduler of the system call.
+// rawConn reads and writes a non-blocking socket without telling Go's scheduler of the system call.
 // An ordinary call wakes the runtime's monitor thread, which then polls every 20 µs and
 // moves the processor of any longer call to another thread. These calls never block.
-type rawIO struct {
-	socket *net.TCPConn
-	raw    syscall.RawConn
+type rawConn struct {
+	net.Conn
+	raw syscall.RawConn
 }
 
-func newSocketIO(socket *net.TCPConn) io.ReadWriter {
+func wrapSocket(socket *net.TCPConn) net.Conn {
 	raw, _ := socket.SyscallConn() // Fails only for a nil socket.
-	return rawIO{socket, raw}
+	return rawConn{socket, raw}
 }
 
-func (r rawIO) Read(buffer []byte) (count int, err error) {
+func (r rawConn) Read(buffer []byte) (count int, err error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
@@ -36,7 +36,7 @@ func (r rawIO) Read(buffer []byte) (count int, err error) {
 	return count, err
 }
 
-func (r rawIO) Write(data []byte) (writtenCount int, err error) {
+func (r rawConn) Write(data []byte) (writtenCount int, err error) {
 	var errno syscall.Errno
 	err = r.raw.Write(func(descriptor uintptr) (isDone bool) {
 		for errno = 0; errno == 0 && writtenCount < len(data); {
@@ -50,11 +50,11 @@ func (r rawIO) Write(data []byte) (writtenCount int, err error) {
 }
 
 // wrapError returns pollErr, or else errno in the form that package net uses.
-func (r rawIO) wrapError(operation string, pollErr error, errno syscall.Errno) error {
+func (r rawConn) wrapError(operation string, pollErr error, errno syscall.Errno) error {
 	if pollErr != nil || errno == 0 {
 		return pollErr
 	}
-	return &net.OpError{Op: operation, Net: "tcp", Source: r.socket.LocalAddr(), Addr: r.socket.RemoteAddr(), Err: os.NewSyscallError(operation, errno)}
+	return &net.OpError{Op: operation, Net: "tcp", Source: r.LocalAddr(), Addr: r.RemoteAddr(), Err: os.NewSyscallError(operation, errno)}
 }
 
 // transferBytes makes the system call trap, which is read or write, with a buffer that is not empty.

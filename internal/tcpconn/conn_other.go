@@ -1,0 +1,7 @@
+//go:build !linux
+
+package tcpconn
+
+import "net"
+
+func wrapSocket(socket *net.TCPConn) net.Conn { return socket }
