@@ -2,8 +2,10 @@ package peertable
 
 import (
 	"math"
+	"time"
 
 	"github.com/keysweep/keysweep/internal/clock"
+	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
 const (
@@ -11,6 +13,9 @@ const (
 	auditSpacing = 2.5
 	// maxResendCount bounds the resends per interval to a peer that does not seem to have restarted.
 	maxResendCount = 4
+	// maxUrgentResendCount is that bound while fewer than minSafeHolders of the peers around it keep their records.
+	maxUrgentResendCount = 24
+	minSafeHolders       = keyspace.FindableCount + 3
 	// minRestartPassCount is the number of consecutive passed audits after which a loss counts as a restart.
 	minRestartPassCount = 6
 	// priorAuditCount is the number of passed audits that the loss rate assumes, so that a few failures do not dominate it.
@@ -19,6 +24,8 @@ const (
 
 type auditState struct {
 	nextAudit ProbeTime
+	// lastAudit is the time of the last audit, or else of the first answer.
+	lastAudit clock.Instant
 	// hasShownRecord is set once an audit has found a record.
 	hasShownRecord bool
 	// presentCount and absentCount are the consecutive audits that found a record, and that found none.
@@ -42,8 +49,9 @@ type auditTotals struct {
 }
 
 // IsAuditDue reports whether the next query to p should check for a record.
+// In a network with few peers every query does, because a key cannot spare a holder.
 func (t *Table) IsAuditDue(p *Peer) bool {
-	return p.hasAnswered && (p.nextAudit <= t.config.Probes.Now() || t.ArePeersLosingRecords())
+	return p.hasAnswered && (p.nextAudit <= t.config.Probes.Now() || t.ArePeersLosingRecords() || len(t.live) < minSafeHolders)
 }
 
 // ArePeersLosingRecords reports whether a peer has lost its records within the grace. Every query is then an audit.
@@ -64,17 +72,23 @@ func (p *Peer) KeepsRecords() bool {
 // RecordAudit handles the result of an audit, and reports whether all records of p must be sent again.
 //
 // Absence is no proof of loss, because some servers hide a provider's own
-// record. A peer that has never shown one gets a single resend. A peer that showed
-// one at its previous audit gets one after each restart, and a bounded number otherwise.
+// record. A peer that has never shown one gets a single resend. Any other
+// gets one after each restart, and a bounded number otherwise.
 func (t *Table) RecordAudit(p *Peer, hasRecord bool) (needsResend bool) {
 	// In a calm network more of the probes are audits, so that each peer is still audited about once a grace.
 	probes := t.config.Probes
 	p.nextAudit = probes.Now().Add(min(auditSpacing, float64(t.config.Grace)/float64(probes.Period())-MaxProbeJitter))
-	hasRestarted := p.presentCount > 0 && p.mayHaveRestarted || p.presentCount >= minRestartPassCount
+	hasRestarted := p.hasShownRecord && p.mayHaveRestarted || p.presentCount >= minRestartPassCount
 	if p.hasShownRecord && !p.mayHaveRestarted {
 		t.countAudit(hasRecord)
+		if !p.isLossUnrepaired {
+			t.recordObservation(&t.hazards.recordLoss, p.lastAudit, !hasRecord)
+		}
+	} else if p.lastResend == 0 && !p.mayHaveRestarted && t.audits.showingCount > 0 {
+		// Where visits are rare, first audits are most of the evidence.
+		t.recordObservation(&t.hazards.recordLoss, p.lastAudit, !hasRecord)
 	}
-	p.mayHaveRestarted = false
+	p.mayHaveRestarted, p.lastAudit = false, t.clock.Now()
 	if hasRecord {
 		if !p.hasShownRecord && p.status == Live {
 			t.audits.showingCount++
@@ -86,7 +100,7 @@ func (t *Table) RecordAudit(p *Peer, hasRecord bool) (needsResend bool) {
 		p.nextAudit = 0
 	}
 	now := t.clock.Wall()
-	nextResend := max(p.lastResend, now.Add(-t.config.Interval)).Add(t.config.Interval / maxResendCount)
+	nextResend := max(p.lastResend, now.Add(-t.config.Interval)).Add(t.config.Interval / time.Duration(t.getResendLimit(p)))
 	needsResend = hasRestarted || p.lastResend == 0 || p.hasShownRecord && nextResend <= now
 	if p.isLossUnrepaired = !needsResend; needsResend && !hasRestarted {
 		p.lastResend = nextResend
@@ -96,6 +110,20 @@ func (t *Table) RecordAudit(p *Peer, hasRecord bool) (needsResend bool) {
 		t.recordDeparture(p)
 	}
 	return needsResend
+}
+
+// getResendLimit returns the resends per interval that p may get without a sign of a restart.
+func (t *Table) getResendLimit(p *Peer) int {
+	holderCount := 0
+	for _, neighbor := range t.FindClosest(p.position, keyspace.ReplicaCount) {
+		if neighbor != p && neighbor.absentCount == 0 {
+			holderCount++
+		}
+	}
+	if holderCount < minSafeHolders {
+		return maxUrgentResendCount
+	}
+	return maxResendCount
 }
 
 func (t *Table) countAudit(hasRecord bool) {

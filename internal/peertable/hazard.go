@@ -1,35 +1,94 @@
 package peertable
 
-import "time"
+import (
+	"math"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/capacity"
+	"github.com/keysweep/keysweep/internal/clock"
+)
 
 const (
-	// hazardVisits is the number of recent visits over which the hazard is averaged.
+	// hazardVisits is the least number of recent visits over which a hazard is averaged.
 	hazardVisits = 48
 	// minMassFailures is the failures among those that steady churn does not explain.
 	minMassFailures = 8
+	// priorIntervals is the observation time that the assumed churn is worth. Only visits replace it, not the passing of time.
+	priorIntervals = 4
 )
 
-// hazard relates the recent visits to live peers that failed to the time for which those peers had not been seen.
-// Unlike a rate of departures over time, it does not lag when visits are rare.
-type hazard struct{ failureCount, unseenSeconds float64 }
+// hazard relates the changes that recent visits revealed to the time for which those peers had not been seen.
+// Unlike a rate of changes over time, it does not lag when visits are rare.
+type hazard struct {
+	changeCount, unseenSeconds float64
+	updatedAt                  clock.Instant
+}
 
-// recordHazard enters a visit to the live peer p.
-func (t *Table) recordHazard(p *Peer, hasFailed bool) {
-	h, decay := &t.hazard, 1-1.0/hazardVisits
-	h.failureCount, h.unseenSeconds = decay*h.failureCount, decay*h.unseenSeconds+min(t.clock.Since(p.lastAnswer), t.config.Interval).Seconds()
-	if hasFailed {
-		h.failureCount++
+// hazards has one hazard for each change that can cost a key a holder without the node's knowledge.
+type hazards struct {
+	departure, recordLoss hazard
+	// firstAnswer and recovery cover the failed peers that had never answered, and the others.
+	firstAnswer, recovery hazard
+	// recentFailureCount counts the failures among the last hazardVisits visits to live peers.
+	recentFailureCount float64
+}
+
+func newHazards(interval time.Duration) hazards {
+	return hazards{departure: hazard{changeCount: priorIntervals * capacity.ReferenceChurn, unseenSeconds: priorIntervals * interval.Seconds()}}
+}
+
+// recordObservation enters into h a visit to a peer whose state was last seen at lastSeen.
+func (t *Table) recordObservation(h *hazard, lastSeen clock.Instant, hasChanged bool) {
+	decay := max(1-1.0/hazardVisits, math.Exp(-4*float64(t.clock.Since(h.updatedAt))/float64(t.config.Grace)))
+	*h = hazard{decay * h.changeCount, decay*h.unseenSeconds + t.getUnseenTime(lastSeen).Seconds(), t.clock.Now()}
+	if hasChanged {
+		h.changeCount++
 	}
 }
 
-// EstimateUnseenChurn returns the share of peers that have left, among those that were last seen unseenTime ago.
-func (t *Table) EstimateUnseenChurn(unseenTime time.Duration) float64 {
-	h := t.hazard
-	recentRate := h.failureCount / max(h.unseenSeconds, t.config.Interval.Seconds())
-	share := max(recentRate, t.config.Probes.MeasureChurn()/t.config.Interval.Seconds()) * unseenTime.Seconds()
-	if h.failureCount >= minMassFailures {
-		// A mass departure takes the same share of peers however lately they were seen.
-		return max(share, 2*h.failureCount/hazardVisits)
+func (t *Table) getUnseenTime(lastSeen clock.Instant) time.Duration {
+	return min(t.clock.Since(lastSeen), t.config.Interval)
+}
+
+// estimateChanges returns the expected changes of one peer since lastSeen, at the rate of h plus one standard deviation.
+func (t *Table) estimateChanges(h hazard, lastSeen clock.Instant) float64 {
+	return (h.changeCount + math.Sqrt(h.changeCount)) / max(h.unseenSeconds, t.config.Interval.Seconds()) * t.getUnseenTime(lastSeen).Seconds()
+}
+
+// recordLiveVisit enters a visit to a peer that had answered the previous one.
+func (t *Table) recordLiveVisit(p *Peer, hasFailed bool) {
+	t.recordObservation(&t.hazards.departure, p.lastAnswer, hasFailed)
+	if t.hazards.recentFailureCount *= 1 - 1.0/hazardVisits; hasFailed {
+		t.hazards.recentFailureCount++
 	}
-	return share
+}
+
+// recordRetry enters a visit to p, if its previous one failed and a reply has named it since.
+func (t *Table) recordRetry(p *Peer, hasAnswered bool) {
+	if p.HasFailed() && p.lastReferral > p.lastFailure {
+		t.recordObservation(t.getReturnHazard(p), p.lastFailure, hasAnswered)
+	}
+}
+
+func (t *Table) getReturnHazard(p *Peer) *hazard {
+	if p.hasAnswered {
+		return &t.hazards.recovery
+	}
+	return &t.hazards.firstAnswer
+}
+
+// EstimateReturnChance returns the chance that the failed peer p, which replies still name, is live by now.
+func (t *Table) EstimateReturnChance(p *Peer) float64 {
+	return min(1, t.estimateChanges(*t.getReturnHazard(p), p.lastFailure))
+}
+
+// EstimateUnseenChurn returns how often the live peer p is expected to have left or lost its records since the node last checked.
+func (t *Table) EstimateUnseenChurn(p *Peer) float64 {
+	longTerm := t.config.Probes.MeasureChurn() * float64(t.getUnseenTime(p.lastAnswer)) / float64(t.config.Interval)
+	departures := max(t.estimateChanges(t.hazards.departure, p.lastAnswer), longTerm)
+	if failureCount := t.hazards.recentFailureCount; failureCount >= minMassFailures {
+		// A mass departure takes the same share of peers however lately they were seen.
+		departures = max(departures, 2*failureCount/hazardVisits)
+	}
+	return departures + t.estimateChanges(t.hazards.recordLoss, p.lastAudit)
 }

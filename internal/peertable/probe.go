@@ -110,7 +110,12 @@ func (s *ProbeSchedule) EstimateChurn() float64 {
 }
 
 func (s *ProbeSchedule) updatePeriod() {
-	s.period = clock.Scale(s.interval, 1/capacity.CountProbes(s.EstimateChurn()))
+	churn := s.EstimateChurn()
+	if s.probedCount < minSafeHolders {
+		// So few peers cannot show that the network is calm, and one change makes every key unfindable.
+		churn = max(churn, capacity.ReferenceChurn)
+	}
+	s.period = clock.Scale(s.interval, 1/capacity.CountProbes(churn))
 }
 
 // ChurnHistory is the measured turnover, which outlasts a restart. Its time is in intervals.

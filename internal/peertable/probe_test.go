@@ -145,5 +145,5 @@ func TestChurnIsMeasuredByUptime(t *testing.T) {
 		f.failVisit(p)
 	}
 	require.Greater(t, f.probes.MeasureUptimeChurn().Mature, 1.0, "departures of mature peers must show at once")
-	require.Greater(t, f.EstimateUnseenChurn(time.Minute), 0.1, "a mass departure also takes peers that were just seen")
+	require.Greater(t, f.EstimateUnseenChurn(f.peers[0]), 0.1, "a mass departure also takes peers that were just seen")
 }

@@ -79,7 +79,10 @@ func (t *Table) RecordAbandonedQuery(p *Peer, elapsed time.Duration) {
 func (t *Table) RecordAnswer(p *Peer) {
 	t.resolveCandidate(p, true)
 	if p.status == Live {
-		t.recordHazard(p, false)
+		t.recordLiveVisit(p, false)
+	}
+	if t.recordRetry(p, true); !p.hasAnswered {
+		p.lastAudit = t.clock.Now()
 	}
 	p.hasAnswered, p.lastAnswer, p.failureCount = true, t.clock.Now(), 0
 	if p.upSince == 0 {
@@ -114,10 +117,11 @@ func (t *Table) RecordFailure(p *Peer) {
 	t.MarkFailed(p)
 	if p.failureCount == 0 && p.hasAnswered && !t.detector.isActive {
 		t.recordDeparture(p)
-		t.recordHazard(p, true)
+		t.recordLiveVisit(p, true)
 		t.endUptime(p)
 	}
 	t.resolveCandidate(p, false)
+	t.recordRetry(p, false)
 	p.failureCount++
 	p.lastFailure, p.isReferred = t.clock.Now(), false
 	backoff := clock.ComputeBackoff(t.getFirstBackoff(), p.failureCount, t.config.Interval/3)
@@ -149,15 +153,26 @@ func (t *Table) endBackoff(p *Peer) {
 // PlanRetry reports whether a failed peer is retried after its backoff, and returns its deadline.
 // When the budget is short, the peers most likely to answer go first: those that failed
 // once, latest first, so that one transient failure does not wait behind a mass departure.
+// Those that no reply names go last.
 func (t *Table) PlanRetry(p *Peer) (deadline clock.Instant, isRetried bool) {
 	isRetried = p.isReferred || p.failureCount <= 1 || p.hasAnswered && p.failureCount <= maxUnreferredRetries
 	switch {
+	case !p.isReferred && (p.failureCount > 1 || t.clock.Since(p.lastFailure) > t.config.Grace):
+		return p.notBefore.Add(t.config.Interval), isRetried
 	case !p.hasAnswered:
 		return p.notBefore.Add(t.config.Grace/2 + p.notBefore.Sub(p.lastFailure)), isRetried
 	case p.failureCount == 1:
 		return -p.lastFailure, isRetried
 	default:
 		return p.notBefore.Add(p.notBefore.Sub(p.lastFailure)), isRetried
+	}
+}
+
+// expireReferral notes that replies have ceased to name a failed peer.
+func (t *Table) expireReferral(p *Peer) {
+	if p.status == Failed && p.isReferred && t.clock.Since(p.lastReferral) > t.config.Grace {
+		p.isReferred = false
+		t.MarkChanged(p)
 	}
 }
 

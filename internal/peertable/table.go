@@ -3,7 +3,6 @@
 package peertable
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -48,14 +47,14 @@ type Table struct {
 	size     keyspace.SizeEstimator
 	detector failureDetector
 	audits   auditTotals
-	hazard   hazard
+	hazards  hazards
 	// meanLatency is the recent duration of a dial and a query.
 	meanLatency time.Duration
 }
 
 // New returns an empty table of a node that is offline.
 func New(config Config) *Table {
-	return &Table{config: config, clock: config.Clock, peers: map[peer.ID]*Peer{}, detector: failureDetector{isActive: true}}
+	return &Table{config: config, clock: config.Clock, peers: map[peer.ID]*Peer{}, detector: failureDetector{isActive: true}, hazards: newHazards(config.Interval)}
 }
 
 // TakeChanged returns a peer whose status, assignment or backoff has changed since it was last returned, or nil.
@@ -109,16 +108,6 @@ func (t *Table) FindClosest(position keyspace.Position, count int) []*Peer {
 		}
 	}
 	return closest
-}
-
-// FindLikelyClosest is FindClosest among the live peers and the candidates that are expected to answer.
-func (t *Table) FindLikelyClosest(position keyspace.Position, count int) []*Peer {
-	closest := t.FindClosest(position, count)
-	if pending := t.pending.slice(t.live.Enclose(keyspace.NewPrefix(position, keyspace.PositionBits), count)); len(pending) > 0 {
-		closest = append(closest, pending[:min(len(pending), maxOpenReferrals)]...)
-		slices.SortFunc(closest, func(a, b *Peer) int { return cmp.Compare(a.position^position, b.position^position) })
-	}
-	return closest[:min(len(closest), count)]
 }
 
 // GetAssignment returns the positions whose keys p should hold if it is live.
@@ -235,7 +224,8 @@ func (t *Table) RecordChunk(p *Peer, hasFailed, hasProgressed bool) {
 	if !hasFailed {
 		p.failingSince = 0
 	} else {
-		if p.failingSince == 0 {
+		// The peer may have restarted, and the rest of the transfer would hide that from most audits.
+		if p.nextAudit = 0; p.failingSince == 0 {
 			p.failingSince = t.clock.Now()
 		}
 		p.notBefore = t.clock.Now().Add(clock.ComputeBackoff(min(t.getFirstBackoff(), time.Second), p.stalledCount+1, t.config.Grace/2))
@@ -263,7 +253,7 @@ func (t *Table) Restore(checkpoint Checkpoint, downtime time.Duration) *Peer {
 	p.hasAnswered, p.hasShownRecord, p.lastResend = true, checkpoint.ShowedRecord, min(checkpoint.LastResend, t.clock.Wall())
 	if checkpoint.Live {
 		p.status, p.isReliable, p.lastAnswer = Live, true, now.Add(-min(downtime, t.config.Interval))
-		p.upSince = min(checkpoint.UpSince, t.clock.Wall())
+		p.upSince, p.lastAudit = min(checkpoint.UpSince, t.clock.Wall()), p.lastAnswer
 		t.listLive(p)
 	} else {
 		// Replies that name the peer shorten this backoff.

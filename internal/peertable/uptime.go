@@ -3,6 +3,7 @@ package peertable
 import (
 	"github.com/keysweep/keysweep/internal/capacity"
 	"github.com/keysweep/keysweep/internal/clock"
+	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
 // maturityGraces is the uptime from which a peer is mature: 8 h by default.
@@ -21,12 +22,14 @@ func (t *Table) GetMaturityTime(p *Peer) clock.Wall {
 }
 
 // CountUptimes counts the young and the mature peers, to which the following departures are related.
+// The same pass expires the referrals of failed peers.
 func (t *Table) CountUptimes() {
 	u := &t.config.Probes.uptimes
 	u.youngCount, u.matureCount = 0, 0
 	for _, p := range t.sorted {
 		switch {
 		case p.status != Live:
+			t.expireReferral(p)
 		case t.GetMaturityTime(p) > t.clock.Wall():
 			u.youngCount++
 		default:
@@ -46,9 +49,12 @@ func (t *Table) endUptime(p *Peer) {
 	p.upSince = 0
 }
 
-// MeasureUptimeChurn returns the churn of young and of mature peers.
+// MeasureUptimeChurn returns the churn of young and of mature peers, or zero if they are too few to tell it from chance.
 func (s *ProbeSchedule) MeasureUptimeChurn() capacity.UptimeChurn {
 	u := s.uptimes
+	if u.matureCount+u.youngCount < 2*keyspace.ReplicaCount {
+		return capacity.UptimeChurn{}
+	}
 	return capacity.UptimeChurn{
 		Young:       s.measureWindow(u.young),
 		Mature:      max(s.measureWindow(u.mature), u.recentMature.measureLowerBound(u.matureCount)),

@@ -80,15 +80,27 @@ type coverageSample struct {
 	age        time.Duration
 }
 
-// sampleCoverage counts the holders of position by the ledger, and allows for the losses that the node has not seen yet.
-func (p *Planner) sampleCoverage(position keyspace.Position) (sample coverageSample) {
-	closest, released := p.table.FindLikelyClosest(position, keyspace.ReplicaCount), p.backlog.Released()
+// sampleCoverage returns the worse of the samples with and without suspects, from which clients may get nothing.
+func (p *Planner) sampleCoverage(position keyspace.Position) coverageSample {
+	neighbors := p.table.FindNeighbors(position, false)
+	sample := p.sampleNeighbors(position, neighbors)
+	if neighbors.HasSuspect {
+		other := p.sampleNeighbors(position, p.table.FindNeighbors(position, true))
+		sample.findableShare, sample.savedShare = min(sample.findableShare, other.findableShare), min(sample.savedShare, other.savedShare)
+		sample.lostShare = max(sample.lostShare, other.lostShare)
+	}
+	return sample
+}
+
+// sampleNeighbors counts the holders of position by the ledger, and allows for the changes that the node has not seen yet.
+func (p *Planner) sampleNeighbors(position keyspace.Position, neighbors peertable.Neighbors) (sample coverageSample) {
+	closest, released := neighbors.Closest, p.backlog.Released()
 	// deliveredShares has, for each holder, the share of the released keys that it has.
-	var deliveredShares []float64
+	deliveredShares := make([]float64, 0, keyspace.ReplicaCount)
 	// lackingCounts has, for each holder, the keys of the whole keyspace that arrived after its last ones.
-	var lackingCounts []int64
-	var unvisitedTime time.Duration
-	lateCount := 0
+	lackingCounts := make([]int64, 0, keyspace.ReplicaCount)
+	// unseenLosses is the expected number of holders that have left, lost their records or been displaced.
+	unseenLosses, lateCount := 0.0, 0
 	for _, holder := range closest {
 		state := p.peers.get(holder)
 		e := state.ledger.FindEntry(position)
@@ -111,7 +123,7 @@ func (p *Planner) sampleCoverage(position keyspace.Position) (sample coverageSam
 		if p.backlog.Saved().MayHaveKeys(e.Positions, e.Sequence) {
 			lackingCounts[len(lackingCounts)-1] = p.backlog.CountAddedAfter(e.Sequence)
 		}
-		unvisitedTime += min(p.clock.Since(holder.LastAnswer()), p.periods.churn)
+		unseenLosses += p.table.EstimateUnseenChurn(holder)
 		sample.age = max(sample.age, p.clock.Wall().Sub(e.SentAfter))
 	}
 	isEstablished := p.backlog.Established().GetCount(position.Bucket()) > 0
@@ -122,23 +134,35 @@ func (p *Planner) sampleCoverage(position keyspace.Position) (sample coverageSam
 		return sample
 	}
 	marginCount := len(deliveredShares) - min(keyspace.FindableCount, len(closest))
-	chance := 1.0
+	meanChance := 1.0
 	if len(p.table.Live()) > keyspace.ReplicaCount || p.policy.AreVisitsScarce {
 		// In a smaller network only a newcomer costs a holder, and any visit reveals it.
-		unseenChurn := p.table.EstimateUnseenChurn(unvisitedTime / time.Duration(len(deliveredShares)))
-		chance = capacity.EstimateFindableChance(len(deliveredShares), marginCount, unseenChurn)
+		for _, unreached := range neighbors.Unreached {
+			unseenLosses += p.table.EstimateReturnChance(unreached)
+		}
+		meanChance = capacity.EstimateFindableChance(len(deliveredShares), marginCount, unseenLosses/float64(len(deliveredShares)))
 	}
-	chance *= 1 - capacity.EstimateExpiredShare(p.table.GetAuditFailureRate())
 	// Round so that a negligible risk reads as none.
-	chance = math.Round(chance*1e4) / 1e4
+	meanChance = math.Round(meanChance*1e4) / 1e4
+	keptShare := 1 - capacity.EstimateExpiredShare(p.table.GetAuditFailureRate())
+	chance := keptShare * computeLowerQuantile(meanChance, len(p.table.Live()))
 	slices.Sort(deliveredShares)
 	sample.findableShare = chance * deliveredShares[marginCount]
 	slices.Sort(lackingCounts)
 	sample.savedShare = chance * max(0, 1-float64(lackingCounts[len(lackingCounts)-1-marginCount])/float64(p.backlog.Saved().GetTotal()))
 	if lateCount > marginCount {
-		sample.lostShare = 1 - sample.findableShare
+		sample.lostShare = 1 - keptShare*meanChance*deliveredShares[marginCount]
 	} else if isEstablished {
-		sample.lostShare = 1 - chance
+		sample.lostShare = 1 - keptShare*meanChance
 	}
 	return sample
+}
+
+// computeLowerQuantile returns a share of the keys that is findable nine times in ten, if each is with meanChance.
+// Keys with the same holders are lost together, so the share varies most where peerCount is small.
+func computeLowerQuantile(meanChance float64, peerCount int) float64 {
+	groupCount := max(1, float64(peerCount-keyspace.FindableCount)/(keyspace.ReplicaCount-keyspace.FindableCount))
+	markovBound := 1 - 10*(1-meanChance)
+	cantelliBound := meanChance - 3*math.Sqrt(meanChance*(1-meanChance)/groupCount)
+	return max(0, markovBound, cantelliBound)
 }

@@ -69,8 +69,6 @@ func (b *RetryBudget) Advance(elapsed, grace time.Duration, liveCount int) {
 // RecordAnswer accounts for a visit that a peer answered. hasReturned tells whether its previous one had failed.
 func (b *RetryBudget) RecordAnswer(hasReturned, areVisitsScarce bool) {
 	switch {
-	case hasReturned && areVisitsScarce:
-		b.surplus++
 	case hasReturned:
 		b.surplus += retryTokensPerReturn
 	case areVisitsScarce:

@@ -27,6 +27,12 @@ func (g *generator) drawTraffic() []string {
 	if g.drawBool(0.3) {
 		streams = append(streams, fmt.Sprintf("name: deletions, operation: remove, from: archive, keys: %d, %s, batch_sizes: [1, 100]",
 			g.drawCount(10, g.archiveKeys/2), g.drawPeriod()))
+		if g.limit == limitBandwidth || g.limit == limitLink {
+			// A slow link may admit only the start of the archive, which is then removed. An earlier call leaves keys to judge.
+			g.keyCount += g.archiveKeys / 40
+			streams[0] += ", start: 1s"
+			streams = append(streams, fmt.Sprintf("name: retained, keys: %d, duration: 1s, batch_sizes: [%[1]d]", g.archiveKeys/40))
+		}
 	}
 	// Restored keys have documented limits on a saturated link.
 	if g.drawBool(0.3) && g.limit == limitNone && !g.hasSlowPeers {

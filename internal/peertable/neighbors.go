@@ -1,0 +1,50 @@
+package peertable
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+// Neighbors is the peers that a client may find closest to one position.
+type Neighbors struct {
+	// Closest has up to keyspace.ReplicaCount peers that are live, or candidates that are expected to answer.
+	Closest []*Peer
+	// Unreached has the peers among those that the node has failed to reach, but that replies still name.
+	Unreached []*Peer
+	// HasSuspect tells whether one of Closest is a suspect.
+	HasSuspect bool
+}
+
+// FindNeighbors returns the neighbours of position, closest first. If skipsSuspects is set, further peers replace the suspects.
+func (t *Table) FindNeighbors(position keyspace.Position, skipsSuspects bool) Neighbors {
+	neighbors := Neighbors{Closest: make([]*Peer, 0, keyspace.ReplicaCount)}
+	t.sorted.visitByDistance(position, func(p *Peer) bool {
+		isSuspect := p.status == Live && p.isSuspect
+		switch {
+		case isSuspect && skipsSuspects:
+		case p.status == Live || p.isPending:
+			neighbors.Closest, neighbors.HasSuspect = append(neighbors.Closest, p), neighbors.HasSuspect || isSuspect
+		case p.HasFailed() && (p.isReferred || p.status == Candidate):
+			neighbors.Unreached = append(neighbors.Unreached, p)
+		}
+		return len(neighbors.Closest) < keyspace.ReplicaCount
+	})
+	return neighbors
+}
+
+// visitByDistance calls visit for the peers in the order of their distance to position. It stops, and returns false, when visit does.
+func (l peerList) visitByDistance(position keyspace.Position, visit func(*Peer) bool) bool {
+	if len(l) == 0 || l[0].position == l[len(l)-1].position {
+		return !slices.ContainsFunc(l, func(p *Peer) bool { return !visit(p) })
+	}
+	last := l[len(l)-1].position
+	bit := keyspace.Position(1) << (bits.Len32(uint32(l[0].position^last)) - 1)
+	middle := l.search(uint64(last &^ (bit - 1)))
+	near, far := l[:middle], l[middle:]
+	if position&bit != 0 {
+		near, far = far, near
+	}
+	return near.visitByDistance(position, visit) && far.visitByDistance(position, visit)
+}
