@@ -135,6 +135,11 @@ func (r nodeReport) isAnnouncer() bool {
 	return r.Stats != nil && r.BindingLimit != keysweep.LimitStandby
 }
 
+// isReadyStandby reports whether r follows its bucket without an error, in a fleet that has an announcer.
+func (f fleetReport) isReadyStandby(r nodeReport) bool {
+	return r.Stats != nil && r.Replication != nil && r.Replication.Role == "standby" && r.Replication.Error == "" && slices.ContainsFunc(f, nodeReport.isAnnouncer)
+}
+
 // markSharedPeerIDs sets SharesPeerIDWith. Two addresses of one process have the same start time, and share nothing.
 func (f fleetReport) markSharedPeerIDs() {
 	for index, r := range f {
@@ -149,6 +154,7 @@ func (f fleetReport) markSharedPeerIDs() {
 func (f fleetReport) String() string {
 	rows := []string{"NODE\tKEYS\tCOVERAGE\tBACKLOG\tRECORDS/S\tCONNECTIONS\tSTATE"}
 	var failing fleetReport
+	standbyCount := 0
 	nodesByPeerID := map[string][]string{}
 	for _, r := range f {
 		columns := "-\t-\t-\t-\t-"
@@ -160,11 +166,16 @@ func (f fleetReport) String() string {
 		if len(r.SharesPeerIDWith) > 0 {
 			nodesByPeerID[r.PeerID] = append(nodesByPeerID[r.PeerID], r.Node)
 		}
-		if r.Stats == nil || !r.KeepingUp {
+		if f.isReadyStandby(r) {
+			standbyCount++
+		} else if r.Stats == nil || !r.KeepingUp {
 			failing = append(failing, r)
 		}
 	}
-	verdict := fmt.Sprintf("%d of %d nodes keeping up", len(f)-len(failing), len(f))
+	verdict := fmt.Sprintf("%d of %d nodes keeping up", len(f)-standbyCount-len(failing), len(f)-standbyCount)
+	if standbyCount > 0 {
+		verdict += fmt.Sprintf(", and %d on standby", standbyCount)
+	}
 	if len(failing) > 0 {
 		verdict += fmt.Sprintf("; %s is %s", failing[0].Node, failing[0].formatVerdict())
 	}

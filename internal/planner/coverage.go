@@ -11,9 +11,11 @@ import (
 )
 
 // Coverage is estimated from totalCoverageSamples positions, and from at least minCoverageSamples in each region.
+// Above maxFullySampledPeers live peers a region has fewer, down to one.
 const (
 	totalCoverageSamples = 256
 	minCoverageSamples   = 4
+	maxFullySampledPeers = 4096
 )
 
 // minObservingDials is the dials per peer and churn period below which all of them go to lookups and records.
@@ -33,18 +35,9 @@ type RegionReport struct {
 	Overdue  bool
 }
 
-func (p *Planner) buildRegionReport(region keyspace.Prefix, overduePeers map[*peertable.Peer]bool) RegionReport {
+func (p *Planner) buildRegionReport(region keyspace.Prefix, liveCount, overdueCount int) RegionReport {
 	savedCount, released := p.backlog.Saved().EstimatePrefixCount(region), p.backlog.Released()
-	report := RegionReport{Prefix: region, Keys: int64(savedCount), Coverage: 1, NextSlot: p.clock.ConvertToTime(p.sweep.FindNextSlot(region.Start))}
-	overdueCount := 0
-	for _, known := range p.table.ListPeers(region) {
-		if known.Status() == peertable.Live {
-			report.Peers++
-		}
-		if overduePeers[known] {
-			overdueCount++
-		}
-	}
+	report := RegionReport{Prefix: region, Peers: liveCount, Keys: int64(savedCount), Coverage: 1, NextSlot: p.clock.ConvertToTime(p.sweep.FindNextSlot(region.Start))}
 	report.Overdue = 4*overdueCount > report.Peers || report.Peers > 0 && p.clock.Since(p.backlog.FindOldest(region)) > p.config.Grace
 	if savedCount == 0 {
 		return report
@@ -53,7 +46,8 @@ func (p *Planner) buildRegionReport(region keyspace.Prefix, overduePeers map[*pe
 	if report.Coverage = 0; releasedCount <= 0 {
 		return report
 	}
-	sampleCount := max(minCoverageSamples, int(totalCoverageSamples*savedCount/float64(p.backlog.Saved().GetTotal())))
+	minSampleCount := max(1, minCoverageSamples*maxFullySampledPeers/max(maxFullySampledPeers, len(p.table.Live())))
+	sampleCount := max(minSampleCount, int(totalCoverageSamples*savedCount/float64(p.backlog.Saved().GetTotal())))
 	sequenceCoverage := 0.0
 	for index := range sampleCount {
 		quantile := (float64(index) + 0.5) / float64(sampleCount)
