@@ -81,12 +81,10 @@ func (t *Table) RecordAudit(p *Peer, hasRecord bool) (needsResend bool) {
 	hasRestarted := p.hasShownRecord && p.mayHaveRestarted || p.presentCount >= minRestartPassCount
 	if p.hasShownRecord && !p.mayHaveRestarted {
 		t.countAudit(hasRecord)
-		if !p.isLossUnrepaired {
-			t.recordObservation(&t.hazards.recordLoss, p.lastAudit, !hasRecord)
-		}
-	} else if p.lastResend == 0 && !p.mayHaveRestarted && t.audits.showingCount > 0 {
-		// Where visits are rare, first audits are most of the evidence.
-		t.recordObservation(&t.hazards.recordLoss, p.lastAudit, !hasRecord)
+	}
+	// Where most peers hide their records, the absence of one is no evidence of a loss.
+	if isEvidence := p.hasShownRecord || t.audits.showingCount > len(t.live)-len(t.reliable); !p.mayHaveRestarted {
+		t.recordObservation(&t.hazards.recordLoss, p.lastAudit, !hasRecord && isEvidence && !p.isLossUnrepaired)
 	}
 	p.mayHaveRestarted, p.lastAudit = false, t.clock.Now()
 	if hasRecord {

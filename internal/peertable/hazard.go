@@ -13,7 +13,7 @@ const (
 	hazardVisits = 48
 	// minMassFailures is the failures among those that steady churn does not explain.
 	minMassFailures = 8
-	// priorIntervals is the observation time that the assumed churn is worth. Only visits replace it, not the passing of time.
+	// priorIntervals is the time constant of assumedChurn, in observed time summed over peers.
 	priorIntervals = 4
 )
 
@@ -22,6 +22,8 @@ const (
 type hazard struct {
 	changeCount, unseenSeconds float64
 	updatedAt                  clock.Instant
+	// assumedChurn is in changes per interval. It decays as observations replace it.
+	assumedChurn float64
 }
 
 // hazards has one hazard for each change that can cost a key a holder without the node's knowledge.
@@ -33,14 +35,16 @@ type hazards struct {
 	recentFailureCount float64
 }
 
-func newHazards(interval time.Duration) hazards {
-	return hazards{departure: hazard{changeCount: priorIntervals * capacity.ReferenceChurn, unseenSeconds: priorIntervals * interval.Seconds()}}
+func newHazards() hazards {
+	return hazards{departure: hazard{assumedChurn: capacity.ReferenceChurn}, recordLoss: hazard{assumedChurn: capacity.ReferenceChurn / 2}}
 }
 
 // recordObservation enters into h a visit to a peer whose state was last seen at lastSeen.
 func (t *Table) recordObservation(h *hazard, lastSeen clock.Instant, hasChanged bool) {
 	decay := max(1-1.0/hazardVisits, math.Exp(-4*float64(t.clock.Since(h.updatedAt))/float64(t.config.Grace)))
-	*h = hazard{decay * h.changeCount, decay*h.unseenSeconds + t.getUnseenTime(lastSeen).Seconds(), t.clock.Now()}
+	unseenSeconds := t.getUnseenTime(lastSeen).Seconds()
+	h.changeCount, h.unseenSeconds, h.updatedAt = decay*h.changeCount, decay*h.unseenSeconds+unseenSeconds, t.clock.Now()
+	h.assumedChurn *= math.Exp(-unseenSeconds / (priorIntervals * t.config.Interval.Seconds()))
 	if hasChanged {
 		h.changeCount++
 	}
@@ -52,7 +56,8 @@ func (t *Table) getUnseenTime(lastSeen clock.Instant) time.Duration {
 
 // estimateChanges returns the expected changes of one peer since lastSeen, at the rate of h plus one standard deviation.
 func (t *Table) estimateChanges(h hazard, lastSeen clock.Instant) float64 {
-	return (h.changeCount + math.Sqrt(h.changeCount)) / max(h.unseenSeconds, t.config.Interval.Seconds()) * t.getUnseenTime(lastSeen).Seconds()
+	rate := (h.changeCount + math.Sqrt(h.changeCount)) / max(h.unseenSeconds, t.config.Interval.Seconds())
+	return max(rate, h.assumedChurn/t.config.Interval.Seconds()) * t.getUnseenTime(lastSeen).Seconds()
 }
 
 // recordLiveVisit enters a visit to a peer that had answered the previous one.
@@ -90,5 +95,10 @@ func (t *Table) EstimateUnseenChurn(p *Peer) float64 {
 		// A mass departure takes the same share of peers however lately they were seen.
 		departures = max(departures, 2*failureCount/hazardVisits)
 	}
-	return departures + t.estimateChanges(t.hazards.recordLoss, p.lastAudit)
+	losses := t.estimateChanges(t.hazards.recordLoss, p.lastAudit)
+	if p.absentCount > 0 && (p.hasShownRecord || !p.isReliable) {
+		// The peer had lost its records at the last audit, and such peers lose them again within hours.
+		losses = max(losses, min(1, float64(t.getUnseenTime(p.lastAudit))/float64(maturityGraces*t.config.Grace)))
+	}
+	return departures + losses
 }

@@ -54,7 +54,7 @@ type Table struct {
 
 // New returns an empty table of a node that is offline.
 func New(config Config) *Table {
-	return &Table{config: config, clock: config.Clock, peers: map[peer.ID]*Peer{}, detector: failureDetector{isActive: true}, hazards: newHazards(config.Interval)}
+	return &Table{config: config, clock: config.Clock, peers: map[peer.ID]*Peer{}, detector: failureDetector{isActive: true}, hazards: newHazards()}
 }
 
 // TakeChanged returns a peer whose status, assignment or backoff has changed since it was last returned, or nil.
