@@ -16,6 +16,7 @@ func TestOnlyVisitsReplaceTheAssumedChurn(t *testing.T) {
 	require.Greater(t, f.EstimateUnseenChurn(f.peers[0]), 0.3)
 	for _, p := range f.peers[1:] {
 		f.advance(time.Minute)
+		f.RecordAudit(p, true)
 		f.answerVisit(p)
 	}
 	require.Less(t, f.EstimateUnseenChurn(f.peers[0]), 0.05)

@@ -147,3 +147,11 @@ func TestChurnIsMeasuredByUptime(t *testing.T) {
 	require.Greater(t, f.probes.MeasureUptimeChurn().Mature, 1.0, "departures of mature peers must show at once")
 	require.Greater(t, f.EstimateUnseenChurn(f.peers[0]), 0.1, "a mass departure also takes peers that were just seen")
 }
+
+func TestTinyNetworksHaveNoChurnByUptime(t *testing.T) {
+	f := newFixture(6)
+	f.advance(time.Hour)
+	f.CountUptimes()
+	f.failVisit(f.peers[0])
+	require.Zero(t, f.probes.MeasureUptimeChurn(), "it would allow a deficit where a key needs every peer")
+}
