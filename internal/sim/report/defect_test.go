@@ -89,3 +89,14 @@ func TestWindowCoversOnlyItsSnapshots(t *testing.T) {
 		{"from 44s to 55s, min_holders is 9, expected at least 20", false}, {"from 44s to 55s, dials_per_peer is 33, expected at most 34", true},
 	}, report.Expectations)
 }
+
+func TestOverloadExcusesTheUnadjustedShareOnlyWhileItLasts(t *testing.T) {
+	for overloadIndex, isPassed := range map[int]bool{100: true, 10: false} {
+		report, s := newRun()
+		s.Oracle.AllowExceptions = true
+		report.Series[150].Nodes[0].Coverage = oracle.Coverage{DueHolders: oracle.Histogram{15: 1e6}, UnadjustedPossible: 1e6}
+		report.Series[overloadIndex].Nodes[0].Utilization.Dials = 0.81
+		report.Evaluate(s, nil)
+		require.Equal(t, isPassed, report.Passed, report.Failures)
+	}
+}
