@@ -113,11 +113,9 @@ func (l Ledger) MarkAged(cutoff clock.Wall, includesAll bool) (next clock.Wall) 
 	return next
 }
 
-// Backdate makes all records due, as if they were sent no later than sentAfter.
-func (l Ledger) Backdate(sentAfter clock.Wall) {
-	for index := range l {
-		l[index].Due, l[index].SentAfter = true, min(l[index].SentAfter, sentAfter)
-	}
+// Backdate makes the records of positions due, as if they were sent no later than sentAfter.
+func (l *Ledger) Backdate(positions keyspace.Set, sentAfter clock.Wall) {
+	l.update(positions, func(e *Entry) { e.Due, e.SentAfter = true, min(e.SentAfter, sentAfter) })
 }
 
 // DropExpired forgets the records outside assignment that were sent before expiry.
@@ -235,13 +233,18 @@ func (l Ledger) Compare(assignment keyspace.Set, keys KeyIndex) Difference {
 	return difference
 }
 
-// GetPositions returns the positions of all entries.
-func (l Ledger) GetPositions() (positions keyspace.Set) {
+// SelectSentBefore returns the positions of the entries whose SentAfter is before cutoff.
+func (l Ledger) SelectSentBefore(cutoff clock.Wall) (positions keyspace.Set) {
 	for _, e := range l {
-		positions = positions.Union(e.Positions)
+		if e.SentAfter < cutoff {
+			positions = positions.Union(e.Positions)
+		}
 	}
 	return positions
 }
+
+// GetPositions returns the positions of all entries.
+func (l Ledger) GetPositions() keyspace.Set { return l.SelectSentBefore(math.MaxInt64) }
 
 // FindEntry returns the entry that contains position, or a zero entry.
 func (l Ledger) FindEntry(position keyspace.Position) Entry {

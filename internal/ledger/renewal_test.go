@@ -58,7 +58,7 @@ func TestSlotSkipsRecordsThatRenewByAge(t *testing.T) {
 	require.Zero(t, l.MarkAged(300, false))
 	require.Equal(t, selectCells(1, 1), l.Compare(selectCells(0, 1), keys).Due)
 
-	l.Backdate(150)
+	l.Backdate(keyspace.FullRange().Set(), 150)
 	difference := l.Compare(selectCells(0, 1), keys)
 	require.Equal(t, selectCells(0, 1), difference.Due)
 	require.EqualValues(t, 100, difference.DueSentAfter)

@@ -121,6 +121,7 @@ func (p *Planner) acknowledge(state *peerState, d *delivery, progress scheduler.
 			state.ledger.RenewByAge(positions)
 		}
 	}
+	p.recordSparePositions(state, d.all.Intersect(progress.Positions))
 	if d.content == contentAbsent || progress.IsReconciled {
 		state.omissions.Add(d.all, p.removes.GetLatest())
 	}

@@ -166,7 +166,8 @@ func (p *Planner) assessAbsentKeys(state *peerState, needs peerNeeds) need {
 }
 
 func (p *Planner) assessNewKeys(state *peerState, recordCount float64) need {
-	work := scheduler.Work{Kind: scheduler.NewKeys, Deadline: state.absentSince.Add(p.periods.maxPacing)}
+	// A trickle of keys in one region must not take the visits of all others.
+	work := scheduler.Work{Kind: scheduler.NewKeys, Deadline: state.absentSince.Add(max(p.periods.maxPacing, p.getRenewalLead()/2))}
 	return need{content: contentAbsent, work: work, recordCount: recordCount, notBefore: state.newKeyPacer.NotBefore()}
 }
 

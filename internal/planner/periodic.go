@@ -51,6 +51,22 @@ func (p *Planner) runPeriodicSteps() {
 	}
 }
 
+// getLinkRate returns the records per second that the link carries, or 0 without a known limit.
+func (p *Planner) getLinkRate() float64 {
+	if p.estimator.IsLinkSaturated() {
+		return p.estimator.GetRate()
+	}
+	return p.limits.RecordRate
+}
+
+// computeLinkTime returns the time that the link needs for recordCount records, up to one interval, or 0 without a known limit.
+func (p *Planner) computeLinkTime(recordCount float64) time.Duration {
+	if p.getLinkRate() == 0 {
+		return 0
+	}
+	return clock.Scale(time.Second, min(recordCount/p.getLinkRate(), p.config.Interval.Seconds()))
+}
+
 func (p *Planner) updatePolicy() {
 	peerCount := float64(1 + p.countProbedPeers() + p.queue.CountWaiting(scheduler.Discovery))
 	visitRate := float64(p.limits.MaxSessions) / (visitTimeFactor * max(p.table.GetMeanLatency(), 1).Seconds())
@@ -60,6 +76,7 @@ func (p *Planner) updatePolicy() {
 		MeasuredChurn:   p.probes.MeasureChurn(),
 		DialBudget:      p.limits.DialRate * p.periods.churn.Seconds() / peerCount,
 		SessionBudget:   visitRate * p.periods.churn.Seconds() / peerCount,
+		RecordBudget:    p.getLinkRate() * p.periods.churn.Seconds() / peerCount,
 		IsLinkSaturated: p.estimator.IsLinkSaturated(),
 		Uptimes:         p.probes.MeasureUptimeChurn(),
 	}, previous)

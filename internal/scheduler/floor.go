@@ -31,6 +31,12 @@ func (f *floorPace) credit(recordCount int, visitShare float64) {
 	f.lag = max(0, f.lag-time.Duration(share*float64(f.interval)))
 }
 
+// isAtRisk reports whether a renewal that is late by lateness can still meet the floor, but only if it goes first.
+// The pace does not ensure that, because the records that were sent together also age together.
+func (f *floorPace) isAtRisk(lateness time.Duration, areDialsScarce bool) bool {
+	return lateness > f.grace/8 && (lateness < f.grace || areDialsScarce)
+}
+
 // isBehind reports whether work that is late by lateness must go first. While dials are scarce,
 // visits for other work carry records that keep the pace, so the wait of each peer has a bound of its own.
 func (f *floorPace) isBehind(lateness time.Duration, areDialsScarce bool) bool {

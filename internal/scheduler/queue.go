@@ -16,6 +16,8 @@ const (
 	maxPriorityTokens      = 512
 	// visitsPerChunkTime converts the duration of a chunk into visits.
 	visitsPerChunkTime = 16
+	// sessionsPerSweepSession gives renewals and new keys an eighth of the sessions under contention.
+	sessionsPerSweepSession = 8
 )
 
 // Limits is what bounds the work that runs at once.
@@ -24,8 +26,13 @@ type Limits struct {
 	Concurrency capacity.Concurrency
 	// AreDialsScarce makes a visit send all that its peer needs, so every visit waits for the Concurrency.
 	AreDialsScarce bool
+	// AreProbesCostly makes probes wait for the Concurrency, because their queries take much of the link.
+	AreProbesCostly bool
 	// IsLinkSaturated exempts Background work from that, and priority keys from excessPriorityDelay.
 	IsLinkSaturated bool
+	// SweepLead is how long before their deadline renewals keep the floor's pace. The records of a
+	// first announcement share one deadline, so on a slow link their renewal must begin well before it.
+	SweepLead time.Duration
 }
 
 // Queue holds the work that waits and counts the sessions that run.
@@ -67,7 +74,7 @@ func (q *Queue) SetLimits(limits Limits) { q.limits = limits }
 func (q *Queue) Advance(elapsed time.Duration, sweepRecords, newRecords float64) {
 	isOverdue := func(kind Kind) bool {
 		_, deadline, isFound := q.waiting[kind].Peek()
-		return isFound && deadline < q.clock.Now()
+		return isFound && deadline < q.clock.Now().Add(q.limits.SweepLead)
 	}
 	q.renewalFloor.recordCount = sweepRecords
 	q.renewalFloor.advance(elapsed, isOverdue(Renewal) || isOverdue(Background))
@@ -75,7 +82,7 @@ func (q *Queue) Advance(elapsed time.Duration, sweepRecords, newRecords float64)
 	if q.newKeyFloor.recordCount = max(q.newKeyFloor.recordCount, newRecords); q.waiting[NewKeys].Len() == 0 {
 		q.newKeyFloor.recordCount -= (q.newKeyFloor.recordCount - newRecords) * min(1, float64(elapsed)/float64(q.newKeyFloor.grace))
 	}
-	q.newKeyFloor.advance(elapsed, isOverdue(NewKeys))
+	q.newKeyFloor.advance(elapsed, q.waiting[NewKeys].Len() > 0)
 }
 
 // Set replaces the waiting work of peer. Of several with one kind, the most urgent counts.
@@ -135,7 +142,7 @@ func (q *Queue) Peek(mayRetry bool) (choice Choice) {
 	mayRetry = mayRetry && q.retryCount < max(1, q.limits.MaxSessions/4)
 	for kind := range kindCount {
 		peer, key, isFound := q.waiting[kind].Peek()
-		if !isFound || kind == Retry && !mayRetry {
+		if !isFound || kind == Retry && !mayRetry || kind == Probe && !q.mayProbe() {
 			continue
 		}
 		work := Work{Kind: kind, Deadline: key}
@@ -147,13 +154,19 @@ func (q *Queue) Peek(mayRetry bool) (choice Choice) {
 		if kind == Discovery {
 			transferRank = rankSweep
 		}
-		if sendsRecords && !q.isBelowConcurrency(transferRank) {
+		if usesLink := sendsRecords || kind == Probe && q.limits.AreProbesCostly; usesLink && !q.isBelowConcurrency(transferRank) {
 			choice.IsBacklogged = true
 		} else if !choice.IsFound || q.IsBefore(work, choice.Work) {
 			choice.Peer, choice.Work, choice.IsFound = peer, work, true
 		}
 	}
 	return choice
+}
+
+// mayProbe reports whether the link has room for another query. Too many at once would delay each other past the timeouts.
+func (q *Queue) mayProbe() bool {
+	queryCount := q.sessionCount - q.retryCount - q.CountStreams()
+	return !q.limits.AreProbesCostly || float64(queryCount) < q.limits.Concurrency.Records/8
 }
 
 func (q *Queue) needsTransfer(peer Handle) bool {

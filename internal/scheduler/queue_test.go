@@ -148,11 +148,11 @@ func TestTransferYieldsItsSessionUnlessDialsAreScarce(t *testing.T) {
 	}
 }
 
-func TestSweepTakesFromRepairsOnlyItsPace(t *testing.T) {
+func TestCatchUpTakesFromRepairsOnlyItsPace(t *testing.T) {
 	// Each step has time for 100 records, of which a sweep of a million needs 13.
 	const step, stepRecords, stepCount = time.Second, 100, 20_000
 	f, renewalCount := newFixture(1, 1), 0
-	f.Set(newHandle(0), []scheduler.Work{f.newWork(scheduler.Renewal, 0, 0)})
+	f.Set(newHandle(0), []scheduler.Work{f.newWork(scheduler.Renewal, 0, -grace)})
 	f.Set(newHandle(1), []scheduler.Work{f.newWork(scheduler.Repair, 1, 0)})
 	for range stepCount {
 		if f.advance(step); f.Peek(true).Work.Kind == scheduler.Renewal {
@@ -163,4 +163,45 @@ func TestSweepTakesFromRepairsOnlyItsPace(t *testing.T) {
 	neededCount := 1e6 * stepCount * step.Seconds() / interval.Seconds() / stepRecords
 	require.Greater(t, float64(renewalCount), neededCount)
 	require.Less(t, float64(renewalCount), 2*neededCount)
+}
+
+func TestRenewalGoesFirstWhileItCanStillMeetTheFloor(t *testing.T) {
+	f := newFixture(8, 8)
+	repair := f.newWork(scheduler.Repair, scheduler.MaxDeficit, 0)
+	require.False(t, f.IsBefore(f.newWork(scheduler.Renewal, 0, -time.Minute), repair))
+	require.True(t, f.IsBefore(f.newWork(scheduler.Renewal, 0, -grace/2), repair))
+	require.False(t, f.IsBefore(f.newWork(scheduler.Renewal, 0, -2*grace), repair), "the catch-up after an outage only keeps the pace")
+}
+
+func TestSweepLeadStartsThePaceBeforeTheDeadline(t *testing.T) {
+	for sweepLead, expected := range map[time.Duration]scheduler.Kind{0: scheduler.Repair, interval: scheduler.Background} {
+		f := newFixture(8, 8)
+		f.SetLimits(scheduler.Limits{MaxSessions: 8, Concurrency: capacity.Concurrency{Streams: 8}, SweepLead: sweepLead})
+		f.Set(newHandle(0), []scheduler.Work{f.newWork(scheduler.Background, 0, interval/2)})
+		f.Set(newHandle(1), []scheduler.Work{f.newWork(scheduler.Repair, 1, 0)})
+		f.advance(grace / 2)
+		require.Equal(t, expected, f.Peek(true).Work.Kind)
+	}
+}
+
+func TestOverdueProbesLeaveSessionsForTheSweep(t *testing.T) {
+	f := newFixture(64, 64)
+	f.Set(newHandle(0), []scheduler.Work{f.newWork(scheduler.Probe, 0, -time.Minute)})
+	f.Set(newHandle(1), []scheduler.Work{f.newWork(scheduler.NewKeys, 0, time.Minute)})
+	for f.HasFreeSession() {
+		f.Open(f.Peek(true).Work, 1)
+	}
+	require.Equal(t, 8, f.CountStreams())
+}
+
+func TestCostlyProbesAreBoundedAndWaitForRepairs(t *testing.T) {
+	f := newFixture(64, 1)
+	f.SetLimits(scheduler.Limits{MaxSessions: 64, Concurrency: capacity.Concurrency{Streams: 1, Records: 8}, AreProbesCostly: true})
+	f.Set(newHandle(0), []scheduler.Work{f.newWork(scheduler.Probe, 0, -time.Minute)})
+	session := f.Open(f.Peek(true).Work, 0)
+	require.False(t, f.Peek(true).IsFound)
+	f.Assign(session, f.newWork(scheduler.Repair, 1, 0), 100)
+	require.False(t, f.Peek(true).IsFound)
+	f.Close(session)
+	require.True(t, f.Peek(true).IsFound)
 }

@@ -64,7 +64,11 @@ func (q *Queue) getRank(work Work) rank {
 		return rankDiscovery
 	case work.Kind == NewKeys && q.newKeyFloor.isBehind(lateness, q.limits.AreDialsScarce):
 		return rankFloor
-	case (work.Kind == Renewal || work.Kind == Background) && q.renewalFloor.isBehind(lateness, q.limits.AreDialsScarce):
+	case work.Kind == Renewal && q.renewalFloor.isAtRisk(lateness, q.limits.AreDialsScarce):
+		return rankFloor
+	case (work.Kind == NewKeys || work.Kind == Renewal) && q.isSweepBelowSessionShare():
+		return rankFloor
+	case (work.Kind == Renewal || work.Kind == Background) && q.renewalFloor.isBehind(lateness+q.limits.SweepLead, q.limits.AreDialsScarce):
 		return rankFloor
 	case work.Kind == Repair:
 		return rankRepair + rank(MaxDeficit-work.Deficit)
@@ -77,6 +81,13 @@ func (q *Queue) getRank(work Work) rank {
 	default:
 		return rankSweep
 	}
+}
+
+// isSweepBelowSessionShare reports whether the sessions limit the node, and the sweep has less than its share of them.
+// Probes can take every session, and a cycle of the sweep costs as much as only a few probes of each peer.
+func (q *Queue) isSweepBelowSessionShare() bool {
+	share := q.limits.MaxSessions / sessionsPerSweepSession
+	return !q.limits.IsLinkSaturated && q.sessionCount >= q.limits.MaxSessions-share && q.streams[rankFloor]+q.streams[rankSweep] < share
 }
 
 // IsBefore reports whether a goes before b.
