@@ -33,9 +33,14 @@ func (d *DialPacer) NotBefore() clock.Instant { return d.notBefore }
 func (d *DialPacer) Inherit() DialPacer { return DialPacer{drainedAt: d.drainedAt} }
 
 // RecordOtherDial counts a dial for other work toward the delay, if that is growing.
-func (d *DialPacer) RecordOtherDial(now clock.Instant, maxDelay time.Duration) {
-	if d.drainedAt > now.Add(maxDelay) {
-		d.drainedAt = min(d.drainedAt.Add(maxDelay), now.Add(pacerDepth*maxDelay))
+// If hasLeftNoKeys is set, the visit has served this pacer's keys too, and the delay starts again.
+func (d *DialPacer) RecordOtherDial(now clock.Instant, hasLeftNoKeys bool, maxDelay time.Duration) {
+	if d.drainedAt <= now.Add(maxDelay) {
+		return
+	}
+	notBefore := d.notBefore
+	if d.RecordVisit(now, true, 0, maxDelay); !hasLeftNoKeys {
+		d.notBefore = notBefore
 	}
 }
 
