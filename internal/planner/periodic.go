@@ -53,7 +53,7 @@ func (p *Planner) runPeriodicSteps() {
 
 // getLinkRate returns the records per second that the link carries, or 0 without a known limit.
 func (p *Planner) getLinkRate() float64 {
-	if p.estimator.IsLinkSaturated() {
+	if p.estimator.IsLinkSaturated() || p.estimator.WasCongested() {
 		return p.estimator.GetRate()
 	}
 	return p.limits.RecordRate

@@ -68,7 +68,12 @@ func NewQueue(now *clock.Clock, interval, grace, chunkTime time.Duration) *Queue
 }
 
 // SetLimits sets the limits for the following calls.
-func (q *Queue) SetLimits(limits Limits) { q.limits = limits }
+func (q *Queue) SetLimits(limits Limits) {
+	if q.limits = limits; limits.AreProbesCostly {
+		// More queries at once would delay each other past the timeouts.
+		q.limits.MaxSessions = min(limits.MaxSessions, limits.Concurrency.Streams+1+int(limits.Concurrency.Records/4))
+	}
+}
 
 // Advance adds elapsed time. A sweep has sweepRecords records, and newRecords wait for their first delivery.
 func (q *Queue) Advance(elapsed time.Duration, sweepRecords, newRecords float64) {
@@ -142,7 +147,7 @@ func (q *Queue) Peek(mayRetry bool) (choice Choice) {
 	mayRetry = mayRetry && q.retryCount < max(1, q.limits.MaxSessions/4)
 	for kind := range kindCount {
 		peer, key, isFound := q.waiting[kind].Peek()
-		if !isFound || kind == Retry && !mayRetry || kind == Probe && !q.mayProbe() {
+		if !isFound || kind == Retry && !mayRetry {
 			continue
 		}
 		work := Work{Kind: kind, Deadline: key}
@@ -161,12 +166,6 @@ func (q *Queue) Peek(mayRetry bool) (choice Choice) {
 		}
 	}
 	return choice
-}
-
-// mayProbe reports whether the link has room for another query. Too many at once would delay each other past the timeouts.
-func (q *Queue) mayProbe() bool {
-	queryCount := q.sessionCount - q.retryCount - q.CountStreams()
-	return !q.limits.AreProbesCostly || float64(queryCount) < q.limits.Concurrency.Records/8
 }
 
 func (q *Queue) needsTransfer(peer Handle) bool {

@@ -198,10 +198,10 @@ func TestCostlyProbesAreBoundedAndWaitForRepairs(t *testing.T) {
 	f := newFixture(64, 1)
 	f.SetLimits(scheduler.Limits{MaxSessions: 64, Concurrency: capacity.Concurrency{Streams: 1, Records: 8}, AreProbesCostly: true})
 	f.Set(newHandle(0), []scheduler.Work{f.newWork(scheduler.Probe, 0, -time.Minute)})
-	session := f.Open(f.Peek(true).Work, 0)
+	session := f.Open(f.newWork(scheduler.Repair, 1, 0), 100)
 	require.False(t, f.Peek(true).IsFound)
-	f.Assign(session, f.newWork(scheduler.Repair, 1, 0), 100)
-	require.False(t, f.Peek(true).IsFound)
-	f.Close(session)
-	require.True(t, f.Peek(true).IsFound)
+	for f.Close(session); f.HasFreeSession(); f.Open(f.Peek(true).Work, 0) {
+		require.True(t, f.Peek(true).IsFound)
+	}
+	require.Equal(t, 4, f.CountSessions())
 }

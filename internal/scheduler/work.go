@@ -52,8 +52,8 @@ const (
 	rankCount        = rankBackground + 1
 )
 
-// unseenDeficit is the deficit that churn may have caused around a peer whose probe is later than maxProbeLateness.
-const unseenDeficit = 4
+// rankUnseenDeficit is that of a deficit of 4, which churn may have caused around a peer whose probe is later than maxProbeLateness.
+const rankUnseenDeficit = rankRepair + MaxDeficit - 4
 
 func (q *Queue) getRank(work Work) rank {
 	lateness := q.clock.Since(work.Deadline)
@@ -68,12 +68,14 @@ func (q *Queue) getRank(work Work) rank {
 		return rankFloor
 	case (work.Kind == NewKeys || work.Kind == Renewal) && q.isSweepBelowSessionShare():
 		return rankFloor
-	case (work.Kind == Renewal || work.Kind == Background) && q.renewalFloor.isBehind(lateness+q.limits.SweepLead, q.limits.AreDialsScarce):
+	case (work.Kind == Renewal || work.Kind == Background) && q.renewalFloor.isBehind(lateness, q.limits.AreDialsScarce):
 		return rankFloor
+	case (work.Kind == Renewal || work.Kind == Background) && q.renewalFloor.isBehind(lateness+q.limits.SweepLead, false):
+		return rankUnseenDeficit
 	case work.Kind == Repair:
 		return rankRepair + rank(MaxDeficit-work.Deficit)
 	case work.Kind == Probe && lateness > q.maxProbeLateness && !q.limits.AreDialsScarce:
-		return rankRepair + MaxDeficit - unseenDeficit
+		return rankUnseenDeficit
 	case work.Kind == Probe && lateness > 0:
 		return rankOverdueProbe
 	case work.Kind == Probe || work.Kind == Background:
