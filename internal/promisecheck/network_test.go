@@ -22,6 +22,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	rcmgr "github.com/libp2p/go-libp2p/p2p/host/resource-manager"
+	libp2pquic "github.com/libp2p/go-libp2p/p2p/transport/quic"
 	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
 	"github.com/libp2p/go-libp2p/x/rate"
 	"github.com/stretchr/testify/require"
@@ -35,6 +36,8 @@ type dhtNetwork struct {
 	recordTTL time.Duration
 	// limitsPerIP applies go-libp2p's default connection rate, from which loopback is otherwise exempt.
 	limitsPerIP bool
+	// usesQUIC makes the servers listen on QUIC instead of TCP.
+	usesQUIC bool
 
 	mutex     sync.Mutex
 	servers   []*dht.IpfsDHT // the first is the bootstrap peer
@@ -45,7 +48,11 @@ type dhtNetwork struct {
 }
 
 func startNetwork(t *testing.T, serverCount int, recordTTL time.Duration, limitsPerIP bool) *dhtNetwork {
-	n := &dhtNetwork{t: t, recordTTL: recordTTL, limitsPerIP: limitsPerIP, lastOpened: map[string]time.Time{}}
+	return (&dhtNetwork{t: t, recordTTL: recordTTL, limitsPerIP: limitsPerIP}).startServers(serverCount)
+}
+
+func (n *dhtNetwork) startServers(serverCount int) *dhtNetwork {
+	n.lastOpened = map[string]time.Time{}
 	for range serverCount {
 		n.addServer()
 	}
@@ -64,8 +71,12 @@ func (n *dhtNetwork) joinNetwork(mode dht.ModeOpt) *dht.IpfsDHT {
 	}
 	resources, err := rcmgr.NewResourceManager(rcmgr.NewFixedLimiter(rcmgr.DefaultLimits.AutoScale()), rcmgr.WithMetricsDisabled(), rcmgr.WithConnRateLimiters(limiter))
 	require.NoError(n.t, err)
-	h, err := libp2p.New(libp2p.Transport(tcp.NewTCPTransport), libp2p.ResourceManager(resources), libp2p.DisableMetrics(),
-		libp2p.ListenAddrStrings(fmt.Sprintf("/ip4/127.1.%d.%d/tcp/0", n.hostCount/250, 1+n.hostCount%250)))
+	transport, addrSuffix := libp2p.Transport(tcp.NewTCPTransport), "tcp/0"
+	if n.usesQUIC {
+		transport, addrSuffix = libp2p.Transport(libp2pquic.NewTransport), "udp/0/quic-v1"
+	}
+	h, err := libp2p.New(transport, libp2p.ResourceManager(resources), libp2p.DisableMetrics(),
+		libp2p.ListenAddrStrings(fmt.Sprintf("/ip4/127.1.%d.%d/%s", n.hostCount/250, 1+n.hostCount%250, addrSuffix)))
 	require.NoError(n.t, err)
 	server, err := dht.New(h, dht.Mode(mode), dht.OnRequestHook(n.recordRequest), dht.ProviderManagerOpts(records.ProvideValidity(n.recordTTL)))
 	require.NoError(n.t, err)
