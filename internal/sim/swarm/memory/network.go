@@ -56,6 +56,7 @@ type nodeHost struct {
 	identified event.Emitter
 	// batchPeers holds the IDs that listed the batch protocol.
 	batchPeers sync.Map
+	dials      dialLog
 
 	mutex                  sync.Mutex
 	notifiee               network.Notifiee
@@ -95,6 +96,8 @@ func (h *nodeHost) DialAddr(ctx context.Context, id peer.ID, addr multiaddr.Mult
 		return nil, errRefused
 	}
 	startedAt, rtt := time.Now(), remote.GetRTT()
+	isFallback := h.dials.startAttempt(id, addr)
+	defer h.dials.endAttempt(id)
 	delay := handshakeRoundTrips * rtt
 	switch response := remote.AdmitDial(h.self); {
 	case response == model.Ignore:
@@ -111,7 +114,7 @@ func (h *nodeHost) DialAddr(ctx context.Context, id peer.ID, addr multiaddr.Mult
 	} else if err == nil {
 		time.Sleep(identifyRoundTrips * rtt) // The dial timeout does not cover identify.
 	}
-	remote.CountDial(model.Dial{Node: h.self, Target: id, StartedAt: startedAt, Failed: err != nil, LastOpenTime: time.Now()})
+	remote.CountDial(model.Dial{Node: h.self, Target: id, StartedAt: startedAt, Failed: err != nil, IsFallback: isFallback, LastOpenTime: time.Now()})
 	if err != nil {
 		return nil, err
 	}

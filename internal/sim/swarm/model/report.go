@@ -72,6 +72,8 @@ type Dial struct {
 	Node, Target peer.ID
 	StartedAt    time.Time
 	Failed       bool
+	// IsFallback marks an attempt at a further address of Target. The dial rate counts peers, and leaves it out.
+	IsFallback bool
 	// LastOpenTime is the latest time at which a failed dial was certainly in progress.
 	LastOpenTime time.Time
 }
@@ -82,7 +84,9 @@ func (p *Peer) CountDial(dial Dial) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	report := s.period.getNode(dial.Node)
-	report.DialTimes = append(report.DialTimes, dial.StartedAt.UnixNano())
+	if !dial.IsFallback {
+		report.DialTimes = append(report.DialTimes, dial.StartedAt.UnixNano())
+	}
 	report.Counters.Dials++
 	if p.failedDials[key] {
 		report.Counters.RetriedDials++
