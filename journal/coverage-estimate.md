@@ -13,6 +13,7 @@ Most had scarce dials or under 20 peers. Each row below is one virtual-time run 
 | The same after that: 0.75 against 0.61 during the first sweep | No peer had been visited twice, and no evidence read as no churn | Assume 5% hourly departures and 2.5% losses |
 | Seeds 1978 and 2229: 1.000 against 0.79 after a partition | Failed peers that had returned displaced holders | Failed peers that replies still name count with the rate at which retries succeed |
 | Seed 2310, 13 peers: 0.03 against 0 | The estimate was a mean, and keys with the same holders are lost together | The share that holds nine times in ten, by the better of Markov's and Cantelli's bounds |
+| Seed 240: 0.50 against 0.20 after a restart with a backlog | All released keys were dated at the lowest watermark | The checkpoint has the key counts of a few dozen commits |
 | A region of crowded peers read 1.0 | Suspects counted as holders | The worse of two samples, with and without them |
 
 The first version entered the assumed churn as made-up observations, for departures only. They decay with each visit, however short the time that it covers, and 1808 still failed.

@@ -1,6 +1,7 @@
 package backlog
 
 import (
+	"slices"
 	"sort"
 
 	"github.com/keysweep/keysweep/internal/ledger"
@@ -32,6 +33,34 @@ func (l *arrivalLog) add(latest arrival) {
 		*l = kept
 	}
 	*l = append(*l, latest)
+}
+
+// KeyCount says that at least Count of the saved keys have a sequence of at most Sequence.
+type KeyCount struct {
+	Sequence ledger.Sequence `json:"sequence"`
+	Count    int64           `json:"count"`
+}
+
+// listKeyCounts summarizes the arrivals in a few dozen entries, which are closest together for the latest commits.
+func (b *Backlog) listKeyCounts() (counts []KeyCount) {
+	total := b.saved.GetTotal()
+	maxCount := total
+	for _, entry := range slices.Backward(b.arrivals) {
+		if count := total - (b.addedCount - entry.addedCount); count > 0 && count <= maxCount {
+			counts, maxCount = append(counts, KeyCount{entry.sequence, count}), count-max(1, total/200, (total-count)/8)
+		}
+	}
+	slices.Reverse(counts)
+	return counts
+}
+
+// restoreArrivals enters the commits of counts that precede the first Update.
+func (b *Backlog) restoreArrivals(counts []KeyCount) {
+	for _, count := range slices.Backward(counts) {
+		if len(b.arrivals) > 0 && count.Sequence < b.arrivals[0].sequence {
+			b.arrivals = slices.Insert(b.arrivals, 0, arrival{count.Sequence, min(count.Count, b.addedCount)})
+		}
+	}
 }
 
 // CountAddedAfter returns a close upper bound of the keys that were added after the commit sequence.

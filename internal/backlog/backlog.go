@@ -3,7 +3,6 @@
 package backlog
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/keysweep/keysweep/internal/clock"
@@ -95,11 +94,13 @@ func (b *Backlog) Release(region keyspace.Prefix, maxKeyCount int64, now clock.I
 type Checkpoint struct {
 	Watermarks   []Watermark `json:"watermarks"`
 	ReleasedKeys int64       `json:"released_keys"`
+	// KeyCounts is in the order of the commits.
+	KeyCounts []KeyCount `json:"key_counts,omitempty"`
 }
 
 // TakeCheckpoint returns the state for Restore.
 func (b *Backlog) TakeCheckpoint() Checkpoint {
-	return Checkpoint{b.listWatermarks(), b.released.GetTotal()}
+	return Checkpoint{b.listWatermarks(), b.released.GetTotal(), b.listKeyCounts()}
 }
 
 // Restore releases and establishes the keys that checkpoint describes. It follows the first Update.
@@ -112,12 +113,7 @@ func (b *Backlog) Restore(checkpoint Checkpoint, now clock.Instant) {
 		}
 		previous = next
 	}
-	if len(checkpoint.Watermarks) > 0 {
-		lowest := slices.MinFunc(checkpoint.Watermarks, func(a, b Watermark) int { return cmp.Compare(a.Sequence, b.Sequence) })
-		if lowest.Sequence > 0 && lowest.Sequence < b.sequence {
-			b.arrivals = slices.Insert(b.arrivals, 0, arrival{lowest.Sequence, min(checkpoint.ReleasedKeys, b.addedCount)})
-		}
-	}
+	b.restoreArrivals(checkpoint.KeyCounts)
 	b.Establish()
 	b.Establish()
 }
