@@ -111,6 +111,7 @@ type hiddenLink struct{ transport.Network }
 // Usage implements transport.Network.
 func (l hiddenLink) Usage() transport.Usage {
 	usage := l.Network.Usage()
-	usage.MaxBandwidth = 0
+	// The sender derives a session limit from the bandwidth, which would reveal it.
+	usage.MaxBandwidth, usage.MaxSessions = 0, usage.MaxConnections
 	return usage
 }
