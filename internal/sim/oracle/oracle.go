@@ -67,11 +67,15 @@ func (o *Oracle) AddCall(call *history.Call) {
 	}
 	for _, id := range call.SampledKeys {
 		tracked := o.trackKey(id)
+		wasSaved := tracked.state.Status == history.Saved
 		tracked.state.Apply(call)
 		if tracked.state.Status != history.Saved {
 			tracked.findableAt = time.Time{}
 		} else if tracked.firstProvidedAt.IsZero() {
 			tracked.firstProvidedAt, tracked.stream = call.InvokedAt, call.Stream
+		} else if !wasSaved && tracked.firstFindableAt.IsZero() {
+			// The key was removed before its announcement, and the node had to leave it out until now.
+			tracked.firstProvidedAt = call.InvokedAt
 		}
 	}
 }
@@ -115,6 +119,7 @@ func (o *Oracle) isDue(key *trackedKey, now time.Time) bool {
 
 // VisitLatencies visits the time from each key's first acknowledged provide
 // until it became findable. A saved key that never did counts until end.
+// For a key that was removed before that, the time starts at the provide that saved it again.
 func (o *Oracle) VisitLatencies(end time.Time, visit func(stream int, providedAt time.Time, latency time.Duration)) {
 	for _, key := range o.keys {
 		if !key.firstFindableAt.IsZero() {
