@@ -141,6 +141,24 @@ func (l *PriorityLane) ListNeeded(holder Holder, maxCount int) (positions []keys
 	return positions[:min(len(positions), maxCount)]
 }
 
+// WasAddedBefore reports whether the key at position, which must exist, was added before cutoff and is no restored key.
+func (l *PriorityLane) WasAddedBefore(position keyspace.Position, cutoff clock.Wall) bool {
+	key := l.keys[searchAfter(l.keys, position)-1]
+	return key.addedAt < cutoff && key.ExpiresAt == 0
+}
+
+// FindDistance returns the XOR distance from position to the closest nearby key that assignment contains.
+func (l *PriorityLane) FindDistance(assignment keyspace.Set, position keyspace.Position) (distance keyspace.Position, isFound bool) {
+	const keysPerSide = 8
+	next := searchAfter(l.keys, position)
+	for _, key := range l.keys[max(next-keysPerSide, 0):min(next+keysPerSide, len(l.keys))] {
+		if assignment.Contains(key.Position) && (!isFound || key.Position^position < distance) {
+			distance, isFound = key.Position^position, true
+		}
+	}
+	return distance, isFound
+}
+
 // FindReceipt returns the receipt for an unrestricted key at position with at least the given sequence, or a zero entry.
 func (l *PriorityLane) FindReceipt(receipts Receipts, position keyspace.Position, sequence ledger.Sequence) ledger.Entry {
 	receipt := receipts.revisions.FindEntry(position)

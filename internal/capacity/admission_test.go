@@ -52,26 +52,75 @@ func TestMarkedKeysHaveABoundedReserve(t *testing.T) {
 	require.NotNil(t, refusal)
 }
 
-func TestBacklogRefusesBulkCallsAndAdmitsAShareOfSmallOnes(t *testing.T) {
-	var admission capacity.Admission
-	load, _ := newLoad()
-	load.NewRecords = 1000 * grace.Seconds() / 4
-	require.Nil(t, load.CheckBacklog())
-	load.NewRecords = 1000 * grace.Seconds()
-	_, refusal := admission.Reserve(capacity.Request{KeyCount: 1000}, load, startTime)
-	require.True(t, refusal.IsTemporary)
+// node saves the keys that its admission grants, and delivers none.
+type node struct {
+	admission capacity.Admission
+	load      capacity.Load
+}
 
-	admittedCount := 0
-	for second := range 3600 {
-		hasPriority, refusal := admission.Reserve(capacity.Request{KeyCount: 100, IsSmall: true}, load, startTime.Add(time.Duration(second)*time.Second))
-		if require.Equal(t, refusal == nil, hasPriority); hasPriority {
-			admittedCount += 100
-			admission.Release(100)
+func newNode() *node {
+	load, _ := newLoad()
+	load.SustainedRate = 1000
+	return &node{load: load}
+}
+
+func (n *node) provideKeys(keyCount int, at time.Duration) (hasPriority bool, refusal *capacity.Refusal) {
+	request := capacity.Request{KeyCount: keyCount, IsSmall: keyCount <= capacity.MaxSmallCallKeys}
+	if hasPriority, refusal = n.admission.Reserve(request, n.load, startTime.Add(at)); refusal == nil {
+		n.load = n.load.AddKeys(int64(keyCount))
+		n.admission.Release(keyCount)
+	}
+	return hasPriority, refusal
+}
+
+// keysPerHour is what the bandwidth limit of newLoad carries.
+const keysPerHour = 3600 * 1000 / capacity.MinHolderCount
+
+func TestBacklogRefusesBulkCallsAndAdmitsAShareOfSmallOnes(t *testing.T) {
+	n := newNode()
+	for _, keyCount := range []int{keysPerHour / 2, 3 * keysPerHour} {
+		_, refusal := n.provideKeys(keyCount, 0)
+		require.Nil(t, refusal)
+	}
+	_, refusal := n.provideKeys(1000, 0)
+	require.True(t, refusal.IsTemporary)
+	hasPriority, _ := n.provideKeys(100, 0)
+	require.True(t, hasPriority)
+
+	deliveryCount := 0
+	for at := time.Second; at < time.Hour; at += time.Second {
+		switch hasPriority, refusal := n.provideKeys(100, at); {
+		case hasPriority:
+			deliveryCount += 200
+		case refusal == nil:
+			deliveryCount += 100
 		}
 	}
-	require.Positive(t, admittedCount)
-	require.Less(t, admittedCount*capacity.MinHolderCount, 1000*3600/2)
+	require.InEpsilon(t, keysPerHour/4, deliveryCount, 0.15)
 
-	load.IsOffline = true
-	require.Nil(t, load.CheckBacklog(), "an offline node accepts keys")
+	n.load.IsOffline = true
+	_, refusal = n.provideKeys(1000, time.Hour)
+	require.Nil(t, refusal, "an offline node accepts keys")
+}
+
+func TestBacklogThatTheRateCouldHaveDrainedIsReportedAndRefusesNoCall(t *testing.T) {
+	n := newNode()
+	_, refusal := n.provideKeys(2*keysPerHour, 0)
+	require.Nil(t, refusal)
+	_, refusal = n.provideKeys(1000, 100*time.Minute)
+	require.Nil(t, refusal)
+	require.NotNil(t, n.admission.GetRefusal(n.load, startTime.Add(100*time.Minute)))
+}
+
+func TestBacklogFromBeforeTheLinkWasMeasuredCounts(t *testing.T) {
+	n := newNode()
+	n.load.MaxBandwidth = 0
+	for minute := range time.Duration(4) {
+		_, refusal := n.provideKeys(keysPerHour, minute*time.Minute)
+		require.Nil(t, refusal)
+	}
+	n.load.Link = capacity.LinkRate{Net: 1000, Gross: 1000}
+	_, refusal := n.provideKeys(1000, time.Hour)
+	require.NotNil(t, refusal)
+	require.True(t, refusal.IsTemporary)
 }

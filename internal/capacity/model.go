@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -37,14 +38,13 @@ const (
 type Model struct {
 	Interval, Grace        time.Duration
 	PeerCount, HolderCount int
-	// Turnover is the share of peers that are replaced per interval.
-	Turnover float64
+	// Turnover is the share of peers that are replaced per interval. SteadyTurnover leaves out a recent mass departure.
+	Turnover, SteadyTurnover float64
 	// RecordSize is in bytes, and MaxBandwidth in bytes per second.
 	RecordSize   int
 	MaxBandwidth int64
-	// LinkRate is the records per second that the link or the CPU can carry.
-	LinkRate    float64
-	MaxSessions int
+	Link         LinkRate
+	MaxSessions  int
 	PeerSpeeds
 }
 
@@ -53,26 +53,38 @@ func (m Model) countChurnPeriods() float64 {
 	return max(1, float64(m.Interval)/float64(GracesPerChurnPeriod*m.Grace))
 }
 
-// GetRecordRate returns the most records per second that the node can deliver, which may be infinite, and the limiting resource.
-func (m Model) GetRecordRate() (rate float64, resource Resource) {
-	periodCount := m.countChurnPeriods()
-	return m.computeRecordRate(float64(m.PeerCount) * periodCount * CountProbes(max(m.Turnover/periodCount, ReferenceChurn)) / m.Interval.Seconds())
+// countRecords returns the records of the first announcement of keyCount keys.
+func (m Model) countRecords(keyCount int64) float64 {
+	return float64(keyCount) * float64(min(cmp.Or(m.PeerCount, MinHolderCount), MinHolderCount))
 }
 
-// computeRecordRate is GetRecordRate beside probeRate probes per second.
-func (m Model) computeRecordRate(probeRate float64) (rate float64, resource Resource) {
-	rate = math.Inf(1)
+// GetRecordRate returns the most records per second that the node can deliver, which may be infinite, and the limiting resource.
+func (m Model) GetRecordRate() (float64, Resource) {
+	rate, resource := m.findBottleneck()
+	return rate.Net, resource
+}
+
+func (m Model) getGrossRate() float64 {
+	rate, _ := m.findBottleneck()
+	return rate.Gross
+}
+
+// findBottleneck returns the rate of the scarcest resource.
+func (m Model) findBottleneck() (rate LinkRate, resource Resource) {
+	rate = LinkRate{math.Inf(1), math.Inf(1)}
 	if m.MaxBandwidth > 0 {
+		periodCount, recordSize := m.countChurnPeriods(), float64(max(m.RecordSize, 1))
+		probeRate := float64(m.PeerCount) * periodCount * CountProbes(max(m.Turnover/periodCount, ReferenceChurn)) / m.Interval.Seconds()
+		rate.Gross, resource = float64(m.MaxBandwidth)/recordSize, Bandwidth
 		// Probes share the bandwidth with transfers, so they never take all of it.
-		bandwidth := float64(m.MaxBandwidth)
-		rate, resource = max(bandwidth-probeRate*probeSize, bandwidth/4)/float64(max(m.RecordSize, 1)), Bandwidth
+		rate.Net = max(rate.Gross-probeRate*probeSize/recordSize, rate.Gross/4)
 	}
 	// A measurement near the bandwidth limit has measured that limit.
-	if m.LinkRate > 0 && 2*m.LinkRate < rate {
-		rate, resource = m.LinkRate, Throughput
+	if m.Link.Gross > 0 && 2*m.Link.Gross < rate.Gross {
+		rate, resource = m.Link, Throughput
 	}
-	if connectionRate := float64(m.MaxSessions) / m.MeanRecordSeconds; m.MaxSessions > 0 && connectionRate < rate {
-		rate, resource = connectionRate, Connections
+	if connectionRate := float64(m.MaxSessions) / m.MeanRecordSeconds; m.MaxSessions > 0 && connectionRate < rate.Net {
+		rate, resource = LinkRate{connectionRate, connectionRate}, Connections
 	}
 	return rate, resource
 }
@@ -81,29 +93,35 @@ func (m Model) computeRecordRate(probeRate float64) (rate float64, resource Reso
 // Each replaced holder costs a record, and one that leaves before its records age saves their renewal.
 func (m Model) ComputeKeyRate(turnover float64) float64 {
 	renewalCount := float64(max(m.HolderCount, MinHolderCount)) / (1 + savedRenewalsPerTurnover*turnover)
-	return (renewalCount + repairRecordsPerTurnover*turnover) / m.Interval.Seconds()
+	// In a network of fewer peers than holders, a key has one record per peer.
+	holderShare := m.countRecords(1) / MinHolderCount
+	return holderShare * (renewalCount + repairRecordsPerTurnover*turnover) / m.Interval.Seconds()
 }
 
 // ComputeCapacity returns the most keys that the node can sweep and repair, and the limiting resource.
 // It leaves room for ReferenceChurn even in a calm network, because saved keys cannot be refused later.
+// It is never under minUtilization by the most favourable estimates: the gross rate and SteadyTurnover.
 func (m Model) ComputeCapacity() (int64, Resource) {
-	rate, resource := m.GetRecordRate()
+	rate, resource := m.findBottleneck()
 	ratio, referenceTurnover := float64(m.PeerCount)/MinHolderCount, ReferenceChurn*m.countChurnPeriods()
 	newcomerShare := min(ratio, 1/ratio)
-	grossRate, _ := m.computeRecordRate(0)
 	keyCount := max(
-		rate*(maxUtilization-maxBurstReserve*newcomerShare)/m.ComputeKeyRate(max(m.Turnover, referenceTurnover)),
-		grossRate*minUtilization/m.ComputeKeyRate(m.Turnover))
+		rate.Net*(maxUtilization-maxBurstReserve*newcomerShare)/m.ComputeKeyRate(max(m.Turnover, referenceTurnover)),
+		rate.Gross*minUtilization/m.ComputeKeyRate(m.SteadyTurnover))
 	// Where newcomers are rare, each may take longer.
-	if fillCapacity := float64(m.FillCapacity) * max(1, referenceTurnover/(2*m.Turnover)); m.FillCapacity > 0 && fillCapacity < keyCount {
+	if fillCapacity := float64(m.FillCapacity) * max(1, referenceTurnover/(2*m.SteadyTurnover)); m.FillCapacity > 0 && fillCapacity < keyCount {
 		keyCount, resource = fillCapacity, PeerSpeed
 	}
 	return min(int64(min(keyCount, Unlimited)), Unlimited), resource
 }
 
+// computeSpareRate returns the records per second that the sweep and repair of keyCount keys leave.
+func (m Model) computeSpareRate(keyCount int64, turnover float64) float64 {
+	rate := m.getGrossRate()
+	return max(rate-float64(keyCount)*m.ComputeKeyRate(turnover), (1-maxUtilization)*rate)
+}
+
 // ComputeDrainTime returns how long the node needs for recordCount records beside the sweep and repair of keyCount keys.
 func (m Model) ComputeDrainTime(recordCount float64, keyCount int64) time.Duration {
-	rate, _ := m.computeRecordRate(0)
-	spareRate := max(rate-float64(keyCount)*m.ComputeKeyRate(m.Turnover), (1-maxUtilization)*rate)
-	return time.Duration(min(recordCount/spareRate*float64(time.Second), Unlimited))
+	return time.Duration(min(recordCount/m.computeSpareRate(keyCount, m.Turnover)*float64(time.Second), Unlimited))
 }

@@ -22,10 +22,10 @@ func TestCapacityNamesItsResource(t *testing.T) {
 	require.EqualValues(t, capacity.Unlimited, limit)
 	require.Zero(t, newModel().ComputeDrainTime(1e12, 1e9))
 	for expected, change := range map[capacity.Resource]func(*capacity.Model){
-		capacity.Bandwidth:   func(m *capacity.Model) { m.MaxBandwidth, m.LinkRate = 93_000, 990 },
-		capacity.Throughput:  func(m *capacity.Model) { m.MaxBandwidth, m.LinkRate = 93_000, 100 },
+		capacity.Bandwidth:   func(m *capacity.Model) { m.MaxBandwidth, m.Link = 93_000, capacity.LinkRate{Net: 400, Gross: 990} },
+		capacity.Throughput:  func(m *capacity.Model) { m.MaxBandwidth, m.Link = 93_000, capacity.LinkRate{Net: 100, Gross: 100} },
 		capacity.Connections: func(m *capacity.Model) { m.MaxBandwidth, m.MaxSessions, m.MeanRecordSeconds = 93_000, 2, 0.1 },
-		capacity.PeerSpeed:   func(m *capacity.Model) { m.Turnover, m.FillCapacity = capacity.ReferenceChurn, 5000 },
+		capacity.PeerSpeed:   func(m *capacity.Model) { m.SteadyTurnover, m.FillCapacity = capacity.ReferenceChurn, 5000 },
 	} {
 		model := newModel()
 		change(&model)
@@ -40,17 +40,25 @@ func TestCapacityLiesBetweenHalfAndAllOfTheLink(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 1000 {
 		model := newModel()
-		model.PeerCount, model.Turnover, model.LinkRate = 21<<random.IntN(12), 3*random.Float64(), float64(int(10)<<random.IntN(20))
+		rate, turnover := float64(int(10)<<random.IntN(20)), 3*random.Float64()
+		model.PeerCount, model.Turnover, model.SteadyTurnover, model.Link = 4<<random.IntN(14), turnover, turnover, capacity.LinkRate{Net: rate, Gross: rate}
 		limit, _ := model.ComputeCapacity()
 		// The records per key are from measurements: 21 without churn, and 39 to 48.5 at the reference churn.
-		keyRate := float64(limit) / interval.Seconds() / model.LinkRate
+		keyRate := float64(limit) / interval.Seconds() / rate * min(1, float64(model.PeerCount)/21)
 		require.Greater(t, keyRate*(21+25*model.Turnover), 0.5, "%+v", model)
 		require.LessOrEqual(t, keyRate*(21+16*model.Turnover), 0.8, "%+v", model)
 
-		require.GreaterOrEqual(t, model.ComputeDrainTime(3600*model.LinkRate, 0), time.Hour-time.Millisecond)
+		require.GreaterOrEqual(t, model.ComputeDrainTime(3600*rate, 0), time.Hour-time.Millisecond)
 		require.Greater(t, model.ComputeDrainTime(1e6, limit), model.ComputeDrainTime(1e6, 0))
 		require.Positive(t, model.ComputeDrainTime(1e18, 100*limit))
 	}
+}
+
+func TestNeitherQueriesNorAMassDepartureLowerTheCapacityToHalfOfTheLink(t *testing.T) {
+	model := newModel()
+	model.Turnover, model.Link = 3, capacity.LinkRate{Net: 500, Gross: 1000}
+	limit, _ := model.ComputeCapacity()
+	require.Greater(t, 21*float64(limit)/interval.Seconds(), 500.0)
 }
 
 func TestFillCapacityIgnoresAFewSlowPeers(t *testing.T) {

@@ -28,6 +28,7 @@ type ProbeSchedule struct {
 	// turnover leaves out the peers that keep leaving and returning, which cost few records.
 	recent, longTerm, turnover churnWindow
 	uptimes                    uptimeChurn
+	samples                    TurnoverSamples
 	// undecayedTime has passed since the windows were last decayed.
 	undecayedTime time.Duration
 }
@@ -79,6 +80,7 @@ func (s *ProbeSchedule) Advance(elapsed time.Duration, probedCount int) {
 	for _, window := range []*churnWindow{&s.recent, &s.longTerm, &s.turnover, &s.uptimes.young, &s.uptimes.mature, &s.uptimes.recentMature} {
 		window.decay(intervalCount)
 	}
+	s.samples.advance(intervalCount, probedCount)
 	s.undecayedTime = 0
 	s.updatePeriod()
 }
@@ -89,6 +91,7 @@ func (s *ProbeSchedule) recordDeparture(isRepeated bool) {
 	s.longTerm.departedShare += share
 	if !isRepeated {
 		s.turnover.departedShare += share
+		s.samples.Current += share
 	}
 	s.updatePeriod()
 }
@@ -123,13 +126,14 @@ type ChurnHistory struct {
 	ObservedTime  float64 `json:"observed_time"`
 	DepartedShare float64 `json:"departed_share"`
 	// YoungShare and MatureShare are DepartedShare by uptime.
-	YoungShare  float64 `json:"young_share,omitempty"`
-	MatureShare float64 `json:"mature_share,omitempty"`
+	YoungShare  float64         `json:"young_share,omitempty"`
+	MatureShare float64         `json:"mature_share,omitempty"`
+	Samples     TurnoverSamples `json:"samples"`
 }
 
 // TakeCheckpoint returns the state for Restore.
 func (s *ProbeSchedule) TakeCheckpoint() ChurnHistory {
-	return ChurnHistory{s.turnover.observedTime, s.turnover.departedShare, s.uptimes.young.departedShare, s.uptimes.mature.departedShare}
+	return ChurnHistory{s.turnover.observedTime, s.turnover.departedShare, s.uptimes.young.departedShare, s.uptimes.mature.departedShare, s.samples}
 }
 
 // Restore continues the measurement of turnover.
@@ -137,4 +141,5 @@ func (s *ProbeSchedule) Restore(history ChurnHistory) {
 	s.turnover.observedTime, s.turnover.departedShare = history.ObservedTime, history.DepartedShare
 	s.uptimes.young.observedTime, s.uptimes.young.departedShare = history.ObservedTime, history.YoungShare
 	s.uptimes.mature.observedTime, s.uptimes.mature.departedShare = history.ObservedTime, history.MatureShare
+	s.samples = history.Samples
 }

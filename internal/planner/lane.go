@@ -3,14 +3,31 @@ package planner
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/keysweep/keysweep/internal/backlog"
+	"github.com/keysweep/keysweep/internal/capacity"
 	"github.com/keysweep/keysweep/internal/clock"
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/scheduler"
 )
 
 // Prioritize sends keys ahead of the backlog, to the peers that lack them. It follows the UpdateKeys of their commits.
 func (p *Planner) Prioritize(keys []backlog.LaneKey) {
+	p.addLaneKeys(keys[:min(len(keys), max(p.countLaneRoom(), capacity.MaxSmallCallKeys))])
+}
+
+// countLaneRoom returns how many more keys the lane takes. No deficit covers
+// a key before its release, so the lane holds at most what the link carries in a grace.
+func (p *Planner) countLaneRoom() int {
+	limit := float64(backlog.MaxLaneKeys)
+	if rate := cmp.Or(p.estimator.GetLinkRate().Net, p.limits.RecordRate); rate > 0 {
+		limit = min(limit, rate*p.config.Grace.Seconds()/capacity.MinHolderCount)
+	}
+	return max(0, int(limit)-p.lane.Len())
+}
+
+func (p *Planner) addLaneKeys(keys []backlog.LaneKey) {
 	if len(keys) > 0 {
 		p.markLaneHolders(p.lane.Add(keys, p.clock.Wall()))
 	}
@@ -25,6 +42,50 @@ func (p *Planner) markLaneHolders(keys []backlog.LaneKey) {
 			p.table.MarkChanged(p.table.ListPeers(visited)...)
 		}
 	}
+}
+
+// assessLaneKeys returns the need of state for lane keys, given its other needs.
+func (p *Planner) assessLaneKeys(state *peerState, others []need) (n need, isNeeded bool) {
+	positions := p.lane.ListNeeded(p.getHolder(state), maxLaneChunkSize)
+	keyCount := len(positions)
+	if !p.trackSince(&state.prioritySince, keyCount > 0) {
+		return need{}, false
+	}
+	// The position breaks ties, so that the holders of a key get it at about the same time.
+	work := scheduler.Work{Kind: scheduler.Priority, Deadline: state.prioritySince.Add(time.Duration(state.Position().Bucket()))}
+	if p.lane.WasAddedBefore(positions[0], p.clock.Wall().Add(-p.clock.Since(state.prioritySince)-p.periods.survey)) {
+		// The peer replaces a holder of keys that may be findable already.
+		work.Deadline = work.Deadline.Add(-p.config.Interval)
+	}
+	n = need{content: contentLane, work: work, recordCount: float64(keyCount), notBefore: state.priorityPacer.NotBefore()}
+	if len(others) > 0 && others[0].content == contentAbsent {
+		absentCount := others[0].recordCount
+		fitsOneChunk := state.keyLimit == 0 || absentCount <= float64(state.keyLimit)
+		if fitsOneChunk && absentCount < float64(smallChunkSize+3*keyCount) {
+			n.includesAbsent, n.recordCount = true, max(n.recordCount, absentCount)
+		}
+	}
+	state.laneRecords = n.recordCount
+	return n, true
+}
+
+// mayLaneOvertakeDiscovery reports whether many candidates wait for the dial rate, while that allows visits for a few keys.
+func (p *Planner) mayLaneOvertakeDiscovery() bool {
+	return !p.policy.AreVisitsScarce && float64(p.queue.CountWaiting(scheduler.Discovery)) > max(p.limits.DialRate*maxUnadmittedTime.Seconds(), keyspace.ReplicaCount)
+}
+
+// selectSendableNeeds returns the needs for which state may be sent records now. A few
+// lane keys do not wait for a long queue of candidates, although those may take them over.
+func (p *Planner) selectSendableNeeds(state *peerState, needs []need) []need {
+	if len(needs) == 0 || p.maySend(state) {
+		return needs
+	}
+	index := slices.IndexFunc(needs, func(n need) bool { return n.content == contentLane && n.recordCount <= smallChunkSize })
+	if index < 0 || !p.mayLaneOvertakeDiscovery() || p.addrsDigest == 0 || p.clock.Now() < state.NotBefore() {
+		return nil
+	}
+	needs[index].includesAbsent = false
+	return needs[index : index+1]
 }
 
 // ReportRestoredKeys reports keys that were removed and saved again, with their
@@ -58,7 +119,7 @@ func (p *Planner) ReportRestoredKeys(keys []backlog.LaneKey) {
 		}
 		admitted = append(admitted, key)
 	}
-	p.Prioritize(p.deferExpiredKeys(admitted, urgentRecords))
+	p.addLaneKeys(p.deferExpiredKeys(admitted, urgentRecords))
 }
 
 // deferExpiredKeys sorts keys by ExpiresAt, latest first, and returns those that the lane can send in time.

@@ -33,6 +33,8 @@ type need struct {
 	notBefore clock.Instant
 	// changesAt is when work becomes more urgent, or 0.
 	changesAt clock.Instant
+	// includesAbsent is set if a need for lane keys is met by sending all released keys that the peer lacks.
+	includesAbsent bool
 }
 
 // peerNeeds is all that a live peer needs.
@@ -78,9 +80,8 @@ func (p *Planner) assessNeeds(state *peerState) (needs peerNeeds) {
 	if p.trackSince(&state.dueSince, !needs.Due.IsEmpty()) {
 		needs.list = append(needs.list, p.assessRenewal(state, needs.Difference))
 	}
-	if p.trackSince(&state.prioritySince, len(p.lane.ListNeeded(p.getHolder(state), 1)) > 0) {
-		work := scheduler.Work{Kind: scheduler.Priority, Deadline: state.prioritySince}
-		needs.list = append(needs.list, need{content: contentLane, work: work, recordCount: 1, notBefore: state.priorityPacer.NotBefore()})
+	if n, isNeeded := p.assessLaneKeys(state, needs.list); isNeeded {
+		needs.list = append(needs.list, n)
 	}
 	if state.addrsDigest != 0 && state.addrsDigest != p.addrsDigest && p.backlog.Saved().MayHaveKeys(assignment, 0) {
 		work := scheduler.Work{Kind: scheduler.Repair, Deficit: 1, Deadline: p.clock.Now()}

@@ -75,7 +75,7 @@ func ComputePlan(fleet Fleet) Plan {
 	n := node{
 		Model: capacity.Model{
 			Interval: fleet.Interval, Grace: fleet.Grace, PeerCount: fleet.PeerCount, HolderCount: policy.HolderCount,
-			Turnover: turnover, RecordSize: fleet.RecordSize, MaxBandwidth: fleet.MaxBandwidth,
+			Turnover: turnover, SteadyTurnover: turnover, RecordSize: fleet.RecordSize, MaxBandwidth: fleet.MaxBandwidth,
 		},
 		keyCount:   (fleet.KeyCount + int64(fleet.NodeCount) - 1) / int64(fleet.NodeCount),
 		ingestRate: fleet.IngestRate / nodeCount,
@@ -91,9 +91,7 @@ func ComputePlan(fleet Fleet) Plan {
 		plan.FirstAnnouncementSeconds = max(n.computeLoadSeconds(), firstSweepDialsPerPeer*peerCount/fleet.MaxDialRate)
 	}
 
-	// In a network of fewer peers than holders, a key has one record per peer.
-	holderShare := n.countHolders() / float64(n.HolderCount)
-	plan.RecordsPerKey = n.ComputeKeyRate(turnover) * interval * holderShare
+	plan.RecordsPerKey = n.ComputeKeyRate(turnover) * interval
 	recordRate := float64(n.keyCount)*plan.RecordsPerKey/interval + n.ingestRate*n.countHolders()
 	plan.AverageBandwidth = recordRate * float64(fleet.RecordSize)
 	plan.PeerRecords, plan.PeerRecordRate = float64(fleet.KeyCount)*n.countHolders()/peerCount, recordRate*nodeCount/peerCount
