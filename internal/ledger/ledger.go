@@ -73,9 +73,15 @@ func (l *Ledger) AcknowledgeAll(positions keyspace.Set, sequence Sequence, sentA
 	*l = append(*l, Entry{Positions: positions, Sequence: sequence, SentAfter: sentAfter})
 }
 
-// AcknowledgeNew records that the new keys of positions up to sequence were sent.
-func (l *Ledger) AcknowledgeNew(positions keyspace.Set, sequence Sequence) {
-	l.update(positions, func(e *Entry) { e.Sequence = max(e.Sequence, sequence) })
+// AcknowledgeNew records that the new keys of positions up to sequence were sent after sentAfter.
+func (l *Ledger) AcknowledgeNew(positions keyspace.Set, sequence Sequence, sentAfter clock.Wall) {
+	l.update(positions, func(e *Entry) {
+		if e.Sequence == 0 && sequence > 0 {
+			// The peer has no older record there.
+			e.SentAfter, e.Due = sentAfter, false
+		}
+		e.Sequence = max(e.Sequence, sequence)
+	})
 }
 
 // AcknowledgeRenewal is AcknowledgeAll for positions that have entries, which keep their schedule.

@@ -31,7 +31,7 @@ func TestLedgerOnlyUnderstates(t *testing.T) {
 		positions, operation := selectCells(first, last), random.IntN(3)
 		[]func(){
 			func() { actual.AcknowledgeAll(positions, sequence, now) },
-			func() { actual.AcknowledgeNew(positions, sequence) },
+			func() { actual.AcknowledgeNew(positions, sequence, now) },
 			func() { actual.MarkDue(positions, now-10) },
 		}[operation]()
 		for index := first; index <= last; index++ {
@@ -120,4 +120,10 @@ func TestLedgerSurvivesEncoding(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(data, &decoded))
 	require.Equal(t, original, decoded)
+}
+
+func TestFirstKeysOfPositionsSetTheirAge(t *testing.T) {
+	l := ledger.Ledger{{Positions: selectCells(0, 0), SentAfter: 100, Due: true}, {Positions: selectCells(1, 1), Sequence: 1, SentAfter: 100}}
+	l.AcknowledgeNew(selectCells(0, 1), 2, 200)
+	require.Equal(t, ledger.Ledger{{Positions: selectCells(0, 0), Sequence: 2, SentAfter: 200}, {Positions: selectCells(1, 1), Sequence: 2, SentAfter: 100}}, l)
 }

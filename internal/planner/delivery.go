@@ -111,7 +111,7 @@ func (p *Planner) acknowledge(state *peerState, d *delivery, progress scheduler.
 			// Elsewhere the peer lacks nothing, and gets the keys as new ones once they are released.
 			positions = positions.Intersect(progress.Positions)
 		}
-		state.ledger.AcknowledgeNew(positions, released.UpTo)
+		state.ledger.AcknowledgeNew(positions, released.UpTo, d.sentAfter)
 		if positions = positions.Intersect(d.all); d.content == contentDue {
 			state.ledger.AcknowledgeRenewal(positions, released.UpTo, d.sentAfter)
 			continue
