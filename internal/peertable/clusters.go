@@ -107,12 +107,17 @@ func (l clusterList) extendHolders(holders, target keyspace.Prefix) keyspace.Pre
 
 // chooseSpreadPrefix returns a random part of the spread of the cluster that contains target, if there is one.
 // Replies for target name only the cluster's peers, so the spread is known only through other keys.
-func (t *Table) chooseSpreadPrefix(target keyspace.Position) (prefix keyspace.Prefix, isClustered bool) {
+func (t *Table) chooseSpreadPrefix(responder, target keyspace.Position) (prefix keyspace.Prefix, isClustered bool) {
 	c, isClustered := t.unsuspected.clusters.findCluster(target)
 	if !isClustered {
 		return prefix, false
 	}
-	position := c.spread.Start | keyspace.Position(t.config.Random.Uint32())>>c.spread.Length
 	// The prefix should hold about as many peers as a reply.
-	return keyspace.NewPrefix(position, min(max(c.Length, 3)-3, maxAdjacentBits)), true
+	length := min(max(c.Length, 3)-3, maxAdjacentBits)
+	around := c.spread
+	if around.Contains(responder) && length > around.Length {
+		// Each of the responder's buckets is equally likely, because only the near ones have room for newcomers.
+		around = keyspace.NewPrefix(responder, around.Length+uint8(t.config.Random.IntN(int(length-around.Length)+1)))
+	}
+	return keyspace.NewPrefix(around.Start|keyspace.Position(t.config.Random.Uint32())>>around.Length, length), true
 }

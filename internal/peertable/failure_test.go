@@ -165,12 +165,12 @@ func TestAdjacentPrefixIsQueriedOnlyBehindFailedPeers(t *testing.T) {
 	for _, p := range closest {
 		named = append(named, p.Info())
 	}
-	_, _, isNeeded := f.ChooseAdjacentPrefix(0, named)
+	_, _, isNeeded := f.ChooseAdjacentPrefix(0, 0, named)
 	require.False(t, isNeeded)
 	for _, p := range closest[:6] {
 		f.failVisit(p)
 	}
-	prefix, subtree, isNeeded := f.ChooseAdjacentPrefix(0, named)
+	prefix, subtree, isNeeded := f.ChooseAdjacentPrefix(0, 0, named)
 	require.True(t, isNeeded)
 	require.True(t, subtree.Contains(prefix.Start) && !subtree.Contains(0))
 }

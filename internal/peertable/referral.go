@@ -124,8 +124,8 @@ func (t *Table) EstimateSize() int { return t.size.Estimate() }
 
 // ChooseAdjacentPrefix returns a prefix for a second query, if failed peers or suspects have displaced others from a
 // reply for target. The prefix is that of target, moved into a subtree at or beyond the edge of the reply.
-func (t *Table) ChooseAdjacentPrefix(target keyspace.Position, named []peer.AddrInfo) (prefix, subtree keyspace.Prefix, isNeeded bool) {
-	if prefix, isClustered := t.chooseSpreadPrefix(target); isClustered {
+func (t *Table) ChooseAdjacentPrefix(responder, target keyspace.Position, named []peer.AddrInfo) (prefix, subtree keyspace.Prefix, isNeeded bool) {
+	if prefix, isClustered := t.chooseSpreadPrefix(responder, target); isClustered {
 		return prefix, prefix, true
 	}
 	failedCount, edgeDepth := 0, keyspace.PositionBits

@@ -75,7 +75,7 @@ func TestKeysOfAClusterSpreadOverAnEighthOfTheNetwork(t *testing.T) {
 	require.InDelta(t, len(spread)-len(clustered), len(f.listHolders(t, target, clustered...)), 8, "all but those inside the cluster")
 	require.Subset(t, f.listHolders(t, target), f.sortLivePeers(target)[:holderCount])
 	require.Len(t, f.listHolders(t, target^1<<29), holderCount, "a key outside the cluster")
-	prefix, _, isNeeded := f.ChooseAdjacentPrefix(target, nil)
+	prefix, _, isNeeded := f.ChooseAdjacentPrefix(target, target, nil)
 	require.True(t, isNeeded && keyspace.NewPrefix(target, 3).Contains(prefix.Start))
 
 	for _, p := range clustered {

@@ -56,7 +56,7 @@ func (m *model) startVisit(task *planner.Task) {
 		reply := planner.Reply{
 			Position: position, Closer: m.answerQuery(m.t, target, position), Audited: isAudit, HasRecord: m.now.Before(target.expiries[position]),
 		}
-		if prefix, isNeeded := m.planner.ChooseAdjacentPrefix(reply); isNeeded {
+		if prefix, isNeeded := m.planner.ChooseAdjacentPrefix(task, reply); isNeeded {
 			reply.Adjacent = m.answerQuery(m.t, target, prefix.Start)
 		}
 		if selfPosition := keyspace.Locate([]byte(m.config.Self)); task.NeedsNearSelf && position != selfPosition {
