@@ -3,6 +3,7 @@ package noisedial
 import (
 	"bufio"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -39,6 +40,8 @@ type conn struct {
 	reader        *bufio.Reader
 	// message is the memory of the last message, and unread the part of its plaintext that Read has not returned.
 	message, unread []byte
+	// decryptErr is permanent, because a message that fails authentication ends the session.
+	decryptErr error
 }
 
 func newConn(socket net.Conn, localID, remoteID peer.ID) *conn {
@@ -54,12 +57,16 @@ func (c *conn) Read(buffer []byte) (int, error) {
 	c.readMutex.Lock()
 	defer c.readMutex.Unlock()
 	for len(c.unread) == 0 && len(buffer) > 0 {
+		if c.decryptErr != nil {
+			return 0, c.decryptErr
+		}
 		message, err := c.readFrame()
 		if err != nil {
 			return 0, err
 		}
 		if c.unread, err = c.receiveCipher.Decrypt(message[:0], nil, message); err != nil {
-			return 0, fmt.Errorf("decrypt Noise message: %w", err)
+			c.decryptErr = fmt.Errorf("decrypt Noise message: %w", err)
+			return 0, c.decryptErr
 		}
 	}
 	count := copy(buffer, c.unread)
@@ -94,6 +101,9 @@ func (c *conn) readFrame() ([]byte, error) {
 	size := int(binary.BigEndian.Uint16(c.message))
 	c.message = slices.Grow(c.message[:0], size)[:size]
 	_, err := io.ReadFull(c.reader, c.message)
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
 	return c.message, err
 }
 

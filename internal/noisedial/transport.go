@@ -78,9 +78,17 @@ func (t *Transport) SecureOutbound(ctx context.Context, socket net.Conn, remoteI
 	return c, nil
 }
 
-func (t *Transport) runHandshake(c *conn) error {
+func (t *Transport) runHandshake(c *conn) (err error) {
+	exchange := &keyExchange{DHFunc: noise.DH25519, staticKey: t.staticKey}
+	defer func() {
+		exchange.ephemeralKey = nil // The cipher states refer to exchange for the connection's lifetime.
+		// As in go-libp2p, a defect in the decoding of an unauthenticated message must not end the process.
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic: %v", cause)
+		}
+	}()
 	state, err := noise.NewHandshakeState(noise.Config{
-		CipherSuite:   noise.NewCipherSuite(&keyExchange{DHFunc: noise.DH25519, staticKey: t.staticKey}, noise.CipherChaChaPoly, noise.HashSHA256),
+		CipherSuite:   noise.NewCipherSuite(exchange, noise.CipherChaChaPoly, noise.HashSHA256),
 		Pattern:       noise.HandshakeXX,
 		Initiator:     true,
 		StaticKeypair: exportKey(t.staticKey),

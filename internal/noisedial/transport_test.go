@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"io"
 	"net"
+	"reflect"
 	"testing"
 	"testing/iotest"
 
@@ -57,6 +58,7 @@ func (c *recordingConn) Read(buffer []byte) (int, error) {
 
 type connPair struct {
 	socket            *recordingConn
+	remoteSocket      net.Conn
 	outbound, inbound sec.SecureConn
 }
 
@@ -71,7 +73,7 @@ func connectToStock(t *testing.T, dialer *Transport, identity crypto.PrivKey, ex
 		inbound, _ := responder.SecureInbound(t.Context(), remote, "")
 		accepted <- inbound
 	}()
-	pair.socket = &recordingConn{Conn: local}
+	pair.socket, pair.remoteSocket = &recordingConn{Conn: local}, remote
 	pair.outbound, err = dialer.SecureOutbound(t.Context(), pair.socket, expectedID)
 	pair.inbound = <-accepted
 	return pair, err
@@ -159,4 +161,62 @@ func TestFailedHandshakeClosesSocket(t *testing.T) {
 		require.ErrorIs(t, err, io.ErrClosedPipe)
 		cancel()
 	}
+}
+
+// panickingConn stands for a defect in a decoder of the peer's handshake message.
+type panickingConn struct{ net.Conn }
+
+func (panickingConn) Write(data []byte) (int, error) { return len(data), nil }
+func (panickingConn) Read([]byte) (int, error)       { panic("invalid index") }
+
+func TestPanicInHandshakeFailsOnlyTheDial(t *testing.T) {
+	local, _ := net.Pipe()
+	require.NotPanics(t, func() {
+		_, err := newDialer(t).SecureOutbound(t.Context(), panickingConn{local}, "peer")
+		require.ErrorContains(t, err, "invalid index")
+	})
+}
+
+func TestConnectionDoesNotRetainEphemeralKey(t *testing.T) {
+	identity, id := generateIdentity(t, crypto.Ed25519)
+	pair, err := connectToStock(t, newDialer(t), identity, id, testMuxers)
+	require.NoError(t, err)
+	suite := reflect.ValueOf(pair.outbound.(*conn).sendCipher).Elem().FieldByName("cs").Elem()
+	require.True(t, suite.FieldByName("DHFunc").Elem().Elem().FieldByName("ephemeralKey").IsNil())
+}
+
+func TestInvalidMessageEndsAllReads(t *testing.T) {
+	identity, id := generateIdentity(t, crypto.Ed25519)
+	pair, err := connectToStock(t, newDialer(t), identity, id, testMuxers)
+	require.NoError(t, err)
+	go func() {
+		_, _ = pair.remoteSocket.Write([]byte{0, 1, 0})
+		_, _ = pair.inbound.Write([]byte("reply"))
+	}()
+	for range 2 {
+		_, err = pair.outbound.Read(make([]byte, 5))
+		require.ErrorContains(t, err, "decrypt")
+	}
+}
+
+func TestTruncatedMessageIsNotEndOfStream(t *testing.T) {
+	identity, id := generateIdentity(t, crypto.Ed25519)
+	pair, err := connectToStock(t, newDialer(t), identity, id, testMuxers)
+	require.NoError(t, err)
+	go func() {
+		_, _ = pair.remoteSocket.Write([]byte{0, 20})
+		_ = pair.remoteSocket.Close()
+	}()
+	_, err = pair.outbound.Read(make([]byte, 5))
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+}
+
+func TestRejectsLowOrderEphemeralKey(t *testing.T) {
+	local, remote := net.Pipe()
+	go func() {
+		_, _ = remote.Read(make([]byte, 100))
+		_, _ = remote.Write(append([]byte{0, 96}, make([]byte, 96)...))
+	}()
+	_, err := newDialer(t).SecureOutbound(t.Context(), local, "peer")
+	require.ErrorContains(t, err, "low order point")
 }
