@@ -36,6 +36,8 @@ type Conn struct {
 	userCount   int
 	idleElement *list.Element
 	idleTimer   *time.Timer
+	// isHandedOver is set if another component has asked for the connection. It is final once the connection is unlisted.
+	isHandedOver bool
 }
 
 func newConn(pool *Pool, id peer.ID) *Conn {

@@ -40,16 +40,8 @@ type outcome struct {
 
 // connectPeer sets conn.Conn to a borrowed or a dialled connection that holds one permit.
 func (p *Pool) connectPeer(ctx context.Context, conn *Conn, target peer.AddrInfo, resolveAddrs ResolveFunc, admitted func(dialing bool)) error {
-	p.mutex.Lock()
-	previous := p.closing[target.ID]
-	p.mutex.Unlock()
-	if previous != nil {
-		// Until it is closed, the host would answer the dial with that connection.
-		select {
-		case <-previous.disposed:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	if err := p.waitUntilClosed(ctx, target.ID); err != nil {
+		return err
 	}
 	if borrowed := p.findBorrowable(target.ID); borrowed != nil {
 		if err := p.reservePermits(ctx, 1); err != nil {

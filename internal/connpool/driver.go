@@ -84,6 +84,9 @@ const (
 	routingTableTag = "kbucket"
 )
 
+// hostConn is a result of a dial that the dial did not open.
+type hostConn struct{ network.Conn }
+
 type sharedDriver struct {
 	host  host.Host
 	dials *semaphore.Weighted
@@ -111,14 +114,20 @@ func (d sharedDriver) dialAddr(ctx context.Context, attempt attempt) (network.Co
 			d.host.Peerstore().AddAddr(attempt.id, attempt.addr, dialAddrTTL)
 			defer d.host.Peerstore().UpdateAddrs(attempt.id, dialAddrTTL, 0)
 		}
+		startedAt := time.Now()
 		conn, err := d.host.Network().DialPeer(network.WithForceDirectDial(ctx, "skip backoff"), attempt.id)
 		if ctx.Err() != nil || attempt.socketCount > 1 {
 			time.Sleep(cancelDelay)
 		}
-		if err == nil {
-			d.host.ConnManager().TagPeer(attempt.id, connTag, connTagWeight)
+		if err != nil {
+			return nil, err
 		}
-		return conn, err
+		d.host.ConnManager().TagPeer(attempt.id, connTag, connTagWeight)
+		// The swarm answers a dial with any open connection: an inbound one, or one that the host dialled while the attempt was queued.
+		if stat := conn.Stat(); stat.Direction != network.DirOutbound || stat.Opened.Before(startedAt) {
+			return hostConn{conn}, nil
+		}
+		return conn, nil
 	})
 }
 
@@ -137,8 +146,7 @@ func (d sharedDriver) closeConn(conn *Conn) {
 
 // belongsToHost reports whether another component has taken over a connection that the pool dialled.
 func (d sharedDriver) belongsToHost(conn *Conn) bool {
-	// The swarm answers a dial with an inbound connection if that arrives first.
-	if conn.Stat().Direction != network.DirOutbound || d.isTagged(conn.id) {
+	if _, isHostConn := conn.Conn.(hostConn); isHostConn || conn.isHandedOver || d.isTagged(conn.id) {
 		return true
 	}
 	// Some protocols open a stream on every new connection, so streams count only while the host has capacity.

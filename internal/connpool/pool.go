@@ -64,6 +64,8 @@ type Pool struct {
 	retained map[peer.ID]bool
 	// closing holds the connections that are being closed. The next one to the same peer waits for that.
 	closing map[peer.ID]*Conn
+	// hostConnects counts the running Connect calls of WrapHost's result, by peer.
+	hostConnects map[peer.ID]int
 	// demand counts the permits that are held or awaited, less those of connections being closed.
 	demand int
 	// headroom is the outbound connections that a shared host can spare, and permitLimit the resulting number of permits.
@@ -83,7 +85,7 @@ func NewPool(h host.Host, config Config) (*Pool, error) {
 	p := &Pool{
 		Limiter: NewLimiter(config.Limits), config: config, host: h, fileBudget: fileBudget, parallelAttempts: permits.NewSemaphore(0),
 		headroom:        math.MaxInt,
-		identifications: identifications, conns: map[peer.ID]*Conn{}, closing: map[peer.ID]*Conn{},
+		identifications: identifications, conns: map[peer.ID]*Conn{}, closing: map[peer.ID]*Conn{}, hostConnects: map[peer.ID]int{},
 	}
 	if dedicated, isDedicated := h.(DedicatedHost); isDedicated {
 		p.driver = dedicatedDriver{dedicated}
@@ -173,6 +175,7 @@ func (p *Pool) joinConn(id peer.ID) (conn *Conn, created bool) {
 	conn = p.conns[id]
 	if created = conn == nil; created {
 		conn = newConn(p, id)
+		conn.isHandedOver = p.hostConnects[id] > 0
 		p.conns[id] = conn
 	}
 	p.removeIdle(conn)
