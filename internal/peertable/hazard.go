@@ -83,8 +83,14 @@ func (t *Table) getReturnHazard(p *Peer) *hazard {
 }
 
 // EstimateReturnChance returns the chance that the failed peer p, which replies still name, is live by now.
-func (t *Table) EstimateReturnChance(p *Peer) float64 {
-	return min(1, t.estimateChanges(*t.getReturnHazard(p), p.lastFailure))
+// With scarce dials, few retries supply the rate, and a single failure of a first visit is not taken as final.
+func (t *Table) EstimateReturnChance(p *Peer, areDialsScarce bool) float64 {
+	const unconfirmedChance = 0.25
+	chance := min(1, t.estimateChanges(*t.getReturnHazard(p), p.lastFailure))
+	if areDialsScarce && !p.hasAnswered && p.mayBeDialable() {
+		return max(chance, unconfirmedChance)
+	}
+	return chance
 }
 
 // EstimateUnseenChurn returns how often the live peer p is expected to have left or lost its records since the node last checked.

@@ -47,11 +47,12 @@ func TestReturnChanceFollowsTheRetries(t *testing.T) {
 	}
 	f.advance(time.Hour)
 	require.Contains(t, f.FindNeighbors(unreached[0].Position(), false).Unreached, unreached[0])
-	require.Zero(t, f.EstimateReturnChance(unreached[0]), "undialable routing entries displace no holder")
+	require.Zero(t, f.EstimateReturnChance(unreached[0], false), "undialable routing entries displace no holder")
+	require.Positive(t, f.EstimateReturnChance(unreached[0], true))
 	for _, p := range unreached[1:] {
 		f.answerVisit(p)
 	}
-	require.Greater(t, f.EstimateReturnChance(unreached[0]), 0.9)
+	require.Greater(t, f.EstimateReturnChance(unreached[0], false), 0.9)
 }
 
 func TestPeersThatRepliesStillNameAreRetriedFirst(t *testing.T) {
@@ -67,6 +68,21 @@ func TestPeersThatRepliesStillNameAreRetriedFirst(t *testing.T) {
 	departedDeadline, _ := f.PlanRetry(departed)
 	partitionedDeadline, _ := f.PlanRetry(partitioned)
 	require.Less(t, partitionedDeadline, departedDeadline)
+}
+
+func TestSteadyChurnDoesNotStarveTheRetriesOfNamedPeers(t *testing.T) {
+	f := newFixture(100)
+	for index, partitioned := range []*peertable.Peer{f.peers[1], f.addCandidate(f.peers[0])} {
+		departed := f.peers[2+index]
+		f.failVisit(partitioned)
+		f.advance(grace + grace/2)
+		f.failVisit(departed)
+		f.advance(grace / 2)
+		f.answerVisit(f.peers[0], partitioned.Info())
+		departedDeadline, _ := f.PlanRetry(departed)
+		partitionedDeadline, _ := f.PlanRetry(partitioned)
+		require.Less(t, partitionedDeadline, departedDeadline)
+	}
 }
 
 func TestResendsAreLimitedLessWhereKeysDependOnThePeer(t *testing.T) {

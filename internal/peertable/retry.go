@@ -33,6 +33,9 @@ type retryState struct {
 // HasFailed reports whether the last finished visit failed.
 func (p *Peer) HasFailed() bool { return p.failureCount > 0 }
 
+// mayBeDialable is false for a peer that has never answered, and has failed a retry too.
+func (p *Peer) mayBeDialable() bool { return p.hasAnswered || p.failureCount <= 1 }
+
 func (t *Table) getFirstBackoff() time.Duration { return t.config.Grace / 24 }
 
 // GetMinAnswerTimeout returns the least time after which an unanswered visit is late.
@@ -153,17 +156,17 @@ func (t *Table) endBackoff(p *Peer) {
 // PlanRetry reports whether a failed peer is retried after its backoff, and returns its deadline.
 // When the budget is short, the peers most likely to answer go first: those that failed
 // once, latest first, so that one transient failure does not wait behind a mass departure.
-// A peer that once answered counts as just failed after each further grace in which replies name it, so that
+// A peer that may be dialable counts as just failed after each further grace in which replies name it, so that
 // steady churn cannot hide the end of a partition. Those that no reply names go last.
 func (t *Table) PlanRetry(p *Peer) (deadline clock.Instant, isRetried bool) {
 	isRetried = p.isReferred || p.failureCount <= 1 || p.hasAnswered && p.failureCount <= maxUnreferredRetries
 	switch referredTime := p.lastReferral.Sub(p.lastFailure); {
 	case !p.isReferred && (p.failureCount > 1 || t.clock.Since(p.lastFailure) > t.config.Grace):
 		return p.notBefore.Add(t.config.Interval), isRetried
+	case referredTime >= t.config.Grace && p.mayBeDialable():
+		return -p.lastFailure.Add(referredTime.Truncate(t.config.Grace)), isRetried
 	case !p.hasAnswered:
 		return p.notBefore.Add(t.config.Grace/2 + p.notBefore.Sub(p.lastFailure)), isRetried
-	case referredTime >= t.config.Grace:
-		return -p.lastFailure.Add(referredTime.Truncate(t.config.Grace)), isRetried
 	case p.failureCount == 1:
 		return -p.lastFailure, isRetried
 	default:
@@ -202,7 +205,7 @@ func (t *Table) recordReferral(p, referrer *Peer) {
 	case p.hasAnswered || len(t.live) < t.config.HolderCount:
 		notBefore = p.lastFailure.Add(min(probePeriod, t.config.Grace/2))
 	}
-	if notBefore < p.notBefore || !p.isReferred || p.hasAnswered && t.clock.Since(p.lastFailure) >= t.config.Grace {
+	if notBefore < p.notBefore || !p.isReferred || p.mayBeDialable() && t.clock.Since(p.lastFailure) >= t.config.Grace {
 		p.notBefore, p.isReferred = min(notBefore, p.notBefore), true
 		t.MarkChanged(p)
 	}

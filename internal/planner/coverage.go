@@ -132,7 +132,7 @@ func (p *Planner) sampleNeighbors(position keyspace.Position, neighbors peertabl
 	if len(p.table.Live()) > keyspace.ReplicaCount || p.policy.AreVisitsScarce {
 		// In a smaller network only a newcomer costs a holder, and any visit reveals it.
 		for _, unreached := range neighbors.Unreached {
-			unseenLosses += p.table.EstimateReturnChance(unreached)
+			unseenLosses += p.table.EstimateReturnChance(unreached, p.policy.AreDialsScarce)
 		}
 		meanChance = capacity.EstimateFindableChance(len(deliveredShares), marginCount, unseenLosses/float64(len(deliveredShares)))
 	}
