@@ -36,6 +36,10 @@ The steps were measured together with the changes of the estimate, which do not 
 The last step first covered only peers that had once answered. In seed 3601 a quarter of the keyspace failed its first visits during an outage, and waited 35 h behind
 the first retries of departed peers. Peers with one failed first visit now share that order: from 5.2% unfindable to none. An outage in which the node visits only candidates is still not detected.
 
+In seed 2430 a retry waited 9 h, because four transfers held all four sessions and yielded to any work but a retry. They now yield to that too.
+
+Still open: after a mass join with under 4 dials a peer, the estimate is too high for about a grace (seed 1298), because it has no rate for arrivals.
+
 ## Tiny networks
 
 Below 16 peers a key needs every peer.

@@ -26,6 +26,8 @@ type Limits struct {
 	Concurrency capacity.Concurrency
 	// AreDialsScarce makes a visit send all that its peer needs, so every visit waits for the Concurrency.
 	AreDialsScarce bool
+	// HasRetryToken lets a waiting retry take the session of a long transfer.
+	HasRetryToken bool
 	// AreProbesCostly makes probes wait for the Concurrency, because their queries take much of the link.
 	AreProbesCostly bool
 	// IsLinkSaturated exempts Background work from that, and priority keys from excessPriorityDelay.
@@ -216,7 +218,7 @@ func (q *Queue) Continue(session *Session, work Work, recordCount float64, elaps
 		return false
 	}
 	if mayYield := !savesDial || work.Kind == Background; mayYield && !isInFirstChunkTime && !q.HasFreeSession() {
-		if next := q.Peek(false); next.IsFound && q.IsBefore(next.Work, work) {
+		if next := q.Peek(q.limits.HasRetryToken); next.IsFound && q.IsBefore(next.Work, work) {
 			return false
 		}
 	}
