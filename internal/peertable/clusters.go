@@ -112,8 +112,8 @@ func (t *Table) chooseSpreadPrefix(responder, target keyspace.Position) (prefix 
 	if !isClustered {
 		return prefix, false
 	}
-	// The prefix should hold about as many peers as a reply.
-	length := min(max(c.Length, 3)-3, maxAdjacentBits)
+	// The prefix is longer than the cluster's, so that it can name the subtrees right beside the cluster's peers.
+	length := min(c.Length+2, maxAdjacentBits)
 	around := c.spread
 	if around.Contains(responder) && length > around.Length {
 		// Each of the responder's buckets is equally likely, because only the near ones have room for newcomers.
