@@ -125,13 +125,32 @@ func (s *Store) openFiles() error {
 		return errors.Join(err, s.closeFiles(), s.lock.Close())
 	}
 	// Files may change from here on. A disk that refuses writes leaves the store readable, and the maintainer reports and retries it.
-	if err := errors.Join(s.root.FS.RemoveAll(s.root.Join(scratchDirectory)), s.filters.RemoveOrphans()); err != nil {
+	if err := errors.Join(s.startScratchRemoval(), s.filters.RemoveOrphans()); err != nil {
 		s.logger.Warn("cannot remove the keystore's temporary files", "error", err)
 	}
 	s.health.logFailed.Store(s.log.Confirm() != nil)
 	_ = s.tables.Reopen()
 	s.logDamage(s.ListDamage())
 	return nil
+}
+
+// startScratchRemoval removes the temporary files of earlier processes in the background. An interrupted sync
+// leaves tens of gigabytes, whose removal takes seconds. New files have random names, and so are not among them.
+func (s *Store) startScratchRemoval() error {
+	scratch := s.root.Child(scratchDirectory)
+	names, err := scratch.FS.List(scratch.Path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	s.workers.Go(func() {
+		for index := 0; index < len(names) && s.checkOpen() == nil; index++ {
+			if err := scratch.FS.RemoveAll(scratch.Join(names[index])); err != nil {
+				s.logger.Warn("cannot remove a temporary file of the keystore", "error", err)
+			}
+		}
+		s.measureFreeSpace()
+	})
+	return err
 }
 
 // createIfAbsent writes an empty store unless there is one. FORMAT comes last, so an interrupted creation starts again.
