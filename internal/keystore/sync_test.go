@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -15,6 +16,7 @@ import (
 )
 
 func requireEmptyScratch(t *testing.T, store *Store) {
+	synctest.Wait() // A flush in progress has its table there.
 	names, err := store.root.FS.List(store.root.Join(scratchDirectory))
 	require.NoError(t, err)
 	require.Empty(t, names)
