@@ -56,6 +56,7 @@ The slowest of the 50 keys took longer to fix:
 | Its first lane key | 5 of 16. Wrong guesses: keys that were not adjacent in the lane, and peers that answered before the queue was long |
 | The same, with a second query where failed peers fill the reply | 3 of 6 |
 | Its first lane key only if it is among the 4 closest, and otherwise a nearby key | 1 of 6, and then 6 of seeds 6 to 21 |
+| **Its closest lane key on that condition, and the second query** | 0 of 6, and 0 of seeds 6 to 10; at most 117 s |
 
 The 6 seeds include the 5 that failed first.
 
