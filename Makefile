@@ -1,4 +1,4 @@
-.PHONY: build test test-scenarios test-virtual test-interop release
+.PHONY: build test test-scenarios test-virtual test-virtual-small test-virtual-large test-interop release
 
 build:
 	go build -o bin/ ./cmd/...
@@ -21,8 +21,13 @@ REDUCED = $(wildcard scenarios/reduced/*.yaml)
 FULL_SIZE = $(filter-out $(MANY_PEERS:%=scenarios/virtual/%.yaml) $(subst /reduced/,/virtual/,$(REDUCED)),$(wildcard scenarios/virtual/*.yaml))
 
 # Runs every virtual-time scenario, and a fixed set of generated ones.
-test-virtual: build
+test-virtual:
+	$(MAKE) -j 2 test-virtual-small test-virtual-large
+
+test-virtual-small: build
 	bin/keysweep-sim suite $(REDUCED) $(FULL_SIZE) --seeds 38-64
+
+test-virtual-large: build
 	bin/keysweep-sim suite $(MANY_PEERS:%=virtual/%) --set network.peers=1000 --set traffic.0.keys=50000 --set oracle.sample_keys=2000
 
 test-interop:
