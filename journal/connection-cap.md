@@ -93,3 +93,24 @@ sees stays at the cap, so that a busy host does not lower the capacity estimate.
 Earlier 4 GiB runs on an overloaded machine: with a DHT 0 against 145 failures, and 2 against 5; without one 1 of 907 against 0, which fails the
 benchmark. That client timed out. In a diagnostic run at 8 GiB and a load average of 90, one timed out too: it had taken 1.5 s to connect, was still
 connected, and got the block 0.1 s later. The peers share the process with the clients, so the benchmark needs idle cores.
+
+## A connection that the host has since asked for
+
+The pool closed a connection although another component had called `Connect` for that peer. There were two cases.
+
+**The host dialled while the pool's dial was queued.** `DialPeer` returned the host's connection, and the pool took it for its own.
+It now compares the connection's opening time with the start of its dial.
+
+**The pool dialled first, or both at once.** In go-libp2p v0.52.0, `Connect` to a connected peer reads `Connectedness` and returns. It calls no gater, notifiee,
+connection manager or resource manager, and emits no event.
+
+| Option | Verdict |
+|---|---|
+| Watch the peerstore | `BasicHost` adds the addresses with a lower TTL than they have, which changes nothing, and `RoutedHost` returns before that. Not built. |
+| Leave all connections to the connection manager | Its default watermarks locked out the host's clients; see above. |
+| A wrapper of the host | Chosen: `Announcer.Host`. Its `Connect` marks the pooled connection under the pool's mutex, and waits for one that is closing. |
+
+A wrapper that only tags the peer would race with a close that has already read the tags.
+
+The Kubo plugin does not use the wrapper, because Kubo builds its components on the original host. Those that tag or protect the peer, or open a stream,
+keep the connection. After any other `Connect` it may close, and the next `NewStream` redials.
