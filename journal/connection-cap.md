@@ -94,6 +94,9 @@ Earlier 4 GiB runs on an overloaded machine: with a DHT 0 against 145 failures, 
 benchmark. That client timed out. In a diagnostic run at 8 GiB and a load average of 90, one timed out too: it had taken 1.5 s to connect, was still
 connected, and got the block 0.1 s later. The peers share the process with the clients, so the benchmark needs idle cores.
 
+A rerun at 369e2f3 on five idle cores had no failure among 2,754 clients, against 2 without keysweep. In the table's order, the keys were findable
+after 49, 76, 41, 47, 31 and 31 s.
+
 ## A connection that the host has since asked for
 
 The pool closed a connection although another component had called `Connect` for that peer. There were two cases.
