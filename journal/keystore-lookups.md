@@ -92,4 +92,4 @@ have to read its delta back. That was not built. The figure is under sizing inst
 The first run of `store serve --sync-keys` missed 499 of 1,199 swept keys and had a median latency of 24 s. Its daemon got one core on an overloaded machine,
 and the benchmark's prepared ledger kept its donor's release watermarks, so all 50 million saved keys counted as a backlog. The two causes were not separated.
 With the watermarks corrected and more CPU, two runs missed no swept key, at a p99 of 170 and 112 ms. A run without the sync had 56 ms and sent as many records,
-so the sync no longer stops announcing. Those tails came from a loaded machine: see [the later runs](keystore-latency-regression.md).
+so the sync seemed no longer to stop announcing. That does not hold at full size, and those tails came from a loaded machine: see [the later runs](keystore-latency-regression.md).
