@@ -59,3 +59,6 @@ missed 82% of the swept keys, peaked at **1,048 MiB** and restarted in 9 s. The 
 
 In an earlier attempt there the sync read 36,000 keys/s, a tenth of its floor. By the code, a class with a single goroutine gets at most one turn for each network poll,
 however much credit it has, and polls are slow on a saturated daemon. That was left as it is, because announcing should come first there.
+
+On the slow host of the comparison above, an unchanged sync of 90 million keys beside that ingest did not end in 15 minutes. The p99 was 919 ms and 681 of 984 swept keys were
+not renewed, against 167 ms and 861 of 1,063 in 10 minutes without a sync. No unchanged sync beside ingest has run to its end yet.
