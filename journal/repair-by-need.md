@@ -47,7 +47,7 @@ One run each at 21864cd, with 60,000 keys, all sampled. None of 57.1 million che
 | Uniform, at 14ce0f0 | 8 | 0 to 22 | | | 6.0 | 0 | 4.3e-5 |
 
 The two runs at 44 h were stopped after 95 minutes, before their hour 132, so they lack the final key listing. In hours 44 to 88 they sent 30.3 and 27.2 records.
-The excess of the latter is in its first 13 hours, which repeat the repairs of the hours before the node first allowed a deficit.
+The excess of the latter is in its first 13 hours, which probably repeat the repairs of the hours before the node first allowed a deficit.
 
 ## On sockets
 
