@@ -591,6 +591,33 @@ For a few commits the exception for small networks used half an interval as its 
 Three failures were the scenarios' own: one had no due key, one required P2 with no live peer, and one bounded the traffic of a flapping link by a guess.
 With 45% of the peers discarding records, or a region of peers that never read, 6 to 7% of the checks failed P2 and P6 held. Peers that expire records early also cause dips.
 
+## The check of 369e2f3
+
+A tenth model ran `internal/promisecheck` at a60ab63 and at 369e2f3, once each on 8 cores. All ten tests passed both times. It had not written the planner,
+except for [two small fixes](flaky-tests.md). The figures are from 369e2f3.
+
+| Test | Result |
+|---|---|
+| Faults at the default settings and at a 110 s interval | Held over 2,163 provides, with a peak of 15 sockets at a cap of 16. None was refused, so finding 62 did not recur |
+| Datasets and denials through crashes; two daemons on MinIO | Held over 2,049 and 1,060 calls |
+| An old disk | No record was sent. Finding 59 remains: a copy and an identity alone each acknowledged a provide right after the start, against P8 |
+| New: faults on QUIC, at 44 h, 600 dials a minute and 8 Mbit/s | Held over 3,681 provides, and a client resolved and dialled the node |
+| New: limits reloaded under load, down to one connection, and an invalid file | Held over 566 provides, within the lowered cap |
+| New: `/v1/findable` through four kills | Never above the true count in 84 checks |
+
+Five scenarios were written from the docs, with their predictions as bounds: a backlog, an offline node, a first load above the capacity, a clock step with a restart, and paced dials.
+Every prediction held. The model had read the planner, but not admission. The docs do not let a reader calculate the capacity, and "priority" can mislead: 100 marked calls an hour
+had a p99 of 542 s, against 531 s for unmarked ones, because their dials are paced too.
+
+| Reviewed | Verdict |
+|---|---|
+| The `small` exception | A third exception, which the design lacks. It is needed up to 15 peers. From 16 to 19 it excuses 11 to 14 holders, and no pooled bound applies |
+| Overload | One snapshot above 0.8 excuses P2 for an interval plus a grace, and now the unadjusted share too. That is a lenient reading |
+| `priority-flood` | Shortened, and its link is now declared. The original also passes, in one run |
+| `steady-state` | Resized after P2 failed, and 13 h is under one interval, so it is less strict |
+| `record-cost` on sockets | Its bound of 42 does not show the target of 40 |
+| Dials counted by peer, 91-byte records, retained keys, the hidden session limit, latency after a remove | Correct |
+
 ## Open findings
 
 Besides findings 59 to 62, these are from the last two checks of the earlier planner. Rates are shares of the due samples, against the design's 1e-7. A key is *due* one grace after it first
