@@ -49,3 +49,9 @@ Three give 35.70 and 35.76, and five 35.47 and 35.53. The length was chosen afte
 
 In 1 of 4 runs under `-race` and load, the first `Stats` call showed the node as offline after all keys were findable. Without `-race`, 115 runs did not.
 Wrong guess: unroutable peers caused an outage. Only live peers count toward one. By the code, `GetReport` returns an empty report if the first one takes over 100 ms. That was not confirmed by a run.
+
+The first call for a report now waits for it. That removes the suspected cause of the flake above, which was not reproduced afterwards or confirmed before.
+
+## `TestUsageAccountsForTheBytesThatPeersSee`
+
+On an idle machine a QUIC visit had as few as 7,400 bytes, and stats counted 9,800. The estimate of the handshake was lowered by 1,000 bytes; the test is unchanged.

@@ -17,7 +17,8 @@ A later one has missed the floor already, as after an outage, and only keeps the
 - First try: move the deadline of an early slot ahead by three times the link's time for a sweep. 305 passed. 2276 had 40, because the early renewals now delayed the last new keys
   past 24 h, and they ran in slot order, not by age.
 - The pace of new keys was never behind: its lag was reset whenever the head of their queue was under 9 minutes late, which just-in-time releases make the normal state. It now runs while any wait.
-- Kept: the deadline stays, and only the pace begins earlier (`SweepLead`). A long renewal sends its oldest entries first. 2276 passed.
+- Kept: the deadline stays, and only the pace begins earlier (`SweepLead`). A long renewal sends its oldest entries first. 2276 passed once, and then had 16.
+- The ledger also invented much of the clump: a peer's first visit dated its whole assignment, though most keys were released hours later. An entry is now dated from its first keys. 2276 passed, with 23.1 records a key instead of 27.7.
 - At the floor's rank that early pace took a whole overloaded link, and the last holders of new keys, which count as repairs, waited for 20 h (659: 510). It now ranks with a deficit of 4.
 
 **Probes ignored the link.** They needed only a free connection, and took 40% of a link of 17 bytes/s. Where they take over a tenth, they now wait for the concurrency limit by rank.
@@ -34,7 +35,7 @@ joined; the other six replacements had got the key as spares, and renewal by age
 |---|---|
 | Renew a spare's records at the next slot | About 4 records a key (estimated), beyond the target of 40 |
 | Renew them when the peer moves among the closest 15 | About 0.9 (estimated) |
-| The same, but only where under 16 deliveries of the last interval count (**chosen**) | A set per peer, and a count over the neighbours' ledgers at some visits |
+| The same, but only where under 16 deliveries of the last interval count (**chosen**) | A set per peer, and a count over the neighbours' ledgers at some visits. No measurable records: 35.89 to 35.97 without it and 35.88 to 36.02 with it, under transient churn |
 
 ## Probes that take every connection
 
@@ -42,3 +43,14 @@ In the fleet's fourth run, probes left new keys only the floor's pace. `virtual/
 the policy's estimate of a visit's time was halved, as unmeasured time halves it on busy machines. After 13 h, 67% of the keys were findable. With an eighth of
 the sessions reserved for renewals and new keys, 93% were, and the fewest holders fell from 17 to 16. With a true estimate the reserve changes nothing (p99 7.4 h against 7.6 h).
 The search for the stream limit also stood still while no session was free; it now goes on.
+
+## Newcomers beside a cluster
+
+`virtual/discarding-cluster` failed 2 of 22 runs with 14 holders: peers that had joined right beside the cluster were unknown for hours. Asking each responder for its
+near buckets changed little (15 or 16 holders in 24 runs). The cause was the prefix of the second query: it was shorter than the cluster's, so the one that mattered contained
+the cluster's key and was skipped. With a longer prefix, 12 runs had 18 or 19 holders.
+
+## Result
+
+With these changes and those to admission and the coverage estimate, 4 of 1,000 fresh seeds show a defect, against 23 before. Two are misses of the floor.
+Seed 249, a link of 19 bytes/s, still missed it in about half of its runs before the change to admission, and passed the one run after it. It is not a committed scenario.
