@@ -1,0 +1,21 @@
+package keysweep
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/keystore"
+	"github.com/keysweep/keysweep/internal/planner"
+	"github.com/keysweep/keysweep/internal/transport"
+)
+
+func TestEarlyExpiryIsNamedBeforeTheLimitThatItsResendsReach(t *testing.T) {
+	stats := Stats{Addrs: []string{"/ip4/127.0.0.1/tcp/4001"}}
+	stats.Network.Online = true
+	usage := transport.Usage{BandwidthWaiters: 1}
+	for auditFailureRate, expected := range map[float64]Limit{0.01: LimitBandwidth, 0.3: LimitRecordLoss} {
+		report := planner.Report{AuditFailureRate: auditFailureRate}
+		require.Equal(t, expected, findBindingLimit(stats, nil, report, keystore.Usage{}, usage))
+	}
+}
