@@ -11,7 +11,7 @@ require (
 	github.com/ipfs/go-ipfs-cmds v0.16.1
 	github.com/ipfs/go-log/v2 v2.9.2
 	github.com/ipfs/kubo v0.43.2
-	github.com/keysweep/keysweep v0.0.0-20270109111809-369e2f34aa7e
+	github.com/keysweep/keysweep v0.0.0-20270109120158-16c7f1b04719
 	github.com/libp2p/go-libp2p v0.52.0
 	github.com/libp2p/go-libp2p-kad-dht v0.43.1
 	github.com/libp2p/go-libp2p-routing-helpers v0.7.5
