@@ -6,10 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep/internal/clock"
 	"github.com/keysweep/keysweep/internal/keyspace"
-	"github.com/keysweep/keysweep/internal/ledger"
-	"github.com/keysweep/keysweep/internal/peertable"
 	"github.com/keysweep/keysweep/internal/planner"
 )
 
@@ -19,23 +16,8 @@ func BenchmarkPriorityKeys(b *testing.B) {
 	const peerCount, keyCount = 60_000, 50_000
 	for b.Loop() {
 		b.StopTimer()
-		m := newModel(b)
+		m := newAnnouncedModel(b, peerCount, 1, func(*planner.PeerRecord, keyspace.Position) {})
 		m.limits.MaxSessions = 480
-		m.addPeers(b, peerCount)
-		m.start()
-		m.provideKeys(m.generatePositions(1))
-		var population keyspace.Population
-		for _, p := range m.peers {
-			population.Insert(p.position)
-		}
-		var records []planner.PeerRecord
-		for _, p := range m.peers {
-			entry := ledger.Entry{Positions: population.Assign(p.position, keyspace.ReplicaCount+1), Sequence: 1, SentAfter: clock.Wall(m.now.UnixNano())}
-			records = append(records, planner.PeerRecord{Checkpoint: peertable.Checkpoint{Peer: p.info, Live: true}, Ledger: ledger.Ledger{entry}})
-		}
-		header, _ := m.planner.TakeCheckpoint()
-		header.Watermarks = nil
-		m.planner.Restore(header, records)
 		peers := m.peers
 		m.peers = nil
 		m.runFor(time.Second)

@@ -61,10 +61,11 @@ func (p *Planner) getLinkRate() float64 {
 
 // computeLinkTime returns the time that the link needs for recordCount records, up to one interval, or 0 without a known limit.
 func (p *Planner) computeLinkTime(recordCount float64) time.Duration {
-	if p.getLinkRate() == 0 {
+	linkRate := p.getLinkRate()
+	if linkRate == 0 {
 		return 0
 	}
-	return clock.Scale(time.Second, min(recordCount/p.getLinkRate(), p.config.Interval.Seconds()))
+	return clock.Scale(time.Second, min(recordCount/linkRate, p.config.Interval.Seconds()))
 }
 
 func (p *Planner) updatePolicy() {

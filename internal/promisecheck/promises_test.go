@@ -111,13 +111,7 @@ func TestPromisesHoldThroughFaultsAtDefaultSettings(t *testing.T) {
 	n := startNetwork(t, 50, defaultTTL, true)
 	gatewayAddr, gatewayURL := startGateway(t)
 	d := startDaemon(t, n, "--announce-addr", gatewayAddr.String())
-	stopClients := startClients(d, load{"/v1/provide", 1, 10 * time.Millisecond}, load{"/v1/provide", 500, time.Second})
-	injectFaults(d, n, 8)
-	batches := stopClients()
-	saved, refusedCount := checkHistory(t, d, n, batches)
-	require.Zero(t, refusedCount, "P5")
-	waitUntilFindable(t, d, n, saved, time.Now().Add(maxIngestLatency), maxIngestLatency)
-	checkHistory(t, d, n, batches)
+	saved := checkLoadThroughFaults(t, d, n, load{"/v1/provide", 1, 10 * time.Millisecond}, load{"/v1/provide", 500, time.Second})
 
 	client := n.joinNetwork(dht.ModeClient)
 	for _, key := range sampleKeys(saved)[:50] {
@@ -228,4 +222,16 @@ func copyDisk(t *testing.T, from, to string, isIdentityOnly bool) {
 	}
 	require.NoError(t, os.MkdirAll(to, 0o700))
 	require.NoError(t, os.WriteFile(filepath.Join(to, "identity"), identity, 0o600))
+}
+
+// checkLoadThroughFaults checks the history of loads that run while faults are injected, and returns the saved keys.
+func checkLoadThroughFaults(t *testing.T, d *daemon, n *dhtNetwork, loads ...load) []cid.Cid {
+	stopClients := startClients(d, loads...)
+	injectFaults(d, n, 8)
+	batches := stopClients()
+	saved, refusedCount := checkHistory(t, d, n, batches)
+	require.Zero(t, refusedCount, "P5")
+	waitUntilFindable(t, d, n, saved, time.Now().Add(maxIngestLatency), maxIngestLatency)
+	checkHistory(t, d, n, batches)
+	return saved
 }
