@@ -25,7 +25,7 @@ test-virtual:
 	$(MAKE) -j 2 test-virtual-small test-virtual-large
 
 test-virtual-small: build
-	bin/keysweep-sim suite $(REDUCED) $(FULL_SIZE) --seeds 38-64
+	bin/keysweep-sim suite $(REDUCED) $(FULL_SIZE) --seeds 1-78
 
 test-virtual-large: build
 	bin/keysweep-sim suite $(MANY_PEERS:%=virtual/%) --set network.peers=1000 --set traffic.0.keys=50000 --set oracle.sample_keys=2000
