@@ -18,10 +18,7 @@ import (
 // starts. It keeps a commit's fsync from waiting behind a burst of dirty pages.
 const WritebackBytes = 512 << 10
 
-// TemporaryFile is the name under which WriteFile writes. One goroutine at a time writes to a directory.
-const TemporaryFile = "incomplete"
-
-// Directory is a path on a file system.
+// Directory is a path on a file system. It is safe for concurrent use within one process.
 type Directory struct {
 	FS   vfs.FS
 	Path string
@@ -78,7 +75,9 @@ func (d Directory) WriteFile(name string, content []byte) error {
 
 // CopyFrom is WriteFile with the content of source.
 func (d Directory) CopyFrom(ctx context.Context, name string, source io.Reader) error {
-	temporaryPath := d.Join(TemporaryFile)
+	temporaryName, release := reserveTemporaryName()
+	defer release()
+	temporaryPath := d.Join(temporaryName)
 	file, err := d.FS.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -89,7 +88,7 @@ func (d Directory) CopyFrom(ctx context.Context, name string, source io.Reader) 
 		err = cmp.Or(err, ctx.Err())
 	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		_ = d.FS.Remove(temporaryPath) // The next call replaces it otherwise.
+		_ = d.FS.Remove(temporaryPath) // A later call replaces it otherwise.
 		return err
 	}
 	if err := d.FS.Rename(temporaryPath, d.Join(name)); err != nil {

@@ -78,7 +78,7 @@ func (s *Store) captureSource() (*backupSource, error) {
 	source := &backupSource{state: base.EncodeRecord(encodeEntries(s.state.pending), 1), tableMetadata: map[string][]byte{}}
 	names, err := s.root.FS.List(s.root.Join(tableDirectory))
 	for _, name := range names {
-		if err == nil && !pebbledb.IsTable(name) && name != durable.TemporaryFile {
+		if err == nil && !pebbledb.IsTable(name) && !durable.IsTemporary(name) {
 			source.tableMetadata[name], err = s.root.Child(tableDirectory).ReadFile(name)
 		}
 	}

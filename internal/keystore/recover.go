@@ -17,7 +17,12 @@ func (s *Store) recoverStore() error {
 	if err != nil {
 		return err
 	}
-	if err = s.checkpoint.read(version); err == nil {
+	if s.hasEmptiedCheckpoint() {
+		s.logger.Warn("CHECKPOINT is empty and is rebuilt from the log; if stats listed damage before the last stop, sync the complete list of keys", "directory", s.root.Path)
+	} else {
+		err = s.checkpoint.read(version)
+	}
+	if err == nil {
 		err = s.recoverKeys()
 	}
 	if err == nil {
@@ -27,6 +32,22 @@ func (s *Store) recoverStore() error {
 	}
 	// Pebble takes a damaged MANIFEST for an older one, which makes other files appear to be missing.
 	return fmt.Errorf("%w: %w", ErrCorrupt, errors.Join(pebbledb.CheckManifests(s.root.Child(tableDirectory)), err))
+}
+
+// hasEmptiedCheckpoint reports whether a build without the file COMMIT has left an empty CHECKPOINT beside intact files,
+// which such a build can do without any fault. A replicated store needs the history in it, and is restored from its bucket.
+func (s *Store) hasEmptiedCheckpoint() bool {
+	info, err := s.root.FS.Stat(s.root.Join(checkpointName))
+	return err == nil && info.Size() == 0 && !s.log.HasMarker() && s.replicator == nil
+}
+
+// readLogEnd returns the last commit that is known to be synced.
+func (s *Store) readLogEnd() commitlog.End {
+	end := s.checkpoint.current.Load().End
+	if marked := s.log.ReadMarker(); marked > end.Commit {
+		return commitlog.End{Commit: marked}
+	}
+	return end
 }
 
 // recoverKeys rebuilds the view and the summaries from the shard headers and the log.
@@ -74,7 +95,7 @@ func (s *Store) recoverKeys() error {
 // the last commit. With an error about the commits from logStart on, it returns the others.
 func (s *Store) replayLog(logStart Sequence, getFlushedCommit func(base.Shard) Sequence) (*[base.ShardCount]run, Sequence, error) {
 	runs := new([base.ShardCount]run)
-	last, err := s.log.Replay(logStart, s.checkpoint.current.Load().End, func(commit Sequence, kind commitlog.Kind, row base.Row) {
+	last, err := s.log.Replay(logStart, s.readLogEnd(), func(commit Sequence, kind commitlog.Kind, row base.Row) {
 		if index := base.LocateShard(row.Position); commit > getFlushedCommit(index) {
 			replayed := &runs[index]
 			replayed.changes.appendKey(newEntry(row.Position, row.Sequence, kind == commitlog.Delete), row.Key)

@@ -145,7 +145,7 @@ func (s *Store) salvageShards(ctx context.Context, cause string) (shards []*salv
 	}
 	expected := s.checkpoint.current.Load()
 	rebuilt, hasCatalogRows := new(*expected), false
-	rebuilt.End, rebuilt.Keys = commitlog.End{Commit: max(1, last, expected.Commit, slices.Max(flushedCommits[:]))}, 0
+	rebuilt.End, rebuilt.Keys = commitlog.End{Commit: max(1, last, s.readLogEnd().Commit, slices.Max(flushedCommits[:]))}, 0
 	for index, salvaged := range shards {
 		salvaged.changes = runs[index].changes
 		if err := salvaged.countKeys(ctx); err != nil {

@@ -36,7 +36,7 @@ func (fs *retainingFS) retainFiles() (release func()) {
 }
 
 func (fs *retainingFS) Remove(name string) error {
-	isTemporary := fs.PathBase(name) == durable.TemporaryFile || fs.PathBase(fs.PathDir(name)) == scratchDirectory
+	isTemporary := durable.IsTemporary(fs.PathBase(name)) || fs.PathBase(fs.PathDir(name)) == scratchDirectory
 	fs.mutex.Lock()
 	isRetained := fs.readerCount > 0 && !isTemporary
 	if isRetained {

@@ -35,6 +35,7 @@ type Log struct {
 	directory    durable.Directory
 	segmentBytes int64
 	segments     []segment
+	marker       commitMarker
 	// file is the last segment. It is nil before the first write and after a failed one.
 	file vfs.File
 	// paddedSize is the size of file with the zeros that follow its records.
@@ -47,7 +48,7 @@ type Log struct {
 
 // New returns the log in directory, which starts a new segment after segmentBytes.
 func New(directory durable.Directory, segmentBytes int64) *Log {
-	return &Log{directory: directory, segmentBytes: segmentBytes}
+	return &Log{directory: directory, segmentBytes: segmentBytes, marker: commitMarker{root: directory.Parent()}}
 }
 
 // Create writes an empty log whose first commit will be next.
@@ -110,6 +111,7 @@ func (l *Log) Append(sequence base.Sequence, batch *Batch) error {
 	if err != nil {
 		return fmt.Errorf("write commit %d to the log: %w", sequence, err)
 	}
+	l.marker.writeCommit(sequence)
 	return nil
 }
 
@@ -147,6 +149,7 @@ func (l *Log) ListFiles() map[string]int64 {
 
 // CloseSegment ends the last segment. It ignores errors, because every acknowledged record is already synced.
 func (l *Log) CloseSegment() {
+	l.marker.closeFile()
 	if l.file != nil {
 		_ = l.file.Close()
 		l.file = nil

@@ -20,7 +20,7 @@ var ErrIncomplete = errors.New("the log is incomplete")
 // End is a commit that is known to be synced, so that its absence is damage and not a torn write.
 type End struct {
 	Commit base.Sequence `json:"commit"`
-	// Segment is the name of the file that holds Commit, if the log still has it.
+	// Segment is the name of the file that holds Commit, if the log still has it. It is empty if unknown.
 	Segment string `json:"segment"`
 }
 
@@ -48,6 +48,9 @@ func (l *Log) Replay(start base.Sequence, end End, visit Visitor) (last base.Seq
 	}
 	switch {
 	case err != nil:
+	case last < end.Commit && end.Segment == "" && len(l.segments) > 0:
+		err = fmt.Errorf("%w: it ends at commit %d instead of %d: %s is truncated or damaged, or a later segment is missing",
+			ErrIncomplete, last, end.Commit, l.directory.Join(l.segments[len(l.segments)-1].name()))
 	case last < end.Commit:
 		err = fmt.Errorf("%w: it ends at commit %d instead of %d: %s is missing, truncated or damaged", ErrIncomplete, last, end.Commit, l.directory.Join(end.Segment))
 	case len(l.segments) == 0 || l.segments[0].firstCommit > start:
