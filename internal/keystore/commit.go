@@ -148,7 +148,7 @@ func (c *commit) addRequest(r *request) {
 	for keyIndex, e := range r.keys.entries {
 		update := keyUpdate{commit: c, request: r, position: e.position, key: r.keys.Key(keyIndex), holders: r.getHolders(keyIndex)}
 		update.saved = c.next.shards[base.LocateShard(e.position)].resolveSequence(e, update.key)
-		if c.arbiter == nil || c.arbiter.allowChange(r, e.position, update.key, update.saved) {
+		if c.arbiter == nil || c.arbiter.allowChange(r, e.position, update.key) {
 			update.applyOperation()
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sync"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
@@ -37,6 +36,8 @@ type DatasetOptions struct {
 	Version string
 	// Admit is called before each batch that has new keys. It may block, and may be nil.
 	Admit func(newKeyCount int) error
+	// Release is called once each batch is saved or has failed. It may be nil.
+	Release func()
 }
 
 // DatasetResult counts what a call changed.
@@ -48,23 +49,38 @@ type DatasetResult struct {
 }
 
 // PutDataset makes the dataset name hold keys, and creates it if needed. keys may reuse their memory.
-// They are committed in batches. Calls for one name wait for each other. Close does not wait for keys.
+// They are committed in batches. Calls for one name run in the order of their arrival, and a later RemoveDataset
+// fails the call with ErrDatasetRemoved. Neither Close nor, once ctx has ended, a later call waits for keys.
 func (s *Store) PutDataset(ctx context.Context, name string, keys iter.Seq2[[]byte, error], options DatasetOptions) (DatasetResult, error) {
 	if name == "" || max(len(name), len(options.Version)) > MaxNameLength {
 		return DatasetResult{}, fmt.Errorf("name has %d bytes and version has %d, must have 1 to %d and at most %[3]d", len(name), len(options.Version), MaxNameLength)
 	}
-	previous, unlock, err := s.lockDataset(ctx, name)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	result, err := s.writeDataset(ctx, s.datasetLocks.enqueueWrite(name, cancel), keys, options)
+	if cause := context.Cause(ctx); err != nil && errors.Is(cause, ErrDatasetRemoved) {
+		err = cause
+	}
+	return result, err
+}
+
+func (s *Store) writeDataset(ctx context.Context, ticket *nameTicket, keys iter.Seq2[[]byte, error], options DatasetOptions) (DatasetResult, error) {
+	previous, unlock, err := s.lockDataset(ctx, ticket)
 	if err != nil {
 		return DatasetResult{}, err
 	}
-	defer unlock()
-	w := &datasetWriter{store: s, name: name, options: options, current: previous}
+	w := &datasetWriter{store: s, name: ticket.name, options: options, current: previous}
 	if options.Replace || previous.id == 0 {
 		w.replaced, w.current = previous, generation{id: s.catalog.claimNewID(), startCommit: s.view.Load().sequence}
-		defer s.catalog.releaseID(w.current.id)
 	}
+	currentID := w.current.id
+	w.access = newRevocableAccess(ctx, func() { s.catalog.releaseID(currentID); unlock() })
+	defer w.access.release()
 	if err = w.writeKeys(ctx, keys); err == nil && w.replaced.id != 0 {
-		w.result.Removed, err = s.drainGeneration(ctx, w.replaced)
+		err = w.access.runStep(func() (err error) {
+			w.result.Removed, err = s.drainGeneration(ctx, w.replaced)
+			return err
+		})
 	}
 	if err == nil && options.Replace {
 		// Earlier content of this dataset may remain from an interrupted call.
@@ -78,6 +94,8 @@ type datasetWriter struct {
 	store   *Store
 	name    string
 	options DatasetOptions
+	// access covers the lock of name and the claims of the generations.
+	access *revocableAccess
 	// current gets the keys. replaced becomes garbage with the last batch, unless it is zero.
 	current, replaced generation
 	result            DatasetResult
@@ -86,7 +104,7 @@ type datasetWriter struct {
 func (w *datasetWriter) writeKeys(ctx context.Context, keys iter.Seq2[[]byte, error]) error {
 	var batch Page
 	for key, err := range keys {
-		if err = cmp.Or(err, w.store.checkOpen(), checkKey(key)); err != nil {
+		if err = cmp.Or(err, ctx.Err(), w.store.checkOpen(), checkKey(key)); err != nil {
 			return err
 		}
 		if batch.Len() == w.store.limits.syncBatchKeys {
@@ -106,7 +124,7 @@ func (w *datasetWriter) writeKeys(ctx context.Context, keys iter.Seq2[[]byte, er
 // commitBatch commits keys with their manifest and the generation's row. Until its last batch a replacement is garbage, so a crash undoes it.
 func (w *datasetWriter) commitBatch(ctx context.Context, keys Page, isLast bool) error {
 	var next, replaced generation
-	r := &request{lookup: lookup{keys: keys.sortDistinct()}, operation: holdKeys, generation: w.current.id, admit: w.options.Admit}
+	r := &request{lookup: lookup{keys: keys.sortDistinct()}, operation: holdKeys, generation: w.current.id, admit: w.options.Admit, release: w.options.Release}
 	r.appendRows = func(c *commit) {
 		next, replaced = w.current, w.replaced
 		for positions := range slices.Chunk(r.heldPositions, maxManifestPositions) {
@@ -127,7 +145,7 @@ func (w *datasetWriter) commitBatch(ctx context.Context, keys Page, isLast bool)
 		}
 	}
 	w.store.waitForFlushes(ctx, r.keys)
-	if err := w.store.submitRequest(ctx, r); err != nil {
+	if err := w.access.runStep(func() error { return w.store.submitRequest(ctx, r) }); err != nil {
 		return err
 	}
 	w.current, w.replaced = next, replaced
@@ -137,8 +155,13 @@ func (w *datasetWriter) commitBatch(ctx context.Context, keys Page, isLast bool)
 
 // RemoveDataset drops the dataset name, and removes the keys that nothing else holds. Once its first
 // commit is synced, RunCleanup finishes what an error or a crash interrupts. It works when the free space is too low for Put.
+// It cancels the earlier calls of PutDataset for name, which count as a dataset even if they have not created it yet.
 func (s *Store) RemoveDataset(ctx context.Context, name string) (result DatasetResult, err error) {
-	removed, unlock, err := s.lockDataset(ctx, name)
+	if err := ctx.Err(); err != nil {
+		return result, err
+	}
+	ticket, hasCancelledWrite := s.datasetLocks.enqueueRemoval(name)
+	removed, unlock, err := s.lockDataset(ctx, ticket)
 	if err != nil {
 		return result, err
 	}
@@ -154,22 +177,24 @@ func (s *Store) RemoveDataset(ctx context.Context, name string) (result DatasetR
 		return result, err
 	}
 	// Earlier content of this dataset may remain from an interrupted call.
-	if err = s.FinishRemovals(ctx); err == nil && removed.id == 0 {
+	if err = s.FinishRemovals(ctx); err == nil && removed.id == 0 && !hasCancelledWrite {
 		err = fmt.Errorf("%w: %q", ErrNoDataset, name)
 	}
 	return result, err
 }
 
-// lockDataset locks name, and returns and claims its generation, which is zero if it has none.
-func (s *Store) lockDataset(ctx context.Context, name string) (found generation, unlock func(), err error) {
-	if err := cmp.Or(s.checkOpen(), s.loadCatalog()); err != nil {
-		return found, nil, err
+// lockDataset waits for the turn of ticket, and returns and claims the generation of its name, which is zero
+// if it has none. unlock, or an error, releases ticket.
+func (s *Store) lockDataset(ctx context.Context, ticket *nameTicket) (found generation, unlock func(), err error) {
+	unlockName := func() { s.datasetLocks.releaseTicket(ticket) }
+	if err = cmp.Or(ticket.waitForTurn(ctx), s.checkOpen()); err == nil {
+		err = s.loadCatalog()
 	}
-	unlockName, err := s.datasetLocks.lockName(ctx, name)
 	if err != nil {
+		unlockName()
 		return found, nil, err
 	}
-	position, prefix := locateDataset(name)
+	position, prefix := locateDataset(ticket.name)
 	rows, err := s.readCatalog(selectPosition(position), prefix)
 	// Only damage leaves two rows of one name.
 	for rows.sortBySequence(); err == nil && rows.Len() > 1; rows.entries = rows.entries[1:] {
@@ -211,26 +236,6 @@ func (s *Store) ListDatasets() iter.Seq2[Dataset, error] {
 					return
 				}
 			}
-		}
-	}
-}
-
-// nameLocks is a lock for each name. It is safe for concurrent use.
-type nameLocks struct {
-	// held maps each locked name to a chan struct{} that its unlock closes.
-	held sync.Map
-}
-
-func (l *nameLocks) lockName(ctx context.Context, name string) (unlock func(), err error) {
-	for unlocked := make(chan struct{}); ; {
-		holder, isHeld := l.held.LoadOrStore(name, unlocked)
-		if !isHeld {
-			return func() { l.held.Delete(name); close(unlocked) }, nil
-		}
-		select {
-		case <-holder.(chan struct{}):
-		case <-ctx.Done():
-			return nil, ctx.Err()
 		}
 	}
 }

@@ -21,7 +21,26 @@ func (s *Store) Deny(ctx context.Context, keys [][]byte, now time.Time) (Counts,
 
 // Allow ends the denial of keys, and saves those that a dataset holds.
 func (s *Store) Allow(ctx context.Context, keys [][]byte) (Counts, error) {
-	return s.writeKeys(ctx, keys, &request{operation: allowKeys})
+	return s.AllowAdmitted(ctx, keys, nil)
+}
+
+// AllowAdmitted is Allow with the admit function of PutAdmitted.
+func (s *Store) AllowAdmitted(ctx context.Context, keys [][]byte, admit func(newKeyCount int) error) (Counts, error) {
+	return s.writeKeys(ctx, keys, &request{operation: allowKeys, admit: admit})
+}
+
+// countHeldDenials counts the keys of r that are denied, and that a dataset holds in current.
+func (s *Store) countHeldDenials(ctx context.Context, current *view, r *request) (count int, err error) {
+	r.holderLookup = nil
+	if err := s.lookUpRequest(ctx, current, r); err != nil {
+		return 0, err
+	}
+	for keyIndex, e := range r.keys.entries {
+		if r.getHolders(keyIndex).hasOther && s.catalog.isDenied(e.position, r.keys.Key(keyIndex)) {
+			count++
+		}
+	}
+	return count, nil
 }
 
 // FindDenial returns when key was denied, or the zero time.

@@ -43,6 +43,13 @@ func (s *Store) enterShard(set *overrideSet, index base.Shard) *extsort.Iterator
 	return set.waiting[index].Iterate()
 }
 
+// iterateOverrides returns the overrides so far in a shard that the pass has not reached.
+func (s *Store) iterateOverrides(set *overrideSet, index base.Shard) *extsort.Iterator {
+	s.commitLock.acquire()
+	defer s.commitLock.release()
+	return set.waiting[index].Iterate()
+}
+
 // dropPassedOverrides frees the overrides of the shards before the current one, after a commit of the pass.
 func (s *Store) dropPassedOverrides(set *overrideSet) {
 	s.commitLock.acquire()
@@ -64,17 +71,17 @@ func (a *arbiter) selectSet(o override) *overrideSet {
 	return &a.plan.provided
 }
 
-// allowChange reports whether r may change key, whose sequence is saved or 0. It notes key if r overrides the sync.
-func (a *arbiter) allowChange(r *request, position keyspace.Position, key []byte, saved Sequence) bool {
+// allowChange reports whether r may change key. It notes key if r overrides the sync.
+func (a *arbiter) allowChange(r *request, position keyspace.Position, key []byte) bool {
 	isDeletion := r.operation == deleteKeys
 	if r.fromSync {
 		opposite := override{position, a.plan.computeFingerprint(key), !isDeletion}
 		_, isPending := a.pending[opposite]
 		_, isSaved := a.selectSet(opposite).recent[base.LocateShard(position)][opposite]
-		return !isPending && !isSaved && (!isDeletion || saved <= a.plan.start)
+		return !isPending && !isSaved
 	}
-	// The sync never removes a key that is newer than itself.
-	if isDeletion || r.operation == putKeys && 0 < saved && saved <= a.plan.start {
+	// A new key needs an override too: its sequence does not tell a Put from a Resend.
+	if isDeletion || r.operation == putKeys {
 		a.pending[override{position, a.plan.computeFingerprint(key), isDeletion}] = struct{}{}
 	}
 	return true

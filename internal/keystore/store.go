@@ -117,6 +117,7 @@ type Store struct {
 	// cleanupLock is held during FinishRemovals.
 	cleanupLock  lock
 	datasetLocks nameLocks
+	syncMarker   syncMarker
 	// snapshotMutex keeps a flush from dropping runs between the two steps of Snapshot.
 	snapshotMutex sync.Mutex
 

@@ -18,6 +18,8 @@ const bufferPollPeriod = 2 * time.Millisecond
 type ApplyOptions struct {
 	// Admit is called before each batch of new keys is saved, with the changes so far. It may block, and may be nil.
 	Admit func(ctx context.Context, newKeyCount int, applied SyncResult) error
+	// Release is called once each batch is saved or has failed. It may be nil.
+	Release func()
 	// RemoveFirst makes room for the new keys. Without it, nothing is removed unless every new key is saved.
 	RemoveFirst bool
 	// KeepUnlisted removes nothing. It suits a list that is known to be incomplete.
@@ -134,7 +136,7 @@ func (a *syncApplier) removeShardKeys(ctx context.Context, index base.Shard, bat
 		}
 		for keyIndex, e := range saved.entries {
 			key := saved.Key(keyIndex)
-			isUnlisted := e.sequence() <= a.start && !a.containsKey(listed, e.position, key) && !a.containsKey(provided, e.position, key)
+			isUnlisted := !a.consumeListedKey(listed, e.position, key) && !a.containsKey(provided, e.position, key)
 			if isUnlisted && !held.getHolders(e.position, key).lacksPlainHold() {
 				batch.keys.appendKey(e, key)
 			}
@@ -168,6 +170,7 @@ func (a *syncApplier) commitBatch(ctx context.Context, batch *lookup, kind opera
 	s, r := a.store, &request{lookup: *batch, operation: kind, fromSync: true}
 	if kind == putKeys && a.options.Admit != nil {
 		r.admit = func(newKeyCount int) error { return a.options.Admit(ctx, newKeyCount, a.applied) }
+		r.release = a.options.Release
 	}
 	s.waitForFlushes(ctx, batch.keys)
 	if err := s.submitRequest(ctx, r); err != nil {

@@ -31,10 +31,12 @@ const (
 	syncYieldKeys = 1024
 )
 
-// The first byte of a value in SyncPlan.listed.
+// The first byte of a value in a sorter of a SyncPlan.
 const (
 	keyTag = iota
 	fingerprintTag
+	// heldFingerprintTag marks a renumbered key that a dataset holds.
+	heldFingerprintTag
 )
 
 // SyncGuards says which signs of truncated input a sync accepts.
@@ -59,6 +61,15 @@ type shardCounts struct {
 	SyncResult
 	// putCount is Added plus the listed keys that only datasets hold.
 	putCount int64
+}
+
+// countUnlistedKey counts a key whose plain hold the sync drops.
+func (c *shardCounts) countUnlistedKey(isHeld bool) {
+	if isHeld {
+		c.Held++
+	} else {
+		c.Removed++
+	}
 }
 
 // shardSorters is one sorter for each shard, so that a shard's records can be replaced alone.
@@ -86,11 +97,16 @@ type SyncPlan struct {
 
 // PlanSync compares keys, which may be unsorted, may repeat and may reuse their memory, with the
 // saved set, and changes no key. The caller closes the plan. Store.Close does not wait for keys.
-func (s *Store) PlanSync(ctx context.Context, keys iter.Seq2[[]byte, error]) (complete *SyncPlan, err error) {
+func (s *Store) PlanSync(ctx context.Context, keys iter.Seq2[[]byte, error]) (*SyncPlan, error) {
+	return s.PlanSyncAttempt(ctx, keys, SyncAttempt{})
+}
+
+// PlanSyncAttempt is PlanSync for a sync that may start again on another replica.
+func (s *Store) PlanSyncAttempt(ctx context.Context, keys iter.Seq2[[]byte, error], attempt SyncAttempt) (complete *SyncPlan, err error) {
 	if err := cmp.Or(s.checkOpen(), s.loadCatalog()); err != nil {
 		return nil, err
 	}
-	plan, err := s.startSync()
+	plan, err := s.startSyncAttempt(attempt)
 	if err != nil {
 		return nil, err
 	}
@@ -240,6 +256,9 @@ func (p *SyncPlan) compareShard(ctx context.Context, index base.Shard) error {
 	listed := input.Iterate()
 	defer listed.Close()
 	var counts shardCounts
+	// renumbered holds the unlisted keys that a Put or a Resend has given a sequence after p.start.
+	renumbered := p.store.newInputSorter()
+	defer renumbered.Discard()
 	// keepNewKeys consumes the values below end. An unmatched fingerprint is that of a key that was deleted since.
 	keepNewKeys := func(end uint64) (err error) {
 		for ; listed.IsValid() && uint64(listed.Position) < end && err == nil; listed.Next() {
@@ -258,9 +277,9 @@ func (p *SyncPlan) compareShard(ctx context.Context, index base.Shard) error {
 				return err
 			}
 			key := saved.Key(keyIndex)
-			hash, found := p.computeFingerprint(key), held.getHolders(e.position, key)
-			switch {
-			case listed.SeekPosition(e.position) && removeValues(listed, key, hash):
+			switch found := held.getHolders(e.position, key); {
+			case p.consumeListedKey(listed, e.position, key):
+				hash := p.computeFingerprint(key)
 				err := output.Add(e.position, hash[:])
 				if counts.Unchanged++; found.lacksPlainHold() {
 					counts.putCount, err = counts.putCount+1, cmp.Or(err, output.Add(e.position, append([]byte{keyTag}, key...)))
@@ -268,20 +287,51 @@ func (p *SyncPlan) compareShard(ctx context.Context, index base.Shard) error {
 				if err != nil {
 					return err
 				}
-			case e.sequence() > p.start || found.lacksPlainHold():
-			case found.hasOther:
-				counts.Held++
+			case found.lacksPlainHold():
+			case e.sequence() <= p.start:
+				counts.countUnlistedKey(found.hasOther)
 			default:
-				counts.Removed++
+				hash := p.computeFingerprint(key)
+				if found.hasOther {
+					hash[0] = heldFingerprintTag
+				}
+				if err := renumbered.Add(e.position, hash[:]); err != nil {
+					return err
+				}
 			}
 		}
 		return ctx.Err()
 	})
 	if err == nil {
-		err = cmp.Or(keepNewKeys(math.MaxUint64), output.ReleaseMemory())
+		err = cmp.Or(keepNewKeys(math.MaxUint64), output.ReleaseMemory(), p.countResentKeys(index, renumbered, &counts))
 	}
 	p.shardCounts[index] = counts
 	return cmp.Or(err, listed.Err())
+}
+
+// countResentKeys adds to counts the keys of renumbered that no Put has named since p.start.
+func (p *SyncPlan) countResentKeys(index base.Shard, renumbered *extsort.Sorter, counts *shardCounts) error {
+	keys := renumbered.Iterate()
+	defer keys.Close()
+	if !keys.IsValid() {
+		return keys.Err()
+	}
+	provided := p.store.iterateOverrides(&p.provided, index)
+	defer provided.Close()
+	for ; keys.IsValid(); keys.Next() {
+		for _, value := range keys.Values {
+			hash := fingerprint(value)
+			if hash[0] = fingerprintTag; !provided.SeekPosition(keys.Position) || !provided.Contains(hash[:]) {
+				counts.countUnlistedKey(value[0] == heldFingerprintTag)
+			}
+		}
+	}
+	return cmp.Or(keys.Err(), provided.Err())
+}
+
+// consumeListedKey moves listed forward to position, removes key from its values, and reports whether it was there.
+func (p *SyncPlan) consumeListedKey(listed *extsort.Iterator, position keyspace.Position, key []byte) bool {
+	return listed.SeekPosition(position) && removeValues(listed, key, p.computeFingerprint(key))
 }
 
 // removeValues removes key and its fingerprint from the current values of listed, and reports whether either was there.

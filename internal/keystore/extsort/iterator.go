@@ -37,7 +37,7 @@ type runReader struct {
 	block, records []byte
 }
 
-// Iterate returns an Iterator at the first position, which the caller closes before it calls Add again.
+// Iterate returns an Iterator at the first position, which the caller closes. It does not see the records of later calls of Add.
 func (s *Sorter) Iterate() *Iterator {
 	inMemory := s.appendBlocks(nil, 0)
 	i := &Iterator{readers: []runReader{{run: run{end: int64(len(inMemory))}, source: bytes.NewReader(inMemory)}}}

@@ -1,0 +1,188 @@
+package keystore
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestResendAndAllowDoNotOverrideSync(t *testing.T) {
+	for _, phase := range []SyncPhase{SyncReading, SyncComparing, SyncAdding, SyncRemoving} {
+		runWithStore(t, func(t *testing.T, _ *faultyDisk, store *Store, keys [][]byte) {
+			ctx, hasRun := t.Context(), false
+			replaceDataset(t, store, "a", keys[480:500])
+			_, err := store.Deny(ctx, keys[495:500], time.Now())
+			require.NoError(t, err)
+			runCalls := func() {
+				hasRun = true
+				require.NoError(t, store.Put(ctx, keys[600:620]))
+				_, allowErr := store.Allow(ctx, keys[495:500])
+				_, resendErr := store.Resend(ctx, keys[:620])
+				require.NoError(t, errors.Join(allowErr, resendErr))
+			}
+			permit := make(chan struct{}, 1)
+			store.yieldBulk = func() {
+				if progress, _ := store.GetSyncProgress(); progress.Phase == phase {
+					select {
+					case permit <- struct{}{}:
+						runCalls()
+					default:
+					}
+				}
+			}
+			plan, err := store.PlanSync(ctx, func(yield func([]byte, error) bool) {
+				store.yieldBulk()
+				streamKeys(slices.Concat(keys[:400], keys[500:550]))(yield)
+			})
+			require.NoError(t, err)
+			defer plan.Close()
+			expected := SyncResult{Added: 50, Removed: 80, Unchanged: 400, Held: 15}
+			require.Equal(t, expected, plan.CountKeys(), phase)
+			applied, err := plan.Apply(ctx, ApplyOptions{})
+			require.NoError(t, err)
+			require.True(t, hasRun, phase)
+			require.Equal(t, expected, applied, phase)
+			_, err = store.RemoveDataset(ctx, "a")
+			require.NoError(t, err)
+			requireKeys(t, store, slices.Concat(keys[:400], keys[500:550], keys[600:620]))
+		})
+	}
+}
+
+// startReplacement returns once a replacement of the dataset "a" has ended or is blocked.
+func startReplacement(ctx context.Context, store *Store, keys iter.Seq2[[]byte, error]) <-chan error {
+	result := make(chan error, 1)
+	go func() {
+		_, err := store.PutDataset(ctx, "a", keys, DatasetOptions{Replace: true})
+		result <- err
+	}()
+	time.Sleep(time.Second)
+	return result
+}
+
+// stallAfter yields keys, and ends once resume is closed.
+func stallAfter(keys [][]byte, resume <-chan struct{}) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		streamKeys(keys)(yield)
+		<-resume
+	}
+}
+
+func TestDatasetCallsRunInOrderOfArrival(t *testing.T) {
+	runWithStore(t, func(t *testing.T, _ *faultyDisk, store *Store, keys [][]byte) {
+		resume := make(chan struct{})
+		results := []<-chan error{startReplacement(t.Context(), store, stallAfter(keys[500:501], resume))}
+		var order []int
+		for index := range 20 {
+			results = append(results, startReplacement(t.Context(), store, func(yield func([]byte, error) bool) {
+				order = append(order, index)
+				yield(keys[600+index], nil)
+			}))
+		}
+		close(resume)
+		for _, result := range results {
+			require.NoError(t, <-result)
+		}
+		require.IsIncreasing(t, order)
+		requireKeys(t, store, slices.Concat(keys[:500], keys[619:620]))
+	})
+}
+
+func TestRemovalCancelsEarlierWrites(t *testing.T) {
+	for _, datasetExists := range []bool{true, false} {
+		runWithStore(t, func(t *testing.T, _ *faultyDisk, store *Store, keys [][]byte) {
+			if datasetExists {
+				replaceDataset(t, store, "a", keys[500:510])
+			}
+			resume := make(chan struct{})
+			stalled := startReplacement(t.Context(), store, stallAfter(keys[600:800], resume))
+			queued := startReplacement(t.Context(), store, streamKeys(keys[800:810]))
+			require.NoError(t, checkSaved(store, keys[600:601]))
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			_, err := store.RemoveDataset(ctx, "a")
+			require.NoError(t, err)
+			requireKeys(t, store, keys[:500])
+
+			replaceDataset(t, store, "a", keys[500:505])
+			close(resume)
+			require.ErrorIs(t, <-stalled, ErrDatasetRemoved)
+			require.ErrorIs(t, <-queued, ErrDatasetRemoved)
+			requireKeys(t, store, keys[:505])
+		})
+	}
+}
+
+// acceptingReplicator is a Replicator that accepts every write, except state entries while stateErr is set.
+type acceptingReplicator struct{ stateErr error }
+
+func (*acceptingReplicator) ReplicateCommit([]byte) error { return nil }
+func (*acceptingReplicator) Abort(error)                  {}
+func (r *acceptingReplicator) ReplicateState(map[string][]byte) (map[string][]byte, error) {
+	return nil, r.stateErr
+}
+
+func TestSyncRestartsOnlyIfItUndoesNoCall(t *testing.T) {
+	keys := makeKeys(0, 3)
+	for name, test := range map[string]struct {
+		call        func(context.Context, *Store) error
+		expectedErr error
+	}{
+		"put of a saved key":      {func(ctx context.Context, s *Store) error { return s.Put(ctx, keys[:1]) }, ErrSyncStartLost},
+		"delete of an absent key": {func(ctx context.Context, s *Store) error { return s.Delete(ctx, keys[2:]) }, ErrSyncStartLost},
+		"resend and dataset": {func(ctx context.Context, s *Store) error {
+			_, resendErr := s.Resend(ctx, keys)
+			_, err := s.PutDataset(ctx, "a", streamKeys(keys), DatasetOptions{})
+			return errors.Join(resendErr, err)
+		}, nil},
+	} {
+		// The sync starts on owner 0, and starts again on owner 2.
+		for callOwner := range 3 {
+			synctest.Test(t, func(t *testing.T) {
+				fs := vfs.NewMem()
+				for owner := range 3 {
+					store, err := Open(testPath, Options{FS: fs, limits: tinyLimits, Replicator: &acceptingReplicator{}})
+					require.NoError(t, err)
+					if owner == 0 {
+						require.NoError(t, store.Put(t.Context(), keys[:2]))
+						_, err = store.PlanSyncAttempt(t.Context(), streamKeys(keys[1:]), SyncAttempt{ID: "first"})
+						require.NoError(t, err)
+					}
+					if owner == callOwner {
+						require.NoError(t, test.call(t.Context(), store))
+					}
+					if owner == 2 {
+						_, err = store.PlanSyncAttempt(t.Context(), streamKeys(keys[1:]), SyncAttempt{ID: "first", IsRestart: true})
+						require.ErrorIs(t, err, test.expectedErr, "%s on owner %d", name, callOwner)
+					}
+					require.NoError(t, store.Close())
+				}
+			})
+		}
+	}
+}
+
+func TestSyncMarkerIsReplacedBeforeLaterCallsSucceed(t *testing.T) {
+	replicator, keys := &acceptingReplicator{}, makeKeys(0, 1)
+	store, err := Open(testPath, Options{FS: vfs.NewMem(), limits: tinyLimits, Replicator: replicator})
+	require.NoError(t, err)
+	defer store.Close()
+	plan, err := store.PlanSyncAttempt(t.Context(), streamKeys(keys), SyncAttempt{ID: "first"})
+	require.NoError(t, err)
+	plan.Close()
+
+	replicator.stateErr = ErrNotOwner
+	require.ErrorIs(t, store.Put(t.Context(), keys), ErrNotOwner)
+	replicator.stateErr = nil
+	_, err = syncKeys(t.Context(), store, streamKeys(keys), nil)
+	require.NoError(t, err)
+	_, err = store.PlanSyncAttempt(t.Context(), streamKeys(keys), SyncAttempt{ID: "first", IsRestart: true})
+	require.ErrorIs(t, err, ErrSyncStartLost)
+}

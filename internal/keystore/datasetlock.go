@@ -1,0 +1,114 @@
+package keystore
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+)
+
+// ErrDatasetRemoved is returned by a PutDataset that a later RemoveDataset has cancelled.
+var ErrDatasetRemoved = errors.New("a later call has removed the dataset")
+
+// nameLocks is a first-in, first-out lock for each name. It is safe for concurrent use.
+type nameLocks struct {
+	mutex sync.Mutex
+	// queues holds the tickets of each name in the order of their arrival. The first one has the lock.
+	queues map[string][]*nameTicket
+}
+
+// nameTicket is the entry of one call in the queue of a name.
+type nameTicket struct {
+	name string
+	// granted is closed once the ticket has the lock.
+	granted chan struct{}
+	// cancel is nil for a removal, and for a write that one has cancelled. nameLocks.mutex guards it.
+	cancel context.CancelCauseFunc
+}
+
+// enqueueWrite returns the ticket of a write. A later removal calls cancel with ErrDatasetRemoved.
+func (l *nameLocks) enqueueWrite(name string, cancel context.CancelCauseFunc) *nameTicket {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.appendTicket(name, cancel)
+}
+
+// enqueueRemoval cancels the earlier writes of name, and returns the ticket of a removal.
+func (l *nameLocks) enqueueRemoval(name string) (ticket *nameTicket, hasCancelledWrite bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, earlier := range l.queues[name] {
+		if earlier.cancel != nil {
+			earlier.cancel(ErrDatasetRemoved)
+			earlier.cancel, hasCancelledWrite = nil, true
+		}
+	}
+	return l.appendTicket(name, nil), hasCancelledWrite
+}
+
+// appendTicket adds a ticket to the queue of name. The caller holds the mutex.
+func (l *nameLocks) appendTicket(name string, cancel context.CancelCauseFunc) *nameTicket {
+	if l.queues == nil {
+		l.queues = map[string][]*nameTicket{}
+	}
+	ticket := &nameTicket{name: name, granted: make(chan struct{}), cancel: cancel}
+	if l.queues[name] = append(l.queues[name], ticket); len(l.queues[name]) == 1 {
+		close(ticket.granted)
+	}
+	return ticket
+}
+
+// releaseTicket removes ticket from its queue, and passes the lock on if ticket had it. It is called once for each ticket.
+func (l *nameLocks) releaseTicket(ticket *nameTicket) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	index := slices.Index(l.queues[ticket.name], ticket)
+	queue := slices.Delete(l.queues[ticket.name], index, index+1)
+	if l.queues[ticket.name] = queue; len(queue) == 0 {
+		delete(l.queues, ticket.name)
+	} else if index == 0 {
+		close(queue[0].granted)
+	}
+}
+
+func (t *nameTicket) waitForTurn(ctx context.Context) error {
+	select {
+	case <-t.granted:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// revocableAccess is a call's hold on a resource, which ends with the call's context even while
+// the call is blocked in its caller's code. The call uses the resource only within runStep.
+type revocableAccess struct {
+	ctx context.Context
+	// stepLock keeps the hold from ending during a step.
+	stepLock lock
+	// release ends the hold, if the end of ctx has not.
+	release func()
+}
+
+// newRevocableAccess returns a hold whose end calls unlock once.
+func newRevocableAccess(ctx context.Context, unlock func()) *revocableAccess {
+	access := &revocableAccess{ctx: ctx, stepLock: newLock()}
+	unlock = sync.OnceFunc(unlock)
+	unlockBetweenSteps := func() {
+		access.stepLock.acquire()
+		defer access.stepLock.release()
+		unlock()
+	}
+	stop := context.AfterFunc(ctx, unlockBetweenSteps)
+	access.release = func() { stop(); unlockBetweenSteps() }
+	return access
+}
+
+// runStep calls step, unless the context has ended.
+func (a *revocableAccess) runStep(step func() error) error {
+	a.stepLock.acquire()
+	defer a.stepLock.release()
+	if err := a.ctx.Err(); err != nil {
+		return err
+	}
+	return step()
+}
