@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,6 +35,15 @@ type Replication struct {
 	// IsDetached is set once the store has been opened without a Replicator, and DetachedAt is its last commit then.
 	IsDetached bool     `json:"detached,omitempty"`
 	DetachedAt Sequence `json:"detached_at,omitempty"`
+	Lineage    Lineage  `json:"lineage,omitempty"`
+}
+
+// ReadReplication returns the Replication of the closed store in path, and a commit that the store has had. It reads only the checkpoint.
+func ReadReplication(fs vfs.FS, path string) (Replication, Sequence, error) {
+	file := checkpointFile{root: durable.Directory{FS: fs, Path: path}}
+	file.current.Store(new(checkpoint))
+	err := file.read(formatVersion)
+	return file.current.Load().Replication, file.current.Load().Commit, err
 }
 
 // GetReplication returns the store's Replication.
@@ -44,20 +54,45 @@ func (s *Store) SetHistory(history string) error {
 	if err := s.saveLogEnd(); err != nil {
 		return err
 	}
-	return s.checkpoint.update(func(next *checkpoint) { next.Replication = Replication{History: history} })
+	return s.checkpoint.update(func(next *checkpoint) {
+		lineage := next.Replication.Lineage
+		if last := s.GetLastCommit(); last > 0 && lineage.FindWriter(last) == 0 {
+			lineage = Lineage{{ID: rand.Uint64(), After: last - 1}}
+		}
+		next.Replication = Replication{History: history, Lineage: lineage}
+	})
 }
 
 // GetLastCommit returns the latest commit that readers see.
 func (s *Store) GetLastCommit() Sequence { return s.view.Load().sequence }
 
-// markDetached records where the commits of a replicated store may start to differ from its history.
+// markDetached records where the commits of a replicated store may start to differ from its history, and from those of its copies.
 func (s *Store) markDetached() error {
-	if current := s.GetReplication(); s.replicator != nil || current.History == "" || current.IsDetached {
+	current := s.GetReplication()
+	if s.replicator != nil || current.History == "" {
 		return nil
 	}
-	return s.checkpoint.update(func(next *checkpoint) {
-		next.Replication.IsDetached, next.Replication.DetachedAt = true, s.GetLastCommit()
-	})
+	detached := current
+	detached.Lineage = current.Lineage.AppendTerms(Term{ID: rand.Uint64(), After: s.GetLastCommit()})
+	if !current.IsDetached {
+		detached.IsDetached, detached.DetachedAt = true, s.GetLastCommit()
+	}
+	err := s.checkpoint.update(func(next *checkpoint) { next.Replication = detached })
+	if err != nil && current.IsDetached {
+		// A full disk must not prevent the start. The next checkpoint has the term.
+		s.checkpoint.current.Load().Replication = detached
+		return nil
+	}
+	return err
+}
+
+// replicateCommit is Replicator.ReplicateCommit for a store without damage.
+func (s *Store) replicateCommit(record []byte) error {
+	if len(s.ListDamage()) > 0 {
+		// The changes, or their absence, were computed from tables that differ from those of other replicas.
+		s.replicator.Abort(ErrCorrupt)
+	}
+	return s.replicator.ReplicateCommit(record)
 }
 
 // writeCommit writes batch to the Replicator, if there is one, and then to the log.
@@ -65,11 +100,7 @@ func (s *Store) writeCommit(sequence Sequence, batch *commitlog.Batch) error {
 	if s.replicator == nil {
 		return s.log.Append(sequence, batch)
 	}
-	if len(s.ListDamage()) > 0 {
-		// The changes were computed from tables that differ from those of other replicas.
-		s.replicator.Abort(ErrCorrupt)
-	}
-	if err := s.replicator.ReplicateCommit(batch.Seal(sequence)); err != nil {
+	if err := s.replicateCommit(batch.Seal(sequence)); err != nil {
 		return err
 	}
 	if err := s.log.Append(sequence, batch); err != nil {
@@ -86,7 +117,7 @@ func (s *Store) confirmLatest() error {
 	}
 	s.setSyncing(true)
 	defer s.setSyncing(false)
-	return s.replicator.ReplicateCommit(nil)
+	return s.replicateCommit(nil)
 }
 
 // replicateState returns the entries to write to the disk. They include those of earlier calls that reached only the Replicator.
@@ -104,25 +135,6 @@ func (s *Store) replicateState(entries map[string][]byte) (map[string][]byte, er
 	maps.Copy(s.state.replicatedOnly, entries)
 	maps.Copy(s.state.replicatedOnly, added)
 	return s.state.replicatedOnly, nil
-}
-
-// Export is Backup to a path on the same file system, which must not exist, and which is incomplete after an
-// error. It skips the check of each table for which isVerified returns true, given its path within the store.
-func (s *Store) Export(ctx context.Context, path string, isVerified func(name string) bool) error {
-	s.backupLock.acquire()
-	defer s.backupLock.release()
-	if err := s.checkOpen(); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(s.ctx, cancel)()
-	target := newStore(path, Options{FS: s.files.FS, limits: s.limits})
-	err := s.copyFiles(ctx, target, isVerified)
-	if len(s.ListDamage()) > 0 {
-		err = ErrCorrupt
-	}
-	return errors.Join(err, target.closeFiles())
 }
 
 // YieldBulk is Options.YieldBulk.

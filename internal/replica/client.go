@@ -103,8 +103,12 @@ func (c *client) listPage(ctx context.Context, prefix, after string, limit int) 
 	return names, err
 }
 
-func (c *client) listObjects(ctx context.Context, prefix string) (names []string, err error) {
-	for after := ""; ; after = names[len(names)-1] {
+func (c *client) listObjects(ctx context.Context, prefix string) ([]string, error) {
+	return c.listObjectsAfter(ctx, prefix, "")
+}
+
+func (c *client) listObjectsAfter(ctx context.Context, prefix, after string) (names []string, err error) {
+	for ; ; after = names[len(names)-1] {
 		page, err := c.listPage(ctx, prefix, after, bucket.MaxBatchSize)
 		if names = append(names, page...); err != nil || len(page) < bucket.MaxBatchSize {
 			return names, err
@@ -131,7 +135,10 @@ func (c *client) getLatestJSON(ctx context.Context, prefix string, value any) er
 	} else if len(names) == 0 {
 		return fmt.Errorf("list %s: %w", prefix, bucket.ErrNotFound)
 	}
-	name := names[len(names)-1]
+	return c.getListedJSON(ctx, names[len(names)-1], value)
+}
+
+func (c *client) getListedJSON(ctx context.Context, name string, value any) error {
 	content, err := c.getObject(ctx, name)
 	if errors.Is(err, bucket.ErrNotFound) {
 		return fmt.Errorf("%s was pruned after it was listed", name)
@@ -139,7 +146,7 @@ func (c *client) getLatestJSON(ctx context.Context, prefix string, value any) er
 		return err
 	}
 	if err := json.Unmarshal(content, value); err != nil {
-		return fmt.Errorf("decode %s: %w", name, err)
+		return fmt.Errorf("%w: decode %s: %w", errDamagedObject, name, err)
 	}
 	return nil
 }

@@ -55,6 +55,9 @@ type entry struct {
 	body   []byte
 }
 
+// getTerm returns the term that the claim e starts.
+func (e entry) getTerm() keystore.Term { return keystore.Term{ID: e.Nonce, After: e.Commit} }
+
 // encode returns a log record of the entry's index. Its payload is a line of JSON, and then the body.
 func (e entry) encode() []byte {
 	header, _ := json.Marshal(e) // The fields are numbers and strings.

@@ -111,7 +111,9 @@ func (p *testProcess) runTerm(ctx context.Context) error {
 	}
 	defer owner.Close()
 	current := &term{Owner: owner, claimIndex: owner.tail.Load().Index}
-	if current.store, err = openKeystore(p.fs, owner); err != nil {
+	if current.store, err = openKeystore(p.fs, owner); errors.Is(err, keystore.ErrCorrupt) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	owner.Attach(current.store)

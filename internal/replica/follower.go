@@ -23,6 +23,10 @@ type follower struct {
 	// store is open between two calls of applyPending, so that it flushes and compacts. diskCommit is its last commit.
 	store      *keystore.Store
 	diskCommit keystore.Sequence
+	// disk is the Replication of store, and stays valid if store fails to open again.
+	disk keystore.Replication
+	// termID is that of the last claim that was read after the disk's position, or 0.
+	termID uint64
 
 	// last is the last entry that was read, and lastReadAt a time after its writer sent it.
 	last       entry
@@ -35,6 +39,7 @@ type follower struct {
 // pendingChanges is what was read and not applied. The bucket has it too, so a crash loses nothing.
 type pendingChanges struct {
 	records []byte
+	terms   keystore.Lineage
 	// ledger is the state entries up to follower.complete, and ledgerParts those after it.
 	ledger, ledgerParts map[string][]byte
 	// since is when the oldest was read.
@@ -60,7 +65,7 @@ func (f *follower) followLog(ctx context.Context) (*Owner, error) {
 				return owner, nil
 			}
 		}
-		if errors.Is(err, errGap) || errors.Is(err, keystore.ErrCorrupt) {
+		if errors.Is(err, errGap) || errors.Is(err, errOtherWriter) || errors.Is(err, keystore.ErrCorrupt) {
 			err = f.skipToSnapshot(ctx, err)
 		}
 		if err != nil {
@@ -98,7 +103,7 @@ func (f *follower) readEntries(ctx context.Context, window int) (isAtEnd bool, l
 		}
 		if errors.Is(err, bucket.ErrNotFound) {
 			return true, largestSize, nil
-		} else if err == nil || errors.Is(err, errGap) || errors.Is(err, ErrRefused) || ctx.Err() != nil {
+		} else if err == nil || errors.Is(err, errGap) || errors.Is(err, errOtherWriter) || errors.Is(err, ErrRefused) || ctx.Err() != nil {
 			return false, largestSize, err
 		}
 		f.setRole(RoleWaiting, err)
@@ -122,6 +127,8 @@ func (f *follower) acceptEntry(next entry) error {
 	case kindCommit:
 		if next.Commit > f.diskCommit {
 			p.records = append(p.records, next.body...)
+		} else if next.Commit == f.diskCommit && f.termID != 0 && f.termID != f.disk.Lineage.FindWriter(f.diskCommit) {
+			return fmt.Errorf("%w: commit %d", errOtherWriter, f.diskCommit)
 		}
 	case kindLedger, kindLedgerPart:
 		if p.ledgerParts == nil {
@@ -141,6 +148,11 @@ func (f *follower) acceptEntry(next entry) error {
 		if p.ledgerParts = nil; next.Kind == kindClaim && next.Writer != f.writer {
 			if err := ownership.MarkBehind(f.config.Directory, f.config.PeerID); err != nil {
 				return err
+			}
+		}
+		if next.Kind == kindClaim {
+			if f.termID = next.Nonce; next.Commit >= f.diskCommit {
+				p.terms = p.terms.AppendTerms(next.getTerm())
 			}
 		}
 	case kindHeartbeat, kindRelease:
@@ -194,14 +206,29 @@ func (f *follower) claimIfFree(ctx context.Context, checkedAt time.Time) (*Owner
 	if err := f.applyPending(ctx); err != nil {
 		return nil, err
 	}
+	if err := f.checkLastEntry(ctx); err != nil {
+		return nil, err
+	}
 	claim, sentAt := f.newEntry(f.last.position, kindClaim, nil), time.Now()
 	if err := f.writeClaim(ctx, f.history, claim); errors.Is(err, errClaimLost) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
+	if err := f.store.AppendTerms(claim.getTerm()); err != nil {
+		return nil, err
+	}
 	f.setRole(RoleOwner, nil)
 	return f.startOwner(f.history, claim.position, sentAt), nil
+}
+
+// checkLastEntry fails if the bucket has lost the last entry that was read, so that a claim would leave a gap.
+func (f *follower) checkLastEntry(ctx context.Context) error {
+	found, err := f.readEntry(ctx, f.history, f.last.Index)
+	if isAnswer(err) && found.position != f.last.position {
+		return fmt.Errorf("the bucket has lost entry %d", f.last.Index)
+	}
+	return err
 }
 
 // checkNextEntry returns errGap if the next entry is absent, although a later one exists.
@@ -215,13 +242,25 @@ func (f *follower) checkNextEntry(ctx context.Context) error {
 
 // skipToSnapshot restores the latest snapshot, if that resolves cause.
 func (f *follower) skipToSnapshot(ctx context.Context, cause error) error {
+	var after uint64
+	if errors.Is(cause, errGap) {
+		// The disk may turn out to be the last copy of what was read.
+		if err := f.applyPending(ctx); err != nil {
+			return errors.Join(cause, err)
+		}
+		after = f.last.Index
+	}
 	if err := f.checkHistory(ctx, f.history); err != nil {
 		return errors.Join(cause, err)
 	}
 	latest, err := f.readSnapshot(ctx, f.history)
-	if err != nil || errors.Is(cause, errGap) && latest.Position.Index <= f.last.Index {
+	if err != nil || latest.Position.Index <= after {
 		return errors.Join(cause, err)
 	}
+	isInBucket, err := f.compareDisk(ctx, f.disk, f.diskCommit)
+	if err != nil {
+		return err
+	}
 	f.config.Logger.Info("restoring a snapshot", "cause", cause)
-	return f.restoreSnapshot(ctx, false)
+	return f.restoreSnapshot(ctx, original{isDisposable: isInBucket, lastCommit: f.diskCommit}, after)
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 
 	"github.com/keysweep/keysweep/internal/bucket"
 	"github.com/keysweep/keysweep/internal/ownership"
@@ -76,6 +78,17 @@ func (r *Replica) readEntry(ctx context.Context, h history, index uint64) (entry
 		return entry{}, err
 	}
 	return decodeEntry(content, index)
+}
+
+// listIndexes returns in order the indexes above after that have an object of the kind objects.
+func (r *Replica) listIndexes(ctx context.Context, h history, objects string, after uint64) (indexes []uint64, err error) {
+	names, err := r.client.listObjectsAfter(ctx, h.getPrefix(objects), h.getObjectName(objects, after))
+	for _, name := range names {
+		if index, err := strconv.ParseUint(strings.TrimPrefix(name, h.getPrefix(objects)), 16, 64); err == nil {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes, err
 }
 
 // hasEntryAfter reports whether the log has any entry above index. Pruning never removes the last entry.

@@ -22,6 +22,10 @@ const (
 
 // Attach starts the snapshots and the pruning of store, whose Replicator o is.
 func (o *Owner) Attach(store *keystore.Store) {
+	o.store.Store(store)
+	if store.GetLastCommit() < o.tail.Load().Commit {
+		o.abort(errStoreDamaged)
+	}
 	ctx, cancel := context.WithCancel(o.ctx)
 	var workers sync.WaitGroup
 	workers.Go(func() { o.runSnapshots(ctx, store) })
@@ -32,13 +36,10 @@ func (o *Owner) Attach(store *keystore.Store) {
 	}
 }
 
-// runChecks saves the disk's position, so that a restart reads little of the log, and ends the ownership of a damaged disk or a replaced bucket.
+// runChecks saves the disk's position, so that a restart reads little of the log, and ends the ownership of a replaced bucket.
 func (o *Owner) runChecks(ctx context.Context, store *keystore.Store) {
 	lease := o.replica.config.Lease
 	for checkedAt := time.Now(); sleep(ctx, lease/3); {
-		if len(store.ListDamage()) > 0 {
-			o.abort(errors.New("its keystore is damaged, and will be restored from the bucket"))
-		}
 		_ = store.WriteState(nil) // The store counts the error, and an earlier position stays valid.
 		if time.Since(checkedAt) >= leasesPerHistoryCheck*lease {
 			checkedAt = time.Now()
@@ -51,18 +52,38 @@ func (o *Owner) runChecks(ctx context.Context, store *keystore.Store) {
 
 func (o *Owner) runSnapshots(ctx context.Context, store *keystore.Store) {
 	u := &uploader{Replica: o.replica, history: o.history, store: store}
+	var checkedAt time.Time
 	for delay := o.replica.getPollPeriod(); sleep(ctx, delay); {
 		var err error
 		if u.previous.Position.Index == 0 {
 			u.previous, err = o.replica.readSnapshot(ctx, o.history)
-		} else if u.isSnapshotDue(*o.tail.Load()) {
+			u.checkedIndex = u.previous.Position.Index
+		} else if u.needsFullSnapshot.Load() || u.isSnapshotDue(*o.tail.Load()) {
 			err = o.takeSnapshot(ctx, u)
+		} else if time.Since(checkedAt) >= u.config.Lease {
+			checkedAt, err = time.Now(), u.checkLog(ctx, o.tail.Load().Index)
 		}
-		if delay = o.replica.getPollPeriod(); err != nil && ctx.Err() == nil && !errors.Is(err, keystore.ErrClosed) {
+		if delay = o.replica.getPollPeriod(); errors.Is(err, keystore.ErrCorrupt) {
+			o.abort(fmt.Errorf("%w: %w", errStoreDamaged, err))
+		} else if err != nil && ctx.Err() == nil && !errors.Is(err, keystore.ErrClosed) {
 			o.replica.config.Logger.Warn("snapshot failed and will be retried", "error", err)
 			delay = 2 * o.replica.config.Lease
 		}
 	}
+}
+
+// checkLog asks for a snapshot if the bucket has lost an entry up to the index tail, because no other node can get past that gap.
+func (u *uploader) checkLog(ctx context.Context, tail uint64) error {
+	indexes, err := u.listIndexes(ctx, u.history, logObjects, u.checkedIndex-1)
+	if err != nil {
+		return err
+	}
+	if offset := tail - u.checkedIndex; offset >= uint64(len(indexes)) || indexes[offset] != tail {
+		u.config.Logger.Error("the bucket has lost entries of its log, and a snapshot replaces them", "first", u.checkedIndex, "last", tail)
+		u.needsFullSnapshot.Store(true)
+	}
+	u.checkedIndex = tail
+	return nil
 }
 
 func (u *uploader) isSnapshotDue(tail position) bool {

@@ -38,6 +38,9 @@ type model struct {
 	processes      [modelMachineCount]*testProcess
 	oldDisks       []linkLockedFS
 	background     sync.WaitGroup
+	// hasStorageFaults adds damaged disks, and rollbacks of the bucket to bucketBackup.
+	hasStorageFaults bool
+	bucketBackup     *buckettest.Memory
 
 	mutex  sync.Mutex
 	random *rand.Rand
@@ -257,6 +260,9 @@ func (m *model) runStep(step int) {
 	case 5, 6:
 		p.isDisconnected.Store(!p.isDisconnected.Load())
 	}
+	if m.hasStorageFaults {
+		m.injectStorageFault(step)
+	}
 	time.Sleep(time.Duration(m.drawInt(3000)) * time.Millisecond)
 }
 
@@ -266,15 +272,19 @@ func TestModel(t *testing.T) {
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runModel(t, seed) })
+			synctest.Test(t, func(t *testing.T) { runModel(t, seed, false) })
+		})
+		t.Run(fmt.Sprint("storage faults, seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { runModel(t, seed, true) })
 		})
 	}
 }
 
-func runModel(t *testing.T, seed uint64) {
+func runModel(t *testing.T, seed uint64, hasStorageFaults bool) {
 	m := &model{
 		t: t, bucket: &buckettest.Memory{}, hasValidClocks: seed%2 == 0, random: rand.New(rand.NewPCG(seed, 0)),
-		isSaved: map[int]bool{}, isBusy: map[int]bool{}, owners: map[uint64]bool{},
+		isSaved: map[int]bool{}, isBusy: map[int]bool{}, owners: map[uint64]bool{}, hasStorageFaults: hasStorageFaults,
 	}
 	t.Cleanup(m.background.Wait)
 	for index := range m.processes {

@@ -14,7 +14,10 @@ import (
 	"github.com/keysweep/keysweep/internal/ownership"
 )
 
-var errLeaseExpired = errors.New("its lease expired before the bucket confirmed a renewal")
+var (
+	errLeaseExpired = errors.New("its lease expired before the bucket confirmed a renewal")
+	errStoreDamaged = errors.New("its keystore is damaged, and will be restored from the bucket")
+)
 
 // Owner is one period of ownership, and the keystore.Replicator of the store during it. It is safe for concurrent
 // use. After its first failure every call fails; the caller then closes the store and the Owner, and calls Acquire again.
@@ -27,6 +30,8 @@ type Owner struct {
 	workers sync.WaitGroup
 	// stopMaintenance ends the work that Attach started. It is nil before.
 	stopMaintenance func()
+	// store is nil before Attach.
+	store atomic.Pointer[keystore.Store]
 
 	// renewedAt is when the last confirmed entry was first sent.
 	renewedAt atomic.Pointer[time.Time]
@@ -56,10 +61,12 @@ func (o *Owner) GetLease() ownership.Lease {
 	return ownership.Lease{History: o.history.ID, SeedVersion: o.history.SeedVersion, Check: o.CheckLease}
 }
 
-// CheckLease returns an error that wraps keystore.ErrNotOwner unless no other process can have become the owner. It does not block.
+// CheckLease returns an error that wraps keystore.ErrNotOwner if another process can have become the owner, or the store has lost data. It does not block.
 func (o *Owner) CheckLease() error {
 	if o.getRemainingLease() <= 0 {
 		o.abort(errLeaseExpired)
+	} else if store := o.store.Load(); store != nil && len(store.ListDamage()) > 0 {
+		o.abort(errStoreDamaged)
 	}
 	if o.ctx.Err() != nil {
 		return fmt.Errorf("%w: %s", keystore.ErrNotOwner, context.Cause(o.ctx).Error())
@@ -113,7 +120,7 @@ func (o *Owner) ReplicateState(entries map[string][]byte) (map[string][]byte, er
 			return nil, err
 		}
 	}
-	return encodePosition(*o.tail.Load()), o.CheckLease()
+	return encodePosition(o.history, *o.tail.Load()), o.CheckLease()
 }
 
 // appendEntry returns nil once the bucket has the entry. It retries for as long as the lease lasts.

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keysweep/keysweep/internal/bucket"
@@ -27,6 +28,9 @@ var (
 	ErrRefused = errors.New("cannot use the bucket")
 	// errGap means that the log no longer continues the disk.
 	errGap = errors.New("the log has a gap")
+	// errOtherWriter means that the log's version of the disk's last commit may not be the disk's.
+	errOtherWriter   = errors.New("the disk's last commit is not known to be the log's")
+	errDamagedObject = errors.New("the bucket has a damaged object")
 )
 
 // Config configures a Replica.
@@ -94,6 +98,12 @@ type Replica struct {
 	writer uint64
 	// hasCheckedBucket and hasSeenHistory stay set.
 	hasCheckedBucket, hasSeenHistory bool
+	// original is a replaced keystore with commits that the restored one has not read from the log yet. Its path may be empty.
+	original original
+	// corruptSnapshots has the error of each snapshot that was downloaded and does not open.
+	corruptSnapshots map[position]error
+	// needsFullSnapshot is set from a failed restore until a snapshot that reuses no chunk.
+	needsFullSnapshot atomic.Bool
 
 	blocked     chan struct{}
 	markBlocked func()
@@ -109,6 +119,7 @@ func New(config Config) *Replica {
 	}
 	r := &Replica{config: config, client: &client{bucket: config.Bucket}, writer: rand.Uint64(), blocked: make(chan struct{})}
 	r.status, r.markBlocked = Status{Role: RoleWaiting, CaughtUpAt: time.Now()}, sync.OnceFunc(func() { close(r.blocked) })
+	r.corruptSnapshots = map[position]error{}
 	return r
 }
 

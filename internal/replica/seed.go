@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/keysweep/keysweep/internal/bucket"
 	"github.com/keysweep/keysweep/internal/keystore"
@@ -79,7 +77,7 @@ func (r *Replica) uploadSeed(ctx context.Context, h history, store *keystore.Sto
 	if err := store.SetHistory(h.ID); err != nil {
 		return err
 	}
-	if err := store.WriteState(encodePosition(first.position)); err != nil {
+	if err := store.WriteState(encodePosition(h, first.position)); err != nil {
 		return err
 	}
 	_, err := (&uploader{Replica: r, history: h, store: store}).uploadSnapshot(ctx, first.position)
@@ -88,16 +86,14 @@ func (r *Replica) uploadSeed(ctx context.Context, h history, store *keystore.Sto
 
 // sealHistory waits for the lease of h, and ends its log.
 func (r *Replica) sealHistory(ctx context.Context, h history) error {
-	names, err := r.client.listObjects(ctx, h.getPrefix(logObjects))
+	indexes, err := r.listIndexes(ctx, h, logObjects, 0)
 	if err != nil {
 		return err
 	}
 	// A damaged log is a reason to reseed, and must not prevent it.
 	last := entry{Lease: r.config.Lease}
-	if len(names) > 0 {
-		if last.Index, err = strconv.ParseUint(strings.TrimPrefix(names[len(names)-1], h.getPrefix(logObjects)), 16, 64); err != nil {
-			return fmt.Errorf("parse the name of the last entry: %w", err)
-		}
+	if len(indexes) > 0 {
+		last.Index = indexes[len(indexes)-1]
 		if found, err := r.readEntry(ctx, h, last.Index); err == nil {
 			last = found
 		} else if !errors.Is(err, errGap) {

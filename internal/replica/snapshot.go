@@ -8,12 +8,14 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"path"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/keysweep/keysweep/internal/bucket"
 	"github.com/keysweep/keysweep/internal/durable"
 	"github.com/keysweep/keysweep/internal/keystore"
 	"github.com/keysweep/keysweep/internal/pebbledb"
@@ -32,6 +34,8 @@ type snapshot struct {
 	LogStart    uint64         `json:"log_start"`
 	Directories []string       `json:"directories"`
 	Files       []snapshotFile `json:"files"`
+	// Lineage is that of the keystore. It may be absent.
+	Lineage keystore.Lineage `json:"lineage,omitempty"`
 }
 
 type snapshotFile struct {
@@ -50,9 +54,32 @@ func computeDigest(content []byte) string {
 	return hex.EncodeToString(digest[:])
 }
 
-func (r *Replica) readSnapshot(ctx context.Context, h history) (latest snapshot, err error) {
-	err = r.client.getLatestJSON(ctx, h.getPrefix(snapshotObjects), &latest)
-	return latest, err
+// readSnapshots yields the snapshots above the index after, latest first.
+func (r *Replica) readSnapshots(ctx context.Context, h history, after uint64) iter.Seq2[snapshot, error] {
+	return func(yield func(snapshot, error) bool) {
+		indexes, err := r.listIndexes(ctx, h, snapshotObjects, after)
+		if err != nil {
+			yield(snapshot{}, err)
+			return
+		}
+		for _, index := range slices.Backward(indexes) {
+			var found snapshot
+			if err := r.client.getListedJSON(ctx, h.getObjectName(snapshotObjects, index), &found); !yield(found, err) {
+				return
+			}
+		}
+	}
+}
+
+// readSnapshot returns the latest snapshot whose list of files is intact.
+func (r *Replica) readSnapshot(ctx context.Context, h history) (snapshot, error) {
+	failure := fmt.Errorf("list %s: %w", h.getPrefix(snapshotObjects), bucket.ErrNotFound)
+	for found, err := range r.readSnapshots(ctx, h, 0) {
+		if failure = err; !errors.Is(err, errDamagedObject) {
+			return found, err
+		}
+	}
+	return snapshot{}, failure
 }
 
 // uploader writes the snapshots of one open store. Each uploads only the chunks that the previous one lacks.
@@ -63,24 +90,31 @@ type uploader struct {
 	previous snapshot
 	// tables is the chunks of the store's immutable files in previous, which need not be read again.
 	tables map[string][]chunk
+	// checkedIndex is the entry up to which the log after previous was seen to be complete.
+	checkedIndex uint64
 }
 
 // uploadSnapshot writes a snapshot of the store, which has the log up to at.
 func (u *uploader) uploadSnapshot(ctx context.Context, at position) (next snapshot, err error) {
+	reusable := u.previous.Files
+	if u.needsFullSnapshot.Load() {
+		reusable, u.tables = nil, nil
+	}
 	exported := u.config.Directory.Child(transferDirectory)
 	if err := exported.FS.RemoveAll(exported.Path); err != nil {
 		return next, err
 	}
 	defer func() { err = errors.Join(err, exported.FS.RemoveAll(exported.Path)) }()
-	if err := u.store.Export(ctx, exported.Path, func(name string) bool { return u.tables[name] != nil }); err != nil {
+	isUploaded := func(name string) bool { return u.tables[name] != nil }
+	if err := u.store.Export(ctx, exported.Path, isUploaded); err != nil {
 		return next, err
 	}
-	next = snapshot{Position: at, LogStart: u.previous.Position.Index}
+	next = snapshot{Position: at, LogStart: u.previous.Position.Index, Lineage: u.store.GetReplication().Lineage}
 	if err := next.addDirectory(exported, "."); err != nil {
 		return next, err
 	}
 	uploaded := map[string]chunk{}
-	for _, file := range u.previous.Files {
+	for _, file := range reusable {
 		for _, existing := range file.Chunks {
 			uploaded[existing.SHA256] = existing
 		}
@@ -99,11 +133,38 @@ func (u *uploader) uploadSnapshot(ctx context.Context, at position) (next snapsh
 	if err := group.Wait(); err != nil {
 		return next, err
 	}
+	// The disk may have damaged a file between its check and its upload.
+	if err := keystore.VerifyExport(ctx, exported.FS, exported.Path, isUploaded, u.store.YieldBulk); err != nil {
+		return next, err
+	}
+	if err := u.checkChunks(ctx, next); err != nil {
+		return next, err
+	}
 	return next, u.client.createJSON(ctx, u.history.getObjectName(snapshotObjects, at.Index), next)
+}
+
+// checkChunks fails if the bucket has lost a chunk of next.
+func (u *uploader) checkChunks(ctx context.Context, next snapshot) error {
+	prefix := u.history.getPrefix(chunkObjects)
+	names, err := u.client.listObjects(ctx, prefix)
+	if err != nil {
+		return err
+	}
+	for _, file := range next.Files {
+		for _, part := range file.Chunks {
+			if _, exists := slices.BinarySearch(names, prefix+part.Name); !exists {
+				u.needsFullSnapshot.Store(true)
+				return fmt.Errorf("chunk %s of %s: %w", part.Name, file.Path, bucket.ErrNotFound)
+			}
+		}
+	}
+	return nil
 }
 
 // setPrevious records that the bucket's latest snapshot is one of this store.
 func (u *uploader) setPrevious(latest snapshot) {
+	u.needsFullSnapshot.Store(false)
+	u.checkedIndex = latest.Position.Index
 	u.previous, u.tables = latest, map[string][]chunk{}
 	for _, file := range latest.Files {
 		if pebbledb.IsTable(path.Base(file.Path)) {
@@ -203,7 +264,7 @@ func (f *follower) downloadFile(ctx context.Context, file snapshotFile, root dur
 		if err != nil {
 			return err
 		} else if computeDigest(content) != part.SHA256 {
-			return fmt.Errorf("chunk %s of %s is damaged", part.Name, file.Path)
+			return fmt.Errorf("%w: chunk %s of %s", errDamagedObject, part.Name, file.Path)
 		}
 		if _, err := target.Write(content); err != nil {
 			return err
