@@ -140,7 +140,7 @@ func (a *Announcer) Verify(ctx context.Context, key multihash.Multihash) (result
 		found, err := primary.engine.Verify(ctx, key)
 		result.ClosestPeers, result.Holders = found.ClosestCount, len(found.HolderAddrs)
 		result.HoldersWithAddr = countUsableAddrs(found.HolderAddrs, primary.network.Addrs())
-		result.Findable = keyspace.IsFindable(result.Holders, result.ClosestPeers)
+		result.Findable = found.IsFindable()
 		return err
 	})
 	return result, err

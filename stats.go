@@ -8,7 +8,7 @@ type Limit string
 // The values of Stats.BindingLimit.
 const (
 	LimitNone        Limit = ""
-	LimitOffline     Limit = "offline"     // no peer answers
+	LimitOffline     Limit = "offline"     // no peer answers, or under a quarter of those that replies name
 	LimitAddress     Limit = "address"     // the node has no address to announce
 	LimitDisk        Limit = "disk"        // the disk is full or returns errors
 	LimitBandwidth   Limit = "bandwidth"   // Config.MaxBandwidth
@@ -155,6 +155,7 @@ type KeyStatus struct {
 	// Denial is zero unless the key is denied.
 	Denial Denial `json:"denial,omitzero"`
 	// Findable reports whether Holders has at least 15 peers, or every live peer in a smaller network.
+	// It is false while closer peers wait for their first visit, and while most peers are unreachable.
 	Findable bool `json:"findable"`
 	// Holders is those of the key's 20 closest live peers that acknowledged an unexpired record, closest first.
 	Holders []Holder `json:"holders"`
@@ -195,5 +196,6 @@ type Verification struct {
 	// one of the node's HTTP addresses or, if it announces none, any of its addresses.
 	HoldersWithAddr int `json:"holders_with_addr"`
 	// Findable reports whether Holders is at least 15, or all of ClosestPeers in a smaller network.
+	// It is false while most peers are unreachable.
 	Findable bool `json:"findable"`
 }

@@ -583,7 +583,7 @@ changes of the network's size by up to 50 times, and marked keys. Not tested: po
 | 59 | P8: an old disk acknowledged a provide right after its start, in 2 of 2 runs | Provides do not wait for the first read of the witness | Documented; the test logs it |
 | 60 | Marked keys that need 4.5 h of the link left 6% of the keys unfindable, all of them earlier ones, with as few as 12 holders | Marked keys skip the backlog test. The utilization was 4.4, so this is overload | `open/priority-flood` |
 | 61 | On a first start at 10 dials/s, 50 marked keys took 809 s | Probably the discovery of the whole network goes first | `open/priority-cold-start` |
-| 62 | Probably P5: during the faults at a 110 s interval, 12 of 1,296 provides were refused, the first for a capacity of 350 keys at the connection cap. The node then kept 6,604 keys findable | Not traced. A pause may count as the slowness of peers | `TestPromisesHoldThroughFaultsAtAShortInterval` logs it |
+| 62 | Probably P5: during the faults at a 110 s interval, 12 of 1,296 provides were refused, the first for a capacity of 350 keys at the connection cap. The node then kept 6,604 keys findable | Probably [a pause that counted as the slowness of peers](plan-3-pause-collapses-capacity.md) | `TestPromisesHoldThroughFaultsAtAShortInterval` asserts that no call is refused |
 
 Three errors were the simulator's. It took a remove during a snapshot for a false claim of unknown coverage, and it rejected a TTL of exactly interval + grace.
 For a few commits the exception for small networks used half an interval as its window; its unit test showed that.

@@ -109,7 +109,8 @@ func TestBacklogThatTheRateCouldHaveDrainedIsReportedAndRefusesNoCall(t *testing
 	require.Nil(t, refusal)
 	_, refusal = n.provideKeys(1000, 100*time.Minute)
 	require.Nil(t, refusal)
-	require.NotNil(t, n.admission.GetRefusal(n.load, startTime.Add(100*time.Minute)))
+	require.NotNil(t, n.load.CheckBacklog())
+	require.Nil(t, n.admission.GetRefusal(n.load, startTime.Add(100*time.Minute)))
 }
 
 func TestBacklogFromBeforeTheLinkWasMeasuredCounts(t *testing.T) {

@@ -26,7 +26,7 @@ func logLimitChanges(ctx context.Context, getStats func() keysweep.Stats, logger
 		case keysweep.LimitNone:
 			logger.Info("node is keeping up")
 		case keysweep.LimitOffline:
-			logger.Warn("no peer answers: check --bootstrap and --protocol; --log-level debug logs each failure", "binding_limit", limit)
+			logger.Warn("no peer answers, or only a few: check --bootstrap and --protocol; --log-level debug logs each failure", "binding_limit", limit)
 		default:
 			logger.Warn("node is not keeping up", "binding_limit", limit)
 		}

@@ -14,10 +14,10 @@ import (
 func (e *Engine) Verify(ctx context.Context, key []byte) (lookup.Result, error) {
 	position := keyspace.Locate(key)
 	e.mutex.Lock()
-	named := e.planner.ListClosestPeers(position)
+	named, wasPartitioned := e.planner.ListClosestPeers(position), e.planner.IsOnline() && e.planner.IsPartitioned(position)
 	e.mutex.Unlock()
 	return e.verifier.FindHolders(ctx, lookup.Request{
-		Self: e.config.Planner.Self, Position: position, Seeds: append(named, e.config.Bootstrap()...),
+		Self: e.config.Planner.Self, Position: position, Seeds: append(named, e.config.Bootstrap()...), WasPartitioned: wasPartitioned,
 		Query: func(ctx context.Context, target peer.AddrInfo) (transport.Reply, error) {
 			return e.getProviders(ctx, target, key)
 		},

@@ -22,6 +22,12 @@ func IsFindable(holderCount, closestCount int) bool {
 	return closestCount > 0 && holderCount >= min(FindableCount, closestCount)
 }
 
+// IsPartitioned reports whether a node that reaches reachedCount peers, and not unreachableCount others that those name,
+// lacks most of the network. Departed and undialable routing entries explain a share of under 3/4, and any few peers.
+func IsPartitioned(reachedCount, unreachableCount int) bool {
+	return unreachableCount >= 3*reachedCount && unreachableCount > ReplicaCount-FindableCount
+}
+
 // Population is the sorted positions of a set of peers. Peers that share a
 // position count as equally close to every key.
 type Population []Position

@@ -39,6 +39,8 @@ type candidateList struct {
 	excluded   map[peer.ID]bool
 	known      map[peer.ID]*candidate
 	candidates []*candidate
+	// named holds the peers that a reply has named.
+	named map[peer.ID]bool
 	// hasAnswer is false while failures may be those of the node's own link.
 	hasAnswer bool
 }
@@ -68,6 +70,25 @@ func (l *candidateList) applyResult(result queryResult) {
 	result.candidate.state, result.candidate.hasRecord, l.hasAnswer = stateAnswered, result.reply.HasRecord, true
 	result.candidate.providerAddrs = result.reply.ProviderAddrs
 	l.addPeers(result.reply.Closer)
+	for _, info := range result.reply.Closer {
+		l.named[info.ID] = true
+	}
+}
+
+// isPartitioned reports whether the finished lookup of request has reached only a small part of the network.
+func (l *candidateList) isPartitioned(request Request) bool {
+	unreachableCount := 0
+	for id := range l.named {
+		if c := l.known[id]; id != request.Self && (c == nil || c.state == stateFailed || c.state == stateStalled) {
+			unreachableCount++
+		}
+	}
+	if request.WasPartitioned && 2*unreachableCount > len(l.named) {
+		return true
+	}
+	// With a full set of closest peers, a few of them that invent others must not decide the result.
+	answeredCount := len(l.selectClosest(func(c *candidate) bool { return c.state == stateAnswered }))
+	return answeredCount < keyspace.ReplicaCount && keyspace.IsPartitioned(answeredCount, unreachableCount)
 }
 
 func (l *candidateList) markStalled() {
@@ -108,8 +129,8 @@ func countHolders(candidates []*candidate, includeStalled bool) (holderCount int
 	return holderCount
 }
 
-func buildResult(closest []*candidate) Result {
-	result := Result{ClosestCount: len(closest)}
+func buildResult(closest []*candidate, isPartitioned bool) Result {
+	result := Result{ClosestCount: len(closest), IsPartitioned: isPartitioned}
 	for _, c := range closest {
 		if c.hasRecord {
 			result.HolderAddrs = append(result.HolderAddrs, c.providerAddrs)

@@ -28,6 +28,8 @@ type Request struct {
 	Self     peer.ID
 	Position keyspace.Position
 	Seeds    []peer.AddrInfo
+	// WasPartitioned is the verdict of earlier replies for other keys, which name more peers than those of one lookup.
+	WasPartitioned bool
 	// Query asks target for the key's providers. It returns promptly when ctx ends.
 	Query func(ctx context.Context, target peer.AddrInfo) (transport.Reply, error)
 }
@@ -37,6 +39,13 @@ type Result struct {
 	ClosestCount int
 	// HolderAddrs has an entry for each of them that holds the record: the addresses that it returned.
 	HolderAddrs [][]multiaddr.Multiaddr
+	// IsPartitioned is set if so few of the named peers answered that they are not the closest ones.
+	IsPartitioned bool
+}
+
+// IsFindable reports whether enough of the key's closest peers hold the record.
+func (r Result) IsFindable() bool {
+	return keyspace.IsFindable(len(r.HolderAddrs), r.ClosestCount) && !r.IsPartitioned
 }
 
 // Verifier runs lookups. The zero value is ready, and safe for concurrent use.
@@ -81,7 +90,7 @@ func (v *Verifier) FindHolders(ctx context.Context, request Request) (Result, er
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan queryResult)
-	list := candidateList{position: request.Position, excluded: v.listTimedOutPeers(), known: map[peer.ID]*candidate{}}
+	list := candidateList{position: request.Position, excluded: v.listTimedOutPeers(), known: map[peer.ID]*candidate{}, named: map[peer.ID]bool{}}
 	list.excluded[request.Self] = true
 	list.addPeers(request.Seeds)
 	for {
@@ -95,7 +104,7 @@ func (v *Verifier) FindHolders(ctx context.Context, request Request) (Result, er
 			}
 		}
 		if isComplete && list.isVerdictCertain() {
-			return buildResult(closest), nil
+			return buildResult(closest, list.isPartitioned(request)), nil
 		}
 		select {
 		case result := <-results:

@@ -24,7 +24,7 @@ func (t *Table) FindNeighbors(position keyspace.Position, skipsSuspects bool) Ne
 		isSuspect := p.status == Live && p.isSuspect
 		switch {
 		case isSuspect && skipsSuspects:
-		case p.status == Live || p.isPending:
+		case p.status == Live || p.isPending || !p.isUnreachable():
 			neighbors.Closest, neighbors.HasSuspect = append(neighbors.Closest, p), neighbors.HasSuspect || isSuspect
 		case p.HasFailed() && (p.isReferred || p.status == Candidate):
 			neighbors.Unreached = append(neighbors.Unreached, p)
@@ -32,6 +32,16 @@ func (t *Table) FindNeighbors(position keyspace.Position, skipsSuspects bool) Ne
 		return len(neighbors.Closest) < keyspace.ReplicaCount
 	})
 	return neighbors
+}
+
+// HasConverged reports whether none of Closest waits for its first visit, whose reply may name closer peers.
+func (n Neighbors) HasConverged() bool {
+	return !slices.ContainsFunc(n.Closest, func(p *Peer) bool { return p.isPending && !p.hasAnswered && !p.HasFailed() })
+}
+
+// IsFindable reports whether a key is findable if holderCount of Closest hold it.
+func (n Neighbors) IsFindable(holderCount int) bool {
+	return keyspace.IsFindable(holderCount, len(n.Closest)) && !n.IsPartitioned()
 }
 
 // visitByDistance calls visit for the peers in the order of their distance to position. It stops, and returns false, when visit does.

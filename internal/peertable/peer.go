@@ -45,6 +45,7 @@ type Peer struct {
 	isAssignmentValid bool
 
 	referralState
+	replyState
 	retryState
 	auditState
 	addrState

@@ -121,7 +121,7 @@ func (p *Planner) sampleNeighbors(position keyspace.Position, neighbors peertabl
 		sample.age = max(sample.age, p.clock.Wall().Sub(e.SentAfter))
 	}
 	isEstablished := p.backlog.Established().GetCount(position.Bucket()) > 0
-	if !keyspace.IsFindable(len(deliveredShares), len(closest)) {
+	if !neighbors.IsFindable(len(deliveredShares)) {
 		if sample.age = 0; isEstablished {
 			sample.lostShare = 1
 		}

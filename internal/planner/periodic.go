@@ -88,18 +88,27 @@ func (p *Planner) updatePolicy() {
 }
 
 func (p *Planner) measurePeerSpeeds() {
-	var recordSeconds []float64
+	var recordSeconds, confirmedSeconds []float64
+	// Each renewal can confirm a rate again.
+	expiry := p.clock.Wall().Add(-p.config.Interval - p.config.Grace)
 	hasRecovered := p.estimator.TakeRecovery()
 	for state := range p.peers.all() {
 		if hasRecovered && state.rate != 0 {
-			state.rate = 0
+			state.rate, state.limit = 0, capacity.PeerLimit{}
 			p.peers.markUnsaved(state)
 		}
-		if seconds := p.estimator.GetRecordSeconds(state.rate); seconds > 0 && state.Status() == peertable.Live {
+		if state.Status() != peertable.Live {
+			continue
+		}
+		if seconds := p.estimator.GetRecordSeconds(state.rate); seconds > 0 {
 			recordSeconds = append(recordSeconds, seconds)
+		}
+		if seconds := p.estimator.GetRecordSeconds(state.limit.GetRate(state.rate, expiry)); seconds > 0 {
+			confirmedSeconds = append(confirmedSeconds, seconds)
 		}
 	}
 	p.peerSpeeds = capacity.SummarizePeerSpeeds(recordSeconds, len(p.table.Live()), p.config.Grace)
+	p.confirmedSpeeds = capacity.SummarizePeerSpeeds(confirmedSeconds, len(p.table.Live()), p.config.Grace)
 }
 
 // runSlots runs the slots that the sweep has reached.
