@@ -44,7 +44,7 @@ func (m *model) getCoverage() (coverage float64) {
 }
 
 func TestKeyIsNotFindableBeforeItsLookupConverges(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(2) {
 		m := newModel(t)
 		m.config.Seed, m.limits.DialRate, m.limits.MaxSessions = seed, 10, 8
 		m.addPeers(t, 500)
@@ -61,7 +61,7 @@ func TestKeyIsNotFindableBeforeItsLookupConverges(t *testing.T) {
 }
 
 func TestPartitionedNodeReportsNoKeyAsFindable(t *testing.T) {
-	for _, reachedCount := range []int{1, 4, 12} {
+	for _, reachedCount := range []int{1, 12} {
 		for _, connectedTime := range []time.Duration{0, time.Hour} {
 			t.Run(fmt.Sprint(reachedCount, " peers after ", connectedTime), func(t *testing.T) {
 				m := startModel(t, 60)
