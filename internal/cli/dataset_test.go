@@ -76,7 +76,7 @@ func TestDirectorySyncReadsOnlyChangedFiles(t *testing.T) {
 	require.NoError(t, os.WriteFile(first, make([]byte, info.Size()), 0o600))
 	require.NoError(t, os.Chtimes(first, info.ModTime(), info.ModTime()))
 	require.NoError(t, os.Remove(large))
-	requireResult(t, syncDirectory("--dry-run"), 0, "remove "+large+"\n", "would write 0 datasets, remove 1, leave unchanged 2")
+	requireResult(t, syncDirectory("--dry-run"), exitUsage, "--allow-shrink", "remove "+large+"\n", "would write 0 datasets, remove 1, leave unchanged 2")
 	requireResult(t, syncDirectory(), exitUsage, "1,170 keys, and the others 40", "--allow-shrink")
 	require.NoError(t, os.Truncate(second, 200))
 	requireResult(t, syncDirectory("--allow-shrink"), exitUsage, "error: "+second, "1 file could not be read, so no dataset was removed")

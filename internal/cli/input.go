@@ -22,6 +22,11 @@ const rootsOnlyFlag = "roots-only"
 
 const stdinArgument = "-"
 
+// minKeyArgumentLength keeps a short file name, such as 11, from being read as a bare multihash.
+const minKeyArgumentLength = 8
+
+var errAmbiguousArgument = errors.New("is both a file and a key")
+
 // input is the keys that a command's arguments name.
 type input struct {
 	arguments []string
@@ -43,12 +48,20 @@ func addRootsOnlyFlag(command *cobra.Command) {
 	command.Flags().Bool(rootsOnlyFlag, false, "take only the roots of each CAR file, instead of all its blocks")
 }
 
-// parseKeyArgument returns the key that argument names. A file takes precedence over a path or a URL, but not over a bare CID.
+// parseKeyArgument returns the key that argument names. It fails for the name of a file, with errAmbiguousArgument if that is a bare key too.
 func parseKeyArgument(argument string) (multihash.Multihash, error) {
-	if _, err := os.Stat(argument); err == nil {
-		return keyinput.ParseKey(strings.TrimSpace(argument))
+	text := strings.TrimSpace(argument)
+	key, keyErr := keyinput.ParseKey(text)
+	info, statErr := os.Stat(argument)
+	switch {
+	case keyErr == nil && len(text) < minKeyArgumentLength:
+		return nil, fmt.Errorf("%w: %q is too short to be a CID or a base58 multihash", keysweep.ErrInvalidKey, text)
+	case statErr != nil:
+		return keyinput.ParseReference(text)
+	case keyErr == nil && !info.IsDir():
+		return nil, fmt.Errorf("%s %w; write ./%[1]s for the file, or ipfs://%[1]s for the key", text, errAmbiguousArgument)
 	}
-	return keyinput.ParseReference(strings.TrimSpace(argument))
+	return key, keyErr
 }
 
 // newInput checks that each argument is a key or a file. Without arguments it selects standard input.
@@ -65,6 +78,8 @@ func newInput(command *cobra.Command, args []string) (*input, error) {
 		_, keyErr := parseKeyArgument(argument)
 		if keyErr == nil {
 			continue
+		} else if errors.Is(keyErr, errAmbiguousArgument) {
+			return nil, exitError{keyErr, exitUsage}
 		}
 		switch info, err := os.Stat(argument); {
 		case argument == stdinArgument:

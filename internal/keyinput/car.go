@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 
 	"github.com/ipfs/go-cid"
 	"github.com/ipld/go-car/v2"
@@ -39,11 +38,8 @@ func readCAR(input source, options Options) Stream {
 			}
 			return err
 		})
-		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			err = fmt.Errorf("unexpected end of file; %w", ErrTruncated)
-		}
 		if err != nil && !errors.Is(err, errStopped) {
-			yield(nil, fmt.Errorf("invalid CAR file at byte %d: %w", input.getOffset(), err))
+			yield(nil, fmt.Errorf("invalid CAR file at byte %d: %w", input.getOffset(), explainEOF(err)))
 		}
 	}
 }
@@ -58,13 +54,16 @@ func visitCAR(input source, options Options, visit func(multihash.Multihash) err
 	if options.RootsOnly && len(header.Roots) == 0 {
 		return errors.New("the header lists no roots")
 	}
-	isRoot := map[string]bool{}
+	// hasBlock has an entry for each root.
+	hasBlock := map[string]bool{}
 	for _, root := range header.Roots {
-		isRoot[string(root.Hash())] = true
+		hasBlock[string(root.Hash())] = false
 	}
 	visitBlock := func(key multihash.Multihash) error {
-		if options.OnRoot != nil && isRoot[string(key)] {
-			options.OnRoot(key)
+		if _, isRoot := hasBlock[string(key)]; isRoot {
+			if hasBlock[string(key)] = true; options.OnRoot != nil {
+				options.OnRoot(key)
+			}
 		}
 		return visit(key)
 	}
@@ -74,81 +73,45 @@ func visitCAR(input source, options Options, visit func(multihash.Multihash) err
 				return err
 			}
 		}
-		return nil
-	}
-	if index := (carIndex{input.raw.file, v2Header}); index.matchesPayload(input.getOffset()) {
-		input.raw.advanceOffset(index.file.Size() - input.raw.offset)
-		return index.visitEntries(func(key multihash.Multihash, _ int64) error { return visitBlock(key) })
-	}
-	return visitSections(input, int64(v2Header.DataOffset+v2Header.DataSize), visitBlock)
-}
-
-// visitSections visits the blocks up to the offset payloadEnd or, if that is 0, up to the end of input.
-func visitSections(input source, payloadEnd int64, visit func(multihash.Multihash) error) error {
-	for payloadEnd == 0 || input.getOffset() != payloadEnd {
-		next, err := input.Peek(1)
-		if errors.Is(err, io.EOF) && payloadEnd == 0 {
+		// The rest may be another file with its own roots, or have a checksum that covers these. A truncation loses none.
+		err := visitPayload(input, v2Header, func(multihash.Multihash) error { return nil })
+		if errors.Is(explainEOF(err), ErrTruncated) {
 			return nil
-		} else if err != nil {
-			return err
 		}
-		if next[0] == 0 {
-			return skipPadding(input, payloadEnd)
-		}
-		key, err := skipSection(input)
-		if err != nil {
-			return err
-		}
-		if payloadEnd != 0 && input.getOffset() > payloadEnd {
-			return fmt.Errorf("a block extends past the end of the payload at byte %d", payloadEnd)
-		}
-		if err := visit(key); err != nil {
-			return err
+		return err
+	}
+	// The header of a v2 file has the payload's size, which shows that no block is missing.
+	if err := visitPayload(input, v2Header, visitBlock); err != nil || header.Version == 2 || options.OnMissingRoot == nil {
+		return err
+	}
+	for _, root := range header.Roots {
+		if !hasBlock[string(root.Hash())] && !isPlaceholderRoot(root) {
+			return options.OnMissingRoot(fmt.Errorf("%w %s; %w", ErrMissingRoot, root, ErrTruncated))
 		}
 	}
 	return nil
 }
 
-// skipSection consumes one section, and returns the key of its block.
-func skipSection(input source) (multihash.Multihash, error) {
-	length, err := binary.ReadUvarint(input)
-	if err != nil {
-		return nil, err
+// visitPayload visits the blocks after the headers, and consumes the rest of input. v2Header is zero for a v1 file.
+func visitPayload(input source, v2Header car.Header, visit func(multihash.Multihash) error) error {
+	payload := carPayload{input: input, end: int64(v2Header.DataOffset + v2Header.DataSize)}
+	if err := payload.visitSections(visit); err != nil || payload.end == 0 {
+		return err
 	}
-	// A damaged length could otherwise skip many blocks, or have a huge CID allocated.
-	if length > car.DefaultMaxAllowedSectionSize {
-		return nil, fmt.Errorf("a section has %d bytes, the limit is %d", length, car.DefaultMaxAllowedSectionSize)
-	}
-	cidLength, blockCID, err := cid.CidFromReader(input)
-	if err != nil {
-		return nil, err
-	}
-	if uint64(cidLength) > length {
-		return nil, fmt.Errorf("a section of %d bytes has a CID of %d bytes", length, cidLength)
-	}
-	return blockCID.Hash(), input.skipBytes(int64(length) - int64(cidLength))
+	return checkTrailer(input, v2Header, &payload)
 }
 
-// skipPadding checks that only zeros remain. Otherwise the zeros are a damaged range, after which blocks would be lost.
-func skipPadding(input source, payloadEnd int64) error {
-	remainingBytes := int64(math.MaxInt64)
-	if payloadEnd != 0 {
-		remainingBytes = payloadEnd - input.getOffset()
+// isPlaceholderRoot matches an identity CID and the CID of no bytes, which writers put in the header of a file without a root.
+func isPlaceholderRoot(root cid.Cid) bool {
+	empty, _ := root.Prefix().Sum(nil) // An unknown hash function gives cid.Undef.
+	return root.Prefix().MhType == multihash.IDENTITY || root.Equals(empty)
+}
+
+func explainEOF(err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("unexpected end of file; %w", ErrTruncated)
 	}
-	for remainingBytes > 0 {
-		chunk, err := input.Peek(int(min(remainingBytes, bufferSize)))
-		if bytes.Count(chunk, []byte{0}) != len(chunk) {
-			return errors.New("data follows a run of zeros, so the zeros are damage and not padding")
-		}
-		if errors.Is(err, io.EOF) && payloadEnd == 0 {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		_, _ = input.Discard(len(chunk)) // Buffered bytes are discarded without an error.
-		remainingBytes -= int64(len(chunk))
-	}
-	return nil
+	return err
 }
 
 // peekV2Header returns the header of a v2 file, or the zero value.

@@ -93,10 +93,10 @@ func (r *countingReaderAt) ReadAt(buffer []byte, offset int64) (int, error) {
 	return byteCount, err
 }
 
-func TestCARFileIsReadByIndexOrBySeeking(t *testing.T) {
+func TestCARFileIsReadBySeeking(t *testing.T) {
 	const blockCount, blockSize = 100, 64 << 10
 	keys := apitest.NewKeys(blockCount)
-	for isV1, maxReadCount := range map[bool]int{true: blockCount + 2, false: 10} {
+	for isV1, maxReadCount := range map[bool]int{true: blockCount + 2, false: blockCount + 2} {
 		path := filepath.Join(t.TempDir(), "large.car")
 		apitest.WriteCAR(t, path, keys, blockSize, isV1)
 		content, err := os.ReadFile(path)

@@ -22,6 +22,8 @@ const (
 	minBareLength = 20
 	// minMistypedLength is the length from which a field that starts like a CID must be one.
 	minMistypedLength = 30
+	// cidV1Length is the length of a base32 CIDv1 with a one-byte codec and SHA-256.
+	cidV1Length = 59
 )
 
 var (
@@ -31,6 +33,10 @@ var (
 	pinTypes = []string{"recursive", "direct", "indirect"}
 	// errorMessagePattern matches a failed producer's output, which often names the CID at which it stopped.
 	errorMessagePattern = regexp.MustCompile(`(?i)^\s*error\s*:|"err(or)?"\s*:\s*"[^"]|"type"\s*:\s*"error"`)
+	// digestPattern matches hexadecimal bytes, and SHA-1 or SHA-256 in base32. A base16 CID has an odd length.
+	digestPattern = regexp.MustCompile(`^(([0-9A-Fa-f]{2})+|[A-Z2-7]{32}|[A-Z2-7]{52})$`)
+	// base64DigestLengths are the lengths of MD5, SHA-1, SHA-256 and SHA-512 in base64, without the padding.
+	base64DigestLengths = []int{22, 27, 43, 86}
 	// subdomainPattern matches the URL of a subdomain gateway. Its groups are the CID and the path.
 	subdomainPattern = regexp.MustCompile(`^https?://([0-9A-Za-z]+)\.ipfs\.[^/]*(.*)`)
 )
@@ -55,7 +61,9 @@ func findKey(line string) (multihash.Multihash, error) {
 		return nil, fmt.Errorf("%w: the line is an error message of the program that wrote the list: %.200q", keysweep.ErrInvalidKey, line)
 	}
 	words := strings.FieldsFunc(line, isSpace)
-	if len(words) == 1 && !strings.ContainsAny(line, `,;"`) || len(words) > 1 && slices.Contains(pinTypes, words[1]) {
+	// A pin's name and a comment end with their line, so every field of a record with several lines counts.
+	isOneLine := !strings.ContainsAny(line, "\r\n")
+	if len(words) == 1 && !strings.ContainsAny(line, `,;"`) || isOneLine && isPinLine(words) {
 		if key, err := decodeKey(words[0]); err == nil {
 			return key, nil
 		}
@@ -63,12 +71,15 @@ func findKey(line string) (multihash.Multihash, error) {
 	var found multihash.Multihash
 	for rest := strings.ReplaceAll(line, `\/`, "/"); rest != ""; {
 		field, isComment := "", false
-		if field, rest, isComment = cutField(rest); isComment && found != nil {
+		if field, rest, isComment = cutField(rest); isComment && isOneLine && found != nil {
 			break
 		}
 		key, err := parseField(field, rest)
 		if err != nil {
 			return nil, err
+		}
+		if key == nil && endsInJoinedKey(field) {
+			return nil, fmt.Errorf("%w: %.120q has a CID directly after other text; a line break may be missing", keysweep.ErrInvalidKey, field)
 		}
 		if key != nil && found != nil && !bytes.Equal(key, found) {
 			return nil, fmt.Errorf("%w: %.200q has several different CIDs; pass only the column with the keys", keysweep.ErrInvalidKey, line)
@@ -81,6 +92,40 @@ func findKey(line string) (multihash.Multihash, error) {
 		return nil, fmt.Errorf("%w: %.120q is not a CID or a base58 multihash, and contains none", errNoKey, line)
 	}
 	return found, nil
+}
+
+func isKey(text string) bool {
+	_, err := decodeKey(text)
+	return err == nil
+}
+
+// isPinLine reports whether words are one line of "ipfs pin ls", and not two that lack the line break between them.
+func isPinLine(words []string) bool {
+	if len(words) < 2 || !slices.Contains(pinTypes, words[1]) {
+		return false
+	}
+	for index := 3; index < len(words); index++ {
+		if previous := words[index-1]; slices.Contains(pinTypes, words[index]) && (parseCommonKey([]byte(previous)) != nil || endsInJoinedKey(previous)) {
+			return false
+		}
+	}
+	return parseCommonKey([]byte(words[0])) != nil || isKey(words[0])
+}
+
+// endsInJoinedKey reports whether field ends in a SHA-256 CID directly after a letter or a digit, as where two lists were concatenated.
+func endsInJoinedKey(field string) bool {
+	return slices.ContainsFunc([]int{len(field) - cidV0Length, len(field) - cidV1Length}, func(start int) bool {
+		previous, _ := utf8.DecodeLastRuneInString(field[:max(start, 0)])
+		return isAlphanumeric(previous) && parseCommonKey([]byte(field[start:])) != nil
+	})
+}
+
+// isDigest reports whether text is a checksum, which may start like a CID or decode as a bare multihash. rest follows it.
+func isDigest(text, rest string) bool {
+	if len(text) < minBareLength {
+		return false
+	}
+	return digestPattern.MatchString(text) || strings.HasPrefix(rest, "=") && slices.Contains(base64DigestLengths, len(text))
 }
 
 // cutField returns the first field of text and what follows it. isComment is set for a "#" after white space.
@@ -114,7 +159,7 @@ func isSpace(character rune) bool {
 
 // parseField returns the key that field names, or nil if it is other text. rest is the remainder of the line.
 func parseField(field, rest string) (multihash.Multihash, error) {
-	if len(field) < minCIDLength {
+	if len(field) < minCIDLength || isDigest(field, rest) {
 		return nil, nil
 	}
 	if key, err := decodeFieldKey(field); err == nil {
@@ -126,6 +171,8 @@ func parseField(field, rest string) (multihash.Multihash, error) {
 	// A name below the CID may start with a delimiter, as in CID/(1).jpg.
 	endsInSlash := path == "/" && (path != suffix || rest == "" || strings.ContainsAny(rest[:1], "\",;\t"))
 	switch {
+	case isDigest(text, ""):
+		return nil, nil
 	case err != nil && len(text) >= minMistypedLength && startsLikeCID(text):
 		return nil, fmt.Errorf("%w: %.120q is not a CID, but resembles a mistyped one (%w)", keysweep.ErrInvalidKey, text, err)
 	case err != nil:
@@ -159,7 +206,9 @@ func decodeFieldKey(text string) (multihash.Multihash, error) {
 		return key, nil
 	}
 	parsed, err := cid.Decode(text)
-	if err == nil {
+	if err == nil && len(text) < minBareLength && strings.HasPrefix(text, "f0") {
+		return nil, errNoKey // A Filecoin actor ID, such as f01234500, decodes as a base16 CID without a digest.
+	} else if err == nil {
 		return parsed.Hash(), nil
 	}
 	if len(text) >= minBareLength {

@@ -29,6 +29,8 @@ var (
 	numberFieldPattern = regexp.MustCompile(`(^|[,;:|\t])[ "]*[0-9][0-9.-]*[ "]*($|[,;|}\t])`)
 	// quotedFieldPattern matches the start of a quoted CSV field.
 	quotedFieldPattern = regexp.MustCompile(`(^|[,;\t])"`)
+	// completeRecordPattern matches a CSV record whose quoted fields all end. It doubles their quotes, or escapes them by a backslash.
+	completeRecordPattern = regexp.MustCompile(`^(("(""|[^"])*"|[^",;\t][^,;\t]*|)([,;\t]|$))*$|^(("(\\.|[^"\\])*"|[^",;\t][^,;\t]*|)([,;\t]|$))*$`)
 )
 
 // IgnoredLines counts the lines of a text that yielded no key, although they might have been meant to.
@@ -51,20 +53,27 @@ type listParser struct {
 		namesKeyColumn, resemblesRow bool
 	}
 	// openRecord holds the lines of a CSV record whose quoted field has not ended yet.
-	openRecord []byte
+	openRecord     []byte
+	openLineNumber int
 }
 
 // parseLine returns the key of the next line, or nil if it has none and needs none. line includes its terminator.
 func (p *listParser) parseLine(line []byte) (multihash.Multihash, error) {
 	p.lineNumber++
-	if p.openRecord != nil {
-		line, p.openRecord = append(p.openRecord, line...), nil
+	isContinued := p.openRecord != nil
+	if isContinued {
+		if p.openRecord = append(p.openRecord, line...); len(p.openRecord) > maxLineLength {
+			return nil, fmt.Errorf("line %d: %w: %.120q has no closing quote within %d bytes", p.openLineNumber, keysweep.ErrInvalidKey, p.openRecord, maxLineLength)
+		} else if bytes.Count(line, []byte{'"'})%2 == 0 {
+			return nil, nil
+		}
+		line, p.openRecord = p.openRecord, nil
 	}
 	key, isBare := parseCommonKey(bytes.TrimSpace(line)), true
 	if key == nil {
 		text := strings.TrimFunc(string(line), isSpace)
-		if endsInsideQuotes(text) && len(line) < maxLineLength {
-			p.openRecord = bytes.Clone(line)
+		if !isContinued && endsInsideQuotes(text) {
+			p.openRecord, p.openLineNumber = bytes.Clone(line), p.lineNumber
 			return nil, nil
 		}
 		var err error
@@ -86,8 +95,15 @@ func (p *listParser) parseLine(line []byte) (multihash.Multihash, error) {
 	return key, nil
 }
 
+// endsInsideQuotes reports whether text is the first line of a CSV record that continues on the next one.
 func endsInsideQuotes(text string) bool {
-	return strings.Count(text, `"`)%2 == 1 && text[0] != '{' && text[0] != '#' && quotedFieldPattern.MatchString(text)
+	if strings.Count(text, `"`)%2 == 0 || text[0] == '{' || text[0] == '#' || !quotedFieldPattern.MatchString(text) {
+		return false
+	}
+	// The output of "ipfs pin ls" and "ipfs add" has one line for each CID, and does not quote names.
+	words := strings.FieldsFunc(text, isSpace)
+	isAddLine := len(words) > 2 && words[0] == "added" && isKey(words[1])
+	return !isAddLine && !isPinLine(words) && !completeRecordPattern.MatchString(text)
 }
 
 func (p *listParser) parseText(text string) (multihash.Multihash, error) {
@@ -138,7 +154,7 @@ func (p *listParser) handleError(text string, isTerminated bool, err error) erro
 func (p *listParser) checkEnd() error {
 	switch {
 	case p.openRecord != nil:
-		return fmt.Errorf("line %d: %w: %.120q has no closing quote; %w", p.lineNumber, keysweep.ErrInvalidKey, p.openRecord, ErrTruncated)
+		return fmt.Errorf("line %d: %w: %.120q has no closing quote; %w", p.openLineNumber, keysweep.ErrInvalidKey, p.openRecord, ErrTruncated)
 	case p.hasKey:
 		return nil
 	}

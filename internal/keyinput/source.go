@@ -42,6 +42,9 @@ func (r *rawReader) Read(buffer []byte) (int, error) {
 	}
 	byteCount, err := r.stream.Read(buffer)
 	r.advanceOffset(int64(byteCount))
+	if errors.Is(err, io.EOF) && r.file != nil && r.offset < r.file.Size() {
+		err = errFileChanged
+	}
 	return byteCount, err
 }
 

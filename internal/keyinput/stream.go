@@ -1,18 +1,27 @@
 package keyinput
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 	"os"
+	"strings"
 
 	"github.com/multiformats/go-multihash"
 )
 
 const bufferSize = 32 << 10
 
-// ErrTruncated is wrapped by the error for input that ends inside a key or a CAR block.
-var ErrTruncated = errors.New("the input may be truncated")
+var (
+	// ErrTruncated is wrapped by the error for input that ends inside a key or a CAR block.
+	ErrTruncated = errors.New("the input may be truncated")
+	// ErrMissingRoot is wrapped by the argument of Options.OnMissingRoot.
+	ErrMissingRoot = errors.New("the file lacks the block of its root")
+
+	errFileChanged = errors.New("the file changed while it was read; repeat the command once it is complete")
+)
 
 // Stream yields keys, which the consumer may retain. An error is its last element.
 type Stream = iter.Seq2[multihash.Multihash, error]
@@ -23,13 +32,17 @@ type Options struct {
 	RootsOnly bool
 	// OnRoot is called just before a key is yielded that is a root of its CAR file.
 	OnRoot func(multihash.Multihash)
+	// OnMissingRoot is called at the end of a CAR v1 file that lacks a root's block, with an error that wraps ErrTruncated.
+	// Such a file is truncated, or one part of a DAG. The result, unless nil, is the stream's error.
+	OnMissingRoot func(error) error
 	// OnProgress is called with the number of further bytes that were read or skipped.
 	OnProgress func(byteCount int64)
 	// OnIgnoredLines is called at the end of a text that has such lines.
 	OnIgnoredLines func(IgnoredLines)
 }
 
-// ReadFile is Read for the file at path. Of a regular CAR file it reads only the index, or else only the blocks' headers.
+// ReadFile is Read for the file at path. It skips the content of a regular CAR file's blocks.
+// It refuses text in a file whose name HasCARExtension.
 func ReadFile(path string, options Options) Stream {
 	return func(yield func(multihash.Multihash, error) bool) {
 		file, err := os.Open(path)
@@ -39,10 +52,41 @@ func ReadFile(path string, options Options) Stream {
 		}
 		defer file.Close()
 		var input io.Reader = file
-		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+		info, err := file.Stat()
+		if err != nil {
+			yield(nil, err)
+			return
+		} else if info.Mode().IsRegular() && info.Size() > 0 {
 			input = io.NewSectionReader(file, 0, info.Size())
 		}
-		Read(input, options)(yield)
+		requireUnchangedFile(file, info, readContent(input, options, HasCARExtension(path)))(yield)
+	}
+}
+
+// HasCARExtension reports whether path ends in .car or .car.gz, in any case.
+func HasCARExtension(path string) bool {
+	return strings.HasSuffix(strings.TrimSuffix(strings.ToLower(path), ".gz"), ".car")
+}
+
+// requireUnchangedFile returns keys, which are read from file. It ends with errFileChanged if that is a regular file that differs from before by then.
+func requireUnchangedFile(file *os.File, before os.FileInfo, keys Stream) Stream {
+	if !before.Mode().IsRegular() {
+		return keys
+	}
+	return func(yield func(multihash.Multihash, error) bool) {
+		var readErr error
+		for key, err := range keys {
+			if readErr = err; err == nil && !yield(key, nil) {
+				return
+			}
+		}
+		after, err := file.Stat()
+		if err == nil && (after.Size() != before.Size() || !after.ModTime().Equal(before.ModTime())) {
+			err = errFileChanged
+		}
+		if err = cmp.Or(err, readErr); err != nil {
+			yield(nil, err)
+		}
 	}
 }
 
@@ -50,6 +94,16 @@ func ReadFile(path string, options Options) Stream {
 // them optionally gzipped. It seeks only in an *io.SectionReader, which must be at offset 0.
 // It yields identity multihashes too, so that the node counts them as skipped.
 func Read(input io.Reader, options Options) Stream {
+	keys := readContent(input, options, false)
+	if file, isFile := input.(*os.File); isFile {
+		if info, err := file.Stat(); err == nil { // Otherwise the first read fails too.
+			return requireUnchangedFile(file, info, keys)
+		}
+	}
+	return keys
+}
+
+func readContent(input io.Reader, options Options, requireCAR bool) Stream {
 	return func(yield func(multihash.Multihash, error) bool) {
 		content := newSource(input, options.OnProgress)
 		decompressed, err := openGzip(content.Reader)
@@ -65,6 +119,9 @@ func Read(input io.Reader, options Options) Stream {
 			yield(nil, err)
 		case isCAR(prefix):
 			readCAR(content, options)(yield)
+		case requireCAR && len(prefix) > 0:
+			start, _ := content.Peek(content.Buffered())
+			yield(nil, fmt.Errorf("expected a CAR file, but the content starts with %.120q", start))
 		default:
 			ReadText(content, options)(yield)
 		}

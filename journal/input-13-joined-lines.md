@@ -1,0 +1,13 @@
+# INPUT-13: a CID directly after other text was ignored
+
+**Found by.** An independent tester (a model) of the clients and connectors.
+
+**How it showed.** `cat *.csv | keysweep sync` of exports without a final line break removed 19 of 400 listed keys. The property test of INPUT-2 found the same by deleting single bytes.
+
+**Cause.** Only a field that starts like a CID had to be one.
+
+**Fix.** A field that ends in a SHA-256 CID directly after a letter or a digit is an error, and so is a second pin on the line of a pin.
+
+**Cost.** A file name such as `copyQm...` in another column is refused. A CID that is joined to a comment, or follows punctuation, stays undetected, because it reads as part of a comment or a file name.
+
+**Test.** `TestDamagedListGivesItsKeysOrAnError`.
