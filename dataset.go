@@ -69,13 +69,28 @@ func (a *Announcer) PutDataset(ctx context.Context, name string, keys iter.Seq2[
 	}
 	err = a.runStreamingCall(ctx, func(ctx context.Context) error {
 		// A stale node accepts a replacement, as it accepts a sync, so that it can catch up before it announces.
-		if err := a.checkOwnership(); err != nil && !options.Replace {
+		checkOwner := a.waitForWitness
+		if options.Replace {
+			checkOwner = a.startCatchUpCall(ctx)
+		} else if err := a.checkLease(); err != nil {
+			return err
+		}
+		if err := checkOwner(ctx); err != nil {
 			return err
 		}
 		counts, err := a.store.PutDataset(ctx, name, filterKeys(keys, &result.Skipped), keystore.DatasetOptions{
 			Replace: options.Replace, AllowEmpty: options.AllowEmpty, Version: options.Version,
-			Admit: func(newKeyCount int) error { return a.admitDatasetKeys(ctx, newKeyCount) },
+			Admit: func(newKeyCount int) error {
+				if err := a.admitDatasetKeys(ctx, newKeyCount); err != nil {
+					return err
+				}
+				return checkOwner(ctx)
+			},
 		})
+		if err == nil {
+			a.guard.PublishCatalog(ctx)
+			err = checkOwner(ctx)
+		}
 		result.Keys, result.Added, result.Removed, result.Denied = counts.Keys, counts.Added, counts.Removed, counts.Denied
 		return err
 	})

@@ -52,6 +52,7 @@ func (a *Announcer) Deny(ctx context.Context, keys []multihash.Multihash) (resul
 		if err == nil {
 			result = DenyResult{Denied: int64(counts.Distinct - counts.Denied), Unchanged: int64(counts.Denied), Removed: int64(counts.Changed)}
 			a.config.Logger.Info("keys denied", "keys", counts.Distinct, "removed", result.Removed, "cids", formatLoggedKeys(keys))
+			a.guard.PublishCatalog(ctx)
 		}
 		return err
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/protocol"
 
 	"github.com/keysweep/keysweep/internal/engine"
+	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/planner"
 	"github.com/keysweep/keysweep/internal/priority"
 	"github.com/keysweep/keysweep/internal/transport"
@@ -69,7 +70,7 @@ func (a *Announcer) Protocol() protocol.ID { return a.getPrimary().protocol }
 func (a *Announcer) startOverlays(parts engine.Parts) error {
 	first := engine.Config{Protocol: a.config.Protocol, Network: parts.Transport, Bootstrap: a.config.listBootstrapPeers, Logger: a.config.Logger}
 	if parts.Host == nil {
-		err := a.startGuard(parts, nil)
+		err := a.startGuard(parts, nil, nil)
 		if err == nil {
 			a.startOverlay(parts, first)
 		}
@@ -82,7 +83,14 @@ func (a *Announcer) startOverlays(parts engine.Parts) error {
 	if err != nil {
 		return fmt.Errorf("create network: %w", err)
 	}
-	if err := a.startGuard(parts, network); err != nil {
+	// The engine starts after the guard, whose first lookup waits for the restored peer table.
+	started := make(chan struct{})
+	defer close(started)
+	listSeeds := func(position keyspace.Position) []peer.AddrInfo {
+		<-started
+		return a.overlays[0].engine.ListSeeds(position)
+	}
+	if err := a.startGuard(parts, network, listSeeds); err != nil {
 		return errors.Join(err, network.Close())
 	}
 	first.Network = network

@@ -19,10 +19,13 @@ type ResendResult struct {
 // once that is scheduled on disk, and saves no key. It can fail with ErrDiskFull.
 func (a *Announcer) Resend(ctx context.Context, keys []multihash.Multihash) (result ResendResult, err error) {
 	err = a.writeKeys(ctx, keys, func(ctx context.Context, rawKeys [][]byte) error {
-		if err := a.checkOwnership(); err != nil {
+		if err := a.waitForWitness(ctx); err != nil {
 			return err
 		}
 		counts, err := a.store.Resend(ctx, rawKeys)
+		if err == nil {
+			err = a.waitForWitness(ctx)
+		}
 		if err != nil {
 			return err
 		}

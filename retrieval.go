@@ -10,12 +10,15 @@ import (
 )
 
 // IsSaved reports whether key is saved. Unlike KeyStatus, it reads only the keystore.
-// It fails on a stale node, whose keystore may lack a takedown.
+// It fails at once on a stale or unverified node, whose keystore may lack a takedown.
 func (a *Announcer) IsSaved(ctx context.Context, key multihash.Multihash) (isSaved bool, err error) {
 	if err := ValidateKey(key); err != nil {
 		return false, err
 	}
-	err = a.runAsOwner(ctx, func(context.Context) (err error) {
+	err = a.runCall(ctx, func(context.Context) (err error) {
+		if err := a.checkOwnership(); err != nil {
+			return err
+		}
 		_, isSaved, err = a.store.Get(key)
 		return err
 	})

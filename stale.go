@@ -3,17 +3,22 @@ package keysweep
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/keysweep/keysweep/internal/durable"
 	"github.com/keysweep/keysweep/internal/engine"
+	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/ownership"
 )
 
 var (
 	// ErrStale is returned by the calls that save or confirm keys while Stats.Stale is set.
 	ErrStale = ownership.ErrStale
+	// ErrUnverified is returned by the same calls of a daemon that has waited in vain to learn from the network whether it is stale.
+	ErrUnverified = ownership.ErrUnverified
 	// ErrOwnerActive is returned by Resume if another machine runs under the node's identity, or may do so.
 	ErrOwnerActive = ownership.ErrOwnerActive
 )
@@ -53,8 +58,8 @@ func (a *Announcer) Resume(ctx context.Context, options ResumeOptions) (result R
 	return result, err
 }
 
-// startGuard decides whether the node is stale. values is nil for a node without a host.
-func (a *Announcer) startGuard(parts engine.Parts, values ownership.ValueNetwork) (err error) {
+// startGuard decides whether the node is stale. values and listSeeds are nil for a node without a host.
+func (a *Announcer) startGuard(parts engine.Parts, values ownership.ValueNetwork, listSeeds func(keyspace.Position) []peer.AddrInfo) (err error) {
 	a.fs = cmp.Or(parts.FS, vfs.Default)
 	config := ownership.Config{
 		Directory: durable.Directory{FS: a.fs, Path: a.config.DataDir}, PeerID: a.self.String(), Disk: a.store,
@@ -68,7 +73,7 @@ func (a *Announcer) startGuard(parts engine.Parts, values ownership.ValueNetwork
 		config.Lease = a.owner.GetLease()
 	}
 	if parts.WitnessIdentity != nil {
-		if config.Registry, err = ownership.NewRegistry(values, parts.WitnessIdentity, a.config.listBootstrapPeers); err != nil {
+		if config.Registry, err = ownership.NewRegistry(values, parts.WitnessIdentity, listSeeds, a.config.Interval); err != nil {
 			return err
 		}
 	}
@@ -76,13 +81,38 @@ func (a *Announcer) startGuard(parts engine.Parts, values ownership.ValueNetwork
 	return err
 }
 
+// markFormatOneBackup precedes each opening of the keystore in dataDir. fs may be nil.
+func markFormatOneBackup(fs vfs.FS, dataDir string) error {
+	return ownership.MarkFormatOneBackup(durable.Directory{FS: cmp.Or(fs, vfs.Default), Path: dataDir}, keystoreDirectory)
+}
+
 // checkOwnership returns an error unless the node may announce and confirm keys. It does not block.
 func (a *Announcer) checkOwnership() error { return cmp.Or(a.checkLease(), a.guard.Check()) }
+
+// waitForWitness waits, for a bounded time, for a pending read of the witness, and returns an error if the node is or may be stale.
+// A call that saves keys runs it also after its commit, because the node may have become stale since its start.
+func (a *Announcer) waitForWitness(ctx context.Context) error {
+	a.guard.WaitForRead(ctx)
+	err := a.guard.Check()
+	if errors.Is(err, ErrUnverified) {
+		return cmp.Or(ctx.Err(), err)
+	}
+	return err
+}
+
+// startCatchUpCall returns the ownership check of a call that a stale node accepts in order to catch up.
+// The caller of such a call expects a stale node only if the node was not the owner at its start.
+func (a *Announcer) startCatchUpCall(ctx context.Context) (check func(context.Context) error) {
+	if a.waitForWitness(ctx) != nil {
+		return func(context.Context) error { return nil }
+	}
+	return a.waitForWitness
+}
 
 // runAsOwner is runCall for a call that saves or confirms keys.
 func (a *Announcer) runAsOwner(ctx context.Context, call func(context.Context) error) error {
 	return a.runCall(ctx, func(ctx context.Context) error {
-		if err := a.checkOwnership(); err != nil {
+		if err := a.waitForWitness(ctx); err != nil {
 			return err
 		}
 		return call(ctx)
@@ -97,11 +127,15 @@ func (a *Announcer) recordCompleteSync(ctx context.Context) {
 	})
 }
 
-// addStaleness overrides the verdict of a stale node, whose ledger says nothing about the current keys.
+// addStaleness overrides the verdict of a node that is or may be stale, whose ledger says nothing about the current keys.
 func (a *Announcer) addStaleness(stats *Stats) {
+	if a.guard.Check() == nil {
+		return
+	}
+	stats.BindingLimit, stats.KeepingUp = LimitOffline, false
 	if staleness := a.guard.GetStaleness(); staleness != nil {
 		stats.Stale = &Staleness{Cause: string(staleness.Cause), Message: staleness.Message}
-		stats.BindingLimit, stats.KeepingUp, stats.Sustainable = LimitStale, false, false
+		stats.BindingLimit, stats.Sustainable = LimitStale, false
 		stats.EstimatedCoverage, stats.CatchUpSeconds = -1, -1
 	}
 }

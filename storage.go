@@ -46,8 +46,11 @@ type RepairResult struct {
 }
 
 // Repair reads the whole keystore of dataDir, which must not be in use, and makes it
-// open again with all its readable keys. It touches no other file of dataDir.
+// open again with all its readable keys. It keeps the identity, and a backup stays a backup.
 func Repair(ctx context.Context, dataDir string, options RepairOptions) (RepairResult, error) {
+	if err := markFormatOneBackup(nil, dataDir); err != nil {
+		return RepairResult{}, err
+	}
 	result, err := keystore.Repair(ctx, filepath.Join(dataDir, keystoreDirectory), keystore.Options{}, options.AcceptLoss)
 	return RepairResult{Keys: result.Keys, Damage: describeDamage(result.Damage), OriginalPath: result.OriginalPath}, err
 }

@@ -96,6 +96,7 @@ func filterKeys(keys iter.Seq2[multihash.Multihash, error], skippedCount *int64)
 
 // runSync plans and applies a sync. If keys sets *inputErr, it only adds.
 func (a *Announcer) runSync(ctx context.Context, options SyncOptions, inputErr *error, keys iter.Seq2[[]byte, error]) (keystore.SyncResult, error) {
+	checkOwner := a.startCatchUpCall(ctx)
 	plan, err := a.store.PlanSync(ctx, keys)
 	if err != nil {
 		return keystore.SyncResult{}, err
@@ -113,6 +114,9 @@ func (a *Announcer) runSync(ctx context.Context, options SyncOptions, inputErr *
 	applied, err := plan.Apply(ctx, keystore.ApplyOptions{Admit: a.waitForAdmission, KeepUnlisted: isIncomplete, RemoveFirst: a.needsRemovalsFirst(ctx, planned)})
 	if errors.Is(err, ErrOverloaded) {
 		a.refusedKeys.Add(uint64(planned.Added - applied.Added))
+	}
+	if err == nil {
+		err = checkOwner(ctx)
 	}
 	// A sync does not bring datasets up to date.
 	if err == nil && !isIncomplete && a.store.Usage().Datasets == 0 {
@@ -148,8 +152,8 @@ func (a *Announcer) waitForAdmission(ctx context.Context, keyCount int, applied 
 	growth := max(applied.Added+int64(keyCount)-applied.Removed, 0)
 	for {
 		err := a.checkAdmission(ctx, int(min(growth, int64(keyCount))))
-		// The backlog of a stale node does not drain.
-		if growth == 0 && errors.Is(err, ErrCapacity) || errors.Is(err, ErrBacklog) && a.guard.GetStaleness() != nil {
+		// The backlog of a stale or unverified node does not drain.
+		if growth == 0 && errors.Is(err, ErrCapacity) || errors.Is(err, ErrBacklog) && a.guard.Check() != nil {
 			return nil
 		}
 		if !errors.Is(err, ErrBacklog) {

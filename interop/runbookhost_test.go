@@ -51,7 +51,7 @@ func installHost(t *testing.T, releasePath, executablePath, settings string) *ru
 }
 
 func (h *runbookHost) relocatePaths(text string) string {
-	return regexp.MustCompile(`/var/lib/|/usr/local/|/etc/keysweep|/srv/`).ReplaceAllString(text, h.rootPath+"$0")
+	return regexp.MustCompile(`/var/lib/|/usr/local/|/etc/keysweep|/srv/|/mnt/`).ReplaceAllString(text, h.rootPath+"$0")
 }
 
 func (h *runbookHost) newScript(ctx context.Context, script string) *exec.Cmd {
@@ -96,8 +96,13 @@ func (h *runbookHost) getPeerID() peer.ID {
 }
 
 // readRunbook returns the shell blocks of the released runbook with the given heading, which must have blockCount of them.
-func (h *runbookHost) readRunbook(heading string, blockCount int) (blocks []string) {
-	_, section, _ := strings.Cut(readFile(h.t, filepath.Join(h.releasePath, "docs/runbooks.md")), "\n## "+heading+"\n")
+func (h *runbookHost) readRunbook(heading string, blockCount int) []string {
+	return h.readShellBlocks("docs/runbooks.md", heading, blockCount)
+}
+
+// readShellBlocks is readRunbook for any page of the release.
+func (h *runbookHost) readShellBlocks(page, heading string, blockCount int) (blocks []string) {
+	_, section, _ := strings.Cut(readFile(h.t, filepath.Join(h.releasePath, page)), "\n## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")
 	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)\n```").FindAllStringSubmatch(section, -1) {
 		blocks = append(blocks, match[1])

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
+	"net"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -47,6 +48,7 @@ func TestReleaseRunbooks(t *testing.T) {
 		})
 	}
 	runSubtest("lost disk", releasedExecutable, followLostDiskRunbook)
+	runSubtest("lost machine", releasedExecutable, followLostMachineRunbook)
 	runSubtest("content", releasedExecutable, followContentRunbooks)
 	runSubtest("upgrade", cmp.Or(*previousExecutable, releasedExecutable), followUpgradeRunbook)
 }
@@ -193,11 +195,36 @@ func followUpgradeRunbook(t *testing.T, f *mixedFleet) {
 	f.waitForKeyCount(`"$KEYSWEEP_API"`, 2*fileBlockCount)
 	added := f.exportFile()
 	host.runScript("cd /srv/cars/; keysweep remove " + filepath.Base(removed.carPath) + "; keysweep provide " + filepath.Base(added.carPath))
-	expectedKeys := host.runScript("keysweep keys")
+	denied, early, late := f.exportFile(), f.exportFile(), f.exportFile()
+	host.runScript("keysweep deny " + denied.leaf.String())
+	keysBefore := strings.Fields(host.runScript("keysweep keys"))
 
-	host.runScript(blocks[1])
+	// A client calls at the last moment before the service stops, and at the first one after it starts.
+	host.variables["CALL_BEFORE_STOP"] = fmt.Sprintf("keysweep provide %s; keysweep remove %s", early.leaf, kept.leaf)
+	host.variables["CALL_AFTER_START"] = fmt.Sprintf("keysweep provide %s; keysweep remove %s", late.leaf, added.leaf)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	require.NoError(t, listener.Close())
+	host.runScript(strings.Replace(blocks[1], "127.0.0.1:5399", listener.Addr().String(), 1))
+	host.variables["CALL_BEFORE_STOP"], host.variables["CALL_AFTER_START"] = "", ""
 	require.Equal(t, originalID, host.getPeerID())
-	require.Equal(t, expectedKeys, host.runScript("keysweep keys"))
+	require.ElementsMatch(t, append(keysBefore, early.leaf.String(), late.leaf.String()),
+		append(strings.Fields(host.runScript("keysweep keys")), kept.leaf.String(), added.leaf.String()))
 	host.waitForOutput("keysweep stats", 0, "^keeping up")
 	host.waitForOutput("keysweep verify", 0, "")
+
+	host.runScript(blocks[0])
+	require.Contains(t, host.runScript("keysweep denials"), denied.leaf.String())
+	f.waitForKeyCount(`"$KEYSWEEP_API"`, 2*fileBlockCount)
+}
+
+func followLostMachineRunbook(t *testing.T, f *mixedFleet) {
+	lost, file := f.daemon, f.exportFile()
+	replacement := installHost(t, f.releasePath, filepath.Join(f.releasePath, "keysweep"), f.daemonSettings)
+	lost.variables["BACKUP"], lost.variables["LIST"] = replacement.relocatePaths("/mnt/backups/monday"), filepath.Join(replacement.rootPath, "cids.txt")
+	lost.runScript(`keysweep backup "$BACKUP"; keysweep provide /srv/cars/*.car; keysweep keys > "$LIST"; systemctl stop keysweep`)
+
+	replacement.runScript(replacement.readShellBlocks("docs/lost-machine.md", "Replace the machine", 1)[0])
+	require.Equal(t, lost.getPeerID(), replacement.getPeerID())
+	replacement.waitForOutput("keysweep verify "+file.leaf.String(), 0, "")
 }

@@ -62,6 +62,8 @@ type Pool struct {
 	// idle lists the connections without users, least recently used first.
 	idle     list.List
 	retained map[peer.ID]bool
+	// pinned is the argument of Pin.
+	pinned []peer.ID
 	// closing holds the connections that are being closed. The next one to the same peer waits for that.
 	closing map[peer.ID]*Conn
 	// hostConnects counts the running Connect calls of WrapHost's result, by peer.
@@ -200,7 +202,7 @@ func (c *Conn) Release() {
 	c.idleTimer = time.AfterFunc(p.config.IdleTimeout, func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		if c.idleElement == element && !p.retained[c.id] {
+		if c.idleElement == element && !p.retained[c.id] && !p.isPinned(c.id) {
 			p.disposeConn(c)
 		}
 	})
@@ -231,6 +233,7 @@ func (p *Pool) Usage() transport.Usage {
 	usage := p.Limiter.Usage()
 	p.mutex.Lock()
 	usage.MaxConnections, usage.CapSource = p.maxConnections, p.capSource
+	usage.MaxSessions = max(usage.MaxSessions-len(p.listPinned()), 1)
 	p.mutex.Unlock()
 	usage.RefusedDials, usage.UnroutablePeers = p.refusedDials.Load(), p.unroutable.Len()
 	if dedicated, isDedicated := p.host.(DedicatedHost); isDedicated {
@@ -279,16 +282,27 @@ func (p *Pool) dropIfFailed(id peer.ID) {
 }
 
 func (p *Pool) evictExcess() {
-	for p.demand > p.permitLimit && p.idle.Len() > 0 {
-		victim := p.idle.Front()
-		for element := victim; element != nil; element = element.Next() {
-			if !p.retained[element.Value.(*Conn).id] {
-				victim = element
-				break
-			}
+	for p.demand > p.permitLimit {
+		victim := p.chooseVictim()
+		if victim == nil {
+			return
 		}
-		p.disposeConn(victim.Value.(*Conn))
+		p.disposeConn(victim)
 	}
+}
+
+// chooseVictim returns the least recently used idle connection that is not pinned, or nil. Retained ones come last.
+func (p *Pool) chooseVictim() (victim *Conn) {
+	for element := p.idle.Front(); element != nil; element = element.Next() {
+		switch conn := element.Value.(*Conn); {
+		case p.isPinned(conn.id):
+		case !p.retained[conn.id]:
+			return conn
+		case victim == nil:
+			victim = conn
+		}
+	}
+	return victim
 }
 
 func (p *Pool) removeIdle(conn *Conn) {

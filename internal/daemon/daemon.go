@@ -18,9 +18,11 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/durable"
 	"github.com/keysweep/keysweep/internal/engine"
 	"github.com/keysweep/keysweep/internal/httpapi"
 	"github.com/keysweep/keysweep/internal/nodehost"
+	"github.com/keysweep/keysweep/internal/ownership"
 )
 
 // ErrHost is wrapped by the error for a libp2p host that cannot start on Config.ListenAddrs.
@@ -58,6 +60,10 @@ func Run(ctx context.Context, config Config, listener net.Listener, output io.Wr
 	}
 	defer closeOnReturn(dataDir)
 	dataDir.logNewIdentity(config.Announcer.Logger)
+	// With a bucket, the keystore is opened before keysweep.New does this.
+	if err := ownership.MarkFormatOneBackup(durable.Directory{FS: config.FS, Path: config.Announcer.DataDir}, keystoreDirectoryName); err != nil {
+		return err
+	}
 	nodeHost, err := nodehost.New(nodehost.Config{
 		Identity:            dataDir.Identity,
 		ListenAddrs:         config.ListenAddrs,

@@ -14,6 +14,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/keysweep/keysweep/batchserver"
+	"github.com/keysweep/keysweep/internal/durable"
 )
 
 const (
@@ -55,13 +56,17 @@ func RunPeer(ctx context.Context, config PeerConfig, output io.Writer) (err erro
 		return err
 	}
 	defer closeOnReturn(store)
+	values, err := openValueStore(ctx, durable.Directory{FS: fs, Path: config.DataDir}.Child(valuesDirectoryName), logger)
+	if err != nil {
+		return err
+	}
 	peerHost, err := newPeerHost(dataDir.Identity, config)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrHost, err)
 	}
 	defer closeOnReturn(peerHost)
 	server := store.NewServer(peerHost.ID(), nil)
-	kademlia, err := server.NewDHT(peerHost, dht.V1ProtocolOverride(config.Protocol), dht.BootstrapPeers(config.Bootstrap...))
+	kademlia, err := server.NewDHT(peerHost, dht.V1ProtocolOverride(config.Protocol), dht.BootstrapPeers(config.Bootstrap...), dht.ValueDatastore(values))
 	if err != nil {
 		return fmt.Errorf("start DHT: %w", err)
 	}

@@ -52,6 +52,7 @@ var errorKinds = []errorKind{
 	{cause: keysweep.ErrSyncShrink, status: http.StatusUnprocessableEntity, code: "sync-shrink", remedy: "if it is complete, use allow_shrink=true"},
 	{cause: keysweep.ErrNotOwner, status: http.StatusServiceUnavailable, code: "not-owner", retryAfter: "1", remedy: "call the owner, or list all nodes of the bucket in --api"},
 	{cause: keysweep.ErrStale, status: http.StatusServiceUnavailable, code: "stale"},
+	{cause: keysweep.ErrUnverified, status: http.StatusServiceUnavailable, code: "unverified", retryAfter: "1"},
 	{cause: keysweep.ErrOwnerActive, status: http.StatusConflict, code: "owner-active"},
 	{cause: keysweep.ErrInvalidKey, status: http.StatusBadRequest, code: "invalid-key"},
 	{cause: ErrKeysReadOnly, status: http.StatusConflict, code: "keys-read-only"},

@@ -1,5 +1,13 @@
 package keystore
 
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/keysweep/keysweep/internal/durable"
+)
+
 // GetSyncedCommit returns the latest commit that is known to survive a power loss. It does not block.
 func (s *Store) GetSyncedCommit() uint64 {
 	if s.health.logFailed.Load() {
@@ -18,4 +26,15 @@ func (s *Store) ClearBackupMark() error {
 		return nil
 	}
 	return s.checkpoint.update(func(next *checkpoint) { next.IsBackup = false })
+}
+
+// IsUnmarkedBackup reports whether root holds a backup of format 1, which has no mark. It differs
+// from the store that it was taken from only by the missing file LOCK, which Open and Repair create.
+func IsUnmarkedBackup(root durable.Directory) bool {
+	content, err := root.ReadFile(formatFile)
+	if err != nil || string(content) != fmt.Sprintf(formatLine, 1) {
+		return false
+	}
+	_, err = root.FS.Stat(root.Join("LOCK"))
+	return errors.Is(err, os.ErrNotExist)
 }

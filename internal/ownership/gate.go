@@ -2,44 +2,104 @@ package ownership
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/keysweep/keysweep/internal/transport"
 )
 
-// gate blocks visits until the first read of the witness, and while the node is stale. The zero value is closed.
+var (
+	errFirstReadPending = errors.New("the first read is in progress")
+	errPaused           = errors.New("the process was paused, and the next read is in progress")
+)
+
+// gate blocks visits and calls until the witness is read, and visits also while the node is stale.
 type gate struct {
 	mutex                        sync.Mutex
 	isStale, hasEndedInitialWait bool
-	// changed is closed at the next change. It is nil while nothing waits.
+	// readErr is why the initial wait has not ended.
+	readErr error
+	// pauseThreshold is the time between two ticks that counts as a pause of the process. 0 disables the detection.
+	pauseThreshold time.Duration
+	// resumedAt is the end of a pause after which the witness has not been read, or zero.
+	tickedAt, resumedAt time.Time
+	// changed is closed at the next update. It is nil while nothing waits.
 	changed chan struct{}
 }
 
-func (g *gate) endInitialWait()       { g.setFlag(&g.hasEndedInitialWait, true) }
-func (g *gate) setStale(isStale bool) { g.setFlag(&g.isStale, isStale) }
+func (g *gate) endInitialWait()        { g.update(func() { g.hasEndedInitialWait = true }) }
+func (g *gate) setStale(isStale bool)  { g.update(func() { g.isStale = isStale }) }
+func (g *gate) setReadError(err error) { g.update(func() { g.readErr = err }) }
 
-func (g *gate) setFlag(flag *bool, value bool) {
+// recordTick reports whether the process was paused since the previous tick.
+func (g *gate) recordTick() (wasPaused bool) {
+	g.update(func() {
+		now := time.Now()
+		if wasPaused = now.Sub(g.tickedAt) > g.pauseThreshold; wasPaused {
+			g.resumedAt = now
+		}
+		g.tickedAt = now
+	})
+	return wasPaused
+}
+
+// endPauseWait ends the wait after a pause that ended before readStartedAt.
+func (g *gate) endPauseWait(readStartedAt time.Time) {
+	g.update(func() {
+		if !readStartedAt.Before(g.resumedAt) {
+			g.resumedAt = time.Time{}
+		}
+	})
+}
+
+func (g *gate) update(change func()) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if *flag != value && g.changed != nil {
+	if change(); g.changed != nil {
 		close(g.changed)
 		g.changed = nil
 	}
-	*flag = value
+}
+
+// checkRead returns why the node waits for a read of the witness, or nil.
+func (g *gate) checkRead() error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.checkReadLocked()
+}
+
+func (g *gate) checkReadLocked() error {
+	switch {
+	case !g.hasEndedInitialWait:
+		return g.readErr
+	case !g.resumedAt.IsZero() || g.pauseThreshold > 0 && time.Since(g.tickedAt) > g.pauseThreshold:
+		return errPaused
+	}
+	return nil
 }
 
 func (g *gate) waitUntilOpen(ctx context.Context) error {
+	return g.waitUntil(ctx, func() bool { return !g.isStale && g.checkReadLocked() == nil })
+}
+
+func (g *gate) waitUntilDecided(ctx context.Context) error {
+	return g.waitUntil(ctx, func() bool { return g.isStale || g.checkReadLocked() == nil })
+}
+
+// waitUntil waits for condition, which it calls with the mutex held.
+func (g *gate) waitUntil(ctx context.Context, condition func() bool) error {
 	for {
 		g.mutex.Lock()
-		isOpen := g.hasEndedInitialWait && !g.isStale
-		if !isOpen && g.changed == nil {
+		isMet := condition()
+		if !isMet && g.changed == nil {
 			g.changed = make(chan struct{})
 		}
 		changed := g.changed
 		g.mutex.Unlock()
-		if isOpen {
+		if isMet {
 			return nil
 		}
 		select {

@@ -10,12 +10,17 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/libp2p/go-libp2p/core/peer"
+
 	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/keystore/base"
 )
 
 var (
 	// ErrStale is wrapped by Check.
 	ErrStale = errors.New("the node is stale")
+	// ErrUnverified is wrapped by Check until a conclusive read of the witness.
+	ErrUnverified = errors.New("the node cannot tell yet whether its disk is the current one")
 	// ErrOwnerActive is wrapped by Resume if another machine publishes under the identity, or may do so.
 	ErrOwnerActive = errors.New("another machine may be running under this identity")
 )
@@ -24,6 +29,8 @@ var (
 type Disk interface {
 	// GetSyncedCommit returns a commit that no crash can lose.
 	GetSyncedCommit() uint64
+	// GetLastCommit returns the last commit that the keystore holds, even if it cannot sync its log.
+	GetLastCommit() base.Sequence
 	// IsBackup reports whether the keystore is a backup, until ClearBackupMark.
 	IsBackup() bool
 	ClearBackupMark() error
@@ -49,7 +56,7 @@ type Config struct {
 	HasCatalog func() bool
 	// Registry is nil for a node without a witness.
 	Registry Registry
-	// IsNewIdentity tells that no other disk can exist, so that announcing does not wait for the first read.
+	// IsNewIdentity tells that no other disk can exist, so that nothing waits for the first read.
 	IsNewIdentity bool
 	Lease         Lease
 	// Interval is the sweep interval, with which the periods scale.
@@ -68,42 +75,74 @@ type Guard struct {
 	config  Config
 	periods periods
 	process uint32
+	// initialCommit is the last commit at Start.
+	initialCommit uint64
 	// staleness is nil while the node is not stale.
 	staleness atomic.Pointer[Staleness]
 	gate      gate
 	cancel    context.CancelFunc
 	worker    sync.WaitGroup
 
-	// lock guards the fields below and calls of the Registry. It is a channel, so that waiting for it can be cancelled.
+	// holders is the last Reading.Holders of a conclusive read, also of an earlier process.
+	holders atomic.Pointer[[]peer.AddrInfo]
+	// needsLookup is set by a Reading.NeedsLookup since the start of the last full round.
+	needsLookup atomic.Bool
+	// isCatalogPublished is set once a peer has stored Witness.HasCatalog, or PublishCatalog has failed.
+	isCatalogPublished          atomic.Bool
+	lookupRequested, pauseEnded signal
+
+	// lock guards the fields below. It is a channel, so that waiting for it can be cancelled. No call of the Registry holds it.
 	lock  chan struct{}
 	state state
 	observation
-	hasPublished bool
+	// hasOffered tells that the process has sent a version of its own, and hasPublished that a peer has stored one.
+	hasOffered, hasPublished bool
+	// hasClaimed tells that the process has generated or claimed the identity, and so may publish without a conclusive read.
+	hasClaimed bool
+	// usesCatalog tells that the disk has had denials or datasets since Start.
+	usesCatalog    bool
+	hasWriteFailed bool
 	// hasPendingSync is set while a completed sync waits for the previous owner's silence.
 	hasPendingSync bool
-	nextFullRound  time.Time
 }
 
 // Start loads the state of config.Directory, and starts reading and publishing the witness.
 func Start(config Config) (*Guard, error) {
-	g := &Guard{config: config, periods: computePeriods(config.Interval), process: rand.Uint32(), lock: make(chan struct{}, 1)}
+	g := &Guard{
+		config: config, periods: computePeriods(config.Interval), process: rand.Uint32(), lock: make(chan struct{}, 1),
+		lookupRequested: make(signal, 1), pauseEnded: make(signal, 1), hasClaimed: config.IsNewIdentity, initialCommit: uint64(config.Disk.GetLastCommit()),
+		gate: gate{readErr: errFirstReadPending, hasEndedInitialWait: config.Registry == nil || config.IsNewIdentity},
+	}
 	if err := g.loadState(); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	g.cancel = cancel
-	if config.Registry == nil || config.IsNewIdentity {
-		g.gate.endInitialWait()
+	if config.Registry == nil {
+		return g, nil
 	}
-	if config.Registry != nil {
+	g.loadHolders()
+	if g.hasLease() {
 		g.worker.Go(func() {
-			timer := time.AfterFunc(g.periods.firstReadTimeout, g.gate.endInitialWait)
-			defer timer.Stop()
-			g.runRounds(ctx)
+			if sleep(ctx, g.periods.firstReadTimeout) {
+				g.gate.endInitialWait()
+			}
+		})
+	} else {
+		g.gate.pauseThreshold, g.gate.tickedAt = g.periods.silence/2, time.Now()
+		g.worker.Go(func() { g.watchForPauses(ctx) })
+		g.worker.Go(func() {
+			if g.WaitForRead(ctx); ctx.Err() == nil && errors.Is(g.Check(), ErrUnverified) {
+				config.Logger.Warn("node confirms and announces nothing", "error", g.Check())
+			}
 		})
 	}
+	g.worker.Go(func() { g.runRounds(ctx) })
+	g.worker.Go(func() { g.runHeartbeats(ctx) })
 	return g, nil
 }
+
+func (g *Guard) hasLease() bool { return g.config.Lease.History != "" }
 
 func (g *Guard) loadState() (err error) {
 	disk := g.config.Disk
@@ -111,9 +150,9 @@ func (g *Guard) loadState() (err error) {
 		return err
 	}
 	switch {
-	case g.config.Lease.History != "":
+	case g.hasLease():
 		wasStale := g.state.Cause != ""
-		if g.state.Cause, g.state.Commit, g.state.NeedsResume = "", 0, false; wasStale {
+		if g.state.Cause, g.state.Commit, g.state.NeedsResume, g.state.UnverifiedSince = "", 0, false, 0; wasStale {
 			err = g.state.write(g.config.Directory)
 		}
 		return errors.Join(err, disk.ClearBackupMark())
@@ -121,7 +160,7 @@ func (g *Guard) loadState() (err error) {
 		g.markStale(g.state.Cause)
 	case disk.IsBackup():
 		g.markStale(CauseBackup)
-	case g.state.Commit > disk.GetSyncedCommit():
+	case g.state.Commit > g.initialCommit:
 		g.markStale(CauseBehind)
 	}
 	return nil
@@ -136,20 +175,36 @@ func (g *Guard) Close() {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
 	defer cancel()
-	if err := g.runLocked(ctx, func() error { return g.runRound(ctx, true) }); err != nil {
-		g.config.Logger.Debug("cannot publish the last witness", "error", err)
+	var isFull bool
+	if g.runLocked(ctx, func() error { isFull = !g.hasQuorum; return nil }) == nil {
+		g.runRound(ctx, isFull, true)
 	}
 }
 
 // GetStaleness returns nil unless the node is stale. It does not block.
 func (g *Guard) GetStaleness() *Staleness { return g.staleness.Load() }
 
-// Check returns an error that wraps ErrStale if the node is stale. It does not block.
+// Check returns an error that wraps ErrStale if the node is stale, and one that
+// wraps ErrUnverified if it may be, and has no Lease. It does not block.
 func (g *Guard) Check() error {
+	// A read marks the node as stale before it ends the wait, so the staleness is loaded second.
+	readErr := g.gate.checkRead()
 	if staleness := g.GetStaleness(); staleness != nil {
 		return fmt.Errorf("%w: %s", ErrStale, staleness.Message)
 	}
+	if readErr != nil && !g.hasLease() {
+		return fmt.Errorf(`%w, because it has not read its witness: %w; check its network and --bootstrap, or, if no other disk has run under this identity, run "keysweep resume --take-over"`, ErrUnverified, readErr)
+	}
 	return nil
+}
+
+// WaitForRead waits while Check returns ErrUnverified, for at most callTimeout.
+func (g *Guard) WaitForRead(ctx context.Context) {
+	if !g.hasLease() && g.gate.checkRead() != nil {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		_ = g.gate.waitUntilDecided(ctx) // Check gives the result.
+	}
 }
 
 func (g *Guard) runLocked(ctx context.Context, action func() error) error {
@@ -166,6 +221,11 @@ func (g *Guard) runLocked(ctx context.Context, action func() error) error {
 func (g *Guard) markStale(cause Cause) {
 	next := g.state
 	next.Cause, next.NeedsResume = cause, next.NeedsResume || g.latest.HasCatalog || g.hasCatalog()
+	// Without a witness, nothing tells whether a later disk had denials.
+	next.NeedsResume = next.NeedsResume || g.hasQuorum && g.latest.Version == 0
+	if g.state.Cause == "" && !g.verified.time.IsZero() && uint64(g.config.Disk.GetLastCommit()) > g.verified.commit {
+		next.UnverifiedSince = g.verified.time.Unix()
+	}
 	if next == g.state && g.GetStaleness() != nil {
 		return
 	}
@@ -188,18 +248,24 @@ func (g *Guard) claimIdentity() error {
 	if err := next.write(g.config.Directory); err != nil {
 		return err
 	}
-	g.state, g.hasPendingSync, g.nextFullRound = next, false, time.Time{}
+	g.state, g.hasPendingSync, g.hasClaimed, g.hasOffered, g.changeCount = next, false, true, false, 0
+	g.verified = readStart{time.Now(), g.config.Disk.GetSyncedCommit()}
 	if g.staleness.Swap(nil) != nil {
 		g.config.Logger.Info("node is no longer stale", "generation", next.Version.getGeneration())
 	}
 	g.gate.setStale(false)
+	g.gate.endInitialWait()
 	return nil
 }
 
 func (s state) isEndedBySync() bool { return s.Cause != CauseSuperseded && !s.NeedsResume }
 
 func (s state) describeStaleness() string {
-	if s.Cause == CauseSuperseded {
+	if s.Cause == CauseSuperseded && s.UnverifiedSince != 0 {
+		return fmt.Sprintf(`another machine has taken this identity, and may lack the calls that this node confirmed since %s; `+
+			`repeat them there, or compare "keysweep keys" and "keysweep denials" of both; then shut this node down, or, to make it the owner, run "keysweep resume"`,
+			time.Unix(s.UnverifiedSince, 0).UTC().Format(time.RFC3339))
+	} else if s.Cause == CauseSuperseded {
 		return `another machine has taken this identity; shut this node down, or, to make it the owner, sync its keys and run "keysweep resume"`
 	}
 	reason := "its disk is older than what this identity last published"

@@ -1,20 +1,25 @@
 package ownership
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/keystore/base"
 )
 
 // fakePeers is the holders of a witness. Each keeps the highest version, and a call reaches each with the probability reach.
@@ -44,13 +49,20 @@ type machine struct {
 	isBackup   atomic.Bool
 	isOffline  atomic.Bool
 	hasCatalog bool
-	lease      Lease
+	// unsyncedCount is how many of the commits the keystore cannot confirm as synced.
+	unsyncedCount uint64
+	isDiskFull    atomic.Bool
+	// registry replaces peers, unless it is nil.
+	registry      Registry
+	isNewIdentity bool
+	lease         Lease
 	*Guard
 }
 
-func (m *machine) GetSyncedCommit() uint64 { return m.commit.Load() }
-func (m *machine) IsBackup() bool          { return m.isBackup.Load() }
-func (m *machine) ClearBackupMark() error  { m.isBackup.Store(false); return nil }
+func (m *machine) GetSyncedCommit() uint64      { return m.commit.Load() - m.unsyncedCount }
+func (m *machine) GetLastCommit() base.Sequence { return base.Sequence(m.commit.Load()) }
+func (m *machine) IsBackup() bool               { return m.isBackup.Load() }
+func (m *machine) ClearBackupMark() error       { m.isBackup.Store(false); return nil }
 
 func (m *machine) visitPeers(visit func(*Witness)) error {
 	time.Sleep(100 * time.Millisecond)
@@ -66,14 +78,14 @@ func (m *machine) visitPeers(visit func(*Witness)) error {
 	return err
 }
 
-func (m *machine) Read(context.Context, bool) (witnesses []Witness, err error) {
-	err = m.visitPeers(func(held *Witness) { witnesses = append(witnesses, *held) })
-	return witnesses, err
+func (m *machine) Read(context.Context, bool, []peer.AddrInfo) (reading Reading, err error) {
+	err = m.visitPeers(func(held *Witness) { reading.Witnesses = append(reading.Witnesses, *held) })
+	return reading, err
 }
 
 func (m *machine) Publish(_ context.Context, witness Witness, _ bool) error {
 	return m.visitPeers(func(held *Witness) {
-		if witness.Version >= held.Version {
+		if compareWitnesses(witness, *held) >= 0 {
 			*held = witness
 		}
 	})
@@ -87,9 +99,15 @@ func newMachine(t *testing.T, peers *fakePeers) *machine {
 
 // start starts the node, and waits for its first read.
 func (m *machine) start() *machine {
+	fs := errorfs.Wrap(m.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if m.isDiskFull.Load() && operation.Kind == errorfs.OpCreate {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
 	var err error
 	m.Guard, err = Start(Config{
-		Directory: durable.Directory{FS: m.fs, Path: "/"}, PeerID: "peer", Disk: m, Registry: m, Lease: m.lease,
+		Directory: durable.Directory{FS: fs, Path: "/"}, PeerID: "peer", Disk: m, Registry: cmp.Or[Registry](m.registry, m), IsNewIdentity: m.isNewIdentity, Lease: m.lease,
 		HasCatalog: func() bool { return m.hasCatalog }, Interval: 22 * time.Hour, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(m.t, err)
@@ -272,9 +290,10 @@ func TestLeaseOutranksOnlyWitnessesOfItsBucket(t *testing.T) {
 	})
 }
 
-func TestAnnouncingWaitsForFirstReadAtMostOneMinute(t *testing.T) {
+func TestLeaseHolderWaitsForFirstReadAtMostOneMinute(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node, startedAt := newMachine(t, newFakePeers(1)), time.Now()
+		node.lease = Lease{History: "first"}
 		node.isOffline.Store(true)
 		require.NoError(t, node.start().Check())
 		require.NoError(t, node.gate.waitUntilOpen(t.Context()))

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -16,18 +18,34 @@ import (
 	"github.com/keysweep/keysweep/internal/transport"
 )
 
-// heartbeatPeerCount is how many of the closest holders get every publication. Their connections stay open.
+// heartbeatPeerCount is how many of the closest holders get every publication, if the connection cap allows. Their connections stay open.
 const heartbeatPeerCount = 4
 
-var errNoAnswer = errors.New("no peer answered")
+var (
+	errNoAnswer = errors.New("no peer answered")
+	errNoQuorum = errors.New("too few of the witness's closest peers answered")
+)
 
-// Registry stores the witnesses of one identity. Calls do not overlap. Without isFull they
-// reach only the closest few of the holders that the last full read found.
+// Registry stores the witnesses of one identity. It is safe for concurrent use. Without isFull,
+// calls reach only the closest few of the peers that answered the last full read.
 type Registry interface {
-	// Read returns the valid witnesses that the holders have. It fails if no peer answers.
-	Read(ctx context.Context, isFull bool) ([]Witness, error)
+	// Read returns what the holders have. It also returns an error unless the read is conclusive.
+	// holders is an earlier Reading.Holders, or empty.
+	Read(ctx context.Context, isFull bool, holders []peer.AddrInfo) (Reading, error)
 	// Publish offers witness to the holders, which keep the highest version.
 	Publish(ctx context.Context, witness Witness, isFull bool) error
+}
+
+// Reading is the result of Registry.Read.
+type Reading struct {
+	// Witnesses is the valid witnesses.
+	Witnesses []Witness
+	// Holders is the closest peers that answered a full read, closest first, if it had a majority or no holders were known.
+	Holders []peer.AddrInfo
+	// IsTie tells that exactly half of the closest peers answered, so that an owner may be publishing to the others.
+	IsTie bool
+	// NeedsLookup tells that a full read may soon find other holders.
+	NeedsLookup bool
 }
 
 // ValueNetwork is the value store of a Kademlia network. It is safe for concurrent use.
@@ -35,65 +53,148 @@ type ValueNetwork interface {
 	// GetValue returns the peers closest to key that target knows, and its value, if any.
 	GetValue(ctx context.Context, target peer.AddrInfo, key []byte) (transport.Reply, []byte, error)
 	PutValue(ctx context.Context, target peer.AddrInfo, key, value []byte) error
-	// RetainValueHolders replaces the set of holders whose connections stay open.
+	// RetainValueHolders replaces the set of holders whose connections stay open, so that calls to them wait for no transfer.
 	RetainValueHolders(peers []peer.ID)
+	// GetMaxValueHolders returns how many holders the connection cap allows in that set. It is at least 1.
+	GetMaxValueHolders() int
 }
 
 // networkRegistry is a Registry on the peers closest to the witness's IPNS name.
 type networkRegistry struct {
-	network   ValueNetwork
-	self      peer.ID
-	bootstrap func() []peer.AddrInfo
-	codec     recordCodec
-	key       []byte
-	verifier  lookup.Verifier
-	// holders is the closest peers that have not failed since the last full read, closest first.
-	holders []peer.AddrInfo
+	network          ValueNetwork
+	self             peer.ID
+	listSeeds        func(keyspace.Position) []peer.AddrInfo
+	codec            recordCodec
+	key              []byte
+	departureTimeout time.Duration
+
+	mutex sync.Mutex // guards the fields below
+	// targets is the closest peers that answered the last full read and have not failed since, closest first.
+	targets []peer.AddrInfo
+	// named is responses.named of that read.
+	named map[peer.ID]bool
+	// putErrors holds the result of each target's last publication since that read.
+	putErrors map[peer.ID]error
+	// minoritySince is the start of the current series of converged lookups without a majority, or zero.
+	minoritySince time.Time
 }
 
-// NewRegistry returns the Registry of identity on network.
-func NewRegistry(network ValueNetwork, identity crypto.PrivKey, bootstrap func() []peer.AddrInfo) (Registry, error) {
+// NewRegistry returns the Registry of identity on network. listSeeds returns the peers
+// from which a lookup of a position starts. interval is that of Config.
+func NewRegistry(network ValueNetwork, identity crypto.PrivKey, listSeeds func(keyspace.Position) []peer.AddrInfo, interval time.Duration) (Registry, error) {
 	codec, codecErr := newRecordCodec(identity)
 	self, idErr := peer.IDFromPrivateKey(identity)
 	if err := errors.Join(codecErr, idErr); err != nil {
 		return nil, fmt.Errorf("derive witness key: %w", err)
 	}
-	return &networkRegistry{network: network, self: self, bootstrap: bootstrap, codec: codec, key: codec.name.RoutingKey()}, nil
+	return &networkRegistry{
+		network: network, self: self, listSeeds: listSeeds, codec: codec, key: codec.name.RoutingKey(),
+		departureTimeout: computePeriods(interval).departureTimeout, putErrors: map[peer.ID]error{},
+	}, nil
 }
 
-func (r *networkRegistry) Read(ctx context.Context, isFull bool) (witnesses []Witness, err error) {
+type queryFunc = func(context.Context, peer.AddrInfo) (transport.Reply, error)
+
+// collectResponses returns the responses to the queries that run makes. They have all returned when run does.
+func (r *networkRegistry) collectResponses(run func(queryFunc) error) (responses, error) {
 	var mutex sync.Mutex
-	var answered []peer.AddrInfo
-	query := func(ctx context.Context, target peer.AddrInfo) (transport.Reply, error) {
+	result := responses{keyspace.Locate(r.key), map[peer.ID]Witness{}, map[peer.ID]peer.AddrInfo{}, map[peer.ID]bool{}}
+	err := run(func(ctx context.Context, target peer.AddrInfo) (transport.Reply, error) {
 		reply, value, err := r.network.GetValue(ctx, target, r.key)
 		if err != nil {
-			return reply, err
+			return reply, errNoAnswer // transport.ErrLocal for one peer would end the lookup.
 		}
 		witness, decodeErr := r.codec.decodeRecord(value)
 		mutex.Lock()
 		defer mutex.Unlock()
-		if answered = append(answered, target); decodeErr == nil {
-			witnesses = append(witnesses, witness)
+		if result.answered[target.ID], result.named[target.ID] = target, true; decodeErr == nil {
+			result.witnesses[target.ID] = witness
+		}
+		for _, closer := range reply.Closer {
+			result.named[closer.ID] = true
 		}
 		return reply, nil
+	})
+	if err == nil && len(result.answered) == 0 {
+		err = errNoAnswer
 	}
+	return result, err
+}
+
+func (r *networkRegistry) Read(ctx context.Context, isFull bool, holders []peer.AddrInfo) (Reading, error) {
 	if !isFull {
-		err := r.visitHolders(ctx, heartbeatPeerCount, func(target peer.AddrInfo) error {
+		return r.readTargets(ctx)
+	}
+	position := keyspace.Locate(r.key)
+	seeds := slices.Concat(r.listTargets(true), holders, r.listSeeds(position))
+	result, err := r.collectResponses(func(query queryFunc) error {
+		// A Verifier that is used again skips the peers that timed out, also after a partition has healed.
+		_, err := new(lookup.Verifier).FindHolders(ctx, lookup.Request{Self: r.self, Position: position, Seeds: seeds, Query: query})
+		return err
+	})
+	reading := Reading{Witnesses: slices.Collect(maps.Values(result.witnesses))}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err != nil {
+		r.minoritySince = time.Time{}
+		return reading, err
+	}
+	r.setTargets(result.listClosestAnswered())
+	r.named, r.putErrors = result.named, map[peer.ID]error{}
+	grade := r.applyDepartureTimeout(result.computeQuorum(seeds, holders, r.getHeartbeatCount()))
+	reading.IsTie = grade == quorumHalf
+	reading.NeedsLookup = reading.IsTie || result.computeQuorum(seeds, nil, r.getHeartbeatCount()) < quorumMajority
+	if grade == quorumMajority || len(holders) == 0 {
+		reading.Holders = slices.Clone(r.targets)
+	}
+	if grade < quorumHalf {
+		return reading, errNoQuorum
+	}
+	return reading, nil
+}
+
+// applyDepartureTimeout returns grade, or quorumMajority once the missing peers count as departed. It requires r.mutex.
+func (r *networkRegistry) applyDepartureTimeout(grade quorum) quorum {
+	switch {
+	case grade == quorumNone || grade == quorumMajority:
+		r.minoritySince = time.Time{}
+	case r.minoritySince.IsZero():
+		r.minoritySince = time.Now()
+	case time.Since(r.minoritySince) >= r.departureTimeout:
+		r.minoritySince = time.Time{}
+		return quorumMajority
+	}
+	return grade
+}
+
+// readTargets reads from the heartbeat peers, and replaces those that fail or store no values by the next closest.
+func (r *networkRegistry) readTargets(ctx context.Context) (Reading, error) {
+	queried := r.listTargets(false)
+	result, err := r.collectResponses(func(query queryFunc) error {
+		visitPeers(queried, func(target peer.AddrInfo) error {
 			_, err := query(ctx, target)
 			return err
 		})
-		return witnesses, err
-	}
-	position := keyspace.Locate(r.key)
-	request := lookup.Request{Self: r.self, Position: position, Seeds: slices.Concat(r.holders, r.bootstrap()), Query: query}
-	if _, err := r.verifier.FindHolders(ctx, request); err != nil || len(answered) == 0 {
-		return witnesses, cmp.Or(err, errNoAnswer)
-	}
-	slices.SortFunc(answered, func(a, b peer.AddrInfo) int {
-		return cmp.Compare(keyspace.Locate([]byte(a.ID))^position, keyspace.Locate([]byte(b.ID))^position)
+		return ctx.Err()
 	})
-	r.holders = answered[:min(len(answered), keyspace.ReplicaCount)]
-	return witnesses, nil
+	reading := Reading{Witnesses: slices.Collect(maps.Values(result.witnesses)), NeedsLookup: len(result.answered) < len(queried)}
+	if ctx.Err() != nil {
+		return reading, ctx.Err()
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	queriedIDs := peer.AddrInfosToIDs(queried)
+	hasValueStore := slices.Contains(slices.Collect(maps.Values(r.putErrors)), nil)
+	r.setTargets(slices.DeleteFunc(r.targets, func(target peer.AddrInfo) bool {
+		_, hasAnswered := result.answered[target.ID]
+		_, hasWitness := result.witnesses[target.ID]
+		refusesValues := hasValueStore && !hasWitness && r.putErrors[target.ID] != nil
+		return slices.Contains(queriedIDs, target.ID) && (!hasAnswered || refusesValues)
+	}))
+	closest := result.selectClosest(slices.Collect(maps.Keys(result.named)))
+	hasNewPeer := slices.ContainsFunc(closest[:min(len(closest), heartbeatPeerCount)], func(id peer.ID) bool { return !r.named[id] })
+	reading.NeedsLookup = reading.NeedsLookup || hasNewPeer
+	return reading, err
 }
 
 func (r *networkRegistry) Publish(ctx context.Context, witness Witness, isFull bool) error {
@@ -101,35 +202,46 @@ func (r *networkRegistry) Publish(ctx context.Context, witness Witness, isFull b
 	if err != nil {
 		return fmt.Errorf("encode witness: %w", err)
 	}
-	peerCount := heartbeatPeerCount
-	if isFull {
-		peerCount = keyspace.ReplicaCount
+	targets := r.listTargets(isFull)
+	errs := visitPeers(targets, func(target peer.AddrInfo) error { return r.network.PutValue(ctx, target, r.key, record) })
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index, target := range targets {
+		r.putErrors[target.ID] = errs[index]
 	}
-	return r.visitHolders(ctx, peerCount, func(target peer.AddrInfo) error { return r.network.PutValue(ctx, target, r.key, record) })
-}
-
-// visitHolders calls visit concurrently for the closest peerCount holders, and drops those that fail. It fails if all do.
-func (r *networkRegistry) visitHolders(ctx context.Context, peerCount int, visit func(peer.AddrInfo) error) error {
-	errs := make([]error, min(peerCount, len(r.holders)))
-	var visits sync.WaitGroup
-	for index := range errs {
-		visits.Go(func() { errs[index] = visit(r.holders[index]) })
-	}
-	visits.Wait()
-	var remaining []peer.AddrInfo
-	var retained []peer.ID
-	for index, holder := range r.holders {
-		if index < len(errs) && errs[index] != nil && ctx.Err() == nil {
-			continue
-		}
-		if remaining = append(remaining, holder); len(retained) < heartbeatPeerCount {
-			retained = append(retained, holder.ID)
-		}
-	}
-	r.holders = remaining
-	r.network.RetainValueHolders(retained)
 	if !slices.Contains(errs, nil) {
 		return errors.Join(errNoAnswer, cmp.Or(errs...))
 	}
 	return nil
+}
+
+func (r *networkRegistry) getHeartbeatCount() int {
+	return min(heartbeatPeerCount, r.network.GetMaxValueHolders())
+}
+
+// listTargets returns all targets, or without isFull the heartbeat peers.
+func (r *networkRegistry) listTargets(isFull bool) []peer.AddrInfo {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if isFull {
+		return slices.Clone(r.targets)
+	}
+	return slices.Clone(r.targets[:min(len(r.targets), r.getHeartbeatCount())])
+}
+
+// setTargets requires r.mutex.
+func (r *networkRegistry) setTargets(targets []peer.AddrInfo) {
+	r.targets = targets
+	r.network.RetainValueHolders(peer.AddrInfosToIDs(targets[:min(len(targets), r.getHeartbeatCount())]))
+}
+
+// visitPeers calls visit concurrently for each of peers, and returns the results in their order.
+func visitPeers(peers []peer.AddrInfo, visit func(peer.AddrInfo) error) []error {
+	errs := make([]error, len(peers))
+	var visits sync.WaitGroup
+	for index, target := range peers {
+		visits.Go(func() { errs[index] = visit(target) })
+	}
+	visits.Wait()
+	return errs
 }

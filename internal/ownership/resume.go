@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,72 +10,82 @@ import (
 
 var errUndecided = errors.New("the previous owner's witness is too recent")
 
-// Resume ends staleness, and reports whether the node was stale. Without takeOver it first waits
-// until the previous owner has been silent, and fails with ErrOwnerActive if that one publishes or no peer answers.
+// Resume ends staleness, and reports whether the node was stale. Without takeOver it first waits until the previous owner has been
+// silent, and fails with ErrOwnerActive if that one publishes or the read is inconclusive. takeOver also ends the wait for the first read.
 func (g *Guard) Resume(ctx context.Context, takeOver bool) (wasStale bool, err error) {
 	wasStale = g.GetStaleness() != nil
-	return wasStale, g.claimWhenFree(ctx, takeOver, func() bool { return g.state.Cause != "" })
+	hasClaimed, err := g.claimWhenFree(ctx, takeOver, g.mayBeStale)
+	return wasStale || hasClaimed, err
 }
 
-// RecordSync ends the staleness that a completed sync heals. It waits like Resume. If
-// ctx ends or no peer answers, a later round ends the staleness.
+// RecordSync ends the staleness that a completed sync heals, also one that the first read has yet to
+// show. It waits like Resume. If ctx ends or the read is inconclusive, a later round ends the staleness.
 func (g *Guard) RecordSync(ctx context.Context) {
-	err := g.claimWhenFree(ctx, false, func() bool {
-		g.hasPendingSync = g.state.Cause != "" && g.state.isEndedBySync()
-		return g.hasPendingSync
+	if g.Check() == nil {
+		return
+	}
+	_ = g.runLocked(context.WithoutCancel(ctx), func() error {
+		g.hasPendingSync = g.mayBeStale()
+		return nil
 	})
-	if staleness := g.GetStaleness(); staleness != nil {
-		g.config.Logger.Warn("node is still stale after the sync: "+staleness.Message, "error", err)
+	_, err := g.claimWhenFree(ctx, false, func() bool { return g.hasPendingSync && g.state.isEndedBySync() })
+	if checkErr := g.Check(); checkErr != nil {
+		g.config.Logger.Warn("node announces nothing after the sync: "+checkErr.Error(), "error", err)
 	}
 }
 
-// claimWhenFree claims the identity once no other process publishes under it. It returns nil
+// mayBeStale reports whether the node is stale or waits for its first conclusive read. It requires the lock.
+func (g *Guard) mayBeStale() bool {
+	return g.state.Cause != "" || !g.hasRead && !g.hasClaimed && g.Check() != nil
+}
+
+// isSyncSufficient reports whether the node is stale only until the previous owner is silent. It requires the lock.
+func (g *Guard) isSyncSufficient() bool {
+	return g.hasPendingSync && g.state.Cause != "" && g.state.isEndedBySync()
+}
+
+// claimWhenFree claims the identity once no other process publishes under it. It returns
 // without a claim when isRequired, which is called with the lock held, returns false.
-func (g *Guard) claimWhenFree(ctx context.Context, takeOver bool, isRequired func() bool) error {
-	if g.GetStaleness() == nil {
-		return nil
+func (g *Guard) claimWhenFree(ctx context.Context, takeOver bool, isRequired func() bool) (hasClaimed bool, err error) {
+	claim := func() error {
+		err := g.claimIdentity()
+		hasClaimed = err == nil
+		return err
 	}
+	err = g.runLocked(ctx, func() error {
+		if !isRequired() {
+			return nil
+		} else if g.config.Registry == nil {
+			return claim()
+		}
+		return errUndecided
+	})
 	initialChangeCount := -1
-	for {
-		err := g.runLocked(ctx, func() error {
-			if !isRequired() {
-				return nil
-			} else if g.config.Registry == nil {
-				return g.claimIdentity()
-			}
-			readErr := g.readWitness(ctx, true)
+	for delay := time.Duration(0); errors.Is(err, errUndecided); delay = g.periods.silence / 8 {
+		if !sleep(ctx, delay) {
+			return false, ctx.Err()
+		}
+		err = g.readWitness(ctx, true, func(readErr error) error {
 			if initialChangeCount < 0 {
 				initialChangeCount = g.changeCount
 			}
 			switch {
-			case ctx.Err() != nil || !isRequired():
-				return ctx.Err()
+			case !isRequired():
+				return nil
 			case takeOver || g.isOwnerSilent:
-				return g.claimAndPublish(ctx)
-			case readErr != nil:
-				return fmt.Errorf(`%w: its witness cannot be read (%w); retry, or use "keysweep resume --take-over"`, ErrOwnerActive, readErr)
+				return claim()
+			case readErr != nil || g.isTie:
+				return fmt.Errorf(`%w: its witness cannot be read (%w); retry, or use "keysweep resume --take-over"`, ErrOwnerActive, cmp.Or(readErr, errNoQuorum))
 			case g.changeCount > initialChangeCount:
 				return fmt.Errorf(`%w: it still publishes; stop it, or use "keysweep resume --take-over" to make it stale`, ErrOwnerActive)
 			}
 			return errUndecided
 		})
-		if !errors.Is(err, errUndecided) {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(g.periods.silence / 8):
+	}
+	if hasClaimed && g.config.Registry != nil {
+		if err := g.publishWitness(ctx, true, false); err != nil {
+			g.config.Logger.Warn("cannot publish the new generation yet", "error", err)
 		}
 	}
-}
-
-func (g *Guard) claimAndPublish(ctx context.Context) error {
-	if err := g.claimIdentity(); err != nil {
-		return err
-	}
-	if err := g.publishWitness(ctx, true, false); err != nil {
-		g.config.Logger.Warn("cannot publish the new generation yet", "error", err)
-	}
-	return nil
+	return hasClaimed, err
 }

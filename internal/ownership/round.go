@@ -2,20 +2,29 @@ package ownership
 
 import (
 	"context"
+	"errors"
 	"time"
 )
 
-// releaseTimeout bounds the last publication, which delays a clean stop.
-const releaseTimeout = 2 * time.Second
+const (
+	// releaseTimeout bounds the last publication, which delays a clean stop.
+	releaseTimeout = 2 * time.Second
+	// callTimeout bounds how long a call waits for a read or a publication. It exceeds the default dial timeout.
+	callTimeout = 15 * time.Second
+)
 
 // periods is the timing of a Guard. Only the monotonic clock is read.
 type periods struct {
 	// heartbeat is the time between two publications to the closest holders, and fullRound between two lookups.
 	heartbeat, fullRound time.Duration
+	// minLookupDelay is the shortest time from a conclusive lookup to one that Reading.NeedsLookup asks for.
+	minLookupDelay time.Duration
 	// silence is how long a witness must stay unchanged for its publisher to count as stopped.
 	silence time.Duration
-	// firstReadTimeout bounds how long announcing waits for the first read.
+	// firstReadTimeout bounds how long a node with a Lease waits for the first read before it announces.
 	firstReadTimeout time.Duration
+	// departureTimeout is how long lookups must converge without a majority for the missing peers to count as departed.
+	departureTimeout time.Duration
 }
 
 func computePeriods(interval time.Duration) periods {
@@ -23,131 +32,138 @@ func computePeriods(interval time.Duration) periods {
 	return periods{
 		heartbeat:        heartbeat,
 		fullRound:        max(min(interval/22, time.Hour), 60*heartbeat),
+		minLookupDelay:   6 * heartbeat,
 		silence:          max(4*heartbeat, 3*time.Second),
 		firstReadTimeout: min(max(interval/1320, 3*time.Second), time.Minute),
+		departureTimeout: max(30*heartbeat, 10*time.Second),
 	}
 }
 
-// observation is what the reads of one process have shown.
-type observation struct {
-	hasRead bool
-	// latest is the highest witness of another process, and changedAt the end of the read that first returned it.
-	latest    Witness
-	changedAt time.Time
-	// changeCount counts the changes of latest that its publisher followed by no release, after the first one.
-	changeCount int
-	// isOwnerSilent tells that latest is absent or released, or was the same for periods.silence.
-	isOwnerSilent bool
+// signal holds at most one notification.
+type signal chan struct{}
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
 }
 
-// runRounds reads and publishes until ctx ends.
+func (s signal) reset() {
+	select {
+	case <-s:
+	default:
+	}
+}
+
+// waitAtMost waits for a notification or for timeout, and returns false if ctx has ended. s may be nil.
+func (s signal) waitAtMost(ctx context.Context, timeout time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-s:
+	case <-time.After(timeout):
+	}
+	return ctx.Err() == nil
+}
+
+func sleep(ctx context.Context, duration time.Duration) bool {
+	return signal(nil).waitAtMost(ctx, duration)
+}
+
+// runRounds runs the full rounds until ctx ends. They may wait for connections and dials, so the heartbeats run beside them.
 func (g *Guard) runRounds(ctx context.Context) {
-	retryDelay := g.periods.heartbeat / 32
-	for {
-		delay := g.periods.heartbeat
-		err := g.runLocked(ctx, func() error {
-			err := g.runRound(ctx, false)
-			if !g.hasRead {
-				delay, retryDelay = retryDelay, min(2*retryDelay, delay)
-			}
-			return err
-		})
-		if err != nil {
-			g.config.Logger.Debug("witness round failed", "error", err)
+	retryDelay, lookupDelay := g.periods.heartbeat/32, g.periods.minLookupDelay
+	for ctx.Err() == nil {
+		g.needsLookup.Store(false)
+		if !g.runRound(ctx, true, false) {
+			g.pauseEnded.waitAtMost(ctx, retryDelay)
+			retryDelay = min(2*retryDelay, g.periods.heartbeat)
+			continue
 		}
+		retryDelay = g.periods.heartbeat / 32
+		g.lookupRequested.reset()
+		// The delay doubles, so that a holder that always fails costs few lookups.
+		if elapsed := g.waitForNextLookup(ctx, lookupDelay); g.needsLookup.Load() && elapsed < 2*lookupDelay {
+			lookupDelay = min(2*lookupDelay, g.periods.fullRound)
+		} else {
+			lookupDelay = g.periods.minLookupDelay
+		}
+	}
+}
+
+// waitForNextLookup waits for periods.fullRound, for lookupRequested or a pause, or for
+// lookupDelay if a read has asked for a lookup. It returns the time that it waited.
+func (g *Guard) waitForNextLookup(ctx context.Context, lookupDelay time.Duration) (elapsed time.Duration) {
+	for startedAt := time.Now(); elapsed < g.periods.fullRound && (elapsed < lookupDelay || !g.needsLookup.Load()); elapsed = time.Since(startedAt) {
 		select {
+		case <-time.After(g.periods.heartbeat):
+			continue
 		case <-ctx.Done():
-			return
-		case <-time.After(delay):
+		case <-g.lookupRequested:
+		case <-g.pauseEnded:
+		}
+		break
+	}
+	return elapsed
+}
+
+// runHeartbeats reads from and publishes to the closest holders until ctx ends.
+func (g *Guard) runHeartbeats(ctx context.Context) {
+	for sleep(ctx, g.periods.heartbeat) {
+		if !g.runRound(ctx, false, false) {
+			g.lookupRequested.notify()
 		}
 	}
 }
 
-// runRound reads the witness, and then publishes the next one unless the node is stale.
-func (g *Guard) runRound(ctx context.Context, isLast bool) error {
+// watchForPauses starts a full round after each pause of the process, in which another machine may have taken the identity.
+func (g *Guard) watchForPauses(ctx context.Context) {
+	for sleep(ctx, g.gate.pauseThreshold/4) {
+		if g.gate.recordTick() {
+			g.pauseEnded.notify()
+		}
+	}
+}
+
+// runRound reads the witness, and then publishes the next one unless the node is stale. It reports whether the read was conclusive.
+func (g *Guard) runRound(ctx context.Context, isFull, isLast bool) (isConclusive bool) {
 	if check := g.config.Lease.Check; check != nil && check() != nil {
-		return check()
+		return false
 	}
-	isFull := !time.Now().Before(g.nextFullRound) || g.hasPendingSync
-	if err := g.readWitness(ctx, isFull); err != nil {
-		return err
-	}
-	if g.hasPendingSync && g.state.isEndedBySync() && g.isOwnerSilent {
-		if err := g.claimIdentity(); err != nil {
-			return err
+	err := g.readWitness(ctx, isFull, func(readErr error) error {
+		isConclusive = readErr == nil
+		switch mayClaim := g.isOwnerSilent && g.isSyncSufficient(); {
+		case mayClaim && isFull:
+			return g.claimIdentity()
+		case mayClaim:
+			g.lookupRequested.notify()
+		case errors.Is(readErr, errNoQuorum):
+			return nil // An owner publishes to the peers that it reaches.
 		}
-	}
-	// A copy of a running node's disk looks like that node after a crash. Its publication would make the original stale.
-	mayBeCopy := !g.hasPublished && !g.isOwnerSilent && g.state.Version.getGeneration() == g.latest.Version.getGeneration()
-	if g.state.Cause != "" || mayBeCopy && g.config.Lease.History == "" {
-		return nil
-	}
-	return g.publishWitness(ctx, isFull || isLast || !g.hasPublished, isLast)
-}
-
-// readWitness makes the node stale if a witness is ahead of its disk.
-func (g *Guard) readWitness(ctx context.Context, isFull bool) error {
-	startedAt := time.Now()
-	witnesses, err := g.config.Registry.Read(ctx, isFull)
-	for _, witness := range witnesses {
-		if witness.Process != g.process && witness.Version > g.latest.Version {
-			if g.hasRead && !witness.IsReleased {
-				g.changeCount++
-			}
-			g.latest, g.changedAt = witness, time.Now()
-		}
-	}
-	g.isOwnerSilent = err == nil && (g.latest.Version == 0 || g.latest.IsReleased || startedAt.Sub(g.changedAt) >= g.periods.silence)
-	if judgeErr := g.judgeLatest(); judgeErr != nil {
-		return judgeErr
+		return readErr
+	})
+	if err == nil {
+		err = g.publishWitness(ctx, isFull || isLast, isLast)
 	}
 	if err != nil {
-		// The holders may be gone. A network without a value store has none, and is asked again only in the next full round.
-		if g.latest.Version > 0 || g.hasPublished {
-			g.nextFullRound = time.Time{}
+		g.config.Logger.Debug("witness round failed", "error", err)
+	}
+	return isConclusive
+}
+
+// readWitness reads and applies the witness, and then calls decide with the lock still held. readErr is nil after a conclusive read.
+func (g *Guard) readWitness(ctx context.Context, isFull bool, decide func(readErr error) error) error {
+	start := readStart{time.Now(), g.config.Disk.GetSyncedCommit()}
+	reading, readErr := g.config.Registry.Read(ctx, isFull, *g.holders.Load())
+	if reading.NeedsLookup {
+		g.needsLookup.Store(true)
+	}
+	return g.runLocked(ctx, func() error {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		} else if err := g.applyReading(start, isFull, reading, readErr); err != nil {
+			return err
 		}
-		return err
-	}
-	if g.hasRead = true; isFull {
-		g.nextFullRound = time.Now().Add(g.periods.fullRound)
-	}
-	g.gate.endInitialWait()
-	return nil
-}
-
-// judgeLatest compares the disk with the highest witness of another process.
-func (g *Guard) judgeLatest() error {
-	own, latest, lease := g.state.Version, g.latest, g.config.Lease
-	// Two copies of a disk that start together publish the same versions. The one with the lower process number yields.
-	isTwin := latest.Version == own && g.hasPublished
-	isAhead := latest.Version > own || isTwin && latest.Process > g.process
-	isInBucket := lease.History != "" && (latest.History == lease.History || latest.Version <= lease.SeedVersion)
-	hasLaterGeneration := own > 0 && latest.Version.getGeneration() > own.getGeneration()
-	switch {
-	case g.state.Cause == "" && (isAhead && isInBucket || isTwin && !isAhead):
-		return g.claimIdentity()
-	case isAhead && (hasLaterGeneration || g.hasPublished || g.changeCount > 0):
-		g.hasPendingSync = false
-		g.markStale(CauseSuperseded)
-	case g.state.Cause != "":
-		g.markStale(g.state.Cause)
-	case isAhead:
-		g.markStale(CauseBehind)
-	}
-	return nil
-}
-
-func (g *Guard) publishWitness(ctx context.Context, isFull, isLast bool) error {
-	next := g.state
-	next.Version, next.Commit = next.Version+1, g.config.Disk.GetSyncedCommit()
-	if err := next.write(g.config.Directory); err != nil {
-		return err
-	}
-	g.state = next
-	err := g.config.Registry.Publish(ctx, Witness{
-		Version: next.Version, Commit: next.Commit, Process: g.process,
-		IsReleased: isLast, HasCatalog: g.hasCatalog(), History: g.config.Lease.History,
-	}, isFull)
-	g.hasPublished = g.hasPublished || err == nil
-	return err
+		return decide(readErr)
+	})
 }

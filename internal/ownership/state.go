@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 
 	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/keystore"
 	"github.com/keysweep/keysweep/internal/keystore/base"
 )
 
@@ -48,14 +50,18 @@ type state struct {
 	Cause  Cause  `json:"stale,omitempty"`
 	// NeedsResume is set on a stale node once the disk or a witness has shown that the identity uses denials or datasets.
 	NeedsResume bool `json:"needs_resume,omitempty"`
+	// UnverifiedSince is set on a superseded node that made commits after it last read that it is the owner. It is the Unix time of that read.
+	UnverifiedSince int64 `json:"unverified_since,omitempty"`
 }
 
-// readState returns the state of peerID in directory. A damaged file may have recorded staleness, so it reads as CauseBehind.
+// readState returns the state of peerID in directory. A damaged or unreadable file may have recorded staleness, so it reads as CauseBehind.
 func readState(directory durable.Directory, peerID string) (state, error) {
 	var saved state
 	content, err := directory.ReadFile(stateFile)
 	if errors.Is(err, os.ErrNotExist) {
 		return state{PeerID: peerID}, nil
+	} else if errors.Is(err, syscall.EIO) {
+		return state{PeerID: peerID, Cause: CauseBehind}, nil
 	} else if err != nil {
 		return saved, fmt.Errorf("read ownership state: %w", err)
 	}
@@ -87,11 +93,25 @@ func ReadVersion(directory durable.Directory, peerID string) (Version, Cause, er
 
 // MarkBehind records that another machine owns peerID. The stopped node in directory is then stale at any start without a Lease.
 func MarkBehind(directory durable.Directory, peerID string) error {
+	return saveCause(directory, peerID, CauseBehind)
+}
+
+// MarkFormatOneBackup makes the node in directory stale if its keystore, in the subdirectory
+// storeName, is a backup of format 1. It must be called before the keystore is first opened.
+func MarkFormatOneBackup(directory durable.Directory, storeName string) error {
+	if !keystore.IsUnmarkedBackup(directory.Child(storeName)) {
+		return nil
+	}
+	// Such a backup has no version, and a cause applies to every peer ID.
+	return saveCause(directory, "", CauseBackup)
+}
+
+func saveCause(directory durable.Directory, peerID string, cause Cause) error {
 	saved, err := readState(directory, peerID)
 	if err != nil || saved.Cause != "" {
 		return err
 	}
-	saved.Cause = CauseBehind
+	saved.Cause = cause
 	return saved.write(directory)
 }
 

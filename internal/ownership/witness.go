@@ -2,6 +2,7 @@ package ownership
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/json"
@@ -31,6 +32,14 @@ type Witness struct {
 	HasCatalog bool `json:"catalog,omitempty"`
 	// History is that of the publisher's Lease, if it has one.
 	History string `json:"history,omitempty"`
+	// Renewal counts the repeated publications of Version, and Renewer is the process that made the last one.
+	Renewal uint32 `json:"renewal,omitempty"`
+	Renewer uint32 `json:"renewer,omitempty"`
+}
+
+// compareWitnesses orders witnesses as the peers order their records.
+func compareWitnesses(a, b Witness) int {
+	return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Renewal, b.Renewal))
 }
 
 // recordCodec converts between witnesses and IPNS records. Its key is derived from the
@@ -67,7 +76,9 @@ func (c recordCodec) encodeRecord(witness Witness) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	record, err := ipns.NewRecord(c.key, path.FromCid(cid.NewCidV1(cid.Raw, inlined)), uint64(witness.Version), recordValidity, 0, ipns.WithV1Compatibility(false))
+	// Of two records with the same sequence number, peers keep the one that is valid for longer.
+	validity := recordValidity.Add(time.Duration(witness.Renewal) * time.Millisecond)
+	record, err := ipns.NewRecord(c.key, path.FromCid(cid.NewCidV1(cid.Raw, inlined)), uint64(witness.Version), validity, 0, ipns.WithV1Compatibility(false))
 	if err != nil {
 		return nil, err
 	}

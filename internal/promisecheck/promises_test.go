@@ -190,9 +190,7 @@ func TestOldDiskAnnouncesNothing(t *testing.T) {
 				d.start()
 				early := generateKeys(random, 1)
 				status, body := d.sendRequest(http.MethodPost, "/v1/provide", early...)
-				if status != http.StatusServiceUnavailable {
-					t.Logf("a provide right after the start got %d %s", status, body)
-				}
+				require.Equal(t, http.StatusServiceUnavailable, status, "P8: a provide right after the start got %s", body)
 				waitUntil(t, time.Minute, "staleness", func() bool { return d.getStats().Stale != nil })
 				status, _ = d.sendRequest(http.MethodPost, "/v1/provide", early...)
 				require.Equal(t, http.StatusServiceUnavailable, status, "P8")

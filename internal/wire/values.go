@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	pb "github.com/libp2p/go-libp2p-kad-dht/pb"
@@ -20,9 +19,6 @@ const (
 	recordKeyField   protowire.Number = 1
 	recordValueField protowire.Number = 2
 )
-
-// valueHoldersEntry is the entry of retainedPeers for RetainValueHolders. No protocol ID equals it.
-const valueHoldersEntry = "values"
 
 // GetValue returns the peers closest to key that target knows, and the value that it holds, if any. The value is not validated.
 func (n *Network) GetValue(ctx context.Context, target peer.AddrInfo, key []byte) (reply transport.Reply, value []byte, err error) {
@@ -54,13 +50,11 @@ func (n *Network) PutValue(ctx context.Context, target peer.AddrInfo, key, value
 	})
 }
 
-// RetainValueHolders is Retain for a second set of peers.
-func (n *Network) RetainValueHolders(peers []peer.ID) {
-	n.retained.mutex.Lock()
-	defer n.retained.mutex.Unlock()
-	n.retained.byProtocol[valueHoldersEntry] = slices.Clone(peers)
-	n.pool.Retain(slices.Concat(slices.Collect(maps.Values(n.retained.byProtocol))...))
-}
+// RetainValueHolders replaces the set of peers whose connections no session can displace.
+func (n *Network) RetainValueHolders(peers []peer.ID) { n.pool.Pin(peers) }
+
+// GetMaxValueHolders returns how many peers of RetainValueHolders the connection cap allows. It is at least 1.
+func (n *Network) GetMaxValueHolders() int { return max(n.pool.GetMaxPinned(), 1) }
 
 // runValueCall runs work in a session of its own, to which Config.CheckWrite does not apply.
 func (n *Network) runValueCall(ctx context.Context, target peer.AddrInfo, operation string, work func(*session) error) error {

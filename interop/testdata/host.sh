@@ -31,20 +31,19 @@ stop_service() {
   while [[ -e $HOST_ROOT/pid ]]; do command sleep 0.05; done
 }
 
+# Evaluates $CALL_BEFORE_STOP and $CALL_AFTER_START, if they are set.
 systemctl() {
+  [[ $1 == start ]] || eval "${CALL_BEFORE_STOP-}"
   [[ $1 == start ]] || stop_service TERM
   [[ $1 == stop ]] || start_service
+  [[ $1 == stop ]] || eval "${CALL_AFTER_START-}"
 }
 
 chown() { :; }
 
 runuser() { "${@:4}"; }
 
-install() {
-  local arguments="$*"
-  # shellcheck disable=SC2086 # The test's paths have no spaces.
-  command install ${arguments/-o keysweep -g keysweep/}
-}
+setpriv() { exec "${@:4}"; }
 
 sleep() { command sleep 1; }
 

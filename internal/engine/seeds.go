@@ -1,0 +1,15 @@
+package engine
+
+import (
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+// ListSeeds returns the peers from which a lookup of position starts: the closest live ones, and the bootstrap peers.
+func (e *Engine) ListSeeds(position keyspace.Position) []peer.AddrInfo {
+	bootstrap := e.config.Bootstrap()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return append(e.planner.ListClosestPeers(position), bootstrap...)
+}

@@ -1,0 +1,172 @@
+package ownership
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ipfs/boxo/ipns"
+	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/transport"
+)
+
+// fakeDHT is a network of peers that store one IPNS record. A peer's rank is its index by distance from that record.
+type fakeDHT struct {
+	t        *testing.T
+	identity crypto.PrivKey
+	peers    []peer.AddrInfo
+
+	mutex  sync.Mutex
+	values map[int][]byte
+	// hasEmptyTables makes the peers name no others.
+	hasEmptyTables bool
+	// refusingCount is how many of the closest peers store no value.
+	refusingCount int
+}
+
+// runWithDHT runs test in virtual time, on a network whose most distant peer is the bootstrap peer.
+func runWithDHT(t *testing.T, name string, peerCount int, test func(t *testing.T, network *fakeDHT)) {
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		synctest.Test(t, func(t *testing.T) {
+			identity, _, err := crypto.GenerateEd25519Key(rand.NewChaCha8([32]byte{}))
+			require.NoError(t, err)
+			codec, err := newRecordCodec(identity)
+			require.NoError(t, err)
+			network := &fakeDHT{t: t, identity: identity, values: map[int][]byte{}}
+			for index := range peerCount {
+				network.peers = append(network.peers, peer.AddrInfo{ID: peer.ID(fmt.Sprintf("\x12\x20%032d", index))})
+			}
+			position := keyspace.Locate(codec.name.RoutingKey())
+			slices.SortFunc(network.peers, func(a, b peer.AddrInfo) int {
+				return cmp.Compare(keyspace.Locate([]byte(a.ID))^position, keyspace.Locate([]byte(b.ID))^position)
+			})
+			test(t, network)
+		})
+	})
+}
+
+// dhtMachine is a machine that runs the real Registry on a fakeDHT, whose mutex guards its fields.
+type dhtMachine struct {
+	*machine
+	network *fakeDHT
+	// isReachable and getLatency take a rank.
+	isReachable  func(int) bool
+	getLatency   func(int) time.Duration
+	requestCount int
+}
+
+func reachAll(int) bool  { return true }
+func reachNone(int) bool { return false }
+
+func (n *fakeDHT) attachMachine(disk *machine) *dhtMachine {
+	m := &dhtMachine{machine: disk, network: n, isReachable: reachAll, getLatency: func(int) time.Duration { return 20 * time.Millisecond }}
+	var err error
+	m.registry, err = NewRegistry(m, n.identity, func(keyspace.Position) []peer.AddrInfo { return n.peers[len(n.peers)-1:] }, 22*time.Hour)
+	require.NoError(n.t, err)
+	return m
+}
+
+// startOwner starts a node with a new identity.
+func (n *fakeDHT) startOwner(isReachable func(int) bool) *dhtMachine {
+	owner := n.attachMachine(newMachine(n.t, nil))
+	owner.isNewIdentity = true
+	return owner.startWithReach(isReachable)
+}
+
+func (m *dhtMachine) copyMachine(isBackup bool) *dhtMachine {
+	return m.network.attachMachine(m.copyDisk(isBackup))
+}
+
+// restartAfterCrash returns the next process on the disk of m.
+func (m *dhtMachine) restartAfterCrash(isReachable func(int) bool) *dhtMachine {
+	m.crash()
+	return m.copyMachine(false).startWithReach(isReachable)
+}
+
+func (m *dhtMachine) startWithReach(isReachable func(int) bool) *dhtMachine {
+	m.setReach(isReachable)
+	m.start()
+	return m
+}
+
+func (m *dhtMachine) setReach(isReachable func(int) bool) {
+	m.network.update(func() { m.isReachable = isReachable })
+}
+
+func (m *dhtMachine) takeOver() {
+	_, err := m.Resume(m.t.Context(), true)
+	require.NoError(m.t, err)
+	require.NoError(m.t, m.Check())
+}
+
+func (n *fakeDHT) update(change func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	change()
+}
+
+func (m *dhtMachine) sendRequest(ctx context.Context, target peer.AddrInfo, handle func(rank int) error) (err error) {
+	rank := slices.IndexFunc(m.network.peers, func(info peer.AddrInfo) bool { return info.ID == target.ID })
+	var latency time.Duration
+	m.network.update(func() { latency, m.requestCount = m.getLatency(rank), m.requestCount+1 })
+	if !sleep(ctx, latency) {
+		return ctx.Err()
+	}
+	m.network.update(func() {
+		if err = errors.New("connection refused"); m.isReachable(rank) && !m.isOffline.Load() {
+			err = handle(rank)
+		}
+	})
+	return err
+}
+
+func (m *dhtMachine) GetValue(ctx context.Context, target peer.AddrInfo, _ []byte) (reply transport.Reply, value []byte, err error) {
+	err = m.sendRequest(ctx, target, func(rank int) error {
+		if value = m.network.values[rank]; !m.network.hasEmptyTables {
+			others := slices.Delete(slices.Clone(m.network.peers), rank, rank+1)
+			reply.Closer = others[:min(len(others), keyspace.ReplicaCount)]
+		}
+		return nil
+	})
+	return reply, value, err
+}
+
+func (m *dhtMachine) PutValue(ctx context.Context, target peer.AddrInfo, key, value []byte) error {
+	return m.sendRequest(ctx, target, func(rank int) error {
+		if rank < m.network.refusingCount {
+			return errors.New("no value store")
+		}
+		if held := m.network.values[rank]; held != nil {
+			if index, err := (ipns.Validator{}).Select(string(key), [][]byte{value, held}); err != nil || index != 0 {
+				return errors.New("old record")
+			}
+		}
+		m.network.values[rank] = value
+		return nil
+	})
+}
+
+func (*dhtMachine) RetainValueHolders([]peer.ID) {}
+func (*dhtMachine) GetMaxValueHolders() int      { return heartbeatPeerCount }
+
+// requireSilence requires that the node neither confirms nor announces for duration.
+func (m *dhtMachine) requireSilence(duration time.Duration) {
+	m.t.Helper()
+	ctx, cancel := context.WithTimeout(m.t.Context(), duration)
+	defer cancel()
+	require.Error(m.t, m.Check())
+	require.ErrorIs(m.t, m.gate.waitUntilOpen(ctx), context.DeadlineExceeded)
+	require.Error(m.t, m.Check())
+}

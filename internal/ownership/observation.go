@@ -1,0 +1,106 @@
+package ownership
+
+import (
+	"slices"
+	"time"
+)
+
+// observation is what the reads of one process have shown.
+type observation struct {
+	// hasRead is set by the first conclusive read.
+	hasRead bool
+	// hasQuorum tells that the last full read, and every read since, was conclusive.
+	hasQuorum bool
+	// isTie is Reading.IsTie of the last read.
+	isTie bool
+	// highest is the highest witness that was read or offered to the peers.
+	highest Witness
+	// latest is the highest witness of another process, and changedAt the end of the read that last showed that process to run.
+	latest    Witness
+	changedAt time.Time
+	// changeCount counts the changes of latest that its publisher followed by no release, after the first conclusive read.
+	changeCount int
+	// isOwnerSilent tells that the last read was conclusive, and that latest is absent or released, or was the same for periods.silence.
+	isOwnerSilent bool
+	// verified is the start of the last conclusive read after which the node was not stale.
+	verified readStart
+}
+
+// readStart is the time and the synced commit at the start of a read.
+type readStart struct {
+	time   time.Time
+	commit uint64
+}
+
+// applyReading makes the node stale if a witness is ahead of its disk. Only a read without readErr shows that none is.
+func (g *Guard) applyReading(start readStart, isFull bool, reading Reading, readErr error) error {
+	g.observeWitnesses(reading.Witnesses)
+	g.hasQuorum = readErr == nil && (isFull || g.hasQuorum)
+	hasStopped := g.latest.Version == 0 || g.latest.IsReleased || start.time.Sub(g.changedAt) >= g.periods.silence
+	g.isTie, g.isOwnerSilent = reading.IsTie, readErr == nil && !reading.IsTie && hasStopped
+	if err := g.judgeLatest(); err != nil {
+		g.gate.setReadError(err)
+		return err
+	}
+	// A new identity has no witness that a read could miss.
+	if len(reading.Holders) > 0 && (readErr == nil && !reading.IsTie || g.config.IsNewIdentity) {
+		g.saveHolders(reading.Holders)
+	}
+	// A paused node that then reaches no quorum counts as a running node that is offline.
+	if isFull {
+		g.gate.endPauseWait(start.time)
+	}
+	if readErr != nil {
+		g.gate.setReadError(readErr)
+		return nil
+	}
+	if isFull {
+		g.hasRead = true
+		g.gate.endInitialWait()
+	}
+	if g.state.Cause == "" && g.hasQuorum {
+		g.verified, g.hasPendingSync = start, false
+	}
+	return nil
+}
+
+func (g *Guard) observeWitnesses(witnesses []Witness) {
+	g.highest = slices.MaxFunc(append([]Witness{g.highest}, witnesses...), compareWitnesses)
+	for _, witness := range witnesses {
+		if witness.Process == g.process || compareWitnesses(witness, g.latest) <= 0 {
+			continue
+		}
+		// Two copies of a crashed disk both renew its witness. They would otherwise wait for each other without end.
+		isOwnersRenewal := witness.Renewer == witness.Process || g.state.Cause != "" && witness.Renewer != g.process
+		if witness.Version > g.latest.Version || isOwnersRenewal {
+			if g.changedAt = time.Now(); g.hasRead && !witness.IsReleased {
+				g.changeCount++
+			}
+		}
+		g.latest = witness
+	}
+}
+
+// judgeLatest compares the disk with the highest witness of another process.
+func (g *Guard) judgeLatest() error {
+	own, latest, lease := g.state.Version, g.latest, g.config.Lease
+	// Two copies of a disk that start together publish the same versions. The one with the lower process number yields.
+	isTwin := latest.Version == own && g.hasPublished
+	// A renewal repeats the version with the current commit. Once the node runs, that commit may be a copy's.
+	lacksCommits := !g.hasRead && latest.Version == own && latest.Renewal > 0 && latest.Commit > g.initialCommit
+	isAhead := latest.Version > own || lacksCommits || isTwin && latest.Process > g.process
+	isInBucket := lease.History != "" && (latest.History == lease.History || latest.Version <= lease.SeedVersion)
+	hasLaterGeneration := own > 0 && latest.Version.getGeneration() > own.getGeneration()
+	switch {
+	case g.state.Cause == "" && (isAhead && isInBucket || isTwin && !isAhead):
+		return g.claimIdentity()
+	case isAhead && (hasLaterGeneration || g.hasPublished) || (isAhead || g.state.Cause != "") && g.changeCount > 0:
+		g.hasPendingSync = false
+		g.markStale(CauseSuperseded)
+	case g.state.Cause != "":
+		g.markStale(g.state.Cause)
+	case isAhead:
+		g.markStale(CauseBehind)
+	}
+	return nil
+}

@@ -1,0 +1,116 @@
+package ownership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOldDiskIsSilentUntilConclusiveRead(t *testing.T) {
+	for name, test := range map[string]struct {
+		peerCount      int
+		isReachable    func(rank int) bool
+		hasEmptyTables bool
+		duration       time.Duration
+	}{
+		"no peer":                         {100, reachNone, false, time.Hour},
+		"only the bootstrap peer":         {100, func(rank int) bool { return rank == 99 }, false, time.Hour},
+		"no holder":                       {100, func(rank int) bool { return rank >= 20 }, false, time.Hour},
+		"only a restarted bootstrap peer": {100, func(rank int) bool { return rank == 99 }, true, 4 * time.Minute},
+		"no heartbeat peer":               {100, func(rank int) bool { return rank >= heartbeatPeerCount }, false, 4 * time.Minute},
+		"one of five peers":               {5, func(rank int) bool { return rank == 4 }, false, 4 * time.Minute},
+	} {
+		runWithDHT(t, name, test.peerCount, func(t *testing.T, network *fakeDHT) {
+			owner := network.startOwner(reachAll)
+			old := owner.copyMachine(false)
+			time.Sleep(15 * time.Second)
+			owner.crash()
+			network.hasEmptyTables = test.hasEmptyTables
+			old.startWithReach(test.isReachable).requireSilence(test.duration)
+			require.ErrorIs(t, old.Check(), ErrUnverified)
+			_, err := old.Resume(t.Context(), false)
+			require.ErrorIs(t, err, ErrOwnerActive)
+
+			old.setReach(reachAll)
+			old.WaitForRead(t.Context())
+			old.requireCause(CauseBehind)
+		})
+	}
+}
+
+func TestCurrentDiskReachesConclusiveRead(t *testing.T) {
+	reachThird := func(rank int) bool { return rank%3 == 0 }
+	for name, test := range map[string]struct {
+		peerCount     int
+		before, after func(rank int) bool
+		maxDelay      time.Duration
+	}{
+		"one peer":                   {1, reachAll, reachAll, 0},
+		"one of two peers":           {2, reachAll, func(rank int) bool { return rank == 1 }, 0},
+		"dead bootstrap peer":        {100, reachAll, func(rank int) bool { return rank != 99 }, 0},
+		"two thirds are undialable":  {100, reachThird, reachThird, 0},
+		"a third has departed":       {100, reachAll, func(rank int) bool { return !reachThird(rank) }, 0},
+		"two thirds have departed":   {100, reachAll, reachThird, 320 * time.Second},
+		"four of five have departed": {5, reachAll, func(rank int) bool { return rank == 4 }, 320 * time.Second},
+	} {
+		runWithDHT(t, name, test.peerCount, func(t *testing.T, network *fakeDHT) {
+			node := network.startOwner(test.before).restartAfterCrash(test.after)
+			time.Sleep(test.maxDelay)
+			require.NoError(t, node.Check())
+			require.NoError(t, node.restartAfterCrash(test.after).Check(), "the second restart waits again")
+		})
+	}
+	runWithDHT(t, "take-over without peers", 30, func(t *testing.T, network *fakeDHT) {
+		node := network.startOwner(reachAll).restartAfterCrash(reachNone)
+		node.takeOver()
+		node.setReach(reachAll)
+		time.Sleep(time.Minute)
+		require.NoError(t, node.Check())
+	})
+}
+
+func TestRunningNodeNoticesTakeOver(t *testing.T) {
+	for name, isHealedFirst := range map[string]bool{"after a partition": true, "during a partition": false} {
+		runWithDHT(t, name, 100, func(t *testing.T, network *fakeDHT) {
+			owner := network.startOwner(reachAll)
+			owner.setReach(func(rank int) bool { return rank == 99 })
+			time.Sleep(2 * time.Minute)
+			require.NoError(t, owner.Check())
+			if isHealedFirst {
+				owner.setReach(reachAll)
+				time.Sleep(30 * time.Second)
+			}
+			owner.copyMachine(true).startWithReach(reachAll).takeOver()
+			owner.commit.Add(1)
+			owner.setReach(reachAll)
+			time.Sleep(11 * time.Second)
+			owner.requireCause(CauseSuperseded)
+			require.ErrorContains(t, owner.restartAfterCrash(reachNone).Check(), "may lack the calls that this node confirmed since 2000-01-01T00:0")
+		})
+	}
+	runWithDHT(t, "during a pause", 30, func(t *testing.T, network *fakeDHT) {
+		owner := network.startOwner(reachAll)
+		simulatePause := func() { owner.gate.update(func() { owner.gate.tickedAt = time.Now().Add(-time.Minute) }) }
+		simulatePause()
+		owner.WaitForRead(t.Context())
+		require.NoError(t, owner.Check())
+		owner.copyMachine(true).startWithReach(reachAll).takeOver()
+		simulatePause()
+		owner.requireSilence(time.Minute)
+		owner.requireCause(CauseSuperseded)
+	})
+}
+
+func TestUnreachablePeersCauseFewLookups(t *testing.T) {
+	for name, refusingCount := range map[string]int{"with value stores": 0, "without value stores": 100} {
+		runWithDHT(t, name, 100, func(t *testing.T, network *fakeDHT) {
+			network.refusingCount = refusingCount
+			owner := network.startOwner(func(rank int) bool { return rank%3 == 0 })
+			time.Sleep(30 * time.Minute)
+			owner.Close()
+			const heartbeatRequestCount, requestsPerFullRound = 180 * 2 * heartbeatPeerCount, 30
+			require.Less(t, owner.requestCount, heartbeatRequestCount+8*requestsPerFullRound)
+		})
+	}
+}
