@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,8 @@ import (
 	"github.com/keysweep/keysweep/internal/bucket"
 	"github.com/keysweep/keysweep/internal/durable"
 	"github.com/keysweep/keysweep/internal/httpapi"
+	"github.com/keysweep/keysweep/internal/keystore"
+	"github.com/keysweep/keysweep/internal/nodehost"
 	"github.com/keysweep/keysweep/internal/replica"
 )
 
@@ -46,6 +49,7 @@ func Reseed(ctx context.Context, config Config) (keyCount int64, err error) {
 
 // runReplicated serves the API throughout, and runs a node whenever the process holds the lease.
 func (p *process) runReplicated(ctx context.Context) error {
+	nodehost.SetStandby(p.host, true)
 	node, startedAt := newReplica(p.config, p.dataDir), time.Now()
 	standbyHandler := httpapi.NewStandbyHandler(func() keysweep.Stats {
 		status := node.GetStatus()
@@ -95,7 +99,10 @@ func (p *process) runReplicated(ctx context.Context) error {
 				case <-owner.Done():
 				case <-apiStopped:
 				}
-			}); err != nil {
+			}); ctx.Err() == nil && isDiskFailure(err) {
+				p.config.Announcer.Logger.Error("node has released the lease, because its disk fails", "error", err)
+				p.waitForStandbyPoll(ctx)
+			} else if err != nil {
 				return err
 			}
 		}
@@ -108,6 +115,18 @@ func (p *process) runReplicated(ctx context.Context) error {
 func (p *process) runAsOwner(ctx context.Context, node *replica.Replica, owner *replica.Owner, serve func(http.Handler)) error {
 	defer owner.Close()
 	err := p.runNode(ctx, owner, func(running nodeWithRetrieval) error {
+		nodehost.SetStandby(p.host, false)
+		defer nodehost.SetStandby(p.host, true)
+		var reporter sync.WaitGroup
+		defer reporter.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		reporter.Go(func() {
+			for ctx.Err() == nil {
+				owner.SetStale(running.Stats().Stale != nil)
+				p.waitForStandbyPoll(ctx)
+			}
+		})
 		serve(httpapi.NewHandler(nodeWithReplica{running, node}, p.getAPIConfig()))
 		return nil
 	})
@@ -115,6 +134,20 @@ func (p *process) runAsOwner(ctx context.Context, node *replica.Replica, owner *
 		return nil
 	}
 	return err
+}
+
+// waitForStandbyPoll waits for long enough that a standby reads the last entry, or until ctx ends.
+func (p *process) waitForStandbyPoll(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(p.config.Replication.Lease / 3):
+	}
+}
+
+// isDiskFailure reports whether a restore from the bucket, or a later attempt, may resolve err.
+func isDiskFailure(err error) bool {
+	_, isFileError := errors.AsType[*fs.PathError](err)
+	return isFileError || durable.IsFull(err) || errors.Is(err, keystore.ErrCorrupt)
 }
 
 // nodeWithReplica is a node whose stats include those of its bucket.

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"io"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multiaddr"
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep"
@@ -26,8 +28,8 @@ import (
 // replicatedDaemon is a daemon without peers, whose link to the bucket can be cut.
 type replicatedDaemon struct {
 	*apiclient.Client
-	address        string
-	isDisconnected atomic.Bool
+	address, directory, readyLine string
+	isDisconnected                atomic.Bool
 }
 
 // startReplicatedDaemon returns once the daemon has printed its ready line.
@@ -46,6 +48,7 @@ func startReplicatedDaemon(t *testing.T, objects *buckettest.Memory, identityFil
 	config := Config{Announcer: keysweep.DefaultConfig(), FS: vfs.Default, IdentityFile: identityFile, Replication: BucketConfig{link, 2 * time.Second}}
 	config.Announcer.DataDir, config.Announcer.Logger = t.TempDir(), slog.New(slog.DiscardHandler)
 	config.Announcer.BootstrapFunc = func() []peer.AddrInfo { return nil }
+	config.ListenAddrs = []multiaddr.Multiaddr{multiaddr.StringCast("/ip4/127.0.0.1/tcp/0"), multiaddr.StringCast("/ip4/127.0.0.1/udp/0/quic-v1")}
 	output, outputWriter := io.Pipe()
 	result := make(chan error, 1)
 	go func() {
@@ -53,7 +56,8 @@ func startReplicatedDaemon(t *testing.T, objects *buckettest.Memory, identityFil
 		result <- Run(t.Context(), config, listener, outputWriter)
 	}()
 	t.Cleanup(func() { require.NoError(t, <-result) })
-	_, err = output.Read(make([]byte, 1024))
+	d.directory = config.Announcer.DataDir
+	d.readyLine, err = bufio.NewReader(output).ReadString('\n')
 	require.NoError(t, err)
 	return d
 }

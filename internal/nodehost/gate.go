@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
@@ -35,6 +36,8 @@ type gate struct {
 
 	admission     context.Context
 	stopAdmission context.CancelFunc
+	// isStandby refuses inbound connections.
+	isStandby atomic.Bool
 
 	mutex sync.Mutex
 	// slots is the inbound share's connections, oldest first.

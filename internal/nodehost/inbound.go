@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 
+	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/multiformats/go-multiaddr"
 	manet "github.com/multiformats/go-multiaddr/net"
@@ -41,7 +42,27 @@ func (g *gate) listenTCP(addr multiaddr.Multiaddr) (manet.Listener, error) {
 	return manet.WrapNetListener(&gatedListener{Listener: listener, file: file, gate: g, closeOnce: closeOnce})
 }
 
+// SetStandby makes h, a host of New, close its connections and refuse inbound ones before their handshake, or accept them again.
+// A client keeps the first connection to a peer ID that succeeds, so it must not get one to a process that serves nothing.
+func SetStandby(h host.Host, isStandby bool) {
+	if h.(*nodeHost).isStandby.Store(isStandby); isStandby {
+		for _, conn := range h.Network().Conns() {
+			_ = conn.Close()
+		}
+	}
+}
+
 func (l *gatedListener) Accept() (net.Conn, error) {
+	for {
+		conn, err := l.acceptSocket()
+		if err != nil || !l.gate.isStandby.Load() {
+			return conn, err
+		}
+		_ = conn.Close()
+	}
+}
+
+func (l *gatedListener) acceptSocket() (net.Conn, error) {
 	// Both waits fail only at shutdown, which libp2p recognizes by net.ErrClosed.
 	if l.waitUntilPending() != nil {
 		return nil, net.ErrClosed
@@ -105,6 +126,9 @@ type slotKey struct{}
 // admitQUIC takes a permit before an inbound QUIC handshake. ctx ends with the
 // connection. The wait delays only other inbound handshakes.
 func (g *gate) admitQUIC(ctx context.Context, _ *quic.ClientInfo) (context.Context, error) {
+	if g.isStandby.Load() {
+		return ctx, errors.New("the node is a standby")
+	}
 	wait, cancel := context.WithTimeout(g.admission, 2*inboundGrace)
 	defer cancel()
 	slot, err := g.reserveInbound(wait)

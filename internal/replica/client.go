@@ -17,7 +17,7 @@ const (
 	// baseRequestTimeout bounds a request, apart from the transfer of its content at minTransferRate bytes per second.
 	baseRequestTimeout = 4 * time.Second
 	minTransferRate    = 256 << 10
-	// bulkRequestTimeout bounds a request whose size is not known in advance.
+	// bulkRequestTimeout bounds a request that no call waits for.
 	bulkRequestTimeout = 2 * time.Minute
 	retryDelay         = 100 * time.Millisecond
 	maxAttempts        = 4
@@ -42,12 +42,15 @@ func isAnswer(err error) bool {
 	return err == nil || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrExists)
 }
 
-// runRequest makes up to maxAttempts attempts.
+// runRequest makes up to maxAttempts attempts. It triples timeout after each one that exceeds it, so that a transfer on a slow link ends.
 func (c *client) runRequest(ctx context.Context, counter *atomic.Uint64, timeout time.Duration, request func(context.Context) error) error {
 	for attempt := 1; ; attempt++ {
 		counter.Add(1)
 		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
 		err := request(attemptCtx)
+		if attemptCtx.Err() != nil {
+			timeout *= 3
+		}
 		cancel()
 		if isAnswer(err) || ctx.Err() != nil {
 			return err
@@ -64,12 +67,9 @@ func (c *client) getObject(ctx context.Context, name string) ([]byte, error) {
 	return c.getObjectWithin(ctx, name, baseRequestTimeout)
 }
 
-// getObjectWithin triples timeout for each further attempt.
+// getObjectWithin gives the first attempt timeout.
 func (c *client) getObjectWithin(ctx context.Context, name string, timeout time.Duration) (content []byte, err error) {
-	err = c.runRequest(ctx, &c.reads, bulkRequestTimeout, func(ctx context.Context) (err error) {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		timeout *= 3
+	err = c.runRequest(ctx, &c.reads, timeout, func(ctx context.Context) (err error) {
 		content, err = c.bucket.Get(ctx, name)
 		return err
 	})
@@ -78,14 +78,18 @@ func (c *client) getObjectWithin(ctx context.Context, name string, timeout time.
 
 // createObject returns nil if the object has content afterwards, and an error that wraps bucket.ErrExists if it has another.
 func (c *client) createObject(ctx context.Context, name string, content []byte) error {
-	timeout := baseRequestTimeout + time.Duration(len(content))*time.Second/minTransferRate
+	return c.createObjectWithin(ctx, name, content, baseRequestTimeout+time.Duration(len(content))*time.Second/minTransferRate)
+}
+
+// createObjectWithin gives the first attempt timeout.
+func (c *client) createObjectWithin(ctx context.Context, name string, content []byte, timeout time.Duration) error {
 	for {
 		err := c.runRequest(ctx, &c.writes, timeout, func(ctx context.Context) error { return c.bucket.Create(ctx, name, content) })
 		if !errors.Is(err, bucket.ErrExists) {
 			return err
 		}
 		// An earlier attempt may have succeeded without a reply.
-		switch existing, getErr := c.getObject(ctx, name); {
+		switch existing, getErr := c.getObjectWithin(ctx, name, timeout); {
 		case errors.Is(getErr, bucket.ErrNotFound):
 		case getErr != nil || bytes.Equal(existing, content):
 			return getErr

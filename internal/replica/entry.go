@@ -14,6 +14,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keystore"
 	"github.com/keysweep/keysweep/internal/keystore/base"
+	"github.com/keysweep/keysweep/internal/ownership"
 )
 
 // entryKind is the type of an entry of the bucket's log. Every entry also renews its writer's lease.
@@ -32,6 +33,8 @@ const (
 	// kindLedger has state entries as its body. They take effect together with those of the kindLedgerPart entries before it.
 	kindLedger     entryKind = "ledger"
 	kindLedgerPart entryKind = "ledger-part"
+	// kindReference stands for a large entry with the same position, which is an object of its own.
+	kindReference entryKind = "reference"
 )
 
 // position identifies an entry, and what the log holds up to it.
@@ -52,7 +55,9 @@ type entry struct {
 	// Writer is random for each process.
 	Writer uint64        `json:"writer"`
 	Lease  time.Duration `json:"lease"`
-	body   []byte
+	// StaleVersion is set while the witness shows the writer's disk to be stale, and is the version of that disk.
+	StaleVersion *ownership.Version `json:"stale_version,omitempty"`
+	body         []byte
 }
 
 // getTerm returns the term that the claim e starts.

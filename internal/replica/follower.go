@@ -90,11 +90,13 @@ func (f *follower) readEntries(ctx context.Context, window int) (isAtEnd bool, l
 		entries, errs := make([]entry, window), make([]error, window)
 		var reads sync.WaitGroup
 		for offset := range entries {
-			reads.Go(func() { entries[offset], errs[offset] = f.readEntry(ctx, f.history, f.last.Index+1+uint64(offset)) })
+			reads.Go(func() { entries[offset], errs[offset] = f.readAhead(ctx, offset) })
 		}
 		reads.Wait()
 		for offset, next := range entries {
-			if err = errs[offset]; err == nil {
+			if err = errs[offset]; err == nil && next.Kind == kindReference {
+				break
+			} else if err == nil {
 				largestSize, err = max(largestSize, len(next.body)), f.acceptEntry(next)
 			}
 			if err != nil {
@@ -114,6 +116,16 @@ func (f *follower) readEntries(ctx context.Context, window int) (isAtEnd bool, l
 		sleep(ctx, f.getPollPeriod())
 		window = 1
 	}
+}
+
+// readAhead returns the entry that is offset entries after the next one. It leaves a reference unresolved if the bodies up to it exceed the memory for one read.
+func (f *follower) readAhead(ctx context.Context, offset int) (entry, error) {
+	found, err := f.readEntry(ctx, f.history, f.last.Index+1+uint64(offset))
+	fitsMemory := offset == 0 || found.LogBytes-f.last.LogBytes <= int64(f.config.limits.applyBytes/2)
+	if err != nil || found.Kind != kindReference || !fitsMemory {
+		return found, err
+	}
+	return f.resolveReference(ctx, f.history, found)
 }
 
 // acceptEntry adds next to the pending changes.
@@ -186,7 +198,9 @@ func (f *follower) applyIfDue(ctx context.Context, isAtEnd bool) error {
 func (f *follower) claimIfFree(ctx context.Context, checkedAt time.Time) (*Owner, error) {
 	// This process stopped announcing before it followed the log again.
 	isFree := f.last.Kind == kindRelease || f.last.Writer == f.writer
-	if lapsesAt := f.lastReadAt.Add(f.last.Lease); !isFree && checkedAt.Before(lapsesAt) {
+	lapsesAt := f.lastReadAt.Add(f.last.Lease)
+	isHeld := !isFree && checkedAt.Before(lapsesAt)
+	if isHeld && !f.isAheadOfStaleOwner() {
 		f.markBlocked()
 		sleep(ctx, min(time.Until(lapsesAt), f.getPollPeriod()))
 		return nil, ctx.Err()
@@ -206,6 +220,9 @@ func (f *follower) claimIfFree(ctx context.Context, checkedAt time.Time) (*Owner
 	if err := f.applyPending(ctx); err != nil {
 		return nil, err
 	}
+	if err := f.store.WriteState(encodePosition(f.history, f.applied)); err != nil {
+		return nil, err
+	}
 	if err := f.checkLastEntry(ctx); err != nil {
 		return nil, err
 	}
@@ -218,8 +235,26 @@ func (f *follower) claimIfFree(ctx context.Context, checkedAt time.Time) (*Owner
 	if err := f.store.AppendTerms(claim.getTerm()); err != nil {
 		return nil, err
 	}
+	owner := f.startOwner(f.history, claim.position, sentAt)
+	// The previous owner may answer reads until its lease lapses.
+	if isHeld && !sleep(ctx, time.Until(lapsesAt)) {
+		owner.abort(ctx.Err())
+	}
+	if err := owner.CheckLease(); err != nil {
+		owner.Close()
+		return nil, err
+	}
 	f.setRole(RoleOwner, nil)
-	return f.startOwner(f.history, claim.position, sentAt), nil
+	return owner, nil
+}
+
+// isAheadOfStaleOwner reports whether the owner is stale, and this disk has published a later witness than the owner's.
+func (f *follower) isAheadOfStaleOwner() bool {
+	if f.last.StaleVersion == nil {
+		return false
+	}
+	version, _, err := ownership.ReadVersion(f.config.Directory, f.config.PeerID)
+	return err == nil && version > *f.last.StaleVersion
 }
 
 // checkLastEntry fails if the bucket has lost the last entry that was read, so that a claim would leave a gap.

@@ -32,6 +32,8 @@ type Owner struct {
 	stopMaintenance func()
 	// store is nil before Attach.
 	store atomic.Pointer[keystore.Store]
+	// staleVersion is entry.StaleVersion.
+	staleVersion atomic.Pointer[ownership.Version]
 
 	// renewedAt is when the last confirmed entry was first sent.
 	renewedAt atomic.Pointer[time.Time]
@@ -55,6 +57,15 @@ func (o *Owner) Done() <-chan struct{} { return o.ctx.Done() }
 
 // Abort ends the ownership.
 func (o *Owner) Abort(cause error) { o.abort(cause) }
+
+// SetStale tells whether the node is stale. While it is, a standby whose disk has published a later witness takes the lease.
+func (o *Owner) SetStale(isStale bool) {
+	if !isStale {
+		o.staleVersion.Store(nil)
+	} else if version, _, err := ownership.ReadVersion(o.replica.config.Directory, o.replica.config.PeerID); err == nil {
+		o.staleVersion.Store(&version)
+	}
+}
 
 // GetLease describes the bucket to the witness.
 func (o *Owner) GetLease() ownership.Lease {
@@ -134,9 +145,9 @@ func (o *Owner) appendEntry(kind entryKind, body []byte) error {
 		return err
 	}
 	next, sentAt := o.replica.newEntry(*o.tail.Load(), kind, body), time.Now()
-	content := next.encode()
+	next.StaleVersion = o.staleVersion.Load()
 	for o.ctx.Err() == nil {
-		switch err := o.replica.client.createObject(o.ctx, o.history.getObjectName(logObjects, next.Index), content); {
+		switch err := o.replica.writeEntry(o.ctx, o.history, next); {
 		case err == nil:
 			if kind == kindRelease {
 				o.abort(errors.New("it has released the lease"))

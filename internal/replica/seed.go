@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -56,6 +57,8 @@ func (r *Replica) seed(ctx context.Context, previous history) (next history, err
 		if err := r.sealHistory(ctx, previous); err != nil {
 			return next, err
 		}
+	} else if err := r.reserveSeeding(ctx, store); err != nil {
+		return next, err
 	}
 	r.setRole(RoleSeeding, nil)
 	r.updateStatus(func(status *Status) { status.Keys = store.Usage().Keys })
@@ -69,9 +72,21 @@ func (r *Replica) seed(ctx context.Context, previous history) (next history, err
 	return next, errors.Join(err, r.pruneHistory(ctx, next, math.MaxUint64, math.MaxUint64-1))
 }
 
+// reserveSeeding keeps an empty disk from seeding a bucket that a disk with commits has started to seed, which takes longer.
+func (r *Replica) reserveSeeding(ctx context.Context, store *keystore.Store) error {
+	if store.GetLastCommit() > 0 {
+		return r.client.createObject(ctx, seedingName, nil)
+	}
+	_, err := r.client.getObject(ctx, seedingName)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return nil
+	}
+	return cmp.Or(err, fmt.Errorf("a node with keys has started to seed the bucket; if it will not finish, delete the object %q to start without keys", seedingName))
+}
+
 func (r *Replica) uploadSeed(ctx context.Context, h history, store *keystore.Store) error {
 	first := r.newEntry(position{Commit: store.GetLastCommit()}, kindRelease, nil)
-	if err := r.client.createObject(ctx, h.getObjectName(logObjects, first.Index), first.encode()); err != nil {
+	if err := r.writeEntry(ctx, h, first); err != nil {
 		return err
 	}
 	if err := store.SetHistory(h.ID); err != nil {

@@ -214,7 +214,7 @@ func (u *uploader) uploadFile(ctx context.Context, root durable.Directory, file 
 		next, isUploaded := uploaded[digest]
 		if !isUploaded {
 			next = chunk{Name: fmt.Sprintf("%s-%d", namePrefix, len(file.Chunks)), SHA256: digest}
-			if err := u.client.createObject(ctx, u.history.getPrefix(chunkObjects)+next.Name, content); err != nil {
+			if err := u.client.createObjectWithin(ctx, u.history.getPrefix(chunkObjects)+next.Name, content, bulkRequestTimeout); err != nil {
 				return err
 			}
 		}
