@@ -61,8 +61,6 @@ func (f *follower) compareDisk(ctx context.Context, disk keystore.Replication, c
 	isReplaced := slices.Contains(f.history.Replaced, disk.History)
 	if commit == 0 {
 		return true, nil
-	} else if disk.History != f.history.ID && !isReplaced {
-		return false, fmt.Errorf("%w: the disk has %d commits, which are not from this bucket; %s", ErrRefused, commit, reseedHint)
 	}
 	stored, err := f.readContent(ctx, f.history)
 	if err != nil {
@@ -73,6 +71,8 @@ func (f *follower) compareDisk(ctx context.Context, disk keystore.Replication, c
 	switch {
 	case commit <= stored.lastCommit && areWritersKnown && diskWriter == storedWriter:
 		return true, nil
+	case disk.History != f.history.ID && !isReplaced:
+		return false, fmt.Errorf("%w: the disk has %d commits, which are not from this bucket; %s", ErrRefused, commit, reseedHint)
 	case disk.IsDetached && commit > disk.DetachedAt:
 		return false, fmt.Errorf("%w: it lacks commits %d to %d, which the disk made without it; %s", ErrRefused, disk.DetachedAt+1, commit, reseedHint)
 	case isReplaced:

@@ -1,16 +1,26 @@
 package replica
 
 import (
-	"encoding/json"
+	"context"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/keysweep/keysweep/internal/bucket"
 	"github.com/keysweep/keysweep/internal/bucket/buckettest"
 	"github.com/keysweep/keysweep/internal/keystore/base"
 )
+
+func writeOwnership(t *testing.T, config Config, state string) {
+	require.NoError(t, config.Directory.WriteFile("ownership", base.EncodeRecord([]byte(state), 0)))
+}
 
 func TestEmptyDiskWaitsForSeeding(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -40,9 +50,7 @@ func TestStandbyWithLaterWitnessReplacesStaleOwner(t *testing.T) {
 		older.stop()
 
 		config := newConfig(objects, newDisk(t))
-		state, err := json.Marshal(map[string]any{"peer_id": config.PeerID, "version": 7})
-		require.NoError(t, err)
-		require.NoError(t, config.Directory.WriteFile("ownership", base.EncodeRecord(state, 0)))
+		writeOwnership(t, config, `{"peer_id":"peer","version":7}`)
 		stale.SetStale(false)
 		time.Sleep(DefaultLease)
 		current := startProcess(t, config)
@@ -52,5 +60,53 @@ func TestStandbyWithLaterWitnessReplacesStaleOwner(t *testing.T) {
 		stale.SetStale(true)
 		current.waitUntilOwner(t)
 		require.Error(t, stale.CheckLease())
+	})
+}
+
+func TestOwnerWithFailingDiskGivesUpLease(t *testing.T) {
+	for _, failure := range []error{syscall.EIO, syscall.ENOSPC} {
+		synctest.Test(t, func(t *testing.T) {
+			var isFailing atomic.Bool
+			fs := errorfs.Wrap(newDisk(t), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if isFailing.Load() && operation.Kind == errorfs.OpCreate && !strings.Contains(operation.Path, "tables") {
+					return failure
+				}
+				return nil
+			}))
+			owner, err := New(newConfig(&buckettest.Memory{}, fs)).Acquire(t.Context())
+			require.NoError(t, err)
+			defer owner.Close()
+			store, err := openKeystore(fs, owner)
+			require.NoError(t, err)
+			defer store.Close()
+			owner.Attach(store)
+			isFailing.Store(true)
+			time.Sleep(DefaultLease)
+			require.Equal(t, errors.Is(failure, syscall.EIO), owner.CheckLease() != nil, "%v", failure)
+		})
+	}
+}
+
+// readOnlyLogBucket fails each write of an entry.
+type readOnlyLogBucket struct{ bucket.Bucket }
+
+func (b readOnlyLogBucket) Create(ctx context.Context, name string, content []byte) error {
+	if strings.Contains(name, logObjects) {
+		return errDisconnected
+	}
+	return b.Bucket.Create(ctx, name, content)
+}
+
+func TestNodeThatCannotClaimStaysWaiting(t *testing.T) {
+	runWithOwner(t, "until another node claims", func(t *testing.T, objects *buckettest.Memory, owner *testProcess) {
+		owner.stop()
+		waiting := startProcess(t, newConfig(readOnlyLogBucket{objects}, newDisk(t)))
+		for range 10 {
+			time.Sleep(470 * time.Millisecond)
+			require.Equal(t, RoleWaiting, waiting.GetStatus().Role)
+		}
+		startProcess(t, newConfig(objects, owner.fs))
+		time.Sleep(DefaultLease)
+		require.Equal(t, RoleStandby, waiting.GetStatus().Role)
 	})
 }

@@ -63,6 +63,8 @@ func (f *follower) followLog(ctx context.Context) (*Owner, error) {
 			var owner *Owner
 			if owner, err = f.claimIfFree(ctx, startedAt); owner != nil {
 				return owner, nil
+			} else if err != nil {
+				f.failedClaimAfter = f.last.position
 			}
 		}
 		if errors.Is(err, errGap) || errors.Is(err, errOtherWriter) || errors.Is(err, keystore.ErrCorrupt) {
@@ -75,7 +77,9 @@ func (f *follower) followLog(ctx context.Context) (*Owner, error) {
 }
 
 func (f *follower) publishStatus(isAtEnd bool, readAt time.Time) {
-	f.setRole(RoleStandby, nil)
+	if f.last.position != f.failedClaimAfter {
+		f.setRole(RoleStandby, nil)
+	}
 	f.updateStatus(func(status *Status) {
 		status.Keys, status.UnappliedCommits = f.store.Usage().Keys, uint64(max(f.last.Commit, f.diskCommit)-f.diskCommit)
 		if isAtEnd {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/keysweep/keysweep/internal/durable"
 	"github.com/keysweep/keysweep/internal/keystore"
 )
 
@@ -36,11 +37,14 @@ func (o *Owner) Attach(store *keystore.Store) {
 	}
 }
 
-// runChecks saves the disk's position, so that a restart reads little of the log, and ends the ownership of a replaced bucket.
+// runChecks saves the disk's position, so that a restart reads little of the log, and ends the ownership of a failing disk or a replaced bucket.
 func (o *Owner) runChecks(ctx context.Context, store *keystore.Store) {
 	lease := o.replica.config.Lease
 	for checkedAt := time.Now(); sleep(ctx, lease/3); {
-		_ = store.WriteState(nil) // The store counts the error, and an earlier position stays valid.
+		// A full disk still takes removes, and its earlier position stays valid.
+		if err := store.WriteState(nil); err != nil && !durable.IsFull(err) && !errors.Is(err, keystore.ErrClosed) {
+			o.abort(err)
+		}
 		if time.Since(checkedAt) >= leasesPerHistoryCheck*lease {
 			checkedAt = time.Now()
 			if err := o.replica.checkHistory(ctx, o.history); errors.Is(err, ErrRefused) || errors.Is(err, errHistoryReplaced) {

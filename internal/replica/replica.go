@@ -102,6 +102,8 @@ type Replica struct {
 	hasCheckedBucket, hasSeenHistory bool
 	// original is a replaced keystore with commits that the restored one has not read from the log yet. Its path may be empty.
 	original original
+	// failedClaimAfter is the end of the log at the last failed claim. The replica stays in RoleWaiting while the log ends there.
+	failedClaimAfter position
 	// corruptSnapshots has the error of each snapshot that was downloaded and does not open.
 	corruptSnapshots map[position]error
 	// needsFullSnapshot is set from a failed restore until a snapshot that reuses no chunk.

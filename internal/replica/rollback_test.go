@@ -112,8 +112,9 @@ func TestDisksAfterReseed(t *testing.T) {
 		older := owner.fs.copySynced()
 		require.NoError(t, owner.waitUntilOwner(t).store.Put(t.Context(), newKeys(10, 5)))
 		owner.stop()
+		putDetached(t, older, newKeys(20, 1))
 		reseed(t, objects, older)
-		requireKeyCount(t, startProcess(t, newConfig(objects, owner.fs)), 10)
+		requireKeyCount(t, startProcess(t, newConfig(objects, owner.fs)), 11)
 		require.Len(t, listKeptKeystores(owner.fs), 1)
 	})
 	runWithOwner(t, "a damaged ledger is restored", func(t *testing.T, objects *buckettest.Memory, owner *testProcess) {
