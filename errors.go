@@ -14,6 +14,10 @@ var (
 	ErrClosed = errors.New("announcer is closed")
 	// ErrOverloaded is returned when the node cannot take more keys now. A refused Provide saved no key.
 	ErrOverloaded = keystore.ErrOverloaded
+	// ErrDatasetRemoved is returned by a PutDataset that a later RemoveDataset of its name has cancelled.
+	ErrDatasetRemoved = keystore.ErrDatasetRemoved
+	// ErrSyncStartLost is returned for SyncOptions.Restart if the sync could undo a call. That attempt changed nothing.
+	ErrSyncStartLost = keystore.ErrSyncStartLost
 )
 
 // The kinds of ErrOverloaded. Each of them also matches ErrOverloaded.

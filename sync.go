@@ -23,6 +23,10 @@ type SyncOptions struct {
 	DryRun bool
 	// AddOnInputError saves the new keys that the input yielded before an error. Nothing is removed, and the call returns that error.
 	AddOnInputError bool
+	// ID, unless empty, is unique to this sync. With Restart, it names a sync that a failover of the node's bucket has
+	// interrupted. That sync then starts again, or fails with ErrSyncStartLost if a provide, a remove or another sync has followed its first start.
+	ID      string
+	Restart bool
 }
 
 // Sync is SyncKeys with AddOnInputError, and without the guards against truncated input.
@@ -97,7 +101,7 @@ func filterKeys(keys iter.Seq2[multihash.Multihash, error], skippedCount *int64)
 // runSync plans and applies a sync. If keys sets *inputErr, it only adds.
 func (a *Announcer) runSync(ctx context.Context, options SyncOptions, inputErr *error, keys iter.Seq2[[]byte, error]) (keystore.SyncResult, error) {
 	checkOwner := a.startCatchUpCall(ctx)
-	plan, err := a.store.PlanSync(ctx, keys)
+	plan, err := a.store.PlanSyncAttempt(ctx, keys, keystore.SyncAttempt{ID: options.ID, IsRestart: options.Restart})
 	if err != nil {
 		return keystore.SyncResult{}, err
 	}

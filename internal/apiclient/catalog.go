@@ -28,7 +28,9 @@ func formatDatasetRequest(name string, options keysweep.DatasetOptions) (method,
 // PutDataset streams keys to the dataset name, as Sync streams them.
 func (c *Client) PutDataset(ctx context.Context, name string, keys keyinput.Stream, options keysweep.DatasetOptions) (keysweep.DatasetResult, error) {
 	method, path := formatDatasetRequest(name, options)
-	return streamKeys[keysweep.DatasetResult](ctx, c, method, path, keys)
+	return repeatUpload(ctx, c, func(bool) (keysweep.DatasetResult, error) {
+		return streamKeys[keysweep.DatasetResult](ctx, c, method, path, keys)
+	})
 }
 
 // PutDatasetKeys is PutDataset for keys in memory. It reuses connections.
@@ -44,7 +46,8 @@ func (c *Client) RemoveDataset(ctx context.Context, name string) (keysweep.Datas
 
 // Datasets returns the datasets whose names start with prefix, in no order.
 func (c *Client) Datasets(ctx context.Context, prefix string) iter.Seq2[keysweep.Dataset, error] {
-	return fetchJSONLines[keysweep.Dataset](ctx, c, "/v1/datasets?prefix="+url.QueryEscape(prefix))
+	listing := fetchJSONLines[keysweep.Dataset](ctx, c, "/v1/datasets?prefix="+url.QueryEscape(prefix))
+	return resumeListing(ctx, c, listing, filterByName(func(dataset keysweep.Dataset) string { return dataset.Name }))
 }
 
 // Prioritize makes the node announce the saved ones of keys ahead of a backlog.
@@ -65,7 +68,8 @@ func (c *Client) Allow(ctx context.Context, keys []multihash.Multihash) (keyswee
 
 // Denials returns the denied keys, in no order.
 func (c *Client) Denials(ctx context.Context) iter.Seq2[httpapi.DeniedKey, error] {
-	return fetchJSONLines[httpapi.DeniedKey](ctx, c, "/v1/denials")
+	listing := fetchJSONLines[httpapi.DeniedKey](ctx, c, "/v1/denials")
+	return resumeListing(ctx, c, listing, filterByName(func(denied httpapi.DeniedKey) string { return denied.CID }))
 }
 
 // Resend makes the node send the records of the saved ones of keys again.
@@ -93,7 +97,7 @@ func fetchJSONLines[T any](ctx context.Context, client *Client, path string) ite
 			if err := decoder.Decode(&value); errors.Is(err, io.EOF) {
 				return
 			} else if err != nil {
-				yield(value, client.newNoResponseError(err))
+				yield(value, listingError{client.newNoResponseError(err)})
 				return
 			} else if !yield(value, nil) {
 				return

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/multiformats/go-multihash"
 
@@ -26,6 +27,8 @@ type Client struct {
 	httpClient *http.Client
 	// replicas is nil unless NewFailover made the client.
 	replicas *replicaSet
+	// mayRepeatInput is nil unless WithRepeatableInput made the client.
+	mayRepeatInput func(cause error) bool
 }
 
 // New returns a client of the node at address, which is HOST:PORT or an HTTP or HTTPS URL. token may be empty.
@@ -36,11 +39,11 @@ func New(address, token string) (*Client, error) {
 	}
 	parsed, err := url.Parse(baseURL)
 	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
-		return nil, fmt.Errorf("address %q must be HOST:PORT or an http or https URL", address)
+		return nil, fmt.Errorf("address %q must be HOST:PORT or an http or https URL", RedactAddress(address))
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
-	return &Client{strings.TrimSuffix(baseURL, "/"), token, &http.Client{Transport: transport}, nil}, nil
+	return &Client{baseURL: strings.TrimSuffix(baseURL, "/"), token: token, httpClient: &http.Client{Transport: transport}}, nil
 }
 
 // Provide is ProvideKeys without options and counts.
@@ -72,30 +75,17 @@ func encodeKeys(keys []multihash.Multihash) io.Reader {
 	return bytes.NewReader(body)
 }
 
-// SyncOptions is the fields of keysweep.SyncOptions that the API accepts.
-type SyncOptions struct {
-	AllowEmpty, AllowShrink, DryRun bool
-}
-
-// Sync replaces the saved keys. If keys yields an error, Sync aborts the
-// request, so that nothing is removed, and returns that error. keys is read on
-// another goroutine, which may still be blocked in it when a failed Sync returns.
-func (c *Client) Sync(ctx context.Context, keys keyinput.Stream, options SyncOptions) (keysweep.SyncResult, error) {
-	path := "/v1/sync"
-	if options.DryRun {
-		path += "/dry-run" // An older node would ignore the dry_run parameter, and apply the sync.
-	}
-	path += fmt.Sprintf("?allow_empty=%t&allow_shrink=%t", options.AllowEmpty, options.AllowShrink)
-	return streamKeys[keysweep.SyncResult](ctx, c, http.MethodPost, path, keys)
-}
-
 // streamKeys sends keys as the body of one request, and aborts it if they yield an error.
 func streamKeys[T any](ctx context.Context, c *Client, method, path string, keys keyinput.Stream) (T, error) {
+	var reader sync.WaitGroup
+	if c.mayRepeatInput != nil {
+		defer reader.Wait() // The next attempt must not read keys at the same time.
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	body, bodyWriter := io.Pipe()
 	context.AfterFunc(ctx, func() { bodyWriter.CloseWithError(ctx.Err()) })
-	go func() {
+	reader.Go(func() {
 		_, err := keyinput.WriteLines(bodyWriter, func(yield func(multihash.Multihash, error) bool) {
 			keys(func(key multihash.Multihash, err error) bool {
 				if err != nil {
@@ -105,7 +95,7 @@ func streamKeys[T any](ctx context.Context, c *Client, method, path string, keys
 			})
 		})
 		bodyWriter.CloseWithError(cmp.Or(err, ctx.Err()))
-	}()
+	})
 	// net/http reports a broken connection only after its read of body returns, which idle input would prevent.
 	client := c.withCloseCallback(func() { bodyWriter.CloseWithError(errConnectionClosed) })
 	defer client.httpClient.CloseIdleConnections()
@@ -117,7 +107,9 @@ func streamKeys[T any](ctx context.Context, c *Client, method, path string, keys
 }
 
 // Keys returns every saved key. The stream ends with an error if the response is incomplete.
-func (c *Client) Keys(ctx context.Context) keyinput.Stream { return c.fetchKeys(ctx, "/v1/keys") }
+func (c *Client) Keys(ctx context.Context) keyinput.Stream {
+	return resumeListing(ctx, c, c.fetchKeys(ctx, "/v1/keys"), newKeyFilter)
+}
 
 // SampleKeys returns up to count saved keys, chosen at random.
 func (c *Client) SampleKeys(ctx context.Context, count int) ([]multihash.Multihash, error) {

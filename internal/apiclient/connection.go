@@ -18,9 +18,13 @@ func (c *Client) withCloseCallback(onClose func()) *Client {
 		if err != nil {
 			return nil, err
 		}
+		// A reset tells the node at once that the upload is abandoned. A FIN would queue behind the unread body.
+		_ = connection.(*net.TCPConn).SetLinger(0)
 		return &closeCallbackConn{connection, onClose}, nil
 	}
-	return &Client{c.baseURL, c.token, &http.Client{Transport: transport}, c.replicas}
+	client := *c
+	client.httpClient = &http.Client{Transport: transport}
+	return &client
 }
 
 type closeCallbackConn struct {

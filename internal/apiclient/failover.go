@@ -36,6 +36,8 @@ type replicaSet struct {
 	nodes []*Client
 	// owner is nil until a search has found one.
 	owner atomic.Pointer[Client]
+	// interruptedWrites counts the requests other than GET that a failover has left without a result.
+	interruptedWrites atomic.Int64
 }
 
 // NewFailover returns a client of whichever node at addresses is the owner of their bucket.
@@ -79,6 +81,9 @@ func (c *Client) sendToOwner(ctx context.Context, method, path string, body io.R
 			if response, err = c.sendWhileOwner(ctx, owner, method, path, body); !IsFailover(err) {
 				return response, err
 			}
+			if method != http.MethodGet {
+				c.replicas.interruptedWrites.Add(1)
+			}
 			if c.replicas.owner.CompareAndSwap(owner, nil); body != nil && !isBuffered {
 				return nil, fmt.Errorf("%w: %w", ErrStreamInterrupted, err)
 			}
@@ -94,21 +99,22 @@ func (c *Client) sendToOwner(ctx context.Context, method, path string, body io.R
 	}
 }
 
-// sendWhileOwner abandons the request once another node is the owner. A paused or partitioned node would never answer it.
+// sendWhileOwner abandons the request, or its response, once another node is the owner. A paused or partitioned node would never answer it.
 func (c *Client) sendWhileOwner(ctx context.Context, owner *Client, method, path string, body io.Reader) (io.ReadCloser, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	watchCtx, stopWatching := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
-	defer watcher.Wait()
-	defer stopWatching()
+	stop := func() {
+		cancel(nil)
+		watcher.Wait()
+	}
 	watcher.Go(func() {
 		for {
 			select {
-			case <-watchCtx.Done():
+			case <-ctx.Done():
 				return
 			case <-time.After(ownerPollTimeout):
 			}
-			if successor, _ := c.replicas.findOwner(watchCtx, owner); successor != nil {
+			if successor, _ := c.replicas.findOwner(ctx, owner); successor != nil {
 				cancel(errOwnerChanged)
 			}
 		}
@@ -117,19 +123,19 @@ func (c *Client) sendWhileOwner(ctx context.Context, owner *Client, method, path
 	target.baseURL, target.replicas = owner.baseURL, nil
 	response, err := target.sendRequest(ctx, method, path, body)
 	if err != nil {
-		cancel(nil)
+		stop()
 		return nil, err
 	}
-	return cancellingBody{response, cancel}, nil
+	return cancellingBody{response, stop}, nil
 }
 
 type cancellingBody struct {
 	io.ReadCloser
-	cancel context.CancelCauseFunc
+	cancel func()
 }
 
 func (b cancellingBody) Close() error {
-	defer b.cancel(nil)
+	defer b.cancel()
 	return b.ReadCloser.Close()
 }
 
@@ -148,13 +154,13 @@ func (s *replicaSet) findOwner(ctx context.Context, excluded *Client) (owner *Cl
 	var peerID string
 	for index, node := range s.nodes {
 		switch replication := stats[index].Replication; {
-		case IsFailover(errs[index]):
+		case IsOutcomeUnknown(errs[index]):
 		case errs[index] != nil:
 			return nil, errs[index]
 		case replication == nil:
-			return nil, fmt.Errorf("%w, but %s has none", ErrNotReplicas, node.baseURL)
+			return nil, fmt.Errorf("%w, but %s has none", ErrNotReplicas, RedactAddress(node.baseURL))
 		case stats[index].PeerID != cmp.Or(peerID, stats[index].PeerID):
-			return nil, fmt.Errorf("%w, but %s has another peer ID", ErrNotReplicas, node.baseURL)
+			return nil, fmt.Errorf("%w, but %s has another peer ID", ErrNotReplicas, RedactAddress(node.baseURL))
 		default:
 			if peerID = stats[index].PeerID; replication.Role == keysweep.RoleOwner {
 				owner = node

@@ -1,6 +1,7 @@
 package apiclient
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/multiformats/go-multihash"
@@ -32,7 +34,19 @@ type StatusError struct {
 
 func (e *StatusError) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Body.Error, e.Code) }
 
-func (e *StatusError) Unwrap() error { return e.Body.GetCause() }
+// Unwrap returns ErrNoResponse for the statuses with which a proxy reports that, and the node itself never responds.
+func (e *StatusError) Unwrap() error {
+	if e.Code == http.StatusBadGateway || e.Code >= http.StatusGatewayTimeout {
+		return ErrNoResponse
+	}
+	return e.Body.GetCause()
+}
+
+// IsOutcomeUnknown reports whether a provide or remove that failed with err may have taken effect.
+func IsOutcomeUnknown(err error) bool {
+	status, hasStatus := errors.AsType[*StatusError](err)
+	return IsFailover(err) || hasStatus && status.Code == http.StatusInternalServerError
+}
 
 // sendRequest returns the body of a 200 response, which the caller closes.
 func (c *Client) sendRequest(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
@@ -49,6 +63,10 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body io.R
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}
+	route, _, _ := strings.Cut(path, "?")
+	if httpapi.IsListingPath(route) {
+		request.Header.Set(httpapi.EndMarkerHeader, "true")
+	}
 	response, err := c.httpClient.Do(request)
 	if err != nil {
 		return nil, c.newNoResponseError(errors.Unwrap(err)) // *url.Error would repeat the URL.
@@ -57,11 +75,20 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body io.R
 		defer response.Body.Close()
 		return nil, readStatusError(response)
 	}
-	return response.Body, nil
+	if httpapi.IsListingPath(route) {
+		return requireEndMarker(response), nil
+	}
+	// Reading the body here makes a failure within it one of the request, which a failover repeats.
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, c.newNoResponseError(err)
+	}
+	return io.NopCloser(bytes.NewReader(content)), nil
 }
 
 func (c *Client) newNoResponseError(cause error) error {
-	return fmt.Errorf("%w from %s: %w", ErrNoResponse, c.baseURL, cause)
+	return fmt.Errorf("%w from %s: %w", ErrNoResponse, RedactAddress(c.baseURL), cause)
 }
 
 func readStatusError(response *http.Response) *StatusError {
@@ -95,9 +122,9 @@ func (c *Client) fetchKeys(ctx context.Context, path string) keyinput.Stream {
 		defer body.Close()
 		for key, err := range keyinput.ReadLines(body) {
 			if incomplete, ok := errors.AsType[keyinput.IncompleteError](err); ok {
-				err = c.newNoResponseError(errors.New(incomplete.Cause))
+				err = listingError{c.newNoResponseError(errors.New(incomplete.Cause))}
 			} else if err != nil {
-				err = c.newNoResponseError(err)
+				err = listingError{c.newNoResponseError(err)}
 			}
 			if !yield(key, err) {
 				return

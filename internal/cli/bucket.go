@@ -19,11 +19,7 @@ import (
 	"github.com/keysweep/keysweep/internal/replica"
 )
 
-const (
-	minLease = time.Second
-	// maxUploadAttempts bounds how often a command sends its files again after a failover.
-	maxUploadAttempts = 3
-)
+const minLease = time.Second
 
 // bucketOptions is the flags that select a bucket.
 type bucketOptions struct {
@@ -80,8 +76,7 @@ The command reads the same flags, variables and --config file as "keysweep serve
 	return command
 }
 
-// runOnReplicas runs a command against the owner among several nodes. The client repeats
-// most requests by itself; one that streams its input is repeated here, if that input is files.
+// runOnReplicas runs a command against the owner among several nodes.
 func (o *clientOptions) runOnReplicas(command *cobra.Command, args []string, run func(*cobra.Command, *apiclient.Client, []string) error) error {
 	var addresses []string
 	for _, address := range o.addresses {
@@ -91,28 +86,52 @@ func (o *clientOptions) runOnReplicas(command *cobra.Command, args []string, run
 	if err != nil {
 		return newSettingError(command.Flags(), apiFlag, err)
 	}
-	for attempt := 1; ; attempt++ {
-		err := run(command, client, args)
-		if errors.Is(err, apiclient.ErrNotReplicas) {
-			return newSettingError(command.Flags(), apiFlag, err)
+	err = run(command, client, args)
+	if errors.Is(err, apiclient.ErrNotReplicas) {
+		return newSettingError(command.Flags(), apiFlag, err)
+	}
+	if count := client.CountInterruptedWrites(); err == nil && count > 0 {
+		command.PrintErrf("note: repeated %s after a failover; the counts may omit what was applied before it\n", formatCount(count, "request"))
+	}
+	return err
+}
+
+// newRereadCheck returns a function that reports whether another pass over in yields the same keys. It is nil if in has a stream.
+func newRereadCheck(in *input) func() bool {
+	files := map[string]os.FileInfo{}
+	for _, argument := range in.arguments {
+		if _, err := parseKeyArgument(argument); err == nil {
+			continue
 		}
-		if !errors.Is(err, apiclient.ErrStreamInterrupted) || attempt == maxUploadAttempts || !canRereadInput(args) || command.Context().Err() != nil {
-			return err
+		info, err := os.Stat(argument)
+		if argument == stdinArgument || err != nil || !info.Mode().IsRegular() {
+			return nil
 		}
-		command.PrintErrf("%v; starting again\n", err)
+		files[argument] = info
+	}
+	return func() bool {
+		for path, before := range files {
+			if after, err := os.Stat(path); err != nil || !os.SameFile(before, after) || after.Size() != before.Size() || !after.ModTime().Equal(before.ModTime()) {
+				return false
+			}
+		}
+		return true
 	}
 }
 
-// canRereadInput reports whether args names a regular file, and no stream.
-func canRereadInput(args []string) (hasFile bool) {
-	for _, argument := range args {
-		info, err := os.Stat(argument)
-		if argument == stdinArgument || err == nil && !info.Mode().IsRegular() {
+// allowRereads returns a client that uploads in again after a failover, if in is keys and unchanged regular files.
+func allowRereads(client *apiclient.Client, in *input, progress *progress) *apiclient.Client {
+	canReread := newRereadCheck(in)
+	if canReread == nil {
+		return client
+	}
+	return client.WithRepeatableInput(func(cause error) bool {
+		if !canReread() {
 			return false
 		}
-		hasFile = hasFile || err == nil
-	}
-	return hasFile
+		progress.printLine(fmt.Sprintf("%v; starting again", cause))
+		return true
+	})
 }
 
 // describeStandby returns the verdict of a node that does not hold its bucket's lease.

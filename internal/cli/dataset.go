@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -55,7 +56,7 @@ func newDatasetWriteCommand(name, summary string, replaces bool) *cobra.Command 
 		var roots rootList
 		input.onRoot, input.refuseEmptyFiles = roots.addRoot, !options.AllowEmpty
 		progress := newProgress(command, input.byteCount, unitBytes)
-		result, err := client.PutDataset(command.Context(), args[0], delayEndOfInput(input.readKeys(progress)), options)
+		result, err := allowRereads(client, input, progress).PutDataset(command.Context(), args[0], delayEndOfInput(input.readKeys(progress)), options)
 		progress.clearLine()
 		if err != nil {
 			return err
@@ -91,15 +92,25 @@ func newDatasetRemoveCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}, func(command *cobra.Command, client *apiclient.Client, names []string) error {
 		var missing []string
+		existed, err := findDatasetsBeforeFailover(command.Context(), client, names)
+		if err != nil {
+			return err
+		}
 		for _, name := range names {
+			interruptedCount := client.CountInterruptedWrites()
 			result, err := client.RemoveDataset(command.Context(), name)
-			if errors.Is(err, keysweep.ErrNoDataset) {
+			removedKeys := formatCount(result.Removed, "key")
+			if client.CountInterruptedWrites() > interruptedCount && existed[name] && errors.Is(err, keysweep.ErrNoDataset) {
+				// The interrupted attempt removed the dataset, and the last one removed what was left of its keys.
+				removedKeys, err = "the keys that nothing else holds", nil
+			}
+			if delete(existed, name); errors.Is(err, keysweep.ErrNoDataset) {
 				missing = append(missing, name)
 				continue
 			} else if err != nil {
 				return err
 			}
-			if _, err := fmt.Fprintf(command.OutOrStdout(), "removed %s and %s\n", name, formatCount(result.Removed, "key")); err != nil {
+			if _, err := fmt.Fprintf(command.OutOrStdout(), "removed %s and %s\n", name, removedKeys); err != nil {
 				return err
 			}
 		}
@@ -108,6 +119,24 @@ func newDatasetRemoveCommand() *cobra.Command {
 		}
 		return nil
 	})
+}
+
+// findDatasetsBeforeFailover returns which of names exist, for a client that may repeat a removal. Only
+// that tells a dataset that never existed from one that an interrupted attempt has removed.
+func findDatasetsBeforeFailover(ctx context.Context, client *apiclient.Client, names []string) (map[string]bool, error) {
+	exists, prefix := map[string]bool{}, ""
+	if !client.HasReplicas() {
+		return exists, nil
+	} else if len(names) == 1 {
+		prefix = names[0]
+	}
+	for dataset, err := range client.Datasets(ctx, prefix) {
+		if err != nil {
+			return nil, err
+		}
+		exists[dataset.Name] = true
+	}
+	return exists, nil
 }
 
 func newDatasetListCommand() *cobra.Command {

@@ -145,7 +145,7 @@ func (s *directorySync) sendFile(ctx context.Context, file *carFile) (result key
 	}
 	options := keysweep.DatasetOptions{Replace: true, Version: file.version, AllowEmpty: true}
 	if len(buffered) > maxBufferedKeys {
-		result, err = s.client.PutDataset(ctx, file.name, keys, options)
+		result, err = allowRereads(s.client, &input{arguments: []string{file.path}}, s.progress).PutDataset(ctx, file.name, keys, options)
 	} else {
 		result, err = s.client.PutDatasetKeys(ctx, file.name, buffered, options)
 	}

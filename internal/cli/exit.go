@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/apiclient"
 )
 
@@ -40,7 +41,7 @@ func getExitCode(err error) int {
 	if exit, ok := errors.AsType[exitError](err); ok {
 		return exit.code
 	}
-	if errors.Is(err, apiclient.ErrNoResponse) {
+	if errors.Is(err, apiclient.ErrNoResponse) || errors.Is(err, keysweep.ErrSyncStartLost) {
 		return exitUnavailable
 	}
 	if status, ok := errors.AsType[*apiclient.StatusError](err); ok {

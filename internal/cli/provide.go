@@ -115,7 +115,12 @@ func newBatchCommand(command *cobra.Command, sender batchSender) *cobra.Command 
 			if len(keys) == 0 {
 				return nil
 			}
-			return retryOverloaded(ctx, retryTimeout, progress.reportRetry, func() error { return sender.sendBatch(ctx, client, keys, areRoots) })
+			interruptedCount := client.CountInterruptedWrites()
+			err := retryOverloaded(ctx, retryTimeout, progress.reportRetry, func() error { return sender.sendBatch(ctx, client, keys, areRoots) })
+			if err != nil && (apiclient.IsOutcomeUnknown(err) || client.CountInterruptedWrites() > interruptedCount) {
+				return fmt.Errorf("%w; the node may also have applied this request of %s", err, formatCount(len(keys), "key"))
+			}
+			return err
 		}
 		err = visitBatches(ctx, input.readKeys(progress), func(batch []multihash.Multihash) error {
 			rootKeys, otherKeys := roots.splitBatch(batch)

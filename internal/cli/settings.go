@@ -112,6 +112,15 @@ func explainFlagError(_ *cobra.Command, err error) error {
 	if invalid, ok := errors.AsType[*pflag.InvalidValueError](err); ok {
 		return newValueError(invalid.GetFlag(), "--"+invalid.GetFlag().Name, invalid.GetValue(), invalid.Unwrap())
 	}
+	// pflag's messages for these repeat the whole argument, whose value may be a token.
+	if unknown, ok := errors.AsType[*pflag.NotExistError](err); ok && strings.Contains(unknown.GetSpecifiedShortnames(), "=") {
+		name, _, _ := strings.Cut(unknown.GetSpecifiedShortnames(), "=")
+		return fmt.Errorf("unknown flag: -%s; a long flag starts with two dashes", name)
+	}
+	if malformed, ok := errors.AsType[*pflag.InvalidSyntaxError](err); ok {
+		name, _, _ := strings.Cut(malformed.GetSpecifiedFlag(), "=")
+		return fmt.Errorf("bad flag syntax: %s", name)
+	}
 	return err
 }
 

@@ -90,10 +90,10 @@ func fetchReports(ctx context.Context, addresses []string, clients []*apiclient.
 		group.Go(func() error {
 			stats, err := client.Stats(ctx)
 			if err != nil {
-				reports[i] = nodeReport{Node: addresses[i], Error: addClientHint(err).Error()}
-				return newExitError(getExitCode(err), "no stats from %s", addresses[i])
+				reports[i] = nodeReport{Node: apiclient.RedactAddress(addresses[i]), Error: addClientHint(err).Error()}
+				return newExitError(getExitCode(err), "no stats from %s", apiclient.RedactAddress(addresses[i]))
 			}
-			reports[i] = nodeReport{Node: addresses[i], Stats: &stats}
+			reports[i] = nodeReport{Node: apiclient.RedactAddress(addresses[i]), Stats: &stats}
 			return nil
 		})
 	}

@@ -44,7 +44,7 @@ interrupted before the input ends, nothing changes.
 		// A failed export leaves an empty file, which the other files would hide from the node's guards.
 		input.refuseEmptyFiles = !options.AllowEmpty && len(args) > 1
 		progress := newProgress(command, input.byteCount, unitBytes)
-		result, err := client.Sync(command.Context(), delayEndOfInput(input.readKeys(progress)), options)
+		result, err := allowRereads(client, input, progress).Sync(command.Context(), delayEndOfInput(input.readKeys(progress)), options)
 		progress.clearLine()
 		if err != nil {
 			return explainSyncError(err)

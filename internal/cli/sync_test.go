@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -73,8 +75,14 @@ func TestSyncRefusesOutputOfFailedKeysCommand(t *testing.T) {
 }
 
 func TestSyncWithIdleInputFailsWhenConnectionCloses(t *testing.T) {
-	started := make(chan string, 1)
-	server := serveFakeNode(t, &apitest.Node{Intercept: func(method string) error { started <- method; return nil }})
+	started, handler := make(chan struct{}), newNodeHandler(&apitest.Node{})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/sync/input" {
+			close(started)
+		}
+		handler.ServeHTTP(w, r)
+	}))
+	defer server.Close()
 	stdin, stdinWriter := io.Pipe()
 	defer stdinWriter.Close()
 	go func() {
@@ -83,7 +91,7 @@ func TestSyncWithIdleInputFailsWhenConnectionCloses(t *testing.T) {
 	}()
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
-	requireResult(t, runWithStreams(ctx, stdin, io.Discard, "sync"), exitUnavailable, "no complete response")
+	requireResult(t, runWithStreams(ctx, stdin, io.Discard, "sync", "--api", server.URL), exitUnavailable, "no complete response")
 }
 
 func TestSyncRefusesOneEmptyFileAmongOthers(t *testing.T) {

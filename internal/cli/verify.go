@@ -79,7 +79,7 @@ func (o *verifyOptions) runCommand(command *cobra.Command, args []string) error 
 		if err != nil {
 			return newSettingError(command.Flags(), apiFlag, err)
 		}
-		nodes = append(nodes, &nodeDiagnosis{Node: address, client: client})
+		nodes = append(nodes, &nodeDiagnosis{Node: apiclient.RedactAddress(address), client: client})
 	}
 	var report *verifyReport
 	var err error

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"crypto/subtle"
 	"net/http"
 	"net/netip"
@@ -25,11 +26,29 @@ func (s *server) requireToken(next http.Handler) http.Handler {
 			return newStatusError(http.StatusUnauthorized, "the bearer token is missing or wrong")
 		case !isReadOnly(r):
 			return newStatusError(http.StatusForbidden, "the token is read-only; this request needs the node's api-token")
+		default:
+			r = r.WithContext(context.WithValue(r.Context(), readTokenKey{}, true))
 		}
-		protectConnection(r)
+		if err := protectConnection(r); err != nil {
+			return err
+		}
 		next.ServeHTTP(w, r)
 		return nil
 	})
+}
+
+// readTokenKey marks the context of a request that has the read-only token.
+type readTokenKey struct{}
+
+// perToken is one limit for each token, so that the read-only token cannot use up that of the other.
+type perToken[T any] struct{ readWrite, readOnly T }
+
+// selectValue returns the value for the request that ctx belongs to.
+func (p perToken[T]) selectValue(ctx context.Context) T {
+	if ctx.Value(readTokenKey{}) != nil {
+		return p.readOnly
+	}
+	return p.readWrite
 }
 
 func hasToken(r *http.Request, expected string) bool {

@@ -15,7 +15,10 @@ type backupResponse struct {
 }
 
 func (s *server) handleBackup(w http.ResponseWriter, r *http.Request) error {
-	directory := r.URL.Query().Get("directory")
+	var directory string
+	if err := parseParameters(r, map[string]*string{"directory": &directory}, nil); err != nil {
+		return err
+	}
 	if !filepath.IsAbs(directory) {
 		return fmt.Errorf("%w: parameter directory is %q, must be an absolute path", ErrInvalidDirectory, directory)
 	}

@@ -42,6 +42,7 @@ type DeniedKey struct {
 type catalogServer struct {
 	*server
 	catalog CatalogNode
+	uploads *datasetUploads
 }
 
 // addCatalogRoutes adds the routes of CatalogNode to routes, and returns routes.
@@ -50,11 +51,10 @@ func (s *server) addCatalogRoutes(routes map[string]handlerFunc) map[string]hand
 	if !hasCatalog {
 		return routes
 	}
-	c := catalogServer{s, node}
-	putDataset := limitConcurrency(maxDatasetUploads, c.handlePutDataset)
-	routes["PUT /v1/dataset"], routes["POST /v1/dataset"], routes["DELETE /v1/dataset"] = putDataset, putDataset, c.handleRemoveDataset
-	routes["GET /v1/datasets"] = limitConcurrency(maxConcurrentListings, c.handleDatasets)
-	routes["GET /v1/denials"] = limitConcurrency(maxConcurrentListings, c.handleDenials)
+	c := catalogServer{s, node, &datasetUploads{limit: make(concurrencyLimit, maxDatasetUploads)}}
+	routes["PUT /v1/dataset"], routes["POST /v1/dataset"], routes["DELETE /v1/dataset"] = c.handlePutDataset, c.handlePutDataset, c.handleRemoveDataset
+	routes["GET /v1/datasets"] = newListingHandler(c.handleDatasets)
+	routes["GET /v1/denials"] = newListingHandler(c.handleDenials)
 	routes["POST /v1/deny"], routes["POST /v1/allow"] = newBatchHandler(s, node.Deny), newBatchHandler(s, node.Allow)
 	routes["POST /v1/resend"], routes["POST /v1/resend-all"] = newBatchHandler(s, node.Resend), c.handleResendAll
 	routes["POST /v1/prioritize"] = newBatchHandler(s, func(ctx context.Context, keys []multihash.Multihash) (struct{}, error) {
@@ -95,11 +95,13 @@ func (c catalogServer) handlePutDataset(w http.ResponseWriter, r *http.Request) 
 	if err := parseParameters(r, map[string]*string{"name": &name, "version": &options.Version}, map[string]*bool{"allow_empty": &options.AllowEmpty}); err != nil {
 		return err
 	}
-	result, err := c.catalog.PutDataset(r.Context(), name, readBodyKeys(r, newBodyReader(w, r.Body, streamIdleTimeout)), options)
-	if err != nil {
-		return err
-	}
-	return writeJSON(w, http.StatusOK, result)
+	return c.uploads.runUpload(w, r, name, func(ctx context.Context, keys keyinput.Stream) error {
+		result, err := c.catalog.PutDataset(ctx, name, keys, options)
+		if err != nil {
+			return err
+		}
+		return writeJSON(w, http.StatusOK, result)
+	})
 }
 
 func (c catalogServer) handleRemoveDataset(w http.ResponseWriter, r *http.Request) error {
@@ -140,6 +142,9 @@ func (c catalogServer) handleDatasets(w http.ResponseWriter, r *http.Request) er
 }
 
 func (c catalogServer) handleDenials(w http.ResponseWriter, r *http.Request) error {
+	if err := parseBoolParameters(r, nil); err != nil {
+		return err
+	}
 	return c.writeJSONLines(w, r, func(yield func(any, error) bool) {
 		for denied, err := range c.catalog.Denials(r.Context()) {
 			if !yield(DeniedKey{keyinput.FormatKey(denied.Key), denied.Denial}, err) {

@@ -75,12 +75,9 @@ func newBodyReader(w http.ResponseWriter, body io.Reader, idleTimeout time.Durat
 }
 
 func (r *bodyReader) Read(buffer []byte) (int, error) {
-	if err := r.controller.SetReadDeadline(time.Now().Add(r.idleTimeout)); err != nil {
+	if err := r.startRead(); err != nil {
 		return 0, err
 	}
-	r.mutex.Lock()
-	r.readStartedAt = time.Now()
-	r.mutex.Unlock()
 
 	byteCount, err := r.body.Read(buffer)
 
@@ -95,12 +92,36 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
-// abortIfSlow fails a read in progress with cause, if all reads together have taken longer than maxWait.
-func (r *bodyReader) abortIfSlow(maxWait time.Duration, cause error) {
+func (r *bodyReader) startRead() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !r.readStartedAt.IsZero() && r.totalWait+time.Since(r.readStartedAt) > maxWait {
-		r.abortErr = cause
+	if r.abortErr != nil {
+		return r.abortErr
+	}
+	r.readStartedAt = time.Now()
+	return r.controller.SetReadDeadline(r.readStartedAt.Add(r.idleTimeout))
+}
+
+// abortIfSlow fails a read in progress with cause, if all reads together have taken longer than maxWait.
+func (r *bodyReader) abortIfSlow(maxWait time.Duration, cause error) {
+	r.abortIf(cause, func() bool { return !r.readStartedAt.IsZero() && r.totalWait+time.Since(r.readStartedAt) > maxWait })
+}
+
+// abortIfIdle fails a read in progress with cause, if it alone has taken longer than maxWait.
+func (r *bodyReader) abortIfIdle(maxWait time.Duration, cause error) {
+	r.abortIf(cause, func() bool { return !r.readStartedAt.IsZero() && time.Since(r.readStartedAt) > maxWait })
+}
+
+// abortReads fails a read in progress, and all later ones, with cause.
+func (r *bodyReader) abortReads(cause error) { r.abortIf(cause, func() bool { return true }) }
+
+func (r *bodyReader) abortIf(cause error, condition func() bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !condition() {
+		return
+	}
+	if r.abortErr = cause; !r.readStartedAt.IsZero() {
 		_ = r.controller.SetReadDeadline(time.Now())
 	}
 }

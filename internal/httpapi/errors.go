@@ -47,6 +47,8 @@ var errorKinds = []errorKind{
 	{cause: keysweep.ErrCapacity, status: http.StatusTooManyRequests, code: "capacity", retryAfter: "60", remedy: "remove keys, raise the node's limits or add a node"},
 	{cause: keysweep.ErrDiskFull, status: http.StatusTooManyRequests, code: "disk-full", retryAfter: "60", remedy: "free space on the node's disk"},
 	{cause: keysweep.ErrSyncInProgress, status: http.StatusConflict, code: "sync-in-progress"},
+	{cause: keysweep.ErrSyncStartLost, status: http.StatusConflict, code: "sync-start-lost", remedy: "the sync undid no call; repeat it with a current list"},
+	{cause: keysweep.ErrDatasetRemoved, status: http.StatusConflict, code: "dataset-removed"},
 	{cause: keysweep.ErrOverloaded, status: http.StatusTooManyRequests, code: "busy", retryAfter: "1"},
 	{cause: keysweep.ErrSyncEmpty, status: http.StatusUnprocessableEntity, code: "sync-empty", remedy: "if that is intended, use allow_empty=true"},
 	{cause: keysweep.ErrSyncShrink, status: http.StatusUnprocessableEntity, code: "sync-shrink", remedy: "if it is complete, use allow_shrink=true"},

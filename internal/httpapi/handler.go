@@ -45,8 +45,8 @@ type Config struct {
 type server struct {
 	node        Node
 	config      Config
-	keyBudget   *keyBudget
-	verifyLimit concurrencyLimit
+	keyBudget   perToken[*keyBudget]
+	verifyLimit perToken[concurrencyLimit]
 	backupMutex sync.Mutex
 }
 
@@ -58,27 +58,32 @@ func NewHandler(node Node, config Config) http.Handler {
 	s := &server{
 		node:        node,
 		config:      config,
-		keyBudget:   newKeyBudget(maxBatchKeys),
-		verifyLimit: make(concurrencyLimit, maxConcurrentVerifications),
+		keyBudget:   perToken[*keyBudget]{newKeyBudget(maxBatchKeys), newKeyBudget(maxReadOnlyBudgetKeys)},
+		verifyLimit: newTokenLimits(maxConcurrentVerifications),
 	}
 	metrics := newMetrics(node, config.Version)
+	syncs := &syncSessions{server: s, sessions: map[string]*syncSession{}}
 	mux := http.NewServeMux()
 	for pattern, handle := range s.addCatalogRoutes(map[string]handlerFunc{
 		"POST /v1/provide":         s.handleProvide,
 		"POST /v1/remove":          s.handleRemove,
 		"POST /v1/sync":            s.newSyncHandler(keysweep.SyncOptions{}),
 		"POST /v1/sync/dry-run":    s.newSyncHandler(keysweep.SyncOptions{DryRun: true}),
+		"POST /v1/sync/start":      syncs.handleStart,
+		"POST /v1/sync/renew":      syncs.handleRenew,
+		"POST /v1/sync/input":      syncs.handleInput,
+		"POST /v1/sync/cancel":     syncs.handleCancel,
 		"POST /v1/resume":          s.handleResume,
 		"POST /v1/findable":        s.handleCountFindable,
 		"POST /v1/backup":          s.handleBackup,
 		"POST /v1/verify/{cid...}": newKeyHandler(s.verifyKey),
-		"GET /v1/keys":             limitConcurrency(maxConcurrentListings, s.handleKeys),
+		"GET /v1/keys":             newListingHandler(s.handleKeys),
 		"GET /v1/keys/{cid...}":    newKeyHandler(node.KeyStatus),
 		"GET /v1/sample":           limitConcurrency(maxLargeResponses, s.handleSample),
 		"GET /v1/stats":            newValueHandler(node.Stats),
 		"GET /v1/regions":          limitConcurrency(maxLargeResponses, newValueHandler(node.Regions)),
 	}) {
-		mux.Handle(pattern, metrics.instrumentRoute(pattern, s.requireToken(s.reportErrors(s.refuseOnStandby(pattern, handle)))))
+		mux.Handle(pattern, metrics.instrumentRoute(pattern, s.requireToken(s.reportErrors(s.refuseOnStandby(pattern, cancelOnDisconnect(handle))))))
 	}
 	mux.Handle("GET /metrics", s.requireToken(metrics.handler))
 	mux.Handle("GET /debug/pprof/", s.requireToken(s.reportErrors(limitConcurrency(maxLargeResponses, handleProfile))))

@@ -17,6 +17,9 @@ const (
 	maxBatchKeys  = 1 << 20
 	maxBatchBytes = 128 << 20
 
+	// maxReadOnlyBudgetKeys is the keyBudget of the read-only token.
+	maxReadOnlyBudgetKeys = maxBatchKeys / 4
+
 	maxConcurrentVerifications = 32
 	// maxConcurrentListings and maxLargeResponses apply to each route whose response holds about one, or several, megabytes.
 	maxConcurrentListings = 32
@@ -47,10 +50,15 @@ func (l concurrencyLimit) acquirePermit(ctx context.Context) error {
 
 func (l concurrencyLimit) releasePermit() { <-l }
 
-// limitConcurrency returns a handler that runs next for at most requestCount requests at a time.
+func newTokenLimits(requestCount int) perToken[concurrencyLimit] {
+	return perToken[concurrencyLimit]{make(concurrencyLimit, requestCount), make(concurrencyLimit, requestCount)}
+}
+
+// limitConcurrency returns a handler that runs next for at most requestCount requests of each token at a time.
 func limitConcurrency(requestCount int, next handlerFunc) handlerFunc {
-	limit := make(concurrencyLimit, requestCount)
+	limits := newTokenLimits(requestCount)
 	return func(w http.ResponseWriter, r *http.Request) error {
+		limit := limits.selectValue(r.Context())
 		if err := limit.acquirePermit(r.Context()); err != nil {
 			return err
 		}

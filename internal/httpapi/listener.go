@@ -2,9 +2,12 @@ package httpapi
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"sync"
+
+	"github.com/keysweep/keysweep"
 )
 
 // connectionClass orders connections for eviction, the lowest first.
@@ -19,8 +22,25 @@ const (
 	classAuthorized
 )
 
+// requestPool is a share of the connections for authorized requests.
+type requestPool int
+
+const (
+	poolGeneral requestPool = iota
+	poolReadOnly
+	// poolRemoval serves removals and take-downs once poolGeneral is full.
+	poolRemoval
+)
+
+// poolShares leaves an eighth of the connections evictable, so that a health check is always accepted.
+var poolShares = [...]float64{poolGeneral: 11.0 / 16, poolReadOnly: 2.0 / 16, poolRemoval: 1.0 / 16}
+
+var errTooManyRequests = fmt.Errorf("%w: too many requests are in progress", keysweep.ErrOverloaded)
+
 type connectionState struct {
 	class connectionClass
+	// pool applies to classAuthorized.
+	pool requestPool
 	// sequence orders the connections by their last change of class.
 	sequence uint64
 }
@@ -35,8 +55,10 @@ type boundedListener struct {
 	mutex       sync.Mutex
 	changed     sync.Cond
 	connections map[net.Conn]connectionState
-	sequence    uint64
-	isClosed    bool
+	// requestCounts counts the connections of classAuthorized in each pool.
+	requestCounts [len(poolShares)]int
+	sequence      uint64
+	isClosed      bool
 }
 
 func newBoundedListener(listener net.Listener, limit int) *boundedListener {
@@ -59,7 +81,7 @@ func (l *boundedListener) Accept() (net.Conn, error) {
 		_ = connection.Close()
 		return nil, net.ErrClosed
 	}
-	l.setClass(connection, classAnonymous)
+	l.setState(connection, connectionState{class: classAnonymous})
 	return connection, nil
 }
 
@@ -85,20 +107,31 @@ func (l *boundedListener) evictConnection() bool {
 		}
 	}
 	victim := oldest[classIdle]
-	if anonymousCount > l.limit/4 {
+	if victim == nil || anonymousCount > l.limit/4 {
 		victim = oldest[classAnonymous]
 	}
 	if victim == nil {
 		return false
 	}
-	delete(l.connections, victim)
+	l.deleteConnection(victim)
 	_ = victim.Close()
 	return true
 }
 
-func (l *boundedListener) setClass(connection net.Conn, class connectionClass) {
+func (l *boundedListener) setState(connection net.Conn, state connectionState) {
+	l.deleteConnection(connection)
 	l.sequence++
-	l.connections[connection] = connectionState{class, l.sequence}
+	state.sequence = l.sequence
+	if l.connections[connection] = state; state.class == classAuthorized {
+		l.requestCounts[state.pool]++
+	}
+}
+
+func (l *boundedListener) deleteConnection(connection net.Conn) {
+	if state := l.connections[connection]; state.class == classAuthorized {
+		l.requestCounts[state.pool]--
+	}
+	delete(l.connections, connection)
 }
 
 // updateConnection is the http.Server's ConnState hook.
@@ -107,29 +140,52 @@ func (l *boundedListener) updateConnection(connection net.Conn, state http.ConnS
 	defer l.mutex.Unlock()
 	switch {
 	case state == http.StateClosed:
-		delete(l.connections, connection)
+		l.deleteConnection(connection)
 	case state == http.StateIdle && l.connections[connection].class == classAuthorized:
-		l.setClass(connection, classIdle)
+		l.setState(connection, connectionState{class: classIdle})
 	}
 	l.changed.Broadcast()
 }
 
-type protectConnectionKey struct{}
+// connectionKey is the context key of a request's attachedConnection.
+type connectionKey struct{}
 
-// attachConnection is the http.Server's ConnContext hook. It enables protectConnection.
-func (l *boundedListener) attachConnection(ctx context.Context, connection net.Conn) context.Context {
-	return context.WithValue(ctx, protectConnectionKey{}, func() {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		if _, isOpen := l.connections[connection]; isOpen {
-			l.setClass(connection, classAuthorized)
-		}
-	})
+type attachedConnection struct {
+	listener   *boundedListener
+	connection net.Conn
 }
 
-// protectConnection exempts the connection of r from eviction until its response is written.
-func protectConnection(r *http.Request) {
-	if protect, ok := r.Context().Value(protectConnectionKey{}).(func()); ok {
-		protect()
+// attachConnection is the http.Server's ConnContext hook. It enables protectConnection and checkConnection.
+func (l *boundedListener) attachConnection(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, attachedConnection{l, connection})
+}
+
+// tryEnterPool gives the connection classAuthorized, unless pool is full or the connection has been evicted.
+func (c attachedConnection) tryEnterPool(pool requestPool) bool {
+	l := c.listener
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if _, isOpen := l.connections[c.connection]; !isOpen || float64(l.requestCounts[pool]) >= poolShares[pool]*float64(l.limit) {
+		return false
 	}
+	l.setState(c.connection, connectionState{class: classAuthorized, pool: pool})
+	return true
+}
+
+// protectConnection exempts the connection of r from eviction until its response is written. It fails if the pools of r are full.
+func protectConnection(r *http.Request) error {
+	attached, isAttached := r.Context().Value(connectionKey{}).(attachedConnection)
+	if !isAttached || attached.tryEnterPool(perToken[requestPool]{poolGeneral, poolReadOnly}.selectValue(r.Context())) {
+		return nil
+	}
+	switch r.Pattern {
+	case "GET /v1/stats", "GET /metrics", "POST /v1/sync/renew":
+		// These end at once, so they run without the exemption.
+		return nil
+	case "POST /v1/deny", "POST /v1/remove", "DELETE /v1/dataset":
+		if attached.tryEnterPool(poolRemoval) {
+			return nil
+		}
+	}
+	return errTooManyRequests
 }

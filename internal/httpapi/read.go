@@ -13,7 +13,10 @@ import (
 )
 
 func newValueHandler[T any](getValue func() T) handlerFunc {
-	return func(w http.ResponseWriter, _ *http.Request) error {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if err := parseBoolParameters(r, nil); err != nil {
+			return err
+		}
 		return writeJSON(w, http.StatusOK, getValue())
 	}
 }
@@ -21,6 +24,9 @@ func newValueHandler[T any](getValue func() T) handlerFunc {
 // newKeyHandler returns a handler that responds with the result of query for the key in the path.
 func newKeyHandler[T any](query func(context.Context, multihash.Multihash) (T, error)) handlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
+		if err := parseBoolParameters(r, nil); err != nil {
+			return err
+		}
 		key, err := keyinput.ParseReference(r.PathValue("cid"))
 		if err != nil {
 			return err
@@ -34,15 +40,19 @@ func newKeyHandler[T any](query func(context.Context, multihash.Multihash) (T, e
 }
 
 func (s *server) verifyKey(ctx context.Context, key multihash.Multihash) (keysweep.Verification, error) {
-	if err := s.verifyLimit.acquirePermit(ctx); err != nil {
+	limit := s.verifyLimit.selectValue(ctx)
+	if err := limit.acquirePermit(ctx); err != nil {
 		return keysweep.Verification{}, err
 	}
-	defer s.verifyLimit.releasePermit()
+	defer limit.releasePermit()
 	return s.node.Verify(ctx, key)
 }
 
 func (s *server) handleSample(w http.ResponseWriter, r *http.Request) error {
-	parameter := r.URL.Query().Get("count")
+	var parameter string
+	if err := parseParameters(r, map[string]*string{"count": &parameter}, nil); err != nil {
+		return err
+	}
 	count, err := strconv.Atoi(parameter)
 	if err != nil || count < 1 || count > MaxSampleKeys {
 		return newStatusError(http.StatusBadRequest, "parameter count is %q, must be between 1 and %d", parameter, MaxSampleKeys)
@@ -56,6 +66,7 @@ func (s *server) handleSample(w http.ResponseWriter, r *http.Request) error {
 		body = append(keyinput.AppendKey(body, key), '\n')
 	}
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	_, _ = w.Write(body) // One write, so that writeTimeout bounds the whole response.
 	return nil
 }
@@ -77,6 +88,9 @@ func (s *server) listKeys(ctx context.Context) keyinput.Stream {
 // handleKeys streams the saved keys. If they fail after the status line, it aborts the
 // response without the final chunk, which every HTTP/1.1 client reports as an error.
 func (s *server) handleKeys(w http.ResponseWriter, r *http.Request) error {
+	if err := parseBoolParameters(r, nil); err != nil {
+		return err
+	}
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	keyCount, err := keyinput.WriteLines(w, s.listKeys(r.Context()))
 	if err != nil && keyCount > 0 {

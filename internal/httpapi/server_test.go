@@ -66,7 +66,7 @@ func runWithPipeServer(t *testing.T, node Node, test func(*testing.T, *pipeServe
 		ctx, stop := context.WithCancel(t.Context())
 		var group sync.WaitGroup
 		group.Go(func() {
-			handler := NewHandler(node, Config{Token: "secret", Logger: logger})
+			handler := NewHandler(node, Config{Token: "secret", ReadToken: "reader", Logger: logger})
 			assert.NoError(t, serveConnections(ctx, newBoundedListener(server, testConnectionLimit), handler, logger))
 		})
 		defer time.Sleep(time.Minute) // Lets the goroutines of closed connections end.

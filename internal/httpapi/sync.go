@@ -1,11 +1,13 @@
 package httpapi
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 
 	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/keyinput"
 )
 
 // newSyncHandler returns the handler of a sync whose query parameters modify defaults.
@@ -19,15 +21,22 @@ func (s *server) newSyncHandler(defaults keysweep.SyncOptions) handlerFunc {
 		if err := parseBoolParameters(r, parameters); err != nil {
 			return err
 		}
-		result, err := s.node.SyncKeys(r.Context(), readBodyKeys(r, newBodyReader(w, r.Body, streamIdleTimeout)), options)
-		if errors.Is(err, keysweep.ErrSyncEmpty) {
-			err = fmt.Errorf("%w: it would remove all %d saved keys", err, result.Removed)
-		}
+		result, err := s.runSync(r.Context(), readBodyKeys(r, newBodyReader(w, r.Body, streamIdleTimeout)), options)
 		if err != nil {
 			return err
 		}
-		s.config.Logger.Info("sync finished", "dry_run", options.DryRun,
-			"added", result.Added, "removed", result.Removed, "unchanged", result.Unchanged, "skipped", result.Skipped)
 		return writeJSON(w, http.StatusOK, result)
 	}
+}
+
+func (s *server) runSync(ctx context.Context, keys keyinput.Stream, options keysweep.SyncOptions) (keysweep.SyncResult, error) {
+	result, err := s.node.SyncKeys(ctx, keys, options)
+	if errors.Is(err, keysweep.ErrSyncEmpty) {
+		err = fmt.Errorf("%w: it would remove all %d saved keys", err, result.Removed)
+	}
+	if err == nil {
+		s.config.Logger.Info("sync finished", "dry_run", options.DryRun,
+			"added", result.Added, "removed", result.Removed, "unchanged", result.Unchanged, "skipped", result.Skipped)
+	}
+	return result, err
 }

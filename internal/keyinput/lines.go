@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"strconv"
 	"strings"
 	"sync"
@@ -44,6 +45,9 @@ func ReadText(input io.Reader, options Options) Stream {
 		text, err := openGzip(buffered)
 		if text == nil {
 			text = buffered
+		}
+		if options.MaxTextBytes > 0 {
+			text = http.MaxBytesReader(nil, io.NopCloser(text), options.MaxTextBytes)
 		}
 		if err == nil {
 			err = visitLines(text, &parser, yield)

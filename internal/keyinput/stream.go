@@ -30,6 +30,8 @@ type Stream = iter.Seq2[multihash.Multihash, error]
 type Options struct {
 	// RootsOnly yields the roots in a CAR file's header instead of its blocks. It does not affect text.
 	RootsOnly bool
+	// MaxTextBytes, unless 0, bounds a text after decompression. The error for a longer one wraps *http.MaxBytesError.
+	MaxTextBytes int64
 	// OnRoot is called just before a key is yielded that is a root of its CAR file.
 	OnRoot func(multihash.Multihash)
 	// OnMissingRoot is called at the end of a CAR v1 file that lacks a root's block, with an error that wraps ErrTruncated.

@@ -1,0 +1,168 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/apitest"
+	"github.com/keysweep/keysweep/internal/keyinput"
+	"github.com/keysweep/keysweep/internal/keystore"
+)
+
+// datasetNode serves the dataset writes of a keystore, which unlike a whole node runs in virtual time.
+type datasetNode struct {
+	apitest.Node
+	CatalogNode
+	store *keystore.Store
+	// admit may be nil.
+	admit func(context.Context) error
+}
+
+func (n *datasetNode) openStore(t *testing.T) {
+	var err error
+	n.store, err = keystore.Open("/keystore", keystore.Options{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, n.store.Close()) })
+}
+
+func (n *datasetNode) PutDataset(ctx context.Context, name string, keys keyinput.Stream, _ keysweep.DatasetOptions) (keysweep.DatasetResult, error) {
+	var options keystore.DatasetOptions
+	if n.admit != nil {
+		options.Admit = func(int) error { return n.admit(ctx) }
+	}
+	_, err := n.store.PutDataset(ctx, name, func(yield func([]byte, error) bool) {
+		for key, err := range keys {
+			if !yield(key, err) {
+				return
+			}
+		}
+	}, options)
+	return keysweep.DatasetResult{}, err
+}
+
+func (n *datasetNode) RemoveDataset(ctx context.Context, name string) (keysweep.DatasetResult, error) {
+	_, err := n.store.RemoveDataset(ctx, name)
+	return keysweep.DatasetResult{}, err
+}
+
+// serveOverTCP runs the real server on a socket, and returns a connection to it on which text was sent.
+func serveOverTCP(t *testing.T, handler http.Handler, text string) *net.TCPConn {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	result := make(chan error, 1)
+	go func() { result <- Serve(t.Context(), listener, handler, slog.New(slog.DiscardHandler)) }()
+	t.Cleanup(func() { require.NoError(t, <-result) })
+	connection, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	require.NoError(t, err)
+	_, err = io.WriteString(connection, text)
+	require.NoError(t, err)
+	return connection
+}
+
+func formatRequest(route, token, body string, missingBytes int) string {
+	return fmt.Sprintf("%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", route, token, len(body)+missingBytes, body)
+}
+
+func TestCompleteRequestOfDisconnectedClientIsNotApplied(t *testing.T) {
+	node, isClosed, isServed := &apitest.Node{}, make(chan struct{}), make(chan struct{})
+	handler := NewHandler(node, Config{Logger: slog.New(slog.DiscardHandler)})
+	connection := serveOverTCP(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer close(isServed)
+		// The handler has started, and reads the body only after the client has left.
+		r.Body = io.NopCloser(io.MultiReader(readerFunc(func([]byte) (int, error) {
+			isClosed <- struct{}{}
+			<-isClosed
+			assert.Eventually(t, func() bool { return checkConnection(r) != nil }, 10*time.Second, time.Millisecond)
+			return 0, io.EOF
+		}), r.Body))
+		handler.ServeHTTP(w, r)
+	}), formatRequest("POST /v1/provide", "", "bafkqaaa\n", 0))
+	<-isClosed
+	require.NoError(t, connection.Close())
+	close(isClosed)
+	<-isServed
+	require.Empty(t, node.GetSavedKeys())
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
+
+func TestWaitingUploadEndsWhenItsClientDisconnects(t *testing.T) {
+	contexts := make(chan context.Context, 1)
+	node := &datasetNode{admit: func(ctx context.Context) error {
+		contexts <- ctx
+		<-ctx.Done()
+		return ctx.Err()
+	}}
+	node.openStore(t)
+	handler := NewHandler(node, Config{Logger: slog.New(slog.DiscardHandler)})
+	connection := serveOverTCP(t, handler, formatRequest("POST /v1/dataset?name=a", "", strings.Repeat("bafkqaaa\n", 5000), 1))
+	ctx := <-contexts
+	require.NoError(t, connection.Close())
+	require.Eventually(t, func() bool { return ctx.Err() != nil }, 10*time.Second, time.Millisecond)
+}
+
+func TestStalledDatasetUploadsYieldToOtherCalls(t *testing.T) {
+	for _, stalledCount := range []int{1, maxDatasetUploads} {
+		node := &datasetNode{}
+		runWithPipeServer(t, node, func(t *testing.T, server *pipeServer) {
+			node.openStore(t)
+			first := server.postKeys("/v1/dataset?name=1", 1, 1)
+			for index := range stalledCount - 1 {
+				server.postKeys(fmt.Sprint("/v1/dataset?name=other", index), 1, 1)
+			}
+			// This upload waits for the name if stalledCount is 1, and otherwise for a permit.
+			require.Equal(t, 200, server.readStatus(server.postKeys(fmt.Sprint("/v1/dataset?name=", stalledCount), 1, 0)))
+			require.Equal(t, 400, server.readStatus(first))
+		})
+	}
+}
+
+func TestDatasetCallsBehindSlowUpload(t *testing.T) {
+	node := &datasetNode{}
+	runWithPipeServer(t, node, func(t *testing.T, server *pipeServer) {
+		node.openStore(t)
+		for index := range maxDatasetUploads {
+			go trickleBytes(server.postKeys(fmt.Sprint("/v1/dataset?name=", index), 1, 1000))
+		}
+		for _, path := range []string{"/v1/dataset?name=0", "/v1/dataset?name=new"} {
+			start := time.Now()
+			require.Equal(t, 429, server.readStatus(server.postKeys(path, 1, 0)))
+			waiting := server.postKeys(path, 1, 0)
+			require.Equal(t, 200, server.readStatus(server.sendText(formatRequest("DELETE "+path, "secret", "", 0))))
+			require.Equal(t, queueTimeout, time.Since(start), "the removal does not wait")
+			require.Equal(t, 409, server.readStatus(waiting))
+		}
+	})
+}
+
+func TestStartedSyncLastsWhileItIsRenewed(t *testing.T) {
+	runWithPipeServer(t, &apitest.Node{}, func(t *testing.T, server *pipeServer) {
+		postStep := func(step string) int { return server.readStatus(server.postKeys("/v1/sync/"+step+"?id=a", 0, 0)) }
+		require.Equal(t, 200, postStep("start"))
+		for range 3 {
+			time.Sleep(SyncRenewalTimeout - time.Second)
+			require.Equal(t, 200, postStep("renew"))
+		}
+		require.Equal(t, 200, postStep("input"))
+		require.Equal(t, 409, postStep("input"))
+
+		require.Equal(t, []int{200, 200, 409}, []int{postStep("start"), postStep("cancel"), postStep("input")})
+		require.Equal(t, 200, postStep("start"))
+		time.Sleep(SyncRenewalTimeout + time.Second)
+		require.Equal(t, 409, postStep("input"))
+	})
+}

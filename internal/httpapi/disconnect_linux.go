@@ -1,0 +1,6 @@
+package httpapi
+
+import "golang.org/x/sys/unix"
+
+// pollPeerClosed is the poll event of a socket that has received a FIN.
+const pollPeerClosed = unix.POLLRDHUP
