@@ -123,7 +123,7 @@ func (s positionSource) ReadKeys(after []byte, limit int) (keys [][]byte, err er
 	}
 	for next, _ := slices.BinarySearch(s.positions, start); next < len(s.positions) && len(keys) < limit && err == nil; next++ {
 		position := s.positions[next]
-		err = s.store.Scan(keyspace.Range{First: position, Last: position}, 0, func(page keystore.Page) bool {
+		err = s.store.ScanUpTo(keyspace.Range{First: position, Last: position}, 0, math.MaxUint64, func() {}, func(page keystore.Page) bool {
 			for index := 0; index < page.Len() && len(keys) < limit; index++ {
 				if position > start || bytes.Compare(page.Key(index), after) > 0 {
 					keys = append(keys, page.Key(index))

@@ -1,7 +1,6 @@
 package keystore
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +16,12 @@ const maxUncheckpointedGenerations = 1 << 17
 type catalogIndex struct {
 	// isLoaded is false before the first read of the rows, and after a salvage.
 	isLoaded atomic.Bool
+	// isComplete is isLoaded, unless an I/O error has hidden generations or one copy of the denials.
+	isComplete atomic.Bool
+	// hasDenials tells that denials is loaded. It is loaded once, because a salvage may lose or revive its rows.
+	hasDenials atomic.Bool
+	// needsDenialCheck tells that restoreDenials may have work.
+	needsDenialCheck atomic.Bool
 	// hasDatasets tells that a key may have a holderRow.
 	hasDatasets               atomic.Bool
 	datasetCount, denialCount atomic.Int64
@@ -27,18 +32,21 @@ type catalogIndex struct {
 
 	mutex   sync.RWMutex
 	denials map[keyspace.Position][]denial
-	// rowCounts holds the number of datasetRow and garbageRow values of each generation that has one.
-	rowCounts map[generationID]int32
-	garbage   map[generationID]generation
+	// datasets holds the sequence of each generation's newest datasetRow.
+	datasets map[generationID]Sequence
+	// garbage omits the rows that damage may have revived.
+	garbage map[generationID]generation
 	// claimed is the generations that a call is filling or draining.
 	claimed map[generationID]struct{}
 	lastID  generationID
+	// lastSalvagedID is lastID at the last salvage.
+	lastSalvagedID generationID
 }
 
 func newCatalogIndex() *catalogIndex {
 	return &catalogIndex{
 		garbageAdded: newSignal(), denials: map[keyspace.Position][]denial{},
-		rowCounts: map[generationID]int32{}, garbage: map[generationID]generation{}, claimed: map[generationID]struct{}{},
+		datasets: map[generationID]Sequence{}, garbage: map[generationID]generation{}, claimed: map[generationID]struct{}{},
 	}
 }
 
@@ -81,22 +89,19 @@ func (c *catalogIndex) applyGeneration(changed generation, isDeletion bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.hasDatasets.Store(true)
-	step := int32(1)
-	if isDeletion {
-		step = -1
-	}
-	if c.rowCounts[changed.id] += step; c.rowCounts[changed.id] <= 0 {
-		delete(c.rowCounts, changed.id)
-	}
 	c.lastID = max(c.lastID, changed.id)
-	switch {
-	case changed.name != "":
-		c.datasetCount.Add(int64(step))
+	// A commit's rows arrive in any order, and it may delete a row that a salvage has lost.
+	switch isNamed := changed.name != ""; {
+	case isNamed && !isDeletion:
+		c.datasets[changed.id] = max(c.datasets[changed.id], changed.sequence)
+	case isNamed && c.datasets[changed.id] == changed.sequence:
+		delete(c.datasets, changed.id)
 	case !isDeletion:
 		c.garbage[changed.id] = changed
 	case c.garbage[changed.id] == changed:
 		delete(c.garbage, changed.id)
 	}
+	c.datasetCount.Store(int64(len(c.datasets)))
 }
 
 // listDenials returns the denials of the keys at position. The caller must not modify them.
@@ -175,49 +180,46 @@ func (c *catalogIndex) isOrphan(id generationID) bool {
 	defer c.mutex.Unlock()
 	c.lastID = max(c.lastID, id)
 	_, isClaimed := c.claimed[id]
-	return id != plainHolder && !isClaimed && c.rowCounts[id] == 0
+	_, isGarbage := c.garbage[id]
+	return id != plainHolder && !isClaimed && !isGarbage && c.datasets[id] == 0
 }
 
-// forgetGenerations prepares for a load. The denials stay, because a salvage may have lost their rows.
-func (c *catalogIndex) forgetGenerations() {
+// isCurrentGarbage reports whether garbage is a row that FinishRemovals may drain.
+func (c *catalogIndex) isCurrentGarbage(garbage generation) bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.garbage[garbage.id] == garbage
+}
+
+// replaceGenerations takes over the generations of loaded.
+func (c *catalogIndex) replaceGenerations(loaded *catalogIndex) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	clear(c.rowCounts)
-	clear(c.garbage)
-	c.datasetCount.Store(0)
+	c.datasets, c.garbage, c.lastID = loaded.datasets, loaded.garbage, max(c.lastID, loaded.lastID)
+	c.datasetCount.Store(int64(len(c.datasets)))
+	c.hasDatasets.CompareAndSwap(false, loaded.hasDatasets.Load())
 }
 
-// loadCatalog fills s.catalog unless it is up to date. Every write calls it first.
-func (s *Store) loadCatalog() error {
-	if s.catalog.isLoaded.Load() {
-		return nil
+// recordSalvage makes RunCleanup, or the next write, load the rows again.
+func (c *catalogIndex) recordSalvage() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lastSalvagedID = c.lastID
+	c.isLoaded.Store(false)
+	c.isComplete.Store(false)
+	c.garbageAdded.notify()
+}
+
+// hasSalvagedClaim reports whether a call is filling or draining a generation that predates the last salvage.
+func (c *catalogIndex) hasSalvagedClaim() bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for id := range c.claimed {
+		if id <= c.lastSalvagedID {
+			return true
+		}
 	}
-	err := s.retryAfterSalvage(func() error {
-		s.commitLock.acquire()
-		defer s.commitLock.release()
-		if s.catalog.isLoaded.Load() {
-			return nil
-		}
-		s.catalog.forgetGenerations()
-		for _, keyRange := range []keyspace.Range{{First: datasetRange.First, Last: denialRanges[0].Last}, denialRanges[1]} {
-			state, _ := s.view.Load().clipToShard(keyRange)
-			if err := s.scanCatalog(state, keyRange, nil, func(row base.Row) bool { s.catalog.applyRow(row, false); return true }); err != nil {
-				return err
-			}
-		}
-		if state := s.checkpoint.current.Load(); len(state.Damage) > 0 && state.LastGeneration > 0 {
-			// The rows of lost generations remain, and must not count for a new one.
-			s.catalog.skipIDs(state.LastGeneration + maxUncheckpointedGenerations)
-			s.catalog.hasDatasets.Store(true)
-		}
-		s.catalog.isLoaded.Store(true)
-		s.catalog.garbageAdded.notify()
-		return nil
-	})
-	if err != nil {
-		return fmt.Errorf("load datasets and denials: %w", err)
-	}
-	return nil
+	return false
 }
 
 // scanCatalog visits, in no order, the catalog rows of keyRange that start with prefix, until visit returns false.

@@ -125,6 +125,21 @@ func decodeGeneration(row base.Row) generation {
 	}
 }
 
+// decodeGenerationID returns the generation to which row belongs, or plainHolder if it belongs to none.
+func decodeGenerationID(row base.Row) generationID {
+	switch {
+	case !base.IsCatalogRow(row.Key) || row.Key[1] == denialRow:
+		return plainHolder
+	case row.Key[1] == holderRow:
+		return decodeHolder(row.Key)
+	case row.Key[1] == manifestRow:
+		id, _ := binary.Uvarint(row.Key[2:])
+		return generationID(id)
+	default:
+		return decodeGeneration(row).id
+	}
+}
+
 // asGarbage returns g as a garbageRow that is not written yet.
 func (g generation) asGarbage() generation {
 	g.name, g.version, g.sequence = "", "", 0

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/keystore/base"
 	"github.com/keysweep/keysweep/internal/keystore/commitlog"
 )
@@ -24,11 +25,17 @@ type checkpoint struct {
 	DamageCommit Sequence `json:"damage_commit,omitempty"`
 	// LastGeneration is the highest ID that a dataset has had.
 	LastGeneration generationID `json:"last_generation,omitempty"`
+	// Unreadable is the sorted ranges that announcing has skipped because of a bad sector.
+	Unreadable []keyspace.Range `json:"unreadable,omitempty"`
+	// Format repeats the version in FORMAT from version 3 on.
+	Format int `json:"format,omitempty"`
 }
 
 // checkpointFile owns the files CHECKPOINT and FORMAT. It is safe for concurrent use.
 type checkpointFile struct {
 	root durable.Directory
+	// unreadableLock is held from a read of checkpoint.Unreadable to its update. It is taken before all others.
+	unreadableLock lock
 	// lock is taken after all others.
 	lock     lock
 	isClosed bool

@@ -1,6 +1,7 @@
 package keystore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -107,11 +108,16 @@ func (s *Store) checkRequest(r *request, next *view) error {
 	if err := s.lookUpRequest(context.Background(), next, r); err != nil {
 		return err
 	}
-	// A Put that changes nothing needs no room, and must be applied because it overrides a Sync.
-	if err := s.checkRoom(r.operation.mayUseReserve()); err != nil && (r.operation != putKeys || s.countNewKeys(next, r) > 0 || r.addsPlainHold()) {
+	err := s.checkRoom(r.operation.mayUseReserve())
+	switch {
+	case err == nil || r.operation != putKeys && r.operation != holdKeys || s.countNewKeys(next, r) > 0:
 		return err
+	case r.operation == putKeys && !r.addsPlainHold():
+		// A Put that changes nothing needs no room, and must be applied because it overrides a Sync.
+		return nil
+	default:
+		return cmp.Or(s.checkRoom(true), s.checkRemovalReserve())
 	}
-	return nil
 }
 
 // checkRoom returns an error that wraps ErrDiskFull if memory or the disk cannot take a change.
@@ -128,6 +134,15 @@ func (s *Store) checkRoom(deleting bool) error {
 func (s *Store) checkReserve() error {
 	if s.isSpaceLow() {
 		return fmt.Errorf("%w: %d bytes are free, below the reserve of %d", ErrDiskFull, s.health.freeBytes.Load(), s.computeReserve())
+	}
+	return nil
+}
+
+// checkRemovalReserve is checkReserve for work that saves no new key. It leaves room only for removals and the compaction of one shard.
+func (s *Store) checkRemovalReserve() error {
+	reserve := int64(s.limits.bufferBytes/8) + s.health.tableBytes.Load()/base.ShardCount
+	if freeBytes := s.health.freeBytes.Load(); freeBytes >= 0 && freeBytes < reserve {
+		return fmt.Errorf("%w: %d bytes are free, below the %d that are reserved for removals", ErrDiskFull, freeBytes, reserve)
 	}
 	return nil
 }

@@ -34,14 +34,19 @@ func (c *checkpoint) addDamage(entries []Damage, commit Sequence) {
 	}
 }
 
-// clearDamage forgets the entries healed.
-func (s *Store) clearDamage(healed []Damage) error {
-	if len(healed) == 0 {
-		return nil
+// isDamaged reports whether one of entries contains position.
+func isDamaged(entries []Damage, position keyspace.Position) bool {
+	return slices.ContainsFunc(entries, func(entry Damage) bool { return entry.First <= position && position <= entry.Last })
+}
+
+// clearDamage forgets all damage, unless checkNoSalvage fails.
+func (s *Store) clearDamage(known *salvageCommits) error {
+	s.commitLock.acquire()
+	defer s.commitLock.release()
+	if err := s.checkNoSalvage(known); err != nil || len(s.ListDamage()) == 0 {
+		return err
 	}
-	return s.checkpoint.update(func(next *checkpoint) {
-		next.Damage = slices.DeleteFunc(slices.Clone(next.Damage), func(entry Damage) bool { return slices.Contains(healed, entry) })
-	})
+	return s.checkpoint.update(func(next *checkpoint) { next.Damage = nil })
 }
 
 func (s *Store) logDamage(entries []Damage) {

@@ -1,11 +1,9 @@
 package keystore
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -13,8 +11,13 @@ import (
 	"github.com/keysweep/keysweep/internal/keystore/base"
 )
 
+// rereadDelay separates the attempts to read a bad sector in the background.
+const rereadDelay = 10 * time.Second
+
 // RunCleanup calls FinishRemovals whenever a call or a crash has left work, until ctx ends or the store is closed.
+// It also retries the reads of bad sectors.
 func (s *Store) RunCleanup(ctx context.Context) {
+	s.catalog.garbageAdded.notify()
 	var retry <-chan time.Time
 	for {
 		select {
@@ -27,11 +30,13 @@ func (s *Store) RunCleanup(ctx context.Context) {
 		}
 		if retry = nil; s.FinishRemovals(ctx) != nil {
 			retry = time.After(retryDelay)
+		} else if errors.Join(s.retryCatalogLoad(), s.resendSkippedKeys(ctx)) != nil {
+			retry = time.After(rereadDelay)
 		}
 	}
 }
 
-// FinishRemovals releases the keys of interrupted removals and replacements of datasets.
+// FinishRemovals releases the keys of interrupted removals and replacements of datasets, and restores damaged denials.
 func (s *Store) FinishRemovals(ctx context.Context) error {
 	select {
 	case s.cleanupLock <- struct{}{}:
@@ -42,6 +47,11 @@ func (s *Store) FinishRemovals(ctx context.Context) error {
 	for {
 		if err := s.loadCatalog(); err != nil {
 			return err
+		}
+		if s.catalog.isComplete.Load() {
+			if err := s.restoreDenials(ctx); err != nil {
+				return err
+			}
 		}
 		garbage, found := s.catalog.findUnclaimedGarbage()
 		if !found {
@@ -65,6 +75,9 @@ func (s *Store) drainGeneration(ctx context.Context, garbage generation) (remove
 			rows, err := s.readCatalog(selectPosition(position), prefix)
 			if err != nil {
 				return removedCount, err
+			} else if rows.Len() == 0 && s.isWorthSweeping(garbage) {
+				sweptCount, err := s.sweepGeneration(ctx, garbage)
+				return removedCount + sweptCount, err
 			}
 			for index := range rows.Len() {
 				manifests.appendRow(rows.getRow(index), true)
@@ -149,53 +162,21 @@ func (s *Store) findKeys(positions []keyspace.Position) (found lookup, err error
 	return found, nil
 }
 
-// healDamage forgets the entries healed after a complete sync, unless a dataset still has to be replaced.
-func (s *Store) healDamage(ctx context.Context, healed []Damage) error {
-	if len(healed) == 0 {
-		return nil
+// maxSweepRatio bounds the keys that a drain reads for each key of its generation, while a sync can still do that work for all generations at once.
+const maxSweepRatio = 10_000
+
+// sweepGeneration is drainGeneration without the manifests.
+func (s *Store) sweepGeneration(ctx context.Context, garbage generation) (removedCount int64, err error) {
+	sweep := &catalogSweep{store: s, policy: removeUnheld, isReleased: func(id generationID) bool { return id == garbage.id }}
+	if err = sweep.sweepKeyspace(ctx); err == nil {
+		_, err = s.releasePositions(ctx, garbage.id, nil, func(c *commit) { c.deleteGeneration(garbage) })
 	}
-	for dataset, err := range s.ListDatasets() {
-		if err != nil || dataset.IsDamaged {
-			return err
-		}
-	}
-	if err := s.FinishRemovals(ctx); err != nil {
-		return err
-	}
-	if s.catalog.hasDatasets.Load() {
-		// Each step reads the holders of at most about limits.pageKeys keys.
-		prefixBits := min(max(bits.Len64(uint64(s.Usage().Keys)/uint64(s.limits.pageKeys)), bits.Len(base.ShardCount)), 24)
-		for step := range keyspace.Position(1) << prefixBits {
-			if err := s.releaseOrphans(ctx, keyspace.NewPrefix(step<<(keyspace.PositionBits-prefixBits), uint8(prefixBits)).Range()); err != nil {
-				return err
-			}
-		}
-	}
-	return s.clearDamage(healed)
+	return sweep.removedCount, err
 }
 
-// releaseOrphans drops the holds in keyRange of generations whose own row or manifest was lost.
-func (s *Store) releaseOrphans(ctx context.Context, keyRange keyspace.Range) error {
-	rows, err := s.readCatalog(keyRange, []byte{0, holderRow})
-	if rows.Len() > 0 {
-		s.yieldBulk()
-	}
-	err = errors.Join(err, s.loadCatalog())
-	for index := 0; index < rows.Len() && err == nil; index++ {
-		if row := rows.getRow(index); s.isOrphan(decodeHolder(row.Key)) {
-			// The row is deleted even if its key was lost too.
-			_, err = s.releasePositions(ctx, decodeHolder(row.Key), []keyspace.Position{row.Position}, func(c *commit) { c.changes.appendRow(row, true) })
-		}
-	}
-	return cmp.Or(err, ctx.Err())
-}
-
-func (s *Store) isOrphan(id generationID) bool {
-	if !s.catalog.isOrphan(id) {
-		return false
-	}
-	// commitLock excludes a load, during which every generation appears absent.
-	s.commitLock.acquire()
-	defer s.commitLock.release()
-	return s.catalog.isLoaded.Load() && s.catalog.isOrphan(id)
+// isWorthSweeping reports whether the drain of garbage, which lacks a manifest, must find those keys itself.
+func (s *Store) isWorthSweeping(garbage generation) bool {
+	// A running sync may already have passed the keys.
+	isLeftToSync := len(s.ListDamage()) > 0 && s.activeSync.Load() == nil
+	return !isLeftToSync || uint64(s.Usage().Keys) <= maxSweepRatio*garbage.keyCount
 }

@@ -39,6 +39,9 @@ func (s *Store) startFlush(index base.Shard) *flush {
 
 // writeFiles makes the flush durable. It may be repeated after an error.
 func (f *flush) writeFiles() error {
+	if err := f.store.saveLastGeneration(); err != nil {
+		return err
+	}
 	var changes Page
 	for _, frozenRun := range slices.Backward(f.frozen.runs) {
 		if changes = mergePages(frozenRun.changes, changes); changes.Len() > base.YieldRows {
@@ -65,7 +68,9 @@ func (f *flush) isRowDeletion(e entry) bool {
 // countDeletedRows sets header.DeletedRows and compacting.
 func (f *flush) countDeletedRows(changes Page) error {
 	previous, err := f.store.tables.ReadHeader(f.index)
-	if err != nil {
+	if tables.IsUnreadable(err) {
+		return nil // The count only schedules a compaction.
+	} else if err != nil {
 		return err
 	}
 	f.header.DeletedRows = previous.DeletedRows
@@ -92,7 +97,10 @@ func (f *flush) writeFilter(changes Page) (err error) {
 		return err
 	}
 	built, err := f.prepareFilter(changes, len(hashes))
-	if err != nil {
+	if tables.IsUnreadable(err) {
+		f.header.Filter = filter.Info{} // A shard without a filter excludes no key.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	built.AddHashes(hashes, f.store.yield)
@@ -156,8 +164,20 @@ func (f *flush) finish() (err error) {
 	for _, name := range obsoleteSegments {
 		err = errors.Join(err, s.root.Child(logDirectory).RemoveFile(name))
 	}
-	if f.compacting {
-		err = errors.Join(err, s.tables.Compact(f.index))
+	if f.compacting || f.needsManualCompaction() {
+		// An I/O error in a write also shows in tables.GetFailure.
+		if compactErr := s.tables.Compact(f.index); !tables.IsUnreadable(compactErr) {
+			err = errors.Join(err, compactErr)
+		}
 	}
 	return err
+}
+
+// needsManualCompaction is true at every maxSublevels-th flush of a shard while automatic compactions are suspended.
+func (f *flush) needsManualCompaction() bool {
+	if !f.store.tables.AreCompactionsSuspended() {
+		return false
+	}
+	count := f.store.tables.CountLevel0Tables(f.index)
+	return count > 0 && count%maxSublevels == 0
 }

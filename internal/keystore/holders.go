@@ -20,10 +20,15 @@ type holders struct {
 	plain, own Sequence
 	// hasOther tells that another generation holds the key.
 	hasOther bool
-	isRead   bool
+	// hasIntact tells that one of those generations is no orphan. Only readHolderSet sets it.
+	hasIntact bool
+	isRead    bool
 }
 
 func (h holders) lacksPlainHold() bool { return h.hasOther && h.plain == 0 }
+
+// isOrphaned reports whether damage has lost every generation that holds the key.
+func (h holders) isOrphaned() bool { return h.hasOther && !h.hasIntact }
 
 // holderLookup is the holders of each key of a lookup. Those of a shard are valid at its commit in asOf.
 type holderLookup struct {
@@ -123,13 +128,14 @@ func (s *Store) readHolderSet(state *shard, keyRange keyspace.Range, set holderS
 	if clear(set); !s.catalog.hasDatasets.Load() {
 		return nil
 	}
+	hasDamage := len(s.ListDamage()) > 0
 	return s.scanCatalog(state, keyRange, []byte{0, holderRow}, func(row base.Row) bool {
 		key := heldKey{row.Position, holderPrefix(row.Key)}
 		found := set[key]
-		if decodeHolder(row.Key) == plainHolder {
+		if id := decodeHolder(row.Key); id == plainHolder {
 			found.plain = row.Sequence
 		} else {
-			found.hasOther = true
+			found.hasOther, found.hasIntact = true, found.hasIntact || !hasDamage || !s.catalog.isOrphan(id)
 		}
 		set[key] = found
 		return true

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keysweep/keysweep/internal/keystore/base"
+	"github.com/keysweep/keysweep/internal/keystore/tables"
 )
 
 const (
@@ -107,6 +108,9 @@ func (m *maintainer) maintainStore() bool {
 		if err = m.rebuild.runStep(Page{}); err != nil {
 			m.rebuild = nil // The current filter is still correct.
 		}
+		if tables.IsUnreadable(err) {
+			err = nil
+		}
 		m.stepped.notify()
 	}
 	err = s.countDiskError(errors.Join(err, salvageErr, m.recoverLog()))
@@ -133,10 +137,12 @@ func (m *maintainer) publishOutcome(err error) {
 func (m *maintainer) recoverTables() error {
 	s := m.store
 	failure := s.tables.GetFailure()
-	if failure == nil || s.health.flushFailure.Load() == nil {
+	if failure == nil && !s.tables.NeedsReopen() || failure != nil && s.health.flushFailure.Load() == nil {
 		// A new failure is returned first, so that retryDelay precedes the reopening.
 		return failure
 	}
+	s.flushLock.acquire()
+	defer s.flushLock.release()
 	err := s.tables.Reopen()
 	m.sublevelCount = s.updateGauges()
 	return err
@@ -185,7 +191,7 @@ func (m *maintainer) flushNextShard() (bool, error) {
 	s := m.store
 	if m.unfinished == nil {
 		index, due := m.pickShard(s.view.Load())
-		if !due || m.sublevelCount >= maxSublevels {
+		if !due || m.sublevelCount >= maxSublevels && !s.tables.AreCompactionsSuspended() {
 			return false, nil
 		}
 		m.unfinished = s.startFlush(index)

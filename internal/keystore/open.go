@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/bits"
 	"os"
 	"slices"
 
@@ -75,7 +76,7 @@ func newStore(path string, options Options) *Store {
 		yieldBulk:     options.YieldBulk,
 		setSyncing:    options.SetSyncing,
 		replicator:    options.Replicator,
-		checkpoint:    checkpointFile{root: root, lock: newLock()},
+		checkpoint:    checkpointFile{root: root, lock: newLock(), unreadableLock: newLock()},
 		backupLock:    newLock(),
 		tasks:         make(chan maintenanceTask),
 		tablesChanged: newSignal(),
@@ -176,14 +177,31 @@ func (s *Store) createIfAbsent() error {
 // readFormat returns the store's format version.
 func (s *Store) readFormat() (version int, err error) {
 	content, err := s.root.ReadFile(formatFile)
-	if err != nil {
+	if tables.IsUnreadable(err) {
+		return 0, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	} else if err != nil {
 		return 0, err
 	}
 	if _, err := fmt.Sscanf(string(content), formatLine, &version); err != nil || version < 1 {
 		return 0, fmt.Errorf("%w: %s holds %.40q, expected %q", ErrCorrupt, formatFile, content, fmt.Sprintf(formatLine, formatVersion))
 	}
 	if version > formatVersion {
-		return 0, fmt.Errorf("%s: format version %d is newer than version %d, which this build supports; upgrade keysweep", formatFile, version, formatVersion)
+		err := fmt.Errorf("%s: format version %d is newer than version %d, which this build supports", formatFile, version, formatVersion)
+		if s.isFlippedVersion(version) {
+			return 0, fmt.Errorf("%w: %w, but %s does not confirm it", ErrCorrupt, err, checkpointName)
+		}
+		return 0, fmt.Errorf("%w; upgrade keysweep", err)
 	}
 	return version, nil
+}
+
+// isFlippedVersion reports whether version differs in one bit from the version that the checkpoint implies. FORMAT has no checksum.
+func (s *Store) isFlippedVersion(version int) bool {
+	impliedVersion := formatVersion
+	if err := s.checkpoint.read(formatVersion); errors.Is(err, os.ErrNotExist) {
+		impliedVersion = 1
+	} else if err != nil || s.checkpoint.current.Load().Format > formatVersion {
+		return false
+	}
+	return version < 10 && bits.OnesCount(uint(version^impliedVersion)) == 1
 }

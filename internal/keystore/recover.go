@@ -95,13 +95,16 @@ func (s *Store) recoverKeys() error {
 // the last commit. With an error about the commits from logStart on, it returns the others.
 func (s *Store) replayLog(logStart Sequence, getFlushedCommit func(base.Shard) Sequence) (*[base.ShardCount]run, Sequence, error) {
 	runs := new([base.ShardCount]run)
+	var lastID generationID
 	last, err := s.log.Replay(logStart, s.readLogEnd(), func(commit Sequence, kind commitlog.Kind, row base.Row) {
+		lastID = max(lastID, decodeGenerationID(row))
 		if index := base.LocateShard(row.Position); commit > getFlushedCommit(index) {
 			replayed := &runs[index]
 			replayed.changes.appendKey(newEntry(row.Position, row.Sequence, kind == commitlog.Delete), row.Key)
 			replayed.firstCommit, replayed.lastCommit = cmp.Or(replayed.firstCommit, commit), commit
 		}
 	})
+	s.catalog.skipIDs(lastID)
 	for _, replayed := range runs {
 		replayed.changes.sortEntries()
 	}

@@ -54,21 +54,47 @@ func Repair(ctx context.Context, path string, options Options, acceptsLoss bool)
 	return result, err
 }
 
-// verifyStore opens the store and reads every key, which salvages damaged blocks.
+// verifyStore opens the store, reads every table, which salvages damaged blocks, and tests that it can write.
 func (r *RepairResult) verifyStore(ctx context.Context, path string, options Options, acceptsLoss bool) error {
 	store, err := Open(path, options)
 	if err != nil {
 		return err
 	}
-	err = store.Scan(keyspace.FullRange(), 0, func(Page) bool { return ctx.Err() == nil })
-	if err != nil && durable.IsDataLoss(err) {
+	if err = store.verifyTables(ctx); err != nil && durable.IsDataLoss(err) && !errors.Is(err, ErrDiskFull) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
-	r.Keys, r.Damage = store.Usage().Keys, store.ListDamage()
-	if err = cmp.Or(ctx.Err(), err); err == nil && acceptsLoss {
-		err = store.clearDamage(r.Damage)
+	r.Damage = store.ListDamage()
+	if err = cmp.Or(ctx.Err(), err); err == nil {
+		err = store.verifyWrites()
 	}
+	if err == nil && acceptsLoss {
+		err = store.acceptLoss(ctx)
+	}
+	r.Keys = store.Usage().Keys
 	return errors.Join(err, store.Close())
+}
+
+// verifyTables reads every block. A scan alone would miss those without a saved key.
+func (s *Store) verifyTables(ctx context.Context) error {
+	release := s.files.retainFiles()
+	files, err := s.tables.ListFiles()
+	for index := 0; index < len(files) && err == nil; index++ {
+		if err = cmp.Or(ctx.Err(), s.tables.VerifyFile(files[index], s.yieldBulk)); tables.IsLost(err) {
+			err = s.runInMaintainer((*maintainer).salvageTables)
+		}
+	}
+	if release(); err != nil {
+		return err
+	}
+	return cmp.Or(s.loadCompleteCatalog(), s.Scan(keyspace.FullRange(), 0, func(Page) bool { return ctx.Err() == nil }), s.tables.GetFailure())
+}
+
+// verifyWrites starts a log segment and rewrites the checkpoint. It makes no commit, which a replicated store could not share.
+func (s *Store) verifyWrites() error {
+	s.commitLock.acquire()
+	err := s.log.Prepare(s.GetLastCommit() + 1)
+	s.commitLock.release()
+	return cmp.Or(err, s.saveLogEnd(), s.checkpoint.update(func(*checkpoint) {}))
 }
 
 // isRepairInterrupted reports whether Repair has moved the damaged store away, and not yet installed the new one.
@@ -124,14 +150,14 @@ func (s *Store) rebuildInto(ctx context.Context, target *Store, cause string) er
 
 // salvageShards returns the counted shards, and the checkpoint of a store that holds them.
 func (s *Store) salvageShards(ctx context.Context, cause string) (shards []*salvagedShard, rebuilt *checkpoint, err error) {
-	files, err := s.tables.FindFiles()
+	found, err := s.tables.FindFiles()
 	if err != nil {
 		return nil, nil, err
 	}
 	var flushedCommits [base.ShardCount]Sequence
 	logStart := Sequence(1)
 	for index := range base.Shard(base.ShardCount) {
-		shards = append(shards, &salvagedShard{index: index, rows: s.tables.NewSalvage(index, files, true)})
+		shards = append(shards, &salvagedShard{index: index, rows: s.tables.NewSalvage(index, found.Files, true)})
 		header, err := shards[index].rows.ReadHeader()
 		if err != nil {
 			return nil, nil, err
@@ -144,7 +170,17 @@ func (s *Store) salvageShards(ctx context.Context, cause string) (shards []*salv
 		return nil, nil, logErr
 	}
 	expected := s.checkpoint.current.Load()
-	rebuilt, hasCatalogRows := new(*expected), false
+	rebuilt = new(*expected)
+	rebuilt.Unreadable = nil
+	isLogIntact := logErr == nil && last >= slices.Max(flushedCommits[:])
+	var damage []Damage
+	// A missing file or commit can have held any key, and a lost checkpoint any earlier damage.
+	if !found.IsComplete || checkpointErr != nil || !isLogIntact {
+		damage = append(damage, Damage{Last: math.MaxUint32, Cause: cause})
+	}
+	for _, name := range found.SkippedNames {
+		damage = append(damage, Damage{Last: math.MaxUint32, Cause: tableDirectory + "/" + name})
+	}
 	rebuilt.End, rebuilt.Keys = commitlog.End{Commit: max(1, last, s.readLogEnd().Commit, slices.Max(flushedCommits[:]))}, 0
 	for index, salvaged := range shards {
 		salvaged.changes = runs[index].changes
@@ -152,11 +188,21 @@ func (s *Store) salvageShards(ctx context.Context, cause string) (shards []*salv
 			return nil, nil, err
 		}
 		rebuilt.Keys, rebuilt.Commit = rebuilt.Keys+salvaged.header.CountKeys(), max(rebuilt.Commit, salvaged.lastSequence)
-		hasCatalogRows = hasCatalogRows || salvaged.hasCatalogRows
+		damage = append(damage, salvaged.listDamage()...)
+		rebuilt.LastGeneration = s.catalog.skipIDs(max(rebuilt.LastGeneration, salvaged.lastID))
 	}
-	// A missing file or commit can have held any key, so only the checkpoint can show that nothing is lost. It does not count catalog rows.
-	if hasCatalogRows || checkpointErr != nil || logErr != nil || last != expected.Commit || rebuilt.Keys != expected.Keys {
-		rebuilt.addDamage([]Damage{{Last: math.MaxUint32, Cause: cause}}, rebuilt.Commit)
+	for index, keyRange := range denialRanges {
+		// Of the two copies, the one that was flushed first depends on more of the log.
+		own, other := base.LocateShard(keyRange.First), base.LocateShard(denialRanges[1-index].First)
+		if !isLogIntact && shards[own].hasDenials && flushedCommits[own] < flushedCommits[other] {
+			damage = append(damage, Damage{keyRange.First, keyRange.Last, logDirectory})
+		}
+	}
+	if len(damage) == 0 && last == expected.Commit && rebuilt.Keys != expected.Keys {
+		damage = append(damage, Damage{Last: math.MaxUint32, Cause: cause})
+	}
+	if len(damage) > 0 {
+		rebuilt.addDamage(damage, rebuilt.Commit)
 	}
 	return shards, rebuilt, nil
 }

@@ -71,12 +71,12 @@ func (s *Store) salvageShard(index base.Shard) error {
 		return err
 	}
 	salvaged := &salvagedShard{index: index, rows: s.tables.NewSalvage(index, files, false), changes: next.shards[index].collectChanges(index.Range(), 0, 0)}
-	next.setShard(index, &shard{flushedCommit: next.sequence, lastDeletion: next.sequence})
+	next.setShard(index, &shard{flushedCommit: next.sequence, lastDeletion: next.sequence, lastSalvage: next.sequence})
 	salvaged.header = tables.Header{FlushedCommit: next.sequence, LogStart: next.findLogStart()}
 	if err := salvaged.countKeys(s.ctx); err != nil {
 		return err
 	}
-	if err := s.recordLoss(salvaged); err != nil {
+	if err := cmp.Or(s.recordLoss(salvaged), s.saveLastGeneration()); err != nil {
 		return err
 	}
 	if err := s.tables.Replace(index, func(table *tables.Writer) error { return salvaged.writeFiles(s.ctx, table, s.filters) }); err != nil {
@@ -85,19 +85,17 @@ func (s *Store) salvageShard(index base.Shard) error {
 	for _, name := range s.filters.Open(index, next.sequence, salvaged.header.Filter) {
 		_ = s.root.Child(filterDirectory).RemoveFile(name) // Open removes a file that remains.
 	}
+	s.catalog.recordSalvage()
 	s.view.Store(&next)
-	s.catalog.isLoaded.Store(false)
 	s.summaries.replaceShardTotals(index, &salvaged.header)
 	s.flushed.notify()
 	return nil
 }
 
-// recordLoss adds the gaps of salvaged to the checkpoint, unless its key counts show that they held no live row.
+// recordLoss adds the gaps of salvaged to the checkpoint. Equal key counts do not excuse a gap, which may have held as many deletions as keys.
 func (s *Store) recordLoss(salvaged *salvagedShard) error {
 	hasEqualCount := func(a, b tables.BucketTotals) bool { return a.Count == b.Count }
-	// Catalog rows are not counted.
-	mayLackCatalogRows := len(salvaged.rows.Gaps) > 0 && (salvaged.hasCatalogRows || s.catalog.hasDatasets.Load() || !s.catalog.isLoaded.Load())
-	if !mayLackCatalogRows && slices.EqualFunc(salvaged.header.Buckets[:], s.summaries.getShardTotals(salvaged.index)[:], hasEqualCount) {
+	if len(salvaged.rows.Gaps) == 0 && slices.EqualFunc(salvaged.header.Buckets[:], s.summaries.getShardTotals(salvaged.index)[:], hasEqualCount) {
 		return nil
 	}
 	damage := salvaged.listDamage()
@@ -116,9 +114,10 @@ type salvagedShard struct {
 	changes Page
 	// header is completed by countKeys and writeFiles, in that order.
 	header tables.Header
-	// hasCatalogRows and lastSequence, that of the newest row, are set by countKeys.
-	hasCatalogRows bool
-	lastSequence   Sequence
+	// hasDenials, lastID and lastSequence, that of the newest row, are set by countKeys.
+	hasDenials   bool
+	lastID       generationID
+	lastSequence Sequence
 }
 
 func (s *salvagedShard) scanKeys(ctx context.Context, visit func(base.Row) error) error {
@@ -154,7 +153,7 @@ func (s *salvagedShard) scanKeys(ctx context.Context, visit func(base.Row) error
 func (s *salvagedShard) countKeys(ctx context.Context) error {
 	return s.scanKeys(ctx, func(row base.Row) error {
 		if s.lastSequence = max(s.lastSequence, row.Sequence); base.IsCatalogRow(row.Key) {
-			s.hasCatalogRows = true
+			s.hasDenials, s.lastID = s.hasDenials || row.Key[1] == denialRow, max(s.lastID, decodeGenerationID(row))
 			return nil
 		}
 		totals := &s.header.Buckets[row.Position.Bucket()%base.BucketsPerShard]
@@ -165,6 +164,7 @@ func (s *salvagedShard) countKeys(ctx context.Context) error {
 
 // writeFiles writes the header and the keys to table, and their filter to filters.
 func (s *salvagedShard) writeFiles(ctx context.Context, table *tables.Writer, filters *filter.Set) error {
+	countedGaps := s.rows.Gaps
 	built := filter.NewBuilder(s.index, s.header.CountKeys())
 	s.header.Filter = filter.Info{Size: built.Size(), KeyCount: s.header.CountKeys()}
 	if err := table.WriteHeader(s.index, &s.header); err != nil {
@@ -178,6 +178,8 @@ func (s *salvagedShard) writeFiles(ctx context.Context, table *tables.Writer, fi
 	})
 	if err != nil {
 		return err
+	} else if !slices.Equal(countedGaps, s.rows.Gaps) {
+		return fmt.Errorf("two reads of the tables skipped the ranges %v and %v", countedGaps, s.rows.Gaps)
 	}
 	written, err := filters.Write(s.index, s.header.FlushedCommit, built)
 	if err == nil && written != s.header.Filter {

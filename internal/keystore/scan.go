@@ -28,15 +28,20 @@ var pageBuffers = sync.Pool{New: func() any { return new(Page) }}
 // every Put and Delete that returned before the call, and no unsynced one. With
 // after > 0 the cost follows the new keys. visit may block and may retain pages.
 func (s *Store) Scan(keyRange keyspace.Range, after Sequence, visit func(Page) bool) error {
-	return s.ScanUpTo(keyRange, after, math.MaxUint64, func() {}, visit)
+	return s.walkPages(keyRange, after, visit, s.newCachedLoader(after, math.MaxUint64, func() {}))
 }
 
 // ScanUpTo is Scan that may omit keys whose sequence exceeds upTo. During
 // ingest that saves it from copying a cached page for each new key.
 // It calls yield after it has read a page with many rows and few keys, before it reads on.
+// It also omits the keys of a bad sector, which RunCleanup resends once they are readable.
 func (s *Store) ScanUpTo(keyRange keyspace.Range, after, upTo Sequence, yield func(), visit func(Page) bool) error {
+	return s.walkPages(keyRange, after, visit, s.skipUnreadable(after, s.newCachedLoader(after, upTo, yield)))
+}
+
+func (s *Store) newCachedLoader(after, upTo Sequence, yield func()) pageLoader {
 	mustYield := false
-	return s.walkPages(keyRange, after, visit, func(state *shard, rest keyspace.Range) (*rangePage, error) {
+	return func(state *shard, rest keyspace.Range) (*rangePage, error) {
 		if mustYield {
 			mustYield = false
 			yield()
@@ -48,10 +53,10 @@ func (s *Store) ScanUpTo(keyRange keyspace.Range, after, upTo Sequence, yield fu
 		page, err := s.updateCache(cached, state, gap, after, nil)
 		mustYield = err == nil && page != cached && page.isSparse
 		return page, err
-	})
+	}
 }
 
-// First returns the first key that Scan would visit and accept accepts, or nil.
+// First returns the first key that ScanUpTo would visit and accept accepts, or nil.
 // It reads little more than it needs, and bypasses the cache.
 func (s *Store) First(keyRange keyspace.Range, after Sequence, accept func(keyspace.Position, Sequence) bool) (first []byte, err error) {
 	visit := func(page Page) bool {
@@ -64,17 +69,16 @@ func (s *Store) First(keyRange keyspace.Range, after Sequence, accept func(keysp
 		return true
 	}
 	limit := firstPageKeys
-	err = s.walkPages(keyRange, after, visit, func(state *shard, rest keyspace.Range) (*rangePage, error) {
+	err = s.walkPages(keyRange, after, visit, s.skipUnreadable(after, func(state *shard, rest keyspace.Range) (*rangePage, error) {
 		page, err := s.readPage(state, rest, after, limit, nil)
 		limit = min(8*limit, s.limits.pageKeys)
 		return page, err
-	})
+	}))
 	return first, err
 }
 
-// walkPages is Scan with the pages that load returns. The argument rest of load
-// is within the shard state, and its result must contain rest.First.
-func (s *Store) walkPages(keyRange keyspace.Range, after Sequence, visit func(Page) bool, load func(state *shard, rest keyspace.Range) (*rangePage, error)) error {
+// walkPages is Scan with the pages that load returns.
+func (s *Store) walkPages(keyRange keyspace.Range, after Sequence, visit func(Page) bool, load pageLoader) error {
 	for keyRange.First <= keyRange.Last {
 		if err := s.checkOpen(); err != nil {
 			return err

@@ -57,7 +57,9 @@ type shard struct {
 	// flushedCommit is the last commit whose changes are in the tables, or 0 if the shard has no table.
 	flushedCommit Sequence
 	// lastDeletion is at least the last commit since Open that deleted a key of the shard.
-	lastDeletion  Sequence
+	lastDeletion Sequence
+	// lastSalvage is the commit of the shard's last salvage since Open, or 0.
+	lastSalvage   Sequence
 	bufferedBytes int
 	// positions covers the runs, and spares most lookups their cache misses. It is nil while the runs are small.
 	positions *positionBitmap
@@ -136,7 +138,7 @@ func (s *shard) freezeRuns() *shard {
 
 // dropFrozenRuns returns s as it is once its frozen runs are in the tables.
 func (s *shard) dropFrozenRuns() *shard {
-	next := &shard{runs: append([]*run(nil), s.runs[s.frozenRuns:]...), flushedCommit: s.frozenCommit(), lastDeletion: s.lastDeletion}
+	next := &shard{runs: append([]*run(nil), s.runs[s.frozenRuns:]...), flushedCommit: s.frozenCommit(), lastDeletion: s.lastDeletion, lastSalvage: s.lastSalvage}
 	for _, kept := range next.runs {
 		next.bufferedBytes += kept.changes.memorySize()
 	}

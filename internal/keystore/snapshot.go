@@ -25,9 +25,10 @@ func (s *Store) Snapshot() (*Snapshot, error) {
 }
 
 // ScanKeys calls visit for each key in keyRange, in keyspace order, until visit returns false. visit may block.
+// As Store.ScanUpTo does, it omits the keys of a bad sector.
 func (s *Snapshot) ScanKeys(keyRange keyspace.Range, visit func(position keyspace.Position, key []byte) bool) error {
 	for keyRange.First <= keyRange.Last {
-		page, err := s.loadPage(s.view.clipToShard(keyRange))
+		page, err := s.store.skipUnreadable(0, s.loadPage)(s.view.clipToShard(keyRange))
 		if err != nil {
 			return err
 		}

@@ -2,10 +2,8 @@ package keystore
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -141,12 +139,12 @@ func (l *stateLog) applyPayload(payload []byte) error {
 	}
 }
 
-// replay reads the file up to its first torn or damaged record. The state can be
+// replay reads the file up to its first torn, damaged or unreadable record. The state can be
 // recomputed, so an older one is no reason to refuse the store.
 func (l *stateLog) replay(root durable.Directory) error {
 	content, err := root.ReadFile(stateFile)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
+	if err != nil && durable.IsDataLoss(err) {
+		err = nil
 	}
 	for sequence := Sequence(1); err == nil; sequence++ {
 		payload, rest, intact := base.CutRecord(content, sequence)

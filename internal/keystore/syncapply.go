@@ -47,7 +47,11 @@ func (p *SyncPlan) Apply(ctx context.Context, options ApplyOptions) (SyncResult,
 	if err := p.store.confirmLatest(); err != nil {
 		return a.applied, err
 	}
-	return a.applied, p.store.healDamage(ctx, p.knownDamage)
+	removedCount, err := p.healDamage(ctx)
+	// The removal pass has counted only the orphaned keys that had a plain hold.
+	orphanedCount, plainCount := p.countOrphanedKeys()
+	a.applied.Removed, a.applied.Held = a.applied.Removed+removedCount, max(a.applied.Held+orphanedCount-plainCount-removedCount, 0)
+	return a.applied, err
 }
 
 // syncApplier is one call of Apply.

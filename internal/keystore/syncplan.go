@@ -61,6 +61,10 @@ type shardCounts struct {
 	SyncResult
 	// putCount is Added plus the listed keys that only datasets hold.
 	putCount int64
+	// orphanedCount counts the unlisted keys whose datasets were all lost. Held includes them.
+	orphanedCount int64
+	// plainOrphanedCount counts those of them that a plain Put holds too.
+	plainOrphanedCount int64
 }
 
 // countUnlistedKey counts a key whose plain hold the sync drops.
@@ -89,10 +93,11 @@ type SyncPlan struct {
 	deniedCount int64
 	// provided keeps keys from being removed, and deleted keeps keys from being added.
 	provided, deleted overrideSet
-	// knownDamage is the store's damage after the first comparison, which the plan heals.
-	knownDamage []Damage
-	hasCompared bool
-	progress    syncProgress
+	// comparedSalvages is the last salvage before the first comparison of each shard. The plan heals no later one.
+	comparedSalvages  salvageCommits
+	keepsOrphanedKeys bool
+	hasCompared       bool
+	progress          syncProgress
 }
 
 // PlanSync compares keys, which may be unsorted, may repeat and may reuse their memory, with the
@@ -131,7 +136,7 @@ func (s *Store) startSync() (*SyncPlan, error) {
 	p.progress.current = SyncProgress{StartedAt: time.Now(), Phase: SyncReading}
 	overrideOptions := extsort.Options{Directory: s.root.Child(scratchDirectory), MemoryBytes: s.limits.sortBytes / base.ShardCount / 4}
 	for index := range base.ShardCount {
-		p.listed[index], p.provided.waiting[index], p.deleted.waiting[index] = s.newInputSorter(), extsort.New(overrideOptions), extsort.New(overrideOptions)
+		p.listed[index], p.provided.waiting[index], p.deleted.waiting[index] = p.newInputSorter(), extsort.New(overrideOptions), extsort.New(overrideOptions)
 	}
 	s.commitLock.acquire()
 	defer s.commitLock.release()
@@ -142,12 +147,16 @@ func (s *Store) startSync() (*SyncPlan, error) {
 	return p, nil
 }
 
-// newInputSorter returns a sorter that leaves the disk's reserve free.
-func (s *Store) newInputSorter() *extsort.Sorter {
+// newInputSorter returns a sorter that leaves the disk's reserve free, unless the input has fewer keys than the store.
+func (p *SyncPlan) newInputSorter() *extsort.Sorter {
+	s := p.store
 	return extsort.New(extsort.Options{Directory: s.root.Child(scratchDirectory), MemoryBytes: s.limits.sortBytes / base.ShardCount, BeforeWrite: func() error {
 		// The sorters of all shards fill at nearly the same time.
 		s.yieldBulk()
 		s.measureFreeSpace()
+		if p.progress.listedKeys.Load() < s.summaries.keyCount.Load() {
+			return s.checkRemovalReserve()
+		}
 		return s.checkReserve()
 	}})
 }
@@ -166,6 +175,9 @@ func (p *SyncPlan) Close() {
 func (p *SyncPlan) CountKeys() (total SyncResult) {
 	for _, counts := range &p.shardCounts {
 		total = SyncResult{total.Added + counts.Added, total.Removed + counts.Removed, total.Unchanged + counts.Unchanged, total.Held + counts.Held, p.deniedCount}
+	}
+	if orphanedCount, _ := p.countOrphanedKeys(); !p.keepsOrphanedKeys {
+		total.Removed, total.Held = total.Removed+orphanedCount, total.Held-orphanedCount
 	}
 	return total
 }
@@ -238,26 +250,40 @@ func (p *SyncPlan) compareShards(ctx context.Context) error {
 				return err
 			}
 			defer p.progress.addShare(1.0 / base.ShardCount)
-			return p.compareShard(ctx, index)
+			return p.compareAfterSalvage(ctx, index)
 		})
 	}
 	err := workers.Wait()
-	if !p.hasCompared {
-		p.knownDamage, p.hasCompared = p.store.ListDamage(), true
-	}
+	p.hasCompared = true
 	return err
 }
 
-// compareShard merges a shard's listed and saved keys. It counts them, and keeps only the fingerprints of those that are both.
-func (p *SyncPlan) compareShard(ctx context.Context, index base.Shard) error {
-	input, output := p.listed[index], p.store.newInputSorter()
-	p.listed[index] = output
+// compareAfterSalvage repeats compareShard if the shard is salvaged meanwhile, which may lose keys that it has seen.
+func (p *SyncPlan) compareAfterSalvage(ctx context.Context, index base.Shard) error {
+	s, input := p.store, p.listed[index]
 	defer input.Discard()
+	for {
+		lastSalvage := s.view.Load().shards[index].lastSalvage
+		if p.listed[index] = p.newInputSorter(); !p.hasCompared {
+			p.comparedSalvages[index] = lastSalvage
+		}
+		if err := s.loadCatalog(); err != nil {
+			return err
+		}
+		if err := p.compareShard(ctx, index, input, p.listed[index]); err != nil || s.view.Load().shards[index].lastSalvage == lastSalvage {
+			return err
+		}
+		p.listed[index].Discard()
+	}
+}
+
+// compareShard merges a shard's listed and saved keys. It counts them, and keeps only the fingerprints of those that are both.
+func (p *SyncPlan) compareShard(ctx context.Context, index base.Shard, input, output *extsort.Sorter) error {
 	listed := input.Iterate()
 	defer listed.Close()
 	var counts shardCounts
 	// renumbered holds the unlisted keys that a Put or a Resend has given a sequence after p.start.
-	renumbered := p.store.newInputSorter()
+	renumbered := p.newInputSorter()
 	defer renumbered.Discard()
 	// keepNewKeys consumes the values below end. An unmatched fingerprint is that of a key that was deleted since.
 	keepNewKeys := func(end uint64) (err error) {
@@ -287,6 +313,8 @@ func (p *SyncPlan) compareShard(ctx context.Context, index base.Shard) error {
 				if err != nil {
 					return err
 				}
+			case found.isOrphaned():
+				counts.countOrphanedKey(found)
 			case found.lacksPlainHold():
 			case e.sequence() <= p.start:
 				counts.countUnlistedKey(found.hasOther)

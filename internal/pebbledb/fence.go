@@ -3,10 +3,12 @@ package pebbledb
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,7 +40,10 @@ func (f *fence) install(options *pebble.Options) {
 	listener := cmp.Or(options.EventListener, new(pebble.EventListener))
 	reportCorruption := listener.DataCorruption
 	listener.DataCorruption = func(info pebble.DataCorruptionInfo) {
-		f.logger.Error("table is damaged", "file", info.Path, "error", info.Details.Error())
+		// Every read of a bad sector is reported.
+		if !errors.Is(info.Details, syscall.EIO) {
+			f.logger.Error("table is damaged", "file", info.Path, "error", info.Details.Error())
+		}
 		if reportCorruption != nil {
 			reportCorruption(info)
 		}

@@ -42,6 +42,8 @@ type Log struct {
 	paddedSize int64
 	// unconfirmed is the last replayed record, until Confirm has written it again.
 	unconfirmed []byte
+	// isResumable tells that the last segment is as Replay found it.
+	isResumable bool
 	hasSpares   atomic.Bool
 	size        atomic.Int64
 }
@@ -75,6 +77,9 @@ func (l *Log) Size() int64 { return l.size.Load() }
 func (l *Log) Prepare(next base.Sequence) error {
 	if l.file != nil && l.segments[len(l.segments)-1].size < l.segmentBytes {
 		return nil
+	}
+	if l.isResumable && l.hasUsedSpare() && l.resumeSegment() == nil {
+		return l.Prepare(next)
 	}
 	err := l.startSegment(next, l.directory.CreateLogFile)
 	if durable.IsFull(err) && l.startSegment(next, l.takeSpare) == nil {
@@ -149,6 +154,7 @@ func (l *Log) ListFiles() map[string]int64 {
 
 // CloseSegment ends the last segment. It ignores errors, because every acknowledged record is already synced.
 func (l *Log) CloseSegment() {
+	l.isResumable = false
 	l.marker.closeFile()
 	if l.file != nil {
 		_ = l.file.Close()

@@ -56,6 +56,7 @@ func (l *Log) Replay(start base.Sequence, end End, visit Visitor) (last base.Seq
 	case len(l.segments) == 0 || l.segments[0].firstCommit > start:
 		err = fmt.Errorf("%w: %s has no segment with commit %d, which the tables in the MANIFEST lack", ErrIncomplete, l.directory.Path, start)
 	}
+	l.isResumable = err == nil
 	return last, err
 }
 

@@ -3,6 +3,7 @@ package commitlog
 import (
 	"cmp"
 	"errors"
+	"io"
 	"os"
 	"strconv"
 
@@ -56,3 +57,42 @@ func (l *Log) takeSpare(name string) (_ vfs.File, err error) {
 	}
 	return l.directory.FS.OpenReadWrite(l.directory.Join(name), vfs.WriteCategoryUnspecified)
 }
+
+// hasUsedSpare reports whether a process has taken a spare segment since the last AllocateSpares.
+func (l *Log) hasUsedSpare() bool {
+	spares := l.getSpareDirectory()
+	names, err := spares.FS.List(spares.Path)
+	return err == nil && len(names) < spareCount
+}
+
+// resumeSegment opens the last replayed segment for further records, so that a restart does not abandon the allocated blocks of a spare.
+func (l *Log) resumeSegment() error {
+	l.isResumable = false
+	if err := l.Confirm(); err != nil {
+		return err
+	}
+	last := l.segments[len(l.segments)-1]
+	file, err := l.directory.FS.OpenReadWrite(l.directory.Join(last.name()), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err == nil {
+		// The zeros erase a torn record.
+		l.paddedSize = info.Size()
+		_, err = file.WriteAt(make([]byte, max(info.Size()-last.size, 0)), last.size)
+	}
+	if err := errors.Join(err, file.Sync(), l.directory.Sync()); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	l.file = offsetFile{file, io.NewOffsetWriter(file, last.size)}
+	return nil
+}
+
+// offsetFile is a file whose writes start at an offset. vfs.File cannot seek.
+type offsetFile struct {
+	vfs.File
+	writer io.Writer
+}
+
+func (f offsetFile) Write(content []byte) (int, error) { return f.writer.Write(content) }

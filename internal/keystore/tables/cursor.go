@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/keystore/base"
@@ -19,6 +20,7 @@ type cursor struct {
 	name        string
 	isSkippable func(error) bool
 	reader      *sstable.Reader
+	blocks      *failureCache
 	// rows is nil before the first row and after an error.
 	rows sstable.Iterator
 	// row is nil at the end.
@@ -32,9 +34,30 @@ type cursor struct {
 	err error
 }
 
+// failureCache is a table file that does not read a failed block again. A gap takes
+// about 100 probes, and a failing read can take seconds.
+type failureCache struct {
+	vfs.File
+	lastOffset int64
+	failures   map[int64]error
+}
+
+func (f *failureCache) ReadAt(block []byte, offset int64) (int, error) {
+	if f.lastOffset = offset; f.failures[offset] != nil {
+		return 0, f.failures[offset]
+	}
+	return f.File.ReadAt(block, offset)
+}
+
+// recordFailure attributes err to the block that was read last.
+func (f *failureCache) recordFailure(err error) {
+	f.failures[f.lastOffset] = cmp.Or(f.failures[f.lastOffset], err)
+}
+
 func (t *Store) openCursor(file File, isSkippable func(error) bool) *cursor {
-	reader, err := t.openReader(file.Name, func() {})
-	c := &cursor{name: file.Name, position: base.Shard(file.prefix).Range().First, isSkippable: isSkippable, reader: reader}
+	blocks := &failureCache{failures: map[int64]error{}}
+	reader, err := t.openReader(file.Name, func(opened vfs.File) vfs.File { blocks.File = opened; return blocks })
+	c := &cursor{name: file.Name, position: base.Shard(file.prefix).Range().First, isSkippable: isSkippable, reader: reader, blocks: blocks}
 	if !c.checkRead(err) {
 		c.reader, c.gaps = nil, []keyspace.Range{keyspace.FullRange()}
 	}
@@ -74,7 +97,10 @@ func (c *cursor) step(target []byte) bool {
 		c.row, c.isDeletion = found.K.UserKey, found.Kind() == pebble.InternalKeyKindDelete
 		c.value, _, err = found.Value(nil)
 	}
-	return c.checkRead(cmp.Or(err, c.rows.Error()))
+	if err = cmp.Or(err, c.rows.Error()); err != nil {
+		c.blocks.recordFailure(err)
+	}
+	return c.checkRead(err)
 }
 
 // findPrefix returns the first byte of the file's first row, or else of its last one.
@@ -97,15 +123,24 @@ func (c *cursor) checkRead(err error) bool {
 	return err == nil
 }
 
-// skipGap moves to the first readable row after a failed read. A seek fails exactly if it ends in an unreadable
-// block, so it probes at growing distances and then bisects. The growth is slow so that it rarely passes a readable block.
+// skipGap moves to the first readable row after a failed read.
 func (c *cursor) skipGap() {
 	const end = 1 << keyspace.PositionBits
 	canSeek := func(position uint64) bool {
 		c.row = nil
 		return position >= end || c.err != nil || c.step(appendRowPrefix(nil, keyspace.Position(position)))
 	}
-	start := uint64(c.position)
+	readable := findReadable(uint64(c.position), canSeek)
+	gap := keyspace.Range{First: c.position, Last: end - 1}
+	if canSeek(readable) && isKeyRow(c.row) {
+		gap.Last = decodeKeyRow(c.row).Position
+	}
+	c.gaps = append(c.gaps, gap)
+}
+
+// findReadable returns the first position after start for which canSeek is true. A seek fails exactly if it ends in an
+// unreadable block, so it probes at growing distances and then bisects. The growth is slow so that it rarely passes a readable block.
+func findReadable(start uint64, canSeek func(position uint64) bool) uint64 {
 	failed, readable := start, start+1
 	for !canSeek(readable) {
 		failed, readable = readable, readable+minProbeStep+(readable-start)/2
@@ -117,11 +152,7 @@ func (c *cursor) skipGap() {
 			failed = middle
 		}
 	}
-	gap := keyspace.Range{First: c.position, Last: end - 1}
-	if canSeek(readable) && isKeyRow(c.row) {
-		gap.Last = decodeKeyRow(c.row).Position
-	}
-	c.gaps = append(c.gaps, gap)
+	return readable
 }
 
 func (c *cursor) closeRows() {

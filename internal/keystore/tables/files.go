@@ -27,7 +27,7 @@ type File struct {
 func formatTableName(fileNumber fmt.Stringer) string { return fileNumber.String() + ".sst" }
 
 // IsDamage reports whether err is about a table whose content is wrong, which no retry cures.
-func IsDamage(err error) bool { return pebble.IsCorruptionError(err) }
+func IsDamage(err error) bool { return pebble.IsCorruptionError(err) && !IsUnreadable(err) }
 
 func (t *Store) markDamaged(prefix byte) {
 	t.damaged[prefix].Store(true)
@@ -63,6 +63,11 @@ func (t *Store) ListManifestFiles(candidates []string) ([]File, error) {
 		_ = placeholder.Close()
 		defer func() { _ = t.directory.RemoveFile(name) }()
 	}
+	return t.readManifest()
+}
+
+// readManifest is ListFiles for the closed database.
+func (t *Store) readManifest() ([]File, error) {
 	if err := t.open(func(options *pebble.Options) { options.ReadOnly, options.DisableConsistencyCheck = true, true }); err != nil {
 		return nil, err
 	}
@@ -70,37 +75,49 @@ func (t *Store) ListManifestFiles(candidates []string) ([]File, error) {
 	return files, errors.Join(err, t.Close())
 }
 
-// FindFiles returns the tables of the directory that have a readable row, without using the MANIFEST.
-func (t *Store) FindFiles() (files []File, err error) {
+// FoundFiles is the tables of a closed database that may be damaged.
+type FoundFiles struct {
+	Files []File
+	// SkippedNames is the tables whose shard is unknown, because none of their rows is readable.
+	SkippedNames []string
+	// IsComplete tells that the MANIFEST is readable and names exactly Files.
+	IsComplete bool
+}
+
+// FindFiles returns the tables of the directory. It uses the MANIFEST only if that agrees with the directory.
+func (t *Store) FindFiles() (found FoundFiles, err error) {
 	names, err := t.directory.FS.List(t.directory.Path)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, err
+		return found, err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !pebbledb.IsTable(name) })
+	if files, err := t.readManifest(); err == nil && len(files) == len(names) && !slices.ContainsFunc(files, func(file File) bool { return !slices.Contains(names, file.Name) }) {
+		return FoundFiles{Files: files, IsComplete: true}, nil
 	}
 	for _, name := range names {
-		if !pebbledb.IsTable(name) {
-			continue
-		}
 		rows := t.openCursor(File{Name: name}, durable.IsDataLoss)
-		if prefix, found := rows.findPrefix(); found {
-			files = append(files, File{name, prefix})
+		if prefix, hasRow := rows.findPrefix(); hasRow {
+			found.Files = append(found.Files, File{name, prefix})
+		} else {
+			found.SkippedNames = append(found.SkippedNames, name)
 		}
 		if err := rows.close(); err != nil {
-			return nil, err
+			return found, err
 		}
 	}
-	return files, nil
+	return found, nil
 }
 
 // VerifyFile checks the checksums of all blocks of file, and notes damage as any read does. It calls yield between short steps.
 func (t *Store) VerifyFile(file File, yield func()) error {
-	reader, err := t.openReader(file.Name, yield)
+	reader, err := t.openReader(file.Name, func(opened vfs.File) vfs.File { return &yieldingReader{File: opened, yield: yield} })
 	if err == nil {
 		err = reader.ValidateBlockChecksums()
 		_ = reader.Close()
 	}
 	if err == nil {
 		return nil
-	} else if isLost(err) {
+	} else if IsLost(err) {
 		t.markDamaged(file.prefix)
 	}
 	return fmt.Errorf("verify %s: %w", t.directory.Join(file.Name), err)
@@ -122,13 +139,13 @@ func (r *yieldingReader) ReadAt(block []byte, offset int64) (int, error) {
 	return r.File.ReadAt(block, offset)
 }
 
-func (t *Store) openReader(name string, yield func()) (*sstable.Reader, error) {
+func (t *Store) openReader(name string, wrapFile func(vfs.File) vfs.File) (*sstable.Reader, error) {
 	file, err := t.directory.FS.Open(t.directory.Join(name))
 	if err != nil {
 		return nil, err
 	}
 	var reader *sstable.Reader
-	readable, err := sstable.NewSimpleReadable(&yieldingReader{File: file, yield: yield})
+	readable, err := sstable.NewSimpleReadable(wrapFile(file))
 	if err == nil {
 		reader, err = sstable.NewReader(context.Background(), readable, newPebbleOptions(t.directory.FS).MakeReaderOptions())
 	}
@@ -138,7 +155,7 @@ func (t *Store) openReader(name string, yield func()) (*sstable.Reader, error) {
 	return reader, err
 }
 
-// isLost reports whether err means that content of a file is wrong or absent.
-func isLost(err error) bool {
+// IsLost reports whether err means that content of a file is wrong or absent.
+func IsLost(err error) bool {
 	return IsDamage(err) || errors.Is(err, os.ErrNotExist) || errors.Is(err, io.EOF)
 }

@@ -35,7 +35,7 @@ type Salvage struct {
 // Unless skipsIOErrors is set, it fails on a read error that a retry might cure.
 func (t *Store) NewSalvage(index base.Shard, files []File, skipsIOErrors bool) *Salvage {
 	files = slices.DeleteFunc(slices.Clone(files), func(file File) bool { return file.prefix != byte(index) })
-	salvage := &Salvage{store: t, index: index, files: files, isSkippable: isLost}
+	salvage := &Salvage{store: t, index: index, files: files, isSkippable: IsLost}
 	if skipsIOErrors {
 		salvage.isSkippable = durable.IsDataLoss
 	}

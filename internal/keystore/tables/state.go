@@ -11,7 +11,7 @@ import (
 	"github.com/keysweep/keysweep/internal/pebbledb"
 )
 
-// ReadState returns the state entries. They can be recomputed, so it returns none if a table of theirs is damaged.
+// ReadState returns the state entries. They can be recomputed, so it returns none if a table of theirs is damaged or unreadable.
 func (t *Store) ReadState() (map[string][]byte, error) {
 	entries := map[string][]byte{}
 	err := t.read(func(db *pebbledb.DB) error {
@@ -24,7 +24,7 @@ func (t *Store) ReadState() (map[string][]byte, error) {
 		}
 		return rows.Close()
 	})
-	if IsDamage(err) {
+	if IsDamage(err) || IsUnreadable(err) {
 		return map[string][]byte{}, nil
 	}
 	return entries, err

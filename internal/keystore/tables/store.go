@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -27,6 +28,10 @@ type Store struct {
 	notify             func()
 	// damaged tells, for each first byte of a row, that a read has met a damaged table.
 	damaged [statePrefix + 1]atomic.Bool
+	// hasBadSector limits the log to one such error for each opening.
+	hasBadSector            atomic.Bool
+	compactionFailedAt      atomic.Pointer[time.Time]
+	areCompactionsSuspended atomic.Bool
 
 	shards [base.ShardCount]shardTables
 
@@ -50,6 +55,7 @@ func (t *Store) open(configure func(*pebble.Options)) error {
 	options := newPebbleOptions(t.directory.FS)
 	options.EventListener = &pebble.EventListener{
 		CompactionEnd: func(info pebble.CompactionInfo) {
+			t.recordCompactionError(info.Err)
 			// Windows cannot delete a file that is open.
 			for _, level := range info.Input {
 				for _, table := range level.Tables {
@@ -69,10 +75,21 @@ func (t *Store) open(configure func(*pebble.Options)) error {
 			t.closeTable(info.FileNum)
 			t.notify()
 		},
-		DataCorruption: func(info pebble.DataCorruptionInfo) { t.markDamaged(info.Bounds.Start[0]) },
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			// State entries can be recomputed, so a bad sector among them counts as damage.
+			if prefix := info.Bounds.Start[0]; prefix == statePrefix || !IsUnreadable(info.Details) {
+				t.markDamaged(prefix)
+			} else if !t.hasBadSector.Swap(true) {
+				t.logger.Error(`a table has an unreadable sector; if the error stays, run "keysweep repair"`, "file", info.Path, "error", info.Details.Error())
+				t.notify()
+			}
+		},
 	}
 	configure(options)
-	t.db, t.openErr = pebbledb.Open(t.directory, options, t.logger, t.notify)
+	t.hasBadSector.Store(false)
+	options.DisableAutomaticCompactions = t.needsSuspension()
+	t.areCompactionsSuspended.Store(options.DisableAutomaticCompactions)
+	t.db, t.openErr = pebbledb.Open(durable.Directory{FS: sectorErrorFS{t.directory.FS}, Path: t.directory.Path}, options, t.logger, t.notify)
 	return t.openErr
 }
 

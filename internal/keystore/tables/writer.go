@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -20,8 +21,17 @@ import (
 
 // Writer writes one shard's table: first its header, and then its keys in keyspace order.
 type Writer struct {
-	table          *sstable.Writer
-	oldRow, newRow []byte
+	table *sstable.Writer
+	// pending is the unwritten rows, whose bytes are in buffer. They all start with the first keyEnd
+	// bytes of buffer. The sequence follows the key in a row, so their byte order is not that of their keys.
+	pending []pendingRow
+	buffer  []byte
+	keyEnd  int
+}
+
+type pendingRow struct {
+	encoded    []byte
+	isDeletion bool
 }
 
 // WriteHeader writes the header of a shard.
@@ -35,24 +45,41 @@ func (w *Writer) WriteHeader(index base.Shard, header *Header) error {
 
 // WriteKey writes row, and deletes the row of its key that has the sequence replaced. A sequence of 0 omits either step.
 func (w *Writer) WriteKey(row base.Row, replaced base.Sequence) (err error) {
-	w.oldRow, w.newRow = w.oldRow[:0], w.newRow[:0]
-	if row.Sequence > 0 {
-		w.newRow = appendKeyRow(w.newRow, row)
+	if len(w.pending) > 0 && !w.extendsPendingKey(row) {
+		err = w.writePending()
 	}
-	if row.Sequence = replaced; replaced > 0 {
-		w.oldRow = appendKeyRow(w.oldRow, row)
+	if len(w.pending) == 0 {
+		w.keyEnd = keyPrefixSize + len(row.Key)
 	}
-	// The byte order of two rows is not that of their sequences.
-	isNewFirst := bytes.Compare(w.newRow, w.oldRow) < 0
-	if len(w.newRow) > 0 && isNewFirst {
-		err = w.table.Set(w.newRow, nil)
+	w.addPending(row, false)
+	row.Sequence = replaced
+	w.addPending(row, true)
+	return err
+}
+
+// extendsPendingKey reports whether the first pending key is a prefix of that of row, at the same position.
+// Two manifest rows are such a pair in a store that has reused a generation ID.
+func (w *Writer) extendsPendingKey(row base.Row) bool {
+	return binary.BigEndian.Uint32(w.buffer[2:]) == uint32(row.Position) && bytes.HasPrefix(row.Key, w.buffer[keyPrefixSize:w.keyEnd])
+}
+
+func (w *Writer) addPending(row base.Row, isDeletion bool) {
+	if start := len(w.buffer); row.Sequence > 0 {
+		w.buffer = appendKeyRow(w.buffer, row)
+		w.pending = append(w.pending, pendingRow{w.buffer[start:], isDeletion})
 	}
-	if len(w.oldRow) > 0 {
-		err = cmp.Or(err, w.table.Delete(w.oldRow))
+}
+
+func (w *Writer) writePending() (err error) {
+	slices.SortFunc(w.pending, func(a, b pendingRow) int { return bytes.Compare(a.encoded, b.encoded) })
+	for _, row := range w.pending {
+		if row.isDeletion {
+			err = cmp.Or(err, w.table.Delete(row.encoded))
+		} else {
+			err = cmp.Or(err, w.table.Set(row.encoded, nil))
+		}
 	}
-	if len(w.newRow) > 0 && !isNewFirst {
-		err = cmp.Or(err, w.table.Set(w.newRow, nil))
-	}
+	w.pending, w.buffer = w.pending[:0], w.buffer[:0]
 	return err
 }
 
@@ -104,7 +131,8 @@ func (t *Store) buildTable(fill func(*Writer) error, ingest func(path string) er
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: durable.WritebackBytes})
 	options := newPebbleOptions(t.scratch.FS).MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
-	if err = errors.Join(fill(&Writer{table: table}), table.Close()); err == nil {
+	writer := &Writer{table: table}
+	if err = errors.Join(fill(writer), writer.writePending(), table.Close()); err == nil {
 		err = ingest(t.scratch.Join(name))
 	}
 	if err != nil {
