@@ -26,6 +26,9 @@ var (
 // LimitStale is Stats.BindingLimit while Stats.Stale is set.
 const LimitStale Limit = "stale"
 
+// LimitUnverified is Stats.BindingLimit of a daemon that does not know yet whether it is stale.
+const LimitUnverified Limit = "unverified"
+
 // Staleness describes a node whose disk may not be the current one of its identity. Such
 // a node sends no record and confirms no key, until a complete sync or Resume.
 type Staleness struct {
@@ -37,7 +40,7 @@ type Staleness struct {
 
 // ResumeOptions configures Resume.
 type ResumeOptions struct {
-	// TakeOver resumes even if another daemon runs under the identity, which then becomes stale.
+	// TakeOver resumes even if another daemon runs under the identity, which then becomes stale. It also ends LimitUnverified.
 	TakeOver bool
 }
 
@@ -132,7 +135,7 @@ func (a *Announcer) addStaleness(stats *Stats) {
 	if a.guard.Check() == nil {
 		return
 	}
-	stats.BindingLimit, stats.KeepingUp = LimitOffline, false
+	stats.BindingLimit, stats.KeepingUp = LimitUnverified, false
 	if staleness := a.guard.GetStaleness(); staleness != nil {
 		stats.Stale = &Staleness{Cause: string(staleness.Cause), Message: staleness.Message}
 		stats.BindingLimit, stats.Sustainable = LimitStale, false

@@ -165,6 +165,7 @@ func followLostDiskRunbook(t *testing.T, f *mixedFleet) {
 	require.NotEqual(t, originalID, host.getPeerID())
 	host.runScript(restore)
 	require.Equal(t, originalID, host.getPeerID())
+	host.runScript("set +e; LIST=missing.txt\n" + catchUp + "\ntrue")
 	require.Contains(t, host.runScript("keysweep stats"), "stale")
 	host.runScript(catchUp)
 	f.waitForKeyCount(`"$KEYSWEEP_API"`, 2*fileBlockCount)

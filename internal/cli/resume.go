@@ -19,7 +19,10 @@ Resume makes it announce its saved keys as they are, including any that were
 removed since. Peers cannot withdraw those records, so prefer "keysweep sync".
 
 After a crash of the previous machine, the command waits up to a minute to see
-that the machine has stopped.`,
+that the machine has stopped.
+
+With --take-over it also starts a node that reaches too few peers to tell
+whether its disk is the current one.`,
 		Example: `  keysweep resume
   keysweep resume --take-over    # the previous machine still runs, and becomes stale`,
 		Args: cobra.NoArgs,
@@ -43,5 +46,7 @@ that the machine has stopped.`,
 func warnIfStale(command *cobra.Command, client *apiclient.Client) {
 	if stats, err := client.Stats(command.Context()); err == nil && stats.Stale != nil {
 		command.PrintErrln("the node is still stale:", stats.Stale.Message)
+	} else if err == nil && stats.BindingLimit == keysweep.LimitUnverified {
+		command.PrintErrln("the node is still", limitDescriptions[keysweep.LimitUnverified])
 	}
 }

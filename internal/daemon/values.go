@@ -2,10 +2,11 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/url"
-	"strings"
+	"os"
 	"sync"
 
 	"github.com/ipfs/go-datastore"
@@ -30,20 +31,17 @@ type valueStore struct {
 	valueCount int
 }
 
-// openValueStore loads the values in directory, which it creates if needed. The DHT discards a damaged record.
+// openValueStore loads the values in directory, which the first Put creates. The DHT discards a damaged record.
 func openValueStore(ctx context.Context, directory durable.Directory, logger *slog.Logger) (*valueStore, error) {
-	if err := directory.Create(); err != nil {
-		return nil, fmt.Errorf("create value store: %w", err)
-	}
 	names, err := directory.FS.List(directory.Path)
-	if err != nil {
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("list value store: %w", err)
 	}
 	s := &valueStore{Datastore: datastoresync.MutexWrap(datastore.NewMapDatastore()), directory: directory}
 	for _, name := range names {
 		key, err := url.PathUnescape(name)
-		if err != nil || !strings.HasPrefix(key, "/") {
-			continue // It is a temporary file.
+		if err != nil || durable.IsTemporary(name) {
+			continue
 		}
 		value, err := directory.ReadFile(name)
 		if err != nil {
@@ -69,6 +67,9 @@ func (s *valueStore) Put(ctx context.Context, key datastore.Key, value []byte) e
 		s.valueCount++
 	}
 	if err := s.Datastore.Put(ctx, key, value); err != nil {
+		return err
+	}
+	if err := s.directory.Create(); err != nil {
 		return err
 	}
 	return s.directory.WriteFile(url.PathEscape(key.String()), value)

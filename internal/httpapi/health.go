@@ -17,6 +17,8 @@ func (s *server) handleReadiness(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "not ready: the node does not hold the bucket's lease", http.StatusServiceUnavailable)
 	case stats.Stale != nil:
 		http.Error(w, "not ready: the node is stale", http.StatusServiceUnavailable)
+	case stats.BindingLimit == keysweep.LimitUnverified:
+		http.Error(w, "not ready: the node has not read its witness", http.StatusServiceUnavailable)
 	case !stats.Network.Online:
 		http.Error(w, "not ready: no peer answers", http.StatusServiceUnavailable)
 	case len(stats.Addrs) == 0:

@@ -72,6 +72,7 @@ var limitBanners = map[keysweep.Limit]string{
 	keysweep.LimitThroughput:  "too slow. Check the use of the CPU",
 	keysweep.LimitStandby:     "does not hold its bucket's lease",
 	keysweep.LimitStale:       "is stale, and announces nothing",
+	keysweep.LimitUnverified:  "is the current one. Check --bootstrap",
 	"unsaved-keys":            "wait for a sync. Run ipfs routing reprovide",
 	keysweep.LimitRecordLoss:  "Peers drop records .* Set --record-ttl",
 }

@@ -12,7 +12,7 @@ import (
 // bindingLimits have a series even while they do not bind.
 var bindingLimits = []keysweep.Limit{
 	keysweep.LimitOffline, keysweep.LimitAddress, keysweep.LimitDisk, keysweep.LimitBandwidth,
-	keysweep.LimitDialRate, keysweep.LimitConnections, keysweep.LimitThroughput, keysweep.LimitRecordLoss, keysweep.LimitStale,
+	keysweep.LimitDialRate, keysweep.LimitConnections, keysweep.LimitThroughput, keysweep.LimitRecordLoss, keysweep.LimitStale, keysweep.LimitUnverified,
 }
 
 // NewCollector returns a collector of the keysweep_* series. It calls getStats once per scrape.

@@ -11,20 +11,19 @@ import (
 	"github.com/keysweep/keysweep/internal/transport"
 )
 
-var (
-	errFirstReadPending = errors.New("the first read is in progress")
-	errPaused           = errors.New("the process was paused, and the next read is in progress")
-)
+var errReadPending = errors.New("a read is in progress")
 
 // gate blocks visits and calls until the witness is read, and visits also while the node is stale.
 type gate struct {
 	mutex                        sync.Mutex
 	isStale, hasEndedInitialWait bool
+	// hasLease limits the initial wait to visits.
+	hasLease bool
 	// readErr is why the initial wait has not ended.
 	readErr error
 	// pauseThreshold is the time between two ticks that counts as a pause of the process. 0 disables the detection.
 	pauseThreshold time.Duration
-	// resumedAt is the end of a pause after which the witness has not been read, or zero.
+	// resumedAt is the end of a pause, or the start with a lease, after which the witness has not been read, or zero.
 	tickedAt, resumedAt time.Time
 	// changed is closed at the next update. It is nil while nothing waits.
 	changed chan struct{}
@@ -73,16 +72,16 @@ func (g *gate) checkRead() error {
 
 func (g *gate) checkReadLocked() error {
 	switch {
-	case !g.hasEndedInitialWait:
+	case !g.hasEndedInitialWait && !g.hasLease:
 		return g.readErr
 	case !g.resumedAt.IsZero() || g.pauseThreshold > 0 && time.Since(g.tickedAt) > g.pauseThreshold:
-		return errPaused
+		return errReadPending
 	}
 	return nil
 }
 
 func (g *gate) waitUntilOpen(ctx context.Context) error {
-	return g.waitUntil(ctx, func() bool { return !g.isStale && g.checkReadLocked() == nil })
+	return g.waitUntil(ctx, func() bool { return !g.isStale && g.hasEndedInitialWait && g.checkReadLocked() == nil })
 }
 
 func (g *gate) waitUntilDecided(ctx context.Context) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -99,6 +100,8 @@ type Guard struct {
 	hasOffered, hasPublished bool
 	// hasClaimed tells that the process has generated or claimed the identity, and so may publish without a conclusive read.
 	hasClaimed bool
+	// hasUnpublishedClaim is set from a claim until a peer has stored a witness of the process.
+	hasUnpublishedClaim bool
 	// usesCatalog tells that the disk has had denials or datasets since Start.
 	usesCatalog    bool
 	hasWriteFailed bool
@@ -111,7 +114,7 @@ func Start(config Config) (*Guard, error) {
 	g := &Guard{
 		config: config, periods: computePeriods(config.Interval), process: rand.Uint32(), lock: make(chan struct{}, 1),
 		lookupRequested: make(signal, 1), pauseEnded: make(signal, 1), hasClaimed: config.IsNewIdentity, initialCommit: uint64(config.Disk.GetLastCommit()),
-		gate: gate{readErr: errFirstReadPending, hasEndedInitialWait: config.Registry == nil || config.IsNewIdentity},
+		gate: gate{readErr: errReadPending, hasEndedInitialWait: config.Registry == nil || config.IsNewIdentity},
 	}
 	if err := g.loadState(); err != nil {
 		return nil, err
@@ -123,9 +126,12 @@ func Start(config Config) (*Guard, error) {
 	}
 	g.loadHolders()
 	if g.hasLease() {
+		// The bucket has every call unless it was restored or bypassed, so calls wait for one lookup, whatever its result.
+		g.gate.hasLease, g.gate.resumedAt = true, time.Now()
 		g.worker.Go(func() {
 			if sleep(ctx, g.periods.firstReadTimeout) {
 				g.gate.endInitialWait()
+				g.gate.endPauseWait(time.Now())
 			}
 		})
 	} else {
@@ -150,9 +156,9 @@ func (g *Guard) loadState() (err error) {
 		return err
 	}
 	switch {
-	case g.hasLease():
+	case g.hasLease() && g.state.StaleHistory != g.config.Lease.History:
 		wasStale := g.state.Cause != ""
-		if g.state.Cause, g.state.Commit, g.state.NeedsResume, g.state.UnverifiedSince = "", 0, false, 0; wasStale {
+		if g.state = (state{PeerID: g.state.PeerID, Version: g.state.Version, Lineages: g.state.Lineages}); wasStale {
 			err = g.state.write(g.config.Directory)
 		}
 		return errors.Join(err, disk.ClearBackupMark())
@@ -185,14 +191,14 @@ func (g *Guard) Close() {
 func (g *Guard) GetStaleness() *Staleness { return g.staleness.Load() }
 
 // Check returns an error that wraps ErrStale if the node is stale, and one that
-// wraps ErrUnverified if it may be, and has no Lease. It does not block.
+// wraps ErrUnverified if it may be. It does not block.
 func (g *Guard) Check() error {
 	// A read marks the node as stale before it ends the wait, so the staleness is loaded second.
 	readErr := g.gate.checkRead()
 	if staleness := g.GetStaleness(); staleness != nil {
 		return fmt.Errorf("%w: %s", ErrStale, staleness.Message)
 	}
-	if readErr != nil && !g.hasLease() {
+	if readErr != nil {
 		return fmt.Errorf(`%w, because it has not read its witness: %w; check its network and --bootstrap, or, if no other disk has run under this identity, run "keysweep resume --take-over"`, ErrUnverified, readErr)
 	}
 	return nil
@@ -200,7 +206,7 @@ func (g *Guard) Check() error {
 
 // WaitForRead waits while Check returns ErrUnverified, for at most callTimeout.
 func (g *Guard) WaitForRead(ctx context.Context) {
-	if !g.hasLease() && g.gate.checkRead() != nil {
+	if g.gate.checkRead() != nil {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		_ = g.gate.waitUntilDecided(ctx) // Check gives the result.
@@ -226,7 +232,10 @@ func (g *Guard) markStale(cause Cause) {
 	if g.state.Cause == "" && !g.verified.time.IsZero() && uint64(g.config.Disk.GetLastCommit()) > g.verified.commit {
 		next.UnverifiedSince = g.verified.time.Unix()
 	}
-	if next == g.state && g.GetStaleness() != nil {
+	if g.hasLease() {
+		next.StaleHistory, next.StaleVersion = g.config.Lease.History, max(next.StaleVersion, g.latest.Version)
+	}
+	if reflect.DeepEqual(next, g.state) && g.GetStaleness() != nil {
 		return
 	}
 	g.state = next
@@ -242,6 +251,7 @@ func (g *Guard) markStale(cause Cause) {
 // claimIdentity ends staleness with a generation above every one that the node has seen.
 func (g *Guard) claimIdentity() error {
 	next := state{PeerID: g.config.PeerID, Version: max(g.state.Version, g.latest.Version).startNextGeneration()}
+	next.Lineages = appendLineage(g.state.Lineages, g.latest.Lineage)
 	if err := g.config.Disk.ClearBackupMark(); err != nil {
 		return err
 	}
@@ -249,7 +259,7 @@ func (g *Guard) claimIdentity() error {
 		return err
 	}
 	g.state, g.hasPendingSync, g.hasClaimed, g.hasOffered, g.changeCount = next, false, true, false, 0
-	g.verified = readStart{time.Now(), g.config.Disk.GetSyncedCommit()}
+	g.verified, g.hasUnpublishedClaim = readStart{time.Now(), g.config.Disk.GetSyncedCommit()}, true
 	if g.staleness.Swap(nil) != nil {
 		g.config.Logger.Info("node is no longer stale", "generation", next.Version.getGeneration())
 	}

@@ -36,6 +36,9 @@ type readStart struct {
 func (g *Guard) applyReading(start readStart, isFull bool, reading Reading, readErr error) error {
 	g.observeWitnesses(reading.Witnesses)
 	g.hasQuorum = readErr == nil && (isFull || g.hasQuorum)
+	if readErr == nil || g.hasRead {
+		g.judgeLineage(reading.Witnesses)
+	}
 	hasStopped := g.latest.Version == 0 || g.latest.IsReleased || start.time.Sub(g.changedAt) >= g.periods.silence
 	g.isTie, g.isOwnerSilent = reading.IsTie, readErr == nil && !reading.IsTie && hasStopped
 	if err := g.judgeLatest(); err != nil {
@@ -81,18 +84,42 @@ func (g *Guard) observeWitnesses(witnesses []Witness) {
 	}
 }
 
+// judgeLineage makes the node stale if the highest of witnesses is from a series that its disk does not
+// continue. Such a successor began after this disk's witness had expired, so its version may be lower.
+func (g *Guard) judgeLineage(witnesses []Witness) {
+	highest := slices.MaxFunc(append([]Witness{{}}, witnesses...), compareWitnesses)
+	isForeign := highest.Lineage != 0 && !slices.Contains(g.state.Lineages, highest.Lineage)
+	if !isForeign || highest.Version > g.state.Version || g.hasUnpublishedClaim || g.isInBucket(highest) {
+		return
+	}
+	if g.latest.Lineage != highest.Lineage {
+		g.latest, g.changedAt = highest, time.Now()
+	}
+	g.hasPendingSync = false
+	g.markStale(CauseSuperseded)
+}
+
+// isInBucket reports whether the node has a Lease on a bucket with every commit of witness.
+func (g *Guard) isInBucket(witness Witness) bool {
+	lease := g.config.Lease
+	hasCommits := witness.History == lease.History && witness.Commit <= g.initialCommit
+	return g.hasLease() && (hasCommits || witness.Version <= lease.SeedVersion)
+}
+
 // judgeLatest compares the disk with the highest witness of another process.
 func (g *Guard) judgeLatest() error {
-	own, latest, lease := g.state.Version, g.latest, g.config.Lease
+	own, latest := g.state.Version, g.latest
 	// Two copies of a disk that start together publish the same versions. The one with the lower process number yields.
 	isTwin := latest.Version == own && g.hasPublished
 	// A renewal repeats the version with the current commit. Once the node runs, that commit may be a copy's.
 	lacksCommits := !g.hasRead && latest.Version == own && latest.Renewal > 0 && latest.Commit > g.initialCommit
 	isAhead := latest.Version > own || lacksCommits || isTwin && latest.Process > g.process
-	isInBucket := lease.History != "" && (latest.History == lease.History || latest.Version <= lease.SeedVersion)
+	isInBucket := g.isInBucket(latest)
+	// Another node of the bucket has been synced or resumed.
+	hasBucketCaughtUp := g.state.StaleHistory != "" && isInBucket && latest.Version > g.state.StaleVersion
 	hasLaterGeneration := own > 0 && latest.Version.getGeneration() > own.getGeneration()
 	switch {
-	case g.state.Cause == "" && (isAhead && isInBucket || isTwin && !isAhead):
+	case g.state.Cause == "" && (isAhead && isInBucket || isTwin && !isAhead), hasBucketCaughtUp:
 		return g.claimIdentity()
 	case isAhead && (hasLaterGeneration || g.hasPublished) || (isAhead || g.state.Cause != "") && g.changeCount > 0:
 		g.hasPendingSync = false

@@ -42,7 +42,9 @@ func (g *Guard) publishWitness(ctx context.Context, isFull, isLast bool) error {
 	}
 	g.isCatalogPublished.CompareAndSwap(false, witness.HasCatalog)
 	return g.runLocked(context.WithoutCancel(ctx), func() error {
-		g.hasPublished = g.hasPublished || witness.Process == g.process
+		if witness.Process == g.process {
+			g.hasPublished, g.hasUnpublishedClaim = true, false
+		}
 		return nil
 	})
 }
@@ -58,7 +60,7 @@ func (g *Guard) prepareWitness(isLast bool) Witness {
 	mayBeCopy := !g.hasPublished && !isOwnerSilent && g.state.Version.getGeneration() == g.latest.Version.getGeneration()
 	if (!mayBeCopy || g.hasLease()) && g.saveNextVersion() {
 		g.highest = Witness{
-			Version: g.state.Version, Commit: g.state.Commit, Process: g.process,
+			Version: g.state.Version, Commit: g.state.Commit, Process: g.process, Lineage: g.state.Lineages[len(g.state.Lineages)-1],
 			IsReleased: isLast, HasCatalog: g.usesCatalog, History: g.config.Lease.History,
 		}
 		return g.highest
@@ -74,6 +76,9 @@ func (g *Guard) prepareWitness(isLast bool) Witness {
 func (g *Guard) saveNextVersion() bool {
 	next := g.state
 	next.Version, next.Commit = next.Version+1, g.config.Disk.GetSyncedCommit()
+	if len(next.Lineages) == 0 || g.highest.Version == 0 {
+		next.Lineages = appendLineage(next.Lineages, 0)
+	}
 	err := next.write(g.config.Directory)
 	if err == nil {
 		g.state = next

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -127,7 +128,7 @@ func (g *Guard) watchForPauses(ctx context.Context) {
 
 // runRound reads the witness, and then publishes the next one unless the node is stale. It reports whether the read was conclusive.
 func (g *Guard) runRound(ctx context.Context, isFull, isLast bool) (isConclusive bool) {
-	if check := g.config.Lease.Check; check != nil && check() != nil {
+	if g.checkLease() != nil {
 		return false
 	}
 	err := g.readWitness(ctx, isFull, func(readErr error) error {
@@ -151,6 +152,13 @@ func (g *Guard) runRound(ctx context.Context, isFull, isLast bool) (isConclusive
 	return isConclusive
 }
 
+func (g *Guard) checkLease() error {
+	if g.config.Lease.Check == nil {
+		return nil
+	}
+	return g.config.Lease.Check()
+}
+
 // readWitness reads and applies the witness, and then calls decide with the lock still held. readErr is nil after a conclusive read.
 func (g *Guard) readWitness(ctx context.Context, isFull bool, decide func(readErr error) error) error {
 	start := readStart{time.Now(), g.config.Disk.GetSyncedCommit()}
@@ -159,8 +167,9 @@ func (g *Guard) readWitness(ctx context.Context, isFull bool, decide func(readEr
 		g.needsLookup.Store(true)
 	}
 	return g.runLocked(ctx, func() error {
-		if ctx.Err() != nil {
-			return ctx.Err()
+		// After the loss of the lease, a successor's witness says nothing about the bucket.
+		if err := cmp.Or(ctx.Err(), g.checkLease()); err != nil {
+			return err
 		} else if err := g.applyReading(start, isFull, reading, readErr); err != nil {
 			return err
 		}

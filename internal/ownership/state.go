@@ -3,10 +3,13 @@
 package ownership
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
+	"slices"
 	"syscall"
 
 	"github.com/keysweep/keysweep/internal/durable"
@@ -52,6 +55,20 @@ type state struct {
 	NeedsResume bool `json:"needs_resume,omitempty"`
 	// UnverifiedSince is set on a superseded node that made commits after it last read that it is the owner. It is the Unix time of that read.
 	UnverifiedSince int64 `json:"unverified_since,omitempty"`
+	// StaleHistory is the Lease.History under which the node became stale, and StaleVersion the witness that its bucket lacked.
+	StaleHistory string  `json:"stale_history,omitempty"`
+	StaleVersion Version `json:"stale_version,omitempty"`
+	// Lineages is the values of Witness.Lineage that the disk continues. The last is that of Version.
+	Lineages []uint32 `json:"lineages,omitempty"`
+}
+
+// maxLineageCount bounds state.Lineages.
+const maxLineageCount = 64
+
+// appendLineage returns a copy of lineages that ends with lineage, or with a random one if that is 0.
+func appendLineage(lineages []uint32, lineage uint32) []uint32 {
+	kept := slices.DeleteFunc(slices.Clone(lineages), func(known uint32) bool { return known == lineage })
+	return append(kept[max(len(kept)+1-maxLineageCount, 0):], cmp.Or(lineage, rand.Uint32()|1))
 }
 
 // readState returns the state of peerID in directory. A damaged or unreadable file may have recorded staleness, so it reads as CauseBehind.
@@ -113,6 +130,14 @@ func saveCause(directory durable.Directory, peerID string, cause Cause) error {
 	}
 	saved.Cause = cause
 	return saved.write(directory)
+}
+
+// CopyStateToBackup is CopyState that also marks target as a backup, in case its keystore loses that mark in a repair.
+func CopyStateToBackup(source, target durable.Directory, peerID string) error {
+	if err := CopyState(source, target, peerID); err != nil {
+		return err
+	}
+	return saveCause(target, peerID, CauseBackup)
 }
 
 // CopyState gives the keystore in target the generation of source, but not its commit.

@@ -32,6 +32,9 @@ type Witness struct {
 	HasCatalog bool `json:"catalog,omitempty"`
 	// History is that of the publisher's Lease, if it has one.
 	History string `json:"history,omitempty"`
+	// Lineage is random for each series of versions that began while the network had no witness. Versions
+	// of two series say nothing about which disk is newer. It is 0 if the publisher does not record it.
+	Lineage uint32 `json:"lineage,omitempty"`
 	// Renewal counts the repeated publications of Version, and Renewer is the process that made the last one.
 	Renewal uint32 `json:"renewal,omitempty"`
 	Renewer uint32 `json:"renewer,omitempty"`

@@ -21,6 +21,7 @@ export const LIMITS = {
     remedy: "Set --record-ttl to the peers' real lifetime, and --interval to under half of it.",
   },
   stale: { cause: "The node is stale, and announces nothing.", remedy: "See below." },
+  unverified: { cause: "The node has not yet learned from its peers whether its disk is the current one.", remedy: "Check --bootstrap and the firewall." },
   standby: { cause: "The node does not hold its bucket's lease.", remedy: "Call the owner, or list all nodes of the bucket in --api." },
   "unsaved-keys": { cause: "Keys that were refused earlier wait for a sync.", remedy: "Run ipfs routing reprovide." },
 };

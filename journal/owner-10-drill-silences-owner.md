@@ -1,0 +1,13 @@
+# OWNER-10: a restore drill silenced a running node
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**Symptom.** Without `--take-over`, a drill took the identity from a node that was busy, had a full disk or had just restarted.
+
+**Cause.** Publications waited for a connection behind transfers of 30 s, needed a write to the disk, and paused for 40 s after a crash.
+
+**Fix.** The connections to the heartbeat peers are pinned, and heartbeats run beside lookups. A node that may not or cannot advance its version renews the last record instead: the same sequence number with a later expiry, which IPNS servers prefer. A pool with a single outbound connection pins none, so such a node can still go unheard during a long transfer.
+
+**Cost.** Up to 4 connections, at most an eighth of the outbound ones but at least one, carry no transfers to other peers. The witness has two more optional fields. Not measured.
+
+**Test.** `TestDrillHearsLiveOwner` and `TestWaitingSessionDoesNotEvictPinnedConnection`.
