@@ -21,6 +21,8 @@ type Conn struct {
 	network.Conn
 	// dialed is false for a connection that the host already had.
 	dialed bool
+	// dialStartedAt precedes the opening of each connection that the dial has created.
+	dialStartedAt time.Time
 	// dialErr is the result of the dial of dialedAddrs, unless its caller cancelled it.
 	dialErr     error
 	dialedAddrs []multiaddr.Multiaddr

@@ -48,6 +48,7 @@ func (p *Pool) connectPeer(ctx context.Context, conn *Conn, target peer.AddrInfo
 			return err
 		}
 		conn.Conn = borrowed
+		conn.dialStartedAt, conn.dialed = p.findAbandonedDial(borrowed)
 		conn.markIdentified()
 		admitted(false)
 		return nil
@@ -58,9 +59,11 @@ func (p *Pool) connectPeer(ctx context.Context, conn *Conn, target peer.AddrInfo
 		admitOnce()
 		return fmt.Errorf("dial %s: %w", target.ID, err)
 	}
+	conn.dialStartedAt = time.Now()
 	winner, failures := p.raceAttempts(ctx, p.planAttempts(target.ID, addrs), admitOnce)
 	if winner.conn == nil {
 		p.driver.restoreAddrs(target.ID, addrs)
+		p.recordAbandonedDial(conn, failures)
 	}
 	switch {
 	case winner.conn != nil:

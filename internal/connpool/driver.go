@@ -119,7 +119,17 @@ func (d sharedDriver) dialAddr(ctx context.Context, attempt attempt) (network.Co
 		if ctx.Err() != nil || attempt.socketCount > 1 {
 			time.Sleep(cancelDelay)
 		}
-		if err != nil {
+		// The swarm keeps every connection whose handshake completes: a second one, and one that a cancelled dial no longer waited for.
+		for _, opened := range d.listOpenedConns(attempt.id, startedAt) {
+			if err != nil {
+				conn, err = opened, nil
+			} else if opened != conn && !slices.ContainsFunc(opened.GetStreams(), isApplicationStream) {
+				_ = opened.Close()
+			}
+		}
+		if err != nil && ctx.Err() != nil {
+			return nil, abandonedDialError{err}
+		} else if err != nil {
 			return nil, err
 		}
 		d.host.ConnManager().TagPeer(attempt.id, connTag, connTagWeight)
@@ -131,6 +141,16 @@ func (d sharedDriver) dialAddr(ctx context.Context, attempt attempt) (network.Co
 	})
 }
 
+// listOpenedConns returns the direct outbound connections to id that were opened at since or later.
+func (d sharedDriver) listOpenedConns(id peer.ID, since time.Time) []network.Conn {
+	return slices.DeleteFunc(d.host.Network().ConnsToPeer(id), func(conn network.Conn) bool { return !isOpenedSince(conn, since) })
+}
+
+func isOpenedSince(conn network.Conn, since time.Time) bool {
+	stat := conn.Stat()
+	return stat.Direction == network.DirOutbound && !stat.Limited && !stat.Opened.Before(since) && !conn.IsClosed()
+}
+
 // restoreAddrs leaves addrs in the peerstore as a failed Host.Connect does, because another component may have added one during its attempt.
 func (d sharedDriver) restoreAddrs(id peer.ID, addrs []multiaddr.Multiaddr) {
 	d.host.Peerstore().AddAddrs(id, addrs, peerstore.TempAddrTTL)
@@ -139,19 +159,22 @@ func (d sharedDriver) restoreAddrs(id peer.ID, addrs []multiaddr.Multiaddr) {
 func (d sharedDriver) closeConn(conn *Conn) {
 	d.host.ConnManager().UntagPeer(conn.id, connTag)
 	conn.waitUntilIdentified()
-	if !d.belongsToHost(conn) {
-		_ = conn.Close()
+	// The host opens no further connection to a connected peer, so any other one is a late result of the same dial.
+	for _, opened := range d.listOpenedConns(conn.id, conn.dialStartedAt) {
+		if !d.belongsToHost(conn, opened) {
+			_ = opened.Close()
+		}
 	}
 }
 
-// belongsToHost reports whether another component has taken over a connection that the pool dialled.
-func (d sharedDriver) belongsToHost(conn *Conn) bool {
+// belongsToHost reports whether another component has taken over opened, which is a result of the dial of conn.
+func (d sharedDriver) belongsToHost(conn *Conn, opened network.Conn) bool {
 	if _, isHostConn := conn.Conn.(hostConn); isHostConn || conn.isHandedOver || d.isTagged(conn.id) {
 		return true
 	}
 	// Some protocols open a stream on every new connection, so streams count only while the host has capacity.
 	budget := readScopeBudget(d.host.Network().ResourceManager().ViewSystem)
-	return budget.outboundCount < budget.outboundLimit && slices.ContainsFunc(conn.GetStreams(), isApplicationStream)
+	return budget.outboundCount < budget.outboundLimit && slices.ContainsFunc(opened.GetStreams(), isApplicationStream)
 }
 
 // isTagged reports whether the host's connection manager has a reason to keep the peer, other than a routing table's tag.

@@ -34,6 +34,7 @@ func (p *Pool) addHostConnects(id peer.ID, delta int) {
 	if p.hostConnects[id] += delta; p.hostConnects[id] == 0 {
 		delete(p.hostConnects, id)
 	}
+	p.abandonedDials.Remove(id)
 	if conn := p.conns[id]; conn != nil {
 		conn.isHandedOver = true
 	}

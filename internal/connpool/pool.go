@@ -45,8 +45,11 @@ type Pool struct {
 	parallelAttempts *permits.Semaphore
 	preferredAddrs   *lru.Cache[peer.ID, multiaddr.Multiaddr]
 	// unroutable holds the peers whose last dial found no route.
-	unroutable   *lru.Cache[peer.ID, struct{}]
-	refusedDials atomic.Uint64
+	unroutable *lru.Cache[peer.ID, struct{}]
+	// abandonedDials and lateConns find and adopt the connections that a shared host adds after a dial was given up.
+	abandonedDials *lru.Cache[peer.ID, dialPeriod]
+	lateConns      sync.WaitGroup
+	refusedDials   atomic.Uint64
 	// fileBudget is the cap that the open-file limit allows.
 	fileBudget      int
 	notifiee        network.Notifiee
@@ -98,7 +101,8 @@ func NewPool(h host.Host, config Config) (*Pool, error) {
 	// lru.New fails only for a size below 1.
 	p.preferredAddrs, _ = lru.New[peer.ID, multiaddr.Multiaddr](maxRememberedPeers)
 	p.unroutable, _ = lru.New[peer.ID, struct{}](maxRememberedPeers)
-	p.notifiee = &network.NotifyBundle{DisconnectedF: p.handleDisconnect}
+	p.abandonedDials, _ = lru.New[peer.ID, dialPeriod](maxRememberedPeers)
+	p.notifiee = &network.NotifyBundle{ConnectedF: p.handleConnect, DisconnectedF: p.handleDisconnect}
 	h.Network().Notify(p.notifiee)
 	p.goroutines.Go(p.watchIdentifications)
 	var ctx context.Context
@@ -245,6 +249,7 @@ func (p *Pool) Usage() transport.Usage {
 // Close closes the connections that the pool opened. All must have been released.
 func (p *Pool) Close() error {
 	p.host.Network().StopNotify(p.notifiee)
+	p.lateConns.Wait()
 	p.stopTracking()
 	p.mutex.Lock()
 	for p.idle.Len() > 0 {
