@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -94,7 +95,11 @@ func (o *verifyOptions) runCommand(command *cobra.Command, args []string) error 
 	if report == nil {
 		return err
 	}
-	return cmp.Or(printReport(command.OutOrStdout(), report, o.asJSON), err, report.getVerdict())
+	verdict := report.getVerdict()
+	if verdict == nil && isSingleKey && !slices.ContainsFunc(nodes, (*nodeDiagnosis).isSaved) {
+		verdict = newExitError(exitCheckFailed, "the key is not saved, so its records will expire")
+	}
+	return cmp.Or(printReport(command.OutOrStdout(), report, o.asJSON), err, verdict)
 }
 
 // parseSingleKey returns the only argument as a CID. It keeps the codec, which some gateways require.

@@ -77,7 +77,7 @@ func diagnoseKey(ctx context.Context, nodes []*nodeDiagnosis, key cid.Cid, setti
 	}
 	report := &verifyReport{Failures: []verifyFailure{}, Nodes: nodes}
 	report.addResult(key.Hash(), *best)
-	if best.hasPassed() {
+	if best.hasPassed() && selected[0].isSaved() {
 		return report, nil
 	}
 	return report, firstErr
