@@ -128,14 +128,17 @@ func followContentRunbooks(t *testing.T, f *mixedFleet) {
 	}
 	f.waitForKeyCount(`"$KEYSWEEP_API"`, fileBlockCount)
 
-	moved, addition := f.exportFile(), host.readRunbook("Adding a node", 2)
+	moved, addition := f.exportFile(), host.readRunbook("Adding a node", 3)
 	host.runScript("keysweep dataset sync /srv/cars")
 	newHost := installHost(t, f.releasePath, filepath.Join(f.releasePath, "keysweep"), f.daemonSettings)
 	host.variables["NEW"] = newHost.getAPIAddress()
 	host.variables["FLEET"] += "," + host.variables["NEW"]
 	host.waitForOutput(addition[0], 0, "3 of 3 nodes keeping up")
 	f.selectFile(moved)
-	host.runScript(addition[1] + `; rm "$CAR"`)
+	newHost.variables["CAR"] = moved.carPath
+	newHost.runScript(`cp "$CAR" /srv/cars/; ` + addition[1])
+	host.runScript(addition[2] + `; rm "$CAR"`)
+	newHost.runScript("keysweep dataset sync /srv/cars")
 	f.network.waitForRecord(t, host.getPeerID(), kept.leaf)
 	f.waitForKeyCount(`"$NEW"`, fileBlockCount)
 	f.waitForKeyCount(`"$KEYSWEEP_API"`, fileBlockCount)
