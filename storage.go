@@ -3,8 +3,11 @@ package keysweep
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keysweep/keysweep/internal/keystore"
 )
@@ -33,7 +36,7 @@ type SyncStats struct {
 
 // RepairOptions configures Repair.
 type RepairOptions struct {
-	// AcceptLoss clears Stats.Damage without a sync.
+	// AcceptLoss clears Stats.Damage without a sync. The keys of lost datasets stay saved, as if they had been provided.
 	AcceptLoss bool
 }
 
@@ -48,6 +51,15 @@ type RepairResult struct {
 // Repair reads the whole keystore of dataDir, which must not be in use, and makes it
 // open again with all its readable keys. It keeps the identity, and a backup stays a backup.
 func Repair(ctx context.Context, dataDir string, options RepairOptions) (RepairResult, error) {
+	// A daemon that waits for its bucket holds this lock, and not that of the keystore.
+	lockPath := filepath.Join(dataDir, "LOCK")
+	if _, err := os.Stat(lockPath); err == nil {
+		lock, err := vfs.Default.Lock(lockPath)
+		if err != nil {
+			return RepairResult{}, fmt.Errorf("cannot lock %s, which another process may be using: %w", dataDir, err)
+		}
+		defer lock.Close()
+	}
 	if err := markFormatOneBackup(nil, dataDir); err != nil {
 		return RepairResult{}, err
 	}

@@ -2,17 +2,21 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/multiformats/go-multihash"
 
+	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/keyinput"
 )
 
 const (
 	batchSize = 50_000
+	// maxUnsplitKeys is a number of keys whose removal or denial always fits one spare segment of a node's log.
+	maxUnsplitKeys = 8000
 	// batchDelay is how long a partial batch waits for more keys, so that the keys of a slow pipe are sent promptly.
 	batchDelay = 500 * time.Millisecond
 )
@@ -41,6 +45,17 @@ func visitBatches(ctx context.Context, keys keyinput.Stream, visit func([]multih
 			return err
 		}
 	}
+}
+
+// splitOnFullDisk calls send with keys, or with their halves if they may be too many for the log of a full disk.
+func splitOnFullDisk(keys []multihash.Multihash, send func([]multihash.Multihash) error) error {
+	if err := send(keys); !errors.Is(err, keysweep.ErrDiskFull) || len(keys) <= maxUnsplitKeys {
+		return err
+	}
+	if err := splitOnFullDisk(keys[:len(keys)/2], send); err != nil {
+		return err
+	}
+	return splitOnFullDisk(keys[len(keys)/2:], send)
 }
 
 func enqueueKeys(ctx context.Context, keys keyinput.Stream, queue chan<- multihash.Multihash) error {

@@ -127,7 +127,10 @@ func newBatchCommand(command *cobra.Command, sender batchSender) *cobra.Command 
 			if err := sendKeys(rootKeys, true); err != nil {
 				return err
 			}
-			return sendKeys(otherKeys, false)
+			if _, isProvide := sender.(*provideSender); isProvide {
+				return sendKeys(otherKeys, false)
+			}
+			return splitOnFullDisk(otherKeys, func(keys []multihash.Multihash) error { return sendKeys(keys, false) })
 		})
 		progress.clearLine()
 		if err != nil {

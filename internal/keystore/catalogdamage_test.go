@@ -118,6 +118,10 @@ func TestCatalogDamageIsNeverWidenedOrHidden(t *testing.T) {
 		if !strings.HasSuffix(path, ".sst") && !strings.HasSuffix(path, ".wal") && !strings.HasSuffix(path, checkpointName) {
 			continue
 		}
+		// Most tables hold only a header and one manifest. The default seeds take a sample of them.
+		if strings.HasSuffix(path, ".sst") && len(files[path]) < 10<<10 && index%16 >= *damageSeedCount {
+			continue
+		}
 		runCase := func(name string, damage func(*testing.T, vfs.FS)) {
 			t.Run(strings.TrimPrefix(path, testPath+"/")+"/"+name, func(t *testing.T) {
 				t.Parallel()

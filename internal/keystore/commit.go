@@ -135,7 +135,7 @@ func (s *Store) checkReserve() error {
 	if s.isSpaceLow() {
 		return fmt.Errorf("%w: %d bytes are free, below the reserve of %d", ErrDiskFull, s.health.freeBytes.Load(), s.computeReserve())
 	}
-	return nil
+	return s.checkRemovalReserve()
 }
 
 // checkRemovalReserve is checkReserve for work that saves no new key. It leaves room only for removals and the compaction of one shard.
@@ -143,6 +143,9 @@ func (s *Store) checkRemovalReserve() error {
 	reserve := int64(s.limits.bufferBytes/8) + s.health.tableBytes.Load()/base.ShardCount
 	if freeBytes := s.health.freeBytes.Load(); freeBytes >= 0 && freeBytes < reserve {
 		return fmt.Errorf("%w: %d bytes are free, below the %d that are reserved for removals", ErrDiskFull, freeBytes, reserve)
+	} else if s.log.IsUsingSpare() {
+		// A quota or a lack of inodes does not show in the free space.
+		return fmt.Errorf("%w: the log continues in the space that is reserved for removals", ErrDiskFull)
 	}
 	return nil
 }

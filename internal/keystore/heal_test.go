@@ -2,6 +2,7 @@ package keystore
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/keysweep/keysweep/internal/expectfail"
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/keystore/base"
 )
@@ -275,5 +277,18 @@ func TestFormat2StoreOpensWholeAndFlushes(t *testing.T) {
 			require.Empty(t, store.ListDamage())
 			flushAndClose(t, store)
 		}
+	})
+}
+
+func TestDamagedBlockLosesNoKey(t *testing.T) {
+	runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
+		require.NoError(t, store.Put(t.Context(), keys))
+		flushAndClose(t, store)
+		damagePattern(t, disk, string(keys[0][2:]), 0)
+		var violation error
+		if lostCount := countDamagedKeys(t, openStore(t, disk, manualLimits), keys); lostCount > 0 {
+			violation = fmt.Errorf("one flipped bit lost %d keys", lostCount)
+		}
+		expectfail.Check(t, "KB6", violation)
 	})
 }

@@ -18,6 +18,8 @@ const (
 	maxSublevels = 10
 	// checkpointDelay is the time from a commit to the checkpoint that covers it.
 	checkpointDelay = 5 * time.Second
+	// freeSpacePeriod separates the measurements of the free space of an idle store.
+	freeSpacePeriod = 15 * time.Second
 	// maxShardBytes is the size of one shard's runs from which it is flushed. Larger runs take too long to merge within a commit.
 	maxShardBytes = 4 << 20
 )
@@ -57,6 +59,8 @@ func (m *maintainer) run() {
 	s := m.store
 	idleTimer := time.NewTimer(settleDelay)
 	defer idleTimer.Stop()
+	freeSpaceTicker := time.NewTicker(freeSpacePeriod)
+	defer freeSpaceTicker.Stop()
 	// Pebble reports a deleted table before its metrics reflect that, so the gauges are read again after a delay.
 	var remeasure, checkpointDue <-chan time.Time
 	for {
@@ -86,6 +90,8 @@ func (m *maintainer) run() {
 			m.sublevelCount, remeasure = s.updateGauges(), time.After(retryDelay)
 		case <-remeasure:
 			m.sublevelCount = s.updateGauges()
+		case <-freeSpaceTicker.C:
+			s.measureFreeSpace()
 		case <-stepped:
 		case <-retry:
 			m.sublevelCount = s.updateGauges()

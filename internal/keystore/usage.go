@@ -49,7 +49,7 @@ func (s *Store) Usage() Usage {
 		DiskBytes:  s.health.tableBytes.Load() + s.filters.Size() + s.log.Size(),
 		FreeBytes:  s.health.freeBytes.Load(),
 		DiskErrors: s.health.diskErrors.Load(),
-		Overloaded: s.isSpaceLow() || s.health.logFailed.Load() || s.health.flushFailure.Load() != nil,
+		Overloaded: s.isSpaceLow() || s.log.IsUsingSpare() || s.health.logFailed.Load() || s.health.flushFailure.Load() != nil,
 		Damaged:    len(s.ListDamage()) > 0 || readFailedAt != nil && time.Since(*readFailedAt) < readFailureWindow,
 	}
 }

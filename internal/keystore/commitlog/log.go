@@ -29,7 +29,7 @@ type segment struct {
 
 func (s segment) name() string { return fmt.Sprintf(segmentNameFormat, uint64(s.firstCommit)) }
 
-// Log is the write-ahead log. Apart from Size and HasSpares, it is not safe for concurrent use.
+// Log is the write-ahead log. Apart from Size, HasSpares and IsUsingSpare, it is not safe for concurrent use.
 // The order of calls is Replay once, and then Prepare before each Append.
 type Log struct {
 	directory    durable.Directory
@@ -43,9 +43,10 @@ type Log struct {
 	// unconfirmed is the last replayed record, until Confirm has written it again.
 	unconfirmed []byte
 	// isResumable tells that the last segment is as Replay found it.
-	isResumable bool
-	hasSpares   atomic.Bool
-	size        atomic.Int64
+	isResumable  bool
+	hasSpares    atomic.Bool
+	isUsingSpare atomic.Bool
+	size         atomic.Int64
 }
 
 // New returns the log in directory, which starts a new segment after segmentBytes.

@@ -20,6 +20,9 @@ func (l *Log) getSpareDirectory() durable.Directory { return l.directory.Parent(
 // HasSpares reports whether no spare segment has been used since AllocateSpares.
 func (l *Log) HasSpares() bool { return l.hasSpares.Load() }
 
+// IsUsingSpare reports whether the disk has refused a segment or a record since AllocateSpares.
+func (l *Log) IsUsingSpare() bool { return l.isUsingSpare.Load() }
+
 // AllocateSpares creates the spare segments.
 func (l *Log) AllocateSpares() error {
 	spares := l.getSpareDirectory()
@@ -33,10 +36,11 @@ func (l *Log) AllocateSpares() error {
 			return err
 		}
 		if err := errors.Join(file.Preallocate(0, l.segmentBytes), file.Close()); err != nil && !errors.Is(err, errors.ErrUnsupported) {
-			return err
+			return errors.Join(err, spares.RemoveFile(strconv.Itoa(index)))
 		}
 	}
 	l.hasSpares.Store(true)
+	l.isUsingSpare.Store(false)
 	return nil
 }
 
@@ -55,6 +59,7 @@ func (l *Log) takeSpare(name string) (_ vfs.File, err error) {
 	if err := cmp.Or(err, l.directory.Sync()); err != nil {
 		return nil, err
 	}
+	l.isUsingSpare.Store(true)
 	return l.directory.FS.OpenReadWrite(l.directory.Join(name), vfs.WriteCategoryUnspecified)
 }
 
