@@ -32,36 +32,45 @@ const servedAddrTTL = 10 * time.Second
 // speaks the batch protocol on h. It overrides the options dht.ProviderDatastore
 // and dht.ProviderManagerOpts. Close the DHT before the Store.
 func (s *Server) NewDHT(h host.Host, options ...dht.Option) (*dht.IpfsDHT, error) {
+	buffer := new(stockBuffer)
 	kademlia, err := dht.New(h, slices.Concat([]dht.Option{dht.Mode(dht.ModeServer), dht.AddressFilter(addrlimit.FilterAddrs)}, options, []dht.Option{
-		dht.ProviderDatastore(providerDatastore{datastore.NewNullDatastore(), s, h.Peerstore()}),
+		dht.ProviderDatastore(providerDatastore{datastore.NewNullDatastore(), s, h.Peerstore(), buffer}),
 		dht.ProviderManagerOpts(
 			records.ProvideValidity(s.store.config.RecordTTL),
 			records.ProviderAddrTTL(s.store.config.RecordTTL),
 			records.CleanupInterval(0),
-			records.Cache(disabledCache{}),
+			records.Cache(disabledCache{buffer: buffer}),
 		),
 	})...)
 	if err != nil {
 		return nil, err
 	}
-	h.SetStreamHandler(batch.ProtocolID, s.handleStream)
+	buffer.manager = kademlia.ProviderStore()
+	h.SetStreamHandler(batch.ProtocolID, func(stream network.Stream) { s.handleStream(stream, buffer) })
 	return kademlia, nil
 }
 
-func (s *Server) handleStream(stream network.Stream) {
+func (s *Server) handleStream(stream network.Stream, buffer *stockBuffer) {
 	provider := stream.Conn().RemotePeer()
 	// Close, unlike Reset, delivers a refusal that is still buffered.
-	if err := errors.Join(s.ServeStream(provider, stream), stream.Close()); err != nil {
+	if err := errors.Join(s.serveWithBuffer(provider, stream, buffer), stream.Close()); err != nil {
 		s.store.config.Logger.Debug("batch stream failed", "provider", provider, "error", err)
 	}
 }
 
 // disabledCache replaces the DHT's cache of provider sets, which batch requests would leave stale.
-type disabledCache struct{ simplelru.LRUCache }
+type disabledCache struct {
+	simplelru.LRUCache
+	buffer *stockBuffer
+}
 
 func (disabledCache) Add(_, _ any) bool { return false }
 
-func (disabledCache) Get(any) (any, bool) { return nil, false }
+// Get is the only call that the manager makes, under its lock, for each record that it buffers.
+func (c disabledCache) Get(any) (any, bool) {
+	c.buffer.mayHaveRecords.Store(true)
+	return nil, false
+}
 
 // providerDatastore presents a Server as the datastore of kad-dht's provider
 // manager, which is its only extension point for records. The manager writes
@@ -72,6 +81,7 @@ type providerDatastore struct {
 	datastore.Datastore
 	server    *Server
 	peerstore peerstore.Peerstore
+	buffer    *stockBuffer
 }
 
 var datastoreEncoding = base32.StdEncoding.WithPadding(base32.NoPadding)
@@ -98,18 +108,22 @@ func (d providerDatastore) Query(_ context.Context, request query.Query) (query.
 }
 
 func (d providerDatastore) Batch(context.Context) (datastore.Batch, error) {
-	return stockBatch{d.Datastore, d.server, map[peer.ID]map[string]time.Time{}}, nil
+	return stockBatch{d.Datastore, d.server, d.buffer, map[peer.ID]map[string]time.Time{}}, nil
 }
 
 // stockBatch collects the records of stock ADD_PROVIDER frames.
 type stockBatch struct {
 	datastore.Write
 	server       *Server
+	buffer       *stockBuffer
 	receiveTimes map[peer.ID]map[string]time.Time
 }
 
 func (b stockBatch) Put(_ context.Context, entryKey datastore.Key, value []byte) error {
-	encodedKey, encodedProvider, _ := strings.Cut(strings.TrimPrefix(entryKey.String(), records.ProvidersKeyPrefix), "/")
+	encodedKey, encodedProvider, hasKey := strings.Cut(strings.TrimPrefix(entryKey.String(), records.ProvidersKeyPrefix), "/")
+	if !hasKey {
+		return nil // The padding of stockBuffer.
+	}
 	key, keyErr := datastoreEncoding.DecodeString(encodedKey)
 	providerBytes, providerErr := datastoreEncoding.DecodeString(encodedProvider)
 	nanoseconds, length := binary.Varint(value)
@@ -125,7 +139,8 @@ func (b stockBatch) Put(_ context.Context, entryKey datastore.Key, value []byte)
 }
 
 // Commit drops the records beyond a quota, since ADD_PROVIDER has no reply that could refuse them.
-func (b stockBatch) Commit(context.Context) error {
+func (b stockBatch) Commit(context.Context) (err error) {
+	defer func() { b.buffer.recordCommit(err) }()
 	for provider, receiveTimes := range b.receiveTimes {
 		err := b.server.addStockRecords(provider, receiveTimes)
 		if _, refused := errors.AsType[batch.Refusal](err); err != nil && !refused {

@@ -49,10 +49,18 @@ func (s *Store) reportWriteFailure() {
 
 // commitBatch applies writes. After a disk error it fails until runRecovery has reopened the database.
 func (s *Store) commitBatch(writes *pebble.Batch, options *pebble.WriteOptions) error {
+	if err := s.getWriteFailure(); err != nil {
+		return err
+	}
+	return s.database.Write(func(context.Context) error { return writes.Commit(options) })
+}
+
+// getWriteFailure returns the reason why the database refuses writes, or nil.
+func (s *Store) getWriteFailure() error {
 	if s.isReadOnly {
 		return errReadOnly
 	}
-	return s.database.Write(func(context.Context) error { return writes.Commit(options) })
+	return s.database.GetFailure()
 }
 
 // runRecovery reopens the database after each write error.
@@ -63,7 +71,7 @@ func (s *Store) runRecovery() {
 			return
 		case <-s.writeFailed:
 		}
-		err := s.runOperation(func() error { return s.database.GetFailure() })
+		err := s.runOperation(s.getWriteFailure)
 		if err == nil || errors.Is(err, ErrClosed) {
 			continue
 		}

@@ -100,6 +100,10 @@ func openStore(directory string, config Config, now func() time.Time) (*Store, e
 	store.ctx, store.cancel = context.WithCancel(context.Background())
 	if err = store.openDatabase(false); err == nil {
 		err = store.checkFormatVersion()
+	} else if store.openDatabase(true) == nil && store.checkFormatVersion() == nil {
+		config.Logger.Error("record store was opened read-only", "directory", directory, "error", err)
+		store.reportWriteFailure()
+		err = nil
 	}
 	if err == nil {
 		err = store.loadUsage()

@@ -36,7 +36,12 @@ type Stream interface {
 // otherwise the error that it sent as a refusal or that broke the stream. The
 // caller closes stream.
 func (s *Server) ServeStream(provider peer.ID, stream Stream) error {
-	handler := streamHandler{server: s, provider: provider, stream: stream, conn: batch.NewConn(deadlineWriter{stream})}
+	return s.serveWithBuffer(provider, stream, new(stockBuffer))
+}
+
+// serveWithBuffer is ServeStream that flushes buffer before each request.
+func (s *Server) serveWithBuffer(provider peer.ID, stream Stream, buffer *stockBuffer) error {
+	handler := streamHandler{server: s, buffer: buffer, provider: provider, stream: stream, conn: batch.NewConn(deadlineWriter{stream})}
 	if handler.slot = s.streams.acquireSlot(provider, stream); handler.slot == nil {
 		refusal := batch.Refusal{Reason: batch.ReasonRetryLater, Detail: "too many concurrent streams"}
 		return errors.Join(refusal, handler.conn.WriteMessage(refusal))
@@ -59,6 +64,7 @@ func (s *Server) ServeStream(provider peer.ID, stream Stream) error {
 
 type streamHandler struct {
 	server   *Server
+	buffer   *stockBuffer
 	provider peer.ID
 	stream   Stream
 	conn     *batch.Conn
@@ -112,10 +118,13 @@ func serveRequest[Request batch.Message](h *streamHandler, request Request, hand
 	defer h.slot.setBusy(false)
 	var reply batch.Message
 	err := h.conn.RunWithKeepAlive(h.begin.KeepAlive, func() error {
-		err := h.server.runTransaction(h.provider, func(t *transaction) (err error) {
-			reply, err = handle(requestHandler{t, h.begin.Addrs, h.observer}, request)
-			return err
-		})
+		err := h.buffer.flushRecords()
+		if err == nil {
+			err = h.server.runTransaction(h.provider, func(t *transaction) (err error) {
+				reply, err = handle(requestHandler{t, h.begin.Addrs, h.observer}, request)
+				return err
+			})
+		}
 		if _, refused := errors.AsType[batch.Refusal](err); err == nil || refused {
 			return err
 		}
