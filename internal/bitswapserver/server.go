@@ -72,6 +72,8 @@ type Server struct {
 	endLifetime context.CancelFunc
 	wantLimiter *rate.Limiter
 	handlers    sync.WaitGroup
+	// presenceReads is a semaphore of the keystore reads for want-have entries.
+	presenceReads chan struct{}
 
 	mutex        sync.Mutex
 	streamCounts map[peer.ID]int
@@ -84,6 +86,7 @@ func New(h host.Host, config Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{host: h, store: store, wantLimiter: rate.NewLimiter(maxWantRate, maxWantRate), streamCounts: map[peer.ID]int{}}
+	s.presenceReads = make(chan struct{}, keystoreWorkerCount)
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.network = bsnet.NewFromIpfsHost(passiveHost{h}, bsnet.SupportedProtocols(append([]protocol.ID(nil), protocols...)))
 	s.engine = server.New(s.lifetime, s.network, store,
@@ -91,8 +94,6 @@ func New(h host.Host, config Config) (*Server, error) {
 		server.EngineTaskWorkerCount(workerCount),
 		server.EngineBlockstoreWorkerCount(keystoreWorkerCount),
 		server.MaxOutstandingBytesPerPeer(maxBlocksPerPeer*nominalBlockSize),
-		// A want-have is then answered from the keystore alone.
-		server.WithWantHaveReplaceSize(0),
 		server.WithScoreLedger(nullScoreLedger{}),
 	)
 	s.network.Start(s.engine)
@@ -109,6 +110,13 @@ func (passiveHost) SetStreamHandler(protocol.ID, network.StreamHandler) {}
 
 func (h passiveHost) NewStream(ctx context.Context, id peer.ID, protocols ...protocol.ID) (network.Stream, error) {
 	return h.Host.NewStream(network.WithNoDial(ctx, "bitswap reply"), id, protocols...)
+}
+
+// SetConnectionsPerGateway replaces Config.ConnectionsPerGateway. maxConnections is positive.
+func (s *Server) SetConnectionsPerGateway(maxConnections int) {
+	for _, client := range s.store.clients {
+		client.SetMaxConnections(maxConnections)
+	}
 }
 
 // GetStats returns the counters.
@@ -182,6 +190,10 @@ func (s *Server) readRequests(id peer.ID, stream io.Reader) error {
 		if err := s.wantLimiter.WaitN(s.lifetime, max(len(request.Wantlist()), size/48, 1)); err != nil {
 			return err
 		}
-		s.engine.ReceiveMessage(s.lifetime, id, request)
+		wantHaves := takeWantHaves(request)
+		if !request.Empty() {
+			s.engine.ReceiveMessage(s.lifetime, id, request)
+		}
+		s.answerWantHaves(id, wantHaves)
 	}
 }

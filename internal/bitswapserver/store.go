@@ -90,6 +90,10 @@ func (s *gatewayStore) Get(ctx context.Context, key cid.Cid) (blocks.Block, erro
 		block, err := s.fetchBlock(ctx, s.clients[index], key)
 		if err == nil {
 			s.preferredIndex.Store(int64(index))
+			// The fetch and the wait for bandwidth can take many seconds.
+			if isSaved, _ := s.Has(ctx, key); !isSaved {
+				break
+			}
 			return block, nil
 		}
 		if ctx.Err() == nil {

@@ -37,7 +37,9 @@ func TestBusyInboundConnectionsAreNotEvicted(t *testing.T) {
 	for _, protocolCode := range []int{multiaddr.P_TCP, multiaddr.P_UDP} {
 		t.Run(fmt.Sprint(protocolCode), func(t *testing.T) {
 			t.Parallel()
-			h := newDedicatedHost(t, 8, func(config *nodehost.Config) { config.MaxInbound = 3 })
+			h := newDedicatedHost(t, 8, func(config *nodehost.Config) {
+				config.ResizeShares = func(int) nodehost.Shares { return nodehost.Shares{MaxInbound: 3} }
+			})
 			tagged, streaming, idle := connectClient(t, h, protocolCode), connectClient(t, h, protocolCode), connectClient(t, h, protocolCode)
 			h.ConnManager().TagPeer(tagged.ID(), "queued", 10)
 			openIdleStream(t, h, streaming, "/response")

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/libp2p/go-libp2p/core/host"
@@ -18,6 +19,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/bitswapserver"
 	"github.com/keysweep/keysweep/internal/durable"
 	"github.com/keysweep/keysweep/internal/engine"
 	"github.com/keysweep/keysweep/internal/httpapi"
@@ -64,22 +66,21 @@ func Run(ctx context.Context, config Config, listener net.Listener, output io.Wr
 	if err := ownership.MarkFormatOneBackup(durable.Directory{FS: config.FS, Path: config.Announcer.DataDir}, keystoreDirectoryName); err != nil {
 		return err
 	}
-	nodeHost, err := nodehost.New(nodehost.Config{
-		Identity:            dataDir.Identity,
-		ListenAddrs:         config.ListenAddrs,
-		AnnounceAddrs:       config.Announcer.AnnounceAddrs,
-		MaxConnections:      config.Announcer.MaxConnections,
-		SwarmKey:            config.SwarmKey,
-		ServesBlocks:        config.servesBitswap(),
-		ExternalConnections: config.countGatewayConnections(),
-		MaxInbound:          config.getMaxInbound(),
-		DialTimeout:         config.Announcer.DialTimeout,
+	p := &process{config: config, dataDir: dataDir, listener: listener, output: output}
+	p.host, err = nodehost.New(nodehost.Config{
+		Identity:       dataDir.Identity,
+		ListenAddrs:    config.ListenAddrs,
+		AnnounceAddrs:  config.Announcer.AnnounceAddrs,
+		MaxConnections: config.Announcer.MaxConnections,
+		SwarmKey:       config.SwarmKey,
+		ServesBlocks:   config.servesBitswap(),
+		ResizeShares:   p.resizeShares,
+		DialTimeout:    config.Announcer.DialTimeout,
 	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrHost, err)
 	}
-	defer closeOnReturn(nodeHost)
-	p := &process{config: config, dataDir: dataDir, host: nodeHost, listener: listener, output: output}
+	defer closeOnReturn(p.host)
 	if config.Replication.Bucket != nil {
 		return p.runReplicated(ctx)
 	}
@@ -96,6 +97,8 @@ type process struct {
 	host     host.Host
 	listener net.Listener
 	output   io.Writer
+	// bitswap is the Bitswap server of the running node, or nil.
+	bitswap atomic.Pointer[bitswapserver.Server]
 }
 
 // runNode runs a node until serve returns. owner is nil without a bucket.
@@ -112,6 +115,8 @@ func (p *process) runNode(ctx context.Context, owner engine.BucketOwner, serve f
 		return err
 	}
 	defer closeOnReturn(retrieval)
+	p.bitswap.Store(retrieval.bitswap)
+	defer p.bitswap.Store(nil)
 
 	ctx, cancel := context.WithCancel(ctx)
 	var workers sync.WaitGroup

@@ -15,6 +15,7 @@ import (
 	"github.com/keysweep/keysweep/internal/bitswapserver"
 	"github.com/keysweep/keysweep/internal/gateway"
 	"github.com/keysweep/keysweep/internal/httpaddr"
+	"github.com/keysweep/keysweep/internal/nodehost"
 	"github.com/keysweep/keysweep/internal/reachability"
 )
 
@@ -54,6 +55,16 @@ func (c Config) getMaxInbound() int {
 		return 0
 	}
 	return max(c.Announcer.MaxConnections/4-c.countGatewayConnections(), 1)
+}
+
+// resizeShares returns Bitswap's shares of the cap maxConnections, and applies that of the gateways.
+func (p *process) resizeShares(maxConnections int) nodehost.Shares {
+	config := p.config
+	config.Announcer.MaxConnections = maxConnections
+	if server := p.bitswap.Load(); server != nil {
+		server.SetConnectionsPerGateway(config.getConnectionsPerGateway())
+	}
+	return nodehost.Shares{MaxInbound: config.getMaxInbound(), ExternalConnections: config.countGatewayConnections()}
 }
 
 var undialableCauses = map[reachability.Status]string{

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/ipfs/boxo/bitswap/network"
@@ -22,6 +23,9 @@ const MaxBlockSize = 2 << 20
 const (
 	requestTimeout  = 20 * time.Second
 	idleConnTimeout = 30 * time.Second
+	// pingTimeout is the silence after which an HTTP/2 connection is pinged, and then closed. A request's timeout
+	// resets only its stream, so later requests would reuse a connection whose packets are dropped.
+	pingTimeout = requestTimeout / 2
 )
 
 // ErrHashMismatch is wrapped by the error for a response whose hash is not the requested one.
@@ -29,8 +33,8 @@ var ErrHashMismatch = errors.New("the response does not match the CID's hash")
 
 // Client reads from one gateway. Like Kubo, it follows no redirect. It is safe for concurrent use.
 type Client struct {
-	endpoint   network.ParsedURL
-	httpClient *http.Client
+	endpoint  network.ParsedURL
+	transport atomic.Pointer[http.Transport]
 }
 
 // CheckAddr returns the reason why Kubo does not use addr as a gateway, or nil.
@@ -46,19 +50,29 @@ func New(addr multiaddr.Multiaddr, maxConnections int) (*Client, error) {
 	if endpoint.URL == nil {
 		return nil, fmt.Errorf("gateway address %s: %w", addr, err)
 	}
-	return &Client{endpoint, &http.Client{
-		Timeout:       requestTimeout,
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Transport: &http.Transport{
-			Proxy:               http.ProxyFromEnvironment,
-			TLSClientConfig:     &tls.Config{ServerName: endpoint.SNI},
-			TLSHandshakeTimeout: requestTimeout,
-			ForceAttemptHTTP2:   true,
-			MaxConnsPerHost:     maxConnections,
-			MaxIdleConnsPerHost: maxConnections,
-			IdleConnTimeout:     idleConnTimeout,
-		},
-	}}, nil
+	c := &Client{endpoint: endpoint}
+	c.SetMaxConnections(maxConnections)
+	return c, nil
+}
+
+// SetMaxConnections replaces the limit. The connections of the previous limit close as their requests end.
+func (c *Client) SetMaxConnections(maxConnections int) {
+	if current := c.transport.Load(); current != nil && current.MaxConnsPerHost == maxConnections {
+		return
+	}
+	previous := c.transport.Swap(&http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		TLSClientConfig:     &tls.Config{ServerName: c.endpoint.SNI},
+		TLSHandshakeTimeout: requestTimeout,
+		ForceAttemptHTTP2:   true,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
+		MaxConnsPerHost:     maxConnections,
+		MaxIdleConnsPerHost: maxConnections,
+		IdleConnTimeout:     idleConnTimeout,
+	})
+	if previous != nil {
+		previous.CloseIdleConnections()
+	}
 }
 
 // FetchBlock returns the block of key, whose hash it has checked. receivedBytes is set even if it fails.
@@ -73,7 +87,18 @@ func (c *Client) FetchBlock(ctx context.Context, key cid.Cid) (block blocks.Bloc
 	if c.endpoint.SNI != "" {
 		request.Host = c.endpoint.SNI
 	}
-	response, err := c.httpClient.Do(request)
+	transport := c.transport.Load()
+	defer func() {
+		if transport != c.transport.Load() {
+			transport.CloseIdleConnections()
+		}
+	}()
+	httpClient := http.Client{
+		Transport:     transport,
+		Timeout:       requestTimeout,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	response, err := httpClient.Do(request)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -108,4 +133,4 @@ func checkResponse(key cid.Cid, status int, data []byte) (blocks.Block, error) {
 }
 
 // Close closes the idle connections.
-func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+func (c *Client) Close() { c.transport.Load().CloseIdleConnections() }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// defaultMaxInbound bounds the inbound share without Config.MaxInbound, which is otherwise a sixteenth of the cap.
+	// defaultMaxInbound bounds the inbound share without Shares.MaxInbound, which is otherwise a sixteenth of the cap.
 	defaultMaxInbound = 8
 	// silentGrace is how long an inbound socket that has sent nothing is safe from eviction.
 	silentGrace = 100 * time.Millisecond
@@ -29,10 +29,9 @@ const (
 type gate struct {
 	// A connection of the inbound share holds one permit of each semaphore.
 	sockets, inbound *permits.Semaphore
-	maxInbound       int
-	// externalCount is Config.ExternalConnections.
-	externalCount int
-	tags          *peerTags
+	// resizeShares is Config.ResizeShares.
+	resizeShares func(maxConnections int) Shares
+	tags         *peerTags
 
 	admission     context.Context
 	stopAdmission context.CancelFunc
@@ -44,8 +43,8 @@ type gate struct {
 	slots []*inboundSlot
 }
 
-func newGate(maxConnections, maxInbound, externalCount int) *gate {
-	g := &gate{sockets: permits.NewSemaphore(0), inbound: permits.NewSemaphore(0), maxInbound: maxInbound, externalCount: externalCount, tags: newPeerTags()}
+func newGate(maxConnections int, resizeShares func(int) Shares) *gate {
+	g := &gate{sockets: permits.NewSemaphore(0), inbound: permits.NewSemaphore(0), resizeShares: resizeShares, tags: newPeerTags()}
 	g.admission, g.stopAdmission = context.WithCancel(context.Background())
 	g.SetMaxConnections(maxConnections)
 	return g
@@ -53,8 +52,12 @@ func newGate(maxConnections, maxInbound, externalCount int) *gate {
 
 // SetMaxConnections sets the cap, and returns it less the inbound share. With a cap of 1 the two directions take turns.
 func (g *gate) SetMaxConnections(maxConnections int) (maxOutbound int) {
-	maxConnections = max(maxConnections-g.externalCount, min(maxConnections, 2))
-	inboundShare := max(min(maxConnections/16, defaultMaxInbound), min(g.maxInbound, maxConnections/2), 1)
+	var shares Shares
+	if g.resizeShares != nil {
+		shares = g.resizeShares(maxConnections)
+	}
+	maxConnections = max(maxConnections-shares.ExternalConnections, min(maxConnections, 2))
+	inboundShare := max(min(maxConnections/16, defaultMaxInbound), min(shares.MaxInbound, maxConnections/2), 1)
 	g.sockets.SetLimit(maxConnections)
 	g.inbound.SetLimit(inboundShare)
 	return max(maxConnections-inboundShare, 1)

@@ -39,16 +39,22 @@ type Config struct {
 	AnnounceAddrs []multiaddr.Multiaddr
 	// MaxConnections caps inbound and outbound connections together, handshakes included.
 	MaxConnections int
-	// MaxInbound raises the share of the cap for inbound connections, up to half. The default is a sixteenth, between 1 and 8.
-	MaxInbound int
+	// ResizeShares, if set, is called with MaxConnections and with each later cap, and returns the shares of that cap.
+	ResizeShares func(maxConnections int) Shares
 	// SwarmKey, unless nil, is the key of a private network. ListenAddrs must then be TCP addresses.
 	SwarmKey pnet.PSK
-	// ExternalConnections is the part of the cap that is left to sockets which the host does not open. The host keeps at least 2.
-	ExternalConnections int
 	// ServesBlocks is set if clients may fetch from the host itself.
 	ServesBlocks bool
 	// DialTimeout bounds a TCP connect.
 	DialTimeout time.Duration
+}
+
+// Shares is the parts of the connection cap that announcing does not get.
+type Shares struct {
+	// MaxInbound raises the share of the cap for inbound connections, up to half. The default is a sixteenth, between 1 and 8.
+	MaxInbound int
+	// ExternalConnections is the part of the cap that is left to sockets which the host does not open. The host keeps at least 2.
+	ExternalConnections int
 }
 
 // nodeHost implements connpool.DedicatedHost.
@@ -75,7 +81,7 @@ func New(config Config) (host.Host, error) {
 	muxer := *yamux.DefaultTransport
 	muxer.MaxIncomingStreams = maxIncomingStreams
 	muxer.MaxStreamWindowSize = muxer.InitialStreamWindowSize
-	h := &nodeHost{gate: newGate(config.MaxConnections, config.MaxInbound, config.ExternalConnections)}
+	h := &nodeHost{gate: newGate(config.MaxConnections, config.ResizeShares)}
 	h.announcesSelf = config.ServesBlocks && len(httpaddr.ListAliases(config.AnnounceAddrs)) > 0
 	h.dialer = &dialer{gate: h.gate, connectTimeout: config.DialTimeout}
 	// A swarm key encrypts the negotiation.
