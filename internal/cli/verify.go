@@ -109,10 +109,7 @@ func parseSingleKey(args []string) (_ cid.Cid, isSingleKey bool) {
 	}
 	text := strings.TrimSpace(args[0])
 	key, err := parseKeyArgument(text)
-	if parsed, cidErr := cid.Decode(text); cidErr == nil {
-		return parsed, err == nil
-	}
-	return cid.NewCidV1(cid.Raw, key), err == nil
+	return keyinput.RestoreCID(text, key), err == nil
 }
 
 func (o *verifyOptions) verifyInput(command *cobra.Command, client *apiclient.Client, args []string) (*verifyReport, error) {
