@@ -104,8 +104,8 @@ func (s *Store) writeCommit(sequence Sequence, batch *commitlog.Batch) error {
 		return err
 	}
 	if err := s.log.Append(sequence, batch); err != nil {
-		s.replicator.Abort(err)
-		return fmt.Errorf("%w: %w", ErrNotOwner, s.countDiskError(err))
+		s.replicator.Abort(s.countDiskError(err))
+		return fmt.Errorf("%w: %w", ErrNotOwner, err)
 	}
 	return nil
 }
@@ -135,6 +135,18 @@ func (s *Store) replicateState(entries map[string][]byte) (map[string][]byte, er
 	maps.Copy(s.state.replicatedOnly, entries)
 	maps.Copy(s.state.replicatedOnly, added)
 	return s.state.replicatedOnly, nil
+}
+
+// ReadStateEntry returns one entry of WriteState, or nil. The caller must not modify it.
+func (s *Store) ReadStateEntry(name string) ([]byte, error) {
+	s.state.lock.acquire()
+	value, isPending := s.state.pending[name]
+	s.state.lock.release()
+	if isPending {
+		return value, nil
+	}
+	entries, err := s.collectState()
+	return entries[name], err
 }
 
 // YieldBulk is Options.YieldBulk.

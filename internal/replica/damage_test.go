@@ -159,3 +159,19 @@ func TestDamagedOwnerConfirmsNothing(t *testing.T) {
 		requireKeyCount(t, owner, 60_010)
 	})
 }
+
+func TestStandbyReadsDamagedLedgerAgain(t *testing.T) {
+	for name, keyCount := range map[string]int{"at its next commit": 1, "at the failover": 0} {
+		runWithOwner(t, name, func(t *testing.T, objects *buckettest.Memory, owner *testProcess) {
+			store, standby := owner.waitUntilOwner(t).store, startProcess(t, newConfig(objects, newDisk(t)))
+			require.NoError(t, store.WriteState(map[string][]byte{"ledger": []byte("value")}))
+			time.Sleep(testLimits.applyDelay + DefaultLease)
+			require.NoError(t, flipBit(standby.fs, "/data/keystore/state.wal", 30))
+			require.NoError(t, store.Put(t.Context(), newKeys(10, keyCount)))
+			owner.stop()
+			value, err := standby.waitUntilOwner(t).store.ReadStateEntry("ledger")
+			require.NoError(t, err)
+			require.Equal(t, "value", string(value))
+		})
+	}
+}

@@ -22,6 +22,8 @@ type savedPosition struct {
 	History string `json:"history,omitempty"`
 }
 
+func (p savedPosition) isOutside(h history) bool { return p.History != "" && p.History != h.ID }
+
 func encodePosition(h history, p position) map[string][]byte {
 	value, _ := json.Marshal(savedPosition{p, h.ID}) // The fields are numbers and a string.
 	return map[string][]byte{positionName: value}
@@ -29,13 +31,20 @@ func encodePosition(h history, p position) map[string][]byte {
 
 // readPosition returns the zero position if the store has none.
 func readPosition(store *keystore.Store) (saved savedPosition, err error) {
-	err = store.ReadState(func(name string, value []byte) error {
-		if name == positionName && json.Unmarshal(value, &saved) != nil {
-			saved = savedPosition{}
-		}
-		return nil
-	})
+	value, err := store.ReadStateEntry(positionName)
+	if json.Unmarshal(value, &saved) != nil {
+		return savedPosition{}, err
+	}
 	return saved, err
+}
+
+// checkPosition fails if the reopened store has lost state entries since it saved expected. A later position would hide that loss.
+func checkPosition(store *keystore.Store, h history, expected position) error {
+	saved, err := readPosition(store)
+	if err == nil && (saved.Index < expected.Index || saved.isOutside(h)) {
+		return fmt.Errorf("the ledger is damaged, and is read again from entry %d of the log", saved.Index)
+	}
+	return err
 }
 
 // openDisk opens the keystore and finds its entry in the log. It replaces a keystore that the log does not continue.
@@ -77,7 +86,7 @@ func (f *follower) findDiskEntry(ctx context.Context) error {
 	saved, err := readPosition(f.store)
 	if err != nil {
 		return err
-	} else if saved.Index == 0 || saved.Commit > f.store.GetLastCommit() || saved.History != "" && saved.History != f.history.ID {
+	} else if saved.Index == 0 || saved.Commit > f.store.GetLastCommit() || saved.isOutside(f.history) {
 		return fmt.Errorf("%w: the disk has no valid position", errGap)
 	}
 	found, err := f.readEntry(ctx, f.history, saved.Index)
@@ -118,6 +127,8 @@ func (f *follower) applyPending(ctx context.Context) (err error) {
 		}
 		if f.diskCommit = f.store.GetLastCommit(); f.diskCommit != f.last.Commit {
 			return fmt.Errorf("the keystore is at commit %d after replaying the log up to %d", f.diskCommit, f.last.Commit)
+		} else if err := checkPosition(f.store, f.history, f.applied); err != nil {
+			return err
 		}
 	}
 	if f.complete != f.applied {

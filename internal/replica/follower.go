@@ -240,6 +240,7 @@ func (f *follower) claimIfFree(ctx context.Context, checkedAt time.Time) (*Owner
 		return nil, err
 	}
 	owner := f.startOwner(f.history, claim.position, sentAt)
+	owner.initialPosition = f.applied
 	// The previous owner may answer reads until its lease lapses.
 	if isHeld && !sleep(ctx, time.Until(lapsesAt)) {
 		owner.abort(ctx.Err())

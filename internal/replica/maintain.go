@@ -26,6 +26,8 @@ func (o *Owner) Attach(store *keystore.Store) {
 	o.store.Store(store)
 	if store.GetLastCommit() < o.tail.Load().Commit {
 		o.abort(errStoreDamaged)
+	} else if err := checkPosition(store, o.history, o.initialPosition); err != nil {
+		o.abort(err)
 	}
 	ctx, cancel := context.WithCancel(o.ctx)
 	var workers sync.WaitGroup

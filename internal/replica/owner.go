@@ -30,6 +30,8 @@ type Owner struct {
 	workers sync.WaitGroup
 	// stopMaintenance ends the work that Attach started. It is nil before.
 	stopMaintenance func()
+	// initialPosition is the position that the disk had at the claim.
+	initialPosition position
 	// store is nil before Attach.
 	store atomic.Pointer[keystore.Store]
 	// staleVersion is entry.StaleVersion.
