@@ -119,6 +119,9 @@ func (a *Announcer) startOverlay(parts engine.Parts, config engine.Config) {
 	config.Store, config.Scheduler, config.Now = a.store, a.scheduler, parts.Now
 	network := config.Network
 	config.Network = a.guard.GateNetwork(network)
+	if a.mayAnnounce != nil {
+		config.Network = delayedNetwork{config.Network, a.mayAnnounce}
+	}
 	a.overlays = append(a.overlays, overlay{config.Protocol, engine.Start(config), network})
 }
 

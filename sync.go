@@ -115,7 +115,7 @@ func (a *Announcer) runSync(ctx context.Context, options SyncOptions, inputErr *
 	if err != nil || options.DryRun {
 		return planned, err
 	}
-	applied, err := plan.Apply(ctx, keystore.ApplyOptions{Admit: a.waitForAdmission, KeepUnlisted: isIncomplete, RemoveFirst: a.needsRemovalsFirst(ctx, planned)})
+	applied, err := a.applySync(ctx, plan, keystore.ApplyOptions{Admit: a.waitForAdmission, KeepUnlisted: isIncomplete, RemoveFirst: a.needsRemovalsFirst(ctx, planned)})
 	if errors.Is(err, ErrOverloaded) {
 		a.refusedKeys.Add(uint64(planned.Added - applied.Added))
 	}

@@ -21,6 +21,7 @@ type SyncStatus struct {
 	// Error is why the last sync failed, or empty.
 	Error string `json:"error,omitempty"`
 	// UnsavedKeys counts the keys, repeats included, of the failed writes that no sync has covered yet.
+	// It is at least the number of keys that the last sync could not save.
 	UnsavedKeys int64 `json:"unsaved_keys"`
 }
 
@@ -130,7 +131,7 @@ func (p *Provider) saveListedKeys(batchCount int, save saveFunc) (listingErr err
 
 // runSync starts a sync, which lists keys once waitForListing has returned nil, and records its outcome.
 func (p *Provider) runSync(waitForListing func() error) (outcome syncOutcome) {
-	unsavedKeyCount := p.unsavedKeys.Load()
+	unsavedKeyCount, refusedKeyCount := p.unsavedKeys.Load(), p.announcer.Stats().Totals.RefusedKeys
 	outcome.result, outcome.err = p.announcer.Sync(p.lifetime, func(yield func(multihash.Multihash, error) bool) {
 		if err := waitForListing(); err != nil {
 			yield(nil, err)
@@ -144,6 +145,10 @@ func (p *Provider) runSync(waitForListing func() error) (outcome syncOutcome) {
 		p.lastSync.Store(&SyncStatus{CompletedAt: time.Now()})
 	case !errors.Is(outcome.err, context.Canceled) && !errors.Is(outcome.err, errNoKeySource):
 		p.lastSync.Store(&SyncStatus{CompletedAt: p.lastSync.Load().CompletedAt, Error: outcome.err.Error()})
+	}
+	if outcome.err != nil {
+		// The sync was also refused the keys of writes that failed before a restart.
+		p.unsavedKeys.Add(max(int64(p.announcer.Stats().Totals.RefusedKeys-refusedKeyCount)-p.unsavedKeys.Load(), 0))
 	}
 	if errors.Is(outcome.err, errIncompleteListing) {
 		// A failed sync may drop listed keys, and the source's error may be permanent. That error is already reported.
@@ -163,6 +168,9 @@ func (p *Provider) runRequestedSync(reply chan<- syncOutcome) error {
 // listing, for example by a pin in progress, is not removed before it is
 // announced. A request during the delay replaces the sync.
 func (p *Provider) runPeriodicSync(listingDelay time.Duration) error {
+	if p.keySource.Load() == nil {
+		return errNoKeySource // A waiting sync would refuse those of the announcer's other users.
+	}
 	replacement := make(chan chan<- syncOutcome, 1)
 	outcome := p.runSync(func() error {
 		select {

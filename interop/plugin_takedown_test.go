@@ -52,6 +52,7 @@ func TestPluginRemovesSavedKeyOnKuboDenylist(t *testing.T) {
 	node.waitForKeyCount(0)
 	node.connectTo(formatAddr(newHost(t))) // `provide once` needs a connection.
 	node.requireFailure("is on a denylist", "provide", "once", blocked.root.String())
+	node.requireFailure("is on a denylist", "routing", "provide", blocked.root.String())
 }
 
 func TestPluginKeepsDenialsAcrossSyncsAndStrategies(t *testing.T) {

@@ -14,27 +14,45 @@ const maxPendingDeletes = 4096
 // removeFunc removes the keys of those candidates that blocks does not have.
 type removeFunc func(ctx context.Context, blocks blockstore.Blockstore, candidates []cid.Cid) error
 
+// markingBlockstore adds a reference to marker for each block that is deleted through it.
+type markingBlockstore struct {
+	blockstore.GCBlockstore
+	marker *syncMarker
+}
+
+func (b markingBlockstore) DeleteBlock(ctx context.Context, block cid.Cid) error {
+	// A full disk must not prevent the garbage collection that frees it.
+	if err := b.marker.addReference(); err != nil {
+		logger.Error("deleted blocks may be announced after a restart, until the first sync", "error", err)
+	}
+	err := b.GCBlockstore.DeleteBlock(ctx, block)
+	if err != nil {
+		b.marker.dropReferences(1)
+	}
+	return err
+}
+
 // removingBlockstore stops the announcement of the blocks that are deleted
 // through it. It removes their keys asynchronously and in batches, so garbage
 // collection does not wait for one fsync per block. The next sync repeats a
-// removal that a crash or an error prevented.
+// removal that a stop or an error prevented, and the marker makes the next start wait for it.
 type removingBlockstore struct {
-	blockstore.GCBlockstore
+	markingBlockstore
 	deleted chan cid.Cid
 	closed  <-chan struct{}
 	cancel  context.CancelFunc
 	worker  sync.WaitGroup
 }
 
-func newRemovingBlockstore(blocks blockstore.GCBlockstore, remove removeFunc) *removingBlockstore {
+func newRemovingBlockstore(blocks markingBlockstore, remove removeFunc) *removingBlockstore {
 	ctx, cancel := context.WithCancel(context.Background())
-	b := &removingBlockstore{GCBlockstore: blocks, deleted: make(chan cid.Cid, maxPendingDeletes), closed: ctx.Done(), cancel: cancel}
+	b := &removingBlockstore{markingBlockstore: blocks, deleted: make(chan cid.Cid, maxPendingDeletes), closed: ctx.Done(), cancel: cancel}
 	b.worker.Go(func() { b.removeKeys(ctx, remove) })
 	return b
 }
 
 func (b *removingBlockstore) DeleteBlock(ctx context.Context, block cid.Cid) error {
-	if err := b.GCBlockstore.DeleteBlock(ctx, block); err != nil {
+	if err := b.markingBlockstore.DeleteBlock(ctx, block); err != nil {
 		return err
 	}
 	select {
@@ -52,7 +70,9 @@ func (b *removingBlockstore) removeKeys(ctx context.Context, remove removeFunc) 
 			for range len(b.deleted) {
 				batch = append(batch, <-b.deleted)
 			}
-			if err := remove(ctx, b.GCBlockstore, batch); err != nil && ctx.Err() == nil {
+			if err := remove(ctx, b.GCBlockstore, batch); err == nil {
+				b.marker.dropReferences(len(batch))
+			} else if ctx.Err() == nil {
 				logger.Error("deleted blocks stay announced until the next sync", "block_count", len(batch), "error", err)
 			}
 		case <-ctx.Done():

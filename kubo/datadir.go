@@ -1,16 +1,16 @@
 package kubo
 
 import (
-	"context"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ipfs/kubo/config"
 	serialize "github.com/ipfs/kubo/config/serialize"
 
-	"github.com/keysweep/keysweep/internal/keystore"
+	"github.com/keysweep/keysweep/internal/durable"
 )
 
 // strategyFile holds, as a JSON string, the Provide.Strategy under which the keys were saved.
@@ -19,40 +19,27 @@ const strategyFile = "strategy.json"
 // keystoreDirectory is where keysweep.New keeps the keystore inside a data directory.
 const keystoreDirectory = "keystore"
 
-// prepareDataDir creates directory. It first removes keys that another strategy selected,
-// because they would be announced before the first sync could remove them.
-func prepareDataDir(directory string, kuboConfig *config.Config) error {
+// prepareDataDir creates directory, and reports whether it may have keys that a sync must remove before any is announced:
+// those of another strategy, or of deleted blocks. marker then has one more reference.
+func prepareDataDir(directory string, kuboConfig *config.Config, marker *syncMarker) (needsSync bool, err error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return err
+		return false, err
 	}
-	strategyPath := filepath.Join(directory, strategyFile)
-	if strategy := getStrategy(kuboConfig); strategy&config.ProvideStrategyAll == 0 && strategy != readSavedStrategy(strategyPath) {
-		if err := removeSavedKeys(filepath.Join(directory, keystoreDirectory)); err != nil {
-			return err
+	strategyPath, strategy := filepath.Join(directory, strategyFile), getStrategy(kuboConfig)
+	hasNewStrategy := strategy&config.ProvideStrategyAll == 0 && strategy != readSavedStrategy(strategyPath)
+	needsSync = mayExist(marker.path) || hasNewStrategy && mayExist(filepath.Join(directory, keystoreDirectory))
+	if needsSync {
+		// The marker is synced before the new strategy, so that it outlasts a crash.
+		if err := errors.Join(marker.addReference(), durable.Directory{FS: vfs.Default, Path: directory}.WriteFile(markerFile, nil)); err != nil {
+			return false, err
 		}
 	}
-	// This follows the removal, so the next start repeats one that was interrupted.
-	return serialize.WriteConfigFile(strategyPath, getStrategyName(kuboConfig))
+	return needsSync, serialize.WriteConfigFile(strategyPath, getStrategyName(kuboConfig))
 }
 
-// removeSavedKeys empties the keystore at path, if there is one. It keeps the denials, which cannot be recomputed.
-func removeSavedKeys(path string) (err error) {
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	store, err := keystore.Open(path, keystore.Options{Logger: logger})
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, store.Close()) }()
-	logger.Warn("Provide.Strategy changed, so the saved keys are removed and listed again", "key_count", store.Usage().Keys)
-	plan, err := store.PlanSync(context.Background(), func(func([]byte, error) bool) {})
-	if err != nil {
-		return err
-	}
-	defer plan.Close()
-	_, err = plan.Apply(context.Background(), keystore.ApplyOptions{})
-	return err
+func mayExist(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // readSavedStrategy returns the strategy in the file at path. Without a valid one, any block's key may be saved.

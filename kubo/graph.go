@@ -3,7 +3,9 @@ package kubo
 import (
 	"context"
 	"errors"
+	"iter"
 	"path/filepath"
+	"sync"
 
 	"github.com/ipfs-shipyard/nopfs"
 	"github.com/ipfs/boxo/blockstore"
@@ -25,6 +27,7 @@ import (
 
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/adapter"
+	"github.com/keysweep/keysweep/internal/engine"
 )
 
 // replaceProvider substitutes every value that Kubo's sweeping and legacy
@@ -32,7 +35,8 @@ import (
 // their state in the repository stays untouched.
 func replaceProvider() fx.Option {
 	return fx.Options(
-		fx.Decorate(newDHTProvider, newUnusedKeystore, provider.NewNoopProvider, newEmptyKeyProvider, observeDeletes),
+		fx.Provide(newSyncMarker, newRepinTracker),
+		fx.Decorate(newDHTProvider, newUnusedKeystore, provider.NewNoopProvider, newEmptyKeyProvider, observeDeletes, trackRepins),
 		fx.Invoke(startServices),
 	)
 }
@@ -42,6 +46,17 @@ type dhtProvider struct {
 	*adapter.Provider
 	announcer *blockAnnouncer
 	settings  settings
+	// mayAnnounce, unless nil, is closed once the keystore has no key of an earlier strategy or of a block that was deleted before the start.
+	mayAnnounce <-chan struct{}
+}
+
+func (p *dhtProvider) isWaitingForSync() bool {
+	select {
+	case <-p.mayAnnounce:
+		return false
+	default:
+		return p.mayAnnounce != nil
+	}
 }
 
 // ProvideOnce saves keys, and sends the saved ones again. The next sync removes those that are outside Provide.Strategy.
@@ -64,6 +79,7 @@ type providerInput struct {
 	Repo      repo.Repo
 	Config    *config.Config
 	Resolver  *madns.Resolver
+	Marker    *syncMarker
 	// Blocker is nil if content blocking is disabled.
 	Blocker *nopfs.Blocker `optional:"true"`
 	// These are nil for an offline node.
@@ -87,22 +103,32 @@ func newDHTProvider(input providerInput) (node.DHTProvider, error) {
 	announcerConfig.DataDir = filepath.Join(input.Repo.Path(), pluginName)
 	announcerConfig.Resolver = swarm.ResolverFromMaDNS{Resolver: input.Resolver}
 	configureNetworks(&announcerConfig, input.DHT)
-	if err := prepareDataDir(announcerConfig.DataDir, input.Config); err != nil {
+	needsSync, err := prepareDataDir(announcerConfig.DataDir, input.Config, input.Marker)
+	if err != nil {
 		return nil, newStartError(announcerConfig.DataDir, err)
 	}
-	announcer := &blockAnnouncer{denylists: denylists{input.Blocker}}
-	if announcer.Announcer, err = keysweep.New(input.Host, announcerConfig); err != nil {
+	parts := engine.Parts{Host: input.Host, AfterSyncRemovals: func() {}}
+	if needsSync {
+		logger.Warn("Provide.Strategy changed or blocks were deleted, so nothing is announced until the first complete listing")
+		mayAnnounce := make(chan struct{})
+		parts.MayAnnounce, parts.AfterSyncRemovals = mayAnnounce, sync.OnceFunc(func() {
+			input.Marker.dropReferences(1)
+			close(mayAnnounce)
+		})
+	}
+	announcer := &blockAnnouncer{denylists: denylists{blocker: input.Blocker}}
+	if announcer.Announcer, err = keysweep.New(parts, announcerConfig); err != nil {
 		return nil, newStartError(announcerConfig.DataDir, err)
 	}
 	// Stop hooks run in reverse order: this one follows those of the blockstore's writers and precedes the host's.
 	input.Lifecycle.Append(fx.StopHook(announcer.Close))
 	if !input.Config.Provide.DHT.ResumeEnabled.WithDefault(config.DefaultProvideDHTResumeEnabled) {
-		// A stale node sends nothing, but must start so that a sync can heal it.
-		if err := announcer.ResendAll(context.Background()); err != nil && !errors.Is(err, keysweep.ErrStale) {
+		// A stale node sends nothing, but must start so that a sync can heal it. So must one with a full disk.
+		if err := announcer.ResendAll(context.Background()); err != nil && !errors.Is(err, keysweep.ErrStale) && !errors.Is(err, keysweep.ErrDiskFull) {
 			return nil, errors.Join(err, announcer.Close())
 		}
 	}
-	return &dhtProvider{adapter.New(announcer, logger), announcer, pluginSettings}, nil
+	return &dhtProvider{adapter.New(announcer, logger), announcer, pluginSettings, parts.MayAnnounce}, nil
 }
 
 // newStartError does not wrap err, because Kubo prints only the innermost wrapped error.
@@ -129,18 +155,28 @@ func startServices(lifecycle fx.Lifecycle, nodeProvider node.DHTProvider, lister
 	if !ok {
 		return nil
 	}
-	lifecycle.Append(fx.StartStopHook(func() { active.SetKeySource(lister.listKeys) }, active.Close))
+	var firstSync sync.WaitGroup
+	lifecycle.Append(fx.StopHook(firstSync.Wait))
+	lifecycle.Append(fx.StartStopHook(func() {
+		active.SetKeySource(func(ctx context.Context) iter.Seq2[multihash.Multihash, error] {
+			return lister.listKeys(ctx, active.announcer.Keys)
+		})
+		if active.isWaitingForSync() {
+			// The provider logs a failure and retries, and its Close ends the call.
+			firstSync.Go(func() { _ = active.Reprovide(context.Background()) })
+		}
+	}, active.Close))
 	serveAPI(lifecycle, active)
 	return exportMetrics(lifecycle, active)
 }
 
 // observeDeletes wraps the blockstore that `ipfs repo gc` and `ipfs block rm` use.
-func observeDeletes(lifecycle fx.Lifecycle, blocks blockstore.GCBlockstore, nodeProvider node.DHTProvider) blockstore.GCBlockstore {
+func observeDeletes(lifecycle fx.Lifecycle, blocks blockstore.GCBlockstore, nodeProvider node.DHTProvider, marker *syncMarker) blockstore.GCBlockstore {
 	active, ok := nodeProvider.(*dhtProvider)
 	if !ok {
-		return blocks
+		return markingBlockstore{blocks, marker}
 	}
-	observed := newRemovingBlockstore(blocks, active.announcer.RemoveAbsent)
+	observed := newRemovingBlockstore(markingBlockstore{blocks, marker}, active.announcer.RemoveAbsent)
 	lifecycle.Append(fx.StopHook(observed.Close))
 	return observed
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/ipfs-shipyard/nopfs"
 	"github.com/ipfs/boxo/blockstore"
@@ -12,15 +13,20 @@ import (
 	"github.com/ipfs/boxo/datastore/dshelp"
 	"github.com/ipfs/boxo/filestore"
 	"github.com/ipfs/boxo/mfs"
-	pin "github.com/ipfs/boxo/pinning/pinner"
 	"github.com/ipfs/go-cid"
 	"github.com/ipfs/go-datastore"
 	"github.com/ipfs/go-datastore/namespace"
 	"github.com/ipfs/go-datastore/query"
+	format "github.com/ipfs/go-ipld-format"
 	"github.com/ipfs/kubo/config"
 	"github.com/multiformats/go-multihash"
 	"go.uber.org/fx"
+
+	"github.com/keysweep/keysweep/adapter"
 )
+
+// maxListingPasses bounds how often a listing follows roots that change while blocks are deleted.
+const maxListingPasses = 8
 
 // strategyLister lists the keys of Provide.Strategy that no denylist blocks. It replaces Kubo's own listings,
 // which only log an error, and read the datastore in goroutines that nothing waits for.
@@ -29,23 +35,23 @@ type strategyLister struct {
 	Config    *config.Config
 	Datastore datastore.Datastore
 	Blocks    blockstore.Blockstore
-	Pinner    pin.Pinner
+	Repins    *repinTracker
 	MFSRoot   *mfs.Root
 	Blocker   *nopfs.Blocker `optional:"true"`
 }
 
-// listKeys is an adapter.KeySource. It lists all keys that it can reach before it yields the first error.
-func (s strategyLister) listKeys(ctx context.Context) iter.Seq2[multihash.Multihash, error] {
+// listKeys is an adapter.KeySource, given the node's saved keys. It lists all keys that it can reach before it yields the first error.
+func (s strategyLister) listKeys(ctx context.Context, listSaved adapter.KeySource) iter.Seq2[multihash.Multihash, error] {
 	return func(yield func(multihash.Multihash, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		stopped, blocked := false, denylists{s.Blocker}.loadSnapshot()
+		stopped, blocked := false, denylists{blocker: s.Blocker}.loadSnapshot()
 		l := &listing{strategyLister: s, emit: func(key multihash.Multihash) {
 			if stopped = stopped || !blocked.isKeyBlocked(key) && !yield(key, nil); stopped {
 				cancel()
 			}
 		}}
-		l.listStrategy(ctx)
+		l.listStrategy(ctx, listSaved)
 		if err := cmp.Or(ctx.Err(), l.firstErr); err != nil && !stopped {
 			yield(nil, err)
 		}
@@ -58,6 +64,8 @@ type listing struct {
 	emit     func(multihash.Multihash)
 	visited  walker.VisitedTracker
 	firstErr error
+	// missingCount counts the skipped blocks that may have links.
+	missingCount int
 }
 
 // recordError marks the listing as incomplete if err is not nil.
@@ -67,34 +75,81 @@ func (l *listing) recordError(operation string, err error) {
 	}
 }
 
-func (l *listing) listStrategy(ctx context.Context) {
+func (l *listing) listStrategy(ctx context.Context, listSaved adapter.KeySource) {
 	strategy := getStrategy(l.Config)
 	if strategy&config.ProvideStrategyAll != 0 {
-		l.recordError("list blockstore", l.listNamespace(ctx, blockstore.BlockPrefix))
-		if l.Config.Experimental.FilestoreEnabled || l.Config.Experimental.UrlstoreEnabled {
-			l.recordError("list filestore", l.listNamespace(ctx, filestore.FilestorePrefix))
-		}
+		l.listAllBlocks(ctx, listSaved)
 		return
 	}
 	if l.visited, l.firstErr = l.newTracker(strategy); l.firstErr != nil {
 		return
 	}
-	onlyEntities := strategy&config.ProvideStrategyEntities != 0
-	emitRoot := func(root cid.Cid) { l.emit(root.Hash()) }
-	visitRecursivePin := emitRoot
-	if strategy&config.ProvideStrategyPinned != 0 {
-		visitRecursivePin = func(root cid.Cid) { l.walkDAG(ctx, root, walkOptions{onlyEntities: onlyEntities}) }
+	// Content can move while the roots are read, and garbage collection can delete the old nodes above content that stays.
+	// So the current roots are walked again until a further pass skips no block. Each pass reads only the nodes that are new.
+	l.walkRoots(ctx, strategy)
+	for range maxListingPasses - 1 {
+		missingCount := l.missingCount
+		if l.walkRoots(ctx, strategy); l.missingCount == missingCount {
+			return
+		}
 	}
+	l.recordError("list MFS", fmt.Errorf("each of %d passes met further missing blocks", maxListingPasses))
+}
+
+// walkRoots reads all roots of strategy, and then walks them.
+func (l *listing) walkRoots(ctx context.Context, strategy config.ProvideStrategy) {
+	if ctx.Err() != nil {
+		return
+	}
+	var pins pinSet
+	var mfsRoot format.Node
+	var err error
 	if strategy&(config.ProvideStrategyPinned|config.ProvideStrategyRoots) != 0 {
-		l.listPins(l.Pinner.RecursiveKeys(ctx, false), visitRecursivePin)
-		l.listPins(l.Pinner.DirectKeys(ctx, false), emitRoot)
+		pins, err = l.Repins.readPins(ctx, l.Datastore)
+		l.recordError("list pins", err)
+	}
+	if strategy&config.ProvideStrategyMFS != 0 {
+		// A flush would drop the cached directories, and with them the writes in progress.
+		mfsRoot, err = l.MFSRoot.GetDirectory().GetNode()
+		l.recordError("list MFS", err)
+	}
+	onlyEntities := strategy&config.ProvideStrategyEntities != 0
+	for index, root := range slices.Concat(pins.recursive, pins.repinned) {
+		if strategy&config.ProvideStrategyPinned != 0 {
+			l.walkDAG(ctx, root, walkOptions{onlyEntities: onlyEntities, allowMissing: index >= len(pins.recursive)})
+		} else {
+			l.emit(root.Hash())
+		}
+	}
+	for _, root := range pins.direct {
+		l.emit(root.Hash())
 	}
 	// MFS is last, because a file that was visited without its chunks would hide them from a pin's walk.
-	if strategy&config.ProvideStrategyMFS != 0 {
+	if mfsRoot != nil {
 		// Kubo lists the chunks of MFS files only under +unique.
-		options := walkOptions{onlyEntities: onlyEntities || strategy&config.ProvideStrategyUnique == 0, allowMissing: true}
-		l.recordError("list MFS", l.walkMFS(ctx, options))
+		l.walkDAG(ctx, mfsRoot.Cid(), walkOptions{onlyEntities: onlyEntities || strategy&config.ProvideStrategyUnique == 0, allowMissing: true})
 	}
+}
+
+// listAllBlocks lists the datastore, whose query may end early without an error. It therefore looks up each saved key that the query has omitted.
+func (l *listing) listAllBlocks(ctx context.Context, listSaved adapter.KeySource) {
+	prefixes, difference := []datastore.Key{blockstore.BlockPrefix}, newKeyDifference()
+	if l.Config.Experimental.FilestoreEnabled || l.Config.Experimental.UrlstoreEnabled {
+		prefixes = append(prefixes, filestore.FilestorePrefix)
+	}
+	for _, prefix := range prefixes {
+		l.recordError("list "+prefix.String(), l.listNamespace(ctx, prefix, difference))
+	}
+	l.recordError("look up unlisted blocks", difference.visitUnlistedKeys(ctx, listSaved, func(key multihash.Multihash) error {
+		for _, prefix := range prefixes {
+			if stored, err := l.Datastore.Has(ctx, prefix.Child(dshelp.MultihashToDsKey(key))); err != nil {
+				return err
+			} else if stored {
+				l.emit(key)
+			}
+		}
+		return nil
+	}))
 }
 
 func (l *listing) newTracker(strategy config.ProvideStrategy) (walker.VisitedTracker, error) {
@@ -104,37 +159,18 @@ func (l *listing) newTracker(strategy config.ProvideStrategy) (walker.VisitedTra
 	return walker.NewBloomTracker(walker.DefaultBloomInitialCapacity, uint(l.Config.Provide.BloomFPRate.WithDefault(config.DefaultProvideBloomFPRate)))
 }
 
-func (l *listing) listNamespace(ctx context.Context, prefix datastore.Key) error {
+func (l *listing) listNamespace(ctx context.Context, prefix datastore.Key, difference keyDifference) error {
 	for entry, err := range datastore.QueryIter(ctx, namespace.Wrap(l.Datastore, prefix), query.Query{KeysOnly: true}) {
 		if err != nil {
 			return err
 		}
 		// An entry with any other name is not a block.
 		if key, err := dshelp.DsKeyToMultihash(datastore.RawKey(entry.Key)); err == nil {
+			difference.addListedKey(key)
 			l.emit(key)
 		}
 	}
 	return nil
-}
-
-// listPins reads pins until the pinner closes the channel, so the pinner's goroutine has left the datastore.
-func (l *listing) listPins(pins <-chan pin.StreamedPin, visit func(root cid.Cid)) {
-	for streamed := range pins {
-		if l.recordError("list pins", streamed.Err); streamed.Err == nil {
-			visit(streamed.Pin.Key)
-		}
-	}
-}
-
-func (l *listing) walkMFS(ctx context.Context, options walkOptions) error {
-	if err := l.MFSRoot.FlushMemFree(ctx); err != nil {
-		return err
-	}
-	root, err := l.MFSRoot.GetDirectory().GetNode()
-	if err == nil {
-		l.walkDAG(ctx, root.Cid(), options)
-	}
-	return err
 }
 
 type walkOptions struct {
@@ -160,19 +196,29 @@ func (l *listing) walkDAG(ctx context.Context, root cid.Cid, options walkOptions
 func (l *listing) visitBlock(ctx context.Context, block cid.Cid, readNode walker.NodeFetcher, options walkOptions) ([]cid.Cid, error) {
 	// A raw block has no links, so it is neither read nor remembered.
 	isRaw := block.Type() == cid.Raw
-	if !isRaw && !l.visited.Visit(block) {
+	if !isRaw && !l.visited.Visit(includeCodec(block)) {
 		return nil, nil
 	}
 	stored, err := l.Blocks.Has(ctx, block)
 	if stored {
 		l.emit(block.Hash())
 	}
-	if err != nil || isRaw || !stored && options.allowMissing {
+	if err != nil || isRaw {
 		return nil, err
 	}
 	links, entity, err := readNode(ctx, block)
+	if options.allowMissing && format.IsNotFound(err) {
+		l.missingCount++
+		return nil, nil
+	}
 	if options.onlyEntities && entity == walker.EntityFile {
 		return nil, err
 	}
 	return links, err
+}
+
+// includeCodec returns a CID whose multihash covers the codec of block. A tracker compares multihashes, and a block's links depend on its codec.
+func includeCodec(block cid.Cid) cid.Cid {
+	key, _ := multihash.Encode(cid.NewCidV1(block.Type(), block.Hash()).Bytes(), multihash.IDENTITY) // Encode does not fail.
+	return cid.NewCidV1(cid.Raw, key)
 }

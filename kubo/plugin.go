@@ -50,6 +50,7 @@ func (*fxPlugin) Version() string { return pluginVersion }
 func (p *fxPlugin) Init(environment *plugin.Environment) error {
 	p.repoPath = environment.Repo
 	extendStatCommands()
+	guardRoutingProvide()
 	return nil
 }
 

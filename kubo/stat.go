@@ -41,10 +41,16 @@ type pluginStats struct {
 // limitUnsavedKeys is the binding limit of a node that would keep up, but lacks keys that it refused earlier.
 const limitUnsavedKeys keysweep.Limit = "unsaved-keys"
 
+// limitFirstSync is the binding limit of a node that announces nothing until a sync has removed keys.
+const limitFirstSync keysweep.Limit = "first-sync"
+
 func (p *dhtProvider) getStats() *pluginStats {
 	stats := &pluginStats{p.announcer.Protocol(), p.announcer.Stats(), p.SyncStatus()}
 	if stats.KeepingUp && stats.StrategySync.UnsavedKeys > 0 {
 		stats.KeepingUp, stats.BindingLimit = false, limitUnsavedKeys
+	}
+	if p.isWaitingForSync() && stats.Stale == nil {
+		stats.KeepingUp, stats.BindingLimit, stats.EstimatedCoverage = false, limitFirstSync, -1
 	}
 	return stats
 }

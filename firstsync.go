@@ -1,0 +1,60 @@
+package keysweep
+
+import (
+	"context"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/keysweep/keysweep/internal/keystore"
+	"github.com/keysweep/keysweep/internal/transport"
+)
+
+// delayedNetwork is a network whose Open waits for engine.Parts.MayAnnounce.
+type delayedNetwork struct {
+	transport.Network
+	mayAnnounce <-chan struct{}
+}
+
+func (n delayedNetwork) Open(ctx context.Context, target peer.AddrInfo, admitted func(dialing bool)) (transport.Session, error) {
+	select {
+	case <-n.mayAnnounce:
+		return n.Network.Open(ctx, target, admitted)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (a *Announcer) isAnnouncingDelayed() bool {
+	select {
+	case <-a.mayAnnounce:
+		return false
+	default:
+		return a.mayAnnounce != nil
+	}
+}
+
+// applySync applies plan, in the order that engine.Parts.AfterSyncRemovals requires.
+func (a *Announcer) applySync(ctx context.Context, plan *keystore.SyncPlan, options keystore.ApplyOptions) (keystore.SyncResult, error) {
+	if a.afterSyncRemovals == nil {
+		return plan.Apply(ctx, options)
+	}
+	admit := options.Admit
+	options.RemoveFirst = true
+	options.Admit = func(ctx context.Context, keyCount int, applied keystore.SyncResult) error {
+		if !options.KeepUnlisted {
+			a.afterSyncRemovals()
+		} else if a.isAnnouncingDelayed() {
+			// A backlog does not drain before a complete sync, which waiting would prevent.
+			if err := a.checkAdmission(ctx, keyCount); err != nil {
+				return err
+			}
+		}
+		return admit(ctx, keyCount, applied)
+	}
+	applied, err := plan.Apply(ctx, options)
+	// A full disk refuses new keys before Admit is called.
+	if hasRemoved := err == nil || applied.Removed >= plan.CountKeys().Removed; hasRemoved && !options.KeepUnlisted {
+		a.afterSyncRemovals()
+	}
+	return applied, err
+}

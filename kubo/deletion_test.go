@@ -1,0 +1,85 @@
+package kubo
+
+import (
+	"context"
+	"path/filepath"
+	"testing"
+
+	"github.com/ipfs/boxo/blockstore"
+	blocks "github.com/ipfs/go-block-format"
+	"github.com/ipfs/go-cid"
+	"github.com/ipfs/go-datastore"
+	"github.com/ipfs/kubo/config"
+	"github.com/libp2p/go-libp2p"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/keystore"
+)
+
+func TestStrategyChangeKeepsKeysAndRequiresSync(t *testing.T) {
+	directory := t.TempDir()
+	startWith := func(strategy string, expectsSync bool) *syncMarker {
+		marker := &syncMarker{path: filepath.Join(directory, markerFile)}
+		needsSync, err := prepareDataDir(directory, &config.Config{Provide: config.Provide{Strategy: config.NewOptionalString(strategy)}}, marker)
+		require.NoError(t, err)
+		require.Equal(t, expectsSync, needsSync)
+		return marker
+	}
+	startWith("pinned", false)
+	store, err := keystore.Open(filepath.Join(directory, keystoreDirectory), keystore.Options{})
+	require.NoError(t, err)
+	plan, err := store.PlanSync(t.Context(), func(yield func([]byte, error) bool) { yield(blocks.NewBlock(nil).Multihash(), nil) })
+	require.NoError(t, err)
+	_, err = plan.Apply(t.Context(), keystore.ApplyOptions{})
+	require.NoError(t, err)
+	plan.Close()
+	require.NoError(t, store.Close())
+
+	startWith("mfs", true)
+	startWith("mfs", true).dropReferences(1)
+	startWith("mfs", false)
+	store, err = keystore.Open(filepath.Join(directory, keystoreDirectory), keystore.Options{})
+	require.NoError(t, err)
+	defer store.Close()
+	require.EqualValues(t, 1, store.Usage().Keys)
+}
+
+func TestMarkerRemainsOnlyIfARemovalWasInterrupted(t *testing.T) {
+	for _, isInterrupted := range []bool{false, true} {
+		marker, started := &syncMarker{path: filepath.Join(t.TempDir(), markerFile)}, make(chan struct{})
+		store := blockstore.NewGCBlockstore(blockstore.NewBlockstore(datastore.NewMapDatastore()), blockstore.NewGCLocker())
+		observed := newRemovingBlockstore(markingBlockstore{store, marker}, func(ctx context.Context, _ blockstore.Blockstore, _ []cid.Cid) error {
+			if close(started); isInterrupted {
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			return nil
+		})
+		require.NoError(t, observed.DeleteBlock(t.Context(), blocks.NewBlock(nil).Cid()))
+		<-started
+		observed.Close()
+		require.Equal(t, isInterrupted, mayExist(marker.path))
+	}
+}
+
+func TestListedKeyOfDeletedBlockIsNotSavedAgain(t *testing.T) {
+	h, err := libp2p.New(libp2p.NoListenAddrs)
+	require.NoError(t, err)
+	defer h.Close()
+	announcerConfig, announcer := keysweep.DefaultConfig(), &blockAnnouncer{}
+	announcerConfig.DataDir, announcerConfig.BootstrapFunc = t.TempDir(), func() []peer.AddrInfo { return nil }
+	announcer.Announcer, err = keysweep.New(h, announcerConfig)
+	require.NoError(t, err)
+	defer announcer.Close()
+	store, block := blockstore.NewBlockstore(datastore.NewMapDatastore()), blocks.NewBlock([]byte("deleted"))
+	require.NoError(t, announcer.RemoveAbsent(t.Context(), store, []cid.Cid{block.Cid()}))
+	for expectedCount := range 2 {
+		require.NoError(t, announcer.Provide(t.Context(), block.Multihash()))
+		saved, err := announcer.SampleKeys(t.Context(), 1)
+		require.NoError(t, err)
+		require.Len(t, saved, expectedCount)
+		require.NoError(t, store.Put(t.Context(), block))
+	}
+}

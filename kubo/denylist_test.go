@@ -1,0 +1,55 @@
+package kubo
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/ipfs-shipyard/nopfs"
+	blocks "github.com/ipfs/go-block-format"
+	"github.com/ipfs/go-cid"
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/expectfail"
+)
+
+// loadDenylists returns a snapshot of a file that had loadedRules when Kubo read it, and has currentRules.
+func loadDenylists(t *testing.T, loadedRules, currentRules string) denylists {
+	path := filepath.Join(t.TempDir(), "rules.deny")
+	require.NoError(t, os.WriteFile(path, []byte(loadedRules), 0o600))
+	loaded, err := nopfs.NewDenylist(path, false)
+	require.NoError(t, err)
+	defer loaded.Close()
+	require.NoError(t, os.WriteFile(path, []byte(currentRules), 0o600))
+	return denylists{blocker: &nopfs.Blocker{Denylists: map[string]*nopfs.Denylist{path: loaded}}}.loadSnapshot()
+}
+
+func TestDenylistBlocksDuringARewriteAndAfterABlankLine(t *testing.T) {
+	block := blocks.NewBlock(nil).Cid()
+	rule := "/ipfs/" + block.String() + "\n"
+	t.Run("rewrite", func(t *testing.T) { require.True(t, loadDenylists(t, rule, "").isKeyBlocked(block.Hash())) })
+	t.Run("blank line", func(t *testing.T) {
+		require.True(t, loadDenylists(t, "", " \n\r\n\u00a0\n"+rule).isKeyBlocked(block.Hash()))
+	})
+}
+
+func checkLegacyRule(t *testing.T, codec uint64) error {
+	key := blocks.NewBlock(nil).Multihash()
+	if rule := fmt.Sprintf("//%x\n", sha256.Sum256([]byte(cid.NewCidV1(codec, key).String()+"/"))); !loadDenylists(t, "", rule).isKeyBlocked(key) {
+		return errors.New("the key is not blocked")
+	}
+	return nil
+}
+
+func TestLegacyRuleBlocksCommonCodecs(t *testing.T) {
+	for _, codec := range []uint64{cid.Raw, cid.DagProtobuf, cid.DagCBOR, cid.DagJSON} {
+		require.NoError(t, checkLegacyRule(t, codec), codec)
+	}
+}
+
+func TestLegacyRuleBlocksAnyCodec(t *testing.T) {
+	expectfail.Check(t, "KUBO-6", checkLegacyRule(t, cid.EthBlock))
+}

@@ -1,0 +1,210 @@
+package kubo
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"iter"
+	"testing"
+
+	"github.com/ipfs/boxo/blockservice"
+	"github.com/ipfs/boxo/blockstore"
+	"github.com/ipfs/boxo/ipld/merkledag"
+	"github.com/ipfs/boxo/ipld/unixfs"
+	"github.com/ipfs/boxo/mfs"
+	pin "github.com/ipfs/boxo/pinning/pinner"
+	"github.com/ipfs/boxo/pinning/pinner/dspinner"
+	blocks "github.com/ipfs/go-block-format"
+	"github.com/ipfs/go-cid"
+	"github.com/ipfs/go-datastore"
+	"github.com/ipfs/go-datastore/query"
+	dssync "github.com/ipfs/go-datastore/sync"
+	format "github.com/ipfs/go-ipld-format"
+	"github.com/ipfs/kubo/config"
+	"github.com/multiformats/go-multicodec"
+	"github.com/multiformats/go-multihash"
+	"github.com/stretchr/testify/require"
+)
+
+// truncatingDatastore sorts its queries and, unless maxResults is negative, ends them early without an error, as LevelDB does at a failed read.
+type truncatingDatastore struct {
+	datastore.Batching
+	maxResults int
+}
+
+func (d *truncatingDatastore) Query(ctx context.Context, request query.Query) (query.Results, error) {
+	request.Orders = []query.Order{query.OrderByKey{}}
+	results, err := d.Batching.Query(ctx, request)
+	if err != nil || d.maxResults < 0 {
+		return results, err
+	}
+	entries, err := results.Rest()
+	return query.ResultsWithEntries(request, entries[:min(len(entries), d.maxResults)]), err
+}
+
+// hookedDAG calls beforeGet, once, when the pinner next reads a node.
+type hookedDAG struct {
+	format.DAGService
+	beforeGet func()
+}
+
+func (d *hookedDAG) Get(ctx context.Context, block cid.Cid) (format.Node, error) {
+	if hook := d.beforeGet; hook != nil {
+		d.beforeGet = nil
+		hook()
+	}
+	return d.DAGService.Get(ctx, block)
+}
+
+// repositoryFixture is a repository in memory, with boxo's own pinner and MFS.
+type repositoryFixture struct {
+	strategyLister
+	t      *testing.T
+	store  *truncatingDatastore
+	dag    *hookedDAG
+	pinner pin.Pinner
+	// expected has the keys of all directories of addDirectory, and stands for the saved keys.
+	expected []multihash.Multihash
+}
+
+func newRepositoryFixture(t *testing.T, strategy string) *repositoryFixture {
+	f := &repositoryFixture{t: t, store: &truncatingDatastore{dssync.MutexWrap(datastore.NewMapDatastore()), -1}}
+	f.Config = &config.Config{Provide: config.Provide{Strategy: config.NewOptionalString(strategy)}}
+	f.Datastore, f.Blocks, f.Repins = f.store, blockstore.NewBlockstore(f.store), newRepinTracker()
+	dag := merkledag.NewDAGService(blockservice.New(f.Blocks, nil))
+	f.dag = &hookedDAG{DAGService: dag}
+	pinner, err := dspinner.New(t.Context(), f.store, f.dag)
+	require.NoError(t, err)
+	f.pinner = trackRepins(pinner, f.Repins)
+	f.MFSRoot, err = mfs.NewRoot(t.Context(), dag, unixfs.EmptyDirNode(), nil, nil)
+	require.NoError(t, err)
+	return f
+}
+
+// addDirectory stores a new directory with one file.
+func (f *repositoryFixture) addDirectory() format.Node {
+	content := fmt.Append(nil, len(f.expected))
+	directory, file := unixfs.EmptyDirNode(), merkledag.NodeWithData(unixfs.FilePBData(content, uint64(len(content))))
+	require.NoError(f.t, directory.AddNodeLink("file", file))
+	require.NoError(f.t, f.dag.AddMany(f.t.Context(), []format.Node{directory, file}))
+	f.expected = append(f.expected, directory.Cid().Hash(), file.Cid().Hash())
+	return directory
+}
+
+// collectKeys returns a listing, and calls afterFirstKey, unless nil, during it.
+func (f *repositoryFixture) collectKeys(afterFirstKey func()) (keys []multihash.Multihash, err error) {
+	listSaved := func(context.Context) iter.Seq2[multihash.Multihash, error] {
+		return func(yield func(multihash.Multihash, error) bool) {
+			for _, key := range f.expected {
+				if !yield(key, nil) {
+					return
+				}
+			}
+		}
+	}
+	for key, err := range f.listKeys(f.t.Context(), listSaved) {
+		if err != nil {
+			return keys, err
+		}
+		if keys = append(keys, key); len(keys) == 1 && afterFirstKey != nil {
+			afterFirstKey()
+		}
+	}
+	return keys, nil
+}
+
+func (f *repositoryFixture) requireCompleteListing(afterFirstKey func()) {
+	f.t.Helper()
+	keys, err := f.collectKeys(afterFirstKey)
+	require.NoError(f.t, err)
+	require.Subset(f.t, keys, f.expected)
+}
+
+func TestListingSurvivesGarbageCollectionOfOldMFSNodes(t *testing.T) {
+	f := newRepositoryFixture(t, "mfs")
+	require.NoError(t, mfs.Mkdir(f.MFSRoot, "/a", mfs.MkdirOpts{}))
+	require.NoError(t, mfs.PutNode(f.MFSRoot, "/a/documents", f.addDirectory()))
+	// MFS may link to content that the node has never fetched.
+	remote := unixfs.EmptyDirNode()
+	require.NoError(t, remote.AddNodeLink("absent", merkledag.NodeWithData([]byte("absent"))))
+	require.NoError(t, mfs.PutNode(f.MFSRoot, "/remote", remote))
+	directory, err := mfs.Lookup(f.MFSRoot, "/a")
+	require.NoError(t, err)
+	parent, err := directory.GetNode()
+	require.NoError(t, err)
+	f.requireCompleteListing(func() {
+		require.NoError(t, mfs.Mkdir(f.MFSRoot, "/a/new", mfs.MkdirOpts{Flush: true}))
+		require.NoError(t, f.Blocks.DeleteBlock(t.Context(), parent.Cid()))
+	})
+}
+
+func TestQueryThatEndsEarlyOmitsNoKeySilently(t *testing.T) {
+	for _, strategy := range []string{"all", "pinned"} {
+		f := newRepositoryFixture(t, strategy)
+		for range 3 {
+			require.NoError(t, f.pinner.Pin(t.Context(), f.addDirectory(), true, "name"))
+		}
+		require.NoError(t, f.pinner.Pin(t.Context(), f.addDirectory(), false, ""))
+		f.expected = f.expected[:len(f.expected)-1]
+		f.requireCompleteListing(nil)
+		for f.store.maxResults = range 16 {
+			if keys, err := f.collectKeys(nil); err == nil {
+				require.Subset(t, keys, f.expected, "strategy %s, maxResults %d", strategy, f.store.maxResults)
+			}
+		}
+	}
+}
+
+func TestListingDuringRepinHasThePin(t *testing.T) {
+	f := newRepositoryFixture(t, "pinned")
+	root := f.addDirectory()
+	require.NoError(t, f.pinner.Pin(t.Context(), root, true, ""))
+	var keys []multihash.Multihash
+	var err error
+	f.dag.beforeGet = func() { keys, err = f.collectKeys(nil) }
+	require.NoError(t, f.pinner.Pin(t.Context(), root, true, "archive"))
+	require.NoError(t, err)
+	require.Subset(t, keys, f.expected)
+}
+
+func TestListingHasContentThatMovesFromMFSToAPin(t *testing.T) {
+	f := newRepositoryFixture(t, "pinned+mfs")
+	require.NoError(t, f.pinner.Pin(t.Context(), f.addDirectory(), true, ""))
+	staged := f.addDirectory()
+	require.NoError(t, mfs.PutNode(f.MFSRoot, "/staged", staged))
+	f.requireCompleteListing(func() {
+		require.NoError(t, f.pinner.Pin(t.Context(), staged, true, ""))
+		require.NoError(t, f.MFSRoot.GetDirectory().Unlink("staged"))
+	})
+}
+
+func TestListingFollowsEachCodecOfABlock(t *testing.T) {
+	f := newRepositoryFixture(t, "pinned")
+	manifest := blocks.NewBlock(fmt.Appendf(nil, `{"content":{"/":"%s"}}`, f.addDirectory().Cid()))
+	require.NoError(t, f.Blocks.Put(t.Context(), manifest))
+	for _, codec := range []multicodec.Code{multicodec.Json, multicodec.DagJson} {
+		require.NoError(t, f.pinner.PinWithMode(t.Context(), cid.NewCidV1(uint64(codec), manifest.Multihash()), pin.Recursive, ""))
+	}
+	f.requireCompleteListing(nil)
+}
+
+func TestListingKeepsMFSWriteInProgress(t *testing.T) {
+	f := newRepositoryFixture(t, "mfs")
+	require.NoError(t, mfs.Mkdir(f.MFSRoot, "/uploads", mfs.MkdirOpts{}))
+	require.NoError(t, mfs.PutNode(f.MFSRoot, "/uploads/video", merkledag.NodeWithData(unixfs.FilePBData(nil, 0))))
+	findFile := func() *mfs.File {
+		file, err := mfs.Lookup(f.MFSRoot, "/uploads/video")
+		require.NoError(t, err)
+		return file.(*mfs.File)
+	}
+	writer, err := findFile().Open(t.Context(), mfs.Flags{Write: true, Sync: true})
+	require.NoError(t, err)
+	f.requireCompleteListing(nil)
+	findFile()
+	_, err = io.WriteString(writer, "content")
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
+	size, err := findFile().Size()
+	require.NoError(t, err)
+	require.EqualValues(t, len("content"), size)
+}
