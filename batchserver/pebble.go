@@ -14,7 +14,13 @@ import (
 // reopenDelay separates the attempts to recover from a failing or full disk.
 const reopenDelay = 5 * time.Second
 
-var errReadOnly = errors.New("record store is read-only until its disk accepts writes")
+// salvageRetryDelay separates a failed salvage, during which writes were refused, from the next.
+const salvageRetryDelay = time.Hour
+
+var (
+	errReadOnly     = errors.New("record store is read-only until it has recovered from a disk fault")
+	errDamagedTable = errors.New("damaged table")
+)
 
 // newPebbleOptions configures Pebble for incompressible keys and few compactions:
 // journal/batch-record-store.md has the gain of each setting.
@@ -35,8 +41,13 @@ func newPebbleOptions(isReadOnly bool) *pebble.Options {
 
 // openDatabase sets s.database, which is nil after an error. The caller excludes its other users.
 func (s *Store) openDatabase(isReadOnly bool) (err error) {
-	s.isReadOnly = isReadOnly
-	s.database, err = pebbledb.Open(s.directory, newPebbleOptions(isReadOnly), s.config.Logger, s.reportWriteFailure)
+	s.database, s.isReadOnly = nil, isReadOnly
+	if err := installSalvagedCopy(s.directory); err != nil {
+		return err
+	}
+	options := newPebbleOptions(isReadOnly)
+	options.EventListener = &pebble.EventListener{DataCorruption: s.reportDamage}
+	s.database, err = pebbledb.Open(s.directory, options, s.config.Logger, s.reportWriteFailure)
 	return err
 }
 
@@ -63,13 +74,18 @@ func (s *Store) getWriteFailure() error {
 	return s.database.GetFailure()
 }
 
-// runRecovery reopens the database after each write error.
+// runRecovery reopens the database after each write error, and replaces a damaged one.
 func (s *Store) runRecovery() {
+	var nextSalvage time.Time
 	for {
 		select {
 		case <-s.ctx.Done():
 			return
 		case <-s.writeFailed:
+		case <-s.damageFound:
+			if time.Now().After(nextSalvage) && !s.replaceDamagedDatabase() {
+				nextSalvage = time.Now().Add(salvageRetryDelay)
+			}
 		}
 		err := s.runOperation(s.getWriteFailure)
 		if err == nil || errors.Is(err, ErrClosed) {

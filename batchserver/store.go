@@ -38,6 +38,7 @@ type Store struct {
 	database    *pebbledb.DB
 	isReadOnly  bool
 	writeFailed chan struct{}
+	damageFound chan struct{}
 
 	// ctx ends when Close starts, which interrupts scans.
 	ctx     context.Context
@@ -92,6 +93,7 @@ func openStore(directory string, config Config, now func() time.Time) (*Store, e
 		directory:        root,
 		lock:             lock,
 		writeFailed:      make(chan struct{}, 1),
+		damageFound:      make(chan struct{}, 1),
 		now:              now,
 		quotaWarning:     rate.Sometimes{Interval: time.Minute},
 		lockSeed:         maphash.MakeSeed(),
@@ -184,6 +186,9 @@ func (s *Store) visitEntries(iterator *pebble.Iterator, visit func(databaseKey, 
 		if proceed, err := visit(iterator.Key(), iterator.Value()); !proceed || err != nil {
 			return err
 		}
+	}
+	if err := iterator.Error(); pebble.IsCorruptionError(err) {
+		return fmt.Errorf("%w: %w", errDamagedTable, err)
 	}
 	return iterator.Error()
 }

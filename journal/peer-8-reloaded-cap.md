@@ -12,4 +12,4 @@ exceed a lowered cap.
 
 **Cost.** A reload that changes the gateways' share replaces their connections. Requests in progress end on the old ones.
 
-**Test.** `TestBitswapSharesFollowAChangedCap` in internal/daemon.
+**Test.** `TestBitswapSharesFollowAChangedCap` in internal/daemon, which failed without the fix.
