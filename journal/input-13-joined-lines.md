@@ -6,7 +6,8 @@
 
 **Cause.** Only a field that starts like a CID had to be one.
 
-**Fix.** A field that ends in a SHA-256 CID directly after a letter or a digit is an error, and so is a second pin on the line of a pin.
+**Fix.** A field that ends in a second CID directly after a letter or a digit is an error, and so is a second pin on the line of a pin.
+The first version tried two lengths, and refused a row's own CID after `%2F`; an independent tester (a model) showed both.
 
 **Cost.** A file name such as `copyQm...` in another column is refused. A CID that is joined to a comment, or follows punctuation, stays undetected, because it reads as part of a comment or a file name.
 

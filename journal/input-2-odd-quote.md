@@ -8,6 +8,7 @@
 
 **Fix.** Lines of `ipfs pin ls` and `ipfs add`, and rows that are complete with doubled or with backslash-escaped quotes, open no record. In a record of several lines every
 field counts, so a swallowed CID is an error, and so is a quote that stays open for 32 KiB.
+An independent tester (a model) of the fix lost the rows after a quote near the end with `--allow-truncated`. An open record with several CIDs is no truncation.
 
 **Cost.** A cell of several lines whose first line ends in a backslash and a doubled quote reads as a complete MySQL row, and fails with an error. Looking ahead would resolve that; it was not built.
 

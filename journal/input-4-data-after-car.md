@@ -9,5 +9,6 @@
 **Fix.** The input is consumed to its end: the index, and then only zeros. A zeroed index has no known end, so it may be as long as an index of all blocks and no longer.
 
 **Cost.** `--roots-only` reads every block's header, and all of a compressed file; it read only the file's header before. Not measured.
+A malformed index is an error, because a second file after a truncated index looks the same. With `--roots-only`, reading stops at a block over 8 MiB.
 
 **Test.** `TestDamagedCARGivesItsKeysOrAnError`.

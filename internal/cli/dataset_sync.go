@@ -121,6 +121,9 @@ func (s *directorySync) applyChanges(ctx context.Context, files, changed []*carF
 	if s.dryRun {
 		return errors.Join(s.checkShrinkage(files, obsolete), s.checkFailures())
 	}
+	if err := s.holdMovedKeys(ctx, changed); err != nil {
+		return err
+	}
 	shrunk := selectFiles(changed, isShrunk)
 	if err := runConcurrently(ctx, slices.DeleteFunc(slices.Clone(changed), isShrunk), s.writeDataset); err != nil {
 		return err

@@ -62,6 +62,14 @@ func (f *directoryFixture) PutDataset(ctx context.Context, name string, keys key
 	return f.Announcer.PutDataset(ctx, name, keyinput.NewStream(input...), options)
 }
 
+func (f *directoryFixture) Stats() keysweep.Stats {
+	stats := f.Announcer.Stats()
+	if f.capacity > 0 {
+		stats.CapacityKeys = f.capacity
+	}
+	return stats
+}
+
 func (f *directoryFixture) writeCAR(name string, keys []multihash.Multihash) string {
 	path := filepath.Join(f.directory, name)
 	require.NoError(f.t, os.MkdirAll(filepath.Dir(path), 0o700))
@@ -106,6 +114,18 @@ func TestShrinkGuardCountsReplacements(t *testing.T) {
 	f.requireRefusal(keys, "2,700 keys, and the others 600")
 	requireResult(t, f.syncDirectory("--dry-run", "--roots-only"), 0)
 	requireResult(t, f.syncDirectory("--allow-shrink"), 0, "removed 2,700")
+}
+
+func TestFileWithoutItsRootShrinksNoDataset(t *testing.T) {
+	f, keys := newDirectoryFixture(t), apitest.NewKeys(3)
+	path := f.writeCAR("a.car", keys)
+	requireResult(t, f.syncDirectory(), 0)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	const sectionSize = 38
+	require.NoError(t, os.WriteFile(path, slices.Delete(content, len(content)-3*sectionSize, len(content)-2*sectionSize), 0o600))
+	f.requireRefusal(keys, "lacks the block of its root")
+	requireResult(t, f.syncDirectory("--prefix", "parts/"), 0, "1 written")
 }
 
 func TestDatasetBehindDirectoryLinkStays(t *testing.T) {
@@ -172,6 +192,18 @@ func TestDirectorySyncShrinksNodeOverCapacity(t *testing.T) {
 	require.NoError(t, os.Remove(second))
 	requireResult(t, f.syncDirectory(), 0, "1 written, 1 removed")
 	requireSavedKeys(t, slices.Concat(keys[:13], keys[30:33]))
+}
+
+func TestKeysThatMoveToARefusedFileStaySaved(t *testing.T) {
+	f, keys := newDirectoryFixture(t), apitest.NewKeys(21)
+	f.writeCAR("a.car", keys[:10])
+	f.writeCAR("b.car", keys[10:20])
+	requireResult(t, f.syncDirectory(), 0)
+	f.capacity = 10
+	f.writeCAR("a.car", keys[:5])
+	f.writeCAR("b.car", slices.Concat(keys[5:10], keys[20:]))
+	requireResult(t, f.syncDirectory(), exitUnavailable, "1 written")
+	requireSavedKeys(t, keys[:20])
 }
 
 func TestFileNameIsNeverTakenAsKey(t *testing.T) {

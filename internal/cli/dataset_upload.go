@@ -155,6 +155,23 @@ func (s *directorySync) sendFile(ctx context.Context, file *carFile) (result key
 	return result, err
 }
 
+// holdMovedKeys calls holdSavedKeys for changed if the node may refuse one of them after another has dropped keys that moved there.
+func (s *directorySync) holdMovedKeys(ctx context.Context, changed []*carFile) error {
+	var keyCount int64
+	for _, file := range changed {
+		keyCount += file.keyCount
+	}
+	if len(changed) < 2 || keyCount == 0 {
+		return nil
+	}
+	stats, err := s.client.Stats(ctx)
+	mayExceedCapacity := stats.CapacityKeys >= 0 && stats.Keys+keyCount > stats.CapacityKeys
+	if err != nil || stats.Stale != nil || !mayExceedCapacity && stats.BindingLimit != keysweep.LimitDisk {
+		return err
+	}
+	return runConcurrently(ctx, changed, s.holdSavedKeys)
+}
+
 // holdSavedKeys adds the saved keys of a refused file to its dataset, which needs no capacity, so that the removal of other datasets keeps them.
 func (s *directorySync) holdSavedKeys(ctx context.Context, file *carFile) error {
 	if file.hasFailed {

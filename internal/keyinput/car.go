@@ -75,7 +75,7 @@ func visitCAR(input source, options Options, visit func(multihash.Multihash) err
 		}
 		// The rest may be another file with its own roots, or have a checksum that covers these. A truncation loses none.
 		err := visitPayload(input, v2Header, func(multihash.Multihash) error { return nil })
-		if errors.Is(explainEOF(err), ErrTruncated) {
+		if errors.Is(explainEOF(err), ErrTruncated) || errors.Is(err, errSectionTooLarge) {
 			return nil
 		}
 		return err

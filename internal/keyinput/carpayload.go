@@ -14,7 +14,10 @@ import (
 	"github.com/multiformats/go-multihash"
 )
 
-var errNotPadding = errors.New("data follows a run of zeros, so the zeros are damage and not padding")
+var (
+	errNotPadding      = errors.New("data follows a run of zeros, so the zeros are damage and not padding")
+	errSectionTooLarge = errors.New("a section is too large")
+)
 
 // carSection is one block of a CAR file.
 type carSection struct {
@@ -49,7 +52,7 @@ func (p *carPayload) visitSections(visit func(multihash.Multihash) error) error 
 		if last.cid.Defined() {
 			// Zeros that reach the end of the payload may have begun inside its last block, or inside that block's CID.
 			mayBeZeroed := p.input.getOffset() > p.sectionsEnd || bytes.HasSuffix(last.cid.Hash(), []byte{0})
-			if !hasNext && mayBeZeroed {
+			if !hasNext && mayBeZeroed && (err == nil || errors.Is(explainEOF(err), ErrTruncated)) {
 				if err := last.checkZeroTail(); err != nil {
 					return err
 				}
@@ -90,7 +93,7 @@ func (p *carPayload) readSection() (section carSection, err error) {
 	}
 	// A damaged length could otherwise skip many blocks, or have a huge CID allocated.
 	if length > car.DefaultMaxAllowedSectionSize {
-		return section, fmt.Errorf("a section has %d bytes, the limit is %d", length, car.DefaultMaxAllowedSectionSize)
+		return section, fmt.Errorf("%w: it has %d bytes, the limit is %d", errSectionTooLarge, length, car.DefaultMaxAllowedSectionSize)
 	}
 	cidLength, blockCID, err := cid.CidFromReader(p.input)
 	if err != nil {

@@ -123,6 +123,21 @@ func TestIndexShowsThatZerosReplaceBlocks(t *testing.T) {
 	require.ErrorIs(t, err, ErrTruncated)
 }
 
+func TestZerosBetweenBlocksAreNoTruncation(t *testing.T) {
+	file := generateCAR(rand.New(rand.NewPCG(1, 2)), 4, 0)
+	clear(file.content[file.boundaries[0]+40 : file.boundaries[2]])
+	_, err := readBothWays(t, file.content, Options{})
+	require.ErrorContains(t, err, "not padding")
+	require.NotErrorIs(t, err, ErrTruncated)
+}
+
+func TestRootsOfAFileWithAnOversizedBlockAreRead(t *testing.T) {
+	file := generateCAR(rand.New(rand.NewPCG(1, 2)), 1, 0)
+	keys, err := readBothWays(t, binary.AppendUvarint(file.content, 1<<30), Options{RootsOnly: true})
+	require.NoError(t, err)
+	require.Equal(t, file.keys, keys)
+}
+
 func TestBlockThatTheIndexOmitsIsRead(t *testing.T) {
 	payload := generateCAR(rand.New(rand.NewPCG(1, 2)), 4, 0)
 	index := wrapCAR(t, payload.content)[car.PragmaSize+car.HeaderSize+len(payload.content):]

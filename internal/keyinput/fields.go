@@ -22,17 +22,20 @@ const (
 	minBareLength = 20
 	// minMistypedLength is the length from which a field that starts like a CID must be one.
 	minMistypedLength = 30
-	// cidV1Length is the length of a base32 CIDv1 with a one-byte codec and SHA-256.
-	cidV1Length = 59
+	// maxJoinedLength covers ipfs:// and a base32 CID with the longest key.
+	maxJoinedLength = 160
 )
 
 var (
-	errNoKey = fmt.Errorf("%w", keysweep.ErrInvalidKey)
+	errNoKey       = fmt.Errorf("%w", keysweep.ErrInvalidKey)
+	errSeveralKeys = fmt.Errorf("%w", keysweep.ErrInvalidKey)
 
 	// pinTypes are the values of the second column of "ipfs pin ls". A name or another CID may follow.
 	pinTypes = []string{"recursive", "direct", "indirect"}
 	// errorMessagePattern matches a failed producer's output, which often names the CID at which it stopped.
 	errorMessagePattern = regexp.MustCompile(`(?i)^\s*error\s*:|"err(or)?"\s*:\s*"[^"]|"type"\s*:\s*"error"`)
+	// gatewayErrorPattern matches the body of a gateway's error response.
+	gatewayErrorPattern = regexp.MustCompile(`^(failed to|unable to|could not|error|ipfs) [a-z][^,;\t]*[0-9A-Za-z]{46}[^,;\t]*: `)
 	// digestPattern matches hexadecimal bytes, and SHA-1 or SHA-256 in base32. A base16 CID has an odd length.
 	digestPattern = regexp.MustCompile(`^(([0-9A-Fa-f]{2})+|[A-Z2-7]{32}|[A-Z2-7]{52})$`)
 	// base64DigestLengths are the lengths of MD5, SHA-1, SHA-256 and SHA-512 in base64, without the padding.
@@ -57,7 +60,7 @@ func ParseReference(text string) (multihash.Multihash, error) {
 
 // findKey returns the one key that the fields of line name. Its error wraps errNoKey if they name none.
 func findKey(line string) (multihash.Multihash, error) {
-	if (strings.Contains(line, "rr") || strings.Contains(line, "RR")) && errorMessagePattern.MatchString(line) {
+	if (strings.Contains(line, "rr") || strings.Contains(line, "RR")) && errorMessagePattern.MatchString(line) || gatewayErrorPattern.MatchString(line) {
 		return nil, fmt.Errorf("%w: the line is an error message of the program that wrote the list: %.200q", keysweep.ErrInvalidKey, line)
 	}
 	words := strings.FieldsFunc(line, isSpace)
@@ -69,6 +72,7 @@ func findKey(line string) (multihash.Multihash, error) {
 		}
 	}
 	var found multihash.Multihash
+	var longFields []string
 	for rest := strings.ReplaceAll(line, `\/`, "/"); rest != ""; {
 		field, isComment := "", false
 		if field, rest, isComment = cutField(rest); isComment && isOneLine && found != nil {
@@ -78,14 +82,19 @@ func findKey(line string) (multihash.Multihash, error) {
 		if err != nil {
 			return nil, err
 		}
-		if key == nil && endsInJoinedKey(field) {
-			return nil, fmt.Errorf("%w: %.120q has a CID directly after other text; a line break may be missing", keysweep.ErrInvalidKey, field)
+		if key == nil && len(field) > cidV0Length {
+			longFields = append(longFields, field)
 		}
 		if key != nil && found != nil && !bytes.Equal(key, found) {
-			return nil, fmt.Errorf("%w: %.200q has several different CIDs; pass only the column with the keys", keysweep.ErrInvalidKey, line)
+			return nil, fmt.Errorf("%w: %.200q has several different CIDs; pass only the column with the keys", errSeveralKeys, line)
 		}
 		if key != nil {
 			found = key
+		}
+	}
+	for _, field := range longFields {
+		if joined := findJoinedKey(field); joined != nil && !bytes.Equal(joined, found) {
+			return nil, fmt.Errorf("%w: %.120q has a CID directly after other text; a line break may be missing", keysweep.ErrInvalidKey, field)
 		}
 	}
 	if found == nil {
@@ -105,19 +114,24 @@ func isPinLine(words []string) bool {
 		return false
 	}
 	for index := 3; index < len(words); index++ {
-		if previous := words[index-1]; slices.Contains(pinTypes, words[index]) && (parseCommonKey([]byte(previous)) != nil || endsInJoinedKey(previous)) {
+		if previous := words[index-1]; slices.Contains(pinTypes, words[index]) && (parseCommonKey([]byte(previous)) != nil || findJoinedKey(previous) != nil) {
 			return false
 		}
 	}
 	return parseCommonKey([]byte(words[0])) != nil || isKey(words[0])
 }
 
-// endsInJoinedKey reports whether field ends in a SHA-256 CID directly after a letter or a digit, as where two lists were concatenated.
-func endsInJoinedKey(field string) bool {
-	return slices.ContainsFunc([]int{len(field) - cidV0Length, len(field) - cidV1Length}, func(start int) bool {
-		previous, _ := utf8.DecodeLastRuneInString(field[:max(start, 0)])
-		return isAlphanumeric(previous) && parseCommonKey([]byte(field[start:])) != nil
-	})
+// findJoinedKey returns the key that ends field directly after a letter or a digit, as where two lists were concatenated, or nil.
+func findJoinedKey(field string) multihash.Multihash {
+	for start := max(len(field)-maxJoinedLength, 1); start <= len(field)-cidV0Length; start++ {
+		previous, _ := utf8.DecodeLastRuneInString(field[:start])
+		if text := strings.TrimPrefix(field[start:], "ipfs://"); isAlphanumeric(previous) && startsLikeCID(text) {
+			if parsed, err := cid.Decode(text); err == nil {
+				return parsed.Hash()
+			}
+		}
+	}
+	return nil
 }
 
 // isDigest reports whether text is a checksum, which may start like a CID or decode as a bare multihash. rest follows it.

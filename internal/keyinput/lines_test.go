@@ -10,6 +10,7 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
@@ -51,6 +52,7 @@ func TestReadAcceptsTextVariants(t *testing.T) {
 		"CSV":                "Export of 2027-01-09\n\nname,cid,size\n\"a, b #1\",$0,11\nb #2,\"$1\",12\n,,\nerror.log,$2,\n",
 		"TSV and semicolons": "Name;Inhalt\n\xe4;$0\nb\t$1\t" + strings.Repeat("text ", 2000) + "\n| c | $2 | 12D3KooWD3eckifWpRn9wQpMG9R9hX3sD158z7EqHWmweQAJU5SA |\n",
 		"multi-line cells":   "cid,text\n$0,\"first\nsecond\"\n\"a \"\"b\"\"\r\n\n# c\",$1\nadded $2 5\" disk\n",
+		"escaped repeats":    "$0,https://example.org/?path=%2Fipfs%2F$0\n$1,\\n$1\n$2\n",
 		"one column":         "root_cid\n$0\n\"$1\"\n$2,\n",
 		"NDJSON":             `{"Ref":"$0","Err":""}` + "\n" + `{"Name":"$1","Hash":"$1","Size":"11"}` + "\n" + `{"Cid":{"/":"$2"},"Path":"\/ipfs\/$2"}`,
 		"JSON array":         "[\n  \"$0\",\n  \"$1\",\n  \"$2\"\n]\n",
@@ -90,7 +92,11 @@ func TestReadNamesInvalidLine(t *testing.T) {
 		{"cid\nphoto\n$0\n", "line 2", false},
 		{"name,cid\na,\nb,\nc,$0\n", "line 3", false},
 		{"name,cid,size\nkeynote.pdf,,11\nb,$0,12\n", "line 2", false},
-		{"\"a,$0\nb,$1\n", "has no closing quote", true},
+		{"\"a,$0\nb\n", "has no closing quote", true},
+		{"\"a,$0\nb,$1\n", "has no closing quote", false},
+		{"failed to resolve /ipfs/$0: block was not found locally (offline)\n", "is an error message", false},
+		{"$0,12ipfs://$2,12\n", "a line break may be missing", false},
+		{"$0,12" + cid.NewCidV1(cid.DagJSON, apitest.NewKeys(2)[1]).String() + ",12\n", "a line break may be missing", false},
 		{"\"a,$0\nb\",$1\n", "has several different CIDs", false},
 		{"$0x,$2\n", "resembles a mistyped one", false},
 		{"/ipfs/$0/a.txt\n", "is a path below a CID", false},

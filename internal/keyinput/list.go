@@ -152,7 +152,9 @@ func (p *listParser) handleError(text string, isTerminated bool, err error) erro
 
 // checkEnd refuses a text that ends inside a record, or has other lines but no key.
 func (p *listParser) checkEnd() error {
-	switch {
+	switch _, err := findKey(string(p.openRecord)); {
+	case errors.Is(err, errSeveralKeys): // These are complete rows, which accepting a truncation would drop.
+		return fmt.Errorf("line %d: %w: %.120q has no closing quote", p.openLineNumber, keysweep.ErrInvalidKey, p.openRecord)
 	case p.openRecord != nil:
 		return fmt.Errorf("line %d: %w: %.120q has no closing quote; %w", p.openLineNumber, keysweep.ErrInvalidKey, p.openRecord, ErrTruncated)
 	case p.hasKey:
