@@ -63,6 +63,7 @@ type DatasetResult struct {
 //
 // A replacement is atomic: after an error or a crash the dataset has either its earlier keys or the new ones, and
 // the node removes the rest by itself. An addition keeps the keys that it saved before an error. Close does not wait for keys.
+// Calls for one name take effect in the order of their start. A later RemoveDataset fails the call with ErrDatasetRemoved.
 func (a *Announcer) PutDataset(ctx context.Context, name string, keys iter.Seq2[multihash.Multihash, error], options DatasetOptions) (result DatasetResult, err error) {
 	if err := errors.Join(validateName(name), validateLabel("version", options.Version)); err != nil {
 		return result, err
@@ -70,18 +71,19 @@ func (a *Announcer) PutDataset(ctx context.Context, name string, keys iter.Seq2[
 	err = a.runStreamingCall(ctx, func(ctx context.Context) error {
 		// A stale node accepts a replacement, as it accepts a sync, so that it can catch up before it announces.
 		checkOwner := a.waitForWitness
-		if options.Replace {
-			checkOwner = a.startCatchUpCall(ctx)
-		} else if err := a.checkLease(); err != nil {
-			return err
-		}
-		if err := checkOwner(ctx); err != nil {
-			return err
-		}
-		counts, err := a.store.PutDataset(ctx, name, filterKeys(keys, &result.Skipped), keystore.DatasetOptions{
-			Replace: options.Replace, AllowEmpty: options.AllowEmpty, Version: options.Version,
+		input := prependCheck(filterKeys(keys, &result.Skipped), func() error {
+			if options.Replace {
+				checkOwner = a.startCatchUpCall(ctx)
+			} else if err := a.checkLease(); err != nil {
+				return err
+			}
+			return checkOwner(ctx)
+		})
+		reserved := &reservation{announcer: a}
+		counts, err := a.store.PutDataset(ctx, name, input, keystore.DatasetOptions{
+			Replace: options.Replace, AllowEmpty: options.AllowEmpty, Version: options.Version, Release: reserved.release,
 			Admit: func(newKeyCount int) error {
-				if err := a.admitDatasetKeys(ctx, newKeyCount); err != nil {
+				if err := a.admitDatasetKeys(ctx, reserved, newKeyCount); err != nil {
 					return err
 				}
 				return checkOwner(ctx)
@@ -97,8 +99,8 @@ func (a *Announcer) PutDataset(ctx context.Context, name string, keys iter.Seq2[
 	return result, err
 }
 
-func (a *Announcer) admitDatasetKeys(ctx context.Context, newKeyCount int) error {
-	err := a.waitForAdmission(ctx, newKeyCount, keystore.SyncResult{})
+func (a *Announcer) admitDatasetKeys(ctx context.Context, reserved *reservation, newKeyCount int) error {
+	err := a.waitForAdmission(ctx, reserved, newKeyCount, keystore.SyncResult{})
 	if errors.Is(err, ErrOverloaded) {
 		a.refusedKeys.Add(uint64(newKeyCount))
 	}

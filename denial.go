@@ -2,12 +2,14 @@ package keysweep
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multihash"
 
+	"github.com/keysweep/keysweep/internal/capacity"
 	"github.com/keysweep/keysweep/internal/keystore"
 )
 
@@ -60,9 +62,22 @@ func (a *Announcer) Deny(ctx context.Context, keys []multihash.Multihash) (resul
 }
 
 // Allow ends the denial of keys. Those that a dataset holds are announced again; the others need a provide or a sync.
+// If the node cannot take the former now, the error wraps a kind of ErrOverloaded, and all keys stay denied.
 func (a *Announcer) Allow(ctx context.Context, keys []multihash.Multihash) (result AllowResult, err error) {
 	err = a.writeKeys(ctx, keys, func(ctx context.Context, rawKeys [][]byte) error {
-		counts, err := a.store.Allow(ctx, rawKeys)
+		reserved := &reservation{announcer: a}
+		defer reserved.release()
+		counts, err := a.store.AllowAdmitted(ctx, rawKeys, func(newKeyCount int) error {
+			_, err := reserved.reserve(ctx, capacity.Request{KeyCount: newKeyCount, IsSmall: len(keys) <= capacity.MaxSmallCallKeys})
+			if errors.Is(err, ErrBacklog) && a.guard.Check() != nil {
+				return nil // The backlog of a stale or unverified node does not drain.
+			}
+			return err
+		})
+		if errors.Is(err, ErrOverloaded) {
+			a.refusedKeys.Add(uint64(len(keys)))
+			a.refusedCalls.Add(1)
+		}
 		if err == nil {
 			result = AllowResult{Allowed: int64(counts.Denied), Added: int64(counts.Changed)}
 			a.config.Logger.Info("keys allowed", "keys", counts.Distinct, "added", result.Added, "cids", formatLoggedKeys(keys))

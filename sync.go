@@ -98,9 +98,25 @@ func filterKeys(keys iter.Seq2[multihash.Multihash, error], skippedCount *int64)
 	}
 }
 
+// prependCheck returns keys, or the error of check, which runs once the keystore has started the call and asks for keys.
+// A check that waited before that would let later calls overtake this one.
+func prependCheck(keys iter.Seq2[[]byte, error], check func() error) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		if err := check(); err != nil {
+			yield(nil, err)
+			return
+		}
+		keys(yield)
+	}
+}
+
 // runSync plans and applies a sync. If keys sets *inputErr, it only adds.
 func (a *Announcer) runSync(ctx context.Context, options SyncOptions, inputErr *error, keys iter.Seq2[[]byte, error]) (keystore.SyncResult, error) {
-	checkOwner := a.startCatchUpCall(ctx)
+	var checkOwner func(context.Context) error
+	keys = prependCheck(keys, func() error {
+		checkOwner = a.startCatchUpCall(ctx)
+		return nil
+	})
 	plan, err := a.store.PlanSyncAttempt(ctx, keys, keystore.SyncAttempt{ID: options.ID, IsRestart: options.Restart})
 	if err != nil {
 		return keystore.SyncResult{}, err
@@ -115,7 +131,11 @@ func (a *Announcer) runSync(ctx context.Context, options SyncOptions, inputErr *
 	if err != nil || options.DryRun {
 		return planned, err
 	}
-	applied, err := a.applySync(ctx, plan, keystore.ApplyOptions{Admit: a.waitForAdmission, KeepUnlisted: isIncomplete, RemoveFirst: a.needsRemovalsFirst(ctx, planned)})
+	reserved := &reservation{announcer: a}
+	admit := func(ctx context.Context, newKeyCount int, applied keystore.SyncResult) error {
+		return a.waitForAdmission(ctx, reserved, newKeyCount, applied)
+	}
+	applied, err := a.applySync(ctx, plan, keystore.ApplyOptions{Admit: admit, Release: reserved.release, KeepUnlisted: isIncomplete, RemoveFirst: a.needsRemovalsFirst(ctx, planned)})
 	if errors.Is(err, ErrOverloaded) {
 		a.refusedKeys.Add(uint64(planned.Added - applied.Added))
 	}
@@ -143,7 +163,7 @@ func (a *Announcer) needsRemovalsFirst(ctx context.Context, planned keystore.Syn
 // checkAdmission returns the error with which a provide of keyCount new keys would be refused.
 func (a *Announcer) checkAdmission(ctx context.Context, keyCount int) error {
 	return a.runCall(ctx, func(context.Context) error {
-		_, err := a.reserveKeys(capacity.Request{KeyCount: keyCount})
+		_, err := a.reserveKeys(capacity.Request{KeyCount: keyCount, IsProvisional: true})
 		if err == nil {
 			a.admission.Release(keyCount)
 		}
@@ -151,11 +171,14 @@ func (a *Announcer) checkAdmission(ctx context.Context, keyCount int) error {
 	})
 }
 
-// waitForAdmission waits until the backlog admits keyCount new keys of a sync. Keys that replace removed ones need no capacity.
-func (a *Announcer) waitForAdmission(ctx context.Context, keyCount int, applied keystore.SyncResult) error {
+// waitForAdmission waits until the backlog admits keyCount new keys of a sync, and reserves them. Keys that replace removed ones need no capacity.
+func (a *Announcer) waitForAdmission(ctx context.Context, reserved *reservation, keyCount int, applied keystore.SyncResult) error {
 	growth := max(applied.Added+int64(keyCount)-applied.Removed, 0)
 	for {
-		err := a.checkAdmission(ctx, int(min(growth, int64(keyCount))))
+		err := a.runCall(ctx, func(ctx context.Context) error {
+			_, err := reserved.reserve(ctx, capacity.Request{KeyCount: int(min(growth, int64(keyCount)))})
+			return err
+		})
 		// The backlog of a stale or unverified node does not drain.
 		if growth == 0 && errors.Is(err, ErrCapacity) || errors.Is(err, ErrBacklog) && a.guard.Check() != nil {
 			return nil

@@ -82,6 +82,7 @@ func (s *syncSessions) openSession(ctx context.Context, options keysweep.SyncOpt
 		defer close(session.done)
 		defer cancel()
 		session.result, session.err = s.server.runSync(ctx, func(yield func(multihash.Multihash, error) bool) {
+			session.expiry.Reset(SyncRenewalTimeout)
 			close(session.started)
 			select {
 			case keys := <-session.input:
