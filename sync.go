@@ -18,6 +18,7 @@ type SyncOptions struct {
 	// AllowEmpty accepts input without keys, which removes every saved key.
 	AllowEmpty bool
 	// AllowShrink accepts input that removes more than half of the saved keys, and more than 1,000.
+	// It also lets the sync remove the keys of datasets that disk damage has lost.
 	AllowShrink bool
 	// DryRun changes nothing, and returns what the sync would change. The guards apply as usual.
 	DryRun bool
@@ -122,6 +123,9 @@ func (a *Announcer) runSync(ctx context.Context, options SyncOptions, inputErr *
 		return keystore.SyncResult{}, err
 	}
 	defer plan.Close()
+	if !options.AllowShrink {
+		plan.KeepOrphanedKeys()
+	}
 	planned, isIncomplete := plan.CountKeys(), *inputErr != nil
 	if isIncomplete {
 		planned.Removed, planned.Held = 0, 0
