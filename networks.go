@@ -86,7 +86,7 @@ func (a *Announcer) startOverlays(parts engine.Parts) error {
 	// The engine starts after the guard, whose first lookup waits for the restored peer table.
 	started := make(chan struct{})
 	defer close(started)
-	listSeeds := func(position keyspace.Position) []peer.AddrInfo {
+	listSeeds := func(position keyspace.Position) (live, bootstrap []peer.AddrInfo) {
 		<-started
 		return a.overlays[0].engine.ListSeeds(position)
 	}

@@ -6,11 +6,9 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/keysweep/keysweep/internal/durable"
 	"github.com/keysweep/keysweep/internal/engine"
-	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/ownership"
 )
 
@@ -62,7 +60,7 @@ func (a *Announcer) Resume(ctx context.Context, options ResumeOptions) (result R
 }
 
 // startGuard decides whether the node is stale. values and listSeeds are nil for a node without a host.
-func (a *Announcer) startGuard(parts engine.Parts, values ownership.ValueNetwork, listSeeds func(keyspace.Position) []peer.AddrInfo) (err error) {
+func (a *Announcer) startGuard(parts engine.Parts, values ownership.ValueNetwork, listSeeds ownership.SeedFunc) (err error) {
 	a.fs = cmp.Or(parts.FS, vfs.Default)
 	config := ownership.Config{
 		Directory: durable.Directory{FS: a.fs, Path: a.config.DataDir}, PeerID: a.self.String(), Disk: a.store,

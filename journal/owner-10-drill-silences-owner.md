@@ -10,4 +10,4 @@
 
 **Cost.** Up to 4 connections, at most an eighth of the outbound ones but at least one, carry no transfers to other peers. The witness has two more optional fields. Not measured.
 
-**Test.** `TestDrillHearsLiveOwner` and `TestWaitingSessionDoesNotEvictPinnedConnection`.
+**Test.** `TestDrillHearsLiveOwner` and `TestWaitingSessionDoesNotEvictPinnedConnection`. A node that is cut off cannot be told from a stopped one: `TestDrillHearsOfflineOwner` is the expected failure.

@@ -10,4 +10,4 @@
 
 **Cost.** Two fsyncs for each PUT_VALUE, and a limit of 65,536 values, so that peers cannot fill the disk. Not measured.
 
-**Test.** `TestOldDiskConfirmsNothingAfterRestartOfThePeer`.
+**Test.** `TestOldDiskConfirmsNothingAfterRestartOfThePeer`. Its first version passed without the fix, because a stock peer of the fixture also held the witness.

@@ -57,6 +57,7 @@ func TestUploadFailsIfNodeIsSupersededBeforeItsCommit(t *testing.T) {
 
 func TestOldDiskConfirmsNothingAfterRestartOfThePeer(t *testing.T) {
 	_, dataDirectory := setServeEnvironment(t)
+	t.Setenv("KEYSWEEP_PROTOCOL", "/private/kad/1.0.0") // Otherwise the stock peer holds the witness too.
 	peerDirectory, oldDirectory := t.TempDir(), t.TempDir()
 	holder := startPeer(t, peerDirectory, loopbackMultiaddr)
 	startNode(t, "--bootstrap", holder.getBootstrapAddr()).stop()

@@ -7,9 +7,9 @@ import (
 )
 
 // ListSeeds returns the peers from which a lookup of position starts: the closest live ones, and the bootstrap peers.
-func (e *Engine) ListSeeds(position keyspace.Position) []peer.AddrInfo {
-	bootstrap := e.config.Bootstrap()
+func (e *Engine) ListSeeds(position keyspace.Position) (live, bootstrap []peer.AddrInfo) {
+	bootstrap = e.config.Bootstrap()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return append(e.planner.ListClosestPeers(position), bootstrap...)
+	return e.planner.ListClosestPeers(position), bootstrap
 }

@@ -100,8 +100,6 @@ type Guard struct {
 	hasOffered, hasPublished bool
 	// hasClaimed tells that the process has generated or claimed the identity, and so may publish without a conclusive read.
 	hasClaimed bool
-	// hasUnpublishedClaim is set from a claim until a peer has stored a witness of the process.
-	hasUnpublishedClaim bool
 	// usesCatalog tells that the disk has had denials or datasets since Start.
 	usesCatalog    bool
 	hasWriteFailed bool
@@ -250,7 +248,7 @@ func (g *Guard) markStale(cause Cause) {
 
 // claimIdentity ends staleness with a generation above every one that the node has seen.
 func (g *Guard) claimIdentity() error {
-	next := state{PeerID: g.config.PeerID, Version: max(g.state.Version, g.latest.Version).startNextGeneration()}
+	next := state{PeerID: g.config.PeerID, Version: max(g.state.Version, g.latest.Version).startNextGeneration(), HasUnpublishedClaim: true}
 	next.Lineages = appendLineage(g.state.Lineages, g.latest.Lineage)
 	if err := g.config.Disk.ClearBackupMark(); err != nil {
 		return err
@@ -259,7 +257,7 @@ func (g *Guard) claimIdentity() error {
 		return err
 	}
 	g.state, g.hasPendingSync, g.hasClaimed, g.hasOffered, g.changeCount = next, false, true, false, 0
-	g.verified, g.hasUnpublishedClaim = readStart{time.Now(), g.config.Disk.GetSyncedCommit()}, true
+	g.verified = readStart{time.Now(), g.config.Disk.GetSyncedCommit()}
 	if g.staleness.Swap(nil) != nil {
 		g.config.Logger.Info("node is no longer stale", "generation", next.Version.getGeneration())
 	}

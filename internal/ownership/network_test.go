@@ -65,6 +65,8 @@ type dhtMachine struct {
 	isReachable  func(int) bool
 	getLatency   func(int) time.Duration
 	requestCount int
+	// livePeers is the peer table, and retiredPeers the further bootstrap peers, whose rank is -1.
+	livePeers, retiredPeers []peer.AddrInfo
 }
 
 func reachAll(int) bool  { return true }
@@ -73,7 +75,9 @@ func reachNone(int) bool { return false }
 func (n *fakeDHT) attachMachine(disk *machine) *dhtMachine {
 	m := &dhtMachine{machine: disk, network: n, isReachable: reachAll, getLatency: func(int) time.Duration { return 20 * time.Millisecond }}
 	var err error
-	m.registry, err = NewRegistry(m, n.identity, func(keyspace.Position) []peer.AddrInfo { return n.peers[len(n.peers)-1:] }, 22*time.Hour)
+	m.registry, err = NewRegistry(m, n.identity, func(keyspace.Position) (live, bootstrap []peer.AddrInfo) {
+		return m.livePeers, slices.Concat(n.peers[len(n.peers)-1:], m.retiredPeers)
+	}, 22*time.Hour)
 	require.NoError(n.t, err)
 	return m
 }

@@ -54,7 +54,9 @@ func (g *Guard) applyReading(start readStart, isFull bool, reading Reading, read
 		g.gate.endPauseWait(start.time)
 	}
 	if readErr != nil {
-		g.gate.setReadError(readErr)
+		if isFull {
+			g.gate.setReadError(readErr)
+		}
 		return nil
 	}
 	if isFull {
@@ -89,7 +91,7 @@ func (g *Guard) observeWitnesses(witnesses []Witness) {
 func (g *Guard) judgeLineage(witnesses []Witness) {
 	highest := slices.MaxFunc(append([]Witness{{}}, witnesses...), compareWitnesses)
 	isForeign := highest.Lineage != 0 && !slices.Contains(g.state.Lineages, highest.Lineage)
-	if !isForeign || highest.Version > g.state.Version || g.hasUnpublishedClaim || g.isInBucket(highest) {
+	if !isForeign || highest.Version > g.state.Version || g.state.HasUnpublishedClaim || g.isInBucket(highest) {
 		return
 	}
 	if g.latest.Lineage != highest.Lineage {

@@ -42,10 +42,12 @@ func (g *Guard) publishWitness(ctx context.Context, isFull, isLast bool) error {
 	}
 	g.isCatalogPublished.CompareAndSwap(false, witness.HasCatalog)
 	return g.runLocked(context.WithoutCancel(ctx), func() error {
-		if witness.Process == g.process {
-			g.hasPublished, g.hasUnpublishedClaim = true, false
+		g.hasPublished = g.hasPublished || witness.Process == g.process
+		if !g.state.HasUnpublishedClaim || witness.Version.getGeneration() != g.state.Version.getGeneration() {
+			return nil
 		}
-		return nil
+		g.state.HasUnpublishedClaim = false
+		return g.state.write(g.config.Directory)
 	})
 }
 

@@ -158,3 +158,16 @@ func TestOldDisksWithoutEvidence(t *testing.T) {
 		return old
 	})
 }
+
+func TestDrillHearsOfflineOwner(t *testing.T) {
+	runWithDHT(t, "cut off", 5, func(t *testing.T, network *fakeDHT) {
+		owner := network.startOwner(reachAll)
+		owner.setReach(reachNone)
+		drill := owner.copyMachine(true).startWithReach(reachAll)
+		var violation error
+		if drill.RecordSync(t.Context()); drill.Check() == nil {
+			violation = errors.New("a drill took the identity from a running node without a take-over")
+		}
+		expectfail.Check(t, "OWNER-10", violation)
+	})
+}

@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/expectfail"
 )
 
 func TestOldDiskIsSilentUntilConclusiveRead(t *testing.T) {
@@ -61,6 +64,23 @@ func TestCurrentDiskReachesConclusiveRead(t *testing.T) {
 			require.NoError(t, node.restartAfterCrash(test.after).Check(), "the second restart waits again")
 		})
 	}
+	runWithDHT(t, "retired bootstrap peers and no saved holders", 2, func(t *testing.T, network *fakeDHT) {
+		node := network.attachMachine(newMachine(t, nil))
+		node.livePeers, node.retiredPeers = network.peers, []peer.AddrInfo{{ID: "a"}, {ID: "b"}, {ID: "c"}}
+		require.NoError(t, node.startWithReach(func(rank int) bool { return rank >= 0 }).Check())
+	})
+	runWithDHT(t, "restart after an unpublished take-over", 2, func(t *testing.T, network *fakeDHT) {
+		network.startOwner(reachAll).Close()
+		node := network.attachMachine(newMachine(t, nil)).startWithReach(reachNone)
+		node.takeOver()
+		require.NoError(t, node.restartAfterCrash(reachAll).Check())
+	})
+	runWithDHT(t, "lookup that waits for dials", 2, func(t *testing.T, network *fakeDHT) {
+		node := network.attachMachine(newMachine(t, nil))
+		node.getLatency = func(int) time.Duration { return 20 * time.Second }
+		node.startWithReach(reachAll).WaitForRead(t.Context())
+		expectfail.Check(t, "OWNER-22", node.Check())
+	})
 	runWithDHT(t, "take-over without peers", 30, func(t *testing.T, network *fakeDHT) {
 		node := network.startOwner(reachAll).restartAfterCrash(reachNone)
 		node.takeOver()

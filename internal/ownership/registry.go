@@ -59,11 +59,14 @@ type ValueNetwork interface {
 	GetMaxValueHolders() int
 }
 
+// SeedFunc returns the peers from which a lookup of position starts: the closest live ones of the peer table, and the bootstrap peers.
+type SeedFunc func(position keyspace.Position) (live, bootstrap []peer.AddrInfo)
+
 // networkRegistry is a Registry on the peers closest to the witness's IPNS name.
 type networkRegistry struct {
 	network          ValueNetwork
 	self             peer.ID
-	listSeeds        func(keyspace.Position) []peer.AddrInfo
+	listSeeds        SeedFunc
 	codec            recordCodec
 	key              []byte
 	departureTimeout time.Duration
@@ -79,9 +82,8 @@ type networkRegistry struct {
 	minoritySince time.Time
 }
 
-// NewRegistry returns the Registry of identity on network. listSeeds returns the peers
-// from which a lookup of a position starts. interval is that of Config.
-func NewRegistry(network ValueNetwork, identity crypto.PrivKey, listSeeds func(keyspace.Position) []peer.AddrInfo, interval time.Duration) (Registry, error) {
+// NewRegistry returns the Registry of identity on network. interval is that of Config.
+func NewRegistry(network ValueNetwork, identity crypto.PrivKey, listSeeds SeedFunc, interval time.Duration) (Registry, error) {
 	codec, codecErr := newRecordCodec(identity)
 	self, idErr := peer.IDFromPrivateKey(identity)
 	if err := errors.Join(codecErr, idErr); err != nil {
@@ -126,7 +128,8 @@ func (r *networkRegistry) Read(ctx context.Context, isFull bool, holders []peer.
 		return r.readTargets(ctx)
 	}
 	position := keyspace.Locate(r.key)
-	seeds := slices.Concat(r.listTargets(true), holders, r.listSeeds(position))
+	live, bootstrap := r.listSeeds(position)
+	seeds := slices.Concat(r.listTargets(true), holders, live, bootstrap)
 	result, err := r.collectResponses(func(query queryFunc) error {
 		// A Verifier that is used again skips the peers that timed out, also after a partition has healed.
 		_, err := new(lookup.Verifier).FindHolders(ctx, lookup.Request{Self: r.self, Position: position, Seeds: seeds, Query: query})
@@ -141,7 +144,11 @@ func (r *networkRegistry) Read(ctx context.Context, isFull bool, holders []peer.
 	}
 	r.setTargets(result.listClosestAnswered())
 	r.named, r.putErrors = result.named, map[peer.ID]error{}
-	grade := r.applyDepartureTimeout(result.computeQuorum(seeds, holders, r.getHeartbeatCount()))
+	expected := holders
+	if len(holders) == 0 && len(result.named) < keyspace.ReplicaCount {
+		expected = live // In a network this small, every peer is a holder.
+	}
+	grade := r.applyDepartureTimeout(result.computeQuorum(seeds, expected, r.getHeartbeatCount()))
 	reading.IsTie = grade == quorumHalf
 	reading.NeedsLookup = reading.IsTie || result.computeQuorum(seeds, nil, r.getHeartbeatCount()) < quorumMajority
 	if grade == quorumMajority || len(holders) == 0 {

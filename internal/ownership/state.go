@@ -58,6 +58,8 @@ type state struct {
 	// StaleHistory is the Lease.History under which the node became stale, and StaleVersion the witness that its bucket lacked.
 	StaleHistory string  `json:"stale_history,omitempty"`
 	StaleVersion Version `json:"stale_version,omitempty"`
+	// HasUnpublishedClaim is set from a claim until a peer has stored its generation.
+	HasUnpublishedClaim bool `json:"unpublished_claim,omitempty"`
 	// Lineages is the values of Witness.Lineage that the disk continues. The last is that of Version.
 	Lineages []uint32 `json:"lineages,omitempty"`
 }
