@@ -51,6 +51,8 @@ func Reseed(ctx context.Context, config Config) (keyCount int64, err error) {
 func (p *process) runReplicated(ctx context.Context) error {
 	nodehost.SetStandby(p.host, true)
 	node, startedAt := newReplica(p.config, p.dataDir), time.Now()
+	// A disk error can end the ownership, so its count must outlive the node.
+	var pastDiskErrors atomic.Uint64
 	standbyHandler := httpapi.NewStandbyHandler(func() keysweep.Stats {
 		status := node.GetStatus()
 		if status.Role == replica.RoleOwner {
@@ -60,7 +62,7 @@ func (p *process) runReplicated(ctx context.Context) error {
 		return keysweep.Stats{
 			PeerID: p.host.ID().String(), Addrs: []string{}, StartedAt: startedAt, IntervalSeconds: p.config.Announcer.Interval.Seconds(),
 			BindingLimit: keysweep.LimitStandby, Keys: status.Keys, CatchUpSeconds: -1, CapacityKeys: -1, EstimatedCoverage: -1,
-			Replication: describeReplica(status),
+			Replication: describeReplica(status), Totals: keysweep.TotalStats{DiskErrors: pastDiskErrors.Load()},
 		}
 	}, p.getAPIConfig())
 	var current atomic.Pointer[http.Handler]
@@ -91,8 +93,8 @@ func (p *process) runReplicated(ctx context.Context) error {
 			} else if err != nil {
 				break
 			}
-			if err := p.runAsOwner(ctx, node, owner, func(handler http.Handler) {
-				current.Store(&handler)
+			if err := p.runAsOwner(ctx, node, owner, &pastDiskErrors, func(handler http.Handler) {
+				current.Store(new(requireLease(owner.CheckLease, handler, standbyHandler)))
 				defer current.Store(&standbyHandler)
 				printReadyLine()
 				select {
@@ -112,7 +114,7 @@ func (p *process) runReplicated(ctx context.Context) error {
 }
 
 // runAsOwner runs a node until serve returns, and then gives up the lease. Errors after the loss of the lease are its consequence, and are not returned.
-func (p *process) runAsOwner(ctx context.Context, node *replica.Replica, owner *replica.Owner, serve func(http.Handler)) error {
+func (p *process) runAsOwner(ctx context.Context, node *replica.Replica, owner *replica.Owner, pastDiskErrors *atomic.Uint64, serve func(http.Handler)) error {
 	defer owner.Close()
 	err := p.runNode(ctx, owner, func(running nodeWithRetrieval) error {
 		nodehost.SetStandby(p.host, false)
@@ -127,7 +129,8 @@ func (p *process) runAsOwner(ctx context.Context, node *replica.Replica, owner *
 				p.waitForStandbyPoll(ctx)
 			}
 		})
-		serve(httpapi.NewHandler(nodeWithReplica{running, node}, p.getAPIConfig()))
+		serve(httpapi.NewHandler(nodeWithReplica{running, node, pastDiskErrors.Load()}, p.getAPIConfig()))
+		pastDiskErrors.Add(running.Stats().Totals.DiskErrors)
 		return nil
 	})
 	if owner.CheckLease() != nil {
@@ -153,11 +156,13 @@ func isDiskFailure(err error) bool {
 // nodeWithReplica is a node whose stats include those of its bucket.
 type nodeWithReplica struct {
 	nodeWithRetrieval
-	replica *replica.Replica
+	replica        *replica.Replica
+	pastDiskErrors uint64
 }
 
 func (n nodeWithReplica) Stats() keysweep.Stats {
 	stats := n.nodeWithRetrieval.Stats()
+	stats.Totals.DiskErrors += n.pastDiskErrors
 	stats.Replication = describeReplica(n.replica.GetStatus())
 	return stats
 }

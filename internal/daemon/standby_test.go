@@ -52,3 +52,19 @@ func TestStandbyRefusesPeersAndRestoresItsDamagedDisk(t *testing.T) {
 	require.Eventually(t, func() bool { return second.Provide(t.Context(), apitest.NewKeys(1)) == nil }, time.Minute, 10*time.Millisecond)
 	require.Eventually(t, func() bool { return second.countDialableAddrs(t) == 2 && first.countDialableAddrs(t) == 0 }, time.Minute, 10*time.Millisecond)
 }
+
+func TestDiskErrorCountOutlivesOwnership(t *testing.T) {
+	d := startReplicatedDaemon(t, &buckettest.Memory{}, "")
+	// A directory at the name of the first log segment fails the first commit.
+	segment := filepath.Join(d.directory, "keystore", "log", "0000000000000001.wal")
+	require.NoError(t, os.Remove(segment))
+	require.NoError(t, os.MkdirAll(filepath.Join(segment, "child"), 0o700))
+	require.Eventually(t, func() bool {
+		_ = d.Provide(t.Context(), apitest.NewKeys(1))
+		stats, err := d.Stats(t.Context())
+		return err == nil && stats.Totals.DiskErrors > 0
+	}, time.Minute, 10*time.Millisecond)
+	d.isDisconnected.Store(true)
+	d.waitForState(t, "waiting", 0)
+	require.Regexp(t, "keysweep_disk_errors_total [1-9]", d.fetchText(t, "/metrics"))
+}

@@ -31,6 +31,7 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 func (c collector) Collect(output chan<- prometheus.Metric) {
 	sink, stats := metricSink(output), c.getStats()
 	sink.addLabelledGauge("build_info", 1, "version", c.version, "Version of keysweep.")
+	sink.addCounter("disk_errors_total", stats.Totals.DiskErrors, "Errors returned by the disk.")
 	if sink.addReplication(stats.PeerID, stats.Replication); stats.BindingLimit == keysweep.LimitStandby {
 		// The other series describe announcing, and their alerts would fire.
 		return
@@ -132,7 +133,6 @@ func (s metricSink) addTotals(totals keysweep.TotalStats) {
 	s.addCounter("overhead_bytes_total", totals.OverheadBytes, "Estimated bytes of handshakes and framing, in both directions.")
 	s.addCounter("refused_dials_total", totals.RefusedDials, "Dials that a local resource limit refused.")
 	s.addCounter("failed_visits_total", totals.FailedVisits, "Visits to peers that failed.")
-	s.addCounter("disk_errors_total", totals.DiskErrors, "Errors returned by the disk.")
 }
 
 func convertBool(value bool) float64 {
