@@ -44,6 +44,8 @@ type Options struct {
 	KeysPerSecond float64
 	// History receives each call as a line of JSON. It may be nil.
 	History io.Writer
+	// Records, unless nil, is checked against the acknowledgements after the load.
+	Records *RecordLog
 }
 
 // Result describes a run.
@@ -74,6 +76,7 @@ const (
 type batch struct {
 	caller, number int
 	state          batchState
+	acknowledgedAt time.Time
 }
 
 // call is a line of the history.
@@ -122,6 +125,11 @@ func Run(ctx context.Context, options Options, stop <-chan struct{}) (Result, er
 				return r.result, fmt.Errorf("read back: %w", err)
 			}
 			r.result.CheckedBatches += len(part)
+		}
+	}
+	if r.Records != nil {
+		if err := r.checkRecords(ctx, slices.Concat(batches...)); err != nil {
+			return r.result, fmt.Errorf("check records: %w", err)
 		}
 	}
 	return r.result, r.historyErr
@@ -177,7 +185,7 @@ func (r *run) writeBatch(ctx context.Context, b *batch, next batchState, schedul
 		time.Sleep(100 * time.Millisecond)
 		return
 	}
-	b.state = next
+	b.state, b.acknowledgedAt = next, time.Now()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if gap := time.Since(r.acknowledgedAt); gap >= minOutage {
@@ -219,12 +227,16 @@ func (r *run) checkBatches(ctx context.Context, batches []batch) error {
 	if batches[0].state == stateRemoved {
 		problem = "its remove was acknowledged, and its keys are saved"
 	}
+	r.addViolation(batches[0], problem)
+	return nil
+}
+
+func (r *run) addViolation(b batch, problem string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(r.result.Violations) < maxViolations {
-		r.result.Violations = append(r.result.Violations, fmt.Sprintf("%s: batch %d of caller %d: %s", time.Now().Format(time.RFC3339Nano), batches[0].number, batches[0].caller, problem))
+		r.result.Violations = append(r.result.Violations, fmt.Sprintf("%s: batch %d of caller %d: %s", time.Now().Format(time.RFC3339Nano), b.number, b.caller, problem))
 	}
-	return nil
 }
 
 func matchesState(counts keysweep.FindableCounts, state batchState) bool {

@@ -5,12 +5,14 @@ package failover
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"fmt"
 	"io/fs"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -38,6 +40,8 @@ const (
 	waitTimeout = 2 * time.Minute
 	pollPeriod  = 100 * time.Millisecond
 )
+
+var roundCount = flag.Int("rounds", 1, "repetitions of the six failovers and the bucket outage")
 
 func reserveAddress(t *testing.T) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -72,6 +76,7 @@ type cluster struct {
 	minio                                *exec.Cmd
 	daemons                              [2]*exec.Cmd
 	addresses, directories               [2]string
+	records                              *RecordLog
 }
 
 func startCluster(t *testing.T) *cluster {
@@ -81,7 +86,8 @@ func startCluster(t *testing.T) *cluster {
 	host, err := libp2p.New(libp2p.ListenAddrStrings("/ip4/127.0.0.1/tcp/0"))
 	require.NoError(t, err)
 	t.Cleanup(func() { host.Close() })
-	server, err := dht.New(host, dht.Mode(dht.ModeServer))
+	c.records = &RecordLog{AnnounceTimeout: waitTimeout, MaxStreamDuration: 20 * time.Second}
+	server, err := dht.New(host, dht.Mode(dht.ModeServer), dht.OnRequestHook(c.records.ObserveRequest))
 	require.NoError(t, err)
 	t.Cleanup(func() { server.Close() })
 
@@ -155,10 +161,10 @@ func TestMinIOFailoverLosesNoAcknowledgedCall(t *testing.T) {
 	var result Result
 	go func() {
 		var err error
-		result, err = Run(t.Context(), Options{Client: client, Callers: 8, KeysPerCall: 20, KeysPerSecond: 2000}, stop)
+		result, err = Run(t.Context(), Options{Client: client, Callers: 8, KeysPerCall: 20, KeysPerSecond: 2000, Records: c.records}, stop)
 		errs <- err
 	}()
-	for _, fault := range []string{"kill", "pause", "destroy", "stop", "bucket outage", "pause", "kill"} {
+	for _, fault := range slices.Repeat([]string{"kill", "pause", "destroy", "stop", "bucket outage", "pause", "kill"}, *roundCount) {
 		time.Sleep(time.Second)
 		owner := c.waitForOwner()
 		switch process := c.daemons[owner]; fault {
@@ -252,6 +258,9 @@ func TestMinIOKeepsTheBucketContract(t *testing.T) {
 		require.EqualValues(t, 1, winnerCount.Load())
 		names = append(names, name)
 	}
+	// A new client has none of the connections that MinIO has closed.
+	objects, err = s3.New(os.Getenv("KEYSWEEP_BUCKET") + "-contract")
+	require.NoError(t, err)
 	require.NoError(t, objects.Delete(t.Context(), append(names[:10:10], "absent")))
 	_, err = objects.Get(t.Context(), names[0])
 	require.ErrorIs(t, err, bucket.ErrNotFound)
