@@ -4,9 +4,8 @@
 
 **Cause.** The standby's requests for the next entry got no answer until MinIO gave up that entry's upload. This was inferred from the timing, not traced in MinIO.
 
-**Fix.** An entry of over 128 KiB is uploaded under a name of its own, and the log gets a small reference to it. The claim must take the owner's next index, so no fix without a format change was found.
-A partition inside a smaller upload can still delay a failover; at 45 Mbit/s such an upload lasts at most 23 ms.
+**Open, after an attempt that was undone.** An entry of over 128 KiB was uploaded under a name of its own, with a small reference in the log. The failover then took 14.4 s.
+But 8a274e8 exits at such a reference, so one large call made a rollback impossible, which is worse than 15 s more in a rare failover. The claim must take
+the owner's next index, so no fix without a format change was found. It needs two releases: one that reads references, and then one that writes them.
 
-**Cost.** A commit of over about 3,000 keys takes two writes in sequence, and a standby two reads. Not measured. 8a274e8 exits at a reference with "upgrade keysweep", so standbys are upgraded first.
-
-**Test.** `TestInterruptedUploadDoesNotDelayFailover` in `internal/replica`, which fails at 8a274e8.
+**Test.** `TestInterruptedUploadDoesNotDelayFailover` in `internal/replica`, an expected failure.

@@ -4,9 +4,8 @@
 
 **Cause.** The read window grew to 64 on the small entries, and the large ones were then read at once.
 
-**Fix.** Large entries are references ([BUCKET-13](bucket-13-partition-during-upload.md)), and each position has the size of all bodies so far. A standby reads only the bodies that fit 32 MiB, and at least one.
-Entries that 8a274e8 wrote have no references, so the bound does not apply to them until a snapshot has replaced them.
+**Fix.** Each position has the size of all bodies so far. A standby first reads the last entry of its window, and halves the window until the bodies fit 32 MiB.
 
-**Cost.** References beyond the bound are read again.
+**Cost.** One to six more reads for each window. Their time was not measured.
 
 **Test.** `TestStandbyReadsBoundedBytesAtOnce` in `internal/replica`, which fails at 8a274e8.

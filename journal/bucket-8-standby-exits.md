@@ -8,6 +8,9 @@
 leaves other standbys a third of a lease, and follows the bucket again, which restores a damaged keystore. Reopening the keystore before each claim would
 add a replay to every failover, and was not built.
 
+A second tester found that this write kept a lone owner with a full disk from regaining its own lease. That claim now needs no write, and continues its term
+(`TestOwnerWithFullDiskRegainsLease`). If the owner has written entries since its disk filled, it still waits for space, as at 8a274e8.
+
 **Cost.** One synced write in a failover. Not measured.
 
 **Test.** `TestStandbyRefusesPeersAndRestoresItsDamagedDisk` in `internal/daemon`, which fails at 8a274e8.

@@ -38,7 +38,7 @@ func (r *Replica) readContent(ctx context.Context, h history) (content, error) {
 	}
 	for _, index := range fences {
 		// The fence of a lost claim has an entry of another kind, or none.
-		if claim, err := r.readEntry(ctx, h, index); err == nil && claim.Kind == kindClaim {
+		if claim, err := r.readEntry(ctx, h, index); err == nil && claim.startsTerm() {
 			found.lineage = found.lineage.AppendTerms(claim.getTerm())
 		} else if errors.Is(err, errGap) {
 			// The end of the previous term is unknown.

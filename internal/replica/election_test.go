@@ -110,3 +110,28 @@ func TestNodeThatCannotClaimStaysWaiting(t *testing.T) {
 		require.Equal(t, RoleStandby, waiting.GetStatus().Role)
 	})
 }
+
+func TestOwnerWithFullDiskRegainsLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isFull atomic.Bool
+		node := New(newConfig(&buckettest.Memory{}, errorfs.Wrap(newDisk(t), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFull.Load() && operation.Kind == errorfs.OpCreate && !strings.Contains(operation.Path, "tables") {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))))
+		ctx, cancel := context.WithTimeout(t.Context(), 2*DefaultLease)
+		defer cancel()
+		owner, err := node.Acquire(ctx)
+		require.NoError(t, err)
+		store, err := openKeystore(node.config.Directory.FS, owner)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(store.WriteState(nil), store.Close()))
+		isFull.Store(true)
+		owner.Abort(errLeaseExpired)
+		owner.Close()
+		owner, err = node.Acquire(ctx)
+		require.NoError(t, err)
+		owner.Close()
+	})
+}

@@ -33,8 +33,6 @@ const (
 	// kindLedger has state entries as its body. They take effect together with those of the kindLedgerPart entries before it.
 	kindLedger     entryKind = "ledger"
 	kindLedgerPart entryKind = "ledger-part"
-	// kindReference stands for a large entry with the same position, which is an object of its own.
-	kindReference entryKind = "reference"
 )
 
 // position identifies an entry, and what the log holds up to it.
@@ -55,10 +53,14 @@ type entry struct {
 	// Writer is random for each process.
 	Writer uint64        `json:"writer"`
 	Lease  time.Duration `json:"lease"`
+	// ContinuesTerm is set on a claim that follows its writer's own entries and starts no term.
+	ContinuesTerm bool `json:"continues_term,omitempty"`
 	// StaleVersion is set while the witness shows the writer's disk to be stale, and is the version of that disk.
 	StaleVersion *ownership.Version `json:"stale_version,omitempty"`
 	body         []byte
 }
+
+func (e entry) startsTerm() bool { return e.Kind == kindClaim && !e.ContinuesTerm }
 
 // getTerm returns the term that the claim e starts.
 func (e entry) getTerm() keystore.Term { return keystore.Term{ID: e.Nonce, After: e.Commit} }

@@ -21,8 +21,8 @@ import (
 
 const dataDirectory = "/data"
 
-// testLimits make snapshots and pruning frequent. A put of one key is inline, and its delete is not.
-var testLimits = limits{minSnapshotBytes: 1 << 30, minSnapshotEntries: 12, applyBytes: 256, applyDelay: 60 * time.Second, chunkBytes: 4096, ledgerPartBytes: 64, maxInlineBytes: 57}
+// testLimits make snapshots and pruning frequent.
+var testLimits = limits{minSnapshotBytes: 1 << 30, minSnapshotEntries: 12, applyBytes: 256, applyDelay: 60 * time.Second, chunkBytes: 4096, ledgerPartBytes: 64}
 
 var errDisconnected = errors.New("disconnected")
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/keysweep/keysweep/internal/bucket"
+	"github.com/keysweep/keysweep/internal/durable"
 	"github.com/keysweep/keysweep/internal/keystore"
 	"github.com/keysweep/keysweep/internal/ownership"
 )
@@ -91,16 +92,15 @@ func (f *follower) publishStatus(isAtEnd bool, readAt time.Time) {
 // readEntries reads up to window further entries. isAtEnd tells that the next one is absent. It waits out failures of the bucket.
 func (f *follower) readEntries(ctx context.Context, window int) (isAtEnd bool, largestSize int, err error) {
 	for {
+		window = f.limitWindow(ctx, window)
 		entries, errs := make([]entry, window), make([]error, window)
 		var reads sync.WaitGroup
 		for offset := range entries {
-			reads.Go(func() { entries[offset], errs[offset] = f.readAhead(ctx, offset) })
+			reads.Go(func() { entries[offset], errs[offset] = f.readEntry(ctx, f.history, f.last.Index+1+uint64(offset)) })
 		}
 		reads.Wait()
 		for offset, next := range entries {
-			if err = errs[offset]; err == nil && next.Kind == kindReference {
-				break
-			} else if err == nil {
+			if err = errs[offset]; err == nil {
 				largestSize, err = max(largestSize, len(next.body)), f.acceptEntry(next)
 			}
 			if err != nil {
@@ -122,14 +122,17 @@ func (f *follower) readEntries(ctx context.Context, window int) (isAtEnd bool, l
 	}
 }
 
-// readAhead returns the entry that is offset entries after the next one. It leaves a reference unresolved if the bodies up to it exceed the memory for one read.
-func (f *follower) readAhead(ctx context.Context, offset int) (entry, error) {
-	found, err := f.readEntry(ctx, f.history, f.last.Index+1+uint64(offset))
-	fitsMemory := offset == 0 || found.LogBytes-f.last.LogBytes <= int64(f.config.limits.applyBytes/2)
-	if err != nil || found.Kind != kindReference || !fitsMemory {
-		return found, err
+// limitWindow halves window until its last entry exists, and shows that the bodies up to it fit the memory for one read.
+func (f *follower) limitWindow(ctx context.Context, window int) int {
+	for ; window > 1; window /= 2 {
+		last, err := f.readEntry(ctx, f.history, f.last.Index+uint64(window))
+		if !isAnswer(err) {
+			break
+		} else if err == nil && last.LogBytes-f.last.LogBytes <= int64(f.config.limits.applyBytes/2) {
+			return window
+		}
 	}
-	return f.resolveReference(ctx, f.history, found)
+	return 1
 }
 
 // acceptEntry adds next to the pending changes.
@@ -166,7 +169,7 @@ func (f *follower) acceptEntry(next entry) error {
 				return err
 			}
 		}
-		if next.Kind == kindClaim {
+		if next.startsTerm() {
 			if f.termID = next.Nonce; next.Commit >= f.diskCommit {
 				p.terms = p.terms.AppendTerms(next.getTerm())
 			}
@@ -224,20 +227,26 @@ func (f *follower) claimIfFree(ctx context.Context, checkedAt time.Time) (*Owner
 	if err := f.applyPending(ctx); err != nil {
 		return nil, err
 	}
-	if err := f.store.WriteState(encodePosition(f.history, f.applied)); err != nil {
+	err := f.store.WriteState(encodePosition(f.history, f.applied))
+	// An owner with a full disk still takes removes. It cannot record a term, and needs none if no other process has written since its own.
+	continuesTerm := durable.IsFull(err) && f.last.Writer == f.writer && f.last.Kind != kindRelease
+	if err != nil && !continuesTerm {
 		return nil, err
 	}
 	if err := f.checkLastEntry(ctx); err != nil {
 		return nil, err
 	}
 	claim, sentAt := f.newEntry(f.last.position, kindClaim, nil), time.Now()
+	claim.ContinuesTerm = continuesTerm
 	if err := f.writeClaim(ctx, f.history, claim); errors.Is(err, errClaimLost) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	if err := f.store.AppendTerms(claim.getTerm()); err != nil {
-		return nil, err
+	if claim.startsTerm() {
+		if err := f.store.AppendTerms(claim.getTerm()); err != nil {
+			return nil, err
+		}
 	}
 	owner := f.startOwner(f.history, claim.position, sentAt)
 	owner.initialPosition = f.applied

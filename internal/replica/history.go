@@ -37,7 +37,6 @@ func (h history) getName() string { return fmt.Sprintf("%s%08d", historyPrefix, 
 // The kinds of a history's objects. Each name continues with an index of the log.
 const (
 	logObjects      = "log/"
-	bodyObjects     = "bodies/"
 	fenceObjects    = "fences/"
 	snapshotObjects = "snapshots/"
 	chunkObjects    = "chunks/"
@@ -75,35 +74,10 @@ func (r *Replica) checkHistory(ctx context.Context, h history) error {
 	return err
 }
 
-// getBodyName returns the name of the object that has the entry for which a kindReference at p stands.
-func (h history) getBodyName(p position) string {
-	return fmt.Sprintf("%s-%016x", h.getObjectName(bodyObjects, p.Index), p.Nonce)
-}
-
-// writeEntry creates e in the log. A store may lock an object from the start of its upload until a
-// timeout, so a large entry is uploaded under another name, where its interruption delays no claim.
 func (r *Replica) writeEntry(ctx context.Context, h history, e entry) error {
-	if len(e.body) > r.config.limits.maxInlineBytes {
-		if err := r.client.createObject(ctx, h.getBodyName(e.position), e.encode()); err != nil {
-			return err
-		}
-		e.Kind, e.body = kindReference, nil
-	}
 	return r.client.createObject(ctx, h.getObjectName(logObjects, e.Index), e.encode())
 }
 
-// resolveReference returns the entry for which reference stands.
-func (r *Replica) resolveReference(ctx context.Context, h history, reference entry) (entry, error) {
-	content, err := r.client.getObject(ctx, h.getBodyName(reference.position))
-	if errors.Is(err, bucket.ErrNotFound) {
-		return entry{}, fmt.Errorf("%w: the body of entry %d is absent", errGap, reference.Index)
-	} else if err != nil {
-		return entry{}, err
-	}
-	return decodeEntry(content, reference.Index)
-}
-
-// readEntry may return a kindReference.
 func (r *Replica) readEntry(ctx context.Context, h history, index uint64) (entry, error) {
 	content, err := r.client.getObject(ctx, h.getObjectName(logObjects, index))
 	if err != nil {

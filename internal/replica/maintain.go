@@ -140,7 +140,7 @@ func (r *Replica) pruneHistory(ctx context.Context, h history, logStart, lastSna
 	for _, class := range []struct {
 		objects string
 		end     uint64
-	}{{snapshotObjects, lastSnapshot + 1}, {chunkObjects, lastSnapshot + 1}, {logObjects, logStart}, {bodyObjects, logStart}} {
+	}{{snapshotObjects, lastSnapshot + 1}, {chunkObjects, lastSnapshot + 1}, {logObjects, logStart}} {
 		var names []string
 		if err == nil {
 			names, err = r.client.listObjects(ctx, h.getPrefix(class.objects))

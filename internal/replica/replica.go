@@ -57,13 +57,11 @@ type limits struct {
 	chunkBytes int
 	// ledgerPartBytes bounds how long a ledger checkpoint delays a commit.
 	ledgerPartBytes int
-	// maxInlineBytes is the largest body that is written to the log itself.
-	maxInlineBytes int
 }
 
 var defaultLimits = limits{
 	minSnapshotBytes: 256 << 20, minSnapshotEntries: 20_000, applyBytes: 64 << 20, applyDelay: 30 * time.Second,
-	chunkBytes: 8 << 20, ledgerPartBytes: 512 << 10, maxInlineBytes: 128 << 10,
+	chunkBytes: 8 << 20, ledgerPartBytes: 512 << 10,
 }
 
 // Role is what a Replica does at present.

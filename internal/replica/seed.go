@@ -117,9 +117,7 @@ func (r *Replica) prepareReseed(ctx context.Context, h history, store *keystore.
 	if diskWriter == 0 || storedWriter == 0 {
 		isPrefix = disk.History == h.ID && (!disk.IsDetached || commit == disk.DetachedAt)
 	}
-	// The last owner may lack one commit of its own, which it has not confirmed.
-	lacksConfirmedCommits := stored.lastCommit > commit+1 || stored.lastCommit > commit && stored.lineage.FindWriter(stored.lastCommit) != storedWriter
-	if isPrefix && lacksConfirmedCommits {
+	if isPrefix && stored.lastCommit > commit {
 		return last, fmt.Errorf("%w: it has the disk's commits and also commits %d to %d; start the node with the bucket to catch up, or with an empty prefix to drop those", ErrRefused, commit+1, stored.lastCommit)
 	}
 	return last, nil

@@ -30,6 +30,14 @@ func TestReseed(t *testing.T) {
 		require.ErrorContains(t, err, "also commits 2 to 2")
 		requireKeyCount(t, startProcess(t, newConfig(objects, former.fs)), 11)
 	})
+	runWithOwner(t, "refuses a copy that lacks one commit of its own term", func(t *testing.T, objects *buckettest.Memory, owner *testProcess) {
+		commitTwice(t, owner, 10)
+		older := owner.fs.copySynced()
+		require.NoError(t, owner.waitUntilOwner(t).store.Put(t.Context(), newKeys(10, 1)))
+		owner.stop()
+		_, err := New(newConfig(objects, older)).Reseed(t.Context())
+		require.ErrorContains(t, err, "also commits 4 to 4")
+	})
 	interruptReseed := func(t *testing.T, objects *buckettest.Memory, owner *testProcess) {
 		owner.stop()
 		ctx, cancel := context.WithCancel(t.Context())
