@@ -16,6 +16,8 @@ A denial that is only in a damaged copy, beside an intact one, has ended. So has
 
 Rejected by reasoning: the intersection of the copies loses take-downs, and a permanent row for each allow grows without bound.
 
+The first fix ignored damage entries for the whole keyspace. A second tester showed that an older entry on one copy, and then a lost table of the other, ended all denials. `TestEarlierDamageDoesNotEndDenialsOfLostTable` covers that.
+
 ## Cost
 
 Speed: not measured. If a table file is missing, its shard is unknown. An ended denial that it revives then stands unless its key was saved again; the whole keyspace is reported as damaged.

@@ -71,10 +71,16 @@ func (d denial) isRevived(copies denialCopies, damage []Damage) bool {
 	if copies == bothCopies {
 		return false
 	}
-	// An entry for the whole keyspace does not tell the copies apart.
-	located := slices.DeleteFunc(slices.Clone(damage), func(entry Damage) bool {
-		return keyspace.Range{First: entry.First, Last: entry.Last} == keyspace.FullRange()
-	})
+	// An entry for the whole keyspace may have lost either copy. Only a later entry for the log then tells them apart.
+	var located []Damage
+	isUnlocated := false
+	for _, entry := range damage {
+		if (keyspace.Range{First: entry.First, Last: entry.Last}) == keyspace.FullRange() {
+			located, isUnlocated = nil, true
+		} else if !isUnlocated || entry.Cause == logDirectory {
+			located = append(located, entry)
+		}
+	}
 	rows := d.encodeRows(d.locateKey())
 	return copies == denialCopies{isDamaged(located, rows[0].Position), isDamaged(located, rows[1].Position)}
 }

@@ -292,3 +292,18 @@ func TestDamagedBlockLosesNoKey(t *testing.T) {
 		expectfail.Check(t, "KB6", violation)
 	})
 }
+
+func TestEarlierDamageDoesNotEndDenialsOfLostTable(t *testing.T) {
+	runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
+		denied, earlier := makeKeys(1_000_000, 3), []Damage{{Last: base.Shard(0).Range().Last, Cause: "tables/000001.sst"}}
+		require.NoError(t, store.checkpoint.update(func(next *checkpoint) { next.addDamage(earlier, 0) }))
+		_, err := store.Deny(t.Context(), denied, time.Now())
+		require.NoError(t, errors.Join(err, store.Put(t.Context(), keys)))
+		flushAndClose(t, store)
+		paths, _ := listTablesWith(t, disk, string(denied[0][2:]))
+		require.NoError(t, disk.Remove(paths[1]))
+		store = repairStore(t, disk, false)
+		require.NoError(t, store.FinishRemovals(t.Context()))
+		requireDenials(t, store, denied)
+	})
+}
