@@ -7,13 +7,11 @@ test:
 	go test ./...
 
 # Runs each small real-socket scenario with none, half and all of the peers speaking the batch protocol.
-# Each of the three takes 16 minutes and needs 2 idle cores.
+# A scenario needs 2 idle cores, and two run at once on 8 or more. In sequence, each of the three sets takes 16 minutes.
 test-scenarios: test-scenarios-0 test-scenarios-0.5 test-scenarios-1
 
 test-scenarios-%: build
-	set -e; for scenario in scenarios/ci/*.yaml; do \
-		bin/keysweep-sim run --quiet "$$scenario" --set network.batch_share=$*; \
-	done
+	echo scenarios/ci/*.yaml | xargs -n 1 -P $$(($$(getconf _NPROCESSORS_ONLN) < 8 ? 1 : 2)) bin/keysweep-sim run --quiet --set network.batch_share=$*
 
 # These have up to 60,000 peers or 36 million keys, and run here at a reduced size.
 MANY_PEERS = churn crashes faulty-peers mixed node-faults pause public-network resize

@@ -24,6 +24,8 @@ import (
 	"github.com/multiformats/go-multicodec"
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/expectfail"
 )
 
 // truncatingDatastore sorts its queries and, unless maxResults is negative, ends them early without an error, as LevelDB does at a failed read.
@@ -207,4 +209,13 @@ func TestListingKeepsMFSWriteInProgress(t *testing.T) {
 	size, err := findFile().Size()
 	require.NoError(t, err)
 	require.EqualValues(t, len("content"), size)
+}
+
+func TestUnreadablePinDoesNotStopOtherRemovals(t *testing.T) {
+	f := newRepositoryFixture(t, "pinned")
+	root := f.addDirectory()
+	require.NoError(t, f.pinner.Pin(t.Context(), root, true, ""))
+	require.NoError(t, f.Blocks.DeleteBlock(t.Context(), root.Cid()))
+	_, err := f.collectKeys(nil)
+	expectfail.Check(t, "KB17", err)
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/expectfail"
 )
 
 // scriptedNetwork passes each dial of the pool through dialPeer, and lists secondConn beside a peer's real connections.
@@ -69,7 +71,7 @@ func TestConnectionOfACancelledDialIsCountedAndClosed(t *testing.T) {
 	for _, isLate := range []bool{false, true} {
 		h, server := newPlainHost(t), newPlainHost(t)
 		ctx, cancel := context.WithCancel(t.Context())
-		// The real connection exists from the start, and the pool sees it during the dial or after its failure.
+		// Another host opens the connection, and the pool sees it during the dial or after its failure.
 		hidden := newPlainHost(t)
 		scripted := &scriptedNetwork{Network: h.Network()}
 		notifier := &recordingNetwork{Network: scripted.Network}
@@ -103,3 +105,17 @@ type recordingNetwork struct {
 }
 
 func (n *recordingNetwork) Notify(notifiee network.Notifiee) { n.notifiee = notifiee }
+
+func TestConnectOnOriginalHostKeepsThePooledConnection(t *testing.T) {
+	t.Parallel()
+	h, server := newPlainHost(t), newPlainHost(t)
+	pool := newPool(t, h, 8)
+	requireVisit(t, pool, server, true)
+	require.NoError(t, h.Connect(t.Context(), *host.InfoFromHost(server)))
+	require.NoError(t, pool.Close())
+	var violation error
+	if !isConnected(h, server) {
+		violation = network.ErrNoConn
+	}
+	expectfail.Check(t, "KB23", violation)
+}
