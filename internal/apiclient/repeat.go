@@ -31,9 +31,7 @@ func (c *Client) CountInterruptedWrites() int64 {
 // if mayRepeat returns true. Each pass over those keys must start with the first, and must not block.
 func (c *Client) WithRepeatableInput(mayRepeat func(cause error) bool) *Client {
 	client := *c
-	if c.HasReplicas() {
-		client.mayRepeatInput = mayRepeat
-	}
+	client.mayRepeatInput = mayRepeat
 	return &client
 }
 

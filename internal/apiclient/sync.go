@@ -39,6 +39,9 @@ func (c *Client) Sync(ctx context.Context, keys keyinput.Stream, options SyncOpt
 		}()
 		path := fmt.Sprintf("/v1/sync/start?id=%s&restart=%t&allow_empty=%t&allow_shrink=%t&dry_run=%t", id, isRestart, options.AllowEmpty, options.AllowShrink, options.DryRun)
 		if _, err := fetchJSON[struct{}](ctx, c, http.MethodPost, path, nil); err != nil {
+			if status, ok := errors.AsType[*StatusError](err); ok && status.Code == http.StatusNotFound {
+				err = fmt.Errorf("%w; the node lacks /v1/sync/start, so upgrade it or use the keysweep program of its release", err)
+			}
 			return result, fmt.Errorf("start the sync: %w", err)
 		}
 		return c.sendSyncInput(ctx, id, keys)

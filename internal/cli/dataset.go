@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/multiformats/go-multihash"
 	"github.com/spf13/cobra"
@@ -56,7 +57,20 @@ func newDatasetWriteCommand(name, summary string, replaces bool) *cobra.Command 
 		var roots rootList
 		input.onRoot, input.refuseEmptyFiles = roots.addRoot, !options.AllowEmpty
 		progress := newProgress(command, input.byteCount, unitBytes)
-		result, err := allowRereads(client, input, progress).PutDataset(command.Context(), args[0], delayEndOfInput(input.readKeys(progress)), options)
+		var retryTimeout time.Duration
+		canReread := newRereadCheck(input)
+		if canReread != nil {
+			retryTimeout = defaultRetryTimeout
+		}
+		var result keysweep.DatasetResult
+		uploader := allowRereads(client, input, progress)
+		err = retryOverloaded(command.Context(), retryTimeout, progress.reportRetry, func() (err error) {
+			if canReread != nil && !canReread() {
+				return newExitError(exitUsage, "an input file has changed since the command started")
+			}
+			result, err = uploader.PutDataset(command.Context(), args[0], delayEndOfInput(input.readKeys(progress)), options)
+			return err
+		})
 		progress.clearLine()
 		if err != nil {
 			return err

@@ -210,3 +210,26 @@ func TestDirectorySyncRepeatsStreamedFile(t *testing.T) {
 	requireResult(t, runCommand(t, "", "dataset", "sync", serveFailingPair(t, node, "/v1/dataset", dropRequest), directory), 0, "starting again", "1 written")
 	require.EqualValues(t, maxBufferedKeys+1, node.Stats().Keys)
 }
+
+func TestQueuedDatasetWriteIsRetriedOnlyFromFiles(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int32
+	handler, list := newNodeHandler(apitest.StartAnnouncer(t, nil)), apitest.FormatLines(apitest.NewKeys(3))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if requestCount.Add(1) > 2 {
+			handler.ServeHTTP(w, r)
+			return
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+		w.WriteHeader(http.StatusTooManyRequests)
+	}))
+	defer server.Close()
+	requireResult(t, runCommand(t, list, "dataset", "add", "--api", server.URL, "maps"), exitUnavailable)
+	requireResult(t, runCommand(t, "", "dataset", "add", "--api", server.URL, "maps", writeFile(t, "cids.txt", list)), 0, "has 3 keys")
+}
+
+func TestSyncNamesTheRouteThatTheNodeLacks(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	requireResult(t, runCommand(t, "bafkqaaa\n", "sync", "--api", server.URL), exitFailure, "upgrade it")
+}

@@ -96,6 +96,19 @@ func TestCompleteRequestOfDisconnectedClientIsNotApplied(t *testing.T) {
 	require.Empty(t, node.GetSavedKeys())
 }
 
+func TestHalfClosedClientCanReadStats(t *testing.T) {
+	handler := NewHandler(&apitest.Node{}, Config{Logger: slog.New(slog.DiscardHandler)})
+	connection := serveOverTCP(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		<-r.Context().Done() // The FIN has arrived.
+		handler.ServeHTTP(w, r)
+	}), formatRequest("GET /v1/stats", "", "", 0))
+	defer connection.Close()
+	require.NoError(t, connection.CloseWrite())
+	response, err := io.ReadAll(connection)
+	require.NoError(t, err)
+	require.Contains(t, string(response), "200 OK")
+}
+
 type readerFunc func([]byte) (int, error)
 
 func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }

@@ -15,10 +15,13 @@ const disconnectPollPeriod = 250 * time.Millisecond
 
 var errClientDisconnected = fmt.Errorf("%w: the client has closed the connection", context.Canceled)
 
-// cancelOnDisconnect keeps a request from taking effect once its client has left, and may have made a later call.
+// cancelOnDisconnect keeps a write from taking effect once its client has left, and may have made a later call.
 // net/http notices a closed connection only after the end of the body, and only in the background.
 func cancelOnDisconnect(next handlerFunc) handlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
+		if isReadOnly(r) {
+			return next(w, r)
+		}
 		if err := checkConnection(r); err != nil {
 			return err
 		}
