@@ -79,7 +79,8 @@ func TestPromisesHoldThroughFaultsAtAShortInterval(t *testing.T) {
 	stopClients := startClients(d, load{"/v1/provide", 1, 20 * time.Millisecond}, load{"/v1/provide", 300, time.Second}, load{"/v1/provide?priority=true", 10, 200 * time.Millisecond})
 	injectFaults(d, n, 12)
 	batches, recoveredAt := stopClients(), time.Now()
-	saved, _ := checkHistory(t, d, n, batches)
+	saved, refusedCount := checkHistory(t, d, n, batches)
+	require.Zero(t, refusedCount, "P5")
 	waitUntilFindable(t, d, n, saved, recoveredAt.Add(interval+grace), grace)
 
 	// By the end, every record from before the last fault has expired.
