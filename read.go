@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/keystore"
 	"github.com/keysweep/keysweep/internal/ledger"
+	"github.com/keysweep/keysweep/internal/planner"
+	"github.com/keysweep/keysweep/internal/wire"
 )
 
 // Keys yields the saved keys in keyspace order, in bounded memory. A key that is
@@ -111,7 +114,7 @@ func (a *Announcer) KeyStatus(ctx context.Context, key multihash.Multihash) (sta
 		if err != nil {
 			return err
 		}
-		report := a.getPrimary().engine.GetKeyReport(keyspace.Locate(key), ledger.Sequence(sequence))
+		report := a.getPrimary().buildKeyReport(key, ledger.Sequence(sequence))
 		status = KeyStatus{Saved: saved, Findable: saved && report.Findable, Holders: []Holder{}, Region: report.Region.String(), NextSlot: report.NextSlot}
 		status.Denial = a.describeDenial(deniedAt)
 		if saved {
@@ -123,6 +126,16 @@ func (a *Announcer) KeyStatus(ctx context.Context, key multihash.Multihash) (sta
 		return nil
 	})
 	return status, err
+}
+
+// buildKeyReport returns what the ledger shows of key, without the holders that reject it. The ledger counts a rejected key as acknowledged.
+func (o overlay) buildKeyReport(key multihash.Multihash, sequence ledger.Sequence) planner.KeyReport {
+	report := o.engine.GetKeyReport(keyspace.Locate(key), sequence)
+	if network, isWire := o.network.(*wire.Network); isWire {
+		report.Holders = slices.DeleteFunc(report.Holders, func(holder planner.Holder) bool { return network.RejectsKey(holder.ID, key) })
+		report.Findable = report.Findable && keyspace.IsFindable(len(report.Holders), report.ClosestCount)
+	}
+	return report
 }
 
 // Verify looks key up in the network and asks its closest peers for the node's

@@ -15,7 +15,7 @@ import (
 // time, and neither a repair nor a renewal grows with the keys that are not
 // findable yet. A key is established once all of its holders should have it.
 type Backlog struct {
-	// sequence is the latest commit, and addedCount the sum of all increases of bucket counts.
+	// sequence is the latest commit, and addedCount the number of keys that were added.
 	sequence   ledger.Sequence
 	addedCount int64
 	arrivals   arrivalLog
@@ -59,7 +59,7 @@ func (b *Backlog) Establish() {
 func (b *Backlog) Update(sequence ledger.Sequence, updates []BucketUpdate, now clock.Instant) {
 	b.sequence = sequence
 	for _, update := range updates {
-		addedCount := max(0, update.Count-b.saved.GetCount(update.Bucket))
+		addedCount := max(min(update.AddedCount, update.Count), update.Count-b.saved.GetCount(update.Bucket))
 		b.addedCount += addedCount
 		b.saved.update(update)
 		b.divideBucket(update.Bucket, b.released.GetLatest(update.Bucket), b.held.GetCount(update.Bucket)+addedCount)

@@ -13,6 +13,8 @@ type BucketUpdate struct {
 	Count  int64
 	// Latest is the highest sequence of the bucket's keys.
 	Latest ledger.Sequence
+	// AddedCount is the keys that were saved since the previous update, or 0 if the change of Count tells that.
+	AddedCount int64
 }
 
 // KeyIndex is a binary tree of bucket summaries. Node 1 is the root, and node n has the children 2n and 2n+1.

@@ -76,6 +76,21 @@ func (l *PriorityLane) Add(keys []LaneKey, now clock.Wall) []LaneKey {
 	return keys
 }
 
+// Contains reports whether the lane sends key, or a later version of it, to all of its holders.
+func (l *PriorityLane) Contains(key LaneKey) bool {
+	for index := searchAfter(l.keys, key.Position) - 1; index >= 0 && l.keys[index].Position == key.Position; index-- {
+		if l.keys[index].Sequence >= key.Sequence && l.keys[index].RemovedBy == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// Remove drops the keys whose positions are in positions.
+func (l *PriorityLane) Remove(positions map[keyspace.Position]bool) {
+	l.keys = slices.DeleteFunc(l.keys, func(key LaneKey) bool { return positions[key.Position] })
+}
+
 // Prune drops the keys that are released, unless they were added since its previous call.
 // It lifts the restriction of those whose records expire by horizon, and returns them.
 func (l *PriorityLane) Prune(b *Backlog, horizon clock.Wall) (expiring []LaneKey) {

@@ -90,8 +90,8 @@ func (b *Backlog) divideBucket(bucket keyspace.Bucket, sequence ledger.Sequence,
 	default:
 		heldCount, releasedCount = min(max(heldCount, 1), count), max(count-heldCount, 1)
 	}
-	b.held.update(BucketUpdate{bucket, heldCount, latest})
-	b.released.update(BucketUpdate{bucket, releasedCount, min(latest, sequence)})
+	b.held.update(BucketUpdate{Bucket: bucket, Count: heldCount, Latest: latest})
+	b.released.update(BucketUpdate{Bucket: bucket, Count: releasedCount, Latest: min(latest, sequence)})
 }
 
 // findUnfinished returns the segment of span with the highest sequence, and

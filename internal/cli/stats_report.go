@@ -66,6 +66,8 @@ func (r nodeReport) describeLimit() string {
 	switch {
 	case r.BindingLimit == keysweep.LimitDisk && len(r.Damage) > 0:
 		return `the disk has lost data (run "keysweep sync" with the complete list of keys)`
+	case r.BindingLimit == keysweep.LimitOffline && r.Network.Online:
+		return "most peers are unreachable (check the uplink and the firewall)"
 	case r.BindingLimit == keysweep.LimitConnections && r.Network.MaxConnectionsSource == "open-files":
 		return "connections are limited by the open-file limit (raise ulimit -n)"
 	case r.BindingLimit == keysweep.LimitConnections && r.Network.MaxConnectionsSource == "host-resource-manager":

@@ -47,15 +47,24 @@ type Limiter struct {
 
 // NewLimiter returns a Limiter with no open connection.
 func NewLimiter(limits Limits) *Limiter {
-	l := &Limiter{permits: permits.NewSemaphore(0), dialPacer: newPacer(limits.YieldDial), bandwidthPacer: newPacer(nil)}
+	l := &Limiter{permits: permits.NewSemaphore(0)}
+	l.dialPacer = newPacer(func(dialCount int) time.Duration { return time.Duration(dialCount) * l.getLimits().getDialSpacing() }, limits.YieldDial)
+	l.bandwidthPacer = newPacer(func(byteCount int) time.Duration { return l.getLimits().getWriteTime(byteCount) }, nil)
 	l.SetLimits(limits)
 	return l
 }
 
 // SetLimits replaces the limits, except YieldDial. Calls must not overlap.
 func (l *Limiter) SetLimits(limits Limits) {
-	l.limits.Store(&limits)
+	l.storeLimits(limits)
 	l.permits.SetLimit(limits.MaxConnections)
+}
+
+// storeLimits replaces the limits, and applies their rates to the calls that wait.
+func (l *Limiter) storeLimits(limits Limits) {
+	l.limits.Store(&limits)
+	l.dialPacer.notifyRateChange()
+	l.bandwidthPacer.notifyRateChange()
 }
 
 func (l *Limiter) getLimits() *Limits { return l.limits.Load() }
@@ -68,6 +77,13 @@ func (l *Limits) getDialSpacing() time.Duration {
 	return time.Duration(float64(dialWindow) / dialRate)
 }
 
+func (l *Limits) getWriteTime(byteCount int) time.Duration {
+	if l.MaxBandwidth == 0 {
+		return 0
+	}
+	return time.Duration(float64(byteCount) / float64(l.MaxBandwidth) * float64(time.Second))
+}
+
 // AcquireConnection waits for a permit under the cap. After a nil result the
 // caller must call ReleaseConnection once.
 func (l *Limiter) AcquireConnection(ctx context.Context) error { return l.permits.Acquire(ctx, 1) }
@@ -78,7 +94,7 @@ func (l *Limiter) ReleaseConnection() { l.permits.Release(1) }
 // WaitForDial waits until the dial rate admits one dial, and counts it. The
 // caller already holds a permit and dials at once.
 func (l *Limiter) WaitForDial(ctx context.Context) error {
-	if err := l.dialPacer.waitForTurn(ctx, l.getLimits().getDialSpacing()); err != nil {
+	if err := l.dialPacer.waitForTurn(ctx, 1); err != nil {
 		return err
 	}
 	l.dials.Add(1)
@@ -87,9 +103,8 @@ func (l *Limiter) WaitForDial(ctx context.Context) error {
 
 // WaitForBandwidth waits until the bandwidth limit admits byteCount bytes, and counts them.
 func (l *Limiter) WaitForBandwidth(ctx context.Context, byteCount int) error {
-	if maxBandwidth := l.getLimits().MaxBandwidth; maxBandwidth > 0 {
-		cost := time.Duration(float64(byteCount) / float64(maxBandwidth) * float64(time.Second))
-		if err := l.bandwidthPacer.waitForTurn(ctx, cost); err != nil {
+	if l.getLimits().MaxBandwidth > 0 {
+		if err := l.bandwidthPacer.waitForTurn(ctx, byteCount); err != nil {
 			return err
 		}
 	}

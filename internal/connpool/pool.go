@@ -127,7 +127,7 @@ func (p *Pool) SetLimits(limits Limits) {
 		p.lowerCap(readScopeBudget(p.host.Network().ResourceManager().ViewSystem).getPoolShare(), transport.CapHost)
 		limits.MaxConnections = p.maxConnections
 	}
-	p.limits.Store(&limits)
+	p.storeLimits(limits)
 	p.applyPermitLimit()
 }
 

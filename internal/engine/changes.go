@@ -73,10 +73,10 @@ func (e *Engine) watchKeys() {
 		}
 		// In this order, changes includes the commits of laneKeys.
 		laneKeys := e.takePriorityKeys()
-		changes := e.subscription.TakeChanges()
+		changes, gross := e.subscription.TakeGrossChanges()
 		e.applyEvent(func(p *planner.Planner) {
 			keyCount := p.GetLoad().KeyCount
-			e.applyChanges(changes)
+			e.applyGrossChanges(changes, gross)
 			e.keyRate.add(int(max(0, p.GetLoad().KeyCount-keyCount)))
 			p.Prioritize(laneKeys)
 		})
@@ -84,8 +84,13 @@ func (e *Engine) watchKeys() {
 	}
 }
 
-// applyChanges passes changes to the planner, bucketsPerTurn buckets at a time.
+// applyChanges is applyGrossChanges for the first changes of a subscription, whose net counts hide nothing.
 func (e *Engine) applyChanges(changes keystore.Changes) {
+	e.applyGrossChanges(changes, keystore.GrossChanges{AddedCounts: make([]int64, len(changes.Buckets))})
+}
+
+// applyGrossChanges passes changes to the planner, bucketsPerTurn buckets at a time.
+func (e *Engine) applyGrossChanges(changes keystore.Changes, gross keystore.GrossChanges) {
 	sequence := ledger.Sequence(changes.Sequence)
 	e.planner.UpdateKeys(sequence, nil, changes.Removed)
 	updates := make([]backlog.BucketUpdate, 0, min(len(changes.Buckets), bucketsPerTurn))
@@ -94,14 +99,16 @@ func (e *Engine) applyChanges(changes keystore.Changes) {
 			e.config.Scheduler.YieldProcessor()
 		}
 		updates = updates[:0]
-		for _, summary := range summaries {
-			updates = append(updates, backlog.BucketUpdate{Bucket: summary.Bucket, Count: summary.Count, Latest: ledger.Sequence(summary.Latest)})
+		for index, summary := range summaries {
+			updates = append(updates, backlog.BucketUpdate{Bucket: summary.Bucket, Count: summary.Count, Latest: ledger.Sequence(summary.Latest), AddedCount: gross.AddedCounts[index]})
 		}
+		gross.AddedCounts = gross.AddedCounts[len(summaries):]
 		e.planner.UpdateKeys(sequence, updates, changes.Removed)
 	}
 	restored := make([]backlog.LaneKey, len(changes.Restored))
 	for index, deletion := range changes.Restored {
 		restored[index] = backlog.LaneKey{Position: deletion.Position, RemovedBy: ledger.Sequence(deletion.DeletedBy)}
 	}
+	e.planner.RemoveLaneKeys(gross.Deleted, restored)
 	e.planner.ReportRestoredKeys(restored)
 }

@@ -27,6 +27,14 @@ type Changes struct {
 	Restored []Deletion
 }
 
+// GrossChanges is what the net counts of a Changes hide.
+type GrossChanges struct {
+	// AddedCounts has, for each of Changes.Buckets, the keys that were saved in it.
+	AddedCounts []int64
+	// Deleted is the positions of the first deletionsPerGeneration deleted keys.
+	Deleted []keyspace.Position
+}
+
 // Subscription reports the store's changes to one consumer.
 type Subscription struct {
 	table   *summaryTable
@@ -35,6 +43,9 @@ type Subscription struct {
 	// in pendingBuckets. table.mutex guards both.
 	pending        Changes
 	pendingBuckets [keyspace.BucketCount / 64]uint64
+	// addedCounts and deleted are the next GrossChanges, under the same mutex.
+	addedCounts [keyspace.BucketCount]uint32
+	deleted     []keyspace.Position
 }
 
 // Changed is that of the store's first Subscription.
@@ -65,6 +76,12 @@ func (s *Subscription) Changed() <-chan struct{} { return s.changed }
 // TakeChanges returns the buckets that changed since the last call. The first
 // call returns all that hold keys.
 func (s *Subscription) TakeChanges() Changes {
+	changes, _ := s.TakeGrossChanges()
+	return changes
+}
+
+// TakeGrossChanges is TakeChanges, and also returns the additions and deletions.
+func (s *Subscription) TakeGrossChanges() (Changes, GrossChanges) {
 	t := s.table
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -75,21 +92,29 @@ func (s *Subscription) TakeChanges() Changes {
 		bucketCount += bits.OnesCount64(word)
 	}
 	changes.Buckets = slices.Grow(changes.Buckets, bucketCount)
+	gross := GrossChanges{make([]int64, 0, bucketCount), s.deleted}
+	s.deleted = nil
 	for index, word := range &s.pendingBuckets {
 		for ; word != 0; word &= word - 1 {
 			bucket := keyspace.Bucket(64*index + bits.TrailingZeros64(word))
 			changes.Buckets = append(changes.Buckets, BucketSummary{bucket, t.buckets[bucket].Count, t.buckets[bucket].Latest})
+			gross.AddedCounts, s.addedCounts[bucket] = append(gross.AddedCounts, int64(s.addedCounts[bucket])), 0
 		}
 	}
 	clear(s.pendingBuckets[:])
-	return changes
+	return changes, gross
 }
 
 // addChanges makes the buckets of changes pending. summary is the rest of their description.
 func (s *Subscription) addChanges(changes Page, summary Changes) {
 	for _, e := range changes.entries {
-		if !e.isCatalogRow() {
-			s.markPending(e.position.Bucket())
+		if e.isCatalogRow() {
+			continue
+		}
+		if s.markPending(e.position.Bucket()); !e.isDeletion() {
+			s.addedCounts[e.position.Bucket()]++
+		} else if len(s.deleted) < deletionsPerGeneration {
+			s.deleted = append(s.deleted, e.position)
 		}
 	}
 	s.pending.Sequence = summary.Sequence

@@ -35,8 +35,8 @@ func (c *candidate) takeNextAddrs() bool {
 // candidateList holds the peers of one lookup that have not failed, closest first.
 type candidateList struct {
 	position keyspace.Position
-	// excluded holds the peers that are not queried, and known all others that were named.
-	excluded   map[peer.ID]bool
+	// self is not queried, and known holds all other peers that were named.
+	self       peer.ID
 	known      map[peer.ID]*candidate
 	candidates []*candidate
 	// named holds the peers that a reply has named.
@@ -48,7 +48,7 @@ type candidateList struct {
 func (l *candidateList) addPeers(peers []peer.AddrInfo) {
 	for _, info := range peers {
 		c := l.known[info.ID]
-		if l.excluded[info.ID] {
+		if info.ID == l.self {
 			continue
 		} else if c == nil {
 			c = &candidate{info: info, distance: keyspace.Locate([]byte(info.ID)) ^ l.position, addrLists: [][]multiaddr.Multiaddr{info.Addrs}}
@@ -79,7 +79,7 @@ func (l *candidateList) applyResult(result queryResult) {
 func (l *candidateList) isPartitioned(request Request) bool {
 	unreachableCount := 0
 	for id := range l.named {
-		if c := l.known[id]; id != request.Self && (c == nil || c.state == stateFailed || c.state == stateStalled) {
+		if c := l.known[id]; c != nil && (c.state == stateFailed || c.state == stateStalled || c.state == stateAbandoned) {
 			unreachableCount++
 		}
 	}
@@ -91,9 +91,11 @@ func (l *candidateList) isPartitioned(request Request) bool {
 	return answeredCount < keyspace.ReplicaCount && keyspace.IsPartitioned(answeredCount, unreachableCount)
 }
 
-func (l *candidateList) markStalled() {
+func (l *candidateList) markStalled(timedOut map[peer.ID]bool) {
 	for _, c := range l.candidates {
-		if c.state == statePending {
+		if c.state == statePending && timedOut[c.info.ID] {
+			c.state = stateAbandoned
+		} else if c.state == statePending {
 			c.state = stateStalled
 		}
 	}
@@ -102,7 +104,7 @@ func (l *candidateList) markStalled() {
 // selectClosest returns the closest keyspace.ReplicaCount candidates that include accepts.
 func (l *candidateList) selectClosest(include func(*candidate) bool) (closest []*candidate) {
 	for _, c := range l.candidates {
-		if len(closest) < keyspace.ReplicaCount && include(c) {
+		if len(closest) < keyspace.ReplicaCount && c.state != stateAbandoned && include(c) {
 			closest = append(closest, c)
 		}
 	}

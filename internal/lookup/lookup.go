@@ -19,7 +19,7 @@ import (
 const (
 	// stallTimeout is the time without any result after which a lookup continues past its pending queries.
 	stallTimeout = time.Second
-	// timeoutRetention is how long lookups skip a peer whose query stalled and then failed.
+	// timeoutRetention is how long lookups wait only stallTimeout for a peer whose query stalled and then failed.
 	timeoutRetention = time.Minute
 )
 
@@ -60,6 +60,8 @@ const (
 	stateNew queryState = iota
 	statePending
 	stateStalled
+	// stateAbandoned is a stalled query to a peer that has timed out before. The lookup does not wait for it.
+	stateAbandoned
 	stateAnswered
 	stateFailed
 )
@@ -90,8 +92,8 @@ func (v *Verifier) FindHolders(ctx context.Context, request Request) (Result, er
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan queryResult)
-	list := candidateList{position: request.Position, excluded: v.listTimedOutPeers(), known: map[peer.ID]*candidate{}, named: map[peer.ID]bool{}}
-	list.excluded[request.Self] = true
+	list := candidateList{position: request.Position, self: request.Self, known: map[peer.ID]*candidate{}, named: map[peer.ID]bool{}}
+	timedOut := v.listTimedOutPeers()
 	list.addPeers(request.Seeds)
 	for {
 		closest := list.selectClosest(func(c *candidate) bool { return c.state != stateStalled })
@@ -114,9 +116,11 @@ func (v *Verifier) FindHolders(ctx context.Context, request Request) (Result, er
 			wasStalled := result.candidate.state == stateStalled
 			if list.applyResult(result); wasStalled && result.candidate.state == stateFailed && list.hasAnswer {
 				v.recordTimeout(result.candidate.info.ID)
+			} else if result.err == nil {
+				v.forgetTimeout(result.candidate.info.ID)
 			}
 		case <-time.After(stallTimeout):
-			list.markStalled()
+			list.markStalled(timedOut)
 		case <-ctx.Done():
 			return Result{}, ctx.Err()
 		}
@@ -138,6 +142,12 @@ func (v *Verifier) recordTimeout(id peer.ID) {
 		v.timedOutAt = map[peer.ID]time.Time{}
 	}
 	v.timedOutAt[id] = time.Now()
+}
+
+func (v *Verifier) forgetTimeout(id peer.ID) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	delete(v.timedOutAt, id)
 }
 
 func (v *Verifier) listTimedOutPeers() map[peer.ID]bool {

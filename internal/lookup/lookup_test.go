@@ -52,8 +52,8 @@ func TestLookupWaitsForStalledPeerOnlyIfItDecidesTheVerdict(t *testing.T) {
 		"findable":           {newRequest(40, 21, os.ErrDeadlineExceeded), 20, 20, []time.Duration{stallTimeout}},
 		"not findable":       {newRequest(40, 0, os.ErrDeadlineExceeded), 20, 0, []time.Duration{stallTimeout}},
 		"slow 15th holder":   {newRequest(40, 15, nil), 20, 15, []time.Duration{slowDelay, slowDelay}},
-		"failed 15th holder": {newRequest(40, 15, os.ErrDeadlineExceeded), 20, 14, []time.Duration{slowDelay, 0}},
-		"small network":      {newRequest(5, 5, os.ErrDeadlineExceeded), 4, 4, []time.Duration{slowDelay, 0}},
+		"failed 15th holder": {newRequest(40, 15, os.ErrDeadlineExceeded), 20, 14, []time.Duration{slowDelay, stallTimeout}},
+		"small network":      {newRequest(5, 5, os.ErrDeadlineExceeded), 4, 4, []time.Duration{slowDelay, stallTimeout}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -5,6 +5,8 @@ import (
 	"os"
 	"strconv"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/stretchr/testify/require"
@@ -38,4 +40,22 @@ func TestLookupThatReachesFewOfTheNamedPeersFindsNoKey(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, test.isFindable, result.IsFindable(), "%+v", test)
 	}
+}
+
+func TestLookupAsksPeersThatTimedOutDuringAPartition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var verifier Verifier
+		_, err := verifier.FindHolders(t.Context(), newPartitionedRequest(20, 2, func() error {
+			time.Sleep(slowDelay)
+			return os.ErrDeadlineExceeded
+		}))
+		require.NoError(t, err)
+
+		result, err := verifier.FindHolders(t.Context(), newPartitionedRequest(20, 2, func() error {
+			time.Sleep(stallTimeout / 2)
+			return nil
+		}))
+		require.NoError(t, err)
+		require.Len(t, result.HolderAddrs, 20)
+	})
 }

@@ -54,6 +54,9 @@ func (t *Table) IsAuditDue(p *Peer) bool {
 	return p.hasAnswered && (p.nextAudit <= t.config.Probes.Now() || t.ArePeersLosingRecords() || len(t.live) < minSafeHolders)
 }
 
+// RecordRejectedAudit reports an audit for a key that its peer refuses. That record is missing, but no resend would restore it.
+func (t *Table) RecordRejectedAudit() { t.countAudit(false) }
+
 // ArePeersLosingRecords reports whether a peer has lost its records within the grace. Every query is then an audit.
 func (t *Table) ArePeersLosingRecords() bool {
 	return t.clock.Since(t.audits.lastLoss) < t.config.Grace

@@ -6,7 +6,9 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/keysweep/keysweep/internal/capacity"
 	"github.com/keysweep/keysweep/internal/clock"
+	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
 const (
@@ -31,7 +33,9 @@ type failureDetector struct {
 	endedAt    clock.Instant
 	// failedLive and failedCandidates hold the peers that failed since any peer last answered.
 	failedLive, failedCandidates []*Peer
-	bootstrap                    []peer.AddrInfo
+	// turnoverShare is what those failures have added to the turnover.
+	turnoverShare float64
+	bootstrap     []peer.AddrInfo
 }
 
 // isConfirmed reports whether a whole round of canaries has brought no answer.
@@ -40,6 +44,19 @@ func (d *failureDetector) isConfirmed() bool { return d.isActive && d.roundCount
 // IsOnline reports whether peers answer.
 func (t *Table) IsOnline() bool {
 	return !t.detector.isActive || t.detector.isSuspected && !t.detector.isConfirmed()
+}
+
+// CountExpectedPeers returns the peers for which the capacity must allow. The live ones are too few during discovery, a partition or an outage.
+func (t *Table) CountExpectedPeers() int {
+	peerCount := len(t.live) + len(t.detector.failedLive)
+	if peerCount >= keyspace.ReplicaCount || len(t.live) == 0 {
+		return peerCount
+	}
+	neighbors := t.FindNeighbors(t.live[0], false)
+	if !t.detector.isActive && neighbors.IsPartitioned() {
+		return capacity.MinHolderCount
+	}
+	return len(neighbors.Closest) + len(t.detector.failedLive)
 }
 
 // IsInOutage reports whether only canaries may be visited.
@@ -72,7 +89,7 @@ func (t *Table) EndOutage() {
 		t.undoFailures(d.failedLive, Live)
 		t.undoFailures(d.failedCandidates, Candidate)
 	}
-	d.isActive, d.failedLive, d.failedCandidates = false, nil, nil
+	d.isActive, d.failedLive, d.failedCandidates, d.turnoverShare = false, nil, nil, 0
 }
 
 func (t *Table) undoFailures(peers []*Peer, status Status) {
@@ -92,6 +109,10 @@ func (t *Table) TakeCanaries() (canaries []*Peer, nextRound clock.Instant) {
 		return nil, d.nextRound
 	}
 	d.roundCount++
+	if !t.IsOnline() {
+		t.config.Probes.undoTurnover(d.turnoverShare)
+		d.turnoverShare = 0
+	}
 	period := clock.ComputeBackoff(t.GetMinAnswerTimeout(), (d.roundCount+3)/4, min(t.config.Grace/4, maxCanaryPeriod))
 	d.nextRound = t.clock.Now().Add(max(period, min(LateFactor*t.meanLatency, maxCanaryPeriod)))
 	for _, index := range random.Perm(len(d.bootstrap))[:min(len(d.bootstrap), canaryBootstrapCount)] {

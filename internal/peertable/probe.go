@@ -85,15 +85,22 @@ func (s *ProbeSchedule) Advance(elapsed time.Duration, probedCount int) {
 	s.updatePeriod()
 }
 
-func (s *ProbeSchedule) recordDeparture(isRepeated bool) {
+func (s *ProbeSchedule) recordDeparture(isRepeated bool) (turnoverShare float64) {
 	share := 1 / float64(s.probedCount+1)
 	s.recent.departedShare += share
 	s.longTerm.departedShare += share
 	if !isRepeated {
-		s.turnover.departedShare += share
-		s.samples.Current += share
+		turnoverShare = share
 	}
+	s.turnover.departedShare += turnoverShare
+	s.samples.Current += turnoverShare
 	s.updatePeriod()
+	return turnoverShare
+}
+
+// undoTurnover takes back the results of recent calls of recordDeparture, which add up to share.
+func (s *ProbeSchedule) undoTurnover(share float64) {
+	s.turnover.departedShare, s.samples.Current = max(0, s.turnover.departedShare-share), max(0, s.samples.Current-share)
 }
 
 func (s *ProbeSchedule) measureWindow(window churnWindow) float64 {

@@ -119,7 +119,7 @@ func (t *Table) RecordFailure(p *Peer) {
 	}
 	t.MarkFailed(p)
 	if p.failureCount == 0 && p.hasAnswered && !t.detector.isActive {
-		t.recordDeparture(p)
+		t.detector.turnoverShare += t.recordDeparture(p)
 		t.recordLiveVisit(p, true)
 		t.endUptime(p)
 	}
@@ -135,11 +135,13 @@ func (t *Table) RecordFailure(p *Peer) {
 }
 
 // recordDeparture counts p as churn, at a bounded rate so that a few peers cannot dominate the estimate.
-func (t *Table) recordDeparture(p *Peer) {
+// It returns the share that it has added to the turnover.
+func (t *Table) recordDeparture(p *Peer) float64 {
 	if elapsed := t.clock.Since(p.lastDeparture); elapsed > t.config.Grace/2 {
 		p.lastDeparture = t.clock.Now()
-		t.config.Probes.recordDeparture(elapsed < t.config.Interval/4)
+		return t.config.Probes.recordDeparture(elapsed < t.config.Interval/4)
 	}
+	return 0
 }
 
 // needsAddressRetry reports whether the failures of p may be due to wrong addresses from another peer.

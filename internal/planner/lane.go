@@ -9,12 +9,40 @@ import (
 	"github.com/keysweep/keysweep/internal/capacity"
 	"github.com/keysweep/keysweep/internal/clock"
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/peertable"
 	"github.com/keysweep/keysweep/internal/scheduler"
 )
 
 // Prioritize sends keys ahead of the backlog, to the peers that lack them. It follows the UpdateKeys of their commits.
 func (p *Planner) Prioritize(keys []backlog.LaneKey) {
+	keys = slices.DeleteFunc(keys, func(key backlog.LaneKey) bool { return p.lane.Contains(key) || p.isDelivered(key) })
 	p.addLaneKeys(keys[:min(len(keys), max(p.countLaneRoom(), capacity.MaxSmallCallKeys))])
+}
+
+// isDelivered reports whether all of the closest peers of key have it by the ledger.
+func (p *Planner) isDelivered(key backlog.LaneKey) bool {
+	if p.backlog.IsHeld(key.Position, key.Sequence) {
+		return false
+	}
+	closest := p.table.FindNeighbors(key.Position, false).Closest
+	return len(closest) > 0 && !slices.ContainsFunc(closest, func(holder *peertable.Peer) bool {
+		return p.peers.get(holder).ledger.FindEntry(key.Position).Sequence < key.Sequence
+	})
+}
+
+// RemoveLaneKeys takes the keys at removed out of the lane, except those that are among restored.
+func (p *Planner) RemoveLaneKeys(removed []keyspace.Position, restored []backlog.LaneKey) {
+	if p.lane.Len() == 0 || len(removed) == 0 {
+		return
+	}
+	positions := make(map[keyspace.Position]bool, len(removed))
+	for _, position := range removed {
+		positions[position] = true
+	}
+	for _, key := range restored {
+		delete(positions, key.Position)
+	}
+	p.lane.Remove(positions)
 }
 
 // countLaneRoom returns how many more keys the lane takes. No deficit covers

@@ -64,6 +64,8 @@ type Reply struct {
 	Closer []peer.AddrInfo
 	// HasRecord reports whether the peer named the node as a provider of the key.
 	HasRecord bool
+	// IsKeyRejected is set if the peer refused a query for the key, and answered one for a nearby key.
+	IsKeyRejected bool
 	// ProviderAddrs is the addresses that the peer returned with that record. They are never dialled.
 	ProviderAddrs []multiaddr.Multiaddr
 }

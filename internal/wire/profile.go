@@ -78,3 +78,9 @@ func (c *profileCache) loadProfile(id peer.ID) profile {
 	cached.rejections = maps.Clone(cached.rejections)
 	return cached
 }
+
+// RejectsKey reports whether the peer id has rejected keys with the hash function of key, and accepted none.
+func (n *Network) RejectsKey(id peer.ID, key []byte) bool {
+	cached, _ := n.profiles.Peek(id)
+	return cached.rejections[getHashCode(key)] > 0 && !isSHA256Key(key)
+}

@@ -106,6 +106,7 @@ func (s *session) runQuery(ctx context.Context, messageType pb.Message_MessageTy
 		if s.isRefusal(err) && !isSHA256Key(key) && string(key) != string(s.network.host.ID()) {
 			// The peer may reject the hash function, in which case it holds no record of key.
 			reply, err = s.sendQuery(findNode, findSubstituteKey(key))
+			reply.IsKeyRejected = err == nil
 		}
 		s.mayRedial = s.mayRedial || err == nil
 		return err
