@@ -7,6 +7,8 @@ concurrent streams".
 
 **Cause.** Every query opened a batch stream in advance, and a peer admits 8 per provider.
 
-**Fix.** Open. `runQuery` should prepare the stream only for FIND_NODE, which `verify` does not send.
+**Fix.** Only FIND_NODE opens one in advance, and not in the sessions of the witness. `verify` sends only GET_PROVIDERS.
 
-**Test.** `TestOnlyFindNodeOfRecordSessionPreparesBatchStream` in internal/wire is the expected failure.
+**Cost.** A visit that starts with an audit can take one more round trip before its transfer. Not measured.
+
+**Test.** `TestOnlyFindNodeOfRecordSessionPreparesBatchStream` in internal/wire, which failed without the fix.

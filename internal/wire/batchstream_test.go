@@ -1,12 +1,9 @@
 package wire
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/keysweep/keysweep/internal/expectfail"
 )
 
 // A batch peer admits few streams per provider, so a session that sends no record must not use one.
@@ -18,9 +15,12 @@ func TestOnlyFindNodeOfRecordSessionPreparesBatchStream(t *testing.T) {
 
 	_, err := opened.GetProviders(t.Context(), key)
 	require.NoError(t, err)
-	var violation error
-	if opened.batchStream != nil {
-		violation = errors.New("GET_PROVIDERS opened a batch stream")
+	require.True(t, opened.batchStream == nil, "GET_PROVIDERS opened a batch stream")
+
+	for _, isValueSession := range []bool{true, false} {
+		opened.isValueSession = isValueSession
+		_, err = opened.FindNode(t.Context(), key)
+		require.NoError(t, err)
+		require.Equal(t, isValueSession, opened.batchStream == nil)
 	}
-	expectfail.Check(t, "PEER-5", violation)
 }

@@ -101,7 +101,10 @@ func (s *session) releaseConn() {
 
 func (s *session) runQuery(ctx context.Context, messageType pb.Message_MessageType, key []byte) (reply transport.Reply, err error) {
 	err = s.runCall(ctx, "query", func() (err error) {
-		s.prepareBatchStream()
+		// A peer admits few batch streams per provider, and verification runs many sessions that send no record.
+		if messageType == findNode && !s.isValueSession {
+			s.prepareBatchStream()
+		}
 		reply, err = s.sendQuery(messageType, key)
 		if s.isRefusal(err) && !isSHA256Key(key) && string(key) != string(s.network.host.ID()) {
 			// The peer may reject the hash function, in which case it holds no record of key.
