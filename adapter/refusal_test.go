@@ -25,7 +25,10 @@ type fullAnnouncer struct {
 }
 
 func (a *fullAnnouncer) Sync(_ context.Context, keys iter.Seq2[multihash.Multihash, error]) (keysweep.SyncResult, error) {
-	for range keys {
+	for _, err := range keys {
+		if err != nil {
+			return keysweep.SyncResult{}, err
+		}
 		a.refusedKeys.Add(1)
 	}
 	return keysweep.SyncResult{}, keysweep.ErrCapacity

@@ -5,7 +5,11 @@ import (
 	"sync"
 
 	"github.com/ipfs/boxo/blockstore"
+	"github.com/ipfs/boxo/datastore/dshelp"
+	"github.com/ipfs/boxo/filestore"
 	"github.com/ipfs/go-cid"
+	"github.com/ipfs/go-datastore"
+	"github.com/multiformats/go-multihash"
 )
 
 // maxPendingDeletes bounds the queue of deleted blocks, and with it the keys of one removal.
@@ -13,6 +17,26 @@ const maxPendingDeletes = 4096
 
 // removeFunc removes the keys of those candidates that blocks does not have.
 type removeFunc func(ctx context.Context, blocks blockstore.Blockstore, candidates []cid.Cid) error
+
+// uncachedBlocks is a blockstore whose Has reads the datastore. Kubo provides a new block while it holds
+// that block's lock in its cache, and before it updates the cache, whose Has would then deadlock or be wrong.
+type uncachedBlocks struct {
+	blockstore.Blockstore
+	store datastore.Datastore
+}
+
+func (b uncachedBlocks) Has(ctx context.Context, block cid.Cid) (bool, error) {
+	return isStored(ctx, b.store, []datastore.Key{blockstore.BlockPrefix, filestore.FilestorePrefix}, block.Hash())
+}
+
+func isStored(ctx context.Context, store datastore.Datastore, prefixes []datastore.Key, key multihash.Multihash) (bool, error) {
+	for _, prefix := range prefixes {
+		if stored, err := store.Has(ctx, prefix.Child(dshelp.MultihashToDsKey(key))); stored || err != nil {
+			return stored, err
+		}
+	}
+	return false, nil
+}
 
 // markingBlockstore adds a reference to marker for each block that is deleted through it.
 type markingBlockstore struct {

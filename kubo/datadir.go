@@ -29,10 +29,14 @@ func prepareDataDir(directory string, kuboConfig *config.Config, marker *syncMar
 	hasNewStrategy := strategy&config.ProvideStrategyAll == 0 && strategy != readSavedStrategy(strategyPath)
 	needsSync = mayExist(marker.path) || hasNewStrategy && mayExist(filepath.Join(directory, keystoreDirectory))
 	if needsSync {
+		err = marker.addReference()
+	}
+	if needsSync && hasNewStrategy {
 		// The marker is synced before the new strategy, so that it outlasts a crash.
-		if err := errors.Join(marker.addReference(), durable.Directory{FS: vfs.Default, Path: directory}.WriteFile(markerFile, nil)); err != nil {
-			return false, err
-		}
+		err = errors.Join(err, durable.Directory{FS: vfs.Default, Path: directory}.WriteFile(markerFile, []byte("new strategy\n")))
+	}
+	if err != nil {
+		return false, err
 	}
 	return needsSync, serialize.WriteConfigFile(strategyPath, getStrategyName(kuboConfig))
 }

@@ -38,7 +38,9 @@ func TestStrategyChangeKeepsKeysAndRequiresSync(t *testing.T) {
 	require.NoError(t, store.Close())
 
 	startWith("mfs", true)
-	startWith("mfs", true).dropReferences(1)
+	marker := startWith("mfs", true)
+	require.True(t, marker.hasNewStrategy())
+	marker.dropReferences(1)
 	startWith("mfs", false)
 	store, err = keystore.Open(filepath.Join(directory, keystoreDirectory), keystore.Options{})
 	require.NoError(t, err)

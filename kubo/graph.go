@@ -10,6 +10,7 @@ import (
 	"github.com/ipfs-shipyard/nopfs"
 	"github.com/ipfs/boxo/blockstore"
 	"github.com/ipfs/boxo/provider"
+	"github.com/ipfs/go-cid"
 	"github.com/ipfs/go-datastore"
 	dssync "github.com/ipfs/go-datastore/sync"
 	"github.com/ipfs/kubo/config"
@@ -46,17 +47,8 @@ type dhtProvider struct {
 	*adapter.Provider
 	announcer *blockAnnouncer
 	settings  settings
-	// mayAnnounce, unless nil, is closed once the keystore has no key of an earlier strategy or of a block that was deleted before the start.
-	mayAnnounce <-chan struct{}
-}
-
-func (p *dhtProvider) isWaitingForSync() bool {
-	select {
-	case <-p.mayAnnounce:
-		return false
-	default:
-		return p.mayAnnounce != nil
-	}
+	// startAnnouncing is called once the keystore has no key of an earlier strategy or of a block that was deleted before the start.
+	startAnnouncing func()
 }
 
 // ProvideOnce saves keys, and sends the saved ones again. The next sync removes those that are outside Provide.Strategy.
@@ -107,16 +99,18 @@ func newDHTProvider(input providerInput) (node.DHTProvider, error) {
 	if err != nil {
 		return nil, newStartError(announcerConfig.DataDir, err)
 	}
+	announcer := &blockAnnouncer{denylists: denylists{blocker: input.Blocker}}
+	announcer.isWaitingForSync.Store(needsSync)
 	parts := engine.Parts{Host: input.Host, AfterSyncRemovals: func() {}}
 	if needsSync {
 		logger.Warn("Provide.Strategy changed or blocks were deleted, so nothing is announced until the first complete listing")
 		mayAnnounce := make(chan struct{})
 		parts.MayAnnounce, parts.AfterSyncRemovals = mayAnnounce, sync.OnceFunc(func() {
 			input.Marker.dropReferences(1)
+			announcer.isWaitingForSync.Store(false)
 			close(mayAnnounce)
 		})
 	}
-	announcer := &blockAnnouncer{denylists: denylists{blocker: input.Blocker}}
 	if announcer.Announcer, err = keysweep.New(parts, announcerConfig); err != nil {
 		return nil, newStartError(announcerConfig.DataDir, err)
 	}
@@ -128,7 +122,7 @@ func newDHTProvider(input providerInput) (node.DHTProvider, error) {
 			return nil, errors.Join(err, announcer.Close())
 		}
 	}
-	return &dhtProvider{adapter.New(announcer, logger), announcer, pluginSettings, parts.MayAnnounce}, nil
+	return &dhtProvider{adapter.New(announcer, logger), announcer, pluginSettings, parts.AfterSyncRemovals}, nil
 }
 
 // newStartError does not wrap err, because Kubo prints only the innermost wrapped error.
@@ -150,20 +144,25 @@ func newEmptyKeyProvider() provider.KeyChanFunc { return provider.NewConcatProvi
 
 // startServices gives the strategy's keys to keysweep, and starts its metrics and its API.
 // The stop hooks precede those of everything that lister reads.
-func startServices(lifecycle fx.Lifecycle, nodeProvider node.DHTProvider, lister strategyLister) error {
+func startServices(lifecycle fx.Lifecycle, nodeProvider node.DHTProvider, lister strategyLister, marker *syncMarker) error {
 	active, ok := nodeProvider.(*dhtProvider)
 	if !ok {
 		return nil
 	}
 	var firstSync sync.WaitGroup
-	lifecycle.Append(fx.StopHook(firstSync.Wait))
+	ctx, cancel := context.WithCancel(context.Background())
+	lifecycle.Append(fx.StopHook(func() { cancel(); firstSync.Wait() }))
 	lifecycle.Append(fx.StartStopHook(func() {
 		active.SetKeySource(func(ctx context.Context) iter.Seq2[multihash.Multihash, error] {
 			return lister.listKeys(ctx, active.announcer.Keys)
 		})
-		if active.isWaitingForSync() {
-			// The provider logs a failure and retries, and its Close ends the call.
-			firstSync.Go(func() { _ = active.Reprovide(context.Background()) })
+		if active.announcer.isWaitingForSync.Load() {
+			firstSync.Go(func() {
+				// The provider logs a failure and retries. The keys of deleted blocks can be found without a complete listing.
+				if active.Reprovide(ctx) != nil && !marker.hasNewStrategy() && active.announcer.removeAllAbsent(ctx, uncachedBlocks{lister.Blocks, lister.Datastore}) == nil {
+					active.startAnnouncing()
+				}
+			})
 		}
 	}, active.Close))
 	serveAPI(lifecycle, active)
@@ -171,12 +170,14 @@ func startServices(lifecycle fx.Lifecycle, nodeProvider node.DHTProvider, lister
 }
 
 // observeDeletes wraps the blockstore that `ipfs repo gc` and `ipfs block rm` use.
-func observeDeletes(lifecycle fx.Lifecycle, blocks blockstore.GCBlockstore, nodeProvider node.DHTProvider, marker *syncMarker) blockstore.GCBlockstore {
+func observeDeletes(lifecycle fx.Lifecycle, blocks blockstore.GCBlockstore, nodeProvider node.DHTProvider, marker *syncMarker, store datastore.Datastore) blockstore.GCBlockstore {
 	active, ok := nodeProvider.(*dhtProvider)
 	if !ok {
 		return markingBlockstore{blocks, marker}
 	}
-	observed := newRemovingBlockstore(markingBlockstore{blocks, marker}, active.announcer.RemoveAbsent)
+	observed := newRemovingBlockstore(markingBlockstore{blocks, marker}, func(ctx context.Context, blocks blockstore.Blockstore, candidates []cid.Cid) error {
+		return active.announcer.RemoveAbsent(ctx, uncachedBlocks{blocks, store}, candidates)
+	})
 	lifecycle.Append(fx.StopHook(observed.Close))
 	return observed
 }

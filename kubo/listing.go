@@ -141,14 +141,11 @@ func (l *listing) listAllBlocks(ctx context.Context, listSaved adapter.KeySource
 		l.recordError("list "+prefix.String(), l.listNamespace(ctx, prefix, difference))
 	}
 	l.recordError("look up unlisted blocks", difference.visitUnlistedKeys(ctx, listSaved, func(key multihash.Multihash) error {
-		for _, prefix := range prefixes {
-			if stored, err := l.Datastore.Has(ctx, prefix.Child(dshelp.MultihashToDsKey(key))); err != nil {
-				return err
-			} else if stored {
-				l.emit(key)
-			}
+		stored, err := isStored(ctx, l.Datastore, prefixes, key)
+		if stored {
+			l.emit(key)
 		}
-		return nil
+		return err
 	}))
 }
 

@@ -31,10 +31,18 @@ func (m *syncMarker) addReference() error {
 		return nil
 	}
 	// Without a data directory no key is saved.
-	if err := os.WriteFile(m.path, nil, 0o600); !errors.Is(err, fs.ErrNotExist) {
+	if file, err := os.OpenFile(m.path, os.O_CREATE, 0o600); err == nil {
+		return file.Close()
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
+}
+
+// hasNewStrategy is false if the marker stands only for deleted blocks, in which case its file is empty.
+func (m *syncMarker) hasNewStrategy() bool {
+	info, err := os.Stat(m.path)
+	return err != nil || info.Size() > 0
 }
 
 func (m *syncMarker) dropReferences(count int) {

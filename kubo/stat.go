@@ -49,7 +49,7 @@ func (p *dhtProvider) getStats() *pluginStats {
 	if stats.KeepingUp && stats.StrategySync.UnsavedKeys > 0 {
 		stats.KeepingUp, stats.BindingLimit = false, limitUnsavedKeys
 	}
-	if p.isWaitingForSync() && stats.Stale == nil {
+	if p.announcer.isWaitingForSync.Load() && stats.Stale == nil {
 		stats.KeepingUp, stats.BindingLimit, stats.EstimatedCoverage = false, limitFirstSync, -1
 	}
 	return stats
