@@ -95,6 +95,10 @@ func (w *workspace) timeInterface(ctx context.Context, name string, workload Wor
 		return timing, err
 	}
 	defer daemon.Terminate(syscall.SIGTERM)
+	// A restarted daemon without peers confirms no key until it takes over.
+	if _, err := daemon.client.Resume(ctx, keysweep.ResumeOptions{TakeOver: true}); err != nil {
+		return timing, err
+	}
 	if name == "cli" {
 		return workload.timeCalls(ctx, daemon.provideWithCLI)
 	}
