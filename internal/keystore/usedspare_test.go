@@ -1,0 +1,41 @@
+package keystore
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/expectfail"
+)
+
+func TestShrinkingSyncUsesReserveAfterSpareWasUsed(t *testing.T) {
+	runWithStore(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
+		syncWithFreeBytes := func(freeBytes uint64, listed [][]byte) error {
+			disk.freeBytes.Store(freeBytes)
+			time.Sleep(time.Minute)
+			_, err := syncKeys(t.Context(), store, streamKeys(listed), nil)
+			return err
+		}
+		lowFreeBytes := uint64(tinyLimits.bufferBytes)
+		time.Sleep(time.Minute)
+		require.NoError(t, syncWithFreeBytes(lowFreeBytes, keys[1:500]))
+
+		synctest.Wait()
+		fillDisk(disk)
+		require.ErrorIs(t, store.Put(t.Context(), keys[500:501]), ErrDiskFull)
+		require.NoError(t, store.Delete(t.Context(), keys[1:2]))
+		// The maintainer must be idle, so that it does not measure the free space that clearFaults sets.
+		synctest.Wait()
+		disk.clearFaults()
+		violation := syncWithFreeBytes(lowFreeBytes, keys[3:500])
+		if violation != nil {
+			require.ErrorIs(t, violation, ErrDiskFull)
+		}
+		expectfail.Check(t, "STORE-19", violation)
+
+		require.NoError(t, syncWithFreeBytes(1<<40, keys[3:500]))
+		requireKeys(t, store, keys[3:500])
+	})
+}
