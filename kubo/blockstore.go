@@ -49,11 +49,8 @@ func (b markingBlockstore) DeleteBlock(ctx context.Context, block cid.Cid) error
 	if err := b.marker.addReference(); err != nil {
 		logger.Error("deleted blocks may be announced after a restart, until the first sync", "error", err)
 	}
-	err := b.GCBlockstore.DeleteBlock(ctx, block)
-	if err != nil {
-		b.marker.dropReferences(1)
-	}
-	return err
+	// A failure keeps the reference, because the block may be gone, and the file may be that of an earlier process.
+	return b.GCBlockstore.DeleteBlock(ctx, block)
 }
 
 // removingBlockstore stops the announcement of the blocks that are deleted
