@@ -11,10 +11,12 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep/internal/sim/report"
+	"github.com/keysweep/keysweep/internal/sim/role"
 )
 
 const runMainVariable = "SIMULATOR_TEST_RUNS_MAIN"
@@ -125,7 +127,13 @@ func startDeployment(t *testing.T) deployment {
 			"--set=traffic=[{name: archive, keys: 300}, {name: uploads, keys: 300, duration: 4h, batch_sizes: [1]}]",
 		},
 		killSwarm: killSwarm, killNode: killNode,
-		restartNode: func() { startRole(t, "node", "--listen", firstNode, "--data-dir", nodeDirectory) },
+		restartNode: func() {
+			startRole(t, "node", "--listen", firstNode, "--data-dir", nodeDirectory)
+			require.Eventually(t, func() bool {
+				measurement, err := role.NodeClient(firstNode).Measure(t.Context())
+				return err == nil && measurement.Stats != nil && measurement.Stats.Totals.Queries > 0
+			}, time.Minute, 20*time.Millisecond)
+		},
 	}
 }
 
@@ -133,9 +141,10 @@ func TestRolesAccountForExternalFaults(t *testing.T) {
 	t.Parallel()
 	roles := startDeployment(t)
 	result, text := runWithFault(t, func(*os.Process) {
-		roles.killSwarm()
 		roles.killNode()
 		roles.restartNode()
+		// A node that starts after most of its witness's holders have left waits for longer than this run.
+		roles.killSwarm()
 	}, 0, roles.oracleArguments...)
 	require.Equal(t, 15, result.Series[len(result.Series)-1].LivePeers)
 	require.Contains(t, text, "external: node down [0]")
