@@ -11,6 +11,7 @@ import (
 	"github.com/libp2p/go-libp2p"
 	"github.com/libp2p/go-libp2p/core/event"
 	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/libp2p/go-libp2p/p2p/protocol/ping"
 	"github.com/libp2p/go-libp2p/p2p/security/noise"
@@ -20,7 +21,8 @@ import (
 )
 
 func startServer(t *testing.T, options ...libp2p.Option) host.Host {
-	server, err := libp2p.New(append(options, libp2p.DisableMetrics())...)
+	// The default limits admit two ping streams per peer, and count those of connections that the server has not yet seen close.
+	server, err := libp2p.New(append(options, libp2p.DisableMetrics(), libp2p.ResourceManager(&network.NullResourceManager{}))...)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = server.Close() })
 	return server
