@@ -140,7 +140,7 @@ func (s *Store) checkReserve() error {
 
 // checkRemovalReserve is checkReserve for work that saves no new key. It leaves room only for removals and the compaction of one shard.
 func (s *Store) checkRemovalReserve() error {
-	reserve := int64(s.limits.bufferBytes/8) + s.health.tableBytes.Load()/base.ShardCount
+	reserve := s.computeRemovalReserve()
 	if freeBytes := s.health.freeBytes.Load(); freeBytes >= 0 && freeBytes < reserve {
 		return fmt.Errorf("%w: %d bytes are free, below the %d that are reserved for removals", ErrDiskFull, freeBytes, reserve)
 	} else if s.log.IsUsingSpare() {

@@ -166,9 +166,10 @@ func (m *maintainer) recoverLog() error {
 	return err
 }
 
-// allocateSpares prepares the log for a full disk while there is room.
+// allocateSpares prepares the log for a full disk once the spares fit beside the reserve for removals.
+// It must not wait for the whole reserve, because a used spare blocks the calls that shrink the store.
 func (m *maintainer) allocateSpares() {
-	if s := m.store; !s.log.HasSpares() && !s.isSpaceLow() {
+	if s := m.store; !s.log.HasSpares() && !s.isFreeSpaceBelow(s.computeRemovalReserve()+s.log.GetSpareBytes()) {
 		s.commitLock.acquire()
 		defer s.commitLock.release()
 		_ = s.log.AllocateSpares() // The log works without them, and the next call retries.

@@ -62,9 +62,16 @@ func (s *Store) computeReserve() int64 {
 	return int64(2*s.limits.bufferBytes) + 2*s.health.tableBytes.Load()/base.ShardCount
 }
 
-func (s *Store) isSpaceLow() bool {
+// computeRemovalReserve returns the part of the reserve that only removals and the compaction of one shard may use.
+func (s *Store) computeRemovalReserve() int64 {
+	return int64(s.limits.bufferBytes/8) + s.health.tableBytes.Load()/base.ShardCount
+}
+
+func (s *Store) isSpaceLow() bool { return s.isFreeSpaceBelow(s.computeReserve()) }
+
+func (s *Store) isFreeSpaceBelow(minBytes int64) bool {
 	freeBytes := s.health.freeBytes.Load()
-	return freeBytes >= 0 && freeBytes < s.computeReserve()
+	return freeBytes >= 0 && freeBytes < minBytes
 }
 
 func (s *Store) measureFreeSpace() {

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/keysweep/keysweep/internal/expectfail"
 )
 
 func TestShrinkingSyncUsesReserveAfterSpareWasUsed(t *testing.T) {
@@ -29,11 +27,10 @@ func TestShrinkingSyncUsesReserveAfterSpareWasUsed(t *testing.T) {
 		// The maintainer must be idle, so that it does not measure the free space that clearFaults sets.
 		synctest.Wait()
 		disk.clearFaults()
-		violation := syncWithFreeBytes(lowFreeBytes, keys[3:500])
-		if violation != nil {
-			require.ErrorIs(t, violation, ErrDiskFull)
-		}
-		expectfail.Check(t, "STORE-19", violation)
+		require.NoError(t, syncWithFreeBytes(lowFreeBytes, keys[3:500]))
+		requireKeys(t, store, keys[3:500])
+		require.True(t, store.log.HasSpares())
+		require.ErrorIs(t, store.Put(t.Context(), keys[500:501]), ErrDiskFull)
 
 		require.NoError(t, syncWithFreeBytes(1<<40, keys[3:500]))
 		requireKeys(t, store, keys[3:500])

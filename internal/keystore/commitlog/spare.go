@@ -23,6 +23,9 @@ func (l *Log) HasSpares() bool { return l.hasSpares.Load() }
 // IsUsingSpare reports whether the disk has refused a segment or a record since AllocateSpares.
 func (l *Log) IsUsingSpare() bool { return l.isUsingSpare.Load() }
 
+// GetSpareBytes returns the size of all spare segments. It is safe for concurrent use.
+func (l *Log) GetSpareBytes() int64 { return spareCount * l.segmentBytes }
+
 // AllocateSpares creates the spare segments.
 func (l *Log) AllocateSpares() error {
 	spares := l.getSpareDirectory()
