@@ -1,11 +1,14 @@
 package keysweep
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep/internal/capacity"
+	"github.com/keysweep/keysweep/internal/durable"
 )
 
 // ResendResult counts the keys of Resend. The counts add up to the number of keys in the call.
@@ -38,13 +41,18 @@ func (a *Announcer) Resend(ctx context.Context, keys []multihash.Multihash) (res
 	return result, err
 }
 
-// ResendAll sends every record again, at the pace of a first announcement. It returns at once.
+// ResendAll sends every record again, at the pace of a first announcement. It succeeds once that is
+// scheduled on disk. After an error, such as ErrDiskFull, the records may be sent too, but a restart can end that.
 func (a *Announcer) ResendAll(ctx context.Context) error {
 	return a.runAsOwner(ctx, func(context.Context) error {
+		var err error
 		for _, network := range a.overlays {
-			network.engine.ResendAll()
+			err = cmp.Or(err, network.engine.ResendAll())
 		}
 		a.config.Logger.Info("resending all records")
-		return nil
+		if durable.IsFull(err) {
+			return fmt.Errorf("%w: %w", ErrDiskFull, err)
+		}
+		return err
 	})
 }

@@ -1,7 +1,6 @@
 package keysweep_test
 
 import (
-	"errors"
 	"sync/atomic"
 	"testing"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/engine"
-	"github.com/keysweep/keysweep/internal/expectfail"
 )
 
 // ledgerRefusingOwner keeps its lease, and fails each ledger checkpoint while isRefusing is set.
@@ -36,10 +34,6 @@ func TestResendAllSucceedsOnlyOnceItIsStored(t *testing.T) {
 	owner.isRefusing.Store(true)
 	err := announcer.ResendAll(t.Context())
 	owner.isRefusing.Store(false)
-	var violation error
-	if err == nil {
-		violation = errors.New("ResendAll succeeded although no checkpoint could be stored")
-	}
-	expectfail.Check(t, "BUCKET-7", violation)
+	require.ErrorIs(t, err, keysweep.ErrNotOwner)
 	require.NoError(t, announcer.ResendAll(t.Context()))
 }

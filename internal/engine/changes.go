@@ -43,8 +43,11 @@ func (e *Engine) Prioritize(keys [][]byte) {
 	}
 }
 
-// ResendAll sends every record again, as overdue renewals.
-func (e *Engine) ResendAll() { e.applyEvent((*planner.Planner).ResendAll) }
+// ResendAll sends every record again, as overdue renewals. After an error the records are sent too, but a restart may end that.
+func (e *Engine) ResendAll() error {
+	e.applyEvent((*planner.Planner).ResendAll)
+	return e.writeCheckpoint()
+}
 
 // takePriorityKeys returns the queued keys that are saved.
 func (e *Engine) takePriorityKeys() (laneKeys []backlog.LaneKey) {

@@ -35,17 +35,20 @@ type checkpointHeader struct {
 }
 
 func (e *Engine) runCheckpoints() {
-	for e.sleep(min(max(e.config.Planner.Interval/1000, minCheckpointPeriod), maxCheckpointPeriod)) {
-		failedBefore := len(e.unwritten) > 0
-		if err := e.writeCheckpoint(); err != nil && !failedBefore {
+	for failedBefore := false; e.sleep(min(max(e.config.Planner.Interval/1000, minCheckpointPeriod), maxCheckpointPeriod)); {
+		err := e.writeCheckpoint()
+		if err != nil && !failedBefore {
 			e.config.Logger.Warn("ledger checkpoint failed and will be retried", "error", err)
 		}
+		failedBefore = err != nil
 	}
 }
 
 // writeCheckpoint stores the changes of the ledger. If there are none, the
 // stored cursor may lag: the slots that a restart repeats changed nothing.
 func (e *Engine) writeCheckpoint() error {
+	e.checkpointLock <- struct{}{}
+	defer func() { <-e.checkpointLock }()
 	e.mutex.Lock()
 	header, records := e.planner.TakeCheckpoint()
 	e.mutex.Unlock()
