@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/bits"
 	"os"
 	"slices"
@@ -124,6 +125,9 @@ func (s *Store) openFiles() error {
 	}
 	if err != nil {
 		return errors.Join(err, s.closeFiles(), s.lock.Close())
+	}
+	if source, isSource := s.replicator.(UnsavedStateSource); isSource {
+		maps.Copy(s.state.pending, source.GetUnsavedState())
 	}
 	// Files may change from here on. A disk that refuses writes leaves the store readable, and the maintainer reports and retries it.
 	if err := errors.Join(s.startScratchRemoval(), s.filters.RemoveOrphans()); err != nil {

@@ -28,6 +28,12 @@ type Replicator interface {
 	Abort(cause error)
 }
 
+// UnsavedStateSource is a Replicator with state entries that the disk had no space for before the store was opened.
+type UnsavedStateSource interface {
+	// GetUnsavedState returns those entries. Reads see them at once, and the first WriteState that succeeds saves them.
+	GetUnsavedState() map[string][]byte
+}
+
 // Replication is the part of the checkpoint that ties a store to the content of a bucket.
 type Replication struct {
 	// History identifies that content. It is empty for a store that was never replicated.
@@ -153,11 +159,17 @@ func (s *Store) ReadStateEntry(name string) ([]byte, error) {
 func (s *Store) YieldBulk() { s.yieldBulk() }
 
 // AppendRecords adds log records of a Replicator to the closed store in path. The first is that of the commit after last, the store's last.
-func AppendRecords(fs vfs.FS, path string, last Sequence, records []byte) error {
+// With mayUseSpare, a full disk takes them in a spare segment.
+func AppendRecords(fs vfs.FS, path string, last Sequence, records []byte, mayUseSpare bool) error {
 	if _, _, isIntact := base.CutRecord(records, last+1); !isIntact {
 		return fmt.Errorf("append to the log of %s: the first record is not that of commit %d", path, last+1)
 	}
-	return commitlog.WriteSegment(durable.Directory{FS: fs, Path: path}.Child(logDirectory), last+1, records)
+	directory := durable.Directory{FS: fs, Path: path}.Child(logDirectory)
+	err := commitlog.WriteSegment(directory, last+1, records)
+	if mayUseSpare && durable.IsFull(err) && commitlog.WriteSpareSegment(directory, last+1, records) == nil {
+		return nil
+	}
+	return err
 }
 
 // WaitForFlushes returns once the commits that Open replayed fit the write buffer. It fails with ErrCorrupt if a table is damaged.

@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/keysweep/keysweep/internal/durable"
 	"github.com/keysweep/keysweep/internal/keystore"
 )
 
@@ -108,17 +110,18 @@ func (f *follower) findDiskEntry(ctx context.Context) error {
 }
 
 // applyPending writes the entries up to f.complete, and all commits that were read, to the disk.
+// If the disk is full and f.mayContinueTerm, the state entries stay pending and f.applied does not advance.
 func (f *follower) applyPending(ctx context.Context) (err error) {
-	if len(f.pending.terms) > 0 {
+	if lineage := f.store.GetReplication().Lineage; !slices.Equal(lineage.AppendTerms(f.pending.terms...), lineage) {
 		if err := f.store.AppendTerms(f.pending.terms...); err != nil {
 			return err
 		}
-		f.disk, f.pending.terms = f.store.GetReplication(), nil
 	}
+	f.disk, f.pending.terms = f.store.GetReplication(), nil
 	if len(f.pending.records) > 0 {
 		// Recovery replays the records, so a standby needs to know nothing about their content.
 		f.closeStore()
-		if err := keystore.AppendRecords(f.config.Directory.FS, f.config.Directory.Join(keystoreDirectory), f.diskCommit, f.pending.records); err != nil {
+		if err := keystore.AppendRecords(f.config.Directory.FS, f.config.Directory.Join(keystoreDirectory), f.diskCommit, f.pending.records, f.mayContinueTerm()); err != nil {
 			return err
 		}
 		f.pending.records = nil
@@ -136,7 +139,10 @@ func (f *follower) applyPending(ctx context.Context) (err error) {
 		for name, value := range f.pending.ledger {
 			entries[name] = value
 		}
-		if err := f.store.WriteState(entries); err != nil {
+		if err := f.store.WriteState(entries); durable.IsFull(err) && f.mayContinueTerm() {
+			f.pending.since = time.Time{}
+			return ctx.Err()
+		} else if err != nil {
 			return err
 		}
 	}

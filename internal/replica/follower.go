@@ -195,10 +195,16 @@ func (f *follower) applyIfDue(ctx context.Context, isAtEnd bool) error {
 	if f.pending.since.IsZero() || !isDue {
 		return nil
 	}
-	if err := f.applyPending(ctx); err != nil {
+	// A disk that is too full for its position cannot flush either.
+	if err := f.applyPending(ctx); err != nil || f.applied != f.complete {
 		return err
 	}
 	return f.store.WaitForFlushes(ctx)
+}
+
+// mayContinueTerm reports whether the last entry that was read is of this process's term, which it has not ended.
+func (f *follower) mayContinueTerm() bool {
+	return f.last.Writer == f.writer && f.last.Kind != kindRelease
 }
 
 // claimIfFree returns an Owner if the log was unchanged for its lease when a read at checkedAt found its end. Otherwise it waits for the next poll.
@@ -229,7 +235,7 @@ func (f *follower) claimIfFree(ctx context.Context, checkedAt time.Time) (*Owner
 	}
 	err := f.store.WriteState(encodePosition(f.history, f.applied))
 	// An owner with a full disk still takes removes. It cannot record a term, and needs none if no other process has written since its own.
-	continuesTerm := durable.IsFull(err) && f.last.Writer == f.writer && f.last.Kind != kindRelease
+	continuesTerm := durable.IsFull(err) && f.mayContinueTerm()
 	if err != nil && !continuesTerm {
 		return nil, err
 	}
@@ -249,7 +255,7 @@ func (f *follower) claimIfFree(ctx context.Context, checkedAt time.Time) (*Owner
 		}
 	}
 	owner := f.startOwner(f.history, claim.position, sentAt)
-	owner.initialPosition = f.applied
+	owner.initialPosition, owner.unsavedState = f.applied, f.pending.ledger
 	// The previous owner may answer reads until its lease lapses.
 	if isHeld && !sleep(ctx, time.Until(lapsesAt)) {
 		owner.abort(ctx.Err())

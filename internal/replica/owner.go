@@ -32,6 +32,8 @@ type Owner struct {
 	stopMaintenance func()
 	// initialPosition is the position that the disk had at the claim.
 	initialPosition position
+	// unsavedState is the state entries between initialPosition and the claim, which a full disk lacks.
+	unsavedState map[string][]byte
 	// store is nil before Attach.
 	store atomic.Pointer[keystore.Store]
 	// staleVersion is entry.StaleVersion.
@@ -112,6 +114,9 @@ func (o *Owner) Close() {
 	o.abort(context.Canceled)
 	o.workers.Wait()
 }
+
+// GetUnsavedState implements keystore.UnsavedStateSource.
+func (o *Owner) GetUnsavedState() map[string][]byte { return o.unsavedState }
 
 // ReplicateCommit implements keystore.Replicator.
 func (o *Owner) ReplicateCommit(record []byte) error {

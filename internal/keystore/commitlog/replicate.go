@@ -1,6 +1,9 @@
 package commitlog
 
 import (
+	"errors"
+	"slices"
+
 	"github.com/keysweep/keysweep/internal/durable"
 	"github.com/keysweep/keysweep/internal/keystore/base"
 )
@@ -11,4 +14,13 @@ func (b *Batch) Seal(sequence base.Sequence) []byte { return base.SealRecord(b.r
 // WriteSegment durably ends the closed log in directory with records, which start at the commit first.
 func WriteSegment(directory durable.Directory, first base.Sequence, records []byte) error {
 	return directory.WriteFile(segment{firstCommit: first}.name(), records)
+}
+
+// WriteSpareSegment is WriteSegment for a full disk. It takes a spare segment.
+func WriteSpareSegment(directory durable.Directory, first base.Sequence, records []byte) error {
+	file, err := New(directory, 0).takeSpare(segment{firstCommit: first}.name())
+	if err != nil {
+		return err
+	}
+	return errors.Join(durable.AppendAndSync(file, slices.Clone(records)), file.Close())
 }
