@@ -63,7 +63,7 @@ type DatasetResult struct {
 //
 // A replacement is atomic: after an error or a crash the dataset has either its earlier keys or the new ones, and
 // the node removes the rest by itself. An addition keeps the keys that it saved before an error. Close does not wait for keys.
-// Calls for one name take effect in the order of their start. A later RemoveDataset fails the call with ErrDatasetRemoved.
+// Calls for one name take effect in the order of their start, but consecutive additions run concurrently. A later RemoveDataset fails the call with ErrDatasetRemoved.
 func (a *Announcer) PutDataset(ctx context.Context, name string, keys iter.Seq2[multihash.Multihash, error], options DatasetOptions) (result DatasetResult, err error) {
 	if err := errors.Join(validateName(name), validateLabel("version", options.Version)); err != nil {
 		return result, err

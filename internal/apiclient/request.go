@@ -67,6 +67,9 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body io.R
 	if httpapi.IsListingPath(route) {
 		request.Header.Set(httpapi.EndMarkerHeader, "true")
 	}
+	if _, isStream := body.(*io.PipeReader); isStream && c.mayRepeatInput == nil {
+		request.Header.Set(httpapi.LongWaitHeader, "true")
+	}
 	response, err := c.httpClient.Do(request)
 	if err != nil {
 		return nil, c.newNoResponseError(errors.Unwrap(err)) // *url.Error would repeat the URL.

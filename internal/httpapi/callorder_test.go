@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,8 +38,8 @@ func (n *datasetNode) openStore(t *testing.T) {
 	t.Cleanup(func() { require.NoError(t, n.store.Close()) })
 }
 
-func (n *datasetNode) PutDataset(ctx context.Context, name string, keys keyinput.Stream, _ keysweep.DatasetOptions) (keysweep.DatasetResult, error) {
-	var options keystore.DatasetOptions
+func (n *datasetNode) PutDataset(ctx context.Context, name string, keys keyinput.Stream, requested keysweep.DatasetOptions) (keysweep.DatasetResult, error) {
+	options := keystore.DatasetOptions{Replace: requested.Replace}
 	if n.admit != nil {
 		options.Admit = func(int) error { return n.admit(ctx) }
 	}
@@ -138,8 +139,10 @@ func TestStalledDatasetUploadsYieldToOtherCalls(t *testing.T) {
 				server.postKeys(fmt.Sprint("/v1/dataset?name=other", index), 1, 1)
 			}
 			// This upload waits for the name if stalledCount is 1, and otherwise for a permit.
-			require.Equal(t, 200, server.readStatus(server.postKeys(fmt.Sprint("/v1/dataset?name=", stalledCount), 1, 0)))
+			start, route := time.Now(), fmt.Sprint("PUT /v1/dataset?name=", stalledCount)
+			require.Equal(t, 200, server.readStatus(server.sendText(formatRequest(route, "secret", "bafkqaaa\n", 0))))
 			require.Equal(t, 400, server.readStatus(first))
+			require.Less(t, time.Since(start), queueTimeout)
 		})
 	}
 }
@@ -177,5 +180,39 @@ func TestStartedSyncLastsWhileItIsRenewed(t *testing.T) {
 		require.Equal(t, 200, postStep("start"))
 		time.Sleep(SyncRenewalTimeout + time.Second)
 		require.Equal(t, 409, postStep("input"))
+	})
+}
+
+func TestPausedAdditionNeitherDelaysNorYieldsToAnotherAddition(t *testing.T) {
+	node := &datasetNode{}
+	runWithPipeServer(t, node, func(t *testing.T, server *pipeServer) {
+		node.openStore(t)
+		start, paused := time.Now(), server.postKeys("/v1/dataset?name=a", 1, 1)
+		synctest.Wait()
+		require.Equal(t, 200, server.readStatus(server.postKeys("/v1/dataset?name=a", 1, 0)))
+		require.Zero(t, time.Since(start))
+		time.Sleep(2 * queueTimeout)
+		_, err := io.WriteString(paused, "\n")
+		require.NoError(t, err)
+		require.Equal(t, 200, server.readStatus(paused))
+	})
+}
+
+func TestUploadWithLongWaitHeaderOutlastsSlowReplacement(t *testing.T) {
+	node := &datasetNode{}
+	runWithPipeServer(t, node, func(t *testing.T, server *pipeServer) {
+		node.openStore(t)
+		const pauseCount = 10
+		slow := server.sendText(formatRequest("PUT /v1/dataset?name=a", "secret", "bafkqaaa\n", pauseCount))
+		synctest.Wait()
+		addition := formatRequest("POST /v1/dataset?name=a", "secret", "bafkqaaa\n", 0)
+		waiting := server.sendText(strings.Replace(addition, "\r\n", "\r\n"+LongWaitHeader+": true\r\n", 1))
+		for range pauseCount {
+			time.Sleep(batchIdleTimeout / 2)
+			_, err := io.WriteString(slow, "\n")
+			require.NoError(t, err)
+		}
+		require.Equal(t, 200, server.readStatus(slow))
+		require.Equal(t, 200, server.readStatus(waiting))
 	})
 }

@@ -32,7 +32,11 @@ const (
 var errBatchTooLarge = newStatusError(http.StatusRequestEntityTooLarge,
 	"the request exceeds the limit of %d keys or %d MiB; split it into several requests", maxBatchKeys, maxBatchBytes>>20)
 
-var errQueueTimeout = fmt.Errorf("%w: the request waited %v behind other requests", keysweep.ErrOverloaded, queueTimeout)
+var errQueueTimeout = newQueueTimeoutError(queueTimeout)
+
+func newQueueTimeoutError(timeout time.Duration) error {
+	return fmt.Errorf("%w: the request waited %v behind other requests", keysweep.ErrOverloaded, timeout)
+}
 
 // concurrencyLimit is a semaphore with as many permits as its capacity.
 type concurrencyLimit chan struct{}

@@ -13,6 +13,9 @@ import (
 	"github.com/keysweep/keysweep/internal/keyinput"
 )
 
+// LongWaitHeader is "true" in a dataset upload that cannot be repeated. It waits for the earlier calls of its name for streamIdleTimeout instead of queueTimeout.
+const LongWaitHeader = "Keysweep-Long-Wait"
+
 var errUploadStalled = fmt.Errorf("the upload sent no data for %v while another request waited for it", batchIdleTimeout)
 
 // datasetUploads bounds the uploads that read their body at once, and the time for which one delays others.
@@ -27,13 +30,18 @@ type datasetUploads struct {
 func (u *datasetUploads) runUpload(w http.ResponseWriter, r *http.Request, name string, write func(context.Context, keyinput.Stream) error) error {
 	ctx, cancel := context.WithCancelCause(r.Context())
 	defer cancel(nil)
-	queueCtx, leaveQueue := context.WithTimeoutCause(ctx, queueTimeout, errQueueTimeout)
+	timeout := queueTimeout
+	if r.Header.Get(LongWaitHeader) == "true" {
+		timeout = streamIdleTimeout
+	}
+	timeoutErr := newQueueTimeoutError(timeout)
+	queueCtx, leaveQueue := context.WithTimeoutCause(ctx, timeout, timeoutErr)
 	var evictor sync.WaitGroup
 	defer evictor.Wait()
 	defer leaveQueue()
 	evictor.Go(func() {
-		if u.evictStalledUploads(queueCtx, name); errors.Is(context.Cause(queueCtx), errQueueTimeout) {
-			cancel(errQueueTimeout)
+		if u.evictStalledUploads(queueCtx, name); errors.Is(context.Cause(queueCtx), timeoutErr) {
+			cancel(timeoutErr)
 		}
 	})
 	body := newBodyReader(w, r.Body, streamIdleTimeout)

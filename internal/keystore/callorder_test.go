@@ -186,3 +186,37 @@ func TestSyncMarkerIsReplacedBeforeLaterCallsSucceed(t *testing.T) {
 	_, err = store.PlanSyncAttempt(t.Context(), streamKeys(keys), SyncAttempt{ID: "first", IsRestart: true})
 	require.ErrorIs(t, err, ErrSyncStartLost)
 }
+
+func TestAdditionsRunConcurrentlyButNotPastReplacement(t *testing.T) {
+	runWithStore(t, func(t *testing.T, _ *faultyDisk, store *Store, keys [][]byte) {
+		startAddition := func(added iter.Seq2[[]byte, error]) <-chan error {
+			result := make(chan error, 1)
+			go func() {
+				_, err := store.PutDataset(t.Context(), "a", added, DatasetOptions{})
+				result <- err
+			}()
+			time.Sleep(time.Minute)
+			return result
+		}
+		resume := make(chan struct{})
+		stalled := startAddition(stallAfter(keys[500:700], resume))
+		concurrent := startAddition(streamKeys(keys[650:800]))
+		require.Len(t, concurrent, 1)
+		close(resume)
+		require.NoError(t, errors.Join(<-concurrent, <-stalled))
+		requireKeys(t, store, keys[:800])
+		for dataset, err := range store.ListDatasets() {
+			require.NoError(t, err)
+			require.Equal(t, Dataset{Name: "a", Keys: 300}, dataset)
+		}
+
+		resume = make(chan struct{})
+		stalled = startAddition(stallAfter(keys[800:810], resume))
+		replacement := startReplacement(t.Context(), store, streamKeys(keys[500:510]))
+		last := startAddition(streamKeys(keys[510:520]))
+		require.Empty(t, last)
+		close(resume)
+		require.NoError(t, errors.Join(<-stalled, <-replacement, <-last))
+		requireKeys(t, store, keys[:520])
+	})
+}

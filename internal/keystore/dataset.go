@@ -49,7 +49,8 @@ type DatasetResult struct {
 }
 
 // PutDataset makes the dataset name hold keys, and creates it if needed. keys may reuse their memory.
-// They are committed in batches. Calls for one name run in the order of their arrival, and a later RemoveDataset
+// They are committed in batches. Calls for one name run in the order of their arrival, except that consecutive additions
+// run concurrently, because their order does not affect the keys. A later RemoveDataset
 // fails the call with ErrDatasetRemoved. Neither Close nor, once ctx has ended, a later call waits for keys.
 func (s *Store) PutDataset(ctx context.Context, name string, keys iter.Seq2[[]byte, error], options DatasetOptions) (DatasetResult, error) {
 	if name == "" || max(len(name), len(options.Version)) > MaxNameLength {
@@ -57,22 +58,33 @@ func (s *Store) PutDataset(ctx context.Context, name string, keys iter.Seq2[[]by
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	result, err := s.writeDataset(ctx, s.datasetLocks.enqueueWrite(name, cancel), keys, options)
+	write := s.addToDataset
+	if options.Replace {
+		write = s.replaceDataset
+	}
+	result, err := write(ctx, s.datasetLocks.enqueueWrite(name, !options.Replace, cancel), keys, options)
 	if cause := context.Cause(ctx); err != nil && errors.Is(cause, ErrDatasetRemoved) {
 		err = cause
 	}
 	return result, err
 }
 
-func (s *Store) writeDataset(ctx context.Context, ticket *nameTicket, keys iter.Seq2[[]byte, error], options DatasetOptions) (DatasetResult, error) {
+func (s *Store) addToDataset(ctx context.Context, ticket *nameTicket, keys iter.Seq2[[]byte, error], options DatasetOptions) (DatasetResult, error) {
+	w := &datasetWriter{store: s, name: ticket.name, options: options, access: newRevocableAccess(ctx, func() { s.datasetLocks.releaseTicket(ticket) })}
+	defer w.access.release()
+	err := cmp.Or(ticket.waitForTurn(ctx), s.checkOpen())
+	if err == nil {
+		err = w.writeKeys(ctx, keys)
+	}
+	return w.result, err
+}
+
+func (s *Store) replaceDataset(ctx context.Context, ticket *nameTicket, keys iter.Seq2[[]byte, error], options DatasetOptions) (DatasetResult, error) {
 	previous, unlock, err := s.lockDataset(ctx, ticket)
 	if err != nil {
 		return DatasetResult{}, err
 	}
-	w := &datasetWriter{store: s, name: ticket.name, options: options, current: previous}
-	if options.Replace || previous.id == 0 {
-		w.replaced, w.current = previous, generation{id: s.catalog.claimNewID(), startCommit: s.view.Load().sequence}
-	}
+	w := &datasetWriter{store: s, name: ticket.name, options: options, current: s.claimNewGeneration(), replaced: previous}
 	currentID := w.current.id
 	w.access = newRevocableAccess(ctx, func() { s.catalog.releaseID(currentID); unlock() })
 	defer w.access.release()
@@ -82,11 +94,15 @@ func (s *Store) writeDataset(ctx context.Context, ticket *nameTicket, keys iter.
 			return err
 		})
 	}
-	if err == nil && options.Replace {
+	if err == nil {
 		// Earlier content of this dataset may remain from an interrupted call.
 		err = s.FinishRemovals(ctx)
 	}
 	return w.result, err
+}
+
+func (s *Store) claimNewGeneration() generation {
+	return generation{id: s.catalog.claimNewID(), startCommit: s.view.Load().sequence}
 }
 
 // datasetWriter is one call of PutDataset.
@@ -94,7 +110,7 @@ type datasetWriter struct {
 	store   *Store
 	name    string
 	options DatasetOptions
-	// access covers the lock of name and the claims of the generations.
+	// access covers the lock of name, and a replacement's claims of the generations.
 	access *revocableAccess
 	// current gets the keys. replaced becomes garbage with the last batch, unless it is zero.
 	current, replaced generation
@@ -124,7 +140,7 @@ func (w *datasetWriter) writeKeys(ctx context.Context, keys iter.Seq2[[]byte, er
 // commitBatch commits keys with their manifest and the generation's row. Until its last batch a replacement is garbage, so a crash undoes it.
 func (w *datasetWriter) commitBatch(ctx context.Context, keys Page, isLast bool) error {
 	var next, replaced generation
-	r := &request{lookup: lookup{keys: keys.sortDistinct()}, operation: holdKeys, generation: w.current.id, admit: w.options.Admit, release: w.options.Release}
+	r := &request{lookup: lookup{keys: keys.sortDistinct()}, operation: holdKeys, admit: w.options.Admit, release: w.options.Release}
 	r.appendRows = func(c *commit) {
 		next, replaced = w.current, w.replaced
 		for positions := range slices.Chunk(r.heldPositions, maxManifestPositions) {
@@ -145,12 +161,33 @@ func (w *datasetWriter) commitBatch(ctx context.Context, keys Page, isLast bool)
 		}
 	}
 	w.store.waitForFlushes(ctx, r.keys)
-	if err := w.access.runStep(func() error { return w.store.submitRequest(ctx, r) }); err != nil {
+	if err := w.access.runStep(func() error { return w.submitBatch(ctx, r) }); err != nil {
 		return err
 	}
 	w.current, w.replaced = next, replaced
 	w.result = DatasetResult{Keys: int64(next.keyCount), Added: w.result.Added + int64(r.counts.Changed), Denied: w.result.Denied + int64(r.counts.Denied)}
 	return nil
+}
+
+// submitBatch commits r to the current generation. An addition reads that first, because another addition may have changed it.
+func (w *datasetWriter) submitBatch(ctx context.Context, r *request) error {
+	s := w.store
+	if !w.options.Replace {
+		found, unlock, err := s.lockDataset(ctx, s.batchLocks.enqueueWrite(w.name, false, nil))
+		if err != nil {
+			return err
+		}
+		defer unlock()
+		if w.current.id != 0 && found.id != w.current.id {
+			return fmt.Errorf("%w: the row of dataset %q was lost during the addition", ErrCorrupt, w.name)
+		}
+		if w.current = found; found.id == 0 {
+			w.current = s.claimNewGeneration()
+			defer s.catalog.releaseID(w.current.id)
+		}
+	}
+	r.generation = w.current.id
+	return s.submitRequest(ctx, r)
 }
 
 // RemoveDataset drops the dataset name, and removes the keys that nothing else holds. Once its first
@@ -186,7 +223,7 @@ func (s *Store) RemoveDataset(ctx context.Context, name string) (result DatasetR
 // lockDataset waits for the turn of ticket, and returns and claims the generation of its name, which is zero
 // if it has none. unlock, or an error, releases ticket.
 func (s *Store) lockDataset(ctx context.Context, ticket *nameTicket) (found generation, unlock func(), err error) {
-	unlockName := func() { s.datasetLocks.releaseTicket(ticket) }
+	unlockName := func() { ticket.locks.releaseTicket(ticket) }
 	if err = cmp.Or(ticket.waitForTurn(ctx), s.checkOpen()); err == nil {
 		err = s.loadCatalog()
 	}

@@ -13,24 +13,29 @@ var ErrDatasetRemoved = errors.New("a later call has removed the dataset")
 // nameLocks is a first-in, first-out lock for each name. It is safe for concurrent use.
 type nameLocks struct {
 	mutex sync.Mutex
-	// queues holds the tickets of each name in the order of their arrival. The first one has the lock.
+	// queues holds the tickets of each name in the order of their arrival. The first one has the lock,
+	// and if that is shared, so have the shared ones that directly follow it.
 	queues map[string][]*nameTicket
 }
 
 // nameTicket is the entry of one call in the queue of a name.
 type nameTicket struct {
-	name string
-	// granted is closed once the ticket has the lock.
-	granted chan struct{}
+	locks *nameLocks
+	name  string
+	// isShared lets the ticket have the lock together with other shared ones.
+	isShared bool
+	// granted is closed, and isGranted set, once the ticket has the lock. nameLocks.mutex guards isGranted.
+	granted   chan struct{}
+	isGranted bool
 	// cancel is nil for a removal, and for a write that one has cancelled. nameLocks.mutex guards it.
 	cancel context.CancelCauseFunc
 }
 
-// enqueueWrite returns the ticket of a write. A later removal calls cancel with ErrDatasetRemoved.
-func (l *nameLocks) enqueueWrite(name string, cancel context.CancelCauseFunc) *nameTicket {
+// enqueueWrite returns the ticket of a write. A later removal calls cancel, unless that is nil, with ErrDatasetRemoved.
+func (l *nameLocks) enqueueWrite(name string, isShared bool, cancel context.CancelCauseFunc) *nameTicket {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.appendTicket(name, cancel)
+	return l.appendTicket(name, isShared, cancel)
 }
 
 // enqueueRemoval cancels the earlier writes of name, and returns the ticket of a removal.
@@ -43,19 +48,30 @@ func (l *nameLocks) enqueueRemoval(name string) (ticket *nameTicket, hasCancelle
 			earlier.cancel, hasCancelledWrite = nil, true
 		}
 	}
-	return l.appendTicket(name, nil), hasCancelledWrite
+	return l.appendTicket(name, false, nil), hasCancelledWrite
 }
 
 // appendTicket adds a ticket to the queue of name. The caller holds the mutex.
-func (l *nameLocks) appendTicket(name string, cancel context.CancelCauseFunc) *nameTicket {
+func (l *nameLocks) appendTicket(name string, isShared bool, cancel context.CancelCauseFunc) *nameTicket {
 	if l.queues == nil {
 		l.queues = map[string][]*nameTicket{}
 	}
-	ticket := &nameTicket{name: name, granted: make(chan struct{}), cancel: cancel}
-	if l.queues[name] = append(l.queues[name], ticket); len(l.queues[name]) == 1 {
-		close(ticket.granted)
-	}
+	ticket := &nameTicket{locks: l, name: name, isShared: isShared, granted: make(chan struct{}), cancel: cancel}
+	l.queues[name] = append(l.queues[name], ticket)
+	grantTickets(l.queues[name])
 	return ticket
+}
+
+// grantTickets gives the lock to the tickets at the start of queue. The caller holds nameLocks.mutex.
+func grantTickets(queue []*nameTicket) {
+	for index, ticket := range queue {
+		if index > 0 && (!ticket.isShared || !queue[0].isShared) {
+			return
+		} else if !ticket.isGranted {
+			ticket.isGranted = true
+			close(ticket.granted)
+		}
+	}
 }
 
 // releaseTicket removes ticket from its queue, and passes the lock on if ticket had it. It is called once for each ticket.
@@ -66,9 +82,8 @@ func (l *nameLocks) releaseTicket(ticket *nameTicket) {
 	queue := slices.Delete(l.queues[ticket.name], index, index+1)
 	if l.queues[ticket.name] = queue; len(queue) == 0 {
 		delete(l.queues, ticket.name)
-	} else if index == 0 {
-		close(queue[0].granted)
 	}
+	grantTickets(queue)
 }
 
 func (t *nameTicket) waitForTurn(ctx context.Context) error {

@@ -117,7 +117,9 @@ type Store struct {
 	// cleanupLock is held during FinishRemovals.
 	cleanupLock  lock
 	datasetLocks nameLocks
-	syncMarker   syncMarker
+	// batchLocks orders the commits of the additions that share a lock of datasetLocks.
+	batchLocks nameLocks
+	syncMarker syncMarker
 	// snapshotMutex keeps a flush from dropping runs between the two steps of Snapshot.
 	snapshotMutex sync.Mutex
 
