@@ -6,9 +6,13 @@
 
 **Cause.** Every such prefix of a list or a CAR v1 file is itself valid: neither has a length or an end marker.
 
-**Fix.** Open. No reader can tell the two apart, since the bytes are the same. Gzip and CAR v2 do show the cut. The one further evidence is a root without its block, which also occurs in
-valid parts of a DAG. `dataset sync` therefore refuses such a file only if its dataset would shrink. `sync` and `dataset replace` do not use it yet.
+**Fix, in part.** Gzip and CAR v2 show the cut. The one further evidence is a root without its block, which also occurs in valid parts of a DAG, so the commands ask the node.
+`dataset sync` and `dataset replace` refuse such a file if its dataset would shrink. `sync` refuses it if the input has fewer keys than it replaces, or if that root is saved. A root that another argument has is not missing.
 
-**Cost.** None.
+**Open, with no fix possible.** A cut list, and a cut CAR v1 file whose root comes first, are byte for byte a complete input of fewer keys, which must be accepted.
 
-**Test.** The expected failure `TestListCutBetweenLinesIsRefused`.
+**Rejected on paper.** Refusing every file without its root would break the parts of a split DAG. A dry run before the sync would need a second pass, which a pipe does not allow.
+
+**Cost.** The two commands look each key up among the first 50,000; not measured. A valid part that is meant to shrink the keys needs `--allow-shrink`.
+
+**Tests.** `TestSyncRefusesCARWithoutItsRootOnlyWithEvidence`, `TestReplacementByCARWithoutItsRootShrinksNoDataset`. `TestListCutBetweenLinesIsRefused` is an expected failure.

@@ -48,6 +48,10 @@ func newDatasetWriteCommand(name, summary string, replaces bool) *cobra.Command 
 	}
 	options := keysweep.DatasetOptions{Replace: replaces}
 	command.Flags().BoolVar(&options.AllowEmpty, "allow-empty", false, "accept a file without keys")
+	var allowShrink bool
+	if replaces {
+		command.Flags().BoolVar(&allowShrink, "allow-shrink", false, "accept a CAR file that lacks its root's block and shrinks the dataset")
+	}
 	addRootsOnlyFlag(command)
 	return newClientCommand(command, func(command *cobra.Command, client *apiclient.Client, args []string) error {
 		input, err := newInput(command, args[1:])
@@ -62,13 +66,19 @@ func newDatasetWriteCommand(name, summary string, replaces bool) *cobra.Command 
 		if canReread != nil {
 			retryTimeout = defaultRetryTimeout
 		}
+		keys := input.readKeys(progress)
+		if replaces && !allowShrink {
+			keys = input.readCheckedKeys(progress, func(keyCount int64, missing missingRoots) error {
+				return checkReplacedDataset(command.Context(), client, args[0], keyCount, missing)
+			})
+		}
 		var result keysweep.DatasetResult
 		uploader := allowRereads(client, input, progress)
 		err = retryOverloaded(command.Context(), retryTimeout, progress.reportRetry, func() (err error) {
 			if canReread != nil && !canReread() {
 				return newExitError(exitUsage, "an input file has changed since the command started")
 			}
-			result, err = uploader.PutDataset(command.Context(), args[0], delayEndOfInput(input.readKeys(progress)), options)
+			result, err = uploader.PutDataset(command.Context(), args[0], delayEndOfInput(keys), options)
 			return err
 		})
 		progress.clearLine()

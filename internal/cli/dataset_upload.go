@@ -24,28 +24,24 @@ type fileError struct{ error }
 func (s *directorySync) readFile(file *carFile, onRoot func(multihash.Multihash), onEnd func(keyCount int64)) keyinput.Stream {
 	return func(yield func(multihash.Multihash, error) bool) {
 		var missingRootErr error
-		options := keyinput.Options{RootsOnly: s.rootsOnly, OnRoot: onRoot, OnMissingRoot: func(err error) error { missingRootErr = err; return nil }}
-		// To bound memory, only repeats of the first maxBufferedKeys distinct keys are left out of keyCount.
-		isCounted, keyCount, isEmpty := map[string]bool{}, int64(0), true
+		options := keyinput.Options{RootsOnly: s.rootsOnly, OnRoot: onRoot, OnMissingRoot: func(_ multihash.Multihash, err error) { missingRootErr = err }}
+		counter, isEmpty := keyCounter{}, true
 		for key, err := range keyinput.ReadFile(file.path, options) {
 			if err != nil {
 				yield(nil, fileError{err})
 				return
 			}
-			if isEmpty = false; key[0] != multihash.IDENTITY && !isCounted[string(key)] {
-				if keyCount++; len(isCounted) < maxBufferedKeys {
-					isCounted[string(key)] = true
-				}
-			}
-			if !yield(key, nil) {
+			counter.addKey(key)
+			if isEmpty = false; !yield(key, nil) {
 				return
 			}
 		}
+		keyCount := counter.keyCount
 		droppedCount := file.dataset.Keys - keyCount
 		if s.switchesToRoots(file) {
 			droppedCount = 0
 		}
-		counts := fmt.Sprintf("it has %s and its dataset %s; if it is complete, use --allow-shrink", formatCount(keyCount, "key"), formatNumber(file.dataset.Keys))
+		counts := describeShrink(keyCount, file.dataset.Keys)
 		switch {
 		case isEmpty: // A CAR file may have only identity blocks, but a file without any block is probably incomplete.
 			yield(nil, fileError{keysweep.ErrSyncEmpty})

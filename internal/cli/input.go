@@ -38,9 +38,10 @@ type input struct {
 	allowTruncated bool
 	// refuseEmptyFiles makes an argument without keys an error.
 	refuseEmptyFiles bool
-	// rootsOnly and onRoot are passed to keyinput.Options.
-	rootsOnly bool
-	onRoot    func(multihash.Multihash)
+	// rootsOnly, onRoot and onMissingRoot are passed to keyinput.Options.
+	rootsOnly     bool
+	onRoot        func(multihash.Multihash)
+	onMissingRoot func(root multihash.Multihash, err error)
 }
 
 // addRootsOnlyFlag adds the flag that newInput reads.
@@ -146,6 +147,11 @@ func (in *input) readArgument(argument string, progress *progress) keyinput.Stre
 		return keyinput.NewStream(key)
 	}
 	options := keyinput.Options{RootsOnly: in.rootsOnly, OnRoot: in.onRoot}
+	if in.onMissingRoot != nil {
+		options.OnMissingRoot = func(root multihash.Multihash, err error) {
+			in.onMissingRoot(root, fmt.Errorf("%s: %w", getInputName(argument), err))
+		}
+	}
 	printLine := func(line string) { fmt.Fprintln(in.stderr, line) }
 	if progress != nil {
 		options.OnProgress = func(byteCount int64) { progress.addCompleted(int(byteCount)) }

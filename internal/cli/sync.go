@@ -44,7 +44,13 @@ interrupted before the input ends, nothing changes.
 		// A failed export leaves an empty file, which the other files would hide from the node's guards.
 		input.refuseEmptyFiles = !options.AllowEmpty && len(args) > 1
 		progress := newProgress(command, input.byteCount, unitBytes)
-		result, err := allowRereads(client, input, progress).Sync(command.Context(), delayEndOfInput(input.readKeys(progress)), options)
+		keys := input.readKeys(progress)
+		if !options.AllowShrink && !*allowTruncated {
+			keys = input.readCheckedKeys(progress, func(keyCount int64, missing missingRoots) error {
+				return checkSyncedKeys(command.Context(), client, keyCount, missing)
+			})
+		}
+		result, err := allowRereads(client, input, progress).Sync(command.Context(), delayEndOfInput(keys), options)
 		progress.clearLine()
 		if err != nil {
 			return explainSyncError(err)

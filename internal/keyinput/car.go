@@ -86,7 +86,7 @@ func visitCAR(input source, options Options, visit func(multihash.Multihash) err
 	}
 	for _, root := range header.Roots {
 		if !hasBlock[string(root.Hash())] && !isPlaceholderRoot(root) {
-			return options.OnMissingRoot(fmt.Errorf("%w %s; %w", ErrMissingRoot, root, ErrTruncated))
+			options.OnMissingRoot(root.Hash(), fmt.Errorf("%w %s; %w", ErrMissingRoot, root, ErrTruncated))
 		}
 	}
 	return nil

@@ -34,9 +34,9 @@ type Options struct {
 	MaxTextBytes int64
 	// OnRoot is called just before a key is yielded that is a root of its CAR file.
 	OnRoot func(multihash.Multihash)
-	// OnMissingRoot is called at the end of a CAR v1 file that lacks a root's block, with an error that wraps ErrTruncated.
-	// Such a file is truncated, or one part of a DAG. The result, unless nil, is the stream's error.
-	OnMissingRoot func(error) error
+	// OnMissingRoot is called at the end of a CAR v1 file for each root whose block it lacks, with an error that wraps ErrTruncated.
+	// Such a file is truncated, or one part of a DAG.
+	OnMissingRoot func(root multihash.Multihash, err error)
 	// OnProgress is called with the number of further bytes that were read or skipped.
 	OnProgress func(byteCount int64)
 	// OnIgnoredLines is called at the end of a text that has such lines.

@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/multiformats/go-multihash"
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/apitest"
+	"github.com/keysweep/keysweep/internal/keyinput"
+)
+
+// writeCARWithoutRoot returns the path of a CAR v1 file whose root is keys[0], and which has the blocks of the other keys.
+func writeCARWithoutRoot(t *testing.T, keys []multihash.Multihash) string {
+	path := filepath.Join(t.TempDir(), "part.car")
+	apitest.WriteCAR(t, path, keys, 1, true)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	const sectionSize = 38
+	start := len(content) - len(keys)*sectionSize
+	require.NoError(t, os.WriteFile(path, slices.Delete(content, start, start+sectionSize), 0o600))
+	return path
+}
+
+func TestSyncRefusesCARWithoutItsRootOnlyWithEvidence(t *testing.T) {
+	node, keys := apitest.StartAnnouncer(t, nil), apitest.NewKeys(30)
+	serveFakeNode(t, node)
+	require.NoError(t, node.Provide(t.Context(), keys[:10]...))
+	part, root := writeCARWithoutRoot(t, keys[:5]), keyinput.FormatKey(keys[0])
+	newVersion := writeCARWithoutRoot(t, slices.Concat(keys[29:], keys[:5]))
+	requireResult(t, runCommand(t, "", "sync", newVersion), exitUsage, "lacks the block of its root", "has 5 keys and replaces 10", "--allow-truncated")
+	requireResult(t, runCommand(t, "", "sync", "--dry-run", newVersion), exitUsage, "lacks the block of its root")
+	requireResult(t, runCommand(t, apitest.FormatLines(keys[10:]), "sync", part, "-"), exitUsage, part, "has that root saved")
+	requireNodeKeys(t, node, keys[:10])
+
+	for _, arguments := range [][]string{{root, part}, {part, root}, {"--allow-shrink", part}, {"--allow-truncated", part}} {
+		requireResult(t, runCommand(t, "", append([]string{"sync", "--dry-run"}, arguments...)...), 0)
+	}
+	require.NoError(t, node.Remove(t.Context(), slices.Concat(keys[:1], keys[5:10])...))
+	requireResult(t, runCommand(t, apitest.FormatLines(keys[10:]), "dataset", "add", "other"), 0)
+	requireResult(t, runCommand(t, "", "sync", part), 0, "removed 0, unchanged 4")
+}
+
+func TestReplacementByCARWithoutItsRootShrinksNoDataset(t *testing.T) {
+	node, keys := apitest.StartAnnouncer(t, nil), apitest.NewKeys(10)
+	serveFakeNode(t, node)
+	part := writeCARWithoutRoot(t, keys[:5])
+	requireResult(t, runCommand(t, apitest.FormatLines(keys), "dataset", "replace", "tree"), 0)
+	requireResult(t, runCommand(t, "", "dataset", "replace", "tree", part), exitUsage, "lacks the block of its root", "it has 4 keys and its dataset 10")
+	requireNodeKeys(t, node, keys)
+	requireResult(t, runCommand(t, "", "dataset", "replace", "tr", part), 0, "has 4 keys")
+	requireResult(t, runCommand(t, "", "dataset", "replace", "--allow-shrink", "tree", part), 0, "removed 6")
+}
