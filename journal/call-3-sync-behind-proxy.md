@@ -6,6 +6,8 @@
 - **Fix.** The client starts the sync with a request without a body, before it reads any input, and then sends the input under that sync's ID.
   It renews the sync every 4 s, and the node drops one that has had neither input nor a renewal for 20 s.
 - **Rejected on paper.** A start request that stays open would meet the proxy's read timeout. Letting a new sync displace a waiting one would let a dry run fail a real sync.
-- **Limit.** The single request `POST /v1/sync` cannot start before it arrives. Other clients behind such a proxy need the same steps.
+- **Open for the single request `POST /v1/sync`, with no fix possible.** Take a provide that is confirmed while the proxy buffers the sync, and one that is confirmed just before a short sync starts.
+  The node receives the same bytes at the same times in both cases, but must keep the key in the first and remove it in the second. nginx adds no time of arrival, and refusing
+  every sync that may have passed a proxy would break the documented request. Such clients need the steps above, or `proxy_request_buffering off` with `proxy_http_version 1.1`.
 - **Cost.** One more round trip. A client that is killed before its input arrives blocks other syncs for up to 20 s. `keysweep sync` needs a node that has the new routes.
-- **Tests.** `TestSyncBehindBufferingProxyUndoesNoCall`, `TestStartedSyncLastsWhileItIsRenewed`.
+- **Tests.** `TestSyncBehindBufferingProxyUndoesNoCall`, `TestStartedSyncLastsWhileItIsRenewed`. `TestPlainSyncBehindBufferingProxyUndoesNoProvide` is an expected failure.

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"io"
+	"net"
 	"net/http"
 	"slices"
 )
@@ -9,7 +10,7 @@ import (
 const (
 	// EndMarkerHeader is "true" in a request for a listing that ends with EndMarker, and in its response.
 	EndMarkerHeader = "Keysweep-End-Marker"
-	// EndMarker is the last line of a complete listing. Behind a proxy that speaks HTTP/1.0 to the node, nothing else proves that.
+	// EndMarker is the last line of a complete listing. Unlike the end of the response, it does not depend on a proxy.
 	EndMarker = "# end\n"
 )
 
@@ -19,14 +20,35 @@ func IsListingPath(path string) bool { return slices.Contains(listingPaths, path
 // newListingHandler returns the handler of a listing that writeListing writes.
 func newListingHandler(writeListing handlerFunc) handlerFunc {
 	return limitConcurrency(maxConcurrentListings, func(w http.ResponseWriter, r *http.Request) error {
-		if r.Header.Get(EndMarkerHeader) != "true" {
-			return writeListing(w, r)
+		hasMarker := r.Header.Get(EndMarkerHeader) == "true"
+		if hasMarker {
+			w.Header().Set(EndMarkerHeader, "true")
 		}
-		w.Header().Set(EndMarkerHeader, "true")
-		err := writeListing(w, r)
-		if err == nil {
-			_, _ = io.WriteString(w, EndMarker) // An error means that the client is gone.
-		}
-		return err
+		return resetUnlessComplete(w, r, func() error {
+			err := writeListing(w, r)
+			if err == nil && hasMarker {
+				_, _ = io.WriteString(w, EndMarker) // An error means that the client is gone.
+			}
+			return err
+		})
 	})
+}
+
+// resetUnlessComplete makes an HTTP/1.0 connection end with a reset if writeResponse panics or the process dies within it.
+// A close is the regular end of such a response, so a proxy would pass the partial listing on as complete.
+func resetUnlessComplete(w http.ResponseWriter, r *http.Request, writeResponse func() error) error {
+	attached, _ := r.Context().Value(connectionKey{}).(attachedConnection)
+	socket, isTCP := attached.connection.(*net.TCPConn)
+	if !isTCP || r.ProtoAtLeast(1, 1) {
+		return writeResponse()
+	}
+	if err := socket.SetLinger(0); err != nil {
+		return err
+	}
+	err := writeResponse()
+	if err == nil && http.NewResponseController(w).Flush() != nil {
+		panic(http.ErrAbortHandler)
+	}
+	_ = socket.SetLinger(-1) // An error means that the connection is closed.
+	return err
 }
