@@ -131,10 +131,8 @@ func (a *Announcer) KeyStatus(ctx context.Context, key multihash.Multihash) (sta
 // buildKeyReport returns what the ledger shows of key, without the holders that reject it. The ledger counts a rejected key as acknowledged.
 func (o overlay) buildKeyReport(key multihash.Multihash, sequence ledger.Sequence) planner.KeyReport {
 	report := o.engine.GetKeyReport(keyspace.Locate(key), sequence)
-	if network, isWire := o.network.(*wire.Network); isWire {
-		report.Holders = slices.DeleteFunc(report.Holders, func(holder planner.Holder) bool { return network.RejectsKey(holder.ID, key) })
-		report.Findable = report.Findable && keyspace.IsFindable(len(report.Holders), report.ClosestCount)
-	}
+	report.Holders = slices.DeleteFunc(report.Holders, func(holder planner.Holder) bool { return wire.HasRejectedHash(key, holder.RejectedHashes) })
+	report.Findable = report.Findable && keyspace.IsFindable(len(report.Holders), report.ClosestCount)
 	return report
 }
 

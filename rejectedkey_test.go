@@ -2,7 +2,6 @@ package keysweep_test
 
 import (
 	"context"
-	"errors"
 	"testing"
 
 	dht "github.com/libp2p/go-libp2p-kad-dht"
@@ -14,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/expectfail"
 )
 
 func TestPeerThatRejectsAKeyIsNoHolder(t *testing.T) {
@@ -45,9 +43,6 @@ func TestPeerThatRejectsAKeyIsNoHolder(t *testing.T) {
 
 	require.NoError(t, announcer.Close())
 	announcer = startOnlineAnnouncer(t, h, config)
-	var violation error
-	if hasHolder() {
-		violation = errors.New("after a restart, the peer that rejected the key is its holder")
-	}
-	expectfail.Check(t, "PLAN-18", violation)
+	require.False(t, hasHolder(), "after a restart, the peer that rejected the key is its holder")
+	waitUntilFindable(t, announcer, accepted[0])
 }

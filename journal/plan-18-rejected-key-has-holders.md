@@ -6,8 +6,10 @@
 
 **Cause.** The sender acknowledges a rejected key so that the transfer goes on, and the ledger has no entry for single keys.
 
-**Fix.** Key status leaves out the peers whose profile shows that they reject the hash function, and [audits](plan-19-rejected-key-fails-audits.md) lower the coverage. **Still open:** profiles are not saved, so after a restart the status is wrong until the key is sent again.
+**Fix.** Key status leaves out the peers that reject the hash function, and [audits](plan-19-rejected-key-fails-audits.md) lower the coverage.
+A first fix read the sender's profiles, which are not saved, expire after a week and are published only when a session ends.
+Each chunk now reports the rejected hash functions with its progress, and they are checkpointed with the peer's ledger.
 
-**Cost.** A cache read for each holder; not measured.
+**Cost.** An optional field in the checkpoint. A ledger of an earlier version lacks it until the key is next sent.
 
-**Tests.** `TestPeerThatRejectsAKeyIsNoHolder`, whose last part is an expected failure.
+**Tests.** `TestPeerThatRejectsAKeyIsNoHolder`, which includes a restart.

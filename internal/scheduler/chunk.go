@@ -33,6 +33,8 @@ type Progress struct {
 	RecordCount int
 	// IsReconciled is set if they were renewed by digest, at which the peer deletes removed keys.
 	IsReconciled bool
+	// HashRejections is the result of transport.HashRejectionLister after the chunk, or nil.
+	HashRejections map[uint64]bool
 }
 
 // KeyLimit is the most keys of a peer's next chunk, or 0 without a limit.
