@@ -48,6 +48,9 @@ type model struct {
 	recordTime  time.Duration
 	isOffline   bool
 	addrsDigest uint64
+	// isDialRateEnforced delays each task until nextDial.
+	isDialRateEnforced bool
+	nextDial           time.Time
 	// events is sorted by time. running has the tasks that have not finished, with true if they are cancelled.
 	events  []event
 	running map[*planner.Task]bool
@@ -193,6 +196,16 @@ func (m *model) scheduleEvent(delay time.Duration, apply func()) {
 	m.events = slices.Insert(m.events, sort.Search(len(m.events), func(index int) bool { return m.events[index].at.After(at) }), event{at, apply})
 }
 
+// reserveDial returns the time until limits.DialRate admits the next task.
+func (m *model) reserveDial() time.Duration {
+	if !m.isDialRateEnforced {
+		return 0
+	}
+	delay := max(0, m.nextDial.Sub(m.now))
+	m.nextDial = m.now.Add(delay + time.Duration(float64(time.Second)/m.limits.DialRate))
+	return delay
+}
+
 func (m *model) poll() {
 	actions := m.planner.Poll()
 	if actions.Anchors != nil {
@@ -210,7 +223,7 @@ func (m *model) poll() {
 			}
 		}
 		m.running[task] = false
-		m.scheduleEvent(0, func() { m.startVisit(task) })
+		m.scheduleEvent(m.reserveDial(), func() { m.startVisit(task) })
 	}
 	if len(m.running) > m.limits.MaxSessions || actions.WakeAfter <= 0 {
 		m.t.Fatalf("%d tasks run at a limit of %d, and WakeAfter is %v", len(m.running), m.limits.MaxSessions, actions.WakeAfter)

@@ -174,10 +174,12 @@ func (p *Planner) assessNewKeys(state *peerState, recordCount float64) need {
 
 // lacksOnlySpares reports whether state has all keys of which it is one of the closest peers.
 func (p *Planner) lacksOnlySpares(state *peerState, difference ledger.Difference) bool {
-	if len(difference.New) > 0 || len(state.ledger) == 0 {
-		return false
-	}
-	return !p.backlog.Released().MayHaveKeys(difference.Missing.Intersect(p.table.Live().Assign(state.Position(), keyspace.ReplicaCount)), 0)
+	return len(difference.New) == 0 && len(state.ledger) > 0 && p.isOnlySpare(state, difference.Missing)
+}
+
+// isOnlySpare reports whether state is one of the closest peers of no released key in positions.
+func (p *Planner) isOnlySpare(state *peerState, positions keyspace.Set) bool {
+	return !p.backlog.Released().MayHaveKeys(positions.Intersect(p.table.Live().Assign(state.Position(), keyspace.ReplicaCount)), 0)
 }
 
 // getRenewalLead returns for how long before the age of one interval a record is renewed by a visit that happens anyway.
@@ -200,6 +202,9 @@ func (p *Planner) assessRenewal(state *peerState, difference ledger.Difference) 
 		n.notBefore = deadline.Add(p.config.Grace / 3)
 	}
 	switch {
+	case p.policy.AreDialsScarce && p.isOnlySpare(state, difference.Due):
+		// Each departure of a neighbour extends the assignment by positions whose entries may be old. Their deadline would cost a dial each time.
+		n.work = scheduler.Work{Kind: scheduler.Background, Deadline: max(deadline, state.dueSince.Add(p.periods.churn/2))}
 	case p.isSlow(state, n.recordCount):
 		n.work = scheduler.Work{Kind: scheduler.Background, Deadline: deadline.Add(p.config.Grace / 2)}
 	case p.clock.Now() < n.changesAt:
