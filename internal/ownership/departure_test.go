@@ -1,18 +1,22 @@
 package ownership
 
 import (
-	"fmt"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep/internal/expectfail"
 )
 
 func TestDepartureTimeoutIsWithinTheGraceOfAShortInterval(t *testing.T) {
-	const interval, grace = 66 * time.Second, 6 * time.Second
-	var violation error
-	if timeout := computePeriods(interval).departureTimeout; timeout > grace {
-		violation = fmt.Errorf("departureTimeout is %v, and the grace %v", timeout, grace)
-	}
-	expectfail.Check(t, "OWNER-23", violation)
+	runWithDHT(t, "two thirds have departed", 100, func(t *testing.T, network *fakeDHT) {
+		const interval, grace = 22 * time.Minute, 2 * time.Minute
+		network.interval = interval
+		node := network.startOwner(reachAll).restartAfterCrash(func(rank int) bool { return rank%3 == 0 })
+		time.Sleep(grace)
+		expectfail.Check(t, "OWNER-23", node.Check())
+		time.Sleep(interval / 4)
+		require.NoError(t, node.Check())
+	})
 }

@@ -88,6 +88,10 @@ func (g *gate) waitUntilDecided(ctx context.Context) error {
 	return g.waitUntil(ctx, func() bool { return g.isStale || g.checkReadLocked() == nil })
 }
 
+func (g *gate) waitUntilReadEnds(ctx context.Context) error {
+	return g.waitUntil(ctx, func() bool { return g.isStale || !errors.Is(g.checkReadLocked(), errReadPending) })
+}
+
 // waitUntil waits for condition, which it calls with the mutex held.
 func (g *gate) waitUntil(ctx context.Context, condition func() bool) error {
 	for {

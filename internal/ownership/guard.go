@@ -136,7 +136,7 @@ func Start(config Config) (*Guard, error) {
 		g.gate.pauseThreshold, g.gate.tickedAt = g.periods.silence/2, time.Now()
 		g.worker.Go(func() { g.watchForPauses(ctx) })
 		g.worker.Go(func() {
-			if g.WaitForRead(ctx); ctx.Err() == nil && errors.Is(g.Check(), ErrUnverified) {
+			if sleep(ctx, callTimeout) && errors.Is(g.Check(), ErrUnverified) {
 				config.Logger.Warn("node confirms and announces nothing", "error", g.Check())
 			}
 		})
@@ -202,13 +202,18 @@ func (g *Guard) Check() error {
 	return nil
 }
 
-// WaitForRead waits while Check returns ErrUnverified, for at most callTimeout.
+// WaitForRead waits while Check returns ErrUnverified, for at most callTimeout,
+// or until the end of a first lookup that takes at most lookupTimeout. Check gives the result.
 func (g *Guard) WaitForRead(ctx context.Context) {
-	if g.gate.checkRead() != nil {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		_ = g.gate.waitUntilDecided(ctx) // Check gives the result.
+	if g.gate.checkRead() == nil {
+		return
 	}
+	lookupCtx, cancelLookup := context.WithTimeout(ctx, lookupTimeout)
+	defer cancelLookup()
+	callCtx, cancelCall := context.WithTimeout(ctx, callTimeout)
+	defer cancelCall()
+	_ = g.gate.waitUntilReadEnds(lookupCtx)
+	_ = g.gate.waitUntilDecided(callCtx)
 }
 
 func (g *Guard) runLocked(ctx context.Context, action func() error) error {

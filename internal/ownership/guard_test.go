@@ -83,6 +83,8 @@ func (m *machine) Read(context.Context, bool, []peer.AddrInfo) (reading Reading,
 	return reading, err
 }
 
+func (*machine) MayQuorumHaveReturned(context.Context) bool { return true }
+
 func (m *machine) Publish(_ context.Context, witness Witness, _ bool) error {
 	return m.visitPeers(func(held *Witness) {
 		if compareWitnesses(witness, *held) >= 0 {

@@ -26,6 +26,7 @@ type fakeDHT struct {
 	t        *testing.T
 	identity crypto.PrivKey
 	peers    []peer.AddrInfo
+	interval time.Duration
 
 	mutex  sync.Mutex
 	values map[int][]byte
@@ -33,6 +34,9 @@ type fakeDHT struct {
 	hasEmptyTables bool
 	// refusingCount is how many of the closest peers store no value.
 	refusingCount int
+	// isLying tells whether the peer of a rank names invented peers, which are closer than all others. It may be nil.
+	isLying  func(rank int) bool
+	invented []peer.AddrInfo
 }
 
 // runWithDHT runs test in virtual time, on a network whose most distant peer is the bootstrap peer.
@@ -44,14 +48,15 @@ func runWithDHT(t *testing.T, name string, peerCount int, test func(t *testing.T
 			require.NoError(t, err)
 			codec, err := newRecordCodec(identity)
 			require.NoError(t, err)
-			network := &fakeDHT{t: t, identity: identity, values: map[int][]byte{}}
-			for index := range peerCount {
+			network := &fakeDHT{t: t, identity: identity, interval: 22 * time.Hour, values: map[int][]byte{}}
+			for index := range peerCount + keyspace.ReplicaCount {
 				network.peers = append(network.peers, peer.AddrInfo{ID: peer.ID(fmt.Sprintf("\x12\x20%032d", index))})
 			}
 			position := keyspace.Locate(codec.name.RoutingKey())
 			slices.SortFunc(network.peers, func(a, b peer.AddrInfo) int {
 				return cmp.Compare(keyspace.Locate([]byte(a.ID))^position, keyspace.Locate([]byte(b.ID))^position)
 			})
+			network.invented, network.peers = network.peers[:keyspace.ReplicaCount], network.peers[keyspace.ReplicaCount:]
 			test(t, network)
 		})
 	})
@@ -62,9 +67,9 @@ type dhtMachine struct {
 	*machine
 	network *fakeDHT
 	// isReachable and getLatency take a rank.
-	isReachable  func(int) bool
-	getLatency   func(int) time.Duration
-	requestCount int
+	isReachable                func(int) bool
+	getLatency                 func(int) time.Duration
+	requestCount, failureCount int
 	// livePeers is the peer table, and retiredPeers the further bootstrap peers, whose rank is -1.
 	livePeers, retiredPeers []peer.AddrInfo
 }
@@ -77,7 +82,7 @@ func (n *fakeDHT) attachMachine(disk *machine) *dhtMachine {
 	var err error
 	m.registry, err = NewRegistry(m, n.identity, func(keyspace.Position) (live, bootstrap []peer.AddrInfo) {
 		return m.livePeers, slices.Concat(n.peers[len(n.peers)-1:], m.retiredPeers)
-	}, 22*time.Hour)
+	}, n.interval)
 	require.NoError(n.t, err)
 	return m
 }
@@ -129,8 +134,10 @@ func (m *dhtMachine) sendRequest(ctx context.Context, target peer.AddrInfo, hand
 		return ctx.Err()
 	}
 	m.network.update(func() {
-		if err = errors.New("connection refused"); m.isReachable(rank) && !m.isOffline.Load() {
+		if err = errors.New("connection refused"); rank >= 0 && m.isReachable(rank) && !m.isOffline.Load() {
 			err = handle(rank)
+		} else {
+			m.failureCount++
 		}
 	})
 	return err
@@ -141,6 +148,9 @@ func (m *dhtMachine) GetValue(ctx context.Context, target peer.AddrInfo, _ []byt
 		if value = m.network.values[rank]; !m.network.hasEmptyTables {
 			others := slices.Delete(slices.Clone(m.network.peers), rank, rank+1)
 			reply.Closer = others[:min(len(others), keyspace.ReplicaCount)]
+		}
+		if m.network.isLying != nil && m.network.isLying(rank) {
+			reply.Closer = m.network.invented
 		}
 		return nil
 	})

@@ -30,13 +30,47 @@ type responses struct {
 	answered  map[peer.ID]peer.AddrInfo
 	// named holds the peers that answered, and those in their replies.
 	named map[peer.ID]bool
+	// replies holds the peers in the reply of each peer that answered.
+	replies map[peer.ID][]peer.ID
+	// failed holds the peers of which every query has failed.
+	failed map[peer.ID]peer.AddrInfo
+}
+
+// listCredibleNames returns the peers that answered, and those in their replies. A peer can invent
+// others, so it omits the third of the replies that name the most peers that did not answer.
+func (r responses) listCredibleNames() []peer.ID {
+	names := slices.Collect(maps.Keys(r.answered))
+	slices.SortFunc(names, func(a, b peer.ID) int {
+		return cmp.Or(cmp.Compare(r.countUnanswered(r.replies[b]), r.countUnanswered(r.replies[a])), cmp.Compare(a, b))
+	})
+	for _, responder := range names[len(names)/3:] {
+		names = append(names, r.replies[responder]...)
+	}
+	return names
+}
+
+// hasMajorityOfWitnesses reports whether most of ids, and most of the first
+// heartbeatCount of them that have not failed, have returned a witness.
+func (r responses) hasMajorityOfWitnesses(ids []peer.ID, heartbeatCount int) bool {
+	hasMajority := func(ids []peer.ID) bool {
+		return 2*len(slices.DeleteFunc(slices.Clone(ids), func(id peer.ID) bool { return r.witnesses[id].Version == 0 })) > len(ids)
+	}
+	remaining := slices.DeleteFunc(slices.Clone(ids), func(id peer.ID) bool { return r.failed[id].ID != "" })
+	return hasMajority(ids) && hasMajority(remaining[:min(len(remaining), heartbeatCount)])
+}
+
+// isSufficient reports whether an unfinished lookup has the latest witness, whatever its pending queries return.
+func (r responses) isSufficient(seeds, holders []peer.AddrInfo, heartbeatCount int) bool {
+	return r.computeQuorum(seeds, holders, heartbeatCount) == quorumMajority &&
+		r.hasMajorityOfWitnesses(peer.AddrInfosToIDs(holders), heartbeatCount) &&
+		r.hasMajorityOfWitnesses(r.selectClosest(r.listCredibleNames()), heartbeatCount)
 }
 
 // computeQuorum grades a lookup that started from seeds. holders is the result of the last lookup
 // with a majority, closest first, of which the first heartbeatCount get every publication.
 func (r responses) computeQuorum(seeds, holders []peer.AddrInfo, heartbeatCount int) quorum {
-	closest := r.selectClosest(slices.Collect(maps.Keys(r.named)))
-	if r.gradeAnswers(closest) == quorumNone {
+	closest := r.selectClosest(r.listCredibleNames())
+	if r.gradeAnswers(closest) == quorumNone && !r.hasMajorityOfWitnesses(peer.AddrInfosToIDs(holders), heartbeatCount) {
 		return quorumNone
 	}
 	// A peer that has just restarted names no others, as if it were the whole network.
@@ -55,14 +89,17 @@ func (r responses) computeQuorum(seeds, holders []peer.AddrInfo, heartbeatCount 
 	return max(quorumMinority, r.gradeAnswers(closest), r.gradeAnswers(expected))
 }
 
-func (r responses) gradeAnswers(ids []peer.ID) quorum {
-	answerCount := 0
+func (r responses) countUnanswered(ids []peer.ID) (unansweredCount int) {
 	for _, id := range ids {
-		if _, hasAnswered := r.answered[id]; hasAnswered {
-			answerCount++
+		if _, hasAnswered := r.answered[id]; !hasAnswered {
+			unansweredCount++
 		}
 	}
-	switch {
+	return unansweredCount
+}
+
+func (r responses) gradeAnswers(ids []peer.ID) quorum {
+	switch answerCount := len(ids) - r.countUnanswered(ids); {
 	case answerCount == 0:
 		return quorumNone
 	case 2*answerCount < len(ids):
@@ -71,6 +108,21 @@ func (r responses) gradeAnswers(ids []peer.ID) quorum {
 		return quorumHalf
 	}
 	return quorumMajority
+}
+
+// listMissing returns those of holders that failed or, without any, the closest peers that did. It returns none if no peer answered.
+func (r responses) listMissing(holders []peer.AddrInfo) (missing []peer.AddrInfo) {
+	if len(r.answered) == 0 {
+		return nil
+	}
+	ids := slices.DeleteFunc(peer.AddrInfosToIDs(holders), func(id peer.ID) bool { return r.failed[id].ID == "" })
+	if len(ids) == 0 {
+		ids = slices.Collect(maps.Keys(r.failed))
+	}
+	for _, id := range r.selectClosest(ids) {
+		missing = append(missing, r.failed[id])
+	}
+	return missing
 }
 
 // listClosestAnswered returns the closest peers that answered, closest first.

@@ -1,13 +1,14 @@
 package ownership
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep/internal/expectfail"
+	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
 func TestOldDiskIsSilentUntilConclusiveRead(t *testing.T) {
@@ -79,7 +80,17 @@ func TestCurrentDiskReachesConclusiveRead(t *testing.T) {
 		node := network.attachMachine(newMachine(t, nil))
 		node.getLatency = func(int) time.Duration { return 20 * time.Second }
 		node.startWithReach(reachAll).WaitForRead(t.Context())
-		expectfail.Check(t, "OWNER-22", node.Check())
+		require.NoError(t, node.Check())
+	})
+	runWithDHT(t, "a quarter of the holders invent peers, and none is saved", 100, func(t *testing.T, network *fakeDHT) {
+		node := network.attachMachine(newMachine(t, nil))
+		network.isLying = func(rank int) bool { return rank < 20 && rank%4 == 1 }
+		require.NoError(t, node.startWithReach(reachAll).Check())
+	})
+	runWithDHT(t, "half of the saved holders invent peers", 100, func(t *testing.T, network *fakeDHT) {
+		node := network.startOwner(reachAll)
+		network.update(func() { network.isLying = func(rank int) bool { return rank%2 == 0 } })
+		require.NoError(t, node.restartAfterCrash(reachAll).Check())
 	})
 	runWithDHT(t, "take-over without peers", 30, func(t *testing.T, network *fakeDHT) {
 		node := network.startOwner(reachAll).restartAfterCrash(reachNone)
@@ -87,6 +98,46 @@ func TestCurrentDiskReachesConclusiveRead(t *testing.T) {
 		node.setReach(reachAll)
 		time.Sleep(time.Minute)
 		require.NoError(t, node.Check())
+	})
+}
+
+func TestFirstReadWaitsOnlyForPeersThatMayHaveTheLatestWitness(t *testing.T) {
+	for name, test := range map[string]struct {
+		isSlow             func(rank int) bool
+		minDelay, maxDelay time.Duration
+	}{
+		"a third of the holders": {func(rank int) bool { return rank%3 == 1 }, 0, 2 * time.Second},
+		"the heartbeat peers":    {func(rank int) bool { return rank < heartbeatPeerCount }, 10 * time.Second, time.Minute},
+	} {
+		runWithDHT(t, name, 21, func(t *testing.T, network *fakeDHT) {
+			owner := network.startOwner(reachAll)
+			old := owner.copyMachine(false)
+			time.Sleep(15 * time.Second)
+			owner.crash()
+			old.getLatency = func(rank int) time.Duration {
+				if test.isSlow(rank) {
+					return 10 * time.Second
+				}
+				return 20 * time.Millisecond
+			}
+			startedAt := time.Now()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			require.NoError(t, old.startWithReach(reachAll).gate.waitUntilDecided(ctx))
+			require.WithinRange(t, time.Now(), startedAt.Add(test.minDelay), startedAt.Add(test.maxDelay))
+			old.requireCause(CauseBehind)
+		})
+	}
+}
+
+func TestPartitionOfTheHoldersCausesFewRedials(t *testing.T) {
+	runWithDHT(t, "an hour", 100, func(t *testing.T, network *fakeDHT) {
+		owner := network.startOwner(reachAll)
+		owner.setReach(func(rank int) bool { return rank >= keyspace.ReplicaCount })
+		time.Sleep(time.Hour)
+		owner.crash()
+		const heartbeatCount, lookupCount = 360, 16
+		require.Less(t, owner.failureCount, heartbeatCount+lookupCount*keyspace.ReplicaCount)
 	})
 }
 

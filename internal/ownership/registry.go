@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/crypto"
@@ -32,6 +33,8 @@ type Registry interface {
 	// Read returns what the holders have. It also returns an error unless the read is conclusive.
 	// holders is an earlier Reading.Holders, or empty.
 	Read(ctx context.Context, isFull bool, holders []peer.AddrInfo) (Reading, error)
+	// MayQuorumHaveReturned reports whether a full read may now find more than the last one. It queries at most one peer.
+	MayQuorumHaveReturned(ctx context.Context) bool
 	// Publish offers witness to the holders, which keep the highest version.
 	Publish(ctx context.Context, witness Witness, isFull bool) error
 }
@@ -64,12 +67,14 @@ type SeedFunc func(position keyspace.Position) (live, bootstrap []peer.AddrInfo)
 
 // networkRegistry is a Registry on the peers closest to the witness's IPNS name.
 type networkRegistry struct {
-	network          ValueNetwork
-	self             peer.ID
-	listSeeds        SeedFunc
-	codec            recordCodec
-	key              []byte
-	departureTimeout time.Duration
+	network   ValueNetwork
+	self      peer.ID
+	listSeeds SeedFunc
+	codec     recordCodec
+	key       []byte
+	periods   periods
+
+	hasStartedLookup atomic.Bool
 
 	mutex sync.Mutex // guards the fields below
 	// targets is the closest peers that answered the last full read and have not failed since, closest first.
@@ -80,6 +85,9 @@ type networkRegistry struct {
 	putErrors map[peer.ID]error
 	// minoritySince is the start of the current series of converged lookups without a majority, or zero.
 	minoritySince time.Time
+	// missing is responses.listMissing of the last full read. MayQuorumHaveReturned takes them in turn, by probeCount.
+	missing    []peer.AddrInfo
+	probeCount int
 }
 
 // NewRegistry returns the Registry of identity on network. interval is that of Config.
@@ -91,24 +99,29 @@ func NewRegistry(network ValueNetwork, identity crypto.PrivKey, listSeeds SeedFu
 	}
 	return &networkRegistry{
 		network: network, self: self, listSeeds: listSeeds, codec: codec, key: codec.name.RoutingKey(),
-		departureTimeout: computePeriods(interval).departureTimeout, putErrors: map[peer.ID]error{},
+		periods: computePeriods(interval), putErrors: map[peer.ID]error{},
 	}, nil
 }
 
 type queryFunc = func(context.Context, peer.AddrInfo) (transport.Reply, error)
 
 // collectResponses returns the responses to the queries that run makes. They have all returned when run does.
-func (r *networkRegistry) collectResponses(run func(queryFunc) error) (responses, error) {
+// observe is called with the responses so far after each query, by one goroutine at a time.
+func (r *networkRegistry) collectResponses(observe func(responses), run func(queryFunc) error) (responses, error) {
 	var mutex sync.Mutex
-	result := responses{keyspace.Locate(r.key), map[peer.ID]Witness{}, map[peer.ID]peer.AddrInfo{}, map[peer.ID]bool{}}
+	result := responses{keyspace.Locate(r.key), map[peer.ID]Witness{}, map[peer.ID]peer.AddrInfo{}, map[peer.ID]bool{}, map[peer.ID][]peer.ID{}, map[peer.ID]peer.AddrInfo{}}
 	err := run(func(ctx context.Context, target peer.AddrInfo) (transport.Reply, error) {
 		reply, value, err := r.network.GetValue(ctx, target, r.key)
-		if err != nil {
-			return reply, errNoAnswer // transport.ErrLocal for one peer would end the lookup.
-		}
 		witness, decodeErr := r.codec.decodeRecord(value)
 		mutex.Lock()
 		defer mutex.Unlock()
+		defer observe(result)
+		if err != nil {
+			result.failed[target.ID] = target
+			return reply, errNoAnswer // transport.ErrLocal for one peer would end the lookup.
+		}
+		delete(result.failed, target.ID)
+		result.replies[target.ID] = peer.AddrInfosToIDs(reply.Closer)
 		if result.answered[target.ID], result.named[target.ID] = target, true; decodeErr == nil {
 			result.witnesses[target.ID] = witness
 		}
@@ -130,20 +143,20 @@ func (r *networkRegistry) Read(ctx context.Context, isFull bool, holders []peer.
 	position := keyspace.Locate(r.key)
 	live, bootstrap := r.listSeeds(position)
 	seeds := slices.Concat(r.listTargets(true), holders, live, bootstrap)
-	result, err := r.collectResponses(func(query queryFunc) error {
-		// A Verifier that is used again skips the peers that timed out, also after a partition has healed.
-		_, err := new(lookup.Verifier).FindHolders(ctx, lookup.Request{Self: r.self, Position: position, Seeds: seeds, Query: query})
-		return err
-	})
+	result, isComplete, err := r.runLookup(ctx, seeds, holders)
 	reading := Reading{Witnesses: slices.Collect(maps.Values(result.witnesses))}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if err != nil {
+	if r.missing = result.listMissing(holders); err != nil {
 		r.minoritySince = time.Time{}
 		return reading, err
 	}
 	r.setTargets(result.listClosestAnswered())
 	r.named, r.putErrors = result.named, map[peer.ID]error{}
+	if !isComplete {
+		reading.NeedsLookup = true
+		return reading, nil
+	}
 	expected := holders
 	if len(holders) == 0 && len(result.named) < keyspace.ReplicaCount {
 		expected = live // In a network this small, every peer is a holder.
@@ -160,6 +173,41 @@ func (r *networkRegistry) Read(ctx context.Context, isFull bool, holders []peer.
 	return reading, nil
 }
 
+// runLookup runs the lookup of a full read. Calls wait for the first one, which therefore
+// ends periods.stragglerTimeout after its responses are sufficient. isComplete is then false.
+func (r *networkRegistry) runLookup(ctx context.Context, seeds, holders []peer.AddrInfo) (result responses, isComplete bool, err error) {
+	mayEndEarly := !r.hasStartedLookup.Swap(true)
+	lookupCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	observe := func(partial responses) {
+		if mayEndEarly && partial.isSufficient(seeds, holders, r.getHeartbeatCount()) {
+			mayEndEarly = false
+			time.AfterFunc(r.periods.stragglerTimeout, cancel)
+		}
+	}
+	result, err = r.collectResponses(observe, func(query queryFunc) error {
+		// A Verifier that is used again skips the peers that timed out, also after a partition has healed.
+		_, err := new(lookup.Verifier).FindHolders(lookupCtx, lookup.Request{Self: r.self, Position: keyspace.Locate(r.key), Seeds: seeds, Query: query})
+		return err
+	})
+	if errors.Is(err, context.Canceled) && ctx.Err() == nil {
+		return result, false, nil
+	}
+	return result, true, err
+}
+
+func (r *networkRegistry) MayQuorumHaveReturned(ctx context.Context) bool {
+	r.mutex.Lock()
+	missing, index := r.missing, r.probeCount
+	r.probeCount++
+	r.mutex.Unlock()
+	if len(missing) == 0 {
+		return true
+	}
+	_, _, err := r.network.GetValue(ctx, missing[index%len(missing)], r.key)
+	return err == nil
+}
+
 // applyDepartureTimeout returns grade, or quorumMajority once the missing peers count as departed. It requires r.mutex.
 func (r *networkRegistry) applyDepartureTimeout(grade quorum) quorum {
 	switch {
@@ -167,7 +215,7 @@ func (r *networkRegistry) applyDepartureTimeout(grade quorum) quorum {
 		r.minoritySince = time.Time{}
 	case r.minoritySince.IsZero():
 		r.minoritySince = time.Now()
-	case time.Since(r.minoritySince) >= r.departureTimeout:
+	case time.Since(r.minoritySince) >= r.periods.departureTimeout:
 		r.minoritySince = time.Time{}
 		return quorumMajority
 	}
@@ -177,7 +225,7 @@ func (r *networkRegistry) applyDepartureTimeout(grade quorum) quorum {
 // readTargets reads from the heartbeat peers, and replaces those that fail or store no values by the next closest.
 func (r *networkRegistry) readTargets(ctx context.Context) (Reading, error) {
 	queried := r.listTargets(false)
-	result, err := r.collectResponses(func(query queryFunc) error {
+	result, err := r.collectResponses(func(responses) {}, func(query queryFunc) error {
 		visitPeers(queried, func(target peer.AddrInfo) error {
 			_, err := query(ctx, target)
 			return err

@@ -12,6 +12,8 @@ const (
 	releaseTimeout = 2 * time.Second
 	// callTimeout bounds how long a call waits for a read or a publication. It exceeds the default dial timeout.
 	callTimeout = 15 * time.Second
+	// lookupTimeout replaces callTimeout during a lookup that no other has preceded, which a low dial rate prolongs.
+	lookupTimeout = 2 * time.Minute
 )
 
 // periods is the timing of a Guard. Only the monotonic clock is read.
@@ -26,6 +28,8 @@ type periods struct {
 	firstReadTimeout time.Duration
 	// departureTimeout is how long lookups must converge without a majority for the missing peers to count as departed.
 	departureTimeout time.Duration
+	// stragglerTimeout is how long the first lookup waits for its pending queries once its responses are sufficient.
+	stragglerTimeout time.Duration
 }
 
 func computePeriods(interval time.Duration) periods {
@@ -37,6 +41,7 @@ func computePeriods(interval time.Duration) periods {
 		silence:          max(4*heartbeat, 3*time.Second),
 		firstReadTimeout: min(max(interval/1320, 3*time.Second), time.Minute),
 		departureTimeout: max(30*heartbeat, 10*time.Second),
+		stragglerTimeout: heartbeat / 8,
 	}
 }
 
@@ -74,14 +79,17 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 // runRounds runs the full rounds until ctx ends. They may wait for connections and dials, so the heartbeats run beside them.
 func (g *Guard) runRounds(ctx context.Context) {
 	retryDelay, lookupDelay := g.periods.heartbeat/32, g.periods.minLookupDelay
+	quorumTimeout := g.periods.minLookupDelay
 	for ctx.Err() == nil {
 		g.needsLookup.Store(false)
 		if !g.runRound(ctx, true, false) {
-			g.pauseEnded.waitAtMost(ctx, retryDelay)
+			if g.waitForRetry(ctx, retryDelay, quorumTimeout) {
+				quorumTimeout = min(2*quorumTimeout, g.periods.departureTimeout)
+			}
 			retryDelay = min(2*retryDelay, g.periods.heartbeat)
 			continue
 		}
-		retryDelay = g.periods.heartbeat / 32
+		retryDelay, quorumTimeout = g.periods.heartbeat/32, g.periods.minLookupDelay
 		g.lookupRequested.reset()
 		// The delay doubles, so that a holder that always fails costs few lookups.
 		if elapsed := g.waitForNextLookup(ctx, lookupDelay); g.needsLookup.Load() && elapsed < 2*lookupDelay {
@@ -90,6 +98,23 @@ func (g *Guard) runRounds(ctx context.Context) {
 			lookupDelay = g.periods.minLookupDelay
 		}
 	}
+}
+
+// waitForRetry waits for retryDelay or a pause after an inconclusive lookup. A lookup redials every unreachable peer, so a node for
+// which nothing waits also waits until a missing holder answers, for at most quorumTimeout. It reports whether that timeout expired.
+func (g *Guard) waitForRetry(ctx context.Context, retryDelay, quorumTimeout time.Duration) (hasExpired bool) {
+	for startedAt := time.Now(); time.Since(startedAt) < quorumTimeout; retryDelay = g.periods.heartbeat {
+		g.pauseEnded.waitAtMost(ctx, retryDelay)
+		var isOwner bool
+		err := g.runLocked(ctx, func() error {
+			isOwner = (g.hasRead || g.hasClaimed) && g.Check() == nil
+			return cmp.Or(ctx.Err(), g.checkLease())
+		})
+		if err != nil || !isOwner || g.config.Registry.MayQuorumHaveReturned(ctx) {
+			return false
+		}
+	}
+	return true
 }
 
 // waitForNextLookup waits for periods.fullRound, for lookupRequested or a pause, or for

@@ -1,0 +1,14 @@
+# OWNER-24: one peer that invents others kept a node unverified
+
+**Found by** `scenarios/ci/faulty-peers`, whose `retry_dial_share` was 0.237 and 0.248 in two traced runs, against a bound of 0.2.
+
+**Symptom.** From the first reply of a peer with false routing, 22 of 22 and 27 of 32 lookups of the witness did not converge. A running node repeated the lookup every heartbeat, with about 40 failed dials each. A restarted one would have confirmed nothing.
+
+**Cause.** The quorum was graded against the 20 closest peers that any reply named, and one reply can invent all 20. The first guess, that only lookups into the partitioned prefix lacked a backoff, explained less than half.
+
+**Fix.** The grade omits the third of the replies that name the most peers that did not answer. A majority of the saved holders that return a witness also counts as convergence. Counting a name only if several replies have it was rejected: behind a large unreachable prefix, each reply names other peers, and the partition would go unnoticed.
+A node that has read its witness now redials one missing holder each heartbeat, and repeats the lookup when that answers, or after 1 to 5 minutes.
+
+**Cost.** A running node can notice the end of a partition one heartbeat later for each missing holder that has departed.
+
+**Test.** `TestCurrentDiskReachesConclusiveRead` (two cases with invented peers), and `TestPartitionOfTheHoldersCausesFewRedials`, which counted 7,245 failed dials in an hour before the fix.
