@@ -17,6 +17,7 @@ import (
 	"github.com/keysweep/keysweep/internal/httpapi"
 	"github.com/keysweep/keysweep/internal/keystore"
 	"github.com/keysweep/keysweep/internal/nodehost"
+	"github.com/keysweep/keysweep/internal/ownership"
 	"github.com/keysweep/keysweep/internal/replica"
 )
 
@@ -34,6 +35,11 @@ func newReplica(config Config, dataDir *DataDir) *replica.Replica {
 	})
 }
 
+// markFormatOneBackup precedes the replica's opening of the keystore, which erases the sign of such a backup.
+func (c Config) markFormatOneBackup() error {
+	return ownership.MarkFormatOneBackup(durable.Directory{FS: c.FS, Path: c.Announcer.DataDir}, keystoreDirectoryName)
+}
+
 // Reseed replaces the content of the bucket by the data directory of a stopped node, and returns its key count.
 func Reseed(ctx context.Context, config Config) (keyCount int64, err error) {
 	if _, err := config.FS.Stat(config.FS.PathJoin(config.Announcer.DataDir, keystoreDirectoryName)); err != nil {
@@ -44,6 +50,9 @@ func Reseed(ctx context.Context, config Config) (keyCount int64, err error) {
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, dataDir.Close()) }()
+	if err := config.markFormatOneBackup(); err != nil {
+		return 0, err
+	}
 	return newReplica(config, dataDir).Reseed(ctx)
 }
 

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -103,4 +104,15 @@ func TestClientRetriesThroughFailover(t *testing.T) {
 	client, err = apiclient.NewFailover([]string{first.address, foreign.address}, "")
 	require.NoError(t, err)
 	require.ErrorIs(t, client.Provide(t.Context(), keys), apiclient.ErrNotReplicas)
+}
+
+func TestBackupOfFormatOneDoesNotReseed(t *testing.T) {
+	config := Config{Announcer: keysweep.DefaultConfig(), FS: vfs.Default, Replication: BucketConfig{&buckettest.Memory{}, time.Second}}
+	config.Announcer.DataDir, config.Announcer.Logger = t.TempDir(), slog.New(slog.DiscardHandler)
+	require.NoError(t, os.CopyFS(config.Announcer.DataDir, os.DirFS("testdata/node-191be65")))
+	require.NoError(t, os.Remove(filepath.Join(config.Announcer.DataDir, "keystore/LOCK")))
+	for range 2 {
+		_, err := Reseed(t.Context(), config)
+		require.ErrorContains(t, err, "a stale or damaged disk cannot seed it")
+	}
 }

@@ -20,11 +20,9 @@ import (
 
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/bitswapserver"
-	"github.com/keysweep/keysweep/internal/durable"
 	"github.com/keysweep/keysweep/internal/engine"
 	"github.com/keysweep/keysweep/internal/httpapi"
 	"github.com/keysweep/keysweep/internal/nodehost"
-	"github.com/keysweep/keysweep/internal/ownership"
 )
 
 // ErrHost is wrapped by the error for a libp2p host that cannot start on Config.ListenAddrs.
@@ -62,8 +60,7 @@ func Run(ctx context.Context, config Config, listener net.Listener, output io.Wr
 	}
 	defer closeOnReturn(dataDir)
 	dataDir.logNewIdentity(config.Announcer.Logger)
-	// With a bucket, the keystore is opened before keysweep.New does this.
-	if err := ownership.MarkFormatOneBackup(durable.Directory{FS: config.FS, Path: config.Announcer.DataDir}, keystoreDirectoryName); err != nil {
+	if err := config.markFormatOneBackup(); err != nil {
 		return err
 	}
 	p := &process{config: config, dataDir: dataDir, listener: listener, output: output}

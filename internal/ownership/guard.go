@@ -45,6 +45,8 @@ type Lease struct {
 	SeedVersion Version
 	// Check fails once the lease is lost, and the node then leaves the witness to its successor. It may be nil.
 	Check func() error
+	// FindTerm returns the term that wrote commit, or 0 if that is unknown. It may be nil.
+	FindTerm func(commit uint64) uint64
 }
 
 // Config configures a Guard.
@@ -147,6 +149,13 @@ func Start(config Config) (*Guard, error) {
 }
 
 func (g *Guard) hasLease() bool { return g.config.Lease.History != "" }
+
+func (g *Guard) findTerm(commit uint64) uint64 {
+	if g.config.Lease.FindTerm == nil {
+		return 0
+	}
+	return g.config.Lease.FindTerm(commit)
+}
 
 func (g *Guard) loadState() (err error) {
 	disk := g.config.Disk

@@ -104,7 +104,10 @@ func (g *Guard) judgeLineage(witnesses []Witness) {
 // isInBucket reports whether the node has a Lease on a bucket with every commit of witness.
 func (g *Guard) isInBucket(witness Witness) bool {
 	lease := g.config.Lease
-	hasCommits := witness.History == lease.History && witness.Commit <= g.initialCommit
+	// A bucket that was restored from an older copy gives the same numbers to other commits.
+	term := g.findTerm(witness.Commit)
+	isSameTerm := term == witness.Term || term == 0 || witness.Term == 0
+	hasCommits := witness.History == lease.History && witness.Commit <= g.initialCommit && isSameTerm
 	return g.hasLease() && (hasCommits || witness.Version <= lease.SeedVersion)
 }
 

@@ -61,3 +61,22 @@ func TestBucketThatLacksCommitsStaysStale(t *testing.T) {
 		require.NoError(t, node.start().Check())
 	})
 }
+
+func TestBucketWithOtherCommitsOfTheSameNumberIsStale(t *testing.T) {
+	for name, test := range map[string]struct {
+		term    uint64
+		isStale bool
+	}{"same term": {1, false}, "unknown term": {0, false}, "other term": {2, true}} {
+		runWithOwner(t, name, func(t *testing.T, seeder *machine) {
+			seeder.Close()
+			startWithTerm := func(term uint64) *machine {
+				node := newMachine(t, seeder.peers)
+				node.lease = Lease{History: "first", SeedVersion: seeder.state.Version, FindTerm: func(uint64) uint64 { return term }}
+				node.commit.Store(5)
+				return node.start()
+			}
+			startWithTerm(1).Close()
+			require.Equal(t, test.isStale, startWithTerm(test.term).GetStaleness() != nil)
+		})
+	}
+}

@@ -63,7 +63,7 @@ func (g *Guard) prepareWitness(isLast bool) Witness {
 	if (!mayBeCopy || g.hasLease()) && g.saveNextVersion() {
 		g.highest = Witness{
 			Version: g.state.Version, Commit: g.state.Commit, Process: g.process, Lineage: g.state.Lineages[len(g.state.Lineages)-1],
-			IsReleased: isLast, HasCatalog: g.usesCatalog, History: g.config.Lease.History,
+			IsReleased: isLast, HasCatalog: g.usesCatalog, History: g.config.Lease.History, Term: g.findTerm(g.state.Commit),
 		}
 		return g.highest
 	}
@@ -71,6 +71,7 @@ func (g *Guard) prepareWitness(isLast bool) Witness {
 	g.highest.Renewal, g.highest.Renewer = g.highest.Renewal+1, g.process
 	g.highest.IsReleased, g.highest.HasCatalog = isLast && !mayBeCopy, g.highest.HasCatalog || g.usesCatalog
 	g.highest.Commit = g.config.Disk.GetSyncedCommit()
+	g.highest.Term = g.findTerm(g.highest.Commit)
 	return g.highest
 }
 

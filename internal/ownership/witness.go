@@ -32,6 +32,8 @@ type Witness struct {
 	HasCatalog bool `json:"catalog,omitempty"`
 	// History is that of the publisher's Lease, if it has one.
 	History string `json:"history,omitempty"`
+	// Term is the term of History that wrote Commit, or 0 if that is unknown.
+	Term uint64 `json:"term,omitempty"`
 	// Lineage is random for each series of versions that began while the network had no witness. Versions
 	// of two series say nothing about which disk is newer. It is 0 if the publisher does not record it.
 	Lineage uint32 `json:"lineage,omitempty"`

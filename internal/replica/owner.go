@@ -73,7 +73,12 @@ func (o *Owner) SetStale(isStale bool) {
 
 // GetLease describes the bucket to the witness.
 func (o *Owner) GetLease() ownership.Lease {
-	return ownership.Lease{History: o.history.ID, SeedVersion: o.history.SeedVersion, Check: o.CheckLease}
+	return ownership.Lease{History: o.history.ID, SeedVersion: o.history.SeedVersion, Check: o.CheckLease, FindTerm: o.findTerm}
+}
+
+// findTerm requires Attach.
+func (o *Owner) findTerm(commit uint64) uint64 {
+	return o.store.Load().GetReplication().Lineage.FindWriter(keystore.Sequence(commit))
 }
 
 // CheckLease returns an error that wraps keystore.ErrNotOwner if another process can have become the owner, or the store has lost data. It does not block.

@@ -125,3 +125,15 @@ func TestDisksAfterReseed(t *testing.T) {
 		requireKeyCount(t, startProcess(t, newConfig(objects, owner.fs)), 10)
 	})
 }
+
+func TestLeaseNamesTheTermOfEachCommit(t *testing.T) {
+	runWithOwner(t, "after a failover", func(t *testing.T, objects *buckettest.Memory, first *testProcess) {
+		firstTerm := first.waitUntilOwner(t).GetLease().FindTerm(1)
+		require.NotZero(t, firstTerm)
+		first.stop()
+		second := startProcess(t, newConfig(objects, newDisk(t))).waitUntilOwner(t)
+		require.NoError(t, second.store.Put(t.Context(), newKeys(10, 1)))
+		require.Equal(t, firstTerm, second.GetLease().FindTerm(1))
+		require.NotContains(t, []uint64{0, firstTerm}, second.GetLease().FindTerm(2))
+	})
+}
