@@ -86,9 +86,10 @@ func (a *Announcer) startOverlays(parts engine.Parts) error {
 	// The engine starts after the guard, whose first lookup waits for the restored peer table.
 	started := make(chan struct{})
 	defer close(started)
-	listSeeds := func(position keyspace.Position) (live, bootstrap []peer.AddrInfo) {
+	listSeeds := func(position keyspace.Position) (live, bootstrap []peer.AddrInfo, isFailed func(peer.ID) bool) {
 		<-started
-		return a.overlays[0].engine.ListSeeds(position)
+		live, bootstrap = a.overlays[0].engine.ListSeeds(position)
+		return live, bootstrap, a.overlays[0].engine.IsPeerFailed
 	}
 	if err := a.startGuard(parts, network, listSeeds); err != nil {
 		return errors.Join(err, network.Close())

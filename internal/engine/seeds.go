@@ -13,3 +13,10 @@ func (e *Engine) ListSeeds(position keyspace.Position) (live, bootstrap []peer.A
 	defer e.mutex.Unlock()
 	return e.planner.ListClosestPeers(position), bootstrap
 }
+
+// IsPeerFailed reports whether the peer id has failed, and waits for its retry.
+func (e *Engine) IsPeerFailed(id peer.ID) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.planner.IsPeerFailed(id)
+}

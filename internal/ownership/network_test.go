@@ -72,6 +72,8 @@ type dhtMachine struct {
 	requestCount, failureCount int
 	// livePeers is the peer table, and retiredPeers the further bootstrap peers, whose rank is -1.
 	livePeers, retiredPeers []peer.AddrInfo
+	// failedPeers is the peers that the peer table has as failed.
+	failedPeers []peer.AddrInfo
 }
 
 func reachAll(int) bool  { return true }
@@ -80,8 +82,10 @@ func reachNone(int) bool { return false }
 func (n *fakeDHT) attachMachine(disk *machine) *dhtMachine {
 	m := &dhtMachine{machine: disk, network: n, isReachable: reachAll, getLatency: func(int) time.Duration { return 20 * time.Millisecond }}
 	var err error
-	m.registry, err = NewRegistry(m, n.identity, func(keyspace.Position) (live, bootstrap []peer.AddrInfo) {
-		return m.livePeers, slices.Concat(n.peers[len(n.peers)-1:], m.retiredPeers)
+	m.registry, err = NewRegistry(m, n.identity, func(keyspace.Position) (live, bootstrap []peer.AddrInfo, isFailed func(peer.ID) bool) {
+		return m.livePeers, slices.Concat(n.peers[len(n.peers)-1:], m.retiredPeers), func(id peer.ID) bool {
+			return slices.Contains(peer.AddrInfosToIDs(m.failedPeers), id)
+		}
 	}, n.interval)
 	require.NoError(n.t, err)
 	return m

@@ -141,6 +141,25 @@ func TestPartitionOfTheHoldersCausesFewRedials(t *testing.T) {
 	})
 }
 
+func TestOnlyAPublishingNodeSkipsFailedPeers(t *testing.T) {
+	runWithDHT(t, "owner", 100, func(t *testing.T, network *fakeDHT) {
+		owner := network.attachMachine(newMachine(t, nil))
+		owner.isNewIdentity, owner.failedPeers = true, network.peers[5:10]
+		owner.startWithReach(func(rank int) bool { return rank < 5 || rank >= 10 })
+		time.Sleep(5 * time.Hour)
+		var failureCount int
+		network.update(func() { failureCount = owner.failureCount })
+		require.Equal(t, len(owner.failedPeers), failureCount)
+	})
+	runWithDHT(t, "drill", 100, func(t *testing.T, network *fakeDHT) {
+		drill := network.startOwner(reachAll).copyMachine(true)
+		drill.failedPeers = network.peers[:15]
+		drill.startWithReach(reachAll)
+		_, err := drill.Resume(t.Context(), false)
+		require.ErrorContains(t, err, "it still publishes")
+	})
+}
+
 func TestRunningNodeNoticesTakeOver(t *testing.T) {
 	for name, isHealedFirst := range map[string]bool{"after a partition": true, "during a partition": false} {
 		runWithDHT(t, name, 100, func(t *testing.T, network *fakeDHT) {

@@ -63,7 +63,8 @@ type ValueNetwork interface {
 }
 
 // SeedFunc returns the peers from which a lookup of position starts: the closest live ones of the peer table, and the bootstrap peers.
-type SeedFunc func(position keyspace.Position) (live, bootstrap []peer.AddrInfo)
+// isFailed tells whether the peer table has a peer as failed, and redials it with a backoff.
+type SeedFunc func(position keyspace.Position) (live, bootstrap []peer.AddrInfo, isFailed func(peer.ID) bool)
 
 // networkRegistry is a Registry on the peers closest to the witness's IPNS name.
 type networkRegistry struct {
@@ -88,6 +89,8 @@ type networkRegistry struct {
 	// missing is responses.listMissing of the last full read. MayQuorumHaveReturned takes them in turn, by probeCount.
 	missing    []peer.AddrInfo
 	probeCount int
+	// hasPublished and hasProbeAnswered tell of a successful Publish and probe since the start of the last full read.
+	hasPublished, hasProbeAnswered bool
 }
 
 // NewRegistry returns the Registry of identity on network. interval is that of Config.
@@ -106,12 +109,15 @@ func NewRegistry(network ValueNetwork, identity crypto.PrivKey, listSeeds SeedFu
 type queryFunc = func(context.Context, peer.AddrInfo) (transport.Reply, error)
 
 // collectResponses returns the responses to the queries that run makes. They have all returned when run does.
-// observe is called with the responses so far after each query, by one goroutine at a time.
-func (r *networkRegistry) collectResponses(observe func(responses), run func(queryFunc) error) (responses, error) {
+// A peer for which isSkipped holds fails without a query. observe is called with the responses so far after each query, by one goroutine at a time.
+func (r *networkRegistry) collectResponses(isSkipped func(peer.ID) bool, observe func(responses), run func(queryFunc) error) (responses, error) {
 	var mutex sync.Mutex
 	result := responses{keyspace.Locate(r.key), map[peer.ID]Witness{}, map[peer.ID]peer.AddrInfo{}, map[peer.ID]bool{}, map[peer.ID][]peer.ID{}, map[peer.ID]peer.AddrInfo{}}
 	err := run(func(ctx context.Context, target peer.AddrInfo) (transport.Reply, error) {
-		reply, value, err := r.network.GetValue(ctx, target, r.key)
+		reply, value, err := transport.Reply{}, []byte(nil), errNoAnswer
+		if !isSkipped(target.ID) {
+			reply, value, err = r.network.GetValue(ctx, target, r.key)
+		}
 		witness, decodeErr := r.codec.decodeRecord(value)
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -141,9 +147,9 @@ func (r *networkRegistry) Read(ctx context.Context, isFull bool, holders []peer.
 		return r.readTargets(ctx)
 	}
 	position := keyspace.Locate(r.key)
-	live, bootstrap := r.listSeeds(position)
+	live, bootstrap, isFailed := r.listSeeds(position)
 	seeds := slices.Concat(r.listTargets(true), holders, live, bootstrap)
-	result, isComplete, err := r.runLookup(ctx, seeds, holders)
+	result, isComplete, err := r.runLookup(ctx, seeds, holders, r.selectSkipRule(isFailed))
 	reading := Reading{Witnesses: slices.Collect(maps.Values(result.witnesses))}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -154,7 +160,7 @@ func (r *networkRegistry) Read(ctx context.Context, isFull bool, holders []peer.
 	r.setTargets(result.listClosestAnswered())
 	r.named, r.putErrors = result.named, map[peer.ID]error{}
 	if !isComplete {
-		reading.NeedsLookup = true
+		reading.Holders, reading.NeedsLookup = slices.Clone(r.targets), true
 		return reading, nil
 	}
 	expected := holders
@@ -173,9 +179,23 @@ func (r *networkRegistry) Read(ctx context.Context, isFull bool, holders []peer.
 	return reading, nil
 }
 
+func skipNoPeer(peer.ID) bool { return false }
+
+// selectSkipRule returns which peers the next lookup does not redial. The peer table is current only
+// on a node that publishes, because no other makes visits, and it lags behind a missing holder's return.
+func (r *networkRegistry) selectSkipRule(isFailed func(peer.ID) bool) func(peer.ID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	mayUseTable, targetIDs := r.hasPublished && !r.hasProbeAnswered, peer.AddrInfosToIDs(r.targets)
+	r.hasPublished, r.hasProbeAnswered = false, false
+	return func(id peer.ID) bool {
+		return mayUseTable && !slices.Contains(targetIDs[:min(len(targetIDs), r.getHeartbeatCount())], id) && isFailed(id)
+	}
+}
+
 // runLookup runs the lookup of a full read. Calls wait for the first one, which therefore
 // ends periods.stragglerTimeout after its responses are sufficient. isComplete is then false.
-func (r *networkRegistry) runLookup(ctx context.Context, seeds, holders []peer.AddrInfo) (result responses, isComplete bool, err error) {
+func (r *networkRegistry) runLookup(ctx context.Context, seeds, holders []peer.AddrInfo, isSkipped func(peer.ID) bool) (result responses, isComplete bool, err error) {
 	mayEndEarly := !r.hasStartedLookup.Swap(true)
 	lookupCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -185,7 +205,7 @@ func (r *networkRegistry) runLookup(ctx context.Context, seeds, holders []peer.A
 			time.AfterFunc(r.periods.stragglerTimeout, cancel)
 		}
 	}
-	result, err = r.collectResponses(observe, func(query queryFunc) error {
+	result, err = r.collectResponses(isSkipped, observe, func(query queryFunc) error {
 		// A Verifier that is used again skips the peers that timed out, also after a partition has healed.
 		_, err := new(lookup.Verifier).FindHolders(lookupCtx, lookup.Request{Self: r.self, Position: keyspace.Locate(r.key), Seeds: seeds, Query: query})
 		return err
@@ -205,7 +225,10 @@ func (r *networkRegistry) MayQuorumHaveReturned(ctx context.Context) bool {
 		return true
 	}
 	_, _, err := r.network.GetValue(ctx, missing[index%len(missing)], r.key)
-	return err == nil
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.hasProbeAnswered = err == nil
+	return r.hasProbeAnswered
 }
 
 // applyDepartureTimeout returns grade, or quorumMajority once the missing peers count as departed. It requires r.mutex.
@@ -225,7 +248,7 @@ func (r *networkRegistry) applyDepartureTimeout(grade quorum) quorum {
 // readTargets reads from the heartbeat peers, and replaces those that fail or store no values by the next closest.
 func (r *networkRegistry) readTargets(ctx context.Context) (Reading, error) {
 	queried := r.listTargets(false)
-	result, err := r.collectResponses(func(responses) {}, func(query queryFunc) error {
+	result, err := r.collectResponses(skipNoPeer, func(responses) {}, func(query queryFunc) error {
 		visitPeers(queried, func(target peer.AddrInfo) error {
 			_, err := query(ctx, target)
 			return err
@@ -267,6 +290,7 @@ func (r *networkRegistry) Publish(ctx context.Context, witness Witness, isFull b
 	if !slices.Contains(errs, nil) {
 		return errors.Join(errNoAnswer, cmp.Or(errs...))
 	}
+	r.hasPublished = true
 	return nil
 }
 
