@@ -32,6 +32,8 @@ type checkpointHeader struct {
 	planner.Header
 	Self     string      `json:"self"`
 	Protocol protocol.ID `json:"protocol"`
+	// SentAddrsDigest identifies the addresses that records may have carried after this checkpoint.
+	SentAddrsDigest uint64 `json:"sent_addrs_digest,omitempty"`
 }
 
 func (e *Engine) runCheckpoints() {
@@ -49,10 +51,15 @@ func (e *Engine) runCheckpoints() {
 func (e *Engine) writeCheckpoint() error {
 	e.checkpointLock <- struct{}{}
 	defer func() { <-e.checkpointLock }()
+	return e.writeCheckpointLocked(e.sentAddrsDigest.Load())
+}
+
+// writeCheckpointLocked is writeCheckpoint with the given SentAddrsDigest, for a caller that holds checkpointLock.
+func (e *Engine) writeCheckpointLocked(addrsDigest uint64) error {
 	e.mutex.Lock()
 	header, records := e.planner.TakeCheckpoint()
 	e.mutex.Unlock()
-	if len(records) == 0 && len(e.unwritten) == 0 {
+	if len(records) == 0 && len(e.unwritten) == 0 && addrsDigest == e.sentAddrsDigest.Load() {
 		return nil
 	}
 	var encodeErr error
@@ -63,7 +70,7 @@ func (e *Engine) writeCheckpoint() error {
 		data, err := json.Marshal(value)
 		e.unwritten[name], encodeErr = data, errors.Join(encodeErr, err)
 	}
-	encode(headerName, checkpointHeader{header, e.config.Planner.Self.String(), e.config.Protocol})
+	encode(headerName, checkpointHeader{header, e.config.Planner.Self.String(), e.config.Protocol, addrsDigest})
 	for id, record := range records {
 		if e.unwritten[peerNamePrefix+string(id)] = nil; record != nil {
 			encode(peerNamePrefix+string(id), record)
@@ -105,6 +112,7 @@ func (e *Engine) restoreCheckpoint() error {
 	e.hasBeenOnline.Store(slices.ContainsFunc(records, func(record planner.PeerRecord) bool {
 		return slices.ContainsFunc(record.Ledger, func(entry ledger.Entry) bool { return entry.SentAfter > expiry })
 	}))
+	e.restoreAddrsDigest(header.SentAddrsDigest, records)
 	e.planner.Restore(header.Header, records)
 	return nil
 }

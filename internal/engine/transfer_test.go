@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/multiformats/go-multiaddr"
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 
@@ -45,6 +46,10 @@ func (s *recordingSession) Announce(_ context.Context, source transport.KeySourc
 	return errStreamReset
 }
 
+type addresslessNetwork struct{ transport.Network }
+
+func (addresslessNetwork) Addrs() []multiaddr.Multiaddr { return nil }
+
 func newChunk(selection ledger.Selection) scheduler.Chunk {
 	return scheduler.Chunk{Positions: selection.Positions, Selections: []ledger.Selection{selection}, TimeLimit: time.Hour}
 }
@@ -70,7 +75,7 @@ func TestChunkEndsAtItsLimitAndProgressNeverOverstates(t *testing.T) {
 		for _, rewinds := range []bool{false, true} {
 			chunk, session := newChunk(selection), &recordingSession{maxKeyCount: test.maxKeyCount, rewinds: rewinds}
 			chunk.KeyLimit, chunk.TimeLimit = test.keyLimit, test.timeLimit
-			progress, err := (&Engine{config: Config{Store: store}}).sendChunk(t.Context(), session, chunk)
+			progress, err := (&Engine{config: Config{Store: store, Network: addresslessNetwork{}}}).sendChunk(t.Context(), session, chunk)
 			require.Equal(t, test.maxKeyCount < len(allKeys), errors.Is(err, errStreamReset), name)
 			require.ElementsMatch(t, allKeys[:test.expectedSent], session.keys, name)
 			require.Equal(t, test.expectedSent, progress.RecordCount, name)
@@ -98,7 +103,7 @@ func TestChunkNeverEndsInsideAPosition(t *testing.T) {
 	store, _, sequences := openFilledStore(t)
 	keys := findCollidingKeys(t)
 	require.NoError(t, store.Put(t.Context(), keys))
-	position, engine := keyspace.Locate(keys[0]), &Engine{config: Config{Store: store}}
+	position, engine := keyspace.Locate(keys[0]), &Engine{config: Config{Store: store, Network: addresslessNetwork{}}}
 	rangeChunk := newChunk(ledger.Selection{Positions: keyspace.Range{First: position, Last: math.MaxUint32}.Set(), UpTo: sequences[3] + 1})
 	laneChunk := scheduler.Chunk{Positions: rangeChunk.Positions, KeyPositions: []keyspace.Position{position}}
 	for _, chunk := range []scheduler.Chunk{rangeChunk, laneChunk} {
