@@ -1,6 +1,7 @@
 package keysweep_test
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -36,4 +37,29 @@ func TestResendAllSucceedsOnlyOnceItIsStored(t *testing.T) {
 	owner.isRefusing.Store(false)
 	require.ErrorIs(t, err, keysweep.ErrNotOwner)
 	require.NoError(t, announcer.ResendAll(t.Context()))
+}
+
+func TestLongResendKeepsItsKeysInRepair(t *testing.T) {
+	t.Parallel()
+	_, config := startServer(t)
+	announcer, keys := startOnlineAnnouncer(t, startHost(t), config), generateKeys(t, 0, 400)
+	require.NoError(t, announcer.Provide(t.Context(), keys...))
+	for _, key := range keys {
+		waitUntilFindable(t, announcer, key)
+	}
+	// The link now needs hours for the keys.
+	limits := keysweep.Limits{MaxConnections: config.MaxConnections, MaxDialRate: config.MaxDialRate, MaxBandwidth: 2}
+	require.NoError(t, announcer.SetLimits(limits))
+	sentCount := announcer.Stats().Totals.Records
+
+	result, err := announcer.Resend(t.Context(), slices.Concat(keys, keys[:2], generateKeys(t, len(keys), 3)))
+	require.NoError(t, err)
+	require.Equal(t, keysweep.ResendResult{Resent: int64(len(keys)), Absent: 5}, result)
+	status, err := announcer.KeyStatus(t.Context(), keys[0])
+	require.NoError(t, err)
+	require.True(t, status.Findable, "the ledger, which repairs and renewals follow, must still cover the key")
+
+	limits.MaxBandwidth = 0
+	require.NoError(t, announcer.SetLimits(limits))
+	waitUntil(t, func() bool { return announcer.Stats().Totals.Records >= sentCount+uint64(len(keys)) })
 }

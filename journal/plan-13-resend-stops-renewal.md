@@ -1,4 +1,4 @@
-# PLAN-13: a resend takes keys out of renewal and repair (open)
+# PLAN-13: a resend took keys out of renewal and repair (one case is open)
 
 **Found by** independent testers (models) of the announcer and the call history.
 
@@ -6,7 +6,15 @@
 
 **Cause.** A resend saves the key under a new sequence, so it is held like a new one. Renewals and repairs omit held keys, and each resend makes the transfers begin again at the lowest position.
 
-**Why it is open.** Watermarks release keys only in the order of their commits, so releasing resent keys at once would release the whole backlog before them.
-A fix has to keep the key's sequence and save the resend separately, which changes the keystore's format. That was not built. [Counting resent keys in the backlog](plan-7-hidden-backlog.md) does not help.
+**Fix.** A resend holds its keys only if they, the backlog and the overlapping resends need at most half a grace. Otherwise the keys also enter the priority lane, which repairs them.
+If they do not fit it, no key gets a new sequence, and all records become due, as after `resend --all`. The two scripts then had no expired key, and at most 4% under 15 holders.
 
-**Test.** `TestRepeatedResendKeepsTheFloor`, an expected failure.
+**Rejected on paper.** Releasing resent keys at once gives every peer the same deficit, which hides that of a newcomer. Backdating only their positions makes each ledger as large as the call.
+
+**Cost.** A large resend sends the records of all keys, and each resend looks its keys up twice.
+
+**Still open.** The lane is not saved, so a restart behind a long backlog leaves the resent keys held until their release. So does a bulk load that follows a resend at once.
+A fix has to save the resend apart from the key's sequence, which changes the keystore's format.
+
+**Tests.** `TestLongResendKeepsItsKeysInRepair`, `TestResentKeysAreHeldForAtMostHalfAGrace` and `TestOverlappingResendsAddUp`; `TestResentKeysAreNotHeldBehindABacklogAfterARestart` is an expected failure.
+They replace `TestRepeatedResendKeepsTheFloor`, which called the keystore directly, and whose keys had 8 holders after an interval even without a resend.

@@ -2,7 +2,8 @@ package engine_test
 
 import (
 	"context"
-	"fmt"
+	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,26 +13,34 @@ import (
 
 	"github.com/keysweep/keysweep/internal/expectfail"
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/ledger"
 	"github.com/keysweep/keysweep/internal/transport"
 )
 
-func TestRepeatedResendKeepsTheFloor(t *testing.T) {
+func TestResentKeysAreNotHeldBehindABacklogAfterARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config, network := newConfig(t)
 		config.Planner.Interval, config.Planner.Grace, config.Planner.RecordTTL = 110*time.Second, 10*time.Second, 240*time.Second
-		// A peer takes 20 s for all keys.
-		network.recordTime = 100 * time.Millisecond
-		keys := saveKeys(t, config, "key", 200)
-		network.peers = network.peers[:keyspace.ReplicaCount]
-		startEngine(t, config)
-		for range 40 {
-			time.Sleep(3 * time.Second)
-			_, err := config.Store.Resend(t.Context(), keys)
+		network.peers, network.recordTime = network.peers[:keyspace.ReplicaCount], 50*time.Millisecond
+		keys := saveKeys(t, config, "key", 40)
+		runEngine(t, config, 2*config.Planner.Grace)
+		saveKeys(t, config, "backlog", 5000)
+		resent, others := keys[:20], keys[20:]
+		_, err := config.Store.Resend(t.Context(), resent)
+		require.NoError(t, err)
+		e := startEngine(t, config)
+		time.Sleep(2 * config.Planner.Grace)
+
+		// Repairs and renewals carry the keys that the ledger covers.
+		isUncovered := func(key []byte) bool {
+			sequence, _, err := config.Store.Get(key)
 			require.NoError(t, err)
+			return len(e.GetKeyReport(keyspace.Locate(key), ledger.Sequence(sequence)).Holders) == 0
 		}
+		require.False(t, slices.ContainsFunc(others, isUncovered))
 		var violation error
-		if holderCount := network.countMinHolders(keys...); holderCount < keyspace.FindableCount {
-			violation = fmt.Errorf("a key has %d holders after %d records in interval + grace", holderCount, network.takeRecordCount())
+		if slices.ContainsFunc(resent, isUncovered) {
+			violation = errors.New("a resent key is still held two graces after the restart")
 		}
 		expectfail.Check(t, "PLAN-13", violation)
 	})
