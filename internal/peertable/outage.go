@@ -31,6 +31,8 @@ type failureDetector struct {
 	// endedCount is the number of confirmed outages that have ended.
 	endedCount int
 	endedAt    clock.Instant
+	// answeredCandidateCount and failedCandidateCount count first answers, and failures of candidates before the last answer.
+	answeredCandidateCount, failedCandidateCount int
 	// failedLive and failedCandidates hold the peers that failed since any peer last answered.
 	failedLive, failedCandidates []*Peer
 	// turnoverShare is what those failures have added to the turnover.
@@ -82,12 +84,15 @@ func (t *Table) recordConsecutiveFailure(p *Peer, wasLive bool) {
 }
 
 // EndOutage reports that a peer has answered. After a confirmed outage, the failures since the previous answer are undone.
+// Otherwise they may form a failureSeries.
 func (t *Table) EndOutage() {
 	d := &t.detector
 	if d.isConfirmed() {
 		d.endedCount, d.endedAt = d.endedCount+1, t.clock.Now()
 		t.undoFailures(d.failedLive, Live)
 		t.undoFailures(d.failedCandidates, Candidate)
+	} else {
+		t.openFailureSeries()
 	}
 	d.isActive, d.failedLive, d.failedCandidates, d.turnoverShare = false, nil, nil, 0
 }

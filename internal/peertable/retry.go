@@ -28,6 +28,8 @@ type retryState struct {
 	isReferred bool
 	// outageCount is failureDetector.endedCount when the last visit started.
 	outageCount int
+	// series is set while the peer's last failure may have been the node's own.
+	series *failureSeries
 }
 
 // HasFailed reports whether the last finished visit failed.
@@ -86,6 +88,7 @@ func (t *Table) RecordAnswer(p *Peer) {
 	}
 	if t.recordRetry(p, true); !p.hasAnswered {
 		p.lastAudit = t.clock.Now()
+		t.detector.answeredCandidateCount++
 	}
 	p.hasAnswered, p.lastAnswer, p.failureCount = true, t.clock.Now(), 0
 	if p.upSince == 0 {
@@ -95,6 +98,7 @@ func (t *Table) RecordAnswer(p *Peer) {
 		p.notBefore = 0
 	}
 	t.setStatus(p, Live)
+	t.recordSeriesAnswer(p)
 }
 
 // MarkFailed stops counting on p, so that its records go to the next closest peers.
@@ -132,6 +136,7 @@ func (t *Table) RecordFailure(p *Peer) {
 	if p.needsAddressRetry() {
 		t.endBackoff(p)
 	}
+	t.recordSeriesFailure(p)
 }
 
 // recordDeparture counts p as churn, at a bounded rate so that a few peers cannot dominate the estimate.

@@ -84,7 +84,7 @@ func TestOutageThatIsTooShortToConfirmMakesNoKeyFindable(t *testing.T) {
 	for start := m.now; !m.planner.BuildKeyReport(key.position, key.sequence).Findable; m.runFor(100 * time.Millisecond) {
 		require.Less(t, m.now.Sub(start), time.Minute)
 	}
-	expectfail.Check(t, "PLAN-17", m.checkFindable([]modelKey{key}))
+	require.NoError(t, m.checkFindable([]modelKey{key}))
 }
 
 func TestCanariesThatWaitForTheDialRateConfirmNoOutage(t *testing.T) {

@@ -1,0 +1,110 @@
+package peertable
+
+import (
+	"slices"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+const (
+	// liveSampleCount is the number of samples among peers that were live, of which few have departed.
+	liveSampleCount = 2
+	// Many candidates are undialable, so they have one sample for each candidatesPerSample, up to maxCandidateSamples.
+	candidatesPerSample = 4
+	maxCandidateSamples = 8
+	// minAnswersPerFailure is the ratio above which the candidates of a network count as dialable.
+	minAnswersPerFailure = 8
+)
+
+// failureSeries is the peers that failed between two answers. An outage that was too short to be confirmed looks
+// the same as their departure, so a few of them, the samples, are retried at once. If any member answers, all are
+// retried. If every sample fails again, the failures stand.
+type failureSeries struct {
+	members []*Peer
+	// samples holds the samples that have not failed their retry.
+	samples []*Peer
+	// turnoverShare is what the failures have added to the turnover.
+	turnoverShare float64
+	hasAnswer     bool
+}
+
+// openFailureSeries starts a failureSeries for the failures since the previous answer, if they are enough to make a key unfindable.
+func (t *Table) openFailureSeries() {
+	d := &t.detector
+	live := slices.DeleteFunc(d.failedLive, func(p *Peer) bool { return p.status != Failed })
+	candidates := slices.DeleteFunc(d.failedCandidates, func(p *Peer) bool { return p.status != Failed || p.failureCount > 1 || p.series != nil })
+	// Where many routing entries are undialable, a shorter series of candidates is chance.
+	minCandidateCount := outageFailureCount
+	if d.failedCandidateCount*minAnswersPerFailure < d.answeredCandidateCount {
+		minCandidateCount = keyspace.ReplicaCount - keyspace.FindableCount + 1
+	}
+	d.failedCandidateCount += len(candidates)
+	var samples []*Peer
+	switch margin := min(keyspace.ReplicaCount, len(t.live)+len(live)) - keyspace.FindableCount; {
+	case len(live) > max(1, margin):
+		samples = selectEvenly(live, liveSampleCount)
+	case len(candidates) >= minCandidateCount:
+		samples = selectEvenly(candidates, min(max(len(candidates)/candidatesPerSample, liveSampleCount), maxCandidateSamples))
+	default:
+		return
+	}
+	series := &failureSeries{members: slices.Concat(live, candidates), samples: samples, turnoverShare: d.turnoverShare}
+	for _, p := range series.members {
+		p.series = series
+	}
+	t.retryAtOnce(samples)
+}
+
+// IsSample reports whether the next visit to p helps to tell a short outage from failures of peers. It is then due even if p would hold no key.
+func (p *Peer) IsSample() bool { return p.series != nil && slices.Contains(p.series.samples, p) }
+
+// selectEvenly returns count of peers at equal distances. count is at most len(peers).
+func selectEvenly(peers []*Peer, count int) (selected []*Peer) {
+	for index := range count {
+		selected = append(selected, peers[(2*index+1)*len(peers)/(2*count)])
+	}
+	return selected
+}
+
+// retryAtOnce ends the backoff of those of peers that are in a series. recordSeriesFailure handles one whose late visit still runs.
+func (t *Table) retryAtOnce(peers []*Peer) {
+	for _, p := range peers {
+		if p.series != nil && p.status == Failed && !p.isVisited {
+			t.endBackoff(p)
+		}
+	}
+}
+
+// recordSeriesAnswer handles an answer of p, which shows that the failures of its series may be the node's own.
+func (t *Table) recordSeriesAnswer(p *Peer) {
+	series := p.series
+	if p.series = nil; series != nil && !series.hasAnswer {
+		series.hasAnswer = true
+		t.config.Probes.undoTurnover(series.turnoverShare)
+		t.retryAtOnce(series.members)
+	}
+}
+
+// recordSeriesFailure handles a failure of p that failureCount already includes.
+func (t *Table) recordSeriesFailure(p *Peer) {
+	series := p.series
+	if series == nil {
+		return
+	}
+	if p.failureCount == 1 {
+		// This was the late visit that put p into the series.
+		if series.hasAnswer || p.IsSample() {
+			t.endBackoff(p)
+		}
+		return
+	}
+	p.series, series.samples = nil, slices.DeleteFunc(series.samples, func(sample *Peer) bool { return sample == p })
+	if len(series.samples) > 0 || series.hasAnswer {
+		return
+	}
+	for _, member := range series.members {
+		if member.series == series {
+			member.series = nil
+		}
+	}
+}

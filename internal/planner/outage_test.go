@@ -1,0 +1,65 @@
+package planner_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// waitUntilReported runs the model until the planner reports key as findable.
+func (m *model) waitUntilReported(key modelKey) {
+	for start := m.now; !m.planner.BuildKeyReport(key.position, key.sequence).Findable; m.runFor(100 * time.Millisecond) {
+		require.Less(m.t, m.now.Sub(start), time.Minute)
+	}
+}
+
+// runOffline runs the model for duration without a link.
+func (m *model) runOffline(duration time.Duration) {
+	m.isOffline = true
+	m.runFor(duration)
+	m.isOffline = false
+}
+
+func TestShortOutageMakesNoKeyFindableInAnyNetwork(t *testing.T) {
+	for _, peerCount := range []int{8, 17, 30, 100} {
+		for _, outageTime := range []time.Duration{900 * time.Millisecond, 1700 * time.Millisecond, 2500 * time.Millisecond} {
+			t.Run(fmt.Sprint(peerCount, " peers for ", outageTime), func(t *testing.T) {
+				m := startModel(t, peerCount)
+				m.limits.MaxSessions = 3
+				m.provideKeys(m.generatePositions(200))
+				m.runFor(10 * time.Minute)
+				key := m.provideKeys(m.generatePositions(1))[0]
+				m.runOffline(outageTime)
+				require.Positive(t, m.counts["failed-dials"])
+				m.waitUntilReported(key)
+				require.GreaterOrEqual(t, m.countMinHolders([]modelKey{key}, m.now), min(peerCount, 15))
+			})
+		}
+	}
+}
+
+func TestShortOutageDuringTheLookupMakesNoKeyFindable(t *testing.T) {
+	m := startModel(t, 2000)
+	m.runFor(time.Minute)
+	for range 5 {
+		key := m.provideKeys(m.generatePositions(1))[0]
+		m.runFor(700 * time.Millisecond)
+		m.runOffline(500 * time.Millisecond)
+		m.waitUntilReported(key)
+		require.NoError(t, m.checkFindable([]modelKey{key}))
+	}
+}
+
+func TestDepartedPeersOfAFailureSeriesAreOnlySampled(t *testing.T) {
+	m := startModel(t, 100)
+	m.provideKeys(m.generatePositions(200))
+	m.runFor(10 * time.Minute)
+	key := m.provideKeys(m.generatePositions(1))[0]
+	setBehavior(m.findClosest(key.position, func(*modelPeer) bool { return true })[:12], departed)
+	m.limits.MaxSessions = 4
+	m.waitUntilReported(key)
+	require.NoError(t, m.checkFindable([]modelKey{key}))
+	require.LessOrEqual(t, m.counts["failed-dials"], 12+2)
+}
