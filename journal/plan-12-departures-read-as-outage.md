@@ -1,4 +1,4 @@
-# PLAN-12: departed peers were taken for an outage (open)
+# PLAN-12: departed peers were taken for an outage
 
 **Found by** an independent tester (a model) of the announcer.
 
@@ -6,10 +6,8 @@
 
 **Cause.** The second round of canaries confirmed an outage while the first still waited for the dial rate. The next answer then made the departed peers live again.
 
-**Attempt, not merged.** The first round ends one period after its last dial. It includes the peer that answered last, because after a mass departure a random live peer has probably left too.
+**Fix.** The first round waits for a free session, and ends one period after its last dial. It begins with the peer that answered last, because after a mass departure a random live peer has probably left too.
 
-**Why it is open.** The attempt kept the verdicts of 31 written scenarios, but was not run on the generated ones. It ended the false outages, but the floor was still missed in one run.
+**Cost.** One more dial for each suspected outage. At a low dial rate a real outage is reported later, by the dials of one round.
 
-**Cost of the attempt.** At a low dial rate a real outage is reported later, by the dials of one round.
-
-**Expected failure.** `TestCanariesThatWaitForTheDialRateConfirmNoOutage`.
+**Tests.** `TestCanariesThatWaitForTheDialRateConfirmNoOutage`, `TestFirstCanaryIsThePeerThatAnsweredLast`.

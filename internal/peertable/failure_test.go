@@ -183,3 +183,14 @@ func TestOnePauseDoesNotDominateMeanLatency(t *testing.T) {
 	f.RecordLatency(f.peers[0], 10*time.Hour)
 	require.Less(t, f.GetMeanLatency(), 2*time.Second)
 }
+
+func TestFirstCanaryIsThePeerThatAnsweredLast(t *testing.T) {
+	f := newFixture(200)
+	f.advance(time.Second)
+	f.answerVisit(f.peers[100])
+	for index := 0; !f.IsInOutage(); index++ {
+		f.failVisit(f.peers[index])
+	}
+	canaries, _ := f.TakeCanaries()
+	require.Same(t, f.peers[100], canaries[0])
+}

@@ -118,8 +118,7 @@ func (t *Table) TakeCanaries() (canaries []*Peer, nextRound clock.Instant) {
 		t.config.Probes.undoTurnover(d.turnoverShare)
 		d.turnoverShare = 0
 	}
-	period := clock.ComputeBackoff(t.GetMinAnswerTimeout(), (d.roundCount+3)/4, min(t.config.Grace/4, maxCanaryPeriod))
-	d.nextRound = t.clock.Now().Add(max(period, min(LateFactor*t.meanLatency, maxCanaryPeriod)))
+	t.restartCanaryPeriod()
 	for _, index := range random.Perm(len(d.bootstrap))[:min(len(d.bootstrap), canaryBootstrapCount)] {
 		info := d.bootstrap[index]
 		if info.ID == t.config.Self {
@@ -143,5 +142,35 @@ func (t *Table) TakeCanaries() (canaries []*Peer, nextRound clock.Instant) {
 		}
 	}
 	random.Shuffle(len(canaries), func(i, j int) { canaries[i], canaries[j] = canaries[j], canaries[i] })
+	if d.isSuspected && d.roundCount == 1 {
+		// After a mass departure a random live peer has probably left too.
+		canaries = slices.Insert(canaries, 0, t.findLastAnsweredPeer()...)
+	}
 	return canaries, d.nextRound
+}
+
+// findLastAnsweredPeer returns the live peer with the latest answer, if there is one.
+func (t *Table) findLastAnsweredPeer() (found []*Peer) {
+	for _, p := range t.sorted {
+		if p.status == Live && (len(found) == 0 || p.lastAnswer > found[0].lastAnswer) {
+			found = append(found[:0], p)
+		}
+	}
+	return found
+}
+
+func (t *Table) restartCanaryPeriod() {
+	d := &t.detector
+	period := clock.ComputeBackoff(t.GetMinAnswerTimeout(), (d.roundCount+3)/4, min(t.config.Grace/4, maxCanaryPeriod))
+	d.nextRound = t.clock.Now().Add(max(period, min(LateFactor*t.meanLatency, maxCanaryPeriod)))
+}
+
+// CountCanaryRounds returns the rounds that have started in the current outage. The start of the second confirms it.
+func (t *Table) CountCanaryRounds() int { return t.detector.roundCount }
+
+// RecordAdmission reports that a visit has passed the connection limits. The first round of canaries ends one period after the last such visit.
+func (t *Table) RecordAdmission() {
+	if t.detector.isActive && t.detector.roundCount == 1 {
+		t.restartCanaryPeriod()
+	}
 }

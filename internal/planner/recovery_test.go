@@ -104,11 +104,7 @@ func TestCanariesThatWaitForTheDialRateConfirmNoOutage(t *testing.T) {
 
 	m.advanceTo(m.now.Add(10 * time.Second))
 	m.planner.Poll()
-	var violation error
-	if !m.planner.IsOnline() {
-		violation = errors.New("the outage is confirmed before any canary was dialled")
-	}
-	expectfail.Check(t, "PLAN-12", violation)
+	require.True(t, m.planner.IsOnline(), "the outage is confirmed before any canary was dialled")
 
 	for _, task := range canaries {
 		m.planner.Admit(task, true)
