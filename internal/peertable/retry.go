@@ -3,7 +3,10 @@ package peertable
 import (
 	"time"
 
+	"github.com/libp2p/go-libp2p/core/peer"
+
 	"github.com/keysweep/keysweep/internal/clock"
+	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
 const (
@@ -215,5 +218,29 @@ func (t *Table) recordReferral(p, referrer *Peer) {
 	if notBefore < p.notBefore || !p.isReferred || p.mayBeDialable() && t.clock.Since(p.lastFailure) >= t.config.Grace {
 		p.notBefore, p.isReferred = min(notBefore, p.notBefore), true
 		t.MarkChanged(p)
+	}
+}
+
+// SampleUnansweredPeers ends the backoff of one failed peer that has never answered, if a reply names enough of them to make
+// a key unfindable and none was tried for half a grace. Most such peers are undialable for good, so each has a long backoff.
+// If they were behind a partition, the answer of one recalls the others.
+func (t *Table) SampleUnansweredPeers(named []peer.AddrInfo) {
+	var oldest *Peer
+	unansweredCount := 0
+	for _, info := range named {
+		p, isKnown := t.peers[info.ID]
+		if !isKnown || p.hasAnswered || !p.HasFailed() {
+			continue
+		}
+		if p.status != Failed || p.isVisited || p.notBefore <= t.clock.Now() || t.clock.Since(p.lastFailure) < t.config.Grace/2 {
+			return
+		}
+		if unansweredCount++; oldest == nil || p.lastFailure < oldest.lastFailure {
+			oldest = p
+		}
+	}
+	if unansweredCount > keyspace.ReplicaCount-keyspace.FindableCount {
+		t.Postpone(oldest, 0)
+		t.MarkChanged(oldest)
 	}
 }

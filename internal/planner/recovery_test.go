@@ -61,14 +61,11 @@ func TestPartitionOfPeersThatNeverAnsweredHealsWithinAGrace(t *testing.T) {
 	m := startModel(t, 28)
 	setBehavior(m.peers[21:], unreachable)
 	m.provideKeys(m.generatePositions(50))
-	var violation error
-	for graceCount := 0; graceCount < 200 && violation == nil; graceCount++ {
+	for range 200 {
 		clear(m.counts)
-		if m.runFor(m.config.Grace); m.counts["failed-dials"] == 0 {
-			violation = errors.New("none of the 7 partitioned peers was dialled for a whole grace")
-		}
+		m.runFor(m.config.Grace)
+		require.Positive(t, m.counts["failed-dials"], "none of the 7 partitioned peers was dialled for a whole grace")
 	}
-	expectfail.Check(t, "PLAN-8", violation)
 }
 
 func TestOutageThatIsTooShortToConfirmMakesNoKeyFindable(t *testing.T) {
