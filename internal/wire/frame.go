@@ -19,6 +19,7 @@ const (
 	providerPeersField protowire.Number = 9
 	peerIDField        protowire.Number = 1
 	peerAddrsField     protowire.Number = 2
+	connectionField    protowire.Number = 3
 )
 
 const (

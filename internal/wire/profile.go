@@ -30,6 +30,8 @@ type profile struct {
 	pipelines bool
 	// readsOnce is set while the peer is believed to read one message per stream.
 	readsOnce bool
+	// reportsConnections is set once a reply has marked a peer as connected. Some implementations never do.
+	reportsConnections bool
 	// hasBatch is the last result of CanRenew. refusesBatch overrides what identify lists.
 	hasBatch, refusesBatch bool
 	addrStorage            addrStorage
