@@ -34,7 +34,7 @@ With scarce dials, retries get 5% of them. In seed 866 they all went to peers th
 The steps were measured together with the changes of the estimate, which do not affect what is sent.
 
 The last step first covered only peers that had once answered. In seed 3601 a quarter of the keyspace failed its first visits during an outage, and waited 35 h behind
-the first retries of departed peers. Peers with one failed first visit now share that order: from 5.2% unfindable to none. An outage in which the node visits only candidates is still not detected.
+the first retries of departed peers. Peers with one failed first visit now share that order: from 5.2% unfindable to none. An outage in which the node visits only candidates became [KB13](kb13-outage-among-candidates.md).
 
 In seed 2430 a retry waited 9 h, because four transfers held all four sessions and yielded to any work but a retry. They now yield to that too.
 

@@ -15,8 +15,8 @@ type Neighbors struct {
 	Unreached []*Peer
 	// HasSuspect tells whether one of Closest is a suspect.
 	HasSuspect bool
-	// hasUnconfirmedFailure tells whether a peer among those is in a failureSeries.
-	hasUnconfirmedFailure bool
+	// Unconfirmed has the peers among those whose failure may have been the node's own.
+	Unconfirmed []*Peer
 }
 
 // FindNeighbors returns the neighbours of position, closest first. If skipsSuspects is set, further peers replace the suspects.
@@ -24,7 +24,9 @@ func (t *Table) FindNeighbors(position keyspace.Position, skipsSuspects bool) Ne
 	neighbors := Neighbors{Closest: make([]*Peer, 0, keyspace.ReplicaCount)}
 	t.sorted.visitByDistance(position, func(p *Peer) bool {
 		isSuspect := p.status == Live && p.isSuspect
-		neighbors.hasUnconfirmedFailure = neighbors.hasUnconfirmedFailure || p.series != nil && p.status != Live
+		if t.isFailureUnconfirmed(p) {
+			neighbors.Unconfirmed = append(neighbors.Unconfirmed, p)
+		}
 		switch {
 		case isSuspect && skipsSuspects:
 		case p.status == Live || p.isPending || !p.isUnreachable():
@@ -40,7 +42,7 @@ func (t *Table) FindNeighbors(position keyspace.Position, skipsSuspects bool) Ne
 // HasConverged reports whether none of Closest waits for its first visit, whose reply may name closer peers,
 // and no closer peer is left out for a failure that may have been the node's own.
 func (n Neighbors) HasConverged() bool {
-	return !n.hasUnconfirmedFailure && !slices.ContainsFunc(n.Closest, func(p *Peer) bool { return p.isPending && !p.hasAnswered && !p.HasFailed() })
+	return len(n.Unconfirmed) == 0 && !slices.ContainsFunc(n.Closest, func(p *Peer) bool { return p.isPending && !p.hasAnswered && !p.HasFailed() })
 }
 
 // IsFindable reports whether a key is findable if holderCount of Closest hold it.

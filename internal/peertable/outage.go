@@ -38,6 +38,7 @@ type failureDetector struct {
 	// turnoverShare is what those failures have added to the turnover.
 	turnoverShare float64
 	bootstrap     []peer.AddrInfo
+	linkCheck     linkCheck
 }
 
 // isConfirmed reports whether a whole round of canaries has brought no answer.
@@ -78,7 +79,10 @@ func (t *Table) recordConsecutiveFailure(p *Peer, wasLive bool) {
 	} else {
 		d.failedCandidates = append(d.failedCandidates, p)
 	}
-	if !d.isActive && (len(d.failedLive) >= outageFailureCount || len(t.live) == 0) {
+	if !p.HasFailed() {
+		t.recordFirstFailure(p)
+	}
+	if !d.isActive && (len(d.failedLive) >= outageFailureCount || len(t.live) == 0 || p == d.linkCheck.target) {
 		d.isActive, d.isSuspected, d.roundCount, d.nextRound = true, len(t.live) > 0, 0, t.clock.Now()
 	}
 }
@@ -87,7 +91,10 @@ func (t *Table) recordConsecutiveFailure(p *Peer, wasLive bool) {
 // Otherwise they may form a failureSeries.
 func (t *Table) EndOutage() {
 	d := &t.detector
-	if d.isConfirmed() {
+	for _, p := range slices.Concat(d.failedLive, d.failedCandidates) {
+		p.hasFailedSinceAnswer = false
+	}
+	if d.linkCheck = (linkCheck{}); d.isConfirmed() {
 		d.endedCount, d.endedAt = d.endedCount+1, t.clock.Now()
 		t.undoFailures(d.failedLive, Live)
 		t.undoFailures(d.failedCandidates, Candidate)
@@ -144,19 +151,11 @@ func (t *Table) TakeCanaries() (canaries []*Peer, nextRound clock.Instant) {
 	random.Shuffle(len(canaries), func(i, j int) { canaries[i], canaries[j] = canaries[j], canaries[i] })
 	if d.isSuspected && d.roundCount == 1 {
 		// After a mass departure a random live peer has probably left too.
-		canaries = slices.Insert(canaries, 0, t.findLastAnsweredPeer()...)
-	}
-	return canaries, d.nextRound
-}
-
-// findLastAnsweredPeer returns the live peer with the latest answer, if there is one.
-func (t *Table) findLastAnsweredPeer() (found []*Peer) {
-	for _, p := range t.sorted {
-		if p.status == Live && (len(found) == 0 || p.lastAnswer > found[0].lastAnswer) {
-			found = append(found[:0], p)
+		if p := t.findLastAnsweredPeer(); p != nil {
+			canaries = slices.Insert(canaries, 0, p)
 		}
 	}
-	return found
+	return canaries, d.nextRound
 }
 
 func (t *Table) restartCanaryPeriod() {

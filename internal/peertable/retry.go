@@ -31,6 +31,8 @@ type retryState struct {
 	isReferred bool
 	// outageCount is failureDetector.endedCount when the last visit started.
 	outageCount int
+	// hasFailedSinceAnswer is set if the peer failed for the first time after the last answer of any peer.
+	hasFailedSinceAnswer bool
 	// series is set while the peer's last failure may have been the node's own.
 	series *failureSeries
 }

@@ -40,8 +40,8 @@ func (t *Table) openFailureSeries() {
 	}
 	d.failedCandidateCount += len(candidates)
 	var samples []*Peer
-	switch margin := min(keyspace.ReplicaCount, len(t.live)+len(live)) - keyspace.FindableCount; {
-	case len(live) > max(1, margin):
+	switch {
+	case len(live) > max(1, t.countSpareHolders(len(live))):
 		samples = selectEvenly(live, liveSampleCount)
 	case len(candidates) >= minCandidateCount:
 		samples = selectEvenly(candidates, min(max(len(candidates)/candidatesPerSample, liveSampleCount), maxCandidateSamples))

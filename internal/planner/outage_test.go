@@ -63,3 +63,56 @@ func TestDepartedPeersOfAFailureSeriesAreOnlySampled(t *testing.T) {
 	require.NoError(t, m.checkFindable([]modelKey{key}))
 	require.LessOrEqual(t, m.counts["failed-dials"], 12+2)
 }
+
+func TestLastingOutageDuringADeliveryMakesNoKeyFindable(t *testing.T) {
+	for _, network := range []struct{ peerCount, holderCount int }{{21, 8}, {21, 14}, {8, 7}} {
+		t.Run(fmt.Sprint(network), func(t *testing.T) {
+			m := startModel(t, network.peerCount)
+			m.limits.MaxSessions = 1
+			m.provideKeys(m.generatePositions(100))
+			m.runFor(2 * time.Minute)
+			key := m.provideKeys(m.generatePositions(1))[0]
+			for len(m.planner.BuildKeyReport(key.position, key.sequence).Holders) < network.holderCount {
+				m.runFor(100 * time.Millisecond)
+			}
+			m.isOffline = true
+			for range 400 {
+				m.runFor(100 * time.Millisecond)
+				require.False(t, m.planner.BuildKeyReport(key.position, key.sequence).Findable)
+			}
+			require.False(t, m.planner.IsOnline())
+			m.runFor(m.config.Grace)
+			require.False(t, m.planner.BuildKeyReport(key.position, key.sequence).Findable)
+			m.isOffline = false
+			m.waitUntilReported(key)
+		})
+	}
+}
+
+func TestOutageInWhichOnlyCandidatesFailIsDetected(t *testing.T) {
+	m := startModel(t, 3000)
+	m.limits.MaxSessions = 8
+	m.provideKeys(m.generatePositions(2000))
+	m.runFor(5 * time.Second)
+	m.isOffline = true
+	m.runFor(5 * time.Second)
+	require.False(t, m.planner.IsOnline())
+}
+
+func TestFailureAfterTheLastAnswerDelaysANewKeyOnlyBriefly(t *testing.T) {
+	m := startModel(t, 5)
+	m.limits.MaxSessions = 1
+	m.provideKeys(m.generatePositions(10))
+	m.runFor(time.Minute)
+	key := m.provideKeys(m.generatePositions(1))[0]
+	for len(m.planner.BuildKeyReport(key.position, key.sequence).Holders) < 4 {
+		m.runFor(100 * time.Millisecond)
+	}
+	for _, p := range m.peers {
+		if p.expiries[key.position].IsZero() {
+			p.behavior = departed
+		}
+	}
+	m.runFor(3 * time.Second)
+	require.True(t, m.planner.BuildKeyReport(key.position, key.sequence).Findable)
+}
