@@ -1,4 +1,4 @@
-# PLAN-6: a changed `--bootstrap` merged two networks (open)
+# PLAN-6: a changed `--bootstrap` merged two networks
 
 **Found by** an independent tester (a model) of the announcer.
 
@@ -6,10 +6,11 @@
 
 **Cause.** The saved peers stayed live, so each key went to the 21 closest of both networks.
 
-**Attempt, not merged.** The ledger saves the configured bootstrap IDs. If no current one is among those or the saved peers, a saved peer is used only once a reply names it. Dropping the ledger instead would resend every record when an operator only replaces a bootstrap peer.
+**Fix.** The ledger saves the bootstrap IDs. If no current one is among those or the peers in use, a saved peer is used only once a reply names it.
+Dropping the ledger instead would resend every record when an operator only replaces a bootstrap peer.
 
-**Why it is open.** The attempt kept the verdicts of 31 written scenarios, but was not run on the generated ones.
+**Cost.** One discovery after such a change, and the node is offline until a new bootstrap peer answers. The ledger has two new optional fields.
 
-**Cost of the attempt.** One discovery after such a change. The ledger has two new optional fields. A change through `BootstrapFunc`, in the same restart as the upgrade, or by way of a list with both networks is not detected.
+**Limit.** A change is not detected in the same restart as the upgrade, by way of a list with both networks, or if `BootstrapFunc` returns no peer at the start.
 
-**Expected failure.** `TestNewBootstrapPeersDecideWhichSavedPeersAreUsed`.
+**Tests.** `TestNewBootstrapPeersDecideWhichSavedPeersAreUsed`; for the cost `TestReplacedBootstrapPeerOfTheSameNetworkCausesNoResend`.

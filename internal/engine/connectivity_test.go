@@ -3,7 +3,6 @@ package engine_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -47,11 +46,12 @@ func TestNewBootstrapPeersDecideWhichSavedPeersAreUsed(t *testing.T) {
 
 		runWithBootstrap(second.peers[0], time.Millisecond)
 		runWithBootstrap(second.peers[0], 10*time.Minute)
-		var violation error
-		if holderCount := second.countMinHolders(keys...); holderCount < keyspace.FindableCount {
-			violation = fmt.Errorf("a key has %d holders in the configured network", holderCount)
-		}
-		expectfail.Check(t, "PLAN-6", violation)
+		require.GreaterOrEqual(t, second.countMinHolders(keys...), keyspace.FindableCount)
+
+		// The saved peers of the first network do not make it the current one.
+		keys = saveKeys(t, config, "later key", 100)
+		runWithBootstrap(first.peers[1], 10*time.Minute)
+		require.GreaterOrEqual(t, first.countMinHolders(keys...), keyspace.FindableCount)
 	})
 }
 

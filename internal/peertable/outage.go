@@ -68,9 +68,6 @@ func (t *Table) IsInOutage() bool { return t.detector.isActive }
 // IsVisitOutdated reports whether the visit to p began during an outage that has ended.
 func (t *Table) IsVisitOutdated(p *Peer) bool { return p.outageCount != t.detector.endedCount }
 
-// SetBootstrap sets the peers through which the node joins the network.
-func (t *Table) SetBootstrap(peers []peer.AddrInfo) { t.detector.bootstrap = peers }
-
 // recordConsecutiveFailure notes a failure that may be the node's own.
 func (t *Table) recordConsecutiveFailure(p *Peer, wasLive bool) {
 	d := &t.detector
@@ -144,7 +141,7 @@ func (t *Table) TakeCanaries() (canaries []*Peer, nextRound clock.Instant) {
 	}
 	if len(t.sorted) > 0 {
 		peers := t.sorted[random.IntN(len(t.sorted)):]
-		if index := slices.IndexFunc(peers, (*Peer).HasAnswered); index >= 0 {
+		if index := slices.IndexFunc(peers, func(p *Peer) bool { return p.hasAnswered && !p.awaitsReferral }); index >= 0 {
 			canaries = append(canaries, peers[index])
 		}
 	}

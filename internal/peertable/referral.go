@@ -33,6 +33,8 @@ type referralState struct {
 	// hasUntriedAddr is set if an address was added after the last visit started.
 	hasUntriedAddr bool
 	isPending      bool
+	// awaitsReferral is set for a restored peer that is not visited until a reply names it.
+	awaitsReferral bool
 	// waiters holds the peers whose blocker this candidate is.
 	waiters []*Peer
 	blocker *Peer
@@ -86,6 +88,10 @@ func (t *Table) LearnPeers(referrer *Peer, named []peer.AddrInfo) {
 			allowance--
 			p = t.addPeer(info)
 			p.setReferrer(referrer)
+		case p.awaitsReferral:
+			p.awaitsReferral = false
+			p.mergeAddrs(info.Addrs)
+			t.endBackoff(p)
 		case p.status == Candidate && isTrusted(referrer):
 			p.mergeAddrs(info.Addrs)
 			if !isTrusted(p.referrer) {

@@ -95,7 +95,7 @@ func (t *Table) RecordAnswer(p *Peer) {
 		p.lastAudit = t.clock.Now()
 		t.detector.answeredCandidateCount++
 	}
-	p.hasAnswered, p.lastAnswer, p.failureCount = true, t.clock.Now(), 0
+	p.hasAnswered, p.lastAnswer, p.failureCount, p.awaitsReferral = true, t.clock.Now(), 0, false
 	if p.upSince == 0 {
 		p.upSince = t.clock.Wall()
 	}
@@ -171,7 +171,7 @@ func (t *Table) endBackoff(p *Peer) {
 // A peer that may be dialable counts as just failed after each further grace in which replies name it, so that
 // steady churn cannot hide the end of a partition. Those that no reply names go last.
 func (t *Table) PlanRetry(p *Peer) (deadline clock.Instant, isRetried bool) {
-	isRetried = p.isReferred || p.failureCount <= 1 || p.hasAnswered && p.failureCount <= maxUnreferredRetries
+	isRetried = !p.awaitsReferral && (p.isReferred || p.failureCount <= 1 || p.hasAnswered && p.failureCount <= maxUnreferredRetries)
 	switch referredTime := p.lastReferral.Sub(p.lastFailure); {
 	case !p.isReferred && (p.failureCount > 1 || t.clock.Since(p.lastFailure) > t.config.Grace):
 		return p.notBefore.Add(t.config.Interval), isRetried

@@ -49,7 +49,8 @@ type Table struct {
 	audits   auditTotals
 	hazards  hazards
 	// meanLatency is the recent duration of a dial and a query.
-	meanLatency time.Duration
+	meanLatency       time.Duration
+	firstBootstrapIDs []peer.ID
 }
 
 // New returns an empty table of a node that is offline.
@@ -240,22 +241,27 @@ type Checkpoint struct {
 	ShowedRecord bool          `json:"showed_record"`
 	LastResend   clock.Wall    `json:"last_resend"`
 	UpSince      clock.Wall    `json:"up_since,omitempty"`
+	// AwaitsReferral is set for a peer that may belong to another network than the bootstrap peers. It overrides Live.
+	AwaitsReferral bool `json:"awaits_referral,omitempty"`
 }
 
 // TakeCheckpoint returns the state for Table.Restore.
 func (p *Peer) TakeCheckpoint() Checkpoint {
-	return Checkpoint{p.info, p.status == Live, p.hasShownRecord, p.lastResend, p.upSince}
+	return Checkpoint{p.info, p.status == Live, p.hasShownRecord, p.lastResend, p.upSince, p.awaitsReferral}
 }
 
 // Restore adds a checkpointed peer, before any assignment is read.
 func (t *Table) Restore(checkpoint Checkpoint, downtime time.Duration) *Peer {
 	p, now := t.addPeer(checkpoint.Peer), t.clock.Now()
 	p.hasAnswered, p.hasShownRecord, p.lastResend = true, checkpoint.ShowedRecord, min(checkpoint.LastResend, t.clock.Wall())
-	if checkpoint.Live {
+	switch {
+	case checkpoint.AwaitsReferral:
+		p.status, p.awaitsReferral = Failed, true
+	case checkpoint.Live:
 		p.status, p.isReliable, p.lastAnswer = Live, true, now.Add(-min(downtime, t.config.Interval))
 		p.upSince, p.lastAudit = min(checkpoint.UpSince, t.clock.Wall()), p.lastAnswer
 		t.listLive(p)
-	} else {
+	default:
 		// Replies that name the peer shorten this backoff.
 		p.status, p.failureCount, p.failedSince, p.lastFailure = Failed, 2, now, now.Add(-t.config.Grace/2)
 		p.notBefore = now.Add(clock.Scale(t.config.Interval, t.config.Random.Float64()))

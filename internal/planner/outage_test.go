@@ -116,3 +116,18 @@ func TestFailureAfterTheLastAnswerDelaysANewKeyOnlyBriefly(t *testing.T) {
 	m.runFor(3 * time.Second)
 	require.True(t, m.planner.BuildKeyReport(key.position, key.sequence).Findable)
 }
+
+func TestReplacedBootstrapPeerOfTheSameNetworkCausesNoResend(t *testing.T) {
+	m := startModel(t, 60)
+	m.provideKeys(m.generatePositions(200))
+	m.runFor(10 * time.Minute)
+	m.saveCheckpoint()
+	m.addPeers(t, 1)
+	m.peers[0], m.peers[60] = m.peers[60], m.peers[0]
+	clear(m.counts)
+	m.start()
+	m.runFor(10 * time.Minute)
+	require.Equal(t, 61, m.planner.BuildReport().LivePeers)
+	require.LessOrEqual(t, m.counts["records"], len(m.keys), "only the newcomer lacks records")
+	require.Len(t, m.listReportedKeys(), len(m.keys))
+}
