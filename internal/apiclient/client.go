@@ -13,11 +13,18 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/keyinput"
+)
+
+const (
+	// pingDelay is the silence after which an HTTP/2 connection gets a ping, and pingTimeout the wait for the answer before it is closed.
+	pingDelay   = 10 * time.Second
+	pingTimeout = 20 * time.Second
 )
 
 // Client calls one node. It is safe for concurrent use.
@@ -43,6 +50,8 @@ func New(address, token string) (*Client, error) {
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
+	// All requests to a TLS proxy share one HTTP/2 connection, which their timeouts do not close.
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingDelay, PingTimeout: pingTimeout}
 	return &Client{baseURL: strings.TrimSuffix(baseURL, "/"), token: token, httpClient: &http.Client{Transport: transport}}, nil
 }
 
