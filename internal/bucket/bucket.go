@@ -27,5 +27,12 @@ type Bucket interface {
 	Delete(ctx context.Context, names []string) error
 }
 
+// Stager is a Bucket that can receive an object's content before it takes the object's name. An upload
+// that stalls then does not block the other requests for that name, as one of Create does on MinIO.
+type Stager interface {
+	// CreateStaged is Create in several requests. The caller must test that the store honours its condition.
+	CreateStaged(ctx context.Context, name string, content []byte) error
+}
+
 // MaxBatchSize bounds the names of one List or Delete.
 const MaxBatchSize = 1000

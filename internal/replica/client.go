@@ -21,6 +21,10 @@ const (
 	bulkRequestTimeout = 2 * time.Minute
 	retryDelay         = 100 * time.Millisecond
 	maxAttempts        = 4
+	// maxUnstagedBytes is the size up to which createObject takes one request. Steady ingest must stay below it.
+	maxUnstagedBytes = 256 << 10
+	// requestsPerStagedWrite is the requests of one bucket.Stager.CreateStaged.
+	requestsPerStagedWrite = 3
 )
 
 // RequestCounts counts the requests to the bucket since the start of the process.
@@ -32,6 +36,8 @@ type RequestCounts struct {
 type client struct {
 	bucket                                  bucket.Bucket
 	writes, reads, lists, deletes, failures atomic.Uint64
+	// stager is nil unless checkStagedWrites has found that bucket honours the condition of a staged write.
+	stager bucket.Stager
 }
 
 func (c *client) getCounts() RequestCounts {
@@ -77,14 +83,26 @@ func (c *client) getObjectWithin(ctx context.Context, name string, timeout time.
 }
 
 // createObject returns nil if the object has content afterwards, and an error that wraps bucket.ErrExists if it has another.
+// It stages large content, so that a partition during the upload does not block another process that needs name.
 func (c *client) createObject(ctx context.Context, name string, content []byte) error {
-	return c.createObjectWithin(ctx, name, content, baseRequestTimeout+time.Duration(len(content))*time.Second/minTransferRate)
+	create := c.bucket.Create
+	if c.stager != nil && len(content) > maxUnstagedBytes {
+		create = func(ctx context.Context, name string, content []byte) error {
+			c.writes.Add(requestsPerStagedWrite - 1)
+			return c.stager.CreateStaged(ctx, name, content)
+		}
+	}
+	return c.repeatCreate(ctx, create, name, content, baseRequestTimeout+time.Duration(len(content))*time.Second/minTransferRate)
 }
 
-// createObjectWithin gives the first attempt timeout.
+// createObjectWithin is createObject for a name that no other process writes. It gives the first attempt timeout.
 func (c *client) createObjectWithin(ctx context.Context, name string, content []byte, timeout time.Duration) error {
+	return c.repeatCreate(ctx, c.bucket.Create, name, content, timeout)
+}
+
+func (c *client) repeatCreate(ctx context.Context, create func(context.Context, string, []byte) error, name string, content []byte, timeout time.Duration) error {
 	for {
-		err := c.runRequest(ctx, &c.writes, timeout, func(ctx context.Context) error { return c.bucket.Create(ctx, name, content) })
+		err := c.runRequest(ctx, &c.writes, timeout, func(ctx context.Context) error { return create(ctx, name, content) })
 		if !errors.Is(err, bucket.ErrExists) {
 			return err
 		}
@@ -173,13 +191,31 @@ func (c *client) checkConditionalWrites(ctx context.Context) error {
 			err = fmt.Errorf("%w: the store ignores If-None-Match, so it cannot exclude a second writer", ErrRefused)
 		case errors.Is(err, bucket.ErrExists):
 			err = nil
+			c.checkStagedWrites(ctx, name, name+"-staged")
 		}
-		err = errors.Join(err, c.deleteObjects(ctx, []string{name}))
+		err = errors.Join(err, c.deleteObjects(ctx, []string{name, name + "-staged"}))
 	}
 	if errors.Is(err, bucket.ErrRejected) {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}
 	return err
+}
+
+// checkStagedWrites sets c.stager if a staged write creates absentName, and does not replace existingName.
+func (c *client) checkStagedWrites(ctx context.Context, existingName, absentName string) {
+	stager, isStager := c.bucket.(bucket.Stager)
+	if !isStager {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*baseRequestTimeout)
+	defer cancel()
+	create := func(name string) error {
+		c.writes.Add(requestsPerStagedWrite)
+		return stager.CreateStaged(ctx, name, []byte("staged"))
+	}
+	if create(absentName) == nil && errors.Is(create(existingName), bucket.ErrExists) {
+		c.stager = stager
+	}
 }
 
 // sleep waits for duration, and returns false if ctx ends first.

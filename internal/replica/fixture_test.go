@@ -83,12 +83,19 @@ type testProcess struct {
 
 func startProcess(t *testing.T, config Config) *testProcess {
 	p := &testProcess{fs: config.Directory.FS.(linkLockedFS), done: make(chan struct{})}
+	stager, isStager := config.Bucket.(bucket.Stager)
 	config.Bucket = buckettest.Link{Target: config.Bucket, Intercept: func(_ context.Context, send func() error) error {
 		if p.isDisconnected.Load() {
 			return errDisconnected
 		}
 		return send()
 	}}
+	if isStager {
+		config.Bucket = struct {
+			bucket.Bucket
+			bucket.Stager
+		}{config.Bucket, stager}
+	}
 	p.Replica = New(config)
 	ctx, cancel := context.WithCancel(context.Background())
 	p.cancel = cancel

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -74,20 +75,56 @@ func (b lockingBucket) Get(ctx context.Context, name string) ([]byte, error) {
 	return b.Bucket.Get(ctx, name)
 }
 
+// stagingBucket never completes a staged upload of over 256 KiB, which blocks no other request.
+type stagingBucket struct{ bucket.Bucket }
+
+func (b stagingBucket) CreateStaged(ctx context.Context, name string, content []byte) error {
+	if len(content) <= 256<<10 {
+		return b.Create(ctx, name, content)
+	}
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+// checkFailoverDuringUpload returns an error if a partition during the upload of a commit delays the failover.
+func checkFailoverDuringUpload(t *testing.T, objects bucket.Bucket) error {
+	owner := startProcess(t, newConfig(objects, newDisk(t)))
+	store, standby, startedAt := owner.waitUntilOwner(t).store, startProcess(t, newConfig(objects, newDisk(t))), time.Now()
+	time.AfterFunc(time.Second, func() { owner.isDisconnected.Store(true) })
+	require.Error(t, store.Put(t.Context(), newKeys(0, 10_000)))
+	requireKeyCount(t, standby, 0)
+	if elapsed := time.Since(startedAt); elapsed > DefaultLease+2*time.Second {
+		return fmt.Errorf("the failover took %v at a lease of %v", elapsed, DefaultLease)
+	}
+	return nil
+}
+
 func TestInterruptedUploadDoesNotDelayFailover(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		objects := lockingBucket{&buckettest.Memory{}, new(atomic.Pointer[string])}
-		owner := startProcess(t, newConfig(objects, newDisk(t)))
-		store, standby, startedAt := owner.waitUntilOwner(t).store, startProcess(t, newConfig(objects, newDisk(t))), time.Now()
-		time.AfterFunc(time.Second, func() { owner.isDisconnected.Store(true) })
-		require.Error(t, store.Put(t.Context(), newKeys(0, 10_000)))
-		requireKeyCount(t, standby, 0)
-		var violation error
-		if elapsed := time.Since(startedAt); elapsed > DefaultLease+2*time.Second {
-			violation = fmt.Errorf("the failover took %v at a lease of %v", elapsed, DefaultLease)
-		}
-		expectfail.Check(t, "BUCKET-13", violation)
+		require.NoError(t, checkFailoverDuringUpload(t, stagingBucket{lockingBucket{&buckettest.Memory{}, new(atomic.Pointer[string])}}))
 	})
+}
+
+func TestInterruptedUnstagedUploadDoesNotDelayFailover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		expectfail.Check(t, "BUCKET-13", checkFailoverDuringUpload(t, lockingBucket{&buckettest.Memory{}, new(atomic.Pointer[string])}))
+	})
+}
+
+// overwritingBucket ignores the condition of a staged write.
+type overwritingBucket struct{ bucket.Bucket }
+
+func (b overwritingBucket) CreateStaged(ctx context.Context, name string, content []byte) error {
+	return errors.Join(b.Delete(ctx, []string{name}), b.Create(ctx, name, content))
+}
+
+func TestUnconditionalStagedWritesAreNotUsed(t *testing.T) {
+	objects := &buckettest.Memory{}
+	c := &client{bucket: overwritingBucket{objects}}
+	require.NoError(t, c.checkConditionalWrites(t.Context()))
+	require.Empty(t, listObjects(t, objects, "probes/"))
+	require.NoError(t, c.createObject(t.Context(), "entry", []byte("claim")))
+	require.ErrorIs(t, c.createObject(t.Context(), "entry", make([]byte, maxUnstagedBytes+1)), bucket.ErrExists)
 }
 
 // readCountingBucket counts the bytes that it has returned. Each read of an entry takes a second.

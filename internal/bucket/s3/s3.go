@@ -83,6 +83,26 @@ func (b *Bucket) Create(ctx context.Context, name string, content []byte) error 
 	return convertError("create", name, err)
 }
 
+// CreateStaged implements bucket.Stager, as a multipart upload of one part whose completion is conditional.
+func (b *Bucket) CreateStaged(ctx context.Context, name string, content []byte) error {
+	object, digest := b.prefix+name, sha256.Sum256(content)
+	uploadID, err := b.client.NewMultipartUpload(ctx, b.name, object, minio.PutObjectOptions{})
+	if err != nil {
+		return convertError("create", name, err)
+	}
+	part, err := b.client.PutObjectPart(ctx, b.name, object, uploadID, 1, bytes.NewReader(content), int64(len(content)),
+		minio.PutObjectPartOptions{Sha256Hex: hex.EncodeToString(digest[:]), DisableContentSha256: true})
+	if err == nil {
+		var options minio.PutObjectOptions
+		options.SetMatchETagExcept("*")
+		_, err = b.client.CompleteMultipartUpload(ctx, b.name, object, uploadID, []minio.CompletePart{{PartNumber: 1, ETag: part.ETag}}, options)
+	}
+	if err != nil {
+		_ = b.client.AbortMultipartUpload(ctx, b.name, object, uploadID) // After an error the part stays until the store expires it.
+	}
+	return convertError("create", name, err)
+}
+
 // List implements bucket.Bucket.
 func (b *Bucket) List(ctx context.Context, prefix, after string, limit int) (names []string, err error) {
 	options := minio.ListObjectsOptions{Prefix: b.prefix + prefix, MaxKeys: limit, Recursive: true}

@@ -4,6 +4,7 @@ package failover
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -268,5 +269,38 @@ func TestMinIOKeepsTheBucketContract(t *testing.T) {
 		listed, err := objects.List(t.Context(), "log/", after, 3)
 		require.NoError(t, err)
 		require.Equal(t, expected, listed)
+	}
+}
+
+func TestMinIOStagedWritesHaveOneWinner(t *testing.T) {
+	startCluster(t)
+	objects, err := s3.New(os.Getenv("KEYSWEEP_BUCKET") + "-staged")
+	require.NoError(t, err)
+	createLater := func(ctx context.Context, name string, content []byte) error {
+		// These requests make the write coincide with the last request of a staged one.
+		for range 3 {
+			_, _ = objects.Get(ctx, name)
+		}
+		return objects.Create(ctx, name, content)
+	}
+	for index := range 20 {
+		name, winners := fmt.Sprintf("log/%02d", index), make(chan byte, 4)
+		var writers sync.WaitGroup
+		for writer, create := range []func(context.Context, string, []byte) error{objects.CreateStaged, objects.CreateStaged, objects.CreateStaged, createLater} {
+			writers.Go(func() {
+				assert.Eventually(t, func() bool {
+					err := create(t.Context(), name, []byte{byte(writer)})
+					if err == nil {
+						winners <- byte(writer)
+					}
+					return err == nil || errors.Is(err, bucket.ErrExists)
+				}, waitTimeout, time.Millisecond)
+			})
+		}
+		writers.Wait()
+		require.Len(t, winners, 1)
+		var content []byte
+		require.Eventually(t, func() bool { content, err = objects.Get(t.Context(), name); return err == nil }, waitTimeout, time.Millisecond)
+		require.Equal(t, []byte{<-winners}, content)
 	}
 }
