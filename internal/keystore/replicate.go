@@ -57,7 +57,8 @@ func (s *Store) GetReplication() Replication { return s.checkpoint.current.Load(
 
 // SetHistory durably records that the store's commits are those of history.
 func (s *Store) SetHistory(history string) error {
-	if err := s.saveLogEnd(); err != nil {
+	// Calls that ran without a Replicator have left the marker of a sync, whose restart would undo them.
+	if err := s.WriteState(map[string][]byte{syncMarkerName: nil}); err != nil {
 		return err
 	}
 	return s.checkpoint.update(func(next *checkpoint) {
