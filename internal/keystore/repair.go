@@ -60,6 +60,7 @@ func (r *RepairResult) verifyStore(ctx context.Context, path string, options Opt
 	if err != nil {
 		return err
 	}
+	initialCommit := store.GetLastCommit()
 	if err = store.verifyTables(ctx); err != nil && durable.IsDataLoss(err) && !errors.Is(err, ErrDiskFull) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
@@ -71,7 +72,7 @@ func (r *RepairResult) verifyStore(ctx context.Context, path string, options Opt
 		err = store.acceptLoss(ctx)
 	}
 	r.Keys = store.Usage().Keys
-	return errors.Join(err, store.Close())
+	return errors.Join(err, store.markRepairCommits(initialCommit), store.Close())
 }
 
 // verifyTables reads every block. A scan alone would miss those without a saved key.

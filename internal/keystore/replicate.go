@@ -41,7 +41,26 @@ type Replication struct {
 	// IsDetached is set once the store has been opened without a Replicator, and DetachedAt is its last commit then.
 	IsDetached bool     `json:"detached,omitempty"`
 	DetachedAt Sequence `json:"detached_at,omitempty"`
-	Lineage    Lineage  `json:"lineage,omitempty"`
+	// RepairedUpTo, if above DetachedAt, is the last of the commits directly after DetachedAt that Repair made.
+	RepairedUpTo Sequence `json:"repaired_up_to,omitempty"`
+	Lineage      Lineage  `json:"lineage,omitempty"`
+}
+
+// SkipRepairCommits returns the commit with which a store that ends at last compares to its history.
+func (r Replication) SkipRepairCommits(last Sequence) Sequence {
+	if r.IsDetached && last <= r.RepairedUpTo {
+		return min(last, r.DetachedAt)
+	}
+	return last
+}
+
+// markRepairCommits records that the commits after previous are of Repair, unless a call has made one since the store was detached.
+func (s *Store) markRepairCommits(previous Sequence) error {
+	current, last := s.GetReplication(), s.GetLastCommit()
+	if !current.IsDetached || last == previous || current.SkipRepairCommits(previous) > current.DetachedAt {
+		return nil
+	}
+	return s.checkpoint.update(func(next *checkpoint) { next.Replication.RepairedUpTo = last })
 }
 
 // ReadReplication returns the Replication of the closed store in path, and a commit that the store has had. It reads only the checkpoint.

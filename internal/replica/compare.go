@@ -59,7 +59,7 @@ func (r *Replica) readContent(ctx context.Context, h history) (content, error) {
 // isInBucket tells that the bucket is known to have all of the disk's commits.
 func (f *follower) compareDisk(ctx context.Context, disk keystore.Replication, commit keystore.Sequence) (isInBucket bool, err error) {
 	isReplaced := slices.Contains(f.history.Replaced, disk.History)
-	if commit == 0 {
+	if commit = disk.SkipRepairCommits(commit); commit == 0 {
 		return true, nil
 	}
 	stored, err := f.readContent(ctx, f.history)

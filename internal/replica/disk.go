@@ -70,7 +70,7 @@ func (f *follower) openDisk(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	return f.restoreSnapshot(ctx, original{isDisposable: isInBucket, lastCommit: f.diskCommit}, 0)
+	return f.restoreSnapshot(ctx, original{isDisposable: isInBucket, lastCommit: f.disk.SkipRepairCommits(f.diskCommit)}, 0)
 }
 
 // replaceCorruptDisk restores a keystore that does not open, unless its checkpoint shows commits that the bucket lacks.

@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep/internal/bucket/buckettest"
+	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/keystore"
+	"github.com/keysweep/keysweep/internal/keystore/base"
 )
 
 func TestSyncDoesNotRestartAfterCallsWithoutTheBucket(t *testing.T) {
@@ -29,5 +32,36 @@ func TestSyncDoesNotRestartAfterCallsWithoutTheBucket(t *testing.T) {
 			require.ErrorIs(t, startSync(next, true), keystore.ErrSyncStartLost)
 			next.stop()
 		}
+	})
+}
+
+// putIntoTables saves 500 more keys of one shard, moves them to the tables, and stops owner.
+func putIntoTables(t *testing.T, owner *testProcess) {
+	store := owner.waitUntilOwner(t).store
+	keys := slices.DeleteFunc(newKeys(10, 80_000), func(key []byte) bool { return base.LocateShard(keyspace.Locate(key)) != 1 })
+	require.NoError(t, store.Put(t.Context(), keys[:500]))
+	// A backup moves the commits of a damaged log to the tables.
+	require.NoError(t, flipBit(owner.fs, listSegments(owner.fs)[0], 30))
+	require.NoError(t, store.Backup(t.Context(), "/backup"))
+	owner.stop()
+}
+
+func TestRepairedDiskIsRestoredUnlessItTookCalls(t *testing.T) {
+	runWithOwner(t, "damaged table", func(t *testing.T, objects *buckettest.Memory, owner *testProcess) {
+		putIntoTables(t, owner)
+		damageLargestTable(t, owner.fs)
+		repairDisk := func(fs linkLockedFS) {
+			result, err := keystore.Repair(t.Context(), "/data/keystore", keystore.Options{FS: fs}, false)
+			require.NoError(t, err)
+			require.NotEmpty(t, result.Damage)
+		}
+		changed := owner.fs.copySynced()
+		putDetached(t, changed, newKeys(90_000, 1))
+		repairDisk(changed)
+		_, err := New(newConfig(objects, changed)).Acquire(t.Context())
+		require.ErrorIs(t, err, ErrRefused)
+
+		repairDisk(owner.fs)
+		requireKeyCount(t, startProcess(t, newConfig(objects, owner.fs)), 510)
 	})
 }

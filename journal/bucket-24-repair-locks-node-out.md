@@ -1,0 +1,15 @@
+# BUCKET-24: after `repair`, a node refused its bucket
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**Symptom.** After a repair of one flipped bit, the node exited at every start, and offered to reseed the bucket from the disk that lacked about 240 keys.
+
+**Cause.** A salvage makes an empty commit, and `--accept-loss` makes more. `compareDisk` took them for calls that ran without the bucket.
+
+**Fix.** The checkpoint records up to which commit only `repair` has written since the disk was detached. The comparison skips those commits, so the bucket restores the disk.
+
+**Limit.** If `repair` is killed after a salvage, or has to replace the checkpoint, the node still refuses the disk, and names the remedy.
+
+**Cost.** One field in `CHECKPOINT`, which earlier builds ignore.
+
+**Test.** `TestRepairedDiskIsRestoredUnlessItTookCalls`.
