@@ -61,7 +61,7 @@ func (r *RepairResult) verifyStore(ctx context.Context, path string, options Opt
 		return err
 	}
 	initialCommit := store.GetLastCommit()
-	if err = store.verifyTables(ctx); err != nil && durable.IsDataLoss(err) && !errors.Is(err, ErrDiskFull) {
+	if err = store.VerifyTables(ctx); err != nil && durable.IsDataLoss(err) && !errors.Is(err, ErrDiskFull) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	r.Damage = store.ListDamage()
@@ -75,8 +75,8 @@ func (r *RepairResult) verifyStore(ctx context.Context, path string, options Opt
 	return errors.Join(err, store.markRepairCommits(initialCommit), store.Close())
 }
 
-// verifyTables reads every block. A scan alone would miss those without a saved key.
-func (s *Store) verifyTables(ctx context.Context) error {
+// VerifyTables reads every block. A scan alone would miss those without a saved key.
+func (s *Store) VerifyTables(ctx context.Context) error {
 	release := s.files.retainFiles()
 	files, err := s.tables.ListFiles()
 	for index := 0; index < len(files) && err == nil; index++ {

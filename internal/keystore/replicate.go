@@ -18,6 +18,9 @@ import (
 // ErrNotOwner is wrapped by the errors of a Replicator. The call may or may not take effect on the next owner.
 var ErrNotOwner = errors.New("the node does not hold the bucket's lease")
 
+// ErrBadSector is wrapped by the cause of Replicator.Abort if the disk has failed a read of a table.
+var ErrBadSector = errors.New("its disk cannot read a table")
+
 // Replicator gets every write before the disk does, so the disk never holds a commit that the Replicator lacks.
 type Replicator interface {
 	// ReplicateCommit stores the log record of the next commit. With nil it proves that no other writer has made one.

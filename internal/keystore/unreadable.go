@@ -18,12 +18,13 @@ const maxUnreadablePositions = 4 << keyspace.PositionBits / base.ShardCount
 type pageLoader func(state *shard, rest keyspace.Range) (*rangePage, error)
 
 // skipUnreadable returns a loader that leaves out the flushed keys at the positions of a bad sector, for announcing.
-// It skips the rows of all tables there, because the unreadable block may delete them.
+// It skips the rows of all tables there, because the unreadable block may delete them. A replicated store
+// skips nothing: its ledger would count those keys as announced, also on a node that lacks checkpoint.Unreadable.
 func (s *Store) skipUnreadable(after Sequence, load pageLoader) pageLoader {
 	return func(state *shard, rest keyspace.Range) (*rangePage, error) {
 		for {
 			page, err := load(state, rest)
-			if !tables.IsUnreadable(err) {
+			if !tables.IsUnreadable(err) || s.replicator != nil {
 				return page, err
 			}
 			skipped, isRecorded := s.recordUnreadable(rest)

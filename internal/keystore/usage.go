@@ -113,5 +113,8 @@ func (s *Store) checkRead(err error) error {
 	if !tables.IsDamage(err) && !errors.Is(err, tables.ErrSnapshotClosed) {
 		s.health.readFailedAt.Store(new(time.Now()))
 	}
+	if tables.IsUnreadable(err) && s.replicator != nil {
+		s.replicator.Abort(fmt.Errorf("%w: %w", ErrBadSector, err))
+	}
 	return s.countDiskError(fmt.Errorf("read tables: %w", err))
 }

@@ -65,7 +65,11 @@ func (f *follower) openDisk(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if f.disk.History == f.history.ID && !f.disk.IsDetached && len(f.store.ListDamage()) == 0 {
+	if f.hasReadError {
+		// The error may have been transient.
+		f.hasReadError = f.store.VerifyTables(ctx) != nil
+	}
+	if f.disk.History == f.history.ID && !f.disk.IsDetached && len(f.store.ListDamage()) == 0 && !f.hasReadError {
 		if err := f.findDiskEntry(ctx); !errors.Is(err, errGap) {
 			return err
 		}

@@ -36,6 +36,7 @@ func (o *Owner) Attach(store *keystore.Store) {
 	o.stopMaintenance = func() {
 		cancel()
 		workers.Wait()
+		o.replica.hasReadError = errors.Is(context.Cause(o.ctx), keystore.ErrBadSector)
 	}
 }
 

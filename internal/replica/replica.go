@@ -98,6 +98,8 @@ type Replica struct {
 	writer uint64
 	// hasCheckedBucket and hasSeenHistory stay set.
 	hasCheckedBucket, hasSeenHistory bool
+	// hasReadError is set from a failed read of an owner until the keystore is verified or replaced.
+	hasReadError bool
 	// original is a replaced keystore with commits that the restored one has not read from the log yet. Its path may be empty.
 	original original
 	// failedClaimAfter is the end of the log at the last failed claim. The replica stays in RoleWaiting while the log ends there.

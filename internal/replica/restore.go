@@ -35,6 +35,7 @@ func (f *follower) restoreSnapshot(ctx context.Context, replaced original, after
 	if err := f.installSnapshot(downloaded, replaced); err != nil {
 		return fmt.Errorf("install snapshot %d: %w", restored.Position.Index, err)
 	}
+	f.hasReadError = false
 	// The snapshot's own position is lost if its ledger is damaged.
 	saved, err := readPosition(f.store)
 	if err == nil && saved.Index < restored.Position.Index {
