@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"unicode"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -44,8 +45,7 @@ type serveOptions struct {
 	bootstrap     []string
 	listenAddrs   []string
 	announceAddrs []string
-	// reloadedLimits is nil before the first reload. With a bucket, each later period of ownership needs them again.
-	reloadedLimits *keysweep.Limits
+	limits        reloadedLimits
 }
 
 func newServeCommand(fs vfs.FS) *cobra.Command {
@@ -114,12 +114,12 @@ func (o *serveOptions) runCommand(command *cobra.Command, _ []string) error {
 	}
 	logger := o.config.Announcer.Logger
 	logSettings(logger, command.Flags())
-	o.config.HandleReloads = func(ctx context.Context, announcer *keysweep.Announcer) {
-		if o.reloadedLimits != nil {
-			_ = announcer.SetLimits(*o.reloadedLimits) // They were valid, so only the end of the ownership can fail this.
-		}
-		reloader.handleSignals(ctx, logger, func() reloadTarget { return o.newReloadTarget(announcer) })
-	}
+	o.config.HandleReloads = o.limits.applyToNode
+	reloadCtx, stopReloads := context.WithCancel(command.Context())
+	var reloads sync.WaitGroup
+	defer reloads.Wait()
+	defer stopReloads()
+	reloads.Go(func() { reloader.handleSignals(reloadCtx, logger, o.newReloadTarget) })
 	listener, err := o.listenAPI(command.Flags())
 	if err != nil {
 		return err
@@ -189,7 +189,7 @@ func (o *serveOptions) completeTokens(flags *pflag.FlagSet) error {
 	return nil
 }
 
-func (o *serveOptions) newReloadTarget(announcer *keysweep.Announcer) reloadTarget {
+func (o *serveOptions) newReloadTarget() reloadTarget {
 	command, reloaded := buildServeCommand(o.config.FS)
 	return reloadTarget{command: command, reloadable: []string{"max-connections", "max-dial-rate", "max-bandwidth", "log-level"}, apply: func() error {
 		if err := reloaded.completeConfig(command); err != nil {
@@ -197,10 +197,9 @@ func (o *serveOptions) newReloadTarget(announcer *keysweep.Announcer) reloadTarg
 		}
 		node := reloaded.config.Announcer
 		limits := keysweep.Limits{MaxConnections: node.MaxConnections, MaxDialRate: node.MaxDialRate, MaxBandwidth: node.MaxBandwidth}
-		if err := announcer.SetLimits(limits); err != nil {
+		if err := o.limits.setLimits(o.config.Announcer, limits); err != nil {
 			return err
 		}
-		o.reloadedLimits = &limits
 		o.logging.activeLevel.Set(reloaded.logging.activeLevel.Level())
 		return nil
 	}}

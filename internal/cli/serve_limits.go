@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"context"
+	"sync"
+
+	"github.com/keysweep/keysweep"
+)
+
+// reloadedLimits passes the limits of the last reload to the node. With a bucket, a daemon has one node
+// for each period of ownership, and none as a standby. It is safe for concurrent use.
+type reloadedLimits struct {
+	mutex sync.Mutex
+	// limits is nil before the first reload, and announcer while no node runs.
+	limits    *keysweep.Limits
+	announcer *keysweep.Announcer
+}
+
+// setLimits fails, and changes nothing, if limits are invalid in config.
+func (r *reloadedLimits) setLimits(config keysweep.Config, limits keysweep.Limits) error {
+	config.MaxConnections, config.MaxDialRate, config.MaxBandwidth = limits.MaxConnections, limits.MaxDialRate, limits.MaxBandwidth
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	r.update(func() { r.limits = &limits })
+	return nil
+}
+
+// applyToNode applies the limits to announcer until ctx ends.
+func (r *reloadedLimits) applyToNode(ctx context.Context, announcer *keysweep.Announcer) {
+	r.update(func() { r.announcer = announcer })
+	<-ctx.Done()
+	r.update(func() { r.announcer = nil })
+}
+
+func (r *reloadedLimits) update(change func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if change(); r.limits != nil && r.announcer != nil {
+		_ = r.announcer.SetLimits(*r.limits) // They are valid, so only the end of the ownership can fail this.
+	}
+}
