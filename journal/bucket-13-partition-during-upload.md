@@ -4,8 +4,14 @@
 
 **Cause.** The standby's requests for the next entry got no answer until MinIO gave up that entry's upload. This was inferred from the timing, not traced in MinIO.
 
-**Open, after an attempt that was undone.** An entry of over 128 KiB was uploaded under a name of its own, with a small reference in the log. The failover then took 14.4 s.
-But 8a274e8 exits at such a reference, so one large call made a rollback impossible, which is worse than 15 s more in a rare failover. The claim must take
-the owner's next index, so no fix without a format change was found. It needs two releases: one that reads references, and then one that writes them.
+**Fix.** An entry of over 256 KiB is a multipart upload, of which only the completion is conditional and needs the name. The object is the same, so the format is unchanged.
+The node tests at start that the store honours that condition, and otherwise keeps single requests. The tester's script then measured 13.9 s. In 160 races of four writers on MinIO 2025-01, each had one winner.
 
-**Test.** `TestInterruptedUploadDoesNotDelayFailover` in `internal/replica`, an expected failure.
+**Failed attempts.** An entry under a name of its own, with a small reference in the log, took 14.4 s. But 8a274e8 exits at such a reference, so one large call made a rollback impossible.
+A server-side copy would keep the format, but MinIO 2025-01 ignored `If-None-Match` on a copy and overwrote the object.
+
+**Open** for a partition within the single request of a smaller entry, and for stores that fail the test. Staging those too would triple the round trips of every call, to save 15 s in a rare failover.
+
+**Cost.** Three requests instead of one for a commit of over about 6,500 keys; the speed of a bulk load was not measured again. An interrupted upload stays until the store expires it.
+
+**Tests.** `TestInterruptedUploadDoesNotDelayFailover`, `TestUnconditionalStagedWritesAreNotUsed`, `TestMinIOStagedWritesHaveOneWinner`. `TestInterruptedUnstagedUploadDoesNotDelayFailover` is an expected failure.

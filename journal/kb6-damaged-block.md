@@ -10,11 +10,11 @@ Without a bucket, a key is stored once.
 
 ## Fix
 
-**Open.** A block whose bytes are gone cannot be rebuilt from a store without a second copy; `--bucket` is that copy. Its consequences are narrowed: the loss stays inside the reported range (STORE-2, STORE-3), and a denied key that damage revives is removed again (STORE-6).
+**Open.** No fix is possible in this format. A key has 256 random bits, and outside its block the store keeps only a few bits of it in a filter, so nothing can compute it once the block is gone. The same holds for a call in the log before its flush. `--bucket` is the second copy that this needs. Its consequences are narrowed: the loss stays inside the reported range (STORE-2, STORE-3), and a denied key that damage revives is removed again (STORE-6).
 
 ## Alternatives
 
-Not built: correcting a single flipped bit by trying each against the block's checksum. It does nothing for a lost sector. Parity blocks need a new table format.
+Not built: correcting a single flipped bit by trying each against the block's checksum. It does nothing for a lost sector. Parity blocks need a new format for the tables and the log, and were not tried.
 
 ## Cost
 

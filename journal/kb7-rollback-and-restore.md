@@ -8,7 +8,9 @@
 
 **Fix.** The rollback saves the denials, and the next upgrade restores them before it resumes. It keeps the newer keystore.
 
-**Open.** Datasets become plain keys until the next `dataset sync`. Without a bucket, the calls after a backup exist only on the lost disk.
+**Open, with no fix possible.** Without a bucket, the calls after a backup exist only on the lost disk: peers hold no denial, removal or dataset, and stock peers cannot list keys.
+The released program of format 1 has no datasets, so they become plain keys until the next `dataset sync`.
+`reseed` chooses between two histories that each have calls which the other lacks. Nothing orders a provide in one against a remove in the other, so no merge is right. It keeps the dropped history, and refuses a disk that is only an earlier state.
 
 **Cost.** None.
 
