@@ -17,6 +17,7 @@ var (
 
 // KeySource lists every key that should be announced, in any order and with
 // repeats. It ends with an error if the listing is incomplete, and stops when ctx ends.
+// It may reuse the memory of a key once yield has returned.
 type KeySource func(ctx context.Context) iter.Seq2[multihash.Multihash, error]
 
 // SetKeySource makes source the source of the saved set. Its first 100,000 keys

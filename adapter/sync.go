@@ -1,6 +1,7 @@
 package adapter
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math"
@@ -116,7 +117,7 @@ func (p *Provider) saveListedKeys(batchCount int, save saveFunc) (listingErr err
 		if listingErr = err; err != nil {
 			break
 		}
-		if keys = append(keys, key); len(keys) == maxBatchKeys {
+		if keys = append(keys, bytes.Clone(key)); len(keys) == maxBatchKeys {
 			if err := save(p.lifetime, keys...); err != nil || batchCount == 1 {
 				return err
 			}

@@ -162,3 +162,23 @@ func TestCloseWaitsForKeySource(t *testing.T) {
 		require.False(t, inUse.Load())
 	})
 }
+
+// The first save and the save after an incomplete listing both collect keys in a batch.
+func TestKeySourceMayReuseItsBuffer(t *testing.T) {
+	runWithProvider(t, func(t *testing.T, system *adapter.Provider, announcer *fakeAnnouncer) {
+		keys := generateKeys(3)
+		system.SetKeySource(func(context.Context) iter.Seq2[multihash.Multihash, error] {
+			return func(yield func(multihash.Multihash, error) bool) {
+				buffer := make(multihash.Multihash, len(keys[0]))
+				for _, key := range keys {
+					if copy(buffer, key); !yield(buffer, nil) {
+						return
+					}
+				}
+				clear(buffer[2:])
+			}
+		})
+		synctest.Wait()
+		require.ElementsMatch(t, keys, announcer.listKeys())
+	})
+}
