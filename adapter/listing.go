@@ -31,24 +31,31 @@ func (p *Provider) SetKeySource(source KeySource) {
 	}
 }
 
-// SetKeyProvider is SetKeySource for boxo's type, which cannot report an error
-// after it has returned its channel. A nil keyProvider is ignored, as in boxo.
+// SetKeyProvider is SetKeySource for boxo's type, which cannot report an error after it has returned
+// its channel. A key is therefore removed only if two consecutive calls of keyProvider omit it.
+// A nil keyProvider is ignored, as in boxo.
 func (p *Provider) SetKeyProvider(keyProvider provider.KeyChanFunc) {
 	if keyProvider == nil {
 		return
 	}
 	p.SetKeySource(func(ctx context.Context) iter.Seq2[multihash.Multihash, error] {
-		return func(yield func(multihash.Multihash, error) bool) { readKeyProvider(ctx, keyProvider, yield) }
+		return func(yield func(multihash.Multihash, error) bool) {
+			// Without saved keys, a truncated listing has nothing to remove.
+			if readKeyProvider(ctx, keyProvider, yield) && p.announcer.Stats().Keys > 0 {
+				readKeyProvider(ctx, keyProvider, yield)
+			}
+		}
 	})
 }
 
-func readKeyProvider(ctx context.Context, keyProvider provider.KeyChanFunc, yield func(multihash.Multihash, error) bool) {
+// readKeyProvider yields the keys of one call of keyProvider, and reports whether the iteration may continue.
+func readKeyProvider(ctx context.Context, keyProvider provider.KeyChanFunc, yield func(multihash.Multihash, error) bool) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	cids, err := keyProvider(ctx)
 	if err != nil {
 		yield(nil, fmt.Errorf("start the key provider: %w", err))
-		return
+		return false
 	}
 	// The channel is drained after a cancellation too, because boxo's buffered provider blocks until then.
 	for listed := range cids {
@@ -56,6 +63,7 @@ func readKeyProvider(ctx context.Context, keyProvider provider.KeyChanFunc, yiel
 			cancel()
 		}
 	}
+	return ctx.Err() == nil
 }
 
 // listKeys is an iterator over the announceable keys of the key source.

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"os"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 
@@ -57,6 +59,44 @@ func TestProviderWithoutKeySourceStartsNoSync(t *testing.T) {
 		time.Sleep(2 * interval)
 		require.NoError(t, system.Close())
 		require.Zero(t, announcer.syncCount)
+	})
+}
+
+func TestKeyProviderThatClosesEarlyOnceRemovesNothing(t *testing.T) {
+	for truncatedIndex := range int64(2) {
+		runWithProvider(t, func(t *testing.T, system *adapter.Provider, announcer *fakeAnnouncer) {
+			keys := generateKeys(3)
+			var callCount atomic.Int64
+			system.SetKeyProvider(func(ctx context.Context) (<-chan cid.Cid, error) {
+				if callCount.Add(1)-1 == truncatedIndex {
+					return newKeyProvider(keys[0])(ctx)
+				}
+				return newKeyProvider(keys[:2]...)(ctx)
+			})
+			synctest.Wait()
+			require.NoError(t, system.ProvideMany(t.Context(), keys))
+			callCount.Store(0)
+			require.Equal(t, 1, system.Clear())
+			require.ElementsMatch(t, keys[:2], announcer.listKeys())
+		})
+	}
+}
+
+func TestDatastoreThatClosesDuringListingRemovesNothing(t *testing.T) {
+	runWithProvider(t, func(t *testing.T, system *adapter.Provider, announcer *fakeAnnouncer) {
+		keys := generateKeys(2)
+		var isClosed atomic.Bool
+		system.SetKeyProvider(func(ctx context.Context) (<-chan cid.Cid, error) {
+			if isClosed.Swap(true) {
+				return nil, os.ErrClosed
+			}
+			return newKeyProvider(keys[0])(ctx)
+		})
+		synctest.Wait()
+		require.NoError(t, system.ProvideMany(t.Context(), keys))
+		isClosed.Store(false)
+		require.ErrorIs(t, system.Reprovide(t.Context()), os.ErrClosed)
+		require.ElementsMatch(t, keys, announcer.listKeys())
 	})
 }
 
