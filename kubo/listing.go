@@ -62,7 +62,7 @@ func (s strategyLister) listKeys(ctx context.Context, listSaved adapter.KeySourc
 type listing struct {
 	strategyLister
 	emit     func(multihash.Multihash)
-	visited  walker.VisitedTracker
+	visited  visitedSet
 	firstErr error
 	// missingCount counts the skipped blocks that may have links.
 	missingCount int
@@ -81,9 +81,7 @@ func (l *listing) listStrategy(ctx context.Context, listSaved adapter.KeySource)
 		l.listAllBlocks(ctx, listSaved)
 		return
 	}
-	if l.visited, l.firstErr = l.newTracker(strategy); l.firstErr != nil {
-		return
-	}
+	l.visited = visitedSet{}
 	// Content can move while the roots are read, and garbage collection can delete the old nodes above content that stays.
 	// So the current roots are walked again until a further pass skips no block. Each pass reads only the nodes that are new.
 	l.walkRoots(ctx, strategy)
@@ -124,7 +122,7 @@ func (l *listing) walkRoots(ctx context.Context, strategy config.ProvideStrategy
 	for _, root := range pins.direct {
 		l.emit(root.Hash())
 	}
-	// MFS is last, because a file that was visited without its chunks would hide them from a pin's walk.
+	// MFS is last, so that a pinned node in it is read once.
 	if mfsRoot != nil {
 		// Kubo lists the chunks of MFS files only under +unique.
 		l.walkDAG(ctx, mfsRoot.Cid(), walkOptions{onlyEntities: onlyEntities || strategy&config.ProvideStrategyUnique == 0, allowMissing: true})
@@ -147,13 +145,6 @@ func (l *listing) listAllBlocks(ctx context.Context, listSaved adapter.KeySource
 		}
 		return err
 	}))
-}
-
-func (l *listing) newTracker(strategy config.ProvideStrategy) (walker.VisitedTracker, error) {
-	if strategy&config.ProvideStrategyUnique == 0 {
-		return walker.NewMapTracker(), nil
-	}
-	return walker.NewBloomTracker(walker.DefaultBloomInitialCapacity, uint(l.Config.Provide.BloomFPRate.WithDefault(config.DefaultProvideBloomFPRate)))
 }
 
 func (l *listing) listNamespace(ctx context.Context, prefix datastore.Key, difference keyDifference) error {
@@ -193,7 +184,7 @@ func (l *listing) walkDAG(ctx context.Context, root cid.Cid, options walkOptions
 func (l *listing) visitBlock(ctx context.Context, block cid.Cid, readNode walker.NodeFetcher, options walkOptions) ([]cid.Cid, error) {
 	// A raw block has no links, so it is neither read nor remembered.
 	isRaw := block.Type() == cid.Raw
-	if !isRaw && !l.visited.Visit(includeCodec(block)) {
+	if !isRaw && !l.visited.visitBlock(block, !options.onlyEntities) {
 		return nil, nil
 	}
 	stored, err := l.Blocks.Has(ctx, block)
@@ -212,10 +203,4 @@ func (l *listing) visitBlock(ctx context.Context, block cid.Cid, readNode walker
 		return nil, err
 	}
 	return links, err
-}
-
-// includeCodec returns a CID whose multihash covers the codec of block. A tracker compares multihashes, and a block's links depend on its codec.
-func includeCodec(block cid.Cid) cid.Cid {
-	key, _ := multihash.Encode(cid.NewCidV1(block.Type(), block.Hash()).Bytes(), multihash.IDENTITY) // Encode does not fail.
-	return cid.NewCidV1(cid.Raw, key)
 }

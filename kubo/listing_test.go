@@ -211,6 +211,31 @@ func TestListingKeepsMFSWriteInProgress(t *testing.T) {
 	require.EqualValues(t, len("content"), size)
 }
 
+// At this rate, a Bloom filter has dozens of false positives among the 15,000 nodes.
+func TestUniqueStrategyListsEveryBlock(t *testing.T) {
+	f := newRepositoryFixture(t, "pinned+unique")
+	f.Config.Provide.BloomFPRate = config.NewOptionalInteger(2)
+	root := unixfs.EmptyDirNode()
+	for index := range 7500 {
+		require.NoError(t, root.AddNodeLink(fmt.Sprint(index), f.addDirectory()))
+	}
+	require.NoError(t, f.dag.Add(t.Context(), root))
+	require.NoError(t, f.pinner.PinWithMode(t.Context(), root.Cid(), pin.Recursive, ""))
+	keys, err := f.collectKeys(nil)
+	require.NoError(t, err)
+	require.Equal(t, len(f.expected)+1, len(keys))
+}
+
+func TestListingHasChunksOfMFSFileThatIsPinnedMeanwhile(t *testing.T) {
+	f := newRepositoryFixture(t, "pinned+mfs")
+	chunk, file := merkledag.NewRawNode([]byte("chunk")), merkledag.NodeWithData(unixfs.FilePBData(nil, 5))
+	require.NoError(t, file.AddNodeLink("", chunk))
+	require.NoError(t, f.dag.AddMany(t.Context(), []format.Node{chunk, file}))
+	require.NoError(t, mfs.PutNode(f.MFSRoot, "/file", file))
+	f.expected = []multihash.Multihash{file.Cid().Hash(), chunk.Cid().Hash()}
+	f.requireCompleteListing(func() { require.NoError(t, f.pinner.Pin(t.Context(), file, true, "")) })
+}
+
 func TestUnreadablePinDoesNotStopOtherRemovals(t *testing.T) {
 	f := newRepositoryFixture(t, "pinned")
 	root := f.addDirectory()
