@@ -2,6 +2,7 @@ package kubo
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"io"
 	"maps"
 	"os"
@@ -61,13 +62,52 @@ func (d denylists) isBlocked(block cid.Cid) bool {
 	})
 }
 
-// kuboCodecs are the codecs that Kubo can decode.
-var kuboCodecs = []multicodec.Code{multicodec.Raw, multicodec.DagPb, multicodec.DagCbor, multicodec.DagJson, multicodec.DagJose, multicodec.Cbor, multicodec.Json, multicodec.GitRaw}
+// blockCodecs are the registered codecs of IPLD blocks.
+var blockCodecs = slices.DeleteFunc(slices.Clone(multicodec.KnownCodes()), func(codec multicodec.Code) bool { return codec.Tag() != "ipld" })
 
-// isKeyBlocked tries each of kuboCodecs, because a legacy double-hash rule covers the codec and a key has none.
+// isKeyBlocked tries each of blockCodecs, because a legacy double-hash rule covers the codec and a key has none.
 func (d denylists) isKeyBlocked(key multihash.Multihash) bool {
-	if d.blocker == nil || len(d.blocker.Denylists) == 0 {
+	if d.isEmpty() {
 		return false
 	}
-	return slices.ContainsFunc(kuboCodecs, func(codec multicodec.Code) bool { return d.isBlocked(cid.NewCidV1(uint64(codec), key)) })
+	if d.isBlocked(cid.NewCidV1(cid.Raw, key)) {
+		return true
+	}
+	tables := d.listLegacyTables()
+	return len(tables) > 0 && slices.ContainsFunc(blockCodecs, func(codec multicodec.Code) bool {
+		block := cid.NewCidV1(uint64(codec), key)
+		return hasLegacyRule(tables, block) && d.isBlocked(block)
+	})
+}
+
+// isWithheld is isKeyBlocked for a block whose codec is known, and may be any.
+func (d denylists) isWithheld(block cid.Cid) bool {
+	return d.isKeyBlocked(block.Hash()) || block.Type() != cid.Raw && !d.isEmpty() && d.isBlocked(block)
+}
+
+func (d denylists) isEmpty() bool { return d.blocker == nil || len(d.blocker.Denylists) == 0 }
+
+// listLegacyTables returns the tables that may have legacy double-hash rules.
+func (d denylists) listLegacyTables() (tables []*nopfs.BlocksDB) {
+	for _, blocker := range []*nopfs.Blocker{d.blocker, d.snapshot} {
+		if blocker == nil {
+			continue
+		}
+		for _, list := range blocker.Denylists {
+			if table := list.DoubleHashBlocksDB[multihash.SHA2_256]; table != nil {
+				tables = append(tables, table)
+			}
+		}
+	}
+	return tables
+}
+
+// hasLegacyRule reports whether a rule blocks or allows block by its codec. It hashes once for all tables, which isBlocked does not.
+func hasLegacyRule(tables []*nopfs.BlocksDB, block cid.Cid) bool {
+	digest := sha256.Sum256([]byte(block.String() + "/"))
+	rule := multihash.Multihash(append([]byte{multihash.SHA2_256, sha256.Size}, digest[:]...)).B58String()
+	return slices.ContainsFunc(tables, func(table *nopfs.BlocksDB) bool {
+		_, found := table.Load(rule)
+		return found
+	})
 }

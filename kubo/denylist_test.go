@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/ipfs-shipyard/nopfs"
+	pin "github.com/ipfs/boxo/pinning/pinner"
 	blocks "github.com/ipfs/go-block-format"
 	"github.com/ipfs/go-cid"
 	"github.com/stretchr/testify/require"
@@ -36,9 +37,13 @@ func TestDenylistBlocksDuringARewriteAndAfterABlankLine(t *testing.T) {
 	})
 }
 
+func formatLegacyRule(block cid.Cid) string {
+	return fmt.Sprintf("//%x\n", sha256.Sum256([]byte(block.String()+"/")))
+}
+
 func checkLegacyRule(t *testing.T, codec uint64) error {
 	key := blocks.NewBlock(nil).Multihash()
-	if rule := fmt.Sprintf("//%x\n", sha256.Sum256([]byte(cid.NewCidV1(codec, key).String()+"/"))); !loadDenylists(t, "", rule).isKeyBlocked(key) {
+	if !loadDenylists(t, "", formatLegacyRule(cid.NewCidV1(codec, key))).isKeyBlocked(key) {
 		return errors.New("the key is not blocked")
 	}
 	return nil
@@ -50,6 +55,24 @@ func TestLegacyRuleBlocksCommonCodecs(t *testing.T) {
 	}
 }
 
-func TestLegacyRuleBlocksAnyCodec(t *testing.T) {
-	expectfail.Check(t, "KUBO-6", checkLegacyRule(t, cid.EthBlock))
+// privateCodec is in the range that the multicodec table reserves for applications.
+const privateCodec = 0x300001
+
+func TestLegacyRuleBlocksEveryIPLDCodec(t *testing.T) {
+	for _, codec := range []uint64{cid.EthBlock, cid.BitcoinTx, cid.ZcashBlock, cid.Libp2pKey} {
+		require.NoError(t, checkLegacyRule(t, codec), codec)
+	}
+}
+
+func TestLegacyRuleBlocksPinOfAnyCodec(t *testing.T) {
+	f, block := newRepositoryFixture(t, "roots"), cid.NewCidV1(privateCodec, blocks.NewBlock(nil).Multihash())
+	f.Blocker = loadDenylists(t, "", formatLegacyRule(block)).blocker
+	require.NoError(t, f.pinner.PinWithMode(t.Context(), block, pin.Direct, ""))
+	keys, err := f.collectKeys(nil)
+	require.NoError(t, err)
+	require.Empty(t, keys)
+}
+
+func TestLegacyRuleBlocksKeyOfUnregisteredCodec(t *testing.T) {
+	expectfail.Check(t, "KUBO-6", checkLegacyRule(t, privateCodec))
 }

@@ -55,7 +55,7 @@ type dhtProvider struct {
 func (p *dhtProvider) ProvideOnce(keys ...multihash.Multihash) error {
 	for _, key := range keys {
 		// Kubo would print that the key is queued.
-		if err := p.announcer.checkAllowed(context.Background(), key); err != nil {
+		if err := p.announcer.checkAllowed(context.Background(), cid.NewCidV1(cid.Raw, key)); err != nil {
 			return err
 		}
 	}

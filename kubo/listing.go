@@ -46,8 +46,8 @@ func (s strategyLister) listKeys(ctx context.Context, listSaved adapter.KeySourc
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		stopped, blocked := false, denylists{blocker: s.Blocker}.loadSnapshot()
-		l := &listing{strategyLister: s, emit: func(key multihash.Multihash) {
-			if stopped = stopped || !blocked.isKeyBlocked(key) && !yield(key, nil); stopped {
+		l := &listing{strategyLister: s, emit: func(block cid.Cid) {
+			if stopped = stopped || !blocked.isWithheld(block) && !yield(block.Hash(), nil); stopped {
 				cancel()
 			}
 		}}
@@ -61,7 +61,7 @@ func (s strategyLister) listKeys(ctx context.Context, listSaved adapter.KeySourc
 // listing is one pass over the keys.
 type listing struct {
 	strategyLister
-	emit     func(multihash.Multihash)
+	emit     func(cid.Cid)
 	visited  visitedSet
 	firstErr error
 	// missingCount counts the skipped blocks that may have links.
@@ -116,11 +116,11 @@ func (l *listing) walkRoots(ctx context.Context, strategy config.ProvideStrategy
 		if strategy&config.ProvideStrategyPinned != 0 {
 			l.walkDAG(ctx, root, walkOptions{onlyEntities: onlyEntities, allowMissing: index >= len(pins.recursive)})
 		} else {
-			l.emit(root.Hash())
+			l.emit(root)
 		}
 	}
 	for _, root := range pins.direct {
-		l.emit(root.Hash())
+		l.emit(root)
 	}
 	// MFS is last, so that a pinned node in it is read once.
 	if mfsRoot != nil {
@@ -141,7 +141,7 @@ func (l *listing) listAllBlocks(ctx context.Context, listSaved adapter.KeySource
 	l.recordError("look up unlisted blocks", difference.visitUnlistedKeys(ctx, listSaved, func(key multihash.Multihash) error {
 		stored, err := isStored(ctx, l.Datastore, prefixes, key)
 		if stored {
-			l.emit(key)
+			l.emit(cid.NewCidV1(cid.Raw, key))
 		}
 		return err
 	}))
@@ -155,7 +155,7 @@ func (l *listing) listNamespace(ctx context.Context, prefix datastore.Key, diffe
 		// An entry with any other name is not a block.
 		if key, err := dshelp.DsKeyToMultihash(datastore.RawKey(entry.Key)); err == nil {
 			difference.addListedKey(key)
-			l.emit(key)
+			l.emit(cid.NewCidV1(cid.Raw, key))
 		}
 	}
 	return nil
@@ -189,7 +189,7 @@ func (l *listing) visitBlock(ctx context.Context, block cid.Cid, readNode walker
 	}
 	stored, err := l.Blocks.Has(ctx, block)
 	if stored {
-		l.emit(block.Hash())
+		l.emit(block)
 	}
 	if err != nil || isRaw {
 		return nil, err

@@ -37,7 +37,7 @@ func checkProvideArguments(request *cmds.Request, environment cmds.Environment) 
 	for _, argument := range request.Arguments {
 		block, err := cmdutils.CidFromArg(argument)
 		if err == nil {
-			err = active.announcer.checkAllowed(request.Context, block.Hash())
+			err = active.announcer.checkAllowed(request.Context, block)
 		}
 		if err != nil {
 			return err
