@@ -12,7 +12,7 @@ import (
 
 var (
 	errNoKeySource       = errors.New("no key source: call SetKeySource or SetKeyProvider first")
-	errIncompleteListing = errors.New("listing is incomplete, so no key is removed")
+	errIncompleteListing = errors.New("listing is incomplete, so the keys that it omits are kept")
 )
 
 // KeySource lists every key that should be announced, in any order and with

@@ -99,7 +99,7 @@ func newDHTProvider(input providerInput) (node.DHTProvider, error) {
 	if err != nil {
 		return nil, newStartError(announcerConfig.DataDir, err)
 	}
-	announcer := &blockAnnouncer{denylists: denylists{blocker: input.Blocker}}
+	announcer := &blockAnnouncer{denylists: denylists{blocker: input.Blocker}, hasNewStrategy: needsSync && input.Marker.hasNewStrategy()}
 	announcer.isWaitingForSync.Store(needsSync)
 	parts := engine.Parts{Host: input.Host, AfterSyncRemovals: func() {}}
 	if needsSync {
@@ -144,7 +144,7 @@ func newEmptyKeyProvider() provider.KeyChanFunc { return provider.NewConcatProvi
 
 // startServices gives the strategy's keys to keysweep, and starts its metrics and its API.
 // The stop hooks precede those of everything that lister reads.
-func startServices(lifecycle fx.Lifecycle, nodeProvider node.DHTProvider, lister strategyLister, marker *syncMarker) error {
+func startServices(lifecycle fx.Lifecycle, nodeProvider node.DHTProvider, lister strategyLister) error {
 	active, ok := nodeProvider.(*dhtProvider)
 	if !ok {
 		return nil
@@ -157,16 +157,25 @@ func startServices(lifecycle fx.Lifecycle, nodeProvider node.DHTProvider, lister
 			return lister.listKeys(ctx, active.announcer.Keys)
 		})
 		if active.announcer.isWaitingForSync.Load() {
-			firstSync.Go(func() {
-				// The provider logs a failure and retries. The keys of deleted blocks can be found without a complete listing.
-				if active.Reprovide(ctx) != nil && !marker.hasNewStrategy() && active.announcer.removeAllAbsent(ctx, uncachedBlocks{lister.Blocks, lister.Datastore}) == nil {
-					active.startAnnouncing()
-				}
-			})
+			firstSync.Go(func() { active.runFirstSync(ctx, uncachedBlocks{lister.Blocks, lister.Datastore}) })
 		}
 	}, active.Close))
 	serveAPI(lifecycle, active)
 	return exportMetrics(lifecycle, active)
+}
+
+// runFirstSync runs the sync that announcing waits for. The provider logs a failure and retries.
+func (p *dhtProvider) runFirstSync(ctx context.Context, blocks blockstore.Blockstore) {
+	switch err := p.Reprovide(ctx); {
+	case err == nil:
+	case !p.announcer.hasNewStrategy:
+		// The keys of deleted blocks can be found without a complete listing.
+		if p.announcer.removeAllAbsent(ctx, blocks) == nil {
+			p.startAnnouncing()
+		}
+	case errors.As(err, new(unreadableBlockError)):
+		_ = p.Reprovide(ctx) // The second sync skips a block that is still unreadable.
+	}
 }
 
 // observeDeletes wraps the blockstore that `ipfs repo gc` and `ipfs block rm` use.

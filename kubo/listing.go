@@ -23,6 +23,7 @@ import (
 	"go.uber.org/fx"
 
 	"github.com/keysweep/keysweep/adapter"
+	"github.com/keysweep/keysweep/internal/durable"
 )
 
 // maxListingPasses bounds how often a listing follows roots that change while blocks are deleted.
@@ -52,7 +53,7 @@ func (s strategyLister) listKeys(ctx context.Context, listSaved adapter.KeySourc
 			}
 		}}
 		l.listStrategy(ctx, listSaved)
-		if err := cmp.Or(ctx.Err(), l.firstErr); err != nil && !stopped {
+		if err := cmp.Or(ctx.Err(), l.firstErr, l.unreadableErr); err != nil && !stopped {
 			yield(nil, err)
 		}
 	}
@@ -64,9 +65,14 @@ type listing struct {
 	emit     func(cid.Cid)
 	visited  visitedSet
 	firstErr error
+	// unreadableErr is the first unreadableBlockError, and firstErr the first other error.
+	unreadableErr error
 	// missingCount counts the skipped blocks that may have links.
 	missingCount int
 }
+
+// unreadableBlockError ends a listing that is complete but for the links of missing or damaged blocks.
+type unreadableBlockError struct{ error }
 
 // recordError marks the listing as incomplete if err is not nil.
 func (l *listing) recordError(operation string, err error) {
@@ -173,8 +179,10 @@ func (l *listing) walkDAG(ctx context.Context, root cid.Cid, options walkOptions
 	for stack := []cid.Cid{root}; len(stack) > 0 && ctx.Err() == nil; {
 		block := stack[len(stack)-1]
 		links, err := l.visitBlock(ctx, block, readNode, options)
-		if err != nil {
+		if err != nil && !durable.IsDataLoss(err) {
 			l.recordError(fmt.Sprintf("read block %s under %s", block, root), err)
+		} else if err != nil && l.unreadableErr == nil {
+			l.unreadableErr = unreadableBlockError{fmt.Errorf("read block %s under %s: %w", block, root, err)}
 		}
 		stack = append(stack[:len(stack)-1], links...)
 	}

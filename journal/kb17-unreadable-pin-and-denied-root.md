@@ -1,0 +1,21 @@
+# KB17: an unreadable pin stopped all removals, and Kubo announced denied roots
+
+**Found by** the plugin's author (a model), as documented limits.
+
+## An unreadable pin
+
+**Symptom.** While one pinned block was missing, no sync removed a key, not even one on a denylist. After a change of strategy the node announced nothing.
+
+**Cause.** The listing was incomplete, and such a sync only adds.
+
+**Fix.** After an incomplete listing the plugin removes the saved keys that a denylist blocks, for which it needs no listing. After a change of strategy,
+a second sync that meets a missing or damaged block skips it, removes all unlisted keys and starts the announcing. It still reports the block, and is
+retried, so the keys below it return with the block. Other errors, such as a denied permission, skip nothing.
+
+**Open.** Without a change of strategy, the keys of unpinned content stay. The lost block may link to any stored block, and Kubo keeps links nowhere
+else, so nothing shows that a key has left the strategy; `ipfs repo gc` refuses for the same reason. Removing them would make intact blocks below the pin unfindable.
+
+**Cost.** A scan of the keystore after each incomplete listing, if there is a denylist. After a change of strategy, the keys below the block are removed, where before they were saved and not announced.
+
+**Test.** `TestIncompleteListingRemovesKeysOnDenylist`, `TestOnlyANewStrategySkipsABlockThatStaysUnreadable`,
+`TestPluginAnnouncesBesideUnreadablePinAfterChangeOfStrategy`; the expected failure `TestUnreadablePinDoesNotStopOtherRemovals`.

@@ -1,0 +1,66 @@
+package kubo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep"
+)
+
+// Sync is the announcer's, with the removals that an incomplete listing must not delay. Calls must not overlap.
+func (a *blockAnnouncer) Sync(ctx context.Context, keys iter.Seq2[multihash.Multihash, error]) (keysweep.SyncResult, error) {
+	// Nothing is announced before the keys of the previous strategy are gone. A block that stays
+	// unreadable must not prolong that, so the keys that only it may link to are removed with them.
+	skipsUnreadable := a.hadUnreadableBlock && a.hasNewStrategy && a.isWaitingForSync.Load()
+	var listingErr error
+	result, err := a.Announcer.Sync(ctx, func(yield func(multihash.Multihash, error) bool) {
+		for key, err := range keys {
+			if listingErr = err; skipsUnreadable && errors.As(err, new(unreadableBlockError)) || !yield(key, err) {
+				return
+			}
+		}
+	})
+	unreadable, isUnreadable := errors.AsType[unreadableBlockError](listingErr)
+	a.hadUnreadableBlock = a.hadUnreadableBlock || isUnreadable
+	switch {
+	case err == nil && isUnreadable:
+		return result, fmt.Errorf("the keys below an unreadable block are not announced: %w", unreadable)
+	case listingErr != nil && !errors.Is(listingErr, context.Canceled) && ctx.Err() == nil:
+		return result, errors.Join(err, a.removeBlockedKeys(ctx))
+	}
+	return result, err
+}
+
+// removeBlockedKeys removes the saved keys that a denylist blocks.
+func (a *blockAnnouncer) removeBlockedKeys(ctx context.Context) error {
+	if a.denylists.isEmpty() {
+		return nil
+	}
+	rules := a.denylists.loadSnapshot()
+	return a.visitSavedKeys(ctx, func(keys []multihash.Multihash) error {
+		if keys = slices.DeleteFunc(keys, func(key multihash.Multihash) bool { return !rules.isKeyBlocked(key) }); len(keys) == 0 {
+			return nil
+		}
+		return a.Remove(ctx, keys...)
+	})
+}
+
+// visitSavedKeys passes all saved keys to visit, in batches of at most maxPendingDeletes.
+func (a *blockAnnouncer) visitSavedKeys(ctx context.Context, visit func([]multihash.Multihash) error) error {
+	var batch []multihash.Multihash
+	for key, err := range a.Keys(ctx) {
+		if err == nil && len(batch) == maxPendingDeletes {
+			err, batch = visit(batch), nil
+		}
+		if err != nil {
+			return err
+		}
+		batch = append(batch, key)
+	}
+	return visit(batch)
+}

@@ -1,0 +1,87 @@
+package kubo
+
+import (
+	"errors"
+	"iter"
+	"testing"
+
+	blocks "github.com/ipfs/go-block-format"
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multihash"
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep"
+)
+
+// startAnnouncer starts an announcer without peers, which is closed at the end of the test.
+func startAnnouncer(t *testing.T, dataDir string) *blockAnnouncer {
+	h, err := libp2p.New(libp2p.NoListenAddrs)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = h.Close() })
+	config, announcer := keysweep.DefaultConfig(), &blockAnnouncer{}
+	config.DataDir, config.BootstrapFunc = dataDir, func() []peer.AddrInfo { return nil }
+	announcer.Announcer, err = keysweep.New(h, config)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = announcer.Close() })
+	return announcer
+}
+
+func computeKey(content string) multihash.Multihash {
+	return blocks.NewBlock([]byte(content)).Multihash()
+}
+
+// streamKeys yields keys, and then lastErr unless it is nil.
+func streamKeys(lastErr error, keys ...multihash.Multihash) iter.Seq2[multihash.Multihash, error] {
+	return func(yield func(multihash.Multihash, error) bool) {
+		for _, key := range keys {
+			if !yield(key, nil) {
+				return
+			}
+		}
+		if lastErr != nil {
+			yield(nil, lastErr)
+		}
+	}
+}
+
+func requireSavedKeys(t *testing.T, announcer *blockAnnouncer, expected ...multihash.Multihash) {
+	t.Helper()
+	saved, err := announcer.SampleKeys(t.Context(), 100)
+	require.NoError(t, err)
+	require.ElementsMatch(t, expected, saved)
+}
+
+func TestIncompleteListingRemovesKeysOnDenylist(t *testing.T) {
+	announcer, unlisted, blocked := startAnnouncer(t, t.TempDir()), computeKey("unlisted"), computeKey("blocked")
+	require.NoError(t, announcer.Provide(t.Context(), unlisted, blocked))
+	announcer.denylists = loadDenylists(t, "", "/ipfs/"+cid.NewCidV0(blocked).String()+"\n")
+	listingErr := errors.New("read failed")
+	_, err := announcer.Sync(t.Context(), streamKeys(listingErr))
+	require.ErrorIs(t, err, listingErr)
+	requireSavedKeys(t, announcer, unlisted)
+}
+
+func TestOnlyANewStrategySkipsABlockThatStaysUnreadable(t *testing.T) {
+	unreadableErr, otherErr := unreadableBlockError{errors.New("block is missing")}, errors.New("too many open files")
+	for _, test := range []struct {
+		hasNewStrategy, expectsRemoval bool
+		secondErr                      error
+	}{{true, true, unreadableErr}, {true, false, otherErr}, {false, false, unreadableErr}} {
+		announcer, listed, unlisted := startAnnouncer(t, t.TempDir()), computeKey("listed"), computeKey("unlisted")
+		require.NoError(t, announcer.Provide(t.Context(), listed, unlisted))
+		announcer.hasNewStrategy = test.hasNewStrategy
+		announcer.isWaitingForSync.Store(true)
+		for _, listingErr := range []error{unreadableErr, test.secondErr} {
+			requireSavedKeys(t, announcer, listed, unlisted)
+			_, err := announcer.Sync(t.Context(), streamKeys(listingErr, listed))
+			require.ErrorIs(t, err, listingErr)
+		}
+		if test.expectsRemoval {
+			requireSavedKeys(t, announcer, listed)
+		} else {
+			requireSavedKeys(t, announcer, listed, unlisted)
+		}
+	}
+}
