@@ -77,3 +77,32 @@ func TestPluginKeepsDenialsAcrossSyncsAndStrategies(t *testing.T) {
 	node.run("routing", "reprovide")
 	server.waitForRecords(t, node.id, denied.leaf)
 }
+
+func TestPluginKeepsKuboFromAnnouncingDeniedRoot(t *testing.T) {
+	t.Parallel()
+	node := newKuboNode(t, pluginBinary).enableAPI().start()
+	denied, other := node.addFile(), node.addFile()
+	node.runClient("deny", denied.root.String())
+	server := joinNewServer(t, node)
+	server.waitForRecords(t, node.id, other.root)
+	directory := t.TempDir()
+	contentPath, carPath := filepath.Join(directory, "content"), filepath.Join(directory, "content.car")
+	car, err := node.newCommand("dag", "export", denied.root.String()).Output()
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(carPath, car, 0o600))
+	require.NoError(t, os.WriteFile(contentPath, []byte(denied.content), 0o600))
+
+	for _, arguments := range [][]string{
+		{"add", "--cid-version=1", fmt.Sprint("--chunker=size-", chunkSize), contentPath},
+		{"dag", "import", carPath},
+		{"pin", "add", denied.root.String()},
+		{"pin", "update", other.root.String(), denied.root.String()},
+	} {
+		node.run("pin", "rm", denied.root.String())
+		// Only some of these commands fail if the provide does.
+		_ = node.newCommand(append(arguments, "--fast-provide-root", "--fast-provide-wait")...).Run()
+		require.Contains(t, node.run("pin", "ls", "--type=recursive"), denied.root.String(), arguments)
+		require.Zero(t, server.countRecords(t, node.id, denied.root), arguments)
+	}
+	node.requireFailure("is denied", "add", "--cid-version=1", fmt.Sprint("--chunker=size-", chunkSize), "--fast-provide-root", "--fast-provide-wait", contentPath)
+}

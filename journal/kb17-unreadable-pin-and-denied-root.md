@@ -19,3 +19,16 @@ else, so nothing shows that a key has left the strategy; `ipfs repo gc` refuses 
 
 **Test.** `TestIncompleteListingRemovesKeysOnDenylist`, `TestOnlyANewStrategySkipsABlockThatStaysUnreadable`,
 `TestPluginAnnouncesBesideUnreadablePinAfterChangeOfStrategy`; the expected failure `TestUnreadablePinDoesNotStopOtherRemovals`.
+
+## A denied root
+
+**Symptom.** With Kubo's default settings, `add`, `dag import`, `pin add` and `pin update` announced a denied root.
+
+**Cause.** They send the root through Kubo's own DHT client. On a stale node, `routing provide` did so too, because a failed lookup of the denial counted as none.
+
+**Fix.** These commands get a copy of the node whose DHT client checks the denial first, and a failed lookup refuses. Replacing the client in the node's
+dependency graph was rejected: `stats dht`, `version check` and the routing API assert its type.
+
+**Cost.** With `--fast-provide-wait`, an import of a denied root, or on a stale node, can fail after its blocks are stored.
+
+**Test.** `TestPluginKeepsKuboFromAnnouncingDeniedRoot`.

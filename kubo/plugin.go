@@ -51,6 +51,7 @@ func (p *fxPlugin) Init(environment *plugin.Environment) error {
 	p.repoPath = environment.Repo
 	extendStatCommands()
 	guardRoutingProvide()
+	guardFastProvide()
 	return nil
 }
 
