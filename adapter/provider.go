@@ -36,6 +36,12 @@ type Announcer interface {
 	Stats() keysweep.Stats
 }
 
+// unsavedCountStore is an Announcer that keeps SyncStatus.UnsavedKeys across restarts, as that of the Kubo plugin does.
+type unsavedCountStore interface {
+	LoadUnsavedCount() int64
+	StoreUnsavedCount(keyCount int64)
+}
+
 // Provider replaces a DHT or boxo's reprovider wherever content is announced.
 // It is safe for concurrent use.
 //
@@ -55,6 +61,8 @@ type Provider struct {
 	listingMutex sync.Mutex
 	lastSync     atomic.Pointer[SyncStatus]
 	unsavedKeys  atomic.Int64
+	// unsavedMutex orders the changes of unsavedKeys.
+	unsavedMutex sync.Mutex
 
 	keySource        atomic.Pointer[KeySource]
 	keySourceChanged chan struct{}
@@ -83,6 +91,9 @@ func New(announcer Announcer, logger *slog.Logger) *Provider {
 	}
 	p.lifetime, p.cancel = context.WithCancelCause(context.Background())
 	p.lastSync.Store(&SyncStatus{})
+	if store, ok := announcer.(unsavedCountStore); ok {
+		p.unsavedKeys.Store(store.LoadUnsavedCount())
+	}
 	p.syncLoop.Go(p.runSyncLoop)
 	return p
 }
@@ -149,13 +160,24 @@ func (p *Provider) saveValidKeys(ctx context.Context, keys []multihash.Multihash
 
 // recordFailedWrite counts the keyCount keys that err left unsaved, and schedules a sync.
 func (p *Provider) recordFailedWrite(keyCount int, err error) {
-	unsavedCount := p.unsavedKeys.Add(int64(keyCount))
+	unsavedCount := p.updateUnsavedCount(func(count int64) int64 { return count + int64(keyCount) })
 	sendSignal(p.writeFailed)
 	if !errors.Is(err, context.Canceled) && !errors.Is(err, keysweep.ErrClosed) {
 		p.failureLog.Do(func() {
 			p.logger.Error("new keys are not announced until a sync saves them", "unsaved_keys", unsavedCount, "error", err)
 		})
 	}
+}
+
+// updateUnsavedCount replaces unsavedKeys by the result of update, and returns it.
+func (p *Provider) updateUnsavedCount(update func(count int64) int64) int64 {
+	p.unsavedMutex.Lock()
+	defer p.unsavedMutex.Unlock()
+	count := update(p.unsavedKeys.Load())
+	if store, ok := p.announcer.(unsavedCountStore); p.unsavedKeys.Swap(count) != count && ok {
+		store.StoreUnsavedCount(count)
+	}
+	return count
 }
 
 // saveAfterBacklog is a saveFunc that retries until the backlog has drained, ctx ends or p is closed.

@@ -142,14 +142,15 @@ func (p *Provider) runSync(waitForListing func() error) (outcome syncOutcome) {
 	})
 	switch {
 	case outcome.err == nil:
-		p.unsavedKeys.Add(-unsavedKeyCount)
+		p.updateUnsavedCount(func(count int64) int64 { return count - unsavedKeyCount })
 		p.lastSync.Store(&SyncStatus{CompletedAt: time.Now()})
 	case !errors.Is(outcome.err, context.Canceled) && !errors.Is(outcome.err, errNoKeySource):
 		p.lastSync.Store(&SyncStatus{CompletedAt: p.lastSync.Load().CompletedAt, Error: outcome.err.Error()})
 	}
 	if outcome.err != nil {
 		// The sync was also refused the keys of writes that failed before a restart.
-		p.unsavedKeys.Add(max(int64(p.announcer.Stats().Totals.RefusedKeys-refusedKeyCount)-p.unsavedKeys.Load(), 0))
+		refusedKeyCount = p.announcer.Stats().Totals.RefusedKeys - refusedKeyCount
+		p.updateUnsavedCount(func(count int64) int64 { return max(count, int64(refusedKeyCount)) })
 	}
 	if errors.Is(outcome.err, errIncompleteListing) {
 		// A failed sync may drop listed keys, and the source's error may be permanent. That error is already reported.

@@ -8,6 +8,6 @@
 
 **Fix.** A failed sync raises the count to the keys that it was refused.
 
-**Cost.** The count is 0 until the first sync, a minute after the start.
+**Cost.** The count was 0 until the first sync, a minute after the start. [KB8](kb8-unsaved-keys-under-overload.md) closed that.
 
 **Test.** `TestKeysThatASyncCannotSaveAreCounted`.

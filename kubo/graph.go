@@ -100,6 +100,7 @@ func newDHTProvider(input providerInput) (node.DHTProvider, error) {
 		return nil, newStartError(announcerConfig.DataDir, err)
 	}
 	announcer := &blockAnnouncer{denylists: denylists{blocker: input.Blocker}, hasNewStrategy: needsSync && input.Marker.hasNewStrategy()}
+	announcer.unsavedCountFile = openUnsavedCountFile(announcerConfig.DataDir)
 	announcer.isWaitingForSync.Store(needsSync)
 	parts := engine.Parts{Host: input.Host, AfterSyncRemovals: func() {}}
 	if needsSync {

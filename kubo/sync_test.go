@@ -20,7 +20,7 @@ func startAnnouncer(t *testing.T, dataDir string) *blockAnnouncer {
 	h, err := libp2p.New(libp2p.NoListenAddrs)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = h.Close() })
-	config, announcer := keysweep.DefaultConfig(), &blockAnnouncer{}
+	config, announcer := keysweep.DefaultConfig(), &blockAnnouncer{unsavedCountFile: openUnsavedCountFile(dataDir)}
 	config.DataDir, config.BootstrapFunc = dataDir, func() []peer.AddrInfo { return nil }
 	announcer.Announcer, err = keysweep.New(h, config)
 	require.NoError(t, err)
