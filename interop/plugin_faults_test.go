@@ -120,6 +120,26 @@ func TestPluginAnnouncesFromRestoredBackupAfterSync(t *testing.T) {
 	require.Zero(t, server.countRecords(t, node.id, collected.leaf))
 }
 
+func TestPluginKeepsLaterDenialsOnRestoredBackup(t *testing.T) {
+	t.Parallel()
+	node := newKuboNode(t, pluginBinary).enableAPI().start()
+	early, late := node.addFile(), node.addFile()
+	backupPath, dataPath := filepath.Join(t.TempDir(), "backup"), filepath.Join(node.repoPath, "keysweep")
+	node.runClient("deny", early.leaf.String())
+	node.runClient("backup", backupPath)
+	node.runClient("deny", late.leaf.String())
+	node.daemon.stop(t)
+	require.NoError(t, os.RemoveAll(dataPath))
+	require.NoError(t, os.Rename(backupPath, dataPath))
+
+	require.NotContains(t, node.start().run("provide", "stat", "--enc=json"), "keysweep sync")
+	server := joinNewServer(t, node)
+	node.run("routing", "reprovide")
+	server.waitForRecords(t, node.id, early.root, late.root)
+	node.waitForStat(`Findable: +100.00%`)
+	require.Zero(t, server.countRecords(t, node.id, early.leaf, late.leaf))
+}
+
 func TestPluginNamesDamagedFileAndStartsAfterRepair(t *testing.T) {
 	t.Parallel()
 	node := newKuboNode(t, pluginBinary).start()

@@ -25,6 +25,18 @@ type apiNode struct {
 
 func (n apiNode) Stats() keysweep.Stats { return n.provider.getStats().Stats }
 
+func (n apiNode) Deny(ctx context.Context, keys []multihash.Multihash) (keysweep.DenyResult, error) {
+	return n.provider.announcer.Deny(ctx, keys)
+}
+
+func (n apiNode) Allow(ctx context.Context, keys []multihash.Multihash) (keysweep.AllowResult, error) {
+	return n.provider.announcer.Allow(ctx, keys)
+}
+
+func (n apiNode) Resume(ctx context.Context, options keysweep.ResumeOptions) (keysweep.ResumeResult, error) {
+	return n.provider.announcer.Resume(ctx, options)
+}
+
 func (apiNode) ProvideKeys(context.Context, []multihash.Multihash, keysweep.ProvideOptions) (keysweep.ProvideResult, error) {
 	return keysweep.ProvideResult{}, errKeysFollowStrategy
 }

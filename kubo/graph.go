@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ipfs-shipyard/nopfs"
 	"github.com/ipfs/boxo/blockstore"
 	"github.com/ipfs/boxo/provider"
@@ -28,6 +29,7 @@ import (
 
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/adapter"
+	"github.com/keysweep/keysweep/internal/durable"
 	"github.com/keysweep/keysweep/internal/engine"
 )
 
@@ -101,6 +103,7 @@ func newDHTProvider(input providerInput) (node.DHTProvider, error) {
 	}
 	announcer := &blockAnnouncer{denylists: denylists{blocker: input.Blocker}, hasNewStrategy: needsSync && input.Marker.hasNewStrategy()}
 	announcer.unsavedCountFile = openUnsavedCountFile(announcerConfig.DataDir)
+	announcer.denials = readDenialCopy(durable.Directory{FS: vfs.Default, Path: input.Repo.Path()})
 	announcer.isWaitingForSync.Store(needsSync)
 	parts := engine.Parts{Host: input.Host, AfterSyncRemovals: func() {}}
 	if needsSync {
@@ -114,6 +117,9 @@ func newDHTProvider(input providerInput) (node.DHTProvider, error) {
 	}
 	if announcer.Announcer, err = keysweep.New(parts, announcerConfig); err != nil {
 		return nil, newStartError(announcerConfig.DataDir, err)
+	}
+	if err := announcer.mergeDenials(context.Background()); err != nil {
+		return nil, newStartError(announcerConfig.DataDir, errors.Join(err, announcer.Close()))
 	}
 	// Stop hooks run in reverse order: this one follows those of the blockstore's writers and precedes the host's.
 	input.Lifecycle.Append(fx.StopHook(announcer.Close))

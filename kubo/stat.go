@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"reflect"
+	"strings"
 	"sync"
 	"time"
 
@@ -44,10 +45,16 @@ const limitUnsavedKeys keysweep.Limit = "unsaved-keys"
 // limitFirstSync is the binding limit of a node that announces nothing until a sync has removed keys.
 const limitFirstSync keysweep.Limit = "first-sync"
 
+// daemonSyncAdvice is the part of a stale node's message that names a command which the plugin refuses.
+const daemonSyncAdvice = `"keysweep sync" with the complete list of keys`
+
 func (p *dhtProvider) getStats() *pluginStats {
 	stats := &pluginStats{p.announcer.Protocol(), p.announcer.Stats(), p.SyncStatus()}
 	if stats.KeepingUp && stats.StrategySync.UnsavedKeys > 0 {
 		stats.KeepingUp, stats.BindingLimit = false, limitUnsavedKeys
+	}
+	if stats.Stale != nil {
+		stats.Stale.Message = strings.ReplaceAll(stats.Stale.Message, daemonSyncAdvice, `"ipfs routing reprovide"`)
 	}
 	if p.announcer.isWaitingForSync.Load() && stats.Stale == nil {
 		stats.KeepingUp, stats.BindingLimit, stats.EstimatedCoverage = false, limitFirstSync, -1

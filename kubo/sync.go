@@ -12,7 +12,8 @@ import (
 	"github.com/keysweep/keysweep"
 )
 
-// Sync is the announcer's, with the removals that an incomplete listing must not delay. Calls must not overlap.
+// Sync is the announcer's, with the removals that an incomplete listing must not delay, and the end of a
+// backup's staleness. Calls must not overlap.
 func (a *blockAnnouncer) Sync(ctx context.Context, keys iter.Seq2[multihash.Multihash, error]) (keysweep.SyncResult, error) {
 	// Nothing is announced before the keys of the previous strategy are gone. A block that stays
 	// unreadable must not prolong that, so the keys that only it may link to are removed with them.
@@ -30,6 +31,8 @@ func (a *blockAnnouncer) Sync(ctx context.Context, keys iter.Seq2[multihash.Mult
 	switch {
 	case err == nil && isUnreadable:
 		return result, fmt.Errorf("the keys below an unreadable block are not announced: %w", unreadable)
+	case err == nil:
+		return result, a.resumeAfterSync(ctx)
 	case listingErr != nil && !errors.Is(listingErr, context.Canceled) && ctx.Err() == nil:
 		return result, errors.Join(err, a.removeBlockedKeys(ctx))
 	}

@@ -3,8 +3,11 @@ package kubo
 import (
 	"errors"
 	"iter"
+	"os"
+	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	blocks "github.com/ipfs/go-block-format"
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p"
@@ -13,10 +16,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/durable"
 )
 
 // startAnnouncer starts an announcer without peers, which is closed at the end of the test.
-func startAnnouncer(t *testing.T, dataDir string) *blockAnnouncer {
+func startAnnouncer(t *testing.T, repoPath string) *blockAnnouncer {
+	dataDir := filepath.Join(repoPath, pluginName)
+	require.NoError(t, os.MkdirAll(dataDir, 0o700))
 	h, err := libp2p.New(libp2p.NoListenAddrs)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = h.Close() })
@@ -25,6 +31,8 @@ func startAnnouncer(t *testing.T, dataDir string) *blockAnnouncer {
 	announcer.Announcer, err = keysweep.New(h, config)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = announcer.Close() })
+	announcer.denials = readDenialCopy(durable.Directory{FS: vfs.Default, Path: repoPath})
+	require.NoError(t, announcer.mergeDenials(t.Context()))
 	return announcer
 }
 

@@ -26,9 +26,9 @@ func (overloadedAnnouncer) Provide(context.Context, ...multihash.Multihash) erro
 }
 
 func TestUnsavedKeysAreCountedAcrossRestartsUntilASync(t *testing.T) {
-	dataDir, keys := t.TempDir(), []multihash.Multihash{computeKey("first"), computeKey("second")}
+	repoPath, keys := t.TempDir(), []multihash.Multihash{computeKey("first"), computeKey("second")}
 	runProvider := func(expectedCount int, use func(*adapter.Provider)) {
-		announcer := startAnnouncer(t, dataDir)
+		announcer := startAnnouncer(t, repoPath)
 		system := adapter.New(overloadedAnnouncer{announcer}, slog.New(slog.DiscardHandler))
 		require.EqualValues(t, expectedCount, system.SyncStatus().UnsavedKeys)
 		use(system)

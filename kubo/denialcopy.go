@@ -1,0 +1,159 @@
+package kubo
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/durable"
+)
+
+// denialsFile has the denied multihashes, followed by their CRC-32. It is in Kubo's repository and not
+// in the data directory, so that it outlasts a restore, a repair or a deletion of that directory.
+const denialsFile = pluginName + "-denials"
+
+// denialCopy is a second copy of the denials, which are the only state that a sync cannot rebuild.
+type denialCopy struct {
+	directory durable.Directory
+	// mutex orders the changes of the denials with those of the file, and guards keys.
+	mutex sync.Mutex
+	keys  map[string]bool
+	// isCurrent tells that keys lacks no confirmed denial. The file exists only then. It is read without the mutex.
+	isCurrent atomic.Bool
+}
+
+// readDenialCopy reads denialsFile in directory. Without an intact one, the copy is empty and not current.
+func readDenialCopy(directory durable.Directory) *denialCopy {
+	c := &denialCopy{directory: directory, keys: map[string]bool{}}
+	content, err := directory.ReadFile(denialsFile)
+	if err == nil {
+		err = c.decodeKeys(content)
+	}
+	if c.isCurrent.Store(err == nil); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		logger.Warn("the copy of the denials is ignored", "path", directory.Join(denialsFile), "error", err)
+	}
+	return c
+}
+
+func (c *denialCopy) decodeKeys(content []byte) error {
+	size := len(content) - crc32.Size
+	if size < 0 || crc32.ChecksumIEEE(content[:size]) != binary.BigEndian.Uint32(content[size:]) {
+		return errors.New("checksum mismatch")
+	}
+	for content = content[:size]; len(content) > 0; {
+		keySize, key, err := multihash.MHFromBytes(content)
+		if err != nil {
+			return err
+		}
+		c.keys[string(key)], content = true, content[keySize:]
+	}
+	return nil
+}
+
+// writeFile stores keys. If they may lack denials or the disk is full, it removes the file, which would otherwise pass for current.
+func (c *denialCopy) writeFile() error {
+	if c.isCurrent.Load() {
+		var content []byte
+		for key := range c.keys {
+			content = append(content, key...)
+		}
+		err := c.directory.WriteFile(denialsFile, binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content)))
+		if err == nil {
+			return nil
+		}
+		logger.Warn("the denials have no second copy until the next change or start", "error", err)
+	}
+	if err := errors.Join(c.directory.RemoveFile(denialsFile), c.directory.Sync()); err != nil {
+		return fmt.Errorf("remove the outdated copy of the denials: %w", err)
+	}
+	return nil
+}
+
+// mergeDenials gives the keystore and the copy each other's denials. It precedes all other calls.
+func (a *blockAnnouncer) mergeDenials(ctx context.Context) error {
+	c := a.denials
+	missing, copiedCount, hadFile := maps.Clone(c.keys), len(c.keys), c.isCurrent.Load()
+	for denied, err := range a.Denials(ctx) {
+		if err != nil {
+			return err
+		}
+		delete(missing, string(denied.Key))
+		c.keys[string(denied.Key)] = true
+	}
+	var missingKeys []multihash.Multihash
+	for key := range missing {
+		missingKeys = append(missingKeys, multihash.Multihash(key))
+	}
+	for batch := range slices.Chunk(missingKeys, maxPendingDeletes) {
+		if _, err := a.Announcer.Deny(ctx, batch); err != nil {
+			return fmt.Errorf("restore the denials of %s: %w", c.directory.Join(denialsFile), err)
+		}
+	}
+	if hadFile && len(c.keys) == copiedCount {
+		return nil
+	}
+	// A backup with a denial that the file lacks may be newer than the file, and both may lack later ones.
+	c.isCurrent.Store(a.Stats().Stale == nil)
+	return c.writeFile()
+}
+
+// Deny is the announcer's, and updates the copy.
+func (a *blockAnnouncer) Deny(ctx context.Context, keys []multihash.Multihash) (result keysweep.DenyResult, err error) {
+	a.denials.mutex.Lock()
+	defer a.denials.mutex.Unlock()
+	if result, err = a.Announcer.Deny(ctx, keys); err != nil {
+		return result, err
+	}
+	for _, key := range keys {
+		a.denials.keys[string(key)] = true
+	}
+	return result, a.denials.writeFile()
+}
+
+// Allow is the announcer's, and updates the copy.
+func (a *blockAnnouncer) Allow(ctx context.Context, keys []multihash.Multihash) (result keysweep.AllowResult, err error) {
+	a.denials.mutex.Lock()
+	defer a.denials.mutex.Unlock()
+	if result, err = a.Announcer.Allow(ctx, keys); err != nil {
+		return result, err
+	}
+	for _, key := range keys {
+		delete(a.denials.keys, string(key))
+	}
+	return result, a.denials.writeFile()
+}
+
+// Resume is the announcer's, after which the denials count as current.
+func (a *blockAnnouncer) Resume(ctx context.Context, options keysweep.ResumeOptions) (keysweep.ResumeResult, error) {
+	result, err := a.Announcer.Resume(ctx, options)
+	if err != nil {
+		return result, err
+	}
+	a.denials.mutex.Lock()
+	defer a.denials.mutex.Unlock()
+	if a.denials.isCurrent.Swap(true) {
+		return result, nil
+	}
+	return result, a.denials.writeFile()
+}
+
+// resumeAfterSync follows a complete sync. It ends the staleness of a node whose denials are current.
+func (a *blockAnnouncer) resumeAfterSync(ctx context.Context) error {
+	stats, isCurrent := a.Stats(), a.denials.isCurrent.Load()
+	// If the sync itself has ended the staleness, Resume only writes the copy.
+	if isStale := stats.Stale != nil; !isStale && isCurrent || isStale && (!isCurrent || stats.Datasets > 0) {
+		return nil
+	}
+	_, err := a.Resume(ctx, keysweep.ResumeOptions{})
+	return err
+}
