@@ -145,10 +145,9 @@ func TestPluginNamesDamagedFileAndStartsAfterRepair(t *testing.T) {
 	node := newKuboNode(t, pluginBinary).start()
 	file, dataPath := node.addFile(), filepath.Join(node.repoPath, "keysweep")
 	node.daemon.stop(t)
-	segments, err := filepath.Glob(filepath.Join(dataPath, "keystore", "log", "*.wal"))
-	require.NoError(t, err)
-	require.NoError(t, os.Remove(segments[len(segments)-1]))
-	node.requireFailure(filepath.Base(segments[len(segments)-1]), "daemon")
+	// Without the copy of the denials, only the operator can accept their loss.
+	require.NoError(t, os.Remove(filepath.Join(node.repoPath, "keysweep-denials")))
+	node.requireFailure(node.removeLastLogSegment(), "daemon")
 	node.requireFailure("keysweep repair "+dataPath, "daemon")
 
 	runCommand(t, newCommand(t.Context(), daemonBinary, "repair", dataPath), "")
@@ -156,4 +155,27 @@ func TestPluginNamesDamagedFileAndStartsAfterRepair(t *testing.T) {
 	node.run("routing", "reprovide")
 	server.waitForRecords(t, node.id, file.leaf)
 	node.waitForStat(`Status: +keeping up`)
+}
+
+// removeLastLogSegment damages the stopped node's keystore, and returns the name of the file.
+func (n *kuboNode) removeLastLogSegment() string {
+	segments, err := filepath.Glob(filepath.Join(n.repoPath, "keysweep", "keystore", "log", "*.wal"))
+	require.NoError(n.t, err)
+	require.NoError(n.t, os.Remove(segments[len(segments)-1]))
+	return filepath.Base(segments[len(segments)-1])
+}
+
+func TestPluginRepairsDamagedKeystoreAndKeepsDenials(t *testing.T) {
+	t.Parallel()
+	node := newKuboNode(t, pluginBinary).enableAPI().start()
+	file := node.addFile()
+	node.runClient("deny", file.leaf.String())
+	node.daemon.stop(t)
+	segment := node.removeLastLogSegment()
+
+	server := joinNewServer(t, node.start())
+	require.Contains(t, node.daemon.readLog(t), segment)
+	server.waitForRecords(t, node.id, file.root)
+	node.waitForStat(`(?s)Status: +keeping up.*Findable: +100.00%`)
+	require.Zero(t, server.countRecords(t, node.id, file.leaf))
 }

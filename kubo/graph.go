@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ipfs-shipyard/nopfs"
 	"github.com/ipfs/boxo/blockstore"
 	"github.com/ipfs/boxo/provider"
@@ -29,8 +28,6 @@ import (
 
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/adapter"
-	"github.com/keysweep/keysweep/internal/durable"
-	"github.com/keysweep/keysweep/internal/engine"
 )
 
 // replaceProvider substitutes every value that Kubo's sweeping and legacy
@@ -49,8 +46,6 @@ type dhtProvider struct {
 	*adapter.Provider
 	announcer *blockAnnouncer
 	settings  settings
-	// startAnnouncing is called once the keystore has no key of an earlier strategy or of a block that was deleted before the start.
-	startAnnouncing func()
 }
 
 // ProvideOnce saves keys, and sends the saved ones again. The next sync removes those that are outside Provide.Strategy.
@@ -97,29 +92,9 @@ func newDHTProvider(input providerInput) (node.DHTProvider, error) {
 	announcerConfig.DataDir = filepath.Join(input.Repo.Path(), pluginName)
 	announcerConfig.Resolver = swarm.ResolverFromMaDNS{Resolver: input.Resolver}
 	configureNetworks(&announcerConfig, input.DHT)
-	needsSync, err := prepareDataDir(announcerConfig.DataDir, input.Config, input.Marker)
+	announcer, err := openAnnouncer(input, announcerConfig)
 	if err != nil {
 		return nil, newStartError(announcerConfig.DataDir, err)
-	}
-	announcer := &blockAnnouncer{denylists: denylists{blocker: input.Blocker}, hasNewStrategy: needsSync && input.Marker.hasNewStrategy()}
-	announcer.unsavedCountFile = openUnsavedCountFile(announcerConfig.DataDir)
-	announcer.denials = readDenialCopy(durable.Directory{FS: vfs.Default, Path: input.Repo.Path()})
-	announcer.isWaitingForSync.Store(needsSync)
-	parts := engine.Parts{Host: input.Host, AfterSyncRemovals: func() {}}
-	if needsSync {
-		logger.Warn("Provide.Strategy changed or blocks were deleted, so nothing is announced until the first complete listing")
-		mayAnnounce := make(chan struct{})
-		parts.MayAnnounce, parts.AfterSyncRemovals = mayAnnounce, sync.OnceFunc(func() {
-			input.Marker.dropReferences(1)
-			announcer.isWaitingForSync.Store(false)
-			close(mayAnnounce)
-		})
-	}
-	if announcer.Announcer, err = keysweep.New(parts, announcerConfig); err != nil {
-		return nil, newStartError(announcerConfig.DataDir, err)
-	}
-	if err := announcer.mergeDenials(context.Background()); err != nil {
-		return nil, newStartError(announcerConfig.DataDir, errors.Join(err, announcer.Close()))
 	}
 	// Stop hooks run in reverse order: this one follows those of the blockstore's writers and precedes the host's.
 	input.Lifecycle.Append(fx.StopHook(announcer.Close))
@@ -129,14 +104,14 @@ func newDHTProvider(input providerInput) (node.DHTProvider, error) {
 			return nil, errors.Join(err, announcer.Close())
 		}
 	}
-	return &dhtProvider{adapter.New(announcer, logger), announcer, pluginSettings, parts.AfterSyncRemovals}, nil
+	return &dhtProvider{adapter.New(announcer, logger), announcer, pluginSettings}, nil
 }
 
 // newStartError does not wrap err, because Kubo prints only the innermost wrapped error.
 func newStartError(dataDir string, err error) error {
 	message := "start the keysweep plugin: " + err.Error()
 	if errors.Is(err, keysweep.ErrCorrupt) {
-		message += "; run `keysweep repair " + dataDir + "`, or delete that directory and with it all denials"
+		message += "; run `keysweep repair " + dataDir + "`, or delete that directory and with it the denials that " + denialsFile + " lacks"
 	}
 	return errors.New(message)
 }
@@ -178,7 +153,7 @@ func (p *dhtProvider) runFirstSync(ctx context.Context, blocks blockstore.Blocks
 	case !p.announcer.hasNewStrategy:
 		// The keys of deleted blocks can be found without a complete listing.
 		if p.announcer.removeAllAbsent(ctx, blocks) == nil {
-			p.startAnnouncing()
+			p.announcer.startAnnouncing()
 		}
 	case errors.As(err, new(unreadableBlockError)):
 		_ = p.Reprovide(ctx) // The second sync skips a block that is still unreadable.
