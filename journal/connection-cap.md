@@ -115,5 +115,5 @@ connection manager or resource manager, and emits no event.
 
 A wrapper that only tags the peer would race with a close that has already read the tags.
 
-The Kubo plugin does not use the wrapper, because Kubo builds its components on the original host. Those that tag or protect the peer, or open a stream,
+The Kubo plugin [uses the wrapper too](kb23-connect-on-shared-host.md). On the original host, components that tag or protect the peer, or open a stream,
 keep the connection. After any other `Connect` it may close, and the next `NewStream` redials.

@@ -36,7 +36,7 @@ import (
 func replaceProvider() fx.Option {
 	return fx.Options(
 		fx.Provide(newSyncMarker, newRepinTracker),
-		fx.Decorate(newDHTProvider, newUnusedKeystore, provider.NewNoopProvider, newEmptyKeyProvider, observeDeletes, trackRepins),
+		fx.Decorate(shareHost, newDHTProvider, newUnusedKeystore, provider.NewNoopProvider, newEmptyKeyProvider, observeDeletes, trackRepins),
 		fx.Invoke(startServices),
 	)
 }

@@ -61,7 +61,7 @@ func newBlockAnnouncer(input providerInput, config keysweep.Config, denials *den
 		})
 	}
 	parts.AfterSyncRemovals = a.startAnnouncing
-	if a.Announcer, err = keysweep.New(parts, config); err != nil {
+	if a.Announcer, err = startOnHost(parts, config); err != nil {
 		return nil, err
 	}
 	if err := a.mergeDenials(context.Background()); err != nil {
