@@ -29,6 +29,7 @@ const (
 )
 
 // Announcer is the part of [keysweep.Announcer] that a Provider uses.
+// If the keys of Sync end with an error, it saves those before the error and removes none.
 type Announcer interface {
 	Provide(ctx context.Context, keys ...multihash.Multihash) error
 	Sync(ctx context.Context, keys iter.Seq2[multihash.Multihash, error]) (keysweep.SyncResult, error)
@@ -68,6 +69,8 @@ type Provider struct {
 	keySourceChanged chan struct{}
 	writeFailed      chan struct{}
 	syncRequests     chan chan<- syncOutcome
+	// waitingRequests counts the callers that wait to send on syncRequests.
+	waitingRequests atomic.Int64
 }
 
 var (

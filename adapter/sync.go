@@ -1,10 +1,11 @@
 package adapter
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"math"
+	"fmt"
+	"iter"
+	"sync"
 	"time"
 
 	"github.com/multiformats/go-multihash"
@@ -14,6 +15,11 @@ import (
 
 // maxListingDelay bounds how long a periodic sync waits before it lists keys.
 const maxListingDelay = time.Minute
+
+// preemptionPeriod separates the checks of preemptSync.
+const preemptionPeriod = time.Second
+
+var errPreempted = fmt.Errorf("the next sync replaces this one: %w", context.Canceled)
 
 // SyncStatus tells how far the saved set may differ from the key source.
 type SyncStatus struct {
@@ -60,9 +66,13 @@ func (p *Provider) Clear() int {
 
 func (p *Provider) requestSync(ctx context.Context) syncOutcome {
 	reply := make(chan syncOutcome, 1)
+	p.waitingRequests.Add(1)
+	stopWaiting := sync.OnceFunc(func() { p.waitingRequests.Add(-1) })
+	defer stopWaiting()
 	for requests := p.syncRequests; ; requests = nil {
 		select {
 		case requests <- reply:
+			stopWaiting()
 		case outcome := <-reply:
 			return outcome
 		case <-ctx.Done():
@@ -83,8 +93,7 @@ func (p *Provider) runSyncLoop() {
 		var err error
 		select {
 		case <-p.keySourceChanged:
-			// The sync that follows saves the keys again, and reports an error that persists.
-			_ = p.saveListedKeys(1, p.announcer.Provide)
+			p.saveFirstKeys(maxListingDelay)
 			dueAt = time.Now()
 			continue
 		case <-p.writeFailed:
@@ -102,6 +111,8 @@ func (p *Provider) runSyncLoop() {
 			return
 		case err == nil:
 			retryDelay = listingDelay
+		case errors.Is(err, errPreempted):
+			dueAt = time.Now()
 		case !errors.Is(err, errNoKeySource):
 			retryDelay = min(2*retryDelay, timing.Grace())
 			p.logger.Error("sync with the key source failed", "error", err, "retry_in", retryDelay)
@@ -110,30 +121,67 @@ func (p *Provider) runSyncLoop() {
 	}
 }
 
-// saveListedKeys passes up to batchCount batches of listed keys to save, also those that precede an error.
-func (p *Provider) saveListedKeys(batchCount int, save saveFunc) (listingErr error) {
-	var keys []multihash.Multihash
-	for key, err := range p.listKeys {
-		if listingErr = err; err != nil {
-			break
-		}
-		if keys = append(keys, bytes.Clone(key)); len(keys) == maxBatchKeys {
-			if err := save(p.lifetime, keys...); err != nil || batchCount == 1 {
-				return err
+// saveFirstKeys saves up to maxBatchKeys listed keys. Its sync ends with an error, and so removes nothing.
+// A provide would undo the removal of a key that the source listed before.
+func (p *Provider) saveFirstKeys(addTimeout time.Duration) {
+	// The sync that follows saves the keys again, and reports an error that persists.
+	p.syncKeys(addTimeout, func(yield func(multihash.Multihash, error) bool) {
+		keyCount := 0
+		for key, err := range p.listKeys {
+			if !yield(key, err) || err != nil {
+				return
 			}
-			keys, batchCount = keys[:0], batchCount-1
+			if keyCount++; keyCount == maxBatchKeys {
+				break
+			}
 		}
+		yield(nil, context.Canceled)
+	})
+}
+
+// syncKeys runs one sync of the announcer, which preemptSync may end, and counts the keys that it was refused.
+func (p *Provider) syncKeys(addTimeout time.Duration, keys iter.Seq2[multihash.Multihash, error]) (outcome syncOutcome) {
+	ctx, cancel := context.WithCancelCause(p.lifetime)
+	var watcher sync.WaitGroup
+	watcher.Go(func() { p.preemptSync(ctx, cancel, addTimeout) })
+	defer watcher.Wait()
+	defer cancel(nil)
+	refusedKeyCount := p.announcer.Stats().Totals.RefusedKeys
+	if outcome.result, outcome.err = p.announcer.Sync(ctx, keys); outcome.err == nil {
+		return outcome
 	}
-	if len(keys) == 0 {
-		return listingErr
+	if errors.Is(context.Cause(ctx), errPreempted) {
+		outcome.err = errPreempted
 	}
-	return errors.Join(listingErr, save(p.lifetime, keys...))
+	// The sync was also refused the keys of writes that failed before a restart.
+	refusedKeyCount = p.announcer.Stats().Totals.RefusedKeys - refusedKeyCount
+	p.updateUnsavedCount(func(count int64) int64 { return max(count, int64(refusedKeyCount)) })
+	return outcome
+}
+
+// preemptSync cancels a sync that is adding keys, for which it may wait as long as a backlog lasts, once another sync is
+// requested or addTimeout has passed. The next sync then makes its removals, and adds the remaining keys.
+func (p *Provider) preemptSync(ctx context.Context, cancel context.CancelCauseFunc, addTimeout time.Duration) {
+	for addTime := time.Duration(0); ; {
+		select {
+		case <-time.After(preemptionPeriod):
+		case <-ctx.Done():
+			return
+		}
+		if p.announcer.Stats().Sync.Phase != "adding" {
+			continue
+		}
+		if addTime > 0 && p.waitingRequests.Load() > 0 || addTime >= addTimeout {
+			cancel(errPreempted)
+		}
+		addTime += preemptionPeriod
+	}
 }
 
 // runSync starts a sync, which lists keys once waitForListing has returned nil, and records its outcome.
 func (p *Provider) runSync(waitForListing func() error) (outcome syncOutcome) {
-	unsavedKeyCount, refusedKeyCount := p.unsavedKeys.Load(), p.announcer.Stats().Totals.RefusedKeys
-	outcome.result, outcome.err = p.announcer.Sync(p.lifetime, func(yield func(multihash.Multihash, error) bool) {
+	unsavedKeyCount := p.unsavedKeys.Load()
+	outcome = p.syncKeys(p.getInterval(), func(yield func(multihash.Multihash, error) bool) {
 		if err := waitForListing(); err != nil {
 			yield(nil, err)
 			return
@@ -147,22 +195,30 @@ func (p *Provider) runSync(waitForListing func() error) (outcome syncOutcome) {
 	case !errors.Is(outcome.err, context.Canceled) && !errors.Is(outcome.err, errNoKeySource):
 		p.lastSync.Store(&SyncStatus{CompletedAt: p.lastSync.Load().CompletedAt, Error: outcome.err.Error()})
 	}
-	if outcome.err != nil {
-		// The sync was also refused the keys of writes that failed before a restart.
-		refusedKeyCount = p.announcer.Stats().Totals.RefusedKeys - refusedKeyCount
-		p.updateUnsavedCount(func(count int64) int64 { return max(count, int64(refusedKeyCount)) })
-	}
-	if errors.Is(outcome.err, errIncompleteListing) {
-		// A failed sync may drop listed keys, and the source's error may be permanent. That error is already reported.
-		_ = p.saveListedKeys(math.MaxInt, p.saveAfterBacklog)
-	}
 	return outcome
 }
 
+// runRequestedSync runs syncs until one is not preempted, and then answers reply and the requests that preempted the others.
 func (p *Provider) runRequestedSync(reply chan<- syncOutcome) error {
-	outcome := p.runSync(func() error { return nil })
-	reply <- outcome
-	return outcome.err
+	removedCounts := map[chan<- syncOutcome]int64{reply: 0}
+	for {
+		outcome := p.runSync(func() error { return nil })
+		for reply := range removedCounts {
+			removedCounts[reply] += outcome.result.Removed
+		}
+		if !errors.Is(outcome.err, errPreempted) {
+			for reply, removedCount := range removedCounts {
+				outcome.result.Removed = removedCount
+				reply <- outcome
+			}
+			return outcome.err
+		}
+		select {
+		case reply := <-p.syncRequests:
+			removedCounts[reply] = 0
+		default:
+		}
+	}
 }
 
 // runPeriodicSync starts a sync listingDelay before it lists keys. A sync keeps

@@ -163,7 +163,6 @@ func TestCloseWaitsForKeySource(t *testing.T) {
 	})
 }
 
-// The first save and the save after an incomplete listing both collect keys in a batch.
 func TestKeySourceMayReuseItsBuffer(t *testing.T) {
 	runWithProvider(t, func(t *testing.T, system *adapter.Provider, announcer *fakeAnnouncer) {
 		keys := generateKeys(3)

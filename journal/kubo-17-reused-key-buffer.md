@@ -6,8 +6,8 @@
 
 **Cause.** Both collected the yielded slices in a batch without copying them. The keystore's sync does copy.
 
-**Fix.** The adapter copies each key.
+**Fix.** The adapter copied each key. Since [KUBO-19](kubo-19-listing-undoes-remove.md), every listed key goes through the sync.
 
-**Cost.** One allocation for each key on those two paths.
+**Cost.** None.
 
 **Test.** `TestKeySourceMayReuseItsBuffer`.
