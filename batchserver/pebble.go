@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/keysweep/keysweep/internal/durable"
 	"github.com/keysweep/keysweep/internal/pebbledb"
 )
 
@@ -47,7 +48,8 @@ func (s *Store) openDatabase(isReadOnly bool) (err error) {
 	}
 	options := newPebbleOptions(isReadOnly)
 	options.EventListener = &pebble.EventListener{DataCorruption: s.reportDamage}
-	s.database, err = pebbledb.Open(s.directory, options, s.config.Logger, s.reportWriteFailure)
+	directory := durable.Directory{FS: pebbledb.SectorErrorFS{FS: s.directory.FS}, Path: s.directory.Path}
+	s.database, err = pebbledb.Open(directory, options, s.config.Logger, s.reportWriteFailure)
 	return err
 }
 

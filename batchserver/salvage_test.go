@@ -21,24 +21,34 @@ import (
 // maxRecordsPerBlock is above the number of sha2-256 records in a block of 16 KiB.
 const maxRecordsPerBlock = 400
 
-// flipTableBit damages the only table at percent of its size, and reopens the store with recovery and inject.
-func (f *fixture) flipTableBit(t *testing.T, percent int, inject errorfs.InjectorFunc) {
+// findTableBlock closes the store, and returns its only table with the offset of the block at percent of its size.
+func (f *fixture) findTableBlock(t *testing.T, percent int) (name string, content []byte, offset int64) {
 	require.NoError(t, f.store.database.Flush())
 	require.NoError(t, f.store.Close())
 	directory := f.store.directory
 	names, err := directory.FS.List(directory.Path)
 	require.NoError(t, err)
-	name := names[slices.IndexFunc(names, pebbledb.IsTable)]
-	content, err := directory.ReadFile(name)
+	name = names[slices.IndexFunc(names, pebbledb.IsTable)]
+	content, err = directory.ReadFile(name)
 	require.NoError(t, err)
 	table, err := sstable.NewMemReader(content, sstable.ReaderOptions{})
 	require.NoError(t, err)
 	layout, err := table.Layout()
 	require.NoError(t, err)
 	require.NoError(t, table.Close())
+	return name, content, int64(layout.Data[len(layout.Data)*percent/100].Offset)
+}
+
+// flipTableBit damages the only table at percent of its size, and reopens the store with recovery and inject.
+func (f *fixture) flipTableBit(t *testing.T, percent int, inject errorfs.InjectorFunc) {
+	name, content, offset := f.findTableBlock(t, percent)
 	// At each read Pebble searches for the flipped bit from the start of its block.
-	content[layout.Data[len(layout.Data)*percent/100].Offset] ^= 1
-	require.NoError(t, directory.WriteFile(name, content))
+	content[offset] ^= 1
+	require.NoError(t, f.store.directory.WriteFile(name, content))
+	f.reopenWithFaults(t, inject)
+}
+
+func (f *fixture) reopenWithFaults(t *testing.T, inject errorfs.InjectorFunc) {
 	f.openDisk(t, errorfs.Wrap(f.config.FS, inject))
 	f.store.workers.Go(f.store.runRecovery)
 }
@@ -72,6 +82,25 @@ func TestDamagedBlockLosesOnlyItsRecordsUntilTheRenewal(t *testing.T) {
 			f.checkConsistency(t)
 		})
 	}
+}
+
+func TestBadSectorLosesOnlyItsRecordsUntilTheRenewal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, keys := newFixture(t), generateKeys(0, 2000)
+		require.NoError(t, f.announceKeys(testProvider, keys))
+		name, _, offset := f.findTableBlock(t, 70)
+		f.reopenWithFaults(t, func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt && operation.Offset == offset && strings.HasSuffix(operation.Path, name) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		f.readAllEntries(t)
+		require.GreaterOrEqual(t, len(f.listServedKeys(t, testProvider, keys)), len(keys)-maxRecordsPerBlock)
+		require.NoError(t, f.renewKeys(keys))
+		require.Equal(t, keys, f.listServedKeys(t, testProvider, keys))
+		f.checkConsistency(t)
+	})
 }
 
 func TestSalvageSurvivesAFullDiskAndPowerLoss(t *testing.T) {

@@ -89,7 +89,7 @@ func (t *Store) open(configure func(*pebble.Options)) error {
 	t.hasBadSector.Store(false)
 	options.DisableAutomaticCompactions = t.needsSuspension()
 	t.areCompactionsSuspended.Store(options.DisableAutomaticCompactions)
-	t.db, t.openErr = pebbledb.Open(durable.Directory{FS: sectorErrorFS{t.directory.FS}, Path: t.directory.Path}, options, t.logger, t.notify)
+	t.db, t.openErr = pebbledb.Open(durable.Directory{FS: pebbledb.SectorErrorFS{FS: t.directory.FS}, Path: t.directory.Path}, options, t.logger, t.notify)
 	return t.openErr
 }
 

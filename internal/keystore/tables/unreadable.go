@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/keystore/base"
@@ -19,38 +18,10 @@ const suspensionPeriod = time.Hour
 // IsUnreadable reports whether the failed read err met a bad sector, which a later read may not.
 func IsUnreadable(err error) bool { return errors.Is(err, syscall.EIO) }
 
-// sectorError is an I/O error in the read of a table. It matches pebble.ErrCorruption, so that
-// Pebble names the table and keeps writing the other tables.
-type sectorError struct{ error }
-
-func (e sectorError) Unwrap() error      { return e.error }
-func (sectorError) Is(target error) bool { return target == pebble.ErrCorruption }
-
-// sectorErrorFS returns a sectorError for a bad sector of a table.
-type sectorErrorFS struct{ vfs.FS }
-
-func (fs sectorErrorFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := fs.FS.Open(name, options...)
-	if err != nil || !pebbledb.IsTable(name) {
-		return file, err
-	}
-	return sectorErrorFile{file}, nil
-}
-
-type sectorErrorFile struct{ vfs.File }
-
-func (f sectorErrorFile) ReadAt(content []byte, offset int64) (int, error) {
-	size, err := f.File.ReadAt(content, offset)
-	if IsUnreadable(err) {
-		err = sectorError{err}
-	}
-	return size, err
-}
-
 // recordCompactionError suspends automatic compactions after a bad sector. Pebble would
 // retry one that starts in level 0 without a delay, and prefer it to those of all other shards.
 func (t *Store) recordCompactionError(err error) {
-	if _, isBadSector := errors.AsType[sectorError](err); isBadSector {
+	if _, isBadSector := errors.AsType[pebbledb.SectorError](err); isBadSector {
 		t.compactionFailedAt.Store(new(time.Now()))
 	}
 }
