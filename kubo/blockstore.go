@@ -44,11 +44,17 @@ type markingBlockstore struct {
 	marker *syncMarker
 }
 
-func (b markingBlockstore) DeleteBlock(ctx context.Context, block cid.Cid) error {
+// markDeletion adds a reference to the marker, and returns the marker.
+func (b markingBlockstore) markDeletion() *syncMarker {
 	// A full disk must not prevent the garbage collection that frees it.
 	if err := b.marker.addReference(); err != nil {
 		logger.Error("deleted blocks may be announced after a restart, until the first sync", "error", err)
 	}
+	return b.marker
+}
+
+func (b markingBlockstore) DeleteBlock(ctx context.Context, block cid.Cid) error {
+	b.markDeletion()
 	// A failure keeps the reference, because the block may be gone, and the file may be that of an earlier process.
 	return b.GCBlockstore.DeleteBlock(ctx, block)
 }

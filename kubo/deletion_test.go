@@ -2,19 +2,24 @@ package kubo
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"path/filepath"
 	"testing"
 
 	"github.com/ipfs/boxo/blockstore"
+	"github.com/ipfs/boxo/datastore/dshelp"
 	blocks "github.com/ipfs/go-block-format"
 	"github.com/ipfs/go-cid"
 	"github.com/ipfs/go-datastore"
 	"github.com/ipfs/kubo/config"
 	"github.com/libp2p/go-libp2p"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/expectfail"
 	"github.com/keysweep/keysweep/internal/keystore"
 )
 
@@ -84,4 +89,23 @@ func TestListedKeyOfDeletedBlockIsNotSavedAgain(t *testing.T) {
 		require.Len(t, saved, expectedCount)
 		require.NoError(t, store.Put(t.Context(), block))
 	}
+}
+
+func TestStartFindsOneDeletedBlockInALargeRepository(t *testing.T) {
+	announcer, store, keys := startAnnouncer(t, t.TempDir()), datastore.NewMapDatastore(), make([]multihash.Multihash, 20*deletionSampleSize)
+	for index := range keys {
+		block := blocks.NewBlock(fmt.Append(nil, index))
+		if keys[index] = block.Multihash(); index > 0 {
+			require.NoError(t, store.Put(t.Context(), blockstore.BlockPrefix.Child(dshelp.MultihashToDsKey(keys[index])), nil))
+		}
+	}
+	require.NoError(t, announcer.Provide(t.Context(), keys...))
+	// A random sample has the key in 1 of 20 starts, so all 10 have it in 1 of 10^13 runs.
+	var violation error
+	for range 10 {
+		if !announcer.hasKeyOfDeletedBlock(uncachedBlocks{store: store}) {
+			violation = errors.New("the start would announce the deleted block until its first sync")
+		}
+	}
+	expectfail.Check(t, "KUBO-21", violation)
 }

@@ -195,7 +195,7 @@ func (l *listing) visitBlock(ctx context.Context, block cid.Cid, readNode walker
 	if !isRaw && !l.visited.visitBlock(block, !options.onlyEntities) {
 		return nil, nil
 	}
-	stored, err := l.Blocks.Has(ctx, block)
+	stored, err := uncachedBlocks{l.Blocks, l.Datastore}.Has(ctx, block)
 	if stored {
 		l.emit(block)
 	}

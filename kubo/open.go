@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ipfs/go-cid"
+	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/durable"
@@ -46,26 +49,43 @@ func newBlockAnnouncer(input providerInput, config keysweep.Config, denials *den
 		unsavedCountFile: openUnsavedCountFile(config.DataDir),
 		denylists:        denylists{blocker: input.Blocker},
 		denials:          denials,
-		startAnnouncing:  func() {},
 		hasNewStrategy:   needsSync && input.Marker.hasNewStrategy(),
 	}
-	a.isWaitingForSync.Store(needsSync)
-	parts := engine.Parts{Host: input.Host}
-	if needsSync {
-		logger.Warn("Provide.Strategy changed, blocks were deleted or the keystore was repaired, so nothing is announced until the first complete listing")
-		mayAnnounce := make(chan struct{})
-		parts.MayAnnounce, a.startAnnouncing = mayAnnounce, sync.OnceFunc(func() {
+	mayAnnounce := make(chan struct{})
+	a.startAnnouncing = sync.OnceFunc(func() {
+		if a.isWaitingForSync.Load() {
 			input.Marker.dropReferences(1)
-			a.isWaitingForSync.Store(false)
-			close(mayAnnounce)
-		})
-	}
-	parts.AfterSyncRemovals = a.startAnnouncing
+		}
+		a.isWaitingForSync.Store(false)
+		close(mayAnnounce)
+	})
+	parts := engine.Parts{Host: input.Host, MayAnnounce: mayAnnounce, AfterSyncRemovals: a.startAnnouncing}
 	if a.Announcer, err = startOnHost(parts, config); err != nil {
 		return nil, err
 	}
 	if err := a.mergeDenials(context.Background()); err != nil {
 		return nil, errors.Join(err, a.Close())
 	}
+	// A stale node waits for a sync in any case.
+	if !needsSync && a.Stats().Stale == nil && a.hasKeyOfDeletedBlock(uncachedBlocks{store: input.Repo.Datastore()}) {
+		needsSync, _ = true, input.Marker.addReference() // Without the marker, the next start samples again.
+	}
+	if a.isWaitingForSync.Store(needsSync); needsSync {
+		logger.Warn("Provide.Strategy changed, blocks were deleted or the keystore was repaired, so nothing is announced until the first complete listing")
+	} else {
+		a.startAnnouncing()
+	}
 	return a, nil
+}
+
+// deletionSampleSize is how many saved keys a start looks up. It misses the deletion of 1% of the blocks once in 23,000 starts.
+const deletionSampleSize = 1000
+
+// hasKeyOfDeletedBlock looks for deletions that have left no marker, such as those of stock Kubo. The first sync reports a failed read.
+func (a *blockAnnouncer) hasKeyOfDeletedBlock(blocks uncachedBlocks) bool {
+	keys, _ := a.SampleKeys(context.Background(), deletionSampleSize)
+	return slices.ContainsFunc(keys, func(key multihash.Multihash) bool {
+		isPresent, err := blocks.Has(context.Background(), cid.NewCidV1(cid.Raw, key))
+		return err == nil && !isPresent
+	})
 }

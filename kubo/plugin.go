@@ -24,7 +24,7 @@ const pluginVersion = "0.2.0"
 const buildVersion = "kubo-plugin/" + pluginVersion
 
 // Plugins is the list that Kubo's plugin loader expects of a plugin package.
-var Plugins = []plugin.Plugin{&fxPlugin{}, noticePlugin{}}
+var Plugins = []plugin.Plugin{&fxPlugin{}, &noticePlugin{}}
 
 var logger = slog.New(zapslog.NewHandler(logging.Logger(pluginName).Desugar().Core(), zapslog.WithName(pluginName)))
 
@@ -52,21 +52,27 @@ func (p *fxPlugin) Init(environment *plugin.Environment) error {
 	extendStatCommands()
 	guardRoutingProvide()
 	guardFastProvide()
+	observeVerifyCommands()
 	return nil
 }
 
 // Options adds keysweep to a node's dependency graph, unless the node has no DHT schedule to replace.
 func (p *fxPlugin) Options(info core.FXNodeInfo) ([]fx.Option, error) {
-	configPath, err := config.Filename(p.repoPath, "")
+	if isDisabled, err := isDisabledIn(p.repoPath); isDisabled || err != nil {
+		return info.FXOptions, err
+	}
+	return append(info.FXOptions, replaceProvider()), nil
+}
+
+// isDisabledIn reports whether the configuration of the repository in repoPath has a disabling setting.
+func isDisabledIn(repoPath string) (bool, error) {
+	configPath, err := config.Filename(repoPath, "")
 	if err != nil {
-		return nil, err
+		return false, err
 	}
 	kuboConfig, err := serialize.Load(configPath)
 	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", configPath, err)
+		return false, fmt.Errorf("read %s: %w", configPath, err)
 	}
-	if findDisablingSetting(kuboConfig) != "" {
-		return info.FXOptions, nil
-	}
-	return append(info.FXOptions, replaceProvider()), nil
+	return findDisablingSetting(kuboConfig) != "", nil
 }

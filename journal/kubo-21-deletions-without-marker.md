@@ -1,0 +1,17 @@
+# KUBO-21: some deletions left no marker, and their blocks were announced
+
+**Found by** an independent tester (a model) of the adapter and the plugin.
+
+**Symptom.** 100 of 100 deleted blocks were announced after `repo verify --drop`, `filestore verify --remove-bad-blocks`, or a `repo gc` while a setting disabled the plugin.
+
+**Cause.** [KUBO-4](kubo-4-deleted-blocks-announced.md) observes the node's blockstore. The two commands delete below it, and a disabled plugin observed nothing. Nor does stock Kubo.
+
+**Fix.** Both commands write the marker, and in a daemon end by removing the keys of absent blocks. `keysweep-notice` writes it for a disabled plugin. Each start looks
+up 1,000 random saved keys, and waits for a sync if a block is absent. A listing asks the datastore for a block's presence, because Kubo's cache does not learn of these deletions.
+
+**Open.** Stock Kubo leaves no trace of a deletion, so the sample can miss a few blocks of a large repository, which are then announced until the first sync.
+Looking up every key would close that, but would keep a node with 100 million blocks silent for as many reads after every restart.
+
+**Cost.** 1,000 lookups at each start, and one for every saved key after either command.
+
+**Test.** `TestPluginObservesEveryKindOfDeletion`, `TestPluginAnnouncesNoBlockThatWasDeletedWithoutIt`; the expected failure `TestStartFindsOneDeletedBlockInALargeRepository`.
