@@ -75,8 +75,12 @@ func (s *Server) addStockRecords(provider peer.ID, receiveTimes map[string]time.
 	})
 }
 
+func (s *Server) getOwner(provider peer.ID) recordOwner {
+	return recordOwner{s.partition, providerID(hashPeerID(provider))}
+}
+
 func (s *Server) runTransaction(provider peer.ID, body func(*transaction) error) error {
-	owner := recordOwner{s.partition, providerID(hashPeerID(provider))}
+	owner := s.getOwner(provider)
 	return s.store.runOperation(func() error {
 		return s.store.runTransaction(owner, func(t *transaction) error {
 			t.state.info.ID = provider

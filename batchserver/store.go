@@ -57,6 +57,7 @@ type Store struct {
 	// partitionUsage maps a partitionID to its *usageCounters.
 	partitionUsage sync.Map
 	quotaWarning   rate.Sometimes
+	scans          scanLimiter
 }
 
 // usageCounters include the reservations of transactions in progress.

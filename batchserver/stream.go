@@ -120,7 +120,7 @@ func serveRequest[Request batch.Message](h *streamHandler, request Request, hand
 	err := h.conn.RunWithKeepAlive(h.begin.KeepAlive, func() error {
 		err := h.buffer.flushRecords()
 		if err == nil {
-			err = h.server.runTransaction(h.provider, func(t *transaction) (err error) {
+			err = h.server.runLimitedTransaction(h.provider, func(t *transaction) (err error) {
 				reply, err = handle(requestHandler{t, h.begin.Addrs, h.observer}, request)
 				return err
 			})

@@ -32,6 +32,8 @@ type transaction struct {
 	committedCount int64
 	// reservedRecords and reservedProviders are this owner's share of usage.
 	reservedRecords, reservedProviders int64
+	// scannedCount counts the records that scanRecords has read.
+	scannedCount int64
 
 	writes   *pebble.Batch
 	iterator *pebble.Iterator
@@ -75,6 +77,7 @@ func (t *transaction) scanRecords(keyRange keyspace.Range, visit func(key []byte
 	t.iterator.SetBounds(t.owner.appendRecordKey(nil, keyRange.First, nil), getPrefixEnd(t.owner.appendRecordKey(nil, keyRange.Last, nil)))
 	defer t.iterator.SetBounds(nil, nil)
 	return t.store.visitEntries(t.iterator, func(databaseKey, value []byte) (bool, error) {
+		t.scannedCount++
 		var stored record
 		if err := stored.decodeFrom(value); err != nil {
 			return false, err
