@@ -3,7 +3,7 @@
 ## Problem
 
 `internal/noisedial` replaces go-libp2p's initiator, and only its author had read it. A second model compared it line by line with
-go-libp2p v0.52.0's `p2p/security/noise`. The text of the specification was not consulted. This is no external audit.
+go-libp2p v0.52.0's `p2p/security/noise`. A third compared it [with the specification](kb29-noise-specification.md). This is no external audit.
 
 ## What it gains
 

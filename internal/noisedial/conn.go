@@ -66,6 +66,7 @@ func (c *conn) Read(buffer []byte) (int, error) {
 		}
 		if c.unread, err = c.receiveCipher.Decrypt(message[:0], nil, message); err != nil {
 			c.decryptErr = fmt.Errorf("decrypt Noise message: %w", err)
+			_ = c.Close() // The specification requires it once the nonces are exhausted.
 			return 0, c.decryptErr
 		}
 	}
@@ -82,6 +83,7 @@ func (c *conn) Write(data []byte) (writtenCount int, err error) {
 	for plaintext := range slices.Chunk(data, maxPlaintextSize) {
 		frame, err := c.sendCipher.Encrypt(buffer[:lengthSize], nil, plaintext)
 		if err != nil {
+			_ = c.Close() // As in Read.
 			return writtenCount, fmt.Errorf("encrypt Noise message: %w", err)
 		}
 		if err := c.writeFrame(frame); err != nil {

@@ -139,11 +139,16 @@ func (t *Transport) verifyPayload(c *conn, encoded, remoteStaticKey []byte) (err
 	if isValid, err := c.remoteKey.Verify(append([]byte(signaturePrefix), remoteStaticKey...), payload.GetIdentitySig()); err != nil || !isValid {
 		return errors.Join(errInvalidSignature, err)
 	}
+	remoteMuxers := payload.GetExtensions().GetStreamMuxers()
 	for _, muxer := range t.muxers {
-		if slices.Contains(payload.GetExtensions().GetStreamMuxers(), muxer) {
+		if slices.Contains(remoteMuxers, muxer) {
 			c.state = network.ConnectionState{StreamMultiplexer: protocol.ID(muxer), UsedEarlyMuxerNegotiation: true}
-			break
+			return nil
 		}
+	}
+	// A side that lists no muxer negotiates one after the handshake.
+	if len(t.muxers) > 0 && len(remoteMuxers) > 0 {
+		return fmt.Errorf("no common stream muxer: the peer lists none of %q", t.muxers)
 	}
 	return nil
 }

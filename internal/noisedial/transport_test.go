@@ -9,7 +9,9 @@ import (
 	"reflect"
 	"testing"
 	"testing/iotest"
+	"time"
 
+	"github.com/flynn/noise"
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -112,6 +114,31 @@ func TestMuxerIsUnsetIfResponderListsNone(t *testing.T) {
 	pair, err := connectToStock(t, newDialer(t), identity, id, nil)
 	require.NoError(t, err)
 	require.Zero(t, pair.outbound.ConnState())
+}
+
+func TestHandshakeFailsWithoutACommonMuxer(t *testing.T) {
+	identity, id := generateIdentity(t, crypto.Ed25519)
+	pair, err := connectToStock(t, newDialer(t), identity, id, []upgrader.StreamMuxer{{ID: "/mplex/6.7.0"}})
+	require.ErrorContains(t, err, "no common stream muxer")
+	require.Empty(t, pair.inbound.RemotePeer(), "the initiator has not revealed its identity")
+}
+
+func TestExhaustedNonceTerminatesTheConnection(t *testing.T) {
+	for _, isSending := range []bool{true, false} {
+		identity, id := generateIdentity(t, crypto.Ed25519)
+		pair, err := connectToStock(t, newDialer(t), identity, id, testMuxers)
+		require.NoError(t, err)
+		if c := pair.outbound.(*conn); isSending {
+			c.sendCipher.SetNonce(noise.MaxNonce + 1)
+			_, err = c.Write([]byte("request"))
+		} else {
+			c.receiveCipher.SetNonce(noise.MaxNonce + 1)
+			go func() { _, _ = pair.inbound.Write([]byte("reply")) }()
+			_, err = c.Read(make([]byte, 5))
+		}
+		require.ErrorIs(t, err, noise.ErrMaxNonce)
+		require.ErrorIs(t, pair.socket.SetDeadline(time.Time{}), io.ErrClosedPipe)
+	}
 }
 
 // mismatchedKey has one identity's public key and another's signatures.
