@@ -5,6 +5,7 @@
 ## An unreadable pin
 
 **Symptom.** While one pinned block was missing, no sync removed a key, not even one on a denylist. After a change of strategy the node announced nothing.
+An independent tester (a model) showed the same silence after an upgrade from 191be65, which recorded no strategy, with one pin of `dag put` that links to an absent block.
 
 **Cause.** The listing was incomplete, and such a sync only adds.
 

@@ -67,8 +67,14 @@ type listing struct {
 	firstErr error
 	// unreadableErr is the first unreadableBlockError, and firstErr the first other error.
 	unreadableErr error
-	// missingCount counts the skipped blocks that may have links.
-	missingCount int
+	// missing has the skipped blocks that may have links, and changeCount counts its additions and removals.
+	missing     []missingBlock
+	changeCount int
+}
+
+type missingBlock struct {
+	block   cid.Cid
+	options walkOptions
 }
 
 // unreadableBlockError ends a listing that is complete but for the links of missing or damaged blocks.
@@ -89,11 +95,12 @@ func (l *listing) listStrategy(ctx context.Context, listSaved adapter.KeySource)
 	}
 	l.visited = visitedSet{}
 	// Content can move while the roots are read, and garbage collection can delete the old nodes above content that stays.
-	// So the current roots are walked again until a further pass skips no block. Each pass reads only the nodes that are new.
+	// So the current roots are walked again until a further pass neither skips a block nor finds a skipped one.
+	// Each pass reads only the nodes that are new.
 	l.walkRoots(ctx, strategy)
 	for range maxListingPasses - 1 {
-		missingCount := l.missingCount
-		if l.walkRoots(ctx, strategy); l.missingCount == missingCount {
+		changeCount := l.changeCount
+		if l.walkRoots(ctx, strategy); l.changeCount == changeCount {
 			return
 		}
 	}
@@ -117,6 +124,7 @@ func (l *listing) walkRoots(ctx context.Context, strategy config.ProvideStrategy
 		mfsRoot, err = l.MFSRoot.GetDirectory().GetNode()
 		l.recordError("list MFS", err)
 	}
+	l.retryMissingBlocks(ctx)
 	onlyEntities := strategy&config.ProvideStrategyEntities != 0
 	for index, root := range slices.Concat(pins.recursive, pins.repinned) {
 		if strategy&config.ProvideStrategyPinned != 0 {
@@ -132,6 +140,22 @@ func (l *listing) walkRoots(ctx context.Context, strategy config.ProvideStrategy
 	if mfsRoot != nil {
 		// Kubo lists the chunks of MFS files only under +unique.
 		l.walkDAG(ctx, mfsRoot.Cid(), walkOptions{onlyEntities: onlyEntities || strategy&config.ProvideStrategyUnique == 0, allowMissing: true})
+	}
+}
+
+// retryMissingBlocks walks the skipped blocks that are stored again. A root that links to one may have been visited.
+func (l *listing) retryMissingBlocks(ctx context.Context) {
+	skipped := l.missing
+	l.missing = nil
+	for _, missing := range skipped {
+		stored, err := uncachedBlocks{l.Blocks, l.Datastore}.Has(ctx, missing.block)
+		if l.recordError("look up block "+missing.block.String(), err); !stored {
+			l.missing = append(l.missing, missing)
+			continue
+		}
+		l.changeCount++
+		l.visited.forgetBlock(missing.block)
+		l.walkDAG(ctx, missing.block, missing.options)
 	}
 }
 
@@ -204,7 +228,8 @@ func (l *listing) visitBlock(ctx context.Context, block cid.Cid, readNode walker
 	}
 	links, entity, err := readNode(ctx, block)
 	if options.allowMissing && format.IsNotFound(err) {
-		l.missingCount++
+		l.missing = append(l.missing, missingBlock{block, options})
+		l.changeCount++
 		return nil, nil
 	}
 	if options.onlyEntities && entity == walker.EntityFile {

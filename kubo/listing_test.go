@@ -140,6 +140,26 @@ func TestListingSurvivesGarbageCollectionOfOldMFSNodes(t *testing.T) {
 	})
 }
 
+// A temporary file replaces /a, the collection deletes the old node, and the file's removal restores it.
+func TestListingRetriesMFSNodeThatReturnsUnderAVisitedRoot(t *testing.T) {
+	f := newRepositoryFixture(t, "mfs")
+	first, collected := f.addDirectory(), f.addDirectory()
+	require.NoError(t, mfs.PutNode(f.MFSRoot, "/0", first))
+	require.NoError(t, mfs.PutNode(f.MFSRoot, "/a", collected))
+	var keys []multihash.Multihash
+	for key, err := range f.listKeys(t.Context(), nil) {
+		require.NoError(t, err)
+		// The walk visits the root, /a and /0 in this order.
+		if keys = append(keys, key); len(keys) == 1 {
+			require.NoError(t, f.Blocks.DeleteBlock(t.Context(), collected.Cid()))
+		} else if len(keys) == 2 {
+			require.Equal(t, first.Cid().Hash(), key)
+			require.NoError(t, f.Blocks.Put(t.Context(), collected))
+		}
+	}
+	require.Subset(t, keys, f.expected)
+}
+
 func TestQueryThatEndsEarlyOmitsNoKeySilently(t *testing.T) {
 	for _, strategy := range []string{"all", "pinned"} {
 		f := newRepositoryFixture(t, strategy)

@@ -12,12 +12,18 @@ type visitedSet map[[16]byte]bool
 
 // visitBlock records a walk of block, and reports whether it can reach more than the earlier ones.
 func (s visitedSet) visitBlock(block cid.Cid, includesChunks bool) bool {
-	// The digest covers the codec, on which a block's links depend.
-	sum := sha256.Sum256(cid.NewCidV1(block.Type(), block.Hash()).Bytes())
-	digest := [16]byte(sum[:])
+	digest := digestBlock(block)
 	if hadChunks, found := s[digest]; found && (hadChunks || !includesChunks) {
 		return false
 	}
 	s[digest] = includesChunks
 	return true
+}
+
+func (s visitedSet) forgetBlock(block cid.Cid) { delete(s, digestBlock(block)) }
+
+// digestBlock covers the codec, on which a block's links depend.
+func digestBlock(block cid.Cid) [16]byte {
+	sum := sha256.Sum256(cid.NewCidV1(block.Type(), block.Hash()).Bytes())
+	return [16]byte(sum[:])
 }
