@@ -28,7 +28,7 @@ type failureDetector struct {
 	isSuspected bool
 	roundCount  int
 	nextRound   clock.Instant
-	// endedCount is the number of confirmed outages that have ended.
+	// endedCount is the number of confirmed outages and pauses that have ended.
 	endedCount int
 	endedAt    clock.Instant
 	// answeredCandidateCount and failedCandidateCount count first answers, and failures of candidates before the last answer.
@@ -65,8 +65,11 @@ func (t *Table) CountExpectedPeers() int {
 // IsInOutage reports whether only canaries may be visited.
 func (t *Table) IsInOutage() bool { return t.detector.isActive }
 
-// IsVisitOutdated reports whether the visit to p began during an outage that has ended.
+// IsVisitOutdated reports whether the visit to p began before the end of the last outage or pause.
 func (t *Table) IsVisitOutdated(p *Peer) bool { return p.outageCount != t.detector.endedCount }
+
+// RecordPause reports that the node did not run for seconds. The deadlines of its visits may have passed, so those are outdated.
+func (t *Table) RecordPause() { t.detector.endedCount++ }
 
 // recordConsecutiveFailure notes a failure that may be the node's own.
 func (t *Table) recordConsecutiveFailure(p *Peer, wasLive bool) {

@@ -131,3 +131,22 @@ func TestReplacedBootstrapPeerOfTheSameNetworkCausesNoResend(t *testing.T) {
 	require.LessOrEqual(t, m.counts["records"], len(m.keys), "only the newcomer lacks records")
 	require.Len(t, m.listReportedKeys(), len(m.keys))
 }
+
+func TestVisitsThatSpanAPauseBlameNoPeer(t *testing.T) {
+	m := startModel(t, 100)
+	m.limits.MaxSessions = 4
+	m.provideKeys(m.generatePositions(200))
+	m.runFor(10 * time.Minute)
+	key := m.provideKeys(m.generatePositions(1))[0]
+	m.runFor(100 * time.Millisecond)
+	require.Len(t, m.running, 4)
+
+	m.tick.Delay = 6 * time.Second
+	m.pause(16 * time.Second)
+	for task := range m.running {
+		m.running[task] = true
+	}
+	m.waitUntilReported(key)
+	require.Equal(t, 4, m.counts["failed-dials"])
+	require.Zero(t, m.planner.BuildReport().FailedPeers)
+}
