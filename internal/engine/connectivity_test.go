@@ -11,7 +11,6 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep/internal/expectfail"
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/transport"
 )
@@ -88,11 +87,7 @@ func TestUnansweredDialsOfOtherUsersRevealAnOutage(t *testing.T) {
 		network.isOffline.Store(true)
 		network.dialCount.Add(20)
 		time.Sleep(40 * time.Second)
-		var violation error
-		if e.GetReport().Online {
-			violation = errors.New("the node is online after 20 dials without an answer")
-		}
-		expectfail.Check(t, "PLAN-10", violation)
+		require.False(t, e.GetReport().Online, "the node is online after 20 dials without an answer")
 	})
 }
 

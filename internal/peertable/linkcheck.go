@@ -10,6 +10,9 @@ import (
 type linkCheck struct {
 	// firstFailureCount is the number of peers that have failed for the first time since the last answer.
 	firstFailureCount int
+	// dialCount is the number of dials since the last message, and silentSince is when it reached outageFailureCount.
+	dialCount   uint64
+	silentSince clock.Instant
 	// dueAt is 0 unless the check is needed.
 	dueAt clock.Instant
 	// target is the peer of the last such visit, or nil.
@@ -26,6 +29,21 @@ func (t *Table) recordFirstFailure(p *Peer) {
 	check := &t.detector.linkCheck
 	p.hasFailedSinceAnswer = true
 	if check.firstFailureCount++; check.firstFailureCount > t.countSpareHolders(check.firstFailureCount) {
+		t.requestLinkCheck()
+	}
+}
+
+// RecordTraffic reports the dials since the previous call, also those that were no visits, and whether any message
+// has arrived. An idle node makes few visits, so the unanswered dials of the others request a link check sooner.
+func (t *Table) RecordTraffic(dialCount uint64, hasReceived bool) {
+	check := &t.detector.linkCheck
+	switch check.dialCount += dialCount; {
+	case hasReceived:
+		check.dialCount, check.silentSince = 0, 0
+	case check.dialCount < outageFailureCount:
+	case check.silentSince == 0:
+		check.silentSince = t.clock.Now()
+	case t.clock.Since(check.silentSince) >= maxCanaryPeriod:
 		t.requestLinkCheck()
 	}
 }
