@@ -119,6 +119,7 @@ func (a *Announcer) startOverlay(parts engine.Parts, config engine.Config) {
 	}
 	config.Store, config.Scheduler, config.Now = a.store, a.scheduler, parts.Now
 	network := config.Network
+	config.Scopes, _ = network.(transport.ScopeKeeper)
 	config.Network = a.guard.GateNetwork(network)
 	if a.mayAnnounce != nil {
 		config.Network = delayedNetwork{config.Network, a.mayAnnounce}

@@ -1,7 +1,6 @@
 package keysweep_test
 
 import (
-	"errors"
 	"net"
 	"testing"
 
@@ -9,8 +8,6 @@ import (
 	"github.com/multiformats/go-multiaddr"
 	madns "github.com/multiformats/go-multiaddr-dns"
 	"github.com/stretchr/testify/require"
-
-	"github.com/keysweep/keysweep/internal/expectfail"
 )
 
 func TestSavedPeersAreDialledWhileTheBootstrapNameDoesNotResolve(t *testing.T) {
@@ -38,11 +35,7 @@ func TestSavedPeersAreDialledWhileTheBootstrapNameDoesNotResolve(t *testing.T) {
 
 	config.Bootstrap = config.Bootstrap[:1]
 	setResolvedAddrs()
-	// Without any answer the verification may also fail, which counts no peer either.
-	verification, _ := startAnnouncer(t, h, config).Verify(t.Context(), key)
-	var violation error
-	if verification.ClosestPeers == 0 {
-		violation = errors.New("the node reaches none of its saved peers")
-	}
-	expectfail.Check(t, "PLAN-21", violation)
+	verification, err := startAnnouncer(t, h, config).Verify(t.Context(), key)
+	require.NoError(t, err)
+	require.Positive(t, verification.ClosestPeers, "the node reaches none of its saved peers")
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/keysweep/keysweep/internal/ledger"
 	"github.com/keysweep/keysweep/internal/planner"
 	"github.com/keysweep/keysweep/internal/priority"
+	"github.com/keysweep/keysweep/internal/transport"
 )
 
 const (
@@ -33,7 +34,8 @@ type checkpointHeader struct {
 	Self     string      `json:"self"`
 	Protocol protocol.ID `json:"protocol"`
 	// SentAddrsDigest identifies the addresses that records may have carried after this checkpoint.
-	SentAddrsDigest uint64 `json:"sent_addrs_digest,omitempty"`
+	SentAddrsDigest uint64               `json:"sent_addrs_digest,omitempty"`
+	NameScopes      transport.NameScopes `json:"name_scopes,omitempty"`
 }
 
 func (e *Engine) runCheckpoints() {
@@ -70,7 +72,11 @@ func (e *Engine) writeCheckpointLocked(addrsDigest uint64) error {
 		data, err := json.Marshal(value)
 		e.unwritten[name], encodeErr = data, errors.Join(encodeErr, err)
 	}
-	encode(headerName, checkpointHeader{header, e.config.Planner.Self.String(), e.config.Protocol, addrsDigest})
+	var nameScopes transport.NameScopes
+	if e.config.Scopes != nil {
+		nameScopes = e.config.Scopes.GetNameScopes()
+	}
+	encode(headerName, checkpointHeader{header, e.config.Planner.Self.String(), e.config.Protocol, addrsDigest, nameScopes})
 	for id, record := range records {
 		if e.unwritten[peerNamePrefix+string(id)] = nil; record != nil {
 			encode(peerNamePrefix+string(id), record)
@@ -113,6 +119,9 @@ func (e *Engine) restoreCheckpoint() error {
 		return slices.ContainsFunc(record.Ledger, func(entry ledger.Entry) bool { return entry.SentAfter > expiry })
 	}))
 	e.restoreAddrsDigest(header.SentAddrsDigest, records)
+	if e.config.Scopes != nil {
+		e.config.Scopes.RestoreNameScopes(header.NameScopes)
+	}
 	e.planner.Restore(header.Header, records)
 	return nil
 }

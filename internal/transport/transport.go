@@ -35,6 +35,17 @@ type Network interface {
 	Close() error
 }
 
+// NameScopes maps the DNS addresses of bootstrap peers to the kinds of IP address that they last resolved to. The values are opaque, and stable across versions.
+type NameScopes map[string]uint32
+
+// ScopeKeeper is a Network that dials a private address only if a bootstrap peer has one.
+type ScopeKeeper interface {
+	// GetNameScopes returns what RestoreNameScopes needs after a restart.
+	GetNameScopes() NameScopes
+	// RestoreNameScopes allows the scopes of each name that is still a bootstrap address, until that name resolves.
+	RestoreNameScopes(NameScopes)
+}
+
 // Session is one visit to a peer, used by one goroutine. Every method applies
 // the RPC timeout as a progress deadline, and resets its stream and returns
 // promptly when ctx ends. After an error only Close may be called.

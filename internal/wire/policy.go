@@ -43,6 +43,7 @@ type addrPolicy struct {
 	resolveTimeout time.Duration
 	// bootstrapScopes is the scope of all bootstrap addresses seen so far.
 	bootstrapScopes atomic.Uint32
+	bootstrapNames  bootstrapNames
 	// nameSources maps a DNS address to the scope of the non-public peer that it was learned from.
 	nameSources *lru.Cache[string, scope]
 }
@@ -65,7 +66,9 @@ func newAddrPolicy(dialer network.Network, config Config) *addrPolicy {
 	return p
 }
 
-func (p *addrPolicy) getAllowedScopes() scope { return publicScope | scope(p.bootstrapScopes.Load()) }
+func (p *addrPolicy) getAllowedScopes() scope {
+	return publicScope | scope(p.bootstrapScopes.Load()|p.bootstrapNames.scopes.Load())
+}
 
 // loadBootstrapAddrs returns the current bootstrap addresses and allows their scopes.
 func (p *addrPolicy) loadBootstrapAddrs() (addrs []multiaddr.Multiaddr) {
@@ -115,6 +118,7 @@ func (p *addrPolicy) resolveAddrs(ctx context.Context, target peer.AddrInfo) ([]
 		failures = errors.Join(failures, err)
 		if multiaddr.Contains(p.loadBootstrapAddrs(), addr) {
 			p.allowScopes(resolved)
+			p.bootstrapNames.recordResolution(addr, resolved)
 		} else {
 			source, _ := p.nameSources.Get(string(addr.Bytes()))
 			allowed := p.getAllowedScopes() & source.getReferableScopes()

@@ -174,3 +174,21 @@ func TestFaultyNamesHaveBoundedCost(t *testing.T) {
 		require.Equal(t, policy.resolveTimeout/optionalNameDivisor, time.Since(start))
 	})
 }
+
+func TestSavedScopeLastsUntilItsBootstrapNameIsRemovedOrResolves(t *testing.T) {
+	first := &Network{policy: newOfflinePolicy(t, mixedName)}
+	_, err := first.policy.resolveAddrs(t.Context(), peer.AddrInfo{Addrs: parseAddrs(mixedName)})
+	require.NoError(t, err)
+	restorePolicy := func(bootstrapAddr string) *addrPolicy {
+		n := &Network{policy: newOfflinePolicy(t, bootstrapAddr)}
+		n.RestoreNameScopes(first.GetNameScopes())
+		return n.policy
+	}
+	require.Equal(t, publicScope, restorePolicy("/dns4/other.invalid/tcp/1").getAllowedScopes())
+
+	policy := restorePolicy(mixedName)
+	policy.bootstrapNames.recordResolution(parseAddrs(mixedName)[0], nil)
+	require.Equal(t, publicScope|privateScope|loopbackScope, policy.getAllowedScopes())
+	policy.bootstrapNames.recordResolution(parseAddrs(mixedName)[0], parseAddrs(publicAddr))
+	require.Equal(t, publicScope, policy.getAllowedScopes())
+}

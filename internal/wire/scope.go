@@ -11,7 +11,7 @@ import (
 // maxRecordAddrBytes keeps a record with the host's addresses within maxRecordSize. An address takes 3 bytes more than its encoding.
 const maxRecordAddrBytes = maxRecordSize - 256
 
-// scope is a set of address kinds. A higher bit is a more local kind.
+// scope is a set of address kinds. A higher bit is a more local kind. Checkpoints store the values.
 type scope uint32
 
 const (
