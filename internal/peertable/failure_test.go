@@ -139,6 +139,21 @@ func TestFalseReferralsAreBounded(t *testing.T) {
 	require.True(t, candidate.IsLikelyToAnswer())
 }
 
+func TestUntrustedPeerAddsNoPeerAtItsOwnAddress(t *testing.T) {
+	f := newFixture(30)
+	liar := f.peers[0]
+	referAtOwnAddress := func() *peertable.Peer {
+		invented := peer.AddrInfo{ID: f.generateInfos(1)[0].ID, Addrs: liar.Info().Addrs}
+		f.answerVisit(liar, invented)
+		return f.findPeer(invented)
+	}
+	for range 10 {
+		f.failVisit(referAtOwnAddress())
+	}
+	require.Nil(t, referAtOwnAddress())
+	require.NotNil(t, f.addCandidate(liar))
+}
+
 func TestTransfersWaitForPendingCandidates(t *testing.T) {
 	for name, resolve := range map[string]func(*fixture, *peertable.Peer){
 		"answer":  func(f *fixture, p *peertable.Peer) { f.answerVisit(p) },

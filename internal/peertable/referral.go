@@ -2,6 +2,7 @@ package peertable
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
@@ -48,6 +49,11 @@ func isTrusted(referrer *Peer) bool {
 // IsLikelyToAnswer reports whether a candidate was named by a peer whose referrals usually answer.
 func (p *Peer) IsLikelyToAnswer() bool { return isTrusted(p.referrer) }
 
+// ownsAddrs reports whether addrs is a non-empty subset of the peer's addresses.
+func (p *Peer) ownsAddrs(addrs []multiaddr.Multiaddr) bool {
+	return len(addrs) > 0 && !slices.ContainsFunc(addrs, func(addr multiaddr.Multiaddr) bool { return !multiaddr.Contains(p.info.Addrs, addr) })
+}
+
 // LastReferral returns when a reply last named the peer.
 func (p *Peer) LastReferral() clock.Instant { return p.lastReferral }
 
@@ -83,6 +89,9 @@ func (t *Table) LearnPeers(referrer *Peer, named []peer.AddrInfo) {
 		p, isKnown := t.peers[info.ID]
 		switch {
 		case !isKnown && (allowance == 0 || referrer.openReferrals >= maxOpen || len(t.peers) >= maxTableSize):
+			continue
+		case !isKnown && !isTrusted(referrer) && referrer.ownsAddrs(info.Addrs):
+			// Each dial would reach the referrer, and fail.
 			continue
 		case !isKnown:
 			allowance--

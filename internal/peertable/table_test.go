@@ -52,7 +52,7 @@ func newAddrs(port int) []multiaddr.Multiaddr {
 func (f *fixture) generateInfos(count int) (infos []peer.AddrInfo) {
 	for range count {
 		f.serial++
-		infos = append(infos, peer.AddrInfo{ID: peer.ID(fmt.Sprint("peer ", f.serial)), Addrs: newAddrs(1)})
+		infos = append(infos, peer.AddrInfo{ID: peer.ID(fmt.Sprint("peer ", f.serial)), Addrs: newAddrs(1000 + f.serial%60_000)})
 	}
 	return infos
 }
