@@ -10,18 +10,18 @@ Only `CHECKPOINT`, written up to 5 s after a commit, said how far the log must r
 
 ## Fix
 
-After each commit's fsync and before its acknowledgement, the store writes the commit's number to `COMMIT`, without an fsync. That closes the gap for every end of the process: a kill, a panic or the OOM killer.
+After each commit's fsync and before its acknowledgement, the store writes the commit's number to `COMMIT` and syncs that file. A record that was synced and then damaged can equal, byte for byte, one that was torn, so only a second fsync in series tells them apart. With a bucket the file is not synced, because the node reads lost commits back.
 
-**Open for power loss and kernel crashes.** A record that was synced and then damaged can equal, byte for byte, one that was torn before its fsync returned. Only a write that is ordered after that fsync and durable before the acknowledgement tells them apart, which is a second fsync in series.
+If `COMMIT` cannot be written, or is damaged too, the checkpoint still bounds the log.
 
 ## Alternatives
 
-Not built: a second fsync doubles the disk latency of every call, to report (not prevent) a loss that needs a power loss and damage to the same few kilobytes. Reporting every torn record as damage would stop the node after ordinary power losses.
+The first fix did not sync the file, and so covered a kill but no power loss. Reporting every torn record as damage would stop the node after ordinary power losses.
 
 ## Cost
 
-One 24-byte write to the page cache for each commit; not measured. Earlier builds ignore the file.
+A second fsync for each group of calls. Three alternating runs of 1,000 serial calls of 10 keys on a busy virtual machine had medians of 4.0, 0.42 and 1.4 ms before, and 6.9, 0.46 and 0.52 ms after; the noise exceeds the difference. Expect up to twice the disk latency. Earlier builds ignore the file.
 
 ## Tests
 
-`TestDamagedLastCommitIsReportedAfterKill`. `TestDamagedLastCommitIsReportedAfterPowerLoss` is an expected failure.
+`TestDamagedLastCommitIsReportedAfterKill`, `TestDamagedLastCommitIsReportedAfterPowerLoss`. `TestConcurrentPutsShareAnFsync` now counts the syncs of `COMMIT` separately, and requires one for each of the log.

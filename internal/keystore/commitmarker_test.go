@@ -8,8 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/keysweep/keysweep/internal/expectfail"
 )
 
 func TestEmptiedCheckpointOpensWhole(t *testing.T) {
@@ -63,10 +61,7 @@ func TestDamagedLastCommitIsReportedAfterKill(t *testing.T) {
 
 func TestDamagedLastCommitIsReportedAfterPowerLoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var violation error
-		if _, err := openWithDamagedLastCommit(t, 0); err == nil {
-			violation = errors.New("the store opened without its last acknowledged commit")
-		}
-		expectfail.Check(t, "KB5", violation)
+		_, err := openWithDamagedLastCommit(t, 0)
+		require.ErrorIs(t, err, ErrCorrupt)
 	})
 }

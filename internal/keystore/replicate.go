@@ -127,7 +127,12 @@ func (s *Store) replicateCommit(record []byte) error {
 // writeCommit writes batch to the Replicator, if there is one, and then to the log.
 func (s *Store) writeCommit(sequence Sequence, batch *commitlog.Batch) error {
 	if s.replicator == nil {
-		return s.log.Append(sequence, batch)
+		err := s.log.Append(sequence, batch)
+		// With a Replicator, a disk that has lost its last commits reads them again.
+		if err == nil {
+			s.log.SyncMarker()
+		}
+		return err
 	}
 	if err := s.replicateCommit(batch.Seal(sequence)); err != nil {
 		return err

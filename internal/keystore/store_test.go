@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -70,9 +71,11 @@ func TestConcurrentPutsShareAnFsync(t *testing.T) {
 		disk := newFaultyDisk(vfs.NewCrashableMem())
 		store := openStore(t, disk, limits{})
 		require.NoError(t, store.Put(t.Context(), makeKeys(0, 1)))
-		var syncCount atomic.Int64
+		var syncCount, markerSyncCount atomic.Int64
 		disk.failOperations(func(operation errorfs.Op) bool {
-			if isSync(operation) {
+			if isSync(operation) && strings.HasSuffix(operation.Path, "/COMMIT") {
+				markerSyncCount.Add(1)
+			} else if isSync(operation) {
 				syncCount.Add(1)
 				time.Sleep(time.Millisecond)
 			}
@@ -80,6 +83,7 @@ func TestConcurrentPutsShareAnFsync(t *testing.T) {
 		})
 		putInBatches(t, store, makeKeys(1, 10), 1)
 		require.EqualValues(t, 10, syncCount.Swap(0))
+		require.EqualValues(t, 10, markerSyncCount.Swap(0))
 
 		var callers errgroup.Group
 		for _, key := range makeKeys(11, 100) {
@@ -90,6 +94,7 @@ func TestConcurrentPutsShareAnFsync(t *testing.T) {
 		require.NoError(t, callers.Wait())
 		require.LessOrEqual(t, syncCount.Load(), int64(2))
 		requireKeys(t, store, makeKeys(0, 111))
+		require.Equal(t, syncCount.Load(), markerSyncCount.Load())
 	})
 }
 

@@ -14,12 +14,14 @@ import (
 const commitMarkerName = "COMMIT"
 
 // commitMarker owns the file COMMIT, which names a synced commit, so that recovery can tell damage to
-// that commit from a torn write. It is written after each commit and never synced: after a power loss
-// it may be old or invalid, and the checkpoint then bounds the log.
+// that commit from a torn write. It is written after each commit. If it is old or invalid,
+// because that write failed or was not synced, the checkpoint bounds the log.
 type commitMarker struct {
 	root durable.Directory
 	// file is nil while it is closed.
 	file vfs.File
+	// isNameDurable tells that root was synced after file was opened.
+	isNameDurable bool
 }
 
 // readCommit returns the commit in the file, or 0 if the file is missing, unreadable or damaged.
@@ -38,7 +40,7 @@ func (m *commitMarker) writeCommit(commit base.Sequence) {
 		if err != nil {
 			return
 		}
-		m.file = file
+		m.file, m.isNameDurable = file, false
 	}
 	_, _ = m.file.WriteAt(base.EncodeRecord(binary.BigEndian.AppendUint64(nil, uint64(commit)), 0), 0)
 }
@@ -47,6 +49,14 @@ func (m *commitMarker) closeFile() {
 	if m.file != nil {
 		_ = m.file.Close()
 		m.file = nil
+	}
+}
+
+// SyncMarker makes the file COMMIT outlast a power loss. It must follow the commit's own fsync, or a torn
+// write would read as damage. It ignores errors, because the commit is already durable.
+func (l *Log) SyncMarker() {
+	if m := &l.marker; m.file != nil && m.file.SyncData() == nil && !m.isNameDurable {
+		m.isNameDurable = m.root.Sync() == nil
 	}
 }
 
