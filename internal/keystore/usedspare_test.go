@@ -1,10 +1,14 @@
 package keystore
 
 import (
+	"errors"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -34,5 +38,24 @@ func TestShrinkingSyncUsesReserveAfterSpareWasUsed(t *testing.T) {
 
 		require.NoError(t, syncWithFreeBytes(1<<40, keys[3:500]))
 		requireKeys(t, store, keys[3:500])
+	})
+}
+
+func TestReplicatedStoreDetachesOnFullDisk(t *testing.T) {
+	runWithStore(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
+		time.Sleep(time.Minute)
+		require.NoError(t, errors.Join(store.SetHistory("history"), store.Close()))
+		var hasSpace atomic.Bool
+		disk.freeBytes.Store(0)
+		disk.failOperations(func(operation errorfs.Op) bool {
+			hasSpace.CompareAndSwap(false, operation.Kind == errorfs.OpRemove && strings.Contains(operation.Path, "/spare/"))
+			return operation.Kind == errorfs.OpCreate && !hasSpace.Load()
+		})
+		store = openStore(t, disk, tinyLimits)
+		saved, _, err := ReadReplication(disk, testPath)
+		require.NoError(t, err)
+		require.True(t, saved.IsDetached)
+		require.NoError(t, store.Delete(t.Context(), keys[:1]))
+		requireKeys(t, store, keys[1:500])
 	})
 }
