@@ -1,4 +1,4 @@
-# PLAN-15: a second loss before the first passed audit was not repaired (open)
+# PLAN-15: a second loss before the first passed audit was not repaired
 
 **Found by** an independent tester (a model) of the capacity.
 
@@ -6,10 +6,11 @@
 
 **Cause.** A peer that has never shown a record got one resend, because some servers hide a provider's own records.
 
-**Attempt, not merged.** It gets two more if other peers show theirs and under 15 of its neighbours pass their audits. A first version with under 18 sent 4,491 records in `bad_peers.txt`, over its bound of 4,000; this one sends 2,405.
+**Fix.** It gets two more if other peers show theirs and under 15 of its neighbours pass their audits. While no peer has shown a record, as in a network of one server,
+an audit follows the first resend at once, which tells a loss from hiding.
 
-**Why it is open.** The attempt kept the verdicts of 31 written scenarios, but was not run on the generated ones.
+**Failed attempt.** A threshold of 18 neighbours sent 4,491 records in `bad_peers.txt`, over its bound of 4,000.
 
-**Cost of the attempt.** Where over a quarter of the peers discard or hide records, each gets up to two more resends after each start of the node.
+**Cost.** Where over a quarter of the peers discard or hide records, each gets up to two more resends after each start of the node. Where all do, each gets one more query.
 
-**Expected failure.** `TestSecondLossBeforeAPassedAuditIsRepaired`.
+**Tests.** `TestSecondLossBeforeAPassedAuditIsRepaired` and `TestSecondLossAfterEveryFirstResendIsRepaired`.

@@ -16,6 +16,8 @@ const (
 	// maxUrgentResendCount is that bound while fewer than minSafeHolders of the peers around it keep their records.
 	maxUrgentResendCount = 24
 	minSafeHolders       = keyspace.FindableCount + 3
+	// maxUnprovenResendCount bounds the resends after the first to a peer that has never shown a record.
+	maxUnprovenResendCount = 2
 	// minRestartPassCount is the number of consecutive passed audits after which a loss counts as a restart.
 	minRestartPassCount = 6
 	// priorAuditCount is the number of passed audits that the loss rate assumes, so that a few failures do not dominate it.
@@ -36,6 +38,8 @@ type auditState struct {
 	isLossUnrepaired bool
 	// lastResend is a token bucket: each resend moves it forward by a share of the interval.
 	lastResend clock.Wall
+	// unprovenResendCount counts the resends that mayRepeatUnprovenResend has allowed.
+	unprovenResendCount int
 }
 
 type auditTotals struct {
@@ -75,8 +79,8 @@ func (p *Peer) KeepsRecords() bool {
 // RecordAudit handles the result of an audit, and reports whether all records of p must be sent again.
 //
 // Absence is no proof of loss, because some servers hide a provider's own
-// record. A peer that has never shown one gets a single resend. Any other
-// gets one after each restart, and a bounded number otherwise.
+// record. A peer that has never shown one gets a single resend, unless keys depend
+// on it. Any other gets one after each restart, and a bounded number otherwise.
 func (t *Table) RecordAudit(p *Peer, hasRecord bool) (needsResend bool) {
 	// In a calm network more of the probes are audits, so that each peer is still audited about once a grace.
 	probes := t.config.Probes
@@ -103,6 +107,9 @@ func (t *Table) RecordAudit(p *Peer, hasRecord bool) (needsResend bool) {
 	now := t.clock.Wall()
 	nextResend := max(p.lastResend, now.Add(-t.config.Interval)).Add(t.config.Interval / time.Duration(t.getResendLimit(p)))
 	needsResend = hasRestarted || p.lastResend == 0 || p.hasShownRecord && nextResend <= now
+	if !needsResend && t.mayRepeatUnprovenResend(p) {
+		needsResend, p.unprovenResendCount = true, p.unprovenResendCount+1
+	}
 	if p.isLossUnrepaired = !needsResend; needsResend && !hasRestarted {
 		p.lastResend = nextResend
 	}
@@ -113,15 +120,30 @@ func (t *Table) RecordAudit(p *Peer, hasRecord bool) (needsResend bool) {
 	return needsResend
 }
 
-// getResendLimit returns the resends per interval that p may get without a sign of a restart.
-func (t *Table) getResendLimit(p *Peer) int {
-	holderCount := 0
+// mayRepeatUnprovenResend reports whether p, which may have lost its records again before it could show one,
+// gets another resend. That needs keys that are not findable without p, and a network in which peers show their records.
+func (t *Table) mayRepeatUnprovenResend(p *Peer) bool {
+	return !p.hasShownRecord && p.unprovenResendCount < maxUnprovenResendCount &&
+		t.audits.showingCount > 0 && t.countPassingNeighbors(p) < keyspace.FindableCount
+}
+
+// IsAuditUrgent reports whether p is to be audited as soon as its first resend ends.
+// Until some peer has shown a record, a second loss looks the same as a network that hides them.
+func (t *Table) IsAuditUrgent(p *Peer) bool { return p.absentCount == 1 && t.audits.showingCount == 0 }
+
+// countPassingNeighbors returns how many of the other peers closest to p have not failed their last audit.
+func (t *Table) countPassingNeighbors(p *Peer) (holderCount int) {
 	for _, neighbor := range t.FindClosest(p.position, keyspace.ReplicaCount) {
 		if neighbor != p && neighbor.absentCount == 0 {
 			holderCount++
 		}
 	}
-	if holderCount < minSafeHolders {
+	return holderCount
+}
+
+// getResendLimit returns the resends per interval that p may get without a sign of a restart.
+func (t *Table) getResendLimit(p *Peer) int {
+	if t.countPassingNeighbors(p) < minSafeHolders {
 		return maxUrgentResendCount
 	}
 	return maxResendCount

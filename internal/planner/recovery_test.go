@@ -54,7 +54,7 @@ func TestSecondLossBeforeAPassedAuditIsRepaired(t *testing.T) {
 	}
 	clearRecords(m.peers)
 	m.runFor(m.config.Grace)
-	expectfail.Check(t, "PLAN-15", m.checkFindable(m.keys))
+	require.NoError(t, m.checkFindable(m.keys))
 }
 
 func TestPartitionOfPeersThatNeverAnsweredHealsWithinAGrace(t *testing.T) {
