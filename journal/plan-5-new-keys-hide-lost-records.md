@@ -1,15 +1,19 @@
-# PLAN-5: new keys hid lost records from the audits (open)
+# PLAN-5: new keys hid lost records from the audits
 
 **Found by** an independent tester (a model) of the announcer.
 
 **Symptom.** After 16 of 24 servers restarted empty and a provide followed, 4% of the keys stayed unfindable at a coverage of 1.
 
-**Cause.** An audit asked for any acknowledged key, also one sent after the loss, and a visit with new keys mostly skipped it.
+**Cause.** An audit asked for any acknowledged key, also one sent after the loss. A visit with new keys mostly skipped it, and still counted as a probe.
 
-**Attempt, not merged.** An audit asks for a key that the peer held at its previous audit and was not sent since, if there is one. After two thirds of a grace it goes before the lookup of new keys.
+**Fix.** Each peer has a *baseline*: the keys that it had at its last passed audit of the baseline, less those sent since. It is checkpointed with the ledger.
+A probe's audit asks for one of those. Once the next probe could come over a grace after the last such audit, a transfer may skip it only once, and then
+does not postpone the probe, unless visits are scarce.
 
-**Why it is open.** The attempt kept the verdicts of 31 written scenarios, but was not run on the generated ones.
+**Failed attempt.** Restricting every audit to the baseline also changed the lookups of a first announcement. `bad_peers.txt` then had 19 holders after
+2 minutes instead of 20, as it has for half of the planner's seeds without any change. Audits that are not urgent now stay as they were.
 
-**Cost of the attempt.** No further query. The baseline is not saved, so a loss, a transfer and a restart of the node between two audits can still hide each other until the next slot.
+**Cost.** No further query for a visit. Under ingest into a sparse store, up to every second visit is an audit and no lookup, and a skipped audit can cost a probe.
+If all keys of a baseline are removed or rejected, the next audit takes any key.
 
-**Expected failure.** `TestNewKeysHideNoLostRecordsFromAudits`.
+**Tests.** `TestNewKeysHideNoLostRecordsFromAudits` and `TestRestartAfterNewKeysHidesNoLostRecords`. `TestAuditsContinueAfterTheOldestKeysAreRemoved` guards the fallback.

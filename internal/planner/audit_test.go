@@ -28,3 +28,28 @@ func TestSecondLossAfterEveryFirstResendIsRepaired(t *testing.T) {
 		require.GreaterOrEqual(t, m.countMinHolders(m.keys, m.now), min(holderCount, 15), "%d peers", peerCount)
 	}
 }
+
+func TestRestartAfterNewKeysHidesNoLostRecords(t *testing.T) {
+	m := startModel(t, 24)
+	oldKeys := m.provideKeys(m.generatePositions(20))
+	m.runFor(3 * time.Hour)
+	clearRecords(m.peers[:16])
+	m.provideKeys(m.generatePositions(1200))
+	m.runFor(time.Minute)
+	m.saveCheckpoint()
+	m.start()
+	m.runFor(m.config.Grace)
+	require.NoError(t, m.checkFindable(oldKeys))
+}
+
+func TestAuditsContinueAfterTheOldestKeysAreRemoved(t *testing.T) {
+	m := startModel(t, 24)
+	m.provideKeys(m.generatePositions(20))
+	m.runFor(3 * time.Hour)
+	m.removeKeys(1)
+	m.provideKeys(m.generatePositions(200))
+	m.runFor(time.Minute)
+	clearRecords(m.peers[:16])
+	m.runFor(m.config.Grace)
+	require.NoError(t, m.checkFindable(m.keys))
+}

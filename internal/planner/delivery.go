@@ -105,6 +105,7 @@ func (p *Planner) acknowledge(state *peerState, d *delivery, progress scheduler.
 		state.receipts.Acknowledge(progress.Positions, d.laneRevision)
 		return
 	}
+	p.excludeFromAuditBaseline(state, d.all.Intersect(progress.Positions))
 	for _, released := range d.released {
 		positions := released.Positions
 		if released.UpTo > 0 {
@@ -121,6 +122,7 @@ func (p *Planner) acknowledge(state *peerState, d *delivery, progress scheduler.
 			state.ledger.RenewByAge(positions)
 		}
 	}
+	p.excludeFromAuditBaseline(state, keyspace.Set{})
 	p.recordSparePositions(state, d.all.Intersect(progress.Positions))
 	if d.content == contentAbsent || progress.IsReconciled {
 		state.omissions.Add(d.all, p.removes.GetLatest())

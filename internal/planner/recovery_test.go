@@ -1,14 +1,12 @@
 package planner_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep/internal/expectfail"
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/planner"
 )
@@ -29,7 +27,6 @@ func (m *model) checkFindable(keys []modelKey) error {
 }
 
 func TestNewKeysHideNoLostRecordsFromAudits(t *testing.T) {
-	var violation error
 	for _, callCount := range []int{1, 12} {
 		m := startModel(t, 24)
 		oldKeys := m.provideKeys(m.generatePositions(20))
@@ -39,9 +36,8 @@ func TestNewKeysHideNoLostRecordsFromAudits(t *testing.T) {
 			m.provideKeys(m.generatePositions(1200 / callCount))
 			m.runFor(m.config.Grace / time.Duration(callCount))
 		}
-		violation = errors.Join(violation, m.checkFindable(oldKeys))
+		require.NoError(t, m.checkFindable(oldKeys), "%d calls", callCount)
 	}
-	expectfail.Check(t, "PLAN-5", violation)
 }
 
 func TestSecondLossBeforeAPassedAuditIsRepaired(t *testing.T) {
