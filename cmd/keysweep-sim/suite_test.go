@@ -26,3 +26,7 @@ func TestExpectedFailureMustFailAsNamed(t *testing.T) {
 	requireSuiteResult(t, smallSuite+"--expect-failure seed-1=floor", exitError, "with a NAME among the arguments")
 	requireSuiteResult(t, "suite seed-2 --set network.peers=5 "+unmetBound+"--expect-failure seed-2=.", 0, "known    seed-2")
 }
+
+func TestSkippedIdentityKeysAreNotLost(t *testing.T) {
+	requireSuiteResult(t, smallSuite+"--set traffic.0.hashes=[sha2-256,identity]", 0, "1 pass")
+}

@@ -48,6 +48,8 @@ type Call struct {
 	Operation Operation
 	Outcome   Outcome
 	Keys      []Span
+	// SkippedKeys counts the call's identity multihashes. A node must never save them, so Keys omits them.
+	SkippedKeys uint64
 	// SampledKeys is those of Keys for which peers keep exact records.
 	SampledKeys []KeyID
 	// ScheduledAt is when the open-loop schedule required the call. It is zero in a bulk load.
@@ -55,7 +57,7 @@ type Call struct {
 	Error                              string
 }
 
-// CountKeys returns the number of keys in the call, repeats included.
+// CountKeys returns the number of keys in c.Keys, repeats included.
 func (c *Call) CountKeys() (count uint64) {
 	for _, span := range c.Keys {
 		count += span.Count

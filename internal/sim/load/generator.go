@@ -98,19 +98,26 @@ func (g *Generator) runStream(ctx context.Context, streamIndex int, random *rand
 	_ = group.Wait() // the only error is that of ctx
 }
 
-// makeKeys returns the keys of call, and sets its SampledKeys.
+// makeKeys returns the keys of call. It sets call.SampledKeys, and moves identity multihashes from call.Keys to call.SkippedKeys.
 func (g *Generator) makeKeys(call *history.Call) []multihash.Multihash {
 	keys := make([]multihash.Multihash, 0, call.CountKeys())
 	swarmConfig := g.plan.Scenario.GetSwarmConfig()
+	var spans []history.Span
 	for _, span := range call.Keys {
+		first := span.First
 		for id := span.First; id < span.End(); id++ {
 			key := g.keys.MakeKey(id)
 			keys = append(keys, key)
-			if swarmConfig.IsSampled(key) {
+			if key[0] == multihash.IDENTITY {
+				spans, first = append(spans, history.Span{First: first, Count: uint64(id - first)}), id+1
+				call.SkippedKeys++
+			} else if swarmConfig.IsSampled(key) {
 				call.SampledKeys = append(call.SampledKeys, id)
 			}
 		}
+		spans = append(spans, history.Span{First: first, Count: uint64(span.End() - first)})
 	}
+	call.Keys = slices.DeleteFunc(spans, func(span history.Span) bool { return span.Count == 0 })
 	return keys
 }
 

@@ -109,3 +109,18 @@ func TestBulkLoadRetries(t *testing.T) {
 		require.EqualValues(t, 30, savedCount)
 	})
 }
+
+func TestSavedIdentityKeyIsAViolation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := Plan{Scenario: parseScenario(t, "[{name: a, keys: 30, hashes: [sha2-256, identity, sha1]}]"), Clock: scenario.Clock{Start: time.Now(), Compression: 60}}
+		generator := Start(plan, &slowTarget{})
+		time.Sleep(time.Minute)
+		listing, listErr := generator.Finish(t.Context())
+		calls, readErr := generator.ReadCalls(t.Context(), 0)
+		require.NoError(t, errors.Join(listErr, readErr))
+		provided, _, refused := (&history.History{Calls: calls, Listing: listing, FormatTime: time.Time.String}).CheckListing()
+		require.EqualValues(t, 20, provided.Checks)
+		require.Zero(t, provided.Violations)
+		require.EqualValues(t, 10, refused.Violations)
+	})
+}

@@ -134,7 +134,7 @@ func (c *coordinator) summarizeStream(streamIndex int, period history.Windows) r
 	for _, n := range c.managedNodes {
 		for _, call := range n.history.Calls {
 			if call.Stream == streamIndex && period.Overlaps(call.InvokedAt, call.InvokedAt) {
-				keysByOutcome[call.Outcome] += call.CountKeys()
+				keysByOutcome[call.Outcome] += call.CountKeys() + call.SkippedKeys
 				callLatencies = append(callLatencies, call.ReturnedAt.Sub(cmp.Or(call.ScheduledAt, call.InvokedAt)).Seconds())
 			}
 		}
