@@ -25,8 +25,8 @@ type Config struct {
 	// BootstrapFunc, if set, returns further bootstrap peers. It is called
 	// whenever the node has no live peer, and must not block.
 	BootstrapFunc func() []peer.AddrInfo
-	// AnnounceAddrs is the addresses that records carry, exactly as given. If
-	// it is empty, records carry the host's addresses.
+	// AnnounceAddrs is the addresses to announce, unfiltered. If it is empty, they are the host's.
+	// Every record carries the shortest HTTP address; most servers get the others once per window of records.
 	AnnounceAddrs []multiaddr.Multiaddr
 	// Protocol is the network's Kademlia protocol ID.
 	Protocol protocol.ID

@@ -28,7 +28,7 @@ var (
 	ErrCapacity = fmt.Errorf("%w: capacity exceeded", ErrOverloaded)
 	// ErrDiskFull means that the disk is below its reserve of free space, or refuses writes.
 	ErrDiskFull = keystore.ErrDiskFull
-	// ErrSyncInProgress is returned by a sync while another one runs.
+	// ErrSyncInProgress is returned by a sync while another one runs. The HTTP API answers it with 409, and the others with 429.
 	ErrSyncInProgress = keystore.ErrSyncInProgress
 )
 

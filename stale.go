@@ -28,7 +28,8 @@ const LimitStale Limit = "stale"
 const LimitUnverified Limit = "unverified"
 
 // Staleness describes a node whose disk may not be the current one of its identity. Such
-// a node sends no record and confirms no key, until a complete sync or Resume.
+// a node sends no record and confirms no key, until Resume or a complete sync. A sync does not suffice if the
+// node is superseded, or if denials or datasets may be missing; Message says which applies.
 type Staleness struct {
 	// Cause is "backup", "behind" (the network has seen a newer disk) or "superseded" (another machine has the identity).
 	Cause string `json:"cause"`

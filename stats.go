@@ -26,7 +26,8 @@ type Stats struct {
 	StartedAt       time.Time `json:"started_at"`
 	IntervalSeconds float64   `json:"interval_seconds"`
 
-	// KeepingUp is false if the node is offline, refuses keys or has overdue regions.
+	// KeepingUp is false if the node is offline, unverified or stale, refuses keys, needs over
+	// half a grace for its new keys, has a disk fault or is not Sustainable.
 	KeepingUp bool `json:"keeping_up"`
 	// BindingLimit is the cause when KeepingUp is false.
 	BindingLimit Limit `json:"binding_limit"`
@@ -47,7 +48,7 @@ type Stats struct {
 	Damage []Damage `json:"damage,omitempty"`
 	// Sync is zero unless a sync is running.
 	Sync SyncStats `json:"sync,omitzero"`
-	// CapacityKeys is the most keys that MaxBandwidth can sweep and repair, or -1 without a bandwidth limit.
+	// CapacityKeys is the most keys that the limits and the measured throughput can sweep and repair, or -1 if no limit is set or measured.
 	CapacityKeys int64 `json:"capacity_keys"`
 	// Sustainable reports whether Keys is within CapacityKeys and the measured throughput, and no region is overdue.
 	Sustainable bool `json:"sustainable"`

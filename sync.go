@@ -40,9 +40,10 @@ func (a *Announcer) Sync(ctx context.Context, keys iter.Seq2[multihash.Multihash
 // identity multihashes, and so removes any that are saved. It skips denied keys, and
 // leaves datasets as they are: an unlisted key stays announced while one holds it.
 //
-// It first reads all of keys and checks the guards; an error until then changes
-// nothing. With the error of a guard, the result is what the sync would have changed.
+// It first reads all of keys and checks the guards; an error until then changes nothing,
+// except with AddOnInputError. With the error of a guard, the result is what the sync would have changed.
 // It then saves the new keys, waiting while the node has a backlog, and removes the others.
+// It removes first if the node has no room for both the old and the new keys.
 // It fails with ErrCapacity only if it would leave more keys than are saved and than the node
 // can announce. It may also fail with ErrDiskFull or ErrSyncInProgress. Close does not wait for keys.
 func (a *Announcer) SyncKeys(ctx context.Context, keys iter.Seq2[multihash.Multihash, error], options SyncOptions) (result SyncResult, err error) {

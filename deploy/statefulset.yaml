@@ -74,7 +74,7 @@ spec:
             timeoutSeconds: 5
           # For 900 million keys: see "Sizing" in docs/operations.md.
           resources:
-            requests: {cpu: "2", memory: 4Gi}
+            requests: {cpu: "4", memory: 8Gi}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
