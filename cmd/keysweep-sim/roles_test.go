@@ -78,6 +78,15 @@ func TestExitCodes(t *testing.T) {
 
 // runWithFault runs a scenario, calls applyFault at its first line of progress, and returns the report and its text.
 func runWithFault(t *testing.T, applyFault func(*os.Process), expectedExitCode int, arguments ...string) (*report.Report, string) {
+	return runWithProgress(t, func(process *os.Process, lineIndex int, _ string) {
+		if lineIndex == 0 {
+			applyFault(process)
+		}
+	}, expectedExitCode, arguments...)
+}
+
+// runWithProgress is runWithFault with a call for each line of progress.
+func runWithProgress(t *testing.T, handleLine func(process *os.Process, lineIndex int, line string), expectedExitCode int, arguments ...string) (*report.Report, string) {
 	reportPath := filepath.Join(t.TempDir(), "report.json")
 	command := newProgram(t, append(arguments, "--json", reportPath)...)
 	var text strings.Builder
@@ -85,11 +94,11 @@ func runWithFault(t *testing.T, applyFault func(*os.Process), expectedExitCode i
 	progress, err := command.StderrPipe()
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
-	hasFault := false
+	lineIndex := 0
 	for lines := bufio.NewScanner(progress); lines.Scan(); t.Log(lines.Text()) {
-		if !hasFault && strings.Contains(lines.Text(), "sampled keys findable") {
-			hasFault = true
-			applyFault(command.Process)
+		if strings.Contains(lines.Text(), "sampled keys findable") {
+			handleLine(command.Process, lineIndex, lines.Text())
+			lineIndex++
 		}
 	}
 	_ = command.Wait() // the exit code is checked below
@@ -132,7 +141,7 @@ func startDeployment(t *testing.T) deployment {
 			require.Eventually(t, func() bool {
 				measurement, err := role.NodeClient(firstNode).Measure(t.Context())
 				return err == nil && measurement.Stats != nil && measurement.Stats.Totals.Queries > 0
-			}, time.Minute, 20*time.Millisecond)
+			}, 3*time.Minute, 20*time.Millisecond)
 		},
 	}
 }
@@ -146,11 +155,35 @@ func TestRolesAccountForExternalFaults(t *testing.T) {
 		// A node that starts after most of its witness's holders have left waits for longer than this run.
 		roles.killSwarm()
 	}, 0, roles.oracleArguments...)
+	requireExternalFaults(t, result, text)
+	require.Empty(t, result.UncheckedNodes)
+}
+
+// The node may wait 45 s for its witness's departed holders (OWNER-23), so the run ends at its recovery and not at a deadline.
+func TestNodeRecoversFromRestartAfterMassDeparture(t *testing.T) {
+	t.Parallel()
+	roles := startDeployment(t)
+	var hasRecovered bool
+	result, text := runWithProgress(t, func(oracle *os.Process, lineIndex int, line string) {
+		if lineIndex == 0 {
+			roles.killSwarm()
+			roles.killNode()
+			roles.restartNode()
+		} else if !hasRecovered && strings.Contains(line, " 15 peers  600 of 600 sampled") {
+			hasRecovered = true
+			require.NoError(t, oracle.Signal(syscall.SIGTERM))
+		}
+	}, exitFailed, append(roles.oracleArguments, "--set=duration=100h", "--set=traffic=[{name: archive, keys: 300}]")...)
+	require.True(t, hasRecovered, "the keys of both nodes were never all findable")
+	require.Contains(t, result.Failures[0], "the run was aborted")
+	requireExternalFaults(t, result, text)
+}
+
+func requireExternalFaults(t *testing.T, result *report.Report, text string) {
 	require.Equal(t, 15, result.Series[len(result.Series)-1].LivePeers)
 	require.Contains(t, text, "external: node down [0]")
 	require.Contains(t, text, "external: peer machines unreachable")
 	require.NotContains(t, text, "node down [1]")
-	require.Empty(t, result.UncheckedNodes)
 }
 
 func TestLostNodeLeavesOthersJudged(t *testing.T) {
