@@ -25,8 +25,6 @@ type Exceptions struct {
 	Chance uint64 `json:"chance"`
 	// SmallNetwork counts those that only newcomers lacked, in a network too small for the usual margin.
 	SmallNetwork uint64 `json:"small_network"`
-	// unadjustedOverload counts the further checks in the periods of Overload that fail only if peers that never store count.
-	unadjustedOverload int
 }
 
 // Floor is the result of the floor check.
@@ -47,7 +45,6 @@ func (r *Report) countExceptions(s *scenario.Scenario, nodeIndex int) {
 		case node.Suspended:
 		case point.Time-overloadedAt <= (s.Interval + s.GetGrace()).Seconds():
 			r.Exceptions.Overload += uint64(node.Coverage.NotFindable)
-			r.Exceptions.unadjustedOverload += max(0, node.Coverage.UnadjustedPossible-node.Coverage.UnadjustedFindable-node.Coverage.NotFindable)
 		default:
 			r.Exceptions.Chance += uint64(node.Coverage.NotFindableByChance)
 			r.Exceptions.SmallNetwork += uint64(node.Coverage.NotFindableInSmallNetwork)

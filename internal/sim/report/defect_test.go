@@ -90,13 +90,14 @@ func TestWindowCoversOnlyItsSnapshots(t *testing.T) {
 	}, report.Expectations)
 }
 
-func TestOverloadExcusesTheUnadjustedShareOnlyWhileItLasts(t *testing.T) {
-	for overloadIndex, isPassed := range map[int]bool{100: true, 10: false} {
+func TestOverloadDoesNotExcuseTheUnadjustedShare(t *testing.T) {
+	for _, overloadIndex := range []int{100, 10} {
 		report, s := newRun()
 		s.Oracle.AllowExceptions = true
 		report.Series[150].Nodes[0].Coverage = oracle.Coverage{DueHolders: oracle.Histogram{15: 1e6}, UnadjustedPossible: 1e6}
 		report.Series[overloadIndex].Nodes[0].Utilization.Dials = 0.81
 		report.Evaluate(s, nil)
-		require.Equal(t, isPassed, report.Passed, report.Failures)
+		require.Len(t, report.Failures, 1)
+		require.Contains(t, report.Failures[0], "the unadjusted share")
 	}
 }

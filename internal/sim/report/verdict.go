@@ -71,9 +71,6 @@ func (r *Report) checkFindability(settings scenario.Oracle) {
 		r.addFailure("no key was due while P2 applied")
 	}
 	excusedShare := divideCounts(int(r.countExcused(settings)), int(r.Promises.P2.Checks))
-	if settings.AllowExceptions {
-		excusedShare += divideCounts(r.Exceptions.unadjustedOverload, int(r.Promises.P2.Checks))
-	}
 	if gap := r.Metrics[scenario.MetricUnadjustedGap] - excusedShare; gap > maxUnadjustedGap {
 		r.addFailure("the unadjusted share of findable keys is %.2f points below the best possible, expected at most %g", 100*gap, 100*maxUnadjustedGap)
 	}
