@@ -1,4 +1,4 @@
-.PHONY: build test test-scenarios test-virtual test-virtual-small test-virtual-large test-interop release
+.PHONY: build test test-scenarios test-virtual test-virtual-small test-virtual-large test-virtual-known test-interop release
 
 build:
 	go build -o bin/ ./cmd/...
@@ -18,15 +18,32 @@ MANY_PEERS = churn crashes faulty-peers mixed node-faults pause public-network r
 REDUCED = $(wildcard scenarios/reduced/*.yaml)
 FULL_SIZE = $(filter-out $(MANY_PEERS:%=scenarios/virtual/%.yaml) $(subst /reduced/,/virtual/,$(REDUCED)),$(wildcard scenarios/virtual/*.yaml))
 
+# These have shown a defect. Each must pass unless EXPECTED_FAILURES names it.
+KNOWN_CASES = $(addprefix seed-,249 1298 1870 2433 3405 4837 10536 10589 10790) $(patsubst scenarios/%.yaml,%,$(wildcard scenarios/open/*.yaml))
+# NAME=PATTERN for each open bug that fails in every run. Every failure must match PATTERN. The README's known issues list them.
+EXPECTED_FAILURES += seed-1298=P6
+EXPECTED_FAILURES += seed-1870=unadjusted
+EXPECTED_FAILURES += seed-2433=floor
+EXPECTED_FAILURES += seed-3405=unadjusted
+EXPECTED_FAILURES += seed-4837=P2|unadjusted
+EXPECTED_FAILURES += seed-10536=floor
+EXPECTED_FAILURES += seed-10589=P6
+EXPECTED_FAILURES += seed-10790=floor
+EXPECTED_FAILURES += open/scarce-dials-churn=P2|unadjusted
+EXPECTED_FAILURES += open/small-network-joins=P2|unadjusted
+
 # Runs every virtual-time scenario, and a fixed set of generated ones.
 test-virtual:
-	$(MAKE) -j 2 test-virtual-small test-virtual-large
+	$(MAKE) -j 3 test-virtual-small test-virtual-large test-virtual-known
 
 test-virtual-small: build
 	bin/keysweep-sim suite $(REDUCED) $(FULL_SIZE) --seeds 1-78
 
 test-virtual-large: build
 	bin/keysweep-sim suite $(MANY_PEERS:%=virtual/%) --set network.peers=1000 --set traffic.0.keys=50000 --set oracle.sample_keys=2000
+
+test-virtual-known: build
+	bin/keysweep-sim suite --jobs 2 $(KNOWN_CASES) $(EXPECTED_FAILURES:%=--expect-failure '%')
 
 test-interop:
 	interop/run
