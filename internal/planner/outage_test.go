@@ -150,3 +150,24 @@ func TestVisitsThatSpanAPauseBlameNoPeer(t *testing.T) {
 	require.Equal(t, 4, m.counts["failed-dials"])
 	require.Zero(t, m.planner.BuildReport().FailedPeers)
 }
+
+func TestWaitForBandwidthMakesNoAnswerLate(t *testing.T) {
+	m := startModel(t, 60)
+	m.provideKeys(m.generatePositions(200))
+	m.runFor(10 * time.Minute)
+	m.planner.ResendAll()
+	m.limits.MaxSessions = 1
+	m.advanceTo(m.now)
+	task := m.planner.Poll().Start[0]
+	m.planner.Admit(task, true)
+	countFailedPeersAfter := func(duration time.Duration) int {
+		m.advanceTo(m.now.Add(duration))
+		m.planner.Poll()
+		return m.planner.BuildReport().FailedPeers
+	}
+	m.planner.SetThrottled(task, true)
+	require.Zero(t, countFailedPeersAfter(10*time.Minute))
+	m.planner.SetThrottled(task, false)
+	require.Zero(t, countFailedPeersAfter(100*time.Millisecond))
+	require.Equal(t, 1, countFailedPeersAfter(10*time.Minute))
+}

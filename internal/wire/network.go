@@ -129,7 +129,7 @@ func newNetworkWithoutPool(h host.Host, config Config) *Network {
 
 // Open implements transport.Network.
 func (n *Network) Open(ctx context.Context, target peer.AddrInfo, admitted func(dialing bool)) (transport.Session, error) {
-	s := &session{network: n, target: target, hasAddrs: transport.GetKnownPeers(ctx)}
+	s := &session{network: n, target: target, hasAddrs: transport.GetKnownPeers(ctx), observeWait: transport.GetBandwidthObserver(ctx)}
 	var err error
 	s.conn, err = n.pool.Acquire(ctx, target, n.policy.resolveAddrs, func(dialing bool) {
 		s.mayRedial = !dialing

@@ -32,6 +32,8 @@ type session struct {
 	isValueSession bool
 	// hasAddrs is the function of transport.WithKnownPeers, or nil.
 	hasAddrs func(peer.ID) bool
+	// observeWait is the function of transport.WithBandwidthObserver, or nil.
+	observeWait func(isWaiting bool)
 	// stockStream is accepted and has no outstanding reply. batchStream is unused while batchClient is nil. Either may be nil.
 	stockStream, batchStream *stream
 	// batchClient runs on batchStream. Its records carry batchAddrs, which a stream cannot change.

@@ -34,6 +34,8 @@ type stream struct {
 	limiter    *connpool.Limiter
 	timeout    time.Duration
 	checkWrite func() error
+	// observeWait is that of the session.
+	observeWait func(isWaiting bool)
 	// ctx is the session's. It ends when a call is cancelled, which resets the stream.
 	ctx       context.Context
 	stopWatch func() bool
@@ -63,7 +65,7 @@ func (s *session) openStream(protocolID protocol.ID) (*stream, error) {
 	negotiated := multistream.NewMSSelect(raw, protocolID)
 	return &stream{
 		raw: raw, negotiated: negotiated, reader: bufio.NewReaderSize(countingReader{negotiated, s.network.pool.Limiter}, maxFieldSize),
-		limiter: s.network.pool.Limiter, timeout: timeout, checkWrite: s.checkWrite, writtenAt: time.Now(),
+		limiter: s.network.pool.Limiter, timeout: timeout, checkWrite: s.checkWrite, observeWait: s.observeWait, writtenAt: time.Now(),
 		ctx: s.ctx, stopWatch: context.AfterFunc(s.ctx, func() { _ = raw.Reset() }),
 	}, nil
 }
@@ -110,7 +112,7 @@ func (s *stream) waitUntilAccepted() error {
 func (s *stream) Write(data []byte) (writtenCount int, err error) {
 	for chunk := range slices.Chunk(data, s.getChunkSize()) {
 		waitStart := time.Now()
-		if err := s.limiter.WaitForBandwidth(s.ctx, len(chunk)); err != nil {
+		if err := s.waitForBandwidth(len(chunk)); err != nil {
 			return writtenCount, err
 		}
 		if err := s.checkWrite(); err != nil {
@@ -125,6 +127,14 @@ func (s *stream) Write(data []byte) (writtenCount int, err error) {
 		}
 	}
 	return writtenCount, nil
+}
+
+func (s *stream) waitForBandwidth(byteCount int) error {
+	if s.observeWait != nil && s.limiter.MaxBandwidth() > 0 {
+		s.observeWait(true)
+		defer s.observeWait(false)
+	}
+	return s.limiter.WaitForBandwidth(s.ctx, byteCount)
 }
 
 func (s *stream) getChunkSize() int {
