@@ -50,5 +50,9 @@ func (s *ProbeSchedule) MeasureSteadyTurnover() float64 {
 	if len(s.samples.Completed) == 0 {
 		departedShare = s.samples.Current
 	}
+	if len(s.samples.Completed) <= 1 {
+		// One sample cannot tell a mass departure from lasting churn.
+		return min(departedShare/turnoverSampleTime, capacity.ReferenceChurn)
+	}
 	return departedShare / turnoverSampleTime
 }

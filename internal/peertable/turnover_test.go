@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/keysweep/keysweep/internal/capacity"
 	"github.com/keysweep/keysweep/internal/peertable"
 )
 
@@ -21,4 +22,16 @@ func TestSteadyTurnoverIgnoresAMassDepartureAndFollowsLastingChurn(t *testing.T)
 	restored := peertable.NewProbeSchedule(interval)
 	restored.Restore(f.probes.TakeCheckpoint())
 	require.InDelta(t, 0.05, restored.MeasureSteadyTurnover()/interval.Hours(), 0.003)
+}
+
+func TestSteadyTurnoverIgnoresAMassDepartureInTheFirstGrace(t *testing.T) {
+	f := newFixture(200)
+	for _, p := range f.peers[:50] {
+		f.failVisit(p)
+		f.answerVisit(f.peers[199])
+	}
+	for range 3 * grace / time.Minute {
+		f.advance(time.Minute)
+		require.LessOrEqual(t, f.probes.MeasureSteadyTurnover(), capacity.ReferenceChurn)
+	}
 }
