@@ -181,7 +181,7 @@ func (a *Announcer) waitForAdmission(ctx context.Context, reserved *reservation,
 	growth := max(applied.Added+int64(keyCount)-applied.Removed, 0)
 	for {
 		err := a.runCall(ctx, func(ctx context.Context) error {
-			_, err := reserved.reserve(ctx, capacity.Request{KeyCount: int(min(growth, int64(keyCount)))})
+			_, err := reserved.reserve(ctx, capacity.Request{KeyCount: int(min(growth, int64(keyCount))), WaitsForBacklog: true})
 			return err
 		})
 		// The backlog of a stale or unverified node does not drain.

@@ -125,3 +125,21 @@ func TestBacklogFromBeforeTheLinkWasMeasuredCounts(t *testing.T) {
 	require.NotNil(t, refusal)
 	require.True(t, refusal.IsTemporary)
 }
+
+func TestWaitForTheBacklogIsNotReportedOnceItEnds(t *testing.T) {
+	for _, waitsForBacklog := range []bool{false, true} {
+		n := newNode()
+		_, refusal := n.provideKeys(3*keysPerHour, 0)
+		require.Nil(t, refusal)
+		request, now := capacity.Request{KeyCount: 1000, WaitsForBacklog: waitsForBacklog}, startTime
+		_, refusal = n.admission.Reserve(request, n.load, now)
+		require.NotNil(t, n.admission.GetRefusal(n.load, now))
+		for refusal != nil {
+			require.True(t, refusal.IsTemporary)
+			now = now.Add(time.Minute)
+			_, refusal = n.admission.Reserve(request, n.load, now)
+		}
+		n.admission.Release(request.KeyCount)
+		require.Equal(t, waitsForBacklog, n.admission.GetRefusal(n.load, now.Add(time.Minute)) == nil)
+	}
+}
