@@ -16,4 +16,4 @@ The first test modelled the departure in that way. Its peers now report the clos
 
 **Limit.** In a larger network, or on peers that do not set the field, keys read as not findable until the routing tables drop the departed peers.
 
-**Tests.** `TestKeysOnEveryLivePeerAreFindableAfterTheNetworkShrinks`, `TestPeersThatOnlyTheNodeHasLostAreAPartitionInASmallNetwork`, `TestDisconnectedPeersAreListedOnlyForAWholeRoutingTable`.
+**Tests.** `TestKeysOnEveryLivePeerAreFindableAfterTheNetworkShrinks`, `TestPeersThatOnlyTheNodeHasLostAreAPartitionInASmallNetwork`, `TestPeersThatTheRespondersHaveLostTooAreNoPartition`, `TestDisconnectedPeersAreListedOnlyForAWholeRoutingTable`.
