@@ -30,8 +30,8 @@ type fakeDHT struct {
 
 	mutex  sync.Mutex
 	values map[int][]byte
-	// hasEmptyTables makes the peers name no others.
-	hasEmptyTables bool
+	// hasEmptyTable tells whether the peer of a rank names no others. It may be nil.
+	hasEmptyTable func(rank int) bool
 	// refusingCount is how many of the closest peers store no value.
 	refusingCount int
 	// isLying tells whether the peer of a rank names invented peers, which are closer than all others. It may be nil.
@@ -149,7 +149,7 @@ func (m *dhtMachine) sendRequest(ctx context.Context, target peer.AddrInfo, hand
 
 func (m *dhtMachine) GetValue(ctx context.Context, target peer.AddrInfo, _ []byte) (reply transport.Reply, value []byte, err error) {
 	err = m.sendRequest(ctx, target, func(rank int) error {
-		if value = m.network.values[rank]; !m.network.hasEmptyTables {
+		if value = m.network.values[rank]; m.network.hasEmptyTable == nil || !m.network.hasEmptyTable(rank) {
 			others := slices.Delete(slices.Clone(m.network.peers), rank, rank+1)
 			reply.Closer = others[:min(len(others), keyspace.ReplicaCount)]
 		}

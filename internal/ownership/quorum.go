@@ -36,14 +36,21 @@ type responses struct {
 	failed map[peer.ID]peer.AddrInfo
 }
 
-// listCredibleNames returns the peers that answered, and those in their replies. A peer can invent
-// others, so it omits the third of the replies that name the most peers that did not answer.
+// listCredibleNames returns the peers that answered, and those in their replies. A peer can invent others, so for
+// every three full replies it omits the one that names the most peers that did not answer. It omits none
+// until a full set of peers has answered: beside peers that have just restarted, one reply may be the only informed one.
 func (r responses) listCredibleNames() []peer.ID {
 	names := slices.Collect(maps.Keys(r.answered))
 	slices.SortFunc(names, func(a, b peer.ID) int {
 		return cmp.Or(cmp.Compare(r.countUnanswered(r.replies[b]), r.countUnanswered(r.replies[a])), cmp.Compare(a, b))
 	})
-	for _, responder := range names[len(names)/3:] {
+	fullReplyCount := 0
+	for _, reply := range r.replies {
+		if len(reply) >= keyspace.ReplicaCount && len(names) >= keyspace.ReplicaCount {
+			fullReplyCount++
+		}
+	}
+	for _, responder := range names[fullReplyCount/3:] {
 		names = append(names, r.replies[responder]...)
 	}
 	return names

@@ -30,7 +30,7 @@ func TestOldDiskIsSilentUntilConclusiveRead(t *testing.T) {
 			old := owner.copyMachine(false)
 			time.Sleep(15 * time.Second)
 			owner.crash()
-			network.hasEmptyTables = test.hasEmptyTables
+			network.hasEmptyTable = func(int) bool { return test.hasEmptyTables }
 			old.startWithReach(test.isReachable).requireSilence(test.duration)
 			require.ErrorIs(t, old.Check(), ErrUnverified)
 			_, err := old.Resume(t.Context(), false)
@@ -39,6 +39,18 @@ func TestOldDiskIsSilentUntilConclusiveRead(t *testing.T) {
 			old.setReach(reachAll)
 			old.WaitForRead(t.Context())
 			old.requireCause(CauseBehind)
+		})
+	}
+}
+
+func TestOnlyInformedReplyIsNotTakenForAnInvention(t *testing.T) {
+	for name, seedCount := range map[string]int{"three seeds": 3, "thirty seeds": 30} {
+		runWithDHT(t, name, 100, func(t *testing.T, network *fakeDHT) {
+			network.startOwner(reachAll)
+			network.update(func() { network.hasEmptyTable = func(rank int) bool { return rank > 100-seedCount } })
+			empty := network.attachMachine(newMachine(t, nil))
+			empty.livePeers = network.peers[100-seedCount:]
+			empty.startWithReach(func(rank int) bool { return rank >= 100-seedCount }).requireSilence(time.Minute)
 		})
 	}
 }
