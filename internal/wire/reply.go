@@ -151,17 +151,6 @@ func (b *replyBuilder) visitField(number protowire.Number, entry []byte) {
 	}
 }
 
-// listDisconnected returns transport.Reply.Disconnected for a sender that reports its connections.
-// A full reply has none: in a larger network a peer is not connected to most of its routing table.
-func (b *replyBuilder) listDisconnected() (disconnected []peer.ID) {
-	for _, info := range b.Closer {
-		if b.parsedCount < maxCloserPeers && !slices.Contains(b.connected, info.ID) {
-			disconnected = append(disconnected, info.ID)
-		}
-	}
-	return disconnected
-}
-
 func (b *replyBuilder) addCloserPeer(encodedID []byte, encodedAddrs [][]byte) {
 	id, err := peer.IDFromBytes(encodedID)
 	if err != nil || len(id) > maxPeerIDLength || id == b.self ||

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
+	"time"
 
 	pb "github.com/libp2p/go-libp2p-kad-dht/pb"
 	"github.com/libp2p/go-libp2p/core/host"
@@ -119,7 +120,7 @@ func BenchmarkReply(b *testing.B) {
 	}
 }
 
-func TestDisconnectedPeersAreListedOnlyForAWholeRoutingTable(t *testing.T) {
+func TestDisconnectedPeersAreThoseWhoseConnectionWasLost(t *testing.T) {
 	server := startMock(t, &mockServer{})
 	n := newNetwork(t, server)
 	// queryServer names peerCount peers, of which the first connectedCount are connected, in a new session.
@@ -139,7 +140,13 @@ func TestDisconnectedPeersAreListedOnlyForAWholeRoutingTable(t *testing.T) {
 		return reply.Disconnected
 	}
 	require.Empty(t, queryServer(8, 0), "the server may not report its connections")
-	require.Equal(t, []peer.ID{peer.ID(makePeerEntry(8, 0).Id)}, queryServer(8, 7))
-	require.Len(t, queryServer(8, 0), 8)
-	require.Empty(t, queryServer(maxCloserPeers, 7))
+	require.Empty(t, queryServer(8, 7), "the last peer was never connected")
+	seventh := peer.ID(makePeerEntry(7, 0).Id)
+	require.Equal(t, []peer.ID{seventh}, queryServer(8, 6))
+	require.Equal(t, []peer.ID{seventh}, queryServer(8, 6))
+	n.profiles.Add(seventh, profile{answeredAt: time.Now()})
+	require.Empty(t, queryServer(8, 6), "the peer has answered since the loss")
+	require.Len(t, queryServer(8, 0), 6)
+	require.Empty(t, queryServer(maxCloserPeers, maxCloserPeers))
+	require.Empty(t, queryServer(maxCloserPeers, 7), "a full reply is no evidence")
 }
