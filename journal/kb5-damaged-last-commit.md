@@ -20,7 +20,7 @@ The first fix did not sync the file, and so covered a kill but no power loss. Re
 
 ## Cost
 
-A second fsync for each group of calls. Three alternating runs of 1,000 serial calls of 10 keys on a busy virtual machine had medians of 4.0, 0.42 and 1.4 ms before, and 6.9, 0.46 and 0.52 ms after; the noise exceeds the difference. Expect up to twice the disk latency. Earlier builds ignore the file.
+A second fsync for each group of calls. `BenchmarkPut` of internal/keystore, in four alternating runs against 8a274e8 on an idle AMD EPYC virtual machine with ext4: a serial call of one key took 0.31 to 0.39 ms instead of 0.18 to 0.21, one of 100 keys 0.56 to 0.59 ms instead of 0.39 to 0.45, and one of 100,000 keys 133 to 136 ms instead of 125 to 138. Earlier builds ignore the file.
 
 ## Tests
 
