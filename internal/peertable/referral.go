@@ -36,6 +36,8 @@ type referralState struct {
 	isPending      bool
 	// awaitsReferral is set for a restored peer that is not visited until a reply names it.
 	awaitsReferral bool
+	// restored is its checkpoint until then.
+	restored *Checkpoint
 	// waiters holds the peers whose blocker this candidate is.
 	waiters []*Peer
 	blocker *Peer

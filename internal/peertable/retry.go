@@ -87,6 +87,7 @@ func (t *Table) RecordAbandonedQuery(p *Peer, elapsed time.Duration) {
 
 // RecordAnswer makes p a live peer. It follows LearnPeers and RecordAudit for the same reply.
 func (t *Table) RecordAnswer(p *Peer) {
+	t.network.isMoveUnconfirmed = false
 	t.resolveCandidate(p, true)
 	if p.status == Live {
 		t.recordLiveVisit(p, false)

@@ -49,8 +49,8 @@ type Table struct {
 	audits   auditTotals
 	hazards  hazards
 	// meanLatency is the recent duration of a dial and a query.
-	meanLatency       time.Duration
-	firstBootstrapIDs []peer.ID
+	meanLatency time.Duration
+	network     networkState
 }
 
 // New returns an empty table of a node that is offline.
@@ -243,11 +243,16 @@ type Checkpoint struct {
 	UpSince      clock.Wall    `json:"up_since,omitempty"`
 	// AwaitsReferral is set for a peer that may belong to another network than the bootstrap peers. It overrides Live.
 	AwaitsReferral bool `json:"awaits_referral,omitempty"`
+	// FormerBootstrap is then one of the bootstrap peers with which it was last in use.
+	FormerBootstrap peer.ID `json:"former_bootstrap,omitempty"`
 }
 
 // TakeCheckpoint returns the state for Table.Restore.
 func (p *Peer) TakeCheckpoint() Checkpoint {
-	return Checkpoint{p.info, p.status == Live, p.hasShownRecord, p.lastResend, p.upSince, p.awaitsReferral}
+	if p.awaitsReferral {
+		return *p.restored
+	}
+	return Checkpoint{Peer: p.info, Live: p.status == Live, ShowedRecord: p.hasShownRecord, LastResend: p.lastResend, UpSince: p.upSince}
 }
 
 // Restore adds a checkpointed peer, before any assignment is read.
@@ -255,8 +260,11 @@ func (t *Table) Restore(checkpoint Checkpoint, downtime time.Duration) *Peer {
 	p, now := t.addPeer(checkpoint.Peer), t.clock.Now()
 	p.hasAnswered, p.hasShownRecord, p.lastResend = true, checkpoint.ShowedRecord, min(checkpoint.LastResend, t.clock.Wall())
 	switch {
-	case checkpoint.AwaitsReferral:
-		p.status, p.awaitsReferral = Failed, true
+	case checkpoint.AwaitsReferral && (t.network.isMoveUnconfirmed || !t.network.isOfSavedNetwork(checkpoint)):
+		if checkpoint.FormerBootstrap == "" {
+			checkpoint.FormerBootstrap = t.network.savedIDs[0]
+		}
+		p.status, p.awaitsReferral, p.restored = Failed, true, new(checkpoint)
 	case checkpoint.Live:
 		p.status, p.isReliable, p.lastAnswer = Live, true, now.Add(-min(downtime, t.config.Interval))
 		p.upSince, p.lastAudit = min(checkpoint.UpSince, t.clock.Wall()), p.lastAnswer
