@@ -72,3 +72,8 @@ Wrong guess: the witness's dials exceed the server's 5 connections a second. The
 On busy cores (1 of 3 runs), the server's first handshake took 0.6 s, and the daemon abandoned that visit after an eighth of its 5.5 s grace, as designed.
 The test is about redials, so it now counts failed visits from the first acknowledged record on, and requires three more dials. Its interval is 5 min,
 not 1, so that a redial has 6.8 s and not 1.4 s.
+
+## `TestStalledDatasetUploadsYieldToOtherCalls`
+
+It failed 2 of 6 runs on busy cores. With 64 stalled uploads it required that the first one be evicted. The server evicts in map order until a permit is free,
+which may take only one. The test now requires a 400 for any of them within the same time, and later for all.

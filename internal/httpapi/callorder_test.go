@@ -134,15 +134,23 @@ func TestStalledDatasetUploadsYieldToOtherCalls(t *testing.T) {
 		node := &datasetNode{}
 		runWithPipeServer(t, node, func(t *testing.T, server *pipeServer) {
 			node.openStore(t)
-			first := server.postKeys("/v1/dataset?name=1", 1, 1)
-			for index := range stalledCount - 1 {
-				server.postKeys(fmt.Sprint("/v1/dataset?name=other", index), 1, 1)
+			statuses := make(chan int, stalledCount)
+			for index := range stalledCount {
+				stalled := server.postKeys(fmt.Sprint("/v1/dataset?name=", index), 1, 1)
+				go func() { statuses <- server.readStatus(stalled) }()
 			}
 			// This upload waits for the name if stalledCount is 1, and otherwise for a permit.
-			start, route := time.Now(), fmt.Sprint("PUT /v1/dataset?name=", stalledCount)
+			start, route := time.Now(), "PUT /v1/dataset?name=0"
+			if stalledCount > 1 {
+				route = "PUT /v1/dataset?name=other"
+			}
 			require.Equal(t, 200, server.readStatus(server.sendText(formatRequest(route, "secret", "bafkqaaa\n", 0))))
-			require.Equal(t, 400, server.readStatus(first))
+			// Evictions end once a permit is free, so any of the uploads may be the only one.
+			require.Equal(t, 400, <-statuses)
 			require.Less(t, time.Since(start), queueTimeout)
+			for range stalledCount - 1 {
+				require.Equal(t, 400, <-statuses)
+			}
 		})
 	}
 }
