@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -74,6 +75,8 @@ type dhtMachine struct {
 	livePeers, retiredPeers []peer.AddrInfo
 	// failedPeers is the peers that the peer table has as failed.
 	failedPeers []peer.AddrInfo
+	// maxValueHolders is 0 for the default connection cap.
+	maxValueHolders atomic.Int64
 }
 
 func reachAll(int) bool  { return true }
@@ -177,7 +180,10 @@ func (m *dhtMachine) PutValue(ctx context.Context, target peer.AddrInfo, key, va
 }
 
 func (*dhtMachine) RetainValueHolders([]peer.ID) {}
-func (*dhtMachine) GetMaxValueHolders() int      { return heartbeatPeerCount }
+
+func (m *dhtMachine) GetMaxValueHolders() int {
+	return cmp.Or(int(m.maxValueHolders.Load()), heartbeatPeerCount)
+}
 
 // requireSilence requires that the node neither confirms nor announces for duration.
 func (m *dhtMachine) requireSilence(duration time.Duration) {

@@ -56,6 +56,16 @@ func (r responses) listCredibleNames() []peer.ID {
 	return names
 }
 
+// limitHeartbeatCount returns heartbeatCount, or the lower one of a witness's publisher.
+func (r responses) limitHeartbeatCount(heartbeatCount int) int {
+	for _, witness := range r.witnesses {
+		if witness.HeartbeatCount > 0 {
+			heartbeatCount = min(heartbeatCount, witness.HeartbeatCount)
+		}
+	}
+	return heartbeatCount
+}
+
 // hasMajorityOfWitnesses reports whether most of ids, and most of the first
 // heartbeatCount of them that have not failed, have returned a witness.
 func (r responses) hasMajorityOfWitnesses(ids []peer.ID, heartbeatCount int) bool {
@@ -68,6 +78,7 @@ func (r responses) hasMajorityOfWitnesses(ids []peer.ID, heartbeatCount int) boo
 
 // isSufficient reports whether an unfinished lookup has the latest witness, whatever its pending queries return.
 func (r responses) isSufficient(seeds, holders []peer.AddrInfo, heartbeatCount int) bool {
+	heartbeatCount = r.limitHeartbeatCount(heartbeatCount)
 	return r.computeQuorum(seeds, holders, heartbeatCount) == quorumMajority &&
 		r.hasMajorityOfWitnesses(peer.AddrInfosToIDs(holders), heartbeatCount) &&
 		r.hasMajorityOfWitnesses(r.selectClosest(r.listCredibleNames()), heartbeatCount)
@@ -76,8 +87,13 @@ func (r responses) isSufficient(seeds, holders []peer.AddrInfo, heartbeatCount i
 // computeQuorum grades a lookup that started from seeds. holders is the result of the last lookup
 // with a majority, closest first, of which the first heartbeatCount get every publication.
 func (r responses) computeQuorum(seeds, holders []peer.AddrInfo, heartbeatCount int) quorum {
+	heartbeatCount = r.limitHeartbeatCount(heartbeatCount)
 	closest := r.selectClosest(r.listCredibleNames())
-	if r.gradeAnswers(closest) == quorumNone && !r.hasMajorityOfWitnesses(peer.AddrInfosToIDs(holders), heartbeatCount) {
+	if r.gradeAnswers(closest) == quorumNone {
+		// The closest peers are either invented, or have joined since and hold a later witness.
+		if r.hasMajorityOfWitnesses(peer.AddrInfosToIDs(holders), heartbeatCount) {
+			return quorumMinority
+		}
 		return quorumNone
 	}
 	// A peer that has just restarted names no others, as if it were the whole network.

@@ -43,6 +43,31 @@ func TestOldDiskIsSilentUntilConclusiveRead(t *testing.T) {
 	}
 }
 
+func TestOldDiskWaitsForThePeersWithTheLatestWitness(t *testing.T) {
+	runWithDHT(t, "closer peers have joined", 100, func(t *testing.T, network *fakeDHT) {
+		// Until the 30 closest peers join, the replies name the next ones.
+		network.invented, network.isLying = network.peers[30:50], func(int) bool { return true }
+		reachOlder := func(rank int) bool { return rank >= 30 }
+		owner := network.startOwner(reachOlder)
+		old := owner.copyMachine(false)
+		network.update(func() { network.isLying = nil })
+		owner.crash()
+		old.startWithReach(reachOlder).requireSilence(4 * time.Minute)
+	})
+	runWithDHT(t, "the owner has one heartbeat peer", 100, func(t *testing.T, network *fakeDHT) {
+		owner := network.startOwner(reachAll)
+		owner.maxValueHolders.Store(1)
+		time.Sleep(15 * time.Second)
+		old := owner.copyMachine(false)
+		time.Sleep(15 * time.Second)
+		owner.crash()
+		old.startWithReach(func(rank int) bool { return rank > 0 }).requireSilence(4 * time.Minute)
+		old.setReach(reachAll)
+		old.WaitForRead(t.Context())
+		old.requireCause(CauseBehind)
+	})
+}
+
 func TestOnlyInformedReplyIsNotTakenForAnInvention(t *testing.T) {
 	for name, seedCount := range map[string]int{"three seeds": 3, "thirty seeds": 30} {
 		runWithDHT(t, name, 100, func(t *testing.T, network *fakeDHT) {
@@ -102,7 +127,9 @@ func TestCurrentDiskReachesConclusiveRead(t *testing.T) {
 	runWithDHT(t, "half of the saved holders invent peers", 100, func(t *testing.T, network *fakeDHT) {
 		node := network.startOwner(reachAll)
 		network.update(func() { network.isLying = func(rank int) bool { return rank%2 == 0 } })
-		require.NoError(t, node.restartAfterCrash(reachAll).Check())
+		node = node.restartAfterCrash(reachAll)
+		time.Sleep(320 * time.Second)
+		require.NoError(t, node.Check())
 	})
 	runWithDHT(t, "take-over without peers", 30, func(t *testing.T, network *fakeDHT) {
 		node := network.startOwner(reachAll).restartAfterCrash(reachNone)

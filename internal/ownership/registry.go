@@ -76,6 +76,8 @@ type networkRegistry struct {
 	periods   periods
 
 	hasStartedLookup atomic.Bool
+	// lastHeartbeatCount is Witness.HeartbeatCount of the last publication.
+	lastHeartbeatCount atomic.Int64
 
 	mutex sync.Mutex // guards the fields below
 	// targets is the closest peers that answered the last full read and have not failed since, closest first.
@@ -276,6 +278,9 @@ func (r *networkRegistry) readTargets(ctx context.Context) (Reading, error) {
 }
 
 func (r *networkRegistry) Publish(ctx context.Context, witness Witness, isFull bool) error {
+	witness.HeartbeatCount = r.getHeartbeatCount()
+	// The holders that get no further heartbeats must know that.
+	isFull = r.lastHeartbeatCount.Swap(int64(witness.HeartbeatCount)) > int64(witness.HeartbeatCount) || isFull
 	record, err := r.codec.encodeRecord(witness)
 	if err != nil {
 		return fmt.Errorf("encode witness: %w", err)

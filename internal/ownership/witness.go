@@ -37,6 +37,8 @@ type Witness struct {
 	// Lineage is random for each series of versions that began while the network had no witness. Versions
 	// of two series say nothing about which disk is newer. It is 0 if the publisher does not record it.
 	Lineage uint32 `json:"lineage,omitempty"`
+	// HeartbeatCount is how many of the closest holders get each publication. It is 0 if the publisher does not record it.
+	HeartbeatCount int `json:"heartbeat_count,omitempty"`
 	// Renewal counts the repeated publications of Version, and Renewer is the process that made the last one.
 	Renewal uint32 `json:"renewal,omitempty"`
 	Renewer uint32 `json:"renewer,omitempty"`
