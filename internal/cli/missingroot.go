@@ -104,16 +104,34 @@ func checkSyncedKeys(ctx context.Context, client *apiclient.Client, keyCount int
 	if replacedCount > keyCount {
 		return newExitError(exitUsage, "%w: the input has %s and replaces %s", missing.getFirstError(), formatCount(keyCount, "key"), formatNumber(replacedCount))
 	}
+	root, err := findSavedRoot(ctx, client, stats, missing)
+	if root != nil {
+		return newExitError(exitUsage, "%w: the node has that root saved", missing[string(root)])
+	}
+	return err
+}
+
+// findSavedRoot returns one of missing that the node with stats has saved, or nil.
+func findSavedRoot(ctx context.Context, client *apiclient.Client, stats keysweep.Stats, missing missingRoots) (multihash.Multihash, error) {
+	// A stale or unverified node tells no key's status, but lists its keys and takes a sync.
+	if stats.Stale != nil || stats.BindingLimit == keysweep.LimitUnverified {
+		for key, err := range client.Keys(ctx) {
+			// The listing of a damaged disk ends with an error, and that disk needs the sync.
+			if err != nil && len(stats.Damage) == 0 {
+				return nil, err
+			} else if missing[string(key)] != nil {
+				return key, nil
+			}
+		}
+		return nil, nil
+	}
 	for _, root := range slices.Sorted(maps.Keys(missing)) {
-		switch status, err := client.KeyStatus(ctx, multihash.Multihash(root)); {
-		case errors.Is(err, keysweep.ErrStale):
-			return nil // A stale node tells no key's status, and needs the sync.
-		case errors.Is(err, keysweep.ErrInvalidKey): // Such a root cannot be saved.
-		case err != nil:
-			return err
-		case status.Saved:
-			return newExitError(exitUsage, "%w: the node has that root saved", missing[root])
+		// An invalid root cannot be saved.
+		if status, err := client.KeyStatus(ctx, multihash.Multihash(root)); err != nil && !errors.Is(err, keysweep.ErrInvalidKey) {
+			return nil, err
+		} else if status.Saved {
+			return multihash.Multihash(root), nil
 		}
 	}
-	return nil
+	return nil, nil
 }

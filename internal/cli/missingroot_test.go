@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 
+	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/apitest"
 	"github.com/keysweep/keysweep/internal/keyinput"
 )
@@ -53,4 +55,21 @@ func TestReplacementByCARWithoutItsRootShrinksNoDataset(t *testing.T) {
 	requireNodeKeys(t, node, keys)
 	requireResult(t, runCommand(t, "", "dataset", "replace", "tr", part), 0, "has 4 keys")
 	requireResult(t, runCommand(t, "", "dataset", "replace", "--allow-shrink", "tree", part), 0, "removed 6")
+}
+
+// unverifiedNode tells no key's status.
+type unverifiedNode struct{ *apitest.Node }
+
+func (unverifiedNode) KeyStatus(context.Context, multihash.Multihash) (keysweep.KeyStatus, error) {
+	return keysweep.KeyStatus{}, keysweep.ErrUnverified
+}
+
+func TestUnverifiedNodeJudgesCARWithoutItsRootByItsKeys(t *testing.T) {
+	node, keys := &apitest.Node{BaseStats: keysweep.Stats{BindingLimit: keysweep.LimitUnverified}}, apitest.NewKeys(5)
+	serveFakeNode(t, unverifiedNode{node})
+	part := writeCARWithoutRoot(t, keys)
+	node.UpdateKeys(keys[:1], nil)
+	requireResult(t, runCommand(t, "", "sync", part), exitUsage, "has that root saved")
+	node.UpdateKeys(keys[1:2], keys[:1])
+	requireResult(t, runCommand(t, "", "sync", part), 0, "added 3")
 }
