@@ -1,15 +1,18 @@
-# PEER-4: batch peers keep removed keys (open)
+# PEER-4: batch peers kept removed keys
 
 **Found by.** An independent tester (a model) of the lookup peer and of retrieval.
 
 **Symptom.** During a backlog, 4 peers kept 254 to 284 of 300 removed keys after their renewal. After 299 of 300 keys were removed,
-they kept 170. The records stay until their TTL ends.
+they kept 170. The records stayed until their TTL ended.
 
 **Cause.** The planner clears `MayRenew` while many keys are held, because a reconciliation would send those without a bound, and the
 plain transfer that replaces it deletes nothing. `Ledger.Compare` makes no range due that has no saved key.
 
-**Fix.** None was attempted, for lack of time. Both cases need a change of the planner: a pass that only deletes, as `Client.Prune`
-does, for the ranges with removals, and visits to batch peers for ranges that became empty.
+**Fix.** If a key was removed since a range was sent, a plain renewal to a batch peer ends with a comparison that only deletes. A due range without
+keys gets that comparison by itself, at the lowest rank, and then leaves the ledger. The time of the last remove is checkpointed, and any commit after the checkpoint counts as one.
 
-**Test.** `TestBatchPeersDeleteRemovedKeysWithinAnInterval` in internal/engine has both cases as expected failures, and a passing control.
-Its backlog comes from slow peers, so it does not distinguish a renewal that deletes nothing from one that is late.
+**Cost.** Up to a few fingerprints for each record of such a renewal, and one visit for each emptied range; neither was measured. A comparison that fails after a plain renewal
+waits for the next renewal. The virtual-time simulator's sessions do not offer the comparison, so only tests and real sockets run it.
+
+**Tests.** `TestBatchPeersDeleteRemovedKeysWithinAnInterval`, `TestRenewalDuringABacklogDeletesRemovedKeys` and `TestPruneDeletesRemovedKeysOfItsPrefixesAndSendsNoBacklog`.
+The second replaces a case of the first whose peers needed five intervals for one renewal, so that it could not tell a renewal that deletes nothing from one that is late.

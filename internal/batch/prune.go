@@ -25,10 +25,25 @@ func (c *Client) Prune(ctx context.Context, openSnapshot func() (transport.Snaps
 	if err != nil || len(occupied) == 0 {
 		return err
 	}
+	return c.pruneRanges(ctx, occupied, openSnapshot)
+}
+
+// PrunePrefixes implements transport.Pruner.
+func (c *Client) PrunePrefixes(ctx context.Context, prefixes []keyspace.Prefix, openSnapshot func() (transport.Snapshot, error)) error {
+	if err := c.startStream(); err != nil {
+		return err
+	}
+	if err := c.pruneRanges(ctx, Renew{Prefixes: prefixes}.Ranges(), openSnapshot); err != nil {
+		return err
+	}
+	return c.awaitUpdates(0)
+}
+
+func (c *Client) pruneRanges(ctx context.Context, ranges []keyspace.Range, openSnapshot func() (transport.Snapshot, error)) error {
 	return c.runRenewer(openSnapshot, func(r *renewer) error {
 		r.skipsEmptyRanges = true
 		_, _ = rand.Read(r.salt[:]) // crypto/rand.Read never returns an error
-		return r.reconcileRanges(ctx, occupied, groupSizes)
+		return r.reconcileRanges(ctx, ranges, groupSizes)
 	})
 }
 

@@ -2,7 +2,6 @@ package engine_test
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"testing"
 	"testing/synctest"
@@ -11,7 +10,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep/internal/expectfail"
+	"github.com/keysweep/keysweep/internal/engine"
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/transport"
 )
@@ -37,12 +36,16 @@ func (s reconcilingSession) Renew(ctx context.Context, renewal transport.Renewal
 	if err := s.Announce(ctx, renewal.Changes); err != nil {
 		return err
 	}
-	snapshot, err := renewal.OpenSnapshot()
+	return s.reconcileRecords(renewal.Prefixes, renewal.OpenSnapshot, true)
+}
+
+func (s reconcilingSession) reconcileRecords(prefixes []keyspace.Prefix, openSnapshot func() (transport.Snapshot, error), addsSavedKeys bool) error {
+	snapshot, err := openSnapshot()
 	if err != nil {
 		return err
 	}
 	defer snapshot.Close()
-	for _, prefix := range renewal.Prefixes {
+	for _, prefix := range prefixes {
 		saved := map[string]bool{}
 		err := snapshot.ScanKeys(prefix.Range(), func(_ keyspace.Position, key []byte) bool {
 			saved[string(key)] = true
@@ -52,58 +55,78 @@ func (s reconcilingSession) Renew(ctx context.Context, renewal transport.Renewal
 			return err
 		}
 		s.network.mutex.Lock()
-		maps.DeleteFunc(s.network.records[s.id], func(key string, _ bool) bool { return prefix.Range().Contains(keyspace.Locate([]byte(key))) })
-		maps.Copy(s.network.records[s.id], saved)
+		maps.DeleteFunc(s.network.records[s.id], func(key string, _ bool) bool {
+			return !saved[key] && prefix.Range().Contains(keyspace.Locate([]byte(key)))
+		})
+		if addsSavedKeys {
+			maps.Copy(s.network.records[s.id], saved)
+		}
 		s.network.mutex.Unlock()
 	}
 	return nil
 }
 
+// Prune deletes the peer's records of unsaved keys in the prefixes.
+func (s reconcilingSession) Prune(_ context.Context, prefixes []keyspace.Prefix, openSnapshot func() (transport.Snapshot, error)) error {
+	return s.reconcileRecords(prefixes, openSnapshot, false)
+}
+
+// removeAnnouncedKeys announces 100 keys to batch peers, stops the engine and removes removedCount of them.
+func removeAnnouncedKeys(t *testing.T, removedCount int) (config engine.Config, network *fakeNetwork, removed [][]byte) {
+	config, network = newConfig(t)
+	config.Planner.Interval, config.Planner.Grace, config.Planner.RecordTTL = 110*time.Second, 10*time.Second, 240*time.Second
+	network.peers = network.peers[:keyspace.ReplicaCount]
+	config.Network = reconcilingNetwork{network}
+	removed = saveKeys(t, config, "key", 100)[:removedCount]
+	runEngine(t, config, config.Planner.Grace)
+	require.Equal(t, keyspace.ReplicaCount, network.countMinHolders(removed...))
+	require.NoError(t, config.Store.Delete(t.Context(), removed))
+	return config, network, removed
+}
+
+func (n *fakeNetwork) countRecords(keys [][]byte) (recordCount int) {
+	for _, key := range keys {
+		recordCount += n.countMinHolders(key)
+	}
+	return recordCount
+}
+
 func TestBatchPeersDeleteRemovedKeysWithinAnInterval(t *testing.T) {
-	const keyCount = 100
-	for name, test := range map[string]struct {
-		removedCount, backlogCount int
-		isOpenBug                  bool
-	}{
-		"ranges with saved keys":    {5, 0, false},
-		"ranges without saved keys": {keyCount - 1, 0, true},
-		"backlog":                   {5, 1000, true},
-	} {
+	for name, removedCount := range map[string]int{"ranges with saved keys": 5, "ranges without saved keys": 99, "no saved key": 100} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				config, network := newConfig(t)
-				config.Planner.Interval, config.Planner.Grace, config.Planner.RecordTTL = 110*time.Second, 10*time.Second, 240*time.Second
-				network.peers = network.peers[:keyspace.ReplicaCount]
-				config.Network = reconcilingNetwork{network}
-				removed := saveKeys(t, config, "key", keyCount)[:test.removedCount]
-				runEngine(t, config, config.Planner.Grace)
-				require.Equal(t, keyspace.ReplicaCount, network.countMinHolders(removed...))
-				require.NoError(t, config.Store.Delete(t.Context(), removed))
-				if test.backlogCount > 0 {
-					network.recordTime = time.Second / 2
-					saveKeys(t, config, "backlog", test.backlogCount)
-				}
+				config, network, removed := removeAnnouncedKeys(t, removedCount)
 				startEngine(t, config)
 				time.Sleep(config.Planner.Interval + 2*config.Planner.Grace)
-
-				recordCount := 0
-				for _, key := range removed {
-					for _, holder := range network.findClosest(key) {
-						if network.hasRecord(holder.ID, key) {
-							recordCount++
-						}
-					}
-				}
-				var violation error
-				if recordCount > 0 {
-					violation = fmt.Errorf("batch peers hold %d records of %d removed keys", recordCount, len(removed))
-				}
-				if test.isOpenBug {
-					expectfail.Check(t, "PEER-4", violation)
-				} else {
-					require.NoError(t, violation)
-				}
+				require.Zero(t, network.countRecords(removed))
 			})
 		})
 	}
+}
+
+func TestRenewalDuringABacklogDeletesRemovedKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config, network, removed := removeAnnouncedKeys(t, 50)
+		// Without an address the engine releases no key, so the renewal begins with the whole backlog held.
+		addrs := network.Addrs()
+		network.setAddrs()
+		network.recordTime = 20 * time.Millisecond
+		backlog, e := saveKeys(t, config, "backlog", 3000), startEngine(t, config)
+		restartedAt := time.Now()
+		require.NoError(t, e.ResendAll())
+		network.setAddrs(addrs...)
+		time.Sleep(2 * config.Planner.Grace)
+		require.Zero(t, network.countMinHolders(backlog...), "the backlog must remain")
+		require.Zero(t, e.Counters.Renewals.Load(), "no renewal may go by digest")
+		renewedCount := 0
+		for _, key := range removed {
+			for _, holder := range e.GetKeyReport(keyspace.Locate(key), 1).Holders {
+				if !holder.SentAfter.Before(restartedAt) {
+					renewedCount++
+					require.False(t, network.hasRecord(holder.ID, key))
+				}
+			}
+		}
+		require.Greater(t, renewedCount, len(removed))
+	})
 }

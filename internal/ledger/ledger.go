@@ -67,10 +67,15 @@ func (l *Ledger) AcknowledgeAll(positions keyspace.Set, sequence Sequence, sentA
 	if positions.IsEmpty() {
 		return
 	}
-	for index, e := range *l {
-		(*l)[index].Positions = e.Positions.Subtract(positions)
-	}
+	l.Forget(positions)
 	*l = append(*l, Entry{Positions: positions, Sequence: sequence, SentAfter: sentAfter})
+}
+
+// Forget removes positions from every entry.
+func (l Ledger) Forget(positions keyspace.Set) {
+	for index, e := range l {
+		l[index].Positions = e.Positions.Subtract(positions)
+	}
 }
 
 // AcknowledgeNew records that the new keys of positions up to sequence were sent after sentAfter.

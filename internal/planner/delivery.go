@@ -72,6 +72,7 @@ func (p *Planner) buildDueDelivery(difference ledger.Difference) delivery {
 	// A digest covers all saved keys, and its reconciliation would send the held or expired ones without a bound.
 	heldRecords := p.countRecords(int64(p.backlog.Held().EstimateCount(difference.Due)))
 	d.MayRenew = releasesPerWindow*heldRecords <= p.getReleaseWindow() && difference.DueSentAfter >= p.getExpiry()
+	d.NeedsPrune = difference.DueSentAfter <= p.lastRemove
 	return d
 }
 
@@ -96,6 +97,9 @@ func (p *Planner) listDeliveries(state *peerState, difference ledger.Difference)
 	if d := p.buildLaneDelivery(state, 1); len(d.KeyPositions) > 0 {
 		deliveries = append(deliveries, d)
 	}
+	if d := p.buildEmptiedDelivery(state); !d.Positions.IsEmpty() {
+		deliveries = append(deliveries, d)
+	}
 	return deliveries
 }
 
@@ -106,6 +110,9 @@ func (p *Planner) acknowledge(state *peerState, d *delivery, progress scheduler.
 		return
 	}
 	p.excludeFromAuditBaseline(state, d.all.Intersect(progress.Positions))
+	if d.content == contentEmptied {
+		state.ledger.Forget(progress.Positions)
+	}
 	for _, released := range d.released {
 		positions := released.Positions
 		if released.UpTo > 0 {
@@ -124,7 +131,7 @@ func (p *Planner) acknowledge(state *peerState, d *delivery, progress scheduler.
 	}
 	p.excludeFromAuditBaseline(state, keyspace.Set{})
 	p.recordSparePositions(state, d.all.Intersect(progress.Positions))
-	if d.content == contentAbsent || progress.IsReconciled {
+	if d.content == contentAbsent || progress.IsReconciled || progress.IsPruned {
 		state.omissions.Add(d.all, p.removes.GetLatest())
 	}
 	state.ledger.MarkDue(d.swept.Intersect(d.all), math.MaxInt64)

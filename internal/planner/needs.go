@@ -22,6 +22,8 @@ const (
 	contentLane
 	// contentAddrs is one record with the node's new addresses. Servers store those by provider.
 	contentAddrs
+	// contentEmptied is no record. A batch peer deletes those of positions whose keys were all removed.
+	contentEmptied
 )
 
 // need is one content that a peer needs, and its position in the order of all work.
@@ -86,6 +88,9 @@ func (p *Planner) assessNeeds(state *peerState) (needs peerNeeds) {
 	if state.addrsDigest != 0 && state.addrsDigest != p.addrsDigest && p.backlog.Saved().MayHaveKeys(assignment, 0) {
 		work := scheduler.Work{Kind: scheduler.Repair, Deficit: 1, Deadline: p.clock.Now()}
 		needs.list = append(needs.list, need{content: contentAddrs, work: work, recordCount: 1})
+	}
+	if n, isNeeded := p.assessEmptiedPositions(state); isNeeded {
+		needs.list = append(needs.list, n)
 	}
 	p.updateQueuedRecords(state)
 	if state.queuedRecords > 0 && needs.list[0].work.Kind == scheduler.Repair {

@@ -21,6 +21,8 @@ type Chunk struct {
 	// If MayRenew is set, a batch peer may instead be sent Changes and renew Positions by digest.
 	MayRenew bool
 	Changes  []ledger.Selection
+	// NeedsPrune has a batch peer that does not renew by digest delete the removed keys of the positions that it has acknowledged.
+	NeedsPrune bool
 
 	TimeLimit time.Duration
 	KeyLimit  KeyLimit
@@ -33,6 +35,8 @@ type Progress struct {
 	RecordCount int
 	// IsReconciled is set if they were renewed by digest, at which the peer deletes removed keys.
 	IsReconciled bool
+	// CanPrune is set for a batch peer, and IsPruned if it was asked to delete removed keys after a plain transfer.
+	CanPrune, IsPruned bool
 	// HashRejections is the result of transport.HashRejectionLister after the chunk, or nil.
 	HashRejections map[uint64]bool
 }

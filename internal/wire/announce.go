@@ -13,6 +13,7 @@ import (
 	"github.com/multiformats/go-multistream"
 
 	"github.com/keysweep/keysweep/internal/batch"
+	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/transport"
 )
 
@@ -43,6 +44,17 @@ func (s *session) Renew(ctx context.Context, renewal transport.Renewal) error {
 	return s.runTransfer(ctx, renewal.Changes, func(template *recordTemplate, source *transport.ResumableSource) error {
 		renewal.Changes = source
 		return s.runBatchClient(template, func(client *batch.Client) error { return client.Renew(ctx, renewal) })
+	})
+}
+
+// Prune implements transport.Pruner.
+func (s *session) Prune(ctx context.Context, prefixes []keyspace.Prefix, openSnapshot func() (transport.Snapshot, error)) error {
+	template := s.network.getTemplate()
+	if len(template.addrs) == 0 {
+		return errNoAddress
+	}
+	return s.runCall(ctx, "prune", func() error {
+		return s.runBatchClient(template, func(client *batch.Client) error { return client.PrunePrefixes(ctx, prefixes, openSnapshot) })
 	})
 }
 

@@ -243,3 +243,22 @@ func TestRecordsOfRemovedKeysAreDeletedAtTheQuota(t *testing.T) {
 	saved.orderedSource, saved.removedCount = newKeyRange(5000, 9000), 5000
 	require.NoError(t, opened.Announce(t.Context(), newKeyRange(7000, 9000)))
 }
+
+func TestPruneDeletesRemovedKeysOfItsPrefixesAndSendsNoBacklog(t *testing.T) {
+	t.Parallel()
+	const sentCount, removedCount = 2000, 300
+	opened, handler := openBatchSession(t)
+	sent, saved := newOrderedSource(sentCount), &fakeSavedKeys{orderedSource: newOrderedSource(2 * sentCount)}
+	saved.keys = slices.DeleteFunc(saved.keys, func(key []byte) bool { return getKeyIndex(key) < removedCount })
+	require.NoError(t, opened.Announce(t.Context(), sent))
+	prefix := keyspace.NewPrefix(0, 1)
+
+	require.NoError(t, opened.Prune(t.Context(), []keyspace.Prefix{prefix}, saved.OpenSnapshot))
+
+	for _, key := range sent.keys {
+		providers, err := handler.GetProviders(key)
+		require.NoError(t, err)
+		require.Equal(t, getKeyIndex(key) < removedCount && prefix.Contains(keyspace.Locate(key)), len(providers) == 0)
+	}
+	require.LessOrEqual(t, int(handler.Usage().Records), sentCount)
+}
