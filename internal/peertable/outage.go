@@ -39,6 +39,8 @@ type failureDetector struct {
 	turnoverShare float64
 	bootstrap     []peer.AddrInfo
 	linkCheck     linkCheck
+	// flappingUntil follows an answer in a failureSeries. Until then, any failure of a live peer starts another.
+	flappingUntil clock.Instant
 }
 
 // isConfirmed reports whether a whole round of canaries has brought no answer.

@@ -35,6 +35,10 @@ type retryState struct {
 	hasFailedSinceAnswer bool
 	// series is set while the peer's last failure may have been the node's own.
 	series *failureSeries
+	// seriesFailureCount is failureCount after the visit that put the peer into series.
+	seriesFailureCount int
+	// hasFailedRecall is set until the next answer if the peer failed again after another of its series had answered.
+	hasFailedRecall bool
 }
 
 // HasFailed reports whether the last finished visit failed.

@@ -14,6 +14,10 @@ const (
 	maxCandidateSamples = 8
 	// minAnswersPerFailure is the ratio above which the candidates of a network count as dialable.
 	minAnswersPerFailure = 8
+	// maxSeriesFailures is the failure count up to which a peer can be in one series after another, as behind a link that flaps.
+	maxSeriesFailures = 4
+	// lastSampleTimeouts is the answer timeouts by which the last sample is delayed, so that a second outage does not fail all of them.
+	lastSampleTimeouts = 2
 )
 
 // failureSeries is the peers that failed between two answers. An outage that was too short to be confirmed looks
@@ -24,15 +28,25 @@ type failureSeries struct {
 	// samples holds the samples that have not failed their retry.
 	samples []*Peer
 	// turnoverShare is what the failures have added to the turnover.
-	turnoverShare float64
-	hasAnswer     bool
+	turnoverShare             float64
+	hasLiveSamples, hasAnswer bool
 }
 
 // openFailureSeries starts a failureSeries for the failures since the previous answer, if they are enough to make a key unfindable.
 func (t *Table) openFailureSeries() {
 	d := &t.detector
 	live := slices.DeleteFunc(d.failedLive, func(p *Peer) bool { return p.status != Failed })
-	candidates := slices.DeleteFunc(d.failedCandidates, func(p *Peer) bool { return p.status != Failed || p.failureCount > 1 || p.series != nil })
+	var candidates []*Peer
+	for _, p := range d.failedCandidates {
+		switch {
+		case p.status != Failed || p.series != nil:
+		case p.hasFailedRecall:
+			live = append(live, p)
+		case p.failureCount <= 1:
+			candidates = append(candidates, p)
+		}
+		p.hasFailedRecall = false
+	}
 	// Where many routing entries are undialable, a shorter series of candidates is chance.
 	minCandidateCount := outageFailureCount
 	if d.failedCandidateCount*minAnswersPerFailure < d.answeredCandidateCount {
@@ -41,18 +55,21 @@ func (t *Table) openFailureSeries() {
 	d.failedCandidateCount += len(candidates)
 	var samples []*Peer
 	switch {
-	case len(live) > max(1, t.countSpareHolders(len(live))):
-		samples = selectEvenly(live, liveSampleCount)
+	case len(live) > max(1, t.countSpareHolders(len(live))) || len(live) > 0 && t.clock.Now() < d.flappingUntil:
+		samples = selectEvenly(live, min(len(live), liveSampleCount))
 	case len(candidates) >= minCandidateCount:
 		samples = selectEvenly(candidates, min(max(len(candidates)/candidatesPerSample, liveSampleCount), maxCandidateSamples))
 	default:
 		return
 	}
-	series := &failureSeries{members: slices.Concat(live, candidates), samples: samples, turnoverShare: d.turnoverShare}
+	series := &failureSeries{members: slices.Concat(live, candidates), samples: samples, turnoverShare: d.turnoverShare, hasLiveSamples: samples[0].hasAnswered}
 	for _, p := range series.members {
-		p.series = series
+		p.series, p.seriesFailureCount = series, max(1, p.failureCount)
 	}
 	t.retryAtOnce(samples)
+	if series.hasLiveSamples {
+		t.Postpone(samples[len(samples)-1], lastSampleTimeouts*t.GetMinAnswerTimeout())
+	}
 }
 
 // IsSample reports whether the next visit to p helps to tell a short outage from failures of peers. It is then due even if p would hold no key.
@@ -69,8 +86,9 @@ func selectEvenly(peers []*Peer, count int) (selected []*Peer) {
 // retryAtOnce ends the backoff of those of peers that are in a series. recordSeriesFailure handles one whose late visit still runs.
 func (t *Table) retryAtOnce(peers []*Peer) {
 	for _, p := range peers {
-		if p.series != nil && p.status == Failed && !p.isVisited {
+		if p.series != nil && p.status != Live && !p.isVisited {
 			t.endBackoff(p)
+			t.MarkChanged(p)
 		}
 	}
 }
@@ -81,7 +99,23 @@ func (t *Table) recordSeriesAnswer(p *Peer) {
 	if p.series = nil; series != nil && !series.hasAnswer {
 		series.hasAnswer = true
 		t.config.Probes.undoTurnover(series.turnoverShare)
+		if series.hasLiveSamples {
+			t.addRecentFailures(series)
+		}
 		t.retryAtOnce(series.members)
+	}
+}
+
+// addRecentFailures follows evidence of a short outage. The link may flap, so series also gets the
+// formerly live peers whose failures began too recently for a regular retry, and so do the next failures.
+func (t *Table) addRecentFailures(series *failureSeries) {
+	window := t.getFirstBackoff() / 4
+	t.detector.flappingUntil = t.clock.Now().Add(window)
+	for _, p := range t.sorted {
+		isRecent := p.status == Failed && p.hasAnswered && p.HasFailed() && t.clock.Since(p.failedSince) < window && p.lastAnswer != 0
+		if isRecent && p.series == nil && !p.isVisited && p.failureCount <= maxSeriesFailures {
+			series.members, p.series, p.seriesFailureCount = append(series.members, p), series, p.failureCount
+		}
 	}
 }
 
@@ -91,7 +125,7 @@ func (t *Table) recordSeriesFailure(p *Peer) {
 	if series == nil {
 		return
 	}
-	if p.failureCount == 1 {
+	if p.failureCount <= p.seriesFailureCount {
 		// This was the late visit that put p into the series.
 		if series.hasAnswer || p.IsSample() {
 			t.endBackoff(p)
@@ -99,6 +133,10 @@ func (t *Table) recordSeriesFailure(p *Peer) {
 		return
 	}
 	p.series, series.samples = nil, slices.DeleteFunc(series.samples, func(sample *Peer) bool { return sample == p })
+	if series.hasAnswer && p.hasAnswered && p.failureCount <= maxSeriesFailures {
+		p.hasFailedRecall = true
+		t.recordFirstFailure(p)
+	}
 	if len(series.samples) > 0 || series.hasAnswer {
 		return
 	}

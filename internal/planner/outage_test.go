@@ -2,10 +2,14 @@ package planner_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
 // waitUntilReported runs the model until the planner reports key as findable.
@@ -170,4 +174,36 @@ func TestWaitForBandwidthMakesNoAnswerLate(t *testing.T) {
 	m.planner.SetThrottled(task, false)
 	require.Zero(t, countFailedPeersAfter(100*time.Millisecond))
 	require.Equal(t, 1, countFailedPeersAfter(10*time.Minute))
+}
+
+func TestFlappingLinkMakesNoKeyFindable(t *testing.T) {
+	for seed := range uint64(11) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		drawDuration := func() time.Duration { return time.Duration(100+random.IntN(800)) * time.Millisecond }
+		m := startModel(t, 80)
+		m.limits.MaxSessions = 32
+		m.provideKeys(m.generatePositions(20))
+		m.runFor(time.Minute)
+		m.provideKeys(m.generatePositions(1))
+		for range 3 {
+			m.runOffline(drawDuration())
+			m.runFor(drawDuration())
+		}
+		m.runFor(10 * time.Second)
+		assert.LessOrEqual(t, m.planner.BuildReport().FailedPeers, keyspace.ReplicaCount-keyspace.FindableCount, "seed %d", seed)
+	}
+}
+
+func TestFewFailuresAfterAShortOutageAreRetriedAtOnce(t *testing.T) {
+	m := startModel(t, 80)
+	m.limits.MaxSessions = 4
+	m.provideKeys(m.generatePositions(20))
+	m.runFor(time.Minute)
+	for _, outageTime := range []time.Duration{time.Second, 500 * time.Millisecond} {
+		m.provideKeys(m.generatePositions(1))
+		m.runOffline(outageTime)
+		require.Positive(t, m.planner.BuildReport().FailedPeers)
+		m.runFor(20 * time.Second)
+		require.Zero(t, m.planner.BuildReport().FailedPeers)
+	}
 }
