@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// writeDenylist writes one of Kubo's denylists, which applies from the next start.
+// writeDenylist writes one of Kubo's denylists, which Kubo itself loads at its next start.
 func (n *kuboNode) writeDenylist(rules string) {
 	directory := filepath.Join(n.repoPath, "denylists")
 	require.NoError(n.t, os.MkdirAll(directory, 0o700))
@@ -105,4 +105,13 @@ func TestPluginKeepsKuboFromAnnouncingDeniedRoot(t *testing.T) {
 		require.Zero(t, server.countRecords(t, node.id, denied.root), arguments)
 	}
 	node.requireFailure("is denied", "add", "--cid-version=1", fmt.Sprint("--chunker=size-", chunkSize), "--fast-provide-root", "--fast-provide-wait", contentPath)
+}
+
+func TestPluginAppliesDenylistThatIsCreatedAfterTheStart(t *testing.T) {
+	t.Parallel()
+	node := newKuboNode(t, pluginBinary).start()
+	blocked := node.addFile()
+	node.writeDenylist(fmt.Sprintf("/ipfs/%s\n", blocked.root))
+	node.run("routing", "reprovide")
+	require.EqualValues(t, node.countBlocks()-1, node.getProviderStats(t).Sweep.Schedule.Keys)
 }

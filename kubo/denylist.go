@@ -3,15 +3,19 @@ package kubo
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"io"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/ipfs-shipyard/nopfs"
 	"github.com/ipfs/go-cid"
+	"github.com/ipfs/kubo/repo"
 	"github.com/multiformats/go-multicodec"
 	"github.com/multiformats/go-multihash"
+	"go.uber.org/fx"
 )
 
 // denylists is the rules of Kubo's *.deny files. The zero value blocks nothing.
@@ -20,6 +24,25 @@ type denylists struct {
 	blocker *nopfs.Blocker
 	// snapshot, unless nil, applies beside blocker. It lacks rules if a file was being rewritten.
 	snapshot *nopfs.Blocker
+	// listFiles, unless nil, returns the current files. Kubo has loaded only those that existed at its start.
+	listFiles func() []string
+}
+
+type denylistInput struct {
+	fx.In
+	Repo    repo.Repo
+	Blocker *nopfs.Blocker `optional:"true"`
+}
+
+func newDenylists(input denylistInput) denylists {
+	return denylists{blocker: input.Blocker, listFiles: func() []string {
+		systemPaths, systemErr := nopfs.GetDenylistFiles()
+		repoPaths, repoErr := nopfs.GetDenylistFilesInDir(filepath.Join(input.Repo.Path(), "denylists"))
+		if err := errors.Join(systemErr, repoErr); err != nil {
+			logger.Warn("new denylists do not apply", "error", err)
+		}
+		return append(systemPaths, repoPaths...)
+	}}
 }
 
 // loadSnapshot reads the files again. Kubo loads them in the background and does not report
@@ -28,14 +51,21 @@ func (d denylists) loadSnapshot() denylists {
 	if d.blocker == nil {
 		return d
 	}
-	snapshot := &nopfs.Blocker{Denylists: maps.Clone(d.blocker.Denylists)}
-	for path := range snapshot.Denylists {
+	d.snapshot = &nopfs.Blocker{Denylists: map[string]*nopfs.Denylist{}}
+	paths := slices.Collect(maps.Keys(d.blocker.Denylists))
+	if d.listFiles != nil {
+		paths = append(paths, d.listFiles()...)
+	}
+	slices.Sort(paths)
+	for _, path := range slices.Compact(paths) {
 		// If the file is no longer readable, Kubo's copy still applies.
 		if loaded, err := readDenylist(path); err == nil {
-			snapshot.Denylists[path] = loaded
+			d.snapshot.Denylists[path] = loaded
+		} else if d.blocker.Denylists[path] == nil {
+			logger.Warn("a new denylist does not apply", "path", path, "error", err)
 		}
 	}
-	return denylists{blocker: d.blocker, snapshot: snapshot}
+	return d
 }
 
 // readDenylist parses the file at path without its lines of only white space, at which nopfs panics.
@@ -85,7 +115,9 @@ func (d denylists) isWithheld(block cid.Cid) bool {
 	return d.isKeyBlocked(block.Hash()) || block.Type() != cid.Raw && !d.isEmpty() && d.isBlocked(block)
 }
 
-func (d denylists) isEmpty() bool { return d.blocker == nil || len(d.blocker.Denylists) == 0 }
+func (d denylists) isEmpty() bool {
+	return d.blocker == nil || len(d.blocker.Denylists) == 0 && (d.snapshot == nil || len(d.snapshot.Denylists) == 0)
+}
 
 // listLegacyTables returns the tables that may have legacy double-hash rules.
 func (d denylists) listLegacyTables() (tables []*nopfs.BlocksDB) {

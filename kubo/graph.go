@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"sync"
 
-	"github.com/ipfs-shipyard/nopfs"
 	"github.com/ipfs/boxo/blockstore"
 	"github.com/ipfs/boxo/provider"
 	"github.com/ipfs/go-cid"
@@ -35,7 +34,7 @@ import (
 // their state in the repository stays untouched.
 func replaceProvider() fx.Option {
 	return fx.Options(
-		fx.Provide(newSyncMarker, newRepinTracker),
+		fx.Provide(newSyncMarker, newRepinTracker, newDenylists),
 		fx.Decorate(shareHost, newDHTProvider, newUnusedKeystore, provider.NewNoopProvider, newEmptyKeyProvider, observeDeletes, trackRepins),
 		fx.Invoke(startServices),
 	)
@@ -69,8 +68,7 @@ type providerInput struct {
 	Config    *config.Config
 	Resolver  *madns.Resolver
 	Marker    *syncMarker
-	// Blocker is nil if content blocking is disabled.
-	Blocker *nopfs.Blocker `optional:"true"`
+	Denylists denylists
 	// These are nil for an offline node.
 	Host   host.Host       `optional:"true"`
 	Router routing.Routing `optional:"true" name:"initialrouting"`

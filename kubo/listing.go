@@ -7,7 +7,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/ipfs-shipyard/nopfs"
 	"github.com/ipfs/boxo/blockstore"
 	"github.com/ipfs/boxo/dag/walker"
 	"github.com/ipfs/boxo/datastore/dshelp"
@@ -38,7 +37,7 @@ type strategyLister struct {
 	Blocks    blockstore.Blockstore
 	Repins    *repinTracker
 	MFSRoot   *mfs.Root
-	Blocker   *nopfs.Blocker `optional:"true"`
+	Denylists denylists
 }
 
 // listKeys is an adapter.KeySource, given the node's saved keys. It lists all keys that it can reach before it yields the first error.
@@ -46,7 +45,7 @@ func (s strategyLister) listKeys(ctx context.Context, listSaved adapter.KeySourc
 	return func(yield func(multihash.Multihash, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		stopped, blocked := false, denylists{blocker: s.Blocker}.loadSnapshot()
+		stopped, blocked := false, s.Denylists.loadSnapshot()
 		l := &listing{strategyLister: s, emit: func(block cid.Cid) {
 			if stopped = stopped || !blocked.isWithheld(block) && !yield(block.Hash(), nil); stopped {
 				cancel()

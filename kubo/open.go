@@ -47,7 +47,7 @@ func openAnnouncer(input providerInput, config keysweep.Config) (*blockAnnouncer
 func newBlockAnnouncer(input providerInput, config keysweep.Config, denials *denialCopy, needsSync bool) (_ *blockAnnouncer, err error) {
 	a := &blockAnnouncer{
 		unsavedCountFile: openUnsavedCountFile(config.DataDir),
-		denylists:        denylists{blocker: input.Blocker},
+		denylists:        input.Denylists,
 		denials:          denials,
 		hasNewStrategy:   needsSync && input.Marker.hasNewStrategy(),
 	}

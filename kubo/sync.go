@@ -41,10 +41,10 @@ func (a *blockAnnouncer) Sync(ctx context.Context, keys iter.Seq2[multihash.Mult
 
 // removeBlockedKeys removes the saved keys that a denylist blocks.
 func (a *blockAnnouncer) removeBlockedKeys(ctx context.Context) error {
-	if a.denylists.isEmpty() {
+	rules := a.denylists.loadSnapshot()
+	if rules.isEmpty() {
 		return nil
 	}
-	rules := a.denylists.loadSnapshot()
 	return a.visitSavedKeys(ctx, func(keys []multihash.Multihash) error {
 		if keys = slices.DeleteFunc(keys, func(key multihash.Multihash) bool { return !rules.isKeyBlocked(key) }); len(keys) == 0 {
 			return nil
