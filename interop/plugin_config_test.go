@@ -40,6 +40,23 @@ func TestPluginHonoursStrategy(t *testing.T) {
 	}
 }
 
+func TestPluginSavesNewRootBeforeThePinReturns(t *testing.T) {
+	t.Parallel()
+	for _, strategy := range []string{"pinned", "roots"} {
+		t.Run(strategy, func(t *testing.T) {
+			node := newKuboNode(t, pluginBinary).enableAPI()
+			node.run("config", "Provide.Strategy", strategy)
+			node.start().run("routing", "reprovide")
+			added, pinned, updated := node.addFile(), node.addFile("--pin=false"), node.addFile("--pin=false")
+			node.run("pin", "add", pinned.root.String())
+			node.run("pin", "update", "--unpin=false", pinned.root.String(), updated.root.String())
+			for _, file := range []addedFile{added, pinned, updated} {
+				require.Contains(t, node.runClient("keys"), cid.NewCidV1(cid.Raw, file.root.Hash()).String())
+			}
+		})
+	}
+}
+
 func TestPluginHonoursInterval(t *testing.T) {
 	t.Parallel()
 	node := newKuboNode(t, pluginBinary)

@@ -35,7 +35,7 @@ import (
 func replaceProvider() fx.Option {
 	return fx.Options(
 		fx.Provide(newSyncMarker, newRepinTracker, newDenylists),
-		fx.Decorate(shareHost, newDHTProvider, newUnusedKeystore, provider.NewNoopProvider, newEmptyKeyProvider, observeDeletes, trackRepins),
+		fx.Decorate(shareHost, newDHTProvider, newUnusedKeystore, provider.NewNoopProvider, newEmptyKeyProvider, observeDeletes, wrapPinner),
 		fx.Invoke(startServices),
 	)
 }
