@@ -9,7 +9,8 @@ An independent tester (a model) showed the same silence after an upgrade from 19
 
 **Cause.** The listing was incomplete, and such a sync only adds.
 
-**Fix.** After an incomplete listing the plugin removes the saved keys that a denylist blocks, for which it needs no listing. After a change of strategy,
+**Fix.** As soon as a listing fails, the plugin removes the saved keys that a denylist blocks. At first it did so after the sync, which a backlog delayed, as an independent tester (a model) showed.
+After a change of strategy,
 a second sync that meets a missing or damaged block skips it, removes all unlisted keys and starts the announcing. It still reports the block, and is
 retried, so the keys below it return with the block. Other errors, such as a denied permission, skip nothing.
 
@@ -18,7 +19,7 @@ else, so nothing shows that a key has left the strategy; `ipfs repo gc` refuses 
 
 **Cost.** A scan of the keystore after each incomplete listing, if there is a denylist. After a change of strategy, the keys below the block are removed, where before they were saved and not announced.
 
-**Test.** `TestIncompleteListingRemovesKeysOnDenylist`, `TestOnlyANewStrategySkipsABlockThatStaysUnreadable`,
+**Test.** `TestIncompleteListingRemovesKeysOnDenylist`, `TestKeysOnDenylistAreRemovedBeforeAnIncompleteSyncAdds`, `TestOnlyANewStrategySkipsABlockThatStaysUnreadable`,
 `TestPluginAnnouncesBesideUnreadablePinAfterChangeOfStrategy`; the expected failure `TestUnreadablePinDoesNotStopOtherRemovals`.
 
 ## A denied root

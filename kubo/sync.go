@@ -18,10 +18,17 @@ func (a *blockAnnouncer) Sync(ctx context.Context, keys iter.Seq2[multihash.Mult
 	// Nothing is announced before the keys of the previous strategy are gone. A block that stays
 	// unreadable must not prolong that, so the keys that only it may link to are removed with them.
 	skipsUnreadable := a.hadUnreadableBlock && a.hasNewStrategy && a.isWaitingForSync.Load()
-	var listingErr error
+	var listingErr, removalErr error
 	result, err := a.Announcer.Sync(ctx, func(yield func(multihash.Multihash, error) bool) {
 		for key, err := range keys {
-			if listingErr = err; skipsUnreadable && errors.As(err, new(unreadableBlockError)) || !yield(key, err) {
+			if listingErr = err; skipsUnreadable && errors.As(err, new(unreadableBlockError)) {
+				return
+			}
+			// The additions that follow the error may wait for a backlog.
+			if err != nil && !errors.Is(err, context.Canceled) && ctx.Err() == nil {
+				removalErr = a.removeBlockedKeys(ctx)
+			}
+			if !yield(key, err) {
 				return
 			}
 		}
@@ -33,10 +40,8 @@ func (a *blockAnnouncer) Sync(ctx context.Context, keys iter.Seq2[multihash.Mult
 		return result, fmt.Errorf("the keys below an unreadable block are not announced: %w", unreadable)
 	case err == nil:
 		return result, a.resumeAfterSync(ctx)
-	case listingErr != nil && !errors.Is(listingErr, context.Canceled) && ctx.Err() == nil:
-		return result, errors.Join(err, a.removeBlockedKeys(ctx))
 	}
-	return result, err
+	return result, errors.Join(err, removalErr)
 }
 
 // removeBlockedKeys removes the saved keys that a denylist blocks.

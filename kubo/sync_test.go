@@ -71,6 +71,18 @@ func TestIncompleteListingRemovesKeysOnDenylist(t *testing.T) {
 	requireSavedKeys(t, announcer, unlisted)
 }
 
+// The sync may wait for a backlog once its input has ended, so the key must be gone by then.
+func TestKeysOnDenylistAreRemovedBeforeAnIncompleteSyncAdds(t *testing.T) {
+	announcer, blocked := startAnnouncer(t, t.TempDir()), computeKey("blocked")
+	require.NoError(t, announcer.Provide(t.Context(), blocked))
+	announcer.denylists = loadDenylists(t, "", "/ipfs/"+cid.NewCidV0(blocked).String()+"\n")
+	_, err := announcer.Sync(t.Context(), func(yield func(multihash.Multihash, error) bool) {
+		yield(nil, errors.New("read failed"))
+		requireSavedKeys(t, announcer)
+	})
+	require.Error(t, err)
+}
+
 func TestOnlyANewStrategySkipsABlockThatStaysUnreadable(t *testing.T) {
 	unreadableErr, otherErr := unreadableBlockError{errors.New("block is missing")}, errors.New("too many open files")
 	for _, test := range []struct {
