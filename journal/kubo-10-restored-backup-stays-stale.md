@@ -10,8 +10,11 @@ regardless would announce the keys that were denied after the backup. A backup w
 **Fix.** The plugin keeps a second copy of the denials in `$IPFS_PATH/keysweep-denials`, and merges it into the keystore at each start. If that copy has
 every denial of the backup, a complete sync ends the staleness. Otherwise the copy may be the older one, and `resume` is still needed. The stats name `ipfs routing reprovide`.
 
+**Failed attempt.** The first fix trusted any intact copy. An independent tester (a model) restored the repository from files together with a backup of the same age, and a sync
+announced a key that was denied after both. A second file now records the copy's inode number and change time, which a restore does not preserve.
+
 **Cost.** Each `deny` and `allow` rewrites the file, 34 bytes a denial, and the plugin holds the keys in memory a second time. A key that is allowed
-during a rollback to a release without the copy is denied again after the next upgrade. A repository that is restored together with a backup of the same age lacks later denials unnoticed, like any copied disk.
+during a rollback to a release without the copy is denied again after the next upgrade. A snapshot of the whole disk goes unnoticed, as for any node without a witness.
 
 **Test.** `TestSyncEndsStalenessOfBackupAndKeepsLaterDenials`, `TestBackupWithDenialsNeedsResumeWithoutACurrentCopy`, `TestDenialsAndAllowsOutlastTheDataDirectory`,
 `TestPluginKeepsLaterDenialsOnRestoredBackup`. The earlier expected failure required the library to end the staleness without such evidence;

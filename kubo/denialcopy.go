@@ -1,6 +1,8 @@
 package kubo
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -22,6 +24,9 @@ import (
 // in the data directory, so that it outlasts a restore, a repair or a deletion of that directory.
 const denialsFile = pluginName + "-denials"
 
+// stampFile has the result of computeStamp for denialsFile. It reveals a restore from a file backup, which may lack denials.
+const stampFile = denialsFile + ".stamp"
+
 // denialCopy is a second copy of the denials, which are the only state that a sync cannot rebuild.
 type denialCopy struct {
 	directory durable.Directory
@@ -32,14 +37,19 @@ type denialCopy struct {
 	isCurrent atomic.Bool
 }
 
-// readDenialCopy reads denialsFile in directory. Without an intact one, the copy is empty and not current.
+// readDenialCopy reads denialsFile in directory. The copy is current only if the file is intact and has not been restored.
 func readDenialCopy(directory durable.Directory) *denialCopy {
 	c := &denialCopy{directory: directory, keys: map[string]bool{}}
 	content, err := directory.ReadFile(denialsFile)
 	if err == nil {
 		err = c.decodeKeys(content)
 	}
-	if c.isCurrent.Store(err == nil); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err == nil {
+		stamp, stampErr := computeStamp(c.directory.Join(denialsFile))
+		saved, readErr := directory.ReadFile(stampFile)
+		c.isCurrent.Store(stampErr == nil && readErr == nil && bytes.Equal(saved, stamp))
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("the copy of the denials is ignored", "path", directory.Join(denialsFile), "error", err)
 	}
 	return c
@@ -68,6 +78,10 @@ func (c *denialCopy) writeFile() error {
 			content = append(content, key...)
 		}
 		err := c.directory.WriteFile(denialsFile, binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content)))
+		stamp, stampErr := computeStamp(c.directory.Join(denialsFile))
+		if err = cmp.Or(err, stampErr); err == nil {
+			err = c.directory.WriteFile(stampFile, stamp)
+		}
 		if err == nil {
 			return nil
 		}
@@ -82,7 +96,7 @@ func (c *denialCopy) writeFile() error {
 // mergeDenials gives the keystore and the copy each other's denials. It precedes all other calls.
 func (a *blockAnnouncer) mergeDenials(ctx context.Context) error {
 	c := a.denials
-	missing, copiedCount, hadFile := maps.Clone(c.keys), len(c.keys), c.isCurrent.Load()
+	missing, copiedCount, wasCurrent := maps.Clone(c.keys), len(c.keys), c.isCurrent.Load()
 	for denied, err := range a.Denials(ctx) {
 		if err != nil {
 			return err
@@ -99,10 +113,10 @@ func (a *blockAnnouncer) mergeDenials(ctx context.Context) error {
 			return fmt.Errorf("restore the denials of %s: %w", c.directory.Join(denialsFile), err)
 		}
 	}
-	if hadFile && len(c.keys) == copiedCount {
+	if wasCurrent && len(c.keys) == copiedCount {
 		return nil
 	}
-	// A backup with a denial that the file lacks may be newer than the file, and both may lack later ones.
+	// A file that was restored, or lacks a denial of the backup, may lack later ones too.
 	c.isCurrent.Store(a.Stats().Stale == nil)
 	return c.writeFile()
 }

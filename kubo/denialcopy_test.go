@@ -52,6 +52,11 @@ func TestBackupWithDenialsNeedsResumeWithoutACurrentCopy(t *testing.T) {
 		"damaged": func(t *testing.T, a *blockAnnouncer) {
 			require.NoError(t, a.denials.directory.WriteFile(denialsFile, append(computeKey("denied"), "sum?"...)))
 		},
+		"restored": func(t *testing.T, a *blockAnnouncer) {
+			content, err := a.denials.directory.ReadFile(denialsFile)
+			require.NoError(t, err)
+			require.NoError(t, a.denials.directory.WriteFile(denialsFile, content))
+		},
 		"lacks a denial": func(t *testing.T, a *blockAnnouncer) {
 			_, err := a.Allow(t.Context(), []multihash.Multihash{denied})
 			require.NoError(t, err)
