@@ -9,6 +9,9 @@
 **Fix.** Both commands write the marker, and in a daemon end by removing the keys of absent blocks. `keysweep-notice` writes it for a disabled plugin. Each start looks
 up 1,000 random saved keys, and waits for a sync if a block is absent. A listing asks the datastore for a block's presence, because Kubo's cache does not learn of these deletions.
 
+**Failed attempts.** An independent tester (a model) found two defects in the first fix. An interrupted `repo verify` cancelled the removal too; it now runs on the node's context.
+And a link to a long inline CID failed every listing, because flatfs refuses so long a name; keys that are never saved are no longer looked up (`TestListingSkipsLongInlineBlock`).
+
 **Open.** Stock Kubo leaves no trace of a deletion, so the sample can miss a few blocks of a large repository, which are then announced until the first sync.
 Looking up every key would close that, but would keep a node with 100 million blocks silent for as many reads after every restart.
 

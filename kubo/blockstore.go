@@ -10,6 +10,8 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/ipfs/go-datastore"
 	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep"
 )
 
 // maxPendingDeletes bounds the queue of deleted blocks, and with it the keys of one removal.
@@ -30,6 +32,10 @@ func (b uncachedBlocks) Has(ctx context.Context, block cid.Cid) (bool, error) {
 }
 
 func isStored(ctx context.Context, store datastore.Datastore, prefixes []datastore.Key, key multihash.Multihash) (bool, error) {
+	// Such a key is never saved, and may be too long for the datastore.
+	if keysweep.ValidateKey(key) != nil {
+		return false, nil
+	}
 	for _, prefix := range prefixes {
 		if stored, err := store.Has(ctx, prefix.Child(dshelp.MultihashToDsKey(key))); stored || err != nil {
 			return stored, err

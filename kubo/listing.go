@@ -38,6 +38,7 @@ type strategyLister struct {
 	Repins    *repinTracker
 	MFSRoot   *mfs.Root
 	Denylists denylists
+	Marker    *syncMarker
 }
 
 // listKeys is an adapter.KeySource, given the node's saved keys. It lists all keys that it can reach before it yields the first error.
@@ -66,9 +67,9 @@ type listing struct {
 	firstErr error
 	// unreadableErr is the first unreadableBlockError, and firstErr the first other error.
 	unreadableErr error
-	// missing has the skipped blocks that may have links, and changeCount counts its additions and removals.
-	missing     []missingBlock
-	changeCount int
+	// missing has the skipped blocks that may have links, and missingCount counts its additions.
+	missing      []missingBlock
+	missingCount int
 }
 
 type missingBlock struct {
@@ -94,12 +95,12 @@ func (l *listing) listStrategy(ctx context.Context, listSaved adapter.KeySource)
 	}
 	l.visited = visitedSet{}
 	// Content can move while the roots are read, and garbage collection can delete the old nodes above content that stays.
-	// So the current roots are walked again until a further pass neither skips a block nor finds a skipped one.
+	// So the current roots are walked again until a further pass skips no new block, or runs beside no deletion.
 	// Each pass reads only the nodes that are new.
 	l.walkRoots(ctx, strategy)
 	for range maxListingPasses - 1 {
-		changeCount := l.changeCount
-		if l.walkRoots(ctx, strategy); l.changeCount == changeCount {
+		missingCount, deletionCount := l.missingCount, l.Marker.addedCount.Load()
+		if l.walkRoots(ctx, strategy); l.missingCount == missingCount || l.Marker.addedCount.Load() == deletionCount {
 			return
 		}
 	}
@@ -144,15 +145,16 @@ func (l *listing) walkRoots(ctx context.Context, strategy config.ProvideStrategy
 
 // retryMissingBlocks walks the skipped blocks that are stored again. A root that links to one may have been visited.
 func (l *listing) retryMissingBlocks(ctx context.Context) {
-	skipped := l.missing
-	l.missing = nil
-	for _, missing := range skipped {
+	// All lookups precede the walks, so that they follow the read of the roots closely.
+	var returned []missingBlock
+	l.missing = slices.DeleteFunc(l.missing, func(missing missingBlock) bool {
 		stored, err := uncachedBlocks{l.Blocks, l.Datastore}.Has(ctx, missing.block)
-		if l.recordError("look up block "+missing.block.String(), err); !stored {
-			l.missing = append(l.missing, missing)
-			continue
+		if l.recordError("look up block "+missing.block.String(), err); stored {
+			returned = append(returned, missing)
 		}
-		l.changeCount++
+		return stored
+	})
+	for _, missing := range returned {
 		l.visited.forgetBlock(missing.block)
 		l.walkDAG(ctx, missing.block, missing.options)
 	}
@@ -228,7 +230,7 @@ func (l *listing) visitBlock(ctx context.Context, block cid.Cid, readNode walker
 	links, entity, err := readNode(ctx, block)
 	if options.allowMissing && format.IsNotFound(err) {
 		l.missing = append(l.missing, missingBlock{block, options})
-		l.changeCount++
+		l.missingCount++
 		return nil, nil
 	}
 	if options.onlyEntities && entity == walker.EntityFile {

@@ -1,10 +1,13 @@
 package kubo
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"iter"
+	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/ipfs/boxo/blockservice"
@@ -32,9 +35,14 @@ import (
 type truncatingDatastore struct {
 	datastore.Batching
 	maxResults int
+	// beforeQuery may be nil.
+	beforeQuery func()
 }
 
 func (d *truncatingDatastore) Query(ctx context.Context, request query.Query) (query.Results, error) {
+	if d.beforeQuery != nil {
+		d.beforeQuery()
+	}
 	request.Orders = []query.Order{query.OrderByKey{}}
 	results, err := d.Batching.Query(ctx, request)
 	if err != nil || d.maxResults < 0 {
@@ -70,9 +78,10 @@ type repositoryFixture struct {
 }
 
 func newRepositoryFixture(t *testing.T, strategy string) *repositoryFixture {
-	f := &repositoryFixture{t: t, store: &truncatingDatastore{dssync.MutexWrap(datastore.NewMapDatastore()), -1}}
+	f := &repositoryFixture{t: t, store: &truncatingDatastore{Batching: dssync.MutexWrap(datastore.NewMapDatastore()), maxResults: -1}}
 	f.Config = &config.Config{Provide: config.Provide{Strategy: config.NewOptionalString(strategy)}}
 	f.Datastore, f.Blocks, f.Repins = f.store, blockstore.NewBlockstore(f.store), newRepinTracker()
+	f.Marker = &syncMarker{path: filepath.Join(t.TempDir(), markerFile)}
 	dag := merkledag.NewDAGService(blockservice.New(f.Blocks, nil))
 	f.dag = &hookedDAG{DAGService: dag}
 	pinner, err := dspinner.New(t.Context(), f.store, f.dag)
@@ -158,6 +167,51 @@ func TestListingRetriesMFSNodeThatReturnsUnderAVisitedRoot(t *testing.T) {
 		}
 	}
 	require.Subset(t, keys, f.expected)
+}
+
+// Each listed directory is followed by the download of its subdirectory.
+func TestListingEndsDuringDownloadIntoMFS(t *testing.T) {
+	f := newRepositoryFixture(t, "pinned+mfs")
+	directory, subdirectories := unixfs.EmptyDirNode(), map[string]format.Node{}
+	for range 4 * maxListingPasses {
+		parent := unixfs.EmptyDirNode()
+		require.NoError(t, parent.AddNodeLink("subdirectory", directory))
+		subdirectories[string(parent.Cid().Hash())], directory = directory, parent
+	}
+	require.NoError(t, mfs.PutNode(f.MFSRoot, "/download", directory))
+	var next format.Node
+	// Each pass starts with a query of the pins.
+	f.store.beforeQuery = func() {
+		if next != nil {
+			require.NoError(t, f.Blocks.Put(t.Context(), next))
+		}
+	}
+	for key, err := range f.listKeys(t.Context(), nil) {
+		require.NoError(t, err)
+		next = cmp.Or(subdirectories[string(key)], next)
+	}
+}
+
+// shortNameDatastore refuses a key that is too long for a file name, as flatfs does.
+type shortNameDatastore struct{ datastore.Datastore }
+
+func (d shortNameDatastore) Has(ctx context.Context, key datastore.Key) (bool, error) {
+	if len(key.Name()) > 255 {
+		return false, syscall.ENAMETOOLONG
+	}
+	return d.Datastore.Has(ctx, key)
+}
+
+func TestListingSkipsLongInlineBlock(t *testing.T) {
+	f := newRepositoryFixture(t, "mfs")
+	f.Datastore = shortNameDatastore{f.store}
+	inline, err := multihash.Sum(make([]byte, 200), multihash.IDENTITY, -1)
+	require.NoError(t, err)
+	directory := unixfs.EmptyDirNode()
+	require.NoError(t, directory.AddRawLink("inline", &format.Link{Cid: cid.NewCidV1(cid.Raw, inline)}))
+	require.NoError(t, mfs.PutNode(f.MFSRoot, "/directory", directory))
+	f.expected = []multihash.Multihash{directory.Cid().Hash()}
+	f.requireCompleteListing(nil)
 }
 
 func TestQueryThatEndsEarlyOmitsNoKeySilently(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ipfs/kubo/repo"
 )
@@ -18,6 +19,8 @@ type syncMarker struct {
 	path           string
 	mutex          sync.Mutex
 	referenceCount int
+	// addedCount counts the calls of addReference, one of which precedes each deletion of a block.
+	addedCount atomic.Uint64
 }
 
 func newSyncMarker(repository repo.Repo) *syncMarker {
@@ -25,6 +28,7 @@ func newSyncMarker(repository repo.Repo) *syncMarker {
 }
 
 func (m *syncMarker) addReference() error {
+	m.addedCount.Add(1)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.referenceCount++; m.referenceCount > 1 {

@@ -39,7 +39,8 @@ func observeDirectDeletes(command *cmds.Command, optionNames ...string) {
 		if !isActive {
 			return runErr
 		}
-		if err = active.announcer.removeAllAbsent(request.Context, uncachedBlocks{node.Blockstore, node.Repo.Datastore()}); err == nil {
+		// An interrupted command has deleted blocks too.
+		if err = active.announcer.removeAllAbsent(node.Context(), uncachedBlocks{node.Blockstore, node.Repo.Datastore()}); err == nil {
 			marker.dropReferences(1)
 		}
 		return cmp.Or(runErr, err)
