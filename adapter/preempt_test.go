@@ -2,6 +2,7 @@ package adapter_test
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"log/slog"
 	"slices"
@@ -77,5 +78,18 @@ func TestSyncThatWaitsForBacklogDelaysNoLaterSync(t *testing.T) {
 		close(announcer.drained)
 		require.ElementsMatch(t, []int{3, 2}, []int{<-removedCounts, <-removedCounts})
 		require.Empty(t, system.SyncStatus().Error)
+	})
+}
+
+func TestFailedListingIsReportedWhileItsSyncStillRuns(t *testing.T) {
+	runWithProvider(t, func(t *testing.T, system *adapter.Provider, _ *fakeAnnouncer) {
+		system.SetKeySource(func(context.Context) iter.Seq2[multihash.Multihash, error] {
+			return func(yield func(multihash.Multihash, error) bool) {
+				yield(nil, errors.New("block is unreadable"))
+				time.Sleep(time.Hour)
+			}
+		})
+		time.Sleep(90 * time.Minute)
+		require.Contains(t, system.SyncStatus().Error, "block is unreadable")
 	})
 }

@@ -186,16 +186,26 @@ func (p *Provider) runSync(waitForListing func() error) (outcome syncOutcome) {
 			yield(nil, err)
 			return
 		}
-		p.listKeys(yield)
+		p.listKeys(func(key multihash.Multihash, err error) bool {
+			// The sync may then wait for a backlog, and be preempted.
+			if errors.Is(err, errIncompleteListing) && !errors.Is(err, context.Canceled) {
+				p.recordSyncError(err)
+			}
+			return yield(key, err)
+		})
 	})
 	switch {
 	case outcome.err == nil:
 		p.updateUnsavedCount(func(count int64) int64 { return count - unsavedKeyCount })
 		p.lastSync.Store(&SyncStatus{CompletedAt: time.Now()})
 	case !errors.Is(outcome.err, context.Canceled) && !errors.Is(outcome.err, errNoKeySource):
-		p.lastSync.Store(&SyncStatus{CompletedAt: p.lastSync.Load().CompletedAt, Error: outcome.err.Error()})
+		p.recordSyncError(outcome.err)
 	}
 	return outcome
+}
+
+func (p *Provider) recordSyncError(err error) {
+	p.lastSync.Store(&SyncStatus{CompletedAt: p.lastSync.Load().CompletedAt, Error: err.Error()})
 }
 
 // runRequestedSync runs syncs until one is not preempted, and then answers reply and the requests that preempted the others.

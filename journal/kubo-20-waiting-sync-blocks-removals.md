@@ -7,8 +7,8 @@
 **Cause.** Syncs run one at a time, and the running one waited to add its keys.
 
 **Fix.** A sync that has been adding for a second is cancelled when another is requested, and after an interval in any case. What it has saved stays saved.
-The requests of cancelled syncs get the outcome of the one that ends.
+The requests of cancelled syncs get the outcome of the one that ends. A failed listing is reported at once, because its sync may never end.
 
 **Cost.** One more listing for each such request, and a call of `Stats` every second during a sync. `routing reprovide` still returns only when all keys are saved.
 
-**Test.** `TestSyncThatWaitsForBacklogDelaysNoLaterSync`.
+**Test.** `TestSyncThatWaitsForBacklogDelaysNoLaterSync`, `TestFailedListingIsReportedWhileItsSyncStillRuns`.
