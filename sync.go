@@ -28,11 +28,15 @@ type SyncOptions struct {
 	// interrupted. That sync then starts again, or fails with ErrSyncStartLost if a provide, a remove or another sync has followed its first start.
 	ID      string
 	Restart bool
+
+	// removesFirst keeps a backlog from delaying the removals, if the result fits the node.
+	removesFirst bool
 }
 
-// Sync is SyncKeys with AddOnInputError, and without the guards against truncated input.
+// Sync is SyncKeys with AddOnInputError, and without the guards against truncated input. Unless it
+// would exceed the capacity, it removes before it adds, so that a backlog delays no removal.
 func (a *Announcer) Sync(ctx context.Context, keys iter.Seq2[multihash.Multihash, error]) (SyncResult, error) {
-	return a.SyncKeys(ctx, keys, SyncOptions{AllowEmpty: true, AllowShrink: true, AddOnInputError: true})
+	return a.SyncKeys(ctx, keys, SyncOptions{AllowEmpty: true, AllowShrink: true, AddOnInputError: true, removesFirst: true})
 }
 
 // SyncKeys replaces the saved set with keys, which may be unsorted and have repeats,
@@ -140,7 +144,7 @@ func (a *Announcer) runSync(ctx context.Context, options SyncOptions, inputErr *
 	admit := func(ctx context.Context, newKeyCount int, applied keystore.SyncResult) error {
 		return a.waitForAdmission(ctx, reserved, newKeyCount, applied)
 	}
-	applied, err := a.applySync(ctx, plan, keystore.ApplyOptions{Admit: admit, Release: reserved.release, KeepUnlisted: isIncomplete, RemoveFirst: a.needsRemovalsFirst(ctx, planned)})
+	applied, err := a.applySync(ctx, plan, keystore.ApplyOptions{Admit: admit, Release: reserved.release, KeepUnlisted: isIncomplete, RemoveFirst: a.needsRemovalsFirst(ctx, planned, options)})
 	if errors.Is(err, ErrOverloaded) {
 		a.refusedKeys.Add(uint64(planned.Added - applied.Added))
 	}
@@ -154,15 +158,16 @@ func (a *Announcer) runSync(ctx context.Context, options SyncOptions, inputErr *
 	return applied, err
 }
 
-// needsRemovalsFirst reports whether the result of a sync fits the node, but its new keys do not fit beside those that it removes.
-func (a *Announcer) needsRemovalsFirst(ctx context.Context, planned keystore.SyncResult) bool {
+// needsRemovalsFirst reports whether the result of a sync fits the node, and either options
+// ask for that order or its new keys do not fit beside those that it removes.
+func (a *Announcer) needsRemovalsFirst(ctx context.Context, planned keystore.SyncResult, options SyncOptions) bool {
 	exceedsCapacity := func(keyCount int64) bool {
 		return keyCount > 0 && errors.Is(a.checkAdmission(ctx, int(keyCount)), ErrCapacity)
 	}
 	if planned.Removed == 0 || exceedsCapacity(planned.Added-planned.Removed) {
 		return false
 	}
-	return a.store.Usage().Overloaded || exceedsCapacity(planned.Added)
+	return options.removesFirst || a.store.Usage().Overloaded || exceedsCapacity(planned.Added)
 }
 
 // checkAdmission returns the error with which a provide of keyCount new keys would be refused.

@@ -9,6 +9,9 @@
 **Fix.** A sync that has been adding for a second is cancelled when another is requested, and after an interval in any case. What it has saved stays saved.
 The requests of cancelled syncs get the outcome of the one that ends. A failed listing is reported at once, because its sync may never end.
 
+**Failed attempt.** That sufficed only for the plugin, whose syncs remove first. An independent tester (a model) showed the library's next sync waiting again before its removals.
+`Announcer.Sync` now removes first too, unless its result exceeds the capacity (`TestSyncRemovesBeforeItWaitsForTheBacklog`). One that fails may therefore have made its removals.
+
 **Cost.** One more listing for each such request, and a call of `Stats` every second during a sync. `routing reprovide` still returns only when all keys are saved.
 
 **Test.** `TestSyncThatWaitsForBacklogDelaysNoLaterSync`, `TestFailedListingIsReportedWhileItsSyncStillRuns`.

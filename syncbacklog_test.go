@@ -1,0 +1,29 @@
+package keysweep_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep"
+)
+
+func TestSyncRemovesBeforeItWaitsForTheBacklog(t *testing.T) {
+	node := startLimitedNode(t)
+	saved, added := node.keySets[0], node.keySets[1][:len(node.keySets[1])/2]
+	require.NoError(t, node.Provide(t.Context(), saved...))
+	require.ErrorIs(t, node.Provide(t.Context(), added...), keysweep.ErrBacklog)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	result := make(chan error, 1)
+	go func() {
+		_, err := node.Sync(ctx, streamKeys(slices.Concat(saved[1:], added), nil))
+		result <- err
+	}()
+	waitUntil(t, func() bool { return node.Stats().Sync.Phase == "adding" || len(result) > 0 })
+	cancel()
+	<-result
+	require.NotContains(t, listKeys(t, node.Announcer), saved[0])
+}
