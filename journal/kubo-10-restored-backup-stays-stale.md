@@ -12,6 +12,7 @@ every denial of the backup, a complete sync ends the staleness. Otherwise the co
 
 **Failed attempt.** The first fix trusted any intact copy. An independent tester (a model) restored the repository from files together with a backup of the same age, and a sync
 announced a key that was denied after both. A second file now records the copy's inode number and change time, which a restore does not preserve.
+The first fix also deleted a copy that was not current, with its denials; now only the second file goes (`TestDenialsOutlastAStartOnAnOlderBackup`).
 
 **Cost.** Each `deny` and `allow` rewrites the file, 34 bytes a denial, and the plugin holds the keys in memory a second time. A key that is allowed
 during a rollback to a release without the copy is denied again after the next upgrade. A snapshot of the whole disk goes unnoticed, as for any node without a witness.

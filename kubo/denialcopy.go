@@ -2,7 +2,6 @@ package kubo
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -33,7 +32,7 @@ type denialCopy struct {
 	// mutex orders the changes of the denials with those of the file, and guards keys.
 	mutex sync.Mutex
 	keys  map[string]bool
-	// isCurrent tells that keys lacks no confirmed denial. The file exists only then. It is read without the mutex.
+	// isCurrent tells that keys lacks no confirmed denial. The file has a stamp only then. It is read without the mutex.
 	isCurrent atomic.Bool
 }
 
@@ -70,39 +69,59 @@ func (c *denialCopy) decodeKeys(content []byte) error {
 	return nil
 }
 
-// writeFile stores keys. If they may lack denials or the disk is full, it removes the file, which would otherwise pass for current.
+// writeFile stores keys, with a stamp if they are current. On a full disk it removes the file, which would undo allows or pass for current.
 func (c *denialCopy) writeFile() error {
-	if c.isCurrent.Load() {
-		var content []byte
-		for key := range c.keys {
-			content = append(content, key...)
-		}
-		err := c.directory.WriteFile(denialsFile, binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content)))
-		stamp, stampErr := computeStamp(c.directory.Join(denialsFile))
-		if err = cmp.Or(err, stampErr); err == nil {
-			err = c.directory.WriteFile(stampFile, stamp)
-		}
-		if err == nil {
-			return nil
-		}
-		logger.Warn("the denials have no second copy until the next change or start", "error", err)
+	var content []byte
+	for key := range c.keys {
+		content = append(content, key...)
 	}
+	// The new file does not match the previous stamp.
+	err := c.directory.WriteFile(denialsFile, binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content)))
+	if err == nil {
+		if err := c.writeStamp(); err != nil {
+			logger.Warn("the copy of the denials does not count as current until the next change or start", "error", err)
+		}
+		return nil
+	}
+	logger.Warn("the denials have no second copy until the next change or start", "error", err)
 	if err := errors.Join(c.directory.RemoveFile(denialsFile), c.directory.Sync()); err != nil {
 		return fmt.Errorf("remove the outdated copy of the denials: %w", err)
 	}
 	return nil
 }
 
+func (c *denialCopy) writeStamp() error {
+	if !c.isCurrent.Load() {
+		return c.directory.RemoveFile(stampFile)
+	}
+	stamp, err := computeStamp(c.directory.Join(denialsFile))
+	if err != nil {
+		return err
+	}
+	return c.directory.WriteFile(stampFile, stamp)
+}
+
 // mergeDenials gives the keystore and the copy each other's denials. It precedes all other calls.
-func (a *blockAnnouncer) mergeDenials(ctx context.Context) error {
+// A keystore that isRepaired instead gets exactly those of the copy, which is current, because it may have lost allows.
+func (a *blockAnnouncer) mergeDenials(ctx context.Context, isRepaired bool) error {
 	c := a.denials
 	missing, copiedCount, wasCurrent := maps.Clone(c.keys), len(c.keys), c.isCurrent.Load()
+	var revivedKeys []multihash.Multihash
 	for denied, err := range a.Denials(ctx) {
 		if err != nil {
 			return err
 		}
 		delete(missing, string(denied.Key))
-		c.keys[string(denied.Key)] = true
+		if isRepaired && !c.keys[string(denied.Key)] {
+			revivedKeys = append(revivedKeys, slices.Clone(denied.Key))
+		} else {
+			c.keys[string(denied.Key)] = true
+		}
+	}
+	for batch := range slices.Chunk(revivedKeys, maxPendingDeletes) {
+		if _, err := a.Announcer.Allow(ctx, batch); err != nil {
+			return fmt.Errorf("restore the allows of %s: %w", c.directory.Join(denialsFile), err)
+		}
 	}
 	var missingKeys []multihash.Multihash
 	for key := range missing {

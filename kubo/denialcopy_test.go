@@ -91,3 +91,27 @@ func TestDenialsAndAllowsOutlastTheDataDirectory(t *testing.T) {
 	syncKeys(t, announcer, denied, allowed)
 	requireSavedKeys(t, announcer, allowed)
 }
+
+func TestDenialsOutlastAStartOnAnOlderBackup(t *testing.T) {
+	allowed, denied := computeKey("allowed"), computeKey("denied")
+	repoPath := restoreBackup(t, []multihash.Multihash{allowed}, func(announcer *blockAnnouncer) {
+		_, err := announcer.Allow(t.Context(), []multihash.Multihash{allowed})
+		require.NoError(t, err)
+		denyKeys(t, announcer, denied)
+	})
+	require.NoError(t, startAnnouncer(t, repoPath).Close())
+	require.NoError(t, os.RemoveAll(filepath.Join(repoPath, pluginName)))
+	announcer := startAnnouncer(t, repoPath)
+	syncKeys(t, announcer, denied)
+	requireSavedKeys(t, announcer)
+}
+
+func TestCopyUndoesDenialThatARepairHasRevived(t *testing.T) {
+	announcer, denied, revived := startAnnouncer(t, t.TempDir()), computeKey("denied"), computeKey("revived")
+	denyKeys(t, announcer, denied)
+	_, err := announcer.Announcer.Deny(t.Context(), []multihash.Multihash{revived})
+	require.NoError(t, err)
+	require.NoError(t, announcer.mergeDenials(t.Context(), true))
+	syncKeys(t, announcer, denied, revived)
+	requireSavedKeys(t, announcer, revived)
+}

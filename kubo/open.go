@@ -24,7 +24,7 @@ func openAnnouncer(input providerInput, config keysweep.Config) (*blockAnnouncer
 		return nil, err
 	}
 	denials := readDenialCopy(durable.Directory{FS: vfs.Default, Path: input.Repo.Path()})
-	announcer, err := newBlockAnnouncer(input, config, denials, needsSync)
+	announcer, err := newBlockAnnouncer(input, config, denials, needsSync, false)
 	if !errors.Is(err, keysweep.ErrCorrupt) || !denials.isCurrent.Load() {
 		return announcer, err
 	}
@@ -40,11 +40,11 @@ func openAnnouncer(input providerInput, config keysweep.Config) (*blockAnnouncer
 		return nil, fmt.Errorf("%w; the repair failed: %w", err, repairErr)
 	}
 	logger.Warn("the keystore was repaired, and the first sync restores its keys", "readable_keys", result.Keys, "damaged_files", result.OriginalPath)
-	return newBlockAnnouncer(input, config, denials, true)
+	return newBlockAnnouncer(input, config, denials, true, true)
 }
 
 // newBlockAnnouncer starts an announcer. With needsSync it announces nothing until startAnnouncing, which drops a reference to the marker.
-func newBlockAnnouncer(input providerInput, config keysweep.Config, denials *denialCopy, needsSync bool) (_ *blockAnnouncer, err error) {
+func newBlockAnnouncer(input providerInput, config keysweep.Config, denials *denialCopy, needsSync, isRepaired bool) (_ *blockAnnouncer, err error) {
 	a := &blockAnnouncer{
 		unsavedCountFile: openUnsavedCountFile(config.DataDir),
 		denylists:        input.Denylists,
@@ -63,7 +63,7 @@ func newBlockAnnouncer(input providerInput, config keysweep.Config, denials *den
 	if a.Announcer, err = startOnHost(parts, config); err != nil {
 		return nil, err
 	}
-	if err := a.mergeDenials(context.Background()); err != nil {
+	if err := a.mergeDenials(context.Background(), isRepaired); err != nil {
 		return nil, errors.Join(err, a.Close())
 	}
 	// A stale node waits for a sync in any case.

@@ -32,7 +32,7 @@ func startAnnouncer(t *testing.T, repoPath string) *blockAnnouncer {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = announcer.Close() })
 	announcer.denials = readDenialCopy(durable.Directory{FS: vfs.Default, Path: repoPath})
-	require.NoError(t, announcer.mergeDenials(t.Context()))
+	require.NoError(t, announcer.mergeDenials(t.Context(), false))
 	return announcer
 }
 
