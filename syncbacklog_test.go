@@ -24,6 +24,8 @@ func TestSyncRemovesBeforeItWaitsForTheBacklog(t *testing.T) {
 	}()
 	waitUntil(t, func() bool { return node.Stats().Sync.Phase == "adding" || len(result) > 0 })
 	cancel()
-	<-result
+	if err := <-result; err != nil {
+		require.ErrorIs(t, err, context.Canceled)
+	}
 	require.NotContains(t, listKeys(t, node.Announcer), saved[0])
 }
