@@ -109,6 +109,7 @@ func (t *Table) EndOutage() {
 func (t *Table) undoFailures(peers []*Peer, status Status) {
 	for _, p := range peers {
 		if p.status == Failed {
+			t.undoDeparture(p)
 			p.failureCount, p.notBefore = 0, 0
 			t.setStatus(p, status)
 		}

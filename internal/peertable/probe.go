@@ -85,8 +85,17 @@ func (s *ProbeSchedule) Advance(elapsed time.Duration, probedCount int) {
 	s.updatePeriod()
 }
 
+// getPeerShare returns what one departure adds to a departedShare.
+func (s *ProbeSchedule) getPeerShare() float64 { return 1 / float64(s.probedCount+1) }
+
+// undoChurn takes back a recent call of recordDeparture that added share, except for the turnover.
+func (s *ProbeSchedule) undoChurn(share float64) {
+	s.recent.departedShare, s.longTerm.departedShare = max(0, s.recent.departedShare-share), max(0, s.longTerm.departedShare-share)
+	s.updatePeriod()
+}
+
 func (s *ProbeSchedule) recordDeparture(isRepeated bool) (turnoverShare float64) {
-	share := 1 / float64(s.probedCount+1)
+	share := s.getPeerShare()
 	s.recent.departedShare += share
 	s.longTerm.departedShare += share
 	if !isRepeated {

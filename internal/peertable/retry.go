@@ -37,6 +37,9 @@ type retryState struct {
 	series *failureSeries
 	// seriesFailureCount is failureCount after the visit that put the peer into series.
 	seriesFailureCount int
+	// isFailureCounted is set until the peer's next answer if its failure has entered the hazards. churnShare is what it added to the churn.
+	isFailureCounted bool
+	churnShare       float64
 	// hasFailedRecall is set until the next answer if the peer failed again after another of its series had answered.
 	hasFailedRecall bool
 }
@@ -133,6 +136,7 @@ func (t *Table) RecordFailure(p *Peer) {
 	}
 	t.MarkFailed(p)
 	if p.failureCount == 0 && p.hasAnswered && !t.detector.isActive {
+		p.isFailureCounted, p.churnShare = true, 0
 		t.detector.turnoverShare += t.recordDeparture(p)
 		t.recordLiveVisit(p, true)
 		t.endUptime(p)
@@ -153,7 +157,7 @@ func (t *Table) RecordFailure(p *Peer) {
 // It returns the share that it has added to the turnover.
 func (t *Table) recordDeparture(p *Peer) float64 {
 	if elapsed := t.clock.Since(p.lastDeparture); elapsed > t.config.Grace/2 {
-		p.lastDeparture = t.clock.Now()
+		p.lastDeparture, p.churnShare = t.clock.Now(), t.config.Probes.getPeerShare()
 		return t.config.Probes.recordDeparture(elapsed < t.config.Interval/4)
 	}
 	return 0

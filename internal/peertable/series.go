@@ -2,6 +2,7 @@ package peertable
 
 import (
 	"slices"
+	"time"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
@@ -96,7 +97,10 @@ func (t *Table) retryAtOnce(peers []*Peer) {
 // recordSeriesAnswer handles an answer of p, which shows that the failures of its series may be the node's own.
 func (t *Table) recordSeriesAnswer(p *Peer) {
 	series := p.series
-	if p.series = nil; series != nil && !series.hasAnswer {
+	if series != nil {
+		t.undoDeparture(p)
+	}
+	if p.series, p.isFailureCounted = nil, false; series != nil && !series.hasAnswer {
 		series.hasAnswer = true
 		t.config.Probes.undoTurnover(series.turnoverShare)
 		if series.hasLiveSamples {
@@ -106,10 +110,25 @@ func (t *Table) recordSeriesAnswer(p *Peer) {
 	}
 }
 
+// getEarlyRetryWindow returns the time from a first failure until the earliest regular retry.
+func (t *Table) getEarlyRetryWindow() time.Duration { return t.getFirstBackoff() / 4 }
+
+// undoDeparture takes the last failure of p out of the churn and the hazards, from which the coverage is estimated.
+// An older failure has decayed there, so that its removal would hide others.
+func (t *Table) undoDeparture(p *Peer) {
+	if !p.isFailureCounted || t.clock.Since(p.failedSince) >= t.getEarlyRetryWindow() {
+		return
+	}
+	p.isFailureCounted = false
+	t.config.Probes.undoChurn(p.churnShare)
+	h := &t.hazards
+	h.departure.changeCount, h.recentFailureCount = max(0, h.departure.changeCount-1), max(0, h.recentFailureCount-1)
+}
+
 // addRecentFailures follows evidence of a short outage. The link may flap, so series also gets the
 // formerly live peers whose failures began too recently for a regular retry, and so do the next failures.
 func (t *Table) addRecentFailures(series *failureSeries) {
-	window := t.getFirstBackoff() / 4
+	window := t.getEarlyRetryWindow()
 	t.detector.flappingUntil = t.clock.Now().Add(window)
 	for _, p := range t.sorted {
 		isRecent := p.status == Failed && p.hasAnswered && p.HasFailed() && t.clock.Since(p.failedSince) < window && p.lastAnswer != 0

@@ -207,3 +207,18 @@ func TestFewFailuresAfterAShortOutageAreRetriedAtOnce(t *testing.T) {
 		require.Zero(t, m.planner.BuildReport().FailedPeers)
 	}
 }
+
+func TestShortOutagesCountAsNoChurn(t *testing.T) {
+	m := startModel(t, 80)
+	m.limits.MaxSessions = 12
+	m.provideKeys(m.generatePositions(200))
+	m.runFor(time.Minute)
+	for _, outageTime := range []time.Duration{500 * time.Millisecond, 5 * time.Second, 500 * time.Millisecond} {
+		m.provideKeys(m.generatePositions(1))
+		m.runOffline(outageTime)
+		require.GreaterOrEqual(t, m.planner.BuildReport().FailedPeers, 12)
+		m.runFor(20 * time.Second)
+	}
+	require.Less(t, m.planner.BuildReport().Churn, 0.1)
+	require.Greater(t, m.getCoverage(), 0.95)
+}
