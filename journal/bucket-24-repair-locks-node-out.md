@@ -7,9 +7,10 @@
 **Cause.** A salvage makes an empty commit, and `--accept-loss` makes more. `compareDisk` took them for calls that ran without the bucket.
 
 **Fix.** The checkpoint records up to which commit only `repair` has written since the disk was detached. The comparison skips those commits, so the bucket restores the disk.
+A later tester showed that a replaced checkpoint still caused the exit. It now records its commit, and a disk that is still there is restored and kept, as without the repair.
 
-**Limit.** If `repair` is killed after a salvage, or has to replace the checkpoint, the node still refuses the disk, and names the remedy.
+**Limit.** If `repair` is killed after a salvage, the node still refuses the disk, and names the remedy.
 
-**Cost.** One field in `CHECKPOINT`, which earlier builds ignore.
+**Cost.** Two fields in `CHECKPOINT`, which earlier builds ignore.
 
-**Test.** `TestRepairedDiskIsRestoredUnlessItTookCalls`.
+**Tests.** `TestRepairedDiskIsRestoredUnlessItTookCalls`, `TestDiskWithRepairedCheckpointIsRestoredUnlessItTookCalls`.

@@ -205,5 +205,8 @@ func (s *Store) salvageShards(ctx context.Context, cause string) (shards []*salv
 	if len(damage) > 0 {
 		rebuilt.addDamage(damage, rebuilt.Commit)
 	}
+	if checkpointErr != nil {
+		rebuilt.Replication = Replication{LostAt: rebuilt.Commit}
+	}
 	return shards, rebuilt, nil
 }

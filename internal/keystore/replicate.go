@@ -46,7 +46,9 @@ type Replication struct {
 	DetachedAt Sequence `json:"detached_at,omitempty"`
 	// RepairedUpTo, if above DetachedAt, is the last of the commits directly after DetachedAt that Repair made.
 	RepairedUpTo Sequence `json:"repaired_up_to,omitempty"`
-	Lineage      Lineage  `json:"lineage,omitempty"`
+	// LostAt is the last commit of the Repair that replaced an unreadable checkpoint, and with it the other fields, or 0.
+	LostAt  Sequence `json:"lost_at,omitempty"`
+	Lineage Lineage  `json:"lineage,omitempty"`
 }
 
 // SkipRepairCommits returns the commit with which a store that ends at last compares to its history.
@@ -60,6 +62,9 @@ func (r Replication) SkipRepairCommits(last Sequence) Sequence {
 // markRepairCommits records that the commits after previous are of Repair, unless a call has made one since the store was detached.
 func (s *Store) markRepairCommits(previous Sequence) error {
 	current, last := s.GetReplication(), s.GetLastCommit()
+	if last > previous && current.LostAt > 0 && current.LostAt == previous {
+		return s.checkpoint.update(func(next *checkpoint) { next.Replication.LostAt = last })
+	}
 	if !current.IsDetached || last == previous || current.SkipRepairCommits(previous) > current.DetachedAt {
 		return nil
 	}

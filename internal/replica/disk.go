@@ -58,7 +58,8 @@ func (f *follower) openDisk(ctx context.Context) (err error) {
 		return err
 	}
 	f.disk, f.diskCommit = f.store.GetReplication(), f.store.GetLastCommit()
-	if f.diskCommit > 0 && f.disk.History == "" && f.store.IsBackup() {
+	// A disk whose checkpoint was repaired is treated as before that repair, unless it has taken calls since.
+	if f.diskCommit > 0 && f.disk.History == "" && (f.store.IsBackup() || f.diskCommit == f.disk.LostAt) {
 		return f.restoreSnapshot(ctx, original{}, 0)
 	}
 	isInBucket, err := f.compareDisk(ctx, f.disk, f.diskCommit)

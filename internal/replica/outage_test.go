@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -64,4 +65,22 @@ func TestRepairedDiskIsRestoredUnlessItTookCalls(t *testing.T) {
 		repairDisk(owner.fs)
 		requireKeyCount(t, startProcess(t, newConfig(objects, owner.fs)), 510)
 	})
+}
+
+func TestDiskWithRepairedCheckpointIsRestoredUnlessItTookCalls(t *testing.T) {
+	for _, acceptsLoss := range []bool{false, true} {
+		runWithOwner(t, fmt.Sprint("acceptsLoss=", acceptsLoss), func(t *testing.T, objects *buckettest.Memory, owner *testProcess) {
+			owner.stop()
+			require.NoError(t, flipBit(owner.fs, "/data/keystore/CHECKPOINT", 20))
+			_, err := keystore.Repair(t.Context(), "/data/keystore", keystore.Options{FS: owner.fs}, acceptsLoss)
+			require.NoError(t, err)
+			changed := owner.fs.copySynced()
+			putDetached(t, changed, newKeys(10, 1))
+			_, err = New(newConfig(objects, changed)).Acquire(t.Context())
+			require.ErrorIs(t, err, ErrRefused)
+
+			requireKeyCount(t, startProcess(t, newConfig(objects, owner.fs)), 10)
+			require.Len(t, listKeptKeystores(owner.fs), 2, "the damaged keystore and the repaired one")
+		})
+	}
 }
