@@ -1,3 +1,7 @@
+//go:build !race
+
+// These simulations take minutes under the race detector, and test no concurrency.
+
 package runner
 
 import (
