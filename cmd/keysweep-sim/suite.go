@@ -52,7 +52,7 @@ func newSuiteCommand() *cobra.Command {
 		Short: "Run written and generated scenarios in parallel, and pool their results",
 		Example: `  keysweep-sim suite --seeds 1-100
   keysweep-sim suite virtual/small virtual/slow-link --set seed=7
-  keysweep-sim suite seed-249 seed-10790 --expect-failure seed-10790=floor`,
+  keysweep-sim suite seed-249 seed-10536 --expect-failure seed-10536=floor`,
 		RunE: s.runAll,
 	}
 	flags := command.Flags()
