@@ -109,6 +109,10 @@ func (r responses) computeQuorum(seeds, holders []peer.AddrInfo, heartbeatCount 
 	if r.gradeAnswers(expected[:min(len(expected), heartbeatCount)]) == quorumNone {
 		return quorumMinority
 	}
+	// The omitted replies may be true, and holders then lacks every peer that has the latest witness.
+	if r.gradeAnswers(r.selectClosest(slices.Collect(maps.Keys(r.named)))) == quorumNone {
+		return max(quorumMinority, r.gradeAnswers(closest))
+	}
 	return max(quorumMinority, r.gradeAnswers(closest), r.gradeAnswers(expected))
 }
 

@@ -2,6 +2,7 @@ package ownership
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -65,6 +66,26 @@ func TestOldDiskWaitsForThePeersWithTheLatestWitness(t *testing.T) {
 		old.setReach(reachAll)
 		old.WaitForRead(t.Context())
 		old.requireCause(CauseBehind)
+	})
+}
+
+func TestFormerHoldersDoNotOutweighOmittedReplies(t *testing.T) {
+	runWithDHT(t, "few replies name all of the newcomers", 100, func(t *testing.T, network *fakeDHT) {
+		codec, err := newRecordCodec(network.identity)
+		require.NoError(t, err)
+		newcomers, holders := peer.AddrInfosToIDs(network.peers[:20]), network.peers[20:40]
+		read := responses{
+			position: keyspace.Locate(codec.name.RoutingKey()), witnesses: map[peer.ID]Witness{},
+			answered: map[peer.ID]peer.AddrInfo{}, named: map[peer.ID]bool{}, replies: map[peer.ID][]peer.ID{},
+		}
+		for index, holder := range holders {
+			read.answered[holder.ID], read.witnesses[holder.ID], read.replies[holder.ID] = holder, Witness{Version: 1}, newcomers
+			if index >= 5 {
+				read.replies[holder.ID] = slices.Concat(newcomers[:15], peer.AddrInfosToIDs(holders[:5]))
+			}
+			read.named[holder.ID], read.named[newcomers[index]] = true, true
+		}
+		require.Equal(t, quorumMinority, read.computeQuorum(holders, holders, heartbeatPeerCount))
 	})
 }
 

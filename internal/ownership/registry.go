@@ -76,7 +76,7 @@ type networkRegistry struct {
 	periods   periods
 
 	hasStartedLookup atomic.Bool
-	// lastHeartbeatCount is Witness.HeartbeatCount of the last publication.
+	// lastHeartbeatCount is Witness.HeartbeatCount of the last successful publication.
 	lastHeartbeatCount atomic.Int64
 
 	mutex sync.Mutex // guards the fields below
@@ -280,7 +280,7 @@ func (r *networkRegistry) readTargets(ctx context.Context) (Reading, error) {
 func (r *networkRegistry) Publish(ctx context.Context, witness Witness, isFull bool) error {
 	witness.HeartbeatCount = r.getHeartbeatCount()
 	// The holders that get no further heartbeats must know that.
-	isFull = r.lastHeartbeatCount.Swap(int64(witness.HeartbeatCount)) > int64(witness.HeartbeatCount) || isFull
+	isFull = isFull || r.lastHeartbeatCount.Load() > int64(witness.HeartbeatCount)
 	record, err := r.codec.encodeRecord(witness)
 	if err != nil {
 		return fmt.Errorf("encode witness: %w", err)
@@ -296,6 +296,7 @@ func (r *networkRegistry) Publish(ctx context.Context, witness Witness, isFull b
 		return errors.Join(errNoAnswer, cmp.Or(errs...))
 	}
 	r.hasPublished = true
+	r.lastHeartbeatCount.Store(int64(witness.HeartbeatCount))
 	return nil
 }
 
