@@ -6,8 +6,8 @@
 
 **Cause.** The first start without the bucket must record that in the checkpoint, and had no space for it.
 
-**Fix.** It deletes one spare segment and writes the checkpoint again.
+**Failed attempt.** The start deleted one spare segment and wrote the checkpoint again. Another independent tester (a model) showed that on ext4 with reserved blocks, filled by root, an unprivileged daemon cannot use the freed blocks. Each start still failed and deleted one more spare, so that later denials got 429. The change was reverted.
 
-**Cost.** Removes then have a quarter less of preallocated log, until the disk has space.
+**Status.** Open. Not tried: writing the checkpoint into the allocated blocks of a spare, and renaming it.
 
-**Test.** `TestReplicatedStoreDetachesOnFullDisk`.
+**Test.** `TestReplicatedStoreDetachesOnFullDisk`, an expected failure. It also requires that the failed start keeps every spare.

@@ -111,12 +111,7 @@ func (s *Store) markDetached() error {
 	if !current.IsDetached {
 		detached.IsDetached, detached.DetachedAt = true, s.GetLastCommit()
 	}
-	setDetached := func(next *checkpoint) { next.Replication = detached }
-	err := s.checkpoint.update(setDetached)
-	// The first mark must be durable before any commit, and a full disk must not prevent removes during an outage of the bucket.
-	if durable.IsFull(err) && !current.IsDetached && s.log.ReleaseSpare() {
-		err = s.checkpoint.update(setDetached)
-	}
+	err := s.checkpoint.update(func(next *checkpoint) { next.Replication = detached })
 	if err != nil && current.IsDetached {
 		// A full disk must not prevent the start. The next checkpoint has the term.
 		s.checkpoint.current.Load().Replication = detached

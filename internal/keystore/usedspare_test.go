@@ -10,6 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/expectfail"
 )
 
 func TestShrinkingSyncUsesReserveAfterSpareWasUsed(t *testing.T) {
@@ -51,7 +54,16 @@ func TestReplicatedStoreDetachesOnFullDisk(t *testing.T) {
 			hasSpace.CompareAndSwap(false, operation.Kind == errorfs.OpRemove && strings.Contains(operation.Path, "/spare/"))
 			return operation.Kind == errorfs.OpCreate && !hasSpace.Load()
 		})
-		store = openStore(t, disk, tinyLimits)
+		store, err := Open(testPath, Options{FS: disk, limits: tinyLimits})
+		expectfail.Check(t, "BUCKET-26", err)
+		if err != nil {
+			require.True(t, durable.IsFull(err), err)
+			spareNames, err := disk.List(disk.PathJoin(testPath, "spare"))
+			require.NoError(t, err)
+			require.Len(t, spareNames, 4)
+			return
+		}
+		t.Cleanup(func() { require.NoError(t, store.Close()) })
 		saved, _, err := ReadReplication(disk, testPath)
 		require.NoError(t, err)
 		require.True(t, saved.IsDetached)

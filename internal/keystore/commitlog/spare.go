@@ -47,20 +47,6 @@ func (l *Log) AllocateSpares() error {
 	return nil
 }
 
-// ReleaseSpare frees the blocks and the inode of one spare segment, and reports whether there was one.
-func (l *Log) ReleaseSpare() bool {
-	l.hasSpares.Store(false)
-	spares := l.getSpareDirectory()
-	for index := range spareCount {
-		// A spare with content is a second link to a segment.
-		if info, err := spares.FS.Stat(spares.Join(strconv.Itoa(index))); err == nil && info.Size() == 0 {
-			// A file system may reuse the blocks only once the removal is durable.
-			return errors.Join(spares.RemoveFile(strconv.Itoa(index)), spares.Sync()) == nil
-		}
-	}
-	return false
-}
-
 // takeSpare makes a spare segment the file name, and opens it.
 func (l *Log) takeSpare(name string) (_ vfs.File, err error) {
 	l.hasSpares.Store(false)
