@@ -33,9 +33,11 @@ func TestEmptiedCheckpointOpensWhole(t *testing.T) {
 }
 
 // openWithDamagedLastCommit crashes a store before its checkpoint, keeps keptPercent of the unsynced data, and damages the last commit.
-func openWithDamagedLastCommit(t *testing.T, keptPercent int) (*faultyDisk, error) {
+func openWithDamagedLastCommit(t *testing.T, keptPercent int, replicator Replicator) (*faultyDisk, error) {
 	disk := newFaultyDisk(vfs.NewCrashableMem())
-	store := openStore(t, disk, limits{})
+	store, err := Open(testPath, Options{FS: disk, Replicator: replicator})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, store.Close()) })
 	putInBatches(t, store, makeKeys(0, 3), 1)
 	disk = disk.cutPower(keptPercent, 0)
 	flipBit(t, disk, store.root.Child(logDirectory).Join(firstSegmentName), 8*int(store.log.Size())-1)
@@ -48,7 +50,7 @@ func openWithDamagedLastCommit(t *testing.T, keptPercent int) (*faultyDisk, erro
 
 func TestDamagedLastCommitIsReportedAfterKill(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		disk, err := openWithDamagedLastCommit(t, 100)
+		disk, err := openWithDamagedLastCommit(t, 100, nil)
 		require.ErrorIs(t, err, ErrCorrupt)
 		require.ErrorContains(t, err, firstSegmentName)
 		_, err = Repair(t.Context(), testPath, Options{FS: disk}, false)
@@ -61,7 +63,14 @@ func TestDamagedLastCommitIsReportedAfterKill(t *testing.T) {
 
 func TestDamagedLastCommitIsReportedAfterPowerLoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, err := openWithDamagedLastCommit(t, 0)
+		_, err := openWithDamagedLastCommit(t, 0, nil)
+		require.ErrorIs(t, err, ErrCorrupt)
+	})
+}
+
+func TestDamagedLastReplicatedCommitIsReportedAfterPowerLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, err := openWithDamagedLastCommit(t, 0, &acceptingReplicator{})
 		require.ErrorIs(t, err, ErrCorrupt)
 	})
 }

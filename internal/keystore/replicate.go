@@ -133,7 +133,6 @@ func (s *Store) replicateCommit(record []byte) error {
 func (s *Store) writeCommit(sequence Sequence, batch *commitlog.Batch) error {
 	if s.replicator == nil {
 		err := s.log.Append(sequence, batch)
-		// With a Replicator, a disk that has lost its last commits reads them again.
 		if err == nil {
 			s.log.SyncMarker()
 		}
@@ -146,6 +145,8 @@ func (s *Store) writeCommit(sequence Sequence, batch *commitlog.Batch) error {
 		s.replicator.Abort(s.countDiskError(err))
 		return fmt.Errorf("%w: %w", ErrNotOwner, err)
 	}
+	// The next Open may have no Replicator from which to read a damaged commit again.
+	s.log.SyncMarker()
 	return nil
 }
 
