@@ -39,7 +39,7 @@ type candidateList struct {
 	self       peer.ID
 	known      map[peer.ID]*candidate
 	candidates []*candidate
-	// named holds the peers that a reply has named, and not as disconnected.
+	// named holds the peers that a reply has named.
 	named map[peer.ID]bool
 	// hasAnswer is false while failures may be those of the node's own link.
 	hasAnswer bool
@@ -71,9 +71,7 @@ func (l *candidateList) applyResult(result queryResult) {
 	result.candidate.providerAddrs = result.reply.ProviderAddrs
 	l.addPeers(result.reply.Closer)
 	for _, info := range result.reply.Closer {
-		if !slices.Contains(result.reply.Disconnected, info.ID) {
-			l.named[info.ID] = true
-		}
+		l.named[info.ID] = true
 	}
 }
 

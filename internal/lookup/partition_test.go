@@ -59,18 +59,3 @@ func TestLookupAsksPeersThatTimedOutDuringAPartition(t *testing.T) {
 		require.Len(t, result.HolderAddrs, 20)
 	})
 }
-
-func TestPeersThatTheRespondersHaveLostTooAreNoPartition(t *testing.T) {
-	request := newPartitionedRequest(9, 2, func() error { return os.ErrDeadlineExceeded })
-	query := request.Query
-	request.Query = func(ctx context.Context, target peer.AddrInfo) (transport.Reply, error) {
-		reply, err := query(ctx, target)
-		for _, info := range reply.Closer[2:] {
-			reply.Disconnected = append(reply.Disconnected, info.ID)
-		}
-		return reply, err
-	}
-	result, err := new(Verifier).FindHolders(t.Context(), request)
-	require.NoError(t, err)
-	require.True(t, result.IsFindable())
-}

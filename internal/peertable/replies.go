@@ -37,11 +37,6 @@ func (t *Table) RecordReplies(responder *Peer, target keyspace.Position, replies
 	}
 }
 
-// RecordDisconnected follows RecordReplies, and reports the named peers that responder has lost too. A failure to reach those shows no partition.
-func (t *Table) RecordDisconnected(responder *Peer, disconnected []peer.ID) {
-	responder.named = slices.DeleteFunc(responder.named, func(p *Peer) bool { return slices.Contains(disconnected, p.info.ID) })
-}
-
 // IsCoveredByReply reports whether the last reply of one of Closest spans both that peer and position. It has then named the peers closest to position.
 func (n Neighbors) IsCoveredByReply(position keyspace.Position) bool {
 	return slices.ContainsFunc(n.Closest, func(p *Peer) bool { return max(p.position^p.target, position^p.target) < p.radius })

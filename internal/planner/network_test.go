@@ -20,11 +20,9 @@ const (
 	// unreachable peers stay in routing tables, and departed ones do not.
 	unreachable = "unreachable"
 	departed    = "departed"
-	// stopped peers stay in routing tables, and replies report that their connections are closed.
-	stopped    = "stopped"
-	discarding = "discarding"
-	stalling   = "stalling"
-	lying      = "lying"
+	discarding  = "discarding"
+	stalling    = "stalling"
+	lying       = "lying"
 )
 
 type modelPeer struct {

@@ -1,37 +1,40 @@
 package planner_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/expectfail"
 )
 
-// startShrunkModel returns a model of 9 peers, a minute after all but liveCount took on behavior and further keys arrived.
-func startShrunkModel(t *testing.T, liveCount int, behavior string) *model {
+func TestKeysOnEveryLivePeerAreFindableAfterTheNetworkShrinks(t *testing.T) {
+	const liveCount = 2
 	m := startModel(t, 9)
 	m.provideKeys(m.generatePositions(10))
 	m.runFor(time.Minute)
 	require.Len(t, m.listReportedKeys(), len(m.keys))
 
-	setBehavior(m.peers[liveCount:], behavior)
+	setBehavior(m.peers[liveCount:], unreachable)
+	m.provideKeys(m.generatePositions(10))
+	m.runFor(m.config.Grace)
+	require.Equal(t, liveCount, m.countMinHolders(m.keys, m.now))
+	var violation error
+	if findableCount := len(m.listReportedKeys()); findableCount < len(m.keys) {
+		violation = fmt.Errorf("%d of %d keys on every live peer are reported as findable", findableCount, len(m.keys))
+	}
+	expectfail.Check(t, "PLAN-23", violation)
+}
+
+func TestKeysOnThreeOfSixteenPeersAreNotFindableInAPartition(t *testing.T) {
+	const reachableCount = 3
+	m := startModel(t, 16)
+	m.runFor(time.Minute)
+	setBehavior(m.peers[reachableCount:], unreachable)
 	m.provideKeys(m.generatePositions(10))
 	m.runFor(time.Minute)
-	require.Equal(t, liveCount, m.countMinHolders(m.keys, m.now))
-	return m
-}
-
-func TestKeysOnEveryLivePeerAreFindableAfterTheNetworkShrinks(t *testing.T) {
-	for _, liveCount := range []int{1, 2} {
-		m := startShrunkModel(t, liveCount, stopped)
-		require.Len(t, m.listReportedKeys(), len(m.keys))
-		m.runFor(m.config.Grace)
-		require.Len(t, m.listReportedKeys(), len(m.keys))
-		require.False(t, m.planner.BuildReport().IsPartitioned)
-	}
-}
-
-func TestPeersThatOnlyTheNodeHasLostAreAPartitionInASmallNetwork(t *testing.T) {
-	m := startShrunkModel(t, 2, unreachable)
+	require.Equal(t, reachableCount, m.countMinHolders(m.keys, m.now))
 	require.Empty(t, m.listReportedKeys())
 }

@@ -32,7 +32,7 @@ func (m *model) chooseQueryKey(task *planner.Task) (position keyspace.Position, 
 
 func (m *model) findReachablePeer(task *planner.Task) *modelPeer {
 	target := m.byID[task.Peer.ID]
-	if target == nil || slices.Contains([]string{unreachable, departed, stopped}, target.behavior) || m.isOffline || m.running[task] {
+	if target == nil || target.behavior == unreachable || target.behavior == departed || m.isOffline || m.running[task] {
 		return nil
 	}
 	return target
@@ -55,11 +55,6 @@ func (m *model) startVisit(task *planner.Task) {
 		}
 		reply := planner.Reply{
 			Position: position, Closer: m.answerQuery(m.t, target, position), Audited: isAudit, HasRecord: m.now.Before(target.expiries[position]),
-		}
-		for _, named := range reply.Closer {
-			if other := m.byID[named.ID]; other != nil && other.behavior == stopped {
-				reply.Disconnected = append(reply.Disconnected, named.ID)
-			}
 		}
 		if prefix, isNeeded := m.planner.ChooseAdjacentPrefix(task, reply); isNeeded {
 			reply.Adjacent = m.answerQuery(m.t, target, prefix.Start)

@@ -73,9 +73,6 @@ type Reply struct {
 	// Closer has at most 20 distinct peers, never the node itself, each with
 	// 1 to 8 addresses that the node may dial. The receiver does not modify it.
 	Closer []peer.AddrInfo
-	// Disconnected has those of Closer to which the peer has lost its connection since they last answered the node, if Closer
-	// is its whole routing table. If the node cannot reach them either, they have left and are behind no partition.
-	Disconnected []peer.ID
 	// HasRecord reports whether the peer named the node as a provider of the key.
 	HasRecord bool
 	// IsKeyRejected is set if the peer refused a query for the key, and answered one for a nearby key.

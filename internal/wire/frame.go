@@ -19,7 +19,6 @@ const (
 	providerPeersField protowire.Number = 9
 	peerIDField        protowire.Number = 1
 	peerAddrsField     protowire.Number = 2
-	connectionField    protowire.Number = 3
 )
 
 const (

@@ -30,11 +30,6 @@ type profile struct {
 	pipelines bool
 	// readsOnce is set while the peer is believed to read one message per stream.
 	readsOnce bool
-	// answeredAt is the time of the last reply to a query.
-	answeredAt time.Time
-	// connectionLostAt has the peers that replies have marked as connected, with the time
-	// of the first reply that no longer did, or zero. Each reply replaces the map.
-	connectionLostAt map[peer.ID]time.Time
 	// hasBatch is the last result of CanRenew. refusesBatch overrides what identify lists.
 	hasBatch, refusesBatch bool
 	addrStorage            addrStorage

@@ -104,19 +104,17 @@ func parseFieldHeader(encoded []byte, limit int) (field fieldHeader, valid bool)
 }
 
 // parsePeerEntry returns the fields of a pb.Message_Peer that precede the first malformed or truncated one.
-func parsePeerEntry(entry []byte) (id []byte, addrs [][]byte, isConnected bool) {
+func parsePeerEntry(entry []byte) (id []byte, addrs [][]byte) {
 	for {
 		field, valid := parseFieldHeader(entry, len(entry))
 		if !valid {
-			return id, addrs, isConnected
+			return id, addrs
 		}
 		value := entry[field.headerSize:field.size]
 		if field.number == peerIDField {
 			id = value
 		} else if field.number == peerAddrsField && len(addrs) < maxParsedAddrs && len(value) <= maxAddrLength {
 			addrs = append(addrs, value)
-		} else if field.number == connectionField {
-			isConnected = field.varint == uint64(pb.Message_CONNECTED)
 		}
 		entry = entry[field.size:]
 	}
@@ -132,22 +130,17 @@ type replyBuilder struct {
 	// hasAddrs, unless nil, selects the peers that are returned without addresses.
 	hasAddrs    func(peer.ID) bool
 	parsedCount int
-	// connected holds the entries to which the sender reports a connection.
-	connected []peer.ID
 }
 
 func (b *replyBuilder) visitField(number protowire.Number, entry []byte) {
 	switch {
 	case number == providerPeersField:
-		if id, addrs, _ := parsePeerEntry(entry); !b.HasRecord && string(id) == string(b.self) {
+		if id, addrs := parsePeerEntry(entry); !b.HasRecord && string(id) == string(b.self) {
 			b.HasRecord, b.ProviderAddrs = true, decodeAddrs(addrs)
 		}
 	case number == closerPeersField && len(b.Closer) < maxCloserPeers && b.parsedCount < maxParsedPeers:
 		b.parsedCount++
-		id, addrs, isConnected := parsePeerEntry(entry)
-		if b.addCloserPeer(id, addrs); isConnected {
-			b.connected = append(b.connected, peer.ID(id))
-		}
+		b.addCloserPeer(parsePeerEntry(entry))
 	}
 }
 

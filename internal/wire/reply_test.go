@@ -5,10 +5,8 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
-	"time"
 
 	pb "github.com/libp2p/go-libp2p-kad-dht/pb"
-	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
 	"github.com/multiformats/go-multihash"
@@ -118,35 +116,4 @@ func BenchmarkReply(b *testing.B) {
 			}
 		})
 	}
-}
-
-func TestDisconnectedPeersAreThoseWhoseConnectionWasLost(t *testing.T) {
-	server := startMock(t, &mockServer{})
-	n := newNetwork(t, server)
-	// queryServer names peerCount peers, of which the first connectedCount are connected, in a new session.
-	queryServer := func(peerCount, connectedCount int) []peer.ID {
-		var entries []*pb.Message_Peer
-		for index := range peerCount {
-			if entries = append(entries, makePeerEntry(index+1, 1)); index < connectedCount {
-				entries[index].Connection = pb.Message_CONNECTED
-			}
-		}
-		server.withLock(func() { server.closerPeers = entries })
-		opened, err := n.Open(t.Context(), *host.InfoFromHost(server), func(bool) {})
-		require.NoError(t, err)
-		defer opened.Close()
-		reply, err := opened.FindNode(t.Context(), makeKey(multihash.SHA2_256, 0))
-		require.NoError(t, err)
-		return reply.Disconnected
-	}
-	require.Empty(t, queryServer(8, 0), "the server may not report its connections")
-	require.Empty(t, queryServer(8, 7), "the last peer was never connected")
-	seventh := peer.ID(makePeerEntry(7, 0).Id)
-	require.Equal(t, []peer.ID{seventh}, queryServer(8, 6))
-	require.Equal(t, []peer.ID{seventh}, queryServer(8, 6))
-	n.profiles.Add(seventh, profile{answeredAt: time.Now()})
-	require.Empty(t, queryServer(8, 6), "the peer has answered since the loss")
-	require.Len(t, queryServer(8, 0), 6)
-	require.Empty(t, queryServer(maxCloserPeers, maxCloserPeers))
-	require.Empty(t, queryServer(maxCloserPeers, 7), "a full reply is no evidence")
 }
