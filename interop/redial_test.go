@@ -21,20 +21,17 @@ func TestServersAcceptRedials(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			server, keys := start(t), generateKeys(t, 100, multihash.SHA2_256)
-			// With one connection the daemon keeps none open between two probes. It abandons a visit after a 44th of the interval.
-			daemon := startDaemon(t, server.serverAddr, server.protocol, "--max-connections=1", "--interval=5m")
+			// With one connection the daemon keeps none open between two probes.
+			daemon := startDaemon(t, server.serverAddr, server.protocol, "--max-connections=1", "--interval=1m")
 			daemon.provideKeys(keys[0])
-			// Until its first answer the daemon abandons a visit after 1 s, which a server's first handshake can take. That is no redial.
-			waitUntil(t, func(c *assert.CollectT) { require.Positive(c, daemon.getStats(c).Totals.Records) })
-			initial := daemon.getStats(t).Totals
 			require.EventuallyWithT(t, func(c *assert.CollectT) {
-				require.GreaterOrEqual(c, daemon.getStats(c).Totals.Dials, initial.Dials+3)
+				require.GreaterOrEqual(c, daemon.getStats(c).Totals.Dials, 4)
 			}, bulkTimeout, time.Second)
 
 			daemon.provideKeys(keys[1:]...)
 
 			waitUntil(t, func(c *assert.CollectT) { require.Len(c, server.listRecordAddrs(c, daemon.id, keys...), len(keys)) })
-			require.Equal(t, initial.FailedVisits, daemon.getStats(t).Totals.FailedVisits)
+			require.Zero(t, daemon.getStats(t).Totals.FailedVisits)
 		})
 	}
 }
