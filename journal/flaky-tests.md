@@ -58,8 +58,8 @@ On an idle machine a QUIC visit had as few as 7,400 bytes, and stats counted 9,8
 
 It then failed on busy cores (0.26 against 0.25). Per connection, the peers saw 8,280 to 8,530 bytes plus multiples of about 1,380, up to 23,100:
 retransmissions and path MTU probes, which depend on scheduling. Connections that were still open were not counted at all.
-For QUIC the estimate must now be at least 0.75 of the cheapest connection, and at most 1.1 of the mean of the closed ones. The second is the old bound,
-1.25 × 22/25. The other backends are compared as before. Failed attempt: the cheapest of a fixed 22 connections was 11,257 bytes in 1 of 15 runs.
+A replacement that compared with the cheapest connection was [judged weaker](changed-checks-review.md), and was undone. The original test passed 32 of 32 runs under `-race`
+with four processes on two cores, so it is unchanged and can still fail on a very busy machine. Failed attempt: the cheapest of a fixed 22 connections was 11,257 bytes in 1 of 15 runs.
 
 ## `TestTCPPeerIsIdentifiedOnFewDials`
 
@@ -70,8 +70,7 @@ earlier connections. On busy cores 9 of 400 runs failed; without the server's re
 
 Wrong guess: the witness's dials exceed the server's 5 connections a second. The daemon dialled every 1.4 s, and the server's log showed no refusal.
 On busy cores (1 of 3 runs), the server's first handshake took 0.6 s, and the daemon abandoned that visit after an eighth of its 5.5 s grace, as designed.
-The test is about redials, so it now counts failed visits from the first acknowledged record on, and requires three more dials. Its interval is 5 min,
-not 1, so that a redial has 6.8 s and not 1.4 s.
+A replacement with a longer interval, which ignored failures before the first record, was judged weaker and was undone. The test needs idle cores.
 
 ## `TestStalledDatasetUploadsYieldToOtherCalls`
 

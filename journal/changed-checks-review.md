@@ -1,0 +1,27 @@
+# A review of the checks that changed since commit 0872ced
+
+**Judged by** a model that wrote none of these changes. It read the diffs, and ran only what the table calls a rerun.
+Expected failures that merely became assertions are omitted. No scenario file and nothing in `.ci` was altered or deleted.
+
+| Check | Verdict | Does the reason hold? |
+|---|---|---|
+| `TestRepeatedResendKeepsTheFloor`, removed | Weaker | Yes: a rerun had 10 holders without any resend, so it could not pass. But its replacements check the choice of method and one resend; none counts holders under repeated resends |
+| PEER-4's backlog case | Weaker | Yes, since the promise is "at its next renewal". The new test forces the renewal, and has no deadline. In a rerun the old case kept all 100 records for two intervals, and a backlog of 200 s kept them past an interval of 110 s |
+| PLAN-23's test | Weaker input, stricter deadline; undone with its fix | Yes: the old input equals a partition. But the model reports every stopped peer as disconnected, which `internal/wire` does not. |
+| `TestServersAcceptRedials` | Weaker; undone | Yes. Failures before the first record are ignored, and a redial has 6.8 s, not 1.4 s. A refused redial still fails it |
+| QUIC byte comparison | Weaker; undone | Yes, and the upper bound equals the old one. The lower bound refers to the cheapest connection, and the test samples until it passes or times out |
+| `restartNode` in `roles_test.go` | Weaker: 3 minutes, not 1 | Yes for the new test, whose node waits 45 s. The older tests share the timeout without needing it |
+| `TestAddrsRevertedAfterACrashAreSent` | Stricter | Yes: the engine orders checkpoints and records. It has exact counts and the worst crash point; the control with a clean stop is gone |
+| `TestConcurrentPutsShareAnFsync` | As strict for the log | Yes. It admits exactly one more fsync for each group, which is the recorded cost of KB5 |
+| `TestStalledDatasetUploadsYieldToOtherCalls` | As strict | Yes: no order of eviction is promised. It now bounds the time and checks every upload. The call that waits for a permit became a replacement too, which CALL-19 did not require |
+| Identity CIDs in the simulator | As strict | Yes: they leave P1, and a saved one now fails P5 |
+| `suite --expect-failure` | Stricter: those cases ran nowhere | Yes. A pattern bounds the kind of failure and not its count, so a known bug can grow unnoticed. Seeds 1298, 2433 and 10790 left CI again, because their verdicts have varied |
+| The unadjusted share under overload | Stricter | Yes: an exception is gone |
+| The identify tests' server | As strict | Yes: only the limits of the test's own server changed |
+| The engine's `transfer_test.go` | As strict | Yes: a stub for the addresses that `sendChunk` now reads |
+| Fixtures of ownership, replica, the planner and the plugin | As strict | Yes: new faults are opt-in, and the assertions are unchanged |
+| The peer table's fixture | As strict | Yes: with one address for all peers, PLAN-40's rule would hide false referrals. The planner's model still has one address; its transcripts also passed a rerun with distinct ones |
+| KUBO-10's expected failure | Inverted | Yes: passing it would announce keys that were denied after the backup. Tests of the plugin cover the bug |
+| `TestPluginNamesDamagedFileAndStartsAfterRepair` | As strict | Yes: it deletes the copy of the denials, and a new test covers the other case |
+| BUCKET-13's test | As strict | Yes: the old case remains an expected failure |
+| Tests of KB28, KUBO-6, OWNER-23 and BUCKET-22 | Stricter | Yes: exact delays, more codecs, behaviour instead of a constant, and more faults |
