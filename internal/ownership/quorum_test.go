@@ -45,7 +45,7 @@ func TestOldDiskIsSilentUntilConclusiveRead(t *testing.T) {
 }
 
 func TestOldDiskWaitsForThePeersWithTheLatestWitness(t *testing.T) {
-	runWithDHT(t, "closer peers have joined", 100, func(t *testing.T, network *fakeDHT) {
+	runWithDHT(t, "closer peers have joined", 100, func(_ *testing.T, network *fakeDHT) {
 		// Until the 30 closest peers join, the replies name the next ones.
 		network.invented, network.isLying = network.peers[30:50], func(int) bool { return true }
 		reachOlder := func(rank int) bool { return rank >= 30 }
