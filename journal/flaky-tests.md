@@ -76,3 +76,8 @@ A replacement with a longer interval, which ignored failures before the first re
 
 It failed 2 of 6 runs on busy cores. With 64 stalled uploads it required that the first one be evicted. The server evicts in map order until a permit is free,
 which may take only one. The test now requires a 400 for any of them within the same time, and later for all.
+
+## `scenarios/ci/node-faults`
+
+P5 failed once: a call got the injected I/O error 5 ms after the recorded end of the fault. The simulator wrote that end to the daemon's standard input, and recorded
+the time before the daemon had read it. The daemon now acknowledges each disk fault, and the simulator waits for that. The check is unchanged.

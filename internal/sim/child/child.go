@@ -7,6 +7,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -43,6 +44,8 @@ type Process struct {
 	logPath string
 	exited  chan struct{}
 	command *exec.Cmd
+	// acknowledgements is the read end of the child's acknowledgementDescriptor.
+	acknowledgements *os.File
 }
 
 // Start returns once the child is ready.
@@ -60,15 +63,22 @@ func Start(ctx context.Context, options Options) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
+	acknowledgements, acknowledgementWriter, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer acknowledgementWriter.Close()
+	command.ExtraFiles = []*os.File{acknowledgementWriter}
 	stdout, stdoutWriter := io.Pipe()
 	defer stdout.Close()
 	command.Stdout, command.Stderr = stdoutWriter, logFile
 	if err := command.Start(); err != nil {
-		return nil, err
+		return nil, errors.Join(err, acknowledgements.Close())
 	}
-	process := &Process{Process: command.Process, Stdin: stdin, logPath: options.LogPath, exited: make(chan struct{}), command: command}
+	process := &Process{Process: command.Process, Stdin: stdin, logPath: options.LogPath, exited: make(chan struct{}), command: command, acknowledgements: acknowledgements}
 	go func() {
 		stdoutWriter.CloseWithError(command.Wait())
+		_ = acknowledgements.Close()
 		close(process.exited)
 	}()
 	defer context.AfterFunc(ctx, func() { process.Terminate(os.Kill) })()

@@ -40,6 +40,7 @@ func RunProgram(arguments []string) (exitCode int) {
 				os.Exit(1) // the parent has ended
 			}
 			injector.fault.Store(&fault)
+			_ = child.Acknowledge() // The parent reports a missing one.
 		}
 	}()
 	return cli.Main(arguments, injector.wrapFS(vfs.Default))
@@ -63,6 +64,7 @@ type Process struct {
 
 	mutex                 sync.Mutex
 	daemon                *child.Process
+	pendingFaultCount     int
 	client                *apiclient.Client
 	endpoint              Endpoint
 	paused                bool
@@ -115,7 +117,7 @@ func (p *Process) startDaemon(ctx context.Context, config Config, endpoint Endpo
 		return endpoint, err
 	}
 	endpoint.PeerID, err = parsePeerID(daemon.ReadyLine)
-	p.daemon, p.endpoint, p.startCPUTime = daemon, endpoint, p.cpuTime
+	p.daemon, p.endpoint, p.startCPUTime, p.pendingFaultCount = daemon, endpoint, p.cpuTime, 0
 	apiPort := endpoint.APIPort
 	p.watchers.Go(func() { p.watchSockets(daemon, apiPort) })
 	return endpoint, err
@@ -201,9 +203,22 @@ func (p *Process) Apply(_ context.Context, fault Fault) error {
 		}
 		return daemon.Signal(syscall.SIGCONT)
 	default:
-		return json.NewEncoder(daemon.Stdin).Encode(fault.getDiskFault())
+		return p.sendDiskFault(fault.getDiskFault())
 	}
 	return nil
+}
+
+// sendDiskFault returns once the daemon has applied fault, unless it is paused. It requires p.mutex.
+func (p *Process) sendDiskFault(fault DiskFault) error {
+	if err := json.NewEncoder(p.daemon.Stdin).Encode(fault); err != nil {
+		return err
+	}
+	if p.pendingFaultCount++; p.paused {
+		return nil
+	}
+	count := p.pendingFaultCount
+	p.pendingFaultCount = 0
+	return p.daemon.WaitForAcknowledgements(count)
 }
 
 // Measure returns the node's state. Sockets, memory and CPU time are zero without /proc.
