@@ -81,3 +81,11 @@ which may take only one. The test now requires a 400 for any of them within the 
 
 P5 failed once: a call got the injected I/O error 5 ms after the recorded end of the fault. The simulator wrote that end to the daemon's standard input, and recorded
 the time before the daemon had read it. The daemon now acknowledges each disk fault, and the simulator waits for that. The check is unchanged.
+
+## `scenarios/ci/datasets`
+
+Open. In one run on idle cores, the node stayed unverified from its sixth restart until the departure timeout, and P6 failed. Its reads had a minority for 49 s in a healthy network,
+which by the code means that none of the four saved heartbeat peers answered. With 10% of the peers leaving between two kills, that should happen once in about 10,000 restarts,
+so the cause is not confirmed. About 270 further restarts with a trace of each read, some with the same identity, all had a majority.
+If it is [OWNER-23](owner-23-start-after-mass-departure.md), a heartbeat peer that no full reply names could count as departed; that was not tried.
+On oversubscribed cores P6 also fails because the snapshots are so sparse that consecutive ones each fall into the first second after a restart.
