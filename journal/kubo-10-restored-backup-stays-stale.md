@@ -15,7 +15,7 @@ announced a key that was denied after both. A second file now records the copy's
 The first fix also deleted a copy that was not current, with its denials; now only the second file goes (`TestDenialsOutlastAStartOnAnOlderBackup`).
 
 **Cost.** Each `deny` and `allow` rewrites the file, 34 bytes a denial, and the plugin holds the keys in memory a second time. A key that is allowed
-during a rollback to a release without the copy is denied again after the next upgrade. A snapshot of the whole disk goes unnoticed, as for any node without a witness.
+during a rollback to a release without the copy was denied again after the next upgrade, until [KUBO-26](kubo-26-allow-under-older-plugin.md). A snapshot of the whole disk goes unnoticed, as for any node without a witness.
 
 **Test.** `TestSyncEndsStalenessOfBackupAndKeepsLaterDenials`, `TestBackupWithDenialsNeedsResumeWithoutACurrentCopy`, `TestDenialsAndAllowsOutlastTheDataDirectory`,
 `TestPluginKeepsLaterDenialsOnRestoredBackup`. The earlier expected failure required the library to end the staleness without such evidence;

@@ -26,7 +26,8 @@ func prepareDataDir(directory string, kuboConfig *config.Config, marker *syncMar
 		return false, err
 	}
 	strategyPath, strategy := filepath.Join(directory, strategyFile), getStrategy(kuboConfig)
-	hasNewStrategy := strategy&config.ProvideStrategyAll == 0 && strategy != readSavedStrategy(strategyPath)
+	savedStrategy, isSaved := readSavedStrategy(strategyPath)
+	hasNewStrategy := strategy&config.ProvideStrategyAll == 0 && strategy != savedStrategy
 	needsSync = mayExist(marker.path) || hasNewStrategy && mayExist(filepath.Join(directory, keystoreDirectory))
 	if needsSync {
 		err = marker.addReference()
@@ -38,6 +39,10 @@ func prepareDataDir(directory string, kuboConfig *config.Config, marker *syncMar
 	if err != nil {
 		return false, err
 	}
+	// A replaced file is evidence for hasOlderPluginRun.
+	if isSaved && strategy == savedStrategy {
+		return needsSync, nil
+	}
 	return needsSync, serialize.WriteConfigFile(strategyPath, getStrategyName(kuboConfig))
 }
 
@@ -47,12 +52,12 @@ func mayExist(path string) bool {
 }
 
 // readSavedStrategy returns the strategy in the file at path. Without a valid one, any block's key may be saved.
-func readSavedStrategy(path string) config.ProvideStrategy {
+func readSavedStrategy(path string) (strategy config.ProvideStrategy, isSaved bool) {
 	var name string
 	readErr := serialize.ReadConfigFile(path, &name)
 	strategy, parseErr := config.ParseProvideStrategy(name)
 	if readErr != nil || parseErr != nil {
-		return config.ProvideStrategyAll
+		return config.ProvideStrategyAll, false
 	}
-	return strategy
+	return strategy, true
 }

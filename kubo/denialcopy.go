@@ -34,9 +34,11 @@ type denialCopy struct {
 	keys  map[string]bool
 	// isCurrent tells that keys lacks no confirmed denial. The file has a stamp only then. It is read without the mutex.
 	isCurrent atomic.Bool
+	// isSuperseded is the result of hasOlderPluginRun at the start.
+	isSuperseded bool
 }
 
-// readDenialCopy reads denialsFile in directory. The copy is current only if the file is intact and has not been restored.
+// readDenialCopy reads denialsFile in directory. The copy is current only if the file is intact, has not been restored and is not superseded.
 func readDenialCopy(directory durable.Directory) *denialCopy {
 	c := &denialCopy{directory: directory, keys: map[string]bool{}}
 	content, err := directory.ReadFile(denialsFile)
@@ -46,7 +48,8 @@ func readDenialCopy(directory durable.Directory) *denialCopy {
 	if err == nil {
 		stamp, stampErr := computeStamp(c.directory.Join(denialsFile))
 		saved, readErr := directory.ReadFile(stampFile)
-		c.isCurrent.Store(stampErr == nil && readErr == nil && bytes.Equal(saved, stamp))
+		c.isSuperseded = c.hasOlderPluginRun()
+		c.isCurrent.Store(stampErr == nil && readErr == nil && bytes.Equal(saved, stamp) && !c.isSuperseded)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("the copy of the denials is ignored", "path", directory.Join(denialsFile), "error", err)
@@ -81,6 +84,7 @@ func (c *denialCopy) writeFile() error {
 		if err := c.writeStamp(); err != nil {
 			logger.Warn("the copy of the denials does not count as current until the next change or start", "error", err)
 		}
+		c.writeOrigin()
 		return nil
 	}
 	logger.Warn("the denials have no second copy until the next change or start", "error", err)
@@ -103,6 +107,7 @@ func (c *denialCopy) writeStamp() error {
 
 // mergeDenials gives the keystore and the copy each other's denials. It precedes all other calls.
 // A keystore that isRepaired instead gets exactly those of the copy, which is current, because it may have lost allows.
+// A superseded copy gets exactly those of the keystore, unless damage may have taken some from it.
 func (a *blockAnnouncer) mergeDenials(ctx context.Context, isRepaired bool) error {
 	c := a.denials
 	missing, copiedCount, wasCurrent := maps.Clone(c.keys), len(c.keys), c.isCurrent.Load()
@@ -124,8 +129,14 @@ func (a *blockAnnouncer) mergeDenials(ctx context.Context, isRepaired bool) erro
 		}
 	}
 	var missingKeys []multihash.Multihash
+	// The listing of the denials has revealed any damage to them.
+	wereAllowed := c.isSuperseded && len(a.Stats().Damage) == 0
 	for key := range missing {
-		missingKeys = append(missingKeys, multihash.Multihash(key))
+		if wereAllowed {
+			delete(c.keys, key)
+		} else {
+			missingKeys = append(missingKeys, multihash.Multihash(key))
+		}
 	}
 	for batch := range slices.Chunk(missingKeys, maxPendingDeletes) {
 		if _, err := a.Announcer.Deny(ctx, batch); err != nil {
@@ -133,6 +144,7 @@ func (a *blockAnnouncer) mergeDenials(ctx context.Context, isRepaired bool) erro
 		}
 	}
 	if wasCurrent && len(c.keys) == copiedCount {
+		c.writeOrigin()
 		return nil
 	}
 	// A file that was restored, or lacks a denial of the backup, may lack later ones too.

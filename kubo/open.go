@@ -19,11 +19,11 @@ import (
 // openAnnouncer starts the announcer of config.DataDir. It repairs a damaged keystore
 // if the denials have their copy, because a sync restores everything else.
 func openAnnouncer(input providerInput, config keysweep.Config) (*blockAnnouncer, error) {
+	denials := readDenialCopy(durable.Directory{FS: vfs.Default, Path: input.Repo.Path()})
 	needsSync, err := prepareDataDir(config.DataDir, input.Config, input.Marker)
 	if err != nil {
 		return nil, err
 	}
-	denials := readDenialCopy(durable.Directory{FS: vfs.Default, Path: input.Repo.Path()})
 	announcer, err := newBlockAnnouncer(input, config, denials, needsSync, false)
 	if !errors.Is(err, keysweep.ErrCorrupt) || !denials.isCurrent.Load() {
 		return announcer, err
