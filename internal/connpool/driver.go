@@ -77,10 +77,14 @@ const (
 	dialAddrTTL = 2*time.Minute + time.Millisecond
 	// cancelDelay is the time allowed for the swarm to close abandoned sockets, which it does not report.
 	cancelDelay = 20 * time.Millisecond
+	// newStreamTimeout bounds the wait for another component's new stream, which is examined every newStreamPeriod.
+	newStreamTimeout = 500 * time.Millisecond
+	newStreamPeriod  = 5 * time.Millisecond
 	// connTag and connTagWeight make the host's connection manager trim pooled connections last.
 	connTag       = "keysweep"
 	connTagWeight = 20
 	// routingTableTag is the tag that the host's DHT gives to any server that connects and fits its routing table.
+	// It protects those of the first two buckets under the same name.
 	routingTableTag = "kbucket"
 )
 
@@ -169,7 +173,11 @@ func (d sharedDriver) closeConn(conn *Conn) {
 
 // belongsToHost reports whether another component has taken over opened, which is a result of the dial of conn.
 func (d sharedDriver) belongsToHost(conn *Conn, opened network.Conn) bool {
-	if _, isHostConn := conn.Conn.(hostConn); isHostConn || conn.isHandedOver || d.isTagged(conn.id) {
+	if _, isHostConn := conn.Conn.(hostConn); isHostConn || conn.isHandedOver {
+		return true
+	}
+	d.waitForNewStreams(conn.id, opened)
+	if d.isTagged(conn.id) || d.isProtectedBeyondRoutingTable(conn.id) {
 		return true
 	}
 	// Some protocols open a stream on every new connection, so streams count only while the host has capacity.
@@ -177,17 +185,47 @@ func (d sharedDriver) belongsToHost(conn *Conn, opened network.Conn) bool {
 	return budget.outboundCount < budget.outboundLimit && slices.ContainsFunc(opened.GetStreams(), isApplicationStream)
 }
 
-// isTagged reports whether the host's connection manager has a reason to keep the peer, other than a routing table's tag.
+// isTagged reports whether the host's connection manager has a tag for the peer, other than a routing table's.
 func (d sharedDriver) isTagged(id peer.ID) bool {
-	manager := d.host.ConnManager()
-	if info := manager.GetTagInfo(id); info != nil {
+	if info := d.host.ConnManager().GetTagInfo(id); info != nil {
 		for tag, weight := range info.Tags {
 			if weight > 0 && tag != routingTableTag {
 				return true
 			}
 		}
 	}
-	return manager.IsProtected(id, "")
+	return false
+}
+
+// isProtectedBeyondRoutingTable reports whether a component other than a DHT has protected the peer.
+func (d sharedDriver) isProtectedBeyondRoutingTable(id peer.ID) bool {
+	manager := d.host.ConnManager()
+	if !manager.IsProtected(id, "") {
+		return false
+	} else if !manager.IsProtected(id, routingTableTag) {
+		return true
+	}
+	// Only the result of Unprotect tells whether the peer has a second protection.
+	defer manager.Protect(id, routingTableTag)
+	return manager.Unprotect(id, routingTableTag)
+}
+
+// waitForNewStreams waits until each new outbound stream of conn has a protocol, which tells a DHT's stream from an application's,
+// and until a DHT has added the peer to its routing table. It queries the peer first, and would repeat that on a connection outside the cap.
+func (d sharedDriver) waitForNewStreams(id peer.ID, conn network.Conn) {
+	isPending := func(stream network.Stream) bool {
+		stat := stream.Stat()
+		return stat.Direction == network.DirOutbound && time.Since(stat.Opened) < newStreamTimeout &&
+			(stream.Protocol() == "" || isKademliaStream(stream) && !d.isInRoutingTable(id))
+	}
+	for deadline := time.Now().Add(newStreamTimeout); slices.ContainsFunc(conn.GetStreams(), isPending) && time.Now().Before(deadline); {
+		time.Sleep(newStreamPeriod)
+	}
+}
+
+func (d sharedDriver) isInRoutingTable(id peer.ID) bool {
+	info := d.host.ConnManager().GetTagInfo(id)
+	return info != nil && info.Tags[routingTableTag] > 0 || d.host.ConnManager().IsProtected(id, routingTableTag)
 }
 
 func isKademliaStream(stream network.Stream) bool {

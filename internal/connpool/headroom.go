@@ -73,6 +73,6 @@ func (p *Pool) applyPermitLimit() {
 // isIdleDHTConn reports whether only the host's DHT has used conn.
 func (d sharedDriver) isIdleDHTConn(conn network.Conn) bool {
 	streams := conn.GetStreams()
-	return time.Since(conn.Stat().Opened) > minDHTConnAge && !d.isTagged(conn.RemotePeer()) &&
+	return time.Since(conn.Stat().Opened) > minDHTConnAge && !d.isTagged(conn.RemotePeer()) && !d.host.ConnManager().IsProtected(conn.RemotePeer(), "") &&
 		slices.ContainsFunc(streams, isKademliaStream) && !slices.ContainsFunc(streams, isApplicationStream)
 }

@@ -63,6 +63,23 @@ func TestSharedHostKeepsTaggedConnectionsButNotThoseOfItsDHT(t *testing.T) {
 	require.Equal(t, []peer.ID{tagged.ID()}, h.Network().Peers())
 }
 
+func TestProtectionByARoutingTableDoesNotExemptAConnectionFromTheCap(t *testing.T) {
+	t.Parallel()
+	h, peering := newPlainHost(t), newPlainHost(t)
+	pool := newPool(t, h, 1)
+	h.ConnManager().Protect(peering.ID(), "peering")
+	servers := []host.Host{peering, newPlainHost(t), newPlainHost(t), newPlainHost(t)}
+	for _, server := range servers {
+		h.ConnManager().Protect(server.ID(), "kbucket")
+		requireVisit(t, pool, server, true)
+	}
+
+	require.ElementsMatch(t, []peer.ID{peering.ID(), servers[3].ID()}, h.Network().Peers())
+	for _, server := range servers {
+		require.True(t, h.ConnManager().IsProtected(server.ID(), "kbucket"))
+	}
+}
+
 func TestFailedDialKeepsTheAddressesOfOtherComponents(t *testing.T) {
 	t.Parallel()
 	h, listeners := newPlainHost(t), &deadListeners{hangs: true}
