@@ -19,6 +19,10 @@ func (a *blockAnnouncer) Sync(ctx context.Context, keys iter.Seq2[multihash.Mult
 	// unreadable must not prolong that, so the keys that only it may link to are removed with them.
 	skipsUnreadable := a.hadUnreadableBlock && a.hasNewStrategy && a.isWaitingForSync.Load()
 	var listingErr, removalErr error
+	// A removal wins over the running sync, also if the block has been added again before the listing.
+	var returnedKeys []multihash.Multihash
+	a.setRemovedDuringSync(map[[16]byte]bool{})
+	defer a.setRemovedDuringSync(nil)
 	result, err := a.Announcer.Sync(ctx, func(yield func(multihash.Multihash, error) bool) {
 		for key, err := range keys {
 			if listingErr = err; skipsUnreadable && errors.As(err, new(unreadableBlockError)) {
@@ -27,6 +31,9 @@ func (a *blockAnnouncer) Sync(ctx context.Context, keys iter.Seq2[multihash.Mult
 			// The additions that follow the error may wait for a backlog.
 			if err != nil && !errors.Is(err, context.Canceled) && ctx.Err() == nil {
 				removalErr = a.removeBlockedKeys(ctx)
+			}
+			if err == nil && a.wasRemovedDuringSync(key) {
+				returnedKeys = append(returnedKeys, slices.Clone(key))
 			}
 			if !yield(key, err) {
 				return
@@ -39,9 +46,21 @@ func (a *blockAnnouncer) Sync(ctx context.Context, keys iter.Seq2[multihash.Mult
 	case err == nil && isUnreadable:
 		return result, fmt.Errorf("the keys below an unreadable block are not announced: %w", unreadable)
 	case err == nil:
-		return result, a.resumeAfterSync(ctx)
+		if err = a.resumeAfterSync(ctx); err == nil {
+			err = a.provideBatches(ctx, returnedKeys)
+		}
+		return result, err
 	}
 	return result, errors.Join(err, removalErr)
+}
+
+func (a *blockAnnouncer) provideBatches(ctx context.Context, keys []multihash.Multihash) error {
+	for batch := range slices.Chunk(keys, maxPendingDeletes) {
+		if err := a.Provide(ctx, batch...); err != nil {
+			return fmt.Errorf("save the keys of blocks that were deleted and added again: %w", err)
+		}
+	}
+	return nil
 }
 
 // removeBlockedKeys removes the saved keys that a denylist blocks.

@@ -8,11 +8,14 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ipfs/boxo/blockstore"
 	blocks "github.com/ipfs/go-block-format"
 	"github.com/ipfs/go-cid"
+	"github.com/ipfs/go-datastore"
 	"github.com/libp2p/go-libp2p"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multihash"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep"
@@ -59,6 +62,18 @@ func requireSavedKeys(t *testing.T, announcer *blockAnnouncer, expected ...multi
 	saved, err := announcer.SampleKeys(t.Context(), 100)
 	require.NoError(t, err)
 	require.ElementsMatch(t, expected, saved)
+}
+
+func TestSyncSavesBlockThatWasDeletedAndAddedAgainBeforeItsListing(t *testing.T) {
+	announcer, store := startAnnouncer(t, t.TempDir()), blockstore.NewBlockstore(datastore.NewMapDatastore())
+	returned, deleted := blocks.NewBlock([]byte("returned")), blocks.NewBlock([]byte("deleted"))
+	_, err := announcer.Sync(t.Context(), func(yield func(multihash.Multihash, error) bool) {
+		assert.NoError(t, announcer.RemoveAbsent(t.Context(), store, []cid.Cid{returned.Cid(), deleted.Cid()}))
+		assert.NoError(t, store.Put(t.Context(), returned))
+		streamKeys(nil, returned.Multihash(), deleted.Multihash())(yield)
+	})
+	require.NoError(t, err)
+	requireSavedKeys(t, announcer, returned.Multihash())
 }
 
 func TestIncompleteListingRemovesKeysOnDenylist(t *testing.T) {
