@@ -8,6 +8,6 @@
 
 **Fix.** Each listing searches Kubo's three directories of denylists.
 
-**Cost.** Three directory listings for each sync. Between syncs such a file has no effect, as in Kubo, until the next start.
+**Cost.** Three directory listings for each sync. Such a file has no effect before a sync; [KUBO-29](kubo-29-denylist-only-in-listings.md) keeps it in effect afterwards.
 
 **Test.** `TestPluginAppliesDenylistThatIsCreatedAfterTheStart`.

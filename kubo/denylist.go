@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"github.com/ipfs-shipyard/nopfs"
 	"github.com/ipfs/go-cid"
@@ -24,6 +25,8 @@ type denylists struct {
 	blocker *nopfs.Blocker
 	// snapshot, unless nil, applies beside blocker. It lacks rules if a file was being rewritten.
 	snapshot *nopfs.Blocker
+	// latestSnapshot, unless nil, holds the last result of loadSnapshot, which applies while snapshot is nil.
+	latestSnapshot *atomic.Pointer[nopfs.Blocker]
 	// listFiles, unless nil, returns the current files. Kubo has loaded only those that existed at its start.
 	listFiles func() []string
 }
@@ -35,7 +38,7 @@ type denylistInput struct {
 }
 
 func newDenylists(input denylistInput) denylists {
-	return denylists{blocker: input.Blocker, listFiles: func() []string {
+	return denylists{blocker: input.Blocker, latestSnapshot: new(atomic.Pointer[nopfs.Blocker]), listFiles: func() []string {
 		systemPaths, systemErr := nopfs.GetDenylistFiles()
 		repoPaths, repoErr := nopfs.GetDenylistFilesInDir(filepath.Join(input.Repo.Path(), "denylists"))
 		if err := errors.Join(systemErr, repoErr); err != nil {
@@ -65,7 +68,18 @@ func (d denylists) loadSnapshot() denylists {
 			logger.Warn("a new denylist does not apply", "path", path, "error", err)
 		}
 	}
+	if d.latestSnapshot != nil {
+		d.latestSnapshot.Store(d.snapshot)
+	}
 	return d
+}
+
+// getSnapshot returns nil before the first loadSnapshot.
+func (d denylists) getSnapshot() *nopfs.Blocker {
+	if d.snapshot == nil && d.latestSnapshot != nil {
+		return d.latestSnapshot.Load()
+	}
+	return d.snapshot
 }
 
 // readDenylist parses the file at path without its lines of only white space, at which nopfs panics.
@@ -87,7 +101,7 @@ func readDenylist(path string) (*nopfs.Denylist, error) {
 }
 
 func (d denylists) isBlocked(block cid.Cid) bool {
-	return slices.ContainsFunc([]*nopfs.Blocker{d.blocker, d.snapshot}, func(blocker *nopfs.Blocker) bool {
+	return slices.ContainsFunc([]*nopfs.Blocker{d.blocker, d.getSnapshot()}, func(blocker *nopfs.Blocker) bool {
 		return blocker != nil && blocker.IsCidBlocked(block).Status == nopfs.StatusBlocked
 	})
 }
@@ -116,12 +130,13 @@ func (d denylists) isWithheld(block cid.Cid) bool {
 }
 
 func (d denylists) isEmpty() bool {
-	return d.blocker == nil || len(d.blocker.Denylists) == 0 && (d.snapshot == nil || len(d.snapshot.Denylists) == 0)
+	snapshot := d.getSnapshot()
+	return d.blocker == nil || len(d.blocker.Denylists) == 0 && (snapshot == nil || len(snapshot.Denylists) == 0)
 }
 
 // listLegacyTables returns the tables that may have legacy double-hash rules.
 func (d denylists) listLegacyTables() (tables []*nopfs.BlocksDB) {
-	for _, blocker := range []*nopfs.Blocker{d.blocker, d.snapshot} {
+	for _, blocker := range []*nopfs.Blocker{d.blocker, d.getSnapshot()} {
 		if blocker == nil {
 			continue
 		}

@@ -37,6 +37,34 @@ func TestDenylistBlocksDuringARewriteAndAfterABlankLine(t *testing.T) {
 	})
 }
 
+func writeDenylist(t *testing.T, repoPath string, blocked cid.Cid) {
+	require.NoError(t, os.Mkdir(filepath.Join(repoPath, "denylists"), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(repoPath, "denylists", "rules.deny"), []byte("/ipfs/"+blocked.String()+"\n"), 0o600))
+}
+
+func TestDenylistAppliesBeforeKuboHasLoadedIt(t *testing.T) {
+	repoPath, block := t.TempDir(), blocks.NewBlock(nil).Cid()
+	writeDenylist(t, repoPath, block)
+	announcer := startPlugin(t, repoPath)
+	require.NoError(t, announcer.Provide(t.Context(), block.Hash()))
+	requireSavedKeys(t, announcer)
+}
+
+func TestDenylistOfTheLastListingAppliesToLaterProvides(t *testing.T) {
+	repoPath, block := t.TempDir(), blocks.NewBlock(nil).Cid()
+	announcer := startPlugin(t, repoPath)
+	writeDenylist(t, repoPath, block)
+	f := newRepositoryFixture(t, "roots")
+	f.Denylists = announcer.denylists
+	_, err := f.collectKeys(nil)
+	require.NoError(t, err)
+
+	require.NoError(t, announcer.Provide(t.Context(), block.Hash()))
+
+	requireSavedKeys(t, announcer)
+	require.ErrorContains(t, announcer.checkAllowed(t.Context(), block), "on a denylist")
+}
+
 func formatLegacyRule(block cid.Cid) string {
 	return fmt.Sprintf("//%x\n", sha256.Sum256([]byte(block.String()+"/")))
 }

@@ -20,6 +20,8 @@ import (
 // if the denials have their copy, because a sync restores everything else.
 func openAnnouncer(input providerInput, config keysweep.Config) (*blockAnnouncer, error) {
 	denials := readDenialCopy(durable.Directory{FS: vfs.Default, Path: input.Repo.Path()})
+	// The snapshot applies to the provides that precede the first listing.
+	input.Denylists.loadSnapshot()
 	needsSync, err := prepareDataDir(config.DataDir, input.Config, input.Marker)
 	if err != nil {
 		return nil, err
