@@ -68,7 +68,7 @@ func (a *Announcer) startGuard(parts engine.Parts, values ownership.ValueNetwork
 		IsNewIdentity: parts.IsNewIdentity, Interval: a.config.Interval, Logger: a.config.Logger,
 		HasCatalog: func() bool {
 			usage := a.store.Usage()
-			return usage.DeniedKeys > 0 || usage.Datasets > 0
+			return parts.MayLackDenials || usage.DeniedKeys > 0 || usage.Datasets > 0
 		},
 	}
 	if a.owner != nil {

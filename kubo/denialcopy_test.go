@@ -78,6 +78,19 @@ func TestBackupWithDenialsNeedsResumeWithoutACurrentCopy(t *testing.T) {
 	}
 }
 
+func TestBackupWithoutDenialsNeedsResumeWithoutACurrentCopy(t *testing.T) {
+	denied := computeKey("denied")
+	announcer := startPlugin(t, restoreBackup(t, nil, func(announcer *blockAnnouncer) {
+		denyKeys(t, announcer, denied)
+		require.NoError(t, announcer.denials.directory.RemoveFile(denialsFile))
+	}))
+	syncKeys(t, announcer, denied)
+	require.NotNil(t, announcer.Stats().Stale)
+	_, err := announcer.Resume(t.Context(), keysweep.ResumeOptions{})
+	require.NoError(t, err)
+	require.Nil(t, announcer.Stats().Stale)
+}
+
 func TestDenialsAndAllowsOutlastTheDataDirectory(t *testing.T) {
 	repoPath, denied, allowed := t.TempDir(), computeKey("denied"), computeKey("allowed")
 	announcer := startAnnouncer(t, repoPath)

@@ -61,7 +61,7 @@ func newBlockAnnouncer(input providerInput, config keysweep.Config, denials *den
 		a.isWaitingForSync.Store(false)
 		close(mayAnnounce)
 	})
-	parts := engine.Parts{Host: input.Host, MayAnnounce: mayAnnounce, AfterSyncRemovals: a.startAnnouncing}
+	parts := engine.Parts{Host: input.Host, MayAnnounce: mayAnnounce, AfterSyncRemovals: a.startAnnouncing, MayLackDenials: !denials.isCurrent.Load()}
 	if a.Announcer, err = startOnHost(parts, config); err != nil {
 		return nil, err
 	}
