@@ -29,12 +29,12 @@ type SyncOptions struct {
 	ID      string
 	Restart bool
 
-	// removesFirst keeps a backlog from delaying the removals, if the result fits the node.
+	// removesFirst keeps a backlog or a refusal of the new keys from delaying the removals.
 	removesFirst bool
 }
 
-// Sync is SyncKeys with AddOnInputError, and without the guards against truncated input. Unless it
-// would exceed the capacity, it removes before it adds, so that a backlog delays no removal.
+// Sync is SyncKeys with AddOnInputError, and without the guards against truncated input. It removes
+// before it adds, so that neither a backlog nor a lack of capacity keeps an unlisted key announced.
 func (a *Announcer) Sync(ctx context.Context, keys iter.Seq2[multihash.Multihash, error]) (SyncResult, error) {
 	return a.SyncKeys(ctx, keys, SyncOptions{AllowEmpty: true, AllowShrink: true, AddOnInputError: true, removesFirst: true})
 }
@@ -158,16 +158,16 @@ func (a *Announcer) runSync(ctx context.Context, options SyncOptions, inputErr *
 	return applied, err
 }
 
-// needsRemovalsFirst reports whether the result of a sync fits the node, and either options
-// ask for that order or its new keys do not fit beside those that it removes.
+// needsRemovalsFirst reports whether options ask for that order, or the result
+// of a sync fits the node and its new keys do not fit beside those that it removes.
 func (a *Announcer) needsRemovalsFirst(ctx context.Context, planned keystore.SyncResult, options SyncOptions) bool {
 	exceedsCapacity := func(keyCount int64) bool {
 		return keyCount > 0 && errors.Is(a.checkAdmission(ctx, int(keyCount)), ErrCapacity)
 	}
-	if planned.Removed == 0 || exceedsCapacity(planned.Added-planned.Removed) {
+	if planned.Removed == 0 {
 		return false
 	}
-	return options.removesFirst || a.store.Usage().Overloaded || exceedsCapacity(planned.Added)
+	return options.removesFirst || !exceedsCapacity(planned.Added-planned.Removed) && (a.store.Usage().Overloaded || exceedsCapacity(planned.Added))
 }
 
 // checkAdmission returns the error with which a provide of keyCount new keys would be refused.

@@ -29,3 +29,20 @@ func TestSyncRemovesBeforeItWaitsForTheBacklog(t *testing.T) {
 	}
 	require.NotContains(t, listKeys(t, node.Announcer), saved[0])
 }
+
+func TestSyncThatExceedsTheCapacityMakesItsRemovals(t *testing.T) {
+	node := startLimitedNode(t)
+	// An offline node refuses no call for its backlog.
+	waitUntil(t, func() bool { return keysweep.IsOffline(node.Announcer) })
+	saved := node.keySets[0]
+	require.NoError(t, node.Provide(t.Context(), saved...))
+	listed := streamKeys(slices.Concat(saved[1:], node.keySets[1]), nil)
+	_, err := node.SyncKeys(t.Context(), listed, keysweep.SyncOptions{})
+	require.ErrorIs(t, err, keysweep.ErrCapacity)
+	require.ElementsMatch(t, saved, listKeys(t, node.Announcer))
+
+	result, err := node.Sync(t.Context(), listed)
+	require.ErrorIs(t, err, keysweep.ErrCapacity)
+	require.EqualValues(t, 1, result.Removed)
+	require.ElementsMatch(t, saved[1:], listKeys(t, node.Announcer))
+}
