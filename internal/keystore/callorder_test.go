@@ -220,3 +220,36 @@ func TestAdditionsRunConcurrentlyButNotPastReplacement(t *testing.T) {
 		requireKeys(t, store, keys[:520])
 	})
 }
+
+func TestVersionIsThatOfTheAdditionThatStartedLast(t *testing.T) {
+	errInput := errors.New("input failed")
+	for _, test := range []struct {
+		earlierErr, laterErr error
+		expectedVersion      string
+	}{{nil, nil, "later"}, {errInput, nil, "later"}, {nil, errInput, ""}} {
+		runWithStore(t, func(t *testing.T, _ *faultyDisk, store *Store, keys [][]byte) {
+			addKeys := func(version string, start <-chan struct{}, added [][]byte, inputErr error) error {
+				_, err := store.PutDataset(t.Context(), "a", func(yield func([]byte, error) bool) {
+					<-start
+					if streamKeys(added)(yield); inputErr != nil {
+						yield(nil, inputErr)
+					}
+				}, DatasetOptions{Version: version})
+				return err
+			}
+			resume, immediately, earlierResult := make(chan struct{}), make(chan struct{}), make(chan error)
+			go func() { earlierResult <- addKeys("earlier", resume, keys[500:700], test.earlierErr) }()
+			synctest.Wait()
+			close(immediately)
+			require.Equal(t, test.laterErr, addKeys("later", immediately, keys[700:900], test.laterErr))
+			close(resume)
+			require.Equal(t, test.earlierErr, <-earlierResult)
+			var versions []string
+			for dataset, err := range store.ListDatasets() {
+				require.NoError(t, err)
+				versions = append(versions, dataset.Version)
+			}
+			require.Equal(t, []string{test.expectedVersion}, versions)
+		})
+	}
+}

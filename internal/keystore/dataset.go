@@ -32,7 +32,7 @@ type DatasetOptions struct {
 	Replace bool
 	// AllowEmpty accepts input without keys. Otherwise that returns ErrSyncEmpty.
 	AllowEmpty bool
-	// Version is stored with the dataset, if all of the input is saved.
+	// Version is stored with the dataset, if all of the input is saved and no later call has changed the dataset.
 	Version string
 	// Admit is called before each batch that has new keys. It may block, and may be nil.
 	Admit func(newKeyCount int) error
@@ -70,7 +70,7 @@ func (s *Store) PutDataset(ctx context.Context, name string, keys iter.Seq2[[]by
 }
 
 func (s *Store) addToDataset(ctx context.Context, ticket *nameTicket, keys iter.Seq2[[]byte, error], options DatasetOptions) (DatasetResult, error) {
-	w := &datasetWriter{store: s, name: ticket.name, options: options, access: newRevocableAccess(ctx, func() { s.datasetLocks.releaseTicket(ticket) })}
+	w := &datasetWriter{store: s, ticket: ticket, options: options, access: newRevocableAccess(ctx, func() { s.datasetLocks.releaseTicket(ticket) })}
 	defer w.access.release()
 	err := cmp.Or(ticket.waitForTurn(ctx), s.checkOpen())
 	if err == nil {
@@ -84,7 +84,7 @@ func (s *Store) replaceDataset(ctx context.Context, ticket *nameTicket, keys ite
 	if err != nil {
 		return DatasetResult{}, err
 	}
-	w := &datasetWriter{store: s, name: ticket.name, options: options, current: s.claimNewGeneration(), replaced: previous}
+	w := &datasetWriter{store: s, ticket: ticket, options: options, current: s.claimNewGeneration(), replaced: previous}
 	currentID := w.current.id
 	w.access = newRevocableAccess(ctx, func() { s.catalog.releaseID(currentID); unlock() })
 	defer w.access.release()
@@ -108,9 +108,9 @@ func (s *Store) claimNewGeneration() generation {
 // datasetWriter is one call of PutDataset.
 type datasetWriter struct {
 	store   *Store
-	name    string
+	ticket  *nameTicket
 	options DatasetOptions
-	// access covers the lock of name, and a replacement's claims of the generations.
+	// access covers the lock of ticket, and a replacement's claims of the generations.
 	access *revocableAccess
 	// current gets the keys. replaced becomes garbage with the last batch, unless it is zero.
 	current, replaced generation
@@ -147,11 +147,15 @@ func (w *datasetWriter) commitBatch(ctx context.Context, keys Page, isLast bool)
 			c.putRow(encodeManifest(next.id, next.chunkCount, positions))
 			next.chunkCount, next.keyCount = next.chunkCount+1, next.keyCount+uint64(len(positions))
 		}
-		if next.version = ""; isLast {
+		switch {
+		case w.ticket.isOvertaken.Load(): // The version is that of a later call.
+		case isLast:
 			next.version = w.options.Version
+		default:
+			next.version = ""
 		}
 		if isLast || !w.options.Replace {
-			next.name = w.name
+			next.name = w.ticket.name
 		}
 		if next != w.current || next.sequence == 0 {
 			next = c.replaceGeneration(w.current, next)
@@ -173,13 +177,13 @@ func (w *datasetWriter) commitBatch(ctx context.Context, keys Page, isLast bool)
 func (w *datasetWriter) submitBatch(ctx context.Context, r *request) error {
 	s := w.store
 	if !w.options.Replace {
-		found, unlock, err := s.lockDataset(ctx, s.batchLocks.enqueueWrite(w.name, false, nil))
+		found, unlock, err := s.lockDataset(ctx, s.batchLocks.enqueueWrite(w.ticket.name, false, nil))
 		if err != nil {
 			return err
 		}
 		defer unlock()
 		if w.current.id != 0 && found.id != w.current.id {
-			return fmt.Errorf("%w: the row of dataset %q was lost during the addition", ErrCorrupt, w.name)
+			return fmt.Errorf("%w: the row of dataset %q was lost during the addition", ErrCorrupt, w.ticket.name)
 		}
 		if w.current = found; found.id == 0 {
 			w.current = s.claimNewGeneration()
@@ -187,7 +191,11 @@ func (w *datasetWriter) submitBatch(ctx context.Context, r *request) error {
 		}
 	}
 	r.generation = w.current.id
-	return s.submitRequest(ctx, r)
+	err := s.submitRequest(ctx, r)
+	if err == nil {
+		w.ticket.overtakeEarlierTickets()
+	}
+	return err
 }
 
 // RemoveDataset drops the dataset name, and removes the keys that nothing else holds. Once its first

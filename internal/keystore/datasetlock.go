@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // ErrDatasetRemoved is returned by a PutDataset that a later RemoveDataset has cancelled.
@@ -27,6 +28,8 @@ type nameTicket struct {
 	// granted is closed, and isGranted set, once the ticket has the lock. nameLocks.mutex guards isGranted.
 	granted   chan struct{}
 	isGranted bool
+	// isOvertaken is set once a later ticket has committed, which only a shared one can.
+	isOvertaken atomic.Bool
 	// cancel is nil for a removal, and for a write that one has cancelled. nameLocks.mutex guards it.
 	cancel context.CancelCauseFunc
 }
@@ -84,6 +87,16 @@ func (l *nameLocks) releaseTicket(ticket *nameTicket) {
 		delete(l.queues, ticket.name)
 	}
 	grantTickets(queue)
+}
+
+// overtakeEarlierTickets sets isOvertaken on the tickets before t, which is in its queue.
+func (t *nameTicket) overtakeEarlierTickets() {
+	t.locks.mutex.Lock()
+	defer t.locks.mutex.Unlock()
+	queue := t.locks.queues[t.name]
+	for _, earlier := range queue[:slices.Index(queue, t)] {
+		earlier.isOvertaken.Store(true)
+	}
 }
 
 func (t *nameTicket) waitForTurn(ctx context.Context) error {
