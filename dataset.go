@@ -43,6 +43,9 @@ type DatasetOptions struct {
 	AllowEmpty bool
 	// Version is any text by which the caller later recognizes the input, such as a file's size and time.
 	Version string
+	// MaxReplacedKeys, unless nil, fails a replacement with ErrSyncShrink if the dataset has more keys after
+	// the earlier calls. It is read at the end of the input, so the input's iterator may set its value.
+	MaxReplacedKeys *int64
 }
 
 // DatasetResult counts what a call on a dataset changed.
@@ -81,7 +84,7 @@ func (a *Announcer) PutDataset(ctx context.Context, name string, keys iter.Seq2[
 		})
 		reserved := &reservation{announcer: a}
 		counts, err := a.store.PutDataset(ctx, name, input, keystore.DatasetOptions{
-			Replace: options.Replace, AllowEmpty: options.AllowEmpty, Version: options.Version, Release: reserved.release,
+			Replace: options.Replace, AllowEmpty: options.AllowEmpty, Version: options.Version, MaxReplacedKeys: options.MaxReplacedKeys, Release: reserved.release,
 			Admit: func(newKeyCount int) error {
 				if err := a.admitDatasetKeys(ctx, reserved, newKeyCount); err != nil {
 					return err

@@ -29,14 +29,14 @@ func formatDatasetRequest(name string, options keysweep.DatasetOptions) (method,
 func (c *Client) PutDataset(ctx context.Context, name string, keys keyinput.Stream, options keysweep.DatasetOptions) (keysweep.DatasetResult, error) {
 	method, path := formatDatasetRequest(name, options)
 	return repeatUpload(ctx, c, func(bool) (keysweep.DatasetResult, error) {
-		return streamKeys[keysweep.DatasetResult](ctx, c, method, path, keys)
+		return streamKeys[keysweep.DatasetResult](ctx, c, method, path, keys, func() string { return httpapi.FormatReplacementLimit(options.MaxReplacedKeys) })
 	})
 }
 
 // PutDatasetKeys is PutDataset for keys in memory. It reuses connections.
 func (c *Client) PutDatasetKeys(ctx context.Context, name string, keys []multihash.Multihash, options keysweep.DatasetOptions) (keysweep.DatasetResult, error) {
 	method, path := formatDatasetRequest(name, options)
-	return fetchJSON[keysweep.DatasetResult](ctx, c, method, path, encodeKeys(keys))
+	return fetchJSON[keysweep.DatasetResult](ctx, c, method, path, encodeKeys(keys, httpapi.FormatReplacementLimit(options.MaxReplacedKeys)))
 }
 
 // RemoveDataset succeeds once the node has removed the keys that only the dataset name held.

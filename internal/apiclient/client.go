@@ -72,20 +72,20 @@ func (c *Client) RemoveKeys(ctx context.Context, keys []multihash.Multihash) (ke
 }
 
 func postKeys[T any](ctx context.Context, client *Client, path string, keys []multihash.Multihash) (T, error) {
-	return fetchJSON[T](ctx, client, http.MethodPost, path, encodeKeys(keys))
+	return fetchJSON[T](ctx, client, http.MethodPost, path, encodeKeys(keys, ""))
 }
 
-func encodeKeys(keys []multihash.Multihash) io.Reader {
+func encodeKeys(keys []multihash.Multihash, lastLine string) io.Reader {
 	const typicalLineLength = 60
 	body := make([]byte, 0, len(keys)*typicalLineLength)
 	for _, key := range keys {
 		body = append(keyinput.AppendKey(body, key), '\n')
 	}
-	return bytes.NewReader(body)
+	return bytes.NewReader(append(body, lastLine...))
 }
 
-// streamKeys sends keys as the body of one request, and aborts it if they yield an error.
-func streamKeys[T any](ctx context.Context, c *Client, method, path string, keys keyinput.Stream) (T, error) {
+// streamKeys sends keys as the body of one request, and aborts it if they yield an error. getLastLine, unless nil, is called after the last key.
+func streamKeys[T any](ctx context.Context, c *Client, method, path string, keys keyinput.Stream, getLastLine func() string) (T, error) {
 	var reader sync.WaitGroup
 	if c.mayRepeatInput != nil {
 		defer reader.Wait() // The next attempt must not read keys at the same time.
@@ -103,6 +103,9 @@ func streamKeys[T any](ctx context.Context, c *Client, method, path string, keys
 				return yield(key, err)
 			})
 		})
+		if err == nil && getLastLine != nil {
+			_, err = io.Copy(bodyWriter, strings.NewReader(getLastLine()))
+		}
 		bodyWriter.CloseWithError(cmp.Or(err, ctx.Err()))
 	})
 	// net/http reports a broken connection only after its read of body returns, which idle input would prevent.

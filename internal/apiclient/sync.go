@@ -64,7 +64,7 @@ func (c *Client) sendSyncInput(ctx context.Context, id string, keys keyinput.Str
 			}
 		}
 	})
-	result, err := streamKeys[keysweep.SyncResult](ctx, c, http.MethodPost, "/v1/sync/input?id="+id, keys)
+	result, err := streamKeys[keysweep.SyncResult](ctx, c, http.MethodPost, "/v1/sync/input?id="+id, keys, nil)
 	if c.HasReplicas() && errors.Is(err, keysweep.ErrSyncStartLost) {
 		// The owner has lost and regained its lease while a proxy held the input.
 		err = fmt.Errorf("%w: %w", ErrStreamInterrupted, err)

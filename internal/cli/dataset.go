@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -68,7 +69,10 @@ func newDatasetWriteCommand(name, summary string, replaces bool) *cobra.Command 
 		}
 		keys := input.readKeys(progress)
 		if replaces && !allowShrink {
+			// The node repeats the check after the earlier calls for the dataset, which may still be running.
+			options.MaxReplacedKeys = new(int64(math.MaxInt64))
 			keys = input.readCheckedKeys(progress, func(keyCount int64, missing missingRoots) error {
+				*options.MaxReplacedKeys = keyCount
 				return checkReplacedDataset(command.Context(), client, args[0], keyCount, missing)
 			})
 		}

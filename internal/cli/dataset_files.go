@@ -25,8 +25,10 @@ type carFile struct {
 	// dataset is what the node had before the run, or zero.
 	dataset keysweep.Dataset
 	// keyCount is how many keys the dataset has after the run, as far as that is known.
-	keyCount  int64
-	hasFailed bool
+	keyCount int64
+	// heldKeyCount is the dataset's key count after this run has added the file's saved keys to it, or 0.
+	heldKeyCount int64
+	hasFailed    bool
 	// refusal is the error of the last write, if the node lacked the capacity or the disk space for it.
 	refusal error
 }

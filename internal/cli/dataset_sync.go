@@ -189,16 +189,15 @@ func (s *directorySync) checkShrinkage(files []*carFile, obsolete []keysweep.Dat
 			droppedCount += dataset.Keys
 		}
 	}
-	if len(files) > 0 && s.exceedsShrinkLimit(droppedCount, keptCount) {
+	if len(files) > 0 && !s.allowShrink && droppedCount > getMaxDroppedKeys(keptCount) {
 		return fmt.Errorf("%w: the missing files and blocks have %s, and the others %s",
 			exitError{keysweep.ErrSyncShrink, exitUsage}, formatCount(droppedCount, "key"), formatNumber(keptCount))
 	}
 	return nil
 }
 
-func (s *directorySync) exceedsShrinkLimit(droppedCount, keptCount int64) bool {
-	return !s.allowShrink && droppedCount > max(keptCount, minGuardedRemovals)
-}
+// getMaxDroppedKeys returns how many keys a file or the directory may lose without --allow-shrink, if keptCount stay.
+func getMaxDroppedKeys(keptCount int64) int64 { return max(keptCount, minGuardedRemovals) }
 
 func runConcurrently[T any](ctx context.Context, items []T, run func(context.Context, T) error) error {
 	workers, workerCtx := errgroup.WithContext(ctx)

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
@@ -16,12 +18,14 @@ import (
 // maxFileVersions bounds how often one run of "dataset sync" writes a file that is replaced meanwhile.
 const maxFileVersions = 3
 
+var errFileShrunk = errors.New("the file may be truncated")
+
 // fileError is an error of one file, which does not end the sync.
 type fileError struct{ error }
 
-// readFile returns the keys of file, and passes their count to onEnd. Each error is a fileError.
+// readFile returns the keys of file, and passes to onEnd their count and the most keys that they may replace. Each error is a fileError.
 // It ends with one if the file seems to be a truncated version of its dataset, so no replacement commits.
-func (s *directorySync) readFile(file *carFile, onRoot func(multihash.Multihash), onEnd func(keyCount int64)) keyinput.Stream {
+func (s *directorySync) readFile(file *carFile, onRoot func(multihash.Multihash), onEnd func(keyCount, maxReplacedKeys int64)) keyinput.Stream {
 	return func(yield func(multihash.Multihash, error) bool) {
 		var missingRootErr error
 		options := keyinput.Options{RootsOnly: s.rootsOnly, OnRoot: onRoot, OnMissingRoot: func(_ multihash.Multihash, err error) { missingRootErr = err }}
@@ -37,20 +41,20 @@ func (s *directorySync) readFile(file *carFile, onRoot func(multihash.Multihash)
 			}
 		}
 		keyCount := counter.keyCount
-		droppedCount := file.dataset.Keys - keyCount
-		if s.switchesToRoots(file) {
-			droppedCount = 0
+		maxReplacedKeys := keyCount + getMaxDroppedKeys(keyCount)
+		if s.allowShrink || s.switchesToRoots(file) {
+			maxReplacedKeys = math.MaxInt64
+		} else if missingRootErr != nil {
+			maxReplacedKeys = keyCount
 		}
 		counts := describeShrink(keyCount, file.dataset.Keys)
 		switch {
 		case isEmpty: // A CAR file may have only identity blocks, but a file without any block is probably incomplete.
 			yield(nil, fileError{keysweep.ErrSyncEmpty})
-		case s.exceedsShrinkLimit(droppedCount, keyCount):
-			yield(nil, fileError{fmt.Errorf("the file may be truncated: %s", counts)})
-		case missingRootErr != nil && droppedCount > 0 && !s.allowShrink:
-			yield(nil, fileError{fmt.Errorf("%w: %s", missingRootErr, counts)})
+		case file.dataset.Keys > maxReplacedKeys:
+			yield(nil, fileError{fmt.Errorf("%w: %s", cmp.Or(missingRootErr, errFileShrunk), counts)})
 		case onEnd != nil:
-			onEnd(keyCount)
+			onEnd(keyCount, maxReplacedKeys)
 		}
 	}
 }
@@ -65,7 +69,7 @@ func (s *directorySync) countKeys(ctx context.Context, file *carFile) error {
 	if len(file.name) > keysweep.MaxNameLength {
 		return s.handleFileError(file, fmt.Errorf("%w: name has %d bytes, must have at most %d", keysweep.ErrInvalidName, len(file.name), keysweep.MaxNameLength))
 	}
-	for _, err := range s.readFile(file, nil, func(keyCount int64) { file.keyCount = keyCount }) {
+	for _, err := range s.readFile(file, nil, func(keyCount, _ int64) { file.keyCount = keyCount }) {
 		if err != nil || ctx.Err() != nil {
 			return s.handleFileError(file, err)
 		}
@@ -127,9 +131,10 @@ func (s *directorySync) writeDataset(ctx context.Context, file *carFile) error {
 
 func (s *directorySync) sendFile(ctx context.Context, file *carFile) (result keysweep.DatasetResult, err error) {
 	var roots rootList
+	var maxReplacedKeys int64
 	keys := func(yield func(multihash.Multihash, error) bool) {
 		roots = nil
-		s.readFile(file, roots.addRoot, nil)(yield)
+		s.readFile(file, roots.addRoot, func(_, limit int64) { maxReplacedKeys = max(limit, file.heldKeyCount) })(yield)
 	}
 	var buffered []multihash.Multihash
 	for key, err := range keys {
@@ -139,13 +144,16 @@ func (s *directorySync) sendFile(ctx context.Context, file *carFile) (result key
 			break
 		}
 	}
-	options := keysweep.DatasetOptions{Replace: true, Version: file.version, AllowEmpty: true}
+	// The node repeats the guard, because another call may have written the dataset since it was listed.
+	options := keysweep.DatasetOptions{Replace: true, Version: file.version, AllowEmpty: true, MaxReplacedKeys: &maxReplacedKeys}
 	if len(buffered) > maxBufferedKeys {
 		result, err = allowRereads(s.client, &input{arguments: []string{file.path}}, s.progress).PutDataset(ctx, file.name, keys, options)
 	} else {
 		result, err = s.client.PutDatasetKeys(ctx, file.name, buffered, options)
 	}
-	if err == nil && result.Added > 0 && len(roots) > 0 {
+	if errors.Is(err, keysweep.ErrSyncShrink) {
+		err = fileError{addClientHint(err)}
+	} else if err == nil && result.Added > 0 && len(roots) > 0 {
 		err = s.client.Prioritize(ctx, roots)
 	}
 	return result, err
@@ -179,17 +187,17 @@ func (s *directorySync) holdSavedKeys(ctx context.Context, file *carFile) error 
 			batch = append(batch, key)
 		}
 		if err == nil && len(batch) == maxBufferedKeys {
-			err, batch = s.addSavedKeys(ctx, file.name, batch), nil
+			err, batch = s.addSavedKeys(ctx, file, batch), nil
 		}
 		if err != nil {
 			return s.handleFileError(file, err)
 		}
 	}
-	return s.handleFileError(file, s.addSavedKeys(ctx, file.name, batch))
+	return s.handleFileError(file, s.addSavedKeys(ctx, file, batch))
 }
 
-// addSavedKeys adds the saved ones of keys to the dataset name. It finds them by bisection, because the node only counts them.
-func (s *directorySync) addSavedKeys(ctx context.Context, name string, keys []multihash.Multihash) error {
+// addSavedKeys adds the saved ones of keys to the dataset of file. It finds them by bisection, because the node only counts them.
+func (s *directorySync) addSavedKeys(ctx context.Context, file *carFile, keys []multihash.Multihash) error {
 	if len(keys) == 0 {
 		return nil
 	}
@@ -197,11 +205,12 @@ func (s *directorySync) addSavedKeys(ctx context.Context, name string, keys []mu
 	if err != nil || counts.Absent >= int64(len(keys)) {
 		return err
 	} else if counts.Absent == 0 {
-		_, err := s.client.PutDatasetKeys(ctx, name, keys, keysweep.DatasetOptions{})
+		result, err := s.client.PutDatasetKeys(ctx, file.name, keys, keysweep.DatasetOptions{})
+		file.heldKeyCount = max(file.heldKeyCount, result.Keys)
 		return err
 	}
-	if err := s.addSavedKeys(ctx, name, keys[:len(keys)/2]); err != nil {
+	if err := s.addSavedKeys(ctx, file, keys[:len(keys)/2]); err != nil {
 		return err
 	}
-	return s.addSavedKeys(ctx, name, keys[len(keys)/2:])
+	return s.addSavedKeys(ctx, file, keys[len(keys)/2:])
 }

@@ -2,9 +2,11 @@ package cli
 
 import (
 	"context"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/multiformats/go-multihash"
@@ -72,4 +74,62 @@ func TestUnverifiedNodeJudgesCARWithoutItsRootByItsKeys(t *testing.T) {
 	requireResult(t, runCommand(t, "", "sync", part), exitUsage, "has that root saved")
 	node.UpdateKeys(keys[1:2], keys[:1])
 	requireResult(t, runCommand(t, "", "sync", part), 0, "added 3")
+}
+
+// listingObserver calls afterListing at the end of each listing of the datasets.
+type listingObserver struct {
+	*keysweep.Announcer
+	afterListing func()
+}
+
+func (n listingObserver) Datasets(ctx context.Context) iter.Seq2[keysweep.Dataset, error] {
+	return func(yield func(keysweep.Dataset, error) bool) {
+		defer n.afterListing()
+		n.Announcer.Datasets(ctx)(yield)
+	}
+}
+
+func TestShrinkGuardsCountTheKeysOfEarlierCalls(t *testing.T) {
+	keys := apitest.NewKeys(minGuardedRemovals + 10)
+	part, shortFile := writeCARWithoutRoot(t, keys[:5]), filepath.Join(t.TempDir(), "part.car")
+	apitest.WriteCAR(t, shortFile, keys[:5], 1, true)
+	for name, test := range map[string]struct {
+		arguments       []string
+		earlierKeyCount int
+		isRefused       bool
+	}{
+		"replace without root":           {[]string{"replace", "part.car", part}, 5, true},
+		"replace with as many keys":      {[]string{"replace", "part.car", part}, 4, false},
+		"sync without root":              {[]string{"sync", "--prefix", "cars/", filepath.Dir(part)}, 5, true},
+		"sync of a short file":           {[]string{"sync", "--prefix", "cars/", filepath.Dir(shortFile)}, minGuardedRemovals + 6, true},
+		"sync within the guard":          {[]string{"sync", "--prefix", "cars/", filepath.Dir(shortFile)}, minGuardedRemovals + 5, false},
+		"sync that may shrink a dataset": {[]string{"sync", "--allow-shrink", "--prefix", "cars/", filepath.Dir(part)}, len(keys), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node, datasetName := apitest.StartAnnouncer(t, nil), "cars/part.car"
+			if test.arguments[0] == "replace" {
+				datasetName = test.arguments[1]
+			}
+			// The earlier call has its turn when the command starts, and commits only after the command has listed the datasets.
+			hasTurn, isListed, earlierResult := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+			serveFakeNode(t, listingObserver{node, sync.OnceFunc(func() { close(isListed) })})
+			go func() {
+				_, err := node.PutDataset(t.Context(), datasetName, func(yield func(multihash.Multihash, error) bool) {
+					close(hasTurn)
+					<-isListed
+					keyinput.NewStream(keys[:test.earlierKeyCount]...)(yield)
+				}, keysweep.DatasetOptions{})
+				earlierResult <- err
+			}()
+			<-hasTurn
+			result := runCommand(t, "", append([]string{"dataset"}, test.arguments...)...)
+			require.NoError(t, <-earlierResult)
+			if test.isRefused {
+				requireResult(t, result, exitUsage, "may be truncated", "--allow-shrink")
+				requireNodeKeys(t, node, keys[:test.earlierKeyCount])
+			} else {
+				requireResult(t, result, 0)
+			}
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"iter"
+	"math"
 	"net/http"
 	"net/url"
 	"strings"
@@ -95,7 +96,9 @@ func (c catalogServer) handlePutDataset(w http.ResponseWriter, r *http.Request) 
 	if err := parseParameters(r, map[string]*string{"name": &name, "version": &options.Version}, map[string]*bool{"allow_empty": &options.AllowEmpty}); err != nil {
 		return err
 	}
-	return c.uploads.runUpload(w, r, name, func(ctx context.Context, keys keyinput.Stream) error {
+	options.MaxReplacedKeys = new(int64(math.MaxInt64))
+	inputOptions := keyinput.Options{OnComment: func(text string) { parseReplacementLimit(text, options.MaxReplacedKeys) }}
+	return c.uploads.runUpload(w, r, name, inputOptions, func(ctx context.Context, keys keyinput.Stream) error {
 		result, err := c.catalog.PutDataset(ctx, name, keys, options)
 		if err != nil {
 			return err

@@ -27,7 +27,7 @@ type datasetUploads struct {
 
 // runUpload calls write with the keys of r. write reads them once the earlier calls for the dataset name have ended.
 // The upload takes its permit only then, so that waiting for one does not change the order of calls.
-func (u *datasetUploads) runUpload(w http.ResponseWriter, r *http.Request, name string, write func(context.Context, keyinput.Stream) error) error {
+func (u *datasetUploads) runUpload(w http.ResponseWriter, r *http.Request, name string, options keyinput.Options, write func(context.Context, keyinput.Stream) error) error {
 	ctx, cancel := context.WithCancelCause(r.Context())
 	defer cancel(nil)
 	timeout := queueTimeout
@@ -57,7 +57,7 @@ func (u *datasetUploads) runUpload(w http.ResponseWriter, r *http.Request, name 
 		}
 		leaveQueue()
 		u.active.Store(body, name)
-		readBodyKeys(r, body)(yield)
+		readBodyKeysWithOptions(r, body, options)(yield)
 	})
 	if errors.Is(err, context.Canceled) && ctx.Err() != nil {
 		return context.Cause(ctx)

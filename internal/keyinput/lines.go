@@ -41,7 +41,7 @@ func ReadText(input io.Reader, options Options) Stream {
 		defer lineReaders.Put(buffered)
 		defer buffered.Reset(nil)
 		buffered.Reset(input)
-		var parser listParser
+		parser := listParser{onComment: options.OnComment}
 		text, err := openGzip(buffered)
 		if text == nil {
 			text = buffered

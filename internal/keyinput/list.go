@@ -46,6 +46,8 @@ type listParser struct {
 	lineNumber int
 	hasKey     bool
 	ignored    IgnoredLines
+	// onComment may be nil.
+	onComment func(text string)
 	// header describes the last line without a CID above the first key.
 	header struct {
 		// err applies if the line turns out to be a row that lacks its key.
@@ -119,6 +121,8 @@ func (p *listParser) parseText(text string) (multihash.Multihash, error) {
 		return nil, nil
 	case !isComment:
 		return findKey(text)
+	case p.onComment != nil:
+		p.onComment(comment)
 	}
 	if _, err := findKey(comment); errors.Is(err, errNoKey) {
 		return nil, nil

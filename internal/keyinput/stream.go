@@ -39,6 +39,8 @@ type Options struct {
 	OnMissingRoot func(root multihash.Multihash, err error)
 	// OnProgress is called with the number of further bytes that were read or skipped.
 	OnProgress func(byteCount int64)
+	// OnComment is called with what follows the "#" of each comment line.
+	OnComment func(text string)
 	// OnIgnoredLines is called at the end of a text that has such lines.
 	OnIgnoredLines func(IgnoredLines)
 }

@@ -34,6 +34,8 @@ type DatasetOptions struct {
 	AllowEmpty bool
 	// Version is stored with the dataset, if all of the input is saved and no later call has changed the dataset.
 	Version string
+	// MaxReplacedKeys, unless nil, is read at the end of a replacement's input. If the dataset has more keys, the call fails with ErrSyncShrink.
+	MaxReplacedKeys *int64
 	// Admit is called before each batch that has new keys. It may block, and may be nil.
 	Admit func(newKeyCount int) error
 	// Release is called once each batch is saved or has failed. It may be nil.
@@ -133,6 +135,9 @@ func (w *datasetWriter) writeKeys(ctx context.Context, keys iter.Seq2[[]byte, er
 	}
 	if batch.Len() == 0 && !w.options.AllowEmpty {
 		return ErrSyncEmpty
+	}
+	if limit, keyCount := w.options.MaxReplacedKeys, int64(w.replaced.keyCount); limit != nil && keyCount > *limit {
+		return fmt.Errorf("%w: the dataset has %d keys after the earlier calls, and the input may replace at most %d", ErrSyncShrink, keyCount, *limit)
 	}
 	return w.commitBatch(ctx, batch, true)
 }
