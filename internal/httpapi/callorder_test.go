@@ -18,6 +18,7 @@ import (
 
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/apitest"
+	"github.com/keysweep/keysweep/internal/expectfail"
 	"github.com/keysweep/keysweep/internal/keyinput"
 	"github.com/keysweep/keysweep/internal/keystore"
 )
@@ -222,5 +223,23 @@ func TestUploadWithLongWaitHeaderOutlastsSlowReplacement(t *testing.T) {
 		}
 		require.Equal(t, 200, server.readStatus(slow))
 		require.Equal(t, 200, server.readStatus(waiting))
+	})
+}
+
+func TestPausedUploadIsNotAbortedBesideReplacement(t *testing.T) {
+	node := &datasetNode{}
+	runWithPipeServer(t, node, func(t *testing.T, server *pipeServer) {
+		node.openStore(t)
+		paused, statuses := server.postKeys("/v1/dataset?name=a", 1, 1), make(chan int, 1)
+		go func() { statuses <- server.readStatus(paused) }()
+		replacement := server.sendText(formatRequest("PUT /v1/dataset?name=a", "secret", "bafkqaaa\n", 0))
+		time.Sleep((batchIdleTimeout + queueTimeout) / 2)
+		_, _ = io.WriteString(paused, "\n") // An aborted upload has closed the connection.
+		var violation error
+		if status := <-statuses; status != 200 {
+			violation = fmt.Errorf("the paused addition got status %d", status)
+		}
+		require.Equal(t, 200, server.readStatus(replacement))
+		expectfail.Check(t, "CALL-19", violation)
 	})
 }
