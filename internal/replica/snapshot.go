@@ -44,7 +44,7 @@ type snapshotFile struct {
 }
 
 type chunk struct {
-	// Name starts with the index of the snapshot that uploaded the chunk, so no name is used again after it was pruned.
+	// Name starts with the index of the snapshot that uploaded the chunk, so no name is used again after it was pruned. It ends with SHA256.
 	Name   string `json:"name"`
 	SHA256 string `json:"sha256"`
 }
@@ -82,7 +82,7 @@ func (r *Replica) readSnapshot(ctx context.Context, h history) (snapshot, error)
 	return snapshot{}, failure
 }
 
-// uploader writes the snapshots of one open store. Each uploads only the chunks that the previous one lacks.
+// uploader writes the snapshots of one open store. Each uploads only the chunks that the previous one and interrupted ones lack.
 type uploader struct {
 	*Replica
 	history  history
@@ -113,8 +113,12 @@ func (u *uploader) uploadSnapshot(ctx context.Context, at position) (next snapsh
 	if err := next.addDirectory(exported, "."); err != nil {
 		return next, err
 	}
+	unpublished, err := u.listUnpublishedChunks(ctx)
+	if err != nil {
+		return next, err
+	}
 	uploaded := map[string]chunk{}
-	for _, file := range reusable {
+	for _, file := range append([]snapshotFile{{Chunks: unpublished}}, reusable...) {
 		for _, existing := range file.Chunks {
 			uploaded[existing.SHA256] = existing
 		}
@@ -213,7 +217,7 @@ func (u *uploader) uploadFile(ctx context.Context, root durable.Directory, file 
 		digest := computeDigest(content)
 		next, isUploaded := uploaded[digest]
 		if !isUploaded {
-			next = chunk{Name: fmt.Sprintf("%s-%d", namePrefix, len(file.Chunks)), SHA256: digest}
+			next = chunk{Name: fmt.Sprintf("%s-%d-%s", namePrefix, len(file.Chunks), digest), SHA256: digest}
 			if err := u.client.createObjectWithin(ctx, u.history.getPrefix(chunkObjects)+next.Name, content, bulkRequestTimeout); err != nil {
 				return err
 			}
