@@ -11,6 +11,9 @@ import (
 	"github.com/keysweep/keysweep/internal/keystore/commitlog"
 )
 
+// checkpointSpareBytes holds a checkpoint with maxTerms terms.
+const checkpointSpareBytes = 16 << 10
+
 // checkpoint is the content of the file CHECKPOINT.
 type checkpoint struct {
 	// End is the commit up to which the log must be intact.
@@ -63,6 +66,25 @@ func (f *checkpointFile) read(version int) error {
 
 // update durably replaces the checkpoint by a changed copy. Its first call completes a new store, or migrates one of format 1.
 func (f *checkpointFile) update(change func(*checkpoint)) error {
+	return f.updateWith(f.root.WriteFile, change)
+}
+
+// updateReplication is update for a change without which the node cannot start. It also works on a full disk.
+func (f *checkpointFile) updateReplication(change func(Replication) Replication) error {
+	return f.updateWith(f.root.WriteFileWithSpare, func(next *checkpoint) { next.Replication = change(next.Replication) })
+}
+
+// allocateSpare prepares updateReplication for a full disk.
+func (f *checkpointFile) allocateSpare() error {
+	f.lock.acquire()
+	defer f.lock.release()
+	return f.root.AllocateSpare(checkpointName, checkpointSpareBytes)
+}
+
+// fileWriter atomically and durably replaces the file name.
+type fileWriter func(name string, content []byte) error
+
+func (f *checkpointFile) updateWith(writeFile fileWriter, change func(*checkpoint)) error {
 	f.lock.acquire()
 	defer f.lock.release()
 	if f.isClosed {
@@ -70,7 +92,7 @@ func (f *checkpointFile) update(change func(*checkpoint)) error {
 	}
 	next := *f.current.Load()
 	change(&next)
-	if err := writeCheckpoint(f.root, &next, !f.hasFormat.Load()); err != nil {
+	if err := writeCheckpointWith(writeFile, &next, !f.hasFormat.Load()); err != nil {
 		return err
 	}
 	f.current.Store(&next)
@@ -85,12 +107,16 @@ func (f *checkpointFile) close() {
 }
 
 func writeCheckpoint(root durable.Directory, content *checkpoint, writesFormat bool) error {
+	return writeCheckpointWith(root.WriteFile, content, writesFormat)
+}
+
+func writeCheckpointWith(writeFile fileWriter, content *checkpoint, writesFormat bool) error {
 	payload, err := json.Marshal(content)
 	if err == nil {
-		err = root.WriteFile(checkpointName, base.EncodeRecord(payload, 0))
+		err = writeFile(checkpointName, base.EncodeRecord(payload, 0))
 	}
 	if err == nil && writesFormat {
-		err = root.WriteFile(formatFile, fmt.Appendf(nil, formatLine, formatVersion))
+		err = writeFile(formatFile, fmt.Appendf(nil, formatLine, formatVersion))
 	}
 	if err != nil {
 		return fmt.Errorf("write checkpoint: %w", err)

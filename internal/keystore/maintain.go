@@ -170,6 +170,9 @@ func (m *maintainer) recoverLog() error {
 // It must not wait for the whole reserve, because a used spare blocks the calls that shrink the store.
 func (m *maintainer) allocateSpares() {
 	if s := m.store; !s.log.HasSpares() && !s.isFreeSpaceBelow(s.computeRemovalReserve()+s.log.GetSpareBytes()) {
+		if s.GetReplication().History != "" {
+			_ = s.checkpoint.allocateSpare() // Only a start on a full disk needs it, and the next Open retries.
+		}
 		s.commitLock.acquire()
 		defer s.commitLock.release()
 		_ = s.log.AllocateSpares() // The log works without them, and the next call retries.

@@ -88,6 +88,9 @@ func (s *Store) SetHistory(history string) error {
 	if err := s.WriteState(map[string][]byte{syncMarkerName: nil}); err != nil {
 		return err
 	}
+	if err := s.checkpoint.allocateSpare(); err != nil {
+		return err
+	}
 	return s.checkpoint.update(func(next *checkpoint) {
 		lineage := next.Replication.Lineage
 		if last := s.GetLastCommit(); last > 0 && lineage.FindWriter(last) == 0 {
@@ -111,7 +114,7 @@ func (s *Store) markDetached() error {
 	if !current.IsDetached {
 		detached.IsDetached, detached.DetachedAt = true, s.GetLastCommit()
 	}
-	err := s.checkpoint.update(func(next *checkpoint) { next.Replication = detached })
+	err := s.checkpoint.updateReplication(func(Replication) Replication { return detached })
 	if err != nil && current.IsDetached {
 		// A full disk must not prevent the start. The next checkpoint has the term.
 		s.checkpoint.current.Load().Replication = detached

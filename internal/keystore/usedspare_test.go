@@ -10,9 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/keysweep/keysweep/internal/durable"
-	"github.com/keysweep/keysweep/internal/expectfail"
 )
 
 func TestShrinkingSyncUsesReserveAfterSpareWasUsed(t *testing.T) {
@@ -55,14 +52,10 @@ func TestReplicatedStoreDetachesOnFullDisk(t *testing.T) {
 			return operation.Kind == errorfs.OpCreate && !hasSpace.Load()
 		})
 		store, err := Open(testPath, Options{FS: disk, limits: tinyLimits})
-		expectfail.Check(t, "BUCKET-26", err)
-		if err != nil {
-			require.True(t, durable.IsFull(err), err)
-			spareNames, err := disk.List(disk.PathJoin(testPath, "spare"))
-			require.NoError(t, err)
-			require.Len(t, spareNames, 4)
-			return
-		}
+		require.NoError(t, err)
+		spareNames, err := disk.List(disk.PathJoin(testPath, "spare"))
+		require.NoError(t, err)
+		require.Len(t, spareNames, 4)
 		t.Cleanup(func() { require.NoError(t, store.Close()) })
 		saved, _, err := ReadReplication(disk, testPath)
 		require.NoError(t, err)
