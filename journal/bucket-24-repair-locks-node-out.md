@@ -9,8 +9,8 @@
 **Fix.** The checkpoint records up to which commit only `repair` has written since the disk was detached. The comparison skips those commits, so the bucket restores the disk.
 A later tester showed that a replaced checkpoint still caused the exit. It now records its commit, and a disk that is still there is restored and kept, as without the repair.
 
-**Limit.** If `repair` is killed after a salvage, the node still refuses the disk, and names the remedy.
+That record was written at the end, so a `repair` that was killed after a salvage still caused the exit. It now marks its start, and the next open completes the record.
 
-**Cost.** Two fields in `CHECKPOINT`, which earlier builds ignore.
+**Cost.** Four fields in `CHECKPOINT`, which earlier builds ignore.
 
-**Tests.** `TestRepairedDiskIsRestoredUnlessItTookCalls`, `TestDiskWithRepairedCheckpointIsRestoredUnlessItTookCalls`.
+**Tests.** `TestRepairedDiskIsRestoredUnlessItTookCalls`, `TestDiskWithRepairedCheckpointIsRestoredUnlessItTookCalls`, `TestDiskOfKilledRepairIsRestoredUnlessItTookCalls`.

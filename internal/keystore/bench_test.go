@@ -116,7 +116,7 @@ func BenchmarkCompaction(b *testing.B) {
 	store := openFilledStore(b)
 	require.NoError(b, store.Close())
 	store = newStore(store.root.Path, Options{})
-	require.NoError(b, store.openFiles())
+	require.NoError(b, store.openFiles(false))
 	store.workers.Go(store.runCommitter) // The benchmark replaces the maintainer.
 	defer store.Close()
 	iteration, rowCount := 0, int64(0)

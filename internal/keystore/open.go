@@ -37,7 +37,7 @@ const (
 // Open locks and opens the store in path, and creates it if needed. If it refuses a store, it has changed none of its files.
 func Open(path string, options Options) (*Store, error) {
 	s := newStore(path, options)
-	if err := s.openFiles(); err != nil {
+	if err := s.openFiles(options.isRepair); err != nil {
 		return nil, fmt.Errorf("open keystore %s: %w", path, err)
 	}
 	s.updateGauges()
@@ -109,7 +109,7 @@ func (s *Store) lockDirectory() (err error) {
 	return nil
 }
 
-func (s *Store) openFiles() error {
+func (s *Store) openFiles(isRepair bool) error {
 	if isRepairInterrupted(s.root) {
 		return fmt.Errorf("%w: a repair was interrupted", ErrCorrupt)
 	}
@@ -122,6 +122,9 @@ func (s *Store) openFiles() error {
 	err := s.recoverStore()
 	if err == nil {
 		err = s.markDetached()
+	}
+	if err == nil {
+		err = s.markRepair(isRepair)
 	}
 	if err != nil {
 		return errors.Join(err, s.closeFiles(), s.lock.Close())

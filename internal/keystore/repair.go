@@ -56,11 +56,11 @@ func Repair(ctx context.Context, path string, options Options, acceptsLoss bool)
 
 // verifyStore opens the store, reads every table, which salvages damaged blocks, and tests that it can write.
 func (r *RepairResult) verifyStore(ctx context.Context, path string, options Options, acceptsLoss bool) error {
+	options.isRepair = true
 	store, err := Open(path, options)
 	if err != nil {
 		return err
 	}
-	initialCommit := store.GetLastCommit()
 	if err = store.VerifyTables(ctx); err != nil && durable.IsDataLoss(err) && !errors.Is(err, ErrDiskFull) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
@@ -72,7 +72,7 @@ func (r *RepairResult) verifyStore(ctx context.Context, path string, options Opt
 		err = store.acceptLoss(ctx)
 	}
 	r.Keys = store.Usage().Keys
-	return errors.Join(err, store.markRepairCommits(initialCommit), store.Close())
+	return errors.Join(err, store.markRepair(false), store.Close())
 }
 
 // VerifyTables reads every block. A scan alone would miss those without a saved key.

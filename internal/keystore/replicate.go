@@ -47,8 +47,11 @@ type Replication struct {
 	// RepairedUpTo, if above DetachedAt, is the last of the commits directly after DetachedAt that Repair made.
 	RepairedUpTo Sequence `json:"repaired_up_to,omitempty"`
 	// LostAt is the last commit of the Repair that replaced an unreadable checkpoint, and with it the other fields, or 0.
-	LostAt  Sequence `json:"lost_at,omitempty"`
-	Lineage Lineage  `json:"lineage,omitempty"`
+	LostAt Sequence `json:"lost_at,omitempty"`
+	// IsRepairing tells that all commits after RepairStart are those of a Repair, which runs or was killed. Open clears it.
+	IsRepairing bool     `json:"repairing,omitempty"`
+	RepairStart Sequence `json:"repair_start,omitempty"`
+	Lineage     Lineage  `json:"lineage,omitempty"`
 }
 
 // SkipRepairCommits returns the commit with which a store that ends at last compares to its history.
@@ -59,16 +62,32 @@ func (r Replication) SkipRepairCommits(last Sequence) Sequence {
 	return last
 }
 
-// markRepairCommits records that the commits after previous are of Repair, unless a call has made one since the store was detached.
-func (s *Store) markRepairCommits(previous Sequence) error {
-	current, last := s.GetReplication(), s.GetLastCommit()
-	if last > previous && current.LostAt > 0 && current.LostAt == previous {
-		return s.checkpoint.update(func(next *checkpoint) { next.Replication.LostAt = last })
+// finishRepair returns r after a Repair that has ended at the commit last, or was killed there. It records
+// the commits since RepairStart as those of Repair, unless a call has made one since the store was detached.
+func (r Replication) finishRepair(last Sequence) Replication {
+	switch {
+	case !r.IsRepairing || last <= r.RepairStart:
+	case r.LostAt > 0 && r.LostAt == r.RepairStart:
+		r.LostAt = last
+	case r.IsDetached && r.SkipRepairCommits(r.RepairStart) <= r.DetachedAt:
+		r.RepairedUpTo = last
 	}
-	if !current.IsDetached || last == previous || current.SkipRepairCommits(previous) > current.DetachedAt {
+	r.IsRepairing, r.RepairStart = false, 0
+	return r
+}
+
+// markRepair durably ends the previous Repair of a replicated store, and with isRepairing starts one.
+func (s *Store) markRepair(isRepairing bool) error {
+	current, last := s.GetReplication(), s.GetLastCommit()
+	if isRepairing = isRepairing && (current.History != "" || current.LostAt > 0); !isRepairing && !current.IsRepairing {
 		return nil
 	}
-	return s.checkpoint.update(func(next *checkpoint) { next.Replication.RepairedUpTo = last })
+	return s.checkpoint.updateReplication(func(next Replication) Replication {
+		if next = next.finishRepair(last); isRepairing {
+			next.IsRepairing, next.RepairStart = true, last
+		}
+		return next
+	})
 }
 
 // ReadReplication returns the Replication of the closed store in path, and a commit that the store has had. It reads only the checkpoint.
@@ -76,7 +95,8 @@ func ReadReplication(fs vfs.FS, path string) (Replication, Sequence, error) {
 	file := checkpointFile{root: durable.Directory{FS: fs, Path: path}}
 	file.current.Store(new(checkpoint))
 	err := file.read(formatVersion)
-	return file.current.Load().Replication, file.current.Load().Commit, err
+	saved := file.current.Load()
+	return saved.Replication.finishRepair(saved.Commit), saved.Commit, err
 }
 
 // GetReplication returns the store's Replication.

@@ -54,6 +54,8 @@ type Options struct {
 	// Replicator may be nil.
 	Replicator Replicator
 
+	// isRepair tells that Repair makes all commits.
+	isRepair bool
 	// limits replaces defaultLimits in tests.
 	limits limits
 }
