@@ -36,7 +36,10 @@ func (l Lineage) FindWriter(commit Sequence) uint64 {
 	return 0
 }
 
-// AppendTerms durably extends the store's lineage. It precedes the first commit of terms.
+// AppendTerms durably extends the store's lineage. It precedes the first commit of terms, and works on a full disk.
 func (s *Store) AppendTerms(terms ...Term) error {
-	return s.checkpoint.update(func(next *checkpoint) { next.Replication.Lineage = next.Replication.Lineage.AppendTerms(terms...) })
+	return s.checkpoint.updateReplication(func(next Replication) Replication {
+		next.Lineage = next.Lineage.AppendTerms(terms...)
+		return next
+	})
 }

@@ -20,6 +20,9 @@ import (
 // stateFile is the name of the state in a data directory.
 const stateFile = "ownership"
 
+// stateSpareBytes holds a state with maxLineageCount lineages.
+const stateSpareBytes = 4 << 10
+
 // Cause is why a node is stale. It is empty for a node that is not.
 type Cause string
 
@@ -96,7 +99,7 @@ func readState(directory durable.Directory, peerID string) (state, error) {
 func (s state) write(directory durable.Directory) error {
 	payload, err := json.Marshal(s)
 	if err == nil {
-		err = directory.WriteFile(stateFile, base.EncodeRecord(payload, 0))
+		err = directory.WriteFileWithSpare(stateFile, base.EncodeRecord(payload, 0))
 	}
 	if err != nil {
 		return fmt.Errorf("write ownership state: %w", err)
@@ -112,6 +115,8 @@ func ReadVersion(directory durable.Directory, peerID string) (Version, Cause, er
 
 // MarkBehind records that another machine owns peerID. The stopped node in directory is then stale at any start without a Lease.
 func MarkBehind(directory durable.Directory, peerID string) error {
+	// Taking the lease clears the mark, also on a disk that has become full. Without the spare, that waits for space.
+	_ = directory.AllocateSpare(stateFile, stateSpareBytes)
 	return saveCause(directory, peerID, CauseBehind)
 }
 

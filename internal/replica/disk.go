@@ -115,8 +115,17 @@ func (f *follower) findDiskEntry(ctx context.Context) error {
 }
 
 // applyPending writes the entries up to f.complete, and all commits that were read, to the disk.
-// If the disk is full and f.mayContinueTerm, the state entries stay pending and f.applied does not advance.
-func (f *follower) applyPending(ctx context.Context) (err error) {
+func (f *follower) applyPending(ctx context.Context) error {
+	return f.applyChanges(ctx, f.mayContinueTerm())
+}
+
+// applyChanges is applyPending. With acceptsFullDisk, a full disk takes the commits
+// in a spare segment, the state entries stay pending, and f.applied does not advance.
+func (f *follower) applyChanges(ctx context.Context, acceptsFullDisk bool) (err error) {
+	markErr := f.markBehind()
+	if markErr != nil && (!acceptsFullDisk || !durable.IsFull(markErr)) {
+		return markErr
+	}
 	if lineage := f.store.GetReplication().Lineage; !slices.Equal(lineage.AppendTerms(f.pending.terms...), lineage) {
 		if err := f.store.AppendTerms(f.pending.terms...); err != nil {
 			return err
@@ -126,7 +135,8 @@ func (f *follower) applyPending(ctx context.Context) (err error) {
 	if len(f.pending.records) > 0 {
 		// Recovery replays the records, so a standby needs to know nothing about their content.
 		f.closeStore()
-		if err := keystore.AppendRecords(f.config.Directory.FS, f.config.Directory.Join(keystoreDirectory), f.diskCommit, f.pending.records, f.mayContinueTerm()); err != nil {
+		if err := keystore.AppendRecords(f.config.Directory.FS, f.config.Directory.Join(keystoreDirectory), f.diskCommit, f.pending.records, acceptsFullDisk); err != nil {
+			f.reopenUnchangedStore()
 			return err
 		}
 		f.pending.records = nil
@@ -144,15 +154,26 @@ func (f *follower) applyPending(ctx context.Context) (err error) {
 		for name, value := range f.pending.ledger {
 			entries[name] = value
 		}
-		if err := f.store.WriteState(entries); durable.IsFull(err) && f.mayContinueTerm() {
+		// A later position would hide the other process's claim from the next start.
+		if err = markErr; err == nil {
+			err = f.store.WriteState(entries)
+		}
+		if durable.IsFull(err) && acceptsFullDisk {
 			f.pending.since = time.Time{}
 			return ctx.Err()
 		} else if err != nil {
 			return err
 		}
 	}
-	f.applied, f.pending.ledger, f.pending.since = f.complete, nil, time.Time{}
+	f.applied, f.pending.ledger, f.pending.since, f.fullDiskErr = f.complete, nil, time.Time{}, nil
 	return errors.Join(f.deleteOriginal(f.diskCommit), ctx.Err())
+}
+
+// reopenUnchangedStore leaves f.store nil unless the keystore opens and still ends at f.diskCommit.
+func (f *follower) reopenUnchangedStore() {
+	if f.store, _ = f.openStore(); f.store != nil && f.store.GetLastCommit() != f.diskCommit {
+		f.closeStore()
+	}
 }
 
 func (f *follower) closeStore() {

@@ -57,7 +57,9 @@ type entry struct {
 	ContinuesTerm bool `json:"continues_term,omitempty"`
 	// StaleVersion is set while the witness shows the writer's disk to be stale, and is the version of that disk.
 	StaleVersion *ownership.Version `json:"stale_version,omitempty"`
-	body         []byte
+	// HasFullDisk tells that the writer claimed the lease on a full disk and still lacks space, so a standby with space may take it.
+	HasFullDisk bool `json:"full_disk,omitempty"`
+	body        []byte
 }
 
 func (e entry) startsTerm() bool { return e.Kind == kindClaim && !e.ContinuesTerm }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,12 +36,16 @@ type follower struct {
 	// complete is the last position outside a ledger checkpoint of several parts, and applied the one on the disk.
 	complete, applied position
 	pending           pendingChanges
+	// fullDiskErr is the error of the last attempt to apply the pending changes, if the disk had no space for them.
+	fullDiskErr error
 }
 
 // pendingChanges is what was read and not applied. The bucket has it too, so a crash loses nothing.
 type pendingChanges struct {
 	records []byte
 	terms   keystore.Lineage
+	// isBehind tells that another process has claimed the lease, and the disk had no space to record that.
+	isBehind bool
 	// ledger is the state entries up to follower.complete, and ledgerParts those after it.
 	ledger, ledgerParts map[string][]byte
 	// since is when the oldest was read.
@@ -57,7 +62,7 @@ func (f *follower) followLog(ctx context.Context) (*Owner, error) {
 		}
 		if err == nil {
 			f.publishStatus(isAtEnd, startedAt)
-			err = f.applyIfDue(ctx, isAtEnd)
+			err = f.tolerateFullDisk(f.applyIfDue(ctx, isAtEnd))
 		}
 		if err == nil && isAtEnd {
 			window = 1
@@ -77,8 +82,21 @@ func (f *follower) followLog(ctx context.Context) (*Owner, error) {
 	}
 }
 
+// tolerateFullDisk returns err, unless the pending changes lack only space and can stay in memory. The follower
+// then goes on reading the log, so that it sees whether any other process takes the lease.
+func (f *follower) tolerateFullDisk(err error) error {
+	if !durable.IsFull(err) || f.store == nil || len(f.pending.records) >= f.config.limits.applyBytes {
+		return err
+	}
+	// The new time delays the next attempt.
+	f.fullDiskErr, f.pending.since = err, time.Now()
+	return nil
+}
+
 func (f *follower) publishStatus(isAtEnd bool, readAt time.Time) {
-	if f.last.position != f.failedClaimAfter {
+	if f.fullDiskErr != nil {
+		f.setRole(RoleWaiting, f.fullDiskErr)
+	} else if f.last.position != f.failedClaimAfter {
 		f.setRole(RoleStandby, nil)
 	}
 	f.updateStatus(func(status *Status) {
@@ -165,7 +183,8 @@ func (f *follower) acceptEntry(next entry) error {
 		}
 	case kindClaim, kindSeal:
 		if p.ledgerParts = nil; next.Kind == kindClaim && next.Writer != f.writer {
-			if err := ownership.MarkBehind(f.config.Directory, f.config.PeerID); err != nil {
+			p.isBehind = true
+			if err := f.markBehind(); err != nil && !durable.IsFull(err) {
 				return err
 			}
 		}
@@ -186,6 +205,15 @@ func (f *follower) acceptEntry(next entry) error {
 		p.since = f.lastReadAt
 	}
 	return nil
+}
+
+// markBehind saves pendingChanges.isBehind.
+func (f *follower) markBehind() (err error) {
+	if f.pending.isBehind {
+		err = ownership.MarkBehind(f.config.Directory, f.config.PeerID)
+		f.pending.isBehind = err != nil
+	}
+	return err
 }
 
 // applyIfDue also applies the pending changes once a failover is likely, so that they do not delay it.
@@ -213,7 +241,7 @@ func (f *follower) claimIfFree(ctx context.Context, checkedAt time.Time) (*Owner
 	isFree := f.last.Kind == kindRelease || f.last.Writer == f.writer
 	lapsesAt := f.lastReadAt.Add(f.last.Lease)
 	isHeld := !isFree && checkedAt.Before(lapsesAt)
-	if isHeld && !f.isAheadOfStaleOwner() {
+	if isHeld && !f.isAheadOfStaleOwner() && !f.canReplaceFullOwner() {
 		f.markBlocked()
 		sleep(ctx, min(time.Until(lapsesAt), f.getPollPeriod()))
 		return nil, ctx.Err()
@@ -229,21 +257,24 @@ func (f *follower) claimIfFree(ctx context.Context, checkedAt time.Time) (*Owner
 	if f.diskCommit > f.last.Commit {
 		return nil, fmt.Errorf("%w: it ends at commit %d, and the disk at %d; %s", ErrRefused, f.last.Commit, f.diskCommit, reseedHint)
 	}
-	// A node whose disk fails must not hold the lease.
-	if err := f.applyPending(ctx); err != nil {
-		return nil, err
+	freeAt := lapsesAt
+	if isFree {
+		freeAt = f.lastReadAt
 	}
-	err := f.store.WriteState(encodePosition(f.history, f.applied))
-	// An owner with a full disk still takes removes. It cannot record a term, and needs none if no other process has written since its own.
-	continuesTerm := durable.IsFull(err) && f.mayContinueTerm()
-	if err != nil && !continuesTerm {
-		return nil, err
+	// An owner with a full disk still announces and takes removes. Any other process gets one lease to claim first.
+	isFull, err := f.prepareDiskForClaim(ctx, f.mayContinueTerm() || checkedAt.Sub(freeAt) >= f.config.Lease)
+	if err != nil {
+		if err = f.tolerateFullDisk(err); err == nil {
+			sleep(ctx, f.getPollPeriod())
+		}
+		return nil, cmp.Or(err, ctx.Err())
 	}
 	if err := f.checkLastEntry(ctx); err != nil {
 		return nil, err
 	}
 	claim, sentAt := f.newEntry(f.last.position, kindClaim, nil), time.Now()
-	claim.ContinuesTerm = continuesTerm
+	// A full disk needs no term if no other process has written since its own.
+	claim.ContinuesTerm = isFull && f.mayContinueTerm()
 	if err := f.writeClaim(ctx, f.history, claim); errors.Is(err, errClaimLost) {
 		return nil, nil
 	} else if err != nil {
@@ -256,6 +287,7 @@ func (f *follower) claimIfFree(ctx context.Context, checkedAt time.Time) (*Owner
 	}
 	owner := f.startOwner(f.history, claim.position, sentAt)
 	owner.initialPosition, owner.unsavedState = f.applied, f.pending.ledger
+	owner.hasFullDisk.Store(isFull)
 	// The previous owner may answer reads until its lease lapses.
 	if isHeld && !sleep(ctx, time.Until(lapsesAt)) {
 		owner.abort(ctx.Err())
@@ -266,6 +298,26 @@ func (f *follower) claimIfFree(ctx context.Context, checkedAt time.Time) (*Owner
 	}
 	f.setRole(RoleOwner, nil)
 	return owner, nil
+}
+
+// prepareDiskForClaim applies the pending changes and tests a write, because a node whose disk fails must not hold the lease.
+func (f *follower) prepareDiskForClaim(ctx context.Context, acceptsFullDisk bool) (isFull bool, err error) {
+	if err := f.applyChanges(ctx, acceptsFullDisk); err != nil {
+		return false, err
+	}
+	switch err := f.store.WriteState(encodePosition(f.history, f.applied)); {
+	case !durable.IsFull(err) || !acceptsFullDisk:
+		return false, err
+	case f.mayContinueTerm():
+		return true, nil
+	}
+	// The claim would be of no use if its term could not be recorded.
+	return true, f.store.AppendTerms()
+}
+
+// canReplaceFullOwner reports whether the owner refuses new keys for lack of space, and this disk would take them.
+func (f *follower) canReplaceFullOwner() bool {
+	return f.last.HasFullDisk && f.fullDiskErr == nil && !f.store.Usage().Overloaded
 }
 
 // isAheadOfStaleOwner reports whether the owner is stale, and this disk has published a later witness than the owner's.

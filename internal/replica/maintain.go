@@ -47,6 +47,8 @@ func (o *Owner) runChecks(ctx context.Context, store *keystore.Store) {
 		// A full disk still takes removes, and its earlier position stays valid.
 		if err := store.WriteState(nil); err != nil && !durable.IsFull(err) && !errors.Is(err, keystore.ErrClosed) {
 			o.abort(err)
+		} else if err == nil && !store.Usage().Overloaded {
+			o.hasFullDisk.Store(false)
 		}
 		if time.Since(checkedAt) >= leasesPerHistoryCheck*lease {
 			checkedAt = time.Now()

@@ -38,6 +38,8 @@ type Owner struct {
 	store atomic.Pointer[keystore.Store]
 	// staleVersion is entry.StaleVersion.
 	staleVersion atomic.Pointer[ownership.Version]
+	// hasFullDisk is entry.HasFullDisk.
+	hasFullDisk atomic.Bool
 
 	// renewedAt is when the last confirmed entry was first sent.
 	renewedAt atomic.Pointer[time.Time]
@@ -157,7 +159,7 @@ func (o *Owner) appendEntry(kind entryKind, body []byte) error {
 		return err
 	}
 	next, sentAt := o.replica.newEntry(*o.tail.Load(), kind, body), time.Now()
-	next.StaleVersion = o.staleVersion.Load()
+	next.StaleVersion, next.HasFullDisk = o.staleVersion.Load(), o.hasFullDisk.Load()
 	for o.ctx.Err() == nil {
 		switch err := o.replica.writeEntry(o.ctx, o.history, next); {
 		case err == nil:
