@@ -14,6 +14,6 @@ Machines have different tables, so each continues its own attempt.
 **Cost.** Two lists for each snapshot, and 65 bytes in each chunk's name. Earlier builds take names from the snapshot, and read these.
 
 **Pruning** was suspected of deleting what a restore needs. `TestPruningKeepsWhatARestoreNeeds` checks both kept snapshots and their log after every deletion, through failovers, lost replies
-and requests that arrive minutes late. It found no bug, before or after this change.
+and requests that arrive minutes late. It found no bug, before or after this change, and fails if the older snapshot is not kept.
 
 **Test.** `TestSnapshotEndsAlthoughEachTermIsShorterThanItsUpload`.

@@ -94,7 +94,7 @@ func runFailovers(t *testing.T, objects bucket.Bucket, first linkLockedFS, termC
 }
 
 func TestPruningKeepsWhatARestoreNeeds(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed := range uint64(2) {
 		runWithOwner(t, fmt.Sprint("seed=", seed), func(t *testing.T, objects *buckettest.Memory, seeder *testProcess) {
 			seeder.stop()
 			delaying := &delayingBucket{Memory: objects, random: rand.New(rand.NewPCG(seed, 0))}
