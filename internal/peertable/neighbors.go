@@ -17,6 +17,8 @@ type Neighbors struct {
 	HasSuspect bool
 	// Unconfirmed has the peers among those whose failure may have been the node's own.
 	Unconfirmed []*Peer
+	// Unverified has the peers among those that have failed recently, without proof that the node's link worked at that time.
+	Unverified []*Peer
 }
 
 // FindNeighbors returns the neighbours of position, closest first. If skipsSuspects is set, further peers replace the suspects.
@@ -31,8 +33,13 @@ func (t *Table) FindNeighbors(position keyspace.Position, skipsSuspects bool) Ne
 		case isSuspect && skipsSuspects:
 		case p.status == Live || p.isPending || !p.isUnreachable():
 			neighbors.Closest, neighbors.HasSuspect = append(neighbors.Closest, p), neighbors.HasSuspect || isSuspect
-		case p.HasFailed() && (p.isReferred || p.status == Candidate):
-			neighbors.Unreached = append(neighbors.Unreached, p)
+		default:
+			if p.HasFailed() && (p.isReferred || p.status == Candidate) {
+				neighbors.Unreached = append(neighbors.Unreached, p)
+			}
+			if t.isFailureUnverified(p) {
+				neighbors.Unverified = append(neighbors.Unverified, p)
+			}
 		}
 		return len(neighbors.Closest) < keyspace.ReplicaCount
 	})
@@ -48,6 +55,14 @@ func (n Neighbors) HasConverged() bool {
 // IsFindable reports whether a key is findable if holderCount of Closest hold it.
 func (n Neighbors) IsFindable(holderCount int) bool {
 	return keyspace.IsFindable(holderCount, len(n.Closest)) && !n.IsPartitioned()
+}
+
+// IsFindableAfterReturns reports whether a findable key with holderCount holders stays so if returnedCount closer peers that lack it are up.
+// A network in which a key needs every peer is allowed one.
+func (n Neighbors) IsFindableAfterReturns(holderCount, returnedCount int) bool {
+	peerCount := len(n.Closest) + returnedCount
+	displacedCount := max(0, peerCount-keyspace.ReplicaCount)
+	return keyspace.IsFindable(holderCount-displacedCount, peerCount) || returnedCount == 1 && displacedCount == 0
 }
 
 // visitByDistance calls visit for the peers in the order of their distance to position. It stops, and returns false, when visit does.

@@ -47,6 +47,7 @@ type Peer struct {
 	referralState
 	replyState
 	retryState
+	verificationState
 	auditState
 	addrState
 	suspectState

@@ -61,11 +61,13 @@ func (t *Table) GetMeanLatency() time.Duration { return t.meanLatency }
 // StartVisit reports that a visit to the current addresses of p begins.
 func (t *Table) StartVisit(p *Peer) {
 	p.isVisited, p.hasUntriedAddr, p.outageCount = true, false, t.detector.endedCount
+	t.requestControl(p)
 }
 
 // EndVisit reports the end of a visit.
 func (t *Table) EndVisit(p *Peer) {
 	p.isVisited = false
+	t.RecordControl(p, false)
 	t.MarkChanged(p)
 }
 
@@ -104,6 +106,7 @@ func (t *Table) RecordAnswer(p *Peer) {
 		t.detector.answeredCandidateCount++
 	}
 	p.hasAnswered, p.lastAnswer, p.failureCount, p.awaitsReferral = true, t.clock.Now(), 0, false
+	p.unverifiedUntil, p.verificationCount, p.isFailureVerified = 0, 0, false
 	if p.upSince == 0 {
 		p.upSince = t.clock.Wall()
 	}
@@ -125,6 +128,7 @@ func (t *Table) MarkFailed(p *Peer) {
 	}
 	p.nextAudit, p.mayHaveRestarted = 0, true
 	t.setStatus(p, Failed)
+	t.recordUnverifiedFailure(p, wasLive)
 	t.recordConsecutiveFailure(p, wasLive)
 }
 

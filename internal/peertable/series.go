@@ -31,6 +31,7 @@ type failureSeries struct {
 	// turnoverShare is what the failures have added to the turnover.
 	turnoverShare             float64
 	hasLiveSamples, hasAnswer bool
+	controls                  seriesControls
 }
 
 // openFailureSeries starts a failureSeries for the failures since the previous answer, if they are enough to make a key unfindable.
@@ -63,7 +64,13 @@ func (t *Table) openFailureSeries() {
 	default:
 		return
 	}
-	series := &failureSeries{members: slices.Concat(live, candidates), samples: samples, turnoverShare: d.turnoverShare, hasLiveSamples: samples[0].hasAnswered}
+	t.startSeries(&failureSeries{members: slices.Concat(live, candidates), samples: samples, turnoverShare: d.turnoverShare})
+}
+
+// startSeries retries the samples of a new series.
+func (t *Table) startSeries(series *failureSeries) {
+	samples := series.samples
+	series.hasLiveSamples = samples[0].hasAnswered
 	for _, p := range series.members {
 		p.series, p.seriesFailureCount = series, max(1, p.failureCount)
 	}
@@ -102,6 +109,7 @@ func (t *Table) recordSeriesAnswer(p *Peer) {
 	}
 	if p.series, p.isFailureCounted = nil, false; series != nil && !series.hasAnswer {
 		series.hasAnswer = true
+		t.recordUnstableLink()
 		t.config.Probes.undoTurnover(series.turnoverShare)
 		if series.hasLiveSamples {
 			t.addRecentFailures(series)
@@ -156,12 +164,6 @@ func (t *Table) recordSeriesFailure(p *Peer) {
 		p.hasFailedRecall = true
 		t.recordFirstFailure(p)
 	}
-	if len(series.samples) > 0 || series.hasAnswer {
-		return
-	}
-	for _, member := range series.members {
-		if member.series == series {
-			member.series = nil
-		}
-	}
+	series.controls.startDeadline = min(series.controls.startDeadline, t.clock.Now().Add(t.GetMinAnswerTimeout()))
+	t.concludeSeries(series)
 }

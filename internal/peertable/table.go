@@ -46,6 +46,7 @@ type Table struct {
 	changed  []*Peer
 	size     keyspace.SizeEstimator
 	detector failureDetector
+	verifier failureVerifier
 	audits   auditTotals
 	hazards  hazards
 	// meanLatency is the recent duration of a dial and a query.
@@ -245,6 +246,8 @@ type Checkpoint struct {
 	AwaitsReferral bool `json:"awaits_referral,omitempty"`
 	// FormerBootstrap is then one of the bootstrap peers with which it was last in use.
 	FormerBootstrap peer.ID `json:"former_bootstrap,omitempty"`
+	// UnverifiedUntil is the time until which the peer's failure counts against keys.
+	UnverifiedUntil clock.Wall `json:"unverified_until,omitempty"`
 }
 
 // TakeCheckpoint returns the state for Table.Restore.
@@ -252,7 +255,7 @@ func (p *Peer) TakeCheckpoint() Checkpoint {
 	if p.awaitsReferral {
 		return *p.restored
 	}
-	return Checkpoint{Peer: p.info, Live: p.status == Live, ShowedRecord: p.hasShownRecord, LastResend: p.lastResend, UpSince: p.upSince}
+	return Checkpoint{Peer: p.info, Live: p.status == Live, ShowedRecord: p.hasShownRecord, LastResend: p.lastResend, UpSince: p.upSince, UnverifiedUntil: p.unverifiedUntil}
 }
 
 // Restore adds a checkpointed peer, before any assignment is read.
@@ -272,6 +275,7 @@ func (t *Table) Restore(checkpoint Checkpoint, downtime time.Duration) *Peer {
 	default:
 		// Replies that name the peer shorten this backoff.
 		p.status, p.failureCount, p.failedSince, p.lastFailure = Failed, 2, now, now.Add(-t.config.Grace/2)
+		p.unverifiedUntil = checkpoint.UnverifiedUntil
 		p.notBefore = now.Add(clock.Scale(t.config.Interval, t.config.Random.Float64()))
 	}
 	return p

@@ -3,12 +3,11 @@ package planner_test
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/keysweep/keysweep/internal/expectfail"
 )
 
 // checkReportAfterOutages provides a key before each of 20 outages, and returns an error if a key is wrongly reported as findable 10 s after the last.
@@ -41,5 +40,62 @@ func TestLinkThatKeepsFlappingMakesNoKeyFindable(t *testing.T) {
 			}
 		}
 	}
-	expectfail.Check(t, "PLAN-36", violation)
+	require.NoError(t, violation)
+}
+
+// runFlappingLink provides a key before each of 25 outages of random durations, and calls afterStep whenever the link changes.
+func (m *model) runFlappingLink(random *rand.Rand, afterStep func()) {
+	maxOfflineTime, maxOnlineTime := 100+random.IntN(1500), 100+random.IntN(1500)
+	for range 25 {
+		m.provideKeys(m.generatePositions(1))
+		m.runOffline(time.Duration(50+random.IntN(maxOfflineTime)) * time.Millisecond)
+		afterStep()
+		m.runFor(time.Duration(50+random.IntN(maxOnlineTime)) * time.Millisecond)
+		afterStep()
+	}
+}
+
+func TestLinkThatFlapsDuringLookupsMakesNoKeyFindable(t *testing.T) {
+	for seed := range uint64(4) {
+		m := startModel(t, 300)
+		m.limits.MaxSessions = 2 << (seed % 2)
+		m.runFor(2 * time.Minute)
+		checkReport := func() { require.NoError(t, m.checkFindable(m.listReportedKeys()), "seed %d", seed) }
+		m.runFlappingLink(rand.New(rand.NewPCG(seed, 0)), checkReport)
+		for range 30 {
+			m.runFor(5 * time.Second)
+			checkReport()
+		}
+		require.Len(t, m.listReportedKeys(), len(m.keys), "seed %d", seed)
+	}
+}
+
+func TestFailuresThatAreNotVerifiedCountAfterARestart(t *testing.T) {
+	m := startModel(t, 80)
+	m.limits.MaxSessions = 4
+	m.provideKeys(m.generatePositions(20))
+	m.runFor(time.Minute)
+	key := m.provideKeys(m.generatePositions(1))[0]
+	closest := m.findClosest(key.position, func(*modelPeer) bool { return true })
+	setBehavior(closest[:12], unreachable)
+	m.runFor(20 * time.Second)
+	setBehavior(closest, "")
+	m.restart()
+	m.waitUntilReported(key)
+	require.NoError(t, m.checkFindable([]modelKey{key}))
+}
+
+func TestWaitForKeysAmongUndialablePeersCostsFewDials(t *testing.T) {
+	const undialableCount = 240
+	m := startModel(t, 400)
+	setBehavior(m.peers[len(m.peers)-undialableCount:], unreachable)
+	m.provideKeys(m.generatePositions(100))
+	m.runFor(20 * time.Second)
+	clear(m.counts)
+	for range 20 {
+		m.listReportedKeys()
+		m.runFor(500 * time.Millisecond)
+	}
+	require.Len(t, m.listReportedKeys(), len(m.keys))
+	require.Less(t, m.counts["failed-dials"], undialableCount/10)
 }

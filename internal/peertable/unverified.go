@@ -1,0 +1,216 @@
+package peertable
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/clock"
+)
+
+// A failed visit does not tell whether the peer or the node's link was down. Until the failure is verified, the peer counts
+// against the keys that it lacks. It is verified when the samples of its failureSeries fail again while controls, which are
+// simultaneous visits to live peers, answer. That costs dials, so it is done only if the report of a key depends on it.
+
+type verificationState struct {
+	// unverifiedUntil is when the last failure stops counting against keys without a verification.
+	unverifiedUntil clock.Wall
+	// verificationCount is the number of verified series since the last answer, and isFailureVerified is set if those suffice.
+	verificationCount int
+	isFailureVerified bool
+	// controlledSeries is set while the peer's visit is a control.
+	controlledSeries *failureSeries
+}
+
+// failureVerifier is the state that all verifications share.
+type failureVerifier struct {
+	// uncontrolledSeries holds the series whose next control is due.
+	uncontrolledSeries []*failureSeries
+	// candidateSeries is the last verification of candidates, or nil.
+	candidateSeries *failureSeries
+	// unstableUntil follows evidence that the link has failed.
+	unstableUntil clock.Instant
+	// undialableUntil follows a verification of candidates. Until then, a candidate that fails on a stable link is taken for undialable.
+	undialableUntil clock.Instant
+}
+
+// seriesControls is the state of the controls of one failureSeries.
+type seriesControls struct {
+	// isRequired is set once a report depends on the series.
+	isRequired bool
+	// isDue is set if a sample has started since the last control.
+	isDue bool
+	// startDeadline is the time after which a control says nothing about the last failure of a sample.
+	startDeadline        clock.Instant
+	runningCount         int
+	hasPassed, hasFailed bool
+}
+
+func (t *Table) isFailureUnverified(p *Peer) bool {
+	return p.status != Live && t.clock.Wall() < p.unverifiedUntil
+}
+
+// markUnverified makes the failure of p count against keys for at least duration, unless it is verified.
+func (t *Table) markUnverified(p *Peer, duration time.Duration) {
+	if !p.isFailureVerified {
+		p.unverifiedUntil = max(p.unverifiedUntil, t.clock.Wall().Add(duration))
+	}
+}
+
+// recordUnverifiedFailure handles a failure of p that failureCount does not include yet.
+func (t *Table) recordUnverifiedFailure(p *Peer, wasLive bool) {
+	switch {
+	case t.isLinkUnstable() && (!p.HasFailed() || t.isFailureUnverified(p)):
+		t.markUnverified(p, t.config.Grace)
+	case wasLive || !p.HasFailed() && t.clock.Now() >= t.verifier.undialableUntil:
+		t.markUnverified(p, t.getUnverifiedTime())
+	}
+}
+
+// getUnverifiedTime returns a time after a first failure within which the first regular retry is due.
+func (t *Table) getUnverifiedTime() time.Duration { return clock.Scale(t.getFirstBackoff(), 1.5) }
+
+func (t *Table) isLinkUnstable() bool { return t.clock.Now() < t.verifier.unstableUntil }
+
+// recordUnstableLink handles evidence that the link has failed. The recent failures, and the next ones, then count until they are verified.
+func (t *Table) recordUnstableLink() {
+	t.verifier.unstableUntil = t.clock.Now().Add(t.getUnverifiedTime())
+	for _, p := range t.sorted {
+		if p.status != Live && p.failedSince != 0 && t.clock.Since(p.failedSince) < t.getUnverifiedTime() {
+			t.markUnverified(p, t.config.Grace)
+		}
+	}
+}
+
+// RequireControls makes the running series of peers verify their failures.
+func (t *Table) RequireControls(peers []*Peer) {
+	for _, p := range peers {
+		if p.series != nil {
+			p.series.controls.isRequired = true
+		}
+	}
+}
+
+// VerifyFailures starts a series for peers, which are among Neighbors.Unverified, unless one is running. It reports whether it has.
+func (t *Table) VerifyFailures(peers []*Peer) bool {
+	var members []*Peer
+	for _, p := range peers {
+		if t.markUnverified(p, t.config.Grace); !p.isVisited {
+			members = append(members, p)
+		}
+	}
+	if len(members) == 0 || t.detector.isActive || slices.ContainsFunc(peers, func(p *Peer) bool { return p.series != nil }) {
+		return false
+	}
+	if slices.ContainsFunc(members, (*Peer).HasAnswered) {
+		members = slices.DeleteFunc(members, func(p *Peer) bool { return !p.hasAnswered })
+	} else if last := t.verifier.candidateSeries; !t.isLinkUnstable() && last != nil && last.isOpen() {
+		// Its result may apply to all candidates.
+		return false
+	}
+	// Samples stand for the others only if all have the same cause.
+	samples := slices.Clone(members)
+	switch {
+	case t.isLinkUnstable():
+	case members[0].hasAnswered:
+		samples = selectEvenly(members, min(len(members), liveSampleCount))
+	default:
+		samples = selectEvenly(members, min(len(members), maxCandidateSamples))
+	}
+	series := &failureSeries{members: members, samples: samples, controls: seriesControls{isRequired: true}}
+	if t.startSeries(series); !series.hasLiveSamples {
+		t.verifier.candidateSeries = series
+	}
+	return true
+}
+
+// requestControl handles the start of a visit to p.
+func (t *Table) requestControl(p *Peer) {
+	if !p.IsSample() || !p.series.controls.isRequired {
+		return
+	}
+	if !p.series.controls.isDue {
+		t.verifier.uncontrolledSeries = append(t.verifier.uncontrolledSeries, p.series)
+	}
+	p.series.controls.isDue, p.series.controls.startDeadline = true, clock.Never
+}
+
+// TakeControl returns a live peer that the caller must visit at once, or nil. The caller reports the result with RecordControl.
+func (t *Table) TakeControl() *Peer {
+	for d := &t.verifier; len(d.uncontrolledSeries) > 0; {
+		series, control := d.uncontrolledSeries[0], t.findLastAnsweredPeer()
+		isLate := t.clock.Now() > series.controls.startDeadline
+		if control == nil && !isLate {
+			break
+		}
+		d.uncontrolledSeries, series.controls.isDue = d.uncontrolledSeries[1:], false
+		if !isLate {
+			control.controlledSeries = series
+			series.controls.runningCount++
+			return control
+		}
+		series.controls.hasFailed = true
+		t.concludeSeries(series)
+	}
+	return nil
+}
+
+// RecordControl reports whether the visit to p was answered without delay. Only the first call for a control has an effect.
+func (t *Table) RecordControl(p *Peer, hasPassed bool) {
+	series := p.controlledSeries
+	if series == nil {
+		return
+	}
+	controls := &series.controls
+	if controls.runningCount--; !hasPassed && !controls.hasFailed {
+		t.recordUnstableLink()
+	}
+	p.controlledSeries, controls.hasPassed, controls.hasFailed = nil, controls.hasPassed || hasPassed, controls.hasFailed || !hasPassed
+	t.concludeSeries(series)
+}
+
+// isOpen reports whether the series has no answer, and waits for a sample or a control.
+func (s *failureSeries) isOpen() bool {
+	return !s.hasAnswer && (len(s.samples) > 0 || s.controls.isDue || s.controls.runningCount > 0)
+}
+
+// concludeSeries releases the members of series once all of its samples have failed and all of its controls have ended.
+func (t *Table) concludeSeries(series *failureSeries) {
+	controls := series.controls
+	if series.hasAnswer || series.isOpen() {
+		return
+	}
+	isVerified := controls.hasPassed && !controls.hasFailed
+	if isVerified && !series.hasLiveSamples && !t.isLinkUnstable() {
+		t.acceptUndialablePeers()
+	}
+	for _, member := range series.members {
+		if member.series == series {
+			member.series = nil
+		}
+		if isVerified && member.status != Live && member.hasAnswered == series.hasLiveSamples {
+			t.recordVerification(member)
+		}
+	}
+}
+
+// recordVerification handles a verified series of p. An unstable link can fail between a sample and its control, so it takes two.
+func (t *Table) recordVerification(p *Peer) {
+	if p.verificationCount++; p.verificationCount > 1 || !t.isLinkUnstable() {
+		p.isFailureVerified, p.unverifiedUntil = true, 0
+	}
+}
+
+// IsLikelyUndialable reports whether the failed peer p has never answered, and nothing suggests that the link has failed since its first visit.
+func (t *Table) IsLikelyUndialable(p *Peer) bool {
+	return !p.hasAnswered && p.failedSince > t.verifier.unstableUntil
+}
+
+// acceptUndialablePeers ends the verification of candidates, because this network has undialable routing entries near every key.
+func (t *Table) acceptUndialablePeers() {
+	t.verifier.undialableUntil = t.clock.Now().Add(t.config.Grace)
+	for _, p := range t.sorted {
+		if t.IsLikelyUndialable(p) {
+			p.unverifiedUntil = 0
+		}
+	}
+}
