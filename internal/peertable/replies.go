@@ -35,6 +35,7 @@ func (t *Table) RecordReplies(responder *Peer, target keyspace.Position, replies
 			}
 		}
 	}
+	t.recordExplored(responder)
 }
 
 // IsCoveredByReply reports whether the last reply of one of Closest spans both that peer and position. It has then named the peers closest to position.

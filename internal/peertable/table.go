@@ -42,8 +42,10 @@ type Table struct {
 	live, reliable keyspace.Population
 	unsuspected    suspectIndex
 	// pending holds the candidates whose first answer is expected soon.
-	pending  peerList
-	changed  []*Peer
+	pending peerList
+	changed []*Peer
+	// explored is the positions whose peers a reply has named.
+	explored keyspace.Set
 	size     keyspace.SizeEstimator
 	detector failureDetector
 	verifier failureVerifier

@@ -1,0 +1,50 @@
+package planner_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+// provideKeysInTurn provides 20 keys, each while the visits for the previous one may still run, and calls afterKey after each.
+func (m *model) provideKeysInTurn(period time.Duration, afterKey func()) {
+	m.runFor(2 * time.Minute)
+	for range 20 {
+		m.provideKeys(m.generatePositions(1))
+		m.runFor(period)
+		afterKey()
+	}
+}
+
+var providePeriods = []time.Duration{300 * time.Millisecond, 700 * time.Millisecond, 1100 * time.Millisecond, 1500 * time.Millisecond}
+
+func TestKeyThatArrivesDuringAVisitIsNotFindableBeforeItsLookup(t *testing.T) {
+	for _, period := range providePeriods {
+		m := startModel(t, 600)
+		checkReport := func() { require.NoError(t, m.checkFindable(m.listReportedKeys()), "period %v", period) }
+		m.provideKeysInTurn(period, checkReport)
+		for range 30 {
+			m.runFor(time.Second)
+			checkReport()
+		}
+		require.Len(t, m.listReportedKeys(), len(m.keys), "period %v", period)
+	}
+}
+
+func TestKeyThatArrivesDuringAVisitIsLookedUpWithoutAReport(t *testing.T) {
+	for delay := time.Duration(0); delay < time.Second; delay += 200 * time.Millisecond {
+		m := startModel(t, 600)
+		first := m.provideKeys(m.generatePositions(1))[0].position
+		m.runFor(3 * time.Hour)
+		m.provideKeys([]keyspace.Position{first ^ 1})
+		m.runFor(delay)
+		for depth := range 4 {
+			m.provideKeys([]keyspace.Position{first ^ 1<<(keyspace.PositionBits-2-depth)})
+		}
+		m.runFor(time.Minute)
+		require.NoError(t, m.checkFindable(m.keys), "delay %v", delay)
+	}
+}
