@@ -1,6 +1,7 @@
 package peertable
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -110,10 +111,33 @@ func (t *Table) undoFailures(peers []*Peer, status Status) {
 	for _, p := range peers {
 		if p.status == Failed {
 			t.undoDeparture(p)
+			t.config.Probes.outages.departedShare += t.getRemainingChurnShare(p)
+			p.isFailureCounted = false
 			p.failureCount, p.notBefore = 0, 0
 			t.setStatus(p, status)
 		}
 	}
+}
+
+// getRemainingChurnShare returns what is left of the last failure of p in the long-term churn.
+func (t *Table) getRemainingChurnShare(p *Peer) float64 {
+	if !p.isFailureCounted {
+		return 0
+	}
+	age := float64(t.clock.Since(p.failedSince)) / float64(t.config.Interval)
+	return p.churnShare * math.Exp(-age/t.config.Probes.longTerm.timeConstant)
+}
+
+// MeasurePeerChurn returns the long-term churn without the failures that confirmed outages of the node have caused.
+func (t *Table) MeasurePeerChurn() float64 {
+	probes := t.config.Probes
+	window := probes.longTerm
+	if window.departedShare -= probes.outages.departedShare; t.detector.isConfirmed() {
+		for _, p := range t.detector.failedLive {
+			window.departedShare -= t.getRemainingChurnShare(p)
+		}
+	}
+	return max(0, probes.measureWindow(window))
 }
 
 // TakeCanaries returns the peers to visit during an outage, in random order, and the time of the next round.

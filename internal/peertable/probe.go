@@ -27,8 +27,10 @@ type ProbeSchedule struct {
 	// recent reacts when churn starts, and longTerm is precise in a small network.
 	// turnover leaves out the peers that keep leaving and returning, which cost few records.
 	recent, longTerm, turnover churnWindow
-	uptimes                    uptimeChurn
-	samples                    TurnoverSamples
+	// outages is the part of longTerm that outages of the node have caused.
+	outages churnWindow
+	uptimes uptimeChurn
+	samples TurnoverSamples
 	// undecayedTime has passed since the windows were last decayed.
 	undecayedTime time.Duration
 }
@@ -54,6 +56,7 @@ func NewProbeSchedule(interval time.Duration) *ProbeSchedule {
 	s := &ProbeSchedule{interval: interval}
 	s.recent.timeConstant, s.longTerm.timeConstant, s.turnover.timeConstant = 1.0/66, 1.0/6, 1.0/2
 	s.uptimes.young.timeConstant, s.uptimes.mature.timeConstant, s.uptimes.recentMature.timeConstant = 1.0/2, 1.0/2, s.recent.timeConstant
+	s.outages.timeConstant = s.longTerm.timeConstant
 	s.updatePeriod()
 	return s
 }
@@ -77,7 +80,7 @@ func (s *ProbeSchedule) Advance(elapsed time.Duration, probedCount int) {
 	}
 	// Cap the step so that a suspend does not lower departedShare.
 	intervalCount := min(float64(s.undecayedTime)/float64(s.interval), 0.01)
-	for _, window := range []*churnWindow{&s.recent, &s.longTerm, &s.turnover, &s.uptimes.young, &s.uptimes.mature, &s.uptimes.recentMature} {
+	for _, window := range []*churnWindow{&s.recent, &s.longTerm, &s.outages, &s.turnover, &s.uptimes.young, &s.uptimes.mature, &s.uptimes.recentMature} {
 		window.decay(intervalCount)
 	}
 	s.samples.advance(intervalCount, probedCount)
