@@ -42,6 +42,24 @@ func TestNetworksShareKeysAndConnectionCap(t *testing.T) {
 	require.Equal(t, config.Protocol, announcer.Protocol())
 }
 
+func TestNetworksShareTheCapacityOfTheBandwidthLimit(t *testing.T) {
+	wanServer, config := startServer(t)
+	config.MaxBandwidth = 1 << 20
+	key := generateKeys(t, 0, 1)[0]
+	single := startAnnouncer(t, startHost(t), config)
+	require.NoError(t, single.Provide(t.Context(), key))
+	waitUntilFindable(t, single, key)
+	singleCapacity := single.Stats().CapacityKeys
+	require.NoError(t, single.Close())
+
+	lanServer := startSecondaryServer(t, &config)
+	dual := startAnnouncer(t, startHost(t), config)
+	require.NoError(t, dual.Provide(t.Context(), key))
+	waitUntilFindable(t, dual, key)
+	waitUntil(t, func() bool { return hasRecord(wanServer, key) && hasRecord(lanServer, key) })
+	require.InEpsilon(t, singleCapacity/2, dual.Stats().CapacityKeys, 0.1)
+}
+
 // syncKeys makes keys the saved set. Unlike a small Provide, it does not use the priority lane, whose keys may be sent twice.
 func syncKeys(t *testing.T, announcer *keysweep.Announcer, keys []multihash.Multihash) {
 	_, err := announcer.Sync(t.Context(), keyinput.NewStream(keys...))
