@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/planner"
 )
 
 // waitUntilReported runs the model until the planner reports key as findable.
@@ -221,4 +222,22 @@ func TestShortOutagesCountAsNoChurn(t *testing.T) {
 	}
 	require.Less(t, m.planner.BuildReport().Churn, 0.1)
 	require.Greater(t, m.getCoverage(), 0.95)
+}
+
+func TestWaitForBandwidthDelaysOutageDetectionOnlyUntilItEnds(t *testing.T) {
+	m := startModel(t, 60)
+	m.provideKeys(m.generatePositions(200))
+	m.runFor(10 * time.Minute)
+	m.planner.ResendAll()
+	m.advanceTo(m.now)
+	started := m.planner.Poll().Start
+	m.planner.Admit(started[0], true)
+	m.planner.SetThrottled(started[0], true)
+	for _, task := range started[1:] {
+		m.planner.Finish(task, planner.ResultPeerFailure)
+	}
+	m.runOffline(10 * time.Second)
+	m.planner.SetThrottled(started[0], false)
+	m.runOffline(3 * time.Second)
+	require.False(t, m.planner.IsOnline())
 }
