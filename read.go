@@ -100,7 +100,8 @@ func (a *Announcer) sampleWindows(ctx context.Context, count int, stratumCount u
 	return sample, err
 }
 
-// KeyStatus returns whether key is saved, its holders by the ledger, and its next slot. It sends nothing.
+// KeyStatus returns whether key is saved, its holders by the ledger, and its next slot.
+// It waits for no peer, but may schedule the visits that decide whether the key is findable.
 func (a *Announcer) KeyStatus(ctx context.Context, key multihash.Multihash) (status KeyStatus, err error) {
 	if err := ValidateKey(key); err != nil {
 		return status, err

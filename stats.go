@@ -156,7 +156,7 @@ type KeyStatus struct {
 	// Denial is zero unless the key is denied.
 	Denial Denial `json:"denial,omitzero"`
 	// Findable reports whether Holders has at least 15 peers, or every live peer in a smaller network.
-	// It is false while closer peers wait for their first visit, and while most peers are unreachable.
+	// It is false while closer peers may be unknown, unvisited or failed through the node's own link, and while most peers are unreachable.
 	Findable bool `json:"findable"`
 	// Holders is those of the key's 20 closest live peers that acknowledged an unexpired record, closest first.
 	Holders []Holder `json:"holders"`

@@ -14,6 +14,29 @@ In the model, 8 of 40 seeded patterns of three outages left 18 to 44 peers faile
 
 **Cost.** After a real mass departure `--wait` ends 2 s later. Peers that departed in a series with an answer or in the 75 s around it get up to four early retries.
 
-**Limit.** A link that flaps for longer can fail both samples.
-
 **Tests.** `TestFlappingLinkMakesNoKeyFindable`, `TestFewFailuresAfterAShortOutageAreRetriedAtOnce`.
+
+## A link that keeps flapping
+
+Both samples could fall into outages, and series that were too short for samples added up. Nothing showed that the link had worked when a peer failed.
+
+**Fix.** A failed peer counts against the keys that it lacks until its failure is verified: its samples fail again while a control, a simultaneous visit to a live peer, answers promptly.
+Without evidence of an outage that ends after 7.5 minutes, when the regular retry is due. With evidence (an answer in a series, or a failed control) it lasts for a grace, every peer is a sample, and it takes two verifications. It outlasts a restart.
+Only a key report that depends on such peers starts a verification, so a node that nobody asks makes the same visits as before.
+
+In the model, with 20 to 40 random outages and 8 to 600 peers, these runs had a wrong "findable":
+
+| Version | Runs |
+|---|---|
+| Candidates count only after a formerly live peer has returned | 19 of 240 |
+| Candidates always count, one verification, with [PLAN-41](plan-41-key-sent-without-lookup.md) | 2 of 400 |
+| Two verifications on an unstable link | 0 of 200, which included the seed of one of those two |
+
+**Failed attempt.** Starting the verification at 15 holders, while deliveries still ran, sampled one mass departure twice.
+
+**Cost.** After a mass departure, or near undialable entries, the first status of a new key can be "not findable", and `--wait` ends about 3 s later.
+That takes 2 to 8 failed dials and as many probes, for undialable entries once a grace. On an unstable link it takes two dials for each failed peer near an awaited key. They do not wait for the retry budget.
+
+**Limit.** The control is evidence, not proof. For a grace after a verification has found undialable entries, failed candidates count only with evidence of an outage. The coverage does not use the rule.
+
+**Tests.** `TestLinkThatKeepsFlappingMakesNoKeyFindable`, `TestLinkThatFlapsDuringLookupsMakesNoKeyFindable`, `TestFailuresThatAreNotVerifiedCountAfterARestart`; for the cost `TestWaitForKeysAmongUndialablePeersCostsFewDials`.
