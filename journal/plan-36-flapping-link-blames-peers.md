@@ -28,9 +28,9 @@ In the model, with 20 to 40 random outages and 8 to 600 peers, these runs had a 
 
 | Version | Runs |
 |---|---|
-| Candidates count only after a formerly live peer has returned | 19 of 240 |
-| Candidates always count, one verification, with [PLAN-41](plan-41-key-sent-without-lookup.md) | 2 of 400 |
-| Two verifications on an unstable link | 0 of 200, which included the seed of one of those two |
+| Candidates count only after a formerly live peer has returned | 18 of 240 |
+| Candidates always count, one verification, with a first fix of [PLAN-41](plan-41-key-sent-without-lookup.md) | 2 of 400 |
+| Two verifications on an unstable link | 0 of 100, which included the seed of one of those two |
 
 **Failed attempt.** Starting the verification at 15 holders, while deliveries still ran, sampled one mass departure twice.
 
