@@ -123,6 +123,35 @@ func TestRenewalOfEmptySetDeletesEveryRecord(t *testing.T) {
 	f.checkConsistency(t)
 }
 
+// partialSnapshot is a keySet that lacks the saved keys of omitted.
+type partialSnapshot struct {
+	keySet
+	omitted keyspace.Range
+}
+
+func (s partialSnapshot) HasOmittedKeys(keyRange keyspace.Range) bool {
+	return s.omitted.First <= keyRange.Last && keyRange.First <= s.omitted.Last
+}
+
+func TestRecordsOfUnreadableKeysAreKeptUntilTheyExpire(t *testing.T) {
+	f, keys := newFixture(t), generateKeys(0, 1000)
+	readable, unreadable, removed := slices.Concat(keys[:400], keys[500:900]), keys[400:500], keys[900:]
+	snapshot := partialSnapshot{readable, keyspace.Range{First: unreadable[0].position, Last: unreadable[99].position}}
+	require.NoError(t, f.announceKeys(testProvider, keys))
+	f.advanceClock(testTTL / 2)
+
+	require.NoError(t, f.runStream(testProvider, func(stream io.ReadWriter) error {
+		return f.newClient(stream).PrunePrefixes(t.Context(), wholeKeyspace, newRenewal(nil, snapshot, nil).OpenSnapshot)
+	}))
+	require.Len(t, f.listServedKeys(t, testProvider, unreadable), len(unreadable))
+	require.Empty(t, f.listServedKeys(t, testProvider, removed))
+	require.NoError(t, f.renewKeys(snapshot))
+	require.Len(t, f.listServedKeys(t, testProvider, unreadable), len(unreadable))
+
+	f.advanceClock(testTTL / 2)
+	require.Equal(t, readable, f.listServedKeys(t, testProvider, keys))
+}
+
 // slowSnapshot delays each scan beyond the peer's idle timeout.
 type slowSnapshot struct{ keySet }
 

@@ -65,7 +65,7 @@ func (r *renewer) renewPrefixes(ctx context.Context, prefixes []keyspace.Prefix)
 	if reply, err := exchangeMessages[Renewed](r.client, request); err != nil || reply.Matched {
 		return err
 	}
-	// Fingerprints collided, records expired meanwhile, or the peer is faulty. Sending every key needs
+	// Fingerprints collided, records expired meanwhile, the snapshot omits keys, or the peer is faulty. Sending every key needs
 	// no digest, and keeps the cost of the whole renewal below that of stock frames, whatever the peer replies.
 	if err := r.replaceRanges(ctx, request.Ranges()); err != nil {
 		return err
@@ -140,17 +140,23 @@ func selectRanges(request Compare, reply Compared, verdict Verdict) []keyspace.R
 	return selected
 }
 
-// replaceRanges sends the snapshot's keys inside ranges, and has the peer delete all others there.
+// replaceRanges sends the snapshot's keys inside ranges, and has the peer delete all others there, except beside keys that the snapshot omits.
 func (r *renewer) replaceRanges(ctx context.Context, ranges []keyspace.Range) (err error) {
 	for len(ranges) > 0 {
 		var update Update
+		groupStart := 0
 		ranges, err = r.scanGroups(ctx, ranges, groupVisitor{
 			addKey: func(key []byte) bool {
 				update.Keys = append(update.Keys, bytes.Clone(key))
 				return len(update.Keys) >= r.client.flow.updateSize
 			},
 			endGroup: func(group keyspace.Range) bool {
-				update.Ranges = append(update.Ranges, group)
+				if partial, ok := r.snapshot.(transport.PartialSnapshot); !ok || !partial.HasOmittedKeys(group) {
+					update.Ranges = append(update.Ranges, group)
+				} else if r.skipsEmptyRanges {
+					update.Keys = update.Keys[:groupStart] // Without a deletion they could raise the record count.
+				}
+				groupStart = len(update.Keys)
 				return len(update.Keys) >= r.client.flow.updateSize || len(update.Ranges) == MaxRanges
 			},
 		})

@@ -168,14 +168,14 @@ const keysPerTurn = 2048
 
 // yieldingSnapshot gives the scans of a renewal the priority of a transfer.
 type yieldingSnapshot struct {
-	transport.Snapshot
+	transport.PartialSnapshot
 	scheduler *priority.Scheduler
 }
 
 // ScanKeys implements transport.Snapshot.
 func (s yieldingSnapshot) ScanKeys(keyRange keyspace.Range, visit func(keyspace.Position, []byte) bool) error {
 	keyCount := 0
-	return s.Snapshot.ScanKeys(keyRange, func(position keyspace.Position, key []byte) bool {
+	return s.PartialSnapshot.ScanKeys(keyRange, func(position keyspace.Position, key []byte) bool {
 		if keyCount++; keyCount%keysPerTurn == 0 {
 			s.scheduler.Yield(priority.Transfer)
 		}

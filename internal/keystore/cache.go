@@ -21,6 +21,8 @@ type rangePage struct {
 	after, asOf Sequence
 	// isSparse tells that maxRowsPerPageKey ended the page.
 	isSparse bool
+	// isPartial tells that the page lacks the keys of a bad sector. Such a page is not cached.
+	isPartial bool
 }
 
 // pageCache holds the most recently used pages up to capacity bytes, so that

@@ -5,12 +5,14 @@ import (
 	"github.com/keysweep/keysweep/internal/keystore/tables"
 )
 
-// Snapshot is the saved keys at one instant. It implements transport.Snapshot.
+// Snapshot is the saved keys at one instant. It implements transport.PartialSnapshot, for one goroutine.
 type Snapshot struct {
 	store *Store
 	view  *view
 	// tables may hold changes that are also in the runs of view, but no later ones.
 	tables *tables.Snapshot
+	// omitted has the positions at which ScanKeys has met a bad sector.
+	omitted keyspace.Set
 }
 
 // Snapshot returns a fixed view of the saved keys, which the caller closes.
@@ -21,7 +23,7 @@ func (s *Store) Snapshot() (*Snapshot, error) {
 	if err != nil {
 		return nil, s.checkRead(err)
 	}
-	return &Snapshot{s, s.view.Load(), rows}, nil
+	return &Snapshot{store: s, view: s.view.Load(), tables: rows}, nil
 }
 
 // ScanKeys calls visit for each key in keyRange, in keyspace order, until visit returns false. visit may block.
@@ -31,6 +33,9 @@ func (s *Snapshot) ScanKeys(keyRange keyspace.Range, visit func(position keyspac
 		page, err := s.store.skipUnreadable(0, s.loadPage)(s.view.clipToShard(keyRange))
 		if err != nil {
 			return err
+		}
+		if page.isPartial {
+			s.omitted = s.omitted.Union(page.keyRange.Set())
 		}
 		keys := page.keys.sliceRange(keyRange)
 		for _, e := range keys.entries {
@@ -44,6 +49,12 @@ func (s *Snapshot) ScanKeys(keyRange keyspace.Range, visit func(position keyspac
 		keyRange.First = page.keyRange.Last + 1
 	}
 	return nil
+}
+
+// HasOmittedKeys reports whether ScanKeys may have omitted a saved key of keyRange.
+func (s *Snapshot) HasOmittedKeys(keyRange keyspace.Range) bool {
+	position, found := s.omitted.FindNext(keyRange.First)
+	return found && position <= keyRange.Last
 }
 
 // loadPage shares the cache with Scan, except for pages that are newer than the snapshot.

@@ -35,7 +35,10 @@ func (s *Store) skipUnreadable(after Sequence, load pageLoader) pageLoader {
 				continue
 			}
 			rest.Last = min(rest.Last, skipped.Last)
-			return s.readPage(&shard{runs: state.runs}, rest, after, s.limits.pageKeys, nil)
+			if page, err = s.readPage(&shard{runs: state.runs}, rest, after, s.limits.pageKeys, nil); err == nil {
+				page.isPartial = true
+			}
+			return page, err
 		}
 	}
 }

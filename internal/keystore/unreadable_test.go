@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/keystore/base"
 )
 
 // breakSector fails the reads of path that start up to one block before offset, until a repair moves the store.
@@ -64,6 +65,11 @@ func TestAnnouncingSkipsBadSectorAndResendsItsKeys(t *testing.T) {
 		require.NoError(t, err)
 		renewed := keySet{}
 		err = snapshot.ScanKeys(keyspace.FullRange(), func(_ keyspace.Position, key []byte) bool { renewed[string(key)] = true; return true })
+		for key := range skipped {
+			position := keyspace.Locate([]byte(key))
+			require.True(t, snapshot.HasOmittedKeys(keyspace.Range{First: position, Last: position}))
+		}
+		require.False(t, snapshot.HasOmittedKeys(base.Shard(0).Range()) || snapshot.HasOmittedKeys(base.Shard(2).Range()))
 		require.NoError(t, errors.Join(err, snapshot.Close()))
 		require.Equal(t, announced, renewed)
 		require.ErrorIs(t, store.Scan(keyspace.FullRange(), 0, func(Page) bool { return true }), syscall.EIO, "a listing must not skip keys")

@@ -119,6 +119,13 @@ type Snapshot interface {
 	Close() error
 }
 
+// PartialSnapshot is a Snapshot whose scans omit the keys that it cannot read.
+type PartialSnapshot interface {
+	Snapshot
+	// HasOmittedKeys reports whether the scans so far may have omitted a key of keyRange. A peer must keep its records there.
+	HasOmittedKeys(keyRange keyspace.Range) bool
+}
+
 // Usage is a network's gauges and its counters since it was created.
 type Usage struct {
 	// Connections counts open connections and dials in progress.
