@@ -37,6 +37,12 @@ type syncOutcome struct {
 	err    error
 }
 
+// savedListingError is an error of Announcer.Sync, such as the Kubo plugin's, that came after every key that the source can reach was saved.
+type savedListingError interface {
+	error
+	HasSavedReachableKeys()
+}
+
 // SyncStatus returns the state of the syncs without waiting.
 func (p *Provider) SyncStatus() SyncStatus {
 	status := *p.lastSync.Load()
@@ -194,9 +200,11 @@ func (p *Provider) runSync(waitForListing func() error) (outcome syncOutcome) {
 			return yield(key, err)
 		})
 	})
+	if _, isSaved := errors.AsType[savedListingError](outcome.err); isSaved || outcome.err == nil {
+		p.updateUnsavedCount(func(count int64) int64 { return count - unsavedKeyCount })
+	}
 	switch {
 	case outcome.err == nil:
-		p.updateUnsavedCount(func(count int64) int64 { return count - unsavedKeyCount })
 		p.lastSync.Store(&SyncStatus{CompletedAt: time.Now()})
 	case !errors.Is(outcome.err, context.Canceled) && !errors.Is(outcome.err, errNoKeySource):
 		p.recordSyncError(outcome.err)

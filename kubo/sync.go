@@ -19,6 +19,7 @@ func (a *blockAnnouncer) Sync(ctx context.Context, keys iter.Seq2[multihash.Mult
 	// unreadable must not prolong that, so the keys that only it may link to are removed with them.
 	skipsUnreadable := a.hadUnreadableBlock && a.hasNewStrategy && a.isWaitingForSync.Load()
 	var listingErr, removalErr error
+	initialTotals := a.Stats().Totals
 	// A removal wins over the running sync, also if the block has been added again before the listing.
 	var returnedKeys []multihash.Multihash
 	a.setRemovedDuringSync(map[[16]byte]bool{})
@@ -42,17 +43,33 @@ func (a *blockAnnouncer) Sync(ctx context.Context, keys iter.Seq2[multihash.Mult
 	})
 	unreadable, isUnreadable := errors.AsType[unreadableBlockError](listingErr)
 	a.hadUnreadableBlock = a.hadUnreadableBlock || isUnreadable
-	switch {
-	case err == nil && isUnreadable:
-		return result, fmt.Errorf("the keys below an unreadable block are not announced: %w", unreadable)
-	case err == nil:
-		if err = a.resumeAfterSync(ctx); err == nil {
+	if !isUnreadable {
+		if err == nil {
+			err = a.resumeAfterSync(ctx)
+		}
+		if err == nil {
 			err = a.provideBatches(ctx, returnedKeys)
 		}
-		return result, err
+		return result, errors.Join(err, removalErr)
+	}
+	if err == nil {
+		err = fmt.Errorf("the keys below an unreadable block are not announced: %w", unreadable)
+	}
+	// The listing's error hides that of the additions, which the totals show.
+	totals := a.Stats().Totals
+	if errors.Is(err, unreadable) && ctx.Err() == nil && totals.RefusedKeys == initialTotals.RefusedKeys && totals.DiskErrors == initialTotals.DiskErrors &&
+		a.provideBatches(ctx, returnedKeys) == nil {
+		err = savedListingError{err}
 	}
 	return result, errors.Join(err, removalErr)
 }
+
+// savedListingError tells the adapter that only the keys below an unreadable block are not saved.
+type savedListingError struct{ error }
+
+func (e savedListingError) Unwrap() error { return e.error }
+
+func (savedListingError) HasSavedReachableKeys() {}
 
 func (a *blockAnnouncer) provideBatches(ctx context.Context, keys []multihash.Multihash) error {
 	for batch := range slices.Chunk(keys, maxPendingDeletes) {

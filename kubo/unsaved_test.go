@@ -46,6 +46,23 @@ func TestUnsavedKeysAreCountedAcrossRestartsUntilASync(t *testing.T) {
 	runProvider(0, func(*adapter.Provider) {})
 }
 
+func TestSyncBesideAnUnreadableBlockEndsTheCountOfUnsavedKeys(t *testing.T) {
+	key := computeKey("refused")
+	for listingErr, expectedCount := range map[error]int{unreadableBlockError{errors.New("block is missing")}: 0, errors.New("too many open files"): 1} {
+		announcer := startAnnouncer(t, t.TempDir())
+		system := adapter.New(overloadedAnnouncer{announcer}, slog.New(slog.DiscardHandler))
+		require.ErrorIs(t, system.StartProviding(false, key), keysweep.ErrCapacity)
+		system.SetKeySource(func(context.Context) iter.Seq2[multihash.Multihash, error] { return streamKeys(listingErr, key) })
+
+		require.ErrorIs(t, system.Reprovide(t.Context()), listingErr)
+
+		require.EqualValues(t, expectedCount, system.SyncStatus().UnsavedKeys)
+		require.Contains(t, system.SyncStatus().Error, listingErr.Error())
+		requireSavedKeys(t, announcer, key)
+		require.NoError(t, system.Close())
+	}
+}
+
 func TestWriteOfBlockWhoseKeyIsRefusedFails(t *testing.T) {
 	system := adapter.New(overloadedAnnouncer{startAnnouncer(t, t.TempDir())}, slog.New(slog.DiscardHandler))
 	defer system.Close()
