@@ -72,6 +72,7 @@ func TestPluginKeepsKeysOfIntactPins(t *testing.T) {
 	blockPath := node.findBlockFile(damaged.root)
 	require.NoError(t, os.Rename(blockPath, blockPath+".moved"))
 	node.requireFailure("listing is incomplete", "routing", "reprovide")
+	node.requireFailure("listing is incomplete", "provide", "clear")
 	node.waitForStat(`Last sync: +failed: .*` + damaged.root.String())
 	node.waitForKeyCount(keyCount)
 

@@ -52,6 +52,7 @@ func (p *fxPlugin) Init(environment *plugin.Environment) error {
 	extendStatCommands()
 	guardRoutingProvide()
 	guardFastProvide()
+	reportFailedClear()
 	observeVerifyCommands()
 	return nil
 }
