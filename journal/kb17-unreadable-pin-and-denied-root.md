@@ -14,7 +14,10 @@ After a change of strategy,
 a second sync that meets a missing or damaged block skips it, removes all unlisted keys and starts the announcing. It still reports the block, and is
 retried, so the keys below it return with the block. Other errors, such as a denied permission, skip nothing.
 
-**Open.** Without a change of strategy, the keys of unpinned content stay. The lost block may link to any stored block, and Kubo keeps links nowhere
+A lost chunk of a UnixFS file no longer makes a listing incomplete. Its parent records its size and that of its data, and if the first is exactly
+that of a node with only this data, it has no links (`TestOnlyALostBlockThatMayHaveLinksStopsRemovals`). Most blocks of files are such chunks.
+
+**Open.** For any other block, without a change of strategy, the keys of unpinned content stay. The lost block may link to any stored block, and Kubo keeps links nowhere
 else, so nothing shows that a key has left the strategy; `ipfs repo gc` refuses for the same reason. Removing them would make intact blocks below the pin unfindable.
 
 **Cost.** A scan of the keystore after each incomplete listing, if there is a denylist. After a change of strategy, the keys below the block are removed, where before they were saved and not announced.

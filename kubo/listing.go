@@ -201,15 +201,19 @@ type walkOptions struct {
 
 func (l *listing) walkDAG(ctx context.Context, root cid.Cid, options walkOptions) {
 	readNode := walker.NodeFetcherFromBlockstore(l.Blocks)
-	for stack := []cid.Cid{root}; len(stack) > 0 && ctx.Err() == nil; {
-		block := stack[len(stack)-1]
+	type edge struct{ parent, block cid.Cid }
+	for stack := []edge{{block: root}}; len(stack) > 0 && ctx.Err() == nil; {
+		parent, block := stack[len(stack)-1].parent, stack[len(stack)-1].block
 		links, err := l.visitBlock(ctx, block, readNode, options)
 		if err != nil && !durable.IsDataLoss(err) {
 			l.recordError(fmt.Sprintf("read block %s under %s", block, root), err)
-		} else if err != nil && l.unreadableErr == nil {
+		} else if err != nil && l.unreadableErr == nil && !isLeafOf(ctx, l.Blocks, parent, block) {
 			l.unreadableErr = unreadableBlockError{fmt.Errorf("read block %s under %s: %w", block, root, err)}
 		}
-		stack = append(stack[:len(stack)-1], links...)
+		stack = stack[:len(stack)-1]
+		for _, link := range links {
+			stack = append(stack, edge{block, link})
+		}
 	}
 }
 
