@@ -12,7 +12,11 @@ up 1,000 random saved keys, and waits for a sync if a block is absent. A listing
 **Failed attempts.** An independent tester (a model) found two defects in the first fix. An interrupted `repo verify` cancelled the removal too; it now runs on the node's context.
 And a link to a long inline CID failed every listing, because flatfs refuses so long a name; keys that are never saved are no longer looked up (`TestListingSkipsLongInlineBlock`).
 
-**Open.** Stock Kubo leaves no trace of a deletion, so the sample can miss a few blocks of a large repository, which are then announced until the first sync.
+**Second fix.** In flatfs, Kubo's default, a deletion changes the modification time of its shard's directory. Every node of the plugin, also an offline command's, writes a digest of these times
+when it stops, and the next one writes the marker if they differ (`TestStartNoticesABlockThatAnotherProgramHasDeleted`). That costs about 1,000 `stat` calls at each
+start and stop, and a start with a sync after stock Kubo has only added blocks.
+
+**Open.** After a crash of the plugin, or with another datastore, stock Kubo's deletion leaves no such trace, so the sample can miss a few blocks of a large repository, which are then announced until the first sync.
 Looking up every key would close that, but would keep a node with 100 million blocks silent for as many reads after every restart.
 
 **Cost.** 1,000 lookups at each start, and one for every saved key after either command.

@@ -34,7 +34,7 @@ import (
 // their state in the repository stays untouched.
 func replaceProvider() fx.Option {
 	return fx.Options(
-		fx.Provide(newSyncMarker, newRepinTracker, newDenylists),
+		fx.Provide(newCheckedSyncMarker, newRepinTracker, newDenylists),
 		fx.Decorate(shareHost, newDHTProvider, newUnusedKeystore, provider.NewNoopProvider, newEmptyKeyProvider, observeDeletes, wrapPinner),
 		fx.Invoke(startServices),
 	)

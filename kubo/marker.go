@@ -34,6 +34,10 @@ func (m *syncMarker) addReference() error {
 	if m.referenceCount++; m.referenceCount > 1 {
 		return nil
 	}
+	return m.createFile()
+}
+
+func (m *syncMarker) createFile() error {
 	// Without a data directory no key is saved.
 	if file, err := os.OpenFile(m.path, os.O_CREATE, 0o600); err == nil {
 		return file.Close()

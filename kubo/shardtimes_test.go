@@ -1,0 +1,39 @@
+package kubo
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.uber.org/fx/fxtest"
+)
+
+func TestStartNoticesABlockThatAnotherProgramHasDeleted(t *testing.T) {
+	repository := &mockRepo{path: t.TempDir()}
+	shardPath := filepath.Join(repository.path, flatfsDirectory, "AB")
+	require.NoError(t, os.MkdirAll(shardPath, 0o700))
+	require.NoError(t, os.Mkdir(filepath.Join(repository.path, pluginName), 0o700))
+	startNode := func(expectsMarker bool) *fxtest.Lifecycle {
+		t.Helper()
+		lifecycle := fxtest.NewLifecycle(t)
+		require.Equal(t, expectsMarker, mayExist(newCheckedSyncMarker(lifecycle, repository).path))
+		return lifecycle.RequireStart()
+	}
+	// An earlier time differs from that of the next change, whatever the clock's resolution.
+	addBlock := func(name string, age time.Duration) {
+		require.NoError(t, os.WriteFile(filepath.Join(shardPath, name), nil, 0o600))
+		require.NoError(t, os.Chtimes(shardPath, time.Time{}, time.Now().Add(-age)))
+	}
+	node := startNode(false)
+	addBlock("before a stop", 2*time.Hour)
+	node.RequireStop()
+	startNode(false)
+	addBlock("before a crash", time.Hour)
+	startNode(false).RequireStop()
+
+	require.NoError(t, os.Remove(filepath.Join(shardPath, "before a stop")))
+
+	startNode(true)
+}
