@@ -41,6 +41,8 @@ type DatasetOptions struct {
 	Replace bool
 	// AllowEmpty accepts input without keys. Otherwise that returns ErrSyncEmpty.
 	AllowEmpty bool
+	// SavedOnly skips the keys that are not saved, so the call needs no capacity. A stale node accepts it.
+	SavedOnly bool
 	// Version is any text by which the caller later recognizes the input, such as a file's size and time.
 	Version string
 	// MaxReplacedKeys, unless nil, fails a replacement with ErrSyncShrink if the dataset has more keys after
@@ -74,8 +76,12 @@ func (a *Announcer) PutDataset(ctx context.Context, name string, keys iter.Seq2[
 	err = a.runStreamingCall(ctx, func(ctx context.Context) error {
 		// A stale node accepts a replacement, as it accepts a sync, so that it can catch up before it announces.
 		checkOwner := a.waitForWitness
-		input := prependCheck(filterKeys(keys, &result.Skipped), func() error {
-			if options.Replace {
+		input := filterKeys(keys, &result.Skipped)
+		if options.SavedOnly {
+			input = a.dropUnsavedKeys(input)
+		}
+		input = prependCheck(input, func() error {
+			if options.Replace || options.SavedOnly {
 				checkOwner = a.startCatchUpCall(ctx)
 			} else if err := a.checkLease(); err != nil {
 				return err
@@ -100,6 +106,21 @@ func (a *Announcer) PutDataset(ctx context.Context, name string, keys iter.Seq2[
 		return err
 	})
 	return result, err
+}
+
+// dropUnsavedKeys yields the saved ones of keys, and every error.
+func (a *Announcer) dropUnsavedKeys(keys iter.Seq2[[]byte, error]) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for key, err := range keys {
+			isSaved := false
+			if err == nil {
+				_, isSaved, err = a.store.Get(key)
+			}
+			if (isSaved || err != nil) && !yield(key, err) {
+				return
+			}
+		}
+	}
 }
 
 func (a *Announcer) admitDatasetKeys(ctx context.Context, reserved *reservation, newKeyCount int) error {

@@ -22,6 +22,9 @@ func formatDatasetRequest(name string, options keysweep.DatasetOptions) (method,
 		method = http.MethodPut
 	}
 	query := url.Values{"name": {name}, "version": {options.Version}, "allow_empty": {strconv.FormatBool(options.AllowEmpty)}}
+	if options.SavedOnly {
+		query.Set("saved_only", "true")
+	}
 	return method, "/v1/dataset?" + query.Encode()
 }
 

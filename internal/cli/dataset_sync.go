@@ -110,8 +110,9 @@ func (s *directorySync) listDatasets(ctx context.Context) (map[string]keysweep.D
 	return datasets, nil
 }
 
-// applyChanges writes the changed files that do not shrink their dataset. If the guards pass, it then writes the others and
-// removes obsolete, so that a key which has moved between files stays saved. Last it repeats the writes for which the node had no room.
+// applyChanges writes the new files, and then the changed ones that do not shrink their dataset.
+// If the guards pass, it then writes the others and removes obsolete, so that a key which has moved between files stays saved.
+// Last it repeats the writes for which the node had no room.
 func (s *directorySync) applyChanges(ctx context.Context, files, changed []*carFile, obsolete []keysweep.Dataset) error {
 	isShrunk := func(file *carFile) bool { return file.keyCount < file.dataset.Keys }
 	isRefused := func(file *carFile) bool { return file.refusal != nil }
@@ -121,11 +122,16 @@ func (s *directorySync) applyChanges(ctx context.Context, files, changed []*carF
 	if s.dryRun {
 		return errors.Join(s.checkShrinkage(files, obsolete), s.checkFailures())
 	}
-	if err := s.holdMovedKeys(ctx, changed); err != nil {
+	isNew := func(file *carFile) bool { return file.dataset.Keys == 0 }
+	if err := runConcurrently(ctx, selectFiles(changed, isNew), s.writeDataset); err != nil {
 		return err
 	}
-	shrunk := selectFiles(changed, isShrunk)
-	if err := runConcurrently(ctx, slices.DeleteFunc(slices.Clone(changed), isShrunk), s.writeDataset); err != nil {
+	replaced := slices.DeleteFunc(slices.Clone(changed), isNew)
+	if err := s.holdMovedKeys(ctx, selectFiles(changed, isRefused), replaced); err != nil {
+		return err
+	}
+	shrunk := selectFiles(replaced, isShrunk)
+	if err := runConcurrently(ctx, slices.DeleteFunc(replaced, isShrunk), s.writeDataset); err != nil {
 		return err
 	}
 	if len(obsolete) > 0 || len(shrunk) > 0 {

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -26,6 +27,7 @@ import (
 type directoryFixture struct {
 	*keysweep.Announcer
 	t         *testing.T
+	fs        vfs.FS
 	directory string
 	// capacity, unless 0, refuses a dataset whose new keys exceed it.
 	capacity int64
@@ -34,7 +36,8 @@ type directoryFixture struct {
 }
 
 func newDirectoryFixture(t *testing.T) *directoryFixture {
-	f := &directoryFixture{Announcer: apitest.StartAnnouncer(t, nil), t: t, directory: t.TempDir()}
+	fs := vfs.NewMem()
+	f := &directoryFixture{Announcer: apitest.StartAnnouncer(t, fs), t: t, fs: fs, directory: t.TempDir()}
 	handler := httpapi.NewHandler(f, httpapi.Config{Logger: slog.New(slog.DiscardHandler)})
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if hook, exists := f.hooks.LoadAndDelete(r.Method); exists {
@@ -56,7 +59,7 @@ func (f *directoryFixture) PutDataset(ctx context.Context, name string, keys key
 	assert.NoError(f.t, err)
 	counts, err := f.CountFindable(ctx, input)
 	assert.NoError(f.t, err)
-	if f.capacity > 0 && counts.Absent > 0 && int64(len(saved))+counts.Absent > f.capacity {
+	if f.capacity > 0 && !options.SavedOnly && counts.Absent > 0 && int64(len(saved))+counts.Absent > f.capacity {
 		return keysweep.DatasetResult{}, keysweep.ErrCapacity
 	}
 	return f.Announcer.PutDataset(ctx, name, keyinput.NewStream(input...), options)
@@ -221,4 +224,45 @@ func TestFileNameIsNeverTakenAsKey(t *testing.T) {
 	requireResult(t, runCommand(t, "", "sync", "10", "11"), exitUsage, "neither a file nor a key")
 	requireResult(t, runCommand(t, "", "provide", "ipfs://"+name), 0)
 	requireSavedKeys(t, keys)
+}
+
+func TestKeysThatMoveToARefusedNewFileStaySaved(t *testing.T) {
+	f, keys := newDirectoryFixture(t), apitest.NewKeys(50)
+	f.writeCAR("a.car", keys[:10])
+	requireResult(t, f.syncDirectory(), 0)
+	f.capacity = 25
+	f.writeCAR("a.car", slices.Concat(keys[:5], keys[10:15]))
+	f.writeCAR("new.car", slices.Concat(keys[5:10], keys[20:]))
+	requireResult(t, f.syncDirectory(), exitUnavailable, "1 written")
+	requireSavedKeys(t, keys[:15])
+}
+
+// fullNode refuses the replacements of a dataset while it has over maxKeys keys.
+type fullNode struct {
+	*keysweep.Announcer
+	maxKeys int64
+}
+
+func (n fullNode) PutDataset(ctx context.Context, name string, keys keyinput.Stream, options keysweep.DatasetOptions) (keysweep.DatasetResult, error) {
+	if options.Replace && n.Stats().Keys > n.maxKeys {
+		return keysweep.DatasetResult{}, keysweep.ErrCapacity
+	}
+	return n.Announcer.PutDataset(ctx, name, keys, options)
+}
+
+func TestStaleNodeCatchesUpIfItMustRemoveFirst(t *testing.T) {
+	f, keys := newDirectoryFixture(t), apitest.NewKeys(20)
+	removed := f.writeCAR("january.car", keys[:10])
+	requireResult(t, f.syncDirectory(), 0)
+	restored := apitest.StartRestoredAnnouncer(t, f.Announcer, f.fs)
+	require.NotNil(t, restored.Stats().Stale)
+	require.NoError(t, os.Remove(removed))
+	f.writeCAR("march.car", keys[7:])
+
+	serveFakeNode(t, fullNode{restored, 2})
+	requireResult(t, f.syncDirectory(), exitUnavailable, "capacity exceeded", "1 removed")
+	requireNodeKeys(t, restored, keys[7:10])
+	serveFakeNode(t, fullNode{restored, 3})
+	requireResult(t, f.syncDirectory(), 0, "1 written")
+	requireNodeKeys(t, restored, keys[7:])
 }

@@ -136,21 +136,9 @@ func (s *directorySync) sendFile(ctx context.Context, file *carFile) (result key
 		roots = nil
 		s.readFile(file, roots.addRoot, func(_, limit int64) { maxReplacedKeys = max(limit, file.heldKeyCount) })(yield)
 	}
-	var buffered []multihash.Multihash
-	for key, err := range keys {
-		if buffered = append(buffered, key); err != nil {
-			return result, err
-		} else if len(buffered) > maxBufferedKeys {
-			break
-		}
-	}
 	// The node repeats the guard, because another call may have written the dataset since it was listed.
 	options := keysweep.DatasetOptions{Replace: true, Version: file.version, AllowEmpty: true, MaxReplacedKeys: &maxReplacedKeys}
-	if len(buffered) > maxBufferedKeys {
-		result, err = allowRereads(s.client, &input{arguments: []string{file.path}}, s.progress).PutDataset(ctx, file.name, keys, options)
-	} else {
-		result, err = s.client.PutDatasetKeys(ctx, file.name, buffered, options)
-	}
+	result, err = s.sendKeys(ctx, file, keys, options)
 	if errors.Is(err, keysweep.ErrSyncShrink) {
 		err = fileError{addClientHint(err)}
 	} else if err == nil && result.Added > 0 && len(roots) > 0 {
@@ -159,58 +147,55 @@ func (s *directorySync) sendFile(ctx context.Context, file *carFile) (result key
 	return result, err
 }
 
-// holdMovedKeys calls holdSavedKeys for changed if the node may refuse one of them after another has dropped keys that moved there.
-func (s *directorySync) holdMovedKeys(ctx context.Context, changed []*carFile) error {
-	var keyCount int64
-	for _, file := range changed {
-		keyCount += file.keyCount
+// sendKeys writes keys to the dataset of file. It streams them if they exceed maxBufferedKeys.
+func (s *directorySync) sendKeys(ctx context.Context, file *carFile, keys keyinput.Stream, options keysweep.DatasetOptions) (result keysweep.DatasetResult, err error) {
+	var buffered []multihash.Multihash
+	for key, err := range keys {
+		if buffered = append(buffered, key); err != nil {
+			return result, err
+		} else if len(buffered) > maxBufferedKeys {
+			break
+		}
 	}
-	if len(changed) < 2 || keyCount == 0 {
+	if len(buffered) > maxBufferedKeys {
+		return allowRereads(s.client, &input{arguments: []string{file.path}}, s.progress).PutDataset(ctx, file.name, keys, options)
+	}
+	return s.client.PutDatasetKeys(ctx, file.name, buffered, options)
+}
+
+// holdMovedKeys calls holdSavedKeys for the files that the node has refused. It also does so for
+// replaced, if the node may refuse one of them after another has dropped keys that moved there.
+func (s *directorySync) holdMovedKeys(ctx context.Context, refused, replaced []*carFile) error {
+	if len(replaced) == 0 {
 		return nil
+	}
+	if err := runConcurrently(ctx, refused, s.holdSavedKeys); err != nil || len(replaced) == 1 {
+		return err
+	}
+	var keyCount int64
+	for _, file := range replaced {
+		keyCount += file.keyCount
 	}
 	stats, err := s.client.Stats(ctx)
 	mayExceedCapacity := stats.CapacityKeys >= 0 && stats.Keys+keyCount > stats.CapacityKeys
-	if err != nil || stats.Stale != nil || !mayExceedCapacity && stats.BindingLimit != keysweep.LimitDisk {
+	if err != nil || len(refused) == 0 && !mayExceedCapacity && stats.BindingLimit != keysweep.LimitDisk {
 		return err
 	}
-	return runConcurrently(ctx, changed, s.holdSavedKeys)
+	return runConcurrently(ctx, replaced, s.holdSavedKeys)
 }
 
-// holdSavedKeys adds the saved keys of a refused file to its dataset, which needs no capacity, so that the removal of other datasets keeps them.
+// holdSavedKeys adds the saved keys of file to its dataset, which needs no capacity, so that the removal of other datasets keeps them.
 func (s *directorySync) holdSavedKeys(ctx context.Context, file *carFile) error {
 	if file.hasFailed {
 		return nil
 	}
-	var batch []multihash.Multihash
-	for key, err := range s.readFile(file, nil, nil) {
-		if err == nil && key[0] != multihash.IDENTITY {
-			batch = append(batch, key)
-		}
-		if err == nil && len(batch) == maxBufferedKeys {
-			err, batch = s.addSavedKeys(ctx, file, batch), nil
-		}
-		if err != nil {
-			return s.handleFileError(file, err)
-		}
-	}
-	return s.handleFileError(file, s.addSavedKeys(ctx, file, batch))
-}
-
-// addSavedKeys adds the saved ones of keys to the dataset of file. It finds them by bisection, because the node only counts them.
-func (s *directorySync) addSavedKeys(ctx context.Context, file *carFile, keys []multihash.Multihash) error {
-	if len(keys) == 0 {
-		return nil
-	}
-	counts, err := s.client.CountFindable(ctx, keys)
-	if err != nil || counts.Absent >= int64(len(keys)) {
-		return err
-	} else if counts.Absent == 0 {
-		result, err := s.client.PutDatasetKeys(ctx, file.name, keys, keysweep.DatasetOptions{})
+	err := retryOverloaded(ctx, time.Hour, s.progress.reportRetry, func() error {
+		result, err := s.sendKeys(ctx, file, s.readFile(file, nil, nil), keysweep.DatasetOptions{SavedOnly: true})
 		file.heldKeyCount = max(file.heldKeyCount, result.Keys)
 		return err
+	})
+	if errors.Is(err, keysweep.ErrSyncEmpty) {
+		return nil // No key of file is saved.
 	}
-	if err := s.addSavedKeys(ctx, file, keys[:len(keys)/2]); err != nil {
-		return err
-	}
-	return s.addSavedKeys(ctx, file, keys[len(keys)/2:])
+	return s.handleFileError(file, err)
 }

@@ -93,7 +93,7 @@ func parseParameters(r *http.Request, texts map[string]*string, bools map[string
 func (c catalogServer) handlePutDataset(w http.ResponseWriter, r *http.Request) error {
 	var name string
 	options := keysweep.DatasetOptions{Replace: r.Method == http.MethodPut}
-	if err := parseParameters(r, map[string]*string{"name": &name, "version": &options.Version}, map[string]*bool{"allow_empty": &options.AllowEmpty}); err != nil {
+	if err := parseParameters(r, map[string]*string{"name": &name, "version": &options.Version}, map[string]*bool{"allow_empty": &options.AllowEmpty, "saved_only": &options.SavedOnly}); err != nil {
 		return err
 	}
 	options.MaxReplacedKeys = new(int64(math.MaxInt64))

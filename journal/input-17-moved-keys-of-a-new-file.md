@@ -1,0 +1,19 @@
+# INPUT-17: `dataset sync` dropped keys that had moved to a refused new file, and failed on a stale node
+
+**Found by.** An independent tester (a model) of the fix of [INPUT-12](input-12-shrinking-over-capacity.md).
+
+**How it showed.** 300 keys moved from a rewritten file to a new one, for which the node had no room. All 300 were removed.
+And a restored node that had to remove before it could add got 503 at every run, so it could not catch up.
+
+**Cause.** The estimate of whether a refusal is possible counted a new file as empty. The saved keys of a refused file were found with `/v1/findable` and held by an addition, and a stale node refuses both.
+
+**Fix.** New files are written first, because they drop no key, so their refusal is known and not estimated. The node itself selects a file's saved keys, with `saved_only`.
+That saves no key, so a stale node accepts it.
+
+**Rejected on paper.** Counting the new files would read each once more, and not foresee a disk that they fill. Skipping the hold on a stale node would lose the keys if the file never fits.
+
+**Limit.** Between two replaced files the refusal is still estimated from stats, which miss a disk that fills during those writes.
+
+**Cost.** One parameter, which an older node refuses before anything is dropped. A new file can take the room that a replacement needs for a moment.
+
+**Tests.** `TestKeysThatMoveToARefusedNewFileStaySaved`, `TestStaleNodeCatchesUpIfItMustRemoveFirst`.
