@@ -7,7 +7,8 @@
 **Cause.** Only a running node handled the signal, and a standby has none.
 
 **Fix.** The process handles the signal, and passes the last valid limits to each node that it starts.
+Another independent tester (a model) then saw 20 connections at a reloaded cap of 4, in 2 of 8 failovers: the node began its witness lookup before it got the limits. They are now in its config.
 
 **Cost.** None.
 
-**Test.** `TestNodeWithoutTheLeaseReloadsAtOnce`.
+**Tests.** `TestNodeWithoutTheLeaseReloadsAtOnce`, `TestNodeStartsWithReloadedLimits`.

@@ -114,7 +114,7 @@ func (o *serveOptions) runCommand(command *cobra.Command, _ []string) error {
 	}
 	logger := o.config.Announcer.Logger
 	logSettings(logger, command.Flags())
-	o.config.HandleReloads = o.limits.applyToNode
+	o.config.ApplyReloads, o.config.HandleReloads = o.limits.applyToConfig, o.limits.applyToNode
 	reloadCtx, stopReloads := context.WithCancel(command.Context())
 	var reloads sync.WaitGroup
 	defer reloads.Wait()

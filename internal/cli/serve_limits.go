@@ -18,12 +18,25 @@ type reloadedLimits struct {
 
 // setLimits fails, and changes nothing, if limits are invalid in config.
 func (r *reloadedLimits) setLimits(config keysweep.Config, limits keysweep.Limits) error {
-	config.MaxConnections, config.MaxDialRate, config.MaxBandwidth = limits.MaxConnections, limits.MaxDialRate, limits.MaxBandwidth
+	copyLimits(&config, limits)
 	if err := config.Validate(); err != nil {
 		return err
 	}
 	r.update(func() { r.limits = &limits })
 	return nil
+}
+
+func copyLimits(config *keysweep.Config, limits keysweep.Limits) {
+	config.MaxConnections, config.MaxDialRate, config.MaxBandwidth = limits.MaxConnections, limits.MaxDialRate, limits.MaxBandwidth
+}
+
+// applyToConfig gives a node the limits before its start, because it dials at once.
+func (r *reloadedLimits) applyToConfig(config *keysweep.Config) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.limits != nil {
+		copyLimits(config, *r.limits)
+	}
 }
 
 // applyToNode applies the limits to announcer until ctx ends.

@@ -46,6 +46,8 @@ type Config struct {
 	// APIToken, APIReadToken and Version are passed to httpapi.Config.
 	APIToken, APIReadToken string
 	Version                string
+	// ApplyReloads, if set, updates the copy of Announcer with which a node starts.
+	ApplyReloads func(*keysweep.Config)
 	// HandleReloads, if set, runs beside the started node, and returns when its context ends.
 	HandleReloads func(context.Context, *keysweep.Announcer)
 }
@@ -102,6 +104,9 @@ type process struct {
 func (p *process) runNode(ctx context.Context, owner engine.BucketOwner, serve func(nodeWithRetrieval) error) (err error) {
 	closeOnReturn := func(closer io.Closer) { err = errors.Join(err, closer.Close()) }
 	config, identity := p.config, p.dataDir.Identity
+	if config.ApplyReloads != nil {
+		config.ApplyReloads(&config.Announcer)
+	}
 	announcer, err := keysweep.New(engine.Parts{Host: p.host, FS: config.FS, WitnessIdentity: identity, IsNewIdentity: p.dataDir.hasNewIdentity, Owner: owner}, config.Announcer)
 	if err != nil {
 		return err
