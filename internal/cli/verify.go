@@ -27,6 +27,7 @@ type verifyOptions struct {
 	swarmKey      pnet.PSK
 	sampleSize    int
 	fetch, asJSON bool
+	skipsDenied   bool
 	// fetchTimeout is 0 unless fetch is set.
 	fetchTimeout time.Duration
 }
@@ -55,6 +56,7 @@ fails a check.
 	flags.IntVar(&options.sampleSize, "sample", 100, "`count` of saved keys to check when there are no arguments")
 	flags.BoolVar(&options.fetch, "fetch", false, "also retrieve each block over HTTP and Bitswap, and check its hash")
 	flags.DurationVar(&options.fetchTimeout, "fetch-timeout", 30*time.Second, "timeout of one retrieval")
+	flags.BoolVar(&options.skipsDenied, "skip-denied", false, "leave out the input's keys that the node has denied")
 	addSwarmKeyFlag(flags)
 	flags.BoolVar(&options.asJSON, "json", false, "print the result as JSON")
 	return command
@@ -65,6 +67,8 @@ func (o *verifyOptions) runCommand(command *cobra.Command, args []string) error 
 	switch {
 	case len(args) > 0 && command.Flags().Changed("sample"):
 		return newExitError(exitUsage, "--sample cannot be combined with arguments")
+	case o.skipsDenied && isSingleKey:
+		return newExitError(exitUsage, "--skip-denied cannot be combined with a single CID")
 	case o.sampleSize < 1 || o.sampleSize > httpapi.MaxSampleKeys:
 		return newExitError(exitUsage, "--sample is %d, must be between 1 and %d", o.sampleSize, httpapi.MaxSampleKeys)
 	case o.fetchTimeout <= 0:
@@ -117,6 +121,10 @@ func (o *verifyOptions) verifyInput(command *cobra.Command, client *apiclient.Cl
 	if err != nil {
 		return nil, err
 	}
+	deniedCount := 0
+	if o.skipsDenied {
+		keys = skipDeniedKeys(command.Context(), client, keys, &deniedCount)
+	}
 	checker, err := newNodeChecker(command.Context(), client, fetchSettings{o.fetchTimeout, o.swarmKey})
 	if err != nil {
 		return nil, err
@@ -128,10 +136,36 @@ func (o *verifyOptions) verifyInput(command *cobra.Command, client *apiclient.Cl
 	progress := newProgress(command, keyCount, unitKeys)
 	defer progress.clearLine()
 	report, err := verifyKeys(command.Context(), checker, keys, progress)
-	if err == nil && report.Keys == 0 {
+	if deniedCount > 0 {
+		progress.printLine("note: skipped " + formatCount(deniedCount, "denied key"))
+	}
+	if err == nil && report.Keys == 0 && deniedCount > 0 {
+		return nil, nil
+	} else if err == nil && report.Keys == 0 {
 		err = newExitError(exitFailure, "no keys to verify")
 	}
 	return report, err
+}
+
+// skipDeniedKeys drops and counts the keys that the node has denied.
+func skipDeniedKeys(ctx context.Context, client *apiclient.Client, keys keyinput.Stream, skippedCount *int) keyinput.Stream {
+	return func(yield func(multihash.Multihash, error) bool) {
+		isDenied := map[string]bool{}
+		for denied, err := range client.Denials(ctx) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			isDenied[denied.CID] = true
+		}
+		for key, err := range keys {
+			if err == nil && isDenied[keyinput.FormatKey(key)] {
+				*skippedCount++
+			} else if !yield(key, err) {
+				return
+			}
+		}
+	}
 }
 
 // selectKeys returns the keys to verify and their count, which is -1 if it is unknown.
