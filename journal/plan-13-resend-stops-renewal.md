@@ -17,4 +17,4 @@ If they do not fit it, no key gets a new sequence, and all records become due, a
 A fix has to save the resend apart from the key's sequence, which changes the keystore's format.
 
 **Tests.** `TestLongResendKeepsItsKeysInRepair`, `TestResentKeysAreHeldForAtMostHalfAGrace` and `TestOverlappingResendsAddUp`; `TestResentKeysAreNotHeldBehindABacklogAfterARestart` is an expected failure.
-They replace `TestRepeatedResendKeepsTheFloor`, which called the keystore directly, and whose keys had 8 holders after an interval even without a resend.
+`TestRepeatedResendKeepsTheFloor` was removed with this fix. Its return showed [PLAN-50](plan-50-repeated-resends-starve-keys.md) and [PLAN-51](plan-51-slow-peers-read-as-congestion.md).

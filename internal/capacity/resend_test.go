@@ -43,3 +43,15 @@ func TestOverlappingResendsAddUp(t *testing.T) {
 	require.Equal(t, capacity.ResendByRenewal, admission.ChooseResendMethod(10_000, newResendLoad(10_000, 0), now.Add(time.Minute)))
 	require.Equal(t, capacity.ResendAsNew, admission.ChooseResendMethod(10_000, newResendLoad(0, 0), now.Add(time.Minute)))
 }
+
+func TestSmallResendsKeepTheirPriorityWithinHalfOfTheRate(t *testing.T) {
+	// The node sends 100 keys in 10 s.
+	for period, expected := range map[time.Duration]capacity.ResendMethod{21 * time.Second: capacity.ResendWithPriority, 10 * time.Second: capacity.ResendByRenewal} {
+		var admission capacity.Admission
+		var method capacity.ResendMethod
+		for index := range 1000 {
+			method = admission.ChooseResendMethod(100, newResendLoad(1e6, 0), time.Unix(1, 0).Add(time.Duration(index)*period))
+		}
+		require.Equal(t, expected, method, "period %v", period)
+	}
+}
