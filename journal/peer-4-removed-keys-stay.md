@@ -15,4 +15,7 @@ keys gets that comparison by itself, at the lowest rank, and then leaves the led
 waits for the next renewal. The virtual-time simulator's sessions do not offer the comparison, so only tests and real sockets run it.
 
 **Tests.** `TestBatchPeersDeleteRemovedKeysWithinAnInterval`, `TestRenewalDuringABacklogDeletesRemovedKeys` and `TestPruneDeletesRemovedKeysOfItsPrefixesAndSendsNoBacklog`.
-The second replaces a case of the first whose peers needed five intervals for one renewal, so that it could not tell a renewal that deletes nothing from one that is late.
+`TestBatchPeersDeleteRemovedKeysWithinAnIntervalDuringABacklog` has the deadline, behind a backlog that a sweep can sustain. It fails without the comparison.
+
+**Still open.** Behind a backlog that takes a peer longer than an interval, the renewal is late, and so is the deletion. By the code, new keys then have the floor's rank too, and the earlier deadline.
+No change was tried. `TestBatchPeersDeleteRemovedKeysWithinAnIntervalUnderOverload` is that case, as an expected failure.
