@@ -75,6 +75,7 @@ type testProcess struct {
 	fs             linkLockedFS
 	term           atomic.Pointer[term]
 	isDisconnected atomic.Bool
+	mayBeDamaged   bool
 	cancel         context.CancelFunc
 	// done is closed when the process has ended with err.
 	done chan struct{}
@@ -82,7 +83,13 @@ type testProcess struct {
 }
 
 func startProcess(t *testing.T, config Config) *testProcess {
-	p := &testProcess{fs: config.Directory.FS.(linkLockedFS), done: make(chan struct{})}
+	return startProcessWithDamage(t, config, false)
+}
+
+// startProcessWithDamage starts a process that ends if its keystore does not open after Acquire.
+// With mayBeDamaged it follows the bucket again after keystore.ErrCorrupt, as the daemon does.
+func startProcessWithDamage(t *testing.T, config Config, mayBeDamaged bool) *testProcess {
+	p := &testProcess{fs: config.Directory.FS.(linkLockedFS), mayBeDamaged: mayBeDamaged, done: make(chan struct{})}
 	stager, isStager := config.Bucket.(bucket.Stager)
 	config.Bucket = buckettest.Link{Target: config.Bucket, Intercept: func(_ context.Context, send func() error) error {
 		if p.isDisconnected.Load() {
@@ -118,7 +125,7 @@ func (p *testProcess) runTerm(ctx context.Context) error {
 	}
 	defer owner.Close()
 	current := &term{Owner: owner, claimIndex: owner.tail.Load().Index}
-	if current.store, err = openKeystore(p.fs, owner); errors.Is(err, keystore.ErrCorrupt) {
+	if current.store, err = openKeystore(p.fs, owner); p.mayBeDamaged && errors.Is(err, keystore.ErrCorrupt) {
 		return nil
 	} else if err != nil {
 		return err

@@ -144,7 +144,7 @@ func (m *model) startMachine(index int, fs linkLockedFS) {
 	if !m.hasValidClocks {
 		target = leaseShorteningBucket{target}
 	}
-	m.processes[index] = startProcess(m.t, newConfig(target, fs))
+	m.processes[index] = startProcessWithDamage(m.t, newConfig(target, fs), m.hasStorageFaults)
 }
 
 // callOwner saves or removes a key on a process that takes itself for the owner.
@@ -304,7 +304,7 @@ func runModel(t *testing.T, seed uint64, hasStorageFaults bool) {
 
 	// Each surviving disk, and an empty one, must end with the acknowledged state.
 	for _, fs := range []linkLockedFS{newDisk(t), m.processes[0].fs.copySynced(), m.processes[1].fs.copySynced(), m.processes[2].fs.copySynced()} {
-		p := startProcess(t, newConfig(m.bucket, fs))
+		p := startProcessWithDamage(t, newConfig(m.bucket, fs), m.hasStorageFaults)
 		current := p.waitUntilOwner(t)
 		for number, expected := range m.isSaved {
 			_, isSaved, err := current.store.Get(newKey(number))
