@@ -96,7 +96,7 @@ func (r *countingReaderAt) ReadAt(buffer []byte, offset int64) (int, error) {
 func TestCARFileIsReadBySeeking(t *testing.T) {
 	const blockCount, blockSize = 100, 64 << 10
 	keys := apitest.NewKeys(blockCount)
-	for isV1, maxReadCount := range map[bool]int{true: blockCount + 2, false: blockCount + 2} {
+	for _, isV1 := range []bool{true, false} {
 		path := filepath.Join(t.TempDir(), "large.car")
 		apitest.WriteCAR(t, path, keys, blockSize, isV1)
 		content, err := os.ReadFile(path)
@@ -106,7 +106,8 @@ func TestCARFileIsReadBySeeking(t *testing.T) {
 		require.NoError(t, err)
 		require.ElementsMatch(t, keys, read)
 		require.Less(t, file.byteCount, len(content)/50)
-		require.LessOrEqual(t, file.readCount, maxReadCount)
+		// Only a block's header proves that the index does not omit the block, so a v2 file needs as many reads as a v1 file.
+		require.LessOrEqual(t, file.readCount, blockCount+2)
 		require.EqualValues(t, len(content), progress)
 
 		require.NoError(t, os.Truncate(path, int64(len(content))-blockSize/2))
