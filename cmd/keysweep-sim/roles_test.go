@@ -110,8 +110,10 @@ func runWithProgress(t *testing.T, handleLine func(process *os.Process, lineInde
 
 // deployment is two swarm roles, two node roles and a load role. killNode and restartNode act on node 0.
 type deployment struct {
-	oracleArguments                  []string
-	killSwarm, killNode, restartNode func()
+	oracleArguments     []string
+	killSwarm, killNode func()
+	// restartNode waits for at most timeout until the node has made a query.
+	restartNode func(timeout time.Duration)
 }
 
 var deploymentCount atomic.Int64
@@ -136,12 +138,12 @@ func startDeployment(t *testing.T) deployment {
 			"--set=traffic=[{name: archive, keys: 300}, {name: uploads, keys: 300, duration: 4h, batch_sizes: [1]}]",
 		},
 		killSwarm: killSwarm, killNode: killNode,
-		restartNode: func() {
+		restartNode: func(timeout time.Duration) {
 			startRole(t, "node", "--listen", firstNode, "--data-dir", nodeDirectory)
 			require.Eventually(t, func() bool {
 				measurement, err := role.NodeClient(firstNode).Measure(t.Context())
 				return err == nil && measurement.Stats != nil && measurement.Stats.Totals.Queries > 0
-			}, 3*time.Minute, 20*time.Millisecond)
+			}, timeout, 20*time.Millisecond)
 		},
 	}
 }
@@ -151,7 +153,7 @@ func TestRolesAccountForExternalFaults(t *testing.T) {
 	roles := startDeployment(t)
 	result, text := runWithFault(t, func(*os.Process) {
 		roles.killNode()
-		roles.restartNode()
+		roles.restartNode(time.Minute)
 		// A node that starts after most of its witness's holders have left waits for longer than this run.
 		roles.killSwarm()
 	}, 0, roles.oracleArguments...)
@@ -160,6 +162,7 @@ func TestRolesAccountForExternalFaults(t *testing.T) {
 }
 
 // The node may wait 45 s for its witness's departed holders (OWNER-23), so the run ends at its recovery and not at a deadline.
+// The scenario virtual/restart-at-mass-departure checks the deadlines.
 func TestNodeRecoversFromRestartAfterMassDeparture(t *testing.T) {
 	t.Parallel()
 	roles := startDeployment(t)
@@ -168,7 +171,7 @@ func TestNodeRecoversFromRestartAfterMassDeparture(t *testing.T) {
 		if lineIndex == 0 {
 			roles.killSwarm()
 			roles.killNode()
-			roles.restartNode()
+			roles.restartNode(3 * time.Minute)
 		} else if !hasRecovered && strings.Contains(line, " 15 peers  600 of 600 sampled") {
 			hasRecovered = true
 			require.NoError(t, oracle.Signal(syscall.SIGTERM))
