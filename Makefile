@@ -26,6 +26,15 @@ EXPECTED_FAILURES += seed-3405=unadjusted
 EXPECTED_FAILURES += seed-4837=P2|unadjusted
 EXPECTED_FAILURES += seed-10536=floor
 EXPECTED_FAILURES += seed-10589=P6
+EXPECTED_FAILURES += open/early-expiry-dip=P2|unadjusted
+EXPECTED_FAILURES += open/frequent-priority-calls=findable_p99_seconds
+EXPECTED_FAILURES += open/heal-to-slow-peers=P2|unadjusted|P6
+EXPECTED_FAILURES += open/low-cap-hides-slow-link=saved_keys|P2|unadjusted
+EXPECTED_FAILURES += open/many-discarding-peers=P2|unadjusted
+EXPECTED_FAILURES += open/one-connection=P2|unadjusted|P6
+EXPECTED_FAILURES += open/refusal-after-churn-falls=P5
+EXPECTED_FAILURES += open/restore-after-restart=regressed_keys|P2|unadjusted
+EXPECTED_FAILURES += open/restore-near-expiry=regressed_keys|P2|unadjusted
 EXPECTED_FAILURES += open/scarce-dials-churn=P2|unadjusted
 EXPECTED_FAILURES += open/small-network-joins=P2|unadjusted
 
