@@ -33,6 +33,8 @@ type fakeDHT struct {
 	values map[int][]byte
 	// hasEmptyTable tells whether the peer of a rank names no others. It may be nil.
 	hasEmptyTable func(rank int) bool
+	// isEvicted tells whether the routing table of responder lacks the peer of a rank. It may be nil.
+	isEvicted func(responder, rank int) bool
 	// refusingCount is how many of the closest peers store no value.
 	refusingCount int
 	// isLying tells whether the peer of a rank names invented peers, which are closer than all others. It may be nil.
@@ -133,6 +135,16 @@ func (n *fakeDHT) update(change func()) {
 	change()
 }
 
+// listCloserPeers returns the reply of the peer with the rank responder. It requires n.mutex.
+func (n *fakeDHT) listCloserPeers(responder int) (closer []peer.AddrInfo) {
+	for rank, info := range n.peers {
+		if len(closer) < keyspace.ReplicaCount && rank != responder && (n.isEvicted == nil || !n.isEvicted(responder, rank)) {
+			closer = append(closer, info)
+		}
+	}
+	return closer
+}
+
 func (m *dhtMachine) sendRequest(ctx context.Context, target peer.AddrInfo, handle func(rank int) error) (err error) {
 	rank := slices.IndexFunc(m.network.peers, func(info peer.AddrInfo) bool { return info.ID == target.ID })
 	var latency time.Duration
@@ -153,8 +165,7 @@ func (m *dhtMachine) sendRequest(ctx context.Context, target peer.AddrInfo, hand
 func (m *dhtMachine) GetValue(ctx context.Context, target peer.AddrInfo, _ []byte) (reply transport.Reply, value []byte, err error) {
 	err = m.sendRequest(ctx, target, func(rank int) error {
 		if value = m.network.values[rank]; m.network.hasEmptyTable == nil || !m.network.hasEmptyTable(rank) {
-			others := slices.Delete(slices.Clone(m.network.peers), rank, rank+1)
-			reply.Closer = others[:min(len(others), keyspace.ReplicaCount)]
+			reply.Closer = m.network.listCloserPeers(rank)
 		}
 		if m.network.isLying != nil && m.network.isLying(rank) {
 			reply.Closer = m.network.invented
@@ -193,4 +204,27 @@ func (m *dhtMachine) requireSilence(duration time.Duration) {
 	require.Error(m.t, m.Check())
 	require.ErrorIs(m.t, m.gate.waitUntilOpen(ctx), context.DeadlineExceeded)
 	require.Error(m.t, m.Check())
+}
+
+// evictPeers removes the peers for which isEvicted holds from all routing tables.
+func (n *fakeDHT) evictPeers(isEvicted func(rank int) bool) {
+	n.update(func() { n.isEvicted = func(_, rank int) bool { return isEvicted(rank) } })
+}
+
+func reachFromRank(firstRank int) func(int) bool {
+	return func(rank int) bool { return rank >= firstRank }
+}
+
+// copyDiskBeforeCrash returns a copy of the disk of m that lacks the last heartbeat before m crashes.
+func (m *dhtMachine) copyDiskBeforeCrash() *dhtMachine {
+	old := m.copyMachine(false)
+	time.Sleep(15 * time.Second)
+	m.crash()
+	return old
+}
+
+// startOwnerBeforeJoin starts a node with a new identity while no reply names the newcomerCount closest peers.
+func (n *fakeDHT) startOwnerBeforeJoin(newcomerCount int) *dhtMachine {
+	n.evictPeers(func(rank int) bool { return rank < newcomerCount })
+	return n.startOwner(reachAll)
 }

@@ -2,6 +2,7 @@ package ownership
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -34,6 +35,20 @@ type responses struct {
 	replies map[peer.ID][]peer.ID
 	// failed holds the peers of which every query has failed.
 	failed map[peer.ID]peer.AddrInfo
+	// isCancelled tells whether the end of the lookup has cancelled the last query to a peer.
+	isCancelled map[peer.ID]bool
+}
+
+// hasFailed reports whether the queries to id have failed without being cancelled.
+func (r responses) hasFailed(id peer.ID) bool { return r.failed[id].ID != "" && !r.isCancelled[id] }
+
+// listPendingHeartbeatPeers returns the heartbeat peers among holders that have not failed, unless one has answered.
+func (r responses) listPendingHeartbeatPeers(holders []peer.AddrInfo, heartbeatCount int) []peer.AddrInfo {
+	heartbeatPeers := slices.Clone(holders[:min(len(holders), r.limitHeartbeatCount(heartbeatCount))])
+	if r.gradeAnswers(peer.AddrInfosToIDs(heartbeatPeers)) != quorumNone {
+		return nil
+	}
+	return slices.DeleteFunc(heartbeatPeers, func(holder peer.AddrInfo) bool { return r.hasFailed(holder.ID) })
 }
 
 // listCredibleNames returns the peers that answered, and those in their replies. A peer can invent others, so for
@@ -114,6 +129,14 @@ func (r responses) computeQuorum(seeds, holders []peer.AddrInfo, heartbeatCount 
 		return max(quorumMinority, r.gradeAnswers(closest))
 	}
 	return max(quorumMinority, r.gradeAnswers(closest), r.gradeAnswers(expected))
+}
+
+// describeAnswers returns how many peers of each set that computeQuorum grades have answered.
+func (r responses) describeAnswers(holders []peer.AddrInfo, heartbeatCount int) string {
+	formatShare := func(ids []peer.ID) string { return fmt.Sprintf("%d of %d", len(ids)-r.countUnanswered(ids), len(ids)) }
+	ids := peer.AddrInfosToIDs(holders)
+	return fmt.Sprintf("%s named peers, %s known holders, %s heartbeat peers", formatShare(r.selectClosest(r.listCredibleNames())),
+		formatShare(ids), formatShare(ids[:min(len(ids), r.limitHeartbeatCount(heartbeatCount))]))
 }
 
 func (r responses) countUnanswered(ids []peer.ID) (unansweredCount int) {

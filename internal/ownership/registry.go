@@ -110,11 +110,23 @@ func NewRegistry(network ValueNetwork, identity crypto.PrivKey, listSeeds SeedFu
 
 type queryFunc = func(context.Context, peer.AddrInfo) (transport.Reply, error)
 
-// collectResponses returns the responses to the queries that run makes. They have all returned when run does.
+// queryPeers queries peers concurrently, and returns the error of ctx.
+func queryPeers(ctx context.Context, query queryFunc, peers []peer.AddrInfo) error {
+	visitPeers(peers, func(target peer.AddrInfo) error {
+		_, err := query(ctx, target)
+		return err
+	})
+	return ctx.Err()
+}
+
+// collectResponses returns the responses to the queries that run makes. They have all returned when run does, and run may read the responses while none is pending.
 // A peer for which isSkipped holds fails without a query. observe is called with the responses so far after each query, by one goroutine at a time.
-func (r *networkRegistry) collectResponses(isSkipped func(peer.ID) bool, observe func(responses), run func(queryFunc) error) (responses, error) {
+func (r *networkRegistry) collectResponses(isSkipped func(peer.ID) bool, observe func(responses), run func(queryFunc, responses) error) (responses, error) {
 	var mutex sync.Mutex
-	result := responses{keyspace.Locate(r.key), map[peer.ID]Witness{}, map[peer.ID]peer.AddrInfo{}, map[peer.ID]bool{}, map[peer.ID][]peer.ID{}, map[peer.ID]peer.AddrInfo{}}
+	result := responses{
+		position: keyspace.Locate(r.key), witnesses: map[peer.ID]Witness{}, answered: map[peer.ID]peer.AddrInfo{}, named: map[peer.ID]bool{},
+		replies: map[peer.ID][]peer.ID{}, failed: map[peer.ID]peer.AddrInfo{}, isCancelled: map[peer.ID]bool{},
+	}
 	err := run(func(ctx context.Context, target peer.AddrInfo) (transport.Reply, error) {
 		reply, value, err := transport.Reply{}, []byte(nil), errNoAnswer
 		if !isSkipped(target.ID) {
@@ -125,7 +137,7 @@ func (r *networkRegistry) collectResponses(isSkipped func(peer.ID) bool, observe
 		defer mutex.Unlock()
 		defer observe(result)
 		if err != nil {
-			result.failed[target.ID] = target
+			result.failed[target.ID], result.isCancelled[target.ID] = target, ctx.Err() != nil
 			return reply, errNoAnswer // transport.ErrLocal for one peer would end the lookup.
 		}
 		delete(result.failed, target.ID)
@@ -137,7 +149,7 @@ func (r *networkRegistry) collectResponses(isSkipped func(peer.ID) bool, observe
 			result.named[closer.ID] = true
 		}
 		return reply, nil
-	})
+	}, result)
 	if err == nil && len(result.answered) == 0 {
 		err = errNoAnswer
 	}
@@ -176,7 +188,7 @@ func (r *networkRegistry) Read(ctx context.Context, isFull bool, holders []peer.
 		reading.Holders = slices.Clone(r.targets)
 	}
 	if grade < quorumHalf {
-		return reading, errNoQuorum
+		return reading, fmt.Errorf("%w (%s)", errNoQuorum, result.describeAnswers(holders, r.getHeartbeatCount()))
 	}
 	return reading, nil
 }
@@ -207,10 +219,14 @@ func (r *networkRegistry) runLookup(ctx context.Context, seeds, holders []peer.A
 			time.AfterFunc(r.periods.stragglerTimeout, cancel)
 		}
 	}
-	result, err = r.collectResponses(isSkipped, observe, func(query queryFunc) error {
+	result, err = r.collectResponses(isSkipped, observe, func(query queryFunc, partial responses) error {
 		// A Verifier that is used again skips the peers that timed out, also after a partition has healed.
 		_, err := new(lookup.Verifier).FindHolders(lookupCtx, lookup.Request{Self: r.self, Position: keyspace.Locate(r.key), Seeds: seeds, Query: query})
-		return err
+		if err != nil {
+			return err
+		}
+		// The lookup omits the heartbeat peers if they are slow or closer peers have joined, but only they have the latest witness.
+		return queryPeers(ctx, query, partial.listPendingHeartbeatPeers(holders, r.getHeartbeatCount()))
 	})
 	if errors.Is(err, context.Canceled) && ctx.Err() == nil {
 		return result, false, nil
@@ -250,12 +266,8 @@ func (r *networkRegistry) applyDepartureTimeout(grade quorum) quorum {
 // readTargets reads from the heartbeat peers, and replaces those that fail or store no values by the next closest.
 func (r *networkRegistry) readTargets(ctx context.Context) (Reading, error) {
 	queried := r.listTargets(false)
-	result, err := r.collectResponses(skipNoPeer, func(responses) {}, func(query queryFunc) error {
-		visitPeers(queried, func(target peer.AddrInfo) error {
-			_, err := query(ctx, target)
-			return err
-		})
-		return ctx.Err()
+	result, err := r.collectResponses(skipNoPeer, func(responses) {}, func(query queryFunc, _ responses) error {
+		return queryPeers(ctx, query, queried)
 	})
 	reading := Reading{Witnesses: slices.Collect(maps.Values(result.witnesses)), NeedsLookup: len(result.answered) < len(queried)}
 	if ctx.Err() != nil {
