@@ -105,6 +105,8 @@ type Guard struct {
 	// usesCatalog tells that the disk has had denials or datasets since Start.
 	usesCatalog    bool
 	hasWriteFailed bool
+	// hasUnsavedHolders tells that the last write of holdersFile has failed.
+	hasUnsavedHolders bool
 	// hasPendingSync is set while a completed sync waits for the previous owner's silence.
 	hasPendingSync bool
 }

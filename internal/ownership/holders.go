@@ -25,14 +25,14 @@ func (g *Guard) loadHolders() {
 
 // saveHolders requires the lock.
 func (g *Guard) saveHolders(holders []peer.AddrInfo) {
-	if reflect.DeepEqual(*g.holders.Swap(&holders), holders) {
+	if reflect.DeepEqual(*g.holders.Swap(&holders), holders) && !g.hasUnsavedHolders {
 		return
 	}
 	content, err := json.Marshal(holders)
 	if err == nil {
 		err = g.config.Directory.WriteFile(holdersFile, content)
 	}
-	if err != nil {
+	if g.hasUnsavedHolders = err != nil; g.hasUnsavedHolders {
 		g.config.Logger.Debug("cannot save the holders of the witness", "error", err)
 	}
 }

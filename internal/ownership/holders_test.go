@@ -36,3 +36,16 @@ func TestReadIncludesTheHeartbeatPeersThatTheLookupOmits(t *testing.T) {
 		})
 	}
 }
+
+func TestHoldersAreSavedAfterAFailedWrite(t *testing.T) {
+	runWithDHT(t, "full disk", 100, func(t *testing.T, network *fakeDHT) {
+		owner := network.startOwner(reachAll)
+		owner.isDiskFull.Store(true)
+		owner.setReach(reachFromRank(heartbeatPeerCount))
+		time.Sleep(10 * time.Minute)
+		owner.isDiskFull.Store(false)
+		owner.lookupRequested.notify()
+		time.Sleep(5 * time.Second)
+		require.NoError(t, owner.restartAfterCrash(reachFromRank(heartbeatPeerCount)).Check())
+	})
+}
