@@ -181,7 +181,11 @@ func (r *networkRegistry) Read(ctx context.Context, isFull bool, holders []peer.
 	if len(holders) == 0 && len(result.named) < keyspace.ReplicaCount {
 		expected = live // In a network this small, every peer is a holder.
 	}
-	grade := r.applyDepartureTimeout(result.computeQuorum(seeds, expected, r.getHeartbeatCount()))
+	grade := result.computeQuorum(seeds, expected, r.getHeartbeatCount())
+	if grade == quorumMinority && result.hasMajorityAfterDepartures(seeds, bootstrap, holders, r.getHeartbeatCount()) {
+		grade = quorumMajority
+	}
+	grade = r.applyDepartureTimeout(grade)
 	reading.IsTie = grade == quorumHalf
 	reading.NeedsLookup = reading.IsTie || result.computeQuorum(seeds, nil, r.getHeartbeatCount()) < quorumMajority
 	if grade == quorumMajority || len(holders) == 0 {
