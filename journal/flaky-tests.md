@@ -84,8 +84,9 @@ the time before the daemon had read it. The daemon now acknowledges each disk fa
 
 ## `scenarios/ci/datasets`
 
-Open. In one run on idle cores, the node stayed unverified from its sixth restart until the departure timeout, and P6 failed. Its reads had a minority for 49 s in a healthy network,
-which by the code means that none of the four saved heartbeat peers answered. With 10% of the peers leaving between two kills, that should happen once in about 10,000 restarts,
-so the cause is not confirmed. About 270 further restarts with a trace of each read, some with the same identity, all had a majority.
-If it is [OWNER-23](owner-23-start-after-mass-departure.md), a heartbeat peer that no full reply names could count as departed; that was not tried.
+In one run on idle cores, the node stayed unverified from its sixth restart until the departure timeout, and P6 failed. Its reads had a minority for 49 s in a healthy network,
+which by the code means that none of the four saved heartbeat peers answered. About 270 further restarts with a trace of each read, some with the same identity, all had a majority.
+The node no longer waits for heartbeat peers that have [left](owner-23-start-after-mass-departure.md) or [are slow](owner-28-omitted-heartbeat-peers.md), but the cause is not confirmed.
+With 10% of the peers leaving between two kills, four departures should happen once in about 10,000 restarts. The kept record store of the batch peers speaks against them too:
+the second closest peer took records until the kill, and the fifth closest stayed for 31 more hours. No other path was found in the code. The node's warning now has the counts of answers.
 On oversubscribed cores P6 also fails because the snapshots are so sparse that consecutive ones each fall into the first second after a restart.

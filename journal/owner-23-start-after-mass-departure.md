@@ -5,10 +5,21 @@
 **How it showed.** Half of 30 peers and a node were killed together. The node stayed unverified for the rest of an 18 s run.
 
 **Cause.** A minority of the holders is also what an old disk sees in a partition, so the node waits for 30 heartbeats: 45 s at an interval of 66 s, whose grace is 6 s.
+It waited just as long for holders that had left hours ago.
 
-**Fix.** Open. A wait of a fraction of that grace would let an old disk through a partition of 2 s, which is OWNER-1. The simulator's test of external faults instead kills the peers once the restarted
-node has made a query, with the same faults and assertions. `TestNodeRecoversFromRestartAfterMassDeparture` has both faults at once, and requires only the recovery.
+**Fix.** A partition of the node leaves its holders in the routing tables of their neighbours, and a departure removes them. If the neighbours no longer name any heartbeat peer,
+the read is graded like that of a disk without saved holders (`internal/ownership/departure.go`).
 
-**Cost.** None.
+**Alternatives**, reasoned about and not built:
 
-**Test.** The expected failure `TestDepartureTimeoutIsWithinTheGraceOfAShortInterval`.
+- Removing each evicted peer from the holders lets the fifth holder answer for an unreachable fourth, which may be the only one with the latest witness.
+  So all must have departed, and the closest remaining holder must answer: it got every publication that any remaining holder got.
+- A missing name alone proves nothing. A restarted peer names few others, 20 newcomers fill every reply, and a bootstrap peer need not be in any table.
+- A timeout within the grace would let an old disk through a partition of a few seconds, which is OWNER-1.
+
+**Open.** While the replies still name the departed holders, or in a network too small for full replies, a current disk gets the same replies as an old one behind a partition. It waits for the timeout.
+The simulator's test of external faults therefore kills the peers once the restarted node has made a query, with the same faults and assertions. `TestNodeRecoversFromRestartAfterMassDeparture` has both faults at once, and requires only the recovery.
+
+**Cost.** An old disk that starts while all heartbeat peers have been down long enough to be evicted everywhere passes at once, not after 5 minutes ([KB9](kb9-old-disks-without-evidence.md)).
+
+**Test.** `TestCurrentDiskDoesNotWaitForEvictedHolders`, and for safety `TestOldDiskWaitsForHoldersThatMayNotHaveDeparted`. The open case is the expected failure `TestDepartureTimeoutIsWithinTheGraceOfAShortInterval`.
