@@ -8,6 +8,8 @@
 
 **Fix.** The plugin remembers the keys that it removes during a sync. It provides those that the sync then lists, if their blocks are still stored. A refusal fails the sync, which is retried.
 
-**Cost.** A 16-byte digest in a map for each block that is deleted during a sync, until its end.
+**The converse.** The same tester imported a block in that minute and then put it on a denylist, and the sync kept its key. A listing now ends by removing the keys that a denylist has kept out of it.
 
-**Test.** `TestSyncSavesBlockThatWasDeletedAndAddedAgainBeforeItsListing`.
+**Cost.** One removal for each sync that meets a blocked key. A 16-byte digest in a map for each block that is deleted during a sync, until its end.
+
+**Test.** `TestSyncSavesBlockThatWasDeletedAndAddedAgainBeforeItsListing`, `TestSyncRemovesKeyThatIsProvidedAndThenBlockedBeforeItsListing`.

@@ -9,9 +9,12 @@ import (
 	"testing"
 
 	"github.com/ipfs-shipyard/nopfs"
+	"github.com/ipfs/boxo/ipld/unixfs"
 	pin "github.com/ipfs/boxo/pinning/pinner"
 	blocks "github.com/ipfs/go-block-format"
 	"github.com/ipfs/go-cid"
+	"github.com/multiformats/go-multihash"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep/internal/expectfail"
@@ -63,6 +66,21 @@ func TestDenylistOfTheLastListingAppliesToLaterProvides(t *testing.T) {
 
 	requireSavedKeys(t, announcer)
 	require.ErrorContains(t, announcer.checkAllowed(t.Context(), block), "on a denylist")
+}
+
+func TestSyncRemovesKeyThatIsProvidedAndThenBlockedBeforeItsListing(t *testing.T) {
+	repoPath, f := t.TempDir(), newRepositoryFixture(t, "all")
+	announcer, blocked := startPlugin(t, repoPath), f.addDirectory().Cid()
+	f.Denylists = announcer.denylists
+
+	_, err := announcer.Sync(t.Context(), func(yield func(multihash.Multihash, error) bool) {
+		assert.NoError(t, announcer.Provide(t.Context(), f.expected...))
+		writeDenylist(t, repoPath, blocked)
+		announcer.newKeySource(f.strategyLister)(t.Context())(yield)
+	})
+
+	require.NoError(t, err)
+	requireSavedKeys(t, announcer, f.expected[1], unixfs.EmptyDirNode().Cid().Hash())
 }
 
 func formatLegacyRule(block cid.Cid) string {

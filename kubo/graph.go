@@ -3,7 +3,6 @@ package kubo
 import (
 	"context"
 	"errors"
-	"iter"
 	"path/filepath"
 	"sync"
 
@@ -133,9 +132,7 @@ func startServices(lifecycle fx.Lifecycle, nodeProvider node.DHTProvider, lister
 	ctx, cancel := context.WithCancel(context.Background())
 	lifecycle.Append(fx.StopHook(func() { cancel(); firstSync.Wait() }))
 	lifecycle.Append(fx.StartStopHook(func() {
-		active.SetKeySource(func(ctx context.Context) iter.Seq2[multihash.Multihash, error] {
-			return lister.listKeys(ctx, active.announcer.Keys)
-		})
+		active.SetKeySource(active.announcer.newKeySource(lister))
 		if active.announcer.isWaitingForSync.Load() {
 			firstSync.Go(func() { active.runFirstSync(ctx, uncachedBlocks{lister.Blocks, lister.Datastore}) })
 		}

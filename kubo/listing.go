@@ -31,7 +31,8 @@ const maxListingPasses = 8
 // strategyLister lists the keys of Provide.Strategy that no denylist blocks. It replaces Kubo's own listings,
 // which only log an error, and read the datastore in goroutines that nothing waits for.
 type strategyLister struct {
-	fx.In
+	fx.In `ignore-unexported:"true"`
+
 	Config    *config.Config
 	Datastore datastore.Datastore
 	Blocks    blockstore.Blockstore
@@ -39,6 +40,8 @@ type strategyLister struct {
 	MFSRoot   *mfs.Root
 	Denylists denylists
 	Marker    *syncMarker
+	// onWithheld, unless nil, receives each key that a denylist keeps out of a listing.
+	onWithheld func(multihash.Multihash)
 }
 
 // listKeys is an adapter.KeySource, given the node's saved keys. It lists all keys that it can reach before it yields the first error.
@@ -48,7 +51,11 @@ func (s strategyLister) listKeys(ctx context.Context, listSaved adapter.KeySourc
 		defer cancel()
 		stopped, blocked := false, s.Denylists.loadSnapshot()
 		l := &listing{strategyLister: s, emit: func(block cid.Cid) {
-			if stopped = stopped || !blocked.isWithheld(block) && !yield(block.Hash(), nil); stopped {
+			if !stopped && blocked.isWithheld(block) {
+				if s.onWithheld != nil {
+					s.onWithheld(block.Hash())
+				}
+			} else if stopped = stopped || !yield(block.Hash(), nil); stopped {
 				cancel()
 			}
 		}}

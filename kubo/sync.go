@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/adapter"
 )
 
 // Sync is the announcer's, with the removals that an incomplete listing must not delay, and the end of a
@@ -78,6 +80,33 @@ func (a *blockAnnouncer) provideBatches(ctx context.Context, keys []multihash.Mu
 		}
 	}
 	return nil
+}
+
+// newKeySource returns the listing of lister, which ends by removing the keys that a denylist has kept out of it.
+// Omitting them is not enough: a provide in the minute before the listing, when the rule may not have existed, wins over the sync.
+func (a *blockAnnouncer) newKeySource(lister strategyLister) adapter.KeySource {
+	return func(ctx context.Context) iter.Seq2[multihash.Multihash, error] {
+		return func(yield func(multihash.Multihash, error) bool) {
+			lister, withheld := lister, map[string]multihash.Multihash{}
+			lister.onWithheld = func(key multihash.Multihash) {
+				if keysweep.ValidateKey(key) == nil {
+					withheld[string(key)] = key
+				}
+			}
+			for key, err := range lister.listKeys(ctx, a.Keys) {
+				// After an error, Sync removes all blocked keys.
+				if !yield(key, err) || err != nil {
+					return
+				}
+			}
+			for batch := range slices.Chunk(slices.Collect(maps.Values(withheld)), maxPendingDeletes) {
+				if err := a.Remove(ctx, batch...); err != nil {
+					yield(nil, fmt.Errorf("remove the keys on a denylist: %w", err))
+					return
+				}
+			}
+		}
+	}
 }
 
 // removeBlockedKeys removes the saved keys that a denylist blocks.
