@@ -40,6 +40,7 @@ type auditState struct {
 	lastResend clock.Wall
 	// unprovenResendCount counts the resends that mayRepeatUnprovenResend has allowed.
 	unprovenResendCount int
+	lastRecordState
 }
 
 type auditTotals struct {
@@ -47,6 +48,8 @@ type auditTotals struct {
 	showingCount int
 	// lastLoss is when an audit last showed that a live peer had lost its records.
 	lastLoss clock.Instant
+	// lastCrash is when a missing last record began the latest grace in which all peers are asked for theirs.
+	lastCrash clock.Instant
 	// auditCount and failureCount decay, and cover the peers with hasShownRecord.
 	auditCount, failureCount float64
 	updatedAt                clock.Instant
@@ -93,7 +96,7 @@ func (t *Table) RecordAudit(p *Peer, hasRecord bool) (needsResend bool) {
 	if isEvidence := p.hasShownRecord || t.audits.showingCount > len(t.live)-len(t.reliable); !p.mayHaveRestarted {
 		t.recordObservation(&t.hazards.recordLoss, p.lastAudit, !hasRecord && isEvidence && !p.isLossUnrepaired)
 	}
-	p.mayHaveRestarted, p.lastAudit = false, t.clock.Now()
+	p.mayHaveRestarted, p.lastAudit, p.auditCount = false, t.clock.Now(), p.auditCount+1
 	if hasRecord {
 		if !p.hasShownRecord && p.status == Live {
 			t.audits.showingCount++

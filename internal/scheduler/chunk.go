@@ -33,6 +33,8 @@ type Progress struct {
 	// Positions is those whose keys were all acknowledged.
 	Positions   keyspace.Set
 	RecordCount int
+	// LastRecord is the position of the last acknowledged record, or nil.
+	LastRecord *keyspace.Position
 	// IsReconciled is set if they were renewed by digest, at which the peer deletes removed keys.
 	IsReconciled bool
 	// CanPrune is set for a batch peer, and IsPruned if it was asked to delete removed keys after a plain transfer.
