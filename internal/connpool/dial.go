@@ -53,14 +53,19 @@ func (p *Pool) connectPeer(ctx context.Context, conn *Conn, target peer.AddrInfo
 		admitted(false)
 		return nil
 	}
-	admitOnce := sync.OnceFunc(func() { admitted(true) })
+	isAdmitted := false
+	admitOnce := sync.OnceFunc(func() {
+		isAdmitted = true
+		admitted(true)
+	})
 	addrs, err := resolveAddrs(ctx, target)
 	if err != nil {
 		admitOnce()
 		return fmt.Errorf("dial %s: %w", target.ID, err)
 	}
 	conn.dialStartedAt = time.Now()
-	winner, failures := p.raceAttempts(ctx, p.planAttempts(target.ID, addrs), admitOnce)
+	attempts := p.planAttempts(target.ID, addrs)
+	winner, failures := p.raceAttempts(ctx, attempts, admitOnce)
 	if winner.conn == nil {
 		p.driver.restoreAddrs(target.ID, addrs)
 		p.recordAbandonedDial(conn, failures)
@@ -75,6 +80,10 @@ func (p *Pool) connectPeer(ctx context.Context, conn *Conn, target peer.AddrInfo
 		}
 		return nil
 	case ctx.Err() != nil:
+		if isAdmitted && len(attempts) > 1 {
+			// Otherwise an address that drops packets would hide the later ones from every dial that is cancelled as late.
+			p.preferredAddrs.Add(target.ID, attempts[min(len(failures), len(attempts)-1)].addr)
+		}
 		return ctx.Err()
 	default:
 		return fmt.Errorf("dial %s: %w", target.ID, p.recordFailures(target.ID, failures))
@@ -90,7 +99,7 @@ func (p *Pool) findBorrowable(id peer.ID) network.Conn {
 	return nil
 }
 
-// planAttempts returns attempts that cover addrs, starting with the address that worked last.
+// planAttempts returns attempts that cover addrs, starting with the address that worked last, or that a cancelled dial did not finish.
 func (p *Pool) planAttempts(id peer.ID, addrs []multiaddr.Multiaddr) []attempt {
 	if preferred, found := p.preferredAddrs.Get(id); found {
 		if index := slices.IndexFunc(addrs, preferred.Equal); index > 0 {

@@ -123,9 +123,12 @@ func (t *Table) VerifyFailures(peers []*Peer) bool {
 	return true
 }
 
+// IsBeingVerified reports whether a report depends on the next or current visit to the failed peer.
+func (p *Peer) IsBeingVerified() bool { return p.IsSample() && p.series.controls.isRequired }
+
 // requestControl handles the start of a visit to p.
 func (t *Table) requestControl(p *Peer) {
-	if !p.IsSample() || !p.series.controls.isRequired {
+	if !p.IsBeingVerified() {
 		return
 	}
 	if !p.series.controls.isDue {

@@ -99,3 +99,26 @@ func TestWaitForKeysAmongUndialablePeersCostsFewDials(t *testing.T) {
 	require.Len(t, m.listReportedKeys(), len(m.keys))
 	require.Less(t, m.counts["failed-dials"], undialableCount/10)
 }
+
+func TestVerificationOfAFailureIsNotCancelled(t *testing.T) {
+	m := startModel(t, 80)
+	m.limits.MaxSessions = 1
+	m.provideKeys(m.generatePositions(20))
+	m.runFor(5 * time.Minute)
+	key := m.provideKeys(m.generatePositions(1))[0]
+	for index, p := range m.findClosest(key.position, func(*modelPeer) bool { return true })[:16] {
+		if index%2 == 0 {
+			p.behavior = unreachable
+		}
+	}
+	m.runFor(30 * time.Second)
+	require.True(t, m.planner.BuildKeyReport(key.position, key.sequence).NeedsPoll)
+	sample := m.planner.Poll().Start[0]
+	m.planner.Admit(sample, true)
+	// The sample may need several dial timeouts to reach its last address, while other work waits.
+	m.provideKeys(m.generatePositions(100))
+	for range 10 {
+		m.advanceTo(m.now.Add(3 * time.Second))
+		require.Empty(t, m.planner.Poll().Cancel)
+	}
+}
