@@ -40,3 +40,5 @@ That takes 2 to 8 failed dials and as many probes, for undialable entries once a
 **Limit.** The control is evidence, not proof. For a grace after a verification has found undialable entries, failed candidates count only with evidence of an outage. The coverage does not use the rule.
 
 **Tests.** `TestLinkThatKeepsFlappingMakesNoKeyFindable`, `TestLinkThatFlapsDuringLookupsMakesNoKeyFindable`, `TestFailuresThatAreNotVerifiedCountAfterARestart`; for the cost `TestWaitForKeysAmongUndialablePeersCostsFewDials`.
+
+An independent tester got the same wrong answer from a rolling restart of 24 of 40 servers, and from a firewall that dropped the open connections. Both scripts pass with this fix.
