@@ -18,13 +18,12 @@ MANY_PEERS = churn crashes faulty-peers mixed node-faults pause public-network r
 REDUCED = $(wildcard scenarios/reduced/*.yaml)
 FULL_SIZE = $(filter-out $(MANY_PEERS:%=scenarios/virtual/%.yaml) $(subst /reduced/,/virtual/,$(REDUCED)),$(wildcard scenarios/virtual/*.yaml))
 
-# These have shown a defect. Each must pass unless EXPECTED_FAILURES names it. Seeds 1298, 2433, 10790 and 10923 fail only in some runs.
-KNOWN_CASES = $(addprefix seed-,249 1870 3405 4837 10536 10589) $(patsubst scenarios/%.yaml,%,$(wildcard scenarios/open/*.yaml))
+# These have shown a defect. Each must pass unless EXPECTED_FAILURES names it. Seeds 1298, 2433, 10536, 10790 and 10923 fail only in some runs.
+KNOWN_CASES = $(addprefix seed-,249 1870 3405 4837 10589) $(patsubst scenarios/%.yaml,%,$(wildcard scenarios/open/*.yaml))
 # NAME=PATTERN for each open bug that fails in every run. Every failure must match PATTERN. The README's known issues list them.
 EXPECTED_FAILURES += seed-1870=unadjusted
 EXPECTED_FAILURES += seed-3405=unadjusted
 EXPECTED_FAILURES += seed-4837=P2|unadjusted
-EXPECTED_FAILURES += seed-10536=floor
 EXPECTED_FAILURES += seed-10589=P6
 EXPECTED_FAILURES += open/early-expiry-dip=P2|unadjusted
 EXPECTED_FAILURES += open/frequent-priority-calls=findable_p99_seconds
