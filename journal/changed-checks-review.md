@@ -25,3 +25,28 @@ Expected failures that merely became assertions are omitted. No scenario file an
 | `TestPluginNamesDamagedFileAndStartsAfterRepair` | As strict | Yes: it deletes the copy of the denials, and a new test covers the other case |
 | BUCKET-13's test | As strict | Yes: the old case remains an expected failure |
 | Tests of KB28, KUBO-6, OWNER-23 and BUCKET-22 | Stricter | Yes: exact delays, more codecs, behaviour instead of a constant, and more faults |
+
+## The second review
+
+**Judged by** another model that wrote none of these changes, against commit 8a274e8. It wrote the replacements below, and nobody else has checked those.
+
+| Check | Verdict | Action |
+|---|---|---|
+| `TestRepeatedResendKeepsTheFloor` | Weaker: its removal hid two bugs | It is back, through `Resend` and in virtual time. [PLAN-50](plan-50-repeated-resends-starve-keys.md) is fixed; the original peers show [PLAN-51](plan-51-slow-peers-read-as-congestion.md) |
+| PEER-4's backlog case | Weaker | The original is an expected failure. A sustainable backlog must meet the same deadline, and did by at least 15 s in 10 runs |
+| `restartNode` | Weaker | The older test has 1 minute again |
+| The restart at a mass departure | Weaker | `virtual/restart-at-mass-departure` has both faults and every promise, but no witness. On sockets the test still judges only the recovery. Its misses of the floor were not traced; the 45 s of OWNER-23 leave a node 27 s of that window |
+| 102 reads for a CAR v2 file | Weaker, and necessary | Kept. Only a block's header shows that the index omits no block (KB3), and 100 headers 64 KiB apart cannot be read in 10 reads within the unchanged bound on bytes |
+| The replica fixture follows again after `ErrCorrupt` | Weaker | Only the model with storage faults does so now |
+| One minute for the first read | The behaviour changed | Kept. A node without a lease now stays silent, which `TestOldDiskIsSilentUntilConclusiveRead` requires for an hour. The old bound contradicts P8 |
+| The reversed assertion of KB14 | Correct | Kept. The same test admits a call in that state, so the old assertion required a false report. The backlog is still asserted |
+| P2 on 15 to 19 peers | A weaker promise | Restored. KB39 is a known issue |
+| The limits on the data directory, datasets and slow peers | As strict | They describe `--bucket`, `--identity-file`, `held` and the estimator, and except no call from a promise |
+| P5 on a daemon that restarts offline | A weaker promise | Kept as the cost of KB1: such a daemon cannot know that its disk is current |
+| The acknowledgement of disk faults | Correct; no check changed | It has two tests now, which fail without it. An older `--node-executable` sends none, so its disk faults time out |
+| Lines removed from `daemon/bucket_test.go`, `httpapi/server_test.go`, `planner/model_test.go`, `runbookhost_test.go` and `plugin_takedown_test.go` | As strict | No assertion went: they add listen addresses, a read token, a dial delay, a path and a page, and change a comment |
+
+Each of these failed when its fix was reverted: the tests of PLAN-31, PLAN-32 (both), PLAN-40, OWNER-25 (both) and OWNER-26.
+`TestOnlyAPublishingNodeSkipsFailedPeers` failed both when no node skips and when every node does.
+
+The fifteen contradictions between the documents of commit 8a274e8 were looked up again, and none remains.

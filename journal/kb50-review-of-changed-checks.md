@@ -6,7 +6,7 @@
 |---|---|---|
 | KB50 | Overload excused the unadjusted share | Weaker; reverted. Of seeds 1 to 78, the 21 with peers that never store have a gap of at most 0.04 points, against a bound of 1 (one run each). Seeds 1870 and 3405 fail again, and are expected failures. Seeds 1185 and 1517 gave 0.64 and 1.11, too near the bound for CI |
 | KB50 | One snapshot above 0.8 excuses P2 for an interval plus a grace | Lenient, and kept: those commits did not add it, and the window is P2's own deadline. `open/scarce-dials-churn` shows the excused failure without the exception |
-| KB51 | The `small` exception | Weaker; kept for generated scenarios. Up to 15 peers no announcer passes a snapshot right after a join, and up to 19 none after two to five joins. A key must be findable but for the last hour's newcomers, and there is still no pooled bound. `open/small-network-joins` runs without it as an expected failure, and docs/promises.md now covers 16 to 19 peers |
+| KB51 | The `small` exception | Weaker; kept for generated scenarios. Up to 15 peers no announcer passes a snapshot right after a join, and up to 19 none after two to five joins. A key must be findable but for the last hour's newcomers, and there is still no pooled bound. `open/small-network-joins` runs without it as an expected failure |
 | KB52 | Findings 59 and 62 were only logged | Both are asserted, as strictly as the neighbouring tests. Both passed in one run. CI compiles `internal/promisecheck` and does not run it. The exception to P8 is gone from docs/promises.md |
 | KB53 | Limits in the documents in place of fixes | Not fixes. P6 "at the extremes" and the seeds that always fail are now expected failures; the sync's stall and the bucket's refusals remain known issues without a test |
 | KB54 | A hidden link also hides its session limit | Correct. The limit exists only because the simulator models the link as `--max-bandwidth`; a real node on a slow link has neither. The earlier failure may still occur under a low `--max-connections` (KB37), which was not tested |
