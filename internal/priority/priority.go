@@ -41,10 +41,12 @@ type Scheduler struct {
 	createdAt time.Time
 	// activeUntil is a duration since createdAt.
 	activeUntil atomic.Int64
-	turns       [classCount]chan struct{}
-	calls       callTracker
-	closed      chan struct{}
-	dispatchers sync.WaitGroup
+	// areTransfersLate exempts Transfer from turns.
+	areTransfersLate atomic.Bool
+	turns            [classCount]chan struct{}
+	calls            callTracker
+	closed           chan struct{}
+	dispatchers      sync.WaitGroup
 }
 
 // NewScheduler returns a Scheduler, which the caller closes.
@@ -81,22 +83,34 @@ func (s *Scheduler) SetSyncing(isSyncing bool) {
 	}
 }
 
+// SetTransfersLate tells whether records are near their deadline. Transfers then take no turns, and so
+// get the processors ahead of the other classes and share them with the foreground calls.
+func (s *Scheduler) SetTransfersLate(areLate bool) {
+	if s != nil {
+		s.areTransfersLate.Store(areLate)
+	}
+}
+
+// AreTransfersLate returns the last value of SetTransfersLate. s must not be nil.
+func (s *Scheduler) AreTransfersLate() bool { return s.areTransfersLate.Load() }
+
 // Yield waits for a turn of class if there was a recent foreground call.
 // Background work calls it before each unit of about half a millisecond of CPU time.
 func (s *Scheduler) Yield(class Class) {
-	if s.isActive() {
+	if s.IsActive() && (class != Transfer || !s.AreTransfersLate()) {
 		<-s.turns[class]
 	}
 }
 
 // YieldProcessor is Yield for a goroutine that holds a lock. It only waits for the runnable goroutines, and never pauses.
 func (s *Scheduler) YieldProcessor() {
-	if s.isActive() {
+	if s.IsActive() {
 		runtime.Gosched()
 	}
 }
 
-func (s *Scheduler) isActive() bool {
+// IsActive reports whether there was a recent foreground call.
+func (s *Scheduler) IsActive() bool {
 	return s != nil && int64(time.Since(s.createdAt)) < s.activeUntil.Load()
 }
 
