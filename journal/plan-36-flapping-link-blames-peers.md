@@ -32,13 +32,14 @@ In the model, with 20 to 40 random outages and 8 to 600 peers, these runs had a 
 | Candidates always count, one verification, with a first fix of [PLAN-41](plan-41-key-sent-without-lookup.md) | 2 of 400 |
 | Two verifications on an unstable link | 0 of 100, which included the seed of one of those two |
 
-**Failed attempt.** Starting the verification at 15 holders, while deliveries still ran, sampled one mass departure twice.
+**Failed attempts.** Starting the verification at 15 holders, while deliveries still ran, sampled one mass departure twice.
+Two samples for failures that were not consecutive gave 13 or 14 holders in 4 of 80 runs in which a quarter of the peers had really left. With a retry of each, none did, and in 4 the last key took 3 to 7 minutes.
 
 **Cost.** After a mass departure, or near undialable entries, the first status of a new key can be "not findable", and `--wait` ends about 3 s later.
-That takes 2 to 8 failed dials and as many probes, for undialable entries once a grace. On an unstable link it takes two dials for each failed peer near an awaited key. They do not wait for the retry budget.
+That takes a dial for each of those peers, or 8 a grace for undialable entries, and up to as many probes. On an unstable link it takes two dials for each failed peer near an awaited key. They do not wait for the retry budget.
 
-**Limit.** The control is evidence, not proof. For a grace after a verification has found undialable entries, failed candidates count only with evidence of an outage. The coverage does not use the rule.
+**Limit.** The control is evidence, not proof. Two samples still stand for peers that failed in a row, until there is evidence of an outage. For a grace after a verification has found undialable entries, failed candidates count only with evidence of an outage. The coverage does not use the rule.
 
-**Tests.** `TestLinkThatKeepsFlappingMakesNoKeyFindable`, `TestLinkThatFlapsDuringLookupsMakesNoKeyFindable`, `TestFailuresThatAreNotVerifiedCountAfterARestart`; for the cost `TestWaitForKeysAmongUndialablePeersCostsFewDials`.
+**Tests.** `TestLinkThatKeepsFlappingMakesNoKeyFindable`, `TestLinkThatFlapsDuringLookupsMakesNoKeyFindable`, `TestFailuresThatAreNotVerifiedCountAfterARestart`, `TestFailuresThatOnlySamplesVerifiedCountAgainAfterAnOutage`; for the cost `TestWaitForKeysAmongUndialablePeersCostsFewDials`.
 
 An independent tester got the same wrong answer from a rolling restart of 24 of 40 servers, and from a firewall that dropped the open connections. Both scripts pass with this fix.

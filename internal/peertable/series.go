@@ -28,6 +28,8 @@ type failureSeries struct {
 	members []*Peer
 	// samples holds the samples that have not failed their retry.
 	samples []*Peer
+	// failedAgain holds the members that have.
+	failedAgain []*Peer
 	// turnoverShare is what the failures have added to the turnover.
 	turnoverShare             float64
 	hasLiveSamples, hasAnswer bool
@@ -160,6 +162,7 @@ func (t *Table) recordSeriesFailure(p *Peer) {
 		return
 	}
 	p.series, series.samples = nil, slices.DeleteFunc(series.samples, func(sample *Peer) bool { return sample == p })
+	series.failedAgain = append(series.failedAgain, p)
 	if series.hasAnswer && p.hasAnswered && p.failureCount <= maxSeriesFailures {
 		p.hasFailedRecall = true
 		t.recordFirstFailure(p)

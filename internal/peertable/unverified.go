@@ -107,13 +107,9 @@ func (t *Table) VerifyFailures(peers []*Peer) bool {
 		// Its result may apply to all candidates.
 		return false
 	}
-	// Samples stand for the others only if all have the same cause.
+	// These failures were not consecutive, so each may have its own cause. Only undialable entries are too many to retry.
 	samples := slices.Clone(members)
-	switch {
-	case t.isLinkUnstable():
-	case members[0].hasAnswered:
-		samples = selectEvenly(members, min(len(members), liveSampleCount))
-	default:
+	if !members[0].hasAnswered && !t.isLinkUnstable() {
 		samples = selectEvenly(members, min(len(members), maxCandidateSamples))
 	}
 	series := &failureSeries{members: members, samples: samples, controls: seriesControls{isRequired: true}}
@@ -191,15 +187,19 @@ func (t *Table) concludeSeries(series *failureSeries) {
 			member.series = nil
 		}
 		if isVerified && member.status != Live && member.hasAnswered == series.hasLiveSamples {
-			t.recordVerification(member)
+			t.recordVerification(member, slices.Contains(series.failedAgain, member))
 		}
 	}
 }
 
 // recordVerification handles a verified series of p. An unstable link can fail between a sample and its control, so it takes two.
-func (t *Table) recordVerification(p *Peer) {
-	if p.verificationCount++; p.verificationCount > 1 || !t.isLinkUnstable() {
-		p.isFailureVerified, p.unverifiedUntil = true, 0
+func (t *Table) recordVerification(p *Peer, hasFailedRetry bool) {
+	// A member that was no sample may have failed for another cause, so later evidence of an outage makes it count again.
+	if hasFailedRetry {
+		p.verificationCount++
+	}
+	if p.verificationCount > 1 || !t.isLinkUnstable() {
+		p.isFailureVerified, p.unverifiedUntil = hasFailedRetry, 0
 	}
 }
 

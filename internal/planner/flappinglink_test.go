@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
 // checkReportAfterOutages provides a key before each of 20 outages, and returns an error if a key is wrongly reported as findable 10 s after the last.
@@ -121,4 +123,21 @@ func TestVerificationOfAFailureIsNotCancelled(t *testing.T) {
 		m.advanceTo(m.now.Add(3 * time.Second))
 		require.Empty(t, m.planner.Poll().Cancel)
 	}
+}
+
+func TestFailuresThatOnlySamplesVerifiedCountAgainAfterAnOutage(t *testing.T) {
+	m := startModel(t, 100)
+	m.limits.MaxSessions = 4
+	m.provideKeys(m.generatePositions(200))
+	m.runFor(10 * time.Minute)
+	key := m.provideKeys(m.generatePositions(1))[0]
+	closest := m.findClosest(key.position, func(*modelPeer) bool { return true })
+	setBehavior(closest[:12], departed)
+	m.waitUntilReported(key)
+
+	m.provideKeys([]keyspace.Position{^key.position})
+	m.runOffline(time.Second)
+	m.runFor(10 * time.Second)
+	require.False(t, m.planner.BuildKeyReport(key.position, key.sequence).Findable)
+	m.waitUntilReported(key)
 }
