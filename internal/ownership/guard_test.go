@@ -56,6 +56,8 @@ type machine struct {
 	registry      Registry
 	isNewIdentity bool
 	lease         Lease
+	// interval is 0 for the default.
+	interval time.Duration
 	*Guard
 }
 
@@ -110,7 +112,7 @@ func (m *machine) start() *machine {
 	var err error
 	m.Guard, err = Start(Config{
 		Directory: durable.Directory{FS: fs, Path: "/"}, PeerID: "peer", Disk: m, Registry: cmp.Or[Registry](m.registry, m), IsNewIdentity: m.isNewIdentity, Lease: m.lease,
-		HasCatalog: func() bool { return m.hasCatalog }, Interval: 22 * time.Hour, Logger: slog.New(slog.DiscardHandler),
+		HasCatalog: func() bool { return m.hasCatalog }, Interval: cmp.Or(m.interval, 22*time.Hour), Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(m.t, err)
 	time.Sleep(time.Second)

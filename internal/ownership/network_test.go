@@ -79,6 +79,8 @@ type dhtMachine struct {
 	failedPeers []peer.AddrInfo
 	// maxValueHolders is 0 for the default connection cap.
 	maxValueHolders atomic.Int64
+	// hasSingleConnection overrides maxValueHolders.
+	hasSingleConnection bool
 }
 
 func reachAll(int) bool  { return true }
@@ -193,6 +195,9 @@ func (m *dhtMachine) PutValue(ctx context.Context, target peer.AddrInfo, key, va
 func (*dhtMachine) RetainValueHolders([]peer.ID) {}
 
 func (m *dhtMachine) GetMaxValueHolders() int {
+	if m.hasSingleConnection {
+		return 0
+	}
 	return cmp.Or(int(m.maxValueHolders.Load()), heartbeatPeerCount)
 }
 

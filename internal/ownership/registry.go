@@ -58,7 +58,7 @@ type ValueNetwork interface {
 	PutValue(ctx context.Context, target peer.AddrInfo, key, value []byte) error
 	// RetainValueHolders replaces the set of holders whose connections stay open, so that calls to them wait for no transfer.
 	RetainValueHolders(peers []peer.ID)
-	// GetMaxValueHolders returns how many holders the connection cap allows in that set. It is at least 1.
+	// GetMaxValueHolders returns how many holders the connection cap allows in that set, which may be none.
 	GetMaxValueHolders() int
 }
 
@@ -294,7 +294,8 @@ func (r *networkRegistry) readTargets(ctx context.Context) (Reading, error) {
 }
 
 func (r *networkRegistry) Publish(ctx context.Context, witness Witness, isFull bool) error {
-	witness.HeartbeatCount = r.getHeartbeatCount()
+	// A renewal keeps the Silence of the first publisher, which may still run.
+	witness.HeartbeatCount, witness.Silence = r.getHeartbeatCount(), max(witness.Silence, r.getSilence())
 	// The holders that get no further heartbeats must know that.
 	isFull = isFull || r.lastHeartbeatCount.Load() > int64(witness.HeartbeatCount)
 	record, err := r.codec.encodeRecord(witness)
@@ -316,8 +317,15 @@ func (r *networkRegistry) Publish(ctx context.Context, witness Witness, isFull b
 	return nil
 }
 
+func (r *networkRegistry) getSilence() time.Duration {
+	if r.network.GetMaxValueHolders() == 0 {
+		return r.periods.queuedSilence
+	}
+	return r.periods.silence
+}
+
 func (r *networkRegistry) getHeartbeatCount() int {
-	return min(heartbeatPeerCount, r.network.GetMaxValueHolders())
+	return min(heartbeatPeerCount, max(r.network.GetMaxValueHolders(), 1))
 }
 
 // listTargets returns all targets, or without isFull the heartbeat peers.

@@ -24,6 +24,8 @@ type periods struct {
 	minLookupDelay time.Duration
 	// silence is how long a witness must stay unchanged for its publisher to count as stopped.
 	silence time.Duration
+	// queuedSilence replaces silence for a node whose heartbeats wait for its only connection. At the default interval it lasts for 8 transfers.
+	queuedSilence time.Duration
 	// firstReadTimeout bounds how long a node with a Lease waits for the first read before it announces.
 	firstReadTimeout time.Duration
 	// departureTimeout is how long lookups must converge without a majority for the missing peers to count as departed.
@@ -34,11 +36,13 @@ type periods struct {
 
 func computePeriods(interval time.Duration) periods {
 	heartbeat := min(max(interval/44, 50*time.Millisecond), 10*time.Second)
+	silence := max(4*heartbeat, 3*time.Second)
 	return periods{
 		heartbeat:        heartbeat,
 		fullRound:        max(min(interval/22, time.Hour), 60*heartbeat),
 		minLookupDelay:   6 * heartbeat,
-		silence:          max(4*heartbeat, 3*time.Second),
+		silence:          silence,
+		queuedSilence:    max(6*silence, interval/330),
 		firstReadTimeout: min(max(interval/1320, 3*time.Second), time.Minute),
 		departureTimeout: max(30*heartbeat, 10*time.Second),
 		stragglerTimeout: heartbeat / 8,

@@ -39,6 +39,8 @@ type Witness struct {
 	Lineage uint32 `json:"lineage,omitempty"`
 	// HeartbeatCount is how many of the closest holders get each publication. It is 0 if the publisher does not record it.
 	HeartbeatCount int `json:"heartbeat_count,omitempty"`
+	// Silence is how long the witness must stay unchanged for its publisher to count as stopped. It is 0 if the publisher does not record it.
+	Silence time.Duration `json:"silence,omitempty"`
 	// Renewal counts the repeated publications of Version, and Renewer is the process that made the last one.
 	Renewal uint32 `json:"renewal,omitempty"`
 	Renewer uint32 `json:"renewer,omitempty"`

@@ -53,8 +53,8 @@ func (n *Network) PutValue(ctx context.Context, target peer.AddrInfo, key, value
 // RetainValueHolders replaces the set of peers whose connections no session can displace.
 func (n *Network) RetainValueHolders(peers []peer.ID) { n.pool.Pin(peers) }
 
-// GetMaxValueHolders returns how many peers of RetainValueHolders the connection cap allows. It is at least 1.
-func (n *Network) GetMaxValueHolders() int { return max(n.pool.GetMaxPinned(), 1) }
+// GetMaxValueHolders returns how many peers of RetainValueHolders the connection cap allows, which may be none.
+func (n *Network) GetMaxValueHolders() int { return n.pool.GetMaxPinned() }
 
 // runValueCall runs work in a session of its own, to which Config.CheckWrite does not apply.
 func (n *Network) runValueCall(ctx context.Context, target peer.AddrInfo, operation string, work func(*session) error) error {
