@@ -84,7 +84,12 @@ the time before the daemon had read it. The daemon now acknowledges each disk fa
 
 In one run on idle cores, the node stayed unverified from its sixth restart until the departure timeout, and P6 failed. Its reads had a minority for 49 s in a healthy network,
 which by the code means that none of the four saved heartbeat peers answered. About 270 further restarts with a trace of each read, some with the same identity, all had a majority.
-The node no longer waits for heartbeat peers that have [left](owner-23-start-after-mass-departure.md) or [are slow](owner-28-omitted-heartbeat-peers.md), but the cause is not confirmed.
-With 10% of the peers leaving between two kills, four departures should happen once in about 10,000 restarts. The kept record store of the batch peers speaks against them too:
-the second closest peer took records until the kill, and the fifth closest stayed for 31 more hours. No other path was found in the code. The node's warning now has the counts of answers.
+So did 575 more at intervals of 2 s. With 10% of the peers leaving between two kills, four departures should happen once in about 10,000 restarts.
+
+The kept ledger of the failed run shows the last commit that each peer acknowledged. The closest and the fourth closest peer left between the fifth and the sixth restart. The second and the third
+took records until the sixth kill and were gone when the node next ran, and the fifth closest stayed. That fits four departures only if two fell within 0.4 s, so the cause is likely, but not confirmed.
+Ruled out by reading: a lower `heartbeat_count`, a short or outdated list of holders, the skipping of failed peers, and the peers' limits per address.
+The node no longer waits for heartbeat peers that have [left](owner-23-start-after-mass-departure.md), however many were saved, and its warning has the counts of answers.
+With one heartbeat peer, that peer left 3 times in 39 restarts. The node was verified by the first lookup after its eviction each time.
+
 On oversubscribed cores P6 also fails because the snapshots are so sparse that consecutive ones each fall into the first second after a restart.
