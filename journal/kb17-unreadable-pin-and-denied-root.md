@@ -16,6 +16,7 @@ retried, so the keys below it return with the block. Other errors, such as a den
 
 A lost chunk of a UnixFS file no longer makes a listing incomplete. Its parent records its size and that of its data, and if the first is exactly
 that of a node with only this data, it has no links (`TestOnlyALostBlockThatMayHaveLinksStopsRemovals`). Most blocks of files are such chunks.
+At first that also hid a failed lookup of an intact chunk, whose key was then removed, as an independent tester (a model) showed (`TestFailedLookupOfAChunkMakesTheListingIncomplete`).
 
 **Open.** For any other block, without a change of strategy, the keys of unpinned content stay. The lost block may link to any stored block, and Kubo keeps links nowhere
 else, so nothing shows that a key has left the strategy; `ipfs repo gc` refuses for the same reason. Removing them would make intact blocks below the pin unfindable.

@@ -2,13 +2,41 @@ package kubo
 
 import (
 	"bytes"
+	"context"
 	"math/rand/v2"
+	"syscall"
 	"testing"
 
+	"github.com/ipfs/boxo/blockstore"
 	chunker "github.com/ipfs/boxo/chunker"
+	"github.com/ipfs/boxo/datastore/dshelp"
 	"github.com/ipfs/boxo/ipld/unixfs/importer"
+	"github.com/ipfs/go-datastore"
 	"github.com/stretchr/testify/require"
 )
+
+// failingLookups fails each Has of key.
+type failingLookups struct {
+	datastore.Datastore
+	key datastore.Key
+}
+
+func (d failingLookups) Has(ctx context.Context, key datastore.Key) (bool, error) {
+	if key == d.key {
+		return false, syscall.EIO
+	}
+	return d.Datastore.Has(ctx, key)
+}
+
+func TestFailedLookupOfAChunkMakesTheListingIncomplete(t *testing.T) {
+	f := newRepositoryFixture(t, "pinned")
+	root, err := importer.BuildDagFromReader(f.dag, chunker.NewSizeSplitter(bytes.NewReader([]byte("ab")), 1))
+	require.NoError(t, err)
+	require.NoError(t, f.pinner.Pin(t.Context(), root, true, ""))
+	f.Datastore = failingLookups{f.Datastore, blockstore.BlockPrefix.Child(dshelp.MultihashToDsKey(root.Links()[0].Cid.Hash()))}
+	_, err = f.collectKeys(nil)
+	require.ErrorContains(t, err, syscall.EIO.Error())
+}
 
 func TestOnlyALostBlockThatMayHaveLinksStopsRemovals(t *testing.T) {
 	// The second root has inner nodes, because it would have over 174 links.

@@ -211,10 +211,10 @@ func (l *listing) walkDAG(ctx context.Context, root cid.Cid, options walkOptions
 	type edge struct{ parent, block cid.Cid }
 	for stack := []edge{{block: root}}; len(stack) > 0 && ctx.Err() == nil; {
 		parent, block := stack[len(stack)-1].parent, stack[len(stack)-1].block
-		links, err := l.visitBlock(ctx, block, readNode, options)
+		links, err := l.visitBlock(ctx, parent, block, readNode, options)
 		if err != nil && !durable.IsDataLoss(err) {
 			l.recordError(fmt.Sprintf("read block %s under %s", block, root), err)
-		} else if err != nil && l.unreadableErr == nil && !isLeafOf(ctx, l.Blocks, parent, block) {
+		} else if err != nil && l.unreadableErr == nil {
 			l.unreadableErr = unreadableBlockError{fmt.Errorf("read block %s under %s: %w", block, root, err)}
 		}
 		stack = stack[:len(stack)-1]
@@ -225,7 +225,7 @@ func (l *listing) walkDAG(ctx context.Context, root cid.Cid, options walkOptions
 }
 
 // visitBlock emits block if it is stored, and returns the links that the walk follows.
-func (l *listing) visitBlock(ctx context.Context, block cid.Cid, readNode walker.NodeFetcher, options walkOptions) ([]cid.Cid, error) {
+func (l *listing) visitBlock(ctx context.Context, parent, block cid.Cid, readNode walker.NodeFetcher, options walkOptions) ([]cid.Cid, error) {
 	// A raw block has no links, so it is neither read nor remembered.
 	isRaw := block.Type() == cid.Raw
 	if !isRaw && !l.visited.visitBlock(block, !options.onlyEntities) {
@@ -242,6 +242,10 @@ func (l *listing) visitBlock(ctx context.Context, block cid.Cid, readNode walker
 	if options.allowMissing && format.IsNotFound(err) {
 		l.missing = append(l.missing, missingBlock{block, options})
 		l.missingCount++
+		return nil, nil
+	}
+	// The lookup above has decided about the block's own key.
+	if err != nil && durable.IsDataLoss(err) && isLeafOf(ctx, l.Blocks, parent, block) {
 		return nil, nil
 	}
 	if options.onlyEntities && entity == walker.EntityFile {
