@@ -101,9 +101,16 @@ func readDenylist(path string) (*nopfs.Denylist, error) {
 }
 
 func (d denylists) isBlocked(block cid.Cid) bool {
-	return slices.ContainsFunc([]*nopfs.Blocker{d.blocker, d.getSnapshot()}, func(blocker *nopfs.Blocker) bool {
-		return blocker != nil && blocker.IsCidBlocked(block).Status == nopfs.StatusBlocked
-	})
+	if d.blocker == nil {
+		return false
+	}
+	status := d.blocker.IsCidBlocked(block).Status
+	// Kubo applies an appended allow rule at once, which latestSnapshot may lack.
+	if status == nopfs.StatusBlocked || status == nopfs.StatusAllowed && d.snapshot == nil {
+		return status == nopfs.StatusBlocked
+	}
+	snapshot := d.getSnapshot()
+	return snapshot != nil && snapshot.IsCidBlocked(block).Status == nopfs.StatusBlocked
 }
 
 // blockCodecs are the registered codecs of IPLD blocks.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ipfs-shipyard/nopfs"
@@ -81,6 +82,16 @@ func TestSyncRemovesKeyThatIsProvidedAndThenBlockedBeforeItsListing(t *testing.T
 
 	require.NoError(t, err)
 	requireSavedKeys(t, announcer, f.expected[1], unixfs.EmptyDirNode().Cid().Hash())
+}
+
+func TestAllowRuleThatKuboHasLoadedOverridesAnEarlierSnapshot(t *testing.T) {
+	block := blocks.NewBlock(nil).Cid()
+	rule := "/ipfs/" + block.String() + "\n"
+	listed := loadDenylists(t, rule+"!"+rule, rule)
+	later := denylists{blocker: listed.blocker, latestSnapshot: new(atomic.Pointer[nopfs.Blocker])}
+	later.latestSnapshot.Store(listed.snapshot)
+	require.False(t, later.isKeyBlocked(block.Hash()))
+	require.True(t, listed.isKeyBlocked(block.Hash()), "a listing applies the file that it has just read")
 }
 
 func formatLegacyRule(block cid.Cid) string {
