@@ -8,6 +8,9 @@
 
 **Fix.** On Linux the stamp has the inode number, the birth time and the modification time. A restore changes the first two, or in place the third.
 
-**Cost.** None. On other systems, and on a file system without birth times, the change time is still used.
+**Failed attempt.** A backup by hard link keeps all three, and an independent tester (a model) restored one and had a denied key announced. The plugin now changes
+the modification time of the file before it replaces it, which such a backup shares (`TestCopyThatIsRestoredFromHardLinksIsNotCurrent`).
+
+**Cost.** That changes a time in such a backup. On other systems, and on a file system without birth times, the change time is still used.
 
 **Test.** `TestStampOutlastsChmodButNotARestoreInPlace`.

@@ -9,9 +9,11 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/multiformats/go-multihash"
 
@@ -78,6 +80,8 @@ func (c *denialCopy) writeFile() error {
 	for key := range c.keys {
 		content = append(content, key...)
 	}
+	// A backup by hard link shares the previous file, which must no longer match its stamp either. The file may not exist.
+	_ = os.Chtimes(c.directory.Join(denialsFile), time.Time{}, time.Now().Add(time.Minute))
 	// The new file does not match the previous stamp.
 	err := c.directory.WriteFile(denialsFile, binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content)))
 	if err == nil {

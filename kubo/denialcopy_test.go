@@ -5,10 +5,12 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/durable"
 )
 
 func denyKeys(t *testing.T, announcer *blockAnnouncer, keys ...multihash.Multihash) {
@@ -89,6 +91,16 @@ func TestBackupWithoutDenialsNeedsResumeWithoutACurrentCopy(t *testing.T) {
 	_, err := announcer.Resume(t.Context(), keysweep.ResumeOptions{})
 	require.NoError(t, err)
 	require.Nil(t, announcer.Stats().Stale)
+}
+
+func TestCopyThatIsRestoredFromHardLinksIsNotCurrent(t *testing.T) {
+	announcer, backup := startAnnouncer(t, t.TempDir()), durable.Directory{FS: vfs.Default, Path: t.TempDir()}
+	for _, name := range []string{denialsFile, stampFile} {
+		require.NoError(t, os.Link(announcer.denials.directory.Join(name), backup.Join(name)))
+	}
+	denyKeys(t, announcer, computeKey("denied"))
+	require.False(t, readDenialCopy(backup).isCurrent.Load())
+	require.True(t, readDenialCopy(announcer.denials.directory).isCurrent.Load())
 }
 
 func TestDenialsAndAllowsOutlastTheDataDirectory(t *testing.T) {
