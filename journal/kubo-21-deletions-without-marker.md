@@ -14,7 +14,8 @@ And a link to a long inline CID failed every listing, because flatfs refuses so 
 
 **Second fix.** In flatfs, Kubo's default, a deletion changes the modification time of its shard's directory. Every node of the plugin, also an offline command's, writes a digest of these times
 when it stops, and the next one writes the marker if they differ (`TestStartNoticesABlockThatAnotherProgramHasDeleted`). That costs about 1,000 `stat` calls at each
-start and stop, and a start with a sync after stock Kubo has only added blocks.
+start and stop, and a start with a sync after stock Kubo has only added blocks. At first every node deleted the digest as it was built, so a failed start or an interrupted
+offline command lost it, as an independent tester (a model) showed. Only a started announcer does now.
 
 **Open.** After a crash of the plugin, or with another datastore, stock Kubo's deletion leaves no such trace, so the sample can miss a few blocks of a large repository, which are then announced until the first sync.
 Looking up every key would close that, but would keep a node with 100 million blocks silent for as many reads after every restart.

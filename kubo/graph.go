@@ -132,6 +132,7 @@ func startServices(lifecycle fx.Lifecycle, nodeProvider node.DHTProvider, lister
 	ctx, cancel := context.WithCancel(context.Background())
 	lifecycle.Append(fx.StopHook(func() { cancel(); firstSync.Wait() }))
 	lifecycle.Append(fx.StartStopHook(func() {
+		removeShardTimes(lister.Marker)
 		active.SetKeySource(active.announcer.newKeySource(lister))
 		if active.announcer.isWaitingForSync.Load() {
 			firstSync.Go(func() { active.runFirstSync(ctx, uncachedBlocks{lister.Blocks, lister.Datastore}) })

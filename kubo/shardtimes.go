@@ -3,7 +3,6 @@ package kubo
 import (
 	"bytes"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -14,7 +13,7 @@ import (
 	"go.uber.org/fx"
 )
 
-// shardTimesFile has the result of digestShardTimes at the last clean stop. It does not exist while a node runs.
+// shardTimesFile has the result of digestShardTimes at the last clean stop. It does not exist while the announcer runs.
 const shardTimesFile = "blocks-at-stop"
 
 // flatfsDirectory is where Kubo's default datastore keeps the blocks, inside a repository.
@@ -28,7 +27,7 @@ func newCheckedSyncMarker(lifecycle fx.Lifecycle, repository repo.Repo) *syncMar
 		if current, digestErr := digestShardTimes(repository.Path()); digestErr != nil || !bytes.Equal(saved, current) {
 			err = marker.createFile()
 		}
-		if err = errors.Join(err, os.Remove(path)); err != nil {
+		if err != nil {
 			logger.Warn("blocks that another program has deleted may be announced until the first sync", "error", err)
 		}
 	}
@@ -39,6 +38,11 @@ func newCheckedSyncMarker(lifecycle fx.Lifecycle, repository repo.Repo) *syncMar
 		}
 	}))
 	return marker
+}
+
+// removeShardTimes follows the start of a node that removes the keys of its deleted blocks, so that its crash costs no wait for a sync.
+func removeShardTimes(marker *syncMarker) {
+	_ = os.Remove(filepath.Join(filepath.Dir(marker.path), shardTimesFile)) // A file that remains costs that wait.
 }
 
 // digestShardTimes hashes the modification times of the flatfs shards, one of which changes with each added or deleted block.

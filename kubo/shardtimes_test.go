@@ -18,7 +18,9 @@ func TestStartNoticesABlockThatAnotherProgramHasDeleted(t *testing.T) {
 	startNode := func(expectsMarker bool) *fxtest.Lifecycle {
 		t.Helper()
 		lifecycle := fxtest.NewLifecycle(t)
-		require.Equal(t, expectsMarker, mayExist(newCheckedSyncMarker(lifecycle, repository).path))
+		marker := newCheckedSyncMarker(lifecycle, repository)
+		require.Equal(t, expectsMarker, mayExist(marker.path))
+		removeShardTimes(marker)
 		return lifecycle.RequireStart()
 	}
 	// An earlier time differs from that of the next change, whatever the clock's resolution.
@@ -32,6 +34,7 @@ func TestStartNoticesABlockThatAnotherProgramHasDeleted(t *testing.T) {
 	startNode(false)
 	addBlock("before a crash", time.Hour)
 	startNode(false).RequireStop()
+	newCheckedSyncMarker(fxtest.NewLifecycle(t), repository) // This start fails, so no stop hook runs.
 
 	require.NoError(t, os.Remove(filepath.Join(shardPath, "before a stop")))
 
