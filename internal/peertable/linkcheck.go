@@ -36,6 +36,7 @@ func (t *Table) recordFirstFailure(p *Peer) {
 // RecordTraffic reports the dials since the previous call, also those that were no visits, and whether any message
 // has arrived. An idle node makes few visits, so the unanswered dials of the others request a link check sooner.
 func (t *Table) RecordTraffic(dialCount uint64, hasReceived bool) {
+	t.recordControlTraffic(hasReceived)
 	check := &t.detector.linkCheck
 	switch check.dialCount += dialCount; {
 	case hasReceived:

@@ -67,7 +67,7 @@ func (t *Table) StartVisit(p *Peer) {
 // EndVisit reports the end of a visit.
 func (t *Table) EndVisit(p *Peer) {
 	p.isVisited = false
-	t.RecordControl(p, false)
+	t.failControl(p)
 	t.MarkChanged(p)
 }
 

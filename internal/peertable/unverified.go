@@ -19,30 +19,26 @@ type verificationState struct {
 	isFailureVerified bool
 	// controlledSeries is set while the peer's visit is a control.
 	controlledSeries *failureSeries
+	// queryTime is how long the last answered query took, with or without a dial.
+	queryTime time.Duration
 }
 
 // failureVerifier is the state that all verifications share.
 type failureVerifier struct {
 	// uncontrolledSeries holds the series whose next control is due.
 	uncontrolledSeries []*failureSeries
+	// listeningSeries holds the series whose control is the next message, and lastReceivedAt is the time of the last.
+	listeningSeries []*failureSeries
+	lastReceivedAt  clock.Instant
+	// inconclusiveCount is the number of consecutive verifications that a control has failed. The next starts at notBefore.
+	inconclusiveCount int
+	notBefore         clock.Instant
 	// candidateSeries is the last verification of candidates, or nil.
 	candidateSeries *failureSeries
 	// unstableUntil follows evidence that the link has failed.
 	unstableUntil clock.Instant
 	// undialableUntil follows a verification of candidates. Until then, a candidate that fails on a stable link is taken for undialable.
 	undialableUntil clock.Instant
-}
-
-// seriesControls is the state of the controls of one failureSeries.
-type seriesControls struct {
-	// isRequired is set once a report depends on the series.
-	isRequired bool
-	// isDue is set if a sample has started since the last control.
-	isDue bool
-	// startDeadline is the time after which a control says nothing about the last failure of a sample.
-	startDeadline        clock.Instant
-	runningCount         int
-	hasPassed, hasFailed bool
 }
 
 func (t *Table) isFailureUnverified(p *Peer) bool {
@@ -92,12 +88,11 @@ func (t *Table) RequireControls(peers []*Peer) {
 
 // VerifyFailures starts a series for peers, which are among Neighbors.Unverified, unless one is running. It reports whether it has.
 func (t *Table) VerifyFailures(peers []*Peer) bool {
-	var members []*Peer
-	for _, p := range peers {
-		if t.markUnverified(p, t.config.Grace); !p.isVisited {
-			members = append(members, p)
-		}
+	// A series whose samples have failed may still wait for its control.
+	if v := &t.verifier; t.clock.Now() < v.notBefore || len(v.listeningSeries)+len(v.uncontrolledSeries) > 0 {
+		return false
 	}
+	members := slices.DeleteFunc(slices.Clone(peers), func(p *Peer) bool { return p.isVisited })
 	if len(members) == 0 || t.detector.isActive || slices.ContainsFunc(peers, func(p *Peer) bool { return p.series != nil }) {
 		return false
 	}
@@ -122,51 +117,6 @@ func (t *Table) VerifyFailures(peers []*Peer) bool {
 // IsBeingVerified reports whether a report depends on the next or current visit to the failed peer.
 func (p *Peer) IsBeingVerified() bool { return p.IsSample() && p.series.controls.isRequired }
 
-// requestControl handles the start of a visit to p.
-func (t *Table) requestControl(p *Peer) {
-	if !p.IsBeingVerified() {
-		return
-	}
-	if !p.series.controls.isDue {
-		t.verifier.uncontrolledSeries = append(t.verifier.uncontrolledSeries, p.series)
-	}
-	p.series.controls.isDue, p.series.controls.startDeadline = true, clock.Never
-}
-
-// TakeControl returns a live peer that the caller must visit at once, or nil. The caller reports the result with RecordControl.
-func (t *Table) TakeControl() *Peer {
-	for d := &t.verifier; len(d.uncontrolledSeries) > 0; {
-		series, control := d.uncontrolledSeries[0], t.findLastAnsweredPeer()
-		isLate := t.clock.Now() > series.controls.startDeadline
-		if control == nil && !isLate {
-			break
-		}
-		d.uncontrolledSeries, series.controls.isDue = d.uncontrolledSeries[1:], false
-		if !isLate {
-			control.controlledSeries = series
-			series.controls.runningCount++
-			return control
-		}
-		series.controls.hasFailed = true
-		t.concludeSeries(series)
-	}
-	return nil
-}
-
-// RecordControl reports whether the visit to p was answered without delay. Only the first call for a control has an effect.
-func (t *Table) RecordControl(p *Peer, hasPassed bool) {
-	series := p.controlledSeries
-	if series == nil {
-		return
-	}
-	controls := &series.controls
-	if controls.runningCount--; !hasPassed && !controls.hasFailed {
-		t.recordUnstableLink()
-	}
-	p.controlledSeries, controls.hasPassed, controls.hasFailed = nil, controls.hasPassed || hasPassed, controls.hasFailed || !hasPassed
-	t.concludeSeries(series)
-}
-
 // isOpen reports whether the series has no answer, and waits for a sample or a control.
 func (s *failureSeries) isOpen() bool {
 	return !s.hasAnswer && (len(s.samples) > 0 || s.controls.isDue || s.controls.runningCount > 0)
@@ -179,6 +129,12 @@ func (t *Table) concludeSeries(series *failureSeries) {
 		return
 	}
 	isVerified := controls.hasPassed && !controls.hasFailed
+	if v := &t.verifier; isVerified {
+		v.inconclusiveCount = 0
+	} else if controls.hasFailed && t.clock.Now() >= v.notBefore {
+		v.inconclusiveCount++
+		v.notBefore = t.clock.Now().Add(clock.ComputeBackoff(t.GetMinAnswerTimeout(), v.inconclusiveCount, maxCanaryPeriod))
+	}
 	if isVerified && !series.hasLiveSamples && !t.isLinkUnstable() {
 		t.acceptUndialablePeers()
 	}

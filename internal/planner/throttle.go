@@ -11,6 +11,7 @@ func (p *Planner) SetThrottled(task *Task, isThrottled bool) {
 		return
 	}
 	p.dispatch.throttledCount--
+	task.throttledUntil = p.clock.Now()
 	p.table.RecordAdmission()
 	p.setTimer(task.state, p.clock.Now().Add(p.getAnswerTimeout(task.state)))
 }

@@ -1,0 +1,87 @@
+package planner_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/planner"
+)
+
+// startSmallModelWithDepartures returns a model of 10 peers, and a key that was provided after 2 of them left.
+func startSmallModelWithDepartures(t *testing.T) (*model, modelKey) {
+	m := startModel(t, 10)
+	m.provideKeys(m.generatePositions(20))
+	m.runFor(10 * time.Minute)
+	setBehavior(m.peers[8:], departed)
+	key := m.provideKeys(m.generatePositions(1))[0]
+	m.runFor(20 * time.Second)
+	require.Equal(t, 8, m.countMinHolders([]modelKey{key}, m.now))
+	return m, key
+}
+
+// runVerification polls the report of key for up to 30 s, and returns the number of failed dials if it becomes findable.
+// The visits to the two departed peers fail at once, and all others are passed to startVisit.
+func (m *model) runVerification(key modelKey, startVisit func(*planner.Task)) (failedCount int, isFindable bool) {
+	for range 300 {
+		if m.planner.BuildKeyReport(key.position, key.sequence).Findable {
+			return failedCount, true
+		}
+		for _, task := range m.planner.Poll().Start {
+			if m.planner.Admit(task, false); m.byID[task.Peer.ID].behavior == departed {
+				failedCount++
+				m.planner.Finish(task, planner.ResultPeerFailure)
+			} else {
+				startVisit(task)
+			}
+		}
+		m.tick.HasReceived = !m.isOffline
+		m.advanceTo(m.now.Add(100 * time.Millisecond))
+		for len(m.events) > 0 && !m.events[0].at.After(m.now) {
+			first := m.events[0]
+			m.events = m.events[1:]
+			first.apply()
+		}
+	}
+	return failedCount, false
+}
+
+// scheduleAnswer makes the peer of task answer after delay, and calls afterAnswer.
+func (m *model) scheduleAnswer(task *planner.Task, delay time.Duration, afterAnswer func()) {
+	m.scheduleEvent(delay, func() {
+		m.planner.Answer(task, planner.Reply{Closer: m.answerQuery(m.t, m.byID[task.Peer.ID], 0)})
+		afterAnswer()
+	})
+}
+
+func TestSlowPeersDoNotBlockAVerification(t *testing.T) {
+	for _, slowCount := range []int{1, 8} {
+		m, key := startSmallModelWithDepartures(t)
+		isSlow := map[*modelPeer]bool{}
+		failedCount, isFindable := m.runVerification(key, func(task *planner.Task) {
+			target, delay := m.byID[task.Peer.ID], roundTripTime
+			if len(isSlow) < slowCount || isSlow[target] {
+				isSlow[target], delay = true, 2*time.Second
+			}
+			m.scheduleAnswer(task, delay, func() { m.planner.Finish(task, planner.ResultComplete) })
+		})
+		require.True(t, isFindable, "slowCount is %d", slowCount)
+		require.LessOrEqual(t, failedCount, 6, "slowCount is %d", slowCount)
+	}
+}
+
+func TestRunningTransfersAreTheControlOfAVerification(t *testing.T) {
+	for _, isOffline := range []bool{false, true} {
+		m, key := startSmallModelWithDepartures(t)
+		m.planner.ResendAll()
+		for _, task := range m.planner.Poll().Start {
+			m.planner.Admit(task, false)
+			m.planner.Answer(task, planner.Reply{Closer: m.answerQuery(t, m.byID[task.Peer.ID], 0)})
+		}
+		m.isOffline = isOffline
+		failedCount, isFindable := m.runVerification(key, func(*planner.Task) { t.Fatal("every live peer has a transfer") })
+		require.Equal(t, !isOffline, isFindable)
+		require.LessOrEqual(t, failedCount, 8, "isOffline is %v", isOffline)
+	}
+}
