@@ -1,4 +1,4 @@
-# PLAN-45: audits missed the records that a crashed server lost
+# PLAN-45: audits missed the records that a crashed server lost (one case is open)
 
 **Found by** an independent tester (a model) of the announcer.
 
@@ -13,6 +13,8 @@ Once one is missing, every peer's next audit does. A missing record causes the u
 
 **Cost.** No query. A third of the audits no longer ask for a random key. A crashed peer is sent all of its records.
 
-**Limit.** The loss stays hidden until the key's slot if the peer gets further records first and no visit has failed, if its last key was removed, or if visits are scarce.
+**Still open.** The loss stays hidden until the key's slot if the peer gets further records first and no visit has failed, if its last key was removed, or if visits are scarce.
+The tester's script passed once, with failed visits, and failed once: a slot's renewals followed the crash, and 27 of 2,060 keys were unfindable after 3.5 graces.
+A complete fix has to audit the last record at the start of each transfer on a new connection, which costs a query a dial.
 
-**Test.** `TestRecordsThatPeersLostFromTheirWriteBuffersAreSentAgain`.
+**Test.** `TestRecordsThatPeersLostFromTheirWriteBuffersAreSentAgain`; `TestLaterRecordsDoNotHideALostWriteBuffer` is an expected failure.

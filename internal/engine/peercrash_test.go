@@ -1,14 +1,27 @@
 package engine_test
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/keysweep/keysweep/internal/expectfail"
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
+
+// deleteRecords removes keys from every peer.
+func (n *fakeNetwork) deleteRecords(keys [][]byte) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, records := range n.records {
+		for _, key := range keys {
+			delete(records, string(key))
+		}
+	}
+}
 
 func TestRecordsThatPeersLostFromTheirWriteBuffersAreSentAgain(t *testing.T) {
 	for _, restartsNode := range []bool{false, true} {
@@ -27,15 +40,31 @@ func TestRecordsThatPeersLostFromTheirWriteBuffersAreSentAgain(t *testing.T) {
 			time.Sleep(config.Planner.Grace)
 			require.Equal(t, keyspace.ReplicaCount, network.countMinHolders(recent...))
 
-			network.mutex.Lock()
-			for _, records := range network.records {
-				for _, key := range recent {
-					delete(records, string(key))
-				}
-			}
-			network.mutex.Unlock()
+			network.deleteRecords(recent)
 			time.Sleep(config.Planner.Grace)
 			require.GreaterOrEqual(t, network.countMinHolders(recent...), keyspace.FindableCount, "restartsNode is %v", restartsNode)
 		})
 	}
+}
+
+func TestLaterRecordsDoNotHideALostWriteBuffer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config, network := newConfig(t)
+		network.peers = network.peers[:keyspace.ReplicaCount]
+		config.Planner.Interval, config.Planner.RecordTTL = 2200*time.Hour, 4800*time.Hour
+		saveKeys(t, config, "key", 5000)
+		startEngine(t, config)
+		time.Sleep(2 * config.Planner.Grace)
+		recent := saveKeys(t, config, "recent", 1)
+		time.Sleep(config.Planner.Grace)
+
+		network.deleteRecords(recent)
+		saveKeys(t, config, "later", 1)
+		time.Sleep(2 * config.Planner.Grace)
+		var violation error
+		if holderCount := network.countMinHolders(recent...); holderCount < keyspace.FindableCount {
+			violation = fmt.Errorf("the key has %d holders two graces after the crash", holderCount)
+		}
+		expectfail.Check(t, "PLAN-45", violation)
+	})
 }
