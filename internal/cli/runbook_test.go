@@ -15,7 +15,10 @@ import (
 const fleetStub = `keysweep() {
   case "$1 $3" in
     *down) return 4 ;;
-    "stats standby") echo '{"replication":{"role":"standby"}}' ;;
+    "stats standby") echo '{"peer_id":"pair","replication":{"role":"standby"}}' ;;
+    "stats ownerless-standby") echo '{"peer_id":"other-pair","replication":{"role":"standby"}}' ;;
+    "stats first") echo '{"peer_id":"pair","replication":{"role":"owner"}}' ;;
+    "stats last") echo '{"peer_id":"single"}' ;;
     *standby) return 4 ;;
     deny*) echo "$3" >> denied ;;
     denials*) echo "CID denied" ;;
@@ -31,7 +34,7 @@ func TestTakeDownRunbookReachesEveryRunningNode(t *testing.T) {
 	require.NoError(t, err)
 	block := regexp.MustCompile("(?s)## A take-down.*?```sh\n(.*?)```").FindSubmatch(page)
 	require.NotNil(t, block)
-	for fleet, expectedExitCode := range map[string]int{"standby,first,last": 0, "first,down,last": 1} {
+	for fleet, expectedExitCode := range map[string]int{"standby,first,last": 0, "first,down,last": 1, "first,ownerless-standby,last": 1} {
 		script := exec.CommandContext(t.Context(), "bash", "-e", "-c", fleetStub+string(block[1]))
 		script.Dir, script.Env = t.TempDir(), append(os.Environ(), "FLEET="+fleet)
 		output, _ := script.CombinedOutput() // The exit code is checked.
