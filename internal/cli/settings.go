@@ -32,12 +32,15 @@ func addConfigFlag(flags *pflag.FlagSet) {
 func applySettings(command *cobra.Command) error {
 	flags := command.Flags()
 	config := flags.Lookup(configFlag)
+	emptyVariables := map[string]string{}
 	for _, entry := range os.Environ() {
 		variable, value, _ := strings.Cut(entry, "=")
 		name, hasPrefix := strings.CutPrefix(variable, environmentPrefix)
 		name = strings.ToLower(strings.ReplaceAll(name, "_", "-"))
 		switch {
-		case !hasPrefix || value == "":
+		case !hasPrefix:
+		case value == "":
+			emptyVariables[name] = variable
 		case flags.Lookup(name) == nil:
 			// Not an error: Kubernetes defines KEYSWEEP_PORT and others for a service named keysweep.
 			if config != nil {
@@ -52,7 +55,16 @@ func applySettings(command *cobra.Command) error {
 	if config == nil || config.Value.String() == "" {
 		return nil
 	}
-	return applyConfigFile(flags, config.Value.String())
+	if err := applyConfigFile(flags, config.Value.String()); err != nil {
+		return err
+	}
+	// An empty variable counts as unset, although its author may have meant it to clear the file's value.
+	for name, variable := range emptyVariables {
+		if flag := flags.Lookup(name); flag != nil && flag.Annotations[sourceAnnotation] != nil {
+			flag.Annotations[overriddenAnnotation] = append(flag.Annotations[overriddenAnnotation], "empty "+variable)
+		}
+	}
+	return nil
 }
 
 // applySetting sets the named flag to values unless it is already set.
