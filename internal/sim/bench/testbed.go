@@ -83,6 +83,9 @@ func (t *Testbed) GetStats(ctx context.Context) (keysweep.Stats, error) {
 
 // CountRecords returns how many records of the daemon's identity the peers have received.
 func (t *Testbed) CountRecords(ctx context.Context) (int64, error) {
+	if t.daemon == nil {
+		return 0, nil // An empty store needs no earlier daemon for its ledger.
+	}
 	observation, err := t.comparison.swarm.Observe(ctx)
 	return observation.Nodes[t.daemon.id].Records, err
 }
