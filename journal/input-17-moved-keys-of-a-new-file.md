@@ -7,13 +7,16 @@ And a restored node that had to remove before it could add got 503 at every run,
 
 **Cause.** The estimate of whether a refusal is possible counted a new file as empty. The saved keys of a refused file were found with `/v1/findable` and held by an addition, and a stale node refuses both.
 
-**Fix.** New files are written first, because they drop no key, so their refusal is known and not estimated. The node itself selects a file's saved keys, with `saved_only`.
+**Fix.** The estimate counts the new files. If it shows room, they are written first, because they drop no key, so that an unforeseen refusal is known in time.
+Otherwise every changed file holds its saved keys, and the new ones are written last. The node itself selects a file's saved keys, with `saved_only`.
 That saves no key, so a stale node accepts it.
 
-**Rejected on paper.** Counting the new files would read each once more, and not foresee a disk that they fill. Skipping the hold on a stale node would lose the keys if the file never fits.
+**Failed attempt.** Always writing the new files first saved their count. Another independent tester (a model) showed one taking the room that a replacement needs for a moment, so that no later run could end.
+
+**Rejected on paper.** Skipping the hold on a stale node would lose the keys if the file never fits.
 
 **Limit.** Between two replaced files the refusal is still estimated from stats, which miss a disk that fills during those writes.
 
-**Cost.** One parameter, which an older node refuses before anything is dropped. A new file can take the room that a replacement needs for a moment.
+**Cost.** One parameter, which an older node refuses before anything is dropped. Beside a replaced file, each new one is read once more.
 
-**Tests.** `TestKeysThatMoveToARefusedNewFileStaySaved`, `TestStaleNodeCatchesUpIfItMustRemoveFirst`.
+**Tests.** `TestKeysThatMoveToARefusedNewFileStaySaved`, `TestKeysThatMoveToANewFileStaySavedAfterAnUnforeseenRefusal`, `TestNewFileLeavesRoomForAReplacement`, `TestStaleNodeCatchesUpIfItMustRemoveFirst`.

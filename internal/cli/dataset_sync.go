@@ -112,10 +112,10 @@ func (s *directorySync) listDatasets(ctx context.Context) (map[string]keysweep.D
 
 // applyChanges writes the new files, and then the changed ones that do not shrink their dataset.
 // If the guards pass, it then writes the others and removes obsolete, so that a key which has moved between files stays saved.
-// Last it repeats the writes for which the node had no room.
+// Last it repeats the writes for which the node had no room, and writes the deferred new files.
 func (s *directorySync) applyChanges(ctx context.Context, files, changed []*carFile, obsolete []keysweep.Dataset) error {
 	isShrunk := func(file *carFile) bool { return file.keyCount < file.dataset.Keys }
-	isRefused := func(file *carFile) bool { return file.refusal != nil }
+	isRefused := (*carFile).isRefused
 	if err := runConcurrently(ctx, selectFiles(changed, func(file *carFile) bool { return file.dataset.Keys > 0 || s.dryRun }), s.countKeys); err != nil {
 		return err
 	}
@@ -123,11 +123,9 @@ func (s *directorySync) applyChanges(ctx context.Context, files, changed []*carF
 		return errors.Join(s.checkShrinkage(files, obsolete), s.checkFailures())
 	}
 	isNew := func(file *carFile) bool { return file.dataset.Keys == 0 }
-	if err := runConcurrently(ctx, selectFiles(changed, isNew), s.writeDataset); err != nil {
-		return err
-	}
 	replaced := slices.DeleteFunc(slices.Clone(changed), isNew)
-	if err := s.holdMovedKeys(ctx, selectFiles(changed, isRefused), replaced); err != nil {
+	deferred, err := s.prepareReplacements(ctx, selectFiles(changed, isNew), replaced)
+	if err != nil {
 		return err
 	}
 	shrunk := selectFiles(replaced, isShrunk)
@@ -151,6 +149,9 @@ func (s *directorySync) applyChanges(ctx context.Context, files, changed []*carF
 				return errors.Join(err, s.checkFailures())
 			}
 		}
+	}
+	if err := runConcurrently(ctx, deferred, s.writeDataset); err != nil {
+		return err
 	}
 	if refused := selectFiles(changed, isRefused); len(refused) > 0 {
 		return errors.Join(refused[0].refusal, s.checkFailures())

@@ -266,3 +266,27 @@ func TestStaleNodeCatchesUpIfItMustRemoveFirst(t *testing.T) {
 	requireResult(t, f.syncDirectory(), 0, "1 written")
 	requireNodeKeys(t, restored, keys[7:])
 }
+
+func TestNewFileLeavesRoomForAReplacement(t *testing.T) {
+	for _, replacementKeyCount := range []int{10, 9} {
+		f, keys := newDirectoryFixture(t), apitest.NewKeys(32)
+		f.writeCAR("a.car", keys[:10])
+		requireResult(t, f.syncDirectory(), 0)
+		f.capacity = 25
+		f.writeCAR("a.car", keys[20-replacementKeyCount:20])
+		f.writeCAR("new.car", keys[20:])
+		requireResult(t, f.syncDirectory(), 0, "2 written")
+		requireSavedKeys(t, keys[20-replacementKeyCount:])
+	}
+}
+
+func TestKeysThatMoveToANewFileStaySavedAfterAnUnforeseenRefusal(t *testing.T) {
+	f, keys := newDirectoryFixture(t), apitest.NewKeys(50)
+	f.writeCAR("a.car", keys[:10])
+	requireResult(t, f.syncDirectory(), 0)
+	f.writeCAR("a.car", slices.Concat(keys[:5], keys[10:15]))
+	f.writeCAR("new.car", slices.Concat(keys[5:10], keys[20:]))
+	f.hooks.Store(http.MethodPut, func() { f.capacity = 25 })
+	requireResult(t, f.syncDirectory(), exitUnavailable, "1 written")
+	requireSavedKeys(t, keys[:15])
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -163,26 +164,39 @@ func (s *directorySync) sendKeys(ctx context.Context, file *carFile, keys keyinp
 	return s.client.PutDatasetKeys(ctx, file.name, buffered, options)
 }
 
-// holdMovedKeys calls holdSavedKeys for the files that the node has refused. It also does so for
-// replaced, if the node may refuse one of them after another has dropped keys that moved there.
-func (s *directorySync) holdMovedKeys(ctx context.Context, refused, replaced []*carFile) error {
-	if len(replaced) == 0 {
-		return nil
-	}
-	if err := runConcurrently(ctx, refused, s.holdSavedKeys); err != nil || len(replaced) == 1 {
-		return err
+// mayRefuseFiles reports whether stats show that the node may lack the room to write added and replaced at once. It counts the keys of added.
+func (s *directorySync) mayRefuseFiles(ctx context.Context, added, replaced []*carFile) (bool, error) {
+	if err := runConcurrently(ctx, added, s.countKeys); err != nil {
+		return false, err
 	}
 	var keyCount int64
-	for _, file := range replaced {
+	for _, file := range slices.Concat(added, replaced) {
 		keyCount += file.keyCount
 	}
 	stats, err := s.client.Stats(ctx)
-	mayExceedCapacity := stats.CapacityKeys >= 0 && stats.Keys+keyCount > stats.CapacityKeys
-	if err != nil || len(refused) == 0 && !mayExceedCapacity && stats.BindingLimit != keysweep.LimitDisk {
-		return err
-	}
-	return runConcurrently(ctx, replaced, s.holdSavedKeys)
+	return stats.CapacityKeys >= 0 && stats.Keys+keyCount > stats.CapacityKeys || stats.BindingLimit == keysweep.LimitDisk, err
 }
+
+// prepareReplacements makes sure that no file of replaced drops a key that has moved to a file which the node refuses. It writes
+// added, the files without a dataset, or returns them as deferred if they could take the room that a replacement needs for a moment.
+func (s *directorySync) prepareReplacements(ctx context.Context, added, replaced []*carFile) (deferred []*carFile, err error) {
+	if len(replaced) > 0 && len(added)+len(replaced) > 1 {
+		if mayRefuse, err := s.mayRefuseFiles(ctx, added, replaced); err != nil {
+			return nil, err
+		} else if mayRefuse {
+			return added, runConcurrently(ctx, slices.Concat(added, replaced), s.holdSavedKeys)
+		}
+	}
+	if err := runConcurrently(ctx, added, s.writeDataset); err != nil {
+		return nil, err
+	}
+	if refused := selectFiles(added, (*carFile).isRefused); len(refused) > 0 && len(replaced) > 0 {
+		err = runConcurrently(ctx, slices.Concat(refused, replaced), s.holdSavedKeys)
+	}
+	return nil, err
+}
+
+func (file *carFile) isRefused() bool { return file.refusal != nil }
 
 // holdSavedKeys adds the saved keys of file to its dataset, which needs no capacity, so that the removal of other datasets keeps them.
 func (s *directorySync) holdSavedKeys(ctx context.Context, file *carFile) error {
