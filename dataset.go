@@ -78,7 +78,8 @@ func (a *Announcer) PutDataset(ctx context.Context, name string, keys iter.Seq2[
 		checkOwner := a.waitForWitness
 		input := filterKeys(keys, &result.Skipped)
 		if options.SavedOnly {
-			input = a.dropUnsavedKeys(input)
+			// The leftovers of a failed replacement are saved until they are drained.
+			input = prependCheck(a.dropUnsavedKeys(input), func() error { return a.store.FinishRemovals(ctx) })
 		}
 		input = prependCheck(input, func() error {
 			if options.Replace || options.SavedOnly {

@@ -9,7 +9,8 @@ And a restored node that had to remove before it could add got 503 at every run,
 
 **Fix.** The estimate counts the new files. If it shows room, they are written first, because they drop no key, so that an unforeseen refusal is known in time.
 Otherwise every changed file holds its saved keys, and the new ones are written last. The node itself selects a file's saved keys, with `saved_only`.
-That saves no key, so a stale node accepts it.
+That saves no key, so a stale node accepts it. It first drains the leftovers of failed replacements: a later tester showed a refused file keeping
+49,153 of its own for good, which took the node's room (`TestSavedOnlyWriteHoldsNoLeftoverOfAFailedReplacement`).
 
 **Failed attempt.** Always writing the new files first saved their count. Another independent tester (a model) showed one taking the room that a replacement needs for a moment, so that no later run could end.
 
