@@ -6,11 +6,15 @@
 
 **Cause.** That release does not update the copy of the denials, which each start merged into the keystore.
 
-**Fix.** `keysweep/denials-origin` has the stamps of the copy, of the keystore's `FORMAT` and of `strategy.json`. The older plugin replaces `strategy.json` at each start,
+**Fix.** `keysweep/keystore/denials-origin` has the stamps of the copy, of the keystore's `FORMAT` and of `strategy.json`. The older plugin replaces `strategy.json` at each start,
 which this one now does only for a new strategy. If that stamp alone differs, the copy is not current, and an undamaged keystore decides. In every other case the denial stands.
+
+**Failed attempt.** The file was at first beside the keystore. An independent tester (a model) pointed out that a restore of only the keystore, in place, then looked like allows,
+and that a start which failed after writing a new strategy looked like an older plugin's. That start now updates the file at once.
 
 **Rejected by reasoning.** Trusting any keystore with a later commit: one that lost a denial to damage, which a sync has since healed, looks the same.
 
 **Cost.** One more small file is written for each deny and allow.
 
-**Test.** `TestAllowUnderAnOlderPluginOutlastsTheUpgrade`, `TestCopyRestoresDenialWithoutEvidenceOfAnAllow`.
+**Test.** `TestAllowUnderAnOlderPluginOutlastsTheUpgrade`, `TestCopyRestoresDenialWithoutEvidenceOfAnAllow`,
+`TestKeystoreThatIsRestoredInPlaceBeforeAnOlderPluginRunsGetsLaterDenials`, `TestFailedStartWithANewStrategyKeepsTheCopyCurrent`.

@@ -39,7 +39,7 @@ func prepareDataDir(directory string, kuboConfig *config.Config, marker *syncMar
 	if err != nil {
 		return false, err
 	}
-	// A replaced file is evidence for hasOlderPluginRun.
+	// A replaced file is evidence for checkOrigin.
 	if isSaved && strategy == savedStrategy {
 		return needsSync, nil
 	}

@@ -36,8 +36,8 @@ type denialCopy struct {
 	keys  map[string]bool
 	// isCurrent tells that keys lacks no confirmed denial. The file has a stamp only then. It is read without the mutex.
 	isCurrent atomic.Bool
-	// isSuperseded is the result of hasOlderPluginRun at the start.
-	isSuperseded bool
+	// hasSameOrigin and isSuperseded are the results of checkOrigin at the start.
+	hasSameOrigin, isSuperseded bool
 }
 
 // readDenialCopy reads denialsFile in directory. The copy is current only if the file is intact, has not been restored and is not superseded.
@@ -50,7 +50,7 @@ func readDenialCopy(directory durable.Directory) *denialCopy {
 	if err == nil {
 		stamp, stampErr := computeStamp(c.directory.Join(denialsFile))
 		saved, readErr := directory.ReadFile(stampFile)
-		c.isSuperseded = c.hasOlderPluginRun()
+		c.hasSameOrigin, c.isSuperseded = c.checkOrigin()
 		c.isCurrent.Store(stampErr == nil && readErr == nil && bytes.Equal(saved, stamp) && !c.isSuperseded)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
+
+	"github.com/keysweep/keysweep/internal/durable"
 )
 
 // originFile has the stamps of denialsFile, of the keystore and of strategyFile, from when the keystore and the copy
-// last had the same denials. It is in the data directory, so that it reveals a restore of that directory.
+// last had the same denials. It is in the keystore's directory, so that it reveals any restore of the keystore.
 const originFile = "denials-origin"
 
 // keystoreFormatFile is written when a keystore is created, restored or rebuilt.
@@ -23,21 +25,29 @@ func (c *denialCopy) computeOrigin() (denialStamps, strategyStamp []byte, err er
 	return slices.Concat(copyStamp, keystoreStamp), strategyStamp, errors.Join(copyErr, keystoreErr, strategyErr)
 }
 
-// hasOlderPluginRun reports whether a release without the copy has since used the same keystore, whose denials are then the newer ones.
-// Such a release replaces strategyFile at each start. The call precedes prepareDataDir.
-func (c *denialCopy) hasOlderPluginRun() bool {
-	saved, readErr := c.directory.Child(pluginName).ReadFile(originFile)
+func (c *denialCopy) getKeystoreDirectory() durable.Directory {
+	return c.directory.Child(pluginName).Child(keystoreDirectory)
+}
+
+// checkOrigin reports whether the copy and the keystore are those of originFile, and whether a release without the copy has since used
+// that keystore, whose denials are then the newer ones. Such a release replaces strategyFile at each start. The call precedes prepareDataDir.
+func (c *denialCopy) checkOrigin() (isUnchanged, isSuperseded bool) {
+	saved, readErr := c.getKeystoreDirectory().ReadFile(originFile)
 	denialStamps, strategyStamp, err := c.computeOrigin()
 	savedStrategyStamp, isSameOrigin := bytes.CutPrefix(saved, denialStamps)
-	return readErr == nil && err == nil && isSameOrigin && !bytes.Equal(savedStrategyStamp, strategyStamp)
+	if readErr != nil || err != nil || !isSameOrigin {
+		return false, false
+	}
+	isUnchanged = bytes.Equal(savedStrategyStamp, strategyStamp)
+	return isUnchanged, !isUnchanged
 }
 
 // writeOrigin requires that the keystore and the copy have the same denials.
 func (c *denialCopy) writeOrigin() {
 	denialStamps, strategyStamp, err := c.computeOrigin()
-	dataDir, origin := c.directory.Child(pluginName), slices.Concat(denialStamps, strategyStamp)
-	if saved, _ := dataDir.ReadFile(originFile); err == nil && !bytes.Equal(saved, origin) {
-		err = dataDir.WriteFile(originFile, origin)
+	directory, origin := c.getKeystoreDirectory(), slices.Concat(denialStamps, strategyStamp)
+	if saved, _ := directory.ReadFile(originFile); err == nil && !bytes.Equal(saved, origin) {
+		err = directory.WriteFile(originFile, origin)
 	}
 	if err != nil {
 		logger.Warn("an allow under an older plugin is undone by the next upgrade", "error", err)

@@ -1,6 +1,7 @@
 package kubo
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/ipfs-shipyard/nopfs"
 	"github.com/ipfs/go-datastore"
 	dssync "github.com/ipfs/go-datastore/sync"
+	"github.com/ipfs/kubo/config"
 	serialize "github.com/ipfs/kubo/config/serialize"
 	"github.com/ipfs/kubo/repo"
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -85,13 +87,13 @@ func TestCopyRestoresDenialWithoutEvidenceOfAnAllow(t *testing.T) {
 		"the changed files were restored": func(t *testing.T, repoPath string, earlierOrigin []byte) {
 			replaceStrategyFile(t, repoPath)
 			allowInKeystore(t, repoPath, denied)
-			require.NoError(t, os.WriteFile(filepath.Join(repoPath, pluginName, originFile), earlierOrigin, 0o600))
+			require.NoError(t, os.WriteFile(filepath.Join(repoPath, pluginName, keystoreDirectory, originFile), earlierOrigin, 0o600))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			repoPath := t.TempDir()
 			announcer := startPlugin(t, repoPath)
-			earlierOrigin, err := os.ReadFile(filepath.Join(repoPath, pluginName, originFile))
+			earlierOrigin, err := os.ReadFile(filepath.Join(repoPath, pluginName, keystoreDirectory, originFile))
 			require.NoError(t, err)
 			denyKeys(t, announcer, denied)
 			require.NoError(t, announcer.Close())
@@ -102,4 +104,32 @@ func TestCopyRestoresDenialWithoutEvidenceOfAnAllow(t *testing.T) {
 			requireSavedKeys(t, announcer)
 		})
 	}
+}
+
+func TestKeystoreThatIsRestoredInPlaceBeforeAnOlderPluginRunsGetsLaterDenials(t *testing.T) {
+	repoPath, backupPath, denied := t.TempDir(), t.TempDir(), computeKey("denied")
+	keystorePath, formatPath := filepath.Join(repoPath, pluginName, keystoreDirectory), filepath.Join(repoPath, keystoreFormatFile)
+	require.NoError(t, startPlugin(t, repoPath).Close())
+	require.NoError(t, os.CopyFS(backupPath, os.DirFS(keystorePath)))
+	announcer := startPlugin(t, repoPath)
+	denyKeys(t, announcer, denied)
+	require.NoError(t, announcer.Close())
+	// As with rsync, the unchanged FORMAT keeps its inode.
+	require.NoError(t, errors.Join(os.Rename(filepath.Join(keystorePath, keystoreFormatFile), formatPath), os.RemoveAll(keystorePath),
+		os.CopyFS(keystorePath, os.DirFS(backupPath)), os.Rename(formatPath, filepath.Join(keystorePath, keystoreFormatFile))))
+	replaceStrategyFile(t, repoPath)
+
+	announcer = startPlugin(t, repoPath)
+	syncKeys(t, announcer, denied)
+	requireSavedKeys(t, announcer)
+}
+
+func TestFailedStartWithANewStrategyKeepsTheCopyCurrent(t *testing.T) {
+	repository := &mockRepo{path: t.TempDir()}
+	require.NoError(t, startPlugin(t, repository.path).Close())
+	repository.C.Provide.Strategy = config.NewOptionalString("pinned")
+	invalidConfig := keysweep.Config{DataDir: filepath.Join(repository.path, pluginName), Interval: -1}
+	_, err := openAnnouncer(providerInput{Repo: repository, Config: &repository.C, Marker: newSyncMarker(repository), Host: startLoopbackHost(t)}, invalidConfig)
+	require.Error(t, err)
+	require.True(t, readDenialCopy(durable.Directory{FS: vfs.Default, Path: repository.path}).isCurrent.Load())
 }

@@ -26,6 +26,10 @@ func openAnnouncer(input providerInput, config keysweep.Config) (*blockAnnouncer
 	if err != nil {
 		return nil, err
 	}
+	// If this start fails, the next one must not take a new strategyFile for the work of an older plugin.
+	if denials.hasSameOrigin {
+		denials.writeOrigin()
+	}
 	announcer, err := newBlockAnnouncer(input, config, denials, needsSync, false)
 	if !errors.Is(err, keysweep.ErrCorrupt) || !denials.isCurrent.Load() {
 		return announcer, err
