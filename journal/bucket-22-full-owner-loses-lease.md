@@ -11,6 +11,6 @@ The state entries that only the bucket has pass to the store in memory, which sa
 
 **Rejected on paper.** Dropping those state entries could revive the marker of a sync, whose restart would undo a confirmed remove.
 
-**Cost.** Each lost reply on a full disk takes one of the four spare segments. A new process still needs space to claim, because it starts a term.
+**Cost.** A lost reply on a full disk can take one of the four spare segments. For a new process, see [BUCKET-28](bucket-28-new-process-on-full-disk.md).
 
 **Test.** `TestOwnerThatRemovedKeysOnFullDiskRegainsLease`.

@@ -11,6 +11,7 @@ It claims once the lease has been free for another lease, so that a node with sp
 Its entries then say that its disk is full, and a standby with space takes the lease. Otherwise one slow restart of the owner would have stopped all provides.
 
 **Failed attempt.** With only the checkpoint's spare, a former standby on ext4 claimed, could not clear its mark, and released the lease again.
+And each claim took a new spare segment, so an independent tester (a model) left a pair of full nodes without an owner at its ninth failover. The commits now continue the spare in use.
 
 **Rejected on paper.** Continuing the previous process's term needs no write, but two copies of one disk could then write different commits under one term.
 
@@ -18,4 +19,4 @@ Its entries then say that its disk is full, and a standby with space takes the l
 
 **Cost.** 4 KiB on a standby, and one field in the log's entries, which earlier builds ignore. The handover to a node with space takes one lease.
 
-**Tests.** `TestNewProcessOnFullDiskTakesLease`, `TestStandbyWithFullDiskLeavesLeaseToAnother`, `TestOwnerThatClaimedOnFullDiskYieldsToStandbyWithSpace`, `TestMarkOfStandbyCanBeClearedOnFullDisk`.
+**Tests.** `TestNewProcessOnFullDiskTakesLease`, `TestStandbyWithFullDiskLeavesLeaseToAnother`, `TestOwnerThatClaimedOnFullDiskYieldsToStandbyWithSpace`, `TestFullPairFailsOverMoreOftenThanItHasSpareSegments`, `TestMarkOfStandbyCanBeClearedOnFullDisk`.

@@ -102,3 +102,28 @@ func TestOwnerThatClaimedOnFullDiskYieldsToStandbyWithSpace(t *testing.T) {
 		require.ErrorIs(t, owner.CheckLease(), keystore.ErrNotOwner)
 	})
 }
+
+func TestFullPairFailsOverMoreOftenThanItHasSpareSegments(t *testing.T) {
+	runWithOwner(t, "one removal in each term", func(t *testing.T, objects *buckettest.Memory, seeder *testProcess) {
+		standby := startProcess(t, newConfig(objects, newDisk(t)))
+		require.NoError(t, seeder.waitUntilOwner(t).store.Put(t.Context(), newKeys(10, 10)))
+		time.Sleep(2 * time.Minute)
+		standby.stop()
+		seeder.stop()
+		disks := [2]vfs.FS{fillDisk(seeder.fs), fillDisk(standby.fs)}
+		for index := range 12 {
+			node := New(newConfig(objects, disks[index%2]))
+			ctx, cancel := context.WithTimeout(t.Context(), 3*DefaultLease)
+			owner, err := node.Acquire(ctx)
+			cancel()
+			require.NoError(t, err, "term %d: %s", index, node.GetStatus().Error)
+			store, err := openKeystore(disks[index%2], owner)
+			require.NoError(t, err)
+			keyCount := store.Usage().Keys
+			err = errors.Join(store.Delete(t.Context(), newKeys(index, 1)), store.Close())
+			owner.Close()
+			require.NoError(t, err)
+			require.EqualValues(t, 20-index, keyCount)
+		}
+	})
+}

@@ -2,6 +2,7 @@ package commitlog
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/keysweep/keysweep/internal/durable"
@@ -16,11 +17,30 @@ func WriteSegment(directory durable.Directory, first base.Sequence, records []by
 	return directory.WriteFile(segment{firstCommit: first}.name(), records)
 }
 
-// WriteSpareSegment is WriteSegment for a full disk. It takes a spare segment.
+// WriteSpareSegment is WriteSegment for a full disk. It continues the spare segment in use, or else takes one.
 func WriteSpareSegment(directory durable.Directory, first base.Sequence, records []byte) error {
-	file, err := New(directory, 0).takeSpare(segment{firstCommit: first}.name())
+	l := New(directory, 0)
+	if l.hasUsedSpare() && l.extendLastSegment(first, records) == nil {
+		return nil
+	}
+	// The new segment voids what a failed extension has written.
+	file, err := l.takeSpare(segment{firstCommit: first}.name())
 	if err != nil {
 		return err
 	}
 	return errors.Join(durable.AppendAndSync(file, slices.Clone(records)), file.Close())
+}
+
+// extendLastSegment appends records to the closed log, if that ends just before the commit first.
+func (l *Log) extendLastSegment(first base.Sequence, records []byte) error {
+	if last, err := l.Replay(first, End{}, func(base.Sequence, Kind, base.Row) {}); err != nil {
+		return err
+	} else if last+1 != first {
+		return fmt.Errorf("the log ends at commit %d, expected %d", last, first-1)
+	}
+	if err := l.resumeSegment(); err != nil {
+		return err
+	}
+	defer l.CloseSegment()
+	return durable.AppendAndSync(l.file, slices.Clone(records))
 }
