@@ -57,6 +57,8 @@ func TestNetworksShareTheCapacityOfTheBandwidthLimit(t *testing.T) {
 	require.NoError(t, dual.Provide(t.Context(), key))
 	waitUntilFindable(t, dual, key)
 	waitUntil(t, func() bool { return hasRecord(wanServer, key) && hasRecord(lanServer, key) })
+	// A server can hold the record before the node counts that server as live.
+	waitUntil(t, func() bool { return dual.Stats().CapacityKeys < singleCapacity*3/4 })
 	require.InEpsilon(t, singleCapacity/2, dual.Stats().CapacityKeys, 0.1)
 }
 
