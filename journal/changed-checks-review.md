@@ -50,3 +50,18 @@ Each of these failed when its fix was reverted: the tests of PLAN-31, PLAN-32 (b
 `TestOnlyAPublishingNodeSkipsFailedPeers` failed both when no node skips and when every node does.
 
 The fifteen contradictions between the documents of commit 8a274e8 were looked up again, and none remains.
+
+## The third review
+
+**Judged by** a model that wrote none of these changes, against commit 8809536. They include the second review's replacements.
+
+| Check | Verdict | Reason |
+|---|---|---|
+| `seed-10536` | Weaker | It left CI when its expected failure stopped failing. Nothing checks that seed now, and KB31 has no test |
+| The race step's Go 1.27.3 | As strict for the code | The same tests and flags, but no longer on the runtime of the releases |
+| `restartNode`; the replica fixture | Stricter | The older test has 1 minute again, and only the model with storage faults tolerates `ErrCorrupt` |
+| BUCKET-26's and PLAN-36's tests | Stricter | Expected failures became assertions, on the same input |
+| P2 in small networks | Stricter | The exception for 15 to 19 peers is gone; `open/small-network-joins` shows that as a bug |
+| `TestCARFileIsReadBySeeking` | As strict | Both formats keep the bound of 102 reads |
+| The capacity in `directoryFixture` | As strict | It exempts only `SavedOnly`, which adds no key |
+| The fixtures of ownership, `apitest` and `sim/node`; `BenchmarkCompaction` | As strict | The defaults and the assertions are unchanged |

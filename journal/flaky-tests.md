@@ -93,3 +93,8 @@ The node no longer waits for heartbeat peers that have [left](owner-23-start-aft
 With one heartbeat peer, that peer left 3 times in 39 restarts. The node was verified by the first lookup after its eviction each time.
 
 On oversubscribed cores P6 also fails because the snapshots are so sparse that consecutive ones each fall into the first second after a restart.
+
+## `TestNetworksShareTheCapacityOfTheBandwidthLimit`
+
+On busy cores, the capacity had not halved yet in 15 of 40 runs when both servers held the record. It had 300 ms later, in all 15.
+The test now waits for the capacity to fall, and then makes the same comparison. It passed 60 of 60 runs.
