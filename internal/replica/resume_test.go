@@ -33,3 +33,26 @@ func TestSnapshotEndsAlthoughEachTermIsShorterThanItsUpload(t *testing.T) {
 		requireKeyCount(t, startProcess(t, newConfig(objects, newDisk(t))), 12_010)
 	})
 }
+
+func TestFullSnapshotReusesNoChunkOfAnInterruptedUpload(t *testing.T) {
+	runWithOwner(t, "after damage to all chunks", func(t *testing.T, objects *buckettest.Memory, seeder *testProcess) {
+		require.NoError(t, seeder.waitUntilOwner(t).store.Put(t.Context(), newKeys(10, 6000)))
+		seeder.stop()
+		publishedCount := len(listObjects(t, objects, chunkObjects))
+		runFailovers(t, slowChunkBucket{objects}, seeder.fs, 1, 80*time.Second, func(int, *term) {})
+		chunks := listObjects(t, objects, chunkObjects)
+		require.Greater(t, len(chunks), publishedCount+10)
+		require.Len(t, listObjects(t, objects, snapshotObjects), 1)
+		require.NoError(t, objects.Delete(t.Context(), chunks))
+		for _, name := range chunks {
+			require.NoError(t, objects.Create(t.Context(), name, []byte("damaged")))
+		}
+
+		owner := startProcess(t, newConfig(objects, seeder.fs))
+		owner.needsFullSnapshot.Store(true)
+		owner.waitUntilOwner(t)
+		time.Sleep(DefaultLease)
+		owner.stop()
+		requireKeyCount(t, startProcess(t, newConfig(objects, newDisk(t))), 6010)
+	})
+}

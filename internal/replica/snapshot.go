@@ -96,9 +96,14 @@ type uploader struct {
 
 // uploadSnapshot writes a snapshot of the store, which has the log up to at.
 func (u *uploader) uploadSnapshot(ctx context.Context, at position) (next snapshot, err error) {
-	reusable := u.previous.Files
+	var reusable []snapshotFile
 	if u.needsFullSnapshot.Load() {
-		reusable, u.tables = nil, nil
+		// The damage to the bucket may extend to the chunks of interrupted uploads.
+		u.tables = nil
+	} else if unpublished, err := u.listUnpublishedChunks(ctx); err != nil {
+		return next, err
+	} else {
+		reusable = append([]snapshotFile{{Chunks: unpublished}}, u.previous.Files...)
 	}
 	exported := u.config.Directory.Child(transferDirectory)
 	if err := exported.FS.RemoveAll(exported.Path); err != nil {
@@ -113,12 +118,8 @@ func (u *uploader) uploadSnapshot(ctx context.Context, at position) (next snapsh
 	if err := next.addDirectory(exported, "."); err != nil {
 		return next, err
 	}
-	unpublished, err := u.listUnpublishedChunks(ctx)
-	if err != nil {
-		return next, err
-	}
 	uploaded := map[string]chunk{}
-	for _, file := range append([]snapshotFile{{Chunks: unpublished}}, reusable...) {
+	for _, file := range reusable {
 		for _, existing := range file.Chunks {
 			uploaded[existing.SHA256] = existing
 		}
