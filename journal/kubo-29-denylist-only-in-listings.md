@@ -9,7 +9,7 @@
 **Fix.** The plugin reads the files before it starts the announcer, and keeps the rules of the last read for all provides.
 
 **Failed attempt.** At first those rules also overrode an allow rule that was appended later, as an independent tester (a model) showed. One that Kubo has loaded
-now wins for provides (`TestAllowRuleThatKuboHasLoadedOverridesAnEarlierSnapshot`). Reading the files again for a provide was rejected, because it could meet a rewrite.
+now wins for provides, as long as its file has it, which a further tester (a model) found missing (`TestAllowRuleThatKuboHasLoadedOverridesAnEarlierSnapshot`). Reading the files again for a provide was rejected, because it could meet a rewrite.
 
 **Cost.** A change to a file that Kubo does not follow applies from the next sync. The start waits for that read, and the rules stay in memory twice, as they were during a sync.
 

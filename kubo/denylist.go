@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/ipfs-shipyard/nopfs"
@@ -104,13 +105,21 @@ func (d denylists) isBlocked(block cid.Cid) bool {
 	if d.blocker == nil {
 		return false
 	}
-	status := d.blocker.IsCidBlocked(block).Status
-	// Kubo applies an appended allow rule at once, which latestSnapshot may lack.
-	if status == nopfs.StatusBlocked || status == nopfs.StatusAllowed && d.snapshot == nil {
-		return status == nopfs.StatusBlocked
+	loaded, snapshot := d.blocker.IsCidBlocked(block), d.getSnapshot()
+	if loaded.Status == nopfs.StatusBlocked {
+		return true
 	}
-	snapshot := d.getSnapshot()
-	return snapshot != nil && snapshot.IsCidBlocked(block).Status == nopfs.StatusBlocked
+	if snapshot == nil || snapshot.IsCidBlocked(block).Status != nopfs.StatusBlocked {
+		return false
+	}
+	// Kubo applies an appended allow rule at once, which latestSnapshot may lack. It also keeps a deleted one.
+	return d.snapshot != nil || loaded.Status != nopfs.StatusAllowed || !hasLine(loaded.Filename, loaded.Entry.RawValue)
+}
+
+// hasLine reports whether the file at path has the line expected, apart from white space around it.
+func hasLine(path, expected string) bool {
+	content, _ := os.ReadFile(path) // An unreadable file has no line.
+	return slices.ContainsFunc(strings.Split(string(content), "\n"), func(line string) bool { return strings.TrimSpace(line) == strings.TrimSpace(expected) })
 }
 
 // blockCodecs are the registered codecs of IPLD blocks.

@@ -90,8 +90,27 @@ func TestAllowRuleThatKuboHasLoadedOverridesAnEarlierSnapshot(t *testing.T) {
 	listed := loadDenylists(t, rule+"!"+rule, rule)
 	later := denylists{blocker: listed.blocker, latestSnapshot: new(atomic.Pointer[nopfs.Blocker])}
 	later.latestSnapshot.Store(listed.snapshot)
+	require.True(t, later.isKeyBlocked(block.Hash()), "the allow rule was deleted from the file")
+	for path := range listed.blocker.Denylists {
+		require.NoError(t, os.WriteFile(path, []byte(rule+"!"+rule), 0o600))
+	}
 	require.False(t, later.isKeyBlocked(block.Hash()))
 	require.True(t, listed.isKeyBlocked(block.Hash()), "a listing applies the file that it has just read")
+}
+
+func TestSyncKeepsKeyThatIsAllowedAndProvidedDuringItsListing(t *testing.T) {
+	announcer, f := startAnnouncer(t, t.TempDir()), newRepositoryFixture(t, "all")
+	allowed := f.addDirectory().Cid()
+	// Only the listing still has the rule.
+	f.Denylists = loadDenylists(t, "", "/ipfs/"+allowed.String()+"\n")
+
+	_, err := announcer.Sync(t.Context(), func(yield func(multihash.Multihash, error) bool) {
+		assert.NoError(t, announcer.Provide(t.Context(), allowed.Hash()))
+		announcer.newKeySource(f.strategyLister)(t.Context())(yield)
+	})
+
+	require.NoError(t, err)
+	requireSavedKeys(t, announcer, append(f.expected, unixfs.EmptyDirNode().Cid().Hash())...)
 }
 
 func formatLegacyRule(block cid.Cid) string {

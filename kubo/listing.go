@@ -40,8 +40,8 @@ type strategyLister struct {
 	MFSRoot   *mfs.Root
 	Denylists denylists
 	Marker    *syncMarker
-	// onWithheld, unless nil, receives each key that a denylist keeps out of a listing.
-	onWithheld func(multihash.Multihash)
+	// onWithheld, unless nil, receives each block that a denylist keeps out of a listing.
+	onWithheld func(cid.Cid)
 }
 
 // listKeys is an adapter.KeySource, given the node's saved keys. It lists all keys that it can reach before it yields the first error.
@@ -53,7 +53,7 @@ func (s strategyLister) listKeys(ctx context.Context, listSaved adapter.KeySourc
 		l := &listing{strategyLister: s, emit: func(block cid.Cid) {
 			if !stopped && blocked.isWithheld(block) {
 				if s.onWithheld != nil {
-					s.onWithheld(block.Hash())
+					s.onWithheld(block)
 				}
 			} else if stopped = stopped || !yield(block.Hash(), nil); stopped {
 				cancel()

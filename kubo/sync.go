@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep"
@@ -87,26 +88,35 @@ func (a *blockAnnouncer) provideBatches(ctx context.Context, keys []multihash.Mu
 func (a *blockAnnouncer) newKeySource(lister strategyLister) adapter.KeySource {
 	return func(ctx context.Context) iter.Seq2[multihash.Multihash, error] {
 		return func(yield func(multihash.Multihash, error) bool) {
-			lister, withheld := lister, map[string]multihash.Multihash{}
-			lister.onWithheld = func(key multihash.Multihash) {
-				if keysweep.ValidateKey(key) == nil {
-					withheld[string(key)] = key
-				}
-			}
+			lister, withheld := lister, map[cid.Cid]bool{}
+			lister.onWithheld = func(block cid.Cid) { withheld[block] = true }
 			for key, err := range lister.listKeys(ctx, a.Keys) {
 				// After an error, Sync removes all blocked keys.
 				if !yield(key, err) || err != nil {
 					return
 				}
 			}
-			for batch := range slices.Chunk(slices.Collect(maps.Values(withheld)), maxPendingDeletes) {
-				if err := a.Remove(ctx, batch...); err != nil {
+			for batch := range slices.Chunk(slices.Collect(maps.Keys(withheld)), maxPendingDeletes) {
+				if err := a.removeWithheld(ctx, batch); err != nil {
 					yield(nil, fmt.Errorf("remove the keys on a denylist: %w", err))
 					return
 				}
 			}
 		}
 	}
+}
+
+// removeWithheld removes the keys of those candidates that a denylist still blocks.
+func (a *blockAnnouncer) removeWithheld(ctx context.Context, candidates []cid.Cid) error {
+	a.removalMutex.Lock()
+	defer a.removalMutex.Unlock()
+	var keys []multihash.Multihash
+	for _, candidate := range candidates {
+		if keysweep.ValidateKey(candidate.Hash()) == nil && a.denylists.isWithheld(candidate) {
+			keys = append(keys, candidate.Hash())
+		}
+	}
+	return a.Remove(ctx, keys...)
 }
 
 // removeBlockedKeys removes the saved keys that a denylist blocks.
