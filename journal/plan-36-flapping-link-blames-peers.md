@@ -43,3 +43,7 @@ That takes a dial for each of those peers, or 8 a grace for undialable entries, 
 **Tests.** `TestLinkThatKeepsFlappingMakesNoKeyFindable`, `TestLinkThatFlapsDuringLookupsMakesNoKeyFindable`, `TestFailuresThatAreNotVerifiedCountAfterARestart`, `TestFailuresThatOnlySamplesVerifiedCountAgainAfterAnOutage`; for the cost `TestWaitForKeysAmongUndialablePeersCostsFewDials`.
 
 An independent tester got the same wrong answer from a rolling restart of 24 of 40 servers, and from a firewall that dropped the open connections. Both scripts pass with this fix.
+
+After servers restarted in groups, another tester's `--wait` succeeded with 7 to 12 holders: their failures had been verified, and they were back.
+In the first 7.5 minutes a verification now lasts for as long as the peer has been down, at least 4 s, or until another failed peer answers, and it does not lengthen the backoff (`TestVerifiedFailuresCountAgainForLaterKeys`).
+That costs about seven retries of each such peer while a client polls. A peer that returns within that time is still missed.

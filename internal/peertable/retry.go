@@ -106,7 +106,7 @@ func (t *Table) RecordAnswer(p *Peer) {
 		t.detector.answeredCandidateCount++
 	}
 	p.hasAnswered, p.lastAnswer, p.failureCount, p.awaitsReferral = true, t.clock.Now(), 0, false
-	p.unverifiedUntil, p.verificationCount, p.isFailureVerified = 0, 0, false
+	p.unverifiedUntil, p.verifiedUntil, p.verificationCount, p.isFailureVerified = 0, 0, 0, false
 	if p.upSince == 0 {
 		p.upSince = t.clock.Wall()
 	}
@@ -150,6 +150,10 @@ func (t *Table) RecordFailure(p *Peer) {
 	p.failureCount++
 	p.lastFailure, p.isReferred = t.clock.Now(), false
 	backoff := clock.ComputeBackoff(t.getFirstBackoff(), p.failureCount, t.config.Interval/3)
+	if p.IsBeingVerified() && p.hasAnswered {
+		// An early retry must not delay the regular one.
+		backoff = t.getFirstBackoff()
+	}
 	t.Postpone(p, clock.Scale(backoff, 0.25+t.config.Random.Float64()))
 	if p.needsAddressRetry() {
 		t.endBackoff(p)

@@ -17,6 +17,8 @@ type verificationState struct {
 	// verificationCount is the number of verified series since the last answer, and isFailureVerified is set if those suffice.
 	verificationCount int
 	isFailureVerified bool
+	// verifiedUntil is when a peer that left lately may be back, so that it counts again until unverifiedUntil.
+	verifiedUntil clock.Instant
 	// controlledSeries is set while the peer's visit is a control.
 	controlledSeries *failureSeries
 	// queryTime is how long the last answered query took, with or without a dial.
@@ -42,7 +44,7 @@ type failureVerifier struct {
 }
 
 func (t *Table) isFailureUnverified(p *Peer) bool {
-	return p.status != Live && t.clock.Wall() < p.unverifiedUntil
+	return p.status != Live && t.clock.Wall() < p.unverifiedUntil && t.clock.Now() >= p.verifiedUntil
 }
 
 // markUnverified makes the failure of p count against keys for at least duration, unless it is verified.
@@ -73,6 +75,7 @@ func (t *Table) recordUnstableLink() {
 	for _, p := range t.sorted {
 		if p.status != Live && p.failedSince != 0 && t.clock.Since(p.failedSince) < t.getUnverifiedTime() {
 			t.markUnverified(p, t.config.Grace)
+			p.verifiedUntil = 0
 		}
 	}
 }
@@ -156,6 +159,11 @@ func (t *Table) recordVerification(p *Peer, hasFailedRetry bool) {
 	}
 	if p.verificationCount > 1 || !t.isLinkUnstable() {
 		p.isFailureVerified, p.unverifiedUntil = hasFailedRetry, 0
+		if downtime := t.clock.Since(p.failedSince); p.hasAnswered && downtime < t.getUnverifiedTime() {
+			// The peer may only be restarting. The verification lasts for as long as it has been down.
+			p.verifiedUntil = t.clock.Now().Add(max(downtime, LateFactor*t.GetMinAnswerTimeout()))
+			p.unverifiedUntil = t.clock.Wall().Add(t.getUnverifiedTime() - downtime)
+		}
 	}
 }
 

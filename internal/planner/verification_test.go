@@ -1,11 +1,13 @@
 package planner_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/keysweep/keysweep/internal/expectfail"
 	"github.com/keysweep/keysweep/internal/planner"
 )
 
@@ -84,4 +86,40 @@ func TestRunningTransfersAreTheControlOfAVerification(t *testing.T) {
 		require.Equal(t, !isOffline, isFindable)
 		require.LessOrEqual(t, failedCount, 8, "isOffline is %v", isOffline)
 	}
+}
+
+func TestVerifiedFailuresCountAgainForLaterKeys(t *testing.T) {
+	m := startModel(t, 40)
+	m.provideKeys(m.generatePositions(200))
+	m.runFor(10 * time.Minute)
+	for _, group := range [][]*modelPeer{m.peers[1:17], m.peers[17:33]} {
+		setBehavior(group, unreachable)
+		m.waitUntilReported(m.provideKeys(m.generatePositions(20))[0])
+		setBehavior(group, "")
+	}
+	m.runFor(20 * time.Second)
+	keys := m.provideKeys(m.generatePositions(20))
+	for _, key := range keys {
+		m.waitUntilReported(key)
+		require.NoError(t, m.checkFindable([]modelKey{key}))
+	}
+}
+
+func TestVerificationAtALowDialRateTakesFewDials(t *testing.T) {
+	const departedCount = 14
+	m := startModel(t, 40)
+	m.provideKeys(m.generatePositions(200))
+	m.runFor(10 * time.Minute)
+	m.limits.DialRate, m.isDialRateEnforced = 1, true
+	setBehavior(m.peers[len(m.peers)-departedCount:], departed)
+	m.provideKeys(m.generatePositions(20))
+	for range 180 {
+		m.runFor(time.Second)
+		m.listReportedKeys()
+	}
+	var violation error
+	if retryCount := m.counts["failed-dials"] - departedCount; retryCount > departedCount/2 {
+		violation = fmt.Errorf("%d retries have failed at 1 dial a second", retryCount)
+	}
+	expectfail.Check(t, "PLAN-49", violation)
 }
