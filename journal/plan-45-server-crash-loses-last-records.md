@@ -15,6 +15,7 @@ Once one is missing, every peer's next audit does. A missing record causes the u
 
 **Still open.** The loss stays hidden until the key's slot if the peer gets further records first and no visit has failed, if its last key was removed, or if visits are scarce.
 The tester's script passed once, with failed visits, and failed once: a slot's renewals followed the crash, and 27 of 2,060 keys were unfindable after 3.5 graces.
+Also auditing the last record from before a later transfer passes the expected failure, but a first version left keys unfindable in the script, and it was not merged.
 A complete fix has to audit the last record at the start of each transfer on a new connection, which costs a query a dial.
 
 **Test.** `TestRecordsThatPeersLostFromTheirWriteBuffersAreSentAgain`; `TestLaterRecordsDoNotHideALostWriteBuffer` is an expected failure.
