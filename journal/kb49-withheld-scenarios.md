@@ -22,7 +22,7 @@ Virtual runs differ in their goroutines' order, so an expected failure counts as
 
 After later changes to the planner, seed 1298 failed 3 of 8 runs, 10790 1 of 4, and 2433 none of 7, while 10536 failed all 5. The first two no longer have a stable verdict.
 Seed 2433 was intermittent before, and its cause was never traced, so seven passes do not show a fix. The three left CI and remain known issues.
-Seed 10536 followed them: it missed the floor by one key in two checks before [PLAN-45](plan-45-server-crash-loses-last-records.md), and passed 9 of 9 runs after it. Nothing shows that this fixed its cause.
+Seed 10536 followed them: it missed the floor by one key in two checks before [PLAN-45](plan-45-server-crash-loses-last-records.md), and passed 9 of 9 runs after it. That did not fix its cause: it then missed the floor in 1 of 21 runs.
 
 **Cost.** About 190 CPU-seconds of CI.
 
