@@ -9,7 +9,7 @@ leaves other standbys a third of a lease, and follows the bucket again, which re
 add a replay to every failover, and was not built.
 
 A second tester found that this write kept a lone owner with a full disk from regaining its own lease. That claim now needs no write, and continues its term
-(`TestOwnerWithFullDiskRegainsLease`). If the owner has written entries since its disk filled, it still waits for space, as at 8a274e8.
+(`TestOwnerWithFullDiskRegainsLease`). [BUCKET-22](bucket-22-full-owner-loses-lease.md) extends that to an owner that has written since its disk filled, and [BUCKET-28](bucket-28-new-process-on-full-disk.md) to a new process.
 
 **Cost.** One synced write in a failover. Not measured.
 

@@ -53,4 +53,4 @@ the cluster's key and was skipped. With a longer prefix, 12 runs had 18 or 19 ho
 ## Result
 
 With these changes and those to admission and the coverage estimate, 4 of 1,000 fresh seeds show a defect, against 23 before. Two are misses of the floor.
-Seed 249, a link of 19 bytes/s, still missed it in about half of its runs before the change to admission, and passed the one run after it. It is not a committed scenario.
+Seed 249, a link of 19 bytes/s, still missed it in about half of its runs before the change to admission, and passed the one run after it. It has since [passed 11 of 11 runs](kb49-withheld-scenarios.md), and CI runs it.

@@ -1,6 +1,6 @@
 # KB24: a damaged plugin store stopped Kubo from starting
 
-**Found by** the plugin's author (a model), as a documented limit. KB24 also covers the outage of a bucket, which this file does not.
+**Found by** the plugin's author (a model), as a documented limit. The other part of KB24 is [an outage of the bucket](kb24-bucket-outage.md).
 
 **Symptom.** Kubo's gateway and Bitswap stayed down until the operator ran `keysweep repair`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Those servers ignore a record's addresses, and keep the ones from identify for 30 minutes. js-libp2p keeps them for an hour, and a restart loses them.
 
-**Verdict.** Open, with no fix within the brief's promises. No message sets that lifetime, so the only remedy is to dial each such server every 30 minutes. That is 44 dials an interval
+**Verdict.** Open, with no fix that keeps the dials bounded. No message sets that lifetime, so the only remedy is to dial each such server every 30 minutes. That is 44 dials an interval
 to each, and they are a third of the network. A server that has just restarted would still lack the address.
 
 **Test.** The expected failure `TestOldServersReturnTheGatewayAddress`.

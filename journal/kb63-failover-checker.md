@@ -6,6 +6,6 @@
 `keysweep-sim failover` hosts no peers, and still judges only the API.
 
 **Result.** One run of `scripts/test-failover.sh -rounds 5` on a saturated machine had 30 failovers and 5 bucket outages under writes, 93,560 acknowledged keys,
-no failed call and no violation. It ran before the attempt at [BUCKET-13](bucket-13-partition-during-upload.md) was undone.
+no failed call and no violation. That build had the first attempt at [BUCKET-13](bucket-13-partition-during-upload.md), and not its fix.
 
 **Test.** `TestCheckFindsMissingAndRemovedRecords` in `internal/sim/failover` shows that each check can fail.

@@ -8,6 +8,6 @@
 
 **Fix.** The keys stay. The file `sync-required` makes the node start with a sync, and delays all visits until that has made its removals.
 
-**Cost.** Nothing is announced during that listing, or while it stays incomplete, as with an unreadable pin. Stats then say `first-sync`.
+**Cost.** Nothing is announced during that listing, or while it stays incomplete; [KB17](kb17-unreadable-pin-and-denied-root.md) ends that for an unreadable pin. Stats then say `first-sync`.
 
 **Test.** `TestStrategyChangeKeepsKeysAndRequiresSync`, `TestAnnouncingWaitsForTheRemovalsOfASyncOverCapacity`, `TestPluginAnnouncesNoKeyOfPreviousStrategy`.

@@ -10,7 +10,7 @@
 The requests of cancelled syncs get the outcome of the one that ends. A failed listing is reported at once, because its sync may never end.
 
 **Failed attempt.** That sufficed only for the plugin, whose syncs remove first. An independent tester (a model) showed the library's next sync waiting again before its removals.
-`Announcer.Sync` now removes first too, unless its result exceeds the capacity (`TestSyncRemovesBeforeItWaitsForTheBacklog`). One that fails may therefore have made its removals.
+`Announcer.Sync` now removes first too (`TestSyncRemovesBeforeItWaitsForTheBacklog`), and since [CALL-23](call-23-sync-over-capacity.md) also over capacity. One that fails may therefore have made its removals.
 
 **Cost.** One more listing for each such request, and a call of `Stats` every second during a sync. `routing reprovide` still returns only when all keys are saved.
 

@@ -6,7 +6,8 @@
 
 **Cause.** Nothing stopped it before `resume`.
 
-**Fix.** Its commands are joined by `&&`.
+**Fix.** Its commands are joined by `&&`. The runbook also covers two states that the block leaves: damage that stays listed for a lost dataset,
+and denials that were ended after the backup. That text has no test.
 
 **Cost.** None.
 

@@ -580,9 +580,9 @@ changes of the network's size by up to 50 times, and marked keys. Not tested: po
 |---|---|---|---|
 | 57 | A bulk load on a cold table left keys with 12 or 13 holders for over 10 min, at a reported coverage of 1.00, in 3 of 24 runs | A visit queried only for the keys released before it, but sent later ones too | Fixed in 1be8953: 0 of 24 |
 | 58 | P5: for hours after slow peers had recovered, calls were refused at a utilization of 0.000 | Measured peer rates did not age | Fixed: `virtual/recovered-peers` passes |
-| 59 | P8: an old disk acknowledged a provide right after its start, in 2 of 2 runs | Provides do not wait for the first read of the witness | Documented; the test logs it |
-| 60 | Marked keys that need 4.5 h of the link left 6% of the keys unfindable, all of them earlier ones, with as few as 12 holders | Marked keys skip the backlog test. The utilization was 4.4, so this is overload | `open/priority-flood` |
-| 61 | On a first start at 10 dials/s, 50 marked keys took 809 s | Probably the discovery of the whole network goes first | `open/priority-cold-start` |
+| 59 | P8: an old disk acknowledged a provide right after its start, in 2 of 2 runs | Provides do not wait for the first read of the witness | [Fixed](kb1-calls-before-the-witness.md); the test asserts the 503 |
+| 60 | Marked keys that need 4.5 h of the link left 6% of the keys unfindable, all of them earlier ones, with as few as 12 holders | Marked keys skip the backlog test. The utilization was 4.4, so this is overload | `virtual/priority-flood` and [its original](kb49-withheld-scenarios.md) now pass |
+| 61 | On a first start at 10 dials/s, 50 marked keys took 809 s | Probably the discovery of the whole network goes first | [Fixed](admission.md): `virtual/priority-cold-start` |
 | 62 | Probably P5: during the faults at a 110 s interval, 12 of 1,296 provides were refused, the first for a capacity of 350 keys at the connection cap. The node then kept 6,604 keys findable | Probably [a pause that counted as the slowness of peers](plan-3-pause-collapses-capacity.md) | `TestPromisesHoldThroughFaultsAtAShortInterval` asserts that no call is refused |
 
 Three errors were the simulator's. It took a remove during a snapshot for a false claim of unknown coverage, and it rejected a TTL of exactly interval + grace.
@@ -600,7 +600,7 @@ except for [two small fixes](flaky-tests.md). The figures are from 369e2f3.
 |---|---|
 | Faults at the default settings and at a 110 s interval | Held over 2,163 provides, with a peak of 15 sockets at a cap of 16. None was refused, so finding 62 did not recur |
 | Datasets and denials through crashes; two daemons on MinIO | Held over 2,049 and 1,060 calls |
-| An old disk | No record was sent. Finding 59 remains: a copy and an identity alone each acknowledged a provide right after the start, against P8 |
+| An old disk | No record was sent. Finding 59 recurred, and was [fixed later](kb1-calls-before-the-witness.md): a copy and an identity alone each acknowledged a provide right after the start, against P8 |
 | New: faults on QUIC, at 44 h, 600 dials a minute and 8 Mbit/s | Held over 3,681 provides, and a client resolved and dialled the node |
 | New: limits reloaded under load, down to one connection, and an invalid file | Held over 566 provides, within the lowered cap |
 | New: `/v1/findable` through four kills | Never above the true count in 84 checks |
@@ -620,7 +620,7 @@ had a p99 of 542 s, against 531 s for unmarked ones, because their dials are pac
 
 ## Open findings
 
-Besides findings 59 to 62, these are from the last two checks of the earlier planner. Rates are shares of the due samples, against the design's 1e-7. A key is *due* one grace after it first
+These are from the last two checks of the earlier planner; [KB42](kb42-few-connections-and-slow-peers.md) has their state. Rates are shares of the due samples, against the design's 1e-7. A key is *due* one grace after it first
 became findable, which is stricter than P2's deadline of interval + grace. Stats reported every violation below. The arithmetic is calculated.
 
 | | Condition | Runs that failed P2 | Rate | Fewest holders | Cause | Kind |
