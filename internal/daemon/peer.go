@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	dht "github.com/libp2p/go-libp2p-kad-dht"
@@ -60,7 +61,8 @@ func RunPeer(ctx context.Context, config PeerConfig, output io.Writer) (err erro
 	if err != nil {
 		return err
 	}
-	peerHost, err := newPeerHost(dataDir.Identity, config)
+	var isServing atomic.Bool
+	peerHost, err := newPeerHost(dataDir.Identity, config, &isServing)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrHost, err)
 	}
@@ -71,6 +73,7 @@ func RunPeer(ctx context.Context, config PeerConfig, output io.Writer) (err erro
 		return fmt.Errorf("start DHT: %w", err)
 	}
 	defer closeOnReturn(kademlia)
+	isServing.Store(true)
 
 	fmt.Fprintf(output, "keysweep ready peer=%s listen=%s\n", peerHost.ID(), formatListenAddrs(peerHost))
 	for {

@@ -7,9 +7,11 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/libp2p/go-libp2p"
+	"github.com/libp2p/go-libp2p/core/connmgr"
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
@@ -27,8 +29,19 @@ import (
 // publicConnectionRate is go-libp2p's default for new connections of one IPv4 address or IPv6 /56.
 var publicConnectionRate = rate.Limit{RPS: 0.2, Burst: 16}
 
-// newPeerHost returns a lookup peer's listening host.
-func newPeerHost(identity crypto.PrivKey, config PeerConfig) (host.Host, error) {
+// startupGater refuses inbound connections until isServing is set. An announcer
+// remembers which protocols a peer lacks, and would renew its records without the batch protocol.
+type startupGater struct {
+	connmgr.ConnectionGater
+	isServing *atomic.Bool
+}
+
+func (g startupGater) InterceptAccept(addrs network.ConnMultiaddrs) bool {
+	return g.isServing.Load() && g.ConnectionGater.InterceptAccept(addrs)
+}
+
+// newPeerHost returns a lookup peer's listening host, which accepts connections once isServing is set.
+func newPeerHost(identity crypto.PrivKey, config PeerConfig, isServing *atomic.Bool) (host.Host, error) {
 	resources, err := newPeerResourceManager()
 	if err != nil {
 		return nil, err
@@ -46,7 +59,7 @@ func newPeerHost(identity crypto.PrivKey, config PeerConfig) (host.Host, error) 
 		return nil, err
 	}
 	options := []libp2p.Option{
-		libp2p.ConnectionGater(gater),
+		libp2p.ConnectionGater(startupGater{gater, isServing}),
 		libp2p.Peerstore(peers),
 		libp2p.Identity(identity),
 		libp2p.UserAgent("keysweep-peer"),
