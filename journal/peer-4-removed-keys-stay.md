@@ -11,8 +11,8 @@ plain transfer that replaces it deletes nothing. `Ledger.Compare` makes no range
 **Fix.** If a key was removed since a range was sent, a plain renewal to a batch peer ends with a comparison that only deletes. A due range without
 keys gets that comparison by itself, at the lowest rank, and then leaves the ledger. The time of the last remove is checkpointed, and any commit after the checkpoint counts as one.
 
-**Cost.** Up to a few fingerprints for each record of such a renewal, and one visit for each emptied range; neither was measured. A comparison that fails after a plain renewal
-waits for the next renewal. The virtual-time simulator's sessions do not offer the comparison, so only tests and real sockets run it.
+**Cost.** Up to a few fingerprints for each record of such a renewal, and one visit for each emptied range; neither was measured. [PEER-21](peer-21-removed-records-after-faults.md) closed further gaps.
+The virtual-time simulator's sessions do not offer the comparison, so only tests and real sockets run it.
 
 **Tests.** `TestBatchPeersDeleteRemovedKeysWithinAnInterval`, `TestRenewalDuringABacklogDeletesRemovedKeys` and `TestPruneDeletesRemovedKeysOfItsPrefixesAndSendsNoBacklog`.
 `TestBatchPeersDeleteRemovedKeysWithinAnIntervalDuringABacklog` has the deadline, behind a backlog that a sweep can sustain. It fails without the comparison.

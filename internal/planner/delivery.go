@@ -23,6 +23,8 @@ type delivery struct {
 	released []ledger.Selection
 	// swept is the positions whose slot came too long after sentAfter.
 	swept keyspace.Set
+	// emptied is the positions of a contentEmptied that have no released key.
+	emptied keyspace.Set
 	// isRepair is set if the peer is a replacement, whose records then renew by age.
 	isRepair bool
 	// isWholeNeed is set if the peer needed nothing else of this content.
@@ -72,7 +74,7 @@ func (p *Planner) buildDueDelivery(difference ledger.Difference) delivery {
 	// A digest covers all saved keys, and its reconciliation would send the held or expired ones without a bound.
 	heldRecords := p.countRecords(int64(p.backlog.Held().EstimateCount(difference.Due)))
 	d.MayRenew = releasesPerWindow*heldRecords <= p.getReleaseWindow() && difference.DueSentAfter >= p.getExpiry()
-	d.NeedsPrune = difference.DueSentAfter <= p.lastRemove
+	d.NeedsPrune = p.mayHaveRemovedKeys(difference.DueSentAfter)
 	return d
 }
 
@@ -111,7 +113,8 @@ func (p *Planner) acknowledge(state *peerState, d *delivery, progress scheduler.
 	}
 	p.excludeFromAuditBaseline(state, d.all.Intersect(progress.Positions))
 	if d.content == contentEmptied {
-		state.ledger.Forget(progress.Positions)
+		state.ledger.Forget(d.emptied.Intersect(progress.Positions))
+		state.omissions.Add(d.Positions, p.removes.GetLatest())
 	}
 	for _, released := range d.released {
 		positions := released.Positions
@@ -120,7 +123,9 @@ func (p *Planner) acknowledge(state *peerState, d *delivery, progress scheduler.
 			positions = positions.Intersect(progress.Positions)
 		}
 		state.ledger.AcknowledgeNew(positions, released.UpTo, d.sentAfter)
-		if positions = positions.Intersect(d.all); d.content == contentDue {
+		positions = positions.Intersect(d.all)
+		p.markUnpruned(state, d, positions)
+		if d.content == contentDue {
 			state.ledger.AcknowledgeRenewal(positions, released.UpTo, d.sentAfter)
 			continue
 		}

@@ -22,7 +22,7 @@ const (
 	contentLane
 	// contentAddrs is one record with the node's new addresses. Servers store those by provider.
 	contentAddrs
-	// contentEmptied is no record. A batch peer deletes those of positions whose keys were all removed.
+	// contentEmptied is no record. A batch peer deletes those of removed keys where no renewal does.
 	contentEmptied
 )
 
