@@ -25,7 +25,7 @@ type SyncOptions struct {
 	// AddOnInputError saves the new keys that the input yielded before an error. Nothing is removed, and the call returns that error.
 	AddOnInputError bool
 	// ID, unless empty, is unique to this sync. With Restart, it names a sync that a failover of the node's bucket has
-	// interrupted. That sync then starts again, or fails with ErrSyncStartLost if a provide, a remove or another sync has followed its first start.
+	// interrupted. That sync then starts again, or fails with ErrSyncStartLost if a provide, a remove, an allow or another sync has followed its first start.
 	ID      string
 	Restart bool
 
@@ -40,7 +40,7 @@ func (a *Announcer) Sync(ctx context.Context, keys iter.Seq2[multihash.Multihash
 }
 
 // SyncKeys replaces the saved set with keys, which may be unsorted and have repeats,
-// in bounded memory. A Provide or Remove during the call wins over it. It skips
+// in bounded memory. A Provide, Remove or Deny during the call wins over it. It skips
 // identity multihashes, and so removes any that are saved. It skips denied keys, and
 // leaves datasets as they are: an unlisted key stays announced while one holds it.
 //

@@ -137,6 +137,15 @@ func TestSyncRestartsOnlyIfItUndoesNoCall(t *testing.T) {
 	}{
 		"put of a saved key":      {func(ctx context.Context, s *Store) error { return s.Put(ctx, keys[:1]) }, ErrSyncStartLost},
 		"delete of an absent key": {func(ctx context.Context, s *Store) error { return s.Delete(ctx, keys[2:]) }, ErrSyncStartLost},
+		"deny and allow": {func(ctx context.Context, s *Store) error {
+			_, denyErr := s.Deny(ctx, keys[1:], time.Now())
+			_, err := s.Allow(ctx, keys[1:])
+			return errors.Join(denyErr, err)
+		}, ErrSyncStartLost},
+		"deny": {func(ctx context.Context, s *Store) error {
+			_, err := s.Deny(ctx, keys[1:], time.Now())
+			return err
+		}, nil},
 		"resend and dataset": {func(ctx context.Context, s *Store) error {
 			_, resendErr := s.Resend(ctx, keys)
 			_, err := s.PutDataset(ctx, "a", streamKeys(keys), DatasetOptions{})
@@ -250,6 +259,37 @@ func TestVersionIsThatOfTheAdditionThatStartedLast(t *testing.T) {
 				versions = append(versions, dataset.Version)
 			}
 			require.Equal(t, []string{test.expectedVersion}, versions)
+		})
+	}
+}
+
+func TestDenialWinsOverSyncAlsoAfterAllow(t *testing.T) {
+	for _, isInputRead := range []bool{false, true} {
+		runWithStore(t, func(t *testing.T, _ *faultyDisk, store *Store, keys [][]byte) {
+			// These keys have a plain hold, only that of a dataset, and none.
+			revoked := keys[499:502]
+			replaceDataset(t, store, "a", revoked[1:2])
+			denyAndAllow := func() {
+				_, denyErr := store.Deny(t.Context(), revoked, time.Now())
+				_, err := store.Allow(t.Context(), revoked)
+				require.NoError(t, errors.Join(denyErr, err))
+			}
+			plan, err := store.PlanSync(t.Context(), func(yield func([]byte, error) bool) {
+				if !isInputRead {
+					denyAndAllow()
+				}
+				streamKeys(keys[:502])(yield)
+			})
+			require.NoError(t, err)
+			defer plan.Close()
+			if isInputRead {
+				denyAndAllow()
+			}
+			_, err = plan.Apply(t.Context(), ApplyOptions{})
+			require.NoError(t, err)
+			_, err = store.RemoveDataset(t.Context(), "a")
+			require.NoError(t, err)
+			requireKeys(t, store, keys[:499])
 		})
 	}
 }

@@ -9,7 +9,7 @@ import (
 // fingerprint stands for a key at a known position during one sync: fingerprintTag and a 64-bit hash with a secret seed.
 type fingerprint [9]byte
 
-// override is a key that a Put or a Delete has named during a sync, and that the sync must leave alone.
+// override is a key that a Put, a Delete or a Deny has named during a sync, and that the sync must leave alone.
 type override struct {
 	position    keyspace.Position
 	fingerprint fingerprint
@@ -73,7 +73,8 @@ func (a *arbiter) selectSet(o override) *overrideSet {
 
 // allowChange reports whether r may change key. It notes key if r overrides the sync.
 func (a *arbiter) allowChange(r *request, position keyspace.Position, key []byte) bool {
-	isDeletion := r.operation == deleteKeys
+	// An Allow may end a denial before the sync reaches its key.
+	isDeletion := r.operation == deleteKeys || r.operation == denyKeys
 	if r.fromSync {
 		opposite := override{position, a.plan.computeFingerprint(key), !isDeletion}
 		_, isPending := a.pending[opposite]

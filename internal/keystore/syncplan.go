@@ -79,7 +79,7 @@ func (c *shardCounts) countUnlistedKey(isHeld bool) {
 // shardSorters is one sorter for each shard, so that a shard's records can be replaced alone.
 type shardSorters [base.ShardCount]*extsort.Sorter
 
-// SyncPlan is the difference between a list of keys and those that a plain Put holds. A Put or Delete
+// SyncPlan is the difference between a list of keys and those that a plain Put holds. A Put, Delete or Deny
 // between PlanSync and Close wins over it. It is not safe for concurrent use.
 type SyncPlan struct {
 	store *Store
