@@ -183,8 +183,10 @@ func (s *Store) salvageShards(ctx context.Context, cause string) (shards []*salv
 		damage = append(damage, Damage{Last: math.MaxUint32, Cause: tableDirectory + "/" + name})
 	}
 	rebuilt.End, rebuilt.Keys = commitlog.End{Commit: max(1, last, s.readLogEnd().Commit, slices.Max(flushedCommits[:]))}, 0
+	ended := endedDenials{}
 	for index, salvaged := range shards {
-		salvaged.changes = runs[index].changes
+		salvaged.changes, salvaged.ended, salvaged.rows.OnDeletion = runs[index].changes, ended, ended.addDeletion
+		ended.addChanges(salvaged.changes)
 		if err := salvaged.countKeys(ctx); err != nil {
 			return nil, nil, err
 		}

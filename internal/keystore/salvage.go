@@ -112,6 +112,8 @@ type salvagedShard struct {
 	index   base.Shard
 	rows    *tables.Salvage
 	changes Page
+	// ended has the denials that writeFiles omits. It may be nil.
+	ended endedDenials
 	// header is completed by countKeys and writeFiles, in that order.
 	header tables.Header
 	// hasDenials, lastID and lastSequence, that of the newest row, are set by countKeys.
@@ -171,7 +173,9 @@ func (s *salvagedShard) writeFiles(ctx context.Context, table *tables.Writer, fi
 		return err
 	}
 	err := s.scanKeys(ctx, func(row base.Row) error {
-		if !base.IsCatalogRow(row.Key) {
+		if s.ended.containsRow(row) {
+			return nil
+		} else if !base.IsCatalogRow(row.Key) {
 			built.AddHashes([]uint64{filter.HashKey(row.Key)}, func() {})
 		}
 		return table.WriteKey(row, 0)

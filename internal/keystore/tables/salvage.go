@@ -24,6 +24,8 @@ type Gap struct {
 type Salvage struct {
 	// Gaps is set by Scan.
 	Gaps []Gap
+	// OnDeletion, unless nil, is called by Scan with each row that a file deletes. It must not retain row.Key.
+	OnDeletion func(row base.Row)
 
 	store       *Store
 	index       base.Shard
@@ -67,7 +69,7 @@ func (s *Salvage) Scan(visit func(base.Row) error) (err error) {
 		}
 		cursors = append(cursors, rows)
 	}
-	err = mergeLiveRows(slices.Clone(cursors), visit)
+	err = s.mergeLiveRows(slices.Clone(cursors), visit)
 	s.Gaps = nil
 	bounds := s.index.Range()
 	for _, rows := range cursors {
@@ -80,7 +82,7 @@ func (s *Salvage) Scan(visit func(base.Row) error) (err error) {
 }
 
 // mergeLiveRows visits each key's newest live row. A key has several only if a deletion is unreadable.
-func mergeLiveRows(cursors []*cursor, visit func(base.Row) error) error {
+func (s *Salvage) mergeLiveRows(cursors []*cursor, visit func(base.Row) error) error {
 	var lowest []byte
 	var newest base.Row
 	visitNewest := func() error {
@@ -102,6 +104,9 @@ func mergeLiveRows(cursors []*cursor, visit func(base.Row) error) error {
 		}
 		switch row := decodeKeyRow(lowest); {
 		case isDeleted:
+			if s.OnDeletion != nil {
+				s.OnDeletion(row)
+			}
 		case bytes.Equal(row.Key, newest.Key):
 			newest.Sequence = max(newest.Sequence, row.Sequence)
 		default:

@@ -1,0 +1,49 @@
+package keystore
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRepairKeepsAllowThatOneCopyHasLost(t *testing.T) {
+	for age := range denialRanges {
+		for _, acceptsLoss := range []bool{false, true} {
+			runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
+				allowed, deniedAgain, denied := makeKeys(1_000_000, 3), makeKeys(2_000_000, 3), makeKeys(3_000_000, 3)
+				_, denyErr := store.Deny(t.Context(), slices.Concat(allowed, deniedAgain, denied), time.Now())
+				require.NoError(t, errors.Join(denyErr, store.Put(t.Context(), keys)))
+				flushAllShards(t, store)
+				_, allowErr := store.Allow(t.Context(), slices.Concat(allowed, deniedAgain))
+				_, denyErr = store.Deny(t.Context(), deniedAgain, time.Now())
+				require.NoError(t, errors.Join(allowErr, denyErr))
+				flushAndClose(t, store)
+				paths, _ := listTablesWith(t, disk, string(allowed[0][2:]))
+				require.NoError(t, disk.Remove(paths[len(paths)-1-age]))
+				store = repairStore(t, disk, acceptsLoss)
+				require.NoError(t, store.FinishRemovals(t.Context()))
+				requireDenials(t, store, slices.Concat(deniedAgain, denied))
+			})
+		}
+	}
+}
+
+func TestRepairKeepsAllowThatFollowsALostOne(t *testing.T) {
+	runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, _ [][]byte) {
+		allowed, marker := makeKeys(1_000_000, 3), makeKeys(2_000_000, 1)
+		_, firstDenyErr := store.Deny(t.Context(), slices.Concat(allowed, marker), time.Now())
+		_, lostAllowErr := store.Allow(t.Context(), slices.Concat(allowed, marker))
+		_, secondDenyErr := store.Deny(t.Context(), allowed, time.Now().Add(time.Hour))
+		_, allowErr := store.Allow(t.Context(), allowed)
+		require.NoError(t, errors.Join(firstDenyErr, lostAllowErr, secondDenyErr, allowErr, store.Close()))
+		path := disk.PathJoin(testPath, logDirectory, firstSegmentName)
+		flipBit(t, disk, path, 8*strings.LastIndex(readTree(t, disk, testPath)[path], string(marker[0])))
+		store = repairStore(t, disk, false)
+		require.NoError(t, store.FinishRemovals(t.Context()))
+		requireDenials(t, store, marker)
+	})
+}
