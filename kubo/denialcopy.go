@@ -38,6 +38,8 @@ type denialCopy struct {
 	isCurrent atomic.Bool
 	// hasSameOrigin and isSuperseded are the results of checkOrigin at the start.
 	hasSameOrigin, isSuperseded bool
+	// followsRepair tells that the copy is current, and that the start has found the result of a repair.
+	followsRepair bool
 }
 
 // readDenialCopy reads denialsFile in directory. The copy is current only if the file is intact, has not been restored and is not superseded.
@@ -52,6 +54,7 @@ func readDenialCopy(directory durable.Directory) *denialCopy {
 		saved, readErr := directory.ReadFile(stampFile)
 		c.hasSameOrigin, c.isSuperseded = c.checkOrigin()
 		c.isCurrent.Store(stampErr == nil && readErr == nil && bytes.Equal(saved, stamp) && !c.isSuperseded)
+		c.followsRepair = c.isCurrent.Load() && c.isOriginRepaired()
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("the copy of the denials is ignored", "path", directory.Join(denialsFile), "error", err)

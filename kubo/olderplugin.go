@@ -5,6 +5,7 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/keysweep/keysweep/internal/durable"
 )
@@ -15,6 +16,9 @@ const originFile = "denials-origin"
 
 // keystoreFormatFile is written when a keystore is created, restored or rebuilt.
 const keystoreFormatFile = "FORMAT"
+
+// damagedKeystorePrefix starts the name of a keystore that a repair has replaced.
+const damagedKeystorePrefix = keystoreDirectory + ".damaged-"
 
 // computeOrigin returns the two parts of originFile.
 func (c *denialCopy) computeOrigin() (denialStamps, strategyStamp []byte, err error) {
@@ -40,6 +44,25 @@ func (c *denialCopy) checkOrigin() (isUnchanged, isSuperseded bool) {
 	}
 	isUnchanged = bytes.Equal(savedStrategyStamp, strategyStamp)
 	return isUnchanged, !isUnchanged
+}
+
+// isOriginRepaired reports whether a repair has replaced the keystore of originFile, and no plugin has used the new one.
+// A repair leaves originFile in the damaged keystore, which it moves aside. The call precedes prepareDataDir.
+func (c *denialCopy) isOriginRepaired() bool {
+	dataDir := c.directory.Child(pluginName)
+	copyStamp, copyErr := computeStamp(c.directory.Join(denialsFile))
+	strategyStamp, strategyErr := computeStamp(dataDir.Join(strategyFile))
+	names, listErr := dataDir.FS.List(dataDir.Path)
+	if errors.Join(copyErr, strategyErr, listErr) != nil || mayExist(c.getKeystoreDirectory().Join(originFile)) {
+		return false
+	}
+	return slices.ContainsFunc(names, func(name string) bool {
+		if !strings.HasPrefix(name, damagedKeystorePrefix) {
+			return false
+		}
+		saved, err := dataDir.Child(name).ReadFile(originFile)
+		return err == nil && bytes.HasPrefix(saved, copyStamp) && bytes.HasSuffix(saved, strategyStamp)
+	})
 }
 
 // writeOrigin requires that the keystore and the copy have the same denials.

@@ -30,7 +30,7 @@ func openAnnouncer(input providerInput, config keysweep.Config) (*blockAnnouncer
 	if denials.hasSameOrigin {
 		denials.writeOrigin()
 	}
-	announcer, err := newBlockAnnouncer(input, config, denials, needsSync, false)
+	announcer, err := newBlockAnnouncer(input, config, denials, needsSync, denials.followsRepair)
 	if !errors.Is(err, keysweep.ErrCorrupt) || !denials.isCurrent.Load() {
 		return announcer, err
 	}
