@@ -41,7 +41,7 @@ type DatasetOptions struct {
 	Replace bool
 	// AllowEmpty accepts input without keys. Otherwise that returns ErrSyncEmpty.
 	AllowEmpty bool
-	// SavedOnly skips the keys that are not saved, so the call needs no capacity. A stale node accepts it.
+	// SavedOnly skips the keys that are not saved, so the call needs no capacity. A stale node accepts it, and a full disk accepts a small addition.
 	SavedOnly bool
 	// Version is any text by which the caller later recognizes the input, such as a file's size and time.
 	Version string
@@ -92,6 +92,7 @@ func (a *Announcer) PutDataset(ctx context.Context, name string, keys iter.Seq2[
 		reserved := &reservation{announcer: a}
 		counts, err := a.store.PutDataset(ctx, name, input, keystore.DatasetOptions{
 			Replace: options.Replace, AllowEmpty: options.AllowEmpty, Version: options.Version, MaxReplacedKeys: options.MaxReplacedKeys, Release: reserved.release,
+			MayUseReserve: options.SavedOnly && !options.Replace,
 			Admit: func(newKeyCount int) error {
 				if err := a.admitDatasetKeys(ctx, reserved, newKeyCount); err != nil {
 					return err

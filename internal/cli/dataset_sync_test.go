@@ -36,7 +36,10 @@ type directoryFixture struct {
 }
 
 func newDirectoryFixture(t *testing.T) *directoryFixture {
-	fs := vfs.NewMem()
+	return newDirectoryFixtureOn(t, vfs.NewMem())
+}
+
+func newDirectoryFixtureOn(t *testing.T, fs vfs.FS) *directoryFixture {
 	f := &directoryFixture{Announcer: apitest.StartAnnouncer(t, fs), t: t, fs: fs, directory: t.TempDir()}
 	handler := httpapi.NewHandler(f, httpapi.Config{Logger: slog.New(slog.DiscardHandler)})
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

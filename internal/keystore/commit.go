@@ -70,6 +70,9 @@ func (s *Store) commitGroup(first *request) {
 			return
 		}
 	}
+	if s.reservedHoldBytes > 0 && s.checkRemovalReserve() == nil {
+		s.reservedHoldBytes = 0
+	}
 	s.commitLock.acquire()
 	group := &commit{next: *s.view.Load(), catalog: s.catalog, pendingPositions: map[keyspace.Position]struct{}{}}
 	group.next.sequence++
@@ -83,7 +86,10 @@ func (s *Store) commitGroup(first *request) {
 		if err := s.checkRequest(r, &group.next); err != nil {
 			r.done <- err
 		} else {
-			group.addRequest(r)
+			previousBytes := group.changes.memorySize()
+			if group.addRequest(r); r.precedesRemoval {
+				s.reservedHoldBytes += int64(group.changes.memorySize() - previousBytes)
+			}
 		}
 		// Requests see a changed denial only after its commit.
 		if keyCount += r.keys.Len(); keyCount >= groupKeys || r.operation == denyKeys || r.operation == allowKeys {
@@ -115,6 +121,9 @@ func (s *Store) checkRequest(r *request, next *view) error {
 	case r.operation == putKeys && !r.addsPlainHold():
 		// A Put that changes nothing needs no room, and must be applied because it overrides a Sync.
 		return nil
+	case r.precedesRemoval && s.reservedHoldBytes < s.limits.getSegmentBytes() && s.log.HasMostSpares():
+		// The count of spares also bounds these holds across restarts.
+		return s.checkRoom(true)
 	default:
 		return cmp.Or(s.checkRoom(true), s.checkRemovalReserve())
 	}

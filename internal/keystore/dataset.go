@@ -36,6 +36,8 @@ type DatasetOptions struct {
 	Version string
 	// MaxReplacedKeys, unless nil, is read at the end of a replacement's input. If the dataset has more keys, the call fails with ErrSyncShrink.
 	MaxReplacedKeys *int64
+	// MayUseReserve lets the batches without new keys use a part of the space that is reserved for removals. It is for holds that must precede a removal.
+	MayUseReserve bool
 	// Admit is called before each batch that has new keys. It may block, and may be nil.
 	Admit func(newKeyCount int) error
 	// Release is called once each batch is saved or has failed. It may be nil.
@@ -145,7 +147,7 @@ func (w *datasetWriter) writeKeys(ctx context.Context, keys iter.Seq2[[]byte, er
 // commitBatch commits keys with their manifest and the generation's row. Until its last batch a replacement is garbage, so a crash undoes it.
 func (w *datasetWriter) commitBatch(ctx context.Context, keys Page, isLast bool) error {
 	var next, replaced generation
-	r := &request{lookup: lookup{keys: keys.sortDistinct()}, operation: holdKeys, admit: w.options.Admit, release: w.options.Release}
+	r := &request{lookup: lookup{keys: keys.sortDistinct()}, operation: holdKeys, admit: w.options.Admit, release: w.options.Release, precedesRemoval: w.options.MayUseReserve}
 	r.appendRows = func(c *commit) {
 		next, replaced = w.current, w.replaced
 		for positions := range slices.Chunk(r.heldPositions, maxManifestPositions) {

@@ -122,6 +122,8 @@ type Store struct {
 	// batchLocks orders the commits of the additions that share a lock of datasetLocks.
 	batchLocks nameLocks
 	syncMarker syncMarker
+	// reservedHoldBytes counts the changes of request.precedesRemoval since the reserve for removals was last free. Only the committer uses it.
+	reservedHoldBytes int64
 	// snapshotMutex keeps a flush from dropping runs between the two steps of Snapshot.
 	snapshotMutex sync.Mutex
 

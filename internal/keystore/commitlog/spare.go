@@ -68,9 +68,20 @@ func (l *Log) takeSpare(name string) (_ vfs.File, err error) {
 
 // hasUsedSpare reports whether a process has taken a spare segment since the last AllocateSpares.
 func (l *Log) hasUsedSpare() bool {
+	count, err := l.countSpares()
+	return err == nil && count < spareCount
+}
+
+// HasMostSpares reports whether half of the spare segments would remain after the use of one more.
+func (l *Log) HasMostSpares() bool {
+	count, err := l.countSpares()
+	return err == nil && count > spareCount/2
+}
+
+func (l *Log) countSpares() (int, error) {
 	spares := l.getSpareDirectory()
 	names, err := spares.FS.List(spares.Path)
-	return err == nil && len(names) < spareCount
+	return len(names), err
 }
 
 // resumeSegment opens the last replayed segment for further records, so that a restart does not abandon the allocated blocks of a spare.

@@ -1,0 +1,48 @@
+package keystore
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestHoldsBeforeRemovalLeaveHalfOfTheSparesToDenials(t *testing.T) {
+	runWithStore(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		fillDisk(disk)
+		_, err := store.PutDataset(t.Context(), "new", streamKeys(keys[500:501]), DatasetOptions{MayUseReserve: true})
+		require.ErrorIs(t, err, ErrDiskFull)
+		_, err = store.PutDataset(t.Context(), "addition", streamKeys(keys[:1]), DatasetOptions{})
+		require.ErrorIs(t, err, ErrDiskFull)
+		for restart := range 6 {
+			result, err := store.PutDataset(t.Context(), fmt.Sprint(restart), streamKeys(keys[:500]), DatasetOptions{MayUseReserve: true})
+			require.ErrorIs(t, err, ErrDiskFull)
+			require.True(t, restart > 0 || result.Keys > 0)
+			require.NoError(t, store.Close())
+			store = openStore(t, disk, tinyLimits)
+		}
+		spareNames, err := disk.List(disk.PathJoin(testPath, "spare"))
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, len(spareNames), 2)
+		_, err = store.Deny(t.Context(), keys[:1], time.Now())
+		require.NoError(t, err)
+	})
+}
+
+func TestHoldsBeforeRemovalTakeOneSegmentOfTheFreeSpace(t *testing.T) {
+	runWithStore(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
+		for episode := range 2 {
+			time.Sleep(time.Minute)
+			disk.freeBytes.Store(1)
+			result, err := store.PutDataset(t.Context(), fmt.Sprint(episode), streamKeys(keys[:500]), DatasetOptions{MayUseReserve: true})
+			require.ErrorIs(t, err, ErrDiskFull)
+			require.Positive(t, result.Keys)
+			disk.clearFaults()
+			require.NoError(t, store.Delete(t.Context(), keys[500:501]))
+		}
+	})
+}
