@@ -66,6 +66,10 @@ func (f *checkpointFile) read(version int) error {
 
 // update durably replaces the checkpoint by a changed copy. Its first call completes a new store, or migrates one of format 1.
 func (f *checkpointFile) update(change func(*checkpoint)) error {
+	if !f.hasFormat.Load() {
+		// No removal is possible before the migration.
+		return f.updateWith(f.root.WriteFileWithSpare, change)
+	}
 	return f.updateWith(f.root.WriteFile, change)
 }
 
@@ -74,10 +78,15 @@ func (f *checkpointFile) updateReplication(change func(Replication) Replication)
 	return f.updateWith(f.root.WriteFileWithSpare, func(next *checkpoint) { next.Replication = change(next.Replication) })
 }
 
-// allocateSpare prepares updateReplication for a full disk.
+// allocateSpare prepares updateReplication, and the migration from format 1, for a full disk.
 func (f *checkpointFile) allocateSpare() error {
 	f.lock.acquire()
 	defer f.lock.release()
+	if !f.hasFormat.Load() {
+		if err := f.root.AllocateSpare(formatFile, len(fmt.Sprintf(formatLine, formatVersion))); err != nil {
+			return err
+		}
+	}
 	return f.root.AllocateSpare(checkpointName, checkpointSpareBytes)
 }
 

@@ -170,8 +170,8 @@ func (m *maintainer) recoverLog() error {
 // It must not wait for the whole reserve, because a used spare blocks the calls that shrink the store.
 func (m *maintainer) allocateSpares() {
 	if s := m.store; !s.log.HasSpares() && !s.isFreeSpaceBelow(s.computeRemovalReserve()+s.log.GetSpareBytes()) {
-		if s.GetReplication().History != "" {
-			_ = s.checkpoint.allocateSpare() // Only a start on a full disk needs it, and the next Open retries.
+		if s.GetReplication().History != "" || !s.checkpoint.hasFormat.Load() {
+			_ = s.checkpoint.allocateSpare() // Only a start or a migration on a full disk needs it, and the next Open retries.
 		}
 		s.commitLock.acquire()
 		defer s.commitLock.release()
