@@ -133,13 +133,9 @@ func (f *follower) applyChanges(ctx context.Context, acceptsFullDisk bool) (err 
 	}
 	f.disk, f.pending.terms = f.store.GetReplication(), nil
 	if len(f.pending.records) > 0 {
-		// Recovery replays the records, so a standby needs to know nothing about their content.
-		f.closeStore()
-		if err := keystore.AppendRecords(f.config.Directory.FS, f.config.Directory.Join(keystoreDirectory), f.diskCommit, f.pending.records, acceptsFullDisk); err != nil {
-			f.reopenUnchangedStore()
+		if err := f.appendRecords(acceptsFullDisk); err != nil {
 			return err
 		}
-		f.pending.records = nil
 		if f.store, err = f.openStore(); err != nil {
 			return err
 		}
@@ -167,6 +163,26 @@ func (f *follower) applyChanges(ctx context.Context, acceptsFullDisk bool) (err 
 	}
 	f.applied, f.pending.ledger, f.pending.since, f.fullDiskErr = f.complete, nil, time.Time{}, nil
 	return errors.Join(f.deleteOriginal(f.diskCommit), ctx.Err())
+}
+
+// appendRecords moves the pending records to the log of the keystore, and leaves that closed if it succeeds.
+// After a refusal for lack of space, it closes the keystore again only if the result can differ.
+func (f *follower) appendRecords(mayUseSpare bool) error {
+	p, directory := &f.pending, f.config.Directory.Child(keystoreDirectory)
+	if p.lacksSpace && (p.lacksSpare || !mayUseSpare) {
+		if err := directory.CheckSpace(len(p.records)); durable.IsFull(err) {
+			return err
+		}
+	}
+	// Recovery replays the records, so a standby needs to know nothing about their content.
+	f.closeStore()
+	if err := keystore.AppendRecords(directory.FS, directory.Path, f.diskCommit, p.records, mayUseSpare); err != nil {
+		p.lacksSpace, p.lacksSpare = durable.IsFull(err), mayUseSpare
+		f.reopenUnchangedStore()
+		return err
+	}
+	p.records, p.lacksSpace = nil, false
+	return nil
 }
 
 // reopenUnchangedStore leaves f.store nil unless the keystore opens and still ends at f.diskCommit.

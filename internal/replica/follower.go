@@ -43,7 +43,9 @@ type follower struct {
 // pendingChanges is what was read and not applied. The bucket has it too, so a crash loses nothing.
 type pendingChanges struct {
 	records []byte
-	terms   keystore.Lineage
+	// lacksSpace tells that the full disk has refused records, and lacksSpare that this attempt could have used a spare segment.
+	lacksSpace, lacksSpare bool
+	terms                  keystore.Lineage
 	// isBehind tells that another process has claimed the lease, and the disk had no space to record that.
 	isBehind bool
 	// ledger is the state entries up to follower.complete, and ledgerParts those after it.
@@ -62,7 +64,9 @@ func (f *follower) followLog(ctx context.Context) (*Owner, error) {
 		}
 		if err == nil {
 			f.publishStatus(isAtEnd, startedAt)
-			err = f.tolerateFullDisk(f.applyIfDue(ctx, isAtEnd))
+			if err = f.tolerateFullDisk(f.applyIfDue(ctx, isAtEnd)); durable.IsFull(err) {
+				isAtEnd, err = false, f.waitForSpace(ctx, err)
+			}
 		}
 		if err == nil && isAtEnd {
 			window = 1
@@ -91,6 +95,18 @@ func (f *follower) tolerateFullDisk(err error) error {
 	// The new time delays the next attempt.
 	f.fullDiskErr, f.pending.since = err, time.Now()
 	return nil
+}
+
+// waitForSpace repeats applyPending for as long as err, its last result, is a lack of space. It
+// keeps the pending changes, which a new follower would have to read from the bucket again.
+func (f *follower) waitForSpace(ctx context.Context, err error) error {
+	for durable.IsFull(err) && f.store != nil {
+		if f.setRole(RoleWaiting, err); !sleep(ctx, f.getPollPeriod()) {
+			return ctx.Err()
+		}
+		err = f.applyPending(ctx)
+	}
+	return err
 }
 
 func (f *follower) publishStatus(isAtEnd bool, readAt time.Time) {

@@ -168,6 +168,7 @@ func (r *Replica) getPollPeriod() time.Duration { return min(r.config.Lease/15, 
 // Acquire keeps the closed keystore up to date until the lease is free, and then takes it. The keystore
 // then has every commit of the bucket. Acquire fails only if ctx ends, or with ErrRefused.
 func (r *Replica) Acquire(ctx context.Context) (*Owner, error) {
+	var fullDiskDelay time.Duration
 	for {
 		owner, err := r.tryAcquire(ctx)
 		switch {
@@ -176,7 +177,11 @@ func (r *Replica) Acquire(ctx context.Context) (*Owner, error) {
 		case ctx.Err() == nil:
 			r.setRole(RoleWaiting, err)
 		}
-		if !sleep(ctx, r.getPollPeriod()) {
+		// Each attempt opens the keystore, and may download a snapshot until the disk is full again.
+		if fullDiskDelay = min(2*fullDiskDelay+r.getPollPeriod(), 2*r.config.Lease); !durable.IsFull(err) {
+			fullDiskDelay = 0
+		}
+		if !sleep(ctx, max(r.getPollPeriod(), fullDiskDelay)) {
 			return nil, ctx.Err()
 		}
 	}
