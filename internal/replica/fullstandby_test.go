@@ -24,7 +24,7 @@ func (c *lineCounter) Write(line []byte) (int, error) {
 }
 
 func TestFullStandbyWithoutSparesWaitsQuietlyForSpace(t *testing.T) {
-	const waitDuration = 10 * time.Minute
+	const waitDuration = 5 * time.Minute
 	needsSpace := func(operation errorfs.Op) bool {
 		return operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpFileWriteAt && strings.Contains(operation.Path, "/log/")
 	}
@@ -36,7 +36,7 @@ func TestFullStandbyWithoutSparesWaitsQuietlyForSpace(t *testing.T) {
 	}{
 		"commits fit its memory":    {keyCount: 1, maxOpenCount: 4, maxLinesPerMinute: 1},
 		"commits exceed its memory": {keyCount: 100, maxOpenCount: 4, maxLinesPerMinute: 1},
-		"it needs a snapshot":       {keyCount: 1, needsSnapshot: true, maxOpenCount: 30, maxLinesPerMinute: 12},
+		"it needs a snapshot":       {keyCount: 1, needsSnapshot: true, maxOpenCount: 20, maxLinesPerMinute: 12},
 	} {
 		runWithOwner(t, name, func(t *testing.T, objects *buckettest.Memory, seeder *testProcess) {
 			time.Sleep(time.Minute)
