@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestUnsyncedLogDoesNotMakeNodeStale`, `TestSyncBeforeFirstRead`, and `TestReleaseRunbooks/upgrade` with `-previous`.
+
+A model that wrote no fix made its own copy of the rollback script, which runs the document's blocks. It passed 2 of 2 runs, and the old steps still fail.

@@ -11,3 +11,5 @@
 **Cost.** Clients get no answer during the listing and the sync.
 
 **Test.** `TestReleaseRunbooks/upgrade` makes calls at the last moment before the stop and at the first one after the start. systemd and `setpriv` are stand-ins there.
+
+A model that wrote no fix made its own copy of the rollback script, which runs the document's blocks. It passed 2 of 2 runs, and the old steps still fail.

@@ -11,3 +11,6 @@
 **Cost.** One more dial for each suspected outage. At a low dial rate a real outage is reported later, by the dials of one round.
 
 **Tests.** `TestCanariesThatWaitForTheDialRateConfirmNoOutage`, `TestFirstCanaryIsThePeerThatAnsweredLast`.
+
+The tester's script changes `--bootstrap`, so since [PLAN-6](plan-6-changed-bootstrap.md) it passes without visiting a departed peer. A model that wrote no fix made a copy that keeps the former
+bootstrap peer, takes over, and requires those visits. Two runs had no false outage and reached every key in 95 and 102 s. At 8a274e8 two runs had 5 and 38 false outages, and the second missed the floor.

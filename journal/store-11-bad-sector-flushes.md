@@ -23,3 +23,6 @@ Speed: not measured. Compactions write more while suspended. The affected shard 
 ## Tests
 
 `TestBadSectorDoesNotStopFlushes`.
+
+The tester's script restarts a node without peers, which is now [unverified](kb1-calls-before-the-witness.md). A model that wrote no fix added `resume --take-over` after that start.
+That copy passes, and fails at 8a274e8 (one run each).

@@ -23,3 +23,6 @@ Speed: not measured. A shard that is salvaged during its comparison is compared 
 ## Tests
 
 `TestSyncKeepsDamageFoundAfterItsComparison`.
+
+The tester's script restarts a node without peers, which is now [unverified](kb1-calls-before-the-witness.md). A model that wrote no fix added `resume --take-over` after that start.
+That copy passes, and fails at 8a274e8 (one run each).

@@ -23,3 +23,6 @@ Speed: not measured. A flush writes the checkpoint first if a dataset was create
 ## Tests
 
 `TestGenerationIDIsNotReused`. `TestFormat2StoreOpensWholeAndFlushes` opens a stuck store that commit 8a274e8 wrote.
+
+The tester's script restarts a node without peers, which is now [unverified](kb1-calls-before-the-witness.md). A model that wrote no fix added `resume --take-over` after that start.
+That copy passes, and fails at 8a274e8 (one run each).
