@@ -115,9 +115,14 @@ func ReadVersion(directory durable.Directory, peerID string) (Version, Cause, er
 
 // MarkBehind records that another machine owns peerID. The stopped node in directory is then stale at any start without a Lease.
 func MarkBehind(directory durable.Directory, peerID string) error {
-	// Taking the lease clears the mark, also on a disk that has become full. Without the spare, that waits for space.
-	_ = directory.AllocateSpare(stateFile, stateSpareBytes)
+	// Taking the lease clears the mark, also on a disk that has become full.
+	AllocateSpare(directory)
 	return saveCause(directory, peerID, CauseBehind)
+}
+
+// AllocateSpare prepares the state of the stopped node in directory for a full disk. After a failure, writes wait for space.
+func AllocateSpare(directory durable.Directory) {
+	_ = directory.AllocateSpare(stateFile, stateSpareBytes)
 }
 
 // MarkFormatOneBackup makes the node in directory stale if its keystore, in the subdirectory

@@ -10,6 +10,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/durable"
 	"github.com/keysweep/keysweep/internal/keystore"
+	"github.com/keysweep/keysweep/internal/ownership"
 )
 
 // positionName is the state entry that tells up to which entry the disk has the log. Its namespace is that of no network.
@@ -122,6 +123,8 @@ func (f *follower) applyPending(ctx context.Context) error {
 // applyChanges is applyPending. With acceptsFullDisk, a full disk takes the commits
 // in a spare segment, the state entries stay pending, and f.applied does not advance.
 func (f *follower) applyChanges(ctx context.Context, acceptsFullDisk bool) (err error) {
+	// An owner publishes no witness until it has saved its generation, also if it has never been a standby.
+	ownership.AllocateSpare(f.config.Directory)
 	markErr := f.markBehind()
 	if markErr != nil && (!acceptsFullDisk || !durable.IsFull(markErr)) {
 		return markErr

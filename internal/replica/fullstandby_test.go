@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep/internal/bucket/buckettest"
+	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/ownership"
 )
 
 // lineCounter counts the lines of a log.
@@ -85,4 +87,15 @@ func TestFullStandbyWithoutSparesWaitsQuietlyForSpace(t *testing.T) {
 			require.LessOrEqual(t, fullLineCount.Load(), test.maxLinesPerMinute*int64(waitDuration/time.Minute))
 		})
 	}
+}
+
+func TestSeederCanWriteItsOwnershipStateOnFullDisk(t *testing.T) {
+	runWithOwner(t, "that has never been a standby", func(t *testing.T, _ *buckettest.Memory, seeder *testProcess) {
+		seeder.stop()
+		directory := durable.Directory{FS: fillDisk(seeder.fs), Path: dataDirectory}
+		require.NoError(t, ownership.MarkBehind(directory, "peer"))
+		_, cause, err := ownership.ReadVersion(directory, "peer")
+		require.NoError(t, err)
+		require.Equal(t, ownership.CauseBehind, cause)
+	})
 }
