@@ -59,48 +59,59 @@ func ParseReference(text string) (multihash.Multihash, error) {
 }
 
 // findKey returns the one key that the fields of line name. Its error wraps errNoKey if they name none.
-func findKey(line string) (multihash.Multihash, error) {
+// hasCommentedKey is set if a comment after the key names another one.
+func findKey(line string) (found multihash.Multihash, hasCommentedKey bool, err error) {
 	if (strings.Contains(line, "rr") || strings.Contains(line, "RR")) && errorMessagePattern.MatchString(line) || gatewayErrorPattern.MatchString(line) {
-		return nil, fmt.Errorf("%w: the line is an error message of the program that wrote the list: %.200q", keysweep.ErrInvalidKey, line)
+		return nil, false, fmt.Errorf("%w: the line is an error message of the program that wrote the list: %.200q", keysweep.ErrInvalidKey, line)
 	}
 	words := strings.FieldsFunc(line, isSpace)
 	// A pin's name and a comment end with their line, so every field of a record with several lines counts.
 	isOneLine := !strings.ContainsAny(line, "\r\n")
 	if len(words) == 1 && !strings.ContainsAny(line, `,;"`) || isOneLine && isPinLine(words) {
 		if key, err := decodeKey(words[0]); err == nil {
-			return key, nil
+			return key, false, nil
 		}
 	}
-	var found multihash.Multihash
 	var longFields []string
-	for rest := strings.ReplaceAll(line, `\/`, "/"); rest != ""; {
-		field, isComment := "", false
-		if field, rest, isComment = cutField(rest); isComment && isOneLine && found != nil {
-			break
+	text, keyEnd, commentEnd := strings.ReplaceAll(line, `\/`, "/"), 0, 0
+	for rest := text; rest != ""; {
+		var field string
+		field, rest = cutField(rest)
+		end := len(text) - len(rest)
+		if start := end - len(field); isOneLine && found != nil && start >= commentEnd {
+			commentEnd = start + measureComment(text[:start], text[start:], text[keyEnd:start])
+		}
+		isInComment := end <= commentEnd
+		if isInComment {
+			field = strings.TrimLeft(field, "#")
 		}
 		key, err := parseField(field, rest)
-		if err != nil {
-			return nil, err
-		}
-		if key == nil && len(field) > cidV0Length {
+		// parseField ignores what follows the CID of a URL.
+		if len(field) > cidV0Length && (key == nil || strings.ContainsAny(field, "?#")) {
 			longFields = append(longFields, field)
 		}
+		if isInComment {
+			hasCommentedKey = hasCommentedKey || err != nil || key != nil && !bytes.Equal(key, found)
+			continue
+		} else if err != nil {
+			return nil, false, err
+		}
 		if key != nil && found != nil && !bytes.Equal(key, found) {
-			return nil, fmt.Errorf("%w: %.200q has several different CIDs; pass only the column with the keys", errSeveralKeys, line)
+			return nil, false, fmt.Errorf("%w: %.200q has several different CIDs; pass only the column with the keys", errSeveralKeys, line)
 		}
 		if key != nil {
-			found = key
+			found, keyEnd = key, end
 		}
 	}
 	for _, field := range longFields {
 		if joined := findJoinedKey(field); joined != nil && !bytes.Equal(joined, found) {
-			return nil, fmt.Errorf("%w: %.120q has a CID directly after other text; a line break may be missing", keysweep.ErrInvalidKey, field)
+			return nil, false, fmt.Errorf("%w: %.120q has a CID directly after other text; a line break may be missing", keysweep.ErrInvalidKey, field)
 		}
 	}
 	if found == nil {
-		return nil, fmt.Errorf("%w: %.120q is not a CID or a base58 multihash, and contains none", errNoKey, line)
+		return nil, false, fmt.Errorf("%w: %.120q is not a CID or a base58 multihash, and contains none", errNoKey, line)
 	}
-	return found, nil
+	return found, hasCommentedKey, nil
 }
 
 func isKey(text string) bool {
@@ -142,19 +153,17 @@ func isDigest(text, rest string) bool {
 	return digestPattern.MatchString(text) || strings.HasPrefix(rest, "=") && slices.Contains(base64DigestLengths, len(text))
 }
 
-// cutField returns the first field of text and what follows it. isComment is set for a "#" after white space.
-func cutField(text string) (field, rest string, isComment bool) {
+// cutField returns the first field of text and what follows it.
+func cutField(text string) (field, rest string) {
 	field = strings.TrimLeftFunc(text, func(character rune) bool { return character == ':' || isDelimiter(character) })
-	previous, _ := utf8.DecodeLastRuneInString(text[:len(text)-len(field)])
-	isComment = strings.HasPrefix(field, "#") && isSpace(previous)
 	isURL := false
 	for index, character := range field {
 		isURL = isURL || strings.HasPrefix(field[index:], "://")
 		if character == ':' && !isURL || isDelimiter(character) {
-			return field[:index], field[index:], isComment
+			return field[:index], field[index:]
 		}
 	}
-	return field, "", isComment
+	return field, ""
 }
 
 // isDelimiter matches the characters that occur in neither a CID, nor a URL or a file name around one.

@@ -120,15 +120,19 @@ func (p *listParser) parseText(text string) (multihash.Multihash, error) {
 	case strings.Trim(text, emptyRowCharacters) == "":
 		return nil, nil
 	case !isComment:
-		return findKey(text)
+		key, hasCommentedKey, err := findKey(text)
+		if hasCommentedKey {
+			p.ignored.Comments++
+		}
+		return key, err
 	case p.onComment != nil:
 		p.onComment(comment)
 	}
-	if _, err := findKey(comment); errors.Is(err, errNoKey) {
+	if _, _, err := findKey(comment); errors.Is(err, errNoKey) {
 		return nil, nil
 	}
 	// "#1 hits.mp3,CID" may be a row. "# text", "#CID" and "#/ipfs/CID" are not.
-	firstField, rest, _ := cutField(comment)
+	firstField, rest := cutField(comment)
 	if key, _ := parseField(firstField, rest); key == nil && !strings.ContainsAny(comment[:1], " \t#") && strings.ContainsAny(rest, ",;|\t") {
 		return nil, fmt.Errorf(`%w: %.120q may be a comment or a row; put a space after "#", or quote the first column`, keysweep.ErrInvalidKey, text)
 	}
@@ -156,7 +160,7 @@ func (p *listParser) handleError(text string, isTerminated bool, err error) erro
 
 // checkEnd refuses a text that ends inside a record, or has other lines but no key.
 func (p *listParser) checkEnd() error {
-	switch _, err := findKey(string(p.openRecord)); {
+	switch _, _, err := findKey(string(p.openRecord)); {
 	case errors.Is(err, errSeveralKeys): // These are complete rows, which accepting a truncation would drop.
 		return fmt.Errorf("line %d: %w: %.120q has no closing quote", p.openLineNumber, keysweep.ErrInvalidKey, p.openRecord)
 	case p.openRecord != nil:
