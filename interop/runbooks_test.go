@@ -155,11 +155,13 @@ func followContentRunbooks(t *testing.T, f *mixedFleet) {
 
 func followLostDiskRunbook(t *testing.T, f *mixedFleet) {
 	host, originalID := f.daemon, f.daemon.getPeerID()
-	blocks := host.readRunbook("A lost disk", 3)
-	restore, repair, catchUp := blocks[0], blocks[1], blocks[2]
+	blocks := host.readRunbook("A lost disk", 5)
+	restore, repair, reviewDenials, catchUp := blocks[0], blocks[1], blocks[2]+"\n"+blocks[3], blocks[4]
 	_, denied, deleted := f.exportFile(), f.exportFile(), f.exportFile()
-	host.variables["BACKUP"], host.variables["LIST"] = filepath.Join(t.TempDir(), "backup"), "/dev/null"
-	host.runScript(`keysweep dataset sync /srv/cars; keysweep backup "$BACKUP"`)
+	host.variables["BACKUP"], host.variables["LIST"] = filepath.Join(t.TempDir(), "backup"), "list.txt"
+	// The backup denies a plain key that is allowed and provided later.
+	host.runScript("echo " + f.gateway.addFile().leaf.String() + ` > "$LIST"; keysweep deny "$LIST"`)
+	host.runScript(`keysweep dataset sync /srv/cars; keysweep backup "$BACKUP"; keysweep allow "$LIST"; keysweep provide "$LIST"`)
 	f.takeDownFile(denied)
 	require.NoError(t, os.Remove(deleted.carPath))
 	f.exportFile()
@@ -168,17 +170,20 @@ func followLostDiskRunbook(t *testing.T, f *mixedFleet) {
 	require.NotEqual(t, originalID, host.getPeerID())
 	host.runScript(restore)
 	require.Equal(t, originalID, host.getPeerID())
+	host.runScript(reviewDenials)
 	host.runScript("set +e; LIST=missing.txt\n" + catchUp + "\ntrue")
 	require.Contains(t, host.runScript("keysweep stats"), "stale")
 	host.runScript(catchUp)
-	f.waitForKeyCount(`"$KEYSWEEP_API"`, 2*fileBlockCount)
+	f.waitForKeyCount(`"$KEYSWEEP_API"`, 2*fileBlockCount+1)
 
 	host.runScript("systemctl stop keysweep; rm /var/lib/keysweep/keystore/log/*.wal")
 	require.Contains(t, host.checkScript(t, "systemctl start keysweep", 1), "repair")
 	host.runScript(repair)
+	host.runScript(reviewDenials)
+	require.Empty(t, host.runScript("cat allowed.txt"))
 	host.runScript(catchUp)
 	require.Equal(t, originalID, host.getPeerID())
-	f.waitForKeyCount(`"$KEYSWEEP_API"`, 2*fileBlockCount)
+	f.waitForKeyCount(`"$KEYSWEEP_API"`, 2*fileBlockCount+1)
 
 	kuboFile := f.kubo.addFile()
 	f.kubo.daemon.stop(t)
@@ -200,7 +205,7 @@ func followUpgradeRunbook(t *testing.T, f *mixedFleet) {
 	added := f.exportFile()
 	host.runScript("cd /srv/cars/; keysweep remove " + filepath.Base(removed.carPath) + "; keysweep provide " + filepath.Base(added.carPath))
 	denied, early, late := f.exportFile(), f.exportFile(), f.exportFile()
-	host.runScript("keysweep deny " + denied.leaf.String())
+	host.runScript("keysweep deny " + denied.leaf.String() + " " + removed.leaf.String())
 	keysBefore := strings.Fields(host.runScript("keysweep keys"))
 
 	// A client calls at the last moment before the service stops, and at the first one after it starts.
@@ -217,7 +222,14 @@ func followUpgradeRunbook(t *testing.T, f *mixedFleet) {
 	host.waitForOutput("keysweep stats", 0, "^keeping up")
 	host.waitForOutput("keysweep verify", 0, "")
 
+	// A key that is allowed and provided on the previous version stays saved, if that version has denials.
+	hasDenials := host.runScript("keysweep allow --help > /dev/null 2>&1 && echo yes || true") == "yes"
+	if hasDenials {
+		host.runScript(fmt.Sprintf("keysweep allow %[1]s; keysweep provide %[1]s", removed.leaf))
+	}
 	host.runScript(blocks[0])
+	require.Equal(t, hasDenials, strings.Contains(host.runScript("keysweep keys"), removed.leaf.String()))
+	host.runScript("keysweep remove " + removed.leaf.String())
 	require.Contains(t, host.runScript("keysweep denials"), denied.leaf.String())
 	f.waitForKeyCount(`"$KEYSWEEP_API"`, 2*fileBlockCount)
 }
