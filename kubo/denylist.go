@@ -101,25 +101,47 @@ func readDenylist(path string) (*nopfs.Denylist, error) {
 	}{bytes.NewReader(rules), io.NopCloser(nil)})
 }
 
+// isBlocked reports whether any file blocks block. Kubo asks the files in a random order, so an allow rule of another file does not make it serve the block.
 func (d denylists) isBlocked(block cid.Cid) bool {
 	if d.blocker == nil {
 		return false
 	}
-	loaded, snapshot := d.blocker.IsCidBlocked(block), d.getSnapshot()
-	if loaded.Status == nopfs.StatusBlocked {
-		return true
+	for _, list := range d.blocker.Denylists {
+		if list.IsCidBlocked(block).Status == nopfs.StatusBlocked {
+			return true
+		}
 	}
-	if snapshot == nil || snapshot.IsCidBlocked(block).Status != nopfs.StatusBlocked {
-		return false
+	if snapshot := d.getSnapshot(); snapshot != nil {
+		for path, list := range snapshot.Denylists {
+			if match := list.IsCidBlocked(block); match.Status == nopfs.StatusBlocked && (d.snapshot != nil || !d.hasLaterAllowRule(path, block, match.Entry)) {
+				return true
+			}
+		}
 	}
-	// Kubo applies an appended allow rule at once, which latestSnapshot may lack. It also keeps a deleted one.
-	return d.snapshot != nil || loaded.Status != nopfs.StatusAllowed || !hasLine(loaded.Filename, loaded.Entry.RawValue)
+	return false
 }
 
-// hasLine reports whether the file at path has the line expected, apart from white space around it.
-func hasLine(path, expected string) bool {
-	content, _ := os.ReadFile(path) // An unreadable file has no line.
-	return slices.ContainsFunc(strings.Split(string(content), "\n"), func(line string) bool { return strings.TrimSpace(line) == strings.TrimSpace(expected) })
+// hasLaterAllowRule reports whether Kubo has loaded a rule that allows block, and follows the rule blocking in the file at path.
+// Kubo applies an appended rule at once, which latestSnapshot may lack. It also keeps a deleted or overridden one.
+func (d denylists) hasLaterAllowRule(path string, block cid.Cid, blocking nopfs.Entry) (isLater bool) {
+	list := d.blocker.Denylists[path]
+	if list == nil {
+		return false
+	}
+	loaded := list.IsCidBlocked(block)
+	if loaded.Status != nopfs.StatusAllowed {
+		return false
+	}
+	content, _ := os.ReadFile(path) // An unreadable file has no rule.
+	for line := range strings.Lines(string(content)) {
+		switch strings.TrimSpace(line) {
+		case strings.TrimSpace(loaded.Entry.RawValue):
+			isLater = true
+		case strings.TrimSpace(blocking.RawValue):
+			isLater = false
+		}
+	}
+	return isLater
 }
 
 // blockCodecs are the registered codecs of IPLD blocks.

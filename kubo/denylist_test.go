@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -96,6 +97,27 @@ func TestAllowRuleThatKuboHasLoadedOverridesAnEarlierSnapshot(t *testing.T) {
 	}
 	require.False(t, later.isKeyBlocked(block.Hash()))
 	require.True(t, listed.isKeyBlocked(block.Hash()), "a listing applies the file that it has just read")
+}
+
+func TestRuleThatFollowsAnAllowRuleBlocksLaterProvides(t *testing.T) {
+	block := blocks.NewBlock(nil).Cid()
+	rule := "/ipfs/" + block.String() + "\n"
+	listed := loadDenylists(t, rule+"!"+rule, rule+"!"+rule+rule)
+	later := denylists{blocker: listed.blocker, latestSnapshot: new(atomic.Pointer[nopfs.Blocker])}
+	later.latestSnapshot.Store(listed.snapshot)
+	require.True(t, later.isKeyBlocked(block.Hash()))
+}
+
+func TestAllowRuleOfAnotherFileDoesNotOverrideABlockingRule(t *testing.T) {
+	block := blocks.NewBlock(nil).Cid()
+	rule := "/ipfs/" + block.String() + "\n"
+	rules := loadDenylists(t, rule, rule)
+	maps.Copy(rules.blocker.Denylists, loadDenylists(t, "!"+rule, "!"+rule).blocker.Denylists)
+	rules = rules.loadSnapshot()
+	// The order of a map differs between iterations.
+	for range 10_000 {
+		require.True(t, rules.isBlocked(block))
+	}
 }
 
 func TestSyncKeepsKeyThatIsAllowedAndProvidedDuringItsListing(t *testing.T) {
