@@ -165,6 +165,7 @@ func TestLegacyRuleBlocksEveryIPLDCodec(t *testing.T) {
 func TestLegacyRuleBlocksPinOfAnyCodec(t *testing.T) {
 	f, block := newRepositoryFixture(t, "roots"), cid.NewCidV1(privateCodec, blocks.NewBlock(nil).Multihash())
 	f.Denylists = loadDenylists(t, "", formatLegacyRule(block))
+	require.NoError(t, f.Blocks.Put(t.Context(), blocks.NewBlock(nil)))
 	require.NoError(t, f.pinner.PinWithMode(t.Context(), block, pin.Direct, ""))
 	keys, err := f.collectKeys(nil)
 	require.NoError(t, err)

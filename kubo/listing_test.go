@@ -9,7 +9,9 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
+	"github.com/ipfs-shipyard/nopfs"
 	"github.com/ipfs/boxo/blockservice"
 	"github.com/ipfs/boxo/blockstore"
 	"github.com/ipfs/boxo/ipld/merkledag"
@@ -24,6 +26,7 @@ import (
 	dssync "github.com/ipfs/go-datastore/sync"
 	format "github.com/ipfs/go-ipld-format"
 	"github.com/ipfs/kubo/config"
+	"github.com/ipfs/kubo/core/node"
 	"github.com/multiformats/go-multicodec"
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
@@ -317,4 +320,59 @@ func TestUnreadablePinDoesNotStopOtherRemovals(t *testing.T) {
 	require.NoError(t, f.Blocks.DeleteBlock(t.Context(), root.Cid()))
 	_, err := f.collectKeys(nil)
 	expectfail.Check(t, "KB17", err)
+}
+
+func TestListingOmitsPinWhoseBlockWasDeleted(t *testing.T) {
+	for strategy, mode := range map[string]pin.Mode{"roots": pin.Recursive, "pinned": pin.Direct} {
+		f := newRepositoryFixture(t, strategy)
+		kept, deleted := f.addDirectory().Cid(), f.addDirectory().Cid()
+		require.NoError(t, f.pinner.PinWithMode(t.Context(), kept, mode, ""))
+		require.NoError(t, f.pinner.PinWithMode(t.Context(), deleted, mode, ""))
+		require.NoError(t, f.Blocks.DeleteBlock(t.Context(), deleted))
+
+		keys, err := f.collectKeys(nil)
+
+		require.NoError(t, err, strategy)
+		require.Contains(t, keys, kept.Hash(), strategy)
+		require.NotContains(t, keys, deleted.Hash(), strategy)
+	}
+}
+
+// blockingDAG refuses to add the node blocked, as Kubo does for one on a denylist.
+type blockingDAG struct {
+	format.DAGService
+	blocked cid.Cid
+}
+
+func (d *blockingDAG) Add(ctx context.Context, added format.Node) error {
+	if added.Cid() == d.blocked {
+		return nopfs.StatusResponse{Cid: d.blocked, Status: nopfs.StatusBlocked}.ToError()
+	}
+	return d.DAGService.Add(ctx, added)
+}
+
+func TestListingIsCompleteBesideABlockedMFSDirectory(t *testing.T) {
+	f := newRepositoryFixture(t, "mfs")
+	directory, dag := f.addDirectory(), &blockingDAG{DAGService: f.dag}
+	synctest.Test(t, func(t *testing.T) {
+		f.t = t
+		var err error
+		f.MFSRoot, err = mfs.NewRoot(t.Context(), dag, unixfs.EmptyDirNode(), func(ctx context.Context, root cid.Cid) error {
+			return f.store.Put(ctx, node.FilesRootDatastoreKey, root.Bytes())
+		}, nil)
+		require.NoError(t, err)
+		require.NoError(t, mfs.PutNode(f.MFSRoot, "/site", directory))
+		_, err = mfs.Lookup(f.MFSRoot, "/site")
+		require.NoError(t, err)
+		// Kubo has yet to publish this root when the listing begins.
+		require.NoError(t, f.MFSRoot.Flush())
+		dag.blocked = directory.Cid()
+
+		keys, listingErr := f.collectKeys(nil)
+
+		dag.blocked = cid.Undef
+		require.NoError(t, f.MFSRoot.Close())
+		require.NoError(t, listingErr)
+		require.Subset(t, keys, f.expected)
+	})
 }
