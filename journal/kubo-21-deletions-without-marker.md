@@ -17,7 +17,11 @@ when it stops, and the next one writes the marker if they differ (`TestStartNoti
 start and stop, and a start with a sync after stock Kubo has only added blocks. At first every node deleted the digest as it was built, so a failed start or an interrupted
 offline command lost it, as an independent tester (a model) showed. Only a started announcer does now.
 
-**Open.** After a crash of the plugin, or with another datastore, stock Kubo's deletion leaves no such trace, so the sample can miss a few blocks of a large repository, which are then announced until the first sync.
+**Third fix.** A running node updates the modification time of a file once a second, which dates a crash. A start without a digest writes the marker if a shard changed over 3 s after that time
+(`TestStartNoticesABlockThatAnotherProgramHasDeletedAfterACrash`). A node whose heartbeat stalled for that long before its crash starts with a needless sync.
+Taking a replaced `repo.lock` or datastore manifest as the sign was rejected: `ipfs config` replaces them too, so a container's entry script would cost every restart a sync.
+
+**Open.** Within 3 s of a crash of the plugin, or with another datastore, stock Kubo's deletion leaves no such trace, so the sample can miss a few blocks of a large repository, which are then announced until the first sync.
 Looking up every key would close that, but would keep a node with 100 million blocks silent for as many reads after every restart.
 
 **Cost.** 1,000 lookups at each start, and one for every saved key after either command.

@@ -128,14 +128,15 @@ func startServices(lifecycle fx.Lifecycle, nodeProvider node.DHTProvider, lister
 	if !ok {
 		return nil
 	}
-	var firstSync sync.WaitGroup
+	var workers sync.WaitGroup
 	ctx, cancel := context.WithCancel(context.Background())
-	lifecycle.Append(fx.StopHook(func() { cancel(); firstSync.Wait() }))
+	lifecycle.Append(fx.StopHook(func() { cancel(); workers.Wait() }))
 	lifecycle.Append(fx.StartStopHook(func() {
+		workers.Go(func() { runHeartbeat(ctx, lister.Marker) })
 		removeShardTimes(lister.Marker)
 		active.SetKeySource(active.announcer.newKeySource(lister))
 		if active.announcer.isWaitingForSync.Load() {
-			firstSync.Go(func() { active.runFirstSync(ctx, uncachedBlocks{lister.Blocks, lister.Datastore}) })
+			workers.Go(func() { active.runFirstSync(ctx, uncachedBlocks{lister.Blocks, lister.Datastore}) })
 		}
 	}, active.Close))
 	serveAPI(lifecycle, active)

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -39,4 +40,28 @@ func TestStartNoticesABlockThatAnotherProgramHasDeleted(t *testing.T) {
 	require.NoError(t, os.Remove(filepath.Join(shardPath, "before a stop")))
 
 	startNode(true)
+}
+
+func TestStartNoticesABlockThatAnotherProgramHasDeletedAfterACrash(t *testing.T) {
+	repository := &mockRepo{path: t.TempDir()}
+	shardPath, heartbeatPath := filepath.Join(repository.path, flatfsDirectory, "AB"), filepath.Join(repository.path, pluginName, heartbeatFile)
+	require.NoError(t, os.MkdirAll(shardPath, 0o700))
+	require.NoError(t, os.Mkdir(filepath.Dir(heartbeatPath), 0o700))
+	require.NoError(t, os.WriteFile(heartbeatPath, nil, 0o600))
+	require.NoError(t, os.Chtimes(heartbeatPath, time.Time{}, time.Now().Add(-time.Hour)))
+	// The node crashes after one heartbeat.
+	synctest.Test(t, func(t *testing.T) {
+		go runHeartbeat(t.Context(), newSyncMarker(repository))
+		synctest.Wait()
+	})
+	heartbeat, err := os.Stat(heartbeatPath)
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now(), heartbeat.ModTime(), 30*time.Minute)
+	hasMarkerAfterChange := func(delay time.Duration) bool {
+		require.NoError(t, os.Chtimes(shardPath, time.Time{}, heartbeat.ModTime().Add(delay)))
+		return mayExist(newCheckedSyncMarker(fxtest.NewLifecycle(t), repository).path)
+	}
+
+	require.False(t, hasMarkerAfterChange(heartbeatPeriod), "the node itself has changed the shard")
+	require.True(t, hasMarkerAfterChange(5*time.Second))
 }
