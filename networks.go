@@ -117,7 +117,7 @@ func (a *Announcer) startOverlay(parts engine.Parts, config engine.Config) {
 		RecordTTL: a.config.RecordTTL,
 		Seed:      cmp.Or(parts.Seed, rand.Uint64()),
 	}
-	config.Store, config.Scheduler, config.Now = a.store, a.scheduler, parts.Now
+	config.Store, config.Scheduler, config.Now, config.Admission = a.store, a.scheduler, parts.Now, &a.admission
 	network := config.Network
 	config.Scopes, _ = network.(transport.ScopeKeeper)
 	config.Network = a.guard.GateNetwork(network)

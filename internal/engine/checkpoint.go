@@ -10,6 +10,7 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/protocol"
 
+	"github.com/keysweep/keysweep/internal/capacity"
 	"github.com/keysweep/keysweep/internal/clock"
 	"github.com/keysweep/keysweep/internal/ledger"
 	"github.com/keysweep/keysweep/internal/planner"
@@ -34,8 +35,9 @@ type checkpointHeader struct {
 	Self     string      `json:"self"`
 	Protocol protocol.ID `json:"protocol"`
 	// SentAddrsDigest identifies the addresses that records may have carried after this checkpoint.
-	SentAddrsDigest uint64               `json:"sent_addrs_digest,omitempty"`
-	NameScopes      transport.NameScopes `json:"name_scopes,omitempty"`
+	SentAddrsDigest uint64                       `json:"sent_addrs_digest,omitempty"`
+	NameScopes      transport.NameScopes         `json:"name_scopes,omitempty"`
+	Admission       capacity.AdmissionCheckpoint `json:"admission,omitzero"`
 }
 
 func (e *Engine) runCheckpoints() {
@@ -76,7 +78,11 @@ func (e *Engine) writeCheckpointLocked(addrsDigest uint64) error {
 	if e.config.Scopes != nil {
 		nameScopes = e.config.Scopes.GetNameScopes()
 	}
-	encode(headerName, checkpointHeader{header, e.config.Planner.Self.String(), e.config.Protocol, addrsDigest, nameScopes})
+	var admission capacity.AdmissionCheckpoint
+	if e.config.Admission != nil {
+		admission = e.config.Admission.TakeCheckpoint()
+	}
+	encode(headerName, checkpointHeader{header, e.config.Planner.Self.String(), e.config.Protocol, addrsDigest, nameScopes, admission})
 	for id, record := range records {
 		if e.unwritten[peerNamePrefix+string(id)] = nil; record != nil {
 			encode(peerNamePrefix+string(id), record)
@@ -121,6 +127,9 @@ func (e *Engine) restoreCheckpoint() error {
 	e.restoreAddrsDigest(header.SentAddrsDigest, records)
 	if e.config.Scopes != nil {
 		e.config.Scopes.RestoreNameScopes(header.NameScopes)
+	}
+	if e.config.Admission != nil {
+		e.config.Admission.Restore(header.Admission, time.Now())
 	}
 	e.planner.Restore(header.Header, records)
 	return nil

@@ -21,3 +21,15 @@ func TestBacklogDoesNotGrowThroughARestart(t *testing.T) {
 	m.runFor(6 * time.Second)
 	require.InEpsilon(t, before, m.planner.BuildReport().BacklogRecords, 0.1)
 }
+
+func TestLoadHasTheReleasedRecordsBeforeTheFirstPoll(t *testing.T) {
+	m := startModel(t, 30)
+	m.recordTime = time.Second
+	m.runFor(3 * time.Second)
+	m.provideKeys(m.generatePositions(500))
+	m.runFor(6 * time.Second)
+	before := m.planner.GetLoad().NewRecords
+	m.saveCheckpoint()
+	m.start()
+	require.InEpsilon(t, before, m.planner.GetLoad().NewRecords, 0.1)
+}
