@@ -23,13 +23,20 @@ func (a *Announcer) SetLimits(limits Limits) error {
 	if err := config.Validate(); err != nil {
 		return err
 	}
-	return a.runCall(context.Background(), func(context.Context) error {
+	return a.runCall(context.Background(), func(ctx context.Context) error {
 		// The first network owns the connection pool, which the others share.
 		network, ok := a.overlays[0].network.(*wire.Network)
 		if !ok {
 			return errors.New("set limits: the node has no libp2p host")
 		}
-		network.SetLimits(connpool.Limits{MaxConnections: limits.MaxConnections, MaxDialRate: limits.MaxDialRate, MaxBandwidth: limits.MaxBandwidth})
+		apply := func() {
+			network.SetLimits(connpool.Limits{MaxConnections: limits.MaxConnections, MaxDialRate: limits.MaxDialRate, MaxBandwidth: limits.MaxBandwidth})
+		}
+		if limits.MaxConnections < network.Usage().MaxConnections {
+			a.guard.LowerConnectionCap(ctx, apply)
+		} else {
+			apply()
+		}
 		return nil
 	})
 }

@@ -93,6 +93,8 @@ type Guard struct {
 	// isCatalogPublished is set once a peer has stored Witness.HasCatalog, or PublishCatalog has failed.
 	isCatalogPublished          atomic.Bool
 	lookupRequested, pauseEnded signal
+	// capChangeCount is the number of running calls of LowerConnectionCap.
+	capChangeCount atomic.Int32
 
 	// lock guards the fields below. It is a channel, so that waiting for it can be cancelled. No call of the Registry holds it.
 	lock  chan struct{}

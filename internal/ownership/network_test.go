@@ -80,7 +80,7 @@ type dhtMachine struct {
 	// maxValueHolders is 0 for the default connection cap.
 	maxValueHolders atomic.Int64
 	// hasSingleConnection overrides maxValueHolders.
-	hasSingleConnection bool
+	hasSingleConnection atomic.Bool
 }
 
 func reachAll(int) bool  { return true }
@@ -195,7 +195,7 @@ func (m *dhtMachine) PutValue(ctx context.Context, target peer.AddrInfo, key, va
 func (*dhtMachine) RetainValueHolders([]peer.ID) {}
 
 func (m *dhtMachine) GetMaxValueHolders() int {
-	if m.hasSingleConnection {
+	if m.hasSingleConnection.Load() {
 		return 0
 	}
 	return cmp.Or(int(m.maxValueHolders.Load()), heartbeatPeerCount)

@@ -25,11 +25,26 @@ func (g *Guard) PublishCatalog(ctx context.Context) {
 	}
 }
 
+// LowerConnectionCap calls apply, which lowers the cap, once the witness tells that the heartbeats may wait behind
+// transfers. Under the new cap, that publication could itself come too late for a reader. It waits for at most callTimeout.
+func (g *Guard) LowerConnectionCap(ctx context.Context, apply func()) {
+	g.capChangeCount.Add(1)
+	defer g.capChangeCount.Add(-1)
+	if g.config.Registry != nil && g.Check() == nil {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		g.runRound(ctx, false, false)
+	}
+	apply()
+}
+
 // publishWitness publishes the next witness, if the node is known to be the owner.
 func (g *Guard) publishWitness(ctx context.Context, isFull, isLast bool) error {
 	var witness Witness
 	err := g.runLocked(ctx, func() error {
-		witness = g.prepareWitness(isLast)
+		if witness = g.prepareWitness(isLast); g.capChangeCount.Load() > 0 {
+			witness.Silence = max(witness.Silence, g.periods.queuedSilence)
+		}
 		isFull = isFull || witness.Process == g.process && !g.hasOffered
 		g.hasOffered = g.hasOffered || witness.Process == g.process
 		return nil

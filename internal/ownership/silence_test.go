@@ -35,9 +35,22 @@ func TestDrillWithShorterIntervalHearsOwner(t *testing.T) {
 func TestDrillHearsOwnerWithSingleConnection(t *testing.T) {
 	runWithDHT(t, "each request waits for a transfer", 5, func(t *testing.T, network *fakeDHT) {
 		owner := network.attachMachine(newMachine(t, nil))
-		owner.isNewIdentity, owner.hasSingleConnection = true, true
+		owner.isNewIdentity = true
+		owner.hasSingleConnection.Store(true)
 		drill := owner.startWithReach(reachAll).copyMachine(true).startWithReach(reachAll)
 		network.update(func() { owner.getLatency = func(int) time.Duration { return 30 * time.Second } })
+		requireClaimOnlyAfterCrash(t, owner, drill, 250*time.Second)
+	})
+}
+
+func TestDrillHearsOwnerWhoseCapIsLowered(t *testing.T) {
+	runWithDHT(t, "to a single connection", 5, func(t *testing.T, network *fakeDHT) {
+		owner := network.startOwner(reachAll)
+		drill := owner.copyMachine(true).startWithReach(reachAll)
+		owner.LowerConnectionCap(t.Context(), func() {
+			owner.hasSingleConnection.Store(true)
+			network.update(func() { owner.getLatency = func(int) time.Duration { return 30 * time.Second } })
+		})
 		requireClaimOnlyAfterCrash(t, owner, drill, 250*time.Second)
 	})
 }
