@@ -18,7 +18,7 @@ MANY_PEERS = churn crashes faulty-peers mixed node-faults pause public-network r
 REDUCED = $(wildcard scenarios/reduced/*.yaml)
 FULL_SIZE = $(filter-out $(MANY_PEERS:%=scenarios/virtual/%.yaml) $(subst /reduced/,/virtual/,$(REDUCED)),$(wildcard scenarios/virtual/*.yaml))
 
-# These have shown a defect. Each must pass unless EXPECTED_FAILURES names it. Seeds 1298, 2433, 10536, 10790 and 10923 fail only in some runs.
+# These have shown a defect. Each must pass unless EXPECTED_FAILURES names it. Seeds 2433, 10536 and 10790 fail only in some runs.
 KNOWN_CASES = $(addprefix seed-,249 1870 3405 4837 10589) $(patsubst scenarios/%.yaml,%,$(wildcard scenarios/open/*.yaml))
 # NAME=PATTERN for each open bug that fails in every run. Every failure must match PATTERN. The README's known issues list them.
 EXPECTED_FAILURES += seed-1870=unadjusted

@@ -38,7 +38,7 @@ the first retries of departed peers. Peers with one failed first visit now share
 
 In seed 2430 a retry waited 9 h, because four transfers held all four sessions and yielded to any work but a retry. They now yield to that too.
 
-Still open: after a mass join with under 4 dials a peer, the estimate is too high for about a grace (seed 1298), because it has no rate for arrivals.
+After a mass join with under 4 dials a peer, the estimate was too high for about a grace (seed 1298). That became [KB11](kb10-stats-under-extreme-overload.md).
 
 ## Tiny networks
 

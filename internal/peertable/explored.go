@@ -20,9 +20,9 @@ func encloseRadius(center, radius keyspace.Position) (enclosed keyspace.Set) {
 	return enclosed
 }
 
-// recordExplored adds the positions that the last reply of responder spans. A peer outside them knows only a sample of their peers.
+// recordExplored adds the positions that the last reply of responder spans.
 func (t *Table) recordExplored(responder *Peer) {
-	if !t.explored.IsFull() && responder.ignoredCount == 0 && responder.position^responder.target < responder.radius {
+	if !t.explored.IsFull() {
 		t.explored = t.explored.Union(encloseRadius(responder.target, responder.radius))
 	}
 }

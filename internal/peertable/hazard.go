@@ -33,6 +33,7 @@ type hazards struct {
 	firstAnswer, recovery hazard
 	// recentFailureCount counts the failures among the last hazardVisits visits to live peers.
 	recentFailureCount float64
+	massJoin           massJoin
 }
 
 func newHazards() hazards {
@@ -93,10 +94,15 @@ func (t *Table) EstimateReturnChance(p *Peer, areDialsScarce bool) float64 {
 	return chance
 }
 
-// EstimateUnseenChurn returns how often the live peer p is expected to have left or lost its records since the node last checked.
+// estimateDepartures returns how often steady churn is expected to have replaced one peer since lastSeen.
+func (t *Table) estimateDepartures(lastSeen clock.Instant) float64 {
+	longTerm := t.config.Probes.MeasureChurn() * float64(t.getUnseenTime(lastSeen)) / float64(t.config.Interval)
+	return max(t.estimateChanges(t.hazards.departure, lastSeen), longTerm)
+}
+
+// EstimateUnseenChurn returns how often the live peer p is expected to have left, been displaced or lost its records since the node last checked.
 func (t *Table) EstimateUnseenChurn(p *Peer) float64 {
-	longTerm := t.config.Probes.MeasureChurn() * float64(t.getUnseenTime(p.lastAnswer)) / float64(t.config.Interval)
-	departures := max(t.estimateChanges(t.hazards.departure, p.lastAnswer), longTerm)
+	departures := t.estimateDepartures(p.lastAnswer)
 	if failureCount := t.hazards.recentFailureCount; failureCount >= minMassFailures {
 		// A mass departure takes the same share of peers however lately they were seen.
 		departures = max(departures, 2*failureCount/hazardVisits)
@@ -106,5 +112,5 @@ func (t *Table) EstimateUnseenChurn(p *Peer) float64 {
 		// The peer had lost its records at the last audit, and such peers lose them again within hours.
 		losses = max(losses, min(1, float64(t.getUnseenTime(p.lastAudit))/float64(maturityGraces*t.config.Grace)))
 	}
-	return departures + losses
+	return departures + losses + t.estimateMassArrivals(p)
 }

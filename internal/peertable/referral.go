@@ -25,6 +25,7 @@ const (
 )
 
 type referralState struct {
+	arrivalState
 	// referrer is accountable for the next visit to this candidate, or nil.
 	referrer *Peer
 	// openReferrals counts the peers whose referrer this peer is.

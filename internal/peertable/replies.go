@@ -23,19 +23,26 @@ type replyState struct {
 // It follows LearnPeers for the same replies.
 func (t *Table) RecordReplies(responder *Peer, target keyspace.Position, replies ...[]peer.AddrInfo) {
 	responder.replyState = replyState{hasReplied: true, named: responder.named[:0], target: target}
+	closestCount := 0
 	for index, reply := range replies {
 		for _, info := range reply {
 			if p, isKnown := t.peers[info.ID]; isKnown {
 				responder.named = append(responder.named, p)
+				t.recordNaming(p)
 				if index == 0 {
 					responder.radius = max(responder.radius, p.position^target)
+					closestCount++
 				}
 			} else if !isTrusted(responder) {
 				responder.ignoredCount++
 			}
 		}
 	}
-	t.recordExplored(responder)
+	// A peer outside the positions of its reply knows only a sample of their peers.
+	if responder.ignoredCount == 0 && responder.position^target < responder.radius {
+		t.recordArrivals(responder, responder.named[:closestCount])
+		t.recordExplored(responder)
+	}
 }
 
 // IsCoveredByReply reports whether the last reply of one of Closest spans both that peer and position. It has then named the peers closest to position.
