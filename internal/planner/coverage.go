@@ -129,8 +129,9 @@ func (p *Planner) sampleNeighbors(position keyspace.Position, neighbors peertabl
 	}
 	marginCount := len(deliveredShares) - min(keyspace.FindableCount, len(closest))
 	meanChance := 1.0
-	if len(p.table.Live()) > keyspace.ReplicaCount || p.policy.AreVisitsScarce {
-		// In a smaller network only a newcomer costs a holder, and any visit reveals it.
+	hasRecentReply := slices.ContainsFunc(closest, func(holder *peertable.Peer) bool { return p.clock.Since(holder.LastAnswer()) < p.config.Grace/2 })
+	if len(p.table.Live()) > keyspace.ReplicaCount || p.policy.AreVisitsScarce || !hasRecentReply {
+		// In a smaller network only a newcomer costs a holder, and any reply reveals it. Long transfers bring none.
 		for _, unreached := range neighbors.Unreached {
 			unseenLosses += p.table.EstimateReturnChance(unreached, p.policy.AreDialsScarce)
 		}
