@@ -1,4 +1,4 @@
-# PLAN-45: audits missed the records that a crashed server lost (one case is open)
+# PLAN-45: audits missed the records that a crashed server lost (some cases are open)
 
 **Found by** an independent tester (a model) of the announcer.
 
@@ -9,13 +9,25 @@
 **Fix.** The node saves the position of each peer's last record. Every third audit asks for it, if nothing was sent since the previous one, and so does the first after a failed visit.
 Once one is missing, every peer's next audit does. A missing record causes the usual resend.
 
+Further records hid the loss from those audits: in one run of the script a slot's renewals followed the crash, and 27 of 2,060 keys were unfindable after 3.5 graces.
+A crash always ends the connection, so the first transfer on each connection now begins with a query for the last record, also where visits are scarce. The connection's ID decides, because another component may have dialled.
+
+- Only a record that the peer did not hold before counts as the last. The older copy of a renewal or of a record for new addresses is on its disk, and would pass.
+- The last records of eight chunks are kept, in case keys are removed. P3 forbids a query for a removed key.
+- The ledger covers neither a lane key nor the last position of a failed chunk, so a recent record is audited without it.
+- After a chunk of 256 records the earlier ones are on disk. Renewals of a large, constant set therefore cost no query.
+
+**Failed attempts.** Auditing the record from before a transfer at the next regular audit costs no query, but each further transfer adds such a record. It left 5 to 13 keys unfindable in the script.
+
+Counting each failed check as a departure raised the peak churn of `dropping-peers` from 0.04 to 0.12, above its bound of 0.1. It now counts only with a sign of a restart.
+
 **Option not built.** A second query in each audit adds 11 for each peer and interval, and `sweep` allows 20 in all.
 
-**Cost.** No query. A third of the audits no longer ask for a random key. A crashed peer is sent all of its records.
+**Cost.** One query and round trip for a transfer on a new connection. Queries for each peer and interval rose from 53.1 to 57.7 in `virtual/churn` with 1,000 peers, and from 125 to 202 in `dropping-peers`, which has a trickle of keys.
+A third of the audits no longer ask for a random key. A crashed peer is sent all of its records.
 
-**Still open.** The loss stays hidden until the key's slot if the peer gets further records first and no visit has failed, if its last key was removed, or if visits are scarce.
-The tester's script passed once, with failed visits, and failed once: a slot's renewals followed the crash, and 27 of 2,060 keys were unfindable after 3.5 graces.
-Also auditing the last record from before a later transfer passes the expected failure, but a first version left keys unfindable in the script, and it was not merged.
-A complete fix has to audit the last record at the start of each transfer on a new connection, which costs a query a dial.
+**Still open.** A resend ends with records of which most are on the peer's disk, so a second crash before its next write can pass the check. Sending the missing record last would show it, and was not built.
+The loss also stays hidden until the key's slot if the last key of a large chunk was removed, or if visits are scarce and no transfer follows.
 
-**Test.** `TestRecordsThatPeersLostFromTheirWriteBuffersAreSentAgain`; `TestLaterRecordsDoNotHideALostWriteBuffer` is an expected failure.
+**Tests.** `TestRecordsThatPeersLostFromTheirWriteBuffersAreSentAgain`, `TestLaterRecordsDoNotHideALostWriteBuffer`, `TestTransferAfterACrashChecksTheLastRecord` and `TestCrashDuringATransferLosesNoKey`.
+`TestSecondCrashAfterAResendLosesNoKey` is an expected failure.

@@ -1,14 +1,12 @@
 package engine_test
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep/internal/expectfail"
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
@@ -61,10 +59,6 @@ func TestLaterRecordsDoNotHideALostWriteBuffer(t *testing.T) {
 		network.deleteRecords(recent)
 		saveKeys(t, config, "later", 1)
 		time.Sleep(2 * config.Planner.Grace)
-		var violation error
-		if holderCount := network.countMinHolders(recent...); holderCount < keyspace.FindableCount {
-			violation = fmt.Errorf("the key has %d holders two graces after the crash", holderCount)
-		}
-		expectfail.Check(t, "PLAN-45", violation)
+		require.GreaterOrEqual(t, network.countMinHolders(recent...), keyspace.FindableCount)
 	})
 }

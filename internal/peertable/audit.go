@@ -85,6 +85,16 @@ func (p *Peer) KeepsRecords() bool {
 // record. A peer that has never shown one gets a single resend, unless keys depend
 // on it. Any other gets one after each restart, and a bounded number otherwise.
 func (t *Table) RecordAudit(p *Peer, hasRecord bool) (needsResend bool) {
+	return t.recordAudit(p, hasRecord, true)
+}
+
+// RecordFailedCheck is RecordAudit for a last record that is missing before a transfer. Such checks are frequent enough to
+// find every loss of a peer that drops some records, which is no churn. Only a restart therefore counts as a departure.
+func (t *Table) RecordFailedCheck(p *Peer) (needsResend bool) {
+	return t.recordAudit(p, false, false)
+}
+
+func (t *Table) recordAudit(p *Peer, hasRecord, isLossChurn bool) (needsResend bool) {
 	// In a calm network more of the probes are audits, so that each peer is still audited about once a grace.
 	probes := t.config.Probes
 	p.nextAudit = probes.Now().Add(min(auditSpacing, float64(t.config.Grace)/float64(probes.Period())-MaxProbeJitter))
@@ -117,8 +127,12 @@ func (t *Table) RecordAudit(p *Peer, hasRecord bool) (needsResend bool) {
 		p.lastResend = nextResend
 	}
 	if needsResend && p.hasShownRecord && p.status == Live {
-		t.audits.lastLoss = t.clock.Now()
-		t.recordDeparture(p)
+		if t.audits.lastLoss = t.clock.Now(); isLossChurn || hasRestarted {
+			t.recordDeparture(p)
+		} else {
+			// The audits that follow the resend may find the same loss.
+			p.lastDeparture = t.clock.Now()
+		}
 	}
 	return needsResend
 }

@@ -250,7 +250,7 @@ type Checkpoint struct {
 	FormerBootstrap peer.ID `json:"former_bootstrap,omitempty"`
 	// UnverifiedUntil is the time until which the peer's failure counts against keys.
 	UnverifiedUntil clock.Wall `json:"unverified_until,omitempty"`
-	// LastRecord is the position of the last record that the peer has acknowledged, or nil.
+	// LastRecord is the position of the last record that may be in the peer's write buffer, or nil.
 	LastRecord *keyspace.Position `json:"last_record,omitempty"`
 }
 
@@ -261,7 +261,7 @@ func (p *Peer) TakeCheckpoint() Checkpoint {
 	}
 	return Checkpoint{
 		Peer: p.info, Live: p.status == Live, ShowedRecord: p.hasShownRecord, LastResend: p.lastResend, UpSince: p.upSince,
-		UnverifiedUntil: p.unverifiedUntil, LastRecord: p.lastRecord,
+		UnverifiedUntil: p.unverifiedUntil, LastRecord: p.getLastRecordPosition(),
 	}
 }
 
@@ -269,7 +269,7 @@ func (p *Peer) TakeCheckpoint() Checkpoint {
 func (t *Table) Restore(checkpoint Checkpoint, downtime time.Duration) *Peer {
 	p, now := t.addPeer(checkpoint.Peer), t.clock.Now()
 	p.hasAnswered, p.hasShownRecord, p.lastResend = true, checkpoint.ShowedRecord, min(checkpoint.LastResend, t.clock.Wall())
-	p.lastRecord = checkpoint.LastRecord
+	p.restoreLastRecord(checkpoint.LastRecord)
 	switch {
 	case checkpoint.AwaitsReferral && (t.network.isMoveUnconfirmed || !t.network.isOfSavedNetwork(checkpoint)):
 		if checkpoint.FormerBootstrap == "" {

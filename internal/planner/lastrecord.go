@@ -1,35 +1,123 @@
 package planner
 
 import (
+	"math"
 	"slices"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/ledger"
+	"github.com/keysweep/keysweep/internal/peertable"
+	"github.com/keysweep/keysweep/internal/scheduler"
 )
 
-// SetLastRecord reports the position of the last record that the peer of task has acknowledged. It precedes FinishChunk.
-func (p *Planner) SetLastRecord(task *Task, position keyspace.Position) {
-	task.state.SetLastRecord(position)
+// SetLastRecord notes the last record that the peer of task has acknowledged in its current chunk. It precedes FinishChunk.
+func (p *Planner) SetLastRecord(task *Task, progress scheduler.Progress) {
+	if progress.LastRecord == nil {
+		return
+	}
+	var last *peertable.LastRecord
+	if selection, isFound := p.selectLastNewRecord(task.inFlight, *progress.LastRecord); isFound {
+		last = &peertable.LastRecord{Selection: selection, SentAfter: task.inFlight.sentAfter}
+	}
+	task.state.RecordAcknowledgedChunk(progress.RecordCount, last)
+}
+
+// selectLastNewRecord returns the last key of d, up to the position last, that its peer did not hold before.
+// Within a renewal that is only known to the bucket.
+func (p *Planner) selectLastNewRecord(d *delivery, last keyspace.Position) (selected ledger.Selection, isFound bool) {
+	positions := keyspace.Range{First: last, Last: last}.Set()
+	switch {
+	case d.content == contentAddrs:
+		return selected, false
+	case d.content == contentLane:
+		return ledger.Selection{Positions: positions, UpTo: d.sequence}, true
+	case d.content == contentDue && d.MayRenew:
+		greatest := keyspace.Position(0)
+		for _, change := range d.Changes {
+			sent := change.Positions.Intersect(keyspace.Range{Last: last}.Set())
+			if position, hasKey := p.backlog.Released().FindPosition(sent, change.After, math.MaxUint32); hasKey && position >= greatest {
+				change.Positions = sent.Intersect(position.Bucket().Prefix().Range().Set())
+				selected, greatest, isFound = change, position, true
+			}
+		}
+		return selected, isFound
+	}
+	for _, selection := range d.Selections {
+		if selection.Positions = selection.Positions.Intersect(positions); !selection.Positions.IsEmpty() {
+			return selection, true
+		}
+	}
+	return selected, false
+}
+
+// listLastRecordTargets returns audits for the last records that state must still hold, latest first.
+func (p *Planner) listLastRecordTargets(state *peerState) (targets []Target) {
+	// A batch peer acknowledges only what is on its disk.
+	if state.canPrune {
+		return nil
+	}
+	for _, record := range state.ListLastRecords() {
+		// The ledger has neither lane keys nor the last position of a failed chunk, but only the ledger shows renewals.
+		selection := record.Selection
+		if record.SentAfter < p.clock.Wall().Add(-p.config.Interval) {
+			selection = p.selectAuditableKeys(state, record.Positions.Intersect(p.table.GetAssignment(state.Peer)))
+			selection.After = record.After
+		}
+		if from, isFound := selection.Positions.FindNext(0); isFound {
+			targets = append(targets, Target{Selection: selection, From: from, Audit: true})
+		}
+	}
+	return targets
 }
 
 // addLastRecordTarget makes the audit that is the first target of task ask for the peer's last record, if that is due.
 func (p *Planner) addLastRecordTarget(task *Task) {
-	state := task.state
-	position, isDue := p.table.FindLastRecord(state.Peer)
-	// A batch peer acknowledges only what is on its disk. With scarce visits, each query must serve a lookup.
-	if !isDue || state.canPrune || p.policy.AreVisitsScarce || len(task.Targets) == 0 || !task.Targets[0].Audit {
-		return
-	}
-	if selection := p.selectAuditableKeys(state, keyspace.Range{First: position, Last: position}.Set()); !selection.Positions.IsEmpty() {
-		task.Targets, task.lastRecord = slices.Insert(task.Targets, 0, Target{Selection: selection, From: position, Audit: true}), &position
+	// With scarce visits, the first query must serve a lookup.
+	if p.table.IsLastRecordAuditDue(task.state.Peer) && !p.policy.AreVisitsScarce && len(task.Targets) > 0 && task.Targets[0].Audit {
+		task.lastRecords = p.listLastRecordTargets(task.state)
+		task.Targets = slices.Concat(task.lastRecords, task.Targets)
 	}
 }
 
 // recordLastRecordAudit precedes the other handling of an audit in reply.
 func (p *Planner) recordLastRecordAudit(task *Task, reply Reply) {
-	if task.lastRecord == nil || !reply.Audited || reply.Position != *task.lastRecord {
+	task.state.RecordConnection(reply.ConnectionID, task.hasDialed)
+	if !reply.Audited || !slices.ContainsFunc(task.lastRecords, func(target Target) bool { return target.Positions.Contains(reply.Position) }) {
 		return
 	}
 	p.table.RecordLastRecordAudit(task.state.Peer, reply.HasRecord || reply.IsKeyRejected)
 	// The record may have been sent after a loss of all others.
 	task.auditsBaseline = task.auditsBaseline && task.state.IsLastRecordOld()
+}
+
+// PlanLastRecordCheck follows Answer. If the chunks of task could hide a crash of its peer, it returns the choices for the key of a further audit.
+// Unless none has a key, the caller reports that audit with FinishLastRecordCheck before it calls NextChunk.
+func (p *Planner) PlanLastRecordCheck(task *Task) []Target {
+	state := task.state
+	if !state.NeedsLastRecordCheck() || task.isCancelled {
+		return nil
+	}
+	targets := p.listLastRecordTargets(state)
+	if len(targets) == 0 || len(p.selectSendableNeeds(state, p.assessNeeds(state).list)) == 0 {
+		return nil
+	}
+	return targets
+}
+
+// FinishLastRecordCheck reports the audit of PlanLastRecordCheck. isMissing is valid for ResultComplete, and any other result ends the visit.
+// A record that is present says little about older ones, so it does not count as a passed audit.
+func (p *Planner) FinishLastRecordCheck(task *Task, isMissing bool, result Result) {
+	state := task.state
+	switch {
+	case result == ResultPeerFailure && !task.isCancelled:
+		p.table.RecordChunk(state.Peer, true, false)
+	case result == ResultComplete:
+		if p.table.RecordLastRecordAudit(state.Peer, !isMissing); isMissing {
+			if p.table.RecordFailedCheck(state.Peer) {
+				p.forgetRecords(state)
+			}
+			p.recordBaselineAudit(task, Reply{Audited: true})
+			p.scheduleChangedPeers()
+		}
+	}
 }

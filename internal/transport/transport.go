@@ -79,6 +79,8 @@ type Reply struct {
 	IsKeyRejected bool
 	// ProviderAddrs is the addresses that the peer returned with that record. They are never dialled.
 	ProviderAddrs []multiaddr.Multiaddr
+	// ConnectionID identifies the connection that carried the reply. It may be empty if only Open makes connections.
+	ConnectionID string
 }
 
 // KeySource is the keys of one transfer, in keyspace order. Calls must not overlap.

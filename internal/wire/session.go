@@ -129,6 +129,7 @@ func (s *session) sendQuery(messageType pb.Message_MessageType, key []byte) (_ t
 	builder := replyBuilder{self: s.network.host.ID(), policy: s.network.policy, source: getScope(s.conn.RemoteMultiaddr())}
 	builder.hasAddrs = s.hasAddrs
 	if err = s.stockStream.exchangeFrames(encodeQuery(messageType, key), messageType, builder.visitField); err == nil {
+		builder.ConnectionID = s.conn.ID()
 		return builder.Reply, nil
 	}
 	s.stockStream.closeWithError(err)

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
@@ -22,9 +24,12 @@ const multistreamHeader = "\x13/multistream/1.0.0\n"
 
 var errClosed = errors.New("connection closed")
 
+var lastConnectionID atomic.Uint64
+
 // connection implements model.Link, and those methods of network.Conn that the product calls.
 type connection struct {
 	network.Conn
+	id     string
 	host   *nodeHost
 	remote *model.Connection
 	// ctx ends with the connection, and so do its streams.
@@ -35,12 +40,13 @@ type connection struct {
 }
 
 func newConnection(h *nodeHost, remote *model.Peer, startedAt time.Time) *connection {
-	c := &connection{host: h}
+	c := &connection{id: strconv.FormatUint(lastConnectionID.Add(1), 10), host: h}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.remote = remote.Connect(h.self, startedAt, c)
 	return c
 }
 
+func (c *connection) ID() string                 { return c.id }
 func (c *connection) RemotePeer() peer.ID        { return c.remote.Peer.Spec.ID }
 func (c *connection) IsClosed() bool             { return c.ctx.Err() != nil }
 func (c *connection) GetLastOpenTime() time.Time { return time.Now() }
