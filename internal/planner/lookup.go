@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 
+	"github.com/keysweep/keysweep/internal/clock"
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/ledger"
 	"github.com/keysweep/keysweep/internal/peertable"
@@ -25,6 +26,8 @@ type bucketLookups struct {
 	answered  map[keyspace.Bucket]bool
 	// restoredSequence is the last commit before a restored checkpoint. The table does not know which lookups those keys have had.
 	restoredSequence ledger.Sequence
+	// verifyAt is when a verification of failures stops waiting for deliveries, or 0.
+	verifyAt clock.Instant
 }
 
 func (l *bucketLookups) isRequested(state *peerState) bool {

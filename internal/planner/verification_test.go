@@ -123,3 +123,35 @@ func TestVerificationAtALowDialRateTakesFewDials(t *testing.T) {
 	}
 	expectfail.Check(t, "PLAN-49", violation)
 }
+
+func TestVerificationAtALowDialRateWaitsForDeliveries(t *testing.T) {
+	measureDeliveryTime := func(isPolled bool) time.Duration {
+		m := startModel(t, 40)
+		m.provideKeys(m.generatePositions(200))
+		m.runFor(10 * time.Minute)
+		m.limits.DialRate, m.isDialRateEnforced = 1, true
+		setBehavior(m.peers[26:], departed)
+		keys, start := m.provideKeys(m.generatePositions(20)), m.now
+		for ; m.checkFindable(keys) != nil; m.runFor(time.Second) {
+			require.Less(t, m.now.Sub(start), 10*time.Minute)
+			if isPolled {
+				m.listReportedKeys()
+			}
+		}
+		return m.now.Sub(start)
+	}
+	require.Less(t, measureDeliveryTime(true), measureDeliveryTime(false)*3/2)
+}
+
+func TestSteadyIngestDelaysAVerificationByAtMostAMinute(t *testing.T) {
+	m, key := startSmallModelWithDepartures(t)
+	m.limits.DialRate, m.isDialRateEnforced = 1, true
+	m.provideKeys(m.generatePositions(20))
+	m.runFor(2 * time.Second)
+	start := m.now
+	for ; !m.planner.BuildKeyReport(key.position, key.sequence).NeedsPoll; m.runFor(time.Second) {
+		require.LessOrEqual(t, m.now.Sub(start), time.Minute)
+		m.prioritizeKeys(m.provideKeys(m.generatePositions(20)))
+	}
+	require.Greater(t, m.now.Sub(start), 10*time.Second)
+}
