@@ -155,3 +155,16 @@ func TestSteadyIngestDelaysAVerificationByAtMostAMinute(t *testing.T) {
 	}
 	require.Greater(t, m.now.Sub(start), 10*time.Second)
 }
+
+func TestFirstReportOfAKeyAmongUndialablePeersIsFindable(t *testing.T) {
+	for _, undialableCount := range []int{60, 120} {
+		for _, keyCount := range []int{1, 50} {
+			m := startModel(t, 200)
+			setBehavior(m.peers[len(m.peers)-undialableCount:], unreachable)
+			m.provideKeys(m.generatePositions(keyCount))
+			m.runFor(time.Minute)
+			require.NoError(t, m.checkFindable(m.keys))
+			require.Len(t, m.listReportedKeys(), keyCount, "undialableCount is %d", undialableCount)
+		}
+	}
+}
