@@ -25,7 +25,7 @@ type SyncOptions struct {
 	// AddOnInputError saves the new keys that the input yielded before an error. Nothing is removed, and the call returns that error.
 	AddOnInputError bool
 	// ID, unless empty, is unique to this sync. With Restart, it names a sync that a failover of the node's bucket has
-	// interrupted. That sync then starts again, or fails with ErrSyncStartLost if a provide, a remove, an allow or another sync has followed its first start.
+	// interrupted. That sync then starts again, or fails with ErrSyncStartLost if a provide, a remove, a denial or another sync has followed its first start.
 	ID      string
 	Restart bool
 

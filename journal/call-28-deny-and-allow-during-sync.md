@@ -6,8 +6,10 @@
 
 **Cause.** A remove overrides a running sync, and a denial did not. It was enforced only while it lasted.
 
-**Fix.** A denial overrides the sync as a remove does. An allow forbids the restart of a sync after a failover, which would forget that override.
+**Fix.** A denial overrides the sync as a remove does. It also forbids the restart of the sync after a failover, which would forget that override.
 
-**Cost.** During a sync, 14 bytes for each denied key. An allow between the start of a sync and a failover makes `keysweep sync` exit with 4, as a provide does.
+**Failed attempt.** At first only the allow forbade the restart. An independent tester (a model) of the fix sent the allow after the restart, and the key was saved.
+
+**Cost.** During a sync, 14 bytes for each denied key. A denial between the start of a sync and a failover makes `keysweep sync` exit with 4, as a provide does.
 
 **Tests.** `TestDenialWinsOverSyncAlsoAfterAllow`, `TestSyncRestartsOnlyIfItUndoesNoCall`.

@@ -145,6 +145,10 @@ func TestSyncRestartsOnlyIfItUndoesNoCall(t *testing.T) {
 		"deny": {func(ctx context.Context, s *Store) error {
 			_, err := s.Deny(ctx, keys[1:], time.Now())
 			return err
+		}, ErrSyncStartLost},
+		"allow": {func(ctx context.Context, s *Store) error {
+			_, err := s.Allow(ctx, keys[1:])
+			return err
 		}, nil},
 		"resend and dataset": {func(ctx context.Context, s *Store) error {
 			_, resendErr := s.Resend(ctx, keys)

@@ -23,6 +23,9 @@ const (
 // mayUseReserve reports whether the operation is accepted when the disk is nearly full.
 func (o operation) mayUseReserve() bool { return o != putKeys && o != holdKeys && o != resendKeys }
 
+// overridesSync reports whether the operation wins over a running sync. An Allow may end a denial before the sync reaches its key.
+func (o operation) overridesSync() bool { return o == putKeys || o == deleteKeys || o == denyKeys }
+
 // Counts describes what a call did to its distinct keys.
 type Counts struct {
 	Distinct int

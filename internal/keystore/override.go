@@ -73,7 +73,6 @@ func (a *arbiter) selectSet(o override) *overrideSet {
 
 // allowChange reports whether r may change key. It notes key if r overrides the sync.
 func (a *arbiter) allowChange(r *request, position keyspace.Position, key []byte) bool {
-	// An Allow may end a denial before the sync reaches its key.
 	isDeletion := r.operation == deleteKeys || r.operation == denyKeys
 	if r.fromSync {
 		opposite := override{position, a.plan.computeFingerprint(key), !isDeletion}
@@ -82,7 +81,7 @@ func (a *arbiter) allowChange(r *request, position keyspace.Position, key []byte
 		return !isPending && !isSaved
 	}
 	// A new key needs an override too: its sequence does not tell a Put from a Resend.
-	if isDeletion || r.operation == putKeys {
+	if r.operation.overridesSync() {
 		a.pending[override{position, a.plan.computeFingerprint(key), isDeletion}] = struct{}{}
 	}
 	return true

@@ -21,7 +21,7 @@ type SyncAttempt struct {
 	IsRestart bool
 }
 
-// syncMarker is the replicated ID of the last sync, for as long as no Put, Delete or Allow has been confirmed
+// syncMarker is the replicated ID of the last sync, for as long as no Put, Delete or Deny has been confirmed
 // since its start. Overrides are not replicated, so only that sync can start again without undoing a call.
 type syncMarker struct {
 	// isAbsent spares a Put or Delete the lock. It is false until the state entry is read.
@@ -65,7 +65,7 @@ func (s *Store) startSyncAttempt(attempt SyncAttempt) (*SyncPlan, error) {
 	return plan, nil
 }
 
-// forbidSyncRestart deletes the marker. It is called between the commit and the confirmation of a Put, Delete or Allow.
+// forbidSyncRestart deletes the marker. It is called between the commit and the confirmation of a Put, Delete or Deny.
 func (s *Store) forbidSyncRestart() error {
 	marker := &s.syncMarker
 	if s.replicator == nil || marker.isAbsent.Load() {
