@@ -8,7 +8,7 @@
 | KB50 | One snapshot above 0.8 excuses P2 for an interval plus a grace | Lenient, and kept: those commits did not add it, and the window is P2's own deadline. `open/scarce-dials-churn` shows the excused failure without the exception |
 | KB51 | The `small` exception | Weaker; kept for generated scenarios. Up to 15 peers no announcer passes a snapshot right after a join, and up to 19 none after two to five joins. A key must be findable but for the last hour's newcomers, and there is still no pooled bound. `open/small-network-joins` runs without it as an expected failure |
 | KB52 | Findings 59 and 62 were only logged | Both are asserted, as strictly as the neighbouring tests. Both passed in one run. CI compiles `internal/promisecheck` and does not run it. The exception to P8 is gone from docs/promises.md |
-| KB53 | Limits in the documents in place of fixes | Not fixes. P6 "at the extremes" and the seeds that always fail are now expected failures; [the sync's stall](kb21-sync-holds-up-the-sweep.md) and [the bucket's refusals](kb19-refusals-after-bucket-outage.md) have fixes that were not run at the original size |
+| KB53 | Limits in the documents in place of fixes | Not fixes. P6 "at the extremes" is [fixed](kb10-stats-under-extreme-overload.md), and the seeds that always fail are expected failures; [the sync's stall](kb21-sync-holds-up-the-sweep.md) and [the bucket's refusals](kb19-refusals-after-bucket-outage.md) have fixes that were not run at the original size |
 | KB54 | A hidden link also hides its session limit | Correct. The limit exists only because the simulator models the link as `--max-bandwidth`; a real node on a slow link has neither. The earlier failure does occur under a low `--max-connections`: see [KB37](kb37-low-cap-hides-slow-link.md) |
 | KB55, KB56 | Two scenarios were resized | Weaker; [restored](kb49-withheld-scenarios.md) |
 | KB57 | `record-cost` on sockets: 42 records, not 40 | Weaker. The README states the missed target. `virtual/record-cost` keeps 40 |
