@@ -12,6 +12,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/capacity"
 	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/engine"
 )
 
 // ResendResult counts the keys of Resend. The counts add up to the number of keys in the call.
@@ -78,11 +79,16 @@ func (a *Announcer) ResendAll(ctx context.Context) error {
 	return a.runAsOwner(ctx, func(context.Context) error { return a.resendAllRecords() })
 }
 
-func (a *Announcer) resendAllRecords() (err error) {
-	for _, network := range a.overlays {
-		err = cmp.Or(err, network.engine.ResendAll())
-	}
+func (a *Announcer) resendAllRecords() error {
 	a.config.Logger.Info("resending all records")
+	return a.updateLedgers((*engine.Engine).ResendAll)
+}
+
+// updateLedgers calls update, which writes a checkpoint, for the engine of each network, and returns the first error.
+func (a *Announcer) updateLedgers(update func(*engine.Engine) error) (err error) {
+	for _, network := range a.overlays {
+		err = cmp.Or(err, update(network.engine))
+	}
 	if durable.IsFull(err) {
 		return fmt.Errorf("%w: %w", ErrDiskFull, err)
 	}

@@ -51,6 +51,7 @@ type ResumeResult struct {
 
 // Resume makes a stale node announce its saved keys as they are, including any that were removed
 // after its disk was copied. Peers cannot withdraw those records, so prefer a complete sync.
+// Either way the node sends every record again. It stays stale, with ErrDiskFull, if it cannot record that.
 func (a *Announcer) Resume(ctx context.Context, options ResumeOptions) (result ResumeResult, err error) {
 	err = a.runCall(ctx, func(ctx context.Context) error {
 		wasStale, err := a.guard.Resume(ctx, options.TakeOver)
@@ -66,6 +67,7 @@ func (a *Announcer) startGuard(parts engine.Parts, values ownership.ValueNetwork
 	config := ownership.Config{
 		Directory: durable.Directory{FS: a.fs, Path: a.config.DataDir}, PeerID: a.self.String(), Disk: a.store,
 		IsNewIdentity: parts.IsNewIdentity, Interval: a.config.Interval, Logger: a.config.Logger,
+		DiscardLedger: func() error { return a.updateLedgers((*engine.Engine).DiscardLedger) },
 		HasCatalog: func() bool {
 			usage := a.store.Usage()
 			return parts.MayLackDenials || usage.DeniedKeys > 0 || usage.Datasets > 0

@@ -3,10 +3,14 @@ package keysweep_test
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/engine"
 	"github.com/keysweep/keysweep/internal/keyinput"
+	"github.com/keysweep/keysweep/internal/ownership"
 )
 
 func TestNodeOnBackupIsSilentUntilSyncOrResume(t *testing.T) {
@@ -70,4 +74,32 @@ func TestSyncLeavesBackupWithDenialsStale(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, keys[2:], listKeys(t, restored))
 	require.Nil(t, restored.Stats().Stale)
+}
+
+func TestEndOfStalenessDiscardsLedgerOnDisk(t *testing.T) {
+	_, config := startServer(t)
+	fs, nodeHost, keys := vfs.NewCrashableMem(), startHost(t), generateKeys(t, 0, 1)
+	original := startOnlineAnnouncer(t, engine.Parts{Host: nodeHost, FS: fs}, config)
+	require.NoError(t, original.Provide(t.Context(), keys...))
+	waitUntilFindable(t, original, keys[0])
+	require.NoError(t, original.Close())
+	// These nodes make no visit, so only the stored ledger can name a holder.
+	startSilentNode := func(fs vfs.FS) *keysweep.Announcer {
+		return startAnnouncer(t, engine.Parts{Host: nodeHost, FS: fs, MayAnnounce: make(chan struct{})}, config)
+	}
+	countHolders := func(announcer *keysweep.Announcer) int {
+		status, err := announcer.KeyStatus(t.Context(), keys[0])
+		require.NoError(t, err)
+		require.NoError(t, announcer.Close())
+		return len(status.Holders)
+	}
+	require.Equal(t, 1, countHolders(startSilentNode(fs)))
+
+	require.NoError(t, ownership.MarkBehind(durable.Directory{FS: fs, Path: config.DataDir}, nodeHost.ID().String()))
+	resumed := startSilentNode(fs)
+	_, err := resumed.Resume(t.Context(), keysweep.ResumeOptions{})
+	require.NoError(t, err)
+	crashedFS := fs.CrashClone(vfs.CrashCloneCfg{})
+	require.Zero(t, countHolders(resumed))
+	require.Zero(t, countHolders(startSilentNode(crashedFS)))
 }

@@ -49,6 +49,12 @@ func (e *Engine) ResendAll() error {
 	return e.writeCheckpoint()
 }
 
+// DiscardLedger forgets every acknowledgement, also on disk. After an error it is forgotten too, but a restart may restore it.
+func (e *Engine) DiscardLedger() error {
+	e.applyEvent((*planner.Planner).DiscardLedger)
+	return e.writeCheckpoint()
+}
+
 // takePriorityKeys returns the queued keys that are saved.
 func (e *Engine) takePriorityKeys() (laneKeys []backlog.LaneKey) {
 	q := &e.priorityKeys

@@ -57,6 +57,8 @@ type Config struct {
 	Disk      Disk
 	// HasCatalog reports whether the disk has denials or datasets, which a sync does not bring up to date. It may be nil.
 	HasCatalog func() bool
+	// DiscardLedger forgets, also on disk, which records the peers have acknowledged. It may be nil.
+	DiscardLedger func() error
 	// Registry is nil for a node without a witness.
 	Registry Registry
 	// IsNewIdentity tells that no other disk can exist, so that nothing waits for the first read.

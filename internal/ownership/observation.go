@@ -124,8 +124,11 @@ func (g *Guard) judgeLatest() error {
 	hasBucketCaughtUp := g.state.StaleHistory != "" && isInBucket && latest.Version > g.state.StaleVersion
 	hasLaterGeneration := own > 0 && latest.Version.getGeneration() > own.getGeneration()
 	switch {
-	case g.state.Cause == "" && (isAhead && isInBucket || isTwin && !isAhead), hasBucketCaughtUp:
+	case g.state.Cause == "" && isAhead && isInBucket, hasBucketCaughtUp:
+		// The ledger is that of the previous owner.
 		return g.claimIdentity()
+	case g.state.Cause == "" && isTwin && !isAhead:
+		return g.claimWithoutLedger()
 	case isAhead && (hasLaterGeneration || g.hasPublished) || (isAhead || g.state.Cause != "") && g.changeCount > 0:
 		g.hasPendingSync = false
 		g.markStale(CauseSuperseded)

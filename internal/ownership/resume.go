@@ -44,11 +44,24 @@ func (g *Guard) isSyncSufficient() bool {
 	return g.hasPendingSync && g.state.Cause != "" && g.state.isEndedBySync()
 }
 
+// claimWithoutLedger is claimIdentity for a disk whose ledger may list records that another machine has deleted.
+// The ledger is discarded first, so that no crash leaves the claim with it. It requires the lock.
+func (g *Guard) claimWithoutLedger() error {
+	if g.config.DiscardLedger == nil {
+		return g.claimIdentity()
+	}
+	// A node that is not stale restarts with its ledger whether or not it claims. Its next checkpoint retries the write.
+	if err := g.config.DiscardLedger(); err != nil && g.state.Cause != "" {
+		return fmt.Errorf("discard the ledger of the stale disk: %w", err)
+	}
+	return g.claimIdentity()
+}
+
 // claimWhenFree claims the identity once no other process publishes under it. It returns
 // without a claim when isRequired, which is called with the lock held, returns false.
 func (g *Guard) claimWhenFree(ctx context.Context, takeOver bool, isRequired func() bool) (hasClaimed bool, err error) {
 	claim := func() error {
-		err := g.claimIdentity()
+		err := g.claimWithoutLedger()
 		hasClaimed = err == nil
 		return err
 	}

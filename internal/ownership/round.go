@@ -164,7 +164,7 @@ func (g *Guard) runRound(ctx context.Context, isFull, isLast bool) (isConclusive
 		isConclusive = readErr == nil
 		switch mayClaim := g.isOwnerSilent && g.isSyncSufficient(); {
 		case mayClaim && isFull:
-			return g.claimIdentity()
+			return g.claimWithoutLedger()
 		case mayClaim:
 			g.lookupRequested.notify()
 		case errors.Is(readErr, errNoQuorum):

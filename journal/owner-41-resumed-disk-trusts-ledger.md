@@ -1,0 +1,20 @@
+# OWNER-41: a resumed disk trusted its old ledger
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**Symptom.** A replacement machine ran with 1,900 of 2,000 keys, and its renewals made batch peers delete the other 100. The original was then synced and resumed.
+`provide --wait` succeeded for those 100 keys, coverage was 1, and `verify` found none.
+
+**Cause.** The end of staleness kept the ledger, which described peers that another process of the same peer ID had changed.
+
+**Fix.** The ledger of every network is discarded and checkpointed before the claim is saved, so a crash leaves either a stale node or an empty ledger. That covers `resume`,
+a sync, the round after a sync, a take-over by an unverified node and the winner of two twins. A failover in a bucket keeps the ledger, which is the previous owner's.
+Chunks in flight create no entry, and batch peers still delete the removed keys of the discarded positions.
+
+**Rejected.** `ResendAll` only backdates the entries, which count as holders until they expire. The wrong answer would have lasted for the whole resend.
+
+**Cost.** Such a node sends every record again, also after `resume --take-over` at a restart without peers. A stale node with a full disk cannot resume until it has space.
+
+**Limit** (from reading the code, not reproduced). A machine that is superseded while it runs renews until it reads the new witness, for up to 10 s. Only audits and slots repair what those renewals delete.
+
+**Test.** `TestEndOfStalenessDiscardsLedgerOnDisk`, `TestLedgerIsDiscardedBeforeStalenessEnds`, `TestFailoverKeepsLedger`, `TestDiscardedLedgerResendsKeysAndDeletesRemovedOnes`.
