@@ -28,6 +28,7 @@ file have priority.
 	}, &batches)
 	command.Flags().BoolVar(&batches.options.Priority, "priority", false, "announce the keys ahead of a backlog, also if they are already saved")
 	command.Flags().DurationVar(&batches.timeout, "wait", 0, "succeed only once the keys are findable, and fail after this `duration`")
+	command.Flags().BoolVar(&batches.skipsDenied, "skip-denied", false, "with --wait, do not fail for the keys that the node has denied")
 	return command
 }
 

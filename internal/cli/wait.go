@@ -25,6 +25,8 @@ type findableWaiter struct {
 	timeout  time.Duration
 	spool    *os.File
 	keyCount int64
+	// skipsDenied leaves out the keys that are denied when the wait begins.
+	skipsDenied bool
 }
 
 // recordKeys adds keys to those that waitUntilFindable waits for.
@@ -57,7 +59,11 @@ func (w *findableWaiter) waitUntilFindable(command *cobra.Command, client *apicl
 	defer cancel()
 	var finishedCount int64
 	var counts keysweep.FindableCounts
-	err := visitBatches(ctx, keyinput.ReadLines(w.spool), func(batch []multihash.Multihash) error {
+	keys, deniedCount := keyinput.ReadLines(w.spool), 0
+	if w.skipsDenied {
+		keys = skipDeniedKeys(ctx, client, keys, &deniedCount)
+	}
+	err := visitBatches(ctx, keys, func(batch []multihash.Multihash) error {
 		for {
 			startedAt := time.Now()
 			polled, err := client.CountFindable(ctx, batch)
@@ -82,7 +88,7 @@ func (w *findableWaiter) waitUntilFindable(command *cobra.Command, client *apicl
 	})
 	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return newExitError(exitCheckFailed, "after --wait %v, %s of %s confirmed as findable; all stay saved",
-			w.timeout, formatNumber(finishedCount+counts.Findable), formatCount(w.keyCount, "key"))
+			w.timeout, formatNumber(finishedCount+counts.Findable), formatCount(w.keyCount-int64(deniedCount), "key"))
 	}
 	return err
 }
