@@ -155,13 +155,14 @@ func followContentRunbooks(t *testing.T, f *mixedFleet) {
 
 func followLostDiskRunbook(t *testing.T, f *mixedFleet) {
 	host, originalID := f.daemon, f.daemon.getPeerID()
-	blocks := host.readRunbook("A lost disk", 5)
-	restore, repair, reviewDenials, catchUp := blocks[0], blocks[1], blocks[2]+"\n"+blocks[3], blocks[4]
+	blocks := host.readRunbook("A lost disk", 6)
+	restore, repair, reviewDenials, reviewDatasets, catchUp := blocks[0], blocks[1], blocks[2]+"\n"+blocks[3], blocks[4], blocks[5]
 	_, denied, deleted := f.exportFile(), f.exportFile(), f.exportFile()
 	host.variables["BACKUP"], host.variables["LIST"] = filepath.Join(t.TempDir(), "backup"), "list.txt"
 	// The backup denies a plain key that is allowed and provided later.
 	host.runScript("echo " + f.gateway.addFile().leaf.String() + ` > "$LIST"; keysweep deny "$LIST"`)
-	host.runScript(`keysweep dataset sync /srv/cars; keysweep backup "$BACKUP"; keysweep allow "$LIST"; keysweep provide "$LIST"`)
+	host.runScript("keysweep dataset replace maps " + f.gateway.addFile().leaf.String())
+	host.runScript(`keysweep dataset sync /srv/cars; keysweep backup "$BACKUP"; keysweep allow "$LIST"; keysweep provide "$LIST"; keysweep dataset remove maps`)
 	f.takeDownFile(denied)
 	require.NoError(t, os.Remove(deleted.carPath))
 	f.exportFile()
@@ -171,6 +172,8 @@ func followLostDiskRunbook(t *testing.T, f *mixedFleet) {
 	host.runScript(restore)
 	require.Equal(t, originalID, host.getPeerID())
 	host.runScript(reviewDenials)
+	require.Equal(t, "1\tmaps", host.runScript(reviewDatasets))
+	host.runScript("keysweep dataset remove maps")
 	host.runScript("set +e; LIST=missing.txt\n" + catchUp + "\ntrue")
 	require.Contains(t, host.runScript("keysweep stats"), "stale")
 	host.runScript(catchUp)
