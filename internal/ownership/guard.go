@@ -113,6 +113,8 @@ type Guard struct {
 	hasUnsavedHolders bool
 	// hasPendingSync is set while a completed sync waits for the previous owner's silence.
 	hasPendingSync bool
+	// syncedAt is the end of the last sync that set hasPendingSync.
+	syncedAt time.Time
 }
 
 // Start loads the state of config.Directory, and starts reading and publishing the witness.

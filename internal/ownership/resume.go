@@ -25,7 +25,7 @@ func (g *Guard) RecordSync(ctx context.Context) {
 		return
 	}
 	_ = g.runLocked(context.WithoutCancel(ctx), func() error {
-		g.hasPendingSync = g.mayBeStale()
+		g.hasPendingSync, g.syncedAt = g.mayBeStale(), time.Now()
 		return nil
 	})
 	_, err := g.claimWhenFree(ctx, false, func() bool { return g.hasPendingSync && g.state.isEndedBySync() })
@@ -41,7 +41,8 @@ func (g *Guard) mayBeStale() bool {
 
 // isSyncSufficient reports whether the node is stale only until the previous owner is silent. It requires the lock.
 func (g *Guard) isSyncSufficient() bool {
-	return g.hasPendingSync && g.state.Cause != "" && g.state.isEndedBySync()
+	// A witness that is first read long after the sync may be that of calls which the sync's list lacks.
+	return g.hasPendingSync && g.state.Cause != "" && g.state.isEndedBySync() && g.changedAt.Sub(g.syncedAt) <= lookupTimeout
 }
 
 // claimWithoutLedger is claimIdentity for a disk whose ledger may list records that another machine has deleted.

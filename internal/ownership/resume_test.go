@@ -1,0 +1,24 @@
+package ownership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOfflineSyncDoesNotCoverLaterCallsOfTheOwner(t *testing.T) {
+	runWithOwner(t, "backup", func(t *testing.T, owner *machine) {
+		restored := owner.copyDisk(true)
+		restored.isOffline.Store(true)
+		restored.start().RecordSync(t.Context())
+		time.Sleep(5 * time.Minute)
+		owner.commit.Add(1)
+		owner.Close()
+		restored.isOffline.Store(false)
+		time.Sleep(10 * time.Minute)
+		restored.requireCause(CauseBackup)
+		restored.RecordSync(t.Context())
+		require.NoError(t, restored.Check())
+	})
+}
