@@ -120,6 +120,7 @@ func (a *Announcer) startOverlay(parts engine.Parts, config engine.Config) {
 	config.Store, config.Scheduler, config.Now, config.Admission = a.store, a.scheduler, parts.Now, &a.admission
 	network := config.Network
 	config.Scopes, _ = network.(transport.ScopeKeeper)
+	config.Routes, _ = network.(transport.RouteChecker)
 	config.Network = a.guard.GateNetwork(network)
 	if a.mayAnnounce != nil {
 		config.Network = delayedNetwork{config.Network, a.mayAnnounce}

@@ -2,9 +2,11 @@ package keysweep_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"syscall"
 	"testing"
+	"time"
 
 	dht "github.com/libp2p/go-libp2p-kad-dht"
 	pb "github.com/libp2p/go-libp2p-kad-dht/pb"
@@ -45,27 +47,43 @@ func TestVerifyCountsPeerThatHidesRecordFromItsProvider(t *testing.T) {
 	expectfail.Check(t, "KB15", violation)
 }
 
-func TestCoverageCountsPeersOfAMissingIPFamily(t *testing.T) {
-	t.Parallel()
+// announceWithoutRoutes announces a key to 20 servers, of which unroutableCount have only the IP family that the node lacks.
+// It returns once the node has dialled those, and the others have acknowledged the key.
+func announceWithoutRoutes(t *testing.T, unroutableCount int) *keysweep.Announcer {
 	const serverCount = 20
-	servers := startMappedServers(t, serverCount, func(index int) []string { return []string{[]string{mappedIPv4, mappedIPv6}[index%2]} })
+	servers := startMappedServers(t, serverCount, func(index int) []string {
+		if index < serverCount-unroutableCount {
+			return []string{mappedIPv4}
+		}
+		return []string{mappedIPv6}
+	})
 	announcer, key := startMappedAnnouncer(t, mappedDialer{mappedIPv4, syscall.ENETUNREACH}, servers[0]), generateKeys(t, 0, 1)[0]
 	require.NoError(t, announcer.Provide(t.Context(), key))
-
 	waitUntil(t, func() bool {
+		status, err := announcer.KeyStatus(t.Context(), key)
 		stats := announcer.Stats()
-		return stats.Network.UnroutablePeers == serverCount/2 && stats.EstimatedCoverage == 1
+		return err == nil && len(status.Holders) == serverCount-unroutableCount && stats.Network.UnroutablePeers == unroutableCount &&
+			stats.Network.LivePeers == len(status.Holders) && stats.Backlog.Records == 0
 	})
+	return announcer
+}
 
-	holderCount := 0
-	for _, server := range servers {
-		if hasRecord(server, key) {
-			holderCount++
-		}
+func TestCoverageCountsPeersOfAMissingIPFamily(t *testing.T) {
+	t.Parallel()
+	for unroutableCount, expected := range map[int]float64{5: 1, 6: 0} {
+		announcer := announceWithoutRoutes(t, unroutableCount)
+		waitUntil(t, func() bool { return announcer.Stats().EstimatedCoverage == expected })
 	}
+}
+
+func TestKeepingUpCountsPeersOfAMissingIPFamily(t *testing.T) {
+	t.Parallel()
+	announcer := announceWithoutRoutes(t, 10)
 	var violation error
-	if holderCount < 15 {
-		violation = fmt.Errorf("the coverage is 1, but %d of the %d closest peers hold the key", holderCount, serverCount)
+	for deadline := time.Now().Add(time.Minute); violation == nil && time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
+		if announcer.Stats().KeepingUp {
+			violation = errors.New("keeping_up is true, but 10 of the 20 closest peers hold the key")
+		}
 	}
 	expectfail.Check(t, "KB15", violation)
 }

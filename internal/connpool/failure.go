@@ -47,6 +47,9 @@ func (p *Pool) recordFailures(id peer.ID, failures []outcome) error {
 	return joined
 }
 
+// IsUnroutable reports whether the last dial of id found no route to any address.
+func (p *Pool) IsUnroutable(id peer.ID) bool { return p.unroutable.Contains(id) }
+
 // getCause returns the error for o.addr. On a shared host, o.err also covers the implicit addresses.
 func (o outcome) getCause() error {
 	if dialErr, isDialErr := errors.AsType[*swarm.DialError](o.err); isDialErr {

@@ -13,6 +13,8 @@ type Neighbors struct {
 	Closest []*Peer
 	// Unreached has the peers among those that the node has failed to reach, but that replies still name.
 	Unreached []*Peer
+	// Unroutable has the peers among those to which the node has no route, and that replies still name.
+	Unroutable []*Peer
 	// HasSuspect tells whether one of Closest is a suspect.
 	HasSuspect bool
 	// Unconfirmed has the peers among those whose failure may have been the node's own.
@@ -36,6 +38,9 @@ func (t *Table) FindNeighbors(position keyspace.Position, skipsSuspects bool) Ne
 		default:
 			if p.HasFailed() && (p.isReferred || p.status == Candidate) {
 				neighbors.Unreached = append(neighbors.Unreached, p)
+			}
+			if t.mayBeLiveForOthers(p) {
+				neighbors.Unroutable = append(neighbors.Unroutable, p)
 			}
 			if t.isFailureUnverified(p) {
 				neighbors.Unverified = append(neighbors.Unverified, p)

@@ -29,6 +29,8 @@ type retryState struct {
 	lastRecall clock.Instant
 	// isReferred is set when a reply names the peer after its last failure.
 	isReferred bool
+	// isUnroutable is set if the last failed visit found no route.
+	isUnroutable bool
 	// outageCount is failureDetector.endedCount when the last visit started.
 	outageCount int
 	// hasFailedSinceAnswer is set if the peer failed for the first time after the last answer of any peer.

@@ -74,7 +74,13 @@ type coverageSample struct {
 	age        time.Duration
 }
 
-// sampleCoverage returns the worse of the samples with and without suspects, from which clients may get nothing.
+// SetUnroutable reports, before Finish, whether the failed task found no route to its peer.
+func (p *Planner) SetUnroutable(task *Task, isUnroutable bool) {
+	task.state.SetUnroutable(isUnroutable)
+}
+
+// sampleCoverage returns the worst of the samples with and without suspects, from which
+// clients may get nothing, and with the peers to which only the node may have no route.
 func (p *Planner) sampleCoverage(position keyspace.Position) coverageSample {
 	neighbors := p.table.FindNeighbors(position, false)
 	sample := p.sampleNeighbors(position, neighbors)
@@ -82,6 +88,11 @@ func (p *Planner) sampleCoverage(position keyspace.Position) coverageSample {
 		other := p.sampleNeighbors(position, p.table.FindNeighbors(position, true))
 		sample.findableShare, sample.savedShare = min(sample.findableShare, other.findableShare), min(sample.savedShare, other.savedShare)
 		sample.lostShare = max(sample.lostShare, other.lostShare)
+	}
+	if len(neighbors.Unroutable) > 0 {
+		// lostShare stays, because no keysweep.Limit names this cause.
+		other := p.sampleNeighbors(position, neighbors.IncludeUnroutable(position))
+		sample.findableShare, sample.savedShare = min(sample.findableShare, other.findableShare), min(sample.savedShare, other.savedShare)
 	}
 	return sample
 }
