@@ -10,6 +10,7 @@
 
 - A peer that hides a record from its provider answers it exactly as one that discarded the record. Counting such peers from the ledger or by their agent version would make `verify` pass where records are lost.
   A query under a second identity would tell. It needs a second host within the same connection cap and dial rate, which was not built.
+  In the library and the plugin the caller owns the host, and a second one would bypass its gater, swarm key and transports, such as a proxy.
 - A dial without a route fails on the node's own host, whether the peer is live or has left. Counting all such peers as live non-holders would understate the coverage, also for every client of the node's own family.
   `network.unroutable_peers` has their number.
 

@@ -20,7 +20,7 @@ at the lowest rank, normally in the same visit. For that TTL every plain renewal
 **Limits.** A peer that is no longer among a key's holders gets no renewal, so its record expires. A node without any ledger checkpoint, as after `keysweep repair`,
 does not know of earlier removes: its renewals by digest delete their keys, and its plain ones do so only after the next remove.
 
-**Cost.** Within a TTL of a remove or of a crash, one comparison for each first transfer to a batch peer, also to a newcomer that has nothing to delete. It was not measured.
+**Cost.** Within a TTL of a remove or of a crash, one comparison for each first transfer to a batch peer, also to a newcomer that has nothing to delete. [PEER-4](peer-4-removed-keys-stay.md) has its size, which grows with the backlog.
 
 **Tests.** `TestResendToABatchPeerDeletesRemovedKeys`, `TestPlainRenewalDeletesRemovedKeysOfAnOldDiskThatPassesAudits` and `TestFailedComparisonIsRepeatedBeforeTheNextRenewal`, each of which fails without the fix,
 and `TestPeerAcceptsNoConnectionBeforeItServesItsProtocols`.

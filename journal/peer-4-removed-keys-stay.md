@@ -18,4 +18,9 @@ The virtual-time simulator's sessions do not offer the comparison, so only tests
 `TestBatchPeersDeleteRemovedKeysWithinAnIntervalDuringABacklog` has the deadline, behind a backlog that a sweep can sustain. It fails without the comparison.
 
 **Still open.** Behind a backlog that takes a peer longer than an interval, the renewal is late, and so is the deletion. By the code, new keys then have the floor's rank too, and the earlier deadline.
-No change was tried. `TestBatchPeersDeleteRemovedKeysWithinAnIntervalUnderOverload` is that case, as an expected failure.
+
+**Failed attempt.** Each slot queued a comparison at the rank of priority keys, ahead of the late renewal. That still left 20 of the test's 100 records. It was not pursued, because of its cost on a link that is already overloaded.
+Against a batch server with 2,000 records, 100 of them of removed keys, a comparison took 13 kB without a backlog, and 45, 140 and 283 kB with 2,000, 20,000 and 200,000 keys that the peer still lacked.
+Sending all 2,000 records takes 64 kB. So behind a long backlog the comparison costs more than the renewal that the link has no time for, and would delay keys to delete records that stock peers keep anyway.
+
+`TestBatchPeersDeleteRemovedKeysWithinAnIntervalUnderOverload` is that case, as an expected failure.
