@@ -15,6 +15,9 @@ After an interval and two graces, the peers held 90 records of the 1,340 removed
 **Fix.** For one record TTL after a remove, the positions that a batch peer acknowledges without a digest or a comparison are *unpruned*. They are checkpointed, and get a comparison of their own
 at the lowest rank, normally in the same visit. For that TTL every plain renewal compares too. The time of the last remove survives a dropped ledger. A lookup peer refuses connections until it serves both protocols.
 
+A further tester (a model) showed that a dropped ledger also hid the ranges without a saved key, which no resend covers. The positions of every dropped entry are now unpruned too
+(`TestDroppedLedgerDeletesRemovedKeysWithoutASavedKey`).
+
 **Rejected.** A comparison at the end of each chunk of a resend: its time would hide the peer's rate, which sizes the chunks. Repeating a failed comparison without a limit: its backoff would delay the peer's records, so it is left to the next renewal.
 
 **Limits.** A peer that is no longer among a key's holders gets no renewal, so its record expires. A node without any ledger checkpoint, as after `keysweep repair`,

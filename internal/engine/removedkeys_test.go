@@ -245,3 +245,13 @@ func TestPlainRenewalDeletesRemovedKeysOfAnOldDiskThatPassesAudits(t *testing.T)
 		requireRenewedHoldersLackKeys(t, e, network, removed, restoredAt)
 	})
 }
+
+func TestDroppedLedgerDeletesRemovedKeysWithoutASavedKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config, network, removed := removeAnnouncedKeys(t, 100)
+		config.Planner.Interval -= time.Second
+		startEngine(t, config)
+		time.Sleep(config.Planner.Interval + 2*config.Planner.Grace)
+		require.Zero(t, network.countRecords(removed))
+	})
+}

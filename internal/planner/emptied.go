@@ -3,6 +3,7 @@ package planner
 import (
 	"github.com/keysweep/keysweep/internal/clock"
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/ledger"
 	"github.com/keysweep/keysweep/internal/scheduler"
 )
 
@@ -16,6 +17,13 @@ func (p *Planner) mayHaveRemovedKeys(sentAfter clock.Wall) bool {
 func (p *Planner) markUnpruned(state *peerState, d *delivery, positions keyspace.Set) {
 	if state.canPrune && (d.NeedsPrune || p.mayHaveRemovedKeys(d.sentAfter)) {
 		state.unpruned = state.unpruned.Union(positions)
+	}
+}
+
+// markDroppedEntry records that e leaves the ledger of state. No resend covers those of its positions that have no saved key.
+func (p *Planner) markDroppedEntry(state *peerState, e ledger.Entry) {
+	if state.canPrune && p.mayHaveRemovedKeys(e.SentAfter) {
+		state.unpruned = state.unpruned.Union(e.Positions)
 	}
 }
 
