@@ -5,7 +5,6 @@
 package engine_test
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/engine"
-	"github.com/keysweep/keysweep/internal/expectfail"
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
@@ -91,10 +89,6 @@ func TestSlowPeersAtAShortIntervalKeepTheFloor(t *testing.T) {
 		time.Sleep(floorPeriod)
 		network.clearRecords()
 		time.Sleep(floorPeriod)
-		var violation error
-		if holderCount := network.countMinHolders(keys...); holderCount < keyspace.FindableCount {
-			violation = fmt.Errorf("a key reached %d peers in interval + grace", holderCount)
-		}
-		expectfail.Check(t, "PLAN-51", violation)
+		require.GreaterOrEqual(t, network.countMinHolders(keys...), keyspace.FindableCount)
 	})
 }
