@@ -26,7 +26,8 @@ Counting each failed check as a departure raised the peak churn of `dropping-pee
 **Cost.** One query and round trip for a transfer on a new connection. Queries for each peer and interval rose from 53.1 to 57.7 in `virtual/churn` with 1,000 peers, and from 125 to 202 in `dropping-peers`, which has a trickle of keys.
 A third of the audits no longer ask for a random key. A crashed peer is sent all of its records.
 
-**Still open.** A resend ends with records of which most are on the peer's disk, so a second crash before its next write can pass the check. Sending the missing record last would show it, and was not built.
+**Still open.** A resend ends with records of which most are on the peer's disk, so a second crash before its next write can pass the check. Sending the missing record last would show it.
+That was not built: its key has the highest deficit, so it would have to leave the deficit index, which orders every repair.
 The loss also stays hidden until the key's slot if the last key of a large chunk was removed, or if visits are scarce and no transfer follows.
 
 **Tests.** `TestRecordsThatPeersLostFromTheirWriteBuffersAreSentAgain`, `TestLaterRecordsDoNotHideALostWriteBuffer`, `TestTransferAfterACrashChecksTheLastRecord` and `TestCrashDuringATransferLosesNoKey`.

@@ -12,6 +12,8 @@
 
 **Cost.** A cancelled dial loses the address that worked last. A sample can hold a session for one dial timeout an address.
 
+With a cap of 8 and five such addresses on 20 of 40 servers, `--wait` took 82 s in one run, and all keys were then findable.
+
 **Limit.** Until such a peer is reached, the coverage does not count it, unless a key report has had it verified.
 
 **Tests.** `TestDialAfterACancelledOneBeginsWithTheNextAddress`, `TestVerificationOfAFailureIsNotCancelled`.
