@@ -98,3 +98,8 @@ On oversubscribed cores P6 also fails because the snapshots are so sparse that c
 
 On busy cores, the capacity had not halved yet in 15 of 40 runs when both servers held the record. It had 300 ms later, in all 15.
 The test now waits for the capacity to fall, and then makes the same comparison. It passed 60 of 60 runs.
+
+## `open/small-network-joins`
+
+This expected failure passed 23 of 39 runs, so about one CI run in five would have seen three passes in a row. Keys are unfindable for minutes after a peer returns, and at most one of the half-hourly snapshots fell into such a time.
+The scenario now has a snapshot every 5 minutes, with the same network and calls. It failed 14 of 14 runs, each in 19 to 22 snapshots.

@@ -5,5 +5,5 @@ network:
   peers: 17
   rtt: {median: 60ms, sigma: 0.5}
   classes: [{share: 0.4, uptime: 2h, downtime: 2h, loses_records: true}]
-oracle: {sample_keys: 300, snapshots_per_interval: 44}
+oracle: {sample_keys: 300, snapshots_per_interval: 264}
 traffic: [{name: archive, keys: 300}]
