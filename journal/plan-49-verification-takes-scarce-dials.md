@@ -1,4 +1,4 @@
-# PLAN-49: verifications delayed deliveries, and findable keys read as not findable (one case is open)
+# PLAN-49: verifications delayed deliveries, and findable keys read as not findable (partly open)
 
 **Found by** an independent tester (a model) of the fix of [PLAN-36](plan-36-flapping-link-blames-peers.md), of which it is a cost.
 
@@ -15,16 +15,16 @@ In the model, with 31% or 60% undialable peers, the first report of 81 to 100% o
 | 60 | 84 | 167 | 100 |
 | 100 | 151 | 404 | 183 |
 
-Over five undialable entries near a new key now start their verification without a report, if 32 sessions and 32 dials a second are allowed and visits are not scarce.
-Its result lasts for a grace. In 12 model runs with 100 to 2,000 peers, 605 of 606 first reports were then "findable", against 36.
+**Failed attempt.** Verifying undialable entries near a new key in advance made 605 of 606 first reports "findable" in 12 model runs, against 36.
+An independent tester (a model) then had 60 of 100 servers unreachable for a node's first 8 s, and a later `--wait` succeeded with 6 to 12 holders: the verification had outlasted the outage. It was reverted.
 
 **Options not built.** Waiting for deliveries without a bound makes `--wait` late by up to 7.5 minutes under steady ingest.
 A `KeyStatus` that waits for the verification breaks its contract, and would stall the plugin's provides.
 
-**Cost.** Up to 8 failed dials and as many probes a grace, also on a node that nobody asks. At a low dial rate under steady ingest, `--wait` can end a minute later.
+**Cost.** At a low dial rate under steady ingest, `--wait` can end a minute later.
 
-**Still open.** For 7.5 minutes after a mass departure, a new key can read as not findable until the retries that its report starts have failed.
-Departed and restarting peers look the same until a retry, so a right first report would need retries without pause. While a client polls, they exceed the retry budget.
+**Still open.** For 7.5 minutes after a mass departure or the first dials of undialable entries, a new key can read as not findable until the retries that its report starts have failed.
+Such peers and those that are back look the same until a retry, so a right first report would need retries without pause. While a client polls, they exceed the retry budget.
 
-**Tests.** `TestVerificationAtALowDialRateWaitsForDeliveries`, `TestSteadyIngestDelaysAVerificationByAtMostAMinute` and `TestFirstReportOfAKeyAmongUndialablePeersIsFindable`.
-`TestVerificationAtALowDialRateTakesFewDials` is an expected failure.
+**Tests.** `TestVerificationAtALowDialRateWaitsForDeliveries`, `TestSteadyIngestDelaysAVerificationByAtMostAMinute` and `TestPeersThatWereUnreachableAtTheStartCountAgainstLaterKeys`.
+`TestVerificationAtALowDialRateTakesFewDials` and `TestFirstReportOfAKeyAmongUndialablePeersIsFindable` are expected failures.

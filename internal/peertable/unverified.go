@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"github.com/keysweep/keysweep/internal/clock"
-	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
 // A failed visit does not tell whether the peer or the node's link was down. Until the failure is verified, the peer counts
 // against the keys that it lacks. It is verified when the samples of its failureSeries fail again while controls, which are
-// simultaneous visits to live peers, answer. That costs dials, so it is done only if the report of a key depends on it,
-// or once a grace for undialable routing entries.
+// simultaneous visits to live peers, answer. That costs dials, so it is done only if the report of a key depends on it.
 
 type verificationState struct {
 	// unverifiedUntil is when the last failure stops counting against keys without a verification.
@@ -181,18 +179,5 @@ func (t *Table) acceptUndialablePeers() {
 		if t.IsLikelyUndialable(p) {
 			p.unverifiedUntil = 0
 		}
-	}
-}
-
-// VerifyUndialablePeers starts a verification if a key at position would not be findable because of peers that are likely undialable.
-func (t *Table) VerifyUndialablePeers(position keyspace.Position) {
-	if t.clock.Now() < t.verifier.undialableUntil || t.isLinkUnstable() {
-		return
-	}
-	peers := slices.DeleteFunc(t.FindNeighbors(position, false).Unverified, func(p *Peer) bool {
-		return !t.IsLikelyUndialable(p) || p.isVisited || p.series != nil
-	})
-	if len(peers) > keyspace.ReplicaCount-keyspace.FindableCount {
-		t.VerifyFailures(peers)
 	}
 }

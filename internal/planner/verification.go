@@ -5,12 +5,8 @@ import (
 	"github.com/keysweep/keysweep/internal/scheduler"
 )
 
-const (
-	// verificationDelaysPerGrace makes a verification wait for deliveries for at most a minute by default.
-	verificationDelaysPerGrace = 120
-	// minAdvanceVerificationLimit is the sessions, and the dials per second, of which the samples of a verification take at most a quarter.
-	minAdvanceVerificationLimit = 32
-)
+// verificationDelaysPerGrace makes a verification wait for deliveries for at most a minute by default.
+const verificationDelaysPerGrace = 120
 
 // verifyFailures starts the verification of peers for a key report, unless it must wait. It reports whether it has.
 func (p *Planner) verifyFailures(peers []*peertable.Peer) bool {
@@ -33,17 +29,4 @@ func (p *Planner) deferVerification() bool {
 		*verifyAt = p.clock.Now().Add(maxDelay)
 	}
 	return p.clock.Now() < *verifyAt
-}
-
-// verifyUndialablePeers follows task. In a network with undialable routing entries, every new key has enough of them nearby
-// to read as not findable. One verification serves all keys for a grace, so it does not wait for a key report if it is cheap.
-func (p *Planner) verifyUndialablePeers(task *Task) {
-	if p.policy.AreVisitsScarce || p.limits.MaxSessions < minAdvanceVerificationLimit || p.limits.DialRate < minAdvanceVerificationLimit {
-		return
-	}
-	if task.hasSentNewKeys || task.hasSentPriorityKeys {
-		p.table.VerifyUndialablePeers(task.queried)
-	} else if !task.state.HasAnswered() && task.state.HasFailed() && p.backlog.Saved().GetTotal() > 0 {
-		p.table.VerifyUndialablePeers(task.state.Position())
-	}
 }

@@ -156,15 +156,28 @@ func TestSteadyIngestDelaysAVerificationByAtMostAMinute(t *testing.T) {
 	require.Greater(t, m.now.Sub(start), 10*time.Second)
 }
 
-func TestFirstReportOfAKeyAmongUndialablePeersIsFindable(t *testing.T) {
-	for _, undialableCount := range []int{60, 120} {
-		for _, keyCount := range []int{1, 50} {
-			m := startModel(t, 200)
-			setBehavior(m.peers[len(m.peers)-undialableCount:], unreachable)
-			m.provideKeys(m.generatePositions(keyCount))
-			m.runFor(time.Minute)
-			require.NoError(t, m.checkFindable(m.keys))
-			require.Len(t, m.listReportedKeys(), keyCount, "undialableCount is %d", undialableCount)
-		}
+func TestPeersThatWereUnreachableAtTheStartCountAgainstLaterKeys(t *testing.T) {
+	m := startModel(t, 100)
+	setBehavior(m.peers[40:], unreachable)
+	m.provideKeys(m.generatePositions(200))
+	m.runFor(8 * time.Second)
+	setBehavior(m.peers, "")
+	m.runFor(3 * time.Second)
+	for _, key := range m.provideKeys(m.generatePositions(5)) {
+		m.waitUntilReported(key)
+		require.NoError(t, m.checkFindable([]modelKey{key}))
 	}
+}
+
+func TestFirstReportOfAKeyAmongUndialablePeersIsFindable(t *testing.T) {
+	m := startModel(t, 200)
+	setBehavior(m.peers[140:], unreachable)
+	m.provideKeys(m.generatePositions(50))
+	m.runFor(time.Minute)
+	require.NoError(t, m.checkFindable(m.keys))
+	var violation error
+	if findableCount := len(m.listReportedKeys()); findableCount < len(m.keys) {
+		violation = fmt.Errorf("the first report of %d of %d findable keys says so", findableCount, len(m.keys))
+	}
+	expectfail.Check(t, "PLAN-49", violation)
 }
