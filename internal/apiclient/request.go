@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -46,6 +47,12 @@ func (e *StatusError) Unwrap() error {
 func IsOutcomeUnknown(err error) bool {
 	status, hasStatus := errors.AsType[*StatusError](err)
 	return IsFailover(err) || hasStatus && status.Code == http.StatusInternalServerError
+}
+
+// IsDialError reports whether the last attempt of the request that failed with err had no connection, and so sent nothing.
+func IsDialError(err error) bool {
+	operation, isNetworkError := errors.AsType[*net.OpError](err)
+	return isNetworkError && operation.Op == "dial"
 }
 
 // sendRequest returns the body of a 200 response, which the caller closes.

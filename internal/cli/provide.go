@@ -118,7 +118,7 @@ func newBatchCommand(command *cobra.Command, sender batchSender) *cobra.Command 
 			}
 			interruptedCount := client.CountInterruptedWrites()
 			err := retryOverloaded(ctx, retryTimeout, progress.reportRetry, func() error { return sender.sendBatch(ctx, client, keys, areRoots) })
-			if err != nil && (apiclient.IsOutcomeUnknown(err) || client.CountInterruptedWrites() > interruptedCount) {
+			if err != nil && (apiclient.IsOutcomeUnknown(err) && !apiclient.IsDialError(err) || client.CountInterruptedWrites() > interruptedCount) {
 				return fmt.Errorf("%w; the node may also have applied this request of %s", err, formatCount(len(keys), "key"))
 			}
 			return err
