@@ -103,3 +103,8 @@ The test now waits for the capacity to fall, and then makes the same comparison.
 
 This expected failure passed 23 of 39 runs, so about one CI run in five would have seen three passes in a row. Keys are unfindable for minutes after a peer returns, and at most one of the half-hourly snapshots fell into such a time.
 The scenario now has a snapshot every 5 minutes, with the same network and calls. It failed 14 of 14 runs, each in 19 to 22 snapshots.
+
+## `TestRolesAccountForExternalFaults`
+
+It failed once at a load average of 28 on 8 cores, with other programs writing to the disk. The simulator lagged by 0.86 graces, so the faults came after the 18 s of the run.
+The test no longer runs beside the package's three other deployments; its scenario and assertions are unchanged. It still depends on real time, and can fail on a machine that is as overloaded.

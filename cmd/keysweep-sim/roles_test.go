@@ -148,8 +148,8 @@ func startDeployment(t *testing.T) deployment {
 	}
 }
 
+// The run lasts 18 s of real time, so the test does not share the machine with the other deployments.
 func TestRolesAccountForExternalFaults(t *testing.T) {
-	t.Parallel()
 	roles := startDeployment(t)
 	result, text := runWithFault(t, func(*os.Process) {
 		roles.killNode()
