@@ -15,7 +15,8 @@ func newBackupCommand() *cobra.Command {
 		Short: "Back up the keys and the identity of a running node",
 		Long: `Write a consistent copy of the node's keys and private key to DIRECTORY, a new
 directory on the node's machine. The copy is a complete data directory: to
-restore it, stop the node and start it with --data-dir DIRECTORY.`,
+restore it, stop the node and start it with --data-dir DIRECTORY. The node is then
+stale, and announces nothing until it has caught up: see "keysweep resume --help".`,
 		Example: "  keysweep backup /var/backups/keysweep/$(date +%F)",
 		Args:    cobra.ExactArgs(1),
 	}, func(command *cobra.Command, client *apiclient.Client, args []string) error {

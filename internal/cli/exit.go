@@ -21,7 +21,8 @@ const exitCodeHelp = `Exit codes:
   0    success
   1    failure
   2    invalid arguments, settings or input
-  3    a key is not saved (status) or fails a check (verify, provide --wait, plan)
+  3    a key is not saved (status) or fails a check (verify, provide --wait, plan),
+       or a dataset does not exist
   4    the node did not respond, or refused keys (backlog, capacity or disk)
   130  interrupted`
 

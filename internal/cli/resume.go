@@ -18,8 +18,9 @@ func newResumeCommand() *cobra.Command {
 Resume makes it announce its saved keys as they are, including any that were
 removed since. Peers cannot withdraw those records, so prefer "keysweep sync".
 
-After a crash of the previous machine, the command waits up to a minute to see
-that the machine has stopped.
+After a crash of the previous machine, the command waits 40 s to see that the
+machine has stopped, or 4 minutes if it had a single outbound connection. Those
+times apply to the default --interval.
 
 With --take-over it also starts a node that reaches too few peers to tell
 whether its disk is the current one.`,

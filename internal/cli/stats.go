@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	statsTimeout = 5 * time.Second
+	// statsTimeout exceeds the 5 s for which a node waits before it answers with an outdated report.
+	statsTimeout = 10 * time.Second
 	watchPeriod  = 2 * time.Second
 	clearScreen  = "\x1b[H\x1b[2J"
 )

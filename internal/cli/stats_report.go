@@ -24,7 +24,8 @@ var limitDescriptions = map[keysweep.Limit]string{
 	keysweep.LimitThroughput:  "limited by the throughput of the CPU, the link or the peers",
 	keysweep.LimitRecordLoss:  "servers expire records before --record-ttl (lower it, and --interval, to the network's TTL)",
 	keysweep.LimitUnverified:  "unverified, too few peers have answered to tell whether its disk is the current one (check the network and --bootstrap)",
-	// Only the Kubo plugin reports this limit.
+	// Only the Kubo plugin reports these limits.
+	"first-sync":   `nothing is announced until the first sync has removed keys (if that lasts, read "Last sync" in "ipfs provide stat")`,
 	"unsaved-keys": `keys that were refused earlier wait for a sync (run "ipfs routing reprovide")`,
 }
 

@@ -73,6 +73,7 @@ var limitBanners = map[keysweep.Limit]string{
 	keysweep.LimitStandby:     "does not hold its bucket's lease",
 	keysweep.LimitStale:       "is stale, and announces nothing",
 	keysweep.LimitUnverified:  "is the current one. Check --bootstrap",
+	"first-sync":              "until its first sync .* read Last sync",
 	"unsaved-keys":            "wait for a sync. Run ipfs routing reprovide",
 	keysweep.LimitRecordLoss:  "Peers drop records .* Set --record-ttl",
 }

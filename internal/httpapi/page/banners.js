@@ -23,6 +23,7 @@ export const LIMITS = {
   stale: { cause: "The node is stale, and announces nothing.", remedy: "See below." },
   unverified: { cause: "The node has not yet learned from its peers whether its disk is the current one.", remedy: "Check --bootstrap and the firewall." },
   standby: { cause: "The node does not hold its bucket's lease.", remedy: "Call the owner, or list all nodes of the bucket in --api." },
+  "first-sync": { cause: "The node announces nothing until its first sync has removed keys.", remedy: "If this lasts, read Last sync in ipfs provide stat." },
   "unsaved-keys": { cause: "Keys that were refused earlier wait for a sync.", remedy: "Run ipfs routing reprovide." },
 };
 
