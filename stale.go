@@ -75,6 +75,8 @@ func (a *Announcer) startGuard(parts engine.Parts, values ownership.ValueNetwork
 	}
 	if a.owner != nil {
 		config.Lease = a.owner.GetLease()
+	} else {
+		config.Lease.FindTerm = a.store.FindTerm
 	}
 	if parts.WitnessIdentity != nil {
 		if config.Registry, err = ownership.NewRegistry(values, parts.WitnessIdentity, listSeeds, a.config.Interval); err != nil {

@@ -36,6 +36,11 @@ func (l Lineage) FindWriter(commit Sequence) uint64 {
 	return 0
 }
 
+// FindTerm is FindWriter for the store's lineage, which is empty unless it has been replicated.
+func (s *Store) FindTerm(commit uint64) uint64 {
+	return s.GetReplication().Lineage.FindWriter(Sequence(commit))
+}
+
 // AppendTerms durably extends the store's lineage. It precedes the first commit of terms, and works on a full disk.
 func (s *Store) AppendTerms(terms ...Term) error {
 	return s.checkpoint.updateReplication(func(next Replication) Replication {

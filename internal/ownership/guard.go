@@ -45,7 +45,7 @@ type Lease struct {
 	SeedVersion Version
 	// Check fails once the lease is lost, and the node then leaves the witness to its successor. It may be nil.
 	Check func() error
-	// FindTerm returns the term that wrote commit, or 0 if that is unknown. It may be nil.
+	// FindTerm returns the term that wrote commit, or 0 if that is unknown. It also applies without a bucket, and may be nil.
 	FindTerm func(commit uint64) uint64
 }
 

@@ -104,11 +104,22 @@ func (g *Guard) judgeLineage(witnesses []Witness) {
 // isInBucket reports whether the node has a Lease on a bucket with every commit of witness.
 func (g *Guard) isInBucket(witness Witness) bool {
 	lease := g.config.Lease
+	hasCommits := witness.History == lease.History && g.hasCommitsOf(witness)
+	return g.hasLease() && (hasCommits || witness.Version <= lease.SeedVersion)
+}
+
+// hasCommitsOf reports whether the keystore had the commit of witness at Start, as far as the terms tell.
+func (g *Guard) hasCommitsOf(witness Witness) bool {
 	// A bucket that was restored from an older copy gives the same numbers to other commits.
 	term := g.findTerm(witness.Commit)
-	isSameTerm := term == witness.Term || term == 0 || witness.Term == 0
-	hasCommits := witness.History == lease.History && witness.Commit <= g.initialCommit && isSameTerm
-	return g.hasLease() && (hasCommits || witness.Version <= lease.SeedVersion)
+	return witness.Commit <= g.initialCommit && (term == witness.Term || term == 0 || witness.Term == 0)
+}
+
+// hasLostOwnCommits reports whether the bucket lacks commits that this disk has published. A keystore
+// that is lost or damaged is restored from the bucket, and the state beside it keeps its later version.
+func (g *Guard) hasLostOwnCommits() bool {
+	isOwnGeneration := g.latest.Version.getGeneration() == g.state.Version.getGeneration()
+	return g.hasLease() && !g.hasRead && isOwnGeneration && !g.isInBucket(g.latest) && !g.hasCommitsOf(g.latest)
 }
 
 // judgeLatest compares the disk with the highest witness of another process.
@@ -118,7 +129,7 @@ func (g *Guard) judgeLatest() error {
 	isTwin := latest.Version == own && g.hasPublished
 	// A renewal repeats the version with the current commit. Once the node runs, that commit may be a copy's.
 	lacksCommits := !g.hasRead && latest.Version == own && latest.Renewal > 0 && latest.Commit > g.initialCommit
-	isAhead := latest.Version > own || lacksCommits || isTwin && latest.Process > g.process
+	isAhead := latest.Version > own || lacksCommits || g.hasLostOwnCommits() || isTwin && latest.Process > g.process
 	isInBucket := g.isInBucket(latest)
 	// Another node of the bucket has been synced or resumed.
 	hasBucketCaughtUp := g.state.StaleHistory != "" && isInBucket && latest.Version > g.state.StaleVersion

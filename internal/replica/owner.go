@@ -80,7 +80,7 @@ func (o *Owner) GetLease() ownership.Lease {
 
 // findTerm requires Attach.
 func (o *Owner) findTerm(commit uint64) uint64 {
-	return o.store.Load().GetReplication().Lineage.FindWriter(keystore.Sequence(commit))
+	return o.store.Load().FindTerm(commit)
 }
 
 // CheckLease returns an error that wraps keystore.ErrNotOwner if another process can have become the owner, or the store has lost data. It does not block.
