@@ -47,6 +47,10 @@ type Lease struct {
 	Check func() error
 	// FindTerm returns the term that wrote commit, or 0 if that is unknown. It also applies without a bucket, and may be nil.
 	FindTerm func(commit uint64) uint64
+	// ClaimIndex is the entry of the bucket's log with which the node took the lease.
+	ClaimIndex uint64
+	// GetLastIndex returns the node's last confirmed entry. It may be nil.
+	GetLastIndex func() uint64
 }
 
 // Config configures a Guard.

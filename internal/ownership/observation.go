@@ -24,6 +24,8 @@ type observation struct {
 	isOwnerSilent bool
 	// verified is the start of the last conclusive read after which the node was not stale.
 	verified readStart
+	// leaseGeneration is the last generation that the process has claimed without an operator.
+	leaseGeneration uint64
 }
 
 // readStart is the time and the synced commit at the start of a read.
@@ -101,25 +103,43 @@ func (g *Guard) judgeLineage(witnesses []Witness) {
 	g.markStale(CauseSuperseded)
 }
 
-// isInBucket reports whether the node has a Lease on a bucket with every commit of witness.
+// isInBucket reports whether the node has a Lease on a bucket with every commit of witness, and the publisher has lost its own.
 func (g *Guard) isInBucket(witness Witness) bool {
 	lease := g.config.Lease
-	hasCommits := witness.History == lease.History && g.hasCommitsOf(witness)
-	return g.hasLease() && (hasCommits || witness.Version <= lease.SeedVersion)
+	// The entries of an earlier owner precede the claim. A publisher with a later one may still run, on another copy of the bucket.
+	precedesClaim := witness.LogIndex == 0 || witness.IsReleased || witness.LogIndex < lease.ClaimIndex
+	isInLog := witness.History == lease.History && precedesClaim && g.hasCommitsOf(witness, g.initialCommit)
+	return g.hasLease() && (isInLog || witness.Version <= lease.SeedVersion)
 }
 
-// hasCommitsOf reports whether the keystore had the commit of witness at Start, as far as the terms tell.
-func (g *Guard) hasCommitsOf(witness Witness) bool {
+// isOnUnchangedCopy reports whether the publisher of witness has taken its generation with the lease of a copy of this
+// node's bucket, and has no commit of its own. In the bucket itself, no claim follows that of a lease which is still held.
+func (g *Guard) isOnUnchangedCopy(witness Witness) bool {
+	lease := g.config.Lease
+	return g.hasLease() && witness.History == lease.History && witness.ClaimIndex > lease.ClaimIndex &&
+		g.hasCommitsOf(witness, uint64(g.config.Disk.GetLastCommit()))
+}
+
+// getClaimIndex returns Witness.ClaimIndex.
+func (g *Guard) getClaimIndex() uint64 {
+	if g.leaseGeneration == 0 || g.leaseGeneration != g.state.Version.getGeneration() {
+		return 0
+	}
+	return g.config.Lease.ClaimIndex
+}
+
+// hasCommitsOf reports whether the keystore has the commit of witness up to lastCommit, as far as the terms tell.
+func (g *Guard) hasCommitsOf(witness Witness, lastCommit uint64) bool {
 	// A bucket that was restored from an older copy gives the same numbers to other commits.
 	term := g.findTerm(witness.Commit)
-	return witness.Commit <= g.initialCommit && (term == witness.Term || term == 0 || witness.Term == 0)
+	return witness.Commit <= lastCommit && (term == witness.Term || term == 0 || witness.Term == 0)
 }
 
 // hasLostOwnCommits reports whether the bucket lacks commits that this disk has published. A keystore
 // that is lost or damaged is restored from the bucket, and the state beside it keeps its later version.
 func (g *Guard) hasLostOwnCommits() bool {
 	isOwnGeneration := g.latest.Version.getGeneration() == g.state.Version.getGeneration()
-	return g.hasLease() && !g.hasRead && isOwnGeneration && !g.isInBucket(g.latest) && !g.hasCommitsOf(g.latest)
+	return g.hasLease() && !g.hasRead && isOwnGeneration && !g.isInBucket(g.latest) && !g.hasCommitsOf(g.latest, g.initialCommit)
 }
 
 // judgeLatest compares the disk with the highest witness of another process.
@@ -137,8 +157,11 @@ func (g *Guard) judgeLatest() error {
 	switch {
 	case g.state.Cause == "" && isAhead && isInBucket, hasBucketCaughtUp:
 		// The ledger is that of the previous owner.
-		return g.claimIdentity()
-	case g.state.Cause == "" && isTwin && !isAhead:
+		if err := g.claimIdentity(); err != nil {
+			return err
+		}
+		g.leaseGeneration = g.state.Version.getGeneration()
+	case g.state.Cause == "" && (isTwin && !isAhead || isAhead && g.isOnUnchangedCopy(latest)):
 		return g.claimWithoutLedger()
 	case isAhead && (hasLaterGeneration || g.hasPublished) || (isAhead || g.state.Cause != "") && g.changeCount > 0:
 		g.hasPendingSync = false

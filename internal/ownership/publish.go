@@ -45,6 +45,9 @@ func (g *Guard) publishWitness(ctx context.Context, isFull, isLast bool) error {
 		if witness = g.prepareWitness(isLast); g.capChangeCount.Load() > 0 {
 			witness.Silence = max(witness.Silence, g.periods.queuedSilence)
 		}
+		if lease := g.config.Lease; lease.GetLastIndex != nil && witness.History == lease.History {
+			witness.LogIndex, witness.ClaimIndex = lease.GetLastIndex(), g.getClaimIndex()
+		}
 		isFull = isFull || witness.Process == g.process && !g.hasOffered
 		g.hasOffered = g.hasOffered || witness.Process == g.process
 		return nil

@@ -34,6 +34,10 @@ type Witness struct {
 	History string `json:"history,omitempty"`
 	// Term is the term of History that wrote Commit, or 0 if that is unknown.
 	Term uint64 `json:"term,omitempty"`
+	// LogIndex is the publisher's last entry in the log of History, or 0 if it does not record that.
+	LogIndex uint64 `json:"log_index,omitempty"`
+	// ClaimIndex is the publisher's Lease.ClaimIndex if that lease, and no operator, gave it its generation. It is 0 otherwise.
+	ClaimIndex uint64 `json:"claim_index,omitempty"`
 	// Lineage is random for each series of versions that began while the network had no witness. Versions
 	// of two series say nothing about which disk is newer. It is 0 if the publisher does not record it.
 	Lineage uint32 `json:"lineage,omitempty"`

@@ -30,6 +30,8 @@ type Owner struct {
 	workers sync.WaitGroup
 	// stopMaintenance ends the work that Attach started. It is nil before.
 	stopMaintenance func()
+	// firstIndex is that of the claim.
+	firstIndex uint64
 	// initialPosition is the position that the disk had at the claim.
 	initialPosition position
 	// unsavedState is the state entries between initialPosition and the claim, which a full disk lacks.
@@ -49,7 +51,7 @@ type Owner struct {
 }
 
 func (r *Replica) startOwner(h history, claim position, sentAt time.Time) *Owner {
-	o := &Owner{replica: r, history: h, lock: make(chan struct{}, 1)}
+	o := &Owner{replica: r, history: h, firstIndex: claim.Index, lock: make(chan struct{}, 1)}
 	o.ctx, o.abort = context.WithCancelCause(context.Background())
 	o.renewedAt.Store(&sentAt)
 	o.tail.Store(&claim)
@@ -75,7 +77,10 @@ func (o *Owner) SetStale(isStale bool) {
 
 // GetLease describes the bucket to the witness.
 func (o *Owner) GetLease() ownership.Lease {
-	return ownership.Lease{History: o.history.ID, SeedVersion: o.history.SeedVersion, Check: o.CheckLease, FindTerm: o.findTerm}
+	return ownership.Lease{
+		History: o.history.ID, SeedVersion: o.history.SeedVersion, Check: o.CheckLease, FindTerm: o.findTerm,
+		ClaimIndex: o.firstIndex, GetLastIndex: func() uint64 { return o.tail.Load().Index },
+	}
 }
 
 // findTerm requires Attach.

@@ -1,0 +1,79 @@
+package ownership
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// bucketNode is a machine with the lease of some copy of one bucket.
+type bucketNode struct {
+	*machine
+	lastIndex atomic.Uint64
+}
+
+// startBucketNode starts an empty disk that has claimed the lease at claimIndex, and has restored commit.
+func startBucketNode(seeder *machine, claimIndex, commit uint64) *bucketNode {
+	node := &bucketNode{machine: newMachine(seeder.t, seeder.peers)}
+	node.lease = Lease{History: "first", SeedVersion: seeder.state.Version, ClaimIndex: claimIndex, GetLastIndex: node.lastIndex.Load}
+	node.lastIndex.Store(claimIndex)
+	node.commit.Store(commit)
+	node.start()
+	return node
+}
+
+// runWithBucketOwner runs test with an owner that has published commit 5 and entry 10.
+func runWithBucketOwner(t *testing.T, name string, test func(t *testing.T, seeder *machine, owner *bucketNode)) {
+	runWithOwner(t, name, func(t *testing.T, seeder *machine) {
+		seeder.Close()
+		owner := startBucketNode(seeder, 1, 0)
+		owner.commit.Store(5)
+		owner.lastIndex.Store(10)
+		time.Sleep(time.Minute)
+		test(t, seeder, owner)
+	})
+}
+
+func TestNodeOnCopyOfBucketDoesNotTakeTheIdentity(t *testing.T) {
+	for name, claimIndex := range map[string]uint64{"copy before the last publication": 10, "copy after it": 11} {
+		runWithBucketOwner(t, name, func(t *testing.T, seeder *machine, owner *bucketNode) {
+			drill := startBucketNode(seeder, claimIndex, 5)
+			owner.lastIndex.Store(15)
+			time.Sleep(time.Minute)
+			require.ErrorIs(t, drill.Check(), ErrStale)
+			require.NoError(t, owner.Check())
+
+			_, err := drill.Resume(t.Context(), true)
+			require.NoError(t, err)
+			time.Sleep(time.Minute)
+			require.NoError(t, drill.Check())
+			owner.requireCause(CauseSuperseded)
+		})
+	}
+	runWithBucketOwner(t, "the bucket of the owner is down", func(t *testing.T, seeder *machine, owner *bucketNode) {
+		owner.crash()
+		drill := startBucketNode(seeder, 10, 5)
+		time.Sleep(time.Minute)
+		require.ErrorIs(t, drill.Check(), ErrStale)
+		require.NoError(t, startBucketNode(seeder, 11, 5).Check())
+	})
+}
+
+func TestCopyOfBucketTakesTheIdentityIfNoCallIsLost(t *testing.T) {
+	runWithBucketOwner(t, "the owner has stopped", func(t *testing.T, seeder *machine, owner *bucketNode) {
+		owner.Close()
+		require.NoError(t, startBucketNode(seeder, 5, 5).Check())
+	})
+	runWithBucketOwner(t, "the copy has commits of its own", func(t *testing.T, seeder *machine, owner *bucketNode) {
+		owner.isOffline.Store(true)
+		successor := startBucketNode(seeder, 11, 5)
+		successor.commit.Store(6)
+		time.Sleep(time.Minute)
+		owner.isOffline.Store(false)
+		time.Sleep(time.Minute)
+		owner.requireCause(CauseSuperseded)
+		require.NoError(t, successor.Check())
+	})
+}
