@@ -10,7 +10,8 @@ The node tests at start that the store honours that condition, and otherwise kee
 **Failed attempts.** An entry under a name of its own, with a small reference in the log, took 14.4 s. But 8a274e8 exits at such a reference, so one large call made a rollback impossible.
 A server-side copy would keep the format, but MinIO 2025-01 ignored `If-None-Match` on a copy and overwrote the object.
 
-**Open** for a partition within the single request of a smaller entry, and for stores that fail the test. Staging those too would triple the round trips of every call, to save 15 s in a rare failover.
+**Open** for a partition within the single request of a smaller entry, and for stores that fail the test. A build that staged every entry raised the median of 300 provides of one key from 5.4 to 6.3 ms to 11.2 to 14.6 ms, in three alternate runs each against MinIO on loopback.
+It also triples the round trips and the billed requests of every call, to save 15 s in a rare failover, and does not help a store that fails the test. It was not kept.
 
 **Cost.** Three requests instead of one for a commit of over about 6,500 keys; the speed of a bulk load was not measured again. An interrupted upload stays until the store expires it.
 
