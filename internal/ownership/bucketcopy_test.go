@@ -77,3 +77,26 @@ func TestCopyOfBucketTakesTheIdentityIfNoCallIsLost(t *testing.T) {
 		require.NoError(t, successor.Check())
 	})
 }
+
+func TestRestartOfOwnerLeavesNodeOnCopyOfBucketStale(t *testing.T) {
+	for name, isDrillEarlier := range map[string]bool{"the drill is stale before the stop": true, "the drill starts during the stop": false} {
+		runWithBucketOwner(t, name, func(t *testing.T, seeder *machine, owner *bucketNode) {
+			if !isDrillEarlier {
+				owner.Close()
+			}
+			drill := startBucketNode(seeder, 5, 5)
+			time.Sleep(time.Minute)
+			if isDrillEarlier {
+				owner.Close()
+				time.Sleep(time.Minute)
+				require.ErrorIs(t, drill.Check(), ErrStale)
+			}
+			owner.lease.ClaimIndex = 12
+			owner.lastIndex.Store(12)
+			owner.start()
+			time.Sleep(time.Minute)
+			require.ErrorIs(t, drill.Check(), ErrStale)
+			require.NoError(t, owner.Check())
+		})
+	}
+}

@@ -106,18 +106,23 @@ func (g *Guard) judgeLineage(witnesses []Witness) {
 // isInBucket reports whether the node has a Lease on a bucket with every commit of witness, and the publisher has lost its own.
 func (g *Guard) isInBucket(witness Witness) bool {
 	lease := g.config.Lease
-	// The entries of an earlier owner precede the claim. A publisher with a later one may still run, on another copy of the bucket.
-	precedesClaim := witness.LogIndex == 0 || witness.IsReleased || witness.LogIndex < lease.ClaimIndex
-	isInLog := witness.History == lease.History && precedesClaim && g.hasCommitsOf(witness, g.initialCommit)
+	hasStopped := witness.IsReleased || !g.isOnOtherCopy(witness)
+	isInLog := witness.History == lease.History && hasStopped && g.hasCommitsOf(witness, g.initialCommit)
 	return g.hasLease() && (isInLog || witness.Version <= lease.SeedVersion)
+}
+
+// isOnOtherCopy reports whether witness has an entry that this node's bucket lacks. Those of its earlier owners precede the claim.
+func (g *Guard) isOnOtherCopy(witness Witness) bool {
+	lease := g.config.Lease
+	return witness.History == lease.History && witness.LogIndex > 0 && witness.LogIndex >= lease.ClaimIndex
 }
 
 // isOnUnchangedCopy reports whether the publisher of witness has taken its generation with the lease of a copy of this
 // node's bucket, and has no commit of its own. In the bucket itself, no claim follows that of a lease which is still held.
 func (g *Guard) isOnUnchangedCopy(witness Witness) bool {
 	lease := g.config.Lease
-	return g.hasLease() && witness.History == lease.History && witness.ClaimIndex > lease.ClaimIndex &&
-		g.hasCommitsOf(witness, uint64(g.config.Disk.GetLastCommit()))
+	isCopyOfOwnEntries := lease.GetLastIndex != nil && lease.ClaimIndex < witness.ClaimIndex && witness.ClaimIndex <= lease.GetLastIndex()
+	return isCopyOfOwnEntries && witness.History == lease.History && g.hasCommitsOf(witness, uint64(g.config.Disk.GetLastCommit()))
 }
 
 // getClaimIndex returns Witness.ClaimIndex.
@@ -152,7 +157,7 @@ func (g *Guard) judgeLatest() error {
 	isAhead := latest.Version > own || lacksCommits || g.hasLostOwnCommits() || isTwin && latest.Process > g.process
 	isInBucket := g.isInBucket(latest)
 	// Another node of the bucket has been synced or resumed.
-	hasBucketCaughtUp := g.state.StaleHistory != "" && isInBucket && latest.Version > g.state.StaleVersion
+	hasBucketCaughtUp := g.state.StaleHistory != "" && isInBucket && !g.isOnOtherCopy(latest) && latest.Version > g.state.StaleVersion
 	hasLaterGeneration := own > 0 && latest.Version.getGeneration() > own.getGeneration()
 	switch {
 	case g.state.Cause == "" && isAhead && isInBucket, hasBucketCaughtUp:
