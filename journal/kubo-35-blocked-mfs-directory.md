@@ -1,16 +1,21 @@
-# KUBO-35: a denylist rule for a directory in MFS failed every sync
+# KUBO-35: a denylist rule for a directory in MFS fails every sync (open)
 
 **Found by** an independent tester (a model) of the plugin.
 
-**Symptom.** Unpinned content stayed announced, and no key of MFS was listed.
+**Symptom.** Unpinned content stays announced, and no key of MFS is listed. The sync reports the error, and removes the blocked keys.
 
 **Cause.** To compute the root of MFS, Kubo adds each cached directory to its DAG service again, which refuses a blocked one.
 
-**Fix.** After that refusal the listing waits 5 s, longer than Kubo delays the publication of a flushed change, and walks the root that Kubo has published to the datastore.
-Letting MFS add the blocked directory was rejected, because it would weaken Kubo's content blocking.
+**Failed attempt, reverted.** After that refusal the listing waited 5 s and walked the root that Kubo had published to the datastore.
+A second independent tester (a model) showed that this lost keys: `ipfs add --to-files` never flushes, so that root lacks such imports, however old. Each sync succeeded and removed 5 of 5 keys of readable files.
+The listing is now incomplete in that state, so it removes only blocked keys.
 
-**Cost.** In that state a sync takes 5 s longer, and omits what was written with `--flush=false` and not flushed since.
+**Rejected from boxo's source, not built.**
+- Walking the cached tree with `ListNames` and `Child`. `Child` fetches a missing block from the network under the directory's lock, and fails for a blocked file. The walk also misses the shards of the blocked directory's ancestors, and content that moves meanwhile.
+- Letting MFS add the blocked directory would weaken Kubo's content blocking.
 
-**Not changed.** While a command fetches a missing child of a cached directory, the listing waits for that directory's lock, as Kubo's own commands do. The published root cannot replace that wait, since it may lack writes that Kubo will keep.
+**Workaround.** `ipfs files rm -r` of the blocked directory succeeds, and so does the next sync.
 
-**Test.** `TestListingIsCompleteBesideABlockedMFSDirectory`.
+**Not changed.** While a command fetches a missing child of a cached directory, the listing waits for that directory's lock, as Kubo's own commands do.
+
+**Tests.** `TestListingBesideABlockedMFSDirectoryOmitsNoImportWithoutAnError` fails with the reverted attempt. `TestListingIsCompleteBesideABlockedMFSDirectory` is the expected failure.

@@ -3,13 +3,10 @@ package kubo
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"slices"
-	"time"
 
-	"github.com/ipfs-shipyard/nopfs"
 	"github.com/ipfs/boxo/blockstore"
 	"github.com/ipfs/boxo/dag/walker"
 	"github.com/ipfs/boxo/datastore/dshelp"
@@ -21,7 +18,6 @@ import (
 	"github.com/ipfs/go-datastore/query"
 	format "github.com/ipfs/go-ipld-format"
 	"github.com/ipfs/kubo/config"
-	"github.com/ipfs/kubo/core/node"
 	"github.com/multiformats/go-multihash"
 	"go.uber.org/fx"
 
@@ -31,9 +27,6 @@ import (
 
 // maxListingPasses bounds how often a listing follows roots that change while blocks are deleted.
 const maxListingPasses = 8
-
-// mfsPublicationDelay exceeds the 3 s within which Kubo publishes a flushed change of MFS.
-const mfsPublicationDelay = 5 * time.Second
 
 // strategyLister lists the keys of Provide.Strategy that no denylist blocks. It replaces Kubo's own listings,
 // which only log an error, and read the datastore in goroutines that nothing waits for.
@@ -84,8 +77,6 @@ type listing struct {
 	// missing has the skipped blocks that may have links, and missingCount counts its additions.
 	missing      []missingBlock
 	missingCount int
-	// hasAwaitedMFSRoot is set once the listing has waited for mfsPublicationDelay.
-	hasAwaitedMFSRoot bool
 }
 
 type missingBlock struct {
@@ -129,14 +120,16 @@ func (l *listing) walkRoots(ctx context.Context, strategy config.ProvideStrategy
 		return
 	}
 	var pins pinSet
-	var mfsRoot cid.Cid
+	var mfsRoot format.Node
 	var err error
 	if strategy&(config.ProvideStrategyPinned|config.ProvideStrategyRoots) != 0 {
 		pins, err = l.Repins.readPins(ctx, l.Datastore)
 		l.recordError("list pins", err)
 	}
 	if strategy&config.ProvideStrategyMFS != 0 {
-		mfsRoot, err = l.readMFSRoot(ctx)
+		// A flush would drop the cached directories, and with them the writes in progress.
+		// The root in the datastore is no fallback: it lacks unflushed writes, such as those of `ipfs add --to-files`.
+		mfsRoot, err = l.MFSRoot.GetDirectory().GetNode()
 		l.recordError("list MFS", err)
 	}
 	l.retryMissingBlocks(ctx)
@@ -152,9 +145,9 @@ func (l *listing) walkRoots(ctx context.Context, strategy config.ProvideStrategy
 		l.emitStoredRoot(ctx, root)
 	}
 	// MFS is last, so that a pinned node in it is read once.
-	if mfsRoot.Defined() {
+	if mfsRoot != nil {
 		// Kubo lists the chunks of MFS files only under +unique.
-		l.walkDAG(ctx, mfsRoot, walkOptions{onlyEntities: onlyEntities || strategy&config.ProvideStrategyUnique == 0, allowMissing: true})
+		l.walkDAG(ctx, mfsRoot.Cid(), walkOptions{onlyEntities: onlyEntities || strategy&config.ProvideStrategyUnique == 0, allowMissing: true})
 	}
 }
 
@@ -164,32 +157,6 @@ func (l *listing) emitStoredRoot(ctx context.Context, root cid.Cid) {
 	if l.recordError("look up block "+root.String(), err); stored {
 		l.emit(root)
 	}
-}
-
-// readMFSRoot returns the current root of MFS. While a denylist blocks a cached directory,
-// Kubo cannot compute it, and the result is the root that Kubo has last published to the datastore.
-func (l *listing) readMFSRoot(ctx context.Context) (cid.Cid, error) {
-	// A flush would drop the cached directories, and with them the writes in progress.
-	root, err := l.MFSRoot.GetDirectory().GetNode()
-	if err == nil {
-		return root.Cid(), nil
-	}
-	if !errors.As(err, new(*nopfs.StatusError)) {
-		return cid.Undef, err
-	}
-	if !l.hasAwaitedMFSRoot {
-		l.hasAwaitedMFSRoot = true
-		select {
-		case <-time.After(mfsPublicationDelay):
-		case <-ctx.Done():
-			return cid.Undef, ctx.Err()
-		}
-	}
-	published, readErr := l.Datastore.Get(ctx, node.FilesRootDatastoreKey)
-	if readErr != nil {
-		return cid.Undef, errors.Join(err, readErr)
-	}
-	return cid.Cast(published)
 }
 
 // retryMissingBlocks walks the skipped blocks that are stored again. A root that links to one may have been visited.

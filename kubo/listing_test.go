@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
-	"testing/synctest"
 
 	"github.com/ipfs-shipyard/nopfs"
 	"github.com/ipfs/boxo/blockservice"
@@ -351,28 +350,39 @@ func (d *blockingDAG) Add(ctx context.Context, added format.Node) error {
 	return d.DAGService.Add(ctx, added)
 }
 
-func TestListingIsCompleteBesideABlockedMFSDirectory(t *testing.T) {
+// listBesideBlockedMFSDirectory lists an MFS with a blocked, cached directory and an import that was never flushed, as after `ipfs add --to-files`.
+func listBesideBlockedMFSDirectory(t *testing.T) (keys, importedKeys []multihash.Multihash, listingErr error) {
 	f := newRepositoryFixture(t, "mfs")
-	directory, dag := f.addDirectory(), &blockingDAG{DAGService: f.dag}
-	synctest.Test(t, func(t *testing.T) {
-		f.t = t
-		var err error
-		f.MFSRoot, err = mfs.NewRoot(t.Context(), dag, unixfs.EmptyDirNode(), func(ctx context.Context, root cid.Cid) error {
-			return f.store.Put(ctx, node.FilesRootDatastoreKey, root.Bytes())
-		}, nil)
-		require.NoError(t, err)
-		require.NoError(t, mfs.PutNode(f.MFSRoot, "/site", directory))
-		_, err = mfs.Lookup(f.MFSRoot, "/site")
-		require.NoError(t, err)
-		// Kubo has yet to publish this root when the listing begins.
-		require.NoError(t, f.MFSRoot.Flush())
-		dag.blocked = directory.Cid()
+	imported, dag := f.addDirectory(), &blockingDAG{DAGService: f.dag}
+	importedKeys = f.expected
+	site := f.addDirectory()
+	var err error
+	f.MFSRoot, err = mfs.NewRoot(t.Context(), dag, unixfs.EmptyDirNode(), nil, nil)
+	require.NoError(t, err)
+	require.NoError(t, mfs.PutNode(f.MFSRoot, "/site", site))
+	_, err = mfs.Lookup(f.MFSRoot, "/site")
+	require.NoError(t, err)
+	published, err := f.MFSRoot.GetDirectory().GetNode()
+	require.NoError(t, err)
+	require.NoError(t, f.store.Put(t.Context(), node.FilesRootDatastoreKey, published.Cid().Bytes()))
+	require.NoError(t, mfs.PutNode(f.MFSRoot, "/import", imported))
+	dag.blocked = site.Cid()
+	keys, listingErr = f.collectKeys(nil)
+	return keys, importedKeys, listingErr
+}
 
-		keys, listingErr := f.collectKeys(nil)
+func TestListingBesideABlockedMFSDirectoryOmitsNoImportWithoutAnError(t *testing.T) {
+	keys, importedKeys, err := listBesideBlockedMFSDirectory(t)
+	if err == nil {
+		require.Subset(t, keys, importedKeys)
+	}
+	require.NotErrorAs(t, err, new(unreadableBlockError), "a sync may skip that error and remove the unlisted keys")
+}
 
-		dag.blocked = cid.Undef
-		require.NoError(t, f.MFSRoot.Close())
-		require.NoError(t, listingErr)
-		require.Subset(t, keys, f.expected)
-	})
+func TestListingIsCompleteBesideABlockedMFSDirectory(t *testing.T) {
+	_, _, err := listBesideBlockedMFSDirectory(t)
+	if err != nil {
+		require.ErrorAs(t, err, new(*nopfs.StatusError))
+	}
+	expectfail.Check(t, "KUBO-35", err)
 }
