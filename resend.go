@@ -51,6 +51,9 @@ func (a *Announcer) resendKeys(ctx context.Context, keys [][]byte) (int, error) 
 	if method == capacity.ResendByRenewal {
 		return len(savedKeys), a.resendAllRecords()
 	}
+	for _, network := range a.overlays {
+		network.engine.ReportResentKeys(savedKeys)
+	}
 	counts, err := a.store.Resend(ctx, keys)
 	if err == nil && method == capacity.ResendWithPriority {
 		a.prioritizeKeys(savedKeys)

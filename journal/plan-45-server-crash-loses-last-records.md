@@ -13,6 +13,7 @@ Further records hid the loss from those audits: in one run of the script a slot'
 A crash always ends the connection, so the first transfer on each connection now begins with a query for the last record, also where visits are scarce. The connection's ID decides, because another component may have dialled.
 
 - Only a record that the peer did not hold before counts as the last. The older copy of a renewal or of a record for new addresses is on its disk, and would pass.
+- The same holds for a key that was resent or saved again, as a second tester showed. The node remembers the last 65,536 or more of those until it restarts, and prefers any other record.
 - The last records of eight chunks are kept, in case keys are removed. P3 forbids a query for a removed key.
 - The ledger covers neither a lane key nor the last position of a failed chunk, so a recent record is audited without it.
 - After a chunk of 256 records the earlier ones are on disk. Renewals of a large, constant set therefore cost no query.
@@ -28,7 +29,8 @@ A third of the audits no longer ask for a random key. A crashed peer is sent all
 
 **Still open.** A resend ends with records of which most are on the peer's disk, so a second crash before its next write can pass the check. Sending the missing record last would show it.
 That was not built: its key has the highest deficit, so it would have to leave the deficit index, which orders every repair.
-The loss also stays hidden until the key's slot if the last key of a large chunk was removed, or if visits are scarce and no transfer follows.
+The loss also stays hidden until the key's slot if the last key of a large chunk was removed, if visits are scarce and no transfer follows,
+or if the only lost keys share a chunk with a later one that was resent or saved again.
 
 **Tests.** `TestRecordsThatPeersLostFromTheirWriteBuffersAreSentAgain`, `TestLaterRecordsDoNotHideALostWriteBuffer`, `TestTransferAfterACrashChecksTheLastRecord` and `TestCrashDuringATransferLosesNoKey`.
 `TestSecondCrashAfterAResendLosesNoKey` is an expected failure.

@@ -43,6 +43,15 @@ func (e *Engine) Prioritize(keys [][]byte) {
 	}
 }
 
+// ReportResentKeys precedes the keystore's Resend of keys, which are saved.
+func (e *Engine) ReportResentKeys(keys [][]byte) {
+	positions := make([]keyspace.Position, len(keys))
+	for index, key := range keys {
+		positions[index] = keyspace.Locate(key)
+	}
+	e.applyEvent(func(p *planner.Planner) { p.ReportResentKeys(positions) })
+}
+
 // ResendAll sends every record again, as overdue renewals. After an error the records are sent too, but a restart may end that.
 func (e *Engine) ResendAll() error {
 	e.applyEvent((*planner.Planner).ResendAll)

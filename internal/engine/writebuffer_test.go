@@ -32,7 +32,7 @@ type bufferedNetwork struct {
 }
 
 // startBufferedNetwork starts an engine whose servers hold keyCount keys, and have passed an audit. No slot comes during a test.
-func startBufferedNetwork(t *testing.T, keyCount int, isConnected bool) (engine.Config, *bufferedNetwork) {
+func startBufferedNetwork(t *testing.T, keyCount int, isConnected bool) (*engine.Engine, engine.Config, *bufferedNetwork) {
 	config, fake := newConfig(t)
 	fake.peers = fake.peers[:keyspace.ReplicaCount]
 	network := &bufferedNetwork{
@@ -44,9 +44,9 @@ func startBufferedNetwork(t *testing.T, keyCount int, isConnected bool) (engine.
 	}
 	config.Network, config.Planner.Interval, config.Planner.RecordTTL = network, 2200*time.Hour, 4800*time.Hour
 	saveKeys(t, config, "key", keyCount)
-	startEngine(t, config)
+	e := startEngine(t, config)
 	time.Sleep(2 * config.Planner.Grace)
-	return config, network
+	return e, config, network
 }
 
 func (n *bufferedNetwork) Open(ctx context.Context, target peer.AddrInfo, admitted func(bool)) (transport.Session, error) {
@@ -129,17 +129,30 @@ func (n *bufferedNetwork) saveAndSendKeys(t *testing.T, config engine.Config, na
 }
 
 func TestTransferAfterACrashChecksTheLastRecord(t *testing.T) {
-	for name, test := range map[string]struct{ isConnected, removesLastKey, changesAddrs bool }{
+	for name, test := range map[string]struct{ isConnected, removesLastKey, changesAddrs, resendsOldKey, restoresOldKey bool }{
 		"new keys":                        {},
 		"connection of another component": {isConnected: true},
 		"last key removed":                {removesLastKey: true},
 		"older record sent again":         {changesAddrs: true},
+		"older key resent":                {resendsOldKey: true},
+		"older key saved again":           {restoresOldKey: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			config, network := startBufferedNetwork(t, 1024, test.isConnected)
+			e, config, network := startBufferedNetwork(t, 1024, test.isConnected)
 			recent := network.saveAndSendKeys(t, config, "recent", 2)
 			if test.removesLastKey {
 				require.NoError(t, config.Store.Delete(t.Context(), network.saveAndSendKeys(t, config, "removed", 1)))
+			}
+			oldKeys := hashValues(t, "key", 1)
+			if test.resendsOldKey {
+				e.ReportResentKeys(oldKeys)
+				_, err := config.Store.Resend(t.Context(), oldKeys)
+				require.NoError(t, err)
+				time.Sleep(config.Planner.Grace / 4)
+			}
+			if test.restoresOldKey {
+				require.NoError(t, config.Store.Delete(t.Context(), oldKeys))
+				network.saveAndSendKeys(t, config, "key", 1)
 			}
 			if test.changesAddrs {
 				network.setAddrs(multiaddr.StringCast("/ip4/127.0.0.1/tcp/2"))
@@ -156,7 +169,7 @@ func TestTransferAfterACrashChecksTheLastRecord(t *testing.T) {
 
 func TestCrashDuringATransferLosesNoKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		config, network := startBufferedNetwork(t, 1024, false)
+		_, config, network := startBufferedNetwork(t, 1024, false)
 		network.mutex.Lock()
 		network.crashingKey = string(hashValues(t, "recent", 1)[0])
 		network.mutex.Unlock()
@@ -166,7 +179,7 @@ func TestCrashDuringATransferLosesNoKey(t *testing.T) {
 
 func TestSecondCrashAfterAResendLosesNoKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		config, network := startBufferedNetwork(t, 1024, false)
+		_, config, network := startBufferedNetwork(t, 1024, false)
 		recent := network.saveAndSendKeys(t, config, "recent", 200)
 		network.crashServers()
 		network.saveAndSendKeys(t, config, "later", 1)

@@ -27,10 +27,12 @@ type LastRecord struct {
 	ledger.Selection
 	// SentAfter is 0 for a record from a checkpoint, which has only Positions.
 	SentAfter clock.Wall
+	// MayBeOnDisk is set if the key was resent or saved again. An audit asks for it only if no other record is left.
+	MayBeOnDisk bool
 }
 
 type lastRecordState struct {
-	// lastRecords holds the records that may be in the peer's write buffer, latest first.
+	// lastRecords holds the records that may be in the peer's write buffer, latest first, and those with MayBeOnDisk last.
 	lastRecords []LastRecord
 	// isLastRecordOld is set if the peer got no record since the last audit that vouched for all records.
 	isLastRecordOld bool
@@ -47,12 +49,18 @@ func (p *Peer) RecordAcknowledgedChunk(recordCount int, last *LastRecord) {
 	if p.isLastRecordOld, p.hasReconnected = false, false; recordCount >= writeBufferSize {
 		p.ClearLastRecords()
 	}
-	if last != nil {
-		p.lastRecords = slices.Insert(p.lastRecords[:min(len(p.lastRecords), maxLastRecords-1)], 0, *last)
+	if last == nil {
+		return
 	}
+	index := 0
+	for last.MayBeOnDisk && index < len(p.lastRecords) && !p.lastRecords[index].MayBeOnDisk {
+		index++
+	}
+	p.lastRecords = slices.Insert(p.lastRecords, index, *last)
+	p.lastRecords = p.lastRecords[:min(len(p.lastRecords), maxLastRecords)]
 }
 
-// ListLastRecords returns the records that may be in the peer's write buffer, latest first. The caller does not modify them.
+// ListLastRecords returns the records that may be in the peer's write buffer, best first. The caller does not modify them.
 func (p *Peer) ListLastRecords() []LastRecord { return p.lastRecords }
 
 // ClearLastRecords reports that no further audit needs the last records.

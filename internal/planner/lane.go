@@ -125,6 +125,7 @@ func (p *Planner) ReportRestoredKeys(keys []backlog.LaneKey) {
 	var admitted []backlog.LaneKey
 	now, urgentRecords := p.clock.Wall(), 0.0
 	for _, key := range keys {
+		p.repeated.add(key.Position)
 		remove, mayHaveRecords := p.removes.FindGroup(key.RemovedBy, p.clock.Now())
 		missedCount, offSlotCount := p.countRestoredHolders(key)
 		if !mayHaveRecords || 2*missedCount > keyspace.ReplicaCount {

@@ -16,22 +16,23 @@ func (p *Planner) SetLastRecord(task *Task, progress scheduler.Progress) {
 		return
 	}
 	var last *peertable.LastRecord
-	if selection, isFound := p.selectLastNewRecord(task.inFlight, *progress.LastRecord); isFound {
+	if selection, isFound := p.selectLastNewRecord(task, *progress.LastRecord); isFound {
 		last = &peertable.LastRecord{Selection: selection, SentAfter: task.inFlight.sentAfter}
+		last.MayBeOnDisk = selection.Positions.Contains(*progress.LastRecord) && p.repeated.contains(*progress.LastRecord)
 	}
 	task.state.RecordAcknowledgedChunk(progress.RecordCount, last)
 }
 
-// selectLastNewRecord returns the last key of d, up to the position last, that its peer did not hold before.
+// selectLastNewRecord returns the last key of the chunk of task, up to the position last, that its peer did not hold before.
 // Within a renewal that is only known to the bucket.
-func (p *Planner) selectLastNewRecord(d *delivery, last keyspace.Position) (selected ledger.Selection, isFound bool) {
-	positions := keyspace.Range{First: last, Last: last}.Set()
+func (p *Planner) selectLastNewRecord(task *Task, last keyspace.Position) (selected ledger.Selection, isFound bool) {
+	d, positions := task.inFlight, keyspace.Range{First: last, Last: last}.Set()
 	switch {
 	case d.content == contentAddrs:
 		return selected, false
 	case d.content == contentLane:
 		return ledger.Selection{Positions: positions, UpTo: d.sequence}, true
-	case d.content == contentDue && d.MayRenew:
+	case d.content == contentDue && task.state.ledger.FindEntry(last).SentAfter > p.getExpiry():
 		greatest := keyspace.Position(0)
 		for _, change := range d.Changes {
 			sent := change.Positions.Intersect(keyspace.Range{Last: last}.Set())
@@ -50,7 +51,7 @@ func (p *Planner) selectLastNewRecord(d *delivery, last keyspace.Position) (sele
 	return selected, false
 }
 
-// listLastRecordTargets returns audits for the last records that state must still hold, latest first.
+// listLastRecordTargets returns audits for the last records that state must still hold, best first.
 func (p *Planner) listLastRecordTargets(state *peerState) (targets []Target) {
 	// A batch peer acknowledges only what is on its disk.
 	if state.canPrune {
