@@ -8,6 +8,6 @@
 
 **Fix.** Before it lowers the cap, the node publishes that it can be silent for 4 minutes. The next heartbeat has the time for the new cap.
 
-**Cost.** A reload that lowers the cap takes two more round trips, and at most 15 s. If the node crashes before its next heartbeat, a successor waits for 4 minutes.
+**Cost.** A reload that lowers the cap takes two more round trips, and at most 2 s, after which the cap falls without the publication. The first limit was 15 s, and an independent tester (a model) found that it delayed the stop of an offline node. If the node crashes before its next heartbeat, a successor waits for 4 minutes.
 
-**Test.** `TestDrillHearsOwnerWhoseCapIsLowered`.
+**Tests.** `TestDrillHearsOwnerWhoseCapIsLowered`, `TestSilentPeersDelayALowerCapOnlyBriefly`.

@@ -26,12 +26,12 @@ func (g *Guard) PublishCatalog(ctx context.Context) {
 }
 
 // LowerConnectionCap calls apply, which lowers the cap, once the witness tells that the heartbeats may wait behind
-// transfers. Under the new cap, that publication could itself come too late for a reader. It waits for at most callTimeout.
+// transfers. Under the new cap, that publication could itself come too late for a reader. It waits for at most releaseTimeout.
 func (g *Guard) LowerConnectionCap(ctx context.Context, apply func()) {
 	g.capChangeCount.Add(1)
 	defer g.capChangeCount.Add(-1)
 	if g.config.Registry != nil && g.Check() == nil {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
 		defer cancel()
 		g.runRound(ctx, false, false)
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// releaseTimeout bounds the last publication, which delays a clean stop.
+	// releaseTimeout bounds the last publication, which delays a clean stop, and the one that delays a lower connection cap.
 	releaseTimeout = 2 * time.Second
 	// callTimeout bounds how long a call waits for a read or a publication. It exceeds the default dial timeout.
 	callTimeout = 15 * time.Second

@@ -54,3 +54,13 @@ func TestDrillHearsOwnerWhoseCapIsLowered(t *testing.T) {
 		requireClaimOnlyAfterCrash(t, owner, drill, 250*time.Second)
 	})
 }
+
+func TestSilentPeersDelayALowerCapOnlyBriefly(t *testing.T) {
+	runWithDHT(t, "each request takes a minute", 5, func(t *testing.T, network *fakeDHT) {
+		owner := network.startOwner(reachAll)
+		network.update(func() { owner.getLatency = func(int) time.Duration { return time.Minute } })
+		startedAt, elapsed := time.Now(), time.Hour
+		owner.LowerConnectionCap(t.Context(), func() { elapsed = time.Since(startedAt) })
+		require.LessOrEqual(t, elapsed, 2*time.Second)
+	})
+}
