@@ -1,10 +1,12 @@
-# PLAN-62: stats said online for over a grace into an outage (not reproduced)
+# PLAN-62: stats say online for over a short grace into an outage (open)
 
-**Found by** an independent checker of recorded histories, in 5 samples at an interval of 66 s, whose grace is 6 s.
+**Found by** an independent checker of recorded histories, in 5 samples at a grace of 6 s. An independent tester (a model) then found a trigger.
 
-**Attempt.** The same checker ran for 130 s with 50 peers, two nodes with caps of 256 and 48, and no fault but cuts that drop all packets.
-Each of the 14 cuts of over a second read as offline after 1.5 to 3.8 s, and none of 44 checks failed. The original run's other faults were left out.
+**Symptom.** All packets were dropped while all 12 peers were in a transfer. At a grace of 10 s, the node read as offline after 23 s, and after 3 s without transfers.
+Cuts without long transfers do not show it: 14 of them read as offline after 1.5 to 3.8 s.
 
-**Cause.** Unknown. The detection takes a few answer timeouts, which grow with the measured latency, so a starved machine can exceed so short a grace.
+**Cause.** From the code: a peer in a transfer is not probed, so the first failure is a timeout on the wire. `--rpc-timeout` does not scale with the interval. A grace of over about 25 s is not affected.
 
-**Fix and test.** None.
+**Fix.** None was tried. A timeout that scales with the grace would also end the transfers of slow peers.
+
+**Test.** The expected failure `TestOutageDuringTransfersIsReportedWithinAShortGrace`.

@@ -1,10 +1,13 @@
 package planner_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/expectfail"
 )
 
 func TestNodeStaysOnlineWhileEveryLivePeerHasATransfer(t *testing.T) {
@@ -44,4 +47,28 @@ func TestCoverageAllowsForNewcomersWhileEveryLivePeerHasATransfer(t *testing.T) 
 
 	require.Zero(t, m.measureFindableShare())
 	require.Less(t, m.getCoverage(), 0.01)
+}
+
+func TestOutageDuringTransfersIsReportedWithinAShortGrace(t *testing.T) {
+	m := newModel(t)
+	m.config.Interval, m.config.Grace = 110*time.Second, 10*time.Second
+	m.addPeers(t, 6)
+	m.start()
+	m.runFor(5 * time.Second)
+	// Each chunk ends as late as one that times out on the wire.
+	m.recordTime = 20 * time.Second
+	m.provideKeys(m.generatePositions(100))
+	m.runFor(2 * time.Second)
+	require.Len(t, m.running, len(m.peers))
+
+	m.isOffline = true
+	m.runFor(m.config.Grace)
+
+	var violation error
+	if m.planner.IsOnline() {
+		violation = errors.New("the node is online after a grace without a link")
+	}
+	m.runFor(m.recordTime)
+	require.False(t, m.planner.IsOnline())
+	expectfail.Check(t, "PLAN-62", violation)
 }
