@@ -15,6 +15,11 @@ Chunks in flight create no entry, and batch peers still delete the removed keys 
 
 **Cost.** Such a node sends every record again, also after `resume --take-over` at a restart without peers. A stale node with a full disk cannot resume until it has space.
 
-**Limit** (from reading the code, not reproduced). A machine that is superseded while it runs renews until it reads the new witness, for up to 10 s. Only audits and slots repair what those renewals delete.
+**Variant.** An independent tester (a model) of the fix let a running machine renew in the 10 s after `resume --take-over`, which deleted 100 keys that the successor had just sent.
+After such a take-over the node now discards its ledger a second time, once the other machine's silence period has passed. The ownership state keeps that duty across a crash. It costs a second resend.
 
-**Test.** `TestEndOfStalenessDiscardsLedgerOnDisk`, `TestLedgerIsDiscardedBeforeStalenessEnds`, `TestFailoverKeepsLedger`, `TestDiscardedLedgerResendsKeysAndDeletesRemovedOnes`.
+**Still open.** Until that second discard, key status can be wrong. A machine that reads the new witness later, as after a partition, or a failover in a bucket before the discard,
+leaves the repair to audits and slots. Refusing key status for the whole period was not tried. The successor cannot observe when the other machine stops, because peers keep only the higher witness.
+
+**Test.** `TestEndOfStalenessDiscardsLedgerOnDisk`, `TestLedgerIsDiscardedBeforeStalenessEnds`, `TestFailoverKeepsLedger`, `TestDiscardedLedgerResendsKeysAndDeletesRemovedOnes`,
+`TestLedgerIsDiscardedAgainAfterTakeOverOfRunningMachine`, and the expected failure `TestTakeOverConfirmsNothingWhileThePreviousOwnerSends`.

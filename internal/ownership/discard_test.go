@@ -1,11 +1,14 @@
 package ownership
 
 import (
+	"errors"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/expectfail"
 )
 
 // countDiscards counts the calls of Config.DiscardLedger, which return err. Each must precede the end of the staleness on disk.
@@ -66,5 +69,43 @@ func TestFailoverKeepsLedger(t *testing.T) {
 		standby.Close()
 		require.Greater(t, standby.state.Version, seeder.state.Version)
 		require.Zero(t, *discardCount)
+	})
+}
+
+func TestLedgerIsDiscardedAgainAfterTakeOverOfRunningMachine(t *testing.T) {
+	for name, hasCrash := range map[string]bool{"without a crash": false, "after a crash": true} {
+		runWithOwner(t, name, func(t *testing.T, owner *machine) {
+			successor := owner.copyDisk(true).start()
+			_, err := successor.Resume(t.Context(), true)
+			require.NoError(t, err)
+			if hasCrash {
+				successor.crash()
+				successor.start()
+			}
+			discardCount := successor.countDiscards(nil)
+			requireDiscardCount := func(expected int) {
+				require.NoError(t, successor.runLocked(t.Context(), func() error { require.Equal(t, expected, *discardCount); return nil }))
+			}
+			time.Sleep(15 * time.Second)
+			owner.requireCause(CauseSuperseded)
+			requireDiscardCount(0)
+			time.Sleep(45 * time.Second)
+			requireDiscardCount(1)
+			time.Sleep(10 * time.Minute)
+			requireDiscardCount(1)
+		})
+	}
+}
+
+func TestTakeOverConfirmsNothingWhileThePreviousOwnerSends(t *testing.T) {
+	runWithOwner(t, "running owner", func(t *testing.T, owner *machine) {
+		successor := owner.copyDisk(true).start()
+		_, err := successor.Resume(t.Context(), true)
+		require.NoError(t, err)
+		var violation error
+		if successor.Check() == nil && owner.Check() == nil {
+			violation = errors.New("the successor reports keys as findable while the previous owner may delete their records")
+		}
+		expectfail.Check(t, "OWNER-41", violation)
 	})
 }

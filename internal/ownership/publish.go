@@ -42,6 +42,7 @@ func (g *Guard) LowerConnectionCap(ctx context.Context, apply func()) {
 func (g *Guard) publishWitness(ctx context.Context, isFull, isLast bool) error {
 	var witness Witness
 	err := g.runLocked(ctx, func() error {
+		g.discardLedgerAfterOverlap()
 		if witness = g.prepareWitness(isLast); g.capChangeCount.Load() > 0 {
 			witness.Silence = max(witness.Silence, g.periods.queuedSilence)
 		}

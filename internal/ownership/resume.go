@@ -58,12 +58,29 @@ func (g *Guard) claimWithoutLedger() error {
 	return g.claimIdentity()
 }
 
+// discardLedgerAfterOverlap discards the ledger once the machine that was taken over has had the time to read
+// the new witness. Until then its renewals may delete records that this node has sent. It requires the lock.
+func (g *Guard) discardLedgerAfterOverlap() {
+	if !g.state.HasOverlap || g.config.DiscardLedger == nil || time.Since(g.changedAt) < max(g.periods.silence, g.latest.Silence) {
+		return
+	}
+	// The next checkpoint retries a failed write, and the next publication saves the state.
+	if err := g.config.DiscardLedger(); err != nil {
+		g.config.Logger.Warn("cannot save the discarded ledger yet", "error", err)
+	}
+	g.state.HasOverlap = false
+}
+
 // claimWhenFree claims the identity once no other process publishes under it. It returns
 // without a claim when isRequired, which is called with the lock held, returns false.
 func (g *Guard) claimWhenFree(ctx context.Context, takeOver bool, isRequired func() bool) (hasClaimed bool, err error) {
 	claim := func() error {
+		mayOverlap := g.state.Cause != "" && !g.isOwnerSilent && g.latest.Version != 0 && !g.latest.IsReleased
 		err := g.claimWithoutLedger()
-		hasClaimed = err == nil
+		if hasClaimed = err == nil; hasClaimed && mayOverlap {
+			g.state.HasOverlap = true
+			_ = g.state.write(g.config.Directory) // Each publication writes the state again.
+		}
 		return err
 	}
 	err = g.runLocked(ctx, func() error {
