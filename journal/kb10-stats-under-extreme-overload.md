@@ -26,7 +26,7 @@ The first version counted a newcomer only if the reply that spanned it was the f
 **Fix.** An acknowledgement ends an outage too. While over half of the live peers are in a transfer, failed canaries confirm one only after two chunk times.
 
 The seed then failed in 4 of 4 runs with a coverage of up to 0.4 and no findable key: the false outages had caused its only queries. Among up to 20 peers the estimate
-assumed that a reply reveals every newcomer in time. It now allows for unseen churn after half a grace without a reply.
+assumed that a reply reveals every newcomer in time. It now allows for unseen churn after half a grace without a reply. The seed then passed 20 of 20 runs.
 
 **Cost.** In that state a real outage is reported up to a minute later, if the transfers do not time out first. A newcomer still waits until a transfer ends.
 
