@@ -29,6 +29,8 @@ type bufferedNetwork struct {
 	// crashingKey, unless empty, makes a server crash after it has first acknowledged that key.
 	crashingKey string
 	hasCrashed  map[peer.ID]bool
+	// isRedialed makes the transfer resume after that crash.
+	isRedialed bool
 }
 
 // startBufferedNetwork starts an engine whose servers hold keyCount keys, and have passed an audit. No slot comes during a test.
@@ -113,9 +115,13 @@ func (s bufferedSession) Announce(_ context.Context, source transport.KeySource)
 		}
 		for _, after = range keys {
 			source.Acknowledge(after, 1)
-			if !s.network.storeRecord(s.id, string(after)) {
+			if s.network.storeRecord(s.id, string(after)) {
+				continue
+			}
+			if !s.network.isRedialed {
 				return errStreamReset
 			}
+			source.(transport.RedialObserver).RecordRedial()
 		}
 	}
 }
@@ -168,13 +174,15 @@ func TestTransferAfterACrashChecksTheLastRecord(t *testing.T) {
 }
 
 func TestCrashDuringATransferLosesNoKey(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		_, config, network := startBufferedNetwork(t, 1024, false)
-		network.mutex.Lock()
-		network.crashingKey = string(hashValues(t, "recent", 1)[0])
-		network.mutex.Unlock()
-		network.saveAndSendKeys(t, config, "recent", 100)
-	})
+	for _, isRedialed := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			_, config, network := startBufferedNetwork(t, 1024, false)
+			network.mutex.Lock()
+			network.crashingKey, network.isRedialed = string(hashValues(t, "recent", 1)[0]), isRedialed
+			network.mutex.Unlock()
+			network.saveAndSendKeys(t, config, "recent", 100)
+		})
+	}
 }
 
 func TestSecondCrashAfterAResendLosesNoKey(t *testing.T) {

@@ -77,9 +77,12 @@ func (p *Peer) MarkLastRecordOld() { p.isLastRecordOld = true }
 // IsLastRecordOld reports whether the last record is missing after any loss of all records since the call of MarkLastRecordOld.
 func (p *Peer) IsLastRecordOld() bool { return p.isLastRecordOld }
 
-// NeedsLastRecordCheck reports whether a further record could hide a crash of the peer. That is moot if it hides its records, or has a known loss.
-func (p *Peer) NeedsLastRecordCheck() bool {
-	return p.hasReconnected && !p.isLossUnrepaired && (p.hasShownRecord || p.absentCount == 0)
+// NeedsLastRecordCheck reports whether a further record could hide a crash of the peer.
+func (p *Peer) NeedsLastRecordCheck() bool { return p.hasReconnected && p.MayCheckLastRecord() }
+
+// MayCheckLastRecord reports whether a missing record would show a crash. It does not if the peer hides its records, or has a known loss.
+func (p *Peer) MayCheckLastRecord() bool {
+	return !p.isLossUnrepaired && (p.hasShownRecord || p.absentCount == 0)
 }
 
 // IsLastRecordAuditDue reports whether the next audit of p should ask for its last record.

@@ -105,7 +105,21 @@ func (p *Planner) PlanLastRecordCheck(task *Task) []Target {
 	return targets
 }
 
-// FinishLastRecordCheck reports the audit of PlanLastRecordCheck. isMissing is valid for ResultComplete, and any other result ends the visit.
+// PlanRedialCheck precedes SetLastRecord. If the chunk of task was resumed on a new connection, it is PlanLastRecordCheck for the records before that.
+func (p *Planner) PlanRedialCheck(task *Task, progress scheduler.Progress) (targets []Target) {
+	if !progress.HasRedialed || progress.CanPrune || task.isCancelled || !task.state.MayCheckLastRecord() {
+		return nil
+	}
+	if progress.RedialedAfter != nil {
+		if selection, isFound := p.selectLastNewRecord(task, *progress.RedialedAfter); isFound {
+			from, _ := selection.Positions.FindNext(0)
+			targets = []Target{{Selection: selection, From: from, Audit: true}}
+		}
+	}
+	return append(targets, p.listLastRecordTargets(task.state)...)
+}
+
+// FinishLastRecordCheck reports the audit of PlanLastRecordCheck or PlanRedialCheck. isMissing is valid for ResultComplete, and any other result ends the visit.
 // A record that is present says little about older ones, so it does not count as a passed audit.
 func (p *Planner) FinishLastRecordCheck(task *Task, isMissing bool, result Result) {
 	state := task.state

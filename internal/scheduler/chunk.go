@@ -35,6 +35,9 @@ type Progress struct {
 	RecordCount int
 	// LastRecord is the position of the last acknowledged record, or nil.
 	LastRecord *keyspace.Position
+	// HasRedialed is set if the chunk was resumed on a new connection. RedialedAfter is LastRecord at the last such time.
+	HasRedialed   bool
+	RedialedAfter *keyspace.Position
 	// IsReconciled is set if they were renewed by digest, at which the peer deletes removed keys.
 	IsReconciled bool
 	// CanPrune is set for a batch peer, and IsPruned if it was asked to delete removed keys after a plain transfer.

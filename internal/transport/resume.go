@@ -2,6 +2,11 @@ package transport
 
 import "fmt"
 
+// RedialObserver is a KeySource that is told when its transfer resumes on a new connection. The peer may have restarted meanwhile.
+type RedialObserver interface {
+	RecordRedial()
+}
+
 // ResumableSource is a KeySource for a transfer that may span several connections.
 // It reports a read error as ErrLocal.
 type ResumableSource struct {

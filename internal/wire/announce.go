@@ -65,7 +65,12 @@ func (s *session) runTransfer(ctx context.Context, keys transport.KeySource, sen
 		return errNoAddress
 	}
 	source := transport.NewResumableSource(keys, func() { s.mayRedial = true })
+	connectionCount := 0
 	return s.runCall(ctx, "transfer to", func() error {
+		connectionCount++
+		if observer, isObserver := keys.(transport.RedialObserver); isObserver && connectionCount > 1 {
+			observer.RecordRedial()
+		}
 		source.Resume()
 		if err := send(template, source); !batch.IsQuotaRefusal(err) || s.network.config.SavedKeys == nil {
 			return err
