@@ -9,7 +9,8 @@
 
 **Fix.** Every field of a line is parsed. A `#` starts a comment only outside quotes, and either directly after the key or as a word of its own that no number follows.
 The comment ends at the next column. Another CID in it is counted in the note on ignored lines, and one that is joined to its text is a missing line break.
-The same check now covers the fragment and the query of a URL. Dropping comments altogether was rejected, because `CID # replaces CID2` worked in 8a274e8.
+A second tester (a model) showed that a CID directly after `#` or other punctuation, as in `CID,#CID2` or `CID # Checked.CID2`, was missing from that note; it is now counted.
+The check for joined text also covers the fragment and the query of a URL. Dropping comments altogether was rejected, because `CID # replaces CID2` worked in 8a274e8.
 
 **Cost.** An ambiguous line with two CIDs, such as `CID photo #replaces CID2`, is refused. The one-line JSON of several pins is refused whatever their names;
 the text output and that of `--stream --enc=json` are read.

@@ -107,6 +107,10 @@ func findKey(line string) (found multihash.Multihash, hasCommentedKey bool, err 
 		if joined := findJoinedKey(field); joined != nil && !bytes.Equal(joined, found) {
 			return nil, false, fmt.Errorf("%w: %.120q has a CID directly after other text; a line break may be missing", keysweep.ErrInvalidKey, field)
 		}
+		if !hasCommentedKey && strings.Contains(line, "#") {
+			trailing := findTrailingKey(field, unicode.IsPunct)
+			hasCommentedKey = trailing != nil && !bytes.Equal(trailing, found)
+		}
 	}
 	if found == nil {
 		return nil, false, fmt.Errorf("%w: %.120q is not a CID or a base58 multihash, and contains none", errNoKey, line)
@@ -133,10 +137,13 @@ func isPinLine(words []string) bool {
 }
 
 // findJoinedKey returns the key that ends field directly after a letter or a digit, as where two lists were concatenated, or nil.
-func findJoinedKey(field string) multihash.Multihash {
+func findJoinedKey(field string) multihash.Multihash { return findTrailingKey(field, isAlphanumeric) }
+
+// findTrailingKey returns the key that ends field directly after a character for which matchesPrevious is true, or nil.
+func findTrailingKey(field string, matchesPrevious func(rune) bool) multihash.Multihash {
 	for start := max(len(field)-maxJoinedLength, 1); start <= len(field)-cidV0Length; start++ {
 		previous, _ := utf8.DecodeLastRuneInString(field[:start])
-		if text := strings.TrimPrefix(field[start:], "ipfs://"); isAlphanumeric(previous) && startsLikeCID(text) {
+		if text := strings.TrimPrefix(field[start:], "ipfs://"); matchesPrevious(previous) && startsLikeCID(text) {
 			if parsed, err := cid.Decode(text); err == nil {
 				return parsed.Hash()
 			}
