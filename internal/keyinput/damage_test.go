@@ -262,3 +262,11 @@ func TestListCutBetweenLinesIsRefused(t *testing.T) {
 	}
 	expectfail.Check(t, "KB2", violation)
 }
+
+func TestKeyJoinedToACommentIsNotIgnored(t *testing.T) {
+	var violation error
+	if keys, err := CollectKeys(ReadLines(strings.NewReader(expandKeys("$0\n# end of export$1\n$2\n")))); err == nil && len(keys) < 3 {
+		violation = fmt.Errorf("%d of 3 keys pass as the complete list", len(keys))
+	}
+	expectfail.Check(t, "INPUT-13", violation)
+}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/expectfail"
 )
 
 // bucketNode is a machine with the lease of some copy of one bucket.
@@ -99,4 +101,15 @@ func TestRestartOfOwnerLeavesNodeOnCopyOfBucketStale(t *testing.T) {
 			require.NoError(t, owner.Check())
 		})
 	}
+}
+
+func TestDrillWithACommitLeavesTheIdentityToTheRunningOwner(t *testing.T) {
+	runWithBucketOwner(t, "copy after the last publication", func(t *testing.T, seeder *machine, owner *bucketNode) {
+		drill := startBucketNode(seeder, 11, 5)
+		require.NoError(t, drill.Check())
+		drill.commit.Store(6)
+		owner.lastIndex.Store(15)
+		time.Sleep(time.Minute)
+		expectfail.Check(t, "OWNER-35", owner.Check())
+	})
 }
