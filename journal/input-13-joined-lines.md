@@ -12,3 +12,4 @@ The first version tried two lengths, and refused a row's own CID after `%2F`; an
 **Cost.** A file name such as `copyQm...` in another column is refused. A CID that is joined to a comment, or follows punctuation, stays undetected, because it reads as part of a comment or a file name.
 
 **Test.** `TestDamagedListGivesItsKeysOrAnError`.
+`TestKeyJoinedToACommentIsNotIgnored` is the expected failure for a comment.

@@ -19,3 +19,5 @@
 **Cost.** The coverage is too low for clients of the node's own IP family, and for a grace after such a peer has left.
 
 **Tests.** `TestCoverageCountsPeersOfAMissingIPFamily`, and the expected failures `TestVerifyCountsPeerThatHidesRecordFromItsProvider` and `TestKeepingUpCountsPeersOfAMissingIPFamily`.
+
+**Also open.** An independent tester (a model) had a third of 40 peers hide records from their provider. The coverage was near 0 while every key was findable. That case has no test.

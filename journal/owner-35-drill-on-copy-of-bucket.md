@@ -21,3 +21,4 @@ A drill that starts while the owner is stopped takes the identity, and the owner
 **Cost.** About 40 bytes in the witness. A node on a bucket that was restored from an older copy is stale even if only heartbeats are missing, unless the last owner stopped cleanly. An owner that takes the identity back sends its records again.
 
 **Tests.** `TestNodeOnCopyOfBucketDoesNotTakeTheIdentity`, `TestCopyOfBucketTakesTheIdentityIfNoCallIsLost`, `TestRestartOfOwnerLeavesNodeOnCopyOfBucketStale`.
+`TestDrillWithACommitLeavesTheIdentityToTheRunningOwner` is the expected failure of the first limit.

@@ -14,3 +14,4 @@ closing that window would mean that no sync before the first read counts.
 **Cost.** After a longer outage the node stays stale until the next `sync` or `resume`.
 
 **Test.** `TestOfflineSyncDoesNotCoverLaterCallsOfTheOwner`.
+`TestOfflineSyncDoesNotCoverCallsBeforeAnEarlyReconnection` is the expected failure of the limit.

@@ -16,3 +16,4 @@ the key is not findable. Status, coverage and `verify` share that threshold, and
 **Cost.** About 200 bytes for each peer that has answered (calculated), and no record or dial. After a departure of over three quarters of the peers, keys read as not findable for as long as replies name those.
 
 **Tests.** `TestPartitionedNodeReportsNoKeyAsFindable`, `TestLookupThatReachesFewOfTheNamedPeersFindsNoKey`; for the other direction `TestKeysAreFindableInSmallAndPartlyUndialableNetworks`.
+`TestKeysAreNotFindableInAPartitionFromHalfOfThePeers` is the expected failure of the limit.

@@ -47,3 +47,6 @@ An independent tester got the same wrong answer from a rolling restart of 24 of 
 After servers restarted in groups, another tester's `--wait` succeeded with 7 to 12 holders: their failures had been verified, and they were back.
 In the first 7.5 minutes a verification now lasts for as long as the peer has been down, at least 4 s, or until another failed peer answers, and it does not lengthen the backoff (`TestVerifiedFailuresCountAgainForLaterKeys`).
 That costs about seven retries of each such peer while a client polls. A peer that returns within that time is still missed.
+
+**Still open.** An independent tester (a model) ran one `--wait` while 60 of 100 servers were unreachable. Its verification outlasted the outage, and later calls succeeded with under 15 holders.
+`TestWaitDuringAPartialOutageMakesNoLaterKeyFindable` is the expected failure.
