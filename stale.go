@@ -76,7 +76,7 @@ func (a *Announcer) startGuard(parts engine.Parts, values ownership.ValueNetwork
 	if a.owner != nil {
 		config.Lease = a.owner.GetLease()
 	} else {
-		config.Lease.FindTerm = a.store.FindTerm
+		config.Lease = ownership.Lease{FindTerm: a.store.FindTerm, CountRepairCommits: a.store.CountRepairCommits}
 	}
 	if parts.WitnessIdentity != nil {
 		if config.Registry, err = ownership.NewRegistry(values, parts.WitnessIdentity, listSeeds, a.config.Interval); err != nil {

@@ -62,6 +62,11 @@ func (r Replication) SkipRepairCommits(last Sequence) Sequence {
 	return last
 }
 
+// CountRepairCommits returns how many commits SkipRepairCommits skips for the store's Replication.
+func (s *Store) CountRepairCommits(last uint64) uint64 {
+	return last - uint64(s.GetReplication().SkipRepairCommits(Sequence(last)))
+}
+
 // finishRepair returns r after a Repair that has ended at the commit last, or was killed there. It records
 // the commits since RepairStart as those of Repair, unless a call has made one since the store was detached.
 func (r Replication) finishRepair(last Sequence) Replication {

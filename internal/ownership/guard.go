@@ -47,6 +47,8 @@ type Lease struct {
 	Check func() error
 	// FindTerm returns the term that wrote commit, or 0 if that is unknown. It also applies without a bucket, and may be nil.
 	FindTerm func(commit uint64) uint64
+	// CountRepairCommits returns how many commits a repair has made at the end of a keystore that has left its bucket and ends at commit. It may be nil.
+	CountRepairCommits func(commit uint64) uint64
 	// ClaimIndex is the entry of the bucket's log with which the node took the lease.
 	ClaimIndex uint64
 	// GetLastIndex returns the node's last confirmed entry. It may be nil.

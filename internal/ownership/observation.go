@@ -136,8 +136,9 @@ func (g *Guard) getClaimIndex() uint64 {
 // hasCommitsOf reports whether the keystore has the commit of witness up to lastCommit, as far as the terms tell.
 func (g *Guard) hasCommitsOf(witness Witness, lastCommit uint64) bool {
 	// A bucket that was restored from an older copy gives the same numbers to other commits.
-	term := g.findTerm(witness.Commit)
-	return witness.Commit <= lastCommit && (term == witness.Term || term == 0 || witness.Term == 0)
+	commit := witness.getLastCallCommit()
+	term := g.findTerm(commit)
+	return commit <= lastCommit && (term == witness.Term || term == 0 || witness.Term == 0)
 }
 
 // hasLostOwnCommits reports whether the bucket lacks commits that this disk has published. A keystore

@@ -81,17 +81,26 @@ func (g *Guard) prepareWitness(isLast bool) Witness {
 	mayBeCopy := !g.hasPublished && !isOwnerSilent && g.state.Version.getGeneration() == g.latest.Version.getGeneration()
 	if (!mayBeCopy || g.hasLease()) && g.saveNextVersion() {
 		g.highest = Witness{
-			Version: g.state.Version, Commit: g.state.Commit, Process: g.process, Lineage: g.state.Lineages[len(g.state.Lineages)-1],
-			IsReleased: isLast, HasCatalog: g.usesCatalog, History: g.config.Lease.History, Term: g.findTerm(g.state.Commit),
+			Version: g.state.Version, Process: g.process, Lineage: g.state.Lineages[len(g.state.Lineages)-1],
+			IsReleased: isLast, HasCatalog: g.usesCatalog, History: g.config.Lease.History,
 		}
+		g.setWitnessCommit(g.state.Commit)
 		return g.highest
 	}
 	// A renewal needs no write and makes no running node stale, but shows a restore drill that the node runs.
 	g.highest.Renewal, g.highest.Renewer = g.highest.Renewal+1, g.process
 	g.highest.IsReleased, g.highest.HasCatalog = isLast && !mayBeCopy, g.highest.HasCatalog || g.usesCatalog
-	g.highest.Commit = g.config.Disk.GetSyncedCommit()
-	g.highest.Term = g.findTerm(g.highest.Commit)
+	g.setWitnessCommit(g.config.Disk.GetSyncedCommit())
 	return g.highest
+}
+
+// setWitnessCommit makes g.highest describe commit.
+func (g *Guard) setWitnessCommit(commit uint64) {
+	g.highest.Commit, g.highest.RepairCommitCount = commit, 0
+	if countRepairCommits := g.config.Lease.CountRepairCommits; countRepairCommits != nil {
+		g.highest.RepairCommitCount = countRepairCommits(commit)
+	}
+	g.highest.Term = g.findTerm(g.highest.getLastCallCommit())
 }
 
 // saveNextVersion reports whether it has synced the next version to the disk.

@@ -32,7 +32,9 @@ type Witness struct {
 	HasCatalog bool `json:"catalog,omitempty"`
 	// History is that of the publisher's Lease, if it has one.
 	History string `json:"history,omitempty"`
-	// Term is the term of History that wrote Commit, or 0 if that is unknown.
+	// RepairCommitCount is how many of the commits up to Commit a repair has made, and no call.
+	RepairCommitCount uint64 `json:"repair_commits,omitempty"`
+	// Term is the term of History that wrote the last commit before those, or 0 if that is unknown.
 	Term uint64 `json:"term,omitempty"`
 	// LogIndex is the publisher's last entry in the log of History, or 0 if it does not record that.
 	LogIndex uint64 `json:"log_index,omitempty"`
@@ -49,6 +51,9 @@ type Witness struct {
 	Renewal uint32 `json:"renewal,omitempty"`
 	Renewer uint32 `json:"renewer,omitempty"`
 }
+
+// getLastCallCommit returns Commit without the commits of a repair, which a bucket need not have.
+func (w Witness) getLastCallCommit() uint64 { return w.Commit - min(w.RepairCommitCount, w.Commit) }
 
 // compareWitnesses orders witnesses as the peers order their records.
 func compareWitnesses(a, b Witness) int {
