@@ -17,8 +17,9 @@ A witness from another copy now ends no staleness, and only a claim among a node
 
 **Limit.** On such a new copy, a drill that makes a commit before the owner's next heartbeat keeps the identity, because its calls would otherwise be lost.
 A drill that starts while the owner is stopped takes the identity, and the owner can then need `keysweep resume`.
+Another independent tester (a model) showed that a stale drill also takes it by a restart, once its heartbeats have overtaken the owner's log: after a downtime of the owner of 25 s, but not of 10 s. No fix was tried.
 
 **Cost.** About 40 bytes in the witness. A node on a bucket that was restored from an older copy is stale even if only heartbeats are missing, unless the last owner stopped cleanly. An owner that takes the identity back sends its records again.
 
 **Tests.** `TestNodeOnCopyOfBucketDoesNotTakeTheIdentity`, `TestCopyOfBucketTakesTheIdentityIfNoCallIsLost`, `TestRestartOfOwnerLeavesNodeOnCopyOfBucketStale`.
-`TestDrillWithACommitLeavesTheIdentityToTheRunningOwner` is the expected failure of the first limit.
+`TestDrillWithACommitLeavesTheIdentityToTheRunningOwner` and `TestRestartOfStaleDrillLeavesTheIdentityToTheRunningOwner` are the expected failures of the first and the last limit.

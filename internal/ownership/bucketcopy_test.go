@@ -113,3 +113,24 @@ func TestDrillWithACommitLeavesTheIdentityToTheRunningOwner(t *testing.T) {
 		expectfail.Check(t, "OWNER-35", owner.Check())
 	})
 }
+
+func TestRestartOfStaleDrillLeavesTheIdentityToTheRunningOwner(t *testing.T) {
+	runWithBucketOwner(t, "the log of the drill has overtaken that of the owner", func(t *testing.T, seeder *machine, owner *bucketNode) {
+		drill := startBucketNode(seeder, 5, 5)
+		time.Sleep(time.Minute)
+		require.ErrorIs(t, drill.Check(), ErrStale)
+		owner.crash()
+		owner.lease.ClaimIndex = 12
+		owner.lastIndex.Store(12)
+		owner.start()
+		time.Sleep(time.Minute)
+		require.NoError(t, owner.Check())
+
+		drill.Close()
+		drill.lease.ClaimIndex = 30
+		drill.lastIndex.Store(30)
+		drill.start()
+		time.Sleep(time.Minute)
+		expectfail.Check(t, "OWNER-35", owner.Check())
+	})
+}
