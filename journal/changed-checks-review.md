@@ -65,3 +65,16 @@ The fifteen contradictions between the documents of commit 8a274e8 were looked u
 | `TestCARFileIsReadBySeeking` | As strict | Both formats keep the bound of 102 reads |
 | The capacity in `directoryFixture` | As strict | It exempts only `SavedOnly`, which adds no key |
 | The fixtures of ownership, `apitest` and `sim/node`; `BenchmarkCompaction` | As strict | The defaults and the assertions are unchanged |
+
+## Changes after commit b14a30d
+
+A model that wrote none of them read each.
+
+| Change | Verdict |
+|---|---|
+| `TestRolesAccountForExternalFaults` no longer runs in parallel | The same assertions, under less contention, which is arguably a change of its timing |
+| KB12's expected failure uses the planner's model | The same limits, but narrower: it omits the engine and the simulator |
+| `TestCoverageCountsPeersOfAMissingIPFamily` | Stricter at the boundary. Slightly weaker in that the node, not the servers, gives the holder count |
+| `open/small-network-joins` has six times the snapshots | Stricter |
+| Seed 10589 must pass | Stricter. It ends as `overload` |
+| `TestReleaseRunbooks`, `TestRestoredKeystoreIsStaleIfItLacksCommitsOfItsOwnWitness` | Stricter |

@@ -32,6 +32,7 @@ A third of the audits no longer ask for a random key. A crashed peer is sent all
 That was not built: its key has the highest deficit, so it would have to leave the deficit index, which orders every repair.
 The loss also stays hidden until the key's slot if the last key of a large chunk was removed, if visits are scarce and no transfer follows,
 or if the only lost keys share a chunk with a later one that was resent or saved again.
+Preferring any other record has a price, which a third tester (a model) showed in 2 of 3 runs: a key that was saved again, but had reached no disk, is not checked, although it was before that rule. The rule stays, because a resend of an announced key is the commoner case. A query for both records was not built.
 
 **Tests.** `TestRecordsThatPeersLostFromTheirWriteBuffersAreSentAgain`, `TestLaterRecordsDoNotHideALostWriteBuffer`, `TestTransferAfterACrashChecksTheLastRecord` and `TestCrashDuringATransferLosesNoKey`.
-`TestSecondCrashAfterAResendLosesNoKey` is an expected failure.
+`TestSecondCrashAfterAResendLosesNoKey` and `TestCrashLosesNoKeyThatWasRemovedBeforeItWasSent` are expected failures.

@@ -202,3 +202,30 @@ func TestSecondCrashAfterAResendLosesNoKey(t *testing.T) {
 		expectfail.Check(t, "PLAN-45", violation)
 	})
 }
+
+func TestCrashLosesNoKeyThatWasRemovedBeforeItWasSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, config, network := startBufferedNetwork(t, 1024, false)
+		// The servers write the keys "flushed" to disk, but never the key "restored".
+		require.NoError(t, config.Store.Delete(t.Context(), saveKeys(t, config, "restored", 1)))
+		time.Sleep(config.Planner.Grace / 4)
+		network.saveAndSendKeys(t, config, "flushed", 2)
+		network.mutex.Lock()
+		for id, keys := range network.buffered {
+			maps.Copy(network.onDisk[id], keys)
+			delete(network.onDisk[id], string(hashValues(t, "restored", 1)[0]))
+			clear(keys)
+		}
+		network.mutex.Unlock()
+		restored := network.saveAndSendKeys(t, config, "restored", 1)
+
+		network.crashServers()
+		require.Zero(t, network.countMinHolders(restored...))
+		network.saveAndSendKeys(t, config, "later", 1)
+		var violation error
+		if holderCount := network.countMinHolders(restored...); holderCount < keyspace.FindableCount {
+			violation = fmt.Errorf("the key has %d holders after the crash", holderCount)
+		}
+		expectfail.Check(t, "PLAN-45", violation)
+	})
+}
