@@ -13,9 +13,9 @@ import (
 func TestCountAddedAfterStaysAnUpperBoundAfterARestart(t *testing.T) {
 	const commitCount = 1000
 	before, after := backlog.New(), backlog.New()
-	var updates []backlog.BucketUpdate
+	var updates []backlog.Prefix16Update
 	for sequence := ledger.Sequence(1); sequence <= commitCount; sequence++ {
-		updates = append(updates, backlog.BucketUpdate{Bucket: keyspace.Bucket(sequence), Count: 1, Latest: sequence})
+		updates = append(updates, backlog.Prefix16Update{Prefix16: keyspace.Prefix16(sequence), Count: 1, Latest: sequence})
 		before.Update(sequence, updates[len(updates)-1:], 1)
 		if sequence == commitCount/2 {
 			before.Release(keyspace.Prefix{}, commitCount, 1)

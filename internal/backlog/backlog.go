@@ -20,11 +20,11 @@ type Backlog struct {
 	addedCount int64
 	arrivals   arrivalLog
 	saved      KeyIndex
-	// The counts of released and held are estimates, but a bucket with a held key is always in held.
+	// The counts of released and held are estimates, but a 16-bit prefix with a held key is always in held.
 	released, held KeyIndex
 	// nextEstablished and established are copies of released from the last two calls of Establish.
 	nextEstablished, established KeyIndex
-	// segments is sorted, and the first one starts at bucket 0.
+	// segments is sorted, and the first one starts at 16-bit prefix 0.
 	segments []segment
 }
 
@@ -56,14 +56,14 @@ func (b *Backlog) Establish() {
 }
 
 // Update applies the changes of the commits up to sequence. Added keys are held.
-func (b *Backlog) Update(sequence ledger.Sequence, updates []BucketUpdate, now clock.Instant) {
+func (b *Backlog) Update(sequence ledger.Sequence, updates []Prefix16Update, now clock.Instant) {
 	b.sequence = sequence
 	for _, update := range updates {
-		addedCount := max(min(update.AddedCount, update.Count), update.Count-b.saved.GetCount(update.Bucket))
+		addedCount := max(min(update.AddedCount, update.Count), update.Count-b.saved.GetCount(update.Prefix16))
 		b.addedCount += addedCount
 		b.saved.update(update)
-		b.divideBucket(update.Bucket, b.released.GetLatest(update.Bucket), b.held.GetCount(update.Bucket)+addedCount)
-		if s := &b.segments[b.findSegment(int(update.Bucket))]; s.heldSince == 0 && b.held.GetCount(update.Bucket) > 0 {
+		b.dividePrefix16(update.Prefix16, b.released.GetLatest(update.Prefix16), b.held.GetCount(update.Prefix16)+addedCount)
+		if s := &b.segments[b.findSegment(int(update.Prefix16))]; s.heldSince == 0 && b.held.GetCount(update.Prefix16) > 0 {
 			s.heldSince = now
 		}
 	}
@@ -72,21 +72,21 @@ func (b *Backlog) Update(sequence ledger.Sequence, updates []BucketUpdate, now c
 
 // IsHeld reports whether a key at position that the commit sequence saved would still be held.
 func (b *Backlog) IsHeld(position keyspace.Position, sequence ledger.Sequence) bool {
-	return b.held.GetCount(position.Bucket()) > 0 && sequence > b.released.GetLatest(position.Bucket())
+	return b.held.GetCount(position.Prefix16()) > 0 && sequence > b.released.GetLatest(position.Prefix16())
 }
 
-// FindNextHeld returns the start of the first bucket with held keys from position on, wrapping around. Some key must be held.
+// FindNextHeld returns the start of the first 16-bit prefix with held keys from position on, wrapping around. Some key must be held.
 func (b *Backlog) FindNextHeld(position keyspace.Position) keyspace.Position {
-	next := b.held.findNext(int(position.Bucket()))
-	if next == keyspace.BucketCount {
+	next := b.held.findNext(int(position.Prefix16()))
+	if next == keyspace.Prefix16Count {
 		next = b.held.findNext(0)
 	}
-	return keyspace.Bucket(next).Prefix().Start
+	return keyspace.Prefix16(next).Prefix().Start
 }
 
 // Release releases about maxKeyCount held keys of region, which must have some. It returns a prefix around them and their count.
 func (b *Backlog) Release(region keyspace.Prefix, maxKeyCount int64, now clock.Instant) (keyspace.Prefix, int64) {
-	released, keyCount := b.release(newBucketSpan(region.Range()), maxKeyCount, now)
+	released, keyCount := b.release(newPrefix16Span(region.Range()), maxKeyCount, now)
 	return released.getPositions().Bounds(), keyCount
 }
 
@@ -107,9 +107,9 @@ func (b *Backlog) TakeCheckpoint() Checkpoint {
 func (b *Backlog) Restore(checkpoint Checkpoint, now clock.Instant) {
 	heldShare := 1 - float64(checkpoint.ReleasedKeys)/float64(1+b.saved.GetTotal())
 	previous := Watermark{Sequence: b.sequence}
-	for _, next := range append(slices.Clip(checkpoint.Watermarks), Watermark{First: keyspace.BucketCount}) {
-		if next.First = min(max(next.First, previous.First), keyspace.BucketCount); next.First > previous.First {
-			b.setWatermark(bucketSpan{previous.First, next.First}, min(previous.Sequence, b.sequence), heldShare, now)
+	for _, next := range append(slices.Clip(checkpoint.Watermarks), Watermark{First: keyspace.Prefix16Count}) {
+		if next.First = min(max(next.First, previous.First), keyspace.Prefix16Count); next.First > previous.First {
+			b.setWatermark(prefix16Span{previous.First, next.First}, min(previous.Sequence, b.sequence), heldShare, now)
 		}
 		previous = next
 	}

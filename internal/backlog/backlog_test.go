@@ -30,16 +30,16 @@ type fixture struct {
 
 func newFixture() *fixture { return &fixture{Backlog: backlog.New(), now: 1} }
 
-// summarize returns the updates for the buckets of changed.
-func (f *fixture) summarize(changed []savedKey) (updates []backlog.BucketUpdate) {
-	indexes := map[keyspace.Bucket]int{}
+// summarize returns the updates for the 16-bit prefixes of changed.
+func (f *fixture) summarize(changed []savedKey) (updates []backlog.Prefix16Update) {
+	indexes := map[keyspace.Prefix16]int{}
 	for _, key := range changed {
-		if _, isListed := indexes[key.position.Bucket()]; !isListed {
-			indexes[key.position.Bucket()], updates = len(updates), append(updates, backlog.BucketUpdate{Bucket: key.position.Bucket()})
+		if _, isListed := indexes[key.position.Prefix16()]; !isListed {
+			indexes[key.position.Prefix16()], updates = len(updates), append(updates, backlog.Prefix16Update{Prefix16: key.position.Prefix16()})
 		}
 	}
 	for _, key := range f.keys {
-		if index, isListed := indexes[key.position.Bucket()]; isListed {
+		if index, isListed := indexes[key.position.Prefix16()]; isListed {
 			updates[index].Count, updates[index].Latest = updates[index].Count+1, max(updates[index].Latest, key.sequence)
 		}
 	}
@@ -84,14 +84,14 @@ func (f *fixture) listReleased(t *testing.T) map[savedKey]bool {
 		if isReleased {
 			released[key] = true
 		}
-		if isReleased && f.Released().GetLatest(key.position.Bucket()) < key.sequence {
+		if isReleased && f.Released().GetLatest(key.position.Prefix16()) < key.sequence {
 			t.Fatalf("Released omits %v", key)
 		}
 	}
 	return released
 }
 
-// drawPositions returns positions in 256 buckets, so that many share one.
+// drawPositions returns positions in 256 16-bit prefixes, so that many share one.
 func drawPositions(random *rand.Rand, count int) (positions []keyspace.Position) {
 	for range count {
 		positions = append(positions, keyspace.Position(random.Uint32()&0xf00f_ffff))
@@ -193,25 +193,25 @@ func TestKeyIndexAgreesWithTheKeys(t *testing.T) {
 		f.commit(len(f.keys)/4, drawPositions(random, 30)...)
 	}
 	for range 500 {
-		prefix, after := keyspace.NewPrefix(drawPositions(random, 1)[0], uint8(random.IntN(keyspace.BucketBits+1))), ledger.Sequence(random.IntN(6))
-		keyCount, newBuckets := 0.0, map[keyspace.Bucket]bool{}
+		prefix, after := keyspace.NewPrefix(drawPositions(random, 1)[0], uint8(random.IntN(keyspace.Prefix16Bits+1))), ledger.Sequence(random.IntN(6))
+		keyCount, newPrefixes := 0.0, map[keyspace.Prefix16]bool{}
 		for _, key := range f.keys {
 			if !prefix.Contains(key.position) {
 				continue
 			}
 			if keyCount++; key.sequence > after {
-				newBuckets[key.position.Bucket()] = true
+				newPrefixes[key.position.Prefix16()] = true
 			}
 		}
 		require.Equal(t, keyCount, f.Saved().EstimatePrefixCount(prefix))
 		require.Equal(t, keyCount, f.Saved().EstimateCount(prefix.Range().Set()))
-		require.Equal(t, len(newBuckets) > 0, f.Saved().MayHaveKeys(prefix.Range().Set(), after))
+		require.Equal(t, len(newPrefixes) > 0, f.Saved().MayHaveKeys(prefix.Range().Set(), after))
 		position, isFound := f.Saved().FindPosition(prefix.Range().Set(), after, keyspace.Position(random.Uint32()))
-		require.Equal(t, len(newBuckets) > 0, isFound)
-		require.True(t, !isFound || newBuckets[position.Bucket()])
+		require.Equal(t, len(newPrefixes) > 0, isFound)
+		require.True(t, !isFound || newPrefixes[position.Prefix16()])
 		if keyCount > 0 {
 			quantile := f.Saved().FindQuantile(prefix, random.Float64())
-			require.True(t, prefix.Contains(quantile) && f.Saved().GetCount(quantile.Bucket()) > 0)
+			require.True(t, prefix.Contains(quantile) && f.Saved().GetCount(quantile.Prefix16()) > 0)
 		}
 	}
 }
@@ -220,7 +220,7 @@ func TestCountAddedAfterIsACloseUpperBound(t *testing.T) {
 	const commitCount = 20_000
 	b := backlog.New()
 	for sequence := ledger.Sequence(1); sequence <= commitCount; sequence++ {
-		b.Update(sequence, []backlog.BucketUpdate{{Count: 3 * int64(sequence), Latest: sequence}}, 1)
+		b.Update(sequence, []backlog.Prefix16Update{{Count: 3 * int64(sequence), Latest: sequence}}, 1)
 	}
 	for sequence := range ledger.Sequence(commitCount + 1) {
 		if actual, exact := b.CountAddedAfter(sequence), 3*int64(commitCount-sequence); actual < exact || actual > exact+exact/4 {

@@ -7,25 +7,25 @@ import (
 	"github.com/keysweep/keysweep/internal/ledger"
 )
 
-// BucketUpdate is the new summary of the keys in one bucket.
-type BucketUpdate struct {
-	Bucket keyspace.Bucket
-	Count  int64
-	// Latest is the highest sequence of the bucket's keys.
+// Prefix16Update is the new summary of the keys in one 16-bit prefix.
+type Prefix16Update struct {
+	Prefix16 keyspace.Prefix16
+	Count    int64
+	// Latest is the highest sequence of the 16-bit prefix's keys.
 	Latest ledger.Sequence
 	// AddedCount is the keys that were saved since the previous update, or 0 if the change of Count tells that.
 	AddedCount int64
 }
 
-// KeyIndex is a binary tree of bucket summaries. Node 1 is the root, and node n has the children 2n and 2n+1.
+// KeyIndex is a binary tree of 16-bit prefix summaries. Node 1 is the root, and node n has the children 2n and 2n+1.
 type KeyIndex struct {
 	// latest is the highest sequence below a node, or 0 if it has no keys.
-	latest [2 * keyspace.BucketCount]ledger.Sequence
-	counts [2 * keyspace.BucketCount]int64
+	latest [2 * keyspace.Prefix16Count]ledger.Sequence
+	counts [2 * keyspace.Prefix16Count]int64
 }
 
-func (k *KeyIndex) update(update BucketUpdate) {
-	node := keyspace.BucketCount + int(update.Bucket)
+func (k *KeyIndex) update(update Prefix16Update) {
+	node := keyspace.Prefix16Count + int(update.Prefix16)
 	if update.Count == 0 {
 		update.Latest = 0
 	}
@@ -42,76 +42,76 @@ func (k *KeyIndex) update(update BucketUpdate) {
 // GetTotal returns the number of keys.
 func (k *KeyIndex) GetTotal() int64 { return k.counts[1] }
 
-// GetLatest returns the highest sequence of the keys in bucket, or 0.
-func (k *KeyIndex) GetLatest(bucket keyspace.Bucket) ledger.Sequence {
-	return k.latest[keyspace.BucketCount+int(bucket)]
+// GetLatest returns the highest sequence of the keys in 16-bit prefix, or 0.
+func (k *KeyIndex) GetLatest(prefix16 keyspace.Prefix16) ledger.Sequence {
+	return k.latest[keyspace.Prefix16Count+int(prefix16)]
 }
 
-// GetCount returns the number of keys in bucket.
-func (k *KeyIndex) GetCount(bucket keyspace.Bucket) int64 {
-	return k.counts[keyspace.BucketCount+int(bucket)]
+// GetCount returns the number of keys in 16-bit prefix.
+func (k *KeyIndex) GetCount(prefix16 keyspace.Prefix16) int64 {
+	return k.counts[keyspace.Prefix16Count+int(prefix16)]
 }
 
-// findNext returns the first bucket at or after first that has keys, or keyspace.BucketCount.
+// findNext returns the first 16-bit prefix at or after first that has keys, or keyspace.Prefix16Count.
 func (k *KeyIndex) findNext(first int) int {
-	if first == keyspace.BucketCount {
+	if first == keyspace.Prefix16Count {
 		return first
 	}
-	node := keyspace.BucketCount + first
+	node := keyspace.Prefix16Count + first
 	for k.counts[node] == 0 {
 		// The largest subtree that starts after node. The root stands for the end.
 		if node = (node + 1) >> bits.TrailingZeros(uint(node+1)); node == 1 {
-			return keyspace.BucketCount
+			return keyspace.Prefix16Count
 		}
 	}
-	for node < keyspace.BucketCount {
+	for node < keyspace.Prefix16Count {
 		if node *= 2; k.counts[node] == 0 {
 			node++
 		}
 	}
-	return node - keyspace.BucketCount
+	return node - keyspace.Prefix16Count
 }
 
-// MayHaveKeys reports whether set overlaps a bucket that has a key with a sequence above after.
+// MayHaveKeys reports whether set overlaps a 16-bit prefix that has a key with a sequence above after.
 func (k *KeyIndex) MayHaveKeys(set keyspace.Set, after ledger.Sequence) bool {
-	_, found := k.findBucket(1, 0, set, after, 0)
+	_, found := k.findPrefix16(1, 0, set, after, 0)
 	return found
 }
 
-// FindPosition returns a position of set in the bucket closest to near among
+// FindPosition returns a position of set in the 16-bit prefix closest to near among
 // those that satisfy MayHaveKeys. With a random near, an isolated key is as
 // likely to be chosen as a dense cluster beside it.
 func (k *KeyIndex) FindPosition(set keyspace.Set, after ledger.Sequence, near keyspace.Position) (keyspace.Position, bool) {
-	bucket, found := k.findBucket(1, 0, set, after, near.Bucket())
+	prefix16, found := k.findPrefix16(1, 0, set, after, near.Prefix16())
 	if !found {
 		return 0, false
 	}
-	prefix := bucket.Prefix()
-	if position, ok := set.FindNext(prefix.Start | (near - near.Bucket().Prefix().Start)); ok && prefix.Contains(position) {
+	prefix := prefix16.Prefix()
+	if position, ok := set.FindNext(prefix.Start | (near - near.Prefix16().Prefix().Start)); ok && prefix.Contains(position) {
 		return position, true
 	}
 	return set.FindNext(prefix.Start)
 }
 
-func (k *KeyIndex) findBucket(node int, depth uint8, set keyspace.Set, after ledger.Sequence, near keyspace.Bucket) (keyspace.Bucket, bool) {
+func (k *KeyIndex) findPrefix16(node int, depth uint8, set keyspace.Set, after ledger.Sequence, near keyspace.Prefix16) (keyspace.Prefix16, bool) {
 	if set.IsEmpty() || k.latest[node] <= after {
 		return 0, false
 	}
-	if depth == keyspace.BucketBits {
-		return keyspace.Bucket(node - keyspace.BucketCount), true
+	if depth == keyspace.Prefix16Bits {
+		return keyspace.Prefix16(node - keyspace.Prefix16Count), true
 	}
-	halves, bit := set.Split(depth), int(near<<depth>>(keyspace.BucketBits-1))
-	if bucket, found := k.findBucket(2*node+bit, depth+1, halves[bit], after, near); found {
-		return bucket, true
+	halves, bit := set.Split(depth), int(near<<depth>>(keyspace.Prefix16Bits-1))
+	if prefix16, found := k.findPrefix16(2*node+bit, depth+1, halves[bit], after, near); found {
+		return prefix16, true
 	}
-	return k.findBucket(2*node+1-bit, depth+1, halves[1-bit], after, near)
+	return k.findPrefix16(2*node+1-bit, depth+1, halves[1-bit], after, near)
 }
 
-// EstimateCount returns the number of keys in set, taking them to be uniform inside a bucket.
+// EstimateCount returns the number of keys in set, taking them to be uniform inside a 16-bit prefix.
 func (k *KeyIndex) EstimateCount(set keyspace.Set) float64 { return k.sumCounts(1, 0, set) }
 
 func (k *KeyIndex) sumCounts(node int, depth uint8, set keyspace.Set) float64 {
-	if set.IsEmpty() || set.IsFull() || k.counts[node] == 0 || depth == keyspace.BucketBits {
+	if set.IsEmpty() || set.IsFull() || k.counts[node] == 0 || depth == keyspace.Prefix16Bits {
 		return float64(k.counts[node]) * set.Fraction()
 	}
 	halves := set.Split(depth)
@@ -120,8 +120,8 @@ func (k *KeyIndex) sumCounts(node int, depth uint8, set keyspace.Set) float64 {
 
 // EstimatePrefixCount is EstimateCount for a prefix, in constant time.
 func (k *KeyIndex) EstimatePrefixCount(prefix keyspace.Prefix) float64 {
-	depth := min(prefix.Length, keyspace.BucketBits)
-	node := (keyspace.BucketCount + int(prefix.Start.Bucket())) >> (keyspace.BucketBits - depth)
+	depth := min(prefix.Length, keyspace.Prefix16Bits)
+	node := (keyspace.Prefix16Count + int(prefix.Start.Prefix16())) >> (keyspace.Prefix16Bits - depth)
 	return float64(k.counts[node]) / float64(int(1)<<(prefix.Length-depth))
 }
 

@@ -43,10 +43,10 @@ type Receipts struct{ revisions ledger.Ledger }
 
 // Holder is what decides which keys of a lane one peer needs.
 type Holder struct {
-	Assignment keyspace.Set
-	Ledger     ledger.Ledger
-	Omissions  Omissions
-	Receipts   *Receipts
+	Assignment    keyspace.Set
+	Ledger        ledger.Ledger
+	SkippedRanges SkippedRanges
+	Receipts      *Receipts
 }
 
 // Len returns the number of keys.

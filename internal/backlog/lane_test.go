@@ -116,8 +116,8 @@ func TestRestoredKeyGoesToPeersThatMissedItAndToAllBeforeExpiry(t *testing.T) {
 	lane.Add([]backlog.LaneKey{{Position: position, Sequence: 3, RemovedBy: removedBy, ExpiresAt: expiresAt}}, 1)
 
 	established, newcomer, filledDuringAbsence := newHolder(1), newHolder(0), newHolder(2)
-	established.Omissions.Add(allPositions, removedBy-1)
-	filledDuringAbsence.Omissions.Add(allPositions, removedBy)
+	established.SkippedRanges.Add(allPositions, removedBy-1)
+	filledDuringAbsence.SkippedRanges.Add(allPositions, removedBy)
 	require.Empty(t, lane.ListNeeded(established, 10))
 	require.Len(t, lane.ListNeeded(newcomer, 10), 1)
 	require.Len(t, lane.ListNeeded(filledDuringAbsence, 10), 1)
@@ -128,13 +128,13 @@ func TestRestoredKeyGoesToPeersThatMissedItAndToAllBeforeExpiry(t *testing.T) {
 	require.Len(t, lane.ListNeeded(established, 10), 1)
 }
 
-func TestOmissionsOnlyOverstate(t *testing.T) {
+func TestSkippedRangesOnlyOverstate(t *testing.T) {
 	const count = 100
 	holder := newHolder(1)
 	for index := range keyspace.Position(count) {
-		holder.Omissions.Add(keyspace.Range{First: index, Last: index}.Set(), ledger.Sequence(index/2+1))
+		holder.SkippedRanges.Add(keyspace.Range{First: index, Last: index}.Set(), ledger.Sequence(index/2+1))
 	}
-	require.Less(t, len(holder.Omissions), count/2)
+	require.Less(t, len(holder.SkippedRanges), count/2)
 	for index := range keyspace.Position(count) {
 		require.True(t, holder.MayHaveMissed(index, ledger.Sequence(index/2+1)))
 	}

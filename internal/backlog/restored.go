@@ -13,14 +13,14 @@ import (
 // A restored key was removed and saved again. It may be findable through its earlier
 // records while it is held, so it needs repair and renewal before its release.
 
-// maxOmissions bounds the omissions of one peer.
-const maxOmissions = 16
+// maxSkippedRanges bounds the omissions of one peer.
+const maxSkippedRanges = 16
 
-// Omissions lists the positions at which a peer may lack the keys that were removed up to a commit. It may only overstate.
-type Omissions []ledger.Selection
+// SkippedRanges lists the positions at which a peer may lack the keys that were removed up to a commit. It may only overstate.
+type SkippedRanges []ledger.Selection
 
 // Add records a transfer of positions that omitted the keys which were removed up to the commit upTo.
-func (o *Omissions) Add(positions keyspace.Set, upTo ledger.Sequence) {
+func (o *SkippedRanges) Add(positions keyspace.Set, upTo ledger.Sequence) {
 	if positions.IsEmpty() || upTo == 0 {
 		return
 	}
@@ -29,7 +29,7 @@ func (o *Omissions) Add(positions keyspace.Set, upTo ledger.Sequence) {
 		list[last].Positions = list[last].Positions.Union(positions)
 		return
 	}
-	if len(list) == maxOmissions {
+	if len(list) == maxSkippedRanges {
 		list[1].Positions = list[1].Positions.Union(list[0].Positions)
 		list = slices.Delete(list, 0, 1)
 	}
@@ -38,7 +38,7 @@ func (o *Omissions) Add(positions keyspace.Set, upTo ledger.Sequence) {
 
 // MayHaveMissed reports whether the peer may lack the key at position because the commit removedBy had removed it.
 func (h Holder) MayHaveMissed(position keyspace.Position, removedBy ledger.Sequence) bool {
-	isOmitted := slices.ContainsFunc(h.Omissions, func(o ledger.Selection) bool { return o.UpTo >= removedBy && o.Positions.Contains(position) })
+	isOmitted := slices.ContainsFunc(h.SkippedRanges, func(o ledger.Selection) bool { return o.UpTo >= removedBy && o.Positions.Contains(position) })
 	return isOmitted || h.Ledger.FindEntry(position).Sequence == 0
 }
 

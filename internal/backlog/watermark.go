@@ -9,13 +9,13 @@ import (
 	"github.com/keysweep/keysweep/internal/ledger"
 )
 
-// Watermark says that the keys from the bucket First to the next watermark are released up to Sequence.
+// Watermark says that the keys from the 16-bit prefix First to the next watermark are released up to Sequence.
 type Watermark struct {
 	First    int             `json:"first"`
 	Sequence ledger.Sequence `json:"sequence"`
 }
 
-// segment is the buckets that share a watermark.
+// segment is the 16-bit prefixes that share a watermark.
 type segment struct {
 	Watermark
 	// raisedAt and addedCount are the time and Backlog.addedCount at which Sequence was the latest commit.
@@ -25,39 +25,39 @@ type segment struct {
 	heldSince clock.Instant
 }
 
-// bucketSpan is the buckets from first up to, but excluding, end.
-type bucketSpan struct{ first, end int }
+// prefix16Span is the 16-bit prefixes from first up to, but excluding, end.
+type prefix16Span struct{ first, end int }
 
-func newBucketSpan(positions keyspace.Range) bucketSpan {
-	return bucketSpan{int(positions.First.Bucket()), int(positions.Last.Bucket()) + 1}
+func newPrefix16Span(positions keyspace.Range) prefix16Span {
+	return prefix16Span{int(positions.First.Prefix16()), int(positions.Last.Prefix16()) + 1}
 }
 
-func (s bucketSpan) getPositions() keyspace.Set {
-	return keyspace.Range{First: keyspace.Bucket(s.first).Prefix().Start, Last: keyspace.Bucket(s.end - 1).Prefix().Range().Last}.Set()
+func (s prefix16Span) getPositions() keyspace.Set {
+	return keyspace.Range{First: keyspace.Prefix16(s.first).Prefix().Start, Last: keyspace.Prefix16(s.end - 1).Prefix().Range().Last}.Set()
 }
 
-// findSegment returns the index of the segment that contains bucket.
-func (b *Backlog) findSegment(bucket int) int {
-	return sort.Search(len(b.segments), func(index int) bool { return b.segments[index].First > bucket }) - 1
+// findSegment returns the index of the segment that contains 16-bit prefix.
+func (b *Backlog) findSegment(prefix16 int) int {
+	return sort.Search(len(b.segments), func(index int) bool { return b.segments[index].First > prefix16 }) - 1
 }
 
-func (b *Backlog) getSpan(index int) bucketSpan {
+func (b *Backlog) getSpan(index int) prefix16Span {
 	if index+1 == len(b.segments) {
-		return bucketSpan{b.segments[index].First, keyspace.BucketCount}
+		return prefix16Span{b.segments[index].First, keyspace.Prefix16Count}
 	}
-	return bucketSpan{b.segments[index].First, b.segments[index+1].First}
+	return prefix16Span{b.segments[index].First, b.segments[index+1].First}
 }
 
-// visitSegments calls visit for each segment that overlaps span, with the buckets that they share.
-func (b *Backlog) visitSegments(span bucketSpan, visit func(segment, bucketSpan)) {
+// visitSegments calls visit for each segment that overlaps span, with the 16-bit prefixes that they share.
+func (b *Backlog) visitSegments(span prefix16Span, visit func(segment, prefix16Span)) {
 	for index := b.findSegment(span.first); index < len(b.segments) && b.segments[index].First < span.end; index++ {
 		own := b.getSpan(index)
-		visit(b.segments[index], bucketSpan{max(own.first, span.first), min(own.end, span.end)})
+		visit(b.segments[index], prefix16Span{max(own.first, span.first), min(own.end, span.end)})
 	}
 }
 
 // setSegment makes replacement the segment of span.
-func (b *Backlog) setSegment(span bucketSpan, replacement segment) {
+func (b *Backlog) setSegment(span prefix16Span, replacement segment) {
 	first, last := b.findSegment(span.first), b.findSegment(span.end-1)
 	replacement.First = span.first
 	inserted := []segment{replacement}
@@ -76,11 +76,11 @@ func (b *Backlog) setSegment(span bucketSpan, replacement segment) {
 	}
 }
 
-func (b *Backlog) hasHeldKeys(span bucketSpan) bool { return b.held.findNext(span.first) < span.end }
+func (b *Backlog) hasHeldKeys(span prefix16Span) bool { return b.held.findNext(span.first) < span.end }
 
-// divideBucket makes the keys of bucket up to sequence the released ones. heldCount estimates the others, if there are any.
-func (b *Backlog) divideBucket(bucket keyspace.Bucket, sequence ledger.Sequence, heldCount int64) {
-	count, latest := b.saved.GetCount(bucket), b.saved.GetLatest(bucket)
+// dividePrefix16 makes the keys of prefix16 up to sequence the released ones. heldCount estimates the others, if there are any.
+func (b *Backlog) dividePrefix16(prefix16 keyspace.Prefix16, sequence ledger.Sequence, heldCount int64) {
+	count, latest := b.saved.GetCount(prefix16), b.saved.GetLatest(prefix16)
 	releasedCount := count
 	switch {
 	case latest <= sequence:
@@ -90,20 +90,20 @@ func (b *Backlog) divideBucket(bucket keyspace.Bucket, sequence ledger.Sequence,
 	default:
 		heldCount, releasedCount = min(max(heldCount, 1), count), max(count-heldCount, 1)
 	}
-	b.held.update(BucketUpdate{Bucket: bucket, Count: heldCount, Latest: latest})
-	b.released.update(BucketUpdate{Bucket: bucket, Count: releasedCount, Latest: min(latest, sequence)})
+	b.held.update(Prefix16Update{Prefix16: prefix16, Count: heldCount, Latest: latest})
+	b.released.update(Prefix16Update{Prefix16: prefix16, Count: releasedCount, Latest: min(latest, sequence)})
 }
 
 // findUnfinished returns the segment of span with the highest sequence, and
-// the first bucket with held keys whose watermark is lower, or span.end.
-func (b *Backlog) findUnfinished(span bucketSpan) (highest segment, next int) {
-	b.visitSegments(span, func(s segment, _ bucketSpan) {
+// the first 16-bit prefix with held keys whose watermark is lower, or span.end.
+func (b *Backlog) findUnfinished(span prefix16Span) (highest segment, next int) {
+	b.visitSegments(span, func(s segment, _ prefix16Span) {
 		if s.Sequence > highest.Sequence {
 			highest = s
 		}
 	})
 	next = span.end
-	b.visitSegments(span, func(s segment, shared bucketSpan) {
+	b.visitSegments(span, func(s segment, shared prefix16Span) {
 		if s.Sequence < highest.Sequence && b.hasHeldKeys(shared) {
 			next = min(next, b.held.findNext(shared.first))
 		}
@@ -112,33 +112,33 @@ func (b *Backlog) findUnfinished(span bucketSpan) (highest segment, next int) {
 }
 
 // release releases about maxKeyCount held keys of span, which must have some,
-// in keyspace order. It returns their buckets and their count.
+// in keyspace order. It returns their 16-bit prefixes and their count.
 //
 // A span that takes several calls keeps one sequence until all of it has that
 // watermark, because each distinct watermark costs every holder a ledger entry.
-func (b *Backlog) release(span bucketSpan, maxKeyCount int64, now clock.Instant) (released bucketSpan, keyCount int64) {
+func (b *Backlog) release(span prefix16Span, maxKeyCount int64, now clock.Instant) (released prefix16Span, keyCount int64) {
 	target, next := b.findUnfinished(span)
 	if next == span.end {
 		target = segment{Watermark: Watermark{Sequence: b.sequence}, raisedAt: now, addedCount: b.addedCount}
 		next = b.held.findNext(span.first)
 	}
-	newerCount := (b.addedCount - target.addedCount) / keyspace.BucketCount
+	newerCount := (b.addedCount - target.addedCount) / keyspace.Prefix16Count
 	for released.first = next; next < span.end && keyCount < maxKeyCount; next = b.held.findNext(next + 1) {
-		bucket := keyspace.Bucket(next)
-		heldCount := b.held.GetCount(bucket)
-		b.divideBucket(bucket, target.Sequence, min(heldCount, newerCount))
+		prefix16 := keyspace.Prefix16(next)
+		heldCount := b.held.GetCount(prefix16)
+		b.dividePrefix16(prefix16, target.Sequence, min(heldCount, newerCount))
 		keyCount += max(1, heldCount-newerCount)
 	}
 	released.end, target.heldSince = min(next, span.end), target.raisedAt
-	b.setSegment(bucketSpan{span.first, released.end}, target)
+	b.setSegment(prefix16Span{span.first, released.end}, target)
 	return released, keyCount
 }
 
-// setWatermark releases the keys of span up to sequence and holds the others, which are about heldShare of their buckets.
-func (b *Backlog) setWatermark(span bucketSpan, sequence ledger.Sequence, heldShare float64, now clock.Instant) {
+// setWatermark releases the keys of span up to sequence and holds the others, which are about heldShare of their 16-bit prefixes.
+func (b *Backlog) setWatermark(span prefix16Span, sequence ledger.Sequence, heldShare float64, now clock.Instant) {
 	for next := b.saved.findNext(span.first); next < span.end; next = b.saved.findNext(next + 1) {
-		bucket := keyspace.Bucket(next)
-		b.divideBucket(bucket, sequence, int64(heldShare*float64(b.saved.GetCount(bucket))))
+		prefix16 := keyspace.Prefix16(next)
+		b.dividePrefix16(prefix16, sequence, int64(heldShare*float64(b.saved.GetCount(prefix16))))
 	}
 	b.setSegment(span, segment{Watermark: Watermark{Sequence: sequence}, raisedAt: now, addedCount: b.addedCount, heldSince: now})
 }
@@ -165,7 +165,7 @@ func (b *Backlog) SelectReleased(positions keyspace.Set) (selections []ledger.Se
 		return []ledger.Selection{{Positions: positions, UpTo: b.sequence}}
 	}
 	for first, found := positions.FindNext(0); found; first, found = positions.FindNext(first) {
-		index := b.findSegment(int(first.Bucket()))
+		index := b.findSegment(int(first.Prefix16()))
 		part, limit := positions.Intersect(b.getSpan(index).getPositions()), b.getLimit(index)
 		positions = positions.Subtract(part)
 		if same := slices.IndexFunc(selections, func(s ledger.Selection) bool { return s.UpTo == limit }); same >= 0 {
@@ -180,7 +180,7 @@ func (b *Backlog) SelectReleased(positions keyspace.Set) (selections []ledger.Se
 // FindOldest returns when the oldest held key of prefix was saved, or clock.Never.
 func (b *Backlog) FindOldest(prefix keyspace.Prefix) clock.Instant {
 	oldest := clock.Never
-	b.visitSegments(newBucketSpan(prefix.Range()), func(s segment, shared bucketSpan) {
+	b.visitSegments(newPrefix16Span(prefix.Range()), func(s segment, shared prefix16Span) {
 		if b.hasHeldKeys(shared) {
 			oldest = min(oldest, s.heldSince)
 		}

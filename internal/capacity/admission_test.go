@@ -13,7 +13,7 @@ var startTime = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // newLoad returns the load of an empty node that may send 1,000 records/s, and its capacity.
 func newLoad() (capacity.Load, int64) {
-	load := capacity.Load{Model: newModel(), LaneRoom: 1000}
+	load := capacity.Load{Model: newModel(), FreePriorityQueueSlots: 1000}
 	load.MaxBandwidth = 93_000
 	limit, _ := load.ComputeCapacity()
 	return load, limit
@@ -45,7 +45,7 @@ func TestMarkedKeysHaveABoundedReserve(t *testing.T) {
 	require.Nil(t, refusal)
 	require.True(t, hasPriority)
 
-	_, refusal = admission.Reserve(capacity.Request{KeyCount: load.LaneRoom + 1, IsMarked: true}, load, startTime)
+	_, refusal = admission.Reserve(capacity.Request{KeyCount: load.FreePriorityQueueSlots + 1, IsMarked: true}, load, startTime)
 	require.NotNil(t, refusal)
 	load.KeyCount = limit + limit/5
 	_, refusal = admission.Reserve(capacity.Request{KeyCount: 1, IsMarked: true}, load, startTime)

@@ -73,24 +73,24 @@ func TestFillCapacityIgnoresAFewSlowPeers(t *testing.T) {
 	require.False(t, all.IsSlow(1))
 }
 
-func TestPolicyBuysSparesOnlyWhereDialsAreScarce(t *testing.T) {
+func TestPolicyBuysExtraReplicasOnlyWhereDialsAreScarce(t *testing.T) {
 	conditions := capacity.Conditions{Churn: capacity.ReferenceChurn, MeasuredChurn: capacity.ReferenceChurn, DialBudget: 1000, SessionBudget: 1000}
 	ample := capacity.ChoosePolicy(conditions, capacity.Policy{})
 	require.Equal(t, capacity.MinHolderCount, ample.HolderCount)
-	require.False(t, ample.AreVisitsScarce || ample.AreDialsScarce)
+	require.False(t, ample.IsSessionLimited || ample.AreDialsScarce)
 	require.Zero(t, ample.GetRepairDelay(1))
 
 	conditions.DialBudget = 20
 	scarce := capacity.ChoosePolicy(conditions, ample)
 	require.Greater(t, scarce.HolderCount, capacity.MinHolderCount)
-	require.True(t, scarce.AreVisitsScarce && scarce.AreDialsScarce)
+	require.True(t, scarce.IsSessionLimited && scarce.AreDialsScarce)
 	require.Zero(t, scarce.GetRepairDelay(5), "a key at the limit of findability does not wait")
 
 	conditions.MeasuredChurn = 0
 	require.Equal(t, capacity.MinHolderCount, capacity.ChoosePolicy(conditions, scarce).HolderCount)
 }
 
-func TestNoiseDoesNotToggleSpares(t *testing.T) {
+func TestNoiseDoesNotToggleExtraReplicas(t *testing.T) {
 	for budget := 10.0; budget < 200; budget++ {
 		var policy capacity.Policy
 		var counts []int

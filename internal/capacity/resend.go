@@ -38,7 +38,7 @@ func (a *Admission) ChooseResendMethod(keyCount int, load Load, now time.Time) R
 	case !isSmall && max(a.resentRecords.level, load.NewRecords)+recordCount <= maxRecords:
 		a.resentRecords.level += recordCount
 		return ResendAsNew
-	case isSmall || recordCount <= maxRecords && 2*keyCount <= load.LaneRoom:
+	case isSmall || recordCount <= maxRecords && 2*keyCount <= load.FreePriorityQueueSlots:
 		// Half of the room remains for marked keys. Every call counts, so that the lane can drain while the calls continue.
 		hasRoom := a.laneResentRecords.level <= maxRecords
 		if a.laneResentRecords.level = min(a.laneResentRecords.level+recordCount, 2*maxRecords); hasRoom {

@@ -10,10 +10,10 @@ import (
 )
 
 // newResendLoad returns a node that sends the records of 36,000 keys in half a grace.
-func newResendLoad(backlogKeyCount float64, laneRoom int) capacity.Load {
+func newResendLoad(backlogKeyCount float64, freePriorityQueueSlots int) capacity.Load {
 	return capacity.Load{
 		Model:    capacity.Model{Interval: 22 * time.Hour, Grace: 2 * time.Hour, PeerCount: 1000},
-		KeyCount: 100_000, SustainedRate: 10 * capacity.MinHolderCount, NewRecords: backlogKeyCount * capacity.MinHolderCount, LaneRoom: laneRoom,
+		KeyCount: 100_000, SustainedRate: 10 * capacity.MinHolderCount, NewRecords: backlogKeyCount * capacity.MinHolderCount, FreePriorityQueueSlots: freePriorityQueueSlots,
 	}
 }
 

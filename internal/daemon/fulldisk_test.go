@@ -46,7 +46,7 @@ func startOfflineDaemon(t *testing.T, fs vfs.FS, dataDirectory string) *apiclien
 // fillableDisk can run out of space below /node. Preallocated log segments stay writable.
 type fillableDisk struct {
 	vfs.FS
-	isFull, usesSpareSegment atomic.Bool
+	isFull, usesReservedSegment atomic.Bool
 }
 
 func (d *fillableDisk) injectError(operation errorfs.Op) error {
@@ -54,8 +54,8 @@ func (d *fillableDisk) injectError(operation errorfs.Op) error {
 		return nil
 	}
 	allocations := []errorfs.OpKind{errorfs.OpCreate, errorfs.OpMkdirAll, errorfs.OpLink, errorfs.OpFileWrite, errorfs.OpFileWriteAt}
-	d.usesSpareSegment.CompareAndSwap(false, operation.Kind == errorfs.OpRename && strings.Contains(operation.Path, "/spare/"))
-	isPreallocated := d.usesSpareSegment.Load() && strings.Contains(operation.Path, "/log/0")
+	d.usesReservedSegment.CompareAndSwap(false, operation.Kind == errorfs.OpRename && strings.Contains(operation.Path, "/spare/"))
+	isPreallocated := d.usesReservedSegment.Load() && strings.Contains(operation.Path, "/log/0")
 	if slices.Contains(allocations, operation.Kind) && !isPreallocated {
 		return syscall.ENOSPC
 	}

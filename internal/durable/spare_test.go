@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestWriteFileWithSpareIsAtomicAndRepeatableOnFullDisk(t *testing.T) {
+func TestWriteFileWithReserveIsAtomicAndRepeatableOnFullDisk(t *testing.T) {
 	// fillDisk returns the directory on fs without space for a new file. It calls beforeOperation before each operation.
 	fillDisk := func(fs vfs.FS, beforeOperation func()) Directory {
 		return Directory{Path: "/data", FS: errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -31,18 +31,18 @@ func TestWriteFileWithSpareIsAtomicAndRepeatableOnFullDisk(t *testing.T) {
 	directory := Directory{FS: fs, Path: "/data"}
 	require.NoError(t, directory.Create())
 	require.NoError(t, directory.WriteFile("file", []byte("0\n")))
-	require.ErrorIs(t, fillDisk(fs, func() {}).WriteFileWithSpare("file", []byte("1\n")), syscall.ENOSPC)
-	require.NoError(t, directory.AllocateSpare("file", 100))
+	require.ErrorIs(t, fillDisk(fs, func() {}).WriteFileWithReserve("file", []byte("1\n")), syscall.ENOSPC)
+	require.NoError(t, directory.AllocateReservedFile("file", 100))
 
 	for version := 1; version <= 3; version++ {
 		var crashed []*vfs.MemFS
 		full := fillDisk(fs, func() { crashed = append(crashed, fs.CrashClone(vfs.CrashCloneCfg{})) })
-		require.NoError(t, full.WriteFileWithSpare("file", fmt.Appendln(nil, version)))
+		require.NoError(t, full.WriteFileWithReserve("file", fmt.Appendln(nil, version)))
 		require.Equal(t, fmt.Sprint(version), readLine(fs.CrashClone(vfs.CrashCloneCfg{})))
 		for _, restarted := range crashed {
 			require.Contains(t, []string{fmt.Sprint(version - 1), fmt.Sprint(version)}, readLine(restarted))
 			for _, line := range []string{"first", "second"} {
-				require.NoError(t, fillDisk(restarted, func() {}).WriteFileWithSpare("file", []byte(line+"\n")))
+				require.NoError(t, fillDisk(restarted, func() {}).WriteFileWithReserve("file", []byte(line+"\n")))
 				require.Equal(t, line, readLine(restarted))
 			}
 		}

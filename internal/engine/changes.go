@@ -14,11 +14,11 @@ import (
 )
 
 const (
-	// changeDelayPerBucket spaces reads of the keystore's changes by their size,
+	// changeDelayPerPrefix16 spaces reads of the keystore's changes by their size,
 	// so that one key is planned at once and a stream of keys in batches.
-	changeDelayPerBucket = 100 * time.Microsecond
-	// bucketsPerTurn is how many changed buckets the planner takes between two yields.
-	bucketsPerTurn = 2048
+	changeDelayPerPrefix16 = 100 * time.Microsecond
+	// prefixesPerTurn is how many changed 16-bit prefixes the planner takes between two yields.
+	prefixesPerTurn = 2048
 )
 
 // priorityQueue holds the keys that wait for the planner's priority lane.
@@ -98,27 +98,27 @@ func (e *Engine) watchKeys() {
 			e.keyRate.add(int(max(0, p.GetLoad().KeyCount-keyCount)))
 			p.Prioritize(laneKeys)
 		})
-		delay = min(time.Duration(len(changes.Buckets))*changeDelayPerBucket, maxDelay)
+		delay = min(time.Duration(len(changes.Prefixes))*changeDelayPerPrefix16, maxDelay)
 	}
 }
 
 // applyChanges is applyGrossChanges for the first changes of a subscription, whose net counts hide nothing.
 func (e *Engine) applyChanges(changes keystore.Changes) {
-	e.applyGrossChanges(changes, keystore.GrossChanges{AddedCounts: make([]int64, len(changes.Buckets))})
+	e.applyGrossChanges(changes, keystore.GrossChanges{AddedCounts: make([]int64, len(changes.Prefixes))})
 }
 
-// applyGrossChanges passes changes to the planner, bucketsPerTurn buckets at a time.
+// applyGrossChanges passes changes to the planner, prefixesPerTurn 16-bit prefixes at a time.
 func (e *Engine) applyGrossChanges(changes keystore.Changes, gross keystore.GrossChanges) {
 	sequence := ledger.Sequence(changes.Sequence)
 	e.planner.UpdateKeys(sequence, nil, changes.Removed)
-	updates := make([]backlog.BucketUpdate, 0, min(len(changes.Buckets), bucketsPerTurn))
-	for summaries := range slices.Chunk(changes.Buckets, bucketsPerTurn) {
+	updates := make([]backlog.Prefix16Update, 0, min(len(changes.Prefixes), prefixesPerTurn))
+	for summaries := range slices.Chunk(changes.Prefixes, prefixesPerTurn) {
 		if len(updates) > 0 {
 			e.config.Scheduler.YieldProcessor()
 		}
 		updates = updates[:0]
 		for index, summary := range summaries {
-			updates = append(updates, backlog.BucketUpdate{Bucket: summary.Bucket, Count: summary.Count, Latest: ledger.Sequence(summary.Latest), AddedCount: gross.AddedCounts[index]})
+			updates = append(updates, backlog.Prefix16Update{Prefix16: summary.Prefix16, Count: summary.Count, Latest: ledger.Sequence(summary.Latest), AddedCount: gross.AddedCounts[index]})
 		}
 		gross.AddedCounts = gross.AddedCounts[len(summaries):]
 		e.planner.UpdateKeys(sequence, updates, changes.Removed)

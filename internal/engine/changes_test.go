@@ -10,7 +10,7 @@ import (
 	"github.com/keysweep/keysweep/internal/backlog"
 )
 
-// A resend deletes and saves each key in one commit, so no bucket's count changes.
+// A resend deletes and saves each key in one commit, so no 16-bit prefix's count changes.
 func TestDeletionsCancelNoAdditionsInTheBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config, network := newConfig(t)
@@ -35,10 +35,10 @@ func TestRemovedKeysLeaveThePriorityLane(t *testing.T) {
 		e, keys := startEngine(t, config), saveKeys(t, config, "key", 100)
 		e.Prioritize(keys)
 		time.Sleep(time.Second)
-		require.Equal(t, backlog.MaxLaneKeys-100, e.GetLoad().LaneRoom)
+		require.Equal(t, backlog.MaxLaneKeys-100, e.GetLoad().FreePriorityQueueSlots)
 
 		require.NoError(t, config.Store.Delete(t.Context(), keys[:60]))
 		time.Sleep(time.Second)
-		require.Equal(t, backlog.MaxLaneKeys-40, e.GetLoad().LaneRoom)
+		require.Equal(t, backlog.MaxLaneKeys-40, e.GetLoad().FreePriorityQueueSlots)
 	})
 }

@@ -15,10 +15,10 @@ import (
 const (
 	// PositionBits is the width of a Position.
 	PositionBits = 32
-	// BucketBits is the prefix length of a Bucket.
-	BucketBits = 16
-	// BucketCount is the number of buckets in the keyspace.
-	BucketCount = 1 << BucketBits
+	// Prefix16Bits is the prefix length of a Bucket.
+	Prefix16Bits = 16
+	// Prefix16Count is the number of 16-bit prefixes in the keyspace.
+	Prefix16Count = 1 << Prefix16Bits
 )
 
 // Position is the first 32 bits of a Kademlia ID. Keyspace order is the order
@@ -31,15 +31,15 @@ func Locate(key []byte) Position {
 	return Position(binary.BigEndian.Uint32(digest[:]))
 }
 
-// Bucket returns the bucket that contains p.
-func (p Position) Bucket() Bucket { return Bucket(p >> (PositionBits - BucketBits)) }
+// Prefix16 returns the 16-bit prefix that contains p.
+func (p Position) Prefix16() Prefix16 { return Prefix16(p >> (PositionBits - Prefix16Bits)) }
 
-// Bucket is a 16-bit prefix, the unit in which saved keys are summarized in memory.
-type Bucket uint16
+// Prefix16 is a 16-bit prefix, the unit in which saved keys are summarized in memory.
+type Prefix16 uint16
 
 // Prefix returns the prefix that b stands for.
-func (b Bucket) Prefix() Prefix {
-	return Prefix{Start: Position(b) << (PositionBits - BucketBits), Length: BucketBits}
+func (b Prefix16) Prefix() Prefix {
+	return Prefix{Start: Position(b) << (PositionBits - Prefix16Bits), Length: Prefix16Bits}
 }
 
 // Range is the positions from First to Last, both included.

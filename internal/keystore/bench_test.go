@@ -111,7 +111,7 @@ func BenchmarkRead(b *testing.B) {
 	runPerKey(b, "lookup/new", func() int { return lookUp(benchmarkKeyCount) })
 }
 
-// BenchmarkCompaction rewrites one shard an iteration, after a flush has given it an overlapping table.
+// BenchmarkCompaction rewrites one partition an iteration, after a flush has given it an overlapping table.
 func BenchmarkCompaction(b *testing.B) {
 	store := openFilledStore(b)
 	require.NoError(b, store.Close())
@@ -123,7 +123,7 @@ func BenchmarkCompaction(b *testing.B) {
 	for ; b.Loop(); iteration++ {
 		b.StopTimer()
 		require.NoError(b, store.Put(b.Context(), makeKeys(benchmarkKeyCount+iteration*benchmarkBatchSize, benchmarkBatchSize)))
-		flushed := store.startFlush(base.Shard(iteration % base.ShardCount))
+		flushed := store.startFlush(base.Partition(iteration % base.PartitionCount))
 		require.NoError(b, flushed.writeFiles())
 		require.NoError(b, flushed.finish())
 		rowCount += flushed.header.CountKeys()
@@ -133,14 +133,14 @@ func BenchmarkCompaction(b *testing.B) {
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(rowCount), "ns/key")
 }
 
-// BenchmarkAddRun fills one shard's runs as small calls do, a key at a time, up to the usual size of a flush.
+// BenchmarkAddRun fills one partition's runs as small calls do, a key at a time, up to the usual size of a flush.
 func BenchmarkAddRun(b *testing.B) {
 	keys, err := locateKeys(makeKeys(0, 18_000))
 	require.NoError(b, err)
 	order := rand.Perm(keys.Len())
 	b.ReportAllocs()
 	for b.Loop() {
-		state := new(shard)
+		state := new(partition)
 		for _, index := range order {
 			state = state.addRun(run{changes: keys.slice(index, index+1)})
 		}

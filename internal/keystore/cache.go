@@ -14,7 +14,7 @@ import (
 const cacheEntryOverhead = 160
 
 // rangePage is all the keys of keyRange that were saved after the commit after
-// and still saved at the commit asOf. keyRange is within one shard.
+// and still saved at the commit asOf. keyRange is within one partition.
 type rangePage struct {
 	keys        Page
 	keyRange    keyspace.Range
@@ -36,16 +36,16 @@ type pageCache struct {
 	recency list.List
 	// complete and partial hold the elements of recency with after = 0 and after > 0, sorted and
 	// disjoint. They are separate so that scans for new keys do not evict a sweep's pages.
-	complete, partial [base.ShardCount][]*list.Element
+	complete, partial [base.PartitionCount][]*list.Element
 }
 
 func getPage(element *list.Element) *rangePage { return element.Value.(*rangePage) }
 
 // searchPages returns the list for position and after, and the index of its first page that ends at or after position.
 func (c *pageCache) searchPages(position keyspace.Position, after Sequence) (*[]*list.Element, int) {
-	pages := &c.complete[base.LocateShard(position)]
+	pages := &c.complete[base.LocatePartition(position)]
 	if after > 0 {
-		pages = &c.partial[base.LocateShard(position)]
+		pages = &c.partial[base.LocatePartition(position)]
 	}
 	return pages, sort.Search(len(*pages), func(index int) bool { return getPage((*pages)[index]).keyRange.Last >= position })
 }

@@ -223,8 +223,8 @@ func (c *catalogIndex) hasSalvagedClaim() bool {
 }
 
 // scanCatalog visits, in no order, the catalog rows of keyRange that start with prefix, until visit returns false.
-// keyRange is within the shard state. visit must not block or retain row.Key. It may also see rows that are newer than state.
-func (s *Store) scanCatalog(state *shard, keyRange keyspace.Range, prefix []byte, visit func(row base.Row) bool) error {
+// keyRange is within the partition state. visit must not block or retain row.Key. It may also see rows that are newer than state.
+func (s *Store) scanCatalog(state *partition, keyRange keyspace.Range, prefix []byte, visit func(row base.Row) bool) error {
 	if !state.visitCatalogRows(keyRange, prefix, visit) || state.flushedCommit == 0 {
 		return nil
 	}
@@ -238,7 +238,7 @@ func (s *Store) scanCatalog(state *shard, keyRange keyspace.Range, prefix []byte
 func (s *Store) readCatalog(keyRange keyspace.Range, prefix []byte) (rows Page, err error) {
 	err = s.retryAfterSalvage(func() error {
 		rows.reset()
-		state, _ := s.view.Load().clipToShard(keyRange)
+		state, _ := s.view.Load().clipToPartition(keyRange)
 		return s.scanCatalog(state, keyRange, prefix, func(row base.Row) bool {
 			rows.appendRow(row, false)
 			return true

@@ -18,10 +18,10 @@ import (
 	"github.com/keysweep/keysweep/internal/keystore/base"
 )
 
-// manualLimits has small pages and batches, and a write buffer that only flushAllShards empties.
+// manualLimits has small pages and batches, and a write buffer that only flushAllPartitions empties.
 var manualLimits = limits{bufferBytes: 64 << 20, cacheBytes: 16 << 10, pageKeys: 64, rebuildStepKeys: 64, syncBatchKeys: 64, sortBytes: 1 << 20}
 
-func flushAllShards(t testing.TB, store *Store) {
+func flushAllPartitions(t testing.TB, store *Store) {
 	require.NoError(t, store.runInMaintainer((*maintainer).flushLog))
 	synctest.Wait()
 }
@@ -30,7 +30,7 @@ func flushAllShards(t testing.TB, store *Store) {
 func replaceAcrossFlush(t *testing.T, store *Store, name string, keys [][]byte, inputErr error) {
 	_, err := store.PutDataset(t.Context(), name, func(yield func([]byte, error) bool) {
 		streamKeys(keys[:len(keys)*2/3])(yield)
-		flushAllShards(t, store)
+		flushAllPartitions(t, store)
 		if streamKeys(keys[len(keys)*2/3:])(yield); inputErr != nil {
 			yield(nil, inputErr)
 		}
@@ -148,7 +148,7 @@ func (f *catalogFixture) checkRecovery(t *testing.T, fs vfs.FS) {
 	options := Options{FS: fs, limits: manualLimits}
 	store, err := Open(testPath, options)
 	if err == nil {
-		for index := range base.Shard(base.ShardCount) {
+		for index := range base.Partition(base.PartitionCount) {
 			_, err := store.readCatalog(index.Range(), nil)
 			require.NoError(t, err)
 		}

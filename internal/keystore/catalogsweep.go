@@ -39,7 +39,7 @@ type catalogSweep struct {
 func (w *catalogSweep) sweepKeyspace(ctx context.Context) error {
 	s := w.store
 	// Each step reads at most about limits.pageKeys keys.
-	prefixBits := min(max(bits.Len64(uint64(s.Usage().Keys)/uint64(s.limits.pageKeys)), bits.Len(base.ShardCount)), 24)
+	prefixBits := min(max(bits.Len64(uint64(s.Usage().Keys)/uint64(s.limits.pageKeys)), bits.Len(base.PartitionCount)), 24)
 	for step := range keyspace.Position(1) << prefixBits {
 		keyRange := keyspace.NewPrefix(step<<(keyspace.PositionBits-prefixBits), uint8(prefixBits)).Range()
 		// This read also keeps the disk's latency outside commitLock.
@@ -87,7 +87,7 @@ func (w *catalogSweep) sweepRange(ctx context.Context, keyRange keyspace.Range) 
 
 func (w *catalogSweep) appendDeletions(step *sweepStep, keyRange keyspace.Range) error {
 	s := w.store
-	state, _ := step.next.clipToShard(keyRange)
+	state, _ := step.next.clipToPartition(keyRange)
 	holderRows, savedKeys := map[heldKey][]base.Row{}, map[heldKey]base.Row{}
 	err := s.scanCatalog(state, keyRange, nil, func(row base.Row) bool {
 		switch kind := row.Key[1]; {
@@ -163,7 +163,7 @@ func (s *Store) commitExclusively(ctx context.Context, build func(*commit) error
 		c.next.sequence++
 		if err := build(c); err != nil || c.changes.Len() == 0 {
 			return err
-		} else if err := s.checkRoom(true); err != nil {
+		} else if err := s.checkWriteCapacity(true); err != nil {
 			return err
 		}
 		c.applyPending()

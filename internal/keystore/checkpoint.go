@@ -11,8 +11,8 @@ import (
 	"github.com/keysweep/keysweep/internal/keystore/commitlog"
 )
 
-// checkpointSpareBytes holds a checkpoint with maxTerms terms.
-const checkpointSpareBytes = 16 << 10
+// checkpointReservedBytes holds a checkpoint with maxTerms terms.
+const checkpointReservedBytes = 16 << 10
 
 // checkpoint is the content of the file CHECKPOINT.
 type checkpoint struct {
@@ -68,26 +68,26 @@ func (f *checkpointFile) read(version int) error {
 func (f *checkpointFile) update(change func(*checkpoint)) error {
 	if !f.hasFormat.Load() {
 		// No removal is possible before the migration.
-		return f.updateWith(f.root.WriteFileWithSpare, change)
+		return f.updateWith(f.root.WriteFileWithReserve, change)
 	}
 	return f.updateWith(f.root.WriteFile, change)
 }
 
 // updateReplication is update for a change without which the node cannot start. It also works on a full disk.
 func (f *checkpointFile) updateReplication(change func(Replication) Replication) error {
-	return f.updateWith(f.root.WriteFileWithSpare, func(next *checkpoint) { next.Replication = change(next.Replication) })
+	return f.updateWith(f.root.WriteFileWithReserve, func(next *checkpoint) { next.Replication = change(next.Replication) })
 }
 
-// allocateSpare prepares updateReplication, and the migration from format 1, for a full disk.
-func (f *checkpointFile) allocateSpare() error {
+// allocateReservedFile prepares updateReplication, and the migration from format 1, for a full disk.
+func (f *checkpointFile) allocateReservedFile() error {
 	f.lock.acquire()
 	defer f.lock.release()
 	if !f.hasFormat.Load() {
-		if err := f.root.AllocateSpare(formatFile, len(fmt.Sprintf(formatLine, formatVersion))); err != nil {
+		if err := f.root.AllocateReservedFile(formatFile, len(fmt.Sprintf(formatLine, formatVersion))); err != nil {
 			return err
 		}
 	}
-	return f.root.AllocateSpare(checkpointName, checkpointSpareBytes)
+	return f.root.AllocateReservedFile(checkpointName, checkpointReservedBytes)
 }
 
 // fileWriter atomically and durably replaces the file name.

@@ -16,8 +16,8 @@ import (
 const (
 	// groupKeys is the key count at which a group takes no further request.
 	groupKeys = 1 << 15
-	// maxCombinedKeys is the size up to which a request has so few keys in each shard that a run of its own costs more than sorting them again.
-	maxCombinedKeys = 4 * base.ShardCount
+	// maxCombinedKeys is the size up to which a request has so few keys in each partition that a run of its own costs more than sorting them again.
+	maxCombinedKeys = 4 * base.PartitionCount
 )
 
 // runCommitter commits the waiting requests in groups, with one fsync a group.
@@ -56,8 +56,8 @@ type commit struct {
 	appliedCount     int
 	pendingPositions map[keyspace.Position]struct{}
 	catalog          *catalogIndex
-	// arbiter is nil outside a sync.
-	arbiter *arbiter
+	// syncConflictResolver is nil outside a sync.
+	syncConflictResolver *syncConflictResolver
 }
 
 // commitGroup commits first and the requests that are waiting, and answers them.
@@ -77,7 +77,7 @@ func (s *Store) commitGroup(first *request) {
 	group := &commit{next: *s.view.Load(), catalog: s.catalog, pendingPositions: map[keyspace.Position]struct{}{}}
 	group.next.sequence++
 	if plan := s.activeSync.Load(); plan != nil {
-		group.arbiter = &arbiter{plan: plan, pending: map[override]struct{}{}}
+		group.syncConflictResolver = &syncConflictResolver{plan: plan, pending: map[override]struct{}{}}
 	}
 	for r, keyCount := first, 0; r != nil; {
 		if !group.canCombine(r) {
@@ -114,23 +114,23 @@ func (s *Store) checkRequest(r *request, next *view) error {
 	if err := s.lookUpRequest(context.Background(), next, r); err != nil {
 		return err
 	}
-	err := s.checkRoom(r.operation.mayUseReserve())
+	err := s.checkWriteCapacity(r.operation.mayUseReserve())
 	switch {
 	case err == nil || r.operation != putKeys && r.operation != holdKeys || s.countNewKeys(next, r) > 0:
 		return err
 	case r.operation == putKeys && !r.addsPlainHold():
 		// A Put that changes nothing needs no room, and must be applied because it overrides a Sync.
 		return nil
-	case r.precedesRemoval && s.reservedHoldBytes < s.limits.getSegmentBytes() && s.log.HasMostSpares():
-		// The count of spares also bounds these holds across restarts.
-		return s.checkRoom(true)
+	case r.precedesRemoval && s.reservedHoldBytes < s.limits.getSegmentBytes() && s.log.HasMostReservedFiles():
+		// The count of reserved files also bounds these holds across restarts.
+		return s.checkWriteCapacity(true)
 	default:
-		return cmp.Or(s.checkRoom(true), s.checkRemovalReserve())
+		return cmp.Or(s.checkWriteCapacity(true), s.checkRemovalReserve())
 	}
 }
 
-// checkRoom returns an error that wraps ErrDiskFull if memory or the disk cannot take a change.
-func (s *Store) checkRoom(deleting bool) error {
+// checkWriteCapacity returns an error that wraps ErrDiskFull if memory or the disk cannot take a change.
+func (s *Store) checkWriteCapacity(deleting bool) error {
 	if failure := s.health.flushFailure.Load(); failure != nil && s.isBufferFull(deleting) {
 		return fmt.Errorf("%w: the write buffer is full: %w", ErrDiskFull, *failure)
 	}
@@ -147,12 +147,12 @@ func (s *Store) checkReserve() error {
 	return s.checkRemovalReserve()
 }
 
-// checkRemovalReserve is checkReserve for work that saves no new key. It leaves room only for removals and the compaction of one shard.
+// checkRemovalReserve is checkReserve for work that saves no new key. It leaves room only for removals and the compaction of one partition.
 func (s *Store) checkRemovalReserve() error {
 	reserve := s.computeRemovalReserve()
 	if freeBytes := s.health.freeBytes.Load(); freeBytes >= 0 && freeBytes < reserve {
 		return fmt.Errorf("%w: %d bytes are free, below the %d that are reserved for removals", ErrDiskFull, freeBytes, reserve)
-	} else if s.log.IsUsingSpare() {
+	} else if s.log.IsUsingReservedFile() {
 		// A quota or a lack of inodes does not show in the free space.
 		return fmt.Errorf("%w: the log continues in the space that is reserved for removals", ErrDiskFull)
 	}
@@ -174,8 +174,8 @@ func (c *commit) addRequest(r *request) {
 	start := c.changes.Len()
 	for keyIndex, e := range r.keys.entries {
 		update := keyUpdate{commit: c, request: r, position: e.position, key: r.keys.Key(keyIndex), holders: r.getHolders(keyIndex)}
-		update.saved = c.next.shards[base.LocateShard(e.position)].resolveSequence(e, update.key)
-		if c.arbiter == nil || c.arbiter.allowChange(r, e.position, update.key) {
+		update.saved = c.next.partitions[base.LocatePartition(e.position)].resolveSequence(e, update.key)
+		if c.syncConflictResolver == nil || c.syncConflictResolver.allowChange(r, e.position, update.key) {
 			update.applyOperation()
 		}
 	}
@@ -191,12 +191,12 @@ func (c *commit) addRequest(r *request) {
 	}
 }
 
-// applyPending adds the pending changes to next, as one run in each shard.
+// applyPending adds the pending changes to next, as one run in each partition.
 func (c *commit) applyPending() {
 	pending := c.changes.slice(c.appliedCount, c.changes.Len())
 	pending.sortEntries()
-	for index, added := range pending.splitByShard() {
-		c.next.setShard(index, c.next.shards[index].addRun(run{added, c.next.sequence, c.next.sequence}))
+	for index, added := range pending.splitByPartition() {
+		c.next.setPartition(index, c.next.partitions[index].addRun(run{added, c.next.sequence, c.next.sequence}))
 	}
 	c.appliedCount = c.changes.Len()
 	clear(c.pendingPositions)
@@ -211,8 +211,8 @@ func (s *Store) publishCommit(group *commit) error {
 	} else if err == nil {
 		err = s.confirmLatest()
 	}
-	if err == nil && group.arbiter != nil {
-		group.arbiter.saveOverrides()
+	if err == nil && group.syncConflictResolver != nil {
+		group.syncConflictResolver.saveOverrides()
 	}
 	return s.reportLogOutcome(err)
 }

@@ -218,7 +218,7 @@ func TestRepairSkipsBadSector(t *testing.T) {
 
 func TestRepairSurvivesPowerLossAtEveryStep(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		damaged, keys := newFaultyDisk(vfs.NewCrashableMem()), makeLastShardKeys(3)
+		damaged, keys := newFaultyDisk(vfs.NewCrashableMem()), makeLastPartitionKeys(3)
 		store := openStore(t, damaged, limits{})
 		require.NoError(t, errors.Join(store.Put(t.Context(), keys), store.Close(), store.root.RemoveFile(checkpointName), store.root.Sync()))
 		for step, isRepaired := int64(0), false; !isRepaired; step++ {

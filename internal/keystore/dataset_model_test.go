@@ -303,9 +303,9 @@ func (m *datasetModel) checkNothingLeaks() {
 	_, err := m.store.Allow(m.t.Context(), getSkewedKeys()[:400])
 	require.NoError(m.t, err)
 	require.Equal(m.t, reference{plain: m.expected.plain}.describe(), readCatalogState(m.t, m.store))
-	for index := range base.Shard(base.ShardCount) {
+	for index := range base.Partition(base.PartitionCount) {
 		rows, err := m.store.readCatalog(index.Range(), nil)
 		require.NoError(m.t, err)
-		require.Zero(m.t, rows.Len(), "catalog rows remain in shard %d", index)
+		require.Zero(m.t, rows.Len(), "catalog rows remain in partition %d", index)
 	}
 }

@@ -192,7 +192,7 @@ func TestKeyOfManyDatasetsIsNotCopiedForEach(t *testing.T) {
 		replaceDataset(t, store, fmt.Sprint(index), [][]byte{shared})
 	}
 	row := base.Row{Position: keyspace.Locate(shared), Key: shared}
-	state := store.view.Load().shards[base.LocateShard(row.Position)]
+	state := store.view.Load().partitions[base.LocatePartition(row.Position)]
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	found, err := store.readHolders(state, row, 1000)

@@ -21,9 +21,9 @@ func listFilterFiles(t *testing.T, store *Store) []string {
 	return slices.Sorted(slices.Values(names))
 }
 
-// putUntilDelta saves keys of the last shard until its filter has a delta, and returns them.
+// putUntilDelta saves keys of the last partition until its filter has a delta, and returns them.
 func putUntilDelta(t *testing.T, store *Store) [][]byte {
-	keys := makeLastShardKeys(1000)
+	keys := makeLastPartitionKeys(1000)
 	for count := 1; count <= len(keys); count++ {
 		require.NoError(t, store.Put(t.Context(), keys[count-1:count]))
 		if synctest.Wait(); len(listFilterFiles(t, store)) == 2 {
@@ -67,7 +67,7 @@ func TestKeysOfDeltaAreFoundAfterRestart(t *testing.T) {
 
 				store = openStore(t, disk, smallBuffer)
 				synctest.Wait()
-				require.Equal(t, test.hasFilter, len(store.filters.FindCandidates(base.ShardCount-1, 20, makeKey)) < 20)
+				require.Equal(t, test.hasFilter, len(store.filters.FindCandidates(base.PartitionCount-1, 20, makeKey)) < 20)
 				sequence := store.view.Load().sequence
 				require.NoError(t, store.Put(t.Context(), keys))
 				require.Equal(t, sequence, store.view.Load().sequence, "every key is saved, so the Put must make no commit")
@@ -81,7 +81,7 @@ func TestFullDeltaMovesIntoBloomFilter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		smallBuffer := tinyLimits
 		smallBuffer.bufferBytes = 1 << 10
-		store, keys := openStore(t, vfs.NewMem(), smallBuffer), makeLastShardKeys(1000)
+		store, keys := openStore(t, vfs.NewMem(), smallBuffer), makeLastPartitionKeys(1000)
 		putUntilDelta(t, store)
 		firstBase := listFilterFiles(t, store)[0]
 		putInBatches(t, store, slices.Concat(keys, keys), 5)

@@ -19,7 +19,7 @@ var bothCopies = denialCopies{true, true}
 func (s *Store) readDenialRows(current *view) (found map[denial]denialCopies, errs [len(denialRanges)]error) {
 	found = map[denial]denialCopies{}
 	for index, keyRange := range denialRanges {
-		state, _ := current.clipToShard(keyRange)
+		state, _ := current.clipToPartition(keyRange)
 		errs[index] = s.scanCatalog(state, keyRange, []byte{0, denialRow}, func(row base.Row) bool {
 			decoded := decodeDenial(row)
 			copies := found[decoded]
@@ -97,7 +97,7 @@ func (s *Store) lookUpDeniedKeys(current *view, denials []denial) (map[string]Se
 	}
 	savedBy := map[string]Sequence{}
 	for index, e := range l.keys.entries {
-		if sequence := current.shards[base.LocateShard(e.position)].resolveSequence(e, l.keys.Key(index)); sequence > 0 {
+		if sequence := current.partitions[base.LocatePartition(e.position)].resolveSequence(e, l.keys.Key(index)); sequence > 0 {
 			savedBy[string(l.keys.Key(index))] = sequence
 		}
 	}

@@ -118,31 +118,31 @@ func (s *Store) releasePositions(ctx context.Context, id generationID, positions
 
 // findKeys returns the saved and the denied keys at positions.
 func (s *Store) findKeys(positions []keyspace.Position) (found lookup, err error) {
-	var keysByShard [base.ShardCount]Page
-	var positionsByShard [base.ShardCount][]keyspace.Position
+	var keysByPartition [base.PartitionCount]Page
+	var positionsByPartition [base.PartitionCount][]keyspace.Position
 	// A key that a generation holds is saved or denied, in a view and the denials of the same commit.
 	s.commitLock.acquire()
 	current, denialChanges := s.view.Load(), s.catalog.denialChanges.Load()
 	for _, position := range positions {
-		index := base.LocateShard(position)
-		positionsByShard[index] = append(positionsByShard[index], position)
+		index := base.LocatePartition(position)
+		positionsByPartition[index] = append(positionsByPartition[index], position)
 		for _, denied := range s.catalog.listDenials(position) {
-			keysByShard[index].appendKey(entry{position: position}, []byte(denied.key))
+			keysByPartition[index].appendKey(entry{position: position}, []byte(denied.key))
 		}
 	}
 	s.commitLock.release()
 	var reads []func() error
-	for index, state := range current.shards {
-		if found.flushedCommits[index] = state.flushedCommit; len(positionsByShard[index]) == 0 {
+	for index, state := range current.partitions {
+		if found.flushedCommits[index] = state.flushedCommit; len(positionsByPartition[index]) == 0 {
 			continue
 		}
 		reads = append(reads, func() error {
-			for _, position := range positionsByShard[index] {
+			for _, position := range positionsByPartition[index] {
 				page, err := s.readPage(state, selectPosition(position), 0, s.limits.pageKeys, nil)
 				if err != nil {
 					return err
 				}
-				keysByShard[index].appendPage(page.keys)
+				keysByPartition[index].appendPage(page.keys)
 			}
 			return nil
 		})
@@ -150,13 +150,13 @@ func (s *Store) findKeys(positions []keyspace.Position) (found lookup, err error
 	if err := runReads(reads); err != nil {
 		return found, err
 	}
-	for index, state := range s.view.Load().shards {
-		isOvertaken := len(positionsByShard[index]) > 0 && state.frozenCommit() > current.shards[index].lastCommit()
+	for index, state := range s.view.Load().partitions {
+		isOvertaken := len(positionsByPartition[index]) > 0 && state.frozenCommit() > current.partitions[index].lastCommit()
 		if isOvertaken && s.catalog.denialChanges.Load() != denialChanges {
 			// The tables may have lost a key that was denied after current.
 			return s.findKeys(positions)
 		}
-		found.keys.appendPage(keysByShard[index])
+		found.keys.appendPage(keysByPartition[index])
 	}
 	found.keys = found.keys.sortDistinct()
 	return found, nil

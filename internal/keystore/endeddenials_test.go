@@ -17,7 +17,7 @@ func TestRepairKeepsAllowThatOneCopyHasLost(t *testing.T) {
 				allowed, deniedAgain, denied := makeKeys(1_000_000, 3), makeKeys(2_000_000, 3), makeKeys(3_000_000, 3)
 				_, denyErr := store.Deny(t.Context(), slices.Concat(allowed, deniedAgain, denied), time.Now())
 				require.NoError(t, errors.Join(denyErr, store.Put(t.Context(), keys)))
-				flushAllShards(t, store)
+				flushAllPartitions(t, store)
 				_, allowErr := store.Allow(t.Context(), slices.Concat(allowed, deniedAgain))
 				_, denyErr = store.Deny(t.Context(), deniedAgain, time.Now())
 				require.NoError(t, errors.Join(allowErr, denyErr))

@@ -10,29 +10,29 @@ import (
 	"github.com/keysweep/keysweep/internal/keystore/tables"
 )
 
-// flush moves the frozen runs of one shard into the tables.
+// flush moves the frozen runs of one partition into the tables.
 type flush struct {
 	store  *Store
-	index  base.Shard
-	frozen *shard
+	index  base.Partition
+	frozen *partition
 	header tables.Header
-	// rebuild is the rebuild of the shard's filter if one is complete, or nil.
+	// rebuild is the rebuild of the partition's filter if one is complete, or nil.
 	rebuild *filterRebuild
 	// prepared tells that header is complete and its filter is on disk.
 	prepared bool
-	// compacting tells that enough rows are deleted to rewrite the shard afterwards.
+	// compacting tells that enough rows are deleted to rewrite the partition afterwards.
 	compacting bool
 }
 
-// startFlush freezes the runs of a shard, which must have some.
-func (s *Store) startFlush(index base.Shard) *flush {
+// startFlush freezes the runs of a partition, which must have some.
+func (s *Store) startFlush(index base.Partition) *flush {
 	s.commitLock.acquire()
 	defer s.commitLock.release()
 	next := *s.view.Load()
-	frozen := next.shards[index].freezeRuns()
-	next.setShard(index, frozen.dropFrozenRuns())
-	header := tables.Header{FlushedCommit: frozen.lastCommit(), LogStart: next.findLogStart(), Buckets: *s.summaries.getShardTotals(index)}
-	next.setShard(index, frozen)
+	frozen := next.partitions[index].freezeRuns()
+	next.setPartition(index, frozen.dropFrozenRuns())
+	header := tables.Header{FlushedCommit: frozen.lastCommit(), LogStart: next.findLogStart(), Prefixes: *s.summaries.getPartitionTotals(index)}
+	next.setPartition(index, frozen)
 	s.view.Store(&next)
 	return &flush{store: s, index: index, frozen: frozen, header: header}
 }
@@ -50,12 +50,12 @@ func (f *flush) writeFiles() error {
 	}
 	if !f.prepared {
 		if err := errors.Join(f.countDeletedRows(changes), f.writeFilter(changes)); err != nil {
-			return fmt.Errorf("write filter of shard %d: %w", f.index, err)
+			return fmt.Errorf("write filter of partition %d: %w", f.index, err)
 		}
 		f.prepared = true
 	}
 	if err := f.store.tables.Ingest(func(table *tables.Writer) error { return f.writeRows(table, changes) }); err != nil {
-		return fmt.Errorf("flush shard %d: %w", f.index, err)
+		return fmt.Errorf("flush partition %d: %w", f.index, err)
 	}
 	return nil
 }
@@ -85,7 +85,7 @@ func (f *flush) countDeletedRows(changes Page) error {
 	return nil
 }
 
-// writeFilter writes the shard's next delta, or its next Bloom filter if the delta is full or a rebuild is complete.
+// writeFilter writes the partition's next delta, or its next Bloom filter if the delta is full or a rebuild is complete.
 func (f *flush) writeFilter(changes Page) (err error) {
 	filters, added := f.store.filters, changes.selectSaved(0)
 	hashes := make([]uint64, added.Len())
@@ -98,7 +98,7 @@ func (f *flush) writeFilter(changes Page) (err error) {
 	}
 	built, err := f.prepareFilter(changes, len(hashes))
 	if tables.IsUnreadable(err) {
-		f.header.Filter = filter.Info{} // A shard without a filter excludes no key.
+		f.header.Filter = filter.Info{} // A partition without a filter excludes no key.
 		return nil
 	} else if err != nil {
 		return err
@@ -149,7 +149,7 @@ func (f *flush) finish() (err error) {
 
 	s.commitLock.acquire()
 	next := *s.view.Load()
-	next.setShard(f.index, next.shards[f.index].dropFrozenRuns())
+	next.setPartition(f.index, next.partitions[f.index].dropFrozenRuns())
 	s.snapshotMutex.Lock()
 	s.view.Store(&next)
 	s.snapshotMutex.Unlock()
@@ -173,7 +173,7 @@ func (f *flush) finish() (err error) {
 	return err
 }
 
-// needsManualCompaction is true at every maxSublevels-th flush of a shard while automatic compactions are suspended.
+// needsManualCompaction is true at every maxSublevels-th flush of a partition while automatic compactions are suspended.
 func (f *flush) needsManualCompaction() bool {
 	if !f.store.tables.AreCompactionsSuspended() {
 		return false

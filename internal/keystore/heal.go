@@ -7,14 +7,14 @@ import (
 	"github.com/keysweep/keysweep/internal/keystore/base"
 )
 
-// errSalvagedSince means that a shard was salvaged after the comparison that was to heal it.
-var errSalvagedSince = errors.New("a shard was salvaged after its comparison")
+// errSalvagedSince means that a partition was salvaged after the comparison that was to heal it.
+var errSalvagedSince = errors.New("a partition was salvaged after its comparison")
 
-// salvageCommits is the shard.lastSalvage of each shard.
-type salvageCommits [base.ShardCount]Sequence
+// salvageCommits is the partition.lastSalvage of each partition.
+type salvageCommits [base.PartitionCount]Sequence
 
 func (s *Store) listSalvageCommits() (commits salvageCommits) {
-	for index, state := range s.view.Load().shards {
+	for index, state := range s.view.Load().partitions {
 		commits[index] = state.lastSalvage
 	}
 	return commits
@@ -22,7 +22,7 @@ func (s *Store) listSalvageCommits() (commits salvageCommits) {
 
 // checkNoSalvage returns errSalvagedSince if a salvage after those in known has run or is due.
 func (s *Store) checkNoSalvage(known *salvageCommits) error {
-	if s.hasDamagedShard() || s.listSalvageCommits() != *known {
+	if s.hasDamagedPartition() || s.listSalvageCommits() != *known {
 		return errSalvagedSince
 	}
 	return nil
@@ -31,29 +31,29 @@ func (s *Store) checkNoSalvage(known *salvageCommits) error {
 // KeepOrphanedKeys makes the plan count as Held, and not remove, the unlisted keys whose datasets were all lost to damage.
 func (p *SyncPlan) KeepOrphanedKeys() { p.keepsOrphanedKeys = true }
 
-func (c *shardCounts) countOrphanedKey(found holders) {
+func (c *partitionCounts) countOrphanedKey(found holders) {
 	if c.Held, c.orphanedCount = c.Held+1, c.orphanedCount+1; found.plain > 0 {
 		c.plainOrphanedCount++
 	}
 }
 
-// countOrphanedKeys sums orphanedCount and plainOrphanedCount over the shards.
+// countOrphanedKeys sums orphanedCount and plainOrphanedCount over the partitions.
 func (p *SyncPlan) countOrphanedKeys() (totalCount, plainCount int64) {
-	for _, counts := range &p.shardCounts {
+	for _, counts := range &p.partitionCounts {
 		totalCount, plainCount = totalCount+counts.orphanedCount, plainCount+counts.plainOrphanedCount
 	}
 	return totalCount, plainCount
 }
 
 // healDamage ends a complete sync. It releases the holds of lost generations, counts the keys that this removes, and clears the damage.
-// The damage stays if a shard was salvaged after its comparison, a dataset must still be replaced, or the plan keeps orphaned keys.
+// The damage stays if a partition was salvaged after its comparison, a dataset must still be replaced, or the plan keeps orphaned keys.
 func (p *SyncPlan) healDamage(ctx context.Context) (removedCount int64, err error) {
 	s := p.store
 	if len(s.ListDamage()) == 0 || s.catalog.hasSalvagedClaim() {
 		return 0, nil
 	}
-	// The comparisons of other shards may have counted the orphaned keys before this salvage.
-	if p.comparedSalvages[base.LocateShard(generationRange.First)] > p.start && s.catalog.skipIDs(0) > 0 {
+	// The comparisons of other partitions may have counted the orphaned keys before this salvage.
+	if p.comparedSalvages[base.LocatePartition(generationRange.First)] > p.start && s.catalog.skipIDs(0) > 0 {
 		return 0, nil
 	}
 	for dataset, err := range s.ListDatasets() {

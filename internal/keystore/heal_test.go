@@ -17,21 +17,21 @@ import (
 	"github.com/keysweep/keysweep/internal/keystore/base"
 )
 
-// getHashedKeys returns 1,500 sha2-256 multihashes in the first two shards and the last one.
+// getHashedKeys returns 1,500 sha2-256 multihashes in the first two partitions and the last one.
 var getHashedKeys = sync.OnceValue(func() (keys [][]byte) {
 	for index := 0; len(keys) < 1500; index++ {
-		if key := makeKey(index); locateKeyShard(key) < 2 || locateKeyShard(key) == base.ShardCount-1 {
+		if key := makeKey(index); locateKeyPartition(key) < 2 || locateKeyPartition(key) == base.PartitionCount-1 {
 			keys = append(keys, key)
 		}
 	}
 	return keys
 })
 
-func locateKeyShard(key []byte) base.Shard { return base.LocateShard(keyspace.Locate(key)) }
+func locateKeyPartition(key []byte) base.Partition { return base.LocatePartition(keyspace.Locate(key)) }
 
-// selectShard returns the keys of a shard, in keyspace order.
-func selectShard(keys [][]byte, index base.Shard) [][]byte {
-	keys = slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool { return locateKeyShard(key) != index })
+// selectPartition returns the keys of a partition, in keyspace order.
+func selectPartition(keys [][]byte, index base.Partition) [][]byte {
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool { return locateKeyPartition(key) != index })
 	slices.SortFunc(keys, func(a, b []byte) int { return int(keyspace.Locate(a)) - int(keyspace.Locate(b)) })
 	return keys
 }
@@ -45,7 +45,7 @@ func runWithManualFlushes(t *testing.T, test func(t *testing.T, disk *faultyDisk
 }
 
 func flushAndClose(t *testing.T, store *Store) {
-	flushAllShards(t, store)
+	flushAllPartitions(t, store)
 	require.NoError(t, store.Close())
 }
 
@@ -100,14 +100,14 @@ func TestSyncCountsAndGuardsKeysOfLostDatasets(t *testing.T) {
 func TestSyncKeepsDamageFoundAfterItsComparison(t *testing.T) {
 	runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 		require.NoError(t, store.Put(t.Context(), keys))
-		flushAllShards(t, store)
+		flushAllPartitions(t, store)
 		var damageOnce sync.Once
 		store.yieldBulk = func() {
-			// In virtual time, the delay keeps the comparisons of the first two shards ahead of that of the last.
+			// In virtual time, the delay keeps the comparisons of the first two partitions ahead of that of the last.
 			time.Sleep(time.Millisecond)
 			if progress, _ := store.GetSyncProgress(); progress.Phase == SyncComparing && progress.PhaseShare >= 127.0/128 {
 				damageOnce.Do(func() {
-					damagePattern(t, disk, string(selectShard(keys, 1)[0][2:]), 0)
+					damagePattern(t, disk, string(selectPartition(keys, 1)[0][2:]), 0)
 					require.Error(t, store.Backup(t.Context(), "/backup"))
 					time.Sleep(time.Millisecond)
 				})
@@ -123,11 +123,11 @@ func TestSyncKeepsDamageFoundAfterItsComparison(t *testing.T) {
 func TestRepairReportsLostTableWithEqualCounts(t *testing.T) {
 	for _, isDeleted := range []bool{false, true} {
 		runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
-			keys, other := selectShard(keys, 1), selectShard(keys, 0)[:1]
+			keys, other := selectPartition(keys, 1), selectPartition(keys, 0)[:1]
 			require.NoError(t, store.Put(t.Context(), keys[1:]))
-			flushAllShards(t, store)
+			flushAllPartitions(t, store)
 			require.NoError(t, errors.Join(store.Put(t.Context(), keys[:1]), store.Delete(t.Context(), keys[1:2])))
-			flushAllShards(t, store)
+			flushAllPartitions(t, store)
 			require.NoError(t, store.Put(t.Context(), other))
 			flushAndClose(t, store)
 			if paths, files := listTablesWith(t, disk, string(keys[0][2:])); isDeleted {
@@ -146,7 +146,7 @@ func TestDamagedCopyDoesNotReviveDenials(t *testing.T) {
 			allowed := makeKeys(1_000_000, 3)
 			_, denyErr := store.Deny(t.Context(), allowed, time.Now())
 			require.NoError(t, errors.Join(denyErr, store.Put(t.Context(), keys)))
-			flushAllShards(t, store)
+			flushAllPartitions(t, store)
 			_, err := store.Allow(t.Context(), allowed)
 			require.NoError(t, err)
 			flushAndClose(t, store)
@@ -185,7 +185,7 @@ func TestAcceptedLossLeavesNoUnremovableKey(t *testing.T) {
 		runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 			if loseDatasetRow(t, store, keys); !losesDatasetRow {
 				damagePattern(t, disk, "bollection", 0) // This restores the bit.
-				damagePattern(t, disk, string(selectShard(keys, 1)[200][2:]), 0)
+				damagePattern(t, disk, string(selectPartition(keys, 1)[200][2:]), 0)
 			}
 			store = repairStore(t, disk, true)
 			require.Empty(t, store.ListDamage())
@@ -219,8 +219,8 @@ func TestUploadThatPredatesDamageKeepsItReported(t *testing.T) {
 	runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 		_, err := store.PutDataset(t.Context(), "collection", func(yield func([]byte, error) bool) {
 			streamKeys(keys)(yield)
-			flushAllShards(t, store)
-			damagePattern(t, disk, string(selectShard(keys[:1000], 1)[200][2:]), 0)
+			flushAllPartitions(t, store)
+			damagePattern(t, disk, string(selectPartition(keys[:1000], 1)[200][2:]), 0)
 			require.Error(t, store.Backup(t.Context(), "/backup"))
 			synctest.Wait()
 			syncCounted(t, store, nil, false)
@@ -240,7 +240,7 @@ func TestGenerationIDIsNotReused(t *testing.T) {
 			return openStore(t, disk.cutPower(0, 0), manualLimits)
 		},
 		"power loss after a flush": func(t *testing.T, disk *faultyDisk, store *Store) *Store {
-			flushAllShards(t, store)
+			flushAllPartitions(t, store)
 			return openStore(t, disk.cutPower(0, 0), manualLimits)
 		},
 		"lost checkpoint": func(t *testing.T, disk *faultyDisk, store *Store) *Store {
@@ -268,7 +268,7 @@ func TestFormat2StoreOpensWholeAndFlushes(t *testing.T) {
 		_, err := vfs.Clone(vfs.Default, fs, "testdata/format2", testPath)
 		require.NoError(t, err)
 		expected := reference{plain: newKeySet(keys[2:100]), denied: newKeySet(keys[:2]), datasets: map[string]keySet{
-			"collection": newKeySet(keys[90:130]), "roots": newKeySet(selectShard(keys[200:], 1)[:2]),
+			"collection": newKeySet(keys[90:130]), "roots": newKeySet(selectPartition(keys[200:], 1)[:2]),
 		}}
 		for range 2 {
 			store := openStore(t, fs, manualLimits)
@@ -295,7 +295,7 @@ func TestDamagedBlockLosesNoKey(t *testing.T) {
 
 func TestEarlierDamageDoesNotEndDenialsOfLostTable(t *testing.T) {
 	runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
-		denied, earlier := makeKeys(1_000_000, 3), []Damage{{Last: base.Shard(0).Range().Last, Cause: "tables/000001.sst"}}
+		denied, earlier := makeKeys(1_000_000, 3), []Damage{{Last: base.Partition(0).Range().Last, Cause: "tables/000001.sst"}}
 		require.NoError(t, store.checkpoint.update(func(next *checkpoint) { next.addDamage(earlier, 0) }))
 		_, err := store.Deny(t.Context(), denied, time.Now())
 		require.NoError(t, errors.Join(err, store.Put(t.Context(), keys)))

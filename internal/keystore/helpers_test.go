@@ -55,7 +55,7 @@ func makeKeys(first, count int) [][]byte {
 }
 
 // getSkewedKeys returns identity multihashes of 10 to 80 bytes: four pairs that
-// share a position, then 4,000 keys in the first two shards and the last one.
+// share a position, then 4,000 keys in the first two partitions and the last one.
 var getSkewedKeys = sync.OnceValue(func() [][]byte {
 	var colliding, skewed [][]byte
 	seen := map[keyspace.Position][]byte{}
@@ -64,7 +64,7 @@ var getSkewedKeys = sync.OnceValue(func() [][]byte {
 		key[1] = byte(len(key) - 2)
 		binary.BigEndian.PutUint64(key[2:], index)
 		position := keyspace.Locate(key)
-		if shard := base.LocateShard(position); shard < 2 || shard == base.ShardCount-1 {
+		if partition := base.LocatePartition(position); partition < 2 || partition == base.PartitionCount-1 {
 			skewed = append(skewed, key)
 		} else if earlier := seen[position]; earlier != nil {
 			colliding = append(colliding, earlier, key)

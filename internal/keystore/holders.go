@@ -30,10 +30,10 @@ func (h holders) lacksPlainHold() bool { return h.hasOther && h.plain == 0 }
 // isOrphaned reports whether damage has lost every generation that holds the key.
 func (h holders) isOrphaned() bool { return h.hasOther && !h.hasIntact }
 
-// holderLookup is the holders of each key of a lookup. Those of a shard are valid at its commit in asOf.
+// holderLookup is the holders of each key of a lookup. Those of a partition are valid at its commit in asOf.
 type holderLookup struct {
 	holders []holders
-	asOf    [base.ShardCount]Sequence
+	asOf    [base.PartitionCount]Sequence
 }
 
 // getHolders returns the holders of the key at keyIndex.
@@ -54,8 +54,8 @@ func (s *Store) lookUpHolders(ctx context.Context, current *view, r *request) er
 	}
 	isDamaged, remaining := len(s.ListDamage()) > 0, r.holderLookup.holders
 	var reads []func() error
-	for index, keys := range r.keys.splitByShard() {
-		state, results := current.shards[index], remaining[:keys.Len()]
+	for index, keys := range r.keys.splitByPartition() {
+		state, results := current.partitions[index], remaining[:keys.Len()]
 		remaining = remaining[keys.Len():]
 		var outdated []int
 		for keyIndex, e := range keys.entries {
@@ -83,7 +83,7 @@ func (s *Store) lookUpHolders(ctx context.Context, current *view, r *request) er
 }
 
 // readHolders returns the holders of the key in saved, for a request of the generation own.
-func (s *Store) readHolders(state *shard, saved base.Row, own generationID) (found holders, err error) {
+func (s *Store) readHolders(state *partition, saved base.Row, own generationID) (found holders, err error) {
 	prefix, rowCount := computeHolderPrefix(saved.Key), 0
 	visit := func(row base.Row) bool {
 		switch decodeHolder(row.Key) {
@@ -123,8 +123,8 @@ func (h holderSet) getHolders(position keyspace.Position, key []byte) holders {
 	return h[heldKey{position, computeHolderPrefix(key)}]
 }
 
-// readHolderSet replaces the content of set by that of keyRange, which is within the shard state.
-func (s *Store) readHolderSet(state *shard, keyRange keyspace.Range, set holderSet) error {
+// readHolderSet replaces the content of set by that of keyRange, which is within the partition state.
+func (s *Store) readHolderSet(state *partition, keyRange keyspace.Range, set holderSet) error {
 	if clear(set); !s.catalog.hasDatasets.Load() {
 		return nil
 	}

@@ -15,25 +15,25 @@ import (
 const (
 	// lookupBatchKeys is how many keys one call reads at once. A commit's fsync may wait behind those reads.
 	lookupBatchKeys = 64
-	// lookupConcurrency is how many shards' holders one call reads at once.
+	// lookupConcurrency is how many partitions' holders one call reads at once.
 	lookupConcurrency = 16
 )
 
 // lookup is sorted, distinct keys. The sequence of each entry is what the
-// tables held, or 0, when its shard's flushedCommit was as recorded here. It is
+// tables held, or 0, when its partition's flushedCommit was as recorded here. It is
 // meaningless for a key that had a buffered change.
 type lookup struct {
 	keys           Page
-	flushedCommits [base.ShardCount]Sequence
+	flushedCommits [base.PartitionCount]Sequence
 }
 
-// outdatedCommit in lookup.flushedCommits differs from that of every shard.
+// outdatedCommit in lookup.flushedCommits differs from that of every partition.
 const outdatedCommit = ^Sequence(0)
 
 // countNewKeys counts the keys of r that are neither saved in current nor denied. r is up to date with the tables of current.
 func (s *Store) countNewKeys(current *view, r *request) (count int) {
 	for _, e := range r.keys.entries {
-		if key := e.getKey(r.keys.data); current.shards[base.LocateShard(e.position)].resolveSequence(e, key) == 0 && !s.catalog.isDenied(e.position, key) {
+		if key := e.getKey(r.keys.data); current.partitions[base.LocatePartition(e.position)].resolveSequence(e, key) == 0 && !s.catalog.isDenied(e.position, key) {
 			count++
 		}
 	}
@@ -64,8 +64,8 @@ func (s *Store) lookUpKeys(ctx context.Context, current *view, l *lookup) error 
 	}
 	var candidates []*entry
 	flushedCommits := l.flushedCommits
-	for index, keys := range l.keys.splitByShard() {
-		state := current.shards[index]
+	for index, keys := range l.keys.splitByPartition() {
+		state := current.partitions[index]
 		if l.flushedCommits[index] == state.flushedCommit {
 			continue
 		}

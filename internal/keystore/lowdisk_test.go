@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestRestartsOnFullDiskContinueInOneSpare(t *testing.T) {
+func TestRestartsOnFullDiskContinueInOneReservedFile(t *testing.T) {
 	runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 		require.NoError(t, store.Put(t.Context(), keys[:20]))
-		flushAllShards(t, store)
+		flushAllPartitions(t, store)
 		fillDisk(disk)
 		for key := range slices.Chunk(keys[:8], 1) {
 			require.NoError(t, store.Delete(t.Context(), key))
@@ -45,7 +45,7 @@ func TestIdleStoreNoticesFullDisk(t *testing.T) {
 	})
 }
 
-func TestPutLeavesSparesToRemovals(t *testing.T) {
+func TestPutLeavesReservedFilesToRemovals(t *testing.T) {
 	runWithStore(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 		time.Sleep(time.Minute)
 		disk.failOperations(func(operation errorfs.Op) bool { return operation.Kind == errorfs.OpCreate })

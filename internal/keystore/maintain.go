@@ -20,8 +20,8 @@ const (
 	checkpointDelay = 5 * time.Second
 	// freeSpacePeriod separates the measurements of the free space of an idle store.
 	freeSpacePeriod = 15 * time.Second
-	// maxShardBytes is the size of one shard's runs from which it is flushed. Larger runs take too long to merge within a commit.
-	maxShardBytes = 4 << 20
+	// maxPartitionBytes is the size of one partition's runs from which it is flushed. Larger runs take too long to merge within a commit.
+	maxPartitionBytes = 4 << 20
 )
 
 // maintainer flushes runs and recovers from disk errors.
@@ -108,7 +108,7 @@ func (m *maintainer) maintainStore() bool {
 	var salvageErr error
 	if err == nil {
 		salvageErr = m.salvageTables()
-		err = m.flushDueShards()
+		err = m.flushDuePartitions()
 	}
 	if err == nil && m.rebuild != nil && !m.rebuild.isComplete {
 		if err = m.rebuild.runStep(Page{}); err != nil {
@@ -120,7 +120,7 @@ func (m *maintainer) maintainStore() bool {
 		m.stepped.notify()
 	}
 	err = s.countDiskError(errors.Join(err, salvageErr, m.recoverLog()))
-	m.allocateSpares()
+	m.allocateReservedFiles()
 	m.publishOutcome(err)
 	return err == nil
 }
@@ -166,16 +166,16 @@ func (m *maintainer) recoverLog() error {
 	return err
 }
 
-// allocateSpares prepares the log for a full disk once the spares fit beside the reserve for removals.
-// It must not wait for the whole reserve, because a used spare blocks the calls that shrink the store.
-func (m *maintainer) allocateSpares() {
-	if s := m.store; !s.log.HasSpares() && !s.isFreeSpaceBelow(s.computeRemovalReserve()+s.log.GetSpareBytes()) {
+// allocateReservedFiles prepares the log for a full disk once the reserved files fit beside the reserve for removals.
+// It must not wait for the whole reserve, because a used reserved file blocks the calls that shrink the store.
+func (m *maintainer) allocateReservedFiles() {
+	if s := m.store; !s.log.HasReservedFiles() && !s.isFreeSpaceBelow(s.computeRemovalReserve()+s.log.GetReservedBytes()) {
 		if s.GetReplication().History != "" || !s.checkpoint.hasFormat.Load() {
-			_ = s.checkpoint.allocateSpare() // Only a start or a migration on a full disk needs it, and the next Open retries.
+			_ = s.checkpoint.allocateReservedFile() // Only a start or a migration on a full disk needs it, and the next Open retries.
 		}
 		s.commitLock.acquire()
 		defer s.commitLock.release()
-		_ = s.log.AllocateSpares() // The log works without them, and the next call retries.
+		_ = s.log.AllocateReservedFiles() // The log works without them, and the next call retries.
 	}
 }
 
@@ -186,21 +186,21 @@ func (m *maintainer) flushLog() error {
 	s.log.CloseSegment()
 	m.flushUpTo = s.view.Load().sequence
 	s.commitLock.release()
-	return m.flushDueShards()
+	return m.flushDuePartitions()
 }
 
-func (m *maintainer) flushDueShards() (err error) {
+func (m *maintainer) flushDuePartitions() (err error) {
 	for flushed := true; flushed && err == nil && m.store.ctx.Err() == nil; {
-		flushed, err = m.flushNextShard()
+		flushed, err = m.flushNextPartition()
 	}
 	return err
 }
 
-// flushNextShard flushes one shard if that is due, and reports whether it did.
-func (m *maintainer) flushNextShard() (bool, error) {
+// flushNextPartition flushes one partition if that is due, and reports whether it did.
+func (m *maintainer) flushNextPartition() (bool, error) {
 	s := m.store
 	if m.unfinished == nil {
-		index, due := m.pickShard(s.view.Load())
+		index, due := m.pickPartition(s.view.Load())
 		if !due || m.sublevelCount >= maxSublevels && !s.tables.AreCompactionsSuspended() {
 			return false, nil
 		}
@@ -210,7 +210,7 @@ func (m *maintainer) flushNextShard() (bool, error) {
 		}
 	}
 	if index := m.unfinished.index; s.tables.IsDamaged(index) {
-		return false, fmt.Errorf("flush shard %d: a damaged table must be salvaged first", index)
+		return false, fmt.Errorf("flush partition %d: a damaged table must be salvaged first", index)
 	}
 	s.flushLock.acquire()
 	defer s.flushLock.release()
@@ -234,7 +234,7 @@ func (m *maintainer) hasCompleteRebuild() bool { return m.rebuild != nil && m.re
 func (m *maintainer) planRebuild(finished *flush) {
 	needsRebuild := finished.header.Filter.IsOverfull()
 	switch {
-	// A complete rebuild remains only if its shard has nothing to flush, and must not hold up the others.
+	// A complete rebuild remains only if its partition has nothing to flush, and must not hold up the others.
 	case needsRebuild && (m.rebuild == nil || m.rebuild.isComplete):
 		m.rebuild = m.store.newFilterRebuild(finished.index, finished.header.CountKeys())
 	case !needsRebuild && m.rebuild != nil && m.rebuild.index == finished.index:
@@ -242,38 +242,38 @@ func (m *maintainer) planRebuild(finished *flush) {
 	}
 }
 
-// pickShard returns the shard to flush next, and whether a flush is due.
-func (m *maintainer) pickShard(current *view) (base.Shard, bool) {
+// pickPartition returns the partition to flush next, and whether a flush is due.
+func (m *maintainer) pickPartition(current *view) (base.Partition, bool) {
 	s := m.store
-	if m.hasCompleteRebuild() && len(current.shards[m.rebuild.index].runs) > 0 {
+	if m.hasCompleteRebuild() && len(current.partitions[m.rebuild.index].runs) > 0 {
 		return m.rebuild.index, true
 	}
-	for index, state := range current.shards {
-		if state.bufferedBytes > maxShardBytes || len(state.runs) > 0 && state.runs[0].firstCommit <= m.flushUpTo {
-			return base.Shard(index), true
+	for index, state := range current.partitions {
+		if state.bufferedBytes > maxPartitionBytes || len(state.runs) > 0 && state.runs[0].firstCommit <= m.flushUpTo {
+			return base.Partition(index), true
 		}
 	}
 	// A small store has a small buffer, so that its memory and log follow its keys and not its history.
 	budget := min(max(s.summaries.keyCount.Load()*2*(entrySize+34), int64(s.limits.bufferBytes/8)), int64(s.limits.bufferBytes))
 	isBufferLarge := int64(current.bufferedBytes) > budget
-	isLogLong := s.log.Size() > 3*budget || m.isIdle && len(s.committed) == 0 && s.isWorthSettling()
+	isLogLong := s.log.Size() > 3*budget || m.isIdle && len(s.committed) == 0 && s.shouldFlushWhenIdle()
 	if current.bufferedBytes == 0 || !isBufferLarge && !isLogLong {
 		return 0, false
 	}
-	var largest base.Shard
+	var largest base.Partition
 	logStart := current.findLogStart()
-	for index, state := range current.shards {
+	for index, state := range current.partitions {
 		if isLogLong && len(state.runs) > 0 && state.runs[0].firstCommit == logStart {
-			return base.Shard(index), true
+			return base.Partition(index), true
 		}
-		if state.bufferedBytes > current.shards[largest].bufferedBytes {
-			largest = base.Shard(index)
+		if state.bufferedBytes > current.partitions[largest].bufferedBytes {
+			largest = base.Partition(index)
 		}
 	}
 	return largest, true
 }
 
-// isWorthSettling reports whether the store has tables, and a log that is large beside them.
-func (s *Store) isWorthSettling() bool {
+// shouldFlushWhenIdle reports whether the store has tables, and a log that is large beside them.
+func (s *Store) shouldFlushWhenIdle() bool {
 	return s.filters.Size() > 0 && s.log.Size() > 2*s.limits.getSegmentBytes()+s.health.tableBytes.Load()/64
 }

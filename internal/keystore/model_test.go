@@ -30,7 +30,7 @@ type model struct {
 	saved    map[string]savedKey
 	sequence Sequence
 	// summaries accumulates the results of TakeChanges since Open.
-	summaries map[keyspace.Bucket]BucketSummary
+	summaries map[keyspace.Prefix16]Prefix16Summary
 }
 
 func TestStoreMatchesModel(t *testing.T) {
@@ -54,7 +54,7 @@ func TestStoreMatchesModel(t *testing.T) {
 }
 
 func (m *model) openDisk(disk *faultyDisk) {
-	m.disk, m.store, m.summaries = disk, openStore(m.t, disk, tinyLimits), map[keyspace.Bucket]BucketSummary{}
+	m.disk, m.store, m.summaries = disk, openStore(m.t, disk, tinyLimits), map[keyspace.Prefix16]Prefix16Summary{}
 }
 
 // drawKeys returns 1 to limit keys, with repeats and a bias to the keys that share positions.
@@ -151,18 +151,18 @@ func (m *model) checkGet() {
 func (m *model) checkSummaries() {
 	changes := m.store.TakeChanges()
 	require.Equal(m.t, m.sequence, changes.Sequence)
-	for _, summary := range changes.Buckets {
-		m.summaries[summary.Bucket] = summary
+	for _, summary := range changes.Prefixes {
+		m.summaries[summary.Prefix16] = summary
 	}
-	expected, actual := map[keyspace.Bucket]int64{}, map[keyspace.Bucket]int64{}
+	expected, actual := map[keyspace.Prefix16]int64{}, map[keyspace.Prefix16]int64{}
 	for _, saved := range m.saved {
-		expected[saved.Position.Bucket()]++
-		latest := m.summaries[saved.Position.Bucket()].Latest
+		expected[saved.Position.Prefix16()]++
+		latest := m.summaries[saved.Position.Prefix16()].Latest
 		require.True(m.t, saved.Sequence <= latest && latest <= m.sequence)
 	}
-	for bucket, summary := range m.summaries {
+	for prefix16, summary := range m.summaries {
 		if summary.Count != 0 {
-			actual[bucket] = summary.Count
+			actual[prefix16] = summary.Count
 		}
 	}
 	require.Equal(m.t, expected, actual)

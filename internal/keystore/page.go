@@ -121,11 +121,11 @@ func (p Page) searchPosition(position keyspace.Position) int {
 	return sort.Search(len(p.entries), func(index int) bool { return p.entries[index].position >= position })
 }
 
-// splitByShard yields the non-empty part of p in each shard.
-func (p Page) splitByShard() iter.Seq2[base.Shard, Page] {
-	return func(yield func(base.Shard, Page) bool) {
+// splitByPartition yields the non-empty part of p in each partition.
+func (p Page) splitByPartition() iter.Seq2[base.Partition, Page] {
+	return func(yield func(base.Partition, Page) bool) {
 		for rest := p; rest.Len() > 0; {
-			index := base.LocateShard(rest.Position(0))
+			index := base.LocatePartition(rest.Position(0))
 			part := rest.sliceRange(index.Range())
 			if !yield(index, part) {
 				return

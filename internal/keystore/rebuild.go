@@ -8,13 +8,13 @@ import (
 	"github.com/keysweep/keysweep/internal/keystore/filter"
 )
 
-// filterRebuild makes a shard's filter from its tables, a step at a time. That takes
-// seconds for a large shard, so flushes, of the same shard too, may run between the steps.
+// filterRebuild makes a partition's filter from its tables, a step at a time. That takes
+// seconds for a large partition, so flushes, of the same partition too, may run between the steps.
 type filterRebuild struct {
 	store  *Store
-	index  base.Shard
+	index  base.Partition
 	filter *filter.Builder
-	// startCommit is the shard's flushedCommit before the first step. The steps may miss later keys.
+	// startCommit is the partition's flushedCommit before the first step. The steps may miss later keys.
 	startCommit Sequence
 	// remaining is the positions that no step has read. It is meaningless once isComplete is set.
 	remaining  keyspace.Range
@@ -22,10 +22,10 @@ type filterRebuild struct {
 }
 
 // newFilterRebuild returns a rebuild whose filter has room for keyCount keys.
-func (s *Store) newFilterRebuild(index base.Shard, keyCount int64) *filterRebuild {
+func (s *Store) newFilterRebuild(index base.Partition, keyCount int64) *filterRebuild {
 	return &filterRebuild{
 		store: s, index: index, filter: filter.NewBuilder(index, keyCount),
-		startCommit: s.view.Load().shards[index].flushedCommit, remaining: index.Range(),
+		startCommit: s.view.Load().partitions[index].flushedCommit, remaining: index.Range(),
 	}
 }
 

@@ -15,10 +15,10 @@ import (
 	"github.com/keysweep/keysweep/internal/keystore/filter"
 )
 
-// makeLastShardKeys returns count keys of the last shard, whose range ends at the highest position.
-func makeLastShardKeys(count int) (keys [][]byte) {
+// makeLastPartitionKeys returns count keys of the last partition, whose range ends at the highest position.
+func makeLastPartitionKeys(count int) (keys [][]byte) {
 	for index := 0; len(keys) < count; index++ {
-		if key := makeKey(index); base.LocateShard(keyspace.Locate(key)) == base.ShardCount-1 {
+		if key := makeKey(index); base.LocatePartition(keyspace.Locate(key)) == base.PartitionCount-1 {
 			keys = append(keys, key)
 		}
 	}
@@ -27,19 +27,19 @@ func makeLastShardKeys(count int) (keys [][]byte) {
 
 func TestRebuildCoversKeysFlushedBetweenItsSteps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store, keys := openStore(t, vfs.NewMem(), tinyLimits), makeLastShardKeys(1000)
+		store, keys := openStore(t, vfs.NewMem(), tinyLimits), makeLastPartitionKeys(1000)
 		require.NoError(t, store.Put(t.Context(), keys[:500]))
 		synctest.Wait()
-		rebuild := store.newFilterRebuild(base.ShardCount-1, 1000)
+		rebuild := store.newFilterRebuild(base.PartitionCount-1, 1000)
 		for range 30 {
 			require.NoError(t, rebuild.runStep(Page{}))
 		}
 		require.False(t, rebuild.isComplete)
 		require.NoError(t, store.Put(t.Context(), keys[500:]))
 		synctest.Wait()
-		require.NoError(t, rebuild.finish(store.view.Load().shards[base.ShardCount-1].flushedCommit, Page{}))
+		require.NoError(t, rebuild.finish(store.view.Load().partitions[base.PartitionCount-1].flushedCommit, Page{}))
 
-		expected := filter.NewBuilder(base.ShardCount-1, 1000)
+		expected := filter.NewBuilder(base.PartitionCount-1, 1000)
 		for _, key := range keys {
 			expected.AddHashes([]uint64{filter.HashKey(key)}, func() {})
 		}
@@ -55,7 +55,7 @@ func TestRebuildCoversKeysFlushedBetweenItsSteps(t *testing.T) {
 
 func TestFullFilterIsReplacedBetweenFlushes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store, keys := openStore(t, vfs.NewMem(), tinyLimits), makeLastShardKeys(2000)
+		store, keys := openStore(t, vfs.NewMem(), tinyLimits), makeLastPartitionKeys(2000)
 		putKeys := func(keys [][]byte) (filterSize int64) {
 			require.NoError(t, store.Put(t.Context(), keys))
 			synctest.Wait()

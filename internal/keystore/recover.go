@@ -50,27 +50,27 @@ func (s *Store) readLogEnd() commitlog.End {
 	return end
 }
 
-// recoverKeys rebuilds the view and the summaries from the shard headers and the log.
+// recoverKeys rebuilds the view and the summaries from the partition headers and the log.
 func (s *Store) recoverKeys() error {
 	if err := s.tables.OpenReadOnly(); err != nil {
 		return fmt.Errorf("open %s: %w", s.root.Join(tableDirectory), err)
 	}
 	recovered := new(view)
 	logStart := Sequence(1)
-	for index := range base.Shard(base.ShardCount) {
+	for index := range base.Partition(base.PartitionCount) {
 		header, err := s.tables.ReadHeader(index)
 		if err != nil {
 			return err
 		}
-		recovered.shards[index] = &shard{flushedCommit: header.FlushedCommit}
+		recovered.partitions[index] = &partition{flushedCommit: header.FlushedCommit}
 		recovered.sequence = max(recovered.sequence, header.FlushedCommit)
 		logStart = max(logStart, header.LogStart)
 		if header.FlushedCommit > 0 {
-			*s.summaries.getShardTotals(index) = header.Buckets
+			*s.summaries.getPartitionTotals(index) = header.Prefixes
 			s.filters.Open(index, header.FlushedCommit, header.Filter)
 		}
 	}
-	runs, last, err := s.replayLog(logStart, func(index base.Shard) Sequence { return recovered.shards[index].flushedCommit })
+	runs, last, err := s.replayLog(logStart, func(index base.Partition) Sequence { return recovered.partitions[index].flushedCommit })
 	if err != nil {
 		return err
 	}
@@ -78,11 +78,11 @@ func (s *Store) recoverKeys() error {
 		return fmt.Errorf("%s ends at commit %d, but the tables hold commit %d", s.root.Join(logDirectory), last, recovered.sequence)
 	}
 	recovered.sequence = last
-	for index := range base.Shard(base.ShardCount) {
+	for index := range base.Partition(base.PartitionCount) {
 		if replayed := runs[index]; replayed.changes.Len() > 0 {
 			runs[index] = run{}
 			s.summaries.addChanges(replayed.changes, last)
-			recovered.setShard(index, recovered.shards[index].addRun(replayed))
+			recovered.setPartition(index, recovered.partitions[index].addRun(replayed))
 		}
 	}
 	s.summaries.finishRecovery(last)
@@ -91,14 +91,14 @@ func (s *Store) recoverKeys() error {
 	return nil
 }
 
-// replayLog returns for each shard one run with its changes after getFlushedCommit, and
+// replayLog returns for each partition one run with its changes after getFlushedCommit, and
 // the last commit. With an error about the commits from logStart on, it returns the others.
-func (s *Store) replayLog(logStart Sequence, getFlushedCommit func(base.Shard) Sequence) (*[base.ShardCount]run, Sequence, error) {
-	runs := new([base.ShardCount]run)
+func (s *Store) replayLog(logStart Sequence, getFlushedCommit func(base.Partition) Sequence) (*[base.PartitionCount]run, Sequence, error) {
+	runs := new([base.PartitionCount]run)
 	var lastID generationID
 	last, err := s.log.Replay(logStart, s.readLogEnd(), func(commit Sequence, kind commitlog.Kind, row base.Row) {
 		lastID = max(lastID, decodeGenerationID(row))
-		if index := base.LocateShard(row.Position); commit > getFlushedCommit(index) {
+		if index := base.LocatePartition(row.Position); commit > getFlushedCommit(index) {
 			replayed := &runs[index]
 			replayed.changes.appendKey(newEntry(row.Position, row.Sequence, kind == commitlog.Delete), row.Key)
 			replayed.firstCommit, replayed.lastCommit = cmp.Or(replayed.firstCommit, commit), commit

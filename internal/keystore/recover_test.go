@@ -110,14 +110,14 @@ func TestOpenThroughSymlinkIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "cannot lock the directory")
 }
 
-// fillDisk makes every write below testPath fail, except into the blocks of a spare segment.
+// fillDisk makes every write below testPath fail, except into the blocks of a reserved segment.
 func fillDisk(disk *faultyDisk) {
-	var usesSpare atomic.Bool
+	var usesReservedFile atomic.Bool
 	disk.freeBytes.Store(0)
 	disk.failOperations(func(operation errorfs.Op) bool {
-		usesSpare.CompareAndSwap(false, operation.Kind == errorfs.OpRename && strings.Contains(operation.Path, "/spare/"))
+		usesReservedFile.CompareAndSwap(false, operation.Kind == errorfs.OpRename && strings.Contains(operation.Path, "/spare/"))
 		needsSpace := slices.Contains([]errorfs.OpKind{errorfs.OpCreate, errorfs.OpMkdirAll, errorfs.OpLink, errorfs.OpFileWrite, errorfs.OpFileWriteAt}, operation.Kind)
-		isAllocated := usesSpare.Load() && strings.Contains(operation.Path, "/log/0")
+		isAllocated := usesReservedFile.Load() && strings.Contains(operation.Path, "/log/0")
 		return needsSpace && !isAllocated && strings.HasPrefix(operation.Path, testPath)
 	})
 }

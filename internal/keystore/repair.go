@@ -130,13 +130,13 @@ func (s *Store) replaceByRebuild(ctx context.Context, target *Store, originalPat
 
 // rebuildInto writes the readable keys of s as the complete store target. It does not trust the MANIFEST.
 func (s *Store) rebuildInto(ctx context.Context, target *Store, cause string) error {
-	shards, rebuilt, err := s.salvageShards(ctx, cause)
+	partitions, rebuilt, err := s.salvagePartitions(ctx, cause)
 	if err != nil {
 		return err
 	}
 	err = errors.Join(commitlog.Create(target.root.Child(logDirectory), rebuilt.Commit+1),
 		target.root.Child(filterDirectory).Create(), target.tables.Create(), target.tables.Reopen())
-	for _, salvaged := range shards {
+	for _, salvaged := range partitions {
 		// Even a store without keys needs one header, which tells where its log starts.
 		if err == nil && (salvaged.lastSequence > 0 || salvaged.index == 0) {
 			salvaged.header.FlushedCommit, salvaged.header.LogStart = rebuilt.Commit, rebuilt.Commit+1
@@ -149,24 +149,24 @@ func (s *Store) rebuildInto(ctx context.Context, target *Store, cause string) er
 	return writeCheckpoint(target.root, rebuilt, true)
 }
 
-// salvageShards returns the counted shards, and the checkpoint of a store that holds them.
-func (s *Store) salvageShards(ctx context.Context, cause string) (shards []*salvagedShard, rebuilt *checkpoint, err error) {
+// salvagePartitions returns the counted partitions, and the checkpoint of a store that holds them.
+func (s *Store) salvagePartitions(ctx context.Context, cause string) (partitions []*salvagedPartition, rebuilt *checkpoint, err error) {
 	found, err := s.tables.FindFiles()
 	if err != nil {
 		return nil, nil, err
 	}
-	var flushedCommits [base.ShardCount]Sequence
+	var flushedCommits [base.PartitionCount]Sequence
 	logStart := Sequence(1)
-	for index := range base.Shard(base.ShardCount) {
-		shards = append(shards, &salvagedShard{index: index, rows: s.tables.NewSalvage(index, found.Files, true)})
-		header, err := shards[index].rows.ReadHeader()
+	for index := range base.Partition(base.PartitionCount) {
+		partitions = append(partitions, &salvagedPartition{index: index, rows: s.tables.NewSalvage(index, found.Files, true)})
+		header, err := partitions[index].rows.ReadHeader()
 		if err != nil {
 			return nil, nil, err
 		}
 		flushedCommits[index], logStart = header.FlushedCommit, max(logStart, header.LogStart)
 	}
 	checkpointErr := s.checkpoint.read(formatVersion)
-	runs, last, logErr := s.replayLog(logStart, func(index base.Shard) Sequence { return flushedCommits[index] })
+	runs, last, logErr := s.replayLog(logStart, func(index base.Partition) Sequence { return flushedCommits[index] })
 	if logErr != nil && !durable.IsDataLoss(logErr) {
 		return nil, nil, logErr
 	}
@@ -184,7 +184,7 @@ func (s *Store) salvageShards(ctx context.Context, cause string) (shards []*salv
 	}
 	rebuilt.End, rebuilt.Keys = commitlog.End{Commit: max(1, last, s.readLogEnd().Commit, slices.Max(flushedCommits[:]))}, 0
 	ended := endedDenials{}
-	for index, salvaged := range shards {
+	for index, salvaged := range partitions {
 		salvaged.changes, salvaged.ended, salvaged.rows.OnDeletion = runs[index].changes, ended, ended.addDeletion
 		ended.addChanges(salvaged.changes)
 		if err := salvaged.countKeys(ctx); err != nil {
@@ -196,8 +196,8 @@ func (s *Store) salvageShards(ctx context.Context, cause string) (shards []*salv
 	}
 	for index, keyRange := range denialRanges {
 		// Of the two copies, the one that was flushed first depends on more of the log.
-		own, other := base.LocateShard(keyRange.First), base.LocateShard(denialRanges[1-index].First)
-		if !isLogIntact && shards[own].hasDenials && flushedCommits[own] < flushedCommits[other] {
+		own, other := base.LocatePartition(keyRange.First), base.LocatePartition(denialRanges[1-index].First)
+		if !isLogIntact && partitions[own].hasDenials && flushedCommits[own] < flushedCommits[other] {
 			damage = append(damage, Damage{keyRange.First, keyRange.Last, logDirectory})
 		}
 	}
@@ -210,5 +210,5 @@ func (s *Store) salvageShards(ctx context.Context, cause string) (shards []*salv
 	if checkpointErr != nil {
 		rebuilt.Replication = Replication{LostAt: rebuilt.Commit}
 	}
-	return shards, rebuilt, nil
+	return partitions, rebuilt, nil
 }

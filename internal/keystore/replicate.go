@@ -113,7 +113,7 @@ func (s *Store) SetHistory(history string) error {
 	if err := s.WriteState(map[string][]byte{syncMarkerName: nil}); err != nil {
 		return err
 	}
-	if err := s.checkpoint.allocateSpare(); err != nil {
+	if err := s.checkpoint.allocateReservedFile(); err != nil {
 		return err
 	}
 	return s.checkpoint.update(func(next *checkpoint) {
@@ -221,14 +221,14 @@ func (s *Store) ReadStateEntry(name string) ([]byte, error) {
 func (s *Store) YieldBulk() { s.yieldBulk() }
 
 // AppendRecords adds log records of a Replicator to the closed store in path. The first is that of the commit after last, the store's last.
-// With mayUseSpare, a full disk takes them in a spare segment.
-func AppendRecords(fs vfs.FS, path string, last Sequence, records []byte, mayUseSpare bool) error {
+// With mayUseReservedFile, a full disk takes them in a reserved segment.
+func AppendRecords(fs vfs.FS, path string, last Sequence, records []byte, mayUseReservedFile bool) error {
 	if _, _, isIntact := base.CutRecord(records, last+1); !isIntact {
 		return fmt.Errorf("append to the log of %s: the first record is not that of commit %d", path, last+1)
 	}
 	directory := durable.Directory{FS: fs, Path: path}.Child(logDirectory)
 	err := commitlog.WriteSegment(directory, last+1, records)
-	if mayUseSpare && durable.IsFull(err) && commitlog.WriteSpareSegment(directory, last+1, records) == nil {
+	if mayUseReservedFile && durable.IsFull(err) && commitlog.WriteReservedSegment(directory, last+1, records) == nil {
 		return nil
 	}
 	return err
@@ -241,8 +241,8 @@ func (s *Store) WaitForFlushes(ctx context.Context) error {
 	err := s.log.Prepare(s.GetLastCommit() + 1)
 	s.commitLock.release()
 	for err == nil {
-		err = s.runInMaintainer((*maintainer).flushDueShards)
-		if s.hasDamagedShard() {
+		err = s.runInMaintainer((*maintainer).flushDuePartitions)
+		if s.hasDamagedPartition() {
 			return ErrCorrupt
 		} else if !s.isBufferFull(false) {
 			break
@@ -256,8 +256,8 @@ func (s *Store) WaitForFlushes(ctx context.Context) error {
 	return err
 }
 
-func (s *Store) hasDamagedShard() bool {
-	for index := range base.Shard(base.ShardCount) {
+func (s *Store) hasDamagedPartition() bool {
+	for index := range base.Partition(base.PartitionCount) {
 		if s.tables.IsDamaged(index) {
 			return true
 		}

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestHoldsBeforeRemovalLeaveHalfOfTheSparesToDenials(t *testing.T) {
+func TestHoldsBeforeRemovalLeaveHalfOfTheReservedFilesToDenials(t *testing.T) {
 	runWithStore(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 		time.Sleep(time.Minute)
 		synctest.Wait()
@@ -25,9 +25,9 @@ func TestHoldsBeforeRemovalLeaveHalfOfTheSparesToDenials(t *testing.T) {
 			require.NoError(t, store.Close())
 			store = openStore(t, disk, tinyLimits)
 		}
-		spareNames, err := disk.List(disk.PathJoin(testPath, "spare"))
+		reservedFileNames, err := disk.List(disk.PathJoin(testPath, "spare"))
 		require.NoError(t, err)
-		require.GreaterOrEqual(t, len(spareNames), 2)
+		require.GreaterOrEqual(t, len(reservedFileNames), 2)
 		_, err = store.Deny(t.Context(), keys[:1], time.Now())
 		require.NoError(t, err)
 	})

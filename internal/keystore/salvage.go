@@ -16,7 +16,7 @@ import (
 // retryAfterSalvage runs read again each time that it has met a damaged table, once the table is replaced.
 func (s *Store) retryAfterSalvage(read func() error) error {
 	err := read()
-	for attempt := 0; err != nil && tables.IsDamage(err) && attempt < base.ShardCount; attempt++ {
+	for attempt := 0; err != nil && tables.IsDamage(err) && attempt < base.PartitionCount; attempt++ {
 		if salvageErr := s.runInMaintainer((*maintainer).salvageTables); salvageErr != nil {
 			return errors.Join(err, salvageErr)
 		}
@@ -28,14 +28,14 @@ func (s *Store) retryAfterSalvage(read func() error) error {
 // salvageTables replaces the tables in which a read or a compaction has met damage.
 func (m *maintainer) salvageTables() error {
 	s := m.store
-	for index := range base.Shard(base.ShardCount) {
+	for index := range base.Partition(base.PartitionCount) {
 		if !s.tables.IsDamaged(index) {
 			continue
 		}
-		if err := s.salvageShard(index); err != nil {
-			return fmt.Errorf("salvage shard %d: %w", index, err)
+		if err := s.salvagePartition(index); err != nil {
+			return fmt.Errorf("salvage partition %d: %w", index, err)
 		}
-		// The salvage has flushed the shard and rebuilt its filter.
+		// The salvage has flushed the partition and rebuilt its filter.
 		if m.unfinished != nil && m.unfinished.index == index {
 			m.unfinished = nil
 		}
@@ -45,11 +45,11 @@ func (m *maintainer) salvageTables() error {
 	return s.tables.DropDamagedState()
 }
 
-// salvageShard replaces a shard's tables and runs by one table of its readable keys.
+// salvagePartition replaces a partition's tables and runs by one table of its readable keys.
 // Commits wait meanwhile, because any key that they find saved may be lost.
-func (s *Store) salvageShard(index base.Shard) error {
+func (s *Store) salvagePartition(index base.Partition) error {
 	s.measureFreeSpace()
-	if freeBytes := s.health.freeBytes.Load(); freeBytes >= 0 && freeBytes < s.health.tableBytes.Load()/base.ShardCount {
+	if freeBytes := s.health.freeBytes.Load(); freeBytes >= 0 && freeBytes < s.health.tableBytes.Load()/base.PartitionCount {
 		return ErrDiskFull
 	}
 	s.flushLock.acquire()
@@ -60,7 +60,7 @@ func (s *Store) salvageShard(index base.Shard) error {
 	s.health.isSalvaging.Store(true)
 	defer s.health.isSalvaging.Store(false)
 
-	// An empty commit gives the shard a new flushedCommit, which outdates earlier lookups and cached pages.
+	// An empty commit gives the partition a new flushedCommit, which outdates earlier lookups and cached pages.
 	next := *s.view.Load()
 	next.sequence++
 	files, err := s.tables.ListFiles()
@@ -70,8 +70,8 @@ func (s *Store) salvageShard(index base.Shard) error {
 	if err != nil {
 		return err
 	}
-	salvaged := &salvagedShard{index: index, rows: s.tables.NewSalvage(index, files, false), changes: next.shards[index].collectChanges(index.Range(), 0, 0)}
-	next.setShard(index, &shard{flushedCommit: next.sequence, lastDeletion: next.sequence, lastSalvage: next.sequence})
+	salvaged := &salvagedPartition{index: index, rows: s.tables.NewSalvage(index, files, false), changes: next.partitions[index].collectChanges(index.Range(), 0, 0)}
+	next.setPartition(index, &partition{flushedCommit: next.sequence, lastDeletion: next.sequence, lastSalvage: next.sequence})
 	salvaged.header = tables.Header{FlushedCommit: next.sequence, LogStart: next.findLogStart()}
 	if err := salvaged.countKeys(s.ctx); err != nil {
 		return err
@@ -87,15 +87,15 @@ func (s *Store) salvageShard(index base.Shard) error {
 	}
 	s.catalog.recordSalvage()
 	s.view.Store(&next)
-	s.summaries.replaceShardTotals(index, &salvaged.header)
+	s.summaries.replacePartitionTotals(index, &salvaged.header)
 	s.flushed.notify()
 	return nil
 }
 
 // recordLoss adds the gaps of salvaged to the checkpoint. Equal key counts do not excuse a gap, which may have held as many deletions as keys.
-func (s *Store) recordLoss(salvaged *salvagedShard) error {
-	hasEqualCount := func(a, b tables.BucketTotals) bool { return a.Count == b.Count }
-	if len(salvaged.rows.Gaps) == 0 && slices.EqualFunc(salvaged.header.Buckets[:], s.summaries.getShardTotals(salvaged.index)[:], hasEqualCount) {
+func (s *Store) recordLoss(salvaged *salvagedPartition) error {
+	hasEqualCount := func(a, b tables.Prefix16Totals) bool { return a.Count == b.Count }
+	if len(salvaged.rows.Gaps) == 0 && slices.EqualFunc(salvaged.header.Prefixes[:], s.summaries.getPartitionTotals(salvaged.index)[:], hasEqualCount) {
 		return nil
 	}
 	damage := salvaged.listDamage()
@@ -107,9 +107,9 @@ func (s *Store) recordLoss(salvaged *salvagedShard) error {
 	return s.checkpoint.update(func(next *checkpoint) { next.addDamage(damage, salvaged.header.FlushedCommit) })
 }
 
-// salvagedShard is the readable rows of a shard, with later changes applied.
-type salvagedShard struct {
-	index   base.Shard
+// salvagedPartition is the readable rows of a partition, with later changes applied.
+type salvagedPartition struct {
+	index   base.Partition
 	rows    *tables.Salvage
 	changes Page
 	// ended has the denials that writeFiles omits. It may be nil.
@@ -122,7 +122,7 @@ type salvagedShard struct {
 	lastSequence Sequence
 }
 
-func (s *salvagedShard) scanKeys(ctx context.Context, visit func(base.Row) error) error {
+func (s *salvagedPartition) scanKeys(ctx context.Context, visit func(base.Row) error) error {
 	changes := s.changes.selectLatest(0, 0)
 	// visitChanges visits the changes up to the key of limit, and reports whether one of them has that key.
 	visitChanges := func(limit *base.Row) (isChanged bool, err error) {
@@ -152,20 +152,20 @@ func (s *salvagedShard) scanKeys(ctx context.Context, visit func(base.Row) error
 	return err
 }
 
-func (s *salvagedShard) countKeys(ctx context.Context) error {
+func (s *salvagedPartition) countKeys(ctx context.Context) error {
 	return s.scanKeys(ctx, func(row base.Row) error {
 		if s.lastSequence = max(s.lastSequence, row.Sequence); base.IsCatalogRow(row.Key) {
 			s.hasDenials, s.lastID = s.hasDenials || row.Key[1] == denialRow, max(s.lastID, decodeGenerationID(row))
 			return nil
 		}
-		totals := &s.header.Buckets[row.Position.Bucket()%base.BucketsPerShard]
+		totals := &s.header.Prefixes[row.Position.Prefix16()%base.PrefixesPerPartition]
 		totals.Count, totals.Latest = totals.Count+1, max(totals.Latest, row.Sequence)
 		return nil
 	})
 }
 
 // writeFiles writes the header and the keys to table, and their filter to filters.
-func (s *salvagedShard) writeFiles(ctx context.Context, table *tables.Writer, filters *filter.Set) error {
+func (s *salvagedPartition) writeFiles(ctx context.Context, table *tables.Writer, filters *filter.Set) error {
 	countedGaps := s.rows.Gaps
 	built := filter.NewBuilder(s.index, s.header.CountKeys())
 	s.header.Filter = filter.Info{Size: built.Size(), KeyCount: s.header.CountKeys()}
@@ -192,7 +192,7 @@ func (s *salvagedShard) writeFiles(ctx context.Context, table *tables.Writer, fi
 	return err
 }
 
-func (s *salvagedShard) listDamage() (damage []Damage) {
+func (s *salvagedPartition) listDamage() (damage []Damage) {
 	for _, gap := range s.rows.Gaps {
 		damage = append(damage, Damage{gap.Range.First, gap.Range.Last, tableDirectory + "/" + gap.File})
 	}

@@ -41,7 +41,7 @@ func (s *Store) ScanUpTo(keyRange keyspace.Range, after, upTo Sequence, yield fu
 
 func (s *Store) newCachedLoader(after, upTo Sequence, yield func()) pageLoader {
 	mustYield := false
-	return func(state *shard, rest keyspace.Range) (*rangePage, error) {
+	return func(state *partition, rest keyspace.Range) (*rangePage, error) {
 		if mustYield {
 			mustYield = false
 			yield()
@@ -69,7 +69,7 @@ func (s *Store) First(keyRange keyspace.Range, after Sequence, accept func(keysp
 		return true
 	}
 	limit := firstPageKeys
-	err = s.walkPages(keyRange, after, visit, s.skipUnreadable(after, func(state *shard, rest keyspace.Range) (*rangePage, error) {
+	err = s.walkPages(keyRange, after, visit, s.skipUnreadable(after, func(state *partition, rest keyspace.Range) (*rangePage, error) {
 		page, err := s.readPage(state, rest, after, limit, nil)
 		limit = min(8*limit, s.limits.pageKeys)
 		return page, err
@@ -84,12 +84,12 @@ func (s *Store) walkPages(keyRange keyspace.Range, after Sequence, visit func(Pa
 			return err
 		}
 		var found bool
-		if keyRange.First, found = s.summaries.skipBuckets(keyRange, after); !found {
+		if keyRange.First, found = s.summaries.skipPrefixes(keyRange, after); !found {
 			break
 		}
 		var page *rangePage
 		err := s.retryAfterSalvage(func() (err error) {
-			page, err = load(s.view.Load().clipToShard(keyRange))
+			page, err = load(s.view.Load().clipToPartition(keyRange))
 			return err
 		})
 		if err != nil {
@@ -107,22 +107,22 @@ func (s *Store) walkPages(keyRange keyspace.Range, after Sequence, visit func(Pa
 	return nil
 }
 
-// clipToShard returns the shard in which keyRange starts, and the part of keyRange within it.
-func (v *view) clipToShard(keyRange keyspace.Range) (*shard, keyspace.Range) {
-	index := base.LocateShard(keyRange.First)
+// clipToPartition returns the partition in which keyRange starts, and the part of keyRange within it.
+func (v *view) clipToPartition(keyRange keyspace.Range) (*partition, keyspace.Range) {
+	index := base.LocatePartition(keyRange.First)
 	keyRange.Last = min(keyRange.Last, index.Range().Last)
-	return v.shards[index], keyRange
+	return v.partitions[index], keyRange
 }
 
 // updateCache refreshes cached, or else reads a page of gap, and caches the result.
-func (s *Store) updateCache(cached *rangePage, state *shard, gap keyspace.Range, after Sequence, snapshot *tables.Snapshot) (page *rangePage, err error) {
+func (s *Store) updateCache(cached *rangePage, state *partition, gap keyspace.Range, after Sequence, snapshot *tables.Snapshot) (page *rangePage, err error) {
 	if page = refreshPage(cached, state, after); page == nil {
 		if page, err = s.readPage(state, gap, after, s.limits.pageKeys, snapshot); err != nil {
 			return nil, err
 		}
 	}
 	// If a flush overtook state, the page may hold changes after asOf, which a Snapshot must not see.
-	if page != cached && page.asOf >= s.view.Load().shards[base.LocateShard(gap.First)].frozenCommit() {
+	if page != cached && page.asOf >= s.view.Load().partitions[base.LocatePartition(gap.First)].frozenCommit() {
 		s.cache.addPage(page)
 	}
 	return page, nil
@@ -130,7 +130,7 @@ func (s *Store) updateCache(cached *rangePage, state *shard, gap keyspace.Range,
 
 // refreshPage returns cached with the changes of state applied. It returns nil
 // if cached is nil, lacks keys above after, or is no cheaper than a new read.
-func refreshPage(cached *rangePage, state *shard, after Sequence) *rangePage {
+func refreshPage(cached *rangePage, state *partition, after Sequence) *rangePage {
 	if cached == nil || cached.after > after || cached.asOf < state.flushedCommit {
 		return nil
 	}
@@ -150,7 +150,7 @@ func refreshPage(cached *rangePage, state *shard, after Sequence) *rangePage {
 
 // readPage returns the page that starts at keyRange.First, with about limit keys
 // from the tables and from each run. It reads the tables through snapshot, unless that is nil.
-func (s *Store) readPage(state *shard, keyRange keyspace.Range, after Sequence, limit int, snapshot *tables.Snapshot) (*rangePage, error) {
+func (s *Store) readPage(state *partition, keyRange keyspace.Range, after Sequence, limit int, snapshot *tables.Snapshot) (*rangePage, error) {
 	page := &rangePage{keyRange: state.narrowRange(keyRange, after, limit), after: after, asOf: state.lastCommit()}
 	stored := pageBuffers.Get().(*Page)
 	defer pageBuffers.Put(stored)

@@ -30,7 +30,7 @@ func (s *Store) Snapshot() (*Snapshot, error) {
 // As Store.ScanUpTo does, it omits the keys of a bad sector.
 func (s *Snapshot) ScanKeys(keyRange keyspace.Range, visit func(position keyspace.Position, key []byte) bool) error {
 	for keyRange.First <= keyRange.Last {
-		page, err := s.store.skipUnreadable(0, s.loadPage)(s.view.clipToShard(keyRange))
+		page, err := s.store.skipUnreadable(0, s.loadPage)(s.view.clipToPartition(keyRange))
 		if err != nil {
 			return err
 		}
@@ -58,7 +58,7 @@ func (s *Snapshot) HasOmittedKeys(keyRange keyspace.Range) bool {
 }
 
 // loadPage shares the cache with Scan, except for pages that are newer than the snapshot.
-func (s *Snapshot) loadPage(state *shard, rest keyspace.Range) (*rangePage, error) {
+func (s *Snapshot) loadPage(state *partition, rest keyspace.Range) (*rangePage, error) {
 	cached, gap := s.store.cache.findPage(rest, 0)
 	if cached != nil && cached.asOf > state.lastCommit() {
 		return s.store.readPage(state, rest, 0, s.store.limits.pageKeys, s.tables)

@@ -38,12 +38,12 @@ func TestOpenRefusesLockedDirectory(t *testing.T) {
 
 func TestChangesReportOnlyEffectiveWrites(t *testing.T) {
 	store, keys := openStore(t, vfs.NewMem(), limits{}), makeKeys(0, 1)
-	bucket := keyspace.Locate(keys[0]).Bucket()
+	prefix16 := keyspace.Locate(keys[0]).Prefix16()
 	require.Empty(t, store.Changed())
 
 	require.NoError(t, store.Put(t.Context(), keys))
 	<-store.Changed()
-	require.Equal(t, Changes{Sequence: 1, Buckets: []BucketSummary{{bucket, 1, 1}}}, store.TakeChanges())
+	require.Equal(t, Changes{Sequence: 1, Prefixes: []Prefix16Summary{{prefix16, 1, 1}}}, store.TakeChanges())
 
 	require.NoError(t, store.Put(t.Context(), keys))
 	require.NoError(t, store.Delete(t.Context(), makeKeys(1, 1)))
@@ -52,7 +52,7 @@ func TestChangesReportOnlyEffectiveWrites(t *testing.T) {
 
 	require.NoError(t, store.Delete(t.Context(), keys))
 	<-store.Changed()
-	require.Equal(t, Changes{Sequence: 2, Buckets: []BucketSummary{{bucket, 0, 1}}, Removed: true}, store.TakeChanges())
+	require.Equal(t, Changes{Sequence: 2, Prefixes: []Prefix16Summary{{prefix16, 0, 1}}, Removed: true}, store.TakeChanges())
 
 	require.NoError(t, store.Put(t.Context(), makeKeys(0, 2)))
 	restored := store.TakeChanges().Restored
@@ -192,11 +192,11 @@ func TestNewKeysDoNotReadOldTables(t *testing.T) {
 
 func TestScanYieldsBetweenSparsePages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		keys := makeLastShardKeys(100)
+		keys := makeLastPartitionKeys(100)
 		store := openStore(t, vfs.NewMem(), tinyLimits)
 		putInBatches(t, store, keys, 95)
 		synctest.Wait()
-		flushed := store.startFlush(base.ShardCount - 1)
+		flushed := store.startFlush(base.PartitionCount - 1)
 		require.NoError(t, flushed.writeFiles())
 		require.NoError(t, flushed.finish())
 
@@ -355,7 +355,7 @@ func TestSmallCommitsOverwriteLogPadding(t *testing.T) {
 func TestLargeRunsDetectRepeatedKeys(t *testing.T) {
 	store, keys := openStore(t, vfs.NewMem(), limits{}), getSkewedKeys()
 	putInBatches(t, store, keys, 10)
-	require.NotNil(t, store.view.Load().shards[0].positions)
+	require.NotNil(t, store.view.Load().partitions[0].positions)
 	sequence := store.TakeChanges().Sequence
 	putInBatches(t, store, keys, 100)
 	require.Equal(t, Changes{Sequence: sequence}, store.TakeChanges())
@@ -369,7 +369,7 @@ func TestSubscriptionsAreIndependent(t *testing.T) {
 	require.Equal(t, initial, second.TakeChanges())
 	require.NoError(t, store.Delete(t.Context(), keys[:1]))
 	changes := store.TakeChanges()
-	require.Len(t, changes.Buckets, 1)
+	require.Len(t, changes.Prefixes, 1)
 	<-second.Changed()
 	require.Equal(t, changes, second.TakeChanges())
 }

@@ -7,11 +7,11 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
-// BucketSummary describes the saved keys of one bucket.
-type BucketSummary struct {
-	Bucket keyspace.Bucket
-	Count  int64
-	// Latest is the last commit that saved a new key in the bucket. A Delete does not lower it.
+// Prefix16Summary describes the saved keys of one 16-bit prefix.
+type Prefix16Summary struct {
+	Prefix16 keyspace.Prefix16
+	Count    int64
+	// Latest is the last commit that saved a new key in the 16-bit prefix. A Delete does not lower it.
 	Latest Sequence
 }
 
@@ -19,8 +19,8 @@ type BucketSummary struct {
 type Changes struct {
 	// Sequence is a commit up to which every commit is synced, visible to Scan and reported.
 	Sequence Sequence
-	// Buckets is sorted.
-	Buckets []BucketSummary
+	// Prefixes is sorted.
+	Prefixes []Prefix16Summary
 	// Removed reports whether a saved key was deleted.
 	Removed bool
 	// Restored is those of the latest deletions whose keys were saved again.
@@ -39,12 +39,12 @@ type GrossChanges struct {
 type Subscription struct {
 	table   *summaryTable
 	changed signal
-	// pending is the next result of TakeChanges, without the buckets. Those have a bit each
-	// in pendingBuckets. table.mutex guards both.
-	pending        Changes
-	pendingBuckets [keyspace.BucketCount / 64]uint64
+	// pending is the next result of TakeChanges, without the 16-bit prefixes. Those have a bit each
+	// in pendingPrefixes. table.mutex guards both.
+	pending         Changes
+	pendingPrefixes [keyspace.Prefix16Count / 64]uint64
 	// addedCounts and deleted are the next GrossChanges, under the same mutex.
-	addedCounts [keyspace.BucketCount]uint32
+	addedCounts [keyspace.Prefix16Count]uint32
 	deleted     []keyspace.Position
 }
 
@@ -60,9 +60,9 @@ func (s *Store) Subscribe() *Subscription {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	subscription := &Subscription{table: t, changed: newSignal(), pending: Changes{Sequence: t.sequence}}
-	for bucket := range t.buckets {
-		if t.buckets[bucket].Count > 0 {
-			subscription.markPending(keyspace.Bucket(bucket))
+	for prefix16 := range t.prefixes {
+		if t.prefixes[prefix16].Count > 0 {
+			subscription.markPending(keyspace.Prefix16(prefix16))
 			subscription.changed.notify()
 		}
 	}
@@ -73,7 +73,7 @@ func (s *Store) Subscribe() *Subscription {
 // Changed is signalled when TakeChanges has something to return.
 func (s *Subscription) Changed() <-chan struct{} { return s.changed }
 
-// TakeChanges returns the buckets that changed since the last call. The first
+// TakeChanges returns the 16-bit prefixes that changed since the last call. The first
 // call returns all that hold keys.
 func (s *Subscription) TakeChanges() Changes {
 	changes, _ := s.TakeGrossChanges()
@@ -87,32 +87,32 @@ func (s *Subscription) TakeGrossChanges() (Changes, GrossChanges) {
 	defer t.mutex.Unlock()
 	changes := s.pending
 	s.pending = Changes{Sequence: changes.Sequence}
-	bucketCount := 0
-	for _, word := range &s.pendingBuckets {
-		bucketCount += bits.OnesCount64(word)
+	prefix16Count := 0
+	for _, word := range &s.pendingPrefixes {
+		prefix16Count += bits.OnesCount64(word)
 	}
-	changes.Buckets = slices.Grow(changes.Buckets, bucketCount)
-	gross := GrossChanges{make([]int64, 0, bucketCount), s.deleted}
+	changes.Prefixes = slices.Grow(changes.Prefixes, prefix16Count)
+	gross := GrossChanges{make([]int64, 0, prefix16Count), s.deleted}
 	s.deleted = nil
-	for index, word := range &s.pendingBuckets {
+	for index, word := range &s.pendingPrefixes {
 		for ; word != 0; word &= word - 1 {
-			bucket := keyspace.Bucket(64*index + bits.TrailingZeros64(word))
-			changes.Buckets = append(changes.Buckets, BucketSummary{bucket, t.buckets[bucket].Count, t.buckets[bucket].Latest})
-			gross.AddedCounts, s.addedCounts[bucket] = append(gross.AddedCounts, int64(s.addedCounts[bucket])), 0
+			prefix16 := keyspace.Prefix16(64*index + bits.TrailingZeros64(word))
+			changes.Prefixes = append(changes.Prefixes, Prefix16Summary{prefix16, t.prefixes[prefix16].Count, t.prefixes[prefix16].Latest})
+			gross.AddedCounts, s.addedCounts[prefix16] = append(gross.AddedCounts, int64(s.addedCounts[prefix16])), 0
 		}
 	}
-	clear(s.pendingBuckets[:])
+	clear(s.pendingPrefixes[:])
 	return changes, gross
 }
 
-// addChanges makes the buckets of changes pending. summary is the rest of their description.
+// addChanges makes the 16-bit prefixes of changes pending. summary is the rest of their description.
 func (s *Subscription) addChanges(changes Page, summary Changes) {
 	for _, e := range changes.entries {
 		if e.isCatalogRow() {
 			continue
 		}
-		if s.markPending(e.position.Bucket()); !e.isDeletion() {
-			s.addedCounts[e.position.Bucket()]++
+		if s.markPending(e.position.Prefix16()); !e.isDeletion() {
+			s.addedCounts[e.position.Prefix16()]++
 		} else if len(s.deleted) < deletionsPerGeneration {
 			s.deleted = append(s.deleted, e.position)
 		}
@@ -124,6 +124,6 @@ func (s *Subscription) addChanges(changes Page, summary Changes) {
 	s.changed.notify()
 }
 
-func (s *Subscription) markPending(bucket keyspace.Bucket) {
-	s.pendingBuckets[bucket/64] |= 1 << (bucket % 64)
+func (s *Subscription) markPending(prefix16 keyspace.Prefix16) {
+	s.pendingPrefixes[prefix16/64] |= 1 << (prefix16 % 64)
 }

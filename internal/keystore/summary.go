@@ -9,15 +9,15 @@ import (
 	"github.com/keysweep/keysweep/internal/keystore/tables"
 )
 
-// summaryTable holds the totals of every bucket.
+// summaryTable holds the totals of every 16-bit prefix.
 type summaryTable struct {
 	keyCount atomic.Int64
 	// removedCount counts the deletions since Open.
 	removedCount atomic.Uint64
 
-	mutex   sync.Mutex
-	buckets [keyspace.BucketCount]tables.BucketTotals
-	// sequence is the last commit that buckets reflects.
+	mutex    sync.Mutex
+	prefixes [keyspace.Prefix16Count]tables.Prefix16Totals
+	// sequence is the last commit that prefixes reflects.
 	sequence      Sequence
 	subscriptions []*Subscription
 	deletions     recentDeletions
@@ -29,7 +29,7 @@ func (t *summaryTable) addChanges(changes Page, sequence Sequence) {
 	defer t.mutex.Unlock()
 	keyCount, summary := t.keyCount.Load(), Changes{Sequence: sequence}
 	for _, e := range changes.entries {
-		totals := &t.buckets[e.position.Bucket()]
+		totals := &t.prefixes[e.position.Prefix16()]
 		if e.isCatalogRow() {
 			continue
 		} else if e.isDeletion() {
@@ -58,37 +58,37 @@ func (t *summaryTable) addChanges(changes Page, sequence Sequence) {
 func (t *summaryTable) finishRecovery(sequence Sequence) {
 	t.sequence, t.deletions = sequence, recentDeletions{}
 	t.keyCount.Store(0)
-	for _, totals := range &t.buckets {
+	for _, totals := range &t.prefixes {
 		t.keyCount.Add(totals.Count)
 	}
 }
 
-// getShardTotals returns the totals of a shard's buckets. The caller excludes concurrent commits.
-func (t *summaryTable) getShardTotals(index base.Shard) *[base.BucketsPerShard]tables.BucketTotals {
-	return (*[base.BucketsPerShard]tables.BucketTotals)(t.buckets[int(index)*base.BucketsPerShard:])
+// getPartitionTotals returns the totals of a partition's 16-bit prefixes. The caller excludes concurrent commits.
+func (t *summaryTable) getPartitionTotals(index base.Partition) *[base.PrefixesPerPartition]tables.Prefix16Totals {
+	return (*[base.PrefixesPerPartition]tables.Prefix16Totals)(t.prefixes[int(index)*base.PrefixesPerPartition:])
 }
 
-// skipBuckets returns the first position of keyRange whose bucket may hold a key with a sequence above after.
-func (t *summaryTable) skipBuckets(keyRange keyspace.Range, after Sequence) (keyspace.Position, bool) {
+// skipPrefixes returns the first position of keyRange whose 16-bit prefix may hold a key with a sequence above after.
+func (t *summaryTable) skipPrefixes(keyRange keyspace.Range, after Sequence) (keyspace.Position, bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for bucket := int(keyRange.First.Bucket()); bucket <= int(keyRange.Last.Bucket()); bucket++ {
-		if totals := t.buckets[bucket]; totals.Latest > after && totals.Count > 0 {
-			return max(keyRange.First, keyspace.Bucket(bucket).Prefix().Start), true
+	for prefix16 := int(keyRange.First.Prefix16()); prefix16 <= int(keyRange.Last.Prefix16()); prefix16++ {
+		if totals := t.prefixes[prefix16]; totals.Latest > after && totals.Count > 0 {
+			return max(keyRange.First, keyspace.Prefix16(prefix16).Prefix().Start), true
 		}
 	}
 	return 0, false
 }
 
-// replaceShardTotals sets the totals of a shard that was rewritten with header.
-func (t *summaryTable) replaceShardTotals(index base.Shard, header *tables.Header) {
+// replacePartitionTotals sets the totals of a partition that was rewritten with header.
+func (t *summaryTable) replacePartitionTotals(index base.Partition, header *tables.Header) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.keyCount.Add(header.CountKeys() - (&tables.Header{Buckets: *t.getShardTotals(index)}).CountKeys())
-	*t.getShardTotals(index) = header.Buckets
+	t.keyCount.Add(header.CountKeys() - (&tables.Header{Prefixes: *t.getPartitionTotals(index)}).CountKeys())
+	*t.getPartitionTotals(index) = header.Prefixes
 	for _, subscription := range t.subscriptions {
-		for offset := range keyspace.Bucket(base.BucketsPerShard) {
-			subscription.markPending(index.Range().First.Bucket() + offset)
+		for offset := range keyspace.Prefix16(base.PrefixesPerPartition) {
+			subscription.markPending(index.Range().First.Prefix16() + offset)
 		}
 		subscription.addChanges(Page{}, Changes{Sequence: header.FlushedCommit, Removed: true})
 	}

@@ -61,22 +61,22 @@ type syncApplier struct {
 	planned, applied SyncResult
 }
 
-// isLargeShard reports whether a batch ends with the shard. A batch that spans shards keeps their overrides in memory.
-func (a *syncApplier) isLargeShard(index base.Shard) bool {
-	return a.shardCounts[index].Unchanged > int64(a.store.limits.syncBatchKeys)
+// isLargePartition reports whether a batch ends with the partition. A batch that spans partitions keeps their overrides in memory.
+func (a *syncApplier) isLargePartition(index base.Partition) bool {
+	return a.partitionCounts[index].Unchanged > int64(a.store.limits.syncBatchKeys)
 }
 
-func (a *syncApplier) hasUnlistedKeys(index base.Shard) bool {
-	return a.shardCounts[index].Removed+a.shardCounts[index].Held > 0
+func (a *syncApplier) hasUnlistedKeys(index base.Partition) bool {
+	return a.partitionCounts[index].Removed+a.partitionCounts[index].Held > 0
 }
 
 func (a *syncApplier) addKeys(ctx context.Context) error {
 	a.progress.startPhase(SyncAdding)
 	var batch lookup
-	for index := range base.Shard(base.ShardCount) {
-		if a.shardCounts[index].putCount > 0 {
-			err := a.addShardKeys(ctx, index, &batch)
-			if err == nil && a.isLargeShard(index) {
+	for index := range base.Partition(base.PartitionCount) {
+		if a.partitionCounts[index].putCount > 0 {
+			err := a.addPartitionKeys(ctx, index, &batch)
+			if err == nil && a.isLargePartition(index) {
 				err = a.commitBatch(ctx, &batch, putKeys)
 			}
 			if err != nil {
@@ -90,8 +90,8 @@ func (a *syncApplier) addKeys(ctx context.Context) error {
 	return a.commitBatch(ctx, &batch, putKeys)
 }
 
-func (a *syncApplier) addShardKeys(ctx context.Context, index base.Shard, batch *lookup) error {
-	listed, deleted := a.listed[index].Iterate(), a.store.enterShard(&a.deleted, index)
+func (a *syncApplier) addPartitionKeys(ctx context.Context, index base.Partition, batch *lookup) error {
+	listed, deleted := a.listed[index].Iterate(), a.store.enterPartition(&a.deleted, index)
 	defer listed.Close()
 	defer deleted.Close()
 	for positionCount := 1; listed.IsValid() && deleted.Err() == nil; listed.Next() {
@@ -115,10 +115,10 @@ func (a *syncApplier) addShardKeys(ctx context.Context, index base.Shard, batch 
 func (a *syncApplier) removeKeys(ctx context.Context) error {
 	a.progress.startPhase(SyncRemoving)
 	var batch lookup
-	for index := range base.Shard(base.ShardCount) {
+	for index := range base.Partition(base.PartitionCount) {
 		if a.hasUnlistedKeys(index) {
-			err := a.removeShardKeys(ctx, index, &batch)
-			if err == nil && a.isLargeShard(index) {
+			err := a.removePartitionKeys(ctx, index, &batch)
+			if err == nil && a.isLargePartition(index) {
 				err = a.commitBatch(context.WithoutCancel(ctx), &batch, deleteKeys)
 			}
 			if err != nil {
@@ -129,13 +129,13 @@ func (a *syncApplier) removeKeys(ctx context.Context) error {
 	return a.commitBatch(context.WithoutCancel(ctx), &batch, deleteKeys)
 }
 
-func (a *syncApplier) removeShardKeys(ctx context.Context, index base.Shard, batch *lookup) error {
-	listed, provided := a.listed[index].Iterate(), a.store.enterShard(&a.provided, index)
+func (a *syncApplier) removePartitionKeys(ctx context.Context, index base.Partition, batch *lookup) error {
+	listed, provided := a.listed[index].Iterate(), a.store.enterPartition(&a.provided, index)
 	defer listed.Close()
 	defer provided.Close()
-	return a.scanShard(index, func(saved Page, held holderSet, flushedCommit Sequence) error {
-		if count := batch.keys.Len(); count == 0 || base.LocateShard(batch.keys.Position(count-1)) != index {
-			// The sequences of the scan spare these keys a lookup, unless the shard is flushed before their commit.
+	return a.scanPartition(index, func(saved Page, held holderSet, flushedCommit Sequence) error {
+		if count := batch.keys.Len(); count == 0 || base.LocatePartition(batch.keys.Position(count-1)) != index {
+			// The sequences of the scan spare these keys a lookup, unless the partition is flushed before their commit.
 			batch.flushedCommits[index] = flushedCommit
 		}
 		for keyIndex, e := range saved.entries {
@@ -198,10 +198,10 @@ func (s *Store) waitForFlushes(ctx context.Context, keys Page) {
 	if keys.Len() == 0 {
 		return
 	}
-	index := base.LocateShard(keys.Position(0))
+	index := base.LocatePartition(keys.Position(0))
 	s.yieldBulk()
 	for ctx.Err() == nil && s.checkOpen() == nil && s.health.flushFailure.Load() == nil {
-		if current := s.view.Load(); current.bufferedBytes <= s.limits.bufferBytes*17/16 && current.shards[index].bufferedBytes <= 2*maxShardBytes {
+		if current := s.view.Load(); current.bufferedBytes <= s.limits.bufferBytes*17/16 && current.partitions[index].bufferedBytes <= 2*maxPartitionBytes {
 			return
 		}
 		time.Sleep(bufferPollPeriod)

@@ -25,7 +25,7 @@ const (
 	minGuardedRemovals = 1000
 	// minUncomparedBytesPerKey is how much input, for each saved key, a sync may keep on disk before it compares that input.
 	minUncomparedBytesPerKey = 9
-	// compareConcurrency is how many shards are compared at once.
+	// compareConcurrency is how many partitions are compared at once.
 	compareConcurrency = 2
 	// syncYieldKeys is how many keys a sync handles between two yields.
 	syncYieldKeys = 1024
@@ -56,8 +56,8 @@ type SyncResult struct {
 	Denied int64
 }
 
-// shardCounts is the result of the comparison of one shard.
-type shardCounts struct {
+// partitionCounts is the result of the comparison of one partition.
+type partitionCounts struct {
 	SyncResult
 	// putCount is Added plus the listed keys that only datasets hold.
 	putCount int64
@@ -68,7 +68,7 @@ type shardCounts struct {
 }
 
 // countUnlistedKey counts a key whose plain hold the sync drops.
-func (c *shardCounts) countUnlistedKey(isHeld bool) {
+func (c *partitionCounts) countUnlistedKey(isHeld bool) {
 	if isHeld {
 		c.Held++
 	} else {
@@ -76,8 +76,8 @@ func (c *shardCounts) countUnlistedKey(isHeld bool) {
 	}
 }
 
-// shardSorters is one sorter for each shard, so that a shard's records can be replaced alone.
-type shardSorters [base.ShardCount]*extsort.Sorter
+// partitionSorters is one sorter for each partition, so that a partition's records can be replaced alone.
+type partitionSorters [base.PartitionCount]*extsort.Sorter
 
 // SyncPlan is the difference between a list of keys and those that a plain Put holds. A Put, Delete or Deny
 // between PlanSync and Close wins over it. It is not safe for concurrent use.
@@ -87,13 +87,13 @@ type SyncPlan struct {
 	start Sequence
 	seed  maphash.Seed
 	// listed holds the listed keys. A comparison replaces the saved ones by their fingerprints.
-	listed shardSorters
-	// shardCounts is the result of the last comparison.
-	shardCounts [base.ShardCount]shardCounts
-	deniedCount int64
+	listed partitionSorters
+	// partitionCounts is the result of the last comparison.
+	partitionCounts [base.PartitionCount]partitionCounts
+	deniedCount     int64
 	// provided keeps keys from being removed, and deleted keeps keys from being added.
 	provided, deleted overrideSet
-	// comparedSalvages is the last salvage before the first comparison of each shard. The plan heals no later one.
+	// comparedSalvages is the last salvage before the first comparison of each partition. The plan heals no later one.
 	comparedSalvages  salvageCommits
 	keepsOrphanedKeys bool
 	hasCompared       bool
@@ -121,7 +121,7 @@ func (s *Store) PlanSyncAttempt(ctx context.Context, keys iter.Seq2[[]byte, erro
 		}
 	}()
 	if err = plan.readInput(ctx, keys); err == nil {
-		err = plan.compareShards(ctx)
+		err = plan.comparePartitions(ctx)
 	}
 	if durable.IsFull(err) {
 		return nil, fmt.Errorf("%w: %w", ErrDiskFull, err)
@@ -134,8 +134,8 @@ func (s *Store) PlanSyncAttempt(ctx context.Context, keys iter.Seq2[[]byte, erro
 func (s *Store) startSync() (*SyncPlan, error) {
 	p := &SyncPlan{store: s, seed: maphash.MakeSeed()}
 	p.progress.current = SyncProgress{StartedAt: time.Now(), Phase: SyncReading}
-	overrideOptions := extsort.Options{Directory: s.root.Child(scratchDirectory), MemoryBytes: s.limits.sortBytes / base.ShardCount / 4}
-	for index := range base.ShardCount {
+	overrideOptions := extsort.Options{Directory: s.root.Child(scratchDirectory), MemoryBytes: s.limits.sortBytes / base.PartitionCount / 4}
+	for index := range base.PartitionCount {
 		p.listed[index], p.provided.waiting[index], p.deleted.waiting[index] = p.newInputSorter(), extsort.New(overrideOptions), extsort.New(overrideOptions)
 	}
 	s.commitLock.acquire()
@@ -150,8 +150,8 @@ func (s *Store) startSync() (*SyncPlan, error) {
 // newInputSorter returns a sorter that leaves the disk's reserve free, unless the input has fewer keys than the store.
 func (p *SyncPlan) newInputSorter() *extsort.Sorter {
 	s := p.store
-	return extsort.New(extsort.Options{Directory: s.root.Child(scratchDirectory), MemoryBytes: s.limits.sortBytes / base.ShardCount, BeforeWrite: func() error {
-		// The sorters of all shards fill at nearly the same time.
+	return extsort.New(extsort.Options{Directory: s.root.Child(scratchDirectory), MemoryBytes: s.limits.sortBytes / base.PartitionCount, BeforeWrite: func() error {
+		// The sorters of all partitions fill at nearly the same time.
 		s.yieldBulk()
 		s.measureFreeSpace()
 		if p.progress.listedKeys.Load() < s.summaries.keyCount.Load() {
@@ -173,7 +173,7 @@ func (p *SyncPlan) Close() {
 
 // CountKeys returns what applying the plan changes, if no other call names those keys.
 func (p *SyncPlan) CountKeys() (total SyncResult) {
-	for _, counts := range &p.shardCounts {
+	for _, counts := range &p.partitionCounts {
 		total = SyncResult{total.Added + counts.Added, total.Removed + counts.Removed, total.Unchanged + counts.Unchanged, total.Held + counts.Held, p.deniedCount}
 	}
 	if orphanedCount, _ := p.countOrphanedKeys(); !p.keepsOrphanedKeys {
@@ -213,7 +213,7 @@ func (p *SyncPlan) readInput(ctx context.Context, keys iter.Seq2[[]byte, error])
 		position := keyspace.Locate(key)
 		if s.catalog.isDenied(position, key) {
 			p.deniedCount++
-		} else if err := p.listed[base.LocateShard(position)].Add(position, value); err != nil {
+		} else if err := p.listed[base.LocatePartition(position)].Add(position, value); err != nil {
 			return err
 		}
 		listedCount++
@@ -221,7 +221,7 @@ func (p *SyncPlan) readInput(ctx context.Context, keys iter.Seq2[[]byte, error])
 			s.yieldBulk()
 		}
 		if remainingBytes -= int64(len(value)); remainingBytes < 0 {
-			if err := p.compareShards(ctx); err != nil {
+			if err := p.comparePartitions(ctx); err != nil {
 				return err
 			}
 			remainingBytes = p.computeInputBudget()
@@ -240,16 +240,16 @@ func (p *SyncPlan) computeInputBudget() int64 {
 	return max(keyCount*minUncomparedBytesPerKey, int64(s.limits.sortBytes), (s.health.freeBytes.Load()-s.computeReserve())/2)
 }
 
-func (p *SyncPlan) compareShards(ctx context.Context) error {
+func (p *SyncPlan) comparePartitions(ctx context.Context) error {
 	p.progress.startPhase(SyncComparing)
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(compareConcurrency)
-	for index := range base.Shard(base.ShardCount) {
+	for index := range base.Partition(base.PartitionCount) {
 		workers.Go(func() error {
 			if err := cmp.Or(ctx.Err(), p.store.checkOpen()); err != nil {
 				return err
 			}
-			defer p.progress.addShare(1.0 / base.ShardCount)
+			defer p.progress.addShare(1.0 / base.PartitionCount)
 			return p.compareAfterSalvage(ctx, index)
 		})
 	}
@@ -258,30 +258,30 @@ func (p *SyncPlan) compareShards(ctx context.Context) error {
 	return err
 }
 
-// compareAfterSalvage repeats compareShard if the shard is salvaged meanwhile, which may lose keys that it has seen.
-func (p *SyncPlan) compareAfterSalvage(ctx context.Context, index base.Shard) error {
+// compareAfterSalvage repeats comparePartition if the partition is salvaged meanwhile, which may lose keys that it has seen.
+func (p *SyncPlan) compareAfterSalvage(ctx context.Context, index base.Partition) error {
 	s, input := p.store, p.listed[index]
 	defer input.Discard()
 	for {
-		lastSalvage := s.view.Load().shards[index].lastSalvage
+		lastSalvage := s.view.Load().partitions[index].lastSalvage
 		if p.listed[index] = p.newInputSorter(); !p.hasCompared {
 			p.comparedSalvages[index] = lastSalvage
 		}
 		if err := s.loadCatalog(); err != nil {
 			return err
 		}
-		if err := p.compareShard(ctx, index, input, p.listed[index]); err != nil || s.view.Load().shards[index].lastSalvage == lastSalvage {
+		if err := p.comparePartition(ctx, index, input, p.listed[index]); err != nil || s.view.Load().partitions[index].lastSalvage == lastSalvage {
 			return err
 		}
 		p.listed[index].Discard()
 	}
 }
 
-// compareShard merges a shard's listed and saved keys. It counts them, and keeps only the fingerprints of those that are both.
-func (p *SyncPlan) compareShard(ctx context.Context, index base.Shard, input, output *extsort.Sorter) error {
+// comparePartition merges a partition's listed and saved keys. It counts them, and keeps only the fingerprints of those that are both.
+func (p *SyncPlan) comparePartition(ctx context.Context, index base.Partition, input, output *extsort.Sorter) error {
 	listed := input.Iterate()
 	defer listed.Close()
-	var counts shardCounts
+	var counts partitionCounts
 	// renumbered holds the unlisted keys that a Put or a Resend has given a sequence after p.start.
 	renumbered := p.newInputSorter()
 	defer renumbered.Discard()
@@ -297,7 +297,7 @@ func (p *SyncPlan) compareShard(ctx context.Context, index base.Shard, input, ou
 		}
 		return err
 	}
-	err := p.scanShard(index, func(saved Page, held holderSet, _ Sequence) error {
+	err := p.scanPartition(index, func(saved Page, held holderSet, _ Sequence) error {
 		for keyIndex, e := range saved.entries {
 			if err := keepNewKeys(uint64(e.position)); err != nil {
 				return err
@@ -333,12 +333,12 @@ func (p *SyncPlan) compareShard(ctx context.Context, index base.Shard, input, ou
 	if err == nil {
 		err = cmp.Or(keepNewKeys(math.MaxUint64), output.ReleaseMemory(), p.countResentKeys(index, renumbered, &counts))
 	}
-	p.shardCounts[index] = counts
+	p.partitionCounts[index] = counts
 	return cmp.Or(err, listed.Err())
 }
 
 // countResentKeys adds to counts the keys of renumbered that no Put has named since p.start.
-func (p *SyncPlan) countResentKeys(index base.Shard, renumbered *extsort.Sorter, counts *shardCounts) error {
+func (p *SyncPlan) countResentKeys(index base.Partition, renumbered *extsort.Sorter, counts *partitionCounts) error {
 	keys := renumbered.Iterate()
 	defer keys.Close()
 	if !keys.IsValid() {
@@ -371,15 +371,15 @@ func removeValues(listed *extsort.Iterator, key []byte, hash fingerprint) bool {
 	return len(listed.Values) < valueCount
 }
 
-// scanShard calls visit with each page of a shard's saved keys, their holders, and the shard's flushedCommit before it was read. It bypasses the cache.
-func (p *SyncPlan) scanShard(index base.Shard, visit func(saved Page, held holderSet, flushedCommit Sequence) error) (err error) {
+// scanPartition calls visit with each page of a partition's saved keys, their holders, and the partition's flushedCommit before it was read. It bypasses the cache.
+func (p *SyncPlan) scanPartition(index base.Partition, visit func(saved Page, held holderSet, flushedCommit Sequence) error) (err error) {
 	s := p.store
 	var flushedCommit Sequence
 	held := holderSet{}
 	scanErr := s.walkPages(index.Range(), 0, func(page Page) bool {
 		err = visit(page, held, flushedCommit)
 		return err == nil
-	}, func(state *shard, rest keyspace.Range) (*rangePage, error) {
+	}, func(state *partition, rest keyspace.Range) (*rangePage, error) {
 		s.yieldBulk()
 		for {
 			page, err := s.readPage(state, rest, 0, s.limits.pageKeys, nil)
@@ -387,7 +387,7 @@ func (p *SyncPlan) scanShard(index base.Shard, visit func(saved Page, held holde
 				err = s.readHolderSet(state, page.keyRange, held)
 			}
 			// After a flush of later commits, the keys and the holders may be those of different commits.
-			latest := s.view.Load().shards[index]
+			latest := s.view.Load().partitions[index]
 			if err != nil || !s.catalog.hasDatasets.Load() || latest.frozenCommit() <= state.lastCommit() {
 				flushedCommit = state.flushedCommit
 				return page, err

@@ -24,7 +24,7 @@ type SyncAttempt struct {
 // syncMarker is the replicated ID of the last sync, for as long as no Put, Delete or Deny has been confirmed
 // since its start. Overrides are not replicated, so only that sync can start again without undoing a call.
 type syncMarker struct {
-	// isAbsent spares a Put or Delete the lock. It is false until the state entry is read.
+	// isAbsent saves a Put or Delete the lock. It is false until the state entry is read.
 	isAbsent atomic.Bool
 	// lock guards the other fields, and is taken before Store.commitLock and stateLog.lock.
 	lock     lock

@@ -11,17 +11,17 @@ import (
 	"github.com/keysweep/keysweep/internal/keystore/tables"
 )
 
-// maxUnreadablePositions is the extent of four shards. Beyond it the disk is failing as a whole, and scans return its error.
-const maxUnreadablePositions = 4 << keyspace.PositionBits / base.ShardCount
+// maxUnreadablePositions is the extent of four partitions. Beyond it the disk is failing as a whole, and scans return its error.
+const maxUnreadablePositions = 4 << keyspace.PositionBits / base.PartitionCount
 
-// pageLoader returns a page that contains rest.First. rest is within the shard state.
-type pageLoader func(state *shard, rest keyspace.Range) (*rangePage, error)
+// pageLoader returns a page that contains rest.First. rest is within the partition state.
+type pageLoader func(state *partition, rest keyspace.Range) (*rangePage, error)
 
 // skipUnreadable returns a loader that leaves out the flushed keys at the positions of a bad sector, for announcing.
 // It skips the rows of all tables there, because the unreadable block may delete them. A replicated store
 // skips nothing: its ledger would count those keys as announced, also on a node that lacks checkpoint.Unreadable.
 func (s *Store) skipUnreadable(after Sequence, load pageLoader) pageLoader {
-	return func(state *shard, rest keyspace.Range) (*rangePage, error) {
+	return func(state *partition, rest keyspace.Range) (*rangePage, error) {
 		for {
 			page, err := load(state, rest)
 			if !tables.IsUnreadable(err) || s.replicator != nil {
@@ -35,7 +35,7 @@ func (s *Store) skipUnreadable(after Sequence, load pageLoader) pageLoader {
 				continue
 			}
 			rest.Last = min(rest.Last, skipped.Last)
-			if page, err = s.readPage(&shard{runs: state.runs}, rest, after, s.limits.pageKeys, nil); err == nil {
+			if page, err = s.readPage(&partition{runs: state.runs}, rest, after, s.limits.pageKeys, nil); err == nil {
 				page.isPartial = true
 			}
 			return page, err

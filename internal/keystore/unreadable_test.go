@@ -50,9 +50,9 @@ func listAnnouncedKeys(t *testing.T, store *Store, after Sequence) keySet {
 
 func TestAnnouncingSkipsBadSectorAndResendsItsKeys(t *testing.T) {
 	runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
-		unreadable, buffered := selectShard(keys, 1)[250], selectShard(keys, 1)[251:252]
+		unreadable, buffered := selectPartition(keys, 1)[250], selectPartition(keys, 1)[251:252]
 		require.NoError(t, errors.Join(store.Put(t.Context(), keys), store.Delete(t.Context(), buffered)))
-		flushAllShards(t, store)
+		flushAllPartitions(t, store)
 		require.NoError(t, errors.Join(store.Put(t.Context(), buffered), store.Close()))
 		breakSectorOfKey(t, disk, unreadable)
 
@@ -69,7 +69,7 @@ func TestAnnouncingSkipsBadSectorAndResendsItsKeys(t *testing.T) {
 			position := keyspace.Locate([]byte(key))
 			require.True(t, snapshot.HasOmittedKeys(keyspace.Range{First: position, Last: position}))
 		}
-		require.False(t, snapshot.HasOmittedKeys(base.Shard(0).Range()) || snapshot.HasOmittedKeys(base.Shard(2).Range()))
+		require.False(t, snapshot.HasOmittedKeys(base.Partition(0).Range()) || snapshot.HasOmittedKeys(base.Partition(2).Range()))
 		require.NoError(t, errors.Join(err, snapshot.Close()))
 		require.Equal(t, announced, renewed)
 		require.ErrorIs(t, store.Scan(keyspace.FullRange(), 0, func(Page) bool { return true }), syscall.EIO, "a listing must not skip keys")
@@ -91,18 +91,18 @@ func TestAnnouncingSkipsBadSectorAndResendsItsKeys(t *testing.T) {
 func TestBadSectorDoesNotStopFlushes(t *testing.T) {
 	runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 		require.NoError(t, store.Put(t.Context(), keys[:1200]))
-		flushAllShards(t, store)
+		flushAllPartitions(t, store)
 		require.NoError(t, store.Put(t.Context(), keys[1200:1220]))
 		flushAndClose(t, store)
-		breakSectorOfKey(t, disk, selectShard(keys[1200:1220], 1)[0])
-		// A fault that starts after Open can also cover the shard's header.
+		breakSectorOfKey(t, disk, selectPartition(keys[1200:1220], 1)[0])
+		// A fault that starts after Open can also cover the partition's header.
 		fault := disk.inject.Load()
 		disk.clearFaults()
 		store = openStore(t, disk, manualLimits)
 		disk.inject.Store(fault)
 		for batch := range slices.Chunk(keys[1220:], 10) {
 			require.NoError(t, store.Put(t.Context(), batch))
-			flushAllShards(t, store)
+			flushAllPartitions(t, store)
 			require.Zero(t, store.view.Load().bufferedBytes)
 		}
 		require.False(t, store.Usage().Overloaded)
@@ -121,7 +121,7 @@ func TestRepairFixesBadSectorInAnyFile(t *testing.T) {
 	for _, name := range []string{formatFile, stateFile, checkpointName, "MANIFEST", "denials", "ledger"} {
 		t.Run(name, func(t *testing.T) {
 			runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
-				keys, denied := selectShard(keys, 1), makeKeys(1_000_000, 1)
+				keys, denied := selectPartition(keys, 1), makeKeys(1_000_000, 1)
 				_, err := store.Deny(t.Context(), denied, time.Now())
 				require.NoError(t, errors.Join(err, store.Put(t.Context(), keys), store.WriteState(map[string][]byte{"cursor": makeKey(2_000_000)}), store.Close()))
 				store = openStore(t, disk, manualLimits)
@@ -145,7 +145,7 @@ func TestRepairFixesBadSectorInAnyFile(t *testing.T) {
 				store = repairStore(t, disk, false)
 				readState(t, store)
 				require.NoError(t, errors.Join(store.FinishRemovals(t.Context()), store.Delete(t.Context(), keys[:1])))
-				flushAllShards(t, store)
+				flushAllPartitions(t, store)
 				requireKeys(t, store, keys[1:])
 				requireDenials(t, store, denied)
 			})

@@ -49,7 +49,7 @@ func (s *Store) Usage() Usage {
 		DiskBytes:  s.health.tableBytes.Load() + s.filters.Size() + s.log.Size(),
 		FreeBytes:  s.health.freeBytes.Load(),
 		DiskErrors: s.health.diskErrors.Load(),
-		Overloaded: s.isSpaceLow() || s.log.IsUsingSpare() || s.health.logFailed.Load() || s.health.flushFailure.Load() != nil,
+		Overloaded: s.isSpaceLow() || s.log.IsUsingReservedFile() || s.health.logFailed.Load() || s.health.flushFailure.Load() != nil,
 		Damaged:    len(s.ListDamage()) > 0 || readFailedAt != nil && time.Since(*readFailedAt) < readFailureWindow,
 	}
 }
@@ -59,12 +59,12 @@ func (s *Store) CountRemovedKeys() uint64 { return s.summaries.removedCount.Load
 
 // computeReserve returns the free space below which Put is refused, so that deletes and compactions still fit.
 func (s *Store) computeReserve() int64 {
-	return int64(2*s.limits.bufferBytes) + 2*s.health.tableBytes.Load()/base.ShardCount
+	return int64(2*s.limits.bufferBytes) + 2*s.health.tableBytes.Load()/base.PartitionCount
 }
 
-// computeRemovalReserve returns the part of the reserve that only removals and the compaction of one shard may use.
+// computeRemovalReserve returns the part of the reserve that only removals and the compaction of one partition may use.
 func (s *Store) computeRemovalReserve() int64 {
-	return int64(s.limits.bufferBytes/8) + s.health.tableBytes.Load()/base.ShardCount
+	return int64(s.limits.bufferBytes/8) + s.health.tableBytes.Load()/base.PartitionCount
 }
 
 func (s *Store) isSpaceLow() bool { return s.isFreeSpaceBelow(s.computeReserve()) }

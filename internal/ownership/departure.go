@@ -28,12 +28,12 @@ func (r responses) hasDeparted(id peer.ID) bool {
 	if !r.hasFailed(id) || r.named[id] {
 		return false
 	}
-	omissionCount := 0
+	skippedRangeCount := 0
 	for _, responder := range r.listClosestAnswered() {
 		reply := r.replies[responder.ID]
 		if len(reply) >= keyspace.ReplicaCount && slices.Contains(r.selectClosest(append(slices.Clone(reply), id)), id) {
-			omissionCount++
+			skippedRangeCount++
 		}
 	}
-	return 2*omissionCount > keyspace.ReplicaCount
+	return 2*skippedRangeCount > keyspace.ReplicaCount
 }

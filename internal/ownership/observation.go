@@ -20,8 +20,8 @@ type observation struct {
 	changedAt time.Time
 	// changeCount counts the changes of latest that its publisher followed by no release, after the first conclusive read.
 	changeCount int
-	// isOwnerSilent tells that the last read was conclusive, and that latest is absent or released, or was the same for its Silence and periods.silence.
-	isOwnerSilent bool
+	// hasHeartbeatTimedOut tells that the last read was conclusive, and that latest is absent or released, or was the same for its Silence and periods.silence.
+	hasHeartbeatTimedOut bool
 	// verified is the start of the last conclusive read after which the node was not stale.
 	verified readStart
 	// leaseGeneration is the last generation that the process has claimed without an operator.
@@ -42,7 +42,7 @@ func (g *Guard) applyReading(start readStart, isFull bool, reading Reading, read
 		g.judgeLineage(reading.Witnesses)
 	}
 	hasStopped := g.latest.Version == 0 || g.latest.IsReleased || start.time.Sub(g.changedAt) >= max(g.periods.silence, g.latest.Silence)
-	g.isTie, g.isOwnerSilent = reading.IsTie, readErr == nil && !reading.IsTie && hasStopped
+	g.isTie, g.hasHeartbeatTimedOut = reading.IsTie, readErr == nil && !reading.IsTie && hasStopped
 	if err := g.judgeLatest(); err != nil {
 		g.gate.setReadError(err)
 		return err

@@ -77,8 +77,8 @@ func (g *Guard) prepareWitness(isLast bool) Witness {
 	}
 	g.usesCatalog = g.usesCatalog || g.hasCatalog()
 	// A copy of a running node's disk looks like that node after a crash. A new version would make the original stale.
-	isOwnerSilent := g.latest.Version == 0 || g.latest.IsReleased || g.isOwnerSilent && g.hasQuorum
-	mayBeCopy := !g.hasPublished && !isOwnerSilent && g.state.Version.getGeneration() == g.latest.Version.getGeneration()
+	hasHeartbeatTimedOut := g.latest.Version == 0 || g.latest.IsReleased || g.hasHeartbeatTimedOut && g.hasQuorum
+	mayBeCopy := !g.hasPublished && !hasHeartbeatTimedOut && g.state.Version.getGeneration() == g.latest.Version.getGeneration()
 	if (!mayBeCopy || g.hasLease()) && g.saveNextVersion() {
 		g.highest = Witness{
 			Version: g.state.Version, Process: g.process, Lineage: g.state.Lineages[len(g.state.Lineages)-1],

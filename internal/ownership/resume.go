@@ -75,7 +75,7 @@ func (g *Guard) discardLedgerAfterOverlap() {
 // without a claim when isRequired, which is called with the lock held, returns false.
 func (g *Guard) claimWhenFree(ctx context.Context, takeOver bool, isRequired func() bool) (hasClaimed bool, err error) {
 	claim := func() error {
-		mayOverlap := g.state.Cause != "" && !g.isOwnerSilent && g.latest.Version != 0 && !g.latest.IsReleased
+		mayOverlap := g.state.Cause != "" && !g.hasHeartbeatTimedOut && g.latest.Version != 0 && !g.latest.IsReleased
 		err := g.claimWithoutLedger()
 		if hasClaimed = err == nil; hasClaimed && mayOverlap {
 			g.state.HasOverlap = true
@@ -103,7 +103,7 @@ func (g *Guard) claimWhenFree(ctx context.Context, takeOver bool, isRequired fun
 			switch {
 			case !isRequired():
 				return nil
-			case takeOver || g.isOwnerSilent:
+			case takeOver || g.hasHeartbeatTimedOut:
 				return claim()
 			case readErr != nil || g.isTie:
 				return fmt.Errorf(`%w: its witness cannot be read (%w); retry, or use "keysweep resume --take-over"`, ErrOwnerActive, cmp.Or(readErr, errNoQuorum))

@@ -162,7 +162,7 @@ func (g *Guard) runRound(ctx context.Context, isFull, isLast bool) (isConclusive
 	}
 	err := g.readWitness(ctx, isFull, func(readErr error) error {
 		isConclusive = readErr == nil
-		switch mayClaim := g.isOwnerSilent && g.isSyncSufficient(); {
+		switch mayClaim := g.hasHeartbeatTimedOut && g.isSyncSufficient(); {
 		case mayClaim && isFull:
 			return g.claimWithoutLedger()
 		case mayClaim:

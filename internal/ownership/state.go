@@ -20,8 +20,8 @@ import (
 // stateFile is the name of the state in a data directory.
 const stateFile = "ownership"
 
-// stateSpareBytes holds a state with maxLineageCount lineages.
-const stateSpareBytes = 4 << 10
+// stateReservedBytes holds a state with maxLineageCount lineages.
+const stateReservedBytes = 4 << 10
 
 // Cause is why a node is stale. It is empty for a node that is not.
 type Cause string
@@ -101,7 +101,7 @@ func readState(directory durable.Directory, peerID string) (state, error) {
 func (s state) write(directory durable.Directory) error {
 	payload, err := json.Marshal(s)
 	if err == nil {
-		err = directory.WriteFileWithSpare(stateFile, base.EncodeRecord(payload, 0))
+		err = directory.WriteFileWithReserve(stateFile, base.EncodeRecord(payload, 0))
 	}
 	if err != nil {
 		return fmt.Errorf("write ownership state: %w", err)
@@ -118,13 +118,13 @@ func ReadVersion(directory durable.Directory, peerID string) (Version, Cause, er
 // MarkBehind records that another machine owns peerID. The stopped node in directory is then stale at any start without a Lease.
 func MarkBehind(directory durable.Directory, peerID string) error {
 	// Taking the lease clears the mark, also on a disk that has become full.
-	AllocateSpare(directory)
+	AllocateReservedFile(directory)
 	return saveCause(directory, peerID, CauseBehind)
 }
 
-// AllocateSpare prepares the state of the stopped node in directory for a full disk. After a failure, writes wait for space.
-func AllocateSpare(directory durable.Directory) {
-	_ = directory.AllocateSpare(stateFile, stateSpareBytes)
+// AllocateReservedFile prepares the state of the stopped node in directory for a full disk. After a failure, writes wait for space.
+func AllocateReservedFile(directory durable.Directory) {
+	_ = directory.AllocateReservedFile(stateFile, stateReservedBytes)
 }
 
 // MarkFormatOneBackup makes the node in directory stale if its keystore, in the subdirectory

@@ -56,7 +56,7 @@ type auditTotals struct {
 }
 
 // IsAuditDue reports whether the next query to p should check for a record.
-// In a network with few peers every query does, because a key cannot spare a holder.
+// In a network with few peers every query does, because a key needs each of its holders.
 func (t *Table) IsAuditDue(p *Peer) bool {
 	return p.hasAnswered && (p.nextAudit <= t.config.Probes.Now() || t.ArePeersLosingRecords() || len(t.live) < minSafeHolders)
 }

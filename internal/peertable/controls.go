@@ -32,9 +32,9 @@ func (t *Table) requestControl(p *Peer) {
 	p.series.controls.isDue, p.series.controls.startDeadline = true, clock.Never
 }
 
-// TakeControl returns a live peer that the caller must visit at once, or nil. The caller reports its answer with RecordQueryTime.
+// TakeReferenceProbe returns a live peer that the caller must visit at once, or nil. The caller reports its answer with RecordQueryTime.
 // If every live peer has a visit already, the messages of those visits are the control.
-func (t *Table) TakeControl() *Peer {
+func (t *Table) TakeReferenceProbe() *Peer {
 	for v := &t.verifier; len(v.uncontrolledSeries) > 0; {
 		series, control := v.uncontrolledSeries[0], t.findLastAnsweredPeer()
 		if control == nil && series.controls.startDeadline == clock.Never {

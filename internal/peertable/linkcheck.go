@@ -19,8 +19,8 @@ type linkCheck struct {
 	target *Peer
 }
 
-// countSpareHolders returns how many of its closest peers a key can lack in a network of the live peers and failedCount others.
-func (t *Table) countSpareHolders(failedCount int) int {
+// countExtraReplicas returns how many of its closest peers a key can lack in a network of the live peers and failedCount others.
+func (t *Table) countExtraReplicas(failedCount int) int {
 	return max(0, min(keyspace.ReplicaCount, len(t.live)+failedCount)-keyspace.FindableCount)
 }
 
@@ -28,7 +28,7 @@ func (t *Table) countSpareHolders(failedCount int) int {
 func (t *Table) recordFirstFailure(p *Peer) {
 	check := &t.detector.linkCheck
 	p.hasFailedSinceAnswer = true
-	if check.firstFailureCount++; check.firstFailureCount > t.countSpareHolders(check.firstFailureCount) {
+	if check.firstFailureCount++; check.firstFailureCount > t.countExtraReplicas(check.firstFailureCount) {
 		t.requestLinkCheck()
 	}
 }

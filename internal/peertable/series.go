@@ -59,7 +59,7 @@ func (t *Table) openFailureSeries() {
 	d.failedCandidateCount += len(candidates)
 	var samples []*Peer
 	switch {
-	case len(live) > max(1, t.countSpareHolders(len(live))) || len(live) > 0 && t.clock.Now() < d.flappingUntil:
+	case len(live) > max(1, t.countExtraReplicas(len(live))) || len(live) > 0 && t.clock.Now() < d.flappingUntil:
 		samples = selectEvenly(live, min(len(live), liveSampleCount))
 	case len(candidates) >= minCandidateCount:
 		samples = selectEvenly(candidates, min(max(len(candidates)/candidatesPerSample, liveSampleCount), maxCandidateSamples))

@@ -114,10 +114,10 @@ func (p *Planner) sampleNeighbors(position keyspace.Position, neighbors peertabl
 		}
 		share := 1.0
 		if state.absentSince != 0 && released.MayHaveKeys(e.Positions, e.Sequence) {
-			// Without an estimate, as after a restart, the sample's own bucket decides.
+			// Without an estimate, as after a restart, the sample's own 16-bit prefix decides.
 			if state.newRecords > 0 {
 				share = max(0, 1-state.newRecords/max(1, released.EstimateCount(p.table.GetAssignment(holder))))
-			} else if e.Sequence < released.GetLatest(position.Bucket()) {
+			} else if e.Sequence < released.GetLatest(position.Prefix16()) {
 				share = 0
 			}
 			if p.clock.Since(state.absentSince) > p.config.Grace {
@@ -131,7 +131,7 @@ func (p *Planner) sampleNeighbors(position keyspace.Position, neighbors peertabl
 		unseenLosses += p.table.EstimateUnseenChurn(holder)
 		sample.age = max(sample.age, p.clock.Wall().Sub(e.SentAfter))
 	}
-	isEstablished := p.backlog.Established().GetCount(position.Bucket()) > 0
+	isEstablished := p.backlog.Established().GetCount(position.Prefix16()) > 0
 	if !neighbors.IsFindable(len(deliveredShares)) {
 		if sample.age = 0; isEstablished {
 			sample.lostShare = 1
@@ -141,7 +141,7 @@ func (p *Planner) sampleNeighbors(position keyspace.Position, neighbors peertabl
 	marginCount := len(deliveredShares) - min(keyspace.FindableCount, len(closest))
 	meanChance := 1.0
 	hasRecentReply := slices.ContainsFunc(closest, func(holder *peertable.Peer) bool { return p.clock.Since(holder.LastAnswer()) < p.config.Grace/2 })
-	if len(p.table.Live()) > keyspace.ReplicaCount || p.policy.AreVisitsScarce || !hasRecentReply {
+	if len(p.table.Live()) > keyspace.ReplicaCount || p.policy.IsSessionLimited || !hasRecentReply {
 		// In a smaller network only a newcomer costs a holder, and any reply reveals it. Long transfers bring none.
 		for _, unreached := range neighbors.Unreached {
 			unseenLosses += p.table.EstimateReturnChance(unreached, p.policy.AreDialsScarce)

@@ -114,7 +114,7 @@ func (p *Planner) acknowledge(state *peerState, d *delivery, progress scheduler.
 	p.excludeFromAuditBaseline(state, d.all.Intersect(progress.Positions))
 	if d.content == contentEmptied {
 		state.ledger.Forget(d.emptied.Intersect(progress.Positions))
-		state.omissions.Add(d.Positions, p.removes.GetLatest())
+		state.skippedRanges.Add(d.Positions, p.removes.GetLatest())
 	}
 	for _, released := range d.released {
 		positions := released.Positions
@@ -135,9 +135,9 @@ func (p *Planner) acknowledge(state *peerState, d *delivery, progress scheduler.
 		}
 	}
 	p.excludeFromAuditBaseline(state, keyspace.Set{})
-	p.recordSparePositions(state, d.all.Intersect(progress.Positions))
+	p.recordExtraReplicaPositions(state, d.all.Intersect(progress.Positions))
 	if d.content == contentAbsent || progress.IsReconciled || progress.IsPruned {
-		state.omissions.Add(d.all, p.removes.GetLatest())
+		state.skippedRanges.Add(d.all, p.removes.GetLatest())
 	}
 	state.ledger.MarkDue(d.swept.Intersect(d.all), math.MaxInt64)
 	p.compactLedger(state)

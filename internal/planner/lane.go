@@ -16,7 +16,7 @@ import (
 // Prioritize sends keys ahead of the backlog, to the peers that lack them. It follows the UpdateKeys of their commits.
 func (p *Planner) Prioritize(keys []backlog.LaneKey) {
 	keys = slices.DeleteFunc(keys, func(key backlog.LaneKey) bool { return p.lane.Contains(key) || p.isDelivered(key) })
-	p.addLaneKeys(keys[:min(len(keys), max(p.countLaneRoom(), capacity.MaxSmallCallKeys))])
+	p.addLaneKeys(keys[:min(len(keys), max(p.countFreePriorityQueueSlots(), capacity.MaxSmallCallKeys))])
 }
 
 // isDelivered reports whether all of the closest peers of key have it by the ledger.
@@ -45,9 +45,9 @@ func (p *Planner) RemoveLaneKeys(removed []keyspace.Position, restored []backlog
 	p.lane.Remove(positions)
 }
 
-// countLaneRoom returns how many more keys the lane takes. No deficit covers
+// countFreePriorityQueueSlots returns how many more keys the lane takes. No deficit covers
 // a key before its release, so the lane holds at most what the link carries in a grace.
-func (p *Planner) countLaneRoom() int {
+func (p *Planner) countFreePriorityQueueSlots() int {
 	limit := float64(backlog.MaxLaneKeys)
 	if rate := cmp.Or(p.estimator.GetLinkRate().Net, p.limits.RecordRate); rate > 0 {
 		limit = min(limit, rate*p.config.Grace.Seconds()/capacity.MinHolderCount)
@@ -66,7 +66,7 @@ func (p *Planner) markLaneHolders(keys []backlog.LaneKey) {
 	var visited keyspace.Prefix
 	for index, key := range keys {
 		if index == 0 || !visited.Contains(key.Position) {
-			visited = p.table.EncloseHolders(key.Position.Bucket().Prefix())
+			visited = p.table.EncloseHolders(key.Position.Prefix16().Prefix())
 			p.table.MarkChanged(p.table.ListPeers(visited)...)
 		}
 	}
@@ -80,7 +80,7 @@ func (p *Planner) assessLaneKeys(state *peerState, others []need) (n need, isNee
 		return need{}, false
 	}
 	// The position breaks ties, so that the holders of a key get it at about the same time.
-	work := scheduler.Work{Kind: scheduler.Priority, Deadline: state.prioritySince.Add(time.Duration(state.Position().Bucket()))}
+	work := scheduler.Work{Kind: scheduler.Priority, Deadline: state.prioritySince.Add(time.Duration(state.Position().Prefix16()))}
 	if p.lane.WasAddedBefore(positions[0], p.clock.Wall().Add(-p.clock.Since(state.prioritySince)-p.periods.survey)) {
 		// The peer replaces a holder of keys that may be findable already.
 		work.Deadline = work.Deadline.Add(-p.config.Interval)
@@ -99,7 +99,7 @@ func (p *Planner) assessLaneKeys(state *peerState, others []need) (n need, isNee
 
 // mayLaneOvertakeDiscovery reports whether many candidates wait for the dial rate, while that allows visits for a few keys.
 func (p *Planner) mayLaneOvertakeDiscovery() bool {
-	return !p.policy.AreVisitsScarce && float64(p.queue.CountWaiting(scheduler.Discovery)) > max(p.limits.DialRate*maxUnadmittedTime.Seconds(), keyspace.ReplicaCount)
+	return !p.policy.IsSessionLimited && float64(p.queue.CountWaiting(scheduler.Discovery)) > max(p.limits.DialRate*maxUnadmittedTime.Seconds(), keyspace.ReplicaCount)
 }
 
 // selectSendableNeeds returns the needs for which state may be sent records now. A few

@@ -24,7 +24,7 @@ func (p *Planner) SetLastRecord(task *Task, progress scheduler.Progress) {
 }
 
 // selectLastNewRecord returns the last key of the chunk of task, up to the position last, that its peer did not hold before.
-// Within a renewal that is only known to the bucket.
+// Within a renewal that is only known to the 16-bit prefix.
 func (p *Planner) selectLastNewRecord(task *Task, last keyspace.Position) (selected ledger.Selection, isFound bool) {
 	d, positions := task.inFlight, keyspace.Range{First: last, Last: last}.Set()
 	switch {
@@ -37,7 +37,7 @@ func (p *Planner) selectLastNewRecord(task *Task, last keyspace.Position) (selec
 		for _, change := range d.Changes {
 			sent := change.Positions.Intersect(keyspace.Range{Last: last}.Set())
 			if position, hasKey := p.backlog.Released().FindPosition(sent, change.After, math.MaxUint32); hasKey && position >= greatest {
-				change.Positions = sent.Intersect(position.Bucket().Prefix().Range().Set())
+				change.Positions = sent.Intersect(position.Prefix16().Prefix().Range().Set())
 				selected, greatest, isFound = change, position, true
 			}
 		}
@@ -74,7 +74,7 @@ func (p *Planner) listLastRecordTargets(state *peerState) (targets []Target) {
 // addLastRecordTarget makes the audit that is the first target of task ask for the peer's last record, if that is due.
 func (p *Planner) addLastRecordTarget(task *Task) {
 	// With scarce visits, the first query must serve a lookup.
-	if p.table.IsLastRecordAuditDue(task.state.Peer) && !p.policy.AreVisitsScarce && len(task.Targets) > 0 && task.Targets[0].Audit {
+	if p.table.IsLastRecordAuditDue(task.state.Peer) && !p.policy.IsSessionLimited && len(task.Targets) > 0 && task.Targets[0].Audit {
 		task.lastRecords = p.listLastRecordTargets(task.state)
 		task.Targets = slices.Concat(task.lastRecords, task.Targets)
 	}

@@ -163,17 +163,17 @@ func (m *model) removeKeys(stride int) (positions []keyspace.Position) {
 	return positions
 }
 
-// reportKeys reports the buckets of changed.
+// reportKeys reports the 16-bit prefixes of changed.
 func (m *model) reportKeys(changed []modelKey, hasRemoved bool) {
-	var updates []backlog.BucketUpdate
+	var updates []backlog.Prefix16Update
 	for _, key := range changed {
-		update := backlog.BucketUpdate{Bucket: key.position.Bucket()}
-		for _, saved := range m.listKeys(update.Bucket.Prefix()) {
+		update := backlog.Prefix16Update{Prefix16: key.position.Prefix16()}
+		for _, saved := range m.listKeys(update.Prefix16.Prefix()) {
 			update.Count, update.Latest = update.Count+1, max(update.Latest, saved.sequence)
 		}
 		updates = append(updates, update)
 	}
-	slices.SortFunc(updates, func(a, b backlog.BucketUpdate) int { return cmp.Compare(a.Bucket, b.Bucket) })
+	slices.SortFunc(updates, func(a, b backlog.Prefix16Update) int { return cmp.Compare(a.Prefix16, b.Prefix16) })
 	m.planner.UpdateKeys(m.sequence, slices.Compact(updates), hasRemoved)
 }
 

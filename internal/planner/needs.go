@@ -64,7 +64,7 @@ func (p *Planner) trackSince(since *clock.Instant, isPending bool) bool {
 func (p *Planner) assessNeeds(state *peerState) (needs peerNeeds) {
 	assignment := p.table.GetAssignment(state.Peer)
 	needs.agesAt = min(
-		p.markAged(state, p.config.Interval-p.getRenewalLead(), p.policy.AreVisitsScarce),
+		p.markAged(state, p.config.Interval-p.getRenewalLead(), p.policy.IsSessionLimited),
 		// A slot that skipped fresh records and then moved, as when its region splits, would renew them too late.
 		p.markAged(state, p.config.Interval+p.config.Grace/2, true))
 	needs.Difference = state.ledger.Compare(assignment, p.backlog.Released())
@@ -108,7 +108,7 @@ func (p *Planner) markAged(state *peerState, maxAge time.Duration, includesAll b
 	return clock.Never
 }
 
-// mayDefer reports whether state is young while the policy allows a deficit. It is then no spare.
+// mayDefer reports whether state is young while the policy allows a deficit. It is then no extra replica.
 func (p *Planner) mayDefer(state *peerState) bool {
 	return p.policy.AllowedDeficit > 0 && p.table.GetMaturityTime(state.Peer) > p.clock.Wall()
 }
@@ -163,7 +163,7 @@ func (p *Planner) assessAbsentKeys(state *peerState, needs peerNeeds) need {
 	case deficit > 0:
 		n.work = scheduler.Work{Kind: scheduler.Repair, Deficit: deficit, Deadline: state.absentSince}
 		n.notBefore = state.absentSince.Add(clock.Scale(p.periods.churn, p.policy.GetRepairDelay(deficit)))
-	case isSlow || p.policy.AreVisitsScarce && p.lacksOnlySpares(state, needs.Difference):
+	case isSlow || p.policy.IsSessionLimited && p.lacksOnlyExtraReplicas(state, needs.Difference):
 		n.work = scheduler.Work{Kind: scheduler.Background, Deadline: state.absentSince.Add(p.periods.churn / 2)}
 	default:
 		return p.assessNewKeys(state, recordCount)
@@ -177,19 +177,19 @@ func (p *Planner) assessNewKeys(state *peerState, recordCount float64) need {
 	return need{content: contentAbsent, work: work, recordCount: recordCount, notBefore: state.newKeyPacer.NotBefore()}
 }
 
-// lacksOnlySpares reports whether state has all keys of which it is one of the closest peers.
-func (p *Planner) lacksOnlySpares(state *peerState, difference ledger.Difference) bool {
-	return len(difference.New) == 0 && len(state.ledger) > 0 && p.isOnlySpare(state, difference.Missing)
+// lacksOnlyExtraReplicas reports whether state has all keys of which it is one of the closest peers.
+func (p *Planner) lacksOnlyExtraReplicas(state *peerState, difference ledger.Difference) bool {
+	return len(difference.New) == 0 && len(state.ledger) > 0 && p.isOnlyExtraReplica(state, difference.Missing)
 }
 
-// isOnlySpare reports whether state is one of the closest peers of no released key in positions.
-func (p *Planner) isOnlySpare(state *peerState, positions keyspace.Set) bool {
+// isOnlyExtraReplica reports whether state is one of the closest peers of no released key in positions.
+func (p *Planner) isOnlyExtraReplica(state *peerState, positions keyspace.Set) bool {
 	return !p.backlog.Released().MayHaveKeys(positions.Intersect(p.table.Live().Assign(state.Position(), keyspace.ReplicaCount)), 0)
 }
 
 // getRenewalLead returns for how long before the age of one interval a record is renewed by a visit that happens anyway.
 func (p *Planner) getRenewalLead() time.Duration {
-	if !p.policy.AreVisitsScarce {
+	if !p.policy.IsSessionLimited {
 		return 0
 	}
 	return clock.Scale(p.periods.churn, min(0.5, 1.5/p.policy.VisitBudget))
@@ -199,7 +199,7 @@ func (p *Planner) getRenewalLead() time.Duration {
 func (p *Planner) assessRenewal(state *peerState, difference ledger.Difference) need {
 	deadline := p.clock.ConvertToInstant(max(difference.DueSentAfter, p.getExpiry()).Add(p.config.Interval))
 	n := need{content: contentDue, recordCount: p.backlog.Released().EstimateCount(difference.Due), changesAt: deadline.Add(-p.config.Interval / 4)}
-	if p.policy.AreVisitsScarce {
+	if p.policy.IsSessionLimited {
 		// The queue for a visit is long, and the renewal must leave it in time.
 		deadline = deadline.Add(-p.getRenewalLead() / 2)
 	} else if !difference.IsDueBySlot {
@@ -207,7 +207,7 @@ func (p *Planner) assessRenewal(state *peerState, difference ledger.Difference) 
 		n.notBefore = deadline.Add(p.config.Grace / 3)
 	}
 	switch {
-	case p.policy.AreDialsScarce && p.isOnlySpare(state, difference.Due):
+	case p.policy.AreDialsScarce && p.isOnlyExtraReplica(state, difference.Due):
 		// Each departure of a neighbour extends the assignment by positions whose entries may be old. Their deadline would cost a dial each time.
 		n.work = scheduler.Work{Kind: scheduler.Background, Deadline: max(deadline, state.dueSince.Add(p.periods.churn/2))}
 	case p.isSlow(state, n.recordCount):

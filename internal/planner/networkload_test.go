@@ -39,13 +39,13 @@ func TestBacklogOfReleasedKeysOutlastsARestart(t *testing.T) {
 	require.InEpsilon(t, expected, m.planner.BuildReport().BacklogRecords, 0.1)
 }
 
-func TestRepeatedPriorityKeysTakeNoLaneRoom(t *testing.T) {
+func TestRepeatedPriorityKeysTakeNoQueueSlots(t *testing.T) {
 	m := startModel(t, 24)
 	keys := m.provideKeys(m.generatePositions(100))
 	m.prioritizeKeys(keys)
 	m.prioritizeKeys(keys)
-	require.Equal(t, backlog.MaxLaneKeys-100, m.planner.GetLoad().LaneRoom)
+	require.Equal(t, backlog.MaxLaneKeys-100, m.planner.GetLoad().FreePriorityQueueSlots)
 	m.runFor(15 * time.Minute)
 	m.prioritizeKeys(keys)
-	require.Equal(t, backlog.MaxLaneKeys, m.planner.GetLoad().LaneRoom)
+	require.Equal(t, backlog.MaxLaneKeys, m.planner.GetLoad().FreePriorityQueueSlots)
 }

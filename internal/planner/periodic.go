@@ -81,7 +81,7 @@ func (p *Planner) updatePolicy() {
 		IsLinkSaturated: p.estimator.IsLinkSaturated(),
 		Uptimes:         p.probes.MeasureUptimeChurn(),
 	}, previous)
-	if p.policy.AllowedDeficit < previous.AllowedDeficit || p.policy.AreVisitsScarce && !previous.AreVisitsScarce {
+	if p.policy.AllowedDeficit < previous.AllowedDeficit || p.policy.IsSessionLimited && !previous.IsSessionLimited {
 		p.table.MarkChanged(p.table.ListPeers(keyspace.Prefix{})...)
 	}
 	p.table.SetHolderCount(p.policy.HolderCount)

@@ -11,7 +11,7 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
-func TestRenewalsOfSparesLeaveScarceDialsToRepairs(t *testing.T) {
+func TestRenewalsOfExtraReplicasLeaveScarceDialsToRepairs(t *testing.T) {
 	const peerCount, dialsPerPeer = 100, 3.8
 	m, random := startModel(t, peerCount), rand.New(rand.NewPCG(1, 0))
 	m.isDialRateEnforced, m.limits.DialRate = true, dialsPerPeer*peerCount/m.config.Interval.Seconds()

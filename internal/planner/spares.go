@@ -8,18 +8,18 @@ import (
 // floorHolderCount is the deliveries per interval that the floor needs, and one for a newcomer that was not known yet.
 const floorHolderCount = keyspace.FindableCount + 1
 
-// recordSparePositions notes for which of positions, whose keys state has just acknowledged, it is not one of the closest peers.
-func (p *Planner) recordSparePositions(state *peerState, positions keyspace.Set) {
+// recordExtraReplicaPositions notes for which of positions, whose keys state has just acknowledged, it is not one of the closest peers.
+func (p *Planner) recordExtraReplicaPositions(state *peerState, positions keyspace.Set) {
 	if !positions.IsEmpty() {
 		closest := p.table.Live().Assign(state.Position(), keyspace.ReplicaCount)
-		state.spare = state.spare.Union(positions).Subtract(positions.Intersect(closest))
+		state.extraReplica = state.extraReplica.Union(positions).Subtract(positions.Intersect(closest))
 	}
 }
 
-// markPromotedSpares makes the records that state got as a spare due where the floor depends on them.
+// markPromotedExtraReplicas makes the records that state got as an extra replica due where the floor depends on them.
 // The floor counts only deliveries to the closest peers, and those become too few where many more holders leave than join.
-func (p *Planner) markPromotedSpares(state *peerState) {
-	promoted := state.spare.Intersect(p.table.Live().Assign(state.Position(), floorHolderCount))
+func (p *Planner) markPromotedExtraReplicas(state *peerState) {
+	promoted := state.extraReplica.Intersect(p.table.Live().Assign(state.Position(), floorHolderCount))
 	for !promoted.IsEmpty() {
 		covered := p.findPositionsAboveFloor(promoted)
 		if covered.IsEmpty() {
@@ -35,14 +35,14 @@ func (p *Planner) markPromotedSpares(state *peerState) {
 func (p *Planner) findPositionsAboveFloor(positions keyspace.Set) keyspace.Set {
 	first, _ := positions.FindNext(0)
 	cutoff, holderCount := p.clock.Wall().Add(-p.config.Interval), 0
-	for _, holder := range p.table.ListPeers(p.table.EncloseHolders(first.Bucket().Prefix())) {
+	for _, holder := range p.table.ListPeers(p.table.EncloseHolders(first.Prefix16().Prefix())) {
 		state := p.peers.get(holder)
 		entry := state.ledger.FindEntry(first)
 		isBeingRenewed := entry.Sequence > 0 && holder.Status() == peertable.Live && p.table.GetAssignment(holder).Contains(first)
-		if entry.SentAfter < cutoff && !isBeingRenewed || state.spare.Contains(first) {
+		if entry.SentAfter < cutoff && !isBeingRenewed || state.extraReplica.Contains(first) {
 			continue
 		}
-		positions = positions.Intersect(entry.Positions).Subtract(state.spare)
+		positions = positions.Intersect(entry.Positions).Subtract(state.extraReplica)
 		if holderCount++; holderCount == floorHolderCount {
 			return positions
 		}

@@ -121,10 +121,10 @@ func (f *follower) applyPending(ctx context.Context) error {
 }
 
 // applyChanges is applyPending. With acceptsFullDisk, a full disk takes the commits
-// in a spare segment, the state entries stay pending, and f.applied does not advance.
+// in a reserved segment, the state entries stay pending, and f.applied does not advance.
 func (f *follower) applyChanges(ctx context.Context, acceptsFullDisk bool) (err error) {
 	// An owner publishes no witness until it has saved its generation, also if it has never been a standby.
-	ownership.AllocateSpare(f.config.Directory)
+	ownership.AllocateReservedFile(f.config.Directory)
 	markErr := f.markBehind()
 	if markErr != nil && (!acceptsFullDisk || !durable.IsFull(markErr)) {
 		return markErr
@@ -170,17 +170,17 @@ func (f *follower) applyChanges(ctx context.Context, acceptsFullDisk bool) (err 
 
 // appendRecords moves the pending records to the log of the keystore, and leaves that closed if it succeeds.
 // After a refusal for lack of space, it closes the keystore again only if the result can differ.
-func (f *follower) appendRecords(mayUseSpare bool) error {
+func (f *follower) appendRecords(mayUseReservedFile bool) error {
 	p, directory := &f.pending, f.config.Directory.Child(keystoreDirectory)
-	if p.lacksSpace && (p.lacksSpare || !mayUseSpare) {
+	if p.lacksSpace && (p.lacksReservedFile || !mayUseReservedFile) {
 		if err := directory.CheckSpace(len(p.records)); durable.IsFull(err) {
 			return err
 		}
 	}
 	// Recovery replays the records, so a standby needs to know nothing about their content.
 	f.closeStore()
-	if err := keystore.AppendRecords(directory.FS, directory.Path, f.diskCommit, p.records, mayUseSpare); err != nil {
-		p.lacksSpace, p.lacksSpare = durable.IsFull(err), mayUseSpare
+	if err := keystore.AppendRecords(directory.FS, directory.Path, f.diskCommit, p.records, mayUseReservedFile); err != nil {
+		p.lacksSpace, p.lacksReservedFile = durable.IsFull(err), mayUseReservedFile
 		f.reopenUnchangedStore()
 		return err
 	}

@@ -43,9 +43,9 @@ type follower struct {
 // pendingChanges is what was read and not applied. The bucket has it too, so a crash loses nothing.
 type pendingChanges struct {
 	records []byte
-	// lacksSpace tells that the full disk has refused records, and lacksSpare that this attempt could have used a spare segment.
-	lacksSpace, lacksSpare bool
-	terms                  keystore.Lineage
+	// lacksSpace tells that the full disk has refused records, and lacksReservedFile that this attempt could have used a reserved segment.
+	lacksSpace, lacksReservedFile bool
+	terms                         keystore.Lineage
 	// isBehind tells that another process has claimed the lease, and the disk had no space to record that.
 	isBehind bool
 	// ledger is the state entries up to follower.complete, and ledgerParts those after it.

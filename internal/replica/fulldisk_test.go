@@ -103,7 +103,7 @@ func TestOwnerThatClaimedOnFullDiskYieldsToStandbyWithSpace(t *testing.T) {
 	})
 }
 
-func TestFullPairFailsOverMoreOftenThanItHasSpareSegments(t *testing.T) {
+func TestFullPairFailsOverMoreOftenThanItHasReservedSegments(t *testing.T) {
 	runWithOwner(t, "one removal in each term", func(t *testing.T, objects *buckettest.Memory, seeder *testProcess) {
 		standby := startProcess(t, newConfig(objects, newDisk(t)))
 		require.NoError(t, seeder.waitUntilOwner(t).store.Put(t.Context(), newKeys(10, 10)))

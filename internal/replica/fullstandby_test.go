@@ -25,7 +25,7 @@ func (c *lineCounter) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-func TestFullStandbyWithoutSparesWaitsQuietlyForSpace(t *testing.T) {
+func TestFullStandbyWithoutReservedFilesWaitsQuietlyForSpace(t *testing.T) {
 	const waitDuration = 5 * time.Minute
 	needsSpace := func(operation errorfs.Op) bool {
 		return operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpFileWriteAt && strings.Contains(operation.Path, "/log/")

@@ -72,11 +72,11 @@ func (b *RetryBudget) Advance(elapsed, grace time.Duration, liveCount int) {
 }
 
 // RecordAnswer accounts for a visit that a peer answered. hasReturned tells whether its previous one had failed.
-func (b *RetryBudget) RecordAnswer(hasReturned, areVisitsScarce bool) {
+func (b *RetryBudget) RecordAnswer(hasReturned, isSessionLimited bool) {
 	switch {
 	case hasReturned:
 		b.surplus += retryTokensPerReturn
-	case areVisitsScarce:
+	case isSessionLimited:
 		b.surplus += scarceRetryTokensPerVisit
 	default:
 		b.surplus += retryTokensPerVisit

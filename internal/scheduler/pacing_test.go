@@ -61,9 +61,9 @@ func TestFailedRetriesStayUnderAFifthOfTheVisits(t *testing.T) {
 	require.Greater(t, retryCount, answerCount/20)
 	require.Less(t, retryCount, (answerCount+retryCount)/5)
 
-	for _, areVisitsScarce := range []bool{false, true} {
+	for _, isSessionLimited := range []bool{false, true} {
 		for range 100 {
-			budget.RecordAnswer(true, areVisitsScarce)
+			budget.RecordAnswer(true, isSessionLimited)
 			require.True(t, budget.HasToken(), "a retry that succeeds pays for the next")
 			budget.Take()
 		}

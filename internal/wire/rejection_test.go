@@ -161,11 +161,11 @@ func TestKeysAreReadAfterTheirStreamWasAccepted(t *testing.T) {
 	}
 }
 
-func TestSubstituteKeyIsAValidKeyInTheSameBucket(t *testing.T) {
+func TestSubstituteKeyIsAValidKeyInTheSamePrefix16(t *testing.T) {
 	key := makeKey(multihash.BLAKE3, 1)
 	substitute := findSubstituteKey(key)
 	decoded, err := multihash.Decode(substitute)
 	require.NoError(t, err)
 	require.EqualValues(t, multihash.SHA2_256, decoded.Code)
-	require.Equal(t, keyspace.Locate(key).Bucket(), keyspace.Locate(substitute).Bucket())
+	require.Equal(t, keyspace.Locate(key).Prefix16(), keyspace.Locate(substitute).Prefix16())
 }

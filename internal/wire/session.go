@@ -140,6 +140,6 @@ func (s *session) sendQuery(messageType pb.Message_MessageType, key []byte) (_ t
 	return transport.Reply{}, err
 }
 
-// findSubstituteKey returns a sha2-256 multihash in the bucket of key, which has
+// findSubstituteKey returns a sha2-256 multihash in the 16-bit prefix of key, which has
 // the same closest peers in a network of well under a million peers.
-func findSubstituteKey(key []byte) []byte { return keyspace.Locate(key).Bucket().Prefix().FindKey() }
+func findSubstituteKey(key []byte) []byte { return keyspace.Locate(key).Prefix16().Prefix().FindKey() }

@@ -7,26 +7,26 @@ import "github.com/keysweep/keysweep/internal/keyspace"
 type Sequence uint64
 
 const (
-	shardBits = 7
-	// ShardCount is the number of shards.
-	ShardCount = 1 << shardBits
-	// BucketsPerShard is the number of keyspace buckets in a shard.
-	BucketsPerShard = keyspace.BucketCount / ShardCount
+	partitionBits = 7
+	// PartitionCount is the number of partitions.
+	PartitionCount = 1 << partitionBits
+	// PrefixesPerPartition is the number of keyspace 16-bit prefixes in a partition.
+	PrefixesPerPartition = keyspace.Prefix16Count / PartitionCount
 	// YieldRows is how many rows background work handles between two yields.
 	YieldRows = 2048
 )
 
-// Shard is the first 7 bits of a position.
-type Shard uint8
+// Partition is the first 7 bits of a position.
+type Partition uint8
 
-// LocateShard returns the shard of position.
-func LocateShard(position keyspace.Position) Shard {
-	return Shard(position >> (keyspace.PositionBits - shardBits))
+// LocatePartition returns the partition of position.
+func LocatePartition(position keyspace.Position) Partition {
+	return Partition(position >> (keyspace.PositionBits - partitionBits))
 }
 
-// Range returns the positions of the shard.
-func (s Shard) Range() keyspace.Range {
-	return keyspace.NewPrefix(keyspace.Position(s)<<(keyspace.PositionBits-shardBits), shardBits).Range()
+// Range returns the positions of the partition.
+func (s Partition) Range() keyspace.Range {
+	return keyspace.NewPrefix(keyspace.Position(s)<<(keyspace.PositionBits-partitionBits), partitionBits).Range()
 }
 
 // Row is a key with the commit that saved it.

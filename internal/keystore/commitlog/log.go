@@ -29,7 +29,7 @@ type segment struct {
 
 func (s segment) name() string { return fmt.Sprintf(segmentNameFormat, uint64(s.firstCommit)) }
 
-// Log is the write-ahead log. Apart from Size, HasSpares and IsUsingSpare, it is not safe for concurrent use.
+// Log is the write-ahead log. Apart from Size, HasReservedFiles and IsUsingReservedFile, it is not safe for concurrent use.
 // The order of calls is Replay once, and then Prepare before each Append.
 type Log struct {
 	directory    durable.Directory
@@ -43,10 +43,10 @@ type Log struct {
 	// unconfirmed is the last replayed record, until Confirm has written it again.
 	unconfirmed []byte
 	// isResumable tells that the last segment is as Replay found it.
-	isResumable  bool
-	hasSpares    atomic.Bool
-	isUsingSpare atomic.Bool
-	size         atomic.Int64
+	isResumable         bool
+	hasReservedFiles    atomic.Bool
+	isUsingReservedFile atomic.Bool
+	size                atomic.Int64
 }
 
 // New returns the log in directory, which starts a new segment after segmentBytes.
@@ -79,11 +79,11 @@ func (l *Log) Prepare(next base.Sequence) error {
 	if l.file != nil && l.segments[len(l.segments)-1].size < l.segmentBytes {
 		return nil
 	}
-	if l.isResumable && l.hasUsedSpare() && l.resumeSegment() == nil {
+	if l.isResumable && l.hasUsedReservedFile() && l.resumeSegment() == nil {
 		return l.Prepare(next)
 	}
 	err := l.startSegment(next, l.directory.CreateLogFile)
-	if durable.IsFull(err) && l.startSegment(next, l.takeSpare) == nil {
+	if durable.IsFull(err) && l.startSegment(next, l.takeReservedFile) == nil {
 		return nil
 	}
 	return err
@@ -107,11 +107,11 @@ func (l *Log) startSegment(next base.Sequence, createFile func(name string) (vfs
 	return nil
 }
 
-// Append writes and syncs batch as the commit sequence. On a full disk it continues in a spare segment.
+// Append writes and syncs batch as the commit sequence. On a full disk it continues in a reserved segment.
 func (l *Log) Append(sequence base.Sequence, batch *Batch) error {
 	record := base.SealRecord(batch.record, sequence)
 	err := l.appendRecord(record)
-	if durable.IsFull(err) && int64(len(record)) <= l.segmentBytes && l.startSegment(sequence, l.takeSpare) == nil {
+	if durable.IsFull(err) && int64(len(record)) <= l.segmentBytes && l.startSegment(sequence, l.takeReservedFile) == nil {
 		err = l.appendRecord(record)
 	}
 	if err != nil {

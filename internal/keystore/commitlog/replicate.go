@@ -17,14 +17,14 @@ func WriteSegment(directory durable.Directory, first base.Sequence, records []by
 	return directory.WriteFile(segment{firstCommit: first}.name(), records)
 }
 
-// WriteSpareSegment is WriteSegment for a full disk. It continues the spare segment in use, or else takes one.
-func WriteSpareSegment(directory durable.Directory, first base.Sequence, records []byte) error {
+// WriteReservedSegment is WriteSegment for a full disk. It continues the reserved segment in use, or else takes one.
+func WriteReservedSegment(directory durable.Directory, first base.Sequence, records []byte) error {
 	l := New(directory, 0)
-	if l.hasUsedSpare() && l.extendLastSegment(first, records) == nil {
+	if l.hasUsedReservedFile() && l.extendLastSegment(first, records) == nil {
 		return nil
 	}
 	// The new segment voids what a failed extension has written.
-	file, err := l.takeSpare(segment{firstCommit: first}.name())
+	file, err := l.takeReservedFile(segment{firstCommit: first}.name())
 	if err != nil {
 		return err
 	}

@@ -12,47 +12,47 @@ import (
 	"github.com/keysweep/keysweep/internal/durable"
 )
 
-// spareCount is the number of spare segments: empty files with allocated blocks, in which the log continues on a full disk.
-const spareCount = 4
+// reservedFileCount is the number of reserved segments: empty files with allocated blocks, in which the log continues on a full disk.
+const reservedFileCount = 4
 
-func (l *Log) getSpareDirectory() durable.Directory { return l.directory.Parent().Child("spare") }
+func (l *Log) getReserveDirectory() durable.Directory { return l.directory.Parent().Child("spare") }
 
-// HasSpares reports whether no spare segment has been used since AllocateSpares.
-func (l *Log) HasSpares() bool { return l.hasSpares.Load() }
+// HasReservedFiles reports whether no reserved segment has been used since AllocateReservedFiles.
+func (l *Log) HasReservedFiles() bool { return l.hasReservedFiles.Load() }
 
-// IsUsingSpare reports whether the disk has refused a segment or a record since AllocateSpares.
-func (l *Log) IsUsingSpare() bool { return l.isUsingSpare.Load() }
+// IsUsingReservedFile reports whether the disk has refused a segment or a record since AllocateReservedFiles.
+func (l *Log) IsUsingReservedFile() bool { return l.isUsingReservedFile.Load() }
 
-// GetSpareBytes returns the size of all spare segments. It is safe for concurrent use.
-func (l *Log) GetSpareBytes() int64 { return spareCount * l.segmentBytes }
+// GetReservedBytes returns the size of all reserved segments. It is safe for concurrent use.
+func (l *Log) GetReservedBytes() int64 { return reservedFileCount * l.segmentBytes }
 
-// AllocateSpares creates the spare segments.
-func (l *Log) AllocateSpares() error {
-	spares := l.getSpareDirectory()
-	if err := spares.FS.MkdirAll(spares.Path, 0o750); err != nil {
+// AllocateReservedFiles creates the reserved segments.
+func (l *Log) AllocateReservedFiles() error {
+	reservedFiles := l.getReserveDirectory()
+	if err := reservedFiles.FS.MkdirAll(reservedFiles.Path, 0o750); err != nil {
 		return err
 	}
-	for index := range spareCount {
-		// Create replaces the file. After a power loss in takeSpare, it may be a second link to a segment.
-		file, err := spares.FS.Create(spares.Join(strconv.Itoa(index)), vfs.WriteCategoryUnspecified)
+	for index := range reservedFileCount {
+		// Create replaces the file. After a power loss in takeReservedFile, it may be a second link to a segment.
+		file, err := reservedFiles.FS.Create(reservedFiles.Join(strconv.Itoa(index)), vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}
 		if err := errors.Join(file.Preallocate(0, l.segmentBytes), file.Close()); err != nil && !errors.Is(err, errors.ErrUnsupported) {
-			return errors.Join(err, spares.RemoveFile(strconv.Itoa(index)))
+			return errors.Join(err, reservedFiles.RemoveFile(strconv.Itoa(index)))
 		}
 	}
-	l.hasSpares.Store(true)
-	l.isUsingSpare.Store(false)
+	l.hasReservedFiles.Store(true)
+	l.isUsingReservedFile.Store(false)
 	return nil
 }
 
-// takeSpare makes a spare segment the file name, and opens it.
-func (l *Log) takeSpare(name string) (_ vfs.File, err error) {
-	l.hasSpares.Store(false)
-	for index := range spareCount {
-		path := l.getSpareDirectory().Join(strconv.Itoa(index))
-		// A spare with content is a second link to a segment.
+// takeReservedFile makes a reserved segment the file name, and opens it.
+func (l *Log) takeReservedFile(name string) (_ vfs.File, err error) {
+	l.hasReservedFiles.Store(false)
+	for index := range reservedFileCount {
+		path := l.getReserveDirectory().Join(strconv.Itoa(index))
+		// A reserved file with content is a second link to a segment.
 		if info, statErr := l.directory.FS.Stat(path); statErr != nil || info.Size() > 0 {
 			err = cmp.Or(statErr, os.ErrExist)
 		} else if err = l.directory.FS.Rename(path, l.directory.Join(name)); err == nil {
@@ -62,29 +62,29 @@ func (l *Log) takeSpare(name string) (_ vfs.File, err error) {
 	if err := cmp.Or(err, l.directory.Sync()); err != nil {
 		return nil, err
 	}
-	l.isUsingSpare.Store(true)
+	l.isUsingReservedFile.Store(true)
 	return l.directory.FS.OpenReadWrite(l.directory.Join(name), vfs.WriteCategoryUnspecified)
 }
 
-// hasUsedSpare reports whether a process has taken a spare segment since the last AllocateSpares.
-func (l *Log) hasUsedSpare() bool {
-	count, err := l.countSpares()
-	return err == nil && count < spareCount
+// hasUsedReservedFile reports whether a process has taken a reserved segment since the last AllocateReservedFiles.
+func (l *Log) hasUsedReservedFile() bool {
+	count, err := l.countReservedFiles()
+	return err == nil && count < reservedFileCount
 }
 
-// HasMostSpares reports whether half of the spare segments would remain after the use of one more.
-func (l *Log) HasMostSpares() bool {
-	count, err := l.countSpares()
-	return err == nil && count > spareCount/2
+// HasMostReservedFiles reports whether half of the reserved segments would remain after the use of one more.
+func (l *Log) HasMostReservedFiles() bool {
+	count, err := l.countReservedFiles()
+	return err == nil && count > reservedFileCount/2
 }
 
-func (l *Log) countSpares() (int, error) {
-	spares := l.getSpareDirectory()
-	names, err := spares.FS.List(spares.Path)
+func (l *Log) countReservedFiles() (int, error) {
+	reservedFiles := l.getReserveDirectory()
+	names, err := reservedFiles.FS.List(reservedFiles.Path)
 	return len(names), err
 }
 
-// resumeSegment opens the last replayed segment for further records, so that a restart does not abandon the allocated blocks of a spare.
+// resumeSegment opens the last replayed segment for further records, so that a restart does not abandon the allocated blocks of a reserved file.
 func (l *Log) resumeSegment() error {
 	l.isResumable = false
 	if err := l.Confirm(); err != nil {

@@ -6,13 +6,13 @@ import (
 	"sync"
 )
 
-// radixBits gives about one bucket for each record of a run.
+// radixBits gives about one 16-bit prefix for each record of a run.
 const radixBits = 12
 
 // indexBuffers holds *[]uint64 values.
 var indexBuffers = sync.Pool{New: func() any { return new([]uint64) }}
 
-// sortIndex is slices.Sort, but faster for evenly distributed values: one counting pass leaves only small buckets to sort.
+// sortIndex is slices.Sort, but faster for evenly distributed values: one counting pass leaves only small 16-bit prefixes to sort.
 func sortIndex(index []uint64) {
 	if len(index) < 1<<radixBits/8 || slices.IsSorted(index) {
 		slices.Sort(index)
@@ -20,13 +20,13 @@ func sortIndex(index []uint64) {
 	}
 	least := slices.Min(index)
 	shift := max(bits.Len64(slices.Max(index)-least)-radixBits, 0)
-	// offsets[b] becomes the start of bucket b, and then its end.
+	// offsets[b] becomes the start of 16-bit prefix b, and then its end.
 	var offsets [1<<radixBits + 1]uint32
 	for _, value := range index {
 		offsets[(value-least)>>shift+1]++
 	}
-	for bucket := range 1 << radixBits {
-		offsets[bucket+1] += offsets[bucket]
+	for prefix16 := range 1 << radixBits {
+		offsets[prefix16+1] += offsets[prefix16]
 	}
 	unsorted := indexBuffers.Get().(*[]uint64)
 	defer indexBuffers.Put(unsorted)

@@ -28,10 +28,10 @@ const (
 type bloomFilter []byte
 
 // computeFilterSize returns the size in bytes of a new filter for keyCount keys.
-// Each shard has its own series of sizes, so that the shards of a growing store
+// Each partition has its own series of sizes, so that the partitions of a growing store
 // do not all need a rebuild at once.
-func computeFilterSize(index base.Shard, keyCount int64) int {
-	capacity := 1000 * math.Pow(filterGrowthFactor, float64(index)/base.ShardCount)
+func computeFilterSize(index base.Partition, keyCount int64) int {
+	capacity := 1000 * math.Pow(filterGrowthFactor, float64(index)/base.PartitionCount)
 	for capacity < 1.05*float64(keyCount) {
 		capacity *= filterGrowthFactor
 	}

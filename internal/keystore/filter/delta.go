@@ -10,7 +10,7 @@ import (
 
 const (
 	hashSize = 8
-	// maxDeltaKeys bounds the memory of one shard's filterDelta.
+	// maxDeltaKeys bounds the memory of one partition's filterDelta.
 	maxDeltaKeys = 1 << 16
 	// minFilterToDeltaRatio is the least ratio of a filter's size to that of its delta. Below it a rewrite of the filter is cheap enough.
 	minFilterToDeltaRatio = 8
@@ -18,8 +18,8 @@ const (
 	searchRadius = 32
 )
 
-// filterDelta is the keys that a shard flushed after its Bloom filter was written.
-// It spares most flushes a rewrite of that filter. It is immutable.
+// filterDelta is the keys that a partition flushed after its Bloom filter was written.
+// It saves most flushes a rewrite of that filter. It is immutable.
 type filterDelta struct {
 	// baseCommit is the flush that wrote the Bloom filter.
 	baseCommit base.Sequence
@@ -27,7 +27,7 @@ type filterDelta struct {
 	hashes []uint64
 }
 
-func formatDeltaName(index base.Shard, flushedCommit base.Sequence) string {
+func formatDeltaName(index base.Partition, flushedCommit base.Sequence) string {
 	return fmt.Sprintf("%02x-%016x.delta", index, uint64(flushedCommit))
 }
 

@@ -1,4 +1,4 @@
-// Package filter owns the on-disk Bloom filters that spare new keys a lookup in the tables.
+// Package filter owns the on-disk Bloom filters that save new keys a lookup in the tables.
 package filter
 
 import (
@@ -17,7 +17,7 @@ import (
 )
 
 // filterFile is an immutable on-disk Bloom filter and its delta, which together hold the
-// keys in a shard's tables. The Bloom filter is read a block at a time, so it takes no
+// keys in a partition's tables. The Bloom filter is read a block at a time, so it takes no
 // process memory. Without a file, or in a damaged block, it excludes no key.
 type filterFile struct {
 	// names is that of the Bloom filter's file and that of the delta's, which need not exist.
@@ -29,7 +29,7 @@ type filterFile struct {
 	Info
 }
 
-// Info describes a filterFile in its shard's header.
+// Info describes a filterFile in its partition's header.
 type Info struct {
 	Size int64
 	// KeyCount counts the keys added since the filter was last rebuilt, deleted ones included.
@@ -63,20 +63,20 @@ func (f *filterFile) mayContain(key []byte, block bloomFilter) bool {
 func (f *filterFile) getDiskSize() int64 { return f.Size + hashSize*int64(len(f.delta.hashes)) }
 
 // isReusable reports whether f is readable, has room for addedCount more keys, and is not far too large for savedCount keys.
-func (f *filterFile) isReusable(index base.Shard, addedCount int, savedCount int64) bool {
+func (f *filterFile) isReusable(index base.Partition, addedCount int, savedCount int64) bool {
 	return f.file != nil && !f.isDamaged.Load() &&
 		f.KeyCount+int64(addedCount) <= f.Size/filterBlockSize*maxFilterBlockKeys && f.Size <= 2*int64(computeFilterSize(index, savedCount))
 }
 
-// Set holds each shard's filter. One goroutine at a time calls the
+// Set holds each partition's filter. One goroutine at a time calls the
 // methods other than FindCandidates and Prefetch.
 type Set struct {
 	directory durable.Directory
 	yield     func()
 	size      atomic.Int64
 	// locks[i] guards the replacement of files[i].
-	locks [base.ShardCount]sync.RWMutex
-	files [base.ShardCount]filterFile
+	locks [base.PartitionCount]sync.RWMutex
+	files [base.PartitionCount]filterFile
 	// buffer is the memory of the filter that Load returned last.
 	buffer bloomFilter
 }
@@ -89,12 +89,12 @@ func NewSet(directory durable.Directory, yield func()) *Set {
 // Size returns the bytes of all files.
 func (s *Set) Size() int64 { return s.size.Load() }
 
-func formatFilterName(index base.Shard, flushedCommit base.Sequence) string {
+func formatFilterName(index base.Partition, flushedCommit base.Sequence) string {
 	return fmt.Sprintf("%02x-%016x.bloom", index, uint64(flushedCommit))
 }
 
-// FindCandidates returns the indexes below keyCount of the keys that the tables of a shard may hold.
-func (s *Set) FindCandidates(index base.Shard, keyCount int, getKey func(int) []byte) (candidates []int) {
+// FindCandidates returns the indexes below keyCount of the keys that the tables of a partition may hold.
+func (s *Set) FindCandidates(index base.Partition, keyCount int, getKey func(int) []byte) (candidates []int) {
 	s.locks[index].RLock()
 	defer s.locks[index].RUnlock()
 	block := make(bloomFilter, filterBlockSize)
@@ -110,7 +110,7 @@ func (s *Set) FindCandidates(index base.Shard, keyCount int, getKey func(int) []
 // new key would otherwise cost a disk read. One read at a time leaves the disk free for commits.
 func (s *Set) Prefetch(ctx context.Context) {
 	chunk := make([]byte, prefetchSize)
-	for index := range base.Shard(base.ShardCount) {
+	for index := range base.Partition(base.PartitionCount) {
 		offset := int64(0)
 		for ctx.Err() == nil && s.prefetchChunk(index, chunk, offset) {
 			offset += prefetchSize
@@ -118,8 +118,8 @@ func (s *Set) Prefetch(ctx context.Context) {
 	}
 }
 
-// prefetchChunk reads from offset in a shard's filter, and reports whether that filled chunk.
-func (s *Set) prefetchChunk(index base.Shard, chunk []byte, offset int64) bool {
+// prefetchChunk reads from offset in a partition's filter, and reports whether that filled chunk.
+func (s *Set) prefetchChunk(index base.Partition, chunk []byte, offset int64) bool {
 	s.locks[index].RLock()
 	defer s.locks[index].RUnlock()
 	current := s.files[index]
@@ -130,9 +130,9 @@ func (s *Set) prefetchChunk(index base.Shard, chunk []byte, offset int64) bool {
 	return err == nil
 }
 
-// Load returns a shard's Bloom filter with its delta added, which is valid
+// Load returns a partition's Bloom filter with its delta added, which is valid
 // until the next call. It returns nil if the filter is damaged or not reusable.
-func (s *Set) Load(index base.Shard, addedCount int, savedCount int64) *Builder {
+func (s *Set) Load(index base.Partition, addedCount int, savedCount int64) *Builder {
 	current := s.files[index]
 	if !current.isReusable(index, addedCount, savedCount) {
 		return nil
@@ -150,9 +150,9 @@ func (s *Set) Load(index base.Shard, addedCount int, savedCount int64) *Builder 
 	return &Builder{s.buffer, current.KeyCount}
 }
 
-// Open switches a shard to the filter of flushedCommit, and returns the names of
+// Open switches a partition to the filter of flushedCommit, and returns the names of
 // the files that are obsolete. If the filter does not open, the next flush rebuilds it.
-func (s *Set) Open(index base.Shard, flushedCommit base.Sequence, expected Info) (obsoleteNames []string) {
+func (s *Set) Open(index base.Partition, flushedCommit base.Sequence, expected Info) (obsoleteNames []string) {
 	deltaName := formatDeltaName(index, flushedCommit)
 	content, _ := s.directory.ReadFile(deltaName) // decodeDelta handles incomplete content.
 	delta := decodeDelta(content, flushedCommit)
@@ -168,7 +168,7 @@ func (s *Set) Open(index base.Shard, flushedCommit base.Sequence, expected Info)
 	return s.replaceFilter(index, next)
 }
 
-func (s *Set) replaceFilter(index base.Shard, next filterFile) (obsoleteNames []string) {
+func (s *Set) replaceFilter(index base.Partition, next filterFile) (obsoleteNames []string) {
 	s.locks[index].Lock()
 	previous := s.files[index]
 	s.files[index] = next
@@ -180,7 +180,7 @@ func (s *Set) replaceFilter(index base.Shard, next filterFile) (obsoleteNames []
 	return slices.DeleteFunc(previous.names, func(name string) bool { return slices.Contains(next.names, name) })
 }
 
-// RemoveOrphans removes the files that a crash left and no shard uses.
+// RemoveOrphans removes the files that a crash left and no partition uses.
 func (s *Set) RemoveOrphans() error {
 	if err := s.directory.Create(); err != nil {
 		return err
@@ -196,7 +196,7 @@ func (s *Set) RemoveOrphans() error {
 
 // Close closes the files.
 func (s *Set) Close() {
-	for index := range base.Shard(base.ShardCount) {
+	for index := range base.Partition(base.PartitionCount) {
 		s.replaceFilter(index, filterFile{})
 	}
 }

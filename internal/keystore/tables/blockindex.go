@@ -45,9 +45,9 @@ func (b *indexBlock) getHandle(index int) block.Handle {
 
 // indexedTable reads single blocks of one table file, and keeps the index blocks that it has read. It is safe for concurrent use.
 type indexedTable struct {
-	fs    vfs.FS
-	path  string
-	shard base.Shard
+	fs        vfs.FS
+	path      string
+	partition base.Partition
 	// firstRow and lastRow bound the table.
 	firstRow, lastRow []byte
 
@@ -143,7 +143,7 @@ func (t *indexedTable) decodeIndexBlock(content []byte) (*indexBlock, error) {
 		if isAdjacent := index == 0 || handle.Offset == uint64(decoded.offsets[index]); err != nil || !isAdjacent || end > math.MaxUint32 {
 			return nil, cmp.Or(err, errNotIndexed)
 		}
-		decoded.lastPositions[index] = locateSeparator(t.shard, entries.Separator())
+		decoded.lastPositions[index] = locateSeparator(t.partition, entries.Separator())
 		decoded.offsets[index], decoded.offsets[index+1] = uint32(handle.Offset), uint32(end)
 		// sequenceProperty has the ID 0. A byte of length and the least sequence follow.
 		if t.hasDeletions && len(handle.Props) > 2 && handle.Props[0] == 0 {
@@ -154,8 +154,8 @@ func (t *indexedTable) decodeIndexBlock(content []byte) (*indexBlock, error) {
 	return decoded, nil
 }
 
-// locateSeparator returns a position that is at least those of a shard's rows up to separator, and at most those of its later rows.
-func locateSeparator(index base.Shard, separator []byte) keyspace.Position {
+// locateSeparator returns a position that is at least those of a partition's rows up to separator, and at most those of its later rows.
+func locateSeparator(index base.Partition, separator []byte) keyspace.Position {
 	var prefix [keyPrefixSize]byte
 	copy(prefix[:], separator)
 	switch bytes.Compare(prefix[:2], []byte{byte(index), keyTag}) {

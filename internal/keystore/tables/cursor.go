@@ -28,7 +28,7 @@ type cursor struct {
 	isDeletion bool
 	// position is that of the last key row.
 	position keyspace.Position
-	// gaps is the positions in which rows may have been skipped. They may extend beyond the file's shard.
+	// gaps is the positions in which rows may have been skipped. They may extend beyond the file's partition.
 	gaps []keyspace.Range
 	// err is the first error that was not skippable.
 	err error
@@ -57,7 +57,7 @@ func (f *failureCache) recordFailure(err error) {
 func (t *Store) openCursor(file File, isSkippable func(error) bool) *cursor {
 	blocks := &failureCache{failures: map[int64]error{}}
 	reader, err := t.openReader(file.Name, func(opened vfs.File) vfs.File { blocks.File = opened; return blocks })
-	c := &cursor{name: file.Name, position: base.Shard(file.prefix).Range().First, isSkippable: isSkippable, reader: reader, blocks: blocks}
+	c := &cursor{name: file.Name, position: base.Partition(file.prefix).Range().First, isSkippable: isSkippable, reader: reader, blocks: blocks}
 	if !c.checkRead(err) {
 		c.reader, c.gaps = nil, []keyspace.Range{keyspace.FullRange()}
 	}

@@ -17,7 +17,7 @@ import (
 	"github.com/keysweep/keysweep/internal/pebbledb"
 )
 
-// File is a table file. It holds rows of one shard, or state entries.
+// File is a table file. It holds rows of one partition, or state entries.
 type File struct {
 	Name string
 	// prefix is the first byte of its rows.
@@ -34,8 +34,8 @@ func (t *Store) markDamaged(prefix byte) {
 	t.notify()
 }
 
-// IsDamaged reports whether a read has met a damaged table of a shard. Replace clears it.
-func (t *Store) IsDamaged(index base.Shard) bool { return t.damaged[index].Load() }
+// IsDamaged reports whether a read has met a damaged table of a partition. Replace clears it.
+func (t *Store) IsDamaged(index base.Partition) bool { return t.damaged[index].Load() }
 
 // ListFiles returns the current tables.
 func (t *Store) ListFiles() (files []File, err error) {
@@ -78,7 +78,7 @@ func (t *Store) readManifest() ([]File, error) {
 // FoundFiles is the tables of a closed database that may be damaged.
 type FoundFiles struct {
 	Files []File
-	// SkippedNames is the tables whose shard is unknown, because none of their rows is readable.
+	// SkippedNames is the tables whose partition is unknown, because none of their rows is readable.
 	SkippedNames []string
 	// IsComplete tells that the MANIFEST is readable and names exactly Files.
 	IsComplete bool

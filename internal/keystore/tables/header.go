@@ -12,33 +12,33 @@ import (
 	"github.com/keysweep/keysweep/internal/pebbledb"
 )
 
-// Header describes what a shard's tables hold. Each flush writes it atomically with its rows.
+// Header describes what a partition's tables hold. Each flush writes it atomically with its rows.
 type Header struct {
 	FlushedCommit base.Sequence
-	// LogStart is the oldest commit that recovery needed, in any shard, after this flush.
+	// LogStart is the oldest commit that recovery needed, in any partition, after this flush.
 	LogStart base.Sequence
-	// DeletedRows counts the rows deleted since the shard's last full compaction.
+	// DeletedRows counts the rows deleted since the partition's last full compaction.
 	DeletedRows int64
 	Filter      filter.Info
-	Buckets     [base.BucketsPerShard]BucketTotals
+	Prefixes    [base.PrefixesPerPartition]Prefix16Totals
 }
 
-// BucketTotals is the key count of a bucket, and the last commit that saved a key in it.
-type BucketTotals struct {
+// Prefix16Totals is the key count of a 16-bit prefix, and the last commit that saved a key in it.
+type Prefix16Totals struct {
 	Count  int64
 	Latest base.Sequence
 }
 
-// CountKeys returns the shard's key count.
+// CountKeys returns the partition's key count.
 func (h *Header) CountKeys() (count int64) {
-	for _, totals := range &h.Buckets {
+	for _, totals := range &h.Prefixes {
 		count += totals.Count
 	}
 	return count
 }
 
-// ReadHeader returns the zero header for a shard that was never flushed.
-func (t *Store) ReadHeader(index base.Shard) (*Header, error) {
+// ReadHeader returns the zero header for a partition that was never flushed.
+func (t *Store) ReadHeader(index base.Partition) (*Header, error) {
 	header := new(Header)
 	err := t.read(func(db *pebbledb.DB) error {
 		value, closer, err := db.Get([]byte{byte(index), headerTag})
@@ -51,7 +51,7 @@ func (t *Store) ReadHeader(index base.Shard) (*Header, error) {
 	if damage := pebble.ExtractDataCorruptionInfo(err); damage != nil {
 		return nil, fmt.Errorf("%s is damaged: %w", damage.Path, damage.Details)
 	} else if err != nil && !errors.Is(err, pebble.ErrNotFound) {
-		return nil, fmt.Errorf("read header of shard %d: %w", index, err)
+		return nil, fmt.Errorf("read header of partition %d: %w", index, err)
 	}
 	return header, nil
 }

@@ -27,15 +27,15 @@ func (t *Store) LookUp(keys []base.Row) error {
 		for index, key := range keys {
 			// A reversed uvarint starts below 0x80.
 			limit := append(append(appendRowPrefix(make([]byte, 0, keyPrefixSize+len(key.Key)+1), key.Position), key.Key...), 0x80)
-			shard := base.LocateShard(key.Position)
-			tables, err := t.shards[shard].listTables(db, t.directory, shard)
+			partition := base.LocatePartition(key.Position)
+			tables, err := t.partitions[partition].listTables(db, t.directory, partition)
 			searches[index], active[index] = search{position: key.Position, key: key.Key, limit: limit, tables: tables, err: err}, &searches[index]
 		}
 		runSearches(active)
 		for index, s := range searches {
 			if s.err != nil {
 				if !errors.Is(s.err, errNotIndexed) {
-					t.shards[base.LocateShard(s.position)].isCurrent.Store(false)
+					t.partitions[base.LocatePartition(s.position)].isCurrent.Store(false)
 				}
 				if err := s.seekRow(db); err != nil {
 					return err

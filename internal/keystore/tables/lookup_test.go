@@ -115,7 +115,7 @@ func TestCompactionClosesTheTablesOfLookups(t *testing.T) {
 		require.NoError(t, store.Ingest(func(writer *Writer) error { return writer.WriteKey(makeRow(1, sequence), sequence-1) }))
 	}
 	require.NoError(t, store.LookUp([]base.Row{makeRow(1, 0)}))
-	tables := store.shards[0].getCached()
+	tables := store.partitions[0].getCached()
 	require.NotNil(t, tables[0].file)
 	require.NoError(t, store.Compact(0))
 	require.True(t, tables[0].isClosed.Load())

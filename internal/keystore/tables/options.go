@@ -23,7 +23,7 @@ func newPebbleOptions(fs vfs.FS) *pebble.Options {
 		DisableTableStats:   true,
 		MaxManifestFileSize: 1 << 20,
 		MaxOpenFiles:        4000,
-		// Pebble compacts level 0 at half this many sublevels. Its file count is a multiple of the shard count and means nothing.
+		// Pebble compacts level 0 at half this many sublevels. Its file count is a multiple of the partition count and means nothing.
 		L0CompactionThreshold:      6,
 		L0CompactionFileThreshold:  1 << 20,
 		LBaseMaxBytes:              512 << 20,
@@ -43,7 +43,7 @@ func newPebbleOptions(fs vfs.FS) *pebble.Options {
 	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
 	options.Experimental.L0CompactionConcurrency = 4
 	options.Experimental.ReadSamplingMultiplier = -1
-	// No table spans two shards, so a compaction rewrites one shard's rows only.
+	// No table spans two partitions, so a compaction rewrites one partition's rows only.
 	options.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
 		if len(start) == 0 {
 			return pebble.SpanPolicy{}, nil, nil

@@ -16,8 +16,8 @@ import (
 
 // Each kind of row has its own prefix, and every iterator is bounded by one:
 //
-//	shard, headerTag                                        value: Header
-//	shard, keyTag, position, key, reversed uvarint sequence no value
+//	partition, headerTag                                        value: Header
+//	partition, keyTag, position, key, reversed uvarint sequence no value
 //	statePrefix, name                                       value: a state entry
 //
 // A catalog row (base.IsCatalogRow) stands where a key would, so that one block holds a key and its holders.
@@ -25,7 +25,7 @@ import (
 const (
 	headerTag     = 0
 	keyTag        = 1
-	statePrefix   = base.ShardCount
+	statePrefix   = base.PartitionCount
 	keyPrefixSize = 6
 
 	// maxSkippedRows is how many catalog rows a Scan steps over before it seeks past those of their position.
@@ -36,7 +36,7 @@ const (
 
 // appendRowPrefix appends the prefix of the rows of the keys at position.
 func appendRowPrefix(row []byte, position keyspace.Position) []byte {
-	return binary.BigEndian.AppendUint32(append(row, byte(base.LocateShard(position)), keyTag), uint32(position))
+	return binary.BigEndian.AppendUint32(append(row, byte(base.LocatePartition(position)), keyTag), uint32(position))
 }
 
 func appendKeyRow(row []byte, saved base.Row) []byte {
@@ -48,7 +48,7 @@ func appendKeyRow(row []byte, saved base.Row) []byte {
 }
 
 func isKeyRow(row []byte) bool {
-	return len(row) > keyPrefixSize && row[0] < base.ShardCount && row[1] == keyTag
+	return len(row) > keyPrefixSize && row[0] < base.PartitionCount && row[1] == keyTag
 }
 
 func decodeKeyRow(row []byte) base.Row {
@@ -78,9 +78,9 @@ func (sequenceMapper) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) 
 }
 
 // openKeyRows returns an iterator over the rows of keyRange, which is within one
-// shard. It skips the tables and blocks that have no sequence above after, so any other row that it shows may be deleted.
+// partition. It skips the tables and blocks that have no sequence above after, so any other row that it shows may be deleted.
 func openKeyRows(reader pebble.Reader, keyRange keyspace.Range, after base.Sequence) (*pebble.Iterator, error) {
-	index := base.LocateShard(keyRange.First)
+	index := base.LocatePartition(keyRange.First)
 	options := pebble.IterOptions{LowerBound: appendRowPrefix(nil, keyRange.First), UpperBound: []byte{byte(index), keyTag + 1}}
 	if keyRange.Last < index.Range().Last {
 		options.UpperBound = appendRowPrefix(nil, keyRange.Last+1)
@@ -91,7 +91,7 @@ func openKeyRows(reader pebble.Reader, keyRange keyspace.Range, after base.Seque
 	return reader.NewIter(&options)
 }
 
-// Scan calls visit for the keys of keyRange, which is within one shard, until visit returns false.
+// Scan calls visit for the keys of keyRange, which is within one partition, until visit returns false.
 // It may skip rows whose sequence is at most after. It reads through snapshot, unless that is nil.
 func (t *Store) Scan(snapshot *Snapshot, keyRange keyspace.Range, after base.Sequence, visit func(base.Row) bool) error {
 	return t.read(func(db *pebbledb.DB) error {

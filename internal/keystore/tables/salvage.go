@@ -17,7 +17,7 @@ type Gap struct {
 	Range keyspace.Range
 }
 
-// Salvage reads what is left of one shard from its table files, without the database.
+// Salvage reads what is left of one partition from its table files, without the database.
 //
 // It needs no order among the files: a row includes its sequence, so it is
 // written once, and is live unless some file deletes it.
@@ -28,14 +28,14 @@ type Salvage struct {
 	OnDeletion func(row base.Row)
 
 	store       *Store
-	index       base.Shard
+	index       base.Partition
 	files       []File
 	isSkippable func(error) bool
 }
 
-// NewSalvage returns the salvage of a shard from those of files that belong to it.
+// NewSalvage returns the salvage of a partition from those of files that belong to it.
 // Unless skipsIOErrors is set, it fails on a read error that a retry might cure.
-func (t *Store) NewSalvage(index base.Shard, files []File, skipsIOErrors bool) *Salvage {
+func (t *Store) NewSalvage(index base.Partition, files []File, skipsIOErrors bool) *Salvage {
 	files = slices.DeleteFunc(slices.Clone(files), func(file File) bool { return file.prefix != byte(index) })
 	salvage := &Salvage{store: t, index: index, files: files, isSkippable: IsLost}
 	if skipsIOErrors {

@@ -12,24 +12,24 @@ import (
 	"github.com/keysweep/keysweep/internal/pebbledb"
 )
 
-// shardTables caches the tables of one shard. An ingestion must clear isCurrent before it returns.
+// partitionTables caches the tables of one partition. An ingestion must clear isCurrent before it returns.
 // A list that a compaction has outdated still has the same rows, for as long as its files can be read.
-type shardTables struct {
+type partitionTables struct {
 	// mutex is held during listTables. Pebble's event listeners must not take it, because they hold a lock that listTables needs.
 	mutex     sync.Mutex
 	isCurrent atomic.Bool
 	tables    atomic.Pointer[[]*indexedTable]
 }
 
-func (s *shardTables) getCached() []*indexedTable {
+func (s *partitionTables) getCached() []*indexedTable {
 	if cached := s.tables.Load(); cached != nil {
 		return *cached
 	}
 	return nil
 }
 
-// listTables returns the shard's tables, in an order in which a row precedes its deletion.
-func (s *shardTables) listTables(db *pebbledb.DB, directory durable.Directory, index base.Shard) ([]*indexedTable, error) {
+// listTables returns the partition's tables, in an order in which a row precedes its deletion.
+func (s *partitionTables) listTables(db *pebbledb.DB, directory durable.Directory, index base.Partition) ([]*indexedTable, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isCurrent.Swap(true) {
@@ -48,7 +48,7 @@ func (s *shardTables) listTables(db *pebbledb.DB, directory durable.Directory, i
 			tables = append(tables, unused[kept])
 			unused = slices.Delete(unused, kept, kept+1)
 		} else {
-			tables = append(tables, &indexedTable{fs: directory.FS, path: path, shard: index, firstRow: info.Smallest.UserKey, lastRow: info.Largest.UserKey})
+			tables = append(tables, &indexedTable{fs: directory.FS, path: path, partition: index, firstRow: info.Smallest.UserKey, lastRow: info.Largest.UserKey})
 		}
 	}
 	if err != nil {
@@ -62,8 +62,8 @@ func (s *shardTables) listTables(db *pebbledb.DB, directory durable.Directory, i
 	return tables, nil
 }
 
-// closeTable closes the table at path, if the shard has it.
-func (s *shardTables) closeTable(path string) {
+// closeTable closes the table at path, if the partition has it.
+func (s *partitionTables) closeTable(path string) {
 	for _, table := range s.getCached() {
 		if table.path == path {
 			table.close()
@@ -73,7 +73,7 @@ func (s *shardTables) closeTable(path string) {
 }
 
 // closeAll closes all tables. The caller excludes lookups.
-func (s *shardTables) closeAll() {
+func (s *partitionTables) closeAll() {
 	for _, table := range s.getCached() {
 		table.close()
 	}

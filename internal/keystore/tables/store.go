@@ -33,7 +33,7 @@ type Store struct {
 	compactionFailedAt      atomic.Pointer[time.Time]
 	areCompactionsSuspended atomic.Bool
 
-	shards [base.ShardCount]shardTables
+	partitions [base.PartitionCount]partitionTables
 
 	// mutex is held for reading while db is in use, and for writing while it is replaced.
 	mutex sync.RWMutex
@@ -66,8 +66,8 @@ func (t *Store) open(configure func(*pebble.Options)) error {
 		},
 		TableIngested: func(info pebble.TableIngestInfo) {
 			for _, table := range info.Tables {
-				if prefix := table.Smallest.UserKey[0]; prefix < base.ShardCount {
-					t.shards[prefix].isCurrent.Store(false)
+				if prefix := table.Smallest.UserKey[0]; prefix < base.PartitionCount {
+					t.partitions[prefix].isCurrent.Store(false)
 				}
 			}
 		},
@@ -96,8 +96,8 @@ func (t *Store) open(configure func(*pebble.Options)) error {
 // closeTable ends the lookups in a table file, so that its deletion frees its space.
 func (t *Store) closeTable(fileNumber fmt.Stringer) {
 	path := t.directory.Join(formatTableName(fileNumber))
-	for index := range t.shards {
-		t.shards[index].closeTable(path)
+	for index := range t.partitions {
+		t.partitions[index].closeTable(path)
 	}
 }
 
@@ -154,8 +154,8 @@ func (t *Store) write(operation func(context.Context) error) error {
 	return t.db.Write(operation)
 }
 
-// Compact rewrites a shard's tables without their deleted rows.
-func (t *Store) Compact(index base.Shard) error {
+// Compact rewrites a partition's tables without their deleted rows.
+func (t *Store) Compact(index base.Partition) error {
 	return t.read(func(db *pebbledb.DB) error {
 		return t.write(func(ctx context.Context) error {
 			return db.Compact(ctx, []byte{byte(index)}, []byte{byte(index) + 1}, false)
@@ -182,8 +182,8 @@ func (t *Store) Close() error {
 
 func (t *Store) closeDatabase() error {
 	t.closeSnapshots()
-	for index := range t.shards {
-		t.shards[index].closeAll()
+	for index := range t.partitions {
+		t.partitions[index].closeAll()
 	}
 	db := t.db
 	if t.db, t.openErr = nil, ErrClosed; db == nil {

@@ -19,7 +19,7 @@ const suspensionPeriod = time.Hour
 func IsUnreadable(err error) bool { return errors.Is(err, syscall.EIO) }
 
 // recordCompactionError suspends automatic compactions after a bad sector. Pebble would
-// retry one that starts in level 0 without a delay, and prefer it to those of all other shards.
+// retry one that starts in level 0 without a delay, and prefer it to those of all other partitions.
 func (t *Store) recordCompactionError(err error) {
 	if _, isBadSector := errors.AsType[pebbledb.SectorError](err); isBadSector {
 		t.compactionFailedAt.Store(new(time.Now()))
@@ -37,8 +37,8 @@ func (t *Store) AreCompactionsSuspended() bool { return t.areCompactionsSuspende
 // NeedsReopen reports whether Reopen would suspend or resume automatic compactions.
 func (t *Store) NeedsReopen() bool { return t.needsSuspension() != t.AreCompactionsSuspended() }
 
-// CountLevel0Tables returns how many tables a shard has in level 0, or 0 after an error.
-func (t *Store) CountLevel0Tables(index base.Shard) (count int) {
+// CountLevel0Tables returns how many tables a partition has in level 0, or 0 after an error.
+func (t *Store) CountLevel0Tables(index base.Partition) (count int) {
 	_ = t.read(func(db *pebbledb.DB) error {
 		levels, err := db.SSTables(pebble.WithKeyRangeFilter([]byte{byte(index)}, []byte{byte(index) + 1}))
 		if err == nil {
@@ -49,13 +49,13 @@ func (t *Store) CountLevel0Tables(index base.Shard) (count int) {
 	return count
 }
 
-// FindUnreadable returns the first positions that a Scan of keyRange cannot read. They may extend beyond keyRange, within its shard.
+// FindUnreadable returns the first positions that a Scan of keyRange cannot read. They may extend beyond keyRange, within its partition.
 func (t *Store) FindUnreadable(keyRange keyspace.Range) (unreadable keyspace.Range, found bool) {
 	unreadable.First = keyRange.First
 	if !IsUnreadable(t.Scan(nil, keyRange, 0, func(row base.Row) bool { unreadable.First = row.Position; return true })) {
 		return unreadable, false
 	}
-	last := base.LocateShard(keyRange.First).Range().Last
+	last := base.LocatePartition(keyRange.First).Range().Last
 	readable := findReadable(uint64(unreadable.First), func(position uint64) bool {
 		rest := keyspace.Range{First: keyspace.Position(position), Last: last}
 		return position > uint64(last) || !IsUnreadable(t.Scan(nil, rest, 0, func(base.Row) bool { return false }))

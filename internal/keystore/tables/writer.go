@@ -19,7 +19,7 @@ import (
 	"github.com/keysweep/keysweep/internal/pebbledb"
 )
 
-// Writer writes one shard's table: first its header, and then its keys in keyspace order.
+// Writer writes one partition's table: first its header, and then its keys in keyspace order.
 type Writer struct {
 	table *sstable.Writer
 	// pending is the unwritten rows, whose bytes are in buffer. They all start with the first keyEnd
@@ -34,8 +34,8 @@ type pendingRow struct {
 	isDeletion bool
 }
 
-// WriteHeader writes the header of a shard.
-func (w *Writer) WriteHeader(index base.Shard, header *Header) error {
+// WriteHeader writes the header of a partition.
+func (w *Writer) WriteHeader(index base.Partition, header *Header) error {
 	value, err := binary.Append(nil, binary.BigEndian, header)
 	if err != nil {
 		return err
@@ -92,8 +92,8 @@ func (t *Store) Ingest(fill func(*Writer) error) error {
 	})
 }
 
-// Replace is Ingest that also drops the earlier tables of a shard, without reading them. It ends all snapshots.
-func (t *Store) Replace(index base.Shard, fill func(*Writer) error) error {
+// Replace is Ingest that also drops the earlier tables of a partition, without reading them. It ends all snapshots.
+func (t *Store) Replace(index base.Partition, fill func(*Writer) error) error {
 	return t.buildTable(fill, func(path string) error {
 		return t.excisePrefix(byte(index), func(ctx context.Context, span pebble.KeyRange) error {
 			_, err := t.db.IngestAndExcise(ctx, []string{path}, nil, nil, span)

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestShrinkingSyncUsesReserveAfterSpareWasUsed(t *testing.T) {
+func TestShrinkingSyncUsesReserveAfterReservedFileWasUsed(t *testing.T) {
 	runWithStore(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 		syncWithFreeBytes := func(freeBytes uint64, listed [][]byte) error {
 			disk.freeBytes.Store(freeBytes)
@@ -33,7 +33,7 @@ func TestShrinkingSyncUsesReserveAfterSpareWasUsed(t *testing.T) {
 		disk.clearFaults()
 		require.NoError(t, syncWithFreeBytes(lowFreeBytes, keys[3:500]))
 		requireKeys(t, store, keys[3:500])
-		require.True(t, store.log.HasSpares())
+		require.True(t, store.log.HasReservedFiles())
 		require.ErrorIs(t, store.Put(t.Context(), keys[500:501]), ErrDiskFull)
 
 		require.NoError(t, syncWithFreeBytes(1<<40, keys[3:500]))
@@ -53,9 +53,9 @@ func TestReplicatedStoreDetachesOnFullDisk(t *testing.T) {
 		})
 		store, err := Open(testPath, Options{FS: disk, limits: tinyLimits})
 		require.NoError(t, err)
-		spareNames, err := disk.List(disk.PathJoin(testPath, "spare"))
+		reservedFileNames, err := disk.List(disk.PathJoin(testPath, "spare"))
 		require.NoError(t, err)
-		require.Len(t, spareNames, 4)
+		require.Len(t, reservedFileNames, 4)
 		t.Cleanup(func() { require.NoError(t, store.Close()) })
 		saved, _, err := ReadReplication(disk, testPath)
 		require.NoError(t, err)

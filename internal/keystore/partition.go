@@ -12,29 +12,29 @@ import (
 const (
 	// runSizeRatio is the least ratio of a run's length to that of the next newer run.
 	runSizeRatio = 2
-	// usualRunCount exceeds the number of runs in a shard before its flush. It sizes slices so that they stay on the stack.
+	// usualRunCount exceeds the number of runs in a partition before its flush. It sizes slices so that they stay on the stack.
 	usualRunCount = 16
-	// bitmapThresholdBytes is the size of a shard's runs from which it keeps a positionBitmap.
+	// bitmapThresholdBytes is the size of a partition's runs from which it keeps a positionBitmap.
 	bitmapThresholdBytes = 32 << 10
 )
 
 // view is the in-memory state after one commit. It is immutable once published.
 type view struct {
-	sequence Sequence
-	shards   [base.ShardCount]*shard
-	// bufferedBytes is the sum of the shards' bufferedBytes.
+	sequence   Sequence
+	partitions [base.PartitionCount]*partition
+	// bufferedBytes is the sum of the partitions' bufferedBytes.
 	bufferedBytes int
 }
 
-func (v *view) setShard(index base.Shard, next *shard) {
-	v.bufferedBytes += next.bufferedBytes - v.shards[index].bufferedBytes
-	v.shards[index] = next
+func (v *view) setPartition(index base.Partition, next *partition) {
+	v.bufferedBytes += next.bufferedBytes - v.partitions[index].bufferedBytes
+	v.partitions[index] = next
 }
 
 // findLogStart returns the oldest commit that has a change outside the tables, or else the next commit.
 func (v *view) findLogStart() Sequence {
 	start := v.sequence + 1
-	for _, state := range v.shards {
+	for _, state := range v.partitions {
 		if len(state.runs) > 0 {
 			start = min(start, state.runs[0].firstCommit)
 		}
@@ -42,30 +42,30 @@ func (v *view) findLogStart() Sequence {
 	return start
 }
 
-// run is the changes that a span of commits made in one shard.
+// run is the changes that a span of commits made in one partition.
 type run struct {
 	changes                 Page
 	firstCommit, lastCommit Sequence
 }
 
-// shard is the immutable in-memory state of one shard.
-type shard struct {
+// partition is the immutable in-memory state of one partition.
+type partition struct {
 	// runs holds every change after flushedCommit, oldest run first.
 	runs []*run
 	// frozenRuns counts the leading runs that are being flushed, which addRun leaves alone.
 	frozenRuns int
-	// flushedCommit is the last commit whose changes are in the tables, or 0 if the shard has no table.
+	// flushedCommit is the last commit whose changes are in the tables, or 0 if the partition has no table.
 	flushedCommit Sequence
-	// lastDeletion is at least the last commit since Open that deleted a key of the shard.
+	// lastDeletion is at least the last commit since Open that deleted a key of the partition.
 	lastDeletion Sequence
-	// lastSalvage is the commit of the shard's last salvage since Open, or 0.
+	// lastSalvage is the commit of the partition's last salvage since Open, or 0.
 	lastSalvage   Sequence
 	bufferedBytes int
-	// positions covers the runs, and spares most lookups their cache misses. It is nil while the runs are small.
+	// positions covers the runs, and saves most lookups their cache misses. It is nil while the runs are small.
 	positions *positionBitmap
 }
 
-// positionBitmap is a superset of positions, by their low bits. Successive states of a shard share and extend one.
+// positionBitmap is a superset of positions, by their low bits. Successive states of a partition share and extend one.
 type positionBitmap [1 << 12]atomic.Uint64
 
 func (b *positionBitmap) locateBit(position keyspace.Position) (word *atomic.Uint64, mask uint64) {
@@ -84,8 +84,8 @@ func (b *positionBitmap) mayContain(position keyspace.Position) bool {
 	return word.Load()&mask != 0
 }
 
-// lastCommit returns the last commit that changed the shard.
-func (s *shard) lastCommit() Sequence {
+// lastCommit returns the last commit that changed the partition.
+func (s *partition) lastCommit() Sequence {
 	if len(s.runs) == 0 {
 		return s.flushedCommit
 	}
@@ -93,7 +93,7 @@ func (s *shard) lastCommit() Sequence {
 }
 
 // frozenCommit returns the last commit whose changes may be in the tables.
-func (s *shard) frozenCommit() Sequence {
+func (s *partition) frozenCommit() Sequence {
 	if s.frozenRuns == 0 {
 		return s.flushedCommit
 	}
@@ -101,7 +101,7 @@ func (s *shard) frozenCommit() Sequence {
 }
 
 // addRun returns s with a copy of added, merged so that the run count stays logarithmic.
-func (s *shard) addRun(added run) *shard {
+func (s *partition) addRun(added run) *partition {
 	next := *s
 	if s.positions == nil && s.bufferedBytes >= bitmapThresholdBytes {
 		next.positions = new(positionBitmap)
@@ -130,15 +130,15 @@ func (s *shard) addRun(added run) *shard {
 }
 
 // freezeRuns returns s with all its runs frozen.
-func (s *shard) freezeRuns() *shard {
+func (s *partition) freezeRuns() *partition {
 	next := *s
 	next.frozenRuns = len(s.runs)
 	return &next
 }
 
 // dropFrozenRuns returns s as it is once its frozen runs are in the tables.
-func (s *shard) dropFrozenRuns() *shard {
-	next := &shard{runs: append([]*run(nil), s.runs[s.frozenRuns:]...), flushedCommit: s.frozenCommit(), lastDeletion: s.lastDeletion, lastSalvage: s.lastSalvage}
+func (s *partition) dropFrozenRuns() *partition {
+	next := &partition{runs: append([]*run(nil), s.runs[s.frozenRuns:]...), flushedCommit: s.frozenCommit(), lastDeletion: s.lastDeletion, lastSalvage: s.lastSalvage}
 	for _, kept := range next.runs {
 		next.bufferedBytes += kept.changes.memorySize()
 	}
@@ -146,7 +146,7 @@ func (s *shard) dropFrozenRuns() *shard {
 }
 
 // findLatest returns the last buffered change of key.
-func (s *shard) findLatest(position keyspace.Position, key []byte) (entry, bool) {
+func (s *partition) findLatest(position keyspace.Position, key []byte) (entry, bool) {
 	if s.positions != nil && !s.positions.mayContain(position) {
 		return entry{}, false
 	}
@@ -160,7 +160,7 @@ func (s *shard) findLatest(position keyspace.Position, key []byte) (entry, bool)
 
 // resolveSequence returns the sequence of key, or 0 if it is not saved. stored
 // is its entry with the sequence that the tables held at s.flushedCommit.
-func (s *shard) resolveSequence(stored entry, key []byte) Sequence {
+func (s *partition) resolveSequence(stored entry, key []byte) Sequence {
 	latest, found := s.findLatest(stored.position, key)
 	switch {
 	case !found:
@@ -174,12 +174,12 @@ func (s *shard) resolveSequence(stored entry, key []byte) Sequence {
 
 // visitCatalogRows visits the live buffered catalog rows of keyRange that start with prefix, and reports whether visit
 // always returned true. It copies nothing, because one position has a row for each dataset that holds its key.
-func (s *shard) visitCatalogRows(keyRange keyspace.Range, prefix []byte, visit func(base.Row) bool) bool {
+func (s *partition) visitCatalogRows(keyRange keyspace.Range, prefix []byte, visit func(base.Row) bool) bool {
 	if keyRange.First == keyRange.Last && s.positions != nil && !s.positions.mayContain(keyRange.First) {
 		return true
 	}
 	for runIndex, current := range slices.Backward(s.runs) {
-		part, newer := current.changes.sliceRange(keyRange), shard{runs: s.runs[runIndex+1:]}
+		part, newer := current.changes.sliceRange(keyRange), partition{runs: s.runs[runIndex+1:]}
 		if keyRange.First == keyRange.Last {
 			part = part.slicePrefix(prefix)
 		}
@@ -196,14 +196,14 @@ func (s *shard) visitCatalogRows(keyRange keyspace.Range, prefix []byte, visit f
 }
 
 // mayHaveChanged reports whether a commit above after may have changed a row at position.
-func (s *shard) mayHaveChanged(position keyspace.Position, after Sequence) bool {
+func (s *partition) mayHaveChanged(position keyspace.Position, after Sequence) bool {
 	return after < s.flushedCommit || slices.ContainsFunc(s.runs, func(r *run) bool {
 		return r.lastCommit > after && r.changes.sliceRange(selectPosition(position)).Len() > 0
 	})
 }
 
 // narrowRange lowers keyRange.Last until no run with commits above after has much more than limit entries in it.
-func (s *shard) narrowRange(keyRange keyspace.Range, after Sequence, limit int) keyspace.Range {
+func (s *partition) narrowRange(keyRange keyspace.Range, after Sequence, limit int) keyspace.Range {
 	for index := len(s.runs) - 1; index >= 0 && s.runs[index].lastCommit > after; index-- {
 		if part := s.runs[index].changes.sliceRange(keyRange); part.Len() > limit {
 			keyRange.Last = part.Position(limit - 1)
@@ -214,7 +214,7 @@ func (s *shard) narrowRange(keyRange keyspace.Range, after Sequence, limit int) 
 
 // collectChanges returns the buffered changes in keyRange of the commits above
 // after that have none of excludedFlags. It may include older deletions, which are harmless to apply again.
-func (s *shard) collectChanges(keyRange keyspace.Range, after Sequence, excludedFlags uint64) Page {
+func (s *partition) collectChanges(keyRange keyspace.Range, after Sequence, excludedFlags uint64) Page {
 	parts := make([]Page, 0, usualRunCount)
 	for _, current := range s.runs {
 		if current.lastCommit > after {
