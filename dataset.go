@@ -11,7 +11,7 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep/internal/keystore"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
 // MaxNameLength is the longest name or version of a dataset, in bytes.

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/keyinput"
+	"github.com/keysweep/keysweep/internal/app/keyinput"
 )
 
 func collectListing[T any](t *testing.T, listing iter.Seq2[T, error]) (elements []T) {

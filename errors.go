@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/keysweep/keysweep/internal/keystore"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
 var (

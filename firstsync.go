@@ -5,8 +5,8 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/keysweep/keysweep/internal/keystore"
-	"github.com/keysweep/keysweep/internal/transport"
+	"github.com/keysweep/keysweep/internal/network/transport"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
 // delayedNetwork is a network whose Open waits for engine.Parts.MayAnnounce.

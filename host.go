@@ -3,7 +3,7 @@ package keysweep
 import (
 	"github.com/libp2p/go-libp2p/core/host"
 
-	"github.com/keysweep/keysweep/internal/wire"
+	"github.com/keysweep/keysweep/internal/network/wire"
 )
 
 // Host returns the host that was passed to New, wrapped for the program's other components. The Announcer

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"github.com/keysweep/keysweep/internal/connpool"
-	"github.com/keysweep/keysweep/internal/wire"
+	"github.com/keysweep/keysweep/internal/network/connpool"
+	"github.com/keysweep/keysweep/internal/network/wire"
 )
 
 // Limits is the fields of Config that can change while an Announcer runs.

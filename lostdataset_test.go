@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/keyinput"
+	"github.com/keysweep/keysweep/internal/app/keyinput"
 )
 
 func TestSyncRemovesKeysOfLostDatasetOnlyWithAllowShrink(t *testing.T) {

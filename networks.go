@@ -12,12 +12,12 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
 
-	"github.com/keysweep/keysweep/internal/engine"
 	"github.com/keysweep/keysweep/internal/keyspace"
-	"github.com/keysweep/keysweep/internal/planner"
-	"github.com/keysweep/keysweep/internal/priority"
-	"github.com/keysweep/keysweep/internal/transport"
-	"github.com/keysweep/keysweep/internal/wire"
+	"github.com/keysweep/keysweep/internal/network/transport"
+	"github.com/keysweep/keysweep/internal/network/wire"
+	"github.com/keysweep/keysweep/internal/node/engine"
+	"github.com/keysweep/keysweep/internal/node/priority"
+	"github.com/keysweep/keysweep/internal/planning/planner"
 )
 
 // SecondaryNetwork is a further Kademlia network on which every key is announced, such as a LAN DHT.

@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/keyinput"
+	"github.com/keysweep/keysweep/internal/app/keyinput"
 )
 
 const lanProtocol = "/ipfs/lan/kad/1.0.0"

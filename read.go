@@ -11,10 +11,10 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
-	"github.com/keysweep/keysweep/internal/keystore"
-	"github.com/keysweep/keysweep/internal/ledger"
-	"github.com/keysweep/keysweep/internal/planner"
-	"github.com/keysweep/keysweep/internal/wire"
+	"github.com/keysweep/keysweep/internal/network/wire"
+	"github.com/keysweep/keysweep/internal/planning/ledger"
+	"github.com/keysweep/keysweep/internal/planning/planner"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
 // Keys yields the saved keys in keyspace order, in bounded memory. A key that is

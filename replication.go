@@ -1,6 +1,6 @@
 package keysweep
 
-import "github.com/keysweep/keysweep/internal/keystore"
+import "github.com/keysweep/keysweep/internal/storage/keystore"
 
 // ErrNotOwner is the error of a daemon with a bucket that does not hold its lease. The library never returns it.
 var ErrNotOwner = keystore.ErrNotOwner

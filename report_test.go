@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep/internal/keystore"
-	"github.com/keysweep/keysweep/internal/planner"
-	"github.com/keysweep/keysweep/internal/transport"
+	"github.com/keysweep/keysweep/internal/network/transport"
+	"github.com/keysweep/keysweep/internal/planning/planner"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
 func TestEarlyExpiryIsNamedBeforeTheLimitThatItsResendsReach(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep/internal/capacity"
-	"github.com/keysweep/keysweep/internal/durable"
-	"github.com/keysweep/keysweep/internal/engine"
+	"github.com/keysweep/keysweep/internal/node/engine"
+	"github.com/keysweep/keysweep/internal/planning/capacity"
+	"github.com/keysweep/keysweep/internal/storage/durable"
 )
 
 // ResendResult counts the keys of Resend. The counts add up to the number of keys in the call.

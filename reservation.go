@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/keysweep/keysweep/internal/capacity"
-	"github.com/keysweep/keysweep/internal/keystore"
+	"github.com/keysweep/keysweep/internal/planning/capacity"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
 // reservationSet is the reservations of the writes that are admitted and not finished. The zero value is empty.

@@ -6,7 +6,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep/internal/httpaddr"
+	"github.com/keysweep/keysweep/internal/network/httpaddr"
 )
 
 // IsSaved reports whether key is saved. Unlike KeyStatus, it reads only the keystore.

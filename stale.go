@@ -7,9 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/keysweep/keysweep/internal/durable"
-	"github.com/keysweep/keysweep/internal/engine"
-	"github.com/keysweep/keysweep/internal/ownership"
+	"github.com/keysweep/keysweep/internal/node/engine"
+	"github.com/keysweep/keysweep/internal/replication/ownership"
+	"github.com/keysweep/keysweep/internal/storage/durable"
 )
 
 var (

@@ -7,10 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/durable"
-	"github.com/keysweep/keysweep/internal/engine"
-	"github.com/keysweep/keysweep/internal/keyinput"
-	"github.com/keysweep/keysweep/internal/ownership"
+	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node/engine"
+	"github.com/keysweep/keysweep/internal/replication/ownership"
+	"github.com/keysweep/keysweep/internal/storage/durable"
 )
 
 func TestNodeOnBackupIsSilentUntilSyncOrResume(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/keysweep/keysweep/internal/keystore"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
 // ErrCorrupt is returned by New if a file of the keystore is missing or damaged. New has changed no file. Call Repair, or restore a backup.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep/internal/capacity"
-	"github.com/keysweep/keysweep/internal/keystore"
+	"github.com/keysweep/keysweep/internal/planning/capacity"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
 // SyncOptions configures SyncKeys. The zero value guards against truncated input.

@@ -3,7 +3,7 @@ package keysweep
 import (
 	"time"
 
-	"github.com/keysweep/keysweep/internal/capacity"
+	"github.com/keysweep/keysweep/internal/planning/capacity"
 )
 
 // GetRefusal returns the refusal that Stats reports as the binding limit of an online node.

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/engine"
+	"github.com/keysweep/keysweep/internal/node/engine"
 )
 
 func TestRestartedNodeReportsNoCoverageWhileUnverified(t *testing.T) {

@@ -20,7 +20,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep/internal/wire"
+	"github.com/keysweep/keysweep/internal/network/wire"
 )
 
 // The load of one peer under a fleet of 14 nodes.

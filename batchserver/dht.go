@@ -20,8 +20,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/peerstore"
 
-	"github.com/keysweep/keysweep/internal/addrlimit"
-	"github.com/keysweep/keysweep/internal/batch"
+	"github.com/keysweep/keysweep/internal/network/addrlimit"
+	"github.com/keysweep/keysweep/internal/network/batch"
 )
 
 // servedAddrTTL is how long a query leaves a provider's stored addresses in the

@@ -21,8 +21,8 @@ import (
 	"github.com/multiformats/go-multiaddr"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep/internal/batch"
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/network/batch"
 )
 
 func newLoopbackHost(t testing.TB, options ...libp2p.Option) host.Host {

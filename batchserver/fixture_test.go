@@ -21,9 +21,9 @@ import (
 	"github.com/multiformats/go-multiaddr"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep/internal/batch"
 	"github.com/keysweep/keysweep/internal/keyspace"
-	"github.com/keysweep/keysweep/internal/transport"
+	"github.com/keysweep/keysweep/internal/network/batch"
+	"github.com/keysweep/keysweep/internal/network/transport"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/keysweep/keysweep/internal/durable"
-	"github.com/keysweep/keysweep/internal/pebbledb"
+	"github.com/keysweep/keysweep/internal/storage/durable"
+	"github.com/keysweep/keysweep/internal/storage/pebbledb"
 )
 
 // reopenDelay separates the attempts to recover from a failing or full disk.

@@ -12,8 +12,8 @@ import (
 	"github.com/multiformats/go-multiaddr"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep/internal/batch"
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/network/batch"
 )
 
 // sendDigest sends one Renew for keys, without a reconciliation, and returns whether it matched.

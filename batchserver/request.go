@@ -8,8 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/multiformats/go-multiaddr"
 
-	"github.com/keysweep/keysweep/internal/batch"
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/network/batch"
 )
 
 // StreamObserver receives the events of one stream, for metrics and tests. Each

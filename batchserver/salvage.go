@@ -10,9 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/keysweep/keysweep/internal/durable"
 	"github.com/keysweep/keysweep/internal/keyspace"
-	"github.com/keysweep/keysweep/internal/pebbledb"
+	"github.com/keysweep/keysweep/internal/storage/durable"
+	"github.com/keysweep/keysweep/internal/storage/pebbledb"
 )
 
 // A damaged database is replaced by a copy of its readable records. The copy is

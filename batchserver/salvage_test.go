@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep/internal/pebbledb"
+	"github.com/keysweep/keysweep/internal/storage/pebbledb"
 )
 
 // maxRecordsPerBlock is above the number of sha2-256 records in a block of 16 KiB.

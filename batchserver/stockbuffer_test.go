@@ -7,7 +7,7 @@ import (
 	dht "github.com/libp2p/go-libp2p-kad-dht"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep/internal/batch"
+	"github.com/keysweep/keysweep/internal/network/batch"
 )
 
 func TestRenewalDeletesBufferedStockRecords(t *testing.T) {

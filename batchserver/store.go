@@ -17,8 +17,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
-	"github.com/keysweep/keysweep/internal/durable"
-	"github.com/keysweep/keysweep/internal/pebbledb"
+	"github.com/keysweep/keysweep/internal/storage/durable"
+	"github.com/keysweep/keysweep/internal/storage/pebbledb"
 )
 
 // transactionsPerCore is above 1 so that transactions share a sync.

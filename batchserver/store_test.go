@@ -19,7 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/keysweep/keysweep/internal/batch"
+	"github.com/keysweep/keysweep/internal/network/batch"
 )
 
 // crashImage is the disk after a power loss, and what the announcer had been told before it.

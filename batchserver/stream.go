@@ -8,8 +8,8 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/keysweep/keysweep/internal/addrlimit"
-	"github.com/keysweep/keysweep/internal/batch"
+	"github.com/keysweep/keysweep/internal/network/addrlimit"
+	"github.com/keysweep/keysweep/internal/network/batch"
 )
 
 const (

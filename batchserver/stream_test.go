@@ -13,7 +13,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep/internal/batch"
+	"github.com/keysweep/keysweep/internal/network/batch"
 )
 
 func TestQuotaRefusalFollowsAcknowledgementOfStoredKeys(t *testing.T) {

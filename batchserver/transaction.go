@@ -11,8 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/keysweep/keysweep/internal/batch"
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/network/batch"
 )
 
 // maxWriteBatchSize is the bytes of deletions after which a transaction commits them, to bound its memory.

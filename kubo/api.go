@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/httpapi"
+	"github.com/keysweep/keysweep/internal/app/httpapi"
 )
 
 // errKeysFollowStrategy refuses the writes that the next sync with Provide.Strategy would undo.

@@ -10,7 +10,7 @@ import (
 	"github.com/ipfs/kubo/config"
 	serialize "github.com/ipfs/kubo/config/serialize"
 
-	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/storage/durable"
 )
 
 // strategyFile holds, as a JSON string, the Provide.Strategy under which the keys were saved.

@@ -20,7 +20,7 @@ import (
 
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/expectfail"
-	"github.com/keysweep/keysweep/internal/keystore"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
 func TestStrategyChangeKeepsKeysAndRequiresSync(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/storage/durable"
 )
 
 // denialsFile has the denied multihashes, followed by their CRC-32. It is in Kubo's repository and not

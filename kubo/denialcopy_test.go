@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/storage/durable"
 )
 
 func denyKeys(t *testing.T, announcer *blockAnnouncer, keys ...multihash.Multihash) {

@@ -12,7 +12,7 @@ import (
 	"go.uber.org/fx"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/engine"
+	"github.com/keysweep/keysweep/internal/node/engine"
 )
 
 // basicHost has the methods of go-libp2p's host that Kubo and its plugins reach by type assertions.

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/engine"
+	"github.com/keysweep/keysweep/internal/node/engine"
 )
 
 func startLoopbackHost(t *testing.T, options ...libp2p.Option) host.Host {

@@ -22,7 +22,7 @@ import (
 	"go.uber.org/fx"
 
 	"github.com/keysweep/keysweep/adapter"
-	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/storage/durable"
 )
 
 // maxListingPasses bounds how often a listing follows roots that change while blocks are deleted.

@@ -9,8 +9,8 @@ import (
 	"go.uber.org/fx"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/capacity"
-	"github.com/keysweep/keysweep/internal/metrics"
+	"github.com/keysweep/keysweep/internal/app/metrics"
+	"github.com/keysweep/keysweep/internal/planning/capacity"
 )
 
 var (

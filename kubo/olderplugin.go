@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/storage/durable"
 )
 
 // originFile has the stamps of denialsFile, of the keystore and of strategyFile, from when the keystore and the copy

@@ -12,8 +12,8 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/durable"
-	"github.com/keysweep/keysweep/internal/engine"
+	"github.com/keysweep/keysweep/internal/node/engine"
+	"github.com/keysweep/keysweep/internal/storage/durable"
 )
 
 // openAnnouncer starts the announcer of config.DataDir. It repairs a damaged keystore

@@ -14,7 +14,7 @@ import (
 	"github.com/ipfs/kubo/config"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/units"
+	"github.com/keysweep/keysweep/internal/app/units"
 )
 
 // settingsPath is the key of the plugin's settings in Kubo's configuration.

@@ -19,7 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/durable"
+	"github.com/keysweep/keysweep/internal/storage/durable"
 )
 
 // startAnnouncer starts an announcer without peers, which is closed at the end of the test.

@@ -3,5 +3,5 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-npx --yes --package typescript@5.9.3 tsc --noEmit --allowJs --checkJs --strict --target es2022 internal/httpapi/page/*.js
-go test -tags browser -run '^TestPage' ./internal/httpapi
+npx --yes --package typescript@5.9.3 tsc --noEmit --allowJs --checkJs --strict --target es2022 internal/app/httpapi/page/*.js
+go test -tags browser -run '^TestPage' ./internal/app/httpapi

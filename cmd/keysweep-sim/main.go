@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keysweep/keysweep/internal/cli"
+	"github.com/keysweep/keysweep/internal/app/cli"
 	"github.com/keysweep/keysweep/internal/sim/bench"
 	"github.com/keysweep/keysweep/internal/sim/runner"
 )

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/keyinput"
+	"github.com/keysweep/keysweep/internal/app/keyinput"
 	"github.com/keysweep/keysweep/internal/sim/node"
 )
 

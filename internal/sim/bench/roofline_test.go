@@ -26,9 +26,9 @@ import (
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
-	"github.com/keysweep/keysweep/internal/nodehost"
+	"github.com/keysweep/keysweep/internal/network/nodehost"
+	"github.com/keysweep/keysweep/internal/network/wire"
 	"github.com/keysweep/keysweep/internal/sim/child"
-	"github.com/keysweep/keysweep/internal/wire"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/apiclient"
-	"github.com/keysweep/keysweep/internal/keyinput"
+	"github.com/keysweep/keysweep/internal/app/apiclient"
+	"github.com/keysweep/keysweep/internal/app/keyinput"
 	"github.com/keysweep/keysweep/internal/sim/child"
 	"github.com/keysweep/keysweep/internal/sim/node"
 	"github.com/keysweep/keysweep/internal/sim/role"

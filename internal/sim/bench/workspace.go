@@ -26,7 +26,7 @@ import (
 	"github.com/multiformats/go-multihash"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/keysweep/keysweep/internal/apiclient"
+	"github.com/keysweep/keysweep/internal/app/apiclient"
 	"github.com/keysweep/keysweep/internal/sim/child"
 	"github.com/keysweep/keysweep/internal/sim/node"
 )

@@ -18,7 +18,7 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/apiclient"
+	"github.com/keysweep/keysweep/internal/app/apiclient"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/apiclient"
-	"github.com/keysweep/keysweep/internal/apitest"
-	"github.com/keysweep/keysweep/internal/httpapi"
+	"github.com/keysweep/keysweep/internal/app/apiclient"
+	"github.com/keysweep/keysweep/internal/app/apitest"
+	"github.com/keysweep/keysweep/internal/app/httpapi"
 )
 
 // faultyNode acknowledges some calls without applying them, and calls stop after 40 provides.

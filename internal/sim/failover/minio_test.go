@@ -29,10 +29,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/apiclient"
-	"github.com/keysweep/keysweep/internal/apitest"
-	"github.com/keysweep/keysweep/internal/bucket"
-	"github.com/keysweep/keysweep/internal/bucket/s3"
+	"github.com/keysweep/keysweep/internal/app/apiclient"
+	"github.com/keysweep/keysweep/internal/app/apitest"
+	"github.com/keysweep/keysweep/internal/replication/bucket"
+	"github.com/keysweep/keysweep/internal/replication/bucket/s3"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	pb "github.com/libp2p/go-libp2p-kad-dht/pb"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep/internal/apiclient"
+	"github.com/keysweep/keysweep/internal/app/apiclient"
 )
 
 func TestCheckFindsMissingAndRemovedRecords(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/apiclient"
+	"github.com/keysweep/keysweep/internal/app/apiclient"
 )
 
 // HTTPPlan is a Plan for a daemon.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/keysweep/keysweep/internal/transport"
+	"github.com/keysweep/keysweep/internal/network/transport"
 )
 
 var errKilled = errors.New("the node was killed")

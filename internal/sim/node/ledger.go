@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/keysweep/keysweep/internal/keystore"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
 // ledgerEditor changes the checkpoint in the keystore of a node that is down, and leaves the keys alone.

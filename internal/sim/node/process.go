@@ -19,8 +19,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/prometheus/procfs"
 
-	"github.com/keysweep/keysweep/internal/apiclient"
-	"github.com/keysweep/keysweep/internal/cli"
+	"github.com/keysweep/keysweep/internal/app/apiclient"
+	"github.com/keysweep/keysweep/internal/app/cli"
 	"github.com/keysweep/keysweep/internal/sim/child"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 )

@@ -15,10 +15,10 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/engine"
-	"github.com/keysweep/keysweep/internal/keyinput"
+	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/network/transport"
+	"github.com/keysweep/keysweep/internal/node/engine"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
-	"github.com/keysweep/keysweep/internal/transport"
 )
 
 const virtualDataDirectory = "/data"

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep/internal/transport"
+	"github.com/keysweep/keysweep/internal/network/transport"
 )
 
 func TestPlainSweepNeedsTwoToThreeDialsPerPeer(t *testing.T) {

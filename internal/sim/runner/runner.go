@@ -13,6 +13,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/network/transport"
 	"github.com/keysweep/keysweep/internal/sim/history"
 	"github.com/keysweep/keysweep/internal/sim/load"
 	"github.com/keysweep/keysweep/internal/sim/node"
@@ -20,7 +21,6 @@ import (
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 	"github.com/keysweep/keysweep/internal/sim/swarm"
 	"github.com/keysweep/keysweep/internal/sim/swarm/model"
-	"github.com/keysweep/keysweep/internal/transport"
 )
 
 // Options says where a scenario runs.

@@ -15,13 +15,13 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/network/transport"
+	"github.com/keysweep/keysweep/internal/network/wire"
 	"github.com/keysweep/keysweep/internal/sim/load"
 	"github.com/keysweep/keysweep/internal/sim/node"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 	"github.com/keysweep/keysweep/internal/sim/swarm"
 	"github.com/keysweep/keysweep/internal/sim/swarm/memory"
-	"github.com/keysweep/keysweep/internal/transport"
-	"github.com/keysweep/keysweep/internal/wire"
 )
 
 // bubbleMutex allows one bubble at a time. Pebble keeps channels in global

@@ -11,10 +11,10 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/stretchr/testify/require"
 
+	"github.com/keysweep/keysweep/internal/network/transport"
 	"github.com/keysweep/keysweep/internal/sim/oracle"
 	"github.com/keysweep/keysweep/internal/sim/report"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
-	"github.com/keysweep/keysweep/internal/transport"
 )
 
 var seedCount = flag.Int("seeds", 6, "the number of seeds of TestPromisesHoldInVirtualTime")

@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
-	"github.com/keysweep/keysweep/internal/keystore"
 	"github.com/keysweep/keysweep/internal/sim/swarm"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
 const (

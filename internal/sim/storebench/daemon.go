@@ -19,14 +19,14 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/backlog"
-	"github.com/keysweep/keysweep/internal/durable"
-	"github.com/keysweep/keysweep/internal/keystore"
-	"github.com/keysweep/keysweep/internal/ledger"
-	"github.com/keysweep/keysweep/internal/ownership"
-	"github.com/keysweep/keysweep/internal/planner"
+	"github.com/keysweep/keysweep/internal/planning/backlog"
+	"github.com/keysweep/keysweep/internal/planning/ledger"
+	"github.com/keysweep/keysweep/internal/planning/planner"
+	"github.com/keysweep/keysweep/internal/replication/ownership"
 	"github.com/keysweep/keysweep/internal/sim/bench"
 	"github.com/keysweep/keysweep/internal/sim/swarm"
+	"github.com/keysweep/keysweep/internal/storage/durable"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/keysweep/keysweep/internal/keystore"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
 // DatasetLoad is a set of datasets of equal size.

@@ -12,8 +12,8 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
-	"github.com/keysweep/keysweep/internal/keystore"
 	"github.com/keysweep/keysweep/internal/sim/bench"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
 // Progress is the oracle's view at the end of the load. It shows whether announcing kept pace.

@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep/internal/keystore"
 	"github.com/keysweep/keysweep/internal/sim/bench"
 	"github.com/keysweep/keysweep/internal/sim/runner"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
 func TestMain(m *testing.M) {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/keyspace"
-	"github.com/keysweep/keysweep/internal/keystore"
-	"github.com/keysweep/keysweep/internal/planner"
+	"github.com/keysweep/keysweep/internal/planning/planner"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
 // lapLength is the number of positions in the keyspace.

@@ -13,13 +13,13 @@ import (
 	"github.com/multiformats/go-multiaddr"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep/internal/nodehost"
+	"github.com/keysweep/keysweep/internal/network/nodehost"
+	"github.com/keysweep/keysweep/internal/network/transport"
+	"github.com/keysweep/keysweep/internal/network/wire"
 	"github.com/keysweep/keysweep/internal/sim/swarm"
 	"github.com/keysweep/keysweep/internal/sim/swarm/memory"
 	"github.com/keysweep/keysweep/internal/sim/swarm/sockets"
 	"github.com/keysweep/keysweep/internal/sim/swarm/swarmtest"
-	"github.com/keysweep/keysweep/internal/transport"
-	"github.com/keysweep/keysweep/internal/wire"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 	"github.com/multiformats/go-multiaddr"
 
-	"github.com/keysweep/keysweep/internal/batch"
+	"github.com/keysweep/keysweep/internal/network/batch"
 	"github.com/keysweep/keysweep/internal/sim/swarm/model"
 )
 

@@ -15,10 +15,10 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/host/eventbus"
 	"github.com/multiformats/go-multiaddr"
 
-	"github.com/keysweep/keysweep/internal/batch"
+	"github.com/keysweep/keysweep/internal/network/batch"
+	"github.com/keysweep/keysweep/internal/network/wire"
 	"github.com/keysweep/keysweep/internal/sim/swarm"
 	"github.com/keysweep/keysweep/internal/sim/swarm/model"
-	"github.com/keysweep/keysweep/internal/wire"
 )
 
 // The costs of a libp2p connection over TCP and TLS. connectionSize is in bytes.

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/engine"
+	"github.com/keysweep/keysweep/internal/node/engine"
 	"github.com/keysweep/keysweep/internal/sim/swarm"
 	"github.com/keysweep/keysweep/internal/sim/swarm/sockets"
 	"github.com/keysweep/keysweep/internal/sim/swarm/swarmtest"

@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/app/apiclient"
+	"github.com/keysweep/keysweep/internal/replication/replica"
+)
+
+const (
+	apiFlag           = "api"
+	tokenFlag         = "api-token"
+	defaultAPIAddress = "127.0.0.1:5301"
+
+	defaultRetryTimeout = time.Hour
+)
+
+// clientOptions is the flags that select the nodes to call.
+type clientOptions struct {
+	addresses []string
+	token     string
+}
+
+func (o *clientOptions) addFlags(flags *pflag.FlagSet) {
+	flags.StringSliceVar(&o.addresses, apiFlag, []string{defaultAPIAddress}, "the node's API `address`, HOST:PORT or a URL; one for each node of a bucket (env KEYSWEEP_API)")
+	flags.StringVar(&o.token, tokenFlag, "", "the node's API `token` (env KEYSWEEP_API_TOKEN)")
+}
+
+func (o *clientOptions) newClient(address string) (*apiclient.Client, error) {
+	return apiclient.New(strings.TrimSpace(address), strings.TrimSpace(o.token))
+}
+
+// newClientCommand completes command as one that calls a single node.
+func newClientCommand(command *cobra.Command, run func(*cobra.Command, *apiclient.Client, []string) error) *cobra.Command {
+	var options clientOptions
+	options.addFlags(command.Flags())
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if len(options.addresses) > 1 {
+			return addClientHint(options.runOnReplicas(command, args, run))
+		}
+		if len(options.addresses) != 1 {
+			return newSettingError(command.Flags(), apiFlag, fmt.Errorf("has %d addresses, expected 1", len(options.addresses)))
+		}
+		client, err := options.newClient(options.addresses[0])
+		if err != nil {
+			return newSettingError(command.Flags(), apiFlag, err)
+		}
+		return addClientHint(run(command, client, args))
+	}
+	return command
+}
+
+// addClientHint appends to err its remedy, or the flag that is most likely wrong.
+func addClientHint(err error) error {
+	status, hasStatus := errors.AsType[*apiclient.StatusError](err)
+	switch {
+	case errors.Is(err, keysweep.ErrSyncEmpty):
+		return fmt.Errorf("%w; if that is intended, use --allow-empty", err)
+	case errors.Is(err, keysweep.ErrSyncShrink):
+		return fmt.Errorf("%w; if the input is complete, use --allow-shrink", err)
+	case hasStatus && status.Body.Remedy != "":
+		return fmt.Errorf("%w; %s", err, status.Body.Remedy)
+	case hasStatus && status.Code == http.StatusUnauthorized:
+		return fmt.Errorf("%w; set --api-token or KEYSWEEP_API_TOKEN", err)
+	}
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return fmt.Errorf(`%w; start "keysweep serve", or set --api to its address`, err)
+	}
+	return err
+}
+
+// retryOverloaded repeats request while it gets a 429 that passes without an operator's action,
+// for at most timeout. It also waits for a restarted node to regain its lease. It calls onRetry before each delay.
+func retryOverloaded(ctx context.Context, timeout time.Duration, onRetry func(error), request func() error) error {
+	startedAt := time.Now()
+	deadline := startedAt.Add(timeout)
+	for {
+		err := request()
+		status, ok := errors.AsType[*apiclient.StatusError](err)
+		needsOperator := errors.Is(err, keysweep.ErrCapacity) || errors.Is(err, keysweep.ErrDiskFull)
+		mayRegainLease := errors.Is(err, keysweep.ErrNotOwner) && time.Since(startedAt) < 2*replica.DefaultLease
+		if !ok || status.Code != http.StatusTooManyRequests && !mayRegainLease || needsOperator || !time.Now().Before(deadline) {
+			return err
+		}
+		onRetry(err)
+		delay := max(status.RetryAfter, 100*time.Millisecond)
+		select {
+		case <-time.After(min(delay+rand.N(delay/4), time.Until(deadline))):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}

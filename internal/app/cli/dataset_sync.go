@@ -1,0 +1,268 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/app/apiclient"
+	"github.com/keysweep/keysweep/internal/app/keyinput"
+)
+
+const (
+	// directoryConcurrency is how many files are sent at once, so that they share the node's fsyncs.
+	directoryConcurrency = 16
+	// maxBufferedKeys is the most keys of a file that are sent from memory. A larger file is streamed.
+	maxBufferedKeys = 50_000
+	// minGuardedRemovals is how many keys a file or the directory may lose without --allow-shrink.
+	minGuardedRemovals = 1000
+	// rootsVersionSuffix ends the version of a dataset that has only the roots of its file.
+	rootsVersionSuffix = " roots"
+)
+
+// directorySync is one run of "dataset sync".
+type directorySync struct {
+	// root is the absolute path of the directory, with a trailing separator.
+	root, prefix                               string
+	rootsOnly, allowEmpty, allowShrink, dryRun bool
+	client                                     *apiclient.Client
+	progress                                   *progress
+
+	mutex sync.Mutex
+	// total sums the results.
+	total                                   keysweep.DatasetResult
+	writtenCount, removedCount, failedCount int
+}
+
+func newDatasetSyncCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "sync DIRECTORY",
+		Short: "Make each CAR file below a directory a dataset",
+		Long: `Make each *.car and *.car.gz file below DIRECTORY a dataset, named by its absolute
+path. Only files whose size or modification time has changed are read. Then remove
+the datasets below that path that have no file, unless a file could not be read.`,
+		Example: `  keysweep dataset sync /srv/cars
+  keysweep dataset sync --prefix cars/ /mnt/today`,
+		Args: cobra.ExactArgs(1),
+	}
+	s, flags := new(directorySync), command.Flags()
+	flags.StringVar(&s.prefix, "prefix", "", "`text` that replaces the directory's path in the names; every dataset that starts with it needs a file")
+	flags.BoolVar(&s.rootsOnly, rootsOnlyFlag, false, "take only the roots of each file, instead of all its blocks")
+	flags.BoolVar(&s.allowEmpty, "allow-empty", false, "accept a directory without CAR files, which removes all of its datasets")
+	flags.BoolVar(&s.allowShrink, "allow-shrink", false, "accept that a file or the directory loses most of its keys")
+	flags.BoolVar(&s.dryRun, "dry-run", false, "check the files, list what would be written and removed, and change nothing")
+	return newClientCommand(command, func(command *cobra.Command, client *apiclient.Client, args []string) error {
+		s.client = client
+		return s.syncDirectory(command, args[0])
+	})
+}
+
+func (s *directorySync) syncDirectory(command *cobra.Command, directory string) error {
+	ctx := command.Context()
+	if err := s.setRoot(directory); err != nil {
+		return exitError{err, exitUsage}
+	}
+	// The datasets are listed first, so that one that is written during the walk is not taken for one without a file.
+	datasets, err := s.listDatasets(ctx)
+	if err != nil {
+		return err
+	}
+	files, obsolete, err := s.listFiles(datasets, command.ErrOrStderr())
+	if err != nil {
+		return exitError{err, exitUsage}
+	} else if len(files) == 0 && s.failedCount == 0 && !s.allowEmpty {
+		return fmt.Errorf("%s has no CAR file: %w", directory, exitError{keysweep.ErrSyncEmpty, exitUsage})
+	}
+	var changed []*carFile
+	for _, file := range files {
+		if file.dataset.Version != file.version || file.dataset.Damaged {
+			changed = append(changed, file)
+		}
+	}
+	s.progress = newProgress(command, int64(max(1, len(changed)+len(obsolete))), unitKeys)
+	err = s.applyChanges(ctx, files, changed, obsolete)
+	s.progress.clearLine()
+	if s.dryRun {
+		return errors.Join(err, printDirectoryPlan(command.OutOrStdout(), selectFiles(changed, func(file *carFile) bool { return !file.hasFailed }), obsolete, len(files)-len(changed)))
+	}
+	_, printErr := fmt.Fprintf(command.OutOrStdout(), "datasets: %s written, %s removed, %s unchanged; %s\n",
+		formatNumber(s.writtenCount), formatNumber(s.removedCount), formatNumber(len(files)-len(changed)), formatDatasetChanges(s.total))
+	return errors.Join(err, printErr)
+}
+
+// listDatasets returns the datasets that have s.prefix, by name.
+func (s *directorySync) listDatasets(ctx context.Context) (map[string]keysweep.Dataset, error) {
+	datasets := map[string]keysweep.Dataset{}
+	for dataset, err := range s.client.Datasets(ctx, s.prefix) {
+		if err != nil {
+			return nil, err
+		}
+		datasets[dataset.Name] = dataset
+	}
+	return datasets, nil
+}
+
+// applyChanges writes the new files, and then the changed ones that do not shrink their dataset.
+// If the guards pass, it then writes the others and removes obsolete, so that a key which has moved between files stays saved.
+// Last it repeats the writes for which the node had no room, and writes the deferred new files.
+func (s *directorySync) applyChanges(ctx context.Context, files, changed []*carFile, obsolete []keysweep.Dataset) error {
+	isShrunk := func(file *carFile) bool { return file.keyCount < file.dataset.Keys }
+	isRefused := (*carFile).isRefused
+	if err := runConcurrently(ctx, selectFiles(changed, func(file *carFile) bool { return file.dataset.Keys > 0 || s.dryRun }), s.countKeys); err != nil {
+		return err
+	}
+	if s.dryRun {
+		return errors.Join(s.checkShrinkage(files, obsolete), s.checkFailures())
+	}
+	isNew := func(file *carFile) bool { return file.dataset.Keys == 0 }
+	replaced := slices.DeleteFunc(slices.Clone(changed), isNew)
+	deferred, err := s.prepareReplacements(ctx, selectFiles(changed, isNew), replaced)
+	if err != nil {
+		return err
+	}
+	shrunk := selectFiles(replaced, isShrunk)
+	if err := runConcurrently(ctx, slices.DeleteFunc(replaced, isShrunk), s.writeDataset); err != nil {
+		return err
+	}
+	if len(obsolete) > 0 || len(shrunk) > 0 {
+		refused := selectFiles(changed, isRefused)
+		for _, step := range []func() error{
+			func() error { return runConcurrently(ctx, refused, s.countKeys) },
+			func() error { return s.checkShrinkage(files, obsolete) },
+			func() error { return runConcurrently(ctx, refused, s.holdSavedKeys) },
+			func() error { return runConcurrently(ctx, shrunk, s.writeDataset) },
+			func() error {
+				return runConcurrently(ctx, selectFiles(shrunk, isRefused), s.holdSavedKeys)
+			},
+			func() error { return s.removeDatasets(ctx, obsolete) },
+			func() error { return runConcurrently(ctx, selectFiles(changed, isRefused), s.writeDataset) },
+		} {
+			if err := step(); err != nil {
+				return errors.Join(err, s.checkFailures())
+			}
+		}
+	}
+	if err := runConcurrently(ctx, deferred, s.writeDataset); err != nil {
+		return err
+	}
+	if refused := selectFiles(changed, isRefused); len(refused) > 0 {
+		return errors.Join(refused[0].refusal, s.checkFailures())
+	}
+	return s.checkFailures()
+}
+
+func selectFiles(files []*carFile, isSelected func(*carFile) bool) []*carFile {
+	return slices.DeleteFunc(slices.Clone(files), func(file *carFile) bool { return !isSelected(file) })
+}
+
+func printDirectoryPlan(output io.Writer, changed []*carFile, obsolete []keysweep.Dataset, unchangedCount int) error {
+	var plan strings.Builder
+	for _, file := range changed {
+		fmt.Fprintln(&plan, "write", file.name)
+	}
+	for _, dataset := range obsolete {
+		fmt.Fprintln(&plan, "remove", dataset.Name)
+	}
+	_, err := fmt.Fprintf(output, "%sdry run: would write %s, remove %s, leave unchanged %s\n",
+		&plan, formatCount(len(changed), "dataset"), formatNumber(len(obsolete)), formatNumber(unchangedCount))
+	return err
+}
+
+func (s *directorySync) checkFailures() error {
+	if s.failedCount > 0 {
+		return newExitError(exitUsage, "%s could not be read, so no dataset was removed", formatCount(s.failedCount, "file"))
+	}
+	return nil
+}
+
+// checkShrinkage fails if the removals and the replacements together drop most keys of the directory.
+func (s *directorySync) checkShrinkage(files []*carFile, obsolete []keysweep.Dataset) error {
+	var droppedCount, keptCount int64
+	for _, file := range files {
+		if keptCount += file.keyCount; !s.switchesToRoots(file) {
+			droppedCount += max(file.dataset.Keys-file.keyCount, 0)
+		}
+	}
+	if s.failedCount == 0 {
+		for _, dataset := range obsolete {
+			droppedCount += dataset.Keys
+		}
+	}
+	if len(files) > 0 && !s.allowShrink && droppedCount > getMaxDroppedKeys(keptCount) {
+		return fmt.Errorf("%w: the missing files and blocks have %s, and the others %s",
+			exitError{keysweep.ErrSyncShrink, exitUsage}, formatCount(droppedCount, "key"), formatNumber(keptCount))
+	}
+	return nil
+}
+
+// getMaxDroppedKeys returns how many keys a file or the directory may lose without --allow-shrink, if keptCount stay.
+func getMaxDroppedKeys(keptCount int64) int64 { return max(keptCount, minGuardedRemovals) }
+
+func runConcurrently[T any](ctx context.Context, items []T, run func(context.Context, T) error) error {
+	workers, workerCtx := errgroup.WithContext(ctx)
+	workers.SetLimit(directoryConcurrency)
+	for _, item := range items {
+		if workerCtx.Err() != nil {
+			break
+		}
+		workers.Go(func() error { return run(workerCtx, item) })
+	}
+	if err := workers.Wait(); err != nil {
+		return err
+	}
+	return context.Cause(ctx)
+}
+
+// removeDatasets removes those of obsolete that nothing has written since they were listed, unless a file has failed.
+func (s *directorySync) removeDatasets(ctx context.Context, obsolete []keysweep.Dataset) error {
+	if len(obsolete) == 0 || s.failedCount > 0 {
+		return nil
+	}
+	current, err := s.listDatasets(ctx)
+	if err != nil {
+		return err
+	}
+	return runConcurrently(ctx, obsolete, func(ctx context.Context, dataset keysweep.Dataset) error {
+		defer s.progress.addCompleted(1)
+		if file, err := s.findFile(dataset); file != nil || err != nil || current[dataset.Name] != dataset {
+			return err
+		}
+		return s.removeDataset(ctx, dataset)
+	})
+}
+
+func (s *directorySync) removeDataset(ctx context.Context, dataset keysweep.Dataset) error {
+	result, err := s.client.RemoveDataset(ctx, dataset.Name)
+	if err != nil && !errors.Is(err, keysweep.ErrNoDataset) {
+		return fmt.Errorf("%s: %w", dataset.Name, err)
+	}
+	s.mutex.Lock()
+	s.removedCount++
+	s.addResult(result)
+	s.mutex.Unlock()
+	// A file that has returned during the request may have been synced by another run, which the removal then undid.
+	file, err := s.findFile(keysweep.Dataset{Name: dataset.Name})
+	if file == nil || !keyinput.HasCARExtension(file.path) {
+		return err
+	}
+	if err := s.writeDataset(ctx, file); err != nil {
+		return err
+	}
+	return file.refusal
+}
+
+// addResult adds result to s.total. The caller holds s.mutex.
+func (s *directorySync) addResult(result keysweep.DatasetResult) {
+	s.total.Added += result.Added
+	s.total.Removed += result.Removed
+	s.total.Denied += result.Denied
+	s.total.Skipped += result.Skipped
+}

@@ -1,0 +1,215 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/app/keyinput"
+)
+
+// maxFileVersions bounds how often one run of "dataset sync" writes a file that is replaced meanwhile.
+const maxFileVersions = 3
+
+var errFileShrunk = errors.New("the file may be truncated")
+
+// fileError is an error of one file, which does not end the sync.
+type fileError struct{ error }
+
+// readFile returns the keys of file, and passes to onEnd their count and the most keys that they may replace. Each error is a fileError.
+// It ends with one if the file seems to be a truncated version of its dataset, so no replacement commits.
+func (s *directorySync) readFile(file *carFile, onRoot func(multihash.Multihash), onEnd func(keyCount, maxReplacedKeys int64)) keyinput.Stream {
+	return func(yield func(multihash.Multihash, error) bool) {
+		var missingRootErr error
+		options := keyinput.Options{RootsOnly: s.rootsOnly, OnRoot: onRoot, OnMissingRoot: func(_ multihash.Multihash, err error) { missingRootErr = err }}
+		counter, isEmpty := keyCounter{}, true
+		for key, err := range keyinput.ReadFile(file.path, options) {
+			if err != nil {
+				yield(nil, fileError{err})
+				return
+			}
+			counter.addKey(key)
+			if isEmpty = false; !yield(key, nil) {
+				return
+			}
+		}
+		keyCount := counter.keyCount
+		maxReplacedKeys := keyCount + getMaxDroppedKeys(keyCount)
+		if s.allowShrink || s.switchesToRoots(file) {
+			maxReplacedKeys = math.MaxInt64
+		} else if missingRootErr != nil {
+			maxReplacedKeys = keyCount
+		}
+		counts := describeShrink(keyCount, file.dataset.Keys)
+		switch {
+		case isEmpty: // A CAR file may have only identity blocks, but a file without any block is probably incomplete.
+			yield(nil, fileError{keysweep.ErrSyncEmpty})
+		case file.dataset.Keys > maxReplacedKeys:
+			yield(nil, fileError{fmt.Errorf("%w: %s", cmp.Or(missingRootErr, errFileShrunk), counts)})
+		case onEnd != nil:
+			onEnd(keyCount, maxReplacedKeys)
+		}
+	}
+}
+
+// switchesToRoots reports whether --roots-only replaces a dataset of all blocks, which shrinks it on purpose.
+func (s *directorySync) switchesToRoots(file *carFile) bool {
+	return s.rootsOnly && !strings.HasSuffix(file.dataset.Version, rootsVersionSuffix)
+}
+
+// countKeys sets file.keyCount, or reports that the file has failed.
+func (s *directorySync) countKeys(ctx context.Context, file *carFile) error {
+	if len(file.name) > keysweep.MaxNameLength {
+		return s.handleFileError(file, fmt.Errorf("%w: name has %d bytes, must have at most %d", keysweep.ErrInvalidName, len(file.name), keysweep.MaxNameLength))
+	}
+	for _, err := range s.readFile(file, nil, func(keyCount, _ int64) { file.keyCount = keyCount }) {
+		if err != nil || ctx.Err() != nil {
+			return s.handleFileError(file, err)
+		}
+	}
+	return nil
+}
+
+// handleFileError reports err and returns nil if it affects only file.
+func (s *directorySync) handleFileError(file *carFile, err error) error {
+	if _, isFileError := errors.AsType[fileError](err); isFileError || errors.Is(err, keysweep.ErrInvalidName) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.failedCount++
+		file.hasFailed, file.keyCount = true, file.dataset.Keys
+		s.progress.printLine(fmt.Sprintf("error: %s: %v", escapeName(file.path), err))
+	} else if err != nil {
+		return fmt.Errorf("%s: %w", file.name, err)
+	}
+	return nil
+}
+
+// writeDataset replaces the dataset of file. If the file cannot be read or the node has no room, it records that and leaves the dataset as it is.
+func (s *directorySync) writeDataset(ctx context.Context, file *carFile) error {
+	if file.refusal == nil {
+		defer s.progress.addCompleted(1)
+	}
+	for attempt := 1; !file.hasFailed; attempt++ {
+		var result keysweep.DatasetResult
+		err := retryOverloaded(ctx, time.Hour, s.progress.reportRetry, func() (err error) {
+			result, err = s.sendFile(ctx, file)
+			return err
+		})
+		if file.refusal = nil; errors.Is(err, keysweep.ErrCapacity) || errors.Is(err, keysweep.ErrDiskFull) {
+			file.refusal = fmt.Errorf("%s: %w", file.name, err)
+			return nil
+		} else if err != nil {
+			return s.handleFileError(file, err)
+		}
+		file.keyCount = result.Keys
+		s.mutex.Lock()
+		if s.addResult(result); attempt == 1 {
+			s.writtenCount++
+		}
+		s.mutex.Unlock()
+		// A newer file may have been synced by another run, which this write then undid.
+		current, err := s.statFile(file.path, file.dataset)
+		switch {
+		case err != nil:
+			return s.handleFileError(file, fileError{err})
+		case current == nil || current.version == file.version:
+			return nil
+		case attempt == maxFileVersions:
+			return s.handleFileError(file, fileError{fmt.Errorf("the file changed %d times during the command", attempt)})
+		}
+		file.version = current.version
+	}
+	return nil
+}
+
+func (s *directorySync) sendFile(ctx context.Context, file *carFile) (result keysweep.DatasetResult, err error) {
+	var roots rootList
+	var maxReplacedKeys int64
+	keys := func(yield func(multihash.Multihash, error) bool) {
+		roots = nil
+		s.readFile(file, roots.addRoot, func(_, limit int64) { maxReplacedKeys = max(limit, file.heldKeyCount) })(yield)
+	}
+	// The node repeats the guard, because another call may have written the dataset since it was listed.
+	options := keysweep.DatasetOptions{Replace: true, Version: file.version, AllowEmpty: true, MaxReplacedKeys: &maxReplacedKeys}
+	result, err = s.sendKeys(ctx, file, keys, options)
+	if errors.Is(err, keysweep.ErrSyncShrink) {
+		err = fileError{addClientHint(err)}
+	} else if err == nil && result.Added > 0 && len(roots) > 0 {
+		err = s.client.Prioritize(ctx, roots)
+	}
+	return result, err
+}
+
+// sendKeys writes keys to the dataset of file. It streams them if they exceed maxBufferedKeys.
+func (s *directorySync) sendKeys(ctx context.Context, file *carFile, keys keyinput.Stream, options keysweep.DatasetOptions) (result keysweep.DatasetResult, err error) {
+	var buffered []multihash.Multihash
+	for key, err := range keys {
+		if buffered = append(buffered, key); err != nil {
+			return result, err
+		} else if len(buffered) > maxBufferedKeys {
+			break
+		}
+	}
+	if len(buffered) > maxBufferedKeys {
+		return allowRereads(s.client, &input{arguments: []string{file.path}}, s.progress).PutDataset(ctx, file.name, keys, options)
+	}
+	return s.client.PutDatasetKeys(ctx, file.name, buffered, options)
+}
+
+// mayRefuseFiles reports whether stats show that the node may lack the room to write added and replaced at once. It counts the keys of added.
+func (s *directorySync) mayRefuseFiles(ctx context.Context, added, replaced []*carFile) (bool, error) {
+	if err := runConcurrently(ctx, added, s.countKeys); err != nil {
+		return false, err
+	}
+	var keyCount int64
+	for _, file := range slices.Concat(added, replaced) {
+		keyCount += file.keyCount
+	}
+	stats, err := s.client.Stats(ctx)
+	return stats.CapacityKeys >= 0 && stats.Keys+keyCount > stats.CapacityKeys || stats.BindingLimit == keysweep.LimitDisk, err
+}
+
+// prepareReplacements makes sure that no file of replaced drops a key that has moved to a file which the node refuses. It writes
+// added, the files without a dataset, or returns them as deferred if they could take the room that a replacement needs for a moment.
+func (s *directorySync) prepareReplacements(ctx context.Context, added, replaced []*carFile) (deferred []*carFile, err error) {
+	if len(replaced) > 0 && len(added)+len(replaced) > 1 {
+		if mayRefuse, err := s.mayRefuseFiles(ctx, added, replaced); err != nil {
+			return nil, err
+		} else if mayRefuse {
+			return added, runConcurrently(ctx, slices.Concat(added, replaced), s.holdSavedKeys)
+		}
+	}
+	if err := runConcurrently(ctx, added, s.writeDataset); err != nil {
+		return nil, err
+	}
+	if refused := selectFiles(added, (*carFile).isRefused); len(refused) > 0 && len(replaced) > 0 {
+		err = runConcurrently(ctx, slices.Concat(refused, replaced), s.holdSavedKeys)
+	}
+	return nil, err
+}
+
+func (file *carFile) isRefused() bool { return file.refusal != nil }
+
+// holdSavedKeys adds the saved keys of file to its dataset, which needs no capacity, so that the removal of other datasets keeps them.
+func (s *directorySync) holdSavedKeys(ctx context.Context, file *carFile) error {
+	if file.hasFailed {
+		return nil
+	}
+	err := retryOverloaded(ctx, time.Hour, s.progress.reportRetry, func() error {
+		result, err := s.sendKeys(ctx, file, s.readFile(file, nil, nil), keysweep.DatasetOptions{SavedOnly: true})
+		file.heldKeyCount = max(file.heldKeyCount, result.Keys)
+		return err
+	})
+	if errors.Is(err, keysweep.ErrSyncEmpty) {
+		return nil // No key of file is saved.
+	}
+	return s.handleFileError(file, err)
+}

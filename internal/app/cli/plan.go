@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/app/sizing"
+	"github.com/keysweep/keysweep/internal/app/units"
+	"github.com/keysweep/keysweep/internal/network/wire"
+)
+
+type planOptions struct {
+	keyCount, nodeCount, peerCount units.Count
+	churn                          units.Share
+	ingestRate, maxDialRate        units.EventRate
+	maxBandwidth                   units.ByteRate
+	announceAddrs                  []string
+	interval, recordTTL            time.Duration
+	asJSON                         bool
+}
+
+func newPlanCommand() *cobra.Command {
+	defaults := keysweep.DefaultConfig()
+	o := planOptions{nodeCount: 1, peerCount: 8000, churn: 0.05, maxDialRate: units.EventRate(defaults.MaxDialRate)}
+	command := &cobra.Command{
+		Use:   "plan --keys COUNT",
+		Short: "Calculate the bandwidth and hardware for a number of keys",
+		Long: `Calculate what each node needs, with the capacity model by which a node admits keys.
+It needs no node and sends nothing. It assumes stock peers that are fast enough for
+their records, and that any peer may leave, which costs the most.
+Exits with 3 if the keys or the ingest do not fit --max-bandwidth.`,
+		Example: `  keysweep plan --keys 900M --announce-addr /dns4/gateway.example.org/tcp/443/tls/http
+  keysweep plan --keys 12.6G --nodes 14 --peers 60k --max-bandwidth 1Gbit`,
+		Args: cobra.NoArgs,
+		RunE: o.runCommand,
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.Var(&o.keyCount, "keys", "keys of all nodes, such as 900M (required)")
+	flags.Var(&o.nodeCount, "nodes", "nodes that share the keys")
+	flags.Var(&o.ingestRate, "ingest", "sustained new keys of all nodes, such as 500/s")
+	flags.StringSliceVar(&o.announceAddrs, "announce-addr", []string{"/ip4/192.0.2.1/tcp/4001"}, "`multiaddr` that records carry (repeatable)")
+	flags.Var(&o.peerCount, "peers", "live DHT servers in the network")
+	flags.Var(&o.churn, "churn", "share of the peers that leave per hour")
+	flags.DurationVar(&o.interval, "interval", defaults.Interval, "duration of one sweep")
+	flags.DurationVar(&o.recordTTL, "record-ttl", defaults.RecordTTL, "how long peers keep a record")
+	flags.Var(&o.maxBandwidth, "max-bandwidth", "each node's limit, such as 500Mbit (default: the recommended one)")
+	flags.Var(&o.maxDialRate, "max-dial-rate", "each node's cap on dials")
+	flags.BoolVar(&o.asJSON, "json", false, "print a JSON object, with bandwidths in bytes per second")
+	return command
+}
+
+func (o *planOptions) buildFleet() (sizing.Fleet, error) {
+	addrs, err := parseMultiaddrs(o.announceAddrs)
+	grace := keysweep.Config{Interval: o.interval, RecordTTL: o.recordTTL}.Grace()
+	const maxIngestRate = 1e9
+	switch {
+	case o.keyCount == 0:
+		err = newExitError(exitUsage, "--keys is required")
+	case err != nil:
+		err = newExitError(exitUsage, "--announce-addr: %w", err)
+	case len(addrs) == 0:
+		err = newExitError(exitUsage, "--announce-addr is empty, expected a multiaddr")
+	case o.interval < time.Second:
+		err = newExitError(exitUsage, "--interval is %v, must be at least 1s", o.interval)
+	case o.recordTTL-grace < o.interval:
+		err = newExitError(exitUsage, "--record-ttl is %v, must exceed --interval by the grace of %v", o.recordTTL, grace)
+	case o.ingestRate < 0 || o.ingestRate > maxIngestRate:
+		err = newExitError(exitUsage, "--ingest is %v, must be between 0 and %g", o.ingestRate, maxIngestRate)
+	case o.maxBandwidth < 0:
+		err = newExitError(exitUsage, "--max-bandwidth is %v, must not be negative", o.maxBandwidth)
+	case o.maxDialRate <= 0:
+		err = newExitError(exitUsage, "--max-dial-rate is %v, must be positive", o.maxDialRate)
+	}
+	return sizing.Fleet{
+		KeyCount: int64(o.keyCount), IngestRate: float64(o.ingestRate), NodeCount: int(o.nodeCount), PeerCount: int(o.peerCount),
+		ChurnPerHour: float64(o.churn), RecordSize: wire.ComputeRecordSize(addrs),
+		Interval: o.interval, Grace: grace,
+		MaxDialRate: float64(o.maxDialRate), MaxBandwidth: int64(o.maxBandwidth),
+	}, err
+}
+
+func (o *planOptions) runCommand(command *cobra.Command, _ []string) error {
+	fleet, err := o.buildFleet()
+	if err != nil {
+		return err
+	}
+	report := planReport{sizing.ComputePlan(fleet), fleet}
+	if err := printReport(command.OutOrStdout(), report, o.asJSON); err != nil {
+		return err
+	}
+	switch recommendation := formatBitRate(float64(report.RecommendedBandwidth)); {
+	case report.Keys > report.CapacityKeys:
+		return newExitError(exitCheckFailed, "the keys exceed the capacity; raise --max-bandwidth to %s, or add --nodes", recommendation)
+	case fleet.IngestRate/float64(fleet.NodeCount) > report.MaxIngestRate:
+		return newExitError(exitCheckFailed, "--ingest exceeds the spare bandwidth; raise --max-bandwidth to %s, or add --nodes", recommendation)
+	default:
+		return nil
+	}
+}
+
+type planReport struct {
+	sizing.Plan
+	fleet sizing.Fleet
+}
+
+func (r planReport) String() string {
+	usedShare := float64(r.Keys) / float64(max(r.CapacityKeys, 1))
+	firstAnnouncement := "never completes"
+	if r.FirstAnnouncementSeconds >= 0 {
+		firstAnnouncement = formatSeconds(60*math.Ceil(r.FirstAnnouncementSeconds/60)) + " for all keys"
+	}
+	text := fmt.Sprintf("%s, each with %s; %s, %s churn per hour\n\n", formatCount(r.fleet.NodeCount, "node"), formatCount(r.Keys, "key"),
+		formatCount(r.fleet.PeerCount, "peer"), formatPercent(r.fleet.ChurnPerHour)) + formatTable([]string{
+		"recommended\t--max-bandwidth " + formatBitRate(float64(r.RecommendedBandwidth)),
+		fmt.Sprintf("average traffic\t%s/s of records, %s/s of handshakes and replies", formatBitRate(r.AverageBandwidth), formatBitRate(r.VisitBandwidth)),
+		fmt.Sprintf("each key\t%.1f records of %d bytes per interval", r.RecordsPerKey, r.RecordSize),
+		fmt.Sprintf("capacity\t%s at %s/s, %.0f%% used", formatCount(r.CapacityKeys, "key"), formatBitRate(float64(r.MaxBandwidth)), 100*usedShare),
+		"first announcement\t" + firstAnnouncement,
+		fmt.Sprintf("ingest\tup to %s per second", formatCount(int64(r.MaxIngestRate), "new key")),
+		fmt.Sprintf("hardware\t%s of disk, %s of memory", humanize.IBytes(uint64(r.DiskBytes)), humanize.IBytes(uint64(r.MemoryBytes))),
+		fmt.Sprintf("each peer\tkeeps %s of the fleet, receives %s per second, and %.0f visits per node and interval",
+			formatCount(int64(r.PeerRecords), "record"), humanize.CommafWithDigits(r.PeerRecordRate, 3), r.VisitsPerPeer),
+	})
+	if sizing.AlertShare < usedShare && usedShare <= 1 {
+		text += "\n\nwarning: the alert KeysweepNearCapacity would fire"
+	}
+	if r.NeededDialRate > r.fleet.MaxDialRate {
+		text += fmt.Sprintf("\n\nwarning: repair lags behind churn below --max-dial-rate %.0f", math.Ceil(r.NeededDialRate))
+	}
+	return text
+}
+
+// formatBitRate returns three significant digits in the syntax of --max-bandwidth, such as "560Mbit".
+func formatBitRate(bytesPerSecond float64) string {
+	value, prefix := humanize.ComputeSI(max(8*bytesPerSecond, 1))
+	return strings.Replace(fmt.Sprintf("%.3g%sbit", value, prefix), "1e+03", "1000", 1)
+}

@@ -1,0 +1,147 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/multiformats/go-multihash"
+	"github.com/spf13/cobra"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/app/apiclient"
+)
+
+func newProvideCommand() *cobra.Command {
+	var batches provideSender
+	command := newBatchCommand(&cobra.Command{
+		Use:   "provide [CID|FILE|-]...",
+		Short: "Save keys and announce them",
+		Long: `Save keys on the node, which announces them until they are removed. The command
+succeeds once all keys are synced to disk. It is safe to repeat. The roots of a CAR
+file have priority.
+
+` + inputHelp,
+		Example: `  keysweep provide bafybeigdyrzt5sfp7udm7hu76uh7y26nf3efuylqabf3oclgtqy55fbzdi
+  keysweep provide cids.txt archive.car
+  ipfs refs local | keysweep provide`,
+	}, &batches)
+	command.Flags().BoolVar(&batches.options.Priority, "priority", false, "announce the keys ahead of a backlog, also if they are already saved")
+	command.Flags().DurationVar(&batches.timeout, "wait", 0, "succeed only once the keys are findable, and fail after this `duration`")
+	command.Flags().BoolVar(&batches.skipsDenied, "skip-denied", false, "with --wait, do not fail for the keys that the node has denied")
+	return command
+}
+
+func newRemoveCommand() *cobra.Command {
+	return newBatchCommand(&cobra.Command{
+		Use:   "remove [CID|FILE|-]...",
+		Short: "Stop announcing keys",
+		Long: `Remove keys from the node. Records that peers already hold expire with their TTL.
+A key that is not saved is not an error. A key that a dataset holds stays
+announced; "keysweep deny" takes it down.
+
+` + inputHelp,
+		Example: `  keysweep remove bafybeigdyrzt5sfp7udm7hu76uh7y26nf3efuylqabf3oclgtqy55fbzdi
+  keysweep remove deleted.txt`,
+	}, &removeSender{})
+}
+
+// batchSender sends batches of keys. String describes the sum of their results.
+type batchSender interface {
+	fmt.Stringer
+	// sendBatch is called separately for the roots of CAR files, with areRoots set.
+	sendBatch(ctx context.Context, client *apiclient.Client, keys []multihash.Multihash, areRoots bool) error
+}
+
+type provideSender struct {
+	findableWaiter
+	options keysweep.ProvideOptions
+	total   keysweep.ProvideResult
+}
+
+func (s *provideSender) sendBatch(ctx context.Context, client *apiclient.Client, keys []multihash.Multihash, areRoots bool) error {
+	options := s.options
+	options.Priority = options.Priority || areRoots
+	result, err := client.ProvideKeys(ctx, keys, options)
+	s.total.Added += result.Added
+	s.total.Unchanged += result.Unchanged
+	s.total.Skipped += result.Skipped
+	s.total.Denied += result.Denied
+	if err != nil {
+		return err
+	}
+	return s.recordKeys(keys)
+}
+
+func (s *provideSender) String() string {
+	return fmt.Sprintf("provided %s (%s new, %s already saved)%s", formatCount(s.total.Added+s.total.Unchanged, "key"),
+		formatNumber(s.total.Added), formatNumber(s.total.Unchanged), formatSkipped(s.total.Skipped)+formatDenied(s.total.Denied))
+}
+
+type removeSender struct{ total keysweep.RemoveResult }
+
+func (s *removeSender) sendBatch(ctx context.Context, client *apiclient.Client, keys []multihash.Multihash, _ bool) error {
+	result, err := client.RemoveKeys(ctx, keys)
+	s.total.Removed += result.Removed
+	s.total.Absent += result.Absent
+	s.total.Held += result.Held
+	return err
+}
+
+func (s *removeSender) String() string {
+	text := "removed " + formatCount(s.total.Removed, "key")
+	if s.total.Absent > 0 {
+		text += fmt.Sprintf(" (%s not saved)", formatNumber(s.total.Absent))
+	}
+	return text + formatHeld(s.total.Held)
+}
+
+// newBatchCommand completes command as one that passes its input to sender in batches.
+func newBatchCommand(command *cobra.Command, sender batchSender) *cobra.Command {
+	var retryTimeout time.Duration
+	addRootsOnlyFlag(command)
+	command.Flags().DurationVar(&retryTimeout, "retry-timeout", defaultRetryTimeout, "how long to retry one batch while the node has a backlog")
+	return newClientCommand(command, func(command *cobra.Command, client *apiclient.Client, args []string) error {
+		if isAll, _ := command.Flags().GetBool(allFlag); isAll { // Only resend has the flag.
+			return resendAll(command, client, args)
+		}
+		input, err := newInput(command, args)
+		if err != nil {
+			return err
+		}
+		ctx, progress := command.Context(), newProgress(command, input.byteCount, unitBytes)
+		var roots rootSet
+		input.onRoot = roots.addRoot
+		sendKeys := func(keys []multihash.Multihash, areRoots bool) error {
+			if len(keys) == 0 {
+				return nil
+			}
+			interruptedCount := client.CountInterruptedWrites()
+			err := retryOverloaded(ctx, retryTimeout, progress.reportRetry, func() error { return sender.sendBatch(ctx, client, keys, areRoots) })
+			if err != nil && (apiclient.IsOutcomeUnknown(err) && !apiclient.IsDialError(err) || client.CountInterruptedWrites() > interruptedCount) {
+				return fmt.Errorf("%w; the node may also have applied this request of %s", err, formatCount(len(keys), "key"))
+			}
+			return err
+		}
+		err = visitBatches(ctx, input.readKeys(progress), func(batch []multihash.Multihash) error {
+			rootKeys, otherKeys := roots.splitBatch(batch)
+			if err := sendKeys(rootKeys, true); err != nil {
+				return err
+			}
+			if _, isProvide := sender.(*provideSender); isProvide {
+				return sendKeys(otherKeys, false)
+			}
+			return splitOnFullDisk(otherKeys, func(keys []multihash.Multihash) error { return sendKeys(keys, false) })
+		})
+		progress.clearLine()
+		if err != nil {
+			command.PrintErrf("%v before this error:\n", sender)
+			return err
+		}
+		err = printReport(command.OutOrStdout(), sender, false)
+		if provider, isProvide := sender.(*provideSender); isProvide && err == nil {
+			return provider.waitUntilFindable(command, client)
+		}
+		return err
+	})
+}

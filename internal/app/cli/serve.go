@@ -1,0 +1,222 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"unicode"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/app/daemon"
+	"github.com/keysweep/keysweep/internal/app/units"
+)
+
+// configFieldFlags maps the fields that keysweep.Config.Validate names to their flags.
+var configFieldFlags = map[string]string{
+	"DataDir":        "data-dir",
+	"Bootstrap":      "bootstrap",
+	"AnnounceAddrs":  "announce-addr",
+	"Protocol":       "protocol",
+	"Interval":       "interval",
+	"RecordTTL":      "record-ttl",
+	"MaxConnections": "max-connections",
+	"MaxDialRate":    "max-dial-rate",
+	"MaxBandwidth":   "max-bandwidth",
+	"DialTimeout":    "dial-timeout",
+	"RPCTimeout":     "rpc-timeout",
+}
+
+const readTokenFlag = "api-read-token"
+
+type serveOptions struct {
+	config        daemon.Config
+	logging       logOptions
+	bucket        bucketOptions
+	apiAddress    string
+	bootstrap     []string
+	listenAddrs   []string
+	announceAddrs []string
+	limits        reloadedLimits
+}
+
+func newServeCommand(fs vfs.FS) *cobra.Command {
+	command, _ := buildServeCommand(fs)
+	return command
+}
+
+func buildServeCommand(fs vfs.FS) (*cobra.Command, *serveOptions) {
+	options := &serveOptions{config: daemon.Config{Announcer: keysweep.DefaultConfig(), FS: fs, Version: GetVersion()}}
+	command := &cobra.Command{
+		Use:   "serve --bootstrap MULTIADDR|amino",
+		Short: "Run a node",
+		Long: `Run a node until SIGINT or SIGTERM. When it accepts requests, it prints a line that
+starts with "keysweep ready". Logs go to standard error.
+
+Each flag can also be an environment variable (--data-dir is KEYSWEEP_DATA_DIR) or
+a key of the --config file. A flag overrides a variable, which overrides the file.
+SIGHUP rereads the file, and applies its limits and its log level.`,
+		Example: `  # Announce an HTTP gateway on the public IPFS network.
+  keysweep serve --bootstrap amino --announce-addr /dns4/gateway.example.org/tcp/443/tls/http
+
+  keysweep serve --config /etc/keysweep/config.yaml`,
+		Args: cobra.NoArgs,
+		RunE: options.runCommand,
+	}
+	options.addFlags(command.Flags())
+	return command, options
+}
+
+func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
+	node := &o.config.Announcer
+	if home, err := os.UserHomeDir(); err == nil {
+		node.DataDir = filepath.Join(home, ".keysweep")
+	}
+	flags.SortFlags = false
+	flags.StringSliceVar(&o.bootstrap, "bootstrap", nil, "`multiaddr` of a peer, or \"amino\" for the public IPFS network (required, repeatable)")
+	flags.StringVar(&node.DataDir, "data-dir", node.DataDir, "`directory` of the keys and the identity")
+	flags.StringVar(&o.apiAddress, apiFlag, defaultAPIAddress, "`address` of the API and the status page; loopback unless --api-token is set")
+	flags.StringVar(&o.config.APIToken, tokenFlag, "", "bearer `token` that API requests must carry")
+	flags.StringVar(&o.config.APIReadToken, readTokenFlag, "", "second bearer `token`, for the requests that change nothing")
+	flags.StringSliceVar(&o.listenAddrs, "listen", []string{"/ip4/0.0.0.0/tcp/4301", "/ip4/0.0.0.0/udp/4301/quic-v1"},
+		"libp2p `multiaddr` to listen on (repeatable)")
+	addSwarmKeyFlag(flags)
+	flags.StringSliceVar(&o.announceAddrs, "announce-addr", nil, "`multiaddr` that records carry instead of the listen addresses (repeatable)")
+	flags.StringVar((*string)(&node.Protocol), "protocol", string(node.Protocol), "Kademlia protocol `ID`")
+	flags.DurationVar(&node.Interval, "interval", node.Interval, "duration of one sweep")
+	flags.DurationVar(&node.RecordTTL, "record-ttl", node.RecordTTL, "how long peers keep a record")
+	flags.IntVar(&node.MaxConnections, "max-connections", node.MaxConnections, "cap on open connections, dials in progress included")
+	flags.Var((*units.EventRate)(&node.MaxDialRate), "max-dial-rate", "cap on peers dialled per second, or a rate such as 600/min")
+	flags.Var((*units.ByteRate)(&node.MaxBandwidth), "max-bandwidth", "cap on message bytes sent per second, such as 60MB or 500Mbit (default 0, unlimited)")
+	flags.DurationVar(&node.DialTimeout, "dial-timeout", node.DialTimeout, "timeout of one dial")
+	flags.DurationVar(&node.RPCTimeout, "rpc-timeout", node.RPCTimeout, "timeout of one query, and of a transfer without progress")
+	flags.StringVar(&o.config.IdentityFile, "identity-file", "", "`file` of the private key, outside the data directory and its backups (default DATA_DIR/identity)")
+	flags.BoolVar(&o.config.AllowNewIdentity, "allow-new-identity", false, "generate a new peer ID if the data directory has keys but no identity file")
+	o.bucket.addFlags(flags)
+	addBitswapFlags(flags, &o.config.Bitswap)
+	o.logging.addFlags(flags)
+	addConfigFlag(flags)
+}
+
+func (o *serveOptions) runCommand(command *cobra.Command, _ []string) error {
+	reloader := newReloader(command.Flags())
+	defer reloader.stopSignals()
+	if err := o.completeConfig(command); err != nil {
+		return err
+	}
+	logger := o.config.Announcer.Logger
+	logSettings(logger, command.Flags())
+	o.config.ApplyReloads, o.config.HandleReloads = o.limits.applyToConfig, o.limits.applyToNode
+	reloadCtx, stopReloads := context.WithCancel(command.Context())
+	var reloads sync.WaitGroup
+	defer reloads.Wait()
+	defer stopReloads()
+	reloads.Go(func() { reloader.handleSignals(reloadCtx, logger, o.newReloadTarget) })
+	listener, err := o.listenAPI(command.Flags())
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	switch err := daemon.Run(command.Context(), o.config, listener, command.OutOrStdout()); {
+	case errors.Is(err, daemon.ErrIdentityMissing):
+		return fmt.Errorf("%w; restore it from a backup, name it with --identity-file, or use --allow-new-identity to announce the keys under a new peer ID", err)
+	case errors.Is(err, daemon.ErrHost):
+		return fmt.Errorf("%s: %w", getSettingName(command.Flags(), "listen"), err)
+	default:
+		return err
+	}
+}
+
+// completeConfig parses the settings that are still text, and validates the result.
+func (o *serveOptions) completeConfig(command *cobra.Command) (err error) {
+	flags, node := command.Flags(), &o.config.Announcer
+	if len(o.bootstrap) == 0 {
+		return newExitError(exitUsage, "--bootstrap is required: pass a peer's multiaddr, or %q for the public IPFS network", aminoNetwork)
+	}
+	if node.Bootstrap, err = parseBootstrap(o.bootstrap); err != nil {
+		return newSettingError(flags, "bootstrap", err)
+	}
+	if node.AnnounceAddrs, err = parseMultiaddrs(o.announceAddrs); err != nil {
+		return newSettingError(flags, "announce-addr", err)
+	}
+	if o.config.ListenAddrs, err = parseMultiaddrs(o.listenAddrs); err != nil {
+		return newSettingError(flags, "listen", err)
+	}
+	if o.config.SwarmKey, o.config.ListenAddrs, err = configurePrivateNetwork(flags, o.bootstrap, o.config.ListenAddrs); err != nil {
+		return err
+	}
+	if node.Logger, err = o.logging.newLogger(command); err != nil {
+		return err
+	}
+	if o.config.Replication, err = o.bucket.buildConfig(flags); err != nil {
+		return err
+	}
+	if err := o.completeTokens(flags); err != nil {
+		return err
+	}
+	if err := node.Validate(); err != nil {
+		replacements := []string{"invalid config: ", ""}
+		for field, flag := range configFieldFlags {
+			replacements = append(replacements, field, getSettingName(flags, flag))
+		}
+		return newExitError(exitUsage, "%s", strings.NewReplacer(replacements...).Replace(err.Error()))
+	}
+	return validateBitswapSettings(flags, o.config)
+}
+
+// completeTokens trims the tokens, and refuses those that would not protect the API as they appear to.
+func (o *serveOptions) completeTokens(flags *pflag.FlagSet) error {
+	for name, token := range map[string]*string{tokenFlag: &o.config.APIToken, readTokenFlag: &o.config.APIReadToken} {
+		trimmed := strings.TrimSpace(*token)
+		if trimmed == "" && *token != "" {
+			return newExitError(exitUsage, `%s is blank; write "" for no token`, getSettingName(flags, name))
+		}
+		if *token = trimmed; strings.ContainsFunc(trimmed, unicode.IsControl) {
+			return newSettingError(flags, name, errors.New("a token cannot contain a line break or another control character"))
+		}
+	}
+	if o.config.APIReadToken != "" && (o.config.APIToken == "" || o.config.APIToken == o.config.APIReadToken) {
+		return newSettingError(flags, readTokenFlag, errors.New("--api-token must be set to a different token, or this one would not be read-only"))
+	}
+	return nil
+}
+
+func (o *serveOptions) newReloadTarget() reloadTarget {
+	command, reloaded := buildServeCommand(o.config.FS)
+	return reloadTarget{command: command, reloadable: []string{"max-connections", "max-dial-rate", "max-bandwidth", "log-level"}, apply: func() error {
+		if err := reloaded.completeConfig(command); err != nil {
+			return err
+		}
+		node := reloaded.config.Announcer
+		limits := keysweep.Limits{MaxConnections: node.MaxConnections, MaxDialRate: node.MaxDialRate, MaxBandwidth: node.MaxBandwidth}
+		if err := o.limits.setLimits(o.config.Announcer, limits); err != nil {
+			return err
+		}
+		o.logging.activeLevel.Set(reloaded.logging.activeLevel.Level())
+		return nil
+	}}
+}
+
+func (o *serveOptions) listenAPI(flags *pflag.FlagSet) (net.Listener, error) {
+	// The client commands read KEYSWEEP_API too, and for them it may be a URL.
+	address, err := net.ResolveTCPAddr("tcp", strings.TrimSuffix(strings.TrimPrefix(o.apiAddress, "http://"), "/"))
+	if err != nil {
+		return nil, newSettingError(flags, apiFlag, fmt.Errorf("%w; expected HOST:PORT", err))
+	}
+	if !address.IP.IsLoopback() && o.config.APIToken == "" {
+		return nil, newSettingError(flags, apiFlag, fmt.Errorf("%q is not a loopback address, so --api-token is required", o.apiAddress))
+	}
+	listener, err := net.ListenTCP("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", getSettingName(flags, apiFlag), err)
+	}
+	return listener, nil
+}

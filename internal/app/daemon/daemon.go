@@ -1,0 +1,157 @@
+// Package daemon runs a standalone node. It owns the data directory, the
+// identity, the libp2p host and the API server, and the order in which they stop.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/pnet"
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/app/httpapi"
+	"github.com/keysweep/keysweep/internal/network/nodehost"
+	"github.com/keysweep/keysweep/internal/node/engine"
+	"github.com/keysweep/keysweep/internal/retrieval/bitswapserver"
+)
+
+// ErrHost is wrapped by the error for a libp2p host that cannot start on Config.ListenAddrs.
+var ErrHost = errors.New("start libp2p host")
+
+// Config configures Run.
+type Config struct {
+	// Announcer must be valid and have a Logger.
+	Announcer keysweep.Config
+	// FS holds Announcer.DataDir and backups.
+	FS vfs.FS
+	// AllowNewIdentity is passed to OpenDataDir.
+	AllowNewIdentity bool
+	// IdentityFile is passed to OpenDataDir.
+	IdentityFile string
+	ListenAddrs  []multiaddr.Multiaddr
+	Bitswap      BitswapConfig
+	// SwarmKey, unless nil, is the key of a private network. ListenAddrs must then be TCP addresses.
+	SwarmKey    pnet.PSK
+	Replication BucketConfig
+	// APIToken, APIReadToken and Version are passed to httpapi.Config.
+	APIToken, APIReadToken string
+	Version                string
+	// ApplyReloads, if set, updates the copy of Announcer with which a node starts.
+	ApplyReloads func(*keysweep.Config)
+	// HandleReloads, if set, runs beside the started node, and returns when its context ends.
+	HandleReloads func(context.Context, *keysweep.Announcer)
+}
+
+// Run starts a node, prints the ready line to output, and serves the API on
+// listener until ctx ends. It returns nil after a clean shutdown.
+func Run(ctx context.Context, config Config, listener net.Listener, output io.Writer) (err error) {
+	closeOnReturn := func(closer io.Closer) { err = errors.Join(err, closer.Close()) }
+	dataDir, err := OpenDataDir(config.FS, config.Announcer.DataDir, IdentityOptions{File: config.IdentityFile, AllowNew: config.AllowNewIdentity})
+	if err != nil {
+		return err
+	}
+	defer closeOnReturn(dataDir)
+	dataDir.logNewIdentity(config.Announcer.Logger)
+	if err := config.markFormatOneBackup(); err != nil {
+		return err
+	}
+	p := &process{config: config, dataDir: dataDir, listener: listener, output: output}
+	p.host, err = nodehost.New(nodehost.Config{
+		Identity:       dataDir.Identity,
+		ListenAddrs:    config.ListenAddrs,
+		AnnounceAddrs:  config.Announcer.AnnounceAddrs,
+		MaxConnections: config.Announcer.MaxConnections,
+		SwarmKey:       config.SwarmKey,
+		ServesBlocks:   config.servesBitswap(),
+		ResizeShares:   p.resizeShares,
+		DialTimeout:    config.Announcer.DialTimeout,
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrHost, err)
+	}
+	defer closeOnReturn(p.host)
+	if config.Replication.Bucket != nil {
+		return p.runReplicated(ctx)
+	}
+	return p.runNode(ctx, nil, func(node nodeWithRetrieval) error {
+		p.printReadyLine()
+		return p.serveAPI(ctx, httpapi.NewHandler(node, p.getAPIConfig()))
+	})
+}
+
+// process is what outlives the nodes of a daemon. With a bucket it runs one node for each period of ownership.
+type process struct {
+	config   Config
+	dataDir  *DataDir
+	host     host.Host
+	listener net.Listener
+	output   io.Writer
+	// bitswap is the Bitswap server of the running node, or nil.
+	bitswap atomic.Pointer[bitswapserver.Server]
+}
+
+// runNode runs a node until serve returns. owner is nil without a bucket.
+func (p *process) runNode(ctx context.Context, owner engine.BucketOwner, serve func(nodeWithRetrieval) error) (err error) {
+	closeOnReturn := func(closer io.Closer) { err = errors.Join(err, closer.Close()) }
+	config, identity := p.config, p.dataDir.Identity
+	if config.ApplyReloads != nil {
+		config.ApplyReloads(&config.Announcer)
+	}
+	announcer, err := keysweep.New(engine.Parts{Host: p.host, FS: config.FS, WitnessIdentity: identity, IsNewIdentity: p.dataDir.hasNewIdentity, Owner: owner}, config.Announcer)
+	if err != nil {
+		return err
+	}
+	defer closeOnReturn(announcer)
+	retrieval, err := startRetrieval(config, p.host, announcer)
+	if err != nil {
+		return err
+	}
+	defer closeOnReturn(retrieval)
+	p.bitswap.Store(retrieval.bitswap)
+	defer p.bitswap.Store(nil)
+
+	ctx, cancel := context.WithCancel(ctx)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer cancel()
+	if config.HandleReloads != nil {
+		workers.Go(func() { config.HandleReloads(ctx, announcer) })
+	}
+	workers.Go(func() { logLimitChanges(ctx, announcer.Stats, config.Announcer.Logger) })
+	if config.IdentityFile != "" {
+		identity = nil
+	}
+	return serve(nodeWithRetrieval{nodeWithIdentity{announcer, config.FS, identity}, retrieval})
+}
+
+func (p *process) getAPIConfig() httpapi.Config {
+	return httpapi.Config{Token: p.config.APIToken, ReadToken: p.config.APIReadToken, Version: p.config.Version, Logger: p.config.Announcer.Logger}
+}
+
+func (p *process) serveAPI(ctx context.Context, handler http.Handler) error {
+	return httpapi.Serve(ctx, p.listener, handler, p.config.Announcer.Logger)
+}
+
+func (p *process) printReadyLine() {
+	config := p.config
+	config.Announcer.Logger.Info("node started", "version", config.Version, "peer", p.host.ID(), "api", p.listener.Addr().String(), "data_dir", config.Announcer.DataDir)
+	fmt.Fprintf(p.output, "keysweep ready api=http://%s peer=%s listen=%s\n", p.listener.Addr(), p.host.ID(), formatListenAddrs(p.host))
+}
+
+func formatListenAddrs(nodeHost host.Host) string {
+	var addrs []string
+	for _, addr := range nodeHost.Network().ListenAddresses() {
+		addrs = append(addrs, addr.String())
+	}
+	return strings.Join(addrs, ",")
+}

@@ -1,0 +1,202 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/network/httpaddr"
+	"github.com/keysweep/keysweep/internal/network/nodehost"
+	"github.com/keysweep/keysweep/internal/network/reachability"
+	"github.com/keysweep/keysweep/internal/retrieval/bitswapserver"
+	"github.com/keysweep/keysweep/internal/retrieval/gateway"
+)
+
+// DefaultBitswapBandwidth is 40 Mbit/s, in bytes per second. The gateway's egress is usually billed.
+const DefaultBitswapBandwidth = 5_000_000
+
+// maxGatewayConnections bounds the HTTP connections of the Bitswap server.
+const maxGatewayConnections = 16
+
+// BitswapConfig configures the Bitswap server, which runs only if an HTTP address is announced.
+type BitswapConfig struct {
+	Enabled bool
+	// MaxBandwidth is in bytes per second. It must be positive if Enabled is set.
+	MaxBandwidth int64
+}
+
+func (c Config) servesBitswap() bool {
+	return c.Bitswap.Enabled && slices.ContainsFunc(c.Announcer.AnnounceAddrs, httpaddr.IsHTTP)
+}
+
+// getConnectionsPerGateway returns the HTTP connections that the Bitswap server may open to each gateway.
+func (c Config) getConnectionsPerGateway() int {
+	return max(min(c.Announcer.MaxConnections/32, maxGatewayConnections)/len(httpaddr.Select(c.Announcer.AnnounceAddrs)), 1)
+}
+
+// countGatewayConnections returns the part of the connection cap that is reserved for all gateways.
+func (c Config) countGatewayConnections() int {
+	if !c.servesBitswap() {
+		return 0
+	}
+	return c.getConnectionsPerGateway() * len(httpaddr.Select(c.Announcer.AnnounceAddrs))
+}
+
+// getMaxInbound returns the part that is reserved for Bitswap clients, or 0 for the host's default. Both parts make a quarter.
+func (c Config) getMaxInbound() int {
+	if !c.servesBitswap() {
+		return 0
+	}
+	return max(c.Announcer.MaxConnections/4-c.countGatewayConnections(), 1)
+}
+
+// resizeShares returns Bitswap's shares of the cap maxConnections, and applies that of the gateways.
+func (p *process) resizeShares(maxConnections int) nodehost.Shares {
+	config := p.config
+	config.Announcer.MaxConnections = maxConnections
+	if server := p.bitswap.Load(); server != nil {
+		server.SetConnectionsPerGateway(config.getConnectionsPerGateway())
+	}
+	return nodehost.Shares{MaxInbound: config.getMaxInbound(), ExternalConnections: config.countGatewayConnections()}
+}
+
+var undialableCauses = map[reachability.Status]string{
+	reachability.NoListenAddr:   "it has no listen address; set --listen",
+	reachability.NoPublicAddr:   "it knows no public address of its own; forward its --listen port and add that address with --announce-addr",
+	reachability.DialBackFailed: "peers failed to dial it; open its --listen ports in the firewall",
+}
+
+// retrievalService owns the Bitswap server and the warnings about content that clients cannot fetch.
+type retrievalService struct {
+	config  Config
+	monitor *reachability.Monitor
+	// bitswap is nil unless config.servesBitswap.
+	bitswap *bitswapserver.Server
+	stop    context.CancelFunc
+	checker sync.WaitGroup
+}
+
+func startRetrieval(config Config, h host.Host, announcer *keysweep.Announcer) (_ *retrievalService, err error) {
+	s := &retrievalService{config: config}
+	if config.servesBitswap() {
+		s.bitswap, err = bitswapserver.New(h, bitswapserver.Config{
+			GatewayAddrs:          httpaddr.Select(config.Announcer.AnnounceAddrs),
+			ConnectionsPerGateway: config.getConnectionsPerGateway(),
+			IsSaved:               announcer.IsSaved,
+			MaxBandwidth:          config.Bitswap.MaxBandwidth,
+			Logger:                config.Announcer.Logger,
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	s.monitor = reachability.NewMonitor(h)
+	logged := logNewWarnings(config.Announcer.Logger, nil, s.getStats().Warnings)
+	ctx, stop := context.WithCancel(context.Background())
+	s.stop = stop
+	if s.bitswap != nil {
+		s.checker.Go(func() { s.checkReachability(ctx, logged) })
+	}
+	return s, nil
+}
+
+func (s *retrievalService) Close() error {
+	s.stop()
+	s.checker.Wait()
+	s.monitor.Close()
+	if s.bitswap == nil {
+		return nil
+	}
+	return s.bitswap.Close()
+}
+
+func (s *retrievalService) checkReachability(ctx context.Context, logged []keysweep.RetrievalWarning) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(reachability.CheckPeriod):
+		}
+		s.monitor.Check(ctx)
+		logged = logNewWarnings(s.config.Announcer.Logger, logged, s.getStats().Warnings)
+	}
+}
+
+// logNewWarnings logs the differences between previous and current, and returns current.
+func logNewWarnings(logger *slog.Logger, previous, current []keysweep.RetrievalWarning) []keysweep.RetrievalWarning {
+	for _, warning := range previous {
+		if !slices.Contains(current, warning) {
+			logger.Info("retrieval warning cleared", "code", warning.Code)
+		}
+	}
+	for _, warning := range current {
+		if !slices.Contains(previous, warning) {
+			logger.Warn(warning.Message, "code", warning.Code)
+		}
+	}
+	return current
+}
+
+func (s *retrievalService) getStats() *keysweep.RetrievalStats {
+	stats := &keysweep.RetrievalStats{Warnings: listAddrWarnings(s.config.Announcer.AnnounceAddrs), Dialable: "unknown"}
+	status := s.monitor.GetStatus()
+	cause, isUndialable := undialableCauses[status]
+	if isUndialable {
+		stats.Dialable = "no"
+	} else if status == reachability.Dialable {
+		stats.Dialable = "yes"
+	}
+	if s.bitswap == nil {
+		return stats
+	}
+	if isUndialable {
+		stats.Warnings = append(stats.Warnings, keysweep.RetrievalWarning{
+			Code: "not-dialable", Message: "clients that get no gateway address cannot fetch over Bitswap, because the node is not dialable: " + cause,
+		})
+	}
+	counters := s.bitswap.GetStats()
+	stats.Bitswap = &keysweep.BitswapStats{
+		Addrs: []string{}, MaxBandwidth: s.config.Bitswap.MaxBandwidth,
+		SentBlocks: counters.SentBlocks, SentBytes: counters.SentBytes, FailedFetches: counters.FailedFetches, HashMismatches: counters.HashMismatches,
+	}
+	for _, addr := range s.monitor.ListAddrs() {
+		stats.Bitswap.Addrs = append(stats.Bitswap.Addrs, addr.String())
+	}
+	return stats
+}
+
+func listAddrWarnings(announceAddrs []multiaddr.Multiaddr) []keysweep.RetrievalWarning {
+	warnings := []keysweep.RetrievalWarning{}
+	if len(announceAddrs) == 0 {
+		warnings = append(warnings, keysweep.RetrievalWarning{
+			Code: "no-announce-addr", Message: "nobody can fetch the announced content, because the node stores no blocks; set --announce-addr to a gateway that does",
+		})
+	}
+	for _, addr := range httpaddr.Select(announceAddrs) {
+		if err := gateway.CheckAddr(addr); err != nil {
+			warnings = append(warnings, keysweep.RetrievalWarning{
+				Code: "unusable-gateway-addr", Message: fmt.Sprintf("Kubo does not fetch from --announce-addr %s: %v", addr, err),
+			})
+		}
+	}
+	return warnings
+}
+
+// nodeWithRetrieval is a node whose stats include those of its retrievalService.
+type nodeWithRetrieval struct {
+	nodeWithIdentity
+	retrieval *retrievalService
+}
+
+func (n nodeWithRetrieval) Stats() keysweep.Stats {
+	stats := n.nodeWithIdentity.Stats()
+	stats.Retrieval = n.retrieval.getStats()
+	return stats
+}

@@ -1,0 +1,178 @@
+package httpapi
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"iter"
+	"math"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/app/keyinput"
+)
+
+// maxDatasetUploads bounds the requests that each hold one batch of a dataset's keys.
+const maxDatasetUploads = 64
+
+// CatalogNode is the part of keysweep.Announcer that serves datasets, denials and resends. A Node that lacks it has no such routes.
+type CatalogNode interface {
+	PutDataset(ctx context.Context, name string, keys keyinput.Stream, options keysweep.DatasetOptions) (keysweep.DatasetResult, error)
+	RemoveDataset(ctx context.Context, name string) (keysweep.DatasetResult, error)
+	Datasets(ctx context.Context) iter.Seq2[keysweep.Dataset, error]
+	Prioritize(ctx context.Context, keys []multihash.Multihash) error
+	Deny(ctx context.Context, keys []multihash.Multihash) (keysweep.DenyResult, error)
+	Allow(ctx context.Context, keys []multihash.Multihash) (keysweep.AllowResult, error)
+	Denials(ctx context.Context) iter.Seq2[keysweep.DeniedKey, error]
+	Resend(ctx context.Context, keys []multihash.Multihash) (keysweep.ResendResult, error)
+	ResendAll(ctx context.Context) error
+}
+
+var _ CatalogNode = (*keysweep.Announcer)(nil)
+
+// DeniedKey is a line of GET /v1/denials.
+type DeniedKey struct {
+	CID string `json:"cid"`
+	keysweep.Denial
+}
+
+type catalogServer struct {
+	*server
+	catalog CatalogNode
+	uploads *datasetUploads
+}
+
+// addCatalogRoutes adds the routes of CatalogNode to routes, and returns routes.
+func (s *server) addCatalogRoutes(routes map[string]handlerFunc) map[string]handlerFunc {
+	node, hasCatalog := s.node.(CatalogNode)
+	if !hasCatalog {
+		return routes
+	}
+	c := catalogServer{s, node, &datasetUploads{limit: make(concurrencyLimit, maxDatasetUploads)}}
+	routes["PUT /v1/dataset"], routes["POST /v1/dataset"], routes["DELETE /v1/dataset"] = c.handlePutDataset, c.handlePutDataset, c.handleRemoveDataset
+	routes["GET /v1/datasets"] = newListingHandler(c.handleDatasets)
+	routes["GET /v1/denials"] = newListingHandler(c.handleDenials)
+	routes["POST /v1/deny"], routes["POST /v1/allow"] = newBatchHandler(s, node.Deny), newBatchHandler(s, node.Allow)
+	routes["POST /v1/resend"], routes["POST /v1/resend-all"] = newBatchHandler(s, node.Resend), c.handleResendAll
+	routes["POST /v1/prioritize"] = newBatchHandler(s, func(ctx context.Context, keys []multihash.Multihash) (struct{}, error) {
+		return struct{}{}, node.Prioritize(ctx, keys)
+	})
+	return routes
+}
+
+// newBatchHandler returns the handler of a route without parameters that passes the keys of its body to apply.
+func newBatchHandler[T any](s *server, apply func(context.Context, []multihash.Multihash) (T, error)) handlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if err := parseBoolParameters(r, nil); err != nil {
+			return err
+		}
+		return s.applyBatch(w, r, func(keys []multihash.Multihash) (any, error) { return apply(r.Context(), keys) })
+	}
+}
+
+// parseParameters is parseBoolParameters for a route that also has the text parameters texts.
+func parseParameters(r *http.Request, texts map[string]*string, bools map[string]*bool) error {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return newStatusError(http.StatusBadRequest, "invalid query: %w", err)
+	}
+	for name, target := range texts {
+		if len(query[name]) > 1 {
+			return newStatusError(http.StatusBadRequest, "parameter %s has %d values, expected 1", name, len(query[name]))
+		}
+		*target = query.Get(name)
+		delete(query, name)
+	}
+	return parseBoolParameters(&http.Request{URL: &url.URL{RawQuery: query.Encode()}}, bools)
+}
+
+func (c catalogServer) handlePutDataset(w http.ResponseWriter, r *http.Request) error {
+	var name string
+	options := keysweep.DatasetOptions{Replace: r.Method == http.MethodPut}
+	if err := parseParameters(r, map[string]*string{"name": &name, "version": &options.Version}, map[string]*bool{"allow_empty": &options.AllowEmpty, "saved_only": &options.SavedOnly}); err != nil {
+		return err
+	}
+	options.MaxReplacedKeys = new(int64(math.MaxInt64))
+	inputOptions := keyinput.Options{OnComment: func(text string) { parseReplacementLimit(text, options.MaxReplacedKeys) }}
+	return c.uploads.runUpload(w, r, name, inputOptions, func(ctx context.Context, keys keyinput.Stream) error {
+		result, err := c.catalog.PutDataset(ctx, name, keys, options)
+		if err != nil {
+			return err
+		}
+		return writeJSON(w, http.StatusOK, result)
+	})
+}
+
+func (c catalogServer) handleRemoveDataset(w http.ResponseWriter, r *http.Request) error {
+	var name string
+	if err := parseParameters(r, map[string]*string{"name": &name}, nil); err != nil {
+		return err
+	}
+	result, err := c.catalog.RemoveDataset(r.Context(), name)
+	if err != nil {
+		return err
+	}
+	c.config.Logger.Info("dataset removed", "name", name, "removed_keys", result.Removed)
+	return writeJSON(w, http.StatusOK, result)
+}
+
+func (c catalogServer) handleResendAll(w http.ResponseWriter, r *http.Request) error {
+	if err := parseBoolParameters(r, nil); err != nil {
+		return err
+	}
+	if err := c.catalog.ResendAll(r.Context()); err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, struct{}{})
+}
+
+func (c catalogServer) handleDatasets(w http.ResponseWriter, r *http.Request) error {
+	var prefix string
+	if err := parseParameters(r, map[string]*string{"prefix": &prefix}, nil); err != nil {
+		return err
+	}
+	return c.writeJSONLines(w, r, func(yield func(any, error) bool) {
+		for dataset, err := range c.catalog.Datasets(r.Context()) {
+			if (err != nil || strings.HasPrefix(dataset.Name, prefix)) && !yield(dataset, err) {
+				return
+			}
+		}
+	})
+}
+
+func (c catalogServer) handleDenials(w http.ResponseWriter, r *http.Request) error {
+	if err := parseBoolParameters(r, nil); err != nil {
+		return err
+	}
+	return c.writeJSONLines(w, r, func(yield func(any, error) bool) {
+		for denied, err := range c.catalog.Denials(r.Context()) {
+			if !yield(DeniedKey{keyinput.FormatKey(denied.Key), denied.Denial}, err) {
+				return
+			}
+		}
+	})
+}
+
+// writeJSONLines streams one JSON object a line. If values fails after the first, it aborts the response, as handleKeys does.
+func (s *server) writeJSONLines(w http.ResponseWriter, r *http.Request, values iter.Seq2[any, error]) error {
+	w.Header().Set("Content-Type", "application/x-ndjson")
+	buffered, isStarted := bufio.NewWriter(w), false
+	encoder := json.NewEncoder(buffered)
+	for value, err := range values {
+		if err == nil {
+			isStarted, err = true, encoder.Encode(value)
+		}
+		if err != nil && !isStarted {
+			return err
+		} else if err != nil {
+			s.logFailure(r, err)
+			panic(http.ErrAbortHandler)
+		}
+	}
+	_ = buffered.Flush() // An error means that the client is gone.
+	return nil
+}

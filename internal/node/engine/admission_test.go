@@ -1,0 +1,70 @@
+package engine_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/multiformats/go-multihash"
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/network/transport"
+	"github.com/keysweep/keysweep/internal/node/engine"
+)
+
+// limitedNetwork reports a bandwidth limit of 10 records/s.
+type limitedNetwork struct{ *fakeNetwork }
+
+func (n limitedNetwork) Usage() transport.Usage {
+	usage := n.fakeNetwork.Usage()
+	usage.RecordSize, usage.MaxBandwidth = 100, 1000
+	return usage
+}
+
+func (limitedNetwork) Close() error { return nil }
+
+func TestBacklogLimitOutlastsARestart(t *testing.T) {
+	for name, test := range map[string]struct {
+		downtime time.Duration
+		expected error
+	}{
+		"restart":                        {0, keysweep.ErrBacklog},
+		"outage that leaves the backlog": {2 * time.Hour, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				engineConfig, network := newConfig(t)
+				network.recordTime = 4 * time.Second
+				parts := engine.Parts{Self: engineConfig.Planner.Self, Transport: limitedNetwork{network}, FS: vfs.NewMem(), Seed: 1}
+				config := keysweep.DefaultConfig()
+				config.DataDir, config.Bootstrap = "data", network.peers[:1]
+				provideKeys := func(announcer *keysweep.Announcer, name string, count int) error {
+					var keys []multihash.Multihash
+					for _, key := range hashValues(t, name, count) {
+						keys = append(keys, key)
+					}
+					return announcer.Provide(t.Context(), keys...)
+				}
+				announcer, err := keysweep.New(parts, config)
+				require.NoError(t, err)
+				defer func() { require.NoError(t, announcer.Close()) }()
+				time.Sleep(time.Minute)
+				// These need 105 minutes of the link, and the limit is 60.
+				require.NoError(t, provideKeys(announcer, "saved", 3000))
+				time.Sleep(time.Minute)
+				require.ErrorIs(t, provideKeys(announcer, "refused", 200), keysweep.ErrBacklog)
+
+				for range 2 {
+					require.NoError(t, announcer.Close())
+					time.Sleep(test.downtime)
+					announcer, err = keysweep.New(parts, config)
+					require.NoError(t, err)
+					require.ErrorIs(t, provideKeys(announcer, "refused", 200), test.expected)
+					time.Sleep(10 * time.Second)
+				}
+			})
+		})
+	}
+}

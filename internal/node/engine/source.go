@@ -1,0 +1,184 @@
+package engine
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/network/transport"
+	"github.com/keysweep/keysweep/internal/node/priority"
+	"github.com/keysweep/keysweep/internal/planning/ledger"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
+)
+
+const (
+	// minTurnKeys lets a small transfer finish in one turn.
+	minTurnKeys = 128
+	// maxReadTurns is the turns after which ReadKeys returns the keys that it has, so that its stream does not go idle.
+	maxReadTurns = 8
+)
+
+// keySource reads the keys of disjoint selections. Every read goes to the
+// store, so it never returns a removed key and pins nothing while a peer is slow.
+type keySource struct {
+	engine     *Engine
+	selections []ledger.Selection
+	positions  keyspace.Set    // the union of selections
+	after      ledger.Sequence // the lowest After of selections
+	upTo       ledger.Sequence // the highest UpTo of selections
+	turnKeys   int             // how many more keys may be read without a new turn
+	keys       [][]byte
+}
+
+func (e *Engine) newKeySource(selections []ledger.Selection) *keySource {
+	source := &keySource{engine: e, selections: selections, positions: ledger.JoinPositions(selections), after: math.MaxUint64}
+	for _, selection := range selections {
+		source.after, source.upTo = min(source.after, selection.After), max(source.upTo, selection.UpTo)
+	}
+	return source
+}
+
+// ReadKeys implements keyReader.
+func (s *keySource) ReadKeys(after []byte, limit int) ([][]byte, error) {
+	if s.turnKeys <= 0 {
+		s.engine.config.Scheduler.Yield(priority.Transfer)
+		s.turnKeys = minTurnKeys
+	}
+	var start keyspace.Position
+	if after != nil {
+		start = keyspace.Locate(after)
+	}
+	s.keys = s.keys[:0]
+	last := s.positions.Bounds().Range().Last
+	turnCount := 1
+	yield := func() {
+		turnCount++
+		s.engine.config.Scheduler.Yield(priority.Transfer)
+	}
+	needsKeys := func() bool { return len(s.keys) == 0 || len(s.keys) < limit && turnCount < maxReadTurns }
+	for from, more := s.positions.FindNext(start); more && needsKeys(); {
+		more = false
+		keyRange := keyspace.Range{First: from, Last: last}
+		err := s.engine.config.Store.ScanUpTo(keyRange, keystore.Sequence(s.after), keystore.Sequence(s.upTo), yield, func(page keystore.Page) bool {
+			s.collectKeys(page, sort.Search(page.Len(), func(index int) bool {
+				return page.Position(index) > start || bytes.Compare(page.Key(index), after) > 0
+			}), limit)
+			if end := page.Position(page.Len() - 1); !s.positions.Contains(end) {
+				// The page ends in a gap of the selections: seek past it.
+				from, more = s.positions.FindNext(end)
+				return false
+			}
+			return needsKeys()
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	s.turnKeys -= len(s.keys)
+	return s.keys, nil
+}
+
+// collectKeys appends the selected keys of page from index on, until there are limit.
+func (s *keySource) collectKeys(page keystore.Page, index, limit int) {
+	s.keys = slices.Grow(s.keys, min(page.Len()-index, limit-len(s.keys)))
+	for index < page.Len() && len(s.keys) < limit {
+		selection, runLast := s.findSelection(page.Position(index))
+		for ; index < page.Len() && page.Position(index) <= runLast && len(s.keys) < limit; index++ {
+			sequence := ledger.Sequence(page.Sequence(index))
+			if selection.After < sequence && sequence <= selection.UpTo {
+				s.keys = append(s.keys, page.Key(index))
+			}
+		}
+	}
+}
+
+// findSelection returns the selection that contains position, or an empty one,
+// and a position up to which the answer stays the same.
+func (s *keySource) findSelection(position keyspace.Position) (ledger.Selection, keyspace.Position) {
+	gapLast := keyspace.FullRange().Last
+	for _, selection := range s.selections {
+		member, last := selection.Positions.FindRun(position)
+		if member {
+			return selection, last
+		}
+		gapLast = min(gapLast, last)
+	}
+	return ledger.Selection{}, gapLast
+}
+
+// positionSource reads the keys at a sorted list of positions.
+type positionSource struct {
+	store     *keystore.Store
+	positions []keyspace.Position
+}
+
+// ReadKeys implements keyReader.
+func (s positionSource) ReadKeys(after []byte, limit int) (keys [][]byte, err error) {
+	var start keyspace.Position
+	if after != nil {
+		start = keyspace.Locate(after)
+	}
+	for next, _ := slices.BinarySearch(s.positions, start); next < len(s.positions) && len(keys) < limit && err == nil; next++ {
+		position := s.positions[next]
+		err = s.store.ScanUpTo(keyspace.Range{First: position, Last: position}, 0, math.MaxUint64, func() {}, func(page keystore.Page) bool {
+			for index := 0; index < page.Len() && len(keys) < limit; index++ {
+				if position > start || bytes.Compare(page.Key(index), after) > 0 {
+					keys = append(keys, page.Key(index))
+				}
+			}
+			return len(keys) < limit
+		})
+	}
+	return keys, err
+}
+
+// findFirstKey returns the first key of selection in keyRange, or nil.
+func findFirstKey(store *keystore.Store, selection ledger.Selection, keyRange keyspace.Range) ([]byte, error) {
+	keyRange.Last = min(keyRange.Last, selection.Positions.Bounds().Range().Last)
+	for {
+		first, found := selection.Positions.FindNext(keyRange.First)
+		if !found || first > keyRange.Last {
+			return nil, nil
+		}
+		inGap := false
+		key, err := store.First(keyspace.Range{First: first, Last: keyRange.Last}, keystore.Sequence(selection.After),
+			func(position keyspace.Position, sequence keystore.Sequence) bool {
+				keyRange.First, inGap = position, !selection.Positions.Contains(position)
+				return inGap || ledger.Sequence(sequence) <= selection.UpTo
+			})
+		if err != nil {
+			return nil, wrapStoreError(err)
+		}
+		if !inGap {
+			return key, nil
+		}
+	}
+}
+
+// wrapStoreError marks a keystore error as no fault of the peer.
+func wrapStoreError(err error) error {
+	return fmt.Errorf("%w: read keystore: %w", transport.ErrLocal, err)
+}
+
+// keysPerTurn is how many keys of a snapshot are visited between two yields.
+const keysPerTurn = 2048
+
+// yieldingSnapshot gives the scans of a renewal the priority of a transfer.
+type yieldingSnapshot struct {
+	transport.PartialSnapshot
+	scheduler *priority.Scheduler
+}
+
+// ScanKeys implements transport.Snapshot.
+func (s yieldingSnapshot) ScanKeys(keyRange keyspace.Range, visit func(keyspace.Position, []byte) bool) error {
+	keyCount := 0
+	return s.PartialSnapshot.ScanKeys(keyRange, func(position keyspace.Position, key []byte) bool {
+		if keyCount++; keyCount%keysPerTurn == 0 {
+			s.scheduler.Yield(priority.Transfer)
+		}
+		return visit(position, key)
+	})
+}

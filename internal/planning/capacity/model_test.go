@@ -1,0 +1,114 @@
+package capacity_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/planning/capacity"
+)
+
+const interval, grace, chunkTime = 22 * time.Hour, 2 * time.Hour, 30 * time.Second
+
+func newModel() capacity.Model {
+	return capacity.Model{Interval: interval, Grace: grace, PeerCount: 1000, HolderCount: capacity.MinHolderCount, RecordSize: 93, MaxSessions: 480}
+}
+
+func TestCapacityNamesItsResource(t *testing.T) {
+	limit, _ := newModel().ComputeCapacity()
+	require.EqualValues(t, capacity.Unlimited, limit)
+	require.Zero(t, newModel().ComputeDrainTime(1e12, 1e9))
+	for expected, change := range map[capacity.Resource]func(*capacity.Model){
+		capacity.Bandwidth:   func(m *capacity.Model) { m.MaxBandwidth, m.Link = 93_000, capacity.LinkRate{Net: 400, Gross: 990} },
+		capacity.Throughput:  func(m *capacity.Model) { m.MaxBandwidth, m.Link = 93_000, capacity.LinkRate{Net: 100, Gross: 100} },
+		capacity.Connections: func(m *capacity.Model) { m.MaxBandwidth, m.MaxSessions, m.MeanRecordSeconds = 93_000, 2, 0.1 },
+		capacity.PeerSpeed:   func(m *capacity.Model) { m.SteadyTurnover, m.FillCapacity = capacity.ReferenceChurn, 5000 },
+	} {
+		model := newModel()
+		change(&model)
+		limit, resource := model.ComputeCapacity()
+		require.Equal(t, expected, resource)
+		require.True(t, limit > 0 && limit < 10_000_000, "%s: %d", expected, limit)
+	}
+}
+
+// At the capacity the link is over half full, as P5 requires, and still carries sweep and repair.
+func TestCapacityLiesBetweenHalfAndAllOfTheLink(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 1000 {
+		model := newModel()
+		rate, turnover := float64(int(10)<<random.IntN(20)), 3*random.Float64()
+		model.PeerCount, model.Turnover, model.SteadyTurnover, model.Link = 4<<random.IntN(14), turnover, turnover, capacity.LinkRate{Net: rate, Gross: rate}
+		limit, _ := model.ComputeCapacity()
+		// The records per key are from measurements: 21 without churn, and 39 to 48.5 at the reference churn.
+		keyRate := float64(limit) / interval.Seconds() / rate * min(1, float64(model.PeerCount)/21)
+		require.Greater(t, keyRate*(21+25*model.Turnover), 0.5, "%+v", model)
+		require.LessOrEqual(t, keyRate*(21+16*model.Turnover), 0.8, "%+v", model)
+
+		require.GreaterOrEqual(t, model.ComputeDrainTime(3600*rate, 0), time.Hour-time.Millisecond)
+		require.Greater(t, model.ComputeDrainTime(1e6, limit), model.ComputeDrainTime(1e6, 0))
+		require.Positive(t, model.ComputeDrainTime(1e18, 100*limit))
+	}
+}
+
+func TestNeitherQueriesNorAMassDepartureLowerTheCapacityToHalfOfTheLink(t *testing.T) {
+	model := newModel()
+	model.Turnover, model.Link = 3, capacity.LinkRate{Net: 500, Gross: 1000}
+	limit, _ := model.ComputeCapacity()
+	require.Greater(t, 21*float64(limit)/interval.Seconds(), 500.0)
+}
+
+func TestFillCapacityIgnoresAFewSlowPeers(t *testing.T) {
+	require.Zero(t, capacity.SummarizePeerSpeeds(nil, 0, grace))
+	few := capacity.SummarizePeerSpeeds(slices.Repeat([]float64{10}, 5), 210, grace)
+	require.Zero(t, few.FillCapacity)
+	require.True(t, few.IsSlow(10))
+
+	// A newcomer has a tenth of the keys, and 20 minutes for them.
+	all := capacity.SummarizePeerSpeeds(slices.Repeat([]float64{1}, 210), 210, grace)
+	require.True(t, 6000 < all.FillCapacity && all.FillCapacity <= 12_000, all.FillCapacity)
+	require.False(t, all.IsSlow(1))
+}
+
+func TestPolicyBuysExtraReplicasOnlyWhereDialsAreScarce(t *testing.T) {
+	conditions := capacity.Conditions{Churn: capacity.ReferenceChurn, MeasuredChurn: capacity.ReferenceChurn, DialBudget: 1000, SessionBudget: 1000}
+	ample := capacity.ChoosePolicy(conditions, capacity.Policy{})
+	require.Equal(t, capacity.MinHolderCount, ample.HolderCount)
+	require.False(t, ample.IsSessionLimited || ample.AreDialsScarce)
+	require.Zero(t, ample.GetRepairDelay(1))
+
+	conditions.DialBudget = 20
+	scarce := capacity.ChoosePolicy(conditions, ample)
+	require.Greater(t, scarce.HolderCount, capacity.MinHolderCount)
+	require.True(t, scarce.IsSessionLimited && scarce.AreDialsScarce)
+	require.Zero(t, scarce.GetRepairDelay(5), "a key at the limit of findability does not wait")
+
+	conditions.MeasuredChurn = 0
+	require.Equal(t, capacity.MinHolderCount, capacity.ChoosePolicy(conditions, scarce).HolderCount)
+}
+
+func TestNoiseDoesNotToggleExtraReplicas(t *testing.T) {
+	for budget := 10.0; budget < 200; budget++ {
+		var policy capacity.Policy
+		var counts []int
+		for step := range 10 {
+			churn := capacity.ReferenceChurn * (1 + 0.1*float64(step%2))
+			policy = capacity.ChoosePolicy(capacity.Conditions{Churn: churn, MeasuredChurn: churn, DialBudget: budget, SessionBudget: 1000}, policy)
+			counts = append(counts, policy.HolderCount)
+		}
+		require.Len(t, slices.Compact(counts[2:]), 1, "DialBudget %v", budget)
+	}
+}
+
+func TestFindableChanceFallsWithChurnAndRisesWithMargin(t *testing.T) {
+	require.Equal(t, 1.0, capacity.EstimateFindableChance(20, 5, 0))
+	for churn := 0.01; churn < 2; churn *= 2 {
+		chance := capacity.EstimateFindableChance(20, 5, churn)
+		require.Less(t, capacity.EstimateFindableChance(20, 5, 2*churn), chance)
+		require.Less(t, capacity.EstimateFindableChance(19, 4, churn), chance)
+	}
+	require.InDelta(t, 0, capacity.EstimateFindableChance(20, 5, 1e9), 1e-9)
+}

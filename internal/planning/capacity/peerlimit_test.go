@@ -1,0 +1,29 @@
+package capacity_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/planning/capacity"
+)
+
+func TestPeerLimitNeedsAFasterStreamAtTheSameTime(t *testing.T) {
+	for otherRecordCount, expectedRate := range map[int]capacity.PeerRate{50: 0, 5000: 10} {
+		// The streams scaled while the link was fast, which says nothing of it later.
+		e := capacity.NewEstimator(chunkTime, interval)
+		link{rate: 1e6, streamRate: 1000, maxStreams: 100}.run(e, time.Hour)
+		var limit capacity.PeerLimit
+		for range 2 {
+			require.Zero(t, limit.GetRate(10, 0))
+			slow := capacity.ChunkSample{Start: e.StartChunk(), RecordCount: 300, Elapsed: chunkTime, TimeLimit: chunkTime}
+			e.Advance(capacity.Activity{Elapsed: chunkTime - 5*time.Second})
+			other := capacity.ChunkSample{Start: e.StartChunk(), RecordCount: otherRecordCount, Elapsed: 5 * time.Second, TimeLimit: chunkTime}
+			e.Advance(capacity.Activity{Elapsed: 5 * time.Second})
+			e.UpdatePeerLimit(capacity.PeerLimit{}, 0, other, 1)
+			limit = e.UpdatePeerLimit(limit, 10, slow, 1)
+		}
+		require.Equal(t, expectedRate, limit.GetRate(10, 0))
+	}
+}

@@ -1,0 +1,106 @@
+package peertable_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/planning/peertable"
+)
+
+func TestOnlyVisitsReplaceTheAssumedChurn(t *testing.T) {
+	f := newFixture(100)
+	f.advance(8 * time.Hour)
+	require.Greater(t, f.EstimateUnseenChurn(f.peers[0]), 0.3)
+	for _, p := range f.peers[1:] {
+		f.advance(time.Minute)
+		f.RecordAudit(p, true)
+		f.answerVisit(p)
+	}
+	require.Less(t, f.EstimateUnseenChurn(f.peers[0]), 0.05)
+}
+
+func TestLostRecordsCountAsUnseenChurn(t *testing.T) {
+	estimateChurn := func(losingCount int) float64 {
+		f := newFixture(100)
+		f.advance(8 * time.Hour)
+		for index, p := range f.peers[1:] {
+			f.RecordAudit(p, index < 99-losingCount)
+			f.answerVisit(p)
+		}
+		return f.EstimateUnseenChurn(f.peers[0])
+	}
+	require.InDelta(t, 0.25, estimateChurn(20)-estimateChurn(0), 0.05)
+}
+
+func TestReturnChanceFollowsTheRetries(t *testing.T) {
+	f := newFixture(100)
+	var unreached []*peertable.Peer
+	for range 30 {
+		p := f.addCandidate(f.peers[len(unreached)])
+		f.failVisit(p)
+		f.advance(time.Second)
+		f.answerVisit(f.peers[99], p.Info())
+		unreached = append(unreached, p)
+	}
+	f.advance(time.Hour)
+	require.Contains(t, f.FindNeighbors(unreached[0].Position(), false).Unreached, unreached[0])
+	require.Zero(t, f.EstimateReturnChance(unreached[0], false), "undialable routing entries displace no holder")
+	require.Positive(t, f.EstimateReturnChance(unreached[0], true))
+	for _, p := range unreached[1:] {
+		f.answerVisit(p)
+	}
+	require.Greater(t, f.EstimateReturnChance(unreached[0], false), 0.9)
+}
+
+func TestPeersThatRepliesStillNameAreRetriedFirst(t *testing.T) {
+	f := newFixture(100)
+	departed, partitioned := f.peers[1], f.addCandidate(f.peers[0])
+	for _, p := range []*peertable.Peer{departed, departed, partitioned, partitioned} {
+		f.failVisit(p)
+		f.answerVisit(f.peers[0], p.Info())
+	}
+	f.advance(2 * grace)
+	f.answerVisit(f.peers[0], partitioned.Info())
+	f.CountUptimes()
+	departedDeadline, _ := f.PlanRetry(departed)
+	partitionedDeadline, _ := f.PlanRetry(partitioned)
+	require.Less(t, partitionedDeadline, departedDeadline)
+}
+
+func TestSteadyChurnDoesNotStarveTheRetriesOfNamedPeers(t *testing.T) {
+	f := newFixture(100)
+	for index, partitioned := range []*peertable.Peer{f.peers[1], f.addCandidate(f.peers[0])} {
+		departed := f.peers[2+index]
+		f.failVisit(partitioned)
+		f.advance(grace + grace/2)
+		f.failVisit(departed)
+		f.advance(grace / 2)
+		f.answerVisit(f.peers[0], partitioned.Info())
+		departedDeadline, _ := f.PlanRetry(departed)
+		partitionedDeadline, _ := f.PlanRetry(partitioned)
+		require.Less(t, partitionedDeadline, departedDeadline)
+	}
+}
+
+func TestResendsAreLimitedLessWhereKeysDependOnThePeer(t *testing.T) {
+	for peerCount, expectedCount := range map[int]int{100: 4, 10: 12} {
+		f, resendCount := newFixture(peerCount), 0
+		for range 12 {
+			if f.RecordAudit(f.peers[0], true); f.RecordAudit(f.peers[0], false) {
+				resendCount++
+			}
+		}
+		require.Equal(t, expectedCount, resendCount, "%d peers", peerCount)
+	}
+}
+
+func TestNeighborsAreTheClosestLivePeers(t *testing.T) {
+	f := newFixture(300)
+	for index := range 100 {
+		position := keyspace.Locate([]byte{byte(index)})
+		require.Equal(t, f.FindClosest(position, keyspace.ReplicaCount), f.FindNeighbors(position, false).Closest)
+	}
+}

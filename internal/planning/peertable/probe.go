@@ -1,0 +1,164 @@
+package peertable
+
+import (
+	"math"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/planning/capacity"
+	"github.com/keysweep/keysweep/internal/planning/clock"
+)
+
+// MaxProbeJitter is the most probe periods between two visits to a peer.
+const MaxProbeJitter = 1.1
+
+// ProbeTime is a reading of a clock that advances by one in each probe period.
+// A new period thus applies to every scheduled probe at once.
+type ProbeTime float64
+
+// Add returns the time periodCount probe periods after t.
+func (t ProbeTime) Add(periodCount float64) ProbeTime { return t + ProbeTime(periodCount) }
+
+// ProbeSchedule measures churn, as the share of peers that leave per interval, and sets the probe period from it.
+type ProbeSchedule struct {
+	interval, period time.Duration
+	now              ProbeTime
+	// probedCount is the number of peers that are probed.
+	probedCount int
+	// recent reacts when churn starts, and longTerm is precise in a small network.
+	// turnover leaves out the peers that keep leaving and returning, which cost few records.
+	recent, longTerm, turnover churnWindow
+	// outages is the part of longTerm that outages of the node have caused.
+	outages churnWindow
+	uptimes uptimeChurn
+	samples TurnoverSamples
+	// undecayedTime has passed since the windows were last decayed.
+	undecayedTime time.Duration
+}
+
+// churnWindow is the share of peers that left, with exponential decay. Its times are in intervals.
+type churnWindow struct {
+	timeConstant, observedTime, departedShare float64
+}
+
+func (w *churnWindow) decay(elapsed float64) {
+	factor := math.Exp(-elapsed / w.timeConstant)
+	w.departedShare *= factor
+	w.observedTime = w.observedTime*factor + w.timeConstant*(1-factor)
+}
+
+// measureLowerBound returns the churn among peerCount peers less two standard deviations, so that noise does not raise it.
+func (w *churnWindow) measureLowerBound(peerCount int) float64 {
+	return (w.departedShare - 2*math.Sqrt(w.departedShare/float64(peerCount+1))) / w.timeConstant
+}
+
+// NewProbeSchedule returns a schedule that assumes capacity.ReferenceChurn until it has measured otherwise.
+func NewProbeSchedule(interval time.Duration) *ProbeSchedule {
+	s := &ProbeSchedule{interval: interval}
+	s.recent.timeConstant, s.longTerm.timeConstant, s.turnover.timeConstant = 1.0/66, 1.0/6, 1.0/2
+	s.uptimes.young.timeConstant, s.uptimes.mature.timeConstant, s.uptimes.recentMature.timeConstant = 1.0/2, 1.0/2, s.recent.timeConstant
+	s.outages.timeConstant = s.longTerm.timeConstant
+	s.updatePeriod()
+	return s
+}
+
+// Now returns the current probe time.
+func (s *ProbeSchedule) Now() ProbeTime { return s.now }
+
+// Period returns the time between two probes of a peer.
+func (s *ProbeSchedule) Period() time.Duration { return s.period }
+
+// GetTimeUntil returns the time until at, at the current period.
+func (s *ProbeSchedule) GetTimeUntil(at ProbeTime) time.Duration {
+	return clock.Scale(s.period, float64(at-s.now)) + time.Microsecond
+}
+
+// Advance adds elapsed time in which probedCount peers were probed.
+func (s *ProbeSchedule) Advance(elapsed time.Duration, probedCount int) {
+	s.now, s.probedCount = s.now.Add(float64(elapsed)/float64(s.period)), probedCount
+	if s.undecayedTime += elapsed; s.undecayedTime < s.interval/1000 {
+		return
+	}
+	// Cap the step so that a suspend does not lower departedShare.
+	intervalCount := min(float64(s.undecayedTime)/float64(s.interval), 0.01)
+	for _, window := range []*churnWindow{&s.recent, &s.longTerm, &s.outages, &s.turnover, &s.uptimes.young, &s.uptimes.mature, &s.uptimes.recentMature} {
+		window.decay(intervalCount)
+	}
+	s.samples.advance(intervalCount, probedCount)
+	s.undecayedTime = 0
+	s.updatePeriod()
+}
+
+// getPeerShare returns what one departure adds to a departedShare.
+func (s *ProbeSchedule) getPeerShare() float64 { return 1 / float64(s.probedCount+1) }
+
+// undoChurn takes back a recent call of recordDeparture that added share, except for the turnover.
+func (s *ProbeSchedule) undoChurn(share float64) {
+	s.recent.departedShare, s.longTerm.departedShare = max(0, s.recent.departedShare-share), max(0, s.longTerm.departedShare-share)
+	s.updatePeriod()
+}
+
+func (s *ProbeSchedule) recordDeparture(isRepeated bool) (turnoverShare float64) {
+	share := s.getPeerShare()
+	s.recent.departedShare += share
+	s.longTerm.departedShare += share
+	if !isRepeated {
+		turnoverShare = share
+	}
+	s.turnover.departedShare += turnoverShare
+	s.samples.Current += turnoverShare
+	s.updatePeriod()
+	return turnoverShare
+}
+
+// undoTurnover takes back the results of recent calls of recordDeparture, which add up to share.
+func (s *ProbeSchedule) undoTurnover(share float64) {
+	s.turnover.departedShare, s.samples.Current = max(0, s.turnover.departedShare-share), max(0, s.samples.Current-share)
+}
+
+func (s *ProbeSchedule) measureWindow(window churnWindow) float64 {
+	return window.departedShare / max(window.observedTime, s.recent.timeConstant)
+}
+
+// MeasureChurn returns the long-term churn, without any assumption.
+func (s *ProbeSchedule) MeasureChurn() float64 { return s.measureWindow(s.longTerm) }
+
+// MeasureTurnover returns the part of the churn that replaces peers.
+func (s *ProbeSchedule) MeasureTurnover() float64 { return s.measureWindow(s.turnover) }
+
+// EstimateChurn returns the churn to plan for.
+func (s *ProbeSchedule) EstimateChurn() float64 {
+	assumedShare := capacity.ReferenceChurn * (s.longTerm.timeConstant - s.longTerm.observedTime)
+	return max((s.longTerm.departedShare+assumedShare)/s.longTerm.timeConstant, s.recent.measureLowerBound(s.probedCount))
+}
+
+func (s *ProbeSchedule) updatePeriod() {
+	churn := s.EstimateChurn()
+	if s.probedCount < minSafeHolders {
+		// So few peers cannot show that the network is calm, and one change makes every key unfindable.
+		churn = max(churn, capacity.ReferenceChurn)
+	}
+	s.period = clock.Scale(s.interval, 1/capacity.CountProbes(churn))
+}
+
+// ChurnHistory is the measured turnover, which outlasts a restart. Its time is in intervals.
+type ChurnHistory struct {
+	ObservedTime  float64 `json:"observed_time"`
+	DepartedShare float64 `json:"departed_share"`
+	// YoungShare and MatureShare are DepartedShare by uptime.
+	YoungShare  float64         `json:"young_share,omitempty"`
+	MatureShare float64         `json:"mature_share,omitempty"`
+	Samples     TurnoverSamples `json:"samples"`
+}
+
+// TakeCheckpoint returns the state for Restore.
+func (s *ProbeSchedule) TakeCheckpoint() ChurnHistory {
+	return ChurnHistory{s.turnover.observedTime, s.turnover.departedShare, s.uptimes.young.departedShare, s.uptimes.mature.departedShare, s.samples}
+}
+
+// Restore continues the measurement of turnover.
+func (s *ProbeSchedule) Restore(history ChurnHistory) {
+	s.turnover.observedTime, s.turnover.departedShare = history.ObservedTime, history.DepartedShare
+	s.uptimes.young.observedTime, s.uptimes.young.departedShare = history.ObservedTime, history.YoungShare
+	s.uptimes.mature.observedTime, s.uptimes.mature.departedShare = history.ObservedTime, history.MatureShare
+	s.samples = history.Samples
+}

@@ -1,0 +1,119 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/planning/backlog"
+	"github.com/keysweep/keysweep/internal/planning/capacity"
+	"github.com/keysweep/keysweep/internal/planning/clock"
+	"github.com/keysweep/keysweep/internal/planning/ledger"
+	"github.com/keysweep/keysweep/internal/planning/peertable"
+)
+
+// Header is the part of a checkpoint that belongs to no peer.
+type Header struct {
+	Interval time.Duration `json:"interval"`
+	Cursor   uint64        `json:"cursor"`
+	// SavedAt is a time of the system clock. Cursor and the ledgers are ahead of that by ClockOffset.
+	SavedAt     time.Time     `json:"saved_at"`
+	ClockOffset time.Duration `json:"clock_offset,omitempty"`
+	backlog.Checkpoint
+	// RecordRate is the result of capacity.Estimator.GetRate.
+	RecordRate float64                `json:"record_rate"`
+	Turnover   peertable.ChurnHistory `json:"turnover"`
+	// LastRemove is no earlier than the last remove up to the commit LastCommit, or 0.
+	LastCommit ledger.Sequence `json:"last_commit,omitempty"`
+	LastRemove clock.Wall      `json:"last_remove,omitempty"`
+	// Bootstrap is the bootstrap peers of the network that the saved peers belong to.
+	Bootstrap []peer.ID `json:"bootstrap,omitempty"`
+}
+
+// PeerRecord is the part of a checkpoint that belongs to one peer.
+type PeerRecord struct {
+	peertable.Checkpoint
+	AddrsDigest uint64             `json:"addrs_digest"`
+	Rate        capacity.PeerRate  `json:"rate,omitempty"`
+	Limit       capacity.PeerLimit `json:"limit,omitzero"`
+	// NewRecords estimates the released keys that the peer has yet to get.
+	NewRecords    float64       `json:"new_records,omitempty"`
+	Ledger        ledger.Ledger `json:"ledger"`
+	CanPrune      bool          `json:"can_prune,omitempty"`
+	Unpruned      keyspace.Set  `json:"unpruned,omitzero"`
+	AuditBaseline AuditBaseline `json:"audit_baseline,omitzero"`
+	// RejectedHashes is the sorted multihash codes whose keys the peer rejects.
+	RejectedHashes []uint64 `json:"rejected_hashes,omitempty"`
+}
+
+// TakeCheckpoint returns the records that changed since the previous call, with
+// nil for a forgotten peer. The caller stores them atomically with the header,
+// because the cursor implies that the entries behind it are marked as due.
+func (p *Planner) TakeCheckpoint() (Header, map[peer.ID]*PeerRecord) {
+	records := make(map[peer.ID]*PeerRecord, len(p.peers.unsaved))
+	for _, state := range p.peers.unsaved {
+		state.isUnsaved, state.isSavedAsLive = false, state.Status() == peertable.Live
+		if records[state.Info().ID] = nil; state.Status() != peertable.Forgotten {
+			records[state.Info().ID] = &PeerRecord{
+				Checkpoint: state.TakeCheckpoint(), AddrsDigest: state.addrsDigest, Rate: state.rate, Limit: state.limit, NewRecords: state.newRecords,
+				Ledger: slices.Clone(state.ledger), RejectedHashes: state.rejectedHashes, CanPrune: state.canPrune, Unpruned: state.unpruned, AuditBaseline: state.auditBaseline,
+			}
+		}
+	}
+	p.peers.unsaved = nil
+	return Header{
+		Interval: p.config.Interval, Cursor: p.sweep.GetValue(), SavedAt: p.clock.ConvertToTime(p.clock.Wall()), ClockOffset: p.clock.Offset(),
+		Checkpoint: p.backlog.TakeCheckpoint(), RecordRate: p.estimator.GetRate(), Turnover: p.probes.TakeCheckpoint(),
+		LastCommit: p.backlog.Sequence(), LastRemove: p.lastRemove,
+		Bootstrap: p.table.ListFirstBootstrapIDs(),
+	}, records
+}
+
+// Restore loads a checkpoint into a new planner, after the first UpdateKeys.
+// If the checkpoint is dated in the future or has another interval, its ledgers are dropped.
+// If the bootstrap peers may be of another network, a saved peer is used only once a reply names it.
+func (p *Planner) Restore(header Header, records []PeerRecord) {
+	downtime := p.clock.ConvertToTime(p.clock.Wall()).Sub(header.SavedAt)
+	isValid := header.Interval == p.config.Interval && downtime >= -p.periods.fresh && p.sweep.Restore(header.Cursor, p.clock.Wall().Add(header.ClockOffset))
+	if isValid {
+		p.clock.SetOffset(header.ClockOffset)
+		p.backlog.Restore(header.Checkpoint, p.clock.Now())
+		p.probes.Restore(header.Turnover)
+		p.dispatch.lookups.restoredSequence = p.backlog.Sequence()
+	}
+	// Any later commit may be a remove.
+	if p.lastRemove = min(header.LastRemove, p.clock.Wall()); p.backlog.Sequence() > header.LastCommit {
+		p.lastRemove = p.clock.Wall()
+	}
+	p.estimator.Restore(header.RecordRate)
+	checkpoints := make([]peertable.Checkpoint, len(records))
+	for index, record := range records {
+		checkpoints[index] = record.Checkpoint
+	}
+	mayHaveMoved := p.table.RestoreBootstrap(header.Bootstrap, checkpoints)
+	for _, record := range records {
+		record.AwaitsReferral = record.AwaitsReferral || mayHaveMoved
+		state := p.peers.get(p.table.Restore(record.Checkpoint, downtime.Abs()))
+		state.addrsDigest, state.rate, state.limit, state.rejectedHashes = record.AddrsDigest, record.Rate, record.Limit, record.RejectedHashes
+		state.canPrune, state.unpruned = record.CanPrune, record.Unpruned
+		state.ledger = slices.DeleteFunc(record.Ledger, func(e ledger.Entry) bool {
+			isDropped := !isValid || e.Sequence > p.backlog.Sequence() || e.SentAfter > p.clock.Wall().Add(p.periods.fresh)
+			if isDropped {
+				p.markDroppedEntry(state, e)
+			}
+			return isDropped
+		})
+		if isValid {
+			state.newRecords, state.auditBaseline = record.NewRecords, record.AuditBaseline
+		}
+		state.nextProbe = p.probes.Now().Add(p.drawFactor(0, 1-min(1, float64(downtime.Abs())/float64(p.probes.Period()))))
+		p.compactLedger(state)
+	}
+	p.measurePeerSpeeds()
+	// Admission may read the load before the first Poll.
+	for state := range p.peers.all() {
+		p.updateQueuedRecords(state)
+	}
+}

@@ -1,0 +1,201 @@
+package planner
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/network/transport"
+	"github.com/keysweep/keysweep/internal/planning/capacity"
+	"github.com/keysweep/keysweep/internal/planning/clock"
+	"github.com/keysweep/keysweep/internal/planning/ledger"
+	"github.com/keysweep/keysweep/internal/planning/scheduler"
+)
+
+// smallChunkSize is the records that cost about as much as the round trip of a chunk.
+const smallChunkSize = transport.InitialWindow
+
+// A chunk lasts at least the link's time for minChunkRecords, because it ends with a query,
+// and minChunkLatencies times the mean latency of a visit, because it may be all that a dial carries.
+const (
+	minChunkRecords   = 32
+	minChunkLatencies = 10
+)
+
+// NextChunk returns what task sends next, or false if the visit ends.
+func (p *Planner) NextChunk(task *Task) (scheduler.Chunk, bool) {
+	state := task.state
+	needs := p.assessNeeds(state)
+	// Keys that arrive during a visit wait for the next one, unless they are many.
+	needs.list = slices.DeleteFunc(needs.list, func(n need) bool {
+		return n.content == contentAbsent && n.work.Kind == scheduler.NewKeys && task.hasSentNewKeys && n.recordCount < smallChunkSize
+	})
+	needs.list = p.selectSendableNeeds(state, needs.list)
+	isOnlyLaneLeft := len(needs.list) == 1 && needs.list[0].content == contentLane && state.prioritySince > task.phaseStart
+	if len(needs.list) == 0 || isOnlyLaneLeft && task.hasSentPriorityKeys || task.isCancelled {
+		return scheduler.Chunk{}, false
+	}
+	next := needs.list[0]
+	for _, n := range needs.list[1:] {
+		if p.queue.IsBefore(n.work, next.work) {
+			next = n
+		}
+	}
+	if !p.queue.Continue(task.session, next.work, next.recordCount, p.clock.Since(task.phaseStart)) {
+		return scheduler.Chunk{}, false
+	}
+	task.hasSentPriorityKeys = task.hasSentPriorityKeys || next.content == contentLane || next.content == contentAbsent && state.prioritySince != 0
+	if next.includesAbsent {
+		// The released keys may include those of the lane, which are then not sent twice.
+		next = needs.list[0]
+	}
+	p.invalidateChangedAddrs(state)
+	d := p.buildDelivery(task, needs, next)
+	d.TimeLimit, d.KeyLimit = p.getChunkTime(state), state.keyLimit
+	task.inFlight, state.wasSentBeforeLookup = &d, !p.maySend(state)
+	return d.Chunk, true
+}
+
+func (p *Planner) getChunkTime(state *peerState) time.Duration {
+	minTime := max(2*state.Latency(), minChunkLatencies*p.table.GetMeanLatency(), p.computeLinkTime(minChunkRecords))
+	return max(p.periods.chunk, min(minTime, p.periods.maxPacing))
+}
+
+func (p *Planner) buildDelivery(task *Task, needs peerNeeds, next need) delivery {
+	state := task.state
+	switch next.content {
+	case contentDue:
+		if state.keyLimit > 0 && next.recordCount > float64(state.keyLimit) {
+			// The oldest records go first, because the visit may end before the others.
+			needs.Due = needs.Due.Intersect(state.ledger.SelectSentBefore(needs.DueSentAfter.Add(p.periods.establish)))
+		}
+		return p.buildDueDelivery(needs.Difference)
+	case contentEmptied:
+		return p.buildEmptiedDelivery(state)
+	case contentLane:
+		return p.buildLaneDelivery(state, maxLaneChunkSize)
+	case contentAddrs:
+		return p.newDelivery(contentAddrs, scheduler.Chunk{Positions: keyspace.Range{First: task.queried, Last: task.queried}.Set(), KeyPositions: []keyspace.Position{task.queried}})
+	}
+	positions := keyspace.FullRange().Set()
+	if needs.deficits.Highest > 0 && !task.wasLastChunkEmpty {
+		positions = p.selectRepairPositions(state, needs, next.recordCount)
+	}
+	d := p.buildAbsentDelivery(needs.Difference, positions)
+	if needs.deficits.Highest > 0 {
+		// The chunk counts as delivered, so peers that lack the same keys send different ones.
+		p.setMissingPositions(state, needs.missing.Subtract(d.Positions))
+	}
+	d.isWholeNeed, d.newRecords, d.isRepair = positions.IsFull(), state.newRecords, p.isReplacement(state, d.all)
+	return d
+}
+
+// selectRepairPositions returns the positions with the highest deficits that the peer takes in one chunk, out of its recordCount records.
+func (p *Planner) selectRepairPositions(state *peerState, needs peerNeeds, recordCount float64) keyspace.Set {
+	chunkSize := float64(state.keyLimit)
+	switch {
+	case recordCount <= cmp.Or(chunkSize, 1), chunkSize == 0 && needs.deficits.Highest == 1:
+		return keyspace.FullRange().Set()
+	case chunkSize == 0:
+		return needs.deficits.SelectHighest(needs.deficits.Highest, math.Inf(1))
+	}
+	// Where the peer lacks only the new keys, a chunk covers more positions.
+	keyCount := p.getRepairedKeys(state).EstimateCount(needs.Missing.Union(ledger.JoinPositions(needs.New)))
+	return needs.deficits.SelectHighest(1, keyCount*chunkSize/recordCount)
+}
+
+// FinishChunk reports how the chunk of task ended, and what the peer acknowledged.
+func (p *Planner) FinishChunk(task *Task, progress scheduler.Progress, result Result) {
+	state, d := task.state, task.inFlight
+	task.inFlight, task.wasLastChunkEmpty = nil, progress.RecordCount == 0
+	if result == ResultComplete {
+		state.canPrune = progress.CanPrune
+	} else if d.content == contentEmptied {
+		progress.Positions = keyspace.Set{}
+	}
+	p.acknowledge(state, d, progress)
+	p.recordPrune(task, d, progress, result)
+	p.recordHashRejections(state, progress.HashRejections)
+	isComplete, elapsed := progress.Positions == d.Positions, p.clock.Since(d.startedAt)
+	if progress.RecordCount > 0 || progress.IsReconciled || d.content == contentAddrs && isComplete {
+		state.addrsDigest = d.addrsDigest
+		state.RecordAddrsSent(d.sentAfter)
+	}
+	switch {
+	case d.content == contentAbsent && d.isWholeNeed && isComplete:
+		// Whatever the peer lacks now was released during the chunk.
+		state.absentSince, state.newRecords, task.hasSentNewKeys = 0, max(0, state.newRecords-d.newRecords), true
+		if p.table.IsAuditUrgent(state.Peer) {
+			state.nextProbe = p.probes.Now()
+		}
+	case d.content == contentAbsent:
+		state.newRecords = max(0, state.newRecords-float64(progress.RecordCount))
+	case d.content == contentLane && d.isWholeNeed && isComplete:
+		state.prioritySince = 0
+	}
+	p.queue.RecordChunk(task.session, elapsed)
+	p.creditFloor(task, d, progress)
+	if result == ResultLocalFailure || task.isCancelled {
+		return
+	}
+	hasFailed := result == ResultPeerFailure
+	// The time of a comparison says nothing about that of a record.
+	isPlain := !progress.IsReconciled && !progress.IsPruned
+	if isPlain {
+		state.keyLimit = state.keyLimit.Update(progress.RecordCount, elapsed, d.TimeLimit, hasFailed)
+	}
+	if isPlain && !hasFailed {
+		state.rate = p.estimator.UpdatePeerRate(state.rate, d.estimatorState, progress.RecordCount, elapsed, d.TimeLimit)
+		sample := capacity.ChunkSample{Start: d.estimatorState, RecordCount: progress.RecordCount, Elapsed: elapsed, TimeLimit: d.TimeLimit, IsComplete: isComplete}
+		state.limit = p.estimator.UpdatePeerLimit(state.limit, state.rate, sample, p.clock.Wall())
+	}
+	p.table.RecordChunk(state.Peer, hasFailed, progress.RecordCount > 0 && !progress.Positions.IsEmpty())
+}
+
+// creditFloor counts the progress of d toward the pace of the renewals or of the new keys.
+func (p *Planner) creditFloor(task *Task, d *delivery, progress scheduler.Progress) {
+	switch {
+	case progress.IsReconciled:
+		p.queue.CreditRenewal(int(p.backlog.Released().EstimateCount(d.Positions)))
+	case d.content == contentDue:
+		p.queue.CreditRenewal(progress.RecordCount)
+	case d.content == contentAbsent:
+		recordCount, completedShare := progress.RecordCount, 0.0
+		if task.session.Kind() != scheduler.NewKeys {
+			recordCount = min(recordCount, int(d.newRecords))
+		}
+		if recordCount > 0 && d.isWholeNeed && progress.Positions == d.Positions && p.getReleaseWindow() > 2*p.countNewRecords() {
+			completedShare = 1 / float64(1+len(p.table.Live()))
+		}
+		p.queue.CreditNewKeys(recordCount, completedShare)
+	}
+}
+
+// sweepChunk applies a slot to a chunk in flight. One that predates a remove is
+// cancelled, because the removed key may still be in the buffers of its stream.
+func (p *Planner) sweepChunk(task *Task, positions keyspace.Set, cutoff clock.Wall) {
+	d := task.inFlight
+	if d.sentAfter < cutoff {
+		d.swept = d.swept.Union(positions)
+	}
+	if d.sequence < p.removes.GetLatest() && !d.Positions.Intersect(positions).IsEmpty() {
+		p.cancelTask(task)
+	}
+}
+
+// isReplacement reports whether positions, which state lacks, are findable without it. A first announcement is not, and the slots spread its renewal.
+func (p *Planner) isReplacement(state *peerState, positions keyspace.Set) bool {
+	position, isFound := p.backlog.Established().FindPosition(positions, 0, state.Position())
+	if !isFound {
+		return false
+	}
+	holderCount := 0
+	for _, closest := range p.table.FindClosest(position, keyspace.ReplicaCount) {
+		if p.peers.get(closest).ledger.FindEntry(position).Sequence > 0 {
+			holderCount++
+		}
+	}
+	return holderCount >= keyspace.FindableCount
+}

@@ -1,0 +1,144 @@
+package planner
+
+import (
+	"math"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/planning/capacity"
+	"github.com/keysweep/keysweep/internal/planning/clock"
+	"github.com/keysweep/keysweep/internal/planning/ledger"
+	"github.com/keysweep/keysweep/internal/planning/scheduler"
+)
+
+// maxLaneChunkSize bounds the lane keys that one chunk lists.
+const maxLaneChunkSize = 1024
+
+// delivery is a chunk, and what its acknowledgement means for the ledger.
+type delivery struct {
+	scheduler.Chunk
+	content content
+	// all is the positions of which every released key is sent. Elsewhere only the new ones are.
+	all keyspace.Set
+	// released covers Positions and has their watermarks.
+	released []ledger.Selection
+	// swept is the positions whose slot came too long after sentAfter.
+	swept keyspace.Set
+	// emptied is the positions of a contentEmptied that have no released key.
+	emptied keyspace.Set
+	// isRepair is set if the peer is a replacement, whose records then renew by age.
+	isRepair bool
+	// isWholeNeed is set if the peer needed nothing else of this content.
+	isWholeNeed bool
+
+	// These are the values at the start of the chunk.
+	estimatorState         capacity.ChunkStart
+	startedAt              clock.Instant
+	sentAfter              clock.Wall
+	sequence, laneRevision ledger.Sequence
+	addrsDigest            uint64
+	newRecords             float64
+}
+
+func (p *Planner) newDelivery(content content, chunk scheduler.Chunk) delivery {
+	return delivery{
+		Chunk: chunk, content: content, estimatorState: p.estimator.StartChunk(), startedAt: p.clock.Now(), sentAfter: p.clock.Wall(),
+		sequence: p.backlog.Sequence(), laneRevision: p.lane.Revision(), addrsDigest: p.addrsDigest,
+	}
+}
+
+// selectReleased returns the released keys among those that the Positions and After of selections describe.
+func (d *delivery) selectReleased(selections ...ledger.Selection) (selected []ledger.Selection) {
+	for _, selection := range selections {
+		for _, released := range d.released {
+			if positions := selection.Positions.Intersect(released.Positions); !positions.IsEmpty() && released.UpTo > selection.After {
+				selected = append(selected, ledger.Selection{Positions: positions, After: selection.After, UpTo: released.UpTo})
+			}
+		}
+	}
+	return selected
+}
+
+// buildAbsentDelivery returns the released keys in positions that a peer lacks.
+func (p *Planner) buildAbsentDelivery(difference ledger.Difference, positions keyspace.Set) delivery {
+	d := p.newDelivery(contentAbsent, scheduler.Chunk{Positions: difference.Missing.Union(ledger.JoinPositions(difference.New)).Intersect(positions)})
+	d.all, d.released = difference.Missing.Intersect(positions), p.backlog.SelectReleased(d.Positions)
+	d.Selections = append(d.selectReleased(ledger.Selection{Positions: d.all}), d.selectReleased(difference.New...)...)
+	return d
+}
+
+// buildDueDelivery returns the renewal of a peer's due records.
+func (p *Planner) buildDueDelivery(difference ledger.Difference) delivery {
+	d := p.newDelivery(contentDue, scheduler.Chunk{Positions: difference.Due})
+	d.all, d.released = difference.Due, p.backlog.SelectReleased(difference.Due)
+	d.Selections, d.Changes = d.selectReleased(ledger.Selection{Positions: d.all}), d.selectReleased(difference.New...)
+	// A digest covers all saved keys, and its reconciliation would send the held or expired ones without a bound.
+	heldRecords := p.countRecords(int64(p.backlog.Held().EstimateCount(difference.Due)))
+	d.MayRenew = releasesPerWindow*heldRecords <= p.getReleaseWindow() && difference.DueSentAfter >= p.getExpiry()
+	d.NeedsPrune = p.mayHaveRemovedKeys(difference.DueSentAfter)
+	return d
+}
+
+// buildLaneDelivery returns the first maxKeyCount lane keys that state needs.
+func (p *Planner) buildLaneDelivery(state *peerState, maxKeyCount int) delivery {
+	holder := p.getHolder(state)
+	d := p.newDelivery(contentLane, scheduler.Chunk{Positions: holder.Assignment, KeyPositions: p.lane.ListNeeded(holder, maxKeyCount)})
+	if d.isWholeNeed = len(d.KeyPositions) < maxKeyCount; !d.isWholeNeed {
+		d.Positions = d.Positions.Intersect(keyspace.Range{Last: d.KeyPositions[maxKeyCount-1]}.Set())
+	}
+	return d
+}
+
+// listDeliveries returns a delivery for each content that state needs, with only its first lane key.
+func (p *Planner) listDeliveries(state *peerState, difference ledger.Difference) (deliveries []delivery) {
+	if difference.HasAbsentKeys() {
+		deliveries = append(deliveries, p.buildAbsentDelivery(difference, keyspace.FullRange().Set()))
+	}
+	if !difference.Due.IsEmpty() {
+		deliveries = append(deliveries, p.buildDueDelivery(difference))
+	}
+	if d := p.buildLaneDelivery(state, 1); len(d.KeyPositions) > 0 {
+		deliveries = append(deliveries, d)
+	}
+	if d := p.buildEmptiedDelivery(state); !d.Positions.IsEmpty() {
+		deliveries = append(deliveries, d)
+	}
+	return deliveries
+}
+
+// acknowledge enters the progress of d into the ledger or the receipts of state.
+func (p *Planner) acknowledge(state *peerState, d *delivery, progress scheduler.Progress) {
+	if d.content == contentLane {
+		state.receipts.Acknowledge(progress.Positions, d.laneRevision)
+		return
+	}
+	p.excludeFromAuditBaseline(state, d.all.Intersect(progress.Positions))
+	if d.content == contentEmptied {
+		state.ledger.Forget(d.emptied.Intersect(progress.Positions))
+		state.skippedRanges.Add(d.Positions, p.removes.GetLatest())
+	}
+	for _, released := range d.released {
+		positions := released.Positions
+		if released.UpTo > 0 {
+			// Elsewhere the peer lacks nothing, and gets the keys as new ones once they are released.
+			positions = positions.Intersect(progress.Positions)
+		}
+		state.ledger.AcknowledgeNew(positions, released.UpTo, d.sentAfter)
+		positions = positions.Intersect(d.all)
+		p.markUnpruned(state, d, positions)
+		if d.content == contentDue {
+			state.ledger.AcknowledgeRenewal(positions, released.UpTo, d.sentAfter)
+			continue
+		}
+		state.ledger.AcknowledgeAll(positions, released.UpTo, d.sentAfter)
+		if d.isRepair {
+			state.ledger.RenewByAge(positions)
+		}
+	}
+	p.excludeFromAuditBaseline(state, keyspace.Set{})
+	p.recordExtraReplicaPositions(state, d.all.Intersect(progress.Positions))
+	if d.content == contentAbsent || progress.IsReconciled || progress.IsPruned {
+		state.skippedRanges.Add(d.all, p.removes.GetLatest())
+	}
+	state.ledger.MarkDue(d.swept.Intersect(d.all), math.MaxInt64)
+	p.compactLedger(state)
+}

@@ -1,0 +1,138 @@
+package planner
+
+import (
+	"math"
+	"slices"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/planning/ledger"
+	"github.com/keysweep/keysweep/internal/planning/peertable"
+	"github.com/keysweep/keysweep/internal/planning/scheduler"
+)
+
+// SetLastRecord notes the last record that the peer of task has acknowledged in its current chunk. It precedes FinishChunk.
+func (p *Planner) SetLastRecord(task *Task, progress scheduler.Progress) {
+	if progress.LastRecord == nil {
+		return
+	}
+	var last *peertable.LastRecord
+	if selection, isFound := p.selectLastNewRecord(task, *progress.LastRecord); isFound {
+		last = &peertable.LastRecord{Selection: selection, SentAfter: task.inFlight.sentAfter}
+		last.MayBeOnDisk = selection.Positions.Contains(*progress.LastRecord) && p.repeated.contains(*progress.LastRecord)
+	}
+	task.state.RecordAcknowledgedChunk(progress.RecordCount, last)
+}
+
+// selectLastNewRecord returns the last key of the chunk of task, up to the position last, that its peer did not hold before.
+// Within a renewal that is only known to the 16-bit prefix.
+func (p *Planner) selectLastNewRecord(task *Task, last keyspace.Position) (selected ledger.Selection, isFound bool) {
+	d, positions := task.inFlight, keyspace.Range{First: last, Last: last}.Set()
+	switch {
+	case d.content == contentAddrs:
+		return selected, false
+	case d.content == contentLane:
+		return ledger.Selection{Positions: positions, UpTo: d.sequence}, true
+	case d.content == contentDue && task.state.ledger.FindEntry(last).SentAfter > p.getExpiry():
+		greatest := keyspace.Position(0)
+		for _, change := range d.Changes {
+			sent := change.Positions.Intersect(keyspace.Range{Last: last}.Set())
+			if position, hasKey := p.backlog.Released().FindPosition(sent, change.After, math.MaxUint32); hasKey && position >= greatest {
+				change.Positions = sent.Intersect(position.Prefix16().Prefix().Range().Set())
+				selected, greatest, isFound = change, position, true
+			}
+		}
+		return selected, isFound
+	}
+	for _, selection := range d.Selections {
+		if selection.Positions = selection.Positions.Intersect(positions); !selection.Positions.IsEmpty() {
+			return selection, true
+		}
+	}
+	return selected, false
+}
+
+// listLastRecordTargets returns audits for the last records that state must still hold, best first.
+func (p *Planner) listLastRecordTargets(state *peerState) (targets []Target) {
+	// A batch peer acknowledges only what is on its disk.
+	if state.canPrune {
+		return nil
+	}
+	for _, record := range state.ListLastRecords() {
+		// The ledger has neither lane keys nor the last position of a failed chunk, but only the ledger shows renewals.
+		selection := record.Selection
+		if record.SentAfter < p.clock.Wall().Add(-p.config.Interval) {
+			selection = p.selectAuditableKeys(state, record.Positions.Intersect(p.table.GetAssignment(state.Peer)))
+			selection.After = record.After
+		}
+		if from, isFound := selection.Positions.FindNext(0); isFound {
+			targets = append(targets, Target{Selection: selection, From: from, Audit: true})
+		}
+	}
+	return targets
+}
+
+// addLastRecordTarget makes the audit that is the first target of task ask for the peer's last record, if that is due.
+func (p *Planner) addLastRecordTarget(task *Task) {
+	// With scarce visits, the first query must serve a lookup.
+	if p.table.IsLastRecordAuditDue(task.state.Peer) && !p.policy.IsSessionLimited && len(task.Targets) > 0 && task.Targets[0].Audit {
+		task.lastRecords = p.listLastRecordTargets(task.state)
+		task.Targets = slices.Concat(task.lastRecords, task.Targets)
+	}
+}
+
+// recordLastRecordAudit precedes the other handling of an audit in reply.
+func (p *Planner) recordLastRecordAudit(task *Task, reply Reply) {
+	task.state.RecordConnection(reply.ConnectionID, task.hasDialed)
+	if !reply.Audited || !slices.ContainsFunc(task.lastRecords, func(target Target) bool { return target.Positions.Contains(reply.Position) }) {
+		return
+	}
+	p.table.RecordLastRecordAudit(task.state.Peer, reply.HasRecord || reply.IsKeyRejected)
+	// The record may have been sent after a loss of all others.
+	task.auditsBaseline = task.auditsBaseline && task.state.IsLastRecordOld()
+}
+
+// PlanLastRecordCheck follows Answer. If the chunks of task could hide a crash of its peer, it returns the choices for the key of a further audit.
+// Unless none has a key, the caller reports that audit with FinishLastRecordCheck before it calls NextChunk.
+func (p *Planner) PlanLastRecordCheck(task *Task) []Target {
+	state := task.state
+	if !state.NeedsLastRecordCheck() || task.isCancelled {
+		return nil
+	}
+	targets := p.listLastRecordTargets(state)
+	if len(targets) == 0 || len(p.selectSendableNeeds(state, p.assessNeeds(state).list)) == 0 {
+		return nil
+	}
+	return targets
+}
+
+// PlanRedialCheck precedes SetLastRecord. If the chunk of task was resumed on a new connection, it is PlanLastRecordCheck for the records before that.
+func (p *Planner) PlanRedialCheck(task *Task, progress scheduler.Progress) (targets []Target) {
+	if !progress.HasRedialed || progress.CanPrune || task.isCancelled || !task.state.MayCheckLastRecord() {
+		return nil
+	}
+	if progress.RedialedAfter != nil {
+		if selection, isFound := p.selectLastNewRecord(task, *progress.RedialedAfter); isFound {
+			from, _ := selection.Positions.FindNext(0)
+			targets = []Target{{Selection: selection, From: from, Audit: true}}
+		}
+	}
+	return append(targets, p.listLastRecordTargets(task.state)...)
+}
+
+// FinishLastRecordCheck reports the audit of PlanLastRecordCheck or PlanRedialCheck. isMissing is valid for ResultComplete, and any other result ends the visit.
+// A record that is present says little about older ones, so it does not count as a passed audit.
+func (p *Planner) FinishLastRecordCheck(task *Task, isMissing bool, result Result) {
+	state := task.state
+	switch {
+	case result == ResultPeerFailure && !task.isCancelled:
+		p.table.RecordChunk(state.Peer, true, false)
+	case result == ResultComplete:
+		if p.table.RecordLastRecordAudit(state.Peer, !isMissing); isMissing {
+			if p.table.RecordFailedCheck(state.Peer) {
+				p.forgetRecords(state)
+			}
+			p.recordBaselineAudit(task, Reply{Audited: true})
+			p.scheduleChangedPeers()
+		}
+	}
+}

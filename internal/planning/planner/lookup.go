@@ -1,0 +1,99 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/planning/clock"
+	"github.com/keysweep/keysweep/internal/planning/ledger"
+	"github.com/keysweep/keysweep/internal/planning/peertable"
+)
+
+// A visit has one query, but also sends the keys that arrive while it runs. If no reply has named the closest peers
+// of such a key, it goes to the wrong ones. A probe for a key in its 16-bit prefix then resumes the lookup.
+
+const (
+	// maxUnknownPeers is the estimate of unknown peers above which a key needs a lookup. It is half of the holders that a key may lose.
+	maxUnknownPeers = (keyspace.ReplicaCount - keyspace.FindableCount) / 2.0
+	// maxCheckedPrefixes bounds the work of resumeLookups.
+	maxCheckedPrefixes = 8
+)
+
+// prefix16Lookups is the queries that are made for the lookup of one 16-bit prefix.
+type prefix16Lookups struct {
+	// requested has the 16-bit prefix for which a peer's next visit queries.
+	requested map[*peerState]keyspace.Prefix16
+	answered  map[keyspace.Prefix16]bool
+	// restoredSequence is the last commit before a restored checkpoint. The table does not know which lookups those keys have had.
+	restoredSequence ledger.Sequence
+	// verifyAt is when a verification of failures stops waiting for deliveries, or 0.
+	verifyAt clock.Instant
+}
+
+func (l *prefix16Lookups) isRequested(state *peerState) bool {
+	_, isRequested := l.requested[state]
+	return isRequested
+}
+
+// needsLookup reports whether over maxUnknownPeers of the closest peers of position may be unknown.
+func (p *Planner) needsLookup(position keyspace.Position, neighbors peertable.Neighbors) bool {
+	return !p.dispatch.lookups.answered[position.Prefix16()] && p.table.EstimateUnknownPeers(position, neighbors) > maxUnknownPeers
+}
+
+// requestLookup makes the live peer closest to position probe for a key in its 16-bit prefix. It reports whether that is a new request.
+func (p *Planner) requestLookup(position keyspace.Position) bool {
+	closest := p.table.FindClosest(position, 1)
+	if len(closest) == 0 {
+		return false
+	}
+	state, lookups := p.peers.get(closest[0]), &p.dispatch.lookups
+	if lookups.isRequested(state) || state.task != nil && state.task.isLookup {
+		return false
+	}
+	if lookups.requested == nil {
+		lookups.requested, lookups.answered = map[*peerState]keyspace.Prefix16{}, map[keyspace.Prefix16]bool{}
+	}
+	lookups.requested[state] = position.Prefix16()
+	p.table.MarkChanged(state.Peer)
+	return true
+}
+
+// resumeLookups requests the lookups that the keys of holder need, if their candidates have answered.
+func (p *Planner) resumeLookups(holder *peertable.Peer) {
+	positions := p.table.GetAssignment(holder)
+	if bounds := positions.Bounds(); p.table.IsExplored(keyspace.NewPrefix(bounds.Start, max(1, bounds.Length)-1)) {
+		return
+	}
+	for range maxCheckedPrefixes {
+		position, hasKey := p.backlog.Released().FindPosition(positions, p.dispatch.lookups.restoredSequence, holder.Position())
+		if !hasKey {
+			return
+		}
+		positions = positions.Subtract(position.Prefix16().Prefix().Range().Set())
+		if neighbors := p.table.FindNeighbors(position, false); neighbors.HasConverged() && p.needsLookup(position, neighbors) {
+			p.requestLookup(position)
+		}
+	}
+}
+
+// takeLookupTarget puts a key of the requested 16-bit prefix before the other targets of task.
+func (p *Planner) takeLookupTarget(task *Task) {
+	requested := p.dispatch.lookups.requested
+	if task.lookupPrefix16, task.isLookup = requested[task.state]; task.isLookup {
+		delete(requested, task.state)
+		positions := task.lookupPrefix16.Prefix().Range()
+		target := Target{Selection: ledger.Selection{Positions: positions.Set(), UpTo: p.backlog.Sequence()}, From: positions.First}
+		task.Targets = slices.Insert(task.Targets, 0, target)
+	}
+}
+
+// finishLookups handles the end of task.
+func (p *Planner) finishLookups(task *Task, result Result) {
+	isAnswered := task.isLookup && task.phase == phaseTransfer && task.queried.Prefix16() == task.lookupPrefix16
+	if isAnswered {
+		p.dispatch.lookups.answered[task.lookupPrefix16] = true
+	}
+	if (task.hasSentNewKeys || isAnswered || task.isLookup && result == ResultPeerFailure) && !p.policy.IsSessionLimited {
+		p.resumeLookups(task.state.Peer)
+	}
+}

@@ -1,0 +1,134 @@
+package planner
+
+import (
+	"iter"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/planning/backlog"
+	"github.com/keysweep/keysweep/internal/planning/capacity"
+	"github.com/keysweep/keysweep/internal/planning/clock"
+	"github.com/keysweep/keysweep/internal/planning/ledger"
+	"github.com/keysweep/keysweep/internal/planning/peertable"
+	"github.com/keysweep/keysweep/internal/planning/scheduler"
+)
+
+// peerState is the delivery state of one peer of the table.
+type peerState struct {
+	*peertable.Peer
+	handle scheduler.Handle
+	task   *Task
+
+	ledger ledger.Ledger
+	// ledgerBounds contains every position of ledger.
+	ledgerBounds keyspace.Prefix
+	// extraReplica is the positions that the peer last got while it was not among their closest peers.
+	extraReplica  keyspace.Set
+	receipts      backlog.Receipts
+	skippedRanges backlog.SkippedRanges
+	// wasSentBeforeLookup is set if the last chunk did not wait for candidates, so that receipts may cover keys far from the peer.
+	wasSentBeforeLookup bool
+	auditBaseline       AuditBaseline
+	// baselineAuditedAt is the time of the last audit of auditBaseline, or of the last answer with an empty ledger.
+	baselineAuditedAt clock.Instant
+	// hasSkippedAudit is set if the last query was no audit, although it was to audit auditBaseline.
+	hasSkippedAudit bool
+	// rejectedHashes is the sorted multihash codes whose keys the peer lacks, although ledger and receipts cover them.
+	rejectedHashes []uint64
+	// canPrune is set for a batch peer. emptiedSince is when it began to need contentEmptied, or 0.
+	canPrune     bool
+	emptiedSince clock.Instant
+	// unpruned is the positions that a batch peer has acknowledged without deleting their removed keys.
+	unpruned keyspace.Set
+	// addrsDigest is that of the node's addresses in the last record.
+	addrsDigest uint64
+	// isUnsaved is set if the next checkpoint includes the peer. isSavedAsLive is its status there.
+	isUnsaved, isSavedAsLive bool
+	// hasReportedNearSelf is set once the peer has answered a task with NeedsNearSelf.
+	hasReportedNearSelf bool
+
+	// These are when the peer began to need released keys, a renewal, lane keys and a probe, or 0.
+	absentSince, dueSince, prioritySince, probeDueSince clock.Instant
+	nextProbe                                           peertable.ProbeTime
+	// probeSkew lengthens or shortens the wait for a probe where the visit budget sets it, so that a region's probes do not stay together.
+	probeSkew float64
+	// laneRecords is the records that the peer needs for its lane keys.
+	laneRecords float64
+	// newRecords estimates the released keys that the peer has yet to get. queuedRecords is its part of releaseCursor.queuedRecords.
+	newRecords    float64
+	queuedRecords int64
+	// isDeficitStale is set if a neighbour's missing positions have changed since the peer was queued.
+	isDeficitStale bool
+
+	// lastRetryCredit is when an answer last added to the retry budget.
+	lastRetryCredit            clock.Instant
+	newKeyPacer, priorityPacer scheduler.DialPacer
+	keyLimit                   scheduler.KeyLimit
+	rate                       capacity.PeerRate
+	limit                      capacity.PeerLimit
+}
+
+// peerStates holds a peerState for each peer of the table.
+type peerStates struct {
+	byPeer map[*peertable.Peer]*peerState
+	// byIndex is nil at freeIndexes.
+	byIndex     []*peerState
+	freeIndexes []int32
+	unsaved     []*peerState
+}
+
+// get returns the state of a peer, which it creates at the first call.
+func (s *peerStates) get(peer *peertable.Peer) *peerState {
+	if state := s.byPeer[peer]; state != nil {
+		return state
+	}
+	if len(s.freeIndexes) == 0 {
+		s.freeIndexes, s.byIndex = append(s.freeIndexes, int32(len(s.byIndex))), append(s.byIndex, nil)
+	}
+	last := len(s.freeIndexes) - 1
+	state := &peerState{Peer: peer, handle: scheduler.Handle{Index: s.freeIndexes[last], Position: peer.Position()}}
+	s.byPeer[peer], s.byIndex[state.handle.Index], s.freeIndexes = state, state, s.freeIndexes[:last]
+	return state
+}
+
+func (s *peerStates) remove(state *peerState) {
+	delete(s.byPeer, state.Peer)
+	s.byIndex[state.handle.Index], s.freeIndexes = nil, append(s.freeIndexes, state.handle.Index)
+	s.markUnsaved(state)
+}
+
+// markUnsaved includes state in the next checkpoint.
+func (s *peerStates) markUnsaved(state *peerState) {
+	if !state.isUnsaved && state.HasAnswered() {
+		state.isUnsaved = true
+		s.unsaved = append(s.unsaved, state)
+	}
+}
+
+func (s *peerStates) all() iter.Seq[*peerState] {
+	return func(yield func(*peerState) bool) {
+		for _, state := range s.byIndex {
+			if state != nil && !yield(state) {
+				return
+			}
+		}
+	}
+}
+
+// getHolder returns what decides which lane keys state needs.
+func (p *Planner) getHolder(state *peerState) backlog.Holder {
+	return backlog.Holder{Assignment: p.table.GetAssignment(state.Peer), Ledger: state.ledger, SkippedRanges: state.skippedRanges, Receipts: &state.receipts}
+}
+
+// compactLedger bounds the ledger of state after a change, and schedules the peer again.
+func (p *Planner) compactLedger(state *peerState) {
+	for index, e := range state.ledger {
+		// Entries merge only if their sequences are equal.
+		if !p.backlog.Saved().MayHaveKeys(e.Positions, e.Sequence) {
+			state.ledger[index].Sequence = p.backlog.Sequence()
+		}
+	}
+	state.ledger.Compact(p.config.Grace / 3)
+	state.ledgerBounds = state.ledger.GetPositions().Bounds()
+	p.peers.markUnsaved(state)
+	p.table.MarkChanged(state.Peer)
+}

@@ -1,0 +1,92 @@
+package planner
+
+import (
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/planning/capacity"
+	"github.com/keysweep/keysweep/internal/planning/clock"
+	"github.com/keysweep/keysweep/internal/planning/peertable"
+	"github.com/keysweep/keysweep/internal/planning/scheduler"
+)
+
+const (
+	// minWindowKeys is the release window before the node's rate is known.
+	minWindowKeys = 512
+	// releasesPerWindow is the number of regions among which a full window is divided, so that their peers work in parallel.
+	releasesPerWindow = 4
+	// maxWaitingPeers makes releases just in time, so that a key does not wait for one cycle while held and another while queued.
+	maxWaitingPeers = 2 * capacity.MinHolderCount
+	// maxCycleVisitShare is the share of the visit budget that the cycles of one bulk load may take.
+	maxCycleVisitShare = 1.0 / 12
+	// maxReleasesPerInterval and maxReleaseBurst bound the CPU time that continuous ingest takes.
+	maxReleasesPerInterval = 8_000_000
+	maxReleaseBurst        = 100
+)
+
+// releaseCursor cycles over the regions that have held keys.
+type releaseCursor struct {
+	next keyspace.Position
+	// queuedRecords is the records that are released and not yet delivered.
+	queuedRecords int64
+	// drainedAt is a leaky bucket of releases.
+	drainedAt clock.Instant
+	// wakeAt is when that allows the next release, or clock.Never if none waits for it.
+	wakeAt clock.Instant
+}
+
+// getReleaseWindow returns how many released records may wait: what the node delivers between two visits to a peer.
+func (p *Planner) getReleaseWindow() float64 {
+	// Each cycle costs a visit to every peer, so with few visits a cycle must carry many keys.
+	cycleShare := 1 / (maxCycleVisitShare * p.policy.VisitBudget)
+	if cycleShare >= 1 {
+		return capacity.Unlimited
+	}
+	return max(p.countRecords(minWindowKeys), p.estimator.GetRate()*p.periods.maxPacing.Seconds())
+}
+
+// releaseNextRegion moves the cursor to the next region with held keys and releases some. It reports whether it may be called again.
+func (p *Planner) releaseNextRegion() bool {
+	c, now := &p.releases, p.clock.Now()
+	if c.wakeAt = clock.Never; p.backlog.Held().GetTotal() == 0 || p.addrsDigest == 0 {
+		return false
+	}
+	window := p.getReleaseWindow()
+	if float64(c.queuedRecords) >= window || window < capacity.Unlimited && p.queue.CountWaiting(scheduler.NewKeys) >= maxWaitingPeers {
+		return false
+	}
+	spacing := max(p.config.Interval/maxReleasesPerInterval, p.periods.minPacing/maxReleaseBurst/10)
+	if c.drainedAt > now.Add(maxReleaseBurst*spacing) {
+		c.wakeAt = now.Add(maxReleaseBurst / 10 * spacing)
+		return false
+	}
+	c.drainedAt = max(c.drainedAt, now).Add(spacing)
+	region := p.findRegion(p.backlog.FindNextHeld(c.next))
+	region = keyspace.NewPrefix(region.Start, min(region.Length, keyspace.Prefix16Bits))
+	c.next = region.Range().Last + 1
+	cycleKeys := p.backlog.Saved().EstimatePrefixCount(region) / (maxCycleVisitShare * p.policy.VisitBudget)
+	p.releaseKeys(region, int64(1+max(window/releasesPerWindow/p.countRecords(1), cycleKeys)))
+	return true
+}
+
+// releaseKeys releases about maxKeyCount keys of region, and divides their records among its holders.
+func (p *Planner) releaseKeys(region keyspace.Prefix, maxKeyCount int64) {
+	released, keyCount := p.backlog.Release(region, maxKeyCount, p.clock.Now())
+	holders, liveCount := p.table.ListHolders(released), 0
+	for _, holder := range holders {
+		if holder.Status() == peertable.Live {
+			liveCount++
+		}
+	}
+	recordCount := p.countRecords(keyCount) / float64(liveCount)
+	for _, holder := range holders {
+		if holder.Status() != peertable.Live {
+			continue
+		}
+		state := p.peers.get(holder)
+		state.newRecords += recordCount
+		p.updateQueuedRecords(state)
+		p.peers.markUnsaved(state)
+		if state.absentSince == 0 {
+			p.table.MarkChanged(holder)
+		}
+	}
+}

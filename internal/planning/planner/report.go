@@ -1,0 +1,237 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/planning/capacity"
+	"github.com/keysweep/keysweep/internal/planning/clock"
+	"github.com/keysweep/keysweep/internal/planning/ledger"
+	"github.com/keysweep/keysweep/internal/planning/peertable"
+	"github.com/keysweep/keysweep/internal/planning/scheduler"
+)
+
+// Report is the planner's state for stats.
+type Report struct {
+	Online                 bool
+	EstimatedSize          int
+	LivePeers, FailedPeers int
+	// Churn is the share of peers that leave per interval.
+	Churn          float64
+	ProbePeriod    time.Duration
+	SweepPosition  float64
+	BacklogPeers   int
+	BacklogRecords int64
+	BacklogAge     time.Duration
+	// AuditFailureRate is the recent share of acknowledged records that their peers no longer had.
+	AuditFailureRate float64
+	// IsCoverageUnknown is set if the dials hardly suffice for a plain sweep, so that changes go unseen for hours.
+	IsCoverageUnknown bool
+	// IsPartitioned is set if the node reaches only a small part of the peers that replies name.
+	IsPartitioned bool
+	// IsLate is set if over a quarter of some region's peers have needed records for half of the grace.
+	IsLate  bool
+	Policy  capacity.Policy
+	Regions []RegionReport
+}
+
+// KeyReport is what the ledger shows of one key.
+type KeyReport struct {
+	Holders  []Holder
+	Findable bool
+	// ClosestCount is the number of closest peers among which Holders are.
+	ClosestCount int
+	Region       keyspace.Prefix
+	NextSlot     time.Time
+	// AnnounceAt estimates when a key that is not findable will be. It is zero if the node cannot tell.
+	AnnounceAt time.Time
+	// NeedsPoll is set if the report has scheduled visits.
+	NeedsPoll bool
+}
+
+// Holder is a peer that acknowledged an unexpired record.
+type Holder struct {
+	ID        peer.ID
+	SentAfter time.Time
+	// RejectedHashes is the multihash codes whose keys the peer lacks nevertheless. The receiver does not modify it.
+	RejectedHashes []uint64
+}
+
+// GetLoad returns what admission needs, in constant time. The caller adds the record size and the bandwidth limit.
+func (p *Planner) GetLoad() capacity.Load {
+	return capacity.Load{
+		Model: capacity.Model{
+			Interval: p.config.Interval, Grace: p.config.Grace, PeerCount: p.table.CountExpectedPeers(), HolderCount: p.policy.HolderCount,
+			Turnover: p.convertChurn(p.probes.MeasureTurnover()), SteadyTurnover: p.convertChurn(p.probes.MeasureSteadyTurnover()),
+			Link: p.estimator.GetLinkRate(), MaxSessions: p.limits.MaxSessions, PeerSpeeds: p.confirmedSpeeds,
+		},
+		KeyCount:               p.backlog.Saved().GetTotal(),
+		NewRecords:             p.countNewRecords(),
+		SustainedRate:          p.estimator.GetRate(),
+		FreePriorityQueueSlots: p.countFreePriorityQueueSlots(),
+		IsSessionLimited:       p.policy.IsSessionLimited,
+		IsOffline:              p.clock.Since(p.dispatch.onlineAt) > p.periods.survey,
+	}
+}
+
+// convertChurn converts a share of peers per churn period into one per interval.
+func (p *Planner) convertChurn(share float64) float64 {
+	return share * float64(p.config.Interval) / float64(p.periods.churn)
+}
+
+// BuildReport returns the current state in time linear in the number of peers.
+func (p *Planner) BuildReport() Report { return p.BuildReportInSteps(func() {}) }
+
+// BuildReportInSteps is BuildReport, but calls yield after every regionsPerStep regions. yield may apply events.
+func (p *Planner) BuildReportInSteps(yield func()) Report {
+	const regionsPerStep = 16
+	report := Report{
+		Online:           p.IsOnline(),
+		EstimatedSize:    p.table.EstimateSize(),
+		LivePeers:        len(p.table.Live()),
+		Churn:            p.convertChurn(p.table.MeasurePeerChurn()),
+		ProbePeriod:      p.probes.Period(),
+		SweepPosition:    p.sweep.GetProgress(p.clock.Wall()),
+		BacklogAge:       max(0, p.clock.Since(p.backlog.FindOldest(keyspace.Prefix{}))),
+		AuditFailureRate: p.table.GetAuditFailureRate(),
+		IsPartitioned:    p.IsPartitioned(p.selfPosition),
+		Policy:           p.policy,
+	}
+	report.IsCoverageUnknown = p.limits.DialRate*p.periods.churn.Seconds() < minObservingDials*float64(report.LivePeers)
+	backlogRecords := p.countRecords(p.backlog.Held().GetTotal())
+	if report.LivePeers == 0 {
+		backlogRecords = p.countRecords(p.backlog.Saved().GetTotal())
+	}
+	candidateCount := 0
+	for start := uint64(0); start < 1<<keyspace.PositionBits; {
+		region := p.findRegion(keyspace.Position(start))
+		for uint64(region.Start) < start {
+			// An event has merged the region with one that is in the report.
+			region = keyspace.NewPrefix(keyspace.Position(start), region.Length+1)
+		}
+		liveCount, lateCount, overdueCount := 0, 0, 0
+		for _, known := range p.table.ListPeers(region) {
+			switch known.Status() {
+			case peertable.Failed:
+				report.FailedPeers++
+			case peertable.Live:
+				recordCount, age := p.measureBacklog(p.peers.get(known))
+				if recordCount > 0 || p.backlog.Held().GetTotal() > 0 && p.backlog.Held().MayHaveKeys(p.table.GetAssignment(known), 0) {
+					report.BacklogPeers++
+				}
+				if age > p.config.Grace/2 {
+					lateCount++
+				}
+				if liveCount++; age > p.config.Grace {
+					overdueCount++
+				}
+				backlogRecords, report.BacklogAge = backlogRecords+recordCount, max(report.BacklogAge, age)
+			default:
+				candidateCount++
+			}
+		}
+		report.IsLate = report.IsLate || 4*lateCount > liveCount
+		report.Regions, start = append(report.Regions, p.buildRegionReport(region, liveCount, overdueCount)), uint64(region.Range().Last)+1
+		if len(report.Regions)%regionsPerStep == 0 {
+			yield()
+		}
+	}
+	report.BacklogRecords = int64(backlogRecords)
+	if candidateCount == 0 || report.EstimatedSize == 0 {
+		// Every peer that was ever named has been visited, so the count is better than the estimate.
+		report.EstimatedSize = report.LivePeers
+	}
+	return report
+}
+
+// measureBacklog returns about how many records of released keys a live peer needs, and for how long it has needed the oldest.
+func (p *Planner) measureBacklog(state *peerState) (recordCount float64, age time.Duration) {
+	if state.absentSince == 0 && state.dueSince == 0 {
+		return 0, 0
+	}
+	released := p.backlog.Released()
+	difference := state.ledger.Compare(p.table.GetAssignment(state.Peer), released)
+	for _, since := range []clock.Instant{state.absentSince, state.dueSince} {
+		if since != 0 {
+			age = max(age, p.clock.Since(since))
+		}
+	}
+	if state.absentSince == 0 {
+		// An early renewal is not late.
+		age = min(age, max(0, p.clock.Wall().Sub(difference.DueSentAfter)-p.config.Interval))
+	}
+	// A 16-bit prefix with held keys counts a released one if it may have any, as each may after a restart.
+	realShare := min(1, float64(p.backlog.Saved().GetTotal()-p.backlog.Held().GetTotal())/float64(max(1, released.GetTotal())))
+	return max(1, max(realShare*released.EstimateCount(difference.Missing), state.newRecords)+realShare*released.EstimateCount(difference.Due)), age
+}
+
+// BuildKeyReport returns what the ledger shows of the key at position that was saved by the commit sequence.
+// If the result depends on unverified failures or on unknown peers, it schedules the visits that decide it.
+func (p *Planner) BuildKeyReport(position keyspace.Position, sequence ledger.Sequence) KeyReport {
+	report := KeyReport{Region: p.findRegion(position), NextSlot: p.clock.ConvertToTime(p.sweep.FindNextSlot(position))}
+	neighbors, pacedUntil := p.table.FindNeighbors(position, false), p.clock.Now()
+	report.ClosestCount = len(neighbors.Closest)
+	isLookedUp := neighbors.IsCoveredByReply(position)
+	// expectedCount is the peers that are expected to acknowledge the key soon.
+	expectedCount := 0
+	for _, holder := range neighbors.Closest {
+		state := p.peers.get(holder)
+		e := state.ledger.FindEntry(position)
+		if e.Sequence < sequence {
+			if e = p.lane.FindReceipt(state.receipts, position, sequence); state.wasSentBeforeLookup && !isLookedUp {
+				e = ledger.Entry{}
+			}
+		}
+		if !e.Positions.IsEmpty() && e.SentAfter > p.getExpiry() && holder.KeepsRecords() {
+			report.Holders = append(report.Holders, Holder{holder.Info().ID, p.clock.ConvertToTime(e.SentAfter), state.rejectedHashes})
+		} else {
+			pacedUntil = max(pacedUntil, state.newKeyPacer.NotBefore())
+			if holder.KeepsRecords() && !holder.IsStalled() {
+				expectedCount++
+			}
+		}
+	}
+	// Near an established key a candidate is one newcomer. Near a new key it may be the first of many closer peers.
+	isEstablished := sequence <= p.backlog.Established().GetLatest(position.Prefix16())
+	report.Findable = neighbors.IsFindable(len(report.Holders)) && (isEstablished || neighbors.HasConverged())
+	hasKey := func(failed *peertable.Peer) bool {
+		return p.peers.get(failed).ledger.FindEntry(position).Sequence >= sequence
+	}
+	lackingPeers := slices.DeleteFunc(neighbors.Unconfirmed, hasKey)
+	// If those peers are up, each takes the rank of a holder.
+	report.Findable = report.Findable && (len(lackingPeers) == 0 || len(report.Holders)-len(lackingPeers) >= keyspace.FindableCount)
+	unverified := slices.DeleteFunc(neighbors.Unverified, hasKey)
+	if isEstablished {
+		unverified = slices.DeleteFunc(unverified, p.table.IsLikelyUndialable)
+	}
+	p.table.RequireControls(unverified)
+	if keyspace.IsFindable(len(report.Holders), report.ClosestCount) && !neighbors.IsFindableAfterReturns(len(report.Holders), len(unverified)) {
+		report.Findable = false
+		report.NeedsPoll = !neighbors.IsFindableAfterReturns(len(report.Holders)+expectedCount, len(unverified)) && p.verifyFailures(unverified)
+	}
+	if report.Findable && sequence > p.dispatch.lookups.restoredSequence && p.needsLookup(position, neighbors) {
+		report.Findable, report.NeedsPoll = false, p.requestLookup(position)
+	}
+	if rate := p.estimator.GetRate(); !report.Findable && p.IsOnline() && rate > 0 && !neighbors.IsPartitioned() {
+		dialSeconds := float64(p.queue.CountWaiting(scheduler.NewKeys)+p.queue.CountWaiting(scheduler.Discovery)) / p.limits.DialRate
+		drainTime := clock.Scale(time.Second, max(p.countNewRecords()/rate, dialSeconds))
+		report.AnnounceAt = p.clock.ConvertToTime(p.clock.Wall().Add(max(drainTime, pacedUntil.Sub(p.clock.Now()))))
+	}
+	return report
+}
+
+// IsPartitioned reports whether the node reaches only a small part of the peers around position.
+func (p *Planner) IsPartitioned(position keyspace.Position) bool {
+	return p.table.FindNeighbors(position, false).IsPartitioned()
+}
+
+// ListClosestPeers returns the live peers closest to position.
+func (p *Planner) ListClosestPeers(position keyspace.Position) (peers []peer.AddrInfo) {
+	for _, closest := range p.table.FindClosest(position, keyspace.ReplicaCount) {
+		peers = append(peers, closest.Info())
+	}
+	return peers
+}

@@ -1,0 +1,17 @@
+package planner
+
+import "github.com/keysweep/keysweep/internal/planning/clock"
+
+// SetThrottled reports, between Admit and Answer, that a query of task begins or ends
+// a wait for the bandwidth limit. The answer timeout starts again after that wait.
+func (p *Planner) SetThrottled(task *Task, isThrottled bool) {
+	if isThrottled {
+		p.dispatch.throttledCount++
+		p.setTimer(task.state, clock.Never)
+		return
+	}
+	p.dispatch.throttledCount--
+	task.throttledUntil = p.clock.Now()
+	p.table.RecordAdmission()
+	p.setTimer(task.state, p.clock.Now().Add(p.getAnswerTimeout(task.state)))
+}

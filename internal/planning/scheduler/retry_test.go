@@ -1,0 +1,24 @@
+package scheduler_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/planning/capacity"
+	"github.com/keysweep/keysweep/internal/planning/clock"
+	"github.com/keysweep/keysweep/internal/planning/scheduler"
+)
+
+func TestLongTransferYieldsItsSessionToARetryWithinTheBudget(t *testing.T) {
+	for _, hasToken := range []bool{false, true} {
+		now := clock.New(time.Now())
+		queue := scheduler.NewQueue(now, 22*time.Hour, 2*time.Hour, 30*time.Second)
+		queue.SetLimits(scheduler.Limits{MaxSessions: 1, Concurrency: capacity.Concurrency{Streams: 8}, HasRetryToken: hasToken})
+		transfer := scheduler.Work{Kind: scheduler.NewKeys, Deadline: now.Now()}
+		session := queue.Open(transfer, 1000)
+		queue.Set(scheduler.Handle{}, []scheduler.Work{{Kind: scheduler.Retry, Deadline: now.Now()}})
+		require.Equal(t, !hasToken, queue.Continue(session, transfer, 1000, time.Minute))
+	}
+}

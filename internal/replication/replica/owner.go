@@ -1,0 +1,212 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/replication/bucket"
+	"github.com/keysweep/keysweep/internal/replication/ownership"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
+)
+
+var (
+	errLeaseExpired = errors.New("its lease expired before the bucket confirmed a renewal")
+	errStoreDamaged = errors.New("its keystore is damaged, and will be restored from the bucket")
+)
+
+// Owner is one period of ownership, and the keystore.Replicator of the store during it. It is safe for concurrent
+// use. After its first failure every call fails; the caller then closes the store and the Owner, and calls Acquire again.
+type Owner struct {
+	replica *Replica
+	history history
+	// ctx ends with the ownership.
+	ctx     context.Context
+	abort   context.CancelCauseFunc
+	workers sync.WaitGroup
+	// stopMaintenance ends the work that Attach started. It is nil before.
+	stopMaintenance func()
+	// firstIndex is that of the claim.
+	firstIndex uint64
+	// initialPosition is the position that the disk had at the claim.
+	initialPosition position
+	// unsavedState is the state entries between initialPosition and the claim, which a full disk lacks.
+	unsavedState map[string][]byte
+	// store is nil before Attach.
+	store atomic.Pointer[keystore.Store]
+	// staleVersion is entry.StaleVersion.
+	staleVersion atomic.Pointer[ownership.Version]
+	// hasFullDisk is entry.HasFullDisk.
+	hasFullDisk atomic.Bool
+
+	// renewedAt is when the last confirmed entry was first sent.
+	renewedAt atomic.Pointer[time.Time]
+	// lock is held during an append, and tail is the last confirmed entry.
+	lock chan struct{}
+	tail atomic.Pointer[position]
+}
+
+func (r *Replica) startOwner(h history, claim position, sentAt time.Time) *Owner {
+	o := &Owner{replica: r, history: h, firstIndex: claim.Index, lock: make(chan struct{}, 1)}
+	o.ctx, o.abort = context.WithCancelCause(context.Background())
+	o.renewedAt.Store(&sentAt)
+	o.tail.Store(&claim)
+	o.workers.Go(o.renewLease)
+	o.workers.Go(o.watchLease)
+	return o
+}
+
+// Done is closed when the ownership ends.
+func (o *Owner) Done() <-chan struct{} { return o.ctx.Done() }
+
+// Abort ends the ownership.
+func (o *Owner) Abort(cause error) { o.abort(cause) }
+
+// SetStale tells whether the node is stale. While it is, a standby whose disk has published a later witness takes the lease.
+func (o *Owner) SetStale(isStale bool) {
+	if !isStale {
+		o.staleVersion.Store(nil)
+	} else if version, _, err := ownership.ReadVersion(o.replica.config.Directory, o.replica.config.PeerID); err == nil {
+		o.staleVersion.Store(&version)
+	}
+}
+
+// GetLease describes the bucket to the witness.
+func (o *Owner) GetLease() ownership.Lease {
+	return ownership.Lease{
+		History: o.history.ID, SeedVersion: o.history.SeedVersion, Check: o.CheckLease, FindTerm: o.findTerm,
+		ClaimIndex: o.firstIndex, GetLastIndex: func() uint64 { return o.tail.Load().Index },
+	}
+}
+
+// findTerm requires Attach.
+func (o *Owner) findTerm(commit uint64) uint64 {
+	return o.store.Load().FindTerm(commit)
+}
+
+// CheckLease returns an error that wraps keystore.ErrNotOwner if another process can have become the owner, or the store has lost data. It does not block.
+func (o *Owner) CheckLease() error {
+	if o.getRemainingLease() <= 0 {
+		o.abort(errLeaseExpired)
+	} else if store := o.store.Load(); store != nil && len(store.ListDamage()) > 0 {
+		o.abort(errStoreDamaged)
+	}
+	if o.ctx.Err() != nil {
+		return fmt.Errorf("%w: %s", keystore.ErrNotOwner, context.Cause(o.ctx).Error())
+	}
+	return nil
+}
+
+// getRemainingLease leaves a tenth of the lease for clocks that run at different rates.
+func (o *Owner) getRemainingLease() time.Duration {
+	renewedAt, now := *o.renewedAt.Load(), time.Now()
+	// The monotonic clock stops while the machine is suspended, and the wall clock can step back.
+	return o.replica.config.Lease*9/10 - max(now.Sub(renewedAt), now.Round(0).Sub(renewedAt.Round(0)))
+}
+
+// Close releases the lease if it is still held. The store takes no more commits.
+func (o *Owner) Close() {
+	if o.stopMaintenance != nil {
+		o.stopMaintenance()
+	}
+	if o.CheckLease() != nil {
+		o.replica.setRole(RoleWaiting, context.Cause(o.ctx))
+	} else {
+		timer := time.AfterFunc(baseRequestTimeout, func() { o.abort(context.DeadlineExceeded) })
+		defer timer.Stop()
+		if err := o.appendEntry(kindRelease, nil); err != nil {
+			o.replica.config.Logger.Warn("cannot release the lease, so a standby waits until it lapses", "error", err)
+		}
+		o.replica.setRole(RoleWaiting, nil)
+	}
+	o.abort(context.Canceled)
+	o.workers.Wait()
+}
+
+// GetUnsavedState implements keystore.UnsavedStateSource.
+func (o *Owner) GetUnsavedState() map[string][]byte { return o.unsavedState }
+
+// ReplicateCommit implements keystore.Replicator.
+func (o *Owner) ReplicateCommit(record []byte) error {
+	if record == nil {
+		return o.appendEntry(kindHeartbeat, nil)
+	}
+	return o.appendEntry(kindCommit, record)
+}
+
+// ReplicateState implements keystore.Replicator. It adds the position that the disk has reached with entries.
+func (o *Owner) ReplicateState(entries map[string][]byte) (map[string][]byte, error) {
+	bodies := encodeLedger(entries, o.replica.config.limits.ledgerPartBytes)
+	for index, body := range bodies {
+		kind := kindLedgerPart
+		if index == len(bodies)-1 {
+			kind = kindLedger
+		}
+		if err := o.appendEntry(kind, body); err != nil {
+			return nil, err
+		}
+	}
+	return encodePosition(o.history, *o.tail.Load()), o.CheckLease()
+}
+
+// appendEntry returns nil once the bucket has the entry. It retries for as long as the lease lasts.
+func (o *Owner) appendEntry(kind entryKind, body []byte) error {
+	select {
+	case o.lock <- struct{}{}:
+		defer func() { <-o.lock }()
+	case <-o.ctx.Done():
+	}
+	if err := o.CheckLease(); err != nil {
+		return err
+	}
+	next, sentAt := o.replica.newEntry(*o.tail.Load(), kind, body), time.Now()
+	next.StaleVersion, next.HasFullDisk = o.staleVersion.Load(), o.hasFullDisk.Load()
+	for o.ctx.Err() == nil {
+		switch err := o.replica.writeEntry(o.ctx, o.history, next); {
+		case err == nil:
+			if kind == kindRelease {
+				o.abort(errors.New("it has released the lease"))
+			}
+			o.tail.Store(&next.position)
+			o.renewedAt.Store(&sentAt)
+			return nil
+		case errors.Is(err, bucket.ErrExists):
+			o.abort(errors.New("another node has taken it"))
+		case o.ctx.Err() == nil:
+			o.replica.config.Logger.Warn("write to the bucket failed and will be retried", "error", err)
+			sleep(o.ctx, o.replica.getPollPeriod())
+		}
+	}
+	return o.CheckLease()
+}
+
+// newEntry returns the entry that follows previous.
+func (r *Replica) newEntry(previous position, kind entryKind, body []byte) entry {
+	next := position{Index: previous.Index + 1, Nonce: rand.Uint64(), Commit: previous.Commit, LogBytes: previous.LogBytes + int64(len(body))}
+	if kind == kindCommit {
+		next.Commit++
+	}
+	return entry{position: next, Kind: kind, PreviousNonce: previous.Nonce, Writer: r.writer, Lease: r.config.Lease, body: body}
+}
+
+// renewLease appends a heartbeat whenever a third of the lease has passed without an entry.
+func (o *Owner) renewLease() {
+	for o.ctx.Err() == nil {
+		if remaining := o.replica.config.Lease/3 - time.Since(*o.renewedAt.Load()); remaining > 0 {
+			sleep(o.ctx, remaining)
+		} else {
+			_ = o.appendEntry(kindHeartbeat, nil) // An error has ended o.ctx.
+		}
+	}
+}
+
+// watchLease ends the ownership when the lease expires, which also interrupts a write that hangs.
+func (o *Owner) watchLease() {
+	for o.CheckLease() == nil {
+		sleep(o.ctx, min(o.getRemainingLease(), o.replica.getPollPeriod()))
+	}
+}

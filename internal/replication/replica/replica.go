@@ -1,0 +1,242 @@
+// Package replica keeps a node's keystore and ledger in a bucket, and elects the one process that may write to them.
+//
+// The bucket holds a log of numbered entries, each created by a conditional write. Whoever wrote the last claim is the
+// owner, and its next write fails once another claim has taken that index. Leases only decide when a claim is
+// attempted and when an owner stops announcing, so no acknowledgement depends on a clock.
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/replication/bucket"
+	"github.com/keysweep/keysweep/internal/storage/durable"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
+)
+
+// DefaultLease is the default of Config.Lease.
+const DefaultLease = 15 * time.Second
+
+var (
+	// ErrRefused is wrapped by the errors for a disk or a bucket that needs an operator.
+	ErrRefused = errors.New("cannot use the bucket")
+	// errGap means that the log no longer continues the disk.
+	errGap = errors.New("the log has a gap")
+	// errOtherWriter means that the log's version of the disk's last commit may not be the disk's.
+	errOtherWriter   = errors.New("the disk's last commit is not known to be the log's")
+	errDamagedObject = errors.New("the bucket has a damaged object")
+)
+
+// Config configures a Replica.
+type Config struct {
+	Bucket bucket.Bucket
+	// Directory is the locked data directory.
+	Directory durable.Directory
+	PeerID    string
+	// Lease is how long the log must be unchanged before another process claims it.
+	Lease  time.Duration
+	Logger *slog.Logger
+
+	// limits replaces defaultLimits in tests.
+	limits limits
+}
+
+type limits struct {
+	// A snapshot is due once the log since the last one has minSnapshotBytes or minSnapshotEntries. Both grow with the store.
+	minSnapshotBytes   int64
+	minSnapshotEntries uint64
+	// A standby applies the commits that it has read once they have applyBytes, or the oldest has waited for applyDelay.
+	applyBytes int
+	applyDelay time.Duration
+	chunkBytes int
+	// ledgerPartBytes bounds how long a ledger checkpoint delays a commit.
+	ledgerPartBytes int
+}
+
+var defaultLimits = limits{
+	minSnapshotBytes: 256 << 20, minSnapshotEntries: 20_000, applyBytes: 64 << 20, applyDelay: 30 * time.Second,
+	chunkBytes: 8 << 20, ledgerPartBytes: 512 << 10,
+}
+
+// Role is what a Replica does at present.
+type Role string
+
+// The values of Role.
+const (
+	// RoleWaiting is a replica that cannot read the bucket or update its disk.
+	RoleWaiting   Role = "waiting"
+	RoleSeeding   Role = "seeding"
+	RoleRestoring Role = "restoring"
+	RoleStandby   Role = "standby"
+	RoleOwner     Role = "owner"
+)
+
+// Status describes a Replica.
+type Status struct {
+	Role Role
+	// Error is the last failure of a replica in RoleWaiting.
+	Error string
+	// CaughtUpAt is when the replica last knew that it had read the whole log.
+	CaughtUpAt time.Time
+	// UnappliedCommits counts the commits that a standby has read, and not yet written to its disk.
+	UnappliedCommits uint64
+	// Keys is the key count of a standby's disk.
+	Keys     int64
+	Requests RequestCounts
+}
+
+// Replica is one process's part in the protocol. Only GetStatus and Blocked may be called concurrently.
+type Replica struct {
+	config Config
+	client *client
+	writer uint64
+	// hasCheckedBucket and hasSeenHistory stay set.
+	hasCheckedBucket, hasSeenHistory bool
+	// hasReadError is set from a failed read of an owner until the keystore is verified or replaced.
+	hasReadError bool
+	// original is a replaced keystore with commits that the restored one has not read from the log yet. Its path may be empty.
+	original original
+	// failedClaimAfter is the end of the log at the last failed claim. The replica stays in RoleWaiting while the log ends there.
+	failedClaimAfter position
+	// corruptSnapshots has the error of each snapshot that was downloaded and does not open.
+	corruptSnapshots map[position]error
+	// needsFullSnapshot is set from a failed restore until a snapshot that reuses no chunk.
+	needsFullSnapshot atomic.Bool
+
+	blocked     chan struct{}
+	markBlocked func()
+
+	mutex  sync.Mutex
+	status Status
+}
+
+// New returns a Replica. It touches neither the disk nor the bucket.
+func New(config Config) *Replica {
+	if config.limits == (limits{}) {
+		config.limits = defaultLimits
+	}
+	r := &Replica{config: config, client: &client{bucket: config.Bucket}, writer: rand.Uint64(), blocked: make(chan struct{})}
+	r.status, r.markBlocked = Status{Role: RoleWaiting, CaughtUpAt: time.Now()}, sync.OnceFunc(func() { close(r.blocked) })
+	r.corruptSnapshots = map[position]error{}
+	return r
+}
+
+// Blocked is closed once Acquire has had to wait, for another process's lease or after a failure.
+func (r *Replica) Blocked() <-chan struct{} { return r.blocked }
+
+// GetStatus returns the current status without blocking.
+func (r *Replica) GetStatus() Status {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	status := r.status
+	status.Requests = r.client.getCounts()
+	return status
+}
+
+func (r *Replica) updateStatus(update func(*Status)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	update(&r.status)
+}
+
+// setRole logs a change of role. cause is the failure that leads to RoleWaiting, and nil otherwise.
+func (r *Replica) setRole(role Role, cause error) {
+	r.updateStatus(func(status *Status) {
+		if cause != nil && status.Error == "" {
+			r.config.Logger.Error("node announces nothing until it has the bucket's lease", "error", cause)
+		} else if role != status.Role {
+			r.config.Logger.Info("replication role changed", "role", role)
+		}
+		if status.Role == RoleOwner {
+			status.CaughtUpAt = time.Now()
+		}
+		if status.Role, status.Error = role, ""; cause != nil {
+			status.Error = cause.Error()
+			r.markBlocked()
+		}
+	})
+}
+
+func (r *Replica) getPollPeriod() time.Duration { return min(r.config.Lease/15, time.Second) }
+
+// Acquire keeps the closed keystore up to date until the lease is free, and then takes it. The keystore
+// then has every commit of the bucket. Acquire fails only if ctx ends, or with ErrRefused.
+func (r *Replica) Acquire(ctx context.Context) (*Owner, error) {
+	var fullDiskDelay time.Duration
+	for {
+		owner, err := r.tryAcquire(ctx)
+		switch {
+		case err == nil || errors.Is(err, ErrRefused):
+			return owner, err
+		case ctx.Err() == nil:
+			r.setRole(RoleWaiting, err)
+		}
+		// Each attempt opens the keystore, and may download a snapshot until the disk is full again.
+		if fullDiskDelay = min(2*fullDiskDelay+r.getPollPeriod(), 2*r.config.Lease); !durable.IsFull(err) {
+			fullDiskDelay = 0
+		}
+		if !sleep(ctx, max(r.getPollPeriod(), fullDiskDelay)) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (r *Replica) tryAcquire(ctx context.Context) (*Owner, error) {
+	current, err := r.connect(ctx)
+	if err == nil && current.Number == 0 {
+		if r.hasSeenHistory {
+			return nil, errors.New(`the bucket has become empty; stop its nodes, and run "keysweep reseed" on the latest disk`)
+		}
+		current, err = r.seed(ctx, current)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.hasSeenHistory = true
+	f := &follower{Replica: r, history: current}
+	defer f.closeStore()
+	if err := f.openDisk(ctx); err != nil {
+		return nil, err
+	}
+	return f.followLog(ctx)
+}
+
+// connect returns the bucket's current history.
+func (r *Replica) connect(ctx context.Context) (history, error) {
+	if !r.hasCheckedBucket {
+		if err := r.client.checkConditionalWrites(ctx); err != nil {
+			return history{}, err
+		}
+		r.hasCheckedBucket = true
+	}
+	return r.readHistory(ctx)
+}
+
+// The directories of a Replica inside the data directory.
+const (
+	keystoreDirectory = "keystore"
+	// transferDirectory holds a snapshot during its upload or download.
+	transferDirectory = "snapshot.tmp"
+)
+
+// openStore opens the keystore so that it takes no commit.
+func (r *Replica) openStore() (*keystore.Store, error) {
+	directory := r.config.Directory
+	return keystore.Open(directory.Join(keystoreDirectory), keystore.Options{FS: directory.FS, Logger: r.config.Logger, Replicator: passiveReplicator{}})
+}
+
+type passiveReplicator struct{}
+
+func (passiveReplicator) ReplicateCommit([]byte) error {
+	return fmt.Errorf("%w: it is a standby", keystore.ErrNotOwner)
+}
+func (passiveReplicator) ReplicateState(map[string][]byte) (map[string][]byte, error) {
+	return nil, nil
+}
+func (passiveReplicator) Abort(error) {}

@@ -1,0 +1,171 @@
+package keystore
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+
+	"github.com/keysweep/keysweep/internal/storage/durable"
+	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/commitlog"
+	"github.com/keysweep/keysweep/internal/storage/pebbledb"
+)
+
+// Backup writes a verified store with every earlier commit to path, which must not exist. The
+// store stays in use, and its own disk may be full. On the same file system the tables are hard links.
+func (s *Store) Backup(ctx context.Context, path string) error {
+	s.backupLock.acquire()
+	defer s.backupLock.release()
+	if err := s.checkOpen(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	path = s.root.FS.PathJoin(path)
+	err := s.writeBackup(ctx, path)
+	if errors.Is(err, commitlog.ErrIncomplete) {
+		// The commits of the damaged segment are still in memory.
+		s.logger.Error("keystore replaces its damaged log", "error", s.countDiskError(err))
+		if err = s.runInMaintainer((*maintainer).flushLog); err == nil {
+			err = s.writeBackup(ctx, path)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("back up keystore to %s: %w", path, cmp.Or(s.checkOpen(), err))
+	}
+	return nil
+}
+
+func (s *Store) writeBackup(ctx context.Context, path string) error {
+	fs := s.files.FS
+	if _, err := fs.Stat(path); err == nil {
+		return os.ErrExist
+	}
+	target := newStore(path+".partial-"+rand.Text(), Options{FS: fs, limits: s.limits})
+	defer func() { _ = fs.RemoveAll(target.root.Path) }()
+	err := s.copyFiles(ctx, target, func(string) bool { return false })
+	if err == nil {
+		err = target.recoverStore()
+	}
+	if err = errors.Join(err, target.closeFiles()); err != nil {
+		return err
+	}
+	return durable.Rename(fs, target.root.Path, path)
+}
+
+// backupSource is the store between two flushes, without the content of its immutable files.
+type backupSource struct {
+	checkpoint checkpoint
+	state      []byte
+	// tableMetadata is the content of Pebble's files other than tables.
+	tableMetadata map[string][]byte
+	filterNames   []string
+	// segmentSizes is the bytes that hold records. Commits still overwrite the padding that follows them.
+	segmentSizes map[string]int64
+}
+
+func (s *Store) captureSource() (*backupSource, error) {
+	s.flushLock.acquire()
+	defer s.flushLock.release()
+	s.state.lock.acquire()
+	defer s.state.lock.release()
+	source := &backupSource{state: base.EncodeRecord(encodeEntries(s.state.pending), 1), tableMetadata: map[string][]byte{}}
+	names, err := s.root.FS.List(s.root.Join(tableDirectory))
+	for _, name := range names {
+		if err == nil && !pebbledb.IsTable(name) && !durable.IsTemporary(name) {
+			source.tableMetadata[name], err = s.root.Child(tableDirectory).ReadFile(name)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if source.filterNames, err = s.root.FS.List(s.root.Join(filterDirectory)); err != nil {
+		return nil, err
+	}
+	s.commitLock.acquire()
+	defer s.commitLock.release()
+	source.checkpoint, source.segmentSizes = *s.checkpoint.current.Load(), s.log.ListFiles()
+	source.checkpoint.Keys, source.checkpoint.IsBackup = s.summaries.keyCount.Load(), true
+	source.checkpoint.End, err = s.log.GetEnd(s.view.Load().sequence)
+	return source, err
+}
+
+// copyFiles writes all files of target, which is not open.
+func (s *Store) copyFiles(ctx context.Context, target *Store, isVerified func(name string) bool) error {
+	defer s.files.retainFiles()()
+	source, err := s.captureSource()
+	if err != nil {
+		return err
+	}
+	root := target.root
+	err = errors.Join(root.Child(tableDirectory).Create(), root.Child(filterDirectory).Create(), root.Child(logDirectory).Create())
+	for name, size := range source.segmentSizes {
+		// A missing segment matters only if the verification misses its commits.
+		if copyErr := s.copyFile(ctx, root, logDirectory, name, size); !errors.Is(copyErr, os.ErrNotExist) {
+			err = cmp.Or(err, copyErr)
+		}
+	}
+	// This empty segment voids the record of a failed commit.
+	err = cmp.Or(err, commitlog.Create(root.Child(logDirectory), source.checkpoint.Commit+1), root.WriteFile(stateFile, source.state))
+	for name, content := range source.tableMetadata {
+		err = cmp.Or(err, root.Child(tableDirectory).WriteFile(name, content))
+	}
+	for _, name := range source.filterNames {
+		if err == nil {
+			err = s.linkOrCopyFile(ctx, root, filterDirectory, name)
+		}
+	}
+	if err == nil {
+		err = s.copyTables(ctx, target, isVerified)
+	}
+	if err := cmp.Or(err, root.Child(filterDirectory).Sync()); err != nil {
+		return err
+	}
+	return writeCheckpoint(root, &source.checkpoint, true)
+}
+
+// copyTables verifies and transfers the tables that the MANIFEST of target names.
+func (s *Store) copyTables(ctx context.Context, target *Store, isVerified func(name string) bool) error {
+	names, err := s.root.FS.List(s.root.Join(tableDirectory))
+	if err != nil {
+		return err
+	}
+	files, err := target.tables.ListManifestFiles(names)
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
+		if !isVerified(tableDirectory + "/" + file.Name) {
+			if err := s.tables.VerifyFile(file, s.yieldBulk); err != nil {
+				return s.countDiskError(err)
+			}
+		}
+		if err := s.linkOrCopyFile(ctx, target.root, tableDirectory, file.Name); err != nil {
+			return err
+		}
+	}
+	return target.root.Child(tableDirectory).Sync()
+}
+
+func (s *Store) linkOrCopyFile(ctx context.Context, targetRoot durable.Directory, subdirectory, name string) error {
+	if s.root.FS.Link(s.root.Child(subdirectory).Join(name), targetRoot.Child(subdirectory).Join(name)) == nil {
+		return ctx.Err()
+	}
+	return s.copyFile(ctx, targetRoot, subdirectory, name, math.MaxInt64)
+}
+
+// copyFile copies and syncs up to size bytes of a file of the store.
+func (s *Store) copyFile(ctx context.Context, targetRoot durable.Directory, subdirectory, name string, size int64) error {
+	source, err := s.root.FS.Open(s.root.Child(subdirectory).Join(name))
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	return targetRoot.Child(subdirectory).CopyFrom(ctx, name, io.LimitReader(source, size))
+}

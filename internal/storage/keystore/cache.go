@@ -1,0 +1,90 @@
+package keystore
+
+import (
+	"container/list"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+)
+
+// cacheEntryOverhead approximates the memory of a cache entry without its keys.
+const cacheEntryOverhead = 160
+
+// rangePage is all the keys of keyRange that were saved after the commit after
+// and still saved at the commit asOf. keyRange is within one partition.
+type rangePage struct {
+	keys        Page
+	keyRange    keyspace.Range
+	after, asOf Sequence
+	// isSparse tells that maxRowsPerPageKey ended the page.
+	isSparse bool
+	// isPartial tells that the page lacks the keys of a bad sector. Such a page is not cached.
+	isPartial bool
+}
+
+// pageCache holds the most recently used pages up to capacity bytes, so that
+// the peers of a region share one read of its keys.
+type pageCache struct {
+	capacity int
+
+	mutex sync.Mutex
+	size  int
+	// recency holds *rangePage values, most recently used first.
+	recency list.List
+	// complete and partial hold the elements of recency with after = 0 and after > 0, sorted and
+	// disjoint. They are separate so that scans for new keys do not evict a sweep's pages.
+	complete, partial [base.PartitionCount][]*list.Element
+}
+
+func getPage(element *list.Element) *rangePage { return element.Value.(*rangePage) }
+
+// searchPages returns the list for position and after, and the index of its first page that ends at or after position.
+func (c *pageCache) searchPages(position keyspace.Position, after Sequence) (*[]*list.Element, int) {
+	pages := &c.complete[base.LocatePartition(position)]
+	if after > 0 {
+		pages = &c.partial[base.LocatePartition(position)]
+	}
+	return pages, sort.Search(len(*pages), func(index int) bool { return getPage((*pages)[index]).keyRange.Last >= position })
+}
+
+// findPage returns the page that contains keyRange.First, or nil. It also
+// returns keyRange without the positions from the following page on.
+func (c *pageCache) findPage(keyRange keyspace.Range, after Sequence) (found *rangePage, gap keyspace.Range) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	pages, index := c.searchPages(keyRange.First, after)
+	rest := (*pages)[index:]
+	if len(rest) > 0 && getPage(rest[0]).keyRange.First <= keyRange.First {
+		c.recency.MoveToFront(rest[0])
+		found, rest = getPage(rest[0]), rest[1:]
+	}
+	if len(rest) > 0 {
+		keyRange.Last = min(keyRange.Last, getPage(rest[0]).keyRange.First-1)
+	}
+	return found, keyRange
+}
+
+// addPage inserts page instead of the pages that it overlaps.
+func (c *pageCache) addPage(page *rangePage) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	pages, index := c.searchPages(page.keyRange.First, page.after)
+	for index < len(*pages) && getPage((*pages)[index]).keyRange.First <= page.keyRange.Last {
+		c.removePage((*pages)[index])
+	}
+	*pages = slices.Insert(*pages, index, c.recency.PushFront(page))
+	c.size += cacheEntryOverhead + page.keys.memorySize()
+	for c.size > c.capacity {
+		c.removePage(c.recency.Back())
+	}
+}
+
+func (c *pageCache) removePage(element *list.Element) {
+	page := c.recency.Remove(element).(*rangePage)
+	pages, index := c.searchPages(page.keyRange.First, page.after)
+	*pages = slices.Delete(*pages, index, index+1)
+	c.size -= cacheEntryOverhead + page.keys.memorySize()
+}

@@ -1,0 +1,219 @@
+package keystore
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+)
+
+// manualLimits has small pages and batches, and a write buffer that only flushAllPartitions empties.
+var manualLimits = limits{bufferBytes: 64 << 20, cacheBytes: 16 << 10, pageKeys: 64, rebuildStepKeys: 64, syncBatchKeys: 64, sortBytes: 1 << 20}
+
+func flushAllPartitions(t testing.TB, store *Store) {
+	require.NoError(t, store.runInMaintainer((*maintainer).flushLog))
+	synctest.Wait()
+}
+
+// replaceAcrossFlush puts the upload's garbage row and its deletion into different tables. The input ends with inputErr, unless that is nil.
+func replaceAcrossFlush(t *testing.T, store *Store, name string, keys [][]byte, inputErr error) {
+	_, err := store.PutDataset(t.Context(), name, func(yield func([]byte, error) bool) {
+		streamKeys(keys[:len(keys)*2/3])(yield)
+		flushAllPartitions(t, store)
+		if streamKeys(keys[len(keys)*2/3:])(yield); inputErr != nil {
+			yield(nil, inputErr)
+		}
+	}, DatasetOptions{Replace: true})
+	require.ErrorIs(t, err, inputErr)
+}
+
+// listTablesWith returns the tables that contain pattern, oldest first, and the content of all files.
+func listTablesWith(t *testing.T, fs vfs.FS, pattern string) (paths []string, files map[string]string) {
+	files = readTree(t, fs, testPath)
+	paths = slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(path string) bool {
+		return !strings.HasSuffix(path, ".sst") || !strings.Contains(files[path], pattern)
+	})
+	require.NotEmpty(t, paths, "no table contains %q", pattern)
+	return paths, files
+}
+
+// damagePattern flips a bit of pattern in a table that contains it. age is 0 for the newest such table.
+func damagePattern(t *testing.T, fs vfs.FS, pattern string, age int) {
+	paths, files := listTablesWith(t, fs, pattern)
+	path := paths[len(paths)-1-age]
+	flipBit(t, fs, path, 8*strings.Index(files[path], pattern))
+}
+
+// syncCounted checks that the plan, the result and the key count of a sync agree.
+func syncCounted(t *testing.T, store *Store, keys [][]byte, keepsOrphanedKeys bool) SyncResult {
+	t.Helper()
+	plan, err := store.PlanSync(t.Context(), streamKeys(keys))
+	require.NoError(t, err)
+	defer plan.Close()
+	if keepsOrphanedKeys {
+		plan.KeepOrphanedKeys()
+	}
+	planned, previousCount := plan.CountKeys(), store.Usage().Keys
+	applied, err := plan.Apply(t.Context(), ApplyOptions{})
+	require.NoError(t, err)
+	require.Equal(t, planned, applied)
+	require.Equal(t, previousCount+applied.Added-applied.Removed, store.Usage().Keys)
+	return applied
+}
+
+// catalogFixture is a stopped store with datasets, denials, ended denials and an interrupted replacement.
+type catalogFixture struct {
+	fs            *vfs.MemFS
+	plain, denied [][]byte
+	datasets      map[string][][]byte
+	// interrupted is the keys that only the interrupted replacement holds.
+	interrupted keySet
+	expected    catalogState
+}
+
+func buildCatalogFixture(t *testing.T) *catalogFixture {
+	keys := getSkewedKeys()[8:]
+	f := &catalogFixture{
+		fs: vfs.NewMem(), plain: slices.Concat(keys[20:300], keys[1400:1410]), denied: slices.Concat(keys[:10], keys[400:405]), interrupted: newKeySet(keys[1100:1300]),
+		datasets: map[string][][]byte{"alpha": keys[280:600], "bravo": keys[550:800], "delta": keys[1300:1400]},
+	}
+	synctest.Test(t, func(t *testing.T) {
+		store, allowed := openStore(t, f.fs, manualLimits), slices.Concat(keys[20:30], keys[410:415])
+		require.NoError(t, store.Put(t.Context(), keys[:300]))
+		_, denyErr := store.Deny(t.Context(), slices.Concat(f.denied, allowed), time.Now())
+		replaceDataset(t, store, "bravo", keys[700:900])
+		replaceDataset(t, store, "removed", keys[850:1100])
+		replaceAcrossFlush(t, store, "alpha", f.datasets["alpha"], nil)
+		replaceDataset(t, store, "bravo", f.datasets["bravo"])
+		_, allowErr := store.Allow(t.Context(), allowed)
+		_, removeErr := store.RemoveDataset(t.Context(), "removed")
+		require.NoError(t, errors.Join(denyErr, allowErr, removeErr, store.Put(t.Context(), keys[20:30]), store.Delete(t.Context(), keys[10:20])))
+		replaceAcrossFlush(t, store, "alpha", keys[1100:1300], errors.New("interrupted"))
+		_, err := store.PutDataset(t.Context(), "delta", streamKeys(f.datasets["delta"]), DatasetOptions{})
+		require.NoError(t, errors.Join(err, store.Put(t.Context(), keys[1400:1410])))
+	})
+	expected := reference{plain: newKeySet(f.plain), denied: newKeySet(f.denied), datasets: map[string]keySet{}}
+	for name, held := range f.datasets {
+		expected.datasets[name] = newKeySet(held)
+	}
+	f.expected = expected.describe()
+	return f
+}
+
+func TestCatalogDamageIsNeverWidenedOrHidden(t *testing.T) {
+	f := buildCatalogFixture(t)
+	files := readTree(t, f.fs, testPath)
+	for index, path := range slices.Sorted(maps.Keys(files)) {
+		if !strings.HasSuffix(path, ".sst") && !strings.HasSuffix(path, ".wal") && !strings.HasSuffix(path, checkpointName) {
+			continue
+		}
+		// Most tables hold only a header and one manifest. The default seeds take a sample of them.
+		if strings.HasSuffix(path, ".sst") && len(files[path]) < 10<<10 && index%16 >= *damageSeedCount {
+			continue
+		}
+		runCase := func(name string, damage func(*testing.T, vfs.FS)) {
+			t.Run(strings.TrimPrefix(path, testPath+"/")+"/"+name, func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) {
+					fs := vfs.NewMem()
+					_, err := vfs.Clone(f.fs, fs, testPath, testPath)
+					require.NoError(t, err)
+					damage(t, fs)
+					f.checkRecovery(t, fs)
+				})
+			})
+		}
+		runCase("deleted", func(t *testing.T, fs vfs.FS) { require.NoError(t, fs.Remove(path)) })
+		size := len(strings.TrimRight(files[path], "\x00"))
+		for seed := range min(*damageSeedCount, size) {
+			bitOffset := rand.New(rand.NewPCG(uint64(seed), uint64(index))).IntN(8 * size)
+			runCase(fmt.Sprint("bit=", bitOffset), func(t *testing.T, fs vfs.FS) { flipBit(t, fs, path, bitOffset) })
+		}
+	}
+}
+
+// checkRecovery follows an operator through a repair, a restart, the cleanup and a routine sync, and then to a healthy store.
+func (f *catalogFixture) checkRecovery(t *testing.T, fs vfs.FS) {
+	options := Options{FS: fs, limits: manualLimits}
+	store, err := Open(testPath, options)
+	if err == nil {
+		for index := range base.Partition(base.PartitionCount) {
+			_, err := store.readCatalog(index.Range(), nil)
+			require.NoError(t, err)
+		}
+		require.NoError(t, errors.Join(store.FinishRemovals(t.Context()), store.Close()))
+	} else {
+		_, err = Repair(t.Context(), testPath, options, false)
+		require.NoError(t, err)
+	}
+	store = openStore(t, fs, manualLimits)
+	require.NoError(t, store.FinishRemovals(t.Context()))
+	f.requireDifferencesReported(t, store)
+	syncCounted(t, store, f.plain, true)
+	f.requireDifferencesReported(t, store)
+
+	for name, held := range f.datasets {
+		replaceDataset(t, store, name, held)
+	}
+	if _, err := store.RemoveDataset(t.Context(), "removed"); !errors.Is(err, ErrNoDataset) {
+		require.NoError(t, err)
+	}
+	syncCounted(t, store, f.plain, false)
+	require.NoError(t, store.Close())
+	store = openStore(t, fs, manualLimits)
+	require.NoError(t, store.FinishRemovals(t.Context()))
+	require.Empty(t, store.ListDamage())
+	f.requireDifferencesReported(t, store)
+
+	_, err = store.Allow(t.Context(), f.denied)
+	require.NoError(t, err)
+	model := &datasetModel{t: t, store: store, expected: reference{plain: newKeySet(f.plain), datasets: map[string]keySet{}}}
+	for name := range f.datasets {
+		model.expected.datasets[name] = nil
+	}
+	model.checkNothingLeaks()
+}
+
+func (f *catalogFixture) requireDifferencesReported(t *testing.T, store *Store) {
+	t.Helper()
+	saved := keySet{}
+	for _, key := range scanKeys(t, store, keyspace.FullRange(), 0) {
+		saved[key.Key] = true
+	}
+	// The keys of the interrupted replacement were saved before the damage, and may wait for the sync.
+	for key := range f.expected.Saved.subtract(saved).unite(saved.subtract(f.expected.Saved).subtract(f.interrupted)) {
+		position := keyspace.Locate([]byte(key))
+		require.True(t, isDamaged(store.ListDamage(), position), "position %d differs, and the damage is %v", position, store.ListDamage())
+	}
+	require.Equal(t, saved, saved.subtract(f.expected.Denied), "a denied key is saved")
+	requireDenials(t, store, f.denied)
+	if len(store.ListDamage()) == 0 {
+		require.Equal(t, f.expected, readCatalogState(t, store))
+	}
+}
+
+// requireDenials checks that memory and both copies hold exactly the denials of expected.
+func requireDenials(t *testing.T, store *Store, expected [][]byte) {
+	t.Helper()
+	require.EqualValues(t, len(expected), store.Usage().DeniedKeys)
+	for _, keyRange := range denialRanges {
+		rows, err := store.readCatalog(keyRange, []byte{0, denialRow})
+		require.NoError(t, err)
+		stored := keySet{}
+		for index := range rows.Len() {
+			stored[decodeDenial(rows.getRow(index)).key] = true
+		}
+		require.Equal(t, newKeySet(expected), stored)
+	}
+}

@@ -1,0 +1,252 @@
+package keystore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/storage/durable"
+	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/commitlog"
+)
+
+const (
+	// groupKeys is the key count at which a group takes no further request.
+	groupKeys = 1 << 15
+	// maxCombinedKeys is the size up to which a request has so few keys in each partition that a run of its own costs more than sorting them again.
+	maxCombinedKeys = 4 * base.PartitionCount
+)
+
+// runCommitter commits the waiting requests in groups, with one fsync a group.
+func (s *Store) runCommitter() {
+	for {
+		requests := s.requests
+		if s.isBufferFull(false) && s.health.flushFailure.Load() == nil {
+			requests = nil
+		}
+		select {
+		case first := <-requests:
+			s.commitGroup(first)
+		case <-s.flushed:
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+// isBufferFull reports whether the runs are at their limit. Deletes have extra
+// room, which they use while flushes fail.
+func (s *Store) isBufferFull(deleting bool) bool {
+	if deleting {
+		return s.view.Load().bufferedBytes >= s.limits.bufferBytes*5/2
+	}
+	return s.view.Load().bufferedBytes >= s.limits.bufferBytes*3/2
+}
+
+// commit is the work in progress of one group.
+type commit struct {
+	next view
+	// changes is the effective changes. Those of one key are in the order of their requests.
+	changes  Page
+	requests []*request
+	// The changes from appliedCount on are not in next yet. pendingPositions holds the positions of their keys.
+	appliedCount     int
+	pendingPositions map[keyspace.Position]struct{}
+	catalog          *catalogIndex
+	// syncConflictResolver is nil outside a sync.
+	syncConflictResolver *syncConflictResolver
+}
+
+// commitGroup commits first and the requests that are waiting, and answers them.
+func (s *Store) commitGroup(first *request) {
+	s.measureFreeSpace()
+	if !s.checkpoint.hasFormat.Load() {
+		// A build that reads only format 1 must not see a typed record.
+		if err := s.saveLogEnd(); err != nil {
+			first.done <- s.reportLogOutcome(err)
+			return
+		}
+	}
+	if s.reservedHoldBytes > 0 && s.checkRemovalReserve() == nil {
+		s.reservedHoldBytes = 0
+	}
+	s.commitLock.acquire()
+	group := &commit{next: *s.view.Load(), catalog: s.catalog, pendingPositions: map[keyspace.Position]struct{}{}}
+	group.next.sequence++
+	if plan := s.activeSync.Load(); plan != nil {
+		group.syncConflictResolver = &syncConflictResolver{plan: plan, pending: map[override]struct{}{}}
+	}
+	for r, keyCount := first, 0; r != nil; {
+		if !group.canCombine(r) {
+			group.applyPending()
+		}
+		if err := s.checkRequest(r, &group.next); err != nil {
+			r.done <- err
+		} else {
+			previousBytes := group.changes.memorySize()
+			if group.addRequest(r); r.precedesRemoval {
+				s.reservedHoldBytes += int64(group.changes.memorySize() - previousBytes)
+			}
+		}
+		// Requests see a changed denial only after its commit.
+		if keyCount += r.keys.Len(); keyCount >= groupKeys || r.operation == denyKeys || r.operation == allowKeys {
+			break
+		}
+		select {
+		case r = <-s.requests:
+		default:
+			r = nil
+		}
+	}
+	group.applyPending()
+	err := s.publishCommit(group)
+	s.commitLock.release()
+	for _, r := range group.requests {
+		r.done <- err
+	}
+}
+
+// checkRequest completes the lookup of r, and returns the reason why it cannot be applied to next.
+func (s *Store) checkRequest(r *request, next *view) error {
+	if err := s.lookUpRequest(context.Background(), next, r); err != nil {
+		return err
+	}
+	err := s.checkWriteCapacity(r.operation.mayUseReserve())
+	switch {
+	case err == nil || r.operation != putKeys && r.operation != holdKeys || s.countNewKeys(next, r) > 0:
+		return err
+	case r.operation == putKeys && !r.addsPlainHold():
+		// A Put that changes nothing needs no room, and must be applied because it overrides a Sync.
+		return nil
+	case r.precedesRemoval && s.reservedHoldBytes < s.limits.getSegmentBytes() && s.log.HasMostReservedFiles():
+		// The count of reserved files also bounds these holds across restarts.
+		return s.checkWriteCapacity(true)
+	default:
+		return cmp.Or(s.checkWriteCapacity(true), s.checkRemovalReserve())
+	}
+}
+
+// checkWriteCapacity returns an error that wraps ErrDiskFull if memory or the disk cannot take a change.
+func (s *Store) checkWriteCapacity(deleting bool) error {
+	if failure := s.health.flushFailure.Load(); failure != nil && s.isBufferFull(deleting) {
+		return fmt.Errorf("%w: the write buffer is full: %w", ErrDiskFull, *failure)
+	}
+	if deleting {
+		return nil
+	}
+	return s.checkReserve()
+}
+
+func (s *Store) checkReserve() error {
+	if s.isSpaceLow() {
+		return fmt.Errorf("%w: %d bytes are free, below the reserve of %d", ErrDiskFull, s.health.freeBytes.Load(), s.computeReserve())
+	}
+	return s.checkRemovalReserve()
+}
+
+// checkRemovalReserve is checkReserve for work that saves no new key. It leaves room only for removals and the compaction of one partition.
+func (s *Store) checkRemovalReserve() error {
+	reserve := s.computeRemovalReserve()
+	if freeBytes := s.health.freeBytes.Load(); freeBytes >= 0 && freeBytes < reserve {
+		return fmt.Errorf("%w: %d bytes are free, below the %d that are reserved for removals", ErrDiskFull, freeBytes, reserve)
+	} else if s.log.IsUsingReservedFile() {
+		// A quota or a lack of inodes does not show in the free space.
+		return fmt.Errorf("%w: the log continues in the space that is reserved for removals", ErrDiskFull)
+	}
+	return nil
+}
+
+// canCombine reports whether r is small, and independent of the pending changes.
+func (c *commit) canCombine(r *request) bool {
+	return r.keys.Len() <= maxCombinedKeys && !slices.ContainsFunc(r.keys.entries, func(e entry) bool {
+		_, isPending := c.pendingPositions[e.position]
+		return isPending
+	})
+}
+
+// addRequest appends the changes of r.
+func (c *commit) addRequest(r *request) {
+	c.requests = append(c.requests, r)
+	c.changes.grow(r.keys.Len(), len(r.keys.data))
+	start := c.changes.Len()
+	for keyIndex, e := range r.keys.entries {
+		update := keyUpdate{commit: c, request: r, position: e.position, key: r.keys.Key(keyIndex), holders: r.getHolders(keyIndex)}
+		update.saved = c.next.partitions[base.LocatePartition(e.position)].resolveSequence(e, update.key)
+		if c.syncConflictResolver == nil || c.syncConflictResolver.allowChange(r, e.position, update.key) {
+			update.applyOperation()
+		}
+	}
+	if r.appendRows != nil {
+		r.appendRows(c)
+	}
+	if r.keys.Len() > maxCombinedKeys {
+		c.applyPending()
+		return
+	}
+	for _, e := range c.changes.entries[start:] {
+		c.pendingPositions[e.position] = struct{}{}
+	}
+}
+
+// applyPending adds the pending changes to next, as one run in each partition.
+func (c *commit) applyPending() {
+	pending := c.changes.slice(c.appliedCount, c.changes.Len())
+	pending.sortEntries()
+	for index, added := range pending.splitByPartition() {
+		c.next.setPartition(index, c.next.partitions[index].addRun(run{added, c.next.sequence, c.next.sequence}))
+	}
+	c.appliedCount = c.changes.Len()
+	clear(c.pendingPositions)
+}
+
+// publishCommit syncs the changes of group and then shows them to readers.
+func (s *Store) publishCommit(group *commit) error {
+	// A group without changes needs this too: its answer is wrong if recovery replays an earlier, failed record.
+	err := s.log.Prepare(group.next.sequence)
+	if err == nil && group.changes.Len() > 0 {
+		err = s.appendCommit(group.next, group.changes)
+	} else if err == nil {
+		err = s.confirmLatest()
+	}
+	if err == nil && group.syncConflictResolver != nil {
+		group.syncConflictResolver.saveOverrides()
+	}
+	return s.reportLogOutcome(err)
+}
+
+// appendCommit writes changes to the prepared log, and then publishes next, which includes them.
+func (s *Store) appendCommit(next view, changes Page) error {
+	batch := commitlog.NewBatch(changes.Len(), len(changes.data))
+	for index, e := range changes.entries {
+		kind := commitlog.Put
+		if e.isDeletion() {
+			kind = commitlog.Delete
+		}
+		batch.Add(kind, changes.getRow(index))
+	}
+	s.setSyncing(true)
+	err := s.writeCommit(next.sequence, batch)
+	s.setSyncing(false)
+	if err == nil {
+		s.view.Store(&next)
+		s.catalog.addChanges(changes)
+		s.summaries.addChanges(changes, next.sequence)
+	}
+	return err
+}
+
+// reportLogOutcome records whether a write to the log succeeded, and returns the caller's error.
+func (s *Store) reportLogOutcome(err error) error {
+	if errors.Is(err, ErrNotOwner) {
+		return err
+	}
+	s.health.logFailed.Store(err != nil)
+	s.committed.notify()
+	if durable.IsFull(err) {
+		err = fmt.Errorf("%w: %w", ErrDiskFull, err)
+	}
+	return s.countDiskError(err)
+}

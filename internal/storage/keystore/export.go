@@ -1,0 +1,61 @@
+package keystore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keysweep/keysweep/internal/storage/keystore/commitlog"
+)
+
+// Export is Backup to a path on the same file system, which must not exist, and which is incomplete after an
+// error. It skips the check of each table for which isVerified returns true, given its path within the store.
+func (s *Store) Export(ctx context.Context, path string, isVerified func(name string) bool) error {
+	s.backupLock.acquire()
+	defer s.backupLock.release()
+	if err := s.checkOpen(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	err := s.writeExport(ctx, path, isVerified)
+	if errors.Is(err, commitlog.ErrIncomplete) {
+		// The commits of the damaged segment are still in memory.
+		s.logger.Error("keystore replaces its damaged log", "error", s.countDiskError(err))
+		if err = errors.Join(s.files.RemoveAll(path), s.runInMaintainer((*maintainer).flushLog)); err == nil {
+			err = s.writeExport(ctx, path, isVerified)
+		}
+	}
+	return err
+}
+
+func (s *Store) writeExport(ctx context.Context, path string, isVerified func(name string) bool) error {
+	target := newStore(path, Options{FS: s.files.FS, limits: s.limits})
+	err := s.copyFiles(ctx, target, isVerified)
+	if len(s.ListDamage()) > 0 {
+		err = ErrCorrupt
+	} else if err == nil {
+		err = target.recoverStore()
+	}
+	return errors.Join(err, target.closeFiles())
+}
+
+// VerifyExport checks that the result of Export in path opens, and reads each of its tables for which isVerified
+// returns false. It calls yield between reads, and changes no file.
+func VerifyExport(ctx context.Context, fs vfs.FS, path string, isVerified func(name string) bool, yield func()) (err error) {
+	exported := newStore(path, Options{FS: fs})
+	defer func() { err = errors.Join(err, exported.closeFiles()) }()
+	if err := exported.recoverStore(); err != nil {
+		return err
+	}
+	files, err := exported.tables.ListFiles()
+	for _, file := range files {
+		if err = cmp.Or(err, ctx.Err()); err == nil && !isVerified(tableDirectory+"/"+file.Name) {
+			err = exported.tables.VerifyFile(file, yield)
+		}
+	}
+	return err
+}

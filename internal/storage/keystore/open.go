@@ -1,0 +1,214 @@
+package keystore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/bits"
+	"os"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keysweep/keysweep/internal/storage/durable"
+	"github.com/keysweep/keysweep/internal/storage/keystore/commitlog"
+	"github.com/keysweep/keysweep/internal/storage/keystore/filter"
+	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
+	"github.com/keysweep/keysweep/internal/storage/pebbledb"
+)
+
+const (
+	// formatVersion is the version of the files, which docs/storage.md describes.
+	formatVersion = 2
+	formatLine    = "keysweep keystore format %d\n"
+
+	formatFile       = "FORMAT"
+	checkpointName   = "CHECKPOINT"
+	stateFile        = "state.wal"
+	logDirectory     = "log"
+	tableDirectory   = "tables"
+	filterDirectory  = "filters"
+	scratchDirectory = "scratch"
+)
+
+// Open locks and opens the store in path, and creates it if needed. If it refuses a store, it has changed none of its files.
+func Open(path string, options Options) (*Store, error) {
+	s := newStore(path, options)
+	if err := s.openFiles(options.isRepair); err != nil {
+		return nil, fmt.Errorf("open keystore %s: %w", path, err)
+	}
+	s.updateGauges()
+	s.workers.Go(s.runCommitter)
+	s.workers.Go(func() { s.filters.Prefetch(s.ctx) })
+	s.workers.Go((&maintainer{store: s, stepped: newSignal()}).run)
+	_ = s.loadCatalog() // After an error the keys can be announced, and each write tries again.
+	return s, nil
+}
+
+func newStore(path string, options Options) *Store {
+	root := durable.Directory{FS: options.FS, Path: path}
+	if root.FS == nil {
+		root.FS = vfs.Default
+	}
+	var s *Store
+	yield := func() {
+		if options.Yield != nil && !s.areFlushesBehind() && !s.health.isSalvaging.Load() {
+			options.Yield()
+		}
+	}
+	files := &retainingFS{FS: &yieldingFS{root.FS, yield}}
+	root.FS = files
+	if options.YieldBulk == nil {
+		options.YieldBulk = func() {}
+	}
+	if options.SetSyncing == nil {
+		options.SetSyncing = func(bool) {}
+	}
+	s = &Store{
+		root:          root,
+		limits:        cmp.Or(options.limits, defaultLimits),
+		logger:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		yield:         yield,
+		filters:       filter.NewSet(root.Child(filterDirectory), yield),
+		files:         files,
+		yieldBulk:     options.YieldBulk,
+		setSyncing:    options.SetSyncing,
+		replicator:    options.Replicator,
+		checkpoint:    checkpointFile{root: root, lock: newLock(), unreadableLock: newLock()},
+		backupLock:    newLock(),
+		tasks:         make(chan maintenanceTask),
+		tablesChanged: newSignal(),
+		summaries:     &summaryTable{},
+		catalog:       newCatalogIndex(),
+		cleanupLock:   newLock(),
+		state:         stateLog{lock: newLock(), pending: map[string][]byte{}},
+		commitLock:    newLock(),
+		flushLock:     newLock(),
+		requests:      make(chan *request),
+		committed:     newSignal(),
+		flushed:       newSignal(),
+	}
+	s.checkpoint.current.Store(new(checkpoint))
+	s.tables = tables.New(root.Child(tableDirectory), root.Child(scratchDirectory), s.logger, s.tablesChanged.notify)
+	s.log = commitlog.New(root.Child(logDirectory), s.limits.getSegmentBytes())
+	s.cache = &pageCache{capacity: s.limits.cacheBytes}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
+}
+
+func (s *Store) lockDirectory() (err error) {
+	if err := s.root.Create(); err != nil {
+		return err
+	}
+	if s.lock, err = s.root.Lock(); err != nil {
+		return fmt.Errorf("cannot lock the directory, which another process may be using: %w", err)
+	}
+	return nil
+}
+
+func (s *Store) openFiles(isRepair bool) error {
+	if isRepairInterrupted(s.root) {
+		return fmt.Errorf("%w: a repair was interrupted", ErrCorrupt)
+	}
+	if err := s.lockDirectory(); err != nil {
+		return err
+	}
+	if err := s.createIfAbsent(); err != nil {
+		return errors.Join(err, s.lock.Close())
+	}
+	err := s.recoverStore()
+	if err == nil {
+		err = s.markDetached()
+	}
+	if err == nil {
+		err = s.markRepair(isRepair)
+	}
+	if err != nil {
+		return errors.Join(err, s.closeFiles(), s.lock.Close())
+	}
+	if source, isSource := s.replicator.(UnsavedStateSource); isSource {
+		maps.Copy(s.state.pending, source.GetUnsavedState())
+	}
+	// Files may change from here on. A disk that refuses writes leaves the store readable, and the maintainer reports and retries it.
+	if err := errors.Join(s.startScratchRemoval(), s.filters.RemoveOrphans()); err != nil {
+		s.logger.Warn("cannot remove the keystore's temporary files", "error", err)
+	}
+	s.health.logFailed.Store(s.log.Confirm() != nil)
+	_ = s.tables.Reopen()
+	s.logDamage(s.ListDamage())
+	return nil
+}
+
+// startScratchRemoval removes the temporary files of earlier processes in the background. An interrupted sync
+// leaves tens of gigabytes, whose removal takes seconds. New files have random names, and so are not among them.
+func (s *Store) startScratchRemoval() error {
+	scratch := s.root.Child(scratchDirectory)
+	names, err := scratch.FS.List(scratch.Path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	s.workers.Go(func() {
+		for index := 0; index < len(names) && s.checkOpen() == nil; index++ {
+			if err := scratch.FS.RemoveAll(scratch.Join(names[index])); err != nil {
+				s.logger.Warn("cannot remove a temporary file of the keystore", "error", err)
+			}
+		}
+		s.measureFreeSpace()
+	})
+	return err
+}
+
+// createIfAbsent writes an empty store unless there is one. FORMAT comes last, so an interrupted creation starts again.
+func (s *Store) createIfAbsent() error {
+	if _, err := s.root.FS.Stat(s.root.Join(formatFile)); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	isUnused, err := commitlog.IsUnused(s.root.Child(logDirectory))
+	if err != nil {
+		return err
+	}
+	_ = s.checkpoint.read(formatVersion) // A new store has none.
+	tableFiles, _ := s.root.FS.List(s.root.Join(tableDirectory))
+	if !isUnused || s.checkpoint.current.Load().Commit > 0 || slices.ContainsFunc(tableFiles, pebbledb.IsTable) {
+		return fmt.Errorf("%w: %s is missing, but the store has commits", ErrCorrupt, formatFile)
+	}
+	if err := errors.Join(commitlog.Create(s.root.Child(logDirectory), 1), s.tables.Create()); err != nil {
+		return err
+	}
+	return writeCheckpoint(s.root, new(checkpoint), true)
+}
+
+// readFormat returns the store's format version.
+func (s *Store) readFormat() (version int, err error) {
+	content, err := s.root.ReadFile(formatFile)
+	if tables.IsUnreadable(err) {
+		return 0, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	} else if err != nil {
+		return 0, err
+	}
+	if _, err := fmt.Sscanf(string(content), formatLine, &version); err != nil || version < 1 {
+		return 0, fmt.Errorf("%w: %s holds %.40q, expected %q", ErrCorrupt, formatFile, content, fmt.Sprintf(formatLine, formatVersion))
+	}
+	if version > formatVersion {
+		err := fmt.Errorf("%s: format version %d is newer than version %d, which this build supports", formatFile, version, formatVersion)
+		if s.isFlippedVersion(version) {
+			return 0, fmt.Errorf("%w: %w, but %s does not confirm it", ErrCorrupt, err, checkpointName)
+		}
+		return 0, fmt.Errorf("%w; upgrade keysweep", err)
+	}
+	return version, nil
+}
+
+// isFlippedVersion reports whether version differs in one bit from the version that the checkpoint implies. FORMAT has no checksum.
+func (s *Store) isFlippedVersion(version int) bool {
+	impliedVersion := formatVersion
+	if err := s.checkpoint.read(formatVersion); errors.Is(err, os.ErrNotExist) {
+		impliedVersion = 1
+	} else if err != nil || s.checkpoint.current.Load().Format > formatVersion {
+		return false
+	}
+	return version < 10 && bits.OnesCount(uint(version^impliedVersion)) == 1
+}

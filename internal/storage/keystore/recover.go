@@ -1,0 +1,112 @@
+package keystore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/keysweep/keysweep/internal/storage/durable"
+	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/commitlog"
+	"github.com/keysweep/keysweep/internal/storage/pebbledb"
+)
+
+// recoverStore checks the files and rebuilds the in-memory state. It changes no file.
+func (s *Store) recoverStore() error {
+	version, err := s.readFormat()
+	if err != nil {
+		return err
+	}
+	if s.hasEmptiedCheckpoint() {
+		s.logger.Warn("CHECKPOINT is empty and is rebuilt from the log; if stats listed damage before the last stop, sync the complete list of keys", "directory", s.root.Path)
+	} else {
+		err = s.checkpoint.read(version)
+	}
+	if err == nil {
+		err = s.recoverKeys()
+	}
+	if err == nil {
+		return s.state.replay(s.root)
+	} else if !durable.IsDataLoss(err) {
+		return err
+	}
+	// Pebble takes a damaged MANIFEST for an older one, which makes other files appear to be missing.
+	return fmt.Errorf("%w: %w", ErrCorrupt, errors.Join(pebbledb.CheckManifests(s.root.Child(tableDirectory)), err))
+}
+
+// hasEmptiedCheckpoint reports whether a build without the file COMMIT has left an empty CHECKPOINT beside intact files,
+// which such a build can do without any fault. A replicated store needs the history in it, and is restored from its bucket.
+func (s *Store) hasEmptiedCheckpoint() bool {
+	info, err := s.root.FS.Stat(s.root.Join(checkpointName))
+	return err == nil && info.Size() == 0 && !s.log.HasMarker() && s.replicator == nil
+}
+
+// readLogEnd returns the last commit that is known to be synced.
+func (s *Store) readLogEnd() commitlog.End {
+	end := s.checkpoint.current.Load().End
+	if marked := s.log.ReadMarker(); marked > end.Commit {
+		return commitlog.End{Commit: marked}
+	}
+	return end
+}
+
+// recoverKeys rebuilds the view and the summaries from the partition headers and the log.
+func (s *Store) recoverKeys() error {
+	if err := s.tables.OpenReadOnly(); err != nil {
+		return fmt.Errorf("open %s: %w", s.root.Join(tableDirectory), err)
+	}
+	recovered := new(view)
+	logStart := Sequence(1)
+	for index := range base.Partition(base.PartitionCount) {
+		header, err := s.tables.ReadHeader(index)
+		if err != nil {
+			return err
+		}
+		recovered.partitions[index] = &partition{flushedCommit: header.FlushedCommit}
+		recovered.sequence = max(recovered.sequence, header.FlushedCommit)
+		logStart = max(logStart, header.LogStart)
+		if header.FlushedCommit > 0 {
+			*s.summaries.getPartitionTotals(index) = header.Prefixes
+			s.filters.Open(index, header.FlushedCommit, header.Filter)
+		}
+	}
+	runs, last, err := s.replayLog(logStart, func(index base.Partition) Sequence { return recovered.partitions[index].flushedCommit })
+	if err != nil {
+		return err
+	}
+	if last < recovered.sequence {
+		return fmt.Errorf("%s ends at commit %d, but the tables hold commit %d", s.root.Join(logDirectory), last, recovered.sequence)
+	}
+	recovered.sequence = last
+	for index := range base.Partition(base.PartitionCount) {
+		if replayed := runs[index]; replayed.changes.Len() > 0 {
+			runs[index] = run{}
+			s.summaries.addChanges(replayed.changes, last)
+			recovered.setPartition(index, recovered.partitions[index].addRun(replayed))
+		}
+	}
+	s.summaries.finishRecovery(last)
+	s.subscription = s.Subscribe()
+	s.view.Store(recovered)
+	return nil
+}
+
+// replayLog returns for each partition one run with its changes after getFlushedCommit, and
+// the last commit. With an error about the commits from logStart on, it returns the others.
+func (s *Store) replayLog(logStart Sequence, getFlushedCommit func(base.Partition) Sequence) (*[base.PartitionCount]run, Sequence, error) {
+	runs := new([base.PartitionCount]run)
+	var lastID generationID
+	last, err := s.log.Replay(logStart, s.readLogEnd(), func(commit Sequence, kind commitlog.Kind, row base.Row) {
+		lastID = max(lastID, decodeGenerationID(row))
+		if index := base.LocatePartition(row.Position); commit > getFlushedCommit(index) {
+			replayed := &runs[index]
+			replayed.changes.appendKey(newEntry(row.Position, row.Sequence, kind == commitlog.Delete), row.Key)
+			replayed.firstCommit, replayed.lastCommit = cmp.Or(replayed.firstCommit, commit), commit
+		}
+	})
+	s.catalog.skipIDs(lastID)
+	for _, replayed := range runs {
+		replayed.changes.sortEntries()
+	}
+	return runs, last, err
+}

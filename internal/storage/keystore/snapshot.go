@@ -1,0 +1,70 @@
+package keystore
+
+import (
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
+)
+
+// Snapshot is the saved keys at one instant. It implements transport.PartialSnapshot, for one goroutine.
+type Snapshot struct {
+	store *Store
+	view  *view
+	// tables may hold changes that are also in the runs of view, but no later ones.
+	tables *tables.Snapshot
+	// omitted has the positions at which ScanKeys has met a bad sector.
+	omitted keyspace.Set
+}
+
+// Snapshot returns a fixed view of the saved keys, which the caller closes.
+func (s *Store) Snapshot() (*Snapshot, error) {
+	s.snapshotMutex.Lock()
+	defer s.snapshotMutex.Unlock()
+	rows, err := s.tables.NewSnapshot()
+	if err != nil {
+		return nil, s.checkRead(err)
+	}
+	return &Snapshot{store: s, view: s.view.Load(), tables: rows}, nil
+}
+
+// ScanKeys calls visit for each key in keyRange, in keyspace order, until visit returns false. visit may block.
+// As Store.ScanUpTo does, it omits the keys of a bad sector.
+func (s *Snapshot) ScanKeys(keyRange keyspace.Range, visit func(position keyspace.Position, key []byte) bool) error {
+	for keyRange.First <= keyRange.Last {
+		page, err := s.store.skipUnreadable(0, s.loadPage)(s.view.clipToPartition(keyRange))
+		if err != nil {
+			return err
+		}
+		if page.isPartial {
+			s.omitted = s.omitted.Union(page.keyRange.Set())
+		}
+		keys := page.keys.sliceRange(keyRange)
+		for _, e := range keys.entries {
+			if !visit(e.position, e.getKey(keys.data)) {
+				return nil
+			}
+		}
+		if page.keyRange.Last >= keyRange.Last {
+			break
+		}
+		keyRange.First = page.keyRange.Last + 1
+	}
+	return nil
+}
+
+// HasOmittedKeys reports whether ScanKeys may have omitted a saved key of keyRange.
+func (s *Snapshot) HasOmittedKeys(keyRange keyspace.Range) bool {
+	position, found := s.omitted.FindNext(keyRange.First)
+	return found && position <= keyRange.Last
+}
+
+// loadPage shares the cache with Scan, except for pages that are newer than the snapshot.
+func (s *Snapshot) loadPage(state *partition, rest keyspace.Range) (*rangePage, error) {
+	cached, gap := s.store.cache.findPage(rest, 0)
+	if cached != nil && cached.asOf > state.lastCommit() {
+		return s.store.readPage(state, rest, 0, s.store.limits.pageKeys, s.tables)
+	}
+	return s.store.updateCache(cached, state, gap, 0, s.tables)
+}
+
+// Close releases the snapshot.
+func (s *Snapshot) Close() error { return s.tables.Close() }

@@ -1,0 +1,195 @@
+package keystore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keysweep/keysweep/internal/storage/durable"
+	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/commitlog"
+	"github.com/keysweep/keysweep/internal/storage/keystore/filter"
+	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
+)
+
+var (
+	// ErrClosed is returned after Close.
+	ErrClosed = tables.ErrClosed
+	// ErrOverloaded is wrapped by every refusal that a later call may not meet.
+	ErrOverloaded = errors.New("overloaded")
+	// ErrDiskFull is returned when the disk cannot take the call now. The call changed nothing.
+	ErrDiskFull = fmt.Errorf("%w: disk is full or refuses writes", ErrOverloaded)
+	// ErrSyncInProgress is returned by PlanSync while another plan is open.
+	ErrSyncInProgress = fmt.Errorf("%w: another sync is in progress", ErrOverloaded)
+	// ErrSyncEmpty is returned unless SyncGuards.AllowEmpty is set.
+	ErrSyncEmpty = errors.New("the input has no keys")
+	// ErrSyncShrink is returned unless SyncGuards.AllowShrink is set.
+	ErrSyncShrink = errors.New("the input may be truncated")
+	// ErrCorrupt is returned by Open when saved data is missing or damaged. Repair makes the store open again.
+	ErrCorrupt = errors.New(`keystore is corrupt (run "keysweep repair" or restore a backup)`)
+)
+
+// Sequence numbers a commit. It starts at 1, and a value that a caller has seen is never reused.
+type Sequence = base.Sequence
+
+// Options configures Open.
+type Options struct {
+	// FS is the file system. nil is the disk.
+	FS vfs.FS
+	// Logger receives structured logs. nil discards them.
+	Logger *slog.Logger
+	// Yield is called, concurrently, between short steps of flushes and compactions. It may block briefly, and may be nil.
+	// It is not called while flushes are behind.
+	Yield func()
+	// YieldBulk is Yield for syncs and backups.
+	YieldBulk func()
+	// SetSyncing is called with true before a commit is written to the disk, and with false afterwards. It may be nil.
+	SetSyncing func(isSyncing bool)
+	// Replicator may be nil.
+	Replicator Replicator
+
+	// isRepair tells that Repair makes all commits.
+	isRepair bool
+	// limits replaces defaultLimits in tests.
+	limits limits
+}
+
+// limits bounds the store's memory.
+type limits struct {
+	// bufferBytes is the size of the runs at which flushes start. Put waits at 1.5 times as much.
+	bufferBytes int
+	cacheBytes  int
+	// pageKeys is how many keys a page takes from the tables and from each run.
+	pageKeys int
+	// rebuildStepKeys is how many keys one step of a filterRebuild reads.
+	rebuildStepKeys int
+	// syncBatchKeys is how many keys a sync commits at once.
+	syncBatchKeys int
+	// sortBytes is the memory in which a sync sorts its input.
+	sortBytes int
+}
+
+var defaultLimits = limits{
+	bufferBytes:     56 << 20,
+	cacheBytes:      48 << 20,
+	pageKeys:        1024,
+	rebuildStepKeys: 32768,
+	syncBatchKeys:   4096,
+	sortBytes:       32 << 20,
+}
+
+func (l limits) getSegmentBytes() int64 { return int64(l.bufferBytes / 16) }
+
+// Store is a durable set of multihashes. It is safe for concurrent use.
+type Store struct {
+	root             durable.Directory
+	limits           limits
+	logger           *slog.Logger
+	lock             io.Closer
+	files            *retainingFS
+	yield, yieldBulk func()
+	setSyncing       func(bool)
+	replicator       Replicator
+
+	tables       *tables.Store
+	filters      *filter.Set
+	summaries    *summaryTable
+	catalog      *catalogIndex
+	cache        *pageCache
+	state        stateLog
+	health       health
+	subscription *Subscription
+
+	view atomic.Pointer[view]
+	// commitLock guards log, the overrides of activeSync, and the replacement of view and activeSync.
+	commitLock lock
+	log        *commitlog.Log
+	activeSync atomic.Pointer[SyncPlan]
+	checkpoint checkpointFile
+	// backupLock is held during a backup, so that Close waits for its end.
+	backupLock lock
+	// flushLock excludes flushes. It is taken before commitLock and state.lock.
+	flushLock lock
+	// cleanupLock is held during FinishRemovals.
+	cleanupLock  lock
+	datasetLocks nameLocks
+	// batchLocks orders the commits of the additions that share a lock of datasetLocks.
+	batchLocks nameLocks
+	syncMarker syncMarker
+	// reservedHoldBytes counts the changes of request.precedesRemoval since the reserve for removals was last free. Only the committer uses it.
+	reservedHoldBytes int64
+	// snapshotMutex keeps a flush from dropping runs between the two steps of Snapshot.
+	snapshotMutex sync.Mutex
+
+	requests chan *request
+	tasks    chan maintenanceTask
+	// committed and tablesChanged wake the maintainer, and flushed wakes the committer.
+	committed, tablesChanged, flushed signal
+
+	ctx       context.Context
+	cancel    context.CancelFunc
+	workers   sync.WaitGroup
+	closeOnce sync.Once
+}
+
+// Close stops the store and releases its directory. Calls in progress finish or
+// return ErrClosed. Further calls of Close do nothing.
+func (s *Store) Close() (err error) {
+	s.closeOnce.Do(func() {
+		s.cancel()
+		s.workers.Wait()
+		s.backupLock.acquire()
+		defer s.backupLock.release()
+		s.state.lock.acquire()
+		defer s.state.lock.release()
+		if err := s.saveLogEnd(); err != nil {
+			// The previous checkpoint stays valid.
+			s.logger.Warn("cannot record the end of the keystore's log", "error", err)
+		}
+		err = errors.Join(s.closeFiles(), s.lock.Close())
+	})
+	return err
+}
+
+func (s *Store) closeFiles() error {
+	s.cancel()
+	s.checkpoint.close()
+	s.state.closeFile()
+	s.log.CloseSegment()
+	s.filters.Close()
+	return s.tables.Close()
+}
+
+// checkOpen returns ErrClosed once Close has started.
+func (s *Store) checkOpen() error {
+	if s.ctx.Err() != nil {
+		return ErrClosed
+	}
+	return nil
+}
+
+// lock is a mutex that may be held across disk writes: unlike a sync.Mutex, it
+// lets virtual time advance in a testing/synctest bubble while goroutines wait.
+type lock chan struct{}
+
+func newLock() lock     { return make(lock, 1) }
+func (l lock) acquire() { l <- struct{}{} }
+func (l lock) release() { <-l }
+
+// signal wakes one receiver. Notifications coalesce.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,138 @@
+package tables
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/pebbledb"
+)
+
+// Each kind of row has its own prefix, and every iterator is bounded by one:
+//
+//	partition, headerTag                                        value: Header
+//	partition, keyTag, position, key, reversed uvarint sequence no value
+//	statePrefix, name                                       value: a state entry
+//
+// A catalog row (base.IsCatalogRow) stands where a key would, so that one block holds a key and its holders.
+// The sequence is in the row because Pebble hides values from block-property collectors.
+const (
+	headerTag     = 0
+	keyTag        = 1
+	statePrefix   = base.PartitionCount
+	keyPrefixSize = 6
+
+	// maxSkippedRows is how many catalog rows a Scan steps over before it seeks past those of their position.
+	maxSkippedRows = 16
+
+	sequenceProperty = "keysweep.sequence"
+)
+
+// appendRowPrefix appends the prefix of the rows of the keys at position.
+func appendRowPrefix(row []byte, position keyspace.Position) []byte {
+	return binary.BigEndian.AppendUint32(append(row, byte(base.LocatePartition(position)), keyTag), uint32(position))
+}
+
+func appendKeyRow(row []byte, saved base.Row) []byte {
+	row = append(appendRowPrefix(row, saved.Position), saved.Key...)
+	keyEnd := len(row)
+	row = binary.AppendUvarint(row, uint64(saved.Sequence))
+	slices.Reverse(row[keyEnd:])
+	return row
+}
+
+func isKeyRow(row []byte) bool {
+	return len(row) > keyPrefixSize && row[0] < base.PartitionCount && row[1] == keyTag
+}
+
+func decodeKeyRow(row []byte) base.Row {
+	var sequence base.Sequence
+	keyEnd := len(row)
+	for shift, more := 0, true; more; shift += 7 {
+		keyEnd--
+		sequence |= base.Sequence(row[keyEnd]&0x7f) << shift
+		more = row[keyEnd] >= 0x80
+	}
+	return base.Row{Position: keyspace.Position(binary.BigEndian.Uint32(row[2:])), Sequence: sequence, Key: row[keyPrefixSize:keyEnd]}
+}
+
+// sequenceMapper makes Pebble record the range of sequences in each block and table.
+type sequenceMapper struct{}
+
+func (sequenceMapper) MapPointKey(key sstable.InternalKey, _ []byte) (sstable.BlockInterval, error) {
+	if !isKeyRow(key.UserKey) {
+		return sstable.BlockInterval{}, nil
+	}
+	sequence := uint64(decodeKeyRow(key.UserKey).Sequence)
+	return sstable.BlockInterval{Lower: sequence, Upper: sequence + 1}, nil
+}
+
+func (sequenceMapper) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) {
+	return sstable.BlockInterval{}, nil
+}
+
+// openKeyRows returns an iterator over the rows of keyRange, which is within one
+// partition. It skips the tables and blocks that have no sequence above after, so any other row that it shows may be deleted.
+func openKeyRows(reader pebble.Reader, keyRange keyspace.Range, after base.Sequence) (*pebble.Iterator, error) {
+	index := base.LocatePartition(keyRange.First)
+	options := pebble.IterOptions{LowerBound: appendRowPrefix(nil, keyRange.First), UpperBound: []byte{byte(index), keyTag + 1}}
+	if keyRange.Last < index.Range().Last {
+		options.UpperBound = appendRowPrefix(nil, keyRange.Last+1)
+	}
+	if after > 0 {
+		options.PointKeyFilters = []pebble.BlockPropertyFilter{sstable.NewBlockIntervalFilter(sequenceProperty, uint64(after)+1, math.MaxUint64, nil)}
+	}
+	return reader.NewIter(&options)
+}
+
+// Scan calls visit for the keys of keyRange, which is within one partition, until visit returns false.
+// It may skip rows whose sequence is at most after. It reads through snapshot, unless that is nil.
+func (t *Store) Scan(snapshot *Snapshot, keyRange keyspace.Range, after base.Sequence, visit func(base.Row) bool) error {
+	return t.read(func(db *pebbledb.DB) error {
+		reader, err := t.selectReader(db, snapshot)
+		if err != nil {
+			return err
+		}
+		rows, err := openKeyRows(reader, keyRange, after)
+		if err != nil {
+			return err
+		}
+		skippedCount := 0
+		for valid := rows.First(); valid; {
+			row := decodeKeyRow(rows.Key())
+			if !base.IsCatalogRow(row.Key) {
+				skippedCount, valid = 0, visit(row) && rows.Next()
+			} else if skippedCount++; skippedCount%maxSkippedRows == 0 {
+				valid = rows.SeekGE(append(appendRowPrefix(nil, row.Position), 1))
+			} else {
+				valid = rows.Next()
+			}
+		}
+		return rows.Close()
+	})
+}
+
+// ScanCatalog is Scan for the catalog rows that start with prefix.
+func (t *Store) ScanCatalog(keyRange keyspace.Range, prefix []byte, visit func(base.Row) bool) error {
+	return t.read(func(db *pebbledb.DB) error {
+		upperBound := append(appendRowPrefix(nil, keyRange.Last), 1)
+		if last := len(prefix) - 1; last >= 0 && prefix[last] < 0xff {
+			upperBound = append(append(appendRowPrefix(nil, keyRange.Last), prefix[:last]...), prefix[last]+1)
+		}
+		rows, err := db.NewIter(&pebble.IterOptions{LowerBound: append(appendRowPrefix(nil, keyRange.First), prefix...), UpperBound: upperBound})
+		if err != nil {
+			return err
+		}
+		for valid := rows.First(); valid; {
+			row := decodeKeyRow(rows.Key())
+			valid = (!base.IsCatalogRow(row.Key) || !bytes.HasPrefix(row.Key, prefix) || visit(row)) && rows.Next()
+		}
+		return rows.Close()
+	})
+}

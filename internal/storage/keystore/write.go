@@ -1,0 +1,195 @@
+package keystore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+)
+
+// MaxCallKeys is the most keys of one Put or Delete. It keeps a log record below 4 GiB.
+const MaxCallKeys = 1 << 24
+
+const maxKeyLength = 127
+
+// ErrRecount is returned by an admit function to make the call count its new keys and call that function again.
+var ErrRecount = errors.New("the count of new keys may be outdated")
+
+// Put saves the keys that are not denied atomically, and returns nil only after a synced write. It waits
+// while the write buffer is full. If it returns ErrOverloaded, ErrClosed or the
+// error of ctx, it saved nothing. A call that changes nothing never returns ErrOverloaded.
+func (s *Store) Put(ctx context.Context, keys [][]byte) error {
+	_, err := s.PutAdmitted(ctx, keys, nil)
+	return err
+}
+
+// PutAdmitted is Put that first calls admit with the number of distinct keys
+// that it would add, unless there are none. An error of admit saves nothing.
+func (s *Store) PutAdmitted(ctx context.Context, keys [][]byte, admit func(newKeyCount int) error) (Counts, error) {
+	return s.writeKeys(ctx, keys, &request{admit: admit})
+}
+
+// Delete undoes Put: it removes the keys that no dataset holds. It also works when the free space is too low for Put.
+func (s *Store) Delete(ctx context.Context, keys [][]byte) error {
+	_, err := s.DeleteCounted(ctx, keys)
+	return err
+}
+
+// DeleteCounted is Delete with its counts.
+func (s *Store) DeleteCounted(ctx context.Context, keys [][]byte) (Counts, error) {
+	return s.writeKeys(ctx, keys, &request{operation: deleteKeys})
+}
+
+// Resend gives the saved ones of keys a new sequence, as a Delete and a Put in one commit would. It changes no holder.
+func (s *Store) Resend(ctx context.Context, keys [][]byte) (Counts, error) {
+	return s.writeKeys(ctx, keys, &request{operation: resendKeys})
+}
+
+// Get returns the sequence of key, and whether it is saved.
+func (s *Store) Get(key []byte) (Sequence, bool, error) {
+	keys, err := locateKeys([][]byte{key})
+	if err != nil {
+		return 0, false, err
+	}
+	current, err := s.refreshLookup(context.Background(), &lookup{keys: keys})
+	if err != nil {
+		return 0, false, err
+	}
+	sequence := current.partitions[base.LocatePartition(keys.Position(0))].resolveSequence(keys.entries[0], key)
+	return sequence, sequence > 0, nil
+}
+
+// request is one call for the committer.
+type request struct {
+	lookup
+	// holderLookup is nil in a store without datasets.
+	holderLookup *holderLookup
+	operation    operation
+	generation   generationID
+	deniedAt     time.Time
+	fromSync     bool
+	// precedesRemoval is DatasetOptions.MayUseReserve.
+	precedesRemoval bool
+	// admit is that of PutAdmitted, or nil.
+	admit func(newKeyCount int) error
+	// release, unless nil, is called once the request is committed or has failed.
+	release func()
+	// appendRows, unless nil, adds catalog rows to the commit after the changes of the keys.
+	appendRows func(*commit)
+
+	// counts is valid after done. heldPositions is those of the keys that holdKeys added to generation.
+	counts        Counts
+	heldPositions []keyspace.Position
+	done          chan error
+}
+
+func (r *request) addsPlainHold() bool {
+	return r.holderLookup != nil && slices.ContainsFunc(r.holderLookup.holders, holders.lacksPlainHold)
+}
+
+func (s *Store) writeKeys(ctx context.Context, keys [][]byte, r *request) (counts Counts, err error) {
+	if r.keys, err = locateKeys(keys); err != nil {
+		return counts, err
+	}
+	if err := s.submitRequest(ctx, r); err != nil {
+		return counts, err
+	}
+	if r.keys.Len() > 0 && r.operation.overridesSync() {
+		if err := s.forbidSyncRestart(); err != nil {
+			return counts, err
+		}
+	}
+	r.counts.Distinct = r.keys.Len()
+	return r.counts, nil
+}
+
+func checkKey(key []byte) error {
+	if len(key) == 0 || len(key) > maxKeyLength {
+		return fmt.Errorf("key has %d bytes, must have 1 to %d", len(key), maxKeyLength)
+	} else if base.IsCatalogRow(key) {
+		return fmt.Errorf("key starts with the reserved bytes %x", key[:2])
+	}
+	return nil
+}
+
+// locateKeys returns a copy of the distinct keys in keyspace order.
+func locateKeys(keys [][]byte) (Page, error) {
+	if len(keys) > MaxCallKeys {
+		return Page{}, fmt.Errorf("call has %d keys, must have at most %d", len(keys), MaxCallKeys)
+	}
+	dataSize := 0
+	for _, key := range keys {
+		if err := checkKey(key); err != nil {
+			return Page{}, err
+		}
+		dataSize += len(key)
+	}
+	located := Page{make([]entry, 0, len(keys)), make([]byte, 0, dataSize)}
+	for _, key := range keys {
+		located.appendKey(entry{position: keyspace.Locate(key)}, key)
+	}
+	return located.sortDistinct(), nil
+}
+
+// submitRequest does the request's disk reads and admission on the caller's goroutine, and then waits for its commit.
+func (s *Store) submitRequest(ctx context.Context, r *request) error {
+	if err := cmp.Or(s.checkOpen(), s.loadCatalog()); err != nil {
+		return err
+	}
+	if r.release != nil {
+		defer r.release()
+	}
+	for isAdmitted := r.admit == nil; !isAdmitted; {
+		err := s.admitRequest(ctx, r)
+		if isAdmitted = err == nil; !isAdmitted && !errors.Is(err, ErrRecount) {
+			return err
+		}
+	}
+	return s.retryAfterSalvage(func() error { return s.tryRequest(ctx, r) })
+}
+
+// admitRequest calls r.admit with the number of keys that r would save, unless there are none.
+func (s *Store) admitRequest(ctx context.Context, r *request) error {
+	var newKeyCount int
+	err := s.retryAfterSalvage(func() (err error) {
+		current := s.view.Load()
+		if r.operation == allowKeys {
+			newKeyCount, err = s.countHeldDenials(ctx, current, r)
+		} else if err = s.lookUpKeys(ctx, current, &r.lookup); err == nil {
+			newKeyCount = s.countNewKeys(current, r)
+		}
+		return err
+	})
+	if err != nil || newKeyCount == 0 {
+		return err
+	}
+	return r.admit(newKeyCount)
+}
+
+func (s *Store) tryRequest(ctx context.Context, r *request) error {
+	// An earlier attempt may have read the holders within a commit that was not complete.
+	r.holderLookup = nil
+	// The second pass covers the partitions that were flushed during the first, which the committer would otherwise read.
+	for range 2 {
+		if err := s.lookUpRequest(ctx, s.view.Load(), r); err != nil {
+			return err
+		}
+	}
+	if err := ctx.Err(); err != nil || r.keys.Len() == 0 && r.appendRows == nil {
+		return err
+	}
+	r.done = make(chan error, 1)
+	select {
+	case s.requests <- r:
+		return <-r.done
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-s.ctx.Done():
+		return ErrClosed
+	}
+}
