@@ -12,17 +12,17 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 func TestRemoveAbsentKeepsBlockThatWasAddedAgain(t *testing.T) {
 	h, err := libp2p.New(libp2p.NoListenAddrs)
 	require.NoError(t, err)
 	defer h.Close()
-	config := keysweep.DefaultConfig()
+	config := node.DefaultConfig()
 	config.DataDir, config.BootstrapFunc = t.TempDir(), func() []peer.AddrInfo { return nil }
 	announcer := &blockAnnouncer{}
-	announcer.Announcer, err = keysweep.New(h, config)
+	announcer.Node, err = node.Open(config, node.Options{Host: h})
 	require.NoError(t, err)
 	defer announcer.Close()
 	store := blockstore.NewBlockstore(datastore.NewMapDatastore())

@@ -10,8 +10,8 @@ import (
 	"go.uber.org/fx"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/httpapi"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // errKeysFollowStrategy refuses the writes that the next sync with Provide.Strategy would undo.
@@ -19,38 +19,38 @@ var errKeysFollowStrategy = fmt.Errorf("%w: they follow Kubo's Provide.Strategy,
 
 // apiNode is the node that the API serves.
 type apiNode struct {
-	*keysweep.Announcer
+	*node.Node
 	provider *dhtProvider
 }
 
-func (n apiNode) Stats() keysweep.Stats { return n.provider.getStats().Stats }
+func (n apiNode) Stats() node.Stats { return n.provider.getStats().Stats }
 
-func (n apiNode) Deny(ctx context.Context, keys []multihash.Multihash) (keysweep.DenyResult, error) {
+func (n apiNode) Deny(ctx context.Context, keys []multihash.Multihash) (node.DenyResult, error) {
 	return n.provider.announcer.Deny(ctx, keys)
 }
 
-func (n apiNode) Allow(ctx context.Context, keys []multihash.Multihash) (keysweep.AllowResult, error) {
+func (n apiNode) Allow(ctx context.Context, keys []multihash.Multihash) (node.AllowResult, error) {
 	return n.provider.announcer.Allow(ctx, keys)
 }
 
-func (n apiNode) Resume(ctx context.Context, options keysweep.ResumeOptions) (keysweep.ResumeResult, error) {
+func (n apiNode) Resume(ctx context.Context, options node.ResumeOptions) (node.ResumeResult, error) {
 	return n.provider.announcer.Resume(ctx, options)
 }
 
-func (apiNode) ProvideKeys(context.Context, []multihash.Multihash, keysweep.ProvideOptions) (keysweep.ProvideResult, error) {
-	return keysweep.ProvideResult{}, errKeysFollowStrategy
+func (apiNode) ProvideKeys(context.Context, []multihash.Multihash, node.ProvideOptions) (node.ProvideResult, error) {
+	return node.ProvideResult{}, errKeysFollowStrategy
 }
 
-func (apiNode) RemoveKeys(context.Context, []multihash.Multihash) (keysweep.RemoveResult, error) {
-	return keysweep.RemoveResult{}, errKeysFollowStrategy
+func (apiNode) RemoveKeys(context.Context, []multihash.Multihash) (node.RemoveResult, error) {
+	return node.RemoveResult{}, errKeysFollowStrategy
 }
 
-func (apiNode) SyncKeys(context.Context, iter.Seq2[multihash.Multihash, error], keysweep.SyncOptions) (keysweep.SyncResult, error) {
-	return keysweep.SyncResult{}, errKeysFollowStrategy
+func (apiNode) SyncKeys(context.Context, iter.Seq2[multihash.Multihash, error], node.SyncOptions) (node.SyncResult, error) {
+	return node.SyncResult{}, errKeysFollowStrategy
 }
 
-func (apiNode) PutDataset(context.Context, string, iter.Seq2[multihash.Multihash, error], keysweep.DatasetOptions) (keysweep.DatasetResult, error) {
-	return keysweep.DatasetResult{}, errKeysFollowStrategy
+func (apiNode) PutDataset(context.Context, string, iter.Seq2[multihash.Multihash, error], node.DatasetOptions) (node.DatasetResult, error) {
+	return node.DatasetResult{}, errKeysFollowStrategy
 }
 
 // serveAPI serves the daemon's API and status page while the node runs, if the settings have an address.
@@ -59,7 +59,7 @@ func serveAPI(lifecycle fx.Lifecycle, active *dhtProvider) {
 	if address == nil {
 		return
 	}
-	handler := httpapi.NewHandler(apiNode{active.announcer.Announcer, active}, httpapi.Config{
+	handler := httpapi.NewHandler(apiNode{active.announcer.Node, active}, httpapi.Config{
 		Token: active.settings.APIToken, ReadToken: active.settings.APIReadToken, Version: buildVersion, Logger: logger,
 	})
 	ctx, cancel := context.WithCancel(context.Background())

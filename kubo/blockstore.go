@@ -11,7 +11,7 @@ import (
 	"github.com/ipfs/go-datastore"
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // maxPendingDeletes bounds the queue of deleted blocks, and with it the keys of one removal.
@@ -33,7 +33,7 @@ func (b uncachedBlocks) Has(ctx context.Context, block cid.Cid) (bool, error) {
 
 func isStored(ctx context.Context, store datastore.Datastore, prefixes []datastore.Key, key multihash.Multihash) (bool, error) {
 	// Such a key is never saved, and may be too long for the datastore.
-	if keysweep.ValidateKey(key) != nil {
+	if node.ValidateKey(key) != nil {
 		return false, nil
 	}
 	for _, prefix := range prefixes {

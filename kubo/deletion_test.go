@@ -18,8 +18,8 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/expectfail"
+	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
@@ -75,9 +75,9 @@ func TestListedKeyOfDeletedBlockIsNotSavedAgain(t *testing.T) {
 	h, err := libp2p.New(libp2p.NoListenAddrs)
 	require.NoError(t, err)
 	defer h.Close()
-	announcerConfig, announcer := keysweep.DefaultConfig(), &blockAnnouncer{}
+	announcerConfig, announcer := node.DefaultConfig(), &blockAnnouncer{}
 	announcerConfig.DataDir, announcerConfig.BootstrapFunc = t.TempDir(), func() []peer.AddrInfo { return nil }
-	announcer.Announcer, err = keysweep.New(h, announcerConfig)
+	announcer.Node, err = node.Open(announcerConfig, node.Options{Host: h})
 	require.NoError(t, err)
 	defer announcer.Close()
 	store, block := blockstore.NewBlockstore(datastore.NewMapDatastore()), blocks.NewBlock([]byte("deleted"))

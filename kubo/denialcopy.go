@@ -17,7 +17,7 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/storage/durable"
 )
 
@@ -131,7 +131,7 @@ func (a *blockAnnouncer) mergeDenials(ctx context.Context, isRepaired bool) erro
 		}
 	}
 	for batch := range slices.Chunk(revivedKeys, maxPendingDeletes) {
-		if _, err := a.Announcer.Allow(ctx, batch); err != nil {
+		if _, err := a.Node.Allow(ctx, batch); err != nil {
 			return fmt.Errorf("restore the allows of %s: %w", c.directory.Join(denialsFile), err)
 		}
 	}
@@ -146,7 +146,7 @@ func (a *blockAnnouncer) mergeDenials(ctx context.Context, isRepaired bool) erro
 		}
 	}
 	for batch := range slices.Chunk(missingKeys, maxPendingDeletes) {
-		if _, err := a.Announcer.Deny(ctx, batch); err != nil {
+		if _, err := a.Node.Deny(ctx, batch); err != nil {
 			return fmt.Errorf("restore the denials of %s: %w", c.directory.Join(denialsFile), err)
 		}
 	}
@@ -160,10 +160,10 @@ func (a *blockAnnouncer) mergeDenials(ctx context.Context, isRepaired bool) erro
 }
 
 // Deny is the announcer's, and updates the copy.
-func (a *blockAnnouncer) Deny(ctx context.Context, keys []multihash.Multihash) (result keysweep.DenyResult, err error) {
+func (a *blockAnnouncer) Deny(ctx context.Context, keys []multihash.Multihash) (result node.DenyResult, err error) {
 	a.denials.mutex.Lock()
 	defer a.denials.mutex.Unlock()
-	if result, err = a.Announcer.Deny(ctx, keys); err != nil {
+	if result, err = a.Node.Deny(ctx, keys); err != nil {
 		return result, err
 	}
 	for _, key := range keys {
@@ -173,10 +173,10 @@ func (a *blockAnnouncer) Deny(ctx context.Context, keys []multihash.Multihash) (
 }
 
 // Allow is the announcer's, and updates the copy.
-func (a *blockAnnouncer) Allow(ctx context.Context, keys []multihash.Multihash) (result keysweep.AllowResult, err error) {
+func (a *blockAnnouncer) Allow(ctx context.Context, keys []multihash.Multihash) (result node.AllowResult, err error) {
 	a.denials.mutex.Lock()
 	defer a.denials.mutex.Unlock()
-	if result, err = a.Announcer.Allow(ctx, keys); err != nil {
+	if result, err = a.Node.Allow(ctx, keys); err != nil {
 		return result, err
 	}
 	for _, key := range keys {
@@ -186,8 +186,8 @@ func (a *blockAnnouncer) Allow(ctx context.Context, keys []multihash.Multihash) 
 }
 
 // Resume is the announcer's, after which the denials count as current.
-func (a *blockAnnouncer) Resume(ctx context.Context, options keysweep.ResumeOptions) (keysweep.ResumeResult, error) {
-	result, err := a.Announcer.Resume(ctx, options)
+func (a *blockAnnouncer) Resume(ctx context.Context, options node.ResumeOptions) (node.ResumeResult, error) {
+	result, err := a.Node.Resume(ctx, options)
 	if err != nil {
 		return result, err
 	}
@@ -206,6 +206,6 @@ func (a *blockAnnouncer) resumeAfterSync(ctx context.Context) error {
 	if isStale := stats.Stale != nil; !isStale && isCurrent || isStale && (!isCurrent || stats.Datasets > 0) {
 		return nil
 	}
-	_, err := a.Resume(ctx, keysweep.ResumeOptions{})
+	_, err := a.Resume(ctx, node.ResumeOptions{})
 	return err
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/storage/durable"
 )
 
@@ -73,7 +73,7 @@ func TestBackupWithDenialsNeedsResumeWithoutACurrentCopy(t *testing.T) {
 			announcer = startAnnouncer(t, repoPath)
 			syncKeys(t, announcer, denied)
 			require.NotNil(t, announcer.Stats().Stale)
-			_, err := announcer.Resume(t.Context(), keysweep.ResumeOptions{})
+			_, err := announcer.Resume(t.Context(), node.ResumeOptions{})
 			require.NoError(t, err)
 			require.Len(t, readDenialCopy(announcer.denials.directory).keys, 2)
 		})
@@ -88,7 +88,7 @@ func TestBackupWithoutDenialsNeedsResumeWithoutACurrentCopy(t *testing.T) {
 	}))
 	syncKeys(t, announcer, denied)
 	require.NotNil(t, announcer.Stats().Stale)
-	_, err := announcer.Resume(t.Context(), keysweep.ResumeOptions{})
+	_, err := announcer.Resume(t.Context(), node.ResumeOptions{})
 	require.NoError(t, err)
 	require.Nil(t, announcer.Stats().Stale)
 }
@@ -134,7 +134,7 @@ func TestDenialsOutlastAStartOnAnOlderBackup(t *testing.T) {
 func TestCopyUndoesDenialThatARepairHasRevived(t *testing.T) {
 	announcer, denied, revived := startAnnouncer(t, t.TempDir()), computeKey("denied"), computeKey("revived")
 	denyKeys(t, announcer, denied)
-	_, err := announcer.Announcer.Deny(t.Context(), []multihash.Multihash{revived})
+	_, err := announcer.Node.Deny(t.Context(), []multihash.Multihash{revived})
 	require.NoError(t, err)
 	require.NoError(t, announcer.mergeDenials(t.Context(), true))
 	syncKeys(t, announcer, denied, revived)

@@ -12,7 +12,7 @@ import (
 	"github.com/ipfs/go-datastore"
 	dssync "github.com/ipfs/go-datastore/sync"
 	"github.com/ipfs/kubo/config"
-	"github.com/ipfs/kubo/core/node"
+	kubonode "github.com/ipfs/kubo/core/node"
 	"github.com/ipfs/kubo/repo"
 	"github.com/libp2p/go-libp2p-kad-dht/dual"
 	"github.com/libp2p/go-libp2p-kad-dht/provider/keystore"
@@ -24,8 +24,8 @@ import (
 	"github.com/multiformats/go-multihash"
 	"go.uber.org/fx"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/adapter"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // replaceProvider substitutes every value that Kubo's sweeping and legacy
@@ -74,9 +74,9 @@ type providerInput struct {
 	DHT    *dual.DHT       `optional:"true"`
 }
 
-func newDHTProvider(input providerInput) (node.DHTProvider, error) {
+func newDHTProvider(input providerInput) (kubonode.DHTProvider, error) {
 	if _, routingDisabled := input.Router.(routinghelpers.Null); routingDisabled || input.Host == nil {
-		return &node.NoopProvider{}, nil
+		return &kubonode.NoopProvider{}, nil
 	}
 	if input.DHT == nil {
 		return nil, errors.New("the keysweep plugin cannot use the router that --routing selects: set Routing.Type instead")
@@ -97,7 +97,7 @@ func newDHTProvider(input providerInput) (node.DHTProvider, error) {
 	input.Lifecycle.Append(fx.StopHook(announcer.Close))
 	if !input.Config.Provide.DHT.ResumeEnabled.WithDefault(config.DefaultProvideDHTResumeEnabled) {
 		// A stale node sends nothing, but must start so that a sync can heal it. So must one with a full disk.
-		if err := announcer.ResendAll(context.Background()); err != nil && !errors.Is(err, keysweep.ErrStale) && !errors.Is(err, keysweep.ErrDiskFull) {
+		if err := announcer.ResendAll(context.Background()); err != nil && !errors.Is(err, node.ErrStale) && !errors.Is(err, node.ErrDiskFull) {
 			return nil, errors.Join(err, announcer.Close())
 		}
 	}
@@ -107,7 +107,7 @@ func newDHTProvider(input providerInput) (node.DHTProvider, error) {
 // newStartError does not wrap err, because Kubo prints only the innermost wrapped error.
 func newStartError(dataDir string, err error) error {
 	message := "start the keysweep plugin: " + err.Error()
-	if errors.Is(err, keysweep.ErrCorrupt) {
+	if errors.Is(err, node.ErrCorrupt) {
 		message += "; run `keysweep repair " + dataDir + "`, or delete that directory and with it the denials that " + denialsFile + " lacks"
 	}
 	return errors.New(message)
@@ -123,7 +123,7 @@ func newEmptyKeyProvider() provider.KeyChanFunc { return provider.NewConcatProvi
 
 // startServices gives the strategy's keys to keysweep, and starts its metrics and its API.
 // The stop hooks precede those of everything that lister reads.
-func startServices(lifecycle fx.Lifecycle, nodeProvider node.DHTProvider, lister strategyLister) error {
+func startServices(lifecycle fx.Lifecycle, nodeProvider kubonode.DHTProvider, lister strategyLister) error {
 	active, ok := nodeProvider.(*dhtProvider)
 	if !ok {
 		return nil
@@ -158,7 +158,7 @@ func (p *dhtProvider) runFirstSync(ctx context.Context, blocks blockstore.Blocks
 }
 
 // observeDeletes wraps the blockstore that `ipfs repo gc` and `ipfs block rm` use.
-func observeDeletes(lifecycle fx.Lifecycle, blocks blockstore.GCBlockstore, nodeProvider node.DHTProvider, marker *syncMarker, store datastore.Datastore) blockstore.GCBlockstore {
+func observeDeletes(lifecycle fx.Lifecycle, blocks blockstore.GCBlockstore, nodeProvider kubonode.DHTProvider, marker *syncMarker, store datastore.Datastore) blockstore.GCBlockstore {
 	active, ok := nodeProvider.(*dhtProvider)
 	if !ok {
 		return markingBlockstore{blocks, marker}

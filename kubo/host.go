@@ -11,8 +11,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 	"go.uber.org/fx"
 
-	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/node/engine"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // basicHost has the methods of go-libp2p's host that Kubo and its plugins reach by type assertions.
@@ -28,7 +27,7 @@ type basicHost interface {
 type sharedHost struct {
 	basicHost
 	// announcer is nil until it has started, which needs the host.
-	announcer atomic.Pointer[keysweep.Announcer]
+	announcer atomic.Pointer[node.Node]
 }
 
 func (h *sharedHost) Connect(ctx context.Context, target peer.AddrInfo) error {
@@ -52,14 +51,14 @@ func shareHost(input hostInput) host.Host {
 	return input.Host
 }
 
-// startOnHost is keysweep.New on a result of shareHost.
-func startOnHost(parts engine.Parts, config keysweep.Config) (*keysweep.Announcer, error) {
+// startOnHost is node.Open on a result of shareHost.
+func startOnHost(parts node.Options, config node.Config) (*node.Node, error) {
 	shared, isShared := parts.Host.(*sharedHost)
 	if !isShared {
-		return keysweep.New(parts, config)
+		return node.Open(config, parts)
 	}
 	parts.Host = shared.basicHost
-	announcer, err := keysweep.New(parts, config)
+	announcer, err := node.Open(config, parts)
 	shared.announcer.Store(announcer)
 	return announcer, err
 }

@@ -12,8 +12,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/routing"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/node/engine"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 func startLoopbackHost(t *testing.T, options ...libp2p.Option) host.Host {
@@ -29,9 +28,9 @@ func TestConnectOfKuboKeepsTheAnnouncersConnection(t *testing.T) {
 	defer server.Close()
 	// Kubo's host has a router.
 	shared := shareHost(hostInput{Host: startLoopbackHost(t, libp2p.Routing(func(host.Host) (routing.PeerRouting, error) { return server, nil }))})
-	config, target, key := keysweep.DefaultConfig(), *host.InfoFromHost(server.Host()), computeKey("content")
+	config, target, key := node.DefaultConfig(), *host.InfoFromHost(server.Host()), computeKey("content")
 	config.DataDir, config.Bootstrap = t.TempDir(), []peer.AddrInfo{target}
-	announcer, err := startOnHost(engine.Parts{Host: shared}, config)
+	announcer, err := startOnHost(node.Options{Host: shared}, config)
 	require.NoError(t, err)
 	defer announcer.Close()
 	require.NoError(t, announcer.Provide(t.Context(), key))

@@ -8,11 +8,11 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // repairLostAllow denies and allows key in a new repository, loses the log segment with the allow, and repairs the keystore.
-func repairLostAllow(t *testing.T, key, denied multihash.Multihash, options keysweep.RepairOptions) (repoPath string) {
+func repairLostAllow(t *testing.T, key, denied multihash.Multihash, options node.RepairOptions) (repoPath string) {
 	repoPath = t.TempDir()
 	announcer, dataDir := startPlugin(t, repoPath), filepath.Join(repoPath, pluginName)
 	denyKeys(t, announcer, key, denied)
@@ -24,14 +24,14 @@ func repairLostAllow(t *testing.T, key, denied multihash.Multihash, options keys
 	segments, err := filepath.Glob(filepath.Join(dataDir, keystoreDirectory, "log", "*.wal"))
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(segments[len(segments)-1]))
-	_, err = keysweep.Repair(t.Context(), dataDir, options)
+	_, err = node.Repair(t.Context(), dataDir, options)
 	require.NoError(t, err)
 	return repoPath
 }
 
 func TestCopyRestoresAllowAfterManualRepair(t *testing.T) {
 	allowed, denied := computeKey("allowed"), computeKey("denied")
-	for _, options := range []keysweep.RepairOptions{{}, {AcceptLoss: true}} {
+	for _, options := range []node.RepairOptions{{}, {AcceptLoss: true}} {
 		announcer := startPlugin(t, repairLostAllow(t, allowed, denied, options))
 		syncKeys(t, announcer, allowed, denied)
 		requireSavedKeys(t, announcer, allowed)
@@ -40,7 +40,7 @@ func TestCopyRestoresAllowAfterManualRepair(t *testing.T) {
 
 func TestManualRepairKeepsDenialsIfAnOlderPluginHasRun(t *testing.T) {
 	allowed, denied := computeKey("allowed"), computeKey("denied")
-	repoPath := repairLostAllow(t, allowed, denied, keysweep.RepairOptions{})
+	repoPath := repairLostAllow(t, allowed, denied, node.RepairOptions{})
 	// That plugin may have denied the key again.
 	replaceStrategyFile(t, repoPath)
 	announcer := startPlugin(t, repoPath)

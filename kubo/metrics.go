@@ -8,8 +8,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"go.uber.org/fx"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/metrics"
+	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/planning/capacity"
 )
 
@@ -54,7 +54,7 @@ func (c *providerCollector) collectMetrics(output chan<- prometheus.Metric) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	stats := c.provider.getStats()
-	metrics.NewCollector(func() keysweep.Stats { return stats.Stats }, buildVersion).Collect(output)
+	metrics.NewCollector(func() node.Stats { return stats.Stats }, buildVersion).Collect(output)
 
 	output <- prometheus.MustNewConstMetric(unsavedKeysDesc, prometheus.GaugeValue, float64(stats.StrategySync.UnsavedKeys))
 	syncFailed := 0.0
@@ -78,7 +78,7 @@ type provideCount struct {
 	keyCount    float64
 }
 
-func (c provideCounter) update(network protocol.ID, stats keysweep.Stats) (keyCount float64) {
+func (c provideCounter) update(network protocol.ID, stats node.Stats) (keyCount float64) {
 	count := c[network]
 	if stats.Totals.Records > count.recordCount {
 		holderCount := min(max(stats.Network.LivePeers, 1), capacity.MinHolderCount)

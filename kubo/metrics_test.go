@@ -5,13 +5,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 func TestProvideCountDoesNotFallWhenNetworkGrows(t *testing.T) {
 	counter := provideCounter{}
-	newStats := func(recordCount uint64, peerCount int) keysweep.Stats {
-		return keysweep.Stats{Totals: keysweep.TotalStats{Records: recordCount}, Network: keysweep.NetworkStats{LivePeers: peerCount}}
+	newStats := func(recordCount uint64, peerCount int) node.Stats {
+		return node.Stats{Totals: node.TotalStats{Records: recordCount}, Network: node.NetworkStats{LivePeers: peerCount}}
 	}
 	require.Zero(t, counter.update(lanProtocol, newStats(0, 0)))
 	require.EqualValues(t, 5, counter.update(lanProtocol, newStats(10, 2)))

@@ -10,15 +10,15 @@ import (
 	"github.com/multiformats/go-multiaddr"
 	manet "github.com/multiformats/go-multiaddr/net"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 const lanProtocol protocol.ID = "/ipfs/lan/kad/1.0.0"
 
 // configureNetworks makes config announce on Kubo's WAN DHT and on its LAN DHT.
-func configureNetworks(config *keysweep.Config, dualDHT *dual.DHT) {
+func configureNetworks(config *node.Config, dualDHT *dual.DHT) {
 	config.BootstrapFunc = newBootstrapFunc(dualDHT.WAN, preferPublicAddrs)
-	config.SecondaryNetworks = []keysweep.SecondaryNetwork{{Protocol: lanProtocol, BootstrapFunc: newBootstrapFunc(dualDHT.LAN, slices.Clone)}}
+	config.SecondaryNetworks = []node.SecondaryNetwork{{Protocol: lanProtocol, BootstrapFunc: newBootstrapFunc(dualDHT.LAN, slices.Clone)}}
 }
 
 // newBootstrapFunc returns a function that lists the routing table of kademlia.

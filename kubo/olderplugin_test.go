@@ -17,7 +17,7 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
@@ -32,7 +32,7 @@ func (r *mockRepo) Path() string { return r.path }
 // startPlugin is startAnnouncer by way of openAnnouncer, on a repository without blocks, whose denylists Kubo has not loaded.
 func startPlugin(t *testing.T, repoPath string) *blockAnnouncer {
 	repository := &mockRepo{repo.Mock{D: dssync.MutexWrap(datastore.NewMapDatastore())}, repoPath}
-	config := keysweep.DefaultConfig()
+	config := node.DefaultConfig()
 	config.DataDir, config.BootstrapFunc = filepath.Join(repoPath, pluginName), func() []peer.AddrInfo { return nil }
 	announcer, err := openAnnouncer(providerInput{
 		Repo: repository, Config: &repository.C, Marker: newSyncMarker(repository), Host: startLoopbackHost(t),
@@ -128,7 +128,7 @@ func TestFailedStartWithANewStrategyKeepsTheCopyCurrent(t *testing.T) {
 	repository := &mockRepo{path: t.TempDir()}
 	require.NoError(t, startPlugin(t, repository.path).Close())
 	repository.C.Provide.Strategy = config.NewOptionalString("pinned")
-	invalidConfig := keysweep.Config{DataDir: filepath.Join(repository.path, pluginName), Interval: -1}
+	invalidConfig := node.Config{DataDir: filepath.Join(repository.path, pluginName), Interval: -1}
 	_, err := openAnnouncer(providerInput{Repo: repository, Config: &repository.C, Marker: newSyncMarker(repository), Host: startLoopbackHost(t)}, invalidConfig)
 	require.Error(t, err)
 	require.True(t, readDenialCopy(durable.Directory{FS: vfs.Default, Path: repository.path}).isCurrent.Load())

@@ -11,14 +11,13 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/node/engine"
+	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/storage/durable"
 )
 
 // openAnnouncer starts the announcer of config.DataDir. It repairs a damaged keystore
 // if the denials have their copy, because a sync restores everything else.
-func openAnnouncer(input providerInput, config keysweep.Config) (*blockAnnouncer, error) {
+func openAnnouncer(input providerInput, config node.Config) (*blockAnnouncer, error) {
 	denials := readDenialCopy(durable.Directory{FS: vfs.Default, Path: input.Repo.Path()})
 	// The snapshot applies to the provides that precede the first listing.
 	input.Denylists.loadSnapshot()
@@ -31,7 +30,7 @@ func openAnnouncer(input providerInput, config keysweep.Config) (*blockAnnouncer
 		denials.writeOrigin()
 	}
 	announcer, err := newBlockAnnouncer(input, config, denials, needsSync, denials.followsRepair)
-	if !errors.Is(err, keysweep.ErrCorrupt) || !denials.isCurrent.Load() {
+	if !errors.Is(err, node.ErrCorrupt) || !denials.isCurrent.Load() {
 		return announcer, err
 	}
 	logger.Error("the keystore is damaged, and is being repaired", "error", err)
@@ -41,7 +40,7 @@ func openAnnouncer(input providerInput, config keysweep.Config) (*blockAnnouncer
 			return nil, errors.Join(err, markerErr)
 		}
 	}
-	result, repairErr := keysweep.Repair(context.Background(), config.DataDir, keysweep.RepairOptions{})
+	result, repairErr := node.Repair(context.Background(), config.DataDir, node.RepairOptions{})
 	if repairErr != nil {
 		return nil, fmt.Errorf("%w; the repair failed: %w", err, repairErr)
 	}
@@ -50,7 +49,7 @@ func openAnnouncer(input providerInput, config keysweep.Config) (*blockAnnouncer
 }
 
 // newBlockAnnouncer starts an announcer. With needsSync it announces nothing until startAnnouncing, which drops a reference to the marker.
-func newBlockAnnouncer(input providerInput, config keysweep.Config, denials *denialCopy, needsSync, isRepaired bool) (_ *blockAnnouncer, err error) {
+func newBlockAnnouncer(input providerInput, config node.Config, denials *denialCopy, needsSync, isRepaired bool) (_ *blockAnnouncer, err error) {
 	a := &blockAnnouncer{
 		unsavedCountFile: openUnsavedCountFile(config.DataDir),
 		denylists:        input.Denylists,
@@ -65,8 +64,8 @@ func newBlockAnnouncer(input providerInput, config keysweep.Config, denials *den
 		a.isWaitingForSync.Store(false)
 		close(mayAnnounce)
 	})
-	parts := engine.Parts{Host: input.Host, MayAnnounce: mayAnnounce, AfterSyncRemovals: a.startAnnouncing, MayLackDenials: !denials.isCurrent.Load()}
-	if a.Announcer, err = startOnHost(parts, config); err != nil {
+	parts := node.Options{Host: input.Host, MayAnnounce: mayAnnounce, AfterSyncRemovals: a.startAnnouncing, MayLackDenials: !denials.isCurrent.Load()}
+	if a.Node, err = startOnHost(parts, config); err != nil {
 		return nil, err
 	}
 	if err := a.mergeDenials(context.Background(), isRepaired); err != nil {

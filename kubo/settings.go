@@ -13,8 +13,8 @@ import (
 
 	"github.com/ipfs/kubo/config"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/units"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // settingsPath is the key of the plugin's settings in Kubo's configuration.
@@ -22,7 +22,7 @@ const settingsPath = "Plugins.Plugins." + pluginName + ".Config"
 
 // settings is the content of settingsPath.
 type settings struct {
-	// These are the keysweep.Config fields with the same names.
+	// These are the node.Config fields with the same names.
 	MaxConnections int
 	MaxDialRate    units.EventRate
 	MaxBandwidth   units.ByteRate
@@ -65,8 +65,8 @@ func getInterval(kuboConfig *config.Config) time.Duration {
 }
 
 // newAnnouncerConfig returns the interval of kuboConfig with limits.
-func newAnnouncerConfig(kuboConfig *config.Config, limits settings) keysweep.Config {
-	result := keysweep.DefaultConfig()
+func newAnnouncerConfig(kuboConfig *config.Config, limits settings) node.Config {
+	result := node.DefaultConfig()
 	// Kubo accepts an interval as long as the TTL, which would leave no time for the grace.
 	result.Interval = min(getInterval(kuboConfig), result.RecordTTL*7/8)
 	result.MaxConnections = limits.MaxConnections

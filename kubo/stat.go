@@ -16,8 +16,8 @@ import (
 	sweepstats "github.com/libp2p/go-libp2p-kad-dht/provider/stats"
 	"github.com/libp2p/go-libp2p/core/protocol"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/adapter"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // stockReply has the fields of Kubo's unexported reply type, to which it is convertible.
@@ -35,15 +35,15 @@ type statReply struct {
 
 type pluginStats struct {
 	Protocol protocol.ID `json:"protocol"`
-	keysweep.Stats
+	node.Stats
 	StrategySync adapter.SyncStatus `json:"strategy_sync"`
 }
 
 // limitUnsavedKeys is the binding limit of a node that would keep up, but lacks keys that it refused earlier.
-const limitUnsavedKeys keysweep.Limit = "unsaved-keys"
+const limitUnsavedKeys node.Limit = "unsaved-keys"
 
 // limitFirstSync is the binding limit of a node that announces nothing until a sync has removed keys.
-const limitFirstSync keysweep.Limit = "first-sync"
+const limitFirstSync node.Limit = "first-sync"
 
 // daemonSyncAdvice is the part of a stale node's message that names a command which the plugin refuses.
 const daemonSyncAdvice = `"keysweep sync" with the complete list of keys`

@@ -11,13 +11,13 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/adapter"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // Sync is the announcer's, with the removals that an incomplete listing must not delay, and the end of a
 // backup's staleness. Calls must not overlap.
-func (a *blockAnnouncer) Sync(ctx context.Context, keys iter.Seq2[multihash.Multihash, error]) (keysweep.SyncResult, error) {
+func (a *blockAnnouncer) Sync(ctx context.Context, keys iter.Seq2[multihash.Multihash, error]) (node.SyncResult, error) {
 	// Nothing is announced before the keys of the previous strategy are gone. A block that stays
 	// unreadable must not prolong that, so the keys that only it may link to are removed with them.
 	skipsUnreadable := a.hadUnreadableBlock && a.hasNewStrategy && a.isWaitingForSync.Load()
@@ -27,7 +27,7 @@ func (a *blockAnnouncer) Sync(ctx context.Context, keys iter.Seq2[multihash.Mult
 	var returnedKeys []multihash.Multihash
 	a.setRemovedDuringSync(map[[16]byte]bool{})
 	defer a.setRemovedDuringSync(nil)
-	result, err := a.Announcer.Sync(ctx, func(yield func(multihash.Multihash, error) bool) {
+	result, err := a.Node.Sync(ctx, func(yield func(multihash.Multihash, error) bool) {
 		for key, err := range keys {
 			if listingErr = err; skipsUnreadable && errors.As(err, new(unreadableBlockError)) {
 				return
@@ -112,7 +112,7 @@ func (a *blockAnnouncer) removeWithheld(ctx context.Context, candidates []cid.Ci
 	defer a.removalMutex.Unlock()
 	var keys []multihash.Multihash
 	for _, candidate := range candidates {
-		if keysweep.ValidateKey(candidate.Hash()) == nil && a.denylists.isWithheld(candidate) {
+		if node.ValidateKey(candidate.Hash()) == nil && a.denylists.isWithheld(candidate) {
 			keys = append(keys, candidate.Hash())
 		}
 	}

@@ -18,7 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/storage/durable"
 )
 
@@ -29,9 +29,9 @@ func startAnnouncer(t *testing.T, repoPath string) *blockAnnouncer {
 	h, err := libp2p.New(libp2p.NoListenAddrs)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = h.Close() })
-	config, announcer := keysweep.DefaultConfig(), &blockAnnouncer{unsavedCountFile: openUnsavedCountFile(dataDir)}
+	config, announcer := node.DefaultConfig(), &blockAnnouncer{unsavedCountFile: openUnsavedCountFile(dataDir)}
 	config.DataDir, config.BootstrapFunc = dataDir, func() []peer.AddrInfo { return nil }
-	announcer.Announcer, err = keysweep.New(h, config)
+	announcer.Node, err = node.Open(config, node.Options{Host: h})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = announcer.Close() })
 	announcer.denials = readDenialCopy(durable.Directory{FS: vfs.Default, Path: repoPath})

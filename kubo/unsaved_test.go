@@ -13,16 +13,16 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/adapter"
 	"github.com/keysweep/keysweep/internal/expectfail"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // overloadedAnnouncer refuses every provide.
 type overloadedAnnouncer struct{ *blockAnnouncer }
 
 func (overloadedAnnouncer) Provide(context.Context, ...multihash.Multihash) error {
-	return keysweep.ErrCapacity
+	return node.ErrCapacity
 }
 
 func TestUnsavedKeysAreCountedAcrossRestartsUntilASync(t *testing.T) {
@@ -36,7 +36,7 @@ func TestUnsavedKeysAreCountedAcrossRestartsUntilASync(t *testing.T) {
 	}
 	for index, key := range keys {
 		runProvider(index, func(system *adapter.Provider) {
-			require.ErrorIs(t, system.StartProviding(false, key), keysweep.ErrCapacity)
+			require.ErrorIs(t, system.StartProviding(false, key), node.ErrCapacity)
 		})
 	}
 	runProvider(len(keys), func(system *adapter.Provider) {
@@ -51,7 +51,7 @@ func TestSyncBesideAnUnreadableBlockEndsTheCountOfUnsavedKeys(t *testing.T) {
 	for listingErr, expectedCount := range map[error]int{unreadableBlockError{errors.New("block is missing")}: 0, errors.New("too many open files"): 1} {
 		announcer := startAnnouncer(t, t.TempDir())
 		system := adapter.New(overloadedAnnouncer{announcer}, slog.New(slog.DiscardHandler))
-		require.ErrorIs(t, system.StartProviding(false, key), keysweep.ErrCapacity)
+		require.ErrorIs(t, system.StartProviding(false, key), node.ErrCapacity)
 		system.SetKeySource(func(context.Context) iter.Seq2[multihash.Multihash, error] { return streamKeys(listingErr, key) })
 
 		require.ErrorIs(t, system.Reprovide(t.Context()), listingErr)

@@ -12,12 +12,12 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/httpapi"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
-func formatDatasetRequest(name string, options keysweep.DatasetOptions) (method, path string) {
+func formatDatasetRequest(name string, options node.DatasetOptions) (method, path string) {
 	if method = http.MethodPost; options.Replace {
 		method = http.MethodPut
 	}
@@ -29,28 +29,28 @@ func formatDatasetRequest(name string, options keysweep.DatasetOptions) (method,
 }
 
 // PutDataset streams keys to the dataset name, as Sync streams them.
-func (c *Client) PutDataset(ctx context.Context, name string, keys keyinput.Stream, options keysweep.DatasetOptions) (keysweep.DatasetResult, error) {
+func (c *Client) PutDataset(ctx context.Context, name string, keys keyinput.Stream, options node.DatasetOptions) (node.DatasetResult, error) {
 	method, path := formatDatasetRequest(name, options)
-	return repeatUpload(ctx, c, func(bool) (keysweep.DatasetResult, error) {
-		return streamKeys[keysweep.DatasetResult](ctx, c, method, path, keys, func() string { return httpapi.FormatReplacementLimit(options.MaxReplacedKeys) })
+	return repeatUpload(ctx, c, func(bool) (node.DatasetResult, error) {
+		return streamKeys[node.DatasetResult](ctx, c, method, path, keys, func() string { return httpapi.FormatReplacementLimit(options.MaxReplacedKeys) })
 	})
 }
 
 // PutDatasetKeys is PutDataset for keys in memory. It reuses connections.
-func (c *Client) PutDatasetKeys(ctx context.Context, name string, keys []multihash.Multihash, options keysweep.DatasetOptions) (keysweep.DatasetResult, error) {
+func (c *Client) PutDatasetKeys(ctx context.Context, name string, keys []multihash.Multihash, options node.DatasetOptions) (node.DatasetResult, error) {
 	method, path := formatDatasetRequest(name, options)
-	return fetchJSON[keysweep.DatasetResult](ctx, c, method, path, encodeKeys(keys, httpapi.FormatReplacementLimit(options.MaxReplacedKeys)))
+	return fetchJSON[node.DatasetResult](ctx, c, method, path, encodeKeys(keys, httpapi.FormatReplacementLimit(options.MaxReplacedKeys)))
 }
 
 // RemoveDataset succeeds once the node has removed the keys that only the dataset name held.
-func (c *Client) RemoveDataset(ctx context.Context, name string) (keysweep.DatasetResult, error) {
-	return fetchJSON[keysweep.DatasetResult](ctx, c, http.MethodDelete, "/v1/dataset?name="+url.QueryEscape(name), nil)
+func (c *Client) RemoveDataset(ctx context.Context, name string) (node.DatasetResult, error) {
+	return fetchJSON[node.DatasetResult](ctx, c, http.MethodDelete, "/v1/dataset?name="+url.QueryEscape(name), nil)
 }
 
 // Datasets returns the datasets whose names start with prefix, in no order.
-func (c *Client) Datasets(ctx context.Context, prefix string) iter.Seq2[keysweep.Dataset, error] {
-	listing := fetchJSONLines[keysweep.Dataset](ctx, c, "/v1/datasets?prefix="+url.QueryEscape(prefix))
-	return resumeListing(ctx, c, listing, filterByName(func(dataset keysweep.Dataset) string { return dataset.Name }))
+func (c *Client) Datasets(ctx context.Context, prefix string) iter.Seq2[node.Dataset, error] {
+	listing := fetchJSONLines[node.Dataset](ctx, c, "/v1/datasets?prefix="+url.QueryEscape(prefix))
+	return resumeListing(ctx, c, listing, filterByName(func(dataset node.Dataset) string { return dataset.Name }))
 }
 
 // Prioritize makes the node announce the saved ones of keys ahead of a backlog.
@@ -60,13 +60,13 @@ func (c *Client) Prioritize(ctx context.Context, keys []multihash.Multihash) err
 }
 
 // Deny succeeds once the node has removed and denied all keys.
-func (c *Client) Deny(ctx context.Context, keys []multihash.Multihash) (keysweep.DenyResult, error) {
-	return postKeys[keysweep.DenyResult](ctx, c, "/v1/deny", keys)
+func (c *Client) Deny(ctx context.Context, keys []multihash.Multihash) (node.DenyResult, error) {
+	return postKeys[node.DenyResult](ctx, c, "/v1/deny", keys)
 }
 
 // Allow ends the denial of keys.
-func (c *Client) Allow(ctx context.Context, keys []multihash.Multihash) (keysweep.AllowResult, error) {
-	return postKeys[keysweep.AllowResult](ctx, c, "/v1/allow", keys)
+func (c *Client) Allow(ctx context.Context, keys []multihash.Multihash) (node.AllowResult, error) {
+	return postKeys[node.AllowResult](ctx, c, "/v1/allow", keys)
 }
 
 // Denials returns the denied keys, in no order.
@@ -76,8 +76,8 @@ func (c *Client) Denials(ctx context.Context) iter.Seq2[httpapi.DeniedKey, error
 }
 
 // Resend makes the node send the records of the saved ones of keys again.
-func (c *Client) Resend(ctx context.Context, keys []multihash.Multihash) (keysweep.ResendResult, error) {
-	return postKeys[keysweep.ResendResult](ctx, c, "/v1/resend", keys)
+func (c *Client) Resend(ctx context.Context, keys []multihash.Multihash) (node.ResendResult, error) {
+	return postKeys[node.ResendResult](ctx, c, "/v1/resend", keys)
 }
 
 // ResendAll makes the node send every record again.

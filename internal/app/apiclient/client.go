@@ -17,8 +17,8 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 const (
@@ -57,18 +57,18 @@ func New(address, token string) (*Client, error) {
 
 // Provide is ProvideKeys without options and counts.
 func (c *Client) Provide(ctx context.Context, keys []multihash.Multihash) error {
-	_, err := c.ProvideKeys(ctx, keys, keysweep.ProvideOptions{})
+	_, err := c.ProvideKeys(ctx, keys, node.ProvideOptions{})
 	return err
 }
 
 // ProvideKeys succeeds once the node has saved all keys.
-func (c *Client) ProvideKeys(ctx context.Context, keys []multihash.Multihash, options keysweep.ProvideOptions) (keysweep.ProvideResult, error) {
-	return postKeys[keysweep.ProvideResult](ctx, c, fmt.Sprintf("/v1/provide?priority=%t", options.Priority), keys)
+func (c *Client) ProvideKeys(ctx context.Context, keys []multihash.Multihash, options node.ProvideOptions) (node.ProvideResult, error) {
+	return postKeys[node.ProvideResult](ctx, c, fmt.Sprintf("/v1/provide?priority=%t", options.Priority), keys)
 }
 
 // RemoveKeys succeeds once the node has removed all keys.
-func (c *Client) RemoveKeys(ctx context.Context, keys []multihash.Multihash) (keysweep.RemoveResult, error) {
-	return postKeys[keysweep.RemoveResult](ctx, c, "/v1/remove", keys)
+func (c *Client) RemoveKeys(ctx context.Context, keys []multihash.Multihash) (node.RemoveResult, error) {
+	return postKeys[node.RemoveResult](ctx, c, "/v1/remove", keys)
 }
 
 func postKeys[T any](ctx context.Context, client *Client, path string, keys []multihash.Multihash) (T, error) {
@@ -129,18 +129,18 @@ func (c *Client) SampleKeys(ctx context.Context, count int) ([]multihash.Multiha
 }
 
 // KeyStatus returns what the node's ledger says about key.
-func (c *Client) KeyStatus(ctx context.Context, key multihash.Multihash) (keysweep.KeyStatus, error) {
-	return fetchJSON[keysweep.KeyStatus](ctx, c, http.MethodGet, "/v1/keys/"+keyinput.FormatKey(key), nil)
+func (c *Client) KeyStatus(ctx context.Context, key multihash.Multihash) (node.KeyStatus, error) {
+	return fetchJSON[node.KeyStatus](ctx, c, http.MethodGet, "/v1/keys/"+keyinput.FormatKey(key), nil)
 }
 
 // Verify makes the node look key up in the network.
-func (c *Client) Verify(ctx context.Context, key multihash.Multihash) (keysweep.Verification, error) {
-	return fetchJSON[keysweep.Verification](ctx, c, http.MethodPost, "/v1/verify/"+keyinput.FormatKey(key), nil)
+func (c *Client) Verify(ctx context.Context, key multihash.Multihash) (node.Verification, error) {
+	return fetchJSON[node.Verification](ctx, c, http.MethodPost, "/v1/verify/"+keyinput.FormatKey(key), nil)
 }
 
 // Stats returns the node's state.
-func (c *Client) Stats(ctx context.Context) (keysweep.Stats, error) {
-	return fetchJSON[keysweep.Stats](ctx, c, http.MethodGet, "/v1/stats", nil)
+func (c *Client) Stats(ctx context.Context) (node.Stats, error) {
+	return fetchJSON[node.Stats](ctx, c, http.MethodGet, "/v1/stats", nil)
 }
 
 // Backup makes the node write a backup to directory, an absolute path on the node's machine.

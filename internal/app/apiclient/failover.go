@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 const (
@@ -59,7 +59,7 @@ func NewFailover(addresses []string, token string) (*Client, error) {
 // IsFailover reports whether the request that failed with err may succeed on another replica.
 func IsFailover(err error) bool {
 	status, hasStatus := errors.AsType[*StatusError](err)
-	return errors.Is(err, ErrNoResponse) || hasStatus && status.Code == http.StatusServiceUnavailable && !errors.Is(err, keysweep.ErrStale)
+	return errors.Is(err, ErrNoResponse) || hasStatus && status.Code == http.StatusServiceUnavailable && !errors.Is(err, node.ErrStale)
 }
 
 // sendToOwner is sendRequest for a client with replicas.
@@ -143,27 +143,27 @@ func (b cancellingBody) Close() error {
 func (s *replicaSet) findOwner(ctx context.Context, excluded *Client) (owner *Client, err error) {
 	ctx, cancel := context.WithTimeout(ctx, ownerPollTimeout)
 	defer cancel()
-	stats, errs := make([]keysweep.Stats, len(s.nodes)), make([]error, len(s.nodes))
+	stats, errs := make([]node.Stats, len(s.nodes)), make([]error, len(s.nodes))
 	var requests sync.WaitGroup
-	for index, node := range s.nodes {
-		if errs[index] = ErrNoResponse; node != excluded {
-			requests.Go(func() { stats[index], errs[index] = node.Stats(ctx) })
+	for index, announcer := range s.nodes {
+		if errs[index] = ErrNoResponse; announcer != excluded {
+			requests.Go(func() { stats[index], errs[index] = announcer.Stats(ctx) })
 		}
 	}
 	requests.Wait()
 	var peerID string
-	for index, node := range s.nodes {
+	for index, announcer := range s.nodes {
 		switch replication := stats[index].Replication; {
 		case IsOutcomeUnknown(errs[index]):
 		case errs[index] != nil:
 			return nil, errs[index]
 		case replication == nil:
-			return nil, fmt.Errorf("%w, but %s has none", ErrNotReplicas, RedactAddress(node.baseURL))
+			return nil, fmt.Errorf("%w, but %s has none", ErrNotReplicas, RedactAddress(announcer.baseURL))
 		case stats[index].PeerID != cmp.Or(peerID, stats[index].PeerID):
-			return nil, fmt.Errorf("%w, but %s has another peer ID", ErrNotReplicas, RedactAddress(node.baseURL))
+			return nil, fmt.Errorf("%w, but %s has another peer ID", ErrNotReplicas, RedactAddress(announcer.baseURL))
 		default:
-			if peerID = stats[index].PeerID; replication.Role == keysweep.RoleOwner {
-				owner = node
+			if peerID = stats[index].PeerID; replication.Role == node.RoleOwner {
+				owner = announcer
 			}
 		}
 	}

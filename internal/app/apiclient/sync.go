@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/httpapi"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 	syncCancelTimeout = 2 * time.Second
 )
 
-// SyncOptions is the fields of keysweep.SyncOptions that the API accepts.
+// SyncOptions is the fields of node.SyncOptions that the API accepts.
 type SyncOptions struct {
 	AllowEmpty, AllowShrink, DryRun bool
 }
@@ -29,9 +29,9 @@ type SyncOptions struct {
 // or remove that the node confirms from then on. If keys yields an error, Sync aborts the
 // request, so that nothing is removed, and returns that error. keys is read on
 // another goroutine, which may still be blocked in it when a failed Sync returns.
-func (c *Client) Sync(ctx context.Context, keys keyinput.Stream, options SyncOptions) (keysweep.SyncResult, error) {
+func (c *Client) Sync(ctx context.Context, keys keyinput.Stream, options SyncOptions) (node.SyncResult, error) {
 	id := rand.Text()
-	return repeatUpload(ctx, c, func(isRestart bool) (result keysweep.SyncResult, err error) {
+	return repeatUpload(ctx, c, func(isRestart bool) (result node.SyncResult, err error) {
 		defer func() {
 			if err != nil {
 				c.notifyNodes(context.WithoutCancel(ctx), "/v1/sync/cancel?id="+id, syncCancelTimeout)
@@ -49,7 +49,7 @@ func (c *Client) Sync(ctx context.Context, keys keyinput.Stream, options SyncOpt
 }
 
 // sendSyncInput uploads keys for the started sync id, and renews it meanwhile.
-func (c *Client) sendSyncInput(ctx context.Context, id string, keys keyinput.Stream) (keysweep.SyncResult, error) {
+func (c *Client) sendSyncInput(ctx context.Context, id string, keys keyinput.Stream) (node.SyncResult, error) {
 	var renewer sync.WaitGroup
 	defer renewer.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -64,8 +64,8 @@ func (c *Client) sendSyncInput(ctx context.Context, id string, keys keyinput.Str
 			}
 		}
 	})
-	result, err := streamKeys[keysweep.SyncResult](ctx, c, http.MethodPost, "/v1/sync/input?id="+id, keys, nil)
-	if c.HasReplicas() && errors.Is(err, keysweep.ErrSyncStartLost) {
+	result, err := streamKeys[node.SyncResult](ctx, c, http.MethodPost, "/v1/sync/input?id="+id, keys, nil)
+	if c.HasReplicas() && errors.Is(err, node.ErrSyncStartLost) {
 		// The owner has lost and regained its lease while a proxy held the input.
 		err = fmt.Errorf("%w: %w", ErrStreamInterrupted, err)
 	}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // Node is an in-memory fake of httpapi.Node whose saved keys are findable at
@@ -20,8 +20,8 @@ type Node struct {
 	// Sync and Backup, and before each key of Keys. It may block or fail the call.
 	Intercept func(method string) error
 	// BaseStats is the result of Stats, except for the key count.
-	BaseStats   keysweep.Stats
-	RegionStats []keysweep.RegionStats
+	BaseStats   node.Stats
+	RegionStats []node.RegionStats
 
 	mutex sync.Mutex
 	saved map[string]multihash.Multihash
@@ -72,28 +72,28 @@ func (n *Node) countSaved(keys []multihash.Multihash) (savedCount int64) {
 }
 
 // ProvideKeys saves keys. With options.Priority, it passes Intercept the name "ProvidePriority".
-func (n *Node) ProvideKeys(_ context.Context, keys []multihash.Multihash, options keysweep.ProvideOptions) (keysweep.ProvideResult, error) {
+func (n *Node) ProvideKeys(_ context.Context, keys []multihash.Multihash, options node.ProvideOptions) (node.ProvideResult, error) {
 	method := "Provide"
 	if options.Priority {
 		method = "ProvidePriority"
 	}
 	if err := n.interceptCall(method); err != nil {
-		return keysweep.ProvideResult{}, err
+		return node.ProvideResult{}, err
 	}
 	savedCount := n.countSaved(keys)
 	n.UpdateKeys(keys, nil)
-	return keysweep.ProvideResult{Added: int64(len(keys)) - savedCount, Unchanged: savedCount}, nil
+	return node.ProvideResult{Added: int64(len(keys)) - savedCount, Unchanged: savedCount}, nil
 }
 
 // RemoveKeys deletes keys.
-func (n *Node) RemoveKeys(_ context.Context, keys []multihash.Multihash) (keysweep.RemoveResult, error) {
+func (n *Node) RemoveKeys(_ context.Context, keys []multihash.Multihash) (node.RemoveResult, error) {
 	savedCount := n.countSaved(keys)
 	n.UpdateKeys(nil, keys)
-	return keysweep.RemoveResult{Removed: savedCount, Absent: int64(len(keys)) - savedCount}, nil
+	return node.RemoveResult{Removed: savedCount, Absent: int64(len(keys)) - savedCount}, nil
 }
 
 // SyncKeys replaces the saved keys with those of stream, which must be distinct. It has no guards and ignores its options.
-func (n *Node) SyncKeys(_ context.Context, stream iter.Seq2[multihash.Multihash, error], _ keysweep.SyncOptions) (result keysweep.SyncResult, err error) {
+func (n *Node) SyncKeys(_ context.Context, stream iter.Seq2[multihash.Multihash, error], _ node.SyncOptions) (result node.SyncResult, err error) {
 	if err := n.interceptCall("Sync"); err != nil {
 		return result, err
 	}
@@ -131,30 +131,30 @@ func (n *Node) SampleKeys(_ context.Context, count int) ([]multihash.Multihash, 
 }
 
 // KeyStatus reports one holder for a saved key.
-func (n *Node) KeyStatus(_ context.Context, key multihash.Multihash) (keysweep.KeyStatus, error) {
+func (n *Node) KeyStatus(_ context.Context, key multihash.Multihash) (node.KeyStatus, error) {
 	if !n.isSaved(key) {
-		return keysweep.KeyStatus{}, nil
+		return node.KeyStatus{}, nil
 	}
-	return keysweep.KeyStatus{Saved: true, Findable: true, Region: "0110", Holders: []keysweep.Holder{{PeerID: "test-holder"}}}, nil
+	return node.KeyStatus{Saved: true, Findable: true, Region: "0110", Holders: []node.Holder{{PeerID: "test-holder"}}}, nil
 }
 
 // Verify reports 20 holders for a saved key, and none for any other.
-func (n *Node) Verify(_ context.Context, key multihash.Multihash) (keysweep.Verification, error) {
+func (n *Node) Verify(_ context.Context, key multihash.Multihash) (node.Verification, error) {
 	if !n.isSaved(key) {
-		return keysweep.Verification{ClosestPeers: 20}, nil
+		return node.Verification{ClosestPeers: 20}, nil
 	}
-	return keysweep.Verification{ClosestPeers: 20, Holders: 20, Findable: true}, nil
+	return node.Verification{ClosestPeers: 20, Holders: 20, Findable: true}, nil
 }
 
 // Backup only calls Intercept.
 func (n *Node) Backup(context.Context, string) error { return n.interceptCall("Backup") }
 
 // Stats returns BaseStats with the key count.
-func (n *Node) Stats() keysweep.Stats {
+func (n *Node) Stats() node.Stats {
 	stats := n.BaseStats
 	stats.Keys = int64(len(n.GetSavedKeys()))
 	return stats
 }
 
 // Regions returns RegionStats.
-func (n *Node) Regions() []keysweep.RegionStats { return n.RegionStats }
+func (n *Node) Regions() []node.RegionStats { return n.RegionStats }

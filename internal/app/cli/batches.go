@@ -9,8 +9,8 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 const (
@@ -49,7 +49,7 @@ func visitBatches(ctx context.Context, keys keyinput.Stream, visit func([]multih
 
 // splitOnFullDisk calls send with keys, or with their halves if they may be too many for the log of a full disk.
 func splitOnFullDisk(keys []multihash.Multihash, send func([]multihash.Multihash) error) error {
-	if err := send(keys); !errors.Is(err, keysweep.ErrDiskFull) || len(keys) <= maxUnsplitKeys {
+	if err := send(keys); !errors.Is(err, node.ErrDiskFull) || len(keys) <= maxUnsplitKeys {
 		return err
 	}
 	if err := splitOnFullDisk(keys[:len(keys)/2], send); err != nil {

@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apiclient"
 	"github.com/keysweep/keysweep/internal/app/daemon"
+	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/replication/bucket/s3"
 	"github.com/keysweep/keysweep/internal/replication/replica"
 )
@@ -135,7 +135,7 @@ func allowRereads(client *apiclient.Client, in *input, progress *progress) *apic
 }
 
 // describeStandby returns the verdict of a node that does not hold its bucket's lease.
-func describeStandby(stats *keysweep.ReplicationStats) string {
+func describeStandby(stats *node.ReplicationStats) string {
 	if stats.Error != "" {
 		return "waiting, and announcing nothing: " + stats.Error
 	}
@@ -143,7 +143,7 @@ func describeStandby(stats *keysweep.ReplicationStats) string {
 }
 
 // formatReplication returns the row of a node's report about its bucket, if it has one.
-func formatReplication(stats *keysweep.ReplicationStats) []string {
+func formatReplication(stats *node.ReplicationStats) []string {
 	if stats == nil {
 		return nil
 	}

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apiclient"
+	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/replication/replica"
 )
 
@@ -65,9 +65,9 @@ func newClientCommand(command *cobra.Command, run func(*cobra.Command, *apiclien
 func addClientHint(err error) error {
 	status, hasStatus := errors.AsType[*apiclient.StatusError](err)
 	switch {
-	case errors.Is(err, keysweep.ErrSyncEmpty):
+	case errors.Is(err, node.ErrSyncEmpty):
 		return fmt.Errorf("%w; if that is intended, use --allow-empty", err)
-	case errors.Is(err, keysweep.ErrSyncShrink):
+	case errors.Is(err, node.ErrSyncShrink):
 		return fmt.Errorf("%w; if the input is complete, use --allow-shrink", err)
 	case hasStatus && status.Body.Remedy != "":
 		return fmt.Errorf("%w; %s", err, status.Body.Remedy)
@@ -88,8 +88,8 @@ func retryOverloaded(ctx context.Context, timeout time.Duration, onRetry func(er
 	for {
 		err := request()
 		status, ok := errors.AsType[*apiclient.StatusError](err)
-		needsOperator := errors.Is(err, keysweep.ErrCapacity) || errors.Is(err, keysweep.ErrDiskFull)
-		mayRegainLease := errors.Is(err, keysweep.ErrNotOwner) && time.Since(startedAt) < 2*replica.DefaultLease
+		needsOperator := errors.Is(err, node.ErrCapacity) || errors.Is(err, node.ErrDiskFull)
+		mayRegainLease := errors.Is(err, node.ErrNotOwner) && time.Since(startedAt) < 2*replica.DefaultLease
 		if !ok || status.Code != http.StatusTooManyRequests && !mayRegainLease || needsOperator || !time.Now().Before(deadline) {
 			return err
 		}

@@ -12,8 +12,8 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/spf13/cobra"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apiclient"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // maxPriorityRoots bounds the roots of one dataset that get priority.
@@ -47,7 +47,7 @@ func newDatasetWriteCommand(name, summary string, replaces bool) *cobra.Command 
 		Long:  summary + ". The roots of a CAR file have priority.\nThe command waits while the node has a backlog. It is safe to repeat.\n\n" + inputHelp,
 		Args:  cobra.MinimumNArgs(1),
 	}
-	options := keysweep.DatasetOptions{Replace: replaces}
+	options := node.DatasetOptions{Replace: replaces}
 	command.Flags().BoolVar(&options.AllowEmpty, "allow-empty", false, "accept a file without keys")
 	var allowShrink bool
 	if replaces {
@@ -76,7 +76,7 @@ func newDatasetWriteCommand(name, summary string, replaces bool) *cobra.Command 
 				return checkReplacedDataset(command.Context(), client, args[0], keyCount, missing)
 			})
 		}
-		var result keysweep.DatasetResult
+		var result node.DatasetResult
 		uploader := allowRereads(client, input, progress)
 		err = retryOverloaded(command.Context(), retryTimeout, progress.reportRetry, func() (err error) {
 			if canReread != nil && !canReread() {
@@ -108,7 +108,7 @@ func (l *rootList) addRoot(key multihash.Multihash) {
 	}
 }
 
-func formatDatasetChanges(result keysweep.DatasetResult) string {
+func formatDatasetChanges(result node.DatasetResult) string {
 	return fmt.Sprintf("added %s, removed %s%s%s", formatCount(result.Added, "key"), formatNumber(result.Removed), formatSkipped(result.Skipped), formatDenied(result.Denied))
 }
 
@@ -128,11 +128,11 @@ func newDatasetRemoveCommand() *cobra.Command {
 			interruptedCount := client.CountInterruptedWrites()
 			result, err := client.RemoveDataset(command.Context(), name)
 			removedKeys := formatCount(result.Removed, "key")
-			if client.CountInterruptedWrites() > interruptedCount && existed[name] && errors.Is(err, keysweep.ErrNoDataset) {
+			if client.CountInterruptedWrites() > interruptedCount && existed[name] && errors.Is(err, node.ErrNoDataset) {
 				// The interrupted attempt removed the dataset, and the last one removed what was left of its keys.
 				removedKeys, err = "the keys that nothing else holds", nil
 			}
-			if delete(existed, name); errors.Is(err, keysweep.ErrNoDataset) {
+			if delete(existed, name); errors.Is(err, node.ErrNoDataset) {
 				missing = append(missing, name)
 				continue
 			} else if err != nil {
@@ -143,7 +143,7 @@ func newDatasetRemoveCommand() *cobra.Command {
 			}
 		}
 		if len(missing) > 0 {
-			return newExitError(exitCheckFailed, "%w: %q", keysweep.ErrNoDataset, missing)
+			return newExitError(exitCheckFailed, "%w: %q", node.ErrNoDataset, missing)
 		}
 		return nil
 	})
@@ -171,14 +171,14 @@ func newDatasetListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list [PREFIX]", Short: "List the datasets with their key counts", Args: cobra.MaximumNArgs(1)}
 	asJSON := command.Flags().Bool("json", false, "print one JSON object per dataset")
 	return newClientCommand(command, func(command *cobra.Command, client *apiclient.Client, args []string) error {
-		var datasets []keysweep.Dataset
+		var datasets []node.Dataset
 		for dataset, err := range client.Datasets(command.Context(), strings.Join(args, "")) {
 			if err != nil {
 				return err
 			}
 			datasets = append(datasets, dataset)
 		}
-		slices.SortFunc(datasets, func(a, b keysweep.Dataset) int { return strings.Compare(a.Name, b.Name) })
+		slices.SortFunc(datasets, func(a, b node.Dataset) int { return strings.Compare(a.Name, b.Name) })
 		for _, dataset := range datasets {
 			if err := printReport(command.OutOrStdout(), datasetReport(dataset), *asJSON); err != nil {
 				return err
@@ -188,7 +188,7 @@ func newDatasetListCommand() *cobra.Command {
 	})
 }
 
-type datasetReport keysweep.Dataset
+type datasetReport node.Dataset
 
 func (r datasetReport) String() string {
 	if r.Damaged {

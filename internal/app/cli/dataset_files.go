@@ -15,15 +15,15 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // carFile is a file with the name and the version of its dataset.
 type carFile struct {
 	path, name, version string
 	// dataset is what the node had before the run, or zero.
-	dataset keysweep.Dataset
+	dataset node.Dataset
 	// keyCount is how many keys the dataset has after the run, as far as that is known.
 	keyCount int64
 	// heldKeyCount is the dataset's key count after this run has added the file's saved keys to it, or 0.
@@ -49,7 +49,7 @@ func (s *directorySync) setRoot(directory string) error {
 }
 
 // listFiles returns the CAR files below s.root, and those of datasets whose file is gone. It notes other files and failures on notes.
-func (s *directorySync) listFiles(datasets map[string]keysweep.Dataset, notes io.Writer) (files []*carFile, obsolete []keysweep.Dataset, err error) {
+func (s *directorySync) listFiles(datasets map[string]node.Dataset, notes io.Writer) (files []*carFile, obsolete []node.Dataset, err error) {
 	unmatched, ignoredCount := maps.Clone(datasets), 0
 	addFile := func(file *carFile, err error) {
 		if err != nil {
@@ -97,7 +97,7 @@ func (s *directorySync) getDatasetName(path string) string {
 }
 
 // findFile returns the file that has the name of dataset. It returns neither a file nor an error only if there is none.
-func (s *directorySync) findFile(dataset keysweep.Dataset) (*carFile, error) {
+func (s *directorySync) findFile(dataset node.Dataset) (*carFile, error) {
 	relative := strings.TrimPrefix(dataset.Name, s.prefix)
 	if unescaped, err := strconv.Unquote(`"` + relative + `"`); err == nil {
 		relative = unescaped
@@ -109,7 +109,7 @@ func (s *directorySync) findFile(dataset keysweep.Dataset) (*carFile, error) {
 }
 
 // statFile is findFile for a known path.
-func (s *directorySync) statFile(path string, dataset keysweep.Dataset) (*carFile, error) {
+func (s *directorySync) statFile(path string, dataset node.Dataset) (*carFile, error) {
 	info, err := os.Stat(path)
 	switch {
 	case isPathAbsent(err):

@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apiclient"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 const (
@@ -38,7 +38,7 @@ type directorySync struct {
 
 	mutex sync.Mutex
 	// total sums the results.
-	total                                   keysweep.DatasetResult
+	total                                   node.DatasetResult
 	writtenCount, removedCount, failedCount int
 }
 
@@ -79,7 +79,7 @@ func (s *directorySync) syncDirectory(command *cobra.Command, directory string) 
 	if err != nil {
 		return exitError{err, exitUsage}
 	} else if len(files) == 0 && s.failedCount == 0 && !s.allowEmpty {
-		return fmt.Errorf("%s has no CAR file: %w", directory, exitError{keysweep.ErrSyncEmpty, exitUsage})
+		return fmt.Errorf("%s has no CAR file: %w", directory, exitError{node.ErrSyncEmpty, exitUsage})
 	}
 	var changed []*carFile
 	for _, file := range files {
@@ -99,8 +99,8 @@ func (s *directorySync) syncDirectory(command *cobra.Command, directory string) 
 }
 
 // listDatasets returns the datasets that have s.prefix, by name.
-func (s *directorySync) listDatasets(ctx context.Context) (map[string]keysweep.Dataset, error) {
-	datasets := map[string]keysweep.Dataset{}
+func (s *directorySync) listDatasets(ctx context.Context) (map[string]node.Dataset, error) {
+	datasets := map[string]node.Dataset{}
 	for dataset, err := range s.client.Datasets(ctx, s.prefix) {
 		if err != nil {
 			return nil, err
@@ -113,7 +113,7 @@ func (s *directorySync) listDatasets(ctx context.Context) (map[string]keysweep.D
 // applyChanges writes the new files, and then the changed ones that do not shrink their dataset.
 // If the guards pass, it then writes the others and removes obsolete, so that a key which has moved between files stays saved.
 // Last it repeats the writes for which the node had no room, and writes the deferred new files.
-func (s *directorySync) applyChanges(ctx context.Context, files, changed []*carFile, obsolete []keysweep.Dataset) error {
+func (s *directorySync) applyChanges(ctx context.Context, files, changed []*carFile, obsolete []node.Dataset) error {
 	isShrunk := func(file *carFile) bool { return file.keyCount < file.dataset.Keys }
 	isRefused := (*carFile).isRefused
 	if err := runConcurrently(ctx, selectFiles(changed, func(file *carFile) bool { return file.dataset.Keys > 0 || s.dryRun }), s.countKeys); err != nil {
@@ -163,7 +163,7 @@ func selectFiles(files []*carFile, isSelected func(*carFile) bool) []*carFile {
 	return slices.DeleteFunc(slices.Clone(files), func(file *carFile) bool { return !isSelected(file) })
 }
 
-func printDirectoryPlan(output io.Writer, changed []*carFile, obsolete []keysweep.Dataset, unchangedCount int) error {
+func printDirectoryPlan(output io.Writer, changed []*carFile, obsolete []node.Dataset, unchangedCount int) error {
 	var plan strings.Builder
 	for _, file := range changed {
 		fmt.Fprintln(&plan, "write", file.name)
@@ -184,7 +184,7 @@ func (s *directorySync) checkFailures() error {
 }
 
 // checkShrinkage fails if the removals and the replacements together drop most keys of the directory.
-func (s *directorySync) checkShrinkage(files []*carFile, obsolete []keysweep.Dataset) error {
+func (s *directorySync) checkShrinkage(files []*carFile, obsolete []node.Dataset) error {
 	var droppedCount, keptCount int64
 	for _, file := range files {
 		if keptCount += file.keyCount; !s.switchesToRoots(file) {
@@ -198,7 +198,7 @@ func (s *directorySync) checkShrinkage(files []*carFile, obsolete []keysweep.Dat
 	}
 	if len(files) > 0 && !s.allowShrink && droppedCount > getMaxDroppedKeys(keptCount) {
 		return fmt.Errorf("%w: the missing files and blocks have %s, and the others %s",
-			exitError{keysweep.ErrSyncShrink, exitUsage}, formatCount(droppedCount, "key"), formatNumber(keptCount))
+			exitError{node.ErrSyncShrink, exitUsage}, formatCount(droppedCount, "key"), formatNumber(keptCount))
 	}
 	return nil
 }
@@ -222,7 +222,7 @@ func runConcurrently[T any](ctx context.Context, items []T, run func(context.Con
 }
 
 // removeDatasets removes those of obsolete that nothing has written since they were listed, unless a file has failed.
-func (s *directorySync) removeDatasets(ctx context.Context, obsolete []keysweep.Dataset) error {
+func (s *directorySync) removeDatasets(ctx context.Context, obsolete []node.Dataset) error {
 	if len(obsolete) == 0 || s.failedCount > 0 {
 		return nil
 	}
@@ -230,7 +230,7 @@ func (s *directorySync) removeDatasets(ctx context.Context, obsolete []keysweep.
 	if err != nil {
 		return err
 	}
-	return runConcurrently(ctx, obsolete, func(ctx context.Context, dataset keysweep.Dataset) error {
+	return runConcurrently(ctx, obsolete, func(ctx context.Context, dataset node.Dataset) error {
 		defer s.progress.addCompleted(1)
 		if file, err := s.findFile(dataset); file != nil || err != nil || current[dataset.Name] != dataset {
 			return err
@@ -239,9 +239,9 @@ func (s *directorySync) removeDatasets(ctx context.Context, obsolete []keysweep.
 	})
 }
 
-func (s *directorySync) removeDataset(ctx context.Context, dataset keysweep.Dataset) error {
+func (s *directorySync) removeDataset(ctx context.Context, dataset node.Dataset) error {
 	result, err := s.client.RemoveDataset(ctx, dataset.Name)
-	if err != nil && !errors.Is(err, keysweep.ErrNoDataset) {
+	if err != nil && !errors.Is(err, node.ErrNoDataset) {
 		return fmt.Errorf("%s: %w", dataset.Name, err)
 	}
 	s.mutex.Lock()
@@ -249,7 +249,7 @@ func (s *directorySync) removeDataset(ctx context.Context, dataset keysweep.Data
 	s.addResult(result)
 	s.mutex.Unlock()
 	// A file that has returned during the request may have been synced by another run, which the removal then undid.
-	file, err := s.findFile(keysweep.Dataset{Name: dataset.Name})
+	file, err := s.findFile(node.Dataset{Name: dataset.Name})
 	if file == nil || !keyinput.HasCARExtension(file.path) {
 		return err
 	}
@@ -260,7 +260,7 @@ func (s *directorySync) removeDataset(ctx context.Context, dataset keysweep.Data
 }
 
 // addResult adds result to s.total. The caller holds s.mutex.
-func (s *directorySync) addResult(result keysweep.DatasetResult) {
+func (s *directorySync) addResult(result node.DatasetResult) {
 	s.total.Added += result.Added
 	s.total.Removed += result.Removed
 	s.total.Denied += result.Denied

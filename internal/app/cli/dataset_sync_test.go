@@ -17,15 +17,15 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apitest"
 	"github.com/keysweep/keysweep/internal/app/httpapi"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // directoryFixture is a directory and a real node, which the test's commands call.
 type directoryFixture struct {
-	*keysweep.Announcer
+	*node.Node
 	t         *testing.T
 	fs        vfs.FS
 	directory string
@@ -40,7 +40,7 @@ func newDirectoryFixture(t *testing.T) *directoryFixture {
 }
 
 func newDirectoryFixtureOn(t *testing.T, fs vfs.FS) *directoryFixture {
-	f := &directoryFixture{Announcer: apitest.StartAnnouncer(t, fs), t: t, fs: fs, directory: t.TempDir()}
+	f := &directoryFixture{Node: apitest.StartAnnouncer(t, fs), t: t, fs: fs, directory: t.TempDir()}
 	handler := httpapi.NewHandler(f, httpapi.Config{Logger: slog.New(slog.DiscardHandler)})
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if hook, exists := f.hooks.LoadAndDelete(r.Method); exists {
@@ -53,23 +53,23 @@ func newDirectoryFixtureOn(t *testing.T, fs vfs.FS) *directoryFixture {
 	return f
 }
 
-func (f *directoryFixture) PutDataset(ctx context.Context, name string, keys keyinput.Stream, options keysweep.DatasetOptions) (keysweep.DatasetResult, error) {
+func (f *directoryFixture) PutDataset(ctx context.Context, name string, keys keyinput.Stream, options node.DatasetOptions) (node.DatasetResult, error) {
 	input, err := keyinput.CollectKeys(keys)
 	if err != nil {
-		return keysweep.DatasetResult{}, err
+		return node.DatasetResult{}, err
 	}
 	saved, err := keyinput.CollectKeys(f.Keys(ctx))
 	assert.NoError(f.t, err)
 	counts, err := f.CountFindable(ctx, input)
 	assert.NoError(f.t, err)
 	if f.capacity > 0 && !options.SavedOnly && counts.Absent > 0 && int64(len(saved))+counts.Absent > f.capacity {
-		return keysweep.DatasetResult{}, keysweep.ErrCapacity
+		return node.DatasetResult{}, node.ErrCapacity
 	}
-	return f.Announcer.PutDataset(ctx, name, keyinput.NewStream(input...), options)
+	return f.Node.PutDataset(ctx, name, keyinput.NewStream(input...), options)
 }
 
-func (f *directoryFixture) Stats() keysweep.Stats {
-	stats := f.Announcer.Stats()
+func (f *directoryFixture) Stats() node.Stats {
+	stats := f.Node.Stats()
 	if f.capacity > 0 {
 		stats.CapacityKeys = f.capacity
 	}
@@ -242,22 +242,22 @@ func TestKeysThatMoveToARefusedNewFileStaySaved(t *testing.T) {
 
 // fullNode refuses the replacements of a dataset while it has over maxKeys keys.
 type fullNode struct {
-	*keysweep.Announcer
+	*node.Node
 	maxKeys int64
 }
 
-func (n fullNode) PutDataset(ctx context.Context, name string, keys keyinput.Stream, options keysweep.DatasetOptions) (keysweep.DatasetResult, error) {
+func (n fullNode) PutDataset(ctx context.Context, name string, keys keyinput.Stream, options node.DatasetOptions) (node.DatasetResult, error) {
 	if options.Replace && n.Stats().Keys > n.maxKeys {
-		return keysweep.DatasetResult{}, keysweep.ErrCapacity
+		return node.DatasetResult{}, node.ErrCapacity
 	}
-	return n.Announcer.PutDataset(ctx, name, keys, options)
+	return n.Node.PutDataset(ctx, name, keys, options)
 }
 
 func TestStaleNodeCatchesUpIfItMustRemoveFirst(t *testing.T) {
 	f, keys := newDirectoryFixture(t), apitest.NewKeys(20)
 	removed := f.writeCAR("january.car", keys[:10])
 	requireResult(t, f.syncDirectory(), 0)
-	restored := apitest.StartRestoredAnnouncer(t, f.Announcer, f.fs)
+	restored := apitest.StartRestoredAnnouncer(t, f.Node, f.fs)
 	require.NotNil(t, restored.Stats().Stale)
 	require.NoError(t, os.Remove(removed))
 	f.writeCAR("march.car", keys[7:])

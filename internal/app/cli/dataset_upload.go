@@ -12,8 +12,8 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // maxFileVersions bounds how often one run of "dataset sync" writes a file that is replaced meanwhile.
@@ -51,7 +51,7 @@ func (s *directorySync) readFile(file *carFile, onRoot func(multihash.Multihash)
 		counts := describeShrink(keyCount, file.dataset.Keys)
 		switch {
 		case isEmpty: // A CAR file may have only identity blocks, but a file without any block is probably incomplete.
-			yield(nil, fileError{keysweep.ErrSyncEmpty})
+			yield(nil, fileError{node.ErrSyncEmpty})
 		case file.dataset.Keys > maxReplacedKeys:
 			yield(nil, fileError{fmt.Errorf("%w: %s", cmp.Or(missingRootErr, errFileShrunk), counts)})
 		case onEnd != nil:
@@ -67,8 +67,8 @@ func (s *directorySync) switchesToRoots(file *carFile) bool {
 
 // countKeys sets file.keyCount, or reports that the file has failed.
 func (s *directorySync) countKeys(ctx context.Context, file *carFile) error {
-	if len(file.name) > keysweep.MaxNameLength {
-		return s.handleFileError(file, fmt.Errorf("%w: name has %d bytes, must have at most %d", keysweep.ErrInvalidName, len(file.name), keysweep.MaxNameLength))
+	if len(file.name) > node.MaxNameLength {
+		return s.handleFileError(file, fmt.Errorf("%w: name has %d bytes, must have at most %d", node.ErrInvalidName, len(file.name), node.MaxNameLength))
 	}
 	for _, err := range s.readFile(file, nil, func(keyCount, _ int64) { file.keyCount = keyCount }) {
 		if err != nil || ctx.Err() != nil {
@@ -80,7 +80,7 @@ func (s *directorySync) countKeys(ctx context.Context, file *carFile) error {
 
 // handleFileError reports err and returns nil if it affects only file.
 func (s *directorySync) handleFileError(file *carFile, err error) error {
-	if _, isFileError := errors.AsType[fileError](err); isFileError || errors.Is(err, keysweep.ErrInvalidName) {
+	if _, isFileError := errors.AsType[fileError](err); isFileError || errors.Is(err, node.ErrInvalidName) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.failedCount++
@@ -98,12 +98,12 @@ func (s *directorySync) writeDataset(ctx context.Context, file *carFile) error {
 		defer s.progress.addCompleted(1)
 	}
 	for attempt := 1; !file.hasFailed; attempt++ {
-		var result keysweep.DatasetResult
+		var result node.DatasetResult
 		err := retryOverloaded(ctx, time.Hour, s.progress.reportRetry, func() (err error) {
 			result, err = s.sendFile(ctx, file)
 			return err
 		})
-		if file.refusal = nil; errors.Is(err, keysweep.ErrCapacity) || errors.Is(err, keysweep.ErrDiskFull) {
+		if file.refusal = nil; errors.Is(err, node.ErrCapacity) || errors.Is(err, node.ErrDiskFull) {
 			file.refusal = fmt.Errorf("%s: %w", file.name, err)
 			return nil
 		} else if err != nil {
@@ -130,7 +130,7 @@ func (s *directorySync) writeDataset(ctx context.Context, file *carFile) error {
 	return nil
 }
 
-func (s *directorySync) sendFile(ctx context.Context, file *carFile) (result keysweep.DatasetResult, err error) {
+func (s *directorySync) sendFile(ctx context.Context, file *carFile) (result node.DatasetResult, err error) {
 	var roots rootList
 	var maxReplacedKeys int64
 	keys := func(yield func(multihash.Multihash, error) bool) {
@@ -138,9 +138,9 @@ func (s *directorySync) sendFile(ctx context.Context, file *carFile) (result key
 		s.readFile(file, roots.addRoot, func(_, limit int64) { maxReplacedKeys = max(limit, file.heldKeyCount) })(yield)
 	}
 	// The node repeats the guard, because another call may have written the dataset since it was listed.
-	options := keysweep.DatasetOptions{Replace: true, Version: file.version, AllowEmpty: true, MaxReplacedKeys: &maxReplacedKeys}
+	options := node.DatasetOptions{Replace: true, Version: file.version, AllowEmpty: true, MaxReplacedKeys: &maxReplacedKeys}
 	result, err = s.sendKeys(ctx, file, keys, options)
-	if errors.Is(err, keysweep.ErrSyncShrink) {
+	if errors.Is(err, node.ErrSyncShrink) {
 		err = fileError{addClientHint(err)}
 	} else if err == nil && result.Added > 0 && len(roots) > 0 {
 		err = s.client.Prioritize(ctx, roots)
@@ -149,7 +149,7 @@ func (s *directorySync) sendFile(ctx context.Context, file *carFile) (result key
 }
 
 // sendKeys writes keys to the dataset of file. It streams them if they exceed maxBufferedKeys.
-func (s *directorySync) sendKeys(ctx context.Context, file *carFile, keys keyinput.Stream, options keysweep.DatasetOptions) (result keysweep.DatasetResult, err error) {
+func (s *directorySync) sendKeys(ctx context.Context, file *carFile, keys keyinput.Stream, options node.DatasetOptions) (result node.DatasetResult, err error) {
 	var buffered []multihash.Multihash
 	for key, err := range keys {
 		if buffered = append(buffered, key); err != nil {
@@ -174,7 +174,7 @@ func (s *directorySync) mayRefuseFiles(ctx context.Context, added, replaced []*c
 		keyCount += file.keyCount
 	}
 	stats, err := s.client.Stats(ctx)
-	return stats.CapacityKeys >= 0 && stats.Keys+keyCount > stats.CapacityKeys || stats.BindingLimit == keysweep.LimitDisk, err
+	return stats.CapacityKeys >= 0 && stats.Keys+keyCount > stats.CapacityKeys || stats.BindingLimit == node.LimitDisk, err
 }
 
 // prepareReplacements makes sure that no file of replaced drops a key that has moved to a file which the node refuses. It writes
@@ -204,11 +204,11 @@ func (s *directorySync) holdSavedKeys(ctx context.Context, file *carFile) error 
 		return nil
 	}
 	err := retryOverloaded(ctx, time.Hour, s.progress.reportRetry, func() error {
-		result, err := s.sendKeys(ctx, file, s.readFile(file, nil, nil), keysweep.DatasetOptions{SavedOnly: true})
+		result, err := s.sendKeys(ctx, file, s.readFile(file, nil, nil), node.DatasetOptions{SavedOnly: true})
 		file.heldKeyCount = max(file.heldKeyCount, result.Keys)
 		return err
 	})
-	if errors.Is(err, keysweep.ErrSyncEmpty) {
+	if errors.Is(err, node.ErrSyncEmpty) {
 		return nil // No key of file is saved.
 	}
 	return s.handleFileError(file, err)

@@ -7,9 +7,9 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/spf13/cobra"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apiclient"
 	"github.com/keysweep/keysweep/internal/app/httpapi"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 func newDenyCommand() *cobra.Command {
@@ -26,7 +26,7 @@ func newDenyCommand() *cobra.Command {
 	}, &denySender{})
 }
 
-type denySender struct{ total keysweep.DenyResult }
+type denySender struct{ total node.DenyResult }
 
 func (s *denySender) sendBatch(ctx context.Context, client *apiclient.Client, keys []multihash.Multihash, _ bool) error {
 	result, err := client.Deny(ctx, keys)
@@ -52,7 +52,7 @@ sync the others.
 	}, &allowSender{})
 }
 
-type allowSender struct{ total keysweep.AllowResult }
+type allowSender struct{ total node.AllowResult }
 
 func (s *allowSender) sendBatch(ctx context.Context, client *apiclient.Client, keys []multihash.Multihash, _ bool) error {
 	result, err := client.Allow(ctx, keys)
@@ -86,7 +86,7 @@ type denialReport struct{ httpapi.DeniedKey }
 func (r denialReport) String() string { return r.CID + " denied " + formatTime(r.DeniedAt) }
 
 // formatDenial returns the status of a denied key.
-func formatDenial(cid string, denial keysweep.Denial) string {
+func formatDenial(cid string, denial node.Denial) string {
 	return fmt.Sprintf("%s: denied\n  denied at           %s\n  records expire by   %s", cid, formatTime(denial.DeniedAt), formatTime(denial.RecordsExpireAt))
 }
 

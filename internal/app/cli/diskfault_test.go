@@ -7,9 +7,9 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apitest"
 	"github.com/keysweep/keysweep/internal/app/daemon"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 func TestBatchIsSplitUntilItFitsFullDisk(t *testing.T) {
@@ -17,13 +17,13 @@ func TestBatchIsSplitUntilItFitsFullDisk(t *testing.T) {
 	var accepted []multihash.Multihash
 	require.NoError(t, splitOnFullDisk(keys, func(batch []multihash.Multihash) error {
 		if len(batch) > 10_000 {
-			return keysweep.ErrDiskFull
+			return node.ErrDiskFull
 		}
 		accepted = append(accepted, batch...)
 		return nil
 	}))
 	require.Equal(t, keys, accepted)
-	require.ErrorIs(t, splitOnFullDisk(keys, func([]multihash.Multihash) error { return keysweep.ErrDiskFull }), keysweep.ErrDiskFull)
+	require.ErrorIs(t, splitOnFullDisk(keys, func([]multihash.Multihash) error { return node.ErrDiskFull }), node.ErrDiskFull)
 }
 
 func TestRepairRefusesLockedDataDirectory(t *testing.T) {

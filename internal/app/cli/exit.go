@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apiclient"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 const (
@@ -42,7 +42,7 @@ func getExitCode(err error) int {
 	if exit, ok := errors.AsType[exitError](err); ok {
 		return exit.code
 	}
-	if errors.Is(err, apiclient.ErrNoResponse) || errors.Is(err, keysweep.ErrSyncStartLost) {
+	if errors.Is(err, apiclient.ErrNoResponse) || errors.Is(err, node.ErrSyncStartLost) {
 		return exitUnavailable
 	}
 	if status, ok := errors.AsType[*apiclient.StatusError](err); ok {

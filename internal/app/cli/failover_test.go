@@ -19,22 +19,22 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apitest"
 	"github.com/keysweep/keysweep/internal/app/httpapi"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // replicaNode is a node with the role of a bucket's replica.
 type replicaNode struct {
-	*keysweep.Announcer
+	*node.Node
 	isOwner func() bool
 }
 
-func (n replicaNode) Stats() keysweep.Stats {
-	stats := n.Announcer.Stats()
-	if stats.Replication = (&keysweep.ReplicationStats{}); n.isOwner() {
-		stats.Replication.Role = keysweep.RoleOwner
+func (n replicaNode) Stats() node.Stats {
+	stats := n.Node.Stats()
+	if stats.Replication = (&node.ReplicationStats{}); n.isOwner() {
+		stats.Replication.Role = node.RoleOwner
 	}
 	return stats
 }
@@ -47,7 +47,7 @@ func newNodeHandler(node httpapi.Node) http.Handler {
 type requestFault func(w http.ResponseWriter, r *http.Request, handler http.Handler)
 
 // serveFailingPair serves node as two replicas behind proxies, and returns their --api flag. The owner fails at its first request for path.
-func serveFailingPair(t *testing.T, node *keysweep.Announcer, path string, fault requestFault) string {
+func serveFailingPair(t *testing.T, node *node.Node, path string, fault requestFault) string {
 	var hasFailed atomic.Bool
 	handler := newNodeHandler(replicaNode{node, func() bool { return true }})
 	owner := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -85,7 +85,7 @@ func truncateResponse(w http.ResponseWriter, r *http.Request, handler http.Handl
 	_, _ = io.WriteString(w, strings.Join(lines[:len(lines)/2], ""))
 }
 
-func requireNodeKeys(t *testing.T, node *keysweep.Announcer, expected []multihash.Multihash) {
+func requireNodeKeys(t *testing.T, node *node.Node, expected []multihash.Multihash) {
 	t.Helper()
 	saved, err := keyinput.CollectKeys(node.Keys(t.Context()))
 	require.NoError(t, err)
@@ -141,23 +141,23 @@ func TestUploadIsRepeatedOnlyFromUnchangedFiles(t *testing.T) {
 
 func TestRepeatedDatasetRemovalReportsTheWholeCommand(t *testing.T) {
 	t.Parallel()
-	node := apitest.StartAnnouncer(t, nil)
-	_, err := node.PutDataset(t.Context(), "maps", keyinput.NewStream(apitest.NewKeys(3)...), keysweep.DatasetOptions{})
+	announcer := apitest.StartAnnouncer(t, nil)
+	_, err := announcer.PutDataset(t.Context(), "maps", keyinput.NewStream(apitest.NewKeys(3)...), node.DatasetOptions{})
 	require.NoError(t, err)
-	requireResult(t, runCommand(t, "", "dataset", "remove", serveFailingPair(t, node, "/v1/dataset", dropResponse), "maps"), 0, "removed maps", "the counts may omit")
-	requireResult(t, runCommand(t, "", "dataset", "remove", serveFailingPair(t, node, "/v1/dataset", dropResponse), "maps"), exitCheckFailed)
+	requireResult(t, runCommand(t, "", "dataset", "remove", serveFailingPair(t, announcer, "/v1/dataset", dropResponse), "maps"), 0, "removed maps", "the counts may omit")
+	requireResult(t, runCommand(t, "", "dataset", "remove", serveFailingPair(t, announcer, "/v1/dataset", dropResponse), "maps"), exitCheckFailed)
 }
 
 func TestInterruptedListingFailsOrIsCompleted(t *testing.T) {
 	t.Parallel()
-	node, keys := apitest.StartAnnouncer(t, nil), apitest.NewKeys(20)
+	announcer, keys := apitest.StartAnnouncer(t, nil), apitest.NewKeys(20)
 	for _, key := range keys {
-		_, err := node.PutDataset(t.Context(), key.String(), keyinput.NewStream(key), keysweep.DatasetOptions{})
+		_, err := announcer.PutDataset(t.Context(), key.String(), keyinput.NewStream(key), node.DatasetOptions{})
 		require.NoError(t, err)
 	}
-	_, err := node.Deny(t.Context(), keys[:10])
+	_, err := announcer.Deny(t.Context(), keys[:10])
 	require.NoError(t, err)
-	handler := newNodeHandler(node)
+	handler := newNodeHandler(announcer)
 	direct := httptest.NewServer(handler)
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { truncateResponse(w, r, handler) }))
 	t.Cleanup(direct.Close)
@@ -168,7 +168,7 @@ func TestInterruptedListingFailsOrIsCompleted(t *testing.T) {
 			runListing := func(api string) commandResult { return runCommand(t, "", append(strings.Fields(command), api)...) }
 			requireResult(t, runListing("--api="+proxy.URL), exitUnavailable, "ended before its end marker")
 
-			result := runListing(serveFailingPair(t, node, path, func(w http.ResponseWriter, r *http.Request, handler http.Handler) {
+			result := runListing(serveFailingPair(t, announcer, path, func(w http.ResponseWriter, r *http.Request, handler http.Handler) {
 				truncateResponse(w, r, handler)
 				assert.NoError(t, http.NewResponseController(w).Flush())
 				<-r.Context().Done() // The owner is paused.

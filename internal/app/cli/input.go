@@ -10,8 +10,8 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/spf13/cobra"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 const inputHelp = `Each argument is a CID, /ipfs/CID, a base58 multihash, a file, or "-" for standard
@@ -56,7 +56,7 @@ func parseKeyArgument(argument string) (multihash.Multihash, error) {
 	info, statErr := os.Stat(argument)
 	switch {
 	case keyErr == nil && len(text) < minKeyArgumentLength:
-		return nil, fmt.Errorf("%w: %q is too short to be a CID or a base58 multihash", keysweep.ErrInvalidKey, text)
+		return nil, fmt.Errorf("%w: %q is too short to be a CID or a base58 multihash", node.ErrInvalidKey, text)
 	case statErr != nil:
 		return keyinput.ParseReference(text)
 	case keyErr == nil && !info.IsDir():
@@ -128,7 +128,7 @@ func (in *input) readKeys(progress *progress) keyinput.Stream {
 				}
 			}
 			if in.refuseEmptyFiles && !hasKey {
-				yield(nil, exitError{fmt.Errorf("%s: %w", getInputName(argument), keysweep.ErrSyncEmpty), exitUsage})
+				yield(nil, exitError{fmt.Errorf("%s: %w", getInputName(argument), node.ErrSyncEmpty), exitUsage})
 				return
 			}
 		}

@@ -9,9 +9,9 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apiclient"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // keyCounter counts the distinct keys of an input, without identity CIDs.
@@ -112,9 +112,9 @@ func checkSyncedKeys(ctx context.Context, client *apiclient.Client, keyCount int
 }
 
 // findSavedRoot returns one of missing that the node with stats has saved, or nil.
-func findSavedRoot(ctx context.Context, client *apiclient.Client, stats keysweep.Stats, missing missingRoots) (multihash.Multihash, error) {
+func findSavedRoot(ctx context.Context, client *apiclient.Client, stats node.Stats, missing missingRoots) (multihash.Multihash, error) {
 	// A stale or unverified node tells no key's status, but lists its keys and takes a sync.
-	if stats.Stale != nil || stats.BindingLimit == keysweep.LimitUnverified {
+	if stats.Stale != nil || stats.BindingLimit == node.LimitUnverified {
 		for key, err := range client.Keys(ctx) {
 			// The listing of a damaged disk ends with an error, and that disk needs the sync.
 			if err != nil && len(stats.Damage) == 0 {
@@ -127,7 +127,7 @@ func findSavedRoot(ctx context.Context, client *apiclient.Client, stats keysweep
 	}
 	for _, root := range slices.Sorted(maps.Keys(missing)) {
 		// An invalid root cannot be saved.
-		if status, err := client.KeyStatus(ctx, multihash.Multihash(root)); err != nil && !errors.Is(err, keysweep.ErrInvalidKey) {
+		if status, err := client.KeyStatus(ctx, multihash.Multihash(root)); err != nil && !errors.Is(err, node.ErrInvalidKey) {
 			return nil, err
 		} else if status.Saved {
 			return multihash.Multihash(root), nil

@@ -12,9 +12,9 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apitest"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // writeCARWithoutRoot returns the path of a CAR v1 file whose root is keys[0], and which has the blocks of the other keys.
@@ -62,30 +62,30 @@ func TestReplacementByCARWithoutItsRootShrinksNoDataset(t *testing.T) {
 // unverifiedNode tells no key's status.
 type unverifiedNode struct{ *apitest.Node }
 
-func (unverifiedNode) KeyStatus(context.Context, multihash.Multihash) (keysweep.KeyStatus, error) {
-	return keysweep.KeyStatus{}, keysweep.ErrUnverified
+func (unverifiedNode) KeyStatus(context.Context, multihash.Multihash) (node.KeyStatus, error) {
+	return node.KeyStatus{}, node.ErrUnverified
 }
 
 func TestUnverifiedNodeJudgesCARWithoutItsRootByItsKeys(t *testing.T) {
-	node, keys := &apitest.Node{BaseStats: keysweep.Stats{BindingLimit: keysweep.LimitUnverified}}, apitest.NewKeys(5)
-	serveFakeNode(t, unverifiedNode{node})
+	announcer, keys := &apitest.Node{BaseStats: node.Stats{BindingLimit: node.LimitUnverified}}, apitest.NewKeys(5)
+	serveFakeNode(t, unverifiedNode{announcer})
 	part := writeCARWithoutRoot(t, keys)
-	node.UpdateKeys(keys[:1], nil)
+	announcer.UpdateKeys(keys[:1], nil)
 	requireResult(t, runCommand(t, "", "sync", part), exitUsage, "has that root saved")
-	node.UpdateKeys(keys[1:2], keys[:1])
+	announcer.UpdateKeys(keys[1:2], keys[:1])
 	requireResult(t, runCommand(t, "", "sync", part), 0, "added 3")
 }
 
 // listingObserver calls afterListing at the end of each listing of the datasets.
 type listingObserver struct {
-	*keysweep.Announcer
+	*node.Node
 	afterListing func()
 }
 
-func (n listingObserver) Datasets(ctx context.Context) iter.Seq2[keysweep.Dataset, error] {
-	return func(yield func(keysweep.Dataset, error) bool) {
+func (n listingObserver) Datasets(ctx context.Context) iter.Seq2[node.Dataset, error] {
+	return func(yield func(node.Dataset, error) bool) {
 		defer n.afterListing()
-		n.Announcer.Datasets(ctx)(yield)
+		n.Node.Datasets(ctx)(yield)
 	}
 }
 
@@ -106,19 +106,19 @@ func TestShrinkGuardsCountTheKeysOfEarlierCalls(t *testing.T) {
 		"sync that may shrink a dataset": {[]string{"sync", "--allow-shrink", "--prefix", "cars/", filepath.Dir(part)}, len(keys), false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			node, datasetName := apitest.StartAnnouncer(t, nil), "cars/part.car"
+			announcer, datasetName := apitest.StartAnnouncer(t, nil), "cars/part.car"
 			if test.arguments[0] == "replace" {
 				datasetName = test.arguments[1]
 			}
 			// The earlier call has its turn when the command starts, and commits only after the command has listed the datasets.
 			hasTurn, isListed, earlierResult := make(chan struct{}), make(chan struct{}), make(chan error, 1)
-			serveFakeNode(t, listingObserver{node, sync.OnceFunc(func() { close(isListed) })})
+			serveFakeNode(t, listingObserver{announcer, sync.OnceFunc(func() { close(isListed) })})
 			go func() {
-				_, err := node.PutDataset(t.Context(), datasetName, func(yield func(multihash.Multihash, error) bool) {
+				_, err := announcer.PutDataset(t.Context(), datasetName, func(yield func(multihash.Multihash, error) bool) {
 					close(hasTurn)
 					<-isListed
 					keyinput.NewStream(keys[:test.earlierKeyCount]...)(yield)
-				}, keysweep.DatasetOptions{})
+				}, node.DatasetOptions{})
 				earlierResult <- err
 			}()
 			<-hasTurn
@@ -126,7 +126,7 @@ func TestShrinkGuardsCountTheKeysOfEarlierCalls(t *testing.T) {
 			require.NoError(t, <-earlierResult)
 			if test.isRefused {
 				requireResult(t, result, exitUsage, "may be truncated", "--allow-shrink")
-				requireNodeKeys(t, node, keys[:test.earlierKeyCount])
+				requireNodeKeys(t, announcer, keys[:test.earlierKeyCount])
 			} else {
 				requireResult(t, result, 0)
 			}

@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/batchserver"
 	"github.com/keysweep/keysweep/internal/app/daemon"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 type peerOptions struct {
@@ -58,7 +58,7 @@ func (o *peerOptions) addFlags(flags *pflag.FlagSet) {
 		"libp2p `multiaddr` to listen on (repeatable)")
 	addSwarmKeyFlag(flags)
 	flags.StringSliceVar(&o.announceAddrs, "announce-addr", nil, "`multiaddr` to advertise instead of the listen addresses (repeatable)")
-	flags.StringVar((*string)(&o.config.Protocol), "protocol", string(keysweep.DefaultConfig().Protocol), "Kademlia protocol `ID`")
+	flags.StringVar((*string)(&o.config.Protocol), "protocol", string(node.DefaultConfig().Protocol), "Kademlia protocol `ID`")
 	flags.DurationVar(&store.RecordTTL, "record-ttl", store.RecordTTL, "how long a record is served after it was stored or renewed")
 	flags.Int64Var(&store.MaxRecords, "max-records", store.MaxRecords, "quota of all providers' records")
 	flags.Int64Var(&store.MaxRecordsPerProvider, "max-records-per-provider", store.MaxRecordsPerProvider, "quota of one provider's records")

@@ -9,10 +9,10 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/sizing"
 	"github.com/keysweep/keysweep/internal/app/units"
 	"github.com/keysweep/keysweep/internal/network/wire"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 type planOptions struct {
@@ -26,7 +26,7 @@ type planOptions struct {
 }
 
 func newPlanCommand() *cobra.Command {
-	defaults := keysweep.DefaultConfig()
+	defaults := node.DefaultConfig()
 	o := planOptions{nodeCount: 1, peerCount: 8000, churn: 0.05, maxDialRate: units.EventRate(defaults.MaxDialRate)}
 	command := &cobra.Command{
 		Use:   "plan --keys COUNT",
@@ -58,7 +58,7 @@ Exits with 3 if the keys or the ingest do not fit --max-bandwidth.`,
 
 func (o *planOptions) buildFleet() (sizing.Fleet, error) {
 	addrs, err := parseMultiaddrs(o.announceAddrs)
-	grace := keysweep.Config{Interval: o.interval, RecordTTL: o.recordTTL}.Grace()
+	grace := node.Config{Interval: o.interval, RecordTTL: o.recordTTL}.Grace()
 	const maxIngestRate = 1e9
 	switch {
 	case o.keyCount == 0:

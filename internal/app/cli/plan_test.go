@@ -15,8 +15,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/sizing"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 const planGatewayAddr = "/dns4/gateway.example.org/tcp/443/tls/http"
@@ -43,17 +43,17 @@ func TestPlanAgreesWithRunningNode(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(func() { server.Close() })
 	addrs := []string{planGatewayAddr, "/ip4/127.0.0.1/tcp/4001"}
-	config := keysweep.DefaultConfig()
+	config := node.DefaultConfig()
 	config.DataDir, config.Bootstrap, config.MaxBandwidth = t.TempDir(), []peer.AddrInfo{*host.InfoFromHost(server.Host())}, 1_000_000
 	config.AnnounceAddrs, err = parseMultiaddrs(addrs)
 	require.NoError(t, err)
-	node, err := keysweep.New(startHost(), config)
+	announcer, err := node.Open(config, node.Options{Host: startHost()})
 	require.NoError(t, err)
-	defer node.Close()
-	require.Eventually(t, func() bool { return node.Stats().Network.LivePeers == 1 }, time.Minute, 10*time.Millisecond)
+	defer announcer.Close()
+	require.Eventually(t, func() bool { return announcer.Stats().Network.LivePeers == 1 }, time.Minute, 10*time.Millisecond)
 
 	plan := computePlan(t, "--keys 1 --peers 1 --churn 0 --max-bandwidth 1MB --announce-addr "+strings.Join(addrs, ","))
-	require.InEpsilon(t, node.Stats().CapacityKeys, plan.CapacityKeys, 0.01)
+	require.InEpsilon(t, announcer.Stats().CapacityKeys, plan.CapacityKeys, 0.01)
 }
 
 func TestPlanRecommendsBandwidthJustUnderAlert(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/spf13/cobra"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apiclient"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 func newProvideCommand() *cobra.Command {
@@ -55,8 +55,8 @@ type batchSender interface {
 
 type provideSender struct {
 	findableWaiter
-	options keysweep.ProvideOptions
-	total   keysweep.ProvideResult
+	options node.ProvideOptions
+	total   node.ProvideResult
 }
 
 func (s *provideSender) sendBatch(ctx context.Context, client *apiclient.Client, keys []multihash.Multihash, areRoots bool) error {
@@ -78,7 +78,7 @@ func (s *provideSender) String() string {
 		formatNumber(s.total.Added), formatNumber(s.total.Unchanged), formatSkipped(s.total.Skipped)+formatDenied(s.total.Denied))
 }
 
-type removeSender struct{ total keysweep.RemoveResult }
+type removeSender struct{ total node.RemoveResult }
 
 func (s *removeSender) sendBatch(ctx context.Context, client *apiclient.Client, keys []multihash.Multihash, _ bool) error {
 	result, err := client.RemoveKeys(ctx, keys)

@@ -14,9 +14,9 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apitest"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 func TestProvideReadsArgumentsFilesAndStandardInput(t *testing.T) {
@@ -40,18 +40,18 @@ func TestProvideNamesFileAndLineOfInvalidKey(t *testing.T) {
 
 func TestProvideRetriesWhileNodeIsOverloaded(t *testing.T) {
 	var callCount atomic.Int32
-	node := &apitest.Node{Intercept: func(string) error {
+	announcer := &apitest.Node{Intercept: func(string) error {
 		if callCount.Add(1) <= 2 {
-			return keysweep.ErrBacklog
+			return node.ErrBacklog
 		}
 		return nil
 	}}
-	serveFakeNode(t, node)
+	serveFakeNode(t, announcer)
 	requireResult(t, runCommand(t, "", "provide", "--retry-timeout=0", "bafkqaaa"), exitUnavailable, "HTTP 429")
 	start := time.Now()
 	requireResult(t, runCommand(t, "", "provide", "bafkqaaa"), 0, "retrying", "provided 1 key ")
 	require.GreaterOrEqual(t, time.Since(start), time.Second, "Retry-After")
-	require.Len(t, node.GetSavedKeys(), 1)
+	require.Len(t, announcer.GetSavedKeys(), 1)
 }
 
 func TestPartialBatchIsSentWhileInputIsOpen(t *testing.T) {
@@ -100,7 +100,7 @@ func TestCommandsReportWhatChanged(t *testing.T) {
 }
 
 func TestPermanentRefusalFailsWithoutRetryAndNamesRemedy(t *testing.T) {
-	for cause, expected := range map[error]string{keysweep.ErrCapacity: "raise the node's limits", keysweep.ErrDiskFull: "free space"} {
+	for cause, expected := range map[error]string{node.ErrCapacity: "raise the node's limits", node.ErrDiskFull: "free space"} {
 		var callCount atomic.Int32
 		serveFakeNode(t, &apitest.Node{Intercept: func(string) error { callCount.Add(1); return cause }})
 		requireResult(t, runCommand(t, "", "provide", "--retry-timeout=1s", "bafkqaaa"), exitUnavailable, cause.Error(), expected)

@@ -5,11 +5,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 func newRepairCommand() *cobra.Command {
-	var options keysweep.RepairOptions
+	var options node.RepairOptions
 	command := &cobra.Command{
 		Use:   "repair DATA_DIR",
 		Short: "Check a stopped node's keys, and keep all that are readable",
@@ -19,7 +19,7 @@ The identity and the damaged files are kept. Afterwards start the node, and
 sync the complete list of keys.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			result, err := keysweep.Repair(command.Context(), args[0], options)
+			result, err := node.Repair(command.Context(), args[0], options)
 			if err != nil {
 				return err
 			}

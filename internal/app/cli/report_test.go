@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apitest"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 func TestStatusReportsSavedAndUnsavedKeys(t *testing.T) {
@@ -61,28 +61,28 @@ func TestVerifyWarnsAboutIgnoredStandardInput(t *testing.T) {
 }
 
 func TestFirstLineOfStatsIsTheVerdict(t *testing.T) {
-	for expected, stats := range map[string]keysweep.Stats{
+	for expected, stats := range map[string]node.Stats{
 		"keeping up": {KeepingUp: true},
 		"not keeping up: limited by --max-dial-rate; catches up in 1m30s": {
-			BindingLimit: keysweep.LimitDialRate, CatchUpSeconds: 90, CapacityKeys: -1,
+			BindingLimit: node.LimitDialRate, CatchUpSeconds: 90, CapacityKeys: -1,
 		},
 		"not keeping up: offline, no peer answers (check --bootstrap and --protocol); not catching up": {
-			BindingLimit: keysweep.LimitOffline, CatchUpSeconds: -1, CapacityKeys: -1,
+			BindingLimit: node.LimitOffline, CatchUpSeconds: -1, CapacityKeys: -1,
 		},
-		"not keeping up: servers expire records before --record-ttl (lower it, and --interval, to the network's TTL)": {BindingLimit: keysweep.LimitRecordLoss, CapacityKeys: -1},
+		"not keeping up: servers expire records before --record-ttl (lower it, and --interval, to the network's TTL)": {BindingLimit: node.LimitRecordLoss, CapacityKeys: -1},
 		`not keeping up: the disk has lost data (run "keysweep sync" with the complete list of keys)`: {
-			BindingLimit: keysweep.LimitDisk, Damage: []keysweep.Damage{{}}, CapacityKeys: -1,
+			BindingLimit: node.LimitDisk, Damage: []node.Damage{{}}, CapacityKeys: -1,
 		},
 		"not keeping up: connections are limited by the open-file limit (raise ulimit -n)": {
-			BindingLimit: keysweep.LimitConnections, Network: keysweep.NetworkStats{MaxConnectionsSource: "open-files"}, CapacityKeys: -1,
+			BindingLimit: node.LimitConnections, Network: node.NetworkStats{MaxConnectionsSource: "open-files"}, CapacityKeys: -1,
 		},
 		"not keeping up: limited by --max-bandwidth; cannot catch up, because the capacity is 5 keys": {
-			BindingLimit: keysweep.LimitBandwidth, CatchUpSeconds: 90, CapacityKeys: 5,
+			BindingLimit: node.LimitBandwidth, CatchUpSeconds: 90, CapacityKeys: 5,
 		},
 	} {
-		node := &apitest.Node{BaseStats: stats}
-		node.UpdateKeys(apitest.NewKeys(10), nil)
-		serveFakeNode(t, node)
+		announcer := &apitest.Node{BaseStats: stats}
+		announcer.UpdateKeys(apitest.NewKeys(10), nil)
+		serveFakeNode(t, announcer)
 		result := runCommand(t, "", "stats")
 		requireResult(t, result, 0, "10 saved")
 		require.Equal(t, expected, strings.Split(result.stdout, "\n")[0])
@@ -90,7 +90,7 @@ func TestFirstLineOfStatsIsTheVerdict(t *testing.T) {
 }
 
 func TestStatsReportsEveryNodeIfOneIsUnavailable(t *testing.T) {
-	healthy, stopped := serveFakeNode(t, &apitest.Node{BaseStats: keysweep.Stats{KeepingUp: true}}), serveFakeNode(t, &apitest.Node{})
+	healthy, stopped := serveFakeNode(t, &apitest.Node{BaseStats: node.Stats{KeepingUp: true}}), serveFakeNode(t, &apitest.Node{})
 	stopped.Close()
 	requireResult(t, runCommand(t, "", "stats", stopped.URL, healthy.URL), exitUnavailable,
 		"1 of 2 nodes keeping up; "+stopped.URL+" is unavailable", "\n"+healthy.URL)
@@ -119,14 +119,14 @@ func TestStatsWatchOutlivesTheNode(t *testing.T) {
 }
 
 func TestStatsShowsUnknownCoverage(t *testing.T) {
-	serveFakeNode(t, &apitest.Node{BaseStats: keysweep.Stats{EstimatedCoverage: -1}})
+	serveFakeNode(t, &apitest.Node{BaseStats: node.Stats{EstimatedCoverage: -1}})
 	requireResult(t, runCommand(t, "", "stats"), 0, " unknown\n")
 }
 
 func TestStatsFlagsNodesThatSharePeerID(t *testing.T) {
 	var urls []string
 	for index, peerID := range []string{"shared", "other", "shared"} {
-		urls = append(urls, serveFakeNode(t, &apitest.Node{BaseStats: keysweep.Stats{PeerID: peerID, StartedAt: time.Unix(int64(index), 0)}}).URL)
+		urls = append(urls, serveFakeNode(t, &apitest.Node{BaseStats: node.Stats{PeerID: peerID, StartedAt: time.Unix(int64(index), 0)}}).URL)
 	}
 	requireResult(t, runCommand(t, "", "stats", urls[0], urls[1], urls[2]), 0, "warning: "+urls[0]+" and "+urls[2]+" share the peer ID shared")
 	requireResult(t, runCommand(t, "", "stats", "--json", urls[0], urls[2]), 0, `"shares_peer_id_with":["`+urls[2]+`"]`)
@@ -134,7 +134,7 @@ func TestStatsFlagsNodesThatSharePeerID(t *testing.T) {
 }
 
 func TestStatusOfQueuedKeyGivesExpectedTime(t *testing.T) {
-	report := keyReport{KeyStatus: keysweep.KeyStatus{Saved: true}}
+	report := keyReport{KeyStatus: node.KeyStatus{Saved: true}}
 	require.Contains(t, report.String(), "expected   unknown")
 	report.AnnounceAt = time.Now().Add(330 * time.Second)
 	require.Regexp(t, `expected   .* minutes from now`, report.String())

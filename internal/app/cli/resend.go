@@ -7,8 +7,8 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/spf13/cobra"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apiclient"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 const allFlag = "all"
@@ -40,7 +40,7 @@ func resendAll(command *cobra.Command, client *apiclient.Client, args []string) 
 	return err
 }
 
-type resendSender struct{ total keysweep.ResendResult }
+type resendSender struct{ total node.ResendResult }
 
 func (s *resendSender) sendBatch(ctx context.Context, client *apiclient.Client, keys []multihash.Multihash, _ bool) error {
 	result, err := client.Resend(ctx, keys)

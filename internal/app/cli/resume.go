@@ -5,12 +5,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apiclient"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 func newResumeCommand() *cobra.Command {
-	var options keysweep.ResumeOptions
+	var options node.ResumeOptions
 	command := newClientCommand(&cobra.Command{
 		Use:   "resume",
 		Short: "Make a stale node announce its saved keys",
@@ -47,7 +47,7 @@ whether its disk is the current one.`,
 func warnIfStale(command *cobra.Command, client *apiclient.Client) {
 	if stats, err := client.Stats(command.Context()); err == nil && stats.Stale != nil {
 		command.PrintErrln("the node is still stale:", stats.Stale.Message)
-	} else if err == nil && stats.BindingLimit == keysweep.LimitUnverified {
-		command.PrintErrln("the node is still", limitDescriptions[keysweep.LimitUnverified])
+	} else if err == nil && stats.BindingLimit == node.LimitUnverified {
+		command.PrintErrln("the node is still", limitDescriptions[node.LimitUnverified])
 	}
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/retrieval/fetch"
 	"github.com/keysweep/keysweep/internal/retrieval/gateway/gatewaytest"
 )
@@ -34,8 +34,8 @@ func (n runningNode) announceKeys(t *testing.T, keys ...cid.Cid) {
 	}, time.Minute, 20*time.Millisecond)
 }
 
-func (n runningNode) getRetrievalStats(t *testing.T) keysweep.RetrievalStats {
-	var stats keysweep.Stats
+func (n runningNode) getRetrievalStats(t *testing.T) node.RetrievalStats {
+	var stats node.Stats
 	require.NoError(t, json.Unmarshal([]byte(runCommand(t, "", "stats", "--json", "--api", n.api).stdout), &stats))
 	return *stats.Retrieval
 }
@@ -146,11 +146,11 @@ func TestBitswapClientsShareTheCapWithAnnouncing(t *testing.T) {
 	const maxConnections, clientCount = 64, 14
 	setServeEnvironment(t)
 	source := gatewaytest.Start(t)
-	node, key := startNode(t, "--announce-addr", source.Addr.String(), fmt.Sprint("--max-connections=", maxConnections)), source.AddBlock([]byte("content"))
-	node.announceKeys(t, key)
+	announcer, key := startNode(t, "--announce-addr", source.Addr.String(), fmt.Sprint("--max-connections=", maxConnections)), source.AddBlock([]byte("content"))
+	announcer.announceKeys(t, key)
 	var group errgroup.Group
 	for range clientCount {
-		client, err := fetch.NewClient(node.getAddrInfo(t), time.Minute, nil)
+		client, err := fetch.NewClient(announcer.getAddrInfo(t), time.Minute, nil)
 		require.NoError(t, err)
 		defer client.Close()
 		group.Go(func() error {
@@ -159,9 +159,9 @@ func TestBitswapClientsShareTheCapWithAnnouncing(t *testing.T) {
 		})
 	}
 	require.NoError(t, group.Wait())
-	node.announceKeys(t, source.AddBlock([]byte("later")))
-	var stats keysweep.Stats
-	require.NoError(t, json.Unmarshal([]byte(runCommand(t, "", "stats", "--json", "--api", node.api).stdout), &stats))
+	announcer.announceKeys(t, source.AddBlock([]byte("later")))
+	var stats node.Stats
+	require.NoError(t, json.Unmarshal([]byte(runCommand(t, "", "stats", "--json", "--api", announcer.api).stdout), &stats))
 	require.Equal(t, clientCount+1, stats.Network.Connections, "no client was evicted")
 }
 

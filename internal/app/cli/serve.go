@@ -15,12 +15,12 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/daemon"
 	"github.com/keysweep/keysweep/internal/app/units"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
-// configFieldFlags maps the fields that keysweep.Config.Validate names to their flags.
+// configFieldFlags maps the fields that node.Config.Validate names to their flags.
 var configFieldFlags = map[string]string{
 	"DataDir":        "data-dir",
 	"Bootstrap":      "bootstrap",
@@ -54,7 +54,7 @@ func newServeCommand(fs vfs.FS) *cobra.Command {
 }
 
 func buildServeCommand(fs vfs.FS) (*cobra.Command, *serveOptions) {
-	options := &serveOptions{config: daemon.Config{Announcer: keysweep.DefaultConfig(), FS: fs, Version: GetVersion()}}
+	options := &serveOptions{config: daemon.Config{Announcer: node.DefaultConfig(), FS: fs, Version: GetVersion()}}
 	command := &cobra.Command{
 		Use:   "serve --bootstrap MULTIADDR|amino",
 		Short: "Run a node",
@@ -195,8 +195,8 @@ func (o *serveOptions) newReloadTarget() reloadTarget {
 		if err := reloaded.completeConfig(command); err != nil {
 			return err
 		}
-		node := reloaded.config.Announcer
-		limits := keysweep.Limits{MaxConnections: node.MaxConnections, MaxDialRate: node.MaxDialRate, MaxBandwidth: node.MaxBandwidth}
+		announcer := reloaded.config.Announcer
+		limits := node.Limits{MaxConnections: announcer.MaxConnections, MaxDialRate: announcer.MaxDialRate, MaxBandwidth: announcer.MaxBandwidth}
 		if err := o.limits.setLimits(o.config.Announcer, limits); err != nil {
 			return err
 		}

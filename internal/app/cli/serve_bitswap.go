@@ -6,10 +6,10 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/daemon"
 	"github.com/keysweep/keysweep/internal/app/units"
 	"github.com/keysweep/keysweep/internal/network/httpaddr"
+	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/retrieval/gateway"
 )
 
@@ -37,7 +37,7 @@ func validateBitswapSettings(flags *pflag.FlagSet, config daemon.Config) error {
 }
 
 // formatRetrievalRows returns the rows of "keysweep stats" for stats, which may be nil.
-func formatRetrievalRows(stats *keysweep.RetrievalStats) (rows []string) {
+func formatRetrievalRows(stats *node.RetrievalStats) (rows []string) {
 	if stats == nil {
 		return nil
 	}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // reloadedLimits passes the limits of the last reload to the node. With a bucket, a daemon has one node
@@ -12,12 +12,12 @@ import (
 type reloadedLimits struct {
 	mutex sync.Mutex
 	// limits is nil before the first reload, and announcer while no node runs.
-	limits    *keysweep.Limits
-	announcer *keysweep.Announcer
+	limits    *node.Limits
+	announcer *node.Node
 }
 
 // setLimits fails, and changes nothing, if limits are invalid in config.
-func (r *reloadedLimits) setLimits(config keysweep.Config, limits keysweep.Limits) error {
+func (r *reloadedLimits) setLimits(config node.Config, limits node.Limits) error {
 	copyLimits(&config, limits)
 	if err := config.Validate(); err != nil {
 		return err
@@ -26,12 +26,12 @@ func (r *reloadedLimits) setLimits(config keysweep.Config, limits keysweep.Limit
 	return nil
 }
 
-func copyLimits(config *keysweep.Config, limits keysweep.Limits) {
+func copyLimits(config *node.Config, limits node.Limits) {
 	config.MaxConnections, config.MaxDialRate, config.MaxBandwidth = limits.MaxConnections, limits.MaxDialRate, limits.MaxBandwidth
 }
 
 // applyToConfig gives a node the limits before its start, because it dials at once.
-func (r *reloadedLimits) applyToConfig(config *keysweep.Config) {
+func (r *reloadedLimits) applyToConfig(config *node.Config) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.limits != nil {
@@ -40,7 +40,7 @@ func (r *reloadedLimits) applyToConfig(config *keysweep.Config) {
 }
 
 // applyToNode applies the limits to announcer until ctx ends.
-func (r *reloadedLimits) applyToNode(ctx context.Context, announcer *keysweep.Announcer) {
+func (r *reloadedLimits) applyToNode(ctx context.Context, announcer *node.Node) {
 	r.update(func() { r.announcer = announcer })
 	<-ctx.Done()
 	r.update(func() { r.announcer = nil })

@@ -11,19 +11,19 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
-var limitDescriptions = map[keysweep.Limit]string{
-	keysweep.LimitOffline:     "offline, no peer answers (check --bootstrap and --protocol)",
-	keysweep.LimitAddress:     "no address to announce (set --announce-addr)",
-	keysweep.LimitDisk:        "the disk is full or returns errors",
-	keysweep.LimitBandwidth:   "limited by --max-bandwidth",
-	keysweep.LimitDialRate:    "limited by --max-dial-rate",
-	keysweep.LimitConnections: "limited by --max-connections",
-	keysweep.LimitThroughput:  "limited by the throughput of the CPU, the link or the peers",
-	keysweep.LimitRecordLoss:  "servers expire records before --record-ttl (lower it, and --interval, to the network's TTL)",
-	keysweep.LimitUnverified:  "unverified, too few peers have answered to tell whether its disk is the current one (check the network and --bootstrap)",
+var limitDescriptions = map[node.Limit]string{
+	node.LimitOffline:     "offline, no peer answers (check --bootstrap and --protocol)",
+	node.LimitAddress:     "no address to announce (set --announce-addr)",
+	node.LimitDisk:        "the disk is full or returns errors",
+	node.LimitBandwidth:   "limited by --max-bandwidth",
+	node.LimitDialRate:    "limited by --max-dial-rate",
+	node.LimitConnections: "limited by --max-connections",
+	node.LimitThroughput:  "limited by the throughput of the CPU, the link or the peers",
+	node.LimitRecordLoss:  "servers expire records before --record-ttl (lower it, and --interval, to the network's TTL)",
+	node.LimitUnverified:  "unverified, too few peers have answered to tell whether its disk is the current one (check the network and --bootstrap)",
 	// Only the Kubo plugin reports these limits.
 	"first-sync":   `nothing is announced until the first sync has removed keys (if that lasts, read "Last sync" in "ipfs provide stat")`,
 	"unsaved-keys": `keys that were refused earlier wait for a sync (run "ipfs routing reprovide")`,
@@ -35,14 +35,14 @@ type nodeReport struct {
 	Error string `json:"error,omitempty"`
 	// SharesPeerIDWith lists the other nodes of the same command that have this node's peer ID.
 	SharesPeerIDWith []string `json:"shares_peer_id_with,omitempty"`
-	*keysweep.Stats
+	*node.Stats
 }
 
 func (r nodeReport) formatVerdict() string {
 	if r.Stats == nil {
 		return "unavailable: " + r.Error
 	}
-	if r.BindingLimit == keysweep.LimitStandby && r.Replication != nil {
+	if r.BindingLimit == node.LimitStandby && r.Replication != nil {
 		return describeStandby(r.Replication)
 	}
 	if r.Stale != nil {
@@ -65,13 +65,13 @@ func (r nodeReport) formatVerdict() string {
 
 func (r nodeReport) describeLimit() string {
 	switch {
-	case r.BindingLimit == keysweep.LimitDisk && len(r.Damage) > 0:
+	case r.BindingLimit == node.LimitDisk && len(r.Damage) > 0:
 		return `the disk has lost data (run "keysweep sync" with the complete list of keys)`
-	case r.BindingLimit == keysweep.LimitOffline && r.Network.Online:
+	case r.BindingLimit == node.LimitOffline && r.Network.Online:
 		return "most peers are unreachable (check the uplink and the firewall)"
-	case r.BindingLimit == keysweep.LimitConnections && r.Network.MaxConnectionsSource == "open-files":
+	case r.BindingLimit == node.LimitConnections && r.Network.MaxConnectionsSource == "open-files":
 		return "connections are limited by the open-file limit (raise ulimit -n)"
-	case r.BindingLimit == keysweep.LimitConnections && r.Network.MaxConnectionsSource == "host-resource-manager":
+	case r.BindingLimit == node.LimitConnections && r.Network.MaxConnectionsSource == "host-resource-manager":
 		return "connections are limited by the resource manager of the shared host"
 	}
 	return cmp.Or(limitDescriptions[r.BindingLimit], string(r.BindingLimit))
@@ -96,7 +96,7 @@ func (r nodeReport) String() string {
 	if r.Stats == nil {
 		return r.formatVerdict()
 	}
-	if r.BindingLimit == keysweep.LimitStandby {
+	if r.BindingLimit == node.LimitStandby {
 		return r.formatVerdict() + "\n\n" + formatTable(append(formatReplication(r.Replication), "keys\t"+formatNumber(r.Keys)+" on disk", "peer ID\t"+r.PeerID))
 	}
 	network, totals := r.Network, r.Totals
@@ -136,7 +136,7 @@ type fleetReport []nodeReport
 
 // isAnnouncer is false for a node that did not answer, and for a standby.
 func (r nodeReport) isAnnouncer() bool {
-	return r.Stats != nil && r.BindingLimit != keysweep.LimitStandby
+	return r.Stats != nil && r.BindingLimit != node.LimitStandby
 }
 
 // isReadyStandby reports whether r follows its bucket without an error, in a fleet that has an announcer.

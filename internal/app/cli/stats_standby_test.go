@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 func TestFleetVerdictCountsStandbysSeparately(t *testing.T) {
@@ -14,8 +14,8 @@ func TestFleetVerdictCountsStandbysSeparately(t *testing.T) {
 		"":        "1 of 1 nodes keeping up, and 1 on standby",
 		"timeout": "1 of 2 nodes keeping up; b is waiting, and announcing nothing: timeout",
 	} {
-		standby := keysweep.Stats{BindingLimit: keysweep.LimitStandby, Replication: &keysweep.ReplicationStats{Role: "standby", Error: bucketError}}
-		fleet := fleetReport{{Node: "a", Stats: &keysweep.Stats{KeepingUp: true}}, {Node: "b", Stats: &standby}}
+		standby := node.Stats{BindingLimit: node.LimitStandby, Replication: &node.ReplicationStats{Role: "standby", Error: bucketError}}
+		fleet := fleetReport{{Node: "a", Stats: &node.Stats{KeepingUp: true}}, {Node: "b", Stats: &standby}}
 		require.Equal(t, expected, strings.Split(fleet.String(), "\n")[0])
 	}
 }

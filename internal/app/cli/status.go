@@ -9,15 +9,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apiclient"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // keyReport is the status of one key under the CID that the user gave.
 type keyReport struct {
 	CID string `json:"cid"`
-	keysweep.KeyStatus
+	node.KeyStatus
 }
 
 func newStatusCommand() *cobra.Command {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apitest"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 func TestSyncRemovesKeysOnlyForCompleteOrAllowedInput(t *testing.T) {
@@ -104,9 +104,9 @@ func TestSyncRefusesOneEmptyFileAmongOthers(t *testing.T) {
 }
 
 func TestListingOfDamagedNodeIsMarkedIncomplete(t *testing.T) {
-	node := &apitest.Node{BaseStats: keysweep.Stats{Damage: []keysweep.Damage{{Positions: "1a2b0000-1a2bffff"}}}}
-	node.UpdateKeys(apitest.NewKeys(10), nil)
-	serveFakeNode(t, node)
+	announcer := &apitest.Node{BaseStats: node.Stats{Damage: []node.Damage{{Positions: "1a2b0000-1a2bffff"}}}}
+	announcer.UpdateKeys(apitest.NewKeys(10), nil)
+	serveFakeNode(t, announcer)
 	listing := runCommand(t, "", "keys")
 	requireResult(t, listing, exitUnavailable, ": the disk has lost keys in the range 1a2b0000-1a2bffff", apitest.FormatLines(apitest.NewKeys(1)))
 	requireResult(t, runCommand(t, listing.stdout, "sync"), exitUsage, "line 11", "this list is incomplete")

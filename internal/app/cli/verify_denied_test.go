@@ -7,16 +7,16 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apitest"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // announcedNode is a node whose peers return a record for every saved key.
-type announcedNode struct{ *keysweep.Announcer }
+type announcedNode struct{ *node.Node }
 
-func (n announcedNode) Verify(ctx context.Context, key multihash.Multihash) (keysweep.Verification, error) {
+func (n announcedNode) Verify(ctx context.Context, key multihash.Multihash) (node.Verification, error) {
 	status, err := n.KeyStatus(ctx, key)
-	return keysweep.Verification{ClosestPeers: 20, Findable: status.Saved}, err
+	return node.Verification{ClosestPeers: 20, Findable: status.Saved}, err
 }
 
 func TestVerifyCanSkipDeniedKeys(t *testing.T) {

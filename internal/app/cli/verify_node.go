@@ -15,9 +15,9 @@ import (
 	"github.com/multiformats/go-multiaddr"
 	manet "github.com/multiformats/go-multiaddr/net"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apiclient"
 	"github.com/keysweep/keysweep/internal/network/httpaddr"
+	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/retrieval/fetch"
 )
 
@@ -34,7 +34,7 @@ const bitswapSource = "bitswap"
 
 // keyCheck is what a client gets for one key of one node.
 type keyCheck struct {
-	keysweep.Verification
+	node.Verification
 	// RequiredWithAddr is the lowest HoldersWithAddr that passes. It is 0 without a gateway, because clients then resolve the peer ID.
 	RequiredWithAddr int `json:"required_with_addr"`
 	// Fetches has one entry for each source, if --fetch is set.

@@ -11,8 +11,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/ipfs/go-cid"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apiclient"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // nodeDiagnosis follows one key of one node from the keystore to the client.
@@ -20,7 +20,7 @@ type nodeDiagnosis struct {
 	Node  string `json:"node"`
 	Error string `json:"error,omitempty"`
 	// Status is nil if the node did not respond.
-	Status *keysweep.KeyStatus `json:"status,omitempty"`
+	Status *node.KeyStatus `json:"status,omitempty"`
 	// Check is nil if the key was not looked up through this node.
 	Check    *keyCheck `json:"check,omitempty"`
 	Warnings []string  `json:"warnings,omitempty"`

@@ -6,15 +6,15 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apitest"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // unexpiredRecordsNode is a node whose peers return a record for every key.
 type unexpiredRecordsNode struct{ apitest.Node }
 
-func (*unexpiredRecordsNode) Verify(context.Context, multihash.Multihash) (keysweep.Verification, error) {
-	return keysweep.Verification{ClosestPeers: 20, Holders: 20, Findable: true}, nil
+func (*unexpiredRecordsNode) Verify(context.Context, multihash.Multihash) (node.Verification, error) {
+	return node.Verification{ClosestPeers: 20, Holders: 20, Findable: true}, nil
 }
 
 func TestVerifyOfOneKeyRequiresItToBeSaved(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/spf13/cobra"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apiclient"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // minPollDelay is the shortest pause between two polls. A pause also lasts as long as the last poll, which bounds the node's load.
@@ -58,7 +58,7 @@ func (w *findableWaiter) waitUntilFindable(command *cobra.Command, client *apicl
 	ctx, cancel := context.WithTimeout(command.Context(), w.timeout)
 	defer cancel()
 	var finishedCount int64
-	var counts keysweep.FindableCounts
+	var counts node.FindableCounts
 	keys, deniedCount := keyinput.ReadLines(w.spool), 0
 	if w.skipsDenied {
 		keys = skipDeniedKeys(ctx, client, keys, &deniedCount)
@@ -68,13 +68,13 @@ func (w *findableWaiter) waitUntilFindable(command *cobra.Command, client *apicl
 			startedAt := time.Now()
 			polled, err := client.CountFindable(ctx, batch)
 			switch {
-			case errors.Is(err, keysweep.ErrOverloaded):
+			case errors.Is(err, node.ErrOverloaded):
 			case err != nil:
 				return err
 			case polled.Absent > 0:
 				return newExitError(exitCheckFailed, "%s removed or denied, and will not become findable", formatCount(polled.Absent, "key"))
 			case polled.Pending == 0:
-				finishedCount, counts = finishedCount+polled.Findable, keysweep.FindableCounts{}
+				finishedCount, counts = finishedCount+polled.Findable, node.FindableCounts{}
 				return nil
 			default:
 				counts = polled

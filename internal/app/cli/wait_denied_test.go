@@ -7,16 +7,16 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apitest"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // findableNode is a node whose saved keys are all findable.
-type findableNode struct{ *keysweep.Announcer }
+type findableNode struct{ *node.Node }
 
-func (n findableNode) CountFindable(ctx context.Context, keys []multihash.Multihash) (keysweep.FindableCounts, error) {
-	counts, err := n.Announcer.CountFindable(ctx, keys)
-	return keysweep.FindableCounts{Findable: counts.Findable + counts.Pending, Absent: counts.Absent}, err
+func (n findableNode) CountFindable(ctx context.Context, keys []multihash.Multihash) (node.FindableCounts, error) {
+	counts, err := n.Node.CountFindable(ctx, keys)
+	return node.FindableCounts{Findable: counts.Findable + counts.Pending, Absent: counts.Absent}, err
 }
 
 func TestProvideWaitCanSkipDeniedKeys(t *testing.T) {

@@ -10,13 +10,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/libp2p/go-libp2p/core/crypto"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/httpapi"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // nodeWithIdentity is a node whose backups include its identity.
 type nodeWithIdentity struct {
-	*keysweep.Announcer
+	*node.Node
 	fs vfs.FS
 	// identity is nil if it is kept outside the data directory.
 	identity crypto.PrivKey
@@ -39,7 +39,7 @@ func (n nodeWithIdentity) Backup(ctx context.Context, directory string) (err err
 			err = fmt.Errorf("back up to %s: %w", directory, errors.Join(err, n.fs.RemoveAll(temporaryDirectory)))
 		}
 	}()
-	if err := n.Announcer.Backup(ctx, temporaryDirectory); err != nil {
+	if err := n.Node.Backup(ctx, temporaryDirectory); err != nil {
 		return err
 	}
 	if n.identity != nil {

@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/httpapi"
 	"github.com/keysweep/keysweep/internal/network/nodehost"
+	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/replication/bucket"
 	"github.com/keysweep/keysweep/internal/replication/ownership"
 	"github.com/keysweep/keysweep/internal/replication/replica"
@@ -59,19 +59,19 @@ func Reseed(ctx context.Context, config Config) (keyCount int64, err error) {
 // runReplicated serves the API throughout, and runs a node whenever the process holds the lease.
 func (p *process) runReplicated(ctx context.Context) error {
 	nodehost.SetStandby(p.host, true)
-	node, startedAt := newReplica(p.config, p.dataDir), time.Now()
+	announcer, startedAt := newReplica(p.config, p.dataDir), time.Now()
 	// A disk error can end the ownership, so its count must outlive the node.
 	var pastDiskErrors atomic.Uint64
-	standbyHandler := httpapi.NewStandbyHandler(func() keysweep.Stats {
-		status := node.GetStatus()
+	standbyHandler := httpapi.NewStandbyHandler(func() node.Stats {
+		status := announcer.GetStatus()
 		if status.Role == replica.RoleOwner {
 			// The node is opening or closing its keystore.
 			status.Role = replica.RoleStandby
 		}
-		return keysweep.Stats{
+		return node.Stats{
 			PeerID: p.host.ID().String(), Addrs: []string{}, StartedAt: startedAt, IntervalSeconds: p.config.Announcer.Interval.Seconds(),
-			BindingLimit: keysweep.LimitStandby, Keys: status.Keys, CatchUpSeconds: -1, CapacityKeys: -1, EstimatedCoverage: -1,
-			Replication: describeReplica(status), Totals: keysweep.TotalStats{DiskErrors: pastDiskErrors.Load()},
+			BindingLimit: node.LimitStandby, Keys: status.Keys, CatchUpSeconds: -1, CapacityKeys: -1, EstimatedCoverage: -1,
+			Replication: describeReplica(status), Totals: node.TotalStats{DiskErrors: pastDiskErrors.Load()},
 		}
 	}, p.getAPIConfig())
 	var current atomic.Pointer[http.Handler]
@@ -88,7 +88,7 @@ func (p *process) runReplicated(ctx context.Context) error {
 	printReadyLine := sync.OnceFunc(p.printReadyLine)
 	group.Go(func() error {
 		select {
-		case <-node.Blocked():
+		case <-announcer.Blocked():
 			printReadyLine()
 		case <-ctx.Done():
 		}
@@ -96,13 +96,13 @@ func (p *process) runReplicated(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		for ctx.Err() == nil {
-			owner, err := node.Acquire(ctx)
+			owner, err := announcer.Acquire(ctx)
 			if errors.Is(err, replica.ErrRefused) {
 				return err
 			} else if err != nil {
 				break
 			}
-			if err := p.runAsOwner(ctx, node, owner, &pastDiskErrors, func(handler http.Handler) {
+			if err := p.runAsOwner(ctx, announcer, owner, &pastDiskErrors, func(handler http.Handler) {
 				current.Store(new(requireLease(owner.CheckLease, handler, standbyHandler)))
 				defer current.Store(&standbyHandler)
 				printReadyLine()
@@ -169,15 +169,15 @@ type nodeWithReplica struct {
 	pastDiskErrors uint64
 }
 
-func (n nodeWithReplica) Stats() keysweep.Stats {
+func (n nodeWithReplica) Stats() node.Stats {
 	stats := n.nodeWithRetrieval.Stats()
 	stats.Totals.DiskErrors += n.pastDiskErrors
 	stats.Replication = describeReplica(n.replica.GetStatus())
 	return stats
 }
 
-func describeReplica(status replica.Status) *keysweep.ReplicationStats {
-	stats := &keysweep.ReplicationStats{Role: string(status.Role), Error: status.Error, Requests: keysweep.BucketRequests(status.Requests)}
+func describeReplica(status replica.Status) *node.ReplicationStats {
+	stats := &node.ReplicationStats{Role: string(status.Role), Error: status.Error, Requests: node.BucketRequests(status.Requests)}
 	if status.Role != replica.RoleOwner {
 		stats.LagSeconds, stats.UnappliedCommits = time.Since(status.CaughtUpAt).Seconds(), status.UnappliedCommits
 	}

@@ -19,10 +19,10 @@ import (
 	"github.com/multiformats/go-multiaddr"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apiclient"
 	"github.com/keysweep/keysweep/internal/app/apitest"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/replication/bucket/buckettest"
 )
 
@@ -46,7 +46,7 @@ func startReplicatedDaemon(t *testing.T, objects *buckettest.Memory, identityFil
 		}
 		return send()
 	}}
-	config := Config{Announcer: keysweep.DefaultConfig(), FS: vfs.Default, IdentityFile: identityFile, Replication: BucketConfig{link, 2 * time.Second}}
+	config := Config{Announcer: node.DefaultConfig(), FS: vfs.Default, IdentityFile: identityFile, Replication: BucketConfig{link, 2 * time.Second}}
 	config.Announcer.DataDir, config.Announcer.Logger = t.TempDir(), slog.New(slog.DiscardHandler)
 	config.Announcer.BootstrapFunc = func() []peer.AddrInfo { return nil }
 	config.ListenAddrs = []multiaddr.Multiaddr{multiaddr.StringCast("/ip4/127.0.0.1/tcp/0"), multiaddr.StringCast("/ip4/127.0.0.1/udp/0/quic-v1")}
@@ -81,9 +81,9 @@ func TestClientRetriesThroughFailover(t *testing.T) {
 
 	first.isDisconnected.Store(true)
 	require.NoError(t, client.Provide(t.Context(), keys[10:20]))
-	require.ErrorIs(t, first.Provide(t.Context(), keys[20:]), keysweep.ErrNotOwner)
+	require.ErrorIs(t, first.Provide(t.Context(), keys[20:]), node.ErrNotOwner)
 	_, err = first.KeyStatus(t.Context(), keys[0])
-	require.ErrorIs(t, err, keysweep.ErrNotOwner)
+	require.ErrorIs(t, err, node.ErrNotOwner)
 	require.Eventually(t, func() bool {
 		stats, err := first.Stats(t.Context())
 		return err == nil && stats.Replication.Error != ""
@@ -107,7 +107,7 @@ func TestClientRetriesThroughFailover(t *testing.T) {
 }
 
 func TestBackupOfFormatOneDoesNotReseed(t *testing.T) {
-	config := Config{Announcer: keysweep.DefaultConfig(), FS: vfs.Default, Replication: BucketConfig{&buckettest.Memory{}, time.Second}}
+	config := Config{Announcer: node.DefaultConfig(), FS: vfs.Default, Replication: BucketConfig{&buckettest.Memory{}, time.Second}}
 	config.Announcer.DataDir, config.Announcer.Logger = t.TempDir(), slog.New(slog.DiscardHandler)
 	require.NoError(t, os.CopyFS(config.Announcer.DataDir, os.DirFS("testdata/node-191be65")))
 	require.NoError(t, os.Remove(filepath.Join(config.Announcer.DataDir, "keystore/LOCK")))

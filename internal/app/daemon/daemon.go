@@ -18,9 +18,9 @@ import (
 	"github.com/libp2p/go-libp2p/core/pnet"
 	"github.com/multiformats/go-multiaddr"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/httpapi"
 	"github.com/keysweep/keysweep/internal/network/nodehost"
+	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/node/engine"
 	"github.com/keysweep/keysweep/internal/retrieval/bitswapserver"
 )
@@ -31,7 +31,7 @@ var ErrHost = errors.New("start libp2p host")
 // Config configures Run.
 type Config struct {
 	// Announcer must be valid and have a Logger.
-	Announcer keysweep.Config
+	Announcer node.Config
 	// FS holds Announcer.DataDir and backups.
 	FS vfs.FS
 	// AllowNewIdentity is passed to OpenDataDir.
@@ -47,9 +47,9 @@ type Config struct {
 	APIToken, APIReadToken string
 	Version                string
 	// ApplyReloads, if set, updates the copy of Announcer with which a node starts.
-	ApplyReloads func(*keysweep.Config)
+	ApplyReloads func(*node.Config)
 	// HandleReloads, if set, runs beside the started node, and returns when its context ends.
-	HandleReloads func(context.Context, *keysweep.Announcer)
+	HandleReloads func(context.Context, *node.Node)
 }
 
 // Run starts a node, prints the ready line to output, and serves the API on
@@ -107,7 +107,7 @@ func (p *process) runNode(ctx context.Context, owner engine.BucketOwner, serve f
 	if config.ApplyReloads != nil {
 		config.ApplyReloads(&config.Announcer)
 	}
-	announcer, err := keysweep.New(engine.Parts{Host: p.host, FS: config.FS, WitnessIdentity: identity, IsNewIdentity: p.dataDir.hasNewIdentity, Owner: owner}, config.Announcer)
+	announcer, err := node.Open(config.Announcer, node.Options{Host: p.host, FS: config.FS, WitnessIdentity: identity, IsNewIdentity: p.dataDir.hasNewIdentity, Owner: owner})
 	if err != nil {
 		return err
 	}

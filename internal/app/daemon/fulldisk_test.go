@@ -18,17 +18,17 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apiclient"
 	"github.com/keysweep/keysweep/internal/app/apitest"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // startOfflineDaemon runs a daemon without peers until the test ends.
 func startOfflineDaemon(t *testing.T, fs vfs.FS, dataDirectory string) *apiclient.Client {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	config := Config{Announcer: keysweep.DefaultConfig(), FS: fs}
+	config := Config{Announcer: node.DefaultConfig(), FS: fs}
 	config.Announcer.DataDir, config.Announcer.Logger = dataDirectory, slog.New(slog.DiscardHandler)
 	config.Announcer.BootstrapFunc = func() []peer.AddrInfo { return nil }
 	ctx, stop := context.WithCancel(t.Context())
@@ -80,7 +80,7 @@ func TestRemoveAndBackupWorkWithNoByteFree(t *testing.T) {
 	}, time.Minute, time.Millisecond)
 
 	disk.isFull.Store(true)
-	require.ErrorIs(t, client.Provide(t.Context(), keys[90:]), keysweep.ErrDiskFull)
+	require.ErrorIs(t, client.Provide(t.Context(), keys[90:]), node.ErrDiskFull)
 	result, err := client.RemoveKeys(t.Context(), keys[:10])
 	require.NoError(t, err)
 	require.EqualValues(t, 10, result.Removed)

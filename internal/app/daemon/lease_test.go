@@ -7,14 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 func TestNoReadIsAnsweredWithoutLease(t *testing.T) {
 	var leaseErr error
 	handler := requireLease(func() error { return leaseErr }, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/expire" {
-			leaseErr = keysweep.ErrNotOwner
+			leaseErr = node.ErrNotOwner
 		}
 	}), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
 	getStatus := func(method, path string) int {

@@ -9,17 +9,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 func TestEachLimitChangeIsLoggedOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limits := []keysweep.Limit{keysweep.LimitNone, keysweep.LimitOffline, keysweep.LimitOffline, keysweep.LimitDisk, keysweep.LimitNone}
+		limits := []node.Limit{node.LimitNone, node.LimitOffline, node.LimitOffline, node.LimitDisk, node.LimitNone}
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		var output strings.Builder
-		logLimitChanges(ctx, func() keysweep.Stats {
-			stats := keysweep.Stats{BindingLimit: limits[0]}
+		logLimitChanges(ctx, func() node.Stats {
+			stats := node.Stats{BindingLimit: limits[0]}
 			if limits = limits[1:]; len(limits) == 0 {
 				cancel()
 			}

@@ -11,20 +11,20 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 func TestNodeStartsWithReloadedLimits(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	config := Config{Announcer: keysweep.DefaultConfig(), FS: vfs.Default}
+	config := Config{Announcer: node.DefaultConfig(), FS: vfs.Default}
 	config.Announcer.DataDir, config.Announcer.Logger = t.TempDir(), slog.New(slog.DiscardHandler)
 	config.Announcer.BootstrapFunc = func() []peer.AddrInfo { return nil }
-	config.ApplyReloads = func(started *keysweep.Config) { started.MaxConnections = 4 }
+	config.ApplyReloads = func(started *node.Config) { started.MaxConnections = 4 }
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	var stats keysweep.Stats
-	config.HandleReloads = func(_ context.Context, announcer *keysweep.Announcer) {
+	var stats node.Stats
+	config.HandleReloads = func(_ context.Context, announcer *node.Node) {
 		defer stop()
 		stats = announcer.Stats()
 	}

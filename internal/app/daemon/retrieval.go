@@ -11,10 +11,10 @@ import (
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/multiformats/go-multiaddr"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/network/httpaddr"
 	"github.com/keysweep/keysweep/internal/network/nodehost"
 	"github.com/keysweep/keysweep/internal/network/reachability"
+	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/retrieval/bitswapserver"
 	"github.com/keysweep/keysweep/internal/retrieval/gateway"
 )
@@ -83,7 +83,7 @@ type retrievalService struct {
 	checker sync.WaitGroup
 }
 
-func startRetrieval(config Config, h host.Host, announcer *keysweep.Announcer) (_ *retrievalService, err error) {
+func startRetrieval(config Config, h host.Host, announcer *node.Node) (_ *retrievalService, err error) {
 	s := &retrievalService{config: config}
 	if config.servesBitswap() {
 		s.bitswap, err = bitswapserver.New(h, bitswapserver.Config{
@@ -117,7 +117,7 @@ func (s *retrievalService) Close() error {
 	return s.bitswap.Close()
 }
 
-func (s *retrievalService) checkReachability(ctx context.Context, logged []keysweep.RetrievalWarning) {
+func (s *retrievalService) checkReachability(ctx context.Context, logged []node.RetrievalWarning) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -130,7 +130,7 @@ func (s *retrievalService) checkReachability(ctx context.Context, logged []keysw
 }
 
 // logNewWarnings logs the differences between previous and current, and returns current.
-func logNewWarnings(logger *slog.Logger, previous, current []keysweep.RetrievalWarning) []keysweep.RetrievalWarning {
+func logNewWarnings(logger *slog.Logger, previous, current []node.RetrievalWarning) []node.RetrievalWarning {
 	for _, warning := range previous {
 		if !slices.Contains(current, warning) {
 			logger.Info("retrieval warning cleared", "code", warning.Code)
@@ -144,8 +144,8 @@ func logNewWarnings(logger *slog.Logger, previous, current []keysweep.RetrievalW
 	return current
 }
 
-func (s *retrievalService) getStats() *keysweep.RetrievalStats {
-	stats := &keysweep.RetrievalStats{Warnings: listAddrWarnings(s.config.Announcer.AnnounceAddrs), Dialable: "unknown"}
+func (s *retrievalService) getStats() *node.RetrievalStats {
+	stats := &node.RetrievalStats{Warnings: listAddrWarnings(s.config.Announcer.AnnounceAddrs), Dialable: "unknown"}
 	status := s.monitor.GetStatus()
 	cause, isUndialable := undialableCauses[status]
 	if isUndialable {
@@ -157,12 +157,12 @@ func (s *retrievalService) getStats() *keysweep.RetrievalStats {
 		return stats
 	}
 	if isUndialable {
-		stats.Warnings = append(stats.Warnings, keysweep.RetrievalWarning{
+		stats.Warnings = append(stats.Warnings, node.RetrievalWarning{
 			Code: "not-dialable", Message: "clients that get no gateway address cannot fetch over Bitswap, because the node is not dialable: " + cause,
 		})
 	}
 	counters := s.bitswap.GetStats()
-	stats.Bitswap = &keysweep.BitswapStats{
+	stats.Bitswap = &node.BitswapStats{
 		Addrs: []string{}, MaxBandwidth: s.config.Bitswap.MaxBandwidth,
 		SentBlocks: counters.SentBlocks, SentBytes: counters.SentBytes, FailedFetches: counters.FailedFetches, HashMismatches: counters.HashMismatches,
 	}
@@ -172,16 +172,16 @@ func (s *retrievalService) getStats() *keysweep.RetrievalStats {
 	return stats
 }
 
-func listAddrWarnings(announceAddrs []multiaddr.Multiaddr) []keysweep.RetrievalWarning {
-	warnings := []keysweep.RetrievalWarning{}
+func listAddrWarnings(announceAddrs []multiaddr.Multiaddr) []node.RetrievalWarning {
+	warnings := []node.RetrievalWarning{}
 	if len(announceAddrs) == 0 {
-		warnings = append(warnings, keysweep.RetrievalWarning{
+		warnings = append(warnings, node.RetrievalWarning{
 			Code: "no-announce-addr", Message: "nobody can fetch the announced content, because the node stores no blocks; set --announce-addr to a gateway that does",
 		})
 	}
 	for _, addr := range httpaddr.Select(announceAddrs) {
 		if err := gateway.CheckAddr(addr); err != nil {
-			warnings = append(warnings, keysweep.RetrievalWarning{
+			warnings = append(warnings, node.RetrievalWarning{
 				Code: "unusable-gateway-addr", Message: fmt.Sprintf("Kubo does not fetch from --announce-addr %s: %v", addr, err),
 			})
 		}
@@ -195,7 +195,7 @@ type nodeWithRetrieval struct {
 	retrieval *retrievalService
 }
 
-func (n nodeWithRetrieval) Stats() keysweep.Stats {
+func (n nodeWithRetrieval) Stats() node.Stats {
 	stats := n.nodeWithIdentity.Stats()
 	stats.Retrieval = n.retrieval.getStats()
 	return stats

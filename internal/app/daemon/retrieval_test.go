@@ -9,8 +9,8 @@ import (
 	"github.com/multiformats/go-multiaddr"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apitest"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 func TestUndialableBitswapServerIsReported(t *testing.T) {
@@ -18,7 +18,7 @@ func TestUndialableBitswapServerIsReported(t *testing.T) {
 	require.NoError(t, err)
 	defer h.Close()
 	var log strings.Builder
-	config := Config{Announcer: keysweep.DefaultConfig(), Bitswap: BitswapConfig{Enabled: true, MaxBandwidth: DefaultBitswapBandwidth}}
+	config := Config{Announcer: node.DefaultConfig(), Bitswap: BitswapConfig{Enabled: true, MaxBandwidth: DefaultBitswapBandwidth}}
 	config.Announcer.Logger = slog.New(slog.NewTextHandler(&log, nil))
 	config.Announcer.AnnounceAddrs = []multiaddr.Multiaddr{multiaddr.StringCast("/ip4/127.0.0.1/tcp/443/tls/http")} // Never dialled.
 	service, err := startRetrieval(config, h, apitest.StartAnnouncer(t, nil))

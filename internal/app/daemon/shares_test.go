@@ -15,9 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/network/connpool"
 	"github.com/keysweep/keysweep/internal/network/nodehost"
+	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/retrieval/fetch"
 	"github.com/keysweep/keysweep/internal/retrieval/gateway/gatewaytest"
 )
@@ -50,7 +50,7 @@ func countUsedConnections(t *testing.T, h host.Host, source *gatewaytest.Gateway
 
 func TestBitswapSharesFollowAChangedCap(t *testing.T) {
 	source := gatewaytest.Start(t)
-	config := Config{Announcer: keysweep.DefaultConfig(), FS: vfs.NewMem(), Bitswap: BitswapConfig{Enabled: true, MaxBandwidth: DefaultBitswapBandwidth}}
+	config := Config{Announcer: node.DefaultConfig(), FS: vfs.NewMem(), Bitswap: BitswapConfig{Enabled: true, MaxBandwidth: DefaultBitswapBandwidth}}
 	config.Announcer.DataDir, config.Announcer.Logger = "/node", slog.New(slog.DiscardHandler)
 	config.Announcer.BootstrapFunc = func() []peer.AddrInfo { return nil }
 	config.Announcer.AnnounceAddrs = []multiaddr.Multiaddr{source.Addr}
@@ -65,9 +65,9 @@ func TestBitswapSharesFollowAChangedCap(t *testing.T) {
 	require.NoError(t, err)
 	defer p.host.Close()
 
-	require.NoError(t, p.runNode(t.Context(), nil, func(node nodeWithRetrieval) error {
+	require.NoError(t, p.runNode(t.Context(), nil, func(announcer nodeWithRetrieval) error {
 		for index := range byte(4) {
-			require.NoError(t, node.Provide(t.Context(), gatewaytest.ComputeKey([]byte{index}).Hash()))
+			require.NoError(t, announcer.Provide(t.Context(), gatewaytest.ComputeKey([]byte{index}).Hash()))
 		}
 		for _, maxConnections := range []int{2048, 16} {
 			require.Equal(t, maxConnections*3/4, p.host.(connpool.DedicatedHost).SetMaxConnections(maxConnections))

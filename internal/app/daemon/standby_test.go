@@ -11,8 +11,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apitest"
+	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/replication/bucket/buckettest"
 )
 
@@ -48,7 +48,7 @@ func TestStandbyRefusesPeersAndRestoresItsDamagedDisk(t *testing.T) {
 
 	require.NoError(t, os.WriteFile(filepath.Join(second.directory, "keystore", "FORMAT"), []byte("damaged"), 0o600))
 	first.isDisconnected.Store(true)
-	second.waitForState(t, keysweep.RoleOwner, 0)
+	second.waitForState(t, node.RoleOwner, 0)
 	require.Eventually(t, func() bool { return second.Provide(t.Context(), apitest.NewKeys(1)) == nil }, time.Minute, 10*time.Millisecond)
 	require.Eventually(t, func() bool { return second.countDialableAddrs(t) == 2 && first.countDialableAddrs(t) == 0 }, time.Minute, 10*time.Millisecond)
 }

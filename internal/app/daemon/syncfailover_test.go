@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apiclient"
 	"github.com/keysweep/keysweep/internal/app/apitest"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/replication/bucket/buckettest"
 )
 
@@ -40,7 +40,7 @@ func TestSyncThroughFailoverUndoesNoCall(t *testing.T) {
 			}, apiclient.SyncOptions{})
 			expected, expectedErr := keys[1:], error(nil)
 			if hasProvide {
-				expected, expectedErr = keys[:2], keysweep.ErrSyncStartLost
+				expected, expectedErr = keys[:2], node.ErrSyncStartLost
 			}
 			require.ErrorIs(t, err, expectedErr)
 			saved, err := keyinput.CollectKeys(client.Keys(t.Context()))

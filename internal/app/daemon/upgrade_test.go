@@ -14,11 +14,10 @@ import (
 	"github.com/multiformats/go-multiaddr"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/batchserver"
 	"github.com/keysweep/keysweep/internal/app/apitest"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
-	"github.com/keysweep/keysweep/internal/node/engine"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // The directories in testdata were written by "keysweep serve" and "keysweep peer" of commit 191be65.
@@ -55,16 +54,16 @@ func TestReleasedNodeDirectoryOpensWhole(t *testing.T) {
 	server, err := dht.New(peerHost, dht.Mode(dht.ModeServer))
 	require.NoError(t, err)
 	defer server.Close()
-	config, keys, startedAt := keysweep.DefaultConfig(), apitest.NewKeys(150), time.Now()
+	config, keys, startedAt := node.DefaultConfig(), apitest.NewKeys(150), time.Now()
 	config.DataDir, config.Bootstrap = "/data", []peer.AddrInfo{*host.InfoFromHost(peerHost)}
 	// Otherwise an audit makes the node send the records again.
 	for _, key := range keys {
 		require.NoError(t, server.ProviderStore().AddProvider(t.Context(), key, *host.InfoFromHost(nodeHost)))
 	}
-	parts := engine.Parts{Host: nodeHost, FS: fs, Now: func() time.Time { return releasedStopTime.Add(time.Since(startedAt)) }}
+	parts := node.Options{Host: nodeHost, FS: fs, Now: func() time.Time { return releasedStopTime.Add(time.Since(startedAt)) }}
 	// The first clean stop migrates the keystore.
 	for range 2 {
-		announcer, err := keysweep.New(parts, config)
+		announcer, err := node.Open(config, parts)
 		require.NoError(t, err)
 		saved, err := keyinput.CollectKeys(announcer.Keys(t.Context()))
 		require.NoError(t, err)

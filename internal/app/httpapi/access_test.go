@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apitest"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 func TestTokenProtectsEveryRouteWithData(t *testing.T) {
@@ -71,15 +71,15 @@ func TestReadTokenChangesNothing(t *testing.T) {
 }
 
 func TestReadinessNeedsPeerAndAddress(t *testing.T) {
-	online, addrs := keysweep.NetworkStats{Online: true}, []string{"/dns4/gateway.invalid/tcp/443/tls/http"}
+	online, addrs := node.NetworkStats{Online: true}, []string{"/dns4/gateway.invalid/tcp/443/tls/http"}
 	for _, test := range []struct {
-		stats        keysweep.Stats
+		stats        node.Stats
 		expectedCode int
 		expectedText string
 	}{
-		{keysweep.Stats{Addrs: addrs}, 503, "no peer"},
-		{keysweep.Stats{Network: online}, 503, "no address"},
-		{keysweep.Stats{Network: online, Addrs: addrs, BindingLimit: keysweep.LimitDisk}, 200, "ok"},
+		{node.Stats{Addrs: addrs}, 503, "no peer"},
+		{node.Stats{Network: online}, 503, "no address"},
+		{node.Stats{Network: online, Addrs: addrs, BindingLimit: node.LimitDisk}, 200, "ok"},
 	} {
 		server := startServer(t, &apitest.Node{BaseStats: test.stats}, "secret")
 		requireResponse(t, server.sendRequest("GET /readyz", nil), test.expectedCode, test.expectedText)

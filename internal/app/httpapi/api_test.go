@@ -17,9 +17,9 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apitest"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 const curlContentType = "Content-Type: application/x-www-form-urlencoded"
@@ -127,9 +127,9 @@ func TestInvalidParametersAreNamed(t *testing.T) {
 }
 
 func TestNodeErrorsMapToStatusCodes(t *testing.T) {
-	for expectedCode, cause := range map[int]error{429: keysweep.ErrOverloaded, 503: keysweep.ErrClosed, 500: errors.New("disk error")} {
-		node := &apitest.Node{Intercept: func(string) error { return fmt.Errorf("save keys: %w", cause) }}
-		response := startServer(t, node, "").sendRequest("POST /v1/provide", newBody(apitest.NewKeys(1)))
+	for expectedCode, cause := range map[int]error{429: node.ErrOverloaded, 503: node.ErrClosed, 500: errors.New("disk error")} {
+		announcer := &apitest.Node{Intercept: func(string) error { return fmt.Errorf("save keys: %w", cause) }}
+		response := startServer(t, announcer, "").sendRequest("POST /v1/provide", newBody(apitest.NewKeys(1)))
 		requireResponse(t, response, expectedCode, cause.Error())
 		require.Equal(t, expectedCode == 429, response.header.Get("Retry-After") == "1")
 	}
@@ -161,13 +161,13 @@ func TestRefusalsHaveDistinctCodes(t *testing.T) {
 		expectedStatus                   int
 		expectedCode, expectedRetryAfter string
 	}{
-		{keysweep.ErrBacklog, 429, "backlog", "1"},
-		{keysweep.ErrCapacity, 429, "capacity", "60"},
-		{keysweep.ErrDiskFull, 429, "disk-full", "60"},
-		{keysweep.ErrSyncInProgress, 409, "sync-in-progress", ""},
+		{node.ErrBacklog, 429, "backlog", "1"},
+		{node.ErrCapacity, 429, "capacity", "60"},
+		{node.ErrDiskFull, 429, "disk-full", "60"},
+		{node.ErrSyncInProgress, 409, "sync-in-progress", ""},
 	} {
-		node := &apitest.Node{Intercept: func(string) error { return fmt.Errorf("save keys: %w", test.cause) }}
-		response := startServer(t, node, "").sendRequest("POST /v1/sync", newBody(apitest.NewKeys(1)))
+		announcer := &apitest.Node{Intercept: func(string) error { return fmt.Errorf("save keys: %w", test.cause) }}
+		response := startServer(t, announcer, "").sendRequest("POST /v1/sync", newBody(apitest.NewKeys(1)))
 		requireResponse(t, response, test.expectedStatus, `"code":"`+test.expectedCode+`"`)
 		require.Equal(t, test.expectedRetryAfter, response.header.Get("Retry-After"))
 		require.Equal(t, test.cause, ErrorResponse{Code: test.expectedCode}.GetCause())

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 const (
@@ -17,7 +17,7 @@ const (
 	maxUploadWait = 10 * time.Second
 )
 
-var errUploadEvicted = fmt.Errorf("%w: the upload took over %v while other requests waited for memory; send smaller requests", keysweep.ErrOverloaded, maxUploadWait)
+var errUploadEvicted = fmt.Errorf("%w: the upload took over %v while other requests waited for memory; send smaller requests", node.ErrOverloaded, maxUploadWait)
 
 // keyBudget bounds the keys that provides and removes hold in memory.
 //

@@ -16,10 +16,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apitest"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
 	"github.com/keysweep/keysweep/internal/expectfail"
+	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
@@ -39,7 +39,7 @@ func (n *datasetNode) openStore(t *testing.T) {
 	t.Cleanup(func() { require.NoError(t, n.store.Close()) })
 }
 
-func (n *datasetNode) PutDataset(ctx context.Context, name string, keys keyinput.Stream, requested keysweep.DatasetOptions) (keysweep.DatasetResult, error) {
+func (n *datasetNode) PutDataset(ctx context.Context, name string, keys keyinput.Stream, requested node.DatasetOptions) (node.DatasetResult, error) {
 	options := keystore.DatasetOptions{Replace: requested.Replace}
 	if n.admit != nil {
 		options.Admit = func(int) error { return n.admit(ctx) }
@@ -51,12 +51,12 @@ func (n *datasetNode) PutDataset(ctx context.Context, name string, keys keyinput
 			}
 		}
 	}, options)
-	return keysweep.DatasetResult{}, err
+	return node.DatasetResult{}, err
 }
 
-func (n *datasetNode) RemoveDataset(ctx context.Context, name string) (keysweep.DatasetResult, error) {
+func (n *datasetNode) RemoveDataset(ctx context.Context, name string) (node.DatasetResult, error) {
 	_, err := n.store.RemoveDataset(ctx, name)
-	return keysweep.DatasetResult{}, err
+	return node.DatasetResult{}, err
 }
 
 // serveOverTCP runs the real server on a socket, and returns a connection to it on which text was sent.

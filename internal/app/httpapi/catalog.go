@@ -12,32 +12,32 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // maxDatasetUploads bounds the requests that each hold one batch of a dataset's keys.
 const maxDatasetUploads = 64
 
-// CatalogNode is the part of keysweep.Announcer that serves datasets, denials and resends. A Node that lacks it has no such routes.
+// CatalogNode is the part of node.Node that serves datasets, denials and resends. A Node that lacks it has no such routes.
 type CatalogNode interface {
-	PutDataset(ctx context.Context, name string, keys keyinput.Stream, options keysweep.DatasetOptions) (keysweep.DatasetResult, error)
-	RemoveDataset(ctx context.Context, name string) (keysweep.DatasetResult, error)
-	Datasets(ctx context.Context) iter.Seq2[keysweep.Dataset, error]
+	PutDataset(ctx context.Context, name string, keys keyinput.Stream, options node.DatasetOptions) (node.DatasetResult, error)
+	RemoveDataset(ctx context.Context, name string) (node.DatasetResult, error)
+	Datasets(ctx context.Context) iter.Seq2[node.Dataset, error]
 	Prioritize(ctx context.Context, keys []multihash.Multihash) error
-	Deny(ctx context.Context, keys []multihash.Multihash) (keysweep.DenyResult, error)
-	Allow(ctx context.Context, keys []multihash.Multihash) (keysweep.AllowResult, error)
-	Denials(ctx context.Context) iter.Seq2[keysweep.DeniedKey, error]
-	Resend(ctx context.Context, keys []multihash.Multihash) (keysweep.ResendResult, error)
+	Deny(ctx context.Context, keys []multihash.Multihash) (node.DenyResult, error)
+	Allow(ctx context.Context, keys []multihash.Multihash) (node.AllowResult, error)
+	Denials(ctx context.Context) iter.Seq2[node.DeniedKey, error]
+	Resend(ctx context.Context, keys []multihash.Multihash) (node.ResendResult, error)
 	ResendAll(ctx context.Context) error
 }
 
-var _ CatalogNode = (*keysweep.Announcer)(nil)
+var _ CatalogNode = (*node.Node)(nil)
 
 // DeniedKey is a line of GET /v1/denials.
 type DeniedKey struct {
 	CID string `json:"cid"`
-	keysweep.Denial
+	node.Denial
 }
 
 type catalogServer struct {
@@ -92,7 +92,7 @@ func parseParameters(r *http.Request, texts map[string]*string, bools map[string
 
 func (c catalogServer) handlePutDataset(w http.ResponseWriter, r *http.Request) error {
 	var name string
-	options := keysweep.DatasetOptions{Replace: r.Method == http.MethodPut}
+	options := node.DatasetOptions{Replace: r.Method == http.MethodPut}
 	if err := parseParameters(r, map[string]*string{"name": &name, "version": &options.Version}, map[string]*bool{"allow_empty": &options.AllowEmpty, "saved_only": &options.SavedOnly}); err != nil {
 		return err
 	}

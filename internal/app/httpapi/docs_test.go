@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // listJSONFields returns the paths of the leaves of valueType's JSON form, such as "network.online" or "damage[].cause".
@@ -51,10 +51,10 @@ func TestEveryResponseFieldIsDocumented(t *testing.T) {
 	page, err := os.ReadFile("../../../docs/api.md")
 	require.NoError(t, err)
 	for route, response := range map[string]any{
-		"GET /v1/stats":         keysweep.Stats{},
-		"GET /v1/regions":       keysweep.RegionStats{},
-		"GET /v1/keys/{cid}":    keysweep.KeyStatus{},
-		"POST /v1/verify/{cid}": keysweep.Verification{},
+		"GET /v1/stats":         node.Stats{},
+		"GET /v1/regions":       node.RegionStats{},
+		"GET /v1/keys/{cid}":    node.KeyStatus{},
+		"POST /v1/verify/{cid}": node.Verification{},
 	} {
 		require.ElementsMatch(t, listJSONFields(reflect.TypeOf(response), ""), listDocumentedFields(string(page), route),
 			"list A is the fields of %s, list B its rows in docs/api.md", route)

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // ErrKeysReadOnly is wrapped by the writes of a Node whose keys come from another source. The response is 409.
@@ -43,25 +43,25 @@ type errorKind struct {
 
 // errorKinds lists each error before any that it wraps.
 var errorKinds = []errorKind{
-	{cause: keysweep.ErrBacklog, status: http.StatusTooManyRequests, code: "backlog", retryAfter: "1"},
-	{cause: keysweep.ErrCapacity, status: http.StatusTooManyRequests, code: "capacity", retryAfter: "60", remedy: "remove keys, raise the node's limits or add a node"},
-	{cause: keysweep.ErrDiskFull, status: http.StatusTooManyRequests, code: "disk-full", retryAfter: "60", remedy: "free space on the node's disk"},
-	{cause: keysweep.ErrSyncInProgress, status: http.StatusConflict, code: "sync-in-progress"},
-	{cause: keysweep.ErrSyncStartLost, status: http.StatusConflict, code: "sync-start-lost", remedy: "the sync undid no call; repeat it with a current list"},
-	{cause: keysweep.ErrDatasetRemoved, status: http.StatusConflict, code: "dataset-removed"},
-	{cause: keysweep.ErrOverloaded, status: http.StatusTooManyRequests, code: "busy", retryAfter: "1"},
-	{cause: keysweep.ErrSyncEmpty, status: http.StatusUnprocessableEntity, code: "sync-empty", remedy: "if that is intended, use allow_empty=true"},
-	{cause: keysweep.ErrSyncShrink, status: http.StatusUnprocessableEntity, code: "sync-shrink", remedy: "if it is complete, use allow_shrink=true"},
-	{cause: keysweep.ErrNotOwner, status: http.StatusServiceUnavailable, code: "not-owner", retryAfter: "1", remedy: "call the owner, or list all nodes of the bucket in --api"},
-	{cause: keysweep.ErrStale, status: http.StatusServiceUnavailable, code: "stale"},
-	{cause: keysweep.ErrUnverified, status: http.StatusServiceUnavailable, code: "unverified", retryAfter: "1"},
-	{cause: keysweep.ErrOwnerActive, status: http.StatusConflict, code: "owner-active"},
-	{cause: keysweep.ErrInvalidKey, status: http.StatusBadRequest, code: "invalid-key"},
+	{cause: node.ErrBacklog, status: http.StatusTooManyRequests, code: "backlog", retryAfter: "1"},
+	{cause: node.ErrCapacity, status: http.StatusTooManyRequests, code: "capacity", retryAfter: "60", remedy: "remove keys, raise the node's limits or add a node"},
+	{cause: node.ErrDiskFull, status: http.StatusTooManyRequests, code: "disk-full", retryAfter: "60", remedy: "free space on the node's disk"},
+	{cause: node.ErrSyncInProgress, status: http.StatusConflict, code: "sync-in-progress"},
+	{cause: node.ErrSyncStartLost, status: http.StatusConflict, code: "sync-start-lost", remedy: "the sync undid no call; repeat it with a current list"},
+	{cause: node.ErrDatasetRemoved, status: http.StatusConflict, code: "dataset-removed"},
+	{cause: node.ErrOverloaded, status: http.StatusTooManyRequests, code: "busy", retryAfter: "1"},
+	{cause: node.ErrSyncEmpty, status: http.StatusUnprocessableEntity, code: "sync-empty", remedy: "if that is intended, use allow_empty=true"},
+	{cause: node.ErrSyncShrink, status: http.StatusUnprocessableEntity, code: "sync-shrink", remedy: "if it is complete, use allow_shrink=true"},
+	{cause: node.ErrNotOwner, status: http.StatusServiceUnavailable, code: "not-owner", retryAfter: "1", remedy: "call the owner, or list all nodes of the bucket in --api"},
+	{cause: node.ErrStale, status: http.StatusServiceUnavailable, code: "stale"},
+	{cause: node.ErrUnverified, status: http.StatusServiceUnavailable, code: "unverified", retryAfter: "1"},
+	{cause: node.ErrOwnerActive, status: http.StatusConflict, code: "owner-active"},
+	{cause: node.ErrInvalidKey, status: http.StatusBadRequest, code: "invalid-key"},
 	{cause: ErrKeysReadOnly, status: http.StatusConflict, code: "keys-read-only"},
-	{cause: keysweep.ErrInvalidName, status: http.StatusBadRequest, code: "invalid-name"},
-	{cause: keysweep.ErrNoDataset, status: http.StatusNotFound, code: "no-dataset"},
+	{cause: node.ErrInvalidName, status: http.StatusBadRequest, code: "invalid-name"},
+	{cause: node.ErrNoDataset, status: http.StatusNotFound, code: "no-dataset"},
 	{cause: ErrInvalidDirectory, status: http.StatusBadRequest},
-	{cause: keysweep.ErrClosed, status: http.StatusServiceUnavailable},
+	{cause: node.ErrClosed, status: http.StatusServiceUnavailable},
 	{cause: context.Canceled, status: http.StatusServiceUnavailable},
 }
 

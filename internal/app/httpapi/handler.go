@@ -12,21 +12,21 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
-// Node is the part of keysweep.Announcer that the API serves. Stats must not block.
+// Node is the part of node.Node that the API serves. Stats must not block.
 type Node interface {
-	ProvideKeys(ctx context.Context, keys []multihash.Multihash, options keysweep.ProvideOptions) (keysweep.ProvideResult, error)
-	RemoveKeys(ctx context.Context, keys []multihash.Multihash) (keysweep.RemoveResult, error)
-	SyncKeys(ctx context.Context, keys iter.Seq2[multihash.Multihash, error], options keysweep.SyncOptions) (keysweep.SyncResult, error)
+	ProvideKeys(ctx context.Context, keys []multihash.Multihash, options node.ProvideOptions) (node.ProvideResult, error)
+	RemoveKeys(ctx context.Context, keys []multihash.Multihash) (node.RemoveResult, error)
+	SyncKeys(ctx context.Context, keys iter.Seq2[multihash.Multihash, error], options node.SyncOptions) (node.SyncResult, error)
 	Keys(ctx context.Context) iter.Seq2[multihash.Multihash, error]
 	SampleKeys(ctx context.Context, count int) ([]multihash.Multihash, error)
-	KeyStatus(ctx context.Context, key multihash.Multihash) (keysweep.KeyStatus, error)
-	Verify(ctx context.Context, key multihash.Multihash) (keysweep.Verification, error)
+	KeyStatus(ctx context.Context, key multihash.Multihash) (node.KeyStatus, error)
+	Verify(ctx context.Context, key multihash.Multihash) (node.Verification, error)
 	Backup(ctx context.Context, directory string) error
-	Stats() keysweep.Stats
-	Regions() []keysweep.RegionStats
+	Stats() node.Stats
+	Regions() []node.RegionStats
 }
 
 // Config configures the handler.
@@ -54,21 +54,21 @@ type server struct {
 type handlerFunc func(http.ResponseWriter, *http.Request) error
 
 // NewHandler returns the handler for every path that the daemon serves.
-func NewHandler(node Node, config Config) http.Handler {
+func NewHandler(announcer Node, config Config) http.Handler {
 	s := &server{
-		node:        node,
+		node:        announcer,
 		config:      config,
 		keyBudget:   perToken[*keyBudget]{newKeyBudget(maxBatchKeys), newKeyBudget(maxReadOnlyBudgetKeys)},
 		verifyLimit: newTokenLimits(maxConcurrentVerifications),
 	}
-	metrics := newMetrics(node, config.Version)
+	metrics := newMetrics(announcer, config.Version)
 	syncs := &syncSessions{server: s, sessions: map[string]*syncSession{}}
 	mux := http.NewServeMux()
 	for pattern, handle := range s.addCatalogRoutes(map[string]handlerFunc{
 		"POST /v1/provide":         s.handleProvide,
 		"POST /v1/remove":          s.handleRemove,
-		"POST /v1/sync":            s.newSyncHandler(keysweep.SyncOptions{}),
-		"POST /v1/sync/dry-run":    s.newSyncHandler(keysweep.SyncOptions{DryRun: true}),
+		"POST /v1/sync":            s.newSyncHandler(node.SyncOptions{}),
+		"POST /v1/sync/dry-run":    s.newSyncHandler(node.SyncOptions{DryRun: true}),
 		"POST /v1/sync/start":      syncs.handleStart,
 		"POST /v1/sync/renew":      syncs.handleRenew,
 		"POST /v1/sync/input":      syncs.handleInput,
@@ -78,10 +78,10 @@ func NewHandler(node Node, config Config) http.Handler {
 		"POST /v1/backup":          s.handleBackup,
 		"POST /v1/verify/{cid...}": newKeyHandler(s.verifyKey),
 		"GET /v1/keys":             newListingHandler(s.handleKeys),
-		"GET /v1/keys/{cid...}":    newKeyHandler(node.KeyStatus),
+		"GET /v1/keys/{cid...}":    newKeyHandler(announcer.KeyStatus),
 		"GET /v1/sample":           limitConcurrency(maxLargeResponses, s.handleSample),
-		"GET /v1/stats":            newValueHandler(node.Stats),
-		"GET /v1/regions":          limitConcurrency(maxLargeResponses, newValueHandler(node.Regions)),
+		"GET /v1/stats":            newValueHandler(announcer.Stats),
+		"GET /v1/regions":          limitConcurrency(maxLargeResponses, newValueHandler(announcer.Regions)),
 	}) {
 		mux.Handle(pattern, metrics.instrumentRoute(pattern, s.requireToken(s.reportErrors(s.refuseOnStandby(pattern, cancelOnDisconnect(handle))))))
 	}

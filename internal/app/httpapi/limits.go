@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 const (
@@ -35,7 +35,7 @@ var errBatchTooLarge = newStatusError(http.StatusRequestEntityTooLarge,
 var errQueueTimeout = newQueueTimeoutError(queueTimeout)
 
 func newQueueTimeoutError(timeout time.Duration) error {
-	return fmt.Errorf("%w: the request waited %v behind other requests", keysweep.ErrOverloaded, timeout)
+	return fmt.Errorf("%w: the request waited %v behind other requests", node.ErrOverloaded, timeout)
 }
 
 // concurrencyLimit is a semaphore with as many permits as its capacity.

@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"sync"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // connectionClass orders connections for eviction, the lowest first.
@@ -35,7 +35,7 @@ const (
 // poolShares leaves an eighth of the connections evictable, so that a health check is always accepted.
 var poolShares = [...]float64{poolGeneral: 11.0 / 16, poolReadOnly: 2.0 / 16, poolRemoval: 1.0 / 16}
 
-var errTooManyRequests = fmt.Errorf("%w: too many requests are in progress", keysweep.ErrOverloaded)
+var errTooManyRequests = fmt.Errorf("%w: too many requests are in progress", node.ErrOverloaded)
 
 type connectionState struct {
 	class connectionClass

@@ -7,12 +7,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apitest"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 func TestMetricsReflectStats(t *testing.T) {
-	stats := keysweep.Stats{BindingLimit: keysweep.LimitBandwidth, Totals: keysweep.TotalStats{RefusedKeys: 7}}
+	stats := node.Stats{BindingLimit: node.LimitBandwidth, Totals: node.TotalStats{RefusedKeys: 7}}
 	server := startServer(t, &apitest.Node{BaseStats: stats}, "")
 	server.sendRequest("POST /v1/provide", newBody(apitest.NewKeys(3)))
 	exposition := server.sendRequest("GET /metrics", nil).body

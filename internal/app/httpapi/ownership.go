@@ -6,17 +6,17 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
-// ownerNode is the part of keysweep.Announcer that moves an identity or its keys between machines.
+// ownerNode is the part of node.Node that moves an identity or its keys between machines.
 type ownerNode interface {
-	Resume(ctx context.Context, options keysweep.ResumeOptions) (keysweep.ResumeResult, error)
-	CountFindable(ctx context.Context, keys []multihash.Multihash) (keysweep.FindableCounts, error)
+	Resume(ctx context.Context, options node.ResumeOptions) (node.ResumeResult, error)
+	CountFindable(ctx context.Context, keys []multihash.Multihash) (node.FindableCounts, error)
 }
 
 func (s *server) handleResume(w http.ResponseWriter, r *http.Request) error {
-	var options keysweep.ResumeOptions
+	var options node.ResumeOptions
 	if err := parseBoolParameters(r, map[string]*bool{"take_over": &options.TakeOver}); err != nil {
 		return err
 	}

@@ -18,7 +18,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // listLowContrastText evaluates to the visible texts whose WCAG contrast ratio is under 4.5 in either colour scheme.
@@ -51,74 +51,74 @@ func openNarrowPage(t *testing.T, url string) context.Context {
 }
 
 // newLargeStats returns the stats of a healthy node, with the longest values of a real one.
-func newLargeStats() keysweep.Stats {
-	return keysweep.Stats{
+func newLargeStats() node.Stats {
+	return node.Stats{
 		PeerID: "12D3KooW" + strings.Repeat("m", 44), KeepingUp: true, Keys: 9_999_999, CapacityKeys: -1, EstimatedCoverage: 0.9999,
 		Addrs:     []string{"/ip4/192.0.2.1/udp/4001/quic-v1/webtransport/certhash/" + strings.Repeat("u", 47)},
-		Backlog:   keysweep.BacklogStats{Records: 9_999_999},
-		Retrieval: &keysweep.RetrievalStats{},
-		Network:   keysweep.NetworkStats{Connections: 10_000, MaxConnections: 10_000, MaxConnectionsSource: "config", RecordsPerSecond: 7_900_000},
+		Backlog:   node.BacklogStats{Records: 9_999_999},
+		Retrieval: &node.RetrievalStats{},
+		Network:   node.NetworkStats{Connections: 10_000, MaxConnections: 10_000, MaxConnectionsSource: "config", RecordsPerSecond: 7_900_000},
 	}
 }
 
 // limitBanners has a pattern of the cause and the remedy for each key of LIMITS in banners.js.
-var limitBanners = map[keysweep.Limit]string{
-	keysweep.LimitOffline:     "No peer answers. Check --bootstrap",
-	keysweep.LimitAddress:     "no address to announce. Set --announce-addr",
-	keysweep.LimitDisk:        "The disk is full.* Free space",
-	keysweep.LimitBandwidth:   "too low. Raise --max-bandwidth",
-	keysweep.LimitDialRate:    "wait for dials. Raise --max-dial-rate",
-	keysweep.LimitConnections: "wait for connections. Raise --max-connections",
-	keysweep.LimitThroughput:  "too slow. Check the use of the CPU",
-	keysweep.LimitStandby:     "does not hold its bucket's lease",
-	keysweep.LimitStale:       "is stale, and announces nothing",
-	keysweep.LimitUnverified:  "is the current one. Check --bootstrap",
-	"first-sync":              "until its first sync .* read Last sync",
-	"unsaved-keys":            "wait for a sync. Run ipfs routing reprovide",
-	keysweep.LimitRecordLoss:  "Peers drop records .* Set --record-ttl",
+var limitBanners = map[node.Limit]string{
+	node.LimitOffline:     "No peer answers. Check --bootstrap",
+	node.LimitAddress:     "no address to announce. Set --announce-addr",
+	node.LimitDisk:        "The disk is full.* Free space",
+	node.LimitBandwidth:   "too low. Raise --max-bandwidth",
+	node.LimitDialRate:    "wait for dials. Raise --max-dial-rate",
+	node.LimitConnections: "wait for connections. Raise --max-connections",
+	node.LimitThroughput:  "too slow. Check the use of the CPU",
+	node.LimitStandby:     "does not hold its bucket's lease",
+	node.LimitStale:       "is stale, and announces nothing",
+	node.LimitUnverified:  "is the current one. Check --bootstrap",
+	"first-sync":          "until its first sync .* read Last sync",
+	"unsaved-keys":        "wait for a sync. Run ipfs routing reprovide",
+	node.LimitRecordLoss:  "Peers drop records .* Set --record-ttl",
 }
 
 type bannerCase struct {
-	editStats func(*keysweep.Stats)
+	editStats func(*node.Stats)
 	pattern   string
 }
 
 // noticeBanners has a case for each key of NOTICES in banners.js.
 var noticeBanners = map[string]bannerCase{
 	"damage": {
-		func(s *keysweep.Stats) { s.Damage = []keysweep.Damage{{Positions: "00-ff", Cause: markupAddress}, {}} },
+		func(s *node.Stats) { s.Damage = []node.Damage{{Positions: "00-ff", Cause: markupAddress}, {}} },
 		"Keystore damaged .* 2 ranges, starting with 00-ff: " + markupAddress + ". Run keysweep sync",
 	},
 	"connection-cap": {
-		func(s *keysweep.Stats) { s.Network.MaxConnectionsSource = "host-resource-manager" },
+		func(s *node.Stats) { s.Network.MaxConnectionsSource = "host-resource-manager" },
 		"Connection cap lowered .* 10,000 connections. Raise .* resource manager",
 	},
-	"bucket": {func(s *keysweep.Stats) { s.Replication = &keysweep.ReplicationStats{Error: "get " + markupAddress} }, "Bucket unavailable Get " + markupAddress},
-	"stale":  {func(s *keysweep.Stats) { s.Stale = &keysweep.Staleness{Message: "run " + markupAddress} }, "Stale Run " + markupAddress},
+	"bucket": {func(s *node.Stats) { s.Replication = &node.ReplicationStats{Error: "get " + markupAddress} }, "Bucket unavailable Get " + markupAddress},
+	"stale":  {func(s *node.Stats) { s.Stale = &node.Staleness{Message: "run " + markupAddress} }, "Stale Run " + markupAddress},
 	"retrieval": {
-		func(s *keysweep.Stats) {
-			s.Retrieval = &keysweep.RetrievalStats{Warnings: []keysweep.RetrievalWarning{{Message: "first"}, {Message: "second"}}}
+		func(s *node.Stats) {
+			s.Retrieval = &node.RetrievalStats{Warnings: []node.RetrievalWarning{{Message: "first"}, {Message: "second"}}}
 		},
 		`Not retrievable First\.\s*Not retrievable Second\.`,
 	},
 	"hash-mismatch": {
-		func(s *keysweep.Stats) {
-			s.Retrieval = &keysweep.RetrievalStats{Bitswap: &keysweep.BitswapStats{HashMismatches: 1}}
+		func(s *node.Stats) {
+			s.Retrieval = &node.RetrievalStats{Bitswap: &node.BitswapStats{HashMismatches: 1}}
 		},
 		"Corrupt blocks .* 1 block with the wrong hash. Run keysweep verify --fetch",
 	},
-	"unroutable": {func(s *keysweep.Stats) { s.Network.UnroutablePeers = 3 }, "Peers without a route .* 3 peers. Give the machine"},
-	"empty":      {func(s *keysweep.Stats) { s.Keys = 0 }, "No keys .* Run keysweep provide"},
+	"unroutable": {func(s *node.Stats) { s.Network.UnroutablePeers = 3 }, "Peers without a route .* 3 peers. Give the machine"},
+	"empty":      {func(s *node.Stats) { s.Keys = 0 }, "No keys .* Run keysweep provide"},
 	"sync": {
-		func(s *keysweep.Stats) {
-			s.Sync = keysweep.SyncStats{Phase: "adding", PhaseProgress: 0.4, ListedKeys: 1500}
+		func(s *node.Stats) {
+			s.Sync = node.SyncStats{Phase: "adding", PhaseProgress: 0.4, ListedKeys: 1500}
 		},
 		"Sync running 1,500 keys read; adding, 40% done",
 	},
 }
 
-func newLimitCase(limit keysweep.Limit, editStats func(*keysweep.Stats), pattern string) bannerCase {
-	return bannerCase{func(s *keysweep.Stats) {
+func newLimitCase(limit node.Limit, editStats func(*node.Stats), pattern string) bannerCase {
+	return bannerCase{func(s *node.Stats) {
 		s.KeepingUp, s.BindingLimit = false, limit
 		editStats(s)
 	}, "^\\s*Not keeping up .*" + pattern}
@@ -126,26 +126,26 @@ func newLimitCase(limit keysweep.Limit, editStats func(*keysweep.Stats), pattern
 
 func listBannerCases() map[string]bannerCase {
 	cases := map[string]bannerCase{
-		"keeping up":      {func(s *keysweep.Stats) { s.CatchUpSeconds = -1 }, `^\s*Keeping up [^.]*\.\s*$`},
-		"catching up":     newLimitCase(keysweep.LimitBandwidth, func(s *keysweep.Stats) { s.CatchUpSeconds = 600 }, "Catches up in 10 min"),
-		"not catching up": newLimitCase(keysweep.LimitBandwidth, func(s *keysweep.Stats) { s.CatchUpSeconds = -1 }, "The node is not catching up"),
-		"over capacity":   newLimitCase(keysweep.LimitBandwidth, func(s *keysweep.Stats) { s.CapacityKeys, s.CatchUpSeconds = 5, 600 }, "capacity of 5 keys. Raise"),
-		"open files": newLimitCase(keysweep.LimitConnections, func(s *keysweep.Stats) { s.Network.MaxConnectionsSource = "open-files" },
+		"keeping up":      {func(s *node.Stats) { s.CatchUpSeconds = -1 }, `^\s*Keeping up [^.]*\.\s*$`},
+		"catching up":     newLimitCase(node.LimitBandwidth, func(s *node.Stats) { s.CatchUpSeconds = 600 }, "Catches up in 10 min"),
+		"not catching up": newLimitCase(node.LimitBandwidth, func(s *node.Stats) { s.CatchUpSeconds = -1 }, "The node is not catching up"),
+		"over capacity":   newLimitCase(node.LimitBandwidth, func(s *node.Stats) { s.CapacityKeys, s.CatchUpSeconds = 5, 600 }, "capacity of 5 keys. Raise"),
+		"open files": newLimitCase(node.LimitConnections, func(s *node.Stats) { s.Network.MaxConnectionsSource = "open-files" },
 			"wait for connections. Raise the open-file limit"),
-		"Kubo damage": {func(s *keysweep.Stats) { s.Retrieval, s.Damage = nil, make([]keysweep.Damage, 1) }, "Keystore damaged .* Run ipfs routing reprovide"},
-		"standby role": {func(s *keysweep.Stats) {
-			s.KeepingUp, s.BindingLimit, s.Replication = false, keysweep.LimitStandby, &keysweep.ReplicationStats{Role: "restoring", LagSeconds: 3}
+		"Kubo damage": {func(s *node.Stats) { s.Retrieval, s.Damage = nil, make([]node.Damage, 1) }, "Keystore damaged .* Run ipfs routing reprovide"},
+		"standby role": {func(s *node.Stats) {
+			s.KeepingUp, s.BindingLimit, s.Replication = false, node.LimitStandby, &node.ReplicationStats{Role: "restoring", LagSeconds: 3}
 		}, "Not the owner .* role is restoring, and it is 3 s behind. Call the owner"},
-		"unknown limit": newLimitCase("future", func(*keysweep.Stats) {}, "The binding limit is future. Run keysweep stats"),
+		"unknown limit": newLimitCase("future", func(*node.Stats) {}, "The binding limit is future. Run keysweep stats"),
 	}
 	for limit, pattern := range limitBanners {
-		cases["limit "+string(limit)] = newLimitCase(limit, func(*keysweep.Stats) {}, pattern)
+		cases["limit "+string(limit)] = newLimitCase(limit, func(*node.Stats) {}, pattern)
 	}
-	for limit, pattern := range map[keysweep.Limit]string{
-		keysweep.LimitOffline: "ipfs swarm peers", keysweep.LimitAddress: "Addresses.Announce", keysweep.LimitBandwidth: "Config.MaxBandwidth",
-		keysweep.LimitDialRate: "Config.MaxDialRate", keysweep.LimitConnections: "Config.MaxConnections", keysweep.LimitRecordLoss: "Provide.DHT.Interval",
+	for limit, pattern := range map[node.Limit]string{
+		node.LimitOffline: "ipfs swarm peers", node.LimitAddress: "Addresses.Announce", node.LimitBandwidth: "Config.MaxBandwidth",
+		node.LimitDialRate: "Config.MaxDialRate", node.LimitConnections: "Config.MaxConnections", node.LimitRecordLoss: "Provide.DHT.Interval",
 	} {
-		cases["Kubo "+string(limit)] = newLimitCase(limit, func(s *keysweep.Stats) { s.Retrieval = nil }, pattern)
+		cases["Kubo "+string(limit)] = newLimitCase(limit, func(s *node.Stats) { s.Retrieval = nil }, pattern)
 	}
 	maps.Copy(cases, noticeBanners)
 	return cases
@@ -159,8 +159,8 @@ func requireExportedKeys[K ~string, V any](tab context.Context, t *testing.T, na
 }
 
 func TestPageShowsEveryBanner(t *testing.T) {
-	node := newChangingNode(newLargeStats())
-	url := startServer(t, node, "").URL
+	announcer := newChangingNode(newLargeStats())
+	url := startServer(t, announcer, "").URL
 	tab := openNarrowPage(t, url)
 	requireExportedKeys(tab, t, "LIMITS", limitBanners)
 	requireExportedKeys(tab, t, "NOTICES", noticeBanners)
@@ -168,10 +168,10 @@ func TestPageShowsEveryBanner(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			stats := newLargeStats()
 			testCase.editStats(&stats)
-			node.stats.Store(&stats)
+			announcer.stats.Store(&stats)
 			require.NoError(t, chromedp.Do(tab, chromedp.Navigate(url)))
 			waitForText(tab, t, "banners", testCase.pattern)
-			waitForValue(tab, t, `dashboard.checkVisibility()`, strconv.FormatBool(stats.BindingLimit != keysweep.LimitStandby))
+			waitForValue(tab, t, `dashboard.checkVisibility()`, strconv.FormatBool(stats.BindingLimit != node.LimitStandby))
 			requireLegible(tab, t)
 		})
 	}

@@ -18,8 +18,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apitest"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 const markupAddress = `/dns4/<img id="injected">/tcp/1`
@@ -66,36 +66,36 @@ func waitForText(tab context.Context, t *testing.T, id, pattern string) {
 // changingNode is a node whose stats and regions the test replaces while the page polls.
 type changingNode struct {
 	*apitest.Node
-	stats   atomic.Pointer[keysweep.Stats]
-	regions atomic.Pointer[[]keysweep.RegionStats]
+	stats   atomic.Pointer[node.Stats]
+	regions atomic.Pointer[[]node.RegionStats]
 }
 
-func newChangingNode(stats keysweep.Stats, regions ...keysweep.RegionStats) *changingNode {
+func newChangingNode(stats node.Stats, regions ...node.RegionStats) *changingNode {
 	node := &changingNode{Node: &apitest.Node{}}
 	node.stats.Store(&stats)
 	node.regions.Store(&regions)
 	return node
 }
 
-func (n *changingNode) Stats() keysweep.Stats { return *n.stats.Load() }
+func (n *changingNode) Stats() node.Stats { return *n.stats.Load() }
 
-func (n *changingNode) Regions() []keysweep.RegionStats { return *n.regions.Load() }
+func (n *changingNode) Regions() []node.RegionStats { return *n.regions.Load() }
 
 // newOverloadedNode returns a node with 4,096 regions in the lower half of the keyspace and one in the upper half.
 func newOverloadedNode() *apitest.Node {
-	var regions []keysweep.RegionStats
+	var regions []node.RegionStats
 	for i := range 4096 {
-		regions = append(regions, keysweep.RegionStats{Prefix: fmt.Sprintf("%013b", i), Peers: 30, Keys: 1000, Coverage: 1, AgeSeconds: float64(i)})
+		regions = append(regions, node.RegionStats{Prefix: fmt.Sprintf("%013b", i), Peers: 30, Keys: 1000, Coverage: 1, AgeSeconds: float64(i)})
 	}
 	regions[1].Overdue, regions[2].Coverage = true, 0.5
 	return &apitest.Node{
-		RegionStats: append(regions, keysweep.RegionStats{Prefix: "1", Peers: 25, Coverage: 1}),
-		BaseStats: keysweep.Stats{
+		RegionStats: append(regions, node.RegionStats{Prefix: "1", Peers: 25, Coverage: 1}),
+		BaseStats: node.Stats{
 			Addrs: []string{markupAddress}, IntervalSeconds: 4096, CapacityKeys: -1, Datasets: 3, DeniedKeys: 1,
-			BindingLimit: keysweep.LimitBandwidth, CatchUpSeconds: 600, EstimatedCoverage: 0.999999,
-			Backlog: keysweep.BacklogStats{Records: 12_345},
-			Sweep:   keysweep.SweepStats{Position: 0.25 + 1.0/64, Regions: 4097, OverdueRegions: 1},
-			Network: keysweep.NetworkStats{Connections: 40, MaxConnections: 512, ChurnPerHour: 0.05},
+			BindingLimit: node.LimitBandwidth, CatchUpSeconds: 600, EstimatedCoverage: 0.999999,
+			Backlog: node.BacklogStats{Records: 12_345},
+			Sweep:   node.SweepStats{Position: 0.25 + 1.0/64, Regions: 4097, OverdueRegions: 1},
+			Network: node.NetworkStats{Connections: 40, MaxConnections: 512, ChurnPerHour: 0.05},
 		},
 	}
 }
@@ -147,12 +147,12 @@ func TestPageMapFollowsKeyboard(t *testing.T) {
 }
 
 func TestPageRefreshesRegionDetails(t *testing.T) {
-	node := newChangingNode(keysweep.Stats{EstimatedCoverage: -1}, keysweep.RegionStats{Keys: 5})
-	tab := openPage(t, startServer(t, node, "").URL)
+	announcer := newChangingNode(node.Stats{EstimatedCoverage: -1}, node.RegionStats{Keys: 5})
+	tab := openPage(t, startServer(t, announcer, "").URL)
 	waitForText(tab, t, "coverage", "^unknown$")
 	require.NoError(t, chromedp.Do(tab, chromedp.Click("#map")))
 	waitForText(tab, t, "region-detail", `whole keyspace\) .* coverage 0%`)
-	node.regions.Store(&[]keysweep.RegionStats{{Prefix: "0", Keys: 2, Coverage: 1}, {Prefix: "1", Keys: 3, Coverage: -1}})
+	announcer.regions.Store(&[]node.RegionStats{{Prefix: "0", Keys: 2, Coverage: 1}, {Prefix: "1", Keys: 3, Coverage: -1}})
 	waitForText(tab, t, "region-detail", "^Region 0 .* coverage 100%")
 	require.NoError(t, chromedp.Do(tab, chromedp.KeyEvent(kb.End)))
 	waitForText(tab, t, "region-detail", "^Region 1 .* coverage unknown")
@@ -177,18 +177,18 @@ func TestPageLooksUpCID(t *testing.T) {
 // fixedStatusNode reports one status for every key.
 type fixedStatusNode struct {
 	*apitest.Node
-	status keysweep.KeyStatus
+	status node.KeyStatus
 }
 
-func (n fixedStatusNode) KeyStatus(context.Context, multihash.Multihash) (keysweep.KeyStatus, error) {
+func (n fixedStatusNode) KeyStatus(context.Context, multihash.Multihash) (node.KeyStatus, error) {
 	return n.status, nil
 }
 
 func TestPageExplainsKeysThatAreNotAnnounced(t *testing.T) {
 	getTime := func(year int) time.Time { return time.Date(year, time.June, 15, 0, 0, 0, 0, time.UTC) }
 	tab := openPage(t, "about:blank")
-	for pattern, status := range map[string]keysweep.KeyStatus{
-		"^Denied at .*2031.* expires by .*2032":             {Denial: keysweep.Denial{DeniedAt: getTime(2031), RecordsExpireAt: getTime(2032)}},
+	for pattern, status := range map[string]node.KeyStatus{
+		"^Denied at .*2031.* expires by .*2032":             {Denial: node.Denial{DeniedAt: getTime(2031), RecordsExpireAt: getTime(2032)}},
 		`^Saved, and not findable yet: 0 holders\.$`:        {Saved: true},
 		"^Saved, and not findable yet.* Expected by .*2031": {Saved: true, AnnounceAt: getTime(2031)},
 	} {
@@ -200,7 +200,7 @@ func TestPageExplainsKeysThatAreNotAnnounced(t *testing.T) {
 
 func TestPageAsksForToken(t *testing.T) {
 	const token = "pässwörd-ключ"
-	tab := openPage(t, startServer(t, newChangingNode(keysweep.Stats{KeepingUp: true, Keys: 1}), token).URL)
+	tab := openPage(t, startServer(t, newChangingNode(node.Stats{KeepingUp: true, Keys: 1}), token).URL)
 	waitForText(tab, t, "banners", "Token required The node has an API token. Enter its read-only")
 	require.NoError(t, chromedp.Do(tab, chromedp.SendKeys("#token", "first\r")))
 	waitForText(tab, t, "banners", `The node rejected this token\.`)

@@ -8,8 +8,8 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 func newValueHandler[T any](getValue func() T) handlerFunc {
@@ -39,10 +39,10 @@ func newKeyHandler[T any](query func(context.Context, multihash.Multihash) (T, e
 	}
 }
 
-func (s *server) verifyKey(ctx context.Context, key multihash.Multihash) (keysweep.Verification, error) {
+func (s *server) verifyKey(ctx context.Context, key multihash.Multihash) (node.Verification, error) {
 	limit := s.verifyLimit.selectValue(ctx)
 	if err := limit.acquirePermit(ctx); err != nil {
-		return keysweep.Verification{}, err
+		return node.Verification{}, err
 	}
 	defer limit.releasePermit()
 	return s.node.Verify(ctx, key)

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // newSyncHandler returns the handler of a sync whose query parameters modify defaults.
-func (s *server) newSyncHandler(defaults keysweep.SyncOptions) handlerFunc {
+func (s *server) newSyncHandler(defaults node.SyncOptions) handlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		options := defaults
 		parameters := map[string]*bool{"allow_empty": &options.AllowEmpty, "allow_shrink": &options.AllowShrink}
@@ -29,9 +29,9 @@ func (s *server) newSyncHandler(defaults keysweep.SyncOptions) handlerFunc {
 	}
 }
 
-func (s *server) runSync(ctx context.Context, keys keyinput.Stream, options keysweep.SyncOptions) (keysweep.SyncResult, error) {
+func (s *server) runSync(ctx context.Context, keys keyinput.Stream, options node.SyncOptions) (node.SyncResult, error) {
 	result, err := s.node.SyncKeys(ctx, keys, options)
-	if errors.Is(err, keysweep.ErrSyncEmpty) {
+	if errors.Is(err, node.ErrSyncEmpty) {
 		err = fmt.Errorf("%w: it would remove all %d saved keys", err, result.Removed)
 	}
 	if err == nil {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 	maxSyncIDLength    = 64
 )
 
-var errNoSyncSession = fmt.Errorf("%w: no sync with this id waits for its input", keysweep.ErrSyncStartLost)
+var errNoSyncSession = fmt.Errorf("%w: no sync with this id waits for its input", node.ErrSyncStartLost)
 
 // syncSession is a sync that starts with one request and gets its input from a later one, which a proxy
 // may delay until the end of its body. Its goroutine ends with that request, or after SyncRenewalTimeout.
@@ -30,7 +30,7 @@ type syncSession struct {
 	input  chan keyinput.Stream
 	// started is closed once later provides and removes win over the sync, and done once result and err are set.
 	started, done chan struct{}
-	result        keysweep.SyncResult
+	result        node.SyncResult
 	err           error
 	// body is nil until the input has arrived. syncSessions.mutex guards it.
 	body *bodyReader
@@ -44,7 +44,7 @@ type syncSessions struct {
 }
 
 func (s *syncSessions) handleStart(w http.ResponseWriter, r *http.Request) error {
-	var options keysweep.SyncOptions
+	var options node.SyncOptions
 	if err := parseParameters(r, map[string]*string{"id": &options.ID}, map[string]*bool{
 		"allow_empty": &options.AllowEmpty, "allow_shrink": &options.AllowShrink, "dry_run": &options.DryRun, "restart": &options.Restart,
 	}); err != nil {
@@ -66,7 +66,7 @@ func (s *syncSessions) handleStart(w http.ResponseWriter, r *http.Request) error
 }
 
 // openSession returns the session of options.ID, which it starts unless it exists.
-func (s *syncSessions) openSession(ctx context.Context, options keysweep.SyncOptions) *syncSession {
+func (s *syncSessions) openSession(ctx context.Context, options node.SyncOptions) *syncSession {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if existing := s.sessions[options.ID]; existing != nil {

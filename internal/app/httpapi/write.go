@@ -8,8 +8,8 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // ignoredLinesHeader counts the header lines of a request body, and its comments that contain a CID.
@@ -19,16 +19,16 @@ const ignoredLinesHeader = "Keysweep-Ignored-Lines"
 type (
 	provideResponse struct {
 		Keys int `json:"keys"`
-		keysweep.ProvideResult
+		node.ProvideResult
 	}
 	removeResponse struct {
 		Keys int `json:"keys"`
-		keysweep.RemoveResult
+		node.RemoveResult
 	}
 )
 
 func (s *server) handleProvide(w http.ResponseWriter, r *http.Request) error {
-	var options keysweep.ProvideOptions
+	var options node.ProvideOptions
 	if err := parseBoolParameters(r, map[string]*bool{"priority": &options.Priority}); err != nil {
 		return err
 	}

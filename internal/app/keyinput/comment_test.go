@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apitest"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 func TestNumberSignHidesNoField(t *testing.T) {
@@ -33,7 +33,7 @@ func TestNumberSignHidesNoField(t *testing.T) {
 	} {
 		t.Run(template, func(t *testing.T) {
 			_, err := CollectKeys(ReadLines(strings.NewReader(expandKeys(template + "\n"))))
-			require.ErrorIs(t, err, keysweep.ErrInvalidKey)
+			require.ErrorIs(t, err, node.ErrInvalidKey)
 			require.ErrorContains(t, err, expected)
 		})
 	}

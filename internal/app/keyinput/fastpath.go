@@ -8,7 +8,7 @@ import (
 	"github.com/mr-tron/base58"
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 const cidV0Length = 46
@@ -35,7 +35,7 @@ func parseCommonKey(text []byte) multihash.Multihash {
 			key = binary[2:]
 		}
 	}
-	if key == nil || keysweep.ValidateKey(key) != nil {
+	if key == nil || node.ValidateKey(key) != nil {
 		return nil
 	}
 	return key

@@ -12,7 +12,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 const (
@@ -27,8 +27,8 @@ const (
 )
 
 var (
-	errNoKey       = fmt.Errorf("%w", keysweep.ErrInvalidKey)
-	errSeveralKeys = fmt.Errorf("%w", keysweep.ErrInvalidKey)
+	errNoKey       = fmt.Errorf("%w", node.ErrInvalidKey)
+	errSeveralKeys = fmt.Errorf("%w", node.ErrInvalidKey)
 
 	// pinTypes are the values of the second column of "ipfs pin ls". A name or another CID may follow.
 	pinTypes = []string{"recursive", "direct", "indirect"}
@@ -53,7 +53,7 @@ func ParseReference(text string) (multihash.Multihash, error) {
 	if key, err := parseField(text, ""); err != nil {
 		return nil, err
 	} else if key != nil {
-		return key, keysweep.ValidateKey(key)
+		return key, node.ValidateKey(key)
 	}
 	return nil, keyErr
 }
@@ -62,7 +62,7 @@ func ParseReference(text string) (multihash.Multihash, error) {
 // hasCommentedKey is set if a comment after the key names another one.
 func findKey(line string) (found multihash.Multihash, hasCommentedKey bool, err error) {
 	if (strings.Contains(line, "rr") || strings.Contains(line, "RR")) && errorMessagePattern.MatchString(line) || gatewayErrorPattern.MatchString(line) {
-		return nil, false, fmt.Errorf("%w: the line is an error message of the program that wrote the list: %.200q", keysweep.ErrInvalidKey, line)
+		return nil, false, fmt.Errorf("%w: the line is an error message of the program that wrote the list: %.200q", node.ErrInvalidKey, line)
 	}
 	words := strings.FieldsFunc(line, isSpace)
 	// A pin's name and a comment end with their line, so every field of a record with several lines counts.
@@ -105,7 +105,7 @@ func findKey(line string) (found multihash.Multihash, hasCommentedKey bool, err 
 	}
 	for _, field := range longFields {
 		if joined := findJoinedKey(field); joined != nil && !bytes.Equal(joined, found) {
-			return nil, false, fmt.Errorf("%w: %.120q has a CID directly after other text; a line break may be missing", keysweep.ErrInvalidKey, field)
+			return nil, false, fmt.Errorf("%w: %.120q has a CID directly after other text; a line break may be missing", node.ErrInvalidKey, field)
 		}
 		if !hasCommentedKey && strings.Contains(line, "#") {
 			trailing := findTrailingKey(field, unicode.IsPunct)
@@ -204,13 +204,13 @@ func parseField(field, rest string) (multihash.Multihash, error) {
 	case isDigest(text, ""):
 		return nil, nil
 	case err != nil && len(text) >= minMistypedLength && startsLikeCID(text):
-		return nil, fmt.Errorf("%w: %.120q is not a CID, but resembles a mistyped one (%w)", keysweep.ErrInvalidKey, text, err)
+		return nil, fmt.Errorf("%w: %.120q is not a CID, but resembles a mistyped one (%w)", node.ErrInvalidKey, text, err)
 	case err != nil:
 		return nil, nil
 	case path == "" || endsInSlash:
 		return key, nil
 	case path[0] == '/' || path[0] == '\\':
-		return nil, fmt.Errorf(`%w: %.200q is a path below a CID; list the CID of its target, which "ipfs resolve" prints`, keysweep.ErrInvalidKey, field)
+		return nil, fmt.Errorf(`%w: %.200q is a path below a CID; list the CID of its target, which "ipfs resolve" prints`, node.ErrInvalidKey, field)
 	}
 	return nil, nil // A file name, such as CID.car.
 }

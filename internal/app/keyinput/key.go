@@ -10,7 +10,7 @@ import (
 	"github.com/multiformats/go-multicodec"
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 const base32Alphabet = "abcdefghijklmnopqrstuvwxyz234567"
@@ -18,22 +18,22 @@ const base32Alphabet = "abcdefghijklmnopqrstuvwxyz234567"
 var lowerBase32 = base32.NewEncoding(base32Alphabet).WithPadding(base32.NoPadding)
 
 // ParseKey returns the multihash of a CIDv0, of a CIDv1 in any multibase or of
-// a bare base58 multihash. Its errors wrap keysweep.ErrInvalidKey.
+// a bare base58 multihash. Its errors wrap node.ErrInvalidKey.
 func ParseKey(text string) (multihash.Multihash, error) {
 	key, err := decodeKey(text)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %.120q is not a CID or a base58 multihash (%w)", keysweep.ErrInvalidKey, text, err)
+		return nil, fmt.Errorf("%w: %.120q is not a CID or a base58 multihash (%w)", node.ErrInvalidKey, text, err)
 	}
-	return key, keysweep.ValidateKey(key)
+	return key, node.ValidateKey(key)
 }
 
 // checkKey validates a key of a file. An identity multihash that is too long to have
 // been saved becomes the empty one, so that the node skips it like any other.
 func checkKey(key multihash.Multihash) (multihash.Multihash, error) {
-	if len(key) > keysweep.MaxKeyLength && key[0] == multihash.IDENTITY {
+	if len(key) > node.MaxKeyLength && key[0] == multihash.IDENTITY {
 		return multihash.Multihash{multihash.IDENTITY, 0}, nil
 	}
-	return key, keysweep.ValidateKey(key)
+	return key, node.ValidateKey(key)
 }
 
 func decodeKey(text string) (multihash.Multihash, error) {
@@ -62,7 +62,7 @@ func hasHashCode(key multihash.Multihash) bool {
 
 // AppendKey appends key to text as a raw CIDv1 in lower-case base32.
 func AppendKey(text []byte, key multihash.Multihash) []byte {
-	binary := append(make([]byte, 0, 2+keysweep.MaxKeyLength), 1, cid.Raw)
+	binary := append(make([]byte, 0, 2+node.MaxKeyLength), 1, cid.Raw)
 	return lowerBase32.AppendEncode(append(text, 'b'), append(binary, key...))
 }
 

@@ -9,8 +9,8 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apitest"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 func TestParseKeyAcceptsEveryEncodingAndHashFunction(t *testing.T) {
@@ -40,11 +40,11 @@ func TestParseKeyRejectsEveryTruncatedOrExtendedCID(t *testing.T) {
 		for _, text := range []string{key.B58String(), FormatKey(key), cid.NewCidV1(cid.DagProtobuf, key).String()} {
 			for length := range len(text) {
 				_, err := ParseKey(text[:length])
-				require.ErrorIs(t, err, keysweep.ErrInvalidKey, text[:length])
+				require.ErrorIs(t, err, node.ErrInvalidKey, text[:length])
 			}
 			for _, suffix := range []string{"a", "aa", ",", text} {
 				_, err := ParseKey(text + suffix)
-				require.ErrorIs(t, err, keysweep.ErrInvalidKey, text+suffix)
+				require.ErrorIs(t, err, node.ErrInvalidKey, text+suffix)
 			}
 		}
 	}
@@ -55,7 +55,7 @@ func TestParseKeyRejectsKeyOverLengthLimit(t *testing.T) {
 	require.NoError(t, err)
 	for _, text := range []string{FormatKey(key), multihash.Multihash(key).B58String()} {
 		_, err = ParseKey(text)
-		require.ErrorIs(t, err, keysweep.ErrInvalidKey)
+		require.ErrorIs(t, err, node.ErrInvalidKey)
 		require.ErrorContains(t, err, "81 bytes")
 	}
 }

@@ -16,14 +16,14 @@ import (
 	textunicode "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // maxLineLength leaves room for a table row with a description.
 const maxLineLength = 32 << 10
 
 // ErrLineTooLong is wrapped by the error for a line of more than maxLineLength bytes.
-var ErrLineTooLong = fmt.Errorf("%w: the line has more than %d bytes, expected one key per line", keysweep.ErrInvalidKey, maxLineLength)
+var ErrLineTooLong = fmt.Errorf("%w: the line has more than %d bytes, expected one key per line", node.ErrInvalidKey, maxLineLength)
 
 // lineReaders holds *bufio.Reader values. A new one would be half of the memory that a small request allocates.
 var lineReaders = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, bufferSize) }}
@@ -34,7 +34,7 @@ func ReadLines(input io.Reader) Stream { return ReadText(input, Options{}) }
 // ReadText returns the keys of a text in which each line names one CID, among any other
 // fields. The text may be gzipped, and is UTF-8 or, after a byte order mark, UTF-16. Blank
 // lines, "#" comments and a header are ignored. The error for any other line has its number
-// and wraps keysweep.ErrInvalidKey.
+// and wraps node.ErrInvalidKey.
 func ReadText(input io.Reader, options Options) Stream {
 	return func(yield func(multihash.Multihash, error) bool) {
 		buffered := lineReaders.Get().(*bufio.Reader)
@@ -119,7 +119,7 @@ func parseIncompleteLine(line string) error {
 	if err != nil || strings.ContainsFunc(cause, unicode.IsControl) {
 		cause = strconv.Quote(quoted)
 	}
-	return fmt.Errorf("%w: %w", keysweep.ErrInvalidKey, IncompleteError{cause})
+	return fmt.Errorf("%w: %w", node.ErrInvalidKey, IncompleteError{cause})
 }
 
 // WriteLines writes the keys of stream in the form of FormatKey, one per line.

@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apitest"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // expandKeys replaces $0, $1 and $2 in template with the keys of apitest.NewKeys(3).
@@ -117,7 +117,7 @@ func TestReadNamesInvalidLine(t *testing.T) {
 		{"$0\nbafkreia", `line 2: invalid key: "bafkreia"`, true},
 	} {
 		_, err := CollectKeys(Read(iotest.OneByteReader(strings.NewReader(expandKeys(test.template))), Options{}))
-		require.ErrorIs(t, err, keysweep.ErrInvalidKey)
+		require.ErrorIs(t, err, node.ErrInvalidKey)
 		require.ErrorContains(t, err, test.expected)
 		require.Equal(t, test.isTruncated, errors.Is(err, ErrTruncated), err)
 	}
@@ -147,7 +147,7 @@ func TestReadNeverSkipsKeyWithOneCharacterDeletedOrInserted(t *testing.T) {
 				for _, replacement := range []string{"", " " + key[index:index+1], "!", "é"} {
 					text := fmt.Sprintf(format, key[:index]+replacement+key[index+1:]) + expandKeys("b,$2\n")
 					_, err := CollectKeys(ReadLines(strings.NewReader(text)))
-					require.ErrorIs(t, err, keysweep.ErrInvalidKey, text)
+					require.ErrorIs(t, err, node.ErrInvalidKey, text)
 				}
 			}
 		}
@@ -165,7 +165,7 @@ func TestReadDetectsTruncatedGzip(t *testing.T) {
 func TestWriteLinesMarksIncompleteOutput(t *testing.T) {
 	var output bytes.Buffer
 	keyCount, err := WriteLines(&output, ReadLines(strings.NewReader(expandKeys("$0\n$1\nhello\n"))))
-	require.ErrorIs(t, err, keysweep.ErrInvalidKey)
+	require.ErrorIs(t, err, node.ErrInvalidKey)
 	require.Equal(t, 2, keyCount)
 	_, err = CollectKeys(ReadLines(&output))
 	require.ErrorContains(t, err, "this list is incomplete")

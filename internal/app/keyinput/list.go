@@ -9,7 +9,7 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // maxHeaderLines leaves room for a title above a table's column names.
@@ -19,7 +19,7 @@ const maxHeaderLines = 8
 const emptyRowCharacters = " \t,;|\"'[]{}-=+:"
 
 var (
-	errBinaryInput = fmt.Errorf("%w: the line has a NUL byte; the input is binary, compressed with other than gzip, or UTF-16 without a byte order mark", keysweep.ErrInvalidKey)
+	errBinaryInput = fmt.Errorf("%w: the line has a NUL byte; the input is binary, compressed with other than gzip, or UTF-16 without a byte order mark", node.ErrInvalidKey)
 
 	// keyFragmentPattern matches text that may be what remains of a key, and so is not a header.
 	keyFragmentPattern = regexp.MustCompile(`\b(Qm|baf[ky])[0-9A-Za-z]{2}|[0-9A-Za-z]{30}`)
@@ -65,7 +65,7 @@ func (p *listParser) parseLine(line []byte) (multihash.Multihash, error) {
 	isContinued := p.openRecord != nil
 	if isContinued {
 		if p.openRecord = append(p.openRecord, line...); len(p.openRecord) > maxLineLength {
-			return nil, fmt.Errorf("line %d: %w: %.120q has no closing quote within %d bytes", p.openLineNumber, keysweep.ErrInvalidKey, p.openRecord, maxLineLength)
+			return nil, fmt.Errorf("line %d: %w: %.120q has no closing quote within %d bytes", p.openLineNumber, node.ErrInvalidKey, p.openRecord, maxLineLength)
 		} else if bytes.Count(line, []byte{'"'})%2 == 0 {
 			return nil, nil
 		}
@@ -134,7 +134,7 @@ func (p *listParser) parseText(text string) (multihash.Multihash, error) {
 	// "#1 hits.mp3,CID" may be a row. "# text", "#CID" and "#/ipfs/CID" are not.
 	firstField, rest := cutField(comment)
 	if key, _ := parseField(firstField, rest); key == nil && !strings.ContainsAny(comment[:1], " \t#") && strings.ContainsAny(rest, ",;|\t") {
-		return nil, fmt.Errorf(`%w: %.120q may be a comment or a row; put a space after "#", or quote the first column`, keysweep.ErrInvalidKey, text)
+		return nil, fmt.Errorf(`%w: %.120q may be a comment or a row; put a space after "#", or quote the first column`, node.ErrInvalidKey, text)
 	}
 	p.ignored.Comments++
 	return nil, nil
@@ -162,9 +162,9 @@ func (p *listParser) handleError(text string, isTerminated bool, err error) erro
 func (p *listParser) checkEnd() error {
 	switch _, _, err := findKey(string(p.openRecord)); {
 	case errors.Is(err, errSeveralKeys): // These are complete rows, which accepting a truncation would drop.
-		return fmt.Errorf("line %d: %w: %.120q has no closing quote", p.openLineNumber, keysweep.ErrInvalidKey, p.openRecord)
+		return fmt.Errorf("line %d: %w: %.120q has no closing quote", p.openLineNumber, node.ErrInvalidKey, p.openRecord)
 	case p.openRecord != nil:
-		return fmt.Errorf("line %d: %w: %.120q has no closing quote; %w", p.openLineNumber, keysweep.ErrInvalidKey, p.openRecord, ErrTruncated)
+		return fmt.Errorf("line %d: %w: %.120q has no closing quote; %w", p.openLineNumber, node.ErrInvalidKey, p.openRecord, ErrTruncated)
 	case p.hasKey:
 		return nil
 	}

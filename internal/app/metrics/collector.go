@@ -6,22 +6,22 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // bindingLimits have a series even while they do not bind.
-var bindingLimits = []keysweep.Limit{
-	keysweep.LimitOffline, keysweep.LimitAddress, keysweep.LimitDisk, keysweep.LimitBandwidth,
-	keysweep.LimitDialRate, keysweep.LimitConnections, keysweep.LimitThroughput, keysweep.LimitRecordLoss, keysweep.LimitStale, keysweep.LimitUnverified,
+var bindingLimits = []node.Limit{
+	node.LimitOffline, node.LimitAddress, node.LimitDisk, node.LimitBandwidth,
+	node.LimitDialRate, node.LimitConnections, node.LimitThroughput, node.LimitRecordLoss, node.LimitStale, node.LimitUnverified,
 }
 
 // NewCollector returns a collector of the keysweep_* series. It calls getStats once per scrape.
-func NewCollector(getStats func() keysweep.Stats, version string) prometheus.Collector {
+func NewCollector(getStats func() node.Stats, version string) prometheus.Collector {
 	return collector{getStats, version}
 }
 
 type collector struct {
-	getStats func() keysweep.Stats
+	getStats func() node.Stats
 	version  string
 }
 
@@ -32,7 +32,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	sink, stats := metricSink(output), c.getStats()
 	sink.addLabelledGauge("build_info", 1, "version", c.version, "Version of keysweep.")
 	sink.addCounter("disk_errors_total", stats.Totals.DiskErrors, "Errors returned by the disk.")
-	if sink.addReplication(stats.PeerID, stats.Replication); stats.BindingLimit == keysweep.LimitStandby {
+	if sink.addReplication(stats.PeerID, stats.Replication); stats.BindingLimit == node.LimitStandby {
 		// The other series describe announcing, and their alerts would fire.
 		return
 	}
@@ -64,9 +64,9 @@ func (s metricSink) addCounter(name string, value uint64, help string) {
 	s.addMetric(name, prometheus.CounterValue, float64(value), nil, help)
 }
 
-func (s metricSink) addVerdict(stats keysweep.Stats) {
+func (s metricSink) addVerdict(stats node.Stats) {
 	limits := bindingLimits
-	if stats.BindingLimit != keysweep.LimitNone && !slices.Contains(limits, stats.BindingLimit) {
+	if stats.BindingLimit != node.LimitNone && !slices.Contains(limits, stats.BindingLimit) {
 		limits = append(slices.Clone(limits), stats.BindingLimit)
 	}
 	for _, limit := range limits {
@@ -83,7 +83,7 @@ func (s metricSink) addVerdict(stats keysweep.Stats) {
 	}
 }
 
-func (s metricSink) addStorage(stats keysweep.Stats) {
+func (s metricSink) addStorage(stats node.Stats) {
 	s.addGauge("keys", float64(stats.Keys), "Saved keys.")
 	s.addGauge("datasets", float64(stats.Datasets), "Datasets.")
 	s.addGauge("denied_keys", float64(stats.DeniedKeys), "Keys that are taken down.")
@@ -94,7 +94,7 @@ func (s metricSink) addStorage(stats keysweep.Stats) {
 	s.addGauge("sync_phase_progress_ratio", stats.Sync.PhaseProgress, "Finished share of the running sync's phase.")
 }
 
-func (s metricSink) addSchedule(stats keysweep.Stats) {
+func (s metricSink) addSchedule(stats node.Stats) {
 	s.addGauge("backlog_records", float64(stats.Backlog.Records), "Records that are due and not acknowledged.")
 	s.addGauge("backlog_peers", float64(stats.Backlog.Peers), "Live peers that lack records.")
 	s.addGauge("backlog_age_seconds", stats.Backlog.AgeSeconds, "Wait of the oldest queued transfer.")
@@ -104,7 +104,7 @@ func (s metricSink) addSchedule(stats keysweep.Stats) {
 	s.addGauge("overdue_regions", float64(stats.Sweep.OverdueRegions), "Regions that have lacked records for longer than the grace.")
 }
 
-func (s metricSink) addNetwork(network keysweep.NetworkStats) {
+func (s metricSink) addNetwork(network node.NetworkStats) {
 	s.addGauge("online", convertBool(network.Online), "1 if peers answer.")
 	s.addGauge("estimated_network_peers", float64(network.EstimatedSize), "Estimated size of the network.")
 	s.addGauge("live_peers", float64(network.LivePeers), "Known peers that answered their last visit.")
@@ -118,7 +118,7 @@ func (s metricSink) addNetwork(network keysweep.NetworkStats) {
 	s.addGauge("max_connections", float64(network.MaxConnections), "Connection cap.")
 }
 
-func (s metricSink) addTotals(totals keysweep.TotalStats) {
+func (s metricSink) addTotals(totals node.TotalStats) {
 	s.addCounter("provided_keys_total", totals.ProvidedKeys, "Keys of successful provides, repeats included.")
 	s.addCounter("removed_keys_total", totals.RemovedKeys, "Keys of successful removes, repeats included.")
 	s.addCounter("refused_calls_total", totals.RefusedCalls, "Calls refused because of overload.")

@@ -17,12 +17,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
-func scrapeStats(t *testing.T, stats keysweep.Stats) string {
+func scrapeStats(t *testing.T, stats node.Stats) string {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(NewCollector(func() keysweep.Stats { return stats }, "v1.2.3"))
+	registry.MustRegister(NewCollector(func() node.Stats { return stats }, "v1.2.3"))
 	response := httptest.NewRecorder()
 	promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/", nil))
 	require.Equal(t, http.StatusOK, response.Code, response.Body)
@@ -30,24 +30,24 @@ func scrapeStats(t *testing.T, stats keysweep.Stats) string {
 }
 
 func TestCollectorExportsStats(t *testing.T) {
-	for expected, stats := range map[string]keysweep.Stats{
+	for expected, stats := range map[string]node.Stats{
 		`keysweep_build_info{version="v1.2.3"} 1`:                     {},
 		`keysweep_identity_info{peer_id="12D3"} 1`:                    {PeerID: "12D3"},
 		`keysweep_estimated_coverage_ratio 0`:                         {EstimatedCoverage: 0},
 		`keysweep_catch_up_seconds -1`:                                {CatchUpSeconds: -1},
 		`keysweep_binding_limit{limit="record-loss"} 0`:               {},
-		`keysweep_binding_limit{limit="record-loss"} 1`:               {BindingLimit: keysweep.LimitRecordLoss},
+		`keysweep_binding_limit{limit="record-loss"} 1`:               {BindingLimit: node.LimitRecordLoss},
 		`keysweep_binding_limit{limit="not-in-list"} 1`:               {BindingLimit: "not-in-list"},
 		`keysweep_retrieval_warnings{code="unusable-gateway-addr"} 2`: newCompleteStats(),
-		`keysweep_damaged_ranges 2`:                                   {Damage: make([]keysweep.Damage, 2)},
-		`keysweep_sync_running 1`:                                     {Sync: keysweep.SyncStats{Phase: "reading"}},
+		`keysweep_damaged_ranges 2`:                                   {Damage: make([]node.Damage, 2)},
+		`keysweep_sync_running 1`:                                     {Sync: node.SyncStats{Phase: "reading"}},
 	} {
 		require.Contains(t, strings.Split(scrapeStats(t, stats), "\n"), expected)
 	}
 }
 
 func TestUnknownCoverageHasNoSeries(t *testing.T) {
-	require.NotContains(t, scrapeStats(t, keysweep.Stats{EstimatedCoverage: -1}), "coverage")
+	require.NotContains(t, scrapeStats(t, node.Stats{EstimatedCoverage: -1}), "coverage")
 }
 
 // visitScalars calls visit for each number and boolean in the struct value. It allocates nil pointers to structs.
@@ -70,9 +70,9 @@ func visitScalars(value reflect.Value, path string, visit func(path string, fiel
 }
 
 // newCompleteStats returns stats in which no optional part is nil.
-func newCompleteStats() (stats keysweep.Stats) {
+func newCompleteStats() (stats node.Stats) {
 	visitScalars(reflect.ValueOf(&stats), "Stats", func(string, reflect.Value) {})
-	stats.Retrieval.Warnings = []keysweep.RetrievalWarning{{Code: "unusable-gateway-addr"}, {Code: "unusable-gateway-addr"}}
+	stats.Retrieval.Warnings = []node.RetrievalWarning{{Code: "unusable-gateway-addr"}, {Code: "unusable-gateway-addr"}}
 	return stats
 }
 

@@ -3,14 +3,14 @@ package metrics
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
-func (s metricSink) addReplication(peerID string, stats *keysweep.ReplicationStats) {
+func (s metricSink) addReplication(peerID string, stats *node.ReplicationStats) {
 	if stats == nil {
 		return
 	}
-	s.addLabelledGauge("replication_owner", convertBool(stats.Role == keysweep.RoleOwner), "peer_id", peerID, "1 while the node holds its bucket's lease.")
+	s.addLabelledGauge("replication_owner", convertBool(stats.Role == node.RoleOwner), "peer_id", peerID, "1 while the node holds its bucket's lease.")
 	s.addGauge("replication_waiting", convertBool(stats.Error != ""), "1 while the node cannot use its bucket or update its disk.")
 	s.addGauge("replication_lag_seconds", stats.LagSeconds, "Time since a standby had last read the bucket's whole log.")
 	s.addGauge("replication_unapplied_commits", float64(stats.UnappliedCommits), "Commits that a standby has read, and not yet written to its disk.")

@@ -1,9 +1,9 @@
 package metrics
 
-import "github.com/keysweep/keysweep"
+import "github.com/keysweep/keysweep/internal/node"
 
 // addRetrieval adds the series that only the daemon has.
-func (s metricSink) addRetrieval(retrieval *keysweep.RetrievalStats) {
+func (s metricSink) addRetrieval(retrieval *node.RetrievalStats) {
 	if retrieval == nil {
 		return
 	}

@@ -11,9 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/libp2p/go-libp2p/core/crypto"
-	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/multiformats/go-multiaddr"
@@ -29,49 +26,6 @@ import (
 
 // maxSleep bounds the wait for a timer, which does not notice a step of the wall clock.
 const maxSleep = 10 * time.Second
-
-// Parts is the replaceable parts of a node. It implements host.Host, so that the
-// daemon and the simulator can pass it to keysweep.New.
-type Parts struct {
-	// Host is the node's libp2p host. If it is nil, Self and Transport stand in for it.
-	host.Host
-	Self      peer.ID
-	Transport transport.Network
-	// FS holds the keystore. nil is the disk.
-	FS vfs.FS
-	// Now is the wall clock. nil is time.Now.
-	Now func() time.Time
-	// Seed seeds the planner's random choices. 0 is a random seed.
-	Seed uint64
-	// WitnessIdentity is the private key of Host, if the node keeps a witness of its disk in the network.
-	WitnessIdentity crypto.PrivKey
-	// IsNewIdentity tells that WitnessIdentity was just generated.
-	IsNewIdentity bool
-	// Owner is nil for a node without a bucket.
-	Owner BucketOwner
-	// MayAnnounce, unless nil, delays every visit until it is closed.
-	MayAnnounce <-chan struct{}
-	// AfterSyncRemovals, unless nil, makes a sync with complete input remove before it adds,
-	// so that overload delays no removal. It is called at least once when the removals are done.
-	AfterSyncRemovals func()
-	// MayLackDenials makes a node that is stale at its start wait for Resume, even if its disk has no denial.
-	MayLackDenials bool
-}
-
-// UnwrapParts returns the Parts that h is, or else those of a node on h, with the defaults filled in.
-func UnwrapParts(h host.Host) Parts {
-	parts, isParts := h.(Parts)
-	if !isParts {
-		parts.Host = h
-	}
-	if parts.Host != nil {
-		parts.Self = parts.ID()
-	}
-	if parts.Now == nil {
-		parts.Now = time.Now
-	}
-	return parts
-}
 
 // Config configures an Engine.
 type Config struct {

@@ -13,9 +13,8 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/keyspace"
-	"github.com/keysweep/keysweep/internal/node/engine"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // closableNetwork is a fakeNetwork that an Announcer can own.
@@ -35,12 +34,12 @@ func (n *fakeNetwork) clearRecords() {
 const floorPeriod = 120 * time.Second
 
 // startAnnouncer starts a node on 20 peers that take recordTime for a record, and provides keyCount keys.
-func startAnnouncer(t *testing.T, keyCount int, recordTime time.Duration) (announcer *keysweep.Announcer, network *fakeNetwork, keys [][]byte) {
+func startAnnouncer(t *testing.T, keyCount int, recordTime time.Duration) (announcer *node.Node, network *fakeNetwork, keys [][]byte) {
 	engineConfig, network := newConfig(t)
 	network.peers, network.recordTime = network.peers[:keyspace.ReplicaCount], recordTime
-	config := keysweep.DefaultConfig()
+	config := node.DefaultConfig()
 	config.DataDir, config.Bootstrap, config.Interval, config.RecordTTL = "/data", network.peers[:1], 110*time.Second, 240*time.Second
-	announcer, err := keysweep.New(engine.Parts{Self: engineConfig.Planner.Self, Transport: closableNetwork{network}, FS: vfs.NewMem(), Seed: 1}, config)
+	announcer, err := node.Open(config, node.Options{Self: engineConfig.Planner.Self, Transport: closableNetwork{network}, FS: vfs.NewMem(), Seed: 1})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, announcer.Close()) })
 	keys = hashValues(t, "key", keyCount)

@@ -16,11 +16,12 @@ import (
 	"github.com/keysweep/keysweep/internal/app/apiclient"
 	"github.com/keysweep/keysweep/internal/app/apitest"
 	"github.com/keysweep/keysweep/internal/app/httpapi"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 // faultyNode acknowledges some calls without applying them, and calls stop after 40 provides.
 type faultyNode struct {
-	*keysweep.Announcer
+	*node.Node
 	lostOperation string
 	provideCount  atomic.Int64
 	stop          func()
@@ -32,20 +33,20 @@ func (n *faultyNode) ProvideKeys(ctx context.Context, keys []multihash.Multihash
 			return keysweep.ProvideResult{}, nil
 		}
 	}
-	return n.Announcer.ProvideKeys(ctx, keys, options)
+	return n.Node.ProvideKeys(ctx, keys, options)
 }
 
 func (n *faultyNode) RemoveKeys(ctx context.Context, keys []multihash.Multihash) (keysweep.RemoveResult, error) {
 	if n.lostOperation == "remove" {
 		return keysweep.RemoveResult{}, nil
 	}
-	return n.Announcer.RemoveKeys(ctx, keys)
+	return n.Node.RemoveKeys(ctx, keys)
 }
 
 func TestCheckFindsLostCalls(t *testing.T) {
 	for _, lostOperation := range []string{"", "provide", "remove"} {
 		stop := make(chan struct{})
-		node := &faultyNode{Announcer: apitest.StartAnnouncer(t, nil), lostOperation: lostOperation, stop: sync.OnceFunc(func() { close(stop) })}
+		node := &faultyNode{Node: apitest.StartAnnouncer(t, nil), lostOperation: lostOperation, stop: sync.OnceFunc(func() { close(stop) })}
 		server := httptest.NewServer(httpapi.NewHandler(node, httpapi.Config{Logger: slog.New(slog.DiscardHandler)}))
 		defer server.Close()
 		client, err := apiclient.New(server.URL, "")

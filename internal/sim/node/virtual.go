@@ -14,10 +14,9 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
 	"github.com/keysweep/keysweep/internal/network/transport"
-	"github.com/keysweep/keysweep/internal/node/engine"
+	keysweepnode "github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 )
 
@@ -27,7 +26,7 @@ const virtualDataDirectory = "/data"
 // file system. Start, Apply and Close must not overlap; the rest may.
 type Virtual struct {
 	// NewNetwork returns the network for one start of the node.
-	NewNetwork func(self peer.ID, config keysweep.Config) transport.Network
+	NewNetwork func(self peer.ID, config keysweepnode.Config) transport.Network
 	Logger     *slog.Logger
 
 	fs          *vfs.MemFS
@@ -52,12 +51,12 @@ func (fs linkLockedFS) Link(oldName, newName string) error {
 }
 
 type instance struct {
-	announcer *keysweep.Announcer
+	announcer *keysweepnode.Node
 	gate      *gate
 }
 
 // GetVirtualSettings returns the identity and the settings of a node in virtual time.
-func (c Config) GetVirtualSettings() (peer.ID, keysweep.Config, error) {
+func (c Config) GetVirtualSettings() (peer.ID, keysweepnode.Config, error) {
 	settings := c.Scenario.GetNodeConfig()
 	for _, address := range c.Bootstrap {
 		info, err := peer.AddrInfoFromString(address)
@@ -85,13 +84,13 @@ func (v *Virtual) Start(_ context.Context, config Config) (Endpoint, error) {
 	}
 	settings.DataDir, settings.Logger = virtualDataDirectory, v.Logger
 	gate := newGate()
-	announcer, err := keysweep.New(engine.Parts{
+	announcer, err := keysweepnode.Open(settings, keysweepnode.Options{
 		Self:      self,
 		Transport: gatedNetwork{v.NewNetwork(self, settings), gate},
 		FS:        v.injector.wrapFS(linkLockedFS{v.fs, &v.linkMutex}),
 		Now:       func() time.Time { return time.Now().Add(time.Duration(v.clockOffset.Load())) },
 		Seed:      v.random.Uint64(),
-	}, settings)
+	})
 	if err != nil {
 		return Endpoint{}, err
 	}
@@ -137,8 +136,8 @@ func (v *Virtual) Measure(context.Context) (Measurement, error) {
 }
 
 // Provide calls the running announcer.
-func (v *Virtual) Provide(ctx context.Context, keys []multihash.Multihash, options keysweep.ProvideOptions) error {
-	return v.callAnnouncer(ctx, func(announcer *keysweep.Announcer, ctx context.Context, keys ...multihash.Multihash) error {
+func (v *Virtual) Provide(ctx context.Context, keys []multihash.Multihash, options keysweepnode.ProvideOptions) error {
+	return v.callAnnouncer(ctx, func(announcer *keysweepnode.Node, ctx context.Context, keys ...multihash.Multihash) error {
 		_, err := announcer.ProvideKeys(ctx, keys, options)
 		return err
 	}, keys)
@@ -146,26 +145,26 @@ func (v *Virtual) Provide(ctx context.Context, keys []multihash.Multihash, optio
 
 // Remove calls the running announcer.
 func (v *Virtual) Remove(ctx context.Context, keys []multihash.Multihash) error {
-	return v.callAnnouncer(ctx, (*keysweep.Announcer).Remove, keys)
+	return v.callAnnouncer(ctx, (*keysweepnode.Node).Remove, keys)
 }
 
 // ReplaceDataset calls the running announcer.
 func (v *Virtual) ReplaceDataset(ctx context.Context, name string, keys []multihash.Multihash) error {
-	return v.callAnnouncer(ctx, func(announcer *keysweep.Announcer, ctx context.Context, keys ...multihash.Multihash) error {
-		_, err := announcer.PutDataset(ctx, name, keyinput.NewStream(keys...), keysweep.DatasetOptions{Replace: true})
+	return v.callAnnouncer(ctx, func(announcer *keysweepnode.Node, ctx context.Context, keys ...multihash.Multihash) error {
+		_, err := announcer.PutDataset(ctx, name, keyinput.NewStream(keys...), keysweepnode.DatasetOptions{Replace: true})
 		return err
 	}, keys)
 }
 
 // RemoveDataset calls the running announcer.
 func (v *Virtual) RemoveDataset(ctx context.Context, name string) error {
-	return v.callAnnouncer(ctx, func(announcer *keysweep.Announcer, ctx context.Context, _ ...multihash.Multihash) error {
+	return v.callAnnouncer(ctx, func(announcer *keysweepnode.Node, ctx context.Context, _ ...multihash.Multihash) error {
 		_, err := announcer.RemoveDataset(ctx, name)
 		return err
 	}, nil)
 }
 
-func (v *Virtual) callAnnouncer(ctx context.Context, method func(*keysweep.Announcer, context.Context, ...multihash.Multihash) error, keys []multihash.Multihash) error {
+func (v *Virtual) callAnnouncer(ctx context.Context, method func(*keysweepnode.Node, context.Context, ...multihash.Multihash) error, keys []multihash.Multihash) error {
 	current := v.running.Load()
 	if current == nil {
 		return errNotRunning

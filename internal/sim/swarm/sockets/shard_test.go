@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep"
-	"github.com/keysweep/keysweep/internal/node/engine"
+	keysweepnode "github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/sim/swarm"
 	"github.com/keysweep/keysweep/internal/sim/swarm/sockets"
 	"github.com/keysweep/keysweep/internal/sim/swarm/swarmtest"
@@ -30,7 +30,7 @@ func TestEveryKindGivesTheSameVerdictAndServesAStockClient(t *testing.T) {
 			peers, node := startSwarm(t, swarmtest.NewConfig(population), 2), newHost(t)
 			config := keysweep.DefaultConfig()
 			config.DataDir, config.Bootstrap = "data", peers.Bootstrap()
-			announcer, err := keysweep.New(engine.Parts{Host: node, FS: vfs.NewMem()}, config)
+			announcer, err := keysweepnode.Open(config, keysweepnode.Options{Host: node, FS: vfs.NewMem()})
 			require.NoError(t, err)
 			defer announcer.Close()
 			keys := swarmtest.MakeKeys(60)

@@ -1,0 +1,28 @@
+package node_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/expectfail"
+	"github.com/keysweep/keysweep/internal/node"
+)
+
+func TestTransfersYieldToAStalledBulkCall(t *testing.T) {
+	instance, defaults := startLimitedNode(t), node.DefaultConfig()
+	require.NoError(t, instance.SetLimits(node.Limits{MaxConnections: defaults.MaxConnections, MaxDialRate: defaults.MaxDialRate}))
+	keys, result := generateKeys(t, 0, 4000), make(chan error, 1)
+	instance.commitGate.Lock()
+	go func() { result <- instance.Provide(t.Context(), keys...) }()
+	time.Sleep(1500 * time.Millisecond)
+	var violation error
+	if !node.IsBackgroundWorkYielding(instance.Node) {
+		violation = errors.New("transfers take no turns while the commit of a bulk call is stalled")
+	}
+	instance.commitGate.Unlock()
+	require.NoError(t, <-result)
+	expectfail.Check(t, "KB20", violation)
+}

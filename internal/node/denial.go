@@ -1,0 +1,108 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep/internal/planning/capacity"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
+)
+
+// maxLoggedKeys is how many keys of one call the log names.
+const maxLoggedKeys = 100
+
+// Denial describes a key that was taken down.
+type Denial struct {
+	DeniedAt time.Time `json:"denied_at"`
+	// RecordsExpireAt is when the last record that the node may have sent expires. It allows a grace for transfers that were in progress.
+	RecordsExpireAt time.Time `json:"records_expire_at"`
+}
+
+// DeniedKey is an element of Denials.
+type DeniedKey struct {
+	Key multihash.Multihash `json:"-"`
+	Denial
+}
+
+// DenyResult counts the distinct keys of Deny.
+type DenyResult struct {
+	// Denied counts the new denials, and Unchanged the keys that were already denied.
+	Denied    int64 `json:"denied"`
+	Unchanged int64 `json:"unchanged"`
+	// Removed counts the keys that were saved.
+	Removed int64 `json:"removed"`
+}
+
+// AllowResult counts the distinct keys of Allow.
+type AllowResult struct {
+	// Allowed counts the keys that were denied.
+	Allowed int64 `json:"allowed"`
+	// Added counts those of them that are announced again, because a dataset holds them.
+	Added int64 `json:"added"`
+}
+
+// Deny removes keys, all or none, whatever holds them, and succeeds once that is synced to disk.
+func (n *Node) Deny(ctx context.Context, keys []multihash.Multihash) (result DenyResult, err error) {
+	err = n.writeKeys(ctx, keys, func(ctx context.Context, rawKeys [][]byte) error {
+		counts, err := n.store.Deny(ctx, rawKeys, n.now())
+		if err == nil {
+			result = DenyResult{Denied: int64(counts.Distinct - counts.Denied), Unchanged: int64(counts.Denied), Removed: int64(counts.Changed)}
+			n.config.Logger.Info("keys denied", "keys", counts.Distinct, "removed", result.Removed, "cids", formatLoggedKeys(keys))
+			n.guard.PublishCatalog(ctx)
+		}
+		return err
+	})
+	return result, err
+}
+
+// Allow ends the denial of keys.
+func (n *Node) Allow(ctx context.Context, keys []multihash.Multihash) (result AllowResult, err error) {
+	err = n.writeKeys(ctx, keys, func(ctx context.Context, rawKeys [][]byte) error {
+		reserved := &reservation{announcer: n}
+		defer reserved.release()
+		counts, err := n.store.AllowAdmitted(ctx, rawKeys, func(newKeyCount int) error {
+			_, err := reserved.reserve(ctx, capacity.Request{KeyCount: newKeyCount, IsSmall: len(keys) <= capacity.MaxSmallCallKeys})
+			if errors.Is(err, ErrBacklog) && n.guard.Check() != nil {
+				return nil // The backlog of a stale or unverified node does not drain.
+			}
+			return err
+		})
+		if errors.Is(err, ErrOverloaded) {
+			n.refusedKeys.Add(uint64(len(keys)))
+			n.refusedCalls.Add(1)
+		}
+		if err == nil {
+			result = AllowResult{Allowed: int64(counts.Denied), Added: int64(counts.Changed)}
+			n.config.Logger.Info("keys allowed", "keys", counts.Distinct, "added", result.Added, "cids", formatLoggedKeys(keys))
+		}
+		return err
+	})
+	return result, err
+}
+
+// Denials yields the denied keys in no order.
+func (n *Node) Denials(ctx context.Context) iter.Seq2[DeniedKey, error] {
+	return convertListing(ctx, n, n.store.ListDenials(), func(listed keystore.Denial) DeniedKey {
+		return DeniedKey{listed.Key, n.describeDenial(listed.DeniedAt)}
+	})
+}
+
+// describeDenial returns the zero Denial for the zero time.
+func (n *Node) describeDenial(deniedAt time.Time) Denial {
+	if deniedAt.IsZero() {
+		return Denial{}
+	}
+	return Denial{deniedAt, deniedAt.Add(n.config.Grace() + n.config.RecordTTL)}
+}
+
+func formatLoggedKeys(keys []multihash.Multihash) (cids []string) {
+	for _, key := range keys[:min(len(keys), maxLoggedKeys)] {
+		cids = append(cids, cid.NewCidV1(cid.Raw, key).String())
+	}
+	return cids
+}

@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/keysweep/keysweep/internal/network/transport"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
+)
+
+// delayedNetwork is a network whose Open waits for Options.MayAnnounce.
+type delayedNetwork struct {
+	transport.Network
+	mayAnnounce <-chan struct{}
+}
+
+func (n delayedNetwork) Open(ctx context.Context, target peer.AddrInfo, admitted func(dialing bool)) (transport.Session, error) {
+	select {
+	case <-n.mayAnnounce:
+		return n.Network.Open(ctx, target, admitted)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (n *Node) isAnnouncingDelayed() bool {
+	select {
+	case <-n.mayAnnounce:
+		return false
+	default:
+		return n.mayAnnounce != nil
+	}
+}
+
+// applySync applies plan, in the order that Options.AfterSyncRemovals requires.
+func (n *Node) applySync(ctx context.Context, plan *keystore.SyncPlan, options keystore.ApplyOptions) (keystore.SyncResult, error) {
+	if n.afterSyncRemovals == nil {
+		return plan.Apply(ctx, options)
+	}
+	admit := options.Admit
+	options.RemoveFirst = true
+	options.Admit = func(ctx context.Context, keyCount int, applied keystore.SyncResult) error {
+		if !options.KeepUnlisted {
+			n.afterSyncRemovals()
+		} else if n.isAnnouncingDelayed() {
+			// A backlog does not drain before a complete sync, which waiting would prevent.
+			if err := n.checkAdmission(ctx, keyCount); err != nil {
+				return err
+			}
+		}
+		return admit(ctx, keyCount, applied)
+	}
+	applied, err := plan.Apply(ctx, options)
+	// A full disk refuses new keys before Admit is called.
+	if hasRemoved := err == nil || applied.Removed >= plan.CountKeys().Removed; hasRemoved && !options.KeepUnlisted {
+		n.afterSyncRemovals()
+	}
+	return applied, err
+}

@@ -1,0 +1,24 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/multiformats/go-multihash"
+)
+
+// MaxKeyLength is the longest key, in bytes, that stock peers accept.
+const MaxKeyLength = 80
+
+// ValidateKey returns an error that wraps ErrInvalidKey if Provide would refuse key.
+func ValidateKey(key multihash.Multihash) error {
+	if len(key) > MaxKeyLength {
+		return fmt.Errorf("%w: multihash has %d bytes, peers accept at most %d", ErrInvalidKey, len(key), MaxKeyLength)
+	}
+	if _, err := multihash.Decode(key); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidKey, err)
+	}
+	return nil
+}
+
+// isIdentity reports whether the valid key is an identity multihash. It holds its content, which announcing would publish.
+func isIdentity(key []byte) bool { return key[0] == multihash.IDENTITY }

@@ -1,0 +1,145 @@
+// Package node joins one keystore to its engines, its ownership guard and its admission.
+// The public package, the daemon, the Kubo plugin and the simulator all run a Node.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/keysweep/keysweep/internal/node/engine"
+	"github.com/keysweep/keysweep/internal/node/priority"
+	"github.com/keysweep/keysweep/internal/planning/capacity"
+	"github.com/keysweep/keysweep/internal/replication/ownership"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
+)
+
+// keystoreDirectory is the name of the keystore inside a data directory.
+const keystoreDirectory = "keystore"
+
+// Node keeps its saved keys findable until Close. It is safe for concurrent use.
+type Node struct {
+	config    Config
+	self      peer.ID
+	startedAt time.Time
+	now       func() time.Time
+	store     *keystore.Store
+	fs        vfs.FS
+	guard     *ownership.Guard
+	owner     engine.BucketOwner
+	overlays  []overlay
+	scheduler *priority.Scheduler
+	admission capacity.Admission
+
+	reservations reservationSet
+	// afterSyncRemovals and mayAnnounce are those of Options.
+	afterSyncRemovals func()
+	mayAnnounce       <-chan struct{}
+
+	providedKeys, removedKeys, refusedKeys, refusedCalls atomic.Uint64
+
+	// lifetime ends when Close is called. Every call holds calls for reading, so that Close can wait for them.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	calls       sync.RWMutex
+	cleanup     sync.WaitGroup
+	closeOnce   sync.Once
+	closeErr    error
+}
+
+// Open opens the keystore in config.DataDir and starts announcing its keys under
+// the peer ID of options. It does not wait for the network. The caller closes options.Host after the Node.
+func Open(config Config, options Options) (_ *Node, err error) {
+	if options.Host == nil && options.Transport == nil {
+		return nil, errors.New("create announcer: host is nil")
+	}
+	options = options.withDefaults()
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if err := config.checkAnnounceAddrs(options.Self); err != nil {
+		return nil, err
+	}
+	// A node without a host runs in virtual time, where work takes no time.
+	var scheduler *priority.Scheduler
+	if options.Host != nil {
+		if scheduler, err = priority.NewScheduler(); err != nil {
+			return nil, err
+		}
+	}
+	defer func() {
+		if err != nil {
+			scheduler.Close()
+		}
+	}()
+	if err := markFormatOneBackup(options.FS, config.DataDir); err != nil {
+		return nil, err
+	}
+	store, err := keystore.Open(filepath.Join(config.DataDir, keystoreDirectory), keystore.Options{
+		FS: options.FS, Logger: config.Logger, SetSyncing: scheduler.SetSyncing, Yield: func() { scheduler.Yield(priority.Maintenance) },
+		YieldBulk: func() { scheduler.Yield(priority.Bulk) }, Replicator: options.Owner,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{config: config, self: options.Self, startedAt: options.Now(), now: options.Now, store: store, owner: options.Owner, scheduler: scheduler}
+	n.afterSyncRemovals, n.mayAnnounce = options.AfterSyncRemovals, options.MayAnnounce
+	n.lifetime, n.endLifetime = context.WithCancel(context.Background())
+	if err := n.startOverlays(options); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	if n.owner != nil {
+		n.owner.Attach(store)
+	}
+	n.cleanup.Go(func() { store.RunCleanup(n.lifetime) })
+	if scheduler != nil {
+		n.cleanup.Go(n.watchLateness)
+	}
+	return n, nil
+}
+
+// Close interrupts running calls, stops announcing and releases the data directory.
+func (n *Node) Close() error {
+	n.closeOnce.Do(func() {
+		n.endLifetime()
+		n.cleanup.Wait()
+		n.calls.Lock()
+		defer n.calls.Unlock()
+		n.guard.Close()
+		n.closeErr = errors.Join(n.closeOverlays(), n.store.Close())
+		n.scheduler.Close()
+	})
+	return n.closeErr
+}
+
+// runCall runs call with a context that Close cancels, and makes Close wait for it.
+func (n *Node) runCall(ctx context.Context, call func(context.Context) error) error {
+	// Only Close locks calls for writing, so a failure here means that it has begun.
+	if !n.calls.TryRLock() {
+		return ErrClosed
+	}
+	defer n.calls.RUnlock()
+	if n.lifetime.Err() != nil {
+		return ErrClosed
+	}
+	if err := cmp.Or(ctx.Err(), n.checkLease()); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(n.lifetime, cancel)()
+	err := call(ctx)
+	if errors.Is(err, context.Canceled) && n.lifetime.Err() != nil {
+		return ErrClosed
+	}
+	return err
+}

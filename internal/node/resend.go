@@ -1,0 +1,97 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep/internal/node/engine"
+	"github.com/keysweep/keysweep/internal/planning/capacity"
+	"github.com/keysweep/keysweep/internal/storage/durable"
+)
+
+// ResendResult counts the keys of Resend. The counts add up to the number of keys in the call.
+type ResendResult struct {
+	Resent int64 `json:"resent"`
+	// Absent counts the keys that are not saved, and repeats within the call.
+	Absent int64 `json:"absent"`
+}
+
+// Resend sends the records of the saved ones of keys again.
+func (n *Node) Resend(ctx context.Context, keys []multihash.Multihash) (result ResendResult, err error) {
+	err = n.writeKeys(ctx, keys, func(ctx context.Context, rawKeys [][]byte) error {
+		if err := n.waitForWitness(ctx); err != nil {
+			return err
+		}
+		resentCount, err := n.resendKeys(ctx, rawKeys)
+		if err == nil {
+			err = n.waitForWitness(ctx)
+		}
+		if err == nil {
+			result = ResendResult{Resent: int64(resentCount), Absent: int64(len(keys) - resentCount)}
+		}
+		return err
+	})
+	return result, err
+}
+
+// resendKeys schedules the saved ones of keys, and returns how many distinct ones there are.
+func (n *Node) resendKeys(ctx context.Context, keys [][]byte) (int, error) {
+	savedKeys, err := n.selectSavedKeys(ctx, keys)
+	if err != nil {
+		return 0, err
+	}
+	method := n.admission.ChooseResendMethod(len(savedKeys), n.measureLoad(), time.Now())
+	if method == capacity.ResendByRenewal {
+		return len(savedKeys), n.resendAllRecords()
+	}
+	for _, network := range n.overlays {
+		network.engine.ReportResentKeys(savedKeys)
+	}
+	counts, err := n.store.Resend(ctx, keys)
+	if err == nil && method == capacity.ResendWithPriority {
+		n.prioritizeKeys(savedKeys)
+	}
+	return counts.Changed, err
+}
+
+// selectSavedKeys returns those of keys that are saved, without repeats.
+func (n *Node) selectSavedKeys(ctx context.Context, keys [][]byte) (savedKeys [][]byte, err error) {
+	for _, key := range keys {
+		_, isSaved, err := n.store.Get(key)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		if isSaved {
+			savedKeys = append(savedKeys, key)
+		}
+	}
+	slices.SortFunc(savedKeys, bytes.Compare)
+	return slices.CompactFunc(savedKeys, bytes.Equal), nil
+}
+
+// ResendAll sends every record again, at the pace of a first announcement.
+func (n *Node) ResendAll(ctx context.Context) error {
+	return n.runAsOwner(ctx, func(context.Context) error { return n.resendAllRecords() })
+}
+
+func (n *Node) resendAllRecords() error {
+	n.config.Logger.Info("resending all records")
+	return n.updateLedgers((*engine.Engine).ResendAll)
+}
+
+// updateLedgers calls update, which writes a checkpoint, for the engine of each network, and returns the first error.
+func (n *Node) updateLedgers(update func(*engine.Engine) error) (err error) {
+	for _, network := range n.overlays {
+		err = cmp.Or(err, update(network.engine))
+	}
+	if durable.IsFull(err) {
+		return fmt.Errorf("%w: %w", ErrDiskFull, err)
+	}
+	return err
+}

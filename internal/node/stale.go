@@ -1,0 +1,146 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keysweep/keysweep/internal/node/engine"
+	"github.com/keysweep/keysweep/internal/replication/ownership"
+	"github.com/keysweep/keysweep/internal/storage/durable"
+)
+
+var (
+	// ErrStale is returned by the calls that save or confirm keys while Stats.Stale is set.
+	ErrStale = ownership.ErrStale
+	// ErrUnverified is returned by the same calls of a daemon that has waited in vain to learn from the network whether it is stale.
+	ErrUnverified = ownership.ErrUnverified
+	// ErrOwnerActive is returned by Resume if another machine runs under the node's identity, or may do so.
+	ErrOwnerActive = ownership.ErrOwnerActive
+)
+
+// LimitStale is Stats.BindingLimit while Stats.Stale is set.
+const LimitStale Limit = "stale"
+
+// LimitUnverified is Stats.BindingLimit of a daemon that does not know yet whether it is stale.
+const LimitUnverified Limit = "unverified"
+
+// Staleness describes a node whose disk may not be the current one of its identity. Such
+// a node sends no record and confirms no key, until Resume or a complete sync. A sync does not suffice if the
+// node is superseded, or if denials or datasets may be missing; Message says which applies.
+type Staleness struct {
+	// Cause is "backup", "behind" (the network has seen a newer disk) or "superseded" (another machine has the identity).
+	Cause string `json:"cause"`
+	// Message tells the operator what to do.
+	Message string `json:"message"`
+}
+
+// ResumeOptions configures Resume.
+type ResumeOptions struct {
+	// TakeOver resumes even if another daemon runs under the identity, which then becomes stale. It also ends LimitUnverified.
+	TakeOver bool
+}
+
+// ResumeResult is the result of Resume.
+type ResumeResult struct {
+	// Resumed is false if the node was not stale.
+	Resumed bool `json:"resumed"`
+}
+
+// Resume makes a stale node announce its saved keys as they are, including any that were removed after its disk was
+// copied.
+func (n *Node) Resume(ctx context.Context, options ResumeOptions) (result ResumeResult, err error) {
+	err = n.runCall(ctx, func(ctx context.Context) error {
+		wasStale, err := n.guard.Resume(ctx, options.TakeOver)
+		result.Resumed = wasStale && err == nil
+		return err
+	})
+	return result, err
+}
+
+// startGuard decides whether the node is stale. values and listSeeds are nil for a node without a host.
+func (n *Node) startGuard(options Options, values ownership.ValueNetwork, listSeeds ownership.SeedFunc) (err error) {
+	n.fs = cmp.Or(options.FS, vfs.Default)
+	config := ownership.Config{
+		Directory: durable.Directory{FS: n.fs, Path: n.config.DataDir}, PeerID: n.self.String(), Disk: n.store,
+		IsNewIdentity: options.IsNewIdentity, Interval: n.config.Interval, Logger: n.config.Logger,
+		DiscardLedger: func() error { return n.updateLedgers((*engine.Engine).DiscardLedger) },
+		HasCatalog: func() bool {
+			usage := n.store.Usage()
+			return options.MayLackDenials || usage.DeniedKeys > 0 || usage.Datasets > 0
+		},
+	}
+	if n.owner != nil {
+		config.Lease = n.owner.GetLease()
+	} else {
+		config.Lease = ownership.Lease{FindTerm: n.store.FindTerm, CountRepairCommits: n.store.CountRepairCommits}
+	}
+	if options.WitnessIdentity != nil {
+		if config.Registry, err = ownership.NewRegistry(values, options.WitnessIdentity, listSeeds, n.config.Interval); err != nil {
+			return err
+		}
+	}
+	n.guard, err = ownership.Start(config)
+	return err
+}
+
+// markFormatOneBackup precedes each opening of the keystore in dataDir. fs may be nil.
+func markFormatOneBackup(fs vfs.FS, dataDir string) error {
+	return ownership.MarkFormatOneBackup(durable.Directory{FS: cmp.Or(fs, vfs.Default), Path: dataDir}, keystoreDirectory)
+}
+
+// checkOwnership returns an error unless the node may announce and confirm keys. It does not block.
+func (n *Node) checkOwnership() error { return cmp.Or(n.checkLease(), n.guard.Check()) }
+
+// waitForWitness waits, for a bounded time, for a pending read of the witness, and returns an error if the node is or may be stale.
+// A call that saves keys runs it also after its commit, because the node may have become stale since its start.
+func (n *Node) waitForWitness(ctx context.Context) error {
+	n.guard.WaitForRead(ctx)
+	err := n.guard.Check()
+	if errors.Is(err, ErrUnverified) {
+		return cmp.Or(ctx.Err(), err)
+	}
+	return err
+}
+
+// startCatchUpCall returns the ownership check of a call that a stale node accepts in order to catch up.
+// The caller of such a call expects a stale node only if the node was not the owner at its start.
+func (n *Node) startCatchUpCall(ctx context.Context) (check func(context.Context) error) {
+	if n.waitForWitness(ctx) != nil {
+		return func(context.Context) error { return nil }
+	}
+	return n.waitForWitness
+}
+
+// runAsOwner is runCall for a call that saves or confirms keys.
+func (n *Node) runAsOwner(ctx context.Context, call func(context.Context) error) error {
+	return n.runCall(ctx, func(ctx context.Context) error {
+		if err := n.waitForWitness(ctx); err != nil {
+			return err
+		}
+		return call(ctx)
+	})
+}
+
+// recordCompleteSync ends the staleness that a sync heals. The sync has succeeded even if it does not.
+func (n *Node) recordCompleteSync(ctx context.Context) {
+	_ = n.runCall(ctx, func(ctx context.Context) error {
+		n.guard.RecordSync(ctx)
+		return nil
+	})
+}
+
+// addStaleness overrides the verdict of a node that is or may be stale, whose ledger says nothing about the current keys.
+func (n *Node) addStaleness(stats *Stats) {
+	if n.guard.Check() == nil {
+		return
+	}
+	stats.BindingLimit, stats.KeepingUp = LimitUnverified, false
+	if staleness := n.guard.GetStaleness(); staleness != nil {
+		stats.Stale = &Staleness{Cause: string(staleness.Cause), Message: staleness.Message}
+		stats.BindingLimit, stats.Sustainable = LimitStale, false
+		stats.EstimatedCoverage, stats.CatchUpSeconds = -1, -1
+	}
+}

@@ -1,0 +1,194 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep/internal/planning/capacity"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
+)
+
+// SyncOptions configures SyncKeys. The zero value guards against truncated input.
+type SyncOptions struct {
+	// AllowEmpty accepts input without keys, which removes every saved key.
+	AllowEmpty bool
+	// AllowShrink accepts input that removes more than half of the saved keys, and more than 1,000.
+	// It also lets the sync remove the keys of datasets that disk damage has lost.
+	AllowShrink bool
+	// DryRun changes nothing, and returns what the sync would change. The guards apply as usual.
+	DryRun bool
+	// AddOnInputError saves the new keys that the input yielded before an error. Nothing is removed, and the call returns that error.
+	AddOnInputError bool
+	// ID, unless empty, is unique to this sync. With Restart, it names a sync that a failover of the node's bucket has
+	// interrupted. That sync then starts again, or fails with ErrSyncStartLost if a provide, a remove, a denial or another sync has followed its first start.
+	ID      string
+	Restart bool
+
+	// removesFirst keeps a backlog or a refusal of the new keys from delaying the removals.
+	removesFirst bool
+}
+
+// Sync is SyncKeys with AddOnInputError, and without the guards against truncated input.
+func (n *Node) Sync(ctx context.Context, keys iter.Seq2[multihash.Multihash, error]) (SyncResult, error) {
+	return n.SyncKeys(ctx, keys, SyncOptions{AllowEmpty: true, AllowShrink: true, AddOnInputError: true, removesFirst: true})
+}
+
+// SyncKeys replaces the saved set with keys, which may be unsorted and have repeats, in bounded memory.
+func (n *Node) SyncKeys(ctx context.Context, keys iter.Seq2[multihash.Multihash, error], options SyncOptions) (result SyncResult, err error) {
+	var inputErr error
+	input := func(yield func([]byte, error) bool) {
+		for key, err := range filterKeys(keys, &result.Skipped) {
+			if err != nil && options.AddOnInputError {
+				inputErr = err
+				return
+			} else if !yield(key, err) {
+				return
+			}
+		}
+	}
+	err = n.runStreamingCall(ctx, func(ctx context.Context) error {
+		counts, err := n.runSync(ctx, options, &inputErr, input)
+		result.Added, result.Removed, result.Unchanged, result.Held, result.Denied = counts.Added, counts.Removed, counts.Unchanged, counts.Held, counts.Denied
+		return cmp.Or(inputErr, err)
+	})
+	return result, err
+}
+
+// runStreamingCall is runCall for a call that may block in the caller's code, for which Close does not wait. It counts a refusal.
+func (n *Node) runStreamingCall(ctx context.Context, call func(context.Context) error) error {
+	if n.lifetime.Err() != nil {
+		return ErrClosed
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(n.lifetime, cancel)()
+	err := call(ctx)
+	if err != nil && n.lifetime.Err() != nil {
+		return ErrClosed
+	}
+	if errors.Is(err, ErrOverloaded) {
+		n.refusedCalls.Add(1)
+	}
+	return err
+}
+
+// filterKeys validates keys, and drops and counts the identity multihashes.
+func filterKeys(keys iter.Seq2[multihash.Multihash, error], skippedCount *int64) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for key, err := range keys {
+			if err == nil {
+				err = ValidateKey(key)
+			}
+			if err == nil && isIdentity(key) {
+				*skippedCount++
+			} else if !yield(key, err) {
+				return
+			}
+		}
+	}
+}
+
+// prependCheck returns keys, or the error of check, which runs once the keystore has started the call and asks for keys.
+// A check that waited before that would let later calls overtake this one.
+func prependCheck(keys iter.Seq2[[]byte, error], check func() error) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		if err := check(); err != nil {
+			yield(nil, err)
+			return
+		}
+		keys(yield)
+	}
+}
+
+// runSync plans and applies a sync. If keys sets *inputErr, it only adds.
+func (n *Node) runSync(ctx context.Context, options SyncOptions, inputErr *error, keys iter.Seq2[[]byte, error]) (keystore.SyncResult, error) {
+	var checkOwner func(context.Context) error
+	keys = prependCheck(keys, func() error {
+		checkOwner = n.startCatchUpCall(ctx)
+		return nil
+	})
+	plan, err := n.store.PlanSyncAttempt(ctx, keys, keystore.SyncAttempt{ID: options.ID, IsRestart: options.Restart})
+	if err != nil {
+		return keystore.SyncResult{}, err
+	}
+	defer plan.Close()
+	if !options.AllowShrink {
+		plan.KeepOrphanedKeys()
+	}
+	planned, isIncomplete := plan.CountKeys(), *inputErr != nil
+	if isIncomplete {
+		planned.Removed, planned.Held = 0, 0
+	} else {
+		err = plan.CheckGuards(keystore.SyncGuards{AllowEmpty: options.AllowEmpty, AllowShrink: options.AllowShrink})
+	}
+	if err != nil || options.DryRun {
+		return planned, err
+	}
+	reserved := &reservation{announcer: n}
+	admit := func(ctx context.Context, newKeyCount int, applied keystore.SyncResult) error {
+		return n.waitForAdmission(ctx, reserved, newKeyCount, applied)
+	}
+	applied, err := n.applySync(ctx, plan, keystore.ApplyOptions{Admit: admit, Release: reserved.release, KeepUnlisted: isIncomplete, RemoveFirst: n.needsRemovalsFirst(ctx, planned, options)})
+	if errors.Is(err, ErrOverloaded) {
+		n.refusedKeys.Add(uint64(planned.Added - applied.Added))
+	}
+	if err == nil {
+		err = checkOwner(ctx)
+	}
+	// A sync does not bring datasets up to date.
+	if err == nil && !isIncomplete && n.store.Usage().Datasets == 0 {
+		n.recordCompleteSync(ctx)
+	}
+	return applied, err
+}
+
+// needsRemovalsFirst reports whether options ask for that order, or the result
+// of a sync fits the node and its new keys do not fit beside those that it removes.
+func (n *Node) needsRemovalsFirst(ctx context.Context, planned keystore.SyncResult, options SyncOptions) bool {
+	exceedsCapacity := func(keyCount int64) bool {
+		return keyCount > 0 && errors.Is(n.checkAdmission(ctx, int(keyCount)), ErrCapacity)
+	}
+	if planned.Removed == 0 {
+		return false
+	}
+	return options.removesFirst || !exceedsCapacity(planned.Added-planned.Removed) && (n.store.Usage().Overloaded || exceedsCapacity(planned.Added))
+}
+
+// checkAdmission returns the error with which a provide of keyCount new keys would be refused.
+func (n *Node) checkAdmission(ctx context.Context, keyCount int) error {
+	return n.runCall(ctx, func(context.Context) error {
+		_, err := n.reserveKeys(capacity.Request{KeyCount: keyCount, IsProvisional: true})
+		if err == nil {
+			n.admission.Release(keyCount)
+		}
+		return err
+	})
+}
+
+// waitForAdmission waits until the backlog admits keyCount new keys of a sync, and reserves them. Keys that replace removed ones need no capacity.
+func (n *Node) waitForAdmission(ctx context.Context, reserved *reservation, keyCount int, applied keystore.SyncResult) error {
+	growth := max(applied.Added+int64(keyCount)-applied.Removed, 0)
+	for {
+		err := n.runCall(ctx, func(ctx context.Context) error {
+			_, err := reserved.reserve(ctx, capacity.Request{KeyCount: int(min(growth, int64(keyCount))), WaitsForBacklog: true})
+			return err
+		})
+		// The backlog of a stale or unverified node does not drain.
+		if growth == 0 && errors.Is(err, ErrCapacity) || errors.Is(err, ErrBacklog) && n.guard.Check() != nil {
+			return nil
+		}
+		if !errors.Is(err, ErrBacklog) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(min(n.config.Grace()/24, time.Second)):
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep/internal/planning/capacity"
+	"github.com/keysweep/keysweep/internal/replication/ownership"
+	"github.com/keysweep/keysweep/internal/storage/durable"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
+)
+
+// maxForegroundKeys is the size of the largest call for which background work yields. Larger ones are bulk loads.
+const maxForegroundKeys = 1000
+
+// ProvideOptions configures ProvideKeys.
+type ProvideOptions struct {
+	// Priority announces the keys ahead of a backlog, also those that were saved earlier and still
+	// wait. A backlog does not refuse them. It applies to at most 65,536 waiting keys,
+	// and to no more than the link carries in a grace.
+	Priority bool
+}
+
+// ProvideResult counts the keys of a provide. The counts add up to the number of keys in the call.
+type ProvideResult struct {
+	Added int64 `json:"added"`
+	// Unchanged counts the keys that were already saved, and repeats within the call.
+	Unchanged int64 `json:"unchanged"`
+	// Skipped counts identity multihashes, which are never saved.
+	Skipped int64 `json:"skipped"`
+	// Denied counts the distinct keys that were not saved because of Deny.
+	Denied int64 `json:"denied,omitzero"`
+}
+
+// RemoveResult counts the keys of a remove. The counts add up to the number of keys in the call.
+type RemoveResult struct {
+	Removed int64 `json:"removed"`
+	// Absent counts the keys that were not saved, and repeats within the call.
+	Absent int64 `json:"absent"`
+	// Held counts the distinct keys that stay announced, because a dataset holds them.
+	Held int64 `json:"held,omitzero"`
+}
+
+// Provide is ProvideKeys without options and counts.
+func (n *Node) Provide(ctx context.Context, keys ...multihash.Multihash) error {
+	_, err := n.ProvideKeys(ctx, keys, ProvideOptions{})
+	return err
+}
+
+// ProvideKeys saves keys, all or none, and succeeds once they are synced to disk.
+func (n *Node) ProvideKeys(ctx context.Context, keys []multihash.Multihash, options ProvideOptions) (result ProvideResult, err error) {
+	err = n.writeKeys(ctx, keys, func(ctx context.Context, rawKeys [][]byte) error {
+		if err := n.waitForWitness(ctx); err != nil {
+			return err
+		}
+		rawKeys = slices.DeleteFunc(rawKeys, isIdentity)
+		counts, err := n.putKeys(ctx, rawKeys, options)
+		if err == nil {
+			err = n.waitForWitness(ctx)
+		}
+		if err == nil {
+			n.providedKeys.Add(uint64(len(rawKeys)))
+			result = ProvideResult{
+				Added: int64(counts.Changed), Unchanged: int64(len(rawKeys) - counts.Changed - counts.Denied),
+				Skipped: int64(len(keys) - len(rawKeys)), Denied: int64(counts.Denied),
+			}
+		} else if errors.Is(err, ErrOverloaded) {
+			n.refusedKeys.Add(uint64(len(rawKeys)))
+			n.refusedCalls.Add(1)
+		}
+		return err
+	})
+	return result, err
+}
+
+// putKeys saves keys, and reserves admission for those that are not saved yet.
+func (n *Node) putKeys(ctx context.Context, keys [][]byte, options ProvideOptions) (counts keystore.Counts, err error) {
+	reserved, hasPriority := &reservation{announcer: n}, options.Priority
+	defer reserved.release()
+	counts, err = n.store.PutAdmitted(ctx, keys, func(newKeyCount int) (err error) {
+		request := capacity.Request{KeyCount: newKeyCount, IsSmall: len(keys) <= capacity.MaxSmallCallKeys, IsMarked: options.Priority}
+		hasPriority, err = reserved.reserve(ctx, request)
+		return err
+	})
+	if err == nil && hasPriority {
+		n.prioritizeKeys(keys)
+	}
+	return counts, err
+}
+
+// Remove is RemoveKeys without counts.
+func (n *Node) Remove(ctx context.Context, keys ...multihash.Multihash) error {
+	_, err := n.RemoveKeys(ctx, keys)
+	return err
+}
+
+// RemoveKeys stops announcing keys, all or none, and succeeds once that is synced to disk.
+func (n *Node) RemoveKeys(ctx context.Context, keys []multihash.Multihash) (result RemoveResult, err error) {
+	err = n.writeKeys(ctx, keys, func(ctx context.Context, rawKeys [][]byte) error {
+		counts, err := n.store.DeleteCounted(ctx, rawKeys)
+		if err == nil {
+			n.removedKeys.Add(uint64(len(keys)))
+			result = RemoveResult{Removed: int64(counts.Changed), Absent: int64(len(keys) - counts.Changed - counts.Held), Held: int64(counts.Held)}
+		}
+		return err
+	})
+	return result, err
+}
+
+// writeKeys validates keys and passes them to write.
+func (n *Node) writeKeys(ctx context.Context, keys []multihash.Multihash, write func(context.Context, [][]byte) error) error {
+	if len(keys) <= maxForegroundKeys {
+		defer n.scheduler.StartForegroundCall()()
+	}
+	rawKeys := make([][]byte, len(keys))
+	for index, key := range keys {
+		if err := ValidateKey(key); err != nil {
+			return fmt.Errorf("keys[%d]: %w", index, err)
+		}
+		rawKeys[index] = key
+	}
+	return n.runCall(ctx, func(ctx context.Context) error { return write(ctx, rawKeys) })
+}
+
+// Backup writes a consistent, verified copy of the keystore into directory while the node runs.
+func (n *Node) Backup(ctx context.Context, directory string) error {
+	return n.runCall(ctx, func(ctx context.Context) error {
+		if err := n.store.Backup(ctx, filepath.Join(directory, keystoreDirectory)); err != nil {
+			return err
+		}
+		return ownership.CopyStateToBackup(durable.Directory{FS: n.fs, Path: n.config.DataDir}, durable.Directory{FS: n.fs, Path: directory}, n.self.String())
+	})
+}
