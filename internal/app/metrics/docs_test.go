@@ -40,7 +40,7 @@ func TestEveryAlertIsDocumented(t *testing.T) {
 }
 
 func TestEveryLimitHasRemedy(t *testing.T) {
-	limits := findInFiles(t, "*.go", `Limit\w+ +Limit = "([^"]+)"`)
+	limits := findInFiles(t, "internal/node/*.go", `Limit\w+ +Limit = "([^"]+)"`)
 	require.Subset(t, findInFiles(t, "docs/operations.md", "(?m)^\\| `([a-z-]+)` \\|"), limits)
 	require.Subset(t, findInFiles(t, "internal/app/httpapi/page/banners.js", `(?m)^  "?([a-z-]+)"?: {\s+cause:`), limits)
 }
