@@ -20,7 +20,7 @@ FULL_SIZE = $(filter-out $(MANY_PEERS:%=scenarios/virtual/%.yaml) $(subst /reduc
 
 # These have shown a defect. Each must pass unless EXPECTED_FAILURES names it. Seeds 2433, 10536 and 10790 fail only in some runs.
 KNOWN_CASES = $(addprefix seed-,249 1870 3405 4837 10589) $(patsubst scenarios/%.yaml,%,$(wildcard scenarios/open/*.yaml))
-# NAME=PATTERN for each open bug that fails in every run. Every failure must match PATTERN. The README's known issues list them.
+# NAME=PATTERN for each open bug that fails in every run. Every failure must match PATTERN. docs/known-issues.md lists them.
 EXPECTED_FAILURES += seed-1870=unadjusted
 EXPECTED_FAILURES += seed-3405=unadjusted
 EXPECTED_FAILURES += seed-4837=P2|unadjusted

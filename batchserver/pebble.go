@@ -24,7 +24,7 @@ var (
 )
 
 // newPebbleOptions configures Pebble for incompressible keys and few compactions:
-// journal/batch-record-store.md has the gain of each setting.
+// journal/design/batch-record-store.md has the gain of each setting.
 func newPebbleOptions(isReadOnly bool) *pebble.Options {
 	options := &pebble.Options{
 		ReadOnly:              isReadOnly,

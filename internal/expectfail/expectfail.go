@@ -1,5 +1,5 @@
 // Package expectfail marks a test of an open bug as an expected failure.
-// The README's "Known issues" lists each bug by the ID that its test passes to Check.
+// docs/known-issues.md lists each bug by the ID that its test passes to Check.
 package expectfail
 
 // Reporter is the part of testing.TB that Check uses.
@@ -14,7 +14,7 @@ type Reporter interface {
 func Check(t Reporter, bugID string, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Errorf("expected failure %s passed: assert the behaviour, and remove %s from the README's known issues", bugID, bugID)
+		t.Errorf("expected failure %s passed: assert the behaviour, and remove %s from docs/known-issues.md", bugID, bugID)
 		return
 	}
 	t.Logf("expected failure %s: %v", bugID, violation)

@@ -22,7 +22,7 @@ var base32Digits = func() (digits [256]int8) {
 }()
 
 // parseCommonKey is the fast path of ParseKey for a CIDv0 and a base32 CIDv1. It
-// returns nil for any other text. See journal/input-parsing.md.
+// returns nil for any other text. See journal/design/input-parsing.md.
 func parseCommonKey(text []byte) multihash.Multihash {
 	var key []byte
 	switch {

@@ -12,7 +12,7 @@ const (
 )
 
 // flowControl sizes updates so that each occupies the bottleneck for
-// targetDuration. journal/batch-acknowledgements.md compares the alternatives.
+// targetDuration. journal/design/batch-acknowledgements.md compares the alternatives.
 type flowControl struct {
 	targetDuration time.Duration
 	// updateSize is the most keys in the next update.

@@ -11,7 +11,7 @@ import (
 )
 
 // groupSizes is the keys per compared range at each depth of a reconciliation.
-// journal/batch-reconciliation.md compares the alternatives.
+// journal/design/batch-reconciliation.md compares the alternatives.
 var groupSizes = []int{512, 64, 8, 1}
 
 // Renew implements transport.Session.Renew. If the peer refuses, the error

@@ -13,7 +13,7 @@ import (
 )
 
 // A compact record has one address. A peer that keeps addresses per provider gets a full record at the
-// start of each window and compact ones after it. journal/addresses-once.md has the measurements.
+// start of each window and compact ones after it. journal/design/addresses-once.md has the measurements.
 
 // addrStorage is how a peer keeps the addresses of records.
 type addrStorage uint8

@@ -29,7 +29,7 @@ const (
 	minTransientYoungChurn  = 3.7
 	maxTransientMatureChurn = 0.22
 	// transientDeficit is the allowed deficit then. A value of 2 saves a further 17% of the records, but
-	// leaves too little margin when the kind of churn changes: see journal/repair-by-need.md.
+	// leaves too little margin when the kind of churn changes: see journal/design/repair-by-need.md.
 	transientDeficit = 1
 )
 

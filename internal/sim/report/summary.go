@@ -45,7 +45,7 @@ func (s *Summary) AddRun(name string, run *Report, cpuTime time.Duration) string
 func (s *Summary) AddExpectedFailure(name string, run *Report, cpuTime time.Duration, pattern *regexp.Regexp) (text string, isExpected bool) {
 	switch {
 	case run.Passed:
-		return s.countRun(classDefect, name, run, cpuTime) + "\n    the expected failure passed: run it without --expect-failure, and remove it from the README's known issues", false
+		return s.countRun(classDefect, name, run, cpuTime) + "\n    the expected failure passed: run it without --expect-failure, and remove it from docs/known-issues.md", false
 	case slices.ContainsFunc(run.Failures, func(failure string) bool { return !pattern.MatchString(failure) }):
 		return s.countRun(classDefect, name, run, cpuTime) + fmt.Sprintf("\n    expected only failures that match %q", pattern), false
 	}

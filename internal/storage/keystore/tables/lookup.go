@@ -20,7 +20,7 @@ import (
 //
 // A Pebble seek reads an index block and a data block in every level. LookUp instead reads one data block of each table from the last
 // level up, until it finds the key's row, and then only blocks that may delete that row. Pebble remains the fallback for
-// every error, so that it classifies and reports damage. See journal/keystore-lookups.md.
+// every error, so that it classifies and reports damage. See journal/design/keystore-lookups.md.
 func (t *Store) LookUp(keys []base.Row) error {
 	return t.read(func(db *pebbledb.DB) error {
 		searches, active := make([]search, len(keys)), make([]*search, len(keys))

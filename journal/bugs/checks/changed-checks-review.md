@@ -1,0 +1,80 @@
+# A review of the checks that changed since commit 0872ced
+
+**Judged by** a model that wrote none of these changes. It read the diffs, and ran only what the table calls a rerun.
+Expected failures that merely became assertions are omitted. No scenario file and nothing in `.ci` was altered or deleted.
+
+| Check | Verdict | Does the reason hold? |
+|---|---|---|
+| `TestRepeatedResendKeepsTheFloor`, removed | Weaker | Yes: a rerun had 10 holders without any resend, so it could not pass. But its replacements check the choice of method and one resend; none counts holders under repeated resends |
+| PEER-4's backlog case | Weaker | Yes, since the promise is "at its next renewal". The new test forces the renewal, and has no deadline. In a rerun the old case kept all 100 records for two intervals, and a backlog of 200 s kept them past an interval of 110 s |
+| PLAN-23's test | Weaker input, stricter deadline; undone with its fix | Yes: the old input equals a partition. But the model reports every stopped peer as disconnected, which `internal/wire` does not. |
+| `TestServersAcceptRedials` | Weaker; undone | Yes. Failures before the first record are ignored, and a redial has 6.8 s, not 1.4 s. A refused redial still fails it |
+| QUIC byte comparison | Weaker; undone | Yes, and the upper bound equals the old one. The lower bound refers to the cheapest connection, and the test samples until it passes or times out |
+| `restartNode` in `roles_test.go` | Weaker: 3 minutes, not 1 | Yes for the new test, whose node waits 45 s. The older tests share the timeout without needing it |
+| `TestAddrsRevertedAfterACrashAreSent` | Stricter | Yes: the engine orders checkpoints and records. It has exact counts and the worst crash point; the control with a clean stop is gone |
+| `TestConcurrentPutsShareAnFsync` | As strict for the log | Yes. It admits exactly one more fsync for each group, which is the recorded cost of KB5 |
+| `TestStalledDatasetUploadsYieldToOtherCalls` | As strict | Yes: no order of eviction is promised. It now bounds the time and checks every upload. The call that waits for a permit became a replacement too, which CALL-19 did not require |
+| Identity CIDs in the simulator | As strict | Yes: they leave P1, and a saved one now fails P5 |
+| `suite --expect-failure` | Stricter: those cases ran nowhere | Yes. A pattern bounds the kind of failure and not its count, so a known bug can grow unnoticed. Seeds 1298, 2433 and 10790 left CI again, because their verdicts have varied |
+| The unadjusted share under overload | Stricter | Yes: an exception is gone |
+| The identify tests' server | As strict | Yes: only the limits of the test's own server changed |
+| The engine's `transfer_test.go` | As strict | Yes: a stub for the addresses that `sendChunk` now reads |
+| Fixtures of ownership, replica, the planner and the plugin | As strict | Yes: new faults are opt-in, and the assertions are unchanged |
+| The peer table's fixture | As strict | Yes: with one address for all peers, PLAN-40's rule would hide false referrals. The planner's model still has one address; its transcripts also passed a rerun with distinct ones |
+| KUBO-10's expected failure | Inverted | Yes: passing it would announce keys that were denied after the backup. Tests of the plugin cover the bug |
+| `TestPluginNamesDamagedFileAndStartsAfterRepair` | As strict | Yes: it deletes the copy of the denials, and a new test covers the other case |
+| BUCKET-13's test | As strict | Yes: the old case remains an expected failure |
+| Tests of KB28, KUBO-6, OWNER-23 and BUCKET-22 | Stricter | Yes: exact delays, more codecs, behaviour instead of a constant, and more faults |
+
+## The second review
+
+**Judged by** another model that wrote none of these changes, against commit 8a274e8. It wrote the replacements below, and nobody else has checked those.
+
+| Check | Verdict | Action |
+|---|---|---|
+| `TestRepeatedResendKeepsTheFloor` | Weaker: its removal hid two bugs | It is back, through `Resend` and in virtual time. [PLAN-50](../planning/plan-50-repeated-resends-starve-keys.md) is fixed; the original peers show [PLAN-51](../planning/plan-51-slow-peers-read-as-congestion.md) |
+| PEER-4's backlog case | Weaker | The original is an expected failure. A sustainable backlog must meet the same deadline, and did by at least 15 s in 10 runs |
+| `restartNode` | Weaker | The older test has 1 minute again |
+| The restart at a mass departure | Weaker | `virtual/restart-at-mass-departure` has both faults and every promise, but no witness. On sockets the test still judges only the recovery. Its misses of the floor were not traced; the 45 s of OWNER-23 leave a node 27 s of that window |
+| 102 reads for a CAR v2 file | Weaker, and necessary | Kept. Only a block's header shows that the index omits no block (KB3), and 100 headers 64 KiB apart cannot be read in 10 reads within the unchanged bound on bytes |
+| The replica fixture follows again after `ErrCorrupt` | Weaker | Only the model with storage faults does so now |
+| One minute for the first read | The behaviour changed | Kept. A node without a lease now stays silent, which `TestOldDiskIsSilentUntilConclusiveRead` requires for an hour. The old bound contradicts P8 |
+| The reversed assertion of KB14 | Correct | Kept. The same test admits a call in that state, so the old assertion required a false report. The backlog is still asserted |
+| P2 on 15 to 19 peers | A weaker promise | Restored. KB39 is a known issue |
+| The limits on the data directory, datasets and slow peers | As strict | They describe `--bucket`, `--identity-file`, `held` and the estimator, and except no call from a promise |
+| P5 on a daemon that restarts offline | A weaker promise | Kept as the cost of KB1: such a daemon cannot know that its disk is current |
+| The acknowledgement of disk faults | Correct; no check changed | It has two tests now, which fail without it. An older `--node-executable` sends none, so its disk faults time out |
+| Lines removed from `daemon/bucket_test.go`, `httpapi/server_test.go`, `planner/model_test.go`, `runbookhost_test.go` and `plugin_takedown_test.go` | As strict | No assertion went: they add listen addresses, a read token, a dial delay, a path and a page, and change a comment |
+
+Each of these failed when its fix was reverted: the tests of PLAN-31, PLAN-32 (both), PLAN-40, OWNER-25 (both) and OWNER-26.
+`TestOnlyAPublishingNodeSkipsFailedPeers` failed both when no node skips and when every node does.
+
+The fifteen contradictions between the documents of commit 8a274e8 were looked up again, and none remains.
+
+## The third review
+
+**Judged by** a model that wrote none of these changes, against commit 8809536. They include the second review's replacements.
+
+| Check | Verdict | Reason |
+|---|---|---|
+| `seed-10536` | Weaker | It left CI when its expected failure stopped failing. Nothing checks that seed now, and KB31 has no test |
+| The race step's Go 1.27.3 | As strict for the code | The same tests and flags, but no longer on the runtime of the releases |
+| `restartNode`; the replica fixture | Stricter | The older test has 1 minute again, and only the model with storage faults tolerates `ErrCorrupt` |
+| BUCKET-26's and PLAN-36's tests | Stricter | Expected failures became assertions, on the same input |
+| P2 in small networks | Stricter | The exception for 15 to 19 peers is gone; `open/small-network-joins` shows that as a bug |
+| `TestCARFileIsReadBySeeking` | As strict | Both formats keep the bound of 102 reads |
+| The capacity in `directoryFixture` | As strict | It exempts only `SavedOnly`, which adds no key |
+| The fixtures of ownership, `apitest` and `sim/node`; `BenchmarkCompaction` | As strict | The defaults and the assertions are unchanged |
+
+## Changes after commit b14a30d
+
+A model that wrote none of them read each.
+
+| Change | Verdict |
+|---|---|
+| `TestRolesAccountForExternalFaults` no longer runs in parallel | The same assertions, under less contention, which is arguably a change of its timing |
+| KB12's expected failure uses the planner's model | The same limits, but narrower: it omits the engine and the simulator |
+| `TestCoverageCountsPeersOfAMissingIPFamily` | Stricter at the boundary. Slightly weaker in that the node, not the servers, gives the holder count |
+| `open/small-network-joins` has six times the snapshots | Stricter |
+| Seed 10589 must pass | Stricter. It ends as `overload` |
+| `TestReleaseRunbooks`, `TestRestoredKeystoreIsStaleIfItLacksCommitsOfItsOwnWitness` | Stricter |

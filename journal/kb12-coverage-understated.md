@@ -1,20 +1,0 @@
-# KB12: with scarce dials the coverage is far too low (open)
-
-**Found by** the estimate's author (a model), in generated scenarios.
-
-**Symptom.** On 100 peers with 2% hourly churn and 4 dials a peer, every key was findable from hour 8 to 30. `estimated_coverage` read 0 to 0.89, or unknown.
-
-**Cause.** The estimate is [a lower bound](coverage-estimate.md) that allows for every departure since a peer's last visit, and visits are hours apart.
-
-**Attempt.** The largest understatement in 48 hours of the planner's model, with 100 peers and 4 dials a peer. Each row includes the changes above it.
-
-| Estimate | No churn | 2% an hour | 5% an hour |
-|---|---|---|---|
-| As it is | 0.44 | 1.00 | 1.00 |
-| The mean in place of the bound | 0.19 | 0.90 | 0.95 |
-| No assumed churn before any is measured | 0 | 0.90 | 0.95 |
-| Half of the unseen churn, because spares replace departed holders | 0 | 0.33 | 0.57 |
-
-The last version still misses the test's 0.25, and it overstates: seeds 1808 and 2310 had 3 and 10 violations of P6, and none without it. It was withdrawn.
-
-**Test.** The expected failure `TestCoverageIsNotFarBelowTheFindableShareWithScarceDials`. It ran on the simulator, whose runs vary, and now runs on the planner's deterministic model, with the same limits. Its largest error is 0.89.

@@ -1,37 +1,0 @@
-# KB21, KB22, KB64: a sync or an ingest held up the sweep
-
-**Found by** the developer (a model) of the keystore, in [benchmarks](keystore-latency-regression.md) at 90 and 900 million keys.
-
-**Symptom.** Beside 40,000 new keys/s in small calls, a sync left every sampled swept key unrenewed for 314 s. On a busy host the ingest alone left 81%.
-Those runs were far shorter than the grace, and early renewals rank below new keys, so they did not show a broken promise. The first run below does.
-
-**Cause.** The sweep's reads take no lock that a sync holds. But while small calls arrive, transfers wait for turns, and on congested processors they get only a fixed floor.
-A sync has turns of its own, and causes such congestion. Nothing raised the transfers' share when their deadline came.
-
-**Fix.** Once over a quarter of a region's peers have needed records for half of the grace, transfers take no turns. Their many goroutines then get most of the CPU time.
-The calls slow down, and a sync still waits for its turns.
-
-**Rejected on paper.** Holding the sync at a lower floor does nothing for the ingest alone. The age of the oldest backlog as the signal would let one slow peer end the priority of calls for good.
-
-**Measured** with the daemon, 200 peers and the harness on 2 cores that other programs shared, at a load average of 19 to 42 on 8 cores. The interval of 110 s gives a grace of 10 s, and makes the daemon send all keys.
-
-```sh
-keysweep-sim store build DIR --keys 3000000
-keysweep-sim store serve DIR --cores 0 --peers 200 --keys 600000 --rate 10000 --sync-keys 3000000 --rewind-share 0 --daemon-flag=--interval=110s
-```
-
-| Alternately | Swept keys that were not findable | Million records in 60 s | `Provide` p99, ms | The unchanged sync, s |
-|---|---|---|---|---|
-| Before | 45,808 of 62,362 | 20 | 416 | did not end |
-| After | 0 of 19,642 | 65 | 258 | 35 |
-| Before | 1,982 of 21,998 | 59 | 193 | 30 |
-| After | 0 of 96,542 | 81 | 288 | 21 |
-| Before | 0 of 85,170 | 78 | 245 | 14 |
-| After | 0 of 71,728 | 78 | 439 | 20 |
-
-The other programs' load varied more than the builds differ, so this shows the direction and no size. Every run ended with overdue regions, because the load exceeded those cores.
-One more run of the new build was interrupted before it printed its result. The runs at 90 and 900 million keys were not repeated.
-
-**Cost.** While records are late and the CPU is the limit, small calls lose their priority, and can take seconds, as [before turns existed](provide-latency.md).
-
-**Tests.** `TestOnlyLateTransfersNeedNoTurn`, `TestTransfersOvertakeSmallCallsWhileRecordsAreLate`.

@@ -1,10 +1,0 @@
-# KB31: three seeds have missed the floor in some runs (open)
-
-**Found by** the generated scenarios: seeds 2433, 10536 and 10790.
-
-**Attempt.** Each was run twice more. All 6 runs passed, so there was no miss to trace. [Earlier runs](kb49-withheld-scenarios.md) do not show a fix either.
-
-**Why a seeded run varies.** Virtual time is `testing/synctest`. The Go runtime orders its timers of one instant by a random number that no seed sets (`timer.rand` in `runtime/time.go`),
-and it chooses among the ready cases of a `select` at random. The order of two events at one instant then changes which random numbers the planner draws for each. A repeatable run needs a simulator without goroutines.
-
-**Test.** None. The planner's model is such a simulator, but it has no bandwidth limit, which two of the seeds have, and no plain sweep.

@@ -1,12 +1,0 @@
-# KB37: a low connection cap hides a slow link (open)
-
-**Found by** the author (a model) of [admission](admission.md), as a suspicion. A reviewer (a model) confirmed it in virtual time.
-
-**Symptom.** On a link of 80 bytes/s that it was not told about, a node with 2 connections saved all 3,100 keys, at a utilization of 15. With 16 connections it saved 1,360.
-At 5% hourly churn 18% of the checks then failed P2, against 1%.
-
-**Cause.** By the code, the link counts as measured only when twice the streams deliver no more. The cap prevents that experiment.
-
-**Fix.** None was tried. It needs a second measurement, for a node whose sessions all carry transfers. `--max-bandwidth` declares the link.
-
-**Test.** The expected failure `open/low-cap-hides-slow-link`.

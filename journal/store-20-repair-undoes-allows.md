@@ -1,22 +1,0 @@
-# STORE-20: a manual repair undid allows of which the disk had evidence
-
-**Found by** a lead of unknown origin, which the developer (a model) of the keystore reproduced in three tests.
-
-**Symptom.** After `keysweep repair`, allowed keys were denied again in three cases:
-
-1. The table with the allow was missing from one copy of the denials, and the other copy had it.
-2. The log had lost an allow, and still had a later denial and allow of that key.
-3. The plugin's log had lost an allow, and its current copy of the denials had it. Only the plugin's own repair let that copy decide ([KB24](kb24-damaged-plugin-store.md)).
-
-**Cause.** A deletion applied only to its own row, and the plugin did not recognize a repair that it had not run.
-
-**Fix.** A repair drops each denial for which it can read, in either copy or in the log, the deletion of that denial or of a later one of its key.
-The plugin finds `denials-origin` in the keystore that the repair has moved aside. If that matches the copy and `strategy.json`, the copy decides.
-
-**Rejected on paper.** Letting the copy decide whenever stats list damage misses `--accept-loss`, and would end the denials made under an older plugin, which does not update the copy.
-
-**Limit.** Without such evidence the denial stands, which is KB6: if a compaction has dropped the other copy's deletion, or the operator has deleted the damaged keystore before the plugin's start.
-
-**Cost.** A repair keeps the keys of the deleted denials in memory.
-
-**Tests.** `TestRepairKeepsAllowThatOneCopyHasLost`, `TestRepairKeepsAllowThatFollowsALostOne`, `TestCopyRestoresAllowAfterManualRepair`, `TestManualRepairKeepsDenialsIfAnOlderPluginHasRun`.
