@@ -20,6 +20,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/stretchr/testify/require"
 
+	"github.com/keysweep/keysweep/internal/network/transport"
 	"github.com/keysweep/keysweep/internal/network/wire"
 )
 
@@ -127,7 +128,7 @@ func (p *benchmarkPeer) connectProvider(b *testing.B) *wire.Network {
 
 // visitPeer does what the announcer does in a slot: one query, then a renewal if it can, or else all keys.
 func (p *benchmarkPeer) visitPeer(b *testing.B, network *wire.Network, saved, changes keySet) {
-	session, err := network.Open(b.Context(), *host.InfoFromHost(p.kademlia.Host()), func(bool) {})
+	session, err := network.Open(b.Context(), *host.InfoFromHost(p.kademlia.Host()), transport.Hooks{})
 	require.NoError(b, err)
 	defer session.Close()
 	_, err = session.FindNode(b.Context(), saved[0].key)

@@ -15,10 +15,10 @@ type delayedNetwork struct {
 	mayAnnounce <-chan struct{}
 }
 
-func (n delayedNetwork) Open(ctx context.Context, target peer.AddrInfo, admitted func(dialing bool)) (transport.Session, error) {
+func (n delayedNetwork) Open(ctx context.Context, target peer.AddrInfo, hooks transport.Hooks) (transport.Session, error) {
 	select {
 	case <-n.mayAnnounce:
-		return n.Network.Open(ctx, target, admitted)
+		return n.Network.Open(ctx, target, hooks)
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

@@ -77,7 +77,7 @@ func (n *Node) startOverlays(options Options) error {
 	}
 	wireConfig := buildWireConfig(n.config, n.scheduler)
 	wireConfig.CheckWrite = n.checkOwnership
-	wireConfig.SavedKeys = engine.SavedKeys{Store: n.store, Scheduler: n.scheduler}
+	wireConfig.SavedKeys = engine.SavedKeys{Keys: n.store, Scheduler: n.scheduler}
 	network, err := wire.New(options.Host, wireConfig)
 	if err != nil {
 		return fmt.Errorf("create network: %w", err)
@@ -116,7 +116,8 @@ func (n *Node) startOverlay(options Options, config engine.Config) {
 		RecordTTL: n.config.RecordTTL,
 		Seed:      cmp.Or(options.Seed, rand.Uint64()),
 	}
-	config.Store, config.Scheduler, config.Now, config.Admission = n.store, n.scheduler, options.Now, &n.admission
+	config.Keys, config.Changes, config.Checkpoints = n.store, n.store.Subscribe(), n.store
+	config.Scheduler, config.Now, config.Admission = n.scheduler, options.Now, &n.admission
 	network := config.Network
 	config.Scopes, _ = network.(transport.ScopeKeeper)
 	config.Routes, _ = network.(transport.RouteChecker)

@@ -20,10 +20,9 @@ var ErrLocal = errors.New("local failure")
 // Network opens sessions under the connection cap, the dial rate and the
 // bandwidth limit. It is safe for concurrent use.
 type Network interface {
-	// Open waits until the limits admit a connection to target, calls admitted
-	// once, and then dials unless a connection is already open. dialing tells
-	// which of the two applies. The dial timeout starts after admitted.
-	Open(ctx context.Context, target peer.AddrInfo, admitted func(dialing bool)) (Session, error)
+	// Open waits until the limits admit a connection to target, and then dials
+	// unless a connection is already open. The dial timeout starts with the dial.
+	Open(ctx context.Context, target peer.AddrInfo, hooks Hooks) (Session, error)
 	// Retain replaces the set of peers whose connections stay open between
 	// sessions. It never dials or blocks, and the cap takes precedence.
 	Retain(peers []peer.ID)
@@ -33,6 +32,23 @@ type Network interface {
 	Usage() Usage
 	// Close closes the connections that the network opened. All sessions are closed before.
 	Close() error
+}
+
+// Hooks are the callbacks of one session. Each may be nil.
+type Hooks struct {
+	// Admitted is called once, when the limits admit the session. dialing is false if a connection is already open.
+	Admitted func(dialing bool)
+	// HasAddrs selects the peers whose addresses replies may omit, which saves most of the cost of decoding them.
+	HasAddrs func(peer.ID) bool
+	// ObserveWait is called with true before each wait for the bandwidth limit, and with false after it. Any goroutine may call it.
+	ObserveWait func(isWaiting bool)
+}
+
+// NotifyAdmitted calls Admitted unless it is nil.
+func (h Hooks) NotifyAdmitted(dialing bool) {
+	if h.Admitted != nil {
+		h.Admitted(dialing)
+	}
 }
 
 // NameScopes maps the DNS addresses of bootstrap peers to the kinds of IP address that they last resolved to. The values are opaque, and stable across versions.

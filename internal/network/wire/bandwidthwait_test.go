@@ -15,10 +15,10 @@ func TestQueryReportsItsWaitForBandwidth(t *testing.T) {
 	for maxBandwidth, expected := range map[int64][]bool{0: nil, 1 << 20: {true, false}} {
 		n := newNetwork(t, server, func(config *Config) { config.MaxBandwidth = maxBandwidth })
 		var observed []bool
-		ctx := transport.WithBandwidthObserver(t.Context(), func(isWaiting bool) { observed = append(observed, isWaiting) })
-		opened, err := n.Open(ctx, *host.InfoFromHost(server), func(bool) {})
+		hooks := transport.Hooks{ObserveWait: func(isWaiting bool) { observed = append(observed, isWaiting) }}
+		opened, err := n.Open(t.Context(), *host.InfoFromHost(server), hooks)
 		require.NoError(t, err)
-		_, err = opened.FindNode(ctx, makeKey(multihash.SHA2_256, 0))
+		_, err = opened.FindNode(t.Context(), makeKey(multihash.SHA2_256, 0))
 		opened.Close()
 		require.NoError(t, err)
 		require.Equal(t, expected, observed)

@@ -78,7 +78,7 @@ func withRPCTimeout(timeout time.Duration) func(*Config) {
 
 // visitPeer does what the announcer does: a query with the first key, then a transfer.
 func visitPeer(ctx context.Context, n *Network, server host.Host, source *sliceSource) error {
-	opened, err := n.Open(ctx, *host.InfoFromHost(server), func(bool) {})
+	opened, err := n.Open(ctx, *host.InfoFromHost(server), transport.Hooks{})
 	if err != nil {
 		return err
 	}
@@ -90,7 +90,7 @@ func visitPeer(ctx context.Context, n *Network, server host.Host, source *sliceS
 }
 
 func openSession(t *testing.T, n *Network, server host.Host) transport.Session {
-	opened, err := n.Open(t.Context(), *host.InfoFromHost(server), func(bool) {})
+	opened, err := n.Open(t.Context(), *host.InfoFromHost(server), transport.Hooks{})
 	require.NoError(t, err)
 	t.Cleanup(opened.Close)
 	return opened

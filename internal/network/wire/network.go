@@ -128,12 +128,12 @@ func newNetworkWithoutPool(h host.Host, config Config) *Network {
 }
 
 // Open implements transport.Network.
-func (n *Network) Open(ctx context.Context, target peer.AddrInfo, admitted func(dialing bool)) (transport.Session, error) {
-	s := &session{network: n, target: target, hasAddrs: transport.GetKnownPeers(ctx), observeWait: transport.GetBandwidthObserver(ctx)}
+func (n *Network) Open(ctx context.Context, target peer.AddrInfo, hooks transport.Hooks) (transport.Session, error) {
+	s := &session{network: n, target: target, hooks: hooks}
 	var err error
 	s.conn, err = n.pool.Acquire(ctx, target, n.policy.resolveAddrs, func(dialing bool) {
 		s.mayRedial = !dialing
-		admitted(dialing)
+		hooks.NotifyAdmitted(dialing)
 	})
 	if err != nil {
 		return nil, err

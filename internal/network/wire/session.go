@@ -30,10 +30,7 @@ type session struct {
 	mayRedial bool
 	// isValueSession exempts the session from Config.CheckWrite.
 	isValueSession bool
-	// hasAddrs is the function of transport.WithKnownPeers, or nil.
-	hasAddrs func(peer.ID) bool
-	// observeWait is the function of transport.WithBandwidthObserver, or nil.
-	observeWait func(isWaiting bool)
+	hooks          transport.Hooks
 	// stockStream is accepted and has no outstanding reply. batchStream is unused while batchClient is nil. Either may be nil.
 	stockStream, batchStream *stream
 	// batchClient runs on batchStream. Its records carry batchAddrs, which a stream cannot change.
@@ -127,7 +124,7 @@ func (s *session) sendQuery(messageType pb.Message_MessageType, key []byte) (_ t
 		}
 	}
 	builder := replyBuilder{self: s.network.host.ID(), policy: s.network.policy, source: getScope(s.conn.RemoteMultiaddr())}
-	builder.hasAddrs = s.hasAddrs
+	builder.hasAddrs = s.hooks.HasAddrs
 	if err = s.stockStream.exchangeFrames(encodeQuery(messageType, key), messageType, builder.visitField); err == nil {
 		builder.ConnectionID = s.conn.ID()
 		return builder.Reply, nil

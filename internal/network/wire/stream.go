@@ -65,7 +65,7 @@ func (s *session) openStream(protocolID protocol.ID) (*stream, error) {
 	negotiated := multistream.NewMSSelect(raw, protocolID)
 	return &stream{
 		raw: raw, negotiated: negotiated, reader: bufio.NewReaderSize(countingReader{negotiated, s.network.pool.Limiter}, maxFieldSize),
-		limiter: s.network.pool.Limiter, timeout: timeout, checkWrite: s.checkWrite, observeWait: s.observeWait, writtenAt: time.Now(),
+		limiter: s.network.pool.Limiter, timeout: timeout, checkWrite: s.checkWrite, observeWait: s.hooks.ObserveWait, writtenAt: time.Now(),
 		ctx: s.ctx, stopWatch: context.AfterFunc(s.ctx, func() { _ = raw.Reset() }),
 	}, nil
 }

@@ -58,7 +58,7 @@ func (n *Network) GetMaxValueHolders() int { return n.pool.GetMaxPinned() }
 
 // runValueCall runs work in a session of its own, to which Config.CheckWrite does not apply.
 func (n *Network) runValueCall(ctx context.Context, target peer.AddrInfo, operation string, work func(*session) error) error {
-	opened, err := n.Open(ctx, target, func(bool) {})
+	opened, err := n.Open(ctx, target, transport.Hooks{})
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep/internal/network/transport"
-	"github.com/keysweep/keysweep/internal/node/engine"
 	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
@@ -28,8 +27,8 @@ type observedSession struct {
 	beforeAnnounce func()
 }
 
-func (n observedNetwork) Open(ctx context.Context, target peer.AddrInfo, admitted func(bool)) (transport.Session, error) {
-	session, err := n.fakeNetwork.Open(ctx, target, admitted)
+func (n observedNetwork) Open(ctx context.Context, target peer.AddrInfo, hooks transport.Hooks) (transport.Session, error) {
+	session, err := n.fakeNetwork.Open(ctx, target, hooks)
 	return observedSession{session, n.beforeAnnounce}, err
 }
 
@@ -57,14 +56,14 @@ func TestAddrsRevertedAfterACrashAreSent(t *testing.T) {
 				runEngine(t, config, time.Minute)
 
 				// The crash leaves the state that was stored when the first record with wrongAddr was sent.
-				copyCrashState := sync.OnceValues(func() (map[string][]byte, error) { return copyState(config.Store) })
+				copyCrashState := sync.OnceValues(func() (map[string][]byte, error) { return copyState(getStore(config)) })
 				config.Network = observedNetwork{network, func() {
 					_, _ = copyCrashState() // The test's own call returns the same error.
 				}}
 				if network.takeRecordCount(); changeDelay == 0 {
 					network.setAddrs(wrongAddr)
 				}
-				e := engine.Start(config)
+				e := startWithFeed(config)
 				time.Sleep(changeDelay)
 				network.setAddrs(wrongAddr)
 				time.Sleep(time.Minute)
@@ -72,7 +71,7 @@ func TestAddrsRevertedAfterACrashAreSent(t *testing.T) {
 				require.Equal(t, peerCount, network.takeRecordCount())
 				crashState, err := copyCrashState()
 				require.NoError(t, err)
-				require.NoError(t, config.Store.WriteState(crashState))
+				require.NoError(t, config.Checkpoints.WriteState(crashState))
 
 				network.setAddrs(originalAddrs...)
 				runEngine(t, config, time.Minute)

@@ -73,7 +73,7 @@ func (e *Engine) takePriorityKeys() (laneKeys []backlog.LaneKey) {
 	q.mutex.Unlock()
 	for _, key := range keys {
 		// A key that cannot be read now is still sent at its release.
-		if sequence, isSaved, err := e.config.Store.Get(key); isSaved && err == nil {
+		if sequence, isSaved, err := e.config.Keys.Get(key); isSaved && err == nil {
 			laneKeys = append(laneKeys, backlog.LaneKey{Position: keyspace.Locate(key), Sequence: ledger.Sequence(sequence)})
 		}
 	}
@@ -86,12 +86,12 @@ func (e *Engine) watchKeys() {
 		select {
 		case <-e.ctx.Done():
 			return
-		case <-e.subscription.Changed():
+		case <-e.config.Changes.Changed():
 		case <-e.priorityKeys.added:
 		}
 		// In this order, changes includes the commits of laneKeys.
 		laneKeys := e.takePriorityKeys()
-		changes, gross := e.subscription.TakeGrossChanges()
+		changes, gross := e.config.Changes.TakeGrossChanges()
 		e.applyEvent(func(p *planner.Planner) {
 			keyCount := p.GetLoad().KeyCount
 			e.applyGrossChanges(changes, gross)

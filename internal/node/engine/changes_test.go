@@ -18,11 +18,11 @@ func TestDeletionsCancelNoAdditionsInTheBacklog(t *testing.T) {
 		keys := saveKeys(t, config, "key", 10_000)
 		// A header without watermarks releases all keys, and without an address none is released later.
 		header := `{"interval":79200000000000,"self":"` + config.Planner.Self.String() + `","protocol":"/ipfs/kad/1.0.0"}`
-		require.NoError(t, config.Store.WriteState(map[string][]byte{"header": []byte(header)}))
+		require.NoError(t, config.Checkpoints.WriteState(map[string][]byte{"header": []byte(header)}))
 		e := startEngine(t, config)
 		require.Zero(t, e.GetLoad().NewRecords)
 
-		_, err := config.Store.Resend(t.Context(), keys)
+		_, err := getStore(config).Resend(t.Context(), keys)
 		require.NoError(t, err)
 		synctest.Wait()
 		require.EqualValues(t, 21*len(keys), e.GetLoad().NewRecords)
@@ -37,7 +37,7 @@ func TestRemovedKeysLeaveThePriorityLane(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Equal(t, backlog.MaxLaneKeys-100, e.GetLoad().FreePriorityQueueSlots)
 
-		require.NoError(t, config.Store.Delete(t.Context(), keys[:60]))
+		require.NoError(t, getStore(config).Delete(t.Context(), keys[:60]))
 		time.Sleep(time.Second)
 		require.Equal(t, backlog.MaxLaneKeys-40, e.GetLoad().FreePriorityQueueSlots)
 	})

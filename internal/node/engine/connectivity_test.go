@@ -21,11 +21,11 @@ type networkPair struct {
 	other *fakeNetwork
 }
 
-func (n networkPair) Open(ctx context.Context, target peer.AddrInfo, admitted func(bool)) (transport.Session, error) {
+func (n networkPair) Open(ctx context.Context, target peer.AddrInfo, hooks transport.Hooks) (transport.Session, error) {
 	if n.other.records[target.ID] != nil {
-		return n.other.Open(ctx, target, admitted)
+		return n.other.Open(ctx, target, hooks)
 	}
-	return n.fakeNetwork.Open(ctx, target, admitted)
+	return n.fakeNetwork.Open(ctx, target, hooks)
 }
 
 func TestNewBootstrapPeersDecideWhichSavedPeersAreUsed(t *testing.T) {
@@ -62,12 +62,12 @@ type faultyNetwork struct {
 	usageDelay atomic.Int64
 }
 
-func (n *faultyNetwork) Open(ctx context.Context, target peer.AddrInfo, admitted func(bool)) (transport.Session, error) {
+func (n *faultyNetwork) Open(ctx context.Context, target peer.AddrInfo, hooks transport.Hooks) (transport.Session, error) {
 	if n.dialCount.Add(1); n.isOffline.Load() {
-		admitted(true)
+		hooks.NotifyAdmitted(true)
 		return nil, errors.New("no route")
 	}
-	return n.fakeNetwork.Open(ctx, target, admitted)
+	return n.fakeNetwork.Open(ctx, target, hooks)
 }
 
 func (n *faultyNetwork) Usage() transport.Usage {

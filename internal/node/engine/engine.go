@@ -21,7 +21,6 @@ import (
 	"github.com/keysweep/keysweep/internal/planning/capacity"
 	"github.com/keysweep/keysweep/internal/planning/planner"
 	"github.com/keysweep/keysweep/internal/storage/durable"
-	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
 // maxSleep bounds the wait for a timer, which does not notice a step of the wall clock.
@@ -29,21 +28,23 @@ const maxSleep = 10 * time.Second
 
 // Config configures an Engine.
 type Config struct {
-	Planner   planner.Config
-	Protocol  protocol.ID
-	Store     *keystore.Store
-	Network   transport.Network
-	Scheduler *priority.Scheduler
-	Bootstrap func() []peer.AddrInfo
-	Now       func() time.Time
-	Logger    *slog.Logger
+	Planner     planner.Config
+	Protocol    protocol.ID
+	Keys        KeyReader
+	Changes     ChangeFeed
+	Checkpoints CheckpointStore
+	Network     transport.Network
+	Scheduler   *priority.Scheduler
+	Bootstrap   func() []peer.AddrInfo
+	Now         func() time.Time
+	Logger      *slog.Logger
 	// Scopes, unless nil, is the transport whose name scopes are checkpointed with the peers.
 	Scopes transport.ScopeKeeper
 	// Routes, unless nil, tells which failed peers may be live for other clients.
 	Routes transport.RouteChecker
 	// Admission, unless nil, is checkpointed with the peers.
 	Admission *capacity.Admission
-	// LedgerNamespace separates the ledgers of engines that share Store. It is empty or starts with "/".
+	// LedgerNamespace separates the ledgers of engines that share Checkpoints. It is empty or starts with "/".
 	LedgerNamespace string
 }
 
@@ -59,7 +60,6 @@ type Engine struct {
 	verifier lookup.Verifier
 	answered answeredPeers
 
-	subscription  *keystore.Subscription
 	hasBeenOnline atomic.Bool
 	// connectivityChanges holds one signal for watchAddrs.
 	connectivityChanges chan struct{}
@@ -116,8 +116,7 @@ func Start(config Config) *Engine {
 	e.planner.SetBootstrap(config.Bootstrap())
 	e.sentAddrsDigest.Store(digestAddrs(config.Network.Addrs()))
 	e.planner.UpdateAddrs(e.sentAddrsDigest.Load())
-	e.subscription = config.Store.Subscribe()
-	e.applyChanges(e.subscription.TakeChanges())
+	e.applyChanges(e.config.Changes.TakeChanges())
 	if err := e.restoreCheckpoint(); err != nil {
 		config.Logger.Warn("ledger is unusable, all records will be sent again", "error", err)
 	}

@@ -25,7 +25,7 @@ func TestLedgerIsTrustedOnlyByItsOwner(t *testing.T) {
 		"namespace": func(c *engine.Config) { c.LedgerNamespace = "/other" },
 		"interval":  func(c *engine.Config) { c.Planner.Interval /= 2 },
 		"clock":     func(c *engine.Config) { c.Now = func() time.Time { return time.Now().Add(-30 * time.Hour) } },
-		"damage":    func(c *engine.Config) { _ = c.Store.WriteState(map[string][]byte{"header": []byte("{")}) },
+		"damage":    func(c *engine.Config) { _ = c.Checkpoints.WriteState(map[string][]byte{"header": []byte("{")}) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			config, network := newConfig(t)
@@ -59,7 +59,7 @@ func TestCheckpointOfTheReleasedVersionOpens(t *testing.T) {
 				network.records[info.ID][string(key)] = true
 			}
 		}
-		require.NoError(t, config.Store.WriteState(state))
+		require.NoError(t, config.Checkpoints.WriteState(state))
 		config.Bootstrap = func() []peer.AddrInfo { return nil }
 		time.Sleep(2 * time.Minute)
 
@@ -104,7 +104,7 @@ func TestPriorityKeysOvertakeABacklog(t *testing.T) {
 		require.Zero(t, network.countMinHolders(waiting...), "the backlog must remain")
 		require.Zero(t, network.countMinHolders(unsaved...))
 		for _, key := range marked {
-			sequence, _, err := config.Store.Get(key)
+			sequence, _, err := getStore(config).Get(key)
 			require.NoError(t, err)
 			require.True(t, e.GetKeyReport(keyspace.Locate(key), ledger.Sequence(sequence)).Findable)
 		}

@@ -103,15 +103,15 @@ func (n *fakeNetwork) countMinHolders(keys ...[]byte) int {
 	return count
 }
 
-func (n *fakeNetwork) Open(ctx context.Context, target peer.AddrInfo, admitted func(bool)) (transport.Session, error) {
-	admitted(true)
+func (n *fakeNetwork) Open(ctx context.Context, target peer.AddrInfo, hooks transport.Hooks) (transport.Session, error) {
+	hooks.NotifyAdmitted(true)
 	n.mutex.Lock()
 	addr, hasMoved := n.movedAddrs[target.ID]
 	n.mutex.Unlock()
 	if hasMoved && !multiaddr.Contains(target.Addrs, addr) {
 		return nil, errors.New("connection refused")
 	}
-	return fakeSession{network: n, id: target.ID, hasAddrs: transport.GetKnownPeers(ctx)}, waitFor(ctx, roundTripTime)
+	return fakeSession{network: n, id: target.ID, hasAddrs: hooks.HasAddrs}, waitFor(ctx, roundTripTime)
 }
 
 func waitFor(ctx context.Context, duration time.Duration) error {
@@ -190,26 +190,35 @@ func newConfig(t *testing.T) (engine.Config, *fakeNetwork) {
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
 	return engine.Config{
 		Planner:  planner.Config{Self: peer.ID(hashValues(t, "node", 1)[0]), Interval: 22 * time.Hour, Grace: 2 * time.Hour, RecordTTL: 48 * time.Hour, Seed: 1},
-		Protocol: "/ipfs/kad/1.0.0", Store: store, Network: network, Now: time.Now, Logger: slog.New(slog.DiscardHandler),
+		Protocol: "/ipfs/kad/1.0.0", Keys: store, Checkpoints: store, Network: network, Now: time.Now, Logger: slog.New(slog.DiscardHandler),
 		Bootstrap: func() []peer.AddrInfo { return network.peers[:1] },
 	}, network
 }
 
 func saveKeys(t *testing.T, config engine.Config, name string, count int) [][]byte {
 	keys := hashValues(t, name, count)
-	require.NoError(t, config.Store.Put(t.Context(), keys))
+	require.NoError(t, getStore(config).Put(t.Context(), keys))
 	return keys
 }
 
 func startEngine(t *testing.T, config engine.Config) *engine.Engine {
-	e := engine.Start(config)
+	e := startWithFeed(config)
 	t.Cleanup(func() { require.NoError(t, e.Close()) })
 	return e
 }
 
 // runEngine starts an engine and closes it after duration.
 func runEngine(t *testing.T, config engine.Config, duration time.Duration) {
-	e := engine.Start(config)
+	e := startWithFeed(config)
 	time.Sleep(duration)
 	require.NoError(t, e.Close())
+}
+
+// getStore returns the store of a config from newConfig.
+func getStore(config engine.Config) *keystore.Store { return config.Keys.(*keystore.Store) }
+
+// startWithFeed starts an engine with a new subscription to the store of config.
+func startWithFeed(config engine.Config) *engine.Engine {
+	config.Changes = getStore(config).Subscribe()
+	return engine.Start(config)
 }

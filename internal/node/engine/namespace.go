@@ -2,8 +2,6 @@ package engine
 
 import (
 	"strings"
-
-	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
 // namespaceSeparator ends the namespace in the name of a state entry.
@@ -12,15 +10,15 @@ const namespaceSeparator = "\x00"
 // stateNamespace is the part of a store's state that holds the ledger of one network.
 // Its name is empty or starts with "/". The names of its entries do not start with "/".
 type stateNamespace struct {
-	store *keystore.Store
+	store CheckpointStore
 	name  string
 }
 
 func (e *Engine) getLedgerState() stateNamespace {
-	return stateNamespace{e.config.Store, e.config.LedgerNamespace}
+	return stateNamespace{e.config.Checkpoints, e.config.LedgerNamespace}
 }
 
-// WriteState is keystore.Store.WriteState within the namespace.
+// WriteState is CheckpointStore.WriteState within the namespace.
 func (n stateNamespace) WriteState(entries map[string][]byte) error {
 	if n.name == "" {
 		return n.store.WriteState(entries)
@@ -32,7 +30,7 @@ func (n stateNamespace) WriteState(entries map[string][]byte) error {
 	return n.store.WriteState(qualified)
 }
 
-// ReadState is keystore.Store.ReadState within the namespace.
+// ReadState is CheckpointStore.ReadState within the namespace.
 func (n stateNamespace) ReadState(visit func(name string, value []byte) error) error {
 	return n.store.ReadState(func(name string, value []byte) error {
 		var namespace string

@@ -20,8 +20,8 @@ import (
 // reconcilingNetwork is a fakeNetwork of batch peers.
 type reconcilingNetwork struct{ *fakeNetwork }
 
-func (n reconcilingNetwork) Open(ctx context.Context, target peer.AddrInfo, admitted func(bool)) (transport.Session, error) {
-	session, err := n.fakeNetwork.Open(ctx, target, admitted)
+func (n reconcilingNetwork) Open(ctx context.Context, target peer.AddrInfo, hooks transport.Hooks) (transport.Session, error) {
+	session, err := n.fakeNetwork.Open(ctx, target, hooks)
 	return reconcilingSession{session, n.fakeNetwork, target.ID}, err
 }
 
@@ -82,7 +82,7 @@ func removeAnnouncedKeys(t *testing.T, removedCount int) (config engine.Config, 
 	removed = saveKeys(t, config, "key", 100)[:removedCount]
 	runEngine(t, config, config.Planner.Grace)
 	require.Equal(t, keyspace.ReplicaCount, network.countMinHolders(removed...))
-	require.NoError(t, config.Store.Delete(t.Context(), removed))
+	require.NoError(t, getStore(config).Delete(t.Context(), removed))
 	return config, network, removed
 }
 
@@ -158,7 +158,7 @@ func removeKeysBetweenSlots(t *testing.T) (config engine.Config, network *fakeNe
 	config.Network = reconcilingNetwork{network}
 	keys := saveKeys(t, config, "key", 100)
 	runEngine(t, config, config.Planner.Grace)
-	require.NoError(t, config.Store.Delete(t.Context(), keys[50:]))
+	require.NoError(t, getStore(config).Delete(t.Context(), keys[50:]))
 	return config, network, keys[:50], keys[50:]
 }
 
@@ -190,8 +190,8 @@ type failingPruneNetwork struct {
 	failedPeers *sync.Map
 }
 
-func (n failingPruneNetwork) Open(ctx context.Context, target peer.AddrInfo, admitted func(bool)) (transport.Session, error) {
-	session, err := n.reconcilingNetwork.Open(ctx, target, admitted)
+func (n failingPruneNetwork) Open(ctx context.Context, target peer.AddrInfo, hooks transport.Hooks) (transport.Session, error) {
+	session, err := n.reconcilingNetwork.Open(ctx, target, hooks)
 	return failingPruneSession{session.(reconcilingSession), n.failedPeers}, err
 }
 

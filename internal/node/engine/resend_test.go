@@ -26,14 +26,14 @@ func TestResentKeysAreNotHeldBehindABacklogAfterARestart(t *testing.T) {
 		runEngine(t, config, 2*config.Planner.Grace)
 		saveKeys(t, config, "backlog", 5000)
 		resent, others := keys[:20], keys[20:]
-		_, err := config.Store.Resend(t.Context(), resent)
+		_, err := getStore(config).Resend(t.Context(), resent)
 		require.NoError(t, err)
 		e := startEngine(t, config)
 		time.Sleep(2 * config.Planner.Grace)
 
 		// Repairs and renewals carry the keys that the ledger covers.
 		isUncovered := func(key []byte) bool {
-			sequence, _, err := config.Store.Get(key)
+			sequence, _, err := getStore(config).Get(key)
 			require.NoError(t, err)
 			return len(e.GetKeyReport(keyspace.Locate(key), ledger.Sequence(sequence)).Holders) == 0
 		}
@@ -51,8 +51,8 @@ type rejectingNetwork struct{ *fakeNetwork }
 
 type rejectingSession struct{ transport.Session }
 
-func (n rejectingNetwork) Open(ctx context.Context, target peer.AddrInfo, admitted func(bool)) (transport.Session, error) {
-	session, err := n.fakeNetwork.Open(ctx, target, admitted)
+func (n rejectingNetwork) Open(ctx context.Context, target peer.AddrInfo, hooks transport.Hooks) (transport.Session, error) {
+	session, err := n.fakeNetwork.Open(ctx, target, hooks)
 	return rejectingSession{session}, err
 }
 

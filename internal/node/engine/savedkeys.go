@@ -3,18 +3,17 @@ package engine
 import (
 	"github.com/keysweep/keysweep/internal/network/transport"
 	"github.com/keysweep/keysweep/internal/node/priority"
-	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
 // SavedKeys presents a keystore to a sender, whose scans get the priority of a transfer.
 type SavedKeys struct {
-	Store     *keystore.Store
+	Keys      KeyReader
 	Scheduler *priority.Scheduler
 }
 
 // OpenSnapshot returns a fixed view of the saved keys, which the caller closes.
 func (k SavedKeys) OpenSnapshot() (transport.Snapshot, error) {
-	snapshot, err := k.Store.Snapshot()
+	snapshot, err := k.Keys.Snapshot()
 	if err != nil {
 		return nil, wrapStoreError(err)
 	}
@@ -22,4 +21,4 @@ func (k SavedKeys) OpenSnapshot() (transport.Snapshot, error) {
 }
 
 // CountRemovedKeys returns how many keys were removed since the keystore was opened.
-func (k SavedKeys) CountRemovedKeys() uint64 { return k.Store.CountRemovedKeys() }
+func (k SavedKeys) CountRemovedKeys() uint64 { return k.Keys.CountRemovedKeys() }

@@ -62,7 +62,7 @@ func (s *keySource) ReadKeys(after []byte, limit int) ([][]byte, error) {
 	for from, more := s.positions.FindNext(start); more && needsKeys(); {
 		more = false
 		keyRange := keyspace.Range{First: from, Last: last}
-		err := s.engine.config.Store.ScanUpTo(keyRange, keystore.Sequence(s.after), keystore.Sequence(s.upTo), yield, func(page keystore.Page) bool {
+		err := s.engine.config.Keys.ScanUpTo(keyRange, keystore.Sequence(s.after), keystore.Sequence(s.upTo), yield, func(page keystore.Page) bool {
 			s.collectKeys(page, sort.Search(page.Len(), func(index int) bool {
 				return page.Position(index) > start || bytes.Compare(page.Key(index), after) > 0
 			}), limit)
@@ -111,7 +111,7 @@ func (s *keySource) findSelection(position keyspace.Position) (ledger.Selection,
 
 // positionSource reads the keys at a sorted list of positions.
 type positionSource struct {
-	store     *keystore.Store
+	store     KeyReader
 	positions []keyspace.Position
 }
 
@@ -136,7 +136,7 @@ func (s positionSource) ReadKeys(after []byte, limit int) (keys [][]byte, err er
 }
 
 // findFirstKey returns the first key of selection in keyRange, or nil.
-func findFirstKey(store *keystore.Store, selection ledger.Selection, keyRange keyspace.Range) ([]byte, error) {
+func findFirstKey(store KeyReader, selection ledger.Selection, keyRange keyspace.Range) ([]byte, error) {
 	keyRange.Last = min(keyRange.Last, selection.Positions.Bounds().Range().Last)
 	for {
 		first, found := selection.Positions.FindNext(keyRange.First)

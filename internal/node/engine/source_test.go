@@ -71,7 +71,7 @@ func generateAssignment(random *rand.Rand, sharedBits int) keyspace.Set {
 
 func TestKeySourceReturnsExactlyTheSelectedKeys(t *testing.T) {
 	store, saved, sequences := openFilledStore(t)
-	engine, random := &Engine{config: Config{Store: store}}, rand.New(rand.NewPCG(1, 1))
+	engine, random := &Engine{config: Config{Keys: store}}, rand.New(rand.NewPCG(1, 1))
 	for sharedBits := range 20 {
 		first := ledger.Selection{Positions: generateAssignment(random, sharedBits), After: sequences[random.IntN(2)], UpTo: sequences[2]}
 		second := ledger.Selection{Positions: generateAssignment(random, 0).Subtract(first.Positions), After: sequences[2], UpTo: sequences[3]}
@@ -124,7 +124,7 @@ func BenchmarkRepairScan(b *testing.B) {
 		require.NoError(b, store.Put(b.Context(), keys))
 		population.Insert(keyspace.Position(random.Uint32()))
 	}
-	engine, recordCount := &Engine{config: Config{Store: store}}, 0
+	engine, recordCount := &Engine{config: Config{Keys: store}}, 0
 	readAll := func(positions keyspace.Set) {
 		source := engine.newKeySource([]ledger.Selection{{Positions: positions, UpTo: math.MaxInt64}})
 		for keys, _ := source.ReadKeys(nil, 700); len(keys) > 0; keys, _ = source.ReadKeys(keys[len(keys)-1], 700) {

@@ -44,13 +44,14 @@ func (e *Engine) classifyError(err error) planner.Result {
 // visitPeer queries the peer of task for key, and then sends it chunks for as long as the planner has any.
 func (e *Engine) visitPeer(ctx context.Context, task *planner.Task, key []byte, audit bool) error {
 	var isQueryOver atomic.Bool
-	openCtx := transport.WithBandwidthObserver(transport.WithKnownPeers(ctx, e.answered.contains), func(isWaiting bool) {
-		if !isQueryOver.Load() {
-			e.applyEvent(func(p *planner.Planner) { p.SetThrottled(task, isWaiting) })
-		}
-	})
-	session, err := e.config.Network.Open(openCtx, task.Peer, func(dialing bool) {
-		e.applyEvent(func(p *planner.Planner) { p.Admit(task, dialing) })
+	session, err := e.config.Network.Open(ctx, task.Peer, transport.Hooks{
+		Admitted: func(dialing bool) { e.applyEvent(func(p *planner.Planner) { p.Admit(task, dialing) }) },
+		HasAddrs: e.answered.contains,
+		ObserveWait: func(isWaiting bool) {
+			if !isQueryOver.Load() {
+				e.applyEvent(func(p *planner.Planner) { p.SetThrottled(task, isWaiting) })
+			}
+		},
 	})
 	if err != nil {
 		e.answered.set(task.Peer.ID, false)
@@ -169,7 +170,7 @@ func (e *Engine) chooseQueryKey(task *planner.Task) (key []byte, audit bool, err
 func (e *Engine) findTargetKey(targets []planner.Target) (key []byte, audit bool, err error) {
 	for _, target := range targets {
 		for _, keyRange := range []keyspace.Range{{First: target.From, Last: keyspace.FullRange().Last}, {Last: target.From}} {
-			if key, err = findFirstKey(e.config.Store, target.Selection, keyRange); err != nil || key != nil {
+			if key, err = findFirstKey(e.config.Keys, target.Selection, keyRange); err != nil || key != nil {
 				return key, target.Audit, err
 			}
 		}

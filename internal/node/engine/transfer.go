@@ -23,7 +23,7 @@ func (e *Engine) sendChunk(ctx context.Context, session transport.Session, chunk
 	// After an error the session may have no connection.
 	progress.CanPrune = err == nil && isPruner && session.CanRenew()
 	if progress.IsPruned = chunk.NeedsPrune && progress.CanPrune && !progress.IsReconciled && !progress.Positions.IsEmpty(); progress.IsPruned {
-		err = pruner.Prune(ctx, progress.Positions.Cover(transport.MaxRenewalPrefixes), SavedKeys{e.config.Store, e.config.Scheduler}.OpenSnapshot)
+		err = pruner.Prune(ctx, progress.Positions.Cover(transport.MaxRenewalPrefixes), SavedKeys{e.config.Keys, e.config.Scheduler}.OpenSnapshot)
 	}
 	return progress, err
 }
@@ -32,7 +32,7 @@ func (e *Engine) sendChunk(ctx context.Context, session transport.Session, chunk
 func (e *Engine) announceChunk(ctx context.Context, session transport.Session, chunk scheduler.Chunk) (scheduler.Progress, error) {
 	source := &chunkSource{engine: e, keys: e.newKeySource(chunk.Selections), keyLimit: int(chunk.KeyLimit), deadline: time.Now().Add(chunk.TimeLimit)}
 	if chunk.KeyPositions != nil {
-		source.keys = positionSource{e.config.Store, chunk.KeyPositions}
+		source.keys = positionSource{e.config.Keys, chunk.KeyPositions}
 	}
 	err := session.Announce(ctx, source)
 	progress := scheduler.Progress{RecordCount: source.recordCount, HasRedialed: source.hasRedialed, RedialedAfter: source.redialedAfter}
@@ -58,7 +58,7 @@ func (e *Engine) announceChunk(ctx context.Context, session transport.Session, c
 // renewChunk renews chunk by digest, wholly or not at all.
 func (e *Engine) renewChunk(ctx context.Context, session transport.Session, chunk scheduler.Chunk) (scheduler.Progress, error) {
 	changes := &chunkSource{engine: e, keys: e.newKeySource(chunk.Changes)}
-	err := session.Renew(ctx, transport.Renewal{Prefixes: chunk.Positions.Cover(transport.MaxRenewalPrefixes), Changes: changes, OpenSnapshot: SavedKeys{e.config.Store, e.config.Scheduler}.OpenSnapshot})
+	err := session.Renew(ctx, transport.Renewal{Prefixes: chunk.Positions.Cover(transport.MaxRenewalPrefixes), Changes: changes, OpenSnapshot: SavedKeys{e.config.Keys, e.config.Scheduler}.OpenSnapshot})
 	if err != nil {
 		return scheduler.Progress{RecordCount: changes.recordCount}, err
 	}

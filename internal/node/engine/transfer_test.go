@@ -75,7 +75,7 @@ func TestChunkEndsAtItsLimitAndProgressNeverOverstates(t *testing.T) {
 		for _, rewinds := range []bool{false, true} {
 			chunk, session := newChunk(selection), &recordingSession{maxKeyCount: test.maxKeyCount, rewinds: rewinds}
 			chunk.KeyLimit, chunk.TimeLimit = test.keyLimit, test.timeLimit
-			progress, err := (&Engine{config: Config{Store: store, Network: addresslessNetwork{}}}).sendChunk(t.Context(), session, chunk)
+			progress, err := (&Engine{config: Config{Keys: store, Network: addresslessNetwork{}}}).sendChunk(t.Context(), session, chunk)
 			require.Equal(t, test.maxKeyCount < len(allKeys), errors.Is(err, errStreamReset), name)
 			require.ElementsMatch(t, allKeys[:test.expectedSent], session.keys, name)
 			require.Equal(t, test.expectedSent, progress.RecordCount, name)
@@ -103,7 +103,7 @@ func TestChunkNeverEndsInsideAPosition(t *testing.T) {
 	store, _, sequences := openFilledStore(t)
 	keys := findCollidingKeys(t)
 	require.NoError(t, store.Put(t.Context(), keys))
-	position, engine := keyspace.Locate(keys[0]), &Engine{config: Config{Store: store, Network: addresslessNetwork{}}}
+	position, engine := keyspace.Locate(keys[0]), &Engine{config: Config{Keys: store, Network: addresslessNetwork{}}}
 	rangeChunk := newChunk(ledger.Selection{Positions: keyspace.Range{First: position, Last: math.MaxUint32}.Set(), UpTo: sequences[3] + 1})
 	laneChunk := scheduler.Chunk{Positions: rangeChunk.Positions, KeyPositions: []keyspace.Position{position}}
 	for _, chunk := range []scheduler.Chunk{rangeChunk, laneChunk} {

@@ -18,8 +18,8 @@ import (
 // connectedNetwork has an open connection to every peer.
 type connectedNetwork struct{ *fakeNetwork }
 
-func (n connectedNetwork) Open(ctx context.Context, target peer.AddrInfo, admitted func(bool)) (transport.Session, error) {
-	return n.fakeNetwork.Open(ctx, target, func(bool) { admitted(false) })
+func (n connectedNetwork) Open(ctx context.Context, target peer.AddrInfo, hooks transport.Hooks) (transport.Session, error) {
+	return n.fakeNetwork.Open(ctx, target, transport.Hooks{Admitted: func(bool) { hooks.NotifyAdmitted(false) }})
 }
 
 func TestQueriesOfATrickleGrowLessThanItsKeys(t *testing.T) {

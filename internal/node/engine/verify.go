@@ -25,7 +25,7 @@ func (e *Engine) Verify(ctx context.Context, key []byte) (lookup.Result, error) 
 }
 
 func (e *Engine) getProviders(ctx context.Context, target peer.AddrInfo, key []byte) (transport.Reply, error) {
-	session, err := e.config.Network.Open(ctx, target, func(bool) {})
+	session, err := e.config.Network.Open(ctx, target, transport.Hooks{})
 	if err != nil {
 		return transport.Reply{}, err
 	}

@@ -51,8 +51,8 @@ func startBufferedNetwork(t *testing.T, keyCount int, isConnected bool) (*engine
 	return e, config, network
 }
 
-func (n *bufferedNetwork) Open(ctx context.Context, target peer.AddrInfo, admitted func(bool)) (transport.Session, error) {
-	session, err := n.fakeNetwork.Open(ctx, target, func(bool) { admitted(!n.isConnected) })
+func (n *bufferedNetwork) Open(ctx context.Context, target peer.AddrInfo, hooks transport.Hooks) (transport.Session, error) {
+	session, err := n.fakeNetwork.Open(ctx, target, transport.Hooks{Admitted: func(bool) { hooks.NotifyAdmitted(!n.isConnected) }})
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return bufferedSession{session, n, target.ID, strconv.Itoa(n.crashCount)}, err
@@ -147,17 +147,17 @@ func TestTransferAfterACrashChecksTheLastRecord(t *testing.T) {
 			e, config, network := startBufferedNetwork(t, 1024, test.isConnected)
 			recent := network.saveAndSendKeys(t, config, "recent", 2)
 			if test.removesLastKey {
-				require.NoError(t, config.Store.Delete(t.Context(), network.saveAndSendKeys(t, config, "removed", 1)))
+				require.NoError(t, getStore(config).Delete(t.Context(), network.saveAndSendKeys(t, config, "removed", 1)))
 			}
 			oldKeys := hashValues(t, "key", 1)
 			if test.resendsOldKey {
 				e.ReportResentKeys(oldKeys)
-				_, err := config.Store.Resend(t.Context(), oldKeys)
+				_, err := getStore(config).Resend(t.Context(), oldKeys)
 				require.NoError(t, err)
 				time.Sleep(config.Planner.Grace / 4)
 			}
 			if test.restoresOldKey {
-				require.NoError(t, config.Store.Delete(t.Context(), oldKeys))
+				require.NoError(t, getStore(config).Delete(t.Context(), oldKeys))
 				network.saveAndSendKeys(t, config, "key", 1)
 			}
 			if test.changesAddrs {
@@ -207,7 +207,7 @@ func TestCrashLosesNoKeyThatWasRemovedBeforeItWasSent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, config, network := startBufferedNetwork(t, 1024, false)
 		// The servers write the keys "flushed" to disk, but never the key "restored".
-		require.NoError(t, config.Store.Delete(t.Context(), saveKeys(t, config, "restored", 1)))
+		require.NoError(t, getStore(config).Delete(t.Context(), saveKeys(t, config, "restored", 1)))
 		time.Sleep(config.Planner.Grace / 4)
 		network.saveAndSendKeys(t, config, "flushed", 2)
 		network.mutex.Lock()

@@ -123,9 +123,9 @@ type gatedNetwork struct {
 	gate *gate
 }
 
-func (n gatedNetwork) Open(ctx context.Context, target peer.AddrInfo, admitted func(dialing bool)) (transport.Session, error) {
+func (n gatedNetwork) Open(ctx context.Context, target peer.AddrInfo, hooks transport.Hooks) (transport.Session, error) {
 	if err := n.gate.waitUntilOpen(ctx); err != nil {
 		return nil, err
 	}
-	return n.Network.Open(ctx, target, admitted)
+	return n.Network.Open(ctx, target, hooks)
 }

@@ -27,6 +27,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/network/nodehost"
+	"github.com/keysweep/keysweep/internal/network/transport"
 	"github.com/keysweep/keysweep/internal/network/wire"
 	"github.com/keysweep/keysweep/internal/sim/child"
 )
@@ -125,7 +126,7 @@ var anyKey = keyspace.Prefix{}.FindKey()
 func BenchmarkSend(b *testing.B) {
 	keys := slices.Repeat([][]byte{anyKey}, 300_000)
 	benchmarkChannels(b, time.Minute, "record", len(keys), func(b *testing.B, sender *wire.Network, target peer.AddrInfo) {
-		session, err := sender.Open(b.Context(), target, func(bool) {})
+		session, err := sender.Open(b.Context(), target, transport.Hooks{})
 		require.NoError(b, err)
 		defer session.Close()
 		require.NoError(b, session.Announce(b.Context(), &repeatingSource{keys}))
@@ -138,7 +139,7 @@ func BenchmarkVisit(b *testing.B) {
 		for sender.Usage().Connections > 0 {
 			time.Sleep(time.Millisecond)
 		}
-		session, err := sender.Open(b.Context(), target, func(dialing bool) { require.True(b, dialing) })
+		session, err := sender.Open(b.Context(), target, transport.Hooks{Admitted: func(dialing bool) { require.True(b, dialing) }})
 		require.NoError(b, err)
 		defer session.Close()
 		_, err = session.FindNode(b.Context(), anyKey)

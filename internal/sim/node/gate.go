@@ -83,11 +83,11 @@ type gatedNetwork struct {
 	gate *gate
 }
 
-func (n gatedNetwork) Open(ctx context.Context, target peer.AddrInfo, admitted func(bool)) (transport.Session, error) {
+func (n gatedNetwork) Open(ctx context.Context, target peer.AddrInfo, hooks transport.Hooks) (transport.Session, error) {
 	if err := n.gate.waitUntilRunning(ctx); err != nil {
 		return nil, err
 	}
-	session, err := n.Network.Open(ctx, target, admitted)
+	session, err := n.Network.Open(ctx, target, hooks)
 	if err != nil {
 		return nil, err
 	}

@@ -150,10 +150,10 @@ func (s *Sweep) startVisit(ctx context.Context, target *contact, work func(trans
 	s.visits.Go(func() {
 		defer s.permits.Release(1)
 		admittedAt := time.Now()
-		session, err := s.config.Network.Open(ctx, target.info, func(bool) {
+		session, err := s.config.Network.Open(ctx, target.info, transport.Hooks{Admitted: func(bool) {
 			admittedAt = time.Now()
 			endAdmission()
-		})
+		}})
 		endAdmission()
 		if err == nil {
 			err = work(session)

@@ -60,8 +60,8 @@ type faultySession struct {
 	target  peer.AddrInfo
 }
 
-func (n faultyNetwork) Open(ctx context.Context, target peer.AddrInfo, admitted func(bool)) (transport.Session, error) {
-	session, err := n.Network.Open(ctx, target, admitted)
+func (n faultyNetwork) Open(ctx context.Context, target peer.AddrInfo, hooks transport.Hooks) (transport.Session, error) {
+	session, err := n.Network.Open(ctx, target, hooks)
 	return faultySession{session, n, target}, err
 }
 
@@ -96,7 +96,7 @@ func TestFaultyAnnouncerFails(t *testing.T) {
 		"sends each peer's records to one of 16": {"P2", func(ctx context.Context, session faultySession, source transport.KeySource) error {
 			id := session.target.ID
 			target, _ := firstValues.LoadOrStore(id[len(id)-1]%16, session.target)
-			other, err := session.network.Network.Open(ctx, target.(peer.AddrInfo), func(bool) {})
+			other, err := session.network.Network.Open(ctx, target.(peer.AddrInfo), transport.Hooks{})
 			if err != nil {
 				return err
 			}

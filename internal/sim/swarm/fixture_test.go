@@ -124,14 +124,14 @@ func newSocketFixture(t *testing.T, config swarm.Config) *fixture {
 }
 
 func (f *fixture) openSession(member swarm.Member) transport.Session {
-	session, err := f.network.Open(f.t.Context(), swarmtest.GetAddrInfo(member), func(bool) {})
+	session, err := f.network.Open(f.t.Context(), swarmtest.GetAddrInfo(member), transport.Hooks{})
 	require.NoError(f.t, err)
 	f.t.Cleanup(session.Close)
 	return session
 }
 
 func (f *fixture) visitPeer(ctx context.Context, info peer.AddrInfo, use func(transport.Session) error) error {
-	session, err := f.network.Open(ctx, info, func(bool) {})
+	session, err := f.network.Open(ctx, info, transport.Hooks{})
 	if err != nil {
 		return err
 	}
