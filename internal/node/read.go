@@ -42,7 +42,7 @@ func (n *Node) Keys(ctx context.Context) iter.Seq2[multihash.Multihash, error] {
 // readKeyBatch returns copies of some keys from the position from on, and the position of the next batch if there is one.
 func (n *Node) readKeyBatch(from keyspace.Position) (keys []multihash.Multihash, next keyspace.Position, more bool, err error) {
 	const batchSize = 16384
-	err = n.store.Scan(keyspace.Range{First: from, Last: keyspace.FullRange().Last}, 0, func(page keystore.Page) bool {
+	err = n.store.Scan(keyspace.Range{First: from, Last: keyspace.FullRange().Last}, 0, func(page keystore.Batch) bool {
 		for index := 0; index < page.Len() && !more; index++ {
 			// A batch never ends between keys that share a position.
 			more, next = len(keys) >= batchSize && page.Position(index) != next, page.Position(index)
@@ -79,7 +79,7 @@ func (n *Node) SampleKeys(ctx context.Context, count int) ([]multihash.Multihash
 // sampleWindows draws a reservoir sample of count keys from windows that cover windowFraction of the keyspace.
 func (n *Node) sampleWindows(ctx context.Context, count int, stratumCount uint64, windowFraction float64) (sample []multihash.Multihash, err error) {
 	seenCount := 0
-	visit := func(page keystore.Page) bool {
+	visit := func(page keystore.Batch) bool {
 		for index := range page.Len() {
 			if seenCount++; len(sample) < count {
 				sample = append(sample, bytes.Clone(page.Key(index)))

@@ -62,7 +62,7 @@ func (s *keySource) ReadKeys(after []byte, limit int) ([][]byte, error) {
 	for from, more := s.positions.FindNext(start); more && needsKeys(); {
 		more = false
 		keyRange := keyspace.Range{First: from, Last: last}
-		err := s.engine.config.Keys.ScanUpTo(keyRange, keystore.Sequence(s.after), keystore.Sequence(s.upTo), yield, func(page keystore.Page) bool {
+		err := s.engine.config.Keys.ScanUpTo(keyRange, keystore.Sequence(s.after), keystore.Sequence(s.upTo), yield, func(page keystore.Batch) bool {
 			s.collectKeys(page, sort.Search(page.Len(), func(index int) bool {
 				return page.Position(index) > start || bytes.Compare(page.Key(index), after) > 0
 			}), limit)
@@ -82,7 +82,7 @@ func (s *keySource) ReadKeys(after []byte, limit int) ([][]byte, error) {
 }
 
 // collectKeys appends the selected keys of page from index on, until there are limit.
-func (s *keySource) collectKeys(page keystore.Page, index, limit int) {
+func (s *keySource) collectKeys(page keystore.Batch, index, limit int) {
 	s.keys = slices.Grow(s.keys, min(page.Len()-index, limit-len(s.keys)))
 	for index < page.Len() && len(s.keys) < limit {
 		selection, runLast := s.findSelection(page.Position(index))
@@ -123,7 +123,7 @@ func (s positionSource) ReadKeys(after []byte, limit int) (keys [][]byte, err er
 	}
 	for next, _ := slices.BinarySearch(s.positions, start); next < len(s.positions) && len(keys) < limit && err == nil; next++ {
 		position := s.positions[next]
-		err = s.store.ScanUpTo(keyspace.Range{First: position, Last: position}, 0, math.MaxUint64, func() {}, func(page keystore.Page) bool {
+		err = s.store.ScanUpTo(keyspace.Range{First: position, Last: position}, 0, math.MaxUint64, func() {}, func(page keystore.Batch) bool {
 			for index := 0; index < page.Len() && len(keys) < limit; index++ {
 				if position > start || bytes.Compare(page.Key(index), after) > 0 {
 					keys = append(keys, page.Key(index))

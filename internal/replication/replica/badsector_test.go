@@ -43,7 +43,7 @@ func TestOwnerWithBadSectorYieldsAndRestoresItself(t *testing.T) {
 				defer store.Close()
 				owner.Attach(store)
 				isFailing.Store(hasBadSector)
-				err = store.ScanUpTo(keyspace.FullRange(), 0, store.GetLastCommit(), func() {}, func(page keystore.Page) bool { keyCount += page.Len(); return true })
+				err = store.ScanUpTo(keyspace.FullRange(), 0, store.GetLastCommit(), func() {}, func(page keystore.Batch) bool { keyCount += page.Len(); return true })
 				require.Equal(t, hasBadSector, err != nil, "%v", err)
 				return keyCount, owner.CheckLease()
 			}

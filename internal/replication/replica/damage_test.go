@@ -147,7 +147,7 @@ func TestDamagedOwnerConfirmsNothing(t *testing.T) {
 		damageLargestTable(t, owner.fs)
 		owner = startProcess(t, newConfig(objects, owner.fs))
 		damaged := owner.waitUntilOwner(t)
-		_ = damaged.store.Scan(keyspace.FullRange(), 0, func(keystore.Page) bool { return true })
+		_ = damaged.store.Scan(keyspace.FullRange(), 0, func(keystore.Batch) bool { return true })
 		require.NotEmpty(t, damaged.store.ListDamage())
 		lostKeys := slices.DeleteFunc(newKeys(0, 60_010), func(key []byte) bool {
 			_, isSaved, _ := damaged.store.Get(key)

@@ -39,7 +39,7 @@ func TestSyncDoesNotRestartAfterCallsWithoutTheBucket(t *testing.T) {
 // putIntoTables saves 500 more keys of one shard, moves them to the tables, and stops owner.
 func putIntoTables(t *testing.T, owner *testProcess) {
 	store := owner.waitUntilOwner(t).store
-	keys := slices.DeleteFunc(newKeys(10, 80_000), func(key []byte) bool { return base.LocatePartition(keyspace.Locate(key)) != 1 })
+	keys := slices.DeleteFunc(newKeys(10, 80_000), func(key []byte) bool { return (base.Layout{}).LocatePartition(keyspace.Locate(key)) != 1 })
 	require.NoError(t, store.Put(t.Context(), keys[:500]))
 	// A backup moves the commits of a damaged log to the tables.
 	require.NoError(t, flipBit(owner.fs, listSegments(owner.fs)[0], 30))

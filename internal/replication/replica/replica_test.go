@@ -105,7 +105,7 @@ func TestFailover(t *testing.T) {
 		owner.stop()
 		damageLargestTable(t, owner.fs)
 		owner = startProcess(t, newConfig(objects, owner.fs))
-		_ = owner.waitUntilOwner(t).store.Scan(keyspace.FullRange(), 0, func(keystore.Page) bool { return true })
+		_ = owner.waitUntilOwner(t).store.Scan(keyspace.FullRange(), 0, func(keystore.Batch) bool { return true })
 		time.Sleep(DefaultLease)
 		requireKeyCount(t, owner, 60_010)
 		require.Empty(t, owner.waitUntilOwner(t).store.ListDamage())

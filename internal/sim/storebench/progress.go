@@ -63,7 +63,7 @@ func (r *daemonRun) measureDeliveryLag(ctx context.Context) (lag time.Duration, 
 
 // sampleSweptKeys returns the sampled keys that were saved before the run, within sweptShare of the keyspace from r.sweepStart.
 func (r *daemonRun) sampleSweptKeys(sweptShare float64) (keys []multihash.Multihash, err error) {
-	collectKeys := func(page keystore.Page) bool {
+	collectKeys := func(page keystore.Batch) bool {
 		for index := range page.Len() {
 			if page.Sequence(index) <= r.savedSequence && r.IsSampled(page.Key(index)) {
 				keys = append(keys, slices.Clone(page.Key(index)))

@@ -47,7 +47,7 @@ func (s *Store) writeBackup(ctx context.Context, path string) error {
 	if _, err := fs.Stat(path); err == nil {
 		return os.ErrExist
 	}
-	target := newStore(path+".partial-"+rand.Text(), Options{FS: fs, limits: s.limits})
+	target := newStore(path+".partial-"+rand.Text(), Options{Scope: s.scope, FS: fs, limits: s.limits})
 	defer func() { _ = fs.RemoveAll(target.root.Path) }()
 	err := s.copyFiles(ctx, target, func(string) bool { return false })
 	if err == nil {
@@ -92,7 +92,7 @@ func (s *Store) captureSource() (*backupSource, error) {
 	defer s.commitLock.release()
 	source.checkpoint, source.segmentSizes = *s.checkpoint.current.Load(), s.log.ListFiles()
 	source.checkpoint.Keys, source.checkpoint.IsBackup = s.summaries.keyCount.Load(), true
-	source.checkpoint.End, err = s.log.GetEnd(s.view.Load().sequence)
+	source.checkpoint.End, err = s.log.GetEnd(s.view.Load().Sequence)
 	return source, err
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
 const (
@@ -44,7 +45,7 @@ func BenchmarkHash(b *testing.B) {
 		return len(keys)
 	})
 	runPerKey(b, "position_and_sort", func() int {
-		located, err := locateKeys(keys)
+		located, err := locateKeys(keyspace.Prefix{}, keys)
 		require.NoError(b, err)
 		return located.Len()
 	})
@@ -79,7 +80,7 @@ func BenchmarkRead(b *testing.B) {
 		for range peerCount {
 			for rest, more := region, true; more; {
 				more = false
-				require.NoError(b, store.Scan(rest, after, func(page Page) bool {
+				require.NoError(b, store.Scan(rest, after, func(page Batch) bool {
 					for index := range min(page.Len(), 256) {
 						keyCount += int(page.Key(index)[0]) / 0x12
 						rest.First = page.Position(index) + 1
@@ -102,7 +103,7 @@ func BenchmarkRead(b *testing.B) {
 		return 1
 	})
 	lookUp := func(first int) int {
-		keys, err := locateKeys(makeKeys(first+rand.IntN(benchmarkKeyCount/2), 100))
+		keys, err := locateKeys(keyspace.Prefix{}, makeKeys(first+rand.IntN(benchmarkKeyCount/2), 100))
 		require.NoError(b, err)
 		require.NoError(b, store.lookUpKeys(b.Context(), store.view.Load(), &lookup{keys: keys}))
 		return keys.Len()
@@ -135,14 +136,14 @@ func BenchmarkCompaction(b *testing.B) {
 
 // BenchmarkAddRun fills one partition's runs as small calls do, a key at a time, up to the usual size of a flush.
 func BenchmarkAddRun(b *testing.B) {
-	keys, err := locateKeys(makeKeys(0, 18_000))
+	keys, err := locateKeys(keyspace.Prefix{}, makeKeys(0, 18_000))
 	require.NoError(b, err)
 	order := rand.Perm(keys.Len())
 	b.ReportAllocs()
 	for b.Loop() {
-		state := new(partition)
+		state := new(memtable.Partition)
 		for _, index := range order {
-			state = state.addRun(run{changes: keys.slice(index, index+1)})
+			state = state.AddRun(memtable.CommitRun{Changes: keys.Slice(index, index+1)})
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
 // cacheEntryOverhead approximates the memory of a cache entry without its keys.
@@ -16,7 +17,7 @@ const cacheEntryOverhead = 160
 // rangePage is all the keys of keyRange that were saved after the commit after
 // and still saved at the commit asOf. keyRange is within one partition.
 type rangePage struct {
-	keys        Page
+	keys        memtable.SortedRun
 	keyRange    keyspace.Range
 	after, asOf Sequence
 	// isSparse tells that maxRowsPerPageKey ended the page.
@@ -28,6 +29,7 @@ type rangePage struct {
 // pageCache holds the most recently used pages up to capacity bytes, so that
 // the peers of a region share one read of its keys.
 type pageCache struct {
+	layout   base.Layout
 	capacity int
 
 	mutex sync.Mutex
@@ -43,9 +45,9 @@ func getPage(element *list.Element) *rangePage { return element.Value.(*rangePag
 
 // searchPages returns the list for position and after, and the index of its first page that ends at or after position.
 func (c *pageCache) searchPages(position keyspace.Position, after Sequence) (*[]*list.Element, int) {
-	pages := &c.complete[base.LocatePartition(position)]
+	pages := &c.complete[c.layout.LocatePartition(position)]
 	if after > 0 {
-		pages = &c.partial[base.LocatePartition(position)]
+		pages = &c.partial[c.layout.LocatePartition(position)]
 	}
 	return pages, sort.Search(len(*pages), func(index int) bool { return getPage((*pages)[index]).keyRange.Last >= position })
 }
@@ -76,7 +78,7 @@ func (c *pageCache) addPage(page *rangePage) {
 		c.removePage((*pages)[index])
 	}
 	*pages = slices.Insert(*pages, index, c.recency.PushFront(page))
-	c.size += cacheEntryOverhead + page.keys.memorySize()
+	c.size += cacheEntryOverhead + page.keys.MemorySize()
 	for c.size > c.capacity {
 		c.removePage(c.recency.Back())
 	}
@@ -86,5 +88,5 @@ func (c *pageCache) removePage(element *list.Element) {
 	page := c.recency.Remove(element).(*rangePage)
 	pages, index := c.searchPages(page.keyRange.First, page.after)
 	*pages = slices.Delete(*pages, index, index+1)
-	c.size -= cacheEntryOverhead + page.keys.memorySize()
+	c.size -= cacheEntryOverhead + page.keys.MemorySize()
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
 // maxUncheckpointedGenerations exceeds the number of datasets that a node creates in checkpointDelay.
@@ -51,10 +52,10 @@ func newCatalogIndex() *catalogIndex {
 }
 
 // addChanges applies the catalog rows of a commit.
-func (c *catalogIndex) addChanges(changes Page) {
-	for index, e := range changes.entries {
-		if e.isCatalogRow() {
-			c.applyRow(changes.getRow(index), e.isDeletion())
+func (c *catalogIndex) addChanges(changes memtable.SortedRun) {
+	for index, e := range changes.Entries {
+		if e.IsCatalogRow() {
+			c.applyRow(changes.GetRow(index), e.IsDeletion())
 		}
 	}
 }
@@ -224,23 +225,23 @@ func (c *catalogIndex) hasSalvagedClaim() bool {
 
 // scanCatalog visits, in no order, the catalog rows of keyRange that start with prefix, until visit returns false.
 // keyRange is within the partition state. visit must not block or retain row.Key. It may also see rows that are newer than state.
-func (s *Store) scanCatalog(state *partition, keyRange keyspace.Range, prefix []byte, visit func(row base.Row) bool) error {
-	if !state.visitCatalogRows(keyRange, prefix, visit) || state.flushedCommit == 0 {
+func (s *Store) scanCatalog(state *memtable.Partition, keyRange keyspace.Range, prefix []byte, visit func(row base.Row) bool) error {
+	if !state.VisitCatalogRows(keyRange, prefix, visit) || state.FlushedCommit == 0 {
 		return nil
 	}
 	return s.checkRead(s.tables.ScanCatalog(keyRange, prefix, func(row base.Row) bool {
-		_, isChanged := state.findLatest(row.Position, row.Key)
+		_, isChanged := state.FindLatest(row.Position, row.Key)
 		return isChanged || visit(row)
 	}))
 }
 
 // readCatalog returns copies of the current rows that scanCatalog would visit.
-func (s *Store) readCatalog(keyRange keyspace.Range, prefix []byte) (rows Page, err error) {
+func (s *Store) readCatalog(keyRange keyspace.Range, prefix []byte) (rows memtable.SortedRun, err error) {
 	err = s.retryAfterSalvage(func() error {
-		rows.reset()
-		state, _ := s.view.Load().clipToPartition(keyRange)
+		rows.Reset()
+		state, _ := s.view.Load().ClipToPartition(keyRange)
 		return s.scanCatalog(state, keyRange, prefix, func(row base.Row) bool {
-			rows.appendRow(row, false)
+			rows.AppendRow(row, false)
 			return true
 		})
 	})

@@ -149,7 +149,7 @@ func (f *catalogFixture) checkRecovery(t *testing.T, fs vfs.FS) {
 	store, err := Open(testPath, options)
 	if err == nil {
 		for index := range base.Partition(base.PartitionCount) {
-			_, err := store.readCatalog(index.Range(), nil)
+			_, err := store.readCatalog(wholeLayout.GetRange(index), nil)
 			require.NoError(t, err)
 		}
 		require.NoError(t, errors.Join(store.FinishRemovals(t.Context()), store.Close()))
@@ -212,7 +212,7 @@ func requireDenials(t *testing.T, store *Store, expected [][]byte) {
 		require.NoError(t, err)
 		stored := keySet{}
 		for index := range rows.Len() {
-			stored[decodeDenial(rows.getRow(index)).key] = true
+			stored[decodeDenial(rows.GetRow(index)).key] = true
 		}
 		require.Equal(t, newKeySet(expected), stored)
 	}

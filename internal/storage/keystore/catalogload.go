@@ -74,7 +74,7 @@ func (s *Store) loadCatalogLocked() error {
 // loadGenerations indexes the datasets, and the garbage that is safe to drain. After an error it indexes no garbage.
 func (s *Store) loadGenerations() error {
 	loaded, saved := newCatalogIndex(), s.checkpoint.current.Load()
-	state, _ := s.view.Load().clipToPartition(generationRange)
+	state, _ := s.view.Load().ClipToPartition(generationRange)
 	err := s.scanCatalog(state, generationRange, nil, func(row base.Row) bool { loaded.applyRow(row, false); return true })
 	// A dataset has a garbageRow during its upload. If damage loses the deletion of that row, it describes live keys.
 	maps.DeleteFunc(loaded.garbage, func(id generationID, garbage generation) bool {

@@ -63,13 +63,13 @@ func decodeHolder(row []byte) generationID {
 }
 
 // locateManifest returns the position and the prefix of the manifestRow that has chunkIndex.
-func locateManifest(id generationID, chunkIndex uint64) (keyspace.Position, []byte) {
+func locateManifest(layout base.Layout, id generationID, chunkIndex uint64) (keyspace.Position, []byte) {
 	prefix := binary.AppendUvarint(binary.AppendUvarint([]byte{0, manifestRow}, uint64(id)), chunkIndex)
-	return keyspace.Position(xxhash.Sum64(prefix)), prefix
+	return layout.MapIntoScope(keyspace.Position(xxhash.Sum64(prefix))), prefix
 }
 
-func encodeManifest(id generationID, chunkIndex uint64, positions []keyspace.Position) base.Row {
-	position, row := locateManifest(id, chunkIndex)
+func encodeManifest(layout base.Layout, id generationID, chunkIndex uint64, positions []keyspace.Position) base.Row {
+	position, row := locateManifest(layout, id, chunkIndex)
 	for _, listed := range positions {
 		row = binary.BigEndian.AppendUint32(row, uint32(listed))
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
 // errUnheldKey ends a catalogSweep with the policy failOnUnheld.
@@ -42,6 +43,10 @@ func (w *catalogSweep) sweepKeyspace(ctx context.Context) error {
 	prefixBits := min(max(bits.Len64(uint64(s.Usage().Keys)/uint64(s.limits.pageKeys)), bits.Len(base.PartitionCount)), 24)
 	for step := range keyspace.Position(1) << prefixBits {
 		keyRange := keyspace.NewPrefix(step<<(keyspace.PositionBits-prefixBits), uint8(prefixBits)).Range()
+		keyRange = keyspace.Range{First: s.layout.MapIntoScope(keyRange.First), Last: s.layout.MapIntoScope(keyRange.Last)}
+		if step == 0 {
+			keyRange.First = 0 // garbageRange may precede the scope.
+		}
 		// This read also keeps the disk's latency outside commitLock.
 		rows, err := s.readCatalog(keyRange, nil)
 		if err == nil && rows.Len() > 0 {
@@ -87,7 +92,7 @@ func (w *catalogSweep) sweepRange(ctx context.Context, keyRange keyspace.Range) 
 
 func (w *catalogSweep) appendDeletions(step *sweepStep, keyRange keyspace.Range) error {
 	s := w.store
-	state, _ := step.next.clipToPartition(keyRange)
+	state, _ := step.next.ClipToPartition(keyRange)
 	holderRows, savedKeys := map[heldKey][]base.Row{}, map[heldKey]base.Row{}
 	err := s.scanCatalog(state, keyRange, nil, func(row base.Row) bool {
 		switch kind := row.Key[1]; {
@@ -96,7 +101,7 @@ func (w *catalogSweep) appendDeletions(step *sweepStep, keyRange keyspace.Range)
 			row.Key = slices.Clone(row.Key)
 			holderRows[key] = append(holderRows[key], row)
 		case kind == manifestRow && w.isReleased(decodeGenerationID(row)), kind == garbageRow && !s.catalog.isCurrentGarbage(decodeGeneration(row)):
-			step.changes.appendRow(row, true)
+			step.changes.AppendRow(row, true)
 		}
 		return true
 	})
@@ -106,7 +111,7 @@ func (w *catalogSweep) appendDeletions(step *sweepStep, keyRange keyspace.Range)
 			return err
 		}
 		for index := range page.keys.Len() {
-			row := page.keys.getRow(index)
+			row := page.keys.GetRow(index)
 			savedKeys[heldKey{row.Position, computeHolderPrefix(row.Key)}] = row
 		}
 		keyRange.First, isRead = page.keyRange.Last+1, page.keyRange.Last == keyRange.Last
@@ -129,20 +134,20 @@ func (w *catalogSweep) releaseKey(step *sweepStep, key heldKey, saved base.Row, 
 		case id == plainHolder:
 			plain = row
 		case dropsAllHolds || w.isReleased(id):
-			step.changes.appendRow(row, true)
+			step.changes.AppendRow(row, true)
 		default:
 			isHeld, step.keptHolds = true, append(step.keptHolds, id)
 		}
 	}
 	if plain.Sequence > 0 && (!isHeld || !isSaved) {
-		step.changes.appendRow(plain, true)
+		step.changes.AppendRow(plain, true)
 	}
 	if !isSaved || isHeld || plain.Sequence > 0 || w.policy == keepUnheld {
 		return nil
 	} else if w.policy == failOnUnheld {
 		return errUnheldKey
 	}
-	step.changes.appendRow(saved, true)
+	step.changes.AppendRow(saved, true)
 	step.removedCount++
 	return nil
 }
@@ -150,7 +155,7 @@ func (w *catalogSweep) releaseKey(step *sweepStep, key heldKey, saved base.Row, 
 // commitExclusively commits the changes that build appends, if there are any. No other commit
 // comes between the reads of build and its changes, and the catalog is complete. build may be called again.
 func (s *Store) commitExclusively(ctx context.Context, build func(*commit) error) error {
-	var changes Page
+	var changes memtable.SortedRun
 	err := s.retryAfterSalvage(func() error {
 		s.commitLock.acquire()
 		defer s.commitLock.release()
@@ -160,7 +165,7 @@ func (s *Store) commitExclusively(ctx context.Context, build func(*commit) error
 			return err
 		}
 		c := &commit{next: *s.view.Load(), catalog: s.catalog}
-		c.next.sequence++
+		c.next.Sequence++
 		if err := build(c); err != nil || c.changes.Len() == 0 {
 			return err
 		} else if err := s.checkWriteCapacity(true); err != nil {

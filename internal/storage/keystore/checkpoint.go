@@ -19,8 +19,10 @@ type checkpoint struct {
 	// End is the commit up to which the log must be intact.
 	commitlog.End
 	// Keys is the key count at that commit.
-	Keys   int64    `json:"keys"`
-	Damage []Damage `json:"damage,omitempty"`
+	Keys int64 `json:"keys"`
+	// Scope is Options.Scope.
+	Scope  keyspace.Prefix `json:"scope,omitzero"`
+	Damage []Damage        `json:"damage,omitempty"`
 	// IsBackup is set by Backup.
 	IsBackup    bool        `json:"backup,omitempty"`
 	Replication Replication `json:"replication,omitzero"`
@@ -62,6 +64,14 @@ func (f *checkpointFile) read(version int) error {
 		return fmt.Errorf("%s is damaged", f.root.Join(checkpointName))
 	}
 	return json.Unmarshal(payload, f.current.Load())
+}
+
+// readCheckpoint returns the checkpoint of the closed store in root. After an error it is empty.
+func readCheckpoint(root durable.Directory) (*checkpoint, error) {
+	file := checkpointFile{root: root}
+	file.current.Store(new(checkpoint))
+	err := file.read(formatVersion)
+	return file.current.Load(), err
 }
 
 // update durably replaces the checkpoint by a changed copy. Its first call completes a new store, or migrates one of format 1.
@@ -136,7 +146,7 @@ func writeCheckpointWith(writeFile fileWriter, content *checkpoint, writesFormat
 // saveLogEnd brings the checkpoint up to the last commit.
 func (s *Store) saveLogEnd() error {
 	s.commitLock.acquire()
-	end, err := s.log.GetEnd(s.view.Load().sequence)
+	end, err := s.log.GetEnd(s.view.Load().Sequence)
 	keyCount := s.summaries.keyCount.Load()
 	s.commitLock.release()
 	if err != nil || s.checkpoint.hasFormat.Load() && end.Commit == s.checkpoint.current.Load().Commit {

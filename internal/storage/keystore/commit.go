@@ -11,6 +11,7 @@ import (
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/commitlog"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
 const (
@@ -41,16 +42,16 @@ func (s *Store) runCommitter() {
 // room, which they use while flushes fail.
 func (s *Store) isBufferFull(deleting bool) bool {
 	if deleting {
-		return s.view.Load().bufferedBytes >= s.limits.bufferBytes*5/2
+		return s.view.Load().BufferedBytes >= s.limits.bufferBytes*5/2
 	}
-	return s.view.Load().bufferedBytes >= s.limits.bufferBytes*3/2
+	return s.view.Load().BufferedBytes >= s.limits.bufferBytes*3/2
 }
 
 // commit is the work in progress of one group.
 type commit struct {
-	next view
+	next memtable.View
 	// changes is the effective changes. Those of one key are in the order of their requests.
-	changes  Page
+	changes  memtable.SortedRun
 	requests []*request
 	// The changes from appliedCount on are not in next yet. pendingPositions holds the positions of their keys.
 	appliedCount     int
@@ -75,7 +76,7 @@ func (s *Store) commitGroup(first *request) {
 	}
 	s.commitLock.acquire()
 	group := &commit{next: *s.view.Load(), catalog: s.catalog, pendingPositions: map[keyspace.Position]struct{}{}}
-	group.next.sequence++
+	group.next.Sequence++
 	if plan := s.activeSync.Load(); plan != nil {
 		group.syncConflictResolver = &syncConflictResolver{plan: plan, pending: map[override]struct{}{}}
 	}
@@ -86,9 +87,9 @@ func (s *Store) commitGroup(first *request) {
 		if err := s.checkRequest(r, &group.next); err != nil {
 			r.done <- err
 		} else {
-			previousBytes := group.changes.memorySize()
+			previousBytes := group.changes.MemorySize()
 			if group.addRequest(r); r.precedesRemoval {
-				s.reservedHoldBytes += int64(group.changes.memorySize() - previousBytes)
+				s.reservedHoldBytes += int64(group.changes.MemorySize() - previousBytes)
 			}
 		}
 		// Requests see a changed denial only after its commit.
@@ -110,7 +111,7 @@ func (s *Store) commitGroup(first *request) {
 }
 
 // checkRequest completes the lookup of r, and returns the reason why it cannot be applied to next.
-func (s *Store) checkRequest(r *request, next *view) error {
+func (s *Store) checkRequest(r *request, next *memtable.View) error {
 	if err := s.lookUpRequest(context.Background(), next, r); err != nil {
 		return err
 	}
@@ -161,8 +162,8 @@ func (s *Store) checkRemovalReserve() error {
 
 // canCombine reports whether r is small, and independent of the pending changes.
 func (c *commit) canCombine(r *request) bool {
-	return r.keys.Len() <= maxCombinedKeys && !slices.ContainsFunc(r.keys.entries, func(e entry) bool {
-		_, isPending := c.pendingPositions[e.position]
+	return r.keys.Len() <= maxCombinedKeys && !slices.ContainsFunc(r.keys.Entries, func(e memtable.Entry) bool {
+		_, isPending := c.pendingPositions[e.Position]
 		return isPending
 	})
 }
@@ -170,12 +171,12 @@ func (c *commit) canCombine(r *request) bool {
 // addRequest appends the changes of r.
 func (c *commit) addRequest(r *request) {
 	c.requests = append(c.requests, r)
-	c.changes.grow(r.keys.Len(), len(r.keys.data))
+	c.changes.Grow(r.keys.Len(), len(r.keys.Data))
 	start := c.changes.Len()
-	for keyIndex, e := range r.keys.entries {
-		update := keyUpdate{commit: c, request: r, position: e.position, key: r.keys.Key(keyIndex), holders: r.getHolders(keyIndex)}
-		update.saved = c.next.partitions[base.LocatePartition(e.position)].resolveSequence(e, update.key)
-		if c.syncConflictResolver == nil || c.syncConflictResolver.allowChange(r, e.position, update.key) {
+	for keyIndex, e := range r.keys.Entries {
+		update := keyUpdate{commit: c, request: r, position: e.Position, key: r.keys.Key(keyIndex), holders: r.getHolders(keyIndex)}
+		update.saved = c.next.GetPartition(e.Position).ResolveSequence(e, update.key)
+		if c.syncConflictResolver == nil || c.syncConflictResolver.allowChange(r, e.Position, update.key) {
 			update.applyOperation()
 		}
 	}
@@ -186,17 +187,17 @@ func (c *commit) addRequest(r *request) {
 		c.applyPending()
 		return
 	}
-	for _, e := range c.changes.entries[start:] {
-		c.pendingPositions[e.position] = struct{}{}
+	for _, e := range c.changes.Entries[start:] {
+		c.pendingPositions[e.Position] = struct{}{}
 	}
 }
 
 // applyPending adds the pending changes to next, as one run in each partition.
 func (c *commit) applyPending() {
-	pending := c.changes.slice(c.appliedCount, c.changes.Len())
-	pending.sortEntries()
-	for index, added := range pending.splitByPartition() {
-		c.next.setPartition(index, c.next.partitions[index].addRun(run{added, c.next.sequence, c.next.sequence}))
+	pending := c.changes.Slice(c.appliedCount, c.changes.Len())
+	pending.SortEntries()
+	for index, added := range pending.SplitByPartition(c.next.Layout) {
+		c.next.SetPartition(index, c.next.Partitions[index].AddRun(memtable.CommitRun{Changes: added, FirstCommit: c.next.Sequence, LastCommit: c.next.Sequence}))
 	}
 	c.appliedCount = c.changes.Len()
 	clear(c.pendingPositions)
@@ -205,7 +206,7 @@ func (c *commit) applyPending() {
 // publishCommit syncs the changes of group and then shows them to readers.
 func (s *Store) publishCommit(group *commit) error {
 	// A group without changes needs this too: its answer is wrong if recovery replays an earlier, failed record.
-	err := s.log.Prepare(group.next.sequence)
+	err := s.log.Prepare(group.next.Sequence)
 	if err == nil && group.changes.Len() > 0 {
 		err = s.appendCommit(group.next, group.changes)
 	} else if err == nil {
@@ -218,22 +219,22 @@ func (s *Store) publishCommit(group *commit) error {
 }
 
 // appendCommit writes changes to the prepared log, and then publishes next, which includes them.
-func (s *Store) appendCommit(next view, changes Page) error {
-	batch := commitlog.NewBatch(changes.Len(), len(changes.data))
-	for index, e := range changes.entries {
+func (s *Store) appendCommit(next memtable.View, changes memtable.SortedRun) error {
+	batch := commitlog.NewBatch(changes.Len(), len(changes.Data))
+	for index, e := range changes.Entries {
 		kind := commitlog.Put
-		if e.isDeletion() {
+		if e.IsDeletion() {
 			kind = commitlog.Delete
 		}
-		batch.Add(kind, changes.getRow(index))
+		batch.Add(kind, changes.GetRow(index))
 	}
 	s.setSyncing(true)
-	err := s.writeCommit(next.sequence, batch)
+	err := s.writeCommit(next.Sequence, batch)
 	s.setSyncing(false)
 	if err == nil {
 		s.view.Store(&next)
 		s.catalog.addChanges(changes)
-		s.summaries.addChanges(changes, next.sequence)
+		s.summaries.addChanges(changes, next.Sequence)
 	}
 	return err
 }

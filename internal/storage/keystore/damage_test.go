@@ -204,7 +204,7 @@ func TestRepairSkipsBadSector(t *testing.T) {
 		}
 		disk.inject.Store(&inject)
 		store = openStore(t, disk, tinyLimits)
-		require.ErrorIs(t, store.Scan(keyspace.FullRange(), 0, func(Page) bool { return true }), syscall.EIO)
+		require.ErrorIs(t, store.Scan(keyspace.FullRange(), 0, func(Batch) bool { return true }), syscall.EIO)
 		require.True(t, store.Usage().Damaged)
 		require.Empty(t, store.ListDamage(), "a running store drops no key for an error that may pass")
 		require.NoError(t, store.Close())

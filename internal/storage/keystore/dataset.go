@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
 // MaxNameLength is the most bytes of a dataset's name, and of its version.
@@ -106,7 +107,7 @@ func (s *Store) replaceDataset(ctx context.Context, ticket *nameTicket, keys ite
 }
 
 func (s *Store) claimNewGeneration() generation {
-	return generation{id: s.catalog.claimNewID(), startCommit: s.view.Load().sequence}
+	return generation{id: s.catalog.claimNewID(), startCommit: s.view.Load().Sequence}
 }
 
 // datasetWriter is one call of PutDataset.
@@ -122,18 +123,19 @@ type datasetWriter struct {
 }
 
 func (w *datasetWriter) writeKeys(ctx context.Context, keys iter.Seq2[[]byte, error]) error {
-	var batch Page
+	var batch memtable.SortedRun
 	for key, err := range keys {
-		if err = cmp.Or(err, ctx.Err(), w.store.checkOpen(), checkKey(key)); err != nil {
+		position, keyErr := locateKey(w.store.scope, key)
+		if err = cmp.Or(err, ctx.Err(), w.store.checkOpen(), keyErr); err != nil {
 			return err
 		}
 		if batch.Len() == w.store.limits.syncBatchKeys {
 			if err := w.commitBatch(ctx, batch, false); err != nil {
 				return err
 			}
-			batch.reset()
+			batch.Reset()
 		}
-		batch.appendKey(entry{position: keyspace.Locate(key)}, key)
+		batch.AppendKey(memtable.Entry{Position: position}, key)
 	}
 	if batch.Len() == 0 && !w.options.AllowEmpty {
 		return ErrSyncEmpty
@@ -145,13 +147,13 @@ func (w *datasetWriter) writeKeys(ctx context.Context, keys iter.Seq2[[]byte, er
 }
 
 // commitBatch commits keys with their manifest and the generation's row. Until its last batch a replacement is garbage, so a crash undoes it.
-func (w *datasetWriter) commitBatch(ctx context.Context, keys Page, isLast bool) error {
+func (w *datasetWriter) commitBatch(ctx context.Context, keys memtable.SortedRun, isLast bool) error {
 	var next, replaced generation
-	r := &request{lookup: lookup{keys: keys.sortDistinct()}, operation: holdKeys, admit: w.options.Admit, release: w.options.Release, precedesRemoval: w.options.MayUseReserve}
+	r := &request{lookup: lookup{keys: keys.SortDistinct()}, operation: holdKeys, admit: w.options.Admit, release: w.options.Release, precedesRemoval: w.options.MayUseReserve}
 	r.appendRows = func(c *commit) {
 		next, replaced = w.current, w.replaced
 		for positions := range slices.Chunk(r.heldPositions, maxManifestPositions) {
-			c.putRow(encodeManifest(next.id, next.chunkCount, positions))
+			c.putRow(encodeManifest(c.next.Layout, next.id, next.chunkCount, positions))
 			next.chunkCount, next.keyCount = next.chunkCount+1, next.keyCount+uint64(len(positions))
 		}
 		switch {
@@ -249,8 +251,8 @@ func (s *Store) lockDataset(ctx context.Context, ticket *nameTicket) (found gene
 	position, prefix := locateDataset(ticket.name)
 	rows, err := s.readCatalog(selectPosition(position), prefix)
 	// Only damage leaves two rows of one name.
-	for rows.sortBySequence(); err == nil && rows.Len() > 1; rows.entries = rows.entries[1:] {
-		err = s.submitRequest(ctx, &request{operation: releaseKeys, appendRows: func(c *commit) { c.changes.appendRow(rows.getRow(0), true) }})
+	for rows.SortBySequence(); err == nil && rows.Len() > 1; rows.Entries = rows.Entries[1:] {
+		err = s.submitRequest(ctx, &request{operation: releaseKeys, appendRows: func(c *commit) { c.changes.AppendRow(rows.GetRow(0), true) }})
 	}
 	if err != nil {
 		unlockName()
@@ -258,7 +260,7 @@ func (s *Store) lockDataset(ctx context.Context, ticket *nameTicket) (found gene
 	} else if rows.Len() == 0 {
 		return found, unlockName, nil
 	}
-	found = decodeGeneration(rows.getRow(0))
+	found = decodeGeneration(rows.GetRow(0))
 	s.catalog.claimID(found.id)
 	return found, func() { s.catalog.releaseID(found.id); unlockName() }, nil
 }
@@ -277,10 +279,10 @@ func (s *Store) ListDatasets() iter.Seq2[Dataset, error] {
 				yield(Dataset{}, err)
 				return
 			}
-			rows.sortBySequence()
+			rows.SortBySequence()
 			newest, state := map[string]generation{}, s.checkpoint.current.Load()
 			for index := range rows.Len() {
-				found := decodeGeneration(rows.getRow(index))
+				found := decodeGeneration(rows.GetRow(index))
 				newest[found.name] = found
 			}
 			for _, found := range newest {

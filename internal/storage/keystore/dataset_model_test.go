@@ -274,7 +274,7 @@ func (m *datasetModel) readHolds() map[string]keySet {
 	rows, err := m.store.readCatalog(datasetRange, []byte{0, datasetRow})
 	require.NoError(m.t, err)
 	for index := range rows.Len() {
-		found := decodeGeneration(rows.getRow(index))
+		found := decodeGeneration(rows.GetRow(index))
 		names[found.id] = found.name
 	}
 	for _, key := range getSkewedKeys()[:400] {
@@ -304,7 +304,7 @@ func (m *datasetModel) checkNothingLeaks() {
 	require.NoError(m.t, err)
 	require.Equal(m.t, reference{plain: m.expected.plain}.describe(), readCatalogState(m.t, m.store))
 	for index := range base.Partition(base.PartitionCount) {
-		rows, err := m.store.readCatalog(index.Range(), nil)
+		rows, err := m.store.readCatalog(wholeLayout.GetRange(index), nil)
 		require.NoError(m.t, err)
 		require.Zero(m.t, rows.Len(), "catalog rows remain in partition %d", index)
 	}

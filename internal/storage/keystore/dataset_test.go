@@ -19,6 +19,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
 func replaceDataset(t testing.TB, store *Store, name string, keys [][]byte) DatasetResult {
@@ -192,12 +193,12 @@ func TestKeyOfManyDatasetsIsNotCopiedForEach(t *testing.T) {
 		replaceDataset(t, store, fmt.Sprint(index), [][]byte{shared})
 	}
 	row := base.Row{Position: keyspace.Locate(shared), Key: shared}
-	state := store.view.Load().partitions[base.LocatePartition(row.Position)]
+	state := store.view.Load().GetPartition(row.Position)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	found, err := store.readHolders(state, row, 1000)
 	runtime.ReadMemStats(&after)
 	require.NoError(t, err)
 	require.True(t, found.own > 0 && found.hasOther && found.plain == 0, "holders are %+v", found)
-	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(2000*entrySize))
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(2000*memtable.EntrySize))
 }

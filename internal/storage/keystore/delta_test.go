@@ -68,9 +68,9 @@ func TestKeysOfDeltaAreFoundAfterRestart(t *testing.T) {
 				store = openStore(t, disk, smallBuffer)
 				synctest.Wait()
 				require.Equal(t, test.hasFilter, len(store.filters.FindCandidates(base.PartitionCount-1, 20, makeKey)) < 20)
-				sequence := store.view.Load().sequence
+				sequence := store.view.Load().Sequence
 				require.NoError(t, store.Put(t.Context(), keys))
-				require.Equal(t, sequence, store.view.Load().sequence, "every key is saved, so the Put must make no commit")
+				require.Equal(t, sequence, store.view.Load().Sequence, "every key is saved, so the Put must make no commit")
 				requireKeys(t, store, keys)
 			})
 		})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
 // Denial is a key that no call can save until Allow.
@@ -30,13 +31,13 @@ func (s *Store) AllowAdmitted(ctx context.Context, keys [][]byte, admit func(new
 }
 
 // countHeldDenials counts the keys of r that are denied, and that a dataset holds in current.
-func (s *Store) countHeldDenials(ctx context.Context, current *view, r *request) (count int, err error) {
+func (s *Store) countHeldDenials(ctx context.Context, current *memtable.View, r *request) (count int, err error) {
 	r.holderLookup = nil
 	if err := s.lookUpRequest(ctx, current, r); err != nil {
 		return 0, err
 	}
-	for keyIndex, e := range r.keys.entries {
-		if r.getHolders(keyIndex).hasOther && s.catalog.isDenied(e.position, r.keys.Key(keyIndex)) {
+	for keyIndex, e := range r.keys.Entries {
+		if r.getHolders(keyIndex).hasOther && s.catalog.isDenied(e.Position, r.keys.Key(keyIndex)) {
 			count++
 		}
 	}

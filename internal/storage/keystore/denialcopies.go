@@ -7,6 +7,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 )
 
@@ -16,10 +17,10 @@ type denialCopies [len(denialRanges)]bool
 var bothCopies = denialCopies{true, true}
 
 // readDenialRows returns the denials that have a readable row in current, and the error of each copy.
-func (s *Store) readDenialRows(current *view) (found map[denial]denialCopies, errs [len(denialRanges)]error) {
+func (s *Store) readDenialRows(current *memtable.View) (found map[denial]denialCopies, errs [len(denialRanges)]error) {
 	found = map[denial]denialCopies{}
 	for index, keyRange := range denialRanges {
-		state, _ := current.clipToPartition(keyRange)
+		state, _ := current.ClipToPartition(keyRange)
 		errs[index] = s.scanCatalog(state, keyRange, []byte{0, denialRow}, func(row base.Row) bool {
 			decoded := decodeDenial(row)
 			copies := found[decoded]
@@ -86,18 +87,18 @@ func (d denial) isRevived(copies denialCopies, damage []Damage) bool {
 }
 
 // lookUpDeniedKeys returns the sequences of those keys of denials that are saved in current.
-func (s *Store) lookUpDeniedKeys(current *view, denials []denial) (map[string]Sequence, error) {
+func (s *Store) lookUpDeniedKeys(current *memtable.View, denials []denial) (map[string]Sequence, error) {
 	var l lookup
 	for _, candidate := range denials {
-		l.keys.appendKey(entry{position: candidate.locateKey()}, []byte(candidate.key))
+		l.keys.AppendKey(memtable.Entry{Position: candidate.locateKey()}, []byte(candidate.key))
 	}
-	l.keys = l.keys.sortDistinct()
+	l.keys = l.keys.SortDistinct()
 	if err := s.lookUpKeys(context.Background(), current, &l); err != nil {
 		return nil, err
 	}
 	savedBy := map[string]Sequence{}
-	for index, e := range l.keys.entries {
-		if sequence := current.partitions[base.LocatePartition(e.position)].resolveSequence(e, l.keys.Key(index)); sequence > 0 {
+	for index, e := range l.keys.Entries {
+		if sequence := current.GetPartition(e.Position).ResolveSequence(e, l.keys.Key(index)); sequence > 0 {
 			savedBy[string(l.keys.Key(index))] = sequence
 		}
 	}
@@ -137,7 +138,7 @@ func (s *Store) appendDenialRepairs(c *commit) error {
 	for stored, copies := range found {
 		for index, row := range stored.encodeRows(stored.locateKey()) {
 			if copies[index] {
-				c.changes.appendRow(row, true)
+				c.changes.AppendRow(row, true)
 			}
 		}
 	}
@@ -148,7 +149,7 @@ func (s *Store) appendDenialRepairs(c *commit) error {
 	}
 	savedBy, err := s.lookUpDeniedKeys(&c.next, inDamage)
 	for key, sequence := range savedBy {
-		c.changes.appendKey(newEntry(keyspace.Locate([]byte(key)), sequence, true), []byte(key))
+		c.changes.AppendKey(memtable.NewEntry(keyspace.Locate([]byte(key)), sequence, true), []byte(key))
 	}
 	return cmp.Or(errs[0], errs[1], err)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
 // rereadDelay separates the attempts to read a bad sector in the background.
@@ -66,12 +67,12 @@ func (s *Store) FinishRemovals(ctx context.Context) error {
 // drainGeneration releases the keys of garbage, from its last manifestRow to its first, and counts those that it removed.
 func (s *Store) drainGeneration(ctx context.Context, garbage generation) (removedCount int64, err error) {
 	for isDrained := false; !isDrained; {
-		var manifests Page
+		var manifests memtable.SortedRun
 		var positions []keyspace.Position
 		rest := garbage
 		for rest.chunkCount > 0 && len(positions) < s.limits.syncBatchKeys {
 			rest.chunkCount--
-			position, prefix := locateManifest(rest.id, rest.chunkCount)
+			position, prefix := locateManifest(s.layout, rest.id, rest.chunkCount)
 			rows, err := s.readCatalog(selectPosition(position), prefix)
 			if err != nil {
 				return removedCount, err
@@ -80,7 +81,7 @@ func (s *Store) drainGeneration(ctx context.Context, garbage generation) (remove
 				return removedCount + sweptCount, err
 			}
 			for index := range rows.Len() {
-				manifests.appendRow(rows.getRow(index), true)
+				manifests.AppendRow(rows.GetRow(index), true)
 				for encoded := range slices.Chunk(rows.Key(index)[len(prefix):], 4) {
 					positions = append(positions, keyspace.Position(binary.BigEndian.Uint32(encoded)))
 				}
@@ -88,7 +89,7 @@ func (s *Store) drainGeneration(ctx context.Context, garbage generation) (remove
 		}
 		isDrained = rest.chunkCount == 0
 		counts, err := s.releasePositions(ctx, garbage.id, positions, func(c *commit) {
-			if c.changes.appendPage(manifests); isDrained {
+			if c.changes.AppendRun(manifests); isDrained {
 				c.deleteGeneration(garbage)
 			} else {
 				rest = c.replaceGeneration(garbage, rest)
@@ -118,22 +119,22 @@ func (s *Store) releasePositions(ctx context.Context, id generationID, positions
 
 // findKeys returns the saved and the denied keys at positions.
 func (s *Store) findKeys(positions []keyspace.Position) (found lookup, err error) {
-	var keysByPartition [base.PartitionCount]Page
+	var keysByPartition [base.PartitionCount]memtable.SortedRun
 	var positionsByPartition [base.PartitionCount][]keyspace.Position
 	// A key that a generation holds is saved or denied, in a view and the denials of the same commit.
 	s.commitLock.acquire()
 	current, denialChanges := s.view.Load(), s.catalog.denialChanges.Load()
 	for _, position := range positions {
-		index := base.LocatePartition(position)
+		index := s.layout.LocatePartition(position)
 		positionsByPartition[index] = append(positionsByPartition[index], position)
 		for _, denied := range s.catalog.listDenials(position) {
-			keysByPartition[index].appendKey(entry{position: position}, []byte(denied.key))
+			keysByPartition[index].AppendKey(memtable.Entry{Position: position}, []byte(denied.key))
 		}
 	}
 	s.commitLock.release()
 	var reads []func() error
-	for index, state := range current.partitions {
-		if found.flushedCommits[index] = state.flushedCommit; len(positionsByPartition[index]) == 0 {
+	for index, state := range current.Partitions {
+		if found.flushedCommits[index] = state.FlushedCommit; len(positionsByPartition[index]) == 0 {
 			continue
 		}
 		reads = append(reads, func() error {
@@ -142,7 +143,7 @@ func (s *Store) findKeys(positions []keyspace.Position) (found lookup, err error
 				if err != nil {
 					return err
 				}
-				keysByPartition[index].appendPage(page.keys)
+				keysByPartition[index].AppendRun(page.keys)
 			}
 			return nil
 		})
@@ -150,15 +151,15 @@ func (s *Store) findKeys(positions []keyspace.Position) (found lookup, err error
 	if err := runReads(reads); err != nil {
 		return found, err
 	}
-	for index, state := range s.view.Load().partitions {
-		isOvertaken := len(positionsByPartition[index]) > 0 && state.frozenCommit() > current.partitions[index].lastCommit()
+	for index, state := range s.view.Load().Partitions {
+		isOvertaken := len(positionsByPartition[index]) > 0 && state.FrozenCommit() > current.Partitions[index].LastCommit()
 		if isOvertaken && s.catalog.denialChanges.Load() != denialChanges {
 			// The tables may have lost a key that was denied after current.
 			return s.findKeys(positions)
 		}
-		found.keys.appendPage(keysByPartition[index])
+		found.keys.AppendRun(keysByPartition[index])
 	}
-	found.keys = found.keys.sortDistinct()
+	found.keys = found.keys.SortDistinct()
 	return found, nil
 }
 

@@ -1,6 +1,9 @@
 package keystore
 
-import "github.com/keysweep/keysweep/internal/storage/keystore/base"
+import (
+	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
+)
 
 // endedDenials has, for each key, the sequence of its newest denial whose deletion is readable in either copy or in the log.
 // That deletion proves the end of the denial and of all earlier ones, also where damage has lost their other deletions.
@@ -17,10 +20,10 @@ func (e endedDenials) addDeletion(row base.Row) {
 }
 
 // addChanges calls addDeletion for each deletion in changes.
-func (e endedDenials) addChanges(changes Page) {
-	for index, change := range changes.entries {
-		if change.isDeletion() {
-			e.addDeletion(changes.getRow(index))
+func (e endedDenials) addChanges(changes memtable.SortedRun) {
+	for index, change := range changes.Entries {
+		if change.IsDeletion() {
+			e.addDeletion(changes.GetRow(index))
 		}
 	}
 }

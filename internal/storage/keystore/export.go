@@ -33,7 +33,7 @@ func (s *Store) Export(ctx context.Context, path string, isVerified func(name st
 }
 
 func (s *Store) writeExport(ctx context.Context, path string, isVerified func(name string) bool) error {
-	target := newStore(path, Options{FS: s.files.FS, limits: s.limits})
+	target := newStore(path, Options{Scope: s.scope, FS: s.files.FS, limits: s.limits})
 	err := s.copyFiles(ctx, target, isVerified)
 	if len(s.ListDamage()) > 0 {
 		err = ErrCorrupt
@@ -46,7 +46,8 @@ func (s *Store) writeExport(ctx context.Context, path string, isVerified func(na
 // VerifyExport checks that the result of Export in path opens, and reads each of its tables for which isVerified
 // returns false. It calls yield between reads, and changes no file.
 func VerifyExport(ctx context.Context, fs vfs.FS, path string, isVerified func(name string) bool, yield func()) (err error) {
-	exported := newStore(path, Options{FS: fs})
+	scope, _ := ReadScope(fs, path) // recoverStore reports the error.
+	exported := newStore(path, Options{Scope: scope, FS: fs})
 	defer func() { err = errors.Join(err, exported.closeFiles()) }()
 	if err := exported.recoverStore(); err != nil {
 		return err

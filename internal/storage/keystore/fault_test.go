@@ -118,7 +118,7 @@ func TestPutWaitsWhileFlushesAreSlow(t *testing.T) {
 		})
 		savedCount, err := putUntilError(t, store, keys)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
-		require.Less(t, store.view.Load().bufferedBytes, 2*tinyLimits.bufferBytes)
+		require.Less(t, store.view.Load().BufferedBytes, 2*tinyLimits.bufferBytes)
 		close(resume)
 		synctest.Wait()
 		requireKeys(t, store, keys[:savedCount])

@@ -7,6 +7,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/filter"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 )
 
@@ -14,7 +15,7 @@ import (
 type flush struct {
 	store  *Store
 	index  base.Partition
-	frozen *partition
+	frozen *memtable.Partition
 	header tables.Header
 	// rebuild is the rebuild of the partition's filter if one is complete, or nil.
 	rebuild *filterRebuild
@@ -29,10 +30,11 @@ func (s *Store) startFlush(index base.Partition) *flush {
 	s.commitLock.acquire()
 	defer s.commitLock.release()
 	next := *s.view.Load()
-	frozen := next.partitions[index].freezeRuns()
-	next.setPartition(index, frozen.dropFrozenRuns())
-	header := tables.Header{FlushedCommit: frozen.lastCommit(), LogStart: next.findLogStart(), Prefixes: *s.summaries.getPartitionTotals(index)}
-	next.setPartition(index, frozen)
+	frozen := next.Partitions[index].FreezeRuns()
+	next.SetPartition(index, frozen.DropFrozenRuns())
+	header := tables.Header{FlushedCommit: frozen.LastCommit(), LogStart: next.FindLogStart()}
+	copy(header.Prefixes[:], s.summaries.getPartitionTotals(index))
+	next.SetPartition(index, frozen)
 	s.view.Store(&next)
 	return &flush{store: s, index: index, frozen: frozen, header: header}
 }
@@ -42,9 +44,9 @@ func (f *flush) writeFiles() error {
 	if err := f.store.saveLastGeneration(); err != nil {
 		return err
 	}
-	var changes Page
-	for _, frozenRun := range slices.Backward(f.frozen.runs) {
-		if changes = mergePages(frozenRun.changes, changes); changes.Len() > base.YieldRows {
+	var changes memtable.SortedRun
+	for _, frozenRun := range slices.Backward(f.frozen.Runs) {
+		if changes = memtable.MergeRuns(frozenRun.Changes, changes); changes.Len() > base.YieldRows {
 			f.store.yield()
 		}
 	}
@@ -61,12 +63,12 @@ func (f *flush) writeFiles() error {
 }
 
 // isRowDeletion reports whether e deletes a key that an earlier flush wrote.
-func (f *flush) isRowDeletion(e entry) bool {
-	return e.isDeletion() && e.sequence() <= f.frozen.flushedCommit
+func (f *flush) isRowDeletion(e memtable.Entry) bool {
+	return e.IsDeletion() && e.Sequence() <= f.frozen.FlushedCommit
 }
 
 // countDeletedRows sets header.DeletedRows and compacting.
-func (f *flush) countDeletedRows(changes Page) error {
+func (f *flush) countDeletedRows(changes memtable.SortedRun) error {
 	previous, err := f.store.tables.ReadHeader(f.index)
 	if tables.IsUnreadable(err) {
 		return nil // The count only schedules a compaction.
@@ -74,7 +76,7 @@ func (f *flush) countDeletedRows(changes Page) error {
 		return err
 	}
 	f.header.DeletedRows = previous.DeletedRows
-	for _, e := range changes.entries {
+	for _, e := range changes.Entries {
 		if f.isRowDeletion(e) {
 			f.header.DeletedRows++
 		}
@@ -86,8 +88,8 @@ func (f *flush) countDeletedRows(changes Page) error {
 }
 
 // writeFilter writes the partition's next delta, or its next Bloom filter if the delta is full or a rebuild is complete.
-func (f *flush) writeFilter(changes Page) (err error) {
-	filters, added := f.store.filters, changes.selectSaved(0)
+func (f *flush) writeFilter(changes memtable.SortedRun) (err error) {
+	filters, added := f.store.filters, changes.SelectSaved(0)
 	hashes := make([]uint64, added.Len())
 	for index := range hashes {
 		hashes[index] = filter.HashKey(added.Key(index))
@@ -110,7 +112,7 @@ func (f *flush) writeFilter(changes Page) (err error) {
 
 // prepareFilter returns a filter that has room for addedCount keys: the current one,
 // or else a rebuilt one. It holds every key of the tables that is not in changes.
-func (f *flush) prepareFilter(changes Page, addedCount int) (*filter.Builder, error) {
+func (f *flush) prepareFilter(changes memtable.SortedRun, addedCount int) (*filter.Builder, error) {
 	rebuild := f.rebuild
 	f.rebuild = nil // The caller modifies its filter, so a retry must not use it.
 	if rebuild == nil || f.header.CountKeys() > rebuild.filter.Capacity() {
@@ -119,22 +121,22 @@ func (f *flush) prepareFilter(changes Page, addedCount int) (*filter.Builder, er
 		}
 		rebuild = f.store.newFilterRebuild(f.index, f.header.CountKeys())
 	}
-	return rebuild.filter, rebuild.finish(f.frozen.flushedCommit, changes)
+	return rebuild.filter, rebuild.finish(f.frozen.FlushedCommit, changes)
 }
 
 // writeRows writes the header, and for each key at most the deletion of its old row and one new row.
-func (f *flush) writeRows(table *tables.Writer, changes Page) error {
+func (f *flush) writeRows(table *tables.Writer, changes memtable.SortedRun) error {
 	err := table.WriteHeader(f.index, &f.header)
 	var replaced Sequence
 	for index := 0; index < changes.Len() && err == nil; index++ {
-		e, row := changes.entries[index], changes.getRow(index)
+		e, row := changes.Entries[index], changes.GetRow(index)
 		if f.isRowDeletion(e) {
-			replaced = e.sequence()
+			replaced = e.Sequence()
 		}
-		if changes.isSuperseded(index) {
+		if changes.IsSuperseded(index) {
 			continue
 		}
-		if e.isDeletion() {
+		if e.IsDeletion() {
 			row.Sequence = 0
 		}
 		err, replaced = table.WriteKey(row, replaced), 0
@@ -149,11 +151,11 @@ func (f *flush) finish() (err error) {
 
 	s.commitLock.acquire()
 	next := *s.view.Load()
-	next.setPartition(f.index, next.partitions[f.index].dropFrozenRuns())
+	next.SetPartition(f.index, next.Partitions[f.index].DropFrozenRuns())
 	s.snapshotMutex.Lock()
 	s.view.Store(&next)
 	s.snapshotMutex.Unlock()
-	s.health.logFailed.Store(s.log.Prepare(next.sequence+1) != nil)
+	s.health.logFailed.Store(s.log.Prepare(next.Sequence+1) != nil)
 	obsoleteSegments := s.log.DetachSegments(f.header.LogStart)
 	s.commitLock.release()
 	s.flushed.notify()

@@ -14,8 +14,8 @@ var errSalvagedSince = errors.New("a partition was salvaged after its comparison
 type salvageCommits [base.PartitionCount]Sequence
 
 func (s *Store) listSalvageCommits() (commits salvageCommits) {
-	for index, state := range s.view.Load().partitions {
-		commits[index] = state.lastSalvage
+	for index, state := range s.view.Load().Partitions {
+		commits[index] = state.LastSalvage
 	}
 	return commits
 }
@@ -53,7 +53,7 @@ func (p *SyncPlan) healDamage(ctx context.Context) (removedCount int64, err erro
 		return 0, nil
 	}
 	// The comparisons of other partitions may have counted the orphaned keys before this salvage.
-	if p.comparedSalvages[base.LocatePartition(generationRange.First)] > p.start && s.catalog.skipIDs(0) > 0 {
+	if p.comparedSalvages[s.layout.LocatePartition(generationRange.First)] > p.start && s.catalog.skipIDs(0) > 0 {
 		return 0, nil
 	}
 	for dataset, err := range s.ListDatasets() {
@@ -99,11 +99,11 @@ func (s *Store) acceptLoss(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	rows.sortBySequence()
+	rows.SortBySequence()
 	err = s.commitExclusively(ctx, func(c *commit) error {
 		clear(newest)
 		for index := range rows.Len() {
-			found := decodeGeneration(rows.getRow(index))
+			found := decodeGeneration(rows.GetRow(index))
 			c.deleteGeneration(newest[found.name])
 			newest[found.name] = found
 		}

@@ -27,7 +27,9 @@ var getHashedKeys = sync.OnceValue(func() (keys [][]byte) {
 	return keys
 })
 
-func locateKeyPartition(key []byte) base.Partition { return base.LocatePartition(keyspace.Locate(key)) }
+func locateKeyPartition(key []byte) base.Partition {
+	return wholeLayout.LocatePartition(keyspace.Locate(key))
+}
 
 // selectPartition returns the keys of a partition, in keyspace order.
 func selectPartition(keys [][]byte, index base.Partition) [][]byte {
@@ -202,7 +204,7 @@ func TestAcceptedLossLeavesNoUnremovableKey(t *testing.T) {
 func TestRemovalFindsKeysOfLostManifest(t *testing.T) {
 	runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 		replaceDataset(t, store, "collection", keys[:200])
-		position, prefix := locateManifest(1, 1)
+		position, prefix := locateManifest(wholeLayout, 1, 1)
 		rows, err := store.readCatalog(selectPosition(position), prefix)
 		require.NoError(t, err)
 		flushAndClose(t, store)
@@ -295,7 +297,7 @@ func TestDamagedBlockLosesNoKey(t *testing.T) {
 
 func TestEarlierDamageDoesNotEndDenialsOfLostTable(t *testing.T) {
 	runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
-		denied, earlier := makeKeys(1_000_000, 3), []Damage{{Last: base.Partition(0).Range().Last, Cause: "tables/000001.sst"}}
+		denied, earlier := makeKeys(1_000_000, 3), []Damage{{Last: wholeLayout.GetRange(base.Partition(0)).Last, Cause: "tables/000001.sst"}}
 		require.NoError(t, store.checkpoint.update(func(next *checkpoint) { next.addDamage(earlier, 0) }))
 		_, err := store.Deny(t.Context(), denied, time.Now())
 		require.NoError(t, errors.Join(err, store.Put(t.Context(), keys)))

@@ -29,6 +29,9 @@ const (
 	firstSegmentName = "0000000000000001.wal"
 )
 
+// wholeLayout is that of a store without a scope.
+var wholeLayout base.Layout
+
 // tinyLimits makes a few hundred keys cause flushes, segment rotation, eviction and sort files.
 var tinyLimits = limits{bufferBytes: 8 << 10, cacheBytes: 16 << 10, pageKeys: 8, rebuildStepKeys: 8, syncBatchKeys: 8, sortBytes: 16 << 10}
 
@@ -64,7 +67,7 @@ var getSkewedKeys = sync.OnceValue(func() [][]byte {
 		key[1] = byte(len(key) - 2)
 		binary.BigEndian.PutUint64(key[2:], index)
 		position := keyspace.Locate(key)
-		if partition := base.LocatePartition(position); partition < 2 || partition == base.PartitionCount-1 {
+		if partition := wholeLayout.LocatePartition(position); partition < 2 || partition == base.PartitionCount-1 {
 			skewed = append(skewed, key)
 		} else if earlier := seen[position]; earlier != nil {
 			colliding = append(colliding, earlier, key)
@@ -87,7 +90,7 @@ func compareSavedKeys(a, b savedKey) int {
 
 func scanKeys(t testing.TB, store *Store, keyRange keyspace.Range, after Sequence) (keys []savedKey) {
 	t.Helper()
-	require.NoError(t, store.Scan(keyRange, after, func(page Page) bool {
+	require.NoError(t, store.Scan(keyRange, after, func(page Batch) bool {
 		require.NotZero(t, page.Len())
 		for index := range page.Len() {
 			keys = append(keys, savedKey{page.Position(index), string(page.Key(index)), page.Sequence(index)})

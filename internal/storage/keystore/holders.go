@@ -6,6 +6,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
 // maxScannedHolders is how many rows of one key readHolders scans before it seeks the ones that matter. A block can be in every dataset.
@@ -45,7 +46,7 @@ func (r *request) getHolders(keyIndex int) holders {
 }
 
 // lookUpHolders brings r.holderLookup up to date with current. lookUpKeys precedes it.
-func (s *Store) lookUpHolders(ctx context.Context, current *view, r *request) error {
+func (s *Store) lookUpHolders(ctx context.Context, current *memtable.View, r *request) error {
 	if !s.catalog.hasDatasets.Load() || r.operation == resendKeys {
 		return nil
 	}
@@ -54,25 +55,25 @@ func (s *Store) lookUpHolders(ctx context.Context, current *view, r *request) er
 	}
 	isDamaged, remaining := len(s.ListDamage()) > 0, r.holderLookup.holders
 	var reads []func() error
-	for index, keys := range r.keys.splitByPartition() {
-		state, results := current.partitions[index], remaining[:keys.Len()]
+	for index, keys := range r.keys.SplitByPartition(s.layout) {
+		state, results := current.Partitions[index], remaining[:keys.Len()]
 		remaining = remaining[keys.Len():]
 		var outdated []int
-		for keyIndex, e := range keys.entries {
-			if results[keyIndex].isRead && !state.mayHaveChanged(e.position, r.holderLookup.asOf[index]) {
+		for keyIndex, e := range keys.Entries {
+			if results[keyIndex].isRead && !state.MayHaveChanged(e.Position, r.holderLookup.asOf[index]) {
 				continue
 			}
 			results[keyIndex] = holders{}
-			if key := keys.Key(keyIndex); isDamaged || state.resolveSequence(e, key) > 0 || s.catalog.isDenied(e.position, key) {
+			if key := keys.Key(keyIndex); isDamaged || state.ResolveSequence(e, key) > 0 || s.catalog.isDenied(e.Position, key) {
 				outdated = append(outdated, keyIndex)
 			}
 		}
-		if r.holderLookup.asOf[index] = state.lastCommit(); len(outdated) == 0 {
+		if r.holderLookup.asOf[index] = state.LastCommit(); len(outdated) == 0 {
 			continue
 		}
 		reads = append(reads, func() (err error) {
 			for _, keyIndex := range outdated {
-				if results[keyIndex], err = s.readHolders(state, keys.getRow(keyIndex), r.generation); err != nil {
+				if results[keyIndex], err = s.readHolders(state, keys.GetRow(keyIndex), r.generation); err != nil {
 					break
 				}
 			}
@@ -83,7 +84,7 @@ func (s *Store) lookUpHolders(ctx context.Context, current *view, r *request) er
 }
 
 // readHolders returns the holders of the key in saved, for a request of the generation own.
-func (s *Store) readHolders(state *partition, saved base.Row, own generationID) (found holders, err error) {
+func (s *Store) readHolders(state *memtable.Partition, saved base.Row, own generationID) (found holders, err error) {
 	prefix, rowCount := computeHolderPrefix(saved.Key), 0
 	visit := func(row base.Row) bool {
 		switch decodeHolder(row.Key) {
@@ -124,7 +125,7 @@ func (h holderSet) getHolders(position keyspace.Position, key []byte) holders {
 }
 
 // readHolderSet replaces the content of set by that of keyRange, which is within the partition state.
-func (s *Store) readHolderSet(state *partition, keyRange keyspace.Range, set holderSet) error {
+func (s *Store) readHolderSet(state *memtable.Partition, keyRange keyspace.Range, set holderSet) error {
 	if clear(set); !s.catalog.hasDatasets.Load() {
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
 // A disk serves random reads several times faster in parallel.
@@ -23,7 +24,7 @@ const (
 // tables held, or 0, when its partition's flushedCommit was as recorded here. It is
 // meaningless for a key that had a buffered change.
 type lookup struct {
-	keys           Page
+	keys           memtable.SortedRun
 	flushedCommits [base.PartitionCount]Sequence
 }
 
@@ -31,9 +32,9 @@ type lookup struct {
 const outdatedCommit = ^Sequence(0)
 
 // countNewKeys counts the keys of r that are neither saved in current nor denied. r is up to date with the tables of current.
-func (s *Store) countNewKeys(current *view, r *request) (count int) {
-	for _, e := range r.keys.entries {
-		if key := e.getKey(r.keys.data); current.partitions[base.LocatePartition(e.position)].resolveSequence(e, key) == 0 && !s.catalog.isDenied(e.position, key) {
+func (s *Store) countNewKeys(current *memtable.View, r *request) (count int) {
+	for _, e := range r.keys.Entries {
+		if key := e.GetKey(r.keys.Data); current.GetPartition(e.Position).ResolveSequence(e, key) == 0 && !s.catalog.isDenied(e.Position, key) {
 			count++
 		}
 	}
@@ -41,7 +42,7 @@ func (s *Store) countNewKeys(current *view, r *request) (count int) {
 }
 
 // lookUpRequest brings the sequences and the holders of r up to date with current.
-func (s *Store) lookUpRequest(ctx context.Context, current *view, r *request) error {
+func (s *Store) lookUpRequest(ctx context.Context, current *memtable.View, r *request) error {
 	if err := s.lookUpKeys(ctx, current, &r.lookup); err != nil {
 		return err
 	}
@@ -49,7 +50,7 @@ func (s *Store) lookUpRequest(ctx context.Context, current *view, r *request) er
 }
 
 // refreshLookup brings l up to date with the view that it returns.
-func (s *Store) refreshLookup(ctx context.Context, l *lookup) (current *view, err error) {
+func (s *Store) refreshLookup(ctx context.Context, l *lookup) (current *memtable.View, err error) {
 	err = s.retryAfterSalvage(func() error {
 		current = s.view.Load()
 		return s.lookUpKeys(ctx, current, l)
@@ -58,32 +59,32 @@ func (s *Store) refreshLookup(ctx context.Context, l *lookup) (current *view, er
 }
 
 // lookUpKeys brings l up to date with the tables of current.
-func (s *Store) lookUpKeys(ctx context.Context, current *view, l *lookup) error {
+func (s *Store) lookUpKeys(ctx context.Context, current *memtable.View, l *lookup) error {
 	if err := s.checkOpen(); err != nil {
 		return err
 	}
-	var candidates []*entry
+	var candidates []*memtable.Entry
 	flushedCommits := l.flushedCommits
-	for index, keys := range l.keys.splitByPartition() {
-		state := current.partitions[index]
-		if l.flushedCommits[index] == state.flushedCommit {
+	for index, keys := range l.keys.SplitByPartition(s.layout) {
+		state := current.Partitions[index]
+		if l.flushedCommits[index] == state.FlushedCommit {
 			continue
 		}
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		for keyIndex := range keys.entries {
-			keys.entries[keyIndex].setSequence(0)
+		for keyIndex := range keys.Entries {
+			keys.Entries[keyIndex].SetSequence(0)
 		}
 		for _, keyIndex := range s.filters.FindCandidates(index, keys.Len(), keys.Key) {
-			if _, isBuffered := state.findLatest(keys.Position(keyIndex), keys.Key(keyIndex)); !isBuffered {
-				candidates = append(candidates, &keys.entries[keyIndex])
+			if _, isBuffered := state.FindLatest(keys.Position(keyIndex), keys.Key(keyIndex)); !isBuffered {
+				candidates = append(candidates, &keys.Entries[keyIndex])
 			}
 		}
-		l.flushedCommits[index], flushedCommits[index] = outdatedCommit, state.flushedCommit
+		l.flushedCommits[index], flushedCommits[index] = outdatedCommit, state.FlushedCommit
 	}
 	for batch := range slices.Chunk(candidates, lookupBatchKeys) {
-		if err := cmp.Or(s.readSequences(batch, l.keys.data), ctx.Err()); err != nil {
+		if err := cmp.Or(s.readSequences(batch, l.keys.Data), ctx.Err()); err != nil {
 			return err
 		}
 	}
@@ -112,14 +113,14 @@ func runReads(reads []func() error) error {
 }
 
 // readSequences sets the sequences of entries, whose keys are in data, from the tables.
-func (s *Store) readSequences(entries []*entry, data []byte) error {
+func (s *Store) readSequences(entries []*memtable.Entry, data []byte) error {
 	rows := make([]base.Row, len(entries))
 	for index, e := range entries {
-		rows[index] = base.Row{Position: e.position, Key: e.getKey(data)}
+		rows[index] = base.Row{Position: e.Position, Key: e.GetKey(data)}
 	}
 	err := s.tables.LookUp(rows)
 	for index, e := range entries {
-		e.setSequence(rows[index].Sequence)
+		e.SetSequence(rows[index].Sequence)
 	}
 	return s.checkRead(err)
 }

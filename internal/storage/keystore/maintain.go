@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 )
 
@@ -111,7 +112,7 @@ func (m *maintainer) maintainStore() bool {
 		err = m.flushDuePartitions()
 	}
 	if err == nil && m.rebuild != nil && !m.rebuild.isComplete {
-		if err = m.rebuild.runStep(Page{}); err != nil {
+		if err = m.rebuild.runStep(memtable.SortedRun{}); err != nil {
 			m.rebuild = nil // The current filter is still correct.
 		}
 		if tables.IsUnreadable(err) {
@@ -161,7 +162,7 @@ func (m *maintainer) recoverLog() error {
 	}
 	s.commitLock.acquire()
 	defer s.commitLock.release()
-	err := s.log.Prepare(s.view.Load().sequence + 1)
+	err := s.log.Prepare(s.view.Load().Sequence + 1)
 	s.health.logFailed.Store(err != nil)
 	return err
 }
@@ -184,7 +185,7 @@ func (m *maintainer) flushLog() error {
 	s := m.store
 	s.commitLock.acquire()
 	s.log.CloseSegment()
-	m.flushUpTo = s.view.Load().sequence
+	m.flushUpTo = s.view.Load().Sequence
 	s.commitLock.release()
 	return m.flushDuePartitions()
 }
@@ -243,30 +244,30 @@ func (m *maintainer) planRebuild(finished *flush) {
 }
 
 // pickPartition returns the partition to flush next, and whether a flush is due.
-func (m *maintainer) pickPartition(current *view) (base.Partition, bool) {
+func (m *maintainer) pickPartition(current *memtable.View) (base.Partition, bool) {
 	s := m.store
-	if m.hasCompleteRebuild() && len(current.partitions[m.rebuild.index].runs) > 0 {
+	if m.hasCompleteRebuild() && len(current.Partitions[m.rebuild.index].Runs) > 0 {
 		return m.rebuild.index, true
 	}
-	for index, state := range current.partitions {
-		if state.bufferedBytes > maxPartitionBytes || len(state.runs) > 0 && state.runs[0].firstCommit <= m.flushUpTo {
+	for index, state := range current.Partitions {
+		if state.BufferedBytes > maxPartitionBytes || len(state.Runs) > 0 && state.Runs[0].FirstCommit <= m.flushUpTo {
 			return base.Partition(index), true
 		}
 	}
 	// A small store has a small buffer, so that its memory and log follow its keys and not its history.
-	budget := min(max(s.summaries.keyCount.Load()*2*(entrySize+34), int64(s.limits.bufferBytes/8)), int64(s.limits.bufferBytes))
-	isBufferLarge := int64(current.bufferedBytes) > budget
+	budget := min(max(s.summaries.keyCount.Load()*2*(memtable.EntrySize+34), int64(s.limits.bufferBytes/8)), int64(s.limits.bufferBytes))
+	isBufferLarge := int64(current.BufferedBytes) > budget
 	isLogLong := s.log.Size() > 3*budget || m.isIdle && len(s.committed) == 0 && s.shouldFlushWhenIdle()
-	if current.bufferedBytes == 0 || !isBufferLarge && !isLogLong {
+	if current.BufferedBytes == 0 || !isBufferLarge && !isLogLong {
 		return 0, false
 	}
 	var largest base.Partition
-	logStart := current.findLogStart()
-	for index, state := range current.partitions {
-		if isLogLong && len(state.runs) > 0 && state.runs[0].firstCommit == logStart {
+	logStart := current.FindLogStart()
+	for index, state := range current.Partitions {
+		if isLogLong && len(state.Runs) > 0 && state.Runs[0].FirstCommit == logStart {
 			return base.Partition(index), true
 		}
-		if state.bufferedBytes > current.partitions[largest].bufferedBytes {
+		if state.BufferedBytes > current.Partitions[largest].BufferedBytes {
 			largest = base.Partition(index)
 		}
 	}

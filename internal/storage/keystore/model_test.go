@@ -125,7 +125,7 @@ func (m *model) checkScan() {
 
 func (m *model) checkScanUpTo(keyRange keyspace.Range, after, upTo Sequence) {
 	var required []savedKey
-	require.NoError(m.t, m.store.ScanUpTo(keyRange, after, upTo, func() {}, func(page Page) bool {
+	require.NoError(m.t, m.store.ScanUpTo(keyRange, after, upTo, func() {}, func(page Batch) bool {
 		for index := range page.Len() {
 			visited := savedKey{page.Position(index), string(page.Key(index)), page.Sequence(index)}
 			require.Equal(m.t, m.saved[visited.Key], visited)
@@ -197,7 +197,7 @@ func (m *model) syncKeys() {
 	result, err := syncKeys(m.t.Context(), m.store, streamKeys(listed), nil)
 	require.NoError(m.t, err)
 
-	m.saved, m.sequence = map[string]savedKey{}, m.store.view.Load().sequence
+	m.saved, m.sequence = map[string]savedKey{}, m.store.view.Load().Sequence
 	var expected SyncResult
 	for _, key := range listed {
 		if _, isRepeat := m.saved[string(key)]; isRepeat {
@@ -257,7 +257,7 @@ func (m *model) crashDuringWrites() {
 	synctest.Wait()
 	_ = m.store.Close()
 	m.openDisk(crashed.Load())
-	if before.saved != nil && m.store.view.Load().sequence == before.sequence {
+	if before.saved != nil && m.store.view.Load().Sequence == before.sequence {
 		m.saved, m.sequence = before.saved, before.sequence
 	}
 	m.checkAllKeys()

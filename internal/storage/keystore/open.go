@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keysweep/keysweep/internal/storage/durable"
+	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/commitlog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/filter"
 	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
@@ -36,6 +37,9 @@ const (
 
 // Open locks and opens the store in path, and creates it if needed. If it refuses a store, it has changed none of its files.
 func Open(path string, options Options) (*Store, error) {
+	if err := validateScope(options.Scope); err != nil {
+		return nil, err
+	}
 	s := newStore(path, options)
 	if err := s.openFiles(options.isRepair); err != nil {
 		return nil, fmt.Errorf("open keystore %s: %w", path, err)
@@ -69,6 +73,8 @@ func newStore(path string, options Options) *Store {
 	}
 	s = &Store{
 		root:          root,
+		scope:         options.Scope,
+		layout:        base.NewLayout(options.Scope),
 		limits:        cmp.Or(options.limits, defaultLimits),
 		logger:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		yield:         yield,
@@ -81,7 +87,7 @@ func newStore(path string, options Options) *Store {
 		backupLock:    newLock(),
 		tasks:         make(chan maintenanceTask),
 		tablesChanged: newSignal(),
-		summaries:     &summaryTable{},
+		summaries:     &summaryTable{layout: base.NewLayout(options.Scope)},
 		catalog:       newCatalogIndex(),
 		cleanupLock:   newLock(),
 		state:         stateLog{lock: newLock(), pending: map[string][]byte{}},
@@ -92,9 +98,9 @@ func newStore(path string, options Options) *Store {
 		flushed:       newSignal(),
 	}
 	s.checkpoint.current.Store(new(checkpoint))
-	s.tables = tables.New(root.Child(tableDirectory), root.Child(scratchDirectory), s.logger, s.tablesChanged.notify)
+	s.tables = tables.New(s.layout, root.Child(tableDirectory), root.Child(scratchDirectory), s.logger, s.tablesChanged.notify)
 	s.log = commitlog.New(root.Child(logDirectory), s.limits.getSegmentBytes())
-	s.cache = &pageCache{capacity: s.limits.cacheBytes}
+	s.cache = &pageCache{layout: s.layout, capacity: s.limits.cacheBytes}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -178,7 +184,7 @@ func (s *Store) createIfAbsent() error {
 	if err := errors.Join(commitlog.Create(s.root.Child(logDirectory), 1), s.tables.Create()); err != nil {
 		return err
 	}
-	return writeCheckpoint(s.root, new(checkpoint), true)
+	return writeCheckpoint(s.root, &checkpoint{Scope: s.scope}, true)
 }
 
 // readFormat returns the store's format version.

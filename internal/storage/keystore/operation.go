@@ -3,6 +3,7 @@ package keystore
 import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
 // operation is what a request does to each of its keys.
@@ -84,7 +85,7 @@ func (u *keyUpdate) applyOperation() {
 		}
 	case denyKeys:
 		if !isDenied {
-			u.appendDenial(denial{string(u.key), r.deniedAt.Unix(), u.next.sequence}, false)
+			u.appendDenial(denial{string(u.key), r.deniedAt.Unix(), u.next.Sequence}, false)
 		}
 		u.dropHolder(plainHolder, u.plain)
 		u.setSaved(false)
@@ -97,7 +98,7 @@ func (u *keyUpdate) applyOperation() {
 		u.setSaved(u.saved > 0 || isDenied && u.hasOther)
 	case resendKeys:
 		if u.saved > 0 {
-			u.changes.appendKey(newEntry(u.position, u.saved, true), u.key)
+			u.changes.AppendKey(memtable.NewEntry(u.position, u.saved, true), u.key)
 			u.saved = 0
 			u.setSaved(true)
 		}
@@ -107,9 +108,9 @@ func (u *keyUpdate) applyOperation() {
 func (u *keyUpdate) setSaved(isSaved bool) {
 	switch {
 	case isSaved && u.saved == 0:
-		u.changes.appendKey(newEntry(u.position, u.next.sequence, false), u.key)
+		u.changes.AppendKey(memtable.NewEntry(u.position, u.next.Sequence, false), u.key)
 	case !isSaved && u.saved > 0:
-		u.changes.appendKey(newEntry(u.position, u.saved, true), u.key)
+		u.changes.AppendKey(memtable.NewEntry(u.position, u.saved, true), u.key)
 	default:
 		return
 	}
@@ -123,32 +124,32 @@ func (u *keyUpdate) addHolder(id generationID) {
 // dropHolder deletes the row of id, whose sequence is 0 if it does not exist.
 func (u *keyUpdate) dropHolder(id generationID, sequence Sequence) {
 	if sequence > 0 {
-		u.changes.appendKey(newEntry(u.position, sequence, true), computeHolderPrefix(u.key).encodeRow(id))
+		u.changes.AppendKey(memtable.NewEntry(u.position, sequence, true), computeHolderPrefix(u.key).encodeRow(id))
 	}
 }
 
 func (u *keyUpdate) appendDenial(changed denial, isDeletion bool) {
 	for _, row := range changed.encodeRows(u.position) {
-		u.changes.appendRow(row, isDeletion)
+		u.changes.AppendRow(row, isDeletion)
 	}
 }
 
 // putRow adds a catalog row.
 func (c *commit) putRow(row base.Row) {
-	row.Sequence = c.next.sequence
-	c.changes.appendRow(row, false)
+	row.Sequence = c.next.Sequence
+	c.changes.AppendRow(row, false)
 }
 
 // replaceGeneration deletes the row of previous, if it has one, and returns next with its new row.
 func (c *commit) replaceGeneration(previous, next generation) generation {
 	c.deleteGeneration(previous)
-	next.sequence = c.next.sequence
+	next.sequence = c.next.Sequence
 	c.putRow(next.encodeRow())
 	return next
 }
 
 func (c *commit) deleteGeneration(g generation) {
 	if g.sequence > 0 {
-		c.changes.appendRow(g.encodeRow(), true)
+		c.changes.AppendRow(g.encodeRow(), true)
 	}
 }

@@ -14,7 +14,7 @@ func (s *Store) GetSyncedCommit() uint64 {
 		// The last replayed record may be in the page cache only.
 		return uint64(s.checkpoint.current.Load().Commit)
 	}
-	return uint64(s.view.Load().sequence)
+	return uint64(s.view.Load().Sequence)
 }
 
 // IsBackup reports whether Backup wrote the store, and ClearBackupMark has not been called on it.

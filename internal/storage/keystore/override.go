@@ -27,8 +27,8 @@ type overrideSet struct {
 	reachedCount int
 }
 
-func (o *overrideSet) add(added override) {
-	if index := int(base.LocatePartition(added.position)); index >= o.reachedCount {
+func (o *overrideSet) add(layout base.Layout, added override) {
+	if index := int(layout.LocatePartition(added.position)); index >= o.reachedCount {
 		_ = o.waiting[index].Add(added.position, added.fingerprint[:]) // After an error the override stays in memory.
 	} else if o.recent[index] != nil {
 		o.recent[index][added] = struct{}{}
@@ -77,7 +77,7 @@ func (a *syncConflictResolver) allowChange(r *request, position keyspace.Positio
 	if r.fromSync {
 		opposite := override{position, a.plan.computeFingerprint(key), !isDeletion}
 		_, isPending := a.pending[opposite]
-		_, isSaved := a.selectSet(opposite).recent[base.LocatePartition(position)][opposite]
+		_, isSaved := a.selectSet(opposite).recent[a.plan.store.layout.LocatePartition(position)][opposite]
 		return !isPending && !isSaved
 	}
 	// A new key needs an override too: its sequence does not tell a Put from a Resend.
@@ -89,6 +89,6 @@ func (a *syncConflictResolver) allowChange(r *request, position keyspace.Positio
 
 func (a *syncConflictResolver) saveOverrides() {
 	for committed := range a.pending {
-		a.selectSet(committed).add(committed)
+		a.selectSet(committed).add(a.plan.store.layout, committed)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/filter"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
 // filterRebuild makes a partition's filter from its tables, a step at a time. That takes
@@ -25,12 +26,12 @@ type filterRebuild struct {
 func (s *Store) newFilterRebuild(index base.Partition, keyCount int64) *filterRebuild {
 	return &filterRebuild{
 		store: s, index: index, filter: filter.NewBuilder(index, keyCount),
-		startCommit: s.view.Load().partitions[index].flushedCommit, remaining: index.Range(),
+		startCommit: s.view.Load().Partitions[index].FlushedCommit, remaining: s.layout.GetRange(index),
 	}
 }
 
 // runStep adds about limits.rebuildStepKeys keys, except those in excluded.
-func (r *filterRebuild) runStep(excluded Page) error {
+func (r *filterRebuild) runStep(excluded memtable.SortedRun) error {
 	last, err := r.addTableKeys(r.remaining, 0, r.store.limits.rebuildStepKeys, excluded)
 	if err == nil {
 		r.remaining.First, r.isComplete = last+1, last == r.remaining.Last
@@ -39,19 +40,19 @@ func (r *filterRebuild) runStep(excluded Page) error {
 }
 
 // finish adds the remaining keys of the tables, which hold flushedCommit. It may leave out those in excluded.
-func (r *filterRebuild) finish(flushedCommit Sequence, excluded Page) (err error) {
+func (r *filterRebuild) finish(flushedCommit Sequence, excluded memtable.SortedRun) (err error) {
 	for !r.isComplete && err == nil {
 		err = r.runStep(excluded)
 	}
 	if err == nil && flushedCommit > r.startCommit {
-		_, err = r.addTableKeys(r.index.Range(), r.startCommit, math.MaxInt, excluded)
+		_, err = r.addTableKeys(r.store.layout.GetRange(r.index), r.startCommit, math.MaxInt, excluded)
 	}
 	return err
 }
 
 // addTableKeys adds about limit keys of keyRange that have a sequence above after
 // and are not in excluded. It returns the last position that it covered.
-func (r *filterRebuild) addTableKeys(keyRange keyspace.Range, after Sequence, limit int, excluded Page) (keyspace.Position, error) {
+func (r *filterRebuild) addTableKeys(keyRange keyspace.Range, after Sequence, limit int, excluded memtable.SortedRun) (keyspace.Position, error) {
 	// Bits are set in batches, so that the cache misses overlap.
 	hashes := make([]uint64, 0, min(limit, base.YieldRows))
 	addHashes := func() {
@@ -59,7 +60,7 @@ func (r *filterRebuild) addTableKeys(keyRange keyspace.Range, after Sequence, li
 		hashes = hashes[:0]
 	}
 	defer addHashes()
-	excluded = excluded.sliceRange(keyRange)
+	excluded = excluded.SliceRange(keyRange)
 	var previous keyspace.Position
 	rowCount := 0
 	err := r.store.tables.Scan(nil, keyRange, after, func(row base.Row) bool {
@@ -68,7 +69,7 @@ func (r *filterRebuild) addTableKeys(keyRange keyspace.Range, after Sequence, li
 			return false
 		}
 		limit, previous = limit-1, row.Position
-		if row.Sequence > after && !excluded.seekKey(row.Position, row.Key) {
+		if row.Sequence > after && !excluded.SeekKey(row.Position, row.Key) {
 			hashes = append(hashes, filter.HashKey(row.Key))
 		}
 		if rowCount++; rowCount%base.YieldRows == 0 {

@@ -13,12 +13,13 @@ import (
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/filter"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
 // makeLastPartitionKeys returns count keys of the last partition, whose range ends at the highest position.
 func makeLastPartitionKeys(count int) (keys [][]byte) {
 	for index := 0; len(keys) < count; index++ {
-		if key := makeKey(index); base.LocatePartition(keyspace.Locate(key)) == base.PartitionCount-1 {
+		if key := makeKey(index); wholeLayout.LocatePartition(keyspace.Locate(key)) == base.PartitionCount-1 {
 			keys = append(keys, key)
 		}
 	}
@@ -32,12 +33,12 @@ func TestRebuildCoversKeysFlushedBetweenItsSteps(t *testing.T) {
 		synctest.Wait()
 		rebuild := store.newFilterRebuild(base.PartitionCount-1, 1000)
 		for range 30 {
-			require.NoError(t, rebuild.runStep(Page{}))
+			require.NoError(t, rebuild.runStep(memtable.SortedRun{}))
 		}
 		require.False(t, rebuild.isComplete)
 		require.NoError(t, store.Put(t.Context(), keys[500:]))
 		synctest.Wait()
-		require.NoError(t, rebuild.finish(store.view.Load().partitions[base.PartitionCount-1].flushedCommit, Page{}))
+		require.NoError(t, rebuild.finish(store.view.Load().Partitions[base.PartitionCount-1].FlushedCommit, memtable.SortedRun{}))
 
 		expected := filter.NewBuilder(base.PartitionCount-1, 1000)
 		for _, key := range keys {

@@ -8,6 +8,7 @@ import (
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/commitlog"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 	"github.com/keysweep/keysweep/internal/storage/pebbledb"
 )
 
@@ -22,7 +23,9 @@ func (s *Store) recoverStore() error {
 	} else {
 		err = s.checkpoint.read(version)
 	}
-	if err == nil {
+	if saved := s.checkpoint.current.Load().Scope; err == nil && saved != s.scope {
+		return fmt.Errorf("%w: its keys have the prefix %q, but %q was requested", ErrScopeMismatch, saved, s.scope)
+	} else if err == nil {
 		err = s.recoverKeys()
 	}
 	if err == nil {
@@ -55,34 +58,34 @@ func (s *Store) recoverKeys() error {
 	if err := s.tables.OpenReadOnly(); err != nil {
 		return fmt.Errorf("open %s: %w", s.root.Join(tableDirectory), err)
 	}
-	recovered := new(view)
+	recovered := &memtable.View{Layout: s.layout}
 	logStart := Sequence(1)
 	for index := range base.Partition(base.PartitionCount) {
 		header, err := s.tables.ReadHeader(index)
 		if err != nil {
 			return err
 		}
-		recovered.partitions[index] = &partition{flushedCommit: header.FlushedCommit}
-		recovered.sequence = max(recovered.sequence, header.FlushedCommit)
+		recovered.Partitions[index] = &memtable.Partition{FlushedCommit: header.FlushedCommit}
+		recovered.Sequence = max(recovered.Sequence, header.FlushedCommit)
 		logStart = max(logStart, header.LogStart)
 		if header.FlushedCommit > 0 {
-			*s.summaries.getPartitionTotals(index) = header.Prefixes
+			copy(s.summaries.getPartitionTotals(index), header.Prefixes[:])
 			s.filters.Open(index, header.FlushedCommit, header.Filter)
 		}
 	}
-	runs, last, err := s.replayLog(logStart, func(index base.Partition) Sequence { return recovered.partitions[index].flushedCommit })
+	runs, last, err := s.replayLog(logStart, func(index base.Partition) Sequence { return recovered.Partitions[index].FlushedCommit })
 	if err != nil {
 		return err
 	}
-	if last < recovered.sequence {
-		return fmt.Errorf("%s ends at commit %d, but the tables hold commit %d", s.root.Join(logDirectory), last, recovered.sequence)
+	if last < recovered.Sequence {
+		return fmt.Errorf("%s ends at commit %d, but the tables hold commit %d", s.root.Join(logDirectory), last, recovered.Sequence)
 	}
-	recovered.sequence = last
+	recovered.Sequence = last
 	for index := range base.Partition(base.PartitionCount) {
-		if replayed := runs[index]; replayed.changes.Len() > 0 {
-			runs[index] = run{}
-			s.summaries.addChanges(replayed.changes, last)
-			recovered.setPartition(index, recovered.partitions[index].addRun(replayed))
+		if replayed := runs[index]; replayed.Changes.Len() > 0 {
+			runs[index] = memtable.CommitRun{}
+			s.summaries.addChanges(replayed.Changes, last)
+			recovered.SetPartition(index, recovered.Partitions[index].AddRun(replayed))
 		}
 	}
 	s.summaries.finishRecovery(last)
@@ -93,20 +96,20 @@ func (s *Store) recoverKeys() error {
 
 // replayLog returns for each partition one run with its changes after getFlushedCommit, and
 // the last commit. With an error about the commits from logStart on, it returns the others.
-func (s *Store) replayLog(logStart Sequence, getFlushedCommit func(base.Partition) Sequence) (*[base.PartitionCount]run, Sequence, error) {
-	runs := new([base.PartitionCount]run)
+func (s *Store) replayLog(logStart Sequence, getFlushedCommit func(base.Partition) Sequence) (*[base.PartitionCount]memtable.CommitRun, Sequence, error) {
+	runs := new([base.PartitionCount]memtable.CommitRun)
 	var lastID generationID
 	last, err := s.log.Replay(logStart, s.readLogEnd(), func(commit Sequence, kind commitlog.Kind, row base.Row) {
 		lastID = max(lastID, decodeGenerationID(row))
-		if index := base.LocatePartition(row.Position); commit > getFlushedCommit(index) {
+		if index := s.layout.LocatePartition(row.Position); commit > getFlushedCommit(index) {
 			replayed := &runs[index]
-			replayed.changes.appendKey(newEntry(row.Position, row.Sequence, kind == commitlog.Delete), row.Key)
-			replayed.firstCommit, replayed.lastCommit = cmp.Or(replayed.firstCommit, commit), commit
+			replayed.Changes.AppendKey(memtable.NewEntry(row.Position, row.Sequence, kind == commitlog.Delete), row.Key)
+			replayed.FirstCommit, replayed.LastCommit = cmp.Or(replayed.FirstCommit, commit), commit
 		}
 	})
 	s.catalog.skipIDs(lastID)
 	for _, replayed := range runs {
-		replayed.changes.sortEntries()
+		replayed.Changes.SortEntries()
 	}
 	return runs, last, err
 }

@@ -32,9 +32,9 @@ type RepairResult struct {
 
 // Repair reads the whole store in path. If it does not open or cannot be read, Repair replaces it by a
 // new store with all readable keys and no state entries. With acceptsLoss the store forgets its damage.
+// It uses options.Scope only if the store's own record of its scope is unreadable.
 func Repair(ctx context.Context, path string, options Options, acceptsLoss bool) (result RepairResult, err error) {
-	original := newStore(path, options)
-	root := original.root.Child(".")
+	root := newStore(path, options).root.Child(".")
 	if isRepairInterrupted(root) {
 		if err := installRepaired(root); err != nil {
 			return result, err
@@ -43,11 +43,14 @@ func Repair(ctx context.Context, path string, options Options, acceptsLoss bool)
 	if _, err := root.FS.Stat(root.Path); err != nil {
 		return result, err
 	}
+	if scope, err := ReadScope(root.FS, path); err == nil {
+		options.Scope = scope
+	}
 	if err = result.verifyStore(ctx, path, options, acceptsLoss); !errors.Is(err, ErrCorrupt) {
 		return result, err
 	}
 	result.Cause, result.OriginalPath = err, root.Path+".damaged-"+time.Now().UTC().Format("20060102T150405.000")
-	if err := original.replaceByRebuild(ctx, newStore(root.Path+repairedSuffix, options), result.OriginalPath, err.Error()); err != nil {
+	if err := newStore(path, options).replaceByRebuild(ctx, newStore(root.Path+repairedSuffix, options), result.OriginalPath, err.Error()); err != nil {
 		return result, fmt.Errorf("rebuild keystore %s: %w", path, err)
 	}
 	err = result.verifyStore(ctx, path, options, acceptsLoss)
@@ -87,7 +90,7 @@ func (s *Store) VerifyTables(ctx context.Context) error {
 	if release(); err != nil {
 		return err
 	}
-	return cmp.Or(s.loadCompleteCatalog(), s.Scan(keyspace.FullRange(), 0, func(Page) bool { return ctx.Err() == nil }), s.tables.GetFailure())
+	return cmp.Or(s.loadCompleteCatalog(), s.Scan(keyspace.FullRange(), 0, func(Batch) bool { return ctx.Err() == nil }), s.tables.GetFailure())
 }
 
 // verifyWrites starts a log segment and rewrites the checkpoint. It makes no commit, which a replicated store could not share.
@@ -158,7 +161,7 @@ func (s *Store) salvagePartitions(ctx context.Context, cause string) (partitions
 	var flushedCommits [base.PartitionCount]Sequence
 	logStart := Sequence(1)
 	for index := range base.Partition(base.PartitionCount) {
-		partitions = append(partitions, &salvagedPartition{index: index, rows: s.tables.NewSalvage(index, found.Files, true)})
+		partitions = append(partitions, &salvagedPartition{layout: s.layout, index: index, rows: s.tables.NewSalvage(index, found.Files, true)})
 		header, err := partitions[index].rows.ReadHeader()
 		if err != nil {
 			return nil, nil, err
@@ -172,7 +175,7 @@ func (s *Store) salvagePartitions(ctx context.Context, cause string) (partitions
 	}
 	expected := s.checkpoint.current.Load()
 	rebuilt = new(*expected)
-	rebuilt.Unreadable = nil
+	rebuilt.Scope, rebuilt.Unreadable = s.scope, nil
 	isLogIntact := logErr == nil && last >= slices.Max(flushedCommits[:])
 	var damage []Damage
 	// A missing file or commit can have held any key, and a lost checkpoint any earlier damage.
@@ -185,7 +188,7 @@ func (s *Store) salvagePartitions(ctx context.Context, cause string) (partitions
 	rebuilt.End, rebuilt.Keys = commitlog.End{Commit: max(1, last, s.readLogEnd().Commit, slices.Max(flushedCommits[:]))}, 0
 	ended := endedDenials{}
 	for index, salvaged := range partitions {
-		salvaged.changes, salvaged.ended, salvaged.rows.OnDeletion = runs[index].changes, ended, ended.addDeletion
+		salvaged.changes, salvaged.ended, salvaged.rows.OnDeletion = runs[index].Changes, ended, ended.addDeletion
 		ended.addChanges(salvaged.changes)
 		if err := salvaged.countKeys(ctx); err != nil {
 			return nil, nil, err
@@ -196,7 +199,7 @@ func (s *Store) salvagePartitions(ctx context.Context, cause string) (partitions
 	}
 	for index, keyRange := range denialRanges {
 		// Of the two copies, the one that was flushed first depends on more of the log.
-		own, other := base.LocatePartition(keyRange.First), base.LocatePartition(denialRanges[1-index].First)
+		own, other := s.layout.LocatePartition(keyRange.First), s.layout.LocatePartition(denialRanges[1-index].First)
 		if !isLogIntact && partitions[own].hasDenials && flushedCommits[own] < flushedCommits[other] {
 			damage = append(damage, Damage{keyRange.First, keyRange.Last, logDirectory})
 		}

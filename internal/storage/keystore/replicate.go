@@ -97,10 +97,7 @@ func (s *Store) markRepair(isRepairing bool) error {
 
 // ReadReplication returns the Replication of the closed store in path, and a commit that the store has had. It reads only the checkpoint.
 func ReadReplication(fs vfs.FS, path string) (Replication, Sequence, error) {
-	file := checkpointFile{root: durable.Directory{FS: fs, Path: path}}
-	file.current.Store(new(checkpoint))
-	err := file.read(formatVersion)
-	saved := file.current.Load()
+	saved, err := readCheckpoint(durable.Directory{FS: fs, Path: path})
 	return saved.Replication.finishRepair(saved.Commit), saved.Commit, err
 }
 
@@ -126,7 +123,7 @@ func (s *Store) SetHistory(history string) error {
 }
 
 // GetLastCommit returns the latest commit that readers see.
-func (s *Store) GetLastCommit() Sequence { return s.view.Load().sequence }
+func (s *Store) GetLastCommit() Sequence { return s.view.Load().Sequence }
 
 // markDetached records where the commits of a replicated store may start to differ from its history, and from those of its copies.
 func (s *Store) markDetached() error {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/filter"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 )
 
@@ -62,17 +63,17 @@ func (s *Store) salvagePartition(index base.Partition) error {
 
 	// An empty commit gives the partition a new flushedCommit, which outdates earlier lookups and cached pages.
 	next := *s.view.Load()
-	next.sequence++
+	next.Sequence++
 	files, err := s.tables.ListFiles()
-	if err = cmp.Or(err, s.log.Prepare(next.sequence)); err == nil {
-		err = s.reportLogOutcome(s.appendCommit(next, Page{}))
+	if err = cmp.Or(err, s.log.Prepare(next.Sequence)); err == nil {
+		err = s.reportLogOutcome(s.appendCommit(next, memtable.SortedRun{}))
 	}
 	if err != nil {
 		return err
 	}
-	salvaged := &salvagedPartition{index: index, rows: s.tables.NewSalvage(index, files, false), changes: next.partitions[index].collectChanges(index.Range(), 0, 0)}
-	next.setPartition(index, &partition{flushedCommit: next.sequence, lastDeletion: next.sequence, lastSalvage: next.sequence})
-	salvaged.header = tables.Header{FlushedCommit: next.sequence, LogStart: next.findLogStart()}
+	salvaged := &salvagedPartition{layout: s.layout, index: index, rows: s.tables.NewSalvage(index, files, false), changes: next.Partitions[index].CollectChanges(s.layout.GetRange(index), 0, 0)}
+	next.SetPartition(index, &memtable.Partition{FlushedCommit: next.Sequence, LastDeletion: next.Sequence, LastSalvage: next.Sequence})
+	salvaged.header = tables.Header{FlushedCommit: next.Sequence, LogStart: next.FindLogStart()}
 	if err := salvaged.countKeys(s.ctx); err != nil {
 		return err
 	}
@@ -82,7 +83,7 @@ func (s *Store) salvagePartition(index base.Partition) error {
 	if err := s.tables.Replace(index, func(table *tables.Writer) error { return salvaged.writeFiles(s.ctx, table, s.filters) }); err != nil {
 		return err
 	}
-	for _, name := range s.filters.Open(index, next.sequence, salvaged.header.Filter) {
+	for _, name := range s.filters.Open(index, next.Sequence, salvaged.header.Filter) {
 		_ = s.root.Child(filterDirectory).RemoveFile(name) // Open removes a file that remains.
 	}
 	s.catalog.recordSalvage()
@@ -95,12 +96,13 @@ func (s *Store) salvagePartition(index base.Partition) error {
 // recordLoss adds the gaps of salvaged to the checkpoint. Equal key counts do not excuse a gap, which may have held as many deletions as keys.
 func (s *Store) recordLoss(salvaged *salvagedPartition) error {
 	hasEqualCount := func(a, b tables.Prefix16Totals) bool { return a.Count == b.Count }
-	if len(salvaged.rows.Gaps) == 0 && slices.EqualFunc(salvaged.header.Prefixes[:], s.summaries.getPartitionTotals(salvaged.index)[:], hasEqualCount) {
+	expected := s.summaries.getPartitionTotals(salvaged.index)
+	if len(salvaged.rows.Gaps) == 0 && slices.EqualFunc(salvaged.header.Prefixes[:len(expected)], expected, hasEqualCount) {
 		return nil
 	}
 	damage := salvaged.listDamage()
 	if len(damage) == 0 {
-		bounds := salvaged.index.Range()
+		bounds := s.layout.GetRange(salvaged.index)
 		damage = []Damage{{bounds.First, bounds.Last, tableDirectory}}
 	}
 	s.logDamage(damage)
@@ -109,9 +111,10 @@ func (s *Store) recordLoss(salvaged *salvagedPartition) error {
 
 // salvagedPartition is the readable rows of a partition, with later changes applied.
 type salvagedPartition struct {
+	layout  base.Layout
 	index   base.Partition
 	rows    *tables.Salvage
-	changes Page
+	changes memtable.SortedRun
 	// ended has the denials that writeFiles omits. It may be nil.
 	ended endedDenials
 	// header is completed by countKeys and writeFiles, in that order.
@@ -123,18 +126,18 @@ type salvagedPartition struct {
 }
 
 func (s *salvagedPartition) scanKeys(ctx context.Context, visit func(base.Row) error) error {
-	changes := s.changes.selectLatest(0, 0)
+	changes := s.changes.SelectLatest(0, 0)
 	// visitChanges visits the changes up to the key of limit, and reports whether one of them has that key.
 	visitChanges := func(limit *base.Row) (isChanged bool, err error) {
-		for ; changes.Len() > 0 && err == nil; changes.entries = changes.entries[1:] {
-			change, order := changes.getRow(0), -1
+		for ; changes.Len() > 0 && err == nil; changes.Entries = changes.Entries[1:] {
+			change, order := changes.GetRow(0), -1
 			if limit != nil {
 				order = cmp.Or(cmp.Compare(change.Position, limit.Position), bytes.Compare(change.Key, limit.Key))
 			}
 			if order > 0 {
 				break
 			}
-			if isChanged = order == 0; !changes.entries[0].isDeletion() {
+			if isChanged = order == 0; !changes.Entries[0].IsDeletion() {
 				err = visit(change)
 			}
 		}
@@ -153,12 +156,15 @@ func (s *salvagedPartition) scanKeys(ctx context.Context, visit func(base.Row) e
 }
 
 func (s *salvagedPartition) countKeys(ctx context.Context) error {
+	prefix := s.layout.GetPrefix(s.index)
 	return s.scanKeys(ctx, func(row base.Row) error {
 		if s.lastSequence = max(s.lastSequence, row.Sequence); base.IsCatalogRow(row.Key) {
 			s.hasDenials, s.lastID = s.hasDenials || row.Key[1] == denialRow, max(s.lastID, decodeGenerationID(row))
 			return nil
+		} else if !prefix.Contains(row.Position) {
+			return fmt.Errorf("%w: partition %d has a key at position %08x, outside the prefix %s", ErrScopeMismatch, s.index, row.Position, prefix)
 		}
-		totals := &s.header.Prefixes[row.Position.Prefix16()%base.PrefixesPerPartition]
+		totals := &s.header.Prefixes[row.Position.Prefix16()-prefix.Start.Prefix16()]
 		totals.Count, totals.Latest = totals.Count+1, max(totals.Latest, row.Sequence)
 		return nil
 	})

@@ -2,13 +2,14 @@ package keystore
 
 import (
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 )
 
 // Snapshot is the saved keys at one instant. It implements transport.PartialSnapshot, for one goroutine.
 type Snapshot struct {
 	store *Store
-	view  *view
+	view  *memtable.View
 	// tables may hold changes that are also in the runs of view, but no later ones.
 	tables *tables.Snapshot
 	// omitted has the positions at which ScanKeys has met a bad sector.
@@ -30,16 +31,16 @@ func (s *Store) Snapshot() (*Snapshot, error) {
 // As Store.ScanUpTo does, it omits the keys of a bad sector.
 func (s *Snapshot) ScanKeys(keyRange keyspace.Range, visit func(position keyspace.Position, key []byte) bool) error {
 	for keyRange.First <= keyRange.Last {
-		page, err := s.store.skipUnreadable(0, s.loadPage)(s.view.clipToPartition(keyRange))
+		page, err := s.store.skipUnreadable(0, s.loadPage)(s.view.ClipToPartition(keyRange))
 		if err != nil {
 			return err
 		}
 		if page.isPartial {
 			s.omitted = s.omitted.Union(page.keyRange.Set())
 		}
-		keys := page.keys.sliceRange(keyRange)
-		for _, e := range keys.entries {
-			if !visit(e.position, e.getKey(keys.data)) {
+		keys := page.keys.SliceRange(keyRange)
+		for _, e := range keys.Entries {
+			if !visit(e.Position, e.GetKey(keys.Data)) {
 				return nil
 			}
 		}
@@ -58,9 +59,9 @@ func (s *Snapshot) HasOmittedKeys(keyRange keyspace.Range) bool {
 }
 
 // loadPage shares the cache with Scan, except for pages that are newer than the snapshot.
-func (s *Snapshot) loadPage(state *partition, rest keyspace.Range) (*rangePage, error) {
+func (s *Snapshot) loadPage(state *memtable.Partition, rest keyspace.Range) (*rangePage, error) {
 	cached, gap := s.store.cache.findPage(rest, 0)
-	if cached != nil && cached.asOf > state.lastCommit() {
+	if cached != nil && cached.asOf > state.LastCommit() {
 		return s.store.readPage(state, rest, 0, s.store.limits.pageKeys, s.tables)
 	}
 	return s.store.updateCache(cached, state, gap, 0, s.tables)

@@ -11,10 +11,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/commitlog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/filter"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 )
 
@@ -40,6 +42,8 @@ type Sequence = base.Sequence
 
 // Options configures Open.
 type Options struct {
+	// Scope is the positions of the keys that the store accepts. It is fixed when the store is created. The zero value is the whole keyspace.
+	Scope keyspace.Prefix
 	// FS is the file system. nil is the disk.
 	FS vfs.FS
 	// Logger receives structured logs. nil discards them.
@@ -89,6 +93,8 @@ func (l limits) getSegmentBytes() int64 { return int64(l.bufferBytes / 16) }
 // Store is a durable set of multihashes. It is safe for concurrent use.
 type Store struct {
 	root             durable.Directory
+	scope            keyspace.Prefix
+	layout           base.Layout
 	limits           limits
 	logger           *slog.Logger
 	lock             io.Closer
@@ -106,7 +112,7 @@ type Store struct {
 	health       health
 	subscription *Subscription
 
-	view atomic.Pointer[view]
+	view atomic.Pointer[memtable.View]
 	// commitLock guards log, the overrides of activeSync, and the replacement of view and activeSync.
 	commitLock lock
 	log        *commitlog.Log

@@ -140,8 +140,8 @@ func TestConcurrentCallersReadTheirOwnWrites(t *testing.T) {
 				}
 				for _, key := range own {
 					position, isVisible := keyspace.Locate(key), false
-					err := store.Scan(keyspace.NewPrefix(position, 10).Range(), 0, func(page Page) bool {
-						_, isVisible = page.findLatest(position, key)
+					err := store.Scan(keyspace.NewPrefix(position, 10).Range(), 0, func(page Batch) bool {
+						_, isVisible = page.keys.FindLatest(position, key)
 						return !isVisible
 					})
 					if err != nil {
@@ -201,7 +201,7 @@ func TestScanYieldsBetweenSparsePages(t *testing.T) {
 		require.NoError(t, flushed.finish())
 
 		yieldCount, keyCount := 0, 0
-		require.NoError(t, store.ScanUpTo(keyspace.FullRange(), 1, 2, func() { yieldCount++ }, func(page Page) bool {
+		require.NoError(t, store.ScanUpTo(keyspace.FullRange(), 1, 2, func() { yieldCount++ }, func(page Batch) bool {
 			keyCount += page.Len()
 			return true
 		}))
@@ -215,7 +215,7 @@ func TestScansShareDecodedPages(t *testing.T) {
 		store, _ := openFlushedStore(t, getSkewedKeys()[:3000])
 		var firstKeys [2][]byte
 		for index := range firstKeys {
-			require.NoError(t, store.Scan(keyspace.FullRange(), 0, func(page Page) bool {
+			require.NoError(t, store.Scan(keyspace.FullRange(), 0, func(page Batch) bool {
 				firstKeys[index] = page.Key(0)
 				return false
 			}))
@@ -355,7 +355,7 @@ func TestSmallCommitsOverwriteLogPadding(t *testing.T) {
 func TestLargeRunsDetectRepeatedKeys(t *testing.T) {
 	store, keys := openStore(t, vfs.NewMem(), limits{}), getSkewedKeys()
 	putInBatches(t, store, keys, 10)
-	require.NotNil(t, store.view.Load().partitions[0].positions)
+	require.NotNil(t, store.view.Load().Partitions[0].Positions)
 	sequence := store.TakeChanges().Sequence
 	putInBatches(t, store, keys, 100)
 	require.Equal(t, Changes{Sequence: sequence}, store.TakeChanges())

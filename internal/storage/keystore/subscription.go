@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
 // Prefix16Summary describes the saved keys of one 16-bit prefix.
@@ -106,15 +107,15 @@ func (s *Subscription) TakeGrossChanges() (Changes, GrossChanges) {
 }
 
 // addChanges makes the 16-bit prefixes of changes pending. summary is the rest of their description.
-func (s *Subscription) addChanges(changes Page, summary Changes) {
-	for _, e := range changes.entries {
-		if e.isCatalogRow() {
+func (s *Subscription) addChanges(changes memtable.SortedRun, summary Changes) {
+	for _, e := range changes.Entries {
+		if e.IsCatalogRow() {
 			continue
 		}
-		if s.markPending(e.position.Prefix16()); !e.isDeletion() {
-			s.addedCounts[e.position.Prefix16()]++
+		if s.markPending(e.Position.Prefix16()); !e.IsDeletion() {
+			s.addedCounts[e.Position.Prefix16()]++
 		} else if len(s.deleted) < deletionsPerGeneration {
-			s.deleted = append(s.deleted, e.position)
+			s.deleted = append(s.deleted, e.Position)
 		}
 	}
 	s.pending.Sequence = summary.Sequence

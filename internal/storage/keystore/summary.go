@@ -6,11 +6,13 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 )
 
 // summaryTable holds the totals of every 16-bit prefix.
 type summaryTable struct {
+	layout   base.Layout
 	keyCount atomic.Int64
 	// removedCount counts the deletions since Open.
 	removedCount atomic.Uint64
@@ -24,25 +26,25 @@ type summaryTable struct {
 }
 
 // addChanges adds the changes of the commits up to sequence to the totals.
-func (t *summaryTable) addChanges(changes Page, sequence Sequence) {
+func (t *summaryTable) addChanges(changes memtable.SortedRun, sequence Sequence) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	keyCount, summary := t.keyCount.Load(), Changes{Sequence: sequence}
-	for _, e := range changes.entries {
-		totals := &t.prefixes[e.position.Prefix16()]
-		if e.isCatalogRow() {
+	for _, e := range changes.Entries {
+		totals := &t.prefixes[e.Position.Prefix16()]
+		if e.IsCatalogRow() {
 			continue
-		} else if e.isDeletion() {
+		} else if e.IsDeletion() {
 			totals.Count--
 			keyCount--
 			t.removedCount.Add(1)
 			summary.Removed = true
-			t.deletions.add(Deletion{e.position, e.sequence(), sequence})
+			t.deletions.add(Deletion{e.Position, e.Sequence(), sequence})
 		} else {
 			totals.Count++
 			keyCount++
-			totals.Latest = max(totals.Latest, e.sequence())
-			if deletion, found := t.deletions.remove(e.position); found && len(summary.Restored) < deletionsPerGeneration {
+			totals.Latest = max(totals.Latest, e.Sequence())
+			if deletion, found := t.deletions.remove(e.Position); found && len(summary.Restored) < deletionsPerGeneration {
 				summary.Restored = append(summary.Restored, deletion)
 			}
 		}
@@ -64,8 +66,9 @@ func (t *summaryTable) finishRecovery(sequence Sequence) {
 }
 
 // getPartitionTotals returns the totals of a partition's 16-bit prefixes. The caller excludes concurrent commits.
-func (t *summaryTable) getPartitionTotals(index base.Partition) *[base.PrefixesPerPartition]tables.Prefix16Totals {
-	return (*[base.PrefixesPerPartition]tables.Prefix16Totals)(t.prefixes[int(index)*base.PrefixesPerPartition:])
+func (t *summaryTable) getPartitionTotals(index base.Partition) []tables.Prefix16Totals {
+	positions := t.layout.GetPrefix(index).Range()
+	return t.prefixes[positions.First.Prefix16() : int(positions.Last.Prefix16())+1]
 }
 
 // skipPrefixes returns the first position of keyRange whose 16-bit prefix may hold a key with a sequence above after.
@@ -84,12 +87,16 @@ func (t *summaryTable) skipPrefixes(keyRange keyspace.Range, after Sequence) (ke
 func (t *summaryTable) replacePartitionTotals(index base.Partition, header *tables.Header) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.keyCount.Add(header.CountKeys() - (&tables.Header{Prefixes: *t.getPartitionTotals(index)}).CountKeys())
-	*t.getPartitionTotals(index) = header.Prefixes
+	totals, change := t.getPartitionTotals(index), header.CountKeys()
+	for _, previous := range totals {
+		change -= previous.Count
+	}
+	t.keyCount.Add(change)
+	copy(totals, header.Prefixes[:])
 	for _, subscription := range t.subscriptions {
-		for offset := range keyspace.Prefix16(base.PrefixesPerPartition) {
-			subscription.markPending(index.Range().First.Prefix16() + offset)
+		for offset := range keyspace.Prefix16(len(totals)) {
+			subscription.markPending(t.layout.GetPrefix(index).Start.Prefix16() + offset)
 		}
-		subscription.addChanges(Page{}, Changes{Sequence: header.FlushedCommit, Removed: true})
+		subscription.addChanges(memtable.SortedRun{}, Changes{Sequence: header.FlushedCommit, Removed: true})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/extsort"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
 // bufferPollPeriod is how often a waiting sync looks at the write buffer.
@@ -102,7 +103,7 @@ func (a *syncApplier) addPartitionKeys(ctx context.Context, index base.Partition
 		}
 		for _, value := range listed.Values {
 			if value[0] == keyTag && !a.containsKey(deleted, listed.Position, value[1:]) {
-				batch.keys.appendKey(entry{position: listed.Position}, value[1:])
+				batch.keys.AppendKey(memtable.Entry{Position: listed.Position}, value[1:])
 			}
 		}
 		if positionCount++; positionCount%(8*syncYieldKeys) == 0 {
@@ -133,16 +134,16 @@ func (a *syncApplier) removePartitionKeys(ctx context.Context, index base.Partit
 	listed, provided := a.listed[index].Iterate(), a.store.enterPartition(&a.provided, index)
 	defer listed.Close()
 	defer provided.Close()
-	return a.scanPartition(index, func(saved Page, held holderSet, flushedCommit Sequence) error {
-		if count := batch.keys.Len(); count == 0 || base.LocatePartition(batch.keys.Position(count-1)) != index {
+	return a.scanPartition(index, func(saved memtable.SortedRun, held holderSet, flushedCommit Sequence) error {
+		if count := batch.keys.Len(); count == 0 || a.store.layout.LocatePartition(batch.keys.Position(count-1)) != index {
 			// The sequences of the scan spare these keys a lookup, unless the partition is flushed before their commit.
 			batch.flushedCommits[index] = flushedCommit
 		}
-		for keyIndex, e := range saved.entries {
+		for keyIndex, e := range saved.Entries {
 			key := saved.Key(keyIndex)
-			isUnlisted := !a.consumeListedKey(listed, e.position, key) && !a.containsKey(provided, e.position, key)
-			if isUnlisted && !held.getHolders(e.position, key).lacksPlainHold() {
-				batch.keys.appendKey(e, key)
+			isUnlisted := !a.consumeListedKey(listed, e.Position, key) && !a.containsKey(provided, e.Position, key)
+			if isUnlisted && !held.getHolders(e.Position, key).lacksPlainHold() {
+				batch.keys.AppendKey(e, key)
 			}
 		}
 		// After a read error, listed keys appear unlisted.
@@ -189,19 +190,19 @@ func (a *syncApplier) commitBatch(ctx context.Context, batch *lookup, kind opera
 	a.progress.addShare(float64(batch.keys.Len()) / float64(plannedCount))
 	s.dropPassedOverrides(overrides)
 	*batch = lookup{keys: batch.keys}
-	batch.keys.reset()
+	batch.keys.Reset()
 	return nil
 }
 
 // waitForFlushes keeps a bulk write of keys from filling the write buffer, for which other calls would then wait.
-func (s *Store) waitForFlushes(ctx context.Context, keys Page) {
+func (s *Store) waitForFlushes(ctx context.Context, keys memtable.SortedRun) {
 	if keys.Len() == 0 {
 		return
 	}
-	index := base.LocatePartition(keys.Position(0))
+	index := s.layout.LocatePartition(keys.Position(0))
 	s.yieldBulk()
 	for ctx.Err() == nil && s.checkOpen() == nil && s.health.flushFailure.Load() == nil {
-		if current := s.view.Load(); current.bufferedBytes <= s.limits.bufferBytes*17/16 && current.partitions[index].bufferedBytes <= 2*maxPartitionBytes {
+		if current := s.view.Load(); current.BufferedBytes <= s.limits.bufferBytes*17/16 && current.Partitions[index].BufferedBytes <= 2*maxPartitionBytes {
 			return
 		}
 		time.Sleep(bufferPollPeriod)

@@ -18,6 +18,7 @@ import (
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/extsort"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
 const (
@@ -140,7 +141,7 @@ func (s *Store) startSync() (*SyncPlan, error) {
 	}
 	s.commitLock.acquire()
 	defer s.commitLock.release()
-	p.start = s.view.Load().sequence
+	p.start = s.view.Load().Sequence
 	if !s.activeSync.CompareAndSwap(nil, p) {
 		return nil, ErrSyncInProgress
 	}
@@ -206,14 +207,14 @@ func (p *SyncPlan) readInput(ctx context.Context, keys iter.Seq2[[]byte, error])
 	var listedCount int64
 	remainingBytes := p.computeInputBudget()
 	for key, err := range keys {
-		if err = cmp.Or(err, ctx.Err(), s.checkOpen(), checkKey(key)); err != nil {
+		position, keyErr := locateKey(s.scope, key)
+		if err = cmp.Or(err, ctx.Err(), s.checkOpen(), keyErr); err != nil {
 			return err
 		}
 		value = append(append(value[:0], keyTag), key...)
-		position := keyspace.Locate(key)
 		if s.catalog.isDenied(position, key) {
 			p.deniedCount++
-		} else if err := p.listed[base.LocatePartition(position)].Add(position, value); err != nil {
+		} else if err := p.listed[s.layout.LocatePartition(position)].Add(position, value); err != nil {
 			return err
 		}
 		listedCount++
@@ -263,14 +264,14 @@ func (p *SyncPlan) compareAfterSalvage(ctx context.Context, index base.Partition
 	s, input := p.store, p.listed[index]
 	defer input.Discard()
 	for {
-		lastSalvage := s.view.Load().partitions[index].lastSalvage
+		lastSalvage := s.view.Load().Partitions[index].LastSalvage
 		if p.listed[index] = p.newInputSorter(); !p.hasCompared {
 			p.comparedSalvages[index] = lastSalvage
 		}
 		if err := s.loadCatalog(); err != nil {
 			return err
 		}
-		if err := p.comparePartition(ctx, index, input, p.listed[index]); err != nil || s.view.Load().partitions[index].lastSalvage == lastSalvage {
+		if err := p.comparePartition(ctx, index, input, p.listed[index]); err != nil || s.view.Load().Partitions[index].LastSalvage == lastSalvage {
 			return err
 		}
 		p.listed[index].Discard()
@@ -297,18 +298,18 @@ func (p *SyncPlan) comparePartition(ctx context.Context, index base.Partition, i
 		}
 		return err
 	}
-	err := p.scanPartition(index, func(saved Page, held holderSet, _ Sequence) error {
-		for keyIndex, e := range saved.entries {
-			if err := keepNewKeys(uint64(e.position)); err != nil {
+	err := p.scanPartition(index, func(saved memtable.SortedRun, held holderSet, _ Sequence) error {
+		for keyIndex, e := range saved.Entries {
+			if err := keepNewKeys(uint64(e.Position)); err != nil {
 				return err
 			}
 			key := saved.Key(keyIndex)
-			switch found := held.getHolders(e.position, key); {
-			case p.consumeListedKey(listed, e.position, key):
+			switch found := held.getHolders(e.Position, key); {
+			case p.consumeListedKey(listed, e.Position, key):
 				hash := p.computeFingerprint(key)
-				err := output.Add(e.position, hash[:])
+				err := output.Add(e.Position, hash[:])
 				if counts.Unchanged++; found.lacksPlainHold() {
-					counts.putCount, err = counts.putCount+1, cmp.Or(err, output.Add(e.position, append([]byte{keyTag}, key...)))
+					counts.putCount, err = counts.putCount+1, cmp.Or(err, output.Add(e.Position, append([]byte{keyTag}, key...)))
 				}
 				if err != nil {
 					return err
@@ -316,14 +317,14 @@ func (p *SyncPlan) comparePartition(ctx context.Context, index base.Partition, i
 			case found.isOrphaned():
 				counts.countOrphanedKey(found)
 			case found.lacksPlainHold():
-			case e.sequence() <= p.start:
+			case e.Sequence() <= p.start:
 				counts.countUnlistedKey(found.hasOther)
 			default:
 				hash := p.computeFingerprint(key)
 				if found.hasOther {
 					hash[0] = heldFingerprintTag
 				}
-				if err := renumbered.Add(e.position, hash[:]); err != nil {
+				if err := renumbered.Add(e.Position, hash[:]); err != nil {
 					return err
 				}
 			}
@@ -372,14 +373,14 @@ func removeValues(listed *extsort.Iterator, key []byte, hash fingerprint) bool {
 }
 
 // scanPartition calls visit with each page of a partition's saved keys, their holders, and the partition's flushedCommit before it was read. It bypasses the cache.
-func (p *SyncPlan) scanPartition(index base.Partition, visit func(saved Page, held holderSet, flushedCommit Sequence) error) (err error) {
+func (p *SyncPlan) scanPartition(index base.Partition, visit func(saved memtable.SortedRun, held holderSet, flushedCommit Sequence) error) (err error) {
 	s := p.store
 	var flushedCommit Sequence
 	held := holderSet{}
-	scanErr := s.walkPages(index.Range(), 0, func(page Page) bool {
-		err = visit(page, held, flushedCommit)
+	scanErr := s.walkPages(s.layout.GetRange(index), 0, func(page Batch) bool {
+		err = visit(page.keys, held, flushedCommit)
 		return err == nil
-	}, func(state *partition, rest keyspace.Range) (*rangePage, error) {
+	}, func(state *memtable.Partition, rest keyspace.Range) (*rangePage, error) {
 		s.yieldBulk()
 		for {
 			page, err := s.readPage(state, rest, 0, s.limits.pageKeys, nil)
@@ -387,9 +388,9 @@ func (p *SyncPlan) scanPartition(index base.Partition, visit func(saved Page, he
 				err = s.readHolderSet(state, page.keyRange, held)
 			}
 			// After a flush of later commits, the keys and the holders may be those of different commits.
-			latest := s.view.Load().partitions[index]
-			if err != nil || !s.catalog.hasDatasets.Load() || latest.frozenCommit() <= state.lastCommit() {
-				flushedCommit = state.flushedCommit
+			latest := s.view.Load().Partitions[index]
+			if err != nil || !s.catalog.hasDatasets.Load() || latest.FrozenCommit() <= state.LastCommit() {
+				flushedCommit = state.FlushedCommit
 				return page, err
 			}
 			state = latest

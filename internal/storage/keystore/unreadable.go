@@ -8,6 +8,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 )
 
@@ -15,13 +16,13 @@ import (
 const maxUnreadablePositions = 4 << keyspace.PositionBits / base.PartitionCount
 
 // pageLoader returns a page that contains rest.First. rest is within the partition state.
-type pageLoader func(state *partition, rest keyspace.Range) (*rangePage, error)
+type pageLoader func(state *memtable.Partition, rest keyspace.Range) (*rangePage, error)
 
 // skipUnreadable returns a loader that leaves out the flushed keys at the positions of a bad sector, for announcing.
 // It skips the rows of all tables there, because the unreadable block may delete them. A replicated store
 // skips nothing: its ledger would count those keys as announced, also on a node that lacks checkpoint.Unreadable.
 func (s *Store) skipUnreadable(after Sequence, load pageLoader) pageLoader {
-	return func(state *partition, rest keyspace.Range) (*rangePage, error) {
+	return func(state *memtable.Partition, rest keyspace.Range) (*rangePage, error) {
 		for {
 			page, err := load(state, rest)
 			if !tables.IsUnreadable(err) || s.replicator != nil {
@@ -35,7 +36,7 @@ func (s *Store) skipUnreadable(after Sequence, load pageLoader) pageLoader {
 				continue
 			}
 			rest.Last = min(rest.Last, skipped.Last)
-			if page, err = s.readPage(&partition{runs: state.runs}, rest, after, s.limits.pageKeys, nil); err == nil {
+			if page, err = s.readPage(&memtable.Partition{Runs: state.Runs}, rest, after, s.limits.pageKeys, nil); err == nil {
 				page.isPartial = true
 			}
 			return page, err
@@ -92,7 +93,7 @@ func (s *Store) resendRange(ctx context.Context, skipped keyspace.Range) error {
 	s.checkpoint.unreadableLock.acquire()
 	defer s.checkpoint.unreadableLock.release()
 	var resendErr error
-	err := s.Scan(skipped, 0, func(page Page) bool {
+	err := s.Scan(skipped, 0, func(page Batch) bool {
 		keys := make([][]byte, page.Len())
 		for index := range keys {
 			keys[index] = page.Key(index)

@@ -39,7 +39,7 @@ func breakSectorOfKey(t *testing.T, disk *faultyDisk, key []byte) {
 
 func listAnnouncedKeys(t *testing.T, store *Store, after Sequence) keySet {
 	announced := keySet{}
-	require.NoError(t, store.ScanUpTo(keyspace.FullRange(), after, math.MaxUint64, func() {}, func(page Page) bool {
+	require.NoError(t, store.ScanUpTo(keyspace.FullRange(), after, math.MaxUint64, func() {}, func(page Batch) bool {
 		for index := range page.Len() {
 			announced[string(page.Key(index))] = true
 		}
@@ -69,10 +69,10 @@ func TestAnnouncingSkipsBadSectorAndResendsItsKeys(t *testing.T) {
 			position := keyspace.Locate([]byte(key))
 			require.True(t, snapshot.HasOmittedKeys(keyspace.Range{First: position, Last: position}))
 		}
-		require.False(t, snapshot.HasOmittedKeys(base.Partition(0).Range()) || snapshot.HasOmittedKeys(base.Partition(2).Range()))
+		require.False(t, snapshot.HasOmittedKeys(wholeLayout.GetRange(base.Partition(0))) || snapshot.HasOmittedKeys(wholeLayout.GetRange(base.Partition(2))))
 		require.NoError(t, errors.Join(err, snapshot.Close()))
 		require.Equal(t, announced, renewed)
-		require.ErrorIs(t, store.Scan(keyspace.FullRange(), 0, func(Page) bool { return true }), syscall.EIO, "a listing must not skip keys")
+		require.ErrorIs(t, store.Scan(keyspace.FullRange(), 0, func(Batch) bool { return true }), syscall.EIO, "a listing must not skip keys")
 		require.NoError(t, store.Close())
 
 		store = openStore(t, disk, manualLimits)
@@ -103,7 +103,7 @@ func TestBadSectorDoesNotStopFlushes(t *testing.T) {
 		for batch := range slices.Chunk(keys[1220:], 10) {
 			require.NoError(t, store.Put(t.Context(), batch))
 			flushAllPartitions(t, store)
-			require.Zero(t, store.view.Load().bufferedBytes)
+			require.Zero(t, store.view.Load().BufferedBytes)
 		}
 		require.False(t, store.Usage().Overloaded)
 		require.Less(t, store.tables.CountLevel0Tables(0), maxSublevels)

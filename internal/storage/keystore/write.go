@@ -10,6 +10,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
 // MaxCallKeys is the most keys of one Put or Delete. It keeps a log record below 4 GiB.
@@ -50,17 +51,19 @@ func (s *Store) Resend(ctx context.Context, keys [][]byte) (Counts, error) {
 	return s.writeKeys(ctx, keys, &request{operation: resendKeys})
 }
 
-// Get returns the sequence of key, and whether it is saved.
+// Get returns the sequence of key, and whether it is saved. A key outside the scope is not.
 func (s *Store) Get(key []byte) (Sequence, bool, error) {
-	keys, err := locateKeys([][]byte{key})
-	if err != nil {
+	keys, err := locateKeys(s.scope, [][]byte{key})
+	if errors.Is(err, ErrOutOfScope) {
+		return 0, false, nil
+	} else if err != nil {
 		return 0, false, err
 	}
 	current, err := s.refreshLookup(context.Background(), &lookup{keys: keys})
 	if err != nil {
 		return 0, false, err
 	}
-	sequence := current.partitions[base.LocatePartition(keys.Position(0))].resolveSequence(keys.entries[0], key)
+	sequence := current.GetPartition(keys.Position(0)).ResolveSequence(keys.Entries[0], key)
 	return sequence, sequence > 0, nil
 }
 
@@ -93,7 +96,7 @@ func (r *request) addsPlainHold() bool {
 }
 
 func (s *Store) writeKeys(ctx context.Context, keys [][]byte, r *request) (counts Counts, err error) {
-	if r.keys, err = locateKeys(keys); err != nil {
+	if r.keys, err = locateKeys(s.scope, keys); err != nil {
 		return counts, err
 	}
 	if err := s.submitRequest(ctx, r); err != nil {
@@ -118,22 +121,23 @@ func checkKey(key []byte) error {
 }
 
 // locateKeys returns a copy of the distinct keys in keyspace order.
-func locateKeys(keys [][]byte) (Page, error) {
+func locateKeys(scope keyspace.Prefix, keys [][]byte) (memtable.SortedRun, error) {
 	if len(keys) > MaxCallKeys {
-		return Page{}, fmt.Errorf("call has %d keys, must have at most %d", len(keys), MaxCallKeys)
+		return memtable.SortedRun{}, fmt.Errorf("call has %d keys, must have at most %d", len(keys), MaxCallKeys)
 	}
 	dataSize := 0
 	for _, key := range keys {
-		if err := checkKey(key); err != nil {
-			return Page{}, err
-		}
-		dataSize += len(key)
+		dataSize += min(len(key), maxKeyLength)
 	}
-	located := Page{make([]entry, 0, len(keys)), make([]byte, 0, dataSize)}
+	located := memtable.SortedRun{Entries: make([]memtable.Entry, 0, len(keys)), Data: make([]byte, 0, dataSize)}
 	for _, key := range keys {
-		located.appendKey(entry{position: keyspace.Locate(key)}, key)
+		position, err := locateKey(scope, key)
+		if err != nil {
+			return memtable.SortedRun{}, err
+		}
+		located.AppendKey(memtable.Entry{Position: position}, key)
 	}
-	return located.sortDistinct(), nil
+	return located.SortDistinct(), nil
 }
 
 // submitRequest does the request's disk reads and admission on the caller's goroutine, and then waits for its commit.

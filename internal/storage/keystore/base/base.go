@@ -10,24 +10,14 @@ const (
 	partitionBits = 7
 	// PartitionCount is the number of partitions.
 	PartitionCount = 1 << partitionBits
-	// PrefixesPerPartition is the number of keyspace 16-bit prefixes in a partition.
+	// PrefixesPerPartition is the most 16-bit prefixes in which a partition has keys.
 	PrefixesPerPartition = keyspace.Prefix16Count / PartitionCount
 	// YieldRows is how many rows background work handles between two yields.
 	YieldRows = 2048
 )
 
-// Partition is the first 7 bits of a position.
+// Partition is the index of one of the ranges into which a Layout divides the keyspace.
 type Partition uint8
-
-// LocatePartition returns the partition of position.
-func LocatePartition(position keyspace.Position) Partition {
-	return Partition(position >> (keyspace.PositionBits - partitionBits))
-}
-
-// Range returns the positions of the partition.
-func (s Partition) Range() keyspace.Range {
-	return keyspace.NewPrefix(keyspace.Position(s)<<(keyspace.PositionBits-partitionBits), partitionBits).Range()
-}
 
 // Row is a key with the commit that saved it.
 type Row struct {

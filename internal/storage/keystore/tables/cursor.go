@@ -18,6 +18,7 @@ const minProbeStep = 64
 // cursor reads the rows of one table file in order, and skips its unreadable blocks.
 type cursor struct {
 	name        string
+	layout      base.Layout
 	isSkippable func(error) bool
 	reader      *sstable.Reader
 	blocks      *failureCache
@@ -57,7 +58,7 @@ func (f *failureCache) recordFailure(err error) {
 func (t *Store) openCursor(file File, isSkippable func(error) bool) *cursor {
 	blocks := &failureCache{failures: map[int64]error{}}
 	reader, err := t.openReader(file.Name, func(opened vfs.File) vfs.File { blocks.File = opened; return blocks })
-	c := &cursor{name: file.Name, position: base.Partition(file.prefix).Range().First, isSkippable: isSkippable, reader: reader, blocks: blocks}
+	c := &cursor{name: file.Name, layout: t.layout, position: t.layout.GetRange(base.Partition(file.prefix)).First, isSkippable: isSkippable, reader: reader, blocks: blocks}
 	if !c.checkRead(err) {
 		c.reader, c.gaps = nil, []keyspace.Range{keyspace.FullRange()}
 	}
@@ -128,7 +129,7 @@ func (c *cursor) skipGap() {
 	const end = 1 << keyspace.PositionBits
 	canSeek := func(position uint64) bool {
 		c.row = nil
-		return position >= end || c.err != nil || c.step(appendRowPrefix(nil, keyspace.Position(position)))
+		return position >= end || c.err != nil || c.step(appendRowPrefix(nil, c.layout, keyspace.Position(position)))
 	}
 	readable := findReadable(uint64(c.position), canSeek)
 	gap := keyspace.Range{First: c.position, Last: end - 1}

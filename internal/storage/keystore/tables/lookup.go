@@ -26,8 +26,8 @@ func (t *Store) LookUp(keys []base.Row) error {
 		searches, active := make([]search, len(keys)), make([]*search, len(keys))
 		for index, key := range keys {
 			// A reversed uvarint starts below 0x80.
-			limit := append(append(appendRowPrefix(make([]byte, 0, keyPrefixSize+len(key.Key)+1), key.Position), key.Key...), 0x80)
-			partition := base.LocatePartition(key.Position)
+			limit := append(append(appendRowPrefix(make([]byte, 0, keyPrefixSize+len(key.Key)+1), t.layout, key.Position), key.Key...), 0x80)
+			partition := t.layout.LocatePartition(key.Position)
 			tables, err := t.partitions[partition].listTables(db, t.directory, partition)
 			searches[index], active[index] = search{position: key.Position, key: key.Key, limit: limit, tables: tables, err: err}, &searches[index]
 		}
@@ -35,9 +35,9 @@ func (t *Store) LookUp(keys []base.Row) error {
 		for index, s := range searches {
 			if s.err != nil {
 				if !errors.Is(s.err, errNotIndexed) {
-					t.partitions[base.LocatePartition(s.position)].isCurrent.Store(false)
+					t.partitions[t.layout.LocatePartition(s.position)].isCurrent.Store(false)
 				}
-				if err := s.seekRow(db); err != nil {
+				if err := s.seekRow(db, t.layout); err != nil {
 					return err
 				}
 			}
@@ -127,8 +127,8 @@ func (s *search) examineBlock(rows *colblk.DataBlockIter) {
 }
 
 // seekRow sets sequence with a Pebble iterator.
-func (s *search) seekRow(db *pebbledb.DB) error {
-	rows, err := openKeyRows(db, keyspace.Range{First: s.position, Last: s.position}, 0)
+func (s *search) seekRow(db *pebbledb.DB, layout base.Layout) error {
+	rows, err := openKeyRows(db, layout, keyspace.Range{First: s.position, Last: s.position}, 0)
 	if err != nil {
 		return err
 	}

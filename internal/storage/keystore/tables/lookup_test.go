@@ -31,7 +31,7 @@ func openCountingStore(t *testing.T, configure func(*pebble.Options)) (*Store, *
 		}
 		return nil
 	}))}
-	store := New(root.Child("tables"), root.Child("scratch"), slog.New(slog.DiscardHandler), func() {})
+	store := New(base.Layout{}, root.Child("tables"), root.Child("scratch"), slog.New(slog.DiscardHandler), func() {})
 	require.NoError(t, cmp.Or(store.Create(), store.open(configure)))
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
 	return store, readCount

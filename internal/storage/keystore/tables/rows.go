@@ -35,12 +35,12 @@ const (
 )
 
 // appendRowPrefix appends the prefix of the rows of the keys at position.
-func appendRowPrefix(row []byte, position keyspace.Position) []byte {
-	return binary.BigEndian.AppendUint32(append(row, byte(base.LocatePartition(position)), keyTag), uint32(position))
+func appendRowPrefix(row []byte, layout base.Layout, position keyspace.Position) []byte {
+	return binary.BigEndian.AppendUint32(append(row, byte(layout.LocatePartition(position)), keyTag), uint32(position))
 }
 
-func appendKeyRow(row []byte, saved base.Row) []byte {
-	row = append(appendRowPrefix(row, saved.Position), saved.Key...)
+func appendKeyRow(row []byte, layout base.Layout, saved base.Row) []byte {
+	row = append(appendRowPrefix(row, layout, saved.Position), saved.Key...)
 	keyEnd := len(row)
 	row = binary.AppendUvarint(row, uint64(saved.Sequence))
 	slices.Reverse(row[keyEnd:])
@@ -79,11 +79,11 @@ func (sequenceMapper) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) 
 
 // openKeyRows returns an iterator over the rows of keyRange, which is within one
 // partition. It skips the tables and blocks that have no sequence above after, so any other row that it shows may be deleted.
-func openKeyRows(reader pebble.Reader, keyRange keyspace.Range, after base.Sequence) (*pebble.Iterator, error) {
-	index := base.LocatePartition(keyRange.First)
-	options := pebble.IterOptions{LowerBound: appendRowPrefix(nil, keyRange.First), UpperBound: []byte{byte(index), keyTag + 1}}
-	if keyRange.Last < index.Range().Last {
-		options.UpperBound = appendRowPrefix(nil, keyRange.Last+1)
+func openKeyRows(reader pebble.Reader, layout base.Layout, keyRange keyspace.Range, after base.Sequence) (*pebble.Iterator, error) {
+	index := layout.LocatePartition(keyRange.First)
+	options := pebble.IterOptions{LowerBound: appendRowPrefix(nil, layout, keyRange.First), UpperBound: []byte{byte(index), keyTag + 1}}
+	if keyRange.Last < layout.GetRange(index).Last {
+		options.UpperBound = appendRowPrefix(nil, layout, keyRange.Last+1)
 	}
 	if after > 0 {
 		options.PointKeyFilters = []pebble.BlockPropertyFilter{sstable.NewBlockIntervalFilter(sequenceProperty, uint64(after)+1, math.MaxUint64, nil)}
@@ -99,7 +99,7 @@ func (t *Store) Scan(snapshot *Snapshot, keyRange keyspace.Range, after base.Seq
 		if err != nil {
 			return err
 		}
-		rows, err := openKeyRows(reader, keyRange, after)
+		rows, err := openKeyRows(reader, t.layout, keyRange, after)
 		if err != nil {
 			return err
 		}
@@ -109,7 +109,7 @@ func (t *Store) Scan(snapshot *Snapshot, keyRange keyspace.Range, after base.Seq
 			if !base.IsCatalogRow(row.Key) {
 				skippedCount, valid = 0, visit(row) && rows.Next()
 			} else if skippedCount++; skippedCount%maxSkippedRows == 0 {
-				valid = rows.SeekGE(append(appendRowPrefix(nil, row.Position), 1))
+				valid = rows.SeekGE(append(appendRowPrefix(nil, t.layout, row.Position), 1))
 			} else {
 				valid = rows.Next()
 			}
@@ -121,11 +121,11 @@ func (t *Store) Scan(snapshot *Snapshot, keyRange keyspace.Range, after base.Seq
 // ScanCatalog is Scan for the catalog rows that start with prefix.
 func (t *Store) ScanCatalog(keyRange keyspace.Range, prefix []byte, visit func(base.Row) bool) error {
 	return t.read(func(db *pebbledb.DB) error {
-		upperBound := append(appendRowPrefix(nil, keyRange.Last), 1)
+		upperBound := append(appendRowPrefix(nil, t.layout, keyRange.Last), 1)
 		if last := len(prefix) - 1; last >= 0 && prefix[last] < 0xff {
-			upperBound = append(append(appendRowPrefix(nil, keyRange.Last), prefix[:last]...), prefix[last]+1)
+			upperBound = append(append(appendRowPrefix(nil, t.layout, keyRange.Last), prefix[:last]...), prefix[last]+1)
 		}
-		rows, err := db.NewIter(&pebble.IterOptions{LowerBound: append(appendRowPrefix(nil, keyRange.First), prefix...), UpperBound: upperBound})
+		rows, err := db.NewIter(&pebble.IterOptions{LowerBound: append(appendRowPrefix(nil, t.layout, keyRange.First), prefix...), UpperBound: upperBound})
 		if err != nil {
 			return err
 		}

@@ -71,7 +71,7 @@ func (s *Salvage) Scan(visit func(base.Row) error) (err error) {
 	}
 	err = s.mergeLiveRows(slices.Clone(cursors), visit)
 	s.Gaps = nil
-	bounds := s.index.Range()
+	bounds := s.store.layout.GetRange(s.index)
 	for _, rows := range cursors {
 		err = cmp.Or(err, rows.close())
 		for _, gap := range rows.gaps {

@@ -23,6 +23,7 @@ var ErrClosed = errors.New("keystore is closed")
 
 // Store is the database. It is safe for concurrent use.
 type Store struct {
+	layout             base.Layout
 	directory, scratch durable.Directory
 	logger             *slog.Logger
 	notify             func()
@@ -46,8 +47,8 @@ type Store struct {
 
 // New returns the closed database in directory, which builds its tables in scratch.
 // It calls notify when a compaction ends, a table is deleted or found damaged, or writes stop.
-func New(directory, scratch durable.Directory, logger *slog.Logger, notify func()) *Store {
-	return &Store{directory: directory, scratch: scratch, logger: logger, notify: notify, openErr: ErrClosed}
+func New(layout base.Layout, directory, scratch durable.Directory, logger *slog.Logger, notify func()) *Store {
+	return &Store{layout: layout, directory: directory, scratch: scratch, logger: logger, notify: notify, openErr: ErrClosed}
 }
 
 // open opens the database with configure applied to the options.

@@ -55,7 +55,7 @@ func (t *Store) FindUnreadable(keyRange keyspace.Range) (unreadable keyspace.Ran
 	if !IsUnreadable(t.Scan(nil, keyRange, 0, func(row base.Row) bool { unreadable.First = row.Position; return true })) {
 		return unreadable, false
 	}
-	last := base.LocatePartition(keyRange.First).Range().Last
+	last := t.layout.GetRange(t.layout.LocatePartition(keyRange.First)).Last
 	readable := findReadable(uint64(unreadable.First), func(position uint64) bool {
 		rest := keyspace.Range{First: keyspace.Position(position), Last: last}
 		return position > uint64(last) || !IsUnreadable(t.Scan(nil, rest, 0, func(base.Row) bool { return false }))

@@ -21,7 +21,8 @@ import (
 
 // Writer writes one partition's table: first its header, and then its keys in keyspace order.
 type Writer struct {
-	table *sstable.Writer
+	table  *sstable.Writer
+	layout base.Layout
 	// pending is the unwritten rows, whose bytes are in buffer. They all start with the first keyEnd
 	// bytes of buffer. The sequence follows the key in a row, so their byte order is not that of their keys.
 	pending []pendingRow
@@ -65,7 +66,7 @@ func (w *Writer) extendsPendingKey(row base.Row) bool {
 
 func (w *Writer) addPending(row base.Row, isDeletion bool) {
 	if start := len(w.buffer); row.Sequence > 0 {
-		w.buffer = appendKeyRow(w.buffer, row)
+		w.buffer = appendKeyRow(w.buffer, w.layout, row)
 		w.pending = append(w.pending, pendingRow{w.buffer[start:], isDeletion})
 	}
 }
@@ -131,7 +132,7 @@ func (t *Store) buildTable(fill func(*Writer) error, ingest func(path string) er
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: durable.WritebackBytes})
 	options := newPebbleOptions(t.scratch.FS).MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
-	writer := &Writer{table: table}
+	writer := &Writer{table: table, layout: t.layout}
 	if err = errors.Join(fill(writer), writer.writePending(), table.Close()); err == nil {
 		err = ingest(t.scratch.Join(name))
 	}

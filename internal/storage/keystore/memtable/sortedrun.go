@@ -1,0 +1,282 @@
+// Package memtable owns the changes that are committed and not yet flushed: immutable sorted runs for each partition.
+package memtable
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+)
+
+// SortedRun is a list of changes in keyspace order, immutable once it is shared. It may have deletions,
+// catalog rows, and several entries of one key, oldest first.
+type SortedRun struct {
+	Entries []Entry
+	Data    []byte
+}
+
+// Entry describes one key of a SortedRun. It holds no pointer, so the garbage collector skips it.
+type Entry struct {
+	// header is the sequence shifted left by 16, deletedFlag, CatalogFlag and the key's length.
+	// The sequence of a deletion is that of the key that it deletes.
+	header   uint64
+	Position keyspace.Position
+	offset   uint32
+}
+
+const (
+	// EntrySize is the bytes of an Entry.
+	EntrySize   = 16
+	deletedFlag = 1 << 15
+	// CatalogFlag marks a catalog row.
+	CatalogFlag = 1 << 14
+	lengthMask  = CatalogFlag - 1
+)
+
+// NewEntry returns an entry for AppendKey.
+func NewEntry(position keyspace.Position, sequence base.Sequence, deleted bool) Entry {
+	e := Entry{header: uint64(sequence) << 16, Position: position}
+	if deleted {
+		e.header |= deletedFlag
+	}
+	return e
+}
+
+// Sequence returns the commit that saved the key.
+func (e Entry) Sequence() base.Sequence { return base.Sequence(e.header >> 16) }
+
+// IsDeletion reports whether e deletes its key.
+func (e Entry) IsDeletion() bool { return e.header&deletedFlag != 0 }
+
+// IsCatalogRow is base.IsCatalogRow of the key.
+func (e Entry) IsCatalogRow() bool { return e.header&CatalogFlag != 0 }
+
+func (e Entry) keyLength() uint32 { return uint32(e.header & lengthMask) }
+
+// SetSequence replaces the sequence.
+func (e *Entry) SetSequence(sequence base.Sequence) {
+	e.header = uint64(sequence)<<16 | e.header&0xffff
+}
+
+// Len returns the number of keys.
+func (r SortedRun) Len() int { return len(r.Entries) }
+
+// Position returns the position of the key at index.
+func (r SortedRun) Position(index int) keyspace.Position { return r.Entries[index].Position }
+
+// Sequence returns the sequence of the key at index.
+func (r SortedRun) Sequence(index int) base.Sequence { return r.Entries[index].Sequence() }
+
+// Key returns the key at index. The caller must not modify it.
+func (r SortedRun) Key(index int) []byte { return r.Entries[index].GetKey(r.Data) }
+
+// GetKey returns the key of e within data, the SortedRun.Data of its run.
+func (e Entry) GetKey(data []byte) []byte {
+	end := e.offset + e.keyLength()
+	return data[e.offset:end:end]
+}
+
+// GetRow returns the entry at index.
+func (r SortedRun) GetRow(index int) base.Row {
+	return base.Row{Position: r.Position(index), Sequence: r.Sequence(index), Key: r.Key(index)}
+}
+
+// AppendKey adds e with a copy of key to r, which must not be shared yet.
+func (r *SortedRun) AppendKey(e Entry, key []byte) {
+	e.header = e.header&^lengthMask | uint64(len(key))
+	if base.IsCatalogRow(key) {
+		e.header |= CatalogFlag
+	}
+	e.offset = uint32(len(r.Data))
+	r.Entries = append(r.Entries, e)
+	r.Data = append(r.Data, key...)
+}
+
+// AppendRow is AppendKey for row or its deletion.
+func (r *SortedRun) AppendRow(row base.Row, isDeletion bool) {
+	r.AppendKey(NewEntry(row.Position, row.Sequence, isDeletion), row.Key)
+}
+
+// Grow makes room in r for keyCount more keys of dataSize bytes in all.
+func (r *SortedRun) Grow(keyCount, dataSize int) {
+	r.Entries, r.Data = slices.Grow(r.Entries, keyCount), slices.Grow(r.Data, dataSize)
+}
+
+// Reset empties r and keeps its memory.
+func (r *SortedRun) Reset() { r.Entries, r.Data = r.Entries[:0], r.Data[:0] }
+
+// MemorySize returns the bytes that r holds.
+func (r SortedRun) MemorySize() int { return len(r.Entries)*EntrySize + len(r.Data) }
+
+// Slice returns the entries from start up to end.
+func (r SortedRun) Slice(start, end int) SortedRun { return SortedRun{r.Entries[start:end], r.Data} }
+
+// SliceRange returns the entries of r that are in keyRange.
+func (r SortedRun) SliceRange(keyRange keyspace.Range) SortedRun {
+	rest := r.Entries[r.searchPosition(keyRange.First):]
+	end := sort.Search(len(rest), func(index int) bool { return rest[index].Position > keyRange.Last })
+	return SortedRun{rest[:end], r.Data}
+}
+
+// slicePrefix returns the entries whose keys start with prefix. All entries of r have one position.
+func (r SortedRun) slicePrefix(prefix []byte) SortedRun {
+	start := sort.Search(r.Len(), func(index int) bool { return bytes.Compare(r.Key(index), prefix) >= 0 })
+	count := sort.Search(r.Len()-start, func(index int) bool { return !bytes.HasPrefix(r.Key(start+index), prefix) })
+	return r.Slice(start, start+count)
+}
+
+// searchPosition returns the index of the first entry at or after position.
+func (r SortedRun) searchPosition(position keyspace.Position) int {
+	return sort.Search(len(r.Entries), func(index int) bool { return r.Entries[index].Position >= position })
+}
+
+// SplitByPartition yields the non-empty part of r in each partition.
+func (r SortedRun) SplitByPartition(layout base.Layout) iter.Seq2[base.Partition, SortedRun] {
+	return func(yield func(base.Partition, SortedRun) bool) {
+		for rest := r; rest.Len() > 0; {
+			index := layout.LocatePartition(rest.Position(0))
+			part := rest.SliceRange(layout.GetRange(index))
+			if !yield(index, part) {
+				return
+			}
+			rest = rest.Slice(part.Len(), rest.Len())
+		}
+	}
+}
+
+// FindLatest returns the last entry of key.
+func (r SortedRun) FindLatest(position keyspace.Position, key []byte) (latest Entry, found bool) {
+	end := sort.Search(len(r.Entries), func(index int) bool {
+		e := r.Entries[index]
+		return e.Position > position || e.Position == position && string(e.GetKey(r.Data)) > string(key)
+	})
+	if end == 0 || r.Position(end-1) != position || !bytes.Equal(r.Key(end-1), key) {
+		return latest, false
+	}
+	return r.Entries[end-1], true
+}
+
+// SeekKey drops the entries before position, and reports whether key is among the rest.
+func (r *SortedRun) SeekKey(position keyspace.Position, key []byte) (found bool) {
+	for r.Len() > 0 && r.Position(0) < position {
+		r.Entries = r.Entries[1:]
+	}
+	if r.Len() > 0 && r.Position(0) == position {
+		_, found = r.FindLatest(position, key)
+	}
+	return found
+}
+
+// SortEntries puts r in keyspace order. The entries of one key keep the order of AppendKey.
+func (r SortedRun) SortEntries() {
+	slices.SortFunc(r.Entries, func(a, b Entry) int {
+		if a.Position != b.Position {
+			return cmp.Compare(a.Position, b.Position)
+		}
+		return cmp.Or(bytes.Compare(a.GetKey(r.Data), b.GetKey(r.Data)), cmp.Compare(a.offset, b.offset))
+	})
+}
+
+// SortBySequence puts the oldest entry first.
+func (r SortedRun) SortBySequence() {
+	slices.SortFunc(r.Entries, func(a, b Entry) int { return cmp.Compare(a.Sequence(), b.Sequence()) })
+}
+
+// SortDistinct sorts r and returns one entry of each key.
+func (r SortedRun) SortDistinct() SortedRun {
+	r.SortEntries()
+	return r.SelectLatest(0, 0)
+}
+
+// AppendRun adds the entries and all key bytes of other to r, which must not be shared yet.
+func (r *SortedRun) AppendRun(other SortedRun) {
+	r.Grow(other.Len(), len(other.Data))
+	for _, e := range other.Entries {
+		e.offset += uint32(len(r.Data))
+		r.Entries = append(r.Entries, e)
+	}
+	r.Data = append(r.Data, other.Data...)
+}
+
+// IsSuperseded reports whether the entry after index has the same key.
+func (r *SortedRun) IsSuperseded(index int) bool {
+	return index+1 < len(r.Entries) && r.Entries[index].Position == r.Entries[index+1].Position && bytes.Equal(r.Key(index), r.Key(index+1))
+}
+
+// SelectLatest returns each key's last entry, if it saves the key with a sequence of at least
+// lowest or is a deletion, and has none of excludedFlags. It shares the key bytes of r.
+func (r SortedRun) SelectLatest(lowest base.Sequence, excludedFlags uint64) SortedRun {
+	isSelected := func(index int) bool {
+		e := r.Entries[index]
+		return e.header&excludedFlags == 0 && (e.IsDeletion() || e.Sequence() >= lowest)
+	}
+	count := 0
+	for index := range r.Entries {
+		if isSelected(index) && !r.IsSuperseded(index) {
+			count++
+		}
+	}
+	if count == 0 {
+		return SortedRun{}
+	} else if count == r.Len() {
+		return r
+	}
+	selected := make([]Entry, 0, count)
+	for index, e := range r.Entries {
+		if isSelected(index) && !r.IsSuperseded(index) {
+			selected = append(selected, e)
+		}
+	}
+	return SortedRun{selected, r.Data}
+}
+
+// SelectSaved returns the keys whose last entry saves them with a sequence above after.
+func (r SortedRun) SelectSaved(after base.Sequence) SortedRun {
+	return r.SelectLatest(after+1, deletedFlag|CatalogFlag)
+}
+
+// MergeRuns copies all entries of sorted runs, which are given oldest first, into a new sorted run.
+// It allocates only the result. An entry is copied once more for each older run, so the largest runs should be the oldest.
+func MergeRuns(runs ...SortedRun) SortedRun {
+	entryStart, dataStart := 0, 0
+	for _, run := range runs {
+		entryStart, dataStart = entryStart+run.Len(), dataStart+run.sumKeyLengths()
+	}
+	merged := SortedRun{make([]Entry, entryStart), make([]byte, dataStart)}
+	// The runs merged so far fill the end of merged. The next merge starts before them, and never overtakes its reads.
+	for _, older := range slices.Backward(runs) {
+		newer := merged.Slice(entryStart, merged.Len())
+		entryStart, dataStart = entryStart-older.Len(), dataStart-older.sumKeyLengths()
+		for index, offset := entryStart, uint32(dataStart); older.Len() > 0; index++ {
+			source := &older
+			if len(newer.Entries) > 0 && startsBefore(&newer, &older) {
+				source = &newer
+			}
+			e := source.Entries[0]
+			source.Entries = source.Entries[1:]
+			merged.Entries[index] = Entry{e.header, e.Position, offset}
+			offset += uint32(copy(merged.Data[offset:], e.GetKey(source.Data)))
+		}
+	}
+	return merged
+}
+
+func (r SortedRun) sumKeyLengths() (size int) {
+	for _, e := range r.Entries {
+		size += int(e.keyLength())
+	}
+	return size
+}
+
+// startsBefore reports whether the first key of a precedes that of b.
+func startsBefore(a, b *SortedRun) bool {
+	first, second := a.Entries[0], b.Entries[0]
+	if first.Position != second.Position {
+		return first.Position < second.Position
+	}
+	return string(first.GetKey(a.Data)) < string(second.GetKey(b.Data))
+}
