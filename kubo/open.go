@@ -64,7 +64,9 @@ func newBlockAnnouncer(input providerInput, config node.Config, denials *denialC
 		a.isWaitingForSync.Store(false)
 		close(mayAnnounce)
 	})
-	parts := node.Options{Host: input.Host, MayAnnounce: mayAnnounce, AfterSyncRemovals: a.startAnnouncing, MayLackDenials: !denials.isCurrent.Load()}
+	parts := node.Options{Host: input.Host, FirstSync: node.FirstSyncOptions{
+		MayAnnounce: mayAnnounce, AfterRemovals: a.startAnnouncing, MayLackDenials: !denials.isCurrent.Load(),
+	}}
 	if a.Node, err = startOnHost(parts, config); err != nil {
 		return nil, err
 	}

@@ -73,6 +73,14 @@ func (p Prefix) Range() Range {
 // Contains reports whether position is in p.
 func (p Prefix) Contains(position Position) bool { return p.Range().Contains(position) }
 
+// Intersect returns the positions that are in both p and other, if there are any.
+func (p Prefix) Intersect(other Prefix) (common Prefix, overlaps bool) {
+	if other.Length < p.Length {
+		return p, other.Contains(p.Start)
+	}
+	return other, p.Contains(other.Start)
+}
+
 // Split returns the lower and the upper half of p. Length must be below PositionBits.
 func (p Prefix) Split() [2]Prefix {
 	return [2]Prefix{{p.Start, p.Length + 1}, {p.Start | maskBit(p.Length), p.Length + 1}}

@@ -14,7 +14,7 @@ func TestStreamingCallsStartBeforeTheyWaitForTheWitness(t *testing.T) {
 	server, config := startServer(t)
 	nodeHost, keys := startHost(t), generateKeys(t, 0, 2)
 	require.NoError(t, server.Host().Close())
-	announcer := startAnnouncer(t, node.Options{Host: nodeHost, WitnessIdentity: nodeHost.Peerstore().PrivKey(nodeHost.ID())}, config)
+	announcer := startAnnouncer(t, node.Options{Host: nodeHost, Witness: node.WitnessOptions{Identity: nodeHost.Peerstore().PrivKey(nodeHost.ID())}}, config)
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
 	require.ErrorIs(t, announcer.Provide(ctx, keys[1]), context.DeadlineExceeded, "calls wait for the witness")

@@ -9,7 +9,7 @@ import (
 	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
-// delayedNetwork is a network whose Open waits for Options.MayAnnounce.
+// delayedNetwork is a network whose Open waits for FirstSyncOptions.MayAnnounce.
 type delayedNetwork struct {
 	transport.Network
 	mayAnnounce <-chan struct{}
@@ -26,23 +26,23 @@ func (n delayedNetwork) Open(ctx context.Context, target peer.AddrInfo, hooks tr
 
 func (n *Node) isAnnouncingDelayed() bool {
 	select {
-	case <-n.mayAnnounce:
+	case <-n.firstSync.MayAnnounce:
 		return false
 	default:
-		return n.mayAnnounce != nil
+		return n.firstSync.MayAnnounce != nil
 	}
 }
 
-// applySync applies plan, in the order that Options.AfterSyncRemovals requires.
+// applySync applies plan, in the order that FirstSyncOptions.AfterRemovals requires.
 func (n *Node) applySync(ctx context.Context, plan *keystore.SyncPlan, options keystore.ApplyOptions) (keystore.SyncResult, error) {
-	if n.afterSyncRemovals == nil {
+	if n.firstSync.AfterRemovals == nil {
 		return plan.Apply(ctx, options)
 	}
 	admit := options.Admit
 	options.RemoveFirst = true
 	options.Admit = func(ctx context.Context, keyCount int, applied keystore.SyncResult) error {
 		if !options.KeepUnlisted {
-			n.afterSyncRemovals()
+			n.firstSync.AfterRemovals()
 		} else if n.isAnnouncingDelayed() {
 			// A backlog does not drain before a complete sync, which waiting would prevent.
 			if err := n.checkAdmission(ctx, keyCount); err != nil {
@@ -54,7 +54,7 @@ func (n *Node) applySync(ctx context.Context, plan *keystore.SyncPlan, options k
 	applied, err := plan.Apply(ctx, options)
 	// A full disk refuses new keys before Admit is called.
 	if hasRemoved := err == nil || applied.Removed >= plan.CountKeys().Removed; hasRemoved && !options.KeepUnlisted {
-		n.afterSyncRemovals()
+		n.firstSync.AfterRemovals()
 	}
 	return applied, err
 }

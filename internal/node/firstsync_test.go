@@ -19,7 +19,7 @@ func TestAnnouncingWaitsForTheRemovalsOfASyncOverCapacity(t *testing.T) {
 	server, serverConfig := startServer(t)
 	config.Bootstrap, config.Interval, config.RecordTTL, config.MaxBandwidth = serverConfig.Bootstrap, time.Minute, time.Hour, 1000
 	mayAnnounce := make(chan struct{})
-	parts := node.Options{Host: startHost(t), MayAnnounce: mayAnnounce, AfterSyncRemovals: sync.OnceFunc(func() { close(mayAnnounce) })}
+	parts := node.Options{Host: startHost(t), FirstSync: node.FirstSyncOptions{MayAnnounce: mayAnnounce, AfterRemovals: sync.OnceFunc(func() { close(mayAnnounce) })}}
 	announcer = startAnnouncer(t, parts, config)
 
 	errListing := errors.New("listing failed")

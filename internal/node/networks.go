@@ -67,7 +67,7 @@ func (n *Node) Protocol() protocol.ID { return n.getPrimary().protocol }
 
 // startOverlays starts announcing on Config.Protocol and on each secondary network.
 func (n *Node) startOverlays(options Options) error {
-	first := engine.Config{Protocol: n.config.Protocol, Network: options.Transport, Bootstrap: n.config.listBootstrapPeers, Logger: n.config.Logger}
+	first := engine.Config{Protocol: n.config.Protocol, Network: options.Virtual.Transport, Bootstrap: n.config.listBootstrapPeers, Logger: n.config.Logger}
 	if options.Host == nil {
 		err := n.startGuard(options, nil, nil)
 		if err == nil {
@@ -76,7 +76,7 @@ func (n *Node) startOverlays(options Options) error {
 		return err
 	}
 	wireConfig := buildWireConfig(n.config, n.scheduler)
-	wireConfig.CheckWrite = n.checkOwnership
+	wireConfig.CheckWrite, wireConfig.Scope = n.checkOwnership, n.scope
 	wireConfig.SavedKeys = engine.SavedKeys{Keys: n.store, Scheduler: n.scheduler}
 	network, err := wire.New(options.Host, wireConfig)
 	if err != nil {
@@ -110,11 +110,12 @@ func (n *Node) startOverlays(options Options) error {
 // startOverlay completes config with what all networks share, and starts its engine.
 func (n *Node) startOverlay(options Options, config engine.Config) {
 	config.Planner = planner.Config{
-		Self:      options.Self,
+		Self:      n.self,
+		Scope:     n.scope,
 		Interval:  n.config.Interval,
 		Grace:     n.config.Grace(),
 		RecordTTL: n.config.RecordTTL,
-		Seed:      cmp.Or(options.Seed, rand.Uint64()),
+		Seed:      cmp.Or(options.Virtual.Seed, rand.Uint64()),
 	}
 	config.Keys, config.Changes, config.Checkpoints = n.store, n.store.Subscribe(), n.store
 	config.Scheduler, config.Now, config.Admission = n.scheduler, options.Now, &n.admission
@@ -122,8 +123,8 @@ func (n *Node) startOverlay(options Options, config engine.Config) {
 	config.Scopes, _ = network.(transport.ScopeKeeper)
 	config.Routes, _ = network.(transport.RouteChecker)
 	config.Network = n.guard.GateNetwork(network)
-	if n.mayAnnounce != nil {
-		config.Network = delayedNetwork{config.Network, n.mayAnnounce}
+	if n.firstSync.MayAnnounce != nil {
+		config.Network = delayedNetwork{config.Network, n.firstSync.MayAnnounce}
 	}
 	n.overlays = append(n.overlays, overlay{config.Protocol, engine.Start(config), network})
 }

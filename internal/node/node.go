@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/keysweep/keysweep/internal/node/engine"
+	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/node/priority"
 	"github.com/keysweep/keysweep/internal/planning/capacity"
 	"github.com/keysweep/keysweep/internal/replication/ownership"
@@ -29,20 +29,19 @@ const keystoreDirectory = "keystore"
 type Node struct {
 	config    Config
 	self      peer.ID
+	scope     keyspace.Prefix
 	startedAt time.Time
 	now       func() time.Time
 	store     *keystore.Store
 	fs        vfs.FS
 	guard     *ownership.Guard
-	owner     engine.BucketOwner
+	lease     Lease
 	overlays  []overlay
 	scheduler *priority.Scheduler
 	admission capacity.Admission
 
 	reservations reservationSet
-	// afterSyncRemovals and mayAnnounce are those of Options.
-	afterSyncRemovals func()
-	mayAnnounce       <-chan struct{}
+	firstSync    FirstSyncOptions
 
 	providedKeys, removedKeys, refusedKeys, refusedCalls atomic.Uint64
 
@@ -58,15 +57,12 @@ type Node struct {
 // Open opens the keystore in config.DataDir and starts announcing its keys under
 // the peer ID of options. It does not wait for the network. The caller closes options.Host after the Node.
 func Open(config Config, options Options) (_ *Node, err error) {
-	if options.Host == nil && options.Transport == nil {
-		return nil, errors.New("create announcer: host is nil")
-	}
 	options = options.withDefaults()
-	if err := config.Validate(); err != nil {
+	if err := cmp.Or(options.validate(), config.Validate()); err != nil {
 		return nil, err
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	if err := config.checkAnnounceAddrs(options.Self); err != nil {
+	if err := config.checkAnnounceAddrs(options.getPeerID()); err != nil {
 		return nil, err
 	}
 	// A node without a host runs in virtual time, where work takes no time.
@@ -86,19 +82,21 @@ func Open(config Config, options Options) (_ *Node, err error) {
 	}
 	store, err := keystore.Open(filepath.Join(config.DataDir, keystoreDirectory), keystore.Options{
 		FS: options.FS, Logger: config.Logger, SetSyncing: scheduler.SetSyncing, Yield: func() { scheduler.Yield(priority.Maintenance) },
-		YieldBulk: func() { scheduler.Yield(priority.Bulk) }, Replicator: options.Owner,
+		YieldBulk: func() { scheduler.Yield(priority.Bulk) }, Replicator: options.Lease,
 	})
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, self: options.Self, startedAt: options.Now(), now: options.Now, store: store, owner: options.Owner, scheduler: scheduler}
-	n.afterSyncRemovals, n.mayAnnounce = options.AfterSyncRemovals, options.MayAnnounce
+	n := &Node{
+		config: config, self: options.getPeerID(), scope: options.Scope, startedAt: options.Now(), now: options.Now,
+		store: store, lease: options.Lease, scheduler: scheduler, firstSync: options.FirstSync,
+	}
 	n.lifetime, n.endLifetime = context.WithCancel(context.Background())
 	if err := n.startOverlays(options); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	if n.owner != nil {
-		n.owner.Attach(store)
+	if n.lease != nil {
+		n.lease.Attach(store)
 	}
 	n.cleanup.Go(func() { store.RunCleanup(n.lifetime) })
 	if scheduler != nil {

@@ -36,8 +36,8 @@ type BucketRequests struct {
 
 // checkLease returns an error if the node has a bucket, and another node may have become its owner.
 func (n *Node) checkLease() error {
-	if n.owner == nil {
+	if n.lease == nil {
 		return nil
 	}
-	return n.owner.CheckLease()
+	return n.lease.CheckLease()
 }

@@ -38,7 +38,7 @@ func (*expiringOwner) GetLease() ownership.Lease                                
 func TestNodeWithoutLeaseSendsNoRecord(t *testing.T) {
 	server, config := startServer(t)
 	owner, keys := &expiringOwner{}, generateKeys(t, 0, 1)
-	announcer := startAnnouncer(t, node.Options{Host: startHost(t), Owner: owner}, config)
+	announcer := startAnnouncer(t, node.Options{Host: startHost(t), Lease: owner}, config)
 	require.NoError(t, announcer.Provide(t.Context(), keys...))
 	waitUntil(t, func() bool { return owner.refusalCount.Load() > 0 || hasRecord(server, keys[0]) })
 	require.False(t, hasRecord(server, keys[0]))

@@ -75,7 +75,7 @@ func (n *Node) estimateCatchUpSeconds(stats Stats, load capacity.Load) float64 {
 func (n *Node) buildNetworkStats(report planner.Report, network transport.Usage, keyCount int64) NetworkStats {
 	peerCount := int64(max(report.EstimatedSize, report.LivePeers))
 	return NetworkStats{
-		RecordsPerPeer:       keyCount * min(int64(report.Policy.HolderCount), peerCount) / max(1, peerCount),
+		RecordsPerPeer:       min(keyCount, keyCount<<n.scope.Length*min(int64(report.Policy.HolderCount), peerCount)/max(1, peerCount)),
 		Online:               report.Online,
 		EstimatedSize:        report.EstimatedSize,
 		LivePeers:            report.LivePeers,

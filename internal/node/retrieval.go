@@ -6,6 +6,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 	"github.com/multiformats/go-multihash"
 
+	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/network/httpaddr"
 )
 
@@ -13,6 +14,8 @@ import (
 func (n *Node) IsSaved(ctx context.Context, key multihash.Multihash) (isSaved bool, err error) {
 	if err := ValidateKey(key); err != nil {
 		return false, err
+	} else if !n.scope.Contains(keyspace.Locate(key)) {
+		return false, ErrOutOfScope
 	}
 	err = n.runCall(ctx, func(context.Context) (err error) {
 		if err := n.checkOwnership(); err != nil {

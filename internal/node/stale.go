@@ -65,20 +65,20 @@ func (n *Node) startGuard(options Options, values ownership.ValueNetwork, listSe
 	n.fs = cmp.Or(options.FS, vfs.Default)
 	config := ownership.Config{
 		Directory: durable.Directory{FS: n.fs, Path: n.config.DataDir}, PeerID: n.self.String(), Disk: n.store,
-		IsNewIdentity: options.IsNewIdentity, Interval: n.config.Interval, Logger: n.config.Logger,
+		IsNewIdentity: options.Witness.IsNewIdentity, Interval: n.config.Interval, Logger: n.config.Logger,
 		DiscardLedger: func() error { return n.updateLedgers((*engine.Engine).DiscardLedger) },
 		HasCatalog: func() bool {
 			usage := n.store.Usage()
-			return options.MayLackDenials || usage.DeniedKeys > 0 || usage.Datasets > 0
+			return options.FirstSync.MayLackDenials || usage.DeniedKeys > 0 || usage.Datasets > 0
 		},
 	}
-	if n.owner != nil {
-		config.Lease = n.owner.GetLease()
+	if n.lease != nil {
+		config.Lease = n.lease.GetLease()
 	} else {
 		config.Lease = ownership.Lease{FindTerm: n.store.FindTerm, CountRepairCommits: n.store.CountRepairCommits}
 	}
-	if options.WitnessIdentity != nil {
-		if config.Registry, err = ownership.NewRegistry(values, options.WitnessIdentity, listSeeds, n.config.Interval); err != nil {
+	if options.Witness.Identity != nil {
+		if config.Registry, err = ownership.NewRegistry(values, options.Witness.Identity, n.scope, listSeeds, n.config.Interval); err != nil {
 			return err
 		}
 	}

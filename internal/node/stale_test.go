@@ -84,7 +84,7 @@ func TestEndOfStalenessDiscardsLedgerOnDisk(t *testing.T) {
 	require.NoError(t, original.Close())
 	// These nodes make no visit, so only the stored ledger can name a holder.
 	startSilentNode := func(fs vfs.FS) *node.Node {
-		return startAnnouncer(t, node.Options{Host: nodeHost, FS: fs, MayAnnounce: make(chan struct{})}, config)
+		return startAnnouncer(t, node.Options{Host: nodeHost, FS: fs, FirstSync: node.FirstSyncOptions{MayAnnounce: make(chan struct{})}}, config)
 	}
 	countHolders := func(announcer *node.Node) int {
 		status, err := announcer.KeyStatus(t.Context(), keys[0])

@@ -18,7 +18,7 @@ func TestRestartedNodeReportsNoCoverageWhileUnverified(t *testing.T) {
 	require.NoError(t, first.Close())
 
 	require.NoError(t, server.Host().Close())
-	restarted := startAnnouncer(t, node.Options{Host: nodeHost, WitnessIdentity: nodeHost.Peerstore().PrivKey(nodeHost.ID())}, config)
+	restarted := startAnnouncer(t, node.Options{Host: nodeHost, Witness: node.WitnessOptions{Identity: nodeHost.Peerstore().PrivKey(nodeHost.ID())}}, config)
 	for range 10 {
 		stats := restarted.Stats()
 		require.Equal(t, node.LimitUnverified, stats.BindingLimit)

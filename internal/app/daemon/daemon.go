@@ -21,7 +21,6 @@ import (
 	"github.com/keysweep/keysweep/internal/app/httpapi"
 	"github.com/keysweep/keysweep/internal/network/nodehost"
 	"github.com/keysweep/keysweep/internal/node"
-	"github.com/keysweep/keysweep/internal/node/engine"
 	"github.com/keysweep/keysweep/internal/retrieval/bitswapserver"
 )
 
@@ -101,13 +100,13 @@ type process struct {
 }
 
 // runNode runs a node until serve returns. owner is nil without a bucket.
-func (p *process) runNode(ctx context.Context, owner engine.BucketOwner, serve func(nodeWithRetrieval) error) (err error) {
+func (p *process) runNode(ctx context.Context, owner node.Lease, serve func(nodeWithRetrieval) error) (err error) {
 	closeOnReturn := func(closer io.Closer) { err = errors.Join(err, closer.Close()) }
 	config, identity := p.config, p.dataDir.Identity
 	if config.ApplyReloads != nil {
 		config.ApplyReloads(&config.Announcer)
 	}
-	announcer, err := node.Open(config.Announcer, node.Options{Host: p.host, FS: config.FS, WitnessIdentity: identity, IsNewIdentity: p.dataDir.hasNewIdentity, Owner: owner})
+	announcer, err := node.Open(config.Announcer, node.Options{Host: p.host, FS: config.FS, Witness: node.WitnessOptions{Identity: identity, IsNewIdentity: p.dataDir.hasNewIdentity}, Lease: owner})
 	if err != nil {
 		return err
 	}

@@ -15,13 +15,13 @@ func IsQuotaRefusal(err error) bool {
 	return refused && (refusal.Reason == ReasonProviderQuota || refusal.Reason == ReasonTotalQuota)
 }
 
-// Prune deletes the peer's records of the keys that the snapshot lacks. None of
+// Prune deletes the peer's records of the keys in scope that the snapshot lacks. None of
 // its updates raises the peer's record count, so it succeeds at a full quota.
-func (c *Client) Prune(ctx context.Context, openSnapshot func() (transport.Snapshot, error)) error {
+func (c *Client) Prune(ctx context.Context, scope keyspace.Prefix, openSnapshot func() (transport.Snapshot, error)) error {
 	if err := c.startStream(); err != nil {
 		return err
 	}
-	occupied, err := c.findOccupiedRanges()
+	occupied, err := c.findOccupiedRanges(scope)
 	if err != nil || len(occupied) == 0 {
 		return err
 	}
@@ -47,13 +47,14 @@ func (c *Client) pruneRanges(ctx context.Context, ranges []keyspace.Range, openS
 	})
 }
 
-// findOccupiedRanges returns the ranges in which the peer has records, so that only those are scanned.
-func (c *Client) findOccupiedRanges() ([]keyspace.Range, error) {
-	const width = 1 << keyspace.PositionBits / MaxRanges
+// findOccupiedRanges returns the ranges of scope in which the peer has records, so that only those are scanned.
+func (c *Client) findOccupiedRanges(scope keyspace.Prefix) ([]keyspace.Range, error) {
+	width := keyspace.Position(1<<keyspace.PositionBits/MaxRanges) >> scope.Length
 	var request Compare
 	emptyFingerprint := NewHasher(request.Salt[:]).TakeFingerprint()
 	for index := range keyspace.Position(MaxRanges) {
-		request.Ranges = append(request.Ranges, keyspace.Range{First: index * width, Last: index*width + width - 1})
+		first := scope.Start + index*width
+		request.Ranges = append(request.Ranges, keyspace.Range{First: first, Last: first + width - 1})
 		request.Fingerprints = append(request.Fingerprints, emptyFingerprint)
 	}
 	reply, err := c.compareRanges(request)

@@ -90,7 +90,9 @@ func (s *session) pruneRecords(ctx context.Context, template *recordTemplate) (i
 	if s.profile.isPruned && s.profile.prunedAtCount == removedCount {
 		return false, nil
 	}
-	if err := s.runBatchClient(template, func(client *batch.Client) error { return client.Prune(ctx, savedKeys.OpenSnapshot) }); err != nil {
+	if err := s.runBatchClient(template, func(client *batch.Client) error {
+		return client.Prune(ctx, s.network.config.Scope, savedKeys.OpenSnapshot)
+	}); err != nil {
 		return false, err
 	}
 	s.profile.isPruned, s.profile.prunedAtCount = true, removedCount

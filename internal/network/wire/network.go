@@ -17,6 +17,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/multiformats/go-multiaddr"
 
+	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/network/connpool"
 	"github.com/keysweep/keysweep/internal/network/transport"
 )
@@ -44,6 +45,8 @@ type Config struct {
 	ProgressPeriod time.Duration
 	// SavedKeys lets a batch peer at its quota delete the records of other keys. It may be nil.
 	SavedKeys SavedKeys
+	// Scope contains the saved keys. A batch peer deletes no record outside it.
+	Scope keyspace.Prefix
 	// YieldDial is that of connpool.Limits.
 	YieldDial func()
 	// CheckWrite is called before each write to a stream, and its error fails the call with transport.ErrLocal. It may be nil.

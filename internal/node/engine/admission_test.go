@@ -36,7 +36,7 @@ func TestBacklogLimitOutlastsARestart(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				engineConfig, network := newConfig(t)
 				network.recordTime = 4 * time.Second
-				parts := node.Options{Self: engineConfig.Planner.Self, Transport: limitedNetwork{network}, FS: vfs.NewMem(), Seed: 1}
+				parts := node.Options{Virtual: node.VirtualOptions{Self: engineConfig.Planner.Self, Transport: limitedNetwork{network}, Seed: 1}, FS: vfs.NewMem()}
 				config := node.DefaultConfig()
 				config.DataDir, config.Bootstrap = "data", network.peers[:1]
 				provideKeys := func(announcer *node.Node, name string, count int) error {

@@ -38,6 +38,8 @@ type checkpointHeader struct {
 	SentAddrsDigest uint64                       `json:"sent_addrs_digest,omitempty"`
 	NameScopes      transport.NameScopes         `json:"name_scopes,omitempty"`
 	Admission       capacity.AdmissionCheckpoint `json:"admission,omitzero"`
+	// Scope is the bits of planner.Config.Scope.
+	Scope string `json:"scope,omitempty"`
 }
 
 func (e *Engine) runCheckpoints() {
@@ -82,7 +84,7 @@ func (e *Engine) writeCheckpointLocked(addrsDigest uint64) error {
 	if e.config.Admission != nil {
 		admission = e.config.Admission.TakeCheckpoint()
 	}
-	encode(headerName, checkpointHeader{header, e.config.Planner.Self.String(), e.config.Protocol, addrsDigest, nameScopes, admission})
+	encode(headerName, checkpointHeader{header, e.config.Planner.Self.String(), e.config.Protocol, addrsDigest, nameScopes, admission, e.config.Planner.Scope.String()})
 	for id, record := range records {
 		if e.unwritten[peerNamePrefix+string(id)] = nil; record != nil {
 			encode(peerNamePrefix+string(id), record)
@@ -118,6 +120,8 @@ func (e *Engine) restoreCheckpoint() error {
 	}
 	if header.Self != e.config.Planner.Self.String() || header.Protocol != e.config.Protocol {
 		return fmt.Errorf("ledger belongs to peer %q on protocol %q", header.Self, header.Protocol)
+	} else if header.Scope != e.config.Planner.Scope.String() {
+		return fmt.Errorf("ledger belongs to the scope %q", header.Scope)
 	}
 	e.unwritten = map[string][]byte{}
 	expiry := clock.Wall(e.config.Now().UnixNano()).Add(header.ClockOffset - e.config.Planner.RecordTTL)

@@ -57,6 +57,8 @@ type Engine struct {
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 
+	// homeKey is the query key of last resort.
+	homeKey  []byte
 	verifier lookup.Verifier
 	answered answeredPeers
 
@@ -99,6 +101,7 @@ func Start(config Config) *Engine {
 	e := &Engine{
 		config:         config,
 		planner:        planner.New(config.Planner, config.Now()),
+		homeKey:        config.Planner.GetHomeKey(),
 		answered:       newAnsweredPeers(),
 		cancels:        map[*planner.Task]context.CancelFunc{},
 		checkpointLock: make(chan struct{}, 1),

@@ -39,7 +39,7 @@ func startAnnouncer(t *testing.T, keyCount int, recordTime time.Duration) (annou
 	network.peers, network.recordTime = network.peers[:keyspace.ReplicaCount], recordTime
 	config := node.DefaultConfig()
 	config.DataDir, config.Bootstrap, config.Interval, config.RecordTTL = "/data", network.peers[:1], 110*time.Second, 240*time.Second
-	announcer, err := node.Open(config, node.Options{Self: engineConfig.Planner.Self, Transport: closableNetwork{network}, FS: vfs.NewMem(), Seed: 1})
+	announcer, err := node.Open(config, node.Options{Virtual: node.VirtualOptions{Self: engineConfig.Planner.Self, Transport: closableNetwork{network}, Seed: 1}, FS: vfs.NewMem()})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, announcer.Close()) })
 	keys = hashValues(t, "key", keyCount)

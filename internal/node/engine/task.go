@@ -161,7 +161,7 @@ func (e *Engine) findCloser(ctx context.Context, session transport.Session, key 
 // chooseQueryKey returns the query key of task, or nil.
 func (e *Engine) chooseQueryKey(task *planner.Task) (key []byte, audit bool, err error) {
 	if key, audit, err = e.findTargetKey(task.Targets); err == nil && key == nil && task.QuerySelf {
-		key = []byte(e.config.Planner.Self)
+		key = e.homeKey
 	}
 	return key, audit, err
 }

@@ -23,7 +23,9 @@ func (e *Engine) sendChunk(ctx context.Context, session transport.Session, chunk
 	// After an error the session may have no connection.
 	progress.CanPrune = err == nil && isPruner && session.CanRenew()
 	if progress.IsPruned = chunk.NeedsPrune && progress.CanPrune && !progress.IsReconciled && !progress.Positions.IsEmpty(); progress.IsPruned {
-		err = pruner.Prune(ctx, progress.Positions.Cover(transport.MaxRenewalPrefixes), SavedKeys{e.config.Keys, e.config.Scheduler}.OpenSnapshot)
+		// The records outside the scope are those of other shards.
+		inScope := progress.Positions.Intersect(e.config.Planner.Scope.Range().Set())
+		err = pruner.Prune(ctx, inScope.Cover(transport.MaxRenewalPrefixes), SavedKeys{e.config.Keys, e.config.Scheduler}.OpenSnapshot)
 	}
 	return progress, err
 }

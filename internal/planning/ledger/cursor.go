@@ -11,16 +11,17 @@ import (
 const (
 	// cycleLength is how far the cursor moves in one interval.
 	cycleLength = 1 << keyspace.PositionBits
-	// minSlotBits makes a slot cover at most a sixteenth of the keyspace, which the
+	// minSlotBits makes a slot cover at most a sixteenth of the scope, which the
 	// cursor crosses within the grace. A split thus never delays a renewal by more than that.
 	minSlotBits = 4
 )
 
-// SweepCursor crosses the keyspace once per interval. The low 32 bits of a cursor
-// value are a position, and the high bits count cycles since the Unix epoch, so
+// SweepCursor crosses its scope once per interval. The low 32 bits of a cursor value are
+// a position without the bits of the scope, and the high bits count cycles since the Unix epoch, so
 // the value does not depend on regions or restarts.
 type SweepCursor struct {
 	interval   time.Duration
+	scope      keyspace.Prefix
 	offset     keyspace.Position
 	findRegion func(keyspace.Position) keyspace.Prefix
 	// next is the first value that no slot has covered.
@@ -36,10 +37,20 @@ type Slot struct {
 }
 
 // NewSweepCursor returns a cursor whose first slot is at now.
-func NewSweepCursor(interval time.Duration, offset keyspace.Position, findRegion func(keyspace.Position) keyspace.Prefix, now clock.Wall) *SweepCursor {
-	c := &SweepCursor{interval: interval, offset: offset, findRegion: findRegion}
+func NewSweepCursor(interval time.Duration, scope keyspace.Prefix, offset keyspace.Position, findRegion func(keyspace.Position) keyspace.Prefix, now clock.Wall) *SweepCursor {
+	c := &SweepCursor{interval: interval, scope: scope, offset: offset, findRegion: findRegion}
 	c.next = c.convertToValue(now)
 	return c
+}
+
+// convertToPosition returns the position that the cursor has reached at value.
+func (c *SweepCursor) convertToPosition(value uint64) keyspace.Position {
+	return c.scope.Start | keyspace.Position(value)>>c.scope.Length
+}
+
+// convertToPhase returns the low 32 bits of the first value at which the cursor is at position.
+func (c *SweepCursor) convertToPhase(position keyspace.Position) uint32 {
+	return uint32(position) << c.scope.Length
 }
 
 func (c *SweepCursor) convertToValue(at clock.Wall) uint64 {
@@ -55,7 +66,7 @@ func (c *SweepCursor) convertToWall(value uint64) clock.Wall {
 
 // findSlotPrefix returns the prefix whose slot covers position: its region, or a part of a wide one.
 func (c *SweepCursor) findSlotPrefix(position keyspace.Position) keyspace.Prefix {
-	return keyspace.NewPrefix(position, max(c.findRegion(position).Length, minSlotBits))
+	return keyspace.NewPrefix(position, max(c.findRegion(position).Length, c.scope.Length+minSlotBits))
 }
 
 // GetValue returns the state to checkpoint.
@@ -86,18 +97,18 @@ func (c *SweepCursor) TakeSlot(now clock.Wall) (Slot, bool) {
 	if current := c.convertToValue(now); current > c.next+cycleLength {
 		c.next = current - cycleLength
 	}
-	first := keyspace.Position(c.next)
+	first := c.convertToPosition(c.next)
 	prefix := c.findSlotPrefix(first)
 	slot := Slot{c.GetNextSlotTime(), keyspace.Range{First: first, Last: prefix.Range().Last}, prefix}
-	c.next += uint64(slot.Positions.Last-first) + 1
+	c.next += uint64(c.convertToPhase(slot.Positions.Last+1) - uint32(c.next))
 	return slot, true
 }
 
 // FindNextSlot returns the time of the next slot that covers position.
 func (c *SweepCursor) FindNextSlot(position keyspace.Position) clock.Wall {
-	cursor := keyspace.Position(c.next)
-	distance := c.findSlotPrefix(position).Start - cursor
-	if position-cursor < distance {
+	cursor := uint32(c.next)
+	distance := c.convertToPhase(c.findSlotPrefix(position).Start) - cursor
+	if c.convertToPhase(position)-cursor < distance {
 		distance = 0
 	}
 	return c.convertToWall(c.next + uint64(distance))
@@ -106,5 +117,5 @@ func (c *SweepCursor) FindNextSlot(position keyspace.Position) clock.Wall {
 // FindLastSlot returns the time of the last slot of position up to limit.
 func (c *SweepCursor) FindLastSlot(position keyspace.Position, limit clock.Wall) clock.Wall {
 	value := c.convertToValue(limit)
-	return c.convertToWall(value - uint64(keyspace.Position(value)-c.findSlotPrefix(position).Start))
+	return c.convertToWall(value - uint64(uint32(value)-c.convertToPhase(c.findSlotPrefix(position).Start)))
 }

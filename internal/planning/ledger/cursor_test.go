@@ -22,7 +22,7 @@ var startTime = clock.Wall(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano(
 // newCursor returns a cursor over regions whose prefixes have *regionBits bits.
 func newCursor(regionBits *uint8, now clock.Wall) *ledger.SweepCursor {
 	findRegion := func(position keyspace.Position) keyspace.Prefix { return keyspace.NewPrefix(position, *regionBits) }
-	return ledger.NewSweepCursor(interval, cursorOffset, findRegion, now)
+	return ledger.NewSweepCursor(interval, keyspace.Prefix{}, cursorOffset, findRegion, now)
 }
 
 func takeSlots(cursor *ledger.SweepCursor, now clock.Wall) (slots []ledger.Slot) {
@@ -97,4 +97,26 @@ func TestCursorFromTheFutureIsRejected(t *testing.T) {
 	cursor := newCursor(&regionBits, startTime)
 	require.False(t, cursor.Restore(newCursor(&regionBits, startTime.Add(10*interval)).GetValue(), startTime))
 	require.NotEmpty(t, takeSlots(cursor, startTime))
+}
+
+func TestSlotsOfAScopeSpreadOverTheInterval(t *testing.T) {
+	for _, scope := range []keyspace.Prefix{keyspace.NewPrefix(0, 1), keyspace.NewPrefix(0xb400_0000, 6), keyspace.NewPrefix(0xffff_ffff, 12)} {
+		for _, regionBits := range []uint8{0, scope.Length + 6} {
+			findRegion := func(position keyspace.Position) keyspace.Prefix { return keyspace.NewPrefix(position, regionBits) }
+			cursor := ledger.NewSweepCursor(interval, scope, cursorOffset, findRegion, startTime)
+			takeSlots(cursor, startTime.Add(interval))
+			nextSlotTime := cursor.FindNextSlot(scope.Range().Last)
+			var covered keyspace.Set
+			previous := startTime.Add(interval)
+			for _, slot := range takeSlots(cursor, startTime.Add(2*interval)) {
+				require.Less(t, slot.At.Sub(previous), grace)
+				covered, previous = covered.Union(slot.Positions.Set()), slot.At
+				if slot.Positions.Contains(scope.Range().Last) {
+					require.Equal(t, nextSlotTime, slot.At)
+					require.Equal(t, slot.At, cursor.FindLastSlot(scope.Range().Last, slot.At.Add(interval/2)))
+				}
+			}
+			require.Equal(t, scope.Range().Set(), covered)
+		}
+	}
 }

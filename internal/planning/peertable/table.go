@@ -30,6 +30,8 @@ type Config struct {
 	Random      *rand.Rand
 	// Probes is told of departures, and its period paces the retries.
 	Probes *ProbeSchedule
+	// Scope bounds every assignment.
+	Scope keyspace.Prefix
 }
 
 // Table is the known peers. A visit calls StartVisit, then RecordAnswer or RecordFailure, then EndVisit.
@@ -118,6 +120,9 @@ func (t *Table) FindClosest(position keyspace.Position, count int) []*Peer {
 func (t *Table) GetAssignment(p *Peer) keyspace.Set {
 	if !p.isAssignmentValid {
 		p.assignment, p.isAssignmentValid = t.computeAssignment(p), true
+		if scope := t.config.Scope; scope.Length > 0 {
+			p.assignment = p.assignment.Intersect(scope.Range().Set())
+		}
 	}
 	return p.assignment
 }

@@ -133,7 +133,12 @@ func (p *Planner) runSlot(slot ledger.Slot) {
 			p.compactLedger(state)
 		}
 	}
-	for _, forgotten := range p.table.ForgetDeparted(slot.Prefix) {
+	reviewed := slot.Prefix
+	if scope := p.config.Scope; scope.Length > 0 && slot.Positions.First == scope.Start {
+		// The peers outside the scope have no slot.
+		reviewed = keyspace.Prefix{}
+	}
+	for _, forgotten := range p.table.ForgetDeparted(reviewed) {
 		state := p.peers.get(forgotten)
 		p.schedulePeer(state)
 		p.peers.remove(state)

@@ -36,13 +36,26 @@ type Config struct {
 	RecordTTL time.Duration
 	// Seed seeds probe targets and jitter.
 	Seed uint64
+	// Scope contains every key. The planner assigns, renews and deletes no record outside it.
+	Scope keyspace.Prefix
+}
+
+// GetHomeKey returns the key whose closest peers are probed even without saved keys, and the query key of last resort.
+// It is the node's own peer ID if that is in Scope, and only then does the node keep anchors.
+func (c Config) GetHomeKey() []byte {
+	if self := []byte(c.Self); c.Scope.Contains(keyspace.Locate(self)) {
+		return self
+	}
+	return c.Scope.FindKey()
 }
 
 // Planner compares what each peer should hold with what it has acknowledged, and issues tasks for the difference.
 type Planner struct {
-	config       Config
-	periods      periods
+	config  Config
+	periods periods
+	// selfPosition is that of Config.GetHomeKey. hasAnchors tells whether that is the node's own ID.
 	selfPosition keyspace.Position
+	hasAnchors   bool
 	random       *rand.Rand
 	clock        *clock.Clock
 	limits       Limits
@@ -83,7 +96,8 @@ func New(config Config, now time.Time) *Planner {
 	p := &Planner{
 		config:       config,
 		periods:      derivePeriods(config),
-		selfPosition: keyspace.Locate([]byte(config.Self)),
+		selfPosition: keyspace.Locate(config.GetHomeKey()),
+		hasAnchors:   config.Scope.Contains(keyspace.Locate([]byte(config.Self))),
 		random:       rand.New(rand.NewPCG(config.Seed, 0)),
 		clock:        clock.New(now),
 		probes:       peertable.NewProbeSchedule(derivePeriods(config).churn),
@@ -92,11 +106,11 @@ func New(config Config, now time.Time) *Planner {
 	}
 	p.table = peertable.New(peertable.Config{
 		Self: config.Self, Interval: p.periods.churn, Grace: config.Grace, HolderCount: capacity.MinHolderCount,
-		Clock: p.clock, Random: p.random, Probes: p.probes,
+		Clock: p.clock, Random: p.random, Probes: p.probes, Scope: config.Scope,
 	})
 	// The offset is hashed again so that it is independent of the node's own position.
-	offset := keyspace.Locate([]byte("slot offset " + config.Self))
-	p.sweep = ledger.NewSweepCursor(config.Interval, offset, p.findRegion, p.clock.Wall())
+	offset := keyspace.Locate([]byte("slot offset " + string(config.Self) + config.Scope.String()))
+	p.sweep = ledger.NewSweepCursor(config.Interval, config.Scope, offset, p.findRegion, p.clock.Wall())
 	p.removes = backlog.RemoveLog{Resolution: p.periods.survey, RecordTTL: config.RecordTTL}
 	p.queue = scheduler.NewQueue(p.clock, config.Interval, config.Grace, p.periods.chunk)
 	p.estimator = capacity.NewEstimator(p.periods.chunk, p.periods.churn)

@@ -134,13 +134,17 @@ func (p *Planner) BuildReportInSteps(yield func()) Report {
 			}
 		}
 		report.IsLate = report.IsLate || 4*lateCount > liveCount
-		report.Regions, start = append(report.Regions, p.buildRegionReport(region, liveCount, overdueCount)), uint64(region.Range().Last)+1
-		if len(report.Regions)%regionsPerStep == 0 {
+		start = uint64(region.Range().Last) + 1
+		region, isInScope := region.Intersect(p.config.Scope)
+		if !isInScope {
+			continue
+		}
+		if report.Regions = append(report.Regions, p.buildRegionReport(region, liveCount, overdueCount)); len(report.Regions)%regionsPerStep == 0 {
 			yield()
 		}
 	}
 	report.BacklogRecords = int64(backlogRecords)
-	if candidateCount == 0 || report.EstimatedSize == 0 {
+	if candidateCount == 0 && p.config.Scope.Length == 0 || report.EstimatedSize == 0 {
 		// Every peer that was ever named has been visited, so the count is better than the estimate.
 		report.EstimatedSize = report.LivePeers
 	}

@@ -178,7 +178,7 @@ func (a *anchorSet) contains(state *peerState) bool { return slices.Contains(a.p
 
 // isNearSelf reports whether state is an anchor if it is live.
 func (p *Planner) isNearSelf(state *peerState) bool {
-	return p.table.GetAssignment(state.Peer).Contains(p.selfPosition) && p.table.Live().Assign(state.Position(), anchorCount).Contains(p.selfPosition)
+	return p.hasAnchors && p.table.GetAssignment(state.Peer).Contains(p.selfPosition) && p.table.Live().Assign(state.Position(), anchorCount).Contains(p.selfPosition)
 }
 
 func (p *Planner) updateAnchor(state *peerState) {

@@ -49,7 +49,7 @@ func runWithDHT(t *testing.T, name string, peerCount int, test func(t *testing.T
 		synctest.Test(t, func(t *testing.T) {
 			identity, _, err := crypto.GenerateEd25519Key(rand.NewChaCha8([32]byte{}))
 			require.NoError(t, err)
-			codec, err := newRecordCodec(identity)
+			codec, err := newRecordCodec(identity, keyspace.Prefix{})
 			require.NoError(t, err)
 			network := &fakeDHT{t: t, identity: identity, interval: 22 * time.Hour, values: map[int][]byte{}}
 			for index := range peerCount + keyspace.ReplicaCount {
@@ -89,7 +89,7 @@ func reachNone(int) bool { return false }
 func (n *fakeDHT) attachMachine(disk *machine) *dhtMachine {
 	m := &dhtMachine{machine: disk, network: n, isReachable: reachAll, getLatency: func(int) time.Duration { return 20 * time.Millisecond }}
 	var err error
-	m.registry, err = NewRegistry(m, n.identity, func(keyspace.Position) (live, bootstrap []peer.AddrInfo, isFailed func(peer.ID) bool) {
+	m.registry, err = NewRegistry(m, n.identity, keyspace.Prefix{}, func(keyspace.Position) (live, bootstrap []peer.AddrInfo, isFailed func(peer.ID) bool) {
 		return m.livePeers, slices.Concat(n.peers[len(n.peers)-1:], m.retiredPeers), func(id peer.ID) bool {
 			return slices.Contains(peer.AddrInfosToIDs(m.failedPeers), id)
 		}

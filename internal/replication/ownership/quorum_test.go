@@ -71,7 +71,7 @@ func TestOldDiskWaitsForThePeersWithTheLatestWitness(t *testing.T) {
 
 func TestFormerHoldersDoNotOutweighOmittedReplies(t *testing.T) {
 	runWithDHT(t, "few replies name all of the newcomers", 100, func(t *testing.T, network *fakeDHT) {
-		codec, err := newRecordCodec(network.identity)
+		codec, err := newRecordCodec(network.identity, keyspace.Prefix{})
 		require.NoError(t, err)
 		newcomers, holders := peer.AddrInfosToIDs(network.peers[:20]), network.peers[20:40]
 		read := responses{

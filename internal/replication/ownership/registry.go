@@ -96,8 +96,8 @@ type networkRegistry struct {
 }
 
 // NewRegistry returns the Registry of identity on network. interval is that of Config.
-func NewRegistry(network ValueNetwork, identity crypto.PrivKey, listSeeds SeedFunc, interval time.Duration) (Registry, error) {
-	codec, codecErr := newRecordCodec(identity)
+func NewRegistry(network ValueNetwork, identity crypto.PrivKey, scope keyspace.Prefix, listSeeds SeedFunc, interval time.Duration) (Registry, error) {
+	codec, codecErr := newRecordCodec(identity, scope)
 	self, idErr := peer.IDFromPrivateKey(identity)
 	if err := errors.Join(codecErr, idErr); err != nil {
 		return nil, fmt.Errorf("derive witness key: %w", err)

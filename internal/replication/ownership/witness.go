@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/ipfs/boxo/ipns"
@@ -16,6 +17,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
 // recordValidity is fixed, so that no clock affects a witness. Servers drop a record by its age, usually after 48 h.
@@ -67,12 +70,13 @@ type recordCodec struct {
 	name ipns.Name
 }
 
-func newRecordCodec(identity crypto.PrivKey) (recordCodec, error) {
+// newRecordCodec returns the codec of the node that has scope. Each shard of an identity has a witness of its own.
+func newRecordCodec(identity crypto.PrivKey, scope keyspace.Prefix) (recordCodec, error) {
 	secret, err := identity.Raw()
 	if err != nil {
 		return recordCodec{}, err
 	}
-	seed, err := hkdf.Key(sha256.New, secret, nil, "keysweep witness 1", sha256.Size)
+	seed, err := hkdf.Key(sha256.New, secret, nil, strings.TrimSpace("keysweep witness 1 "+scope.String()), sha256.Size)
 	if err != nil {
 		return recordCodec{}, err
 	}

@@ -85,11 +85,9 @@ func (v *Virtual) Start(_ context.Context, config Config) (Endpoint, error) {
 	settings.DataDir, settings.Logger = virtualDataDirectory, v.Logger
 	gate := newGate()
 	announcer, err := keysweepnode.Open(settings, keysweepnode.Options{
-		Self:      self,
-		Transport: gatedNetwork{v.NewNetwork(self, settings), gate},
-		FS:        v.injector.wrapFS(linkLockedFS{v.fs, &v.linkMutex}),
-		Now:       func() time.Time { return time.Now().Add(time.Duration(v.clockOffset.Load())) },
-		Seed:      v.random.Uint64(),
+		Virtual: keysweepnode.VirtualOptions{Self: self, Transport: gatedNetwork{v.NewNetwork(self, settings), gate}, Seed: v.random.Uint64()},
+		FS:      v.injector.wrapFS(linkLockedFS{v.fs, &v.linkMutex}),
+		Now:     func() time.Time { return time.Now().Add(time.Duration(v.clockOffset.Load())) },
 	})
 	if err != nil {
 		return Endpoint{}, err
