@@ -1,10 +1,17 @@
-.PHONY: build test test-scenarios test-virtual test-virtual-small test-virtual-large test-virtual-known test-interop release
+.PHONY: build test lint test-scenarios test-virtual test-virtual-small test-virtual-large test-virtual-known test-interop release
 
 build:
 	go build -o bin/ ./cmd/...
 
 test:
 	go test ./...
+
+BUILD_TAGS = browser,deploy,minio,promisecheck
+
+lint:
+	for module in . kubo interop scripts/buildimage; do \
+		(cd $$module && go vet -tags $(BUILD_TAGS) ./... && golangci-lint run --build-tags $(BUILD_TAGS) ./...) || exit; \
+	done
 
 # Runs each small real-socket scenario with none, half and all of the peers speaking the batch protocol.
 # A scenario needs 2 idle cores, and two run at once on 8 or more. In sequence, each of the three sets takes 16 minutes.
@@ -47,10 +54,11 @@ test-virtual-large: build
 	bin/keysweep-sim suite $(MANY_PEERS:%=virtual/%) --set network.peers=1000 --set traffic.0.keys=50000 --set oracle.sample_keys=2000
 
 test-virtual-known: build
-	bin/keysweep-sim suite --jobs 2 $(KNOWN_CASES) $(EXPECTED_FAILURES:%=--expect-failure '%')
+	bin/keysweep-sim suite $(KNOWN_CASES) $(EXPECTED_FAILURES:%=--expect-failure '%')
 
 test-interop:
-	interop/run
+	interop/build
+	interop/test
 
 release:
 	scripts/release.sh

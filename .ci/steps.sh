@@ -1,0 +1,51 @@
+# shellcheck shell=bash
+# Runs commands in parallel on disjoint cores. With few cores they run one after the other.
+
+log_directory=$(mktemp -d)
+mapfile -t free_cores < <(affinity=$(taskset -cp $$); tr ',' '\n' <<<"${affinity##* }" | awk -F- '{ for (core = $1; core <= $NF; core++) print core }')
+readonly log_directory total_core_count=${#free_cores[@]}
+declare -A step_names=() step_cores=()
+failed_steps=()
+
+# start_step NAME CORE_COUNT COMMAND... waits for CORE_COUNT free cores, or for all if there are fewer, and starts COMMAND on them.
+# With a CORE_COUNT of 0, COMMAND uses the time that the other steps leave on every core.
+start_step() {
+	local name=$1 core_count=$(($2 < total_core_count ? $2 : total_core_count))
+	shift 2
+	while ((${#free_cores[@]} < core_count)); do finish_step; done
+	local cores=("${free_cores[@]:0:core_count}") launcher=(chrt --idle 0)
+	free_cores=("${free_cores[@]:core_count}")
+	if ((core_count > 0)); then launcher=(taskset --cpu-list "$(tr ' ' , <<<"${cores[*]}")"); fi
+	"${launcher[@]}" bash -c 'printf -v TIMEFORMAT "\n%s" "%0R s, %0U s of user CPU"; time "$@"' "$name" "$@" >"$log_directory/$name" 2>&1 </dev/null &
+	step_names[$!]=$name
+	step_cores[$!]=${cores[*]}
+}
+
+# finish_step waits for any step, prints its output and its time, and frees its cores.
+finish_step() {
+	local process_id result=passed
+	while [[ -z ${process_id:-} ]]; do
+		for candidate in "${!step_names[@]}"; do kill -0 "$candidate" 2>/dev/null || process_id=$candidate; done
+		sleep 0.2
+	done
+	local name=${step_names[$process_id]}
+	wait "$process_id" || { result=FAILED && failed_steps+=("$name"); }
+	echo "=== $name"
+	head -n -1 "$log_directory/$name"
+	printf '%-24s %s in %s\n' "$name" "$result" "$(tail -n 1 "$log_directory/$name")" | tee -a "$log_directory/summary"
+	# shellcheck disable=SC2206 # The value is a list of numbers.
+	free_cores+=(${step_cores[$process_id]})
+	unset "step_names[$process_id]"
+}
+
+finish_all_steps() {
+	while ((${#step_names[@]} > 0)); do finish_step; done
+}
+
+# report_steps prints the time of each step, and fails if one has failed.
+report_steps() {
+	echo "=== summary after $SECONDS s on $total_core_count cores"
+	cat "$log_directory/summary"
+	rm -r "$log_directory"
+	((${#failed_steps[@]} == 0))
+}
