@@ -28,7 +28,7 @@ type bucketOptions struct {
 }
 
 func (o *bucketOptions) addFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&o.location, "bucket", "", "`URL` of an S3-compatible bucket that holds every commit, as https://HOST/BUCKET/PREFIX")
+	flags.StringVar(&o.location, "bucket", "", "`URL` of an S3-compatible bucket that holds every commit, as s3://BUCKET/PREFIX or https://HOST/BUCKET/PREFIX")
 	flags.DurationVar(&o.lease, "lease", replica.DefaultLease, "how long the owner of the bucket may be silent before a standby takes over")
 }
 

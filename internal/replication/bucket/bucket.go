@@ -13,6 +13,8 @@ var (
 	ErrExists = errors.New("object exists")
 	// ErrRejected is wrapped by errors that a retry does not resolve, such as wrong credentials or an absent bucket.
 	ErrRejected = errors.New("the bucket rejects the request")
+	// ErrThrottled is wrapped by the error of a request that exceeded a rate limit, such as one write a second to a name.
+	ErrThrottled = errors.New("the bucket limits the request rate")
 )
 
 // Bucket is a strongly consistent object store. It is safe for concurrent use, and does not retry.

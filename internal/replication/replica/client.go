@@ -2,8 +2,8 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,8 +21,13 @@ const (
 	bulkRequestTimeout = 2 * time.Minute
 	retryDelay         = 100 * time.Millisecond
 	maxAttempts        = 4
-	// maxUnstagedBytes is the size up to which createObject takes one request. Steady ingest must stay below it.
-	maxUnstagedBytes = 256 << 10
+	// throttledRetryDelay exceeds the second that R2 and GCS require between two writes to one name.
+	throttledRetryDelay = 1100 * time.Millisecond
+	// createObject takes one request for the bytes that stagingTransferRate, in bytes per second, carries within the write
+	// latency, bounded by minStagingThreshold and maxStagingThreshold. A commit of steady ingest grows with the latency too, and stays far below.
+	stagingTransferRate = 40 << 20
+	minStagingThreshold = 256 << 10
+	maxStagingThreshold = 4 << 20
 	// requestsPerStagedWrite is the requests of one bucket.Stager.CreateStaged.
 	requestsPerStagedWrite = 3
 )
@@ -38,6 +43,10 @@ type client struct {
 	writes, reads, lists, deletes, failures atomic.Uint64
 	// stager is nil unless checkStagedWrites has found that bucket honours the condition of a staged write.
 	stager bucket.Stager
+	// writeLatency is the moving average of the duration of one write request, in nanoseconds.
+	writeLatency atomic.Int64
+	// probePrefix is the same in each attempt of checkStore, so that failed attempts leave no growing set of objects.
+	probePrefix string
 }
 
 func (c *client) getCounts() RequestCounts {
@@ -62,7 +71,11 @@ func (c *client) runRequest(ctx context.Context, counter *atomic.Uint64, timeout
 			return err
 		}
 		c.failures.Add(1)
-		if attempt == maxAttempts || errors.Is(err, bucket.ErrRejected) || !sleep(ctx, retryDelay) {
+		delay := retryDelay
+		if errors.Is(err, bucket.ErrThrottled) {
+			delay = throttledRetryDelay
+		}
+		if attempt == maxAttempts || errors.Is(err, bucket.ErrRejected) || !sleep(ctx, delay) {
 			return err
 		}
 	}
@@ -85,14 +98,28 @@ func (c *client) getObjectWithin(ctx context.Context, name string, timeout time.
 // createObject returns nil if the object has content afterwards, and an error that wraps bucket.ErrExists if it has another.
 // It stages large content, so that a partition during the upload does not block another process that needs name.
 func (c *client) createObject(ctx context.Context, name string, content []byte) error {
-	create := c.bucket.Create
-	if c.stager != nil && len(content) > maxUnstagedBytes {
-		create = func(ctx context.Context, name string, content []byte) error {
+	threshold := int(time.Duration(c.writeLatency.Load()).Seconds() * stagingTransferRate)
+	isStaged := c.stager != nil && len(content) > min(max(threshold, minStagingThreshold), maxStagingThreshold)
+	create := func(ctx context.Context, name string, content []byte) (err error) {
+		startedAt := time.Now()
+		if isStaged {
 			c.writes.Add(requestsPerStagedWrite - 1)
-			return c.stager.CreateStaged(ctx, name, content)
+			if err = c.stager.CreateStaged(ctx, name, content); err == nil {
+				c.recordWriteLatency(time.Since(startedAt) / requestsPerStagedWrite)
+			}
+		} else if err = c.bucket.Create(ctx, name, content); err == nil && len(content) <= minStagingThreshold {
+			c.recordWriteLatency(time.Since(startedAt))
 		}
+		return err
 	}
 	return c.repeatCreate(ctx, create, name, content, baseRequestTimeout+time.Duration(len(content))*time.Second/minTransferRate)
+}
+
+// recordWriteLatency may lose one of two concurrent samples.
+func (c *client) recordWriteLatency(sample time.Duration) {
+	const sampleWeight = 4
+	average := cmp.Or(c.writeLatency.Load(), int64(sample))
+	c.writeLatency.Store(average + (int64(sample)-average)/sampleWeight)
 }
 
 // createObjectWithin is createObject for a name that no other process writes. It gives the first attempt timeout.
@@ -179,43 +206,6 @@ func (c *client) createJSON(ctx context.Context, name string, value any) error {
 		return err
 	}
 	return c.createObject(ctx, name, content)
-}
-
-// checkConditionalWrites refuses a store that lets Create replace an object.
-func (c *client) checkConditionalWrites(ctx context.Context) error {
-	name := "probes/" + rand.Text()
-	err := c.createObject(ctx, name, []byte("first"))
-	if err == nil {
-		switch err = c.createObject(ctx, name, []byte("second")); {
-		case err == nil:
-			err = fmt.Errorf("%w: the store ignores If-None-Match, so it cannot exclude a second writer", ErrRefused)
-		case errors.Is(err, bucket.ErrExists):
-			err = nil
-			c.checkStagedWrites(ctx, name, name+"-staged")
-		}
-		err = errors.Join(err, c.deleteObjects(ctx, []string{name, name + "-staged"}))
-	}
-	if errors.Is(err, bucket.ErrRejected) {
-		return fmt.Errorf("%w: %w", ErrRefused, err)
-	}
-	return err
-}
-
-// checkStagedWrites sets c.stager if a staged write creates absentName, and does not replace existingName.
-func (c *client) checkStagedWrites(ctx context.Context, existingName, absentName string) {
-	stager, isStager := c.bucket.(bucket.Stager)
-	if !isStager {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, 2*baseRequestTimeout)
-	defer cancel()
-	create := func(name string) error {
-		c.writes.Add(requestsPerStagedWrite)
-		return stager.CreateStaged(ctx, name, []byte("staged"))
-	}
-	if create(absentName) == nil && errors.Is(create(existingName), bucket.ErrExists) {
-		c.stager = stager
-	}
 }
 
 // sleep waits for duration, and returns false if ctx ends first.

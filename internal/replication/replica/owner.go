@@ -113,6 +113,9 @@ func (o *Owner) Close() {
 	if o.stopMaintenance != nil {
 		o.stopMaintenance()
 	}
+	if store := o.store.Load(); store != nil {
+		o.replica.updateStatus(func(status *Status) { status.Keys = store.Usage().Keys })
+	}
 	if o.CheckLease() != nil {
 		o.replica.setRole(RoleWaiting, context.Cause(o.ctx))
 	} else {

@@ -86,7 +86,7 @@ type Status struct {
 	CaughtUpAt time.Time
 	// UnappliedCommits counts the commits that a standby has read, and not yet written to its disk.
 	UnappliedCommits uint64
-	// Keys is the key count of a standby's disk.
+	// Keys is the key count of the disk. An owner does not update it.
 	Keys     int64
 	Requests RequestCounts
 }
@@ -108,6 +108,9 @@ type Replica struct {
 	corruptSnapshots map[position]error
 	// needsFullSnapshot is set from a failed restore until a snapshot that reuses no chunk.
 	needsFullSnapshot atomic.Bool
+
+	// firstKeyCount orders countDiskKeys before every other opening of the keystore.
+	firstKeyCount sync.Once
 
 	blocked     chan struct{}
 	markBlocked func()
@@ -188,7 +191,15 @@ func (r *Replica) Acquire(ctx context.Context) (*Owner, error) {
 }
 
 func (r *Replica) tryAcquire(ctx context.Context) (*Owner, error) {
+	// A slow or failed first connection must not leave Status.Keys at 0. A fast one opens the keystore next.
+	timer := time.AfterFunc(r.config.Lease/5, func() { r.firstKeyCount.Do(r.countDiskKeys) })
 	current, err := r.connect(ctx)
+	timer.Stop()
+	r.firstKeyCount.Do(func() {
+		if err != nil && !errors.Is(err, ErrRefused) && ctx.Err() == nil {
+			r.countDiskKeys()
+		}
+	})
 	if err == nil && current.Number == 0 {
 		if r.hasSeenHistory {
 			return nil, errors.New(`the bucket has become empty; stop its nodes, and run "keysweep reseed" on the latest disk`)
@@ -210,7 +221,7 @@ func (r *Replica) tryAcquire(ctx context.Context) (*Owner, error) {
 // connect returns the bucket's current history.
 func (r *Replica) connect(ctx context.Context) (history, error) {
 	if !r.hasCheckedBucket {
-		if err := r.client.checkConditionalWrites(ctx); err != nil {
+		if err := r.client.checkStore(ctx); err != nil {
 			return history{}, err
 		}
 		r.hasCheckedBucket = true
@@ -229,6 +240,17 @@ const (
 func (r *Replica) openStore() (*keystore.Store, error) {
 	directory := r.config.Directory
 	return keystore.Open(directory.Join(keystoreDirectory), keystore.Options{FS: directory.FS, Logger: r.config.Logger, Replicator: passiveReplicator{}})
+}
+
+// countDiskKeys sets Status.Keys, unless the keystore is absent or does not open. openDisk handles those cases.
+func (r *Replica) countDiskKeys() {
+	if _, err := r.config.Directory.FS.Stat(r.config.Directory.Join(keystoreDirectory)); err != nil {
+		return
+	}
+	if store, err := r.openStore(); err == nil {
+		r.updateStatus(func(status *Status) { status.Keys = store.Usage().Keys })
+		_ = store.Close()
+	}
 }
 
 type passiveReplicator struct{}

@@ -121,10 +121,10 @@ func (b overwritingBucket) CreateStaged(ctx context.Context, name string, conten
 func TestUnconditionalStagedWritesAreNotUsed(t *testing.T) {
 	objects := &buckettest.Memory{}
 	c := &client{bucket: overwritingBucket{objects}}
-	require.NoError(t, c.checkConditionalWrites(t.Context()))
+	require.NoError(t, c.checkStore(t.Context()))
 	require.Empty(t, listObjects(t, objects, "probes/"))
 	require.NoError(t, c.createObject(t.Context(), "entry", []byte("claim")))
-	require.ErrorIs(t, c.createObject(t.Context(), "entry", make([]byte, maxUnstagedBytes+1)), bucket.ErrExists)
+	require.ErrorIs(t, c.createObject(t.Context(), "entry", make([]byte, maxStagingThreshold+1)), bucket.ErrExists)
 }
 
 // readCountingBucket counts the bytes that it has returned. Each read of an entry takes a second.

@@ -7,59 +7,42 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
-	"os"
+	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/keysweep/keysweep/internal/replication/bucket"
 )
 
-// maxIdleConnections covers the parallel reads of a standby that catches up.
-const maxIdleConnections = 64
-
 // Bucket is a prefix of an S3 bucket.
 type Bucket struct {
-	client       minio.Core
-	name, prefix string
+	client minio.Core
+	location
 }
 
-// New returns the bucket at location, which is http[s]://HOST/BUCKET[/PREFIX]. It sends no request.
-// Credentials come from the AWS environment variables, or else from the AWS credentials file.
-func New(location string) (*Bucket, error) {
-	parsed, err := url.Parse(location)
-	if err != nil || parsed.User != nil {
-		// The value may hold a secret.
-		return nil, errors.New("must be a URL without credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY instead")
-	}
-	name, prefix, _ := strings.Cut(strings.Trim(parsed.Path, "/"), "/")
-	if parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || name == "" || parsed.RawQuery != "" || parsed.Fragment != "" {
-		return nil, fmt.Errorf("%q must have the form https://HOST/BUCKET/PREFIX", location)
-	}
-	if prefix != "" {
-		prefix += "/"
-	}
-	isSecure := parsed.Scheme == "https"
-	transport, err := minio.DefaultTransport(isSecure)
+// New returns the bucket at address, and sends no request. address is http[s]://HOST/BUCKET[/PREFIX], a virtual-hosted
+// URL of AWS, GCS or R2, or s3://BUCKET[/PREFIX] at the endpoint of NewClientFromEnvironment.
+//
+// Credentials come from the AWS environment variables, the AWS profile, a web identity, the container's role or the instance role.
+// The instance metadata service is queried only for an AWS endpoint, or if AWS_EC2_METADATA_SERVICE_ENDPOINT is set.
+func New(address string) (*Bucket, error) {
+	parsed, err := parseLocation(address)
 	if err != nil {
 		return nil, err
 	}
-	transport.MaxIdleConnsPerHost = maxIdleConnections
-	client, err := minio.New(parsed.Host, &minio.Options{
-		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
-		Secure: isSecure, Transport: transport, Region: os.Getenv("AWS_REGION"), MaxRetries: 1,
-	})
+	client, err := newClient(parsed.endpoint, 1)
 	if err != nil {
 		return nil, err
 	}
-	return &Bucket{minio.Core{Client: client}, name, prefix}, nil
+	return &Bucket{minio.Core{Client: client}, parsed}, nil
 }
+
+// String names the store in errors.
+func (b *Bucket) String() string { return fmt.Sprintf("bucket %q at %s", b.name, b.endpoint.Host) }
 
 // Get implements bucket.Bucket.
 func (b *Bucket) Get(ctx context.Context, name string) ([]byte, error) {
@@ -110,7 +93,10 @@ func (b *Bucket) List(ctx context.Context, prefix, after string, limit int) (nam
 		options.StartAfter = b.prefix + after
 	}
 	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
-		if object.Err != nil {
+		if minio.ToErrorResponse(object.Err).Code == minio.NoSuchKey {
+			// The store has taken the bucket's name for an object's.
+			return nil, fmt.Errorf("list %s: %w: the host names a bucket itself; use the form https://ENDPOINT/BUCKET/PREFIX", prefix, bucket.ErrRejected)
+		} else if object.Err != nil {
 			return nil, convertError("list", prefix, object.Err)
 		}
 		if names = append(names, strings.TrimPrefix(object.Key, b.prefix)); len(names) == limit {
@@ -134,6 +120,16 @@ func (b *Bucket) Delete(ctx context.Context, names []string) (err error) {
 	return cmp.Or(err, ctx.Err())
 }
 
+// permanentCodes and permanentStatuses are the replies that a retry does not change.
+var (
+	permanentCodes = []string{
+		minio.NoSuchBucket, minio.InvalidBucketName, minio.AuthorizationHeaderMalformed, minio.InvalidArgument, minio.NotImplemented, "ExcessHeaderValues",
+	}
+	permanentStatuses = []int{
+		http.StatusMovedPermanently, http.StatusUnauthorized, http.StatusForbidden, http.StatusMethodNotAllowed, http.StatusNotImplemented,
+	}
+)
+
 func convertError(operation, name string, err error) error {
 	if err == nil {
 		return nil
@@ -144,8 +140,9 @@ func convertError(operation, name string, err error) error {
 		err = bucket.ErrNotFound
 	case status == http.StatusPreconditionFailed:
 		err = bucket.ErrExists
-	case response.Code == minio.NoSuchBucket, response.Code == minio.InvalidBucketName,
-		status == http.StatusUnauthorized, status == http.StatusForbidden, status == http.StatusNotImplemented, status == http.StatusMovedPermanently:
+	case status == http.StatusTooManyRequests:
+		err = fmt.Errorf("%w: %w", bucket.ErrThrottled, err)
+	case slices.Contains(permanentCodes, response.Code), slices.Contains(permanentStatuses, status):
 		err = fmt.Errorf("%w: %w", bucket.ErrRejected, err)
 	}
 	return fmt.Errorf("%s %s: %w", operation, name, err)
