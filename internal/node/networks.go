@@ -119,6 +119,7 @@ func (n *Node) startOverlay(options Options, config engine.Config) {
 	}
 	config.Keys, config.Changes, config.Checkpoints = n.store, n.store.Subscribe(), n.store
 	config.Scheduler, config.Now, config.Admission = n.scheduler, options.Now, &n.admission
+	config.LockClock = options.Virtual.LockClock
 	network := config.Network
 	config.Scopes, _ = network.(transport.ScopeKeeper)
 	config.Routes, _ = network.(transport.RouteChecker)

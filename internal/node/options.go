@@ -72,6 +72,8 @@ type VirtualOptions struct {
 	Transport transport.Network
 	// Seed seeds the planner's random choices. 0 is a random seed.
 	Seed uint64
+	// LockClock is that of engine.Config.
+	LockClock func() time.Duration
 }
 
 func (o Options) withDefaults() Options {

@@ -29,7 +29,7 @@ func (n *Node) Stats() Stats {
 		CapacityKeys:      -1,
 		EstimatedCoverage: estimateCoverage(report, disk.Keys),
 		Backlog:           BacklogStats{Peers: report.BacklogPeers, Records: report.BacklogRecords, AgeSeconds: report.BacklogAge.Seconds()},
-		Sweep:             SweepStats{Position: report.SweepPosition, Regions: len(report.Regions)},
+		Sweep:             SweepStats{Position: report.SweepPosition, Regions: len(report.Regions), MaxLockHoldSeconds: n.getPrimary().engine.GetMaxLockHold().Seconds()},
 		Network:           n.buildNetworkStats(report, network, disk.Keys),
 		Totals:            n.buildTotalStats(disk, network),
 	}

@@ -81,6 +81,8 @@ type SweepStats struct {
 	Regions  int     `json:"regions"`
 	// OverdueRegions counts the regions in which over a quarter of the peers have lacked records for longer than the grace.
 	OverdueRegions int `json:"overdue_regions"`
+	// MaxLockHoldSeconds is the longest time since the start for which one event blocked the planning of all visits.
+	MaxLockHoldSeconds float64 `json:"max_lock_hold_seconds"`
 }
 
 // NetworkStats describes the network as the node sees it.

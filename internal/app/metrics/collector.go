@@ -102,6 +102,7 @@ func (s metricSink) addSchedule(stats node.Stats) {
 	s.addGauge("sweep_interval_seconds", stats.IntervalSeconds, "Duration of one sweep.")
 	s.addGauge("regions", float64(stats.Sweep.Regions), "Regions of the keyspace.")
 	s.addGauge("overdue_regions", float64(stats.Sweep.OverdueRegions), "Regions that have lacked records for longer than the grace.")
+	s.addGauge("max_lock_hold_seconds", stats.Sweep.MaxLockHoldSeconds, "Longest time since the start for which one event blocked the planning of all visits.")
 }
 
 func (s metricSink) addNetwork(network node.NetworkStats) {

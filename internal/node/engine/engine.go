@@ -38,6 +38,8 @@ type Config struct {
 	Bootstrap   func() []peer.AddrInfo
 	Now         func() time.Time
 	Logger      *slog.Logger
+	// LockClock times the holds of the planner's mutex. nil is the monotonic clock.
+	LockClock func() time.Duration
 	// Scopes, unless nil, is the transport whose name scopes are checkpointed with the peers.
 	Scopes transport.ScopeKeeper
 	// Routes, unless nil, tells which failed peers may be live for other clients.
@@ -82,7 +84,7 @@ type Engine struct {
 	// sentAddrsDigest is checkpointHeader.SentAddrsDigest. It changes under checkpointLock.
 	sentAddrsDigest atomic.Uint64
 
-	mutex     sync.Mutex // guards the fields below
+	mutex     timedMutex // guards the fields below
 	planner   *planner.Planner
 	cancels   map[*planner.Task]context.CancelFunc
 	timer     *time.Timer
@@ -112,6 +114,10 @@ func Start(config Config) *Engine {
 		keyRate:        rateMeter{updatedAt: time.Now()},
 		lastEvent:      reading{at: time.Now()},
 		rate:           rateMeter{updatedAt: time.Now()},
+	}
+	if e.mutex.readClock = config.LockClock; config.LockClock == nil {
+		startedAt := time.Now()
+		e.mutex.readClock = func() time.Duration { return time.Since(startedAt) }
 	}
 	e.connectivityChanges = make(chan struct{}, 1)
 	e.ctx, e.cancel = context.WithCancel(context.Background())

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multihash"
+	"golang.org/x/sys/unix"
 
 	"github.com/keysweep/keysweep/internal/app/keyinput"
 	"github.com/keysweep/keysweep/internal/network/transport"
@@ -85,7 +86,7 @@ func (v *Virtual) Start(_ context.Context, config Config) (Endpoint, error) {
 	settings.DataDir, settings.Logger = virtualDataDirectory, v.Logger
 	gate := newGate()
 	announcer, err := keysweepnode.Open(settings, keysweepnode.Options{
-		Virtual: keysweepnode.VirtualOptions{Self: self, Transport: gatedNetwork{v.NewNetwork(self, settings), gate}, Seed: v.random.Uint64()},
+		Virtual: keysweepnode.VirtualOptions{Self: self, Transport: gatedNetwork{v.NewNetwork(self, settings), gate}, Seed: v.random.Uint64(), LockClock: readCPUTime},
 		FS:      v.injector.wrapFS(linkLockedFS{v.fs, &v.linkMutex}),
 		Now:     func() time.Time { return time.Now().Add(time.Duration(v.clockOffset.Load())) },
 	})
@@ -94,6 +95,13 @@ func (v *Virtual) Start(_ context.Context, config Config) (Endpoint, error) {
 	}
 	v.running.Store(&instance{announcer, gate})
 	return Endpoint{PeerID: self}, nil
+}
+
+// readCPUTime returns the process's CPU time, which also passes in virtual time. The process then runs one goroutine at a time.
+func readCPUTime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &now) // Fails only for an unknown clock.
+	return time.Duration(now.Nano())
 }
 
 // Apply applies or undoes a fault. A kill also drops all, half or none of the unsynced data.

@@ -15,6 +15,8 @@ type Coverage struct {
 	// Pending counts the saved keys that are neither findable nor due, and NotFindable the due keys that are not findable.
 	Pending     int `json:"pending"`
 	NotFindable int `json:"not_findable"`
+	// Late counts those of Pending that have not been findable since they were saved, over half a grace ago.
+	Late int `json:"late"`
 	// Regressed counts the saved keys, due or not, that are not findable but have been since they were last saved.
 	Regressed int `json:"regressed"`
 	// NotFindableByChance counts those of NotFindable that lack one holder because of recent churn.
@@ -52,6 +54,7 @@ func (c *Coverage) Add(other Coverage) {
 	c.BelowFloor += other.BelowFloor
 	c.Incomplete += other.Incomplete
 	c.Pending += other.Pending
+	c.Late += other.Late
 	c.Regressed += other.Regressed
 	c.NotFindable += other.NotFindable
 	c.UnadjustedFindable += other.UnadjustedFindable
@@ -59,9 +62,12 @@ func (c *Coverage) Add(other Coverage) {
 	c.MaxQuorumAge = max(c.MaxQuorumAge, other.MaxQuorumAge)
 }
 
+// CountFindable returns the number of saved keys that are findable, due or not.
+func (c *Coverage) CountFindable() int { return c.Holders.CountKeys() - c.Pending - c.NotFindable }
+
 // GetFindableShare returns the share of the saved keys that are findable, due or not. It requires a saved key.
 func (c *Coverage) GetFindableShare() float64 {
-	return 1 - float64(c.Pending+c.NotFindable)/float64(c.Holders.CountKeys())
+	return float64(c.CountFindable()) / float64(c.Holders.CountKeys())
 }
 
 // Histogram counts keys, indexed by their number of holders.

@@ -91,6 +91,9 @@ func (o *Oracle) judgeKey(now time.Time, network *Network, key *trackedKey, hold
 		if !findable {
 			coverage.Pending++
 		}
+		if key.findableAt.IsZero() && now.Sub(key.state.Since) > o.grace/2 {
+			coverage.Late++
+		}
 		return
 	}
 	coverage.DueHolders[len(holders)]++

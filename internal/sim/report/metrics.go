@@ -112,7 +112,7 @@ func (r *Report) addLoadMetrics(s *scenario.Scenario) {
 }
 
 func (r *Report) addStatsMetrics() {
-	var answerCount, keepingUpCount float64
+	var answerCount, keepingUpCount, falseKeepingUpCount, falseAlarmCount float64
 	for _, point := range r.Series {
 		for _, node := range point.Nodes {
 			r.raiseMetric(scenario.MetricUtilization, node.Utilization.GetMax())
@@ -123,11 +123,21 @@ func (r *Report) addStatsMetrics() {
 			if node.Claims.KeepingUp {
 				keepingUpCount++
 			}
+			if node.Claims.KeepingUp && node.isBehind() {
+				falseKeepingUpCount++
+			} else if !node.Claims.KeepingUp && node.isHealthy() {
+				falseAlarmCount++
+			}
+			if node.Claims.MaxLockHoldSeconds > 0 {
+				r.raiseMetric(scenario.MetricLockHold, node.Claims.MaxLockHoldSeconds)
+			}
 			r.raiseMetric(scenario.MetricReportedFailedPeers, float64(node.Claims.FailedPeers))
 			r.raiseMetric(scenario.MetricReportedChurn, node.Claims.ChurnPerHour)
 		}
 	}
 	r.setRatio(scenario.MetricKeepingUpShare, keepingUpCount, answerCount)
+	r.setRatio(scenario.MetricFalseKeepingUp, falseKeepingUpCount, answerCount)
+	r.setRatio(scenario.MetricFalseAlarm, falseAlarmCount, answerCount)
 }
 
 func (r *Report) addProcessMetrics(s *scenario.Scenario, nodeIndex int) {

@@ -134,6 +134,10 @@ type NodePoint struct {
 	ReportedBacklog int64   `json:"reported_backlog"`
 	ReportedRegions int     `json:"reported_regions"`
 	Lookups         Lookups `json:"lookups,omitzero"`
+	// AnnounceBytes is the node's part of Traffic.AnnounceBytes.
+	AnnounceBytes float64 `json:"announce_bytes"`
+	// StaleAddressShare is the share of the live stock peers with records of the node that have not got its changed address.
+	StaleAddressShare float64 `json:"stale_address_share,omitzero"`
 	// PeakSockets is counted in the node process alone. PeakConnections is the higher of it and the peers' count.
 	PeakSockets int `json:"peak_sockets"`
 }
@@ -171,7 +175,8 @@ type Interval struct {
 
 // Fault is an event of the scenario, or a fault that was applied from outside.
 type Fault struct {
-	Description string `json:"description"`
+	Action      scenario.Action `json:"action"`
+	Description string          `json:"description"`
 	// Nodes lists the affected nodes. It is empty if all are.
 	Nodes scenario.NodeSelection `json:"nodes"`
 	Start float64                `json:"start"`
@@ -187,6 +192,10 @@ type Fault struct {
 	// Recovery is the time from End to the end of the last dip that began by SuspendedUntil.
 	// Like MinHolders, it leaves out a node while another fault accounts for its coverage.
 	Recovery float64 `json:"recovery"`
+	// Recovery90 and Recovery99 are the times from End until 90% and 99% of the keys that had been findable were so again,
+	// on the last node. They are nil if the run ended before.
+	Recovery90 *float64 `json:"recovery_90_percent"`
+	Recovery99 *float64 `json:"recovery_99_percent"`
 }
 
 // Dip is a period in which a due key was not findable. End is the first snapshot after it, or the end of the run.

@@ -55,7 +55,7 @@ func TestDipFailsUnlessSuspended(t *testing.T) {
 		require.Equal(t, suspended, report.Passed)
 		require.Equal(t, []Dip{{Start: 50, End: 55, MinHolders: 9, Depth: 0.25, Suspended: suspended}}, report.Dips)
 		require.Zero(t, report.Faults[0].Recovery)
-		require.Equal(t, Fault{Start: 48, End: 49, SuspendedUntil: 59, MinHolders: 9, Recovery: 6}, report.Faults[1])
+		require.Equal(t, Fault{Start: 48, End: 49, SuspendedUntil: 59, MinHolders: 9, Recovery: 6, Recovery90: new(0.0), Recovery99: new(0.0)}, report.Faults[1])
 	}
 }
 

@@ -19,14 +19,15 @@ const (
 // Claims is the part of a node's stats that P6 covers.
 type Claims struct {
 	// EstimatedCoverage is negative if it is unknown.
-	EstimatedCoverage float64 `json:"estimated_coverage"`
-	KeepingUp         bool    `json:"keeping_up"`
-	BindingLimit      string  `json:"binding_limit"`
-	Online            bool    `json:"online"`
-	FailedPeers       int     `json:"failed_peers"`
-	ChurnPerHour      float64 `json:"churn_per_hour"`
-	CapacityKeys      int64   `json:"capacity_keys"`
-	HasNoKeys         bool    `json:"has_no_keys"`
+	EstimatedCoverage  float64 `json:"estimated_coverage"`
+	KeepingUp          bool    `json:"keeping_up"`
+	BindingLimit       string  `json:"binding_limit"`
+	Online             bool    `json:"online"`
+	FailedPeers        int     `json:"failed_peers"`
+	ChurnPerHour       float64 `json:"churn_per_hour"`
+	CapacityKeys       int64   `json:"capacity_keys"`
+	HasNoKeys          bool    `json:"has_no_keys"`
+	MaxLockHoldSeconds float64 `json:"max_lock_hold_seconds"`
 }
 
 // checkStats checks P6 for one node. grace is in simulated seconds.
@@ -94,4 +95,15 @@ func describeUnknownCoverage(node NodePoint) string {
 		return ""
 	}
 	return fmt.Sprintf("estimated_coverage is unknown at a utilization of %.2f for dials and %.2f for connections", node.Utilization.Dials, node.Utilization.Connections)
+}
+
+// isBehind reports whether over maxUnfindableShare of the saved keys are due and not findable, or late.
+func (n *NodePoint) isBehind() bool {
+	return divideCounts(n.Coverage.Late+n.Coverage.NotFindable, n.Coverage.Holders.CountKeys()) > maxUnfindableShare
+}
+
+// isHealthy reports whether every saved key is findable, no fault is recent, and the node's limits leave room.
+func (n *NodePoint) isHealthy() bool {
+	hasFault := n.InOutage || n.Suspended || n.FloorSuspended
+	return n.Coverage.Holders.CountKeys() > 0 && n.Coverage.Pending+n.Coverage.NotFindable == 0 && !hasFault && n.Utilization.GetMax() < utilization.MustAdmit
 }

@@ -40,7 +40,7 @@ func (r *Report) writeRun(table io.Writer) {
 	writeSection(table, "Traffic\tacknowledged\trefused\tfailed\tcall p50\tp99\tfindable p50\tp99", formatRows(r.Streams, Stream.formatRow))
 	writeSection(table, "Received by peers\trecords\tqueries\tdials\tstreams\tmessages\tbytes\trecords by tenth, %", r.formatIntervals())
 	writeSection(table, phaseHeading, formatRows(r.Phases, Phase.formatRow))
-	writeSection(table, "Fault\tstart\tend\tP2 applies\tmin holders\trecovery\tpeer records/s\tpeer connections", formatRows(r.Faults, Fault.formatRow))
+	writeSection(table, "Fault\tstart\tend\tP2 applies\tmin holders\t90% findable\t99%\tall due\tpeer records/s\tpeer connections", formatRows(r.Faults, Fault.formatRow))
 	writeSection(table, fmt.Sprintf("Dips (%d)\tlength\tnot findable\tmin holders\tP2 suspended", len(r.Dips)), formatRows(r.Dips[:min(len(r.Dips), maxListedDips)], Dip.formatRow))
 	writeSection(table, "First violations of P2", formatRows(r.Violations[:min(len(r.Violations), maxListedViolations)], Violation.String))
 	writeSection(table, "Each peer's peak in one grace\tpeers\trecords/s p50\tp99\tmax\tconnections p50\tp99\tmax", r.formatPeerLoad())
@@ -130,8 +130,8 @@ func formatLatency(latency Distribution) string {
 }
 
 func (f Fault) formatRow() string {
-	return fmt.Sprintf("%s\t%s\t%s\t%s\t%d\t%s\t%.0f\t%.0f", f.Description, formatTime(f.Start), formatTime(f.End),
-		formatTime(f.SuspendedUntil), f.MinHolders, formatTime(f.Recovery), f.PeerRecordRate, f.PeerConnections)
+	return fmt.Sprintf("%s\t%s\t%s\t%s\t%d\t%s\t%s\t%s\t%.0f\t%.0f", f.Description, formatTime(f.Start), formatTime(f.End),
+		formatTime(f.SuspendedUntil), f.MinHolders, formatArrival(f.Recovery90), formatArrival(f.Recovery99), formatTime(f.Recovery), f.PeerRecordRate, f.PeerConnections)
 }
 
 func (d Dip) formatRow() string {
@@ -148,7 +148,7 @@ func (p Point) String() string {
 	all, _ := p.sumCoverage()
 	savedCount := all.Holders.CountKeys()
 	return fmt.Sprintf("%9s  %d peers  %d of %d sampled keys findable  %d due, %d of them not findable  %.0f records  %.0f dials",
-		formatTime(p.Time), p.LivePeers, savedCount-all.Pending-all.NotFindable, savedCount, all.DueHolders.CountKeys(), all.NotFindable, p.Traffic.Records, p.Traffic.Dials)
+		formatTime(p.Time), p.LivePeers, all.CountFindable(), savedCount, all.DueHolders.CountKeys(), all.NotFindable, p.Traffic.Records, p.Traffic.Dials)
 }
 
 func formatVerdict(passed bool) string {
@@ -160,4 +160,11 @@ func formatVerdict(passed bool) string {
 
 func formatTime(seconds float64) string {
 	return (time.Duration(math.Round(seconds)) * time.Second).String()
+}
+
+func formatArrival(seconds *float64) string {
+	if seconds == nil {
+		return "never"
+	}
+	return formatTime(*seconds)
 }

@@ -29,6 +29,9 @@ func (r *Report) Evaluate(s *scenario.Scenario, runError error) {
 	r.addStatsMetrics()
 	r.addLookupMetrics()
 	r.addResourceMetrics(s)
+	r.addFindableMetrics(0)
+	r.addRecoveryMetrics()
+	r.addLinkMetrics(s)
 	for nodeIndex := range s.Nodes.Count {
 		r.addProcessMetrics(s, nodeIndex)
 		r.countExceptions(s, nodeIndex)

@@ -18,6 +18,8 @@ func (r *Report) CheckWindow(s *scenario.Scenario, window scenario.Window, strea
 	part.addStreamMetrics()
 	part.addTrafficMetrics(s, Traffic{}.AddScaled(r.measureTraffic(start, end-start), s.Interval.Seconds()/(end-start)), start)
 	part.addResourceMetrics(s)
+	part.addFindableMetrics(start)
+	part.addLinkMetrics(s)
 	if window.Name != "" {
 		r.Phases = append(r.Phases, Phase{Name: window.Name, Start: start, End: end, Metrics: part.Metrics})
 	}

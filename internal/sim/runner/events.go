@@ -153,6 +153,11 @@ func (c *coordinator) applyNodeFault(ctx context.Context, n *managedNode, f node
 	switch action := f.Event.Action; {
 	case action == scenario.ActionOffline:
 		return c.swarm.SetNodeBlocked(ctx, n.endpoint.PeerID, f.Active)
+	case action == scenario.ActionChangeAddress:
+		if f.Active {
+			c.virtualPeers.ChangeAddr(n.endpoint.PeerID)
+		}
+		return nil
 	case !f.Active && (action == scenario.ActionKill || action == scenario.ActionStop):
 		return n.startNode(ctx, f.Event.Ledger)
 	}

@@ -70,6 +70,7 @@ func runLocally(ctx context.Context, s *scenario.Scenario, options Options) (*ou
 		swarmConfig: s.GetSwarmConfig(),
 		startLoad:   func(_ context.Context, plan load.HTTPPlan) (loadController, error) { return load.StartHTTP(plan) },
 	}
+	env.swarmConfig.LinkBandwidth, env.swarmConfig.LinkDirectory = s.Nodes.LinkBandwidth, options.Directory
 	for index := range (s.Network.Peers*s.Nodes.Count + pairsPerProcess - 1) / pairsPerProcess {
 		directory := filepath.Join(options.Directory, fmt.Sprintf("swarm-%d", index))
 		process, err := StartSwarmProcess(ctx, directory, swarmCPUs)

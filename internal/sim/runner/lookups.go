@@ -36,7 +36,7 @@ func (c *coordinator) runLookups(ctx context.Context, n *managedNode, counts *re
 	var group errgroup.Group
 	for index := range results {
 		request := client.Request{
-			Key: keys[random.IntN(len(keys))], Provider: n.endpoint.PeerID, ResolveAddrs: c.resolveAddrs, NeedsGateway: c.scenario.Nodes.Gateway,
+			Key: keys[random.IntN(len(keys))], Provider: n.endpoint.PeerID, ResolveAddrs: c.virtualPeers.ResolveAddrs, NeedsGateway: c.scenario.Nodes.Gateway,
 		}
 		for range clientPeerCount {
 			member := live[random.IntN(len(live))]

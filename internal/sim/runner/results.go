@@ -77,7 +77,7 @@ func (c *coordinator) accountForUtilization(n *managedNode) history.Result {
 // accountForFault enters a fault in the histories and the snapshots of the nodes that it affects.
 func (c *coordinator) accountForFault(f fault) report.Fault {
 	toSeconds := func(wall time.Time) float64 { return c.clock.ToSimulated(wall).Seconds() }
-	entry := report.Fault{Description: f.description, Nodes: f.nodes, Outage: f.isOutage(), Start: toSeconds(f.Start), End: toSeconds(f.End), SuspendedUntil: toSeconds(f.End)}
+	entry := report.Fault{Action: f.action, Description: f.description, Nodes: f.nodes, Outage: f.isOutage(), Start: toSeconds(f.Start), End: toSeconds(f.End), SuspendedUntil: toSeconds(f.End)}
 	window := history.Window{Start: f.Start.Add(-c.swarmConfig.ClockTolerance), End: f.End.Add(c.swarmConfig.ClockTolerance + f.staleFor)}
 	for index, n := range c.managedNodes {
 		switch {
@@ -89,7 +89,7 @@ func (c *coordinator) accountForFault(f fault) report.Fault {
 			n.history.DiskFaults = append(n.history.DiskFaults, window)
 		}
 		for _, point := range c.series {
-			if node := &point.Nodes[index]; f.action.TargetsNodes() && point.Time >= entry.Start {
+			if node := &point.Nodes[index]; f.action.TargetsNodes() && f.action != scenario.ActionChangeAddress && point.Time >= entry.Start {
 				node.InOutage = node.InOutage || f.isOutage() && point.Time <= entry.End
 				node.FloorSuspended = node.FloorSuspended || point.Time <= entry.End+(c.scenario.Interval+c.scenario.GetGrace()).Seconds()
 			}

@@ -10,8 +10,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/multiformats/go-multiaddr"
-
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/network/transport"
 	"github.com/keysweep/keysweep/internal/sim/history"
@@ -20,7 +18,7 @@ import (
 	"github.com/keysweep/keysweep/internal/sim/report"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 	"github.com/keysweep/keysweep/internal/sim/swarm"
-	"github.com/keysweep/keysweep/internal/sim/swarm/model"
+	"github.com/keysweep/keysweep/internal/sim/swarm/memory"
 )
 
 // Options says where a scenario runs.
@@ -58,8 +56,8 @@ type environment struct {
 	nodes       []nodeController
 	apiToken    string
 	startLoad   func(context.Context, load.HTTPPlan) (loadController, error)
-	// resolveAddrs returns the peer at an address. It is set only in virtual time.
-	resolveAddrs func([]multiaddr.Multiaddr) *model.Peer
+	// virtualPeers is the only shard in virtual time, and otherwise nil.
+	virtualPeers *memory.Shard
 	// watchFaults, if set, records the faults that are applied from outside until its context ends.
 	watchFaults func(context.Context, *coordinator) error
 }

@@ -73,6 +73,9 @@ func (c *coordinator) takeSnapshot(ctx context.Context) (report.Point, error) {
 	}
 	return point, c.forEachNode(func(n *managedNode) error {
 		nodePoint := &point.Nodes[n.config.Index]
+		if c.virtualPeers != nil {
+			nodePoint.StaleAddressShare = c.virtualPeers.GetStaleAddrShare(n.endpoint.PeerID)
+		}
 		return cmp.Or(n.measureNode(ctx, observation.Nodes[n.endpoint.PeerID], nodePoint), c.runLookups(ctx, n, &nodePoint.Lookups))
 	})
 }
@@ -107,13 +110,14 @@ func (n *managedNode) measureNode(ctx context.Context, traffic swarm.NodeTraffic
 	}
 	point.PeakConnections, point.PeakDialRate = max(traffic.PeakConnections, measurement.PeakSockets), traffic.PeakDialRate
 	point.PeakSockets, point.RSSBytes, point.CPUSeconds = measurement.PeakSockets, measurement.RSSBytes, measurement.CPUTime.Seconds()
+	point.AnnounceBytes = float64(traffic.AnnounceBytes)
 	sample := history.Sample{Time: time.Now(), PeakConnections: point.PeakConnections, PeakDialRate: point.PeakDialRate}
 	if stats := measurement.Stats; stats != nil {
 		point.ReportedBacklog, point.ReportedRegions = stats.Backlog.Records, stats.Sweep.Regions
 		point.Claims = &report.Claims{
 			EstimatedCoverage: stats.EstimatedCoverage, KeepingUp: stats.KeepingUp, BindingLimit: string(stats.BindingLimit), CapacityKeys: stats.CapacityKeys,
 			Online: stats.Network.Online, FailedPeers: stats.Network.FailedPeers, ChurnPerHour: stats.Network.ChurnPerHour / n.config.Scenario.Compression,
-			HasNoKeys: stats.Keys == 0,
+			HasNoKeys: stats.Keys == 0, MaxLockHoldSeconds: stats.Sweep.MaxLockHoldSeconds,
 		}
 		sample.ClaimsIdle = stats.KeepingUp && stats.Backlog.Records == 0
 	}

@@ -94,7 +94,7 @@ func coordinateInBubble(s *scenario.Scenario, options Options, newNode nodeFacto
 		return network
 	}
 	var loadStarters []loadStarter
-	env := environment{swarmConfig: config, shards: []swarm.Shard{shard}, resolveAddrs: shard.ResolveAddrs}
+	env := environment{swarmConfig: config, shards: []swarm.Shard{shard}, virtualPeers: shard}
 	env.startLoad = func(_ context.Context, plan load.HTTPPlan) (loadController, error) {
 		return loadStarters[plan.Plan.NodeIndex](plan.Plan), nil
 	}

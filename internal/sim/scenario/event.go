@@ -19,6 +19,8 @@ const (
 	ActionDiskErrors Action = "disk_errors"
 	ActionSlowDisk   Action = "slow_disk"
 	ActionClockJump  Action = "clock_jump"
+	// ActionChangeAddress gives the node an address that no peer has seen.
+	ActionChangeAddress Action = "change_address"
 )
 
 // The actions on the network.
@@ -78,6 +80,7 @@ var actionFields = map[Action]struct{ required, optional []string }{
 	ActionDiskErrors:      {[]string{"duration"}, []string{"nodes"}},
 	ActionSlowDisk:        {[]string{"duration", "latency"}, []string{"nodes"}},
 	ActionClockJump:       {[]string{"offset"}, []string{"nodes"}},
+	ActionChangeAddress:   {nil, []string{"nodes"}},
 	ActionJoin:            {[]string{"share"}, nil},
 	ActionDepart:          {[]string{"share"}, nil},
 	ActionDepartBootstrap: {},
@@ -132,7 +135,8 @@ func (s *Scenario) validateEvent(v *validator, index int) {
 	if event.Ledger != "" {
 		requireOneOf(v, "ledger", event.Ledger, LedgerDelete, LedgerSave, LedgerRestore)
 	}
-	v.require(event.Action != ActionClockJump && event.Action != ActionSlowPeers || s.Mode == ModeVirtual, "action", event.Action, "be used with mode virtual")
+	needsVirtualTime := event.Action == ActionClockJump || event.Action == ActionSlowPeers || event.Action == ActionChangeAddress
+	v.require(!needsVirtualTime || s.Mode == ModeVirtual, "action", event.Action, "be used with mode virtual")
 	v.require(event.Action != ActionSlowDisk || s.Mode == ModeSockets, "action", event.Action, "be used with mode sockets")
 }
 

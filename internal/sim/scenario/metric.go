@@ -61,6 +61,18 @@ const (
 	MetricSimulatorLag        Metric = "simulator_lag_graces"
 	MetricSnapshotGap         Metric = "snapshot_gap_graces"
 	MetricSwarmCPU            Metric = "swarm_cpu_utilization"
+	MetricFindable50          Metric = "findable_50_percent_seconds"
+	MetricFindable90          Metric = "findable_90_percent_seconds"
+	MetricFindable99          Metric = "findable_99_percent_seconds"
+	MetricRecovery90          Metric = "recovery_90_percent_seconds"
+	MetricRecovery99          Metric = "recovery_99_percent_seconds"
+	MetricAddressUpdate       Metric = "address_update_seconds"
+	MetricLinkUse             Metric = "link_use_share"
+	MetricMinCapacityRatio    Metric = "min_capacity_ratio"
+	MetricMaxCapacityRatio    Metric = "max_capacity_ratio"
+	MetricFalseKeepingUp      Metric = "false_keeping_up_share"
+	MetricFalseAlarm          Metric = "false_alarm_share"
+	MetricLockHold            Metric = "max_lock_hold_seconds"
 )
 
 // Metrics lists every metric in the order of the text report.
@@ -76,6 +88,8 @@ var Metrics = []Metric{
 	MetricNodeCores, MetricCPUPerRecord, MetricRecordRate, MetricDialRate,
 	MetricNodeCPU, MetricRegionSplitRatio, MetricRegionMergeRatio, MetricSimulatorLag,
 	MetricSnapshotGap, MetricSwarmCPU,
+	MetricFindable50, MetricFindable90, MetricFindable99, MetricRecovery90, MetricRecovery99, MetricAddressUpdate,
+	MetricLinkUse, MetricMinCapacityRatio, MetricMaxCapacityRatio, MetricFalseKeepingUp, MetricFalseAlarm, MetricLockHold,
 	MetricLookups, MetricLookupFoundShare, MetricLookupAddrShare, MetricLookupReachableShare,
 }
 
@@ -120,6 +134,7 @@ var windowMetrics = []Metric{
 	MetricRecordsPerKey, MetricBytesPerKey, MetricAnnounceBytesPerKey, MetricDialsPerPeer, MetricQueriesPerPeer, MetricStreamsPerPeer,
 	MetricMessagesPerPeer, MetricRefusedShare, MetricCallLatency, MetricFindableLatency,
 	MetricPeakRSS, MetricNodeCores, MetricCPUPerRecord, MetricRecordRate, MetricDialRate,
+	MetricFindable50, MetricFindable90, MetricFindable99, MetricLinkUse, MetricMinCapacityRatio, MetricMaxCapacityRatio, MetricFalseKeepingUp, MetricFalseAlarm,
 }
 
 // Comparison asks for a second run, and bounds how much metrics may differ between the two.

@@ -68,6 +68,9 @@ type Nodes struct {
 	RPCTimeout    time.Duration `yaml:"rpc_timeout"`
 }
 
+// GetBandwidth returns the bytes per second that a node can send, whether it is told or not, or 0 without a limit.
+func (n Nodes) GetBandwidth() float64 { return float64(max(n.MaxBandwidth, n.LinkBandwidth)) }
+
 // NodeSelection lists node indexes. The empty list selects all nodes.
 type NodeSelection []int
 
@@ -162,8 +165,9 @@ func (s *Scenario) validateSettings(v *validator) {
 	v.require(s.Nodes.MaxConnections >= 1, "nodes.max_connections", s.Nodes.MaxConnections, "be at least 1")
 	v.require(s.Nodes.MaxDialRate > 0, "nodes.max_dial_rate", s.Nodes.MaxDialRate, "be positive")
 	v.require(s.Nodes.MaxBandwidth >= 0, "nodes.max_bandwidth", s.Nodes.MaxBandwidth, "not be negative")
-	v.require(s.Nodes.LinkBandwidth == 0 || s.Nodes.LinkBandwidth > 0 && s.Nodes.MaxBandwidth == 0 && s.Mode == ModeVirtual,
-		"nodes.link_bandwidth", s.Nodes.LinkBandwidth, "be 0, or positive in virtual time without nodes.max_bandwidth")
+	v.require(s.Nodes.LinkBandwidth == 0 || s.Nodes.LinkBandwidth > 0 && s.Nodes.MaxBandwidth == 0,
+		"nodes.link_bandwidth", s.Nodes.LinkBandwidth, "be 0, or positive without nodes.max_bandwidth")
+	v.require(s.Nodes.LinkBandwidth == 0 || s.Mode == ModeVirtual || s.Network.QUICShare == 0, "nodes.link_bandwidth", s.Nodes.LinkBandwidth, "be 0 with QUIC peers on real sockets")
 	v.require(s.Nodes.DialTimeout > 0, "nodes.dial_timeout", s.Nodes.DialTimeout, "be positive")
 	v.require(s.Nodes.RPCTimeout > 0, "nodes.rpc_timeout", s.Nodes.RPCTimeout, "be positive")
 	v.require(s.Oracle.SampleKeys >= 1, "oracle.sample_keys", s.Oracle.SampleKeys, "be at least 1")

@@ -36,6 +36,10 @@ type Config struct {
 	AnnouncesGateway bool
 	// LimitsPerIP makes every peer apply a stock server's connection limits to each node.
 	LimitsPerIP bool
+	// LinkBandwidth, unless 0, limits the bytes per second that all TCP peers of a machine read from one node.
+	// Its shards share the limit through files in LinkDirectory.
+	LinkBandwidth int64
+	LinkDirectory string
 	// LogReceipts fills Observation.Receipts.
 	LogReceipts bool
 	// ClockTolerance bounds the clock offset plus the one-way latency between machines. It is 0 on one machine.

@@ -55,6 +55,17 @@ func ComputeSteady(s *scenario.Scenario, at time.Duration, keyCount float64) Uti
 	return newConditions(s, at).computeSteady(keyCount)
 }
 
+// ComputeCapacity returns the keys at which a node reaches the utilization Overloaded, at a simulated time.
+// bandwidth is in bytes per second. Dials do not grow with keys, and so set no capacity.
+func ComputeCapacity(s *scenario.Scenario, at time.Duration, bandwidth float64) float64 {
+	const keyCount = 1e9
+	c := newConditions(s, at)
+	c.bandwidth = bandwidth
+	empty, loaded := c.computeSteady(0), c.computeSteady(keyCount)
+	solve := func(empty, loaded float64) float64 { return keyCount * max(0, Overloaded-empty) / (loaded - empty) }
+	return min(solve(empty.Bytes, loaded.Bytes), solve(empty.Connections, loaded.Connections), solve(empty.FillTime, loaded.FillTime))
+}
+
 func (c conditions) computeSteady(keyCount float64) Utilization {
 	recordsPerCopy := keyCount * min(holderCount, c.livePeers)
 	records := recordsPerCopy * (1 + repairShare*c.turnover)

@@ -68,6 +68,14 @@ func (h *nodeHost) EventBus() event.Bus            { return h.bus }
 func (h *nodeHost) Network() network.Network       { return hostNetwork{host: h} }
 func (h *nodeHost) Peerstore() peerstore.Peerstore { return hostPeerstore{host: h} }
 
+// ListExtraRecordAddrs implements wire.RecordAddrHost.
+func (h *nodeHost) ListExtraRecordAddrs() []multiaddr.Multiaddr {
+	if changed := h.shard.GetChangedAddr(h.self); changed != nil {
+		return []multiaddr.Multiaddr{changed}
+	}
+	return nil
+}
+
 func (h *nodeHost) SetMaxConnections(maxConnections int) int { return maxConnections }
 func (h *nodeHost) ReserveSocket(context.Context) error      { h.addSockets(1); return nil }
 func (h *nodeHost) ReleaseSocket()                           { h.addSockets(-1) }

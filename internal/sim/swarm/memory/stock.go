@@ -34,10 +34,13 @@ type stockHandler struct {
 	// pendingKeys is the records that are not stored yet. Their frames have pendingSize bytes.
 	pendingKeys [][]byte
 	pendingSize int
+	// packet is the data that is being handled.
+	packet []byte
 }
 
 func (h *stockHandler) serveFrames() error {
 	for data := h.end.unread; ; {
+		h.packet = data
 		remainder, err := h.handleFrames(data)
 		if err = errors.Join(err, h.storePending()); err != nil {
 			return err
@@ -88,7 +91,7 @@ func (h *stockHandler) storePending() error {
 	}
 	h.observer.CountRecords(size*admitted/len(keys), keys[:admitted]...)
 	if admitted > 0 {
-		h.peer.StoreRecordAddrs(h.node)
+		h.peer.StoreRecordAddrs(h.node, h.packet)
 	}
 	if err := h.peer.StoreRecords(h.node, keys[:admitted]); err != nil || admitted == len(keys) {
 		return err

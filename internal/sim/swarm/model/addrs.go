@@ -1,10 +1,14 @@
 package model
 
 import (
+	"bytes"
+	"fmt"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
+
+	"github.com/keysweep/keysweep/internal/sim/swarm"
 )
 
 // The addresses of every node in virtual time. Nothing dials them.
@@ -25,7 +29,11 @@ const (
 )
 
 // addrExpiries is when a peer forgets the addresses of one node.
-type addrExpiries struct{ record, identify time.Time }
+type addrExpiries struct {
+	record, identify time.Time
+	// changedAddr is the last result of Shard.GetChangedAddr that a record carried.
+	changedAddr string
+}
 
 // GetRecordAddrs returns the addresses that the records of every node carry in virtual time.
 func (s *Shard) GetRecordAddrs() []multiaddr.Multiaddr {
@@ -70,13 +78,56 @@ func (p *Peer) FindProvider(requester, provider peer.ID, key []byte) (addrs []mu
 	return nil, false, err
 }
 
-// StoreRecordAddrs renews the addresses that the records of node carry.
-func (p *Peer) StoreRecordAddrs(node peer.ID) {
-	if !p.Spec.Class.IgnoresRecordAddrs {
-		p.shard.mutex.Lock()
-		defer p.shard.mutex.Unlock()
-		p.getIPUsage(node).addrExpiries.record = time.Now().Add(p.shard.config.Compress(recordAddrTTL))
+// StoreRecordAddrs renews the addresses that the records of node carry. frames holds the encoded records.
+func (p *Peer) StoreRecordAddrs(node peer.ID, frames []byte) {
+	if p.Spec.Class.IgnoresRecordAddrs {
+		return
 	}
+	changed := p.shard.GetChangedAddr(node)
+	p.shard.mutex.Lock()
+	defer p.shard.mutex.Unlock()
+	stored := &p.getIPUsage(node).addrExpiries
+	stored.record = time.Now().Add(p.shard.config.Compress(recordAddrTTL))
+	if changed != nil && bytes.Contains(frames, changed.Bytes()) {
+		stored.changedAddr = changed.String()
+	}
+}
+
+// ChangeAddr adds a new address to the records of node, instead of the one that the previous call added.
+func (s *Shard) ChangeAddr(node peer.ID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.addrChangeCounts[node]++
+}
+
+// GetChangedAddr returns the address of the last ChangeAddr, or nil.
+func (s *Shard) GetChangedAddr(node peer.ID) multiaddr.Multiaddr {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.addrChangeCounts[node] == 0 {
+		return nil
+	}
+	return multiaddr.StringCast(fmt.Sprint("/ip4/127.255.255.2/tcp/", s.addrChangeCounts[node]))
+}
+
+// GetStaleAddrShare returns the share of the online peers with stock records of node that have none with its changed address.
+func (s *Shard) GetStaleAddrShare(node peer.ID) float64 {
+	changed := s.GetChangedAddr(node)
+	if changed == nil {
+		return 0
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var holderCount, staleCount float64
+	expected := changed.String()
+	for _, p := range s.peers {
+		if usage := p.ipUsages[node]; usage != nil && p.state == swarm.Online && !usage.addrExpiries.record.IsZero() {
+			if holderCount++; usage.addrExpiries.changedAddr != expected {
+				staleCount++
+			}
+		}
+	}
+	return staleCount / max(1, holderCount)
 }
 
 // The methods below require shard.mutex.

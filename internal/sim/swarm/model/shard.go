@@ -34,11 +34,12 @@ type Shard struct {
 	mutex     sync.Mutex
 	directory *routing.Directory
 	// contacts is indexed by swarm.PeerIndex.
-	contacts     []peer.AddrInfo
-	peers        map[swarm.PeerIndex]*Peer
-	blockedNodes []peer.ID
-	connections  map[*Connection]struct{}
-	period       period
+	contacts         []peer.AddrInfo
+	peers            map[swarm.PeerIndex]*Peer
+	blockedNodes     []peer.ID
+	connections      map[*Connection]struct{}
+	period           period
+	addrChangeCounts map[peer.ID]int
 }
 
 // NewShard returns a shard without peers. Batch peers keep their records in batchDirectory, or in memory if it is empty.
@@ -47,6 +48,7 @@ func NewShard(config swarm.Config, batchDirectory string) (*Shard, error) {
 		return nil, fmt.Errorf("RecordTTL %v at Compression %v must last at least 1ms", config.RecordTTL, config.Compression)
 	}
 	s := &Shard{config: config, peers: make(map[swarm.PeerIndex]*Peer), connections: make(map[*Connection]struct{}), period: newPeriod()}
+	s.addrChangeCounts = make(map[peer.ID]int)
 	s.directory = routing.NewDirectory(&s.config)
 	if config.Population.BatchShare == 0 {
 		return s, nil

@@ -52,8 +52,15 @@ func (l *tcpLink) isSilenced() bool {
 }
 
 func (l *tcpLink) Read(buffer []byte) (int, error) {
+	links := l.endpoint.shard.nodeLinks
+	if links != nil {
+		buffer = buffer[:min(len(buffer), links.getReadSize())]
+	}
 	for {
 		count, err := l.socket.Read(buffer)
+		if connection := l.connection.Load(); links != nil && connection != nil && err == nil {
+			err = links.waitForBytes(l.ctx, connection.Node, count)
+		}
 		if err != nil || !l.isSilenced() {
 			l.byteCount.Add(int64(count))
 			return count, err

@@ -49,6 +49,8 @@ type Shard struct {
 	options  Options
 	nextPort atomic.Int64
 	monitor  monitor
+	// nodeLinks is nil unless Config.LinkBandwidth is set.
+	nodeLinks *nodeLinks
 	// bulkPermits bounds the streams of stock servers that handle records at once. Go schedules without
 	// priorities, so thousands of runnable streams would delay timers, churn and dials by seconds.
 	bulkPermits chan struct{}
@@ -92,6 +94,9 @@ func NewShard(config swarm.Config, options Options) (*Shard, error) {
 		endpoints:   make(map[swarm.PeerIndex]*endpoint),
 		links:       make(map[*tcpLink]struct{}),
 		nodesByIP:   make(map[netip.Addr]peer.ID),
+	}
+	if config.LinkBandwidth > 0 {
+		s.nodeLinks = &nodeLinks{directory: config.LinkDirectory, bandwidth: config.LinkBandwidth, busyUntil: make(map[peer.ID]*atomic.Int64)}
 	}
 	s.nextPort.Store(int64(options.FirstPort))
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
