@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -85,9 +86,6 @@ func (c Config) Validate() error {
 		{strings.HasPrefix(string(c.Protocol), "/"), "Protocol", fmt.Sprintf("%q", c.Protocol), `start with "/"`},
 		{c.Interval >= time.Second, "Interval", c.Interval, "be at least 1s"},
 		{c.RecordTTL >= c.Interval+c.Grace(), "RecordTTL", c.RecordTTL, fmt.Sprintf("be at least Interval plus the grace (%v)", c.Interval+c.Grace())},
-		{c.MaxConnections >= 1, "MaxConnections", c.MaxConnections, "be at least 1"},
-		{c.MaxDialRate > 0, "MaxDialRate", c.MaxDialRate, "be positive"},
-		{c.MaxBandwidth >= 0, "MaxBandwidth", c.MaxBandwidth, "not be negative"},
 		{c.DialTimeout > 0, "DialTimeout", c.DialTimeout, "be positive"},
 		{c.RPCTimeout > 0, "RPCTimeout", c.RPCTimeout, "be positive"},
 	}
@@ -96,7 +94,7 @@ func (c Config) Validate() error {
 			return fmt.Errorf("invalid config: %s is %v, must %s", check.field, check.value, check.requirement)
 		}
 	}
-	if err := c.validateSecondaryNetworks(); err != nil {
+	if err := cmp.Or(c.GetLimits().validate(), c.validateSecondaryNetworks()); err != nil {
 		return err
 	}
 	for _, bootstrap := range c.Bootstrap {

@@ -10,8 +10,8 @@ import (
 var (
 	// ErrInvalidKey is returned for a key that is not a multihash or is longer than MaxKeyLength.
 	ErrInvalidKey = errors.New("invalid key")
-	// ErrOutOfScope is returned for a key that is outside Options.Scope. It also matches ErrInvalidKey.
-	ErrOutOfScope = fmt.Errorf("%w: it belongs to another shard", ErrInvalidKey)
+	// ErrOutOfScope is returned for a key that is outside Options.Scope. The call changed nothing.
+	ErrOutOfScope = keystore.ErrOutOfScope
 	// ErrClosed is returned after Close.
 	ErrClosed = errors.New("announcer is closed")
 	// ErrOverloaded is returned when the node cannot take more keys now. A refused Provide saved no key.

@@ -1,11 +1,8 @@
 package node
 
 import (
-	"context"
 	"errors"
-
-	"github.com/keysweep/keysweep/internal/network/connpool"
-	"github.com/keysweep/keysweep/internal/network/wire"
+	"fmt"
 )
 
 // Limits is the fields of Config that can change while a Node runs.
@@ -15,27 +12,29 @@ type Limits struct {
 	MaxBandwidth   int64
 }
 
-// SetLimits replaces all three limits, or none if Config.Validate would refuse one.
-func (n *Node) SetLimits(limits Limits) error {
-	config := n.config
-	config.MaxConnections, config.MaxDialRate, config.MaxBandwidth = limits.MaxConnections, limits.MaxDialRate, limits.MaxBandwidth
-	if err := config.Validate(); err != nil {
-		return err
+// GetLimits returns the limits of c.
+func (c Config) GetLimits() Limits {
+	return Limits{MaxConnections: c.MaxConnections, MaxDialRate: c.MaxDialRate, MaxBandwidth: c.MaxBandwidth}
+}
+
+func (l Limits) validate() error {
+	switch {
+	case l.MaxConnections < 1:
+		return fmt.Errorf("invalid config: MaxConnections is %v, must be at least 1", l.MaxConnections)
+	case !(l.MaxDialRate > 0):
+		return fmt.Errorf("invalid config: MaxDialRate is %v, must be positive", l.MaxDialRate)
+	case l.MaxBandwidth < 0:
+		return fmt.Errorf("invalid config: MaxBandwidth is %v, must not be negative", l.MaxBandwidth)
 	}
-	return n.runCall(context.Background(), func(ctx context.Context) error {
-		// The first network owns the connection pool, which the others share.
-		network, ok := n.overlays[0].network.(*wire.Network)
-		if !ok {
-			return errors.New("set limits: the node has no libp2p host")
-		}
-		apply := func() {
-			network.SetLimits(connpool.Limits{MaxConnections: limits.MaxConnections, MaxDialRate: limits.MaxDialRate, MaxBandwidth: limits.MaxBandwidth})
-		}
-		if limits.MaxConnections < network.Usage().MaxConnections {
-			n.guard.LowerConnectionCap(ctx, apply)
-		} else {
-			apply()
-		}
-		return nil
-	})
+	return nil
+}
+
+// SetLimits is that of the node's Resources.
+func (n *Node) SetLimits(limits Limits) error {
+	if n.lifetime.Err() != nil {
+		return ErrClosed
+	} else if n.ownsResources && n.scheduler == nil {
+		return errors.New("set limits: the node has no libp2p host")
+	}
+	return n.resources.SetLimits(limits)
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/keysweep/keysweep/internal/network/transport"
 	"github.com/keysweep/keysweep/internal/network/wire"
 	"github.com/keysweep/keysweep/internal/node/engine"
-	"github.com/keysweep/keysweep/internal/node/priority"
 	"github.com/keysweep/keysweep/internal/planning/planner"
 )
 
@@ -75,12 +74,24 @@ func (n *Node) startOverlays(options Options) error {
 		}
 		return err
 	}
-	wireConfig := buildWireConfig(n.config, n.scheduler)
+	wireConfig := buildWireConfig(n.config, n.resources.pools)
 	wireConfig.CheckWrite, wireConfig.Scope = n.checkOwnership, n.scope
 	wireConfig.SavedKeys = engine.SavedKeys{Keys: n.store, Scheduler: n.scheduler}
 	network, err := wire.New(options.Host, wireConfig)
 	if err != nil {
 		return fmt.Errorf("create network: %w", err)
+	}
+	var secondaries []engine.Config
+	for _, secondary := range n.config.SecondaryNetworks {
+		wireConfig.Protocol, wireConfig.Bootstrap = secondary.Protocol, secondary.BootstrapFunc
+		added, err := wire.New(options.Host, wireConfig)
+		if err != nil {
+			return fmt.Errorf("create network %s: %w", secondary.Protocol, err)
+		}
+		secondaries = append(secondaries, engine.Config{
+			Protocol: secondary.Protocol, LedgerNamespace: string(secondary.Protocol), Network: added,
+			Bootstrap: secondary.BootstrapFunc, Logger: n.config.Logger.With("protocol", secondary.Protocol),
+		})
 	}
 	// The engine starts after the guard, whose first lookup waits for the restored peer table.
 	started := make(chan struct{})
@@ -95,14 +106,8 @@ func (n *Node) startOverlays(options Options) error {
 	}
 	first.Network = network
 	n.startOverlay(options, first)
-	for _, secondary := range n.config.SecondaryNetworks {
-		n.startOverlay(options, engine.Config{
-			Protocol:        secondary.Protocol,
-			LedgerNamespace: string(secondary.Protocol),
-			Network:         network.AddProtocol(secondary.Protocol, secondary.BootstrapFunc),
-			Bootstrap:       secondary.BootstrapFunc,
-			Logger:          n.config.Logger.With("protocol", secondary.Protocol),
-		})
+	for _, secondary := range secondaries {
+		n.startOverlay(options, secondary)
 	}
 	return nil
 }
@@ -123,35 +128,44 @@ func (n *Node) startOverlay(options Options, config engine.Config) {
 	network := config.Network
 	config.Scopes, _ = network.(transport.ScopeKeeper)
 	config.Routes, _ = network.(transport.RouteChecker)
-	config.Network = n.guard.GateNetwork(network)
+	config.Network = n.guard.GateNetwork(sharedNetwork{network, n})
 	if n.firstSync.MayAnnounce != nil {
 		config.Network = delayedNetwork{config.Network, n.firstSync.MayAnnounce}
 	}
 	n.overlays = append(n.overlays, overlay{config.Protocol, engine.Start(config), network})
 }
 
-// closeOverlays stops every engine, and then closes the connections, which the first transport owns.
-func (n *Node) closeOverlays() (err error) {
-	for _, o := range n.overlays {
-		err = errors.Join(err, o.engine.Close())
-	}
-	return errors.Join(err, n.overlays[0].network.Close())
+// sharedNetwork is a network whose Usage has only the node's share of the dial rate.
+type sharedNetwork struct {
+	transport.Network
+	node *Node
 }
 
-func buildWireConfig(config Config, scheduler *priority.Scheduler) wire.Config {
+func (s sharedNetwork) Usage() transport.Usage {
+	usage := s.Network.Usage()
+	usage.DialRate *= s.node.resources.getDialShare(s.node)
+	return usage
+}
+
+// closeOverlays stops every engine and its transport.
+func (n *Node) closeOverlays() (err error) {
+	for _, o := range n.overlays {
+		err = errors.Join(err, o.engine.Close(), o.network.Close())
+	}
+	return err
+}
+
+func buildWireConfig(config Config, pools *wire.Pools) wire.Config {
 	return wire.Config{
 		Protocol:       config.Protocol,
 		AnnounceAddrs:  config.AnnounceAddrs,
 		Bootstrap:      config.listBootstrapPeers,
 		Resolver:       config.Resolver,
-		MaxConnections: config.MaxConnections,
-		MaxDialRate:    config.MaxDialRate,
-		MaxBandwidth:   config.MaxBandwidth,
+		Pools:          pools,
 		DialTimeout:    config.DialTimeout,
 		RPCTimeout:     config.RPCTimeout,
 		IdleTimeout:    min(config.Interval/100, 5*time.Second),
 		ProgressPeriod: min(config.Grace()/120, config.RPCTimeout),
-		YieldDial:      func() { scheduler.Yield(priority.Dial) },
 		Logger:         config.Logger,
 	}
 }

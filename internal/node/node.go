@@ -37,8 +37,11 @@ type Node struct {
 	guard     *ownership.Guard
 	lease     Lease
 	overlays  []overlay
-	scheduler *priority.Scheduler
-	admission capacity.Admission
+	resources *Resources
+	// ownsResources tells that Close closes resources.
+	ownsResources bool
+	scheduler     *priority.Scheduler
+	admission     capacity.Admission
 
 	reservations reservationSet
 	firstSync    FirstSyncOptions
@@ -65,31 +68,34 @@ func Open(config Config, options Options) (_ *Node, err error) {
 	if err := config.checkAnnounceAddrs(options.getPeerID()); err != nil {
 		return nil, err
 	}
-	// A node without a host runs in virtual time, where work takes no time.
-	var scheduler *priority.Scheduler
-	if options.Host != nil {
-		if scheduler, err = priority.NewScheduler(); err != nil {
-			return nil, err
-		}
+	resources, ownsResources := options.Resources, options.Resources == nil
+	switch {
+	case ownsResources && options.Host == nil:
+		resources, err = NewVirtualResources(config.GetLimits())
+	case ownsResources:
+		resources, err = NewResources(config.GetLimits(), config.Logger)
+	}
+	if err != nil {
+		return nil, err
 	}
 	defer func() {
-		if err != nil {
-			scheduler.Close()
+		if err != nil && ownsResources {
+			err = errors.Join(err, resources.Close())
 		}
 	}()
 	if err := markFormatOneBackup(options.FS, config.DataDir); err != nil {
 		return nil, err
 	}
-	store, err := keystore.Open(filepath.Join(config.DataDir, keystoreDirectory), keystore.Options{
-		FS: options.FS, Logger: config.Logger, SetSyncing: scheduler.SetSyncing, Yield: func() { scheduler.Yield(priority.Maintenance) },
-		YieldBulk: func() { scheduler.Yield(priority.Bulk) }, Replicator: options.Lease,
-	})
+	storeOptions := resources.buildStoreOptions(config, options)
+	storeOptions.Replicator = options.Lease
+	store, err := keystore.Open(filepath.Join(config.DataDir, keystoreDirectory), storeOptions)
 	if err != nil {
 		return nil, err
 	}
 	n := &Node{
 		config: config, self: options.getPeerID(), scope: options.Scope, startedAt: options.Now(), now: options.Now,
-		store: store, lease: options.Lease, scheduler: scheduler, firstSync: options.FirstSync,
+		store: store, lease: options.Lease, resources: resources, ownsResources: ownsResources, scheduler: resources.scheduler,
+		firstSync: options.FirstSync,
 	}
 	n.lifetime, n.endLifetime = context.WithCancel(context.Background())
 	if err := n.startOverlays(options); err != nil {
@@ -98,8 +104,9 @@ func Open(config Config, options Options) (_ *Node, err error) {
 	if n.lease != nil {
 		n.lease.Attach(store)
 	}
+	resources.addNode(n)
 	n.cleanup.Go(func() { store.RunCleanup(n.lifetime) })
-	if scheduler != nil {
+	if n.scheduler != nil {
 		n.cleanup.Go(n.watchLateness)
 	}
 	return n, nil
@@ -114,7 +121,9 @@ func (n *Node) Close() error {
 		defer n.calls.Unlock()
 		n.guard.Close()
 		n.closeErr = errors.Join(n.closeOverlays(), n.store.Close())
-		n.scheduler.Close()
+		if n.resources.removeNode(n); n.ownsResources {
+			n.closeErr = errors.Join(n.closeErr, n.resources.Close())
+		}
 	})
 	return n.closeErr
 }

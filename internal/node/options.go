@@ -27,7 +27,9 @@ type Options struct {
 	// Nodes with one peer ID must have disjoint scopes, or each deletes the other's records at batch peers.
 	Scope keyspace.Prefix
 	// Lease is nil for a node without a bucket.
-	Lease     Lease
+	Lease Lease
+	// Resources is shared with the other nodes of the process. If it is nil, the node has its own, with the limits of its Config.
+	Resources *Resources
 	Witness   WitnessOptions
 	FirstSync FirstSyncOptions
 	Virtual   VirtualOptions

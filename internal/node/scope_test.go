@@ -91,6 +91,8 @@ func TestNodeAnswersOnlyForItsScope(t *testing.T) {
 	nodes, halves := startHalves(t, config, generateKeys(t, 0, 20))
 	_, err := nodes[0].IsSaved(t.Context(), halves[1][0])
 	require.ErrorIs(t, err, node.ErrOutOfScope)
+	require.ErrorIs(t, nodes[0].Provide(t.Context(), halves[0][0], halves[1][0]), node.ErrOutOfScope)
+	require.Empty(t, listKeys(t, nodes[0]))
 
 	_, err = node.Open(config, node.Options{Host: startHost(t), Scope: keyspace.Prefix{Start: 1, Length: 1}})
 	require.ErrorContains(t, err, "Scope is 00000001/1")

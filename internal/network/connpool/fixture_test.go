@@ -53,14 +53,17 @@ func runOnBothHosts(t *testing.T, maxConnections int, test func(*testing.T, host
 }
 
 func newPool(t *testing.T, h host.Host, maxConnections int, options ...func(*connpool.Config)) *connpool.Pool {
-	config := connpool.Config{
-		Limits:      connpool.Limits{MaxConnections: maxConnections, MaxDialRate: 1000},
-		DialTimeout: 10 * time.Second, IdleTimeout: time.Hour,
-	}
+	group, err := connpool.NewGroup(connpool.Limits{MaxConnections: maxConnections, MaxDialRate: 1000})
+	require.NoError(t, err)
+	return newPoolInGroup(t, h, group, options...)
+}
+
+func newPoolInGroup(t *testing.T, h host.Host, group *connpool.Group, options ...func(*connpool.Config)) *connpool.Pool {
+	config := connpool.Config{DialTimeout: 10 * time.Second, IdleTimeout: time.Hour}
 	for _, option := range options {
 		option(&config)
 	}
-	pool, err := connpool.NewPool(h, config)
+	pool, err := connpool.NewPool(h, group, config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, pool.Close()) })
 	return pool

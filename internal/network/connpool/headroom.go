@@ -62,14 +62,6 @@ func (p *Pool) updateHeadroom(driver sharedDriver) {
 	p.applyPermitLimit()
 }
 
-// applyPermitLimit sets the permits to the cap, or to the headroom if that is lower. It requires p.mutex.
-func (p *Pool) applyPermitLimit() {
-	maxConnections := p.getLimits().MaxConnections
-	p.permitLimit = max(min(maxConnections, p.headroom), maxConnections/minHeadroomDivisor, 1)
-	p.permits.SetLimit(p.permitLimit)
-	p.evictExcess()
-}
-
 // isIdleDHTConn reports whether only the host's DHT has used conn.
 func (d sharedDriver) isIdleDHTConn(conn network.Conn) bool {
 	streams := conn.GetStreams()

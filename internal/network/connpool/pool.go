@@ -1,10 +1,8 @@
 package connpool
 
 import (
-	"container/list"
 	"context"
 	"fmt"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,9 +13,6 @@ import (
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
-
-	"github.com/keysweep/keysweep/internal/network/permits"
-	"github.com/keysweep/keysweep/internal/network/transport"
 )
 
 // maxRememberedPeers bounds each cache of dial results.
@@ -25,7 +20,6 @@ const maxRememberedPeers = 1 << 15
 
 // Config configures a Pool.
 type Config struct {
-	Limits
 	// DialTimeout bounds the attempt on one address.
 	DialTimeout time.Duration
 	// IdleTimeout is how long an unused connection stays open for the next session.
@@ -37,33 +31,24 @@ type ResolveFunc func(ctx context.Context, target peer.AddrInfo) ([]multiaddr.Mu
 
 // Pool holds at most one connection per peer. It is safe for concurrent use.
 type Pool struct {
-	*Limiter
-	config Config
-	host   host.Host
-	driver driver
-	// parallelAttempts bounds the attempts that run beside an earlier attempt on the same peer.
-	parallelAttempts *permits.Semaphore
-	preferredAddrs   *lru.Cache[peer.ID, multiaddr.Multiaddr]
+	*Group
+	config         Config
+	host           host.Host
+	driver         driver
+	preferredAddrs *lru.Cache[peer.ID, multiaddr.Multiaddr]
 	// unroutable holds the peers whose last dial found no route.
 	unroutable *lru.Cache[peer.ID, struct{}]
 	// abandonedDials and lateConns find and adopt the connections that a shared host adds after a dial was given up.
-	abandonedDials *lru.Cache[peer.ID, dialPeriod]
-	lateConns      sync.WaitGroup
-	refusedDials   atomic.Uint64
-	// fileBudget is the cap that the open-file limit allows.
-	fileBudget      int
+	abandonedDials  *lru.Cache[peer.ID, dialPeriod]
+	lateConns       sync.WaitGroup
+	refusedDials    atomic.Uint64
 	notifiee        network.Notifiee
 	identifications event.Subscription
 	goroutines      sync.WaitGroup
 	stopTracking    context.CancelFunc
 
-	mutex sync.Mutex
-	// maxConnections is the cap in effect, inbound connections of a DedicatedHost included. It derives from capSource.
-	maxConnections int
-	capSource      transport.CapSource
-	conns          map[peer.ID]*Conn
-	// idle lists the connections without users, least recently used first.
-	idle     list.List
+	// Group.mutex guards the fields below.
+	conns    map[peer.ID]*Conn
 	retained map[peer.ID]bool
 	// pinned is the argument of Pin.
 	pinned []peer.ID
@@ -71,25 +56,16 @@ type Pool struct {
 	closing map[peer.ID]*Conn
 	// hostConnects counts the running Connect calls of WrapHost's result, by peer.
 	hostConnects map[peer.ID]int
-	// demand counts the permits that are held or awaited, less those of connections being closed.
-	demand int
-	// headroom is the outbound connections that a shared host can spare, and permitLimit the resulting number of permits.
-	headroom, permitLimit int
 }
 
-// NewPool returns a pool on h, which is either a DedicatedHost or shared with other users.
-func NewPool(h host.Host, config Config) (*Pool, error) {
-	fileBudget, err := getOpenFileBudget()
-	if err != nil {
-		return nil, fmt.Errorf("read the open-file limit: %w", err)
-	}
+// NewPool returns a pool of group on h, which is either a DedicatedHost or shared with other users.
+func NewPool(h host.Host, group *Group, config Config) (*Pool, error) {
 	identifications, err := h.EventBus().Subscribe([]any{new(event.EvtPeerIdentificationCompleted), new(event.EvtPeerIdentificationFailed)})
 	if err != nil {
 		return nil, fmt.Errorf("subscribe to identify events: %w", err)
 	}
 	p := &Pool{
-		Limiter: NewLimiter(config.Limits), config: config, host: h, fileBudget: fileBudget, parallelAttempts: permits.NewSemaphore(0),
-		headroom:        math.MaxInt,
+		Group: group, config: config, host: h,
 		identifications: identifications, conns: map[peer.ID]*Conn{}, closing: map[peer.ID]*Conn{}, hostConnects: map[peer.ID]int{},
 	}
 	if dedicated, isDedicated := h.(DedicatedHost); isDedicated {
@@ -97,11 +73,11 @@ func NewPool(h host.Host, config Config) (*Pool, error) {
 	} else {
 		p.driver = newSharedDriver(h)
 	}
-	p.SetLimits(config.Limits)
 	// lru.New fails only for a size below 1.
 	p.preferredAddrs, _ = lru.New[peer.ID, multiaddr.Multiaddr](maxRememberedPeers)
 	p.unroutable, _ = lru.New[peer.ID, struct{}](maxRememberedPeers)
 	p.abandonedDials, _ = lru.New[peer.ID, dialPeriod](maxRememberedPeers)
+	group.update(func() { group.pools = append(group.pools, p) })
 	p.notifiee = &network.NotifyBundle{ConnectedF: p.handleConnect, DisconnectedF: p.handleDisconnect}
 	h.Network().Notify(p.notifiee)
 	p.goroutines.Go(p.watchIdentifications)
@@ -111,30 +87,6 @@ func NewPool(h host.Host, config Config) (*Pool, error) {
 		p.goroutines.Go(func() { p.trackHeadroom(ctx, shared) })
 	}
 	return p, nil
-}
-
-// SetLimits replaces the limits, except YieldDial. Under a lower cap, connections close as their sessions end.
-func (p *Pool) SetLimits(limits Limits) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.maxConnections, p.capSource = limits.MaxConnections, transport.CapConfigured
-	p.lowerCap(p.fileBudget, transport.CapOpenFiles)
-	if dedicated, isDedicated := p.host.(DedicatedHost); isDedicated {
-		limits.MaxConnections = dedicated.SetMaxConnections(p.maxConnections)
-		// A shared host gets none: its swarm merges overlapping dials of a peer, whose sockets would outlive their permits.
-		p.parallelAttempts.SetLimit(limits.MaxConnections / 4)
-	} else {
-		p.lowerCap(readScopeBudget(p.host.Network().ResourceManager().ViewSystem).getPoolShare(), transport.CapHost)
-		limits.MaxConnections = p.maxConnections
-	}
-	p.storeLimits(limits)
-	p.applyPermitLimit()
-}
-
-func (p *Pool) lowerCap(limit int, source transport.CapSource) {
-	if limit < p.maxConnections {
-		p.maxConnections, p.capSource = limit, source
-	}
 }
 
 // Acquire returns a connection to target, which the caller releases. It calls
@@ -232,28 +184,16 @@ func (p *Pool) Retain(peers []peer.ID) {
 	p.retained = retained
 }
 
-// Usage returns the counters. On a DedicatedHost they include inbound connections.
-func (p *Pool) Usage() transport.Usage {
-	usage := p.Limiter.Usage()
-	p.mutex.Lock()
-	usage.MaxConnections, usage.CapSource = p.maxConnections, p.capSource
-	usage.MaxSessions = max(usage.MaxSessions-len(p.listPinned()), 1)
-	p.mutex.Unlock()
-	usage.RefusedDials, usage.UnroutablePeers = p.refusedDials.Load(), p.unroutable.Len()
-	if dedicated, isDedicated := p.host.(DedicatedHost); isDedicated {
-		usage.Connections, usage.PeakConnections = dedicated.CountConnections()
-	}
-	return usage
-}
-
 // Close closes the connections that the pool opened. All must have been released.
 func (p *Pool) Close() error {
 	p.host.Network().StopNotify(p.notifiee)
 	p.lateConns.Wait()
 	p.stopTracking()
 	p.mutex.Lock()
-	for p.idle.Len() > 0 {
-		p.disposeConn(p.idle.Front().Value.(*Conn))
+	for _, conn := range p.conns {
+		if conn.idleElement != nil {
+			p.disposeConn(conn)
+		}
 	}
 	p.mutex.Unlock()
 	defer p.goroutines.Wait()
@@ -266,14 +206,6 @@ func (p *Pool) handleDisconnect(_ network.Network, closed network.Conn) {
 	p.dropIfFailed(closed.RemotePeer())
 }
 
-// addDemand changes demand by delta, and evicts idle connections to make room for it.
-func (p *Pool) addDemand(delta int) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.demand += delta
-	p.evictExcess()
-}
-
 // The methods below require p.mutex.
 
 // dropIfFailed unlists the peer's connection if it is unusable. Its last user disposes of it.
@@ -284,30 +216,6 @@ func (p *Pool) dropIfFailed(id peer.ID) {
 			p.disposeConn(conn)
 		}
 	}
-}
-
-func (p *Pool) evictExcess() {
-	for p.demand > p.permitLimit {
-		victim := p.chooseVictim()
-		if victim == nil {
-			return
-		}
-		p.disposeConn(victim)
-	}
-}
-
-// chooseVictim returns the least recently used idle connection that is not pinned, or nil. Retained ones come last.
-func (p *Pool) chooseVictim() (victim *Conn) {
-	for element := p.idle.Front(); element != nil; element = element.Next() {
-		switch conn := element.Value.(*Conn); {
-		case p.isPinned(conn.id):
-		case !p.retained[conn.id]:
-			return conn
-		case victim == nil:
-			victim = conn
-		}
-	}
-	return victim
 }
 
 func (p *Pool) removeIdle(conn *Conn) {

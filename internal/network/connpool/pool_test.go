@@ -103,7 +103,8 @@ func TestDialRateCountsPeersAndNoBackoffApplies(t *testing.T) {
 	t.Parallel()
 	runOnBothHosts(t, 32, func(t *testing.T, h host.Host) {
 		const dialRate, visitCount = 5, 6
-		pool := newPool(t, h, 32, func(config *connpool.Config) { config.MaxDialRate = dialRate })
+		pool := newPool(t, h, 32)
+		pool.SetLimits(connpool.Limits{MaxConnections: 32, MaxDialRate: dialRate})
 		listeners, start := new(deadListeners), time.Now()
 		target := peer.AddrInfo{ID: test.RandPeerIDFatal(t), Addrs: listeners.listenOnAddrs(t, 3)}
 

@@ -30,8 +30,10 @@ type Config struct {
 	Protocol      protocol.ID
 	AnnounceAddrs []multiaddr.Multiaddr
 	// Bootstrap returns the bootstrap peers, whose addresses set the scopes that are dialled. It must not block.
-	Bootstrap      func() []peer.AddrInfo
-	Resolver       network.MultiaddrDNSResolver
+	Bootstrap func() []peer.AddrInfo
+	Resolver  network.MultiaddrDNSResolver
+	// Pools has the connections and the limits. If it is nil, the network has its own, with the three limits below.
+	Pools          *Pools
 	MaxConnections int
 	MaxDialRate    float64
 	MaxBandwidth   int64
@@ -47,8 +49,6 @@ type Config struct {
 	SavedKeys SavedKeys
 	// Scope contains the saved keys. A batch peer deletes no record outside it.
 	Scope keyspace.Prefix
-	// YieldDial is that of connpool.Limits.
-	YieldDial func()
 	// CheckWrite is called before each write to a stream, and its error fails the call with transport.ErrLocal. It may be nil.
 	CheckWrite func() error
 }
@@ -67,17 +67,15 @@ type RecordAddrHost interface {
 
 // Network implements transport.Network.
 type Network struct {
-	config   Config
-	host     host.Host
-	pool     *connpool.Pool
-	retained *retainedPeers
-	policy   *addrPolicy
-	profiles *profileCache
-	template atomic.Pointer[recordTemplate]
+	config    Config
+	host      host.Host
+	pool      *hostPool
+	ownsPools bool
+	policy    *addrPolicy
+	profiles  *profileCache
+	template  atomic.Pointer[recordTemplate]
 	// selfQuery is the FIND_NODE frame for the node's own ID, which every implementation accepts.
 	selfQuery []byte
-	// pipelineCount counts the running pipelines.
-	pipelineCount atomic.Int64
 	// fullRecordShare is the share of transfers whose peer needs every address in every record.
 	fullRecordShare runningShare
 }
@@ -90,44 +88,22 @@ func New(h host.Host, config Config) (*Network, error) {
 	if size := newRecordTemplate(h.ID(), config.AnnounceAddrs).recordSize; size > maxRecordSize {
 		return nil, fmt.Errorf("invalid config: AnnounceAddrs makes a record of %d bytes, peers accept at most %d", size, maxRecordSize)
 	}
-	n := newNetworkWithoutPool(h, config)
-	n.retained = &retainedPeers{byProtocol: map[protocol.ID][]peer.ID{}}
+	n := &Network{
+		config: config, host: h, ownsPools: config.Pools == nil,
+		policy: newAddrPolicy(h.Network(), config), profiles: newProfileCache(), selfQuery: encodeQuery(findNode, []byte(h.ID())),
+	}
 	var err error
-	n.pool, err = connpool.NewPool(h, connpool.Config{
-		Limits: connpool.Limits{
-			MaxConnections: config.MaxConnections, MaxDialRate: config.MaxDialRate, MaxBandwidth: config.MaxBandwidth, YieldDial: config.YieldDial,
-		},
-		DialTimeout: config.DialTimeout,
-		IdleTimeout: config.IdleTimeout,
-	})
-	if err != nil {
+	if n.ownsPools {
+		limits := connpool.Limits{MaxConnections: config.MaxConnections, MaxDialRate: config.MaxDialRate, MaxBandwidth: config.MaxBandwidth}
+		if n.config.Pools, err = NewPools(limits, config.Logger); err != nil {
+			return nil, err
+		}
+	}
+	if n.pool, err = n.config.Pools.openPool(h, config); err != nil {
 		return nil, err
 	}
-	n.warnIfCapLowered(config.MaxConnections)
 	n.getTemplate()
 	return n, nil
-}
-
-// SetLimits replaces the limits of n and of the networks that share its pool, except YieldDial. They must be valid.
-func (n *Network) SetLimits(limits connpool.Limits) {
-	n.pool.SetLimits(limits)
-	n.warnIfCapLowered(limits.MaxConnections)
-}
-
-func (n *Network) warnIfCapLowered(configured int) {
-	if usage := n.pool.Usage(); usage.CapSource != transport.CapConfigured {
-		n.config.Logger.Warn("connection cap lowered", "configured", configured, "effective", usage.MaxConnections, "limit", usage.CapSource)
-	}
-}
-
-func newNetworkWithoutPool(h host.Host, config Config) *Network {
-	return &Network{
-		config:    config,
-		host:      h,
-		policy:    newAddrPolicy(h.Network(), config),
-		profiles:  newProfileCache(),
-		selfQuery: encodeQuery(findNode, []byte(h.ID())),
-	}
 }
 
 // Open implements transport.Network.
@@ -165,7 +141,14 @@ func (n *Network) Usage() transport.Usage {
 }
 
 // Close implements transport.Network.
-func (n *Network) Close() error { return n.pool.Close() }
+func (n *Network) Close() error {
+	if n.ownsPools {
+		return n.config.Pools.Close()
+	}
+	n.Retain(nil)
+	n.RetainValueHolders(nil)
+	return nil
+}
 
 // getTemplate returns the template for the current addresses.
 func (n *Network) getTemplate() *recordTemplate {

@@ -69,8 +69,8 @@ func (t *transfer) runPipeline() (unacknowledged []window, err error) {
 			return nil, err
 		}
 	}
-	t.network.pipelineCount.Add(1)
-	defer t.network.pipelineCount.Add(-1)
+	t.network.config.Pools.pipelineCount.Add(1)
+	defer t.network.config.Pools.pipelineCount.Add(-1)
 	p := &pipeline{
 		transfer: t, stream: accepted, cursor: t.source.LastAcknowledged(),
 		expectedReplies: make(chan struct{}, maxWindowsInFlight), replyTimes: make(chan time.Time, maxWindowsInFlight),
@@ -118,7 +118,7 @@ func (p *pipeline) sendWindows() (err error) {
 // getWindowRoom returns how many records the open window can still take, or 0 if a reply must come first.
 func (p *pipeline) getWindowRoom() int {
 	flow := &p.profile.flow
-	memoryLimit := max(min(totalFlightBytes/int(p.network.pipelineCount.Load()), maxFlightBytes)/p.bulkTemplate.recordSize, 2)
+	memoryLimit := max(min(totalFlightBytes/int(p.network.config.Pools.pipelineCount.Load()), maxFlightBytes)/p.bulkTemplate.recordSize, 2)
 	windowSize := min(flow.window, flow.flightLimit, memoryLimit/2)
 	switch {
 	case p.open.recordCount > 0:

@@ -51,7 +51,9 @@ func (n *Network) PutValue(ctx context.Context, target peer.AddrInfo, key, value
 }
 
 // RetainValueHolders replaces the set of peers whose connections no session can displace.
-func (n *Network) RetainValueHolders(peers []peer.ID) { n.pool.Pin(peers) }
+func (n *Network) RetainValueHolders(peers []peer.ID) {
+	n.pool.replacePeers(n.pool.pinned, n, peers, n.pool.Pin)
+}
 
 // GetMaxValueHolders returns how many peers of RetainValueHolders the connection cap allows, which may be none.
 func (n *Network) GetMaxValueHolders() int { return n.pool.GetMaxPinned() }

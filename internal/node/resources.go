@@ -1,0 +1,151 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/keysweep/keysweep/internal/network/connpool"
+	"github.com/keysweep/keysweep/internal/network/wire"
+	"github.com/keysweep/keysweep/internal/node/priority"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
+)
+
+// Resources is what the nodes of one process share, so that its limits cover all of them. It is safe for concurrent use.
+type Resources struct {
+	// scheduler is nil in virtual time, where work takes no time.
+	scheduler *priority.Scheduler
+	pools     *wire.Pools
+	// totalScopeSize is the sum of getScopeSize over nodes.
+	totalScopeSize atomic.Int64
+
+	mutex sync.Mutex
+	// nodes has the open nodes, and for each whether its records are late.
+	nodes map[*Node]bool
+	// syncingCount is the number of keystores that wait for a commit's write.
+	syncingCount int
+}
+
+// NewResources returns the Resources of a process. They replace the limits in the Config of each node that
+// uses them. logger may be nil. The caller closes them after those nodes, and before their hosts.
+func NewResources(limits Limits, logger *slog.Logger) (*Resources, error) {
+	scheduler, err := priority.NewScheduler()
+	if err != nil {
+		return nil, err
+	}
+	r, err := newResources(limits, logger, scheduler)
+	if err != nil {
+		scheduler.Close()
+	}
+	return r, err
+}
+
+// NewVirtualResources is NewResources for nodes in virtual time, whose transports use GetPools.
+func NewVirtualResources(limits Limits) (*Resources, error) { return newResources(limits, nil, nil) }
+
+func newResources(limits Limits, logger *slog.Logger, scheduler *priority.Scheduler) (*Resources, error) {
+	if err := limits.validate(); err != nil {
+		return nil, err
+	}
+	poolLimits := limits.convertToPool()
+	poolLimits.YieldDial = func() { scheduler.Yield(priority.Dial) }
+	pools, err := wire.NewPools(poolLimits, cmp.Or(logger, slog.New(slog.DiscardHandler)))
+	if err != nil {
+		return nil, err
+	}
+	return &Resources{scheduler: scheduler, pools: pools, nodes: map[*Node]bool{}}, nil
+}
+
+// GetPools returns the connections and their limits.
+func (r *Resources) GetPools() *wire.Pools { return r.pools }
+
+// SetLimits replaces all three limits, or none if Config.Validate would refuse one.
+func (r *Resources) SetLimits(limits Limits) error {
+	if err := limits.validate(); err != nil {
+		return err
+	}
+	apply := func() { r.pools.SetLimits(limits.convertToPool()) }
+	if limits.MaxConnections < r.pools.Usage().MaxConnections {
+		for _, n := range r.listNodes() {
+			applyAfterOthers := apply
+			apply = func() { n.announceLowerCap(applyAfterOthers) }
+		}
+	}
+	apply()
+	return nil
+}
+
+// announceLowerCap calls apply once the node's witness, if it has one, allows for a lower connection cap.
+func (n *Node) announceLowerCap(apply func()) {
+	if n.runCall(context.Background(), func(ctx context.Context) error { n.guard.LowerConnectionCap(ctx, apply); return nil }) != nil {
+		apply()
+	}
+}
+
+// Close closes the connections and stops the scheduler.
+func (r *Resources) Close() error {
+	defer r.scheduler.Close()
+	return r.pools.Close()
+}
+
+// buildStoreOptions returns the options that tie a keystore to r.
+func (r *Resources) buildStoreOptions(config Config, options Options) keystore.Options {
+	return keystore.Options{
+		FS: options.FS, Scope: options.Scope, Logger: config.Logger, SetSyncing: r.setSyncing,
+		Yield: func() { r.scheduler.Yield(priority.Maintenance) }, YieldBulk: func() { r.scheduler.Yield(priority.Bulk) },
+	}
+}
+
+// setSyncing is keystore.Options.SetSyncing for any number of keystores.
+func (r *Resources) setSyncing(isSyncing bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if isSyncing {
+		r.syncingCount++
+	} else {
+		r.syncingCount--
+	}
+	r.scheduler.SetSyncing(r.syncingCount > 0)
+}
+
+func (r *Resources) listNodes() []*Node {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Collect(maps.Keys(r.nodes))
+}
+
+func (r *Resources) addNode(n *Node) {
+	r.totalScopeSize.Add(n.getScopeSize())
+	r.updateNodes(func() { r.nodes[n] = false })
+}
+
+func (r *Resources) removeNode(n *Node) {
+	r.totalScopeSize.Add(-n.getScopeSize())
+	r.updateNodes(func() { delete(r.nodes, n) })
+}
+
+// setLate tells whether the records of n are late. Transfers take no turns while those of any node are.
+func (r *Resources) setLate(n *Node, isLate bool) { r.updateNodes(func() { r.nodes[n] = isLate }) }
+
+func (r *Resources) updateNodes(change func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	change()
+	r.scheduler.SetTransfersLate(slices.Contains(slices.Collect(maps.Values(r.nodes)), true))
+}
+
+// getDialShare returns the share of the dial rate that n can count on. The peers that a node visits grow with its scope.
+func (r *Resources) getDialShare(n *Node) float64 {
+	return float64(n.getScopeSize()) / float64(max(r.totalScopeSize.Load(), n.getScopeSize()))
+}
+
+// getScopeSize returns the size of the node's scope, in units of the smallest one.
+func (n *Node) getScopeSize() int64 { return 1 << (MaxScopeLength - n.scope.Length) }
+
+func (l Limits) convertToPool() connpool.Limits {
+	return connpool.Limits{MaxConnections: l.MaxConnections, MaxDialRate: l.MaxDialRate, MaxBandwidth: l.MaxBandwidth}
+}
