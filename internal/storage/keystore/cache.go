@@ -20,7 +20,7 @@ type rangePage struct {
 	keys        memtable.SortedRun
 	keyRange    keyspace.Range
 	after, asOf Sequence
-	// isSparse tells that maxRowsPerPageKey ended the page.
+	// isSparse tells that the limit on examined rows ended the page.
 	isSparse bool
 	// isPartial tells that the page lacks the keys of a bad sector. Such a page is not cached.
 	isPartial bool

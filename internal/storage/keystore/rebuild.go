@@ -7,6 +7,7 @@ import (
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/filter"
 	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
+	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 )
 
 // filterRebuild makes a partition's filter from its tables, a step at a time. That takes
@@ -61,22 +62,22 @@ func (r *filterRebuild) addTableKeys(keyRange keyspace.Range, after Sequence, li
 	}
 	defer addHashes()
 	excluded = excluded.SliceRange(keyRange)
-	var previous keyspace.Position
-	rowCount := 0
-	err := r.store.tables.Scan(nil, keyRange, after, func(row base.Row) bool {
-		if limit <= 0 && row.Position != previous {
-			keyRange.Last = previous
-			return false
+	var rows memtable.SortedRun
+	for {
+		last, err := r.store.tables.ReadRows(tables.Query{Range: keyRange, After: after, Limit: min(limit, base.YieldRows)}, &rows)
+		if err != nil {
+			return 0, err
 		}
-		limit, previous = limit-1, row.Position
-		if row.Sequence > after && !excluded.SeekKey(row.Position, row.Key) {
-			hashes = append(hashes, filter.HashKey(row.Key))
+		for index, e := range rows.Entries {
+			if !excluded.SeekKey(e.Position, rows.Key(index)) {
+				hashes = append(hashes, filter.HashKey(rows.Key(index)))
+			}
 		}
-		if rowCount++; rowCount%base.YieldRows == 0 {
-			addHashes()
-			r.store.yield()
+		if limit -= rows.Len(); limit <= 0 || last == keyRange.Last {
+			return last, nil
 		}
-		return true
-	})
-	return keyRange.Last, err
+		keyRange.First = last + 1
+		addHashes()
+		r.store.yield()
+	}
 }

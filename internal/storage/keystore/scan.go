@@ -3,10 +3,10 @@ package keystore
 import (
 	"bytes"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
-	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 )
@@ -14,9 +14,6 @@ import (
 const (
 	// firstPageKeys is the size of the first page that First reads.
 	firstPageKeys = 4
-	// maxRowsPerPageKey bounds the rows that a page examines, as a multiple of limits.pageKeys.
-	// Once a compaction has moved new keys to the last level, over a hundred older rows lie between two of them.
-	maxRowsPerPageKey = 3
 )
 
 // pageBuffers holds *memtable.SortedRun values whose memory readPage reuses.
@@ -150,26 +147,32 @@ func (s *Store) readPage(state *memtable.Partition, keyRange keyspace.Range, aft
 	defer pageBuffers.Put(stored)
 	stored.Reset()
 	if after < state.FlushedCommit {
-		var previous keyspace.Position
-		remainingRows := maxRowsPerPageKey * s.limits.pageKeys
-		err := s.tables.Scan(snapshot, page.keyRange, after, func(row base.Row) bool {
-			if (stored.Len() >= limit || remainingRows <= 0) && row.Position != previous {
-				page.keyRange.Last, page.isSparse = row.Position-1, stored.Len() < limit
-				return false
-			}
-			if remainingRows, previous = remainingRows-1, row.Position; row.Sequence > after {
-				stored.AppendKey(memtable.NewEntry(row.Position, row.Sequence, false), row.Key)
-			}
-			return true
-		})
+		last, err := s.readTables(state, tables.Query{Range: page.keyRange, After: after, Limit: limit, Snapshot: snapshot}, stored)
 		if err != nil {
 			return nil, s.checkRead(err)
 		}
+		page.isSparse = last < page.keyRange.Last && stored.Len() < limit/2
+		page.keyRange.Last = last
 	}
 	changes := state.CollectChanges(page.keyRange, after, memtable.CatalogFlag)
-	if stored.Len() > 0 {
-		changes = memtable.MergeRuns(*stored, changes)
+	if page.keys = memtable.MergeRuns(*stored, changes); changes.Len() > 0 {
+		page.keys = page.keys.SelectSaved(after)
 	}
-	page.keys = changes.SelectSaved(after)
 	return page, nil
+}
+
+// readTables is tables.Store.ReadRows for a reader of state. A snapshot needs a Pebble iterator only once its partition has lost a key.
+func (s *Store) readTables(state *memtable.Partition, query tables.Query, rows *memtable.SortedRun) (keyspace.Position, error) {
+	hasLostKeys := func() bool { return s.view.Load().GetPartition(query.Range.First).LastDeletion > state.LastCommit() }
+	if query.Snapshot == nil || hasLostKeys() {
+		return s.tables.ReadRows(query, rows)
+	}
+	current := query
+	current.Snapshot = nil
+	last, err := s.tables.ReadRows(current, rows)
+	if hasLostKeys() {
+		return s.tables.ReadRows(query, rows)
+	}
+	rows.Entries = slices.DeleteFunc(rows.Entries, func(e memtable.Entry) bool { return e.Sequence() > state.LastCommit() })
+	return last, err
 }

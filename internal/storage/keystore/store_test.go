@@ -19,7 +19,6 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/network/transport"
 	"github.com/keysweep/keysweep/internal/storage/durable"
-	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 )
 
 var _ transport.Snapshot = (*Snapshot)(nil)
@@ -192,13 +191,12 @@ func TestNewKeysDoNotReadOldTables(t *testing.T) {
 
 func TestScanYieldsBetweenSparsePages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		keys := makeLastPartitionKeys(100)
-		store := openStore(t, vfs.NewMem(), tinyLimits)
-		putInBatches(t, store, keys, 95)
-		synctest.Wait()
-		flushed := store.startFlush(base.PartitionCount - 1)
-		require.NoError(t, flushed.writeFiles())
-		require.NoError(t, flushed.finish())
+		// One flush puts the old and the new keys in the same blocks.
+		keys, storeLimits := makeLastPartitionKeys(1000), manualLimits
+		storeLimits.pageKeys = tinyLimits.pageKeys
+		store := openStore(t, vfs.NewMem(), storeLimits)
+		putInBatches(t, store, keys, 995)
+		flushAllPartitions(t, store)
 
 		yieldCount, keyCount := 0, 0
 		require.NoError(t, store.ScanUpTo(keyspace.FullRange(), 1, 2, func() { yieldCount++ }, func(page Batch) bool {

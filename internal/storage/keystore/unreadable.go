@@ -86,7 +86,7 @@ func (s *Store) resendSkippedKeys(ctx context.Context) (err error) {
 
 func (s *Store) resendRange(ctx context.Context, skipped keyspace.Range) error {
 	// The page cache and the runs could hide the bad sector from a Scan.
-	if err := s.tables.Scan(nil, skipped, 0, func(base.Row) bool { return ctx.Err() == nil }); err != nil {
+	if err := s.tables.Scan(tables.Query{Range: skipped, Limit: s.limits.pageKeys}, func(memtable.SortedRun) error { return nil }); err != nil {
 		return s.checkRead(err)
 	}
 	// No scan may skip the range between the resend and the checkpoint.

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,12 +28,15 @@ const footerSize = 57
 // errNotIndexed means that only a Pebble iterator can do a lookup.
 var errNotIndexed = errors.New("the block index does not cover this table or key")
 
-// indexBlock is an index block of a table, reduced to 8 bytes for each data block.
+// indexBlock is an index block of a table, reduced to 9 bytes for each data block.
 type indexBlock struct {
 	// lastPositions[i] is at least every position in block i, and at most every position in block i+1.
 	lastPositions []keyspace.Position
 	// Block i and its trailer extend from offsets[i] to offsets[i+1].
 	offsets []uint32
+	// greatestSequence is that of all blocks. The greatest one of block i is lower by a number of ageBits[i] bits.
+	greatestSequence base.Sequence
+	ageBits          []uint8
 	// leastSequences is nil in a table without deletions.
 	leastSequences []base.Sequence
 	// children is nil if the blocks are data blocks. A child is nil until its first use.
@@ -43,6 +47,11 @@ func (b *indexBlock) getHandle(index int) block.Handle {
 	return block.Handle{Offset: uint64(b.offsets[index]), Length: uint64(b.offsets[index+1] - b.offsets[index] - block.TrailerLen)}
 }
 
+// mayHaveSequenceAbove is false only if no row of the block at index has a sequence above after.
+func (b *indexBlock) mayHaveSequenceAbove(index int, after base.Sequence) bool {
+	return b.greatestSequence-1<<b.ageBits[index]>>1 > after
+}
+
 // indexedTable reads single blocks of one table file, and keeps the index blocks that it has read. It is safe for concurrent use.
 type indexedTable struct {
 	fs        vfs.FS
@@ -50,12 +59,16 @@ type indexedTable struct {
 	partition base.Partition
 	// firstRow and lastRow bound the table.
 	firstRow, lastRow []byte
+	// positions is those of firstRow and lastRow.
+	positions keyspace.Range
+	size      uint64
 
 	// root is nil until the table is opened. The fields of the next group are set before it.
 	root atomic.Pointer[indexBlock]
 
-	schema       *colblk.KeySchema
-	hasDeletions bool
+	schema           *colblk.KeySchema
+	hasDeletions     bool
+	greatestSequence base.Sequence
 
 	// mutex is held for reading while file is in use.
 	mutex    sync.RWMutex
@@ -88,7 +101,7 @@ func (t *indexedTable) loadRoot() (*indexBlock, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	t.file = file
+	t.file, t.greatestSequence = file, root.greatestSequence
 	t.root.Store(root)
 	return root, nil
 }
@@ -133,7 +146,8 @@ func (t *indexedTable) decodeIndexBlock(content []byte) (*indexBlock, error) {
 		return nil, cmp.Or(err, errNotIndexed)
 	}
 	count := entries.RowIndex() + 1
-	decoded := &indexBlock{lastPositions: make([]keyspace.Position, count), offsets: make([]uint32, count+1)}
+	decoded := &indexBlock{lastPositions: make([]keyspace.Position, count), offsets: make([]uint32, count+1), ageBits: make([]uint8, count)}
+	greatestSequences := make([]base.Sequence, count)
 	if t.hasDeletions {
 		decoded.leastSequences = make([]base.Sequence, count)
 	}
@@ -145,13 +159,27 @@ func (t *indexedTable) decodeIndexBlock(content []byte) (*indexBlock, error) {
 		}
 		decoded.lastPositions[index] = locateSeparator(t.partition, entries.Separator())
 		decoded.offsets[index], decoded.offsets[index+1] = uint32(handle.Offset), uint32(end)
-		// sequenceProperty has the ID 0. A byte of length and the least sequence follow.
-		if t.hasDeletions && len(handle.Props) > 2 && handle.Props[0] == 0 {
-			least, _ := binary.Uvarint(handle.Props[2:])
-			decoded.leastSequences[index] = base.Sequence(least)
+		least, greatest := decodeSequenceProperty(handle.Props)
+		if greatestSequences[index] = greatest; t.hasDeletions {
+			decoded.leastSequences[index] = least
 		}
 	}
+	decoded.greatestSequence = slices.Max(greatestSequences)
+	for index, greatest := range greatestSequences {
+		decoded.ageBits[index] = uint8(bits.Len64(uint64(decoded.greatestSequence - greatest)))
+	}
 	return decoded, nil
+}
+
+// decodeSequenceProperty returns the range of a block's sequences, which is 0 to 0 for a block without key rows.
+func decodeSequenceProperty(properties []byte) (least, greatest base.Sequence) {
+	// sequenceProperty has the ID 0. A byte of length, the least sequence and the width of the range follow.
+	if len(properties) <= 2 || properties[0] != 0 {
+		return 0, 0
+	}
+	lower, size := binary.Uvarint(properties[2:])
+	width, _ := binary.Uvarint(properties[2+size:])
+	return base.Sequence(lower), base.Sequence(lower + width - 1)
 }
 
 // locateSeparator returns a position that is at least those of a partition's rows up to separator, and at most those of its later rows.
@@ -185,6 +213,32 @@ func (t *indexedTable) findBlock(position keyspace.Position, deleted base.Sequen
 		}
 	}
 	return block.Handle{}, err
+}
+
+// visitBlocks calls visit for the data blocks below parent that may hold rows of keyRange with a sequence above after. visit may lower keyRange.Last.
+func (t *indexedTable) visitBlocks(parent *indexBlock, keyRange *keyspace.Range, after base.Sequence, visit func(block.Handle) error) (err error) {
+	first, _ := slices.BinarySearch(parent.lastPositions, keyRange.First)
+	for index := first; index < len(parent.lastPositions) && err == nil && (index == first || parent.lastPositions[index-1] <= keyRange.Last); index++ {
+		if !parent.mayHaveSequenceAbove(index, after) {
+			continue
+		} else if parent.children == nil {
+			err = visit(parent.getHandle(index))
+			continue
+		}
+		var child *indexBlock
+		if child, err = t.loadChild(parent, index); err == nil {
+			err = t.visitBlocks(child, keyRange, after, visit)
+		}
+	}
+	return err
+}
+
+// getDensity returns the table's bytes for each of its positions, or 0 if position is not among those.
+func (t *indexedTable) getDensity(position keyspace.Position) float64 {
+	if !t.positions.Contains(position) {
+		return 0
+	}
+	return float64(t.size) / (float64(t.positions.Last-t.positions.First) + 1)
 }
 
 func (t *indexedTable) loadChild(parent *indexBlock, index int) (*indexBlock, error) {

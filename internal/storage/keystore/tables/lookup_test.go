@@ -3,8 +3,12 @@ package tables
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"os"
+	"reflect"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -16,6 +20,7 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
 func makeRow(index int, sequence base.Sequence) base.Row {
@@ -68,7 +73,7 @@ func TestLookUpReadsNewerTablesOnlyWhereNeeded(t *testing.T) {
 }
 
 // The tables have two index levels, keys that share a position across blocks, and rows that snapshots preserve. Compactions run meanwhile.
-func TestLookUpMatchesModel(t *testing.T) {
+func TestLookUpAndScanMatchModel(t *testing.T) {
 	const rowCount, keysPerPosition = 80_000, 3
 	for seed := range uint64(2) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -105,7 +110,36 @@ func TestLookUpMatchesModel(t *testing.T) {
 			for index, row := range expected {
 				require.Equal(t, row.Sequence, actual[index].Sequence, "seed %d, round %d, key %x", seed, round, row.Key)
 			}
+			first := keyspace.Position(random.IntN(rowCount * 2))
+			requireScanMatches(t, store, model, Query{Range: store.layout.GetRange(0), Limit: 1000})
+			requireScanMatches(t, store, model, Query{Range: keyspace.Range{First: first, Last: first + 9000}, Limit: 1 + random.IntN(9)})
+			requireScanMatches(t, store, model, Query{Range: store.layout.GetRange(0), After: sequence - base.Sequence(random.IntN(int(sequence))) - 1, Limit: 20})
 		}
+	}
+}
+
+// requireScanMatches checks the direct decoder and the iterator each by itself, because ReadRows would hide an error of the first.
+func requireScanMatches(t *testing.T, store *Store, model []base.Row, query Query) {
+	expected := slices.DeleteFunc(slices.Clone(model), func(row base.Row) bool { return !query.Range.Contains(row.Position) || row.Sequence <= query.After })
+	for _, isDirect := range []bool{true, false} {
+		actual := []base.Row{}
+		for rest := query; rest.Range.First <= rest.Range.Last; {
+			var rows memtable.SortedRun
+			tables, err := store.partitions[0].listTables(store.db, store.directory, 0)
+			require.NoError(t, err)
+			var last keyspace.Position
+			if !isDirect {
+				last, err = store.iterateRows(store.db, rest, &rows)
+			} else if last, err = decodeTables(tables, rest, &rows); errors.Is(err, ErrClosed) || errors.Is(err, os.ErrNotExist) {
+				continue // A compaction has replaced a table.
+			}
+			require.NoError(t, err)
+			for index := range rows.Len() {
+				actual = append(actual, rows.GetRow(index))
+			}
+			rest.Range.First = last + 1
+		}
+		require.True(t, reflect.DeepEqual(expected, actual), "direct %t, query %+v: expected %d rows, read %d", isDirect, query, len(expected), len(actual))
 	}
 }
 

@@ -28,9 +28,6 @@ const (
 	statePrefix   = base.PartitionCount
 	keyPrefixSize = 6
 
-	// maxSkippedRows is how many catalog rows a Scan steps over before it seeks past those of their position.
-	maxSkippedRows = 16
-
 	sequenceProperty = "keysweep.sequence"
 )
 
@@ -52,14 +49,20 @@ func isKeyRow(row []byte) bool {
 }
 
 func decodeKeyRow(row []byte) base.Row {
-	var sequence base.Sequence
-	keyEnd := len(row)
-	for shift, more := 0, true; more; shift += 7 {
-		keyEnd--
-		sequence |= base.Sequence(row[keyEnd]&0x7f) << shift
-		more = row[keyEnd] >= 0x80
+	sequence, size := decodeSequence(row)
+	return base.Row{Position: keyspace.Position(binary.BigEndian.Uint32(row[2:])), Sequence: sequence, Key: row[keyPrefixSize : len(row)-size]}
+}
+
+// decodeSequence returns the sequence with which the end of a row ends, and its size. The size is 0 if end lacks a part of it.
+func decodeSequence(end []byte) (sequence base.Sequence, size int) {
+	for size < len(end) {
+		last := end[len(end)-1-size]
+		sequence |= base.Sequence(last&0x7f) << (7 * size & 63)
+		if size++; last < 0x80 {
+			return sequence, size
+		}
 	}
-	return base.Row{Position: keyspace.Position(binary.BigEndian.Uint32(row[2:])), Sequence: sequence, Key: row[keyPrefixSize:keyEnd]}
+	return 0, 0
 }
 
 // sequenceMapper makes Pebble record the range of sequences in each block and table.
@@ -91,34 +94,7 @@ func openKeyRows(reader pebble.Reader, layout base.Layout, keyRange keyspace.Ran
 	return reader.NewIter(&options)
 }
 
-// Scan calls visit for the keys of keyRange, which is within one partition, until visit returns false.
-// It may skip rows whose sequence is at most after. It reads through snapshot, unless that is nil.
-func (t *Store) Scan(snapshot *Snapshot, keyRange keyspace.Range, after base.Sequence, visit func(base.Row) bool) error {
-	return t.read(func(db *pebbledb.DB) error {
-		reader, err := t.selectReader(db, snapshot)
-		if err != nil {
-			return err
-		}
-		rows, err := openKeyRows(reader, t.layout, keyRange, after)
-		if err != nil {
-			return err
-		}
-		skippedCount := 0
-		for valid := rows.First(); valid; {
-			row := decodeKeyRow(rows.Key())
-			if !base.IsCatalogRow(row.Key) {
-				skippedCount, valid = 0, visit(row) && rows.Next()
-			} else if skippedCount++; skippedCount%maxSkippedRows == 0 {
-				valid = rows.SeekGE(append(appendRowPrefix(nil, t.layout, row.Position), 1))
-			} else {
-				valid = rows.Next()
-			}
-		}
-		return rows.Close()
-	})
-}
-
-// ScanCatalog is Scan for the catalog rows that start with prefix.
+// ScanCatalog calls visit for the catalog rows of keyRange, which is within one partition, that start with prefix, until visit returns false.
 func (t *Store) ScanCatalog(keyRange keyspace.Range, prefix []byte, visit func(base.Row) bool) error {
 	return t.read(func(db *pebbledb.DB) error {
 		upperBound := append(appendRowPrefix(nil, t.layout, keyRange.Last), 1)

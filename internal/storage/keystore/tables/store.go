@@ -48,7 +48,11 @@ type Store struct {
 // New returns the closed database in directory, which builds its tables in scratch.
 // It calls notify when a compaction ends, a table is deleted or found damaged, or writes stop.
 func New(layout base.Layout, directory, scratch durable.Directory, logger *slog.Logger, notify func()) *Store {
-	return &Store{layout: layout, directory: directory, scratch: scratch, logger: logger, notify: notify, openErr: ErrClosed}
+	t := &Store{layout: layout, directory: directory, scratch: scratch, logger: logger, notify: notify, openErr: ErrClosed}
+	for index := range base.Partition(base.PartitionCount) {
+		t.partitions[index].start = layout.GetRange(index).First
+	}
+	return t
 }
 
 // open opens the database with configure applied to the options.

@@ -51,14 +51,27 @@ func (t *Store) CountLevel0Tables(index base.Partition) (count int) {
 
 // FindUnreadable returns the first positions that a Scan of keyRange cannot read. They may extend beyond keyRange, within its partition.
 func (t *Store) FindUnreadable(keyRange keyspace.Range) (unreadable keyspace.Range, found bool) {
+	// isReadable reads the rows of rest until visit returns false.
+	isReadable := func(rest keyspace.Range, visit func(keyspace.Position) bool) bool {
+		return !IsUnreadable(t.read(func(db *pebbledb.DB) error {
+			rows, err := openKeyRows(db, t.layout, rest, 0)
+			if err != nil {
+				return err
+			}
+			for valid := rows.First(); valid; {
+				valid = visit(decodeKeyRow(rows.Key()).Position) && rows.Next()
+			}
+			return rows.Close()
+		}))
+	}
 	unreadable.First = keyRange.First
-	if !IsUnreadable(t.Scan(nil, keyRange, 0, func(row base.Row) bool { unreadable.First = row.Position; return true })) {
+	if isReadable(keyRange, func(position keyspace.Position) bool { unreadable.First = position; return true }) {
 		return unreadable, false
 	}
 	last := t.layout.GetRange(t.layout.LocatePartition(keyRange.First)).Last
 	readable := findReadable(uint64(unreadable.First), func(position uint64) bool {
 		rest := keyspace.Range{First: keyspace.Position(position), Last: last}
-		return position > uint64(last) || !IsUnreadable(t.Scan(nil, rest, 0, func(base.Row) bool { return false }))
+		return position > uint64(last) || isReadable(rest, func(keyspace.Position) bool { return false })
 	})
 	unreadable.Last = keyspace.Position(readable - 1)
 	return unreadable, true

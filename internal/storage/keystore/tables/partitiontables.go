@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/pebbledb"
@@ -15,6 +16,8 @@ import (
 // partitionTables caches the tables of one partition. An ingestion must clear isCurrent before it returns.
 // A list that a compaction has outdated still has the same rows, for as long as its files can be read.
 type partitionTables struct {
+	// start is the first position of the partition.
+	start keyspace.Position
 	// mutex is held during listTables. Pebble's event listeners must not take it, because they hold a lock that listTables needs.
 	mutex     sync.Mutex
 	isCurrent atomic.Bool
@@ -48,7 +51,9 @@ func (s *partitionTables) listTables(db *pebbledb.DB, directory durable.Director
 			tables = append(tables, unused[kept])
 			unused = slices.Delete(unused, kept, kept+1)
 		} else {
-			tables = append(tables, &indexedTable{fs: directory.FS, path: path, partition: index, firstRow: info.Smallest.UserKey, lastRow: info.Largest.UserKey})
+			first, last := info.Smallest.UserKey, info.Largest.UserKey
+			positions := keyspace.Range{First: max(locateSeparator(index, first), s.start), Last: locateSeparator(index, last)}
+			tables = append(tables, &indexedTable{fs: directory.FS, path: path, partition: index, firstRow: first, lastRow: last, positions: positions, size: info.Size})
 		}
 	}
 	if err != nil {
