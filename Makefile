@@ -20,10 +20,11 @@ test-scenarios: test-scenarios-0 test-scenarios-0.5 test-scenarios-1
 test-scenarios-%: build
 	echo scenarios/ci/*.yaml | xargs -n 1 -P $$(($$(getconf _NPROCESSORS_ONLN) < 8 ? 1 : 2)) bin/keysweep-sim run --quiet --set network.batch_share=$*
 
-# These have up to 60,000 peers or 36 million keys, and run here at a reduced size.
-MANY_PEERS = churn crashes faulty-peers mixed node-faults pause public-network resize
+# These have up to 60,000 peers or 36 million keys, and run here at a reduced size. Each list starts with its longest runs.
+MANY_PEERS = node-faults crashes resize churn faulty-peers mixed pause public-network
 REDUCED = $(wildcard scenarios/reduced/*.yaml)
-FULL_SIZE = $(filter-out $(MANY_PEERS:%=scenarios/virtual/%.yaml) $(subst /reduced/,/virtual/,$(REDUCED)),$(wildcard scenarios/virtual/*.yaml))
+LONGEST = scenarios/virtual/ingest.yaml
+FULL_SIZE = $(LONGEST) $(filter-out $(LONGEST) $(MANY_PEERS:%=scenarios/virtual/%.yaml) $(subst /reduced/,/virtual/,$(REDUCED)),$(wildcard scenarios/virtual/*.yaml))
 
 # These have shown a defect. Each must pass unless EXPECTED_FAILURES names it. Seeds 2433, 10536 and 10790 fail only in some runs.
 KNOWN_CASES = $(addprefix seed-,249 1870 3405 4837 10589) $(patsubst scenarios/%.yaml,%,$(wildcard scenarios/open/*.yaml))
@@ -48,7 +49,7 @@ test-virtual:
 	$(MAKE) -j 3 test-virtual-small test-virtual-large test-virtual-known
 
 test-virtual-small: build
-	bin/keysweep-sim suite $(REDUCED) $(FULL_SIZE) --seeds 1-78
+	bin/keysweep-sim suite $(FULL_SIZE) $(REDUCED) --seeds 1-78
 
 test-virtual-large: build
 	bin/keysweep-sim suite $(MANY_PEERS:%=virtual/%) --set network.peers=1000 --set traffic.0.keys=50000 --set oracle.sample_keys=2000

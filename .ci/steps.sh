@@ -38,8 +38,9 @@ finish_step() {
 	unset "step_names[$process_id]"
 }
 
-finish_all_steps() {
-	while ((${#step_names[@]} > 0)); do finish_step; done
+# finish_steps_except [NAME] waits for all steps but NAME.
+finish_steps_except() {
+	while printf '%s\n' "${step_names[@]}" | grep -qvx -e "${1:-}" -e ''; do finish_step; done
 }
 
 # report_steps prints the time of each step, and fails if one has failed.

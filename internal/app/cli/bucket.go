@@ -119,9 +119,8 @@ func newRereadCheck(in *input) func() bool {
 	}
 }
 
-// allowRereads returns a client that uploads in again after a failover, if in is keys and unchanged regular files.
-func allowRereads(client *apiclient.Client, in *input, progress *progress) *apiclient.Client {
-	canReread := newRereadCheck(in)
+// allowRereads returns a client that uploads its input again after a failover, while canReread, which may be nil, is true.
+func allowRereads(client *apiclient.Client, canReread func() bool, progress *progress) *apiclient.Client {
 	if canReread == nil {
 		return client
 	}

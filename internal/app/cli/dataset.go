@@ -9,15 +9,12 @@ import (
 	"strings"
 	"time"
 
-	"github.com/multiformats/go-multihash"
 	"github.com/spf13/cobra"
 
 	"github.com/keysweep/keysweep/internal/app/apiclient"
+	"github.com/keysweep/keysweep/internal/app/keyinput"
 	"github.com/keysweep/keysweep/internal/node"
 )
-
-// maxPriorityRoots bounds the roots of one dataset that get priority.
-const maxPriorityRoots = 65_536
 
 func newDatasetCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -53,14 +50,14 @@ func newDatasetWriteCommand(name, summary string, replaces bool) *cobra.Command 
 	if replaces {
 		command.Flags().BoolVar(&allowShrink, "allow-shrink", false, "accept a CAR file that lacks its root's block and shrinks the dataset")
 	}
-	addRootsOnlyFlag(command)
+	addSelectionFlags(command)
 	return newClientCommand(command, func(command *cobra.Command, client *apiclient.Client, args []string) error {
 		input, err := newInput(command, args[1:])
 		if err != nil {
 			return err
 		}
-		var roots rootList
-		input.onRoot, input.refuseEmptyFiles = roots.addRoot, !options.AllowEmpty
+		var roots keyinput.RootList
+		input.onRoot, input.refuseEmptyFiles = roots.AddRoot, !options.AllowEmpty
 		progress := newProgress(command, input.byteCount, unitBytes)
 		var retryTimeout time.Duration
 		canReread := newRereadCheck(input)
@@ -77,7 +74,7 @@ func newDatasetWriteCommand(name, summary string, replaces bool) *cobra.Command 
 			})
 		}
 		var result node.DatasetResult
-		uploader := allowRereads(client, input, progress)
+		uploader := allowRereads(client, canReread, progress)
 		err = retryOverloaded(command.Context(), retryTimeout, progress.reportRetry, func() (err error) {
 			if canReread != nil && !canReread() {
 				return newExitError(exitUsage, "an input file has changed since the command started")
@@ -97,15 +94,6 @@ func newDatasetWriteCommand(name, summary string, replaces bool) *cobra.Command 
 		}
 		return client.Prioritize(command.Context(), roots)
 	})
-}
-
-// rootList is the first maxPriorityRoots roots of an input.
-type rootList []multihash.Multihash
-
-func (l *rootList) addRoot(key multihash.Multihash) {
-	if len(*l) < maxPriorityRoots {
-		*l = append(*l, key)
-	}
 }
 
 func formatDatasetChanges(result node.DatasetResult) string {

@@ -1,27 +1,25 @@
 package cli
 
 import (
-	"errors"
+	"context"
 	"fmt"
 	"io"
-	"io/fs"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/keysweep/keysweep/internal/app/carsource"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
 	"github.com/keysweep/keysweep/internal/node"
 )
 
-// carFile is a file with the name and the version of its dataset.
+// carFile is a file with the name of its dataset.
 type carFile struct {
-	path, name, version string
+	carsource.File
+	name string
 	// dataset is what the node had before the run, or zero.
 	dataset node.Dataset
 	// keyCount is how many keys the dataset has after the run, as far as that is known.
@@ -33,110 +31,80 @@ type carFile struct {
 	refusal error
 }
 
-// setRoot sets s.root, and s.prefix unless it is given.
-func (s *directorySync) setRoot(directory string) error {
-	absolute, err := filepath.Abs(directory)
-	if err != nil {
-		return err
-	}
-	if s.prefix == "" {
-		s.prefix = escapeName(strings.TrimSuffix(filepath.ToSlash(absolute), "/") + "/")
-	}
-	// The trailing separator makes the walk follow a link to the directory, and refuse a file.
-	s.root = strings.TrimSuffix(absolute, string(filepath.Separator)) + string(filepath.Separator)
-	_, err = os.Stat(s.root)
-	return err
+func (s *directorySync) newFile(file carsource.File, dataset node.Dataset) *carFile {
+	return &carFile{File: file, name: s.getDatasetName(file.Path), dataset: dataset, keyCount: dataset.Keys}
 }
 
-// listFiles returns the CAR files below s.root, and those of datasets whose file is gone. It notes other files and failures on notes.
-func (s *directorySync) listFiles(datasets map[string]node.Dataset, notes io.Writer) (files []*carFile, obsolete []node.Dataset, err error) {
-	unmatched, ignoredCount := maps.Clone(datasets), 0
-	addFile := func(file *carFile, err error) {
-		if err != nil {
-			s.failedCount++
-			fmt.Fprintln(notes, "error:", escapeName(err.Error()))
-		} else if file != nil && keyinput.HasCARExtension(file.path) {
-			files = append(files, file)
-		}
+func (s *directorySync) getDatasetName(path string) string { return s.prefix + escapeName(path) }
+
+// getDatasetVersion returns the version of a dataset that has the selected keys of file.
+func (s *directorySync) getDatasetVersion(file *carFile) string {
+	if s.selection == keyinput.SelectAll {
+		return file.Version
 	}
-	err = filepath.WalkDir(s.root, func(path string, entry fs.DirEntry, err error) error {
-		switch {
-		case err != nil && path == s.root:
-			return err
-		case err != nil:
-			// Only root can read the lost+found of a file system.
-			if !errors.Is(err, fs.ErrPermission) || entry.Name() != "lost+found" {
-				addFile(nil, err)
-			}
-		case entry.IsDir():
-		case keyinput.HasCARExtension(path):
-			name := s.getDatasetName(path)
-			delete(unmatched, name)
-			addFile(s.statFile(path, datasets[name]))
-		default:
-			ignoredCount++
+	return file.Version + " " + s.selection.String()
+}
+
+// narrowsSelection reports whether the run selects fewer blocks than the dataset of file has, which shrinks it on purpose.
+func (s *directorySync) narrowsSelection(file *carFile) bool {
+	previous := keyinput.SelectAll
+	_ = previous.Set(file.dataset.Version[strings.LastIndexByte(file.dataset.Version, ' ')+1:]) // A version of all blocks names no selection.
+	return s.selection > previous
+}
+
+// listFiles returns the CAR files of the source, and those of datasets whose file is gone. It notes other files and failures on notes.
+func (s *directorySync) listFiles(ctx context.Context, datasets map[string]node.Dataset, notes io.Writer) (files []*carFile, obsolete []node.Dataset, err error) {
+	unmatched := maps.Clone(datasets)
+	reportFailure := func(err error) {
+		s.failedCount++
+		fmt.Fprintln(notes, "error:", escapeName(err.Error()))
+	}
+	ignoredCount, err := s.source.ListFiles(ctx, func(file carsource.File, err error) {
+		name := s.getDatasetName(file.Path)
+		if delete(unmatched, name); err != nil {
+			reportFailure(err)
+		} else {
+			files = append(files, s.newFile(file, datasets[name]))
 		}
-		return nil
 	})
 	if err != nil {
 		return nil, nil, err
 	} else if ignoredCount > 0 {
-		fmt.Fprintf(notes, "note: ignored %s not named *.car or *.car.gz; links to directories are not searched for new files\n", formatCount(ignoredCount, "file"))
+		fmt.Fprintf(notes, "note: ignored %s not named *.car or *.piece, with or without .gz, .zst or .bz2; links to directories are not searched for new files\n", formatCount(ignoredCount, "file"))
 	}
-	for _, name := range slices.Sorted(maps.Keys(unmatched)) {
-		file, err := s.findFile(unmatched[name])
-		if addFile(file, err); file == nil && err == nil {
-			obsolete = append(obsolete, unmatched[name])
+	// A listing may be cut short or stop at a link, so only a lookup shows that a file is gone.
+	err = runConcurrently(ctx, s, slices.Collect(maps.Values(unmatched)), func(ctx context.Context, dataset node.Dataset) error {
+		file, err := s.findFile(ctx, dataset)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		switch {
+		case err != nil:
+			reportFailure(err)
+		case file == nil:
+			obsolete = append(obsolete, dataset)
+		case keyinput.HasCARExtension(file.Path):
+			files = append(files, file)
 		}
-	}
-	return files, obsolete, nil
-}
-
-func (s *directorySync) getDatasetName(path string) string {
-	return s.prefix + escapeName(filepath.ToSlash(strings.TrimPrefix(path, s.root)))
+		return nil
+	})
+	slices.SortFunc(obsolete, func(a, b node.Dataset) int { return strings.Compare(a.Name, b.Name) })
+	return files, obsolete, err
 }
 
 // findFile returns the file that has the name of dataset. It returns neither a file nor an error only if there is none.
-func (s *directorySync) findFile(dataset node.Dataset) (*carFile, error) {
-	relative := strings.TrimPrefix(dataset.Name, s.prefix)
-	if unescaped, err := strconv.Unquote(`"` + relative + `"`); err == nil {
-		relative = unescaped
+func (s *directorySync) findFile(ctx context.Context, dataset node.Dataset) (*carFile, error) {
+	path := strings.TrimPrefix(dataset.Name, s.prefix)
+	if unescaped, err := strconv.Unquote(`"` + path + `"`); err == nil {
+		path = unescaped
 	}
-	if !filepath.IsLocal(relative) || filepath.Clean(relative) != relative || s.getDatasetName(s.root+relative) != dataset.Name {
+	if s.getDatasetName(path) != dataset.Name {
 		return nil, nil
 	}
-	return s.statFile(s.root+relative, dataset)
-}
-
-// statFile is findFile for a known path.
-func (s *directorySync) statFile(path string, dataset node.Dataset) (*carFile, error) {
-	info, err := os.Stat(path)
-	switch {
-	case isPathAbsent(err):
-		return nil, checkLinks(path)
-	case err != nil || info.IsDir():
+	file, err := s.source.FindFile(ctx, path)
+	if file == nil {
 		return nil, err
-	case !info.Mode().IsRegular():
-		return nil, fmt.Errorf("%s is not a regular file", path)
 	}
-	version := fmt.Sprintf("%d %s", info.Size(), strconv.FormatInt(info.ModTime().UnixNano(), 36))
-	if s.rootsOnly {
-		version += rootsVersionSuffix
-	}
-	return &carFile{path: path, name: s.getDatasetName(path), version: version, dataset: dataset, keyCount: dataset.Keys}, nil
-}
-
-func isPathAbsent(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ENAMETOOLONG)
-}
-
-// checkLinks fails if the absent path leads through a link without a target, as to a disk that is not mounted.
-func checkLinks(path string) error {
-	if _, err := os.Lstat(path); isPathAbsent(err) {
-		return checkLinks(filepath.Dir(path))
-	}
-	_, err := os.Stat(path)
-	return err
+	return s.newFile(*file, dataset), nil
 }
 
 // escapeName returns path in Go's escapes, if a dataset's name cannot hold it or it could be mistaken for an escaped one.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,33 +9,37 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/keysweep/keysweep/internal/app/apiclient"
+	"github.com/keysweep/keysweep/internal/app/carsource"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
 	"github.com/keysweep/keysweep/internal/node"
 )
 
 const (
-	// directoryConcurrency is how many files are sent at once, so that they share the node's fsyncs.
-	directoryConcurrency = 16
 	// maxBufferedKeys is the most keys of a file that are sent from memory. A larger file is streamed.
 	maxBufferedKeys = 50_000
 	// minGuardedRemovals is how many keys a file or the directory may lose without --allow-shrink.
 	minGuardedRemovals = 1000
-	// rootsVersionSuffix ends the version of a dataset that has only the roots of its file.
-	rootsVersionSuffix = " roots"
 )
 
-// directorySync is one run of "dataset sync".
+// directorySyncOptions is the flags of "dataset sync".
+type directorySyncOptions struct {
+	prefix                          string
+	selection                       keyinput.Selection
+	allowEmpty, allowShrink, dryRun bool
+}
+
+// directorySync is one pass of "dataset sync".
 type directorySync struct {
-	// root is the absolute path of the directory, with a trailing separator.
-	root, prefix                               string
-	rootsOnly, allowEmpty, allowShrink, dryRun bool
-	client                                     *apiclient.Client
-	progress                                   *progress
+	directorySyncOptions
+	source   carsource.Source
+	client   *apiclient.Client
+	progress *progress
 
 	mutex sync.Mutex
 	// total sums the results.
@@ -44,38 +49,58 @@ type directorySync struct {
 
 func newDatasetSyncCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "sync DIRECTORY",
-		Short: "Make each CAR file below a directory a dataset",
-		Long: `Make each *.car and *.car.gz file below DIRECTORY a dataset, named by its absolute
-path. Only files whose size or modification time has changed are read. Then remove
-the datasets below that path that have no file, unless a file could not be read.`,
+		Use:   "sync DIRECTORY|s3://BUCKET/PREFIX",
+		Short: "Make each CAR file of a directory or a bucket a dataset",
+		Long: `Make each CAR file below a directory or a prefix a dataset, named by its absolute
+path or its URL. Only files whose size, modification time or ETag has changed are
+read. Then remove the datasets below that path that have no file, unless a file
+could not be read. The AWS_* variables select the object store and its credentials.`,
 		Example: `  keysweep dataset sync /srv/cars
-  keysweep dataset sync --prefix cars/ /mnt/today`,
+  keysweep dataset sync --prefix cars/ /mnt/today
+  keysweep dataset sync --select entities --watch 1m s3://uploads/cars`,
 		Args: cobra.ExactArgs(1),
 	}
-	s, flags := new(directorySync), command.Flags()
-	flags.StringVar(&s.prefix, "prefix", "", "`text` that replaces the directory's path in the names; every dataset that starts with it needs a file")
-	flags.BoolVar(&s.rootsOnly, rootsOnlyFlag, false, "take only the roots of each file, instead of all its blocks")
-	flags.BoolVar(&s.allowEmpty, "allow-empty", false, "accept a directory without CAR files, which removes all of its datasets")
-	flags.BoolVar(&s.allowShrink, "allow-shrink", false, "accept that a file or the directory loses most of its keys")
-	flags.BoolVar(&s.dryRun, "dry-run", false, "check the files, list what would be written and removed, and change nothing")
+	var options directorySyncOptions
+	flags := command.Flags()
+	flags.StringVar(&options.prefix, "prefix", "", "`text` that replaces the directory's path in the names; every dataset that starts with it needs a file")
+	addSelectionFlags(command)
+	flags.BoolVar(&options.allowEmpty, "allow-empty", false, "accept a directory without CAR files, which removes all of its datasets")
+	flags.BoolVar(&options.allowShrink, "allow-shrink", false, "accept that a file or the directory loses most of its keys")
+	flags.BoolVar(&options.dryRun, "dry-run", false, "check the files, list what would be written and removed, and change nothing")
+	watchDelay := flags.Duration("watch", 0, "repeat the sync this `duration` after each pass, also after a failed one, until interrupted")
 	return newClientCommand(command, func(command *cobra.Command, client *apiclient.Client, args []string) error {
-		s.client = client
-		return s.syncDirectory(command, args[0])
+		if *watchDelay < 0 {
+			return newExitError(exitUsage, "--watch is %v, must be positive", *watchDelay)
+		}
+		source, err := carsource.Open(args[0])
+		if err != nil {
+			return exitError{err, exitUsage}
+		}
+		options.prefix, options.selection = cmp.Or(options.prefix, escapeName(source.GetRoot())), getSelection(command)
+		for {
+			err := (&directorySync{directorySyncOptions: options, source: source, client: client}).syncDirectory(command, args[0])
+			if *watchDelay == 0 || command.Context().Err() != nil {
+				return err
+			} else if err != nil {
+				command.PrintErrln("error:", addClientHint(err))
+			}
+			select {
+			case <-time.After(*watchDelay):
+			case <-command.Context().Done():
+				return context.Cause(command.Context())
+			}
+		}
 	})
 }
 
 func (s *directorySync) syncDirectory(command *cobra.Command, directory string) error {
 	ctx := command.Context()
-	if err := s.setRoot(directory); err != nil {
-		return exitError{err, exitUsage}
-	}
 	// The datasets are listed first, so that one that is written during the walk is not taken for one without a file.
 	datasets, err := s.listDatasets(ctx)
 	if err != nil {
 		return err
 	}
-	files, obsolete, err := s.listFiles(datasets, command.ErrOrStderr())
+	files, obsolete, err := s.listFiles(ctx, datasets, command.ErrOrStderr())
 	if err != nil {
 		return exitError{err, exitUsage}
 	} else if len(files) == 0 && s.failedCount == 0 && !s.allowEmpty {
@@ -83,7 +108,7 @@ func (s *directorySync) syncDirectory(command *cobra.Command, directory string) 
 	}
 	var changed []*carFile
 	for _, file := range files {
-		if file.dataset.Version != file.version || file.dataset.Damaged {
+		if file.dataset.Version != s.getDatasetVersion(file) || file.dataset.Damaged {
 			changed = append(changed, file)
 		}
 	}
@@ -116,7 +141,7 @@ func (s *directorySync) listDatasets(ctx context.Context) (map[string]node.Datas
 func (s *directorySync) applyChanges(ctx context.Context, files, changed []*carFile, obsolete []node.Dataset) error {
 	isShrunk := func(file *carFile) bool { return file.keyCount < file.dataset.Keys }
 	isRefused := (*carFile).isRefused
-	if err := runConcurrently(ctx, selectFiles(changed, func(file *carFile) bool { return file.dataset.Keys > 0 || s.dryRun }), s.countKeys); err != nil {
+	if err := runConcurrently(ctx, s, selectFiles(changed, func(file *carFile) bool { return file.dataset.Keys > 0 || s.dryRun }), s.countKeys); err != nil {
 		return err
 	}
 	if s.dryRun {
@@ -129,28 +154,28 @@ func (s *directorySync) applyChanges(ctx context.Context, files, changed []*carF
 		return err
 	}
 	shrunk := selectFiles(replaced, isShrunk)
-	if err := runConcurrently(ctx, slices.DeleteFunc(replaced, isShrunk), s.writeDataset); err != nil {
+	if err := runConcurrently(ctx, s, slices.DeleteFunc(replaced, isShrunk), s.writeDataset); err != nil {
 		return err
 	}
 	if len(obsolete) > 0 || len(shrunk) > 0 {
 		refused := selectFiles(changed, isRefused)
 		for _, step := range []func() error{
-			func() error { return runConcurrently(ctx, refused, s.countKeys) },
+			func() error { return runConcurrently(ctx, s, refused, s.countKeys) },
 			func() error { return s.checkShrinkage(files, obsolete) },
-			func() error { return runConcurrently(ctx, refused, s.holdSavedKeys) },
-			func() error { return runConcurrently(ctx, shrunk, s.writeDataset) },
+			func() error { return runConcurrently(ctx, s, refused, s.holdSavedKeys) },
+			func() error { return runConcurrently(ctx, s, shrunk, s.writeDataset) },
 			func() error {
-				return runConcurrently(ctx, selectFiles(shrunk, isRefused), s.holdSavedKeys)
+				return runConcurrently(ctx, s, selectFiles(shrunk, isRefused), s.holdSavedKeys)
 			},
 			func() error { return s.removeDatasets(ctx, obsolete) },
-			func() error { return runConcurrently(ctx, selectFiles(changed, isRefused), s.writeDataset) },
+			func() error { return runConcurrently(ctx, s, selectFiles(changed, isRefused), s.writeDataset) },
 		} {
 			if err := step(); err != nil {
 				return errors.Join(err, s.checkFailures())
 			}
 		}
 	}
-	if err := runConcurrently(ctx, deferred, s.writeDataset); err != nil {
+	if err := runConcurrently(ctx, s, deferred, s.writeDataset); err != nil {
 		return err
 	}
 	if refused := selectFiles(changed, isRefused); len(refused) > 0 {
@@ -187,7 +212,7 @@ func (s *directorySync) checkFailures() error {
 func (s *directorySync) checkShrinkage(files []*carFile, obsolete []node.Dataset) error {
 	var droppedCount, keptCount int64
 	for _, file := range files {
-		if keptCount += file.keyCount; !s.switchesToRoots(file) {
+		if keptCount += file.keyCount; !s.narrowsSelection(file) {
 			droppedCount += max(file.dataset.Keys-file.keyCount, 0)
 		}
 	}
@@ -206,9 +231,9 @@ func (s *directorySync) checkShrinkage(files []*carFile, obsolete []node.Dataset
 // getMaxDroppedKeys returns how many keys a file or the directory may lose without --allow-shrink, if keptCount stay.
 func getMaxDroppedKeys(keptCount int64) int64 { return max(keptCount, minGuardedRemovals) }
 
-func runConcurrently[T any](ctx context.Context, items []T, run func(context.Context, T) error) error {
+func runConcurrently[T any](ctx context.Context, s *directorySync, items []T, run func(context.Context, T) error) error {
 	workers, workerCtx := errgroup.WithContext(ctx)
-	workers.SetLimit(directoryConcurrency)
+	workers.SetLimit(s.source.GetConcurrency())
 	for _, item := range items {
 		if workerCtx.Err() != nil {
 			break
@@ -230,9 +255,9 @@ func (s *directorySync) removeDatasets(ctx context.Context, obsolete []node.Data
 	if err != nil {
 		return err
 	}
-	return runConcurrently(ctx, obsolete, func(ctx context.Context, dataset node.Dataset) error {
+	return runConcurrently(ctx, s, obsolete, func(ctx context.Context, dataset node.Dataset) error {
 		defer s.progress.addCompleted(1)
-		if file, err := s.findFile(dataset); file != nil || err != nil || current[dataset.Name] != dataset {
+		if file, err := s.findFile(ctx, dataset); file != nil || err != nil || current[dataset.Name] != dataset {
 			return err
 		}
 		return s.removeDataset(ctx, dataset)
@@ -249,8 +274,8 @@ func (s *directorySync) removeDataset(ctx context.Context, dataset node.Dataset)
 	s.addResult(result)
 	s.mutex.Unlock()
 	// A file that has returned during the request may have been synced by another run, which the removal then undid.
-	file, err := s.findFile(node.Dataset{Name: dataset.Name})
-	if file == nil || !keyinput.HasCARExtension(file.path) {
+	file, err := s.findFile(ctx, node.Dataset{Name: dataset.Name})
+	if file == nil || !keyinput.HasCARExtension(file.Path) {
 		return err
 	}
 	if err := s.writeDataset(ctx, file); err != nil {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/multiformats/go-multihash"
@@ -26,12 +25,15 @@ type fileError struct{ error }
 
 // readFile returns the keys of file, and passes to onEnd their count and the most keys that they may replace. Each error is a fileError.
 // It ends with one if the file seems to be a truncated version of its dataset, so no replacement commits.
-func (s *directorySync) readFile(file *carFile, onRoot func(multihash.Multihash), onEnd func(keyCount, maxReplacedKeys int64)) keyinput.Stream {
+func (s *directorySync) readFile(ctx context.Context, file *carFile, onRoot func(multihash.Multihash), onEnd func(keyCount, maxReplacedKeys int64)) keyinput.Stream {
 	return func(yield func(multihash.Multihash, error) bool) {
 		var missingRootErr error
-		options := keyinput.Options{RootsOnly: s.rootsOnly, OnRoot: onRoot, OnMissingRoot: func(_ multihash.Multihash, err error) { missingRootErr = err }}
 		counter, isEmpty := keyCounter{}, true
-		for key, err := range keyinput.ReadFile(file.path, options) {
+		options := keyinput.Options{
+			Select: s.selection, OnRoot: onRoot, OnRootlessCAR: func() { isEmpty = false },
+			OnMissingRoot: func(_ multihash.Multihash, err error) { missingRootErr = err },
+		}
+		for key, err := range s.source.ReadKeys(ctx, file.File, options) {
 			if err != nil {
 				yield(nil, fileError{err})
 				return
@@ -43,7 +45,7 @@ func (s *directorySync) readFile(file *carFile, onRoot func(multihash.Multihash)
 		}
 		keyCount := counter.keyCount
 		maxReplacedKeys := keyCount + getMaxDroppedKeys(keyCount)
-		if s.allowShrink || s.switchesToRoots(file) {
+		if s.allowShrink || s.narrowsSelection(file) {
 			maxReplacedKeys = math.MaxInt64
 		} else if missingRootErr != nil {
 			maxReplacedKeys = keyCount
@@ -60,17 +62,12 @@ func (s *directorySync) readFile(file *carFile, onRoot func(multihash.Multihash)
 	}
 }
 
-// switchesToRoots reports whether --roots-only replaces a dataset of all blocks, which shrinks it on purpose.
-func (s *directorySync) switchesToRoots(file *carFile) bool {
-	return s.rootsOnly && !strings.HasSuffix(file.dataset.Version, rootsVersionSuffix)
-}
-
 // countKeys sets file.keyCount, or reports that the file has failed.
 func (s *directorySync) countKeys(ctx context.Context, file *carFile) error {
 	if len(file.name) > node.MaxNameLength {
 		return s.handleFileError(file, fmt.Errorf("%w: name has %d bytes, must have at most %d", node.ErrInvalidName, len(file.name), node.MaxNameLength))
 	}
-	for _, err := range s.readFile(file, nil, func(keyCount, _ int64) { file.keyCount = keyCount }) {
+	for _, err := range s.readFile(ctx, file, nil, func(keyCount, _ int64) { file.keyCount = keyCount }) {
 		if err != nil || ctx.Err() != nil {
 			return s.handleFileError(file, err)
 		}
@@ -85,7 +82,7 @@ func (s *directorySync) handleFileError(file *carFile, err error) error {
 		defer s.mutex.Unlock()
 		s.failedCount++
 		file.hasFailed, file.keyCount = true, file.dataset.Keys
-		s.progress.printLine(fmt.Sprintf("error: %s: %v", escapeName(file.path), err))
+		s.progress.printLine(fmt.Sprintf("error: %s: %v", escapeName(s.source.GetRoot()+file.Path), err))
 	} else if err != nil {
 		return fmt.Errorf("%s: %w", file.name, err)
 	}
@@ -116,29 +113,29 @@ func (s *directorySync) writeDataset(ctx context.Context, file *carFile) error {
 		}
 		s.mutex.Unlock()
 		// A newer file may have been synced by another run, which this write then undid.
-		current, err := s.statFile(file.path, file.dataset)
+		current, err := s.source.FindFile(ctx, file.Path)
 		switch {
 		case err != nil:
 			return s.handleFileError(file, fileError{err})
-		case current == nil || current.version == file.version:
+		case current == nil || current.Version == file.Version:
 			return nil
 		case attempt == maxFileVersions:
 			return s.handleFileError(file, fileError{fmt.Errorf("the file changed %d times during the command", attempt)})
 		}
-		file.version = current.version
+		file.File = *current
 	}
 	return nil
 }
 
 func (s *directorySync) sendFile(ctx context.Context, file *carFile) (result node.DatasetResult, err error) {
-	var roots rootList
+	var roots keyinput.RootList
 	var maxReplacedKeys int64
 	keys := func(yield func(multihash.Multihash, error) bool) {
 		roots = nil
-		s.readFile(file, roots.addRoot, func(_, limit int64) { maxReplacedKeys = max(limit, file.heldKeyCount) })(yield)
+		s.readFile(ctx, file, roots.AddRoot, func(_, limit int64) { maxReplacedKeys = max(limit, file.heldKeyCount) })(yield)
 	}
 	// The node repeats the guard, because another call may have written the dataset since it was listed.
-	options := node.DatasetOptions{Replace: true, Version: file.version, AllowEmpty: true, MaxReplacedKeys: &maxReplacedKeys}
+	options := node.DatasetOptions{Replace: true, Version: s.getDatasetVersion(file), AllowEmpty: true, MaxReplacedKeys: &maxReplacedKeys}
 	result, err = s.sendKeys(ctx, file, keys, options)
 	if errors.Is(err, node.ErrSyncShrink) {
 		err = fileError{addClientHint(err)}
@@ -159,14 +156,18 @@ func (s *directorySync) sendKeys(ctx context.Context, file *carFile, keys keyinp
 		}
 	}
 	if len(buffered) > maxBufferedKeys {
-		return allowRereads(s.client, &input{arguments: []string{file.path}}, s.progress).PutDataset(ctx, file.name, keys, options)
+		isUnchanged := func() bool {
+			current, _ := s.source.FindFile(ctx, file.Path) // A file that cannot be found cannot be read again.
+			return current != nil && current.Version == file.Version
+		}
+		return allowRereads(s.client, isUnchanged, s.progress).PutDataset(ctx, file.name, keys, options)
 	}
 	return s.client.PutDatasetKeys(ctx, file.name, buffered, options)
 }
 
 // mayRefuseFiles reports whether stats show that the node may lack the room to write added and replaced at once. It counts the keys of added.
 func (s *directorySync) mayRefuseFiles(ctx context.Context, added, replaced []*carFile) (bool, error) {
-	if err := runConcurrently(ctx, added, s.countKeys); err != nil {
+	if err := runConcurrently(ctx, s, added, s.countKeys); err != nil {
 		return false, err
 	}
 	var keyCount int64
@@ -184,14 +185,14 @@ func (s *directorySync) prepareReplacements(ctx context.Context, added, replaced
 		if mayRefuse, err := s.mayRefuseFiles(ctx, added, replaced); err != nil {
 			return nil, err
 		} else if mayRefuse {
-			return added, runConcurrently(ctx, slices.Concat(added, replaced), s.holdSavedKeys)
+			return added, runConcurrently(ctx, s, slices.Concat(added, replaced), s.holdSavedKeys)
 		}
 	}
-	if err := runConcurrently(ctx, added, s.writeDataset); err != nil {
+	if err := runConcurrently(ctx, s, added, s.writeDataset); err != nil {
 		return nil, err
 	}
 	if refused := selectFiles(added, (*carFile).isRefused); len(refused) > 0 && len(replaced) > 0 {
-		err = runConcurrently(ctx, slices.Concat(refused, replaced), s.holdSavedKeys)
+		err = runConcurrently(ctx, s, slices.Concat(refused, replaced), s.holdSavedKeys)
 	}
 	return nil, err
 }
@@ -204,7 +205,7 @@ func (s *directorySync) holdSavedKeys(ctx context.Context, file *carFile) error 
 		return nil
 	}
 	err := retryOverloaded(ctx, time.Hour, s.progress.reportRetry, func() error {
-		result, err := s.sendKeys(ctx, file, s.readFile(file, nil, nil), node.DatasetOptions{SavedOnly: true})
+		result, err := s.sendKeys(ctx, file, s.readFile(ctx, file, nil, nil), node.DatasetOptions{SavedOnly: true})
 		file.heldKeyCount = max(file.heldKeyCount, result.Keys)
 		return err
 	})

@@ -15,10 +15,14 @@ import (
 )
 
 const inputHelp = `Each argument is a CID, /ipfs/CID, a base58 multihash, a file, or "-" for standard
-input. A file is a CAR (v1 or v2), or text in which each line names one CID: a plain
-list, CSV, NDJSON, or the output of "ipfs add" or "ipfs pin ls". It may be gzipped.`
+input. A file is a CAR (v1 or v2), a Filecoin piece, a JSON export of pins, or text in
+which each line names one CID: a plain list, CSV, NDJSON, or the output of "ipfs add"
+or "ipfs pin ls". It may be compressed with gzip, zstd or bzip2.`
 
-const rootsOnlyFlag = "roots-only"
+const (
+	selectFlag    = "select"
+	rootsOnlyFlag = "roots-only"
+)
 
 const stdinArgument = "-"
 
@@ -38,15 +42,27 @@ type input struct {
 	allowTruncated bool
 	// refuseEmptyFiles makes an argument without keys an error.
 	refuseEmptyFiles bool
-	// rootsOnly, onRoot and onMissingRoot are passed to keyinput.Options.
-	rootsOnly     bool
+	// selection, onRoot and onMissingRoot are passed to keyinput.Options.
+	selection     keyinput.Selection
 	onRoot        func(multihash.Multihash)
 	onMissingRoot func(root multihash.Multihash, err error)
 }
 
-// addRootsOnlyFlag adds the flag that newInput reads.
-func addRootsOnlyFlag(command *cobra.Command) {
-	command.Flags().Bool(rootsOnlyFlag, false, "take only the roots of each CAR file, instead of all its blocks")
+// addSelectionFlags adds the flags that getSelection reads.
+func addSelectionFlags(command *cobra.Command) {
+	command.Flags().Var(new(keyinput.Selection), selectFlag, "which blocks of a CAR file to take: all, all but the chunks of its files, or its roots")
+	command.Flags().Bool(rootsOnlyFlag, false, "the same as --select roots")
+	command.MarkFlagsMutuallyExclusive(selectFlag, rootsOnlyFlag)
+}
+
+// getSelection returns keyinput.SelectAll for a command without the flags.
+func getSelection(command *cobra.Command) keyinput.Selection {
+	if isRootsOnly, _ := command.Flags().GetBool(rootsOnlyFlag); isRootsOnly {
+		return keyinput.SelectRoots
+	} else if flag := command.Flags().Lookup(selectFlag); flag != nil {
+		return *flag.Value.(*keyinput.Selection)
+	}
+	return keyinput.SelectAll
 }
 
 // parseKeyArgument returns the key that argument names. It fails for the name of a file, with errAmbiguousArgument if that is a bare key too.
@@ -97,8 +113,7 @@ func newInput(command *cobra.Command, args []string) (*input, error) {
 	if hasStream || byteCount == 0 {
 		byteCount = -1
 	}
-	rootsOnly, _ := command.Flags().GetBool(rootsOnlyFlag) // false for a command without the flag.
-	return &input{arguments: args, stdin: command.InOrStdin(), stderr: command.ErrOrStderr(), byteCount: byteCount, rootsOnly: rootsOnly}, nil
+	return &input{arguments: args, stdin: command.InOrStdin(), stderr: command.ErrOrStderr(), byteCount: byteCount, selection: getSelection(command)}, nil
 }
 
 func isPipeOrFile(stream io.Reader) bool {
@@ -115,7 +130,7 @@ func (in *input) readKeys(progress *progress) keyinput.Stream {
 	return func(yield func(multihash.Multihash, error) bool) {
 		for _, argument := range in.arguments {
 			hasKey := false
-			for key, err := range in.readArgument(argument, progress) {
+			for key, err := range in.readArgument(argument, progress, func() { hasKey = true }) {
 				if in.allowTruncated && errors.Is(err, keyinput.ErrTruncated) {
 					break
 				}
@@ -142,11 +157,11 @@ func getInputName(argument string) string {
 	return argument
 }
 
-func (in *input) readArgument(argument string, progress *progress) keyinput.Stream {
+func (in *input) readArgument(argument string, progress *progress, onRootlessCAR func()) keyinput.Stream {
 	if key, err := parseKeyArgument(argument); err == nil {
 		return keyinput.NewStream(key)
 	}
-	options := keyinput.Options{RootsOnly: in.rootsOnly, OnRoot: in.onRoot}
+	options := keyinput.Options{Select: in.selection, OnRoot: in.onRoot, OnRootlessCAR: onRootlessCAR}
 	if in.onMissingRoot != nil {
 		options.OnMissingRoot = func(root multihash.Multihash, err error) {
 			in.onMissingRoot(root, fmt.Errorf("%s: %w", getInputName(argument), err))

@@ -99,7 +99,7 @@ func (s *removeSender) String() string {
 // newBatchCommand completes command as one that passes its input to sender in batches.
 func newBatchCommand(command *cobra.Command, sender batchSender) *cobra.Command {
 	var retryTimeout time.Duration
-	addRootsOnlyFlag(command)
+	addSelectionFlags(command)
 	command.Flags().DurationVar(&retryTimeout, "retry-timeout", defaultRetryTimeout, "how long to retry one batch while the node has a backlog")
 	return newClientCommand(command, func(command *cobra.Command, client *apiclient.Client, args []string) error {
 		if isAll, _ := command.Flags().GetBool(allFlag); isAll { // Only resend has the flag.

@@ -33,7 +33,7 @@ interrupted before the input ends, nothing changes.
 	flags.BoolVar(&options.AllowEmpty, "allow-empty", false, "accept a file without keys; if all are empty, every key is removed")
 	flags.BoolVar(&options.AllowShrink, "allow-shrink", false, "accept input that removes more than half of the saved keys")
 	flags.BoolVar(&options.DryRun, "dry-run", false, "report what would change, and change nothing")
-	addRootsOnlyFlag(command)
+	addSelectionFlags(command)
 	allowTruncated := flags.Bool("allow-truncated", false, "accept input that ends inside a line or a CAR block")
 	return newClientCommand(command, func(command *cobra.Command, client *apiclient.Client, args []string) error {
 		input, err := newInput(command, args)
@@ -50,7 +50,7 @@ interrupted before the input ends, nothing changes.
 				return checkSyncedKeys(command.Context(), client, keyCount, missing)
 			})
 		}
-		result, err := allowRereads(client, input, progress).Sync(command.Context(), delayEndOfInput(keys), options)
+		result, err := allowRereads(client, newRereadCheck(input), progress).Sync(command.Context(), delayEndOfInput(keys), options)
 		progress.clearLine()
 		if err != nil {
 			return explainSyncError(err)

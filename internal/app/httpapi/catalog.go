@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"iter"
@@ -91,15 +92,31 @@ func parseParameters(r *http.Request, texts map[string]*string, bools map[string
 }
 
 func (c catalogServer) handlePutDataset(w http.ResponseWriter, r *http.Request) error {
-	var name string
-	options := node.DatasetOptions{Replace: r.Method == http.MethodPut}
-	if err := parseParameters(r, map[string]*string{"name": &name, "version": &options.Version}, map[string]*bool{"allow_empty": &options.AllowEmpty, "saved_only": &options.SavedOnly}); err != nil {
+	var name, selection string
+	var allowShrink bool
+	options := node.DatasetOptions{Replace: r.Method == http.MethodPut, MaxReplacedKeys: new(int64(math.MaxInt64))}
+	if err := parseParameters(r, map[string]*string{"name": &name, "version": &options.Version, "select": &selection},
+		map[string]*bool{"allow_empty": &options.AllowEmpty, "allow_shrink": &allowShrink, "saved_only": &options.SavedOnly}); err != nil {
 		return err
 	}
-	options.MaxReplacedKeys = new(int64(math.MaxInt64))
-	inputOptions := keyinput.Options{OnComment: func(text string) { parseReplacementLimit(text, options.MaxReplacedKeys) }}
+	var roots keyinput.RootList
+	var keyCount int64
+	inputOptions := keyinput.Options{OnRoot: roots.AddRoot, OnComment: func(text string) { parseReplacementLimit(text, options.MaxReplacedKeys) }}
+	if err := inputOptions.Select.Set(cmp.Or(selection, keyinput.SelectAll.String())); err != nil {
+		return statusError{err, http.StatusBadRequest}
+	} else if !allowShrink {
+		inputOptions.OnMissingRoot = func(multihash.Multihash, error) { *options.MaxReplacedKeys = keyCount }
+	}
 	return c.uploads.runUpload(w, r, name, inputOptions, func(ctx context.Context, keys keyinput.Stream) error {
-		result, err := c.catalog.PutDataset(ctx, name, keys, options)
+		result, err := c.catalog.PutDataset(ctx, name, func(yield func(multihash.Multihash, error) bool) {
+			keys(func(key multihash.Multihash, err error) bool {
+				keyCount++
+				return yield(key, err)
+			})
+		}, options)
+		if err == nil && result.Added > 0 && len(roots) > 0 {
+			err = c.catalog.Prioritize(ctx, roots)
+		}
 		if err != nil {
 			return err
 		}

@@ -57,7 +57,7 @@ func (u *datasetUploads) runUpload(w http.ResponseWriter, r *http.Request, name 
 		}
 		leaveQueue()
 		u.active.Store(body, name)
-		readBodyKeysWithOptions(r, body, options)(yield)
+		readBodyKeysWithOptions(r, body, keyinput.ReadUpload, options)(yield)
 	})
 	if errors.Is(err, context.Canceled) && ctx.Err() != nil {
 		return context.Cause(ctx)

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -57,7 +58,7 @@ func (s *server) applyBatch(w http.ResponseWriter, r *http.Request, apply func([
 	holder := &reservation{body: newBodyReader(w, http.MaxBytesReader(w, r.Body, maxBatchBytes), batchIdleTimeout)}
 	budget := s.keyBudget.selectValue(r.Context())
 	defer budget.releaseKeys(holder)
-	for key, err := range readBodyKeysWithOptions(r, holder.body, keyinput.Options{MaxTextBytes: maxBatchBytes}) {
+	for key, err := range readBodyKeysWithOptions(r, holder.body, keyinput.ReadText, keyinput.Options{MaxTextBytes: maxBatchBytes}) {
 		if err != nil {
 			return err
 		}
@@ -84,17 +85,17 @@ func (s *server) applyBatch(w http.ResponseWriter, r *http.Request, apply func([
 
 // readBodyKeys returns the keys of body, which reads r.Body. Its errors have a 4xx status.
 func readBodyKeys(r *http.Request, body *bodyReader) keyinput.Stream {
-	return readBodyKeysWithOptions(r, body, keyinput.Options{})
+	return readBodyKeysWithOptions(r, body, keyinput.ReadText, keyinput.Options{})
 }
 
-// readBodyKeysWithOptions is readBodyKeys with options, of which it sets OnIgnoredLines.
-func readBodyKeysWithOptions(r *http.Request, body *bodyReader, options keyinput.Options) keyinput.Stream {
+// readBodyKeysWithOptions is readBodyKeys by read, with options, of which it sets OnIgnoredLines.
+func readBodyKeysWithOptions(r *http.Request, body *bodyReader, read func(io.Reader, keyinput.Options) keyinput.Stream, options keyinput.Options) keyinput.Stream {
 	options.OnIgnoredLines = func(ignored keyinput.IgnoredLines) {
 		body.responseHeader.Set(ignoredLinesHeader, strconv.Itoa(ignored.Header+ignored.Comments))
 	}
 	return func(yield func(multihash.Multihash, error) bool) {
 		isFirstKey := true
-		for key, err := range keyinput.ReadText(body, options) {
+		for key, err := range read(body, options) {
 			if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 				err = errBatchTooLarge
 			} else if isFirstKey && isFormWithoutNewlines(r, err) {

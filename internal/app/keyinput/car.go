@@ -2,6 +2,7 @@ package keyinput
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,20 +19,22 @@ const carPrefixLength = 13
 // errStopped ends a visit whose consumer needs no more keys.
 var errStopped = errors.New("stopped")
 
-func isCAR(prefix []byte) bool {
+// isCAR reports whether an input that starts with prefix is a CAR file. It needs carPrefixLength bytes.
+func isCAR(prefix []byte) bool { return bytes.HasPrefix(prefix, car.Pragma) || isCARv1(prefix) }
+
+func isCARv1(prefix []byte) bool {
 	_, varintLength := binary.Uvarint(prefix)
 	if varintLength <= 0 {
 		return false
 	}
 	header := prefix[varintLength:]
-	return bytes.HasPrefix(prefix, car.Pragma) ||
-		bytes.HasPrefix(header, []byte("\xa2\x65roots")) || bytes.HasPrefix(header, []byte("\xa2\x67version"))
+	return bytes.HasPrefix(header, []byte("\xa2\x65roots")) || bytes.HasPrefix(header, []byte("\xa2\x67version"))
 }
 
-// readCAR returns the key of every block of a CAR v1 or v2 file.
+// readCAR returns the selected keys of a CAR v1 or v2 file, or of a Filecoin piece of CAR v1 files.
 func readCAR(input source, options Options) Stream {
 	return func(yield func(multihash.Multihash, error) bool) {
-		err := visitCAR(input, options, func(key multihash.Multihash) error {
+		err := visitPiece(input, options, func(key multihash.Multihash) error {
 			key, err := checkKey(key)
 			if err == nil && !yield(key, nil) {
 				return errStopped
@@ -44,6 +47,24 @@ func readCAR(input source, options Options) Stream {
 	}
 }
 
+// visitPiece visits each CAR file of input. There is only one, unless a segment index ends the input.
+func visitPiece(input source, options Options, visit func(multihash.Multihash) error) error {
+	for carOffsets := []int64{0}; ; carOffsets = append(carOffsets, input.getOffset()) {
+		if err := visitCAR(input, options, visit); err != nil {
+			return err
+		}
+		switch prefix, _ := input.Peek(carPrefixLength); {
+		case isAtSegmentOrIndex(input) && !isCARv1(prefix):
+			return checkSegmentIndex(input, carOffsets)
+		case isAtSegmentOrIndex(input):
+		case len(carOffsets) > 1:
+			return errPieceWithoutIndex
+		default:
+			return nil
+		}
+	}
+}
+
 func visitCAR(input source, options Options, visit func(multihash.Multihash) error) error {
 	v2Header := peekV2Header(input)
 	// NewBlockReader consumes exactly the headers. Its SkipNext cannot seek in a v2 file or detect every truncation.
@@ -51,15 +72,12 @@ func visitCAR(input source, options Options, visit func(multihash.Multihash) err
 	if err != nil {
 		return err
 	}
-	if options.RootsOnly && len(header.Roots) == 0 {
-		return errors.New("the header lists no roots")
-	}
 	// hasBlock has an entry for each root.
 	hasBlock := map[string]bool{}
 	for _, root := range header.Roots {
 		hasBlock[string(root.Hash())] = false
 	}
-	visitBlock := func(key multihash.Multihash) error {
+	visitKey := func(key multihash.Multihash) error {
 		if _, isRoot := hasBlock[string(key)]; isRoot {
 			if hasBlock[string(key)] = true; options.OnRoot != nil {
 				options.OnRoot(key)
@@ -67,21 +85,22 @@ func visitCAR(input source, options Options, visit func(multihash.Multihash) err
 		}
 		return visit(key)
 	}
-	if options.RootsOnly {
-		for _, root := range header.Roots {
-			if err := visitBlock(root.Hash()); err != nil {
-				return err
-			}
+	payload := carPayload{input: input, v2Header: v2Header}
+	switch options.Select {
+	case SelectRoots:
+		return visitRoots(&payload, header.Roots, options, visitKey)
+	case SelectEntities:
+		payload.entities = newEntityFilter(header.Roots)
+		err = payload.visitBlocks(func(block cid.Cid) error { return payload.entities.filterBlock(block, visitKey) })
+		// A caller may accept the keys before a truncation.
+		if err == nil || errors.Is(explainEOF(err), ErrTruncated) {
+			err = cmp.Or(payload.entities.visitRetained(visitKey), err)
 		}
-		// The rest may be another file with its own roots, or have a checksum that covers these. A truncation loses none.
-		err := visitPayload(input, v2Header, func(multihash.Multihash) error { return nil })
-		if errors.Is(explainEOF(err), ErrTruncated) || errors.Is(err, errSectionTooLarge) {
-			return nil
-		}
-		return err
+	default:
+		err = payload.visitBlocks(func(block cid.Cid) error { return visitKey(block.Hash()) })
 	}
 	// The header of a v2 file has the payload's size, which shows that no block is missing.
-	if err := visitPayload(input, v2Header, visitBlock); err != nil || header.Version == 2 || options.OnMissingRoot == nil {
+	if err != nil || header.Version == 2 || options.OnMissingRoot == nil {
 		return err
 	}
 	for _, root := range header.Roots {
@@ -92,13 +111,22 @@ func visitCAR(input source, options Options, visit func(multihash.Multihash) err
 	return nil
 }
 
-// visitPayload visits the blocks after the headers, and consumes the rest of input. v2Header is zero for a v1 file.
-func visitPayload(input source, v2Header car.Header, visit func(multihash.Multihash) error) error {
-	payload := carPayload{input: input, end: int64(v2Header.DataOffset + v2Header.DataSize)}
-	if err := payload.visitSections(visit); err != nil || payload.end == 0 {
-		return err
+// visitRoots visits roots, and then consumes payload.
+func visitRoots(payload *carPayload, roots []cid.Cid, options Options, visit func(multihash.Multihash) error) error {
+	for _, root := range roots {
+		if err := visit(root.Hash()); err != nil {
+			return err
+		}
 	}
-	return checkTrailer(input, v2Header, &payload)
+	// The rest may be another file with its own roots, or have a checksum that covers these. A truncation loses none.
+	err := payload.visitBlocks(func(cid.Cid) error { return nil })
+	if len(roots) == 0 && payload.all.count > 0 && options.OnRootlessCAR != nil {
+		options.OnRootlessCAR()
+	}
+	if errors.Is(explainEOF(err), ErrTruncated) || errors.Is(err, errSectionTooLarge) {
+		return nil
+	}
+	return err
 }
 
 // isPlaceholderRoot matches an identity CID and the CID of no bytes, which writers put in the header of a file without a root.

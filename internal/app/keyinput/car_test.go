@@ -67,7 +67,7 @@ func TestReadReturnsCARBlocksAndRoots(t *testing.T) {
 			require.ElementsMatch(t, expected, keys)
 			require.Equal(t, slices.Repeat(expected[:1], 2), roots)
 
-			keys, err = readBothWays(t, content, Options{RootsOnly: true})
+			keys, err = readBothWays(t, content, Options{Select: SelectRoots})
 			require.NoError(t, err)
 			require.Equal(t, expected[:1], keys)
 		}

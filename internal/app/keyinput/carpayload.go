@@ -22,14 +22,18 @@ var (
 // carSection is one block of a CAR file.
 type carSection struct {
 	cid cid.Cid
-	// content is valid until the next section is read.
+	// content is valid until the next section is read. It is nil if it has been checked against cid.
 	content *io.SectionReader
 }
 
 // carPayload reads the sections of one CAR file, and summarizes them for checkTrailer.
 type carPayload struct {
 	input source
-	// end is the offset at which the payload ends, or 0 if it ends with the input.
+	// v2Header is zero for a v1 file.
+	v2Header car.Header
+	// entities, unless nil, gets the links of the blocks.
+	entities *entityFilter
+	// end is the offset at which the payload ends, or 0 if it ends with the input or its segment of a piece.
 	end int64
 	// sectionsEnd is the offset after the last section.
 	sectionsEnd int64
@@ -42,8 +46,17 @@ type carPayload struct {
 	buffer []byte
 }
 
-// visitSections consumes the payload, and visits the key of each complete block.
-func (p *carPayload) visitSections(visit func(multihash.Multihash) error) error {
+// visitBlocks visits the blocks after the headers, and consumes the rest of the file.
+func (p *carPayload) visitBlocks(visit func(cid.Cid) error) error {
+	p.end = int64(p.v2Header.DataOffset + p.v2Header.DataSize)
+	if err := p.visitSections(visit); err != nil || p.end == 0 {
+		return err
+	}
+	return checkTrailer(p.input, p.v2Header, p)
+}
+
+// visitSections consumes the payload, and visits each complete block.
+func (p *carPayload) visitSections(visit func(cid.Cid) error) error {
 	p.hashFormats = map[[2]uint64]bool{}
 	var last carSection
 	for {
@@ -52,12 +65,12 @@ func (p *carPayload) visitSections(visit func(multihash.Multihash) error) error 
 		if last.cid.Defined() {
 			// Zeros that reach the end of the payload may have begun inside its last block, or inside that block's CID.
 			mayBeZeroed := p.input.getOffset() > p.sectionsEnd || bytes.HasSuffix(last.cid.Hash(), []byte{0})
-			if !hasNext && mayBeZeroed && (err == nil || errors.Is(explainEOF(err), ErrTruncated)) {
+			if !hasNext && mayBeZeroed && last.content != nil && (err == nil || errors.Is(explainEOF(err), ErrTruncated)) {
 				if err := last.checkZeroTail(); err != nil {
 					return err
 				}
 			}
-			if err := visit(last.cid.Hash()); err != nil {
+			if err := visit(last.cid); err != nil {
 				return err
 			}
 		}
@@ -72,7 +85,7 @@ func (p *carPayload) visitSections(visit func(multihash.Multihash) error) error 
 
 // hasNextSection reports whether a section follows. Otherwise it consumes the padding.
 func (p *carPayload) hasNextSection() (bool, error) {
-	if p.end != 0 && p.input.getOffset() == p.end {
+	if p.end != 0 && p.input.getOffset() == p.end || p.end == 0 && isAtSegmentOrIndex(p.input) {
 		return false, nil
 	}
 	switch next, err := p.input.Peek(1); {
@@ -81,7 +94,10 @@ func (p *carPayload) hasNextSection() (bool, error) {
 	case err != nil:
 		return false, err
 	case next[0] == 0:
-		return false, skipPadding(p.input, p.end)
+		if err := skipPadding(p.input, p.end); !errors.Is(err, errNotPadding) || p.end != 0 || !isAtSegmentOrIndex(p.input) {
+			return false, err
+		}
+		return false, nil
 	}
 	return true, nil
 }
@@ -91,9 +107,8 @@ func (p *carPayload) readSection() (section carSection, err error) {
 	if err != nil {
 		return section, err
 	}
-	// A damaged length could otherwise skip many blocks, or have a huge CID allocated.
 	if length > car.DefaultMaxAllowedSectionSize {
-		return section, fmt.Errorf("%w: it has %d bytes, the limit is %d", errSectionTooLarge, length, car.DefaultMaxAllowedSectionSize)
+		return p.readLargeSection(length)
 	}
 	cidLength, blockCID, err := cid.CidFromReader(p.input)
 	if err != nil {
@@ -106,12 +121,29 @@ func (p *carPayload) readSection() (section carSection, err error) {
 		return section, fmt.Errorf("a block extends past the end of the payload at byte %d", p.end)
 	}
 	p.addBlock(blockCID)
-	if file := p.input.raw.file; file != nil {
+	hasLinks := p.entities != nil && mayHaveLinks(blockCID, size, p.input)
+	if file := p.input.raw.file; file != nil && !hasLinks {
 		return carSection{blockCID, io.NewSectionReader(file, offset, int64(size))}, p.input.skipBytes(int64(size))
 	}
 	p.buffer = slices.Grow(p.buffer[:0], size)[:size]
-	_, err = io.ReadFull(p.input, p.buffer)
+	if _, err = io.ReadFull(p.input, p.buffer); err == nil && hasLinks {
+		p.entities.addLinks(blockCID, p.buffer)
+	}
 	return carSection{blockCID, io.NewSectionReader(bytes.NewReader(p.buffer), 0, int64(size))}, err
+}
+
+// readLargeSection accepts a section, as of a chain snapshot, only if its block has the hash of its CID. A damaged length could otherwise skip many blocks.
+func (p *carPayload) readLargeSection(length uint64) (carSection, error) {
+	content := &io.LimitedReader{R: p.input, N: int64(min(length, math.MaxInt64))}
+	_, blockCID, err := cid.CidFromReader(content)
+	if err == nil && blockCID.Prefix().MhType != multihash.IDENTITY && (p.end == 0 || content.N <= p.end-p.input.getOffset()) {
+		actual, _ := multihash.SumStream(content, blockCID.Prefix().MhType, blockCID.Prefix().MhLength) // An error gives no hash.
+		if content.N == 0 && blockCID.Prefix().MhLength > 0 && bytes.Equal(actual, blockCID.Hash()) {
+			p.addBlock(blockCID)
+			return carSection{cid: blockCID}, nil
+		}
+	}
+	return carSection{}, fmt.Errorf("%w: it has %d bytes, and a block of over %d must match its CID", errSectionTooLarge, length, car.DefaultMaxAllowedSectionSize)
 }
 
 func (p *carPayload) addBlock(blockCID cid.Cid) {
@@ -144,14 +176,16 @@ func (s carSection) checkZeroTail() error {
 }
 
 // skipPadding checks that only zeros remain. Otherwise the zeros are a damaged range, after which blocks would be lost.
+// With errNotPadding it leaves input at the start of the piece chunk that has other data, if that lies ahead.
 func skipPadding(input source, payloadEnd int64) error {
 	remainingBytes := int64(math.MaxInt64)
 	if payloadEnd != 0 {
 		remainingBytes = payloadEnd - input.getOffset()
 	}
 	for remainingBytes > 0 {
-		chunk, err := input.Peek(int(min(remainingBytes, bufferSize)))
-		if bytes.Count(chunk, []byte{0}) != len(chunk) {
+		chunk, err := input.Peek(int(min(remainingBytes, bufferSize-(input.getOffset()+bufferSize)%pieceChunkSize)))
+		if zeroCount := int64(countLeadingZeros(chunk)); zeroCount < int64(len(chunk)) {
+			_, _ = input.Discard(int(max(zeroCount-(input.getOffset()+zeroCount)%pieceChunkSize, 0)))
 			return errNotPadding
 		}
 		_, _ = input.Discard(len(chunk)) // Buffered bytes are discarded without an error.
@@ -163,4 +197,11 @@ func skipPadding(input source, payloadEnd int64) error {
 		remainingBytes -= int64(len(chunk))
 	}
 	return nil
+}
+
+func countLeadingZeros(data []byte) int {
+	if bytes.Count(data, []byte{0}) == len(data) { // Count is vectorized, and TrimLeft is not.
+		return len(data)
+	}
+	return len(data) - len(bytes.TrimLeft(data, "\x00"))
 }

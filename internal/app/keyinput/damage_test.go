@@ -95,7 +95,7 @@ func TestDamagedCARGivesItsKeysOrAnError(t *testing.T) {
 			}
 			concatenated := slices.Concat(content, encode(second.content))
 			requireKeysOrError(concatenated, slices.Concat(first.keys, second.keys), "concatenated")
-			_, err := readBothWays(t, concatenated, Options{RootsOnly: true})
+			_, err := readBothWays(t, concatenated, Options{Select: SelectRoots})
 			require.Error(t, err)
 			// The first byte alone is an empty list, which the commands refuse.
 			for length := 2; length < len(content); length++ {
@@ -133,7 +133,7 @@ func TestZerosBetweenBlocksAreNoTruncation(t *testing.T) {
 
 func TestRootsOfAFileWithAnOversizedBlockAreRead(t *testing.T) {
 	file := generateCAR(rand.New(rand.NewPCG(1, 2)), 1, 0)
-	keys, err := readBothWays(t, binary.AppendUvarint(file.content, 1<<30), Options{RootsOnly: true})
+	keys, err := readBothWays(t, binary.AppendUvarint(file.content, 1<<30), Options{Select: SelectRoots})
 	require.NoError(t, err)
 	require.Equal(t, file.keys, keys)
 }

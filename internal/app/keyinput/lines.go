@@ -35,22 +35,35 @@ func ReadLines(input io.Reader) Stream { return ReadText(input, Options{}) }
 // fields. The text may be gzipped, and is UTF-8 or, after a byte order mark, UTF-16. Blank
 // lines, "#" comments and a header are ignored. The error for any other line has its number
 // and wraps node.ErrInvalidKey.
-func ReadText(input io.Reader, options Options) Stream {
+func ReadText(input io.Reader, options Options) Stream { return readText(input, options, false) }
+
+func readText(input io.Reader, options Options, allowsJSONExport bool) Stream {
 	return func(yield func(multihash.Multihash, error) bool) {
 		buffered := lineReaders.Get().(*bufio.Reader)
 		defer lineReaders.Put(buffered)
 		defer buffered.Reset(nil)
 		buffered.Reset(input)
 		parser := listParser{onComment: options.OnComment}
-		text, err := openGzip(buffered)
+		text, err := openCompressed(buffered, gzipCompression)
 		if text == nil {
 			text = buffered
 		}
 		if options.MaxTextBytes > 0 {
 			text = http.MaxBytesReader(nil, io.NopCloser(text), options.MaxTextBytes)
 		}
-		if err == nil {
-			err = visitLines(text, &parser, yield)
+		visit := func(key multihash.Multihash) error {
+			if !yield(key, nil) {
+				return errStopped
+			}
+			return nil
+		}
+		if text = decodeUnicode(text); allowsJSONExport {
+			text = bufio.NewReaderSize(text, bufferSize)
+		}
+		if err == nil && allowsJSONExport && isJSONExport(text.(*bufio.Reader)) {
+			err = visitJSONExport(text, visit)
+		} else if err == nil {
+			err = visitLines(text, &parser, visit)
 		}
 		if err != nil && !errors.Is(err, errStopped) {
 			yield(nil, err)
@@ -60,8 +73,13 @@ func ReadText(input io.Reader, options Options) Stream {
 	}
 }
 
-func visitLines(text io.Reader, parser *listParser, yield func(multihash.Multihash, error) bool) error {
-	scanner := bufio.NewScanner(transform.NewReader(text, textunicode.BOMOverride(transform.Nop)))
+// decodeUnicode returns text as UTF-8 without its byte order mark.
+func decodeUnicode(text io.Reader) io.Reader {
+	return transform.NewReader(text, textunicode.BOMOverride(transform.Nop))
+}
+
+func visitLines(text io.Reader, parser *listParser, visit func(multihash.Multihash) error) error {
+	scanner := bufio.NewScanner(text)
 	scanner.Split(splitLine)
 	for scanner.Scan() {
 		line := scanner.Bytes()
@@ -69,11 +87,11 @@ func visitLines(text io.Reader, parser *listParser, yield func(multihash.Multiha
 			break // The read error truncated this line.
 		}
 		key, err := parser.parseLine(line)
+		if err == nil && key != nil {
+			err = visit(key)
+		}
 		if err != nil {
 			return err
-		}
-		if key != nil && !yield(key, nil) {
-			return errStopped
 		}
 	}
 	if err := scanner.Err(); err != nil {

@@ -156,7 +156,7 @@ func TestReadNeverSkipsKeyWithOneCharacterDeletedOrInserted(t *testing.T) {
 
 func TestReadDetectsTruncatedGzip(t *testing.T) {
 	compressed := compressText(t, expandKeys("$0\n$1\n"))
-	for length := len(gzipMagic); length < len(compressed); length++ {
+	for length := len(gzipCompression.magic); length < len(compressed); length++ {
 		_, err := CollectKeys(Read(strings.NewReader(compressed[:length]), Options{}))
 		require.ErrorIs(t, err, ErrTruncated, length)
 	}

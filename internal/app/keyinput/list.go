@@ -19,12 +19,14 @@ const maxHeaderLines = 8
 const emptyRowCharacters = " \t,;|\"'[]{}-=+:"
 
 var (
-	errBinaryInput = fmt.Errorf("%w: the line has a NUL byte; the input is binary, compressed with other than gzip, or UTF-16 without a byte order mark", node.ErrInvalidKey)
+	errBinaryInput = fmt.Errorf("%w: the line has a NUL byte; the input is binary, compressed in an unknown format, or UTF-16 without a byte order mark", node.ErrInvalidKey)
 
 	// keyFragmentPattern matches text that may be what remains of a key, and so is not a header.
 	keyFragmentPattern = regexp.MustCompile(`\b(Qm|baf[ky])[0-9A-Za-z]{2}|[0-9A-Za-z]{30}`)
 	// keyColumnPattern matches a header that names the column of the keys.
 	keyColumnPattern = regexp.MustCompile(`(?i)cid|hash|key|root|ref|block|content|ipfs|path|url|link|\bid\b`)
+	// negatedKeyPattern matches what precedes a key in an allow rule of a denylist, a line that is commented out, or the old side of a diff.
+	negatedKeyPattern = regexp.MustCompile(`^(!\s*|[+-]/|//\s*|--\s*|<\s+)(/?ipfs:?/+)?[0-9A-Za-z]{40}`)
 	// numberFieldPattern matches a numeric field, which rows have and column names do not.
 	numberFieldPattern = regexp.MustCompile(`(^|[,;:|\t])[ "]*[0-9][0-9.-]*[ "]*($|[,;|}\t])`)
 	// quotedFieldPattern matches the start of a quoted CSV field.
@@ -53,6 +55,7 @@ type listParser struct {
 		// err applies if the line turns out to be a row that lacks its key.
 		err                          error
 		namesKeyColumn, resemblesRow bool
+		text                         string
 	}
 	// openRecord holds the lines of a CSV record whose quoted field has not ended yet.
 	openRecord     []byte
@@ -119,8 +122,15 @@ func (p *listParser) parseText(text string) (multihash.Multihash, error) {
 	switch {
 	case strings.Trim(text, emptyRowCharacters) == "":
 		return nil, nil
+	case strings.ContainsAny(text[:1], "!+-/<") && negatedKeyPattern.MatchString(text):
+		return nil, fmt.Errorf("%w: %.120q has a prefix that excludes its CID; delete the line or the prefix", node.ErrInvalidKey, text)
 	case !isComment:
 		key, hasCommentedKey, err := findKey(text)
+		if errors.Is(err, errSeveralKeys) {
+			if key := findKeyColumn(p.header.text, text); key != nil {
+				return key, nil
+			}
+		}
 		if hasCommentedKey {
 			p.ignored.Comments++
 		}
@@ -154,7 +164,7 @@ func (p *listParser) handleError(text string, isTerminated bool, err error) erro
 	}
 	namesKeyColumn := keyColumnPattern.MatchString(text)
 	p.header.resemblesRow = !namesKeyColumn && (p.header.namesKeyColumn || p.header.resemblesRow) || numberFieldPattern.MatchString(text)
-	p.header.err, p.header.namesKeyColumn = err, namesKeyColumn
+	p.header.err, p.header.namesKeyColumn, p.header.text = err, namesKeyColumn, text
 	return nil
 }
 

@@ -2,17 +2,12 @@ package keyinput
 
 import (
 	"bufio"
-	"bytes"
-	"compress/gzip"
 	"errors"
-	"fmt"
 	"io"
 )
 
 // sizeAfterSeek bounds the first read after a seek. It covers a section's header, which the next seek may follow.
 const sizeAfterSeek = 512
-
-var gzipMagic = []byte{0x1f, 0x8b}
 
 // source is a buffered reader that knows its offset, and skips by seeking if its input allows that.
 type source struct {
@@ -74,30 +69,4 @@ func (s source) skipBytes(byteCount int64) error {
 	s.raw.hasSeeked = true
 	s.Reset(s.raw)
 	return nil
-}
-
-// openGzip returns the decompressed content of input, or nil if input is not compressed.
-func openGzip(input *bufio.Reader) (io.Reader, error) {
-	prefix, err := input.Peek(len(gzipMagic))
-	if errors.Is(err, io.EOF) || err == nil && !bytes.Equal(prefix, gzipMagic) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	reader, err := gzip.NewReader(input)
-	return gzipReader{reader}, explainGzipError(err)
-}
-
-type gzipReader struct{ reader *gzip.Reader }
-
-func (r gzipReader) Read(buffer []byte) (int, error) {
-	byteCount, err := r.reader.Read(buffer)
-	return byteCount, explainGzipError(err)
-}
-
-func explainGzipError(err error) error {
-	if errors.Is(err, io.ErrUnexpectedEOF) {
-		return fmt.Errorf("unexpected end of gzip data; %w", ErrTruncated)
-	}
-	return err
 }

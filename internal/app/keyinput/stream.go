@@ -1,12 +1,15 @@
 package keyinput
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/multiformats/go-multihash"
@@ -28,8 +31,8 @@ type Stream = iter.Seq2[multihash.Multihash, error]
 
 // Options configures how an input is read. Its functions may be nil, and run on the goroutine that consumes the stream.
 type Options struct {
-	// RootsOnly yields the roots in a CAR file's header instead of its blocks. It does not affect text.
-	RootsOnly bool
+	// Select does not affect text.
+	Select Selection
 	// MaxTextBytes, unless 0, bounds a text after decompression. The error for a longer one wraps *http.MaxBytesError.
 	MaxTextBytes int64
 	// OnRoot is called just before a key is yielded that is a root of its CAR file.
@@ -37,6 +40,8 @@ type Options struct {
 	// OnMissingRoot is called at the end of a CAR v1 file for each root whose block it lacks, with an error that wraps ErrTruncated.
 	// Such a file is truncated, or one part of a DAG.
 	OnMissingRoot func(root multihash.Multihash, err error)
+	// OnRootlessCAR is called for a CAR file with blocks of which SelectRoots takes none, such as one shard of an upload.
+	OnRootlessCAR func()
 	// OnProgress is called with the number of further bytes that were read or skipped.
 	OnProgress func(byteCount int64)
 	// OnComment is called with what follows the "#" of each comment line.
@@ -67,9 +72,19 @@ func ReadFile(path string, options Options) Stream {
 	}
 }
 
-// HasCARExtension reports whether path ends in .car or .car.gz, in any case.
+// ReadObject is ReadFile for content with random access that is named name.
+func ReadObject(content *io.SectionReader, name string, options Options) Stream {
+	return readContent(content, options, HasCARExtension(name))
+}
+
+// HasCARExtension reports whether path ends in .car or .piece, optionally before the extension of a compression, in any case.
 func HasCARExtension(path string) bool {
-	return strings.HasSuffix(strings.TrimSuffix(strings.ToLower(path), ".gz"), ".car")
+	path = strings.ToLower(path)
+	extension := filepath.Ext(path)
+	if slices.ContainsFunc(fileCompressions, func(format compression) bool { return format.extension == extension }) {
+		extension = filepath.Ext(strings.TrimSuffix(path, extension))
+	}
+	return extension == ".car" || extension == ".piece"
 }
 
 // requireUnchangedFile returns keys, which are read from file. It ends with errFileChanged if that is a regular file that differs from before by then.
@@ -94,8 +109,8 @@ func requireUnchangedFile(file *os.File, before os.FileInfo, keys Stream) Stream
 	}
 }
 
-// Read returns the keys of input, which is a CAR file or text for ReadText, either of
-// them optionally gzipped. It seeks only in an *io.SectionReader, which must be at offset 0.
+// Read returns the keys of input, which is a CAR file, a JSON export or text for ReadText, each
+// optionally compressed. It seeks only in an *io.SectionReader, which must be at offset 0.
 // It yields identity multihashes too, so that the node counts them as skipped.
 func Read(input io.Reader, options Options) Stream {
 	keys := readContent(input, options, false)
@@ -110,7 +125,7 @@ func Read(input io.Reader, options Options) Stream {
 func readContent(input io.Reader, options Options, requireCAR bool) Stream {
 	return func(yield func(multihash.Multihash, error) bool) {
 		content := newSource(input, options.OnProgress)
-		decompressed, err := openGzip(content.Reader)
+		decompressed, err := openCompressed(content.Reader, fileCompressions...)
 		var prefix []byte
 		if err == nil {
 			if decompressed != nil {
@@ -127,7 +142,25 @@ func readContent(input io.Reader, options Options, requireCAR bool) Stream {
 			start, _ := content.Peek(content.Buffered())
 			yield(nil, fmt.Errorf("expected a CAR file, but the content starts with %.120q", start))
 		default:
-			ReadText(content, options)(yield)
+			readText(content, options, true)(yield)
+		}
+	}
+}
+
+// ReadUpload returns the keys of an uncompressed CAR file, or of text for ReadText. It starts no decoder whose memory input chooses.
+func ReadUpload(input io.Reader, options Options) Stream {
+	return func(yield func(multihash.Multihash, error) bool) {
+		buffered := lineReaders.Get().(*bufio.Reader)
+		defer lineReaders.Put(buffered)
+		defer buffered.Reset(nil)
+		buffered.Reset(input)
+		switch prefix, err := buffered.Peek(carPrefixLength); {
+		case err != nil && !errors.Is(err, io.EOF):
+			yield(nil, err)
+		case isCAR(prefix):
+			readCAR(newSource(buffered, nil), options)(yield)
+		default:
+			ReadText(buffered, options)(yield)
 		}
 	}
 }

@@ -1,0 +1,196 @@
+package keyinput
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/csv"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep/internal/node"
+)
+
+// maxJSONDepth bounds the recursion of jsonExport.
+const maxJSONDepth = 32
+
+var (
+	// keyNamePattern matches the name of the JSON member or the CSV column in which an export has its keys.
+	keyNamePattern = regexp.MustCompile(`(?i)^((root|content|payload|data)[_ -]?)?cid$|^(ipfs[_ -]?(pin[_ -]?)?)hash$|^root$`)
+	// pageStartPattern matches a response of the Pinning Service API or of a service like it.
+	pageStartPattern = regexp.MustCompile(`^\{\s*"count"\s*:\s*[0-9]+\s*,\s*"(results|rows)"`)
+	// annotationNamePattern matches the JSON members that hold a user's own fields, or repeat a key.
+	annotationNamePattern = regexp.MustCompile(`(?i)^(meta|metadata|keyvalues|info|peer_map|shards|deals|parts)$`)
+)
+
+// findKeyColumn returns the key in the one column of row that header names as that of the keys, or nil.
+func findKeyColumn(header, row string) multihash.Multihash {
+	for _, separator := range ",;\t" {
+		names, fields := splitCSVRecord(header, separator), splitCSVRecord(row, separator)
+		column := slices.IndexFunc(names, keyNamePattern.MatchString)
+		if column >= 0 && len(fields) == len(names) && !slices.ContainsFunc(names[column+1:], keyNamePattern.MatchString) {
+			key, _ := ParseReference(strings.TrimSpace(fields[column])) // The caller reports the row.
+			return key
+		}
+	}
+	return nil
+}
+
+// splitCSVRecord returns nil for an invalid record.
+func splitCSVRecord(record string, separator rune) []string {
+	reader := csv.NewReader(strings.NewReader(record))
+	reader.Comma, reader.TrimLeadingSpace = separator, separator != '\t'
+	fields, err := reader.Read()
+	if err != nil {
+		return nil
+	}
+	return fields
+}
+
+// isJSONExport reports whether text starts as JSON that does not have one CID a line. It consumes nothing.
+func isJSONExport(text *bufio.Reader) bool {
+	prefix, err := text.Peek(1)
+	if err != nil || prefix[0] != '{' && prefix[0] != '[' {
+		return false
+	}
+	// One line of NDJSON decides, because its pipe may stay open.
+	for ; err == nil; prefix, err = text.Peek(max(len(prefix)+1, text.Buffered())) {
+		if line, _, isComplete := bytes.Cut(prefix, []byte("\n")); isComplete && json.Valid(line) {
+			return !isKeyList(line)
+		}
+	}
+	if end := bytes.LastIndexByte(prefix, '\n'); end >= 0 && errors.Is(err, bufio.ErrBufferFull) {
+		prefix = prefix[:end]
+	}
+	err = json.NewDecoder(bytes.NewReader(prefix)).Decode(new(json.RawMessage))
+	_, isOtherSyntax := errors.AsType[*json.SyntaxError](err)
+	return !isOtherSyntax && !isKeyList(prefix)
+}
+
+// isKeyList reports whether listParser accepts text and finds a key, and text is not one page of a longer list.
+func isKeyList(text []byte) bool {
+	var parser listParser
+	for line := range bytes.Lines(text) {
+		if _, err := parser.parseLine(line); err != nil || len(line) >= bufferSize {
+			return false
+		}
+	}
+	return parser.hasKey && !pageStartPattern.Match(text)
+}
+
+// jsonExport reads the keys of consecutive JSON values, as Kubo, IPFS Cluster and pinning services write them.
+type jsonExport struct {
+	decoder  *json.Decoder
+	visit    func(multihash.Multihash) error
+	keyCount int64
+	// declaredCount is the highest "count" of a paged response.
+	declaredCount int64
+}
+
+func visitJSONExport(text io.Reader, visit func(multihash.Multihash) error) error {
+	export := jsonExport{decoder: json.NewDecoder(text), visit: visit}
+	var err error
+	for err == nil && export.decoder.More() {
+		err = export.visitValue(nil)
+	}
+	if err == nil {
+		if _, err = export.decoder.Token(); errors.Is(err, io.EOF) {
+			return export.checkCount()
+		}
+	}
+	return fmt.Errorf("JSON at byte %d: %w", export.decoder.InputOffset(), explainEOF(err))
+}
+
+func (e *jsonExport) checkCount() error {
+	if e.keyCount < e.declaredCount {
+		return fmt.Errorf(`the JSON has "count": %d and %d CIDs; concatenate all of its pages into one input; %w`, e.declaredCount, e.keyCount, ErrTruncated)
+	}
+	return nil
+}
+
+// visitValue consumes one value. path has the names of the members around it, and "" for each array.
+func (e *jsonExport) visitValue(path []string) error {
+	token, err := e.decoder.Token()
+	if err != nil {
+		return err
+	} else if len(path) > maxJSONDepth {
+		return fmt.Errorf("%w: values are nested more than %d deep", node.ErrInvalidKey, maxJSONDepth)
+	}
+	switch value := token.(type) {
+	case json.Delim:
+		return e.visitChildren(path, value == '{')
+	case float64:
+		if slices.Equal(path, []string{"count"}) {
+			e.declaredCount = max(e.declaredCount, int64(value))
+		}
+	case string:
+		if isKeyPath(path) {
+			return e.visitText(value)
+		} else if value != "" && len(path) > 0 && errorMessagePattern.MatchString(fmt.Sprintf("%q:%q", path[len(path)-1], value)) && len(path) <= 2 {
+			return fmt.Errorf("%w: the value is an error message of the program that wrote the list: %.200q", node.ErrInvalidKey, value)
+		}
+	}
+	return nil
+}
+
+// visitChildren consumes the rest of an object or an array.
+func (e *jsonExport) visitChildren(path []string, isObject bool) error {
+	keyCountBefore, isList := e.keyCount, false
+	for e.decoder.More() {
+		var name string
+		if isObject {
+			token, err := e.decoder.Token()
+			if err != nil {
+				return err
+			}
+			name = token.(string)
+		}
+		isList = isList || len(path) == 0 && (name == "count" || name == "Keys")
+		var err error
+		if slices.Equal(path, []string{"Keys"}) { // "ipfs pin ls" has its CIDs as the names.
+			err = e.visitText(name)
+		}
+		if err == nil {
+			err = e.visitValue(append(path, name))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if _, err := e.decoder.Token(); err != nil {
+		return err
+	}
+	if isObject && isRecordPath(path) && e.keyCount == keyCountBefore && !isList {
+		return fmt.Errorf(`%w: the object has no member such as "cid" or "root"`, node.ErrInvalidKey)
+	}
+	return nil
+}
+
+func (e *jsonExport) visitText(text string) error {
+	key, err := ParseReference(text)
+	if err != nil {
+		return err
+	}
+	e.keyCount++
+	return e.visit(key)
+}
+
+// isKeyPath reports whether a string at path is a key: an element of the outermost array, or a member that is named for keys, also as a DAG-JSON link.
+func isKeyPath(path []string) bool {
+	if len(path) > 0 && path[len(path)-1] == "/" {
+		path = path[:len(path)-1]
+	}
+	return slices.Equal(path, []string{""}) ||
+		len(path) > 0 && keyNamePattern.MatchString(path[len(path)-1]) && !slices.ContainsFunc(path, annotationNamePattern.MatchString)
+}
+
+// isRecordPath reports whether an object at path describes content, and so must have a key.
+func isRecordPath(path []string) bool {
+	return len(path) == 0 || slices.Index(path, "") == len(path)-1 && (len(path) == 1 || slices.Contains([]string{"results", "rows", "files", "value"}, path[len(path)-2]))
+}
