@@ -21,6 +21,7 @@ import (
 	"github.com/keysweep/keysweep/internal/expectfail"
 	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/storage/keystore"
+	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
 )
 
 func TestStrategyChangeKeepsKeysAndRequiresSync(t *testing.T) {
@@ -35,9 +36,9 @@ func TestStrategyChangeKeepsKeysAndRequiresSync(t *testing.T) {
 	startWith("pinned", false)
 	store, err := keystore.Open(filepath.Join(directory, keystoreDirectory), keystore.Options{})
 	require.NoError(t, err)
-	plan, err := store.PlanSync(t.Context(), func(yield func([]byte, error) bool) { yield(blocks.NewBlock(nil).Multihash(), nil) })
+	plan, err := store.Reconciler().Plan(t.Context(), func(yield func([]byte, error) bool) { yield(blocks.NewBlock(nil).Multihash(), nil) }, reconcile.Attempt{})
 	require.NoError(t, err)
-	_, err = plan.Apply(t.Context(), keystore.ApplyOptions{})
+	_, err = plan.Apply(t.Context(), reconcile.ApplyOptions{})
 	require.NoError(t, err)
 	plan.Close()
 	require.NoError(t, store.Close())

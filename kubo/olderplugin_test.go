@@ -20,6 +20,7 @@ import (
 	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 )
 
 type mockRepo struct {
@@ -52,7 +53,7 @@ func replaceStrategyFile(t *testing.T, repoPath string) {
 func allowInKeystore(t *testing.T, repoPath string, key multihash.Multihash) {
 	store, err := keystore.Open(filepath.Join(repoPath, pluginName, keystoreDirectory), keystore.Options{})
 	require.NoError(t, err)
-	_, err = store.Allow(t.Context(), [][]byte{key})
+	_, err = store.Catalog().Allow(t.Context(), [][]byte{key}, catalog.DenialOptions{})
 	require.NoError(t, err)
 	require.NoError(t, store.Close())
 }

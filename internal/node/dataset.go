@@ -11,17 +11,20 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep/internal/storage/keystore"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
+	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
 )
 
 // MaxNameLength is the longest name or version of a dataset, in bytes.
-const MaxNameLength = keystore.MaxNameLength
+const MaxNameLength = catalog.MaxNameLength
 
 var (
 	// ErrInvalidName is returned for an empty name, and for a name or version that is too long or is not printable UTF-8.
 	ErrInvalidName = errors.New("invalid dataset name")
 	// ErrNoDataset is returned by RemoveDataset for a name that no dataset has.
-	ErrNoDataset = keystore.ErrNoDataset
+	ErrNoDataset = catalog.ErrNoDataset
+	// ErrDatasetChanged ends DatasetKeys if a replacement or a removal has made its list incomplete.
+	ErrDatasetChanged = catalog.ErrDatasetChanged
 )
 
 // Dataset describes a named set of keys. A key is announced while any dataset or a plain provide holds it, unless it is denied.
@@ -74,7 +77,7 @@ func (n *Node) PutDataset(ctx context.Context, name string, keys iter.Seq2[multi
 		input := filterKeys(keys, &result.Skipped)
 		if options.SavedOnly {
 			// The leftovers of a failed replacement are saved until they are drained.
-			input = prependCheck(n.dropUnsavedKeys(input), func() error { return n.store.FinishRemovals(ctx) })
+			input = prependCheck(n.dropUnsavedKeys(input), func() error { return n.store.Catalog().FinishRemovals(ctx) })
 		}
 		input = prependCheck(input, func() error {
 			if options.Replace || options.SavedOnly {
@@ -85,7 +88,7 @@ func (n *Node) PutDataset(ctx context.Context, name string, keys iter.Seq2[multi
 			return checkOwner(ctx)
 		})
 		reserved := &reservation{announcer: n}
-		counts, err := n.store.PutDataset(ctx, name, input, keystore.DatasetOptions{
+		counts, err := n.store.Catalog().PutDataset(ctx, name, input, catalog.DatasetOptions{
 			Replace: options.Replace, AllowEmpty: options.AllowEmpty, Version: options.Version, MaxReplacedKeys: options.MaxReplacedKeys, Release: reserved.release,
 			MayUseReserve: options.SavedOnly && !options.Replace,
 			Admit: func(newKeyCount int) error {
@@ -121,7 +124,7 @@ func (n *Node) dropUnsavedKeys(keys iter.Seq2[[]byte, error]) iter.Seq2[[]byte, 
 }
 
 func (n *Node) admitDatasetKeys(ctx context.Context, reserved *reservation, newKeyCount int) error {
-	err := n.waitForAdmission(ctx, reserved, newKeyCount, keystore.SyncResult{})
+	err := n.waitForAdmission(ctx, reserved, newKeyCount, reconcile.Result{})
 	if errors.Is(err, ErrOverloaded) {
 		n.refusedKeys.Add(uint64(newKeyCount))
 	}
@@ -134,7 +137,7 @@ func (n *Node) RemoveDataset(ctx context.Context, name string) (result DatasetRe
 		return result, err
 	}
 	err = n.runCall(ctx, func(ctx context.Context) error {
-		counts, err := n.store.RemoveDataset(ctx, name)
+		counts, err := n.store.Catalog().RemoveDataset(ctx, name)
 		result.Removed = counts.Removed
 		return err
 	})
@@ -143,9 +146,32 @@ func (n *Node) RemoveDataset(ctx context.Context, name string) (result DatasetRe
 
 // Datasets yields the datasets in no order, in bounded memory.
 func (n *Node) Datasets(ctx context.Context) iter.Seq2[Dataset, error] {
-	return convertListing(ctx, n, n.store.ListDatasets(), func(listed keystore.Dataset) Dataset {
-		return Dataset{Name: listed.Name, Keys: listed.Keys, Version: listed.Version, Damaged: listed.IsDamaged}
+	return convertListing(ctx, n, n.store.Catalog().ListDatasets(), convertDataset)
+}
+
+func convertDataset(stored catalog.Dataset) Dataset {
+	return Dataset{Name: stored.Name, Keys: stored.Keys, Version: stored.Version, Damaged: stored.IsDamaged}
+}
+
+// GetDataset returns the dataset name, or ErrNoDataset.
+func (n *Node) GetDataset(ctx context.Context, name string) (dataset Dataset, err error) {
+	err = n.runCall(ctx, func(context.Context) error {
+		stored, err := n.store.Catalog().GetDataset(name)
+		dataset = convertDataset(stored)
+		return err
 	})
+	return dataset, err
+}
+
+// DatasetKeys yields the keys of the dataset name, denied ones included, in no order and in bounded memory.
+// It ends with ErrNoDataset, with ErrDatasetChanged, or with another error if the disk has lost some.
+func (n *Node) DatasetKeys(ctx context.Context, name string) iter.Seq2[multihash.Multihash, error] {
+	return convertListing(ctx, n, n.store.Catalog().ListDatasetKeys(name), func(key []byte) multihash.Multihash { return key })
+}
+
+// FindDatasets yields the names of the datasets that hold key, in no order.
+func (n *Node) FindDatasets(ctx context.Context, key multihash.Multihash) iter.Seq2[string, error] {
+	return convertListing(ctx, n, n.store.Catalog().FindDatasets(key), func(name string) string { return name })
 }
 
 // convertListing yields the converted elements of listing, until ctx ends or a is closed.

@@ -10,7 +10,7 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep/internal/planning/capacity"
-	"github.com/keysweep/keysweep/internal/storage/keystore"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 )
 
 // maxLoggedKeys is how many keys of one call the log names.
@@ -21,6 +21,8 @@ type Denial struct {
 	DeniedAt time.Time `json:"denied_at"`
 	// RecordsExpireAt is when the last record that the node may have sent expires. It allows a grace for transfers that were in progress.
 	RecordsExpireAt time.Time `json:"records_expire_at"`
+	// IsFromList tells that only a denylist has denied the key.
+	IsFromList bool `json:"from_list,omitempty"`
 }
 
 // DeniedKey is an element of Denials.
@@ -47,9 +49,18 @@ type AllowResult struct {
 }
 
 // Deny removes keys, all or none, whatever holds them, and succeeds once that is synced to disk.
-func (n *Node) Deny(ctx context.Context, keys []multihash.Multihash) (result DenyResult, err error) {
+func (n *Node) Deny(ctx context.Context, keys []multihash.Multihash) (DenyResult, error) {
+	return n.denyKeys(ctx, keys, catalog.DenialOptions{DeniedAt: n.now()})
+}
+
+// DenyListed is Deny for a denylist: AllowListed can end its new denials, unless a Deny names them too.
+func (n *Node) DenyListed(ctx context.Context, keys []multihash.Multihash) (DenyResult, error) {
+	return n.denyKeys(ctx, keys, catalog.DenialOptions{DeniedAt: n.now(), IsFromList: true})
+}
+
+func (n *Node) denyKeys(ctx context.Context, keys []multihash.Multihash, options catalog.DenialOptions) (result DenyResult, err error) {
 	err = n.writeKeys(ctx, keys, func(ctx context.Context, rawKeys [][]byte) error {
-		counts, err := n.store.Deny(ctx, rawKeys, n.now())
+		counts, err := n.store.Catalog().Deny(ctx, rawKeys, options)
 		if err == nil {
 			result = DenyResult{Denied: int64(counts.Distinct - counts.Denied), Unchanged: int64(counts.Denied), Removed: int64(counts.Changed)}
 			n.config.Logger.Info("keys denied", "keys", counts.Distinct, "removed", result.Removed, "cids", formatLoggedKeys(keys))
@@ -61,23 +72,33 @@ func (n *Node) Deny(ctx context.Context, keys []multihash.Multihash) (result Den
 }
 
 // Allow ends the denial of keys.
-func (n *Node) Allow(ctx context.Context, keys []multihash.Multihash) (result AllowResult, err error) {
+func (n *Node) Allow(ctx context.Context, keys []multihash.Multihash) (AllowResult, error) {
+	return n.allowKeys(ctx, keys, catalog.DenialOptions{})
+}
+
+// AllowListed is Allow for the keys that only DenyListed has denied.
+func (n *Node) AllowListed(ctx context.Context, keys []multihash.Multihash) (AllowResult, error) {
+	return n.allowKeys(ctx, keys, catalog.DenialOptions{IsFromList: true})
+}
+
+func (n *Node) allowKeys(ctx context.Context, keys []multihash.Multihash, options catalog.DenialOptions) (result AllowResult, err error) {
 	err = n.writeKeys(ctx, keys, func(ctx context.Context, rawKeys [][]byte) error {
 		reserved := &reservation{announcer: n}
 		defer reserved.release()
-		counts, err := n.store.AllowAdmitted(ctx, rawKeys, func(newKeyCount int) error {
+		options.Admit = func(newKeyCount int) error {
 			_, err := reserved.reserve(ctx, capacity.Request{KeyCount: newKeyCount, IsSmall: len(keys) <= capacity.MaxSmallCallKeys})
 			if errors.Is(err, ErrBacklog) && n.guard.Check() != nil {
 				return nil // The backlog of a stale or unverified node does not drain.
 			}
 			return err
-		})
+		}
+		counts, err := n.store.Catalog().Allow(ctx, rawKeys, options)
 		if errors.Is(err, ErrOverloaded) {
 			n.refusedKeys.Add(uint64(len(keys)))
 			n.refusedCalls.Add(1)
 		}
 		if err == nil {
-			result = AllowResult{Allowed: int64(counts.Denied), Added: int64(counts.Changed)}
+			result = AllowResult{Allowed: int64(counts.Allowed), Added: int64(counts.Changed)}
 			n.config.Logger.Info("keys allowed", "keys", counts.Distinct, "added", result.Added, "cids", formatLoggedKeys(keys))
 		}
 		return err
@@ -87,17 +108,17 @@ func (n *Node) Allow(ctx context.Context, keys []multihash.Multihash) (result Al
 
 // Denials yields the denied keys in no order.
 func (n *Node) Denials(ctx context.Context) iter.Seq2[DeniedKey, error] {
-	return convertListing(ctx, n, n.store.ListDenials(), func(listed keystore.Denial) DeniedKey {
-		return DeniedKey{listed.Key, n.describeDenial(listed.DeniedAt)}
+	return convertListing(ctx, n, n.store.Catalog().ListDenials(), func(listed catalog.Denial) DeniedKey {
+		return DeniedKey{listed.Key, n.describeDenial(listed)}
 	})
 }
 
-// describeDenial returns the zero Denial for the zero time.
-func (n *Node) describeDenial(deniedAt time.Time) Denial {
-	if deniedAt.IsZero() {
+// describeDenial returns the zero Denial for the zero value.
+func (n *Node) describeDenial(denial catalog.Denial) Denial {
+	if denial.Key == nil {
 		return Denial{}
 	}
-	return Denial{deniedAt, deniedAt.Add(n.config.Grace() + n.config.RecordTTL)}
+	return Denial{denial.DeniedAt, denial.DeniedAt.Add(n.config.Grace() + n.config.RecordTTL), denial.IsFromList}
 }
 
 func formatLoggedKeys(keys []multihash.Multihash) (cids []string) {

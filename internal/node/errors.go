@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/keysweep/keysweep/internal/storage/keystore"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
+	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
 )
 
 var (
@@ -17,9 +19,9 @@ var (
 	// ErrOverloaded is returned when the node cannot take more keys now. A refused Provide saved no key.
 	ErrOverloaded = keystore.ErrOverloaded
 	// ErrDatasetRemoved is returned by a PutDataset that a later RemoveDataset of its name has cancelled.
-	ErrDatasetRemoved = keystore.ErrDatasetRemoved
+	ErrDatasetRemoved = catalog.ErrDatasetRemoved
 	// ErrSyncStartLost is returned for SyncOptions.Restart if the sync could undo a call. That attempt changed nothing.
-	ErrSyncStartLost = keystore.ErrSyncStartLost
+	ErrSyncStartLost = reconcile.ErrStartLost
 )
 
 // The kinds of ErrOverloaded. Each of them also matches ErrOverloaded.
@@ -31,13 +33,13 @@ var (
 	// ErrDiskFull means that the disk is below its reserve of free space, or refuses writes.
 	ErrDiskFull = keystore.ErrDiskFull
 	// ErrSyncInProgress is returned by a sync while another one runs. The HTTP API answers it with 409, and the others with 429.
-	ErrSyncInProgress = keystore.ErrSyncInProgress
+	ErrSyncInProgress = reconcile.ErrInProgress
 )
 
 // The errors of the guards of SyncKeys. The sync removed nothing.
 var (
 	// ErrSyncEmpty means that the input has no keys, and SyncOptions.AllowEmpty is false.
-	ErrSyncEmpty = keystore.ErrSyncEmpty
+	ErrSyncEmpty = catalog.ErrEmptyInput
 	// ErrSyncShrink means that the sync would remove most saved keys, and SyncOptions.AllowShrink is false.
-	ErrSyncShrink = keystore.ErrSyncShrink
+	ErrSyncShrink = catalog.ErrShortInput
 )

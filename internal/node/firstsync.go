@@ -6,7 +6,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/keysweep/keysweep/internal/network/transport"
-	"github.com/keysweep/keysweep/internal/storage/keystore"
+	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
 )
 
 // delayedNetwork is a network whose Open waits for FirstSyncOptions.MayAnnounce.
@@ -34,13 +34,13 @@ func (n *Node) isAnnouncingDelayed() bool {
 }
 
 // applySync applies plan, in the order that FirstSyncOptions.AfterRemovals requires.
-func (n *Node) applySync(ctx context.Context, plan *keystore.SyncPlan, options keystore.ApplyOptions) (keystore.SyncResult, error) {
+func (n *Node) applySync(ctx context.Context, plan *reconcile.Plan, options reconcile.ApplyOptions) (reconcile.Result, error) {
 	if n.firstSync.AfterRemovals == nil {
 		return plan.Apply(ctx, options)
 	}
 	admit := options.Admit
 	options.RemoveFirst = true
-	options.Admit = func(ctx context.Context, keyCount int, applied keystore.SyncResult) error {
+	options.Admit = func(ctx context.Context, keyCount int, applied reconcile.Result) error {
 		if !options.KeepUnlisted {
 			n.firstSync.AfterRemovals()
 		} else if n.isAnnouncingDelayed() {

@@ -20,11 +20,11 @@ func TestSyncRemovesKeysOfLostDatasetOnlyWithAllowShrink(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, announcer.Close())
 
-	// This loses the second of two commits, which names the dataset.
+	// This loses the second of two commits, which accepts the staged keys.
 	segment := filepath.Join(config.DataDir, "keystore", "log", "0000000000000001.wal")
 	content, err := os.ReadFile(segment)
 	require.NoError(t, err)
-	require.NoError(t, os.Truncate(segment, int64(bytes.Index(content, []byte("collection")))))
+	require.NoError(t, os.Truncate(segment, int64(bytes.LastIndex(content, []byte("collection")))))
 	repaired, err := node.Repair(t.Context(), config.DataDir, node.RepairOptions{})
 	require.NoError(t, err)
 	require.EqualValues(t, 4096, repaired.Keys)

@@ -109,13 +109,13 @@ func (n *Node) KeyStatus(ctx context.Context, key multihash.Multihash) (status K
 		if err != nil {
 			return err
 		}
-		deniedAt, err := n.store.FindDenial(key)
+		denial, err := n.store.Catalog().FindDenial(key)
 		if err != nil {
 			return err
 		}
 		report := n.getPrimary().buildKeyReport(key, ledger.Sequence(sequence))
 		status = KeyStatus{Saved: saved, Findable: saved && report.Findable, Holders: []Holder{}, Region: report.Region.String(), NextSlot: report.NextSlot}
-		status.Denial = n.describeDenial(deniedAt)
+		status.Denial = n.describeDenial(denial)
 		if saved {
 			status.AnnounceAt = report.AnnounceAt
 			for _, holder := range report.Holders {

@@ -75,6 +75,6 @@ func describeDamage(entries []keystore.Damage) (damage []Damage) {
 }
 
 func (n *Node) buildSyncStats() SyncStats {
-	progress, _ := n.store.GetSyncProgress()
+	progress, _ := n.store.Reconciler().GetProgress()
 	return SyncStats{StartedAt: progress.StartedAt, Phase: string(progress.Phase), PhaseProgress: progress.PhaseShare, ListedKeys: progress.ListedKeys}
 }

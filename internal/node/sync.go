@@ -10,7 +10,7 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep/internal/planning/capacity"
-	"github.com/keysweep/keysweep/internal/storage/keystore"
+	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
 )
 
 // SyncOptions configures SyncKeys. The zero value guards against truncated input.
@@ -106,15 +106,15 @@ func prependCheck(keys iter.Seq2[[]byte, error], check func() error) iter.Seq2[[
 }
 
 // runSync plans and applies a sync. If keys sets *inputErr, it only adds.
-func (n *Node) runSync(ctx context.Context, options SyncOptions, inputErr *error, keys iter.Seq2[[]byte, error]) (keystore.SyncResult, error) {
+func (n *Node) runSync(ctx context.Context, options SyncOptions, inputErr *error, keys iter.Seq2[[]byte, error]) (reconcile.Result, error) {
 	var checkOwner func(context.Context) error
 	keys = prependCheck(keys, func() error {
 		checkOwner = n.startCatchUpCall(ctx)
 		return nil
 	})
-	plan, err := n.store.PlanSyncAttempt(ctx, keys, keystore.SyncAttempt{ID: options.ID, IsRestart: options.Restart})
+	plan, err := n.store.Reconciler().Plan(ctx, keys, reconcile.Attempt{ID: options.ID, IsRestart: options.Restart})
 	if err != nil {
-		return keystore.SyncResult{}, err
+		return reconcile.Result{}, err
 	}
 	defer plan.Close()
 	if !options.AllowShrink {
@@ -124,16 +124,16 @@ func (n *Node) runSync(ctx context.Context, options SyncOptions, inputErr *error
 	if isIncomplete {
 		planned.Removed, planned.Held = 0, 0
 	} else {
-		err = plan.CheckGuards(keystore.SyncGuards{AllowEmpty: options.AllowEmpty, AllowShrink: options.AllowShrink})
+		err = plan.CheckGuards(reconcile.Guards{AllowEmpty: options.AllowEmpty, AllowShrink: options.AllowShrink})
 	}
 	if err != nil || options.DryRun {
 		return planned, err
 	}
 	reserved := &reservation{announcer: n}
-	admit := func(ctx context.Context, newKeyCount int, applied keystore.SyncResult) error {
+	admit := func(ctx context.Context, newKeyCount int, applied reconcile.Result) error {
 		return n.waitForAdmission(ctx, reserved, newKeyCount, applied)
 	}
-	applied, err := n.applySync(ctx, plan, keystore.ApplyOptions{Admit: admit, Release: reserved.release, KeepUnlisted: isIncomplete, RemoveFirst: n.needsRemovalsFirst(ctx, planned, options)})
+	applied, err := n.applySync(ctx, plan, reconcile.ApplyOptions{Admit: admit, Release: reserved.release, KeepUnlisted: isIncomplete, RemoveFirst: n.needsRemovalsFirst(ctx, planned, options)})
 	if errors.Is(err, ErrOverloaded) {
 		n.refusedKeys.Add(uint64(planned.Added - applied.Added))
 	}
@@ -149,7 +149,7 @@ func (n *Node) runSync(ctx context.Context, options SyncOptions, inputErr *error
 
 // needsRemovalsFirst reports whether options ask for that order, or the result
 // of a sync fits the node and its new keys do not fit beside those that it removes.
-func (n *Node) needsRemovalsFirst(ctx context.Context, planned keystore.SyncResult, options SyncOptions) bool {
+func (n *Node) needsRemovalsFirst(ctx context.Context, planned reconcile.Result, options SyncOptions) bool {
 	exceedsCapacity := func(keyCount int64) bool {
 		return keyCount > 0 && errors.Is(n.checkAdmission(ctx, int(keyCount)), ErrCapacity)
 	}
@@ -171,7 +171,7 @@ func (n *Node) checkAdmission(ctx context.Context, keyCount int) error {
 }
 
 // waitForAdmission waits until the backlog admits keyCount new keys of a sync, and reserves them. Keys that replace removed ones need no capacity.
-func (n *Node) waitForAdmission(ctx context.Context, reserved *reservation, keyCount int, applied keystore.SyncResult) error {
+func (n *Node) waitForAdmission(ctx context.Context, reserved *reservation, keyCount int, applied reconcile.Result) error {
 	growth := max(applied.Added+int64(keyCount)-applied.Removed, 0)
 	for {
 		err := n.runCall(ctx, func(ctx context.Context) error {

@@ -21,6 +21,7 @@ import (
 	"github.com/keysweep/keysweep/internal/expectfail"
 	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/storage/keystore"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 )
 
 // datasetNode serves the dataset writes of a keystore, which unlike a whole node runs in virtual time.
@@ -40,11 +41,11 @@ func (n *datasetNode) openStore(t *testing.T) {
 }
 
 func (n *datasetNode) PutDataset(ctx context.Context, name string, keys keyinput.Stream, requested node.DatasetOptions) (node.DatasetResult, error) {
-	options := keystore.DatasetOptions{Replace: requested.Replace}
+	options := catalog.DatasetOptions{Replace: requested.Replace}
 	if n.admit != nil {
 		options.Admit = func(int) error { return n.admit(ctx) }
 	}
-	_, err := n.store.PutDataset(ctx, name, func(yield func([]byte, error) bool) {
+	_, err := n.store.Catalog().PutDataset(ctx, name, func(yield func([]byte, error) bool) {
 		for key, err := range keys {
 			if !yield(key, err) {
 				return
@@ -55,7 +56,7 @@ func (n *datasetNode) PutDataset(ctx context.Context, name string, keys keyinput
 }
 
 func (n *datasetNode) RemoveDataset(ctx context.Context, name string) (node.DatasetResult, error) {
-	_, err := n.store.RemoveDataset(ctx, name)
+	_, err := n.store.Catalog().RemoveDataset(ctx, name)
 	return node.DatasetResult{}, err
 }
 

@@ -11,12 +11,13 @@ import (
 	"github.com/keysweep/keysweep/internal/replication/bucket/buckettest"
 	"github.com/keysweep/keysweep/internal/storage/keystore"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
 )
 
 func TestSyncDoesNotRestartAfterCallsWithoutTheBucket(t *testing.T) {
 	runWithOwner(t, "reseed", func(t *testing.T, objects *buckettest.Memory, owner *testProcess) {
 		startSync := func(p *testProcess, isRestart bool) error {
-			plan, err := p.waitUntilOwner(t).store.PlanSyncAttempt(t.Context(), func(func([]byte, error) bool) {}, keystore.SyncAttempt{ID: "nightly", IsRestart: isRestart})
+			plan, err := p.waitUntilOwner(t).store.Reconciler().Plan(t.Context(), func(func([]byte, error) bool) {}, reconcile.Attempt{ID: "nightly", IsRestart: isRestart})
 			if err == nil {
 				plan.Close()
 			}
@@ -30,7 +31,7 @@ func TestSyncDoesNotRestartAfterCallsWithoutTheBucket(t *testing.T) {
 		require.NoError(t, err)
 		for _, disk := range []linkLockedFS{owner.fs, newDisk(t)} {
 			next := startProcess(t, newConfig(objects, disk))
-			require.ErrorIs(t, startSync(next, true), keystore.ErrSyncStartLost)
+			require.ErrorIs(t, startSync(next, true), reconcile.ErrStartLost)
 			next.stop()
 		}
 	})

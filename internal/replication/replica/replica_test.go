@@ -17,6 +17,7 @@ import (
 	"github.com/keysweep/keysweep/internal/replication/bucket/buckettest"
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 )
 
 // putDetached saves keys on a disk without its bucket.
@@ -91,7 +92,7 @@ func TestFailover(t *testing.T) {
 	runWithOwner(t, "keeps denials", func(t *testing.T, objects *buckettest.Memory, owner *testProcess) {
 		standby := startProcess(t, newConfig(objects, newDisk(t)))
 		time.Sleep(time.Minute)
-		_, err := owner.waitUntilOwner(t).store.Deny(t.Context(), newKeys(3, 1), time.Now())
+		_, err := owner.waitUntilOwner(t).store.Catalog().Deny(t.Context(), newKeys(3, 1), catalog.DenialOptions{DeniedAt: time.Now()})
 		require.NoError(t, err)
 		owner.crash()
 		requireKeyCount(t, standby, 9)

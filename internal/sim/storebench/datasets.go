@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/keysweep/keysweep/internal/storage/keystore"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 )
 
 // DatasetLoad is a set of datasets of equal size.
@@ -75,15 +76,15 @@ func MeasureDatasets(ctx context.Context, dataDir string, load DatasetLoad) (Sto
 		measured := new(DatasetResult)
 		result.Datasets = measured
 		measured.AddedKeysPerSecond, err = load.measureCalls(ctx, load.Datasets, func(ctx context.Context, index int64) error {
-			options := keystore.DatasetOptions{Replace: true, Version: "104857600 1799474913.914766086"}
-			_, err := store.PutDataset(ctx, formatDatasetName(index), load.listKeys(index), options)
+			options := catalog.DatasetOptions{Replace: true, Version: "104857600 1799474913.914766086"}
+			_, err := store.Catalog().PutDataset(ctx, formatDatasetName(index), load.listKeys(index), options)
 			return err
 		})
 		if err != nil {
 			return err
 		}
 		measured.RemovedKeysPerSecond, err = load.measureCalls(ctx, load.Removals, func(ctx context.Context, index int64) error {
-			_, err := store.RemoveDataset(ctx, formatDatasetName(index))
+			_, err := store.Catalog().RemoveDataset(ctx, formatDatasetName(index))
 			return err
 		})
 		if err != nil {
@@ -101,7 +102,7 @@ func MeasureDatasets(ctx context.Context, dataDir string, load DatasetLoad) (Sto
 
 func (l DatasetLoad) checkCounts(store *keystore.Store) error {
 	var listedCount int64
-	for dataset, err := range store.ListDatasets() {
+	for dataset, err := range store.Catalog().ListDatasets() {
 		if err != nil {
 			return err
 		} else if listedCount++; dataset.Keys != l.SharedKeys+l.KeysPerDataset {

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/keysweep/keysweep/internal/storage/keystore"
+	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
 )
 
 // Cost is what a process used, and the size of its keystore afterwards.
@@ -43,8 +44,8 @@ type StoreResult struct {
 	Seconds     float64 `json:"seconds"`
 	Cost
 	*LoadResult
-	Sync     *keystore.SyncResult `json:"sync,omitempty"`
-	Datasets *DatasetResult       `json:"datasets,omitempty"`
+	Sync     *reconcile.Result `json:"sync,omitempty"`
+	Datasets *DatasetResult    `json:"datasets,omitempty"`
 }
 
 func measureStore(dataDir string, workload func(*keystore.Store, *StoreResult) error) (result StoreResult, err error) {
@@ -122,12 +123,12 @@ func listBuiltKeys[Key ~[]byte](keyCount int64) iter.Seq2[Key, error] {
 // MeasureSync replaces the saved set of dataDir with the first keyCount benchmark keys.
 func MeasureSync(ctx context.Context, dataDir string, keyCount int64) (StoreResult, error) {
 	return measureStore(dataDir, func(store *keystore.Store, result *StoreResult) error {
-		plan, err := store.PlanSync(ctx, listBuiltKeys[[]byte](keyCount))
+		plan, err := store.Reconciler().Plan(ctx, listBuiltKeys[[]byte](keyCount), reconcile.Attempt{})
 		if err != nil {
 			return err
 		}
 		defer plan.Close()
-		counts, err := plan.Apply(ctx, keystore.ApplyOptions{})
+		counts, err := plan.Apply(ctx, reconcile.ApplyOptions{})
 		result.Sync = &counts
 		return err
 	})

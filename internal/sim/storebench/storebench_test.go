@@ -14,6 +14,7 @@ import (
 	"github.com/keysweep/keysweep/internal/sim/bench"
 	"github.com/keysweep/keysweep/internal/sim/runner"
 	"github.com/keysweep/keysweep/internal/storage/keystore"
+	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
 )
 
 func TestMain(m *testing.M) {
@@ -35,7 +36,7 @@ func TestWorkloadsUseTheSameKeys(t *testing.T) {
 	}
 	synced, err := MeasureSync(t.Context(), dataDir, 1010)
 	require.NoError(t, err)
-	require.Equal(t, keystore.SyncResult{Added: 10, Removed: 50, Unchanged: 1000}, *synced.Sync)
+	require.Equal(t, reconcile.Result{Added: 10, Removed: 50, Unchanged: 1000}, *synced.Sync)
 }
 
 func TestDaemonDeliversNewKeysWithoutResendingTheStore(t *testing.T) {
@@ -95,7 +96,7 @@ func TestDatasetsHoldTheKeysOfBuild(t *testing.T) {
 	require.NoError(t, err)
 	synced, err := MeasureSync(t.Context(), dataDir, 201)
 	require.NoError(t, err)
-	require.Equal(t, keystore.SyncResult{Added: 50, Unchanged: 151}, *synced.Sync)
+	require.Equal(t, reconcile.Result{Added: 50, Unchanged: 151}, *synced.Sync)
 }
 
 func TestStoppedLoadReportsOnlyItsCalls(t *testing.T) {

@@ -11,25 +11,28 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
+	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
 )
 
 func TestResendAndAllowDoNotOverrideSync(t *testing.T) {
-	for _, phase := range []SyncPhase{SyncReading, SyncComparing, SyncAdding, SyncRemoving} {
+	for _, phase := range []reconcile.Phase{reconcile.Reading, reconcile.Comparing, reconcile.Adding, reconcile.Removing} {
 		runWithStore(t, func(t *testing.T, _ *faultyDisk, store *Store, keys [][]byte) {
 			ctx, hasRun := t.Context(), false
 			replaceDataset(t, store, "a", keys[480:500])
-			_, err := store.Deny(ctx, keys[495:500], time.Now())
+			_, err := store.Catalog().Deny(ctx, keys[495:500], catalog.DenialOptions{DeniedAt: time.Now()})
 			require.NoError(t, err)
 			runCalls := func() {
 				hasRun = true
 				require.NoError(t, store.Put(ctx, keys[600:620]))
-				_, allowErr := store.Allow(ctx, keys[495:500])
+				_, allowErr := store.Catalog().Allow(ctx, keys[495:500], catalog.DenialOptions{})
 				_, resendErr := store.Resend(ctx, keys[:620])
 				require.NoError(t, errors.Join(allowErr, resendErr))
 			}
 			permit := make(chan struct{}, 1)
 			store.yieldBulk = func() {
-				if progress, _ := store.GetSyncProgress(); progress.Phase == phase {
+				if progress, _ := store.Reconciler().GetProgress(); progress.Phase == phase {
 					select {
 					case permit <- struct{}{}:
 						runCalls()
@@ -37,19 +40,19 @@ func TestResendAndAllowDoNotOverrideSync(t *testing.T) {
 					}
 				}
 			}
-			plan, err := store.PlanSync(ctx, func(yield func([]byte, error) bool) {
+			plan, err := store.Reconciler().Plan(ctx, func(yield func([]byte, error) bool) {
 				store.yieldBulk()
 				streamKeys(slices.Concat(keys[:400], keys[500:550]))(yield)
-			})
+			}, reconcile.Attempt{})
 			require.NoError(t, err)
 			defer plan.Close()
-			expected := SyncResult{Added: 50, Removed: 80, Unchanged: 400, Held: 15}
+			expected := reconcile.Result{Added: 50, Removed: 80, Unchanged: 400, Held: 15}
 			require.Equal(t, expected, plan.CountKeys(), phase)
-			applied, err := plan.Apply(ctx, ApplyOptions{})
+			applied, err := plan.Apply(ctx, reconcile.ApplyOptions{})
 			require.NoError(t, err)
 			require.True(t, hasRun, phase)
 			require.Equal(t, expected, applied, phase)
-			_, err = store.RemoveDataset(ctx, "a")
+			_, err = store.Catalog().RemoveDataset(ctx, "a")
 			require.NoError(t, err)
 			requireKeys(t, store, slices.Concat(keys[:400], keys[500:550], keys[600:620]))
 		})
@@ -60,7 +63,7 @@ func TestResendAndAllowDoNotOverrideSync(t *testing.T) {
 func startReplacement(ctx context.Context, store *Store, keys iter.Seq2[[]byte, error]) <-chan error {
 	result := make(chan error, 1)
 	go func() {
-		_, err := store.PutDataset(ctx, "a", keys, DatasetOptions{Replace: true})
+		_, err := store.Catalog().PutDataset(ctx, "a", keys, catalog.DatasetOptions{Replace: true})
 		result <- err
 	}()
 	time.Sleep(time.Second)
@@ -104,17 +107,18 @@ func TestRemovalCancelsEarlierWrites(t *testing.T) {
 			resume := make(chan struct{})
 			stalled := startReplacement(t.Context(), store, stallAfter(keys[600:800], resume))
 			queued := startReplacement(t.Context(), store, streamKeys(keys[800:810]))
-			require.NoError(t, checkSaved(store, keys[600:601]))
+			// Only the first content of a dataset is saved while it is read.
+			require.Equal(t, datasetExists, checkSaved(store, keys[600:601]) != nil)
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			_, err := store.RemoveDataset(ctx, "a")
+			_, err := store.Catalog().RemoveDataset(ctx, "a")
 			require.NoError(t, err)
 			requireKeys(t, store, keys[:500])
 
 			replaceDataset(t, store, "a", keys[500:505])
 			close(resume)
-			require.ErrorIs(t, <-stalled, ErrDatasetRemoved)
-			require.ErrorIs(t, <-queued, ErrDatasetRemoved)
+			require.ErrorIs(t, <-stalled, catalog.ErrDatasetRemoved)
+			require.ErrorIs(t, <-queued, catalog.ErrDatasetRemoved)
 			requireKeys(t, store, keys[:505])
 		})
 	}
@@ -135,24 +139,24 @@ func TestSyncRestartsOnlyIfItUndoesNoCall(t *testing.T) {
 		call        func(context.Context, *Store) error
 		expectedErr error
 	}{
-		"put of a saved key":      {func(ctx context.Context, s *Store) error { return s.Put(ctx, keys[:1]) }, ErrSyncStartLost},
-		"delete of an absent key": {func(ctx context.Context, s *Store) error { return s.Delete(ctx, keys[2:]) }, ErrSyncStartLost},
+		"put of a saved key":      {func(ctx context.Context, s *Store) error { return s.Put(ctx, keys[:1]) }, reconcile.ErrStartLost},
+		"delete of an absent key": {func(ctx context.Context, s *Store) error { return s.Delete(ctx, keys[2:]) }, reconcile.ErrStartLost},
 		"deny and allow": {func(ctx context.Context, s *Store) error {
-			_, denyErr := s.Deny(ctx, keys[1:], time.Now())
-			_, err := s.Allow(ctx, keys[1:])
+			_, denyErr := s.Catalog().Deny(ctx, keys[1:], catalog.DenialOptions{DeniedAt: time.Now()})
+			_, err := s.Catalog().Allow(ctx, keys[1:], catalog.DenialOptions{})
 			return errors.Join(denyErr, err)
-		}, ErrSyncStartLost},
+		}, reconcile.ErrStartLost},
 		"deny": {func(ctx context.Context, s *Store) error {
-			_, err := s.Deny(ctx, keys[1:], time.Now())
+			_, err := s.Catalog().Deny(ctx, keys[1:], catalog.DenialOptions{DeniedAt: time.Now()})
 			return err
-		}, ErrSyncStartLost},
+		}, reconcile.ErrStartLost},
 		"allow": {func(ctx context.Context, s *Store) error {
-			_, err := s.Allow(ctx, keys[1:])
+			_, err := s.Catalog().Allow(ctx, keys[1:], catalog.DenialOptions{})
 			return err
 		}, nil},
 		"resend and dataset": {func(ctx context.Context, s *Store) error {
 			_, resendErr := s.Resend(ctx, keys)
-			_, err := s.PutDataset(ctx, "a", streamKeys(keys), DatasetOptions{})
+			_, err := s.Catalog().PutDataset(ctx, "a", streamKeys(keys), catalog.DatasetOptions{})
 			return errors.Join(resendErr, err)
 		}, nil},
 	} {
@@ -165,14 +169,14 @@ func TestSyncRestartsOnlyIfItUndoesNoCall(t *testing.T) {
 					require.NoError(t, err)
 					if owner == 0 {
 						require.NoError(t, store.Put(t.Context(), keys[:2]))
-						_, err = store.PlanSyncAttempt(t.Context(), streamKeys(keys[1:]), SyncAttempt{ID: "first"})
+						_, err = store.Reconciler().Plan(t.Context(), streamKeys(keys[1:]), reconcile.Attempt{ID: "first"})
 						require.NoError(t, err)
 					}
 					if owner == callOwner {
 						require.NoError(t, test.call(t.Context(), store))
 					}
 					if owner == 2 {
-						_, err = store.PlanSyncAttempt(t.Context(), streamKeys(keys[1:]), SyncAttempt{ID: "first", IsRestart: true})
+						_, err = store.Reconciler().Plan(t.Context(), streamKeys(keys[1:]), reconcile.Attempt{ID: "first", IsRestart: true})
 						require.ErrorIs(t, err, test.expectedErr, "%s on owner %d", name, callOwner)
 					}
 					require.NoError(t, store.Close())
@@ -187,7 +191,7 @@ func TestSyncMarkerIsReplacedBeforeLaterCallsSucceed(t *testing.T) {
 	store, err := Open(testPath, Options{FS: vfs.NewMem(), limits: tinyLimits, Replicator: replicator})
 	require.NoError(t, err)
 	defer store.Close()
-	plan, err := store.PlanSyncAttempt(t.Context(), streamKeys(keys), SyncAttempt{ID: "first"})
+	plan, err := store.Reconciler().Plan(t.Context(), streamKeys(keys), reconcile.Attempt{ID: "first"})
 	require.NoError(t, err)
 	plan.Close()
 
@@ -196,8 +200,8 @@ func TestSyncMarkerIsReplacedBeforeLaterCallsSucceed(t *testing.T) {
 	replicator.stateErr = nil
 	_, err = syncKeys(t.Context(), store, streamKeys(keys), nil)
 	require.NoError(t, err)
-	_, err = store.PlanSyncAttempt(t.Context(), streamKeys(keys), SyncAttempt{ID: "first", IsRestart: true})
-	require.ErrorIs(t, err, ErrSyncStartLost)
+	_, err = store.Reconciler().Plan(t.Context(), streamKeys(keys), reconcile.Attempt{ID: "first", IsRestart: true})
+	require.ErrorIs(t, err, reconcile.ErrStartLost)
 }
 
 func TestAdditionsRunConcurrentlyButNotPastReplacement(t *testing.T) {
@@ -205,7 +209,7 @@ func TestAdditionsRunConcurrentlyButNotPastReplacement(t *testing.T) {
 		startAddition := func(added iter.Seq2[[]byte, error]) <-chan error {
 			result := make(chan error, 1)
 			go func() {
-				_, err := store.PutDataset(t.Context(), "a", added, DatasetOptions{})
+				_, err := store.Catalog().PutDataset(t.Context(), "a", added, catalog.DatasetOptions{})
 				result <- err
 			}()
 			time.Sleep(time.Minute)
@@ -218,9 +222,9 @@ func TestAdditionsRunConcurrentlyButNotPastReplacement(t *testing.T) {
 		close(resume)
 		require.NoError(t, errors.Join(<-concurrent, <-stalled))
 		requireKeys(t, store, keys[:800])
-		for dataset, err := range store.ListDatasets() {
+		for dataset, err := range store.Catalog().ListDatasets() {
 			require.NoError(t, err)
-			require.Equal(t, Dataset{Name: "a", Keys: 300}, dataset)
+			require.Equal(t, catalog.Dataset{Name: "a", Keys: 300}, dataset)
 		}
 
 		resume = make(chan struct{})
@@ -242,12 +246,12 @@ func TestVersionIsThatOfTheAdditionThatStartedLast(t *testing.T) {
 	}{{nil, nil, "later"}, {errInput, nil, "later"}, {nil, errInput, ""}} {
 		runWithStore(t, func(t *testing.T, _ *faultyDisk, store *Store, keys [][]byte) {
 			addKeys := func(version string, start <-chan struct{}, added [][]byte, inputErr error) error {
-				_, err := store.PutDataset(t.Context(), "a", func(yield func([]byte, error) bool) {
+				_, err := store.Catalog().PutDataset(t.Context(), "a", func(yield func([]byte, error) bool) {
 					<-start
 					if streamKeys(added)(yield); inputErr != nil {
 						yield(nil, inputErr)
 					}
-				}, DatasetOptions{Version: version})
+				}, catalog.DatasetOptions{Version: version})
 				return err
 			}
 			resume, immediately, earlierResult := make(chan struct{}), make(chan struct{}), make(chan error)
@@ -258,7 +262,7 @@ func TestVersionIsThatOfTheAdditionThatStartedLast(t *testing.T) {
 			close(resume)
 			require.Equal(t, test.earlierErr, <-earlierResult)
 			var versions []string
-			for dataset, err := range store.ListDatasets() {
+			for dataset, err := range store.Catalog().ListDatasets() {
 				require.NoError(t, err)
 				versions = append(versions, dataset.Version)
 			}
@@ -274,24 +278,24 @@ func TestDenialWinsOverSyncAlsoAfterAllow(t *testing.T) {
 			revoked := keys[499:502]
 			replaceDataset(t, store, "a", revoked[1:2])
 			denyAndAllow := func() {
-				_, denyErr := store.Deny(t.Context(), revoked, time.Now())
-				_, err := store.Allow(t.Context(), revoked)
+				_, denyErr := store.Catalog().Deny(t.Context(), revoked, catalog.DenialOptions{DeniedAt: time.Now()})
+				_, err := store.Catalog().Allow(t.Context(), revoked, catalog.DenialOptions{})
 				require.NoError(t, errors.Join(denyErr, err))
 			}
-			plan, err := store.PlanSync(t.Context(), func(yield func([]byte, error) bool) {
+			plan, err := store.Reconciler().Plan(t.Context(), func(yield func([]byte, error) bool) {
 				if !isInputRead {
 					denyAndAllow()
 				}
 				streamKeys(keys[:502])(yield)
-			})
+			}, reconcile.Attempt{})
 			require.NoError(t, err)
 			defer plan.Close()
 			if isInputRead {
 				denyAndAllow()
 			}
-			_, err = plan.Apply(t.Context(), ApplyOptions{})
+			_, err = plan.Apply(t.Context(), reconcile.ApplyOptions{})
 			require.NoError(t, err)
-			_, err = store.RemoveDataset(t.Context(), "a")
+			_, err = store.Catalog().RemoveDataset(t.Context(), "a")
 			require.NoError(t, err)
 			requireKeys(t, store, keys[:499])
 		})

@@ -16,6 +16,8 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
+	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
 )
 
 // manualLimits has small pages and batches, and a write buffer that only flushAllPartitions empties.
@@ -26,16 +28,20 @@ func flushAllPartitions(t testing.TB, store *Store) {
 	synctest.Wait()
 }
 
-// replaceAcrossFlush puts the upload's garbage row and its deletion into different tables. The input ends with inputErr, unless that is nil.
-func replaceAcrossFlush(t *testing.T, store *Store, name string, keys [][]byte, inputErr error) {
-	_, err := store.PutDataset(t.Context(), name, func(yield func([]byte, error) bool) {
-		streamKeys(keys[:len(keys)*2/3])(yield)
-		flushAllPartitions(t, store)
-		if streamKeys(keys[len(keys)*2/3:])(yield); inputErr != nil {
-			yield(nil, inputErr)
+// replaceAcrossFlush puts the staged record and its deletion into different tables. A batch after that flush fails with interruption, unless that is nil.
+func replaceAcrossFlush(t *testing.T, store *Store, name string, keys [][]byte, interruption error) {
+	admittedCount, isFlushed := 0, false
+	_, err := store.Catalog().PutDataset(t.Context(), name, streamKeys(keys), catalog.DatasetOptions{Replace: true, Admit: func(newKeyCount int) error {
+		if isFlushed {
+			return interruption
+		} else if admittedCount += newKeyCount; admittedCount > len(keys)/2 {
+			flushAllPartitions(t, store)
+			isFlushed = true
 		}
-	}, DatasetOptions{Replace: true})
-	require.ErrorIs(t, err, inputErr)
+		return nil
+	}})
+	require.True(t, isFlushed)
+	require.ErrorIs(t, err, interruption)
 }
 
 // listTablesWith returns the tables that contain pattern, oldest first, and the content of all files.
@@ -56,16 +62,16 @@ func damagePattern(t *testing.T, fs vfs.FS, pattern string, age int) {
 }
 
 // syncCounted checks that the plan, the result and the key count of a sync agree.
-func syncCounted(t *testing.T, store *Store, keys [][]byte, keepsOrphanedKeys bool) SyncResult {
+func syncCounted(t *testing.T, store *Store, keys [][]byte, keepsOrphanedKeys bool) reconcile.Result {
 	t.Helper()
-	plan, err := store.PlanSync(t.Context(), streamKeys(keys))
+	plan, err := store.Reconciler().Plan(t.Context(), streamKeys(keys), reconcile.Attempt{})
 	require.NoError(t, err)
 	defer plan.Close()
 	if keepsOrphanedKeys {
 		plan.KeepOrphanedKeys()
 	}
 	planned, previousCount := plan.CountKeys(), store.Usage().Keys
-	applied, err := plan.Apply(t.Context(), ApplyOptions{})
+	applied, err := plan.Apply(t.Context(), reconcile.ApplyOptions{})
 	require.NoError(t, err)
 	require.Equal(t, planned, applied)
 	require.Equal(t, previousCount+applied.Added-applied.Removed, store.Usage().Keys)
@@ -91,16 +97,16 @@ func buildCatalogFixture(t *testing.T) *catalogFixture {
 	synctest.Test(t, func(t *testing.T) {
 		store, allowed := openStore(t, f.fs, manualLimits), slices.Concat(keys[20:30], keys[410:415])
 		require.NoError(t, store.Put(t.Context(), keys[:300]))
-		_, denyErr := store.Deny(t.Context(), slices.Concat(f.denied, allowed), time.Now())
+		_, denyErr := store.Catalog().Deny(t.Context(), slices.Concat(f.denied, allowed), catalog.DenialOptions{DeniedAt: time.Now()})
 		replaceDataset(t, store, "bravo", keys[700:900])
 		replaceDataset(t, store, "removed", keys[850:1100])
 		replaceAcrossFlush(t, store, "alpha", f.datasets["alpha"], nil)
 		replaceDataset(t, store, "bravo", f.datasets["bravo"])
-		_, allowErr := store.Allow(t.Context(), allowed)
-		_, removeErr := store.RemoveDataset(t.Context(), "removed")
+		_, allowErr := store.Catalog().Allow(t.Context(), allowed, catalog.DenialOptions{})
+		_, removeErr := store.Catalog().RemoveDataset(t.Context(), "removed")
 		require.NoError(t, errors.Join(denyErr, allowErr, removeErr, store.Put(t.Context(), keys[20:30]), store.Delete(t.Context(), keys[10:20])))
 		replaceAcrossFlush(t, store, "alpha", keys[1100:1300], errors.New("interrupted"))
-		_, err := store.PutDataset(t.Context(), "delta", streamKeys(f.datasets["delta"]), DatasetOptions{})
+		_, err := store.Catalog().PutDataset(t.Context(), "delta", streamKeys(f.datasets["delta"]), catalog.DatasetOptions{})
 		require.NoError(t, errors.Join(err, store.Put(t.Context(), keys[1400:1410])))
 	})
 	expected := reference{plain: newKeySet(f.plain), denied: newKeySet(f.denied), datasets: map[string]keySet{}}
@@ -149,16 +155,16 @@ func (f *catalogFixture) checkRecovery(t *testing.T, fs vfs.FS) {
 	store, err := Open(testPath, options)
 	if err == nil {
 		for index := range base.Partition(base.PartitionCount) {
-			_, err := store.readCatalog(wholeLayout.GetRange(index), nil)
+			_, err := readCatalog(store, wholeLayout.GetRange(index), nil)
 			require.NoError(t, err)
 		}
-		require.NoError(t, errors.Join(store.FinishRemovals(t.Context()), store.Close()))
+		require.NoError(t, errors.Join(store.Catalog().FinishRemovals(t.Context()), store.Close()))
 	} else {
 		_, err = Repair(t.Context(), testPath, options, false)
 		require.NoError(t, err)
 	}
 	store = openStore(t, fs, manualLimits)
-	require.NoError(t, store.FinishRemovals(t.Context()))
+	require.NoError(t, store.Catalog().FinishRemovals(t.Context()))
 	f.requireDifferencesReported(t, store)
 	syncCounted(t, store, f.plain, true)
 	f.requireDifferencesReported(t, store)
@@ -166,17 +172,17 @@ func (f *catalogFixture) checkRecovery(t *testing.T, fs vfs.FS) {
 	for name, held := range f.datasets {
 		replaceDataset(t, store, name, held)
 	}
-	if _, err := store.RemoveDataset(t.Context(), "removed"); !errors.Is(err, ErrNoDataset) {
+	if _, err := store.Catalog().RemoveDataset(t.Context(), "removed"); !errors.Is(err, catalog.ErrNoDataset) {
 		require.NoError(t, err)
 	}
 	syncCounted(t, store, f.plain, false)
 	require.NoError(t, store.Close())
 	store = openStore(t, fs, manualLimits)
-	require.NoError(t, store.FinishRemovals(t.Context()))
+	require.NoError(t, store.Catalog().FinishRemovals(t.Context()))
 	require.Empty(t, store.ListDamage())
 	f.requireDifferencesReported(t, store)
 
-	_, err = store.Allow(t.Context(), f.denied)
+	_, err = store.Catalog().Allow(t.Context(), f.denied, catalog.DenialOptions{})
 	require.NoError(t, err)
 	model := &datasetModel{t: t, store: store, expected: reference{plain: newKeySet(f.plain), datasets: map[string]keySet{}}}
 	for name := range f.datasets {
@@ -194,7 +200,7 @@ func (f *catalogFixture) requireDifferencesReported(t *testing.T, store *Store) 
 	// The keys of the interrupted replacement were saved before the damage, and may wait for the sync.
 	for key := range f.expected.Saved.subtract(saved).unite(saved.subtract(f.expected.Saved).subtract(f.interrupted)) {
 		position := keyspace.Locate([]byte(key))
-		require.True(t, isDamaged(store.ListDamage(), position), "position %d differs, and the damage is %v", position, store.ListDamage())
+		require.True(t, containsDamage(store.ListDamage(), position), "position %d differs, and the damage is %v", position, store.ListDamage())
 	}
 	require.Equal(t, saved, saved.subtract(f.expected.Denied), "a denied key is saved")
 	requireDenials(t, store, f.denied)
@@ -207,13 +213,17 @@ func (f *catalogFixture) requireDifferencesReported(t *testing.T, store *Store) 
 func requireDenials(t *testing.T, store *Store, expected [][]byte) {
 	t.Helper()
 	require.EqualValues(t, len(expected), store.Usage().DeniedKeys)
-	for _, keyRange := range denialRanges {
-		rows, err := store.readCatalog(keyRange, []byte{0, denialRow})
+	for _, keyRange := range catalog.DenialRanges {
+		rows, err := readCatalog(store, keyRange, []byte{0, denialRow})
 		require.NoError(t, err)
 		stored := keySet{}
 		for index := range rows.Len() {
-			stored[decodeDenial(rows.GetRow(index)).key] = true
+			stored[string(rows.Key(index)[10:])] = true
 		}
 		require.Equal(t, newKeySet(expected), stored)
 	}
+}
+
+func containsDamage(entries []Damage, position keyspace.Position) bool {
+	return slices.ContainsFunc(entries, func(entry Damage) bool { return entry.First <= position && position <= entry.Last })
 }

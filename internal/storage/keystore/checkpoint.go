@@ -8,6 +8,7 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/commitlog"
 )
 
@@ -29,12 +30,14 @@ type checkpoint struct {
 	// DamageCommit is the commit at which the last entry of Damage was found.
 	DamageCommit Sequence `json:"damage_commit,omitempty"`
 	// LastGeneration is the highest ID that a dataset has had.
-	LastGeneration generationID `json:"last_generation,omitempty"`
+	LastGeneration catalog.ID `json:"last_generation,omitempty"`
 	// Unreadable is the sorted ranges that announcing has skipped because of a bad sector.
 	Unreadable []keyspace.Range `json:"unreadable,omitempty"`
 	// Format repeats the version in FORMAT from version 3 on.
 	Format int `json:"format,omitempty"`
 }
+
+func (c *checkpoint) getFormat() int { return max(c.Format, plainFormatVersion) }
 
 // checkpointFile owns the files CHECKPOINT and FORMAT. It is safe for concurrent use.
 type checkpointFile struct {
@@ -45,16 +48,23 @@ type checkpointFile struct {
 	lock     lock
 	isClosed bool
 	current  atomic.Pointer[checkpoint]
-	// hasFormat tells that FORMAT names formatVersion.
-	hasFormat atomic.Bool
+	// hasFormat tells that FORMAT names at least plainFormatVersion, and storedFormat is that version.
+	hasFormat    atomic.Bool
+	storedFormat atomic.Int64
+	// needsLatestFormat tells that the log has a commit that needs formatVersion.
+	needsLatestFormat atomic.Bool
 }
 
 // read loads the checkpoint of a store whose format is version. After an error it is empty.
 func (f *checkpointFile) read(version int) error {
 	if version == 1 {
-		return nil
+		// One flipped bit turns a 3 in FORMAT into a 1.
+		if saved, err := readCheckpoint(f.root); err != nil || saved.Format == 0 {
+			return nil //nolint:nilerr // Format 1 has no checkpoint.
+		}
 	}
 	f.hasFormat.Store(true)
+	f.storedFormat.Store(int64(version))
 	content, err := f.root.ReadFile(checkpointName)
 	if err != nil {
 		return err
@@ -92,7 +102,7 @@ func (f *checkpointFile) updateReplication(change func(Replication) Replication)
 func (f *checkpointFile) allocateReservedFile() error {
 	f.lock.acquire()
 	defer f.lock.release()
-	if !f.hasFormat.Load() {
+	if f.storedFormat.Load() < formatVersion {
 		if err := f.root.AllocateReservedFile(formatFile, len(fmt.Sprintf(formatLine, formatVersion))); err != nil {
 			return err
 		}
@@ -110,11 +120,15 @@ func (f *checkpointFile) updateWith(writeFile fileWriter, change func(*checkpoin
 		return ErrClosed
 	}
 	next := *f.current.Load()
-	change(&next)
-	if err := writeCheckpointWith(writeFile, &next, !f.hasFormat.Load()); err != nil {
+	if change(&next); f.needsLatestFormat.Load() {
+		next.Format = formatVersion
+	}
+	version := max(int64(next.getFormat()), f.storedFormat.Load())
+	if err := writeCheckpointWith(writeFile, &next, version > f.storedFormat.Load()); err != nil {
 		return err
 	}
 	f.current.Store(&next)
+	f.storedFormat.Store(version)
 	f.hasFormat.Store(true)
 	return nil
 }
@@ -130,12 +144,15 @@ func writeCheckpoint(root durable.Directory, content *checkpoint, writesFormat b
 }
 
 func writeCheckpointWith(writeFile fileWriter, content *checkpoint, writesFormat bool) error {
+	if content.Scope != (keyspace.Prefix{}) {
+		content.Format = max(content.Format, formatVersion)
+	}
 	payload, err := json.Marshal(content)
 	if err == nil {
 		err = writeFile(checkpointName, base.EncodeRecord(payload, 0))
 	}
 	if err == nil && writesFormat {
-		err = writeFile(formatFile, fmt.Appendf(nil, formatLine, formatVersion))
+		err = writeFile(formatFile, fmt.Appendf(nil, formatLine, content.getFormat()))
 	}
 	if err != nil {
 		return fmt.Errorf("write checkpoint: %w", err)
@@ -155,7 +172,7 @@ func (s *Store) saveLogEnd() error {
 	return s.checkpoint.update(func(next *checkpoint) {
 		if end.Commit > next.Commit {
 			next.End, next.Keys = end, keyCount
-			next.LastGeneration = s.catalog.skipIDs(next.LastGeneration)
+			next.LastGeneration = s.catalog.SkipIDs(next.LastGeneration)
 		}
 	})
 }

@@ -10,8 +10,10 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/commitlog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
+	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
 )
 
 const (
@@ -56,9 +58,12 @@ type commit struct {
 	// The changes from appliedCount on are not in next yet. pendingPositions holds the positions of their keys.
 	appliedCount     int
 	pendingPositions map[keyspace.Position]struct{}
-	catalog          *catalogIndex
-	// syncConflictResolver is nil outside a sync.
-	syncConflictResolver *syncConflictResolver
+	// syncFilter is nil outside a sync.
+	syncFilter *reconcile.CommitFilter
+}
+
+func (c *commit) getBuilder() catalog.Commit {
+	return catalog.Commit{View: &c.next, Changes: &c.changes}
 }
 
 // commitGroup commits first and the requests that are waiting, and answers them.
@@ -75,11 +80,8 @@ func (s *Store) commitGroup(first *request) {
 		s.reservedHoldBytes = 0
 	}
 	s.commitLock.acquire()
-	group := &commit{next: *s.view.Load(), catalog: s.catalog, pendingPositions: map[keyspace.Position]struct{}{}}
+	group := &commit{next: *s.view.Load(), pendingPositions: map[keyspace.Position]struct{}{}, syncFilter: s.reconciler.StartCommit()}
 	group.next.Sequence++
-	if plan := s.activeSync.Load(); plan != nil {
-		group.syncConflictResolver = &syncConflictResolver{plan: plan, pending: map[override]struct{}{}}
-	}
 	for r, keyCount := first, 0; r != nil; {
 		if !group.canCombine(r) {
 			group.applyPending()
@@ -88,12 +90,11 @@ func (s *Store) commitGroup(first *request) {
 			r.done <- err
 		} else {
 			previousBytes := group.changes.MemorySize()
-			if group.addRequest(r); r.precedesRemoval {
+			if group.addRequest(s.catalog, r); r.PrecedesRemoval {
 				s.reservedHoldBytes += int64(group.changes.MemorySize() - previousBytes)
 			}
 		}
-		// Requests see a changed denial only after its commit.
-		if keyCount += r.keys.Len(); keyCount >= groupKeys || r.operation == denyKeys || r.operation == allowKeys {
+		if keyCount += r.countKeys(); keyCount >= groupKeys || r.Operation.EndsCommit() {
 			break
 		}
 		select {
@@ -115,14 +116,14 @@ func (s *Store) checkRequest(r *request, next *memtable.View) error {
 	if err := s.lookUpRequest(context.Background(), next, r); err != nil {
 		return err
 	}
-	err := s.checkWriteCapacity(r.operation.mayUseReserve())
+	err := s.checkWriteCapacity(r.Operation.MayUseReserve())
 	switch {
-	case err == nil || r.operation != putKeys && r.operation != holdKeys || s.countNewKeys(next, r) > 0:
+	case err == nil || r.Operation != catalog.PutKeys && r.Operation != catalog.HoldKeys || s.catalog.CountNewKeys(next, r.keys, r.Request) > 0:
 		return err
-	case r.operation == putKeys && !r.addsPlainHold():
+	case r.Operation == catalog.PutKeys && !r.AddsPlainHold():
 		// A Put that changes nothing needs no room, and must be applied because it overrides a Sync.
 		return nil
-	case r.precedesRemoval && s.reservedHoldBytes < s.limits.getSegmentBytes() && s.log.HasMostReservedFiles():
+	case r.PrecedesRemoval && s.reservedHoldBytes < s.limits.getSegmentBytes() && s.log.HasMostReservedFiles():
 		// The count of reserved files also bounds these holds across restarts.
 		return s.checkWriteCapacity(true)
 	default:
@@ -162,28 +163,24 @@ func (s *Store) checkRemovalReserve() error {
 
 // canCombine reports whether r is small, and independent of the pending changes.
 func (c *commit) canCombine(r *request) bool {
-	return r.keys.Len() <= maxCombinedKeys && !slices.ContainsFunc(r.keys.Entries, func(e memtable.Entry) bool {
+	return r.keys.Len() <= maxCombinedKeys && r.CountReleasedKeys() == 0 && !slices.ContainsFunc(r.keys.Entries, func(e memtable.Entry) bool {
 		_, isPending := c.pendingPositions[e.Position]
 		return isPending
 	})
 }
 
 // addRequest appends the changes of r.
-func (c *commit) addRequest(r *request) {
+func (c *commit) addRequest(holds *catalog.Catalog, r *request) {
 	c.requests = append(c.requests, r)
-	c.changes.Grow(r.keys.Len(), len(r.keys.Data))
 	start := c.changes.Len()
-	for keyIndex, e := range r.keys.Entries {
-		update := keyUpdate{commit: c, request: r, position: e.Position, key: r.keys.Key(keyIndex), holders: r.getHolders(keyIndex)}
-		update.saved = c.next.GetPartition(e.Position).ResolveSequence(e, update.key)
-		if c.syncConflictResolver == nil || c.syncConflictResolver.allowChange(r, e.Position, update.key) {
-			update.applyOperation()
+	var mayChange func(keyspace.Position, []byte) bool
+	if c.syncFilter != nil {
+		mayChange = func(position keyspace.Position, key []byte) bool {
+			return c.syncFilter.AllowChange(r.Operation, r.isFromSync, position, key)
 		}
 	}
-	if r.appendRows != nil {
-		r.appendRows(c)
-	}
-	if r.keys.Len() > maxCombinedKeys {
+	holds.ApplyRequest(c.getBuilder(), r.keys, r.Request, mayChange)
+	if r.countKeys() > maxCombinedKeys {
 		c.applyPending()
 		return
 	}
@@ -212,8 +209,8 @@ func (s *Store) publishCommit(group *commit) error {
 	} else if err == nil {
 		err = s.confirmLatest()
 	}
-	if err == nil && group.syncConflictResolver != nil {
-		group.syncConflictResolver.saveOverrides()
+	if err == nil && group.syncFilter != nil {
+		group.syncFilter.SaveOverrides()
 	}
 	return s.reportLogOutcome(err)
 }
@@ -228,12 +225,13 @@ func (s *Store) appendCommit(next memtable.View, changes memtable.SortedRun) err
 		}
 		batch.Add(kind, changes.GetRow(index))
 	}
+	s.markFormat(batch, changes)
 	s.setSyncing(true)
 	err := s.writeCommit(next.Sequence, batch)
 	s.setSyncing(false)
 	if err == nil {
 		s.view.Store(&next)
-		s.catalog.addChanges(changes)
+		s.catalog.ApplyChanges(changes)
 		s.summaries.addChanges(changes, next.Sequence)
 	}
 	return err

@@ -8,12 +8,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 )
 
 func TestEmptiedCheckpointOpensWhole(t *testing.T) {
 	runWithStore(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 		replaceDataset(t, store, "a", keys[490:520])
-		_, err := store.Deny(t.Context(), keys[:2], time.Now())
+		_, err := store.Catalog().Deny(t.Context(), keys[:2], catalog.DenialOptions{DeniedAt: time.Now()})
 		require.NoError(t, errors.Join(err, store.WriteState(map[string][]byte{"cursor": {'7'}})))
 		expected := readCatalogState(t, store)
 		require.NoError(t, errors.Join(store.Close(), store.root.WriteFile(checkpointName, nil)))

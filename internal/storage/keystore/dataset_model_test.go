@@ -1,11 +1,13 @@
 package keystore
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -17,6 +19,8 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
 type keySet map[string]bool
@@ -85,11 +89,11 @@ func readCatalogState(t testing.TB, store *Store) catalogState {
 		require.False(t, state.Saved[saved.Key], "a key is saved twice")
 		state.Saved[saved.Key] = true
 	}
-	for denied, err := range store.ListDenials() {
+	for denied, err := range store.Catalog().ListDenials() {
 		require.NoError(t, err)
 		state.Denied[string(denied.Key)] = true
 	}
-	for dataset, err := range store.ListDatasets() {
+	for dataset, err := range store.Catalog().ListDatasets() {
 		require.NoError(t, err)
 		state.DatasetSizes[dataset.Name] = int(dataset.Keys)
 	}
@@ -159,9 +163,9 @@ func (m *datasetModel) drawCall() call {
 			return sign * int64(counts.Changed), err
 		}
 	}
-	putDataset := func(options DatasetOptions) func() (int64, error) {
+	putDataset := func(options catalog.DatasetOptions) func() (int64, error) {
 		return func() (int64, error) {
-			result, err := store.PutDataset(ctx, name, streamKeys(keys), options)
+			result, err := store.Catalog().PutDataset(ctx, name, streamKeys(keys), options)
 			return result.Added - result.Removed, err
 		}
 	}
@@ -175,10 +179,12 @@ func (m *datasetModel) drawCall() call {
 	case 3:
 		keys = m.drawKeys(6)
 		after.plain, after.denied = before.plain.subtract(newKeySet(keys)), before.denied.unite(newKeySet(keys))
-		return call{"deny", []reference{before, after}, countKeys(-1, func() (Counts, error) { return store.Deny(ctx, keys, time.Now()) })}
+		return call{"deny", []reference{before, after}, countKeys(-1, func() (Counts, error) {
+			return store.Catalog().Deny(ctx, keys, catalog.DenialOptions{DeniedAt: time.Now()})
+		})}
 	case 4:
 		after.denied = before.denied.subtract(listed)
-		return call{"allow", []reference{before, after}, countKeys(1, func() (Counts, error) { return store.Allow(ctx, keys) })}
+		return call{"allow", []reference{before, after}, countKeys(1, func() (Counts, error) { return store.Catalog().Allow(ctx, keys, catalog.DenialOptions{}) })}
 	case 5:
 		return call{"resend", []reference{before}, countKeys(0, func() (Counts, error) { return store.Resend(ctx, keys) })}
 	case 6:
@@ -193,13 +199,13 @@ func (m *datasetModel) drawCall() call {
 			after = after.replaceDataset(name, after.datasets[name].unite(newKeySet(batch)))
 			outcomes = append(outcomes, after)
 		}
-		return call{"add to " + name, outcomes, putDataset(DatasetOptions{})}
+		return call{"add to " + name, outcomes, putDataset(catalog.DatasetOptions{})}
 	case 9, 10, 11:
-		return call{"replace " + name, []reference{before, before.replaceDataset(name, listed)}, putDataset(DatasetOptions{Replace: true})}
+		return call{"replace " + name, []reference{before, before.replaceDataset(name, listed)}, putDataset(catalog.DatasetOptions{Replace: true})}
 	default:
 		return call{"remove " + name, []reference{before, before.replaceDataset(name, nil)}, func() (int64, error) {
-			result, err := store.RemoveDataset(ctx, name)
-			if before.datasets[name] == nil && errors.Is(err, ErrNoDataset) {
+			result, err := store.Catalog().RemoveDataset(ctx, name)
+			if before.datasets[name] == nil && errors.Is(err, catalog.ErrNoDataset) {
 				err = nil
 			}
 			return -result.Removed, err
@@ -214,6 +220,21 @@ func (m *datasetModel) runCall(c call) {
 	m.expected = c.outcomes[len(c.outcomes)-1]
 	require.Equal(m.t, m.expected.describe(), readCatalogState(m.t, m.store), c.name)
 	require.EqualValues(m.t, len(m.expected.listSaved())-previousCount, change, c.name)
+	for name, keys := range m.expected.datasets {
+		if strings.HasSuffix(c.name, " "+name) {
+			require.Equal(m.t, keys, readDatasetKeys(m.t, m.store, name), c.name)
+		}
+	}
+}
+
+func readDatasetKeys(t testing.TB, store *Store, name string) keySet {
+	keys := keySet{}
+	for key, err := range store.Catalog().ListDatasetKeys(name) {
+		require.NoError(t, err)
+		require.False(t, keys[string(key)], "a key is listed twice")
+		keys[string(key)] = true
+	}
+	return keys
 }
 
 // crashDuringCall cuts the power at a random file operation during c, or after it.
@@ -243,7 +264,7 @@ func (m *datasetModel) crashDuringCall(c call) {
 	crashed.CompareAndSwap(nil, disk.cutPower(keptPercent, seed))
 	_ = m.store.Close()
 	m.openDisk(crashed.Load())
-	require.NoError(m.t, m.store.FinishRemovals(m.t.Context()))
+	require.NoError(m.t, m.store.Catalog().FinishRemovals(m.t.Context()))
 	m.expected = m.selectOutcome(c)
 }
 
@@ -270,24 +291,46 @@ func (m *datasetModel) selectOutcome(c call) reference {
 
 // readHolds returns for each key with holder rows the names of its datasets, and "" for a plain hold.
 func (m *datasetModel) readHolds() map[string]keySet {
-	names, holds := map[generationID]string{plainHolder: ""}, map[string]keySet{}
-	rows, err := m.store.readCatalog(datasetRange, []byte{0, datasetRow})
-	require.NoError(m.t, err)
-	for index := range rows.Len() {
-		found := decodeGeneration(rows.GetRow(index))
-		names[found.id] = found.name
-	}
+	holds := map[string]keySet{}
 	for _, key := range getSkewedKeys()[:400] {
-		prefix := computeHolderPrefix(key)
-		rows, err := m.store.readCatalog(selectPosition(keyspace.Locate(key)), prefix[:])
+		position, digest := keyspace.Locate(key), sha256.Sum256(key)
+		names := keySet{}
+		for name, err := range m.store.Catalog().FindDatasets(key) {
+			require.NoError(m.t, err)
+			names[name] = true
+		}
+		prefix := append([]byte{0, holderRow}, digest[4:10]...)
+		rows, err := readCatalog(m.store, keyspace.Range{First: position, Last: position}, prefix)
 		require.NoError(m.t, err)
-		for index := range rows.Len() {
-			name, isLive := names[decodeHolder(rows.Key(index))]
-			require.True(m.t, isLive, "a removed generation holds a key")
-			holds[string(key)] = holds[string(key)].unite(keySet{name: true})
+		if _, hasPlainHold := rows.FindLatest(position, append(prefix, 0)); hasPlainHold {
+			names[""] = true
+		}
+		require.Len(m.t, names, rows.Len(), "a removed or aborted holder holds a key")
+		if len(names) > 0 {
+			holds[string(key)] = names
 		}
 	}
 	return holds
+}
+
+// The kinds of catalog rows, as docs/storage.md defines them.
+const (
+	holderRow   = 0x80
+	manifestRow = 0x81
+	denialRow   = 0x84
+)
+
+// readCatalog returns the sorted catalog rows that start with prefix in keyRange, which is within one partition.
+func readCatalog(store *Store, keyRange keyspace.Range, prefix []byte) (rows memtable.SortedRun, err error) {
+	err = store.retryAfterSalvage(func() error {
+		rows.Reset()
+		return catalogCore{store}.ScanCatalog(store.view.Load().GetPartition(keyRange.First), keyRange, prefix, func(row base.Row) bool {
+			rows.AppendRow(row, false)
+			return true
+		})
+	})
+	rows.SortEntries()
+	return rows, err
 }
 
 func (m *datasetModel) checkBackup() {
@@ -297,14 +340,14 @@ func (m *datasetModel) checkBackup() {
 
 func (m *datasetModel) checkNothingLeaks() {
 	for name := range m.expected.datasets {
-		_, err := m.store.RemoveDataset(m.t.Context(), name)
+		_, err := m.store.Catalog().RemoveDataset(m.t.Context(), name)
 		require.NoError(m.t, err)
 	}
-	_, err := m.store.Allow(m.t.Context(), getSkewedKeys()[:400])
+	_, err := m.store.Catalog().Allow(m.t.Context(), getSkewedKeys()[:400], catalog.DenialOptions{})
 	require.NoError(m.t, err)
 	require.Equal(m.t, reference{plain: m.expected.plain}.describe(), readCatalogState(m.t, m.store))
 	for index := range base.Partition(base.PartitionCount) {
-		rows, err := m.store.readCatalog(wholeLayout.GetRange(index), nil)
+		rows, err := readCatalog(m.store, wholeLayout.GetRange(index), nil)
 		require.NoError(m.t, err)
 		require.Zero(m.t, rows.Len(), "catalog rows remain in partition %d", index)
 	}

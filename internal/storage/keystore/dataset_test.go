@@ -18,13 +18,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
-	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
+	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
 )
 
-func replaceDataset(t testing.TB, store *Store, name string, keys [][]byte) DatasetResult {
+func replaceDataset(t testing.TB, store *Store, name string, keys [][]byte) catalog.DatasetResult {
 	t.Helper()
-	result, err := store.PutDataset(t.Context(), name, streamKeys(keys), DatasetOptions{Replace: true})
+	result, err := store.Catalog().PutDataset(t.Context(), name, streamKeys(keys), catalog.DatasetOptions{Replace: true})
 	require.NoError(t, err)
 	return result
 }
@@ -34,7 +35,7 @@ func TestReplacementKeepsSequencesOfSharedKeys(t *testing.T) {
 	replaceDataset(t, store, "a", keys[:40])
 	before, _, err := store.Get(keys[30])
 	require.NoError(t, err)
-	require.Equal(t, DatasetResult{Keys: 40, Added: 20, Removed: 20}, replaceDataset(t, store, "a", keys[20:]))
+	require.Equal(t, catalog.DatasetResult{Keys: 40, Added: 20, Removed: 20}, replaceDataset(t, store, "a", keys[20:]))
 	after, _, err := store.Get(keys[30])
 	require.NoError(t, err)
 	require.Equal(t, before, after)
@@ -45,16 +46,25 @@ func TestFailedReplacementIsUndone(t *testing.T) {
 		go store.RunCleanup(t.Context())
 		replaceDataset(t, store, "a", keys[500:520])
 		inputErr := errors.New("input failed")
-		_, err := store.PutDataset(t.Context(), "a", func(yield func([]byte, error) bool) {
+		_, err := store.Catalog().PutDataset(t.Context(), "a", func(yield func([]byte, error) bool) {
 			streamKeys(keys[490:510])(yield)
 			streamKeys(keys[600:700])(yield)
 			yield(nil, inputErr)
-		}, DatasetOptions{Replace: true})
+		}, catalog.DatasetOptions{Replace: true})
 		require.ErrorIs(t, err, inputErr)
-		_, err = store.PutDataset(t.Context(), "a", streamKeys(nil), DatasetOptions{Replace: true})
-		require.ErrorIs(t, err, ErrSyncEmpty)
+		_, err = store.Catalog().PutDataset(t.Context(), "a", streamKeys(nil), catalog.DatasetOptions{Replace: true})
+		require.ErrorIs(t, err, catalog.ErrEmptyInput)
+		admittedCount := 0
+		_, err = store.Catalog().PutDataset(t.Context(), "a", streamKeys(slices.Concat(keys[490:510], keys[600:700])), catalog.DatasetOptions{Replace: true, Admit: func(newKeyCount int) error {
+			if admittedCount += newKeyCount; admittedCount > 90 {
+				return ErrOverloaded
+			}
+			return nil
+		}})
+		require.ErrorIs(t, err, ErrOverloaded)
 		time.Sleep(time.Second)
 		requireKeys(t, store, keys[:520])
+		require.Equal(t, newKeySet(keys[500:520]), readDatasetKeys(t, store, "a"))
 	})
 }
 
@@ -63,11 +73,11 @@ func TestFullDiskAllowsDenyAndDatasetRemoval(t *testing.T) {
 		replaceDataset(t, store, "a", keys[500:503])
 		synctest.Wait()
 		disk.freeBytes.Store(0)
-		_, err := store.PutDataset(t.Context(), "b", streamKeys(keys[:1]), DatasetOptions{})
+		_, err := store.Catalog().PutDataset(t.Context(), "b", streamKeys(keys[:1]), catalog.DatasetOptions{})
 		require.ErrorIs(t, err, ErrDiskFull)
 		require.ErrorIs(t, store.Put(t.Context(), keys[500:501]), ErrDiskFull)
-		_, denyErr := store.Deny(t.Context(), keys[:1], time.Now())
-		_, removeErr := store.RemoveDataset(t.Context(), "a")
+		_, denyErr := store.Catalog().Deny(t.Context(), keys[:1], catalog.DenialOptions{DeniedAt: time.Now()})
+		_, removeErr := store.Catalog().RemoveDataset(t.Context(), "a")
 		require.NoError(t, errors.Join(denyErr, removeErr))
 		requireKeys(t, store, keys[1:500])
 	})
@@ -77,22 +87,22 @@ func TestSyncCountsHeldAndDeniedKeys(t *testing.T) {
 	store, keys := openStore(t, vfs.NewMem(), tinyLimits), makeKeys(0, 50)
 	require.NoError(t, store.Put(t.Context(), keys[:20]))
 	replaceDataset(t, store, "a", keys[15:40])
-	_, err := store.Deny(t.Context(), keys[49:], time.Now())
+	_, err := store.Catalog().Deny(t.Context(), keys[49:], catalog.DenialOptions{DeniedAt: time.Now()})
 	require.NoError(t, err)
-	plan, err := store.PlanSync(t.Context(), streamKeys(keys[30:]))
+	plan, err := store.Reconciler().Plan(t.Context(), streamKeys(keys[30:]), reconcile.Attempt{})
 	require.NoError(t, err)
 	defer plan.Close()
-	expected := SyncResult{Added: 9, Removed: 15, Unchanged: 10, Held: 5, Denied: 1}
+	expected := reconcile.Result{Added: 9, Removed: 15, Unchanged: 10, Held: 5, Denied: 1}
 	require.Equal(t, expected, plan.CountKeys())
 
 	// A denial after the plan wins too.
-	_, err = store.Deny(t.Context(), keys[48:], time.Now())
+	_, err = store.Catalog().Deny(t.Context(), keys[48:], catalog.DenialOptions{DeniedAt: time.Now()})
 	require.NoError(t, err)
-	applied, err := plan.Apply(t.Context(), ApplyOptions{})
+	applied, err := plan.Apply(t.Context(), reconcile.ApplyOptions{})
 	require.NoError(t, err)
 	expected.Added--
 	require.Equal(t, expected, applied)
-	_, err = store.RemoveDataset(t.Context(), "a")
+	_, err = store.Catalog().RemoveDataset(t.Context(), "a")
 	require.NoError(t, err)
 	requireKeys(t, store, keys[30:48])
 }
@@ -111,7 +121,7 @@ func TestConcurrentHoldersOfSameKeys(t *testing.T) {
 				if caller == datasetCount {
 					_, err = syncKeys(ctx, store, streamKeys(final[caller]), nil)
 				} else {
-					_, err = store.PutDataset(ctx, fmt.Sprint(caller), streamKeys(final[caller]), DatasetOptions{Replace: true})
+					_, err = store.Catalog().PutDataset(ctx, fmt.Sprint(caller), streamKeys(final[caller]), catalog.DatasetOptions{Replace: true})
 				}
 				err = errors.Join(err, checkSaved(store, final[caller]))
 			}
@@ -121,7 +131,7 @@ func TestConcurrentHoldersOfSameKeys(t *testing.T) {
 	require.NoError(t, callers.Wait())
 	for caller := range datasetCount {
 		require.Equal(t, newKeySet(slices.Concat(final[caller:]...)), readCatalogState(t, store).Saved)
-		_, err := store.RemoveDataset(t.Context(), fmt.Sprint(caller))
+		_, err := store.Catalog().RemoveDataset(t.Context(), fmt.Sprint(caller))
 		require.NoError(t, err)
 	}
 	require.Equal(t, newKeySet(final[datasetCount]), readCatalogState(t, store).Saved)
@@ -145,7 +155,7 @@ func TestDatasetsHealAfterDamage(t *testing.T) {
 		for name, held := range datasets {
 			replaceDataset(t, store, name, held)
 		}
-		_, err := store.Deny(t.Context(), keys[:1], time.Now())
+		_, err := store.Catalog().Deny(t.Context(), keys[:1], catalog.DenialOptions{DeniedAt: time.Now()})
 		require.NoError(t, errors.Join(err, store.Put(t.Context(), keys[850:1000]), store.runInMaintainer((*maintainer).flushLog)))
 	})
 	files := readTree(t, intact, testPath)
@@ -172,13 +182,13 @@ func TestDatasetsHealAfterDamage(t *testing.T) {
 }
 
 func healDatasets(ctx context.Context, t *testing.T, store *Store, keys [][]byte) {
-	for dataset, err := range store.ListDatasets() {
+	for dataset, err := range store.Catalog().ListDatasets() {
 		require.NoError(t, err)
 		require.Equal(t, len(store.ListDamage()) > 0, dataset.IsDamaged)
 	}
 	replaceDataset(t, store, "a", keys[:400])
 	replaceDataset(t, store, "b", keys[300:500])
-	if _, err := store.RemoveDataset(ctx, "c"); !errors.Is(err, ErrNoDataset) {
+	if _, err := store.Catalog().RemoveDataset(ctx, "c"); !errors.Is(err, catalog.ErrNoDataset) {
 		require.NoError(t, err)
 	}
 	_, err := syncKeys(ctx, store, streamKeys(keys[850:1000]), nil)
@@ -192,13 +202,13 @@ func TestKeyOfManyDatasetsIsNotCopiedForEach(t *testing.T) {
 	for index := range 2000 {
 		replaceDataset(t, store, fmt.Sprint(index), [][]byte{shared})
 	}
-	row := base.Row{Position: keyspace.Locate(shared), Key: shared}
-	state := store.view.Load().GetPartition(row.Position)
+	request := &request{lookup: lookup{keys: memtable.SortedRun{}}, Request: &catalog.Request{Operation: catalog.PutKeys}}
+	request.keys.AppendKey(memtable.Entry{Position: keyspace.Locate(shared)}, shared)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	found, err := store.readHolders(state, row, 1000)
+	err := store.lookUpRequest(t.Context(), store.view.Load(), request)
 	runtime.ReadMemStats(&after)
 	require.NoError(t, err)
-	require.True(t, found.own > 0 && found.hasOther && found.plain == 0, "holders are %+v", found)
+	require.True(t, request.AddsPlainHold())
 	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(2000*memtable.EntrySize))
 }

@@ -8,24 +8,26 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 )
 
 func TestRepairKeepsAllowThatOneCopyHasLost(t *testing.T) {
-	for age := range denialRanges {
+	for age := range catalog.DenialRanges {
 		for _, acceptsLoss := range []bool{false, true} {
 			runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 				allowed, deniedAgain, denied := makeKeys(1_000_000, 3), makeKeys(2_000_000, 3), makeKeys(3_000_000, 3)
-				_, denyErr := store.Deny(t.Context(), slices.Concat(allowed, deniedAgain, denied), time.Now())
+				_, denyErr := store.Catalog().Deny(t.Context(), slices.Concat(allowed, deniedAgain, denied), catalog.DenialOptions{DeniedAt: time.Now()})
 				require.NoError(t, errors.Join(denyErr, store.Put(t.Context(), keys)))
 				flushAllPartitions(t, store)
-				_, allowErr := store.Allow(t.Context(), slices.Concat(allowed, deniedAgain))
-				_, denyErr = store.Deny(t.Context(), deniedAgain, time.Now())
+				_, allowErr := store.Catalog().Allow(t.Context(), slices.Concat(allowed, deniedAgain), catalog.DenialOptions{})
+				_, denyErr = store.Catalog().Deny(t.Context(), deniedAgain, catalog.DenialOptions{DeniedAt: time.Now()})
 				require.NoError(t, errors.Join(allowErr, denyErr))
 				flushAndClose(t, store)
 				paths, _ := listTablesWith(t, disk, string(allowed[0][2:]))
 				require.NoError(t, disk.Remove(paths[len(paths)-1-age]))
 				store = repairStore(t, disk, acceptsLoss)
-				require.NoError(t, store.FinishRemovals(t.Context()))
+				require.NoError(t, store.Catalog().FinishRemovals(t.Context()))
 				requireDenials(t, store, slices.Concat(deniedAgain, denied))
 			})
 		}
@@ -35,15 +37,15 @@ func TestRepairKeepsAllowThatOneCopyHasLost(t *testing.T) {
 func TestRepairKeepsAllowThatFollowsALostOne(t *testing.T) {
 	runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, _ [][]byte) {
 		allowed, marker := makeKeys(1_000_000, 3), makeKeys(2_000_000, 1)
-		_, firstDenyErr := store.Deny(t.Context(), slices.Concat(allowed, marker), time.Now())
-		_, lostAllowErr := store.Allow(t.Context(), slices.Concat(allowed, marker))
-		_, secondDenyErr := store.Deny(t.Context(), allowed, time.Now().Add(time.Hour))
-		_, allowErr := store.Allow(t.Context(), allowed)
+		_, firstDenyErr := store.Catalog().Deny(t.Context(), slices.Concat(allowed, marker), catalog.DenialOptions{DeniedAt: time.Now()})
+		_, lostAllowErr := store.Catalog().Allow(t.Context(), slices.Concat(allowed, marker), catalog.DenialOptions{})
+		_, secondDenyErr := store.Catalog().Deny(t.Context(), allowed, catalog.DenialOptions{DeniedAt: time.Now().Add(time.Hour)})
+		_, allowErr := store.Catalog().Allow(t.Context(), allowed, catalog.DenialOptions{})
 		require.NoError(t, errors.Join(firstDenyErr, lostAllowErr, secondDenyErr, allowErr, store.Close()))
 		path := disk.PathJoin(testPath, logDirectory, firstSegmentName)
 		flipBit(t, disk, path, 8*strings.LastIndex(readTree(t, disk, testPath)[path], string(marker[0])))
 		store = repairStore(t, disk, false)
-		require.NoError(t, store.FinishRemovals(t.Context()))
+		require.NoError(t, store.Catalog().FinishRemovals(t.Context()))
 		requireDenials(t, store, marker)
 	})
 }

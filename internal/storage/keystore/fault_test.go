@@ -161,8 +161,8 @@ func TestOpenRefusesDamagedStore(t *testing.T) {
 		expected string
 	}{
 		"newer format": {func(_ *testing.T, root durable.Directory) error {
-			return root.WriteFile(formatFile, []byte("keysweep keystore format 3\n"))
-		}, "format version 3 is newer than version 2"},
+			return root.WriteFile(formatFile, []byte("keysweep keystore format 4\n"))
+		}, "format version 4 is newer than version 3"},
 		"invalid format": {func(_ *testing.T, root durable.Directory) error { return root.WriteFile(formatFile, []byte("other")) }, `FORMAT holds "other"`},
 		"missing format": {func(_ *testing.T, root durable.Directory) error { return root.RemoveFile(formatFile) }, "FORMAT is missing"},
 		"missing segment": {func(_ *testing.T, root durable.Directory) error {

@@ -9,12 +9,15 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep/internal/expectfail"
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
+	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
 )
 
 // getHashedKeys returns 1,500 sha2-256 multihashes in the first two partitions and the last one.
@@ -63,12 +66,12 @@ func TestRevivedGarbageRowIsNotDrained(t *testing.T) {
 		flushAndClose(t, store)
 		damagePattern(t, disk, "collection", 0)
 		store = openStore(t, disk, manualLimits)
-		require.NoError(t, store.FinishRemovals(t.Context()))
+		require.NoError(t, store.Catalog().FinishRemovals(t.Context()))
 		lostCount := countDamagedKeys(t, store, keys)
 		require.NoError(t, store.Close())
 
 		store = repairStore(t, disk, true)
-		require.NoError(t, store.FinishRemovals(t.Context()))
+		require.NoError(t, store.Catalog().FinishRemovals(t.Context()))
 		require.EqualValues(t, len(keys)-lostCount, store.Usage().Keys)
 	})
 }
@@ -85,9 +88,9 @@ func TestSyncCountsAndGuardsKeysOfLostDatasets(t *testing.T) {
 	runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 		loseDatasetRow(t, store, keys)
 		store = openStore(t, disk, manualLimits)
-		plan, err := store.PlanSync(t.Context(), streamKeys(keys[:100]))
+		plan, err := store.Reconciler().Plan(t.Context(), streamKeys(keys[:100]), reconcile.Attempt{})
 		require.NoError(t, err)
-		require.ErrorIs(t, plan.CheckGuards(SyncGuards{}), ErrSyncShrink)
+		require.ErrorIs(t, plan.CheckGuards(reconcile.Guards{}), catalog.ErrShortInput)
 		plan.Close()
 
 		kept := syncCounted(t, store, keys[:100], true)
@@ -107,7 +110,7 @@ func TestSyncKeepsDamageFoundAfterItsComparison(t *testing.T) {
 		store.yieldBulk = func() {
 			// In virtual time, the delay keeps the comparisons of the first two partitions ahead of that of the last.
 			time.Sleep(time.Millisecond)
-			if progress, _ := store.GetSyncProgress(); progress.Phase == SyncComparing && progress.PhaseShare >= 127.0/128 {
+			if progress, _ := store.Reconciler().GetProgress(); progress.Phase == reconcile.Comparing && progress.PhaseShare >= 127.0/128 {
 				damageOnce.Do(func() {
 					damagePattern(t, disk, string(selectPartition(keys, 1)[0][2:]), 0)
 					require.Error(t, store.Backup(t.Context(), "/backup"))
@@ -143,13 +146,13 @@ func TestRepairReportsLostTableWithEqualCounts(t *testing.T) {
 }
 
 func TestDamagedCopyDoesNotReviveDenials(t *testing.T) {
-	for age := range denialRanges {
+	for age := range catalog.DenialRanges {
 		runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 			allowed := makeKeys(1_000_000, 3)
-			_, denyErr := store.Deny(t.Context(), allowed, time.Now())
+			_, denyErr := store.Catalog().Deny(t.Context(), allowed, catalog.DenialOptions{DeniedAt: time.Now()})
 			require.NoError(t, errors.Join(denyErr, store.Put(t.Context(), keys)))
 			flushAllPartitions(t, store)
-			_, err := store.Allow(t.Context(), allowed)
+			_, err := store.Catalog().Allow(t.Context(), allowed, catalog.DenialOptions{})
 			require.NoError(t, err)
 			flushAndClose(t, store)
 			damagePattern(t, disk, string(allowed[0][2:]), age)
@@ -162,17 +165,17 @@ func TestDamagedCopyDoesNotReviveDenials(t *testing.T) {
 }
 
 func TestLostCopyOfDenialsIsRestored(t *testing.T) {
-	for age := range denialRanges {
+	for age := range catalog.DenialRanges {
 		runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 			denied := makeKeys(1_000_000, 3)
-			_, err := store.Deny(t.Context(), denied, time.Now())
+			_, err := store.Catalog().Deny(t.Context(), denied, catalog.DenialOptions{DeniedAt: time.Now()})
 			require.NoError(t, errors.Join(err, store.Put(t.Context(), keys)))
 			flushAndClose(t, store)
 			damagePattern(t, disk, string(denied[0][2:]), age)
 			requireDenials(t, repairStore(t, disk.cutPower(100, 0), true), denied)
 
 			store = openStore(t, disk.cutPower(100, 0), manualLimits)
-			require.NoError(t, store.FinishRemovals(t.Context()))
+			require.NoError(t, store.Catalog().FinishRemovals(t.Context()))
 			requireDenials(t, store, denied)
 
 			store = openStore(t, disk, manualLimits)
@@ -191,10 +194,10 @@ func TestAcceptedLossLeavesNoUnremovableKey(t *testing.T) {
 			}
 			store = repairStore(t, disk, true)
 			require.Empty(t, store.ListDamage())
-			result, err := store.PutDataset(t.Context(), "collection", streamKeys(keys[100:]), DatasetOptions{})
+			result, err := store.Catalog().PutDataset(t.Context(), "collection", streamKeys(keys[100:]), catalog.DatasetOptions{})
 			require.NoError(t, err)
 			require.EqualValues(t, len(keys)-100, result.Keys)
-			_, err = store.RemoveDataset(t.Context(), "collection")
+			_, err = store.Catalog().RemoveDataset(t.Context(), "collection")
 			require.NoError(t, errors.Join(err, store.Delete(t.Context(), keys)))
 			requireKeys(t, store, nil)
 		})
@@ -204,13 +207,14 @@ func TestAcceptedLossLeavesNoUnremovableKey(t *testing.T) {
 func TestRemovalFindsKeysOfLostManifest(t *testing.T) {
 	runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 		replaceDataset(t, store, "collection", keys[:200])
-		position, prefix := locateManifest(wholeLayout, 1, 1)
-		rows, err := store.readCatalog(selectPosition(position), prefix)
+		prefix := []byte{0, manifestRow, 1, 1}
+		position := keyspace.Position(xxhash.Sum64(prefix))
+		rows, err := readCatalog(store, keyspace.Range{First: position, Last: position}, prefix)
 		require.NoError(t, err)
 		flushAndClose(t, store)
 		damagePattern(t, disk, string(rows.Key(0)[len(prefix):]), 0)
 		store = openStore(t, disk, manualLimits)
-		result, err := store.RemoveDataset(t.Context(), "collection")
+		result, err := store.Catalog().RemoveDataset(t.Context(), "collection")
 		require.NoError(t, err)
 		require.EqualValues(t, 200, result.Removed)
 		requireKeys(t, store, nil)
@@ -219,14 +223,14 @@ func TestRemovalFindsKeysOfLostManifest(t *testing.T) {
 
 func TestUploadThatPredatesDamageKeepsItReported(t *testing.T) {
 	runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
-		_, err := store.PutDataset(t.Context(), "collection", func(yield func([]byte, error) bool) {
+		_, err := store.Catalog().PutDataset(t.Context(), "collection", func(yield func([]byte, error) bool) {
 			streamKeys(keys)(yield)
 			flushAllPartitions(t, store)
 			damagePattern(t, disk, string(selectPartition(keys[:1000], 1)[200][2:]), 0)
 			require.Error(t, store.Backup(t.Context(), "/backup"))
 			synctest.Wait()
 			syncCounted(t, store, nil, false)
-		}, DatasetOptions{Replace: true})
+		}, catalog.DatasetOptions{Replace: true})
 		require.NoError(t, err)
 		require.NotZero(t, countDamagedKeys(t, store, keys))
 	})
@@ -253,9 +257,9 @@ func TestGenerationIDIsNotReused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 				replaceDataset(t, store, "a", keys[:1])
-				_, err := store.RemoveDataset(t.Context(), "a")
+				_, err := store.Catalog().RemoveDataset(t.Context(), "a")
 				require.NoError(t, err)
-				require.Greater(t, restart(t, disk, store).catalog.claimNewID(), generationID(1))
+				require.GreaterOrEqual(t, restart(t, disk, store).catalog.SkipIDs(0), catalog.ID(1))
 			})
 		})
 	}
@@ -299,13 +303,13 @@ func TestEarlierDamageDoesNotEndDenialsOfLostTable(t *testing.T) {
 	runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 		denied, earlier := makeKeys(1_000_000, 3), []Damage{{Last: wholeLayout.GetRange(base.Partition(0)).Last, Cause: "tables/000001.sst"}}
 		require.NoError(t, store.checkpoint.update(func(next *checkpoint) { next.addDamage(earlier, 0) }))
-		_, err := store.Deny(t.Context(), denied, time.Now())
+		_, err := store.Catalog().Deny(t.Context(), denied, catalog.DenialOptions{DeniedAt: time.Now()})
 		require.NoError(t, errors.Join(err, store.Put(t.Context(), keys)))
 		flushAndClose(t, store)
 		paths, _ := listTablesWith(t, disk, string(denied[0][2:]))
 		require.NoError(t, disk.Remove(paths[1]))
 		store = repairStore(t, disk, false)
-		require.NoError(t, store.FinishRemovals(t.Context()))
+		require.NoError(t, store.Catalog().FinishRemovals(t.Context()))
 		requireDenials(t, store, denied)
 	})
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
 )
 
 const (
@@ -135,13 +136,13 @@ func streamKeys(keys [][]byte) iter.Seq2[[]byte, error] {
 }
 
 // syncKeys plans and applies a sync without guards.
-func syncKeys(ctx context.Context, store *Store, keys iter.Seq2[[]byte, error], admit func(context.Context, int, SyncResult) error) (SyncResult, error) {
-	plan, err := store.PlanSync(ctx, keys)
+func syncKeys(ctx context.Context, store *Store, keys iter.Seq2[[]byte, error], admit func(context.Context, int, reconcile.Result) error) (reconcile.Result, error) {
+	plan, err := store.Reconciler().Plan(ctx, keys, reconcile.Attempt{})
 	if err != nil {
-		return SyncResult{}, err
+		return reconcile.Result{}, err
 	}
 	defer plan.Close()
-	return plan.Apply(ctx, ApplyOptions{Admit: admit})
+	return plan.Apply(ctx, reconcile.ApplyOptions{Admit: admit})
 }
 
 // faultyDisk is a crashable in-memory file system with injectable errors and free space.

@@ -4,21 +4,13 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
-// A disk serves random reads several times faster in parallel.
-const (
-	// lookupBatchKeys is how many keys one call reads at once. A commit's fsync may wait behind those reads.
-	lookupBatchKeys = 64
-	// lookupConcurrency is how many partitions' holders one call reads at once.
-	lookupConcurrency = 16
-)
+// lookupBatchKeys is how many keys one call reads at once. A disk serves random reads several times faster in parallel, but a commit's fsync may wait behind them.
+const lookupBatchKeys = 64
 
 // lookup is sorted, distinct keys. The sequence of each entry is what the
 // tables held, or 0, when its partition's flushedCommit was as recorded here. It is
@@ -31,22 +23,12 @@ type lookup struct {
 // outdatedCommit in lookup.flushedCommits differs from that of every partition.
 const outdatedCommit = ^Sequence(0)
 
-// countNewKeys counts the keys of r that are neither saved in current nor denied. r is up to date with the tables of current.
-func (s *Store) countNewKeys(current *memtable.View, r *request) (count int) {
-	for _, e := range r.keys.Entries {
-		if key := e.GetKey(r.keys.Data); current.GetPartition(e.Position).ResolveSequence(e, key) == 0 && !s.catalog.isDenied(e.Position, key) {
-			count++
-		}
-	}
-	return count
-}
-
 // lookUpRequest brings the sequences and the holders of r up to date with current.
 func (s *Store) lookUpRequest(ctx context.Context, current *memtable.View, r *request) error {
 	if err := s.lookUpKeys(ctx, current, &r.lookup); err != nil {
 		return err
 	}
-	return s.lookUpHolders(ctx, current, r)
+	return s.catalog.PrepareRequest(ctx, current, r.keys, r.Request)
 }
 
 // refreshLookup brings l up to date with the view that it returns.
@@ -90,26 +72,6 @@ func (s *Store) lookUpKeys(ctx context.Context, current *memtable.View, l *looku
 	}
 	l.flushedCommits = flushedCommits
 	return nil
-}
-
-// runReads runs reads on up to lookupConcurrency goroutines, of which the caller's is one.
-func runReads(reads []func() error) error {
-	var startedCount atomic.Int64
-	work := func() (err error) {
-		for err == nil {
-			next := int(startedCount.Add(1)) - 1
-			if next >= len(reads) {
-				break
-			}
-			err = reads[next]()
-		}
-		return err
-	}
-	var helpers errgroup.Group
-	for range min(len(reads), lookupConcurrency) - 1 {
-		helpers.Go(work)
-	}
-	return cmp.Or(work(), helpers.Wait())
 }
 
 // readSequences sets the sequences of entries, whose keys are in data, from the tables.

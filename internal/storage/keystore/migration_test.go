@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep/internal/expectfail"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 )
 
 // runWithFormat1Disk runs test with a copy of testdata/format1, whose keys are keys[25:805].
@@ -44,14 +45,14 @@ func TestFormat1StoreMigratesAfterItsDiskHasFilled(t *testing.T) {
 				store = openStore(t, disk, manualLimits)
 			}
 			require.NoError(t, store.Delete(t.Context(), keys[25:26]))
-			_, err := store.Deny(t.Context(), keys[26:27], time.Now())
+			_, err := store.Catalog().Deny(t.Context(), keys[26:27], catalog.DenialOptions{DeniedAt: time.Now()})
 			require.NoError(t, err)
 			store = openStore(t, disk.cutPower(0, 0), manualLimits)
 			requireKeys(t, store, keys[27:805])
 			requireDenials(t, store, keys[26:27])
 			version, err := store.readFormat()
 			require.NoError(t, err)
-			require.Equal(t, formatVersion, version)
+			require.Equal(t, plainFormatVersion, version)
 		})
 	}
 }

@@ -16,6 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
+	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
 )
 
 var modelSeedCount = flag.Int("model-seeds", 4, "number of seeds of TestStoreMatchesModel")
@@ -198,7 +200,7 @@ func (m *model) syncKeys() {
 	require.NoError(m.t, err)
 
 	m.saved, m.sequence = map[string]savedKey{}, m.store.view.Load().Sequence
-	var expected SyncResult
+	var expected reconcile.Result
 	for _, key := range listed {
 		if _, isRepeat := m.saved[string(key)]; isRepeat {
 			continue
@@ -248,7 +250,7 @@ func (m *model) crashDuringWrites() {
 		before = *m
 		before.saved = maps.Clone(m.saved)
 		keys, deleting := m.drawKeys(60), m.random.IntN(3) == 0
-		_, err := m.store.writeKeys(m.t.Context(), keys, &request{operation: map[bool]operation{true: deleteKeys}[deleting]})
+		_, err := m.store.writeKeys(m.t.Context(), keys, &catalog.Request{Operation: map[bool]catalog.Operation{true: catalog.DeleteKeys}[deleting]})
 		require.True(m.t, err == nil || remaining.Load() <= 0)
 		if m.applyWrite(keys, deleting); remaining.Load() > 0 {
 			before = *m

@@ -15,16 +15,20 @@ import (
 
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/commitlog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/filter"
+	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
 	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 	"github.com/keysweep/keysweep/internal/storage/pebbledb"
 )
 
 const (
-	// formatVersion is the version of the files, which docs/storage.md describes.
-	formatVersion = 2
-	formatLine    = "keysweep keystore format %d\n"
+	// formatVersion is the latest version of the files, which docs/storage.md describes.
+	formatVersion = 3
+	// plainFormatVersion is that of a store of the whole keyspace, until a commit needs formatVersion.
+	plainFormatVersion = 2
+	formatLine         = "keysweep keystore format %d\n"
 
 	formatFile       = "FORMAT"
 	checkpointName   = "CHECKPOINT"
@@ -48,7 +52,7 @@ func Open(path string, options Options) (*Store, error) {
 	s.workers.Go(s.runCommitter)
 	s.workers.Go(func() { s.filters.Prefetch(s.ctx) })
 	s.workers.Go((&maintainer{store: s, stepped: newSignal()}).run)
-	_ = s.loadCatalog() // After an error the keys can be announced, and each write tries again.
+	_ = s.catalog.Load() // After an error the keys can be announced, and each write tries again.
 	return s, nil
 }
 
@@ -88,8 +92,6 @@ func newStore(path string, options Options) *Store {
 		tasks:         make(chan maintenanceTask),
 		tablesChanged: newSignal(),
 		summaries:     &summaryTable{layout: base.NewLayout(options.Scope)},
-		catalog:       newCatalogIndex(),
-		cleanupLock:   newLock(),
 		state:         stateLog{lock: newLock(), pending: map[string][]byte{}},
 		commitLock:    newLock(),
 		flushLock:     newLock(),
@@ -100,6 +102,10 @@ func newStore(path string, options Options) *Store {
 	s.checkpoint.current.Store(new(checkpoint))
 	s.tables = tables.New(s.layout, root.Child(tableDirectory), root.Child(scratchDirectory), s.logger, s.tablesChanged.notify)
 	s.log = commitlog.New(root.Child(logDirectory), s.limits.getSegmentBytes())
+	s.catalog = catalog.New(catalogCore{s}, catalog.Config{Layout: s.layout, BatchKeys: s.limits.syncBatchKeys, PageKeys: s.limits.pageKeys})
+	s.reconciler = reconcile.New(reconcileCore{catalogCore{s}}, s.catalog, reconcile.Config{
+		Layout: s.layout, Scratch: root.Child(scratchDirectory), SortBytes: s.limits.sortBytes, BatchKeys: s.limits.syncBatchKeys, IsReplicated: s.replicator != nil, Logger: s.logger,
+	})
 	s.cache = &pageCache{layout: s.layout, capacity: s.limits.cacheBytes}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
@@ -210,11 +216,12 @@ func (s *Store) readFormat() (version int, err error) {
 
 // isFlippedVersion reports whether version differs in one bit from the version that the checkpoint implies. FORMAT has no checksum.
 func (s *Store) isFlippedVersion(version int) bool {
-	impliedVersion := formatVersion
+	impliedVersion := plainFormatVersion
 	if err := s.checkpoint.read(formatVersion); errors.Is(err, os.ErrNotExist) {
 		impliedVersion = 1
 	} else if err != nil || s.checkpoint.current.Load().Format > formatVersion {
 		return false
 	}
+	impliedVersion = max(impliedVersion, s.checkpoint.current.Load().Format)
 	return version < 10 && bits.OnesCount(uint(version^impliedVersion)) == 1
 }

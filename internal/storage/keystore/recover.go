@@ -7,6 +7,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/commitlog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 	"github.com/keysweep/keysweep/internal/storage/pebbledb"
@@ -98,16 +99,20 @@ func (s *Store) recoverKeys() error {
 // the last commit. With an error about the commits from logStart on, it returns the others.
 func (s *Store) replayLog(logStart Sequence, getFlushedCommit func(base.Partition) Sequence) (*[base.PartitionCount]memtable.CommitRun, Sequence, error) {
 	runs := new([base.PartitionCount]memtable.CommitRun)
-	var lastID generationID
+	var lastID catalog.ID
 	last, err := s.log.Replay(logStart, s.readLogEnd(), func(commit Sequence, kind commitlog.Kind, row base.Row) {
-		lastID = max(lastID, decodeGenerationID(row))
+		if kind == commitlog.RequireFormat3 {
+			s.checkpoint.needsLatestFormat.Store(true)
+			return
+		}
+		lastID = max(lastID, catalog.DecodeID(row))
 		if index := s.layout.LocatePartition(row.Position); commit > getFlushedCommit(index) {
 			replayed := &runs[index]
 			replayed.Changes.AppendKey(memtable.NewEntry(row.Position, row.Sequence, kind == commitlog.Delete), row.Key)
 			replayed.FirstCommit, replayed.LastCommit = cmp.Or(replayed.FirstCommit, commit), commit
 		}
 	})
-	s.catalog.skipIDs(lastID)
+	s.catalog.SkipIDs(lastID)
 	for _, replayed := range runs {
 		replayed.Changes.SortEntries()
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/commitlog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 )
@@ -90,7 +91,7 @@ func (s *Store) VerifyTables(ctx context.Context) error {
 	if release(); err != nil {
 		return err
 	}
-	return cmp.Or(s.loadCompleteCatalog(), s.Scan(keyspace.FullRange(), 0, func(Batch) bool { return ctx.Err() == nil }), s.tables.GetFailure())
+	return cmp.Or(s.catalog.LoadComplete(), s.Scan(keyspace.FullRange(), 0, func(Batch) bool { return ctx.Err() == nil }), s.tables.GetFailure())
 }
 
 // verifyWrites starts a log segment and rewrites the checkpoint. It makes no commit, which a replicated store could not share.
@@ -186,22 +187,25 @@ func (s *Store) salvagePartitions(ctx context.Context, cause string) (partitions
 		damage = append(damage, Damage{Last: math.MaxUint32, Cause: tableDirectory + "/" + name})
 	}
 	rebuilt.End, rebuilt.Keys = commitlog.End{Commit: max(1, last, s.readLogEnd().Commit, slices.Max(flushedCommits[:]))}, 0
-	ended := endedDenials{}
+	ended := catalog.EndedDenials{}
 	for index, salvaged := range partitions {
-		salvaged.changes, salvaged.ended, salvaged.rows.OnDeletion = runs[index].Changes, ended, ended.addDeletion
-		ended.addChanges(salvaged.changes)
+		salvaged.changes, salvaged.ended, salvaged.rows.OnDeletion = runs[index].Changes, ended, ended.AddDeletion
+		ended.AddChanges(salvaged.changes)
 		if err := salvaged.countKeys(ctx); err != nil {
 			return nil, nil, err
 		}
 		rebuilt.Keys, rebuilt.Commit = rebuilt.Keys+salvaged.header.CountKeys(), max(rebuilt.Commit, salvaged.lastSequence)
 		damage = append(damage, salvaged.listDamage()...)
-		rebuilt.LastGeneration = s.catalog.skipIDs(max(rebuilt.LastGeneration, salvaged.lastID))
+		if salvaged.lastID > 0 || salvaged.hasDenials {
+			rebuilt.Format = formatVersion
+		}
+		rebuilt.LastGeneration = s.catalog.SkipIDs(max(rebuilt.LastGeneration, salvaged.lastID))
 	}
-	for index, keyRange := range denialRanges {
+	for index, keyRange := range catalog.DenialRanges {
 		// Of the two copies, the one that was flushed first depends on more of the log.
-		own, other := s.layout.LocatePartition(keyRange.First), s.layout.LocatePartition(denialRanges[1-index].First)
+		own, other := s.layout.LocatePartition(keyRange.First), s.layout.LocatePartition(catalog.DenialRanges[1-index].First)
 		if !isLogIntact && partitions[own].hasDenials && flushedCommits[own] < flushedCommits[other] {
-			damage = append(damage, Damage{keyRange.First, keyRange.Last, logDirectory})
+			damage = append(damage, Damage{First: keyRange.First, Last: keyRange.Last, Cause: base.LogDamageCause})
 		}
 	}
 	if len(damage) == 0 && last == expected.Commit && rebuilt.Keys != expected.Keys {

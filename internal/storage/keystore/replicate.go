@@ -16,7 +16,7 @@ import (
 )
 
 // ErrNotOwner is wrapped by the errors of a Replicator. The call may or may not take effect on the next owner.
-var ErrNotOwner = errors.New("the node does not hold the bucket's lease")
+var ErrNotOwner = base.ErrNotOwner
 
 // ErrBadSector is wrapped by the cause of Replicator.Abort if the disk has failed a read of a table.
 var ErrBadSector = errors.New("its disk cannot read a table")

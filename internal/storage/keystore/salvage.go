@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/filter"
 	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
@@ -86,7 +87,7 @@ func (s *Store) salvagePartition(index base.Partition) error {
 	for _, name := range s.filters.Open(index, next.Sequence, salvaged.header.Filter) {
 		_ = s.root.Child(filterDirectory).RemoveFile(name) // Open removes a file that remains.
 	}
-	s.catalog.recordSalvage()
+	s.catalog.RecordSalvage()
 	s.view.Store(&next)
 	s.summaries.replacePartitionTotals(index, &salvaged.header)
 	s.flushed.notify()
@@ -103,7 +104,7 @@ func (s *Store) recordLoss(salvaged *salvagedPartition) error {
 	damage := salvaged.listDamage()
 	if len(damage) == 0 {
 		bounds := s.layout.GetRange(salvaged.index)
-		damage = []Damage{{bounds.First, bounds.Last, tableDirectory}}
+		damage = []Damage{{First: bounds.First, Last: bounds.Last, Cause: tableDirectory}}
 	}
 	s.logDamage(damage)
 	return s.checkpoint.update(func(next *checkpoint) { next.addDamage(damage, salvaged.header.FlushedCommit) })
@@ -116,12 +117,12 @@ type salvagedPartition struct {
 	rows    *tables.Salvage
 	changes memtable.SortedRun
 	// ended has the denials that writeFiles omits. It may be nil.
-	ended endedDenials
+	ended catalog.EndedDenials
 	// header is completed by countKeys and writeFiles, in that order.
 	header tables.Header
 	// hasDenials, lastID and lastSequence, that of the newest row, are set by countKeys.
 	hasDenials   bool
-	lastID       generationID
+	lastID       catalog.ID
 	lastSequence Sequence
 }
 
@@ -159,7 +160,7 @@ func (s *salvagedPartition) countKeys(ctx context.Context) error {
 	prefix := s.layout.GetPrefix(s.index)
 	return s.scanKeys(ctx, func(row base.Row) error {
 		if s.lastSequence = max(s.lastSequence, row.Sequence); base.IsCatalogRow(row.Key) {
-			s.hasDenials, s.lastID = s.hasDenials || row.Key[1] == denialRow, max(s.lastID, decodeGenerationID(row))
+			s.hasDenials, s.lastID = s.hasDenials || catalog.IsDenialRow(row), max(s.lastID, catalog.DecodeID(row))
 			return nil
 		} else if !prefix.Contains(row.Position) {
 			return fmt.Errorf("%w: partition %d has a key at position %08x, outside the prefix %s", ErrScopeMismatch, s.index, row.Position, prefix)
@@ -179,7 +180,7 @@ func (s *salvagedPartition) writeFiles(ctx context.Context, table *tables.Writer
 		return err
 	}
 	err := s.scanKeys(ctx, func(row base.Row) error {
-		if s.ended.containsRow(row) {
+		if s.ended.ContainsRow(row) {
 			return nil
 		} else if !base.IsCatalogRow(row.Key) {
 			built.AddHashes([]uint64{filter.HashKey(row.Key)}, func() {})
@@ -200,7 +201,7 @@ func (s *salvagedPartition) writeFiles(ctx context.Context, table *tables.Writer
 
 func (s *salvagedPartition) listDamage() (damage []Damage) {
 	for _, gap := range s.rows.Gaps {
-		damage = append(damage, Damage{gap.Range.First, gap.Range.Last, tableDirectory + "/" + gap.File})
+		damage = append(damage, Damage{First: gap.Range.First, Last: gap.Range.Last, Cause: tableDirectory + "/" + gap.File})
 	}
 	return damage
 }

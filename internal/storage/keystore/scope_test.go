@@ -8,6 +8,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
 )
 
 func makeScopedKeys(scope keyspace.Prefix, count int) (inside [][]byte, outside []byte) {
@@ -29,7 +30,7 @@ func TestScopedStore(t *testing.T) {
 			store, err := Open(testPath, options)
 			require.NoError(t, err)
 			require.ErrorIs(t, store.Put(ctx, [][]byte{keys[0], outside}), ErrOutOfScope)
-			_, err = store.PlanSync(ctx, streamKeys([][]byte{outside}))
+			_, err = store.Reconciler().Plan(ctx, streamKeys([][]byte{outside}), reconcile.Attempt{})
 			require.ErrorIs(t, err, ErrOutOfScope)
 			_, isSaved, err := store.Get(outside)
 			require.NoError(t, err)

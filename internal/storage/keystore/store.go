@@ -3,7 +3,6 @@ package keystore
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"sync"
@@ -14,9 +13,11 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/commitlog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/filter"
 	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
+	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
 	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 )
 
@@ -24,17 +25,11 @@ var (
 	// ErrClosed is returned after Close.
 	ErrClosed = tables.ErrClosed
 	// ErrOverloaded is wrapped by every refusal that a later call may not meet.
-	ErrOverloaded = errors.New("overloaded")
+	ErrOverloaded = base.ErrOverloaded
 	// ErrDiskFull is returned when the disk cannot take the call now. The call changed nothing.
-	ErrDiskFull = fmt.Errorf("%w: disk is full or refuses writes", ErrOverloaded)
-	// ErrSyncInProgress is returned by PlanSync while another plan is open.
-	ErrSyncInProgress = fmt.Errorf("%w: another sync is in progress", ErrOverloaded)
-	// ErrSyncEmpty is returned unless SyncGuards.AllowEmpty is set.
-	ErrSyncEmpty = errors.New("the input has no keys")
-	// ErrSyncShrink is returned unless SyncGuards.AllowShrink is set.
-	ErrSyncShrink = errors.New("the input may be truncated")
+	ErrDiskFull = base.ErrDiskFull
 	// ErrCorrupt is returned by Open when saved data is missing or damaged. Repair makes the store open again.
-	ErrCorrupt = errors.New(`keystore is corrupt (run "keysweep repair" or restore a backup)`)
+	ErrCorrupt = base.ErrCorrupt
 )
 
 // Sequence numbers a commit. It starts at 1, and a value that a caller has seen is never reused.
@@ -106,29 +101,23 @@ type Store struct {
 	tables       *tables.Store
 	filters      *filter.Set
 	summaries    *summaryTable
-	catalog      *catalogIndex
+	catalog      *catalog.Catalog
+	reconciler   *reconcile.Reconciler
 	cache        *pageCache
 	state        stateLog
 	health       health
 	subscription *Subscription
 
 	view atomic.Pointer[memtable.View]
-	// commitLock guards log, the overrides of activeSync, and the replacement of view and activeSync.
+	// commitLock guards log and the replacement of view.
 	commitLock lock
 	log        *commitlog.Log
-	activeSync atomic.Pointer[SyncPlan]
 	checkpoint checkpointFile
 	// backupLock is held during a backup, so that Close waits for its end.
 	backupLock lock
 	// flushLock excludes flushes. It is taken before commitLock and state.lock.
 	flushLock lock
-	// cleanupLock is held during FinishRemovals.
-	cleanupLock  lock
-	datasetLocks nameLocks
-	// batchLocks orders the commits of the additions that share a lock of datasetLocks.
-	batchLocks nameLocks
-	syncMarker syncMarker
-	// reservedHoldBytes counts the changes of request.precedesRemoval since the reserve for removals was last free. Only the committer uses it.
+	// reservedHoldBytes counts the changes of Request.PrecedesRemoval since the reserve for removals was last free. Only the committer uses it.
 	reservedHoldBytes int64
 	// snapshotMutex keeps a flush from dropping runs between the two steps of Snapshot.
 	snapshotMutex sync.Mutex

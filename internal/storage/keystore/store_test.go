@@ -19,6 +19,7 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/network/transport"
 	"github.com/keysweep/keysweep/internal/storage/durable"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 )
 
 var _ transport.Snapshot = (*Snapshot)(nil)
@@ -134,7 +135,7 @@ func TestConcurrentCallersReadTheirOwnWrites(t *testing.T) {
 				if err := store.Put(t.Context(), shared[5*round:5*round+5]); err != nil {
 					return err
 				}
-				if _, err := store.writeKeys(t.Context(), own, &request{operation: map[bool]operation{true: deleteKeys}[deleting]}); err != nil {
+				if _, err := store.writeKeys(t.Context(), own, &catalog.Request{Operation: map[bool]catalog.Operation{true: catalog.DeleteKeys}[deleting]}); err != nil {
 					return err
 				}
 				for _, key := range own {

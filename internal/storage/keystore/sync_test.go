@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
 )
 
 func requireEmptyScratch(t *testing.T, store *Store) {
@@ -26,11 +28,11 @@ func TestSyncOfUnchangedSetCommitsNothing(t *testing.T) {
 	runWithStore(t, func(t *testing.T, _ *faultyDisk, store *Store, keys [][]byte) {
 		sequence, usage := store.TakeChanges().Sequence, store.Usage()
 		for range 3 {
-			result, err := syncKeys(t.Context(), store, streamKeys(slices.Concat(keys[:500], keys[:100])), func(context.Context, int, SyncResult) error {
+			result, err := syncKeys(t.Context(), store, streamKeys(slices.Concat(keys[:500], keys[:100])), func(context.Context, int, reconcile.Result) error {
 				return errors.New("admit was called without new keys")
 			})
 			require.NoError(t, err)
-			require.Equal(t, SyncResult{Unchanged: 500}, result)
+			require.Equal(t, reconcile.Result{Unchanged: 500}, result)
 		}
 		require.Equal(t, Changes{Sequence: sequence}, store.TakeChanges())
 		require.Equal(t, usage, store.Usage())
@@ -54,7 +56,7 @@ func TestInterruptedSyncRemovesNothing(t *testing.T) {
 		}, nil)
 		require.ErrorIs(t, err, context.Canceled)
 
-		_, err = syncKeys(t.Context(), store, streamKeys(keys[400:600]), func(context.Context, int, SyncResult) error { return interruption })
+		_, err = syncKeys(t.Context(), store, streamKeys(keys[400:600]), func(context.Context, int, reconcile.Result) error { return interruption })
 		require.ErrorIs(t, err, interruption)
 
 		requireKeys(t, store, keys[:500])
@@ -94,13 +96,13 @@ func TestWritesDuringSyncWin(t *testing.T) {
 
 func TestOverridesBeyondMemoryWinOverSync(t *testing.T) {
 	runWithStore(t, func(t *testing.T, _ *faultyDisk, store *Store, keys [][]byte) {
-		plan, err := store.PlanSync(t.Context(), streamKeys(keys[500:3000]))
+		plan, err := store.Reconciler().Plan(t.Context(), streamKeys(keys[500:3000]), reconcile.Attempt{})
 		require.NoError(t, err)
 		require.NoError(t, store.Put(t.Context(), keys[:400]))
 		require.NoError(t, store.Delete(t.Context(), keys[600:]))
-		result, err := plan.Apply(t.Context(), ApplyOptions{})
+		result, err := plan.Apply(t.Context(), reconcile.ApplyOptions{})
 		require.NoError(t, err)
-		require.Equal(t, SyncResult{Added: 100, Removed: 100}, result)
+		require.Equal(t, reconcile.Result{Added: 100, Removed: 100}, result)
 		plan.Close()
 		requireKeys(t, store, slices.Concat(keys[:400], keys[500:600]))
 		requireEmptyScratch(t, store)
@@ -110,7 +112,7 @@ func TestOverridesBeyondMemoryWinOverSync(t *testing.T) {
 func TestWritesDuringApplyWin(t *testing.T) {
 	for _, removeFirst := range []bool{false, true} {
 		runWithStore(t, func(t *testing.T, _ *faultyDisk, store *Store, keys [][]byte) {
-			plan, err := store.PlanSync(t.Context(), streamKeys(keys[500:1000]))
+			plan, err := store.Reconciler().Plan(t.Context(), streamKeys(keys[500:1000]), reconcile.Attempt{})
 			require.NoError(t, err)
 			defer plan.Close()
 			// The plan yields between the choice of a batch and its commit.
@@ -122,7 +124,7 @@ func TestWritesDuringApplyWin(t *testing.T) {
 					writtenCount += 3
 				}
 			}
-			_, err = plan.Apply(t.Context(), ApplyOptions{RemoveFirst: removeFirst})
+			_, err = plan.Apply(t.Context(), reconcile.ApplyOptions{RemoveFirst: removeFirst})
 			require.NoError(t, err)
 			require.Greater(t, writtenCount, 200)
 			for index, key := range keys[:1000] {
@@ -151,17 +153,22 @@ func TestFailedDeleteDoesNotOverrideSync(t *testing.T) {
 func TestSyncLeavesDiskReserveFree(t *testing.T) {
 	runWithStore(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 		disk.freeBytes.Store(uint64(store.computeReserve() - 1))
-		_, err := store.PlanSync(t.Context(), streamKeys(keys[:500]))
+		_, err := store.Reconciler().Plan(t.Context(), streamKeys(keys[:500]), reconcile.Attempt{})
 		require.ErrorIs(t, err, ErrDiskFull)
 
 		// Little free space makes the plan compare its input several times.
 		disk.freeBytes.Store(uint64(store.computeReserve()))
-		plan, err := store.PlanSync(t.Context(), func(yield func([]byte, error) bool) {
+		var hasCompared atomic.Bool
+		store.yieldBulk = func() {
+			progress, _ := store.Reconciler().GetProgress()
+			hasCompared.CompareAndSwap(false, progress.Phase == reconcile.Comparing)
+		}
+		plan, err := store.Reconciler().Plan(t.Context(), func(yield func([]byte, error) bool) {
 			streamKeys(slices.Repeat(keys[100:900], 3))(yield)
-			require.True(t, store.activeSync.Load().hasCompared)
-		})
+			require.True(t, hasCompared.Load())
+		}, reconcile.Attempt{})
 		require.NoError(t, err)
-		require.Equal(t, SyncResult{Added: 400, Removed: 100, Unchanged: 400}, plan.CountKeys())
+		require.Equal(t, reconcile.Result{Added: 400, Removed: 100, Unchanged: 400}, plan.CountKeys())
 		plan.Close()
 		requireKeys(t, store, keys[:500])
 	})

@@ -72,7 +72,7 @@ func (s *Store) recordUnreadable(keyRange keyspace.Range) (unreadable keyspace.R
 		return unreadable, false
 	}
 	s.logger.Error("keys are not announced while their sector is unreadable", "positions", fmt.Sprintf("%08x-%08x", unreadable.First, unreadable.Last))
-	s.catalog.garbageAdded.notify()
+	s.catalog.NotifyCleanup()
 	return unreadable, true
 }
 

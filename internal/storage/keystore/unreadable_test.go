@@ -15,6 +15,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 )
 
 // breakSector fails the reads of path that start up to one block before offset, until a repair moves the store.
@@ -122,7 +123,7 @@ func TestRepairFixesBadSectorInAnyFile(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 				keys, denied := selectPartition(keys, 1), makeKeys(1_000_000, 1)
-				_, err := store.Deny(t.Context(), denied, time.Now())
+				_, err := store.Catalog().Deny(t.Context(), denied, catalog.DenialOptions{DeniedAt: time.Now()})
 				require.NoError(t, errors.Join(err, store.Put(t.Context(), keys), store.WriteState(map[string][]byte{"cursor": makeKey(2_000_000)}), store.Close()))
 				store = openStore(t, disk, manualLimits)
 				require.NoError(t, store.WriteState(map[string][]byte{"other": {}}))
@@ -144,7 +145,7 @@ func TestRepairFixesBadSectorInAnyFile(t *testing.T) {
 				}
 				store = repairStore(t, disk, false)
 				readState(t, store)
-				require.NoError(t, errors.Join(store.FinishRemovals(t.Context()), store.Delete(t.Context(), keys[:1])))
+				require.NoError(t, errors.Join(store.Catalog().FinishRemovals(t.Context()), store.Delete(t.Context(), keys[:1])))
 				flushAllPartitions(t, store)
 				requireKeys(t, store, keys[1:])
 				requireDenials(t, store, denied)
@@ -155,12 +156,12 @@ func TestRepairFixesBadSectorInAnyFile(t *testing.T) {
 
 func TestRepairTellsFlippedFormatFromNewerOne(t *testing.T) {
 	runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
-		require.NoError(t, errors.Join(store.Put(t.Context(), keys), store.root.WriteFile(formatFile, []byte("keysweep keystore format 3\n"))))
+		require.NoError(t, errors.Join(store.Put(t.Context(), keys), store.root.WriteFile(formatFile, []byte("keysweep keystore format 6\n"))))
 		repaired := repairStore(t, disk.cutPower(100, 0), false)
 		requireKeys(t, repaired, keys)
 		require.Empty(t, repaired.ListDamage())
 
-		require.NoError(t, errors.Join(store.checkpoint.update(func(next *checkpoint) { next.Format = 3 }), store.Close()))
+		require.NoError(t, errors.Join(store.checkpoint.update(func(next *checkpoint) { next.Format = 6 }), store.Close()))
 		_, err := Repair(t.Context(), testPath, Options{FS: disk}, false)
 		require.ErrorContains(t, err, "upgrade keysweep")
 	})

@@ -44,8 +44,8 @@ func (s *Store) Usage() Usage {
 	readFailedAt := s.health.readFailedAt.Load()
 	return Usage{
 		Keys:       s.summaries.keyCount.Load(),
-		Datasets:   s.catalog.datasetCount.Load(),
-		DeniedKeys: s.catalog.denialCount.Load(),
+		Datasets:   s.catalog.CountDatasets(),
+		DeniedKeys: s.catalog.CountDenials(),
 		DiskBytes:  s.health.tableBytes.Load() + s.filters.Size() + s.log.Size(),
 		FreeBytes:  s.health.freeBytes.Load(),
 		DiskErrors: s.health.diskErrors.Load(),

@@ -5,11 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"time"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
@@ -17,6 +16,9 @@ import (
 const MaxCallKeys = 1 << 24
 
 const maxKeyLength = 127
+
+// Counts describes what a call did to its distinct keys.
+type Counts = catalog.Counts
 
 // ErrRecount is returned by an admit function to make the call count its new keys and call that function again.
 var ErrRecount = errors.New("the count of new keys may be outdated")
@@ -32,7 +34,7 @@ func (s *Store) Put(ctx context.Context, keys [][]byte) error {
 // PutAdmitted is Put that first calls admit with the number of distinct keys
 // that it would add, unless there are none. An error of admit saves nothing.
 func (s *Store) PutAdmitted(ctx context.Context, keys [][]byte, admit func(newKeyCount int) error) (Counts, error) {
-	return s.writeKeys(ctx, keys, &request{admit: admit})
+	return s.writeKeys(ctx, keys, &catalog.Request{Operation: catalog.PutKeys, Admit: admit})
 }
 
 // Delete undoes Put: it removes the keys that no dataset holds. It also works when the free space is too low for Put.
@@ -43,12 +45,12 @@ func (s *Store) Delete(ctx context.Context, keys [][]byte) error {
 
 // DeleteCounted is Delete with its counts.
 func (s *Store) DeleteCounted(ctx context.Context, keys [][]byte) (Counts, error) {
-	return s.writeKeys(ctx, keys, &request{operation: deleteKeys})
+	return s.writeKeys(ctx, keys, &catalog.Request{Operation: catalog.DeleteKeys})
 }
 
 // Resend gives the saved ones of keys a new sequence, as a Delete and a Put in one commit would. It changes no holder.
 func (s *Store) Resend(ctx context.Context, keys [][]byte) (Counts, error) {
-	return s.writeKeys(ctx, keys, &request{operation: resendKeys})
+	return s.writeKeys(ctx, keys, &catalog.Request{Operation: catalog.ResendKeys})
 }
 
 // Get returns the sequence of key, and whether it is saved. A key outside the scope is not.
@@ -70,45 +72,29 @@ func (s *Store) Get(key []byte) (Sequence, bool, error) {
 // request is one call for the committer.
 type request struct {
 	lookup
-	// holderLookup is nil in a store without datasets.
-	holderLookup *holderLookup
-	operation    operation
-	generation   generationID
-	deniedAt     time.Time
-	fromSync     bool
-	// precedesRemoval is DatasetOptions.MayUseReserve.
-	precedesRemoval bool
-	// admit is that of PutAdmitted, or nil.
-	admit func(newKeyCount int) error
-	// release, unless nil, is called once the request is committed or has failed.
-	release func()
-	// appendRows, unless nil, adds catalog rows to the commit after the changes of the keys.
-	appendRows func(*commit)
-
-	// counts is valid after done. heldPositions is those of the keys that holdKeys added to generation.
-	counts        Counts
-	heldPositions []keyspace.Position
-	done          chan error
+	*catalog.Request
+	isFromSync bool
+	done       chan error
 }
 
-func (r *request) addsPlainHold() bool {
-	return r.holderLookup != nil && slices.ContainsFunc(r.holderLookup.holders, holders.lacksPlainHold)
-}
+// countKeys returns how many keys r may change.
+func (r *request) countKeys() int { return r.keys.Len() + r.CountReleasedKeys() }
 
-func (s *Store) writeKeys(ctx context.Context, keys [][]byte, r *request) (counts Counts, err error) {
+func (s *Store) writeKeys(ctx context.Context, keys [][]byte, write *catalog.Request) (counts Counts, err error) {
+	r := &request{Request: write}
 	if r.keys, err = locateKeys(s.scope, keys); err != nil {
 		return counts, err
 	}
 	if err := s.submitRequest(ctx, r); err != nil {
 		return counts, err
 	}
-	if r.keys.Len() > 0 && r.operation.overridesSync() {
-		if err := s.forbidSyncRestart(); err != nil {
+	if r.keys.Len() > 0 && r.Operation.OverridesSync() {
+		if err := s.reconciler.ForbidRestart(); err != nil {
 			return counts, err
 		}
 	}
-	r.counts.Distinct = r.keys.Len()
-	return r.counts, nil
+	r.Counts.Distinct = r.keys.Len()
+	return r.Counts, nil
 }
 
 func checkKey(key []byte) error {
@@ -142,13 +128,13 @@ func locateKeys(scope keyspace.Prefix, keys [][]byte) (memtable.SortedRun, error
 
 // submitRequest does the request's disk reads and admission on the caller's goroutine, and then waits for its commit.
 func (s *Store) submitRequest(ctx context.Context, r *request) error {
-	if err := cmp.Or(s.checkOpen(), s.loadCatalog()); err != nil {
+	if err := cmp.Or(s.checkOpen(), s.catalog.Load()); err != nil {
 		return err
 	}
-	if r.release != nil {
-		defer r.release()
+	if r.Release != nil {
+		defer r.Release()
 	}
-	for isAdmitted := r.admit == nil; !isAdmitted; {
+	for isAdmitted := r.Admit == nil; !isAdmitted; {
 		err := s.admitRequest(ctx, r)
 		if isAdmitted = err == nil; !isAdmitted && !errors.Is(err, ErrRecount) {
 			return err
@@ -157,34 +143,37 @@ func (s *Store) submitRequest(ctx context.Context, r *request) error {
 	return s.retryAfterSalvage(func() error { return s.tryRequest(ctx, r) })
 }
 
-// admitRequest calls r.admit with the number of keys that r would save, unless there are none.
+// admitRequest calls r.Admit with the number of keys that r would save, unless there are none.
 func (s *Store) admitRequest(ctx context.Context, r *request) error {
 	var newKeyCount int
 	err := s.retryAfterSalvage(func() (err error) {
 		current := s.view.Load()
-		if r.operation == allowKeys {
-			newKeyCount, err = s.countHeldDenials(ctx, current, r)
-		} else if err = s.lookUpKeys(ctx, current, &r.lookup); err == nil {
-			newKeyCount = s.countNewKeys(current, r)
+		if r.Reset(); r.Operation == catalog.AllowKeys {
+			err = s.lookUpRequest(ctx, current, r)
+		} else {
+			err = s.lookUpKeys(ctx, current, &r.lookup)
+		}
+		if err == nil {
+			newKeyCount = s.catalog.CountNewKeys(current, r.keys, r.Request)
 		}
 		return err
 	})
 	if err != nil || newKeyCount == 0 {
 		return err
 	}
-	return r.admit(newKeyCount)
+	return r.Admit(newKeyCount)
 }
 
 func (s *Store) tryRequest(ctx context.Context, r *request) error {
 	// An earlier attempt may have read the holders within a commit that was not complete.
-	r.holderLookup = nil
+	r.Reset()
 	// The second pass covers the partitions that were flushed during the first, which the committer would otherwise read.
 	for range 2 {
 		if err := s.lookUpRequest(ctx, s.view.Load(), r); err != nil {
 			return err
 		}
 	}
-	if err := ctx.Err(); err != nil || r.keys.Len() == 0 && r.appendRows == nil {
+	if err := ctx.Err(); err != nil || r.keys.Len() == 0 && !r.WritesRows() {
 		return err
 	}
 	r.done = make(chan error, 1)

@@ -19,6 +19,8 @@ const (
 	Put Kind = 1
 	// Delete removes a key. Its body is the position, the sequence that saved the key, and the key.
 	Delete Kind = 2
+	// RequireFormat3 has no body. Builds of format 2 refuse a log that has it.
+	RequireFormat3 Kind = 3
 )
 
 const (
@@ -52,6 +54,9 @@ func (b *Batch) Add(kind Kind, row base.Row) {
 	b.record = append(append(b.record, prefix...), row.Key...)
 }
 
+// RequireFormat3 appends that operation.
+func (b *Batch) RequireFormat3() { b.record = append(b.record, byte(RequireFormat3), 0) }
+
 // decodePayload calls visit for each operation of commit.
 func decodePayload(payload []byte, commit base.Sequence, visit Visitor) error {
 	payload, isTyped := bytes.CutPrefix(payload, []byte{typedPayloadMarker})
@@ -61,7 +66,11 @@ func decodePayload(payload []byte, commit base.Sequence, visit Visitor) error {
 	}
 	for len(payload) > 0 {
 		kind, body, rest := cutOperation(payload)
-		if kind != Put && kind != Delete {
+		if kind == RequireFormat3 {
+			visit(commit, kind, base.Row{})
+			payload = rest
+			continue
+		} else if kind != Put && kind != Delete {
 			return fmt.Errorf("operation has the unknown kind %d", kind)
 		} else if len(body) <= positionSize {
 			return errMalformed

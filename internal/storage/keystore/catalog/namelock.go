@@ -1,4 +1,4 @@
-package keystore
+package catalog
 
 import (
 	"context"
@@ -32,22 +32,26 @@ type nameTicket struct {
 	isOvertaken atomic.Bool
 	// cancel is nil for a removal, and for a write that one has cancelled. nameLocks.mutex guards it.
 	cancel context.CancelCauseFunc
+	// generation is that of a Stage, or localGeneration.
+	generation uint64
 }
 
-// enqueueWrite returns the ticket of a write. A later removal calls cancel, unless that is nil, with ErrDatasetRemoved.
-func (l *nameLocks) enqueueWrite(name string, isShared bool, cancel context.CancelCauseFunc) *nameTicket {
+// enqueueWrite returns the ticket of a write. A later removal or abort calls cancel, unless that is nil.
+func (l *nameLocks) enqueueWrite(name string, generation uint64, isShared bool, cancel context.CancelCauseFunc) *nameTicket {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.appendTicket(name, isShared, cancel)
+	ticket := l.appendTicket(name, isShared, cancel)
+	ticket.generation = generation
+	return ticket
 }
 
-// enqueueRemoval cancels the earlier writes of name, and returns the ticket of a removal.
-func (l *nameLocks) enqueueRemoval(name string) (ticket *nameTicket, hasCancelledWrite bool) {
+// enqueueRemoval cancels with cause the earlier writes of name up to generation, and returns the ticket of a removal or an abort.
+func (l *nameLocks) enqueueRemoval(name string, generation uint64, cause error) (ticket *nameTicket, hasCancelledWrite bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, earlier := range l.queues[name] {
-		if earlier.cancel != nil {
-			earlier.cancel(ErrDatasetRemoved)
+		if earlier.cancel != nil && earlier.generation <= generation {
+			earlier.cancel(cause)
 			earlier.cancel, hasCancelledWrite = nil, true
 		}
 	}
@@ -111,19 +115,19 @@ func (t *nameTicket) waitForTurn(ctx context.Context) error {
 // the call is blocked in its caller's code. The call uses the resource only within runStep.
 type revocableAccess struct {
 	ctx context.Context
-	// stepLock keeps the hold from ending during a step.
-	stepLock lock
+	// stepLock keeps the hold from ending during a step. Unlike a mutex, it lets virtual time advance during a wait.
+	stepLock chan struct{}
 	// release ends the hold, if the end of ctx has not.
 	release func()
 }
 
 // newRevocableAccess returns a hold whose end calls unlock once.
 func newRevocableAccess(ctx context.Context, unlock func()) *revocableAccess {
-	access := &revocableAccess{ctx: ctx, stepLock: newLock()}
+	access := &revocableAccess{ctx: ctx, stepLock: make(chan struct{}, 1)}
 	unlock = sync.OnceFunc(unlock)
 	unlockBetweenSteps := func() {
-		access.stepLock.acquire()
-		defer access.stepLock.release()
+		access.stepLock <- struct{}{}
+		defer func() { <-access.stepLock }()
 		unlock()
 	}
 	stop := context.AfterFunc(ctx, unlockBetweenSteps)
@@ -133,8 +137,8 @@ func newRevocableAccess(ctx context.Context, unlock func()) *revocableAccess {
 
 // runStep calls step, unless the context has ended.
 func (a *revocableAccess) runStep(step func() error) error {
-	a.stepLock.acquire()
-	defer a.stepLock.release()
+	a.stepLock <- struct{}{}
+	defer func() { <-a.stepLock }()
 	if err := a.ctx.Err(); err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-package keystore
+package reconcile
 
 import (
 	"sync"
@@ -6,30 +6,30 @@ import (
 	"time"
 )
 
-// SyncPhase names a step of a sync.
-type SyncPhase string
+// Phase names a step of a sync.
+type Phase string
 
 // The phases. A sync on a disk with little free space alternates between the first two.
 const (
-	SyncReading   SyncPhase = "reading"
-	SyncComparing SyncPhase = "comparing"
-	SyncAdding    SyncPhase = "adding"
-	SyncRemoving  SyncPhase = "removing"
+	Reading   Phase = "reading"
+	Comparing Phase = "comparing"
+	Adding    Phase = "adding"
+	Removing  Phase = "removing"
 )
 
-// SyncProgress describes a running sync.
-type SyncProgress struct {
+// Progress describes a running sync.
+type Progress struct {
 	StartedAt time.Time
-	Phase     SyncPhase
+	Phase     Phase
 	// PhaseShare is the finished share of Phase, 0 to 1. It is 0 while reading, because the input's length is unknown.
 	PhaseShare float64
 	// ListedKeys counts the keys read so far, repeats included.
 	ListedKeys int64
 }
 
-// GetSyncProgress returns the progress of the running sync, if there is one.
-func (s *Store) GetSyncProgress() (progress SyncProgress, isRunning bool) {
-	plan := s.activeSync.Load()
+// GetProgress returns the progress of the running sync, if there is one.
+func (r *Reconciler) GetProgress() (progress Progress, isRunning bool) {
+	plan := r.active.Load()
 	if plan == nil {
 		return progress, false
 	}
@@ -40,20 +40,20 @@ func (s *Store) GetSyncProgress() (progress SyncProgress, isRunning bool) {
 	return progress, true
 }
 
-// syncProgress is a SyncProgress that is safe for concurrent use.
-type syncProgress struct {
+// sharedProgress is a Progress that is safe for concurrent use.
+type sharedProgress struct {
 	listedKeys atomic.Int64
 	mutex      sync.Mutex
-	current    SyncProgress
+	current    Progress
 }
 
-func (p *syncProgress) startPhase(phase SyncPhase) {
+func (p *sharedProgress) startPhase(phase Phase) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.current.Phase, p.current.PhaseShare = phase, 0
 }
 
-func (p *syncProgress) addShare(share float64) {
+func (p *sharedProgress) addShare(share float64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.current.PhaseShare = min(p.current.PhaseShare+share, 1)

@@ -1,4 +1,4 @@
-package keystore
+package reconcile
 
 import (
 	"bytes"
@@ -10,6 +10,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +18,7 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/extsort"
 	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
@@ -28,11 +30,11 @@ const (
 	minUncomparedBytesPerKey = 9
 	// compareConcurrency is how many partitions are compared at once.
 	compareConcurrency = 2
-	// syncYieldKeys is how many keys a sync handles between two yields.
-	syncYieldKeys = 1024
+	// yieldKeys is how many keys a sync handles between two yields.
+	yieldKeys = 1024
 )
 
-// The first byte of a value in a sorter of a SyncPlan.
+// The first byte of a value in a sorter of a Plan.
 const (
 	keyTag = iota
 	fingerprintTag
@@ -40,16 +42,16 @@ const (
 	heldFingerprintTag
 )
 
-// SyncGuards says which signs of truncated input a sync accepts.
-type SyncGuards struct {
+// Guards says which signs of truncated input a sync accepts.
+type Guards struct {
 	// AllowEmpty accepts input without keys.
 	AllowEmpty bool
 	// AllowShrink accepts input that removes most of the saved keys.
 	AllowShrink bool
 }
 
-// SyncResult counts the distinct keys that a sync adds, removes, and finds both listed and saved.
-type SyncResult struct {
+// Result counts the distinct keys that a sync adds, removes, and finds both listed and saved.
+type Result struct {
 	Added, Removed, Unchanged int64
 	// Held counts the unlisted keys that were Put, and stay saved because a dataset holds them.
 	Held int64
@@ -59,7 +61,7 @@ type SyncResult struct {
 
 // partitionCounts is the result of the comparison of one partition.
 type partitionCounts struct {
-	SyncResult
+	Result
 	// putCount is Added plus the listed keys that only datasets hold.
 	putCount int64
 	// orphanedCount counts the unlisted keys whose datasets were all lost. Held includes them.
@@ -80,12 +82,16 @@ func (c *partitionCounts) countUnlistedKey(isHeld bool) {
 // partitionSorters is one sorter for each partition, so that a partition's records can be replaced alone.
 type partitionSorters [base.PartitionCount]*extsort.Sorter
 
-// SyncPlan is the difference between a list of keys and those that a plain Put holds. A Put, Delete or Deny
-// between PlanSync and Close wins over it. It is not safe for concurrent use.
-type SyncPlan struct {
-	store *Store
+// Plan is the difference between a list of keys and those that a plain Put holds. A Put, Delete or Deny
+// between Reconciler.Plan and Close wins over it. It is not safe for concurrent use.
+type Plan struct {
+	core    Core
+	catalog *catalog.Catalog
+	config  Config
+	// active is Reconciler.active.
+	active *atomic.Pointer[Plan]
 	// start is the last commit before the plan.
-	start Sequence
+	start base.Sequence
 	seed  maphash.Seed
 	// listed holds the listed keys. A comparison replaces the saved ones by their fingerprints.
 	listed partitionSorters
@@ -95,24 +101,19 @@ type SyncPlan struct {
 	// provided keeps keys from being removed, and deleted keeps keys from being added.
 	provided, deleted overrideSet
 	// comparedSalvages is the last salvage before the first comparison of each partition. The plan heals no later one.
-	comparedSalvages  salvageCommits
+	comparedSalvages  base.PartitionCommits
 	keepsOrphanedKeys bool
 	hasCompared       bool
-	progress          syncProgress
+	progress          sharedProgress
 }
 
-// PlanSync compares keys, which may be unsorted, may repeat and may reuse their memory, with the
-// saved set, and changes no key. The caller closes the plan. Store.Close does not wait for keys.
-func (s *Store) PlanSync(ctx context.Context, keys iter.Seq2[[]byte, error]) (*SyncPlan, error) {
-	return s.PlanSyncAttempt(ctx, keys, SyncAttempt{})
-}
-
-// PlanSyncAttempt is PlanSync for a sync that may start again on another replica.
-func (s *Store) PlanSyncAttempt(ctx context.Context, keys iter.Seq2[[]byte, error], attempt SyncAttempt) (complete *SyncPlan, err error) {
-	if err := cmp.Or(s.checkOpen(), s.loadCatalog()); err != nil {
+// Plan compares keys, which may be unsorted, may repeat and may reuse their memory, with the saved
+// set, and changes no key. The caller closes the plan. The keystore's Close does not wait for keys.
+func (r *Reconciler) Plan(ctx context.Context, keys iter.Seq2[[]byte, error], attempt Attempt) (complete *Plan, err error) {
+	if err := cmp.Or(r.core.CheckOpen(), r.catalog.Load()); err != nil {
 		return nil, err
 	}
-	plan, err := s.startSyncAttempt(attempt)
+	plan, err := r.startAttempt(attempt)
 	if err != nil {
 		return nil, err
 	}
@@ -125,57 +126,52 @@ func (s *Store) PlanSyncAttempt(ctx context.Context, keys iter.Seq2[[]byte, erro
 		err = plan.comparePartitions(ctx)
 	}
 	if durable.IsFull(err) {
-		return nil, fmt.Errorf("%w: %w", ErrDiskFull, err)
+		return nil, fmt.Errorf("%w: %w", base.ErrDiskFull, err)
 	} else if err != nil {
 		return nil, err
 	}
 	return plan, nil
 }
 
-func (s *Store) startSync() (*SyncPlan, error) {
-	p := &SyncPlan{store: s, seed: maphash.MakeSeed()}
-	p.progress.current = SyncProgress{StartedAt: time.Now(), Phase: SyncReading}
-	overrideOptions := extsort.Options{Directory: s.root.Child(scratchDirectory), MemoryBytes: s.limits.sortBytes / base.PartitionCount / 4}
+func (r *Reconciler) startPlan() (*Plan, error) {
+	p := &Plan{core: r.core, catalog: r.catalog, config: r.config, active: &r.active, seed: maphash.MakeSeed()}
+	p.progress.current = Progress{StartedAt: time.Now(), Phase: Reading}
+	overrideOptions := extsort.Options{Directory: p.config.Scratch, MemoryBytes: p.config.SortBytes / base.PartitionCount / 4}
 	for index := range base.PartitionCount {
 		p.listed[index], p.provided.waiting[index], p.deleted.waiting[index] = p.newInputSorter(), extsort.New(overrideOptions), extsort.New(overrideOptions)
 	}
-	s.commitLock.acquire()
-	defer s.commitLock.release()
-	p.start = s.view.Load().Sequence
-	if !s.activeSync.CompareAndSwap(nil, p) {
-		return nil, ErrSyncInProgress
+	var isStarted bool
+	r.core.RunBetweenCommits(func() {
+		p.start = r.core.GetView().Sequence
+		isStarted = r.active.CompareAndSwap(nil, p)
+	})
+	if !isStarted {
+		return nil, ErrInProgress
 	}
 	return p, nil
 }
 
 // newInputSorter returns a sorter that leaves the disk's reserve free, unless the input has fewer keys than the store.
-func (p *SyncPlan) newInputSorter() *extsort.Sorter {
-	s := p.store
-	return extsort.New(extsort.Options{Directory: s.root.Child(scratchDirectory), MemoryBytes: s.limits.sortBytes / base.PartitionCount, BeforeWrite: func() error {
+func (p *Plan) newInputSorter() *extsort.Sorter {
+	return extsort.New(extsort.Options{Directory: p.config.Scratch, MemoryBytes: p.config.SortBytes / base.PartitionCount, BeforeWrite: func() error {
 		// The sorters of all partitions fill at nearly the same time.
-		s.yieldBulk()
-		s.measureFreeSpace()
-		if p.progress.listedKeys.Load() < s.summaries.keyCount.Load() {
-			return s.checkRemovalReserve()
-		}
-		return s.checkReserve()
+		p.core.YieldBulk()
+		return p.core.CheckSpace(p.progress.listedKeys.Load() < p.core.GetStatus().KeyCount)
 	}})
 }
 
 // Close removes the plan's temporary files, and allows the next sync.
-func (p *SyncPlan) Close() {
-	p.store.commitLock.acquire()
-	p.store.activeSync.CompareAndSwap(p, nil)
-	p.store.commitLock.release()
+func (p *Plan) Close() {
+	p.core.RunBetweenCommits(func() { p.active.CompareAndSwap(p, nil) })
 	for _, sorter := range slices.Concat(p.listed[:], p.provided.waiting[:], p.deleted.waiting[:]) {
 		sorter.Discard()
 	}
 }
 
 // CountKeys returns what applying the plan changes, if no other call names those keys.
-func (p *SyncPlan) CountKeys() (total SyncResult) {
+func (p *Plan) CountKeys() (total Result) {
 	for _, counts := range &p.partitionCounts {
-		total = SyncResult{total.Added + counts.Added, total.Removed + counts.Removed, total.Unchanged + counts.Unchanged, total.Held + counts.Held, p.deniedCount}
+		total = Result{total.Added + counts.Added, total.Removed + counts.Removed, total.Unchanged + counts.Unchanged, total.Held + counts.Held, p.deniedCount}
 	}
 	if orphanedCount, _ := p.countOrphanedKeys(); !p.keepsOrphanedKeys {
 		total.Removed, total.Held = total.Removed+orphanedCount, total.Held-orphanedCount
@@ -183,50 +179,49 @@ func (p *SyncPlan) CountKeys() (total SyncResult) {
 	return total
 }
 
-// CheckGuards returns ErrSyncEmpty or ErrSyncShrink if the input appears truncated.
-func (p *SyncPlan) CheckGuards(guards SyncGuards) error {
+// CheckGuards returns catalog.ErrEmptyInput or catalog.ErrShortInput if the input appears truncated.
+func (p *Plan) CheckGuards(guards Guards) error {
 	counts := p.CountKeys()
 	switch isEmpty := counts.Added+counts.Unchanged+counts.Denied == 0; {
 	case isEmpty && !guards.AllowEmpty:
-		return ErrSyncEmpty
+		return catalog.ErrEmptyInput
 	case !isEmpty && !guards.AllowShrink && counts.Removed > max(counts.Unchanged, minGuardedRemovals):
-		return fmt.Errorf("%w: it would remove %d of the %d saved keys", ErrSyncShrink, counts.Removed, counts.Removed+counts.Unchanged)
+		return fmt.Errorf("%w: it would remove %d of the %d saved keys", catalog.ErrShortInput, counts.Removed, counts.Removed+counts.Unchanged)
 	}
 	return nil
 }
 
-func (p *SyncPlan) computeFingerprint(key []byte) fingerprint {
+func (p *Plan) computeFingerprint(key []byte) fingerprint {
 	result := fingerprint{fingerprintTag}
 	binary.BigEndian.PutUint64(result[1:], maphash.Bytes(p.seed, key))
 	return result
 }
 
-func (p *SyncPlan) readInput(ctx context.Context, keys iter.Seq2[[]byte, error]) error {
-	s := p.store
+func (p *Plan) readInput(ctx context.Context, keys iter.Seq2[[]byte, error]) error {
 	var value []byte
 	var listedCount int64
 	remainingBytes := p.computeInputBudget()
 	for key, err := range keys {
-		position, keyErr := locateKey(s.scope, key)
-		if err = cmp.Or(err, ctx.Err(), s.checkOpen(), keyErr); err != nil {
+		position, keyErr := p.core.LocateKey(key)
+		if err = cmp.Or(err, ctx.Err(), p.core.CheckOpen(), keyErr); err != nil {
 			return err
 		}
 		value = append(append(value[:0], keyTag), key...)
-		if s.catalog.isDenied(position, key) {
+		if p.catalog.IsDenied(position, key) {
 			p.deniedCount++
-		} else if err := p.listed[s.layout.LocatePartition(position)].Add(position, value); err != nil {
+		} else if err := p.listed[p.config.Layout.LocatePartition(position)].Add(position, value); err != nil {
 			return err
 		}
 		listedCount++
-		if p.progress.listedKeys.Store(listedCount); listedCount%syncYieldKeys == 0 {
-			s.yieldBulk()
+		if p.progress.listedKeys.Store(listedCount); listedCount%yieldKeys == 0 {
+			p.core.YieldBulk()
 		}
 		if remainingBytes -= int64(len(value)); remainingBytes < 0 {
 			if err := p.comparePartitions(ctx); err != nil {
 				return err
 			}
 			remainingBytes = p.computeInputBudget()
-			p.progress.startPhase(SyncReading)
+			p.progress.startPhase(Reading)
 		}
 	}
 	return nil
@@ -234,20 +229,18 @@ func (p *SyncPlan) readInput(ctx context.Context, keys iter.Seq2[[]byte, error])
 
 // computeInputBudget returns how many bytes of input to read before the next comparison.
 // Each comparison scans all keys, so the budget is as large as the free space allows.
-func (p *SyncPlan) computeInputBudget() int64 {
-	s := p.store
-	s.measureFreeSpace()
-	keyCount := s.summaries.keyCount.Load() + p.CountKeys().Added
-	return max(keyCount*minUncomparedBytesPerKey, int64(s.limits.sortBytes), (s.health.freeBytes.Load()-s.computeReserve())/2)
+func (p *Plan) computeInputBudget() int64 {
+	keyCount := p.core.GetStatus().KeyCount + p.CountKeys().Added
+	return max(keyCount*minUncomparedBytesPerKey, int64(p.config.SortBytes), p.core.MeasureUnreservedBytes()/2)
 }
 
-func (p *SyncPlan) comparePartitions(ctx context.Context) error {
-	p.progress.startPhase(SyncComparing)
+func (p *Plan) comparePartitions(ctx context.Context) error {
+	p.progress.startPhase(Comparing)
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(compareConcurrency)
 	for index := range base.Partition(base.PartitionCount) {
 		workers.Go(func() error {
-			if err := cmp.Or(ctx.Err(), p.store.checkOpen()); err != nil {
+			if err := cmp.Or(ctx.Err(), p.core.CheckOpen()); err != nil {
 				return err
 			}
 			defer p.progress.addShare(1.0 / base.PartitionCount)
@@ -260,18 +253,18 @@ func (p *SyncPlan) comparePartitions(ctx context.Context) error {
 }
 
 // compareAfterSalvage repeats comparePartition if the partition is salvaged meanwhile, which may lose keys that it has seen.
-func (p *SyncPlan) compareAfterSalvage(ctx context.Context, index base.Partition) error {
-	s, input := p.store, p.listed[index]
+func (p *Plan) compareAfterSalvage(ctx context.Context, index base.Partition) error {
+	input := p.listed[index]
 	defer input.Discard()
 	for {
-		lastSalvage := s.view.Load().Partitions[index].LastSalvage
+		lastSalvage := p.core.GetView().Partitions[index].LastSalvage
 		if p.listed[index] = p.newInputSorter(); !p.hasCompared {
 			p.comparedSalvages[index] = lastSalvage
 		}
-		if err := s.loadCatalog(); err != nil {
+		if err := p.catalog.Load(); err != nil {
 			return err
 		}
-		if err := p.comparePartition(ctx, index, input, p.listed[index]); err != nil || s.view.Load().Partitions[index].LastSalvage == lastSalvage {
+		if err := p.comparePartition(ctx, index, input, p.listed[index]); err != nil || p.core.GetView().Partitions[index].LastSalvage == lastSalvage {
 			return err
 		}
 		p.listed[index].Discard()
@@ -279,7 +272,7 @@ func (p *SyncPlan) compareAfterSalvage(ctx context.Context, index base.Partition
 }
 
 // comparePartition merges a partition's listed and saved keys. It counts them, and keeps only the fingerprints of those that are both.
-func (p *SyncPlan) comparePartition(ctx context.Context, index base.Partition, input, output *extsort.Sorter) error {
+func (p *Plan) comparePartition(ctx context.Context, index base.Partition, input, output *extsort.Sorter) error {
 	listed := input.Iterate()
 	defer listed.Close()
 	var counts partitionCounts
@@ -298,30 +291,30 @@ func (p *SyncPlan) comparePartition(ctx context.Context, index base.Partition, i
 		}
 		return err
 	}
-	err := p.scanPartition(index, func(saved memtable.SortedRun, held holderSet, _ Sequence) error {
+	err := p.scanPartition(index, func(saved memtable.SortedRun, held *catalog.HolderSet, _ base.Sequence) error {
 		for keyIndex, e := range saved.Entries {
 			if err := keepNewKeys(uint64(e.Position)); err != nil {
 				return err
 			}
 			key := saved.Key(keyIndex)
-			switch found := held.getHolders(e.Position, key); {
+			switch found := held.GetHolders(e.Position, key); {
 			case p.consumeListedKey(listed, e.Position, key):
 				hash := p.computeFingerprint(key)
 				err := output.Add(e.Position, hash[:])
-				if counts.Unchanged++; found.lacksPlainHold() {
+				if counts.Unchanged++; found.LacksPlainHold() {
 					counts.putCount, err = counts.putCount+1, cmp.Or(err, output.Add(e.Position, append([]byte{keyTag}, key...)))
 				}
 				if err != nil {
 					return err
 				}
-			case found.isOrphaned():
+			case found.IsOrphaned():
 				counts.countOrphanedKey(found)
-			case found.lacksPlainHold():
+			case found.LacksPlainHold():
 			case e.Sequence() <= p.start:
-				counts.countUnlistedKey(found.hasOther)
+				counts.countUnlistedKey(found.HasDataset())
 			default:
 				hash := p.computeFingerprint(key)
-				if found.hasOther {
+				if found.HasDataset() {
 					hash[0] = heldFingerprintTag
 				}
 				if err := renumbered.Add(e.Position, hash[:]); err != nil {
@@ -339,13 +332,13 @@ func (p *SyncPlan) comparePartition(ctx context.Context, index base.Partition, i
 }
 
 // countResentKeys adds to counts the keys of renumbered that no Put has named since p.start.
-func (p *SyncPlan) countResentKeys(index base.Partition, renumbered *extsort.Sorter, counts *partitionCounts) error {
+func (p *Plan) countResentKeys(index base.Partition, renumbered *extsort.Sorter, counts *partitionCounts) error {
 	keys := renumbered.Iterate()
 	defer keys.Close()
 	if !keys.IsValid() {
 		return keys.Err()
 	}
-	provided := p.store.iterateOverrides(&p.provided, index)
+	provided := p.iterateOverrides(&p.provided, index)
 	defer provided.Close()
 	for ; keys.IsValid(); keys.Next() {
 		for _, value := range keys.Values {
@@ -359,7 +352,7 @@ func (p *SyncPlan) countResentKeys(index base.Partition, renumbered *extsort.Sor
 }
 
 // consumeListedKey moves listed forward to position, removes key from its values, and reports whether it was there.
-func (p *SyncPlan) consumeListedKey(listed *extsort.Iterator, position keyspace.Position, key []byte) bool {
+func (p *Plan) consumeListedKey(listed *extsort.Iterator, position keyspace.Position, key []byte) bool {
 	return listed.SeekPosition(position) && removeValues(listed, key, p.computeFingerprint(key))
 }
 
@@ -372,29 +365,32 @@ func removeValues(listed *extsort.Iterator, key []byte, hash fingerprint) bool {
 	return len(listed.Values) < valueCount
 }
 
-// scanPartition calls visit with each page of a partition's saved keys, their holders, and the partition's flushedCommit before it was read. It bypasses the cache.
-func (p *SyncPlan) scanPartition(index base.Partition, visit func(saved memtable.SortedRun, held holderSet, flushedCommit Sequence) error) (err error) {
-	s := p.store
-	var flushedCommit Sequence
-	held := holderSet{}
-	scanErr := s.walkPages(s.layout.GetRange(index), 0, func(page Batch) bool {
-		err = visit(page.keys, held, flushedCommit)
-		return err == nil
-	}, func(state *memtable.Partition, rest keyspace.Range) (*rangePage, error) {
-		s.yieldBulk()
-		for {
-			page, err := s.readPage(state, rest, 0, s.limits.pageKeys, nil)
-			if err == nil {
-				err = s.readHolderSet(state, page.keyRange, held)
+// scanPartition calls visit with each page of a partition's saved keys, their holders, and the partition's flushed commit before it was read.
+func (p *Plan) scanPartition(index base.Partition, visit func(saved memtable.SortedRun, held *catalog.HolderSet, flushedCommit base.Sequence) error) error {
+	var held catalog.HolderSet
+	for rest, isRead := p.config.Layout.GetRange(index), false; !isRead; {
+		var state *memtable.Partition
+		var saved memtable.SortedRun
+		var last keyspace.Position
+		err := p.core.RetryAfterSalvage(func() (err error) {
+			for isConsistent := false; !isConsistent && err == nil; {
+				state = p.core.GetView().Partitions[index]
+				if saved, last, err = p.core.ReadKeys(state, rest); err == nil {
+					err = p.catalog.ReadHolderSet(state, keyspace.Range{First: rest.First, Last: last}, &held)
+				}
+				// After a flush of later commits, the keys and the holders may be those of different commits.
+				isConsistent = !p.catalog.HasHolders() || p.core.GetView().Partitions[index].FrozenCommit() <= state.LastCommit()
 			}
-			// After a flush of later commits, the keys and the holders may be those of different commits.
-			latest := s.view.Load().Partitions[index]
-			if err != nil || !s.catalog.hasDatasets.Load() || latest.FrozenCommit() <= state.LastCommit() {
-				flushedCommit = state.FlushedCommit
-				return page, err
-			}
-			state = latest
+			return err
+		})
+		if err = cmp.Or(err, p.core.CheckOpen()); err == nil && saved.Len() > 0 {
+			p.core.YieldBulk()
+			err = visit(saved, &held, state.FlushedCommit)
 		}
-	})
-	return cmp.Or(err, scanErr)
+		if err != nil {
+			return err
+		}
+		rest.First, isRead = last+1, last == rest.Last
+	}
+	return nil
 }

@@ -1,0 +1,197 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
+)
+
+// readConcurrency is how many partitions one call reads at once. A disk serves random reads several times faster in parallel.
+const readConcurrency = 16
+
+// Holders describes the holder rows of one key, as one request sees them.
+//
+// A saved key without rows is held by a plain Put. Datasets hold denied keys too.
+type Holders struct {
+	// plain and own are the sequences of the rows of plainHolder and of the request's holder, or 0.
+	plain, own base.Sequence
+	// suffix is the key's if it has rows, or the request adds some.
+	suffix suffix
+	// hasOther tells that another dataset holds the key.
+	hasOther bool
+	// hasIntact tells that one of those is no orphan. Only a HolderSet sets it.
+	hasIntact bool
+	isRead    bool
+}
+
+// HasDataset reports whether a dataset holds the key.
+func (h Holders) HasDataset() bool { return h.hasOther }
+
+// LacksPlainHold reports whether only datasets hold the key.
+func (h Holders) LacksPlainHold() bool { return h.hasOther && h.plain == 0 }
+
+// IsOrphaned reports whether damage has lost every dataset that holds the key.
+func (h Holders) IsOrphaned() bool { return h.hasOther && !h.hasIntact }
+
+// addRow notes the holderRow of holder, for a request of own.
+func (h *Holders) addRow(holder, own ID, sequence base.Sequence) {
+	switch holder {
+	case plainHolder:
+		h.plain = sequence
+	case own:
+		h.own = sequence
+	default:
+		h.hasOther = true
+	}
+}
+
+// isTruncated reports whether rows, from Reader.ReadPositions, may lack catalog rows.
+func isTruncated(rows []base.Row) bool { return len(rows) >= MaxPositionRows }
+
+// findHolders returns the holders of key for a request of own. rows is the result of Reader.ReadPositions for its position.
+func findHolders(reader Reader, state *memtable.Partition, rows []base.Row, key keyID, own ID) (Holders, error) {
+	if isTruncated(rows) {
+		return seekHolders(reader, state, key, own)
+	}
+	found := Holders{suffix: key.suffix, isRead: true}
+	for _, row := range rows {
+		if !isHolderRow(row.Key) {
+			continue
+		}
+		if held, holder := decodeHolder(row.Key); held == key.suffix {
+			found.addRow(holder, own, row.Sequence)
+		}
+	}
+	return found, nil
+}
+
+// seekHolders is findHolders for a key that may have a million rows. It reads only those that matter.
+func seekHolders(reader Reader, state *memtable.Partition, key keyID, own ID) (found Holders, err error) {
+	visit := func(row base.Row) bool {
+		_, holder := decodeHolder(row.Key)
+		found.addRow(holder, own, row.Sequence)
+		return !found.hasOther
+	}
+	for _, prefix := range [][]byte{appendHolderPrefix(nil, key.suffix), appendHolderRow(nil, key.suffix, plainHolder), appendHolderRow(nil, key.suffix, own)} {
+		err = cmp.Or(err, reader.ScanCatalog(state, selectPosition(key.position), prefix, visit))
+	}
+	found.suffix, found.isRead = key.suffix, err == nil
+	return found, err
+}
+
+// holderLookup is the holders of each key of a request. Those of a partition are valid at its commit in asOf.
+type holderLookup struct {
+	holders []Holders
+	asOf    [base.PartitionCount]base.Sequence
+}
+
+// PrepareRequest brings what r has read up to date with view. A call after the first reads only what has changed.
+func (c *Catalog) PrepareRequest(ctx context.Context, view *memtable.View, keys memtable.SortedRun, r *Request) error {
+	if r.released != nil {
+		return r.released.readKeys(ctx, view)
+	} else if !c.records.hasHolders.Load() || r.Operation == ResendKeys {
+		return nil
+	}
+	if r.lookup == nil {
+		r.lookup = &holderLookup{holders: make([]Holders, keys.Len())}
+		for index := 0; index < keys.Len() && r.Operation == HoldKeys; index++ {
+			r.lookup.holders[index].suffix = computeSuffix(keys.Key(index))
+		}
+	}
+	hasDamage, remaining := len(c.core.GetStatus().Damage) > 0, r.lookup.holders
+	var reads []func() error
+	for index, part := range keys.SplitByPartition(view.Layout) {
+		state, results := view.Partitions[index], remaining[:part.Len()]
+		remaining = remaining[part.Len():]
+		var outdated []int
+		for keyIndex, e := range part.Entries {
+			if results[keyIndex].isRead && !state.MayHaveChanged(e.Position, r.lookup.asOf[index]) {
+				continue
+			}
+			results[keyIndex] = Holders{suffix: results[keyIndex].suffix}
+			if key := part.Key(keyIndex); hasDamage || state.ResolveSequence(e, key) > 0 || c.IsDenied(e.Position, key) {
+				outdated = append(outdated, keyIndex)
+			}
+		}
+		if r.lookup.asOf[index] = state.LastCommit(); len(outdated) > 0 {
+			reads = append(reads, func() error { return cmp.Or(readHolders(c.core, state, part, outdated, r.holder, results), ctx.Err()) })
+		}
+	}
+	return runReads(reads)
+}
+
+// readHolders sets results at each of keyIndexes to the holders of that key, for a request of own.
+func readHolders(reader Reader, state *memtable.Partition, keys memtable.SortedRun, keyIndexes []int, own ID, results []Holders) error {
+	positions := make([]keyspace.Position, len(keyIndexes))
+	for index, keyIndex := range keyIndexes {
+		positions[index] = keys.Position(keyIndex)
+	}
+	positions = slices.Compact(positions)
+	return reader.ReadPositions(state, positions, func(index int, rows []base.Row) (err error) {
+		for ; len(keyIndexes) > 0 && keys.Position(keyIndexes[0]) == positions[index] && err == nil; keyIndexes = keyIndexes[1:] {
+			key := keyID{position: positions[index], suffix: computeSuffix(keys.Key(keyIndexes[0]))}
+			results[keyIndexes[0]], err = findHolders(reader, state, rows, key, own)
+		}
+		return err
+	})
+}
+
+// runReads runs reads on up to readConcurrency goroutines, of which the caller's is one.
+func runReads(reads []func() error) error {
+	var startedCount atomic.Int64
+	runWorker := func() (err error) {
+		for err == nil {
+			next := int(startedCount.Add(1)) - 1
+			if next >= len(reads) {
+				break
+			}
+			err = reads[next]()
+		}
+		return err
+	}
+	var workers errgroup.Group
+	for range min(len(reads), readConcurrency) - 1 {
+		workers.Go(runWorker)
+	}
+	return cmp.Or(runWorker(), workers.Wait())
+}
+
+// HolderSet is the holders of the keys of a range. The zero value is empty.
+type HolderSet struct{ byKey map[keyID]Holders }
+
+// GetHolders returns the holders of key, which is at position.
+func (s *HolderSet) GetHolders(position keyspace.Position, key []byte) Holders {
+	if len(s.byKey) == 0 {
+		return Holders{}
+	}
+	return s.byKey[keyID{position: position, suffix: computeSuffix(key)}]
+}
+
+// HasHolders reports whether any key may have holder rows.
+func (c *Catalog) HasHolders() bool { return c.records.hasHolders.Load() }
+
+// ReadHolderSet replaces the content of set by that of keyRange, which is within the partition state.
+func (c *Catalog) ReadHolderSet(state *memtable.Partition, keyRange keyspace.Range, set *HolderSet) error {
+	if clear(set.byKey); !c.HasHolders() {
+		return nil
+	} else if set.byKey == nil {
+		set.byKey = map[keyID]Holders{}
+	}
+	hasDamage := len(c.core.GetStatus().Damage) > 0
+	return c.core.ScanCatalog(state, keyRange, []byte{0, holderRow}, func(row base.Row) bool {
+		held, holder := decodeHolder(row.Key)
+		key := keyID{position: row.Position, suffix: held}
+		found := set.byKey[key]
+		found.addRow(holder, plainHolder, row.Sequence)
+		found.hasIntact = found.hasIntact || holder != plainHolder && (!hasDamage || !c.records.isOrphan(holder))
+		set.byKey[key] = found
+		return true
+	})
+}

@@ -1,0 +1,194 @@
+package keystore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
+	"github.com/keysweep/keysweep/internal/storage/keystore/extsort"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
+)
+
+const (
+	// rereadDelay separates the attempts to read a bad sector in the background.
+	rereadDelay = 10 * time.Second
+	// bufferPollPeriod is how often a waiting bulk write looks at the write buffer.
+	bufferPollPeriod = 2 * time.Millisecond
+)
+
+// Catalog returns the store's datasets and denials.
+func (s *Store) Catalog() *catalog.Catalog { return s.catalog }
+
+// RunCleanup calls Catalog.FinishRemovals whenever a call or a crash has left work, until ctx ends or the store is closed.
+// It also retries the reads of bad sectors.
+func (s *Store) RunCleanup(ctx context.Context) {
+	s.catalog.NotifyCleanup()
+	var retry <-chan time.Time
+	for {
+		select {
+		case <-s.catalog.GetCleanupSignal():
+		case <-retry:
+		case <-ctx.Done():
+			return
+		case <-s.ctx.Done():
+			return
+		}
+		if retry = nil; s.catalog.FinishRemovals(ctx) != nil {
+			retry = time.After(retryDelay)
+		} else if errors.Join(s.catalog.LoadComplete(), s.resendSkippedKeys(ctx)) != nil {
+			retry = time.After(rereadDelay)
+		}
+	}
+}
+
+// catalogCore is the catalog.Core of a store.
+type catalogCore struct{ store *Store }
+
+func (c catalogCore) CheckOpen() error        { return c.store.checkOpen() }
+func (c catalogCore) GetView() *memtable.View { return c.store.view.Load() }
+func (c catalogCore) YieldBulk()              { c.store.yieldBulk() }
+
+func (c catalogCore) LocateKey(key []byte) (keyspace.Position, error) {
+	return locateKey(c.store.scope, key)
+}
+
+func (c catalogCore) RetryAfterSalvage(read func() error) error {
+	return c.store.retryAfterSalvage(read)
+}
+
+func (c catalogCore) GetStatus() catalog.Status {
+	s, saved := c.store, c.store.checkpoint.current.Load()
+	return catalog.Status{
+		KeyCount: s.summaries.keyCount.Load(), Damage: saved.Damage, DamageCommit: saved.DamageCommit, LastID: saved.LastGeneration,
+		IsSyncRunning: s.reconciler.IsRunning(),
+	}
+}
+
+func (c catalogCore) NewSorter() *extsort.Sorter {
+	s := c.store
+	// Several datasets may be replaced at once.
+	options := extsort.Options{Directory: s.root.Child(scratchDirectory), MemoryBytes: s.limits.sortBytes / 8}
+	options.BeforeWrite = func() error {
+		s.yieldBulk()
+		return c.CheckSpace(true)
+	}
+	return extsort.New(options)
+}
+
+func (c catalogCore) CheckSpace(mayUseReserve bool) error {
+	if c.store.measureFreeSpace(); mayUseReserve {
+		return c.store.checkRemovalReserve()
+	}
+	return c.store.checkReserve()
+}
+
+func (c catalogCore) ScanCatalog(state *memtable.Partition, keyRange keyspace.Range, prefix []byte, visit func(row base.Row) bool) error {
+	if !state.VisitCatalogRows(keyRange, prefix, visit) || state.FlushedCommit == 0 {
+		return nil
+	}
+	return c.store.checkRead(c.store.tables.ScanCatalog(keyRange, prefix, func(row base.Row) bool {
+		_, isChanged := state.FindLatest(row.Position, row.Key)
+		return isChanged || visit(row)
+	}))
+}
+
+func (c catalogCore) ReadPositions(state *memtable.Partition, positions []keyspace.Position, visit func(index int, rows []base.Row) error) error {
+	for index, position := range positions {
+		keyRange := keyspace.Range{First: position, Last: position}
+		keys, _, err := c.ReadKeys(state, keyRange)
+		var rows []base.Row
+		err = cmp.Or(err, c.ScanCatalog(state, keyRange, nil, func(row base.Row) bool {
+			row.Key = slices.Clone(row.Key)
+			rows = append(rows, row)
+			return len(rows) < catalog.MaxPositionRows
+		}))
+		for keyIndex := range keys.Len() {
+			rows = append(rows, keys.GetRow(keyIndex))
+		}
+		if err == nil {
+			err = visit(index, rows)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c catalogCore) ReadKeys(state *memtable.Partition, keyRange keyspace.Range) (keys memtable.SortedRun, last keyspace.Position, err error) {
+	page, err := c.store.readPage(state, keyRange, 0, c.store.limits.pageKeys, nil)
+	if err != nil {
+		return keys, last, err
+	}
+	return page.keys, page.keyRange.Last, nil
+}
+
+func (c catalogCore) LookUpKeys(view *memtable.View, keys memtable.SortedRun) error {
+	return c.store.lookUpKeys(context.Background(), view, &lookup{keys: keys})
+}
+
+func (c catalogCore) WriteKeys(ctx context.Context, keys [][]byte, write *catalog.Request) (Counts, error) {
+	return c.store.writeKeys(ctx, keys, write)
+}
+
+func (c catalogCore) Submit(ctx context.Context, keys memtable.SortedRun, write *catalog.Request) error {
+	return c.store.submitRequest(ctx, &request{lookup: lookup{keys: keys}, Request: write})
+}
+
+func (c catalogCore) RunBetweenCommits(run func()) {
+	c.store.commitLock.acquire()
+	defer c.store.commitLock.release()
+	run()
+}
+
+func (c catalogCore) CommitExclusively(ctx context.Context, build func(catalog.Commit) error) error {
+	s := c.store
+	var changes memtable.SortedRun
+	err := s.retryAfterSalvage(func() error {
+		s.commitLock.acquire()
+		defer s.commitLock.release()
+		if err := s.checkOpen(); err != nil {
+			return err
+		}
+		exclusive := &commit{next: *s.view.Load()}
+		exclusive.next.Sequence++
+		if err := build(exclusive.getBuilder()); err != nil || exclusive.changes.Len() == 0 {
+			return err
+		} else if err := s.checkWriteCapacity(true); err != nil {
+			return err
+		}
+		exclusive.applyPending()
+		changes = exclusive.changes
+		return s.publishCommit(exclusive)
+	})
+	if changes.Len() > 0 {
+		c.WaitForFlushes(ctx, changes.Position(0))
+	}
+	return err
+}
+
+func (c catalogCore) WaitForFlushes(ctx context.Context, position keyspace.Position) {
+	s := c.store
+	s.yieldBulk()
+	for ctx.Err() == nil && s.checkOpen() == nil && s.health.flushFailure.Load() == nil {
+		if current := s.view.Load(); current.BufferedBytes <= s.limits.bufferBytes*17/16 && current.GetPartition(position).BufferedBytes <= 2*maxPartitionBytes {
+			return
+		}
+		time.Sleep(bufferPollPeriod)
+	}
+}
+
+// acceptLoss makes the catalog describe the keys that are left, and clears the damage. No other call may run meanwhile.
+func (s *Store) acceptLoss(ctx context.Context) error {
+	core := reconcileCore{catalogCore{s}}
+	known := core.listSalvageCommits()
+	if err := s.catalog.AcceptLoss(ctx, func() error { return core.CheckNoSalvage(&known) }); err != nil {
+		return err
+	}
+	return core.ClearDamage(&known)
+}
