@@ -14,3 +14,7 @@ bootstrap: []
 # api-token: ""
 # For Prometheus and the status page. It cannot change the keys.
 # api-read-token: ""
+# For programs that only add keys.
+# api-add-token: ""
+# api-tls-cert: /etc/keysweep/api.crt
+# api-tls-key: /etc/keysweep/api.key

@@ -53,10 +53,23 @@ func (apiNode) PutDataset(context.Context, string, iter.Seq2[multihash.Multihash
 	return node.DatasetResult{}, errKeysFollowStrategy
 }
 
+func openListener(config settings) (_ net.Listener, err error) {
+	var certificate *httpapi.Certificate
+	if config.APITLSCert != "" {
+		if certificate, err = httpapi.LoadCertificate(config.APITLSCert, config.APITLSKey, logger); err != nil {
+			return nil, fmt.Errorf("APITLSCert: %w", err)
+		}
+	}
+	listener, err := net.ListenTCP("tcp", config.API)
+	if err != nil {
+		return nil, fmt.Errorf("API: %w", err)
+	}
+	return certificate.WrapListener(listener), nil
+}
+
 // serveAPI serves the daemon's API and status page while the node runs, if the settings have an address.
 func serveAPI(lifecycle fx.Lifecycle, active *dhtProvider) {
-	address := active.settings.API
-	if address == nil {
+	if active.settings.API == nil {
 		return
 	}
 	handler := httpapi.NewHandler(apiNode{active.announcer.Node, active}, httpapi.Config{
@@ -65,11 +78,11 @@ func serveAPI(lifecycle fx.Lifecycle, active *dhtProvider) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var server errgroup.Group
 	lifecycle.Append(fx.StartStopHook(func() error {
-		listener, err := net.ListenTCP("tcp", address)
+		listener, err := openListener(active.settings)
 		if err != nil {
-			return newSettingsError(fmt.Errorf("API: %w", err))
+			return newSettingsError(err)
 		}
-		fmt.Printf("keysweep API server listening on http://%s\n", listener.Addr())
+		fmt.Printf("keysweep API server listening on %s\n", httpapi.FormatURL(listener))
 		server.Go(func() error {
 			err := httpapi.Serve(ctx, listener, handler, logger)
 			if err != nil {

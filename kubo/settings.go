@@ -29,6 +29,8 @@ type settings struct {
 	// API is where the daemon's API and status page are served, or nil. The tokens are those of httpapi.Config.
 	API                    *net.TCPAddr
 	APIToken, APIReadToken string
+	// APITLSCert and APITLSKey are the PEM files with which the API serves HTTPS, or both empty.
+	APITLSCert, APITLSKey string
 }
 
 // The default cap fits between the watermarks of Kubo's connection manager, 32 and 96.
@@ -96,6 +98,8 @@ func parseSettings(value any) (settings, error) {
 		"API":          parsed.setAPI,
 		"APIToken":     func(text string) error { return setToken(&parsed.APIToken, text) },
 		"APIReadToken": func(text string) error { return setToken(&parsed.APIReadToken, text) },
+		"APITLSCert":   func(text string) error { parsed.APITLSCert = text; return nil },
+		"APITLSKey":    func(text string) error { parsed.APITLSKey = text; return nil },
 	}
 	entries, isObject := value.(map[string]any)
 	if !isObject && value != nil {
@@ -147,6 +151,9 @@ func setToken(token *string, text string) error {
 func (s *settings) validateAccess() error {
 	if s.API != nil && !s.API.IP.IsLoopback() && s.APIToken == "" {
 		return fmt.Errorf("API %s is not a loopback address, so APIToken is required", s.API)
+	}
+	if (s.APITLSCert == "") != (s.APITLSKey == "") {
+		return errors.New("APITLSCert and APITLSKey must be set together")
 	}
 	if s.APIReadToken != "" && (s.APIToken == "" || s.APIToken == s.APIReadToken) {
 		return errors.New("APIReadToken requires a different APIToken, or it would not be read-only")

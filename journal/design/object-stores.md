@@ -14,6 +14,8 @@ so a fixed threshold is wrong at one end: at 256 KiB and 100 ms each staged comm
 | 4 MiB | None is | Commits of up to 100,000 keys lose the protection |
 | 40 MiB/s x the average write latency, between those two (chosen) | None is | As before, up to 6 ms |
 
+Against a mock with 100 ms a write, at 40,000 keys/s on busy cores, one run each: p99 763 ms with 56 staged commits before, and 283 ms with none after. The limit is two write latencies, 200 ms: a call waits for the commit in flight and then its own.
+
 Unstaged writes above 256 KiB are no latency samples: their transfer time would raise the threshold above their own size.
 
 ## The probe

@@ -6,6 +6,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"io"
 	"net/http"
@@ -38,17 +40,35 @@ type Client struct {
 	mayRepeatInput func(cause error) bool
 }
 
+// Option changes the connections of a Client.
+type Option func(*http.Transport)
+
+// WithAuthorities makes a client trust only the certificates that pool signs, and use HTTPS for HOST:PORT. A nil pool changes nothing.
+func WithAuthorities(pool *x509.CertPool) Option {
+	return func(transport *http.Transport) {
+		if pool != nil {
+			transport.TLSClientConfig = &tls.Config{RootCAs: pool}
+		}
+	}
+}
+
 // New returns a client of the node at address, which is HOST:PORT or an HTTP or HTTPS URL. token may be empty.
-func New(address, token string) (*Client, error) {
+func New(address, token string, options ...Option) (*Client, error) {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	for _, apply := range options {
+		apply(transport)
+	}
 	baseURL := address
 	if !strings.Contains(address, "://") {
 		baseURL = "http://" + address
+		if transport.TLSClientConfig != nil && transport.TLSClientConfig.RootCAs != nil {
+			baseURL = "https://" + address
+		}
 	}
 	parsed, err := url.Parse(baseURL)
 	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 		return nil, fmt.Errorf("address %q must be HOST:PORT or an http or https URL", RedactAddress(address))
 	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
 	// All requests to a TLS proxy share one HTTP/2 connection, which their timeouts do not close.
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingDelay, PingTimeout: pingTimeout}

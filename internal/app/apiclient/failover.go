@@ -42,10 +42,10 @@ type replicaSet struct {
 
 // NewFailover returns a client of whichever node at addresses is the owner of their bucket.
 // It repeats a request through a failover, unless the request's body is a stream.
-func NewFailover(addresses []string, token string) (*Client, error) {
+func NewFailover(addresses []string, token string, options ...Option) (*Client, error) {
 	replicas := &replicaSet{}
 	for _, address := range addresses {
-		node, err := New(address, token)
+		node, err := New(address, token, options...)
 		if err != nil {
 			return nil, err
 		}

@@ -82,7 +82,7 @@ func (o *clientOptions) runOnReplicas(command *cobra.Command, args []string, run
 	for _, address := range o.addresses {
 		addresses = append(addresses, strings.TrimSpace(address))
 	}
-	client, err := apiclient.NewFailover(addresses, strings.TrimSpace(o.token))
+	client, err := apiclient.NewFailover(addresses, strings.TrimSpace(o.token), apiclient.WithAuthorities(o.authorities.pool))
 	if err != nil {
 		return newSettingError(command.Flags(), apiFlag, err)
 	}

@@ -2,10 +2,12 @@ package cli
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"strings"
 	"syscall"
 	"time"
@@ -21,6 +23,7 @@ import (
 const (
 	apiFlag           = "api"
 	tokenFlag         = "api-token"
+	authorityFlag     = "api-ca"
 	defaultAPIAddress = "127.0.0.1:5301"
 
 	defaultRetryTimeout = time.Hour
@@ -28,17 +31,40 @@ const (
 
 // clientOptions is the flags that select the nodes to call.
 type clientOptions struct {
-	addresses []string
-	token     string
+	addresses   []string
+	token       string
+	authorities authorityFile
 }
 
 func (o *clientOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&o.addresses, apiFlag, []string{defaultAPIAddress}, "the node's API `address`, HOST:PORT or a URL; one for each node of a bucket (env KEYSWEEP_API)")
 	flags.StringVar(&o.token, tokenFlag, "", "the node's API `token` (env KEYSWEEP_API_TOKEN)")
+	flags.Var(&o.authorities, authorityFlag, "PEM `file` of the authorities that sign the node's certificate; makes HOST:PORT mean HTTPS (env KEYSWEEP_API_CA)")
+}
+
+// authorityFile is a flag that names a file of trusted certificates.
+type authorityFile struct {
+	path string
+	// pool is nil for the system's authorities.
+	pool *x509.CertPool
+}
+
+func (f *authorityFile) String() string { return f.path }
+func (f *authorityFile) Type() string   { return "file" }
+
+func (f *authorityFile) Set(path string) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if f.path, f.pool = path, x509.NewCertPool(); !f.pool.AppendCertsFromPEM(content) {
+		return errors.New("the file has no PEM certificate")
+	}
+	return nil
 }
 
 func (o *clientOptions) newClient(address string) (*apiclient.Client, error) {
-	return apiclient.New(strings.TrimSpace(address), strings.TrimSpace(o.token))
+	return apiclient.New(strings.TrimSpace(address), strings.TrimSpace(o.token), apiclient.WithAuthorities(o.authorities.pool))
 }
 
 // newClientCommand completes command as one that calls a single node.
@@ -73,6 +99,9 @@ func addClientHint(err error) error {
 		return fmt.Errorf("%w; %s", err, status.Body.Remedy)
 	case hasStatus && status.Code == http.StatusUnauthorized:
 		return fmt.Errorf("%w; set --api-token or KEYSWEEP_API_TOKEN", err)
+	}
+	if _, isUntrusted := errors.AsType[x509.UnknownAuthorityError](err); isUntrusted {
+		return fmt.Errorf("%w; name the node's certificate or its authority with --api-ca or KEYSWEEP_API_CA", err)
 	}
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		return fmt.Errorf(`%w; start "keysweep serve", or set --api to its address`, err)

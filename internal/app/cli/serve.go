@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
-	"unicode"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -35,13 +33,11 @@ var configFieldFlags = map[string]string{
 	"RPCTimeout":     "rpc-timeout",
 }
 
-const readTokenFlag = "api-read-token"
-
 type serveOptions struct {
 	config        daemon.Config
 	logging       logOptions
 	bucket        bucketOptions
-	apiAddress    string
+	api           apiOptions
 	bootstrap     []string
 	listenAddrs   []string
 	announceAddrs []string
@@ -83,9 +79,7 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 	flags.SortFlags = false
 	flags.StringSliceVar(&o.bootstrap, "bootstrap", nil, "`multiaddr` of a peer, or \"amino\" for the public IPFS network (required, repeatable)")
 	flags.StringVar(&node.DataDir, "data-dir", node.DataDir, "`directory` of the keys and the identity")
-	flags.StringVar(&o.apiAddress, apiFlag, defaultAPIAddress, "`address` of the API and the status page; loopback unless --api-token is set")
-	flags.StringVar(&o.config.APIToken, tokenFlag, "", "bearer `token` that API requests must carry")
-	flags.StringVar(&o.config.APIReadToken, readTokenFlag, "", "second bearer `token`, for the requests that change nothing")
+	o.api.addFlags(flags, &o.config)
 	flags.StringSliceVar(&o.listenAddrs, "listen", []string{"/ip4/0.0.0.0/tcp/4301", "/ip4/0.0.0.0/udp/4301/quic-v1"},
 		"libp2p `multiaddr` to listen on (repeatable)")
 	addSwarmKeyFlag(flags)
@@ -120,7 +114,7 @@ func (o *serveOptions) runCommand(command *cobra.Command, _ []string) error {
 	defer reloads.Wait()
 	defer stopReloads()
 	reloads.Go(func() { reloader.handleSignals(reloadCtx, logger, o.newReloadTarget) })
-	listener, err := o.listenAPI(command.Flags())
+	listener, err := o.api.openListener(command.Flags(), o.config)
 	if err != nil {
 		return err
 	}
@@ -159,7 +153,7 @@ func (o *serveOptions) completeConfig(command *cobra.Command) (err error) {
 	if o.config.Replication, err = o.bucket.buildConfig(flags); err != nil {
 		return err
 	}
-	if err := o.completeTokens(flags); err != nil {
+	if err := completeTokens(flags, &o.config); err != nil {
 		return err
 	}
 	if err := node.Validate(); err != nil {
@@ -170,23 +164,6 @@ func (o *serveOptions) completeConfig(command *cobra.Command) (err error) {
 		return newExitError(exitUsage, "%s", strings.NewReplacer(replacements...).Replace(err.Error()))
 	}
 	return validateBitswapSettings(flags, o.config)
-}
-
-// completeTokens trims the tokens, and refuses those that would not protect the API as they appear to.
-func (o *serveOptions) completeTokens(flags *pflag.FlagSet) error {
-	for name, token := range map[string]*string{tokenFlag: &o.config.APIToken, readTokenFlag: &o.config.APIReadToken} {
-		trimmed := strings.TrimSpace(*token)
-		if trimmed == "" && *token != "" {
-			return newExitError(exitUsage, `%s is blank; write "" for no token`, getSettingName(flags, name))
-		}
-		if *token = trimmed; strings.ContainsFunc(trimmed, unicode.IsControl) {
-			return newSettingError(flags, name, errors.New("a token cannot contain a line break or another control character"))
-		}
-	}
-	if o.config.APIReadToken != "" && (o.config.APIToken == "" || o.config.APIToken == o.config.APIReadToken) {
-		return newSettingError(flags, readTokenFlag, errors.New("--api-token must be set to a different token, or this one would not be read-only"))
-	}
-	return nil
 }
 
 func (o *serveOptions) newReloadTarget() reloadTarget {
@@ -203,20 +180,4 @@ func (o *serveOptions) newReloadTarget() reloadTarget {
 		o.logging.activeLevel.Set(reloaded.logging.activeLevel.Level())
 		return nil
 	}}
-}
-
-func (o *serveOptions) listenAPI(flags *pflag.FlagSet) (net.Listener, error) {
-	// The client commands read KEYSWEEP_API too, and for them it may be a URL.
-	address, err := net.ResolveTCPAddr("tcp", strings.TrimSuffix(strings.TrimPrefix(o.apiAddress, "http://"), "/"))
-	if err != nil {
-		return nil, newSettingError(flags, apiFlag, fmt.Errorf("%w; expected HOST:PORT", err))
-	}
-	if !address.IP.IsLoopback() && o.config.APIToken == "" {
-		return nil, newSettingError(flags, apiFlag, fmt.Errorf("%q is not a loopback address, so --api-token is required", o.apiAddress))
-	}
-	listener, err := net.ListenTCP("tcp", address)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", getSettingName(flags, apiFlag), err)
-	}
-	return listener, nil
 }

@@ -28,7 +28,7 @@ func addConfigFlag(flags *pflag.FlagSet) {
 
 // applySettings fills the flags that the command line left unset, first from
 // the environment and then from the config file. A command without --config
-// takes only the node's address and token from the environment.
+// takes only the node's address, token and authorities from the environment.
 func applySettings(command *cobra.Command) error {
 	flags := command.Flags()
 	config := flags.Lookup(configFlag)
@@ -43,10 +43,10 @@ func applySettings(command *cobra.Command) error {
 			emptyVariables[name] = variable
 		case flags.Lookup(name) == nil:
 			// Not an error: Kubernetes defines KEYSWEEP_PORT and others for a service named keysweep.
-			if config != nil {
+			if config != nil && name != authorityFlag {
 				command.PrintErrf("warning: environment variable %s is not a setting of %s\n", variable, command.CommandPath())
 			}
-		case config != nil || name == apiFlag || name == tokenFlag:
+		case config != nil || name == apiFlag || name == tokenFlag || name == authorityFlag:
 			if err := applySetting(flags, name, variable, value); err != nil {
 				return err
 			}

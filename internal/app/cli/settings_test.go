@@ -17,7 +17,7 @@ func loadServeSettings(t *testing.T, content string) (*serveOptions, error) {
 	if err := applySettings(command); err != nil {
 		return nil, err
 	}
-	return options, options.completeTokens(command.Flags())
+	return options, completeTokens(command.Flags(), &options.config)
 }
 
 func TestTokenInConfigFileIsUsedVerbatimOrRefusedWithoutPrintingIt(t *testing.T) {

@@ -42,9 +42,9 @@ type Config struct {
 	// SwarmKey, unless nil, is the key of a private network. ListenAddrs must then be TCP addresses.
 	SwarmKey    pnet.PSK
 	Replication BucketConfig
-	// APIToken, APIReadToken and Version are passed to httpapi.Config.
-	APIToken, APIReadToken string
-	Version                string
+	// The tokens and Version are passed to httpapi.Config.
+	APIToken, APIReadToken, APIAddToken string
+	Version                             string
 	// ApplyReloads, if set, updates the copy of Announcer with which a node starts.
 	ApplyReloads func(*node.Config)
 	// HandleReloads, if set, runs beside the started node, and returns when its context ends.
@@ -134,7 +134,7 @@ func (p *process) runNode(ctx context.Context, owner node.Lease, serve func(node
 }
 
 func (p *process) getAPIConfig() httpapi.Config {
-	return httpapi.Config{Token: p.config.APIToken, ReadToken: p.config.APIReadToken, Version: p.config.Version, Logger: p.config.Announcer.Logger}
+	return httpapi.Config{Token: p.config.APIToken, ReadToken: p.config.APIReadToken, AddToken: p.config.APIAddToken, Version: p.config.Version, Logger: p.config.Announcer.Logger}
 }
 
 func (p *process) serveAPI(ctx context.Context, handler http.Handler) error {
@@ -144,7 +144,7 @@ func (p *process) serveAPI(ctx context.Context, handler http.Handler) error {
 func (p *process) printReadyLine() {
 	config := p.config
 	config.Announcer.Logger.Info("node started", "version", config.Version, "peer", p.host.ID(), "api", p.listener.Addr().String(), "data_dir", config.Announcer.DataDir)
-	fmt.Fprintf(p.output, "keysweep ready api=http://%s peer=%s listen=%s\n", p.listener.Addr(), p.host.ID(), formatListenAddrs(p.host))
+	fmt.Fprintf(p.output, "keysweep ready api=%s peer=%s listen=%s\n", httpapi.FormatURL(p.listener), p.host.ID(), formatListenAddrs(p.host))
 }
 
 func formatListenAddrs(nodeHost host.Host) string {

@@ -85,3 +85,21 @@ func TestReadinessNeedsPeerAndAddress(t *testing.T) {
 		requireResponse(t, server.sendRequest("GET /readyz", nil), test.expectedCode, test.expectedText)
 	}
 }
+
+func TestAddTokenRemovesAndListsNothing(t *testing.T) {
+	keys := apitest.NewKeys(2)
+	config := Config{Token: "secret", AddToken: "adder", Logger: slog.New(slog.DiscardHandler)}
+	server := testServer{httptest.NewServer(NewHandler(apitest.StartAnnouncer(t, nil), config)), t}
+	defer server.Close()
+	const header = "Authorization: Bearer adder"
+	for _, route := range []string{"POST /v1/provide", "POST /v1/dataset?name=a", "POST /v1/findable", "GET /v1/stats"} {
+		require.Equal(t, 200, server.sendRequest(route, newBody(keys[:1]), header).code, route)
+	}
+	for _, route := range []string{
+		"POST /v1/remove", "POST /v1/sync", "POST /v1/sync/start?id=a", "POST /v1/deny", "POST /v1/allow", "PUT /v1/dataset?name=a", "DELETE /v1/dataset?name=a",
+		"POST /v1/resume", "POST /v1/resend-all", "POST /v1/backup?directory=/backup", "GET /v1/keys", "GET /v1/datasets", "GET /debug/pprof/heap",
+	} {
+		requireResponse(t, server.sendRequest(route, newBody(keys[1:]), header), 403, "can only add keys")
+	}
+	require.Equal(t, apitest.FormatLines(keys[:1]), server.sendRequest("GET /v1/keys", nil, "Authorization: Bearer secret").body)
+}

@@ -43,7 +43,7 @@ func cancelOnDisconnect(next handlerFunc) handlerFunc {
 // checkConnection returns errClientDisconnected if the client of r has closed or reset its socket. It reads no data.
 func checkConnection(r *http.Request) (err error) {
 	attached, _ := r.Context().Value(connectionKey{}).(attachedConnection)
-	socket, isSocket := attached.connection.(syscall.Conn)
+	socket, isSocket := getSocket(attached.connection).(syscall.Conn)
 	if !isSocket {
 		return nil
 	}

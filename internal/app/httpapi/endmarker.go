@@ -38,17 +38,24 @@ func newListingHandler(writeListing handlerFunc) handlerFunc {
 // A close is the regular end of such a response, so a proxy would pass the partial listing on as complete.
 func resetUnlessComplete(w http.ResponseWriter, r *http.Request, writeResponse func() error) error {
 	attached, _ := r.Context().Value(connectionKey{}).(attachedConnection)
-	socket, isTCP := attached.connection.(*net.TCPConn)
+	socket, isTCP := getSocket(attached.connection).(*net.TCPConn)
 	if !isTCP || r.ProtoAtLeast(1, 1) {
 		return writeResponse()
 	}
 	if err := socket.SetLinger(0); err != nil {
 		return err
 	}
+	isComplete := false
+	defer func() {
+		if !isComplete {
+			_ = socket.Close() // The server would first end a TLS connection with the alert of a regular close.
+		}
+	}()
 	err := writeResponse()
 	if err == nil && http.NewResponseController(w).Flush() != nil {
 		panic(http.ErrAbortHandler)
 	}
+	isComplete = true
 	_ = socket.SetLinger(-1) // An error means that the connection is closed.
 	return err
 }

@@ -31,11 +31,13 @@ type Node interface {
 
 // Config configures the handler.
 type Config struct {
-	// Token is the bearer token that requests must carry. If it is empty, the
-	// handler answers only requests addressed to a loopback host.
+	// Token is the bearer token that requests must carry. If it is empty, the handler answers only requests
+	// addressed to a loopback host, and gives users other than the process's and root only stats and metrics.
 	Token string
 	// ReadToken, if Token is set too, is a second token for the requests that change nothing.
 	ReadToken string
+	// AddToken, if Token is set too, is a token that can only add keys.
+	AddToken string
 	// Version is the label of the keysweep_build_info metric.
 	Version string
 	// Logger receives server errors and the results of syncs and backups.
@@ -45,8 +47,8 @@ type Config struct {
 type server struct {
 	node        Node
 	config      Config
-	keyBudget   perToken[*keyBudget]
-	verifyLimit perToken[concurrencyLimit]
+	keyBudget   perRole[*keyBudget]
+	verifyLimit perRole[concurrencyLimit]
 	backupMutex sync.Mutex
 }
 
@@ -55,11 +57,12 @@ type handlerFunc func(http.ResponseWriter, *http.Request) error
 
 // NewHandler returns the handler for every path that the daemon serves.
 func NewHandler(announcer Node, config Config) http.Handler {
+	config.warnOfOpenAccess()
 	s := &server{
 		node:        announcer,
 		config:      config,
-		keyBudget:   perToken[*keyBudget]{newKeyBudget(maxBatchKeys), newKeyBudget(maxReadOnlyBudgetKeys)},
-		verifyLimit: newTokenLimits(maxConcurrentVerifications),
+		keyBudget:   perRole[*keyBudget]{newKeyBudget(maxBatchKeys), newKeyBudget(maxBatchKeys), newKeyBudget(maxReadOnlyBudgetKeys)},
+		verifyLimit: newRoleLimits(maxConcurrentVerifications),
 	}
 	metrics := newMetrics(announcer, config.Version)
 	syncs := &syncSessions{server: s, sessions: map[string]*syncSession{}}
@@ -83,10 +86,10 @@ func NewHandler(announcer Node, config Config) http.Handler {
 		"GET /v1/stats":            newValueHandler(announcer.Stats),
 		"GET /v1/regions":          limitConcurrency(maxLargeResponses, newValueHandler(announcer.Regions)),
 	}) {
-		mux.Handle(pattern, metrics.instrumentRoute(pattern, s.requireToken(s.reportErrors(s.refuseOnStandby(pattern, cancelOnDisconnect(handle))))))
+		mux.Handle(pattern, metrics.instrumentRoute(pattern, s.requireAccess(s.reportErrors(s.refuseOnStandby(pattern, cancelOnDisconnect(handle))))))
 	}
-	mux.Handle("GET /metrics", s.requireToken(metrics.handler))
-	mux.Handle("GET /debug/pprof/", s.requireToken(s.reportErrors(limitConcurrency(maxLargeResponses, handleProfile))))
+	mux.Handle("GET /metrics", s.requireAccess(metrics.handler))
+	mux.Handle("GET /debug/pprof/", s.requireAccess(s.reportErrors(limitConcurrency(maxLargeResponses, handleProfile))))
 
 	// These responses contain nothing private, so they need no token.
 	mux.HandleFunc("GET /healthz", handleLiveness)

@@ -54,13 +54,13 @@ func (l concurrencyLimit) acquirePermit(ctx context.Context) error {
 
 func (l concurrencyLimit) releasePermit() { <-l }
 
-func newTokenLimits(requestCount int) perToken[concurrencyLimit] {
-	return perToken[concurrencyLimit]{make(concurrencyLimit, requestCount), make(concurrencyLimit, requestCount)}
+func newRoleLimits(requestCount int) perRole[concurrencyLimit] {
+	return perRole[concurrencyLimit]{make(concurrencyLimit, requestCount), make(concurrencyLimit, requestCount), make(concurrencyLimit, requestCount)}
 }
 
-// limitConcurrency returns a handler that runs next for at most requestCount requests of each token at a time.
+// limitConcurrency returns a handler that runs next for at most requestCount requests of each role at a time.
 func limitConcurrency(requestCount int, next handlerFunc) handlerFunc {
-	limits := newTokenLimits(requestCount)
+	limits := newRoleLimits(requestCount)
 	return func(w http.ResponseWriter, r *http.Request) error {
 		limit := limits.selectValue(r.Context())
 		if err := limit.acquirePermit(r.Context()); err != nil {

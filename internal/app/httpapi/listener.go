@@ -114,7 +114,7 @@ func (l *boundedListener) evictConnection() bool {
 		return false
 	}
 	l.deleteConnection(victim)
-	_ = victim.Close()
+	_ = getSocket(victim).Close() // A TLS alert could block.
 	return true
 }
 
@@ -175,7 +175,7 @@ func (c attachedConnection) tryEnterPool(pool requestPool) bool {
 // protectConnection exempts the connection of r from eviction until its response is written. It fails if the pools of r are full.
 func protectConnection(r *http.Request) error {
 	attached, isAttached := r.Context().Value(connectionKey{}).(attachedConnection)
-	if !isAttached || attached.tryEnterPool(perToken[requestPool]{poolGeneral, poolReadOnly}.selectValue(r.Context())) {
+	if !isAttached || attached.tryEnterPool(perRole[requestPool]{poolGeneral, poolGeneral, poolReadOnly}.selectValue(r.Context())) {
 		return nil
 	}
 	switch r.Pattern {

@@ -1,11 +1,10 @@
-# KB27: the API is plain HTTP, and open to local users without a token
+# KB27: the API was plain HTTP, and open to local users without a token
 
-**Found by** the API's author (a model), as a documented limit.
+**Found by** the API's author (a model), as a documented limit. With default settings, any local user could replace all keys.
 
-**Symptom.** With default settings, any local user can replace all keys.
+**First verdict.** Not attempted: a generated token or a Unix socket would break every script that follows the released guide.
 
-**Verdict.** Open, and not attempted. A loopback TCP connection carries no portable proof of its user, so the default would need a generated token or a Unix socket.
-Either breaks every script, health check and Prometheus job that follows the released guide, and TLS is a feature. The node already refuses to listen beyond loopback without a token,
-and refuses browsers' cross-origin requests.
+**Fix.** Linux names the user of a loopback connection, so the node [asks for it](../../design/api-access.md). `--api-tls-cert` serves HTTPS. The bug remains on macOS.
 
-**Test.** The expected failure `TestDefaultAPIRefusesWriteWithoutCredentials`.
+**Tests.** `TestDefaultAPIRefusesAnotherUser` replaces the expected failure `TestDefaultAPIRefusesWriteWithoutCredentials`, which called as the daemon's own user and so required a refusal that must not happen.
+It needs root. `TestCommandsCallANodeOverTLS` covers TLS.
