@@ -78,6 +78,9 @@ type RetrievalStats = node.RetrievalStats
 // RetrievalWarning is one reason why clients cannot fetch a daemon's content.
 type RetrievalWarning = node.RetrievalWarning
 
+// GatewayStats describes the sampled fetches from a gateway of a daemon.
+type GatewayStats = node.GatewayStats
+
 // BitswapStats describes the Bitswap server of a daemon.
 type BitswapStats = node.BitswapStats
 

@@ -88,6 +88,14 @@ groups:
           summary: "The gateway of {{ $labels.instance }} does not return blocks that the node announces."
           runbook: docs/runbooks.md#a-cid-cannot-be-fetched
 
+      - alert: KeysweepGatewayLacksBlocks
+        expr: increase(keysweep_gateway_failed_samples_total[3h]) > 0.1 * increase(keysweep_gateway_sampled_blocks_total[3h])
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over a tenth of the blocks that {{ $labels.instance }} samples cannot be fetched from its gateway."
+          runbook: docs/runbooks.md#a-cid-cannot-be-fetched
+
       - alert: KeysweepGatewayCorruptBlocks
         expr: increase(keysweep_gateway_hash_mismatches_total[1h]) > 0
         labels: {severity: critical}

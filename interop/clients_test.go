@@ -144,6 +144,7 @@ func generateBlocks(t *testing.T) (keys []cid.Cid, blocks []string) {
 // startTLSGateway serves blocks over HTTP/2, and returns its multiaddr and the variable that makes a process trust it.
 func startTLSGateway(t *testing.T, keys []cid.Cid, blocks []string) (addr, trustEnv string) {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
 		name := strings.TrimPrefix(r.URL.Path, "/ipfs/")
 		if index := slices.IndexFunc(keys, func(key cid.Cid) bool { return key.String() == name }); index >= 0 {
 			fmt.Fprint(w, blocks[index])

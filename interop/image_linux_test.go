@@ -95,7 +95,7 @@ func TestReleaseImageAnnouncesAsStatefulSet(t *testing.T) {
 	container := readExampleContainer(t, map[string]string{
 		"--bootstrap": server.serverAddr, "--listen": loopbackAddr, "--api": "127.0.0.1:0", "--announce-addr": "/ip4/127.0.0.1/tcp/8080/http",
 	})
-	var secrets []string
+	secrets := []string{"KEYSWEEP_GATEWAY_CHECK_PERIOD=0"} // The test runs no gateway.
 	for _, variable := range container.Env {
 		secrets = append(secrets, variable.Name+"=secret-of-"+variable.Name)
 	}

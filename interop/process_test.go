@@ -31,9 +31,10 @@ const (
 )
 
 // newCommand returns a command that does not inherit the user's Kubo or keysweep variables.
+// A daemon fetches no sampled blocks, because some tests announce a gateway that they do not run.
 func newCommand(ctx context.Context, binary string, args ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, binary, args...)
-	command.Env = []string{"PATH=" + os.Getenv("PATH"), "HOME=" + os.Getenv("HOME")}
+	command.Env = []string{"PATH=" + os.Getenv("PATH"), "HOME=" + os.Getenv("HOME"), "KEYSWEEP_GATEWAY_CHECK_PERIOD=0"}
 	return command
 }
 

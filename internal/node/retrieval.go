@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/multiformats/go-multiaddr"
 	"github.com/multiformats/go-multihash"
@@ -45,11 +46,25 @@ type RetrievalStats struct {
 	Dialable string `json:"dialable"`
 	// Bitswap is nil unless the node answers Bitswap from its gateway.
 	Bitswap *BitswapStats `json:"bitswap,omitempty"`
+	// Gateways has one entry for each announced gateway, unless the sampled fetches are off.
+	Gateways []GatewayStats `json:"gateways,omitempty"`
+}
+
+// GatewayStats describes the periodic fetches of sampled blocks from one announced gateway.
+type GatewayStats struct {
+	Addr string `json:"addr"`
+	// SampledBlocks counts the fetches, and FailedBlocks those of them that returned no valid block.
+	SampledBlocks uint64 `json:"sampled_blocks"`
+	FailedBlocks  uint64 `json:"failed_blocks"`
+	// CheckedAt is the end of the last round of fetches. It is zero before the first.
+	CheckedAt time.Time `json:"checked_at,omitzero"`
+	// LastError is a failure of the last round, if it had one.
+	LastError string `json:"last_error,omitempty"`
 }
 
 // RetrievalWarning is one reason why clients cannot fetch a daemon's content.
 type RetrievalWarning struct {
-	// Code is "no-announce-addr", "unusable-gateway-addr" or "not-dialable".
+	// Code is "no-announce-addr", "unusable-gateway-addr", "gateway-failing" or "not-dialable".
 	Code string `json:"code"`
 	// Message states the cause and the remedy.
 	Message string `json:"message"`

@@ -98,6 +98,7 @@ func TestPromisesHoldThroughFaultsAtAShortInterval(t *testing.T) {
 // startGateway serves the generated blocks, and returns its address.
 func startGateway(t *testing.T) (multiaddr.Multiaddr, string) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
 		key, err := cid.Parse(path.Base(r.URL.Path))
 		if content, isFound := blocks.Load(key); err == nil && isFound {
 			_, _ = w.Write(content.([]byte)) // The client checks what it gets.

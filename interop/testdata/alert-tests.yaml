@@ -109,6 +109,10 @@ tests:
       - {series: 'keysweep_bitswap_sent_blocks_total{instance="busy"}', values: 0+100x200}
       - {series: 'keysweep_gateway_failed_fetches_total{instance="idle"}', values: 0x200}
       - {series: 'keysweep_bitswap_sent_blocks_total{instance="idle"}', values: 0x200}
+      - {series: 'keysweep_gateway_sampled_blocks_total{instance="wrong"}', values: 0+3x200}
+      - {series: 'keysweep_gateway_failed_samples_total{instance="wrong"}', values: 0+1x200}
+      - {series: 'keysweep_gateway_sampled_blocks_total{instance="flaky"}', values: 0+3x200}
+      - {series: 'keysweep_gateway_failed_samples_total{instance="flaky"}', values: 0x100 3x99}
       - {series: 'keysweep_gateway_hash_mismatches_total{instance="c"}', values: 0x170 1x29}
       - {series: 'keysweep_strategy_sync_failed{instance="d"}', values: 1x200}
     promql_expr_test:
@@ -117,6 +121,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeysweepNotRetrievable",instance="a"}', value: 1}
           - {labels: '{alertname="KeysweepGatewayFailing",instance="b"}', value: 1}
+          - {labels: '{alertname="KeysweepGatewayLacksBlocks",instance="wrong"}', value: 1}
           - {labels: '{alertname="KeysweepGatewayCorruptBlocks",instance="c"}', value: 1}
           - {labels: '{alertname="KeysweepStrategySyncFailed",instance="d"}', value: 1}
 

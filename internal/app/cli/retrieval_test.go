@@ -3,6 +3,9 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -190,4 +193,49 @@ func TestAddressesInRecordsAndIdentifyDiffer(t *testing.T) {
 	require.NoError(t, err)
 	defer resolver.Close()
 	require.NoError(t, resolver.Connect(t.Context(), remaining))
+}
+
+func TestStatsShowAGatewayThatLacksTheBlocks(t *testing.T) {
+	setServeEnvironment(t)
+	source := gatewaytest.Start(t)
+	node := startNode(t, "--announce-addr", source.Addr.String(), "--gateway-check-period=20ms", "--bitswap=false")
+	node.announceKeys(t, gatewaytest.ComputeKey([]byte("content")))
+	waitForWarningCount := func(expected int) {
+		require.Eventually(t, func() bool { return len(node.getRetrievalStats(t).Warnings) == expected }, time.Minute, 20*time.Millisecond)
+	}
+	waitForWarningCount(1)
+	requireSteps(t, runCommand(t, "", "stats", "--api", node.api), 0, `gateway +\S+ 0 of \d+ sampled blocks? fetched; .*404`, "warning +the gateway")
+	response, err := http.Get(node.api + "/metrics")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	metrics, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Regexp(t, `keysweep_gateway_failed_samples_total [1-9]`, string(metrics))
+	require.Contains(t, string(metrics), `keysweep_retrieval_warnings{code="gateway-failing"} 1`)
+
+	source.AddBlock([]byte("content"))
+	waitForWarningCount(0)
+}
+
+func TestVerifyFailsIfBrowsersCannotFetch(t *testing.T) {
+	setServeEnvironment(t)
+	source, key := gatewaytest.Start(t), gatewaytest.ComputeKey([]byte("content"))
+	node := startNode(t, "--announce-addr", source.Addr.String())
+	node.announceKeys(t, key)
+	for _, test := range []struct {
+		allowedOrigins   []string
+		expectedExitCode int
+	}{{nil, exitCheckFailed}, {[]string{"https://other.example"}, exitCheckFailed}, {[]string{"*", "*"}, exitCheckFailed}, {[]string{"ORIGIN"}, 0}} {
+		source.SetHandler(key, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Del("Access-Control-Allow-Origin")
+			for _, origin := range test.allowedOrigins {
+				w.Header().Add("Access-Control-Allow-Origin", strings.Replace(origin, "ORIGIN", r.Header.Get("Origin"), 1))
+			}
+			_, _ = io.WriteString(w, "content")
+		})
+		result := runCommand(t, "", "verify", "--fetch", "--api", node.api, key.String())
+		requireResult(t, result, test.expectedExitCode)
+		require.Equal(t, test.expectedExitCode != 0, strings.Contains(result.stdout, "Access-Control-Allow-Origin"))
+		requireResult(t, runCommand(t, "", "verify", "--fetch", "--skip-cors", "--api", node.api), 0)
+	}
 }

@@ -95,7 +95,7 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.config.IdentityFile, "identity-file", "", "`file` of the private key, outside the data directory and its backups (default DATA_DIR/identity)")
 	flags.BoolVar(&o.config.AllowNewIdentity, "allow-new-identity", false, "generate a new peer ID if the data directory has keys but no identity file")
 	o.bucket.addFlags(flags)
-	addBitswapFlags(flags, &o.config.Bitswap)
+	addRetrievalFlags(flags, &o.config)
 	o.logging.addFlags(flags)
 	addConfigFlag(flags)
 }
@@ -163,7 +163,7 @@ func (o *serveOptions) completeConfig(command *cobra.Command) (err error) {
 		}
 		return newExitError(exitUsage, "%s", strings.NewReplacer(replacements...).Replace(err.Error()))
 	}
-	return validateBitswapSettings(flags, o.config)
+	return validateRetrievalSettings(flags, o.config)
 }
 
 func (o *serveOptions) newReloadTarget() reloadTarget {

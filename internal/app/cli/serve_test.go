@@ -42,6 +42,7 @@ func setServeEnvironment(t *testing.T) (server *dht.IpfsDHT, dataDirectory strin
 	t.Setenv("KEYSWEEP_DATA_DIR", dataDirectory)
 	t.Setenv("KEYSWEEP_API", "127.0.0.1:0")
 	t.Setenv("KEYSWEEP_LISTEN", loopbackMultiaddr)
+	t.Setenv("KEYSWEEP_GATEWAY_CHECK_PERIOD", "0") // Some tests announce a gateway that they do not run.
 	return server, dataDirectory
 }
 

@@ -28,6 +28,7 @@ type verifyOptions struct {
 	sampleSize    int
 	fetch, asJSON bool
 	skipsDenied   bool
+	skipsCORS     bool
 	// fetchTimeout is 0 unless fetch is set.
 	fetchTimeout time.Duration
 }
@@ -56,6 +57,7 @@ fails a check.
 	flags.IntVar(&options.sampleSize, "sample", 100, "`count` of saved keys to check when there are no arguments")
 	flags.BoolVar(&options.fetch, "fetch", false, "also retrieve each block over HTTP and Bitswap, and check its hash")
 	flags.DurationVar(&options.fetchTimeout, "fetch-timeout", 30*time.Second, "timeout of one retrieval")
+	flags.BoolVar(&options.skipsCORS, "skip-cors", false, "with --fetch, accept a gateway that lacks the CORS header which browsers need")
 	flags.BoolVar(&options.skipsDenied, "skip-denied", false, "leave out the input's keys that the node has denied")
 	addSwarmKeyFlag(flags)
 	flags.BoolVar(&options.asJSON, "json", false, "print the result as JSON")
@@ -92,7 +94,7 @@ func (o *verifyOptions) runCommand(command *cobra.Command, args []string) error 
 		return err
 	}
 	if isSingleKey {
-		report, err = diagnoseKey(command.Context(), nodes, key, fetchSettings{o.fetchTimeout, o.swarmKey}, func(error) {})
+		report, err = diagnoseKey(command.Context(), nodes, key, fetchSettings{o.fetchTimeout, o.swarmKey, o.skipsCORS}, func(error) {})
 	} else if report, err = o.verifyInput(command, nodes[0].client, args); err != nil {
 		return addClientHint(err)
 	}
@@ -125,7 +127,7 @@ func (o *verifyOptions) verifyInput(command *cobra.Command, client *apiclient.Cl
 	if o.skipsDenied {
 		keys = skipDeniedKeys(command.Context(), client, keys, &deniedCount)
 	}
-	checker, err := newNodeChecker(command.Context(), client, fetchSettings{o.fetchTimeout, o.swarmKey})
+	checker, err := newNodeChecker(command.Context(), client, fetchSettings{o.fetchTimeout, o.swarmKey, o.skipsCORS})
 	if err != nil {
 		return nil, err
 	}

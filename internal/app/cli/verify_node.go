@@ -71,12 +71,14 @@ type nodeChecker struct {
 	warnings       []string
 	minAddrPercent int
 	sources        []blockSource
+	skipsCORS      bool
 }
 
 // fetchSettings configures retrievals. With a timeout of 0 nothing is fetched.
 type fetchSettings struct {
-	timeout  time.Duration
-	swarmKey pnet.PSK
+	timeout   time.Duration
+	swarmKey  pnet.PSK
+	skipsCORS bool
 }
 
 type blockSource struct {
@@ -94,7 +96,7 @@ func newNodeChecker(ctx context.Context, client *apiclient.Client, settings fetc
 	if err != nil {
 		return nil, fmt.Errorf("parse the node's addresses: %w", err)
 	}
-	c := &nodeChecker{client: client}
+	c := &nodeChecker{client: client, skipsCORS: settings.skipsCORS}
 	gatewayAddrs, bitswapAddrs := httpaddr.Select(addrs), slices.DeleteFunc(addrs, httpaddr.IsHTTP)
 	if len(gatewayAddrs) > 0 {
 		c.minAddrPercent = minAddrPercent
@@ -166,6 +168,11 @@ func (c *nodeChecker) checkKey(ctx context.Context, key cid.Cid, onRetry func(er
 		start := time.Now()
 		size, err := source.client.FetchBlock(ctx, key)
 		result := fetchResult{Source: source.name, Bytes: size, Seconds: time.Since(start).Seconds()}
+		if err == nil && !c.skipsCORS {
+			if err = source.client.CheckBrowserAccess(ctx, key); err != nil {
+				err = fmt.Errorf("browsers cannot fetch it (--skip-cors accepts that): %w", err)
+			}
+		}
 		if err != nil {
 			result.Bytes, result.Error = 0, formatRemoteError(err)
 		}

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/libp2p/go-libp2p/core/host"
@@ -39,6 +40,8 @@ type Config struct {
 	IdentityFile string
 	ListenAddrs  []multiaddr.Multiaddr
 	Bitswap      BitswapConfig
+	// GatewayCheckPeriod separates the fetches of sampled blocks from the announced gateways. 0 turns them off.
+	GatewayCheckPeriod time.Duration
 	// SwarmKey, unless nil, is the key of a private network. ListenAddrs must then be TCP addresses.
 	SwarmKey    pnet.PSK
 	Replication BucketConfig

@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +21,9 @@ import (
 // DefaultBitswapBandwidth is 40 Mbit/s, in bytes per second. The gateway's egress is usually billed.
 const DefaultBitswapBandwidth = 5_000_000
 
+// DefaultGatewayCheckPeriod costs a gateway 13,000 blocks a month.
+const DefaultGatewayCheckPeriod = 10 * time.Minute
+
 // maxGatewayConnections bounds the HTTP connections of the Bitswap server.
 const maxGatewayConnections = 16
 
@@ -36,17 +38,24 @@ func (c Config) servesBitswap() bool {
 	return c.Bitswap.Enabled && slices.ContainsFunc(c.Announcer.AnnounceAddrs, httpaddr.IsHTTP)
 }
 
+func (c Config) checksGateways() bool {
+	return c.GatewayCheckPeriod > 0 && slices.ContainsFunc(c.Announcer.AnnounceAddrs, httpaddr.IsHTTP)
+}
+
 // getConnectionsPerGateway returns the HTTP connections that the Bitswap server may open to each gateway.
 func (c Config) getConnectionsPerGateway() int {
 	return max(min(c.Announcer.MaxConnections/32, maxGatewayConnections)/len(httpaddr.Select(c.Announcer.AnnounceAddrs)), 1)
 }
 
 // countGatewayConnections returns the part of the connection cap that is reserved for all gateways.
-func (c Config) countGatewayConnections() int {
-	if !c.servesBitswap() {
-		return 0
+func (c Config) countGatewayConnections() (connectionCount int) {
+	if c.checksGateways() {
+		connectionCount++
 	}
-	return c.getConnectionsPerGateway() * len(httpaddr.Select(c.Announcer.AnnounceAddrs))
+	if c.servesBitswap() {
+		connectionCount += c.getConnectionsPerGateway() * len(httpaddr.Select(c.Announcer.AnnounceAddrs))
+	}
+	return connectionCount
 }
 
 // getMaxInbound returns the part that is reserved for Bitswap clients, or 0 for the host's default. Both parts make a quarter.
@@ -73,14 +82,19 @@ var undialableCauses = map[reachability.Status]string{
 	reachability.DialBackFailed: "peers failed to dial it; open its --listen ports in the firewall",
 }
 
-// retrievalService owns the Bitswap server and the warnings about content that clients cannot fetch.
+// retrievalService owns the Bitswap server, the sampled fetches and the warnings about content that clients cannot fetch.
 type retrievalService struct {
 	config  Config
 	monitor *reachability.Monitor
 	// bitswap is nil unless config.servesBitswap.
 	bitswap *bitswapserver.Server
+	// sampler is nil unless config.checksGateways.
+	sampler *gateway.Sampler
 	stop    context.CancelFunc
 	checker sync.WaitGroup
+
+	logMutex       sync.Mutex
+	loggedWarnings []node.RetrievalWarning
 }
 
 func startRetrieval(config Config, h host.Host, announcer *node.Node) (_ *retrievalService, err error) {
@@ -98,11 +112,19 @@ func startRetrieval(config Config, h host.Host, announcer *node.Node) (_ *retrie
 		}
 	}
 	s.monitor = reachability.NewMonitor(h)
-	logged := logNewWarnings(config.Announcer.Logger, nil, s.getStats().Warnings)
+	if config.checksGateways() {
+		s.sampler = gateway.NewSampler(gateway.SamplerConfig{
+			Addrs: httpaddr.Select(config.Announcer.AnnounceAddrs), SampleKeys: announcer.SampleKeys, Period: config.GatewayCheckPeriod,
+		})
+	}
+	s.logNewWarnings()
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
 	if s.bitswap != nil {
-		s.checker.Go(func() { s.checkReachability(ctx, logged) })
+		s.checker.Go(func() { s.checkReachability(ctx) })
+	}
+	if s.sampler != nil {
+		s.checker.Go(func() { s.sampler.Run(ctx, s.logNewWarnings) })
 	}
 	return s, nil
 }
@@ -117,7 +139,7 @@ func (s *retrievalService) Close() error {
 	return s.bitswap.Close()
 }
 
-func (s *retrievalService) checkReachability(ctx context.Context, logged []node.RetrievalWarning) {
+func (s *retrievalService) checkReachability(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -125,12 +147,15 @@ func (s *retrievalService) checkReachability(ctx context.Context, logged []node.
 		case <-time.After(reachability.CheckPeriod):
 		}
 		s.monitor.Check(ctx)
-		logged = logNewWarnings(s.config.Announcer.Logger, logged, s.getStats().Warnings)
+		s.logNewWarnings()
 	}
 }
 
-// logNewWarnings logs the differences between previous and current, and returns current.
-func logNewWarnings(logger *slog.Logger, previous, current []node.RetrievalWarning) []node.RetrievalWarning {
+// logNewWarnings logs the changes since its last call.
+func (s *retrievalService) logNewWarnings() {
+	s.logMutex.Lock()
+	defer s.logMutex.Unlock()
+	logger, previous, current := s.config.Announcer.Logger, s.loggedWarnings, s.getStats().Warnings
 	for _, warning := range previous {
 		if !slices.Contains(current, warning) {
 			logger.Info("retrieval warning cleared", "code", warning.Code)
@@ -141,7 +166,7 @@ func logNewWarnings(logger *slog.Logger, previous, current []node.RetrievalWarni
 			logger.Warn(warning.Message, "code", warning.Code)
 		}
 	}
-	return current
+	s.loggedWarnings = current
 }
 
 func (s *retrievalService) getStats() *node.RetrievalStats {
@@ -152,6 +177,9 @@ func (s *retrievalService) getStats() *node.RetrievalStats {
 		stats.Dialable = "no"
 	} else if status == reachability.Dialable {
 		stats.Dialable = "yes"
+	}
+	if s.sampler != nil {
+		addGatewayStats(stats, s.sampler.GetStats())
 	}
 	if s.bitswap == nil {
 		return stats
@@ -170,6 +198,21 @@ func (s *retrievalService) getStats() *node.RetrievalStats {
 		stats.Bitswap.Addrs = append(stats.Bitswap.Addrs, addr.String())
 	}
 	return stats
+}
+
+func addGatewayStats(stats *node.RetrievalStats, samples []gateway.SampleStats) {
+	for _, sample := range samples {
+		entry := node.GatewayStats{Addr: sample.Addr.String(), SampledBlocks: sample.Fetches, FailedBlocks: sample.Failures, CheckedAt: sample.CheckedAt}
+		if sample.LastError != nil {
+			entry.LastError = sample.LastError.Error()
+		}
+		stats.Gateways = append(stats.Gateways, entry)
+		if sample.IsFailing {
+			stats.Warnings = append(stats.Warnings, node.RetrievalWarning{
+				Code: "gateway-failing", Message: fmt.Sprintf(`the gateway %s does not return the blocks of sampled keys; check --announce-addr, and run "keysweep verify --fetch"`, sample.Addr),
+			})
+		}
+	}
 }
 
 func listAddrWarnings(announceAddrs []multiaddr.Multiaddr) []node.RetrievalWarning {

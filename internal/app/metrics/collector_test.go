@@ -73,6 +73,7 @@ func visitScalars(value reflect.Value, path string, visit func(path string, fiel
 func newCompleteStats() (stats node.Stats) {
 	visitScalars(reflect.ValueOf(&stats), "Stats", func(string, reflect.Value) {})
 	stats.Retrieval.Warnings = []node.RetrievalWarning{{Code: "unusable-gateway-addr"}, {Code: "unusable-gateway-addr"}}
+	stats.Retrieval.Gateways = []node.GatewayStats{{}}
 	return stats
 }
 

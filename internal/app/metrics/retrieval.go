@@ -15,6 +15,14 @@ func (s metricSink) addRetrieval(retrieval *node.RetrievalStats) {
 		s.addLabelledGauge("retrieval_warnings", count, "code", code, "Known reasons why clients cannot fetch the announced content. Absent without any.")
 	}
 	s.addLabelledGauge("dialable_info", 1, "state", retrieval.Dialable, "Whether peers can dial the node: yes, no or unknown.")
+	if len(retrieval.Gateways) > 0 {
+		var sampledCount, failedCount uint64
+		for _, checked := range retrieval.Gateways {
+			sampledCount, failedCount = sampledCount+checked.SampledBlocks, failedCount+checked.FailedBlocks
+		}
+		s.addCounter("gateway_sampled_blocks_total", sampledCount, "Periodic fetches of sampled blocks from the announced gateways.")
+		s.addCounter("gateway_failed_samples_total", failedCount, "Periodic fetches that returned no valid block.")
+	}
 	if bitswap := retrieval.Bitswap; bitswap != nil {
 		s.addGauge("bitswap_max_bytes_per_second", float64(bitswap.MaxBandwidth), "Bandwidth limit of the Bitswap server.")
 		s.addCounter("bitswap_sent_blocks_total", bitswap.SentBlocks, "Blocks sent to Bitswap clients.")

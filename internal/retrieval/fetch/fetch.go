@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ipfs/boxo/bitswap/message"
@@ -29,11 +30,12 @@ var ErrBlockMissing = errors.New("the provider does not have the block")
 
 // Client fetches over one transport. It is safe for concurrent use.
 type Client struct {
-	provider peer.AddrInfo
-	timeout  time.Duration
-	host     host.Host
-	network  network.BitSwapNetwork
-	replies  replyRouter
+	provider       peer.AddrInfo
+	timeout        time.Duration
+	host           host.Host
+	network        network.BitSwapNetwork
+	replies        replyRouter
+	allowsBrowsers atomic.Bool
 	// senderPermit is a semaphore that guards the fields below.
 	senderPermit chan struct{}
 	sender       network.MessageSender
@@ -120,6 +122,22 @@ func (c *Client) connectProvider(ctx context.Context) (err error) {
 		return err
 	}
 	c.sender, err = c.network.NewMessageSender(ctx, c.provider.ID, &network.MessageSenderOpts{MaxRetries: 1, SendTimeout: c.timeout})
+	return err
+}
+
+// CheckBrowserAccess returns an error if the provider is a gateway that does not let browsers read the block of key. After one success it sends no request.
+func (c *Client) CheckBrowserAccess(ctx context.Context, key cid.Cid) error {
+	if !c.isHTTP() || c.allowsBrowsers.Load() {
+		return nil
+	}
+	client, err := gateway.New(c.provider.Addrs[0], 1)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if err = client.CheckBrowserAccess(ctx, key); err == nil {
+		c.allowsBrowsers.Store(true)
+	}
 	return err
 }
 

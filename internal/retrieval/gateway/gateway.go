@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 	// pingTimeout is the silence after which an HTTP/2 connection is pinged, and then closed. A request's timeout
 	// resets only its stream, so later requests would reuse a connection whose packets are dropped.
 	pingTimeout = requestTimeout / 2
+	// browserOrigin is only the value of a header.
+	browserOrigin = "https://keysweep.invalid"
 )
 
 // ErrHashMismatch is wrapped by the error for a response whose hash is not the requested one.
@@ -77,6 +80,17 @@ func (c *Client) SetMaxConnections(maxConnections int) {
 
 // FetchBlock returns the block of key, whose hash it has checked. receivedBytes is set even if it fails.
 func (c *Client) FetchBlock(ctx context.Context, key cid.Cid) (block blocks.Block, receivedBytes int, err error) {
+	return c.fetchBlock(ctx, key, "")
+}
+
+// CheckBrowserAccess fetches the block of key as a page of another origin does, and fails if a browser would withhold it from that page.
+func (c *Client) CheckBrowserAccess(ctx context.Context, key cid.Cid) error {
+	_, _, err := c.fetchBlock(ctx, key, browserOrigin)
+	return err
+}
+
+// fetchBlock makes a CORS request unless origin is empty. Its headers need no preflight.
+func (c *Client) fetchBlock(ctx context.Context, key cid.Cid, origin string) (block blocks.Block, receivedBytes int, err error) {
 	url := fmt.Sprintf("%s/ipfs/%s?format=raw", c.endpoint.URL, key)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
@@ -84,6 +98,9 @@ func (c *Client) FetchBlock(ctx context.Context, key cid.Cid) (block blocks.Bloc
 	}
 	request.Header.Set("Accept", "application/vnd.ipld.raw")
 	request.Header.Set("User-Agent", "keysweep")
+	if origin != "" {
+		request.Header.Set("Origin", origin)
+	}
 	if c.endpoint.SNI != "" {
 		request.Host = c.endpoint.SNI
 	}
@@ -107,6 +124,10 @@ func (c *Client) FetchBlock(ctx context.Context, key cid.Cid) (block blocks.Bloc
 	if err == nil {
 		block, err = checkResponse(key, response.StatusCode, data)
 	}
+	// Browsers reject a repeated header too, as when both a proxy and the gateway add it.
+	if allowed := strings.Join(response.Header.Values("Access-Control-Allow-Origin"), ", "); err == nil && origin != "" && allowed != "*" && allowed != origin {
+		err = fmt.Errorf(`the CORS header Access-Control-Allow-Origin is %q, expected "*"`, allowed)
+	}
 	if err != nil {
 		err = fmt.Errorf("GET %s: %w", url, err)
 	}
@@ -118,7 +139,7 @@ func checkResponse(key cid.Cid, status int, data []byte) (blocks.Block, error) {
 	case status >= http.StatusMultipleChoices && status < http.StatusBadRequest:
 		return nil, fmt.Errorf("status %d is a redirect, which clients do not follow", status)
 	case status != http.StatusOK:
-		return nil, fmt.Errorf("status %d %s", status, http.StatusText(status))
+		return nil, statusError(status)
 	case len(data) > MaxBlockSize:
 		return nil, fmt.Errorf("the response exceeds the block size limit of %d bytes", MaxBlockSize)
 	}

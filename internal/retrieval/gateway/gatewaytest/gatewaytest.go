@@ -62,6 +62,7 @@ func (g *Gateway) SetHandler(key cid.Cid, handler http.HandlerFunc) {
 
 func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	g.RequestCount.Add(1)
+	w.Header().Set("Access-Control-Allow-Origin", "*")
 	key, err := cid.Decode(strings.TrimPrefix(r.URL.Path, "/ipfs/"))
 	if err != nil || r.URL.Query().Get("format") != "raw" {
 		http.Error(w, "expected /ipfs/CID?format=raw", http.StatusBadRequest)

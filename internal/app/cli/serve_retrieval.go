@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/dustin/go-humanize"
@@ -13,15 +14,22 @@ import (
 	"github.com/keysweep/keysweep/internal/retrieval/gateway"
 )
 
-const bitswapBandwidthFlag = "bitswap-max-bandwidth"
+const (
+	bitswapBandwidthFlag = "bitswap-max-bandwidth"
+	gatewayCheckFlag     = "gateway-check-period"
+)
 
-func addBitswapFlags(flags *pflag.FlagSet, config *daemon.BitswapConfig) {
-	flags.BoolVar(&config.Enabled, "bitswap", true, "answer Bitswap with blocks from the gateway, if an HTTP address is announced")
-	config.MaxBandwidth = daemon.DefaultBitswapBandwidth
-	flags.Var((*units.ByteRate)(&config.MaxBandwidth), bitswapBandwidthFlag, "cap on bytes per second that Bitswap reads from the gateway, such as 5MB or 40Mbit")
+func addRetrievalFlags(flags *pflag.FlagSet, config *daemon.Config) {
+	flags.DurationVar(&config.GatewayCheckPeriod, gatewayCheckFlag, daemon.DefaultGatewayCheckPeriod, "how often to fetch a few sampled blocks from each announced gateway; 0 turns it off")
+	flags.BoolVar(&config.Bitswap.Enabled, "bitswap", true, "answer Bitswap with blocks from the gateway, if an HTTP address is announced")
+	config.Bitswap.MaxBandwidth = daemon.DefaultBitswapBandwidth
+	flags.Var((*units.ByteRate)(&config.Bitswap.MaxBandwidth), bitswapBandwidthFlag, "cap on bytes per second that Bitswap reads from the gateway, such as 5MB or 40Mbit")
 }
 
-func validateBitswapSettings(flags *pflag.FlagSet, config daemon.Config) error {
+func validateRetrievalSettings(flags *pflag.FlagSet, config daemon.Config) error {
+	if config.GatewayCheckPeriod < 0 {
+		return newSettingError(flags, gatewayCheckFlag, fmt.Errorf("is %v, must not be negative", config.GatewayCheckPeriod))
+	}
 	if !config.Bitswap.Enabled {
 		return nil
 	}
@@ -45,6 +53,13 @@ func formatRetrievalRows(stats *node.RetrievalStats) (rows []string) {
 		rows = append(rows, fmt.Sprintf("bitswap\t%s and %s sent, limit %s/s, %s; dialable: %s",
 			formatCount(bitswap.SentBlocks, "block"), humanize.IBytes(bitswap.SentBytes), humanize.Bytes(uint64(bitswap.MaxBandwidth)),
 			formatCount(bitswap.FailedFetches, "failed gateway request"), stats.Dialable))
+	}
+	for _, checked := range stats.Gateways {
+		row := fmt.Sprintf("gateway\t%s: %s of %s fetched", checked.Addr, formatNumber(checked.SampledBlocks-checked.FailedBlocks), formatCount(checked.SampledBlocks, "sampled block"))
+		if checked.LastError != "" {
+			row += "; " + formatRemoteError(errors.New(checked.LastError))
+		}
+		rows = append(rows, row)
 	}
 	for _, warning := range stats.Warnings {
 		rows = append(rows, "warning\t"+warning.Message)
