@@ -86,6 +86,7 @@ func (n *Node) buildNetworkStats(report planner.Report, network transport.Usage,
 		PeakConnections:      network.PeakConnections,
 		MaxConnections:       network.MaxConnections,
 		MaxConnectionsSource: string(network.CapSource),
+		MaxBandwidth:         network.MaxBandwidth,
 		UnroutablePeers:      network.UnroutablePeers,
 		RecordsPerSecond:     n.getPrimary().engine.GetRecordRate(),
 	}

@@ -102,6 +102,8 @@ type NetworkStats struct {
 	// that sets it: "config", "open-files" or "host-resource-manager".
 	MaxConnections       int    `json:"max_connections"`
 	MaxConnectionsSource string `json:"max_connections_source"`
+	// MaxBandwidth is the cap in effect in bytes per second, or 0 without one.
+	MaxBandwidth int64 `json:"max_bandwidth"`
 	// RecordsPerPeer estimates the node's records on an average live peer, if all keys are announced.
 	RecordsPerPeer int64 `json:"records_per_peer"`
 	// UnroutablePeers counts the peers to which the node has no route, usually because it lacks their IP family. They get no records.

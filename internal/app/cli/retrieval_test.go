@@ -205,13 +205,9 @@ func TestStatsShowAGatewayThatLacksTheBlocks(t *testing.T) {
 	}
 	waitForWarningCount(1)
 	requireSteps(t, runCommand(t, "", "stats", "--api", node.api), 0, `gateway +\S+ 0 of \d+ sampled blocks? fetched; .*404`, "warning +the gateway")
-	response, err := http.Get(node.api + "/metrics")
-	require.NoError(t, err)
-	defer response.Body.Close()
-	metrics, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
-	require.Regexp(t, `keysweep_gateway_failed_samples_total [1-9]`, string(metrics))
-	require.Contains(t, string(metrics), `keysweep_retrieval_warnings{code="gateway-failing"} 1`)
+	_, metrics := node.sendRequest(t, "GET /metrics", "")
+	require.Regexp(t, `keysweep_gateway_failed_samples_total [1-9]`, metrics)
+	require.Contains(t, metrics, `keysweep_retrieval_warnings{code="gateway-failing"} 1`)
 
 	source.AddBlock([]byte("content"))
 	waitForWarningCount(0)

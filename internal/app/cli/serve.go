@@ -41,7 +41,7 @@ type serveOptions struct {
 	bootstrap     []string
 	listenAddrs   []string
 	announceAddrs []string
-	limits        reloadedLimits
+	limits        currentLimits
 }
 
 func newServeCommand(fs vfs.FS) *cobra.Command {
@@ -108,6 +108,7 @@ func (o *serveOptions) runCommand(command *cobra.Command, _ []string) error {
 	}
 	logger := o.config.Announcer.Logger
 	logSettings(logger, command.Flags())
+	o.limits.config, o.config.Limits = o.config.Announcer, &o.limits
 	o.config.ApplyReloads, o.config.HandleReloads = o.limits.applyToConfig, o.limits.applyToNode
 	reloadCtx, stopReloads := context.WithCancel(command.Context())
 	var reloads sync.WaitGroup
@@ -172,9 +173,10 @@ func (o *serveOptions) newReloadTarget() reloadTarget {
 		if err := reloaded.completeConfig(command); err != nil {
 			return err
 		}
-		announcer := reloaded.config.Announcer
-		limits := node.Limits{MaxConnections: announcer.MaxConnections, MaxDialRate: announcer.MaxDialRate, MaxBandwidth: announcer.MaxBandwidth}
-		if err := o.limits.setLimits(o.config.Announcer, limits); err != nil {
+		if _, err := o.limits.UpdateLimits(func(limits *node.Limits) error {
+			*limits = extractLimits(reloaded.config.Announcer)
+			return nil
+		}); err != nil {
 			return err
 		}
 		o.logging.activeLevel.Set(reloaded.logging.activeLevel.Level())

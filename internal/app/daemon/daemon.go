@@ -48,6 +48,8 @@ type Config struct {
 	// The tokens and Version are passed to httpapi.Config.
 	APIToken, APIReadToken, APIAddToken string
 	Version                             string
+	// Limits, if set, is served as /v1/limits.
+	Limits httpapi.LimitStore
 	// ApplyReloads, if set, updates the copy of Announcer with which a node starts.
 	ApplyReloads func(*node.Config)
 	// HandleReloads, if set, runs beside the started node, and returns when its context ends.
@@ -137,7 +139,10 @@ func (p *process) runNode(ctx context.Context, owner node.Lease, serve func(node
 }
 
 func (p *process) getAPIConfig() httpapi.Config {
-	return httpapi.Config{Token: p.config.APIToken, ReadToken: p.config.APIReadToken, AddToken: p.config.APIAddToken, Version: p.config.Version, Logger: p.config.Announcer.Logger}
+	return httpapi.Config{
+		Token: p.config.APIToken, ReadToken: p.config.APIReadToken, AddToken: p.config.APIAddToken,
+		Limits: p.config.Limits, Version: p.config.Version, Logger: p.config.Announcer.Logger,
+	}
 }
 
 func (p *process) serveAPI(ctx context.Context, handler http.Handler) error {

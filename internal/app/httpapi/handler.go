@@ -38,6 +38,8 @@ type Config struct {
 	ReadToken string
 	// AddToken, if Token is set too, is a token that can only add keys.
 	AddToken string
+	// Limits, unless nil, is served as /v1/limits, also by a standby.
+	Limits LimitStore
 	// Version is the label of the keysweep_build_info metric.
 	Version string
 	// Logger receives server errors and the results of syncs and backups.
@@ -87,6 +89,10 @@ func NewHandler(announcer Node, config Config) http.Handler {
 		"GET /v1/regions":          limitConcurrency(maxLargeResponses, newValueHandler(announcer.Regions)),
 	}) {
 		mux.Handle(pattern, metrics.instrumentRoute(pattern, s.requireAccess(s.reportErrors(s.refuseOnStandby(pattern, cancelOnDisconnect(handle))))))
+	}
+	if config.Limits != nil {
+		mux.Handle("GET /v1/limits", s.requireAccess(s.reportErrors(s.handleGetLimits)))
+		mux.Handle("PUT /v1/limits", s.requireAccess(s.reportErrors(s.handlePutLimits)))
 	}
 	mux.Handle("GET /metrics", s.requireAccess(metrics.handler))
 	mux.Handle("GET /debug/pprof/", s.requireAccess(s.reportErrors(limitConcurrency(maxLargeResponses, handleProfile))))

@@ -117,6 +117,7 @@ func (s metricSink) addNetwork(network node.NetworkStats) {
 	s.addGauge("connections", float64(network.Connections), "Open connections and dials in progress.")
 	s.addGauge("peak_connections", float64(network.PeakConnections), "Highest connection count since the start.")
 	s.addGauge("max_connections", float64(network.MaxConnections), "Connection cap.")
+	s.addGauge("max_bytes_per_second", float64(network.MaxBandwidth), "Bandwidth cap in effect, or 0 without one.")
 }
 
 func (s metricSink) addTotals(totals node.TotalStats) {
