@@ -107,8 +107,8 @@ func (p *Process) startDaemon(ctx context.Context, config Config, endpoint Endpo
 		return endpoint, err
 	}
 	daemon, err := child.Start(ctx, child.Options{
-		Executable:  p.Executable,
-		Arguments:   buildArguments(config, endpoint, dataDirectory),
+		Executable: p.Executable,
+		Arguments:  buildArguments(config, endpoint, dataDirectory),
 		// A scenario's gateway addresses have no server.
 		Environment: append([]string{"KEYSWEEP_API_TOKEN=" + config.APIToken, "KEYSWEEP_GATEWAY_CHECK_PERIOD=0"}, p.Environment...),
 		LogPath:     filepath.Join(p.Directory, "log"),
