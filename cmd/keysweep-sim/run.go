@@ -22,7 +22,7 @@ import (
 type runOptions struct {
 	overrides                            []string
 	jsonPath, profilePath, workDirectory string
-	nodeExecutable                       string
+	nodeExecutable, nodeProfileDirectory string
 	quiet, plainSweep                    bool
 	roles                                runner.Roles
 	inspect                              func(runner.Deployment)
@@ -33,6 +33,7 @@ func (o *runOptions) addFlags(command *cobra.Command) {
 	flags.StringArrayVar(&o.overrides, "set", nil, "override a field of the scenario, as `PATH=VALUE`")
 	flags.StringVar(&o.jsonPath, "json", "", "also write the report, with its time series, to this `file`")
 	flags.StringVar(&o.profilePath, "cpu-profile", "", "write a CPU profile of this process to this `file`")
+	flags.StringVar(&o.nodeProfileDirectory, "node-profiles", "", "keep the daemons' CPU profiles in this `directory`, if oracle.profile is set")
 	flags.StringVar(&o.workDirectory, "work-dir", os.TempDir(), "create the run's directory for data and logs in this `directory`")
 	flags.BoolVar(&o.plainSweep, "plain-sweep", false, "check the floor for a plain sweep even if no node missed it")
 	flags.BoolVarP(&o.quiet, "quiet", "q", false, "print no progress")
@@ -93,6 +94,9 @@ func (o *runOptions) runScenario(command *cobra.Command, arguments []string) err
 		return err
 	}
 	defer jsonFile.Close()
+	if err := os.MkdirAll(cmp.Or(o.nodeProfileDirectory, "."), 0o700); err != nil {
+		return err
+	}
 	if o.profilePath != "" {
 		if err := startProfile(o.profilePath); err != nil {
 			return err
@@ -104,7 +108,7 @@ func (o *runOptions) runScenario(command *cobra.Command, arguments []string) err
 		return err
 	}
 	options := runner.Options{
-		Directory: directory, Progress: command.ErrOrStderr(), Roles: o.roles, NodeExecutable: o.nodeExecutable, PlainSweep: o.plainSweep, Inspect: o.inspect,
+		Directory: directory, Progress: command.ErrOrStderr(), Roles: o.roles, ProfileDirectory: o.nodeProfileDirectory, NodeExecutable: o.nodeExecutable, PlainSweep: o.plainSweep, Inspect: o.inspect,
 	}
 	if o.quiet {
 		options.Progress = io.Discard

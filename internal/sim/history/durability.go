@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 )
 
@@ -29,8 +30,10 @@ func (l *Listing) Add(id KeyID) {
 func (l *Listing) CountKeys() uint64 { return l.countRange(0, KeyID(l.KeyCount)) }
 
 func (l *Listing) countRange(first, end KeyID) (count uint64) {
-	for id := first; id < end; id++ {
-		count += l.Bitmap[id/64] >> (id % 64) & 1
+	for id := first; id < end; {
+		length := min(64-id%64, end-id)
+		count += uint64(bits.OnesCount64(l.Bitmap[id/64] >> (id % 64) << (64 - length)))
+		id += length
 	}
 	return count
 }

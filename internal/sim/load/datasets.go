@@ -17,8 +17,7 @@ const callsPerPart = 4
 
 // runDatasetStream cuts the keys of a stream into parts, and replaces or removes datasets of two parts each. It repeats
 // every call until it is acknowledged, so it knows which parts the call drops, and records them as a remove.
-func (g *Generator) runDatasetStream(ctx context.Context, streamIndex int, random *rand.Rand) {
-	traffic := g.plan.Scenario.Traffic[streamIndex]
+func (g *Generator) runDatasetStream(ctx context.Context, streamIndex int, traffic scenario.Traffic, random *rand.Rand) {
 	source, partKeys := g.keys.findSpan(traffic.Name), traffic.BatchSizes[0]
 	partCount := int(source.Count / partKeys)
 	datasets, holderCounts := make([][]history.Span, max(1, partCount/2)), map[history.Span]int{}

@@ -43,11 +43,12 @@ type Plan struct {
 
 // Generator runs a Plan.
 type Generator struct {
-	plan    Plan
-	target  Target
-	keys    *KeySet
-	cancel  context.CancelFunc
-	streams sync.WaitGroup
+	plan     Plan
+	target   Target
+	keys     *KeySet
+	schedule scenario.Schedule
+	cancel   context.CancelFunc
+	streams  sync.WaitGroup
 
 	mutex sync.Mutex
 	calls []history.Call
@@ -56,7 +57,7 @@ type Generator struct {
 // Start begins to send the plan's traffic to target.
 func Start(plan Plan, target Target) *Generator {
 	ctx, cancel := context.WithCancel(context.Background())
-	generator := &Generator{plan: plan, target: target, keys: NewKeySet(plan.Scenario, plan.NodeIndex), cancel: cancel}
+	generator := &Generator{plan: plan, target: target, keys: NewKeySet(plan.Scenario, plan.NodeIndex), schedule: scenario.NewSchedule(plan.Scenario), cancel: cancel}
 	for index, traffic := range plan.Scenario.Traffic {
 		if traffic.Nodes.Contains(plan.NodeIndex) {
 			random := rand.New(rand.NewPCG(plan.Scenario.Seed, uint64(plan.NodeIndex)<<32|uint64(index)))
@@ -68,8 +69,12 @@ func Start(plan Plan, target Target) *Generator {
 
 func (g *Generator) runStream(ctx context.Context, streamIndex int, random *rand.Rand) {
 	traffic := g.plan.Scenario.Traffic[streamIndex]
-	if traffic.Operation == scenario.OperationDatasets {
-		g.runDatasetStream(ctx, streamIndex, random)
+	origin, err := g.schedule.WaitForTime(ctx, traffic.After)
+	if err != nil {
+		return
+	}
+	if traffic.Start += origin; traffic.Operation == scenario.OperationDatasets {
+		g.runDatasetStream(ctx, streamIndex, traffic, random)
 		return
 	}
 	isBulk := traffic.Duration == 0
@@ -164,18 +169,24 @@ func (g *Generator) ReadCalls(_ context.Context, offset int) ([]history.Call, er
 // Finish stops the traffic and returns the keys that the node lists as saved.
 func (g *Generator) Finish(ctx context.Context) (history.Listing, error) {
 	g.Close()
-	listing := history.NewListing(g.keys.count)
-	for key, err := range g.target.Keys(ctx) {
-		if err != nil {
-			return listing, fmt.Errorf("list saved keys: %w", err)
-		}
-		if id, found := g.keys.FindID(key); found {
-			listing.Add(id)
-		} else {
-			listing.ForeignKeys++
-		}
+	return listKeys(ctx, g.target, g.keys)
+}
+
+// Arrival is a milestone that the run has reached.
+type Arrival struct {
+	Name string
+	At   time.Duration
+}
+
+// ReachMilestone starts the streams that follow a milestone.
+func (g *Generator) ReachMilestone(_ context.Context, arrival Arrival) error {
+	if _, isKnown := g.schedule[arrival.Name]; !isKnown {
+		return fmt.Errorf("milestone %q is not in the scenario", arrival.Name)
 	}
-	return listing, nil
+	if _, wasReached := g.schedule.GetTime(arrival.Name); !wasReached {
+		g.schedule.Reach(arrival.Name, arrival.At)
+	}
+	return nil
 }
 
 // Close stops the traffic.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apiclient"
+	"github.com/keysweep/keysweep/internal/sim/history"
 )
 
 // HTTPPlan is a Plan for a daemon.
@@ -25,6 +26,15 @@ func StartHTTP(plan HTTPPlan) (*Generator, error) {
 		return nil, err
 	}
 	return Start(plan.Plan, httpTarget{client}), nil
+}
+
+// ListHTTP returns the keys that the daemon of plan lists as saved.
+func ListHTTP(ctx context.Context, plan HTTPPlan) (history.Listing, error) {
+	client, err := apiclient.New(plan.API, plan.Token)
+	if err != nil {
+		return history.Listing{}, err
+	}
+	return listKeys(ctx, httpTarget{client}, NewKeySet(plan.Plan.Scenario, plan.Plan.NodeIndex))
 }
 
 type httpTarget struct{ client *apiclient.Client }

@@ -57,6 +57,8 @@ type Measurement struct {
 	// PeakSockets is the most sockets to peers seen since the previous measurement.
 	PeakSockets int
 	RSSBytes    int64
+	// Cores is the number of cores that the daemon may use, or 0.
+	Cores int
 	// CPUTime is the total over all of the node's processes.
 	CPUTime time.Duration
 	// Stats is nil if the node did not answer. The oracle never reads it.

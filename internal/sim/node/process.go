@@ -254,11 +254,21 @@ func (p *Process) measureProcess() (Measurement, *apiclient.Client) {
 			p.cpuTime = p.startCPUTime + time.Duration(stat.CPUTime()*float64(time.Second))
 			measurement.RSSBytes, measurement.CPUTime = int64(stat.ResidentMemory()), p.cpuTime
 		}
+		if status, err := process.NewStatus(); err == nil {
+			measurement.Cores = len(status.CpusAllowedList)
+		}
 	}
 	if p.paused {
 		return measurement, nil
 	}
 	return measurement, p.client
+}
+
+// GetEndpoint returns the result of the last Start.
+func (p *Process) GetEndpoint() Endpoint {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.endpoint
 }
 
 // IsStarted reports whether Start was called since the last kill or stop.

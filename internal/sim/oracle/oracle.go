@@ -21,6 +21,9 @@ const (
 
 // Oracle follows the sampled keys of one node.
 type Oracle struct {
+	// DueAfter is the time from when a key is first findable until it is due. New sets it to the grace.
+	DueAfter time.Duration
+
 	interval, grace time.Duration
 	makeKey         func(history.KeyID) multihash.Multihash
 	keys            []*trackedKey
@@ -53,7 +56,7 @@ type delivery struct {
 
 // New returns an oracle without keys. interval and grace are wall-clock durations.
 func New(interval, grace time.Duration, makeKey func(history.KeyID) multihash.Multihash) *Oracle {
-	return &Oracle{interval: interval, grace: grace, makeKey: makeKey, timeline: NewTimeline(nil), keysByID: make(map[history.KeyID]*trackedKey)}
+	return &Oracle{DueAfter: grace, interval: interval, grace: grace, makeKey: makeKey, timeline: NewTimeline(nil), keysByID: make(map[history.KeyID]*trackedKey)}
 }
 
 // SetTimeline sets the membership by which the next receipts and the next call of Judge are
@@ -114,7 +117,7 @@ func (k *trackedKey) findDelivery(peerIndex int) *delivery {
 }
 
 func (o *Oracle) isDue(key *trackedKey, now time.Time) bool {
-	return now.Sub(key.state.Since) >= o.interval+o.grace || !key.findableAt.IsZero() && now.Sub(key.findableAt) >= o.grace
+	return now.Sub(key.state.Since) >= o.interval+o.grace || !key.findableAt.IsZero() && now.Sub(key.findableAt) >= o.DueAfter
 }
 
 // VisitLatencies visits the time from each key's first acknowledged provide

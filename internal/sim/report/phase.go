@@ -3,7 +3,9 @@ package report
 import (
 	"strings"
 
+	"github.com/keysweep/keysweep/internal/sim/profiler"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
+	"github.com/keysweep/keysweep/internal/sim/utilization"
 )
 
 // Phase is the metrics of a named window.
@@ -12,6 +14,12 @@ type Phase struct {
 	Start   float64                     `json:"start"`
 	End     float64                     `json:"end"`
 	Metrics map[scenario.Metric]float64 `json:"metrics"`
+	// Limit is the least time for the phase's work on its busiest node.
+	Limit utilization.Limit `json:"limit"`
+	// Progress has an entry for each node.
+	Progress []Progress `json:"progress"`
+	// Profile sums the samples of all nodes.
+	Profile profiler.Summary `json:"profile,omitzero"`
 }
 
 const phaseHeading = "Phase\tstart\tend\tpeak RSS, MiB\tcores\tCPU per record, µs\trecords/s\tdials/s\tcall p99, s\tfindable p99, s\tregressed keys"

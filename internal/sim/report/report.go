@@ -31,6 +31,7 @@ type Report struct {
 	Streams      []Stream         `json:"streams"`
 	Intervals    []Interval       `json:"intervals"`
 	Phases       []Phase          `json:"phases,omitempty"`
+	Milestones   []Milestone      `json:"milestones,omitempty"`
 	Faults       []Fault          `json:"faults"`
 	Dips         []Dip            `json:"dips"`
 	// Violations describes the first violations of P2.
@@ -134,6 +135,8 @@ type NodePoint struct {
 	ReportedBacklog int64   `json:"reported_backlog"`
 	ReportedRegions int     `json:"reported_regions"`
 	Lookups         Lookups `json:"lookups,omitzero"`
+	// Cores is the number of cores that the node may use, or 0 in virtual time.
+	Cores int `json:"cores,omitzero"`
 	// AnnounceBytes is the node's part of Traffic.AnnounceBytes.
 	AnnounceBytes float64 `json:"announce_bytes"`
 	// StaleAddressShare is the share of the live stock peers with records of the node that have not got its changed address.
@@ -196,6 +199,12 @@ type Fault struct {
 	// on the last node. They are nil if the run ended before.
 	Recovery90 *float64 `json:"recovery_90_percent"`
 	Recovery99 *float64 `json:"recovery_99_percent"`
+}
+
+// Milestone is a milestone of the scenario. Time is nil if the run did not reach it.
+type Milestone struct {
+	Name string   `json:"name"`
+	Time *float64 `json:"time"`
 }
 
 // Dip is a period in which a due key was not findable. End is the first snapshot after it, or the end of the run.

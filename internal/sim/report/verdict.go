@@ -43,6 +43,11 @@ func (r *Report) Evaluate(s *scenario.Scenario, runError error) {
 	if runError != nil {
 		r.addFailure("the run was aborted: %v", runError)
 	}
+	for _, milestone := range r.Milestones {
+		if milestone.Time == nil {
+			r.addFailure("milestone %s was not reached", milestone.Name)
+		}
+	}
 	for _, unchecked := range r.UncheckedNodes {
 		r.addFailure("node %d: its saved keys were not checked against P1, P3 and P5: %s", unchecked.Node, unchecked.Reason)
 	}

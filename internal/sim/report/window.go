@@ -16,12 +16,16 @@ func (r *Report) CheckWindow(s *scenario.Scenario, window scenario.Window, strea
 	part.addStatsMetrics()
 	part.addLookupMetrics()
 	part.addStreamMetrics()
-	part.addTrafficMetrics(s, Traffic{}.AddScaled(r.measureTraffic(start, end-start), s.Interval.Seconds()/(end-start)), start)
+	if end > start { // A window is empty if its milestone was not reached.
+		part.addTrafficMetrics(s, Traffic{}.AddScaled(r.measureTraffic(start, end-start), s.Interval.Seconds()/(end-start)), start)
+	}
 	part.addResourceMetrics(s)
 	part.addFindableMetrics(start)
 	part.addLinkMetrics(s)
 	if window.Name != "" {
-		r.Phases = append(r.Phases, Phase{Name: window.Name, Start: start, End: end, Metrics: part.Metrics})
+		phase := Phase{Name: window.Name, Start: start, End: end, Metrics: part.Metrics}
+		r.measureProgress(s, &phase, part)
+		r.Phases = append(r.Phases, phase)
 	}
 	r.checkBounds(part, window.Expect, fmt.Sprintf("from %v to %v, ", window.Start, window.End))
 }

@@ -17,13 +17,13 @@ const startLoad rpc.Action[load.HTTPPlan] = "load/start"
 // loadMethods is the methods of one node's generator.
 type loadMethods struct {
 	readCalls rpc.Method[int, []history.Call]
-	finish    rpc.Query[history.Listing]
+	reach     rpc.Action[load.Arrival]
 	stop      rpc.Action[rpc.Empty]
 }
 
 func newLoadMethods(nodeIndex int) loadMethods {
 	prefix := fmt.Sprintf("load/%d/", nodeIndex)
-	return loadMethods{rpc.Method[int, []history.Call](prefix + "read-calls"), rpc.Query[history.Listing](prefix + "finish"), rpc.Action[rpc.Empty](prefix + "stop")}
+	return loadMethods{rpc.Method[int, []history.Call](prefix + "read-calls"), rpc.Action[load.Arrival](prefix + "reach-milestone"), rpc.Action[rpc.Empty](prefix + "stop")}
 }
 
 // ServeLoad generates the traffic of any number of nodes until ctx ends.
@@ -40,7 +40,7 @@ func ServeLoad(ctx context.Context, listener net.Listener) error {
 		}
 		methods := newLoadMethods(plan.Plan.NodeIndex)
 		methods.readCalls.Handle(mux, generator.ReadCalls)
-		methods.finish.Handle(mux, generator.Finish)
+		methods.reach.Handle(mux, generator.ReachMilestone)
 		methods.stop.Handle(mux, func(context.Context, rpc.Empty) error {
 			generator.Close()
 			return nil
@@ -66,10 +66,15 @@ func (c LoadClient) ReadCalls(ctx context.Context, offset int) ([]history.Call, 
 	return c.methods.readCalls.Call(ctx, c.address, offset)
 }
 
-// Finish stops the traffic and returns the keys that the node lists as saved.
-func (c LoadClient) Finish(ctx context.Context) (history.Listing, error) {
-	return c.methods.finish.Call(ctx, c.address)
+// ReachMilestone starts the streams that follow a milestone.
+func (c LoadClient) ReachMilestone(ctx context.Context, arrival load.Arrival) error {
+	return c.methods.reach.Call(ctx, c.address, arrival)
+}
+
+// Stop stops the traffic.
+func (c LoadClient) Stop(ctx context.Context) error {
+	return c.methods.stop.Call(ctx, c.address, rpc.Empty{})
 }
 
 // Close stops the traffic if the role is reachable.
-func (c LoadClient) Close() { _ = c.methods.stop.Call(context.Background(), c.address, rpc.Empty{}) }
+func (c LoadClient) Close() { _ = c.Stop(context.Background()) }

@@ -7,16 +7,19 @@ import (
 	"sync"
 	"time"
 
+	"github.com/keysweep/keysweep/internal/sim/history"
+	"github.com/keysweep/keysweep/internal/sim/load"
 	"github.com/keysweep/keysweep/internal/sim/node"
 	"github.com/keysweep/keysweep/internal/sim/rpc"
 )
 
 const (
-	startNode   rpc.Method[node.Config, node.Endpoint] = "node/start"
-	applyFault  rpc.Action[node.Fault]                 = "node/apply-fault"
-	measureNode rpc.Query[node.Measurement]            = "node/measure"
-	checkNode   rpc.Query[bool]                        = "node/is-started"
-	probeSwarms rpc.Method[[]string, []bool]           = "node/probe-swarms"
+	startNode   rpc.Method[node.Config, node.Endpoint]     = "node/start"
+	applyFault  rpc.Action[node.Fault]                     = "node/apply-fault"
+	measureNode rpc.Query[node.Measurement]                = "node/measure"
+	checkNode   rpc.Query[bool]                            = "node/is-started"
+	listKeys    rpc.Method[load.HTTPPlan, history.Listing] = "node/list-keys"
+	probeSwarms rpc.Method[[]string, []bool]               = "node/probe-swarms"
 )
 
 const probeTimeout = 4 * time.Second
@@ -29,6 +32,10 @@ func ServeNode(ctx context.Context, listener net.Listener, process *node.Process
 	applyFault.Handle(mux, process.Apply)
 	measureNode.Handle(mux, process.Measure)
 	checkNode.Handle(mux, process.IsStarted)
+	listKeys.Handle(mux, func(ctx context.Context, plan load.HTTPPlan) (history.Listing, error) {
+		plan.API = process.GetEndpoint().GetAPIAddress() // A request cannot point the role at another address.
+		return load.ListHTTP(ctx, plan)
+	})
 	probeSwarms.Handle(mux, probeAddresses)
 	return rpc.Serve(ctx, listener, mux)
 }
@@ -72,6 +79,11 @@ func (c NodeClient) Measure(ctx context.Context) (node.Measurement, error) {
 // IsStarted is false after a kill or a stop, and after a restart of the role.
 func (c NodeClient) IsStarted(ctx context.Context) (bool, error) {
 	return checkNode.Call(ctx, string(c))
+}
+
+// ListKeys returns the node's saved keys. They are read on its machine, so that only a bitmap crosses its link.
+func (c NodeClient) ListKeys(ctx context.Context, plan load.HTTPPlan) (history.Listing, error) {
+	return listKeys.Call(ctx, string(c), plan)
 }
 
 // ProbeSwarms reports which swarm roles the node's machine can reach.

@@ -26,12 +26,14 @@ type coordinator struct {
 	scenario *scenario.Scenario
 	progress *log.Logger
 	// checkInterrupt returns an error once the caller has given up. In virtual time no context can carry that.
-	checkInterrupt func() error
-	swarm          *swarm.Swarm
-	managedNodes   []*managedNode
-	clock          scenario.Clock
-	series         []report.Point
-	peerLoad       *peerLoadRecorder
+	checkInterrupt   func() error
+	swarm            *swarm.Swarm
+	managedNodes     []*managedNode
+	clock            scenario.Clock
+	schedule         scenario.Schedule
+	profileDirectory string
+	series           []report.Point
+	peerLoad         *peerLoadRecorder
 	// observedAt is when the last snapshot began.
 	observedAt time.Time
 
@@ -44,6 +46,8 @@ type coordinator struct {
 // outcome is a run that took at least one snapshot.
 type outcome struct {
 	report *report.Report
+	// scenario has the times of the run instead of milestones.
+	scenario *scenario.Scenario
 	// startedAt is the wall-clock time at which simulated time started.
 	startedAt time.Time
 	// calls is indexed by node.
@@ -55,6 +59,7 @@ type outcome struct {
 func coordinate(ctx context.Context, s *scenario.Scenario, options Options, env environment, checkInterrupt func() error) (*outcome, error) {
 	startedAt := time.Now()
 	c := &coordinator{environment: env, scenario: s, progress: log.New(options.Progress, "", 0), checkInterrupt: checkInterrupt}
+	c.schedule, c.profileDirectory = scenario.NewSchedule(s), options.ProfileDirectory
 	defer c.closeNodes()
 	if err := c.startAll(ctx); err != nil {
 		return nil, err
@@ -64,11 +69,12 @@ func coordinate(ctx context.Context, s *scenario.Scenario, options Options, env 
 	if len(c.series) == 0 {
 		return nil, err
 	}
-	finished := &outcome{startedAt: c.clock.Start, abortCause: err}
+	c.scenario = c.schedule.Resolve(s, min(s.Duration, c.clock.ToSimulated(time.Now())))
+	finished := &outcome{scenario: c.scenario, startedAt: c.clock.Start, abortCause: err}
 	if err == nil {
 		err = c.forEachNode(func(n *managedNode) error { return c.finishLoad(ctx, n) })
 	}
-	result := c.buildReport(err)
+	result := c.buildReport(s, err)
 	result.Setup.ElapsedRealSeconds = time.Since(startedAt).Seconds()
 	if err == nil && options.Inspect != nil {
 		c.inspectDeployment(ctx, result, options.Inspect)
@@ -111,6 +117,11 @@ func (c *coordinator) runTimeline(ctx context.Context) error {
 	group.Go(func() error { return c.swarm.RunChurn(groupCtx) })
 	for _, event := range c.scenario.ListOccurrences() {
 		group.Go(func() error { return c.runEvent(groupCtx, event) })
+	}
+	if c.scenario.Oracle.Profile {
+		for _, n := range c.managedNodes {
+			group.Go(func() error { return n.profiler.Run(groupCtx, n.endpoint.GetAPIAddress(), c.apiToken) })
+		}
 	}
 	if c.watchFaults != nil {
 		group.Go(func() error { return c.watchFaults(groupCtx, c) })

@@ -50,7 +50,12 @@ func (c *coordinator) recordFault(f fault) {
 	c.faults = append(c.faults, f)
 }
 
-func (c *coordinator) runEvent(ctx context.Context, event scenario.Event) (err error) {
+func (c *coordinator) runEvent(ctx context.Context, event scenario.Event) error {
+	origin, err := c.schedule.WaitForTime(ctx, event.After)
+	if err != nil {
+		return err
+	}
+	event.At += origin
 	if err := scenario.SleepUntil(ctx, c.clock.ToWall(event.At)); err != nil {
 		return err
 	}

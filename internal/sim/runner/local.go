@@ -23,6 +23,9 @@ const (
 	// pairsPerProcess bounds peers times nodes, so that a swarm process has enough
 	// file descriptors, and the swarm enough threads to compete with the nodes for CPU.
 	pairsPerProcess = 1250
+	// Each process holds the whole routing directory. Beyond manyProcesses they therefore grow, up to maxPairsPerProcess.
+	manyProcesses      = 12
+	maxPairsPerProcess = 5000
 )
 
 // ExitIfChild runs the child process that os.Args describes, if any, and exits.
@@ -71,7 +74,7 @@ func runLocally(ctx context.Context, s *scenario.Scenario, options Options) (*ou
 		startLoad:   func(_ context.Context, plan load.HTTPPlan) (loadController, error) { return load.StartHTTP(plan) },
 	}
 	env.swarmConfig.LinkBandwidth, env.swarmConfig.LinkDirectory = s.Nodes.LinkBandwidth, options.Directory
-	for index := range (s.Network.Peers*s.Nodes.Count + pairsPerProcess - 1) / pairsPerProcess {
+	for index := range countSwarmProcesses(s.Network.Peers * s.Nodes.Count) {
 		directory := filepath.Join(options.Directory, fmt.Sprintf("swarm-%d", index))
 		process, err := StartSwarmProcess(ctx, directory, swarmCPUs)
 		if err != nil {
@@ -92,6 +95,10 @@ func runLocally(ctx context.Context, s *scenario.Scenario, options Options) (*ou
 		})
 	}
 	return coordinate(ctx, s, options, env, func() error { return context.Cause(ctx) })
+}
+
+func countSwarmProcesses(pairCount int) int {
+	return max(min(1+(pairCount-1)/pairsPerProcess, manyProcesses), 1+(pairCount-1)/maxPairsPerProcess)
 }
 
 // shareCores returns the environment that divides this machine's cores among nodes that are not pinned.

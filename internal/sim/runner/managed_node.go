@@ -1,9 +1,11 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -12,6 +14,7 @@ import (
 	"github.com/keysweep/keysweep/internal/sim/load"
 	"github.com/keysweep/keysweep/internal/sim/node"
 	"github.com/keysweep/keysweep/internal/sim/oracle"
+	"github.com/keysweep/keysweep/internal/sim/profiler"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 	"github.com/keysweep/keysweep/internal/sim/swarm"
 )
@@ -31,9 +34,10 @@ type managedNode struct {
 	// listingError says why history.Listing is not valid.
 	listingError error
 
-	keys    *load.KeySet
-	oracle  *oracle.Oracle
-	history history.History
+	keys     *load.KeySet
+	oracle   *oracle.Oracle
+	history  history.History
+	profiler profiler.Profiler
 	// removedKeys is the sampled keys that any call tried to remove. The history keeps only their receipts.
 	removedKeys map[history.KeyID]bool
 	// unfindable has one entry for each snapshot.
@@ -55,6 +59,10 @@ func (c *coordinator) newManagedNode(index int) *managedNode {
 		},
 	}
 	n.oracle = oracle.New(clock.Compress(s.Interval), clock.Compress(s.GetGrace()), n.keys.MakeKey)
+	n.oracle.DueAfter = clock.Compress(cmp.Or(s.Oracle.DueAfter, s.GetGrace()))
+	if c.profileDirectory != "" {
+		n.profiler.PathPrefix = filepath.Join(c.profileDirectory, fmt.Sprint("node-", index))
+	}
 	for _, info := range c.swarm.Bootstrap() {
 		n.config.Bootstrap = append(n.config.Bootstrap, fmt.Sprintf("%s/p2p/%s", info.Addrs[0], info.ID))
 	}

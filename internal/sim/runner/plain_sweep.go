@@ -25,7 +25,7 @@ const plainSweepShare = 0.8
 // Each sweep gets the keys that its node accepted, at the same times.
 func runPlainSweep(ctx context.Context, original *scenario.Scenario, options Options, first *outcome) (*report.Report, error) {
 	s := *original
-	s.Mode = scenario.ModeVirtual
+	s.Mode, s.Oracle.Profile = scenario.ModeVirtual, false
 	s.Events = slices.DeleteFunc(slices.Clone(s.Events), func(event scenario.Event) bool { return event.Action.TargetsNodes() })
 	s.Nodes.MaxDialRate *= plainSweepShare
 	s.Nodes.MaxBandwidth, s.Nodes.LinkBandwidth = int64(math.Ceil(plainSweepShare*float64(max(s.Nodes.MaxBandwidth, s.Nodes.LinkBandwidth)))), 0
@@ -94,6 +94,8 @@ func (n *sweepNode) replayCalls(plan load.Plan, calls []history.Call, offset tim
 func (n *sweepNode) ReadCalls(_ context.Context, offset int) ([]history.Call, error) {
 	return n.calls[offset:sort.Search(len(n.calls), func(index int) bool { return n.calls[index].ReturnedAt.After(time.Now()) })], nil
 }
+
+func (*sweepNode) ReachMilestone(context.Context, load.Arrival) error { return errors.ErrUnsupported }
 
 func (*sweepNode) Finish(context.Context) (history.Listing, error) {
 	return history.Listing{}, errors.ErrUnsupported

@@ -69,7 +69,7 @@ func runRemotely(ctx context.Context, s *scenario.Scenario, options Options) (*o
 	env.startLoad = func(ctx context.Context, plan load.HTTPPlan) (loadController, error) {
 		nodeIndex := plan.Plan.NodeIndex
 		client, err := role.StartLoad(ctx, roles.Loads[nodeIndex%len(roles.Loads)], plan)
-		return remoteLoad{client, role.NodeClient(roles.Nodes[nodeIndex])}, err
+		return remoteLoad{client, role.NodeClient(roles.Nodes[nodeIndex]), plan}, err
 	}
 	env.watchFaults = roles.watchFaults
 	return coordinate(ctx, s, options, env, func() error { return context.Cause(ctx) })
@@ -80,12 +80,16 @@ var errNodeLost = errors.New("its machine is lost")
 // remoteLoad is the traffic of a node on another machine.
 type remoteLoad struct {
 	role.LoadClient
-	node nodeProber
+	node role.NodeClient
+	plan load.HTTPPlan
 }
 
 // Finish returns errNodeLost if the node's role is unreachable. It polls the role
 // meanwhile, because a listing from a lost machine would wait for TCP's timeout.
 func (l remoteLoad) Finish(ctx context.Context) (history.Listing, error) {
+	if err := l.Stop(ctx); err != nil {
+		return history.Listing{}, err
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	checkNode := func() {
 		if _, err := l.node.IsStarted(ctx); err != nil {
@@ -100,7 +104,7 @@ func (l remoteLoad) Finish(ctx context.Context) (history.Listing, error) {
 			checkNode()
 		}
 	})
-	listing, err := l.LoadClient.Finish(ctx)
+	listing, err := l.node.ListKeys(ctx, l.plan)
 	if err != nil {
 		checkNode()
 		err = cmp.Or(context.Cause(ctx), err)

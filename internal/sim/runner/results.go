@@ -8,18 +8,19 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/keysweep/keysweep/internal/sim/history"
+	"github.com/keysweep/keysweep/internal/sim/profiler"
 	"github.com/keysweep/keysweep/internal/sim/report"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 	"github.com/keysweep/keysweep/internal/sim/utilization"
 )
 
-// buildReport checks the histories and evaluates the series. runError is what ended the run early, if anything did.
-func (c *coordinator) buildReport(runError error) *report.Report {
+// buildReport checks the histories and evaluates the series. planned is the scenario with its milestones. runError is what ended the run early, if anything did.
+func (c *coordinator) buildReport(planned *scenario.Scenario, runError error) *report.Report {
 	s := c.scenario
-	content, _ := yaml.Marshal(s) // scenario.Load has done the same
+	content, _ := yaml.Marshal(planned) // scenario.Load has done the same
 	result := &report.Report{
 		Setup:  report.Setup{Name: s.Name, Overrides: s.Overrides, Summary: s.Summarize(), Compression: s.Compression, Scenario: string(content)},
-		Series: c.series, PeerLoad: c.peerLoad.windows,
+		Series: c.series, PeerLoad: c.peerLoad.windows, Milestones: c.listMilestones(planned),
 	}
 	slices.SortFunc(c.faults, func(a, b fault) int { return a.Start.Compare(b.Start) })
 	for _, f := range c.faults {
@@ -48,12 +49,19 @@ func (c *coordinator) buildReport(runError error) *report.Report {
 	result.Evaluate(s, runError)
 	for _, window := range s.Windows {
 		var streams []report.Stream
+		var profile profiler.Summary
+		for _, n := range c.managedNodes {
+			n.profiler.AddTo(&profile, c.clock.ToWall(window.Start), c.clock.ToWall(window.End))
+		}
 		for index, traffic := range s.Traffic {
 			if window.Stream == "" || window.Stream == traffic.Name {
 				streams = append(streams, c.summarizeStream(index, history.Windows{{Start: c.clock.ToWall(window.Start), End: c.clock.ToWall(window.End)}}))
 			}
 		}
 		result.CheckWindow(s, window, streams)
+		if window.Name != "" {
+			result.Phases[len(result.Phases)-1].Profile = profile
+		}
 	}
 	return result
 }

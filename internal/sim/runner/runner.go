@@ -31,6 +31,8 @@ type Options struct {
 	Roles Roles
 	// NodeExecutable, if set, is another build of the simulator, which runs the daemons on this machine.
 	NodeExecutable string
+	// ProfileDirectory, if set, receives the CPU profiles of oracle.profile.
+	ProfileDirectory string
 	// PlainSweep runs the plain sweep even if no node missed the floor.
 	PlainSweep bool
 	// Inspect, if set, is called after the verdict, while the nodes and the peers still run.
@@ -71,6 +73,7 @@ type nodeController interface {
 
 type loadController interface {
 	ReadCalls(ctx context.Context, offset int) ([]history.Call, error)
+	ReachMilestone(context.Context, load.Arrival) error
 	Finish(context.Context) (history.Listing, error)
 	Close()
 }
@@ -109,7 +112,7 @@ func runOnce(ctx context.Context, s *scenario.Scenario, options Options) (*repor
 	result := first.report
 	if first.abortCause == nil && (result.Floor.Node.Violations > 0 || options.PlainSweep) {
 		fmt.Fprintln(options.Progress, "repeating the run with a plain sweep")
-		second, err := runPlainSweep(ctx, s, options, first)
+		second, err := runPlainSweep(ctx, first.scenario, options, first)
 		if err != nil {
 			return nil, fmt.Errorf("plain sweep: %w", err)
 		}

@@ -14,14 +14,21 @@ import (
 	"github.com/keysweep/keysweep/internal/sim/swarm"
 )
 
-const measureTimeout = 3 * time.Second
+const (
+	measureTimeout = 3 * time.Second
+	// maxProgressPeriod is in real time.
+	maxProgressPeriod = time.Minute
+)
 
 // takeSnapshots leaves a gap after a slow snapshot and skips those that it missed, because churn waits for each.
 func (c *coordinator) takeSnapshots(ctx context.Context) error {
 	s := c.scenario
 	period, progressPeriod := s.Interval/time.Duration(s.Oracle.SnapshotsPerInterval), s.Interval/10
+	if s.Mode == scenario.ModeSockets {
+		progressPeriod = min(progressPeriod, c.clock.Expand(maxProgressPeriod))
+	}
 	var previous, cost time.Duration
-	for previous < s.Duration {
+	for previous < s.Duration && !c.hasReachedEnd() {
 		at := min(s.Duration, previous.Truncate(period)+period)
 		if err := cmp.Or(scenario.SleepUntil(ctx, time.Now().Add(min(2*cost, c.clock.Compress(period)))), scenario.SleepUntil(ctx, c.clock.ToWall(at)), c.checkInterrupt()); err != nil {
 			return err
@@ -34,6 +41,9 @@ func (c *coordinator) takeSnapshots(ctx context.Context) error {
 		cost = time.Since(startedAt)
 		c.series = append(c.series, point)
 		c.recordUnfindable(point)
+		if err := c.reachMilestones(ctx, point); err != nil {
+			return err
+		}
 		at = max(at, c.clock.ToSimulated(startedAt))
 		if at/progressPeriod > previous/progressPeriod {
 			c.progress.Print(point)
@@ -110,6 +120,7 @@ func (n *managedNode) measureNode(ctx context.Context, traffic swarm.NodeTraffic
 	}
 	point.PeakConnections, point.PeakDialRate = max(traffic.PeakConnections, measurement.PeakSockets), traffic.PeakDialRate
 	point.PeakSockets, point.RSSBytes, point.CPUSeconds = measurement.PeakSockets, measurement.RSSBytes, measurement.CPUTime.Seconds()
+	point.Cores = measurement.Cores
 	point.AnnounceBytes = float64(traffic.AnnounceBytes)
 	sample := history.Sample{Time: time.Now(), PeakConnections: point.PeakConnections, PeakDialRate: point.PeakDialRate}
 	if stats := measurement.Stats; stats != nil {

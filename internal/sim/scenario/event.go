@@ -46,6 +46,8 @@ const (
 
 // Event is a fault or a change of the network.
 type Event struct {
+	// After names the milestone from which At counts.
+	After  string        `yaml:"after,omitempty"`
 	At     time.Duration `yaml:"at"`
 	Action Action        `yaml:"action"`
 	// Repeat is the number of further occurrences, Every apart.
@@ -114,6 +116,7 @@ func (s *Scenario) validateEvent(v *validator, index int) {
 	v.path = fmt.Sprintf("events.%d.", index)
 	requireOneOf(v, "action", event.Action, slices.Sorted(maps.Keys(actionFields))...)
 	event.validateFields(v)
+	v.requireMilestone("after", event.After, s.Milestones)
 	v.requireNodes(event.Nodes, s.Nodes.Count)
 	v.require(event.Repeat >= 0 && event.Repeat <= maxRepeat, "repeat", event.Repeat, fmt.Sprintf("be from 0 to %d", maxRepeat))
 	v.require(event.Repeat > 0 || event.Every == 0, "every", event.Every, "be combined with repeat")
@@ -165,7 +168,7 @@ func (s *Scenario) validateOverlaps() error {
 		for _, b := range occurrences[:index] {
 			shareNode := a.Action.TargetsNodes() && b.Action.TargetsNodes() && (len(a.Nodes) == 0 || slices.ContainsFunc(a.Nodes, b.Nodes.Contains))
 			samePeerFault := a.Action == b.Action && a.Action.selectsPeers()
-			if (shareNode || samePeerFault) && a.At <= b.At+b.Duration && b.At <= a.At+a.Duration {
+			if (shareNode || samePeerFault) && a.After == b.After && a.At <= b.At+b.Duration && b.At <= a.At+a.Duration {
 				return fmt.Errorf("events: %s at %v overlaps %s at %v", a.Action, a.At, b.Action, b.At)
 			}
 		}

@@ -118,7 +118,10 @@ func (b Bound) String() string {
 // Window bounds metrics over the snapshots from Start to End, and over the calls that began in that time.
 type Window struct {
 	// Name, if set, makes the window a phase, whose metrics the report lists.
-	Name  string        `yaml:"name,omitempty"`
+	Name string `yaml:"name,omitempty"`
+	// After names the milestone from which Start counts, and End too unless Until names another.
+	After string        `yaml:"after,omitempty"`
+	Until string        `yaml:"until,omitempty"`
 	Start time.Duration `yaml:"start"`
 	End   time.Duration `yaml:"end"`
 	// Stream, if set, leaves out the calls of all other streams.
@@ -157,7 +160,9 @@ func (s *Scenario) validateExpectations(v *validator) {
 	for index, window := range s.Windows {
 		v.path = fmt.Sprintf("windows.%d.", index)
 		v.require(window.Start >= 0, "start", window.Start, "not be negative")
-		v.require(window.End > window.Start && window.End <= s.Duration, "end", window.End, "be after start and within the scenario's duration")
+		v.requireMilestone("after", window.After, s.Milestones)
+		v.requireMilestone("until", window.Until, s.Milestones)
+		v.require((window.End > window.Start || window.Until != "") && window.End <= s.Duration, "end", window.End, "be after start and within the scenario's duration")
 		hasStream := slices.ContainsFunc(s.Traffic, func(traffic Traffic) bool { return traffic.Name == window.Stream })
 		v.require(window.Stream == "" || hasStream, "stream", window.Stream, "name a stream of traffic")
 		v.require(len(window.Expect) > 0 || window.Name != "", "expect", "", "bound at least one metric, unless the window has a name")

@@ -39,6 +39,10 @@ type Scenario struct {
 	Interval    time.Duration `yaml:"interval"`
 	RecordTTL   time.Duration `yaml:"record_ttl"`
 
+	// Until, if set, names the milestone at which the run ends. Duration is then its timeout.
+	Until      string      `yaml:"until,omitempty"`
+	Milestones []Milestone `yaml:"milestones,omitempty"`
+
 	Network swarm.Population `yaml:"network"`
 	Nodes   Nodes            `yaml:"nodes"`
 	Traffic []Traffic        `yaml:"traffic"`
@@ -84,6 +88,10 @@ type Oracle struct {
 	// SampleKeys is the expected size of the sample, over all nodes.
 	SampleKeys           int `yaml:"sample_keys"`
 	SnapshotsPerInterval int `yaml:"snapshots_per_interval"`
+	// DueAfter, if set, replaces the grace as the time from when a key is first findable until it is due.
+	DueAfter time.Duration `yaml:"due_after,omitempty"`
+	// Profile samples the CPU and the visits of each daemon.
+	Profile bool `yaml:"profile,omitempty"`
 	// AllowExceptions lets a run pass if overload, chance or a small network explains each of its violations of P2.
 	AllowExceptions bool `yaml:"allow_exceptions"`
 	// AllowUnfindable lets it pass with any violation of P2, for networks on which only the other promises can hold.
@@ -137,6 +145,7 @@ func (s *Scenario) GetSwarmConfig() swarm.Config {
 func (s *Scenario) validate() error {
 	v := &validator{}
 	s.validateSettings(v)
+	s.validateMilestones(v)
 	for index := range s.Traffic {
 		s.validateTraffic(v, index)
 	}
@@ -172,6 +181,9 @@ func (s *Scenario) validateSettings(v *validator) {
 	v.require(s.Nodes.RPCTimeout > 0, "nodes.rpc_timeout", s.Nodes.RPCTimeout, "be positive")
 	v.require(s.Oracle.SampleKeys >= 1, "oracle.sample_keys", s.Oracle.SampleKeys, "be at least 1")
 	v.require(s.Oracle.SnapshotsPerInterval >= 20 && s.Oracle.SnapshotsPerInterval <= 10_000, "oracle.snapshots_per_interval", s.Oracle.SnapshotsPerInterval, "be from 20 to 10000")
+	v.require(s.Oracle.DueAfter >= 0 && s.Oracle.DueAfter <= s.GetGrace(), "oracle.due_after", s.Oracle.DueAfter, "be at most the grace")
+	v.require(!s.Oracle.Profile || s.Mode == ModeSockets, "oracle.profile", s.Oracle.Profile, "be used with mode sockets")
+	v.require(!s.Network.CompactFilters || s.Duration < s.RecordTTL, "network.compact_filters", true, "be used with a duration below record_ttl")
 	v.require(len(s.Traffic) > 0, "traffic", "", "list at least one stream")
 }
 

@@ -38,7 +38,9 @@ type Traffic struct {
 	// From names an earlier stream whose keys this one uses. If it is empty, the keys are new.
 	From string `yaml:"from"`
 	// Zipf is the exponent of the distribution from which keys are drawn. 0 takes them in order.
-	Zipf  float64       `yaml:"zipf"`
+	Zipf float64 `yaml:"zipf"`
+	// After names the milestone from which Start counts.
+	After string        `yaml:"after,omitempty"`
 	Start time.Duration `yaml:"start"`
 	// Duration spreads the calls evenly, open-loop and without retries. 0 is a
 	// bulk load, which is closed-loop and retries until every call is acknowledged.
@@ -75,6 +77,7 @@ func (s *Scenario) validateTraffic(v *validator, index int) {
 		v.require(len(traffic.BatchSizes) == 1 && traffic.BatchSizes[0] <= min(maxDatasetPartKeys, traffic.Keys), "batch_sizes", traffic.BatchSizes,
 			fmt.Sprintf("be one size of at most keys and %d", maxDatasetPartKeys))
 	}
+	v.requireMilestone("after", traffic.After, s.Milestones)
 	v.requireNodes(traffic.Nodes, s.Nodes.Count)
 	v.require(traffic.Keys >= 1 && traffic.Keys <= maxStreamKeys, "keys", traffic.Keys, fmt.Sprintf("be from 1 to %d", maxStreamKeys))
 	v.require(traffic.Zipf == 0 || traffic.Zipf > 1, "zipf", traffic.Zipf, "exceed 1")

@@ -78,6 +78,8 @@ type Population struct {
 	Churn float64 `yaml:"churn"`
 	// NoIPLimits lifts the connection limits per IP address that the peers of a scenario otherwise apply.
 	NoIPLimits bool `yaml:"no_ip_limits"`
+	// CompactFilters keeps 4 bits for each record outside the sample. Such records never expire, and 16% of the absent ones read as present.
+	CompactFilters bool `yaml:"compact_filters,omitempty"`
 	// Classes are disjoint groups of the dialable peers. The rest are fault-free.
 	Classes []Class `yaml:"classes"`
 }

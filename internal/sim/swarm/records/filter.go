@@ -130,3 +130,5 @@ func (f *filter) findAge(hash uint64) int64 {
 	}
 	return age
 }
+
+func (f *filter) clearHashes() { f.segments = nil }

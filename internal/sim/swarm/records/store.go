@@ -22,18 +22,33 @@ type Store struct {
 	providers []peer.ID
 	// receiptTimes maps a 64-bit hash of the provider and a sampled key to Unix nanoseconds.
 	receiptTimes map[uint64]int64
-	filter       filter
+	filter       hashSet
+	// hashBuffer is the argument of filter.addHashes.
+	hashBuffer [64]uint64
+}
+
+// hashSet holds the records outside the sample. filter documents its methods.
+type hashSet interface {
+	advanceEpoch(epoch int64)
+	addHashes(hashes []uint64, receivedEpoch int64)
+	findAge(hash uint64) int64
+	clearHashes()
 }
 
 // NewStore returns an empty store. It allocates its filter on first use.
 func NewStore(config *swarm.Config) *Store {
 	const recordsPerKey = 21
 	unsampledKeys := float64(config.ExpectedKeys) * (1 - config.SampleRate)
+	capacity := int(unsampledKeys * recordsPerKey / float64(max(config.Population.Peers, recordsPerKey)))
+	var unsampled hashSet = &filter{initialCapacity: capacity}
+	if config.Population.CompactFilters {
+		unsampled = &compactFilter{capacity: capacity}
+	}
 	return &Store{
 		config:       config,
 		ttl:          int64(config.Compress(config.RecordTTL)),
 		receiptTimes: make(map[uint64]int64),
-		filter:       filter{initialCapacity: int(unsampledKeys * recordsPerKey / float64(max(config.Population.Peers, recordsPerKey)))},
+		filter:       unsampled,
 	}
 }
 
@@ -48,9 +63,8 @@ func (s *Store) AddRecords(provider peer.ID, receivedAt time.Time, keys ...[]byt
 		s.providers = append(s.providers, provider)
 	}
 	s.filter.advanceEpoch(s.getEpoch(time.Now()))
-	var buffer [64]uint64
-	for chunk := range slices.Chunk(keys, len(buffer)) {
-		unsampled := buffer[:0]
+	for chunk := range slices.Chunk(keys, len(s.hashBuffer)) {
+		unsampled := s.hashBuffer[:0]
 		for _, key := range chunk {
 			if hash, sampled := s.config.HashKey(key); sampled {
 				s.receiptTimes[hash^providerHash] = receivedAt.UnixNano()
@@ -80,7 +94,7 @@ func (s *Store) ListRecords(key []byte) (records []Record) {
 		hash := keyHash ^ xxhash.Sum64String(string(provider))
 		receivedAt := s.receiptTimes[hash]
 		if !sampled {
-			receivedAt = (s.filter.epoch - s.filter.findAge(hash)) * (s.ttl / epochsPerTTL)
+			receivedAt = (s.getEpoch(now) - s.filter.findAge(hash)) * (s.ttl / epochsPerTTL)
 		}
 		if now.UnixNano()-receivedAt < s.ttl {
 			records = append(records, Record{provider, receivedAt})
@@ -93,5 +107,6 @@ func (s *Store) ListRecords(key []byte) (records []Record) {
 func (s *Store) Clear() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.providers, s.receiptTimes, s.filter.segments = nil, make(map[uint64]int64), nil
+	s.providers, s.receiptTimes = nil, make(map[uint64]int64)
+	s.filter.clearHashes()
 }
