@@ -82,7 +82,7 @@ func (n *Node) PutDataset(ctx context.Context, name string, keys iter.Seq2[multi
 		input = prependCheck(input, func() error {
 			if options.Replace || options.SavedOnly {
 				checkOwner = n.startCatchUpCall(ctx)
-			} else if err := n.checkLease(); err != nil {
+			} else if err := n.CheckLease(); err != nil {
 				return err
 			}
 			return checkOwner(ctx)

@@ -83,12 +83,7 @@ func Open(config Config, options Options) (_ *Node, err error) {
 			err = errors.Join(err, resources.Close())
 		}
 	}()
-	if err := markFormatOneBackup(options.FS, config.DataDir); err != nil {
-		return nil, err
-	}
-	storeOptions := resources.buildStoreOptions(config, options)
-	storeOptions.Replicator = options.Lease
-	store, err := keystore.Open(filepath.Join(config.DataDir, keystoreDirectory), storeOptions)
+	store, err := openStore(config, options, resources)
 	if err != nil {
 		return nil, err
 	}
@@ -99,10 +94,7 @@ func Open(config Config, options Options) (_ *Node, err error) {
 	}
 	n.lifetime, n.endLifetime = context.WithCancel(context.Background())
 	if err := n.startOverlays(options); err != nil {
-		return nil, errors.Join(err, store.Close())
-	}
-	if n.lease != nil {
-		n.lease.Attach(store)
+		return nil, errors.Join(err, n.closeStore())
 	}
 	resources.addNode(n)
 	n.cleanup.Go(func() { store.RunCleanup(n.lifetime) })
@@ -110,6 +102,22 @@ func Open(config Config, options Options) (_ *Node, err error) {
 		n.cleanup.Go(n.watchLateness)
 	}
 	return n, nil
+}
+
+func openStore(config Config, options Options, resources *Resources) (*keystore.Store, error) {
+	if options.Lease != nil {
+		return options.Lease.GetStore(), nil
+	} else if err := markFormatOneBackup(options.FS, config.DataDir); err != nil {
+		return nil, err
+	}
+	return keystore.Open(filepath.Join(config.DataDir, keystoreDirectory), resources.buildStoreOptions(config, options))
+}
+
+func (n *Node) closeStore() error {
+	if n.lease != nil {
+		return nil
+	}
+	return n.store.Close()
 }
 
 // Close interrupts running calls, stops announcing and releases the data directory.
@@ -120,7 +128,7 @@ func (n *Node) Close() error {
 		n.calls.Lock()
 		defer n.calls.Unlock()
 		n.guard.Close()
-		n.closeErr = errors.Join(n.closeOverlays(), n.store.Close())
+		n.closeErr = errors.Join(n.closeOverlays(), n.closeStore())
 		if n.resources.removeNode(n); n.ownsResources {
 			n.closeErr = errors.Join(n.closeErr, n.resources.Close())
 		}
@@ -138,7 +146,7 @@ func (n *Node) runCall(ctx context.Context, call func(context.Context) error) er
 	if n.lifetime.Err() != nil {
 		return ErrClosed
 	}
-	if err := cmp.Or(ctx.Err(), n.checkLease()); err != nil {
+	if err := cmp.Or(ctx.Err(), n.CheckLease()); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)

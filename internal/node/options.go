@@ -26,7 +26,7 @@ type Options struct {
 	// Scope is the part of the keyspace whose keys the node has. The zero value is the whole keyspace.
 	// Nodes with one peer ID must have disjoint scopes, or each deletes the other's records at batch peers.
 	Scope keyspace.Prefix
-	// Lease is nil for a node without a bucket.
+	// Lease is nil for a node without a bucket. StartShard sets it.
 	Lease Lease
 	// Resources is shared with the other nodes of the process. If it is nil, the node has its own, with the limits of its Config.
 	Resources *Resources
@@ -41,9 +41,8 @@ type Options struct {
 
 // Lease is the ownership of the bucket from which a node's disk has caught up.
 type Lease interface {
-	keystore.Replicator
-	// Attach is called once, with the store whose Replicator this is.
-	Attach(store *keystore.Store)
+	// GetStore returns the open keystore, which replicates to the bucket. The node does not close it.
+	GetStore() *keystore.Store
 	// CheckLease fails once another node may have become the owner. It does not block.
 	CheckLease() error
 	GetLease() ownership.Lease

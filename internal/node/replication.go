@@ -34,8 +34,8 @@ type BucketRequests struct {
 	Failures uint64 `json:"failures"`
 }
 
-// checkLease returns an error if the node has a bucket, and another node may have become its owner.
-func (n *Node) checkLease() error {
+// CheckLease returns an error if the node has a bucket, and another node may have become its owner. It does not block.
+func (n *Node) CheckLease() error {
 	if n.lease == nil {
 		return nil
 	}

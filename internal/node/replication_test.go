@@ -15,6 +15,7 @@ import (
 type expiringOwner struct {
 	isExpired    atomic.Bool
 	refusalCount atomic.Int64
+	store        *keystore.Store
 }
 
 func (o *expiringOwner) ReplicateCommit([]byte) error {
@@ -32,12 +33,20 @@ func (o *expiringOwner) CheckLease() error {
 
 func (*expiringOwner) ReplicateState(map[string][]byte) (map[string][]byte, error) { return nil, nil }
 func (*expiringOwner) Abort(error)                                                 {}
-func (*expiringOwner) Attach(*keystore.Store)                                      {}
+func (o *expiringOwner) GetStore() *keystore.Store                                 { return o.store }
 func (*expiringOwner) GetLease() ownership.Lease                                   { return ownership.Lease{History: "test"} }
+
+func openReplicatedStore(t *testing.T, replicator keystore.Replicator) *keystore.Store {
+	store, err := keystore.Open(t.TempDir(), keystore.Options{Replicator: replicator})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, store.Close()) })
+	return store
+}
 
 func TestNodeWithoutLeaseSendsNoRecord(t *testing.T) {
 	server, config := startServer(t)
 	owner, keys := &expiringOwner{}, generateKeys(t, 0, 1)
+	owner.store = openReplicatedStore(t, owner)
 	announcer := startAnnouncer(t, node.Options{Host: startHost(t), Lease: owner}, config)
 	require.NoError(t, announcer.Provide(t.Context(), keys...))
 	waitUntil(t, func() bool { return owner.refusalCount.Load() > 0 || hasRecord(server, keys[0]) })

@@ -28,6 +28,7 @@ func (o *ledgerRefusingOwner) ReplicateState(map[string][]byte) (map[string][]by
 func TestResendAllSucceedsOnlyOnceItIsStored(t *testing.T) {
 	_, config := startServer(t)
 	owner, keys := &ledgerRefusingOwner{}, generateKeys(t, 0, 1)
+	owner.store = openReplicatedStore(t, owner)
 	announcer := startAnnouncer(t, node.Options{Host: startHost(t), Lease: owner}, config)
 	require.NoError(t, announcer.Provide(t.Context(), keys...))
 	waitUntilFindable(t, announcer, keys[0])

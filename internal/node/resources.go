@@ -5,14 +5,24 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/time/rate"
 
 	"github.com/keysweep/keysweep/internal/network/connpool"
 	"github.com/keysweep/keysweep/internal/network/wire"
 	"github.com/keysweep/keysweep/internal/node/priority"
 	"github.com/keysweep/keysweep/internal/storage/keystore"
+)
+
+const (
+	// maxRestoreRate, in bytes per second, is half of a 1 Gbit/s link. It applies while the process announces.
+	maxRestoreRate = 60 << 20
+	// restoreBurst is the bytes that a restore may take at once.
+	restoreBurst = 1 << 20
 )
 
 // Resources is what the nodes of one process share, so that its limits cover all of them. It is safe for concurrent use.
@@ -22,6 +32,8 @@ type Resources struct {
 	pools     *wire.Pools
 	// totalScopeSize is the sum of getScopeSize over nodes.
 	totalScopeSize atomic.Int64
+	// restoreLimiter paces the bytes of all restores.
+	restoreLimiter *rate.Limiter
 
 	mutex sync.Mutex
 	// nodes has the open nodes, and for each whether its records are late.
@@ -57,7 +69,7 @@ func newResources(limits Limits, logger *slog.Logger, scheduler *priority.Schedu
 	if err != nil {
 		return nil, err
 	}
-	return &Resources{scheduler: scheduler, pools: pools, nodes: map[*Node]bool{}}, nil
+	return &Resources{scheduler: scheduler, pools: pools, nodes: map[*Node]bool{}, restoreLimiter: rate.NewLimiter(maxRestoreRate, restoreBurst)}, nil
 }
 
 // GetPools returns the connections and their limits.
@@ -136,6 +148,19 @@ func (r *Resources) updateNodes(change func()) {
 	defer r.mutex.Unlock()
 	change()
 	r.scheduler.SetTransfersLate(slices.Contains(slices.Collect(maps.Values(r.nodes)), true))
+}
+
+// waitForRestore waits until restores may take byteCount further bytes. While a node announces, they
+// yield the CPU to its calls, and together take at most maxRestoreRate and half of the bandwidth limit.
+func (r *Resources) waitForRestore(ctx context.Context, byteCount int) error {
+	for ; byteCount > 0 && r.totalScopeSize.Load() > 0; byteCount -= restoreBurst {
+		r.restoreLimiter.SetLimit(min(rate.Limit(cmp.Or(r.pools.Usage().MaxBandwidth, math.MaxInt64))/2, maxRestoreRate))
+		if err := r.restoreLimiter.WaitN(ctx, min(byteCount, restoreBurst)); err != nil {
+			return err
+		}
+		r.scheduler.Yield(priority.Bulk)
+	}
+	return nil
 }
 
 // getDialShare returns the share of the dial rate that n can count on. The peers that a node visits grow with its scope.

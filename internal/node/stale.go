@@ -92,7 +92,7 @@ func markFormatOneBackup(fs vfs.FS, dataDir string) error {
 }
 
 // checkOwnership returns an error unless the node may announce and confirm keys. It does not block.
-func (n *Node) checkOwnership() error { return cmp.Or(n.checkLease(), n.guard.Check()) }
+func (n *Node) checkOwnership() error { return cmp.Or(n.CheckLease(), n.guard.Check()) }
 
 // waitForWitness waits, for a bounded time, for a pending read of the witness, and returns an error if the node is or may be stale.
 // A call that saves keys runs it also after its commit, because the node may have become stale since its start.

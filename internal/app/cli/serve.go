@@ -109,7 +109,7 @@ func (o *serveOptions) runCommand(command *cobra.Command, _ []string) error {
 	logger := o.config.Announcer.Logger
 	logSettings(logger, command.Flags())
 	o.limits.config, o.config.Limits = o.config.Announcer, &o.limits
-	o.config.ApplyReloads, o.config.HandleReloads = o.limits.applyToConfig, o.limits.applyToNode
+	o.config.AttachResources = o.limits.attachResources
 	reloadCtx, stopReloads := context.WithCancel(command.Context())
 	var reloads sync.WaitGroup
 	defer reloads.Wait()
@@ -174,7 +174,7 @@ func (o *serveOptions) newReloadTarget() reloadTarget {
 			return err
 		}
 		if _, err := o.limits.UpdateLimits(func(limits *node.Limits) error {
-			*limits = extractLimits(reloaded.config.Announcer)
+			*limits = reloaded.config.Announcer.GetLimits()
 			return nil
 		}); err != nil {
 			return err

@@ -1,25 +1,20 @@
 package cli
 
 import (
-	"context"
 	"sync"
 
 	"github.com/keysweep/keysweep/internal/node"
 )
 
-// currentLimits passes the limits of the last reload or API call to the node. With a bucket, a daemon has one node
-// for each period of ownership, and none as a standby. It implements httpapi.LimitStore.
+// currentLimits passes the limits of the last reload or API call to the daemon, also if that starts later.
+// It implements httpapi.LimitStore.
 type currentLimits struct {
 	mutex sync.Mutex
 	// config is the configuration of the start, with the current limits. It is set before the first call.
 	config node.Config
-	// hasChanged is set by the first update, and announcer is nil while no node runs.
+	// hasChanged is set by the first update, and resources by attachResources.
 	hasChanged bool
-	announcer  *node.Node
-}
-
-func extractLimits(config node.Config) node.Limits {
-	return node.Limits{MaxConnections: config.MaxConnections, MaxDialRate: config.MaxDialRate, MaxBandwidth: config.MaxBandwidth}
+	resources  *node.Resources
 }
 
 func copyLimits(config *node.Config, limits node.Limits) {
@@ -29,13 +24,13 @@ func copyLimits(config *node.Config, limits node.Limits) {
 func (c *currentLimits) GetLimits() node.Limits {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return extractLimits(c.config)
+	return c.config.GetLimits()
 }
 
 func (c *currentLimits) UpdateLimits(change func(*node.Limits) error) (limits node.Limits, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	limits, config := extractLimits(c.config), c.config
+	limits, config := c.config.GetLimits(), c.config
 	if err := change(&limits); err != nil {
 		return limits, err
 	}
@@ -44,30 +39,21 @@ func (c *currentLimits) UpdateLimits(change func(*node.Limits) error) (limits no
 		return limits, err
 	}
 	c.config, c.hasChanged = config, true
-	c.updateNode()
+	c.applyLimits()
 	return limits, nil
 }
 
-// applyToConfig gives a node the limits before its start, because it dials at once.
-func (c *currentLimits) applyToConfig(config *node.Config) { copyLimits(config, c.GetLimits()) }
-
-// applyToNode applies the limits to announcer until ctx ends.
-func (c *currentLimits) applyToNode(ctx context.Context, announcer *node.Node) {
-	c.setNode(announcer)
-	<-ctx.Done()
-	c.setNode(nil)
-}
-
-func (c *currentLimits) setNode(announcer *node.Node) {
+// attachResources applies the current limits and all later ones to resources.
+func (c *currentLimits) attachResources(resources *node.Resources) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.announcer = announcer
-	c.updateNode()
+	c.resources = resources
+	c.applyLimits()
 }
 
-// updateNode requires the mutex.
-func (c *currentLimits) updateNode() {
-	if c.hasChanged && c.announcer != nil {
-		_ = c.announcer.SetLimits(extractLimits(c.config)) // They are valid, so only the end of the ownership can fail this.
+// applyLimits requires the mutex.
+func (c *currentLimits) applyLimits() {
+	if c.hasChanged && c.resources != nil {
+		_ = c.resources.SetLimits(c.config.GetLimits()) // They are valid.
 	}
 }

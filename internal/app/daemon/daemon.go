@@ -50,10 +50,8 @@ type Config struct {
 	Version                             string
 	// Limits, if set, is served as /v1/limits.
 	Limits httpapi.LimitStore
-	// ApplyReloads, if set, updates the copy of Announcer with which a node starts.
-	ApplyReloads func(*node.Config)
-	// HandleReloads, if set, runs beside the started node, and returns when its context ends.
-	HandleReloads func(context.Context, *node.Node)
+	// AttachResources, if set, gets the Resources of the process before any node starts, so that it can change their limits.
+	AttachResources func(*node.Resources)
 }
 
 // Run starts a node, prints the ready line to output, and serves the API on
@@ -84,10 +82,22 @@ func Run(ctx context.Context, config Config, listener net.Listener, output io.Wr
 		return fmt.Errorf("%w: %w", ErrHost, err)
 	}
 	defer closeOnReturn(p.host)
+	if p.resources, err = node.NewResources(config.Announcer.GetLimits(), config.Announcer.Logger); err != nil {
+		return err
+	}
+	defer closeOnReturn(p.resources)
+	if config.AttachResources != nil {
+		config.AttachResources(p.resources)
+	}
 	if config.Replication.Bucket != nil {
 		return p.runReplicated(ctx)
 	}
-	return p.runNode(ctx, nil, func(node nodeWithRetrieval) error {
+	announcer, err := node.Open(config.Announcer, p.getNodeOptions())
+	if err != nil {
+		return err
+	}
+	defer closeOnReturn(announcer)
+	return p.serveNode(ctx, announcer, func(node nodeWithRetrieval) error {
 		p.printReadyLine()
 		return p.serveAPI(ctx, httpapi.NewHandler(node, p.getAPIConfig()))
 	})
@@ -95,27 +105,27 @@ func Run(ctx context.Context, config Config, listener net.Listener, output io.Wr
 
 // process is what outlives the nodes of a daemon. With a bucket it runs one node for each period of ownership.
 type process struct {
-	config   Config
-	dataDir  *DataDir
-	host     host.Host
-	listener net.Listener
-	output   io.Writer
+	config    Config
+	dataDir   *DataDir
+	host      host.Host
+	resources *node.Resources
+	listener  net.Listener
+	output    io.Writer
 	// bitswap is the Bitswap server of the running node, or nil.
 	bitswap atomic.Pointer[bitswapserver.Server]
 }
 
-// runNode runs a node until serve returns. owner is nil without a bucket.
-func (p *process) runNode(ctx context.Context, owner node.Lease, serve func(nodeWithRetrieval) error) (err error) {
+func (p *process) getNodeOptions() node.Options {
+	return node.Options{
+		Host: p.host, Resources: p.resources, FS: p.config.FS,
+		Witness: node.WitnessOptions{Identity: p.dataDir.Identity, IsNewIdentity: p.dataDir.hasNewIdentity},
+	}
+}
+
+// serveNode runs what accompanies announcer until serve returns.
+func (p *process) serveNode(ctx context.Context, announcer *node.Node, serve func(nodeWithRetrieval) error) (err error) {
 	closeOnReturn := func(closer io.Closer) { err = errors.Join(err, closer.Close()) }
 	config, identity := p.config, p.dataDir.Identity
-	if config.ApplyReloads != nil {
-		config.ApplyReloads(&config.Announcer)
-	}
-	announcer, err := node.Open(config.Announcer, node.Options{Host: p.host, FS: config.FS, Witness: node.WitnessOptions{Identity: identity, IsNewIdentity: p.dataDir.hasNewIdentity}, Lease: owner})
-	if err != nil {
-		return err
-	}
-	defer closeOnReturn(announcer)
 	retrieval, err := startRetrieval(config, p.host, announcer)
 	if err != nil {
 		return err
@@ -128,9 +138,6 @@ func (p *process) runNode(ctx context.Context, owner node.Lease, serve func(node
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer cancel()
-	if config.HandleReloads != nil {
-		workers.Go(func() { config.HandleReloads(ctx, announcer) })
-	}
 	workers.Go(func() { logLimitChanges(ctx, announcer.Stats, config.Announcer.Logger) })
 	if config.IdentityFile != "" {
 		identity = nil

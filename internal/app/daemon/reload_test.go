@@ -2,9 +2,11 @@ package daemon
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,14 +22,19 @@ func TestNodeStartsWithReloadedLimits(t *testing.T) {
 	config := Config{Announcer: node.DefaultConfig(), FS: vfs.Default}
 	config.Announcer.DataDir, config.Announcer.Logger = t.TempDir(), slog.New(slog.DiscardHandler)
 	config.Announcer.BootstrapFunc = func() []peer.AddrInfo { return nil }
-	config.ApplyReloads = func(started *node.Config) { started.MaxConnections = 4 }
+	config.AttachResources = func(resources *node.Resources) {
+		require.NoError(t, resources.SetLimits(node.Limits{MaxConnections: 4, MaxDialRate: 1}))
+	}
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
+	result := make(chan error)
+	go func() { result <- Run(ctx, config, listener, io.Discard) }()
+	response, err := http.Get("http://" + listener.Addr().String() + "/v1/stats")
+	require.NoError(t, err)
+	defer response.Body.Close()
 	var stats node.Stats
-	config.HandleReloads = func(_ context.Context, announcer *node.Node) {
-		defer stop()
-		stats = announcer.Stats()
-	}
-	require.NoError(t, Run(ctx, config, listener, io.Discard))
+	require.NoError(t, json.NewDecoder(response.Body).Decode(&stats))
+	stop()
+	require.NoError(t, <-result)
 	require.Equal(t, 4, stats.Network.MaxConnections)
 }

@@ -65,7 +65,10 @@ func TestBitswapSharesFollowAChangedCap(t *testing.T) {
 	require.NoError(t, err)
 	defer p.host.Close()
 
-	require.NoError(t, p.runNode(t.Context(), nil, func(announcer nodeWithRetrieval) error {
+	opened, err := node.Open(config.Announcer, p.getNodeOptions())
+	require.NoError(t, err)
+	defer opened.Close()
+	require.NoError(t, p.serveNode(t.Context(), opened, func(announcer nodeWithRetrieval) error {
 		for index := range byte(4) {
 			require.NoError(t, announcer.Provide(t.Context(), gatewaytest.ComputeKey([]byte{index}).Hash()))
 		}

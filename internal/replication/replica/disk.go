@@ -41,15 +41,6 @@ func readPosition(store *keystore.Store) (saved savedPosition, err error) {
 	return saved, err
 }
 
-// checkPosition fails if the reopened store has lost state entries since it saved expected. A later position would hide that loss.
-func checkPosition(store *keystore.Store, h history, expected position) error {
-	saved, err := readPosition(store)
-	if err == nil && (saved.Index < expected.Index || saved.isOutside(h)) {
-		return fmt.Errorf("the ledger is damaged, and is read again from entry %d of the log", saved.Index)
-	}
-	return err
-}
-
 // openDisk opens the keystore and finds its entry in the log. It replaces a keystore that the log does not continue.
 func (f *follower) openDisk(ctx context.Context) (err error) {
 	f.store, err = f.openStore()
@@ -91,7 +82,7 @@ func (f *follower) replaceCorruptDisk(ctx context.Context) error {
 
 // findDiskEntry sets f.last to the entry at the disk's position. It returns errGap if a snapshot must replace the disk.
 func (f *follower) findDiskEntry(ctx context.Context) error {
-	saved, err := readPosition(f.store)
+	saved, err := readPosition(f.store.Store)
 	if err != nil {
 		return err
 	} else if saved.Index == 0 || saved.Commit > f.store.GetLastCommit() || saved.isOutside(f.history) {
@@ -136,15 +127,7 @@ func (f *follower) applyChanges(ctx context.Context, acceptsFullDisk bool) (err 
 	}
 	f.disk, f.pending.terms = f.store.GetReplication(), nil
 	if len(f.pending.records) > 0 {
-		if err := f.appendRecords(acceptsFullDisk); err != nil {
-			return err
-		}
-		if f.store, err = f.openStore(); err != nil {
-			return err
-		}
-		if f.diskCommit = f.store.GetLastCommit(); f.diskCommit != f.last.Commit {
-			return fmt.Errorf("the keystore is at commit %d after replaying the log up to %d", f.diskCommit, f.last.Commit)
-		} else if err := checkPosition(f.store, f.history, f.applied); err != nil {
+		if err := f.applyRecords(acceptsFullDisk); err != nil {
 			return err
 		}
 	}
@@ -168,31 +151,16 @@ func (f *follower) applyChanges(ctx context.Context, acceptsFullDisk bool) (err 
 	return errors.Join(f.deleteOriginal(f.diskCommit), ctx.Err())
 }
 
-// appendRecords moves the pending records to the log of the keystore, and leaves that closed if it succeeds.
-// After a refusal for lack of space, it closes the keystore again only if the result can differ.
-func (f *follower) appendRecords(mayUseReservedFile bool) error {
-	p, directory := &f.pending, f.config.Directory.Child(keystoreDirectory)
-	if p.lacksSpace && (p.lacksReservedFile || !mayUseReservedFile) {
-		if err := directory.CheckSpace(len(p.records)); durable.IsFull(err) {
-			return err
-		}
+// applyRecords moves the pending records to the keystore. Those that it refuses stay pending.
+func (f *follower) applyRecords(mayUseReservedFile bool) error {
+	p := &f.pending
+	err := f.store.ApplyCommits(p.records, mayUseReservedFile)
+	appliedCount := int(f.store.GetLastCommit() - f.diskCommit)
+	for _, record := range p.records[:appliedCount] {
+		p.recordBytes -= len(record)
 	}
-	// Recovery replays the records, so a standby needs to know nothing about their content.
-	f.closeStore()
-	if err := keystore.AppendRecords(directory.FS, directory.Path, f.diskCommit, p.records, mayUseReservedFile); err != nil {
-		p.lacksSpace, p.lacksReservedFile = durable.IsFull(err), mayUseReservedFile
-		f.reopenUnchangedStore()
-		return err
-	}
-	p.records, p.lacksSpace = nil, false
-	return nil
-}
-
-// reopenUnchangedStore leaves f.store nil unless the keystore opens and still ends at f.diskCommit.
-func (f *follower) reopenUnchangedStore() {
-	if f.store, _ = f.openStore(); f.store != nil && f.store.GetLastCommit() != f.diskCommit {
-		f.closeStore()
-	}
+	p.records, f.diskCommit = slices.Delete(p.records, 0, appliedCount), f.store.GetLastCommit()
+	return err
 }
 
 func (f *follower) closeStore() {

@@ -68,7 +68,7 @@ func TestOwnerWithFailingDiskGivesUpLease(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var isFailing atomic.Bool
 			fs := errorfs.Wrap(newDisk(t), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-				if isFailing.Load() && operation.Kind == errorfs.OpCreate && !strings.Contains(operation.Path, "tables") {
+				if isFailing.Load() && (operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpFileWrite) && !strings.Contains(operation.Path, "tables") {
 					return failure
 				}
 				return nil
@@ -76,10 +76,8 @@ func TestOwnerWithFailingDiskGivesUpLease(t *testing.T) {
 			owner, err := New(newConfig(&buckettest.Memory{}, fs)).Acquire(t.Context())
 			require.NoError(t, err)
 			defer owner.Close()
-			store, err := openKeystore(fs, owner)
-			require.NoError(t, err)
+			store := owner.GetStore()
 			defer store.Close()
-			owner.Attach(store)
 			isFailing.Store(true)
 			time.Sleep(DefaultLease)
 			require.Equal(t, errors.Is(failure, syscall.EIO), owner.CheckLease() != nil, "%v", failure)
@@ -124,11 +122,10 @@ func TestOwnerWithFullDiskRegainsLease(t *testing.T) {
 		defer cancel()
 		owner, err := node.Acquire(ctx)
 		require.NoError(t, err)
-		store, err := openKeystore(node.config.Directory.FS, owner)
-		require.NoError(t, err)
+		store := owner.GetStore()
 		require.NoError(t, errors.Join(store.WriteState(nil), store.Close()))
 		isFull.Store(true)
-		owner.Abort(errLeaseExpired)
+		owner.abort(errLeaseExpired)
 		owner.Close()
 		owner, err = node.Acquire(ctx)
 		require.NoError(t, err)

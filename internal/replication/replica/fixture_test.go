@@ -65,8 +65,8 @@ func openKeystore(fs vfs.FS, replicator keystore.Replicator) (*keystore.Store, e
 // term is one period of ownership.
 type term struct {
 	*Owner
-	store      *keystore.Store
 	claimIndex uint64
+	end        context.CancelFunc
 }
 
 // testProcess does what the daemon does, without an announcer.
@@ -75,7 +75,6 @@ type testProcess struct {
 	fs             linkLockedFS
 	term           atomic.Pointer[term]
 	isDisconnected atomic.Bool
-	mayBeDamaged   bool
 	cancel         context.CancelFunc
 	// done is closed when the process has ended with err.
 	done chan struct{}
@@ -83,13 +82,7 @@ type testProcess struct {
 }
 
 func startProcess(t *testing.T, config Config) *testProcess {
-	return startProcessWithDamage(t, config, false)
-}
-
-// startProcessWithDamage starts a process that ends if its keystore does not open after Acquire.
-// With mayBeDamaged it follows the bucket again after keystore.ErrCorrupt, as the daemon does.
-func startProcessWithDamage(t *testing.T, config Config, mayBeDamaged bool) *testProcess {
-	p := &testProcess{fs: config.Directory.FS.(linkLockedFS), mayBeDamaged: mayBeDamaged, done: make(chan struct{})}
+	p := &testProcess{fs: config.Directory.FS.(linkLockedFS), done: make(chan struct{})}
 	stager, isStager := config.Bucket.(bucket.Stager)
 	config.Bucket = buckettest.Link{Target: config.Bucket, Intercept: func(_ context.Context, send func() error) error {
 		if p.isDisconnected.Load() {
@@ -123,21 +116,23 @@ func (p *testProcess) runTerm(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer owner.Close()
-	current := &term{Owner: owner, claimIndex: owner.tail.Load().Index}
-	if current.store, err = openKeystore(p.fs, owner); p.mayBeDamaged && errors.Is(err, keystore.ErrCorrupt) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	owner.Attach(current.store)
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	current := &term{Owner: owner, claimIndex: owner.firstIndex, end: end}
 	p.term.Store(current)
 	select {
 	case <-ctx.Done():
 	case <-owner.Done():
 	}
 	p.term.Store(nil)
-	return current.store.Close()
+	return owner.Close()
+}
+
+// release ends the current term, if there is one. The process goes on following.
+func (p *testProcess) release() {
+	if current := p.term.Load(); current != nil {
+		current.end()
+	}
 }
 
 func (p *testProcess) stop() {

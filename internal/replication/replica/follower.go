@@ -22,10 +22,10 @@ const maxReadWindow = 64
 type follower struct {
 	*Replica
 	history history
-	// store is open between two calls of applyPending, so that it flushes and compacts. diskCommit is its last commit.
-	store      *keystore.Store
+	// store is nil during a restore, and once an Owner has it. diskCommit is its last commit.
+	store      *replicatedStore
 	diskCommit keystore.Sequence
-	// disk is the Replication of store, and stays valid if store fails to open again.
+	// disk is the Replication of store.
 	disk keystore.Replication
 	// termID is that of the last claim that was read after the disk's position, or 0.
 	termID uint64
@@ -42,10 +42,10 @@ type follower struct {
 
 // pendingChanges is what was read and not applied. The bucket has it too, so a crash loses nothing.
 type pendingChanges struct {
-	records []byte
-	// lacksSpace tells that the full disk has refused records, and lacksReservedFile that this attempt could have used a reserved segment.
-	lacksSpace, lacksReservedFile bool
-	terms                         keystore.Lineage
+	// records are those of the commits after follower.diskCommit, and have recordBytes bytes.
+	records     [][]byte
+	recordBytes int
+	terms       keystore.Lineage
 	// isBehind tells that another process has claimed the lease, and the disk had no space to record that.
 	isBehind bool
 	// ledger is the state entries up to follower.complete, and ledgerParts those after it.
@@ -67,6 +67,7 @@ func (f *follower) followLog(ctx context.Context) (*Owner, error) {
 			if err = f.tolerateFullDisk(f.applyIfDue(ctx, isAtEnd)); durable.IsFull(err) {
 				isAtEnd, err = false, f.waitForSpace(ctx, err)
 			}
+			f.publishCounts()
 		}
 		if err == nil && isAtEnd {
 			window = 1
@@ -89,7 +90,7 @@ func (f *follower) followLog(ctx context.Context) (*Owner, error) {
 // tolerateFullDisk returns err, unless the pending changes lack only space and can stay in memory. The follower
 // then goes on reading the log, so that it sees whether any other process takes the lease.
 func (f *follower) tolerateFullDisk(err error) error {
-	if !durable.IsFull(err) || f.store == nil || len(f.pending.records) >= f.config.limits.applyBytes {
+	if !durable.IsFull(err) || f.pending.recordBytes >= f.config.limits.applyBytes {
 		return err
 	}
 	// The new time delays the next attempt.
@@ -100,7 +101,7 @@ func (f *follower) tolerateFullDisk(err error) error {
 // waitForSpace repeats applyPending for as long as err, its last result, is a lack of space. It
 // keeps the pending changes, which a new follower would have to read from the bucket again.
 func (f *follower) waitForSpace(ctx context.Context, err error) error {
-	for durable.IsFull(err) && f.store != nil {
+	for durable.IsFull(err) {
 		if f.setRole(RoleWaiting, err); !sleep(ctx, f.getPollPeriod()) {
 			return ctx.Err()
 		}
@@ -115,11 +116,14 @@ func (f *follower) publishStatus(isAtEnd bool, readAt time.Time) {
 	} else if f.last.position != f.failedClaimAfter {
 		f.setRole(RoleStandby, nil)
 	}
+	if f.publishCounts(); isAtEnd {
+		f.updateStatus(func(status *Status) { status.CaughtUpAt, status.HasCaughtUp = readAt, true })
+	}
+}
+
+func (f *follower) publishCounts() {
 	f.updateStatus(func(status *Status) {
 		status.Keys, status.UnappliedCommits = f.store.Usage().Keys, uint64(max(f.last.Commit, f.diskCommit)-f.diskCommit)
-		if isAtEnd {
-			status.CaughtUpAt = readAt
-		}
 	})
 }
 
@@ -179,7 +183,7 @@ func (f *follower) acceptEntry(next entry) error {
 	switch next.Kind {
 	case kindCommit:
 		if next.Commit > f.diskCommit {
-			p.records = append(p.records, next.body...)
+			p.records, p.recordBytes = append(p.records, next.body), p.recordBytes+len(next.body)
 		} else if next.Commit == f.diskCommit && f.termID != 0 && f.termID != f.disk.Lineage.FindWriter(f.diskCommit) {
 			return fmt.Errorf("%w: commit %d", errOtherWriter, f.diskCommit)
 		}
@@ -232,10 +236,12 @@ func (f *follower) markBehind() (err error) {
 	return err
 }
 
-// applyIfDue also applies the pending changes once a failover is likely, so that they do not delay it.
+// applyIfDue applies commits as soon as the log has no further ones, and other entries once a failover is likely. Neither then delays a claim.
 func (f *follower) applyIfDue(ctx context.Context, isAtEnd bool) error {
 	limits, silence := f.config.limits, time.Since(f.lastReadAt)
-	isDue := len(f.pending.records) >= limits.applyBytes || time.Since(f.pending.since) >= limits.applyDelay || isAtEnd && silence > f.last.Lease/2
+	hasNewCommits := len(f.pending.records) > 0 && f.fullDiskErr == nil
+	isOverdue := f.pending.recordBytes >= limits.applyBytes || time.Since(f.pending.since) >= limits.applyDelay
+	isDue := isOverdue || isAtEnd && (hasNewCommits || silence > f.last.Lease/2)
 	if f.pending.since.IsZero() || !isDue {
 		return nil
 	}
@@ -259,7 +265,11 @@ func (f *follower) claimIfFree(ctx context.Context, checkedAt time.Time) (*Owner
 	isHeld := !isFree && checkedAt.Before(lapsesAt)
 	if isHeld && !f.isAheadOfStaleOwner() && !f.canReplaceFullOwner() {
 		f.markBlocked()
-		sleep(ctx, min(time.Until(lapsesAt), f.getPollPeriod()))
+		f.waitForPoll(ctx, min(time.Until(lapsesAt), f.getPollPeriod()))
+		return nil, ctx.Err()
+	} else if delay := f.getPolicyDelay(checkedAt); delay > 0 {
+		f.markBlocked()
+		f.waitForPoll(ctx, delay)
 		return nil, ctx.Err()
 	}
 	if isBehind, err := f.hasEntryAfter(ctx, f.history, f.last.Index); err != nil {
@@ -301,17 +311,17 @@ func (f *follower) claimIfFree(ctx context.Context, checkedAt time.Time) (*Owner
 			return nil, err
 		}
 	}
-	owner := f.startOwner(f.history, claim.position, sentAt)
-	owner.initialPosition, owner.unsavedState = f.applied, f.pending.ledger
-	owner.hasFullDisk.Store(isFull)
+	f.store.AddUnsavedState(f.pending.ledger)
+	owner := f.startOwner(f.history, f.store, claim.position, sentAt, isFull)
+	f.store = nil
 	// The previous owner may answer reads until its lease lapses.
 	if isHeld && !sleep(ctx, time.Until(lapsesAt)) {
 		owner.abort(ctx.Err())
 	}
 	if err := owner.CheckLease(); err != nil {
-		owner.Close()
-		return nil, err
+		return nil, errors.Join(err, owner.Close())
 	}
+	owner.startMaintenance()
 	f.setRole(RoleOwner, nil)
 	return owner, nil
 }
@@ -320,6 +330,8 @@ func (f *follower) claimIfFree(ctx context.Context, checkedAt time.Time) (*Owner
 func (f *follower) prepareDiskForClaim(ctx context.Context, acceptsFullDisk bool) (isFull bool, err error) {
 	if err := f.applyChanges(ctx, acceptsFullDisk); err != nil {
 		return false, err
+	} else if len(f.store.ListDamage()) > 0 {
+		return false, keystore.ErrCorrupt
 	}
 	switch err := f.store.WriteState(encodePosition(f.history, f.applied)); {
 	case !durable.IsFull(err) || !acceptsFullDisk:

@@ -60,11 +60,10 @@ func checkFullOwnerRegainsLease(t *testing.T, losesReply bool) {
 		var err error
 		owner, err = node.Acquire(ctx)
 		require.NoError(t, err, node.GetStatus().Error)
-		store, err = openKeystore(fs, owner)
-		require.NoError(t, err)
+		store = owner.GetStore()
 	}
 	loseLease := func() {
-		owner.Abort(errLeaseExpired)
+		owner.abort(errLeaseExpired)
 		require.NoError(t, store.Close())
 		owner.Close()
 	}
@@ -83,7 +82,7 @@ func checkFullOwnerRegainsLease(t *testing.T, losesReply bool) {
 	require.ErrorIs(t, store.WriteState(map[string][]byte{"entry": []byte("only replicated")}), syscall.ENOSPC)
 	for index := range 2 {
 		if losesReply {
-			objects.afterCreate.Store(new(func() { owner.Abort(errLeaseExpired) }))
+			objects.afterCreate.Store(new(func() { owner.abort(errLeaseExpired) }))
 			require.ErrorIs(t, store.Delete(t.Context(), newKeys(1+index, 1)), keystore.ErrNotOwner)
 		} else {
 			require.NoError(t, store.Delete(t.Context(), newKeys(1+index, 1)))

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/keysweep/keysweep/internal/storage/durable"
@@ -21,23 +20,10 @@ const (
 	leasesPerHistoryCheck = 4
 )
 
-// Attach starts the snapshots and the pruning of store, whose Replicator o is.
-func (o *Owner) Attach(store *keystore.Store) {
-	o.store.Store(store)
-	if store.GetLastCommit() < o.tail.Load().Commit {
-		o.abort(errStoreDamaged)
-	} else if err := checkPosition(store, o.history, o.initialPosition); err != nil {
-		o.abort(err)
-	}
-	ctx, cancel := context.WithCancel(o.ctx)
-	var workers sync.WaitGroup
-	workers.Go(func() { o.runSnapshots(ctx, store) })
-	workers.Go(func() { o.runChecks(ctx, store) })
-	o.stopMaintenance = func() {
-		cancel()
-		workers.Wait()
-		o.replica.hasReadError = errors.Is(context.Cause(o.ctx), keystore.ErrBadSector)
-	}
+// startMaintenance starts the snapshots, the pruning and the checks.
+func (o *Owner) startMaintenance() {
+	o.workers.Go(func() { o.runSnapshots(o.ctx, o.store) })
+	o.workers.Go(func() { o.runChecks(o.ctx, o.store) })
 }
 
 // runChecks saves the disk's position, so that a restart reads little of the log, and ends the ownership of a failing disk or a replaced bucket.

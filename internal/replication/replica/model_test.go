@@ -41,6 +41,8 @@ type model struct {
 	// hasStorageFaults adds damaged disks, and rollbacks of the bucket to bucketBackup.
 	hasStorageFaults bool
 	bucketBackup     *buckettest.Memory
+	// hasMoves adds releases, wake-ups and changes of the claim policies.
+	hasMoves bool
 
 	mutex  sync.Mutex
 	random *rand.Rand
@@ -144,7 +146,7 @@ func (m *model) startMachine(index int, fs linkLockedFS) {
 	if !m.hasValidClocks {
 		target = leaseShorteningBucket{target}
 	}
-	m.processes[index] = startProcessWithDamage(m.t, newConfig(target, fs), m.hasStorageFaults)
+	m.processes[index] = startProcess(m.t, newConfig(target, fs))
 }
 
 // callOwner saves or removes a key on a process that takes itself for the owner.
@@ -263,7 +265,23 @@ func (m *model) runStep(step int) {
 	if m.hasStorageFaults {
 		m.injectStorageFault(step)
 	}
+	if m.hasMoves {
+		m.runMoveStep()
+	}
 	time.Sleep(time.Duration(m.drawInt(3000)) * time.Millisecond)
+}
+
+// runMoveStep does one step of a planned move, in any order and on any process. Process 0 may always claim, so that calls go on.
+func (m *model) runMoveStep() {
+	index := m.drawInt(modelMachineCount)
+	switch p := m.processes[index]; m.drawInt(10) {
+	case 0:
+		p.SetClaimPolicy([]ClaimPolicy{ClaimWhenFree, ClaimOnExpiry, ClaimNever}[m.drawInt(min(2+index, 3))])
+	case 1:
+		p.release()
+	case 2, 3:
+		p.Wake()
+	}
 }
 
 // TestModel checks that no acknowledged call is lost, and that there are never two writers, whatever
@@ -272,19 +290,23 @@ func TestModel(t *testing.T) {
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runModel(t, seed, false) })
+			synctest.Test(t, func(t *testing.T) { runModel(t, seed, false, false) })
+		})
+		t.Run(fmt.Sprint("moves, seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { runModel(t, seed, seed%4 == 3, true) })
 		})
 		t.Run(fmt.Sprint("storage faults, seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runModel(t, seed, true) })
+			synctest.Test(t, func(t *testing.T) { runModel(t, seed, true, false) })
 		})
 	}
 }
 
-func runModel(t *testing.T, seed uint64, hasStorageFaults bool) {
+func runModel(t *testing.T, seed uint64, hasStorageFaults, hasMoves bool) {
 	m := &model{
 		t: t, bucket: &buckettest.Memory{}, hasValidClocks: seed%2 == 0, random: rand.New(rand.NewPCG(seed, 0)),
-		isSaved: map[int]bool{}, isBusy: map[int]bool{}, owners: map[uint64]bool{}, hasStorageFaults: hasStorageFaults,
+		isSaved: map[int]bool{}, isBusy: map[int]bool{}, owners: map[uint64]bool{}, hasStorageFaults: hasStorageFaults, hasMoves: hasMoves,
 	}
 	t.Cleanup(m.background.Wait)
 	for index := range m.processes {
@@ -304,7 +326,7 @@ func runModel(t *testing.T, seed uint64, hasStorageFaults bool) {
 
 	// Each surviving disk, and an empty one, must end with the acknowledged state.
 	for _, fs := range []linkLockedFS{newDisk(t), m.processes[0].fs.copySynced(), m.processes[1].fs.copySynced(), m.processes[2].fs.copySynced()} {
-		p := startProcessWithDamage(t, newConfig(m.bucket, fs), m.hasStorageFaults)
+		p := startProcess(t, newConfig(m.bucket, fs))
 		current := p.waitUntilOwner(t)
 		for number, expected := range m.isSaved {
 			_, isSaved, err := current.store.Get(newKey(number))

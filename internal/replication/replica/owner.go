@@ -19,8 +19,8 @@ var (
 	errStoreDamaged = errors.New("its keystore is damaged, and will be restored from the bucket")
 )
 
-// Owner is one period of ownership, and the keystore.Replicator of the store during it. It is safe for concurrent
-// use. After its first failure every call fails; the caller then closes the store and the Owner, and calls Acquire again.
+// Owner is one period of ownership, and holds the open keystore. It is safe for concurrent use.
+// After its first failure every write fails; the caller then closes the Owner, and calls Acquire again.
 type Owner struct {
 	replica *Replica
 	history history
@@ -28,16 +28,9 @@ type Owner struct {
 	ctx     context.Context
 	abort   context.CancelCauseFunc
 	workers sync.WaitGroup
-	// stopMaintenance ends the work that Attach started. It is nil before.
-	stopMaintenance func()
 	// firstIndex is that of the claim.
 	firstIndex uint64
-	// initialPosition is the position that the disk had at the claim.
-	initialPosition position
-	// unsavedState is the state entries between initialPosition and the claim, which a full disk lacks.
-	unsavedState map[string][]byte
-	// store is nil before Attach.
-	store atomic.Pointer[keystore.Store]
+	store      *keystore.Store
 	// staleVersion is entry.StaleVersion.
 	staleVersion atomic.Pointer[ownership.Version]
 	// hasFullDisk is entry.HasFullDisk.
@@ -50,21 +43,23 @@ type Owner struct {
 	tail atomic.Pointer[position]
 }
 
-func (r *Replica) startOwner(h history, claim position, sentAt time.Time) *Owner {
-	o := &Owner{replica: r, history: h, firstIndex: claim.Index, lock: make(chan struct{}, 1)}
+func (r *Replica) startOwner(h history, store *replicatedStore, claim position, sentAt time.Time, hasFullDisk bool) *Owner {
+	o := &Owner{replica: r, history: h, store: store.Store, firstIndex: claim.Index, lock: make(chan struct{}, 1)}
 	o.ctx, o.abort = context.WithCancelCause(context.Background())
 	o.renewedAt.Store(&sentAt)
 	o.tail.Store(&claim)
+	o.hasFullDisk.Store(hasFullDisk)
+	store.owner.Store(o)
 	o.workers.Go(o.renewLease)
 	o.workers.Go(o.watchLease)
 	return o
 }
 
+// GetStore returns the keystore, which has every commit of the bucket. Close closes it.
+func (o *Owner) GetStore() *keystore.Store { return o.store }
+
 // Done is closed when the ownership ends.
 func (o *Owner) Done() <-chan struct{} { return o.ctx.Done() }
-
-// Abort ends the ownership.
-func (o *Owner) Abort(cause error) { o.abort(cause) }
 
 // SetStale tells whether the node is stale. While it is, a standby whose disk has published a later witness takes the lease.
 func (o *Owner) SetStale(isStale bool) {
@@ -78,21 +73,16 @@ func (o *Owner) SetStale(isStale bool) {
 // GetLease describes the bucket to the witness.
 func (o *Owner) GetLease() ownership.Lease {
 	return ownership.Lease{
-		History: o.history.ID, SeedVersion: o.history.SeedVersion, Check: o.CheckLease, FindTerm: o.findTerm,
+		History: o.history.ID, SeedVersion: o.history.SeedVersion, Check: o.CheckLease, FindTerm: o.store.FindTerm,
 		ClaimIndex: o.firstIndex, GetLastIndex: func() uint64 { return o.tail.Load().Index },
 	}
-}
-
-// findTerm requires Attach.
-func (o *Owner) findTerm(commit uint64) uint64 {
-	return o.store.Load().FindTerm(commit)
 }
 
 // CheckLease returns an error that wraps keystore.ErrNotOwner if another process can have become the owner, or the store has lost data. It does not block.
 func (o *Owner) CheckLease() error {
 	if o.getRemainingLease() <= 0 {
 		o.abort(errLeaseExpired)
-	} else if store := o.store.Load(); store != nil && len(store.ListDamage()) > 0 {
+	} else if len(o.store.ListDamage()) > 0 {
 		o.abort(errStoreDamaged)
 	}
 	if o.ctx.Err() != nil {
@@ -108,15 +98,11 @@ func (o *Owner) getRemainingLease() time.Duration {
 	return o.replica.config.Lease*9/10 - max(now.Sub(renewedAt), now.Round(0).Sub(renewedAt.Round(0)))
 }
 
-// Close releases the lease if it is still held. The store takes no more commits.
-func (o *Owner) Close() {
-	if o.stopMaintenance != nil {
-		o.stopMaintenance()
-	}
-	if store := o.store.Load(); store != nil {
-		o.replica.updateStatus(func(status *Status) { status.Keys = store.Usage().Keys })
-	}
+// Close releases the lease if it is still held, and only then waits for the keystore to close. No call may be in progress.
+func (o *Owner) Close() error {
+	o.replica.updateStatus(func(status *Status) { status.Keys = o.store.Usage().Keys })
 	if o.CheckLease() != nil {
+		o.replica.hasReadError = errors.Is(context.Cause(o.ctx), keystore.ErrBadSector)
 		o.replica.setRole(RoleWaiting, context.Cause(o.ctx))
 	} else {
 		timer := time.AfterFunc(baseRequestTimeout, func() { o.abort(context.DeadlineExceeded) })
@@ -128,21 +114,11 @@ func (o *Owner) Close() {
 	}
 	o.abort(context.Canceled)
 	o.workers.Wait()
+	return o.store.Close()
 }
 
-// GetUnsavedState implements keystore.UnsavedStateSource.
-func (o *Owner) GetUnsavedState() map[string][]byte { return o.unsavedState }
-
-// ReplicateCommit implements keystore.Replicator.
-func (o *Owner) ReplicateCommit(record []byte) error {
-	if record == nil {
-		return o.appendEntry(kindHeartbeat, nil)
-	}
-	return o.appendEntry(kindCommit, record)
-}
-
-// ReplicateState implements keystore.Replicator. It adds the position that the disk has reached with entries.
-func (o *Owner) ReplicateState(entries map[string][]byte) (map[string][]byte, error) {
+// appendState is keystore.Replicator.ReplicateState. It adds the position that the disk has reached with entries.
+func (o *Owner) appendState(entries map[string][]byte) (map[string][]byte, error) {
 	bodies := encodeLedger(entries, o.replica.config.limits.ledgerPartBytes)
 	for index, body := range bodies {
 		kind := kindLedgerPart

@@ -8,7 +8,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -30,6 +29,7 @@ var (
 	errGap = errors.New("the log has a gap")
 	// errOtherWriter means that the log's version of the disk's last commit may not be the disk's.
 	errOtherWriter   = errors.New("the disk's last commit is not known to be the log's")
+	errNotSeeded     = errors.New("no other process has seeded the bucket yet")
 	errDamagedObject = errors.New("the bucket has a damaged object")
 )
 
@@ -42,6 +42,12 @@ type Config struct {
 	// Lease is how long the log must be unchanged before another process claims it.
 	Lease  time.Duration
 	Logger *slog.Logger
+	// Store is the options of the keystore, without FS, Logger and Replicator.
+	Store keystore.Options
+	// WaitForDownload, unless nil, is called concurrently with the size of each downloaded chunk of a snapshot, and may block to pace the restore.
+	WaitForDownload func(ctx context.Context, byteCount int) error
+	// OnRoleChange, unless nil, is called after Status.Role has changed. It must not block.
+	OnRoleChange func()
 
 	// limits replaces defaultLimits in tests.
 	limits limits
@@ -51,7 +57,7 @@ type limits struct {
 	// A snapshot is due once the log since the last one has minSnapshotBytes or minSnapshotEntries. Both grow with the store.
 	minSnapshotBytes   int64
 	minSnapshotEntries uint64
-	// A standby applies the commits that it has read once they have applyBytes, or the oldest has waited for applyDelay.
+	// A standby applies commits at the end of the log, or once they have applyBytes. Other entries wait for at most applyDelay.
 	applyBytes int
 	applyDelay time.Duration
 	chunkBytes int
@@ -84,6 +90,8 @@ type Status struct {
 	Error string
 	// CaughtUpAt is when the replica last knew that it had read the whole log.
 	CaughtUpAt time.Time
+	// HasCaughtUp tells that it has done so since its last change of role. CaughtUpAt is at first the start of the process.
+	HasCaughtUp bool
 	// UnappliedCommits counts the commits that a standby has read, and not yet written to its disk.
 	UnappliedCommits uint64
 	// Keys is the key count of the disk. An owner does not update it.
@@ -91,7 +99,7 @@ type Status struct {
 	Requests RequestCounts
 }
 
-// Replica is one process's part in the protocol. Only GetStatus and Blocked may be called concurrently.
+// Replica is one process's part in the protocol. Acquire and Reseed must not overlap each other or an open Owner.
 type Replica struct {
 	config Config
 	client *client
@@ -112,8 +120,11 @@ type Replica struct {
 	// firstKeyCount orders countDiskKeys before every other opening of the keystore.
 	firstKeyCount sync.Once
 
-	blocked     chan struct{}
-	markBlocked func()
+	// policy is a ClaimPolicy.
+	policy       atomic.Int32
+	wakeRequests chan struct{}
+	blocked      chan struct{}
+	markBlocked  func()
 
 	mutex  sync.Mutex
 	status Status
@@ -126,7 +137,7 @@ func New(config Config) *Replica {
 	}
 	r := &Replica{config: config, client: &client{bucket: config.Bucket}, writer: rand.Uint64(), blocked: make(chan struct{})}
 	r.status, r.markBlocked = Status{Role: RoleWaiting, CaughtUpAt: time.Now()}, sync.OnceFunc(func() { close(r.blocked) })
-	r.corruptSnapshots = map[position]error{}
+	r.corruptSnapshots, r.wakeRequests = map[position]error{}, make(chan struct{}, 1)
 	return r
 }
 
@@ -150,7 +161,10 @@ func (r *Replica) updateStatus(update func(*Status)) {
 
 // setRole logs a change of role. cause is the failure that leads to RoleWaiting, and nil otherwise.
 func (r *Replica) setRole(role Role, cause error) {
+	var hasChanged bool
 	r.updateStatus(func(status *Status) {
+		hasChanged = role != status.Role
+		status.HasCaughtUp = status.HasCaughtUp && !hasChanged
 		if cause != nil && status.Error == "" {
 			r.config.Logger.Error("node announces nothing until it has the bucket's lease", "error", cause)
 		} else if role != status.Role {
@@ -164,12 +178,15 @@ func (r *Replica) setRole(role Role, cause error) {
 			r.markBlocked()
 		}
 	})
+	if hasChanged && r.config.OnRoleChange != nil {
+		r.config.OnRoleChange()
+	}
 }
 
 func (r *Replica) getPollPeriod() time.Duration { return min(r.config.Lease/15, time.Second) }
 
-// Acquire keeps the closed keystore up to date until the lease is free, and then takes it. The keystore
-// then has every commit of the bucket. Acquire fails only if ctx ends, or with ErrRefused.
+// Acquire opens the keystore, keeps it up to date until the ClaimPolicy allows it to take the lease, and then does.
+// The owner's keystore has every commit of the bucket. Acquire fails only if ctx ends, or with ErrRefused.
 func (r *Replica) Acquire(ctx context.Context) (*Owner, error) {
 	var fullDiskDelay time.Duration
 	for {
@@ -177,6 +194,9 @@ func (r *Replica) Acquire(ctx context.Context) (*Owner, error) {
 		switch {
 		case err == nil || errors.Is(err, ErrRefused):
 			return owner, err
+		case errors.Is(err, errNotSeeded):
+			r.setRole(RoleWaiting, nil)
+			r.markBlocked()
 		case ctx.Err() == nil:
 			r.setRole(RoleWaiting, err)
 		}
@@ -184,7 +204,7 @@ func (r *Replica) Acquire(ctx context.Context) (*Owner, error) {
 		if fullDiskDelay = min(2*fullDiskDelay+r.getPollPeriod(), 2*r.config.Lease); !durable.IsFull(err) {
 			fullDiskDelay = 0
 		}
-		if !sleep(ctx, max(r.getPollPeriod(), fullDiskDelay)) {
+		if !r.waitForPoll(ctx, max(r.getPollPeriod(), fullDiskDelay)) {
 			return nil, ctx.Err()
 		}
 	}
@@ -203,6 +223,8 @@ func (r *Replica) tryAcquire(ctx context.Context) (*Owner, error) {
 	if err == nil && current.Number == 0 {
 		if r.hasSeenHistory {
 			return nil, errors.New(`the bucket has become empty; stop its nodes, and run "keysweep reseed" on the latest disk`)
+		} else if r.GetClaimPolicy() == ClaimNever {
+			return nil, errNotSeeded
 		}
 		current, err = r.seed(ctx, current)
 	}
@@ -228,37 +250,3 @@ func (r *Replica) connect(ctx context.Context) (history, error) {
 	}
 	return r.readHistory(ctx)
 }
-
-// The directories of a Replica inside the data directory.
-const (
-	keystoreDirectory = "keystore"
-	// transferDirectory holds a snapshot during its upload or download.
-	transferDirectory = "snapshot.tmp"
-)
-
-// openStore opens the keystore so that it takes no commit.
-func (r *Replica) openStore() (*keystore.Store, error) {
-	directory := r.config.Directory
-	return keystore.Open(directory.Join(keystoreDirectory), keystore.Options{FS: directory.FS, Logger: r.config.Logger, Replicator: passiveReplicator{}})
-}
-
-// countDiskKeys sets Status.Keys, unless the keystore is absent or does not open. openDisk handles those cases.
-func (r *Replica) countDiskKeys() {
-	if _, err := r.config.Directory.FS.Stat(r.config.Directory.Join(keystoreDirectory)); err != nil {
-		return
-	}
-	if store, err := r.openStore(); err == nil {
-		r.updateStatus(func(status *Status) { status.Keys = store.Usage().Keys })
-		_ = store.Close()
-	}
-}
-
-type passiveReplicator struct{}
-
-func (passiveReplicator) ReplicateCommit([]byte) error {
-	return fmt.Errorf("%w: it is a standby", keystore.ErrNotOwner)
-}
-func (passiveReplicator) ReplicateState(map[string][]byte) (map[string][]byte, error) {
-	return nil, nil
-}
-func (passiveReplicator) Abort(error) {}

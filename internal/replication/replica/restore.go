@@ -37,7 +37,7 @@ func (f *follower) restoreSnapshot(ctx context.Context, replaced original, after
 	}
 	f.hasReadError = false
 	// The snapshot's own position is lost if its ledger is damaged.
-	saved, err := readPosition(f.store)
+	saved, err := readPosition(f.store.Store)
 	if err == nil && saved.Index < restored.Position.Index {
 		err = f.store.WriteState(encodePosition(f.history, restored.Position))
 	}

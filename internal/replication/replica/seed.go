@@ -41,12 +41,13 @@ func (r *Replica) Reseed(ctx context.Context) (keyCount int64, err error) {
 
 // seed starts the history that follows previous from the keystore. Other nodes see it only once it is complete.
 func (r *Replica) seed(ctx context.Context, previous history) (next history, err error) {
-	store, err := r.openStore()
+	opened, err := r.openStore()
 	if errors.Is(err, keystore.ErrCorrupt) {
 		return next, fmt.Errorf("%w: %w", ErrRefused, err)
 	} else if err != nil {
 		return next, err
 	}
+	store := opened.Store
 	defer func() { err = errors.Join(err, store.Close()) }()
 	version, _, versionErr := ownership.ReadVersion(r.config.Directory, r.config.PeerID)
 	isStale, err := ownership.IsStale(r.config.Directory, r.config.PeerID, uint64(store.GetLastCommit()))

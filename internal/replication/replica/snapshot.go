@@ -266,6 +266,9 @@ func (f *follower) downloadFile(ctx context.Context, file snapshotFile, root dur
 	defer func() { err = errors.Join(err, target.Close()) }()
 	for _, part := range file.Chunks {
 		content, err := f.client.getObjectWithin(ctx, f.history.getPrefix(chunkObjects)+part.Name, bulkRequestTimeout)
+		if err == nil && f.config.WaitForDownload != nil {
+			err = f.config.WaitForDownload(ctx, len(content))
+		}
 		if err != nil {
 			return err
 		} else if computeDigest(content) != part.SHA256 {

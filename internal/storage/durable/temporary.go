@@ -1,14 +1,9 @@
 package durable
 
 import (
-	"errors"
-	"fmt"
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const temporaryPrefix = "incomplete"
@@ -30,18 +25,3 @@ func reserveTemporaryName() (name string, release func()) {
 
 // IsTemporary reports whether name is one under which WriteFile writes.
 func IsTemporary(name string) bool { return strings.HasPrefix(name, temporaryPrefix) }
-
-// CheckSpace returns an error for which IsFull is true if d cannot take a new file of size bytes.
-// It writes a temporary file, because a quota or a lack of inodes does not show in the free space.
-func (d Directory) CheckSpace(size int) error {
-	if usage, err := d.FS.GetDiskUsage(d.Path); err == nil && usage.AvailBytes < uint64(size) {
-		return fmt.Errorf("%s has %d bytes free, and needs %d: %w", d.Path, usage.AvailBytes, size, syscall.ENOSPC)
-	}
-	name, release := reserveTemporaryName()
-	defer release()
-	file, err := d.FS.Create(d.Join(name), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return errors.Join(AppendAndSync(file, make([]byte, size)), file.Close(), d.RemoveFile(name))
-}

@@ -150,6 +150,7 @@ func (c catalogCore) CommitExclusively(ctx context.Context, build func(catalog.C
 	s := c.store
 	var changes memtable.SortedRun
 	err := s.retryAfterSalvage(func() error {
+		s.waitForCommitInterval()
 		s.commitLock.acquire()
 		defer s.commitLock.release()
 		if err := s.checkOpen(); err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/durable"
@@ -32,6 +33,7 @@ func (s *Store) runCommitter() {
 		}
 		select {
 		case first := <-requests:
+			s.waitForCommitInterval()
 			s.commitGroup(first)
 		case <-s.flushed:
 		case <-s.ctx.Done():
@@ -39,6 +41,9 @@ func (s *Store) runCommitter() {
 		}
 	}
 }
+
+// waitForCommitInterval precedes each commit, and enforces Options.MinCommitInterval until Close.
+func (s *Store) waitForCommitInterval() { _ = s.commitLimiter.Wait(s.ctx) }
 
 // isBufferFull reports whether the runs are at their limit. Deletes have extra
 // room, which they use while flushes fail.
@@ -115,6 +120,10 @@ func (s *Store) commitGroup(first *request) {
 func (s *Store) checkRequest(r *request, next *memtable.View) error {
 	if err := s.lookUpRequest(context.Background(), next, r); err != nil {
 		return err
+	}
+	// The timer of a context fires late after a pause of the process, and the monotonic clock stops while the machine is suspended.
+	if now := time.Now(); !r.deadline.IsZero() && (now.After(r.deadline) || now.Round(0).After(r.deadline)) {
+		return context.DeadlineExceeded
 	}
 	err := s.checkWriteCapacity(r.Operation.MayUseReserve())
 	switch {
@@ -230,11 +239,16 @@ func (s *Store) appendCommit(next memtable.View, changes memtable.SortedRun) err
 	err := s.writeCommit(next.Sequence, batch)
 	s.setSyncing(false)
 	if err == nil {
-		s.view.Store(&next)
-		s.catalog.ApplyChanges(changes)
-		s.summaries.addChanges(changes, next.Sequence)
+		s.showCommit(next, changes)
 	}
 	return err
+}
+
+// showCommit publishes next, whose last commit made changes. A follower's state derives from this call alone.
+func (s *Store) showCommit(next memtable.View, changes memtable.SortedRun) {
+	s.view.Store(&next)
+	s.catalog.ApplyChanges(changes)
+	s.summaries.addChanges(changes, next.Sequence)
 }
 
 // reportLogOutcome records whether a write to the log succeeded, and returns the caller's error.

@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"math/bits"
 	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
@@ -99,6 +99,7 @@ func newStore(path string, options Options) *Store {
 		committed:     newSignal(),
 		flushed:       newSignal(),
 	}
+	s.commitLimiter = rate.NewLimiter(rate.Every(options.MinCommitInterval), 1)
 	s.checkpoint.current.Store(new(checkpoint))
 	s.tables = tables.New(s.layout, root.Child(tableDirectory), root.Child(scratchDirectory), s.logger, s.tablesChanged.notify)
 	s.log = commitlog.New(root.Child(logDirectory), s.limits.getSegmentBytes())
@@ -140,9 +141,6 @@ func (s *Store) openFiles(isRepair bool) error {
 	}
 	if err != nil {
 		return errors.Join(err, s.closeFiles(), s.lock.Close())
-	}
-	if source, isSource := s.replicator.(UnsavedStateSource); isSource {
-		maps.Copy(s.state.pending, source.GetUnsavedState())
 	}
 	// Files may change from here on. A disk that refuses writes leaves the store readable, and the maintainer reports and retries it.
 	if err := errors.Join(s.startScratchRemoval(), s.filters.RemoveOrphans()); err != nil {

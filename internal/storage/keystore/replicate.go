@@ -1,12 +1,10 @@
 package keystore
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -29,12 +27,6 @@ type Replicator interface {
 	ReplicateState(entries map[string][]byte) (map[string][]byte, error)
 	// Abort tells that the disk can no longer follow the Replicator.
 	Abort(cause error)
-}
-
-// UnsavedStateSource is a Replicator with state entries that the disk had no space for before the store was opened.
-type UnsavedStateSource interface {
-	// GetUnsavedState returns those entries. Reads see them at once, and the first WriteState that succeeds saves them.
-	GetUnsavedState() map[string][]byte
 }
 
 // Replication is the part of the checkpoint that ties a store to the content of a bucket.
@@ -216,48 +208,3 @@ func (s *Store) ReadStateEntry(name string) ([]byte, error) {
 
 // YieldBulk is Options.YieldBulk.
 func (s *Store) YieldBulk() { s.yieldBulk() }
-
-// AppendRecords adds log records of a Replicator to the closed store in path. The first is that of the commit after last, the store's last.
-// With mayUseReservedFile, a full disk takes them in a reserved segment.
-func AppendRecords(fs vfs.FS, path string, last Sequence, records []byte, mayUseReservedFile bool) error {
-	if _, _, isIntact := base.CutRecord(records, last+1); !isIntact {
-		return fmt.Errorf("append to the log of %s: the first record is not that of commit %d", path, last+1)
-	}
-	directory := durable.Directory{FS: fs, Path: path}.Child(logDirectory)
-	err := commitlog.WriteSegment(directory, last+1, records)
-	if mayUseReservedFile && durable.IsFull(err) && commitlog.WriteReservedSegment(directory, last+1, records) == nil {
-		return nil
-	}
-	return err
-}
-
-// WaitForFlushes returns once the commits that Open replayed fit the write buffer. It fails with ErrCorrupt if a table is damaged.
-func (s *Store) WaitForFlushes(ctx context.Context) error {
-	// The log drops a segment only while a later one is open.
-	s.commitLock.acquire()
-	err := s.log.Prepare(s.GetLastCommit() + 1)
-	s.commitLock.release()
-	for err == nil {
-		err = s.runInMaintainer((*maintainer).flushDuePartitions)
-		if s.hasDamagedPartition() {
-			return ErrCorrupt
-		} else if !s.isBufferFull(false) {
-			break
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(retryDelay / 10):
-		}
-	}
-	return err
-}
-
-func (s *Store) hasDamagedPartition() bool {
-	for index := range base.Partition(base.PartitionCount) {
-		if s.tables.IsDamaged(index) {
-			return true
-		}
-	}
-	return false
-}

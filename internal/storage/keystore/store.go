@@ -7,8 +7,10 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/durable"
@@ -52,6 +54,8 @@ type Options struct {
 	SetSyncing func(isSyncing bool)
 	// Replicator may be nil.
 	Replicator Replicator
+	// MinCommitInterval is the least time between the starts of two commits. Calls that wait for it share the next one.
+	MinCommitInterval time.Duration
 
 	// isRepair tells that Repair makes all commits.
 	isRepair bool
@@ -97,6 +101,7 @@ type Store struct {
 	yield, yieldBulk func()
 	setSyncing       func(bool)
 	replicator       Replicator
+	commitLimiter    *rate.Limiter
 
 	tables       *tables.Store
 	filters      *filter.Set

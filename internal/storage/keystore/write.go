@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
@@ -74,7 +75,9 @@ type request struct {
 	lookup
 	*catalog.Request
 	isFromSync bool
-	done       chan error
+	// deadline, unless zero, is the last time at which the request may get its position in the order of commits.
+	deadline time.Time
+	done     chan error
 }
 
 // countKeys returns how many keys r may change.
@@ -177,6 +180,7 @@ func (s *Store) tryRequest(ctx context.Context, r *request) error {
 		return err
 	}
 	r.done = make(chan error, 1)
+	r.deadline, _ = ctx.Deadline()
 	select {
 	case s.requests <- r:
 		return <-r.done

@@ -43,7 +43,9 @@ type Log struct {
 	// unconfirmed is the last replayed record, until Confirm has written it again.
 	unconfirmed []byte
 	// isResumable tells that the last segment is as Replay found it.
-	isResumable         bool
+	isResumable bool
+	// keepsReservedFiles is set by KeepReservedFiles.
+	keepsReservedFiles  bool
 	hasReservedFiles    atomic.Bool
 	isUsingReservedFile atomic.Bool
 	size                atomic.Int64

@@ -1,46 +1,43 @@
 package commitlog
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
-	"github.com/keysweep/keysweep/internal/storage/durable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 )
 
 // Seal returns the record that Append writes for the batch. It shares the batch's memory.
 func (b *Batch) Seal(sequence base.Sequence) []byte { return base.SealRecord(b.record, sequence) }
 
-// WriteSegment durably ends the closed log in directory with records, which start at the commit first.
-func WriteSegment(directory durable.Directory, first base.Sequence, records []byte) error {
-	return directory.WriteFile(segment{firstCommit: first}.name(), records)
+// DecodeRecord is the inverse of Seal, and calls visit for each operation. The batch shares the memory of record.
+func DecodeRecord(record []byte, sequence base.Sequence, visit Visitor) (*Batch, error) {
+	payload, rest, isIntact := base.CutRecord(record, sequence)
+	if !isIntact || len(rest) > 0 {
+		return nil, fmt.Errorf("the record of %d bytes is not that of commit %d", len(record), sequence)
+	} else if err := decodePayload(payload, sequence, visit); err != nil {
+		return nil, fmt.Errorf("decode commit %d: %w", sequence, err)
+	}
+	return &Batch{record}, nil
 }
 
-// WriteReservedSegment is WriteSegment for a full disk. It continues the reserved segment in use, or else takes one.
-func WriteReservedSegment(directory durable.Directory, first base.Sequence, records []byte) error {
-	l := New(directory, 0)
-	if l.hasUsedReservedFile() && l.extendLastSegment(first, records) == nil {
-		return nil
-	}
-	// The new segment voids what a failed extension has written.
-	file, err := l.takeReservedFile(segment{firstCommit: first}.name())
-	if err != nil {
+// AppendSegment writes the sealed records of the commits from first on as a segment of their own, with one sync.
+// It renames a complete file, because Replay takes a torn record that intact ones follow for damage.
+func (l *Log) AppendSegment(first base.Sequence, records [][]byte) error {
+	content := slices.Concat(records...)
+	if err := l.startSegment(first, func(name string) (vfs.File, error) { return nil, l.directory.WriteFile(name, content) }); err != nil {
 		return err
 	}
-	return errors.Join(durable.AppendAndSync(file, slices.Clone(records)), file.Close())
+	l.segments[len(l.segments)-1].size = int64(len(content))
+	l.size.Add(int64(len(content)))
+	l.marker.writeCommit(first + base.Sequence(len(records)) - 1)
+	return nil
 }
 
-// extendLastSegment appends records to the closed log, if that ends just before the commit first.
-func (l *Log) extendLastSegment(first base.Sequence, records []byte) error {
-	if last, err := l.Replay(first, End{}, func(base.Sequence, Kind, base.Row) {}); err != nil {
-		return err
-	} else if last+1 != first {
-		return fmt.Errorf("the log ends at commit %d, expected %d", last, first-1)
-	}
-	if err := l.resumeSegment(); err != nil {
-		return err
-	}
-	defer l.CloseSegment()
-	return durable.AppendAndSync(l.file, slices.Clone(records))
+// KeepReservedFiles makes Prepare and Append fail on a full disk, until the result is called.
+func (l *Log) KeepReservedFiles() (restore func()) {
+	l.keepsReservedFiles = true
+	return func() { l.keepsReservedFiles = false }
 }

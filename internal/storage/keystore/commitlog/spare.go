@@ -49,6 +49,9 @@ func (l *Log) AllocateReservedFiles() error {
 
 // takeReservedFile makes a reserved segment the file name, and opens it.
 func (l *Log) takeReservedFile(name string) (_ vfs.File, err error) {
+	if l.keepsReservedFiles {
+		return nil, os.ErrPermission
+	}
 	l.hasReservedFiles.Store(false)
 	for index := range reservedFileCount {
 		path := l.getReserveDirectory().Join(strconv.Itoa(index))

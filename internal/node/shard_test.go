@@ -1,0 +1,121 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/libp2p/go-libp2p"
+	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/multiformats/go-multihash"
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/node"
+	"github.com/keysweep/keysweep/internal/replication/bucket/buckettest"
+	"github.com/keysweep/keysweep/internal/replication/replica"
+)
+
+var shardScope = keyspace.NewPrefix(1<<31, 1)
+
+// shardFixture starts the copies of one shard, each as a process of its own would.
+type shardFixture struct {
+	config   node.Config
+	identity crypto.PrivKey
+	objects  buckettest.Memory
+}
+
+func newShardFixture(t *testing.T, config node.Config) *shardFixture {
+	identity, _, err := crypto.GenerateEd25519Key(nil)
+	require.NoError(t, err)
+	return &shardFixture{config: config, identity: identity}
+}
+
+func (f *shardFixture) startShard(t *testing.T, options node.ShardOptions) *node.Shard {
+	h, err := libp2p.New(libp2p.Identity(f.identity), libp2p.ListenAddrStrings("/ip4/127.0.0.1/tcp/0"))
+	require.NoError(t, err)
+	t.Cleanup(func() { h.Close() })
+	f.config.DataDir, options.Bucket = t.TempDir()+"/shard", &f.objects
+	if options.Lease == 0 {
+		options.Lease = replica.DefaultLease
+	}
+	shard := node.StartShard(f.config, node.Options{Host: h, Scope: shardScope, Resources: startResources(t, f.config.GetLimits())}, options)
+	t.Cleanup(func() { require.NoError(t, shard.Close()) })
+	return shard
+}
+
+func waitForNode(t *testing.T, shard *node.Shard) *node.Node {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	announcer, err := shard.WaitForNode(ctx)
+	require.NoError(t, err)
+	return announcer
+}
+
+func generateShardKeys(t *testing.T, count int) []multihash.Multihash {
+	return slices.DeleteFunc(generateKeys(t, 0, 4*count), func(key multihash.Multihash) bool { return !shardScope.Contains(keyspace.Locate(key)) })[:count]
+}
+
+func TestShardMovesWithItsKeysAndLedger(t *testing.T) {
+	server, config := startServer(t)
+	fixture, keys := newShardFixture(t, config), generateShardKeys(t, 203)
+	source := fixture.startShard(t, node.ShardOptions{MinCommitInterval: 200 * time.Millisecond})
+	require.NoError(t, waitForNode(t, source).Provide(t.Context(), keys[:200]...))
+	waitUntil(t, func() bool {
+		counts, err := waitForNode(t, source).CountFindable(t.Context(), keys[:200])
+		return err == nil && counts.Findable == 200
+	})
+	target := fixture.startShard(t, node.ShardOptions{Claim: node.ClaimNever})
+	for index := 200; index < len(keys); index++ {
+		waitUntil(t, func() bool { return target.GetStatus().IsCaughtUp })
+		_, err := target.GetNode()
+		require.ErrorIs(t, err, node.ErrNotOwner)
+		previous := waitForNode(t, source)
+
+		target.SetClaimPolicy(node.ClaimWhenFree)
+		require.NoError(t, source.Release(t.Context()))
+		target.Wake()
+		current := waitForNode(t, target)
+		require.ErrorIs(t, previous.Provide(t.Context(), keys[index]), node.ErrClosed)
+		require.NoError(t, current.Provide(t.Context(), keys[index]))
+		waitUntil(t, func() bool { return hasRecord(server, keys[index]) })
+		require.EqualValues(t, index+1, target.GetStatus().Keys)
+		require.Less(t, current.Stats().Totals.Records, uint64(10), "the ledger was lost")
+		source, target = target, source
+	}
+}
+
+func TestShardServesAndSendsOnlyAfterPrepare(t *testing.T) {
+	_, config := startServer(t)
+	keys := generateShardKeys(t, 1)
+	var attemptCount atomic.Int64
+	prepared, mayFinish := make(chan *node.Node), make(chan struct{})
+	shard := newShardFixture(t, config).startShard(t, node.ShardOptions{Lease: 3 * time.Second, Prepare: func(ctx context.Context, n *node.Node) error {
+		if attemptCount.Add(1) == 1 {
+			return errors.New("the denial log is unavailable")
+		}
+		err := n.Provide(ctx, keys...)
+		prepared <- n
+		<-mayFinish
+		return err
+	}})
+	announcer := <-prepared
+	time.Sleep(200 * time.Millisecond)
+	_, err := shard.GetNode()
+	dialCount := announcer.Stats().Totals.Dials
+	close(mayFinish)
+	require.ErrorIs(t, err, node.ErrNotOwner)
+	require.Zero(t, dialCount)
+	waitUntilFindable(t, waitForNode(t, shard), keys[0])
+}
+
+func TestShardWithInvalidOptionsStops(t *testing.T) {
+	_, config := startServer(t)
+	shard := node.StartShard(config, node.Options{Host: startHost(t)}, node.ShardOptions{})
+	_, err := shard.WaitForNode(t.Context())
+	require.ErrorIs(t, err, node.ErrClosed)
+	require.ErrorContains(t, shard.Close(), "must have Resources")
+}
