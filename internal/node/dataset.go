@@ -11,6 +11,7 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
+	"github.com/keysweep/keysweep/internal/replication/ownership"
 	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
 )
@@ -71,36 +72,30 @@ func (n *Node) PutDataset(ctx context.Context, name string, keys iter.Seq2[multi
 	if err := errors.Join(validateName(name), validateLabel("version", options.Version)); err != nil {
 		return result, err
 	}
-	err = n.runStreamingCall(ctx, func(ctx context.Context) error {
+	call := write{kind: writeConfirmed, isStreaming: true}
+	if options.Replace || options.SavedOnly {
 		// A stale node accepts a replacement, as it accepts a sync, so that it can catch up before it announces.
-		checkOwner := n.waitForWitness
+		call.kind = writeCatchUp
+	}
+	err = n.runWrite(ctx, call, func(ctx context.Context, w *write) error {
 		input := filterKeys(keys, &result.Skipped)
 		if options.SavedOnly {
 			// The leftovers of a failed replacement are saved until they are drained.
 			input = prependCheck(n.dropUnsavedKeys(input), func() error { return n.store.Catalog().FinishRemovals(ctx) })
 		}
-		input = prependCheck(input, func() error {
-			if options.Replace || options.SavedOnly {
-				checkOwner = n.startCatchUpCall(ctx)
-			} else if err := n.CheckLease(); err != nil {
-				return err
-			}
-			return checkOwner(ctx)
-		})
-		reserved := &reservation{announcer: n}
-		counts, err := n.store.Catalog().PutDataset(ctx, name, input, catalog.DatasetOptions{
-			Replace: options.Replace, AllowEmpty: options.AllowEmpty, Version: options.Version, MaxReplacedKeys: options.MaxReplacedKeys, Release: reserved.release,
+		counts, err := n.store.Catalog().PutDataset(ctx, name, w.gateInput(ctx, input), catalog.DatasetOptions{
+			Replace: options.Replace, AllowEmpty: options.AllowEmpty, Version: options.Version, MaxReplacedKeys: options.MaxReplacedKeys, Release: w.reserved.release,
 			MayUseReserve: options.SavedOnly && !options.Replace,
 			Admit: func(newKeyCount int) error {
-				if err := n.admitDatasetKeys(ctx, reserved, newKeyCount); err != nil {
+				if err := n.waitForAdmission(ctx, w.reserved, newKeyCount, reconcile.Result{}); err != nil {
+					w.refusedKeyCount = newKeyCount
 					return err
 				}
-				return checkOwner(ctx)
+				return w.checkOwnership(ctx)
 			},
 		})
 		if err == nil {
 			n.guard.PublishCatalog(ctx)
-			err = checkOwner(ctx)
 		}
 		result.Keys, result.Added, result.Removed, result.Denied = counts.Keys, counts.Added, counts.Removed, counts.Denied
 		return err
@@ -123,20 +118,12 @@ func (n *Node) dropUnsavedKeys(keys iter.Seq2[[]byte, error]) iter.Seq2[[]byte, 
 	}
 }
 
-func (n *Node) admitDatasetKeys(ctx context.Context, reserved *reservation, newKeyCount int) error {
-	err := n.waitForAdmission(ctx, reserved, newKeyCount, reconcile.Result{})
-	if errors.Is(err, ErrOverloaded) {
-		n.refusedKeys.Add(uint64(newKeyCount))
-	}
-	return err
-}
-
 // RemoveDataset drops the dataset name, and stops announcing the keys that nothing else holds.
 func (n *Node) RemoveDataset(ctx context.Context, name string) (result DatasetResult, err error) {
 	if err := validateName(name); err != nil {
 		return result, err
 	}
-	err = n.runCall(ctx, func(ctx context.Context) error {
+	err = n.runWrite(ctx, write{kind: writeUnconfirmed}, func(ctx context.Context, _ *write) error {
 		counts, err := n.store.Catalog().RemoveDataset(ctx, name)
 		result.Removed = counts.Removed
 		return err
@@ -155,7 +142,7 @@ func convertDataset(stored catalog.Dataset) Dataset {
 
 // GetDataset returns the dataset name, or ErrNoDataset.
 func (n *Node) GetDataset(ctx context.Context, name string) (dataset Dataset, err error) {
-	err = n.runCall(ctx, func(context.Context) error {
+	err = n.runRead(ctx, ownership.ActionAnswer, func(context.Context) error {
 		stored, err := n.store.Catalog().GetDataset(name)
 		dataset = convertDataset(stored)
 		return err
@@ -183,7 +170,7 @@ func convertListing[From, To any](ctx context.Context, n *Node, listing iter.Seq
 					return err
 				}
 			}
-			return nil
+			return n.finishRead(nil)
 		})
 		if err != nil {
 			yield(*new(To), err)
@@ -193,7 +180,7 @@ func convertListing[From, To any](ctx context.Context, n *Node, listing iter.Seq
 
 // Prioritize announces the saved ones of keys, such as the roots of a dataset, ahead of a backlog.
 func (n *Node) Prioritize(ctx context.Context, keys []multihash.Multihash) error {
-	return n.writeKeys(ctx, keys, func(_ context.Context, rawKeys [][]byte) error {
+	return n.writeKeys(ctx, writeUnconfirmed, keys, func(_ context.Context, _ *write, rawKeys [][]byte) error {
 		n.prioritizeKeys(rawKeys)
 		return nil
 	})

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"iter"
 	"time"
 
@@ -59,7 +58,7 @@ func (n *Node) DenyListed(ctx context.Context, keys []multihash.Multihash) (Deny
 }
 
 func (n *Node) denyKeys(ctx context.Context, keys []multihash.Multihash, options catalog.DenialOptions) (result DenyResult, err error) {
-	err = n.writeKeys(ctx, keys, func(ctx context.Context, rawKeys [][]byte) error {
+	err = n.writeKeys(ctx, writeUnconfirmed, keys, func(ctx context.Context, _ *write, rawKeys [][]byte) error {
 		counts, err := n.store.Catalog().Deny(ctx, rawKeys, options)
 		if err == nil {
 			result = DenyResult{Denied: int64(counts.Distinct - counts.Denied), Unchanged: int64(counts.Denied), Removed: int64(counts.Changed)}
@@ -82,21 +81,16 @@ func (n *Node) AllowListed(ctx context.Context, keys []multihash.Multihash) (All
 }
 
 func (n *Node) allowKeys(ctx context.Context, keys []multihash.Multihash, options catalog.DenialOptions) (result AllowResult, err error) {
-	err = n.writeKeys(ctx, keys, func(ctx context.Context, rawKeys [][]byte) error {
-		reserved := &reservation{announcer: n}
-		defer reserved.release()
+	err = n.writeKeys(ctx, writeUnconfirmed, keys, func(ctx context.Context, w *write, rawKeys [][]byte) error {
+		w.refusedKeyCount = len(keys)
 		options.Admit = func(newKeyCount int) error {
-			_, err := reserved.reserve(ctx, capacity.Request{KeyCount: newKeyCount, IsSmall: len(keys) <= capacity.MaxSmallCallKeys})
-			if errors.Is(err, ErrBacklog) && n.guard.Check() != nil {
-				return nil // The backlog of a stale or unverified node does not drain.
+			_, err := w.reserved.reserve(ctx, capacity.Request{KeyCount: newKeyCount, IsSmall: len(keys) <= capacity.MaxSmallCallKeys})
+			if n.isBacklogFrozen(err) {
+				return nil
 			}
 			return err
 		}
 		counts, err := n.store.Catalog().Allow(ctx, rawKeys, options)
-		if errors.Is(err, ErrOverloaded) {
-			n.refusedKeys.Add(uint64(len(keys)))
-			n.refusedCalls.Add(1)
-		}
 		if err == nil {
 			result = AllowResult{Allowed: int64(counts.Allowed), Added: int64(counts.Changed)}
 			n.config.Logger.Info("keys allowed", "keys", counts.Distinct, "added", result.Added, "cids", formatLoggedKeys(keys))

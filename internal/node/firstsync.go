@@ -3,35 +3,9 @@ package node
 import (
 	"context"
 
-	"github.com/libp2p/go-libp2p/core/peer"
-
-	"github.com/keysweep/keysweep/internal/network/transport"
+	"github.com/keysweep/keysweep/internal/replication/ownership"
 	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
 )
-
-// delayedNetwork is a network whose Open waits for FirstSyncOptions.MayAnnounce.
-type delayedNetwork struct {
-	transport.Network
-	mayAnnounce <-chan struct{}
-}
-
-func (n delayedNetwork) Open(ctx context.Context, target peer.AddrInfo, hooks transport.Hooks) (transport.Session, error) {
-	select {
-	case <-n.mayAnnounce:
-		return n.Network.Open(ctx, target, hooks)
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-}
-
-func (n *Node) isAnnouncingDelayed() bool {
-	select {
-	case <-n.firstSync.MayAnnounce:
-		return false
-	default:
-		return n.firstSync.MayAnnounce != nil
-	}
-}
 
 // applySync applies plan, in the order that FirstSyncOptions.AfterRemovals requires.
 func (n *Node) applySync(ctx context.Context, plan *reconcile.Plan, options reconcile.ApplyOptions) (reconcile.Result, error) {
@@ -43,7 +17,7 @@ func (n *Node) applySync(ctx context.Context, plan *reconcile.Plan, options reco
 	options.Admit = func(ctx context.Context, keyCount int, applied reconcile.Result) error {
 		if !options.KeepUnlisted {
 			n.firstSync.AfterRemovals()
-		} else if n.isAnnouncingDelayed() {
+		} else if n.guard.IsInState(ownership.StateDelayed) {
 			// A backlog does not drain before a complete sync, which waiting would prevent.
 			if err := n.checkAdmission(ctx, keyCount); err != nil {
 				return err

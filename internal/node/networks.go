@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -17,6 +18,7 @@ import (
 	"github.com/keysweep/keysweep/internal/network/wire"
 	"github.com/keysweep/keysweep/internal/node/engine"
 	"github.com/keysweep/keysweep/internal/planning/planner"
+	"github.com/keysweep/keysweep/internal/replication/ownership"
 )
 
 // SecondaryNetwork is a further Kademlia network on which every key is announced, such as a LAN DHT.
@@ -75,7 +77,7 @@ func (n *Node) startOverlays(options Options) error {
 		return err
 	}
 	wireConfig := buildWireConfig(n.config, n.resources.pools)
-	wireConfig.CheckWrite, wireConfig.Scope = n.checkOwnership, n.scope
+	wireConfig.CheckWrite, wireConfig.Scope = func() error { return n.guard.Check(ownership.ActionSend) }, n.scope
 	wireConfig.SavedKeys = engine.SavedKeys{Keys: n.store, Scheduler: n.scheduler}
 	network, err := wire.New(options.Host, wireConfig)
 	if err != nil {
@@ -128,20 +130,24 @@ func (n *Node) startOverlay(options Options, config engine.Config) {
 	network := config.Network
 	config.Scopes, _ = network.(transport.ScopeKeeper)
 	config.Routes, _ = network.(transport.RouteChecker)
-	config.Network = n.guard.GateNetwork(sharedNetwork{network, n})
-	if n.firstSync.MayAnnounce != nil {
-		config.Network = delayedNetwork{config.Network, n.firstSync.MayAnnounce}
-	}
+	config.Network = gatedNetwork{network, n}
 	n.overlays = append(n.overlays, overlay{config.Protocol, engine.Start(config), network})
 }
 
-// sharedNetwork is a network whose Usage has only the node's share of the dial rate.
-type sharedNetwork struct {
+// gatedNetwork is a network whose Open waits until the node may send, and whose Usage has only the node's share of the dial rate.
+type gatedNetwork struct {
 	transport.Network
 	node *Node
 }
 
-func (s sharedNetwork) Usage() transport.Usage {
+func (s gatedNetwork) Open(ctx context.Context, target peer.AddrInfo, hooks transport.Hooks) (transport.Session, error) {
+	if err := s.node.guard.Wait(ctx, ownership.ActionSend); err != nil {
+		return nil, err
+	}
+	return s.Network.Open(ctx, target, hooks)
+}
+
+func (s gatedNetwork) Usage() transport.Usage {
 	usage := s.Network.Usage()
 	usage.DialRate *= s.node.resources.getDialShare(s.node)
 	return usage

@@ -135,26 +135,3 @@ func (n *Node) Close() error {
 	})
 	return n.closeErr
 }
-
-// runCall runs call with a context that Close cancels, and makes Close wait for it.
-func (n *Node) runCall(ctx context.Context, call func(context.Context) error) error {
-	// Only Close locks calls for writing, so a failure here means that it has begun.
-	if !n.calls.TryRLock() {
-		return ErrClosed
-	}
-	defer n.calls.RUnlock()
-	if n.lifetime.Err() != nil {
-		return ErrClosed
-	}
-	if err := cmp.Or(ctx.Err(), n.CheckLease()); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(n.lifetime, cancel)()
-	err := call(ctx)
-	if errors.Is(err, context.Canceled) && n.lifetime.Err() != nil {
-		return ErrClosed
-	}
-	return err
-}

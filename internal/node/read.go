@@ -14,6 +14,7 @@ import (
 	"github.com/keysweep/keysweep/internal/network/wire"
 	"github.com/keysweep/keysweep/internal/planning/ledger"
 	"github.com/keysweep/keysweep/internal/planning/planner"
+	"github.com/keysweep/keysweep/internal/replication/ownership"
 	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
@@ -22,7 +23,7 @@ func (n *Node) Keys(ctx context.Context) iter.Seq2[multihash.Multihash, error] {
 	return func(yield func(multihash.Multihash, error) bool) {
 		for from, more := keyspace.Position(0), true; more; {
 			var keys []multihash.Multihash
-			err := n.runCall(ctx, func(context.Context) (err error) {
+			err := n.runRead(ctx, ownership.ActionAnswer, func(context.Context) (err error) {
 				keys, from, more, err = n.readKeyBatch(from)
 				return err
 			})
@@ -94,7 +95,7 @@ func (n *Node) sampleWindows(ctx context.Context, count int, stratumCount uint64
 		width := max(1, uint64(float64(end-start)*windowFraction))
 		start += rand.Uint64N(end - start - width + 1)
 		window := keyspace.Range{First: keyspace.Position(start), Last: keyspace.Position(start + width - 1)}
-		err = n.runCall(ctx, func(context.Context) error { return n.store.Scan(window, 0, visit) })
+		err = n.runRead(ctx, ownership.ActionAnswer, func(context.Context) error { return n.store.Scan(window, 0, visit) })
 	}
 	return sample, err
 }
@@ -104,7 +105,7 @@ func (n *Node) KeyStatus(ctx context.Context, key multihash.Multihash) (status K
 	if err := ValidateKey(key); err != nil {
 		return status, err
 	}
-	err = n.runAsOwner(ctx, func(context.Context) error {
+	err = n.runRead(ctx, ownership.ActionConfirm, func(context.Context) error {
 		sequence, saved, err := n.store.Get(key)
 		if err != nil {
 			return err
@@ -143,7 +144,7 @@ func (n *Node) Verify(ctx context.Context, key multihash.Multihash) (result Veri
 	if isIdentity(key) {
 		return result, fmt.Errorf("%w: an identity multihash is never announced, and a lookup would send its content to peers", ErrInvalidKey)
 	}
-	err = n.runAsOwner(ctx, func(ctx context.Context) error {
+	err = n.runRead(ctx, ownership.ActionConfirm, func(ctx context.Context) error {
 		primary := n.getPrimary()
 		found, err := primary.engine.Verify(ctx, key)
 		result.ClosestPeers, result.Holders = found.ClosestCount, len(found.HolderAddrs)

@@ -1,6 +1,9 @@
 package node
 
-import "github.com/keysweep/keysweep/internal/storage/keystore"
+import (
+	"github.com/keysweep/keysweep/internal/replication/ownership"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
+)
 
 // ErrNotOwner is the error of a daemon with a bucket that does not hold its lease. The library never returns it.
 var ErrNotOwner = keystore.ErrNotOwner
@@ -36,8 +39,5 @@ type BucketRequests struct {
 
 // CheckLease returns an error if the node has a bucket, and another node may have become its owner. It does not block.
 func (n *Node) CheckLease() error {
-	if n.lease == nil {
-		return nil
-	}
-	return n.lease.CheckLease()
+	return n.guard.Check(ownership.ActionAnswer)
 }

@@ -24,20 +24,15 @@ type ResendResult struct {
 
 // Resend sends the records of the saved ones of keys again.
 func (n *Node) Resend(ctx context.Context, keys []multihash.Multihash) (result ResendResult, err error) {
-	err = n.writeKeys(ctx, keys, func(ctx context.Context, rawKeys [][]byte) error {
-		if err := n.waitForWitness(ctx); err != nil {
-			return err
-		}
-		resentCount, err := n.resendKeys(ctx, rawKeys)
-		if err == nil {
-			err = n.waitForWitness(ctx)
-		}
-		if err == nil {
-			result = ResendResult{Resent: int64(resentCount), Absent: int64(len(keys) - resentCount)}
-		}
+	var resentCount int
+	err = n.writeKeys(ctx, writeConfirmed, keys, func(ctx context.Context, _ *write, rawKeys [][]byte) (err error) {
+		resentCount, err = n.resendKeys(ctx, rawKeys)
 		return err
 	})
-	return result, err
+	if err != nil {
+		return result, err
+	}
+	return ResendResult{Resent: int64(resentCount), Absent: int64(len(keys) - resentCount)}, nil
 }
 
 // resendKeys schedules the saved ones of keys, and returns how many distinct ones there are.
@@ -77,7 +72,7 @@ func (n *Node) selectSavedKeys(ctx context.Context, keys [][]byte) (savedKeys []
 
 // ResendAll sends every record again, at the pace of a first announcement.
 func (n *Node) ResendAll(ctx context.Context) error {
-	return n.runAsOwner(ctx, func(context.Context) error { return n.resendAllRecords() })
+	return n.runWrite(ctx, write{kind: writeConfirmed}, func(context.Context, *write) error { return n.resendAllRecords() })
 }
 
 func (n *Node) resendAllRecords() error {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/network/httpaddr"
+	"github.com/keysweep/keysweep/internal/replication/ownership"
 )
 
 // IsSaved reports whether key is saved.
@@ -18,8 +19,8 @@ func (n *Node) IsSaved(ctx context.Context, key multihash.Multihash) (isSaved bo
 	} else if !n.scope.Contains(keyspace.Locate(key)) {
 		return false, ErrOutOfScope
 	}
-	err = n.runCall(ctx, func(context.Context) (err error) {
-		if err := n.checkOwnership(); err != nil {
+	err = n.runRead(ctx, ownership.ActionAnswer, func(context.Context) (err error) {
+		if err := n.guard.Check(ownership.ActionConfirm); err != nil {
 			return err
 		}
 		_, isSaved, err = n.store.Get(key)

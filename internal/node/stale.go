@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -65,7 +64,7 @@ func (n *Node) startGuard(options Options, values ownership.ValueNetwork, listSe
 	n.fs = cmp.Or(options.FS, vfs.Default)
 	config := ownership.Config{
 		Directory: durable.Directory{FS: n.fs, Path: n.config.DataDir}, PeerID: n.self.String(), Disk: n.store,
-		IsNewIdentity: options.Witness.IsNewIdentity, Interval: n.config.Interval, Logger: n.config.Logger,
+		IsNewIdentity: options.Witness.IsNewIdentity, Interval: n.config.Interval, Logger: n.config.Logger, MayAnnounce: options.FirstSync.MayAnnounce,
 		DiscardLedger: func() error { return n.updateLedgers((*engine.Engine).DiscardLedger) },
 		HasCatalog: func() bool {
 			usage := n.store.Usage()
@@ -74,6 +73,7 @@ func (n *Node) startGuard(options Options, values ownership.ValueNetwork, listSe
 	}
 	if n.lease != nil {
 		config.Lease = n.lease.GetLease()
+		config.Lease.Check = n.lease.CheckLease
 	} else {
 		config.Lease = ownership.Lease{FindTerm: n.store.FindTerm, CountRepairCommits: n.store.CountRepairCommits}
 	}
@@ -91,39 +91,6 @@ func markFormatOneBackup(fs vfs.FS, dataDir string) error {
 	return ownership.MarkFormatOneBackup(durable.Directory{FS: cmp.Or(fs, vfs.Default), Path: dataDir}, keystoreDirectory)
 }
 
-// checkOwnership returns an error unless the node may announce and confirm keys. It does not block.
-func (n *Node) checkOwnership() error { return cmp.Or(n.CheckLease(), n.guard.Check()) }
-
-// waitForWitness waits, for a bounded time, for a pending read of the witness, and returns an error if the node is or may be stale.
-// A call that saves keys runs it also after its commit, because the node may have become stale since its start.
-func (n *Node) waitForWitness(ctx context.Context) error {
-	n.guard.WaitForRead(ctx)
-	err := n.guard.Check()
-	if errors.Is(err, ErrUnverified) {
-		return cmp.Or(ctx.Err(), err)
-	}
-	return err
-}
-
-// startCatchUpCall returns the ownership check of a call that a stale node accepts in order to catch up.
-// The caller of such a call expects a stale node only if the node was not the owner at its start.
-func (n *Node) startCatchUpCall(ctx context.Context) (check func(context.Context) error) {
-	if n.waitForWitness(ctx) != nil {
-		return func(context.Context) error { return nil }
-	}
-	return n.waitForWitness
-}
-
-// runAsOwner is runCall for a call that saves or confirms keys.
-func (n *Node) runAsOwner(ctx context.Context, call func(context.Context) error) error {
-	return n.runCall(ctx, func(ctx context.Context) error {
-		if err := n.waitForWitness(ctx); err != nil {
-			return err
-		}
-		return call(ctx)
-	})
-}
-
 // recordCompleteSync ends the staleness that a sync heals. The sync has succeeded even if it does not.
 func (n *Node) recordCompleteSync(ctx context.Context) {
 	_ = n.runCall(ctx, func(ctx context.Context) error {
@@ -134,7 +101,7 @@ func (n *Node) recordCompleteSync(ctx context.Context) {
 
 // addStaleness overrides the verdict of a node that is or may be stale, whose ledger says nothing about the current keys.
 func (n *Node) addStaleness(stats *Stats) {
-	if n.guard.Check() == nil {
+	if n.guard.Check(ownership.ActionAcknowledge) == nil {
 		return
 	}
 	stats.BindingLimit, stats.KeepingUp = LimitUnverified, false

@@ -51,30 +51,16 @@ func (n *Node) SyncKeys(ctx context.Context, keys iter.Seq2[multihash.Multihash,
 			}
 		}
 	}
-	err = n.runStreamingCall(ctx, func(ctx context.Context) error {
-		counts, err := n.runSync(ctx, options, &inputErr, input)
+	err = n.runWrite(ctx, write{kind: writeCatchUp, isStreaming: true}, func(ctx context.Context, w *write) error {
+		counts, err := n.runSync(ctx, w, options, &inputErr, w.gateInput(ctx, input))
 		result.Added, result.Removed, result.Unchanged, result.Held, result.Denied = counts.Added, counts.Removed, counts.Unchanged, counts.Held, counts.Denied
 		return cmp.Or(inputErr, err)
 	})
+	// A sync does not bring datasets up to date.
+	if err == nil && !options.DryRun && n.store.Usage().Datasets == 0 {
+		n.recordCompleteSync(ctx)
+	}
 	return result, err
-}
-
-// runStreamingCall is runCall for a call that may block in the caller's code, for which Close does not wait. It counts a refusal.
-func (n *Node) runStreamingCall(ctx context.Context, call func(context.Context) error) error {
-	if n.lifetime.Err() != nil {
-		return ErrClosed
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(n.lifetime, cancel)()
-	err := call(ctx)
-	if err != nil && n.lifetime.Err() != nil {
-		return ErrClosed
-	}
-	if errors.Is(err, ErrOverloaded) {
-		n.refusedCalls.Add(1)
-	}
-	return err
 }
 
 // filterKeys validates keys, and drops and counts the identity multihashes.
@@ -94,7 +80,6 @@ func filterKeys(keys iter.Seq2[multihash.Multihash, error], skippedCount *int64)
 }
 
 // prependCheck returns keys, or the error of check, which runs once the keystore has started the call and asks for keys.
-// A check that waited before that would let later calls overtake this one.
 func prependCheck(keys iter.Seq2[[]byte, error], check func() error) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		if err := check(); err != nil {
@@ -106,12 +91,7 @@ func prependCheck(keys iter.Seq2[[]byte, error], check func() error) iter.Seq2[[
 }
 
 // runSync plans and applies a sync. If keys sets *inputErr, it only adds.
-func (n *Node) runSync(ctx context.Context, options SyncOptions, inputErr *error, keys iter.Seq2[[]byte, error]) (reconcile.Result, error) {
-	var checkOwner func(context.Context) error
-	keys = prependCheck(keys, func() error {
-		checkOwner = n.startCatchUpCall(ctx)
-		return nil
-	})
+func (n *Node) runSync(ctx context.Context, w *write, options SyncOptions, inputErr *error, keys iter.Seq2[[]byte, error]) (reconcile.Result, error) {
 	plan, err := n.store.Reconciler().Plan(ctx, keys, reconcile.Attempt{ID: options.ID, IsRestart: options.Restart})
 	if err != nil {
 		return reconcile.Result{}, err
@@ -129,21 +109,11 @@ func (n *Node) runSync(ctx context.Context, options SyncOptions, inputErr *error
 	if err != nil || options.DryRun {
 		return planned, err
 	}
-	reserved := &reservation{announcer: n}
 	admit := func(ctx context.Context, newKeyCount int, applied reconcile.Result) error {
-		return n.waitForAdmission(ctx, reserved, newKeyCount, applied)
+		return n.waitForAdmission(ctx, w.reserved, newKeyCount, applied)
 	}
-	applied, err := n.applySync(ctx, plan, reconcile.ApplyOptions{Admit: admit, Release: reserved.release, KeepUnlisted: isIncomplete, RemoveFirst: n.needsRemovalsFirst(ctx, planned, options)})
-	if errors.Is(err, ErrOverloaded) {
-		n.refusedKeys.Add(uint64(planned.Added - applied.Added))
-	}
-	if err == nil {
-		err = checkOwner(ctx)
-	}
-	// A sync does not bring datasets up to date.
-	if err == nil && !isIncomplete && n.store.Usage().Datasets == 0 {
-		n.recordCompleteSync(ctx)
-	}
+	applied, err := n.applySync(ctx, plan, reconcile.ApplyOptions{Admit: admit, Release: w.reserved.release, KeepUnlisted: isIncomplete, RemoveFirst: n.needsRemovalsFirst(ctx, planned, options)})
+	w.refusedKeyCount = int(planned.Added - applied.Added)
 	return applied, err
 }
 
@@ -178,8 +148,7 @@ func (n *Node) waitForAdmission(ctx context.Context, reserved *reservation, keyC
 			_, err := reserved.reserve(ctx, capacity.Request{KeyCount: int(min(growth, int64(keyCount))), WaitsForBacklog: true})
 			return err
 		})
-		// The backlog of a stale or unverified node does not drain.
-		if growth == 0 && errors.Is(err, ErrCapacity) || errors.Is(err, ErrBacklog) && n.guard.Check() != nil {
+		if growth == 0 && errors.Is(err, ErrCapacity) || n.isBacklogFrozen(err) {
 			return nil
 		}
 		if !errors.Is(err, ErrBacklog) {

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -54,34 +53,27 @@ func (n *Node) Provide(ctx context.Context, keys ...multihash.Multihash) error {
 
 // ProvideKeys saves keys, all or none, and succeeds once they are synced to disk.
 func (n *Node) ProvideKeys(ctx context.Context, keys []multihash.Multihash, options ProvideOptions) (result ProvideResult, err error) {
-	err = n.writeKeys(ctx, keys, func(ctx context.Context, rawKeys [][]byte) error {
-		if err := n.waitForWitness(ctx); err != nil {
-			return err
-		}
+	var counts keystore.Counts
+	var keyCount int
+	err = n.writeKeys(ctx, writeConfirmed, keys, func(ctx context.Context, w *write, rawKeys [][]byte) (err error) {
 		rawKeys = slices.DeleteFunc(rawKeys, isIdentity)
-		counts, err := n.putKeys(ctx, rawKeys, options)
-		if err == nil {
-			err = n.waitForWitness(ctx)
-		}
-		if err == nil {
-			n.providedKeys.Add(uint64(len(rawKeys)))
-			result = ProvideResult{
-				Added: int64(counts.Changed), Unchanged: int64(len(rawKeys) - counts.Changed - counts.Denied),
-				Skipped: int64(len(keys) - len(rawKeys)), Denied: int64(counts.Denied),
-			}
-		} else if errors.Is(err, ErrOverloaded) {
-			n.refusedKeys.Add(uint64(len(rawKeys)))
-			n.refusedCalls.Add(1)
-		}
+		keyCount, w.refusedKeyCount = len(rawKeys), len(rawKeys)
+		counts, err = n.putKeys(ctx, w.reserved, rawKeys, options)
 		return err
 	})
-	return result, err
+	if err != nil {
+		return result, err
+	}
+	n.providedKeys.Add(uint64(keyCount))
+	return ProvideResult{
+		Added: int64(counts.Changed), Unchanged: int64(keyCount - counts.Changed - counts.Denied),
+		Skipped: int64(len(keys) - keyCount), Denied: int64(counts.Denied),
+	}, nil
 }
 
 // putKeys saves keys, and reserves admission for those that are not saved yet.
-func (n *Node) putKeys(ctx context.Context, keys [][]byte, options ProvideOptions) (counts keystore.Counts, err error) {
-	reserved, hasPriority := &reservation{announcer: n}, options.Priority
-	defer reserved.release()
+func (n *Node) putKeys(ctx context.Context, reserved *reservation, keys [][]byte, options ProvideOptions) (counts keystore.Counts, err error) {
+	hasPriority := options.Priority
 	counts, err = n.store.PutAdmitted(ctx, keys, func(newKeyCount int) (err error) {
 		request := capacity.Request{KeyCount: newKeyCount, IsSmall: len(keys) <= capacity.MaxSmallCallKeys, IsMarked: options.Priority}
 		hasPriority, err = reserved.reserve(ctx, request)
@@ -101,7 +93,7 @@ func (n *Node) Remove(ctx context.Context, keys ...multihash.Multihash) error {
 
 // RemoveKeys stops announcing keys, all or none, and succeeds once that is synced to disk.
 func (n *Node) RemoveKeys(ctx context.Context, keys []multihash.Multihash) (result RemoveResult, err error) {
-	err = n.writeKeys(ctx, keys, func(ctx context.Context, rawKeys [][]byte) error {
+	err = n.writeKeys(ctx, writeUnconfirmed, keys, func(ctx context.Context, _ *write, rawKeys [][]byte) error {
 		counts, err := n.store.DeleteCounted(ctx, rawKeys)
 		if err == nil {
 			n.removedKeys.Add(uint64(len(keys)))
@@ -112,8 +104,8 @@ func (n *Node) RemoveKeys(ctx context.Context, keys []multihash.Multihash) (resu
 	return result, err
 }
 
-// writeKeys validates keys and passes them to write.
-func (n *Node) writeKeys(ctx context.Context, keys []multihash.Multihash, write func(context.Context, [][]byte) error) error {
+// writeKeys validates keys and passes them to apply, within runWrite.
+func (n *Node) writeKeys(ctx context.Context, kind writeKind, keys []multihash.Multihash, apply func(context.Context, *write, [][]byte) error) error {
 	if len(keys) <= maxForegroundKeys {
 		defer n.scheduler.StartForegroundCall()()
 	}
@@ -124,7 +116,7 @@ func (n *Node) writeKeys(ctx context.Context, keys []multihash.Multihash, write 
 		}
 		rawKeys[index] = key
 	}
-	return n.runCall(ctx, func(ctx context.Context) error { return write(ctx, rawKeys) })
+	return n.runWrite(ctx, write{kind: kind}, func(ctx context.Context, w *write) error { return apply(ctx, w, rawKeys) })
 }
 
 // Backup writes a consistent, verified copy of the keystore into directory while the node runs.

@@ -44,13 +44,13 @@ func TestNodeOnCopyOfBucketDoesNotTakeTheIdentity(t *testing.T) {
 			drill := startBucketNode(seeder, claimIndex, 5)
 			owner.lastIndex.Store(15)
 			time.Sleep(time.Minute)
-			require.ErrorIs(t, drill.Check(), ErrStale)
-			require.NoError(t, owner.Check())
+			require.ErrorIs(t, drill.Check(ActionConfirm), ErrStale)
+			require.NoError(t, owner.Check(ActionConfirm))
 
 			_, err := drill.Resume(t.Context(), true)
 			require.NoError(t, err)
 			time.Sleep(time.Minute)
-			require.NoError(t, drill.Check())
+			require.NoError(t, drill.Check(ActionConfirm))
 			owner.requireCause(CauseSuperseded)
 		})
 	}
@@ -58,15 +58,15 @@ func TestNodeOnCopyOfBucketDoesNotTakeTheIdentity(t *testing.T) {
 		owner.crash()
 		drill := startBucketNode(seeder, 10, 5)
 		time.Sleep(time.Minute)
-		require.ErrorIs(t, drill.Check(), ErrStale)
-		require.NoError(t, startBucketNode(seeder, 11, 5).Check())
+		require.ErrorIs(t, drill.Check(ActionConfirm), ErrStale)
+		require.NoError(t, startBucketNode(seeder, 11, 5).Check(ActionConfirm))
 	})
 }
 
 func TestCopyOfBucketTakesTheIdentityIfNoCallIsLost(t *testing.T) {
 	runWithBucketOwner(t, "the owner has stopped", func(t *testing.T, seeder *machine, owner *bucketNode) {
 		owner.Close()
-		require.NoError(t, startBucketNode(seeder, 5, 5).Check())
+		require.NoError(t, startBucketNode(seeder, 5, 5).Check(ActionConfirm))
 	})
 	runWithBucketOwner(t, "the copy has commits of its own", func(t *testing.T, seeder *machine, owner *bucketNode) {
 		owner.isOffline.Store(true)
@@ -76,7 +76,7 @@ func TestCopyOfBucketTakesTheIdentityIfNoCallIsLost(t *testing.T) {
 		owner.isOffline.Store(false)
 		time.Sleep(time.Minute)
 		owner.requireCause(CauseSuperseded)
-		require.NoError(t, successor.Check())
+		require.NoError(t, successor.Check(ActionConfirm))
 	})
 }
 
@@ -91,14 +91,14 @@ func TestRestartOfOwnerLeavesNodeOnCopyOfBucketStale(t *testing.T) {
 			if isDrillEarlier {
 				owner.Close()
 				time.Sleep(time.Minute)
-				require.ErrorIs(t, drill.Check(), ErrStale)
+				require.ErrorIs(t, drill.Check(ActionConfirm), ErrStale)
 			}
 			owner.lease.ClaimIndex = 12
 			owner.lastIndex.Store(12)
 			owner.start()
 			time.Sleep(time.Minute)
-			require.ErrorIs(t, drill.Check(), ErrStale)
-			require.NoError(t, owner.Check())
+			require.ErrorIs(t, drill.Check(ActionConfirm), ErrStale)
+			require.NoError(t, owner.Check(ActionConfirm))
 		})
 	}
 }
@@ -106,11 +106,11 @@ func TestRestartOfOwnerLeavesNodeOnCopyOfBucketStale(t *testing.T) {
 func TestDrillWithACommitLeavesTheIdentityToTheRunningOwner(t *testing.T) {
 	runWithBucketOwner(t, "copy after the last publication", func(t *testing.T, seeder *machine, owner *bucketNode) {
 		drill := startBucketNode(seeder, 11, 5)
-		require.NoError(t, drill.Check())
+		require.NoError(t, drill.Check(ActionConfirm))
 		drill.commit.Store(6)
 		owner.lastIndex.Store(15)
 		time.Sleep(time.Minute)
-		expectfail.Check(t, "OWNER-35", owner.Check())
+		expectfail.Check(t, "OWNER-35", owner.Check(ActionConfirm))
 	})
 }
 
@@ -118,19 +118,19 @@ func TestRestartOfStaleDrillLeavesTheIdentityToTheRunningOwner(t *testing.T) {
 	runWithBucketOwner(t, "the log of the drill has overtaken that of the owner", func(t *testing.T, seeder *machine, owner *bucketNode) {
 		drill := startBucketNode(seeder, 5, 5)
 		time.Sleep(time.Minute)
-		require.ErrorIs(t, drill.Check(), ErrStale)
+		require.ErrorIs(t, drill.Check(ActionConfirm), ErrStale)
 		owner.crash()
 		owner.lease.ClaimIndex = 12
 		owner.lastIndex.Store(12)
 		owner.start()
 		time.Sleep(time.Minute)
-		require.NoError(t, owner.Check())
+		require.NoError(t, owner.Check(ActionConfirm))
 
 		drill.Close()
 		drill.lease.ClaimIndex = 30
 		drill.lastIndex.Store(30)
 		drill.start()
 		time.Sleep(time.Minute)
-		expectfail.Check(t, "OWNER-35", owner.Check())
+		expectfail.Check(t, "OWNER-35", owner.Check(ActionConfirm))
 	})
 }

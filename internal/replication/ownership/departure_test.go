@@ -15,9 +15,9 @@ func TestDepartureTimeoutIsWithinTheGraceOfAShortInterval(t *testing.T) {
 		network.interval = interval
 		node := network.startOwner(reachAll).restartAfterCrash(func(rank int) bool { return rank%3 == 0 })
 		time.Sleep(grace)
-		expectfail.Check(t, "OWNER-23", node.Check())
+		expectfail.Check(t, "OWNER-23", node.Check(ActionConfirm))
 		time.Sleep(interval / 4)
-		require.NoError(t, node.Check())
+		require.NoError(t, node.Check(ActionConfirm))
 	})
 }
 
@@ -33,16 +33,16 @@ func TestCurrentDiskDoesNotWaitForEvictedHolders(t *testing.T) {
 			owner.maxValueHolders.Store(int64(test.heartbeatCount))
 			time.Sleep(15 * time.Second)
 			network.evictPeers(func(rank int) bool { return rank < test.departedCount })
-			require.NoError(t, owner.restartAfterCrash(reachFromRank(test.departedCount)).Check())
+			require.NoError(t, owner.restartAfterCrash(reachFromRank(test.departedCount)).Check(ActionConfirm))
 		})
 	}
 	runWithDHT(t, "eviction after the start", 100, func(t *testing.T, network *fakeDHT) {
 		node := network.startOwner(reachAll).restartAfterCrash(reachFromRank(heartbeatPeerCount))
 		node.requireSilence(time.Minute)
-		require.ErrorContains(t, node.Check(), "16 of 20 named peers, 16 of 20 known holders, 0 of 4 heartbeat peers")
+		require.ErrorContains(t, node.Check(ActionConfirm), "16 of 20 named peers, 16 of 20 known holders, 0 of 4 heartbeat peers")
 		network.evictPeers(func(rank int) bool { return rank < heartbeatPeerCount })
-		node.WaitForRead(t.Context())
-		require.NoError(t, node.Check())
+		_ = node.Wait(t.Context(), ActionConfirm)
+		require.NoError(t, node.Check(ActionConfirm))
 	})
 }
 
@@ -64,7 +64,7 @@ func TestOldDiskWaitsForHoldersThatMayNotHaveDeparted(t *testing.T) {
 			network.update(func() { network.isEvicted = test.isEvicted })
 			old.startWithReach(reachFromRank(test.oldRank)).requireSilence(4 * time.Minute)
 			old.setReach(reachAll)
-			old.WaitForRead(t.Context())
+			_ = old.Wait(t.Context(), ActionConfirm)
 			old.requireCause(CauseBehind)
 		})
 	}

@@ -103,7 +103,7 @@ func TestTakeOverConfirmsNothingWhileThePreviousOwnerSends(t *testing.T) {
 		_, err := successor.Resume(t.Context(), true)
 		require.NoError(t, err)
 		var violation error
-		if successor.Check() == nil && owner.Check() == nil {
+		if successor.Check(ActionConfirm) == nil && owner.Check(ActionConfirm) == nil {
 			violation = errors.New("the successor reports keys as findable while the previous owner may delete their records")
 		}
 		expectfail.Check(t, "OWNER-41", violation)

@@ -1,60 +1,193 @@
 package ownership
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
-
-	"github.com/libp2p/go-libp2p/core/peer"
-
-	"github.com/keysweep/keysweep/internal/network/transport"
 )
 
-var errReadPending = errors.New("a read is in progress")
+// State is what limits a node. Several can apply at once, and the node may then do only what all of them allow. The owner has none.
+type State int
 
-// gate blocks visits and calls until the witness is read, and visits also while the node is stale.
-type gate struct {
-	mutex                        sync.Mutex
-	isStale, hasEndedInitialWait bool
-	// hasLease limits the initial wait to visits.
-	hasLease bool
-	// readErr is why the initial wait has not ended.
-	readErr error
+// The states, most restrictive first.
+const (
+	// StateFenced is a node that has lost the lease of its bucket. It is final.
+	StateFenced State = iota
+	// StateStale is a node whose disk is not the current one of its identity.
+	StateStale
+	// StateUnverified is a node without a bucket before the first conclusive read of its witness.
+	StateUnverified
+	// StateRechecking lasts for one lookup of the witness, whatever its result, after a pause of the process or the claim of a lease.
+	StateRechecking
+	// StateProvisional is a node with a bucket before the first conclusive read. The bucket has every call, unless it was restored or bypassed.
+	StateProvisional
+	// StateDelayed is a node whose program has not let it announce yet.
+	StateDelayed
+	stateCount
+)
+
+// Action is what a node asks its Gate about.
+type Action int
+
+// The actions.
+const (
+	// ActionAnswer lists keys, or starts a write that a stale node needs in order to catch up.
+	ActionAnswer Action = iota
+	// ActionConfirm tells that a key is saved or findable, serves its block, or starts a write that saves it.
+	ActionConfirm
+	// ActionAcknowledge reports the success of such a write after its commit. The bucket's log has then fenced that commit.
+	ActionAcknowledge
+	// ActionSend opens a session, or writes to one.
+	ActionSend
+	actionCount
+)
+
+type verdict int
+
+const (
+	allow verdict = iota
+	// wait makes Gate.Wait block, and refuse makes it fail at once. Gate.Check fails for both.
+	wait
+	refuse
+)
+
+// verdicts is the whole policy of the Gate.
+var verdicts = [stateCount][actionCount]verdict{
+	// The columns are ActionAnswer, ActionConfirm, ActionAcknowledge and ActionSend.
+	StateFenced:      {refuse, refuse, allow, wait},
+	StateStale:       {allow, refuse, refuse, wait},
+	StateUnverified:  {allow, wait, wait, wait},
+	StateRechecking:  {allow, wait, wait, wait},
+	StateProvisional: {allow, allow, allow, wait},
+	StateDelayed:     {allow, allow, allow, wait},
+}
+
+var (
+	errReadPending = newUnverifiedError(errors.New("a read is in progress"))
+	errDelayed     = errors.New("the node may not announce yet")
+)
+
+func newUnverifiedError(readErr error) error {
+	return fmt.Errorf(`%w, because it has not read its witness: %w; check its network and --bootstrap, or, if no other disk has run under this identity, run "keysweep resume --take-over"`, ErrUnverified, readErr)
+}
+
+// Gate answers whether a node may answer, confirm or send now. Its Guard moves it between the states. It is safe for concurrent use.
+type Gate struct {
+	// checkLease and mayAnnounce are Lease.Check and Config.MayAnnounce. They may be nil.
+	checkLease  func() error
+	mayAnnounce <-chan struct{}
 	// pauseThreshold is the time between two ticks that counts as a pause of the process. 0 disables the detection.
 	pauseThreshold time.Duration
-	// resumedAt is the end of a pause, or the start with a lease, after which the witness has not been read, or zero.
+
+	mutex sync.Mutex
+	// causes has the error of each state that was entered and not left.
+	causes [stateCount]error
+	// resumedAt is the start of StateRechecking.
 	tickedAt, resumedAt time.Time
 	// changed is closed at the next update. It is nil while nothing waits.
 	changed chan struct{}
 }
 
-func (g *gate) endInitialWait()        { g.update(func() { g.hasEndedInitialWait = true }) }
-func (g *gate) setStale(isStale bool)  { g.update(func() { g.isStale = isStale }) }
-func (g *gate) setReadError(err error) { g.update(func() { g.readErr = err }) }
+// IsInState reports whether state applies.
+func (g *Gate) IsInState(state State) bool { return g.listCauses()[state] != nil }
 
-// recordTick reports whether the process was paused since the previous tick.
-func (g *gate) recordTick() (wasPaused bool) {
-	g.update(func() {
-		now := time.Now()
-		if wasPaused = now.Sub(g.tickedAt) > g.pauseThreshold; wasPaused {
-			g.resumedAt = now
-		}
-		g.tickedAt = now
-	})
-	return wasPaused
+// GetStaleness returns nil unless StateStale applies.
+func (g *Gate) GetStaleness() *Staleness {
+	staleness, _ := errors.AsType[*Staleness](g.listCauses()[StateStale])
+	return staleness
 }
 
-// endPauseWait ends the wait after a pause that ended before readStartedAt.
-func (g *gate) endPauseWait(readStartedAt time.Time) {
-	g.update(func() {
-		if !readStartedAt.Before(g.resumedAt) {
-			g.resumedAt = time.Time{}
-		}
-	})
+// Check returns nil if the node may take action now. Otherwise the error is the cause of the most
+// restrictive state that forbids it, which wraps ErrStale, ErrUnverified or the error of Lease.Check if it reaches a call.
+func (g *Gate) Check(action Action) error {
+	_, cause := g.judge(action)
+	return cause
 }
 
-func (g *gate) update(change func()) {
+// Wait is Check that first waits for as long as the verdict is wait. A send waits until ctx ends. Any other
+// action waits for at most callTimeout, or until the end of a first lookup that takes at most lookupTimeout.
+func (g *Gate) Wait(ctx context.Context, action Action) error {
+	if result, cause := g.judge(action); result != wait {
+		return cause
+	} else if action == ActionSend {
+		return g.waitUntilDecided(ctx, action)
+	}
+	lookupCtx, cancelLookup := context.WithTimeout(ctx, lookupTimeout)
+	defer cancelLookup()
+	callCtx, cancelCall := context.WithTimeout(ctx, callTimeout)
+	defer cancelCall()
+	_ = g.waitWhile(lookupCtx, action, func(cause error) bool { return errors.Is(cause, errReadPending) })
+	_ = g.waitUntilDecided(callCtx, action)
+	result, cause := g.judge(action)
+	if result == wait {
+		return cmp.Or(ctx.Err(), cause)
+	}
+	return cause
+}
+
+// waitUntilDecided waits until action is allowed or refused, and returns only the error of ctx.
+func (g *Gate) waitUntilDecided(ctx context.Context, action Action) error {
+	return g.waitWhile(ctx, action, func(error) bool { return true })
+}
+
+// waitWhile waits while the verdict for action is wait and isPending holds for its cause.
+func (g *Gate) waitWhile(ctx context.Context, action Action, isPending func(cause error) bool) error {
+	for mayAnnounce := g.mayAnnounce; ; {
+		g.mutex.Lock()
+		if g.changed == nil {
+			g.changed = make(chan struct{})
+		}
+		changed := g.changed
+		g.mutex.Unlock()
+		if result, cause := g.judge(action); result != wait || !isPending(cause) {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-mayAnnounce:
+			mayAnnounce = nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// judge returns the verdict and the cause of the most restrictive state that does not allow action.
+func (g *Gate) judge(action Action) (verdict, error) {
+	for state, cause := range g.listCauses() {
+		if result := verdicts[state][action]; cause != nil && result != allow {
+			return result, cause
+		}
+	}
+	return allow, nil
+}
+
+// listCauses returns the cause of each state that applies, and nil for the others.
+func (g *Gate) listCauses() [stateCount]error {
+	g.mutex.Lock()
+	causes := g.causes
+	// After a pause, a call may run before the tick that notices it.
+	if g.pauseThreshold > 0 && time.Since(g.tickedAt) > g.pauseThreshold {
+		causes[StateRechecking] = errReadPending
+	}
+	g.mutex.Unlock()
+	if g.checkLease != nil {
+		causes[StateFenced] = g.checkLease()
+	}
+	if g.mayAnnounce != nil {
+		select {
+		case <-g.mayAnnounce:
+		default:
+			causes[StateDelayed] = errDelayed
+		}
+	}
+	return causes
+}
+
+func (g *Gate) update(change func()) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if change(); g.changed != nil {
@@ -63,69 +196,46 @@ func (g *gate) update(change func()) {
 	}
 }
 
-// checkRead returns why the node waits for a read of the witness, or nil.
-func (g *gate) checkRead() error {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.checkReadLocked()
-}
+// enter makes state apply, or replaces its cause.
+func (g *Gate) enter(state State, cause error) { g.update(func() { g.causes[state] = cause }) }
 
-func (g *gate) checkReadLocked() error {
-	switch {
-	case !g.hasEndedInitialWait && !g.hasLease:
-		return g.readErr
-	case !g.resumedAt.IsZero() || g.pauseThreshold > 0 && time.Since(g.tickedAt) > g.pauseThreshold:
-		return errReadPending
-	}
-	return nil
-}
-
-func (g *gate) waitUntilOpen(ctx context.Context) error {
-	return g.waitUntil(ctx, func() bool { return !g.isStale && g.hasEndedInitialWait && g.checkReadLocked() == nil })
-}
-
-func (g *gate) waitUntilDecided(ctx context.Context) error {
-	return g.waitUntil(ctx, func() bool { return g.isStale || g.checkReadLocked() == nil })
-}
-
-func (g *gate) waitUntilReadEnds(ctx context.Context) error {
-	return g.waitUntil(ctx, func() bool { return g.isStale || !errors.Is(g.checkReadLocked(), errReadPending) })
-}
-
-// waitUntil waits for condition, which it calls with the mutex held.
-func (g *gate) waitUntil(ctx context.Context, condition func() bool) error {
-	for {
-		g.mutex.Lock()
-		isMet := condition()
-		if !isMet && g.changed == nil {
-			g.changed = make(chan struct{})
+// leave ends states at once, so that no call sees only some of them end.
+func (g *Gate) leave(states ...State) {
+	g.update(func() {
+		for _, state := range states {
+			g.causes[state] = nil
 		}
-		changed := g.changed
-		g.mutex.Unlock()
-		if isMet {
-			return nil
+	})
+}
+
+// setReadError tells why StateUnverified continues, if it applies.
+func (g *Gate) setReadError(readErr error) {
+	g.update(func() {
+		if g.causes[StateUnverified] != nil {
+			g.causes[StateUnverified] = newUnverifiedError(readErr)
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return ctx.Err()
+	})
+}
+
+// startRecheck requires the mutex, or a Gate that is not in use yet.
+func (g *Gate) startRecheck() { g.causes[StateRechecking], g.resumedAt = errReadPending, time.Now() }
+
+// endRecheck leaves StateRechecking, unless it began after readStartedAt.
+func (g *Gate) endRecheck(readStartedAt time.Time) {
+	g.update(func() {
+		if !readStartedAt.Before(g.resumedAt) {
+			g.causes[StateRechecking] = nil
 		}
-	}
+	})
 }
 
-// GateNetwork returns network with an Open that also waits until the node may announce.
-func (g *Guard) GateNetwork(network transport.Network) transport.Network {
-	return gatedNetwork{network, &g.gate}
-}
-
-type gatedNetwork struct {
-	transport.Network
-	gate *gate
-}
-
-func (n gatedNetwork) Open(ctx context.Context, target peer.AddrInfo, hooks transport.Hooks) (transport.Session, error) {
-	if err := n.gate.waitUntilOpen(ctx); err != nil {
-		return nil, err
-	}
-	return n.Network.Open(ctx, target, hooks)
+// recordTick enters StateRechecking if the process was paused since the previous tick, and reports whether it was.
+func (g *Gate) recordTick() (wasPaused bool) {
+	g.update(func() {
+		if wasPaused = time.Since(g.tickedAt) > g.pauseThreshold; wasPaused {
+			g.startRecheck()
+		}
+		g.tickedAt = time.Now()
+	})
+	return wasPaused
 }

@@ -18,9 +18,9 @@ import (
 )
 
 var (
-	// ErrStale is wrapped by Check.
+	// ErrStale is wrapped by the cause of StateStale.
 	ErrStale = errors.New("the node is stale")
-	// ErrUnverified is wrapped by Check until a conclusive read of the witness.
+	// ErrUnverified is wrapped by the causes of StateUnverified and StateRechecking.
 	ErrUnverified = errors.New("the node cannot tell yet whether its disk is the current one")
 	// ErrOwnerActive is wrapped by Resume if another machine publishes under the identity, or may do so.
 	ErrOwnerActive = errors.New("another machine may be running under this identity")
@@ -70,6 +70,8 @@ type Config struct {
 	// IsNewIdentity tells that no other disk can exist, so that nothing waits for the first read.
 	IsNewIdentity bool
 	Lease         Lease
+	// MayAnnounce, unless nil, keeps the node in StateDelayed until it is closed.
+	MayAnnounce <-chan struct{}
 	// Interval is the sweep interval, with which the periods scale.
 	Interval time.Duration
 	Logger   *slog.Logger
@@ -81,18 +83,20 @@ type Staleness struct {
 	Message string
 }
 
-// Guard knows whether the node is stale. It is safe for concurrent use.
+func (s *Staleness) Error() string { return ErrStale.Error() + ": " + s.Message }
+
+func (s *Staleness) Unwrap() error { return ErrStale }
+
+// Guard reads and publishes the witness, and sets the states of its Gate. It is safe for concurrent use.
 type Guard struct {
+	Gate
 	config  Config
 	periods periods
 	process uint32
 	// initialCommit is the last commit at Start.
 	initialCommit uint64
-	// staleness is nil while the node is not stale.
-	staleness atomic.Pointer[Staleness]
-	gate      gate
-	cancel    context.CancelFunc
-	worker    sync.WaitGroup
+	cancel        context.CancelFunc
+	worker        sync.WaitGroup
 
 	// holders is the last Reading.Holders of a conclusive read, also of an earlier process.
 	holders atomic.Pointer[[]peer.AddrInfo]
@@ -128,7 +132,7 @@ func Start(config Config) (*Guard, error) {
 	g := &Guard{
 		config: config, periods: computePeriods(config.Interval), process: rand.Uint32(), lock: make(chan struct{}, 1),
 		lookupRequested: make(signal, 1), pauseEnded: make(signal, 1), hasClaimed: config.IsNewIdentity, initialCommit: uint64(config.Disk.GetLastCommit()),
-		gate: gate{readErr: errReadPending, hasEndedInitialWait: config.Registry == nil || config.IsNewIdentity},
+		Gate: Gate{checkLease: config.Lease.Check, mayAnnounce: config.MayAnnounce},
 	}
 	if err := g.loadState(); err != nil {
 		return nil, err
@@ -140,20 +144,23 @@ func Start(config Config) (*Guard, error) {
 	}
 	g.loadHolders()
 	if g.hasLease() {
-		// The bucket has every call unless it was restored or bypassed, so calls wait for one lookup, whatever its result.
-		g.gate.hasLease, g.gate.resumedAt = true, time.Now()
+		if g.startRecheck(); !config.IsNewIdentity {
+			g.enter(StateProvisional, errReadPending)
+		}
 		g.worker.Go(func() {
 			if sleep(ctx, g.periods.firstReadTimeout) {
-				g.gate.endInitialWait()
-				g.gate.endPauseWait(time.Now())
+				g.leave(StateProvisional)
+				g.endRecheck(time.Now())
 			}
 		})
 	} else {
-		g.gate.pauseThreshold, g.gate.tickedAt = g.periods.silence/2, time.Now()
+		if g.pauseThreshold, g.tickedAt = g.periods.silence/2, time.Now(); !config.IsNewIdentity {
+			g.enter(StateUnverified, errReadPending)
+		}
 		g.worker.Go(func() { g.watchForPauses(ctx) })
 		g.worker.Go(func() {
-			if sleep(ctx, callTimeout) && errors.Is(g.Check(), ErrUnverified) {
-				config.Logger.Warn("node confirms and announces nothing", "error", g.Check())
+			if sleep(ctx, callTimeout) && errors.Is(g.Check(ActionConfirm), ErrUnverified) {
+				config.Logger.Warn("node confirms and announces nothing", "error", g.Check(ActionConfirm))
 			}
 		})
 	}
@@ -208,37 +215,6 @@ func (g *Guard) Close() {
 	}
 }
 
-// GetStaleness returns nil unless the node is stale. It does not block.
-func (g *Guard) GetStaleness() *Staleness { return g.staleness.Load() }
-
-// Check returns an error that wraps ErrStale if the node is stale, and one that
-// wraps ErrUnverified if it may be. It does not block.
-func (g *Guard) Check() error {
-	// A read marks the node as stale before it ends the wait, so the staleness is loaded second.
-	readErr := g.gate.checkRead()
-	if staleness := g.GetStaleness(); staleness != nil {
-		return fmt.Errorf("%w: %s", ErrStale, staleness.Message)
-	}
-	if readErr != nil {
-		return fmt.Errorf(`%w, because it has not read its witness: %w; check its network and --bootstrap, or, if no other disk has run under this identity, run "keysweep resume --take-over"`, ErrUnverified, readErr)
-	}
-	return nil
-}
-
-// WaitForRead waits while Check returns ErrUnverified, for at most callTimeout,
-// or until the end of a first lookup that takes at most lookupTimeout. Check gives the result.
-func (g *Guard) WaitForRead(ctx context.Context) {
-	if g.gate.checkRead() == nil {
-		return
-	}
-	lookupCtx, cancelLookup := context.WithTimeout(ctx, lookupTimeout)
-	defer cancelLookup()
-	callCtx, cancelCall := context.WithTimeout(ctx, callTimeout)
-	defer cancelCall()
-	_ = g.gate.waitUntilReadEnds(lookupCtx)
-	_ = g.gate.waitUntilDecided(callCtx)
-}
-
 func (g *Guard) runLocked(ctx context.Context, action func() error) error {
 	select {
 	case g.lock <- struct{}{}:
@@ -266,8 +242,7 @@ func (g *Guard) markStale(cause Cause) {
 	}
 	g.state = next
 	staleness := &Staleness{cause, next.describeStaleness()}
-	g.staleness.Store(staleness)
-	g.gate.setStale(true)
+	g.enter(StateStale, staleness)
 	g.config.Logger.Error("node is stale, and announces nothing: "+staleness.Message, "cause", cause)
 	if err := next.write(g.config.Directory); err != nil {
 		g.config.Logger.Warn("cannot record that the node is stale", "error", err)
@@ -286,11 +261,10 @@ func (g *Guard) claimIdentity() error {
 	}
 	g.state, g.hasPendingSync, g.hasClaimed, g.hasOffered, g.changeCount = next, false, true, false, 0
 	g.verified = readStart{time.Now(), g.config.Disk.GetSyncedCommit()}
-	if g.staleness.Swap(nil) != nil {
+	if g.GetStaleness() != nil {
 		g.config.Logger.Info("node is no longer stale", "generation", next.Version.getGeneration())
 	}
-	g.gate.setStale(false)
-	g.gate.endInitialWait()
+	g.leave(StateStale, StateUnverified, StateProvisional)
 	return nil
 }
 

@@ -246,7 +246,7 @@ func TestReplacementOfLostMachine(t *testing.T) {
 		owner.hasCatalog = true
 		owner.start().Close()
 		replacement.start().RecordSync(t.Context())
-		require.ErrorContains(t, replacement.Check(), "may lack denials")
+		require.ErrorContains(t, replacement.Check(ActionConfirm), "may lack denials")
 		wasStale, err := replacement.Resume(t.Context(), false)
 		require.NoError(t, err)
 		require.True(t, wasStale)
@@ -299,8 +299,8 @@ func TestLeaseHolderWaitsForFirstReadAtMostOneMinute(t *testing.T) {
 		node, startedAt := newMachine(t, newFakePeers(1)), time.Now()
 		node.lease = Lease{History: "first"}
 		node.isOffline.Store(true)
-		require.NoError(t, node.start().Check())
-		require.NoError(t, node.gate.waitUntilOpen(t.Context()))
+		require.NoError(t, node.start().Check(ActionConfirm))
+		require.NoError(t, node.Wait(t.Context(), ActionSend))
 		require.Equal(t, time.Minute, time.Since(startedAt))
 	})
 }

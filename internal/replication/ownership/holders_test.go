@@ -29,10 +29,10 @@ func TestReadIncludesTheHeartbeatPeersThatTheLookupOmits(t *testing.T) {
 					}
 					return 20 * time.Millisecond
 				}
-				node.startWithReach(reachAll).WaitForRead(t.Context())
+				_ = node.startWithReach(reachAll).Wait(t.Context(), ActionConfirm)
 			}
 			old.requireCause(CauseBehind)
-			require.NoError(t, current.Check())
+			require.NoError(t, current.Check(ActionConfirm))
 		})
 	}
 }
@@ -46,6 +46,6 @@ func TestHoldersAreSavedAfterAFailedWrite(t *testing.T) {
 		owner.isDiskFull.Store(false)
 		owner.lookupRequested.notify()
 		time.Sleep(5 * time.Second)
-		require.NoError(t, owner.restartAfterCrash(reachFromRank(heartbeatPeerCount)).Check())
+		require.NoError(t, owner.restartAfterCrash(reachFromRank(heartbeatPeerCount)).Check(ActionConfirm))
 	})
 }

@@ -128,7 +128,7 @@ func (m *dhtMachine) setReach(isReachable func(int) bool) {
 func (m *dhtMachine) takeOver() {
 	_, err := m.Resume(m.t.Context(), true)
 	require.NoError(m.t, err)
-	require.NoError(m.t, m.Check())
+	require.NoError(m.t, m.Check(ActionConfirm))
 }
 
 func (n *fakeDHT) update(change func()) {
@@ -206,9 +206,9 @@ func (m *dhtMachine) requireSilence(duration time.Duration) {
 	m.t.Helper()
 	ctx, cancel := context.WithTimeout(m.t.Context(), duration)
 	defer cancel()
-	require.Error(m.t, m.Check())
-	require.ErrorIs(m.t, m.gate.waitUntilOpen(ctx), context.DeadlineExceeded)
-	require.Error(m.t, m.Check())
+	require.Error(m.t, m.Check(ActionConfirm))
+	require.ErrorIs(m.t, m.Wait(ctx, ActionSend), context.DeadlineExceeded)
+	require.Error(m.t, m.Check(ActionConfirm))
 }
 
 // evictPeers removes the peers for which isEvicted holds from all routing tables.

@@ -44,7 +44,7 @@ func (g *Guard) applyReading(start readStart, isFull bool, reading Reading, read
 	hasStopped := g.latest.Version == 0 || g.latest.IsReleased || start.time.Sub(g.changedAt) >= max(g.periods.silence, g.latest.Silence)
 	g.isTie, g.hasHeartbeatTimedOut = reading.IsTie, readErr == nil && !reading.IsTie && hasStopped
 	if err := g.judgeLatest(); err != nil {
-		g.gate.setReadError(err)
+		g.setReadError(err)
 		return err
 	}
 	// A new identity has no witness that a read could miss.
@@ -53,17 +53,17 @@ func (g *Guard) applyReading(start readStart, isFull bool, reading Reading, read
 	}
 	// A paused node that then reaches no quorum counts as a running node that is offline.
 	if isFull {
-		g.gate.endPauseWait(start.time)
+		g.endRecheck(start.time)
 	}
 	if readErr != nil {
 		if isFull {
-			g.gate.setReadError(readErr)
+			g.setReadError(readErr)
 		}
 		return nil
 	}
 	if isFull {
 		g.hasRead = true
-		g.gate.endInitialWait()
+		g.leave(StateUnverified, StateProvisional)
 	}
 	if g.state.Cause == "" && g.hasQuorum {
 		g.verified, g.hasPendingSync = start, false

@@ -23,12 +23,12 @@ func TestOldMachineYieldsToSuccessorWithLowerVersion(t *testing.T) {
 			}
 			old.requireSilence(30 * time.Second)
 			old.requireCause(CauseSuperseded)
-			require.NoError(t, successor.Check())
+			require.NoError(t, successor.Check(ActionConfirm))
 
 			old.takeOver()
 			time.Sleep(11 * time.Second)
 			successor.requireCause(CauseSuperseded)
-			require.NoError(t, old.restartAfterCrash(reachAll).Check())
+			require.NoError(t, old.restartAfterCrash(reachAll).Check(ActionConfirm))
 		})
 	}
 }
@@ -58,7 +58,7 @@ func TestBucketThatLacksCommitsStaysStale(t *testing.T) {
 		_, err := other.Resume(t.Context(), false)
 		require.NoError(t, err)
 		other.Close()
-		require.NoError(t, node.start().Check())
+		require.NoError(t, node.start().Check(ActionConfirm))
 	})
 }
 

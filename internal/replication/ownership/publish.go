@@ -15,7 +15,7 @@ func (g *Guard) PublishCatalog(ctx context.Context) {
 	defer cancel()
 	// The heartbeat peers are connected, so a lookup is needed only if they fail.
 	for _, isFull := range []bool{false, true} {
-		if g.gate.waitUntilDecided(ctx) == nil && g.GetStaleness() == nil && !g.isCatalogPublished.Load() {
+		if g.waitUntilDecided(ctx, ActionConfirm) == nil && g.GetStaleness() == nil && !g.isCatalogPublished.Load() {
 			g.runRound(ctx, isFull, false)
 		}
 	}
@@ -30,7 +30,7 @@ func (g *Guard) PublishCatalog(ctx context.Context) {
 func (g *Guard) LowerConnectionCap(ctx context.Context, apply func()) {
 	g.capChangeCount.Add(1)
 	defer g.capChangeCount.Add(-1)
-	if g.config.Registry != nil && g.Check() == nil {
+	if g.config.Registry != nil && g.Check(ActionConfirm) == nil {
 		ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
 		defer cancel()
 		g.runRound(ctx, false, false)

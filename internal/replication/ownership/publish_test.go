@@ -50,7 +50,7 @@ func TestDrillHearsLiveOwner(t *testing.T) {
 			_, err := drill.Resume(t.Context(), false)
 			require.ErrorIs(t, err, ErrOwnerActive)
 			time.Sleep(time.Minute)
-			require.NoError(t, owner.Check())
+			require.NoError(t, owner.Check(ActionConfirm))
 			owner.Close()
 			drill.requireSilence(time.Minute)
 		})
@@ -65,7 +65,7 @@ func TestRenewalMakesCopyWithFewerCommitsStale(t *testing.T) {
 		owner.commit.Add(1)
 		time.Sleep(15 * time.Second)
 		owner = owner.restartAfterCrash(reachAll)
-		require.NoError(t, owner.Check())
+		require.NoError(t, owner.Check(ActionConfirm))
 		owner.Close()
 		old.startWithReach(reachAll).requireCause(CauseBehind)
 	})
@@ -88,7 +88,7 @@ func TestSyncBeforeFirstRead(t *testing.T) {
 		replacement.RecordSync(t.Context())
 		replacement.setReach(reachAll)
 		time.Sleep(70 * time.Second)
-		require.NoError(t, replacement.Check())
+		require.NoError(t, replacement.Check(ActionConfirm))
 	})
 }
 
@@ -107,10 +107,10 @@ func syncBackupAfterDenial(network *fakeDHT, ownerReach func(int) bool, afterCra
 
 func TestSyncEndsNoStalenessIfDenialsMayBeMissing(t *testing.T) {
 	runWithDHT(t, "crash right after the first denial", 30, func(t *testing.T, network *fakeDHT) {
-		require.ErrorContains(t, syncBackupAfterDenial(network, reachAll, func() {}).Check(), "may lack denials")
+		require.ErrorContains(t, syncBackupAfterDenial(network, reachAll, func() {}).Check(ActionConfirm), "may lack denials")
 	})
 	runWithDHT(t, "expired witness", 30, func(t *testing.T, network *fakeDHT) {
-		require.ErrorContains(t, syncBackupAfterDenial(network, reachAll, func() { clear(network.values) }).Check(), "may lack denials")
+		require.ErrorContains(t, syncBackupAfterDenial(network, reachAll, func() { clear(network.values) }).Check(ActionConfirm), "may lack denials")
 	})
 }
 
@@ -118,7 +118,7 @@ func TestOldDisksWithoutEvidence(t *testing.T) {
 	runCase := func(bugID, name string, startOldDisk func(*fakeDHT) *dhtMachine) {
 		runWithDHT(t, name, 30, func(t *testing.T, network *fakeDHT) {
 			var violation error
-			if startOldDisk(network).Check() == nil {
+			if startOldDisk(network).Check(ActionConfirm) == nil {
 				violation = errors.New("a disk that is not the current one confirms and announces keys")
 			}
 			expectfail.Check(t, bugID, violation)
@@ -165,7 +165,7 @@ func TestDrillHearsOfflineOwner(t *testing.T) {
 		owner.setReach(reachNone)
 		drill := owner.copyMachine(true).startWithReach(reachAll)
 		var violation error
-		if drill.RecordSync(t.Context()); drill.Check() == nil {
+		if drill.RecordSync(t.Context()); drill.Check(ActionConfirm) == nil {
 			violation = errors.New("a drill took the identity from a running node without a take-over")
 		}
 		expectfail.Check(t, "OWNER-10", violation)

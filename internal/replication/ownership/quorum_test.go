@@ -33,12 +33,12 @@ func TestOldDiskIsSilentUntilConclusiveRead(t *testing.T) {
 			owner.crash()
 			network.hasEmptyTable = func(int) bool { return test.hasEmptyTables }
 			old.startWithReach(test.isReachable).requireSilence(test.duration)
-			require.ErrorIs(t, old.Check(), ErrUnverified)
+			require.ErrorIs(t, old.Check(ActionConfirm), ErrUnverified)
 			_, err := old.Resume(t.Context(), false)
 			require.ErrorIs(t, err, ErrOwnerActive)
 
 			old.setReach(reachAll)
-			old.WaitForRead(t.Context())
+			_ = old.Wait(t.Context(), ActionConfirm)
 			old.requireCause(CauseBehind)
 		})
 	}
@@ -64,7 +64,7 @@ func TestOldDiskWaitsForThePeersWithTheLatestWitness(t *testing.T) {
 		owner.crash()
 		old.startWithReach(func(rank int) bool { return rank > 0 }).requireSilence(4 * time.Minute)
 		old.setReach(reachAll)
-		old.WaitForRead(t.Context())
+		_ = old.Wait(t.Context(), ActionConfirm)
 		old.requireCause(CauseBehind)
 	})
 }
@@ -119,45 +119,45 @@ func TestCurrentDiskReachesConclusiveRead(t *testing.T) {
 		runWithDHT(t, name, test.peerCount, func(t *testing.T, network *fakeDHT) {
 			node := network.startOwner(test.before).restartAfterCrash(test.after)
 			time.Sleep(test.maxDelay)
-			require.NoError(t, node.Check())
-			require.NoError(t, node.restartAfterCrash(test.after).Check(), "the second restart waits again")
+			require.NoError(t, node.Check(ActionConfirm))
+			require.NoError(t, node.restartAfterCrash(test.after).Check(ActionConfirm), "the second restart waits again")
 		})
 	}
 	runWithDHT(t, "retired bootstrap peers and no saved holders", 2, func(t *testing.T, network *fakeDHT) {
 		node := network.attachMachine(newMachine(t, nil))
 		node.livePeers, node.retiredPeers = network.peers, []peer.AddrInfo{{ID: "a"}, {ID: "b"}, {ID: "c"}}
-		require.NoError(t, node.startWithReach(func(rank int) bool { return rank >= 0 }).Check())
+		require.NoError(t, node.startWithReach(func(rank int) bool { return rank >= 0 }).Check(ActionConfirm))
 	})
 	runWithDHT(t, "restart after an unpublished take-over", 2, func(t *testing.T, network *fakeDHT) {
 		network.startOwner(reachAll).Close()
 		node := network.attachMachine(newMachine(t, nil)).startWithReach(reachNone)
 		node.takeOver()
-		require.NoError(t, node.restartAfterCrash(reachAll).Check())
+		require.NoError(t, node.restartAfterCrash(reachAll).Check(ActionConfirm))
 	})
 	runWithDHT(t, "lookup that waits for dials", 2, func(t *testing.T, network *fakeDHT) {
 		node := network.attachMachine(newMachine(t, nil))
 		node.getLatency = func(int) time.Duration { return 20 * time.Second }
-		node.startWithReach(reachAll).WaitForRead(t.Context())
-		require.NoError(t, node.Check())
+		_ = node.startWithReach(reachAll).Wait(t.Context(), ActionConfirm)
+		require.NoError(t, node.Check(ActionConfirm))
 	})
 	runWithDHT(t, "a quarter of the holders invent peers, and none is saved", 100, func(t *testing.T, network *fakeDHT) {
 		node := network.attachMachine(newMachine(t, nil))
 		network.isLying = func(rank int) bool { return rank < 20 && rank%4 == 1 }
-		require.NoError(t, node.startWithReach(reachAll).Check())
+		require.NoError(t, node.startWithReach(reachAll).Check(ActionConfirm))
 	})
 	runWithDHT(t, "half of the saved holders invent peers", 100, func(t *testing.T, network *fakeDHT) {
 		node := network.startOwner(reachAll)
 		network.update(func() { network.isLying = func(rank int) bool { return rank%2 == 0 } })
 		node = node.restartAfterCrash(reachAll)
 		time.Sleep(320 * time.Second)
-		require.NoError(t, node.Check())
+		require.NoError(t, node.Check(ActionConfirm))
 	})
 	runWithDHT(t, "take-over without peers", 30, func(t *testing.T, network *fakeDHT) {
 		node := network.startOwner(reachAll).restartAfterCrash(reachNone)
 		node.takeOver()
 		node.setReach(reachAll)
 		time.Sleep(time.Minute)
-		require.NoError(t, node.Check())
+		require.NoError(t, node.Check(ActionConfirm))
 	})
 }
 
@@ -183,7 +183,7 @@ func TestFirstReadWaitsOnlyForPeersThatMayHaveTheLatestWitness(t *testing.T) {
 			startedAt := time.Now()
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			require.NoError(t, old.startWithReach(reachAll).gate.waitUntilDecided(ctx))
+			require.NoError(t, old.startWithReach(reachAll).waitUntilDecided(ctx, ActionConfirm))
 			require.WithinRange(t, time.Now(), startedAt.Add(test.minDelay), startedAt.Add(test.maxDelay))
 			old.requireCause(CauseBehind)
 		})
@@ -226,7 +226,7 @@ func TestRunningNodeNoticesTakeOver(t *testing.T) {
 			owner := network.startOwner(reachAll)
 			owner.setReach(func(rank int) bool { return rank == 99 })
 			time.Sleep(2 * time.Minute)
-			require.NoError(t, owner.Check())
+			require.NoError(t, owner.Check(ActionConfirm))
 			if isHealedFirst {
 				owner.setReach(reachAll)
 				time.Sleep(30 * time.Second)
@@ -236,15 +236,15 @@ func TestRunningNodeNoticesTakeOver(t *testing.T) {
 			owner.setReach(reachAll)
 			time.Sleep(11 * time.Second)
 			owner.requireCause(CauseSuperseded)
-			require.ErrorContains(t, owner.restartAfterCrash(reachNone).Check(), "may lack the calls that this node confirmed since 2000-01-01T00:0")
+			require.ErrorContains(t, owner.restartAfterCrash(reachNone).Check(ActionConfirm), "may lack the calls that this node confirmed since 2000-01-01T00:0")
 		})
 	}
 	runWithDHT(t, "during a pause", 30, func(t *testing.T, network *fakeDHT) {
 		owner := network.startOwner(reachAll)
-		simulatePause := func() { owner.gate.update(func() { owner.gate.tickedAt = time.Now().Add(-time.Minute) }) }
+		simulatePause := func() { owner.update(func() { owner.tickedAt = time.Now().Add(-time.Minute) }) }
 		simulatePause()
-		owner.WaitForRead(t.Context())
-		require.NoError(t, owner.Check())
+		_ = owner.Wait(t.Context(), ActionConfirm)
+		require.NoError(t, owner.Check(ActionConfirm))
 		owner.copyMachine(true).startWithReach(reachAll).takeOver()
 		simulatePause()
 		owner.requireSilence(time.Minute)

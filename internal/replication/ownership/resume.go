@@ -21,7 +21,7 @@ func (g *Guard) Resume(ctx context.Context, takeOver bool) (wasStale bool, err e
 // RecordSync ends the staleness that a completed sync heals, also one that the first read has yet to
 // show. It waits like Resume. If ctx ends or the read is inconclusive, a later round ends the staleness.
 func (g *Guard) RecordSync(ctx context.Context) {
-	if g.Check() == nil {
+	if g.Check(ActionConfirm) == nil {
 		return
 	}
 	_ = g.runLocked(context.WithoutCancel(ctx), func() error {
@@ -29,14 +29,14 @@ func (g *Guard) RecordSync(ctx context.Context) {
 		return nil
 	})
 	_, err := g.claimWhenFree(ctx, false, func() bool { return g.hasPendingSync && g.state.isEndedBySync() })
-	if checkErr := g.Check(); checkErr != nil {
+	if checkErr := g.Check(ActionConfirm); checkErr != nil {
 		g.config.Logger.Warn("node announces nothing after the sync: "+checkErr.Error(), "error", err)
 	}
 }
 
 // mayBeStale reports whether the node is stale or waits for its first conclusive read. It requires the lock.
 func (g *Guard) mayBeStale() bool {
-	return g.state.Cause != "" || !g.hasRead && !g.hasClaimed && g.Check() != nil
+	return g.state.Cause != "" || !g.hasRead && !g.hasClaimed && g.Check(ActionConfirm) != nil
 }
 
 // isSyncSufficient reports whether the node is stale only until the previous owner is silent. It requires the lock.

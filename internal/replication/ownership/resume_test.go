@@ -22,7 +22,7 @@ func TestOfflineSyncDoesNotCoverLaterCallsOfTheOwner(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		restored.requireCause(CauseBackup)
 		restored.RecordSync(t.Context())
-		require.NoError(t, restored.Check())
+		require.NoError(t, restored.Check(ActionConfirm))
 	})
 }
 
@@ -37,7 +37,7 @@ func TestOfflineSyncDoesNotCoverCallsBeforeAnEarlyReconnection(t *testing.T) {
 		restored.isOffline.Store(false)
 		time.Sleep(10 * time.Minute)
 		var violation error
-		if restored.Check() == nil {
+		if restored.Check(ActionConfirm) == nil {
 			violation = errors.New("a backup took the identity without a commit that the owner made after the sync")
 		}
 		expectfail.Check(t, "OWNER-45", violation)

@@ -111,8 +111,8 @@ func (g *Guard) waitForRetry(ctx context.Context, retryDelay, quorumTimeout time
 		g.pauseEnded.waitAtMost(ctx, retryDelay)
 		var isOwner bool
 		err := g.runLocked(ctx, func() error {
-			isOwner = (g.hasRead || g.hasClaimed) && g.Check() == nil
-			return cmp.Or(ctx.Err(), g.checkLease())
+			isOwner = (g.hasRead || g.hasClaimed) && g.Check(ActionConfirm) == nil
+			return cmp.Or(ctx.Err(), g.Check(ActionAnswer))
 		})
 		if err != nil || !isOwner || g.config.Registry.MayQuorumHaveReturned(ctx) {
 			return false
@@ -148,8 +148,8 @@ func (g *Guard) runHeartbeats(ctx context.Context) {
 
 // watchForPauses starts a full round after each pause of the process, in which another machine may have taken the identity.
 func (g *Guard) watchForPauses(ctx context.Context) {
-	for sleep(ctx, g.gate.pauseThreshold/4) {
-		if g.gate.recordTick() {
+	for sleep(ctx, g.pauseThreshold/4) {
+		if g.recordTick() {
 			g.pauseEnded.notify()
 		}
 	}
@@ -157,7 +157,7 @@ func (g *Guard) watchForPauses(ctx context.Context) {
 
 // runRound reads the witness, and then publishes the next one unless the node is stale. It reports whether the read was conclusive.
 func (g *Guard) runRound(ctx context.Context, isFull, isLast bool) (isConclusive bool) {
-	if g.checkLease() != nil {
+	if g.Check(ActionAnswer) != nil {
 		return false
 	}
 	err := g.readWitness(ctx, isFull, func(readErr error) error {
@@ -181,13 +181,6 @@ func (g *Guard) runRound(ctx context.Context, isFull, isLast bool) (isConclusive
 	return isConclusive
 }
 
-func (g *Guard) checkLease() error {
-	if g.config.Lease.Check == nil {
-		return nil
-	}
-	return g.config.Lease.Check()
-}
-
 // readWitness reads and applies the witness, and then calls decide with the lock still held. readErr is nil after a conclusive read.
 func (g *Guard) readWitness(ctx context.Context, isFull bool, decide func(readErr error) error) error {
 	start := readStart{time.Now(), g.config.Disk.GetSyncedCommit()}
@@ -197,7 +190,7 @@ func (g *Guard) readWitness(ctx context.Context, isFull bool, decide func(readEr
 	}
 	return g.runLocked(ctx, func() error {
 		// After the loss of the lease, a successor's witness says nothing about the bucket.
-		if err := cmp.Or(ctx.Err(), g.checkLease()); err != nil {
+		if err := cmp.Or(ctx.Err(), g.Check(ActionAnswer)); err != nil {
 			return err
 		} else if err := g.applyReading(start, isFull, reading, readErr); err != nil {
 			return err

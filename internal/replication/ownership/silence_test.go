@@ -14,12 +14,12 @@ func requireClaimOnlyAfterCrash(t *testing.T, owner, drill *dhtMachine, maxDelay
 		_, err := drill.Resume(t.Context(), false)
 		require.ErrorIs(t, err, ErrOwnerActive)
 	}
-	require.NoError(t, owner.Check())
+	require.NoError(t, owner.Check(ActionConfirm))
 	owner.crash()
 	crashedAt := time.Now()
 	_, err := drill.Resume(t.Context(), false)
 	require.NoError(t, err)
-	require.NoError(t, drill.Check())
+	require.NoError(t, drill.Check(ActionConfirm))
 	require.LessOrEqual(t, time.Since(crashedAt), maxDelay)
 }
 

@@ -73,7 +73,7 @@ func (o *Owner) SetStale(isStale bool) {
 // GetLease describes the bucket to the witness.
 func (o *Owner) GetLease() ownership.Lease {
 	return ownership.Lease{
-		History: o.history.ID, SeedVersion: o.history.SeedVersion, Check: o.CheckLease, FindTerm: o.store.FindTerm,
+		History: o.history.ID, SeedVersion: o.history.SeedVersion, FindTerm: o.store.FindTerm,
 		ClaimIndex: o.firstIndex, GetLastIndex: func() uint64 { return o.tail.Load().Index },
 	}
 }
