@@ -18,6 +18,8 @@ import (
 	"github.com/multiformats/go-multicodec"
 	"github.com/multiformats/go-multihash"
 	"go.uber.org/fx"
+
+	"github.com/keysweep/keysweep/internal/app/denylist"
 )
 
 // denylists is the rules of Kubo's *.deny files. The zero value blocks nothing.
@@ -189,7 +191,7 @@ func (d denylists) listLegacyTables() (tables []*nopfs.BlocksDB) {
 
 // hasLegacyRule reports whether a rule blocks or allows block by its codec. It hashes once for all tables, which isBlocked does not.
 func hasLegacyRule(tables []*nopfs.BlocksDB, block cid.Cid) bool {
-	digest := sha256.Sum256([]byte(block.String() + "/"))
+	digest := denylist.HashLegacyRule(block.Type(), block.Hash())
 	rule := multihash.Multihash(append([]byte{multihash.SHA2_256, sha256.Size}, digest[:]...)).B58String()
 	return slices.ContainsFunc(tables, func(table *nopfs.BlocksDB) bool {
 		_, found := table.Load(rule)

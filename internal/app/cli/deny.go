@@ -1,14 +1,18 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/multiformats/go-multihash"
 	"github.com/spf13/cobra"
 
 	"github.com/keysweep/keysweep/internal/app/apiclient"
+	"github.com/keysweep/keysweep/internal/app/denylist"
 	"github.com/keysweep/keysweep/internal/app/httpapi"
+	"github.com/keysweep/keysweep/internal/app/keyinput"
 	"github.com/keysweep/keysweep/internal/node"
 )
 
@@ -19,11 +23,51 @@ func newDenyCommand() *cobra.Command {
 		Long: `Remove keys, whatever holds them. Every provide, dataset and sync skips them until
 "keysweep allow". Records that peers already hold expire with their TTL, and
 "keysweep status" shows when. A CID denies one block, not the blocks below it.
+A file named *.deny is a gateway's denylist. Its hashed rules deny the saved keys
+that they match now; "keysweep serve --denylist" also covers later ones.
 
 ` + inputHelp,
 		Example: `  keysweep deny bafybeigdyrzt5sfp7udm7hu76uh7y26nf3efuylqabf3oclgtqy55fbzdi
   ipfs refs -r "$CID" | keysweep deny "$CID" -`,
 	}, &denySender{})
+}
+
+const denylistExtension = ".deny"
+
+// newDenylistReader returns an input.readDenylist that matches hashed rules against the saved keys of client's node.
+func newDenylistReader(ctx context.Context, client *apiclient.Client) func(string, func(string)) keyinput.Stream {
+	return func(path string, printLine func(string)) keyinput.Stream {
+		return func(yield func(multihash.Multihash, error) bool) {
+			keys, err := listDeniedKeys(ctx, client, path, printLine)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			keyinput.NewStream(keys...)(yield)
+		}
+	}
+}
+
+func listDeniedKeys(ctx context.Context, client *apiclient.Client, path string, printLine func(string)) ([]multihash.Multihash, error) {
+	content, err := (&denylist.Source{Location: path}).ReadContent(ctx)
+	if err != nil {
+		return nil, err
+	}
+	list, err := denylist.Parse(content)
+	if err != nil {
+		return nil, err
+	} else if list.PathRuleCount > 0 {
+		printLine(fmt.Sprintf("note: %s: ignored %s for a path or an IPNS name", path, formatCount(list.PathRuleCount, "rule")))
+	}
+	lists := denylist.Lists{list}
+	named, err := keyinput.CollectKeys(lists.ListNamedKeys)
+	if !lists.HasHashedRules() {
+		return named, err
+	}
+	matched, err := keyinput.CollectKeys(denylist.SelectDenied(client.Keys(ctx), lists.IsDenied))
+	keys := slices.Concat(named, matched)
+	slices.SortFunc(keys, func(a, b multihash.Multihash) int { return bytes.Compare(a, b) })
+	return slices.CompactFunc(keys, slices.Equal), err
 }
 
 type denySender struct{ total node.DenyResult }

@@ -42,6 +42,8 @@ type input struct {
 	allowTruncated bool
 	// refuseEmptyFiles makes an argument without keys an error.
 	refuseEmptyFiles bool
+	// readDenylist, unless nil, reads the files named *.deny.
+	readDenylist func(path string, printLine func(string)) keyinput.Stream
 	// selection, onRoot and onMissingRoot are passed to keyinput.Options.
 	selection     keyinput.Selection
 	onRoot        func(multihash.Multihash)
@@ -182,7 +184,9 @@ func (in *input) readArgument(argument string, progress *progress, onRootlessCAR
 		}
 		printLine(fmt.Sprintf("note: %s: ignored %s", getInputName(argument), strings.Join(parts, " and ")))
 	}
-	if argument == stdinArgument {
+	if in.readDenylist != nil && strings.HasSuffix(strings.ToLower(argument), denylistExtension) {
+		return in.readDenylist(argument, printLine)
+	} else if argument == stdinArgument {
 		return keyinput.Read(in.stdin, options)
 	}
 	return keyinput.ReadFile(argument, options)

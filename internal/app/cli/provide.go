@@ -112,6 +112,9 @@ func newBatchCommand(command *cobra.Command, sender batchSender) *cobra.Command 
 		ctx, progress := command.Context(), newProgress(command, input.byteCount, unitBytes)
 		var roots rootSet
 		input.onRoot = roots.addRoot
+		if _, isDeny := sender.(*denySender); isDeny {
+			input.readDenylist = newDenylistReader(ctx, client)
+		}
 		sendKeys := func(keys []multihash.Multihash, areRoots bool) error {
 			if len(keys) == 0 {
 				return nil

@@ -96,6 +96,7 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&o.config.AllowNewIdentity, "allow-new-identity", false, "generate a new peer ID if the data directory has keys but no identity file")
 	o.bucket.addFlags(flags)
 	addRetrievalFlags(flags, &o.config)
+	addRoutingFlags(flags, &o.config.Routing)
 	o.logging.addFlags(flags)
 	addConfigFlag(flags)
 }
@@ -120,6 +121,9 @@ func (o *serveOptions) runCommand(command *cobra.Command, _ []string) error {
 		return err
 	}
 	defer listener.Close()
+	if err := listenRouting(command.Flags(), &o.config.Routing); err != nil {
+		return err
+	}
 	switch err := daemon.Run(command.Context(), o.config, listener, command.OutOrStdout()); {
 	case errors.Is(err, daemon.ErrIdentityMissing):
 		return fmt.Errorf("%w; restore it from a backup, name it with --identity-file, or use --allow-new-identity to announce the keys under a new peer ID", err)

@@ -42,6 +42,7 @@ type Config struct {
 	Bitswap      BitswapConfig
 	// GatewayCheckPeriod separates the fetches of sampled blocks from the announced gateways. 0 turns them off.
 	GatewayCheckPeriod time.Duration
+	Routing            RoutingConfig
 	// SwarmKey, unless nil, is the key of a private network. ListenAddrs must then be TCP addresses.
 	SwarmKey    pnet.PSK
 	Replication BucketConfig
@@ -89,6 +90,13 @@ func Run(ctx context.Context, config Config, listener net.Listener, output io.Wr
 	if config.AttachResources != nil {
 		config.AttachResources(p.resources)
 	}
+	if config.Routing.Listener != nil {
+		routingCtx, stopRouting := context.WithCancel(ctx)
+		var routing sync.WaitGroup
+		defer routing.Wait()
+		defer stopRouting()
+		routing.Go(func() { p.serveRouting(routingCtx) })
+	}
 	if config.Replication.Bucket != nil {
 		return p.runReplicated(ctx)
 	}
@@ -113,6 +121,8 @@ type process struct {
 	output    io.Writer
 	// bitswap is the Bitswap server of the running node, or nil.
 	bitswap atomic.Pointer[bitswapserver.Server]
+	// runningNode is nil on a standby.
+	runningNode atomic.Pointer[node.Node]
 }
 
 func (p *process) getNodeOptions() node.Options {
@@ -133,6 +143,8 @@ func (p *process) serveNode(ctx context.Context, announcer *node.Node, serve fun
 	defer closeOnReturn(retrieval)
 	p.bitswap.Store(retrieval.bitswap)
 	defer p.bitswap.Store(nil)
+	p.runningNode.Store(announcer)
+	defer p.runningNode.Store(nil)
 
 	ctx, cancel := context.WithCancel(ctx)
 	var workers sync.WaitGroup
