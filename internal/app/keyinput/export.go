@@ -22,7 +22,7 @@ const maxJSONDepth = 32
 
 var (
 	// keyNamePattern matches the name of the JSON member or the CSV column in which an export has its keys.
-	keyNamePattern = regexp.MustCompile(`(?i)^((root|content|payload|data)[_ -]?)?cid$|^(ipfs[_ -]?(pin[_ -]?)?)hash$|^root$`)
+	keyNamePattern = regexp.MustCompile(`(?i)^\s*(((root|content|payload|data)[_ -]?)?cid|ipfs[_ -]?(pin[_ -]?)?hash|root)\s*$`)
 	// pageStartPattern matches a response of the Pinning Service API or of a service like it.
 	pageStartPattern = regexp.MustCompile(`^\{\s*"count"\s*:\s*[0-9]+\s*,\s*"(results|rows)"`)
 	// annotationNamePattern matches the JSON members that hold a user's own fields, or repeat a key.
@@ -70,7 +70,9 @@ func isJSONExport(text *bufio.Reader) bool {
 	}
 	err = json.NewDecoder(bytes.NewReader(prefix)).Decode(new(json.RawMessage))
 	_, isOtherSyntax := errors.AsType[*json.SyntaxError](err)
-	return !isOtherSyntax && !isKeyList(prefix)
+	// Indented JSON has a line for each member, so the members that are no keys would read as a list too.
+	hasKeyMember := errors.Is(visitJSONExport(bytes.NewReader(prefix), func(multihash.Multihash) error { return errStopped }), errStopped)
+	return !isOtherSyntax && (hasKeyMember || !isKeyList(prefix))
 }
 
 // isKeyList reports whether listParser accepts text and finds a key, and text is not one page of a longer list.

@@ -30,9 +30,10 @@ func TestExportsYieldTheirContentKeys(t *testing.T) {
 		"concatenated pages":  `{"count":2,"rows":[{"ipfs_pin_hash":"$0"}]}` + "\n" + `{"count":2,"rows":[{"ipfs_pin_hash":"$1"}]}`,
 		"nested files":        `{"data":{"files":[{"cid":"$0","keyvalues":{"root":"x"}},{"cid":"$1"}],"next_page_token":"x"}}`,
 		"uploads with shards": `{"root":{"/":"$0"},"shards":[{"/":"$2"}]}` + "\n" + `{"root":{"/":"$1"},"shards":[]}` + "\n",
+		"a CID on each line":  "[\n{\n\"cid\": \"$0\",\n\"pin_update\": \"$2\"\n},\n{\n\"cid\": \"$1\"\n}\n]\n",
 		"array":               `["$0","$1"]`,
 		"byte order mark":     "\ufeff[{\"CID\":\"$0\"},\r\n{\"CID\":\"$1\",\r\n\"size\":3}]\r\n",
-		"CSV":                 "name,piece_cid,Root CID\r\n\"a, b\",$2,$0\r\nc,$2,$1\r\n",
+		"CSV":                 "name,piece_cid, Root CID \r\n\"a, b\",$2,$0\r\nc,$2,$1\r\n",
 		"TSV":                 "cid\tparent\n$0\t$2\n$1\t\n",
 	} {
 		t.Run(name, func(t *testing.T) {
