@@ -30,6 +30,7 @@ func TestPluginOverCapacityDoesNotBlockKubo(t *testing.T) {
 	node.addBlocks(500, "--timeout=1m")
 	content, root := source.addBlocks(500)
 	require.Equal(t, content, node.run("cat", "--timeout=1m", root))
+	node.requireFailure("keys were refused", "add", "--fast-provide-wait", "--fast-provide-root=false", "--recursive", writeSmallFiles(t, 3))
 	node.waitForStat(`(?s)not keeping up.*CIDs not saved: +[1-9]`)
 	require.Regexp(t, `(?s)\nkeysweep_keeping_up 0\n.*\nkeysweep_unsaved_keys [1-9]`, node.scrapeMetrics(t))
 	require.Contains(t, node.daemon.readLog(t), "new keys are not announced until a sync saves them")
@@ -74,7 +75,7 @@ func TestPluginKeepsKeysOfIntactPins(t *testing.T) {
 	node.requireFailure("listing is incomplete", "routing", "reprovide")
 	node.requireFailure("listing is incomplete", "provide", "clear")
 	node.waitForStat(`Last sync: +failed: .*` + damaged.root.String())
-	node.waitForKeyCount(keyCount)
+	node.waitForKeyCount(keyCount - fileBlockCount)
 
 	require.NoError(t, os.Rename(blockPath+".moved", blockPath))
 	node.daemon.stop(t) // Kubo caches the absence of the block.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -53,6 +54,25 @@ func TestPluginRemovesSavedKeyOnKuboDenylist(t *testing.T) {
 	node.connectTo(formatAddr(newHost(t))) // `provide once` needs a connection.
 	node.requireFailure("is on a denylist", "provide", "once", blocked.root.String())
 	node.requireFailure("is on a denylist", "routing", "provide", blocked.root.String())
+}
+
+func TestPluginSyncsBesideABlockedMFSDirectory(t *testing.T) {
+	t.Parallel()
+	node := newKuboNode(t, pluginBinary)
+	node.run("config", "Provide.Strategy", "pinned+mfs")
+	node.writeDenylist("")
+	node.start().run("files", "mkdir", "/site")
+	node.runWithInput("page", "files", "write", "--create", "/site/index.html")
+	site, unpinned := node.run("files", "stat", "--hash", "/site"), node.addFile()
+	node.run("routing", "reprovide")
+	node.waitForKeyCount(3 + fileBlockCount)
+
+	node.writeDenylist(fmt.Sprintf("/ipfs/%s\n", site))
+	require.Eventually(t, func() bool { return node.newCommand("block", "stat", site).Run() != nil }, time.Minute, pollPeriod)
+	node.run("pin", "rm", unpinned.root.String())
+	node.run("routing", "reprovide")
+	node.waitForKeyCount(2)
+	node.requireFailure("blocked", "block", "get", site)
 }
 
 func TestPluginKeepsDenialsAcrossSyncsAndStrategies(t *testing.T) {

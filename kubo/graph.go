@@ -33,8 +33,8 @@ import (
 // their state in the repository stays untouched.
 func replaceProvider() fx.Option {
 	return fx.Options(
-		fx.Provide(newCheckedSyncMarker, newRepinTracker, newDenylists),
-		fx.Decorate(shareHost, newDHTProvider, newUnusedKeystore, provider.NewNoopProvider, newEmptyKeyProvider, observeDeletes, wrapPinner),
+		fx.Provide(newCheckedSyncMarker, newRepinTracker, newFormerRoots, newMFSRootReader, newDenylists),
+		fx.Decorate(shareHost, newDHTProvider, newUnusedKeystore, provider.NewNoopProvider, newEmptyKeyProvider, observeDeletes, wrapPinner, wrapDAGService),
 		fx.Invoke(startServices),
 	)
 }

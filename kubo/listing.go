@@ -33,13 +33,15 @@ const maxListingPasses = 8
 type strategyLister struct {
 	fx.In `ignore-unexported:"true"`
 
-	Config    *config.Config
-	Datastore datastore.Datastore
-	Blocks    blockstore.Blockstore
-	Repins    *repinTracker
-	MFSRoot   *mfs.Root
-	Denylists denylists
-	Marker    *syncMarker
+	Config      *config.Config
+	Datastore   datastore.Datastore
+	Blocks      blockstore.Blockstore
+	Repins      *repinTracker
+	MFSRoot     *mfs.Root
+	MFSReader   *mfsRootReader
+	FormerRoots *formerRoots
+	Denylists   denylists
+	Marker      *syncMarker
 	// onWithheld, unless nil, receives each block that a denylist keeps out of a listing.
 	onWithheld func(cid.Cid)
 }
@@ -59,11 +61,28 @@ func (s strategyLister) listKeys(ctx context.Context, listSaved adapter.KeySourc
 				cancel()
 			}
 		}}
+		formerRoots, deleteFormerRoots := s.FormerRoots.readRoots()
 		l.listStrategy(ctx, listSaved)
-		if err := cmp.Or(ctx.Err(), l.firstErr, l.unreadableErr); err != nil && !stopped {
+		err := cmp.Or(ctx.Err(), l.firstErr)
+		if err == nil && l.unreadableErr != nil {
+			err = unreadableBlockError{l.unreadableErr, l.findFormerKeys(ctx, formerRoots)}
+		}
+		if err == nil {
+			deleteFormerRoots()
+		} else if !stopped {
 			yield(nil, err)
 		}
 	}
+}
+
+// findFormerKeys returns the digests of the keys that roots reach through no node of the finished listing.
+func (l *listing) findFormerKeys(ctx context.Context, roots []cid.Cid) *digestSet {
+	digests := digestSet{}
+	former := &listing{strategyLister: l.strategyLister, visited: l.visited, emit: func(block cid.Cid) { digests[digestKey(block.Hash())] = true }}
+	for _, root := range roots {
+		former.walkDAG(ctx, root, walkOptions{allowMissing: true})
+	}
+	return &digests
 }
 
 // listing is one pass over the keys.
@@ -72,7 +91,7 @@ type listing struct {
 	emit     func(cid.Cid)
 	visited  visitedSet
 	firstErr error
-	// unreadableErr is the first unreadableBlockError, and firstErr the first other error.
+	// unreadableErr is the first error for a missing or damaged block, and firstErr the first other error.
 	unreadableErr error
 	// missing has the skipped blocks that may have links, and missingCount counts its additions.
 	missing      []missingBlock
@@ -85,7 +104,13 @@ type missingBlock struct {
 }
 
 // unreadableBlockError ends a listing that is complete but for the links of missing or damaged blocks.
-type unreadableBlockError struct{ error }
+type unreadableBlockError struct {
+	error
+	// formerKeys has the digestKey of each key below formerRoots that the listing may have omitted. As a pointer it keeps the error comparable.
+	formerKeys *digestSet
+}
+
+type digestSet map[[16]byte]bool
 
 // recordError marks the listing as incomplete if err is not nil.
 func (l *listing) recordError(operation string, err error) {
@@ -127,9 +152,7 @@ func (l *listing) walkRoots(ctx context.Context, strategy config.ProvideStrategy
 		l.recordError("list pins", err)
 	}
 	if strategy&config.ProvideStrategyMFS != 0 {
-		// A flush would drop the cached directories, and with them the writes in progress.
-		// The root in the datastore is no fallback: it lacks unflushed writes, such as those of `ipfs add --to-files`.
-		mfsRoot, err = l.MFSRoot.GetDirectory().GetNode()
+		mfsRoot, err = l.MFSReader.readRoot(l.MFSRoot)
 		l.recordError("list MFS", err)
 	}
 	l.retryMissingBlocks(ctx)
@@ -146,6 +169,7 @@ func (l *listing) walkRoots(ctx context.Context, strategy config.ProvideStrategy
 	}
 	// MFS is last, so that a pinned node in it is read once.
 	if mfsRoot != nil {
+		l.FormerRoots.addRoot(mfsRoot.Cid())
 		// Kubo lists the chunks of MFS files only under +unique.
 		l.walkDAG(ctx, mfsRoot.Cid(), walkOptions{onlyEntities: onlyEntities || strategy&config.ProvideStrategyUnique == 0, allowMissing: true})
 	}
@@ -224,7 +248,7 @@ func (l *listing) walkDAG(ctx context.Context, root cid.Cid, options walkOptions
 		if err != nil && !durable.IsDataLoss(err) {
 			l.recordError(fmt.Sprintf("read block %s under %s", block, root), err)
 		} else if err != nil && l.unreadableErr == nil {
-			l.unreadableErr = unreadableBlockError{fmt.Errorf("read block %s under %s: %w", block, root, err)}
+			l.unreadableErr = fmt.Errorf("read block %s under %s: %w", block, root, err)
 		}
 		stack = stack[:len(stack)-1]
 		for _, link := range links {

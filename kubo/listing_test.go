@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -29,8 +30,6 @@ import (
 	"github.com/multiformats/go-multicodec"
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
-
-	"github.com/keysweep/keysweep/internal/expectfail"
 )
 
 // truncatingDatastore sorts its queries and, unless maxResults is negative, ends them early without an error, as LevelDB does at a failed read.
@@ -83,12 +82,13 @@ func newRepositoryFixture(t *testing.T, strategy string) *repositoryFixture {
 	f := &repositoryFixture{t: t, store: &truncatingDatastore{Batching: dssync.MutexWrap(datastore.NewMapDatastore()), maxResults: -1}}
 	f.Config = &config.Config{Provide: config.Provide{Strategy: config.NewOptionalString(strategy)}}
 	f.Datastore, f.Blocks, f.Repins = f.store, blockstore.NewBlockstore(f.store), newRepinTracker()
+	f.MFSReader, f.FormerRoots = newMFSRootReader(), &formerRoots{path: filepath.Join(t.TempDir(), formerRootsFile)}
 	f.Marker = &syncMarker{path: filepath.Join(t.TempDir(), markerFile)}
 	dag := merkledag.NewDAGService(blockservice.New(f.Blocks, nil))
 	f.dag = &hookedDAG{DAGService: dag}
 	pinner, err := dspinner.New(t.Context(), f.store, f.dag)
 	require.NoError(t, err)
-	f.pinner = trackRepins(pinner, f.Repins)
+	f.pinner = unpinRecorder{trackRepins(pinner, f.Repins), f.FormerRoots}
 	f.MFSRoot, err = mfs.NewRoot(t.Context(), dag, unixfs.EmptyDirNode(), nil, nil)
 	require.NoError(t, err)
 	return f
@@ -313,12 +313,33 @@ func TestListingHasChunksOfMFSFileThatIsPinnedMeanwhile(t *testing.T) {
 }
 
 func TestUnreadablePinDoesNotStopOtherRemovals(t *testing.T) {
-	f := newRepositoryFixture(t, "pinned")
-	root := f.addDirectory()
-	require.NoError(t, f.pinner.Pin(t.Context(), root, true, ""))
-	require.NoError(t, f.Blocks.DeleteBlock(t.Context(), root.Cid()))
-	_, err := f.collectKeys(nil)
-	expectfail.Check(t, "KB17", err)
+	f, announcer := newRepositoryFixture(t, "pinned+mfs"), startAnnouncer(t, t.TempDir())
+	damaged, unpinned, repinned, unlinked := f.addDirectory(), f.addDirectory(), f.addDirectory(), f.addDirectory()
+	for _, root := range []format.Node{damaged, unpinned, repinned} {
+		require.NoError(t, f.pinner.Pin(t.Context(), root, true, ""))
+	}
+	require.NoError(t, mfs.PutNode(f.MFSRoot, "/unlinked", unlinked))
+	runSync := func() error {
+		_, err := announcer.Sync(t.Context(), announcer.newKeySource(f.strategyLister)(t.Context()))
+		return err
+	}
+	require.NoError(t, runSync())
+
+	require.NoError(t, f.Blocks.DeleteBlock(t.Context(), damaged.Cid()))
+	require.NoError(t, f.pinner.Unpin(t.Context(), unpinned.Cid(), true))
+	require.NoError(t, f.pinner.Unpin(t.Context(), repinned.Cid(), true))
+	require.NoError(t, f.pinner.Pin(t.Context(), repinned, true, ""))
+	require.NoError(t, f.MFSRoot.GetDirectory().Unlink("unlinked"))
+	expected := slices.Concat(f.expected[0:2], f.expected[4:6], []multihash.Multihash{unixfs.EmptyDirNode().Cid().Hash()})
+	for range 2 {
+		require.ErrorContains(t, runSync(), damaged.Cid().String())
+		requireSavedKeys(t, announcer, expected...)
+	}
+
+	require.NoError(t, f.Blocks.Put(t.Context(), damaged))
+	require.NoError(t, runSync())
+	roots, _ := f.FormerRoots.readRoots()
+	require.NotContains(t, roots, unpinned.Cid())
 }
 
 func TestListingOmitsPinWhoseBlockWasDeleted(t *testing.T) {
@@ -337,27 +358,26 @@ func TestListingOmitsPinWhoseBlockWasDeleted(t *testing.T) {
 	}
 }
 
-// blockingDAG refuses to add the node blocked, as Kubo does for one on a denylist.
-type blockingDAG struct {
-	format.DAGService
+// blockingService refuses to add the block blocked, as Kubo does for one on a denylist.
+type blockingService struct {
+	blockservice.BlockService
 	blocked cid.Cid
 }
 
-func (d *blockingDAG) Add(ctx context.Context, added format.Node) error {
-	if added.Cid() == d.blocked {
-		return nopfs.StatusResponse{Cid: d.blocked, Status: nopfs.StatusBlocked}.ToError()
+func (s *blockingService) AddBlock(ctx context.Context, added blocks.Block) error {
+	if added.Cid() == s.blocked {
+		return nopfs.StatusResponse{Cid: s.blocked, Status: nopfs.StatusBlocked}.ToError()
 	}
-	return d.DAGService.Add(ctx, added)
+	return s.BlockService.AddBlock(ctx, added)
 }
 
-// listBesideBlockedMFSDirectory lists an MFS with a blocked, cached directory and an import that was never flushed, as after `ipfs add --to-files`.
-func listBesideBlockedMFSDirectory(t *testing.T) (keys, importedKeys []multihash.Multihash, listingErr error) {
-	f := newRepositoryFixture(t, "mfs")
-	imported, dag := f.addDirectory(), &blockingDAG{DAGService: f.dag}
-	importedKeys = f.expected
-	site := f.addDirectory()
+// blockMFSDirectory returns an MFS with the blocked, cached directory site and an import that was never flushed, as after `ipfs add --to-files`.
+func blockMFSDirectory(t *testing.T) (f *repositoryFixture, site format.Node) {
+	f = newRepositoryFixture(t, "mfs")
+	imported, service := f.addDirectory(), &blockingService{BlockService: blockservice.New(f.Blocks, nil)}
+	site = f.addDirectory()
 	var err error
-	f.MFSRoot, err = mfs.NewRoot(t.Context(), dag, unixfs.EmptyDirNode(), nil, nil)
+	f.MFSRoot, err = mfs.NewRoot(t.Context(), wrapDAGService(nil, service, f.MFSReader, denylists{blocker: &nopfs.Blocker{}}), unixfs.EmptyDirNode(), nil, nil)
 	require.NoError(t, err)
 	require.NoError(t, mfs.PutNode(f.MFSRoot, "/site", site))
 	_, err = mfs.Lookup(f.MFSRoot, "/site")
@@ -366,23 +386,20 @@ func listBesideBlockedMFSDirectory(t *testing.T) (keys, importedKeys []multihash
 	require.NoError(t, err)
 	require.NoError(t, f.store.Put(t.Context(), node.FilesRootDatastoreKey, published.Cid().Bytes()))
 	require.NoError(t, mfs.PutNode(f.MFSRoot, "/import", imported))
-	dag.blocked = site.Cid()
-	keys, listingErr = f.collectKeys(nil)
-	return keys, importedKeys, listingErr
-}
-
-func TestListingBesideABlockedMFSDirectoryOmitsNoImportWithoutAnError(t *testing.T) {
-	keys, importedKeys, err := listBesideBlockedMFSDirectory(t)
-	if err == nil {
-		require.Subset(t, keys, importedKeys)
-	}
-	require.NotErrorAs(t, err, new(unreadableBlockError), "a sync may skip that error and remove the unlisted keys")
+	service.blocked = site.Cid()
+	return f, site
 }
 
 func TestListingIsCompleteBesideABlockedMFSDirectory(t *testing.T) {
-	_, _, err := listBesideBlockedMFSDirectory(t)
-	if err != nil {
-		require.ErrorAs(t, err, new(*nopfs.StatusError))
-	}
-	expectfail.Check(t, "KUBO-35", err)
+	f, site := blockMFSDirectory(t)
+	f.requireCompleteListing(nil)
+	require.ErrorAs(t, mfs.PutNode(f.MFSRoot, "/copy", site), new(*nopfs.StatusError), "outside a listing the denylist applies as before")
+}
+
+func TestListingBesideABlockedMFSDirectoryOmitsNoImportWithoutAnError(t *testing.T) {
+	f, site := blockMFSDirectory(t)
+	require.NoError(t, f.Blocks.DeleteBlock(t.Context(), site.Cid()))
+	_, err := f.collectKeys(nil)
+	require.ErrorAs(t, err, new(*nopfs.StatusError))
+	require.NotErrorAs(t, err, new(unreadableBlockError), "a sync may skip that error and remove the unlisted keys")
 }

@@ -10,9 +10,9 @@ import (
 	"github.com/ipfs/kubo/core/node"
 )
 
-// wrapPinner tracks repins, and saves new roots if the strategy covers them.
-func wrapPinner(pinner pin.Pinner, tracker *repinTracker, nodeProvider node.DHTProvider, kuboConfig *config.Config) pin.Pinner {
-	pinner = trackRepins(pinner, tracker)
+// wrapPinner tracks repins and unpins, and saves new roots if the strategy covers them.
+func wrapPinner(pinner pin.Pinner, tracker *repinTracker, unpinned *formerRoots, nodeProvider node.DHTProvider, kuboConfig *config.Config) pin.Pinner {
+	pinner = unpinRecorder{trackRepins(pinner, tracker), unpinned}
 	active, ok := nodeProvider.(*dhtProvider)
 	if !ok || getStrategy(kuboConfig)&(config.ProvideStrategyPinned|config.ProvideStrategyRoots) == 0 {
 		return pinner

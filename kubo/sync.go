@@ -36,6 +36,10 @@ func (a *blockAnnouncer) Sync(ctx context.Context, keys iter.Seq2[multihash.Mult
 			if err != nil && !errors.Is(err, context.Canceled) && ctx.Err() == nil {
 				removalErr = a.removeBlockedKeys(ctx)
 			}
+			if unreadable, _ := errors.AsType[unreadableBlockError](err); unreadable.formerKeys != nil && len(*unreadable.formerKeys) > 0 && a.hasCurrentKeys() {
+				a.listKeysExcept(ctx, *unreadable.formerKeys, yield)
+				return
+			}
 			if err == nil && a.wasRemovedDuringSync(key) {
 				returnedKeys = append(returnedKeys, slices.Clone(key))
 			}
@@ -55,8 +59,10 @@ func (a *blockAnnouncer) Sync(ctx context.Context, keys iter.Seq2[multihash.Mult
 		}
 		return result, errors.Join(err, removalErr)
 	}
-	if err == nil {
+	if err == nil && skipsUnreadable {
 		err = fmt.Errorf("the keys below an unreadable block are not announced: %w", unreadable)
+	} else if err == nil {
+		err = unreadable
 	}
 	// The listing's error hides that of the additions, which the totals show.
 	totals := a.Stats().Totals
@@ -65,6 +71,21 @@ func (a *blockAnnouncer) Sync(ctx context.Context, keys iter.Seq2[multihash.Mult
 		err = savedListingError{err}
 	}
 	return result, errors.Join(err, removalErr)
+}
+
+// hasCurrentKeys reports whether the saved keys can stand for those below an unreadable block. A sync without an error would end each of these states.
+func (a *blockAnnouncer) hasCurrentKeys() bool {
+	stats := a.Stats()
+	return !a.isWaitingForSync.Load() && stats.Stale == nil && len(stats.Damage) == 0
+}
+
+// listKeysExcept yields the saved keys whose digestKey is not in excluded.
+func (a *blockAnnouncer) listKeysExcept(ctx context.Context, excluded digestSet, yield func(multihash.Multihash, error) bool) {
+	for key, err := range a.Keys(ctx) {
+		if (err != nil || !excluded[digestKey(key)]) && !yield(key, err) {
+			return
+		}
+	}
 }
 
 // savedListingError tells the adapter that only the keys below an unreadable block are not saved.

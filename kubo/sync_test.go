@@ -99,7 +99,7 @@ func TestKeysOnDenylistAreRemovedBeforeAnIncompleteSyncAdds(t *testing.T) {
 }
 
 func TestOnlyANewStrategySkipsABlockThatStaysUnreadable(t *testing.T) {
-	unreadableErr, otherErr := unreadableBlockError{errors.New("block is missing")}, errors.New("too many open files")
+	unreadableErr, otherErr := unreadableBlockError{error: errors.New("block is missing")}, errors.New("too many open files")
 	for _, test := range []struct {
 		hasNewStrategy, expectsRemoval bool
 		secondErr                      error

@@ -48,7 +48,7 @@ func TestUnsavedKeysAreCountedAcrossRestartsUntilASync(t *testing.T) {
 
 func TestSyncBesideAnUnreadableBlockEndsTheCountOfUnsavedKeys(t *testing.T) {
 	key := computeKey("refused")
-	for listingErr, expectedCount := range map[error]int{unreadableBlockError{errors.New("block is missing")}: 0, errors.New("too many open files"): 1} {
+	for expectedCount, listingErr := range []error{unreadableBlockError{error: errors.New("block is missing")}, errors.New("too many open files")} {
 		announcer := startAnnouncer(t, t.TempDir())
 		system := adapter.New(overloadedAnnouncer{announcer}, slog.New(slog.DiscardHandler))
 		require.ErrorIs(t, system.StartProviding(false, key), node.ErrCapacity)

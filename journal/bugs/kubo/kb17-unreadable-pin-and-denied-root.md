@@ -18,13 +18,19 @@ A lost chunk of a UnixFS file no longer makes a listing incomplete. Its parent r
 that of a node with only this data, it has no links (`TestOnlyALostBlockThatMayHaveLinksStopsRemovals`). Most blocks of files are such chunks.
 At first that also hid a failed lookup of an intact chunk, whose key was then removed, as an independent tester (a model) showed (`TestFailedLookupOfAChunkMakesTheListingIncomplete`).
 
-**Open.** For any other block, without a change of strategy, the keys of unpinned content stay. The lost block may link to any stored block, and Kubo keeps links nowhere
-else, so nothing shows that a key has left the strategy; `ipfs repo gc` refuses for the same reason. Removing them would make intact blocks below the pin unfindable.
+**Second attempt.** The lost block may link to any stored block, and Kubo keeps links nowhere else, so the listing alone cannot show that a key has left the strategy. The unpin can.
+The plugin appends each unpinned root, and each listed root of MFS, to `keysweep/former-roots`, which a complete listing empties. After an unreadable block, the listing walks those roots, and the sync keeps every saved key except
+those that only they reach. It goes through the ordinary sync, so a pin that is added meanwhile wins. A stale, damaged or waiting node skips this, because a sync without an error would end that state.
+
+Rejected on paper: freezing the unlisted keys at the first incomplete listing, which keeps whatever was unpinned in the same interval as the loss.
+
+**Open.** A key that is both in unpinned content and below the lost block is removed until that block returns. For that reason the old root of `pin update`, which shares most blocks with the new one, is not recorded.
+Nor are unpins under stock Kubo, or files that came and went in MFS between two listings.
 
 **Cost.** A scan of the keystore after each incomplete listing, if there is a denylist. After a change of strategy, the keys below the block are removed, where before they were saved and not announced.
 
 **Test.** `TestIncompleteListingRemovesKeysOnDenylist`, `TestKeysOnDenylistAreRemovedBeforeAnIncompleteSyncAdds`, `TestOnlyANewStrategySkipsABlockThatStaysUnreadable`,
-`TestPluginAnnouncesBesideUnreadablePinAfterChangeOfStrategy`; the expected failure `TestUnreadablePinDoesNotStopOtherRemovals`.
+`TestPluginAnnouncesBesideUnreadablePinAfterChangeOfStrategy`, `TestUnreadablePinDoesNotStopOtherRemovals`, `TestPluginKeepsKeysOfIntactPins`.
 
 ## A denied root
 

@@ -13,6 +13,10 @@ at least, and for as long as a backlog delayed that sync.
 fail downloads and the gateway, which the plugin promises not to do, and would leave the block stored. Saving the key regardless would let an import
 overrun the capacity that keeps all other keys findable. The key is not lost: the block is the record from which each retry lists it.
 
+**Second attempt.** A caller that passes `--fast-provide-wait`, or sets `Import.FastProvideWait`, asks for a confirmed announcement, and got one for refused keys. `add`, `dag import`, `pin add` and `pin update` now fail in that mode
+if the count of unsaved keys rose while they ran (`TestPluginOverCapacityDoesNotBlockKubo`). `StartProviding` has no context, so the refusal of a concurrent download fails them too, and a sync that resets the count meanwhile can hide one.
+For those reasons the default is unchanged: it confirms only that the blocks are stored, which is true.
+
 **Cost.** One small write for each refused call, and an fsync for the first. After a power loss the count may be too low, but not 0.
 
 **Test.** `TestUnsavedKeysAreCountedAcrossRestartsUntilASync`; the expected failure `TestWriteOfBlockWhoseKeyIsRefusedFails`.

@@ -1,4 +1,4 @@
-# KUBO-35: a denylist rule for a directory in MFS fails every sync (open)
+# KUBO-35: a denylist rule for a directory in MFS failed every sync
 
 **Found by** an independent tester (a model) of the plugin.
 
@@ -14,8 +14,11 @@ The listing is now incomplete in that state, so it removes only blocked keys.
 - Walking the cached tree with `ListNames` and `Child`. `Child` fetches a missing block from the network under the directory's lock, and fails for a blocked file. The walk also misses the shards of the blocked directory's ancestors, and content that moves meanwhile.
 - Letting MFS add the blocked directory would weaken Kubo's content blocking.
 
-**Workaround.** `ipfs files rm -r` of the blocked directory succeeds, and so does the next sync.
+**Fix.** The second idea, narrowed until it weakens nothing that matters. While a listing computes the root, the refusal to add a dag-pb block that is *already stored* counts as success.
+Nothing blocked is stored or served. An add of the same stored block that runs in that instant returns no error.
+
+**Limit.** If the blocked directory's node is not stored, because the rule names a state that was never flushed, the listing still fails. `ipfs files rm -r` of the directory ends that.
 
 **Not changed.** While a command fetches a missing child of a cached directory, the listing waits for that directory's lock, as Kubo's own commands do.
 
-**Tests.** `TestListingBesideABlockedMFSDirectoryOmitsNoImportWithoutAnError` fails with the reverted attempt. `TestListingIsCompleteBesideABlockedMFSDirectory` is the expected failure.
+**Tests.** `TestListingIsCompleteBesideABlockedMFSDirectory` and, with Kubo, `TestPluginSyncsBesideABlockedMFSDirectory`. `TestListingBesideABlockedMFSDirectoryOmitsNoImportWithoutAnError` covers the limit.
