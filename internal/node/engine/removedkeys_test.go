@@ -255,3 +255,20 @@ func TestDroppedLedgerDeletesRemovedKeysWithoutASavedKey(t *testing.T) {
 		require.Zero(t, network.countRecords(removed))
 	})
 }
+
+// emptyCheckpoints has lost every checkpoint, as after a repair of the keystore.
+type emptyCheckpoints struct{ engine.CheckpointStore }
+
+func (emptyCheckpoints) ReadState(func(string, []byte) error) error { return nil }
+
+func TestResendWithoutACheckpointDeletesRemovedKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config, network, saved, removed := removeKeysBetweenSlots(t)
+		config.Checkpoints = emptyCheckpoints{config.Checkpoints}
+		e := startEngine(t, config)
+		time.Sleep(3 * config.Planner.Grace)
+		require.Zero(t, e.Counters.Renewals.Load(), "no renewal may go by digest")
+		require.Equal(t, keyspace.ReplicaCount, network.countMinHolders(saved...))
+		require.Zero(t, network.countRecords(removed))
+	})
+}

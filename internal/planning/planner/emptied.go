@@ -13,6 +13,13 @@ func (p *Planner) mayHaveRemovedKeys(sentAfter clock.Wall) bool {
 	return p.lastRemove != 0 && p.lastRemove >= min(sentAfter, p.getExpiry())
 }
 
+// AssumeRecentRemove treats the commits of the first UpdateKeys as removes, unless Restore follows with the time of the last one.
+func (p *Planner) AssumeRecentRemove() {
+	if p.backlog.Sequence() > 0 {
+		p.lastRemove = p.clock.Wall()
+	}
+}
+
 // markUnpruned records that d has sent state all keys of positions, which postpones their next renewal.
 func (p *Planner) markUnpruned(state *peerState, d *delivery, positions keyspace.Set) {
 	if state.canPrune && (d.NeedsPrune || p.mayHaveRemovedKeys(d.sentAfter)) {

@@ -20,8 +20,11 @@ A further tester (a model) showed that a dropped ledger also hid the ranges with
 
 **Rejected.** A comparison at the end of each chunk of a resend: its time would hide the peer's rate, which sizes the chunks. Repeating a failed comparison without a limit: its backoff would delay the peer's records, so it is left to the next renewal.
 
-**Limits.** A peer that is no longer among a key's holders gets no renewal, so its record expires. A node without any ledger checkpoint, as after `keysweep repair`,
-does not know of earlier removes: its renewals by digest delete their keys, and its plain ones do so only after the next remove.
+**Second attempt.** A node without any ledger checkpoint, as after `keysweep repair`, did not know of earlier removes: in `TestResendWithoutACheckpointDeletesRemovedKeys` its peers kept all 1,000 records.
+A start with commits and no checkpoint now counts as a remove, as commits after the last checkpoint already did.
+
+**Limits.** A peer that is no longer among a key's holders gets no renewal, so its record expires, as at a stock peer. Visiting former holders would cost a dial for each, to delete records that a lookup reaches only
+after the 20 closer peers. Without a checkpoint the node also does not know which positions without a saved key a peer once had.
 
 **Cost.** Within a TTL of a remove or of a crash, one comparison for each first transfer to a batch peer, also to a newcomer that has nothing to delete. [PEER-4](peer-4-removed-keys-stay.md) has its size, which grows with the backlog.
 
