@@ -49,3 +49,31 @@ func TestRepairKeepsAllowThatFollowsALostOne(t *testing.T) {
 		requireDenials(t, store, marker)
 	})
 }
+
+// The compaction drops the deletions of the intact copy. If that copy loses its table instead, the denials stand.
+func TestRepairKeepsAllowOfACompactedCopy(t *testing.T) {
+	for index, keyRange := range catalog.DenialRanges {
+		for _, losesCompactedCopy := range []bool{false, true} {
+			runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
+				allowed, denied := makeKeys(1_000_000, 3), makeKeys(2_000_000, 3)
+				_, err := store.Catalog().Deny(t.Context(), slices.Concat(allowed, denied), catalog.DenialOptions{DeniedAt: time.Now()})
+				require.NoError(t, errors.Join(err, store.Put(t.Context(), keys)))
+				flushAllPartitions(t, store)
+				_, err = store.Catalog().Allow(t.Context(), allowed, catalog.DenialOptions{})
+				require.NoError(t, err)
+				flushAllPartitions(t, store)
+				require.NoError(t, store.tables.Compact(store.layout.LocatePartition(keyRange.First)))
+				flushAndClose(t, store)
+				paths, _ := listTablesWith(t, disk, string(allowed[0][2:]))
+				require.Len(t, paths, 2, "only copy %d has the denial and its deletion", 1-index)
+				if losesCompactedCopy {
+					paths, _ = listTablesWith(t, disk, string(denied[0][2:]))
+				}
+				require.NoError(t, disk.Remove(paths[len(paths)-1]))
+				store = repairStore(t, disk, false)
+				require.NoError(t, store.Catalog().FinishRemovals(t.Context()))
+				requireDenials(t, store, denied)
+			})
+		}
+	}
+}

@@ -207,6 +207,18 @@ func (s *Store) salvagePartitions(ctx context.Context, cause string) (partitions
 		if !isLogIntact && partitions[own].hasDenials && flushedCommits[own] < flushedCommits[other] {
 			damage = append(damage, Damage{First: keyRange.First, Last: keyRange.Last, Cause: base.LogDamageCause})
 		}
+		// Earlier damage may have left either copy incomplete.
+		isIntact := func(index base.Partition) bool {
+			return found.HasAllFilesOf(index) && len(partitions[index].rows.Gaps) == 0
+		}
+		if isLogIntact && checkpointErr == nil && len(expected.Damage) == 0 && isIntact(other) && !isIntact(own) {
+			scanRows := func(index base.Partition) catalog.RowScanner {
+				return func(visit func(base.Row) error) error { return partitions[index].scanKeys(ctx, visit) }
+			}
+			if err := ended.AddRevived(scanRows(own), scanRows(other)); err != nil {
+				return nil, nil, err
+			}
+		}
 	}
 	if len(damage) == 0 && last == expected.Commit && rebuilt.Keys != expected.Keys {
 		damage = append(damage, Damage{Last: math.MaxUint32, Cause: cause})

@@ -15,7 +15,11 @@ The plugin finds `denials-origin` in the keystore that the repair has moved asid
 
 **Rejected on paper.** Letting the copy decide whenever stats list damage misses `--accept-loss`, and would end the denials made under an older plugin, which does not update the copy.
 
-**Limit.** Without such evidence the denial stands, which is KB6: if a compaction has dropped the other copy's deletion, or the operator has deleted the damaged keystore before the plugin's start.
+**Second attempt.** Once a compaction has dropped the intact copy's deletion, its evidence is the absence of the row. That counts only if the copy is known to be whole, which the repair did not establish, because a missing table has no partition.
+The MANIFEST names it. The first build found no missing table, because Pebble does not open such a MANIFEST, even read-only and without its consistency check; the repair now shows it a listing with a name for each nearby file number.
+If the MANIFEST names every table in the directory, the log and the checkpoint are intact and no earlier damage is listed, a copy without a missing table or a gap now decides (`TestRepairKeepsAllowOfACompactedCopy`).
+
+**Limit.** Without such evidence the denial stands, which is KB6: if the MANIFEST, the log or the other copy is damaged too, or the operator has deleted the damaged keystore before the plugin's start.
 
 **Cost.** A repair keeps the keys of the deleted denials in memory.
 

@@ -26,6 +26,28 @@ func (e EndedDenials) AddChanges(changes memtable.SortedRun) {
 	}
 }
 
+// RowScanner visits the rows of one copy of the denials. It may visit other rows too.
+type RowScanner func(visit func(base.Row) error) error
+
+// AddRevived records the denials of the copy damaged that the copy intact lacks. A compaction may have dropped the deletions that ended them.
+func (e EndedDenials) AddRevived(damaged, intact RowScanner) error {
+	current := map[denial]bool{}
+	if err := intact(func(row base.Row) error {
+		if IsDenialRow(row) {
+			current[decodeDenial(row)] = true
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	return damaged(func(row base.Row) error {
+		if IsDenialRow(row) && !current[decodeDenial(row)] {
+			e.AddDeletion(row)
+		}
+		return nil
+	})
+}
+
 // ContainsRow reports whether row is a row of an ended denial.
 func (e EndedDenials) ContainsRow(row base.Row) bool {
 	return IsDenialRow(row) && row.Sequence <= e[decodeDenial(row).key]

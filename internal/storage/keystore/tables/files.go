@@ -82,6 +82,8 @@ type FoundFiles struct {
 	SkippedNames []string
 	// IsComplete tells that the MANIFEST is readable and names exactly Files.
 	IsComplete bool
+	// missing is the result of findMissingFiles, unless IsComplete is set.
+	missing []File
 }
 
 // FindFiles returns the tables of the directory. It uses the MANIFEST only if that agrees with the directory.
@@ -94,6 +96,7 @@ func (t *Store) FindFiles() (found FoundFiles, err error) {
 	if files, err := t.readManifest(); err == nil && len(files) == len(names) && !slices.ContainsFunc(files, func(file File) bool { return !slices.Contains(names, file.Name) }) {
 		return FoundFiles{Files: files, IsComplete: true}, nil
 	}
+	found.missing = t.findMissingFiles(names)
 	for _, name := range names {
 		rows := t.openCursor(File{Name: name}, durable.IsDataLoss)
 		if prefix, hasRow := rows.findPrefix(); hasRow {
