@@ -62,7 +62,7 @@ func (a *blockAnnouncer) Sync(ctx context.Context, keys iter.Seq2[multihash.Mult
 	if err == nil && skipsUnreadable {
 		err = fmt.Errorf("the keys below an unreadable block are not announced: %w", unreadable)
 	} else if err == nil {
-		err = unreadable
+		err = fmt.Errorf("listing is incomplete, so only the keys of unpinned content were removed: %w", unreadable)
 	}
 	// The listing's error hides that of the additions, which the totals show.
 	totals := a.Stats().Totals
