@@ -52,6 +52,7 @@ type server struct {
 	keyBudget   perRole[*keyBudget]
 	verifyLimit perRole[concurrencyLimit]
 	backupMutex sync.Mutex
+	keyWrites   writeClock
 }
 
 // handlerFunc is an HTTP handler that returns an error instead of writing an error response.
@@ -70,8 +71,8 @@ func NewHandler(announcer Node, config Config) http.Handler {
 	syncs := &syncSessions{server: s, sessions: map[string]*syncSession{}}
 	mux := http.NewServeMux()
 	for pattern, handle := range s.addCatalogRoutes(map[string]handlerFunc{
-		"POST /v1/provide":         s.handleProvide,
-		"POST /v1/remove":          s.handleRemove,
+		"POST /v1/provide":         s.keyWrites.recordCalls(s.handleProvide),
+		"POST /v1/remove":          s.keyWrites.recordCalls(s.handleRemove),
 		"POST /v1/sync":            s.newSyncHandler(node.SyncOptions{}),
 		"POST /v1/sync/dry-run":    s.newSyncHandler(node.SyncOptions{DryRun: true}),
 		"POST /v1/sync/start":      syncs.handleStart,

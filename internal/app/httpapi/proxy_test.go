@@ -75,3 +75,26 @@ func TestPlainSyncBehindBufferingProxyUndoesNoProvide(t *testing.T) {
 	}
 	expectfail.Check(t, "CALL-3", violation)
 }
+
+func TestPlainSyncThroughAVisibleProxyIsRefusedAfterARecentProvide(t *testing.T) {
+	announcer, keys := apitest.StartAnnouncer(t, nil), apitest.NewKeys(2)
+	server := startServer(t, announcer, "")
+	const proxyHeader = "X-Forwarded-For: 127.0.0.1"
+	sendSync := func(route string, headers ...string) testResponse {
+		return server.sendRequest(route, strings.NewReader(apitest.FormatLines(keys[:1])), headers...)
+	}
+	require.Equal(t, 200, sendSync("POST /v1/sync", proxyHeader).code)
+	require.Equal(t, 200, server.sendRequest("POST /v1/provide", newBody(keys[1:])).code)
+
+	requireResponse(t, sendSync("POST /v1/sync", proxyHeader), 409, "/v1/sync/start")
+	connection := serveOverTCP(t, server.Config.Handler, "POST /v1/sync HTTP/1.0\r\nHost: localhost\r\nContent-Length: 1\r\n\r\n\n")
+	defer connection.Close()
+	statusLine, err := bufio.NewReader(connection).ReadString('\n')
+	require.NoError(t, err)
+	require.Contains(t, statusLine, "409")
+	requireResponse(t, sendSync("POST /v1/sync/dry-run", proxyHeader), 200, `"removed":1`)
+	require.EqualValues(t, 2, announcer.Stats().Keys)
+
+	requireResponse(t, sendSync("POST /v1/sync?trust_proxy=true", proxyHeader), 200, `"removed":1`)
+	require.Equal(t, 200, sendSync("POST /v1/sync").code)
+}

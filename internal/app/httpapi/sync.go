@@ -15,11 +15,14 @@ func (s *server) newSyncHandler(defaults node.SyncOptions) handlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		options := defaults
 		parameters := map[string]*bool{"allow_empty": &options.AllowEmpty, "allow_shrink": &options.AllowShrink}
-		if !defaults.DryRun {
+		var trustsProxy bool
+		if parameters["trust_proxy"] = &trustsProxy; !defaults.DryRun {
 			parameters["dry_run"] = &options.DryRun
 		}
 		if err := parseBoolParameters(r, parameters); err != nil {
 			return err
+		} else if !trustsProxy && !options.DryRun && mayHaveBeenBuffered(r) && s.keyWrites.isRecent() {
+			return errSyncBehindProxy
 		}
 		result, err := s.runSync(r.Context(), readBodyKeys(r, newBodyReader(w, r.Body, streamIdleTimeout)), options)
 		if err != nil {
