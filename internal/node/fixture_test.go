@@ -16,7 +16,7 @@ import (
 	"github.com/keysweep/keysweep/internal/node"
 )
 
-func startHost(t *testing.T) host.Host {
+func startHost(t testing.TB) host.Host {
 	h, err := libp2p.New(libp2p.ListenAddrStrings("/ip4/127.0.0.1/tcp/0"))
 	require.NoError(t, err)
 	t.Cleanup(func() { h.Close() })
@@ -24,7 +24,7 @@ func startHost(t *testing.T) host.Host {
 }
 
 // startServer starts an unmodified DHT server and returns a config that bootstraps from it.
-func startServer(t *testing.T) (*dht.IpfsDHT, node.Config) {
+func startServer(t testing.TB) (*dht.IpfsDHT, node.Config) {
 	h := startHost(t)
 	server, err := dht.New(h, dht.Mode(dht.ModeServer))
 	require.NoError(t, err)
@@ -34,7 +34,7 @@ func startServer(t *testing.T) (*dht.IpfsDHT, node.Config) {
 	return server, config
 }
 
-func startAnnouncer(t *testing.T, options node.Options, config node.Config) *node.Node {
+func startAnnouncer(t testing.TB, options node.Options, config node.Config) *node.Node {
 	announcer, err := node.Open(config, options)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, announcer.Close()) })
@@ -42,14 +42,14 @@ func startAnnouncer(t *testing.T, options node.Options, config node.Config) *nod
 }
 
 // startOnlineAnnouncer also waits for the first answer. A small call before it is sent twice: with priority, and at its release.
-func startOnlineAnnouncer(t *testing.T, options node.Options, config node.Config) *node.Node {
+func startOnlineAnnouncer(t testing.TB, options node.Options, config node.Config) *node.Node {
 	announcer := startAnnouncer(t, options, config)
 	waitUntil(t, func() bool { return announcer.Stats().Network.Online })
 	return announcer
 }
 
 // generateKeys returns the keys numbered first to first+count-1.
-func generateKeys(t *testing.T, first, count int) []multihash.Multihash {
+func generateKeys(t testing.TB, first, count int) []multihash.Multihash {
 	keys := make([]multihash.Multihash, count)
 	for index := range keys {
 		var err error
@@ -59,7 +59,7 @@ func generateKeys(t *testing.T, first, count int) []multihash.Multihash {
 	return keys
 }
 
-func listKeys(t *testing.T, announcer *node.Node) (keys []multihash.Multihash) {
+func listKeys(t testing.TB, announcer *node.Node) (keys []multihash.Multihash) {
 	for key, err := range announcer.Keys(t.Context()) {
 		require.NoError(t, err)
 		keys = append(keys, key)
@@ -80,13 +80,13 @@ func hasRecord(server *dht.IpfsDHT, key multihash.Multihash) bool {
 	return err == nil && len(providers) > 0
 }
 
-func waitUntil(t *testing.T, condition func() bool) {
+func waitUntil(t testing.TB, condition func() bool) {
 	t.Helper()
 	require.Eventually(t, condition, time.Minute, 5*time.Millisecond)
 }
 
 // waitUntilFindable waits until the ledger shows key as findable.
-func waitUntilFindable(t *testing.T, announcer *node.Node, key multihash.Multihash) {
+func waitUntilFindable(t testing.TB, announcer *node.Node, key multihash.Multihash) {
 	t.Helper()
 	waitUntil(t, func() bool {
 		status, err := announcer.KeyStatus(t.Context(), key)

@@ -12,7 +12,7 @@ import (
 	"github.com/keysweep/keysweep/internal/node"
 )
 
-func startResources(t *testing.T, limits node.Limits) *node.Resources {
+func startResources(t testing.TB, limits node.Limits) *node.Resources {
 	resources, err := node.NewResources(limits, nil)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, resources.Close()) })
@@ -20,7 +20,7 @@ func startResources(t *testing.T, limits node.Limits) *node.Resources {
 }
 
 // startScopedNodes starts one node on h for each prefix of scopeLength bits, in keyspace order.
-func startScopedNodes(t *testing.T, h host.Host, resources *node.Resources, config node.Config, scopeLength uint8) (nodes []*node.Node) {
+func startScopedNodes(t testing.TB, h host.Host, resources *node.Resources, config node.Config, scopeLength uint8) (nodes []*node.Node) {
 	for index := range keyspace.Position(1) << scopeLength {
 		config.DataDir = t.TempDir()
 		scope := keyspace.NewPrefix(index<<(keyspace.PositionBits-scopeLength), scopeLength)
@@ -29,7 +29,7 @@ func startScopedNodes(t *testing.T, h host.Host, resources *node.Resources, conf
 	return nodes
 }
 
-func provideByScope(t *testing.T, nodes []*node.Node, keys []multihash.Multihash) {
+func provideByScope(t testing.TB, nodes []*node.Node, keys []multihash.Multihash) {
 	parts := make([][]multihash.Multihash, len(nodes))
 	for _, key := range keys {
 		index := uint64(keyspace.Locate(key)) * uint64(len(nodes)) >> keyspace.PositionBits

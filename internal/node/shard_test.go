@@ -26,19 +26,25 @@ type shardFixture struct {
 	config   node.Config
 	identity crypto.PrivKey
 	objects  buckettest.Memory
+	// latency delays each request to objects.
+	latency time.Duration
 }
 
-func newShardFixture(t *testing.T, config node.Config) *shardFixture {
+func newShardFixture(t testing.TB, config node.Config) *shardFixture {
 	identity, _, err := crypto.GenerateEd25519Key(nil)
 	require.NoError(t, err)
 	return &shardFixture{config: config, identity: identity}
 }
 
-func (f *shardFixture) startShard(t *testing.T, options node.ShardOptions) *node.Shard {
+func (f *shardFixture) startShard(t testing.TB, options node.ShardOptions) *node.Shard {
 	h, err := libp2p.New(libp2p.Identity(f.identity), libp2p.ListenAddrStrings("/ip4/127.0.0.1/tcp/0"))
 	require.NoError(t, err)
 	t.Cleanup(func() { h.Close() })
-	f.config.DataDir, options.Bucket = t.TempDir()+"/shard", &f.objects
+	f.config.DataDir = t.TempDir() + "/shard"
+	options.Bucket = buckettest.Link{Target: &f.objects, Intercept: func(_ context.Context, send func() error) error {
+		time.Sleep(f.latency)
+		return send()
+	}}
 	if options.Lease == 0 {
 		options.Lease = replica.DefaultLease
 	}
@@ -47,7 +53,7 @@ func (f *shardFixture) startShard(t *testing.T, options node.ShardOptions) *node
 	return shard
 }
 
-func waitForNode(t *testing.T, shard *node.Shard) *node.Node {
+func waitForNode(t testing.TB, shard *node.Shard) *node.Node {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	announcer, err := shard.WaitForNode(ctx)
@@ -55,8 +61,12 @@ func waitForNode(t *testing.T, shard *node.Shard) *node.Node {
 	return announcer
 }
 
-func generateShardKeys(t *testing.T, count int) []multihash.Multihash {
-	return slices.DeleteFunc(generateKeys(t, 0, 4*count), func(key multihash.Multihash) bool { return !shardScope.Contains(keyspace.Locate(key)) })[:count]
+func selectScope(keys []multihash.Multihash, scope keyspace.Prefix) []multihash.Multihash {
+	return slices.DeleteFunc(slices.Clone(keys), func(key multihash.Multihash) bool { return !scope.Contains(keyspace.Locate(key)) })
+}
+
+func generateShardKeys(t testing.TB, count int) []multihash.Multihash {
+	return selectScope(generateKeys(t, 0, 4*count), shardScope)[:count]
 }
 
 func TestShardMovesWithItsKeysAndLedger(t *testing.T) {
