@@ -36,5 +36,17 @@ type Stager interface {
 	CreateStaged(ctx context.Context, name string, content []byte) error
 }
 
+// UploadProber is a Bucket that can find out whether its store needs staged writes.
+type UploadProber interface {
+	// MayBlockDuringUpload returns false if a Create that stalls is known to block no other request for its name.
+	MayBlockDuringUpload(ctx context.Context) bool
+}
+
+// MayBlockDuringUpload is that of store, or true if store is no UploadProber.
+func MayBlockDuringUpload(ctx context.Context, store Bucket) bool {
+	prober, isProber := store.(UploadProber)
+	return !isProber || prober.MayBlockDuringUpload(ctx)
+}
+
 // MaxBatchSize bounds the names of one List or Delete.
 const MaxBatchSize = 1000

@@ -28,6 +28,8 @@ const (
 	stagingTransferRate = 40 << 20
 	minStagingThreshold = 256 << 10
 	maxStagingThreshold = 4 << 20
+	// maxUnstagedPacketBytes is the content that arrives with the headers of its request, so that its upload cannot stall.
+	maxUnstagedPacketBytes = 1 << 10
 	// requestsPerStagedWrite is the requests of one bucket.Stager.CreateStaged.
 	requestsPerStagedWrite = 3
 )
@@ -43,6 +45,9 @@ type client struct {
 	writes, reads, lists, deletes, failures atomic.Uint64
 	// stager is nil unless checkStagedWrites has found that bucket honours the condition of a staged write.
 	stager bucket.Stager
+	// isPaced tells that commits wait for Config.Store.MinCommitInterval, which hides the round trips of staging. checkStagedWrites then
+	// sets stagesAllUploads if a stalled upload may block its name. Otherwise only large content is staged: see journal/design/shards.md.
+	isPaced, stagesAllUploads bool
 	// writeLatency is the moving average of the duration of one write request, in nanoseconds.
 	writeLatency atomic.Int64
 	// probePrefix is the same in each attempt of checkStore, so that failed attempts leave no growing set of objects.
@@ -98,8 +103,7 @@ func (c *client) getObjectWithin(ctx context.Context, name string, timeout time.
 // createObject returns nil if the object has content afterwards, and an error that wraps bucket.ErrExists if it has another.
 // It stages large content, so that a partition during the upload does not block another process that needs name.
 func (c *client) createObject(ctx context.Context, name string, content []byte) error {
-	threshold := int(time.Duration(c.writeLatency.Load()).Seconds() * stagingTransferRate)
-	isStaged := c.stager != nil && len(content) > min(max(threshold, minStagingThreshold), maxStagingThreshold)
+	isStaged := c.stager != nil && len(content) > c.getStagingThreshold()
 	create := func(ctx context.Context, name string, content []byte) (err error) {
 		startedAt := time.Now()
 		if isStaged {
@@ -113,6 +117,14 @@ func (c *client) createObject(ctx context.Context, name string, content []byte) 
 		return err
 	}
 	return c.repeatCreate(ctx, create, name, content, baseRequestTimeout+time.Duration(len(content))*time.Second/minTransferRate)
+}
+
+func (c *client) getStagingThreshold() int {
+	if c.stagesAllUploads {
+		return maxUnstagedPacketBytes
+	}
+	threshold := int(time.Duration(c.writeLatency.Load()).Seconds() * stagingTransferRate)
+	return min(max(threshold, minStagingThreshold), maxStagingThreshold)
 }
 
 // recordWriteLatency may lose one of two concurrent samples.

@@ -82,6 +82,6 @@ func (c *client) checkStagedWrites(ctx context.Context, existingName, absentName
 		return stager.CreateStaged(ctx, name, []byte("staged"))
 	}
 	if create(absentName) == nil && errors.Is(create(existingName), bucket.ErrExists) {
-		c.stager = stager
+		c.stager, c.stagesAllUploads = stager, c.isPaced && bucket.MayBlockDuringUpload(ctx, c.bucket)
 	}
 }

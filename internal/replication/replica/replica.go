@@ -135,7 +135,7 @@ func New(config Config) *Replica {
 	if config.limits == (limits{}) {
 		config.limits = defaultLimits
 	}
-	r := &Replica{config: config, client: &client{bucket: config.Bucket}, writer: rand.Uint64(), blocked: make(chan struct{})}
+	r := &Replica{config: config, client: &client{bucket: config.Bucket, isPaced: config.Store.MinCommitInterval > 0}, writer: rand.Uint64(), blocked: make(chan struct{})}
 	r.status, r.markBlocked = Status{Role: RoleWaiting, CaughtUpAt: time.Now()}, sync.OnceFunc(func() { close(r.blocked) })
 	r.corruptSnapshots, r.wakeRequests = map[position]error{}, make(chan struct{}, 1)
 	return r

@@ -111,6 +111,45 @@ func TestInterruptedUnstagedUploadDoesNotDelayFailover(t *testing.T) {
 	})
 }
 
+// stallingBucket is a lockingBucket whose uploads of over 1 KiB stall once isStalling is set. A staged one blocks no name.
+type stallingBucket struct {
+	lockingBucket
+	isStalling *atomic.Bool
+}
+
+func (b stallingBucket) Create(ctx context.Context, name string, content []byte) error {
+	if b.isStalling.Load() && len(content) > 1<<10 {
+		content = make([]byte, 1<<20)
+	}
+	return b.lockingBucket.Create(ctx, name, content)
+}
+
+func (b stallingBucket) CreateStaged(ctx context.Context, name string, content []byte) error {
+	if b.isStalling.Load() {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return b.Bucket.Create(ctx, name, content)
+}
+
+func TestInterruptedSmallCommitOfAShardDoesNotDelayFailover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		objects := stallingBucket{lockingBucket{&buckettest.Memory{}, new(atomic.Pointer[string])}, new(atomic.Bool)}
+		config := newConfig(objects, newDisk(t))
+		config.Store.MinCommitInterval = 200 * time.Millisecond
+		owner := startProcess(t, config)
+		store := owner.waitUntilOwner(t).store
+		standby := startProcess(t, newConfig(objects, newDisk(t)))
+		time.Sleep(time.Second)
+		startedAt := time.Now()
+		objects.isStalling.Store(true)
+		time.AfterFunc(time.Second, func() { owner.isDisconnected.Store(true) })
+		require.Error(t, store.Put(t.Context(), newKeys(0, 100)))
+		requireKeyCount(t, standby, 0)
+		require.LessOrEqual(t, time.Since(startedAt), DefaultLease+2*time.Second)
+	})
+}
+
 // overwritingBucket ignores the condition of a staged write.
 type overwritingBucket struct{ bucket.Bucket }
 

@@ -272,6 +272,18 @@ func TestMinIOKeepsTheBucketContract(t *testing.T) {
 	}
 }
 
+func TestMinIOStalledUploadBlocksItsName(t *testing.T) {
+	startCluster(t)
+	objects, err := s3.New(os.Getenv("KEYSWEEP_BUCKET") + "-stalled")
+	require.NoError(t, err)
+	startedAt := time.Now()
+	require.True(t, objects.MayBlockDuringUpload(t.Context()))
+	require.Greater(t, time.Since(startedAt), 400*time.Millisecond, "the probe has failed before its read timed out")
+	names, err := objects.List(t.Context(), "", "", 1)
+	require.NoError(t, err)
+	require.Empty(t, names)
+}
+
 func TestMinIOStagedWritesHaveOneWinner(t *testing.T) {
 	startCluster(t)
 	objects, err := s3.New(os.Getenv("KEYSWEEP_BUCKET") + "-staged")

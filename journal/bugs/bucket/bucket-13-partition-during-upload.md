@@ -16,3 +16,11 @@ It also triples the round trips and the billed requests of every call, to save 1
 **Cost.** Three requests instead of one for a commit of over about 6,500 keys; the speed of a bulk load was not measured again. An interrupted upload stays until the store expires it.
 
 **Tests.** `TestInterruptedUploadDoesNotDelayFailover`, `TestUnconditionalStagedWritesAreNotUsed`, `TestMinIOStagedWritesHaveOneWinner`. `TestInterruptedUnstagedUploadDoesNotDelayFailover` is an expected failure.
+
+**Shards.** A shard commits at most every 200 ms, so the two further round trips cost it no throughput. It stages every entry of over 1 KiB, unless a probe shows
+that the store answers a read of a name whose conditional upload has stalled. The probe is there for the bill: staging triples the writes on a store that needs none of it.
+It runs once a process, and an error counts as "blocks". With a fake store that locks for 30 s, the failover after a stalled commit of 100 keys fell from 30 s to the lease
+(`TestInterruptedSmallCommitOfAShardDoesNotDelayFailover`). `TestMinIOStalledUploadBlocksItsName` confirms the cause on MinIO. The probe has not run against AWS.
+A single daemon keeps the higher threshold, because each of its calls would wait for those round trips.
+
+**Rejected on paper.** A claim at the next index, which skips the blocked one, is safe only if the owner checks for it after each write: one more round trip for every store.

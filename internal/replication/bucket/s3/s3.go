@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/minio/minio-go/v7"
 
@@ -22,6 +23,10 @@ import (
 type Bucket struct {
 	client minio.Core
 	location
+
+	probeMutex sync.Mutex
+	// mayBlock is the result of MayBlockDuringUpload, or nil.
+	mayBlock *bool
 }
 
 // New returns the bucket at address, and sends no request. address is http[s]://HOST/BUCKET[/PREFIX], a virtual-hosted
@@ -38,7 +43,7 @@ func New(address string) (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Bucket{minio.Core{Client: client}, parsed}, nil
+	return &Bucket{client: minio.Core{Client: client}, location: parsed}, nil
 }
 
 // String names the store in errors.
