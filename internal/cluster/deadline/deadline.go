@@ -1,0 +1,81 @@
+// Package deadline keeps a write that its sender has given up from taking effect late.
+//
+// Each attempt carries a deadline, after which the shard refuses to commit it. The sender of an unanswered attempt
+// waits for that deadline before it reports any result. The deadline is sent as a time on the receiver's clock,
+// which the sender has read shortly before. Clocks need not agree; they must run within 1% of the same rate, and not step back.
+package deadline
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// TimeHeader has the time of a response, and Header the deadline of a request. Both are Unix milliseconds on the server's clock.
+	TimeHeader = "Keysweep-Time"
+	Header     = "Keysweep-Deadline"
+
+	// maxSampleAge bounds the time in which a step of the remote clock goes unnoticed.
+	maxSampleAge = 2 * time.Second
+	// readTimeout bounds the reading of a remote clock.
+	readTimeout = 2 * time.Second
+	// rateTolerance is the inverse of the share by which the remote clock may be slower.
+	rateTolerance = 100
+)
+
+// RemoteClock converts local times to those of one other machine. The zero value is ready, and safe for concurrent use.
+type RemoteClock struct {
+	sample atomic.Pointer[sample]
+}
+
+// sample is a time that the remote clock had passed at the time local.
+type sample struct{ remote, local time.Time }
+
+// Convert returns a time that the remote clock reaches no later than the local one reaches local.
+// It calls read, which returns the remote time, unless a recent call has.
+func (c *RemoteClock) Convert(ctx context.Context, local time.Time, read func(context.Context) (time.Time, error)) (time.Time, error) {
+	last := c.sample.Load()
+	if last == nil || time.Since(last.local) > maxSampleAge {
+		ctx, cancel := context.WithTimeout(ctx, readTimeout)
+		defer cancel()
+		remote, err := read(ctx)
+		if err != nil {
+			return time.Time{}, err
+		}
+		last = &sample{remote, time.Now()}
+		c.sample.Store(last)
+	}
+	elapsed := local.Sub(last.local)
+	return last.remote.Add(elapsed - elapsed.Abs()/rateTolerance), nil
+}
+
+// Reset makes the next Convert read the remote clock. That also finds a dead machine before a write is sent to it.
+func (c *RemoteClock) Reset() { c.sample.Store(nil) }
+
+// Wait returns nil once the deadline of an unanswered attempt has passed, or else the cause of the end of ctx.
+func Wait(ctx context.Context, deadline time.Time) error {
+	select {
+	case <-time.After(time.Until(deadline)):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// Set writes a time to the named header. It rounds down.
+func Set(header http.Header, name string, value time.Time) {
+	header.Set(name, strconv.FormatInt(value.UnixMilli(), 10))
+}
+
+// Get reads a time from the named header.
+func Get(header http.Header, name string) (time.Time, error) {
+	milliseconds, err := strconv.ParseInt(header.Get(name), 10, 64)
+	if err != nil {
+		return time.Time{}, fmt.Errorf("header %s is %q, must be Unix milliseconds", name, header.Get(name))
+	}
+	return time.UnixMilli(milliseconds), nil
+}
