@@ -1,0 +1,195 @@
+package denials
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/multiformats/go-multihash"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/node"
+	"github.com/keysweep/keysweep/internal/replication/bucket/buckettest"
+)
+
+var errInjected = errors.New("injected failure")
+
+// lockedRandom is a seeded source for several goroutines.
+type lockedRandom struct {
+	mutex  sync.Mutex
+	random *rand.Rand
+}
+
+func (r *lockedRandom) draw(count int) int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.random.IntN(count)
+}
+
+// runUnreliably delays a request, and may fail it before it has run, after it has run, or long before it runs.
+func (r *lockedRandom) runUnreliably(background *sync.WaitGroup, run func() error) error {
+	time.Sleep(time.Duration(r.draw(50_000_000)))
+	switch delay := time.Duration(r.draw(20_000_000_000)); r.draw(12) {
+	case 0:
+		return errInjected
+	case 1:
+		return errors.Join(errInjected, errors.New(fmt.Sprint(run())))
+	case 2:
+		background.Go(func() {
+			time.Sleep(delay)
+			_ = run()
+		})
+		return errInjected
+	}
+	return run()
+}
+
+// modelShard is the replicated state of a shard. Each commit ignores an index that is not the highest, as the keystore does.
+type modelShard struct {
+	scope      keyspace.Prefix
+	random     *lockedRandom
+	background *sync.WaitGroup
+
+	mutex         sync.Mutex
+	index         uint64
+	denied, saved map[string]bool
+	applier       *Applier
+}
+
+func (s *modelShard) commit(keys []multihash.Multihash, index uint64, isDeny bool) error {
+	return s.random.runUnreliably(s.background, func() error {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if index <= s.index {
+			return nil
+		}
+		for _, key := range keys {
+			s.denied[string(key)], s.saved[string(key)] = isDeny, s.saved[string(key)] && !isDeny
+		}
+		s.index = index
+		return nil
+	})
+}
+
+func (s *modelShard) DenyLogged(_ context.Context, keys []multihash.Multihash, index uint64, _ time.Time) (node.DenyResult, error) {
+	return node.DenyResult{}, s.commit(keys, index, true)
+}
+
+func (s *modelShard) AllowLogged(_ context.Context, keys []multihash.Multihash, index uint64) (node.AllowResult, error) {
+	return node.AllowResult{}, s.commit(keys, index, false)
+}
+
+func (s *modelShard) GetDenialLogIndex(context.Context) (uint64, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.index, nil
+}
+
+// startTerm returns the applier of a new owner, whose process uses log.
+func (s *modelShard) startTerm(ctx context.Context, log *Log) {
+	for {
+		if applier, err := StartApplier(ctx, log, s, s.scope); err == nil {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.applier = applier
+			return
+		}
+	}
+}
+
+func (s *modelShard) apply(ctx context.Context, index uint64) {
+	for {
+		s.mutex.Lock()
+		applier := s.applier
+		s.mutex.Unlock()
+		if _, err := applier.ApplyDenials(ctx, index); err == nil {
+			return
+		}
+	}
+}
+
+// provide saves key unless it is denied, and returns whether it was saved before and is now.
+func (s *modelShard) provide(key multihash.Multihash) (wasSaved, isSaved bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	wasSaved, s.saved[string(key)] = s.saved[string(key)], !s.denied[string(key)]
+	return wasSaved, s.saved[string(key)]
+}
+
+// Each caller denies, allows and provides its own key through any of three processes, and repeats a failed attempt after
+// its deadline. Requests fail and arrive late, and owners change. Every answer must follow from the caller's last call.
+func TestConfirmedCallsHoldThroughFailuresAndLateRequests(t *testing.T) {
+	for seed := range uint64(60) {
+		synctest.Test(t, func(t *testing.T) {
+			var background, callers sync.WaitGroup
+			defer background.Wait()
+			ctx, random := t.Context(), &lockedRandom{random: rand.New(rand.NewPCG(seed, 0))}
+			store := buckettest.Link{Target: &buckettest.Memory{}, Intercept: func(_ context.Context, send func() error) error { return random.runUnreliably(&background, send) }}
+			logs := []*Log{NewLog(store), NewLog(store), NewLog(store)}
+			newShard := func(scope keyspace.Prefix) *modelShard {
+				shard := &modelShard{scope: scope, random: random, background: &background, denied: map[string]bool{}, saved: map[string]bool{}}
+				shard.startTerm(ctx, NewLog(store))
+				return shard
+			}
+			shards, keys, isDenied := make([]*modelShard, 4), make([]multihash.Multihash, 6), make([]bool, 6)
+			for index := range shards {
+				shards[index] = newShard(keyspace.NewPrefix(keyspace.Position(index)<<30, 2))
+			}
+			for caller := range keys {
+				keys[caller], _ = multihash.Sum(fmt.Append(nil, seed, caller), multihash.SHA2_256, -1)
+				key, shard, isSaved := keys[caller], shards[keyspace.Locate(keys[caller])>>30], false
+				callers.Go(func() {
+					for range 30 {
+						switch action := random.draw(5); action {
+						case 0, 1:
+							shard.apply(ctx, appendUntilConfirmed(ctx, logs, random, action == 0, key))
+							isDenied[caller], isSaved = action == 1, isSaved && action == 0
+						case 2:
+							shard.startTerm(ctx, logs[random.draw(len(logs))])
+						default:
+							wasSaved, isNowSaved := shard.provide(key)
+							assert.Equal(t, [2]bool{isSaved, !isDenied[caller]}, [2]bool{wasSaved, isNowSaved}, "seed %d", seed)
+							isSaved = isNowSaved
+						}
+					}
+				})
+			}
+			callers.Wait()
+			time.Sleep(time.Minute)
+			laterProvider := newShard(keyspace.Prefix{})
+			for caller, key := range keys {
+				_, isSaved := laterProvider.provide(key)
+				require.Equal(t, !isDenied[caller], isSaved, "seed %d", seed)
+			}
+		})
+	}
+}
+
+func appendUntilConfirmed(ctx context.Context, logs []*Log, random *lockedRandom, isAllow bool, key multihash.Multihash) uint64 {
+	for {
+		attemptCtx, cancel := context.WithTimeout(ctx, time.Duration(1+random.draw(1000))*time.Millisecond)
+		index, err := logs[random.draw(len(logs))].Append(attemptCtx, isAllow, []multihash.Multihash{key})
+		if cancel(); err == nil {
+			return index
+		}
+	}
+}
+
+func TestADamagedOrShortenedLogStopsAShard(t *testing.T) {
+	store := &buckettest.Memory{}
+	_, err := StartApplier(t.Context(), NewLog(store), &modelShard{index: 1}, keyspace.Prefix{})
+	require.ErrorContains(t, err, "ends at entry 0")
+	content, err := (&entry{Keys: []multihash.Multihash{{1, 2, 3}}}).encode()
+	require.NoError(t, err)
+	content[len(content)/2] ^= 1
+	require.NoError(t, store.Create(t.Context(), formatName(1), content))
+	_, err = StartApplier(t.Context(), NewLog(store), &modelShard{}, keyspace.Prefix{})
+	require.ErrorContains(t, err, "damaged")
+}
