@@ -9,6 +9,8 @@ const (
 	MaxKeyLength = node.MaxKeyLength
 	// LimitStandby is Stats.BindingLimit of a daemon with a bucket that does not hold its lease.
 	LimitStandby = node.LimitStandby
+	// LimitMissingShard is Stats.BindingLimit of a cluster while a shard has no reachable owner.
+	LimitMissingShard = node.LimitMissingShard
 	// RoleOwner is ReplicationStats.Role of the daemon that answers calls and announces.
 	RoleOwner = node.RoleOwner
 	// LimitStale is Stats.BindingLimit while Stats.Stale is set.
@@ -71,6 +73,9 @@ type BucketRequests = node.BucketRequests
 
 // ResendResult counts the keys of Resend.
 type ResendResult = node.ResendResult
+
+// ClusterStats describes the shards whose stats a member of a cluster has summed.
+type ClusterStats = node.ClusterStats
 
 // RetrievalStats describes whether clients can fetch the content that a daemon announces.
 type RetrievalStats = node.RetrievalStats

@@ -35,6 +35,8 @@ type Stats struct {
 	Stale *Staleness `json:"stale,omitempty"`
 	// Replication is nil unless the node is a daemon with a bucket.
 	Replication *ReplicationStats `json:"replication,omitempty"`
+	// Cluster is nil unless the stats are the sums of a provider's shards.
+	Cluster *ClusterStats `json:"cluster,omitempty"`
 	// CatchUpSeconds is the backlog divided by the rate at which it shrinks, or -1 if it does not shrink.
 	CatchUpSeconds float64 `json:"catch_up_seconds"`
 
@@ -152,6 +154,8 @@ type RegionStats struct {
 	AgeSeconds float64   `json:"age_seconds"`
 	NextSlot   time.Time `json:"next_slot"`
 	Overdue    bool      `json:"overdue"`
+	// Missing marks a shard of a cluster whose owner has not answered. It stands for all of its regions.
+	Missing bool `json:"missing,omitzero"`
 }
 
 // KeyStatus describes one key.

@@ -1,0 +1,152 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/keysweep/keysweep/internal/cluster/membership"
+	"github.com/keysweep/keysweep/internal/cluster/placement"
+	"github.com/keysweep/keysweep/internal/cluster/registry"
+	"github.com/keysweep/keysweep/internal/cluster/rpc"
+	"github.com/keysweep/keysweep/internal/node"
+)
+
+const (
+	// A member starts a further follower only while its restores have fewer keys than maxRestoringKeys.
+	maxRestoringKeys = 20_000_000
+	// invitationTimeout bounds each of the two calls of a hand-over.
+	invitationTimeout = 2 * time.Second
+)
+
+// errShardStopped ends the rounds. Closing the shard returns the cause.
+var errShardStopped = errors.New("a shard needs an operator")
+
+// reconcile takes the member's next step toward the placement, for each shard.
+func (m *Member) reconcile(ctx context.Context) error {
+	view := m.GetView()
+	plans := view.Place(m.shards.ids)
+	var restoringKeys int64
+	for _, plan := range plans {
+		if plan.Holders[m.config.Address] == placement.Restoring {
+			restoringKeys += plan.Keys
+		}
+	}
+	for _, id := range m.shards.ids {
+		plan, held := plans[id], m.shards.find(id)
+		action, policy := plan.Decide(plan.Shard, m.config.Address), node.ClaimOnExpiry
+		if action == placement.Claim && !isOwnedByOther(view, id, m.config.Address) {
+			policy = node.ClaimWhenFree
+		} else if plan.Holders[m.config.Address] < placement.CaughtUp {
+			policy = node.ClaimNever // It would otherwise compete to seed a new shard.
+		}
+		if held == nil {
+			if action != placement.Drop && (policy == node.ClaimWhenFree || restoringKeys < maxRestoringKeys) {
+				m.shards.start(id, policy)
+				restoringKeys += plan.Keys
+			}
+			continue
+		}
+		select {
+		case <-held.Done():
+			return errShardStopped
+		default:
+		}
+		held.setPolicy(policy)
+		if action == placement.HandOver {
+			target, _ := view.Find(plan.Owner)
+			m.startHandOver(ctx, id, held, []membership.Heartbeat{target})
+		}
+		// The delay keeps a copy through the views that differ during a move.
+		if action != placement.Drop {
+			held.neededAt = time.Now()
+		} else if time.Since(held.neededAt) > m.config.Lease/3 {
+			if err := m.shards.drop(id); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// isOwnedByOther reports whether a member other than the one at address owns the shard. That member chooses its successor.
+func isOwnedByOther(view membership.View, id registry.ShardID, address string) bool {
+	return slices.ContainsFunc(view, func(other membership.Heartbeat) bool {
+		return other.Address != address && other.Shards[id].State == placement.Owning
+	})
+}
+
+// leave hands each owned shard to a caught-up follower, if it has one.
+func (m *Member) leave(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, leaveTimeout)
+	defer cancel()
+	view := m.GetView()
+	for id, held := range m.shards.list() {
+		held.pinPolicy(node.ClaimNever, leaveTimeout)
+		if _, err := held.GetNode(); err == nil {
+			m.startHandOver(ctx, id, held, slices.DeleteFunc(view.ListHolders(id), func(holder membership.Heartbeat) bool {
+				return holder.Address == m.config.Address || holder.Phase == membership.Leaving
+			}))
+		}
+	}
+	m.handOvers.Wait()
+}
+
+// startHandOver releases the shard, in the background, to the first of targets that is ready to claim it.
+func (m *Member) startHandOver(ctx context.Context, id registry.ShardID, held *heldShard, targets []membership.Heartbeat) {
+	if !held.isHandingOver.CompareAndSwap(false, true) {
+		return
+	}
+	m.handOvers.Go(func() {
+		defer held.isHandingOver.Store(false)
+		for _, target := range targets {
+			err := m.handOver(ctx, id, held, m.peers.GetPeer(target.Address, target.PublicKey))
+			if err == nil {
+				m.config.Logger.Info("shard handed over", "shard", id, "member", target.Address)
+				return
+			}
+			m.config.Logger.Debug("hand-over failed", "shard", id, "member", target.Address, "error", err)
+		}
+	})
+}
+
+func (m *Member) handOver(ctx context.Context, id registry.ShardID, held *heldShard, target *rpc.Peer) error {
+	invite := func() error {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), invitationTimeout)
+		defer cancel()
+		_, err := inviteMethod.Call(ctx, target, id)
+		return err
+	}
+	if err := invite(); err != nil {
+		return err
+	}
+	if m.phase.Load() != membership.Leaving {
+		held.pinPolicy(node.ClaimOnExpiry, m.config.Lease/3)
+	}
+	if err := held.Release(ctx); err != nil {
+		return err
+	}
+	_ = invite() // Otherwise the target sees the release at its next poll.
+	return nil
+}
+
+// inviteMethod makes a follower claim a shard as soon as it is released.
+var inviteMethod = rpc.Method[registry.ShardID, bool]{Name: "invite"}
+
+func (m *Member) acceptInvitation(ctx context.Context, id registry.ShardID) (bool, error) {
+	held := m.shards.find(id)
+	if held == nil || m.phase.Load() == membership.Leaving {
+		return false, fmt.Errorf("it does not follow shard %s", id)
+	}
+	held.pinPolicy(node.ClaimWhenFree, m.config.Lease/3)
+	for held.Wake(); !held.GetStatus().IsCaughtUp; {
+		select {
+		case <-ctx.Done():
+			return false, fmt.Errorf("it has not caught up with shard %s: %w", id, ctx.Err())
+		case <-time.After(minRoundInterval):
+		}
+	}
+	return true, nil
+}

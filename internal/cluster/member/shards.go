@@ -1,0 +1,216 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keysweep/keysweep/internal/cluster/deadline"
+	"github.com/keysweep/keysweep/internal/cluster/denials"
+	"github.com/keysweep/keysweep/internal/cluster/membership"
+	"github.com/keysweep/keysweep/internal/cluster/placement"
+	"github.com/keysweep/keysweep/internal/cluster/registry"
+	"github.com/keysweep/keysweep/internal/cluster/router"
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/node"
+)
+
+const (
+	// ShardsDirectory is the directory of the shards inside a member's data directory.
+	ShardsDirectory = "shards"
+	// droppedSuffix marks the directory of a shard while it is deleted, so that a crash leaves no part of a keystore.
+	droppedSuffix = ".dropped"
+	// minCommitInterval bounds the requests of a busy shard to the bucket.
+	minCommitInterval = 200 * time.Millisecond
+)
+
+// term is a shard while the member owns it.
+type term struct {
+	*node.Node
+	*denials.Applier
+}
+
+// heldShard is the member's copy of one shard.
+type heldShard struct {
+	*node.Shard
+	// term is that of the last node that was prepared.
+	term atomic.Pointer[term]
+	// hasCaughtUp stays set while the shard is a standby, because a follower of a busy log is often a commit behind.
+	hasCaughtUp atomic.Bool
+	// isHandingOver is set during a hand-over.
+	isHandingOver atomic.Bool
+	// neededAt is the last round in which the placement did not drop the shard. Only the rounds use it.
+	neededAt time.Time
+
+	mutex sync.Mutex
+	// pinnedUntil is until when a hand-over decides the claim policy, because the views do not show the hand-over yet.
+	pinnedUntil time.Time
+}
+
+func (h *heldShard) getNode() (router.Node, error) {
+	owned, err := h.GetNode()
+	if current := h.term.Load(); err == nil && current.Node == owned {
+		return current, nil
+	}
+	return nil, node.ErrNotOwner
+}
+
+func (h *heldShard) describe() membership.Holding {
+	status := h.GetStatus()
+	holding := membership.Holding{State: placement.Restoring, Keys: status.Keys}
+	switch {
+	case status.Role == node.RoleOwner:
+		holding.State = placement.Owning
+	case status.IsCaughtUp || h.hasCaughtUp.Load() && status.Error == "" && status.Role != "restoring":
+		holding.State = placement.CaughtUp
+	}
+	h.hasCaughtUp.Store(holding.State >= placement.CaughtUp)
+	return holding
+}
+
+// pinPolicy sets the claim policy, and makes setPolicy leave it for duration.
+func (h *heldShard) pinPolicy(policy node.ClaimPolicy, duration time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.pinnedUntil = time.Now().Add(duration)
+	h.SetClaimPolicy(policy)
+}
+
+func (h *heldShard) setPolicy(policy node.ClaimPolicy) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if time.Now().After(h.pinnedUntil) {
+		h.SetClaimPolicy(policy)
+	}
+}
+
+// shardSpec is what a shard is started with.
+type shardSpec struct {
+	provider *Provider
+	scope    keyspace.Prefix
+}
+
+func (s shardSpec) getDirectory(id registry.ShardID) (vfs.FS, string) {
+	fs := s.provider.Options.FS
+	return fs, fs.PathJoin(s.provider.Config.DataDir, ShardsDirectory, string(id))
+}
+
+// shardSet owns the copies that a member holds, and their directories. Only find and list may be called concurrently.
+type shardSet struct {
+	config   Config
+	denials  *denials.Log
+	onChange func()
+	// specs has every shard of the member's providers, and ids its keys in order.
+	specs map[registry.ShardID]shardSpec
+	ids   []registry.ShardID
+	// held is replaced at each change.
+	held atomic.Pointer[map[registry.ShardID]*heldShard]
+}
+
+func newShardSet(config Config, log *denials.Log, onChange func()) *shardSet {
+	s := &shardSet{config: config, denials: log, onChange: onChange, specs: map[registry.ShardID]shardSpec{}}
+	for index, provider := range config.Providers {
+		for _, scope := range provider.Shards {
+			s.specs[registry.NewShardID(provider.Name, scope)] = shardSpec{&config.Providers[index], scope}
+		}
+	}
+	s.ids = slices.Sorted(maps.Keys(s.specs))
+	s.held.Store(&map[registry.ShardID]*heldShard{})
+	return s
+}
+
+// list returns a map that the caller must not change.
+func (s *shardSet) list() map[registry.ShardID]*heldShard { return *s.held.Load() }
+
+// find returns nil if the member has no copy.
+func (s *shardSet) find(id registry.ShardID) *heldShard { return s.list()[id] }
+
+func (s *shardSet) update(change func(map[registry.ShardID]*heldShard)) {
+	held := maps.Clone(s.list())
+	change(held)
+	s.held.Store(&held)
+	s.onChange()
+}
+
+// startStored follows the shards that the disk has from an earlier run.
+func (s *shardSet) startStored() error {
+	for id, spec := range s.specs {
+		fs, directory := spec.getDirectory(id)
+		if err := fs.RemoveAll(directory + droppedSuffix); err != nil {
+			return err
+		}
+		if _, err := fs.Stat(directory); err == nil {
+			s.start(id, node.ClaimNever)
+		} else if !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *shardSet) start(id registry.ShardID, policy node.ClaimPolicy) {
+	spec := s.specs[id]
+	config, options := spec.provider.Config, spec.provider.Options
+	_, config.DataDir = spec.getDirectory(id)
+	config.Logger, options.Scope = s.config.Logger.With("shard", id), spec.scope
+	shard := &heldShard{neededAt: time.Now()}
+	shard.Shard = node.StartShard(config, options, node.ShardOptions{
+		Bucket: registry.OpenShard(s.config.Bucket, id), Lease: s.config.Lease, Claim: policy, MinCommitInterval: minCommitInterval,
+		OnChange: func(node.ShardStatus) { s.onChange() },
+		Prepare: func(ctx context.Context, owned *node.Node) error {
+			applier, err := denials.StartApplier(ctx, s.denials, owned, spec.scope)
+			shard.term.Store(&term{owned, applier})
+			return err
+		},
+		Serve: func(ctx context.Context, _ *node.Node) error {
+			for deadline.Wait(ctx, time.Now().Add(s.config.Lease/pollsPerLease)) == nil {
+				if _, err := shard.term.Load().ApplyDenials(ctx, s.denials.GetHead()); err != nil && ctx.Err() == nil {
+					config.Logger.Warn("cannot apply the denial log", "error", err)
+				}
+			}
+			return nil
+		},
+	})
+	s.update(func(held map[registry.ShardID]*heldShard) { held[id] = shard })
+}
+
+// drop stops a copy and deletes it.
+func (s *shardSet) drop(id registry.ShardID) error {
+	shard := s.find(id)
+	s.update(func(held map[registry.ShardID]*heldShard) { delete(held, id) })
+	if err := shard.Close(); err != nil {
+		return fmt.Errorf("shard %s: %w", id, err)
+	}
+	s.config.Logger.Info("deleting a shard that other members hold", "shard", id)
+	fs, directory := s.specs[id].getDirectory(id)
+	if err := fs.Rename(directory, directory+droppedSuffix); err != nil {
+		return err
+	}
+	return fs.RemoveAll(directory + droppedSuffix)
+}
+
+// closeAll releases the leases that remain, and keeps the directories.
+func (s *shardSet) closeAll() error {
+	held, errs := s.list(), make([]error, len(s.ids))
+	var closers sync.WaitGroup
+	for index, id := range s.ids {
+		if shard := held[id]; shard != nil {
+			closers.Go(func() {
+				if err := shard.Close(); err != nil {
+					errs[index] = fmt.Errorf("shard %s: %w", id, err)
+				}
+			})
+		}
+	}
+	closers.Wait()
+	s.update(func(held map[registry.ShardID]*heldShard) { clear(held) })
+	return errors.Join(errs...)
+}

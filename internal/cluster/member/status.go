@@ -1,0 +1,106 @@
+package member
+
+import (
+	"slices"
+
+	"github.com/keysweep/keysweep/internal/cluster/membership"
+	"github.com/keysweep/keysweep/internal/cluster/placement"
+	"github.com/keysweep/keysweep/internal/cluster/registry"
+	"github.com/keysweep/keysweep/internal/node"
+)
+
+// ClusterStatus describes a cluster as one member sees it.
+type ClusterStatus struct {
+	// Self is the address of that member.
+	Self string `json:"self"`
+	// BucketError is why it cannot exchange heartbeats. Members and the placement may then be outdated.
+	BucketError string `json:"bucket_error,omitempty"`
+	// Ready tells that every shard has an owner, and Settled that each also has the owner and the follower of the placement.
+	Ready   bool          `json:"ready"`
+	Settled bool          `json:"settled"`
+	Members []Status      `json:"members"`
+	Shards  []ShardStatus `json:"shards"`
+}
+
+// Status describes a live member.
+type Status struct {
+	Address string           `json:"address"`
+	Version string           `json:"version"`
+	Zone    string           `json:"zone"`
+	Weight  float64          `json:"weight"`
+	Phase   membership.Phase `json:"phase"`
+	// Error is why the member has not answered. Its counts are then 0.
+	Error          string `json:"error,omitempty"`
+	OwnedShards    int    `json:"owned_shards"`
+	OwnedKeys      int64  `json:"owned_keys"`
+	FollowedShards int    `json:"followed_shards"`
+	FollowedKeys   int64  `json:"followed_keys"`
+}
+
+// ShardStatus describes a shard.
+type ShardStatus struct {
+	ID   registry.ShardID `json:"id"`
+	Keys int64            `json:"keys"`
+	// Owner is empty if no member has answered as the owner.
+	Owner     string           `json:"owner"`
+	Followers []FollowerStatus `json:"followers"`
+	// PlacedOwner and PlacedFollower are the members that the placement has chosen.
+	PlacedOwner    string `json:"placed_owner"`
+	PlacedFollower string `json:"placed_follower"`
+}
+
+// FollowerStatus describes a copy of a shard other than the owner's.
+type FollowerStatus struct {
+	Member string `json:"member"`
+	// Role and Error are those of node.ReplicationStats.
+	Role       string  `json:"role"`
+	Error      string  `json:"error,omitempty"`
+	LagSeconds float64 `json:"lag_seconds"`
+}
+
+// GetStatus asks the live members for their shards. It waits for under a second.
+func (m *Member) GetStatus() ClusterStatus {
+	status := ClusterStatus{Self: m.config.Address, Ready: true, Settled: true, Members: []Status{}}
+	if err := m.pollErr.Load(); err != nil {
+		status.BucketError = (*err).Error()
+	}
+	plans := m.GetView().Place(m.shards.ids)
+	for _, id := range m.shards.ids {
+		status.Shards = append(status.Shards, ShardStatus{ID: id, Followers: []FollowerStatus{}, PlacedOwner: plans[id].Owner, PlacedFollower: plans[id].Follower})
+	}
+	for _, report := range m.reports.collect(reportRequest{}) {
+		if report.Phase != membership.Leaving || len(report.shards) > 0 {
+			status.addMember(report, m.shards.ids)
+		}
+	}
+	for _, shard := range status.Shards {
+		plan := plans[shard.ID]
+		hasFollower := plan.Follower == "" && len(shard.Followers) == 0 ||
+			len(shard.Followers) == 1 && shard.Followers[0].Member == plan.Follower && plan.Holders[plan.Follower] == placement.CaughtUp
+		status.Ready = status.Ready && shard.Owner != ""
+		status.Settled = status.Settled && status.Ready && shard.Owner == plan.Owner && hasFollower
+	}
+	return status
+}
+
+// addMember adds report to s, whose Shards have the IDs ids.
+func (s *ClusterStatus) addMember(report memberReport, ids []registry.ShardID) {
+	member := Status{Address: report.Address, Version: report.Version, Zone: report.Zone, Weight: report.Weight, Phase: report.Phase}
+	if report.err != nil {
+		member.Error = report.err.Error()
+	}
+	for _, held := range report.shards {
+		shard := &ShardStatus{}
+		if index, isKnown := slices.BinarySearch(ids, held.ID); isKnown {
+			shard = &s.Shards[index]
+		}
+		if held.Status.Role == node.RoleOwner {
+			member.OwnedShards, member.OwnedKeys = member.OwnedShards+1, member.OwnedKeys+held.Status.Keys
+			shard.Owner, shard.Keys = member.Address, held.Status.Keys
+		} else {
+			member.FollowedShards, member.FollowedKeys = member.FollowedShards+1, member.FollowedKeys+held.Status.Keys
+			shard.Followers = append(shard.Followers, FollowerStatus{member.Address, held.Status.Role, held.Status.Error, held.Status.LagSeconds})
+		}
+	}
+	s.Members = append(s.Members, member)
+}

@@ -1,0 +1,120 @@
+package router
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep/internal/cluster/registry"
+	"github.com/keysweep/keysweep/internal/cluster/rpc"
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+const keysPerPage = 8192
+
+// keysRequest asks for the keys of a shard that follow After in keyspace order, or for all if that is nil.
+type keysRequest struct {
+	Shard registry.ShardID
+	After []byte
+}
+
+// keysPage is some keys, or the error that ends a listing.
+type keysPage struct {
+	Part  part
+	Error *shardError
+}
+
+var (
+	keysMethod = rpc.Method[keysRequest, keysPage]{Name: "keys"}
+	// errStopped ends a listing whose consumer needs no more keys.
+	errStopped = errors.New("the listing was stopped")
+)
+
+// Keys yields the saved keys in keyspace order. It continues at the next owner of a shard, and ends with an error if there is none.
+func (p *Provider) Keys(ctx context.Context) iter.Seq2[multihash.Multihash, error] {
+	return func(yield func(multihash.Multihash, error) bool) {
+		for _, id := range p.ids {
+			if err := p.router.listShard(ctx, id, func(key multihash.Multihash) bool { return yield(key, nil) }); err != nil {
+				if !errors.Is(err, errStopped) {
+					yield(nil, err)
+				}
+				return
+			}
+		}
+	}
+}
+
+func (r *Router) listShard(ctx context.Context, id registry.ShardID, yield func(multihash.Multihash) bool) error {
+	request, progress, hasAdvanced := keysRequest{Shard: id}, &delivery{part: part{Shard: id}}, true
+	receive := func(page keysPage) error {
+		if page.Error != nil {
+			return page.Error
+		}
+		keys, err := page.Part.decodeKeys()
+		for _, key := range keys {
+			if request.After, hasAdvanced = bytes.Clone(key), true; !yield(key) {
+				return errStopped
+			}
+		}
+		return err
+	}
+	// The failover timeout starts again after an attempt that has received keys.
+	for isDone := false; !isDone && hasAdvanced; {
+		hasAdvanced = false
+		r.retry(ctx, func() bool {
+			owner, err := r.guessOwner(r.member.GetView(), id, progress.attemptCount)
+			if progress.attemptCount++; err != nil {
+				progress.err = err
+				return false
+			} else if owner.Address == r.config.Address {
+				err = r.sendKeys(ctx, request, receive)
+			} else {
+				err = keysMethod.Stream(ctx, r.config.Peers.GetPeer(owner.Address, owner.PublicKey), request, receive)
+			}
+			shardErr, isShardErr := errors.AsType[*shardError](err)
+			isDone = !(isShardErr && shardErr.getKind().isRetried || errors.Is(err, rpc.ErrNotSent) || errors.Is(err, rpc.ErrNoResponse))
+			progress.err, progress.isFinal = err, isDone
+			return isDone || hasAdvanced
+		})
+	}
+	return summarizeErrors(ctx, &operation{}, []*delivery{progress})
+}
+
+// sendKeys lists one of the member's own shards.
+func (r *Router) sendKeys(ctx context.Context, request keysRequest, send func(keysPage) error) error {
+	shard, err := r.member.GetNode(request.Shard)
+	if err != nil {
+		return send(keysPage{Error: newShardError(errNotHeld)})
+	}
+	var page keysPage
+	for key, err := range shard.Keys(ctx) {
+		if err != nil {
+			return send(keysPage{Error: newShardError(err)})
+		}
+		if request.After != nil && compareKeys(key, request.After) <= 0 {
+			continue
+		}
+		request.After = nil
+		if page.Part.appendKey(key); page.Part.KeyCount == keysPerPage {
+			if err := send(page); err != nil {
+				return err
+			}
+			page = keysPage{}
+		}
+	}
+	// A store that has lost keys ends the ownership.
+	if current, _ := r.member.GetNode(request.Shard); current != shard {
+		page = keysPage{Error: newShardError(fmt.Errorf("%w any more", errNotHeld))}
+	}
+	return send(page)
+}
+
+// compareKeys compares in keyspace order.
+func compareKeys(a, b []byte) int {
+	return cmp.Or(cmp.Compare(keyspace.Locate(a), keyspace.Locate(b)), bytes.Compare(a, b))
+}

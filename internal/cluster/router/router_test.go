@@ -1,0 +1,305 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/multiformats/go-multihash"
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/cluster/membership"
+	"github.com/keysweep/keysweep/internal/cluster/placement"
+	"github.com/keysweep/keysweep/internal/cluster/registry"
+	"github.com/keysweep/keysweep/internal/cluster/rpc"
+	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/node"
+)
+
+const failoverTimeout = 25 * time.Second
+
+// fakeShard is a set of keys that refuses a write after its deadline, as a node does.
+type fakeShard struct {
+	Node
+	mutex sync.Mutex
+	owner string
+	keys  map[string]bool
+	// beforeWrite and beforeKey, unless nil, run before each write and each listed key.
+	beforeWrite, beforeKey func() error
+}
+
+func (s *fakeShard) update(change func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	change()
+}
+
+func (s *fakeShard) write(ctx context.Context, keys []multihash.Multihash, isSaved bool) (changedCount int64, err error) {
+	if s.beforeWrite != nil {
+		err = s.beforeWrite()
+	}
+	if expiresAt, _ := ctx.Deadline(); err != nil || !time.Now().Before(expiresAt) {
+		return 0, cmp.Or(err, context.DeadlineExceeded)
+	}
+	s.update(func() {
+		for _, key := range keys {
+			if s.keys[string(key)] != isSaved {
+				changedCount++
+			}
+			if s.keys[string(key)] = true; !isSaved {
+				delete(s.keys, string(key))
+			}
+		}
+	})
+	return changedCount, nil
+}
+
+func (s *fakeShard) ProvideKeys(ctx context.Context, keys []multihash.Multihash, _ node.ProvideOptions) (node.ProvideResult, error) {
+	added, err := s.write(ctx, keys, true)
+	return node.ProvideResult{Added: added, Unchanged: int64(len(keys)) - added}, err
+}
+
+func (s *fakeShard) RemoveKeys(ctx context.Context, keys []multihash.Multihash) (node.RemoveResult, error) {
+	removed, err := s.write(ctx, keys, false)
+	return node.RemoveResult{Removed: removed}, err
+}
+
+func (s *fakeShard) Keys(context.Context) iter.Seq2[multihash.Multihash, error] {
+	return func(yield func(multihash.Multihash, error) bool) {
+		var keys []string
+		s.update(func() {
+			keys = slices.SortedFunc(maps.Keys(s.keys), func(a, b string) int { return compareKeys([]byte(a), []byte(b)) })
+		})
+		for _, key := range keys {
+			var err error
+			if s.beforeKey != nil {
+				err = s.beforeKey()
+			}
+			if !yield([]byte(key), err) {
+				return
+			}
+		}
+	}
+}
+
+// fakeCluster is the members a, b and c, in memory. Its view stays as it was at the start: b owns shards 0 to 2, a owns shard 3, and c follows all.
+type fakeCluster struct {
+	view      membership.View
+	ids       []registry.ShardID
+	shards    []*fakeShard
+	listeners map[string]*pipeListener
+	// provider routes through a.
+	provider *Provider
+
+	mutex       sync.Mutex
+	connections []net.Conn
+}
+
+type fakeMember struct {
+	*fakeCluster
+	address string
+}
+
+func (c *fakeCluster) GetView() membership.View { return c.view }
+
+func (m fakeMember) GetNode(id registry.ShardID) (_ Node, err error) {
+	shard := m.shards[slices.Index(m.ids, id)]
+	shard.update(func() {
+		if shard.owner != m.address {
+			err = node.ErrNotOwner
+		}
+	})
+	return shard, err
+}
+
+type pipeListener struct {
+	net.Listener
+	ctx      context.Context
+	accepted chan net.Conn
+}
+
+func (l *pipeListener) Accept() (net.Conn, error) {
+	select {
+	case connection := <-l.accepted:
+		return connection, nil
+	case <-l.ctx.Done():
+		time.Sleep(time.Second) // The server shuts down first.
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *pipeListener) Close() error { return nil }
+
+func (c *fakeCluster) dial(_ context.Context, _, address string) (net.Conn, error) {
+	client, server := net.Pipe()
+	c.listeners[address].accepted <- server
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.connections = append(c.connections, client)
+	return client, nil
+}
+
+func (c *fakeCluster) cutConnections() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, connection := range c.connections {
+		_ = connection.Close()
+	}
+}
+
+func startFakeCluster(t *testing.T) *fakeCluster {
+	layout, err := registry.NewLayout(4)
+	require.NoError(t, err)
+	provider := registry.Provider{Name: "main", Shards: layout}
+	c := &fakeCluster{ids: provider.ListShardIDs(), listeners: map[string]*pipeListener{}}
+	for _, owner := range []string{"b:1", "b:1", "b:1", "a:1"} {
+		c.shards = append(c.shards, &fakeShard{owner: owner, keys: map[string]bool{}})
+	}
+	var servers sync.WaitGroup
+	t.Cleanup(func() {
+		c.cutConnections()
+		servers.Wait()
+		time.Sleep(time.Hour)
+	})
+	for _, address := range []string{"c:1", "b:1", "a:1"} {
+		identity, err := rpc.NewIdentity()
+		require.NoError(t, err)
+		heartbeat := membership.Heartbeat{Address: address, PublicKey: identity.PublicKey, Shards: map[registry.ShardID]membership.Holding{}}
+		for index, id := range c.ids {
+			if c.shards[index].owner == address {
+				heartbeat.Shards[id] = membership.Holding{State: placement.Owning}
+			} else if address == "c:1" {
+				heartbeat.Shards[id] = membership.Holding{State: placement.CaughtUp}
+			}
+		}
+		server, listener := rpc.NewServer(identity, func([]byte) bool { return true }), &pipeListener{ctx: t.Context(), accepted: make(chan net.Conn)}
+		c.view, c.listeners[address] = append(c.view, heartbeat), listener
+		c.provider = New(Config{Member: fakeMember{c, address}, Address: address, Peers: rpc.NewPool(identity, c.dial), FailoverTimeout: failoverTimeout}, server).NewProvider(provider)
+		servers.Go(func() { _ = server.Serve(t.Context(), listener, 0, slog.New(slog.DiscardHandler)) })
+	}
+	return c
+}
+
+// newKeys returns count keys for each of the four shards, in keyspace order.
+func newKeys(count int) []multihash.Multihash {
+	var byShard [4][]multihash.Multihash
+	for number, total := 0, 0; total < 4*count; number++ {
+		key, _ := multihash.Sum(fmt.Append(nil, number), multihash.SHA2_256, -1)
+		if shard := keyspace.Locate(key) >> 30; len(byShard[shard]) < count {
+			byShard[shard], total = append(byShard[shard], key), total+1
+		}
+	}
+	return slices.SortedFunc(slices.Values(slices.Concat(byShard[:]...)), func(a, b multihash.Multihash) int { return compareKeys(a, b) })
+}
+
+func (c *fakeCluster) listKeys(t *testing.T) (keys []multihash.Multihash, _ error) {
+	for key, err := range c.provider.Keys(t.Context()) {
+		if err != nil {
+			return keys, err
+		}
+		keys = append(keys, key)
+	}
+	return keys, nil
+}
+
+func TestACallWaitsForANewOwnerThatTheViewDoesNotShow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, keys, startedAt := startFakeCluster(t), newKeys(10), time.Now()
+		c.shards[1].owner = ""
+		time.AfterFunc(15*time.Second, func() { c.shards[1].update(func() { c.shards[1].owner = "c:1" }) })
+		result, err := c.provider.ProvideKeys(t.Context(), append(keys, keys[0]), node.ProvideOptions{})
+		require.NoError(t, err)
+		require.Equal(t, node.ProvideResult{Added: 40, Unchanged: 1}, result)
+		require.Less(t, time.Since(startedAt), 15*time.Second+3*maxRetryDelay)
+	})
+}
+
+func TestAFailedWriteCountsWhatOtherShardsHaveApplied(t *testing.T) {
+	for expected, fail := range map[error]func(*fakeShard){
+		node.ErrBacklog: func(s *fakeShard) { s.beforeWrite = func() error { return node.ErrBacklog } },
+		ErrPartial:      func(s *fakeShard) { s.beforeWrite = func() error { return errors.New("disk error") } },
+		ErrUnavailable:  func(s *fakeShard) { s.owner = "" },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c, keys := startFakeCluster(t), newKeys(10)
+			c.shards[0].keys[string(keys[0])] = true
+			fail(c.shards[1])
+			_, err := c.provider.ProvideKeys(t.Context(), keys, node.ProvideOptions{})
+			require.ErrorIs(t, err, expected)
+			require.ErrorContains(t, err, "main/01")
+			writeErr, _ := errors.AsType[*WriteError](err)
+			require.Equal(t, [2]int64{30, 29}, [2]int64{writeErr.AppliedKeys, writeErr.ChangedKeys})
+		})
+	}
+}
+
+func TestAnInvalidKeyChangesNoShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startFakeCluster(t)
+		_, err := c.provider.ProvideKeys(t.Context(), append(newKeys(2), []byte{0xff}), node.ProvideOptions{})
+		require.ErrorIs(t, err, node.ErrInvalidKey)
+		keys, err := c.listKeys(t)
+		require.NoError(t, err)
+		require.Empty(t, keys)
+	})
+}
+
+func TestAnUnansweredAttemptDoesNotUndoALaterCall(t *testing.T) {
+	for _, stall := range []time.Duration{time.Second, attemptTimeout - time.Second, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			c, key, stalls := startFakeCluster(t), newKeys(1)[:1], make(chan time.Duration, 1)
+			stalls <- stall
+			c.shards[0].beforeWrite = func() error {
+				select {
+				case duration := <-stalls:
+					c.cutConnections()
+					time.Sleep(duration)
+				default:
+				}
+				return nil
+			}
+			_, err := c.provider.ProvideKeys(t.Context(), key, node.ProvideOptions{})
+			require.NoError(t, err)
+			_, err = c.provider.RemoveKeys(t.Context(), key)
+			require.NoError(t, err)
+			time.Sleep(2 * time.Minute)
+			keys, err := c.listKeys(t)
+			require.NoError(t, err)
+			require.Empty(t, keys)
+		})
+	}
+}
+
+func TestAListingContinuesAtTheNextOwnerOrNamesTheShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, keys := startFakeCluster(t), newKeys(keysPerPage+100)
+		_, err := c.provider.ProvideKeys(t.Context(), keys, node.ProvideOptions{})
+		require.NoError(t, err)
+		listedCount := 0
+		c.shards[1].beforeKey = func() error {
+			if listedCount++; listedCount != keysPerPage+50 {
+				return nil
+			}
+			c.shards[1].update(func() { c.shards[1].owner = "c:1" })
+			return node.ErrClosed
+		}
+		listed, err := c.listKeys(t)
+		require.NoError(t, err)
+		require.Equal(t, keys, listed)
+
+		c.shards[2].update(func() { c.shards[2].owner = "" })
+		_, err = c.listKeys(t)
+		require.ErrorIs(t, err, ErrUnavailable)
+		require.ErrorContains(t, err, "main/10")
+	})
+}
