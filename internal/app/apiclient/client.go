@@ -20,6 +20,7 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/cluster/deadline"
 	"github.com/keysweep/keysweep/internal/node"
 )
 
@@ -38,6 +39,11 @@ type Client struct {
 	replicas *replicaSet
 	// mayRepeatInput is nil unless WithRepeatableInput made the client.
 	mayRepeatInput func(cause error) bool
+	// provider is that of SetProvider.
+	provider string
+	// clock is that of a member of a cluster, and deadline, unless zero, the time on it after which a write must not take effect.
+	clock    *deadline.RemoteClock
+	deadline time.Time
 }
 
 // Option changes the connections of a Client.
@@ -72,7 +78,7 @@ func New(address, token string, options ...Option) (*Client, error) {
 	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
 	// All requests to a TLS proxy share one HTTP/2 connection, which their timeouts do not close.
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingDelay, PingTimeout: pingTimeout}
-	return &Client{baseURL: strings.TrimSuffix(baseURL, "/"), token: token, httpClient: &http.Client{Transport: transport}}, nil
+	return &Client{baseURL: strings.TrimSuffix(baseURL, "/"), token: token, httpClient: &http.Client{Transport: transport}, clock: &deadline.RemoteClock{}}, nil
 }
 
 // Provide is ProvideKeys without options and counts.

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/keysweep/keysweep/internal/cluster/router"
 	"github.com/keysweep/keysweep/internal/node"
 )
 
@@ -36,6 +37,8 @@ type replicaSet struct {
 	nodes []*Client
 	// owner is nil until a search has found one.
 	owner atomic.Pointer[Client]
+	// isCluster is set once a search has found members of a cluster, any of which can be owner.
+	isCluster atomic.Bool
 	// interruptedWrites counts the requests other than GET that a failover has left without a result.
 	interruptedWrites atomic.Int64
 }
@@ -59,7 +62,8 @@ func NewFailover(addresses []string, token string, options ...Option) (*Client, 
 // IsFailover reports whether the request that failed with err may succeed on another replica.
 func IsFailover(err error) bool {
 	status, hasStatus := errors.AsType[*StatusError](err)
-	return errors.Is(err, ErrNoResponse) || hasStatus && status.Code == http.StatusServiceUnavailable && !errors.Is(err, node.ErrStale)
+	return errors.Is(err, ErrNoResponse) || errors.Is(err, router.ErrUnavailable) ||
+		hasStatus && status.Code == http.StatusServiceUnavailable && !errors.Is(err, node.ErrStale)
 }
 
 // sendToOwner is sendRequest for a client with replicas.
@@ -67,7 +71,7 @@ func (c *Client) sendToOwner(ctx context.Context, method, path string, body io.R
 	// Each attempt gets a reader of its own, because net/http may still be using that of a failed one.
 	buffered, isBuffered := body.(*bytes.Reader)
 	var deadline time.Time
-	for {
+	for timeFactor := time.Duration(1); ; {
 		var err error
 		owner := c.replicas.owner.Load()
 		if owner == nil {
@@ -78,7 +82,12 @@ func (c *Client) sendToOwner(ctx context.Context, method, path string, body io.R
 				body = new(*buffered)
 			}
 			var response io.ReadCloser
-			if response, err = c.sendWhileOwner(ctx, owner, method, path, body); !IsFailover(err) {
+			if c.replicas.isCluster.Load() {
+				response, err = c.sendToMember(ctx, owner, method, path, body, &timeFactor)
+			} else {
+				response, err = c.sendWhileOwner(ctx, owner, method, path, body)
+			}
+			if !IsFailover(err) {
 				return response, err
 			}
 			if method != http.MethodGet {
@@ -151,6 +160,11 @@ func (s *replicaSet) findOwner(ctx context.Context, excluded *Client) (owner *Cl
 		}
 	}
 	requests.Wait()
+	if owner, err = s.chooseMember(stats, errs); owner != nil || err != nil {
+		s.isCluster.Store(true)
+		s.owner.Store(owner)
+		return owner, err
+	}
 	var peerID string
 	for index, announcer := range s.nodes {
 		switch replication := stats[index].Replication; {

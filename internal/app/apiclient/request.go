@@ -17,6 +17,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/app/httpapi"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/cluster/deadline"
 )
 
 const maxErrorBodyBytes = 64 << 10
@@ -60,7 +61,7 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body io.R
 	if c.replicas != nil {
 		return c.sendToOwner(ctx, method, path, body)
 	}
-	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, body)
+	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+c.addProvider(path), body)
 	if err != nil {
 		return nil, err
 	}
@@ -69,6 +70,9 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body io.R
 	}
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	if !c.deadline.IsZero() {
+		deadline.Set(request.Header, deadline.Header, c.deadline)
 	}
 	route, _, _ := strings.Cut(path, "?")
 	if httpapi.IsListingPath(route) {

@@ -86,6 +86,7 @@ func (o *clientOptions) runOnReplicas(command *cobra.Command, args []string, run
 	if err != nil {
 		return newSettingError(command.Flags(), apiFlag, err)
 	}
+	client.SetProvider(o.provider)
 	err = run(command, client, args)
 	if errors.Is(err, apiclient.ErrNotReplicas) {
 		return newSettingError(command.Flags(), apiFlag, err)

@@ -16,6 +16,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/keysweep/keysweep/internal/app/apiclient"
+	"github.com/keysweep/keysweep/internal/app/httpapi"
+	"github.com/keysweep/keysweep/internal/cluster/router"
 	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/replication/replica"
 )
@@ -24,9 +26,12 @@ const (
 	apiFlag           = "api"
 	tokenFlag         = "api-token"
 	authorityFlag     = "api-ca"
+	providerFlag      = "provider"
 	defaultAPIAddress = "127.0.0.1:5301"
 
 	defaultRetryTimeout = time.Hour
+	// partialRetryTimeout bounds the repetitions of a write that a cluster has applied in part.
+	partialRetryTimeout = 2 * time.Minute
 )
 
 // clientOptions is the flags that select the nodes to call.
@@ -34,11 +39,13 @@ type clientOptions struct {
 	addresses   []string
 	token       string
 	authorities authorityFile
+	provider    string
 }
 
 func (o *clientOptions) addFlags(flags *pflag.FlagSet) {
-	flags.StringSliceVar(&o.addresses, apiFlag, []string{defaultAPIAddress}, "the node's API `address`, HOST:PORT or a URL; one for each node of a bucket (env KEYSWEEP_API)")
+	flags.StringSliceVar(&o.addresses, apiFlag, []string{defaultAPIAddress}, "the node's API `address`, HOST:PORT or a URL; several for a bucket's nodes or a cluster (env KEYSWEEP_API)")
 	flags.StringVar(&o.token, tokenFlag, "", "the node's API `token` (env KEYSWEEP_API_TOKEN)")
+	flags.StringVar(&o.provider, providerFlag, "", "`name` of the provider, if a cluster has several (env KEYSWEEP_PROVIDER)")
 	flags.Var(&o.authorities, authorityFlag, "PEM `file` of the authorities that sign the node's certificate; makes HOST:PORT mean HTTPS (env KEYSWEEP_API_CA)")
 }
 
@@ -64,7 +71,11 @@ func (f *authorityFile) Set(path string) error {
 }
 
 func (o *clientOptions) newClient(address string) (*apiclient.Client, error) {
-	return apiclient.New(strings.TrimSpace(address), strings.TrimSpace(o.token), apiclient.WithAuthorities(o.authorities.pool))
+	client, err := apiclient.New(strings.TrimSpace(address), strings.TrimSpace(o.token), apiclient.WithAuthorities(o.authorities.pool))
+	if err == nil {
+		client.SetProvider(o.provider)
+	}
+	return client, err
 }
 
 // newClientCommand completes command as one that calls a single node.
@@ -95,6 +106,8 @@ func addClientHint(err error) error {
 		return fmt.Errorf("%w; if that is intended, use --allow-empty", err)
 	case errors.Is(err, node.ErrSyncShrink):
 		return fmt.Errorf("%w; if the input is complete, use --allow-shrink", err)
+	case errors.Is(err, httpapi.ErrNoProvider):
+		return fmt.Errorf("%w; set --provider or KEYSWEEP_PROVIDER", err)
 	case hasStatus && status.Body.Remedy != "":
 		return fmt.Errorf("%w; %s", err, status.Body.Remedy)
 	case hasStatus && status.Code == http.StatusUnauthorized:
@@ -118,7 +131,8 @@ func retryOverloaded(ctx context.Context, timeout time.Duration, onRetry func(er
 		err := request()
 		status, ok := errors.AsType[*apiclient.StatusError](err)
 		needsOperator := errors.Is(err, node.ErrCapacity) || errors.Is(err, node.ErrDiskFull)
-		mayRegainLease := errors.Is(err, node.ErrNotOwner) && time.Since(startedAt) < 2*replica.DefaultLease
+		mayRegainLease := errors.Is(err, node.ErrNotOwner) && time.Since(startedAt) < 2*replica.DefaultLease ||
+			errors.Is(err, router.ErrPartial) && time.Since(startedAt) < partialRetryTimeout
 		if !ok || status.Code != http.StatusTooManyRequests && !mayRegainLease || needsOperator || !time.Now().Before(deadline) {
 			return err
 		}

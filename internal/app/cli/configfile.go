@@ -20,6 +20,9 @@ var (
 	syntaxErrorPattern = regexp.MustCompile(`^yaml: line \d+: `)
 )
 
+// yamlFlagType is the type of a flag that parses its value as YAML.
+const yamlFlagType = "yaml"
+
 const quotingAdvice = `quote a value that starts with "!", "&", "*", "#" or another YAML indicator`
 
 // applyConfigFile applies every entry of the YAML file at path, or fails. No error contains the value of a secret.
@@ -83,6 +86,10 @@ func isAbsent(node *yaml.Node) bool { return node.ShortTag() == "!!null" && node
 
 // decodeSetting returns the value or the list of values of flag. Its error continues a sentence that names the setting.
 func decodeSetting(flag *pflag.Flag, node *yaml.Node) (values []string, err error) {
+	if flag.Value.Type() == yamlFlagType {
+		text, err := yaml.Marshal(node)
+		return []string{string(text)}, err
+	}
 	_, isList := flag.Value.(pflag.SliceValue)
 	if node.Kind == yaml.AliasNode && !isSecret(flag.Name) {
 		node = node.Alias

@@ -63,6 +63,7 @@ Start a node with "keysweep serve", then control it with the other commands.
 		newPlanCommand(),
 		newResumeCommand(),
 		newReseedCommand(fs),
+		newClusterCommand(fs),
 		newPeerCommand(fs),
 	)
 	return root

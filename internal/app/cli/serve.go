@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -37,6 +38,7 @@ type serveOptions struct {
 	config        daemon.Config
 	logging       logOptions
 	bucket        bucketOptions
+	cluster       clusterOptions
 	api           apiOptions
 	bootstrap     []string
 	listenAddrs   []string
@@ -95,6 +97,7 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.config.IdentityFile, "identity-file", "", "`file` of the private key, outside the data directory and its backups (default DATA_DIR/identity)")
 	flags.BoolVar(&o.config.AllowNewIdentity, "allow-new-identity", false, "generate a new peer ID if the data directory has keys but no identity file")
 	o.bucket.addFlags(flags)
+	o.cluster.addFlags(flags, &o.config.Cluster)
 	addRetrievalFlags(flags, &o.config)
 	addRoutingFlags(flags, &o.config.Routing)
 	o.logging.addFlags(flags)
@@ -123,6 +126,12 @@ func (o *serveOptions) runCommand(command *cobra.Command, _ []string) error {
 	defer listener.Close()
 	if err := listenRouting(command.Flags(), &o.config.Routing); err != nil {
 		return err
+	}
+	if cluster := &o.config.Cluster; cluster.Bucket != nil {
+		if err := listenForMembers(cluster, o.api.address, listener.Addr().(*net.TCPAddr).AddrPort()); err != nil {
+			return newSettingError(command.Flags(), memberAddrFlag, err)
+		}
+		defer cluster.Listener.Close()
 	}
 	switch err := daemon.Run(command.Context(), o.config, listener, command.OutOrStdout()); {
 	case errors.Is(err, daemon.ErrIdentityMissing):
@@ -168,7 +177,10 @@ func (o *serveOptions) completeConfig(command *cobra.Command) (err error) {
 		}
 		return newExitError(exitUsage, "%s", strings.NewReplacer(replacements...).Replace(err.Error()))
 	}
-	return validateRetrievalSettings(flags, o.config)
+	if err := validateRetrievalSettings(flags, o.config); err != nil {
+		return err
+	}
+	return o.cluster.completeConfig(flags, &o.config)
 }
 
 func (o *serveOptions) newReloadTarget() reloadTarget {

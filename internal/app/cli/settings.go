@@ -46,7 +46,7 @@ func applySettings(command *cobra.Command) error {
 			if config != nil && name != authorityFlag {
 				command.PrintErrf("warning: environment variable %s is not a setting of %s\n", variable, command.CommandPath())
 			}
-		case config != nil || name == apiFlag || name == tokenFlag || name == authorityFlag:
+		case config != nil || name == apiFlag || name == providerFlag || name == tokenFlag || name == authorityFlag:
 			if err := applySetting(flags, name, variable, value); err != nil {
 				return err
 			}

@@ -15,15 +15,16 @@ import (
 )
 
 var limitDescriptions = map[node.Limit]string{
-	node.LimitOffline:     "offline, no peer answers (check --bootstrap and --protocol)",
-	node.LimitAddress:     "no address to announce (set --announce-addr)",
-	node.LimitDisk:        "the disk is full or returns errors",
-	node.LimitBandwidth:   "limited by --max-bandwidth",
-	node.LimitDialRate:    "limited by --max-dial-rate",
-	node.LimitConnections: "limited by --max-connections",
-	node.LimitThroughput:  "limited by the throughput of the CPU, the link or the peers",
-	node.LimitRecordLoss:  "servers expire records before --record-ttl (lower it, and --interval, to the network's TTL)",
-	node.LimitUnverified:  "unverified, too few peers have answered to tell whether its disk is the current one (check the network and --bootstrap)",
+	node.LimitOffline:      "offline, no peer answers (check --bootstrap and --protocol)",
+	node.LimitAddress:      "no address to announce (set --announce-addr)",
+	node.LimitDisk:         "the disk is full or returns errors",
+	node.LimitBandwidth:    "limited by --max-bandwidth",
+	node.LimitDialRate:     "limited by --max-dial-rate",
+	node.LimitConnections:  "limited by --max-connections",
+	node.LimitThroughput:   "limited by the throughput of the CPU, the link or the peers",
+	node.LimitRecordLoss:   "servers expire records before --record-ttl (lower it, and --interval, to the network's TTL)",
+	node.LimitUnverified:   "unverified, too few peers have answered to tell whether its disk is the current one (check the network and --bootstrap)",
+	node.LimitMissingShard: `a shard has no reachable owner (see "keysweep cluster status")`,
 	// Only the Kubo plugin reports these limits.
 	"first-sync":   `nothing is announced until the first sync has removed keys (if that lasts, read "Last sync" in "ipfs provide stat")`,
 	"unsaved-keys": `keys that were refused earlier wait for a sync (run "ipfs routing reprovide")`,
@@ -128,7 +129,7 @@ func (r nodeReport) String() string {
 		"peer ID\t" + r.PeerID,
 		"addresses\t" + cmp.Or(strings.Join(r.Addrs, "\n\t"), "none"),
 		"started\t" + formatTime(r.StartedAt),
-	}, r.formatConditionRows(), formatReplication(r.Replication), formatRetrievalRows(r.Retrieval)))
+	}, r.formatConditionRows(), formatClusterRows(r.Cluster), formatReplication(r.Replication), formatRetrievalRows(r.Retrieval)))
 }
 
 // fleetReport is the reports of several nodes.
@@ -148,7 +149,7 @@ func (f fleetReport) isReadyStandby(r nodeReport) bool {
 func (f fleetReport) markSharedPeerIDs() {
 	for index, r := range f {
 		for _, other := range f {
-			if r.isAnnouncer() && other.isAnnouncer() && r.PeerID == other.PeerID && !r.StartedAt.Equal(other.StartedAt) {
+			if r.isAnnouncer() && other.isAnnouncer() && r.PeerID == other.PeerID && (r.Cluster == nil || other.Cluster == nil) && !r.StartedAt.Equal(other.StartedAt) {
 				f[index].SharesPeerIDWith = append(f[index].SharesPeerIDWith, other.Node)
 			}
 		}

@@ -1,5 +1,5 @@
-// Package daemon runs a standalone node. It owns the data directory, the
-// identity, the libp2p host and the API server, and the order in which they stop.
+// Package daemon runs a standalone node, a member of a cluster or a lookup peer.
+// It owns the data directory, the identity, the libp2p host and the API server, and the order in which they stop.
 package daemon
 
 import (
@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/pnet"
 	"github.com/multiformats/go-multiaddr"
@@ -46,6 +47,8 @@ type Config struct {
 	// SwarmKey, unless nil, is the key of a private network. ListenAddrs must then be TCP addresses.
 	SwarmKey    pnet.PSK
 	Replication BucketConfig
+	// Cluster makes the daemon a member, with the lease of Replication. Its providers replace the identity and the announced addresses.
+	Cluster ClusterConfig
 	// The tokens and Version are passed to httpapi.Config.
 	APIToken, APIReadToken, APIAddToken string
 	Version                             string
@@ -58,6 +61,9 @@ type Config struct {
 // Run starts a node, prints the ready line to output, and serves the API on
 // listener until ctx ends. It returns nil after a clean shutdown.
 func Run(ctx context.Context, config Config, listener net.Listener, output io.Writer) (err error) {
+	if config.Cluster.Bucket != nil {
+		return runMember(ctx, config, listener, output)
+	}
 	closeOnReturn := func(closer io.Closer) { err = errors.Join(err, closer.Close()) }
 	dataDir, err := OpenDataDir(config.FS, config.Announcer.DataDir, IdentityOptions{File: config.IdentityFile, AllowNew: config.AllowNewIdentity})
 	if err != nil {
@@ -69,27 +75,14 @@ func Run(ctx context.Context, config Config, listener net.Listener, output io.Wr
 		return err
 	}
 	p := &process{config: config, dataDir: dataDir, listener: listener, output: output}
-	p.host, err = nodehost.New(nodehost.Config{
-		Identity:       dataDir.Identity,
-		ListenAddrs:    config.ListenAddrs,
-		AnnounceAddrs:  config.Announcer.AnnounceAddrs,
-		MaxConnections: config.Announcer.MaxConnections,
-		SwarmKey:       config.SwarmKey,
-		ServesBlocks:   config.servesBitswap(),
-		ResizeShares:   p.resizeShares,
-		DialTimeout:    config.Announcer.DialTimeout,
-	})
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrHost, err)
+	if err := p.startHost(dataDir.Identity); err != nil {
+		return err
 	}
 	defer closeOnReturn(p.host)
-	if p.resources, err = node.NewResources(config.Announcer.GetLimits(), config.Announcer.Logger); err != nil {
+	if p.resources, err = config.startResources(); err != nil {
 		return err
 	}
 	defer closeOnReturn(p.resources)
-	if config.AttachResources != nil {
-		config.AttachResources(p.resources)
-	}
 	if config.Routing.Listener != nil {
 		routingCtx, stopRouting := context.WithCancel(ctx)
 		var routing sync.WaitGroup
@@ -123,6 +116,32 @@ type process struct {
 	bitswap atomic.Pointer[bitswapserver.Server]
 	// runningNode is nil on a standby.
 	runningNode atomic.Pointer[node.Node]
+}
+
+func (p *process) startHost(identity crypto.PrivKey) (err error) {
+	config := p.config
+	p.host, err = nodehost.New(nodehost.Config{
+		Identity:       identity,
+		ListenAddrs:    config.ListenAddrs,
+		AnnounceAddrs:  config.Announcer.AnnounceAddrs,
+		MaxConnections: config.Announcer.MaxConnections,
+		SwarmKey:       config.SwarmKey,
+		ServesBlocks:   config.servesBitswap(),
+		ResizeShares:   p.resizeShares,
+		DialTimeout:    config.Announcer.DialTimeout,
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrHost, err)
+	}
+	return nil
+}
+
+func (c Config) startResources() (*node.Resources, error) {
+	resources, err := node.NewResources(c.Announcer.GetLimits(), c.Announcer.Logger)
+	if err == nil && c.AttachResources != nil {
+		c.AttachResources(resources)
+	}
+	return resources, err
 }
 
 func (p *process) getNodeOptions() node.Options {

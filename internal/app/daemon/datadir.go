@@ -34,6 +34,19 @@ type DataDir struct {
 // It generates an identity only if the file is absent, and then only in a
 // directory without a keystore unless options.AllowNew is true.
 func OpenDataDir(fs vfs.FS, path string, options IdentityOptions) (*DataDir, error) {
+	lock, err := lockDirectory(fs, path)
+	if err != nil {
+		return nil, err
+	}
+	identity, isNew, err := loadOrCreateIdentity(fs, path, options)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return &DataDir{Identity: identity, path: path, hasNewIdentity: isNew, lock: lock}, nil
+}
+
+// lockDirectory creates and locks a data directory.
+func lockDirectory(fs vfs.FS, path string) (io.Closer, error) {
 	if err := createDirectory(fs, path); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
@@ -43,11 +56,7 @@ func OpenDataDir(fs vfs.FS, path string, options IdentityOptions) (*DataDir, err
 	} else if err != nil {
 		return nil, fmt.Errorf("data directory %s is locked: it is in use by another keysweep process (%w)", path, err)
 	}
-	identity, isNew, err := loadOrCreateIdentity(fs, path, options)
-	if err != nil {
-		return nil, errors.Join(err, lock.Close())
-	}
-	return &DataDir{Identity: identity, path: path, hasNewIdentity: isNew, lock: lock}, nil
+	return lock, nil
 }
 
 // logNewIdentity warns if OpenDataDir generated the identity, because a lost or unmounted disk looks like a first start.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/multiformats/go-multiaddr"
+	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep/internal/network/httpaddr"
 	"github.com/keysweep/keysweep/internal/network/nodehost"
@@ -69,7 +70,8 @@ func (c Config) getMaxInbound() int {
 // resizeShares returns Bitswap's shares of the cap maxConnections, and applies that of the gateways.
 func (p *process) resizeShares(maxConnections int) nodehost.Shares {
 	config := p.config
-	config.Announcer.MaxConnections = maxConnections
+	// The providers of a member share its cap.
+	config.Announcer.MaxConnections = max(maxConnections/max(len(config.Cluster.Providers), 1), 1)
 	if server := p.bitswap.Load(); server != nil {
 		server.SetConnectionsPerGateway(config.getConnectionsPerGateway())
 	}
@@ -97,7 +99,13 @@ type retrievalService struct {
 	loggedWarnings []node.RetrievalWarning
 }
 
-func startRetrieval(config Config, h host.Host, announcer *node.Node) (_ *retrievalService, err error) {
+// savedKeys is a node, or a provider of a cluster.
+type savedKeys interface {
+	IsSaved(ctx context.Context, key multihash.Multihash) (bool, error)
+	SampleKeys(ctx context.Context, count int) ([]multihash.Multihash, error)
+}
+
+func startRetrieval(config Config, h host.Host, announcer savedKeys) (_ *retrievalService, err error) {
 	s := &retrievalService{config: config}
 	if config.servesBitswap() {
 		s.bitswap, err = bitswapserver.New(h, bitswapserver.Config{

@@ -30,7 +30,7 @@ const (
 
 var (
 	// monitoringRoutes change nothing and reveal no key. Every role may call them.
-	monitoringRoutes = []string{"GET /metrics", "GET /v1/stats", "GET /v1/regions"}
+	monitoringRoutes = []string{"GET /metrics", "GET /v1/stats", "GET /v1/regions", "GET /v1/cluster"}
 	// addingRoutes save keys and await their announcement, and never remove one.
 	addingRoutes = []string{"POST /v1/provide", "POST /v1/dataset", "POST /v1/prioritize", "POST /v1/findable"}
 )

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/keysweep/keysweep/internal/cluster/member"
+	"github.com/keysweep/keysweep/internal/cluster/router"
 	"github.com/keysweep/keysweep/internal/node"
 )
 
@@ -19,6 +21,9 @@ type ErrorResponse struct {
 	Code string `json:"code,omitempty"`
 	// Remedy is the action that resolves the error, if Code implies one.
 	Remedy string `json:"remedy,omitempty"`
+	// AppliedKeys counts the keys of a failed write that shards of a cluster have confirmed, and ChangedKeys those of them that it changed.
+	AppliedKeys int64 `json:"applied_keys,omitzero"`
+	ChangedKeys int64 `json:"changed_keys,omitzero"`
 }
 
 // GetCause returns the library's error for r.Code, or nil if the code is unknown.
@@ -29,6 +34,14 @@ func (r ErrorResponse) GetCause() error {
 		}
 	}
 	return nil
+}
+
+func newErrorResponse(err error, kind errorKind) ErrorResponse {
+	response := ErrorResponse{Error: err.Error(), Code: kind.code, Remedy: kind.remedy}
+	if write, isWrite := errors.AsType[*router.WriteError](err); isWrite {
+		response.AppliedKeys, response.ChangedKeys = write.AppliedKeys, write.ChangedKeys
+	}
+	return response
 }
 
 // errorKind is the response to the errors that wrap cause.
@@ -43,6 +56,11 @@ type errorKind struct {
 
 // errorKinds lists each error before any that it wraps.
 var errorKinds = []errorKind{
+	{cause: router.ErrPartial, status: http.StatusServiceUnavailable, code: "partial", retryAfter: "1"},
+	{cause: router.ErrUnavailable, status: http.StatusTooManyRequests, code: "shard-unavailable", retryAfter: "1"},
+	{cause: router.ErrUnsupported, status: http.StatusNotImplemented, code: "unsupported"},
+	{cause: ErrNoProvider, status: http.StatusBadRequest, code: "no-provider"},
+	{cause: member.ErrCannotDrain, status: http.StatusConflict, code: "cannot-drain"},
 	{cause: node.ErrBacklog, status: http.StatusTooManyRequests, code: "backlog", retryAfter: "1"},
 	{cause: node.ErrCapacity, status: http.StatusTooManyRequests, code: "capacity", retryAfter: "60", remedy: "remove keys, raise the node's limits or add a node"},
 	{cause: node.ErrDiskFull, status: http.StatusTooManyRequests, code: "disk-full", retryAfter: "60", remedy: "free space on the node's disk"},

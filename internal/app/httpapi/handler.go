@@ -61,12 +61,20 @@ type handlerFunc func(http.ResponseWriter, *http.Request) error
 // NewHandler returns the handler for every path that the daemon serves.
 func NewHandler(announcer Node, config Config) http.Handler {
 	config.warnOfOpenAccess()
-	s := &server{
+	return newServer(announcer, config).buildHandler()
+}
+
+func newServer(announcer Node, config Config) *server {
+	return &server{
 		node:        announcer,
 		config:      config,
 		keyBudget:   perRole[*keyBudget]{newKeyBudget(maxBatchKeys), newKeyBudget(maxBatchKeys), newKeyBudget(maxReadOnlyBudgetKeys)},
 		verifyLimit: newRoleLimits(maxConcurrentVerifications),
 	}
+}
+
+func (s *server) buildHandler() http.Handler {
+	announcer, config := s.node, s.config
 	metrics := newMetrics(announcer, config.Version)
 	syncs := &syncSessions{server: s, sessions: map[string]*syncSession{}}
 	mux := http.NewServeMux()

@@ -43,7 +43,7 @@ func writeError(w http.ResponseWriter, r *http.Request, err error) {
 	}
 	controller := http.NewResponseController(w)
 	_ = controller.EnableFullDuplex()
-	_ = writeJSON(w, kind.status, ErrorResponse{Error: err.Error(), Code: kind.code, Remedy: kind.remedy})
+	_ = writeJSON(w, kind.status, newErrorResponse(err, kind))
 	_ = controller.Flush()
 	_ = controller.SetReadDeadline(time.Now().Add(drainTimeout))
 	_, _ = io.Copy(io.Discard, r.Body)

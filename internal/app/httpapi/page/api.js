@@ -34,9 +34,12 @@ export function setToken(token) {
 export async function fetchJSON(path, { method = "GET", timeoutSeconds = REQUEST_TIMEOUT_SECONDS } = {}) {
   const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
   const signal = AbortSignal.timeout(timeoutSeconds * 1000);
+  // A cluster with several providers shows the one in the page's own address.
+  const provider = new URLSearchParams(location.search).get("provider");
+  const query = provider ? `?${new URLSearchParams({ provider })}` : "";
   let response, text;
   try {
-    response = await fetch(path, { method, signal, headers: token ? { Authorization: `Bearer ${token}` } : {} });
+    response = await fetch(path + query, { method, signal, headers: token ? { Authorization: `Bearer ${token}` } : {} });
     text = await response.text();
   } catch {
     throw new RequestError(0, signal.aborted ? `The node did not answer within ${timeoutSeconds} s.` : "The connection to the node failed.");

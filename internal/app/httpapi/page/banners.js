@@ -23,6 +23,7 @@ export const LIMITS = {
   stale: { cause: "The node is stale, and announces nothing.", remedy: "See below." },
   unverified: { cause: "The node has not yet learned from its peers whether its disk is the current one.", remedy: "Check --bootstrap and the firewall." },
   standby: { cause: "The node does not hold its bucket's lease.", remedy: "Call the owner, or list all nodes of the bucket in --api." },
+  "missing-shard": { cause: "A shard of the cluster has no reachable owner, so these figures lack its keys.", remedy: "If this lasts, run keysweep cluster status." },
   "first-sync": { cause: "The node announces nothing until its first sync has removed keys.", remedy: "If this lasts, read Last sync in ipfs provide stat." },
   "unsaved-keys": { cause: "Keys that were refused earlier wait for a sync.", remedy: "Run ipfs routing reprovide." },
 };
@@ -81,7 +82,7 @@ export const NOTICES = {
     detail: `The node cannot send records to ${formatCount(network.unroutable_peers, "peer")}.`,
     remedy: "Give the machine both IPv4 and IPv6.",
   }] : [],
-  empty: ({ keys, sync, stale, binding_limit }) => keys === 0 && !sync && !stale && binding_limit !== "standby" ? [{
+  empty: ({ keys, sync, stale, binding_limit }) => keys === 0 && !sync && !stale && binding_limit !== "standby" && binding_limit !== "missing-shard" ? [{
     severity: "warning",
     title: "No keys",
     detail: "The node announces nothing.",

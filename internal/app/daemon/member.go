@@ -1,0 +1,149 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep/internal/app/httpapi"
+	"github.com/keysweep/keysweep/internal/cluster/member"
+	"github.com/keysweep/keysweep/internal/cluster/router"
+	"github.com/keysweep/keysweep/internal/node"
+)
+
+const memberDialTimeout = 2 * time.Second
+
+// runMember is Run for a member of a cluster. It has a host and a Bitswap server for each provider.
+func runMember(ctx context.Context, config Config, listener net.Listener, output io.Writer) (err error) {
+	closeOnReturn := func(closer io.Closer) { err = errors.Join(err, closer.Close()) }
+	cluster, logger := config.Cluster, config.Announcer.Logger
+	lock, err := lockMemberDirectory(config.FS, config.Announcer.DataDir)
+	if err != nil {
+		return err
+	}
+	defer closeOnReturn(lock)
+	registered, identities, err := registerProviders(ctx, config)
+	if ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
+
+	processes := make([]*process, len(registered))
+	for index, provider := range cluster.Providers {
+		p := &process{config: config, listener: listener, output: output}
+		p.config.Announcer.AnnounceAddrs, p.config.ListenAddrs = provider.AnnounceAddrs, provider.ListenAddrs
+		if processes[index], err = p, p.startHost(identities[index]); err != nil {
+			return fmt.Errorf("provider %q: %w", provider.Name, err)
+		}
+		defer closeOnReturn(p.host)
+	}
+	resources, err := config.startResources()
+	if err != nil {
+		return err
+	}
+	defer closeOnReturn(resources)
+
+	memberConfig := member.Config{
+		Bucket: cluster.Bucket, Lease: config.Replication.Lease, Address: cluster.Address, Zone: cluster.Zone, Weight: cluster.Weight,
+		Version: config.Version, Dial: (&net.Dialer{Timeout: memberDialTimeout}).DialContext, Logger: logger,
+	}
+	for index, p := range processes {
+		memberConfig.Providers = append(memberConfig.Providers, member.Provider{
+			Provider: registered[index], Config: p.config.Announcer, Options: node.Options{Host: p.host, Resources: resources, FS: config.FS},
+		})
+	}
+	self, err := member.New(memberConfig)
+	if err != nil {
+		return err
+	}
+	providers := map[string]httpapi.Node{}
+	for index, p := range processes {
+		gateway := self.NewGateway(index)
+		retrieval, err := startRetrieval(p.config, p.host, gateway)
+		if err != nil {
+			return err
+		}
+		defer closeOnReturn(retrieval)
+		p.bitswap.Store(retrieval.bitswap)
+		providers[registered[index].Name] = clusterProvider{gateway, retrieval}
+	}
+	return processes[0].serveMember(ctx, self, providers)
+}
+
+// serveMember runs self and its API. The API stops last, so that calls in progress reach the next owners of the member's shards.
+func (p *process) serveMember(ctx context.Context, self *member.Member, providers map[string]httpapi.Node) error {
+	apiCtx, stopAPI := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopAPI()
+	ctx, stopMember := context.WithCancel(ctx)
+	defer stopMember()
+	var apiErr error
+	var api sync.WaitGroup
+	api.Go(func() {
+		defer stopMember()
+		apiErr = p.serveAPI(apiCtx, httpapi.NewClusterHandler(self, providers, p.getAPIConfig()))
+	})
+	api.Go(func() {
+		select {
+		case <-self.Joined():
+			p.printReadyLine()
+		case <-apiCtx.Done():
+		}
+	})
+	err := self.Run(ctx, p.config.Cluster.Listener, func() {
+		stopAPI()
+		api.Wait()
+	})
+	return errors.Join(err, apiErr)
+}
+
+// clusterProvider is a provider of a cluster as the API serves it.
+type clusterProvider struct {
+	*member.Gateway
+	retrieval *retrievalService
+}
+
+var _ httpapi.CatalogNode = clusterProvider{}
+
+// Stats has the retrieval of this member only.
+func (c clusterProvider) Stats() node.Stats {
+	stats := c.Gateway.Stats()
+	stats.Retrieval = c.retrieval.getStats()
+	return stats
+}
+
+// Resume has nothing to do, because the bucket keeps every shard current.
+func (clusterProvider) Resume(context.Context, node.ResumeOptions) (node.ResumeResult, error) {
+	return node.ResumeResult{}, nil
+}
+
+var (
+	errNoBackups  = fmt.Errorf("backups are %w; its bucket holds all keys", router.ErrUnsupported)
+	errNoSync     = fmt.Errorf("sync is %w; use provide and remove", router.ErrUnsupported)
+	errNoDatasets = fmt.Errorf("datasets are %w; use provide and remove", router.ErrUnsupported)
+)
+
+func (clusterProvider) Backup(context.Context, string) error { return errNoBackups }
+
+func (clusterProvider) SyncKeys(context.Context, iter.Seq2[multihash.Multihash, error], node.SyncOptions) (node.SyncResult, error) {
+	return node.SyncResult{}, errNoSync
+}
+
+func (clusterProvider) PutDataset(context.Context, string, iter.Seq2[multihash.Multihash, error], node.DatasetOptions) (node.DatasetResult, error) {
+	return node.DatasetResult{}, errNoDatasets
+}
+
+func (clusterProvider) RemoveDataset(context.Context, string) (node.DatasetResult, error) {
+	return node.DatasetResult{}, errNoDatasets
+}
+
+func (clusterProvider) Datasets(context.Context) iter.Seq2[node.Dataset, error] {
+	return func(yield func(node.Dataset, error) bool) { yield(node.Dataset{}, errNoDatasets) }
+}
