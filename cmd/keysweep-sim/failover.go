@@ -21,7 +21,7 @@ func newFailoverCommand() *cobra.Command {
 	var historyPath string
 	command := &cobra.Command{
 		Use:   "failover API_ADDRESS...",
-		Short: "Load the nodes of a bucket, and check that no acknowledged call is lost",
+		Short: "Load the nodes of a bucket or a cluster, and check that no acknowledged call is lost",
 		Long: `Provide, remove and read new keys on whichever node is the owner, while you make nodes or
 the bucket fail. After --duration or one SIGINT, read every batch back and print one line of
 JSON. The keys stay saved, so use a test node. KEYSWEEP_API_TOKEN is the nodes' token.`,
@@ -31,6 +31,11 @@ JSON. The keys stay saved, so use a test node. KEYSWEEP_API_TOKEN is the nodes' 
 			if options.Client, err = apiclient.NewFailover(addresses, os.Getenv("KEYSWEEP_API_TOKEN")); err != nil {
 				return err
 			}
+			stats, err := options.Client.Stats(command.Context())
+			if err != nil {
+				return err
+			}
+			options.ProbesAllKeys = stats.Cluster != nil
 			if historyPath != "" {
 				file, createErr := os.Create(historyPath)
 				if createErr != nil {

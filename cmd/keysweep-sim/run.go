@@ -24,6 +24,7 @@ type runOptions struct {
 	jsonPath, profilePath, workDirectory string
 	nodeExecutable, nodeProfileDirectory string
 	quiet, plainSweep                    bool
+	memberCount                          int
 	roles                                runner.Roles
 	inspect                              func(runner.Deployment)
 }
@@ -109,6 +110,7 @@ func (o *runOptions) runScenario(command *cobra.Command, arguments []string) err
 	}
 	options := runner.Options{
 		Directory: directory, Progress: command.ErrOrStderr(), Roles: o.roles, ProfileDirectory: o.nodeProfileDirectory, NodeExecutable: o.nodeExecutable, PlainSweep: o.plainSweep, Inspect: o.inspect,
+		Members: o.memberCount,
 	}
 	if o.quiet {
 		options.Progress = io.Discard

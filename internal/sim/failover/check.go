@@ -30,8 +30,8 @@ const (
 	// minOutage is the shortest time without an acknowledgement that is reported.
 	minOutage     = time.Second
 	maxViolations = 100
-	// batchesPerRead bounds one request of the final check.
-	batchesPerRead = 5000
+	// keysPerRead bounds one request of the final check.
+	keysPerRead = 10_000
 )
 
 // Options configures Run.
@@ -42,6 +42,8 @@ type Options struct {
 	Callers, KeysPerCall int
 	// KeysPerSecond is the rate of provided keys. 0 is as fast as possible.
 	KeysPerSecond float64
+	// ProbesAllKeys reads whole batches back, for a cluster, whose calls are atomic only within a shard.
+	ProbesAllKeys bool
 	// History receives each call as a line of JSON. It may be nil.
 	History io.Writer
 	// Records, unless nil, is checked against the acknowledgements after the load.
@@ -120,7 +122,7 @@ func Run(ctx context.Context, options Options, stop <-chan struct{}) (Result, er
 	r.result.MedianMilliseconds, r.result.P99Milliseconds = r.latencies[len(r.latencies)/2].Seconds()*1000, r.latencies[len(r.latencies)*99/100].Seconds()*1000
 	for _, state := range []batchState{stateSaved, stateRemoved} {
 		selected := slices.DeleteFunc(slices.Concat(batches...), func(b batch) bool { return b.state != state })
-		for part := range slices.Chunk(selected, batchesPerRead) {
+		for part := range slices.Chunk(selected, max(keysPerRead/r.countProbes(), 1)) {
 			if err := r.checkBatches(ctx, part); err != nil {
 				return r.result, fmt.Errorf("read back: %w", err)
 			}
@@ -210,11 +212,18 @@ func (r *run) recordCall(operation string, b batch, startedAt time.Time, err err
 	}
 }
 
+func (r *run) countProbes() int {
+	if r.ProbesAllKeys {
+		return r.KeysPerCall
+	}
+	return min(probesPerBatch, r.KeysPerCall)
+}
+
 // checkBatches records a violation for each of batches, which share a state, that the node does not have in that state.
 func (r *run) checkBatches(ctx context.Context, batches []batch) error {
 	var keys []multihash.Multihash
 	for _, b := range batches {
-		keys = append(keys, r.listKeys(b, min(probesPerBatch, r.KeysPerCall))...)
+		keys = append(keys, r.listKeys(b, r.countProbes())...)
 	}
 	counts, err := r.Client.CountFindable(ctx, keys)
 	if err != nil || matchesState(counts, batches[0].state) {

@@ -3,9 +3,7 @@ package node
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -19,6 +17,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/prometheus/procfs"
 
+	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apiclient"
 	"github.com/keysweep/keysweep/internal/app/cli"
 	"github.com/keysweep/keysweep/internal/sim/child"
@@ -127,32 +126,27 @@ func (p *Process) startDaemon(ctx context.Context, config Config, endpoint Endpo
 // GetAPIAddress returns the HOST:PORT of the HTTP API.
 func (e Endpoint) GetAPIAddress() string { return net.JoinHostPort(e.Host, strconv.Itoa(e.APIPort)) }
 
-// chooseEndpoint picks ports below those of peers and outbound connections, so that none takes them while the node is down.
 func chooseEndpoint(host string) (Endpoint, error) {
-	const firstPort, portCount = 10_000, 6000
-	var ports []int
-	for len(ports) < 2 {
-		port := firstPort + rand.IntN(portCount)
-		listener, err := net.Listen("tcp4", net.JoinHostPort(host, strconv.Itoa(port)))
-		if errors.Is(err, syscall.EADDRINUSE) {
-			continue
-		}
-		if err != nil {
-			return Endpoint{}, err
-		}
-		defer listener.Close()
-		ports = append(ports, port)
+	ports, err := child.ChoosePorts(host, 2)
+	if err != nil {
+		return Endpoint{}, err
 	}
 	return Endpoint{Host: host, APIPort: ports[0], ListenPort: ports[1]}, nil
 }
 
 func buildArguments(config Config, endpoint Endpoint, dataDirectory string) []string {
-	settings := config.Scenario.GetNodeConfig()
+	arguments := append(buildServeArguments(config.Scenario.GetNodeConfig(), config.Bootstrap),
+		"--data-dir="+dataDirectory, "--api="+endpoint.GetAPIAddress(), fmt.Sprintf("--listen=/ip4/%s/tcp/%d", endpoint.Host, endpoint.ListenPort))
+	for _, address := range config.Scenario.Nodes.AnnounceAddrs {
+		arguments = append(arguments, "--announce-addr="+address)
+	}
+	return arguments
+}
+
+// buildServeArguments returns the arguments that a single node and a member of a cluster have in common.
+func buildServeArguments(settings keysweep.Config, bootstrap []string) []string {
 	arguments := []string{
 		ProgramCommand, "serve",
-		"--data-dir=" + dataDirectory,
-		"--api=" + endpoint.GetAPIAddress(),
-		fmt.Sprintf("--listen=/ip4/%s/tcp/%d", endpoint.Host, endpoint.ListenPort),
 		fmt.Sprintf("--interval=%v", settings.Interval),
 		fmt.Sprintf("--record-ttl=%v", settings.RecordTTL),
 		fmt.Sprintf("--max-connections=%d", settings.MaxConnections),
@@ -161,11 +155,8 @@ func buildArguments(config Config, endpoint Endpoint, dataDirectory string) []st
 		fmt.Sprintf("--dial-timeout=%v", settings.DialTimeout),
 		fmt.Sprintf("--rpc-timeout=%v", settings.RPCTimeout),
 	}
-	for _, address := range config.Bootstrap {
+	for _, address := range bootstrap {
 		arguments = append(arguments, "--bootstrap="+address)
-	}
-	for _, address := range config.Scenario.Nodes.AnnounceAddrs {
-		arguments = append(arguments, "--announce-addr="+address)
 	}
 	return arguments
 }

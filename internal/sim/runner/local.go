@@ -90,6 +90,10 @@ func runLocally(ctx context.Context, s *scenario.Scenario, options Options) (*ou
 	}
 	for index := range s.Nodes.Count {
 		directory := filepath.Join(options.Directory, fmt.Sprintf("node-%d", index))
+		if options.Members > 0 {
+			env.nodes = append(env.nodes, &node.Cluster{Directory: directory, MemberCount: options.Members, Progress: options.Progress})
+			continue
+		}
 		env.nodes = append(env.nodes, &node.Process{
 			Directory: directory, Host: loopbackHost, LocalIndex: index, Environment: shareCores(s), Executable: options.NodeExecutable,
 		})

@@ -33,6 +33,8 @@ type Options struct {
 	NodeExecutable string
 	// ProfileDirectory, if set, receives the CPU profiles of oracle.profile.
 	ProfileDirectory string
+	// Members, unless 0, replaces each daemon on this machine by a cluster of that many, one of which is killed during the run.
+	Members int
 	// PlainSweep runs the plain sweep even if no node missed the floor.
 	PlainSweep bool
 	// Inspect, if set, is called after the verdict, while the nodes and the peers still run.

@@ -1,0 +1,313 @@
+//go:build minio
+
+package localcluster_test
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/libp2p/go-libp2p"
+	dht "github.com/libp2p/go-libp2p-kad-dht"
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/multiformats/go-multihash"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/app/apiclient"
+	"github.com/keysweep/keysweep/internal/app/apitest"
+	"github.com/keysweep/keysweep/internal/sim/child"
+	"github.com/keysweep/keysweep/internal/sim/failover"
+	"github.com/keysweep/keysweep/internal/sim/localcluster"
+)
+
+const (
+	// maxFailoverTime is that of C2, and maxMovePause that of C3.
+	maxFailoverTime = 20 * time.Second
+	maxMovePause    = 3 * time.Second
+	skewedKeyCount  = 20_000
+)
+
+var (
+	roundCount     = flag.Int("rounds", 1, "repetitions of the faults")
+	bucketDelay    = flag.Duration("bucket-delay", 30*time.Millisecond, "added to each request to MinIO")
+	ingestDuration = flag.Duration("ingest-duration", 0, "duration of each load of TestMinIOIngest; 0 skips it")
+)
+
+// delayedBucket is MinIO behind a proxy.
+type delayedBucket struct {
+	localcluster.Bucket
+	isDown atomic.Bool
+}
+
+func startMinIO(t *testing.T) *delayedBucket {
+	ports, err := child.ChoosePorts("127.0.0.1", 1)
+	require.NoError(t, err)
+	address, bucket := net.JoinHostPort("127.0.0.1", fmt.Sprint(ports[0])), &delayedBucket{}
+	bucket.AccessKey, bucket.SecretKey = "keysweep-test", "keysweep-test-secret"
+	server := exec.Command("minio", "server", "--quiet", "--address", address, "--certs-dir", t.TempDir(), t.TempDir())
+	server.Env = append(os.Environ(), "MINIO_ROOT_USER="+bucket.AccessKey, "MINIO_ROOT_PASSWORD="+bucket.SecretKey, "MINIO_UPDATE=off", "MINIO_BROWSER=off")
+	require.NoError(t, server.Start())
+	t.Cleanup(func() { _, _ = server.Process.Kill(), server.Wait() })
+	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(bucket.AccessKey, bucket.SecretKey, "")})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return client.MakeBucket(t.Context(), "test", minio.MakeBucketOptions{}) == nil }, waitTimeout, 100*time.Millisecond)
+
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
+	proxy.Transport = &http.Transport{MaxIdleConnsPerHost: 1000}
+	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if time.Sleep(*bucketDelay); bucket.isDown.Load() {
+			panic(http.ErrAbortHandler)
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(front.Close)
+	bucket.URL = front.URL + "/test/cluster"
+	return bucket
+}
+
+// startRecordingPeer returns the --bootstrap flag of an unmodified DHT server, and what that receives.
+func startRecordingPeer(t *testing.T) (string, *failover.RecordLog) {
+	host, err := libp2p.New(libp2p.ListenAddrStrings("/ip4/127.0.0.1/tcp/0"))
+	require.NoError(t, err)
+	t.Cleanup(func() { host.Close() })
+	records := &failover.RecordLog{AnnounceTimeout: waitTimeout, MaxStreamDuration: 20 * time.Second}
+	server, err := dht.New(host, dht.Mode(dht.ModeServer), dht.OnRequestHook(records.ObserveRequest))
+	require.NoError(t, err)
+	t.Cleanup(func() { server.Close() })
+	return fmt.Sprintf("--bootstrap=%s/p2p/%s", host.Addrs()[0], host.ID()), records
+}
+
+// skewedLoad provides, removes and reads shared keys, a few of which get most calls, and records every call.
+type skewedLoad struct {
+	t         *testing.T
+	keys      []multihash.Multihash
+	startedAt time.Time
+
+	mutex sync.Mutex
+	calls [skewedKeyCount][]keyCall
+	// writes has the confirmed writes of the callers that list all members.
+	writes                 []keyCall
+	callCount, failedCount int
+}
+
+// runCaller makes one call at a time until stop is closed. A client with several addresses must not fail.
+func (l *skewedLoad) runCaller(client *apiclient.Client, seed uint64, stop <-chan struct{}) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	popularity := rand.NewZipf(random, 1.05, 4, skewedKeyCount-1)
+	for {
+		select {
+		case <-stop:
+			return
+		case <-time.After(10 * time.Millisecond):
+		}
+		call, indices, keys := keyCall{isRead: random.IntN(2) == 0, isSaved: random.IntN(2) == 0}, []uint64{}, []multihash.Multihash{}
+		for len(keys) == 0 || !call.isRead && random.IntN(20) > 0 {
+			indices = append(indices, popularity.Uint64())
+			keys = append(keys, l.keys[indices[len(keys)]])
+		}
+		call.start = time.Since(l.startedAt)
+		err := l.sendCall(client, &call, keys)
+		call.end, call.isConfirmed = time.Since(l.startedAt), err == nil && !call.isRead
+		if errors.Is(err, apiclient.ErrNoResponse) && !apiclient.IsDialError(err) {
+			call.end = never
+		}
+		if client.HasReplicas() {
+			assert.NoError(l.t, err)
+		}
+		l.record(call, indices, err, client.HasReplicas())
+	}
+}
+
+func (l *skewedLoad) sendCall(client *apiclient.Client, call *keyCall, keys []multihash.Multihash) error {
+	ctx, cancel := context.WithTimeout(l.t.Context(), waitTimeout)
+	defer cancel()
+	if call.isRead {
+		status, err := client.KeyStatus(ctx, keys[0])
+		call.isSaved = status.Saved
+		return err
+	} else if call.isSaved {
+		return client.Provide(ctx, keys)
+	}
+	_, err := client.RemoveKeys(ctx, keys)
+	return err
+}
+
+func (l *skewedLoad) record(call keyCall, indices []uint64, err error, hasReplicas bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.callCount++; err != nil {
+		l.failedCount++
+	}
+	if call.isConfirmed && hasReplicas {
+		l.writes = append(l.writes, call)
+	}
+	for _, index := range indices {
+		if err == nil || !call.isRead {
+			l.calls[index] = append(l.calls[index], call)
+		}
+	}
+}
+
+// findLongestWrite returns the longest time for which a confirmed write has waited since from. It first lets the writes in progress end.
+func (l *skewedLoad) findLongestWrite(from time.Time) (longest time.Duration) {
+	time.Sleep(2 * time.Second)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, write := range l.writes {
+		longest = max(longest, write.end-max(write.start, from.Sub(l.startedAt)))
+	}
+	return longest.Round(10 * time.Millisecond)
+}
+
+// check adds the cluster's listing as a last read of each key, and checks all reads.
+func (l *skewedLoad) check(client *apiclient.Client) {
+	listed, start := map[string]bool{}, time.Since(l.startedAt)
+	for key, err := range client.Keys(l.t.Context()) {
+		require.NoError(l.t, err)
+		listed[string(key)] = true
+	}
+	var determinedCount int
+	for index, key := range l.keys {
+		violations, count := findViolations(append(l.calls[index], keyCall{start: start, end: time.Since(l.startedAt), isRead: true, isSaved: listed[string(key)]}))
+		require.Empty(l.t, violations, "key %d", index)
+		if len(l.calls[index]) > 0 {
+			determinedCount += count
+		}
+	}
+	l.t.Logf("skewed load: %d calls, %d failed at a single address, %d reads with only one valid result", l.callCount, l.failedCount, determinedCount)
+	require.Greater(l.t, determinedCount, 1000)
+}
+
+// waitForOwners returns the time from lostAt until member reaches an owner of every shard again.
+func (c *testCluster) waitForOwners(member *localcluster.Member, lost []*localcluster.Member, lostAt time.Time) time.Duration {
+	client, err := apiclient.New(member.APIAddress, apiToken)
+	require.NoError(c.t, err)
+	require.Eventually(c.t, func() bool {
+		status, err := client.GetClusterStatus(c.t.Context())
+		for _, shard := range status.Shards {
+			status.Ready = status.Ready && !slices.ContainsFunc(lost, func(m *localcluster.Member) bool { return m.Address == shard.Owner })
+		}
+		return err == nil && status.Ready
+	}, waitTimeout, 100*time.Millisecond)
+	return time.Since(lostAt).Round(10 * time.Millisecond)
+}
+
+func TestMinIOKeepsThePromisesWhileMembersFail(t *testing.T) {
+	bucket := startMinIO(t)
+	bootstrap, records := startRecordingPeer(t)
+	c := startCluster(t, bucket.Bucket, 3, bootstrap, "--providers="+localcluster.FormatProviders(t.TempDir(), 16, nil, "main"))
+	newClient := func() *apiclient.Client {
+		client, err := apiclient.NewFailover(c.ListAPIAddresses(), apiToken)
+		require.NoError(t, err)
+		return client
+	}
+	load, stop := &skewedLoad{t: t, keys: apitest.NewKeys(skewedKeyCount), startedAt: time.Now()}, make(chan struct{})
+	var callers sync.WaitGroup
+	stopLoad := sync.OnceFunc(func() {
+		close(stop)
+		callers.Wait()
+	})
+	defer stopLoad()
+	for caller := range 18 {
+		client := newClient()
+		if caller < 6 {
+			client, _ = apiclient.New(c.Members[caller%3].APIAddress, apiToken)
+		}
+		callers.Go(func() { load.runCaller(client, uint64(caller), stop) })
+	}
+	callers.Go(func() {
+		result, err := failover.Run(t.Context(), failover.Options{Client: newClient(), Callers: 8, KeysPerCall: 100, KeysPerSecond: 500, ProbesAllKeys: true, Records: records}, stop)
+		t.Logf("new keys: %+v", result)
+		assert.NoError(t, err)
+		assert.Empty(t, result.Violations)
+		assert.Zero(t, result.FailedCalls)
+	})
+
+	for index, fault := range slices.Repeat([]string{"stop", "drain", "kill", "pause", "wipe two", "bucket outage"}, *roundCount) {
+		// Each round starts at another member.
+		first := index + index/6
+		member, other, survivor, startedAt := c.Members[first%3], c.Members[(first+1)%3], c.Members[(first+2)%3], time.Now()
+		var failoverTime time.Duration
+		switch fault {
+		case "drain":
+			c.runCommand(0, "", "cluster", "drain", member.Address)
+			fallthrough
+		case "stop":
+			require.True(t, member.Terminate(syscall.SIGTERM))
+		case "kill":
+			member.Terminate(os.Kill)
+			failoverTime = c.waitForOwners(survivor, []*localcluster.Member{member}, startedAt)
+		case "pause":
+			require.NoError(t, member.Signal(syscall.SIGSTOP))
+			failoverTime = c.waitForOwners(survivor, []*localcluster.Member{member}, startedAt)
+			time.Sleep(2 * time.Second)
+			require.NoError(t, member.Signal(syscall.SIGCONT))
+		case "wipe two":
+			for _, lost := range []*localcluster.Member{member, other} {
+				lost.Terminate(os.Kill)
+				require.NoError(t, os.RemoveAll(lost.DataDirectory))
+			}
+			t.Logf("%s: owners after %v", fault, c.waitForOwners(survivor, []*localcluster.Member{member, other}, startedAt))
+		case "bucket outage":
+			bucket.isDown.Store(true)
+			time.Sleep(16 * time.Second)
+			bucket.isDown.Store(false)
+		}
+		for _, stopped := range c.Members {
+			if !stopped.IsRunning() {
+				require.NoError(t, c.Start(t.Context(), stopped))
+			}
+		}
+		c.waitUntilSettled()
+		longestWrite := load.findLongestWrite(startedAt)
+		t.Logf("%s: failover %v, longest write %v, settled after %v", fault, failoverTime, longestWrite, time.Since(startedAt).Round(time.Second))
+		assert.LessOrEqual(t, failoverTime, maxFailoverTime, fault)
+		if fault == "stop" || fault == "drain" {
+			assert.LessOrEqual(t, longestWrite, maxMovePause, fault)
+		}
+	}
+	stopLoad()
+	load.check(newClient())
+}
+
+// TestMinIOIngest measures. It checks the answers, and no speed.
+func TestMinIOIngest(t *testing.T) {
+	if *ingestDuration == 0 {
+		t.Skip("set -ingest-duration")
+	}
+	c := startCluster(t, startMinIO(t).Bucket, 3, startLookupPeer(t), "--providers="+localcluster.FormatProviders(t.TempDir(), 16, nil, "main"))
+	for index, options := range []failover.Options{
+		{Callers: 96, KeysPerCall: 100, KeysPerSecond: 10_000},
+		{Callers: 400, KeysPerCall: 100, KeysPerSecond: 40_000},
+		{Callers: 12, KeysPerCall: 20_000},
+	} {
+		var err error
+		options.Client, err = apiclient.NewFailover(c.ListAPIAddresses(), apiToken)
+		require.NoError(t, err)
+		options.Seed, options.ProbesAllKeys = uint64(index), options.KeysPerCall <= 100
+		ctx, cancel := context.WithTimeout(t.Context(), *ingestDuration)
+		result, err := failover.Run(t.Context(), options, ctx.Done())
+		cancel()
+		t.Logf("%d callers, %d keys a call, %v keys/s offered: %+v", options.Callers, options.KeysPerCall, options.KeysPerSecond, result)
+		require.NoError(t, err)
+		require.Empty(t, result.Violations)
+	}
+}
