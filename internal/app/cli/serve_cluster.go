@@ -101,6 +101,8 @@ func (o *clusterOptions) completeConfig(flags *pflag.FlagSet, config *daemon.Con
 		return newSettingError(flags, weightFlag, fmt.Errorf("is %v, must be a positive number", cluster.Weight))
 	} else if len(o.providers.settings) == 0 {
 		return newExitError(exitUsage, `--cluster requires "providers" in the config file, such as [{name: main, identity-file: main.key}]`)
+	} else if len(o.providers.settings) > 1 && flags.Lookup(routingListenFlag).Value.String() != "" {
+		return newSettingError(flags, routingListenFlag, errors.New("answers for one provider, but the cluster has several"))
 	}
 	for index, setting := range o.providers.settings {
 		provider, err := buildProvider(flags, *config, setting)

@@ -83,13 +83,7 @@ func Run(ctx context.Context, config Config, listener net.Listener, output io.Wr
 		return err
 	}
 	defer closeOnReturn(p.resources)
-	if config.Routing.Listener != nil {
-		routingCtx, stopRouting := context.WithCancel(ctx)
-		var routing sync.WaitGroup
-		defer routing.Wait()
-		defer stopRouting()
-		routing.Go(func() { p.serveRouting(routingCtx) })
-	}
+	defer p.startRouting(ctx)()
 	if config.Replication.Bucket != nil {
 		return p.runReplicated(ctx)
 	}
@@ -114,8 +108,8 @@ type process struct {
 	output    io.Writer
 	// bitswap is the Bitswap server of the running node, or nil.
 	bitswap atomic.Pointer[bitswapserver.Server]
-	// runningNode is nil on a standby.
-	runningNode atomic.Pointer[node.Node]
+	// savedKeys is nil on a standby.
+	savedKeys atomic.Pointer[savedKeys]
 }
 
 func (p *process) startHost(identity crypto.PrivKey) (err error) {
@@ -162,8 +156,8 @@ func (p *process) serveNode(ctx context.Context, announcer *node.Node, serve fun
 	defer closeOnReturn(retrieval)
 	p.bitswap.Store(retrieval.bitswap)
 	defer p.bitswap.Store(nil)
-	p.runningNode.Store(announcer)
-	defer p.runningNode.Store(nil)
+	p.savedKeys.Store(new(savedKeys(announcer)))
+	defer p.savedKeys.Store(nil)
 
 	ctx, cancel := context.WithCancel(ctx)
 	var workers sync.WaitGroup

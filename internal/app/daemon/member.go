@@ -73,8 +73,10 @@ func runMember(ctx context.Context, config Config, listener net.Listener, output
 		}
 		defer closeOnReturn(retrieval)
 		p.bitswap.Store(retrieval.bitswap)
+		p.savedKeys.Store(new(savedKeys(gateway)))
 		providers[registered[index].Name] = clusterProvider{gateway, retrieval}
 	}
+	defer processes[0].startRouting(ctx)()
 	return processes[0].serveMember(ctx, self, providers)
 }
 

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"net"
+	"sync"
 
 	"github.com/multiformats/go-multiaddr"
 	"github.com/multiformats/go-multihash"
@@ -18,6 +19,19 @@ type RoutingConfig struct {
 	MaxRequestRate float64
 }
 
+// startRouting runs the server, if there is one, until ctx ends or stop is called.
+func (p *process) startRouting(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var server sync.WaitGroup
+	if p.config.Routing.Listener != nil {
+		server.Go(func() { p.serveRouting(ctx) })
+	}
+	return func() {
+		cancel()
+		server.Wait()
+	}
+}
+
 // serveRouting answers from the running node until ctx ends. A standby has none, and fails each request.
 func (p *process) serveRouting(ctx context.Context) {
 	routingserver.Serve(ctx, p.config.Routing.Listener, routingserver.Config{
@@ -30,10 +44,10 @@ func (p *process) serveRouting(ctx context.Context) {
 			return p.host.Addrs()
 		},
 		IsSaved: func(ctx context.Context, key multihash.Multihash) (bool, error) {
-			if running := p.runningNode.Load(); running == nil {
+			if running := p.savedKeys.Load(); running == nil {
 				return false, node.ErrNotOwner
 			} else if node.ValidateKey(key) == nil {
-				return running.IsSaved(ctx, key)
+				return (*running).IsSaved(ctx, key)
 			}
 			return false, nil
 		},

@@ -105,7 +105,7 @@ func TestAlertRulesUseExistingMetrics(t *testing.T) {
 	rules, err := os.ReadFile("../../../deploy/alerts.yaml")
 	require.NoError(t, err)
 	pattern := regexp.MustCompile(`keysweep_\w+`)
-	exported := pattern.FindAllString(scrapeStats(t, newCompleteStats())+string(pluginSource), -1)
+	exported := pattern.FindAllString(scrapeStats(t, newCompleteStats())+scrapeStats(t, node.Stats{})+string(pluginSource), -1)
 	used := pattern.FindAllString(string(rules), -1)
 	require.NotEmpty(t, used)
 	require.Subset(t, exported, used)

@@ -15,9 +15,10 @@ import (
 )
 
 const (
-	// TimeHeader has the time of a response, and Header the deadline of a request. Both are Unix milliseconds on the server's clock.
+	// TimeHeader has the time of a response, in Unix milliseconds.
 	TimeHeader = "Keysweep-Time"
-	Header     = "Keysweep-Deadline"
+	// Header has the deadline of a request, in Unix milliseconds on the server's clock.
+	Header = "Keysweep-Deadline"
 
 	// maxSampleAge bounds the time in which a step of the remote clock goes unnoticed.
 	maxSampleAge = 2 * time.Second

@@ -77,7 +77,8 @@ func (r *Router) listShard(ctx context.Context, id registry.ShardID, yield func(
 				err = keysMethod.Stream(ctx, r.config.Peers.GetPeer(owner.Address, owner.PublicKey), request, receive)
 			}
 			shardErr, isShardErr := errors.AsType[*shardError](err)
-			isDone = !(isShardErr && shardErr.getKind().isRetried || errors.Is(err, rpc.ErrNotSent) || errors.Is(err, rpc.ErrNoResponse))
+			isRetried := isShardErr && shardErr.getKind().isRetried || errors.Is(err, rpc.ErrNotSent) || errors.Is(err, rpc.ErrNoResponse)
+			isDone = !isRetried
 			progress.err, progress.isFinal = err, isDone
 			return isDone || hasAdvanced
 		})
