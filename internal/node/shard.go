@@ -32,6 +32,8 @@ const (
 type ShardOptions struct {
 	// Bucket holds this shard only.
 	Bucket bucket.Bucket
+	// Cluster identifies the cluster of the shard, and never changes. It is empty for a single daemon. Bucket refuses any other value.
+	Cluster string
 	// Lease is how long an owner may be silent before another process claims.
 	Lease time.Duration
 	// Claim is the first ClaimPolicy.
@@ -93,7 +95,7 @@ func StartShard(config Config, options Options, shardOptions ShardOptions) *Shar
 	s.stop = stop
 	directory := durable.Directory{FS: options.FS, Path: config.DataDir}
 	replicaConfig := replica.Config{
-		Bucket: shardOptions.Bucket, Lease: shardOptions.Lease, Directory: directory, Logger: config.Logger,
+		Bucket: shardOptions.Bucket, Cluster: shardOptions.Cluster, Lease: shardOptions.Lease, Directory: directory, Logger: config.Logger,
 		PeerID: options.getPeerID().String(), OnRoleChange: s.notifyChange, WaitForDownload: s.waitForDownload,
 	}
 	err := s.validate()

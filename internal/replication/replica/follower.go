@@ -59,7 +59,8 @@ func (f *follower) followLog(ctx context.Context) (*Owner, error) {
 		startedAt := time.Now()
 		isAtEnd, largestSize, err := f.readEntries(ctx, window)
 		window = min(2*window, maxReadWindow, 1+f.config.limits.applyBytes/(1+2*largestSize))
-		if err == nil && f.last.Kind == kindSeal {
+		// A reseed that an adoption has overtaken cannot finish, so its seal only holds the lease.
+		if err == nil && f.last.Kind == kindSeal && f.history.Cluster == "" {
 			return nil, errors.Join(errors.New(`the bucket is being reseeded; if that was interrupted, repeat "keysweep reseed"`), f.applyPending(ctx))
 		}
 		if err == nil {

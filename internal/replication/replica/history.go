@@ -14,8 +14,10 @@ import (
 const (
 	// formatVersion is the version of the objects, which docs/bucket.md describes.
 	formatVersion = 1
-	historyPrefix = "histories/"
-	dataPrefix    = "data/"
+	// shardFormatVersion is that of a history with a Cluster. Its objects are the same.
+	shardFormatVersion = 2
+	historyPrefix      = "histories/"
+	dataPrefix         = "data/"
 	// seedingName exists once a disk with commits has started to seed the bucket.
 	seedingName = "seeding"
 )
@@ -26,6 +28,9 @@ type history struct {
 	Number int    `json:"number"`
 	ID     string `json:"id"`
 	PeerID string `json:"peer_id"`
+	// Cluster is Config.Cluster, and Scope the bits of the keystore's scope.
+	Cluster string `json:"cluster,omitempty"`
+	Scope   string `json:"scope,omitempty"`
 	// SeedVersion is that of ownership.Lease.
 	SeedVersion ownership.Version `json:"seed_version"`
 	// Replaced is the IDs of the earlier histories, oldest first.
@@ -55,12 +60,25 @@ func (r *Replica) readHistory(ctx context.Context) (current history, err error) 
 		return history{}, nil
 	case err != nil:
 		return current, err
-	case current.Format != formatVersion:
-		return current, fmt.Errorf("%w: its format is %d, and this build supports %d", ErrRefused, current.Format, formatVersion)
-	case current.PeerID != r.config.PeerID:
-		return current, fmt.Errorf("%w: it belongs to peer %q, and this node is %s; give each identity its own prefix, and its machines the same --identity-file", ErrRefused, current.PeerID, r.config.PeerID)
 	}
-	return current, nil
+	return current, current.checkUser(r.config.PeerID, r.config.Cluster, r.config.Store.Scope.String())
+}
+
+// checkUser returns an error that wraps ErrRefused unless h belongs to the node with those properties.
+func (h history) checkUser(peerID, cluster, scope string) error {
+	switch {
+	case h.Format != formatVersion && h.Format != shardFormatVersion:
+		return fmt.Errorf("%w: its format is %d, and this build supports up to %d", ErrRefused, h.Format, shardFormatVersion)
+	case h.PeerID != peerID:
+		return fmt.Errorf("%w: it belongs to peer %q, and this node is %s; give each identity its own prefix, and its machines the same --identity-file", ErrRefused, h.PeerID, peerID)
+	case h.Cluster != cluster && h.Cluster == "":
+		return fmt.Errorf("%w: it belongs to a single node, and the cluster has not adopted it", ErrRefused)
+	case h.Cluster != cluster:
+		return fmt.Errorf("%w: it belongs to the cluster %q, and only a member of that can use it", ErrRefused, h.Cluster)
+	case h.Scope != scope:
+		return fmt.Errorf("%w: it has the scope %q, and this shard has %q", ErrRefused, h.Scope, scope)
+	}
+	return nil
 }
 
 var errHistoryReplaced = errors.New("the bucket was emptied or reseeded")

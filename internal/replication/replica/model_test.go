@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -29,6 +30,16 @@ const (
 	modelStepCount    = 300
 )
 
+// modelVariant is what a run adds to the faults of processes and requests.
+type modelVariant struct {
+	// hasStorageFaults adds damaged disks, and rollbacks of the bucket to model.bucketBackup.
+	hasStorageFaults bool
+	// hasMoves adds releases, wake-ups and changes of the claim policies.
+	hasMoves bool
+	// adoptionStep is the step at which a cluster adopts the bucket, or 0.
+	adoptionStep int
+}
+
 // model runs processes on one bucket, and knows what their clients were told.
 type model struct {
 	t      *testing.T
@@ -38,11 +49,12 @@ type model struct {
 	processes      [modelMachineCount]*testProcess
 	oldDisks       []linkLockedFS
 	background     sync.WaitGroup
-	// hasStorageFaults adds damaged disks, and rollbacks of the bucket to bucketBackup.
-	hasStorageFaults bool
-	bucketBackup     *buckettest.Memory
-	// hasMoves adds releases, wake-ups and changes of the claim policies.
-	hasMoves bool
+	modelVariant
+	bucketBackup *buckettest.Memory
+	// isAdopted makes restarted processes shards.
+	isAdopted bool
+	// firstShardClaim is the lowest claim of a shard so far, and lastSingleClaim the highest of a single node.
+	firstShardClaim, lastSingleClaim uint64
 
 	mutex  sync.Mutex
 	random *rand.Rand
@@ -141,12 +153,48 @@ func (b leaseShorteningBucket) Get(ctx context.Context, name string) ([]byte, er
 	return content, err
 }
 
+func (m *model) newConfig(target bucket.Bucket, fs linkLockedFS) Config {
+	config := newConfig(target, fs)
+	if m.isAdopted {
+		config.Cluster = testCluster
+	}
+	return config
+}
+
+// runAdoptionStep adopts the bucket through a faulty link, replaces the single nodes that it has made exit, and checks that none claims after a shard.
+func (m *model) runAdoptionStep(step int) {
+	if step >= m.adoptionStep && !m.isAdopted {
+		for Adopt(m.t.Context(), buckettest.Link{Target: m.bucket, Intercept: m.interceptRequest}, "peer", testCluster) != nil {
+			time.Sleep(time.Second)
+		}
+		m.isAdopted = true
+		// One shard runs beside the single nodes from the start.
+		index := m.drawInt(modelMachineCount)
+		m.processes[index].crash()
+		m.startMachine(index, newDisk(m.t))
+	}
+	for index, p := range m.processes {
+		if current := p.term.Load(); current != nil && p.config.Cluster == "" {
+			m.lastSingleClaim = max(m.lastSingleClaim, current.claimIndex)
+		} else if current != nil {
+			m.firstShardClaim = min(m.firstShardClaim, current.claimIndex)
+		}
+		select {
+		case <-p.done:
+			require.True(m.t, m.isAdopted && p.config.Cluster == "" && errors.Is(p.err, ErrRefused), "a process ended: %v", p.err)
+			m.startMachine(index, p.fs)
+		default:
+		}
+	}
+	require.Less(m.t, m.lastSingleClaim, m.firstShardClaim, "a single node claimed after a shard")
+}
+
 func (m *model) startMachine(index int, fs linkLockedFS) {
 	var target bucket.Bucket = claimPausingBucket{buckettest.Link{Target: m.bucket, Intercept: m.interceptRequest}, m}
 	if !m.hasValidClocks {
 		target = leaseShorteningBucket{target}
 	}
-	m.processes[index] = startProcess(m.t, newConfig(target, fs))
+	m.processes[index] = startProcess(m.t, m.newConfig(target, fs))
 }
 
 // callOwner saves or removes a key on a process that takes itself for the owner.
@@ -227,11 +275,15 @@ func (m *model) writeLedger(current *term, version int) {
 }
 
 func (m *model) runStep(step int) {
+	if m.adoptionStep > 0 {
+		m.runAdoptionStep(step)
+	}
 	leaseHolderCount := 0
 	for _, p := range m.processes {
 		select {
 		case <-p.done:
-			require.FailNow(m.t, "a process ended", "%v", p.err)
+			// runAdoptionStep judges a single node that has exited.
+			require.True(m.t, m.isAdopted && p.config.Cluster == "", "a process ended: %v", p.err)
 		default:
 		}
 		if current := p.term.Load(); current != nil {
@@ -288,25 +340,24 @@ func (m *model) runMoveStep() {
 // happens to processes, disks and requests. Odd seeds also let standbys misjudge the lease.
 func TestModel(t *testing.T) {
 	for seed := range uint64(*seedCount) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runModel(t, seed, false, false) })
-		})
-		t.Run(fmt.Sprint("moves, seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runModel(t, seed, seed%4 == 3, true) })
-		})
-		t.Run(fmt.Sprint("storage faults, seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runModel(t, seed, true, false) })
-		})
+		for name, variant := range map[string]modelVariant{
+			"":                 {},
+			"storage faults, ": {hasStorageFaults: true},
+			"moves, ":          {hasMoves: true, hasStorageFaults: seed%4 == 3},
+			"adoption, ":       {adoptionStep: 20 + int(seed*37%150), hasMoves: seed%3 == 0},
+		} {
+			t.Run(fmt.Sprint(name, "seed ", seed), func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) { runModel(t, seed, variant) })
+			})
+		}
 	}
 }
 
-func runModel(t *testing.T, seed uint64, hasStorageFaults, hasMoves bool) {
+func runModel(t *testing.T, seed uint64, variant modelVariant) {
 	m := &model{
 		t: t, bucket: &buckettest.Memory{}, hasValidClocks: seed%2 == 0, random: rand.New(rand.NewPCG(seed, 0)),
-		isSaved: map[int]bool{}, isBusy: map[int]bool{}, owners: map[uint64]bool{}, hasStorageFaults: hasStorageFaults, hasMoves: hasMoves,
+		isSaved: map[int]bool{}, isBusy: map[int]bool{}, owners: map[uint64]bool{}, modelVariant: variant, firstShardClaim: math.MaxUint64,
 	}
 	t.Cleanup(m.background.Wait)
 	for index := range m.processes {
@@ -326,7 +377,7 @@ func runModel(t *testing.T, seed uint64, hasStorageFaults, hasMoves bool) {
 
 	// Each surviving disk, and an empty one, must end with the acknowledged state.
 	for _, fs := range []linkLockedFS{newDisk(t), m.processes[0].fs.copySynced(), m.processes[1].fs.copySynced(), m.processes[2].fs.copySynced()} {
-		p := startProcess(t, newConfig(m.bucket, fs))
+		p := startProcess(t, m.newConfig(m.bucket, fs))
 		current := p.waitUntilOwner(t)
 		for number, expected := range m.isSaved {
 			_, isSaved, err := current.store.Get(newKey(number))

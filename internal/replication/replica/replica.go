@@ -39,6 +39,8 @@ type Config struct {
 	// Directory is the locked data directory.
 	Directory durable.Directory
 	PeerID    string
+	// Cluster identifies the cluster whose shard the bucket holds. It is empty for a single node.
+	Cluster string
 	// Lease is how long the log must be unchanged before another process claims it.
 	Lease  time.Duration
 	Logger *slog.Logger

@@ -57,6 +57,9 @@ func (r *Replica) seed(ctx context.Context, previous history) (next history, err
 		return next, fmt.Errorf(`%w: a stale or damaged disk cannot seed it; start the node without the bucket, and run "keysweep sync" first`, ErrRefused)
 	}
 	next = history{Format: formatVersion, Number: previous.Number + 1, ID: rand.Text(), PeerID: r.config.PeerID, SeedVersion: version}
+	if next.Cluster, next.Scope = r.config.Cluster, r.config.Store.Scope.String(); next.Cluster != "" {
+		next.Format = shardFormatVersion
+	}
 	var last entry
 	var abandoned []string
 	if previous.Number == 0 {
