@@ -42,15 +42,15 @@ func (n *Node) Stats() Stats {
 			stats.Sweep.OverdueRegions++
 		}
 	}
-	capacityKeys, _ := load.ComputeCapacity()
-	if capacityKeys < capacity.Unlimited {
+	capacityKeys, isKnown := load.EstimateCapacity()
+	if isKnown {
 		stats.CapacityKeys = capacityKeys
 	}
 	stats.CatchUpSeconds = n.estimateCatchUpSeconds(stats, load)
 	stats.Sustainable = stats.Sweep.OverdueRegions == 0 && !report.IsCoverageUnknown && stats.Keys <= capacityKeys && lostKeys <= maxLostShare*float64(stats.Keys)
 	// A node with a long backlog is not keeping up, whether or not it refuses calls.
 	current := stats
-	current.Sustainable = stats.Sustainable && load.CheckBacklog() == nil
+	current.Sustainable = stats.Sustainable && load.CheckBacklog() == nil && !report.IsBacklogOld
 	stats.BindingLimit = findBindingLimit(current, n.admission.GetRefusal(load, time.Now()), report, disk, network)
 	stats.KeepingUp = stats.BindingLimit == LimitNone
 	n.addStaleness(&stats)

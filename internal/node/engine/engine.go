@@ -144,6 +144,7 @@ func (e *Engine) Close() error {
 	e.cancel()
 	e.workers.Wait()
 	e.timer.Stop()
+	e.planner.Close()
 	if err := e.writeCheckpoint(); !durable.IsFull(err) {
 		return err
 	}
@@ -210,15 +211,15 @@ func (e *Engine) HasBeenOnline() bool { return e.hasBeenOnline.Load() }
 
 // reading is the monotonic clock and the counters at one event.
 type reading struct {
-	at                                           time.Time
-	recordCount, acknowledgementCount, bytesSent uint64
-	dialCount, bytesReceived                     uint64
+	at                                time.Time
+	recordCount, acknowledgementCount uint64
+	dialCount, bytesReceived          uint64
 }
 
 // advancePlanner tells the planner what has passed since the last event.
 func (e *Engine) advancePlanner() {
 	last, usage := e.lastEvent, e.config.Network.Usage()
-	e.lastEvent = reading{time.Now(), e.Counters.Records.Load(), e.acknowledgements.Load(), usage.BytesSent, usage.Dials, usage.BytesReceived}
+	e.lastEvent = reading{time.Now(), e.Counters.Records.Load(), e.acknowledgements.Load(), usage.Dials, usage.BytesReceived}
 	elapsed, delay := e.lastEvent.at.Sub(last.at), time.Duration(0)
 	if !e.wakeAt.IsZero() {
 		delay = min(elapsed, e.lastEvent.at.Sub(e.wakeAt))
@@ -231,7 +232,8 @@ func (e *Engine) advancePlanner() {
 		HasReceived:          e.lastEvent.bytesReceived != last.bytesReceived,
 		RecordCount:          e.lastEvent.recordCount - last.recordCount,
 		AcknowledgementCount: e.lastEvent.acknowledgementCount - last.acknowledgementCount,
-		SentRecords:          float64(e.lastEvent.bytesSent-last.bytesSent) / float64(max(1, usage.RecordSize)),
+		BytesSent:            usage.BytesSent,
+		RecordSize:           usage.RecordSize,
 		Limits:               planner.Limits{MaxSessions: usage.MaxSessions, DialRate: usage.DialRate, RecordRate: float64(usage.MaxBandwidth) / float64(max(1, usage.RecordSize))},
 	})
 }

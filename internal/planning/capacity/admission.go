@@ -27,8 +27,6 @@ type Load struct {
 	KeyCount int64
 	// NewRecords is the records that wait for their first delivery.
 	NewRecords float64
-	// SustainedRate is the most records per second that the node has delivered.
-	SustainedRate float64
 	// FreePriorityQueueSlots is how many more priority keys the node can track.
 	FreePriorityQueueSlots int
 	IsSessionLimited       bool
@@ -133,7 +131,7 @@ func (a *Admission) drainModelBacklog(load Load, now time.Time) {
 	announcedKeyCount := max(0, load.KeyCount-int64(a.modelBacklog.level/load.countRecords(1)))
 	rate := load.computeSpareRate(announcedKeyCount, load.SteadyTurnover)
 	if math.IsInf(rate, 1) {
-		rate = load.SustainedRate
+		rate = load.Link.Net
 	}
 	a.modelBacklog.drain(rate, now)
 	a.modelBacklog.level = min(a.modelBacklog.level, load.NewRecords)
@@ -172,9 +170,9 @@ func (a *Admission) chooseGrant(request Request, load Load, now time.Time) grant
 // computeSmallCallRate returns the share of small calls, in deliveries of a key per second.
 func (l Load) computeSmallCallRate() float64 {
 	recordRate, _ := l.GetRecordRate()
-	if l.NewRecords > l.SustainedRate*l.Grace.Seconds()/24 {
+	if l.NewRecords > l.Link.Net*l.Grace.Seconds()/24 {
 		// The backlog shows that the node may not be faster than it has been.
-		recordRate = min(recordRate, l.SustainedRate)
+		recordRate = min(recordRate, l.Link.Net)
 	}
 	return min(smallCallShare*recordRate/MinHolderCount, maxSmallCallRate)
 }

@@ -60,7 +60,7 @@ type node struct {
 
 func newNode() *node {
 	load, _ := newLoad()
-	load.SustainedRate = 1000
+	load.Link.Net = 1000
 	return &node{load: load}
 }
 
@@ -120,7 +120,7 @@ func TestBacklogFromBeforeTheLinkWasMeasuredCounts(t *testing.T) {
 		_, refusal := n.provideKeys(keysPerHour, minute*time.Minute)
 		require.Nil(t, refusal)
 	}
-	n.load.Link = capacity.LinkRate{Net: 1000, Gross: 1000}
+	n.load.Link = newLimit(1000, 1000)
 	_, refusal := n.provideKeys(1000, time.Hour)
 	require.NotNil(t, refusal)
 	require.True(t, refusal.IsTemporary)

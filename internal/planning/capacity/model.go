@@ -43,7 +43,7 @@ type Model struct {
 	// RecordSize is in bytes, and MaxBandwidth in bytes per second.
 	RecordSize   int
 	MaxBandwidth int64
-	Link         LinkRate
+	Link         Measurement
 	MaxSessions  int
 	PeerSpeeds
 }
@@ -80,8 +80,9 @@ func (m Model) findBottleneck() (rate LinkRate, resource Resource) {
 		rate.Net = max(rate.Gross-probeRate*probeSize/recordSize, rate.Gross/4)
 	}
 	// A measurement near the bandwidth limit has measured that limit.
-	if m.Link.Gross > 0 && 2*m.Link.Gross < rate.Gross {
-		rate, resource = m.Link, Throughput
+	// A record to a batch peer takes fewer bytes than RecordSize.
+	if gross := max(m.Link.Net, m.Link.Gross); m.Link.IsLimit && minGain*gross < rate.Gross {
+		rate, resource = LinkRate{min(m.Link.Net, rate.Net), gross}, Throughput
 	}
 	if connectionRate := float64(m.MaxSessions) / m.MeanRecordSeconds; m.MaxSessions > 0 && connectionRate < rate.Net {
 		rate, resource = LinkRate{connectionRate, connectionRate}, Connections
@@ -113,6 +114,15 @@ func (m Model) ComputeCapacity() (int64, Resource) {
 		keyCount, resource = fillCapacity, PeerSpeed
 	}
 	return min(int64(min(keyCount, Unlimited)), Unlimited), resource
+}
+
+// EstimateCapacity returns ComputeCapacity if that rests on a limit that was set or met. The rate of the connections
+// is only an upper bound while it is far above any that the node has reached, because it counts no time for the fast peers.
+func (m Model) EstimateCapacity() (keyCount int64, isKnown bool) {
+	const maxExtrapolation = 2
+	keyCount, resource := m.ComputeCapacity()
+	rate, _ := m.GetRecordRate()
+	return keyCount, keyCount < Unlimited && (resource != Connections || rate <= maxExtrapolation*m.Link.Net)
 }
 
 // computeSpareRate returns the records per second that the sweep and repair of keyCount keys leave.

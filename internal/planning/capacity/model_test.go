@@ -1,6 +1,7 @@
 package capacity_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -17,13 +18,17 @@ func newModel() capacity.Model {
 	return capacity.Model{Interval: interval, Grace: grace, PeerCount: 1000, HolderCount: capacity.MinHolderCount, RecordSize: 93, MaxSessions: 480}
 }
 
+func newLimit(net, gross float64) capacity.Measurement {
+	return capacity.Measurement{LinkRate: capacity.LinkRate{Net: net, Gross: gross}, IsLimit: true}
+}
+
 func TestCapacityNamesItsResource(t *testing.T) {
 	limit, _ := newModel().ComputeCapacity()
 	require.EqualValues(t, capacity.Unlimited, limit)
 	require.Zero(t, newModel().ComputeDrainTime(1e12, 1e9))
 	for expected, change := range map[capacity.Resource]func(*capacity.Model){
-		capacity.Bandwidth:   func(m *capacity.Model) { m.MaxBandwidth, m.Link = 93_000, capacity.LinkRate{Net: 400, Gross: 990} },
-		capacity.Throughput:  func(m *capacity.Model) { m.MaxBandwidth, m.Link = 93_000, capacity.LinkRate{Net: 100, Gross: 100} },
+		capacity.Bandwidth:   func(m *capacity.Model) { m.MaxBandwidth, m.Link = 93_000, newLimit(400, 990) },
+		capacity.Throughput:  func(m *capacity.Model) { m.MaxBandwidth, m.Link = 93_000, newLimit(100, 100) },
 		capacity.Connections: func(m *capacity.Model) { m.MaxBandwidth, m.MaxSessions, m.MeanRecordSeconds = 93_000, 2, 0.1 },
 		capacity.PeerSpeed:   func(m *capacity.Model) { m.SteadyTurnover, m.FillCapacity = capacity.ReferenceChurn, 5000 },
 	} {
@@ -35,13 +40,31 @@ func TestCapacityNamesItsResource(t *testing.T) {
 	}
 }
 
+func TestMeasuredLinkCountsBelowAHigherBandwidthLimit(t *testing.T) {
+	measured, declared := newModel(), newModel()
+	measured.MaxBandwidth, measured.Link, declared.MaxBandwidth = 93_000, newLimit(600, 600), 600*93
+	actual, _ := measured.ComputeCapacity()
+	expected, _ := declared.ComputeCapacity()
+	require.InEpsilon(t, expected, actual, 0.05)
+}
+
+func TestFewSlowPeersGiveNoEstimateOfTheCapacity(t *testing.T) {
+	model := newModel()
+	model.MeanRecordSeconds = 0.001
+	for rate, expected := range map[float64]bool{1000: false, 400_000: true} {
+		model.Link.Net = rate
+		_, isKnown := model.EstimateCapacity()
+		require.Equal(t, expected, isKnown, "rate %v", rate)
+	}
+}
+
 // At the capacity the link is over half full, as P5 requires, and still carries sweep and repair.
 func TestCapacityLiesBetweenHalfAndAllOfTheLink(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 1000 {
 		model := newModel()
 		rate, turnover := float64(int(10)<<random.IntN(20)), 3*random.Float64()
-		model.PeerCount, model.Turnover, model.SteadyTurnover, model.Link = 4<<random.IntN(14), turnover, turnover, capacity.LinkRate{Net: rate, Gross: rate}
+		model.PeerCount, model.Turnover, model.SteadyTurnover, model.Link = 4<<random.IntN(14), turnover, turnover, newLimit(rate, rate)
 		limit, _ := model.ComputeCapacity()
 		// The records per key are from measurements: 21 without churn, and 39 to 48.5 at the reference churn.
 		keyRate := float64(limit) / interval.Seconds() / rate * min(1, float64(model.PeerCount)/21)
@@ -56,7 +79,7 @@ func TestCapacityLiesBetweenHalfAndAllOfTheLink(t *testing.T) {
 
 func TestNeitherQueriesNorAMassDepartureLowerTheCapacityToHalfOfTheLink(t *testing.T) {
 	model := newModel()
-	model.Turnover, model.Link = 3, capacity.LinkRate{Net: 500, Gross: 1000}
+	model.Turnover, model.Link = 3, newLimit(500, 1000)
 	limit, _ := model.ComputeCapacity()
 	require.Greater(t, 21*float64(limit)/interval.Seconds(), 500.0)
 }
@@ -103,12 +126,32 @@ func TestNoiseDoesNotToggleExtraReplicas(t *testing.T) {
 	}
 }
 
-func TestFindableChanceFallsWithChurnAndRisesWithMargin(t *testing.T) {
-	require.Equal(t, 1.0, capacity.EstimateFindableChance(20, 5, 0))
-	for churn := 0.01; churn < 2; churn *= 2 {
-		chance := capacity.EstimateFindableChance(20, 5, churn)
-		require.Less(t, capacity.EstimateFindableChance(20, 5, 2*churn), chance)
-		require.Less(t, capacity.EstimateFindableChance(19, 4, churn), chance)
+func TestFindableChanceMatchesRandomChurn(t *testing.T) {
+	require.Equal(t, 1.0, capacity.EstimateFindableChance(20, 5, 0, capacity.UnseenChurn{}))
+	require.InDelta(t, 0, capacity.EstimateFindableChance(20, 5, 1, capacity.UnseenChurn{Departures: 1e9}), 1e-6)
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, rates := range [][3]float64{{0.13, 0, 0}, {0.2, 0.2, 0}, {0, 0.2, 0}, {0.1, 0.1, 0.1}, {0.4, 0.05, 0.02}} {
+		const trialCount = 20_000
+		findableCount := 0
+		for range trialCount {
+			// The first 21 peers by distance are holders. Newcomers lie between them, as a share of the live peers.
+			closestCount, holderCount := 0, 0
+			for rank := 0; closestCount < 20; {
+				if odds := math.Expm1(rates[1]) * math.Exp(-rates[0]); random.Float64() < odds/(1+odds) {
+					closestCount++
+					continue
+				}
+				if rank++; random.Float64() < math.Exp(-rates[0]) {
+					if closestCount++; rank <= 21 && random.Float64() < math.Exp(-rates[2]) {
+						holderCount++
+					}
+				}
+			}
+			if holderCount >= 15 {
+				findableCount++
+			}
+		}
+		unseen := capacity.UnseenChurn{Departures: 20 * rates[0], Arrivals: 20 * rates[1], Losses: 20 * rates[2]}
+		require.InDelta(t, float64(findableCount)/trialCount, capacity.EstimateFindableChance(20, 5, 1, unseen), 0.06, "%v", rates)
 	}
-	require.InDelta(t, 0, capacity.EstimateFindableChance(20, 5, 1e9), 1e-9)
 }

@@ -56,7 +56,7 @@ func getRateClass(rate float64) int {
 
 // UpdatePeerLimit enters sample into the limit of its peer. rate is the result of UpdatePeerRate for the same chunk.
 func (e *Estimator) UpdatePeerLimit(limit PeerLimit, rate PeerRate, sample ChunkSample, now clock.Wall) PeerLimit {
-	if sample.RecordCount == 0 || sample.Start.pauseCount != e.pauseCount {
+	if sample.RecordCount == 0 || sample.Start.pauseCount != e.view.pauseCount {
 		return limit
 	}
 	class := getRateClass(sample.getRate())
@@ -77,7 +77,7 @@ func (e *Estimator) UpdatePeerLimit(limit PeerLimit, rate PeerRate, sample Chunk
 
 // hadLinkHeadroom reports whether the link could have carried sample faster. An earlier peak rate does not show that.
 func (e *Estimator) hadLinkHeadroom(sample ChunkSample) bool {
-	if e.doStreamsScale() && 2*sample.getRate() >= e.scalableStreamRate {
+	if e.doStreamsScale() && 2*sample.getRate() >= e.view.search.scalableStreamRate {
 		return true
 	}
 	fasterStarts := e.latestChunkStarts[getRateClass(minFasterFactor*sample.getRate()):]

@@ -12,7 +12,7 @@ import (
 func TestPeerLimitNeedsAFasterStreamAtTheSameTime(t *testing.T) {
 	for otherRecordCount, expectedRate := range map[int]capacity.PeerRate{50: 0, 5000: 10} {
 		// The streams scaled while the link was fast, which says nothing of it later.
-		e := capacity.NewEstimator(chunkTime, interval)
+		e := newProcess(1)
 		link{rate: 1e6, streamRate: 1000, maxStreams: 100}.run(e, time.Hour)
 		var limit capacity.PeerLimit
 		for range 2 {

@@ -23,8 +23,8 @@ func (a *Admission) ChooseResendMethod(keyCount int, load Load, now time.Time) R
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	rate := load.computeSpareRate(load.KeyCount, load.SteadyTurnover)
-	if load.SustainedRate > 0 {
-		rate = min(rate, load.SustainedRate)
+	if load.Link.Net > 0 {
+		rate = min(rate, load.Link.Net)
 	}
 	// A resend of keys that still wait starts their wait again. Resends therefore add up until the backlog ends, or it has had time for them.
 	a.resentRecords.drain((1-maxUtilization)*rate, now)

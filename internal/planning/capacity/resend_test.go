@@ -12,8 +12,8 @@ import (
 // newResendLoad returns a node that sends the records of 36,000 keys in half a grace.
 func newResendLoad(backlogKeyCount float64, freePriorityQueueSlots int) capacity.Load {
 	return capacity.Load{
-		Model:    capacity.Model{Interval: 22 * time.Hour, Grace: 2 * time.Hour, PeerCount: 1000},
-		KeyCount: 100_000, SustainedRate: 10 * capacity.MinHolderCount, NewRecords: backlogKeyCount * capacity.MinHolderCount, FreePriorityQueueSlots: freePriorityQueueSlots,
+		Model:    capacity.Model{Interval: 22 * time.Hour, Grace: 2 * time.Hour, PeerCount: 1000, Link: capacity.Measurement{LinkRate: capacity.LinkRate{Net: 10 * capacity.MinHolderCount}}},
+		KeyCount: 100_000, NewRecords: backlogKeyCount * capacity.MinHolderCount, FreePriorityQueueSlots: freePriorityQueueSlots,
 	}
 }
 
@@ -28,7 +28,7 @@ func TestResentKeysAreHeldForAtMostHalfAGrace(t *testing.T) {
 		"long call":                {37_000, newResendLoad(0, 1000), capacity.ResendByRenewal},
 		"backlog":                  {500, newResendLoad(36_000, 1000), capacity.ResendWithPriority},
 		"backlog and a small lane": {501, newResendLoad(36_000, 1000), capacity.ResendByRenewal},
-		"unknown rate":             {1e6, capacity.Load{Model: newResendLoad(0, 0).Model}, capacity.ResendAsNew},
+		"unknown rate":             {1e6, capacity.Load{Model: newModel()}, capacity.ResendAsNew},
 	} {
 		require.Equal(t, test.expected, new(capacity.Admission).ChooseResendMethod(test.keyCount, test.load, time.Unix(1, 0)), name)
 	}

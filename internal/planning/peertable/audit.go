@@ -20,6 +20,8 @@ const (
 	maxUnprovenResendCount = 2
 	// minRestartPassCount is the number of consecutive passed audits after which a loss counts as a restart.
 	minRestartPassCount = 6
+	// A peer keeps little from a lossScore of minLossScore, until that is 0 again. It rises if over two thirds of the audits fail.
+	minLossScore, maxLossScore, passWeight = 4, 8, 2
 	// priorAuditCount is the number of passed audits that the loss rate assumes, so that a few failures do not dominate it.
 	priorAuditCount = 8
 )
@@ -36,6 +38,10 @@ type auditState struct {
 	mayHaveRestarted bool
 	// isLossUnrepaired is set if the last audit found no record and caused no resend.
 	isLossUnrepaired bool
+	// lossScore adds 1 for each failed audit that neither a restart nor a withheld resend explains, less passWeight for each that passed.
+	lossScore int
+	// failsMostAudits is set from minLossScore on.
+	failsMostAudits bool
 	// lastResend is a token bucket: each resend moves it forward by a share of the interval.
 	lastResend clock.Wall
 	// unprovenResendCount counts the resends that mayRepeatUnprovenResend has allowed.
@@ -76,14 +82,27 @@ func (t *Table) GetAuditFailureRate() float64 {
 
 // KeepsRecords reports whether audits give no reason to doubt the peer's acknowledgements.
 func (p *Peer) KeepsRecords() bool {
-	return !p.isLossUnrepaired || !p.hasShownRecord && p.isReliable
+	return !p.keepsLittle() && (!p.isLossUnrepaired || !p.hasShownRecord && p.isReliable)
+}
+
+// keepsLittle reports whether the peer shows its records but lacks most, as one with a small store does. A resend would not change that.
+func (p *Peer) keepsLittle() bool { return p.hasShownRecord && p.failsMostAudits }
+
+func (p *Peer) updateLossScore(hasRecord bool) {
+	isResendWithheld := p.isLossUnrepaired && p.hasShownRecord && !p.failsMostAudits
+	if hasRecord {
+		p.lossScore = max(0, p.lossScore-passWeight)
+	} else if !p.mayHaveRestarted && !isResendWithheld {
+		p.lossScore = min(p.lossScore+1, maxLossScore)
+	}
+	p.failsMostAudits = p.lossScore >= minLossScore || p.failsMostAudits && p.lossScore > 0
 }
 
 // RecordAudit handles the result of an audit, and reports whether all records of p must be sent again.
 //
 // Absence is no proof of loss, because some servers hide a provider's own
 // record. A peer that has never shown one gets a single resend, unless keys depend
-// on it. Any other gets one after each restart, and a bounded number otherwise.
+// on it. One that keeps little gets none. Any other gets one after each restart, and a bounded number otherwise.
 func (t *Table) RecordAudit(p *Peer, hasRecord bool) (needsResend bool) {
 	return t.recordAudit(p, hasRecord, true)
 }
@@ -99,11 +118,13 @@ func (t *Table) recordAudit(p *Peer, hasRecord, isLossChurn bool) (needsResend b
 	probes := t.config.Probes
 	p.nextAudit = probes.Now().Add(min(auditSpacing, float64(t.config.Grace)/float64(probes.Period())-MaxProbeJitter))
 	hasRestarted := p.hasShownRecord && p.mayHaveRestarted || p.presentCount >= minRestartPassCount
-	if p.hasShownRecord && !p.mayHaveRestarted {
+	// A peer that keeps little is no holder, so its losses say nothing of the holders.
+	isInformative := !p.mayHaveRestarted && !p.keepsLittle()
+	if p.updateLossScore(hasRecord); p.hasShownRecord && isInformative {
 		t.countAudit(hasRecord)
 	}
 	// Where most peers hide their records, the absence of one is no evidence of a loss.
-	if isEvidence := p.hasShownRecord || t.audits.showingCount > len(t.live)-len(t.reliable); !p.mayHaveRestarted {
+	if isEvidence := p.hasShownRecord || t.audits.showingCount > len(t.live)-len(t.reliable); isInformative {
 		t.recordObservation(&t.hazards.recordLoss, p.lastAudit, !hasRecord && isEvidence && !p.isLossUnrepaired)
 	}
 	p.mayHaveRestarted, p.lastAudit, p.auditCount = false, t.clock.Now(), p.auditCount+1
@@ -119,7 +140,7 @@ func (t *Table) recordAudit(p *Peer, hasRecord, isLossChurn bool) (needsResend b
 	}
 	now := t.clock.Wall()
 	nextResend := max(p.lastResend, now.Add(-t.config.Interval)).Add(t.config.Interval / time.Duration(t.getResendLimit(p)))
-	needsResend = hasRestarted || p.lastResend == 0 || p.hasShownRecord && nextResend <= now
+	needsResend = !p.keepsLittle() && (hasRestarted || p.lastResend == 0 || p.hasShownRecord && nextResend <= now)
 	if !needsResend && t.mayRepeatUnprovenResend(p) {
 		needsResend, p.unprovenResendCount = true, p.unprovenResendCount+1
 	}

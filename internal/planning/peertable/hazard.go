@@ -11,8 +11,9 @@ import (
 const (
 	// hazardVisits is the least number of recent visits over which a hazard is averaged.
 	hazardVisits = 48
-	// minMassFailures is the failures among those that steady churn does not explain.
-	minMassFailures = 8
+	// minMassFailures is the excess of failures, over twice those of steady churn and massFailureSlack for each visit, that shows a mass departure.
+	minMassFailures  = 5
+	massFailureSlack = 0.02
 	// priorIntervals is the time constant of assumedChurn, in observed time summed over peers.
 	priorIntervals = 4
 )
@@ -31,10 +32,19 @@ type hazards struct {
 	departure, recordLoss hazard
 	// firstAnswer and recovery cover the failed peers that had never answered, and the others.
 	firstAnswer, recovery hazard
-	// recentFailureCount counts the failures among the last hazardVisits visits to live peers.
-	recentFailureCount float64
-	massJoin           massJoin
+	// suspected is the visits since the failures began to exceed steady churn. Once that excess is
+	// significant they become massDeparture, which goes on to count the visits to peers that were last seen before.
+	suspected, massDeparture failureRun
+	massJoin                 massJoin
 }
+
+// failureRun counts visits to live peers.
+type failureRun struct {
+	visitCount, failureCount, excess float64
+	confirmedAt                      clock.Instant
+}
+
+func (r *failureRun) undoFailure() { r.failureCount, r.excess = max(0, r.failureCount-1), r.excess-1 }
 
 func newHazards() hazards {
 	return hazards{departure: hazard{assumedChurn: capacity.ReferenceChurn}, recordLoss: hazard{assumedChurn: capacity.ReferenceChurn / 2}}
@@ -64,8 +74,21 @@ func (t *Table) estimateChanges(h hazard, lastSeen clock.Instant) float64 {
 // recordLiveVisit enters a visit to a peer that had answered the previous one.
 func (t *Table) recordLiveVisit(p *Peer, hasFailed bool) {
 	t.recordObservation(&t.hazards.departure, p.lastAnswer, hasFailed)
-	if t.hazards.recentFailureCount *= 1 - 1.0/hazardVisits; hasFailed {
-		t.hazards.recentFailureCount++
+	h := &t.hazards
+	run := &h.suspected
+	if p.lastAnswer < h.massDeparture.confirmedAt {
+		run = &h.massDeparture
+	}
+	run.visitCount++
+	if run.excess -= min(2*t.estimateSteadyDepartures(p.lastAnswer)+massFailureSlack, 0.5); hasFailed {
+		run.failureCount, run.excess = run.failureCount+1, run.excess+1
+	}
+	if h.suspected.excess >= minMassFailures {
+		h.massDeparture = h.suspected
+		h.massDeparture.confirmedAt = t.clock.Now()
+	}
+	if h.suspected.excess <= 0 || h.suspected.excess >= minMassFailures {
+		h.suspected = failureRun{}
 	}
 }
 
@@ -94,23 +117,29 @@ func (t *Table) EstimateReturnChance(p *Peer, areDialsScarce bool) float64 {
 	return chance
 }
 
-// estimateDepartures returns how often steady churn is expected to have replaced one peer since lastSeen.
+// estimateSteadyDepartures returns how often the long-term churn is expected to have replaced one peer since lastSeen.
+func (t *Table) estimateSteadyDepartures(lastSeen clock.Instant) float64 {
+	return t.config.Probes.MeasureChurn() * float64(t.getUnseenTime(lastSeen)) / float64(t.config.Interval)
+}
+
+// estimateDepartures is estimateSteadyDepartures, or the result of the recent visits if that is higher.
 func (t *Table) estimateDepartures(lastSeen clock.Instant) float64 {
-	longTerm := t.config.Probes.MeasureChurn() * float64(t.getUnseenTime(lastSeen)) / float64(t.config.Interval)
-	return max(t.estimateChanges(t.hazards.departure, lastSeen), longTerm)
+	return max(t.estimateChanges(t.hazards.departure, lastSeen), t.estimateSteadyDepartures(lastSeen))
 }
 
 // EstimateUnseenChurn returns how often the live peer p is expected to have left, been displaced or lost its records since the node last checked.
-func (t *Table) EstimateUnseenChurn(p *Peer) float64 {
+func (t *Table) EstimateUnseenChurn(p *Peer) capacity.UnseenChurn {
 	departures := t.estimateDepartures(p.lastAnswer)
-	if failureCount := t.hazards.recentFailureCount; failureCount >= minMassFailures {
-		// A mass departure takes the same share of peers however lately they were seen.
-		departures = max(departures, 2*failureCount/hazardVisits)
+	arrivals := departures
+	if mass := t.hazards.massDeparture; p.lastAnswer < mass.confirmedAt && mass.failureCount >= minMassFailures {
+		// A mass departure takes the same share of the peers that were seen before it, and none arrive in their place.
+		share := (mass.failureCount + 2*math.Sqrt(mass.failureCount)) / mass.visitCount
+		departures, arrivals = max(departures, -math.Log1p(-min(share, 0.99))), t.estimateSteadyDepartures(p.lastAnswer)
 	}
 	losses := t.estimateChanges(t.hazards.recordLoss, p.lastAudit)
 	if p.absentCount > 0 && (p.hasShownRecord || !p.isReliable) {
 		// The peer had lost its records at the last audit, and such peers lose them again within hours.
 		losses = max(losses, min(1, float64(t.getUnseenTime(p.lastAudit))/float64(maturityGraces*t.config.Grace)))
 	}
-	return departures + losses + t.estimateMassArrivals(p)
+	return capacity.UnseenChurn{Departures: departures, Arrivals: arrivals + t.estimateMassArrivals(p), Losses: losses}
 }

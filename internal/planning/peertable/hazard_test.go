@@ -13,13 +13,14 @@ import (
 func TestOnlyVisitsReplaceTheAssumedChurn(t *testing.T) {
 	f := newFixture(100)
 	f.advance(8 * time.Hour)
-	require.Greater(t, f.EstimateUnseenChurn(f.peers[0]), 0.3)
+	require.Greater(t, f.EstimateUnseenChurn(f.peers[0]).Departures, 0.3)
 	for _, p := range f.peers[1:] {
 		f.advance(time.Minute)
 		f.RecordAudit(p, true)
 		f.answerVisit(p)
 	}
-	require.Less(t, f.EstimateUnseenChurn(f.peers[0]), 0.05)
+	unseen := f.EstimateUnseenChurn(f.peers[0])
+	require.Less(t, unseen.Departures+unseen.Losses, 0.05)
 }
 
 func TestLostRecordsCountAsUnseenChurn(t *testing.T) {
@@ -30,7 +31,7 @@ func TestLostRecordsCountAsUnseenChurn(t *testing.T) {
 			f.RecordAudit(p, index < 99-losingCount)
 			f.answerVisit(p)
 		}
-		return f.EstimateUnseenChurn(f.peers[0])
+		return f.EstimateUnseenChurn(f.peers[0]).Losses
 	}
 	require.InDelta(t, 0.25, estimateChurn(20)-estimateChurn(0), 0.05)
 }
@@ -95,6 +96,31 @@ func TestResendsAreLimitedLessWhereKeysDependOnThePeer(t *testing.T) {
 		}
 		require.Equal(t, expectedCount, resendCount, "%d peers", peerCount)
 	}
+}
+
+func TestPeerThatFailsMostAuditsIsNoHolderAndGetsNoResend(t *testing.T) {
+	f, resendCount := newFixture(100), 0
+	for _, p := range f.peers {
+		f.RecordAudit(p, true)
+	}
+	small := f.peers[0]
+	for index := range 200 {
+		f.advance(time.Hour)
+		if f.RecordAudit(small, index%10 == 9) {
+			resendCount++
+		}
+		if f.answerVisit(small); index >= 4 {
+			require.False(t, small.KeepsRecords() || small.IsReliable(), "audit %d", index)
+		}
+	}
+	require.LessOrEqual(t, resendCount, 3)
+
+	for range 4 {
+		f.RecordAudit(small, true)
+	}
+	f.answerVisit(small)
+	require.True(t, small.KeepsRecords() && small.IsReliable())
+	require.True(t, f.RecordAudit(small, false))
 }
 
 func TestNeighborsAreTheClosestLivePeers(t *testing.T) {

@@ -81,6 +81,9 @@ func (p *Peer) Latency() time.Duration { return p.latency }
 // NotBefore returns the end of the backoff: of transfers if the peer is live, and otherwise of visits.
 func (p *Peer) NotBefore() clock.Instant { return p.notBefore }
 
+// IsReliable reports whether the peer counts toward the holders of a key. If not, the next closest peer also gets its records.
+func (p *Peer) IsReliable() bool { return p.isReliable }
+
 // IsStalled reports whether the last chunk failed without progress.
 func (p *Peer) IsStalled() bool { return p.stalledCount > 0 }
 

@@ -140,7 +140,7 @@ func (s *ProbeSchedule) updatePeriod() {
 	s.period = clock.Scale(s.interval, 1/capacity.CountProbes(churn))
 }
 
-// ChurnHistory is the measured turnover, which outlasts a restart. Its time is in intervals.
+// ChurnHistory is the measured turnover and churn, which outlast a restart. Its times are in intervals.
 type ChurnHistory struct {
 	ObservedTime  float64 `json:"observed_time"`
 	DepartedShare float64 `json:"departed_share"`
@@ -148,15 +148,24 @@ type ChurnHistory struct {
 	YoungShare  float64         `json:"young_share,omitempty"`
 	MatureShare float64         `json:"mature_share,omitempty"`
 	Samples     TurnoverSamples `json:"samples"`
+	// ChurnTime and ChurnShare are ObservedTime and DepartedShare for the long-term churn.
+	ChurnTime  float64 `json:"churn_time,omitempty"`
+	ChurnShare float64 `json:"churn_share,omitempty"`
 }
 
 // TakeCheckpoint returns the state for Restore.
 func (s *ProbeSchedule) TakeCheckpoint() ChurnHistory {
-	return ChurnHistory{s.turnover.observedTime, s.turnover.departedShare, s.uptimes.young.departedShare, s.uptimes.mature.departedShare, s.samples}
+	return ChurnHistory{
+		s.turnover.observedTime, s.turnover.departedShare, s.uptimes.young.departedShare, s.uptimes.mature.departedShare, s.samples,
+		s.longTerm.observedTime, max(0, s.longTerm.departedShare-s.outages.departedShare),
+	}
 }
 
-// Restore continues the measurement of turnover.
-func (s *ProbeSchedule) Restore(history ChurnHistory) {
+// Restore continues the measurements. The churn loses weight during downtime, so that the assumed one replaces it.
+func (s *ProbeSchedule) Restore(history ChurnHistory, downtime time.Duration) {
+	weight := math.Exp(-float64(downtime) / float64(s.interval) / s.longTerm.timeConstant)
+	s.longTerm.observedTime, s.longTerm.departedShare = weight*history.ChurnTime, weight*history.ChurnShare
+	s.updatePeriod()
 	s.turnover.observedTime, s.turnover.departedShare = history.ObservedTime, history.DepartedShare
 	s.uptimes.young.observedTime, s.uptimes.young.departedShare = history.ObservedTime, history.YoungShare
 	s.uptimes.mature.observedTime, s.uptimes.mature.departedShare = history.ObservedTime, history.MatureShare

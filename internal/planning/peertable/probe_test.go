@@ -32,7 +32,7 @@ func TestProbePeriodFollowsChurn(t *testing.T) {
 		periods = append(periods, f.probes.Period())
 
 		restored := peertable.NewProbeSchedule(interval)
-		restored.Restore(f.probes.TakeCheckpoint())
+		restored.Restore(f.probes.TakeCheckpoint(), 0)
 		require.Equal(t, f.probes.MeasureTurnover(), restored.MeasureTurnover())
 	}
 	require.IsIncreasing(t, periods)
@@ -145,7 +145,7 @@ func TestChurnIsMeasuredByUptime(t *testing.T) {
 		f.failVisit(p)
 	}
 	require.Greater(t, f.probes.MeasureUptimeChurn().Mature, 1.0, "departures of mature peers must show at once")
-	require.Greater(t, f.EstimateUnseenChurn(f.peers[0]), 0.1, "a mass departure also takes peers that were just seen")
+	require.Greater(t, f.EstimateUnseenChurn(f.peers[0]).Departures, 0.1, "a mass departure also takes peers that were just seen")
 }
 
 func TestTinyNetworksHaveNoChurnByUptime(t *testing.T) {

@@ -132,7 +132,9 @@ func (t *Table) undoDeparture(p *Peer) {
 	p.isFailureCounted = false
 	t.config.Probes.undoChurn(p.churnShare)
 	h := &t.hazards
-	h.departure.changeCount, h.recentFailureCount = max(0, h.departure.changeCount-1), max(0, h.recentFailureCount-1)
+	h.departure.changeCount = max(0, h.departure.changeCount-1)
+	h.suspected.undoFailure()
+	h.massDeparture.undoFailure()
 }
 
 // addRecentFailures follows evidence of a short outage. The link may flap, so series also gets the

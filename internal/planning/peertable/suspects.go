@@ -26,6 +26,9 @@ type suspectState struct {
 	ipGroups []peerdiversity.PeerIPGroupKey
 }
 
+// IsSuspect reports whether clients may get no record from the live peer.
+func (p *Peer) IsSuspect() bool { return p.isSuspect }
+
 // suspectIndex holds the live peers that are no suspects.
 type suspectIndex struct {
 	clusters clusterList

@@ -220,7 +220,7 @@ func (t *Table) listLive(p *Peer) {
 // only for a minority, because otherwise the cause is the node itself.
 func (t *Table) judgeReliability(p *Peer) bool {
 	unreliableCount := len(t.live) - len(t.reliable)
-	failsAudits := p.absentCount > 1 || p.absentCount == 1 && !p.hasShownRecord
+	failsAudits := p.absentCount > 1 || p.absentCount == 1 && !p.hasShownRecord || p.keepsLittle()
 	failsChunks := p.stalledCount > 1 || p.failingSince != 0 && t.clock.Since(max(p.failingSince, t.detector.endedAt)) >= t.config.Grace/4
 	return (!failsAudits || unreliableCount >= t.audits.showingCount) && (!failsChunks || unreliableCount > len(t.live)/3)
 }
@@ -249,6 +249,10 @@ type Checkpoint struct {
 	ShowedRecord bool          `json:"showed_record"`
 	LastResend   clock.Wall    `json:"last_resend"`
 	UpSince      clock.Wall    `json:"up_since,omitempty"`
+	// FailsMostAudits is set for a peer that keeps few records, or hides them.
+	FailsMostAudits bool `json:"fails_most_audits,omitempty"`
+	// NeverAnswered is set for a routing entry that failed each visit.
+	NeverAnswered bool `json:"never_answered,omitempty"`
 	// AwaitsReferral is set for a peer that may belong to another network than the bootstrap peers. It overrides Live.
 	AwaitsReferral bool `json:"awaits_referral,omitempty"`
 	// FormerBootstrap is then one of the bootstrap peers with which it was last in use.
@@ -266,15 +270,18 @@ func (p *Peer) TakeCheckpoint() Checkpoint {
 	}
 	return Checkpoint{
 		Peer: p.info, Live: p.status == Live, ShowedRecord: p.hasShownRecord, LastResend: p.lastResend, UpSince: p.upSince,
-		UnverifiedUntil: p.unverifiedUntil, LastRecord: p.getLastRecordPosition(),
+		FailsMostAudits: p.failsMostAudits, NeverAnswered: !p.hasAnswered, UnverifiedUntil: p.unverifiedUntil, LastRecord: p.getLastRecordPosition(),
 	}
 }
 
 // Restore adds a checkpointed peer, before any assignment is read.
 func (t *Table) Restore(checkpoint Checkpoint, downtime time.Duration) *Peer {
 	p, now := t.addPeer(checkpoint.Peer), t.clock.Now()
-	p.hasAnswered, p.hasShownRecord, p.lastResend = true, checkpoint.ShowedRecord, min(checkpoint.LastResend, t.clock.Wall())
+	p.hasAnswered, p.hasShownRecord, p.lastResend = !checkpoint.NeverAnswered, checkpoint.ShowedRecord, min(checkpoint.LastResend, t.clock.Wall())
 	p.restoreLastRecord(checkpoint.LastRecord)
+	if p.failsMostAudits = checkpoint.FailsMostAudits; p.failsMostAudits {
+		p.lossScore = minLossScore
+	}
 	switch {
 	case checkpoint.AwaitsReferral && (t.network.isMoveUnconfirmed || !t.network.isOfSavedNetwork(checkpoint)):
 		if checkpoint.FormerBootstrap == "" {
@@ -285,6 +292,10 @@ func (t *Table) Restore(checkpoint Checkpoint, downtime time.Duration) *Peer {
 		p.status, p.isReliable, p.lastAnswer = Live, true, now.Add(-min(downtime, t.config.Interval))
 		p.upSince, p.lastAudit = min(checkpoint.UpSince, t.clock.Wall()), p.lastAnswer
 		t.listLive(p)
+	case checkpoint.NeverAnswered:
+		// The restart may have ended the cause, so the peer is retried once a reply names it, and counts against keys like a new failure.
+		p.status, p.failureCount, p.failedSince, p.lastFailure = Failed, 2, now, now
+		p.unverifiedUntil = max(checkpoint.UnverifiedUntil, t.clock.Wall().Add(t.getUnverifiedTime()))
 	default:
 		// Replies that name the peer shorten this backoff.
 		p.status, p.failureCount, p.failedSince, p.lastFailure = Failed, 2, now, now.Add(-t.config.Grace/2)

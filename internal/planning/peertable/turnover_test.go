@@ -20,7 +20,7 @@ func TestSteadyTurnoverIgnoresAMassDepartureAndFollowsLastingChurn(t *testing.T)
 
 	f.runChurn(0.05, interval)
 	restored := peertable.NewProbeSchedule(interval)
-	restored.Restore(f.probes.TakeCheckpoint())
+	restored.Restore(f.probes.TakeCheckpoint(), 0)
 	require.InDelta(t, 0.05, restored.MeasureSteadyTurnover()/interval.Hours(), 0.003)
 }
 

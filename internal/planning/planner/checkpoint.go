@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,8 +23,11 @@ type Header struct {
 	SavedAt     time.Time     `json:"saved_at"`
 	ClockOffset time.Duration `json:"clock_offset,omitempty"`
 	backlog.Checkpoint
-	// RecordRate is the result of capacity.Estimator.GetRate.
-	RecordRate float64                `json:"record_rate"`
+	// HeldSince is when the oldest key that is not released was saved, or 0.
+	HeldSince clock.Wall              `json:"held_since,omitempty"`
+	Link      capacity.LinkCheckpoint `json:"link"`
+	// RecordRate is all that checkpoints without Link have of it. It is not written.
+	RecordRate float64                `json:"record_rate,omitempty"`
 	Turnover   peertable.ChurnHistory `json:"turnover"`
 	// LastRemove is no earlier than the last remove up to the commit LastCommit, or 0.
 	LastCommit ledger.Sequence `json:"last_commit,omitempty"`
@@ -39,13 +43,31 @@ type PeerRecord struct {
 	Rate        capacity.PeerRate  `json:"rate,omitempty"`
 	Limit       capacity.PeerLimit `json:"limit,omitzero"`
 	// NewRecords estimates the released keys that the peer has yet to get.
-	NewRecords    float64       `json:"new_records,omitempty"`
+	NewRecords float64 `json:"new_records,omitempty"`
+	// AbsentSince is when the peer began to lack released keys, or 0.
+	AbsentSince   clock.Wall    `json:"absent_since,omitempty"`
 	Ledger        ledger.Ledger `json:"ledger"`
 	CanPrune      bool          `json:"can_prune,omitempty"`
 	Unpruned      keyspace.Set  `json:"unpruned,omitzero"`
 	AuditBaseline AuditBaseline `json:"audit_baseline,omitzero"`
 	// RejectedHashes is the sorted multihash codes whose keys the peer rejects.
 	RejectedHashes []uint64 `json:"rejected_hashes,omitempty"`
+}
+
+// convertToWall returns the record time of a past instant, or 0 if since is 0 or clock.Never.
+func (p *Planner) convertToWall(since clock.Instant) clock.Wall {
+	if since == 0 || since == clock.Never {
+		return 0
+	}
+	return p.clock.Wall().Add(-p.clock.Since(since))
+}
+
+// convertToInstant is the inverse of convertToWall.
+func (p *Planner) convertToInstant(since clock.Wall) clock.Instant {
+	if since == 0 {
+		return 0
+	}
+	return min(p.clock.ConvertToInstant(max(since, p.getExpiry())), p.clock.Now())
 }
 
 // TakeCheckpoint returns the records that changed since the previous call, with
@@ -58,14 +80,16 @@ func (p *Planner) TakeCheckpoint() (Header, map[peer.ID]*PeerRecord) {
 		if records[state.Info().ID] = nil; state.Status() != peertable.Forgotten {
 			records[state.Info().ID] = &PeerRecord{
 				Checkpoint: state.TakeCheckpoint(), AddrsDigest: state.addrsDigest, Rate: state.rate, Limit: state.limit, NewRecords: state.newRecords,
-				Ledger: slices.Clone(state.ledger), RejectedHashes: state.rejectedHashes, CanPrune: state.canPrune, Unpruned: state.unpruned, AuditBaseline: state.auditBaseline,
+				AbsentSince: p.convertToWall(state.absentSince),
+				Ledger:      slices.Clone(state.ledger), RejectedHashes: state.rejectedHashes, CanPrune: state.canPrune, Unpruned: state.unpruned, AuditBaseline: state.auditBaseline,
 			}
 		}
 	}
 	p.peers.unsaved = nil
 	return Header{
 		Interval: p.config.Interval, Cursor: p.sweep.GetValue(), SavedAt: p.clock.ConvertToTime(p.clock.Wall()), ClockOffset: p.clock.Offset(),
-		Checkpoint: p.backlog.TakeCheckpoint(), RecordRate: p.estimator.GetRate(), Turnover: p.probes.TakeCheckpoint(),
+		Checkpoint: p.backlog.TakeCheckpoint(), HeldSince: p.convertToWall(p.backlog.FindOldest(keyspace.Prefix{})),
+		Link: p.estimator.TakeCheckpoint(), Turnover: p.probes.TakeCheckpoint(),
 		LastCommit: p.backlog.Sequence(), LastRemove: p.lastRemove,
 		Bootstrap: p.table.ListFirstBootstrapIDs(),
 	}, records
@@ -79,15 +103,16 @@ func (p *Planner) Restore(header Header, records []PeerRecord) {
 	isValid := header.Interval == p.config.Interval && downtime >= -p.periods.fresh && p.sweep.Restore(header.Cursor, p.clock.Wall().Add(header.ClockOffset))
 	if isValid {
 		p.clock.SetOffset(header.ClockOffset)
-		p.backlog.Restore(header.Checkpoint, p.clock.Now())
-		p.probes.Restore(header.Turnover)
+		p.backlog.Restore(header.Checkpoint, cmp.Or(p.convertToInstant(header.HeldSince), p.clock.Now()))
+		p.probes.Restore(header.Turnover, downtime.Abs())
 		p.dispatch.lookups.restoredSequence = p.backlog.Sequence()
 	}
 	// Any later commit may be a remove.
 	if p.lastRemove = min(header.LastRemove, p.clock.Wall()); p.backlog.Sequence() > header.LastCommit {
 		p.lastRemove = p.clock.Wall()
 	}
-	p.estimator.Restore(header.RecordRate)
+	header.Link.LinkRate = cmp.Or(header.Link.LinkRate, capacity.LinkRate{Net: header.RecordRate, Gross: header.RecordRate})
+	p.estimator.Restore(header.Link)
 	checkpoints := make([]peertable.Checkpoint, len(records))
 	for index, record := range records {
 		checkpoints[index] = record.Checkpoint
@@ -106,7 +131,7 @@ func (p *Planner) Restore(header Header, records []PeerRecord) {
 			return isDropped
 		})
 		if isValid {
-			state.newRecords, state.auditBaseline = record.NewRecords, record.AuditBaseline
+			state.newRecords, state.auditBaseline, state.absentSince = record.NewRecords, record.AuditBaseline, p.convertToInstant(record.AbsentSince)
 		}
 		state.nextProbe = p.probes.Now().Add(p.drawFactor(0, 1-min(1, float64(downtime.Abs())/float64(p.probes.Period()))))
 		p.compactLedger(state)

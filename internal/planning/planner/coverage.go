@@ -104,8 +104,7 @@ func (p *Planner) sampleNeighbors(position keyspace.Position, neighbors peertabl
 	deliveredShares := make([]float64, 0, keyspace.ReplicaCount)
 	// lackingCounts has, for each holder, the keys of the whole keyspace that arrived after its last ones.
 	lackingCounts := make([]int64, 0, keyspace.ReplicaCount)
-	// unseenLosses is the expected number of holders that have left, lost their records or been displaced.
-	unseenLosses, lateCount := 0.0, 0
+	unseen, lateCount := capacity.UnseenChurn{}, 0
 	for _, holder := range closest {
 		state := p.peers.get(holder)
 		e := state.ledger.FindEntry(position)
@@ -128,7 +127,7 @@ func (p *Planner) sampleNeighbors(position keyspace.Position, neighbors peertabl
 		if p.backlog.Saved().MayHaveKeys(e.Positions, e.Sequence) {
 			lackingCounts[len(lackingCounts)-1] = p.backlog.CountAddedAfter(e.Sequence)
 		}
-		unseenLosses += p.table.EstimateUnseenChurn(holder)
+		unseen = unseen.Add(p.table.EstimateUnseenChurn(holder))
 		sample.age = max(sample.age, p.clock.Wall().Sub(e.SentAfter))
 	}
 	isEstablished := p.backlog.Established().GetCount(position.Prefix16()) > 0
@@ -144,9 +143,9 @@ func (p *Planner) sampleNeighbors(position keyspace.Position, neighbors peertabl
 	if len(p.table.Live()) > keyspace.ReplicaCount || p.policy.IsSessionLimited || !hasRecentReply {
 		// In a smaller network only a newcomer costs a holder, and any reply reveals it. Long transfers bring none.
 		for _, unreached := range neighbors.Unreached {
-			unseenLosses += p.table.EstimateReturnChance(unreached, p.policy.AreDialsScarce)
+			unseen.Arrivals += p.table.EstimateReturnChance(unreached, p.policy.AreDialsScarce)
 		}
-		meanChance = capacity.EstimateFindableChance(len(deliveredShares), marginCount, unseenLosses/float64(len(deliveredShares)))
+		meanChance = capacity.EstimateFindableChance(len(deliveredShares), marginCount, p.countExtraHolders(position, closest), unseen)
 	}
 	// Round so that a negligible risk reads as none.
 	meanChance = math.Round(meanChance*1e4) / 1e4
@@ -162,6 +161,23 @@ func (p *Planner) sampleNeighbors(position keyspace.Position, neighbors peertabl
 		sample.lostShare = 1 - keptShare*meanChance
 	}
 	return sample
+}
+
+// countExtraHolders returns how many peers in a row, beyond closest, have all keys at position.
+func (p *Planner) countExtraHolders(position keyspace.Position, closest []*peertable.Peer) (extraCount int) {
+	live := p.table.FindClosest(position, max(p.policy.HolderCount, len(closest)))
+	if len(live) < len(closest) || !slices.Equal(live[:len(closest)], closest) {
+		return 0
+	}
+	for _, extra := range live[len(closest):] {
+		state := p.peers.get(extra)
+		e := state.ledger.FindEntry(position)
+		if e.Sequence < p.backlog.Released().GetLatest(position.Prefix16()) || e.SentAfter <= p.getExpiry() || !extra.KeepsRecords() || extra.IsSuspect() {
+			break
+		}
+		extraCount++
+	}
+	return extraCount
 }
 
 // computeLowerQuantile returns a share of the keys that is findable nine times in ten, if each is with meanChance.

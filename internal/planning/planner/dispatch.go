@@ -31,7 +31,7 @@ type dispatchState struct {
 	unadmittedCount int
 	// throttledCount is the number of queries that wait for the bandwidth limit.
 	throttledCount int
-	// isBacklogged is set while transfers wait for the concurrency limit, and not for a dial.
+	// isBacklogged is set while transfers wait for the concurrency limit, and a dial takes only a small part of a chunk time.
 	isBacklogged bool
 	// pausedUntil follows a local failure.
 	pausedUntil clock.Instant
@@ -95,7 +95,6 @@ func (p *Planner) startQueuedTasks(tasks []*Task) []*Task {
 	for tasks = p.startControls(tasks); d.unadmittedCount < maxUnadmitted; tasks = p.startControls(tasks) {
 		choice := p.queue.Peek(p.retries.HasToken())
 		if !choice.IsFound || !p.queue.HasFreeSession() {
-			d.isBacklogged = choice.IsBacklogged && d.unadmittedCount == 0
 			break
 		}
 		if state := p.peers.byIndex[choice.Peer.Index]; state.isDeficitStale {
@@ -104,6 +103,8 @@ func (p *Planner) startQueuedTasks(tasks []*Task) []*Task {
 			tasks = append(tasks, p.startTask(state, choice.Work))
 		}
 	}
+	isDialPrompt := float64(d.unadmittedCount) <= p.limits.DialRate*p.periods.chunk.Seconds()/8
+	d.isBacklogged = isDialPrompt && p.queue.Peek(false).IsBacklogged
 	return tasks
 }
 

@@ -49,7 +49,7 @@ func (p *Planner) RemoveLaneKeys(removed []keyspace.Position, restored []backlog
 // a key before its release, so the lane holds at most what the link carries in a grace.
 func (p *Planner) countFreePriorityQueueSlots() int {
 	limit := float64(backlog.MaxLaneKeys)
-	if rate := cmp.Or(p.estimator.GetLinkRate().Net, p.limits.RecordRate); rate > 0 {
+	if rate := cmp.Or(p.estimator.GetLinkLimit(), p.limits.RecordRate); rate > 0 {
 		limit = min(limit, rate*p.config.Grace.Seconds()/capacity.MinHolderCount)
 	}
 	return max(0, int(limit)-p.lane.Len())

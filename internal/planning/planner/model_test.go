@@ -57,6 +57,8 @@ type model struct {
 	anchors []peer.ID
 	// tick collects the counters for the next Advance.
 	tick planner.Tick
+	// bytesSent counts one byte for each record since the start.
+	bytesSent uint64
 
 	// keys is sorted by position.
 	keys      []modelKey
@@ -82,6 +84,7 @@ func newModel(t testing.TB) *model {
 // start drops the planner and its tasks, as a crash does, and restores a new one from the last checkpoint.
 func (m *model) start() {
 	m.planner, m.events, m.running = planner.New(m.config, m.now.Add(m.clockOffset)), nil, map[*planner.Task]bool{}
+	m.bytesSent = 0
 	m.advanceTo(m.now)
 	m.planner.SetBootstrap([]peer.AddrInfo{m.peers[0].info})
 	m.planner.UpdateAddrs(m.addrsDigest)
@@ -179,6 +182,8 @@ func (m *model) reportKeys(changed []modelKey, hasRemoved bool) {
 
 func (m *model) advanceTo(now time.Time) {
 	m.tick.Now, m.tick.Elapsed, m.tick.Limits = now.Add(m.clockOffset), now.Sub(m.now), m.limits
+	m.bytesSent += m.tick.RecordCount
+	m.tick.BytesSent, m.tick.RecordSize = m.bytesSent, 1
 	m.planner.Advance(m.tick)
 	m.now, m.tick = now, planner.Tick{}
 }

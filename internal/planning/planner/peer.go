@@ -98,7 +98,7 @@ func (s *peerStates) remove(state *peerState) {
 
 // markUnsaved includes state in the next checkpoint.
 func (s *peerStates) markUnsaved(state *peerState) {
-	if !state.isUnsaved && state.HasAnswered() {
+	if !state.isUnsaved && (state.HasAnswered() || state.HasFailed()) {
 		state.isUnsaved = true
 		s.unsaved = append(s.unsaved, state)
 	}

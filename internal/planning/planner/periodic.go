@@ -51,17 +51,9 @@ func (p *Planner) runPeriodicSteps() {
 	}
 }
 
-// getLinkRate returns the records per second that the link carries, or 0 without a known limit.
-func (p *Planner) getLinkRate() float64 {
-	if p.estimator.IsLinkSaturated() || p.estimator.WasCongested() {
-		return p.estimator.GetRate()
-	}
-	return p.limits.RecordRate
-}
-
 // computeLinkTime returns the time that the link needs for recordCount records, up to one interval, or 0 without a known limit.
 func (p *Planner) computeLinkTime(recordCount float64) time.Duration {
-	linkRate := p.getLinkRate()
+	linkRate := p.estimator.GetLinkLimit()
 	if linkRate == 0 {
 		return 0
 	}
@@ -77,7 +69,7 @@ func (p *Planner) updatePolicy() {
 		MeasuredChurn:   p.probes.MeasureChurn(),
 		DialBudget:      p.limits.DialRate * p.periods.churn.Seconds() / peerCount,
 		SessionBudget:   visitRate * p.periods.churn.Seconds() / peerCount,
-		RecordBudget:    p.getLinkRate() * p.periods.churn.Seconds() / peerCount,
+		RecordBudget:    p.estimator.GetLinkLimit() * p.periods.churn.Seconds() / peerCount,
 		IsLinkSaturated: p.estimator.IsLinkSaturated(),
 		Uptimes:         p.probes.MeasureUptimeChurn(),
 	}, previous)
@@ -95,6 +87,10 @@ func (p *Planner) measurePeerSpeeds() {
 	for state := range p.peers.all() {
 		if hasRecovered && state.rate != 0 {
 			state.rate, state.limit = 0, capacity.PeerLimit{}
+			p.peers.markUnsaved(state)
+		}
+		if state.absentSince != 0 && p.clock.Since(state.absentSince) > p.periods.survey {
+			// The age of the backlog outlasts a restart.
 			p.peers.markUnsaved(state)
 		}
 		if state.Status() != peertable.Live {

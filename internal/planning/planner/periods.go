@@ -27,7 +27,7 @@ type periods struct {
 func derivePeriods(config Config) periods {
 	return periods{
 		churn:     min(config.Interval, capacity.GracesPerChurnPeriod*config.Grace),
-		chunk:     max(config.Grace/240, min(config.Grace/16, time.Second)),
+		chunk:     capacity.ComputeChunkTime(config.Grace),
 		survey:    config.Grace / 24,
 		minPacing: min(config.Grace/48, 500*time.Millisecond),
 		maxPacing: config.Grace / 13,

@@ -7,6 +7,7 @@
 package planner
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -36,6 +37,8 @@ type Config struct {
 	RecordTTL time.Duration
 	// Seed seeds probe targets and jitter.
 	Seed uint64
+	// Link is shared by the planners whose transports have one set of limits and counters. If it is nil, the planner has its own.
+	Link *capacity.Link
 	// Scope contains every key. The planner assigns, renews and deletes no record outside it.
 	Scope keyspace.Prefix
 }
@@ -113,11 +116,14 @@ func New(config Config, now time.Time) *Planner {
 	p.sweep = ledger.NewSweepCursor(config.Interval, config.Scope, offset, p.findRegion, p.clock.Wall())
 	p.removes = backlog.RemoveLog{Resolution: p.periods.survey, RecordTTL: config.RecordTTL}
 	p.queue = scheduler.NewQueue(p.clock, config.Interval, config.Grace, p.periods.chunk)
-	p.estimator = capacity.NewEstimator(p.periods.chunk, p.periods.churn)
+	p.estimator = capacity.NewEstimator(cmp.Or(config.Link, capacity.NewLink(config.Grace)))
 	p.policy.HolderCount = capacity.MinHolderCount
 	p.dispatch.onlineAt = p.clock.Now()
 	return p
 }
+
+// Close ends the planner's use of Config.Link.
+func (p *Planner) Close() { p.estimator.Close() }
 
 func (p *Planner) findRegion(position keyspace.Position) keyspace.Prefix {
 	return p.table.Live().FindRegion(position)
@@ -136,9 +142,10 @@ type Tick struct {
 	Now                               time.Time
 	Elapsed                           time.Duration
 	RecordCount, AcknowledgementCount uint64
-	// SentRecords is the bytes of all sent messages, divided by the size of a record.
-	SentRecords float64
-	Limits      Limits
+	// BytesSent is the running total of all sent messages, and RecordSize the bytes of one record.
+	BytesSent  uint64
+	RecordSize int
+	Limits     Limits
 	// Delay is the part of Elapsed by which the caller's timer is overdue.
 	Delay time.Duration
 	// DialCount includes the dials of the transport's other users. HasReceived is set if any message has arrived.
@@ -161,8 +168,9 @@ func (p *Planner) Advance(tick Tick) {
 	p.probes.Advance(tick.Elapsed, p.countProbedPeers())
 	p.retries.Advance(tick.Elapsed, p.config.Grace, len(p.table.Live()))
 	p.estimator.Advance(capacity.Activity{
-		Elapsed: tick.Elapsed, RecordCount: tick.RecordCount, AcknowledgementCount: tick.AcknowledgementCount, SentRecords: tick.SentRecords,
-		StreamCount: p.queue.CountStreams(), IsBacklogged: p.dispatch.isBacklogged, MaxRate: p.limits.RecordRate,
+		Elapsed: tick.Elapsed, RecordCount: tick.RecordCount, AcknowledgementCount: tick.AcknowledgementCount,
+		BytesSent: tick.BytesSent, RecordSize: tick.RecordSize, MaxSessions: p.limits.MaxSessions, MaxRate: p.limits.RecordRate,
+		StreamCount: p.queue.CountStreams(), IsBacklogged: p.dispatch.isBacklogged, IsSessionBound: !p.queue.HasFreeSession(),
 		WasPaused: p.clock.Since(p.dispatch.nextReview) > p.periods.chunk/2 || !p.IsOnline(),
 	})
 	sweepRecords := p.countRecords(p.backlog.Released().GetTotal())

@@ -14,6 +14,9 @@ import (
 	"github.com/keysweep/keysweep/internal/planning/scheduler"
 )
 
+// maxLateShare is the share of peers that may be too slow for their records without a fault of the node.
+const maxLateShare = 0.01
+
 // Report is the planner's state for stats.
 type Report struct {
 	Online                 bool
@@ -33,9 +36,12 @@ type Report struct {
 	// IsPartitioned is set if the node reaches only a small part of the peers that replies name.
 	IsPartitioned bool
 	// IsLate is set if over a quarter of some region's peers have needed records for half of the grace.
-	IsLate  bool
-	Policy  capacity.Policy
-	Regions []RegionReport
+	IsLate bool
+	// IsBacklogOld is set if held keys, or over maxLateShare of the live peers, have waited for half of the grace.
+	// It leaves out the peers that others stand in for.
+	IsBacklogOld bool
+	Policy       capacity.Policy
+	Regions      []RegionReport
 }
 
 // KeyReport is what the ledger shows of one key.
@@ -66,11 +72,10 @@ func (p *Planner) GetLoad() capacity.Load {
 		Model: capacity.Model{
 			Interval: p.config.Interval, Grace: p.config.Grace, PeerCount: p.table.CountExpectedPeers(), HolderCount: p.policy.HolderCount,
 			Turnover: p.convertChurn(p.probes.MeasureTurnover()), SteadyTurnover: p.convertChurn(p.probes.MeasureSteadyTurnover()),
-			Link: p.estimator.GetLinkRate(), MaxSessions: p.limits.MaxSessions, PeerSpeeds: p.confirmedSpeeds,
+			Link: p.estimator.GetMeasurement(), MaxSessions: p.limits.MaxSessions, PeerSpeeds: p.confirmedSpeeds,
 		},
 		KeyCount:               p.backlog.Saved().GetTotal(),
 		NewRecords:             p.countNewRecords(),
-		SustainedRate:          p.estimator.GetRate(),
 		FreePriorityQueueSlots: p.countFreePriorityQueueSlots(),
 		IsSessionLimited:       p.policy.IsSessionLimited,
 		IsOffline:              p.clock.Since(p.dispatch.onlineAt) > p.periods.survey,
@@ -105,7 +110,8 @@ func (p *Planner) BuildReportInSteps(yield func()) Report {
 	if report.LivePeers == 0 {
 		backlogRecords = p.countRecords(p.backlog.Saved().GetTotal())
 	}
-	candidateCount := 0
+	report.IsBacklogOld = report.BacklogAge > p.config.Grace/2
+	candidateCount, lateHolderCount := 0, 0
 	for start := uint64(0); start < 1<<keyspace.PositionBits; {
 		region := p.findRegion(keyspace.Position(start))
 		for uint64(region.Start) < start {
@@ -123,7 +129,9 @@ func (p *Planner) BuildReportInSteps(yield func()) Report {
 					report.BacklogPeers++
 				}
 				if age > p.config.Grace/2 {
-					lateCount++
+					if lateCount++; known.IsReliable() {
+						lateHolderCount++
+					}
 				}
 				if liveCount++; age > p.config.Grace {
 					overdueCount++
@@ -144,6 +152,7 @@ func (p *Planner) BuildReportInSteps(yield func()) Report {
 		}
 	}
 	report.BacklogRecords = int64(backlogRecords)
+	report.IsBacklogOld = report.IsBacklogOld || float64(lateHolderCount) > maxLateShare*float64(report.LivePeers)
 	if candidateCount == 0 && p.config.Scope.Length == 0 || report.EstimatedSize == 0 {
 		// Every peer that was ever named has been visited, so the count is better than the estimate.
 		report.EstimatedSize = report.LivePeers

@@ -154,7 +154,9 @@ func (p *Planner) Finish(task *Task, result Result) {
 		p.table.Postpone(state.Peer, clock.Scale(p.periods.minPacing, p.drawFactor(2, 16)))
 		state.nextProbe = max(state.nextProbe, p.probes.Now().Add(1.0/8))
 	case task.phase != phaseTransfer:
-		p.table.RecordFailure(state.Peer)
+		if p.table.RecordFailure(state.Peer); !state.HasAnswered() {
+			p.peers.markUnsaved(state)
+		}
 	}
 	p.finishLookups(task, result)
 }

@@ -105,7 +105,6 @@ func (m *model) sendNextChunk(task *planner.Task) {
 		}
 		m.counts["records"] += len(positions)
 		m.tick.RecordCount, m.tick.AcknowledgementCount = uint64(len(positions)), uint64(len(positions))
-		m.tick.SentRecords = float64(len(positions))
 		m.advanceTo(m.now)
 		m.planner.FinishChunk(task, progress, planner.ResultComplete)
 		m.sendNextChunk(task)

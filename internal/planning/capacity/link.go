@@ -1,0 +1,270 @@
+// Package capacity owns the node's knowledge of what it can deliver: the measurement of
+// the link, the speeds of the peers, the model that turns both into a key capacity, and the policy for its visits.
+package capacity
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// minGain is the ratio of two rates that counts as a difference, and minStep that of two stream counts.
+	minGain = 1.2
+	minStep = minGain * minGain
+	// minExcess is the ratio by which a sample must exceed a measured limit to raise it.
+	minExcess = 1.05
+	// minAcknowledgementsPerStream lengthens a sample on a slow link, where streams are acknowledged together.
+	minAcknowledgementsPerStream = 6
+	// minBackloggedShare is the share of a sample for which work must have waited.
+	minBackloggedShare = 0.8
+	// minBusyShare is the share of the sessions that long chunks must take for the connection cap to be the limit.
+	minBusyShare = 0.5
+	// A limit is the median of the last minObservations to maxObservations samples that met it.
+	minObservations = 2
+	maxObservations = 5
+)
+
+// LinkRate is a rate of the whole process, in records per second.
+type LinkRate struct {
+	// Net is the records that are delivered. Gross is the records that would fit in the bytes of all messages.
+	Net   float64 `json:"net"`
+	Gross float64 `json:"gross"`
+}
+
+// Measurement is what a Link is known to carry. The zero value is no knowledge.
+type Measurement struct {
+	LinkRate
+	// IsLimit is set if the process can deliver no more. Otherwise LinkRate is the highest that it has sustained.
+	IsLimit bool `json:"is_limit,omitempty"`
+}
+
+// Link measures the bottleneck of a process, which is its network link, its CPU or its connections, and sets the number
+// of its transfers. Each planner uses it through an Estimator. It reads no clock, and is safe for concurrent use.
+//
+// It divides time into samples. Any sample shows that its rate is possible. A sample is an observation of the limit if
+// work waited throughout, and either the streamSearch found that more streams add nothing, or long chunks took the connections.
+type Link struct {
+	chunkTime, interval time.Duration
+
+	mutex sync.Mutex
+	// now is the furthest time that an Estimator has reached, and bytesSent its highest Activity.BytesSent.
+	now       time.Duration
+	bytesSent uint64
+	// demand is the sum over the estimators.
+	demand demand
+	limits linkLimits
+	sample sample
+	search streamSearch
+	// recordCount is the total. recentRecords decays within a fraction of a chunk time, and drives slow start.
+	recordCount, recentRecords float64
+	// pauseCount is the number of times that the process did not run.
+	pauseCount int
+
+	rate         LinkRate
+	observations []LinkRate
+	// observedAt is the time of the last observation, and observedLimits the limits that it may have measured.
+	observedAt     time.Duration
+	observedLimits linkLimits
+}
+
+// linkLimits is the configured limits. 0 is no limit.
+type linkLimits struct {
+	MaxRate     float64 `json:"max_rate,omitempty"`
+	MaxSessions int     `json:"max_sessions,omitempty"`
+}
+
+func (l linkLimits) getMaxRate() float64 { return cmp.Or(l.MaxRate, math.Inf(1)) }
+
+// isRaisedBy reports whether current lifts one of the limits in l.
+func (l linkLimits) isRaisedBy(current linkLimits) bool {
+	return current.getMaxRate() > minGain*l.getMaxRate() || l.MaxSessions > 0 && float64(current.MaxSessions) > minGain*float64(l.MaxSessions)
+}
+
+// demand counts running transfers, and the planners whose work waits for the Concurrency, and for that or a session.
+type demand struct{ streams, backlogged, waiting int }
+
+// sample is the sums over one period of measurement.
+type sample struct {
+	elapsed, backloggedTime, waitingTime       time.Duration
+	records, sentRecords, acknowledgementCount float64
+	streamSeconds, longChunkSeconds            float64
+}
+
+// NewLink returns a link for planners with the given grace.
+func NewLink(grace time.Duration) *Link {
+	return &Link{chunkTime: ComputeChunkTime(grace), interval: GracesPerChurnPeriod * grace, search: streamSearch{limit: initialStreamLimit}}
+}
+
+// ComputeChunkTime returns the time limit of a chunk: 30 s by default. At a short grace it stays long against scheduling delays.
+func ComputeChunkTime(grace time.Duration) time.Duration {
+	return max(grace/240, min(grace/16, time.Second))
+}
+
+func (l *Link) getSampleTime() time.Duration { return 2 * l.chunkTime }
+
+// getMeasurement includes the current sample in a rate that is no limit, so that a first load need not wait for its end.
+func (l *Link) getMeasurement() Measurement {
+	measurement := Measurement{l.rate, len(l.observations) >= minObservations}
+	if !measurement.IsLimit {
+		measurement.Net = max(l.rate.Net, l.sample.records/max(l.sample.elapsed, l.getSampleTime()).Seconds())
+	}
+	return measurement
+}
+
+// advance adds the activity of one estimator, whose time is now.
+func (l *Link) advance(now time.Duration, activity Activity) {
+	elapsed, sentBytes := max(0, now-l.now), max(activity.BytesSent, l.bytesSent)-l.bytesSent
+	l.now, l.bytesSent, l.limits = l.now+elapsed, l.bytesSent+sentBytes, linkLimits{activity.MaxRate, activity.MaxSessions}
+	l.recordCount += float64(activity.RecordCount)
+	l.recentRecords = l.recentRecords*math.Exp(-4*float64(elapsed)/float64(l.chunkTime)) + float64(activity.RecordCount)
+	if l.now-l.observedAt > l.interval || l.observedLimits.isRaisedBy(l.limits) {
+		l.observations = nil
+	}
+	s := &l.sample
+	// A planner without transfers that is offline, as one whose part of the keyspace is unreachable, does not affect the others.
+	if activity.WasPaused && (activity.StreamCount > 0 || l.demand.streams == 0) {
+		l.pauseCount, *s = l.pauseCount+1, sample{}
+		return
+	}
+	if l.demand.streams == 0 && activity.RecordCount == 0 && *s == (sample{}) {
+		return
+	}
+	s.elapsed += elapsed
+	s.records += float64(activity.RecordCount)
+	s.sentRecords += float64(sentBytes) / float64(max(1, activity.RecordSize))
+	s.acknowledgementCount += float64(activity.AcknowledgementCount)
+	s.streamSeconds += float64(l.demand.streams) * elapsed.Seconds()
+	if l.demand.backlogged > 0 {
+		s.backloggedTime += elapsed
+	}
+	if l.demand.waiting > 0 {
+		s.waitingTime += elapsed
+	}
+	if s.elapsed < l.getSampleTime() {
+		return
+	}
+	streamCount := s.streamSeconds / s.elapsed.Seconds()
+	l.detectCongestion(streamCount)
+	if s.acknowledgementCount >= minAcknowledgementsPerStream*streamCount || s.elapsed >= 16*l.getSampleTime() {
+		l.finishSample(streamCount)
+		*s = sample{}
+	}
+}
+
+// finishSample enters the current sample, which had streamCount streams on average, into the search and the rate.
+func (l *Link) finishSample(streamCount float64) {
+	s, seconds := l.sample, l.sample.elapsed.Seconds()
+	rate := LinkRate{s.records / seconds, s.sentRecords / seconds}
+	l.raiseRate(rate)
+	if rate.Net == 0 {
+		return
+	}
+	streamLimit := l.getConcurrency().Streams
+	isBacklogged := s.backloggedTime.Seconds() >= minBackloggedShare*seconds
+	areSessionsBusy := s.waitingTime.Seconds() >= minBackloggedShare*seconds &&
+		s.longChunkSeconds >= minBusyShare*float64(l.limits.MaxSessions)*seconds && (!isBacklogged || streamLimit >= l.limits.MaxSessions)
+	if !isBacklogged && !areSessionsBusy {
+		return
+	}
+	step := searchStep{
+		rate: rate.Net, streamCount: streamCount, streamLimit: streamLimit, maxStreams: l.limits.MaxSessions,
+		isAtMaximum: areSessionsBusy || streamLimit < l.search.limit, hasRateFallen: minStep*rate.Net < l.rate.Net, isBelowMaxRate: 2*rate.Net < l.limits.getMaxRate(),
+	}
+	switch {
+	case l.search.advance(step):
+		l.observeLimit(rate, 0)
+	case areSessionsBusy && minGain*rate.Gross >= l.rate.Gross:
+		// A lower rate on busy connections shows only that slow peers have taken them.
+		l.observeLimit(rate, l.limits.MaxSessions)
+	}
+}
+
+// raiseRate applies a sample that is faster than the known rate. Acknowledgements that arrive together inflate only its net rate.
+func (l *Link) raiseRate(rate LinkRate) {
+	if rate.Net > minStep*l.rate.Net && rate.Gross > minGain*l.rate.Gross {
+		l.observations = nil
+	}
+	if len(l.observations) < minObservations {
+		l.rate = LinkRate{max(l.rate.Net, rate.Net), max(l.rate.Gross, rate.Gross)}
+	} else if rate.Gross > minExcess*l.rate.Gross {
+		l.addObservation(rate)
+	}
+}
+
+// observeLimit enters a sample that has met the limit. maxSessions is 0 unless that may be the connection cap.
+func (l *Link) observeLimit(rate LinkRate, maxSessions int) {
+	if len(l.observations) < minObservations && minStep*rate.Gross < l.rate.Gross {
+		// Either the link has slowed, or the sample had slow peers. It takes several such samples to believe the former.
+		l.rate = LinkRate{l.rate.Net / minGain, l.rate.Gross / minGain}
+		return
+	}
+	l.observedAt, l.observedLimits = l.now, linkLimits{MaxSessions: maxSessions}
+	if 2*rate.Gross >= l.limits.getMaxRate() {
+		l.observedLimits.MaxRate = l.limits.MaxRate
+	}
+	l.addObservation(rate)
+}
+
+func (l *Link) addObservation(rate LinkRate) {
+	l.observations = append(l.observations[max(0, len(l.observations)+1-maxObservations):], rate)
+	if len(l.observations) >= minObservations {
+		l.rate.Net = computeMedian(l.observations, func(r LinkRate) float64 { return r.Net })
+		l.rate.Gross = computeMedian(l.observations, func(r LinkRate) float64 { return r.Gross })
+	}
+}
+
+func computeMedian(rates []LinkRate, getValue func(LinkRate) float64) float64 {
+	sorted := slices.SortedFunc(slices.Values(rates), func(a, b LinkRate) int { return cmp.Compare(getValue(a), getValue(b)) })
+	return (getValue(sorted[(len(sorted)-1)/2]) + getValue(sorted[len(sorted)/2])) / 2
+}
+
+// recordLongChunk enters a chunk whose duration, elapsed, latency does not explain.
+func (l *Link) recordLongChunk(elapsed time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.sample.longChunkSeconds += elapsed.Seconds()
+}
+
+// forgetSessionLimit voids a limit that was measured on busy connections, after their peers have become faster.
+func (l *Link) forgetSessionLimit() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.observedLimits.MaxSessions > 0 {
+		l.observations = nil
+	}
+}
+
+// LinkCheckpoint is the part of a Link that outlasts a restart.
+type LinkCheckpoint struct {
+	Measurement
+	// Age is the uptime since the last observation of the limit.
+	Age         time.Duration `json:"age,omitempty"`
+	Limits      linkLimits    `json:"limits,omitzero"`
+	StreamLimit int           `json:"stream_limit,omitempty"`
+}
+
+// TakeCheckpoint returns the state of the link for Restore.
+func (e *Estimator) TakeCheckpoint() LinkCheckpoint {
+	l := e.link
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return LinkCheckpoint{l.getMeasurement(), l.now - l.observedAt, l.observedLimits, l.search.limit}
+}
+
+// Restore continues the measurement of an earlier process, unless the link has one. The next observations soon outweigh it.
+func (e *Estimator) Restore(checkpoint LinkCheckpoint) {
+	l := e.link
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	defer e.updateView()
+	if l.rate != (LinkRate{}) {
+		return
+	}
+	l.rate, l.observedAt, l.observedLimits = checkpoint.LinkRate, l.now-checkpoint.Age, checkpoint.Limits
+	if checkpoint.IsLimit && !l.observedLimits.isRaisedBy(l.limits) {
+		l.observations, l.search.limit = slices.Repeat([]LinkRate{l.rate}, minObservations), max(checkpoint.StreamLimit, minStreamLimit)
+	}
+}

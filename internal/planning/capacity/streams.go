@@ -1,0 +1,144 @@
+package capacity
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	initialStreamLimit = 8
+	minStreamLimit     = 2
+	// minFlightRecords is the least value of Concurrency.Records.
+	minFlightRecords = 256
+	// steadySampleCount is the number of samples between two searches.
+	steadySampleCount = 8
+	// A link is congested if minCongestedStreams or more deliver under minRecordsPerStream each in a chunk time.
+	minCongestedStreams = 6
+	minRecordsPerStream = 8
+	// maxIdleLatency is more than a round trip. An idle query that takes longer shows a slow link.
+	maxIdleLatency = 500 * time.Millisecond
+)
+
+// Concurrency limits the transfers. One may start while either value is not reached.
+type Concurrency struct {
+	// Streams is the fewest transfers that reach the node's full rate.
+	Streams int
+	// Records is what the node delivers in half a chunk time. So few records delay no other work.
+	Records float64
+}
+
+type searchPhase uint8
+
+const (
+	phaseIncrease searchPhase = iota
+	phaseDecrease
+	phaseSteady
+)
+
+// streamSearch finds the fewest streams that reach the full rate: it doubles their limit while the rate rises, and halves it while the rate stays.
+type streamSearch struct {
+	limit       int
+	phase       searchPhase
+	steadyCount int
+	// baselineRate and baselineStreams are those of the sample with which the next one is compared.
+	baselineRate, baselineStreams float64
+	// scalableStreams is the most streams that delivered more than half as many did, and scalableStreamRate the rate of one of them.
+	scalableStreams, scalableStreamRate float64
+
+	// wasCongested is set once streams have been many for the rate. They then delay each other's queries past the timeouts.
+	wasCongested bool
+	// uncongestedUntil is the time until which a prompt answer rules congestion out.
+	uncongestedUntil time.Duration
+	// minIdleLatency is the least latency of a query while no transfer ran, or 0.
+	minIdleLatency time.Duration
+}
+
+// searchStep is a sample in which work waited.
+type searchStep struct {
+	rate, streamCount float64
+	// streamLimit is the limit in effect, and maxStreams the number of sessions.
+	streamLimit, maxStreams int
+	// isAtMaximum is set if a higher limit would add no stream.
+	isAtMaximum bool
+	// hasRateFallen is set if rate is well below that of the link, and isBelowMaxRate if it is well below the bandwidth limit.
+	hasRateFallen, isBelowMaxRate bool
+}
+
+// advance sets the next limit. It reports whether step and the baseline had the same rate with different numbers of streams.
+func (s *streamSearch) advance(step searchStep) (isSaturated bool) {
+	switch s.phase {
+	case phaseIncrease:
+		if s.baselineRate > 0 && step.rate >= minStep*s.baselineRate && step.isBelowMaxRate {
+			s.scalableStreams, s.scalableStreamRate = step.streamCount, step.rate/step.streamCount
+		}
+		hasMoreStreams := step.streamCount >= minStep*s.baselineStreams
+		if step.rate >= minGain*s.baselineRate || !hasMoreStreams && !step.isAtMaximum {
+			s.doubleLimit(step)
+			return false
+		}
+		s.phase, s.limit = phaseDecrease, max(step.streamLimit/2, minStreamLimit)
+		s.baselineRate, s.baselineStreams = (step.rate+s.baselineRate)/2, step.streamCount
+		if isSaturated = hasMoreStreams || step.streamLimit < step.maxStreams; isSaturated {
+			// The baseline has shown that half of the streams suffice.
+			s.limit, s.scalableStreams = max(s.limit/2, minStreamLimit), 0
+		}
+	case phaseDecrease:
+		hasRateFallen := minGain*step.rate < s.baselineRate
+		isSaturated = !hasRateFallen && minStep*step.streamCount <= s.baselineStreams
+		if !hasRateFallen && s.limit > minStreamLimit {
+			s.limit /= 2
+		} else if s.phase, s.steadyCount = phaseSteady, 0; hasRateFallen {
+			s.limit *= 2
+		}
+	case phaseSteady:
+		// The rate falls if slow peers have taken the streams.
+		if s.steadyCount++; s.steadyCount >= steadySampleCount || step.hasRateFallen {
+			s.doubleLimit(step)
+		}
+	}
+	return isSaturated
+}
+
+func (s *streamSearch) doubleLimit(step searchStep) {
+	s.phase, s.limit = phaseIncrease, max(min(2*step.streamLimit, step.maxStreams), minStreamLimit)
+	s.baselineRate, s.baselineStreams = step.rate, step.streamCount
+}
+
+// countCongestedStreams returns the streams that are many for the rate of l.
+func (l *Link) countCongestedStreams() float64 {
+	return l.getMeasurement().Net * l.chunkTime.Seconds() / minRecordsPerStream
+}
+
+func (l *Link) detectCongestion(streamCount float64) {
+	if streamCount >= max(minCongestedStreams, l.countCongestedStreams()) && l.now >= l.search.uncongestedUntil {
+		l.search.wasCongested = true
+	}
+}
+
+// recordAnswer enters the latency of a query. On a congested link a query waits for a
+// record of each stream, so an answer that is hardly later than on an idle link shows that the peers set the streams' pace.
+func (l *Link) recordAnswer(latency time.Duration) {
+	s := &l.search
+	if l.demand.streams == 0 {
+		s.minIdleLatency = min(latency, cmp.Or(s.minIdleLatency, maxIdleLatency))
+	}
+	congestedStreams := l.countCongestedStreams()
+	hasManyStreams := congestedStreams > 0 && l.demand.streams >= max(minStreamLimit, int(congestedStreams))
+	if hasManyStreams && latency-s.minIdleLatency < l.chunkTime/minRecordsPerStream/2 {
+		s.wasCongested, s.uncongestedUntil = false, l.now+steadySampleCount*l.getSampleTime()
+	}
+}
+
+// getConcurrency returns the limits for the transfers of all planners.
+func (l *Link) getConcurrency() Concurrency {
+	concurrency := Concurrency{l.search.limit, max(minFlightRecords, 2*l.recentRecords, l.rate.Net*l.chunkTime.Seconds()/2)}
+	rateLimit := l.limits.getMaxRate()
+	if l.search.wasCongested {
+		rateLimit = min(rateLimit, l.getMeasurement().Net)
+	}
+	if chunkRecords := rateLimit * l.chunkTime.Seconds(); chunkRecords < minFlightRecords*minRecordsPerStream {
+		concurrency.Streams = min(concurrency.Streams, max(minStreamLimit, int(chunkRecords/minRecordsPerStream)))
+		concurrency.Records = min(concurrency.Records, chunkRecords/2)
+	}
+	return concurrency
+}
