@@ -29,16 +29,9 @@ type massJoin struct {
 	isConfirmed bool
 }
 
-// recordNaming enters that a reply has named p. It precedes recordArrivals and recordExplored for that reply.
-func (t *Table) recordNaming(p *Peer) {
-	if !p.wasNamed {
-		p.wasNamed, p.isNewcomer = true, !p.hasAnswered && t.explored.Contains(p.position)
-	}
-}
-
 // recordArrivals enters named, the peers of a reply of responder that spans their positions.
-func (t *Table) recordArrivals(responder *Peer, named []*Peer) {
-	join, now := &t.hazards.massJoin, t.clock.Now()
+func (f *Forecast) recordArrivals(responder *Peer, named []*Peer) {
+	join, now := &f.massJoin, f.clock.Now()
 	var newcomerCount, knownCount, unspannedCount, expectedCount float64
 	for _, p := range named {
 		switch {
@@ -46,7 +39,7 @@ func (t *Table) recordArrivals(responder *Peer, named []*Peer) {
 			newcomerCount++
 		case p.lastSpanned != 0:
 			knownCount++
-			expectedCount += t.estimateDepartures(p.lastSpanned)
+			expectedCount += f.estimateDepartures(p.lastSpanned)
 			if p.lastSpanned < join.startedAt {
 				unspannedCount++
 			}
@@ -54,7 +47,7 @@ func (t *Table) recordArrivals(responder *Peer, named []*Peer) {
 		p.lastSpanned, p.isNewcomer = now, false
 	}
 	if knownCount > 0 && newcomerCount >= minMassArrivals+math.Floor(expectedCount) {
-		isRecent := t.clock.Since(join.reportedAt) < t.config.Grace
+		isRecent := f.clock.Since(join.reportedAt) < f.config.Grace
 		if 2*unspannedCount < newcomerCount {
 			// These peers have arrived after startedAt.
 			join.startedAt, join.newcomerCount, join.knownCount, unspannedCount = now, 0, 0, knownCount
@@ -69,8 +62,8 @@ func (t *Table) recordArrivals(responder *Peer, named []*Peer) {
 }
 
 // estimateMassArrivals returns the churn that displaces as many holders as the unknown newcomers of a mass join around p do.
-func (t *Table) estimateMassArrivals(p *Peer) float64 {
-	join := &t.hazards.massJoin
+func (f *Forecast) estimateMassArrivals(p *Peer) float64 {
+	join := &f.massJoin
 	if !join.isConfirmed || max(p.lastSpanned, p.lastAnswer) >= join.startedAt {
 		return 0
 	}

@@ -49,7 +49,9 @@ type auditState struct {
 	lastRecordState
 }
 
-type auditTotals struct {
+// Auditor decides when the peers of a Table are audited, and what a missing record means.
+type Auditor struct {
+	table *Table
 	// showingCount is the number of live peers with hasShownRecord.
 	showingCount int
 	// lastLoss is when an audit last showed that a live peer had lost its records.
@@ -63,21 +65,21 @@ type auditTotals struct {
 
 // IsAuditDue reports whether the next query to p should check for a record.
 // In a network with few peers every query does, because a key needs each of its holders.
-func (t *Table) IsAuditDue(p *Peer) bool {
-	return p.hasAnswered && (p.nextAudit <= t.config.Probes.Now() || t.ArePeersLosingRecords() || len(t.live) < minSafeHolders)
+func (a *Auditor) IsAuditDue(p *Peer) bool {
+	return p.hasAnswered && (p.nextAudit <= a.table.config.Probes.Now() || a.ArePeersLosingRecords() || len(a.table.live) < minSafeHolders)
 }
 
 // RecordRejectedAudit reports an audit for a key that its peer refuses. That record is missing, but no resend would restore it.
-func (t *Table) RecordRejectedAudit() { t.countAudit(false) }
+func (a *Auditor) RecordRejectedAudit() { a.countAudit(false) }
 
 // ArePeersLosingRecords reports whether a peer has lost its records within the grace. Every query is then an audit.
-func (t *Table) ArePeersLosingRecords() bool {
-	return t.clock.Since(t.audits.lastLoss) < t.config.Grace
+func (a *Auditor) ArePeersLosingRecords() bool {
+	return a.table.clock.Since(a.lastLoss) < a.table.config.Grace
 }
 
 // GetAuditFailureRate returns the recent share of acknowledged records that their peers no longer had.
-func (t *Table) GetAuditFailureRate() float64 {
-	return t.audits.failureCount / (t.audits.auditCount + priorAuditCount)
+func (a *Auditor) GetAuditFailureRate() float64 {
+	return a.failureCount / (a.auditCount + priorAuditCount)
 }
 
 // KeepsRecords reports whether audits give no reason to doubt the peer's acknowledgements.
@@ -103,34 +105,34 @@ func (p *Peer) updateLossScore(hasRecord bool) {
 // Absence is no proof of loss, because some servers hide a provider's own
 // record. A peer that has never shown one gets a single resend, unless keys depend
 // on it. One that keeps little gets none. Any other gets one after each restart, and a bounded number otherwise.
-func (t *Table) RecordAudit(p *Peer, hasRecord bool) (needsResend bool) {
-	return t.recordAudit(p, hasRecord, true)
+func (a *Auditor) RecordAudit(p *Peer, hasRecord bool) (needsResend bool) {
+	return a.recordAudit(p, hasRecord, true)
 }
 
 // RecordFailedCheck is RecordAudit for a last record that is missing before a transfer. Such checks are frequent enough to
 // find every loss of a peer that drops some records, which is no churn. Only a restart therefore counts as a departure.
-func (t *Table) RecordFailedCheck(p *Peer) (needsResend bool) {
-	return t.recordAudit(p, false, false)
+func (a *Auditor) RecordFailedCheck(p *Peer) (needsResend bool) {
+	return a.recordAudit(p, false, false)
 }
 
-func (t *Table) recordAudit(p *Peer, hasRecord, isLossChurn bool) (needsResend bool) {
+func (a *Auditor) recordAudit(p *Peer, hasRecord, isLossChurn bool) (needsResend bool) {
 	// In a calm network more of the probes are audits, so that each peer is still audited about once a grace.
-	probes := t.config.Probes
-	p.nextAudit = probes.Now().Add(min(auditSpacing, float64(t.config.Grace)/float64(probes.Period())-MaxProbeJitter))
+	probes := a.table.config.Probes
+	p.nextAudit = probes.Now().Add(min(auditSpacing, float64(a.table.config.Grace)/float64(probes.Period())-MaxProbeJitter))
 	hasRestarted := p.hasShownRecord && p.mayHaveRestarted || p.presentCount >= minRestartPassCount
 	// A peer that keeps little is no holder, so its losses say nothing of the holders.
 	isInformative := !p.mayHaveRestarted && !p.keepsLittle()
 	if p.updateLossScore(hasRecord); p.hasShownRecord && isInformative {
-		t.countAudit(hasRecord)
+		a.countAudit(hasRecord)
 	}
 	// Where most peers hide their records, the absence of one is no evidence of a loss.
-	if isEvidence := p.hasShownRecord || t.audits.showingCount > len(t.live)-len(t.reliable); isInformative {
-		t.recordObservation(&t.hazards.recordLoss, p.lastAudit, !hasRecord && isEvidence && !p.isLossUnrepaired)
+	if isEvidence := p.hasShownRecord || a.showingCount > len(a.table.live)-len(a.table.reliable); isInformative {
+		a.table.Forecast.recordObservation(&a.table.Forecast.recordLoss, p.lastAudit, !hasRecord && isEvidence && !p.isLossUnrepaired)
 	}
-	p.mayHaveRestarted, p.lastAudit, p.auditCount = false, t.clock.Now(), p.auditCount+1
+	p.mayHaveRestarted, p.lastAudit, p.auditCount = false, a.table.clock.Now(), p.auditCount+1
 	if hasRecord {
 		if !p.hasShownRecord && p.status == Live {
-			t.audits.showingCount++
+			a.showingCount++
 		}
 		p.hasShownRecord, p.presentCount, p.absentCount, p.isLossUnrepaired = true, p.presentCount+1, 0, false
 		return false
@@ -138,21 +140,21 @@ func (t *Table) recordAudit(p *Peer, hasRecord, isLossChurn bool) (needsResend b
 	if p.presentCount, p.absentCount = 0, p.absentCount+1; p.absentCount == 1 {
 		p.nextAudit = 0
 	}
-	now := t.clock.Wall()
-	nextResend := max(p.lastResend, now.Add(-t.config.Interval)).Add(t.config.Interval / time.Duration(t.getResendLimit(p)))
+	now := a.table.clock.Wall()
+	nextResend := max(p.lastResend, now.Add(-a.table.config.Interval)).Add(a.table.config.Interval / time.Duration(a.getResendLimit(p)))
 	needsResend = !p.keepsLittle() && (hasRestarted || p.lastResend == 0 || p.hasShownRecord && nextResend <= now)
-	if !needsResend && t.mayRepeatUnprovenResend(p) {
+	if !needsResend && a.mayRepeatUnprovenResend(p) {
 		needsResend, p.unprovenResendCount = true, p.unprovenResendCount+1
 	}
 	if p.isLossUnrepaired = !needsResend; needsResend && !hasRestarted {
 		p.lastResend = nextResend
 	}
 	if needsResend && p.hasShownRecord && p.status == Live {
-		if t.audits.lastLoss = t.clock.Now(); isLossChurn || hasRestarted {
-			t.recordDeparture(p)
+		if a.lastLoss = a.table.clock.Now(); isLossChurn || hasRestarted {
+			a.table.Forecast.recordDeparture(p)
 		} else {
 			// The audits that follow the resend may find the same loss.
-			p.lastDeparture = t.clock.Now()
+			p.lastDeparture = a.table.clock.Now()
 		}
 	}
 	return needsResend
@@ -160,18 +162,18 @@ func (t *Table) recordAudit(p *Peer, hasRecord, isLossChurn bool) (needsResend b
 
 // mayRepeatUnprovenResend reports whether p, which may have lost its records again before it could show one,
 // gets another resend. That needs keys that are not findable without p, and a network in which peers show their records.
-func (t *Table) mayRepeatUnprovenResend(p *Peer) bool {
+func (a *Auditor) mayRepeatUnprovenResend(p *Peer) bool {
 	return !p.hasShownRecord && p.unprovenResendCount < maxUnprovenResendCount &&
-		t.audits.showingCount > 0 && t.countPassingNeighbors(p) < keyspace.FindableCount
+		a.showingCount > 0 && a.countPassingNeighbors(p) < keyspace.FindableCount
 }
 
 // IsAuditUrgent reports whether p is to be audited as soon as its first resend ends.
 // Until some peer has shown a record, a second loss looks the same as a network that hides them.
-func (t *Table) IsAuditUrgent(p *Peer) bool { return p.absentCount == 1 && t.audits.showingCount == 0 }
+func (a *Auditor) IsAuditUrgent(p *Peer) bool { return p.absentCount == 1 && a.showingCount == 0 }
 
 // countPassingNeighbors returns how many of the other peers closest to p have not failed their last audit.
-func (t *Table) countPassingNeighbors(p *Peer) (holderCount int) {
-	for _, neighbor := range t.FindClosest(p.position, keyspace.ReplicaCount) {
+func (a *Auditor) countPassingNeighbors(p *Peer) (holderCount int) {
+	for _, neighbor := range a.table.FindClosest(p.position, keyspace.ReplicaCount) {
 		if neighbor != p && neighbor.absentCount == 0 {
 			holderCount++
 		}
@@ -180,17 +182,16 @@ func (t *Table) countPassingNeighbors(p *Peer) (holderCount int) {
 }
 
 // getResendLimit returns the resends per interval that p may get without a sign of a restart.
-func (t *Table) getResendLimit(p *Peer) int {
-	if t.countPassingNeighbors(p) < minSafeHolders {
+func (a *Auditor) getResendLimit(p *Peer) int {
+	if a.countPassingNeighbors(p) < minSafeHolders {
 		return maxUrgentResendCount
 	}
 	return maxResendCount
 }
 
-func (t *Table) countAudit(hasRecord bool) {
-	a := &t.audits
-	decay := math.Exp(-2 * float64(t.clock.Since(a.updatedAt)) / float64(t.config.Grace))
-	a.auditCount, a.failureCount, a.updatedAt = decay*a.auditCount+1, decay*a.failureCount, t.clock.Now()
+func (a *Auditor) countAudit(hasRecord bool) {
+	decay := math.Exp(-2 * float64(a.table.clock.Since(a.updatedAt)) / float64(a.table.config.Grace))
+	a.auditCount, a.failureCount, a.updatedAt = decay*a.auditCount+1, decay*a.failureCount, a.table.clock.Now()
 	if !hasRecord {
 		a.failureCount++
 	}

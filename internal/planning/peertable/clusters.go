@@ -39,9 +39,9 @@ type clusterList []cluster
 // findClusters returns the clusters among the live peers of a network of the estimated size.
 func findClusters(live keyspace.Population, size int, previous clusterList) (clusters clusterList) {
 	keyShare := 0.0
-	var visitPrefix func(prefix keyspace.Prefix)
-	visitPrefix = func(prefix keyspace.Prefix) {
-		peerCount, share := float64(countPeers(live, prefix)), math.Ldexp(1, -int(prefix.Length))
+	var visitPrefix func(keyspace.Prefix, keyspace.Population)
+	visitPrefix = func(prefix keyspace.Prefix, peers keyspace.Population) {
+		peerCount, share := float64(len(peers)), math.Ldexp(1, -int(prefix.Length))
 		factor := 1.0
 		if existing, isFound := previous.findCluster(prefix.Start); isFound && existing.Prefix == prefix {
 			factor = retentionFactor
@@ -51,12 +51,13 @@ func findClusters(live keyspace.Population, size int, previous clusterList) (clu
 		case factor*expectedCount <= maxExpectedPeers && peerCount >= factor*max(minClusterSize, minClusterDensity*expectedCount):
 			clusters, keyShare = append(clusters, cluster{Prefix: prefix}), keyShare+share
 		case peerCount >= retentionFactor*minClusterSize && prefix.Length < keyspace.PositionBits:
-			for _, half := range prefix.Split() {
-				visitPrefix(half)
-			}
+			halves := prefix.Split()
+			middle, _ := slices.BinarySearch(peers, halves[1].Start)
+			visitPrefix(halves[0], peers[:middle])
+			visitPrefix(halves[1], peers[middle:])
 		}
 	}
-	visitPrefix(keyspace.Prefix{})
+	visitPrefix(keyspace.Prefix{}, live)
 	for index := range clusters {
 		c, maxPeers := &clusters[index], min(maxSpreadPeers, maxSpreadRecords/keyShare)
 		c.spread = keyspace.NewPrefix(c.Start, min(minSpreadBits, c.Length))

@@ -15,7 +15,7 @@ import (
 func (f *fixture) failCanaries(roundCount int) map[peer.ID]bool {
 	visited := map[peer.ID]bool{}
 	for range roundCount {
-		canaries, nextRound := f.TakeCanaries()
+		canaries, nextRound := f.monitor.TakeCanaries()
 		for _, p := range canaries {
 			visited[p.Info().ID] = true
 			f.failVisit(p)
@@ -27,41 +27,40 @@ func (f *fixture) failCanaries(roundCount int) map[peer.ID]bool {
 
 func TestOutageBlamesNoPeer(t *testing.T) {
 	f := newFixture(200)
-	for index := 0; !f.IsInOutage(); index++ {
+	for index := 0; !f.monitor.IsInOutage(); index++ {
 		require.Less(t, index, 50)
 		f.failVisit(f.peers[index])
 	}
-	require.True(t, f.IsOnline(), "a mass departure looks the same until the canaries fail")
+	require.True(t, f.monitor.IsOnline(), "a mass departure looks the same until the canaries fail")
 	f.failCanaries(500)
-	require.False(t, f.IsOnline())
+	require.False(t, f.monitor.IsOnline())
 	require.Greater(t, len(f.Live()), 150)
 	f.advance(2 * interval)
-	require.Empty(t, f.ForgetDeparted(keyspace.Prefix{}))
 
 	late := f.peers[198]
-	f.StartVisit(late)
+	f.monitor.StartVisit(late)
 	f.answerVisit(f.peers[199])
-	require.True(t, f.IsVisitOutdated(late))
-	f.RecordFailure(late)
-	require.True(t, f.IsOnline())
+	require.True(t, f.monitor.IsVisitOutdated(late))
+	f.monitor.EndVisit(late, true)
+	require.True(t, f.monitor.IsOnline())
 	require.Len(t, f.Live(), 200)
 }
 
 func TestMassDepartureIsNotUndone(t *testing.T) {
 	f, failedCount := newFixture(200), 0
-	for ; !f.IsInOutage(); failedCount++ {
+	for ; !f.monitor.IsInOutage(); failedCount++ {
 		f.failVisit(f.peers[failedCount])
 	}
-	f.TakeCanaries()
+	f.monitor.TakeCanaries()
 	f.answerVisit(f.peers[199])
-	require.False(t, f.IsInOutage())
+	require.False(t, f.monitor.IsInOutage())
 	require.Len(t, f.Live(), 200-failedCount)
 }
 
 func TestCanariesCoverBootstrapAndFormerPeers(t *testing.T) {
 	f := newFixture(0)
 	bootstrap, former := f.generateInfos(9), f.generateInfos(3)
-	f.SetBootstrap(append(bootstrap, peer.AddrInfo{ID: "node"}))
+	f.Bootstrap.SetPeers(append(bootstrap, peer.AddrInfo{ID: "node"}))
 	for _, info := range former {
 		f.Restore(peertable.Checkpoint{Peer: info}, time.Hour)
 	}
@@ -69,9 +68,9 @@ func TestCanariesCoverBootstrapAndFormerPeers(t *testing.T) {
 	require.Len(t, visited, len(bootstrap)+len(former))
 	require.NotContains(t, visited, peer.ID("node"))
 
-	_, nextRound := f.TakeCanaries()
+	_, nextRound := f.monitor.TakeCanaries()
 	require.Less(t, nextRound.Sub(f.clock.Now()), time.Minute)
-	canaries, _ := f.TakeCanaries()
+	canaries, _ := f.monitor.TakeCanaries()
 	require.Empty(t, canaries, "the next round is not due")
 }
 
@@ -132,7 +131,7 @@ func TestFalseReferralsAreBounded(t *testing.T) {
 			f.failVisit(p)
 		}
 	}
-	require.True(t, f.IsOnline())
+	require.True(t, f.monitor.IsOnline())
 	candidate := f.addCandidate(liar)
 	require.False(t, candidate.IsLikelyToAnswer())
 	f.answerVisit(honest, candidate.Info())
@@ -203,9 +202,9 @@ func TestFirstCanaryIsThePeerThatAnsweredLast(t *testing.T) {
 	f := newFixture(200)
 	f.advance(time.Second)
 	f.answerVisit(f.peers[100])
-	for index := 0; !f.IsInOutage(); index++ {
+	for index := 0; !f.monitor.IsInOutage(); index++ {
 		f.failVisit(f.peers[index])
 	}
-	canaries, _ := f.TakeCanaries()
+	canaries, _ := f.monitor.TakeCanaries()
 	require.Same(t, f.peers[100], canaries[0])
 }

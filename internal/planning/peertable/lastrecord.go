@@ -87,18 +87,18 @@ func (p *Peer) MayCheckLastRecord() bool {
 
 // IsLastRecordAuditDue reports whether the next audit of p should ask for its last record.
 // Unless there is a sign of a crash, that audit must be able to replace one for the older records.
-func (t *Table) IsLastRecordAuditDue(p *Peer) bool {
-	lastCrash := t.audits.lastCrash
-	mayHaveCrashed := p.mayHaveRestarted || t.clock.Since(lastCrash) < t.config.Grace && p.lastRecordAuditedAt < lastCrash
+func (a *Auditor) IsLastRecordAuditDue(p *Peer) bool {
+	lastCrash := a.lastCrash
+	mayHaveCrashed := p.mayHaveRestarted || a.table.clock.Since(lastCrash) < a.table.config.Grace && p.lastRecordAuditedAt < lastCrash
 	return p.hasShownRecord && (mayHaveCrashed || p.isLastRecordOld && (p.auditCount+uint32(p.position))%lastRecordSpacing == 0)
 }
 
 // RecordLastRecordAudit precedes RecordAudit for an audit of the last record.
-func (t *Table) RecordLastRecordAudit(p *Peer, hasRecord bool) {
-	p.lastRecordAuditedAt, p.hasReconnected = t.clock.Now(), false
+func (a *Auditor) RecordLastRecordAudit(p *Peer, hasRecord bool) {
+	p.lastRecordAuditedAt, p.hasReconnected = a.table.clock.Now(), false
 	// One period of suspicion costs each peer one such audit.
-	if !hasRecord && p.hasShownRecord && t.clock.Since(t.audits.lastCrash) >= t.config.Grace {
-		t.audits.lastCrash = t.clock.Now()
+	if !hasRecord && p.hasShownRecord && a.table.clock.Since(a.lastCrash) >= a.table.config.Grace {
+		a.lastCrash = a.table.clock.Now()
 	}
 }
 

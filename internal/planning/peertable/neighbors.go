@@ -17,10 +17,8 @@ type Neighbors struct {
 	Unroutable []*Peer
 	// HasSuspect tells whether one of Closest is a suspect.
 	HasSuspect bool
-	// Unconfirmed has the peers among those whose failure may have been the node's own.
-	Unconfirmed []*Peer
-	// Unverified has the peers among those that have failed recently, without proof that the node's link worked at that time.
-	Unverified []*Peer
+	// Failed has all peers among those that are not live after a failure.
+	Failed []*Peer
 }
 
 // FindNeighbors returns the neighbours of position, closest first. If skipsSuspects is set, further peers replace the suspects.
@@ -28,8 +26,8 @@ func (t *Table) FindNeighbors(position keyspace.Position, skipsSuspects bool) Ne
 	neighbors := Neighbors{Closest: make([]*Peer, 0, keyspace.ReplicaCount)}
 	t.sorted.visitByDistance(position, func(p *Peer) bool {
 		isSuspect := p.status == Live && p.isSuspect
-		if t.isFailureUnconfirmed(p) {
-			neighbors.Unconfirmed = append(neighbors.Unconfirmed, p)
+		if p.status == Failed || p.status == Candidate && p.HasFailed() {
+			neighbors.Failed = append(neighbors.Failed, p)
 		}
 		switch {
 		case isSuspect && skipsSuspects:
@@ -42,19 +40,15 @@ func (t *Table) FindNeighbors(position keyspace.Position, skipsSuspects bool) Ne
 			if t.mayBeLiveForOthers(p) {
 				neighbors.Unroutable = append(neighbors.Unroutable, p)
 			}
-			if t.isFailureUnverified(p) {
-				neighbors.Unverified = append(neighbors.Unverified, p)
-			}
 		}
 		return len(neighbors.Closest) < keyspace.ReplicaCount
 	})
 	return neighbors
 }
 
-// HasConverged reports whether none of Closest waits for its first visit, whose reply may name closer peers,
-// and no closer peer is left out for a failure that may have been the node's own.
+// HasConverged reports whether none of Closest waits for its first visit, whose reply may name closer peers.
 func (n Neighbors) HasConverged() bool {
-	return len(n.Unconfirmed) == 0 && !slices.ContainsFunc(n.Closest, func(p *Peer) bool { return p.isPending && !p.hasAnswered && !p.HasFailed() })
+	return !slices.ContainsFunc(n.Closest, func(p *Peer) bool { return p.isPending && !p.hasAnswered && !p.HasFailed() })
 }
 
 // IsFindable reports whether a key is findable if holderCount of Closest hold it.

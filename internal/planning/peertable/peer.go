@@ -39,6 +39,8 @@ type Peer struct {
 	upSince clock.Wall
 	// latency is the duration of the last dial and query.
 	latency time.Duration
+	// queryTime is how long the last answered query took, with or without a dial.
+	queryTime time.Duration
 
 	// assignment caches the positions whose keys the peer should hold if it is live.
 	assignment        keyspace.Set
@@ -47,7 +49,6 @@ type Peer struct {
 	referralState
 	replyState
 	retryState
-	verificationState
 	auditState
 	addrState
 	suspectState
@@ -71,6 +72,9 @@ func (p *Peer) Status() Status { return p.status }
 
 // HasAnswered reports whether the peer was ever live.
 func (p *Peer) HasAnswered() bool { return p.hasAnswered }
+
+// IsVisited reports whether a visit to the peer is running.
+func (p *Peer) IsVisited() bool { return p.isVisited }
 
 // LastAnswer returns the time of the last answer, or 0.
 func (p *Peer) LastAnswer() clock.Instant { return p.lastAnswer }

@@ -27,10 +27,8 @@ type ProbeSchedule struct {
 	// recent reacts when churn starts, and longTerm is precise in a small network.
 	// turnover leaves out the peers that keep leaving and returning, which cost few records.
 	recent, longTerm, turnover churnWindow
-	// outages is the part of longTerm that outages of the node have caused.
-	outages churnWindow
-	uptimes uptimeChurn
-	samples TurnoverSamples
+	uptimes                    uptimeChurn
+	samples                    TurnoverSamples
 	// undecayedTime has passed since the windows were last decayed.
 	undecayedTime time.Duration
 }
@@ -46,6 +44,10 @@ func (w *churnWindow) decay(elapsed float64) {
 	w.observedTime = w.observedTime*factor + w.timeConstant*(1-factor)
 }
 
+func (w *churnWindow) add(share, age float64) {
+	w.departedShare = max(0, w.departedShare+share*math.Exp(-age/w.timeConstant))
+}
+
 // measureLowerBound returns the churn among peerCount peers less two standard deviations, so that noise does not raise it.
 func (w *churnWindow) measureLowerBound(peerCount int) float64 {
 	return (w.departedShare - 2*math.Sqrt(w.departedShare/float64(peerCount+1))) / w.timeConstant
@@ -56,7 +58,6 @@ func NewProbeSchedule(interval time.Duration) *ProbeSchedule {
 	s := &ProbeSchedule{interval: interval}
 	s.recent.timeConstant, s.longTerm.timeConstant, s.turnover.timeConstant = 1.0/66, 1.0/6, 1.0/2
 	s.uptimes.young.timeConstant, s.uptimes.mature.timeConstant, s.uptimes.recentMature.timeConstant = 1.0/2, 1.0/2, s.recent.timeConstant
-	s.outages.timeConstant = s.longTerm.timeConstant
 	s.updatePeriod()
 	return s
 }
@@ -80,7 +81,7 @@ func (s *ProbeSchedule) Advance(elapsed time.Duration, probedCount int) {
 	}
 	// Cap the step so that a suspend does not lower departedShare.
 	intervalCount := min(float64(s.undecayedTime)/float64(s.interval), 0.01)
-	for _, window := range []*churnWindow{&s.recent, &s.longTerm, &s.outages, &s.turnover, &s.uptimes.young, &s.uptimes.mature, &s.uptimes.recentMature} {
+	for _, window := range []*churnWindow{&s.recent, &s.longTerm, &s.turnover, &s.uptimes.young, &s.uptimes.mature, &s.uptimes.recentMature} {
 		window.decay(intervalCount)
 	}
 	s.samples.advance(intervalCount, probedCount)
@@ -88,31 +89,29 @@ func (s *ProbeSchedule) Advance(elapsed time.Duration, probedCount int) {
 	s.updatePeriod()
 }
 
-// getPeerShare returns what one departure adds to a departedShare.
-func (s *ProbeSchedule) getPeerShare() float64 { return 1 / float64(s.probedCount+1) }
+// departureShares is what one departure has added to the churn and to the turnover.
+type departureShares struct{ churn, turnover float64 }
 
-// undoChurn takes back a recent call of recordDeparture that added share, except for the turnover.
-func (s *ProbeSchedule) undoChurn(share float64) {
-	s.recent.departedShare, s.longTerm.departedShare = max(0, s.recent.departedShare-share), max(0, s.longTerm.departedShare-share)
-	s.updatePeriod()
-}
-
-func (s *ProbeSchedule) recordDeparture(isRepeated bool) (turnoverShare float64) {
-	share := s.getPeerShare()
-	s.recent.departedShare += share
-	s.longTerm.departedShare += share
+func (s *ProbeSchedule) recordDeparture(isRepeated bool) departureShares {
+	shares := departureShares{churn: 1 / float64(s.probedCount+1)}
 	if !isRepeated {
-		turnoverShare = share
+		shares.turnover = shares.churn
 	}
-	s.turnover.departedShare += turnoverShare
-	s.samples.Current += turnoverShare
-	s.updatePeriod()
-	return turnoverShare
+	s.addDeparture(shares, 0)
+	return shares
 }
 
-// undoTurnover takes back the results of recent calls of recordDeparture, which add up to share.
-func (s *ProbeSchedule) undoTurnover(share float64) {
-	s.turnover.departedShare, s.samples.Current = max(0, s.turnover.departedShare-share), max(0, s.samples.Current-share)
+// undoDeparture takes back what is left of a result of recordDeparture after age.
+func (s *ProbeSchedule) undoDeparture(shares departureShares, age time.Duration) {
+	s.addDeparture(departureShares{-shares.churn, -shares.turnover}, float64(age)/float64(s.interval))
+}
+
+func (s *ProbeSchedule) addDeparture(shares departureShares, age float64) {
+	s.recent.add(shares.churn, age)
+	s.longTerm.add(shares.churn, age)
+	s.turnover.add(shares.turnover, age)
+	s.samples.Current = max(0, s.samples.Current+shares.turnover)
+	s.updatePeriod()
 }
 
 func (s *ProbeSchedule) measureWindow(window churnWindow) float64 {
@@ -157,7 +156,7 @@ type ChurnHistory struct {
 func (s *ProbeSchedule) TakeCheckpoint() ChurnHistory {
 	return ChurnHistory{
 		s.turnover.observedTime, s.turnover.departedShare, s.uptimes.young.departedShare, s.uptimes.mature.departedShare, s.samples,
-		s.longTerm.observedTime, max(0, s.longTerm.departedShare-s.outages.departedShare),
+		s.longTerm.observedTime, s.longTerm.departedShare,
 	}
 }
 

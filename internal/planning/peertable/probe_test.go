@@ -69,7 +69,7 @@ func TestOneFlappingPeerIsLittleChurn(t *testing.T) {
 // countResends audits p once an hour for an interval, with the results of hasRecord.
 func (f *fixture) countResends(p *peertable.Peer, hasRecord func(hour int) bool) (count int) {
 	for hour := range int(interval.Hours()) {
-		if f.advance(time.Hour); f.RecordAudit(p, hasRecord(hour)) {
+		if f.advance(time.Hour); f.Audits.RecordAudit(p, hasRecord(hour)) {
 			count++
 		}
 		f.answerVisit(p)
@@ -84,7 +84,7 @@ func TestResendsAreBounded(t *testing.T) {
 	flapCount := f.countResends(f.peers[2], func(hour int) bool { return hour%2 == 0 })
 	require.Greater(t, flapCount, 1)
 	require.Less(t, flapCount, 11, "a peer that drops half of its records")
-	require.Positive(t, f.GetAuditFailureRate())
+	require.Positive(t, f.Audits.GetAuditFailureRate())
 }
 
 func TestEveryRestartWithoutRecordsIsRepaired(t *testing.T) {
@@ -92,10 +92,10 @@ func TestEveryRestartWithoutRecordsIsRepaired(t *testing.T) {
 	p := f.peers[0]
 	for range 20 {
 		f.advance(time.Minute)
-		require.False(t, f.RecordAudit(p, true))
+		require.False(t, f.Audits.RecordAudit(p, true))
 		f.failVisit(p)
-		require.True(t, f.IsAuditDue(p))
-		require.True(t, f.RecordAudit(p, false))
+		require.True(t, f.Audits.IsAuditDue(p))
+		require.True(t, f.Audits.RecordAudit(p, false))
 		f.answerVisit(p)
 		require.True(t, p.KeepsRecords())
 	}
@@ -103,11 +103,11 @@ func TestEveryRestartWithoutRecordsIsRepaired(t *testing.T) {
 
 func TestLossAtALivePeerMakesAllQueriesAudits(t *testing.T) {
 	f := newFixture(30)
-	f.RecordAudit(f.peers[0], true)
-	f.RecordAudit(f.peers[1], true)
-	require.False(t, f.IsAuditDue(f.peers[1]))
-	require.True(t, f.RecordAudit(f.peers[0], false))
-	require.True(t, f.IsAuditDue(f.peers[1]))
+	f.Audits.RecordAudit(f.peers[0], true)
+	f.Audits.RecordAudit(f.peers[1], true)
+	require.False(t, f.Audits.IsAuditDue(f.peers[1]))
+	require.True(t, f.Audits.RecordAudit(f.peers[0], false))
+	require.True(t, f.Audits.IsAuditDue(f.peers[1]))
 }
 
 func TestDiscardingPeersAreSupplementedOnlyWhileOthersShowRecords(t *testing.T) {
@@ -116,7 +116,7 @@ func TestDiscardingPeersAreSupplementedOnlyWhileOthersShowRecords(t *testing.T) 
 		live := f.sortLivePeers(0)
 		for range 3 {
 			for rank, p := range live {
-				f.RecordAudit(p, othersShowRecords && rank >= 2)
+				f.Audits.RecordAudit(p, othersShowRecords && rank >= 2)
 				f.answerVisit(p)
 			}
 		}
@@ -131,7 +131,7 @@ func TestChurnIsMeasuredByUptime(t *testing.T) {
 	for range 200 {
 		young := f.addCandidate(f.peers[0])
 		f.answerVisit(young)
-		f.CountUptimes()
+		f.runSurvey()
 		f.advance(10 * time.Minute)
 		f.failVisit(young)
 		f.answerVisit(f.peers[0])
@@ -145,13 +145,13 @@ func TestChurnIsMeasuredByUptime(t *testing.T) {
 		f.failVisit(p)
 	}
 	require.Greater(t, f.probes.MeasureUptimeChurn().Mature, 1.0, "departures of mature peers must show at once")
-	require.Greater(t, f.EstimateUnseenChurn(f.peers[0]).Departures, 0.1, "a mass departure also takes peers that were just seen")
+	require.Greater(t, f.Forecast.EstimateUnseenChurn(f.peers[0]).Departures, 0.1, "a mass departure also takes peers that were just seen")
 }
 
 func TestTinyNetworksHaveNoChurnByUptime(t *testing.T) {
 	f := newFixture(6)
 	f.advance(time.Hour)
-	f.CountUptimes()
+	f.runSurvey()
 	f.failVisit(f.peers[0])
 	require.Zero(t, f.probes.MeasureUptimeChurn(), "it would allow a deficit where a key needs every peer")
 }

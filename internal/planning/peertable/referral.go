@@ -122,24 +122,6 @@ func (t *Table) LearnPeers(referrer *Peer, named []peer.AddrInfo) {
 	}
 }
 
-// ObserveDensity gives the size estimator a reply of sender, if sender is close enough to target to know its closest peers.
-func (t *Table) ObserveDensity(sender *Peer, target keyspace.Position, named []peer.AddrInfo) {
-	positions := append(make([]keyspace.Position, 0, keyspace.ReplicaCount+1), sender.position)
-	isClose := false
-	for _, info := range named {
-		if p, isKnown := t.peers[info.ID]; isKnown {
-			positions = append(positions, p.position)
-			isClose = isClose || p.position^target > sender.position^target
-		}
-	}
-	if isClose {
-		t.size.Observe(target, positions)
-	}
-}
-
-// EstimateSize returns the size of the network by the density of replies, or 0.
-func (t *Table) EstimateSize() int { return t.size.Estimate() }
-
 // ChooseAdjacentPrefix returns a prefix for a second query, if failed peers or suspects have displaced others from a
 // reply for target. The prefix is that of target, moved into a subtree at or beyond the edge of the reply.
 func (t *Table) ChooseAdjacentPrefix(responder, target keyspace.Position, named []peer.AddrInfo) (prefix, subtree keyspace.Prefix, isNeeded bool) {

@@ -28,7 +28,9 @@ func (t *Table) RecordReplies(responder *Peer, target keyspace.Position, replies
 		for _, info := range reply {
 			if p, isKnown := t.peers[info.ID]; isKnown {
 				responder.named = append(responder.named, p)
-				t.recordNaming(p)
+				if !p.wasNamed {
+					p.wasNamed, p.isNewcomer = true, !p.hasAnswered && t.Exploration.explored.Contains(p.position)
+				}
 				if index == 0 {
 					responder.radius = max(responder.radius, p.position^target)
 					closestCount++
@@ -40,8 +42,8 @@ func (t *Table) RecordReplies(responder *Peer, target keyspace.Position, replies
 	}
 	// A peer outside the positions of its reply knows only a sample of their peers.
 	if responder.ignoredCount == 0 && responder.position^target < responder.radius {
-		t.recordArrivals(responder, responder.named[:closestCount])
-		t.recordExplored(responder)
+		t.Forecast.recordArrivals(responder, responder.named[:closestCount])
+		t.Exploration.recordExplored(responder)
 	}
 }
 

@@ -31,20 +31,16 @@ type retryState struct {
 	isReferred bool
 	// isUnroutable is set if the last failed visit found no route.
 	isUnroutable bool
-	// outageCount is failureDetector.endedCount when the last visit started.
-	outageCount int
-	// hasFailedSinceAnswer is set if the peer failed for the first time after the last answer of any peer.
-	hasFailedSinceAnswer bool
-	// series is set while the peer's last failure may have been the node's own.
-	series *failureSeries
-	// seriesFailureCount is failureCount after the visit that put the peer into series.
-	seriesFailureCount int
-	// isFailureCounted is set until the peer's next answer if its failure has entered the hazards. churnShare is what it added to the churn.
+	// isFailureCounted is set until the peer's next answer if its failure has entered the Forecast, which has then added departure.
 	isFailureCounted bool
-	churnShare       float64
-	// hasFailedRecall is set until the next answer if the peer failed again after another of its series had answered.
-	hasFailedRecall bool
+	departure        departureShares
 }
+
+// CountFailures returns the number of consecutive failed visits.
+func (p *Peer) CountFailures() int { return p.failureCount }
+
+// FailedSince returns the time of the first of those.
+func (p *Peer) FailedSince() clock.Instant { return p.failedSince }
 
 // HasFailed reports whether the last finished visit failed.
 func (p *Peer) HasFailed() bool { return p.failureCount > 0 }
@@ -52,7 +48,8 @@ func (p *Peer) HasFailed() bool { return p.failureCount > 0 }
 // mayBeDialable is false for a peer that has never answered, and has failed a retry too.
 func (p *Peer) mayBeDialable() bool { return p.hasAnswered || p.failureCount <= 1 }
 
-func (t *Table) getFirstBackoff() time.Duration { return t.config.Grace / 24 }
+// GetFirstBackoff returns the mean time from a first failure to its retry, roughly.
+func (t *Table) GetFirstBackoff() time.Duration { return t.config.Grace / 24 }
 
 // GetMinAnswerTimeout returns the least time after which an unanswered visit is late.
 func (t *Table) GetMinAnswerTimeout() time.Duration { return min(t.config.Grace/8, time.Second) }
@@ -62,14 +59,12 @@ func (t *Table) GetMeanLatency() time.Duration { return t.meanLatency }
 
 // StartVisit reports that a visit to the current addresses of p begins.
 func (t *Table) StartVisit(p *Peer) {
-	p.isVisited, p.hasUntriedAddr, p.outageCount = true, false, t.detector.endedCount
-	t.requestControl(p)
+	p.isVisited, p.hasUntriedAddr = true, false
 }
 
 // EndVisit reports the end of a visit.
 func (t *Table) EndVisit(p *Peer) {
 	p.isVisited = false
-	t.failControl(p)
 	t.MarkChanged(p)
 }
 
@@ -87,10 +82,18 @@ func (t *Table) RecordLatency(p *Peer, latency time.Duration) {
 	t.meanLatency += (sample - t.meanLatency) / 32
 }
 
+// RecordQueryTime reports that p has answered after queryTime, and whether that is prompt for this peer and this network.
+func (t *Table) RecordQueryTime(p *Peer, queryTime time.Duration) (isPrompt bool) {
+	const maxUsualTime = 5 * time.Second
+	promptTime := max(t.GetMinAnswerTimeout(), LateFactor*t.meanLatency, 2*p.latency, 2*min(p.queryTime, maxUsualTime))
+	p.queryTime = queryTime
+	return queryTime <= promptTime
+}
+
 // RecordAbandonedQuery reports that the node cancelled a visit after elapsed without an answer.
 // That counts as the peer's latency, in case it is only slow. It is bounded while other peers answer.
-func (t *Table) RecordAbandonedQuery(p *Peer, elapsed time.Duration) {
-	if !t.detector.isActive {
+func (t *Table) RecordAbandonedQuery(p *Peer, elapsed time.Duration, isInOutage bool) {
+	if !isInOutage {
 		elapsed = min(elapsed, max(p.latency, t.config.Grace/8))
 	}
 	p.latency = elapsed
@@ -98,17 +101,16 @@ func (t *Table) RecordAbandonedQuery(p *Peer, elapsed time.Duration) {
 
 // RecordAnswer makes p a live peer. It follows LearnPeers and RecordAudit for the same reply.
 func (t *Table) RecordAnswer(p *Peer) {
-	t.network.isMoveUnconfirmed = false
+	t.Bootstrap.isMoveUnconfirmed = false
 	t.resolveCandidate(p, true)
 	if p.status == Live {
-		t.recordLiveVisit(p, false)
+		t.Forecast.recordLiveVisit(p, false)
 	}
-	if t.recordRetry(p, true); !p.hasAnswered {
+	if t.Forecast.recordRetry(p, true); !p.hasAnswered {
 		p.lastAudit = t.clock.Now()
-		t.detector.answeredCandidateCount++
 	}
 	p.hasAnswered, p.lastAnswer, p.failureCount, p.awaitsReferral = true, t.clock.Now(), 0, false
-	p.unverifiedUntil, p.verifiedUntil, p.verificationCount, p.isFailureVerified = 0, 0, 0, false
+	p.isFailureCounted = false
 	if p.upSince == 0 {
 		p.upSince = t.clock.Wall()
 	}
@@ -116,61 +118,50 @@ func (t *Table) RecordAnswer(p *Peer) {
 		p.notBefore = 0
 	}
 	t.setStatus(p, Live)
-	t.recordSeriesAnswer(p)
 }
 
 // MarkFailed stops counting on p, so that its records go to the next closest peers.
 func (t *Table) MarkFailed(p *Peer) {
-	if p.status == Failed || t.detector.isConfirmed() {
-		return
-	}
-	wasLive := p.status == Live
 	if p.failureCount == 0 {
 		p.failedSince = t.clock.Now()
 	}
 	p.nextAudit, p.mayHaveRestarted = 0, true
 	t.setStatus(p, Failed)
-	t.recordUnverifiedFailure(p, wasLive)
-	t.recordConsecutiveFailure(p, wasLive)
 }
 
-// RecordFailure reports a visit that ended before p answered.
-func (t *Table) RecordFailure(p *Peer) {
-	if t.detector.isConfirmed() || t.IsVisitOutdated(p) {
-		// The node was offline during the visit.
-		return
-	}
-	t.MarkFailed(p)
-	if p.failureCount == 0 && p.hasAnswered && !t.detector.isActive {
-		p.isFailureCounted, p.churnShare = true, 0
-		t.detector.turnoverShare += t.recordDeparture(p)
-		t.recordLiveVisit(p, true)
-		t.endUptime(p)
+// RecordFailure follows MarkFailed once the visit has ended. isChurn is false if the node may be in an outage.
+func (t *Table) RecordFailure(p *Peer, isChurn bool) {
+	if p.failureCount == 0 && p.hasAnswered && isChurn {
+		t.Forecast.recordFailure(p)
 	}
 	t.resolveCandidate(p, false)
-	t.recordRetry(p, false)
+	t.Forecast.recordRetry(p, false)
 	p.failureCount++
 	p.lastFailure, p.isReferred = t.clock.Now(), false
-	backoff := clock.ComputeBackoff(t.getFirstBackoff(), p.failureCount, t.config.Interval/3)
-	if p.IsBeingVerified() && p.hasAnswered {
-		// An early retry must not delay the regular one.
-		backoff = t.getFirstBackoff()
-	}
+	backoff := clock.ComputeBackoff(t.GetFirstBackoff(), p.failureCount, t.config.Interval/3)
 	t.Postpone(p, clock.Scale(backoff, 0.25+t.config.Random.Float64()))
 	if p.needsAddressRetry() {
 		t.endBackoff(p)
 	}
-	t.recordSeriesFailure(p)
 }
 
-// recordDeparture counts p as churn, at a bounded rate so that a few peers cannot dominate the estimate.
-// It returns the share that it has added to the turnover.
-func (t *Table) recordDeparture(p *Peer) float64 {
-	if elapsed := t.clock.Since(p.lastDeparture); elapsed > t.config.Grace/2 {
-		p.lastDeparture, p.churnShare = t.clock.Now(), t.config.Probes.getPeerShare()
-		return t.config.Probes.recordDeparture(elapsed < t.config.Interval/4)
+// UndoFailure gives p the status that it had before an outage of the node made it fail.
+func (t *Table) UndoFailure(p *Peer, status Status) {
+	if p.status == Failed {
+		p.failureCount, p.notBefore = 0, 0
+		t.setStatus(p, status)
 	}
-	return 0
+}
+
+// RecordOutageEnd excuses the chunks that have failed so far.
+func (t *Table) RecordOutageEnd() { t.outageEndedAt = t.clock.Now() }
+
+// RetryNow ends the backoff of p, unless it is live or its visit still runs.
+func (t *Table) RetryNow(p *Peer) {
+	if p.status != Live && !p.isVisited {
+		t.endBackoff(p)
+		t.MarkChanged(p)
+	}
 }
 
 // needsAddressRetry reports whether the failures of p may be due to wrong addresses from another peer.
@@ -232,7 +223,7 @@ func (t *Table) recordReferral(p, referrer *Peer) {
 		return
 	case p.hasUntriedAddr || p.hasAnswered && t.clock.Since(p.lastReferral) > probePeriod:
 		// The peer has moved, or is in routing tables again.
-		notBefore = p.lastFailure.Add(t.getFirstBackoff())
+		notBefore = p.lastFailure.Add(t.GetFirstBackoff())
 	case p.hasAnswered || len(t.live) < t.config.HolderCount:
 		notBefore = p.lastFailure.Add(min(probePeriod, t.config.Grace/2))
 	}

@@ -76,17 +76,25 @@ func (t *Table) assignClosest(p *Peer, live, reliable keyspace.Population, maxRa
 	return assignment
 }
 
-// ReviewSuspects decides anew which peers are suspects. It takes time linear in the table.
-func (t *Table) ReviewSuspects() {
-	index := &t.unsuspected
+// reviewClusters finds the clusters anew.
+func (t *Table) reviewClusters() {
 	// The peers of a cluster answer many queries, and would raise the median of the samples.
-	size := t.size.EstimateLowerQuartile()
+	size, index := t.Exploration.size.EstimateLowerQuartile(), &t.unsuspected
 	if clusters := findClusters(t.live, size, index.clusters); size > 0 && !slices.Equal(clusters, index.clusters) {
+		for _, c := range slices.Concat(clusters, index.clusters) {
+			if slices.Contains(clusters, c) != slices.Contains(index.clusters, c) {
+				t.invalidateAssignments(t.ListPeers(c.spread))
+			}
+		}
 		index.clusters = clusters
-		t.invalidateAssignments(t.sorted)
 	}
-	t.markCrowdedPeers(max(size, len(t.live)))
-	for _, p := range t.sorted {
+}
+
+// reviewSuspects decides anew which peers inside prefix are suspects.
+func (t *Table) reviewSuspects(prefix keyspace.Prefix) {
+	index, peers := &t.unsuspected, t.ListPeers(prefix)
+	t.markCrowdedPeers(peers, max(t.Exploration.size.EstimateLowerQuartile(), len(t.live))>>prefix.Length)
+	for _, p := range peers {
 		if p.status == Live && p.isSuspect != index.judgeSuspect(p) {
 			// The holders around p are enclosed most widely while it is not listed.
 			index.unlistLive(p)
@@ -97,9 +105,10 @@ func (t *Table) ReviewSuspects() {
 }
 
 // markCrowdedPeers sets isCrowded where a reply could name more peers of one IP group than Kubo's clients accept.
-func (t *Table) markCrowdedPeers(networkSize int) {
+// peers is a part of the table in which expectedCount live peers are expected.
+func (t *Table) markCrowdedPeers(peers []*Peer, expectedCount int) {
 	groups := map[peerdiversity.PeerIPGroupKey]peerList{}
-	for _, p := range t.sorted {
+	for _, p := range peers {
 		if p.status == Live {
 			p.isCrowded = false
 			for _, group := range p.getIPGroups() {
@@ -109,7 +118,7 @@ func (t *Table) markCrowdedPeers(networkSize int) {
 	}
 	for _, members := range groups {
 		// A group that is most of the network leaves no better peers. Such a network is private, and its clients have no filter.
-		if len(members) <= amino.DefaultMaxPeersPerIPGroup || 2*len(members) > networkSize {
+		if len(members) <= amino.DefaultMaxPeersPerIPGroup || 2*len(members) > expectedCount {
 			continue
 		}
 		for _, p := range members {

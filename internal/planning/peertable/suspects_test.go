@@ -37,9 +37,9 @@ func (f *fixture) reviewSuspects(random *rand.Rand) {
 		for _, p := range closest[1:] {
 			named = append(named, p.Info())
 		}
-		f.ObserveDensity(closest[0], target, named)
+		f.Exploration.ObserveDensity(closest[0], target, named)
 	}
-	f.ReviewSuspects()
+	f.runSurvey()
 }
 
 func (f *fixture) listHolders(t *testing.T, position keyspace.Position, excluded ...*peertable.Peer) []*peertable.Peer {
@@ -96,7 +96,7 @@ func TestPeersCrowdedInAPublicIPGroupDoNotCount(t *testing.T) {
 			f := newFixture(200)
 			crowded := f.addLivePeers(test.peerCount, keyspace.NewPrefix(target, 8), test.ip)
 			require.Len(t, f.listHolders(t, target), holderCount)
-			f.ReviewSuspects()
+			f.runSurvey()
 			require.Len(t, f.listHolders(t, target), holderCount+test.expectedExtra)
 			require.Subset(t, f.listHolders(t, target), crowded)
 		})
@@ -106,7 +106,7 @@ func TestPeersCrowdedInAPublicIPGroupDoNotCount(t *testing.T) {
 func TestNetworkInOneIPGroupHasNoExtraHolders(t *testing.T) {
 	f := newFixture(10)
 	f.addLivePeers(100, keyspace.Prefix{}, "11.0.0.1")
-	f.ReviewSuspects()
+	f.runSurvey()
 	require.Equal(t, holderCount, f.countHolders(0))
 }
 

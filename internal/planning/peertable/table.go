@@ -36,6 +36,11 @@ type Config struct {
 
 // Table is the known peers. A visit calls StartVisit, then RecordAnswer or RecordFailure, then EndVisit.
 type Table struct {
+	Audits      *Auditor
+	Forecast    *Forecast
+	Exploration *Exploration
+	Bootstrap   *Bootstrap
+
 	config Config
 	clock  *clock.Clock
 	peers  map[peer.ID]*Peer
@@ -46,22 +51,22 @@ type Table struct {
 	// pending holds the candidates whose first answer is expected soon.
 	pending peerList
 	changed []*Peer
-	// explored is the positions whose peers a reply has named.
-	explored keyspace.Set
-	size     keyspace.SizeEstimator
-	detector failureDetector
-	verifier failureVerifier
-	audits   auditTotals
-	hazards  hazards
 	// meanLatency is the recent duration of a dial and a query.
 	meanLatency time.Duration
-	network     networkState
+	// outageEndedAt is the end of the node's last confirmed outage, or 0.
+	outageEndedAt clock.Instant
+	survey        survey
 }
 
-// New returns an empty table of a node that is offline.
+// New returns an empty table.
 func New(config Config) *Table {
-	return &Table{config: config, clock: config.Clock, peers: map[peer.ID]*Peer{}, detector: failureDetector{isActive: true}, hazards: newHazards()}
+	t := &Table{config: config, clock: config.Clock, peers: map[peer.ID]*Peer{}, Bootstrap: &Bootstrap{self: config.Self}}
+	t.Audits, t.Forecast, t.Exploration = &Auditor{table: t}, newForecast(&t.config), &Exploration{table: t}
+	return t
 }
+
+// FindPeer returns the known peer with the given ID, or nil.
+func (t *Table) FindPeer(id peer.ID) *Peer { return t.peers[id] }
 
 // TakeChanged returns a peer whose status, assignment or backoff has changed since it was last returned, or nil.
 func (t *Table) TakeChanged() *Peer {
@@ -156,7 +161,7 @@ func (t *Table) addPeer(info peer.AddrInfo) *Peer {
 func (t *Table) ForgetDeparted(prefix keyspace.Prefix) (forgotten []*Peer) {
 	for _, p := range t.sorted.slice(prefix) {
 		isDeparted := p.status != Live && t.clock.Since(max(p.lastReferral, p.lastAnswer)) > t.config.Interval
-		if isDeparted && !p.isVisited && !t.detector.isActive {
+		if isDeparted && !p.isVisited {
 			forgotten = append(forgotten, p)
 		}
 	}
@@ -194,7 +199,7 @@ func (t *Table) unlistLive(p *Peer) {
 	t.live.Remove(p.position)
 	t.unsuspected.unlistLive(p)
 	if p.hasShownRecord {
-		t.audits.showingCount--
+		t.Audits.showingCount--
 	}
 	if p.isReliable {
 		t.reliable.Remove(p.position)
@@ -205,7 +210,7 @@ func (t *Table) listLive(p *Peer) {
 	t.live.Insert(p.position)
 	t.unsuspected.listLive(p)
 	if p.hasShownRecord {
-		t.audits.showingCount++
+		t.Audits.showingCount++
 	}
 	if p.isReliable {
 		t.reliable.Insert(p.position)
@@ -221,8 +226,8 @@ func (t *Table) listLive(p *Peer) {
 func (t *Table) judgeReliability(p *Peer) bool {
 	unreliableCount := len(t.live) - len(t.reliable)
 	failsAudits := p.absentCount > 1 || p.absentCount == 1 && !p.hasShownRecord || p.keepsLittle()
-	failsChunks := p.stalledCount > 1 || p.failingSince != 0 && t.clock.Since(max(p.failingSince, t.detector.endedAt)) >= t.config.Grace/4
-	return (!failsAudits || unreliableCount >= t.audits.showingCount) && (!failsChunks || unreliableCount > len(t.live)/3)
+	failsChunks := p.stalledCount > 1 || p.failingSince != 0 && t.clock.Since(max(p.failingSince, t.outageEndedAt)) >= t.config.Grace/4
+	return (!failsAudits || unreliableCount >= t.Audits.showingCount) && (!failsChunks || unreliableCount > len(t.live)/3)
 }
 
 // RecordChunk updates the reliability and the backoff of a live peer after a chunk.
@@ -237,7 +242,7 @@ func (t *Table) RecordChunk(p *Peer, hasFailed, hasProgressed bool) {
 		if p.nextAudit = 0; p.failingSince == 0 {
 			p.failingSince = t.clock.Now()
 		}
-		p.notBefore = t.clock.Now().Add(clock.ComputeBackoff(min(t.getFirstBackoff(), time.Second), p.stalledCount+1, t.config.Grace/2))
+		p.notBefore = t.clock.Now().Add(clock.ComputeBackoff(min(t.GetFirstBackoff(), time.Second), p.stalledCount+1, t.config.Grace/2))
 	}
 	t.setStatus(p, Live)
 }
@@ -257,8 +262,6 @@ type Checkpoint struct {
 	AwaitsReferral bool `json:"awaits_referral,omitempty"`
 	// FormerBootstrap is then one of the bootstrap peers with which it was last in use.
 	FormerBootstrap peer.ID `json:"former_bootstrap,omitempty"`
-	// UnverifiedUntil is the time until which the peer's failure counts against keys.
-	UnverifiedUntil clock.Wall `json:"unverified_until,omitempty"`
 	// LastRecord is the position of the last record that may be in the peer's write buffer, or nil.
 	LastRecord *keyspace.Position `json:"last_record,omitempty"`
 }
@@ -270,11 +273,11 @@ func (p *Peer) TakeCheckpoint() Checkpoint {
 	}
 	return Checkpoint{
 		Peer: p.info, Live: p.status == Live, ShowedRecord: p.hasShownRecord, LastResend: p.lastResend, UpSince: p.upSince,
-		FailsMostAudits: p.failsMostAudits, NeverAnswered: !p.hasAnswered, UnverifiedUntil: p.unverifiedUntil, LastRecord: p.getLastRecordPosition(),
+		FailsMostAudits: p.failsMostAudits, NeverAnswered: !p.hasAnswered, LastRecord: p.getLastRecordPosition(),
 	}
 }
 
-// Restore adds a checkpointed peer, before any assignment is read.
+// Restore adds a checkpointed peer, before any assignment is read. That takes constant time if the calls are in keyspace order.
 func (t *Table) Restore(checkpoint Checkpoint, downtime time.Duration) *Peer {
 	p, now := t.addPeer(checkpoint.Peer), t.clock.Now()
 	p.hasAnswered, p.hasShownRecord, p.lastResend = !checkpoint.NeverAnswered, checkpoint.ShowedRecord, min(checkpoint.LastResend, t.clock.Wall())
@@ -283,9 +286,9 @@ func (t *Table) Restore(checkpoint Checkpoint, downtime time.Duration) *Peer {
 		p.lossScore = minLossScore
 	}
 	switch {
-	case checkpoint.AwaitsReferral && (t.network.isMoveUnconfirmed || !t.network.isOfSavedNetwork(checkpoint)):
+	case checkpoint.AwaitsReferral && (t.Bootstrap.isMoveUnconfirmed || !t.Bootstrap.isOfSavedNetwork(checkpoint)):
 		if checkpoint.FormerBootstrap == "" {
-			checkpoint.FormerBootstrap = t.network.savedIDs[0]
+			checkpoint.FormerBootstrap = t.Bootstrap.savedIDs[0]
 		}
 		p.status, p.awaitsReferral, p.restored = Failed, true, new(checkpoint)
 	case checkpoint.Live:
@@ -293,13 +296,11 @@ func (t *Table) Restore(checkpoint Checkpoint, downtime time.Duration) *Peer {
 		p.upSince, p.lastAudit = min(checkpoint.UpSince, t.clock.Wall()), p.lastAnswer
 		t.listLive(p)
 	case checkpoint.NeverAnswered:
-		// The restart may have ended the cause, so the peer is retried once a reply names it, and counts against keys like a new failure.
+		// The restart may have ended the cause, so the peer is retried once a reply names it.
 		p.status, p.failureCount, p.failedSince, p.lastFailure = Failed, 2, now, now
-		p.unverifiedUntil = max(checkpoint.UnverifiedUntil, t.clock.Wall().Add(t.getUnverifiedTime()))
 	default:
 		// Replies that name the peer shorten this backoff.
 		p.status, p.failureCount, p.failedSince, p.lastFailure = Failed, 2, now, now.Add(-t.config.Grace/2)
-		p.unverifiedUntil = checkpoint.UnverifiedUntil
 		p.notBefore = now.Add(clock.Scale(t.config.Interval, t.config.Random.Float64()))
 	}
 	return p

@@ -14,6 +14,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/planning/clock"
+	"github.com/keysweep/keysweep/internal/planning/linkmonitor"
 	"github.com/keysweep/keysweep/internal/planning/peertable"
 )
 
@@ -24,6 +25,7 @@ const (
 
 type fixture struct {
 	*peertable.Table
+	monitor    *linkmonitor.Monitor
 	clock      *clock.Clock
 	probes     *peertable.ProbeSchedule
 	systemTime time.Time
@@ -38,6 +40,7 @@ func newFixture(peerCount int) *fixture {
 	f.Table = peertable.New(peertable.Config{
 		Self: "node", Interval: interval, Grace: grace, HolderCount: holderCount, Clock: f.clock, Random: rand.New(rand.NewPCG(1, 1)), Probes: f.probes,
 	})
+	f.monitor = linkmonitor.New(f.Table, f.clock, grace)
 	for _, info := range f.generateInfos(peerCount) {
 		f.peers = append(f.peers, f.Restore(peertable.Checkpoint{Peer: info, Live: true}, 0))
 		f.answerVisit(f.peers[len(f.peers)-1])
@@ -78,17 +81,24 @@ func (f *fixture) advance(elapsed time.Duration) {
 }
 
 func (f *fixture) answerVisit(p *peertable.Peer, named ...peer.AddrInfo) {
-	f.StartVisit(p)
-	f.EndOutage()
+	f.monitor.StartVisit(p)
+	f.monitor.RecordAnswer(p, 0)
 	f.LearnPeers(p, named)
 	f.RecordAnswer(p)
-	f.EndVisit(p)
+	f.monitor.EndVisit(p, false)
 }
 
 func (f *fixture) failVisit(p *peertable.Peer) {
-	f.StartVisit(p)
-	f.EndVisit(p)
-	f.RecordFailure(p)
+	f.monitor.StartVisit(p)
+	f.monitor.EndVisit(p, true)
+}
+
+// runSurvey runs all steps of a survey of up to 64,000 peers.
+func (f *fixture) runSurvey() {
+	f.StartSurvey()
+	for range 64 {
+		f.ContinueSurvey()
+	}
 }
 
 func (f *fixture) takeChanged() map[*peertable.Peer]bool {
@@ -195,5 +205,5 @@ func TestCheckpointKeepsStatus(t *testing.T) {
 		require.Equal(t, p.TakeCheckpoint(), restored.TakeCheckpoint())
 	}
 	require.Equal(t, before.Live(), after.Live())
-	require.False(t, after.IsOnline(), "only an answer shows that the node is online")
+	require.False(t, after.monitor.IsOnline(), "only an answer shows that the node is online")
 }

@@ -17,30 +17,13 @@ type uptimeChurn struct {
 }
 
 // GetMaturityTime returns when a live peer has been up for long enough to be likely to stay.
-func (t *Table) GetMaturityTime(p *Peer) clock.Wall {
-	return p.upSince.Add(maturityGraces * t.config.Grace)
-}
-
-// CountUptimes counts the young and the mature peers, to which the following departures are related.
-// The same pass expires the referrals of failed peers.
-func (t *Table) CountUptimes() {
-	u := &t.config.Probes.uptimes
-	u.youngCount, u.matureCount = 0, 0
-	for _, p := range t.sorted {
-		switch {
-		case p.status != Live:
-			t.expireReferral(p)
-		case t.GetMaturityTime(p) > t.clock.Wall():
-			u.youngCount++
-		default:
-			u.matureCount++
-		}
-	}
+func (f *Forecast) GetMaturityTime(p *Peer) clock.Wall {
+	return p.upSince.Add(maturityGraces * f.config.Grace)
 }
 
 // endUptime counts the departure of p by its uptime.
-func (t *Table) endUptime(p *Peer) {
-	if u := &t.config.Probes.uptimes; t.GetMaturityTime(p) > t.clock.Wall() {
+func (f *Forecast) endUptime(p *Peer) {
+	if u := &f.config.Probes.uptimes; f.GetMaturityTime(p) > f.clock.Wall() {
 		u.young.departedShare += 1 / float64(u.youngCount+1)
 	} else {
 		u.mature.departedShare += 1 / float64(u.matureCount+1)

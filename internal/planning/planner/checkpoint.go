@@ -39,9 +39,11 @@ type Header struct {
 // PeerRecord is the part of a checkpoint that belongs to one peer.
 type PeerRecord struct {
 	peertable.Checkpoint
-	AddrsDigest uint64             `json:"addrs_digest"`
-	Rate        capacity.PeerRate  `json:"rate,omitempty"`
-	Limit       capacity.PeerLimit `json:"limit,omitzero"`
+	// UnverifiedUntil is the time until which the peer's failure counts against keys.
+	UnverifiedUntil clock.Wall         `json:"unverified_until,omitempty"`
+	AddrsDigest     uint64             `json:"addrs_digest"`
+	Rate            capacity.PeerRate  `json:"rate,omitempty"`
+	Limit           capacity.PeerLimit `json:"limit,omitzero"`
 	// NewRecords estimates the released keys that the peer has yet to get.
 	NewRecords float64 `json:"new_records,omitempty"`
 	// AbsentSince is when the peer began to lack released keys, or 0.
@@ -80,8 +82,8 @@ func (p *Planner) TakeCheckpoint() (Header, map[peer.ID]*PeerRecord) {
 		if records[state.Info().ID] = nil; state.Status() != peertable.Forgotten {
 			records[state.Info().ID] = &PeerRecord{
 				Checkpoint: state.TakeCheckpoint(), AddrsDigest: state.addrsDigest, Rate: state.rate, Limit: state.limit, NewRecords: state.newRecords,
-				AbsentSince: p.convertToWall(state.absentSince),
-				Ledger:      slices.Clone(state.ledger), RejectedHashes: state.rejectedHashes, CanPrune: state.canPrune, Unpruned: state.unpruned, AuditBaseline: state.auditBaseline,
+				AbsentSince: p.convertToWall(state.absentSince), UnverifiedUntil: p.monitor.Verifier().GetUnverifiedUntil(state.Peer),
+				Ledger: slices.Clone(state.ledger), RejectedHashes: state.rejectedHashes, CanPrune: state.canPrune, Unpruned: state.unpruned, AuditBaseline: state.auditBaseline,
 			}
 		}
 	}
@@ -91,7 +93,7 @@ func (p *Planner) TakeCheckpoint() (Header, map[peer.ID]*PeerRecord) {
 		Checkpoint: p.backlog.TakeCheckpoint(), HeldSince: p.convertToWall(p.backlog.FindOldest(keyspace.Prefix{})),
 		Link: p.estimator.TakeCheckpoint(), Turnover: p.probes.TakeCheckpoint(),
 		LastCommit: p.backlog.Sequence(), LastRemove: p.lastRemove,
-		Bootstrap: p.table.ListFirstBootstrapIDs(),
+		Bootstrap: p.table.Bootstrap.ListFirstIDs(),
 	}, records
 }
 
@@ -113,14 +115,18 @@ func (p *Planner) Restore(header Header, records []PeerRecord) {
 	}
 	header.Link.LinkRate = cmp.Or(header.Link.LinkRate, capacity.LinkRate{Net: header.RecordRate, Gross: header.RecordRate})
 	p.estimator.Restore(header.Link)
-	checkpoints := make([]peertable.Checkpoint, len(records))
+	// Each key is a position and an index. In that order the table appends each peer.
+	checkpoints, sortKeys := make([]peertable.Checkpoint, len(records)), make([]uint64, len(records))
 	for index, record := range records {
-		checkpoints[index] = record.Checkpoint
+		checkpoints[index], sortKeys[index] = record.Checkpoint, uint64(keyspace.Locate([]byte(record.Peer.ID)))<<32|uint64(index)
 	}
-	mayHaveMoved := p.table.RestoreBootstrap(header.Bootstrap, checkpoints)
-	for _, record := range records {
+	slices.Sort(sortKeys)
+	mayHaveMoved := p.table.Bootstrap.Restore(header.Bootstrap, checkpoints)
+	for _, sortKey := range sortKeys {
+		record := records[uint32(sortKey)]
 		record.AwaitsReferral = record.AwaitsReferral || mayHaveMoved
 		state := p.peers.get(p.table.Restore(record.Checkpoint, downtime.Abs()))
+		p.monitor.Verifier().Restore(state.Peer, record.UnverifiedUntil)
 		state.addrsDigest, state.rate, state.limit, state.rejectedHashes = record.AddrsDigest, record.Rate, record.Limit, record.RejectedHashes
 		state.canPrune, state.unpruned = record.CanPrune, record.Unpruned
 		state.ledger = slices.DeleteFunc(record.Ledger, func(e ledger.Entry) bool {

@@ -127,7 +127,7 @@ func (p *Planner) FinishChunk(task *Task, progress scheduler.Progress, result Re
 	case d.content == contentAbsent && d.isWholeNeed && isComplete:
 		// Whatever the peer lacks now was released during the chunk.
 		state.absentSince, state.newRecords, task.hasSentNewKeys = 0, max(0, state.newRecords-d.newRecords), true
-		if p.table.IsAuditUrgent(state.Peer) {
+		if p.table.Audits.IsAuditUrgent(state.Peer) {
 			state.nextProbe = p.probes.Now()
 		}
 	case d.content == contentAbsent:

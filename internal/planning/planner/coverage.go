@@ -127,7 +127,7 @@ func (p *Planner) sampleNeighbors(position keyspace.Position, neighbors peertabl
 		if p.backlog.Saved().MayHaveKeys(e.Positions, e.Sequence) {
 			lackingCounts[len(lackingCounts)-1] = p.backlog.CountAddedAfter(e.Sequence)
 		}
-		unseen = unseen.Add(p.table.EstimateUnseenChurn(holder))
+		unseen = unseen.Add(p.table.Forecast.EstimateUnseenChurn(holder))
 		sample.age = max(sample.age, p.clock.Wall().Sub(e.SentAfter))
 	}
 	isEstablished := p.backlog.Established().GetCount(position.Prefix16()) > 0
@@ -143,13 +143,21 @@ func (p *Planner) sampleNeighbors(position keyspace.Position, neighbors peertabl
 	if len(p.table.Live()) > keyspace.ReplicaCount || p.policy.IsSessionLimited || !hasRecentReply {
 		// In a smaller network only a newcomer costs a holder, and any reply reveals it. Long transfers bring none.
 		for _, unreached := range neighbors.Unreached {
-			unseen.Arrivals += p.table.EstimateReturnChance(unreached, p.policy.AreDialsScarce)
+			unseen.Arrivals += p.table.Forecast.EstimateReturnChance(unreached, p.policy.AreDialsScarce)
+		}
+		if verifier := p.monitor.Verifier(); verifier.IsLinkUnstable() {
+			// The link has failed lately, so these peers are probably up.
+			for _, unverified := range verifier.ListUnverified(neighbors.Failed, 0, true) {
+				if p.peers.get(unverified).ledger.FindEntry(position).Sequence < released.GetLatest(position.Prefix16()) {
+					unseen.Arrivals++
+				}
+			}
 		}
 		meanChance = capacity.EstimateFindableChance(len(deliveredShares), marginCount, p.countExtraHolders(position, closest), unseen)
 	}
 	// Round so that a negligible risk reads as none.
 	meanChance = math.Round(meanChance*1e4) / 1e4
-	keptShare := 1 - capacity.EstimateExpiredShare(p.table.GetAuditFailureRate())
+	keptShare := 1 - capacity.EstimateExpiredShare(p.table.Audits.GetAuditFailureRate())
 	chance := keptShare * computeLowerQuantile(meanChance, len(p.table.Live()))
 	slices.Sort(deliveredShares)
 	sample.findableShare = chance * deliveredShares[marginCount]

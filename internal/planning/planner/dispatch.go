@@ -6,7 +6,6 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/keysweep/keysweep/internal/planning/clock"
-	"github.com/keysweep/keysweep/internal/planning/peertable"
 	"github.com/keysweep/keysweep/internal/planning/scheduler"
 )
 
@@ -35,8 +34,10 @@ type dispatchState struct {
 	isBacklogged bool
 	// pausedUntil follows a local failure.
 	pausedUntil clock.Instant
-	onlineAt    clock.Instant
-	cancelled   []*Task
+	// nextReference is when a reference probe may be due.
+	nextReference clock.Instant
+	onlineAt      clock.Instant
+	cancelled     []*Task
 	// staleDeficits holds the peers with isDeficitStale.
 	staleDeficits []*peerState
 	lookups       prefix16Lookups
@@ -63,16 +64,15 @@ func (p *Planner) Poll() Actions {
 
 	actions, wakeAt := Actions{Cancel: d.cancelled}, d.pausedUntil
 	d.cancelled, d.isBacklogged = nil, false
-	if p.table.IsInOutage() {
+	if p.monitor.IsInOutage() {
 		actions.Start, wakeAt = p.startCanaries()
 	} else if d.onlineAt = now; now >= d.pausedUntil {
-		actions.Start, wakeAt = p.startLinkCheck()
 		actions.Start = p.startQueuedTasks(actions.Start)
 		for p.releaseNextRegion() {
 			p.scheduleChangedPeers()
 			actions.Start = p.startQueuedTasks(actions.Start)
 		}
-		wakeAt = min(wakeAt, p.releases.wakeAt)
+		wakeAt = min(d.nextReference, p.releases.wakeAt)
 	}
 	if p.anchors.isChanged {
 		actions.Anchors, p.anchors.isChanged = append([]peer.ID{}, p.anchors.peers...), false
@@ -92,7 +92,7 @@ func (p *Planner) Poll() Actions {
 func (p *Planner) startQueuedTasks(tasks []*Task) []*Task {
 	d := &p.dispatch
 	maxUnadmitted := int(min(1+p.limits.DialRate*maxUnadmittedTime.Seconds(), maxUnadmittedTasks))
-	for tasks = p.startControls(tasks); d.unadmittedCount < maxUnadmitted; tasks = p.startControls(tasks) {
+	for tasks = p.startReference(tasks); d.unadmittedCount < maxUnadmitted; tasks = p.startReference(tasks) {
 		choice := p.queue.Peek(p.retries.HasToken())
 		if !choice.IsFound || !p.queue.HasFreeSession() {
 			break
@@ -108,70 +108,6 @@ func (p *Planner) startQueuedTasks(tasks []*Task) []*Task {
 	return tasks
 }
 
-// startLinkCheck probes a live peer if the node must know whether its link works, and returns the time of the next call.
-func (p *Planner) startLinkCheck() (tasks []*Task, nextCall clock.Instant) {
-	if !p.queue.HasFreeSession() {
-		return nil, clock.Never
-	}
-	target, nextCall := p.table.TakeLinkCheck()
-	if target != nil {
-		tasks = append(tasks, p.startLinkProbe(target))
-	}
-	return tasks, nextCall
-}
-
-// startControls appends the visits that show whether the link works while failed peers are retried.
-func (p *Planner) startControls(tasks []*Task) []*Task {
-	for p.queue.HasFreeSession() {
-		control := p.table.TakeReferenceProbe()
-		if control == nil {
-			break
-		}
-		tasks = append(tasks, p.startLinkProbe(control))
-	}
-	return tasks
-}
-
-// startLinkProbe starts a visit that queries target even if it holds no key.
-func (p *Planner) startLinkProbe(target *peertable.Peer) *Task {
-	task := p.startTask(p.peers.get(target), scheduler.Work{Kind: scheduler.Probe})
-	task.QuerySelf = true
-	return task
-}
-
-// startCanaries starts a round if one is due, and returns the time of the next.
-func (p *Planner) startCanaries() (tasks []*Task, nextRound clock.Instant) {
-	// Only canaries that have passed the node's limits can confirm an outage.
-	isCanaryWaiting := p.dispatch.unadmittedCount+p.dispatch.throttledCount > 0
-	if roundCount := p.table.CountCanaryRounds(); roundCount == 0 && !p.queue.HasFreeSession() || roundCount == 1 && (isCanaryWaiting || p.isAcknowledgementExpected()) {
-		return nil, clock.Never
-	}
-	canaries, nextRound := p.table.TakeCanaries()
-	for _, canary := range canaries {
-		if state := p.peers.get(canary); state.task == nil && p.queue.HasFreeSession() {
-			task := p.startTask(state, scheduler.Work{Kind: scheduler.Retry})
-			task.QuerySelf = true
-			tasks = append(tasks, task)
-		}
-	}
-	return tasks, nextRound
-}
-
-// isAcknowledgementExpected reports whether over half of the live peers are in a transfer, and so cannot be canaries,
-// and the outage is too recent for their chunks to have ended.
-func (p *Planner) isAcknowledgementExpected() bool {
-	liveCount, transferCount := len(p.table.Live()), 0
-	if 2*p.queue.CountSessions() <= liveCount || p.clock.Since(p.dispatch.onlineAt) >= 2*p.periods.chunk {
-		return false
-	}
-	for state := range p.peers.all() {
-		if state.task != nil && state.task.phase == phaseTransfer {
-			transferCount++
-		}
-	}
-	return 2*transferCount > liveCount
-}
-
 func (p *Planner) startTask(state *peerState, work scheduler.Work) *Task {
 	task := &Task{Peer: state.Info(), state: state, phaseStart: p.clock.Now()}
 	difference := state.ledger.Compare(p.table.GetAssignment(state.Peer), p.backlog.Released())
@@ -184,12 +120,12 @@ func (p *Planner) startTask(state *peerState, work scheduler.Work) *Task {
 	p.chooseTargets(task, work.Kind == scheduler.Probe)
 	p.addLastRecordTarget(task)
 	p.takeLookupTarget(task)
-	if (work.Kind == scheduler.Retry || state.HasFailed()) && !p.table.IsInOutage() {
+	if (work.Kind == scheduler.Retry || state.HasFailed()) && !p.monitor.IsInOutage() {
 		p.retries.Take()
 	}
 	state.task = task
 	p.dispatch.unadmittedCount++
-	p.table.StartVisit(state.Peer)
+	p.monitor.StartVisit(state.Peer)
 	p.setTimer(state, clock.Never)
 	p.schedulePeer(state)
 	return task

@@ -74,7 +74,7 @@ func (p *Planner) listLastRecordTargets(state *peerState) (targets []Target) {
 // addLastRecordTarget makes the audit that is the first target of task ask for the peer's last record, if that is due.
 func (p *Planner) addLastRecordTarget(task *Task) {
 	// With scarce visits, the first query must serve a lookup.
-	if p.table.IsLastRecordAuditDue(task.state.Peer) && !p.policy.IsSessionLimited && len(task.Targets) > 0 && task.Targets[0].Audit {
+	if p.table.Audits.IsLastRecordAuditDue(task.state.Peer) && !p.policy.IsSessionLimited && len(task.Targets) > 0 && task.Targets[0].Audit {
 		task.lastRecords = p.listLastRecordTargets(task.state)
 		task.Targets = slices.Concat(task.lastRecords, task.Targets)
 	}
@@ -86,7 +86,7 @@ func (p *Planner) recordLastRecordAudit(task *Task, reply Reply) {
 	if !reply.Audited || !slices.ContainsFunc(task.lastRecords, func(target Target) bool { return target.Positions.Contains(reply.Position) }) {
 		return
 	}
-	p.table.RecordLastRecordAudit(task.state.Peer, reply.HasRecord || reply.IsKeyRejected)
+	p.table.Audits.RecordLastRecordAudit(task.state.Peer, reply.HasRecord || reply.IsKeyRejected)
 	// The record may have been sent after a loss of all others.
 	task.auditsBaseline = task.auditsBaseline && task.state.IsLastRecordOld()
 }
@@ -127,8 +127,8 @@ func (p *Planner) FinishLastRecordCheck(task *Task, isMissing bool, result Resul
 	case result == ResultPeerFailure && !task.isCancelled:
 		p.table.RecordChunk(state.Peer, true, false)
 	case result == ResultComplete:
-		if p.table.RecordLastRecordAudit(state.Peer, !isMissing); isMissing {
-			if p.table.RecordFailedCheck(state.Peer) {
+		if p.table.Audits.RecordLastRecordAudit(state.Peer, !isMissing); isMissing {
+			if p.table.Audits.RecordFailedCheck(state.Peer) {
 				p.forgetRecords(state)
 			}
 			p.recordBaselineAudit(task, Reply{Audited: true})

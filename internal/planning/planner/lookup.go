@@ -37,7 +37,12 @@ func (l *prefix16Lookups) isRequested(state *peerState) bool {
 
 // needsLookup reports whether over maxUnknownPeers of the closest peers of position may be unknown.
 func (p *Planner) needsLookup(position keyspace.Position, neighbors peertable.Neighbors) bool {
-	return !p.dispatch.lookups.answered[position.Prefix16()] && p.table.EstimateUnknownPeers(position, neighbors) > maxUnknownPeers
+	return !p.dispatch.lookups.answered[position.Prefix16()] && p.table.Exploration.EstimateUnknownPeers(position, neighbors) > maxUnknownPeers
+}
+
+// hasConverged reports whether the lookup of neighbors has ended, and left out no peer for a failure that may have been the node's own.
+func (p *Planner) hasConverged(neighbors peertable.Neighbors) bool {
+	return neighbors.HasConverged() && len(p.monitor.ListUnconfirmed(neighbors.Failed)) == 0
 }
 
 // requestLookup makes the live peer closest to position probe for a key in its 16-bit prefix. It reports whether that is a new request.
@@ -61,7 +66,7 @@ func (p *Planner) requestLookup(position keyspace.Position) bool {
 // resumeLookups requests the lookups that the keys of holder need, if their candidates have answered.
 func (p *Planner) resumeLookups(holder *peertable.Peer) {
 	positions := p.table.GetAssignment(holder)
-	if bounds := positions.Bounds(); p.table.IsExplored(keyspace.NewPrefix(bounds.Start, max(1, bounds.Length)-1)) {
+	if bounds := positions.Bounds(); p.table.Exploration.IsExplored(keyspace.NewPrefix(bounds.Start, max(1, bounds.Length)-1)) {
 		return
 	}
 	for range maxCheckedPrefixes {
@@ -70,7 +75,7 @@ func (p *Planner) resumeLookups(holder *peertable.Peer) {
 			return
 		}
 		positions = positions.Subtract(position.Prefix16().Prefix().Range().Set())
-		if neighbors := p.table.FindNeighbors(position, false); neighbors.HasConverged() && p.needsLookup(position, neighbors) {
+		if neighbors := p.table.FindNeighbors(position, false); p.hasConverged(neighbors) && p.needsLookup(position, neighbors) {
 			p.requestLookup(position)
 		}
 	}

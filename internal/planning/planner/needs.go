@@ -110,7 +110,7 @@ func (p *Planner) markAged(state *peerState, maxAge time.Duration, includesAll b
 
 // mayDefer reports whether state is young while the policy allows a deficit. It is then no extra replica.
 func (p *Planner) mayDefer(state *peerState) bool {
-	return p.policy.AllowedDeficit > 0 && p.table.GetMaturityTime(state.Peer) > p.clock.Wall()
+	return p.policy.AllowedDeficit > 0 && p.table.Forecast.GetMaturityTime(state.Peer) > p.clock.Wall()
 }
 
 // deferAllowedDeficit removes from the needs of a young peer the established keys that enough other peers have.
@@ -118,11 +118,11 @@ func (p *Planner) deferAllowedDeficit(state *peerState, needs *peerNeeds) {
 	if !p.mayDefer(state) || !p.backlog.Established().MayHaveKeys(needs.Missing, 0) {
 		return
 	}
-	maturesAt, needed := p.table.GetMaturityTime(state.Peer), keyspace.Set{}
+	maturesAt, needed := p.table.Forecast.GetMaturityTime(state.Peer), keyspace.Set{}
 	if !needs.missing.IsEmpty() {
 		// The older peers go first: they are likelier to stay, and the visit shows whether they have left.
 		isNoOlder := func(handle scheduler.Handle) bool {
-			return p.table.GetMaturityTime(p.peers.byIndex[handle.Index].Peer) >= maturesAt
+			return p.table.Forecast.GetMaturityTime(p.peers.byIndex[handle.Index].Peer) >= maturesAt
 		}
 		holders := p.table.EncloseHolders(needs.missing.Bounds())
 		needed = p.deficits.SelectAbove(needs.missing, holders, p.policy.AllowedDeficit, isNoOlder).

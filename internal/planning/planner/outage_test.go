@@ -3,6 +3,7 @@ package planner_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -240,4 +241,37 @@ func TestWaitForBandwidthDelaysOutageDetectionOnlyUntilItEnds(t *testing.T) {
 	m.planner.SetThrottled(started[0], false)
 	m.runOffline(3 * time.Second)
 	require.False(t, m.planner.IsOnline())
+}
+
+func TestOfflineNodeForgetsNoPeer(t *testing.T) {
+	m := startModel(t, 60)
+	m.provideKeys(m.generatePositions(20))
+	m.runFor(time.Minute)
+	m.runOffline(2 * m.config.Interval)
+	report := m.planner.BuildReport()
+	require.Equal(t, 60, report.LivePeers+report.FailedPeers)
+}
+
+func TestUnreachableScopeIsNoOutageOfTheNode(t *testing.T) {
+	for _, hasBootstrapPeer := range []bool{true, false} {
+		// The node knows the peers around its own ID, which are outside the scope.
+		m := startModel(t, 1000)
+		m.runFor(time.Minute)
+		m.config.Scope = keyspace.NewPrefix(^keyspace.Locate([]byte(m.config.Self)), 2)
+		m.restart()
+		m.provideKeys(slices.DeleteFunc(m.generatePositions(2000), func(position keyspace.Position) bool { return !m.config.Scope.Contains(position) }))
+		m.runFor(10 * time.Minute)
+		require.NoError(t, m.checkFindable(m.keys))
+
+		for index, p := range m.peers {
+			if index == 0 && !hasBootstrapPeer || index > 0 && m.config.Scope.Contains(p.position) {
+				p.behavior = unreachable
+			}
+		}
+		for range 1800 {
+			m.runFor(time.Second)
+			require.True(t, m.planner.IsOnline(), "hasBootstrapPeer is %v", hasBootstrapPeer)
+		}
+		require.Greater(t, m.planner.BuildReport().FailedPeers, 100)
+	}
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/keysweep/keysweep/internal/expectfail"
 )
 
@@ -30,5 +32,5 @@ func TestWaitDuringAPartialOutageMakesNoLaterKeyFindable(t *testing.T) {
 	for _, key := range keys {
 		m.waitUntilReported(key)
 	}
-	expectfail.Check(t, "PLAN-36", m.checkFindable(keys))
+	require.NoError(t, m.checkFindable(keys))
 }

@@ -37,10 +37,10 @@ func (p *Planner) runPeriodicSteps() {
 	}
 	if p.isPeriodOver(&d.nextSurvey, p.periods.survey) {
 		p.measurePeerSpeeds()
-		p.table.CountUptimes()
-		p.table.ReviewSuspects()
+		p.table.StartSurvey()
 		p.markLaneHolders(p.lane.Prune(p.backlog, p.clock.Wall().Add(p.config.Grace)))
 	}
+	p.table.ContinueSurvey()
 	if p.isPeriodOver(&d.nextEstablish, p.periods.establish) {
 		p.backlog.Establish()
 		for state := range p.peers.all() {
@@ -129,6 +129,9 @@ func (p *Planner) runSlot(slot ledger.Slot) {
 			p.compactLedger(state)
 		}
 	}
+	if p.monitor.IsInOutage() {
+		return
+	}
 	reviewed := slot.Prefix
 	if scope := p.config.Scope; scope.Length > 0 && slot.Positions.First == scope.Start {
 		// The peers outside the scope have no slot.
@@ -138,5 +141,6 @@ func (p *Planner) runSlot(slot ledger.Slot) {
 		state := p.peers.get(forgotten)
 		p.schedulePeer(state)
 		p.peers.remove(state)
+		p.monitor.Verifier().Forget(forgotten)
 	}
 }

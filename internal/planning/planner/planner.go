@@ -1,5 +1,5 @@
 // Package planner turns events into visits and chunks. It connects the peer
-// table, the ledger, the backlog, the scheduler and the capacity model.
+// table, the link monitor, the ledger, the backlog, the scheduler and the capacity model.
 //
 // A Planner is a pure state machine: it does no I/O, starts no goroutine and
 // reads no clock. The caller serializes all calls, and brackets every event
@@ -19,6 +19,7 @@ import (
 	"github.com/keysweep/keysweep/internal/planning/capacity"
 	"github.com/keysweep/keysweep/internal/planning/clock"
 	"github.com/keysweep/keysweep/internal/planning/ledger"
+	"github.com/keysweep/keysweep/internal/planning/linkmonitor"
 	"github.com/keysweep/keysweep/internal/planning/peertable"
 	"github.com/keysweep/keysweep/internal/planning/scheduler"
 )
@@ -65,10 +66,11 @@ type Planner struct {
 	// addrsDigest identifies the addresses that records carry. It is 0 if there are none.
 	addrsDigest uint64
 
-	table  *peertable.Table
-	probes *peertable.ProbeSchedule
-	peers  peerStates
-	sweep  *ledger.SweepCursor
+	table   *peertable.Table
+	monitor *linkmonitor.Monitor
+	probes  *peertable.ProbeSchedule
+	peers   peerStates
+	sweep   *ledger.SweepCursor
 
 	backlog  *backlog.Backlog
 	lane     backlog.PriorityLane
@@ -111,6 +113,7 @@ func New(config Config, now time.Time) *Planner {
 		Self: config.Self, Interval: p.periods.churn, Grace: config.Grace, HolderCount: capacity.MinHolderCount,
 		Clock: p.clock, Random: p.random, Probes: p.probes, Scope: config.Scope,
 	})
+	p.monitor = linkmonitor.New(p.table, p.clock, config.Grace)
 	// The offset is hashed again so that it is independent of the node's own position.
 	offset := keyspace.Locate([]byte("slot offset " + string(config.Self) + config.Scope.String()))
 	p.sweep = ledger.NewSweepCursor(config.Interval, config.Scope, offset, p.findRegion, p.clock.Wall())
@@ -157,14 +160,9 @@ type Tick struct {
 func (p *Planner) Advance(tick Tick) {
 	p.limits = tick.Limits
 	p.clock.Advance(tick.Now, tick.Elapsed)
-	if tick.Delay > minPauseDelay {
-		p.table.RecordPause()
-	}
-	p.table.RecordTraffic(tick.DialCount, tick.HasReceived || tick.AcknowledgementCount > 0)
-	if tick.AcknowledgementCount > 0 && p.table.IsInOutage() {
-		// A peer in a transfer is no canary, and may be the only kind that is up.
-		p.table.EndOutage()
-	}
+	p.monitor.Advance(linkmonitor.Traffic{
+		DialCount: tick.DialCount, HasReceived: tick.HasReceived, HasAcknowledgement: tick.AcknowledgementCount > 0, WasPaused: tick.Delay > minPauseDelay,
+	}, p.backlog.Sequence())
 	p.probes.Advance(tick.Elapsed, p.countProbedPeers())
 	p.retries.Advance(tick.Elapsed, p.config.Grace, len(p.table.Live()))
 	p.estimator.Advance(capacity.Activity{
@@ -254,10 +252,10 @@ func (p *Planner) ResendAll() {
 }
 
 // SetBootstrap sets the peers through which the node joins the network.
-func (p *Planner) SetBootstrap(peers []peer.AddrInfo) { p.table.SetBootstrap(peers) }
+func (p *Planner) SetBootstrap(peers []peer.AddrInfo) { p.table.Bootstrap.SetPeers(peers) }
 
 // IsOnline reports whether peers answer.
-func (p *Planner) IsOnline() bool { return p.table.IsOnline() }
+func (p *Planner) IsOnline() bool { return p.monitor.IsOnline() }
 
 // drawFactor returns a uniform random number between low and high.
 func (p *Planner) drawFactor(low, high float64) float64 { return low + (high-low)*p.random.Float64() }

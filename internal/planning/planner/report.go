@@ -70,7 +70,7 @@ type Holder struct {
 func (p *Planner) GetLoad() capacity.Load {
 	return capacity.Load{
 		Model: capacity.Model{
-			Interval: p.config.Interval, Grace: p.config.Grace, PeerCount: p.table.CountExpectedPeers(), HolderCount: p.policy.HolderCount,
+			Interval: p.config.Interval, Grace: p.config.Grace, PeerCount: p.monitor.CountExpectedPeers(), HolderCount: p.policy.HolderCount,
 			Turnover: p.convertChurn(p.probes.MeasureTurnover()), SteadyTurnover: p.convertChurn(p.probes.MeasureSteadyTurnover()),
 			Link: p.estimator.GetMeasurement(), MaxSessions: p.limits.MaxSessions, PeerSpeeds: p.confirmedSpeeds,
 		},
@@ -95,13 +95,13 @@ func (p *Planner) BuildReportInSteps(yield func()) Report {
 	const regionsPerStep = 16
 	report := Report{
 		Online:           p.IsOnline(),
-		EstimatedSize:    p.table.EstimateSize(),
+		EstimatedSize:    p.table.Exploration.EstimateSize(),
 		LivePeers:        len(p.table.Live()),
-		Churn:            p.convertChurn(p.table.MeasurePeerChurn()),
+		Churn:            p.convertChurn(p.probes.MeasureChurn()),
 		ProbePeriod:      p.probes.Period(),
 		SweepPosition:    p.sweep.GetProgress(p.clock.Wall()),
 		BacklogAge:       max(0, p.clock.Since(p.backlog.FindOldest(keyspace.Prefix{}))),
-		AuditFailureRate: p.table.GetAuditFailureRate(),
+		AuditFailureRate: p.table.Audits.GetAuditFailureRate(),
 		IsPartitioned:    p.IsPartitioned(p.selfPosition),
 		Policy:           p.policy,
 	}
@@ -209,18 +209,16 @@ func (p *Planner) BuildKeyReport(position keyspace.Position, sequence ledger.Seq
 	}
 	// Near an established key a candidate is one newcomer. Near a new key it may be the first of many closer peers.
 	isEstablished := sequence <= p.backlog.Established().GetLatest(position.Prefix16())
-	report.Findable = neighbors.IsFindable(len(report.Holders)) && (isEstablished || neighbors.HasConverged())
+	report.Findable = neighbors.IsFindable(len(report.Holders)) && (isEstablished || p.hasConverged(neighbors))
 	hasKey := func(failed *peertable.Peer) bool {
 		return p.peers.get(failed).ledger.FindEntry(position).Sequence >= sequence
 	}
-	lackingPeers := slices.DeleteFunc(neighbors.Unconfirmed, hasKey)
+	lackingPeers := slices.DeleteFunc(p.monitor.ListUnconfirmed(neighbors.Failed), hasKey)
 	// If those peers are up, each takes the rank of a holder.
 	report.Findable = report.Findable && (len(lackingPeers) == 0 || len(report.Holders)-len(lackingPeers) >= keyspace.FindableCount)
-	unverified := slices.DeleteFunc(neighbors.Unverified, hasKey)
-	if isEstablished {
-		unverified = slices.DeleteFunc(unverified, p.table.IsLikelyUndialable)
-	}
-	p.table.RequireControls(unverified)
+	isCounted := func(failed *peertable.Peer) bool { return hasKey(failed) || slices.Contains(neighbors.Closest, failed) }
+	unverified := slices.DeleteFunc(p.monitor.Verifier().ListUnverified(neighbors.Failed, sequence, isEstablished), isCounted)
+	p.monitor.Verifier().Watch(unverified)
 	if keyspace.IsFindable(len(report.Holders), report.ClosestCount) && !neighbors.IsFindableAfterReturns(len(report.Holders), len(unverified)) {
 		report.Findable = false
 		report.NeedsPoll = !neighbors.IsFindableAfterReturns(len(report.Holders)+expectedCount, len(unverified)) && p.verifyFailures(unverified)

@@ -92,7 +92,7 @@ func (p *Planner) scheduleCandidate(state *peerState, next *schedule) bool {
 	assignment, saved := p.table.GetAssignment(state.Peer), p.backlog.Saved()
 	// The ledger of a candidate that never answered holds only positions without keys.
 	isRelevant := assignment.Contains(p.selfPosition) || state.ledger.Compare(assignment, saved).HasAbsentKeys() ||
-		state.HasAnswered() && saved.MayHaveKeys(assignment, 0) || state.IsSample()
+		state.HasAnswered() && saved.MayHaveKeys(assignment, 0) || p.monitor.Verifier().IsSample(state.Peer)
 	if !isRelevant || !next.isReached(state.NotBefore()) {
 		return false
 	}
@@ -146,7 +146,7 @@ func (p *Planner) isWorthExcessRecords(state *peerState) bool {
 	if state.task == nil || !p.policy.AreDialsScarce || p.estimator.IsLinkSaturated() {
 		return false
 	}
-	peerCount := max(p.table.EstimateSize(), len(p.table.Live())+p.queue.CountWaiting(scheduler.Discovery))
+	peerCount := max(p.table.Exploration.EstimateSize(), len(p.table.Live())+p.queue.CountWaiting(scheduler.Discovery))
 	return p.table.GetAssignment(state.Peer).Fraction()*float64(peerCount) < float64(maxExcessFactor*p.policy.HolderCount)
 }
 

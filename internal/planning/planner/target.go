@@ -54,7 +54,7 @@ func (p *Planner) chooseTargets(task *Task, isProbe bool) {
 	// An audit asks for an old key, which says nothing about where new ones belong. A transfer may therefore skip it, but not twice once it is urgent.
 	isTransfer, isUrgent := state.Status() == peertable.Live && !isProbe, p.isBaselineAuditUrgent(state)
 	maySkipAudit := isTransfer && !state.hasSkippedAudit
-	if isUrgent || p.table.IsAuditDue(state.Peer) {
+	if isUrgent || p.table.Audits.IsAuditDue(state.Peer) {
 		if isUrgent || !isTransfer {
 			baseline, _ := p.selectBaselineKeys(state, assignment)
 			addTargets(released, true, baseline)
@@ -98,7 +98,7 @@ func (p *Planner) chooseTargets(task *Task, isProbe bool) {
 		// A released key goes first, because its record may have to carry changed addresses.
 		addTargets(released, false, p.backlog.SelectReleased(assignment)...)
 		addTargets(p.backlog.Held(), false, ledger.Selection{Positions: assignment, UpTo: p.backlog.Sequence()})
-		task.QuerySelf = assignment.Contains(p.selfPosition) || state.IsSample()
+		task.QuerySelf = assignment.Contains(p.selfPosition) || p.monitor.Verifier().IsSample(state.Peer)
 	}
 	task.QuerySelf = task.QuerySelf || slices.ContainsFunc(task.needed, func(d delivery) bool { return d.content == contentEmptied })
 	// Replies for saved keys may name no peer near the node, so each prospective anchor is asked once for closer ones.

@@ -12,6 +12,6 @@ func (p *Planner) SetThrottled(task *Task, isThrottled bool) {
 	}
 	p.dispatch.throttledCount--
 	task.throttledUntil = p.clock.Now()
-	p.table.RecordAdmission()
+	p.monitor.RecordAdmission()
 	p.setTimer(task.state, p.clock.Now().Add(p.getAnswerTimeout(task.state)))
 }

@@ -13,7 +13,7 @@ import (
 // Admit reports that task has passed the connection limits. isDialing is false if it uses an open connection.
 func (p *Planner) Admit(task *Task, isDialing bool) {
 	p.dispatch.unadmittedCount--
-	p.table.RecordAdmission()
+	p.monitor.RecordAdmission()
 	task.phase, task.phaseStart, task.hasDialed = phaseQuery, p.clock.Now(), isDialing
 	p.setTimer(task.state, p.clock.Now().Add(p.getAnswerTimeout(task.state)))
 }
@@ -35,24 +35,24 @@ func (p *Planner) handleLateAnswer(task *Task) {
 	state, elapsed := task.state, p.clock.Since(task.phaseStart)
 	p.setTimer(state, p.clock.Now().Add(p.table.GetMinAnswerTimeout()))
 	p.table.SetPending(state.Peer, false)
-	if p.table.IsVisitOutdated(state.Peer) {
+	if p.monitor.IsVisitOutdated(state.Peer) {
 		// A new visit will be faster.
 		p.cancelTask(task)
 		return
 	}
 	if state.Status() == peertable.Live {
-		p.table.MarkFailed(state.Peer)
+		p.monitor.MarkFailed(state.Peer)
 	}
 	p.queue.Assign(task.session, scheduler.Work{Kind: scheduler.Retry}, 0)
 	// At a short interval the network timeouts exceed the grace, and would delay the recovery from a partition.
 	// A peer that is not known to be down gets long enough to be among the slowest.
 	isKnownDown := state.HasAnswered() && state.HasFailed()
 	isBeyondSlowest := elapsed > peertable.LateFactor*peertable.LateFactor*p.table.GetMeanLatency()
-	isExpired := !p.table.IsInOutage() && elapsed > p.config.Grace/4 && (isKnownDown || isBeyondSlowest)
+	isExpired := !p.monitor.IsInOutage() && elapsed > p.config.Grace/4 && (isKnownDown || isBeyondSlowest)
 	// A verification must try all addresses, and ends by the network's timeouts.
-	isVerification := state.IsBeingVerified() && !p.table.IsInOutage()
-	if !isVerification && (isExpired || p.queue.AreRetriesBlocking(p.table.IsInOutage())) {
-		p.table.RecordAbandonedQuery(state.Peer, elapsed)
+	isVerification := p.monitor.Verifier().IsBeingVerified(state.Peer) && !p.monitor.IsInOutage()
+	if !isVerification && (isExpired || p.queue.AreRetriesBlocking(p.monitor.IsInOutage())) {
+		p.table.RecordAbandonedQuery(state.Peer, elapsed, p.monitor.IsInOutage())
 		p.cancelTask(task)
 	}
 }
@@ -70,13 +70,12 @@ func (p *Planner) ChooseAdjacentPrefix(task *Task, reply Reply) (keyspace.Prefix
 func (p *Planner) Answer(task *Task, reply Reply) {
 	state := task.state
 	p.estimator.RecordAnswer(p.clock.Since(task.phaseStart))
-	p.table.RecordQueryTime(state.Peer, p.clock.Since(max(task.phaseStart, task.throttledUntil)))
+	p.monitor.RecordAnswer(state.Peer, p.clock.Since(max(task.phaseStart, task.throttledUntil)))
 	if task.hasDialed {
 		p.table.RecordLatency(state.Peer, p.clock.Since(task.phaseStart))
 	}
 	task.phase, task.phaseStart, task.queried = phaseTransfer, p.clock.Now(), reply.Position
 	p.setTimer(state, clock.Never)
-	p.table.EndOutage()
 	if task.hasDialed || p.clock.Since(state.lastRetryCredit) > p.probes.Period() {
 		state.lastRetryCredit = p.clock.Now()
 		p.retries.RecordAnswer(state.HasFailed(), p.policy.AreDialsScarce)
@@ -89,11 +88,11 @@ func (p *Planner) Answer(task *Task, reply Reply) {
 		p.table.SampleUnansweredPeers(reply.Closer)
 	}
 	state.hasReportedNearSelf = state.hasReportedNearSelf || task.NeedsNearSelf
-	p.table.ObserveDensity(state.Peer, reply.Position, reply.Closer)
+	p.table.Exploration.ObserveDensity(state.Peer, reply.Position, reply.Closer)
 	p.recordLastRecordAudit(task, reply)
 	if reply.Audited && reply.IsKeyRejected {
-		p.table.RecordRejectedAudit()
-	} else if reply.Audited && p.table.RecordAudit(state.Peer, reply.HasRecord) {
+		p.table.Audits.RecordRejectedAudit()
+	} else if reply.Audited && p.table.Audits.RecordAudit(state.Peer, reply.HasRecord) {
 		p.forgetRecords(state)
 	}
 	p.recordBaselineAudit(task, reply)
@@ -116,7 +115,7 @@ func (p *Planner) Answer(task *Task, reply Reply) {
 	switch kind := task.session.Kind(); {
 	case kind == scheduler.Probe:
 		minJitter = 0.9
-	case !reply.Audited && p.table.ArePeersLosingRecords(), state.hasSkippedAudit && !p.policy.IsSessionLimited:
+	case !reply.Audited && p.table.Audits.ArePeersLosingRecords(), state.hasSkippedAudit && !p.policy.IsSessionLimited:
 		return
 	case kind == scheduler.NewKeys || kind == scheduler.Priority:
 		// Ingest visits the peer again soon, and needs the dial rate.
@@ -140,7 +139,7 @@ func (p *Planner) Finish(task *Task, result Result) {
 	state, now := task.state, p.clock.Now()
 	state.task = nil
 	p.queue.Close(task.session)
-	p.table.EndVisit(state.Peer)
+	p.monitor.EndVisit(state.Peer, task.phase != phaseTransfer && result != ResultNoKeys && result != ResultLocalFailure)
 	if task.phase == phaseUnadmitted {
 		p.dispatch.unadmittedCount--
 	}
@@ -153,10 +152,8 @@ func (p *Planner) Finish(task *Task, result Result) {
 		p.dispatch.pausedUntil = now.Add(p.periods.minPacing / 2)
 		p.table.Postpone(state.Peer, clock.Scale(p.periods.minPacing, p.drawFactor(2, 16)))
 		state.nextProbe = max(state.nextProbe, p.probes.Now().Add(1.0/8))
-	case task.phase != phaseTransfer:
-		if p.table.RecordFailure(state.Peer); !state.HasAnswered() {
-			p.peers.markUnsaved(state)
-		}
+	case !state.HasAnswered():
+		p.peers.markUnsaved(state)
 	}
 	p.finishLookups(task, result)
 }

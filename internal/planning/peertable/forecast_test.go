@@ -13,13 +13,13 @@ import (
 func TestOnlyVisitsReplaceTheAssumedChurn(t *testing.T) {
 	f := newFixture(100)
 	f.advance(8 * time.Hour)
-	require.Greater(t, f.EstimateUnseenChurn(f.peers[0]).Departures, 0.3)
+	require.Greater(t, f.Forecast.EstimateUnseenChurn(f.peers[0]).Departures, 0.3)
 	for _, p := range f.peers[1:] {
 		f.advance(time.Minute)
-		f.RecordAudit(p, true)
+		f.Audits.RecordAudit(p, true)
 		f.answerVisit(p)
 	}
-	unseen := f.EstimateUnseenChurn(f.peers[0])
+	unseen := f.Forecast.EstimateUnseenChurn(f.peers[0])
 	require.Less(t, unseen.Departures+unseen.Losses, 0.05)
 }
 
@@ -28,10 +28,10 @@ func TestLostRecordsCountAsUnseenChurn(t *testing.T) {
 		f := newFixture(100)
 		f.advance(8 * time.Hour)
 		for index, p := range f.peers[1:] {
-			f.RecordAudit(p, index < 99-losingCount)
+			f.Audits.RecordAudit(p, index < 99-losingCount)
 			f.answerVisit(p)
 		}
-		return f.EstimateUnseenChurn(f.peers[0]).Losses
+		return f.Forecast.EstimateUnseenChurn(f.peers[0]).Losses
 	}
 	require.InDelta(t, 0.25, estimateChurn(20)-estimateChurn(0), 0.05)
 }
@@ -48,12 +48,12 @@ func TestReturnChanceFollowsTheRetries(t *testing.T) {
 	}
 	f.advance(time.Hour)
 	require.Contains(t, f.FindNeighbors(unreached[0].Position(), false).Unreached, unreached[0])
-	require.Zero(t, f.EstimateReturnChance(unreached[0], false), "undialable routing entries displace no holder")
-	require.Positive(t, f.EstimateReturnChance(unreached[0], true))
+	require.Zero(t, f.Forecast.EstimateReturnChance(unreached[0], false), "undialable routing entries displace no holder")
+	require.Positive(t, f.Forecast.EstimateReturnChance(unreached[0], true))
 	for _, p := range unreached[1:] {
 		f.answerVisit(p)
 	}
-	require.Greater(t, f.EstimateReturnChance(unreached[0], false), 0.9)
+	require.Greater(t, f.Forecast.EstimateReturnChance(unreached[0], false), 0.9)
 }
 
 func TestPeersThatRepliesStillNameAreRetriedFirst(t *testing.T) {
@@ -65,7 +65,7 @@ func TestPeersThatRepliesStillNameAreRetriedFirst(t *testing.T) {
 	}
 	f.advance(2 * grace)
 	f.answerVisit(f.peers[0], partitioned.Info())
-	f.CountUptimes()
+	f.runSurvey()
 	departedDeadline, _ := f.PlanRetry(departed)
 	partitionedDeadline, _ := f.PlanRetry(partitioned)
 	require.Less(t, partitionedDeadline, departedDeadline)
@@ -90,7 +90,7 @@ func TestResendsAreLimitedLessWhereKeysDependOnThePeer(t *testing.T) {
 	for peerCount, expectedCount := range map[int]int{100: 4, 10: 12} {
 		f, resendCount := newFixture(peerCount), 0
 		for range 12 {
-			if f.RecordAudit(f.peers[0], true); f.RecordAudit(f.peers[0], false) {
+			if f.Audits.RecordAudit(f.peers[0], true); f.Audits.RecordAudit(f.peers[0], false) {
 				resendCount++
 			}
 		}
@@ -101,12 +101,12 @@ func TestResendsAreLimitedLessWhereKeysDependOnThePeer(t *testing.T) {
 func TestPeerThatFailsMostAuditsIsNoHolderAndGetsNoResend(t *testing.T) {
 	f, resendCount := newFixture(100), 0
 	for _, p := range f.peers {
-		f.RecordAudit(p, true)
+		f.Audits.RecordAudit(p, true)
 	}
 	small := f.peers[0]
 	for index := range 200 {
 		f.advance(time.Hour)
-		if f.RecordAudit(small, index%10 == 9) {
+		if f.Audits.RecordAudit(small, index%10 == 9) {
 			resendCount++
 		}
 		if f.answerVisit(small); index >= 4 {
@@ -116,11 +116,11 @@ func TestPeerThatFailsMostAuditsIsNoHolderAndGetsNoResend(t *testing.T) {
 	require.LessOrEqual(t, resendCount, 3)
 
 	for range 4 {
-		f.RecordAudit(small, true)
+		f.Audits.RecordAudit(small, true)
 	}
 	f.answerVisit(small)
 	require.True(t, small.KeepsRecords() && small.IsReliable())
-	require.True(t, f.RecordAudit(small, false))
+	require.True(t, f.Audits.RecordAudit(small, false))
 }
 
 func TestNeighborsAreTheClosestLivePeers(t *testing.T) {

@@ -1,0 +1,48 @@
+package peertable
+
+import (
+	"math/bits"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+// surveyStepPeers is about half of the most peers that one step of a survey reviews.
+const surveyStepPeers = 1024
+
+// survey is a pass over all peers, in steps that each take little time.
+type survey struct {
+	// next is the prefix of the next step, if isRunning is set.
+	next                    keyspace.Prefix
+	isRunning               bool
+	youngCount, matureCount int
+}
+
+// StartSurvey starts a review of the suspects, the uptimes and the referrals of failed peers, unless one is running.
+func (t *Table) StartSurvey() {
+	if !t.survey.isRunning {
+		t.survey = survey{next: keyspace.Prefix{Length: uint8(bits.Len(uint(len(t.sorted) / (2 * surveyStepPeers))))}, isRunning: true}
+		t.reviewClusters()
+	}
+}
+
+// ContinueSurvey takes the next step of the survey, if one is running. Each event calls it, and a large table has many.
+func (t *Table) ContinueSurvey() {
+	s := &t.survey
+	if !s.isRunning {
+		return
+	}
+	for _, p := range t.ListPeers(s.next) {
+		switch {
+		case p.status != Live:
+			t.expireReferral(p)
+		case t.Forecast.GetMaturityTime(p) > t.clock.Wall():
+			s.youngCount++
+		default:
+			s.matureCount++
+		}
+	}
+	t.reviewSuspects(s.next)
+	if s.next.Start = s.next.Range().Last + 1; s.next.Start == 0 {
+		s.isRunning, t.config.Probes.uptimes.youngCount, t.config.Probes.uptimes.matureCount = false, s.youngCount, s.matureCount
+	}
+}
