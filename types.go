@@ -29,6 +29,7 @@ const (
 	LimitDialRate    = node.LimitDialRate    // Config.MaxDialRate
 	LimitConnections = node.LimitConnections // Config.MaxConnections
 	LimitThroughput  = node.LimitThroughput  // the CPU, the link or the peers
+	LimitPeerRecords = node.LimitPeerRecords // Config.MaxRecordsPerPeer
 	LimitRecordLoss  = node.LimitRecordLoss  // peers drop records before Config.RecordTTL
 )
 
@@ -58,6 +59,15 @@ type AllowResult = node.AllowResult
 
 // FindableCounts counts keys by their KeyStatus.
 type FindableCounts = node.FindableCounts
+
+// BandwidthSchedule lowers Config.MaxBandwidth for parts of each day.
+type BandwidthSchedule = node.BandwidthSchedule
+
+// BandwidthWindow is one such part.
+type BandwidthWindow = node.BandwidthWindow
+
+// DefaultMaxRecordsPerPeer is Config.MaxRecordsPerPeer on the public IPFS network.
+const DefaultMaxRecordsPerPeer = node.DefaultMaxRecordsPerPeer
 
 // Limits is the fields of Config that can change while an Announcer runs.
 type Limits = node.Limits

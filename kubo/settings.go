@@ -23,9 +23,10 @@ const settingsPath = "Plugins.Plugins." + pluginName + ".Config"
 // settings is the content of settingsPath.
 type settings struct {
 	// These are the node.Config fields with the same names.
-	MaxConnections int
-	MaxDialRate    units.EventRate
-	MaxBandwidth   units.ByteRate
+	MaxConnections    int
+	MaxDialRate       units.EventRate
+	MaxBandwidth      units.ByteRate
+	MaxRecordsPerPeer units.Count
 	// API is where the daemon's API and status page are served, or nil. The tokens are those of httpapi.Config.
 	API                    *net.TCPAddr
 	APIToken, APIReadToken string
@@ -74,6 +75,7 @@ func newAnnouncerConfig(kuboConfig *config.Config, limits settings) node.Config 
 	result.MaxConnections = limits.MaxConnections
 	result.MaxDialRate = float64(limits.MaxDialRate)
 	result.MaxBandwidth = int64(limits.MaxBandwidth)
+	result.MaxRecordsPerPeer = int64(limits.MaxRecordsPerPeer)
 	result.Logger = logger
 	return result
 }
@@ -93,13 +95,14 @@ func parseSettings(value any) (settings, error) {
 			}
 			return nil
 		},
-		"MaxDialRate":  parsed.MaxDialRate.Set,
-		"MaxBandwidth": parsed.MaxBandwidth.Set,
-		"API":          parsed.setAPI,
-		"APIToken":     func(text string) error { return setToken(&parsed.APIToken, text) },
-		"APIReadToken": func(text string) error { return setToken(&parsed.APIReadToken, text) },
-		"APITLSCert":   func(text string) error { parsed.APITLSCert = text; return nil },
-		"APITLSKey":    func(text string) error { parsed.APITLSKey = text; return nil },
+		"MaxDialRate":       parsed.MaxDialRate.Set,
+		"MaxBandwidth":      parsed.MaxBandwidth.Set,
+		"MaxRecordsPerPeer": parsed.MaxRecordsPerPeer.Set,
+		"API":               parsed.setAPI,
+		"APIToken":          func(text string) error { return setToken(&parsed.APIToken, text) },
+		"APIReadToken":      func(text string) error { return setToken(&parsed.APIReadToken, text) },
+		"APITLSCert":        func(text string) error { parsed.APITLSCert = text; return nil },
+		"APITLSKey":         func(text string) error { parsed.APITLSKey = text; return nil },
 	}
 	entries, isObject := value.(map[string]any)
 	if !isObject && value != nil {

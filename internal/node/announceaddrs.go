@@ -22,14 +22,16 @@ func (c Config) validateAnnounceScope() error {
 		"announce a public IP address or DNS name", c.AnnounceAddrs)
 }
 
-// isPublicNetwork reports whether the node certainly announces only on a public IPFS DHT. An unknown DNS name may resolve to a private address.
+// isPublicBootstrapAddr is false for an unknown DNS name, which may resolve to a private address.
+func isPublicBootstrapAddr(addr multiaddr.Multiaddr) bool {
+	_, err := manet.ToIP(addr)
+	return err == nil && manet.IsPublicAddr(addr) || len(addr) > 0 && addr[0].Value() == aminoBootstrapName
+}
+
+// isPublicNetwork reports whether the node certainly announces only on a public IPFS DHT.
 func (c Config) isPublicNetwork() bool {
-	isPublic := func(addr multiaddr.Multiaddr) bool {
-		_, err := manet.ToIP(addr)
-		return err == nil && manet.IsPublicAddr(addr) || len(addr) > 0 && addr[0].Value() == aminoBootstrapName
-	}
 	hasOtherAddr := func(bootstrap peer.AddrInfo) bool {
-		return slices.ContainsFunc(bootstrap.Addrs, func(addr multiaddr.Multiaddr) bool { return !isPublic(addr) })
+		return slices.ContainsFunc(bootstrap.Addrs, func(addr multiaddr.Multiaddr) bool { return !isPublicBootstrapAddr(addr) })
 	}
 	return c.Protocol == amino.ProtocolID && len(c.SecondaryNetworks) == 0 && len(c.Bootstrap) > 0 && !slices.ContainsFunc(c.Bootstrap, hasOtherAddr)
 }

@@ -48,6 +48,11 @@ type Config struct {
 	MaxDialRate float64
 	// MaxBandwidth caps the message bytes sent per second. 0 is unlimited.
 	MaxBandwidth int64
+	// BandwidthSchedule lowers MaxBandwidth for parts of each day. Keys are admitted by its daily mean.
+	BandwidthSchedule BandwidthSchedule
+	// MaxRecordsPerPeer refuses new keys once an average peer has this many of the node's records.
+	// 0 is DefaultMaxRecordsPerPeer on the public IPFS network, and no limit on any other.
+	MaxRecordsPerPeer int64
 	// DialTimeout bounds one dial.
 	DialTimeout time.Duration
 	// RPCTimeout bounds one query, and the time that a transfer may make no progress.
@@ -86,6 +91,7 @@ func (c Config) Validate() error {
 		{strings.HasPrefix(string(c.Protocol), "/"), "Protocol", fmt.Sprintf("%q", c.Protocol), `start with "/"`},
 		{c.Interval >= time.Second, "Interval", c.Interval, "be at least 1s"},
 		{c.RecordTTL >= c.Interval+c.Grace(), "RecordTTL", c.RecordTTL, fmt.Sprintf("be at least Interval plus the grace (%v)", c.Interval+c.Grace())},
+		{c.MaxRecordsPerPeer >= 0, "MaxRecordsPerPeer", c.MaxRecordsPerPeer, "not be negative"},
 		{c.DialTimeout > 0, "DialTimeout", c.DialTimeout, "be positive"},
 		{c.RPCTimeout > 0, "RPCTimeout", c.RPCTimeout, "be positive"},
 	}
@@ -94,7 +100,7 @@ func (c Config) Validate() error {
 			return fmt.Errorf("invalid config: %s is %v, must %s", check.field, check.value, check.requirement)
 		}
 	}
-	if err := cmp.Or(c.GetLimits().validate(), c.validateSecondaryNetworks()); err != nil {
+	if err := cmp.Or(c.GetLimits().validate(), c.BandwidthSchedule.validate(), c.validateSecondaryNetworks()); err != nil {
 		return err
 	}
 	for _, bootstrap := range c.Bootstrap {

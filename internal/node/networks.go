@@ -122,10 +122,11 @@ func (n *Node) startOverlay(options Options, config engine.Config) {
 		Interval:  n.config.Interval,
 		Grace:     n.config.Grace(),
 		RecordTTL: n.config.RecordTTL,
+		Link:      n.resources.getLink(config.Protocol, n.config.Grace()),
 		Seed:      cmp.Or(options.Virtual.Seed, rand.Uint64()),
 	}
 	config.Keys, config.Changes, config.Checkpoints = n.store, n.store.Subscribe(), n.store
-	config.Scheduler, config.Now, config.Admission = n.scheduler, options.Now, &n.admission
+	config.Scheduler, config.Now, config.Admission = n.scheduler, options.Now, n.admission
 	config.LockClock = options.Virtual.LockClock
 	network := config.Network
 	config.Scopes, _ = network.(transport.ScopeKeeper)

@@ -16,8 +16,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/node/admission"
 	"github.com/keysweep/keysweep/internal/node/priority"
-	"github.com/keysweep/keysweep/internal/planning/capacity"
 	"github.com/keysweep/keysweep/internal/replication/ownership"
 	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
@@ -41,10 +41,9 @@ type Node struct {
 	// ownsResources tells that Close closes resources.
 	ownsResources bool
 	scheduler     *priority.Scheduler
-	admission     capacity.Admission
+	admission     *admission.Member
 
-	reservations reservationSet
-	firstSync    FirstSyncOptions
+	firstSync FirstSyncOptions
 
 	providedKeys, removedKeys, refusedKeys, refusedCalls atomic.Uint64
 
@@ -93,9 +92,14 @@ func Open(config Config, options Options) (_ *Node, err error) {
 		firstSync: options.FirstSync,
 	}
 	n.lifetime, n.endLifetime = context.WithCancel(context.Background())
+	n.admission = resources.admission.NewMember(admission.MemberConfig{
+		Provider: n.self, Scope: n.scope, MaxRecordsPerPeer: config.getMaxRecordsPerPeer(), MeasureLoad: n.measureLoad,
+	})
+	resources.setBandwidthSchedule(config.BandwidthSchedule)
 	if err := n.startOverlays(options); err != nil {
 		return nil, errors.Join(err, n.closeStore())
 	}
+	n.admission.Join()
 	resources.addNode(n)
 	n.cleanup.Go(func() { store.RunCleanup(n.lifetime) })
 	if n.scheduler != nil {
@@ -127,6 +131,7 @@ func (n *Node) Close() error {
 		n.cleanup.Wait()
 		n.calls.Lock()
 		defer n.calls.Unlock()
+		n.admission.Leave()
 		n.guard.Close()
 		n.closeErr = errors.Join(n.closeOverlays(), n.closeStore())
 		if n.resources.removeNode(n); n.ownsResources {

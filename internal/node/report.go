@@ -26,7 +26,6 @@ func (n *Node) Stats() Stats {
 		DiskBytes:         disk.DiskBytes,
 		Damage:            describeDamage(n.store.ListDamage()),
 		Sync:              n.buildSyncStats(),
-		CapacityKeys:      -1,
 		EstimatedCoverage: estimateCoverage(report, disk.Keys),
 		Backlog:           BacklogStats{Peers: report.BacklogPeers, Records: report.BacklogRecords, AgeSeconds: report.BacklogAge.Seconds()},
 		Sweep:             SweepStats{Position: report.SweepPosition, Regions: len(report.Regions), MaxLockHoldSeconds: n.getPrimary().engine.GetMaxLockHold().Seconds()},
@@ -42,16 +41,14 @@ func (n *Node) Stats() Stats {
 			stats.Sweep.OverdueRegions++
 		}
 	}
-	capacityKeys, isKnown := load.EstimateCapacity()
-	if isKnown {
-		stats.CapacityKeys = capacityKeys
-	}
+	admitted := n.admission.GetStatus()
+	stats.CapacityKeys = admitted.CapacityKeys
 	stats.CatchUpSeconds = n.estimateCatchUpSeconds(stats, load)
-	stats.Sustainable = stats.Sweep.OverdueRegions == 0 && !report.IsCoverageUnknown && stats.Keys <= capacityKeys && lostKeys <= maxLostShare*float64(stats.Keys)
+	stats.Sustainable = stats.Sweep.OverdueRegions == 0 && !report.IsCoverageUnknown && !admitted.ExceedsRate && lostKeys <= maxLostShare*float64(stats.Keys)
 	// A node with a long backlog is not keeping up, whether or not it refuses calls.
 	current := stats
-	current.Sustainable = stats.Sustainable && load.CheckBacklog() == nil && !report.IsBacklogOld
-	stats.BindingLimit = findBindingLimit(current, n.admission.GetRefusal(load, time.Now()), report, disk, network)
+	current.Sustainable = stats.Sustainable && !admitted.IsBehind && !report.IsBacklogOld
+	stats.BindingLimit = findBindingLimit(current, admitted.Refusal, report, disk, network)
 	stats.KeepingUp = stats.BindingLimit == LimitNone
 	n.addStaleness(&stats)
 	return stats
@@ -76,6 +73,7 @@ func (n *Node) buildNetworkStats(report planner.Report, network transport.Usage,
 	peerCount := int64(max(report.EstimatedSize, report.LivePeers))
 	return NetworkStats{
 		RecordsPerPeer:       min(keyCount, keyCount<<n.scope.Length*min(int64(report.Policy.HolderCount), peerCount)/max(1, peerCount)),
+		MaxRecordsPerPeer:    n.config.getMaxRecordsPerPeer(),
 		Online:               report.Online,
 		EstimatedSize:        report.EstimatedSize,
 		LivePeers:            report.LivePeers,

@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/multiformats/go-multihash"
 
@@ -41,7 +40,7 @@ func (n *Node) resendKeys(ctx context.Context, keys [][]byte) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	method := n.admission.ChooseResendMethod(len(savedKeys), n.measureLoad(), time.Now())
+	method := n.admission.ChooseResendMethod(len(savedKeys))
 	if method == capacity.ResendByRenewal {
 		return len(savedKeys), n.resendAllRecords()
 	}

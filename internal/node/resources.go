@@ -9,12 +9,16 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/libp2p/go-libp2p/core/protocol"
 	"golang.org/x/time/rate"
 
 	"github.com/keysweep/keysweep/internal/network/connpool"
 	"github.com/keysweep/keysweep/internal/network/wire"
+	"github.com/keysweep/keysweep/internal/node/admission"
 	"github.com/keysweep/keysweep/internal/node/priority"
+	"github.com/keysweep/keysweep/internal/planning/capacity"
 	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
@@ -30,6 +34,7 @@ type Resources struct {
 	// scheduler is nil in virtual time, where work takes no time.
 	scheduler *priority.Scheduler
 	pools     *wire.Pools
+	admission admission.Controller
 	// totalScopeSize is the sum of getScopeSize over nodes.
 	totalScopeSize atomic.Int64
 	// restoreLimiter paces the bytes of all restores.
@@ -38,6 +43,11 @@ type Resources struct {
 	mutex sync.Mutex
 	// nodes has the open nodes, and for each whether its records are late.
 	nodes map[*Node]bool
+	links map[linkKey]*capacity.Link
+	// limits is the last ones that were set. schedule lowers their bandwidth, and scheduleTimer applies it each minute until Close.
+	limits        atomic.Pointer[Limits]
+	schedule      BandwidthSchedule
+	scheduleTimer *time.Timer
 	// syncingCount is the number of keystores that wait for a commit's write.
 	syncingCount int
 }
@@ -69,7 +79,12 @@ func newResources(limits Limits, logger *slog.Logger, scheduler *priority.Schedu
 	if err != nil {
 		return nil, err
 	}
-	return &Resources{scheduler: scheduler, pools: pools, nodes: map[*Node]bool{}, restoreLimiter: rate.NewLimiter(maxRestoreRate, restoreBurst)}, nil
+	r := &Resources{
+		scheduler: scheduler, pools: pools, nodes: map[*Node]bool{}, links: map[linkKey]*capacity.Link{},
+		restoreLimiter: rate.NewLimiter(maxRestoreRate, restoreBurst),
+	}
+	r.limits.Store(&limits)
+	return r, nil
 }
 
 // GetPools returns the connections and their limits.
@@ -80,7 +95,12 @@ func (r *Resources) SetLimits(limits Limits) error {
 	if err := limits.validate(); err != nil {
 		return err
 	}
-	apply := func() { r.pools.SetLimits(limits.convertToPool()) }
+	apply := func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.limits.Store(&limits)
+		r.pools.SetLimits(r.getCurrentLimits())
+	}
 	if limits.MaxConnections < r.pools.Usage().MaxConnections {
 		for _, n := range r.listNodes() {
 			applyAfterOthers := apply
@@ -89,6 +109,55 @@ func (r *Resources) SetLimits(limits Limits) error {
 	}
 	apply()
 	return nil
+}
+
+func (r *Resources) getLimits() Limits { return *r.limits.Load() }
+
+// getCurrentLimits returns the limits that the schedule leaves now. It requires the mutex.
+func (r *Resources) getCurrentLimits() connpool.Limits {
+	limits := r.getLimits().convertToPool()
+	limits.MaxBandwidth = r.schedule.getLimit(getTimeOfDay(time.Now()), limits.MaxBandwidth)
+	return limits
+}
+
+// setBandwidthSchedule starts to apply schedule, unless that is empty or r has one.
+func (r *Resources) setBandwidthSchedule(schedule BandwidthSchedule) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(schedule) > 0 && r.schedule == nil {
+		r.schedule = schedule
+		r.applySchedule()
+	}
+}
+
+// applySchedule requires the mutex.
+func (r *Resources) applySchedule() {
+	if limits := r.getCurrentLimits(); limits.MaxBandwidth != r.pools.Usage().MaxBandwidth {
+		r.pools.SetLimits(limits)
+	}
+	r.scheduleTimer = time.AfterFunc(time.Until(time.Now().Truncate(time.Minute).Add(time.Minute)), func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if r.scheduleTimer != nil {
+			r.applySchedule()
+		}
+	})
+}
+
+// linkKey separates the measurements of networks, such as a LAN beside the Internet, and of nodes with other time scales.
+type linkKey struct {
+	protocol protocol.ID
+	grace    time.Duration
+}
+
+func (r *Resources) getLink(id protocol.ID, grace time.Duration) *capacity.Link {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	key := linkKey{id, grace}
+	if r.links[key] == nil {
+		r.links[key] = capacity.NewLink(grace)
+	}
+	return r.links[key]
 }
 
 // announceLowerCap calls apply once the node's witness, if it has one, allows for a lower connection cap.
@@ -101,6 +170,12 @@ func (n *Node) announceLowerCap(apply func()) {
 // Close closes the connections and stops the scheduler.
 func (r *Resources) Close() error {
 	defer r.scheduler.Close()
+	r.mutex.Lock()
+	if r.scheduleTimer != nil {
+		r.scheduleTimer.Stop()
+		r.scheduleTimer = nil
+	}
+	r.mutex.Unlock()
 	return r.pools.Close()
 }
 

@@ -8,14 +8,15 @@ type Limit string
 // The values of Stats.BindingLimit.
 const (
 	LimitNone        Limit = ""
-	LimitOffline     Limit = "offline"     // no peer answers, or under a quarter of those that replies name
-	LimitAddress     Limit = "address"     // the node has no address to announce
-	LimitDisk        Limit = "disk"        // the disk is full or returns errors
-	LimitBandwidth   Limit = "bandwidth"   // Config.MaxBandwidth
-	LimitDialRate    Limit = "dial-rate"   // Config.MaxDialRate
-	LimitConnections Limit = "connections" // Config.MaxConnections
-	LimitThroughput  Limit = "throughput"  // the CPU, the link or the peers
-	LimitRecordLoss  Limit = "record-loss" // peers drop records before Config.RecordTTL
+	LimitOffline     Limit = "offline"          // no peer answers, or under a quarter of those that replies name
+	LimitAddress     Limit = "address"          // the node has no address to announce
+	LimitDisk        Limit = "disk"             // the disk is full or returns errors
+	LimitBandwidth   Limit = "bandwidth"        // Config.MaxBandwidth
+	LimitDialRate    Limit = "dial-rate"        // Config.MaxDialRate
+	LimitConnections Limit = "connections"      // Config.MaxConnections
+	LimitThroughput  Limit = "throughput"       // the CPU, the link or the peers
+	LimitPeerRecords Limit = "records-per-peer" // Config.MaxRecordsPerPeer
+	LimitRecordLoss  Limit = "record-loss"      // peers drop records before Config.RecordTTL
 )
 
 // Stats is the state of a Node. Counters start at zero in New.
@@ -26,8 +27,8 @@ type Stats struct {
 	StartedAt       time.Time `json:"started_at"`
 	IntervalSeconds float64   `json:"interval_seconds"`
 
-	// KeepingUp is false if the node is offline, unverified or stale, refuses keys, needs over
-	// half a grace for its new keys, has a disk fault or is not Sustainable.
+	// KeepingUp is false if the node is offline, unverified or stale, refuses keys, needs over half a grace for
+	// its new keys, has a backlog older than that, has a disk fault or is not Sustainable.
 	KeepingUp bool `json:"keeping_up"`
 	// BindingLimit is the cause when KeepingUp is false.
 	BindingLimit Limit `json:"binding_limit"`
@@ -50,9 +51,10 @@ type Stats struct {
 	Damage []Damage `json:"damage,omitempty"`
 	// Sync is zero unless a sync is running.
 	Sync SyncStats `json:"sync,omitzero"`
-	// CapacityKeys is the most keys that the limits and the measured throughput can sweep and repair, or -1 if no limit is set or measured.
+	// CapacityKeys is the most keys that the limits and the measured throughput can sweep and repair, and that
+	// Config.MaxRecordsPerPeer allows, or -1 if no rate is set or measured.
 	CapacityKeys int64 `json:"capacity_keys"`
-	// Sustainable reports whether Keys is within CapacityKeys and the measured throughput, and no region is overdue.
+	// Sustainable reports whether the limits and the measured throughput can sweep and repair Keys, and no region is overdue.
 	Sustainable bool `json:"sustainable"`
 	// EstimatedCoverage is the share of keys, 0 to 1, on 15 of their 20 closest live peers, by the ledger and the measured churn.
 	// It is -1 without keys, offline, or if MaxDialRate allows hardly more than a plain sweep.
@@ -108,6 +110,8 @@ type NetworkStats struct {
 	MaxBandwidth int64 `json:"max_bandwidth"`
 	// RecordsPerPeer estimates the node's records on an average live peer, if all keys are announced.
 	RecordsPerPeer int64 `json:"records_per_peer"`
+	// MaxRecordsPerPeer is the value at which new keys are refused, or 0 without one.
+	MaxRecordsPerPeer int64 `json:"max_records_per_peer"`
 	// UnroutablePeers counts the peers to which the node has no route, usually because it lacks their IP family. They get no records.
 	UnroutablePeers int `json:"unroutable_peers"`
 	// RecordsPerSecond is the recent rate of acknowledged records.

@@ -131,13 +131,7 @@ func (n *Node) needsRemovalsFirst(ctx context.Context, planned reconcile.Result,
 
 // checkAdmission returns the error with which a provide of keyCount new keys would be refused.
 func (n *Node) checkAdmission(ctx context.Context, keyCount int) error {
-	return n.runCall(ctx, func(context.Context) error {
-		_, err := n.reserveKeys(capacity.Request{KeyCount: keyCount, IsProvisional: true})
-		if err == nil {
-			n.admission.Release(keyCount)
-		}
-		return err
-	})
+	return n.runCall(ctx, func(context.Context) error { return wrapRefusal(n.admission.Check(keyCount)) })
 }
 
 // waitForAdmission waits until the backlog admits keyCount new keys of a sync, and reserves them. Keys that replace removed ones need no capacity.

@@ -1,14 +1,12 @@
 package node
 
 import (
-	"time"
-
 	"github.com/keysweep/keysweep/internal/planning/capacity"
 )
 
 // GetRefusal returns the refusal that Stats reports as the binding limit of an online node.
 func GetRefusal(n *Node) *capacity.Refusal {
-	return n.admission.GetRefusal(n.measureLoad(), time.Now())
+	return n.admission.GetStatus().Refusal
 }
 
 // IsOffline reports whether admission treats the node as offline.

@@ -20,6 +20,8 @@ type planOptions struct {
 	churn                          units.Share
 	ingestRate, maxDialRate        units.EventRate
 	maxBandwidth                   units.ByteRate
+	schedule                       node.BandwidthSchedule
+	maxRecordsPerPeer              units.Count
 	announceAddrs                  []string
 	interval, recordTTL            time.Duration
 	asJSON                         bool
@@ -27,7 +29,7 @@ type planOptions struct {
 
 func newPlanCommand() *cobra.Command {
 	defaults := node.DefaultConfig()
-	o := planOptions{nodeCount: 1, peerCount: 8000, churn: 0.05, maxDialRate: units.EventRate(defaults.MaxDialRate)}
+	o := planOptions{nodeCount: 1, peerCount: 8000, churn: 0.05, maxRecordsPerPeer: node.DefaultMaxRecordsPerPeer, maxDialRate: units.EventRate(defaults.MaxDialRate)}
 	command := &cobra.Command{
 		Use:   "plan --keys COUNT",
 		Short: "Calculate the bandwidth and hardware for a number of keys",
@@ -51,6 +53,8 @@ Exits with 3 if the keys or the ingest do not fit --max-bandwidth.`,
 	flags.DurationVar(&o.interval, "interval", defaults.Interval, "duration of one sweep")
 	flags.DurationVar(&o.recordTTL, "record-ttl", defaults.RecordTTL, "how long peers keep a record")
 	flags.Var(&o.maxBandwidth, "max-bandwidth", "each node's limit, such as 500Mbit (default: the recommended one)")
+	flags.Var((*scheduleValue)(&o.schedule), "bandwidth-schedule", "lower limit for a part of each day, such as 08:00-20:00=10Mbit (repeatable; needs --max-bandwidth)")
+	flags.Var(&o.maxRecordsPerPeer, "max-records-per-peer", "records of the whole fleet on an average peer above which to warn")
 	flags.Var(&o.maxDialRate, "max-dial-rate", "each node's cap on dials")
 	flags.BoolVar(&o.asJSON, "json", false, "print a JSON object, with bandwidths in bytes per second")
 	return command
@@ -75,6 +79,8 @@ func (o *planOptions) buildFleet() (sizing.Fleet, error) {
 		err = newExitError(exitUsage, "--ingest is %v, must be between 0 and %g", o.ingestRate, maxIngestRate)
 	case o.maxBandwidth < 0:
 		err = newExitError(exitUsage, "--max-bandwidth is %v, must not be negative", o.maxBandwidth)
+	case len(o.schedule) > 0 && o.maxBandwidth == 0:
+		err = newExitError(exitUsage, "--bandwidth-schedule needs --max-bandwidth, which is the rate outside its windows")
 	case o.maxDialRate <= 0:
 		err = newExitError(exitUsage, "--max-dial-rate is %v, must be positive", o.maxDialRate)
 	}
@@ -82,7 +88,7 @@ func (o *planOptions) buildFleet() (sizing.Fleet, error) {
 		KeyCount: int64(o.keyCount), IngestRate: float64(o.ingestRate), NodeCount: int(o.nodeCount), PeerCount: int(o.peerCount),
 		ChurnPerHour: float64(o.churn), RecordSize: wire.ComputeRecordSize(addrs),
 		Interval: o.interval, Grace: grace,
-		MaxDialRate: float64(o.maxDialRate), MaxBandwidth: int64(o.maxBandwidth),
+		MaxDialRate: float64(o.maxDialRate), MaxBandwidth: o.schedule.ComputeMean(int64(o.maxBandwidth)),
 	}, err
 }
 
@@ -91,7 +97,7 @@ func (o *planOptions) runCommand(command *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
-	report := planReport{sizing.ComputePlan(fleet), fleet}
+	report := planReport{sizing.ComputePlan(fleet), fleet, int64(o.maxRecordsPerPeer)}
 	if err := printReport(command.OutOrStdout(), report, o.asJSON); err != nil {
 		return err
 	}
@@ -107,7 +113,8 @@ func (o *planOptions) runCommand(command *cobra.Command, _ []string) error {
 
 type planReport struct {
 	sizing.Plan
-	fleet sizing.Fleet
+	fleet             sizing.Fleet
+	maxRecordsPerPeer int64
 }
 
 func (r planReport) String() string {
@@ -120,16 +127,21 @@ func (r planReport) String() string {
 		formatCount(r.fleet.PeerCount, "peer"), formatPercent(r.fleet.ChurnPerHour)) + formatTable([]string{
 		"recommended\t--max-bandwidth " + formatBitRate(float64(r.RecommendedBandwidth)),
 		fmt.Sprintf("average traffic\t%s/s of records, %s/s of handshakes and replies", formatBitRate(r.AverageBandwidth), formatBitRate(r.VisitBandwidth)),
+		fmt.Sprintf("egress\t%s per node in 30 days", humanize.Bytes(uint64(r.MonthlyEgressBytes))),
 		fmt.Sprintf("each key\t%.1f records of %d bytes per interval", r.RecordsPerKey, r.RecordSize),
 		fmt.Sprintf("capacity\t%s at %s/s, %.0f%% used", formatCount(r.CapacityKeys, "key"), formatBitRate(float64(r.MaxBandwidth)), 100*usedShare),
 		"first announcement\t" + firstAnnouncement,
 		fmt.Sprintf("ingest\tup to %s per second", formatCount(int64(r.MaxIngestRate), "new key")),
 		fmt.Sprintf("hardware\t%s of disk, %s of memory", humanize.IBytes(uint64(r.DiskBytes)), humanize.IBytes(uint64(r.MemoryBytes))),
-		fmt.Sprintf("each peer\tkeeps %s of the fleet, receives %s per second, and %.0f visits per node and interval",
-			formatCount(int64(r.PeerRecords), "record"), humanize.CommafWithDigits(r.PeerRecordRate, 3), r.VisitsPerPeer),
+		fmt.Sprintf("each peer\tkeeps %s of the fleet on %s of disk, receives %s per second, and %.0f visits per node and interval",
+			formatCount(int64(r.PeerRecords), "record"), humanize.Bytes(uint64(r.PeerDiskBytes)), humanize.CommafWithDigits(r.PeerRecordRate, 3), r.VisitsPerPeer),
 	})
 	if sizing.AlertShare < usedShare && usedShare <= 1 {
 		text += "\n\nwarning: the alert KeysweepNearCapacity would fire"
+	}
+	if r.PeerRecords > float64(r.maxRecordsPerPeer) {
+		text += fmt.Sprintf("\n\nwarning: the fleet exceeds %s on each peer, which volunteers run on the public network. Announce fewer keys with --select entities.\n"+
+			"A node or a cluster refuses keys beyond --max-records-per-peer; separate nodes cannot add up their records", formatCount(r.maxRecordsPerPeer, "record"))
 	}
 	if r.NeededDialRate > r.fleet.MaxDialRate {
 		text += fmt.Sprintf("\n\nwarning: repair lags behind churn below --max-dial-rate %.0f", math.Ceil(r.NeededDialRate))

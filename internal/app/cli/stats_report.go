@@ -22,6 +22,7 @@ var limitDescriptions = map[node.Limit]string{
 	node.LimitDialRate:     "limited by --max-dial-rate",
 	node.LimitConnections:  "limited by --max-connections",
 	node.LimitThroughput:   "limited by the throughput of the CPU, the link or the peers",
+	node.LimitPeerRecords:  "each peer has --max-records-per-peer records (announce fewer keys with --select entities, or raise it)",
 	node.LimitRecordLoss:   "servers expire records before --record-ttl (lower it, and --interval, to the network's TTL)",
 	node.LimitUnverified:   "unverified, too few peers have answered to tell whether its disk is the current one (check the network and --bootstrap)",
 	node.LimitMissingShard: `a shard has no reachable owner (see "keysweep cluster status")`,

@@ -75,6 +75,7 @@ var limitBanners = map[node.Limit]string{
 	node.LimitUnverified:  "is the current one. Check --bootstrap",
 	"first-sync":          "until its first sync .* read Last sync",
 	"unsaved-keys":        "wait for a sync. Run ipfs routing reprovide",
+	node.LimitPeerRecords: "as many records .* --select entities",
 	node.LimitRecordLoss:  "Peers drop records .* Set --record-ttl",
 }
 
@@ -144,6 +145,7 @@ func listBannerCases() map[string]bannerCase {
 	for limit, pattern := range map[node.Limit]string{
 		node.LimitOffline: "ipfs swarm peers", node.LimitAddress: "Addresses.Announce", node.LimitBandwidth: "Config.MaxBandwidth",
 		node.LimitDialRate: "Config.MaxDialRate", node.LimitConnections: "Config.MaxConnections", node.LimitRecordLoss: "Provide.DHT.Interval",
+		node.LimitPeerRecords: "Config.MaxRecordsPerPeer",
 	} {
 		cases["Kubo "+string(limit)] = newLimitCase(limit, func(s *node.Stats) { s.Retrieval = nil }, pattern)
 	}

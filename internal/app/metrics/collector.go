@@ -12,7 +12,7 @@ import (
 // bindingLimits have a series even while they do not bind.
 var bindingLimits = []node.Limit{
 	node.LimitOffline, node.LimitAddress, node.LimitDisk, node.LimitBandwidth,
-	node.LimitDialRate, node.LimitConnections, node.LimitThroughput, node.LimitRecordLoss, node.LimitStale, node.LimitUnverified,
+	node.LimitDialRate, node.LimitConnections, node.LimitThroughput, node.LimitPeerRecords, node.LimitRecordLoss, node.LimitStale, node.LimitUnverified,
 }
 
 // NewCollector returns a collector of the keysweep_* series. It calls getStats once per scrape.

@@ -19,6 +19,9 @@ const (
 	filterBytesPerKey = 2.7
 	processBytes      = 1 << 30
 	bytesPerVisit     = 7100
+	// peerBytesPerRecord is the disk of a Kubo 0.43 server.
+	peerBytesPerRecord = 129
+	month              = 30 * 24 * time.Hour
 	// firstSweepDialsPerPeer covers the discovery of a peer and the delivery of its records.
 	firstSweepDialsPerPeer = 3
 )
@@ -60,7 +63,11 @@ type Plan struct {
 	// PeerRecords and PeerRecordRate are what the whole fleet keeps on an average peer, and sends it per second.
 	PeerRecords    float64 `json:"peer_records"`
 	PeerRecordRate float64 `json:"peer_record_rate"`
-	DiskBytes      int64   `json:"disk_bytes"`
+	// PeerDiskBytes is what PeerRecords take of a Kubo server's disk.
+	PeerDiskBytes int64 `json:"peer_disk_bytes"`
+	// MonthlyEgressBytes is AverageBandwidth and VisitBandwidth over 30 days. It errs high, because the latter includes the replies.
+	MonthlyEgressBytes int64 `json:"monthly_egress_bytes"`
+	DiskBytes          int64 `json:"disk_bytes"`
 	// MemoryBytes includes the page cache of the keystore's filters.
 	MemoryBytes int64 `json:"memory_bytes"`
 }
@@ -100,9 +107,12 @@ func ComputePlan(fleet Fleet) Plan {
 	plan.NeededDialRate = capacity.CountProbes(churn) * visitsPerProbe * peerCount / churnPeriod.Seconds()
 	dialRate := min(plan.NeededDialRate, fleet.MaxDialRate)
 	plan.VisitsPerPeer, plan.VisitBandwidth = dialRate*interval/peerCount, dialRate*bytesPerVisit
+	plan.PeerDiskBytes, plan.MonthlyEgressBytes = convertToBytes(plan.PeerRecords*peerBytesPerRecord), convertToBytes((plan.AverageBandwidth+plan.VisitBandwidth)*month.Seconds())
 	plan.DiskBytes, plan.MemoryBytes = n.keyCount*diskBytesPerKey, processBytes+int64(float64(n.keyCount)*filterBytesPerKey)
 	return plan
 }
+
+func convertToBytes(size float64) int64 { return int64(min(size, math.MaxInt64/2)) }
 
 // node is one node's model and work.
 type node struct {

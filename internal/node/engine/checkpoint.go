@@ -133,7 +133,7 @@ func (e *Engine) restoreCheckpoint() error {
 		e.config.Scopes.RestoreNameScopes(header.NameScopes)
 	}
 	if e.config.Admission != nil {
-		e.config.Admission.Restore(header.Admission, time.Now())
+		e.config.Admission.Restore(header.Admission)
 	}
 	e.planner.Restore(header.Header, records)
 	return nil

@@ -45,9 +45,15 @@ type Config struct {
 	// Routes, unless nil, tells which failed peers may be live for other clients.
 	Routes transport.RouteChecker
 	// Admission, unless nil, is checkpointed with the peers.
-	Admission *capacity.Admission
+	Admission AdmissionState
 	// LedgerNamespace separates the ledgers of engines that share Checkpoints. It is empty or starts with "/".
 	LedgerNamespace string
+}
+
+// AdmissionState is the part of admission that outlasts a restart.
+type AdmissionState interface {
+	TakeCheckpoint() capacity.AdmissionCheckpoint
+	Restore(capacity.AdmissionCheckpoint)
 }
 
 // Engine keeps the keys of a store announced on a network.
@@ -232,6 +238,7 @@ func (e *Engine) advancePlanner() {
 		HasReceived:          e.lastEvent.bytesReceived != last.bytesReceived,
 		RecordCount:          e.lastEvent.recordCount - last.recordCount,
 		AcknowledgementCount: e.lastEvent.acknowledgementCount - last.acknowledgementCount,
+		HasConnectionWaiters: usage.ConnectionWaiters > 0,
 		BytesSent:            usage.BytesSent,
 		RecordSize:           usage.RecordSize,
 		Limits:               planner.Limits{MaxSessions: usage.MaxSessions, DialRate: usage.DialRate, RecordRate: float64(usage.MaxBandwidth) / float64(max(1, usage.RecordSize))},

@@ -3,7 +3,6 @@ package capacity
 import (
 	"fmt"
 	"math"
-	"sync"
 	"time"
 )
 
@@ -25,6 +24,9 @@ const (
 type Load struct {
 	Model
 	KeyCount int64
+	// NetworkSize is the estimated peers of the whole network. MaxPeerKeys is the KeyCount at which they have all the records that they may get, or 0.
+	NetworkSize int
+	MaxPeerKeys int64
 	// NewRecords is the records that wait for their first delivery.
 	NewRecords float64
 	// FreePriorityQueueSlots is how many more priority keys the node can track.
@@ -54,10 +56,22 @@ func (r *Refusal) Error() string { return r.message }
 // CheckCapacity refuses newKeyCount more keys if they exceed the capacity by more than the share reserve.
 func (l Load) CheckCapacity(newKeyCount int64, reserve float64) *Refusal {
 	limit, resource := l.ComputeCapacity()
+	if l.MaxPeerKeys > 0 && l.MaxPeerKeys < limit {
+		limit, resource = l.MaxPeerKeys, PeerRecords
+	}
 	if float64(l.KeyCount+newKeyCount-limit) <= reserve*float64(limit) {
 		return nil
 	}
-	return &Refusal{Resource: resource, message: fmt.Sprintf("%d saved and %d new keys exceed the %d that the %s can sweep and repair", l.KeyCount, newKeyCount, limit, resource)}
+	reason := fmt.Sprintf("the %s can sweep and repair", resource)
+	if resource == PeerRecords {
+		reason = "fit the limit of records on each peer; announce fewer keys with --select entities, or raise --max-records-per-peer"
+	}
+	return &Refusal{Resource: resource, message: fmt.Sprintf("%d saved and %d new keys exceed the %d that %s", l.KeyCount, newKeyCount, limit, reason)}
+}
+
+// CountKeysPerPeerLimit returns the keys, over the whole keyspace, that put recordCount records on an average peer.
+func (l Load) CountKeysPerPeerLimit(recordCount int64) float64 {
+	return float64(recordCount) * max(1, float64(l.NetworkSize)/float64(max(l.HolderCount, MinHolderCount)))
 }
 
 // CheckBacklog refuses keys while those already admitted need over half of the grace.
@@ -81,9 +95,8 @@ type Request struct {
 	WaitsForBacklog bool
 }
 
-// Admission refuses new keys before they endanger the saved ones. The zero value is ready to use, also concurrently.
+// Admission refuses new keys before they endanger the saved ones. The zero value is ready to use. The caller serializes its calls.
 type Admission struct {
-	mutex sync.Mutex
 	// reservedKeys counts the keys of admitted calls that are still writing.
 	reservedKeys int64
 	// modelBacklog is the records that would still wait if the node delivered exactly as its Model says.
@@ -99,8 +112,6 @@ type Admission struct {
 
 // Reserve admits a request, and tells whether its keys have priority. Unless it is refused, the caller calls Release.
 func (a *Admission) Reserve(request Request, load Load, now time.Time) (hasPriority bool, refusal *Refusal) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
 	load = load.AddKeys(a.reservedKeys)
 	a.drainModelBacklog(load, now)
 	grant := a.chooseGrant(request, load, now)
@@ -191,8 +202,6 @@ func (b *leakyBucket) drain(rate float64, now time.Time) {
 
 // Release ends the reservation of keyCount keys, once they are saved or their call has failed.
 func (a *Admission) Release(keyCount int) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
 	a.reservedKeys -= int64(keyCount)
 }
 
@@ -204,16 +213,12 @@ type AdmissionCheckpoint struct {
 
 // TakeCheckpoint returns the state for Restore.
 func (a *Admission) TakeCheckpoint() AdmissionCheckpoint {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
 	return AdmissionCheckpoint{a.modelBacklog.level, a.modelBacklog.drainedAt}
 }
 
 // Restore continues the model's backlog of an earlier process. It has drained during the downtime, as in any outage.
 // Of several checkpoints, one for each network, the latest counts.
 func (a *Admission) Restore(checkpoint AdmissionCheckpoint, now time.Time) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
 	// This has the monotonic reading of now, and is not in the future if the clock was set back.
 	drainedAt := now.Add(-max(0, now.Sub(checkpoint.DrainedAt)))
 	if checkpoint.Records > 0 && drainedAt.After(a.modelBacklog.drainedAt) {
@@ -223,8 +228,6 @@ func (a *Admission) Restore(checkpoint AdmissionCheckpoint, now time.Time) {
 
 // GetRefusal returns why a key would be refused now or a call was refused lately, or nil.
 func (a *Admission) GetRefusal(load Load, now time.Time) *Refusal {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
 	// A copy is drained, so that reading stats changes no later decision.
 	current := Admission{modelBacklog: a.modelBacklog}
 	current.drainModelBacklog(load, now)

@@ -42,12 +42,15 @@ type linkView struct {
 	concurrency Concurrency
 	limits      linkLimits
 	search      streamSearch
+	// share is the planner's part of the link in the long run, and currentShare its part among those with waiting work.
+	share, currentShare float64
 }
 
 // NewEstimator returns the view of a further planner on link. The caller calls Close when that planner stops.
 func NewEstimator(link *Link) *Estimator {
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
+	link.estimatorCount++
 	e := &Estimator{link: link, uptime: link.now}
 	e.updateView()
 	return e
@@ -57,6 +60,7 @@ func NewEstimator(link *Link) *Estimator {
 func (e *Estimator) Close() {
 	e.link.mutex.Lock()
 	defer e.link.mutex.Unlock()
+	e.link.estimatorCount--
 	e.setDemand(demand{})
 }
 
@@ -91,7 +95,10 @@ func (e *Estimator) updateView() {
 	otherStreams, competitorCount := l.demand.streams-e.demand.streams, 1+l.demand.waiting-e.demand.waiting
 	concurrency.Streams = max(concurrency.Streams-otherStreams, concurrency.Streams/competitorCount, 1)
 	concurrency.Records /= float64(competitorCount)
-	e.view = linkView{l.getMeasurement(), ChunkStart{l.recordCount, l.demand.streams, l.pauseCount, e.uptime}, concurrency, l.limits, l.search}
+	e.view = linkView{
+		l.getMeasurement(), ChunkStart{l.recordCount, l.demand.streams, l.pauseCount, e.uptime}, concurrency, l.limits, l.search,
+		1 / float64(max(1, l.estimatorCount)), 1 / float64(competitorCount),
+	}
 }
 
 // RecordAnswer enters the latency of a query, with its dial.
@@ -109,16 +116,19 @@ func (e *Estimator) GetConcurrency() Concurrency { return e.view.concurrency }
 // GetMeasurement returns what the link is known to carry.
 func (e *Estimator) GetMeasurement() Measurement { return e.view.Measurement }
 
-// GetRate returns the records per second that the process has sustained. Unless IsLinkSaturated, it may be able to deliver more.
-func (e *Estimator) GetRate() float64 { return e.view.Net }
+// GetRate returns the records per second that the planner can count on now. Unless IsLinkSaturated, it may be able to deliver more.
+func (e *Estimator) GetRate() float64 { return e.view.currentShare * e.view.Net }
+
+// GetShare returns the planner's part of the link and of the connections in the long run.
+func (e *Estimator) GetShare() float64 { return e.view.share }
 
 // IsLinkSaturated reports whether GetRate is a measured limit.
 func (e *Estimator) IsLinkSaturated() bool { return e.view.IsLimit }
 
-// GetLinkLimit returns the records per second that the link carries, by its measurement or else by the bandwidth limit, or 0 without either.
+// GetLinkLimit returns the planner's share of the records per second that the link carries, by its measurement or else by the bandwidth limit, or 0 without either.
 func (e *Estimator) GetLinkLimit() float64 {
 	if e.view.IsLimit || e.view.search.wasCongested {
-		return e.view.Net
+		return e.view.share * e.view.Net
 	}
-	return e.view.limits.MaxRate
+	return e.view.share * e.view.limits.MaxRate
 }

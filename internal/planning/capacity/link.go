@@ -39,6 +39,8 @@ type Measurement struct {
 	LinkRate
 	// IsLimit is set if the process can deliver no more. Otherwise LinkRate is the highest that it has sustained.
 	IsLimit bool `json:"is_limit,omitempty"`
+	// Unthrottled is the last limit that lay below the bandwidth limit, or zero. A bandwidth schedule hides it for a part of each day.
+	Unthrottled LinkRate `json:"unthrottled,omitzero"`
 }
 
 // Link measures the bottleneck of a process, which is its network link, its CPU or its connections, and sets the number
@@ -54,17 +56,18 @@ type Link struct {
 	now       time.Duration
 	bytesSent uint64
 	// demand is the sum over the estimators.
-	demand demand
-	limits linkLimits
-	sample sample
-	search streamSearch
+	demand         demand
+	estimatorCount int
+	limits         linkLimits
+	sample         sample
+	search         streamSearch
 	// recordCount is the total. recentRecords decays within a fraction of a chunk time, and drives slow start.
 	recordCount, recentRecords float64
 	// pauseCount is the number of times that the process did not run.
 	pauseCount int
 
-	rate         LinkRate
-	observations []LinkRate
+	rate, unthrottled LinkRate
+	observations      []LinkRate
 	// observedAt is the time of the last observation, and observedLimits the limits that it may have measured.
 	observedAt     time.Duration
 	observedLimits linkLimits
@@ -107,7 +110,7 @@ func (l *Link) getSampleTime() time.Duration { return 2 * l.chunkTime }
 
 // getMeasurement includes the current sample in a rate that is no limit, so that a first load need not wait for its end.
 func (l *Link) getMeasurement() Measurement {
-	measurement := Measurement{l.rate, len(l.observations) >= minObservations}
+	measurement := Measurement{l.rate, len(l.observations) >= minObservations, l.unthrottled}
 	if !measurement.IsLimit {
 		measurement.Net = max(l.rate.Net, l.sample.records/max(l.sample.elapsed, l.getSampleTime()).Seconds())
 	}
@@ -184,6 +187,9 @@ func (l *Link) finishSample(streamCount float64) {
 
 // raiseRate applies a sample that is faster than the known rate. Acknowledgements that arrive together inflate only its net rate.
 func (l *Link) raiseRate(rate LinkRate) {
+	if rate.Gross > minGain*l.unthrottled.Gross {
+		l.unthrottled = LinkRate{}
+	}
 	if rate.Net > minStep*l.rate.Net && rate.Gross > minGain*l.rate.Gross {
 		l.observations = nil
 	}
@@ -213,6 +219,9 @@ func (l *Link) addObservation(rate LinkRate) {
 	if len(l.observations) >= minObservations {
 		l.rate.Net = computeMedian(l.observations, func(r LinkRate) float64 { return r.Net })
 		l.rate.Gross = computeMedian(l.observations, func(r LinkRate) float64 { return r.Gross })
+		if minGain*l.rate.Gross < l.limits.getMaxRate() {
+			l.unthrottled = l.rate
+		}
 	}
 }
 
@@ -263,7 +272,7 @@ func (e *Estimator) Restore(checkpoint LinkCheckpoint) {
 	if l.rate != (LinkRate{}) {
 		return
 	}
-	l.rate, l.observedAt, l.observedLimits = checkpoint.LinkRate, l.now-checkpoint.Age, checkpoint.Limits
+	l.rate, l.unthrottled, l.observedAt, l.observedLimits = checkpoint.LinkRate, checkpoint.Unthrottled, l.now-checkpoint.Age, checkpoint.Limits
 	if checkpoint.IsLimit && !l.observedLimits.isRaisedBy(l.limits) {
 		l.observations, l.search.limit = slices.Repeat([]LinkRate{l.rate}, minObservations), max(checkpoint.StreamLimit, minStreamLimit)
 	}

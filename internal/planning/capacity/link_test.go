@@ -151,6 +151,14 @@ func TestRaisedLimitVoidsOnlyItsOwnMeasurement(t *testing.T) {
 	}
 }
 
+func TestLoweredBandwidthLimitDoesNotHideTheLink(t *testing.T) {
+	e := newProcess(1)
+	link{rate: 10_000, streamRate: 1000, maxStreams: 1e6}.run(e, time.Hour)
+	link{rate: 500, streamRate: 1000, maxStreams: 1e6, maxRate: queryOverhead * 500}.run(e, 12*time.Hour)
+	require.InEpsilon(t, 500, e.getLimit(), 0.1)
+	require.InEpsilon(t, 10_000, e.GetMeasurement().Unthrottled.Net, 0.1)
+}
+
 func TestMeasurementOutlastsARestart(t *testing.T) {
 	before, after, l := newProcess(1), newProcess(1), link{rate: 10_000, streamRate: 1000, maxStreams: 1e6}
 	l.run(before, time.Hour)
@@ -173,7 +181,8 @@ func TestPlannersShareOneMeasurementAndItsStreams(t *testing.T) {
 	require.InEpsilon(t, l.rate, rate, 0.15)
 	require.Less(t, streamCount, 4.0*60)
 	for _, e := range p.estimators {
-		require.InEpsilon(t, l.rate, e.GetRate(), 0.1)
+		require.InEpsilon(t, l.rate, e.GetMeasurement().Net, 0.1)
+		require.InEpsilon(t, l.rate/8, e.GetRate(), 0.1)
 		require.GreaterOrEqual(t, e.GetConcurrency().Streams, 4)
 	}
 

@@ -32,6 +32,7 @@ const (
 	Throughput  Resource = "measured throughput"
 	Connections Resource = "connection cap"
 	PeerSpeed   Resource = "speed of the peers"
+	PeerRecords Resource = "limit of records per peer"
 )
 
 // Model describes a node and its network. A limit of 0 is unknown or absent.

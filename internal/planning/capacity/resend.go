@@ -20,8 +20,6 @@ const laneResendShare = 0.5
 
 // ChooseResendMethod returns the cheapest method that keeps keyCount saved keys out of repair for at most half a grace.
 func (a *Admission) ChooseResendMethod(keyCount int, load Load, now time.Time) ResendMethod {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
 	rate := load.computeSpareRate(load.KeyCount, load.SteadyTurnover)
 	if load.Link.Net > 0 {
 		rate = min(rate, load.Link.Net)

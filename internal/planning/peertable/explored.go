@@ -17,6 +17,8 @@ type Exploration struct {
 	// explored is the positions whose peers a reply has named.
 	explored keyspace.Set
 	size     keyspace.SizeEstimator
+	// estimate caches that of size, because each event reads it.
+	estimate int
 }
 
 // encloseRadius returns the positions whose distance to center is under radius, less at most an eighth of them.
@@ -73,8 +75,9 @@ func (e *Exploration) ObserveDensity(sender *Peer, target keyspace.Position, nam
 	}
 	if isClose {
 		e.size.Observe(target, positions)
+		e.estimate = e.size.Estimate()
 	}
 }
 
 // EstimateSize returns the size of the network by the density of replies, or 0.
-func (e *Exploration) EstimateSize() int { return e.size.Estimate() }
+func (e *Exploration) EstimateSize() int { return e.estimate }

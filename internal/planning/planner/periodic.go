@@ -62,7 +62,7 @@ func (p *Planner) computeLinkTime(recordCount float64) time.Duration {
 
 func (p *Planner) updatePolicy() {
 	peerCount := float64(1 + p.countProbedPeers() + p.queue.CountWaiting(scheduler.Discovery))
-	visitRate := float64(p.limits.MaxSessions) / (visitTimeFactor * max(p.table.GetMeanLatency(), 1).Seconds())
+	visitRate := p.estimator.GetShare() * float64(p.limits.MaxSessions) / (visitTimeFactor * max(p.table.GetMeanLatency(), 1).Seconds())
 	previous := p.policy
 	p.policy = capacity.ChoosePolicy(capacity.Conditions{
 		Churn:           p.probes.EstimateChurn(),

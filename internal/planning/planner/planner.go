@@ -154,6 +154,8 @@ type Tick struct {
 	// DialCount includes the dials of the transport's other users. HasReceived is set if any message has arrived.
 	DialCount   uint64
 	HasReceived bool
+	// HasConnectionWaiters is set if a user of the transport waits for the connection cap.
+	HasConnectionWaiters bool
 }
 
 // Advance sets the time and the limits of the following calls.
@@ -168,7 +170,7 @@ func (p *Planner) Advance(tick Tick) {
 	p.estimator.Advance(capacity.Activity{
 		Elapsed: tick.Elapsed, RecordCount: tick.RecordCount, AcknowledgementCount: tick.AcknowledgementCount,
 		BytesSent: tick.BytesSent, RecordSize: tick.RecordSize, MaxSessions: p.limits.MaxSessions, MaxRate: p.limits.RecordRate,
-		StreamCount: p.queue.CountStreams(), IsBacklogged: p.dispatch.isBacklogged, IsSessionBound: !p.queue.HasFreeSession(),
+		StreamCount: p.queue.CountStreams(), IsBacklogged: p.dispatch.isBacklogged, IsSessionBound: !p.queue.HasFreeSession() || tick.HasConnectionWaiters,
 		WasPaused: p.clock.Since(p.dispatch.nextReview) > p.periods.chunk/2 || !p.IsOnline(),
 	})
 	sweepRecords := p.countRecords(p.backlog.Released().GetTotal())

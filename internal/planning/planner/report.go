@@ -75,6 +75,7 @@ func (p *Planner) GetLoad() capacity.Load {
 			Link: p.estimator.GetMeasurement(), MaxSessions: p.limits.MaxSessions, PeerSpeeds: p.confirmedSpeeds,
 		},
 		KeyCount:               p.backlog.Saved().GetTotal(),
+		NetworkSize:            max(p.table.Exploration.EstimateSize(), len(p.table.Live())),
 		NewRecords:             p.countNewRecords(),
 		FreePriorityQueueSlots: p.countFreePriorityQueueSlots(),
 		IsSessionLimited:       p.policy.IsSessionLimited,

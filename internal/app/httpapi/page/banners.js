@@ -16,6 +16,10 @@ export const LIMITS = {
   "dial-rate": { cause: "Transfers wait for dials.", remedy: "Raise --max-dial-rate." },
   connections: { cause: "Transfers wait for connections.", remedy: "Raise --max-connections." },
   throughput: { cause: "The CPU, the link or the peers are too slow.", remedy: "Check the use of the CPU and the link, or move keys to another node." },
+  "records-per-peer": {
+    cause: "Each peer has as many records as the node may give it.",
+    remedy: "Announce fewer keys with --select entities, or raise --max-records-per-peer.",
+  },
   "record-loss": {
     cause: "Peers drop records before they are due to expire.",
     remedy: "Set --record-ttl to the peers' real lifetime, and --interval to under half of it.",
@@ -35,6 +39,7 @@ const KUBO_REMEDIES = {
   bandwidth: "Raise Plugins.Plugins.keysweep.Config.MaxBandwidth.",
   "dial-rate": "Raise Plugins.Plugins.keysweep.Config.MaxDialRate.",
   connections: "Raise Plugins.Plugins.keysweep.Config.MaxConnections, and Swarm.ConnMgr with it.",
+  "records-per-peer": "Set Provide.Strategy to roots, or raise Plugins.Plugins.keysweep.Config.MaxRecordsPerPeer.",
   "record-loss": "Set Provide.DHT.Interval to under half of the time for which peers keep a record.",
 };
 
