@@ -35,7 +35,6 @@ EXPECTED_FAILURES += seed-4837=P2|unadjusted
 EXPECTED_FAILURES += open/early-expiry-dip=P2|unadjusted
 EXPECTED_FAILURES += open/frequent-priority-calls=findable_p99_seconds
 EXPECTED_FAILURES += open/heal-to-slow-peers=P2|unadjusted|P6
-EXPECTED_FAILURES += open/low-cap-hides-slow-link=saved_keys|P2|unadjusted
 EXPECTED_FAILURES += open/many-discarding-peers=P2|unadjusted
 EXPECTED_FAILURES += open/one-connection=P2|unadjusted|P6
 EXPECTED_FAILURES += open/refusal-after-churn-falls=P5

@@ -119,6 +119,7 @@ func (s metricSink) addNetwork(network node.NetworkStats) {
 	s.addGauge("failed_peers", float64(network.FailedPeers), "Known peers whose last visit failed.")
 	s.addGauge("unroutable_peers", float64(network.UnroutablePeers), "Peers to which the node has no route.")
 	s.addGauge("records_per_peer", float64(network.RecordsPerPeer), "Estimated records that the node keeps on an average live peer.")
+	s.addGauge("max_records_per_peer", float64(network.MaxRecordsPerPeer), "Records on an average peer at which new keys are refused, or 0 without a limit.")
 	s.addGauge("hourly_churn_ratio", network.ChurnPerHour, "Share of peers that leave per hour.")
 	s.addGauge("probe_period_seconds", network.ProbePeriodSeconds, "Time between two probes of one peer.")
 	s.addGauge("connections", float64(network.Connections), "Open connections and dials in progress.")

@@ -1,4 +1,4 @@
-description: With two connections the node does not measure its slow link, and saves more keys than it sustains. With 16 it refuses them
+description: With two connections the node measures its slow link, and refuses the keys that it cannot sustain
 mode: virtual
 duration: 10h
 network: {peers: 45, rtt: {median: 100ms, sigma: 0.5}}
