@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
 // MaxKeyLength is the longest key, in bytes, that stock peers accept.
@@ -18,6 +20,14 @@ func ValidateKey(key multihash.Multihash) error {
 		return fmt.Errorf("%w: %w", ErrInvalidKey, err)
 	}
 	return nil
+}
+
+// validateOwnKey is ValidateKey that also refuses the key of another shard, about which the node knows nothing.
+func (n *Node) validateOwnKey(key multihash.Multihash) error {
+	if err := ValidateKey(key); err != nil || n.scope.Length == 0 || n.scope.Contains(keyspace.Locate(key)) {
+		return err
+	}
+	return fmt.Errorf("%w: key %x lacks the prefix %s", ErrOutOfScope, []byte(key), n.scope)
 }
 
 // isIdentity reports whether the valid key is an identity multihash. It holds its content, which announcing would publish.

@@ -77,7 +77,7 @@ func (n *Node) SampleKeys(ctx context.Context, count int) ([]multihash.Multihash
 	}
 }
 
-// sampleWindows draws a reservoir sample of count keys from windows that cover windowFraction of the keyspace.
+// sampleWindows draws a reservoir sample of count keys from windows that cover windowFraction of the scope.
 func (n *Node) sampleWindows(ctx context.Context, count int, stratumCount uint64, windowFraction float64) (sample []multihash.Multihash, err error) {
 	seenCount := 0
 	visit := func(page keystore.Batch) bool {
@@ -90,8 +90,10 @@ func (n *Node) sampleWindows(ctx context.Context, count int, stratumCount uint64
 		}
 		return count > 0
 	}
+	scopeStart, scopeSize := uint64(n.scope.Start), uint64(1)<<(keyspace.PositionBits-n.scope.Length)
+	stratumCount = min(stratumCount, scopeSize)
 	for stratum := uint64(0); stratum < stratumCount && err == nil; stratum++ {
-		start, end := stratum<<keyspace.PositionBits/stratumCount, (stratum+1)<<keyspace.PositionBits/stratumCount
+		start, end := scopeStart+stratum*scopeSize/stratumCount, scopeStart+(stratum+1)*scopeSize/stratumCount
 		width := max(1, uint64(float64(end-start)*windowFraction))
 		start += rand.Uint64N(end - start - width + 1)
 		window := keyspace.Range{First: keyspace.Position(start), Last: keyspace.Position(start + width - 1)}
@@ -102,7 +104,7 @@ func (n *Node) sampleWindows(ctx context.Context, count int, stratumCount uint64
 
 // KeyStatus returns whether key is saved, its holders by the ledger, and its next slot.
 func (n *Node) KeyStatus(ctx context.Context, key multihash.Multihash) (status KeyStatus, err error) {
-	if err := ValidateKey(key); err != nil {
+	if err := n.validateOwnKey(key); err != nil {
 		return status, err
 	}
 	err = n.runRead(ctx, ownership.ActionConfirm, func(context.Context) error {
@@ -138,7 +140,7 @@ func (o overlay) buildKeyReport(key multihash.Multihash, sequence ledger.Sequenc
 
 // Verify looks key up in the network and asks its closest peers for the node's record.
 func (n *Node) Verify(ctx context.Context, key multihash.Multihash) (result Verification, err error) {
-	if err := ValidateKey(key); err != nil {
+	if err := n.validateOwnKey(key); err != nil {
 		return result, err
 	}
 	if isIdentity(key) {

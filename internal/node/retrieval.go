@@ -7,17 +7,14 @@ import (
 	"github.com/multiformats/go-multiaddr"
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/network/httpaddr"
 	"github.com/keysweep/keysweep/internal/replication/ownership"
 )
 
 // IsSaved reports whether key is saved.
 func (n *Node) IsSaved(ctx context.Context, key multihash.Multihash) (isSaved bool, err error) {
-	if err := ValidateKey(key); err != nil {
+	if err := n.validateOwnKey(key); err != nil {
 		return false, err
-	} else if !n.scope.Contains(keyspace.Locate(key)) {
-		return false, ErrOutOfScope
 	}
 	err = n.runRead(ctx, ownership.ActionAnswer, func(context.Context) (err error) {
 		if err := n.guard.Check(ownership.ActionConfirm); err != nil {

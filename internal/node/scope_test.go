@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -93,7 +95,33 @@ func TestNodeAnswersOnlyForItsScope(t *testing.T) {
 	require.ErrorIs(t, err, node.ErrOutOfScope)
 	require.ErrorIs(t, nodes[0].Provide(t.Context(), halves[0][0], halves[1][0]), node.ErrOutOfScope)
 	require.Empty(t, listKeys(t, nodes[0]))
+	_, err = nodes[0].KeyStatus(t.Context(), halves[1][0])
+	require.ErrorIs(t, err, node.ErrOutOfScope)
 
 	_, err = node.Open(config, node.Options{Host: startHost(t), Scope: keyspace.Prefix{Start: 1, Length: 1}})
 	require.ErrorContains(t, err, "Scope is 00000001/1")
+}
+
+func TestSampleOfAShardSpreadsOverItsScope(t *testing.T) {
+	const sampleSize = 16
+	_, config := startServer(t)
+	scope := keyspace.NewPrefix(0xa000_0000, 4)
+	announcer := startAnnouncer(t, node.Options{Host: startHost(t), Scope: scope, FirstSync: node.FirstSyncOptions{MayAnnounce: make(chan struct{})}}, config)
+	require.NoError(t, announcer.Provide(t.Context(), selectScope(generateKeys(t, 0, 800_000), scope)...))
+	sample, err := announcer.SampleKeys(t.Context(), sampleSize)
+	require.NoError(t, err)
+	require.Len(t, sample, sampleSize)
+	// Strata of the whole keyspace would put the sample into one window of a fiftieth of the scope.
+	slices.SortFunc(sample, func(a, b multihash.Multihash) int { return cmp.Compare(keyspace.Locate(a), keyspace.Locate(b)) })
+	require.Greater(t, keyspace.Locate(sample[sampleSize-1])-keyspace.Locate(sample[0]), keyspace.Position(1<<28/8))
+}
+
+func TestManyShardsOnOneHostFillOneBatchPeer(t *testing.T) {
+	server, config := startBatchServer(t, 100_000)
+	nodes := startScopedNodes(t, startHost(t), startResources(t, config.GetLimits()), config, 6)
+	provideByScope(t, nodes, generateKeys(t, 0, 20_000))
+	waitUntil(t, func() bool { return server.Usage().Records == 20_000 })
+	for _, announcer := range nodes {
+		require.Zero(t, announcer.Stats().Totals.FailedVisits)
+	}
 }
