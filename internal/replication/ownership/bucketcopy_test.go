@@ -1,13 +1,12 @@
 package ownership
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/keysweep/keysweep/internal/expectfail"
 )
 
 // bucketNode is a machine with the lease of some copy of one bucket.
@@ -110,7 +109,9 @@ func TestDrillWithACommitLeavesTheIdentityToTheRunningOwner(t *testing.T) {
 		drill.commit.Store(6)
 		owner.lastIndex.Store(15)
 		time.Sleep(time.Minute)
-		expectfail.Check(t, "OWNER-35", owner.Check(ActionConfirm))
+		require.NoError(t, owner.Check(ActionConfirm))
+		drill.requireCause(CauseSuperseded)
+		require.Contains(t, drill.GetStaleness().Message, "may lack the calls that this node confirmed")
 	})
 }
 
@@ -120,7 +121,7 @@ func TestRestartOfStaleDrillLeavesTheIdentityToTheRunningOwner(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.ErrorIs(t, drill.Check(ActionConfirm), ErrStale)
 		owner.crash()
-		owner.lease.ClaimIndex = 12
+		owner.lease.ClaimIndex, owner.lease.ClaimNonce = 12, 77
 		owner.lastIndex.Store(12)
 		owner.start()
 		time.Sleep(time.Minute)
@@ -128,9 +129,26 @@ func TestRestartOfStaleDrillLeavesTheIdentityToTheRunningOwner(t *testing.T) {
 
 		drill.Close()
 		drill.lease.ClaimIndex = 30
+		// Entry 12 of the drill's copy was a heartbeat.
+		drill.lease.LacksEntry = func(_ context.Context, index, nonce uint64) bool { return index == 12 && nonce == 77 }
 		drill.lastIndex.Store(30)
 		drill.start()
 		time.Sleep(time.Minute)
-		expectfail.Check(t, "OWNER-35", owner.Check(ActionConfirm))
+		require.NoError(t, owner.Check(ActionConfirm))
+		require.ErrorIs(t, drill.Check(ActionConfirm), ErrStale)
+	})
+}
+
+func TestOwnerThatWasCutOffLeavesTheIdentityToACopyWithCommits(t *testing.T) {
+	runWithBucketOwner(t, "the owner's own bucket stays available", func(t *testing.T, seeder *machine, owner *bucketNode) {
+		owner.isOffline.Store(true)
+		successor := startBucketNode(seeder, 11, 5)
+		successor.commit.Store(6)
+		owner.lastIndex.Store(15)
+		time.Sleep(time.Minute)
+		owner.isOffline.Store(false)
+		time.Sleep(time.Minute)
+		owner.requireCause(CauseSuperseded)
+		require.NoError(t, successor.Check(ActionConfirm))
 	})
 }

@@ -1,14 +1,11 @@
 package ownership
 
 import (
-	"errors"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/keysweep/keysweep/internal/expectfail"
 )
 
 // countDiscards counts the calls of Config.DiscardLedger, which return err. Each must precede the end of the staleness on disk.
@@ -72,40 +69,29 @@ func TestFailoverKeepsLedger(t *testing.T) {
 	})
 }
 
-func TestLedgerIsDiscardedAgainAfterTakeOverOfRunningMachine(t *testing.T) {
+// Without a record in its ledger, the successor reports no key as findable.
+func TestTakeOverSendsNothingWhileThePreviousOwnerMaySend(t *testing.T) {
 	for name, hasCrash := range map[string]bool{"without a crash": false, "after a crash": true} {
 		runWithOwner(t, name, func(t *testing.T, owner *machine) {
 			successor := owner.copyDisk(true).start()
+			discardCount := successor.countDiscards(nil)
 			_, err := successor.Resume(t.Context(), true)
 			require.NoError(t, err)
+			require.Equal(t, 1, *discardCount)
 			if hasCrash {
 				successor.crash()
 				successor.start()
 			}
-			discardCount := successor.countDiscards(nil)
-			requireDiscardCount := func(expected int) {
-				require.NoError(t, successor.runLocked(t.Context(), func() error { require.Equal(t, expected, *discardCount); return nil }))
+			require.NoError(t, successor.Check(ActionConfirm))
+			for range 25 {
+				require.Error(t, successor.Check(ActionSend))
+				time.Sleep(time.Second)
 			}
-			time.Sleep(15 * time.Second)
 			owner.requireCause(CauseSuperseded)
-			requireDiscardCount(0)
-			time.Sleep(45 * time.Second)
-			requireDiscardCount(1)
-			time.Sleep(10 * time.Minute)
-			requireDiscardCount(1)
+			time.Sleep(35 * time.Second)
+			require.NoError(t, successor.Check(ActionSend))
+			successor.crash()
+			require.NoError(t, successor.start().Check(ActionSend))
 		})
 	}
-}
-
-func TestTakeOverConfirmsNothingWhileThePreviousOwnerSends(t *testing.T) {
-	runWithOwner(t, "running owner", func(t *testing.T, owner *machine) {
-		successor := owner.copyDisk(true).start()
-		_, err := successor.Resume(t.Context(), true)
-		require.NoError(t, err)
-		var violation error
-		if successor.Check(ActionConfirm) == nil && owner.Check(ActionConfirm) == nil {
-			violation = errors.New("the successor reports keys as findable while the previous owner may delete their records")
-		}
-		expectfail.Check(t, "OWNER-41", violation)
-	})
 }

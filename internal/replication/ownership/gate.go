@@ -24,6 +24,8 @@ const (
 	StateRechecking
 	// StateProvisional is a node with a bucket before the first conclusive read. The bucket has every call, unless it was restored or bypassed.
 	StateProvisional
+	// StateOverlapping is a node that has taken over a machine which may still run, and whose renewals would delete new records.
+	StateOverlapping
 	// StateDelayed is a node whose program has not let it announce yet.
 	StateDelayed
 	stateCount
@@ -62,11 +64,13 @@ var verdicts = [stateCount][actionCount]verdict{
 	StateUnverified:  {allow, wait, wait, wait},
 	StateRechecking:  {allow, wait, wait, wait},
 	StateProvisional: {allow, allow, allow, wait},
+	StateOverlapping: {allow, allow, allow, wait},
 	StateDelayed:     {allow, allow, allow, wait},
 }
 
 var (
 	errReadPending = newUnverifiedError(errors.New("a read is in progress"))
+	errOverlapping = errors.New("the previous owner may not have stopped yet")
 	errDelayed     = errors.New("the node may not announce yet")
 )
 

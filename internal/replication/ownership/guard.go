@@ -51,6 +51,10 @@ type Lease struct {
 	CountRepairCommits func(commit uint64) uint64
 	// ClaimIndex is the entry of the bucket's log with which the node took the lease.
 	ClaimIndex uint64
+	// ClaimNonce is the random value of that entry, or 0 if it is unknown.
+	ClaimNonce uint64
+	// LacksEntry reports whether the bucket shows that it has no claim with index and nonce. It is false after a failed read, and may be nil.
+	LacksEntry func(ctx context.Context, index, nonce uint64) bool
 	// GetLastIndex returns the node's last confirmed entry. It may be nil.
 	GetLastIndex func() uint64
 }
@@ -90,9 +94,10 @@ func (s *Staleness) Unwrap() error { return ErrStale }
 // Guard reads and publishes the witness, and sets the states of its Gate. It is safe for concurrent use.
 type Guard struct {
 	Gate
-	config  Config
-	periods periods
-	process uint32
+	config    Config
+	periods   periods
+	process   uint32
+	startedAt time.Time
 	// initialCommit is the last commit at Start.
 	initialCommit uint64
 	cancel        context.CancelFunc
@@ -100,6 +105,8 @@ type Guard struct {
 
 	// holders is the last Reading.Holders of a conclusive read, also of an earlier process.
 	holders atomic.Pointer[[]peer.AddrInfo]
+	// foreignClaim is the last claim for which Lease.LacksEntry was true, or nil.
+	foreignClaim atomic.Pointer[Claim]
 	// needsLookup is set by a Reading.NeedsLookup since the start of the last full round.
 	needsLookup atomic.Bool
 	// isCatalogPublished is set once a peer has stored Witness.HasCatalog, or PublishCatalog has failed.
@@ -119,6 +126,9 @@ type Guard struct {
 	// usesCatalog tells that the disk has had denials or datasets since Start.
 	usesCatalog    bool
 	hasWriteFailed bool
+	// publishedCommit is the commit of the last witness, and commitTime is when a witness first had it.
+	publishedCommit uint64
+	commitTime      time.Time
 	// hasUnsavedHolders tells that the last write of holdersFile has failed.
 	hasUnsavedHolders bool
 	// hasPendingSync is set while a completed sync waits for the previous owner's silence.
@@ -130,7 +140,7 @@ type Guard struct {
 // Start loads the state of config.Directory, and starts reading and publishing the witness.
 func Start(config Config) (*Guard, error) {
 	g := &Guard{
-		config: config, periods: computePeriods(config.Interval), process: rand.Uint32(), lock: make(chan struct{}, 1),
+		config: config, periods: computePeriods(config.Interval), process: rand.Uint32(), startedAt: time.Now(), lock: make(chan struct{}, 1),
 		lookupRequested: make(signal, 1), pauseEnded: make(signal, 1), hasClaimed: config.IsNewIdentity, initialCommit: uint64(config.Disk.GetLastCommit()),
 		Gate: Gate{checkLease: config.Lease.Check, mayAnnounce: config.MayAnnounce},
 	}
@@ -142,7 +152,9 @@ func Start(config Config) (*Guard, error) {
 	if config.Registry == nil {
 		return g, nil
 	}
-	g.loadHolders()
+	if g.loadHolders(); g.state.HasOverlap {
+		g.enter(StateOverlapping, errOverlapping)
+	}
 	if g.hasLease() {
 		if g.startRecheck(); !config.IsNewIdentity {
 			g.enter(StateProvisional, errReadPending)
@@ -234,6 +246,10 @@ func (g *Guard) markStale(cause Cause) {
 	if g.state.Cause == "" && !g.verified.time.IsZero() && uint64(g.config.Disk.GetLastCommit()) > g.verified.commit {
 		next.UnverifiedSince = g.verified.time.Unix()
 	}
+	// Another copy of the bucket may lack every call of this term.
+	if g.state.Cause == "" && g.hasLease() && g.isOnOtherCopy(g.latest) && uint64(g.config.Disk.GetLastCommit()) > g.initialCommit {
+		next.UnverifiedSince = g.startedAt.Unix()
+	}
 	if g.hasLease() {
 		next.StaleHistory, next.StaleVersion = g.config.Lease.History, max(next.StaleVersion, g.latest.Version)
 	}
@@ -249,10 +265,10 @@ func (g *Guard) markStale(cause Cause) {
 	}
 }
 
-// claimIdentity ends staleness with a generation above every one that the node has seen.
-func (g *Guard) claimIdentity() error {
+// claimIdentity ends staleness with a generation above every one that the node has seen. mayOverlap enters StateOverlapping.
+func (g *Guard) claimIdentity(mayOverlap bool) error {
 	next := state{PeerID: g.config.PeerID, Version: max(g.state.Version, g.latest.Version).startNextGeneration(), HasUnpublishedClaim: true}
-	next.Lineages = appendLineage(g.state.Lineages, g.latest.Lineage)
+	next.Lineages, next.HasOverlap = appendLineage(g.state.Lineages, g.latest.Lineage), mayOverlap || g.state.HasOverlap
 	if err := g.config.Disk.ClearBackupMark(); err != nil {
 		return err
 	}
@@ -263,6 +279,10 @@ func (g *Guard) claimIdentity() error {
 	g.verified = readStart{time.Now(), g.config.Disk.GetSyncedCommit()}
 	if g.GetStaleness() != nil {
 		g.config.Logger.Info("node is no longer stale", "generation", next.Version.getGeneration())
+	}
+	if next.HasOverlap {
+		g.config.Logger.Info("node sends no record until the previous owner has had the time to stop", "delay", max(g.periods.silence, g.latest.Silence))
+		g.enter(StateOverlapping, errOverlapping)
 	}
 	g.leave(StateStale, StateUnverified, StateProvisional)
 	return nil

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"context"
 	"slices"
 	"time"
 )
@@ -114,15 +115,33 @@ func (g *Guard) isInBucket(witness Witness) bool {
 // isOnOtherCopy reports whether witness has an entry that this node's bucket lacks. Those of its earlier owners precede the claim.
 func (g *Guard) isOnOtherCopy(witness Witness) bool {
 	lease := g.config.Lease
-	return witness.History == lease.History && witness.LogIndex > 0 && witness.LogIndex >= lease.ClaimIndex
+	return witness.History == lease.History && (witness.hasForeignClaim || witness.LogIndex > 0 && witness.LogIndex >= lease.ClaimIndex)
 }
 
-// isOnUnchangedCopy reports whether the publisher of witness has taken its generation with the lease of a copy of this
-// node's bucket, and has no commit of its own. In the bucket itself, no claim follows that of a lease which is still held.
-func (g *Guard) isOnUnchangedCopy(witness Witness) bool {
+// markForeignClaims sets hasForeignClaim in those of witnesses that equal the highest, where the indexes alone suggest an earlier owner of this bucket.
+// The heartbeats of a copy may have overtaken the original's log. It reads the bucket, and does not require the lock.
+func (g *Guard) markForeignClaims(ctx context.Context, witnesses []Witness) {
+	lease, highest := g.config.Lease, slices.MaxFunc(append([]Witness{{}}, witnesses...), compareWitnesses)
+	claim := highest.Claim
+	if lease.LacksEntry == nil || claim.Nonce == 0 || highest.Process == g.process || highest.History != lease.History || g.isOnOtherCopy(highest) {
+		return
+	}
+	if known := g.foreignClaim.Load(); known != nil && *known == claim || lease.LacksEntry(ctx, claim.Index, claim.Nonce) {
+		g.foreignClaim.Store(&claim)
+		for index := range witnesses {
+			witnesses[index].hasForeignClaim = witnesses[index].Claim == claim
+		}
+	}
+}
+
+// isOnNewCopy reports whether the publisher of witness has taken its generation with the lease of a copy of this node's bucket,
+// and has no commit of its own or has only just started. In the bucket itself, no claim follows that of a lease which is still held.
+func (g *Guard) isOnNewCopy(witness Witness) bool {
 	lease := g.config.Lease
 	isCopyOfOwnEntries := lease.GetLastIndex != nil && lease.ClaimIndex < witness.ClaimIndex && witness.ClaimIndex <= lease.GetLastIndex()
-	return isCopyOfOwnEntries && witness.History == lease.History && g.hasCommitsOf(witness, uint64(g.config.Disk.GetLastCommit()))
+	// Both nodes have then confirmed calls for equally long, and the copy's stale message names its own.
+	hasJustStarted := !g.verified.time.IsZero() && time.Since(g.verified.time) < g.periods.silence
+	return isCopyOfOwnEntries && witness.History == lease.History && (hasJustStarted || g.hasCommitsOf(witness, uint64(g.config.Disk.GetLastCommit())))
 }
 
 // getClaimIndex returns Witness.ClaimIndex.
@@ -163,11 +182,11 @@ func (g *Guard) judgeLatest() error {
 	switch {
 	case g.state.Cause == "" && isAhead && isInBucket, hasBucketCaughtUp:
 		// The ledger is that of the previous owner.
-		if err := g.claimIdentity(); err != nil {
+		if err := g.claimIdentity(false); err != nil {
 			return err
 		}
 		g.leaseGeneration = g.state.Version.getGeneration()
-	case g.state.Cause == "" && (isTwin && !isAhead || isAhead && g.isOnUnchangedCopy(latest)):
+	case g.state.Cause == "" && (isTwin && !isAhead || isAhead && g.isOnNewCopy(latest)):
 		return g.claimWithoutLedger()
 	case isAhead && (hasLaterGeneration || g.hasPublished) || (isAhead || g.state.Cause != "") && g.changeCount > 0:
 		g.hasPendingSync = false

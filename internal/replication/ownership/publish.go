@@ -3,6 +3,7 @@ package ownership
 import (
 	"context"
 	"errors"
+	"time"
 )
 
 // PublishCatalog returns once the witness tells that the identity uses denials or datasets, if the
@@ -42,12 +43,12 @@ func (g *Guard) LowerConnectionCap(ctx context.Context, apply func()) {
 func (g *Guard) publishWitness(ctx context.Context, isFull, isLast bool) error {
 	var witness Witness
 	err := g.runLocked(ctx, func() error {
-		g.discardLedgerAfterOverlap()
 		if witness = g.prepareWitness(isLast); g.capChangeCount.Load() > 0 {
 			witness.Silence = max(witness.Silence, g.periods.queuedSilence)
 		}
 		if lease := g.config.Lease; lease.GetLastIndex != nil && witness.History == lease.History {
 			witness.LogIndex, witness.ClaimIndex = lease.GetLastIndex(), g.getClaimIndex()
+			witness.Claim = Claim{lease.ClaimIndex, lease.ClaimNonce}
 		}
 		isFull = isFull || witness.Process == g.process && !g.hasOffered
 		g.hasOffered = g.hasOffered || witness.Process == g.process
@@ -96,7 +97,10 @@ func (g *Guard) prepareWitness(isLast bool) Witness {
 
 // setWitnessCommit makes g.highest describe commit.
 func (g *Guard) setWitnessCommit(commit uint64) {
-	g.highest.Commit, g.highest.RepairCommitCount = commit, 0
+	if commit != g.publishedCommit || g.commitTime.IsZero() {
+		g.publishedCommit, g.commitTime = commit, time.Now()
+	}
+	g.highest.Commit, g.highest.CommitTime, g.highest.RepairCommitCount = commit, g.commitTime.UnixMilli(), 0
 	if countRepairCommits := g.config.Lease.CountRepairCommits; countRepairCommits != nil {
 		g.highest.RepairCommitCount = countRepairCommits(commit)
 	}

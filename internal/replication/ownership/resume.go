@@ -28,7 +28,7 @@ func (g *Guard) RecordSync(ctx context.Context) {
 		g.hasPendingSync, g.syncedAt = g.mayBeStale(), time.Now()
 		return nil
 	})
-	_, err := g.claimWhenFree(ctx, false, func() bool { return g.hasPendingSync && g.state.isEndedBySync() })
+	_, err := g.claimWhenFree(ctx, false, func() bool { return g.hasPendingSync && g.state.isEndedBySync() && !g.lacksLaterCalls() })
 	if checkErr := g.Check(ActionConfirm); checkErr != nil {
 		g.config.Logger.Warn("node announces nothing after the sync: "+checkErr.Error(), "error", err)
 	}
@@ -42,45 +42,43 @@ func (g *Guard) mayBeStale() bool {
 // isSyncSufficient reports whether the node is stale only until the previous owner is silent. It requires the lock.
 func (g *Guard) isSyncSufficient() bool {
 	// A witness that is first read long after the sync may be that of calls which the sync's list lacks.
-	return g.hasPendingSync && g.state.Cause != "" && g.state.isEndedBySync() && g.changedAt.Sub(g.syncedAt) <= lookupTimeout
+	return g.hasPendingSync && g.state.Cause != "" && g.state.isEndedBySync() && g.changedAt.Sub(g.syncedAt) <= lookupTimeout && !g.lacksLaterCalls()
+}
+
+// lacksLaterCalls reports whether the witness has a commit that its publisher first saw after the last sync. The two clocks
+// may differ, so this only adds to the checks that need no clock. It requires the lock.
+func (g *Guard) lacksLaterCalls() bool {
+	return g.changedAt.After(g.syncedAt) && g.latest.CommitTime > g.syncedAt.UnixMilli()
 }
 
 // claimWithoutLedger is claimIdentity for a disk whose ledger may list records that another machine has deleted.
 // The ledger is discarded first, so that no crash leaves the claim with it. It requires the lock.
 func (g *Guard) claimWithoutLedger() error {
-	if g.config.DiscardLedger == nil {
-		return g.claimIdentity()
-	}
 	// A node that is not stale restarts with its ledger whether or not it claims. Its next checkpoint retries the write.
-	if err := g.config.DiscardLedger(); err != nil && g.state.Cause != "" {
-		return fmt.Errorf("discard the ledger of the stale disk: %w", err)
+	if g.config.DiscardLedger != nil {
+		if err := g.config.DiscardLedger(); err != nil && g.state.Cause != "" {
+			return fmt.Errorf("discard the ledger of the stale disk: %w", err)
+		}
 	}
-	return g.claimIdentity()
+	mayOverlap := g.state.Cause != "" && !g.hasHeartbeatTimedOut && g.latest.Version != 0 && !g.latest.IsReleased
+	return g.claimIdentity(mayOverlap)
 }
 
-// discardLedgerAfterOverlap discards the ledger once the machine that was taken over has had the time to read
-// the new witness. Until then its renewals may delete records that this node has sent. It requires the lock.
-func (g *Guard) discardLedgerAfterOverlap() {
-	if !g.state.HasOverlap || g.config.DiscardLedger == nil || time.Since(g.changedAt) < max(g.periods.silence, g.latest.Silence) {
-		return
+// endOverlap leaves StateOverlapping once the machine that was taken over has had the time to read the new witness. It requires the lock.
+func (g *Guard) endOverlap() error {
+	if g.state.HasOverlap && min(time.Since(g.changedAt), time.Since(g.startedAt)) >= max(g.periods.silence, g.latest.Silence) {
+		g.state.HasOverlap = false // The next publication saves the state.
+		g.leave(StateOverlapping)
 	}
-	// The next checkpoint retries a failed write, and the next publication saves the state.
-	if err := g.config.DiscardLedger(); err != nil {
-		g.config.Logger.Warn("cannot save the discarded ledger yet", "error", err)
-	}
-	g.state.HasOverlap = false
+	return nil
 }
 
 // claimWhenFree claims the identity once no other process publishes under it. It returns
 // without a claim when isRequired, which is called with the lock held, returns false.
 func (g *Guard) claimWhenFree(ctx context.Context, takeOver bool, isRequired func() bool) (hasClaimed bool, err error) {
 	claim := func() error {
-		mayOverlap := g.state.Cause != "" && !g.hasHeartbeatTimedOut && g.latest.Version != 0 && !g.latest.IsReleased
 		err := g.claimWithoutLedger()
-		if hasClaimed = err == nil; hasClaimed && mayOverlap {
-			g.state.HasOverlap = true
-			_ = g.state.write(g.config.Directory) // Each publication writes the state again.
-		}
+		hasClaimed = err == nil
 		return err
 	}
 	err = g.runLocked(ctx, func() error {

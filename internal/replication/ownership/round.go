@@ -139,7 +139,7 @@ func (g *Guard) waitForNextLookup(ctx context.Context, lookupDelay time.Duration
 
 // runHeartbeats reads from and publishes to the closest holders until ctx ends.
 func (g *Guard) runHeartbeats(ctx context.Context) {
-	for sleep(ctx, g.periods.heartbeat) {
+	for sleep(ctx, g.periods.heartbeat) && g.runLocked(ctx, g.endOverlap) == nil {
 		if !g.runRound(ctx, false, false) {
 			g.lookupRequested.notify()
 		}
@@ -188,6 +188,7 @@ func (g *Guard) readWitness(ctx context.Context, isFull bool, decide func(readEr
 	if reading.NeedsLookup {
 		g.needsLookup.Store(true)
 	}
+	g.markForeignClaims(ctx, reading.Witnesses)
 	return g.runLocked(ctx, func() error {
 		// After the loss of the lease, a successor's witness says nothing about the bucket.
 		if err := cmp.Or(ctx.Err(), g.Check(ActionAnswer)); err != nil {

@@ -63,7 +63,7 @@ type state struct {
 	StaleVersion Version `json:"stale_version,omitempty"`
 	// HasUnpublishedClaim is set from a claim until a peer has stored its generation.
 	HasUnpublishedClaim bool `json:"unpublished_claim,omitempty"`
-	// HasOverlap is set from a take-over of a machine that may still run, until the ledger has been discarded again.
+	// HasOverlap is set from a take-over of a machine that may still run, for as long as StateOverlapping lasts.
 	HasOverlap bool `json:"overlap,omitempty"`
 	// Lineages is the values of Witness.Lineage that the disk continues. The last is that of Version.
 	Lineages []uint32 `json:"lineages,omitempty"`

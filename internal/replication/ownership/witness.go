@@ -28,6 +28,8 @@ var recordValidity = time.Date(2200, time.January, 1, 0, 0, 0, 0, time.UTC)
 type Witness struct {
 	Version Version `json:"-"`
 	Commit  uint64  `json:"commit"`
+	// CommitTime is the Unix time in milliseconds at which the publisher first published Commit. It is 0 if the publisher does not record it.
+	CommitTime int64 `json:"commit_time,omitempty"`
 	// Process is random for each start of a node.
 	Process uint32 `json:"process"`
 	// IsReleased marks the last publication before a clean stop.
@@ -43,6 +45,8 @@ type Witness struct {
 	LogIndex uint64 `json:"log_index,omitempty"`
 	// ClaimIndex is the publisher's Lease.ClaimIndex if that lease, and no operator, gave it its generation. It is 0 otherwise.
 	ClaimIndex uint64 `json:"claim_index,omitempty"`
+	// Claim is the entry with which the publisher took its lease. It is zero if the publisher does not record it.
+	Claim Claim `json:"claim,omitzero"`
 	// Lineage is random for each series of versions that began while the network had no witness. Versions
 	// of two series say nothing about which disk is newer. It is 0 if the publisher does not record it.
 	Lineage uint32 `json:"lineage,omitempty"`
@@ -53,6 +57,15 @@ type Witness struct {
 	// Renewal counts the repeated publications of Version, and Renewer is the process that made the last one.
 	Renewal uint32 `json:"renewal,omitempty"`
 	Renewer uint32 `json:"renewer,omitempty"`
+
+	// hasForeignClaim is set by the reader if its bucket lacks Claim.
+	hasForeignClaim bool
+}
+
+// Claim identifies an entry of a bucket's log. Two copies of a bucket give the same index to different entries.
+type Claim struct {
+	Index uint64 `json:"index"`
+	Nonce uint64 `json:"nonce"`
 }
 
 // getLastCallCommit returns Commit without the commits of a repair, which a bucket need not have.

@@ -28,9 +28,9 @@ type Owner struct {
 	ctx     context.Context
 	abort   context.CancelCauseFunc
 	workers sync.WaitGroup
-	// firstIndex is that of the claim.
-	firstIndex uint64
-	store      *keystore.Store
+	// firstIndex and firstNonce are those of the claim.
+	firstIndex, firstNonce uint64
+	store                  *keystore.Store
 	// staleVersion is entry.StaleVersion.
 	staleVersion atomic.Pointer[ownership.Version]
 	// hasFullDisk is entry.HasFullDisk.
@@ -44,7 +44,7 @@ type Owner struct {
 }
 
 func (r *Replica) startOwner(h history, store *replicatedStore, claim position, sentAt time.Time, hasFullDisk bool) *Owner {
-	o := &Owner{replica: r, history: h, store: store.Store, firstIndex: claim.Index, lock: make(chan struct{}, 1)}
+	o := &Owner{replica: r, history: h, store: store.Store, firstIndex: claim.Index, firstNonce: claim.Nonce, lock: make(chan struct{}, 1)}
 	o.ctx, o.abort = context.WithCancelCause(context.Background())
 	o.renewedAt.Store(&sentAt)
 	o.tail.Store(&claim)
@@ -74,8 +74,20 @@ func (o *Owner) SetStale(isStale bool) {
 func (o *Owner) GetLease() ownership.Lease {
 	return ownership.Lease{
 		History: o.history.ID, SeedVersion: o.history.SeedVersion, FindTerm: o.store.FindTerm,
-		ClaimIndex: o.firstIndex, GetLastIndex: func() uint64 { return o.tail.Load().Index },
+		ClaimIndex: o.firstIndex, ClaimNonce: o.firstNonce, LacksEntry: o.lacksEntry, GetLastIndex: func() uint64 { return o.tail.Load().Index },
 	}
+}
+
+// lacksEntry implements ownership.Lease.LacksEntry. Claims are never pruned, so an absent entry was no claim, unless its fence shows damage.
+func (o *Owner) lacksEntry(ctx context.Context, index, nonce uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, baseRequestTimeout)
+	defer cancel()
+	found, err := o.replica.readEntry(ctx, o.history, index)
+	if errors.Is(err, bucket.ErrNotFound) {
+		_, err = o.replica.client.getObject(ctx, o.history.getObjectName(fenceObjects, index))
+		return errors.Is(err, bucket.ErrNotFound)
+	}
+	return err == nil && found.Nonce != nonce
 }
 
 // CheckLease returns an error that wraps keystore.ErrNotOwner if another process can have become the owner, or the store has lost data. It does not block.

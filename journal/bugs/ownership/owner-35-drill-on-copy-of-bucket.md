@@ -15,11 +15,16 @@ A witness from another copy now ends no staleness, and only a claim among a node
 
 **Rejected on paper.** Waiting for the previous owner's silence would delay the witness by 40 s after every crash.
 
-**Limit.** On such a new copy, a drill that makes a commit before the owner's next heartbeat keeps the identity, because its calls would otherwise be lost.
-A drill that starts while the owner is stopped takes the identity, and the owner can then need `keysweep resume`.
-Another independent tester (a model) showed that a stale drill also takes it by a restart, once its heartbeats have overtaken the owner's log: after a downtime of the owner of 25 s, but not of 10 s. No fix was tried.
+**Second attempt.** Two cases remained.
 
-**Cost.** About 40 bytes in the witness. A node on a bucket that was restored from an older copy is stale even if only heartbeats are missing, unless the last owner stopped cleanly. An owner that takes the identity back sends its records again.
+- A stale drill took the identity by a restart, once its heartbeats had overtaken the owner's log. Indexes cannot tell two copies apart, so the witness now names its publisher's claim with that entry's nonce. Claims are never pruned,
+  and a reader whose bucket lacks that one is on another copy. Requiring an operator's generation to end the staleness was rejected on paper: a standby with a later witness rightly ends it without one.
+- A drill that made a commit before the owner's next heartbeat kept the identity. Either node has then confirmed calls for seconds, so the owner now wins if it had read itself as the owner within the last 40 s. An owner that was cut off
+  for longer still yields, because the copy may be a promoted one with days of calls. The first build left the drill without a word about its calls, since its own reads had confirmed it; its stale message now covers its whole term.
+
+**Limit.** A drill that starts while the owner is stopped or cut off takes the identity, and the owner can then need `keysweep resume`.
+
+**Cost.** About 100 bytes in the witness, and one read of the bucket at a failover. A node on a bucket that was restored from an older copy is stale even if only heartbeats are missing, unless the last owner stopped cleanly. An owner that takes the identity back sends its records again.
 
 **Tests.** `TestNodeOnCopyOfBucketDoesNotTakeTheIdentity`, `TestCopyOfBucketTakesTheIdentityIfNoCallIsLost`, `TestRestartOfOwnerLeavesNodeOnCopyOfBucketStale`.
-`TestDrillWithACommitLeavesTheIdentityToTheRunningOwner` and `TestRestartOfStaleDrillLeavesTheIdentityToTheRunningOwner` are the expected failures of the first and the last limit.
+`TestDrillWithACommitLeavesTheIdentityToTheRunningOwner`, `TestRestartOfStaleDrillLeavesTheIdentityToTheRunningOwner`, `TestOwnerThatWasCutOffLeavesTheIdentityToACopyWithCommits` and `TestLeaseTellsTheClaimsOfItsBucketFromThoseOfACopy` cover the second attempt.

@@ -16,10 +16,13 @@ Chunks in flight create no entry, and batch peers still delete the removed keys 
 **Cost.** Such a node sends every record again, also after `resume --take-over` at a restart without peers. A stale node with a full disk cannot resume until it has space.
 
 **Variant.** An independent tester (a model) of the fix let a running machine renew in the 10 s after `resume --take-over`, which deleted 100 keys that the successor had just sent.
-After such a take-over the node now discards its ledger a second time, once the other machine's silence period has passed. The ownership state keeps that duty across a crash. It costs a second resend.
+The first fix discarded the ledger a second time after the other machine's silence period. It cost a second resend, and key status was wrong until then.
 
-**Still open.** Until that second discard, key status can be wrong. A machine that reads the new witness later, as after a partition, or a failover in a bucket before the discard,
-leaves the repair to audits and slots. Refusing key status for the whole period was not tried. The successor cannot observe when the other machine stops, because peers keep only the higher witness.
+**Second attempt.** The Gate's `StateOverlapping` lets the successor confirm calls and holds its sends for that period, also across a crash. Its ledger is empty, so no key reads as findable, and nothing is sent twice. The second discard is gone.
+Refusing calls for the period was rejected: they are safe, and a take-over is used when the operator cannot wait. The first record is up to 50 s later.
+
+**Still open.** A machine that reads the new witness later, as after a partition, or a new term of a bucket within the period, leaves the repair to audits and slots.
+The successor cannot observe when the other machine stops, because peers keep only the higher witness.
 
 **Test.** `TestEndOfStalenessDiscardsLedgerOnDisk`, `TestLedgerIsDiscardedBeforeStalenessEnds`, `TestFailoverKeepsLedger`, `TestDiscardedLedgerResendsKeysAndDeletesRemovedOnes`,
-`TestLedgerIsDiscardedAgainAfterTakeOverOfRunningMachine`, and the expected failure `TestTakeOverConfirmsNothingWhileThePreviousOwnerSends`.
+`TestTakeOverSendsNothingWhileThePreviousOwnerMaySend`.

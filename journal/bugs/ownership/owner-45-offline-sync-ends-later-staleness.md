@@ -8,10 +8,12 @@
 
 **Fix.** A pending sync counts only against a witness that was first read at most 2 minutes after it, the time that a call waits for a slow lookup.
 
-**Limit.** Calls that the owner confirms within those 2 minutes can still be missed, like those between the creation of the list and its sync. A witness has no time, so
-closing that window would mean that no sync before the first read counts.
+**Second attempt.** Calls within those 2 minutes were still missed, because a witness had no time. It now has the wall time at which its commit was first published, and a sync does not count against a later one.
+The clocks only add a refusal: if the owner's is ahead, the node needs another sync, and if it is behind, the 2 minutes still bound the loss. An age on the monotonic clock does not work, because a reader cannot tell when a record was published.
+
+**Limit.** Calls can be missed for as long as the owner's clock is behind, within the 2 minutes, and if the owner's release publishes no time.
 
 **Cost.** After a longer outage the node stays stale until the next `sync` or `resume`.
 
 **Test.** `TestOfflineSyncDoesNotCoverLaterCallsOfTheOwner`.
-`TestOfflineSyncDoesNotCoverCallsBeforeAnEarlyReconnection` is the expected failure of the limit.
+`TestOfflineSyncDoesNotCoverCallsBeforeAnEarlyReconnection` and `TestOfflineSyncCoversTheEarlierCallsOfAnIdleOwner` cover the second attempt.
