@@ -1,0 +1,49 @@
+# CAR files in object storage, and which of their blocks to announce
+
+## Problem
+
+A provider with its CAR files in a bucket had to mount it or script downloads, and could announce only every block or only the roots.
+
+## One sync, two sources
+
+`dataset sync` has about 500 lines of guards and ordering, each from a found loss. A second command for buckets would have had to repeat them, so the
+directory and the bucket became two implementations of `carsource.Source`, and the guards stayed in one place.
+
+The directory sync already looked up each dataset without a listed file before it removed it, because a walk does not follow links. For a bucket the same
+lookup is a HEAD request, and it makes a listing that a proxy cut short harmless. It costs nothing for unchanged objects.
+
+## Reading an object
+
+| Option | Result |
+|---|---|
+| Stream every object | Reads 100% of the bytes. With blocks of 1 MiB that is 29,000 bytes for each byte of a key |
+| A request for each block's header, as a file gets a seek | A request costs about 30 ms on S3, so 1 KB blocks would give 33 keys/s an object |
+| **Ranges that grow while reads are close, and shrink after a long skip** | 20 blocks of 1 MiB: at most 22 requests and 400 KiB. 20,000 blocks of 1 KB: at most 8 requests. A small object: 1 (`TestRangesFollowTheBlockSize`) |
+| The keys of a CAR v2 index | Not built. An index has no checksum and may omit blocks, which [lost keys before](../bugs/input/kb3-index-omits-block.md) |
+
+The threshold of 128 KiB is calculated, not tuned: 64 objects at 30 ms a request make 2,100 requests a second, which at 128 KiB skip 2.2 Gbit/s. Below it, a link of that speed streams faster.
+
+**What remains.** One large object with large blocks is read at one request a block: 32 GiB in 1 MiB blocks would take about 16 minutes at 30 ms (calculated).
+The offsets of an index could serve as hints for parallel requests, with the keys still taken from the blocks' headers.
+
+Each range carries `If-Match`, so an object that is replaced during the read fails, as a changed file does. A response that ends early must not be wrapped as
+`io.ErrUnexpectedEOF`: `--select roots` accepts a truncated file, and would have accepted a broken connection too.
+
+## `--select entities`
+
+A block is left out only if a UnixFS file in the same CAR links to it, and nothing else does: no directory, no dag-cbor or dag-json block, and no header.
+The first idea, to skip every child of a file, was wrong for a small file that equals a chunk of a large one.
+
+Writers put parents first (`ipfs dag export`) or last (streaming encoders), so the filter holds the raw and dag-pb keys until the file ends. Windows of bounded size were
+rejected on paper: a block skipped in one window can be linked as a file in the next, which would leave that file unfindable. The limit of 4 million blocks is an error instead.
+
+A dag-pb leaf is recognized from its first bytes, so only blocks with links are read.
+
+## Other formats
+
+| Format | Decision |
+|---|---|
+| Aggregated pieces | A further CAR header counts only at a multiple of 127 bytes, and only if a segment index ends the file and lists no other segment. Without that, zeros followed by data would stop being damage |
+| Blocks of over 8 MiB | Accepted if they hash to their CID. The limit existed so that a damaged length skips no blocks, and the hash proves the same |
+| xz | Built and removed. The pure Go reader returned a clean end for a file cut after its header, which would hide a truncation. `xz -d` in a pipe works |
+| JSON exports | Read by member name. The first version used that only if the line parser failed. A generated variant showed the fault: indented JSON with `"pin_update"` on a line of its own passed as a list, and announced that CID too |
