@@ -14,6 +14,8 @@ var (
 	ErrClosed = node.ErrClosed
 	// ErrOverloaded is returned when the node cannot take more keys now. A refused Provide saved no key.
 	ErrOverloaded = node.ErrOverloaded
+	// ErrDatasetChanged ends DatasetKeys if a replacement or a removal has made its list incomplete.
+	ErrDatasetChanged = node.ErrDatasetChanged
 	// ErrDatasetRemoved is returned by a PutDataset that a later RemoveDataset of its name has cancelled.
 	ErrDatasetRemoved = node.ErrDatasetRemoved
 	// ErrSyncStartLost is returned for SyncOptions.Restart if the sync could undo a call. That attempt changed nothing.

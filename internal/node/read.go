@@ -102,6 +102,9 @@ func (n *Node) sampleWindows(ctx context.Context, count int, stratumCount uint64
 	return sample, err
 }
 
+// maxStatusDatasets bounds KeyStatus.Datasets. A common block may be in millions.
+const maxStatusDatasets = 100
+
 // KeyStatus returns whether key is saved, its holders by the ledger, and its next slot.
 func (n *Node) KeyStatus(ctx context.Context, key multihash.Multihash) (status KeyStatus, err error) {
 	if err := n.validateOwnKey(key); err != nil {
@@ -119,6 +122,15 @@ func (n *Node) KeyStatus(ctx context.Context, key multihash.Multihash) (status K
 		report := n.getPrimary().buildKeyReport(key, ledger.Sequence(sequence))
 		status = KeyStatus{Saved: saved, Findable: saved && report.Findable, Holders: []Holder{}, Region: report.Region.String(), NextSlot: report.NextSlot}
 		status.Denial = n.describeDenial(denial)
+		for name, err := range n.store.Catalog().FindDatasets(key) {
+			if err != nil {
+				return err
+			} else if status.HasMoreDatasets = len(status.Datasets) == maxStatusDatasets; status.HasMoreDatasets {
+				break
+			}
+			status.Datasets = append(status.Datasets, name)
+		}
+		slices.Sort(status.Datasets)
 		if saved {
 			status.AnnounceAt = report.AnnounceAt
 			for _, holder := range report.Holders {

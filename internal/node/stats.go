@@ -167,6 +167,9 @@ type KeyStatus struct {
 	Saved bool `json:"saved"`
 	// Denial is zero unless the key is denied.
 	Denial Denial `json:"denial,omitzero"`
+	// Datasets names up to 100 of the datasets that hold the key. HasMoreDatasets tells that there are others.
+	Datasets        []string `json:"datasets,omitempty"`
+	HasMoreDatasets bool     `json:"has_more_datasets,omitzero"`
 	// Findable reports whether Holders has at least 15 peers, or every live peer in a smaller network.
 	// It is false while closer peers may be unknown, unvisited or failed through the node's own link, and while most peers are unreachable.
 	Findable bool `json:"findable"`

@@ -53,6 +53,11 @@ func (c *Client) Datasets(ctx context.Context, prefix string) iter.Seq2[node.Dat
 	return resumeListing(ctx, c, listing, filterByName(func(dataset node.Dataset) string { return dataset.Name }))
 }
 
+// DatasetKeys returns the keys of the dataset name, in no order.
+func (c *Client) DatasetKeys(ctx context.Context, name string) keyinput.Stream {
+	return c.fetchKeys(ctx, "/v1/dataset/keys?name="+url.QueryEscape(name))
+}
+
 // Prioritize makes the node announce the saved ones of keys ahead of a backlog.
 func (c *Client) Prioritize(ctx context.Context, keys []multihash.Multihash) error {
 	_, err := postKeys[struct{}](ctx, c, "/v1/prioritize", keys)

@@ -32,7 +32,7 @@ dataset or a plain provide holds it, unless it is denied.`,
 	command.AddCommand(
 		newDatasetWriteCommand("add", "Add keys to a dataset, and create it if needed", false),
 		newDatasetWriteCommand("replace", "Make the input a dataset's only keys, atomically", true),
-		newDatasetRemoveCommand(), newDatasetListCommand(), newDatasetSyncCommand(),
+		newDatasetRemoveCommand(), newDatasetListCommand(), newDatasetKeysCommand(), newDatasetStatusCommand(), newDatasetSyncCommand(),
 	)
 	return command
 }
@@ -51,6 +51,7 @@ func newDatasetWriteCommand(name, summary string, replaces bool) *cobra.Command 
 		command.Flags().BoolVar(&allowShrink, "allow-shrink", false, "accept a CAR file that lacks its root's block and shrinks the dataset")
 	}
 	addSelectionFlags(command)
+	waitTimeout := addDatasetWaitFlag(command)
 	return newClientCommand(command, func(command *cobra.Command, client *apiclient.Client, args []string) error {
 		input, err := newInput(command, args[1:])
 		if err != nil {
@@ -89,10 +90,12 @@ func newDatasetWriteCommand(name, summary string, replaces bool) *cobra.Command 
 		if _, err := fmt.Fprintf(command.OutOrStdout(), "%s has %s; %s\n", args[0], formatCount(result.Keys, "key"), formatDatasetChanges(result)); err != nil {
 			return err
 		}
-		if result.Added == 0 || len(roots) == 0 {
-			return nil
+		if result.Added > 0 && len(roots) > 0 {
+			if err := client.Prioritize(command.Context(), roots); err != nil {
+				return err
+			}
 		}
-		return client.Prioritize(command.Context(), roots)
+		return waitForDatasets(command.Context(), client, args[:1], *waitTimeout)
 	})
 }
 

@@ -32,7 +32,10 @@ that they match now; "keysweep serve --denylist" also covers later ones.
 	}, &denySender{})
 }
 
-const denylistExtension = ".deny"
+const (
+	denylistExtension = ".deny"
+	denylistFlag      = "denylist"
+)
 
 // newDenylistReader returns an input.readDenylist that matches hashed rules against the saved keys of client's node.
 func newDenylistReader(ctx context.Context, client *apiclient.Client) func(string, func(string)) keyinput.Stream {

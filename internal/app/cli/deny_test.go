@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep/internal/app/apitest"
@@ -23,4 +24,19 @@ func TestDenyAppliesTheRulesOfADenylist(t *testing.T) {
 
 	requireResult(t, runCommand(t, "", "deny", writeFile(t, "rules.deny", rules)), 0, "denied 2 keys (2 removed, 0 already denied)", "ignored 1 rule for a path")
 	requireSavedKeys(t, keys[2:])
+}
+
+func TestEveryWriteSkipsTheKeysOfAFollowedDenylist(t *testing.T) {
+	setServeEnvironment(t)
+	keys, rules := apitest.NewKeys(4), ""
+	for _, key := range keys[:3] {
+		rules += fmt.Sprintf("//%x\n", sha256.Sum256([]byte(keyinput.FormatKey(key)+"/")))
+	}
+	requireResult(t, runCommand(t, "", "serve", "--denylist", writeFile(t, "invalid.deny", "<html>")), exitFailure, "invalid denylist rule")
+	t.Setenv("KEYSWEEP_API", startNode(t, "--denylist", writeFile(t, "rules.deny", rules)).api)
+	for index, arguments := range [][]string{{"provide"}, {"sync"}, {"dataset", "replace", "a"}} {
+		requireResult(t, runCommand(t, apitest.FormatLines([]multihash.Multihash{keys[index], keys[3]}), arguments...), 0, "skipped 1 denied key")
+	}
+	requireResult(t, runCommand(t, apitest.FormatLines(keys[2:3]), "allow"), exitUsage, "a denylist of the node denies")
+	requireSavedKeys(t, keys[3:])
 }

@@ -103,6 +103,7 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 	o.bucket.addFlags(flags)
 	o.cluster.addFlags(flags, &o.config.Cluster)
 	addRetrievalFlags(flags, &o.config)
+	flags.StringArrayVar(&o.config.Denylists, denylistFlag, nil, "`file` or URL of a gateway's denylist, which is read once a minute (repeatable)")
 	addRoutingFlags(flags, &o.config.Routing)
 	o.logging.addFlags(flags)
 	addConfigFlag(flags)

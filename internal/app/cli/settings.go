@@ -143,7 +143,9 @@ func logSettings(logger *slog.Logger, flags *pflag.FlagSet) {
 			return
 		}
 		value := flag.Value.String()
-		if isSecret(flag.Name) && value != "" {
+		if flag.Name == denylistFlag && strings.ContainsAny(value, "@?") { // A URL may have credentials.
+			value = "(hidden)"
+		} else if isSecret(flag.Name) && value != "" {
 			value = "(hidden)"
 			if flag.Annotations[sourceAnnotation] == nil {
 				logger.Warn("other users of this machine can read a command line; use the environment or the config file", "setting", "--"+flag.Name)

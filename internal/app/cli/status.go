@@ -65,6 +65,17 @@ func printReport(output io.Writer, report fmt.Stringer, asJSON bool) error {
 }
 
 func (r keyReport) String() string {
+	lines := []string{r.formatState()}
+	for _, name := range r.Datasets {
+		lines = append(lines, "  dataset    "+name)
+	}
+	if r.HasMoreDatasets {
+		lines = append(lines, "  and further datasets")
+	}
+	return strings.Join(lines, "\n")
+}
+
+func (r keyReport) formatState() string {
 	if !r.Denial.DeniedAt.IsZero() {
 		return formatDenial(r.CID, r.Denial)
 	}

@@ -57,38 +57,43 @@ func (w *findableWaiter) waitUntilFindable(command *cobra.Command, client *apicl
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), w.timeout)
 	defer cancel()
-	var finishedCount int64
-	var counts node.FindableCounts
+	var findableCount int64
 	keys, deniedCount := keyinput.ReadLines(w.spool), 0
 	if w.skipsDenied {
 		keys = skipDeniedKeys(ctx, client, keys, &deniedCount)
 	}
 	err := visitBatches(ctx, keys, func(batch []multihash.Multihash) error {
-		for {
-			startedAt := time.Now()
-			polled, err := client.CountFindable(ctx, batch)
-			switch {
-			case errors.Is(err, node.ErrOverloaded):
-			case err != nil:
-				return err
-			case polled.Absent > 0:
-				return newExitError(exitCheckFailed, "%s removed or denied, and will not become findable", formatCount(polled.Absent, "key"))
-			case polled.Pending == 0:
-				finishedCount, counts = finishedCount+polled.Findable, node.FindableCounts{}
-				return nil
-			default:
-				counts = polled
-			}
-			select {
-			case <-ctx.Done():
-				return ctx.Err()
-			case <-time.After(max(minPollDelay, time.Since(startedAt))):
-			}
-		}
+		counts, err := pollUntilFindable(ctx, client, batch)
+		findableCount += counts.Findable
+		return err
 	})
 	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return newExitError(exitCheckFailed, "after --wait %v, %s of %s confirmed as findable; all stay saved",
-			w.timeout, formatNumber(finishedCount+counts.Findable), formatCount(w.keyCount-int64(deniedCount), "key"))
+			w.timeout, formatNumber(findableCount), formatCount(w.keyCount-int64(deniedCount), "key"))
 	}
 	return err
+}
+
+// pollUntilFindable returns nil once all of keys are findable. With an error it returns the last counts that the node reported.
+func pollUntilFindable(ctx context.Context, client *apiclient.Client, keys []multihash.Multihash) (counts node.FindableCounts, err error) {
+	for {
+		startedAt := time.Now()
+		polled, err := client.CountFindable(ctx, keys)
+		switch {
+		case errors.Is(err, node.ErrOverloaded):
+		case err != nil:
+			return counts, err
+		case polled.Absent > 0:
+			return polled, newExitError(exitCheckFailed, "%s removed or denied, and will not become findable", formatCount(polled.Absent, "key"))
+		case polled.Pending == 0:
+			return polled, nil
+		default:
+			counts = polled
+		}
+		select {
+		case <-ctx.Done():
+			return counts, ctx.Err()
+		case <-time.After(max(minPollDelay, time.Since(startedAt))):
+		}
+	}
 }

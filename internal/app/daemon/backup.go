@@ -11,12 +11,11 @@ import (
 	"github.com/libp2p/go-libp2p/core/crypto"
 
 	"github.com/keysweep/keysweep/internal/app/httpapi"
-	"github.com/keysweep/keysweep/internal/node"
 )
 
 // nodeWithIdentity is a node whose backups include its identity.
 type nodeWithIdentity struct {
-	*node.Node
+	nodeWithDenylists
 	fs vfs.FS
 	// identity is nil if it is kept outside the data directory.
 	identity crypto.PrivKey

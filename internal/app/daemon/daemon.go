@@ -20,6 +20,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/pnet"
 	"github.com/multiformats/go-multiaddr"
 
+	"github.com/keysweep/keysweep/internal/app/denylist"
 	"github.com/keysweep/keysweep/internal/app/httpapi"
 	"github.com/keysweep/keysweep/internal/network/nodehost"
 	"github.com/keysweep/keysweep/internal/node"
@@ -44,6 +45,8 @@ type Config struct {
 	// GatewayCheckPeriod separates the fetches of sampled blocks from the announced gateways. 0 turns them off.
 	GatewayCheckPeriod time.Duration
 	Routing            RoutingConfig
+	// Denylists is the paths and URLs of the denylists to follow.
+	Denylists []string
 	// SwarmKey, unless nil, is the key of a private network. ListenAddrs must then be TCP addresses.
 	SwarmKey    pnet.PSK
 	Replication BucketConfig
@@ -75,6 +78,9 @@ func Run(ctx context.Context, config Config, listener net.Listener, output io.Wr
 		return err
 	}
 	p := &process{config: config, dataDir: dataDir, listener: listener, output: output}
+	if p.enforcer, err = config.newEnforcer(ctx); err != nil {
+		return err
+	}
 	if err := p.startHost(dataDir.Identity); err != nil {
 		return err
 	}
@@ -106,6 +112,8 @@ type process struct {
 	resources *node.Resources
 	listener  net.Listener
 	output    io.Writer
+	// enforcer is nil without denylists.
+	enforcer *denylist.Enforcer
 	// bitswap is the Bitswap server of the running node, or nil.
 	bitswap atomic.Pointer[bitswapserver.Server]
 	// savedKeys is nil on a standby.
@@ -164,10 +172,13 @@ func (p *process) serveNode(ctx context.Context, announcer *node.Node, serve fun
 	defer workers.Wait()
 	defer cancel()
 	workers.Go(func() { logLimitChanges(ctx, announcer.Stats, config.Announcer.Logger) })
+	if p.enforcer != nil {
+		workers.Go(func() { p.enforcer.Run(ctx, announcer) })
+	}
 	if config.IdentityFile != "" {
 		identity = nil
 	}
-	return serve(nodeWithRetrieval{nodeWithIdentity{announcer, config.FS, identity}, retrieval})
+	return serve(nodeWithRetrieval{nodeWithIdentity{nodeWithDenylists{announcer, p.enforcer}, config.FS, identity}, retrieval})
 }
 
 func (p *process) getAPIConfig() httpapi.Config {

@@ -81,7 +81,7 @@ func TestBackupIsCompleteOrAbsent(t *testing.T) {
 		}
 		return nil
 	})))
-	node := nodeWithIdentity{announcer, fs, loadIdentity(t, fs, "/node")}
+	node := nodeWithIdentity{nodeWithDenylists{Node: announcer}, fs, loadIdentity(t, fs, "/node")}
 	require.ErrorIs(t, node.Backup(t.Context(), "/backups/first"), backupErr)
 	names, err := fs.List("/backups")
 	require.NoError(t, err)

@@ -146,6 +146,10 @@ func (clusterProvider) RemoveDataset(context.Context, string) (node.DatasetResul
 	return node.DatasetResult{}, errNoDatasets
 }
 
+func (clusterProvider) DatasetKeys(context.Context, string) iter.Seq2[multihash.Multihash, error] {
+	return func(yield func(multihash.Multihash, error) bool) { yield(nil, errNoDatasets) }
+}
+
 func (clusterProvider) Datasets(context.Context) iter.Seq2[node.Dataset, error] {
 	return func(yield func(node.Dataset, error) bool) { yield(node.Dataset{}, errNoDatasets) }
 }

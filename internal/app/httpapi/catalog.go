@@ -31,6 +31,7 @@ type CatalogNode interface {
 	Denials(ctx context.Context) iter.Seq2[node.DeniedKey, error]
 	Resend(ctx context.Context, keys []multihash.Multihash) (node.ResendResult, error)
 	ResendAll(ctx context.Context) error
+	DatasetKeys(ctx context.Context, name string) keyinput.Stream
 }
 
 var _ CatalogNode = (*node.Node)(nil)
@@ -56,6 +57,7 @@ func (s *server) addCatalogRoutes(routes map[string]handlerFunc) map[string]hand
 	c := catalogServer{s, node, &datasetUploads{limit: make(concurrencyLimit, maxDatasetUploads)}}
 	routes["PUT /v1/dataset"], routes["POST /v1/dataset"], routes["DELETE /v1/dataset"] = c.handlePutDataset, c.handlePutDataset, c.handleRemoveDataset
 	routes["GET /v1/datasets"] = newListingHandler(c.handleDatasets)
+	routes["GET /v1/dataset/keys"] = newListingHandler(c.handleDatasetKeys)
 	routes["GET /v1/denials"] = newListingHandler(c.handleDenials)
 	routes["POST /v1/deny"], routes["POST /v1/allow"] = newBatchHandler(s, node.Deny), newBatchHandler(s, node.Allow)
 	routes["POST /v1/resend"], routes["POST /v1/resend-all"] = newBatchHandler(s, node.Resend), c.handleResendAll
@@ -161,6 +163,14 @@ func (c catalogServer) handleDatasets(w http.ResponseWriter, r *http.Request) er
 	})
 }
 
+func (c catalogServer) handleDatasetKeys(w http.ResponseWriter, r *http.Request) error {
+	var name string
+	if err := parseParameters(r, map[string]*string{"name": &name}, nil); err != nil {
+		return err
+	}
+	return c.writeKeys(w, r, c.catalog.DatasetKeys(r.Context(), name))
+}
+
 func (c catalogServer) handleDenials(w http.ResponseWriter, r *http.Request) error {
 	if err := parseBoolParameters(r, nil); err != nil {
 		return err
@@ -174,7 +184,7 @@ func (c catalogServer) handleDenials(w http.ResponseWriter, r *http.Request) err
 	})
 }
 
-// writeJSONLines streams one JSON object a line. If values fails after the first, it aborts the response, as handleKeys does.
+// writeJSONLines streams one JSON object a line. If values fails after the first, it aborts the response, as writeKeys does.
 func (s *server) writeJSONLines(w http.ResponseWriter, r *http.Request, values iter.Seq2[any, error]) error {
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	buffered, isStarted := bufio.NewWriter(w), false

@@ -85,14 +85,18 @@ func (s *server) listKeys(ctx context.Context) keyinput.Stream {
 	}
 }
 
-// handleKeys streams the saved keys. If they fail after the status line, it aborts the
-// response without the final chunk, which every HTTP/1.1 client reports as an error.
 func (s *server) handleKeys(w http.ResponseWriter, r *http.Request) error {
 	if err := parseBoolParameters(r, nil); err != nil {
 		return err
 	}
+	return s.writeKeys(w, r, s.listKeys(r.Context()))
+}
+
+// writeKeys streams keys. If they fail after the status line, it aborts the
+// response without the final chunk, which every HTTP/1.1 client reports as an error.
+func (s *server) writeKeys(w http.ResponseWriter, r *http.Request, keys keyinput.Stream) error {
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
-	keyCount, err := keyinput.WriteLines(w, s.listKeys(r.Context()))
+	keyCount, err := keyinput.WriteLines(w, keys)
 	if err != nil && keyCount > 0 {
 		s.logFailure(r, err)
 		_ = http.NewResponseController(w).Flush()
