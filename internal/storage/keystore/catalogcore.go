@@ -1,7 +1,6 @@
 package keystore
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -12,6 +11,7 @@ import (
 	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/extsort"
 	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
+	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 )
 
 const (
@@ -72,7 +72,7 @@ func (c catalogCore) GetStatus() catalog.Status {
 func (c catalogCore) NewSorter() *extsort.Sorter {
 	s := c.store
 	// Several datasets may be replaced at once.
-	options := extsort.Options{Directory: s.root.Child(scratchDirectory), MemoryBytes: s.limits.sortBytes / 8}
+	options := extsort.Options{Directory: s.root.Child(scratchDirectory), MemoryBytes: s.limits.sortBytes / 16}
 	options.BeforeWrite = func() error {
 		s.yieldBulk()
 		return c.CheckSpace(true)
@@ -97,35 +97,40 @@ func (c catalogCore) ScanCatalog(state *memtable.Partition, keyRange keyspace.Ra
 	}))
 }
 
-func (c catalogCore) ReadPositions(state *memtable.Partition, positions []keyspace.Position, visit func(index int, rows []base.Row) error) error {
-	for index, position := range positions {
-		keyRange := keyspace.Range{First: position, Last: position}
-		keys, _, err := c.ReadKeys(state, keyRange)
-		var rows []base.Row
-		err = cmp.Or(err, c.ScanCatalog(state, keyRange, nil, func(row base.Row) bool {
-			row.Key = slices.Clone(row.Key)
-			rows = append(rows, row)
-			return len(rows) < catalog.MaxPositionRows
-		}))
-		for keyIndex := range keys.Len() {
-			rows = append(rows, keys.GetRow(keyIndex))
-		}
-		if err == nil {
-			err = visit(index, rows)
-		}
-		if err != nil {
-			return err
-		}
+func (c catalogCore) ReadPositions(state *memtable.Partition, positions []keyspace.Position, visit func(index int, rows catalog.PositionRows) error) error {
+	buffer := pageBuffers.Get().(*memtable.SortedRun)
+	defer pageBuffers.Put(buffer)
+	var truncated []keyspace.Position
+	var err error
+	if buffer.Reset(); state.FlushedCommit > 0 {
+		truncated, err = c.store.tables.ReadPositions(positions, buffer)
+		err = c.store.checkRead(err)
 	}
-	return nil
+	var found catalog.PositionRows
+	for index, start := 0, 0; index < len(positions) && err == nil; index++ {
+		end := start
+		for end < buffer.Len() && buffer.Position(end) == positions[index] {
+			end++
+		}
+		_, isTruncated := slices.BinarySearch(truncated, positions[index])
+		found.Rows, found.IsTruncated = state.OverlayPosition(found.Rows[:0], positions[index], buffer.Slice(start, end), isTruncated)
+		start, err = end, visit(index, found)
+	}
+	return err
 }
 
-func (c catalogCore) ReadKeys(state *memtable.Partition, keyRange keyspace.Range) (keys memtable.SortedRun, last keyspace.Position, err error) {
-	page, err := c.store.readPage(state, keyRange, 0, c.store.limits.pageKeys, nil)
-	if err != nil {
-		return keys, last, err
+func (c catalogCore) ReadRows(state *memtable.Partition, keyRange keyspace.Range, buffer *memtable.SortedRun) (rows memtable.SortedRun, last keyspace.Position, err error) {
+	s := c.store
+	keyRange = state.NarrowRange(keyRange, 0, s.limits.pageKeys)
+	if buffer.Reset(); state.FlushedCommit > 0 {
+		if keyRange.Last, err = s.tables.ReadRows(tables.Query{Range: keyRange, Limit: s.limits.pageKeys, IncludesCatalog: true}, buffer); err != nil {
+			return rows, last, s.checkRead(err)
+		}
 	}
-	return page.keys, page.keyRange.Last, nil
+	if changes := state.CollectChanges(keyRange, 0, 0); changes.Len() > 0 {
+		return memtable.MergeRuns(*buffer, changes).SelectLatest(0, memtable.DeletedFlag), keyRange.Last, nil
+	}
+	return *buffer, keyRange.Last, nil
 }
 
 func (c catalogCore) LookUpKeys(view *memtable.View, keys memtable.SortedRun) error {

@@ -20,25 +20,52 @@ import (
 const (
 	// groupKeys is the key count at which a group takes no further request.
 	groupKeys = 1 << 15
+	// maxSmallKeys is the size of the largest request that overtakes bulk ones.
+	maxSmallKeys = 1024
 	// maxCombinedKeys is the size up to which a request has so few keys in each partition that a run of its own costs more than sorting them again.
 	maxCombinedKeys = 4 * base.PartitionCount
 )
 
-// runCommitter commits the waiting requests in groups, with one fsync a group.
+// runCommitter commits the waiting requests in groups, with one fsync a group. Small and bulk
+// requests take turns at starting a group, so a small one waits for at most one bulk commit.
 func (s *Store) runCommitter() {
-	for {
-		requests := s.requests
-		if s.isBufferFull(false) && s.health.flushFailure.Load() == nil {
-			requests = nil
+	for wasBulk := false; ; {
+		small, bulk := s.selectQueues()
+		preferred := bulk
+		if wasBulk {
+			preferred = small
 		}
+		var first *request
 		select {
-		case first := <-requests:
-			s.waitForCommitInterval()
-			s.commitGroup(first)
-		case <-s.flushed:
-		case <-s.ctx.Done():
-			return
+		case first = <-preferred:
+		default:
+			select {
+			case first = <-small:
+			case first = <-bulk:
+			case <-s.flushed:
+				continue
+			case <-s.ctx.Done():
+				return
+			}
 		}
+		if wasBulk = first.isBulk(); !wasBulk && s.replicator == nil {
+			// Without a Replicator an fsync costs less than the bulk request that could share it.
+			bulk = nil
+		}
+		s.waitForCommitInterval()
+		s.commitGroup(first, bulk)
+	}
+}
+
+// selectQueues returns the queues of the requests that the write buffer has room for, or nil. Bulk requests leave some to the small ones.
+func (s *Store) selectQueues() (small, bulk <-chan *request) {
+	switch bufferedBytes := s.view.Load().BufferedBytes; {
+	case bufferedBytes < s.limits.bufferBytes*11/8 || s.health.flushFailure.Load() != nil:
+		return s.requests, s.bulkRequests
+	case !s.isBufferFull(false):
+		return s.requests, nil
+	default:
+		return nil, nil
 	}
 }
 
@@ -71,8 +98,8 @@ func (c *commit) getBuilder() catalog.Commit {
 	return catalog.Commit{View: &c.next, Changes: &c.changes}
 }
 
-// commitGroup commits first and the requests that are waiting, and answers them.
-func (s *Store) commitGroup(first *request) {
+// commitGroup commits first and the requests that are waiting, small ones first, and answers them. bulk may be nil.
+func (s *Store) commitGroup(first *request, bulk <-chan *request) {
 	s.measureFreeSpace()
 	if !s.checkpoint.hasFormat.Load() {
 		// A build that reads only format 1 must not see a typed record.
@@ -102,10 +129,8 @@ func (s *Store) commitGroup(first *request) {
 		if keyCount += r.countKeys(); keyCount >= groupKeys || r.Operation.EndsCommit() {
 			break
 		}
-		select {
-		case r = <-s.requests:
-		default:
-			r = nil
+		if r = takeWaitingRequest(s.requests); r == nil {
+			r = takeWaitingRequest(bulk)
 		}
 	}
 	group.applyPending()
@@ -113,6 +138,15 @@ func (s *Store) commitGroup(first *request) {
 	s.commitLock.release()
 	for _, r := range group.requests {
 		r.done <- err
+	}
+}
+
+func takeWaitingRequest(queue <-chan *request) *request {
+	select {
+	case r := <-queue:
+		return r
+	default:
+		return nil
 	}
 }
 

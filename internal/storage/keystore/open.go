@@ -96,6 +96,7 @@ func newStore(path string, options Options) *Store {
 		commitLock:    newLock(),
 		flushLock:     newLock(),
 		requests:      make(chan *request),
+		bulkRequests:  make(chan *request),
 		committed:     newSignal(),
 		flushed:       newSignal(),
 	}
@@ -103,7 +104,7 @@ func newStore(path string, options Options) *Store {
 	s.checkpoint.current.Store(new(checkpoint))
 	s.tables = tables.New(s.layout, root.Child(tableDirectory), root.Child(scratchDirectory), s.logger, s.tablesChanged.notify)
 	s.log = commitlog.New(root.Child(logDirectory), s.limits.getSegmentBytes())
-	s.catalog = catalog.New(catalogCore{s}, catalog.Config{Layout: s.layout, BatchKeys: s.limits.syncBatchKeys, PageKeys: s.limits.pageKeys})
+	s.catalog = catalog.New(catalogCore{s}, catalog.Config{Layout: s.layout, BatchKeys: s.limits.syncBatchKeys})
 	s.reconciler = reconcile.New(reconcileCore{catalogCore{s}}, s.catalog, reconcile.Config{
 		Layout: s.layout, Scratch: root.Child(scratchDirectory), SortBytes: s.limits.sortBytes, BatchKeys: s.limits.syncBatchKeys, IsReplicated: s.replicator != nil, Logger: s.logger,
 	})

@@ -127,8 +127,8 @@ type Store struct {
 	// snapshotMutex keeps a flush from dropping runs between the two steps of Snapshot.
 	snapshotMutex sync.Mutex
 
-	requests chan *request
-	tasks    chan maintenanceTask
+	requests, bulkRequests chan *request
+	tasks                  chan maintenanceTask
 	// committed and tablesChanged wake the maintainer, and flushed wakes the committer.
 	committed, tablesChanged, flushed signal
 

@@ -83,6 +83,8 @@ type request struct {
 // countKeys returns how many keys r may change.
 func (r *request) countKeys() int { return r.keys.Len() + r.CountReleasedKeys() }
 
+func (r *request) isBulk() bool { return r.countKeys() > maxSmallKeys }
+
 func (s *Store) writeKeys(ctx context.Context, keys [][]byte, write *catalog.Request) (counts Counts, err error) {
 	r := &request{Request: write}
 	if r.keys, err = locateKeys(s.scope, keys); err != nil {
@@ -181,8 +183,12 @@ func (s *Store) tryRequest(ctx context.Context, r *request) error {
 	}
 	r.done = make(chan error, 1)
 	r.deadline, _ = ctx.Deadline()
+	queue := s.requests
+	if r.isBulk() {
+		queue = s.bulkRequests
+	}
 	select {
-	case s.requests <- r:
+	case queue <- r:
 		return <-r.done
 	case <-ctx.Done():
 		return ctx.Err()

@@ -20,8 +20,12 @@ import (
 	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
-// MaxPositionRows is how many catalog rows of one position Reader.ReadPositions must return. A block can be in every dataset.
-const MaxPositionRows = 16
+// PositionRows is the keys and the catalog rows of one position.
+type PositionRows struct {
+	Rows []base.Row
+	// IsTruncated tells that Rows has only the keys. A key can have a holder row for each of a million datasets.
+	IsTruncated bool
+}
 
 // Reader reads the rows of a keystore. Given the state of a partition, it may also return rows of later commits.
 type Reader interface {
@@ -29,12 +33,12 @@ type Reader interface {
 	GetView() *memtable.View
 	// ScanCatalog visits, in no order, the catalog rows of keyRange that start with prefix, until visit returns false. visit must not block or retain row.Key.
 	ScanCatalog(state *memtable.Partition, keyRange keyspace.Range, prefix []byte, visit func(row base.Row) bool) error
-	// ReadPositions visits each of the sorted, distinct positions with its keys, and its catalog rows or at least MaxPositionRows of them. visit must not retain rows.
-	ReadPositions(state *memtable.Partition, positions []keyspace.Position, visit func(index int, rows []base.Row) error) error
+	// ReadPositions visits the rows of each of the sorted, distinct positions. visit must not retain them.
+	ReadPositions(state *memtable.Partition, positions []keyspace.Position, visit func(index int, rows PositionRows) error) error
 	// LookUpKeys sets the sequences of the sorted, distinct keys to those in the tables of view.
 	LookUpKeys(view *memtable.View, keys memtable.SortedRun) error
-	// ReadKeys returns a bounded number of keys: all from keyRange.First to last.
-	ReadKeys(state *memtable.Partition, keyRange keyspace.Range) (keys memtable.SortedRun, last keyspace.Position, err error)
+	// ReadRows returns a bounded, sorted run of keys and catalog rows: all from keyRange.First to last. It may use the memory of buffer.
+	ReadRows(state *memtable.Partition, keyRange keyspace.Range, buffer *memtable.SortedRun) (rows memtable.SortedRun, last keyspace.Position, err error)
 	// RetryAfterSalvage calls read again each time that it has met a damaged table, once that is replaced.
 	RetryAfterSalvage(read func() error) error
 }
@@ -84,8 +88,6 @@ type Config struct {
 	Layout base.Layout
 	// BatchKeys is how many keys a dataset's write or drain commits at once.
 	BatchKeys int
-	// PageKeys is about how many keys Reader.ReadKeys returns.
-	PageKeys int
 }
 
 // Catalog is the datasets and denials of one keystore. It is safe for concurrent use.

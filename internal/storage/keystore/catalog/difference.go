@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -18,38 +19,31 @@ const (
 type difference struct {
 	sorter *extsort.Sorter
 	value  []byte
+	// hasManifest tells that the sorter has all held keys. Without them every key counts as new, and needs a new holder.
+	hasManifest bool
 }
 
-// startDifference reads the manifest of dataset. It returns nil if that does not identify every key, as after damage or in format 2.
-func (c *Catalog) startDifference(ctx context.Context, dataset record) (*difference, error) {
-	d := &difference{sorter: c.core.NewSorter()}
-	if isExact, err := d.readManifest(ctx, c, dataset); err != nil || !isExact {
-		d.discard()
-		return nil, err
-	}
-	return d, nil
-}
-
-func (d *difference) readManifest(ctx context.Context, c *Catalog, dataset record) (isExact bool, err error) {
+// addManifest adds the keys of dataset, and sets hasManifest unless its manifest is of format 2 or damage may have outdated it.
+func (d *difference) addManifest(ctx context.Context, c *Catalog, dataset record) error {
+	// Damage since the holder's first key may have lost a key or a hold that the manifest lists.
+	isUndamaged := func() bool { return dataset.startCommit >= c.core.GetStatus().DamageCommit }
 	var keys []keyID
-	for chunkIndex := range dataset.chunkCount {
+	for chunkIndex := uint64(0); chunkIndex < dataset.chunkCount && isUndamaged(); chunkIndex++ {
 		rows, prefixSize, err := c.readChunk(dataset.manifest, chunkIndex)
-		if err != nil || rows.Len() != 1 {
-			return false, err
+		if err = cmp.Or(err, ctx.Err()); err != nil || rows.Len() != 1 {
+			return err
 		}
 		if keys, _ = appendChunkKeys(keys[:0], rows.Key(0)[prefixSize:]); keys[0].isPositionOnly {
-			return false, nil
+			return nil
 		}
 		for _, key := range keys {
 			if err := d.addValue(key.position, heldSuffixTag, key.suffix[:]); err != nil {
-				return false, err
+				return err
 			}
 		}
-		if err := ctx.Err(); err != nil {
-			return false, err
-		}
 	}
-	return true, nil
+	d.hasManifest = isUndamaged()
+	return nil
 }
 
 func (d *difference) addValue(position keyspace.Position, tag byte, content []byte) error {
@@ -71,7 +65,9 @@ func (d *difference) visitChanges(visit func(id keyID, key []byte, wasHeld bool)
 		held = held[:0]
 		for _, value := range values.Values {
 			if value[0] == heldSuffixTag {
-				held = append(held, suffix(value[1:]))
+				if d.hasManifest {
+					held = append(held, suffix(value[1:]))
+				}
 				continue
 			}
 			id := keyID{position: values.Position, suffix: computeSuffix(value[1:])}
@@ -91,5 +87,3 @@ func (d *difference) visitChanges(visit func(id keyID, key []byte, wasHeld bool)
 	}
 	return values.Err()
 }
-
-func (d *difference) discard() { d.sorter.Discard() }

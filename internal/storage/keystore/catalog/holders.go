@@ -26,7 +26,7 @@ type Holders struct {
 	suffix suffix
 	// hasOther tells that another dataset holds the key.
 	hasOther bool
-	// hasIntact tells that one of those is no orphan. Only a HolderSet sets it.
+	// hasIntact tells that one of those is no orphan. Only a KeyPage has it.
 	hasIntact bool
 	isRead    bool
 }
@@ -52,16 +52,13 @@ func (h *Holders) addRow(holder, own ID, sequence base.Sequence) {
 	}
 }
 
-// isTruncated reports whether rows, from Reader.ReadPositions, may lack catalog rows.
-func isTruncated(rows []base.Row) bool { return len(rows) >= MaxPositionRows }
-
-// findHolders returns the holders of key for a request of own. rows is the result of Reader.ReadPositions for its position.
-func findHolders(reader Reader, state *memtable.Partition, rows []base.Row, key keyID, own ID) (Holders, error) {
-	if isTruncated(rows) {
+// findHolders returns the holders of key for a request of own. rows is those of its position.
+func findHolders(reader Reader, state *memtable.Partition, rows PositionRows, key keyID, own ID) (Holders, error) {
+	if rows.IsTruncated {
 		return seekHolders(reader, state, key, own)
 	}
 	found := Holders{suffix: key.suffix, isRead: true}
-	for _, row := range rows {
+	for _, row := range rows.Rows {
 		if !isHolderRow(row.Key) {
 			continue
 		}
@@ -134,7 +131,7 @@ func readHolders(reader Reader, state *memtable.Partition, keys memtable.SortedR
 		positions[index] = keys.Position(keyIndex)
 	}
 	positions = slices.Compact(positions)
-	return reader.ReadPositions(state, positions, func(index int, rows []base.Row) (err error) {
+	return reader.ReadPositions(state, positions, func(index int, rows PositionRows) (err error) {
 		for ; len(keyIndexes) > 0 && keys.Position(keyIndexes[0]) == positions[index] && err == nil; keyIndexes = keyIndexes[1:] {
 			key := keyID{position: positions[index], suffix: computeSuffix(keys.Key(keyIndexes[0]))}
 			results[keyIndexes[0]], err = findHolders(reader, state, rows, key, own)
@@ -163,35 +160,5 @@ func runReads(reads []func() error) error {
 	return cmp.Or(runWorker(), workers.Wait())
 }
 
-// HolderSet is the holders of the keys of a range. The zero value is empty.
-type HolderSet struct{ byKey map[keyID]Holders }
-
-// GetHolders returns the holders of key, which is at position.
-func (s *HolderSet) GetHolders(position keyspace.Position, key []byte) Holders {
-	if len(s.byKey) == 0 {
-		return Holders{}
-	}
-	return s.byKey[keyID{position: position, suffix: computeSuffix(key)}]
-}
-
 // HasHolders reports whether any key may have holder rows.
 func (c *Catalog) HasHolders() bool { return c.records.hasHolders.Load() }
-
-// ReadHolderSet replaces the content of set by that of keyRange, which is within the partition state.
-func (c *Catalog) ReadHolderSet(state *memtable.Partition, keyRange keyspace.Range, set *HolderSet) error {
-	if clear(set.byKey); !c.HasHolders() {
-		return nil
-	} else if set.byKey == nil {
-		set.byKey = map[keyID]Holders{}
-	}
-	hasDamage := len(c.core.GetStatus().Damage) > 0
-	return c.core.ScanCatalog(state, keyRange, []byte{0, holderRow}, func(row base.Row) bool {
-		held, holder := decodeHolder(row.Key)
-		key := keyID{position: row.Position, suffix: held}
-		found := set.byKey[key]
-		found.addRow(holder, plainHolder, row.Sequence)
-		found.hasIntact = found.hasIntact || holder != plainHolder && (!hasDamage || !c.records.isOrphan(holder))
-		set.byKey[key] = found
-		return true
-	})
-}

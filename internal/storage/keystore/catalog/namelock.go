@@ -32,7 +32,7 @@ type nameTicket struct {
 	isOvertaken atomic.Bool
 	// cancel is nil for a removal, and for a write that one has cancelled. nameLocks.mutex guards it.
 	cancel context.CancelCauseFunc
-	// generation is that of a Stage, or localGeneration.
+	// generation is that of a Stage or a Decide, or localGeneration.
 	generation uint64
 }
 
@@ -40,9 +40,7 @@ type nameTicket struct {
 func (l *nameLocks) enqueueWrite(name string, generation uint64, isShared bool, cancel context.CancelCauseFunc) *nameTicket {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	ticket := l.appendTicket(name, isShared, cancel)
-	ticket.generation = generation
-	return ticket
+	return l.appendTicket(name, generation, isShared, cancel)
 }
 
 // enqueueRemoval cancels with cause the earlier writes of name up to generation, and returns the ticket of a removal or an abort.
@@ -55,15 +53,15 @@ func (l *nameLocks) enqueueRemoval(name string, generation uint64, cause error) 
 			earlier.cancel, hasCancelledWrite = nil, true
 		}
 	}
-	return l.appendTicket(name, false, nil), hasCancelledWrite
+	return l.appendTicket(name, generation, false, nil), hasCancelledWrite
 }
 
 // appendTicket adds a ticket to the queue of name. The caller holds the mutex.
-func (l *nameLocks) appendTicket(name string, isShared bool, cancel context.CancelCauseFunc) *nameTicket {
+func (l *nameLocks) appendTicket(name string, generation uint64, isShared bool, cancel context.CancelCauseFunc) *nameTicket {
 	if l.queues == nil {
 		l.queues = map[string][]*nameTicket{}
 	}
-	ticket := &nameTicket{locks: l, name: name, isShared: isShared, granted: make(chan struct{}), cancel: cancel}
+	ticket := &nameTicket{locks: l, name: name, generation: generation, isShared: isShared, granted: make(chan struct{}), cancel: cancel}
 	l.queues[name] = append(l.queues[name], ticket)
 	grantTickets(l.queues[name])
 	return ticket

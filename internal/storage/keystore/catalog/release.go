@@ -48,11 +48,11 @@ func (r keyResolver) visitHeldKeys(state *memtable.Partition, entries []keyID, v
 	}
 	positions = slices.Compact(positions)
 	var suffixes []suffix
-	err = r.reader.ReadPositions(state, positions, func(index int, rows []base.Row) error {
+	err = r.reader.ReadPositions(state, positions, func(index int, rows PositionRows) error {
 		position := positions[index]
 		for suffixes = suffixes[:0]; len(entries) > 0 && entries[0].position == position; entries = entries[1:] {
 			if entries[0].isPositionOnly {
-				suffixes, usedDenials = r.appendSuffixes(suffixes, position, rows), usedDenials || isTruncated(rows)
+				suffixes, usedDenials = r.appendSuffixes(suffixes, position, rows.Rows), usedDenials || rows.IsTruncated
 			} else {
 				suffixes = append(suffixes, entries[0].suffix)
 			}
@@ -66,7 +66,7 @@ func (r keyResolver) visitHeldKeys(state *memtable.Partition, entries []keyID, v
 			if err != nil {
 				return err
 			} else if found.own > 0 {
-				visit(heldKey{key, found, findSavedKey(rows, candidate)})
+				visit(heldKey{key, found, findSavedKey(rows.Rows, candidate)})
 			}
 		}
 		return nil
@@ -74,7 +74,7 @@ func (r keyResolver) visitHeldKeys(state *memtable.Partition, entries []keyID, v
 	return usedDenials, err
 }
 
-// appendSuffixes appends the suffix of every key at position that the holder may hold. rows is the result of Reader.ReadPositions.
+// appendSuffixes appends the suffix of every key at position that the holder may hold. rows is those of that position.
 func (r keyResolver) appendSuffixes(suffixes []suffix, position keyspace.Position, rows []base.Row) []suffix {
 	for _, row := range rows {
 		if isHolderRow(row.Key) {

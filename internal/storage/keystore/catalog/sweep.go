@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/bits"
 	"slices"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
 // errUnheldKey ends a sweep with the policy failOnUnheld.
@@ -34,29 +34,28 @@ type sweep struct {
 	// keyCounts, unless nil, receives the key count of each other holder, whose holds on lost keys are then dropped.
 	keyCounts    map[ID]uint64
 	removedCount int64
+	buffer       memtable.SortedRun
 }
 
 func (w *sweep) sweepKeyspace(ctx context.Context) error {
-	core, layout := w.catalog.core, w.catalog.config.Layout
-	// Each step reads at most about Config.PageKeys keys.
-	stepBits := min(bits.Len64(uint64(core.GetStatus().KeyCount)/uint64(w.catalog.config.PageKeys)/base.PartitionCount), 17)
+	core := w.catalog.core
 	for index := range base.Partition(base.PartitionCount) {
-		rest, stepSize := layout.GetRange(index), keyspace.Position(1)<<(int(layout.GetOffsetBits())-stepBits)
-		for step := range keyspace.Position(1) << stepBits {
-			keyRange := rest
-			if step < 1<<stepBits-1 {
-				keyRange.Last = layout.GetPrefix(index).Start + (step+1)*stepSize - 1
-			}
-			rest.First = keyRange.Last + 1
+		for rest, isSwept := w.catalog.config.Layout.GetRange(index), false; !isSwept; {
+			var rows memtable.SortedRun
+			var last keyspace.Position
 			// This read also keeps the disk's latency outside the commit.
-			rows, err := readRows(core, keyRange, nil)
-			if err == nil && rows.Len() > 0 {
+			err := core.RetryAfterSalvage(func() (err error) {
+				rows, last, err = core.ReadRows(core.GetView().Partitions[index], rest, &w.buffer)
+				return err
+			})
+			if err == nil && slices.ContainsFunc(rows.Entries, memtable.Entry.IsCatalogRow) {
 				core.YieldBulk()
-				err = w.sweepRange(ctx, keyRange)
+				last, err = w.sweepRange(ctx, rest)
 			}
 			if err := cmp.Or(err, ctx.Err()); err != nil {
 				return err
 			}
+			rest.First, isSwept = last+1, last == rest.Last
 		}
 	}
 	return nil
@@ -70,53 +69,49 @@ type sweepStep struct {
 	keptHolds []ID
 }
 
-func (w *sweep) sweepRange(ctx context.Context, keyRange keyspace.Range) error {
+// sweepRange sweeps the rows from keyRange.First to last in one commit.
+func (w *sweep) sweepRange(ctx context.Context, keyRange keyspace.Range) (last keyspace.Position, err error) {
 	var step sweepStep
-	err := w.catalog.commitExclusively(ctx, func(commit Commit) error {
+	err = w.catalog.commitExclusively(ctx, func(commit Commit) (err error) {
 		if w.checkStep != nil {
 			if err := w.checkStep(); err != nil {
 				return err
 			}
 		}
+		var rows memtable.SortedRun
+		if rows, last, err = w.catalog.core.ReadRows(commit.View.GetPartition(keyRange.First), keyRange, &w.buffer); err != nil {
+			return err
+		}
 		step = sweepStep{Commit: commit}
-		return w.appendDeletions(&step, keyRange)
+		return w.appendDeletions(&step, rows)
 	})
 	if err != nil {
-		return err
+		return last, err
 	}
 	if w.removedCount += step.removedCount; w.keyCounts != nil {
 		for _, holder := range step.keptHolds {
 			w.keyCounts[holder]++
 		}
 	}
-	return nil
+	return last, nil
 }
 
-func (w *sweep) appendDeletions(step *sweepStep, keyRange keyspace.Range) error {
-	core, state := w.catalog.core, step.View.GetPartition(keyRange.First)
+func (w *sweep) appendDeletions(step *sweepStep, rows memtable.SortedRun) (err error) {
 	holderRows, savedKeys := map[keyID][]base.Row{}, map[keyID]base.Row{}
-	err := core.ScanCatalog(state, keyRange, nil, func(row base.Row) bool {
+	for index, e := range rows.Entries {
+		row := rows.GetRow(index)
+		if !e.IsCatalogRow() {
+			savedKeys[keyID{position: row.Position, suffix: computeSuffix(row.Key)}] = row
+			continue
+		}
 		switch kind := row.Key[1]; {
 		case kind == holderRow:
 			held, _ := decodeHolder(row.Key)
 			key := keyID{position: row.Position, suffix: held}
-			row.Key = slices.Clone(row.Key)
 			holderRows[key] = append(holderRows[key], row)
 		case kind == manifestRow && w.isReleased(DecodeID(row)), (kind == garbageRow || kind == stagedRow) && !w.catalog.records.isPending(decodeRecord(row)):
 			step.deleteRow(row)
 		}
-		return true
-	})
-	for isRead := err != nil; !isRead; {
-		keys, last, err := core.ReadKeys(state, keyRange)
-		if err != nil {
-			return err
-		}
-		for index := range keys.Len() {
-			row := keys.GetRow(index)
-			savedKeys[keyID{position: row.Position, suffix: computeSuffix(row.Key)}] = row
-		}
-		keyRange.First, isRead = last+1, last == keyRange.Last
 	}
 	for key, rows := range holderRows {
 		err = cmp.Or(err, w.releaseKey(step, key, savedKeys[key], rows))

@@ -49,19 +49,15 @@ func (w *datasetWriter) replaceKeys(ctx context.Context, keys iter.Seq2[[]byte, 
 	}
 	w.access, w.replaced = newRevocableAccess(ctx, locked.unlock), locked.dataset
 	defer w.access.release()
-	var previous *difference
-	err = w.access.runStep(func() (err error) {
-		previous, err = w.startStage(ctx, locked)
-		return err
-	})
-	switch {
+	switch err = w.access.runStep(func() error { return w.discardEarlierAttempt(ctx, locked) }); {
 	case err != nil || w.current.isStaged:
 		return err
-	case previous == nil:
-		err = w.writeAllKeys(ctx, keys)
+	case w.replaced.keyCount > 0:
+		err = w.writeDifference(ctx, locked, keys)
 	default:
-		defer previous.discard()
-		err = w.writeDifference(ctx, previous, keys)
+		if err = w.access.runStep(func() error { w.startStage(locked, false); return nil }); err == nil {
+			err = w.writeAllKeys(ctx, keys)
+		}
 	}
 	if err != nil || w.ticket.generation != localGeneration {
 		return err
@@ -74,33 +70,25 @@ func (w *datasetWriter) replaceKeys(ctx context.Context, keys iter.Seq2[[]byte, 
 	})
 }
 
-// startStage sets w.current. It returns the keys of the dataset, or nil if the replacement needs a new holder.
-func (w *datasetWriter) startStage(ctx context.Context, locked *lockedName) (previous *difference, err error) {
-	c := w.catalog
+// discardEarlierAttempt drops what a failed Stage of the same generation has left. After a successful one it sets w.current instead.
+func (w *datasetWriter) discardEarlierAttempt(ctx context.Context, locked *lockedName) error {
 	earlier, err := locked.findStage()
-	if err != nil {
-		return nil, err
+	if err != nil || earlier.manifest == 0 {
+		return err
 	} else if earlier.isStaged {
 		w.current, w.result.Keys = earlier, int64(earlier.keyCount)
-		return nil, nil
-	} else if earlier.manifest != 0 {
-		var garbage []record
-		if err = c.commitRows(ctx, func(commit Commit) { garbage = commit.abortStage(earlier) }); err == nil {
-			_, err = c.getDrainer().drainAll(ctx, garbage)
-		}
+		return nil
 	}
-	// Damage since the holder's first key may have lost a key or a hold that its manifest lists.
-	if err == nil && w.replaced.keyCount > 0 && w.replaced.startCommit >= c.core.GetStatus().DamageCommit {
-		if err = locked.settleHolder(ctx); err == nil {
-			previous, err = c.startDifference(ctx, w.replaced)
-		}
+	var garbage []record
+	if err = w.catalog.commitRows(ctx, func(commit Commit) { garbage = commit.abortStage(earlier) }); err == nil {
+		_, err = w.catalog.getDrainer().drainAll(ctx, garbage)
 	}
-	if err != nil {
-		return nil, err
-	}
-	w.current = locked.createRecord(stagedRow, previous != nil)
+	return err
+}
+
+func (w *datasetWriter) startStage(locked *lockedName, isDifference bool) {
+	w.current = locked.createRecord(stagedRow, isDifference)
 	w.current.generation = w.ticket.generation
-	return previous, nil
 }
 
 // readInput visits the valid keys, and then applies the guards of the options.
@@ -140,12 +128,24 @@ func (w *datasetWriter) writeAllKeys(ctx context.Context, keys iter.Seq2[[]byte,
 	return w.commitBatch(ctx, true)
 }
 
-// writeDifference sorts all of keys, and then commits how they differ from previous.
-func (w *datasetWriter) writeDifference(ctx context.Context, previous *difference, keys iter.Seq2[[]byte, error]) error {
-	if err := w.readInput(ctx, keys, previous.addKey); err != nil {
+// writeDifference sorts all of keys, and then commits how they differ from the dataset's manifest.
+func (w *datasetWriter) writeDifference(ctx context.Context, locked *lockedName, keys iter.Seq2[[]byte, error]) error {
+	changes := &difference{sorter: w.catalog.core.NewSorter()}
+	defer changes.sorter.Discard()
+	if err := w.readInput(ctx, keys, changes.addKey); err != nil {
 		return err
 	}
-	err := previous.visitChanges(func(id keyID, key []byte, wasHeld bool) error {
+	err := w.access.runStep(func() (err error) {
+		if err = locked.settleHolder(ctx); err == nil {
+			err = changes.addManifest(ctx, w.catalog, w.replaced)
+		}
+		w.startStage(locked, changes.hasManifest)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	err = changes.visitChanges(func(id keyID, key []byte, wasHeld bool) error {
 		err := w.commitIfFull(ctx)
 		switch {
 		case key == nil:

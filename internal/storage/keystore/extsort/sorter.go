@@ -21,6 +21,7 @@ const (
 	// A block is a base record whose sequence is its offset in the file. An Iterator holds one block of each run.
 	blocksPerRun = 16
 	minBlockSize = 512
+	maxBlockSize = 16 << 10
 )
 
 // Options configures a Sorter.
@@ -73,7 +74,9 @@ func (s *Sorter) Add(position keyspace.Position, value []byte) error {
 
 func (s *Sorter) getMemorySize() int { return len(s.records) + 8*len(s.index) }
 
-func (s *Sorter) getBlockSize() int { return max(s.options.MemoryBytes/blocksPerRun, minBlockSize) }
+func (s *Sorter) getBlockSize() int {
+	return min(max(s.options.MemoryBytes/blocksPerRun, minBlockSize), maxBlockSize)
+}
 
 // runBuffers holds *[]byte values, so that many sorters share the memory in which runs are encoded.
 var runBuffers = sync.Pool{New: func() any { return new([]byte) }}

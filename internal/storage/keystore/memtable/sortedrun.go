@@ -21,7 +21,7 @@ type SortedRun struct {
 
 // Entry describes one key of a SortedRun. It holds no pointer, so the garbage collector skips it.
 type Entry struct {
-	// header is the sequence shifted left by 16, deletedFlag, CatalogFlag and the key's length.
+	// header is the sequence shifted left by 16, DeletedFlag, CatalogFlag and the key's length.
 	// The sequence of a deletion is that of the key that it deletes.
 	header   uint64
 	Position keyspace.Position
@@ -30,8 +30,9 @@ type Entry struct {
 
 const (
 	// EntrySize is the bytes of an Entry.
-	EntrySize   = 16
-	deletedFlag = 1 << 15
+	EntrySize = 16
+	// DeletedFlag marks the deletion of a row.
+	DeletedFlag = 1 << 15
 	// CatalogFlag marks a catalog row.
 	CatalogFlag = 1 << 14
 	lengthMask  = CatalogFlag - 1
@@ -41,7 +42,7 @@ const (
 func NewEntry(position keyspace.Position, sequence base.Sequence, deleted bool) Entry {
 	e := Entry{header: uint64(sequence) << 16, Position: position}
 	if deleted {
-		e.header |= deletedFlag
+		e.header |= DeletedFlag
 	}
 	return e
 }
@@ -50,7 +51,7 @@ func NewEntry(position keyspace.Position, sequence base.Sequence, deleted bool) 
 func (e Entry) Sequence() base.Sequence { return base.Sequence(e.header >> 16) }
 
 // IsDeletion reports whether e deletes its key.
-func (e Entry) IsDeletion() bool { return e.header&deletedFlag != 0 }
+func (e Entry) IsDeletion() bool { return e.header&DeletedFlag != 0 }
 
 // IsCatalogRow is base.IsCatalogRow of the key.
 func (e Entry) IsCatalogRow() bool { return e.header&CatalogFlag != 0 }
@@ -236,5 +237,5 @@ func (r SortedRun) SelectLatest(lowest base.Sequence, excludedFlags uint64) Sort
 
 // SelectSaved returns the keys whose last entry saves them with a sequence above after.
 func (r SortedRun) SelectSaved(after base.Sequence) SortedRun {
-	return r.SelectLatest(after+1, deletedFlag|CatalogFlag)
+	return r.SelectLatest(after+1, DeletedFlag|CatalogFlag)
 }

@@ -65,7 +65,8 @@ func (a *applier) isLargePartition(index base.Partition) bool {
 }
 
 func (a *applier) hasUnlistedKeys(index base.Partition) bool {
-	return a.partitionCounts[index].Removed+a.partitionCounts[index].Held > 0
+	counts := a.partitionCounts[index]
+	return counts.firstUnlisted != nil && counts.Removed+counts.Held > 0
 }
 
 func (a *applier) addKeys(ctx context.Context) error {
@@ -131,15 +132,16 @@ func (a *applier) removePartitionKeys(ctx context.Context, index base.Partition,
 	listed, provided := a.listed[index].Iterate(), a.enterPartition(&a.provided, index)
 	defer listed.Close()
 	defer provided.Close()
-	return a.scanPartition(index, func(saved memtable.SortedRun, held *catalog.HolderSet, flushedCommit base.Sequence) error {
+	keyRange := keyspace.Range{First: *a.partitionCounts[index].firstUnlisted, Last: a.config.Layout.GetRange(index).Last}
+	return a.scanRange(keyRange, func(page *catalog.KeyPage) error {
 		if count := batch.Keys.Len(); count == 0 || a.config.Layout.LocatePartition(batch.Keys.Position(count-1)) != index {
 			// The sequences of the scan spare these keys a lookup, unless the partition is flushed before their commit.
-			batch.FlushedCommits[index] = flushedCommit
+			batch.FlushedCommits[index] = page.FlushedCommit
 		}
-		for keyIndex, e := range saved.Entries {
-			key := saved.Key(keyIndex)
+		for keyIndex, e := range page.Keys.Entries {
+			key := page.Keys.Key(keyIndex)
 			isUnlisted := !a.consumeListedKey(listed, e.Position, key) && !a.containsKey(provided, e.Position, key)
-			if isUnlisted && !held.GetHolders(e.Position, key).LacksPlainHold() {
+			if isUnlisted && !page.GetHolders(keyIndex).LacksPlainHold() {
 				batch.Keys.AppendKey(e, key)
 			}
 		}

@@ -1,35 +1,29 @@
 package reconcile
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"hash/maphash"
 	"iter"
-	"math"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/extsort"
-	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
 const (
 	// minGuardedRemovals is how many keys a sync may remove without AllowShrink, however few are saved.
 	minGuardedRemovals = 1000
-	// minUncomparedBytesPerKey is how much input, for each saved key, a sync may keep on disk before it compares that input.
-	minUncomparedBytesPerKey = 9
-	// compareConcurrency is how many partitions are compared at once.
-	compareConcurrency = 2
+	// maxWorkers bounds the memory of the comparisons, each of which holds one block of every run of its partition.
+	maxWorkers = 8
 	// yieldKeys is how many keys a sync handles between two yields.
 	yieldKeys = 1024
 )
@@ -68,10 +62,12 @@ type partitionCounts struct {
 	orphanedCount int64
 	// plainOrphanedCount counts those of them that a plain Put holds too.
 	plainOrphanedCount int64
+	// firstUnlisted is at most the position of every unlisted key with a plain hold, or nil if there is none. Plan.listed lacks the saved keys before it.
+	firstUnlisted *keyspace.Position
 }
 
-// countUnlistedKey counts a key whose plain hold the sync drops.
-func (c *partitionCounts) countUnlistedKey(isHeld bool) {
+// countDroppedHold counts a key whose plain hold the sync drops.
+func (c *partitionCounts) countDroppedHold(isHeld bool) {
 	if isHeld {
 		c.Held++
 	} else {
@@ -97,7 +93,7 @@ type Plan struct {
 	listed partitionSorters
 	// partitionCounts is the result of the last comparison.
 	partitionCounts [base.PartitionCount]partitionCounts
-	deniedCount     int64
+	deniedCount     atomic.Int64
 	// provided keeps keys from being removed, and deleted keeps keys from being added.
 	provided, deleted overrideSet
 	// comparedSalvages is the last salvage before the first comparison of each partition. The plan heals no later one.
@@ -123,7 +119,7 @@ func (r *Reconciler) Plan(ctx context.Context, keys iter.Seq2[[]byte, error], at
 		}
 	}()
 	if err = plan.readInput(ctx, keys); err == nil {
-		err = plan.comparePartitions(ctx)
+		err = plan.comparePartitions(ctx, true)
 	}
 	if durable.IsFull(err) {
 		return nil, fmt.Errorf("%w: %w", base.ErrDiskFull, err)
@@ -171,7 +167,7 @@ func (p *Plan) Close() {
 // CountKeys returns what applying the plan changes, if no other call names those keys.
 func (p *Plan) CountKeys() (total Result) {
 	for _, counts := range &p.partitionCounts {
-		total = Result{total.Added + counts.Added, total.Removed + counts.Removed, total.Unchanged + counts.Unchanged, total.Held + counts.Held, p.deniedCount}
+		total = Result{total.Added + counts.Added, total.Removed + counts.Removed, total.Unchanged + counts.Unchanged, total.Held + counts.Held, p.deniedCount.Load()}
 	}
 	if orphanedCount, _ := p.countOrphanedKeys(); !p.keepsOrphanedKeys {
 		total.Removed, total.Held = total.Removed+orphanedCount, total.Held-orphanedCount
@@ -197,200 +193,5 @@ func (p *Plan) computeFingerprint(key []byte) fingerprint {
 	return result
 }
 
-func (p *Plan) readInput(ctx context.Context, keys iter.Seq2[[]byte, error]) error {
-	var value []byte
-	var listedCount int64
-	remainingBytes := p.computeInputBudget()
-	for key, err := range keys {
-		position, keyErr := p.core.LocateKey(key)
-		if err = cmp.Or(err, ctx.Err(), p.core.CheckOpen(), keyErr); err != nil {
-			return err
-		}
-		value = append(append(value[:0], keyTag), key...)
-		if p.catalog.IsDenied(position, key) {
-			p.deniedCount++
-		} else if err := p.listed[p.config.Layout.LocatePartition(position)].Add(position, value); err != nil {
-			return err
-		}
-		listedCount++
-		if p.progress.listedKeys.Store(listedCount); listedCount%yieldKeys == 0 {
-			p.core.YieldBulk()
-		}
-		if remainingBytes -= int64(len(value)); remainingBytes < 0 {
-			if err := p.comparePartitions(ctx); err != nil {
-				return err
-			}
-			remainingBytes = p.computeInputBudget()
-			p.progress.startPhase(Reading)
-		}
-	}
-	return nil
-}
-
-// computeInputBudget returns how many bytes of input to read before the next comparison.
-// Each comparison scans all keys, so the budget is as large as the free space allows.
-func (p *Plan) computeInputBudget() int64 {
-	keyCount := p.core.GetStatus().KeyCount + p.CountKeys().Added
-	return max(keyCount*minUncomparedBytesPerKey, int64(p.config.SortBytes), p.core.MeasureUnreservedBytes()/2)
-}
-
-func (p *Plan) comparePartitions(ctx context.Context) error {
-	p.progress.startPhase(Comparing)
-	workers, ctx := errgroup.WithContext(ctx)
-	workers.SetLimit(compareConcurrency)
-	for index := range base.Partition(base.PartitionCount) {
-		workers.Go(func() error {
-			if err := cmp.Or(ctx.Err(), p.core.CheckOpen()); err != nil {
-				return err
-			}
-			defer p.progress.addShare(1.0 / base.PartitionCount)
-			return p.compareAfterSalvage(ctx, index)
-		})
-	}
-	err := workers.Wait()
-	p.hasCompared = true
-	return err
-}
-
-// compareAfterSalvage repeats comparePartition if the partition is salvaged meanwhile, which may lose keys that it has seen.
-func (p *Plan) compareAfterSalvage(ctx context.Context, index base.Partition) error {
-	input := p.listed[index]
-	defer input.Discard()
-	for {
-		lastSalvage := p.core.GetView().Partitions[index].LastSalvage
-		if p.listed[index] = p.newInputSorter(); !p.hasCompared {
-			p.comparedSalvages[index] = lastSalvage
-		}
-		if err := p.catalog.Load(); err != nil {
-			return err
-		}
-		if err := p.comparePartition(ctx, index, input, p.listed[index]); err != nil || p.core.GetView().Partitions[index].LastSalvage == lastSalvage {
-			return err
-		}
-		p.listed[index].Discard()
-	}
-}
-
-// comparePartition merges a partition's listed and saved keys. It counts them, and keeps only the fingerprints of those that are both.
-func (p *Plan) comparePartition(ctx context.Context, index base.Partition, input, output *extsort.Sorter) error {
-	listed := input.Iterate()
-	defer listed.Close()
-	var counts partitionCounts
-	// renumbered holds the unlisted keys that a Put or a Resend has given a sequence after p.start.
-	renumbered := p.newInputSorter()
-	defer renumbered.Discard()
-	// keepNewKeys consumes the values below end. An unmatched fingerprint is that of a key that was deleted since.
-	keepNewKeys := func(end uint64) (err error) {
-		for ; listed.IsValid() && uint64(listed.Position) < end && err == nil; listed.Next() {
-			for _, value := range listed.Values {
-				if value[0] == keyTag {
-					counts.Added, counts.putCount = counts.Added+1, counts.putCount+1
-					err = cmp.Or(err, output.Add(listed.Position, value))
-				}
-			}
-		}
-		return err
-	}
-	err := p.scanPartition(index, func(saved memtable.SortedRun, held *catalog.HolderSet, _ base.Sequence) error {
-		for keyIndex, e := range saved.Entries {
-			if err := keepNewKeys(uint64(e.Position)); err != nil {
-				return err
-			}
-			key := saved.Key(keyIndex)
-			switch found := held.GetHolders(e.Position, key); {
-			case p.consumeListedKey(listed, e.Position, key):
-				hash := p.computeFingerprint(key)
-				err := output.Add(e.Position, hash[:])
-				if counts.Unchanged++; found.LacksPlainHold() {
-					counts.putCount, err = counts.putCount+1, cmp.Or(err, output.Add(e.Position, append([]byte{keyTag}, key...)))
-				}
-				if err != nil {
-					return err
-				}
-			case found.IsOrphaned():
-				counts.countOrphanedKey(found)
-			case found.LacksPlainHold():
-			case e.Sequence() <= p.start:
-				counts.countUnlistedKey(found.HasDataset())
-			default:
-				hash := p.computeFingerprint(key)
-				if found.HasDataset() {
-					hash[0] = heldFingerprintTag
-				}
-				if err := renumbered.Add(e.Position, hash[:]); err != nil {
-					return err
-				}
-			}
-		}
-		return ctx.Err()
-	})
-	if err == nil {
-		err = cmp.Or(keepNewKeys(math.MaxUint64), output.ReleaseMemory(), p.countResentKeys(index, renumbered, &counts))
-	}
-	p.partitionCounts[index] = counts
-	return cmp.Or(err, listed.Err())
-}
-
-// countResentKeys adds to counts the keys of renumbered that no Put has named since p.start.
-func (p *Plan) countResentKeys(index base.Partition, renumbered *extsort.Sorter, counts *partitionCounts) error {
-	keys := renumbered.Iterate()
-	defer keys.Close()
-	if !keys.IsValid() {
-		return keys.Err()
-	}
-	provided := p.iterateOverrides(&p.provided, index)
-	defer provided.Close()
-	for ; keys.IsValid(); keys.Next() {
-		for _, value := range keys.Values {
-			hash := fingerprint(value)
-			if hash[0] = fingerprintTag; !provided.SeekPosition(keys.Position) || !provided.Contains(hash[:]) {
-				counts.countUnlistedKey(value[0] == heldFingerprintTag)
-			}
-		}
-	}
-	return cmp.Or(keys.Err(), provided.Err())
-}
-
-// consumeListedKey moves listed forward to position, removes key from its values, and reports whether it was there.
-func (p *Plan) consumeListedKey(listed *extsort.Iterator, position keyspace.Position, key []byte) bool {
-	return listed.SeekPosition(position) && removeValues(listed, key, p.computeFingerprint(key))
-}
-
-// removeValues removes key and its fingerprint from the current values of listed, and reports whether either was there.
-func removeValues(listed *extsort.Iterator, key []byte, hash fingerprint) bool {
-	valueCount := len(listed.Values)
-	listed.Values = slices.DeleteFunc(listed.Values, func(value []byte) bool {
-		return value[0] == keyTag && bytes.Equal(value[1:], key) || bytes.Equal(value, hash[:])
-	})
-	return len(listed.Values) < valueCount
-}
-
-// scanPartition calls visit with each page of a partition's saved keys, their holders, and the partition's flushed commit before it was read.
-func (p *Plan) scanPartition(index base.Partition, visit func(saved memtable.SortedRun, held *catalog.HolderSet, flushedCommit base.Sequence) error) error {
-	var held catalog.HolderSet
-	for rest, isRead := p.config.Layout.GetRange(index), false; !isRead; {
-		var state *memtable.Partition
-		var saved memtable.SortedRun
-		var last keyspace.Position
-		err := p.core.RetryAfterSalvage(func() (err error) {
-			for isConsistent := false; !isConsistent && err == nil; {
-				state = p.core.GetView().Partitions[index]
-				if saved, last, err = p.core.ReadKeys(state, rest); err == nil {
-					err = p.catalog.ReadHolderSet(state, keyspace.Range{First: rest.First, Last: last}, &held)
-				}
-				// After a flush of later commits, the keys and the holders may be those of different commits.
-				isConsistent = !p.catalog.HasHolders() || p.core.GetView().Partitions[index].FrozenCommit() <= state.LastCommit()
-			}
-			return err
-		})
-		if err = cmp.Or(err, p.core.CheckOpen()); err == nil && saved.Len() > 0 {
-			p.core.YieldBulk()
-			err = visit(saved, &held, state.FlushedCommit)
-		}
-		if err != nil {
-			return err
-		}
-		rest.First, isRead = last+1, last == rest.Last
-	}
-	return nil
-}
+// getWorkerCount returns how many goroutines sort or compare at once.
+func getWorkerCount() int { return min(max(runtime.GOMAXPROCS(0), 2), maxWorkers) }

@@ -34,10 +34,6 @@ type Keys interface {
 	// GetView returns the state after the last commit.
 	GetView() *memtable.View
 	GetStatus() catalog.Status
-	// ReadKeys returns a bounded number of keys: all from keyRange.First to last.
-	ReadKeys(state *memtable.Partition, keyRange keyspace.Range) (keys memtable.SortedRun, last keyspace.Position, err error)
-	// RetryAfterSalvage calls read again each time that it has met a damaged table, once that is replaced.
-	RetryAfterSalvage(read func() error) error
 	// SubmitSync commits request for the keys of batch, except those that CommitFilter.AllowChange refuses.
 	SubmitSync(ctx context.Context, batch Batch, request *catalog.Request) error
 	// RunBetweenCommits calls run while no commit is in progress.
