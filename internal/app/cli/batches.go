@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -26,25 +27,77 @@ const (
 func visitBatches(ctx context.Context, keys keyinput.Stream, visit func([]multihash.Multihash) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	queue := make(chan multihash.Multihash, batchSize)
-	var readErr error // Read only after queue is closed.
+	queue := &batchQueue{started: make(chan struct{}, 1), full: make(chan []multihash.Multihash)}
+	ended := make(chan error, 1)
 	// Nothing waits for this goroutine, because a read of standard input cannot be interrupted.
-	go func() {
-		defer close(queue)
-		readErr = enqueueKeys(ctx, keys, queue)
-	}()
-	for {
-		batch, isLast := receiveBatch(ctx, queue)
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
+	go func() { ended <- queue.addKeys(ctx, keys) }()
+	var timeout <-chan time.Time
+	for isLast := false; !isLast; {
+		var batch []multihash.Multihash
+		var err error
+		select {
+		case <-queue.started:
+			timeout = time.After(batchDelay)
+		case batch = <-queue.full:
+			timeout = nil
+		case <-timeout:
+			batch = queue.takePending()
+		case err = <-ended:
+			batch, isLast = queue.takePending(), true
+		case <-ctx.Done():
 		}
-		if isLast && (readErr != nil || len(batch) == 0) {
-			return readErr
+		if err = cmp.Or(context.Cause(ctx), err); err == nil && len(batch) > 0 {
+			err = visit(batch)
 		}
-		if err := visit(batch); err != nil {
+		if err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+// batchQueue collects keys for visitBatches, without a channel operation for each.
+type batchQueue struct {
+	// started receives a value when pending gets its first key.
+	started chan struct{}
+	full    chan []multihash.Multihash
+	mutex   sync.Mutex
+	pending []multihash.Multihash
+}
+
+func (q *batchQueue) takePending() (batch []multihash.Multihash) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	batch, q.pending = q.pending, nil
+	return batch
+}
+
+func (q *batchQueue) addKeys(ctx context.Context, keys keyinput.Stream) error {
+	for key, err := range keys {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		q.mutex.Lock()
+		if len(q.pending) == batchSize/16 {
+			q.pending = slices.Grow(q.pending, batchSize-len(q.pending))
+		}
+		q.pending = append(q.pending, key)
+		keyCount := len(q.pending)
+		q.mutex.Unlock()
+		switch keyCount {
+		case 1:
+			select {
+			case q.started <- struct{}{}:
+			default:
+			}
+		case batchSize:
+			select {
+			case q.full <- q.takePending():
+			case <-ctx.Done():
+			}
+		}
+	}
+	return nil
 }
 
 // splitOnFullDisk calls send with keys, or with their halves if they may be too many for the log of a full disk.
@@ -56,41 +109,6 @@ func splitOnFullDisk(keys []multihash.Multihash, send func([]multihash.Multihash
 		return err
 	}
 	return splitOnFullDisk(keys[len(keys)/2:], send)
-}
-
-func enqueueKeys(ctx context.Context, keys keyinput.Stream, queue chan<- multihash.Multihash) error {
-	for key, err := range keys {
-		if err != nil {
-			return err
-		}
-		select {
-		case queue <- key:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return nil
-}
-
-func receiveBatch(ctx context.Context, queue <-chan multihash.Multihash) (batch []multihash.Multihash, isLast bool) {
-	var timeout <-chan time.Time
-	for len(batch) < batchSize {
-		select {
-		case key, isOpen := <-queue:
-			if !isOpen {
-				return batch, true
-			}
-			if batch == nil {
-				timeout = time.After(batchDelay)
-			}
-			batch = append(batch, key)
-		case <-timeout:
-			return batch, false
-		case <-ctx.Done():
-			return batch, false
-		}
-	}
-	return batch, false
 }
 
 // rootSet holds the roots of CAR files from when they are read until their batch is sent. It is safe for concurrent use.
@@ -113,6 +131,9 @@ func (s *rootSet) addRoot(key multihash.Multihash) {
 func (s *rootSet) splitBatch(batch []multihash.Multihash) (rootKeys, otherKeys []multihash.Multihash) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if len(s.counts) == 0 {
+		return nil, batch
+	}
 	otherKeys = slices.DeleteFunc(batch, func(key multihash.Multihash) bool {
 		if s.counts[string(key)] == 0 {
 			return false

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/multiformats/go-multihash"
 	"github.com/spf13/cobra"
@@ -73,10 +74,15 @@ func listDeniedKeys(ctx context.Context, client *apiclient.Client, path string, 
 	return slices.CompactFunc(keys, slices.Equal), err
 }
 
-type denySender struct{ total node.DenyResult }
+type denySender struct {
+	mutex sync.Mutex
+	total node.DenyResult
+}
 
 func (s *denySender) sendBatch(ctx context.Context, client *apiclient.Client, keys []multihash.Multihash, _ bool) error {
 	result, err := client.Deny(ctx, keys)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.total.Denied += result.Denied
 	s.total.Unchanged += result.Unchanged
 	s.total.Removed += result.Removed
@@ -99,10 +105,15 @@ sync the others.
 	}, &allowSender{})
 }
 
-type allowSender struct{ total node.AllowResult }
+type allowSender struct {
+	mutex sync.Mutex
+	total node.AllowResult
+}
 
 func (s *allowSender) sendBatch(ctx context.Context, client *apiclient.Client, keys []multihash.Multihash, _ bool) error {
 	result, err := client.Allow(ctx, keys)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.total.Allowed += result.Allowed
 	s.total.Added += result.Added
 	return err

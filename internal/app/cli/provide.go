@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/multiformats/go-multihash"
@@ -49,13 +50,14 @@ announced; "keysweep deny" takes it down.
 // batchSender sends batches of keys. String describes the sum of their results.
 type batchSender interface {
 	fmt.Stringer
-	// sendBatch is called separately for the roots of CAR files, with areRoots set.
+	// sendBatch is called concurrently, and separately for the roots of CAR files, with areRoots set.
 	sendBatch(ctx context.Context, client *apiclient.Client, keys []multihash.Multihash, areRoots bool) error
 }
 
 type provideSender struct {
 	findableWaiter
 	options node.ProvideOptions
+	mutex   sync.Mutex
 	total   node.ProvideResult
 }
 
@@ -63,6 +65,8 @@ func (s *provideSender) sendBatch(ctx context.Context, client *apiclient.Client,
 	options := s.options
 	options.Priority = options.Priority || areRoots
 	result, err := client.ProvideKeys(ctx, keys, options)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.total.Added += result.Added
 	s.total.Unchanged += result.Unchanged
 	s.total.Skipped += result.Skipped
@@ -78,10 +82,15 @@ func (s *provideSender) String() string {
 		formatNumber(s.total.Added), formatNumber(s.total.Unchanged), formatSkipped(s.total.Skipped)+formatDenied(s.total.Denied))
 }
 
-type removeSender struct{ total node.RemoveResult }
+type removeSender struct {
+	mutex sync.Mutex
+	total node.RemoveResult
+}
 
 func (s *removeSender) sendBatch(ctx context.Context, client *apiclient.Client, keys []multihash.Multihash, _ bool) error {
 	result, err := client.RemoveKeys(ctx, keys)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.total.Removed += result.Removed
 	s.total.Absent += result.Absent
 	s.total.Held += result.Held
@@ -115,26 +124,26 @@ func newBatchCommand(command *cobra.Command, sender batchSender) *cobra.Command 
 		if _, isDeny := sender.(*denySender); isDeny {
 			input.readDenylist = newDenylistReader(ctx, client)
 		}
-		sendKeys := func(keys []multihash.Multihash, areRoots bool) error {
+		sendKeys := func(retryCtx context.Context, keys []multihash.Multihash, areRoots bool) error {
 			if len(keys) == 0 {
 				return nil
 			}
 			interruptedCount := client.CountInterruptedWrites()
-			err := retryOverloaded(ctx, retryTimeout, progress.reportRetry, func() error { return sender.sendBatch(ctx, client, keys, areRoots) })
+			err := retryOverloaded(retryCtx, retryTimeout, progress.reportRetry, func() error { return sender.sendBatch(ctx, client, keys, areRoots) })
 			if err != nil && (apiclient.IsOutcomeUnknown(err) && !apiclient.IsDialError(err) || client.CountInterruptedWrites() > interruptedCount) {
-				return fmt.Errorf("%w; the node may also have applied this request of %s", err, formatCount(len(keys), "key"))
+				return uncertainError{err, len(keys)}
 			}
 			return err
 		}
-		err = visitBatches(ctx, input.readKeys(progress), func(batch []multihash.Multihash) error {
+		err = sendBatches(ctx, input.readKeys(progress), func(retryCtx context.Context, batch []multihash.Multihash) error {
 			rootKeys, otherKeys := roots.splitBatch(batch)
-			if err := sendKeys(rootKeys, true); err != nil {
+			if err := sendKeys(retryCtx, rootKeys, true); err != nil {
 				return err
 			}
 			if _, isProvide := sender.(*provideSender); isProvide {
-				return sendKeys(otherKeys, false)
+				return sendKeys(retryCtx, otherKeys, false)
 			}
-			return splitOnFullDisk(otherKeys, func(keys []multihash.Multihash) error { return sendKeys(keys, false) })
+			return splitOnFullDisk(otherKeys, func(keys []multihash.Multihash) error { return sendKeys(retryCtx, keys, false) })
 		})
 		progress.clearLine()
 		if err != nil {

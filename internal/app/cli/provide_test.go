@@ -78,7 +78,8 @@ func TestInputIsReadAtMostOneBatchAhead(t *testing.T) {
 		}
 		require.ErrorIs(t, visitBatches(t.Context(), endless, func([]multihash.Multihash) error {
 			synctest.Wait()
-			require.Equal(t, 2*batchSize, readCount)
+			// The reader waits within the yield of its batch's last key.
+			require.Equal(t, 2*batchSize-1, readCount)
 			return context.Canceled
 		}), context.Canceled)
 	})

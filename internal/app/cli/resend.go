@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/multiformats/go-multihash"
 	"github.com/spf13/cobra"
@@ -40,10 +41,15 @@ func resendAll(command *cobra.Command, client *apiclient.Client, args []string) 
 	return err
 }
 
-type resendSender struct{ total node.ResendResult }
+type resendSender struct {
+	mutex sync.Mutex
+	total node.ResendResult
+}
 
 func (s *resendSender) sendBatch(ctx context.Context, client *apiclient.Client, keys []multihash.Multihash, _ bool) error {
 	result, err := client.Resend(ctx, keys)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.total.Resent += result.Resent
 	s.total.Absent += result.Absent
 	return err
