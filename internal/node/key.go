@@ -16,7 +16,9 @@ func ValidateKey(key multihash.Multihash) error {
 	if len(key) > MaxKeyLength {
 		return fmt.Errorf("%w: multihash has %d bytes, peers accept at most %d", ErrInvalidKey, len(key), MaxKeyLength)
 	}
-	if _, err := multihash.Decode(key); err != nil {
+	if isShort := len(key) >= 2 && key[0] < 0x80 && int(key[1]) == len(key)-2; isShort {
+		return nil // A one-byte code and the right length are all that multihash.Decode would check.
+	} else if _, err := multihash.Decode(key); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidKey, err)
 	}
 	return nil

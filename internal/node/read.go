@@ -42,13 +42,15 @@ func (n *Node) Keys(ctx context.Context) iter.Seq2[multihash.Multihash, error] {
 
 // readKeyBatch returns copies of some keys from the position from on, and the position of the next batch if there is one.
 func (n *Node) readKeyBatch(from keyspace.Position) (keys []multihash.Multihash, next keyspace.Position, more bool, err error) {
-	const batchSize = 16384
+	const batchSize, usualKeyLength = 16384, 34
 	err = n.store.Scan(keyspace.Range{First: from, Last: keyspace.FullRange().Last}, 0, func(page keystore.Batch) bool {
+		copies := make([]byte, 0, page.Len()*usualKeyLength)
 		for index := 0; index < page.Len() && !more; index++ {
 			// A batch never ends between keys that share a position.
 			more, next = len(keys) >= batchSize && page.Position(index) != next, page.Position(index)
 			if !more {
-				keys = append(keys, bytes.Clone(page.Key(index)))
+				copies = append(copies, page.Key(index)...)
+				keys = append(keys, slices.Clip(copies[len(copies)-len(page.Key(index)):]))
 			}
 		}
 		return !more

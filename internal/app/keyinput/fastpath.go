@@ -3,6 +3,8 @@ package keyinput
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
+	"slices"
 	"strings"
 
 	"github.com/mr-tron/base58"
@@ -11,7 +13,13 @@ import (
 	"github.com/keysweep/keysweep/internal/node"
 )
 
-const cidV0Length = 46
+const (
+	cidV0Length = 46
+	// maxCommonLength exceeds the length of the base32 CID of every valid key.
+	maxCommonLength = 144
+	// maxArenaBytes is the most memory that one retained key keeps alive.
+	maxArenaBytes = 2048
+)
 
 // base32Digits maps a character to its value, or to -1.
 var base32Digits = func() (digits [256]int8) {
@@ -23,16 +31,28 @@ var base32Digits = func() (digits [256]int8) {
 
 // parseCommonKey is the fast path of ParseKey for a CIDv0 and a base32 CIDv1. It
 // returns nil for any other text. See journal/design/input-parsing.md.
-func parseCommonKey(text []byte) multihash.Multihash {
+func parseCommonKey(text []byte) multihash.Multihash { return new(keyArena).parseCommonKey(text) }
+
+// keyArena allocates the memory of consecutive keys together. Its blocks grow up to maxArenaBytes.
+type keyArena struct {
+	unused    []byte
+	blockSize int
+}
+
+func (a *keyArena) parseCommonKey(text []byte) multihash.Multihash {
 	var key []byte
 	switch {
 	case bytes.HasPrefix(text, []byte("Qm")) && len(text) == cidV0Length:
-		if binary, err := base58.Decode(string(text)); err == nil && bytes.HasPrefix(binary, []byte{multihash.SHA2_256, sha256.Size}) {
-			key = binary
+		if decoded, err := base58.Decode(string(text)); err == nil && bytes.HasPrefix(decoded, []byte{multihash.SHA2_256, sha256.Size}) {
+			key = decoded
 		}
-	case bytes.HasPrefix(text, []byte("baf")): // Version 1, then a one-byte codec.
-		if binary := decodeBase32(text[1:]); len(binary) > 2 {
-			key = binary[2:]
+	case bytes.HasPrefix(text, []byte("baf")) && len(text) <= maxCommonLength: // Version 1, then a one-byte codec.
+		if len(a.unused) < len(text) {
+			a.blockSize = min(max(2*a.blockSize, len(text)), maxArenaBytes)
+			a.unused = make([]byte, a.blockSize)
+		}
+		if decoded := decodeBase32(a.unused, text[1:]); len(decoded) > 2 {
+			key, a.unused = decoded[2:], a.unused[len(decoded):]
 		}
 	}
 	if key == nil || node.ValidateKey(key) != nil {
@@ -41,18 +61,19 @@ func parseCommonKey(text []byte) multihash.Multihash {
 	return key
 }
 
-// decodeBase32 decodes unpadded lower-case base32, and returns nil if text is invalid.
-func decodeBase32(text []byte) []byte {
-	binary := make([]byte, 0, len(text)*5/8)
-	for ; len(text) >= 8; text = text[8:] {
+// decodeBase32 decodes unpadded lower-case base32 into the start of buffer, which is longer than text. It returns nil if text is invalid.
+func decodeBase32(buffer, text []byte) []byte {
+	size := 0
+	for ; len(text) >= 8; text, size = text[8:], size+5 {
 		// An invalid character makes group negative.
 		digit := func(index int) int64 { return int64(base32Digits[text[index]]) << (35 - 5*index) }
 		group := digit(0) | digit(1) | digit(2) | digit(3) | digit(4) | digit(5) | digit(6) | digit(7)
 		if group < 0 {
 			return nil
 		}
-		binary = append(binary, byte(group>>32), byte(group>>24), byte(group>>16), byte(group>>8), byte(group))
+		binary.BigEndian.PutUint64(buffer[size:], uint64(group)<<24)
 	}
+	decoded := buffer[:size]
 	var bits, bitCount uint
 	for _, character := range text {
 		digit := base32Digits[character]
@@ -62,11 +83,30 @@ func decodeBase32(text []byte) []byte {
 		bits = bits<<5 | uint(digit)
 		if bitCount += 5; bitCount >= 8 {
 			bitCount -= 8
-			binary = append(binary, byte(bits>>bitCount))
+			decoded = append(decoded, byte(bits>>bitCount))
 		}
 	}
 	if bitCount >= 5 { // The last character encodes no byte.
 		return nil
 	}
-	return binary
+	return slices.Clip(decoded)
+}
+
+// base32Pairs maps 10 bits to their two characters.
+var base32Pairs = func() (pairs [1 << 10]uint16) {
+	for bits := range pairs {
+		pairs[bits] = uint16(base32Alphabet[bits>>5])<<8 | uint16(base32Alphabet[bits&31])
+	}
+	return pairs
+}()
+
+// appendBase32 appends the unpadded lower-case base32 of the first size bytes of content, which 7 zeros follow.
+func appendBase32(text, content []byte, size int) []byte {
+	end := len(text) + (size*8+4)/5
+	for offset := 0; offset < size; offset += 5 {
+		group := binary.BigEndian.Uint64(content[offset:])
+		pair := func(index int) uint64 { return uint64(base32Pairs[group>>(54-10*index)&1023]) << (48 - 16*index) }
+		text = binary.BigEndian.AppendUint64(text, pair(0)|pair(1)|pair(2)|pair(3))
+	}
+	return text[:end]
 }

@@ -3,7 +3,7 @@
 package keyinput
 
 import (
-	"encoding/base32"
+	"encoding/binary"
 	"fmt"
 
 	"github.com/ipfs/go-cid"
@@ -14,8 +14,6 @@ import (
 )
 
 const base32Alphabet = "abcdefghijklmnopqrstuvwxyz234567"
-
-var lowerBase32 = base32.NewEncoding(base32Alphabet).WithPadding(base32.NoPadding)
 
 // ParseKey returns the multihash of a CIDv0, of a CIDv1 in any multibase or of
 // a bare base58 multihash. Its errors wrap node.ErrInvalidKey.
@@ -62,8 +60,8 @@ func hasHashCode(key multihash.Multihash) bool {
 
 // AppendKey appends key to text as a raw CIDv1 in lower-case base32.
 func AppendKey(text []byte, key multihash.Multihash) []byte {
-	binary := append(make([]byte, 0, 2+node.MaxKeyLength), 1, cid.Raw)
-	return lowerBase32.AppendEncode(append(text, 'b'), append(binary, key...))
+	content := append(append(make([]byte, 0, 2+node.MaxKeyLength+8), 1, cid.Raw), key...)
+	return appendBase32(append(text, 'b'), binary.BigEndian.AppendUint64(content, 0), len(content))
 }
 
 // FormatKey returns key as a raw CIDv1 in lower-case base32.

@@ -1,6 +1,7 @@
 package keyinput
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 
@@ -74,4 +75,12 @@ func FuzzFastPathAgreesWithParseKey(f *testing.F) {
 			require.Equal(t, expected, key)
 		}
 	})
+}
+
+func TestFormatKeyAgreesWithTheCIDLibrary(t *testing.T) {
+	for length := range node.MaxKeyLength - 1 {
+		key := append(multihash.Multihash{multihash.IDENTITY, byte(length)}, bytes.Repeat([]byte{0xa7, 0xff, 0x13}, length)[:length]...)
+		require.Equal(t, cid.NewCidV1(cid.Raw, key).String(), FormatKey(key))
+		require.Equal(t, key, parseCommonKey([]byte(FormatKey(key))))
+	}
 }

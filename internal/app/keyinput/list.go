@@ -45,6 +45,7 @@ type IgnoredLines struct {
 
 // listParser finds the key of each line of one text.
 type listParser struct {
+	arena      keyArena
 	lineNumber int
 	hasKey     bool
 	ignored    IgnoredLines
@@ -74,7 +75,7 @@ func (p *listParser) parseLine(line []byte) (multihash.Multihash, error) {
 		}
 		line, p.openRecord = p.openRecord, nil
 	}
-	key, isBare := parseCommonKey(bytes.TrimSpace(line)), true
+	key, isBare := p.arena.parseCommonKey(bytes.TrimSpace(line)), true
 	if key == nil {
 		text := strings.TrimFunc(string(line), isSpace)
 		if !isContinued && endsInsideQuotes(text) {
