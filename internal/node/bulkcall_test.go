@@ -1,13 +1,11 @@
 package node_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep/internal/expectfail"
 	"github.com/keysweep/keysweep/internal/node"
 )
 
@@ -18,11 +16,8 @@ func TestTransfersYieldToAStalledBulkCall(t *testing.T) {
 	instance.commitGate.Lock()
 	go func() { result <- instance.Provide(t.Context(), keys...) }()
 	time.Sleep(1500 * time.Millisecond)
-	var violation error
-	if !node.IsBackgroundWorkYielding(instance.Node) {
-		violation = errors.New("transfers take no turns while the commit of a bulk call is stalled")
-	}
+	isYielding := node.IsBackgroundWorkYielding(instance.Node)
 	instance.commitGate.Unlock()
 	require.NoError(t, <-result)
-	expectfail.Check(t, "KB20", violation)
+	require.True(t, isYielding, "transfers take no turns while the commit of a bulk call is stalled")
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/multiformats/go-multihash"
 
@@ -16,6 +17,9 @@ import (
 
 // maxForegroundKeys is the size of the largest call for which background work yields. Larger ones are bulk loads.
 const maxForegroundKeys = 1000
+
+// bulkStallDelay is several times the duration of a bulk call on a node that keeps up.
+const bulkStallDelay = time.Second
 
 // ProvideOptions configures ProvideKeys.
 type ProvideOptions struct {
@@ -104,10 +108,35 @@ func (n *Node) RemoveKeys(ctx context.Context, keys []multihash.Multihash) (resu
 	return result, err
 }
 
+// yieldIfStalled makes background work take turns while a bulk call is older than bulkStallDelay. The committer and the
+// flusher otherwise queue behind hundreds of transfers at every wake-up. The caller calls endCall when its call ends.
+func (n *Node) yieldIfStalled() (endCall func()) {
+	ended, stopped := make(chan struct{}), make(chan struct{})
+	timer := time.AfterFunc(bulkStallDelay, func() {
+		defer close(stopped)
+		for {
+			// A call that stayed open would pause the background work instead.
+			n.scheduler.StartForegroundCall()()
+			select {
+			case <-ended:
+				return
+			case <-time.After(bulkStallDelay / 2):
+			}
+		}
+	})
+	return func() {
+		if close(ended); !timer.Stop() {
+			<-stopped
+		}
+	}
+}
+
 // writeKeys validates keys and passes them to apply, within runWrite.
 func (n *Node) writeKeys(ctx context.Context, kind writeKind, keys []multihash.Multihash, apply func(context.Context, *write, [][]byte) error) error {
 	if len(keys) <= maxForegroundKeys {
 		defer n.scheduler.StartForegroundCall()()
+	} else {
+		defer n.yieldIfStalled()()
 	}
 	rawKeys := make([][]byte, len(keys))
 	for index, key := range keys {
