@@ -11,9 +11,9 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
+	"github.com/keysweep/keysweep/internal/planning/capacity"
 	"github.com/keysweep/keysweep/internal/replication/ownership"
 	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
-	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
 )
 
 // MaxNameLength is the longest name or version of a dataset, in bytes.
@@ -83,17 +83,25 @@ func (n *Node) PutDataset(ctx context.Context, name string, keys iter.Seq2[multi
 			// The leftovers of a failed replacement are saved until they are drained.
 			input = prependCheck(n.dropUnsavedKeys(input), func() error { return n.store.Catalog().FinishRemovals(ctx) })
 		}
-		counts, err := n.store.Catalog().PutDataset(ctx, name, w.gateInput(ctx, input), catalog.DatasetOptions{
-			Replace: options.Replace, AllowEmpty: options.AllowEmpty, Version: options.Version, MaxReplacedKeys: options.MaxReplacedKeys, Release: w.reserved.release,
+		sizer, hasPriority := &inputSizer{node: n}, false
+		defer sizer.endCall()
+		counts, err := n.store.Catalog().PutDataset(ctx, name, sizer.measureInput(w.gateInput(ctx, input)), catalog.DatasetOptions{
+			Replace: options.Replace, AllowEmpty: options.AllowEmpty, Version: options.Version, MaxReplacedKeys: options.MaxReplacedKeys,
+			// Only the batch with the keys has priority: a replacement may go on to remove millions.
+			Release:       func() { w.reserved.release(); sizer.endCall() },
 			MayUseReserve: options.SavedOnly && !options.Replace,
-			Admit: func(newKeyCount int) error {
-				if err := n.waitForAdmission(ctx, w.reserved, newKeyCount, reconcile.Result{}); err != nil {
+			Admit: func(newKeyCount int) (err error) {
+				request := capacity.Request{KeyCount: newKeyCount, IsSmall: sizer.isSmall()}
+				if hasPriority, err = n.waitForAdmission(ctx, w.reserved, request, sizer.endCall); err != nil {
 					w.refusedKeyCount = newKeyCount
 					return err
 				}
 				return w.checkOwnership(ctx)
 			},
 		})
+		if err == nil && hasPriority {
+			n.prioritizeKeys(sizer.keys)
+		}
 		if err == nil {
 			n.guard.PublishCatalog(ctx)
 		}

@@ -110,7 +110,10 @@ func (n *Node) runSync(ctx context.Context, w *write, options SyncOptions, input
 		return planned, err
 	}
 	admit := func(ctx context.Context, newKeyCount int, applied reconcile.Result) error {
-		return n.waitForAdmission(ctx, w.reserved, newKeyCount, applied)
+		// Keys that replace removed ones need no capacity.
+		growth := min(max(applied.Added+int64(newKeyCount)-applied.Removed, 0), int64(newKeyCount))
+		_, err := n.waitForAdmission(ctx, w.reserved, capacity.Request{KeyCount: int(growth)}, func() {})
+		return err
 	}
 	applied, err := n.applySync(ctx, plan, reconcile.ApplyOptions{Admit: admit, Release: w.reserved.release, KeepUnlisted: isIncomplete, RemoveFirst: n.needsRemovalsFirst(ctx, planned, options)})
 	w.refusedKeyCount = int(planned.Added - applied.Added)
@@ -134,23 +137,24 @@ func (n *Node) checkAdmission(ctx context.Context, keyCount int) error {
 	return n.runCall(ctx, func(context.Context) error { return wrapRefusal(n.admission.Check(keyCount)) })
 }
 
-// waitForAdmission waits until the backlog admits keyCount new keys of a sync, and reserves them. Keys that replace removed ones need no capacity.
-func (n *Node) waitForAdmission(ctx context.Context, reserved *reservation, keyCount int, applied reconcile.Result) error {
-	growth := max(applied.Added+int64(keyCount)-applied.Removed, 0)
+// waitForAdmission waits until the backlog admits request, reserves its keys, and tells whether they have priority. It calls beforeWait before each wait.
+func (n *Node) waitForAdmission(ctx context.Context, reserved *reservation, request capacity.Request, beforeWait func()) (hasPriority bool, err error) {
+	request.WaitsForBacklog = true
 	for {
-		err := n.runCall(ctx, func(ctx context.Context) error {
-			_, err := reserved.reserve(ctx, capacity.Request{KeyCount: int(min(growth, int64(keyCount))), WaitsForBacklog: true})
+		err = n.runCall(ctx, func(ctx context.Context) (err error) {
+			hasPriority, err = reserved.reserve(ctx, request)
 			return err
 		})
-		if growth == 0 && errors.Is(err, ErrCapacity) || n.isBacklogFrozen(err) {
-			return nil
+		if request.KeyCount == 0 && errors.Is(err, ErrCapacity) || n.isBacklogFrozen(err) {
+			return false, nil
 		}
 		if !errors.Is(err, ErrBacklog) {
-			return err
+			return hasPriority, err
 		}
+		beforeWait()
 		select {
 		case <-ctx.Done():
-			return ctx.Err()
+			return false, ctx.Err()
 		case <-time.After(min(n.config.Grace()/24, time.Second)):
 		}
 	}

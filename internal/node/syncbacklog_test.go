@@ -46,3 +46,14 @@ func TestSyncThatExceedsTheCapacityMakesItsRemovals(t *testing.T) {
 	require.EqualValues(t, 1, result.Removed)
 	require.ElementsMatch(t, saved[1:], listKeys(t, instance.Node))
 }
+
+func TestSmallDatasetWriteOvertakesTheBacklog(t *testing.T) {
+	instance := startLimitedNode(t)
+	require.NoError(t, instance.Provide(t.Context(), instance.keySets[0]...))
+	bulk, small := instance.keySets[1][:101], instance.keySets[1][101:121]
+	require.ErrorIs(t, instance.Provide(t.Context(), bulk...), node.ErrBacklog)
+	result, err := instance.PutDataset(t.Context(), "upload", streamKeys(small, nil), node.DatasetOptions{Replace: true})
+	require.NoError(t, err)
+	require.EqualValues(t, len(small), result.Added)
+	require.ErrorIs(t, instance.Provide(t.Context(), bulk...), node.ErrBacklog, "the write has waited for the end of the backlog")
+}

@@ -17,8 +17,8 @@ import (
 	"github.com/keysweep/keysweep/internal/node"
 )
 
-// maxDatasetUploads bounds the requests that each hold one batch of a dataset's keys.
-const maxDatasetUploads = 64
+// maxDatasetUploads bounds the requests that each hold one batch of a dataset's keys. It leaves room beside the 64 of a sync from a bucket.
+const maxDatasetUploads = 96
 
 // CatalogNode is the part of node.Node that serves datasets, denials and resends. A Node that lacks it has no such routes.
 type CatalogNode interface {
