@@ -34,6 +34,7 @@ type Resources struct {
 	// scheduler is nil in virtual time, where work takes no time.
 	scheduler *priority.Scheduler
 	pools     *wire.Pools
+	memory    *keystore.MemoryBudget
 	admission admission.Controller
 	// totalScopeSize is the sum of getScopeSize over nodes.
 	totalScopeSize atomic.Int64
@@ -80,7 +81,7 @@ func newResources(limits Limits, logger *slog.Logger, scheduler *priority.Schedu
 		return nil, err
 	}
 	r := &Resources{
-		scheduler: scheduler, pools: pools, nodes: map[*Node]bool{}, links: map[linkKey]*capacity.Link{},
+		scheduler: scheduler, pools: pools, memory: keystore.NewMemoryBudget(0), nodes: map[*Node]bool{}, links: map[linkKey]*capacity.Link{},
 		restoreLimiter: rate.NewLimiter(maxRestoreRate, restoreBurst),
 	}
 	r.limits.Store(&limits)
@@ -182,7 +183,7 @@ func (r *Resources) Close() error {
 // buildStoreOptions returns the options that tie a keystore to r.
 func (r *Resources) buildStoreOptions(config Config, options Options) keystore.Options {
 	return keystore.Options{
-		FS: options.FS, Scope: options.Scope, Logger: config.Logger, SetSyncing: r.setSyncing,
+		FS: options.FS, Scope: options.Scope, Memory: r.memory, Logger: config.Logger, SetSyncing: r.setSyncing,
 		Yield: func() { r.scheduler.Yield(priority.Maintenance) }, YieldBulk: func() { r.scheduler.Yield(priority.Bulk) },
 	}
 }

@@ -85,9 +85,7 @@ func (s *Store) captureSource() (*backupSource, error) {
 	if err != nil {
 		return nil, err
 	}
-	if source.filterNames, err = s.root.FS.List(s.root.Join(filterDirectory)); err != nil {
-		return nil, err
-	}
+	source.filterNames = s.fingerprints.ListNames()
 	s.commitLock.acquire()
 	defer s.commitLock.release()
 	source.checkpoint, source.segmentSizes = *s.checkpoint.current.Load(), s.log.ListFiles()

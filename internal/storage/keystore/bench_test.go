@@ -75,7 +75,7 @@ func BenchmarkRead(b *testing.B) {
 	drawRegion := func() keyspace.Range { return keyspace.NewPrefix(keyspace.Position(rand.Uint32()), 5).Range() }
 	// scanRegion reads a region as transfers do: with a new call of Scan for every 256 keys.
 	scanRegion := func(peerCount int, after Sequence) (keyCount int) {
-		store.cache = &pageCache{capacity: store.limits.cacheBytes}
+		store.cache.clear()
 		region := drawRegion()
 		for range peerCount {
 			for rest, more := region, true; more; {

@@ -24,19 +24,26 @@ type rangePage struct {
 	isSparse bool
 	// isPartial tells that the page lacks the keys of a bad sector. Such a page is not cached.
 	isPartial bool
+	// cache is set once the page is in it.
+	cache *pageCache
 }
 
-// pageCache holds the most recently used pages up to capacity bytes, so that
-// the peers of a region share one read of its keys.
-type pageCache struct {
-	layout   base.Layout
+// batchLRU holds the most recently used pages of all stores of a MemoryBudget, up to capacity bytes.
+type batchLRU struct {
 	capacity int
 
+	// mutex also guards each pageCache that uses this.
 	mutex sync.Mutex
 	size  int
 	// recency holds *rangePage values, most recently used first.
 	recency list.List
-	// complete and partial hold the elements of recency with after = 0 and after > 0, sorted and
+}
+
+// pageCache is one store's pages in lru, so that the peers of a region share one read of its keys.
+type pageCache struct {
+	layout base.Layout
+	lru    *batchLRU
+	// complete and partial hold the elements of lru.recency with after = 0 and after > 0, sorted and
 	// disjoint. They are separate so that scans for new keys do not evict a sweep's pages.
 	complete, partial [base.PartitionCount][]*list.Element
 }
@@ -55,12 +62,12 @@ func (c *pageCache) searchPages(position keyspace.Position, after Sequence) (*[]
 // findPage returns the page that contains keyRange.First, or nil. It also
 // returns keyRange without the positions from the following page on.
 func (c *pageCache) findPage(keyRange keyspace.Range, after Sequence) (found *rangePage, gap keyspace.Range) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.lru.mutex.Lock()
+	defer c.lru.mutex.Unlock()
 	pages, index := c.searchPages(keyRange.First, after)
 	rest := (*pages)[index:]
 	if len(rest) > 0 && getPage(rest[0]).keyRange.First <= keyRange.First {
-		c.recency.MoveToFront(rest[0])
+		c.lru.recency.MoveToFront(rest[0])
 		found, rest = getPage(rest[0]), rest[1:]
 	}
 	if len(rest) > 0 {
@@ -71,22 +78,35 @@ func (c *pageCache) findPage(keyRange keyspace.Range, after Sequence) (found *ra
 
 // addPage inserts page instead of the pages that it overlaps.
 func (c *pageCache) addPage(page *rangePage) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.lru.mutex.Lock()
+	defer c.lru.mutex.Unlock()
 	pages, index := c.searchPages(page.keyRange.First, page.after)
 	for index < len(*pages) && getPage((*pages)[index]).keyRange.First <= page.keyRange.Last {
 		c.removePage((*pages)[index])
 	}
-	*pages = slices.Insert(*pages, index, c.recency.PushFront(page))
-	c.size += cacheEntryOverhead + page.keys.MemorySize()
-	for c.size > c.capacity {
-		c.removePage(c.recency.Back())
+	page.cache = c
+	*pages = slices.Insert(*pages, index, c.lru.recency.PushFront(page))
+	c.lru.size += cacheEntryOverhead + page.keys.MemorySize()
+	for c.lru.size > c.lru.capacity {
+		oldest := c.lru.recency.Back()
+		getPage(oldest).cache.removePage(oldest)
 	}
 }
 
 func (c *pageCache) removePage(element *list.Element) {
-	page := c.recency.Remove(element).(*rangePage)
+	page := c.lru.recency.Remove(element).(*rangePage)
 	pages, index := c.searchPages(page.keyRange.First, page.after)
 	*pages = slices.Delete(*pages, index, index+1)
-	c.size -= cacheEntryOverhead + page.keys.MemorySize()
+	c.lru.size -= cacheEntryOverhead + page.keys.MemorySize()
+}
+
+// clear removes all pages of the store.
+func (c *pageCache) clear() {
+	c.lru.mutex.Lock()
+	defer c.lru.mutex.Unlock()
+	for index := range base.PartitionCount {
+		for _, element := range slices.Concat(c.complete[index], c.partial[index]) {
+			c.removePage(element)
+		}
+	}
 }

@@ -182,7 +182,7 @@ func (c catalogCore) WaitForFlushes(ctx context.Context, position keyspace.Posit
 	s := c.store
 	s.yieldBulk()
 	for ctx.Err() == nil && s.checkOpen() == nil && s.health.flushFailure.Load() == nil {
-		if current := s.view.Load(); current.BufferedBytes <= s.limits.bufferBytes*17/16 && current.GetPartition(position).BufferedBytes <= 2*maxPartitionBytes {
+		if current := s.view.Load(); current.BufferedBytes <= s.memory.getBufferLimit(s)*17/16 && current.GetPartition(position).BufferedBytes <= 2*s.limits.partitionBytes {
 			return
 		}
 		time.Sleep(bufferPollPeriod)

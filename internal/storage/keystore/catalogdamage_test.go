@@ -21,7 +21,7 @@ import (
 )
 
 // manualLimits has small pages and batches, and a write buffer that only flushAllPartitions empties.
-var manualLimits = limits{bufferBytes: 64 << 20, cacheBytes: 16 << 10, pageKeys: 64, rebuildStepKeys: 64, syncBatchKeys: 64, sortBytes: 1 << 20}
+var manualLimits = limits{bufferBytes: 64 << 20, cacheBytes: 16 << 10, pageKeys: 64, syncBatchKeys: 64, sortBytes: 1 << 20}
 
 func flushAllPartitions(t testing.TB, store *Store) {
 	require.NoError(t, store.runInMaintainer((*maintainer).flushLog))

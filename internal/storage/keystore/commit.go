@@ -78,7 +78,7 @@ func (s *Store) isBufferFull(deleting bool) bool {
 	if deleting {
 		return s.view.Load().BufferedBytes >= s.limits.bufferBytes*5/2
 	}
-	return s.view.Load().BufferedBytes >= s.limits.bufferBytes*3/2
+	return s.view.Load().BufferedBytes >= s.memory.getBufferLimit(s)*3/2
 }
 
 // commit is the work in progress of one group.

@@ -189,7 +189,7 @@ func TestDamagedOrMissingFiltersChangeNoResult(t *testing.T) {
 	runWithStore(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 		require.NoError(t, store.Close())
 		for offset := range 200 {
-			flipBytes(t, store.root.Child(filterDirectory), ".bloom", offset)
+			flipBytes(t, store.root.Child(filterDirectory), ".fp", offset)
 		}
 		for _, keyCount := range []int{1000, 1500} {
 			store = openStore(t, disk, tinyLimits)

@@ -34,7 +34,7 @@ const (
 var wholeLayout base.Layout
 
 // tinyLimits makes a few hundred keys cause flushes, segment rotation, eviction and sort files.
-var tinyLimits = limits{bufferBytes: 8 << 10, cacheBytes: 16 << 10, pageKeys: 8, rebuildStepKeys: 8, syncBatchKeys: 8, sortBytes: 16 << 10}
+var tinyLimits = limits{bufferBytes: 8 << 10, cacheBytes: 16 << 10, pageKeys: 8, syncBatchKeys: 8, sortBytes: 16 << 10}
 
 func openStore(t testing.TB, fs vfs.FS, storeLimits limits) *Store {
 	t.Helper()

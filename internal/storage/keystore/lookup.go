@@ -58,7 +58,7 @@ func (s *Store) lookUpKeys(ctx context.Context, current *memtable.View, l *looku
 		for keyIndex := range keys.Entries {
 			keys.Entries[keyIndex].SetSequence(0)
 		}
-		for _, keyIndex := range s.filters.FindCandidates(index, keys.Len(), keys.Key) {
+		for _, keyIndex := range s.fingerprints.FindCandidates(index, keys) {
 			if _, isBuffered := state.FindLatest(keys.Position(keyIndex), keys.Key(keyIndex)); !isBuffered {
 				candidates = append(candidates, &keys.Entries[keyIndex])
 			}

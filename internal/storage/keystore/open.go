@@ -17,7 +17,8 @@ import (
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/commitlog"
-	"github.com/keysweep/keysweep/internal/storage/keystore/filter"
+	"github.com/keysweep/keysweep/internal/storage/keystore/fingerprint"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
 	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 	"github.com/keysweep/keysweep/internal/storage/pebbledb"
@@ -50,8 +51,10 @@ func Open(path string, options Options) (*Store, error) {
 	}
 	s.updateGauges()
 	s.workers.Go(s.runCommitter)
-	s.workers.Go(func() { s.filters.Prefetch(s.ctx) })
-	s.workers.Go((&maintainer{store: s, stepped: newSignal()}).run)
+	s.workers.Go(newMaintainer(s).run)
+	s.workers.Go(s.compactor.run)
+	s.workers.Go(s.salvager.run)
+	s.workers.Go(func() { s.fingerprints.Maintain(s.ctx, func(err error) { _ = s.countDiskError(err) }) })
 	_ = s.catalog.Load() // After an error the keys can be announced, and each write tries again.
 	return s, nil
 }
@@ -82,7 +85,8 @@ func newStore(path string, options Options) *Store {
 		limits:        cmp.Or(options.limits, defaultLimits),
 		logger:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		yield:         yield,
-		filters:       filter.NewSet(root.Child(filterDirectory), yield),
+		memory:        options.Memory,
+		workDue:       newSignal(),
 		files:         files,
 		yieldBulk:     options.YieldBulk,
 		setSyncing:    options.SetSyncing,
@@ -94,7 +98,7 @@ func newStore(path string, options Options) *Store {
 		summaries:     &summaryTable{layout: base.NewLayout(options.Scope)},
 		state:         stateLog{lock: newLock(), pending: map[string][]byte{}},
 		commitLock:    newLock(),
-		flushLock:     newLock(),
+		flushLock:     newSharedLock(),
 		requests:      make(chan *request),
 		bulkRequests:  make(chan *request),
 		committed:     newSignal(),
@@ -102,13 +106,28 @@ func newStore(path string, options Options) *Store {
 	}
 	s.commitLimiter = rate.NewLimiter(rate.Every(options.MinCommitInterval), 1)
 	s.checkpoint.current.Store(new(checkpoint))
-	s.tables = tables.New(s.layout, root.Child(tableDirectory), root.Child(scratchDirectory), s.logger, s.tablesChanged.notify)
+	s.tables = tables.New(s.layout, root.Child(tableDirectory), root.Child(scratchDirectory), s.logger, func() { s.tablesChanged.notify(); s.salvager.requested.notify() })
+	s.tables.BaseLevelBytes = s.limits.baseLevelBytes
 	s.log = commitlog.New(root.Child(logDirectory), s.limits.getSegmentBytes())
 	s.catalog = catalog.New(catalogCore{s}, catalog.Config{Layout: s.layout, BatchKeys: s.limits.syncBatchKeys})
 	s.reconciler = reconcile.New(reconcileCore{catalogCore{s}}, s.catalog, reconcile.Config{
 		Layout: s.layout, Scratch: root.Child(scratchDirectory), SortBytes: s.limits.sortBytes, BatchKeys: s.limits.syncBatchKeys, IsReplicated: s.replicator != nil, Logger: s.logger,
 	})
-	s.cache = &pageCache{layout: s.layout, capacity: s.limits.cacheBytes}
+	s.limits.partitionBytes = cmp.Or(s.limits.partitionBytes, maxPartitionBytes)
+	if s.memory == nil {
+		s.memory = NewMemoryBudget(0)
+		s.memory.bufferBytes, s.memory.batches.capacity = s.limits.bufferBytes, s.limits.cacheBytes
+	}
+	s.cache = &pageCache{layout: s.layout, lru: &s.memory.batches}
+	s.compactor = &compactor{store: s, lock: newLock(), requested: newSignal()}
+	s.salvager = &salvager{store: s, lock: newLock(), requested: newSignal()}
+	s.fingerprints = fingerprint.NewSet(fingerprint.Config{
+		Directory: root.Child(filterDirectory), Layout: s.layout, Yield: yield,
+		GetFilterLimit: func() int64 { return s.memory.getFilterLimit(s) },
+		ScanKeys: func(index base.Partition, visit func(memtable.SortedRun) error) error {
+			return s.tables.Scan(tables.Query{Range: s.layout.GetRange(index), Limit: 4 * s.limits.pageKeys}, visit)
+		},
+	})
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -144,10 +163,11 @@ func (s *Store) openFiles(isRepair bool) error {
 		return errors.Join(err, s.closeFiles(), s.lock.Close())
 	}
 	// Files may change from here on. A disk that refuses writes leaves the store readable, and the maintainer reports and retries it.
-	if err := errors.Join(s.startScratchRemoval(), s.filters.RemoveOrphans()); err != nil {
+	if err := errors.Join(s.startScratchRemoval(), s.fingerprints.RemoveOrphans()); err != nil {
 		s.logger.Warn("cannot remove the keystore's temporary files", "error", err)
 	}
 	s.health.logFailed.Store(s.log.Confirm() != nil)
+	s.tables.BlockCache = s.memory.addStore(s)
 	_ = s.tables.Reopen()
 	s.logDamage(s.ListDamage())
 	return nil

@@ -71,9 +71,11 @@ func (s *Store) recoverKeys() error {
 		logStart = max(logStart, header.LogStart)
 		if header.FlushedCommit > 0 {
 			copy(s.summaries.getPartitionTotals(index), header.Prefixes[:])
-			s.filters.Open(index, header.FlushedCommit, header.Filter)
+			s.fingerprints.Reset(index, header.FlushedCommit, header.CountKeys())
+			s.compactor.deletedRows[index].Store(header.DeletedRows)
 		}
 	}
+	s.fingerprints.OpenFiles()
 	runs, last, err := s.replayLog(logStart, func(index base.Partition) Sequence { return recovered.Partitions[index].FlushedCommit })
 	if err != nil {
 		return err

@@ -85,7 +85,7 @@ func (s *Store) VerifyTables(ctx context.Context) error {
 	files, err := s.tables.ListFiles()
 	for index := 0; index < len(files) && err == nil; index++ {
 		if err = cmp.Or(ctx.Err(), s.tables.VerifyFile(files[index], s.yieldBulk)); tables.IsLost(err) {
-			err = s.runInMaintainer((*maintainer).salvageTables)
+			err = s.salvager.salvageTables()
 		}
 	}
 	if release(); err != nil {
@@ -138,13 +138,12 @@ func (s *Store) rebuildInto(ctx context.Context, target *Store, cause string) er
 	if err != nil {
 		return err
 	}
-	err = errors.Join(commitlog.Create(target.root.Child(logDirectory), rebuilt.Commit+1),
-		target.root.Child(filterDirectory).Create(), target.tables.Create(), target.tables.Reopen())
+	err = errors.Join(commitlog.Create(target.root.Child(logDirectory), rebuilt.Commit+1), target.tables.Create(), target.tables.Reopen())
 	for _, salvaged := range partitions {
 		// Even a store without keys needs one header, which tells where its log starts.
 		if err == nil && (salvaged.lastSequence > 0 || salvaged.index == 0) {
 			salvaged.header.FlushedCommit, salvaged.header.LogStart = rebuilt.Commit, rebuilt.Commit+1
-			err = target.tables.Ingest(func(table *tables.Writer) error { return salvaged.writeFiles(ctx, table, target.filters) })
+			err = target.tables.Ingest(func(table *tables.Writer) error { return salvaged.writeTable(ctx, table) })
 		}
 	}
 	if err != nil {

@@ -1,16 +1,15 @@
 package keystore
 
 import (
-	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
+	"time"
 
+	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
-	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
-	"github.com/keysweep/keysweep/internal/storage/keystore/filter"
 	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 )
@@ -19,7 +18,7 @@ import (
 func (s *Store) retryAfterSalvage(read func() error) error {
 	err := read()
 	for attempt := 0; err != nil && tables.IsDamage(err) && attempt < base.PartitionCount; attempt++ {
-		if salvageErr := s.runInMaintainer((*maintainer).salvageTables); salvageErr != nil {
+		if salvageErr := s.salvager.salvageTables(); salvageErr != nil {
 			return errors.Join(err, salvageErr)
 		}
 		err = read()
@@ -27,181 +26,223 @@ func (s *Store) retryAfterSalvage(read func() error) error {
 	return err
 }
 
-// salvageTables replaces the tables in which a read or a compaction has met damage.
-func (m *maintainer) salvageTables() error {
-	s := m.store
-	for index := range base.Partition(base.PartitionCount) {
-		if !s.tables.IsDamaged(index) {
-			continue
-		}
-		if err := s.salvagePartition(index); err != nil {
-			return fmt.Errorf("salvage partition %d: %w", index, err)
-		}
-		// The salvage has flushed the partition and rebuilt its filter.
-		if m.unfinished != nil && m.unfinished.index == index {
-			m.unfinished = nil
-		}
-		m.rebuild = nil
-		m.sublevelCount = s.updateGauges()
-	}
-	return s.tables.DropDamagedState()
+// errSalvageConflict means that a commit during a salvage relied on a row that the salvage lost or revived.
+var errSalvageConflict = errors.New("a commit during the salvage conflicts with its result")
+
+// salvager replaces the tables in which a read or a compaction has met damage.
+type salvager struct {
+	store *Store
+	// lock is held during salvageTables. It is taken before all others of the store, except backupLock and checkpoint.unreadableLock.
+	lock      lock
+	requested signal
+	// failure is the error of the last salvageTables, or nil.
+	failure atomic.Pointer[error]
 }
 
-// salvagePartition replaces a partition's tables and runs by one table of its readable keys.
-// Commits wait meanwhile, because any key that they find saved may be lost.
-func (s *Store) salvagePartition(index base.Partition) error {
+func (v *salvager) run() {
+	for s := v.store; ; {
+		requested, retry := v.requested, (<-chan time.Time)(nil)
+		if v.salvageTables() != nil {
+			requested, retry = nil, time.After(retryDelay)
+		}
+		select {
+		case <-requested:
+		case <-retry:
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+func (v *salvager) getFailure() error {
+	if failure := v.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// salvageTables returns nil once no table is known to be damaged.
+func (v *salvager) salvageTables() (err error) {
+	s := v.store
+	v.lock.acquire()
+	defer v.lock.release()
+	hasSalvaged := false
+	for index := base.Partition(0); index < base.PartitionCount && err == nil; index++ {
+		if err = s.checkOpen(); err != nil || !s.tables.IsDamaged(index) {
+			continue
+		}
+		if err = (&salvage{store: s, index: index}).run(false); errors.Is(err, errSalvageConflict) {
+			err = (&salvage{store: s, index: index}).run(true)
+		}
+		if hasSalvaged = true; err != nil {
+			err = fmt.Errorf("salvage partition %d: %w", index, err)
+		}
+	}
+	if err == nil {
+		err = s.tables.DropDamagedState()
+	}
+	previous := v.getFailure()
+	if v.failure.Store(&err); hasSalvaged || previous != nil || err != nil {
+		v.requested.notify() // The goroutine of run retries the failure of another.
+		s.tablesChanged.notify()
+	}
+	return err
+}
+
+// salvage replaces a partition's tables and runs by one table of its readable keys.
+//
+// It freezes the runs, and writes that table while commits and the flushes of other partitions go on. It then checks that the commits
+// since have found each of their keys as the table has it. Otherwise it must be repeated while commits wait.
+type salvage struct {
+	store *Store
+	index base.Partition
+	// frozen has the runs that the table includes.
+	frozen   *memtable.Partition
+	salvaged *salvagedPartition
+	// installCommit is the commit from which readers see the result, and totals its header with the commits since frozen.
+	installCommit Sequence
+	totals        tables.Header
+	hasLocks      bool
+}
+
+func (v *salvage) run(blocksCommits bool) error {
+	s := v.store
 	s.measureFreeSpace()
-	if freeBytes := s.health.freeBytes.Load(); freeBytes >= 0 && freeBytes < s.health.tableBytes.Load()/base.PartitionCount {
+	if s.isFreeSpaceBelow(s.health.tableBytes.Load() / base.PartitionCount) {
 		return ErrDiskFull
 	}
-	s.flushLock.acquire()
-	defer s.flushLock.release()
-	s.commitLock.acquire()
-	defer s.commitLock.release()
 	defer s.files.retainFiles()()
 	s.health.isSalvaging.Store(true)
 	defer s.health.isSalvaging.Store(false)
-
-	// An empty commit gives the partition a new flushedCommit, which outdates earlier lookups and cached pages.
+	defer v.releaseLocks()
+	v.acquireLocks()
+	if err := v.freezeRuns(); err != nil {
+		return err
+	} else if !blocksCommits {
+		v.releaseLocks()
+	}
+	if err := v.salvaged.countKeys(s.ctx); err != nil {
+		return err
+	}
+	if err := s.tables.Replace(v.index, func(table *tables.Writer) error { return v.salvaged.writeTable(s.ctx, table) }, v.prepareInstall); err != nil {
+		return err
+	}
 	next := *s.view.Load()
-	next.Sequence++
-	files, err := s.tables.ListFiles()
-	if err = cmp.Or(err, s.log.Prepare(next.Sequence)); err == nil {
-		err = s.reportLogOutcome(s.appendCommit(next, memtable.SortedRun{}))
-	}
-	if err != nil {
-		return err
-	}
-	salvaged := &salvagedPartition{layout: s.layout, index: index, rows: s.tables.NewSalvage(index, files, false), changes: next.Partitions[index].CollectChanges(s.layout.GetRange(index), 0, 0)}
-	next.SetPartition(index, &memtable.Partition{FlushedCommit: next.Sequence, LastDeletion: next.Sequence, LastSalvage: next.Sequence})
-	salvaged.header = tables.Header{FlushedCommit: next.Sequence, LogStart: next.FindLogStart()}
-	if err := salvaged.countKeys(s.ctx); err != nil {
-		return err
-	}
-	if err := cmp.Or(s.recordLoss(salvaged), s.saveLastGeneration()); err != nil {
-		return err
-	}
-	if err := s.tables.Replace(index, func(table *tables.Writer) error { return salvaged.writeFiles(s.ctx, table, s.filters) }); err != nil {
-		return err
-	}
-	for _, name := range s.filters.Open(index, next.Sequence, salvaged.header.Filter) {
-		_ = s.root.Child(filterDirectory).RemoveFile(name) // Open removes a file that remains.
-	}
+	installed := next.Partitions[v.index].DropFrozenRuns()
+	installed.LastDeletion, installed.LastSalvage = v.installCommit, v.installCommit
+	next.SetPartition(v.index, installed)
+	s.fingerprints.Reset(v.index, installed.FlushedCommit, v.salvaged.header.CountKeys())
+	s.compactor.deletedRows[v.index].Store(0)
 	s.catalog.RecordSalvage()
 	s.view.Store(&next)
-	s.summaries.replacePartitionTotals(index, &salvaged.header)
+	s.summaries.replacePartitionTotals(v.index, &v.totals)
 	s.flushed.notify()
 	return nil
 }
 
-// recordLoss adds the gaps of salvaged to the checkpoint. Equal key counts do not excuse a gap, which may have held as many deletions as keys.
-func (s *Store) recordLoss(salvaged *salvagedPartition) error {
-	hasEqualCount := func(a, b tables.Prefix16Totals) bool { return a.Count == b.Count }
-	expected := s.summaries.getPartitionTotals(salvaged.index)
-	if len(salvaged.rows.Gaps) == 0 && slices.EqualFunc(salvaged.header.Prefixes[:len(expected)], expected, hasEqualCount) {
-		return nil
+// acquireLocks excludes compactions, flushes and commits, unless it has done so already.
+func (v *salvage) acquireLocks() {
+	if s := v.store; !v.hasLocks {
+		s.compactor.lock.acquire()
+		s.flushLock.acquire()
+		s.commitLock.acquire()
 	}
-	damage := salvaged.listDamage()
-	if len(damage) == 0 {
-		bounds := s.layout.GetRange(salvaged.index)
-		damage = []Damage{{First: bounds.First, Last: bounds.Last, Cause: tableDirectory}}
-	}
-	s.logDamage(damage)
-	return s.checkpoint.update(func(next *checkpoint) { next.addDamage(damage, salvaged.header.FlushedCommit) })
+	v.hasLocks = true
 }
 
-// salvagedPartition is the readable rows of a partition, with later changes applied.
-type salvagedPartition struct {
-	layout  base.Layout
-	index   base.Partition
-	rows    *tables.Salvage
-	changes memtable.SortedRun
-	// ended has the denials that writeFiles omits. It may be nil.
-	ended catalog.EndedDenials
-	// header is completed by countKeys and writeFiles, in that order.
-	header tables.Header
-	// hasDenials, lastID and lastSequence, that of the newest row, are set by countKeys.
-	hasDenials   bool
-	lastID       catalog.ID
-	lastSequence Sequence
+func (v *salvage) releaseLocks() {
+	if s := v.store; v.hasLocks {
+		s.commitLock.release()
+		s.flushLock.release()
+		s.compactor.lock.release()
+	}
+	v.hasLocks = false
 }
 
-func (s *salvagedPartition) scanKeys(ctx context.Context, visit func(base.Row) error) error {
-	changes := s.changes.SelectLatest(0, 0)
-	// visitChanges visits the changes up to the key of limit, and reports whether one of them has that key.
-	visitChanges := func(limit *base.Row) (isChanged bool, err error) {
-		for ; changes.Len() > 0 && err == nil; changes.Entries = changes.Entries[1:] {
-			change, order := changes.GetRow(0), -1
-			if limit != nil {
-				order = cmp.Or(cmp.Compare(change.Position, limit.Position), bytes.Compare(change.Key, limit.Key))
-			}
-			if order > 0 {
-				break
-			}
-			if isChanged = order == 0; !changes.Entries[0].IsDeletion() {
-				err = visit(change)
-			}
-		}
-		return isChanged, cmp.Or(err, ctx.Err())
+// commitNothing makes an empty commit, and returns its view.
+func (v *salvage) commitNothing() (memtable.View, error) {
+	s := v.store
+	next := *s.view.Load()
+	next.Sequence++
+	if err := s.log.Prepare(next.Sequence); err != nil {
+		return next, err
 	}
-	err := s.rows.Scan(func(row base.Row) error {
-		if isChanged, err := visitChanges(&row); isChanged || err != nil {
-			return err
-		}
-		return visit(row)
-	})
-	if err == nil {
-		_, err = visitChanges(nil)
-	}
-	return err
+	return next, s.reportLogOutcome(s.appendCommit(next, memtable.SortedRun{}))
 }
 
-func (s *salvagedPartition) countKeys(ctx context.Context) error {
-	prefix := s.layout.GetPrefix(s.index)
-	return s.scanKeys(ctx, func(row base.Row) error {
-		if s.lastSequence = max(s.lastSequence, row.Sequence); base.IsCatalogRow(row.Key) {
-			s.hasDenials, s.lastID = s.hasDenials || catalog.IsDenialRow(row), max(s.lastID, catalog.DecodeID(row))
-			return nil
-		} else if !prefix.Contains(row.Position) {
-			return fmt.Errorf("%w: partition %d has a key at position %08x, outside the prefix %s", ErrScopeMismatch, s.index, row.Position, prefix)
-		}
-		totals := &s.header.Prefixes[row.Position.Prefix16()-prefix.Start.Prefix16()]
-		totals.Count, totals.Latest = totals.Count+1, max(totals.Latest, row.Sequence)
-		return nil
-	})
-}
-
-// writeFiles writes the header and the keys to table, and their filter to filters.
-func (s *salvagedPartition) writeFiles(ctx context.Context, table *tables.Writer, filters *filter.Set) error {
-	countedGaps := s.rows.Gaps
-	built := filter.NewBuilder(s.index, s.header.CountKeys())
-	s.header.Filter = filter.Info{Size: built.Size(), KeyCount: s.header.CountKeys()}
-	if err := table.WriteHeader(s.index, &s.header); err != nil {
-		return err
-	}
-	err := s.scanKeys(ctx, func(row base.Row) error {
-		if s.ended.ContainsRow(row) {
-			return nil
-		} else if !base.IsCatalogRow(row.Key) {
-			built.AddHashes([]uint64{filter.HashKey(row.Key)}, func() {})
-		}
-		return table.WriteKey(row, 0)
-	})
+// freezeRuns sets frozen and salvaged. An empty commit gives the partition a new FlushedCommit, which outdates earlier lookups.
+func (v *salvage) freezeRuns() error {
+	s := v.store
+	files, err := s.tables.ListFiles()
 	if err != nil {
 		return err
-	} else if !slices.Equal(countedGaps, s.rows.Gaps) {
-		return fmt.Errorf("two reads of the tables skipped the ranges %v and %v", countedGaps, s.rows.Gaps)
 	}
-	written, err := filters.Write(s.index, s.header.FlushedCommit, built)
-	if err == nil && written != s.header.Filter {
-		return fmt.Errorf("two reads of the tables found %d and %d keys", s.header.Filter.KeyCount, written.KeyCount)
+	next, err := v.commitNothing()
+	if err != nil {
+		return err
 	}
-	return err
+	next.SetPartition(v.index, next.Partitions[v.index].AddRun(memtable.CommitRun{FirstCommit: next.Sequence, LastCommit: next.Sequence}))
+	v.salvaged = &salvagedPartition{layout: s.layout, index: v.index, rows: s.tables.NewSalvage(v.index, files, false)}
+	v.frozen, v.salvaged.header = s.freezePartition(next, v.index)
+	v.salvaged.changes = v.frozen.MergeChanges()
+	return nil
 }
 
-func (s *salvagedPartition) listDamage() (damage []Damage) {
-	for _, gap := range s.rows.Gaps {
-		damage = append(damage, Damage{First: gap.Range.First, Last: gap.Range.Last, Cause: tableDirectory + "/" + gap.File})
+// prepareInstall checks the written table against the commits since frozen, and durably records the loss. It returns with the locks held.
+func (v *salvage) prepareInstall(readRows tables.RowReader) error {
+	s := v.store
+	v.acquireLocks()
+	later := s.view.Load().Partitions[v.index].DropFrozenRuns().MergeChanges()
+	v.totals = v.salvaged.header
+	for _, e := range later.Entries {
+		if e.IsCatalogRow() {
+			continue
+		} else if totals := v.salvaged.selectTotals(&v.totals, e.Position); e.IsDeletion() {
+			totals.Count--
+		} else {
+			totals.Count, totals.Latest = totals.Count+1, max(totals.Latest, e.Sequence())
+		}
 	}
-	return damage
+	damage := v.listDamage()
+	for _, entry := range damage {
+		if err := checkFirstChanges(later.SliceRange(keyspace.Range{First: entry.First, Last: entry.Last}), readRows); err != nil {
+			return err
+		}
+	}
+	// The second empty commit outdates the pages and the comparisons of syncs from during the salvage.
+	next, err := v.commitNothing()
+	v.installCommit, v.totals.FlushedCommit = next.Sequence, next.Sequence
+	if err == nil && len(damage) > 0 {
+		s.logDamage(damage)
+		err = s.checkpoint.update(func(next *checkpoint) { next.addDamage(damage, v.installCommit) })
+	}
+	return cmp.Or(err, s.saveLastGeneration())
+}
+
+// listDamage returns where the salvage may have lost or revived rows. Equal key counts do not excuse a gap, which may have held as many deletions as keys.
+func (v *salvage) listDamage() []Damage {
+	hasEqualCount := func(a, b tables.Prefix16Totals) bool { return a.Count == b.Count }
+	expected := v.store.summaries.getPartitionTotals(v.index)
+	if damage := v.salvaged.listDamage(); len(damage) > 0 || slices.EqualFunc(v.totals.Prefixes[:len(expected)], expected, hasEqualCount) {
+		return damage
+	}
+	bounds := v.store.layout.GetRange(v.index)
+	return []Damage{{First: bounds.First, Last: bounds.Last, Cause: tableDirectory}}
+}
+
+// checkFirstChanges returns errSalvageConflict unless each key's first entry in changes deletes its row in the table, or saves a key without one.
+func checkFirstChanges(changes memtable.SortedRun, readRows tables.RowReader) error {
+	for index, e := range changes.Entries {
+		if index > 0 && changes.IsSuperseded(index-1) {
+			continue
+		}
+		rows, err := readRows(e.Position)
+		if err != nil {
+			return err
+		}
+		if stored, isStored := rows.FindLatest(e.Position, changes.Key(index)); isStored != e.IsDeletion() || isStored && stored.Sequence() != e.Sequence() {
+			return errSalvageConflict
+		}
+	}
+	return nil
 }

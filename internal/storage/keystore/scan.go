@@ -122,7 +122,7 @@ func (s *Store) updateCache(cached *rangePage, state *memtable.Partition, gap ke
 // refreshPage returns cached with the changes of state applied. It returns nil
 // if cached is nil, lacks keys above after, or is no cheaper than a new read.
 func refreshPage(cached *rangePage, state *memtable.Partition, after Sequence) *rangePage {
-	if cached == nil || cached.after > after || cached.asOf < state.FlushedCommit {
+	if cached == nil || cached.after > after || cached.asOf < state.GetTablesCommit() {
 		return nil
 	}
 	if cached.asOf >= state.LastCommit() {

@@ -17,7 +17,7 @@ import (
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/commitlog"
-	"github.com/keysweep/keysweep/internal/storage/keystore/filter"
+	"github.com/keysweep/keysweep/internal/storage/keystore/fingerprint"
 	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
 	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
@@ -41,6 +41,8 @@ type Sequence = base.Sequence
 type Options struct {
 	// Scope is the positions of the keys that the store accepts. It is fixed when the store is created. The zero value is the whole keyspace.
 	Scope keyspace.Prefix
+	// Memory may be shared with other stores. nil gives the store a default budget of its own.
+	Memory *MemoryBudget
 	// FS is the file system. nil is the disk.
 	FS vfs.FS
 	// Logger receives structured logs. nil discards them.
@@ -65,26 +67,31 @@ type Options struct {
 
 // limits bounds the store's memory.
 type limits struct {
-	// bufferBytes is the size of the runs at which flushes start. Put waits at 1.5 times as much.
+	// bufferBytes is the size of the runs at which flushes start, unless Options.Memory is short. Put waits at 1.5 times as much.
 	bufferBytes int
-	cacheBytes  int
+	// partitionBytes is the size of one partition's runs from which it is flushed. Larger runs take too long to merge within a commit.
+	partitionBytes int
+	// baseLevelBytes is tables.Store.BaseLevelBytes.
+	baseLevelBytes int64
+	// cacheBytes is the capacity of the batch cache without Options.Memory.
+	cacheBytes int
 	// pageKeys is how many keys a page takes from the tables and from each run.
 	pageKeys int
-	// rebuildStepKeys is how many keys one step of a filterRebuild reads.
-	rebuildStepKeys int
 	// syncBatchKeys is how many keys a sync commits at once.
 	syncBatchKeys int
 	// sortBytes is the memory in which a sync sorts its input.
 	sortBytes int
 }
 
+const maxPartitionBytes = 4 << 20
+
 var defaultLimits = limits{
-	bufferBytes:     56 << 20,
-	cacheBytes:      48 << 20,
-	pageKeys:        1024,
-	rebuildStepKeys: 32768,
-	syncBatchKeys:   4096,
-	sortBytes:       32 << 20,
+	bufferBytes:    defaultBufferBytes,
+	partitionBytes: maxPartitionBytes,
+	cacheBytes:     defaultBatchCacheBytes,
+	pageKeys:       1024,
+	syncBatchKeys:  4096,
+	sortBytes:      32 << 20,
 }
 
 func (l limits) getSegmentBytes() int64 { return int64(l.bufferBytes / 16) }
@@ -104,7 +111,10 @@ type Store struct {
 	commitLimiter    *rate.Limiter
 
 	tables       *tables.Store
-	filters      *filter.Set
+	fingerprints *fingerprint.Set
+	memory       *MemoryBudget
+	compactor    *compactor
+	salvager     *salvager
 	summaries    *summaryTable
 	catalog      *catalog.Catalog
 	reconciler   *reconcile.Reconciler
@@ -120,8 +130,8 @@ type Store struct {
 	checkpoint checkpointFile
 	// backupLock is held during a backup, so that Close waits for its end.
 	backupLock lock
-	// flushLock excludes flushes. It is taken before commitLock and state.lock.
-	flushLock lock
+	// flushLock is shared by the flushes. It is taken before commitLock and state.lock.
+	flushLock sharedLock
 	// reservedHoldBytes counts the changes of Request.PrecedesRemoval since the reserve for removals was last free. Only the committer uses it.
 	reservedHoldBytes int64
 	// snapshotMutex keeps a flush from dropping runs between the two steps of Snapshot.
@@ -129,8 +139,8 @@ type Store struct {
 
 	requests, bulkRequests chan *request
 	tasks                  chan maintenanceTask
-	// committed and tablesChanged wake the maintainer, and flushed wakes the committer.
-	committed, tablesChanged, flushed signal
+	// committed, tablesChanged and workDue wake the maintainer, and flushed wakes the committer.
+	committed, tablesChanged, workDue, flushed signal
 
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -146,6 +156,8 @@ func (s *Store) Close() (err error) {
 		s.workers.Wait()
 		s.backupLock.acquire()
 		defer s.backupLock.release()
+		s.salvager.lock.acquire()
+		defer s.salvager.lock.release()
 		s.state.lock.acquire()
 		defer s.state.lock.release()
 		if err := s.saveLogEnd(); err != nil {
@@ -162,7 +174,9 @@ func (s *Store) closeFiles() error {
 	s.checkpoint.close()
 	s.state.closeFile()
 	s.log.CloseSegment()
-	s.filters.Close()
+	s.fingerprints.Close()
+	s.cache.clear()
+	defer s.memory.removeStore(s)
 	return s.tables.Close()
 }
 
@@ -172,24 +186,4 @@ func (s *Store) checkOpen() error {
 		return ErrClosed
 	}
 	return nil
-}
-
-// lock is a mutex that may be held across disk writes: unlike a sync.Mutex, it
-// lets virtual time advance in a testing/synctest bubble while goroutines wait.
-type lock chan struct{}
-
-func newLock() lock     { return make(lock, 1) }
-func (l lock) acquire() { l <- struct{}{} }
-func (l lock) release() { <-l }
-
-// signal wakes one receiver. Notifications coalesce.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
 }

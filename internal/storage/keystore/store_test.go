@@ -156,7 +156,7 @@ func TestConcurrentCallersReadTheirOwnWrites(t *testing.T) {
 	}
 	require.NoError(t, callers.Wait())
 	requireKeys(t, store, shared)
-	require.LessOrEqual(t, store.cache.size, tinyLimits.cacheBytes)
+	require.LessOrEqual(t, store.cache.lru.size, tinyLimits.cacheBytes)
 }
 
 // openFlushedStore returns a reopened store whose keys are in tables, and a counter of reads from those.

@@ -16,6 +16,7 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
+	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 )
 
 // breakSector fails the reads of path that start up to one block before offset, until a repair moves the store.
@@ -107,13 +108,13 @@ func TestBadSectorDoesNotStopFlushes(t *testing.T) {
 			require.Zero(t, store.view.Load().BufferedBytes)
 		}
 		require.False(t, store.Usage().Overloaded)
-		require.Less(t, store.tables.CountLevel0Tables(0), maxSublevels)
+		require.Less(t, store.tables.CountLevel0Tables()[0], tables.MaxSublevels)
 
 		disk.clearFaults()
 		time.Sleep(2 * time.Hour)
 		require.NoError(t, store.Delete(t.Context(), keys[:1]))
 		time.Sleep(time.Second)
-		require.Less(t, store.tables.CountLevel0Tables(1), maxSublevels)
+		require.Less(t, store.tables.CountLevel0Tables()[1], tables.MaxSublevels)
 		requireKeys(t, store, keys[1:])
 	})
 }

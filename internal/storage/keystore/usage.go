@@ -16,7 +16,7 @@ const readFailureWindow = time.Minute
 // Usage is the store's gauges, and its counters since Open.
 type Usage struct {
 	Keys, Datasets, DeniedKeys int64
-	// DiskBytes is the size of the tables, the filters and the log.
+	// DiskBytes is the size of the tables, the fingerprints and the log.
 	DiskBytes int64
 	// FreeBytes is the free space of the file system, or -1 if that is unknown.
 	FreeBytes  int64
@@ -46,7 +46,7 @@ func (s *Store) Usage() Usage {
 		Keys:       s.summaries.keyCount.Load(),
 		Datasets:   s.catalog.CountDatasets(),
 		DeniedKeys: s.catalog.CountDenials(),
-		DiskBytes:  s.health.tableBytes.Load() + s.filters.Size() + s.log.Size(),
+		DiskBytes:  s.health.tableBytes.Load() + s.fingerprints.GetDiskBytes() + s.log.Size(),
 		FreeBytes:  s.health.freeBytes.Load(),
 		DiskErrors: s.health.diskErrors.Load(),
 		Overloaded: s.isSpaceLow() || s.log.IsUsingReservedFile() || s.health.logFailed.Load() || s.health.flushFailure.Load() != nil,

@@ -13,10 +13,10 @@ const yieldBytes = 64 << 10
 func (s *Store) areFlushesBehind() bool {
 	// A compaction can start before recovery has published a view.
 	current := s.view.Load()
-	return current != nil && current.BufferedBytes > s.limits.bufferBytes*9/8
+	return current != nil && current.BufferedBytes > s.memory.getBufferLimit(s)*9/8
 }
 
-// yieldingFS makes the writers of tables and filters call yield. It is the only hook inside a Pebble compaction.
+// yieldingFS makes the writers of tables and fingerprints call yield. It is the only hook inside a Pebble compaction.
 type yieldingFS struct {
 	vfs.FS
 	yield func()

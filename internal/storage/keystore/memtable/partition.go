@@ -54,8 +54,8 @@ type CommitRun struct {
 type Partition struct {
 	// Runs holds every change after FlushedCommit, oldest run first.
 	Runs []*CommitRun
-	// frozenRuns counts the leading runs that are being flushed, which AddRun leaves alone.
-	frozenRuns int
+	// FrozenRuns counts the leading runs that are being flushed, which AddRun leaves alone.
+	FrozenRuns int
 	// FlushedCommit is the last commit whose changes are in the tables, or 0 if the partition has no table.
 	FlushedCommit base.Sequence
 	// LastDeletion is at least the last commit since Open that deleted a key of the partition.
@@ -89,17 +89,29 @@ func (b *positionBitmap) mayContain(position keyspace.Position) bool {
 // LastCommit returns the last commit that changed the partition.
 func (p *Partition) LastCommit() base.Sequence {
 	if len(p.Runs) == 0 {
-		return p.FlushedCommit
+		return max(p.FlushedCommit, p.LastSalvage)
 	}
-	return p.Runs[len(p.Runs)-1].LastCommit
+	return max(p.Runs[len(p.Runs)-1].LastCommit, p.LastSalvage)
+}
+
+// GetTablesCommit returns the commit from which the runs describe every change: a salvage changes rows after FlushedCommit.
+func (p *Partition) GetTablesCommit() base.Sequence { return max(p.FlushedCommit, p.LastSalvage) }
+
+// MergeChanges returns all entries of the runs.
+func (p *Partition) MergeChanges() SortedRun {
+	runs := make([]SortedRun, 0, usualRunCount)
+	for _, current := range p.Runs {
+		runs = append(runs, current.Changes)
+	}
+	return MergeRuns(runs...)
 }
 
 // FrozenCommit returns the last commit whose changes may be in the tables.
 func (p *Partition) FrozenCommit() base.Sequence {
-	if p.frozenRuns == 0 {
+	if p.FrozenRuns == 0 {
 		return p.FlushedCommit
 	}
-	return p.Runs[p.frozenRuns-1].LastCommit
+	return p.Runs[p.FrozenRuns-1].LastCommit
 }
 
 // AddRun returns p with a copy of added, merged so that the run count stays logarithmic.
@@ -118,7 +130,7 @@ func (p *Partition) AddRun(added CommitRun) *Partition {
 		next.LastDeletion = added.LastCommit
 	}
 	kept, runs := len(p.Runs), make([]SortedRun, 0, usualRunCount)
-	for count := added.Changes.Len(); kept > p.frozenRuns && p.Runs[kept-1].Changes.Len() < runSizeRatio*count; kept-- {
+	for count := added.Changes.Len(); kept > p.FrozenRuns && p.Runs[kept-1].Changes.Len() < runSizeRatio*count; kept-- {
 		count, added.FirstCommit = count+p.Runs[kept-1].Changes.Len(), p.Runs[kept-1].FirstCommit
 	}
 	for _, older := range p.Runs[kept:] {
@@ -134,13 +146,13 @@ func (p *Partition) AddRun(added CommitRun) *Partition {
 // FreezeRuns returns p with all its runs frozen.
 func (p *Partition) FreezeRuns() *Partition {
 	next := *p
-	next.frozenRuns = len(p.Runs)
+	next.FrozenRuns = len(p.Runs)
 	return &next
 }
 
 // DropFrozenRuns returns p as it is once its frozen runs are in the tables.
 func (p *Partition) DropFrozenRuns() *Partition {
-	next := &Partition{Runs: append([]*CommitRun(nil), p.Runs[p.frozenRuns:]...), FlushedCommit: p.FrozenCommit(), LastDeletion: p.LastDeletion, LastSalvage: p.LastSalvage}
+	next := &Partition{Runs: append([]*CommitRun(nil), p.Runs[p.FrozenRuns:]...), FlushedCommit: p.FrozenCommit(), LastDeletion: p.LastDeletion, LastSalvage: p.LastSalvage}
 	for _, kept := range next.Runs {
 		next.BufferedBytes += kept.Changes.MemorySize()
 	}
@@ -199,7 +211,7 @@ func (p *Partition) VisitCatalogRows(keyRange keyspace.Range, prefix []byte, vis
 
 // MayHaveChanged reports whether a commit above after may have changed a row at position.
 func (p *Partition) MayHaveChanged(position keyspace.Position, after base.Sequence) bool {
-	return after < p.FlushedCommit || slices.ContainsFunc(p.Runs, func(r *CommitRun) bool {
+	return after < p.GetTablesCommit() || slices.ContainsFunc(p.Runs, func(r *CommitRun) bool {
 		return r.LastCommit > after && r.Changes.SliceRange(keyspace.Range{First: position, Last: position}).Len() > 0
 	})
 }

@@ -161,17 +161,6 @@ func (r SortedRun) FindLatest(position keyspace.Position, key []byte) (latest En
 	return r.Entries[end-1], true
 }
 
-// SeekKey drops the entries before position, and reports whether key is among the rest.
-func (r *SortedRun) SeekKey(position keyspace.Position, key []byte) (found bool) {
-	for r.Len() > 0 && r.Position(0) < position {
-		r.Entries = r.Entries[1:]
-	}
-	if r.Len() > 0 && r.Position(0) == position {
-		_, found = r.FindLatest(position, key)
-	}
-	return found
-}
-
 // SortEntries puts r in keyspace order. The entries of one key keep the order of AppendKey.
 func (r SortedRun) SortEntries() {
 	slices.SortFunc(r.Entries, func(a, b Entry) int {

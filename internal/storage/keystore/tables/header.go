@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
-	"github.com/keysweep/keysweep/internal/storage/keystore/filter"
 	"github.com/keysweep/keysweep/internal/storage/pebbledb"
 )
 
@@ -19,8 +18,9 @@ type Header struct {
 	LogStart base.Sequence
 	// DeletedRows counts the rows deleted since the partition's last full compaction.
 	DeletedRows int64
-	Filter      filter.Info
-	Prefixes    [base.PrefixesPerPartition]Prefix16Totals
+	// Earlier releases describe their Bloom filter here.
+	_        [2]int64
+	Prefixes [base.PrefixesPerPartition]Prefix16Totals
 }
 
 // Prefix16Totals is the key count of a 16-bit prefix, and the last commit that saved a key in it.

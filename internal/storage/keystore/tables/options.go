@@ -9,7 +9,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const pebbleFormat = pebble.FormatTableFormatV6
+const (
+	pebbleFormat = pebble.FormatTableFormatV6
+	// MaxSublevels is the depth of level 0 at which a partition's flushes should wait for its compaction.
+	MaxSublevels = 10
+	// DefaultBaseLevelBytes is the largest size of the level into which level 0 is compacted.
+	DefaultBaseLevelBytes = 512 << 20
+)
 
 // newPebbleOptions returns the options of a database that is written only by
 // ingestion, and so uses neither Pebble's WAL nor its memtables.
@@ -26,9 +32,8 @@ func newPebbleOptions(fs vfs.FS) *pebble.Options {
 		// Pebble compacts level 0 at half this many sublevels. Its file count is a multiple of the partition count and means nothing.
 		L0CompactionThreshold:      6,
 		L0CompactionFileThreshold:  1 << 20,
-		LBaseMaxBytes:              512 << 20,
 		TargetFileSizes:            [7]int64{8 << 20, 8 << 20, 16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20},
-		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(1, runtime.GOMAXPROCS(0)/2), 4) },
+		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(2, runtime.GOMAXPROCS(0)/2), 4) },
 		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{func() pebble.BlockPropertyCollector {
 			return sstable.NewBlockIntervalCollector(sequenceProperty, sequenceMapper{}, nil)
 		}},

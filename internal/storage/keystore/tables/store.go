@@ -23,6 +23,11 @@ var ErrClosed = errors.New("keystore is closed")
 
 // Store is the database. It is safe for concurrent use.
 type Store struct {
+	// BlockCache is used from the next opening on. With nil the database has one of its own.
+	BlockCache *pebble.Cache
+	// BaseLevelBytes replaces DefaultBaseLevelBytes unless it is 0.
+	BaseLevelBytes int64
+
 	layout             base.Layout
 	directory, scratch durable.Directory
 	logger             *slog.Logger
@@ -58,6 +63,7 @@ func New(layout base.Layout, directory, scratch durable.Directory, logger *slog.
 // open opens the database with configure applied to the options.
 func (t *Store) open(configure func(*pebble.Options)) error {
 	options := newPebbleOptions(t.directory.FS)
+	options.Cache, options.LBaseMaxBytes = t.BlockCache, cmp.Or(t.BaseLevelBytes, DefaultBaseLevelBytes)
 	options.EventListener = &pebble.EventListener{
 		CompactionEnd: func(info pebble.CompactionInfo) {
 			t.recordCompactionError(info.Err)

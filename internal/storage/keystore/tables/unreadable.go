@@ -37,16 +37,18 @@ func (t *Store) AreCompactionsSuspended() bool { return t.areCompactionsSuspende
 // NeedsReopen reports whether Reopen would suspend or resume automatic compactions.
 func (t *Store) NeedsReopen() bool { return t.needsSuspension() != t.AreCompactionsSuspended() }
 
-// CountLevel0Tables returns how many tables a partition has in level 0, or 0 after an error.
-func (t *Store) CountLevel0Tables(index base.Partition) (count int) {
+// CountLevel0Tables returns how many tables each partition has in level 0, or zeros after an error.
+func (t *Store) CountLevel0Tables() (counts [base.PartitionCount]int) {
 	_ = t.read(func(db *pebbledb.DB) error {
-		levels, err := db.SSTables(pebble.WithKeyRangeFilter([]byte{byte(index)}, []byte{byte(index) + 1}))
-		if err == nil {
-			count = len(levels[0])
+		levels, err := db.SSTables(pebble.WithKeyRangeFilter([]byte{0}, []byte{statePrefix}))
+		for index := 0; err == nil && index < len(levels[0]); index++ {
+			if prefix := levels[0][index].Smallest.UserKey[0]; prefix < statePrefix {
+				counts[prefix]++
+			}
 		}
 		return err
 	})
-	return count
+	return counts
 }
 
 // FindUnreadable returns the first positions that a Scan of keyRange cannot read. They may extend beyond keyRange, within its partition.

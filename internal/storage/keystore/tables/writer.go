@@ -14,8 +14,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 	"github.com/keysweep/keysweep/internal/storage/pebbledb"
 )
 
@@ -93,9 +95,21 @@ func (t *Store) Ingest(fill func(*Writer) error) error {
 	})
 }
 
+// RowReader returns the rows at a position, catalog rows included.
+type RowReader func(keyspace.Position) (memtable.SortedRun, error)
+
 // Replace is Ingest that also drops the earlier tables of a partition, without reading them. It ends all snapshots.
-func (t *Store) Replace(index base.Partition, fill func(*Writer) error) error {
+// It calls prepare with the rows of the new table once that is written, and changes nothing if prepare fails.
+func (t *Store) Replace(index base.Partition, fill func(*Writer) error, prepare func(RowReader) error) error {
 	return t.buildTable(fill, func(path string) error {
+		written := &indexedTable{fs: t.scratch.FS, path: path, partition: index, positions: t.layout.GetRange(index)}
+		err := prepare(func(position keyspace.Position) (rows memtable.SortedRun, err error) {
+			_, err = decodeTables([]*indexedTable{written}, Query{Range: keyspace.Range{First: position, Last: position}, Limit: 1, IncludesCatalog: true}, &rows)
+			return rows, err
+		})
+		if written.close(); err != nil {
+			return err
+		}
 		return t.excisePrefix(byte(index), func(ctx context.Context, span pebble.KeyRange) error {
 			_, err := t.db.IngestAndExcise(ctx, []string{path}, nil, nil, span)
 			return err

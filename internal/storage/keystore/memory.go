@@ -1,0 +1,105 @@
+package keystore
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// The parts of the default MemoryBudget.
+const (
+	defaultBufferBytes     = 56 << 20
+	defaultBatchCacheBytes = 48 << 20
+	defaultFilterBytes     = 128 << 20
+	defaultBlockCacheBytes = 16 << 20
+)
+
+// DefaultMemoryBytes is the size of the MemoryBudget of a store that shares none.
+const DefaultMemoryBytes = defaultBufferBytes + defaultBatchCacheBytes + defaultFilterBytes + defaultBlockCacheBytes
+
+// MemoryBudget bounds the write buffers, caches and fingerprint filters of the stores that
+// share it. A busy store may use what the others leave. It is safe for concurrent use.
+type MemoryBudget struct {
+	bufferBytes, filterBytes, blockCacheBytes int
+	batches                                   batchLRU
+
+	// mutex guards the replacement of stores and blocks.
+	mutex  sync.Mutex
+	stores atomic.Pointer[[]*Store]
+	blocks *pebble.Cache
+}
+
+// NewMemoryBudget returns a budget of totalBytes, or with 0 of DefaultMemoryBytes.
+func NewMemoryBudget(totalBytes int) *MemoryBudget {
+	scale := float64(cmp.Or(totalBytes, DefaultMemoryBytes)) / DefaultMemoryBytes
+	getShare := func(defaultBytes float64) int { return max(int(defaultBytes*scale), 1) }
+	budget := &MemoryBudget{
+		bufferBytes: getShare(defaultBufferBytes), filterBytes: getShare(defaultFilterBytes), blockCacheBytes: getShare(defaultBlockCacheBytes),
+		batches: batchLRU{capacity: getShare(defaultBatchCacheBytes)},
+	}
+	budget.stores.Store(new([]*Store))
+	return budget
+}
+
+// addStore counts the memory of s, which has a view, until removeStore. It returns the block cache for its tables.
+func (b *MemoryBudget) addStore(s *Store) *pebble.Cache {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	stores := *b.stores.Load()
+	if len(stores) == 0 {
+		b.blocks = pebble.NewCache(int64(b.blockCacheBytes))
+	}
+	b.stores.Store(new(append(slices.Clone(stores), s)))
+	return b.blocks
+}
+
+func (b *MemoryBudget) removeStore(s *Store) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	stores := *b.stores.Load()
+	if index := slices.Index(stores, s); index >= 0 {
+		b.stores.Store(new(slices.Delete(slices.Clone(stores), index, index+1)))
+		if len(stores) == 1 {
+			b.blocks.Unref()
+		}
+	}
+}
+
+// measureBuffers returns the bytes in all write buffers, and the share to which each store is entitled.
+func (b *MemoryBudget) measureBuffers() (usedBytes, shareBytes int) {
+	stores := *b.stores.Load()
+	for _, s := range stores {
+		usedBytes += s.view.Load().BufferedBytes
+	}
+	return usedBytes, b.bufferBytes / max(len(stores), 1)
+}
+
+// getBufferLimit returns the size of the runs of s at which its flushes start: its share, or what the other stores leave.
+func (b *MemoryBudget) getBufferLimit(s *Store) int {
+	usedBytes, shareBytes := b.measureBuffers()
+	return min(s.limits.bufferBytes, max(shareBytes, b.bufferBytes-usedBytes+s.view.Load().BufferedBytes))
+}
+
+// reclaimBuffers makes the other stores than s flush what exceeds their share, if the write buffers are full.
+func (b *MemoryBudget) reclaimBuffers(s *Store) {
+	usedBytes, shareBytes := b.measureBuffers()
+	for _, other := range *b.stores.Load() {
+		if usedBytes > b.bufferBytes && other != s && other.view.Load().BufferedBytes > shareBytes {
+			other.workDue.notify()
+		}
+	}
+}
+
+// getFilterLimit returns the bytes for the fingerprint filters of s. They are divided among the stores that are being written.
+func (b *MemoryBudget) getFilterLimit(s *Store) int64 {
+	userCount := 1
+	for _, other := range *b.stores.Load() {
+		if other != s && other.fingerprints.GetFilterBytes() > 0 {
+			userCount++
+		}
+	}
+	return int64(b.filterBytes / userCount)
+}
