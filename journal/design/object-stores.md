@@ -28,6 +28,7 @@ Hosts of AWS, GCS and R2 are split into bucket and endpoint. A general rule such
 
 The first guess was to add `x-goog-if-generation-match: 0` to the S3 request. Users of other clients report that GCS refuses requests with both `x-amz` and `x-goog` headers, and minio-go can sign only the former.
 Requests to `*.googleapis.com` are therefore converted and signed again as `GOOG4-HMAC-SHA256`; the signature equals curl's. Other hosts get the bare header, which S3 and MinIO ignore.
+GCS has no batch delete, so pruning takes one round trip for each entry, as many as writing it did. Whether it keeps up under steady ingest has not been measured.
 
 ## Credentials
 

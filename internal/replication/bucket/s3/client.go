@@ -18,7 +18,9 @@ import (
 const (
 	// maxIdleConnections covers the parallel reads of a standby that catches up.
 	maxIdleConnections = 64
-	defaultEndpoint    = "https://s3.amazonaws.com"
+	// autoRegion is the region of GCS and R2, whatever AWS_REGION says.
+	autoRegion      = "auto"
+	defaultEndpoint = "https://s3.amazonaws.com"
 )
 
 // virtualHostPattern splits a host of AWS, GCS or R2 that starts with a bucket name into that name and the endpoint.
@@ -97,7 +99,9 @@ func newClient(endpoint url.URL, maxAttempts int) (*minio.Client, error) {
 	options := minio.Options{Creds: keys, Secure: isSecure, Region: readRegion(), MaxRetries: maxAttempts}
 	var transport http.RoundTripper = base
 	if strings.HasSuffix(endpoint.Hostname(), ".googleapis.com") {
-		transport, options.Region = gcsSigner{base, keys}, gcsRegion
+		transport, options.Region = gcsSigner{base, keys}, autoRegion
+	} else if strings.HasSuffix(endpoint.Hostname(), ".r2.cloudflarestorage.com") {
+		options.Region = autoRegion
 	} else if region := s3utils.GetRegionFromURL(endpoint); region != "" {
 		// The library would otherwise send the requests to the host of AWS_REGION.
 		options.Region = region

@@ -13,8 +13,6 @@ import (
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
-const gcsRegion = "auto"
-
 // gcsPrecondition adds to each conditional write the header that Google Cloud Storage honours in place of If-None-Match. Other stores ignore it.
 type gcsPrecondition struct{ next http.RoundTripper }
 
@@ -73,7 +71,7 @@ func signForGCS(request *http.Request, keys credentials.Value) string {
 	canonicalRequest := strings.Join(append(lines, "", signedNames, headers["x-goog-content-sha256"]), "\n")
 
 	date, _, _ := strings.Cut(timestamp, "T")
-	scopeParts := []string{date, gcsRegion, "storage", "goog4_request"}
+	scopeParts := []string{date, autoRegion, "storage", "goog4_request"}
 	scope := strings.Join(scopeParts, "/")
 	signature := []byte("GOOG4" + keys.SecretAccessKey)
 	for _, message := range append(scopeParts, fmt.Sprintf("%s\n%s\n%s\n%x", algorithm, timestamp, scope, sha256.Sum256([]byte(canonicalRequest)))) {

@@ -90,6 +90,13 @@ func TestURLFormsAddressTheSameObject(t *testing.T) {
 	require.Equal(t, "http://store.example:9000", client.EndpointURL().String())
 }
 
+func TestR2IgnoresTheRegionOfAWS(t *testing.T) {
+	authorization := make(chan string, 1)
+	startMock(t, func(_ http.ResponseWriter, r *http.Request) { authorization <- r.Header.Get("Authorization") }, staticKeys...)
+	require.NoError(t, openBucket(t, "https://account.r2.cloudflarestorage.com/logs").Create(t.Context(), "x", nil))
+	require.Contains(t, <-authorization, "/auto/s3/")
+}
+
 func TestUnusableURLsAreRefused(t *testing.T) {
 	for address, expected := range map[string]string{
 		"s3://logs--usw2-az1--x-s3/a": "directory bucket",
