@@ -41,6 +41,7 @@ type providerSetting struct {
 	Shards        *int     `yaml:"shards"`
 	AnnounceAddrs []string `yaml:"announce-addr"`
 	ListenAddrs   []string `yaml:"listen"`
+	Adopt         string   `yaml:"adopt"`
 }
 
 // providerList is a flag whose value is YAML.
@@ -57,7 +58,7 @@ func (l *providerList) Set(text string) error {
 	decoder.KnownFields(true)
 	*l = providerList{text: text}
 	if err := decoder.Decode(&l.settings); err != nil && !errors.Is(err, io.EOF) {
-		return fmt.Errorf("expected a list of {name, identity-file, shards, announce-addr: [...], listen: [...]}: %w", err)
+		return fmt.Errorf("expected a list of {name, identity-file, shards, announce-addr: [...], listen: [...], adopt}: %w", err)
 	}
 	return nil
 }
@@ -125,6 +126,13 @@ func buildProvider(flags *pflag.FlagSet, config daemon.Config, setting providerS
 		return provider, fmt.Errorf("name %q is already used", setting.Name)
 	} else if setting.IdentityFile == "" {
 		return provider, errors.New("identity-file is required")
+	}
+	if setting.Adopt != "" {
+		if setting.Shards = cmp.Or(setting.Shards, new(1)); *setting.Shards != 1 {
+			return provider, fmt.Errorf("shards is %d, must be 1 with adopt", *setting.Shards)
+		} else if provider.AdoptedBucket, err = s3.New(setting.Adopt); err != nil {
+			return provider, fmt.Errorf("adopt: %w", err)
+		}
 	}
 	if provider.Shards, err = registry.NewLayout(*cmp.Or(setting.Shards, new(defaultShardCount))); err != nil {
 		return provider, err

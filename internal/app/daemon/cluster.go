@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/cluster/registry"
 	"github.com/keysweep/keysweep/internal/replication/bucket"
+	"github.com/keysweep/keysweep/internal/replication/replica"
 )
 
 const (
@@ -44,6 +46,8 @@ type ProviderConfig struct {
 	// Shards applies only if the provider is new.
 	Shards                     registry.Layout
 	AnnounceAddrs, ListenAddrs []multiaddr.Multiaddr
+	// AdoptedBucket, unless nil, is the bucket of a single node that becomes the provider's only shard.
+	AdoptedBucket bucket.Bucket
 }
 
 // SetProviderAddrs stores the addresses of config.Cluster.Providers in the bucket, and returns the names of those that changed.
@@ -65,16 +69,35 @@ func registerProviders(ctx context.Context, config Config) (providers []registry
 		if err != nil {
 			return err
 		}
-		if providers, identities, fileErr = loadProviders(config, func(name string) bool {
+		isNew := func(name string) bool {
 			return !slices.ContainsFunc(registered, func(provider registry.Provider) bool { return provider.Name == name })
-		}); fileErr != nil {
+		}
+		if providers, identities, fileErr = loadProviders(config, isNew); fileErr != nil {
 			return fileErr
 		}
-		providers, err = registry.Register(ctx, config.Cluster.Bucket, providers)
-		return err
+		// Neither a registration nor an adoption can be undone, so each follows the checks of both.
+		err = visitAdopted(config, providers, func(provider registry.Provider, objects bucket.Bucket) error {
+			if !isNew(provider.Name) {
+				return nil
+			}
+			return replica.CheckAdoption(ctx, objects, provider.PeerID, provider.ClusterID)
+		})
+		if err != nil {
+			// Another member may have registered and adopted the provider since the read.
+			if latest, readErr := registry.Read(ctx, config.Cluster.Bucket); readErr != nil || len(latest) > len(registered) {
+				return cmp.Or(readErr, errors.New("another member has changed the providers"))
+			}
+			return err
+		}
+		if providers, err = registry.Register(ctx, config.Cluster.Bucket, providers); err != nil {
+			return err
+		}
+		return visitAdopted(config, providers, func(provider registry.Provider, objects bucket.Bucket) error {
+			return replica.Adopt(ctx, objects, provider.PeerID, provider.ClusterID)
+		})
 	}
 	for {
-		if err := register(); err == nil || fileErr != nil || errors.Is(err, registry.ErrMismatch) || errors.Is(err, bucket.ErrRejected) {
+		if err := register(); err == nil || fileErr != nil || errors.Is(err, registry.ErrMismatch) || errors.Is(err, bucket.ErrRejected) || errors.Is(err, replica.ErrRefused) {
 			return providers, identities, err
 		} else if ctx.Err() == nil {
 			config.Announcer.Logger.Error("member waits for the bucket", "error", err)
@@ -87,15 +110,27 @@ func registerProviders(ctx context.Context, config Config) (providers []registry
 	}
 }
 
+// visitAdopted calls visit for each of providers, which are those of config, that has an AdoptedBucket.
+func visitAdopted(config Config, providers []registry.Provider, visit func(registry.Provider, bucket.Bucket) error) error {
+	for index, provider := range providers {
+		if objects := config.Cluster.Providers[index].AdoptedBucket; objects != nil {
+			if err := visit(provider, objects); err != nil {
+				return fmt.Errorf("provider %q: adopt: %w", provider.Name, err)
+			}
+		}
+	}
+	return nil
+}
+
 // loadProviders reads the identity files. It generates a missing one if isNew returns true for its provider.
 func loadProviders(config Config, isNew func(name string) bool) (providers []registry.Provider, identities []crypto.PrivKey, err error) {
 	for _, provider := range config.Cluster.Providers {
 		identity, err := readIdentity(config.FS, provider.IdentityFile)
-		if errors.Is(err, os.ErrNotExist) && isNew(provider.Name) {
+		if errors.Is(err, os.ErrNotExist) && isNew(provider.Name) && provider.AdoptedBucket == nil {
 			config.Announcer.Logger.Warn("generating an identity; copy its file to the other members, and keep a copy", "provider", provider.Name, "file", provider.IdentityFile)
 			identity, err = createSharedIdentity(config.FS, provider.IdentityFile)
 		} else if errors.Is(err, os.ErrNotExist) {
-			err = fmt.Errorf("%w; copy the file from another member", err)
+			err = fmt.Errorf("%w; copy the file from another member, or from the node that the provider adopts", err)
 		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("provider %q: %w", provider.Name, err)
@@ -106,7 +141,9 @@ func loadProviders(config Config, isNew func(name string) bool) (providers []reg
 			addrs = append(addrs, addr.String())
 		}
 		slices.Sort(addrs)
-		providers = append(providers, registry.Provider{Name: provider.Name, PeerID: id.String(), AnnounceAddrs: addrs, Shards: provider.Shards})
+		providers = append(providers, registry.Provider{
+			Name: provider.Name, PeerID: id.String(), AnnounceAddrs: addrs, Shards: provider.Shards, ClusterID: rand.Text(), IsAdopted: provider.AdoptedBucket != nil,
+		})
 		identities = append(identities, identity)
 	}
 	return providers, identities, nil

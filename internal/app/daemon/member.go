@@ -57,7 +57,8 @@ func runMember(ctx context.Context, config Config, listener net.Listener, output
 	}
 	for index, p := range processes {
 		memberConfig.Providers = append(memberConfig.Providers, member.Provider{
-			Provider: registered[index], Config: p.config.Announcer, Options: node.Options{Host: p.host, Resources: resources, FS: config.FS},
+			Provider: registered[index], AdoptedBucket: cluster.Providers[index].AdoptedBucket,
+			Config: p.config.Announcer, Options: node.Options{Host: p.host, Resources: resources, FS: config.FS},
 		})
 	}
 	self, err := member.New(memberConfig)

@@ -46,6 +46,8 @@ type Provider struct {
 	// Config.DataDir is the member's data directory. Options has Resources and FS, and no Scope.
 	Config  node.Config
 	Options node.Options
+	// AdoptedBucket holds the only shard if Provider.IsAdopted is set.
+	AdoptedBucket bucket.Bucket
 }
 
 // Config configures a Member.

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -163,9 +164,15 @@ func (s *shardSet) start(id registry.ShardID, policy node.ClaimPolicy) {
 	config.Logger, options.Scope = s.config.Logger.With("shard", id), spec.scope
 	shard := &heldShard{neededAt: time.Now()}
 	shard.Shard = node.StartShard(config, options, node.ShardOptions{
-		Bucket: registry.OpenShard(s.config.Bucket, id), Lease: s.config.Lease, Claim: policy, MinCommitInterval: minCommitInterval,
+		Bucket: cmp.Or(spec.provider.AdoptedBucket, registry.OpenShard(s.config.Bucket, id)), Cluster: spec.provider.ClusterID,
+		Lease: s.config.Lease, Claim: policy, MinCommitInterval: minCommitInterval,
 		OnChange: func(node.ShardStatus) { s.onChange() },
 		Prepare: func(ctx context.Context, owned *node.Node) error {
+			if spec.provider.IsAdopted {
+				if err := denials.Import(ctx, s.denials, owned); err != nil {
+					return err
+				}
+			}
 			applier, err := denials.StartApplier(ctx, s.denials, owned, spec.scope)
 			shard.term.Store(&term{owned, applier})
 			return err

@@ -31,6 +31,10 @@ type Provider struct {
 	PeerID        string   `json:"peer_id"`
 	AnnounceAddrs []string `json:"announce_addrs"`
 	Shards        Layout   `json:"shards"`
+	// ClusterID is random, and stored with each shard's log, so that no other cluster and no single daemon uses that.
+	ClusterID string `json:"cluster_id,omitempty"`
+	// IsAdopted tells that the only shard is in the bucket of a former single node.
+	IsAdopted bool `json:"adopted,omitempty"`
 }
 
 // ListShardIDs returns the IDs of p.Shards.
@@ -115,6 +119,8 @@ func merge(registered, configured []Provider) ([]Provider, error) {
 			return nil, fmt.Errorf("%w: provider %q is missing", ErrMismatch, provider.Name)
 		} else if peerID := configured[index].PeerID; peerID != provider.PeerID {
 			return nil, fmt.Errorf("%w: provider %q has the peer ID %s, but its identity file has %s", ErrMismatch, provider.Name, provider.PeerID, peerID)
+		} else if configured[index].IsAdopted != provider.IsAdopted {
+			return nil, fmt.Errorf(`%w: "adopt" of provider %q must stay as it was when the provider was created`, ErrMismatch, provider.Name)
 		}
 		merged[index] = provider
 	}

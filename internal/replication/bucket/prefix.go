@@ -58,6 +58,11 @@ func (p prefixed) Delete(ctx context.Context, names []string) error {
 	return p.store.Delete(ctx, fullNames)
 }
 
+// MayBlockDuringUpload implements UploadProber.
+func (p prefixed) MayBlockDuringUpload(ctx context.Context) bool {
+	return MayBlockDuringUpload(ctx, p.store)
+}
+
 type prefixedStager struct {
 	prefixed
 	stager Stager

@@ -17,16 +17,8 @@ func Adopt(ctx context.Context, objects bucket.Bucket, peerID, cluster string) e
 	}
 	r := New(Config{Bucket: objects, PeerID: peerID})
 	for {
-		var current history
-		if err := r.client.getLatestJSON(ctx, historyPrefix, &current); errors.Is(err, bucket.ErrNotFound) {
-			return fmt.Errorf("%w: no node has used it", ErrRefused)
-		} else if err != nil {
-			return err
-		} else if current.Cluster == cluster {
-			return current.checkUser(peerID, cluster, "")
-		} else if err := current.checkUser(peerID, "", ""); err != nil {
-			return err
-		} else if err := r.checkAdoptable(ctx, current); err != nil {
+		current, err := r.readAdoptableHistory(ctx, cluster)
+		if err != nil || current.Cluster == cluster {
 			return err
 		}
 		// The history keeps its ID, and so its objects. Its format makes earlier builds refuse it too.
@@ -35,6 +27,28 @@ func Adopt(ctx context.Context, objects bucket.Bucket, peerID, cluster string) e
 			return err
 		}
 	}
+}
+
+// CheckAdoption returns the error with which Adopt would refuse the bucket now, and changes nothing.
+func CheckAdoption(ctx context.Context, objects bucket.Bucket, peerID, cluster string) error {
+	_, err := New(Config{Bucket: objects, PeerID: peerID}).readAdoptableHistory(ctx, cluster)
+	return err
+}
+
+// readAdoptableHistory returns the current history, if cluster can adopt it or has done so.
+func (r *Replica) readAdoptableHistory(ctx context.Context, cluster string) (current history, err error) {
+	switch err := r.client.getLatestJSON(ctx, historyPrefix, &current); {
+	case errors.Is(err, bucket.ErrNotFound):
+		return current, fmt.Errorf("%w: no node has used it", ErrRefused)
+	case err != nil:
+		return current, err
+	case current.Cluster == cluster:
+		return current, current.checkUser(r.config.PeerID, cluster, "")
+	}
+	if err := current.checkUser(r.config.PeerID, "", ""); err != nil {
+		return current, err
+	}
+	return current, r.checkAdoptable(ctx, current)
 }
 
 // checkAdoptable refuses a history that is known to lack commits of some disk. A shard has no witness that would show that later.

@@ -196,6 +196,8 @@ func (r *Replica) Acquire(ctx context.Context) (*Owner, error) {
 		switch {
 		case err == nil || errors.Is(err, ErrRefused):
 			return owner, err
+		case errors.Is(err, errSeedLost):
+			continue
 		case errors.Is(err, errNotSeeded):
 			r.setRole(RoleWaiting, nil)
 			r.markBlocked()

@@ -17,6 +17,8 @@ import (
 
 var errLeaseHeld = fmt.Errorf("%w: a node holds its lease; stop all of its nodes first", ErrRefused)
 
+var errSeedLost = errors.New("another node has seeded the bucket first")
+
 // seedObjectPattern matches the objects that a seeding writes, and captures the ID of their history. The prefix may hold foreign objects too.
 var seedObjectPattern = regexp.MustCompile("^" + dataPrefix + "([A-Z2-7]{26,})/(?:" + logObjects + "|" + snapshotObjects + "|" + chunkObjects + ")0{15}1(?:-|$)")
 
@@ -86,7 +88,7 @@ func (r *Replica) seed(ctx context.Context, previous history) (next history, err
 			// After any other error the history may exist, so its objects stay.
 			return next, err
 		}
-		err = errors.New("another node has seeded the bucket first")
+		err = errSeedLost
 	}
 	return next, errors.Join(err, r.pruneHistory(ctx, next, math.MaxUint64, math.MaxUint64-1))
 }
