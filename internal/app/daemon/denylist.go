@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
-	"slices"
 
 	"github.com/multiformats/go-multihash"
 
@@ -31,20 +30,20 @@ type nodeWithDenylists struct {
 	enforcer *denylist.Enforcer
 }
 
-func (n nodeWithDenylists) screenWrite(ctx context.Context, keys keyinput.Stream, write func(keyinput.Stream) error) error {
+func (n nodeWithDenylists) screenStream(ctx context.Context, keys keyinput.Stream, write func(keyinput.Stream) error) error {
 	if n.enforcer == nil {
 		return write(keys)
 	}
-	return n.enforcer.ScreenWrite(ctx, n.Node, keys, write)
+	return n.enforcer.ScreenStream(ctx, n.Node, keys, write)
 }
 
 func (n nodeWithDenylists) ProvideKeys(ctx context.Context, keys []multihash.Multihash, options node.ProvideOptions) (result node.ProvideResult, err error) {
 	if n.enforcer == nil {
 		return n.Node.ProvideKeys(ctx, keys, options)
 	}
-	err = n.screenWrite(ctx, keyinput.NewStream(keys...), func(screened keyinput.Stream) error {
-		for _, err := range screened {
-			if err != nil {
+	err = n.enforcer.ScreenBatch(keys, func(denied []multihash.Multihash) error {
+		if len(denied) > 0 {
+			if _, err := n.DenyListed(ctx, denied); err != nil {
 				return err
 			}
 		}
@@ -58,7 +57,7 @@ func (n nodeWithDenylists) SyncKeys(ctx context.Context, keys keyinput.Stream, o
 	if options.DryRun {
 		return n.Node.SyncKeys(ctx, keys, options)
 	}
-	err = n.screenWrite(ctx, keys, func(screened keyinput.Stream) error {
+	err = n.screenStream(ctx, keys, func(screened keyinput.Stream) error {
 		result, err = n.Node.SyncKeys(ctx, screened, options)
 		return err
 	})
@@ -66,7 +65,7 @@ func (n nodeWithDenylists) SyncKeys(ctx context.Context, keys keyinput.Stream, o
 }
 
 func (n nodeWithDenylists) PutDataset(ctx context.Context, name string, keys keyinput.Stream, options node.DatasetOptions) (result node.DatasetResult, err error) {
-	err = n.screenWrite(ctx, keys, func(screened keyinput.Stream) error {
+	err = n.screenStream(ctx, keys, func(screened keyinput.Stream) error {
 		result, err = n.Node.PutDataset(ctx, name, screened, options)
 		return err
 	})
@@ -74,9 +73,12 @@ func (n nodeWithDenylists) PutDataset(ctx context.Context, name string, keys key
 }
 
 func (n nodeWithDenylists) Allow(ctx context.Context, keys []multihash.Multihash) (result node.AllowResult, err error) {
-	err = n.screenWrite(ctx, keyinput.NewStream(), func(keyinput.Stream) error {
-		if index := slices.IndexFunc(keys, func(key multihash.Multihash) bool { return n.enforcer != nil && n.enforcer.IsDenied(key) }); index >= 0 {
-			return fmt.Errorf("%w: a denylist of the node denies %s; add a rule that starts with ! to the last list", node.ErrInvalidKey, keyinput.FormatKey(keys[index]))
+	if n.enforcer == nil {
+		return n.Node.Allow(ctx, keys)
+	}
+	err = n.enforcer.ScreenBatch(keys, func(denied []multihash.Multihash) error {
+		if len(denied) > 0 {
+			return fmt.Errorf("%w: a denylist of the node denies %s; add a rule that starts with ! to the last list", node.ErrInvalidKey, keyinput.FormatKey(denied[0]))
 		}
 		result, err = n.Node.Allow(ctx, keys)
 		return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"log/slog"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,8 @@ const (
 	pollPeriod = time.Minute
 	// batchSize is a number of denials that fits the log of a full disk.
 	batchSize = 8000
+	// minChunkKeys is about a millisecond of hashing.
+	minChunkKeys = 1000
 	// writeWait is how long a scan waits for the writes that began under earlier rules, to save a second scan.
 	writeWait = 5 * time.Second
 )
@@ -49,7 +52,7 @@ func (r *ruleSet) isDenied(key multihash.Multihash) bool {
 }
 
 // Enforcer keeps the listed denials of a node equal to denylists. A hashed rule does not reveal its key,
-// so the Enforcer scans the saved keys when the rules change, and every write passes ScreenWrite.
+// so the Enforcer scans the saved keys when the rules change, and every write passes ScreenBatch or ScreenStream.
 type Enforcer struct {
 	subscriptions []*subscription
 	logger        *slog.Logger
@@ -200,13 +203,32 @@ func visitBatches(keys keyinput.Stream, visit func([]multihash.Multihash) error)
 // IsDenied reports whether a list denies key.
 func (e *Enforcer) IsDenied(key multihash.Multihash) bool { return e.rules.Load().isDenied(key) }
 
-// ScreenWrite calls write with keys. It first denies on target those that a list denies, so that the write skips and counts them.
-func (e *Enforcer) ScreenWrite(ctx context.Context, target Target, keys keyinput.Stream, write func(keyinput.Stream) error) error {
+// beginWrite counts a write until end is called.
+func (e *Enforcer) beginWrite() (end func()) {
 	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	rules := e.rules.Load()
 	rules.writeCount.Add(1)
-	e.mutex.Unlock()
-	defer rules.writeCount.Add(-1)
+	return func() { rules.writeCount.Add(-1) }
+}
+
+// ScreenBatch calls write with those of keys that a list denies. It hashes a large batch on all cores.
+func (e *Enforcer) ScreenBatch(keys []multihash.Multihash, write func(denied []multihash.Multihash) error) error {
+	defer e.beginWrite()()
+	chunks := slices.Collect(slices.Chunk(keys, max(len(keys)/runtime.GOMAXPROCS(0)+1, minChunkKeys)))
+	var workers sync.WaitGroup
+	for index, chunk := range chunks {
+		workers.Go(func() {
+			chunks[index], _ = keyinput.CollectKeys(SelectDenied(keyinput.NewStream(chunk...), e.IsDenied))
+		})
+	}
+	workers.Wait()
+	return write(slices.Concat(chunks...))
+}
+
+// ScreenStream calls write with keys. It first denies on target those that a list denies, so that the write skips and counts them.
+func (e *Enforcer) ScreenStream(ctx context.Context, target Target, keys keyinput.Stream, write func(keyinput.Stream) error) error {
+	defer e.beginWrite()()
 	return write(func(yield func(multihash.Multihash, error) bool) {
 		var matched []multihash.Multihash
 		yieldMatched := func() bool {

@@ -172,7 +172,7 @@ func TestKeyOfAWriteThatOutlastsTheScanIsDenied(t *testing.T) {
 		f := newFixture(t, nil)
 		f.writeList(nil, "")
 		enforcer, _ := f.startEnforcer()
-		require.NoError(t, enforcer.ScreenWrite(t.Context(), f, keyinput.NewStream(keys...), func(screened keyinput.Stream) error {
+		require.NoError(t, enforcer.ScreenStream(t.Context(), f, keyinput.NewStream(keys...), func(screened keyinput.Stream) error {
 			passed, err := keyinput.CollectKeys(screened)
 			f.writeList(keys, "")
 			f.requireDeniedAfter(5, nil)
