@@ -293,3 +293,15 @@ func TestKeysThatMoveToANewFileStaySavedAfterAnUnforeseenRefusal(t *testing.T) {
 	requireResult(t, f.syncDirectory(), exitUnavailable, "1 written")
 	requireSavedKeys(t, keys[:15])
 }
+
+func TestKeysThatMoveBetweenReplacedFilesStaySavedAfterAnUnforeseenRefusal(t *testing.T) {
+	f, keys := newDirectoryFixture(t), apitest.NewKeys(50)
+	f.writeCAR("a.car", keys[:10])
+	f.writeCAR("b.car", keys[10:20])
+	requireResult(t, f.syncDirectory(), 0)
+	f.writeCAR("a.car", slices.Concat(keys[:5], keys[20:25]))
+	f.writeCAR("b.car", slices.Concat(keys[5:20], keys[25:]))
+	f.hooks.Store(http.MethodPut, func() { f.capacity = 25 })
+	requireResult(t, f.syncDirectory(), exitUnavailable, "1 written")
+	requireSavedKeys(t, keys[:25])
+}

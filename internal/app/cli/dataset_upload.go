@@ -181,20 +181,20 @@ func (s *directorySync) mayRefuseFiles(ctx context.Context, added, replaced []*c
 // prepareReplacements makes sure that no file of replaced drops a key that has moved to a file which the node refuses. It writes
 // added, the files without a dataset, or returns them as deferred if they could take the room that a replacement needs for a moment.
 func (s *directorySync) prepareReplacements(ctx context.Context, added, replaced []*carFile) (deferred []*carFile, err error) {
-	if len(replaced) > 0 && len(added)+len(replaced) > 1 {
+	if len(replaced) > 0 && len(added) > 0 {
 		if mayRefuse, err := s.mayRefuseFiles(ctx, added, replaced); err != nil {
 			return nil, err
 		} else if mayRefuse {
-			return added, runConcurrently(ctx, s, slices.Concat(added, replaced), s.holdSavedKeys)
+			deferred, added = added, nil
 		}
 	}
 	if err := runConcurrently(ctx, s, added, s.writeDataset); err != nil {
 		return nil, err
 	}
-	if refused := selectFiles(added, (*carFile).isRefused); len(refused) > 0 && len(replaced) > 0 {
-		err = runConcurrently(ctx, s, slices.Concat(refused, replaced), s.holdSavedKeys)
+	if unwritten := slices.Concat(deferred, selectFiles(added, (*carFile).isRefused), replaced); len(replaced) > 0 && len(unwritten) > 1 {
+		err = runConcurrently(ctx, s, unwritten, s.holdSavedKeys)
 	}
-	return nil, err
+	return deferred, err
 }
 
 func (file *carFile) isRefused() bool { return file.refusal != nil }

@@ -16,7 +16,9 @@ That saves no key, so a stale node accepts it. It first drains the leftovers of 
 
 **Rejected on paper.** Skipping the hold on a stale node would lose the keys if the file never fits.
 
-**Limit.** Between two replaced files the refusal is still estimated from stats, which miss a disk that fills during those writes.
+**Second fix.** Between two replaced files the refusal was still estimated from stats, which miss a disk that fills during those writes. The estimate was the fault:
+now, whenever a replacement could drop a key of another unwritten file, all of them hold their saved keys first. Stats only decide whether the new files wait.
+That reads each of two or more replaced files once more (`TestKeysThatMoveBetweenReplacedFilesStaySavedAfterAnUnforeseenRefusal`).
 
 **Cost.** One parameter, which an older node refuses before anything is dropped. Beside a replaced file, each new one is read once more.
 
