@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// minSkippedBytes is what a further request must save to pay for itself. journal/design/object-storage.md has the comparison.
+	// minSkippedBytes is what a further request must save to pay for itself. journal/design/car-input.md has the comparison.
 	minSkippedBytes = 128 << 10
 	// minRangeSize covers the header of a block.
 	minRangeSize = 4 << 10

@@ -1,0 +1,36 @@
+# Following a gateway's denylist
+
+## Problem
+
+Gateways take content down by IPIP-383 lists. Most rules of the public lists are hashed, so they name no key, and `keysweep deny` read an allow rule as a denial.
+
+## Where a hashed rule is applied
+
+| Option | Result |
+|---|---|
+| Filter keys as they are sent | Every record pays for the hashes: 39 times a key and interval. Status, Bitswap and `/routing/v1` would each need the filter too |
+| Scan the saved keys periodically | A new key is announced before the scan reaches it, and a stock peer cannot withdraw a record |
+| **Turn each match into an ordinary denial: in every write, and by one scan after a change** | Everything that honours denials honours the list, also on a standby. A key is hashed once when it arrives |
+
+A write that began under the old rules can commit after the scan has passed its keys. The enforcer counts the writes of each rule set, and scans again when the last such write has ended.
+
+## Lifting
+
+A denial has one bit that says that only a list made it. A file of the list's own denials was rejected on paper: it is not replicated, and an old copy would lift an operator's take-down.
+
+The first version lifted by its saved copy of the list at start. A standby that took over with an old copy would then have allowed what the previous owner had denied, until its first poll.
+Lifting now needs a round in which every source was read.
+
+## Cost
+
+A legacy rule hashes the CID with its codec, which a key lacks. The plugin tries every registered IPLD codec. The daemon tries dag-pb, raw and dag-cbor, at two SHA-256 blocks each.
+A modern rule needs the key in base58 and one more block. The library's encoder and `multihash.Sum` took 2.4 µs a key on a loaded machine, 2.5 times the three legacy hashes;
+word-wise division and a direct SHA-256 take about half of the legacy time.
+
+What this costs a provide is in [the performance page](../../docs/performance.md#input-and-denylists).
+
+## The plugin
+
+The plugin must withhold exactly what its Kubo refuses to serve, so it keeps asking Kubo's own blocker, which differs from the specification: a plain rule overrides a later hashed one,
+either kind of digest matches either form, and some empty blocks cannot be blocked. That library also keeps each rule twice with a map of hints, and encodes base58 for every lookup.
+The two share the legacy hash. Their parsers stay separate.
