@@ -12,9 +12,9 @@ import (
 const (
 	pebbleFormat = pebble.FormatTableFormatV6
 	// MaxSublevels is the depth of level 0 at which a partition's flushes should wait for its compaction.
-	MaxSublevels = 10
+	MaxSublevels = 14
 	// DefaultBaseLevelBytes is the largest size of the level into which level 0 is compacted.
-	DefaultBaseLevelBytes = 512 << 20
+	DefaultBaseLevelBytes = 2 << 30
 )
 
 // newPebbleOptions returns the options of a database that is written only by
@@ -30,7 +30,8 @@ func newPebbleOptions(fs vfs.FS) *pebble.Options {
 		MaxManifestFileSize: 1 << 20,
 		MaxOpenFiles:        4000,
 		// Pebble compacts level 0 at half this many sublevels. Its file count is a multiple of the partition count and means nothing.
-		L0CompactionThreshold:      6,
+		L0CompactionThreshold:      10,
+		L0StopWritesThreshold:      2 * MaxSublevels,
 		L0CompactionFileThreshold:  1 << 20,
 		TargetFileSizes:            [7]int64{8 << 20, 8 << 20, 16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20},
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(2, runtime.GOMAXPROCS(0)/2), 4) },
@@ -46,7 +47,9 @@ func newPebbleOptions(fs vfs.FS) *pebble.Options {
 	// The kernel's own readahead can be 16 MiB at once, behind which a commit's fsync waits.
 	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
 	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
-	options.Experimental.L0CompactionConcurrency = 4
+	options.Experimental.L0CompactionConcurrency = 6
+	// A row is rewritten about half this many times in each level, and a lookup or scan reads each level.
+	options.Experimental.LevelMultiplier = 4
 	options.Experimental.ReadSamplingMultiplier = -1
 	// No table spans two partitions, so a compaction rewrites one partition's rows only.
 	options.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
