@@ -222,6 +222,7 @@ func (c *commit) addRequest(holds *catalog.Catalog, r *request) {
 			return c.syncFilter.AllowChange(r.Operation, r.isFromSync, position, key)
 		}
 	}
+	c.next.PrefetchPositions(r.keys)
 	holds.ApplyRequest(c.getBuilder(), r.keys, r.Request, mayChange)
 	if r.countKeys() > maxCombinedKeys {
 		c.applyPending()

@@ -9,17 +9,18 @@ import (
 // MergeRuns copies all entries of sorted runs, which are given oldest first, into a new sorted run.
 // It allocates only the result. An entry is copied once more for each older run, so the largest runs should be the oldest.
 func MergeRuns(runs ...SortedRun) SortedRun {
-	entryCount, dataSize := 0, 0
-	for _, run := range runs {
-		entryCount, dataSize = entryCount+run.Len(), dataSize+run.sumKeyLengths()
+	entryCount, dataSize, keySizes := 0, 0, make([]int, 0, usualRunCount)
+	for index, run := range runs {
+		keySizes = append(keySizes, run.sumKeyLengths())
+		entryCount, dataSize = entryCount+run.Len(), dataSize+keySizes[index]
 	}
 	merged := SortedRun{make([]Entry, entryCount), make([]byte, 0, dataSize)}
 	// The runs merged so far fill the end of merged.Entries. The next merge starts before them, and never overtakes its reads.
 	start := entryCount
-	for _, older := range slices.Backward(runs) {
+	for index, older := range slices.Backward(runs) {
 		newer := merged.Entries[start:]
 		start -= older.Len()
-		if older.sumKeyLengths() == len(older.Data) {
+		if keySizes[index] == len(older.Data) {
 			shift := uint32(len(merged.Data))
 			merged.Data = append(merged.Data, older.Data...)
 			mergeEntries(merged.Entries[start:], older.Entries, shift, newer, merged.Data)

@@ -249,3 +249,15 @@ func (v *View) ClipToPartition(keyRange keyspace.Range) (*Partition, keyspace.Ra
 	keyRange.Last = min(keyRange.Last, v.Layout.GetRange(index).Last)
 	return v.Partitions[index], keyRange
 }
+
+// PrefetchPositions brings into the processor's cache what FindLatest first reads for each of keys. In this short
+// loop the cache misses overlap. The result means nothing, and keeps the compiler from dropping the reads.
+func (v *View) PrefetchPositions(keys SortedRun) (sum uint64) {
+	for _, e := range keys.Entries {
+		if positions := v.GetPartition(e.Position).Positions; positions != nil {
+			word, _ := positions.locateBit(e.Position)
+			sum += word.Load()
+		}
+	}
+	return sum
+}

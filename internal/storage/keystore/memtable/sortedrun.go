@@ -161,16 +161,6 @@ func (r SortedRun) FindLatest(position keyspace.Position, key []byte) (latest En
 	return r.Entries[end-1], true
 }
 
-// SortEntries puts r in keyspace order. The entries of one key keep the order of AppendKey.
-func (r SortedRun) SortEntries() {
-	slices.SortFunc(r.Entries, func(a, b Entry) int {
-		if a.Position != b.Position {
-			return cmp.Compare(a.Position, b.Position)
-		}
-		return cmp.Or(bytes.Compare(a.GetKey(r.Data), b.GetKey(r.Data)), cmp.Compare(a.offset, b.offset))
-	})
-}
-
 // SortBySequence puts the oldest entry first.
 func (r SortedRun) SortBySequence() {
 	slices.SortFunc(r.Entries, func(a, b Entry) int { return cmp.Compare(a.Sequence(), b.Sequence()) })
