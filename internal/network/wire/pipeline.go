@@ -13,10 +13,8 @@ import (
 const (
 	// maxWindowsInFlight keeps the peer busy while acknowledgements travel back.
 	maxWindowsInFlight = 4
-	// maxFlightBytes stays below the 4 MiB of unread data at which a JS peer aborts a stream.
-	maxFlightBytes = 3 << 20
-	// totalFlightBytes is divided among the running pipelines, because the muxer may buffer a whole flight.
-	totalFlightBytes = 128 << 20
+	// cheapWindowSize is the records beside which the query and the reply of a window cost little.
+	cheapWindowSize = 1024
 )
 
 var chunkBuffers = sync.Pool{New: func() any { return new([maxChunkSize]byte) }}
@@ -29,6 +27,8 @@ type window struct {
 	// hashCodes lists the hash functions of the keys sent, except sha2-256.
 	hashCodes []uint64
 	startedAt time.Time
+	// acknowledgedBefore is transfer.recordCount at startedAt.
+	acknowledgedBefore int
 	// bandwidthWait is the time by which the bandwidth limit delayed the window.
 	bandwidthWait time.Duration
 }
@@ -45,6 +45,7 @@ func countRecords(windows []window) (recordCount int) {
 type pipeline struct {
 	*transfer
 	stream *stream
+	flight *flightShare
 	// cursor is the last key read, and exhausted tells that none follows it.
 	cursor    []byte
 	exhausted bool
@@ -69,12 +70,13 @@ func (t *transfer) runPipeline() (unacknowledged []window, err error) {
 			return nil, err
 		}
 	}
-	t.network.config.Pools.pipelineCount.Add(1)
-	defer t.network.config.Pools.pipelineCount.Add(-1)
+	flight := t.network.config.Pools.flights.openShare()
+	defer flight.close()
 	p := &pipeline{
-		transfer: t, stream: accepted, cursor: t.source.LastAcknowledged(),
+		transfer: t, stream: accepted, flight: flight, cursor: t.source.LastAcknowledged(),
 		expectedReplies: make(chan struct{}, maxWindowsInFlight), replyTimes: make(chan time.Time, maxWindowsInFlight),
 	}
+	p.updateDemand()
 	_ = accepted.raw.SetReadDeadline(time.Time{})
 	go p.readReplies()
 	if err = p.sendWindows(); err == nil {
@@ -118,8 +120,8 @@ func (p *pipeline) sendWindows() (err error) {
 // getWindowRoom returns how many records the open window can still take, or 0 if a reply must come first.
 func (p *pipeline) getWindowRoom() int {
 	flow := &p.profile.flow
-	memoryLimit := max(min(totalFlightBytes/int(p.network.config.Pools.pipelineCount.Load()), maxFlightBytes)/p.bulkTemplate.recordSize, 2)
-	windowSize := min(flow.window, flow.flightLimit, memoryLimit/2)
+	memoryLimit := max(p.flight.getLimit()/p.bulkTemplate.recordSize, 2)
+	windowSize := min(flow.window, flow.flightLimit, max(memoryLimit/maxWindowsInFlight, min(memoryLimit/2, cheapWindowSize)))
 	switch {
 	case p.open.recordCount > 0:
 		return max(windowSize-p.open.recordCount, 1)
@@ -148,6 +150,7 @@ func (p *pipeline) writeChunk(room int) error {
 	chunk := p.appendRecords(buffer[:0], keys)
 	if earlierCount == 0 && len(chunk) > 0 {
 		p.open.startedAt, p.stream.bandwidthWait = time.Now(), 0
+		p.open.acknowledgedBefore = p.recordCount
 		p.expectedReplies <- struct{}{}
 	}
 	// Under a low bandwidth limit a full window would leave progress unrecorded for minutes.
@@ -219,5 +222,13 @@ func (p *pipeline) handleReply(replyTime time.Time, received bool) error {
 	p.profile.pipelines = true
 	p.profile.flow.recordAcknowledgement(handled.recordCount, elapsed, p.stream.timeout)
 	p.acknowledgeWindow(handled)
+	if roundTrip := replyTime.Sub(handled.startedAt); roundTrip > 0 {
+		p.profile.recordRate = max(float64(p.recordCount-handled.acknowledgedBefore)/roundTrip.Seconds(), rateDecay*p.profile.recordRate)
+		p.updateDemand()
+	}
 	return nil
+}
+
+func (p *pipeline) updateDemand() {
+	p.flight.setDemand(p.profile.recordRate*float64(p.bulkTemplate.recordSize), p.rtt)
 }

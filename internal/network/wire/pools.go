@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -18,10 +17,9 @@ import (
 // Pools is what the networks of a process share: the limits, the memory for records
 // in flight, and one connection pool for each peer ID. It is safe for concurrent use.
 type Pools struct {
-	group  *connpool.Group
-	logger *slog.Logger
-	// pipelineCount counts the running pipelines.
-	pipelineCount atomic.Int64
+	group   *connpool.Group
+	logger  *slog.Logger
+	flights flightBudget
 
 	mutex sync.Mutex
 	// configuredCap is the MaxConnections of the last limits.

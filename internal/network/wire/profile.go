@@ -26,6 +26,8 @@ const (
 type profile struct {
 	createdAt time.Time
 	flow      flowControl
+	// recordRate is the highest recent rate of acknowledged records per second.
+	recordRate float64
 	// pipelines is set once the peer has handled two messages on one stream.
 	pipelines bool
 	// readsOnce is set while the peer is believed to read one message per stream.

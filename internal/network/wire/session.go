@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	pb "github.com/libp2p/go-libp2p-kad-dht/pb"
 	"github.com/libp2p/go-libp2p/core/network"
@@ -28,6 +29,8 @@ type session struct {
 	conn *connpool.Conn
 	// mayRedial is true if conn has done work, so that its loss is no sign that the peer is down.
 	mayRedial bool
+	// rtt is the time that the last query took, without its wait for the bandwidth limit.
+	rtt time.Duration
 	// isValueSession exempts the session from Config.CheckWrite.
 	isValueSession bool
 	hooks          transport.Hooks
@@ -126,7 +129,7 @@ func (s *session) sendQuery(messageType pb.Message_MessageType, key []byte) (_ t
 	builder := replyBuilder{self: s.network.host.ID(), policy: s.network.policy, source: getScope(s.conn.RemoteMultiaddr())}
 	builder.hasAddrs = s.hooks.HasAddrs
 	if err = s.stockStream.exchangeFrames(encodeQuery(messageType, key), messageType, builder.visitField); err == nil {
-		builder.ConnectionID = s.conn.ID()
+		builder.ConnectionID, s.rtt = s.conn.ID(), time.Since(s.stockStream.writtenAt)
 		return builder.Reply, nil
 	}
 	s.stockStream.closeWithError(err)
