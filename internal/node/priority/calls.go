@@ -7,8 +7,13 @@ import (
 	"time"
 )
 
-// lateCallAge is the time after which a foreground call pauses background work.
-const lateCallAge = 3 * time.Millisecond
+const (
+	// lateCallAge is the time after which a foreground call pauses background work.
+	lateCallAge = 3 * time.Millisecond
+	// Each call extends the time during which the next one is expected by expectationPerCall, up to activePeriod from now.
+	// Forty calls a second are therefore always expected, and one a second for a 40th of the time.
+	expectationPerCall = 25 * time.Millisecond
+)
 
 // callTracker holds the foreground calls in progress. It is safe for concurrent use.
 type callTracker struct {
@@ -17,14 +22,17 @@ type callTracker struct {
 
 	mutex sync.Mutex
 	// startTimes holds a time.Time for each call, oldest first.
-	startTimes list.List
+	startTimes    list.List
+	expectedUntil time.Time
 }
 
 // addCall returns the function that ends the new call.
 func (t *callTracker) addCall() (endCall func()) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	element := t.startTimes.PushBack(time.Now())
+	now := time.Now()
+	t.expectedUntil = now.Add(min(max(t.expectedUntil.Sub(now), 0)+expectationPerCall, activePeriod))
+	element := t.startTimes.PushBack(now)
 	return func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -32,9 +40,11 @@ func (t *callTracker) addCall() (endCall func()) {
 	}
 }
 
-func (t *callTracker) hasLateCall() bool {
+// needsPause reports whether a call is late, or one is expected and would be delayed because polls are slow.
+func (t *callTracker) needsPause(isPollSlow bool) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	oldest := t.startTimes.Front()
-	return oldest != nil && !t.isSyncing.Load() && time.Since(oldest.Value.(time.Time)) >= lateCallAge
+	now, oldest := time.Now(), t.startTimes.Front()
+	isCallLate := oldest != nil && !t.isSyncing.Load() && now.Sub(oldest.Value.(time.Time)) >= lateCallAge
+	return isCallLate || isPollSlow && now.Before(t.expectedUntil)
 }

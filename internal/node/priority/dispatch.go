@@ -21,7 +21,7 @@ type dispatcher struct {
 	turns          chan<- struct{}
 	closed         <-chan struct{}
 	waitForPoll    func() error
-	hasLateCall    func() bool
+	needsPause     func(isPollSlow bool) bool
 	maxTurnSpacing time.Duration
 }
 
@@ -51,12 +51,12 @@ func (d dispatcher) run() {
 	}
 }
 
-// waitForCapacity returns after a poll that was prompt while no call is late, or else after the first poll past deadline.
+// waitForCapacity returns after a poll at which the calls need no pause, or else after the first poll past deadline.
 func (d dispatcher) waitForCapacity(deadline time.Time) error {
 	for {
 		start := time.Now()
 		err := d.waitForPoll()
-		isCongested := time.Since(start) > maxPollDelay || d.hasLateCall()
+		isCongested := d.needsPause(time.Since(start) > maxPollDelay)
 		if err != nil || !isCongested || time.Until(deadline) < pauseStep {
 			return err
 		}

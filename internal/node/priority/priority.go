@@ -4,7 +4,7 @@
 // processor has no runnable goroutine, or else every 10 ms. A hundred runnable
 // transfers therefore delay each step of a call by a hundred units of work.
 // Here they wait outside the run queues, and a few are released after each network poll.
-// None are released while polls are slow or a call is late.
+// None are released while a call is late, or while polls are slow and calls are frequent.
 package priority
 
 import (
@@ -61,7 +61,7 @@ func NewScheduler() (*Scheduler, error) {
 		s.turns[class] = make(chan struct{})
 		s.dispatchers.Go(func() {
 			defer waiter.close()
-			dispatcher{s.turns[class], s.closed, waiter.waitForPoll, s.calls.hasLateCall, maxTurnSpacings[class]}.run()
+			dispatcher{s.turns[class], s.closed, waiter.waitForPoll, s.calls.needsPause, maxTurnSpacings[class]}.run()
 		})
 	}
 	return s, nil

@@ -81,7 +81,7 @@ func runWithDispatcher(t *testing.T, test func(*testing.T, *dispatcherFixture)) 
 			})
 		}
 		waitForPoll := func() error { time.Sleep(time.Duration(f.pollDelay.Load())); return nil }
-		workers.Go(dispatcher{turns, closed, waitForPoll, f.calls.hasLateCall, testTurnSpacing}.run)
+		workers.Go(dispatcher{turns, closed, waitForPoll, f.calls.needsPause, testTurnSpacing}.run)
 		test(t, f)
 	})
 }
@@ -102,9 +102,35 @@ func (f *dispatcherFixture) requirePauseThenFloor(t *testing.T) {
 
 func TestSlowPollsPauseButCannotStarveBackgroundWork(t *testing.T) {
 	runWithDispatcher(t, func(t *testing.T, f *dispatcherFixture) {
+		defer f.startCalls(100)()
 		require.InEpsilon(t, 4000, f.countTurns(time.Second), 0.01)
 		f.pollDelay.Store(int64(10 * time.Millisecond))
 		f.requirePauseThenFloor(t)
+	})
+}
+
+// startCalls makes rate short calls a second, until the result is called.
+func (f *dispatcherFixture) startCalls(rate time.Duration) (stop func()) {
+	stopped := make(chan struct{})
+	go func() {
+		for {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(time.Second / rate):
+				f.calls.addCall()()
+			}
+		}
+	}()
+	return func() { close(stopped) }
+}
+
+func TestRareCallsDoNotPauseForSlowPolls(t *testing.T) {
+	runWithDispatcher(t, func(t *testing.T, f *dispatcherFixture) {
+		defer f.startCalls(2)()
+		f.pollDelay.Store(int64(maxPollDelay * 5 / 4))
+		// Each poll releases four turns. The floor is 1,000 a second.
+		require.InEpsilon(t, 16_000, f.countTurns(10*time.Second), 0.06)
 	})
 }
 
@@ -122,7 +148,7 @@ func TestLateCallPausesBackgroundWorkExceptDuringSync(t *testing.T) {
 
 func TestFailedPollStopsBlocking(t *testing.T) {
 	turns := make(chan struct{})
-	go dispatcher{turns: turns, waitForPoll: func() error { return errors.ErrUnsupported }, hasLateCall: new(callTracker).hasLateCall}.run()
+	go dispatcher{turns: turns, waitForPoll: func() error { return errors.ErrUnsupported }, needsPause: new(callTracker).needsPause}.run()
 	<-turns
 	_, isOpen := <-turns
 	require.False(t, isOpen)

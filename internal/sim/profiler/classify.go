@@ -16,7 +16,7 @@ type category struct {
 // components attributes CPU time. The first match counts.
 var components = []category{
 	{"garbage collection", []string{"runtime.gcBgMarkWorker", "runtime.gcAssistAlloc", "runtime.bgsweep", "runtime.bgscavenge"}},
-	{"profiling", []string{"runtime/pprof."}},
+	{"profiling", []string{"runtime/pprof.profileWriter", "net/http/pprof."}},
 	{"choice of query keys", []string{"engine.(*Engine).findTargetKey"}},
 	{"scans", []string{"engine.(*chunkSource).ReadKeys", "engine.yieldingSnapshot"}},
 	{"planner", []string{"internal/planning/"}},
