@@ -23,6 +23,7 @@ type runOptions struct {
 	overrides                            []string
 	jsonPath, profilePath, workDirectory string
 	nodeExecutable, nodeProfileDirectory string
+	saveDirectory, resumeDirectory       string
 	quiet, plainSweep                    bool
 	memberCount                          int
 	roles                                runner.Roles
@@ -51,6 +52,8 @@ func newRunCommand() *cobra.Command {
 		RunE: options.runScenario,
 	}
 	options.addFlags(command)
+	command.Flags().StringVar(&options.saveDirectory, "save", "", "keep the nodes' data, the peers and the history in this new `directory`")
+	command.Flags().StringVar(&options.resumeDirectory, "resume", "", "start from a copy of the run that --save kept in this `directory`")
 	command.Flags().StringVar(&options.nodeExecutable, "node-executable", "", "run the daemons from this `file`, another build of keysweep-sim")
 	return command
 }
@@ -109,7 +112,8 @@ func (o *runOptions) runScenario(command *cobra.Command, arguments []string) err
 		return err
 	}
 	options := runner.Options{
-		Directory: directory, Progress: command.ErrOrStderr(), Roles: o.roles, ProfileDirectory: o.nodeProfileDirectory, NodeExecutable: o.nodeExecutable, PlainSweep: o.plainSweep, Inspect: o.inspect,
+		Directory: directory, Progress: command.ErrOrStderr(), Roles: o.roles, SaveDirectory: o.saveDirectory, ResumeDirectory: o.resumeDirectory,
+		ProfileDirectory: o.nodeProfileDirectory, NodeExecutable: o.nodeExecutable, PlainSweep: o.plainSweep, Inspect: o.inspect,
 		Members: o.memberCount,
 	}
 	if o.quiet {

@@ -39,6 +39,8 @@ type Plan struct {
 	Scenario  *scenario.Scenario
 	NodeIndex int
 	Clock     scenario.Clock
+	// SavedStreamCount is the leading streams that an earlier run has sent.
+	SavedStreamCount int
 }
 
 // Generator runs a Plan.
@@ -59,7 +61,7 @@ func Start(plan Plan, target Target) *Generator {
 	ctx, cancel := context.WithCancel(context.Background())
 	generator := &Generator{plan: plan, target: target, keys: NewKeySet(plan.Scenario, plan.NodeIndex), schedule: scenario.NewSchedule(plan.Scenario), cancel: cancel}
 	for index, traffic := range plan.Scenario.Traffic {
-		if traffic.Nodes.Contains(plan.NodeIndex) {
+		if index >= plan.SavedStreamCount && traffic.Nodes.Contains(plan.NodeIndex) {
 			random := rand.New(rand.NewPCG(plan.Scenario.Seed, uint64(plan.NodeIndex)<<32|uint64(index)))
 			generator.streams.Go(func() { generator.runStream(ctx, index, random) })
 		}

@@ -23,6 +23,8 @@ const (
 type Oracle struct {
 	// DueAfter is the time from when a key is first findable until it is due. New sets it to the grace.
 	DueAfter time.Duration
+	// DueBefore makes the keys due that were saved before it.
+	DueBefore time.Time
 
 	interval, grace time.Duration
 	makeKey         func(history.KeyID) multihash.Multihash
@@ -117,7 +119,8 @@ func (k *trackedKey) findDelivery(peerIndex int) *delivery {
 }
 
 func (o *Oracle) isDue(key *trackedKey, now time.Time) bool {
-	return now.Sub(key.state.Since) >= o.interval+o.grace || !key.findableAt.IsZero() && now.Sub(key.findableAt) >= o.DueAfter
+	isOld := key.state.Since.Before(o.DueBefore) || now.Sub(key.state.Since) >= o.interval+o.grace
+	return isOld || !key.findableAt.IsZero() && now.Sub(key.findableAt) >= o.DueAfter
 }
 
 // VisitLatencies visits the time from each key's first acknowledged provide
@@ -129,6 +132,15 @@ func (o *Oracle) VisitLatencies(end time.Time, visit func(stream int, providedAt
 			visit(key.stream, key.firstProvidedAt, max(0, key.firstFindableAt.Sub(key.firstProvidedAt)))
 		} else if key.state.Status == history.Saved {
 			visit(key.stream, key.firstProvidedAt, end.Sub(key.firstProvidedAt))
+		}
+	}
+}
+
+// VisitReceipts visits the last receipt of each sampled key at each peer.
+func (o *Oracle) VisitReceipts(visit func(key []byte, peerIndex int, receivedAt time.Time)) {
+	for _, key := range o.keys {
+		for _, received := range key.deliveries {
+			visit(key.key, received.peerIndex, received.lastAt)
 		}
 	}
 }

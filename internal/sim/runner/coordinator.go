@@ -32,8 +32,10 @@ type coordinator struct {
 	clock            scenario.Clock
 	schedule         scenario.Schedule
 	profileDirectory string
-	series           []report.Point
-	peerLoad         *peerLoadRecorder
+	// resumed is nil unless the run starts from a saved one.
+	resumed  *savedRun
+	series   []report.Point
+	peerLoad *peerLoadRecorder
 	// observedAt is when the last snapshot began.
 	observedAt time.Time
 
@@ -59,7 +61,7 @@ type outcome struct {
 func coordinate(ctx context.Context, s *scenario.Scenario, options Options, env environment, checkInterrupt func() error) (*outcome, error) {
 	startedAt := time.Now()
 	c := &coordinator{environment: env, scenario: s, progress: log.New(options.Progress, "", 0), checkInterrupt: checkInterrupt}
-	c.schedule, c.profileDirectory = scenario.NewSchedule(s), options.ProfileDirectory
+	c.schedule, c.profileDirectory, c.resumed = scenario.NewSchedule(s), options.ProfileDirectory, options.resumed
 	defer c.closeNodes()
 	if err := c.startAll(ctx); err != nil {
 		return nil, err
@@ -73,6 +75,11 @@ func coordinate(ctx context.Context, s *scenario.Scenario, options Options, env 
 	finished := &outcome{scenario: c.scenario, startedAt: c.clock.Start, abortCause: err}
 	if err == nil {
 		err = c.forEachNode(func(n *managedNode) error { return c.finishLoad(ctx, n) })
+	}
+	if err == nil && options.SaveDirectory != "" {
+		if err = c.saveRun(ctx, options.SaveDirectory); err != nil {
+			err = fmt.Errorf("save the run: %w", err)
+		}
 	}
 	result := c.buildReport(s, err)
 	result.Setup.ElapsedRealSeconds = time.Since(startedAt).Seconds()
@@ -88,11 +95,23 @@ func coordinate(ctx context.Context, s *scenario.Scenario, options Options, env 
 
 func (c *coordinator) startAll(ctx context.Context) (err error) {
 	c.progress.Printf("starting peers: %d, nodes: %d", c.scenario.Network.Peers, len(c.nodes))
-	if c.swarm, err = swarm.New(ctx, c.swarmConfig, c.shards...); err != nil {
+	savedStreamCount := 0
+	if c.resumed == nil {
+		c.swarm, err = swarm.New(ctx, c.swarmConfig, c.shards...)
+	} else {
+		c.swarm, err = c.resumed.restoreSwarm(ctx, c.environment)
+		savedStreamCount = len(c.resumed.Traffic)
+	}
+	if err != nil {
 		return fmt.Errorf("start peers: %w", err)
 	}
 	for index := range c.nodes {
 		c.managedNodes = append(c.managedNodes, c.newManagedNode(index))
+		if c.resumed != nil {
+			if err := c.managedNodes[index].restoreHistory(c.resumed.Nodes[index]); err != nil {
+				return err
+			}
+		}
 	}
 	if err := c.forEachNode(func(n *managedNode) error { return n.startNode(ctx, "") }); err != nil {
 		return err
@@ -103,7 +122,7 @@ func (c *coordinator) startAll(ctx context.Context) (err error) {
 		c.progress.Printf("simulated time starts at %s and runs for %v of real time", c.clock.Start.Format(time.RFC3339), c.clock.Compress(c.scenario.Duration).Round(time.Second))
 	}
 	return c.forEachNode(func(n *managedNode) error {
-		plan := load.Plan{Scenario: c.scenario, NodeIndex: n.config.Index, Clock: c.clock}
+		plan := load.Plan{Scenario: c.scenario, NodeIndex: n.config.Index, Clock: c.clock, SavedStreamCount: savedStreamCount}
 		controller, err := c.startLoad(ctx, load.HTTPPlan{Plan: plan, API: n.endpoint.GetAPIAddress(), Token: c.apiToken})
 		if err == nil {
 			n.load = controller

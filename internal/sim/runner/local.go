@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -89,7 +90,13 @@ func runLocally(ctx context.Context, s *scenario.Scenario, options Options) (*ou
 		env.shards = append(env.shards, shard)
 	}
 	for index := range s.Nodes.Count {
-		directory := filepath.Join(options.Directory, fmt.Sprintf("node-%d", index))
+		name := fmt.Sprintf("node-%d", index)
+		directory := filepath.Join(cmp.Or(options.SaveDirectory, options.Directory), name)
+		if options.resumed != nil {
+			if err := os.CopyFS(directory, os.DirFS(filepath.Join(options.ResumeDirectory, name))); err != nil {
+				return nil, fmt.Errorf("copy the saved node: %w", err)
+			}
+		}
 		if options.Members > 0 {
 			env.nodes = append(env.nodes, &node.Cluster{Directory: directory, MemberCount: options.Members, Progress: options.Progress})
 			continue

@@ -38,6 +38,8 @@ type managedNode struct {
 	oracle   *oracle.Oracle
 	history  history.History
 	profiler profiler.Profiler
+	// savedCallCount is the leading calls of history that an earlier run made.
+	savedCallCount int
 	// removedKeys is the sampled keys that any call tried to remove. The history keeps only their receipts.
 	removedKeys map[history.KeyID]bool
 	// unfindable has one entry for each snapshot.
@@ -85,10 +87,15 @@ func (n *managedNode) startNode(ctx context.Context, ledger scenario.LedgerEdit)
 }
 
 func (n *managedNode) collectCalls(ctx context.Context) error {
-	calls, err := n.load.ReadCalls(ctx, len(n.history.Calls))
+	calls, err := n.load.ReadCalls(ctx, len(n.history.Calls)-n.savedCallCount)
 	if err != nil {
 		return fmt.Errorf("read calls: %w", err)
 	}
+	n.addCalls(calls)
+	return nil
+}
+
+func (n *managedNode) addCalls(calls []history.Call) {
 	for _, call := range calls {
 		n.oracle.AddCall(&call)
 		for _, id := range call.SampledKeys {
@@ -98,7 +105,6 @@ func (n *managedNode) collectCalls(ctx context.Context) error {
 		}
 	}
 	n.history.Calls = append(n.history.Calls, calls...)
-	return nil
 }
 
 // addReceipts takes receipts that were observed before the last collectCalls.

@@ -35,11 +35,15 @@ type Options struct {
 	ProfileDirectory string
 	// Members, unless 0, replaces each daemon on this machine by a cluster of that many, one of which is killed during the run.
 	Members int
+	// SaveDirectory, if set, holds the nodes' data and receives the end of the run. ResumeDirectory, if set, is one from which the run starts.
+	SaveDirectory, ResumeDirectory string
 	// PlainSweep runs the plain sweep even if no node missed the floor.
 	PlainSweep bool
 	// Inspect, if set, is called after the verdict, while the nodes and the peers still run.
 	Inspect func(Deployment)
 
+	// resumed is the content of ResumeDirectory.
+	resumed *savedRun
 	// wrapNetwork lets tests make a virtual node misbehave.
 	wrapNetwork func(transport.Network) transport.Network
 }
@@ -83,6 +87,20 @@ type loadController interface {
 // Run runs s, and its second run if it has one. A run that fails after its
 // first snapshot returns no error, but a report that did not pass.
 func Run(ctx context.Context, s *scenario.Scenario, options Options) (*report.Report, error) {
+	if options.SaveDirectory != "" || options.ResumeDirectory != "" {
+		if err := checkSavable(s, options); err != nil {
+			return nil, err
+		}
+	}
+	if options.ResumeDirectory != "" {
+		var err error
+		if options.resumed, err = readSavedRun(options.ResumeDirectory); err == nil {
+			s, err = options.resumed.adaptScenario(s)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("resume %s: %w", options.ResumeDirectory, err)
+		}
+	}
 	if len(s.Compare.Set) == 0 {
 		return runOnce(ctx, s, options)
 	}

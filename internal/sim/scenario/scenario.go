@@ -3,6 +3,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -86,8 +87,10 @@ func (s NodeSelection) Contains(nodeIndex int) bool {
 // Oracle configures what is observed.
 type Oracle struct {
 	// SampleKeys is the expected size of the sample, over all nodes.
-	SampleKeys           int `yaml:"sample_keys"`
-	SnapshotsPerInterval int `yaml:"snapshots_per_interval"`
+	SampleKeys int `yaml:"sample_keys"`
+	// SampleRate, if set, is the share of the keys that are sampled instead.
+	SampleRate           float64 `yaml:"sample_rate,omitempty"`
+	SnapshotsPerInterval int     `yaml:"snapshots_per_interval"`
 	// DueAfter, if set, replaces the grace as the time from when a key is first findable until it is due.
 	DueAfter time.Duration `yaml:"due_after,omitempty"`
 	// Profile samples the CPU and the visits of each daemon.
@@ -137,7 +140,7 @@ func (s *Scenario) GetSwarmConfig() swarm.Config {
 	}
 	return swarm.Config{
 		Population: s.Network, Seed: s.Seed, Compression: s.Compression, RecordTTL: s.RecordTTL,
-		SampleRate: min(1, float64(s.Oracle.SampleKeys)/float64(keyCount)), ExpectedKeys: int64(keyCount), LogReceipts: true,
+		SampleRate: min(1, cmp.Or(s.Oracle.SampleRate, float64(s.Oracle.SampleKeys)/float64(keyCount))), ExpectedKeys: int64(keyCount), LogReceipts: true,
 		LimitsPerIP: !s.Network.NoIPLimits, AnnouncesGateway: s.Nodes.Gateway,
 	}
 }
@@ -181,6 +184,7 @@ func (s *Scenario) validateSettings(v *validator) {
 	v.require(s.Nodes.RPCTimeout > 0, "nodes.rpc_timeout", s.Nodes.RPCTimeout, "be positive")
 	v.require(s.Oracle.SampleKeys >= 1, "oracle.sample_keys", s.Oracle.SampleKeys, "be at least 1")
 	v.require(s.Oracle.SnapshotsPerInterval >= 20 && s.Oracle.SnapshotsPerInterval <= 10_000, "oracle.snapshots_per_interval", s.Oracle.SnapshotsPerInterval, "be from 20 to 10000")
+	v.require(s.Oracle.SampleRate >= 0 && s.Oracle.SampleRate <= 1, "oracle.sample_rate", s.Oracle.SampleRate, "be from 0 to 1")
 	v.require(s.Oracle.DueAfter >= 0 && s.Oracle.DueAfter <= s.GetGrace(), "oracle.due_after", s.Oracle.DueAfter, "be at most the grace")
 	v.require(!s.Oracle.Profile || s.Mode == ModeSockets, "oracle.profile", s.Oracle.Profile, "be used with mode sockets")
 	v.require(!s.Network.CompactFilters || s.Duration < s.RecordTTL, "network.compact_filters", true, "be used with a duration below record_ttl")

@@ -155,7 +155,8 @@ func (s *Swarm) createMembers(ctx context.Context, specs []PeerSpec) ([]*member,
 	s.mutex.Lock()
 	for index, spec := range specs {
 		m := &member{spec: spec, position: Locate([]byte(spec.ID)), shard: s.placement.selectShard(working)}
-		if len(s.members) > 0 {
+		// Churn copies the spec of a departed peer, which keeps its socket.
+		if m.spec.ListenAddr = ""; len(s.members) > 0 {
 			m.joinedAt = time.Now()
 		}
 		created[index], specsByShard[m.shard] = m, append(specsByShard[m.shard], spec)

@@ -36,6 +36,8 @@ type PeerSpec struct {
 	// PrivateKey is the Ed25519 key of ID.
 	PrivateKey []byte
 	Class      Class
+	// ListenAddr, unless empty, is the multiaddr that a peer on sockets had in a saved run.
+	ListenAddr string
 	// RTT includes Class.Slowdown.
 	RTT                              time.Duration
 	Batch, QUIC, Undialable, Refuses bool
@@ -50,6 +52,8 @@ type Update struct {
 	// BlockedNodes is the whole set of nodes that reach no peer.
 	BlockedNodes []peer.ID
 	Slowdown     Slowdown
+	// Records is for peers of the receiving shard.
+	Records []SavedRecords
 }
 
 // Contact is a peer's routing entry.

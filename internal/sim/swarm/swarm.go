@@ -70,7 +70,15 @@ func New(ctx context.Context, config Config, shards ...Shard) (*Swarm, error) {
 	if err := config.Population.Validate(); err != nil {
 		return nil, err
 	}
-	s := &Swarm{
+	s := newSwarm(config, shards)
+	if err := s.createNetwork(ctx, s.drawPopulation(config.Population.Peers)); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+func newSwarm(config Config, shards []Shard) *Swarm {
+	return &Swarm{
 		config:     config,
 		shards:     shards,
 		lost:       make([]atomic.Bool, len(shards)),
@@ -79,12 +87,15 @@ func New(ctx context.Context, config Config, shards ...Shard) (*Swarm, error) {
 		random:     rand.New(rand.NewPCG(config.Seed, 0)),
 		churn:      config.Population.Churn,
 	}
-	if err := s.commitChanges(ctx, s.drawPopulation(config.Population.Peers), nil); err != nil {
-		return nil, err
+}
+
+func (s *Swarm) createNetwork(ctx context.Context, specs []PeerSpec) error {
+	if err := s.commitChanges(ctx, specs, nil); err != nil {
+		return err
 	}
 	s.selectBootstrap()
 	s.removable = slices.DeleteFunc(s.removable, (*member).isExempt)
-	return s, nil
+	return nil
 }
 
 // selectBootstrap exempts a few peers from churn, preferring fault-free ones.

@@ -87,6 +87,9 @@ func (s *Shard) ApplyUpdate(_ context.Context, update swarm.Update) error {
 			p.clearRecords()
 		}
 	}
+	for _, held := range update.Records {
+		s.GetPeer(held.Peer).Records.RestoreRecords(held.Node, held.Keys)
+	}
 	for _, connection := range s.ListConnections() {
 		connection.applyReachability()
 	}

@@ -20,6 +20,8 @@ type Store struct {
 
 	mutex     sync.Mutex
 	providers []peer.ID
+	// restored lists the providers of which the store claims every key outside the sample.
+	restored []peer.ID
 	// receiptTimes maps a 64-bit hash of the provider and a sampled key to Unix nanoseconds.
 	receiptTimes map[uint64]int64
 	filter       hashSet
@@ -76,6 +78,14 @@ func (s *Store) AddRecords(provider peer.ID, receivedAt time.Time, keys ...[]byt
 	}
 }
 
+// RestoreRecords stores provider's records of sampled keys, and claims all of its other keys from now on.
+func (s *Store) RestoreRecords(provider peer.ID, keys [][]byte) {
+	s.AddRecords(provider, time.Now(), keys...)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.restored = append(s.restored, provider)
+}
+
 // Record is an unexpired provider record.
 type Record struct {
 	Provider peer.ID
@@ -93,7 +103,9 @@ func (s *Store) ListRecords(key []byte) (records []Record) {
 	for _, provider := range s.providers {
 		hash := keyHash ^ xxhash.Sum64String(string(provider))
 		receivedAt := s.receiptTimes[hash]
-		if !sampled {
+		if !sampled && slices.Contains(s.restored, provider) {
+			receivedAt = now.UnixNano()
+		} else if !sampled {
 			receivedAt = (s.getEpoch(now) - s.filter.findAge(hash)) * (s.ttl / epochsPerTTL)
 		}
 		if now.UnixNano()-receivedAt < s.ttl {
@@ -107,6 +119,6 @@ func (s *Store) ListRecords(key []byte) (records []Record) {
 func (s *Store) Clear() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.providers, s.receiptTimes = nil, make(map[uint64]int64)
+	s.providers, s.restored, s.receiptTimes = nil, nil, make(map[uint64]int64)
 	s.filter.clearHashes()
 }

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multiaddr"
+	manet "github.com/multiformats/go-multiaddr/net"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/keysweep/keysweep/internal/sim/swarm"
@@ -139,6 +141,26 @@ func (s *Shard) takeReusableEndpoint() *endpoint {
 	s.departed = s.departed[1:]
 	delete(s.endpoints, e.peer.Spec.Index)
 	return e
+}
+
+// bindAddress calls bind with the address that the peer had in a saved run, or else is bindNextPort. It returns the IP address for nodes.
+func (e *endpoint) bindAddress(bind func(netip.AddrPort) error) (advertised netip.Addr, err error) {
+	if e.peer.Spec.ListenAddr == "" {
+		return e.shard.options.AdvertisedIP, e.shard.bindNextPort(bind)
+	}
+	saved, err := multiaddr.NewMultiaddr(e.peer.Spec.ListenAddr)
+	if err != nil {
+		return advertised, err
+	}
+	_, hostPort, err := manet.DialArgs(saved)
+	if err != nil {
+		return advertised, err
+	}
+	address, err := netip.ParseAddrPort(hostPort)
+	if err != nil {
+		return advertised, err
+	}
+	return address.Addr(), bind(address)
 }
 
 // bindNextPort calls bind with the port of a long-departed peer, and then with the remaining ports of the range, until one is free.

@@ -27,7 +27,7 @@ import (
 
 func (e *endpoint) listenTCP() error {
 	var listener *net.TCPListener
-	err := e.shard.bindNextPort(func(address netip.AddrPort) (err error) {
+	advertised, err := e.bindAddress(func(address netip.AddrPort) (err error) {
 		listener, err = net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
 		return err
 	})
@@ -35,7 +35,7 @@ func (e *endpoint) listenTCP() error {
 		return err
 	}
 	e.socket, e.port = listener, listener.Addr().(*net.TCPAddr).Port
-	if e.addr, err = manet.FromNetAddr(&net.TCPAddr{IP: e.shard.options.AdvertisedIP.AsSlice(), Port: e.port}); err != nil {
+	if e.addr, err = manet.FromNetAddr(&net.TCPAddr{IP: advertised.AsSlice(), Port: e.port}); err != nil {
 		return err
 	}
 	if !e.peer.Spec.Undialable {
