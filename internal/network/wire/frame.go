@@ -2,6 +2,7 @@ package wire
 
 import (
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	pb "github.com/libp2p/go-libp2p-kad-dht/pb"
@@ -41,8 +42,8 @@ func isSHA256Key(key []byte) bool {
 type recordTemplate struct {
 	addrs     []multiaddr.Multiaddr
 	createdAt time.Time
-	// header precedes a key of sha256KeyLength bytes, and trailer follows any key.
-	header, trailer []byte
+	// frame is the record of sha256KeyLength zero bytes. trailer is its end, which follows any key.
+	frame, trailer []byte
 	// recordSize is the size of the frame for a key of sha256KeyLength bytes.
 	recordSize int
 	// compact has only one of addrs. It is this template if addrs has fewer than two.
@@ -55,11 +56,8 @@ func newRecordTemplate(provider peer.ID, addrs []multiaddr.Multiaddr) *recordTem
 		entry = appendBytesField(entry, peerAddrsField, addr.Bytes())
 	}
 	trailer := appendBytesField(nil, providerPeersField, entry)
-	header := appendHeader(nil, addProvider, sha256KeyLength, len(trailer))
-	template := &recordTemplate{
-		addrs: addrs, createdAt: time.Now(), header: header, trailer: trailer,
-		recordSize: len(header) + sha256KeyLength + len(trailer),
-	}
+	frame := slices.Concat(appendHeader(nil, addProvider, sha256KeyLength, len(trailer)), make([]byte, sha256KeyLength), trailer)
+	template := &recordTemplate{addrs: addrs, createdAt: time.Now(), frame: frame, trailer: trailer, recordSize: len(frame)}
 	if template.compact = template; len(addrs) > 1 {
 		template.compact = newRecordTemplate(provider, []multiaddr.Multiaddr{selectCompactAddr(addrs)})
 	}
@@ -69,11 +67,18 @@ func newRecordTemplate(provider peer.ID, addrs []multiaddr.Multiaddr) *recordTem
 // appendRecord appends the frame for key.
 func (t *recordTemplate) appendRecord(buffer, key []byte) []byte {
 	if len(key) == sha256KeyLength {
-		buffer = append(buffer, t.header...)
-	} else {
-		buffer = appendHeader(buffer, addProvider, len(key), len(t.trailer))
+		return t.appendFixedRecord(buffer, key)
 	}
-	return append(append(buffer, key...), t.trailer...)
+	return append(append(appendHeader(buffer, addProvider, len(key), len(t.trailer)), key...), t.trailer...)
+}
+
+// appendFixedRecord is appendRecord for a key of sha256KeyLength bytes. It is inlined, and makes one call.
+func (t *recordTemplate) appendFixedRecord(buffer, key []byte) []byte {
+	buffer = append(buffer, t.frame...)
+	// A local copy tells the compiler that the arrays do not overlap.
+	copied := [sha256KeyLength]byte(key)
+	*(*[sha256KeyLength]byte)(buffer[len(buffer)-len(t.trailer)-sha256KeyLength:]) = copied
+	return buffer
 }
 
 func encodeQuery(messageType pb.Message_MessageType, key []byte) []byte {

@@ -169,20 +169,29 @@ func (p *pipeline) writeChunk(room int) error {
 
 // appendRecords encodes keys, except those that the peer is known to reject, and adds them to the open window.
 func (p *pipeline) appendRecords(chunk []byte, keys [][]byte) []byte {
-	cursor, lastRecordAfter := p.cursor, p.open.lastRecordAfter
-	for _, key := range keys {
-		if isSHA256Key(key) || p.admitOtherHash(key) {
-			template := p.bulkTemplate
-			if p.open.recordCount == 0 {
-				template = p.template
-			}
-			chunk = template.appendRecord(chunk, key)
-			lastRecordAfter = cursor
-			p.open.recordCount++
-		}
-		cursor = key
+	template, recordCount, lastSent := p.bulkTemplate, p.open.recordCount, -1
+	if recordCount == 0 {
+		template = p.template
 	}
-	p.cursor, p.open.lastRecordAfter = cursor, lastRecordAfter
+	for index, key := range keys {
+		switch {
+		case isSHA256Key(key):
+			chunk = template.appendFixedRecord(chunk, key)
+		case p.admitOtherHash(key):
+			chunk = template.appendRecord(chunk, key)
+		default:
+			continue
+		}
+		template, recordCount, lastSent = p.bulkTemplate, recordCount+1, index
+	}
+	if p.open.recordCount = recordCount; lastSent == 0 {
+		p.open.lastRecordAfter = p.cursor
+	} else if lastSent > 0 {
+		p.open.lastRecordAfter = keys[lastSent-1]
+	}
+	if len(keys) > 0 {
+		p.cursor = keys[len(keys)-1]
+	}
 	return chunk
 }
 

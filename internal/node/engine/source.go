@@ -84,15 +84,12 @@ func (s *keySource) ReadKeys(after []byte, limit int) ([][]byte, error) {
 // collectKeys appends the selected keys of page from index on, until there are limit.
 func (s *keySource) collectKeys(page keystore.Batch, index, limit int) {
 	s.keys = slices.Grow(s.keys, min(page.Len()-index, limit-len(s.keys)))
-	for index < page.Len() && len(s.keys) < limit {
+	keys := s.keys[:len(s.keys):min(cap(s.keys), limit)]
+	for index < page.Len() && len(keys) < limit {
 		selection, runLast := s.findSelection(page.Position(index))
-		for ; index < page.Len() && page.Position(index) <= runLast && len(s.keys) < limit; index++ {
-			sequence := ledger.Sequence(page.Sequence(index))
-			if selection.After < sequence && sequence <= selection.UpTo {
-				s.keys = append(s.keys, page.Key(index))
-			}
-		}
+		keys, index = page.AppendKeys(keys, index, runLast, keystore.Sequence(selection.After), keystore.Sequence(selection.UpTo))
 	}
+	s.keys = s.keys[:len(keys)]
 }
 
 // findSelection returns the selection that contains position, or an empty one,
