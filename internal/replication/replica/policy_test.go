@@ -101,3 +101,23 @@ func TestStandbyAppliesCommitsAndIsPromotedWithoutReopening(t *testing.T) {
 		require.NoError(t, next.Close())
 	})
 }
+
+func TestFollowerOfABusyLogInADistantBucketCatchesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		objects := &buckettest.Memory{}
+		ownerConfig, followerConfig := newConfig(objects, newDisk(t)), newConfig(buckettest.Link{Target: objects, Intercept: func(_ context.Context, send func() error) error {
+			time.Sleep(40 * time.Millisecond)
+			return send()
+		}}, newDisk(t))
+		ownerConfig.limits, followerConfig.limits = defaultLimits, defaultLimits
+		owner := startProcess(t, ownerConfig).waitUntilOwner(t)
+		var follower *testProcess
+		for number := range 300 {
+			require.NoError(t, owner.store.Put(t.Context(), newKeys(number, 1)))
+			if time.Sleep(200 * time.Millisecond); number == 100 {
+				follower = startProcess(t, followerConfig)
+			}
+		}
+		require.Less(t, time.Since(follower.GetStatus().CaughtUpAt), 3*time.Second)
+	})
+}
