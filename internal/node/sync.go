@@ -31,6 +31,8 @@ type SyncOptions struct {
 
 	// removesFirst keeps a backlog or a refusal of the new keys from delaying the removals.
 	removesFirst bool
+	// approve, unless nil, replaces the guards.
+	approve func(planned SyncResult) error
 }
 
 // Sync is SyncKeys with AddOnInputError, and without the guards against truncated input.
@@ -103,8 +105,10 @@ func (n *Node) runSync(ctx context.Context, w *write, options SyncOptions, input
 	planned, isIncomplete := plan.CountKeys(), *inputErr != nil
 	if isIncomplete {
 		planned.Removed, planned.Held = 0, 0
+	} else if options.approve != nil {
+		err = options.approve(SyncResult{Added: planned.Added, Removed: planned.Removed, Unchanged: planned.Unchanged, Held: planned.Held, Denied: planned.Denied})
 	} else {
-		err = plan.CheckGuards(reconcile.Guards{AllowEmpty: options.AllowEmpty, AllowShrink: options.AllowShrink})
+		err = plan.CheckGuards(options.getGuards())
 	}
 	if err != nil || options.DryRun {
 		return planned, err

@@ -2,6 +2,7 @@ package apiclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,8 +85,9 @@ func (c *Client) sendToMember(ctx context.Context, member *Client, method, path 
 	target := *c
 	target.baseURL, target.replicas = member.baseURL, nil
 	var expiresAt time.Time
-	if buffered, isBuffered := body.(*bytes.Reader); isBuffered {
-		expiresAt = time.Now().Add(*timeFactor * (writeTimeout + time.Duration(buffered.Len())*writeTimePerByte))
+	if buffered, isBuffered := body.(*bytes.Reader); isBuffered || strings.HasPrefix(path, "/v1/sync/start") {
+		byteCount := cmp.Or(buffered, &bytes.Reader{}).Len()
+		expiresAt = time.Now().Add(*timeFactor * (writeTimeout + time.Duration(byteCount)*writeTimePerByte))
 		var err error
 		if target.deadline, err = member.clock.Convert(ctx, expiresAt, member.readClock); err != nil {
 			return nil, err

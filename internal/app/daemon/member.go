@@ -93,6 +93,9 @@ func (p *process) serveMember(ctx context.Context, self *member.Member, provider
 		defer stopMember()
 		apiErr = p.serveAPI(apiCtx, httpapi.NewClusterHandler(self, providers, p.getAPIConfig()))
 	})
+	for name, provider := range providers {
+		api.Go(func() { logLimitChanges(apiCtx, provider.Stats, p.config.Announcer.Logger.With("provider", name)) })
+	}
 	api.Go(func() {
 		select {
 		case <-self.Joined():
@@ -129,15 +132,10 @@ func (clusterProvider) Resume(context.Context, node.ResumeOptions) (node.ResumeR
 
 var (
 	errNoBackups  = fmt.Errorf("backups are %w; its bucket holds all keys", router.ErrUnsupported)
-	errNoSync     = fmt.Errorf("sync is %w; use provide and remove", router.ErrUnsupported)
-	errNoDatasets = fmt.Errorf("datasets are %w; use provide and remove", router.ErrUnsupported)
+	errNoDatasets = fmt.Errorf("datasets are %w; use provide, remove or sync", router.ErrUnsupported)
 )
 
 func (clusterProvider) Backup(context.Context, string) error { return errNoBackups }
-
-func (clusterProvider) SyncKeys(context.Context, iter.Seq2[multihash.Multihash, error], node.SyncOptions) (node.SyncResult, error) {
-	return node.SyncResult{}, errNoSync
-}
 
 func (clusterProvider) PutDataset(context.Context, string, iter.Seq2[multihash.Multihash, error], node.DatasetOptions) (node.DatasetResult, error) {
 	return node.DatasetResult{}, errNoDatasets

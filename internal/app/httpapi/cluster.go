@@ -68,7 +68,7 @@ func (c *clusterServer) passToProvider(w http.ResponseWriter, r *http.Request) {
 		var expiresAt time.Time
 		expiresAt, err = deadline.Get(r.Header, deadline.Header)
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, expiresAt)
+		ctx, cancel = deadline.Attach(ctx, expiresAt)
 		defer cancel()
 	}
 	if err != nil {

@@ -67,6 +67,21 @@ func Wait(ctx context.Context, deadline time.Time) error {
 	}
 }
 
+type contextKey struct{}
+
+// Attach returns a context with the deadline of a request, which Restore also finds behind context.WithoutCancel.
+func Attach(ctx context.Context, deadline time.Time) (context.Context, context.CancelFunc) {
+	return context.WithDeadline(context.WithValue(ctx, contextKey{}, deadline), deadline)
+}
+
+// Restore returns ctx with the deadline of Attach, if there is one.
+func Restore(ctx context.Context) (context.Context, context.CancelFunc) {
+	if deadline, exists := ctx.Value(contextKey{}).(time.Time); exists {
+		return context.WithDeadline(ctx, deadline)
+	}
+	return context.WithCancel(ctx)
+}
+
 // Set writes a time to the named header. It rounds down.
 func Set(header http.Header, name string, value time.Time) {
 	header.Set(name, strconv.FormatInt(value.UnixMilli(), 10))

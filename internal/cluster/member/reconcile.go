@@ -55,7 +55,8 @@ func (m *Member) reconcile(ctx context.Context) error {
 		default:
 		}
 		held.setPolicy(policy)
-		if action == placement.HandOver {
+		// A move would fail a running sync.
+		if action == placement.HandOver && !held.term.Load().IsSyncing() {
 			target, _ := view.Find(plan.Owner)
 			m.startHandOver(ctx, id, held, []membership.Heartbeat{target})
 		}
@@ -63,9 +64,7 @@ func (m *Member) reconcile(ctx context.Context) error {
 		if action != placement.Drop {
 			held.neededAt = time.Now()
 		} else if time.Since(held.neededAt) > m.config.Lease/3 {
-			if err := m.shards.drop(id); err != nil {
-				return err
-			}
+			m.shards.drop(id)
 		}
 	}
 	return nil

@@ -20,6 +20,7 @@ import (
 	"github.com/keysweep/keysweep/internal/cluster/placement"
 	"github.com/keysweep/keysweep/internal/cluster/registry"
 	"github.com/keysweep/keysweep/internal/cluster/router"
+	"github.com/keysweep/keysweep/internal/cluster/shardsync"
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/node"
 )
@@ -37,6 +38,7 @@ const (
 type term struct {
 	*node.Node
 	*denials.Applier
+	*shardsync.Runner
 }
 
 // heldShard is the member's copy of one shard.
@@ -114,6 +116,9 @@ type shardSet struct {
 	ids   []registry.ShardID
 	// held is replaced at each change.
 	held atomic.Pointer[map[registry.ShardID]*heldShard]
+	// dropping has the ID of each deletion in drops.
+	dropping sync.Map
+	drops    sync.WaitGroup
 }
 
 func newShardSet(config Config, log *denials.Log, onChange func()) *shardSet {
@@ -157,7 +162,11 @@ func (s *shardSet) startStored() error {
 	return nil
 }
 
+// start does nothing while an earlier copy is being deleted.
 func (s *shardSet) start(id registry.ShardID, policy node.ClaimPolicy) {
+	if _, isDropping := s.dropping.Load(id); isDropping {
+		return
+	}
 	spec := s.specs[id]
 	config, options := spec.provider.Config, spec.provider.Options
 	_, config.DataDir = spec.getDirectory(id)
@@ -174,7 +183,7 @@ func (s *shardSet) start(id registry.ShardID, policy node.ClaimPolicy) {
 				}
 			}
 			applier, err := denials.StartApplier(ctx, s.denials, owned, spec.scope)
-			shard.term.Store(&term{owned, applier})
+			shard.term.Store(&term{owned, applier, shardsync.NewRunner(ctx, owned)})
 			return err
 		},
 		Serve: func(ctx context.Context, _ *node.Node) error {
@@ -189,19 +198,24 @@ func (s *shardSet) start(id registry.ShardID, policy node.ClaimPolicy) {
 	s.update(func(held map[registry.ShardID]*heldShard) { held[id] = shard })
 }
 
-// drop stops a copy and deletes it.
-func (s *shardSet) drop(id registry.ShardID) error {
-	shard := s.find(id)
+// drop stops a copy and deletes it, in the background because that can outlast the heartbeat's timeout.
+func (s *shardSet) drop(id registry.ShardID) {
+	shard, logger := s.find(id), s.config.Logger.With("shard", id)
+	logger.Info("deleting a shard that other members hold")
+	s.dropping.Store(id, true)
 	s.update(func(held map[registry.ShardID]*heldShard) { delete(held, id) })
-	if err := shard.Close(); err != nil {
-		return fmt.Errorf("shard %s: %w", id, err)
-	}
-	s.config.Logger.Info("deleting a shard that other members hold", "shard", id)
-	fs, directory := s.specs[id].getDirectory(id)
-	if err := fs.Rename(directory, directory+droppedSuffix); err != nil {
-		return err
-	}
-	return fs.RemoveAll(directory + droppedSuffix)
+	s.drops.Go(func() {
+		defer s.dropping.Delete(id)
+		fs, directory := s.specs[id].getDirectory(id)
+		// The disk of a shard that needs an operator may have commits that the bucket lacks.
+		err := shard.Close()
+		if err == nil {
+			err = errors.Join(fs.Rename(directory, directory+droppedSuffix), fs.RemoveAll(directory+droppedSuffix))
+		}
+		if err != nil {
+			logger.Error("cannot delete the shard", "directory", directory, "error", err)
+		}
+	})
 }
 
 // closeAll releases the leases that remain, and keeps the directories.
@@ -218,6 +232,7 @@ func (s *shardSet) closeAll() error {
 		}
 	}
 	closers.Wait()
+	s.drops.Wait()
 	s.update(func(held map[registry.ShardID]*heldShard) { clear(held) })
 	return errors.Join(errs...)
 }

@@ -98,6 +98,7 @@ func sumStats(byMember [][]node.Stats) node.Stats {
 		total.Addrs, total.Damage = append(total.Addrs, shard.Addrs...), append(total.Damage, shard.Damage...)
 		total.BindingLimit, total.Stale = cmp.Or(total.BindingLimit, shard.BindingLimit), cmp.Or(total.Stale, shard.Stale)
 		total.Sustainable, network.Online = total.Sustainable && shard.Sustainable, network.Online && shard.Network.Online
+		total.Sync = addSync(total.Sync, shard.Sync, len(shards))
 		total.Backlog.AgeSeconds = max(total.Backlog.AgeSeconds, shard.Backlog.AgeSeconds)
 		network.MaxConnectionsSource = cmp.Or(network.MaxConnectionsSource, shard.Network.MaxConnectionsSource)
 		if total.CatchUpSeconds >= 0 {
@@ -116,6 +117,15 @@ func sumStats(byMember [][]node.Stats) node.Stats {
 	if total.EstimatedCoverage = -1; isCoverageKnown {
 		total.EstimatedCoverage = coveredKeys / float64(total.Keys)
 	}
+	return total
+}
+
+// addSync adds the sync of one of shardCount shards to total, whose phase is that of the first.
+func addSync(total, shard node.SyncStats, shardCount int) node.SyncStats {
+	if total.Phase == "" {
+		total.StartedAt, total.Phase = shard.StartedAt, shard.Phase
+	}
+	total.ListedKeys, total.PhaseProgress = total.ListedKeys+shard.ListedKeys, total.PhaseProgress+shard.PhaseProgress/float64(shardCount)
 	return total
 }
 

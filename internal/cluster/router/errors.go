@@ -54,6 +54,8 @@ var errorKinds = []errorKind{
 	{code: "not-owner", cause: node.ErrNotOwner, isRetried: true, mayHaveApplied: true},
 	{code: "closed", cause: node.ErrClosed, isRetried: true, mayHaveApplied: true},
 	{code: "canceled", cause: context.Canceled, isRetried: true, mayHaveApplied: true},
+	{code: "sync-start-lost", cause: node.ErrSyncStartLost},
+	{code: "sync-in-progress", cause: node.ErrSyncInProgress},
 	{code: "backlog", cause: node.ErrBacklog},
 	{code: "capacity", cause: node.ErrCapacity},
 	{code: "disk-full", cause: node.ErrDiskFull},

@@ -14,10 +14,11 @@ import (
 	"github.com/keysweep/keysweep/internal/cluster/denials"
 	"github.com/keysweep/keysweep/internal/cluster/registry"
 	"github.com/keysweep/keysweep/internal/cluster/rpc"
+	"github.com/keysweep/keysweep/internal/cluster/shardsync"
 	"github.com/keysweep/keysweep/internal/node"
 )
 
-// Node is what the router calls at the owner of a shard: a node.Node and its denials.Applier.
+// Node is what the router calls at the owner of a shard: a node.Node with its denials.Applier and its shardsync.Runner.
 type Node interface {
 	ProvideKeys(ctx context.Context, keys []multihash.Multihash, options node.ProvideOptions) (node.ProvideResult, error)
 	RemoveKeys(ctx context.Context, keys []multihash.Multihash) (node.RemoveResult, error)
@@ -32,6 +33,7 @@ type Node interface {
 	Keys(ctx context.Context) iter.Seq2[multihash.Multihash, error]
 	Denials(ctx context.Context) iter.Seq2[node.DeniedKey, error]
 	ApplyDenials(ctx context.Context, index uint64) (denials.Result, error)
+	RunSyncStep(ctx context.Context, request shardsync.Request, keys []multihash.Multihash) (shardsync.Response, error)
 	Stats() node.Stats
 }
 
@@ -49,21 +51,26 @@ type operation struct {
 	// isWrite operations must not take effect after their deadline.
 	isWrite    bool
 	timePerKey time.Duration
-	run        func(ctx context.Context, shard Node, keys []multihash.Multihash, argument int64) (any, error)
+	run        func(ctx context.Context, shard Node, keys []multihash.Multihash, p part) (any, error)
 }
 
 // typedOperation is an operation whose result is a Result.
 type typedOperation[Result any] struct{ *operation }
 
-// operations has the result of each call of define, by name.
+// operations has the result of each call of register, by name.
 var operations = map[string]*operation{}
 
-func define[Result any](o operation, run func(context.Context, Node, []multihash.Multihash, int64) (Result, error)) typedOperation[Result] {
-	o.run = func(ctx context.Context, shard Node, keys []multihash.Multihash, argument int64) (any, error) {
-		return run(ctx, shard, keys, argument)
-	}
+func register(o operation) *operation {
 	operations[o.name] = &o
-	return typedOperation[Result]{&o}
+	return &o
+}
+
+// define registers an operation that takes keys and part.Argument.
+func define[Result any](o operation, run func(context.Context, Node, []multihash.Multihash, int64) (Result, error)) typedOperation[Result] {
+	o.run = func(ctx context.Context, shard Node, keys []multihash.Multihash, p part) (any, error) {
+		return run(ctx, shard, keys, p.Argument)
+	}
+	return typedOperation[Result]{register(o)}
 }
 
 // defineForKeys is define for a method of Node that takes only keys.
@@ -89,7 +96,9 @@ type part struct {
 	// Keys is the concatenation of each key's length, as a varint, and its bytes.
 	Keys     []byte
 	KeyCount int
+	// Argument and Request, which is JSON, belong to the operation.
 	Argument int64
+	Request  []byte
 }
 
 func (p *part) appendKey(key multihash.Multihash) {
@@ -158,7 +167,7 @@ func (o *operation) runPart(ctx context.Context, shard Node, part part) ([]byte,
 	if err != nil {
 		return nil, err
 	}
-	result, err := o.run(ctx, shard, keys, part.Argument)
+	result, err := o.run(ctx, shard, keys, part)
 	if err != nil {
 		return nil, err
 	}

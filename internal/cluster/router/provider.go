@@ -68,21 +68,47 @@ func (p *Provider) listParts() []part {
 	return parts
 }
 
+// splitter assigns keys to the parts of their shards.
+type splitter struct {
+	layout registry.Layout
+	parts  []part
+	// keysPerPart is the expected size of a part.
+	keysPerPart int
+	argument    int64
+}
+
+func (p *Provider) newSplitter(keyCount int, argument int64) *splitter {
+	// An eighth more than the mean covers most shards.
+	return &splitter{p.layout, p.listParts(), 1 + keyCount*9/8/len(p.ids), argument}
+}
+
+// addKey copies key, if it is valid.
+func (s *splitter) addKey(key multihash.Multihash) error {
+	if err := node.ValidateKey(key); err != nil {
+		return err
+	}
+	part := &s.parts[s.layout.FindIndex(keyspace.Locate(key))]
+	if part.Keys == nil {
+		part.Keys, part.Argument = make([]byte, 0, (len(key)+1)*s.keysPerPart), s.argument
+	}
+	part.appendKey(key)
+	return nil
+}
+
+// finish returns the parts that have keys.
+func (s *splitter) finish() []part {
+	return slices.DeleteFunc(s.parts, func(part part) bool { return part.KeyCount == 0 })
+}
+
 // splitKeys returns a part for each shard that has some of keys. An invalid key fails the call before any shard has changed.
 func (p *Provider) splitKeys(keys []multihash.Multihash, argument int64) ([]part, error) {
-	parts := p.listParts()
+	splitter := p.newSplitter(len(keys), argument)
 	for index, key := range keys {
-		if err := node.ValidateKey(key); err != nil {
+		if err := splitter.addKey(key); err != nil {
 			return nil, fmt.Errorf("keys[%d]: %w", index, err)
 		}
-		part := &parts[p.layout.FindIndex(keyspace.Locate(key))]
-		if part.Keys == nil {
-			// An eighth more than the mean covers most shards.
-			part.Keys, part.Argument = make([]byte, 0, (len(key)+1)*(1+len(keys)*9/8/len(parts))), argument
-		}
-		part.appendKey(key)
 	}
-	return slices.DeleteFunc(parts, func(part part) bool { return part.KeyCount == 0 }), nil
+	return splitter.finish(), nil
 }
 
 // callWithKeys is call for the shards of keys.

@@ -53,13 +53,15 @@ type Config struct {
 type Router struct {
 	config Config
 	member Member
+	// syncInputKeys is how many keys of a sync's input go to the shards at a time.
+	syncInputKeys int
 	// lastOwners has the address at which each shard last answered. A heartbeat tells of a move only later.
 	lastOwners sync.Map
 }
 
 // New returns a router, and makes server answer the routers of the other members.
 func New(config Config, server *rpc.Server) *Router {
-	r := &Router{config: config, member: config.Member}
+	r := &Router{config: config, member: config.Member, syncInputKeys: defaultSyncInputKeys}
 	executeMethod.Handle(server, r.execute)
 	keysMethod.HandleStream(server, r.sendKeys)
 	return r

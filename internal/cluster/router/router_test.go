@@ -22,6 +22,7 @@ import (
 	"github.com/keysweep/keysweep/internal/cluster/placement"
 	"github.com/keysweep/keysweep/internal/cluster/registry"
 	"github.com/keysweep/keysweep/internal/cluster/rpc"
+	"github.com/keysweep/keysweep/internal/cluster/shardsync"
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/node"
 )
@@ -36,6 +37,7 @@ type fakeShard struct {
 	keys  map[string]bool
 	// beforeWrite and beforeKey, unless nil, run before each write and each listed key.
 	beforeWrite, beforeKey func() error
+	runSyncStep            func(context.Context, shardsync.Request, []multihash.Multihash) (shardsync.Response, error)
 }
 
 func (s *fakeShard) update(change func()) {

@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -46,6 +47,7 @@ const (
 
 var (
 	roundCount     = flag.Int("rounds", 1, "repetitions of the faults")
+	faultList      = flag.String("faults", "stop,pause,wipe-two", "some of stop, drain, kill, pause, wipe-two and bucket-outage")
 	bucketDelay    = flag.Duration("bucket-delay", 30*time.Millisecond, "added to each request to MinIO")
 	ingestDuration = flag.Duration("ingest-duration", 0, "duration of each load of TestMinIOIngest; 0 skips it")
 )
@@ -241,9 +243,10 @@ func TestMinIOKeepsThePromisesWhileMembersFail(t *testing.T) {
 		assert.Zero(t, result.FailedCalls)
 	})
 
-	for index, fault := range slices.Repeat([]string{"stop", "drain", "kill", "pause", "wipe two", "bucket outage"}, *roundCount) {
+	faults := strings.Split(*faultList, ",")
+	for index, fault := range slices.Repeat(faults, *roundCount) {
 		// Each round starts at another member.
-		first := index + index/6
+		first := index + index/len(faults)
 		member, other, survivor, startedAt := c.Members[first%3], c.Members[(first+1)%3], c.Members[(first+2)%3], time.Now()
 		var failoverTime time.Duration
 		switch fault {
@@ -260,16 +263,18 @@ func TestMinIOKeepsThePromisesWhileMembersFail(t *testing.T) {
 			failoverTime = c.waitForOwners(survivor, []*localcluster.Member{member}, startedAt)
 			time.Sleep(2 * time.Second)
 			require.NoError(t, member.Signal(syscall.SIGCONT))
-		case "wipe two":
+		case "wipe-two":
 			for _, lost := range []*localcluster.Member{member, other} {
 				lost.Terminate(os.Kill)
 				require.NoError(t, os.RemoveAll(lost.DataDirectory))
 			}
 			t.Logf("%s: owners after %v", fault, c.waitForOwners(survivor, []*localcluster.Member{member, other}, startedAt))
-		case "bucket outage":
+		case "bucket-outage":
 			bucket.isDown.Store(true)
 			time.Sleep(16 * time.Second)
 			bucket.isDown.Store(false)
+		default:
+			t.Fatalf("unknown fault %q", fault)
 		}
 		for _, stopped := range c.Members {
 			if !stopped.IsRunning() {

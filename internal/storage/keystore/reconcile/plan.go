@@ -176,8 +176,10 @@ func (p *Plan) CountKeys() (total Result) {
 }
 
 // CheckGuards returns catalog.ErrEmptyInput or catalog.ErrShortInput if the input appears truncated.
-func (p *Plan) CheckGuards(guards Guards) error {
-	counts := p.CountKeys()
+func (p *Plan) CheckGuards(guards Guards) error { return guards.Check(p.CountKeys()) }
+
+// Check is Plan.CheckGuards for counts, which may be the sums of several plans.
+func (guards Guards) Check(counts Result) error {
 	switch isEmpty := counts.Added+counts.Unchanged+counts.Denied == 0; {
 	case isEmpty && !guards.AllowEmpty:
 		return catalog.ErrEmptyInput
