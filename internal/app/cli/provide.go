@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -54,11 +55,21 @@ type batchSender interface {
 	sendBatch(ctx context.Context, client *apiclient.Client, keys []multihash.Multihash, areRoots bool) error
 }
 
+// countPartialChanges returns the keys that a cluster has changed in a request that failed with err. A repetition counts them as unchanged.
+func countPartialChanges(err error) int64 {
+	if status, hasStatus := errors.AsType[*apiclient.StatusError](err); hasStatus {
+		return status.Body.ChangedKeys
+	}
+	return 0
+}
+
 type provideSender struct {
 	findableWaiter
 	options node.ProvideOptions
 	mutex   sync.Mutex
 	total   node.ProvideResult
+	// partialCount is the sum of countPartialChanges.
+	partialCount int64
 }
 
 func (s *provideSender) sendBatch(ctx context.Context, client *apiclient.Client, keys []multihash.Multihash, areRoots bool) error {
@@ -71,6 +82,7 @@ func (s *provideSender) sendBatch(ctx context.Context, client *apiclient.Client,
 	s.total.Unchanged += result.Unchanged
 	s.total.Skipped += result.Skipped
 	s.total.Denied += result.Denied
+	s.partialCount += countPartialChanges(err)
 	if err != nil {
 		return err
 	}
@@ -78,13 +90,16 @@ func (s *provideSender) sendBatch(ctx context.Context, client *apiclient.Client,
 }
 
 func (s *provideSender) String() string {
-	return fmt.Sprintf("provided %s (%s new, %s already saved)%s", formatCount(s.total.Added+s.total.Unchanged, "key"),
-		formatNumber(s.total.Added), formatNumber(s.total.Unchanged), formatSkipped(s.total.Skipped)+formatDenied(s.total.Denied))
+	added, unchanged := s.total.Added+s.partialCount, max(s.total.Unchanged-s.partialCount, 0)
+	return fmt.Sprintf("provided %s (%s new, %s already saved)%s", formatCount(added+unchanged, "key"),
+		formatNumber(added), formatNumber(unchanged), formatSkipped(s.total.Skipped)+formatDenied(s.total.Denied))
 }
 
 type removeSender struct {
 	mutex sync.Mutex
 	total node.RemoveResult
+	// partialCount is the sum of countPartialChanges.
+	partialCount int64
 }
 
 func (s *removeSender) sendBatch(ctx context.Context, client *apiclient.Client, keys []multihash.Multihash, _ bool) error {
@@ -94,13 +109,14 @@ func (s *removeSender) sendBatch(ctx context.Context, client *apiclient.Client, 
 	s.total.Removed += result.Removed
 	s.total.Absent += result.Absent
 	s.total.Held += result.Held
+	s.partialCount += countPartialChanges(err)
 	return err
 }
 
 func (s *removeSender) String() string {
-	text := "removed " + formatCount(s.total.Removed, "key")
-	if s.total.Absent > 0 {
-		text += fmt.Sprintf(" (%s not saved)", formatNumber(s.total.Absent))
+	text := "removed " + formatCount(s.total.Removed+s.partialCount, "key")
+	if absent := s.total.Absent - s.partialCount; absent > 0 {
+		text += fmt.Sprintf(" (%s not saved)", formatNumber(absent))
 	}
 	return text + formatHeld(s.total.Held)
 }
