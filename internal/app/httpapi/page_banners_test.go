@@ -63,20 +63,21 @@ func newLargeStats() node.Stats {
 
 // limitBanners has a pattern of the cause and the remedy for each key of LIMITS in banners.js.
 var limitBanners = map[node.Limit]string{
-	node.LimitOffline:     "No peer answers. Check --bootstrap",
-	node.LimitAddress:     "no address to announce. Set --announce-addr",
-	node.LimitDisk:        "The disk is full.* Free space",
-	node.LimitBandwidth:   "too low. Raise --max-bandwidth",
-	node.LimitDialRate:    "wait for dials. Raise --max-dial-rate",
-	node.LimitConnections: "wait for connections. Raise --max-connections",
-	node.LimitThroughput:  "too slow. Check the use of the CPU",
-	node.LimitStandby:     "does not hold its bucket's lease",
-	node.LimitStale:       "is stale, and announces nothing",
-	node.LimitUnverified:  "is the current one. Check --bootstrap",
-	"first-sync":          "until its first sync .* read Last sync",
-	"unsaved-keys":        "wait for a sync. Run ipfs routing reprovide",
-	node.LimitPeerRecords: "as many records .* --select entities",
-	node.LimitRecordLoss:  "Peers drop records .* Set --record-ttl",
+	node.LimitOffline:      "No peer answers. Check --bootstrap",
+	node.LimitAddress:      "no address to announce. Set --announce-addr",
+	node.LimitDisk:         "The disk is full.* Free space",
+	node.LimitBandwidth:    "too low. Raise --max-bandwidth",
+	node.LimitDialRate:     "wait for dials. Raise --max-dial-rate",
+	node.LimitConnections:  "wait for connections. Raise --max-connections",
+	node.LimitThroughput:   "too slow. Check the use of the CPU",
+	node.LimitMissingShard: "A shard of the cluster has no reachable owner",
+	node.LimitStandby:      "does not hold its bucket's lease",
+	node.LimitStale:        "is stale, and announces nothing",
+	node.LimitUnverified:   "is the current one. Check --bootstrap",
+	"first-sync":           "until its first sync .* read Last sync",
+	"unsaved-keys":         "wait for a sync. Run ipfs routing reprovide",
+	node.LimitPeerRecords:  "as many records .* --select entities",
+	node.LimitRecordLoss:   "Peers drop records .* Set --record-ttl",
 }
 
 type bannerCase struct {
