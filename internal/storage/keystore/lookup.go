@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
@@ -18,6 +19,8 @@ const lookupBatchKeys = 64
 type lookup struct {
 	keys           memtable.SortedRun
 	flushedCommits [base.PartitionCount]Sequence
+	// defersReads leaves the keys that the tables may hold to the catalog, which reads their positions anyway.
+	defersReads bool
 }
 
 // outdatedCommit in lookup.flushedCommits differs from that of every partition.
@@ -25,6 +28,8 @@ const outdatedCommit = ^Sequence(0)
 
 // lookUpRequest brings the sequences and the holders of r up to date with current.
 func (s *Store) lookUpRequest(ctx context.Context, current *memtable.View, r *request) error {
+	r.defersReads = s.catalog.ReadsHolders(r.Request)
+	defer func() { r.defersReads = false }()
 	if err := s.lookUpKeys(ctx, current, &r.lookup); err != nil {
 		return err
 	}
@@ -64,6 +69,9 @@ func (s *Store) lookUpKeys(ctx context.Context, current *memtable.View, l *looku
 			}
 		}
 		l.flushedCommits[index], flushedCommits[index] = outdatedCommit, state.FlushedCommit
+	}
+	for ; l.defersReads && len(candidates) > 0; candidates = candidates[1:] {
+		candidates[0].SetSequence(catalog.UnreadSequence)
 	}
 	for batch := range slices.Chunk(candidates, lookupBatchKeys) {
 		if err := cmp.Or(s.readSequences(batch, l.keys.Data), ctx.Err()); err != nil {

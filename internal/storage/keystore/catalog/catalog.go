@@ -127,7 +127,10 @@ func (c *Catalog) ApplyChanges(changes memtable.SortedRun) {
 		}
 		switch row := changes.GetRow(index); row.Key[1] {
 		case denialRow, listedDenialRow:
-			c.denials.applyDenial(decodeDenial(row), e.IsDeletion())
+			// A commit changes the index only through both copies.
+			if DenialRanges[0].Contains(row.Position) {
+				c.denials.applyDenial(decodeDenial(row), e.IsDeletion())
+			}
 		case logIndexRow:
 			c.denials.applyLogIndex(decodeLogIndex(row), e.IsDeletion())
 		case datasetRow, garbageRow, stagedRow:

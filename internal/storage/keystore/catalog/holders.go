@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -89,14 +90,21 @@ type holderLookup struct {
 	asOf    [base.PartitionCount]base.Sequence
 }
 
+// UnreadSequence is that of a key that the tables may hold. If ReadsHolders is true, PrepareRequest replaces it.
+const UnreadSequence base.Sequence = 1<<48 - 1
+
+// ReadsHolders reports whether PrepareRequest reads the positions of the saved keys of r. Once true, it stays so.
+func (c *Catalog) ReadsHolders(r *Request) bool { return c.HasHolders() && r.Operation != ResendKeys }
+
 // PrepareRequest brings what r has read up to date with view. A call after the first reads only what has changed.
 func (c *Catalog) PrepareRequest(ctx context.Context, view *memtable.View, keys memtable.SortedRun, r *Request) error {
 	if r.released != nil {
 		return r.released.readKeys(ctx, view)
-	} else if !c.records.hasHolders.Load() || r.Operation == ResendKeys {
+	} else if !c.ReadsHolders(r) {
 		return nil
 	}
-	if r.lookup == nil {
+	isFirstCall := r.lookup == nil
+	if isFirstCall {
 		r.lookup = &holderLookup{holders: make([]Holders, keys.Len())}
 		for index := 0; index < keys.Len() && r.Operation == HoldKeys; index++ {
 			r.lookup.holders[index].suffix = computeSuffix(keys.Key(index))
@@ -108,12 +116,14 @@ func (c *Catalog) PrepareRequest(ctx context.Context, view *memtable.View, keys 
 		state, results := view.Partitions[index], remaining[:part.Len()]
 		remaining = remaining[part.Len():]
 		var outdated []int
+		isUnchanged := !isFirstCall && state.LastCommit() == r.lookup.asOf[index]
 		for keyIndex, e := range part.Entries {
-			if results[keyIndex].isRead && !state.MayHaveChanged(e.Position, r.lookup.asOf[index]) {
+			isCurrent := isUnchanged || results[keyIndex].isRead && !state.MayHaveChanged(e.Position, r.lookup.asOf[index])
+			if isCurrent && e.Sequence() != UnreadSequence {
 				continue
 			}
 			results[keyIndex] = Holders{suffix: results[keyIndex].suffix}
-			if key := part.Key(keyIndex); hasDamage || state.ResolveSequence(e, key) > 0 || c.IsDenied(e.Position, key) {
+			if key := part.Key(keyIndex); hasDamage || e.Sequence() == UnreadSequence || state.ResolveSequence(e, key) > 0 || c.IsDenied(e.Position, key) {
 				outdated = append(outdated, keyIndex)
 			}
 		}
@@ -121,10 +131,14 @@ func (c *Catalog) PrepareRequest(ctx context.Context, view *memtable.View, keys 
 			reads = append(reads, func() error { return cmp.Or(readHolders(c.core, state, part, outdated, r.holder, results), ctx.Err()) })
 		}
 	}
-	return runReads(reads)
+	err := runReads(reads)
+	if err != nil {
+		r.lookup = nil
+	}
+	return err
 }
 
-// readHolders sets results at each of keyIndexes to the holders of that key, for a request of own.
+// readHolders sets results at each of keyIndexes to the holders of that key, for a request of own. It also replaces UnreadSequence.
 func readHolders(reader Reader, state *memtable.Partition, keys memtable.SortedRun, keyIndexes []int, own ID, results []Holders) error {
 	positions := make([]keyspace.Position, len(keyIndexes))
 	for index, keyIndex := range keyIndexes {
@@ -133,11 +147,24 @@ func readHolders(reader Reader, state *memtable.Partition, keys memtable.SortedR
 	positions = slices.Compact(positions)
 	return reader.ReadPositions(state, positions, func(index int, rows PositionRows) (err error) {
 		for ; len(keyIndexes) > 0 && keys.Position(keyIndexes[0]) == positions[index] && err == nil; keyIndexes = keyIndexes[1:] {
-			key := keyID{position: positions[index], suffix: computeSuffix(keys.Key(keyIndexes[0]))}
-			results[keyIndexes[0]], err = findHolders(reader, state, rows, key, own)
+			e, key := &keys.Entries[keyIndexes[0]], keys.Key(keyIndexes[0])
+			if e.Sequence() == UnreadSequence {
+				e.SetSequence(rows.findSequence(key))
+			}
+			results[keyIndexes[0]], err = findHolders(reader, state, rows, keyID{position: e.Position, suffix: computeSuffix(key)}, own)
 		}
 		return err
 	})
+}
+
+// findSequence returns the sequence of key, or 0.
+func (p PositionRows) findSequence(key []byte) base.Sequence {
+	for _, row := range p.Rows {
+		if bytes.Equal(row.Key, key) {
+			return row.Sequence
+		}
+	}
+	return 0
 }
 
 // runReads runs reads on up to readConcurrency goroutines, of which the caller's is one.

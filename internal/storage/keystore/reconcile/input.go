@@ -15,6 +15,9 @@ import (
 // minUncomparedBytesPerKey is how much input, for each saved key, a sync may keep on disk before it compares that input.
 const minUncomparedBytesPerKey = 9
 
+// exactProgressKeys is the count up to which Progress.ListedKeys follows each key, and not each block.
+const exactProgressKeys = 100_000
+
 // inputBlock is consecutive keys of the input, on their way to a worker.
 type inputBlock struct {
 	// values has each key after keyTag. Value i extends from offsets[i] to offsets[i+1].
@@ -67,6 +70,8 @@ func (r *inputReader) startWorkers(ctx context.Context) {
 }
 
 func (r *inputReader) readKeys(ctx context.Context, keys iter.Seq2[[]byte, error]) error {
+	var listedCount int64
+	defer func() { r.progress.listedKeys.Store(listedCount) }()
 	blockKeys, remainingBytes := r.config.BatchKeys/2, r.computeInputBudget()
 	for key, err := range keys {
 		if err = cmp.Or(err, r.failed.Err(), r.core.CheckOpen()); err != nil {
@@ -74,10 +79,14 @@ func (r *inputReader) readKeys(ctx context.Context, keys iter.Seq2[[]byte, error
 		}
 		r.block.values = append(append(r.block.values, keyTag), key...)
 		r.block.offsets = append(r.block.offsets, len(r.block.values))
-		r.progress.listedKeys.Add(1)
+		// An atomic store for each key would be 5% of the sync's CPU time.
+		if listedCount++; listedCount < exactProgressKeys {
+			r.progress.listedKeys.Store(listedCount)
+		}
 		if remainingBytes -= int64(1 + len(key)); r.block.countKeys() < blockKeys && remainingBytes >= 0 {
 			continue
 		}
+		r.progress.listedKeys.Store(listedCount)
 		r.sendBlock()
 		if r.core.YieldBulk(); remainingBytes >= 0 {
 			continue
