@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"maps"
 	"slices"
 
@@ -17,19 +18,49 @@ import (
 // keyCounter counts the distinct keys of an input, without identity CIDs.
 // To bound memory, only repeats of the first maxBufferedKeys distinct keys are left out.
 type keyCounter struct {
-	keyCount  int64
-	isCounted map[string]bool
+	keyCount int64
+	// isCounted has 64-bit hashes, which need no allocation for each key.
+	isCounted map[uint64]struct{}
+	// filter is nil until isCounted is full. It then saves most keys a lookup there, which was a fifth of a sync's CPU time.
+	filter *hashFilter
+}
+
+var keyCounterSeed = maphash.MakeSeed()
+
+// hasCounted reports whether key is among the first maxBufferedKeys counted ones.
+func (c *keyCounter) hasCounted(key multihash.Multihash) bool {
+	_, isCounted := c.isCounted[maphash.Bytes(keyCounterSeed, key)]
+	return isCounted
 }
 
 func (c *keyCounter) addKey(key multihash.Multihash) {
 	if c.isCounted == nil {
-		c.isCounted = map[string]bool{}
+		c.isCounted = map[uint64]struct{}{}
 	}
-	if key[0] != multihash.IDENTITY && !c.isCounted[string(key)] {
-		if c.keyCount++; len(c.isCounted) < maxBufferedKeys {
-			c.isCounted[string(key)] = true
+	hash := maphash.Bytes(keyCounterSeed, key)
+	if key[0] == multihash.IDENTITY {
+		return
+	} else if c.filter != nil && !c.filter.mayContain(hash) {
+		c.keyCount++
+		return
+	} else if _, isCounted := c.isCounted[hash]; isCounted {
+		return
+	}
+	if c.keyCount++; c.keyCount <= maxBufferedKeys {
+		c.isCounted[hash] = struct{}{}
+	} else if c.filter == nil {
+		c.filter = new(hashFilter)
+		for counted := range c.isCounted {
+			c.filter[counted/64%uint64(len(c.filter))] |= 1 << (counted % 64)
 		}
 	}
+}
+
+// hashFilter has one bit for each of a set of hashes.
+type hashFilter [1 << 14]uint64
+
+func (f *hashFilter) mayContain(hash uint64) bool {
+	return f[hash/64%uint64(len(f))]&(1<<(hash%64)) != 0
 }
 
 // missingRoots maps the roots whose blocks an input lacks to the errors that describe them.
@@ -50,7 +81,7 @@ func (in *input) readCheckedKeys(progress *progress, check func(keyCount int64, 
 			}
 		}
 		checked.onMissingRoot = func(root multihash.Multihash, err error) {
-			if !counter.isCounted[string(root)] && !presentRoots.isCounted[string(root)] && len(missing) < maxBufferedKeys {
+			if !counter.hasCounted(root) && !presentRoots.hasCounted(root) && len(missing) < maxBufferedKeys {
 				missing[string(root)] = err
 			}
 		}

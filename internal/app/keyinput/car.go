@@ -91,13 +91,13 @@ func visitCAR(input source, options Options, visit func(multihash.Multihash) err
 		return visitRoots(&payload, header.Roots, options, visitKey)
 	case SelectEntities:
 		payload.entities = newEntityFilter(header.Roots)
-		err = payload.visitBlocks(func(block cid.Cid) error { return payload.entities.filterBlock(block, visitKey) })
+		err = payload.visitBlocks(func(block carSection) error { return payload.entities.filterBlock(block.cid, visitKey) })
 		// A caller may accept the keys before a truncation.
 		if err == nil || errors.Is(explainEOF(err), ErrTruncated) {
 			err = cmp.Or(payload.entities.visitRetained(visitKey), err)
 		}
 	default:
-		err = payload.visitBlocks(func(block cid.Cid) error { return visitKey(block.Hash()) })
+		err = payload.visitBlocks(func(block carSection) error { return visitKey(block.key) })
 	}
 	// The header of a v2 file has the payload's size, which shows that no block is missing.
 	if err != nil || header.Version == 2 || options.OnMissingRoot == nil {
@@ -119,7 +119,7 @@ func visitRoots(payload *carPayload, roots []cid.Cid, options Options, visit fun
 		}
 	}
 	// The rest may be another file with its own roots, or have a checksum that covers these. A truncation loses none.
-	err := payload.visitBlocks(func(cid.Cid) error { return nil })
+	err := payload.visitBlocks(func(carSection) error { return nil })
 	if len(roots) == 0 && payload.all.count > 0 && options.OnRootlessCAR != nil {
 		options.OnRootlessCAR()
 	}

@@ -22,8 +22,11 @@ var (
 // carSection is one block of a CAR file.
 type carSection struct {
 	cid cid.Cid
-	// content is valid until the next section is read. It is nil if it has been checked against cid.
-	content *io.SectionReader
+	// key is the multihash of cid.
+	key multihash.Multihash
+	// The size bytes of content at offset are the block, until the next section is read. content is nil if the block has been checked against cid.
+	content      io.ReaderAt
+	offset, size int64
 }
 
 // carPayload reads the sections of one CAR file, and summarizes them for checkTrailer.
@@ -42,12 +45,13 @@ type carPayload struct {
 	digestBytes int64
 	// hashFormats has each pair of a hash code and a digest length.
 	hashFormats map[[2]uint64]bool
+	lastFormat  [2]uint64
 	// buffer holds the current block of an input without random access.
 	buffer []byte
 }
 
 // visitBlocks visits the blocks after the headers, and consumes the rest of the file.
-func (p *carPayload) visitBlocks(visit func(cid.Cid) error) error {
+func (p *carPayload) visitBlocks(visit func(carSection) error) error {
 	p.end = int64(p.v2Header.DataOffset + p.v2Header.DataSize)
 	if err := p.visitSections(visit); err != nil || p.end == 0 {
 		return err
@@ -56,7 +60,7 @@ func (p *carPayload) visitBlocks(visit func(cid.Cid) error) error {
 }
 
 // visitSections consumes the payload, and visits each complete block.
-func (p *carPayload) visitSections(visit func(cid.Cid) error) error {
+func (p *carPayload) visitSections(visit func(carSection) error) error {
 	p.hashFormats = map[[2]uint64]bool{}
 	var last carSection
 	for {
@@ -64,13 +68,13 @@ func (p *carPayload) visitSections(visit func(cid.Cid) error) error {
 		hasNext, err := p.hasNextSection()
 		if last.cid.Defined() {
 			// Zeros that reach the end of the payload may have begun inside its last block, or inside that block's CID.
-			mayBeZeroed := p.input.getOffset() > p.sectionsEnd || bytes.HasSuffix(last.cid.Hash(), []byte{0})
+			mayBeZeroed := p.input.getOffset() > p.sectionsEnd || last.key[len(last.key)-1] == 0
 			if !hasNext && mayBeZeroed && last.content != nil && (err == nil || errors.Is(explainEOF(err), ErrTruncated)) {
 				if err := last.checkZeroTail(); err != nil {
 					return err
 				}
 			}
-			if err := visit(last.cid); err != nil {
+			if err := visit(last); err != nil {
 				return err
 			}
 		}
@@ -110,26 +114,41 @@ func (p *carPayload) readSection() (section carSection, err error) {
 	if length > car.DefaultMaxAllowedSectionSize {
 		return p.readLargeSection(length)
 	}
-	cidLength, blockCID, err := cid.CidFromReader(p.input)
+	blockCID, err := p.readCID()
 	if err != nil {
 		return section, err
 	}
+	cidLength := blockCID.ByteLen()
 	offset, size := p.input.getOffset(), int(length)-cidLength
 	if size < 0 {
 		return section, fmt.Errorf("a section of %d bytes has a CID of %d bytes", length, cidLength)
 	} else if p.end != 0 && offset+int64(size) > p.end {
 		return section, fmt.Errorf("a block extends past the end of the payload at byte %d", p.end)
 	}
-	p.addBlock(blockCID)
+	section = p.addBlock(blockCID)
+	section.size = int64(size)
 	hasLinks := p.entities != nil && mayHaveLinks(blockCID, size, p.input)
 	if file := p.input.raw.file; file != nil && !hasLinks {
-		return carSection{blockCID, io.NewSectionReader(file, offset, int64(size))}, p.input.skipBytes(int64(size))
+		section.content, section.offset = file, offset
+		return section, p.input.skipBytes(int64(size))
 	}
 	p.buffer = slices.Grow(p.buffer[:0], size)[:size]
 	if _, err = io.ReadFull(p.input, p.buffer); err == nil && hasLinks {
 		p.entities.addLinks(blockCID, p.buffer)
 	}
-	return carSection{blockCID, io.NewSectionReader(bytes.NewReader(p.buffer), 0, int64(size))}, err
+	section.content = bytes.NewReader(p.buffer)
+	return section, err
+}
+
+// readCID parses a buffered CID in place. cid.CidFromReader allocates several buffers.
+func (p *carPayload) readCID() (cid.Cid, error) {
+	buffered, _ := p.input.Peek(p.input.Buffered())
+	if size, parsed, err := cid.CidFromBytes(buffered); err == nil {
+		_, err = p.input.Discard(size)
+		return parsed, err
+	}
+	_, parsed, err := cid.CidFromReader(p.input)
+	return parsed, err
 }
 
 // readLargeSection accepts a section, as of a chain snapshot, only if its block has the hash of its CID. A damaged length could otherwise skip many blocks.
@@ -139,21 +158,26 @@ func (p *carPayload) readLargeSection(length uint64) (carSection, error) {
 	if err == nil && blockCID.Prefix().MhType != multihash.IDENTITY && (p.end == 0 || content.N <= p.end-p.input.getOffset()) {
 		actual, _ := multihash.SumStream(content, blockCID.Prefix().MhType, blockCID.Prefix().MhLength) // An error gives no hash.
 		if content.N == 0 && blockCID.Prefix().MhLength > 0 && bytes.Equal(actual, blockCID.Hash()) {
-			p.addBlock(blockCID)
-			return carSection{cid: blockCID}, nil
+			return p.addBlock(blockCID), nil
 		}
 	}
 	return carSection{}, fmt.Errorf("%w: it has %d bytes, and a block of over %d must match its CID", errSectionTooLarge, length, car.DefaultMaxAllowedSectionSize)
 }
 
-func (p *carPayload) addBlock(blockCID cid.Cid) {
-	key, prefix := blockCID.Hash(), blockCID.Prefix()
-	digest := key[len(key)-prefix.MhLength:]
-	if p.all.addDigest(prefix.MhType, digest); prefix.MhType != multihash.IDENTITY {
-		p.hashed.addDigest(prefix.MhType, digest)
+// addBlock returns the section of blockCID without its content.
+func (p *carPayload) addBlock(blockCID cid.Cid) carSection {
+	key := blockCID.Hash()
+	hashCode, codeSize := binary.Uvarint(key)
+	digestSize, _ := binary.Uvarint(key[codeSize:])
+	digest := key[len(key)-int(digestSize):]
+	if p.all.addDigest(hashCode, digest); hashCode != multihash.IDENTITY {
+		p.hashed.addDigest(hashCode, digest)
 	}
 	p.digestBytes += int64(len(digest))
-	p.hashFormats[[2]uint64{prefix.MhType, uint64(len(digest))}] = true
+	if format := [2]uint64{hashCode, digestSize}; format != p.lastFormat || len(p.hashFormats) == 0 {
+		p.hashFormats[format], p.lastFormat = true, format
+	}
+	return carSection{cid: blockCID, key: key}
 }
 
 // getMaxIndexSize returns the size of an index with an entry for every section.
@@ -163,7 +187,7 @@ func (p *carPayload) getMaxIndexSize() int64 {
 
 // checkZeroTail fails if the block ends in a zero and does not have the hash of its CID.
 func (s carSection) checkZeroTail() error {
-	content, err := io.ReadAll(s.content)
+	content, err := io.ReadAll(io.NewSectionReader(s.content, s.offset, s.size))
 	if err != nil || len(content) > 0 && content[len(content)-1] != 0 {
 		return err
 	}
