@@ -326,3 +326,15 @@ func TestFormatStaysUntilARowNeedsIt(t *testing.T) {
 		requireKeys(t, store, keys[1:200])
 	})
 }
+
+func TestReplacementWithoutRoomForItsSortFileChangesNothing(t *testing.T) {
+	runWithStore(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
+		replaceDataset(t, store, "a", keys[500:700])
+		disk.failOperations(func(operation errorfs.Op) bool {
+			return isWrite(operation) && strings.HasSuffix(operation.Path, ".sort")
+		})
+		_, err := store.Catalog().PutDataset(t.Context(), "a", streamKeys(keys[600:800]), catalog.DatasetOptions{Replace: true})
+		require.ErrorIs(t, err, ErrDiskFull)
+		requireKeys(t, store, keys[:700])
+	})
+}

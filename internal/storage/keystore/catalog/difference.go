@@ -3,9 +3,12 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/storage/durable"
+	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/extsort"
 )
 
@@ -48,7 +51,11 @@ func (d *difference) addManifest(ctx context.Context, c *Catalog, dataset record
 
 func (d *difference) addValue(position keyspace.Position, tag byte, content []byte) error {
 	d.value = append(append(d.value[:0], tag), content...)
-	return d.sorter.Add(position, d.value)
+	err := d.sorter.Add(position, d.value)
+	if durable.IsFull(err) {
+		return fmt.Errorf("%w: %w", base.ErrDiskFull, err)
+	}
+	return err
 }
 
 // addKey adds a key of the input, which may repeat.
