@@ -28,7 +28,7 @@ A plain provide has a holder row only while a dataset holds the key too. That is
 - `remove` drops only the plain hold. Letting it win would silently unannounce part of a dataset, which is the fault that datasets exist to prevent. `deny` is the call that wins.
 - A dataset keeps holding a denied key. Otherwise `allow` could not bring it back, because a directory sync does not read an unchanged file again.
 - A resend gives the key a new sequence. The ledger then shows it as unsent, with no new state in the planner, and a crash cannot lose the request.
-- A replacement writes every holder row again under a new generation. Computing the difference would save writes, but needs a sort of the input and is not atomic.
+- A replacement writes every holder row again under a new generation. Computing the difference would save writes, but needs a sort of the input and is not atomic. [It was built later](dataset-difference.md).
 
 ## What went wrong
 

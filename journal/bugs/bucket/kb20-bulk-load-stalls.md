@@ -16,15 +16,15 @@ In 4 minutes it reached 4.3 million keys, with 49 gaps of 1.5 to 4.1 s and 44 du
 and a multipart upload has many. A flush needs the commit lock twice, so it also waits for uploads, until the buffer is full and commits wait for it.
 The shared cores lengthened these gaps, and those of 41 s were not reproduced.
 
-**Status.** Open; no call fails and nothing is lost. Turns during all bulk calls would [cost 14 to 20% of the delivery rate](../../design/provide-latency.md).
+**Fix.** Background work takes turns while a bulk call is older than 1 s, and flushes no longer run one at a time. Turns during all bulk calls would [cost 14 to 20% of the delivery rate](../../design/provide-latency.md).
 
-**Attempt.** Transfers took turns while a bulk call was older than 0.5 s. The same load ran against MinIO and 200 peers, with the daemon on 2 cores of an idle 32-core machine, alternately three times each.
+**An earlier attempt.** Transfers took turns while a bulk call was older than 0.5 s. The same load ran against MinIO and 200 peers, with the daemon on 2 cores of an idle 32-core machine, alternately three times each.
 
 | Up to 12 million keys | Without turns | With turns |
 |---|---|---|
 | Longest gap | 0.24 to 0.25 s | 0.16 to 0.19 s |
 | Duration | 40 to 45 s | 37 to 40 s |
 
-No run stalled, so this cannot show that turns remove the stalls, and it was not recorded whether any call was old enough to cause turns. The change was not kept. The load of 100 million keys was not repeated.
+No run stalled, so this cannot show that turns remove the stalls, and it was not recorded whether any call was old enough to cause turns. The load of 100 million keys was not repeated.
 
-**Test.** `TestTransfersYieldToAStalledBulkCall`, an expected failure, shows the missing turns and not the gaps.
+**Test.** `TestTransfersYieldToAStalledBulkCall` shows the turns, and not that the gaps are gone.
