@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/libp2p/go-libp2p-kad-dht/amino"
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/keysweep/keysweep/internal/node/admission"
 	"github.com/keysweep/keysweep/internal/planning/capacity"
+	"github.com/keysweep/keysweep/internal/replication/ownership"
 	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
@@ -33,7 +35,7 @@ func (c Config) getMaxRecordsPerPeer() int64 {
 
 // measureLoad returns the planner's load, with the keys that it has not seen yet.
 func (n *Node) measureLoad() capacity.Load {
-	primary := n.getPrimary()
+	primary := n.overlays.getPrimary()
 	load, usage := primary.engine.GetLoad(), primary.network.Usage()
 	load.RecordSize, load.MaxBandwidth = usage.RecordSize, usage.MaxBandwidth
 	if schedule := n.config.BandwidthSchedule; len(schedule) > 0 {
@@ -48,20 +50,9 @@ func (n *Node) measureLoad() capacity.Load {
 		load.NetworkSize = max(load.NetworkSize, minPublicPeers)
 	}
 	if load.MaxBandwidth > 0 {
-		load.MaxBandwidth = max(1, int64(float64(load.MaxBandwidth)*n.computeBandwidthShare(primary, load)))
+		load.MaxBandwidth = max(1, int64(float64(load.MaxBandwidth)*n.overlays.computeBandwidthShare(primary, load)))
 	}
 	return load.AddKeys(n.store.Usage().Keys - load.KeyCount)
-}
-
-// computeBandwidthShare returns the share of all networks' records that go to primary, whose load is primaryLoad.
-func (n *Node) computeBandwidthShare(primary overlay, primaryLoad capacity.Load) float64 {
-	primaryRate, otherRate := primaryLoad.ComputeKeyRate(primaryLoad.SteadyTurnover), 0.0
-	for _, other := range n.overlays {
-		if load := other.engine.GetLoad(); other.engine != primary.engine && load.PeerCount > 0 && !load.IsOffline {
-			otherRate += load.ComputeKeyRate(load.SteadyTurnover)
-		}
-	}
-	return primaryRate / (primaryRate + otherRate)
 }
 
 // reservation is the admission of one write's new keys, until its commit. It is not safe for concurrent use.
@@ -83,6 +74,39 @@ func (r *reservation) reserve(ctx context.Context, request capacity.Request) (ha
 
 func (r *reservation) release() { r.announcer.admission.Release(&r.Reservation) }
 
+// checkAdmission returns the error with which a provide of keyCount new keys would be refused.
+func (r *reservation) checkAdmission(ctx context.Context, keyCount int) error {
+	return r.announcer.runCall(ctx, func(context.Context) error { return wrapRefusal(r.announcer.admission.Check(keyCount)) })
+}
+
+// waitForAdmission waits until the backlog admits request, reserves its keys, and tells whether they have priority. It calls beforeWait before each wait.
+func (r *reservation) waitForAdmission(ctx context.Context, request capacity.Request, beforeWait func()) (hasPriority bool, err error) {
+	request.WaitsForBacklog = true
+	for {
+		err = r.announcer.runCall(ctx, func(ctx context.Context) (err error) {
+			hasPriority, err = r.reserve(ctx, request)
+			return err
+		})
+		if request.KeyCount == 0 && errors.Is(err, ErrCapacity) || r.isBacklogFrozen(err) {
+			return false, nil
+		}
+		if !errors.Is(err, ErrBacklog) {
+			return hasPriority, err
+		}
+		beforeWait()
+		select {
+		case <-ctx.Done():
+			return false, ctx.Err()
+		case <-time.After(min(r.announcer.config.Grace()/24, time.Second)):
+		}
+	}
+}
+
+// isBacklogFrozen reports whether err is a backlog that cannot drain, because the node is stale or unverified.
+func (r *reservation) isBacklogFrozen(err error) bool {
+	return errors.Is(err, ErrBacklog) && r.announcer.guard.Check(ownership.ActionConfirm) != nil
+}
+
 // wrapRefusal returns an error that wraps ErrBacklog or ErrCapacity, or nil without a refusal.
 func wrapRefusal(refusal *capacity.Refusal) error {
 	switch {
@@ -92,13 +116,6 @@ func wrapRefusal(refusal *capacity.Refusal) error {
 		return fmt.Errorf("%w: %w", ErrBacklog, refusal)
 	default:
 		return fmt.Errorf("%w: %w", ErrCapacity, refusal)
-	}
-}
-
-// prioritizeKeys announces saved keys ahead of the backlog of every network.
-func (n *Node) prioritizeKeys(keys [][]byte) {
-	for _, network := range n.overlays {
-		network.engine.Prioritize(keys)
 	}
 }
 

@@ -5,57 +5,69 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"sync"
 
 	"github.com/keysweep/keysweep/internal/replication/ownership"
 )
 
+// callRunner ties the calls of a node to its gate and to Close.
+type callRunner struct {
+	gate *ownership.Gate
+	// lifetime ends when Close is called. Every call holds running for reading, so that Close can wait for them.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	running     sync.RWMutex
+}
+
 // runCall runs call with a context that Close cancels, and makes Close wait for it.
-func (n *Node) runCall(ctx context.Context, call func(context.Context) error) error {
-	// Only Close locks calls for writing, so a failure here means that it has begun.
-	if !n.calls.TryRLock() {
+func (r *callRunner) runCall(ctx context.Context, call func(context.Context) error) error {
+	// Only Close locks running for writing, so a failure here means that it has begun.
+	if !r.running.TryRLock() {
 		return ErrClosed
 	}
-	defer n.calls.RUnlock()
-	err := n.runCancellably(ctx, call)
-	if errors.Is(err, context.Canceled) && n.lifetime.Err() != nil {
+	defer r.running.RUnlock()
+	err := r.runCancellably(ctx, call)
+	if errors.Is(err, context.Canceled) && r.lifetime.Err() != nil {
 		return ErrClosed
 	}
 	return err
 }
 
 // runStreamingCall is runCall for a call that may block in the caller's code, for which Close does not wait.
-func (n *Node) runStreamingCall(ctx context.Context, call func(context.Context) error) error {
-	err := n.runCancellably(ctx, call)
-	if err != nil && n.lifetime.Err() != nil {
+func (r *callRunner) runStreamingCall(ctx context.Context, call func(context.Context) error) error {
+	err := r.runCancellably(ctx, call)
+	if err != nil && r.lifetime.Err() != nil {
 		return ErrClosed
 	}
 	return err
 }
 
-func (n *Node) runCancellably(ctx context.Context, call func(context.Context) error) error {
-	if n.lifetime.Err() != nil {
+func (r *callRunner) runCancellably(ctx context.Context, call func(context.Context) error) error {
+	if r.lifetime.Err() != nil {
 		return ErrClosed
-	} else if err := cmp.Or(ctx.Err(), n.CheckLease()); err != nil {
+	} else if err := cmp.Or(ctx.Err(), r.gate.Check(ownership.ActionAnswer)); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(n.lifetime, cancel)()
+	defer context.AfterFunc(r.lifetime, cancel)()
 	return call(ctx)
 }
 
 // runRead is runCall for a read, which waits until the gate allows action.
-func (n *Node) runRead(ctx context.Context, action ownership.Action, read func(context.Context) error) error {
-	return n.runCall(ctx, func(ctx context.Context) error {
-		if err := n.guard.Wait(ctx, action); err != nil {
+func (r *callRunner) runRead(ctx context.Context, action ownership.Action, read func(context.Context) error) error {
+	return r.runCall(ctx, func(ctx context.Context) error {
+		if err := r.gate.Wait(ctx, action); err != nil {
 			return err
 		}
-		return n.finishRead(read(ctx))
+		return r.finishRead(read(ctx))
 	})
 }
 
 // finishRead returns the error of a read. It fails one that ends after the lease, because a store that has lost keys may have answered it.
-func (n *Node) finishRead(err error) error { return cmp.Or(n.CheckLease(), err) }
+func (r *callRunner) finishRead(err error) error {
+	return cmp.Or(r.gate.Check(ownership.ActionAnswer), err)
+}
 
 // writeKind is how the ownership gate treats a write.
 type writeKind int
@@ -102,8 +114,8 @@ func (n *Node) runWrite(ctx context.Context, w write, apply func(context.Context
 		return err
 	})
 	if errors.Is(err, ErrOverloaded) && (w.isStreaming || w.refusedKeyCount > 0) {
-		n.refusedKeys.Add(uint64(w.refusedKeyCount))
-		n.refusedCalls.Add(1)
+		n.totals.refusedKeys.Add(uint64(w.refusedKeyCount))
+		n.totals.refusedCalls.Add(1)
 	}
 	return err
 }
@@ -132,9 +144,4 @@ func (w *write) checkOwnership(ctx context.Context) error {
 		return nil
 	}
 	return w.node.guard.Wait(ctx, ownership.ActionAcknowledge)
-}
-
-// isBacklogFrozen reports whether err is a backlog that cannot drain, because the node is stale or unverified.
-func (n *Node) isBacklogFrozen(err error) bool {
-	return errors.Is(err, ErrBacklog) && n.guard.Check(ownership.ActionConfirm) != nil
 }

@@ -92,7 +92,7 @@ func (n *Node) PutDataset(ctx context.Context, name string, keys iter.Seq2[multi
 			MayUseReserve: options.SavedOnly && !options.Replace,
 			Admit: func(newKeyCount int) (err error) {
 				request := capacity.Request{KeyCount: newKeyCount, IsSmall: sizer.isSmall()}
-				if hasPriority, err = n.waitForAdmission(ctx, w.reserved, request, sizer.endCall); err != nil {
+				if hasPriority, err = w.reserved.waitForAdmission(ctx, request, sizer.endCall); err != nil {
 					w.refusedKeyCount = newKeyCount
 					return err
 				}
@@ -100,7 +100,7 @@ func (n *Node) PutDataset(ctx context.Context, name string, keys iter.Seq2[multi
 			},
 		})
 		if err == nil && hasPriority {
-			n.prioritizeKeys(sizer.keys)
+			n.overlays.prioritizeKeys(sizer.keys)
 		}
 		if err == nil {
 			n.guard.PublishCatalog(ctx)
@@ -189,7 +189,7 @@ func convertListing[From, To any](ctx context.Context, n *Node, listing iter.Seq
 // Prioritize announces the saved ones of keys, such as the roots of a dataset, ahead of a backlog.
 func (n *Node) Prioritize(ctx context.Context, keys []multihash.Multihash) error {
 	return n.writeKeys(ctx, writeUnconfirmed, keys, func(_ context.Context, _ *write, rawKeys [][]byte) error {
-		n.prioritizeKeys(rawKeys)
+		n.overlays.prioritizeKeys(rawKeys)
 		return nil
 	})
 }

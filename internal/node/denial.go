@@ -85,7 +85,7 @@ func (n *Node) allowKeys(ctx context.Context, keys []multihash.Multihash, option
 		w.refusedKeyCount = len(keys)
 		options.Admit = func(newKeyCount int) error {
 			_, err := w.reserved.reserve(ctx, capacity.Request{KeyCount: newKeyCount, IsSmall: len(keys) <= capacity.MaxSmallCallKeys})
-			if n.isBacklogFrozen(err) {
+			if w.reserved.isBacklogFrozen(err) {
 				return nil
 			}
 			return err
@@ -103,16 +103,16 @@ func (n *Node) allowKeys(ctx context.Context, keys []multihash.Multihash, option
 // Denials yields the denied keys in no order.
 func (n *Node) Denials(ctx context.Context) iter.Seq2[DeniedKey, error] {
 	return convertListing(ctx, n, n.store.Catalog().ListDenials(), func(listed catalog.Denial) DeniedKey {
-		return DeniedKey{listed.Key, n.describeDenial(listed)}
+		return DeniedKey{listed.Key, n.config.describeDenial(listed)}
 	})
 }
 
 // describeDenial returns the zero Denial for the zero value.
-func (n *Node) describeDenial(denial catalog.Denial) Denial {
+func (c Config) describeDenial(denial catalog.Denial) Denial {
 	if denial.Key == nil {
 		return Denial{}
 	}
-	return Denial{denial.DeniedAt, denial.DeniedAt.Add(n.config.Grace() + n.config.RecordTTL), denial.IsFromList}
+	return Denial{denial.DeniedAt, denial.DeniedAt.Add(c.Grace() + c.RecordTTL), denial.IsFromList}
 }
 
 func formatLoggedKeys(keys []multihash.Multihash) (cids []string) {

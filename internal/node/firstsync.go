@@ -8,7 +8,8 @@ import (
 )
 
 // applySync applies plan, in the order that FirstSyncOptions.AfterRemovals requires.
-func (n *Node) applySync(ctx context.Context, plan *reconcile.Plan, options reconcile.ApplyOptions) (reconcile.Result, error) {
+func (w *write) applySync(ctx context.Context, plan *reconcile.Plan, options reconcile.ApplyOptions) (reconcile.Result, error) {
+	n := w.node
 	if n.firstSync.AfterRemovals == nil {
 		return plan.Apply(ctx, options)
 	}
@@ -19,7 +20,7 @@ func (n *Node) applySync(ctx context.Context, plan *reconcile.Plan, options reco
 			n.firstSync.AfterRemovals()
 		} else if n.guard.IsInState(ownership.StateDelayed) {
 			// A backlog does not drain before a complete sync, which waiting would prevent.
-			if err := n.checkAdmission(ctx, keyCount); err != nil {
+			if err := w.reserved.checkAdmission(ctx, keyCount); err != nil {
 				return err
 			}
 		}

@@ -50,49 +50,42 @@ func (c Config) listBootstrapPeers() []peer.AddrInfo {
 	return slices.Concat(c.Bootstrap, c.BootstrapFunc())
 }
 
-// overlay is the engine and the transport of one Kademlia network.
-type overlay struct {
-	protocol protocol.ID
-	engine   *engine.Engine
-	network  transport.Network
-}
-
-// getPrimary returns the overlay that admission and reports describe: the first that has had a live peer. It stays
-// primary when it goes offline, also after a restart within the TTL, so that a secondary network does not hide the outage.
-func (n *Node) getPrimary() overlay {
-	return n.overlays[max(0, slices.IndexFunc(n.overlays, func(o overlay) bool { return o.engine.HasBeenOnline() }))]
-}
-
 // Protocol returns the network that Stats, Regions, KeyStatus and Verify describe, and whose capacity limits Provide.
-func (n *Node) Protocol() protocol.ID { return n.getPrimary().protocol }
+func (n *Node) Protocol() protocol.ID { return n.overlays.getPrimary().protocol }
+
+// starter is a node during Open.
+type starter struct {
+	*Node
+	options Options
+}
 
 // startOverlays starts announcing on Config.Protocol and on each secondary network.
-func (n *Node) startOverlays(options Options) error {
-	first := engine.Config{Protocol: n.config.Protocol, Network: options.Virtual.Transport, Bootstrap: n.config.listBootstrapPeers, Logger: n.config.Logger}
-	if options.Host == nil {
-		err := n.startGuard(options, nil, nil)
+func (s starter) startOverlays() error {
+	first := engine.Config{Protocol: s.config.Protocol, Network: s.options.Virtual.Transport, Bootstrap: s.config.listBootstrapPeers, Logger: s.config.Logger}
+	if s.options.Host == nil {
+		err := s.startGuard(nil, nil)
 		if err == nil {
-			n.startOverlay(options, first)
+			s.startOverlay(first)
 		}
 		return err
 	}
-	wireConfig := buildWireConfig(n.config, n.resources.pools)
-	wireConfig.CheckWrite, wireConfig.Scope = func() error { return n.guard.Check(ownership.ActionSend) }, n.scope
-	wireConfig.SavedKeys = engine.SavedKeys{Keys: n.store, Scheduler: n.scheduler}
-	network, err := wire.New(options.Host, wireConfig)
+	wireConfig := buildWireConfig(s.config, s.resources.pools)
+	wireConfig.CheckWrite, wireConfig.Scope = func() error { return s.guard.Check(ownership.ActionSend) }, s.scope
+	wireConfig.SavedKeys = engine.SavedKeys{Keys: s.store, Scheduler: s.scheduler}
+	network, err := wire.New(s.options.Host, wireConfig)
 	if err != nil {
 		return fmt.Errorf("create network: %w", err)
 	}
 	var secondaries []engine.Config
-	for _, secondary := range n.config.SecondaryNetworks {
+	for _, secondary := range s.config.SecondaryNetworks {
 		wireConfig.Protocol, wireConfig.Bootstrap = secondary.Protocol, secondary.BootstrapFunc
-		added, err := wire.New(options.Host, wireConfig)
+		added, err := wire.New(s.options.Host, wireConfig)
 		if err != nil {
 			return fmt.Errorf("create network %s: %w", secondary.Protocol, err)
 		}
 		secondaries = append(secondaries, engine.Config{
 			Protocol: secondary.Protocol, LedgerNamespace: string(secondary.Protocol), Network: added,
-			Bootstrap: secondary.BootstrapFunc, Logger: n.config.Logger.With("protocol", secondary.Protocol),
+			Bootstrap: secondary.BootstrapFunc, Logger: s.config.Logger.With("protocol", secondary.Protocol),
 		})
 	}
 	// The engine starts after the guard, whose first lookup waits for the restored peer table.
@@ -100,39 +93,39 @@ func (n *Node) startOverlays(options Options) error {
 	defer close(started)
 	listSeeds := func(position keyspace.Position) (live, bootstrap []peer.AddrInfo, isFailed func(peer.ID) bool) {
 		<-started
-		live, bootstrap = n.overlays[0].engine.ListSeeds(position)
-		return live, bootstrap, n.overlays[0].engine.IsPeerFailed
+		live, bootstrap = s.overlays[0].engine.ListSeeds(position)
+		return live, bootstrap, s.overlays[0].engine.IsPeerFailed
 	}
-	if err := n.startGuard(options, network, listSeeds); err != nil {
+	if err := s.startGuard(network, listSeeds); err != nil {
 		return errors.Join(err, network.Close())
 	}
 	first.Network = network
-	n.startOverlay(options, first)
+	s.startOverlay(first)
 	for _, secondary := range secondaries {
-		n.startOverlay(options, secondary)
+		s.startOverlay(secondary)
 	}
 	return nil
 }
 
 // startOverlay completes config with what all networks share, and starts its engine.
-func (n *Node) startOverlay(options Options, config engine.Config) {
+func (s starter) startOverlay(config engine.Config) {
 	config.Planner = planner.Config{
-		Self:      n.self,
-		Scope:     n.scope,
-		Interval:  n.config.Interval,
-		Grace:     n.config.Grace(),
-		RecordTTL: n.config.RecordTTL,
-		Link:      n.resources.getLink(config.Protocol, n.config.Grace()),
-		Seed:      cmp.Or(options.Virtual.Seed, rand.Uint64()),
+		Self:      s.self,
+		Scope:     s.scope,
+		Interval:  s.config.Interval,
+		Grace:     s.config.Grace(),
+		RecordTTL: s.config.RecordTTL,
+		Link:      s.resources.getLink(config.Protocol, s.config.Grace()),
+		Seed:      cmp.Or(s.options.Virtual.Seed, rand.Uint64()),
 	}
-	config.Keys, config.Changes, config.Checkpoints = n.store, n.store.Subscribe(), n.store
-	config.Scheduler, config.Now, config.Admission = n.scheduler, options.Now, n.admission
-	config.LockClock = options.Virtual.LockClock
+	config.Keys, config.Changes, config.Checkpoints = s.store, s.store.Subscribe(), s.store
+	config.Scheduler, config.Now, config.Admission = s.scheduler, s.options.Now, s.admission
+	config.LockClock = s.options.Virtual.LockClock
 	network := config.Network
 	config.Scopes, _ = network.(transport.ScopeKeeper)
 	config.Routes, _ = network.(transport.RouteChecker)
-	config.Network = gatedNetwork{network, n}
-	n.overlays = append(n.overlays, overlay{config.Protocol, engine.Start(config), network})
+	config.Network = gatedNetwork{network, s.Node}
+	s.overlays = append(s.overlays, overlay{config.Protocol, engine.Start(config), network})
 }
 
 // gatedNetwork is a network whose Open waits until the node may send, and whose Usage has only the node's share of the dial rate.
@@ -152,14 +145,6 @@ func (s gatedNetwork) Usage() transport.Usage {
 	usage := s.Network.Usage()
 	usage.DialRate *= s.node.resources.getDialShare(s.node)
 	return usage
-}
-
-// closeOverlays stops every engine and its transport.
-func (n *Node) closeOverlays() (err error) {
-	for _, o := range n.overlays {
-		err = errors.Join(err, o.engine.Close(), o.network.Close())
-	}
-	return err
 }
 
 func buildWireConfig(config Config, pools *wire.Pools) wire.Config {

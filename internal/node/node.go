@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -36,7 +35,7 @@ type Node struct {
 	fs        vfs.FS
 	guard     *ownership.Guard
 	lease     Lease
-	overlays  []overlay
+	overlays  overlayList
 	resources *Resources
 	// ownsResources tells that Close closes resources.
 	ownsResources bool
@@ -45,15 +44,12 @@ type Node struct {
 
 	firstSync FirstSyncOptions
 
-	providedKeys, removedKeys, refusedKeys, refusedCalls atomic.Uint64
+	totals callTotals
 
-	// lifetime ends when Close is called. Every call holds calls for reading, so that Close can wait for them.
-	lifetime    context.Context
-	endLifetime context.CancelFunc
-	calls       sync.RWMutex
-	cleanup     sync.WaitGroup
-	closeOnce   sync.Once
-	closeErr    error
+	callRunner
+	cleanup   sync.WaitGroup
+	closeOnce sync.Once
+	closeErr  error
 }
 
 // Open opens the keystore in config.DataDir and starts announcing its keys under
@@ -96,7 +92,7 @@ func Open(config Config, options Options) (_ *Node, err error) {
 		Provider: n.self, Scope: n.scope, MaxRecordsPerPeer: config.getMaxRecordsPerPeer(), MeasureLoad: n.measureLoad,
 	})
 	resources.setBandwidthSchedule(config.BandwidthSchedule)
-	if err := n.startOverlays(options); err != nil {
+	if err := (starter{n, options}).startOverlays(); err != nil {
 		return nil, errors.Join(err, n.closeStore())
 	}
 	n.admission.Join()
@@ -129,11 +125,11 @@ func (n *Node) Close() error {
 	n.closeOnce.Do(func() {
 		n.endLifetime()
 		n.cleanup.Wait()
-		n.calls.Lock()
-		defer n.calls.Unlock()
+		n.running.Lock()
+		defer n.running.Unlock()
 		n.admission.Leave()
 		n.guard.Close()
-		n.closeErr = errors.Join(n.closeOverlays(), n.closeStore())
+		n.closeErr = errors.Join(n.overlays.close(), n.closeStore())
 		if n.resources.removeNode(n); n.ownsResources {
 			n.closeErr = errors.Join(n.closeErr, n.resources.Close())
 		}

@@ -24,7 +24,7 @@ func (n *Node) Keys(ctx context.Context) iter.Seq2[multihash.Multihash, error] {
 		for from, more := keyspace.Position(0), true; more; {
 			var keys []multihash.Multihash
 			err := n.runRead(ctx, ownership.ActionAnswer, func(context.Context) (err error) {
-				keys, from, more, err = n.readKeyBatch(from)
+				keys, from, more, err = readKeyBatch(n.store, from)
 				return err
 			})
 			if err != nil {
@@ -41,9 +41,9 @@ func (n *Node) Keys(ctx context.Context) iter.Seq2[multihash.Multihash, error] {
 }
 
 // readKeyBatch returns copies of some keys from the position from on, and the position of the next batch if there is one.
-func (n *Node) readKeyBatch(from keyspace.Position) (keys []multihash.Multihash, next keyspace.Position, more bool, err error) {
+func readKeyBatch(store *keystore.Store, from keyspace.Position) (keys []multihash.Multihash, next keyspace.Position, more bool, err error) {
 	const batchSize, usualKeyLength = 16384, 34
-	err = n.store.Scan(keyspace.Range{First: from, Last: keyspace.FullRange().Last}, 0, func(page keystore.Batch) bool {
+	err = store.Scan(keyspace.Range{First: from, Last: keyspace.FullRange().Last}, 0, func(page keystore.Batch) bool {
 		copies := make([]byte, 0, page.Len()*usualKeyLength)
 		for index := 0; index < page.Len() && !more; index++ {
 			// A batch never ends between keys that share a position.
@@ -121,9 +121,9 @@ func (n *Node) KeyStatus(ctx context.Context, key multihash.Multihash) (status K
 		if err != nil {
 			return err
 		}
-		report := n.getPrimary().buildKeyReport(key, ledger.Sequence(sequence))
+		report := n.overlays.getPrimary().buildKeyReport(key, ledger.Sequence(sequence))
 		status = KeyStatus{Saved: saved, Findable: saved && report.Findable, Holders: []Holder{}, Region: report.Region.String(), NextSlot: report.NextSlot}
-		status.Denial = n.describeDenial(denial)
+		status.Denial = n.config.describeDenial(denial)
 		for name, err := range n.store.Catalog().FindDatasets(key) {
 			if err != nil {
 				return err
@@ -161,7 +161,7 @@ func (n *Node) Verify(ctx context.Context, key multihash.Multihash) (result Veri
 		return result, fmt.Errorf("%w: an identity multihash is never announced, and a lookup would send its content to peers", ErrInvalidKey)
 	}
 	err = n.runRead(ctx, ownership.ActionConfirm, func(ctx context.Context) error {
-		primary := n.getPrimary()
+		primary := n.overlays.getPrimary()
 		found, err := primary.engine.Verify(ctx, key)
 		result.ClosestPeers, result.Holders = found.ClosestCount, len(found.HolderAddrs)
 		result.HoldersWithAddr = countUsableAddrs(found.HolderAddrs, primary.network.Addrs())

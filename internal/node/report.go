@@ -1,9 +1,11 @@
 package node
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/keysweep/keysweep/internal/network/transport"
+	"github.com/keysweep/keysweep/internal/node/engine"
 	"github.com/keysweep/keysweep/internal/planning/capacity"
 	"github.com/keysweep/keysweep/internal/planning/planner"
 	"github.com/keysweep/keysweep/internal/storage/keystore"
@@ -14,7 +16,8 @@ const maxLostShare = 0.005
 
 // Stats returns the node's state.
 func (n *Node) Stats() Stats {
-	report, disk, network, load := n.getPrimary().engine.GetReport(), n.store.Usage(), n.getPrimary().network.Usage(), n.measureLoad()
+	primary := n.overlays.getPrimary()
+	report, disk, network, load := primary.engine.GetReport(), n.store.Usage(), primary.network.Usage(), n.measureLoad()
 	stats := Stats{
 		PeerID:            n.self.String(),
 		Addrs:             []string{},
@@ -25,14 +28,14 @@ func (n *Node) Stats() Stats {
 		DeniedKeys:        disk.DeniedKeys,
 		DiskBytes:         disk.DiskBytes,
 		Damage:            describeDamage(n.store.ListDamage()),
-		Sync:              n.buildSyncStats(),
+		Sync:              buildSyncStats(n.store),
 		EstimatedCoverage: estimateCoverage(report, disk.Keys),
 		Backlog:           BacklogStats{Peers: report.BacklogPeers, Records: report.BacklogRecords, AgeSeconds: report.BacklogAge.Seconds()},
-		Sweep:             SweepStats{Position: report.SweepPosition, Regions: len(report.Regions), MaxLockHoldSeconds: n.getPrimary().engine.GetMaxLockHold().Seconds()},
+		Sweep:             SweepStats{Position: report.SweepPosition, Regions: len(report.Regions), MaxLockHoldSeconds: primary.engine.GetMaxLockHold().Seconds()},
 		Network:           n.buildNetworkStats(report, network, disk.Keys),
-		Totals:            n.buildTotalStats(disk, network),
+		Totals:            n.totals.buildStats(&primary.engine.Counters, disk, network),
 	}
-	for _, addr := range n.getPrimary().network.Addrs() {
+	for _, addr := range primary.network.Addrs() {
 		stats.Addrs = append(stats.Addrs, addr.String())
 	}
 	lostKeys := 0.0
@@ -43,20 +46,20 @@ func (n *Node) Stats() Stats {
 	}
 	admitted := n.admission.GetStatus()
 	stats.CapacityKeys = admitted.CapacityKeys
-	stats.CatchUpSeconds = n.estimateCatchUpSeconds(stats, load)
+	stats.CatchUpSeconds = primary.estimateCatchUpSeconds(stats, load)
 	stats.Sustainable = stats.Sweep.OverdueRegions == 0 && !report.IsCoverageUnknown && !admitted.ExceedsRate && lostKeys <= maxLostShare*float64(stats.Keys)
 	// A node with a long backlog is not keeping up, whether or not it refuses calls.
 	current := stats
 	current.Sustainable = stats.Sustainable && !admitted.IsBehind && !report.IsBacklogOld
 	stats.BindingLimit = findBindingLimit(current, admitted.Refusal, report, disk, network)
 	stats.KeepingUp = stats.BindingLimit == LimitNone
-	n.addStaleness(&stats)
+	addStaleness(&stats, n.gate)
 	return stats
 }
 
 // estimateCatchUpSeconds returns the backlog divided by the rate at which it shrinks, or -1 if it does not.
-func (n *Node) estimateCatchUpSeconds(stats Stats, load capacity.Load) float64 {
-	arrivalRate := n.getPrimary().engine.GetKeyRate()*float64(min(load.HolderCount, load.PeerCount)) + float64(stats.Keys)*load.ComputeKeyRate(load.Turnover)
+func (o overlay) estimateCatchUpSeconds(stats Stats, load capacity.Load) float64 {
+	arrivalRate := o.engine.GetKeyRate()*float64(min(load.HolderCount, load.PeerCount)) + float64(stats.Keys)*load.ComputeKeyRate(load.Turnover)
 	switch drainRate := stats.Network.RecordsPerSecond - arrivalRate; {
 	case !stats.Network.Online:
 		return -1
@@ -86,17 +89,21 @@ func (n *Node) buildNetworkStats(report planner.Report, network transport.Usage,
 		MaxConnectionsSource: string(network.CapSource),
 		MaxBandwidth:         network.MaxBandwidth,
 		UnroutablePeers:      network.UnroutablePeers,
-		RecordsPerSecond:     n.getPrimary().engine.GetRecordRate(),
+		RecordsPerSecond:     n.overlays.getPrimary().engine.GetRecordRate(),
 	}
 }
 
-func (n *Node) buildTotalStats(disk keystore.Usage, network transport.Usage) TotalStats {
-	counters := &n.getPrimary().engine.Counters
+// callTotals counts the keys of a node's calls.
+type callTotals struct {
+	providedKeys, removedKeys, refusedKeys, refusedCalls atomic.Uint64
+}
+
+func (t *callTotals) buildStats(counters *engine.Counters, disk keystore.Usage, network transport.Usage) TotalStats {
 	return TotalStats{
-		ProvidedKeys:  n.providedKeys.Load(),
-		RemovedKeys:   n.removedKeys.Load(),
-		RefusedCalls:  n.refusedCalls.Load(),
-		RefusedKeys:   n.refusedKeys.Load(),
+		ProvidedKeys:  t.providedKeys.Load(),
+		RemovedKeys:   t.removedKeys.Load(),
+		RefusedCalls:  t.refusedCalls.Load(),
+		RefusedKeys:   t.refusedKeys.Load(),
 		Records:       counters.Records.Load(),
 		Renewals:      counters.Renewals.Load(),
 		Queries:       counters.Queries.Load(),
@@ -153,7 +160,7 @@ func findBindingLimit(stats Stats, refusal *capacity.Refusal, report planner.Rep
 // Regions returns the state of every region, in keyspace order.
 func (n *Node) Regions() []RegionStats {
 	var regions []RegionStats
-	for _, region := range n.getPrimary().engine.GetReport().Regions {
+	for _, region := range n.overlays.getPrimary().engine.GetReport().Regions {
 		regions = append(regions, RegionStats{
 			Prefix:     region.Prefix.String(),
 			Peers:      region.Peers,

@@ -4,14 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep/internal/node/engine"
 	"github.com/keysweep/keysweep/internal/planning/capacity"
-	"github.com/keysweep/keysweep/internal/storage/durable"
+	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
 // ResendResult counts the keys of Resend. The counts add up to the number of keys in the call.
@@ -36,7 +35,7 @@ func (n *Node) Resend(ctx context.Context, keys []multihash.Multihash) (result R
 
 // resendKeys schedules the saved ones of keys, and returns how many distinct ones there are.
 func (n *Node) resendKeys(ctx context.Context, keys [][]byte) (int, error) {
-	savedKeys, err := n.selectSavedKeys(ctx, keys)
+	savedKeys, err := selectSavedKeys(ctx, n.store, keys)
 	if err != nil {
 		return 0, err
 	}
@@ -49,15 +48,15 @@ func (n *Node) resendKeys(ctx context.Context, keys [][]byte) (int, error) {
 	}
 	counts, err := n.store.Resend(ctx, keys)
 	if err == nil && method == capacity.ResendWithPriority {
-		n.prioritizeKeys(savedKeys)
+		n.overlays.prioritizeKeys(savedKeys)
 	}
 	return counts.Changed, err
 }
 
 // selectSavedKeys returns those of keys that are saved, without repeats.
-func (n *Node) selectSavedKeys(ctx context.Context, keys [][]byte) (savedKeys [][]byte, err error) {
+func selectSavedKeys(ctx context.Context, store *keystore.Store, keys [][]byte) (savedKeys [][]byte, err error) {
 	for _, key := range keys {
-		_, isSaved, err := n.store.Get(key)
+		_, isSaved, err := store.Get(key)
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
@@ -76,16 +75,5 @@ func (n *Node) ResendAll(ctx context.Context) error {
 
 func (n *Node) resendAllRecords() error {
 	n.config.Logger.Info("resending all records")
-	return n.updateLedgers((*engine.Engine).ResendAll)
-}
-
-// updateLedgers calls update, which writes a checkpoint, for the engine of each network, and returns the first error.
-func (n *Node) updateLedgers(update func(*engine.Engine) error) (err error) {
-	for _, network := range n.overlays {
-		err = cmp.Or(err, update(network.engine))
-	}
-	if durable.IsFull(err) {
-		return fmt.Errorf("%w: %w", ErrDiskFull, err)
-	}
-	return err
+	return n.overlays.updateLedgers((*engine.Engine).ResendAll)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"golang.org/x/time/rate"
 
+	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/network/connpool"
 	"github.com/keysweep/keysweep/internal/network/wire"
 	"github.com/keysweep/keysweep/internal/node/admission"
@@ -207,12 +208,12 @@ func (r *Resources) listNodes() []*Node {
 }
 
 func (r *Resources) addNode(n *Node) {
-	r.totalScopeSize.Add(n.getScopeSize())
+	r.totalScopeSize.Add(getScopeSize(n.scope))
 	r.updateNodes(func() { r.nodes[n] = false })
 }
 
 func (r *Resources) removeNode(n *Node) {
-	r.totalScopeSize.Add(-n.getScopeSize())
+	r.totalScopeSize.Add(-getScopeSize(n.scope))
 	r.updateNodes(func() { delete(r.nodes, n) })
 }
 
@@ -241,11 +242,11 @@ func (r *Resources) waitForRestore(ctx context.Context, byteCount int) error {
 
 // getDialShare returns the share of the dial rate that n can count on. The peers that a node visits grow with its scope.
 func (r *Resources) getDialShare(n *Node) float64 {
-	return float64(n.getScopeSize()) / float64(max(r.totalScopeSize.Load(), n.getScopeSize()))
+	return float64(getScopeSize(n.scope)) / float64(max(r.totalScopeSize.Load(), getScopeSize(n.scope)))
 }
 
-// getScopeSize returns the size of the node's scope, in units of the smallest one.
-func (n *Node) getScopeSize() int64 { return 1 << (MaxScopeLength - n.scope.Length) }
+// getScopeSize returns the size of scope, in units of the smallest one.
+func getScopeSize(scope keyspace.Prefix) int64 { return 1 << (MaxScopeLength - scope.Length) }
 
 func (l Limits) convertToPool() connpool.Limits {
 	return connpool.Limits{MaxConnections: l.MaxConnections, MaxDialRate: l.MaxDialRate, MaxBandwidth: l.MaxBandwidth}

@@ -60,29 +60,31 @@ func (n *Node) Resume(ctx context.Context, options ResumeOptions) (result Resume
 }
 
 // startGuard decides whether the node is stale. values and listSeeds are nil for a node without a host.
-func (n *Node) startGuard(options Options, values ownership.ValueNetwork, listSeeds ownership.SeedFunc) (err error) {
-	n.fs = cmp.Or(options.FS, vfs.Default)
+func (s starter) startGuard(values ownership.ValueNetwork, listSeeds ownership.SeedFunc) (err error) {
+	s.fs = cmp.Or(s.options.FS, vfs.Default)
 	config := ownership.Config{
-		Directory: durable.Directory{FS: n.fs, Path: n.config.DataDir}, PeerID: n.self.String(), Disk: n.store,
-		IsNewIdentity: options.Witness.IsNewIdentity, Interval: n.config.Interval, Logger: n.config.Logger, MayAnnounce: options.FirstSync.MayAnnounce,
-		DiscardLedger: func() error { return n.updateLedgers((*engine.Engine).DiscardLedger) },
+		Directory: durable.Directory{FS: s.fs, Path: s.config.DataDir}, PeerID: s.self.String(), Disk: s.store,
+		IsNewIdentity: s.options.Witness.IsNewIdentity, Interval: s.config.Interval, Logger: s.config.Logger, MayAnnounce: s.options.FirstSync.MayAnnounce,
+		DiscardLedger: func() error { return s.overlays.updateLedgers((*engine.Engine).DiscardLedger) },
 		HasCatalog: func() bool {
-			usage := n.store.Usage()
-			return options.FirstSync.MayLackDenials || usage.DeniedKeys > 0 || usage.Datasets > 0
+			usage := s.store.Usage()
+			return s.options.FirstSync.MayLackDenials || usage.DeniedKeys > 0 || usage.Datasets > 0
 		},
 	}
-	if n.lease != nil {
-		config.Lease = n.lease.GetLease()
-		config.Lease.Check = n.lease.CheckLease
+	if s.lease != nil {
+		config.Lease = s.lease.GetLease()
+		config.Lease.Check = s.lease.CheckLease
 	} else {
-		config.Lease = ownership.Lease{FindTerm: n.store.FindTerm, CountRepairCommits: n.store.CountRepairCommits}
+		config.Lease = ownership.Lease{FindTerm: s.store.FindTerm, CountRepairCommits: s.store.CountRepairCommits}
 	}
-	if options.Witness.Identity != nil {
-		if config.Registry, err = ownership.NewRegistry(values, options.Witness.Identity, n.scope, listSeeds, n.config.Interval); err != nil {
+	if s.options.Witness.Identity != nil {
+		if config.Registry, err = ownership.NewRegistry(values, s.options.Witness.Identity, s.scope, listSeeds, s.config.Interval); err != nil {
 			return err
 		}
 	}
-	n.guard, err = ownership.Start(config)
+	if s.guard, err = ownership.Start(config); err == nil {
+		s.gate = &s.guard.Gate
+	}
 	return err
 }
 
@@ -100,12 +102,12 @@ func (n *Node) recordCompleteSync(ctx context.Context) {
 }
 
 // addStaleness overrides the verdict of a node that is or may be stale, whose ledger says nothing about the current keys.
-func (n *Node) addStaleness(stats *Stats) {
-	if n.guard.Check(ownership.ActionAcknowledge) == nil {
+func addStaleness(stats *Stats, gate *ownership.Gate) {
+	if gate.Check(ownership.ActionAcknowledge) == nil {
 		return
 	}
 	stats.BindingLimit, stats.KeepingUp = LimitUnverified, false
-	if staleness := n.guard.GetStaleness(); staleness != nil {
+	if staleness := gate.GetStaleness(); staleness != nil {
 		stats.Stale = &Staleness{Cause: string(staleness.Cause), Message: staleness.Message}
 		stats.BindingLimit, stats.Sustainable = LimitStale, false
 		stats.EstimatedCoverage, stats.CatchUpSeconds = -1, -1

@@ -74,7 +74,7 @@ func describeDamage(entries []keystore.Damage) (damage []Damage) {
 	return damage
 }
 
-func (n *Node) buildSyncStats() SyncStats {
-	progress, _ := n.store.Reconciler().GetProgress()
+func buildSyncStats(store *keystore.Store) SyncStats {
+	progress, _ := store.Reconciler().GetProgress()
 	return SyncStats{StartedAt: progress.StartedAt, Phase: string(progress.Phase), PhaseProgress: progress.PhaseShare, ListedKeys: progress.ListedKeys}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"time"
 
 	"github.com/multiformats/go-multihash"
 
@@ -116,50 +115,22 @@ func (n *Node) runSync(ctx context.Context, w *write, options SyncOptions, input
 	admit := func(ctx context.Context, newKeyCount int, applied reconcile.Result) error {
 		// Keys that replace removed ones need no capacity.
 		growth := min(max(applied.Added+int64(newKeyCount)-applied.Removed, 0), int64(newKeyCount))
-		_, err := n.waitForAdmission(ctx, w.reserved, capacity.Request{KeyCount: int(growth)}, func() {})
+		_, err := w.reserved.waitForAdmission(ctx, capacity.Request{KeyCount: int(growth)}, func() {})
 		return err
 	}
-	applied, err := n.applySync(ctx, plan, reconcile.ApplyOptions{Admit: admit, Release: w.reserved.release, KeepUnlisted: isIncomplete, RemoveFirst: n.needsRemovalsFirst(ctx, planned, options)})
+	applied, err := w.applySync(ctx, plan, reconcile.ApplyOptions{Admit: admit, Release: w.reserved.release, KeepUnlisted: isIncomplete, RemoveFirst: w.needsRemovalsFirst(ctx, planned, options)})
 	w.refusedKeyCount = int(planned.Added - applied.Added)
 	return applied, err
 }
 
 // needsRemovalsFirst reports whether options ask for that order, or the result
 // of a sync fits the node and its new keys do not fit beside those that it removes.
-func (n *Node) needsRemovalsFirst(ctx context.Context, planned reconcile.Result, options SyncOptions) bool {
+func (w *write) needsRemovalsFirst(ctx context.Context, planned reconcile.Result, options SyncOptions) bool {
 	exceedsCapacity := func(keyCount int64) bool {
-		return keyCount > 0 && errors.Is(n.checkAdmission(ctx, int(keyCount)), ErrCapacity)
+		return keyCount > 0 && errors.Is(w.reserved.checkAdmission(ctx, int(keyCount)), ErrCapacity)
 	}
 	if planned.Removed == 0 {
 		return false
 	}
-	return options.removesFirst || !exceedsCapacity(planned.Added-planned.Removed) && (n.store.Usage().Overloaded || exceedsCapacity(planned.Added))
-}
-
-// checkAdmission returns the error with which a provide of keyCount new keys would be refused.
-func (n *Node) checkAdmission(ctx context.Context, keyCount int) error {
-	return n.runCall(ctx, func(context.Context) error { return wrapRefusal(n.admission.Check(keyCount)) })
-}
-
-// waitForAdmission waits until the backlog admits request, reserves its keys, and tells whether they have priority. It calls beforeWait before each wait.
-func (n *Node) waitForAdmission(ctx context.Context, reserved *reservation, request capacity.Request, beforeWait func()) (hasPriority bool, err error) {
-	request.WaitsForBacklog = true
-	for {
-		err = n.runCall(ctx, func(ctx context.Context) (err error) {
-			hasPriority, err = reserved.reserve(ctx, request)
-			return err
-		})
-		if request.KeyCount == 0 && errors.Is(err, ErrCapacity) || n.isBacklogFrozen(err) {
-			return false, nil
-		}
-		if !errors.Is(err, ErrBacklog) {
-			return hasPriority, err
-		}
-		beforeWait()
-		select {
-		case <-ctx.Done():
-			return false, ctx.Err()
-		case <-time.After(min(n.config.Grace()/24, time.Second)):
-		}
-	}
+	return options.removesFirst || !exceedsCapacity(planned.Added-planned.Removed) && (w.node.store.Usage().Overloaded || exceedsCapacity(planned.Added))
 }

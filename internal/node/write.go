@@ -9,6 +9,7 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
+	"github.com/keysweep/keysweep/internal/node/priority"
 	"github.com/keysweep/keysweep/internal/planning/capacity"
 	"github.com/keysweep/keysweep/internal/replication/ownership"
 	"github.com/keysweep/keysweep/internal/storage/durable"
@@ -62,13 +63,13 @@ func (n *Node) ProvideKeys(ctx context.Context, keys []multihash.Multihash, opti
 	err = n.writeKeys(ctx, writeConfirmed, keys, func(ctx context.Context, w *write, rawKeys [][]byte) (err error) {
 		rawKeys = slices.DeleteFunc(rawKeys, isIdentity)
 		keyCount, w.refusedKeyCount = len(rawKeys), len(rawKeys)
-		counts, err = n.putKeys(ctx, w.reserved, rawKeys, options)
+		counts, err = w.putKeys(ctx, rawKeys, options)
 		return err
 	})
 	if err != nil {
 		return result, err
 	}
-	n.providedKeys.Add(uint64(keyCount))
+	n.totals.providedKeys.Add(uint64(keyCount))
 	return ProvideResult{
 		Added: int64(counts.Changed), Unchanged: int64(keyCount - counts.Changed - counts.Denied),
 		Skipped: int64(len(keys) - keyCount), Denied: int64(counts.Denied),
@@ -76,15 +77,15 @@ func (n *Node) ProvideKeys(ctx context.Context, keys []multihash.Multihash, opti
 }
 
 // putKeys saves keys, and reserves admission for those that are not saved yet.
-func (n *Node) putKeys(ctx context.Context, reserved *reservation, keys [][]byte, options ProvideOptions) (counts keystore.Counts, err error) {
+func (w *write) putKeys(ctx context.Context, keys [][]byte, options ProvideOptions) (counts keystore.Counts, err error) {
 	hasPriority := options.Priority
-	counts, err = n.store.PutAdmitted(ctx, keys, func(newKeyCount int) (err error) {
+	counts, err = w.node.store.PutAdmitted(ctx, keys, func(newKeyCount int) (err error) {
 		request := capacity.Request{KeyCount: newKeyCount, IsSmall: len(keys) <= capacity.MaxSmallCallKeys, IsMarked: options.Priority}
-		hasPriority, err = reserved.reserve(ctx, request)
+		hasPriority, err = w.reserved.reserve(ctx, request)
 		return err
 	})
 	if err == nil && hasPriority {
-		n.prioritizeKeys(keys)
+		w.node.overlays.prioritizeKeys(keys)
 	}
 	return counts, err
 }
@@ -100,7 +101,7 @@ func (n *Node) RemoveKeys(ctx context.Context, keys []multihash.Multihash) (resu
 	err = n.writeKeys(ctx, writeUnconfirmed, keys, func(ctx context.Context, _ *write, rawKeys [][]byte) error {
 		counts, err := n.store.DeleteCounted(ctx, rawKeys)
 		if err == nil {
-			n.removedKeys.Add(uint64(len(keys)))
+			n.totals.removedKeys.Add(uint64(len(keys)))
 			result = RemoveResult{Removed: int64(counts.Changed), Absent: int64(len(keys) - counts.Changed - counts.Held), Held: int64(counts.Held)}
 		}
 		return err
@@ -110,13 +111,13 @@ func (n *Node) RemoveKeys(ctx context.Context, keys []multihash.Multihash) (resu
 
 // yieldIfStalled makes background work take turns while a bulk call is older than bulkStallDelay. The committer and the
 // flusher otherwise queue behind hundreds of transfers at every wake-up. The caller calls endCall when its call ends.
-func (n *Node) yieldIfStalled() (endCall func()) {
+func yieldIfStalled(scheduler *priority.Scheduler) (endCall func()) {
 	ended, stopped := make(chan struct{}), make(chan struct{})
 	timer := time.AfterFunc(bulkStallDelay, func() {
 		defer close(stopped)
 		for {
 			// A call that stayed open would pause the background work instead.
-			n.scheduler.StartForegroundCall()()
+			scheduler.StartForegroundCall()()
 			select {
 			case <-ended:
 				return
@@ -136,7 +137,7 @@ func (n *Node) writeKeys(ctx context.Context, kind writeKind, keys []multihash.M
 	if len(keys) <= maxForegroundKeys {
 		defer n.scheduler.StartForegroundCall()()
 	} else {
-		defer n.yieldIfStalled()()
+		defer yieldIfStalled(n.scheduler)()
 	}
 	rawKeys := make([][]byte, len(keys))
 	for index, key := range keys {
