@@ -18,7 +18,7 @@ The limit of a replacement is to parse, hash and sort its input, about 0.4 µs a
 | A stable holder ID, and a new manifest with the 80 bits that holder rows already use | Chosen. An unchanged key costs a sort and 20 bytes of log, and no lookup |
 
 **The cost is 6 bytes of disk a key:** 1,621 MiB against 1,520 for the same 20 million keys. That misses the earlier budget of 25 bytes for a dataset's key.
-A replacement also no longer saves keys while it reads them, and takes 55 bytes of temporary disk a key. In return, an error in its input now announces nothing.
+The replacement of a dataset of over 2,048 keys also no longer saves keys while it reads them, and takes 55 bytes of temporary disk a key. In return, an error in its input now announces nothing.
 
 ## What a shared holder ID makes dangerous
 

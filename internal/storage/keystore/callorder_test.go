@@ -99,16 +99,16 @@ func TestDatasetCallsRunInOrderOfArrival(t *testing.T) {
 }
 
 func TestRemovalCancelsEarlierWrites(t *testing.T) {
-	for _, datasetExists := range []bool{true, false} {
+	for _, datasetSize := range []int{10, 4, 0} {
 		runWithStore(t, func(t *testing.T, _ *faultyDisk, store *Store, keys [][]byte) {
-			if datasetExists {
-				replaceDataset(t, store, "a", keys[500:510])
+			if datasetSize > 0 {
+				replaceDataset(t, store, "a", keys[500:][:datasetSize])
 			}
 			resume := make(chan struct{})
 			stalled := startReplacement(t.Context(), store, stallAfter(keys[600:800], resume))
 			queued := startReplacement(t.Context(), store, streamKeys(keys[800:810]))
-			// Only the first content of a dataset is saved while it is read.
-			require.Equal(t, datasetExists, checkSaved(store, keys[600:601]) != nil)
+			// A replacement of over half a batch of keys saves none while it reads.
+			require.Equal(t, datasetSize > 4, checkSaved(store, keys[600:601]) != nil)
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			_, err := store.Catalog().RemoveDataset(ctx, "a")

@@ -38,7 +38,10 @@ func (w *datasetWriter) addKeys(ctx context.Context, keys iter.Seq2[[]byte, erro
 	if err := cmp.Or(w.ticket.waitForTurn(ctx), c.core.CheckOpen()); err != nil {
 		return err
 	}
-	return w.writeAllKeys(ctx, keys)
+	if err := w.readInput(ctx, keys, func(position keyspace.Position, key []byte) error { return w.appendKey(ctx, position, key) }); err != nil {
+		return err
+	}
+	return w.commitBatch(ctx, true)
 }
 
 func (w *datasetWriter) replaceKeys(ctx context.Context, keys iter.Seq2[[]byte, error]) error {
@@ -49,16 +52,10 @@ func (w *datasetWriter) replaceKeys(ctx context.Context, keys iter.Seq2[[]byte, 
 	}
 	w.access, w.replaced = newRevocableAccess(ctx, locked.unlock), locked.dataset
 	defer w.access.release()
-	switch err = w.access.runStep(func() error { return w.discardEarlierAttempt(ctx, locked) }); {
-	case err != nil || w.current.isStaged:
+	if err = w.access.runStep(func() error { return w.discardEarlierAttempt(ctx, locked) }); err != nil || w.current.isStaged {
 		return err
-	case w.replaced.keyCount > 0:
-		err = w.writeDifference(ctx, locked, keys)
-	default:
-		if err = w.access.runStep(func() error { w.startStage(locked, false); return nil }); err == nil {
-			err = w.writeAllKeys(ctx, keys)
-		}
 	}
+	err = w.stageKeys(ctx, locked, keys)
 	if err != nil || w.ticket.generation != localGeneration {
 		return err
 	}
@@ -115,26 +112,48 @@ func (w *datasetWriter) readInput(ctx context.Context, keys iter.Seq2[[]byte, er
 	return nil
 }
 
-// writeAllKeys commits keys as they arrive.
-func (w *datasetWriter) writeAllKeys(ctx context.Context, keys iter.Seq2[[]byte, error]) error {
-	err := w.readInput(ctx, keys, func(position keyspace.Position, key []byte) error {
-		err := w.commitIfFull(ctx)
-		w.added.AppendKey(memtable.Entry{Position: position}, key)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return w.commitBatch(ctx, true)
+// appendKey adds key to the batch, which it first commits if that is full.
+func (w *datasetWriter) appendKey(ctx context.Context, position keyspace.Position, key []byte) error {
+	err := w.commitIfFull(ctx)
+	w.added.AppendKey(memtable.Entry{Position: position}, key)
+	return err
 }
 
-// writeDifference sorts all of keys, and then commits how they differ from the dataset's manifest.
-func (w *datasetWriter) writeDifference(ctx context.Context, locked *lockedName, keys iter.Seq2[[]byte, error]) error {
-	changes := &difference{sorter: w.catalog.core.NewSorter()}
+// stageKeys commits a replacement. Input that outgrows a small dataset is mostly new, so it is committed as it arrives, under a new holder.
+// Other input is sorted, and only its difference from the dataset is committed.
+func (w *datasetWriter) stageKeys(ctx context.Context, locked *lockedName, keys iter.Seq2[[]byte, error]) error {
+	changes, batchKeys := &difference{sorter: w.catalog.core.NewSorter()}, w.catalog.config.BatchKeys
 	defer changes.sorter.Discard()
-	if err := w.readInput(ctx, keys, changes.addKey); err != nil {
-		return err
+	startHolder := func() error { return w.access.runStep(func() error { w.startStage(locked, false); return nil }) }
+	err := w.readInput(ctx, keys, func(position keyspace.Position, key []byte) error {
+		if w.replaced.keyCount > uint64(batchKeys/2) {
+			return changes.addKey(position, key)
+		} else if w.current.manifest == 0 && w.added.Len() == batchKeys {
+			if err := startHolder(); err != nil {
+				return err
+			}
+		}
+		return w.appendKey(ctx, position, key)
+	})
+	if err == nil && w.current.manifest == 0 && w.replaced.keyCount == 0 {
+		err = startHolder()
 	}
+	if err != nil {
+		return err
+	} else if w.current.manifest != 0 {
+		return w.commitBatch(ctx, true)
+	}
+	for index := range w.added.Len() {
+		if err := changes.addKey(w.added.Position(index), w.added.Key(index)); err != nil {
+			return err
+		}
+	}
+	w.added.Reset()
+	return w.writeDifference(ctx, locked, changes)
+}
+
+// writeDifference commits how the input in changes differs from the dataset's manifest.
+func (w *datasetWriter) writeDifference(ctx context.Context, locked *lockedName, changes *difference) error {
 	err := w.access.runStep(func() (err error) {
 		if err = locked.settleHolder(ctx); err == nil {
 			err = changes.addManifest(ctx, w.catalog, w.replaced)

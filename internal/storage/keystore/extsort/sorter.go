@@ -42,9 +42,10 @@ type run struct {
 
 // Sorter collects records. It is not safe for concurrent use.
 type Sorter struct {
-	options Options
-	name    string
-	records []byte
+	options     Options
+	name        string
+	mayHaveFile bool
+	records     []byte
 	// index holds the position of each record in its high half, and the offset in records in its low half.
 	index []uint64
 	runs  []run
@@ -115,6 +116,7 @@ func (s *Sorter) writeRun() error {
 	} else if err := directory.FS.MkdirAll(directory.Path, 0o750); err != nil {
 		return err
 	}
+	s.mayHaveFile = true
 	file, err := directory.FS.OpenReadWrite(directory.Join(s.name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -152,6 +154,8 @@ func (s *Sorter) ReleaseMemory() error {
 
 // Discard removes all records. A file that cannot be removed stays in the directory.
 func (s *Sorter) Discard() {
-	_ = s.options.Directory.RemoveFile(s.name)
+	if s.mayHaveFile {
+		_ = s.options.Directory.RemoveFile(s.name)
+	}
 	s.records, s.index, s.runs = nil, nil, nil
 }
