@@ -142,7 +142,11 @@ func TestDamagedBlockCostsOnlyItsKeys(t *testing.T) {
 			return keys[:3000]
 		},
 		"compaction": func(t *testing.T, store *Store) [][]byte {
-			putInBatches(t, store, keys[3000:], 20)
+			// Each flush deepens level 0, until Pebble compacts it with the damaged table.
+			for batch := range slices.Chunk(keys[3000:], 50) {
+				require.NoError(t, store.Put(t.Context(), batch))
+				flushAllPartitions(t, store)
+			}
 			time.Sleep(3 * retryDelay)
 			require.NotEmpty(t, store.ListDamage())
 			require.False(t, store.Usage().Overloaded)
