@@ -57,8 +57,13 @@ type pendingChanges struct {
 func (f *follower) followLog(ctx context.Context) (*Owner, error) {
 	for window := 1; ; {
 		startedAt := time.Now()
-		isAtEnd, largestSize, err := f.readEntries(ctx, window)
-		window = min(2*window, maxReadWindow, 1+f.config.limits.applyBytes/(1+2*largestSize))
+		limited := f.limitWindow(ctx, window)
+		isAtEnd, largestSize, err := f.readEntries(ctx, limited)
+		// Near the end of a busy log, the probes of a large window would take longer than the next commit.
+		if limited == window {
+			limited *= 2
+		}
+		window = min(limited, maxReadWindow, 1+f.config.limits.applyBytes/(1+2*largestSize))
 		// A reseed that an adoption has overtaken cannot finish, so its seal only holds the lease.
 		if err == nil && f.last.Kind == kindSeal && f.history.Cluster == "" {
 			return nil, errors.Join(errors.New(`the bucket is being reseeded; if that was interrupted, repeat "keysweep reseed"`), f.applyPending(ctx))
@@ -131,7 +136,6 @@ func (f *follower) publishCounts() {
 // readEntries reads up to window further entries. isAtEnd tells that the next one is absent. It waits out failures of the bucket.
 func (f *follower) readEntries(ctx context.Context, window int) (isAtEnd bool, largestSize int, err error) {
 	for {
-		window = f.limitWindow(ctx, window)
 		entries, errs := make([]entry, window), make([]error, window)
 		var reads sync.WaitGroup
 		for offset := range entries {
