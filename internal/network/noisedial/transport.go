@@ -8,7 +8,6 @@ package noisedial
 
 import (
 	"context"
-	"crypto/ecdh"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -35,7 +34,7 @@ type Transport struct {
 	sec.SecureTransport
 	localID   peer.ID
 	muxers    []string
-	staticKey *ecdh.PrivateKey
+	staticKey noise.DHKey
 	// payload binds staticKey to the identity, and lists muxers.
 	payload []byte
 }
@@ -49,13 +48,13 @@ func New(id protocol.ID, identity crypto.PrivKey, muxers []upgrader.StreamMuxer)
 	if t.SecureTransport, err = libp2pnoise.New(id, identity, muxers); err != nil {
 		return nil, fmt.Errorf("create Noise transport: %w", err)
 	}
-	if t.staticKey, err = ecdh.X25519().GenerateKey(rand.Reader); err != nil {
+	if t.staticKey, err = (keyExchange{}).GenerateKeypair(rand.Reader); err != nil {
 		return nil, fmt.Errorf("generate static Noise key: %w", err)
 	}
 	var idErr error
 	t.localID, idErr = peer.IDFromPrivateKey(identity)
 	publicKey, keyErr := crypto.MarshalPublicKey(identity.GetPublic())
-	signature, signErr := identity.Sign(append([]byte(signaturePrefix), t.staticKey.PublicKey().Bytes()...))
+	signature, signErr := identity.Sign(append([]byte(signaturePrefix), t.staticKey.Public...))
 	t.payload, err = proto.Marshal(&pb.NoiseHandshakePayload{IdentityKey: publicKey, IdentitySig: signature, Extensions: &pb.NoiseExtensions{StreamMuxers: t.muxers}})
 	if err = errors.Join(idErr, keyErr, signErr, err); err != nil {
 		return nil, fmt.Errorf("sign static Noise key: %w", err)
@@ -79,19 +78,17 @@ func (t *Transport) SecureOutbound(ctx context.Context, socket net.Conn, remoteI
 }
 
 func (t *Transport) runHandshake(c *conn) (err error) {
-	exchange := &keyExchange{DHFunc: noise.DH25519, staticKey: t.staticKey}
 	defer func() {
-		exchange.ephemeralKey = nil // The cipher states refer to exchange for the connection's lifetime.
 		// As in go-libp2p, a defect in the decoding of an unauthenticated message must not end the process.
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("panic: %v", cause)
 		}
 	}()
 	state, err := noise.NewHandshakeState(noise.Config{
-		CipherSuite:   noise.NewCipherSuite(exchange, noise.CipherChaChaPoly, noise.HashSHA256),
+		CipherSuite:   noise.NewCipherSuite(keyExchange{}, noise.CipherChaChaPoly, noise.HashSHA256),
 		Pattern:       noise.HandshakeXX,
 		Initiator:     true,
-		StaticKeypair: exportKey(t.staticKey),
+		StaticKeypair: t.staticKey,
 	})
 	if err != nil {
 		return err

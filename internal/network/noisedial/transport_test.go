@@ -209,7 +209,7 @@ func TestConnectionDoesNotRetainEphemeralKey(t *testing.T) {
 	pair, err := connectToStock(t, newDialer(t), identity, id, testMuxers)
 	require.NoError(t, err)
 	suite := reflect.ValueOf(pair.outbound.(*conn).sendCipher).Elem().FieldByName("cs").Elem()
-	require.True(t, suite.FieldByName("DHFunc").Elem().Elem().FieldByName("ephemeralKey").IsNil())
+	require.Zero(t, suite.FieldByName("DHFunc").Elem().Type().Size(), "the key exchange has no state")
 }
 
 func TestInvalidMessageEndsAllReads(t *testing.T) {
