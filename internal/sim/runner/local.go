@@ -59,8 +59,8 @@ func serveLocalSwarm(directory string) error {
 }
 
 // StartSwarmProcess starts a child on cpus whose ReadyLine is the address for role.OpenShard.
-func StartSwarmProcess(ctx context.Context, directory string, cpus []uint64) (*child.Process, error) {
-	return child.Start(ctx, child.Options{Arguments: []string{shardCommand, directory}, LogPath: directory + ".log", CPUs: cpus})
+func StartSwarmProcess(ctx context.Context, directory string, cpus []uint64, environment ...string) (*child.Process, error) {
+	return child.Start(ctx, child.Options{Arguments: []string{shardCommand, directory}, LogPath: directory + ".log", CPUs: cpus, Environment: environment})
 }
 
 func runLocally(ctx context.Context, s *scenario.Scenario, options Options) (*outcome, error) {
@@ -77,7 +77,7 @@ func runLocally(ctx context.Context, s *scenario.Scenario, options Options) (*ou
 	env.swarmConfig.LinkBandwidth, env.swarmConfig.LinkDirectory = s.Nodes.LinkBandwidth, options.Directory
 	for index := range countSwarmProcesses(s.Network.Peers * s.Nodes.Count) {
 		directory := filepath.Join(options.Directory, fmt.Sprintf("swarm-%d", index))
-		process, err := StartSwarmProcess(ctx, directory, swarmCPUs)
+		process, err := StartSwarmProcess(ctx, directory, swarmCPUs, tuneSwarm(s)...)
 		if err != nil {
 			return nil, err
 		}
@@ -110,6 +110,14 @@ func runLocally(ctx context.Context, s *scenario.Scenario, options Options) (*ou
 
 func countSwarmProcesses(pairCount int) int {
 	return max(min(1+(pairCount-1)/pairsPerProcess, manyProcesses), 1+(pairCount-1)/maxPairsPerProcess)
+}
+
+// tuneSwarm returns the environment of a swarm process. A heap of compact filters is large and cheap to collect.
+func tuneSwarm(s *scenario.Scenario) []string {
+	if !s.Network.CompactFilters {
+		return nil
+	}
+	return []string{"GOGC=40"}
 }
 
 // shareCores returns the environment that divides this machine's cores among nodes that are not pinned.
