@@ -108,13 +108,19 @@ func New(h host.Host, config Config) (*Network, error) {
 
 // Open implements transport.Network.
 func (n *Network) Open(ctx context.Context, target peer.AddrInfo, hooks transport.Hooks) (transport.Session, error) {
-	s := &session{network: n, target: target, hooks: hooks}
+	s := &session{network: n, target: target, hooks: hooks, endTurn: func() {}}
 	var err error
+	if n.config.Scope.Length > 0 {
+		if s.endTurn, err = n.pool.turns.waitForTurn(ctx, target.ID); err != nil {
+			return nil, err
+		}
+	}
 	s.conn, err = n.pool.Acquire(ctx, target, n.policy.resolveAddrs, func(dialing bool) {
 		s.mayRedial = !dialing
 		hooks.NotifyAdmitted(dialing)
 	})
 	if err != nil {
+		s.endTurn()
 		return nil, err
 	}
 	if getScope(s.conn.RemoteMultiaddr())&n.policy.getAllowedScopes() == 0 {

@@ -30,6 +30,8 @@ type Pools struct {
 // hostPool is the pool of one host, and the peers whose connections each of its networks keeps open.
 type hostPool struct {
 	*connpool.Pool
+	turns peerTurns
+
 	mutex            sync.Mutex
 	retained, pinned map[*Network][]peer.ID
 }

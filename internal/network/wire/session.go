@@ -22,6 +22,8 @@ type session struct {
 	network *Network
 	target  peer.AddrInfo
 	profile profile
+	// endTurn lets the next shard visit target.
+	endTurn func()
 	// ctx ends when the context of a call does.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -53,6 +55,7 @@ func (s *session) Close() {
 	s.releaseConn()
 	s.cancel()
 	s.network.profiles.Add(s.target.ID, s.profile)
+	s.endTurn()
 }
 
 // runCall runs work with s.ctx tied to ctx. It runs work again on a new
