@@ -16,11 +16,18 @@ import (
 	"github.com/keysweep/keysweep/internal/storage/pebbledb"
 )
 
+// backupWriter copies an open store.
+type backupWriter struct {
+	store *Store
+	// lock is held during a backup, so that Close waits for its end.
+	lock lock
+}
+
 // Backup writes a verified store with every earlier commit to path, which must not exist. The
 // store stays in use, and its own disk may be full. On the same file system the tables are hard links.
 func (s *Store) Backup(ctx context.Context, path string) error {
-	s.backupLock.acquire()
-	defer s.backupLock.release()
+	s.backups.lock.acquire()
+	defer s.backups.lock.release()
 	if err := s.checkOpen(); err != nil {
 		return err
 	}
@@ -28,12 +35,12 @@ func (s *Store) Backup(ctx context.Context, path string) error {
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
 	path = s.root.FS.PathJoin(path)
-	err := s.writeBackup(ctx, path)
+	err := s.backups.writeBackup(ctx, path)
 	if errors.Is(err, commitlog.ErrIncomplete) {
 		// The commits of the damaged segment are still in memory.
-		s.logger.Error("keystore replaces its damaged log", "error", s.countDiskError(err))
+		s.logger.Error("keystore replaces its damaged log", "error", s.health.countDiskError(err))
 		if err = s.runInMaintainer((*maintainer).flushLog); err == nil {
-			err = s.writeBackup(ctx, path)
+			err = s.backups.writeBackup(ctx, path)
 		}
 	}
 	if err != nil {
@@ -42,16 +49,17 @@ func (s *Store) Backup(ctx context.Context, path string) error {
 	return nil
 }
 
-func (s *Store) writeBackup(ctx context.Context, path string) error {
+func (b *backupWriter) writeBackup(ctx context.Context, path string) error {
+	s := b.store
 	fs := s.files.FS
 	if _, err := fs.Stat(path); err == nil {
 		return os.ErrExist
 	}
 	target := newStore(path+".partial-"+rand.Text(), Options{Scope: s.scope, FS: fs, limits: s.limits})
 	defer func() { _ = fs.RemoveAll(target.root.Path) }()
-	err := s.copyFiles(ctx, target, func(string) bool { return false })
+	err := b.copyFiles(ctx, target, func(string) bool { return false })
 	if err == nil {
-		err = target.recoverStore()
+		err = target.opener.recoverStore()
 	}
 	if err = errors.Join(err, target.closeFiles()); err != nil {
 		return err
@@ -70,7 +78,8 @@ type backupSource struct {
 	segmentSizes map[string]int64
 }
 
-func (s *Store) captureSource() (*backupSource, error) {
+func (b *backupWriter) captureSource() (*backupSource, error) {
+	s := b.store
 	s.flushLock.acquire()
 	defer s.flushLock.release()
 	s.state.lock.acquire()
@@ -95,9 +104,9 @@ func (s *Store) captureSource() (*backupSource, error) {
 }
 
 // copyFiles writes all files of target, which is not open.
-func (s *Store) copyFiles(ctx context.Context, target *Store, isVerified func(name string) bool) error {
-	defer s.files.retainFiles()()
-	source, err := s.captureSource()
+func (b *backupWriter) copyFiles(ctx context.Context, target *Store, isVerified func(name string) bool) error {
+	defer b.store.files.retainFiles()()
+	source, err := b.captureSource()
 	if err != nil {
 		return err
 	}
@@ -105,7 +114,7 @@ func (s *Store) copyFiles(ctx context.Context, target *Store, isVerified func(na
 	err = errors.Join(root.Child(tableDirectory).Create(), root.Child(filterDirectory).Create(), root.Child(logDirectory).Create())
 	for name, size := range source.segmentSizes {
 		// A missing segment matters only if the verification misses its commits.
-		if copyErr := s.copyFile(ctx, root, logDirectory, name, size); !errors.Is(copyErr, os.ErrNotExist) {
+		if copyErr := b.copyFile(ctx, root, logDirectory, name, size); !errors.Is(copyErr, os.ErrNotExist) {
 			err = cmp.Or(err, copyErr)
 		}
 	}
@@ -116,11 +125,11 @@ func (s *Store) copyFiles(ctx context.Context, target *Store, isVerified func(na
 	}
 	for _, name := range source.filterNames {
 		if err == nil {
-			err = s.linkOrCopyFile(ctx, root, filterDirectory, name)
+			err = b.linkOrCopyFile(ctx, root, filterDirectory, name)
 		}
 	}
 	if err == nil {
-		err = s.copyTables(ctx, target, isVerified)
+		err = b.copyTables(ctx, target, isVerified)
 	}
 	if err := cmp.Or(err, root.Child(filterDirectory).Sync()); err != nil {
 		return err
@@ -129,7 +138,8 @@ func (s *Store) copyFiles(ctx context.Context, target *Store, isVerified func(na
 }
 
 // copyTables verifies and transfers the tables that the MANIFEST of target names.
-func (s *Store) copyTables(ctx context.Context, target *Store, isVerified func(name string) bool) error {
+func (b *backupWriter) copyTables(ctx context.Context, target *Store, isVerified func(name string) bool) error {
+	s := b.store
 	names, err := s.root.FS.List(s.root.Join(tableDirectory))
 	if err != nil {
 		return err
@@ -141,26 +151,26 @@ func (s *Store) copyTables(ctx context.Context, target *Store, isVerified func(n
 	for _, file := range files {
 		if !isVerified(tableDirectory + "/" + file.Name) {
 			if err := s.tables.VerifyFile(file, s.yieldBulk); err != nil {
-				return s.countDiskError(err)
+				return s.health.countDiskError(err)
 			}
 		}
-		if err := s.linkOrCopyFile(ctx, target.root, tableDirectory, file.Name); err != nil {
+		if err := b.linkOrCopyFile(ctx, target.root, tableDirectory, file.Name); err != nil {
 			return err
 		}
 	}
 	return target.root.Child(tableDirectory).Sync()
 }
 
-func (s *Store) linkOrCopyFile(ctx context.Context, targetRoot durable.Directory, subdirectory, name string) error {
-	if s.root.FS.Link(s.root.Child(subdirectory).Join(name), targetRoot.Child(subdirectory).Join(name)) == nil {
+func (b *backupWriter) linkOrCopyFile(ctx context.Context, targetRoot durable.Directory, subdirectory, name string) error {
+	if b.store.root.FS.Link(b.store.root.Child(subdirectory).Join(name), targetRoot.Child(subdirectory).Join(name)) == nil {
 		return ctx.Err()
 	}
-	return s.copyFile(ctx, targetRoot, subdirectory, name, math.MaxInt64)
+	return b.copyFile(ctx, targetRoot, subdirectory, name, math.MaxInt64)
 }
 
 // copyFile copies and syncs up to size bytes of a file of the store.
-func (s *Store) copyFile(ctx context.Context, targetRoot durable.Directory, subdirectory, name string, size int64) error {
-	source, err := s.root.FS.Open(s.root.Child(subdirectory).Join(name))
+func (b *backupWriter) copyFile(ctx context.Context, targetRoot durable.Directory, subdirectory, name string, size int64) error {
+	source, err := b.store.root.FS.Open(b.store.root.Child(subdirectory).Join(name))
 	if err != nil {
 		return err
 	}

@@ -75,7 +75,7 @@ func BenchmarkRead(b *testing.B) {
 	drawRegion := func() keyspace.Range { return keyspace.NewPrefix(keyspace.Position(rand.Uint32()), 5).Range() }
 	// scanRegion reads a region as transfers do: with a new call of Scan for every 256 keys.
 	scanRegion := func(peerCount int, after Sequence) (keyCount int) {
-		store.cache.clear()
+		store.reader.cache.clear()
 		region := drawRegion()
 		for range peerCount {
 			for rest, more := region, true; more; {
@@ -105,7 +105,7 @@ func BenchmarkRead(b *testing.B) {
 	lookUp := func(first int) int {
 		keys, err := locateKeys(keyspace.Prefix{}, makeKeys(first+rand.IntN(benchmarkKeyCount/2), 100))
 		require.NoError(b, err)
-		require.NoError(b, store.lookUpKeys(b.Context(), store.view.Load(), &lookup{keys: keys}))
+		require.NoError(b, store.reader.lookUpKeys(b.Context(), store.view.Load(), &lookup{keys: keys}))
 		return keys.Len()
 	}
 	runPerKey(b, "lookup/saved", func() int { return lookUp(0) })
@@ -117,8 +117,8 @@ func BenchmarkCompaction(b *testing.B) {
 	store := openFilledStore(b)
 	require.NoError(b, store.Close())
 	store = newStore(store.root.Path, Options{})
-	require.NoError(b, store.openFiles(false))
-	store.workers.Go(store.runCommitter) // The benchmark replaces the maintainer.
+	require.NoError(b, store.opener.openFiles(false))
+	store.workers.Go(store.committer.run) // The benchmark replaces the maintainer.
 	defer store.Close()
 	iteration, rowCount := 0, int64(0)
 	for ; b.Loop(); iteration++ {

@@ -40,7 +40,7 @@ func (s *Store) RunCleanup(ctx context.Context) {
 		}
 		if retry = nil; s.catalog.FinishRemovals(ctx) != nil {
 			retry = time.After(retryDelay)
-		} else if errors.Join(s.catalog.LoadComplete(), s.resendSkippedKeys(ctx)) != nil {
+		} else if errors.Join(s.catalog.LoadComplete(), s.reader.resendSkippedKeys(ctx)) != nil {
 			retry = time.After(rereadDelay)
 		}
 	}
@@ -58,7 +58,7 @@ func (c catalogCore) LocateKey(key []byte) (keyspace.Position, error) {
 }
 
 func (c catalogCore) RetryAfterSalvage(read func() error) error {
-	return c.store.retryAfterSalvage(read)
+	return c.store.salvager.retryAfterSalvage(read)
 }
 
 func (c catalogCore) GetStatus() catalog.Status {
@@ -81,17 +81,17 @@ func (c catalogCore) NewSorter() *extsort.Sorter {
 }
 
 func (c catalogCore) CheckSpace(mayUseReserve bool) error {
-	if c.store.measureFreeSpace(); mayUseReserve {
-		return c.store.checkRemovalReserve()
+	if c.store.health.measureFreeSpace(); mayUseReserve {
+		return c.store.health.checkRemovalReserve()
 	}
-	return c.store.checkReserve()
+	return c.store.health.checkReserve()
 }
 
 func (c catalogCore) ScanCatalog(state *memtable.Partition, keyRange keyspace.Range, prefix []byte, visit func(row base.Row) bool) error {
 	if !state.VisitCatalogRows(keyRange, prefix, visit) || state.FlushedCommit == 0 {
 		return nil
 	}
-	return c.store.checkRead(c.store.tables.ScanCatalog(keyRange, prefix, func(row base.Row) bool {
+	return c.store.health.checkRead(c.store.tables.ScanCatalog(keyRange, prefix, func(row base.Row) bool {
 		_, isChanged := state.FindLatest(row.Position, row.Key)
 		return isChanged || visit(row)
 	}))
@@ -104,7 +104,7 @@ func (c catalogCore) ReadPositions(state *memtable.Partition, positions []keyspa
 	var err error
 	if buffer.Reset(); state.FlushedCommit > 0 {
 		truncated, err = c.store.tables.ReadPositions(positions, buffer)
-		err = c.store.checkRead(err)
+		err = c.store.health.checkRead(err)
 	}
 	var found catalog.PositionRows
 	for index, start := 0, 0; index < len(positions) && err == nil; index++ {
@@ -124,7 +124,7 @@ func (c catalogCore) ReadRows(state *memtable.Partition, keyRange keyspace.Range
 	keyRange = state.NarrowRange(keyRange, 0, s.limits.pageKeys)
 	if buffer.Reset(); state.FlushedCommit > 0 {
 		if keyRange.Last, err = s.tables.ReadRows(tables.Query{Range: keyRange, Limit: s.limits.pageKeys, IncludesCatalog: true}, buffer); err != nil {
-			return rows, last, s.checkRead(err)
+			return rows, last, s.health.checkRead(err)
 		}
 	}
 	if changes := state.CollectChanges(keyRange, 0, 0); changes.Len() > 0 {
@@ -134,15 +134,15 @@ func (c catalogCore) ReadRows(state *memtable.Partition, keyRange keyspace.Range
 }
 
 func (c catalogCore) LookUpKeys(view *memtable.View, keys memtable.SortedRun) error {
-	return c.store.lookUpKeys(context.Background(), view, &lookup{keys: keys})
+	return c.store.reader.lookUpKeys(context.Background(), view, &lookup{keys: keys})
 }
 
 func (c catalogCore) WriteKeys(ctx context.Context, keys [][]byte, write *catalog.Request) (Counts, error) {
-	return c.store.writeKeys(ctx, keys, write)
+	return c.store.committer.writeKeys(ctx, keys, write)
 }
 
 func (c catalogCore) Submit(ctx context.Context, keys memtable.SortedRun, write *catalog.Request) error {
-	return c.store.submitRequest(ctx, &request{lookup: lookup{keys: keys}, Request: write})
+	return c.store.committer.submitRequest(ctx, &request{lookup: lookup{keys: keys}, Request: write})
 }
 
 func (c catalogCore) RunBetweenCommits(run func()) {
@@ -154,8 +154,8 @@ func (c catalogCore) RunBetweenCommits(run func()) {
 func (c catalogCore) CommitExclusively(ctx context.Context, build func(catalog.Commit) error) error {
 	s := c.store
 	var changes memtable.SortedRun
-	err := s.retryAfterSalvage(func() error {
-		s.waitForCommitInterval()
+	err := s.salvager.retryAfterSalvage(func() error {
+		s.committer.waitForCommitInterval()
 		s.commitLock.acquire()
 		defer s.commitLock.release()
 		if err := s.checkOpen(); err != nil {
@@ -165,12 +165,12 @@ func (c catalogCore) CommitExclusively(ctx context.Context, build func(catalog.C
 		exclusive.next.Sequence++
 		if err := build(exclusive.getBuilder()); err != nil || exclusive.changes.Len() == 0 {
 			return err
-		} else if err := s.checkWriteCapacity(true); err != nil {
+		} else if err := s.committer.checkWriteCapacity(true); err != nil {
 			return err
 		}
 		exclusive.applyPending()
 		changes = exclusive.changes
-		return s.publishCommit(exclusive)
+		return s.committer.publishCommit(exclusive)
 	})
 	if changes.Len() > 0 {
 		c.WaitForFlushes(ctx, changes.Position(0))
@@ -190,10 +190,10 @@ func (c catalogCore) WaitForFlushes(ctx context.Context, position keyspace.Posit
 }
 
 // acceptLoss makes the catalog describe the keys that are left, and clears the damage. No other call may run meanwhile.
-func (s *Store) acceptLoss(ctx context.Context) error {
-	core := reconcileCore{catalogCore{s}}
+func (p *repairer) acceptLoss(ctx context.Context) error {
+	core := reconcileCore{catalogCore{p.store}}
 	known := core.listSalvageCommits()
-	if err := s.catalog.AcceptLoss(ctx, func() error { return core.CheckNoSalvage(&known) }); err != nil {
+	if err := p.store.catalog.AcceptLoss(ctx, func() error { return core.CheckNoSalvage(&known) }); err != nil {
 		return err
 	}
 	return core.ClearDamage(&known)

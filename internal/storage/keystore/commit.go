@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
@@ -26,11 +28,22 @@ const (
 	maxCombinedKeys = 4 * base.PartitionCount
 )
 
-// runCommitter commits the waiting requests in groups, with one fsync a group. Small and bulk
+// committer orders the calls that write, and makes their commits durable and then visible.
+type committer struct {
+	store                  *Store
+	requests, bulkRequests chan *request
+	limiter                *rate.Limiter
+	setSyncing             func(bool)
+	// reservedHoldBytes counts the changes of Request.PrecedesRemoval since the reserve for removals was last free. Only run uses it.
+	reservedHoldBytes int64
+}
+
+// run commits the waiting requests in groups, with one fsync a group. Small and bulk
 // requests take turns at starting a group, so a small one waits for at most one bulk commit.
-func (s *Store) runCommitter() {
+func (c *committer) run() {
+	s := c.store
 	for wasBulk := false; ; {
-		small, bulk := s.selectQueues()
+		small, bulk := c.selectQueues()
 		preferred := bulk
 		if wasBulk {
 			preferred = small
@@ -52,25 +65,26 @@ func (s *Store) runCommitter() {
 			// Without a Replicator an fsync costs less than the bulk request that could share it.
 			bulk = nil
 		}
-		s.waitForCommitInterval()
-		s.commitGroup(first, bulk)
+		c.waitForCommitInterval()
+		c.commitGroup(first, bulk)
 	}
 }
 
 // selectQueues returns the queues of the requests that the write buffer has room for, or nil. Bulk requests leave some to the small ones.
-func (s *Store) selectQueues() (small, bulk <-chan *request) {
+func (c *committer) selectQueues() (small, bulk <-chan *request) {
+	s := c.store
 	switch bufferedBytes := s.view.Load().BufferedBytes; {
 	case bufferedBytes < s.limits.bufferBytes*11/8 || s.health.flushFailure.Load() != nil:
-		return s.requests, s.bulkRequests
+		return c.requests, c.bulkRequests
 	case !s.isBufferFull(false):
-		return s.requests, nil
+		return c.requests, nil
 	default:
 		return nil, nil
 	}
 }
 
 // waitForCommitInterval precedes each commit, and enforces Options.MinCommitInterval until Close.
-func (s *Store) waitForCommitInterval() { _ = s.commitLimiter.Wait(s.ctx) }
+func (c *committer) waitForCommitInterval() { _ = c.limiter.Wait(c.store.ctx) }
 
 // isBufferFull reports whether the runs are at their limit. Deletes have extra
 // room, which they use while flushes fail.
@@ -99,17 +113,18 @@ func (c *commit) getBuilder() catalog.Commit {
 }
 
 // commitGroup commits first and the requests that are waiting, small ones first, and answers them. bulk may be nil.
-func (s *Store) commitGroup(first *request, bulk <-chan *request) {
-	s.measureFreeSpace()
+func (c *committer) commitGroup(first *request, bulk <-chan *request) {
+	s := c.store
+	s.health.measureFreeSpace()
 	if !s.checkpoint.hasFormat.Load() {
 		// A build that reads only format 1 must not see a typed record.
 		if err := s.saveLogEnd(); err != nil {
-			first.done <- s.reportLogOutcome(err)
+			first.done <- c.reportLogOutcome(err)
 			return
 		}
 	}
-	if s.reservedHoldBytes > 0 && s.checkRemovalReserve() == nil {
-		s.reservedHoldBytes = 0
+	if c.reservedHoldBytes > 0 && s.health.checkRemovalReserve() == nil {
+		c.reservedHoldBytes = 0
 	}
 	s.commitLock.acquire()
 	group := &commit{next: *s.view.Load(), pendingPositions: map[keyspace.Position]struct{}{}, syncFilter: s.reconciler.StartCommit()}
@@ -118,23 +133,23 @@ func (s *Store) commitGroup(first *request, bulk <-chan *request) {
 		if !group.canCombine(r) {
 			group.applyPending()
 		}
-		if err := s.checkRequest(r, &group.next); err != nil {
+		if err := c.checkRequest(r, &group.next); err != nil {
 			r.done <- err
 		} else {
 			previousBytes := group.changes.MemorySize()
 			if group.addRequest(s.catalog, r); r.PrecedesRemoval {
-				s.reservedHoldBytes += int64(group.changes.MemorySize() - previousBytes)
+				c.reservedHoldBytes += int64(group.changes.MemorySize() - previousBytes)
 			}
 		}
 		if keyCount += r.countKeys(); keyCount >= groupKeys || r.Operation.EndsCommit() {
 			break
 		}
-		if r = takeWaitingRequest(s.requests); r == nil {
+		if r = takeWaitingRequest(c.requests); r == nil {
 			r = takeWaitingRequest(bulk)
 		}
 	}
 	group.applyPending()
-	err := s.publishCommit(group)
+	err := c.publishCommit(group)
 	s.commitLock.release()
 	for _, r := range group.requests {
 		r.done <- err
@@ -151,53 +166,55 @@ func takeWaitingRequest(queue <-chan *request) *request {
 }
 
 // checkRequest completes the lookup of r, and returns the reason why it cannot be applied to next.
-func (s *Store) checkRequest(r *request, next *memtable.View) error {
-	if err := s.lookUpRequest(context.Background(), next, r); err != nil {
+func (c *committer) checkRequest(r *request, next *memtable.View) error {
+	s := c.store
+	if err := s.reader.lookUpRequest(context.Background(), next, r); err != nil {
 		return err
 	}
 	// The timer of a context fires late after a pause of the process, and the monotonic clock stops while the machine is suspended.
 	if now := time.Now(); !r.deadline.IsZero() && (now.After(r.deadline) || now.Round(0).After(r.deadline)) {
 		return context.DeadlineExceeded
 	}
-	err := s.checkWriteCapacity(r.Operation.MayUseReserve())
+	err := c.checkWriteCapacity(r.Operation.MayUseReserve())
 	switch {
 	case err == nil || r.Operation != catalog.PutKeys && r.Operation != catalog.HoldKeys || s.catalog.CountNewKeys(next, r.keys, r.Request) > 0:
 		return err
 	case r.Operation == catalog.PutKeys && !r.AddsPlainHold():
 		// A Put that changes nothing needs no room, and must be applied because it overrides a Sync.
 		return nil
-	case r.PrecedesRemoval && s.reservedHoldBytes < s.limits.getSegmentBytes() && s.log.HasMostReservedFiles():
+	case r.PrecedesRemoval && c.reservedHoldBytes < s.limits.getSegmentBytes() && s.log.HasMostReservedFiles():
 		// The count of reserved files also bounds these holds across restarts.
-		return s.checkWriteCapacity(true)
+		return c.checkWriteCapacity(true)
 	default:
-		return cmp.Or(s.checkWriteCapacity(true), s.checkRemovalReserve())
+		return cmp.Or(c.checkWriteCapacity(true), s.health.checkRemovalReserve())
 	}
 }
 
 // checkWriteCapacity returns an error that wraps ErrDiskFull if memory or the disk cannot take a change.
-func (s *Store) checkWriteCapacity(deleting bool) error {
+func (c *committer) checkWriteCapacity(deleting bool) error {
+	s := c.store
 	if failure := s.health.flushFailure.Load(); failure != nil && s.isBufferFull(deleting) {
 		return fmt.Errorf("%w: the write buffer is full: %w", ErrDiskFull, *failure)
 	}
 	if deleting {
 		return nil
 	}
-	return s.checkReserve()
+	return s.health.checkReserve()
 }
 
-func (s *Store) checkReserve() error {
-	if s.isSpaceLow() {
-		return fmt.Errorf("%w: %d bytes are free, below the reserve of %d", ErrDiskFull, s.health.freeBytes.Load(), s.computeReserve())
+func (h *health) checkReserve() error {
+	if h.isSpaceLow() {
+		return fmt.Errorf("%w: %d bytes are free, below the reserve of %d", ErrDiskFull, h.freeBytes.Load(), h.computeReserve())
 	}
-	return s.checkRemovalReserve()
+	return h.checkRemovalReserve()
 }
 
 // checkRemovalReserve is checkReserve for work that saves no new key. It leaves room only for removals and the compaction of one partition.
-func (s *Store) checkRemovalReserve() error {
-	reserve := s.computeRemovalReserve()
-	if freeBytes := s.health.freeBytes.Load(); freeBytes >= 0 && freeBytes < reserve {
+func (h *health) checkRemovalReserve() error {
+	reserve := h.computeRemovalReserve()
+	if freeBytes := h.freeBytes.Load(); freeBytes >= 0 && freeBytes < reserve {
 		return fmt.Errorf("%w: %d bytes are free, below the %d that are reserved for removals", ErrDiskFull, freeBytes, reserve)
-	} else if s.log.IsUsingReservedFile() {
+	} else if h.store.log.IsUsingReservedFile() {
 		// A quota or a lack of inodes does not show in the free space.
 		return fmt.Errorf("%w: the log continues in the space that is reserved for removals", ErrDiskFull)
 	}
@@ -245,22 +262,22 @@ func (c *commit) applyPending() {
 }
 
 // publishCommit syncs the changes of group and then shows them to readers.
-func (s *Store) publishCommit(group *commit) error {
+func (c *committer) publishCommit(group *commit) error {
 	// A group without changes needs this too: its answer is wrong if recovery replays an earlier, failed record.
-	err := s.log.Prepare(group.next.Sequence)
+	err := c.store.log.Prepare(group.next.Sequence)
 	if err == nil && group.changes.Len() > 0 {
-		err = s.appendCommit(group.next, group.changes)
+		err = c.appendCommit(group.next, group.changes)
 	} else if err == nil {
-		err = s.confirmLatest()
+		err = c.confirmLatest()
 	}
 	if err == nil && group.syncFilter != nil {
 		group.syncFilter.SaveOverrides()
 	}
-	return s.reportLogOutcome(err)
+	return c.reportLogOutcome(err)
 }
 
 // appendCommit writes changes to the prepared log, and then publishes next, which includes them.
-func (s *Store) appendCommit(next memtable.View, changes memtable.SortedRun) error {
+func (c *committer) appendCommit(next memtable.View, changes memtable.SortedRun) error {
 	batch := commitlog.NewBatch(changes.Len(), len(changes.Data))
 	for index, e := range changes.Entries {
 		kind := commitlog.Put
@@ -269,25 +286,27 @@ func (s *Store) appendCommit(next memtable.View, changes memtable.SortedRun) err
 		}
 		batch.Add(kind, changes.GetRow(index))
 	}
-	s.markFormat(batch, changes)
-	s.setSyncing(true)
-	err := s.writeCommit(next.Sequence, batch)
-	s.setSyncing(false)
+	c.markFormat(batch, changes)
+	c.setSyncing(true)
+	err := c.writeCommit(next.Sequence, batch)
+	c.setSyncing(false)
 	if err == nil {
-		s.showCommit(next, changes)
+		c.showCommit(next, changes)
 	}
 	return err
 }
 
 // showCommit publishes next, whose last commit made changes. A follower's state derives from this call alone.
-func (s *Store) showCommit(next memtable.View, changes memtable.SortedRun) {
+func (c *committer) showCommit(next memtable.View, changes memtable.SortedRun) {
+	s := c.store
 	s.view.Store(&next)
 	s.catalog.ApplyChanges(changes)
 	s.summaries.addChanges(changes, next.Sequence)
 }
 
 // reportLogOutcome records whether a write to the log succeeded, and returns the caller's error.
-func (s *Store) reportLogOutcome(err error) error {
+func (c *committer) reportLogOutcome(err error) error {
+	s := c.store
 	if errors.Is(err, ErrNotOwner) {
 		return err
 	}
@@ -296,5 +315,5 @@ func (s *Store) reportLogOutcome(err error) error {
 	if durable.IsFull(err) {
 		err = fmt.Errorf("%w: %w", ErrDiskFull, err)
 	}
-	return s.countDiskError(err)
+	return s.health.countDiskError(err)
 }

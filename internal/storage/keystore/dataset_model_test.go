@@ -322,7 +322,7 @@ const (
 
 // readCatalog returns the sorted catalog rows that start with prefix in keyRange, which is within one partition.
 func readCatalog(store *Store, keyRange keyspace.Range, prefix []byte) (rows memtable.SortedRun, err error) {
-	err = store.retryAfterSalvage(func() error {
+	err = store.salvager.retryAfterSalvage(func() error {
 		rows.Reset()
 		return catalogCore{store}.ScanCatalog(store.view.Load().GetPartition(keyRange.First), keyRange, prefix, func(row base.Row) bool {
 			rows.AppendRow(row, false)

@@ -206,7 +206,7 @@ func TestKeyOfManyDatasetsIsNotCopiedForEach(t *testing.T) {
 	request.keys.AppendKey(memtable.Entry{Position: keyspace.Locate(shared)}, shared)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	err := store.lookUpRequest(t.Context(), store.view.Load(), request)
+	err := store.reader.lookUpRequest(t.Context(), store.view.Load(), request)
 	runtime.ReadMemStats(&after)
 	require.NoError(t, err)
 	require.True(t, request.AddsPlainHold())

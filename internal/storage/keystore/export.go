@@ -13,32 +13,33 @@ import (
 // Export is Backup to a path on the same file system, which must not exist, and which is incomplete after an
 // error. It skips the check of each table for which isVerified returns true, given its path within the store.
 func (s *Store) Export(ctx context.Context, path string, isVerified func(name string) bool) error {
-	s.backupLock.acquire()
-	defer s.backupLock.release()
+	s.backups.lock.acquire()
+	defer s.backups.lock.release()
 	if err := s.checkOpen(); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
-	err := s.writeExport(ctx, path, isVerified)
+	err := s.backups.writeExport(ctx, path, isVerified)
 	if errors.Is(err, commitlog.ErrIncomplete) {
 		// The commits of the damaged segment are still in memory.
-		s.logger.Error("keystore replaces its damaged log", "error", s.countDiskError(err))
+		s.logger.Error("keystore replaces its damaged log", "error", s.health.countDiskError(err))
 		if err = errors.Join(s.files.RemoveAll(path), s.runInMaintainer((*maintainer).flushLog)); err == nil {
-			err = s.writeExport(ctx, path, isVerified)
+			err = s.backups.writeExport(ctx, path, isVerified)
 		}
 	}
 	return err
 }
 
-func (s *Store) writeExport(ctx context.Context, path string, isVerified func(name string) bool) error {
+func (b *backupWriter) writeExport(ctx context.Context, path string, isVerified func(name string) bool) error {
+	s := b.store
 	target := newStore(path, Options{Scope: s.scope, FS: s.files.FS, limits: s.limits})
-	err := s.copyFiles(ctx, target, isVerified)
+	err := b.copyFiles(ctx, target, isVerified)
 	if len(s.ListDamage()) > 0 {
 		err = ErrCorrupt
 	} else if err == nil {
-		err = target.recoverStore()
+		err = target.opener.recoverStore()
 	}
 	return errors.Join(err, target.closeFiles())
 }
@@ -49,7 +50,7 @@ func VerifyExport(ctx context.Context, fs vfs.FS, path string, isVerified func(n
 	scope, _ := ReadScope(fs, path) // recoverStore reports the error.
 	exported := newStore(path, Options{Scope: scope, FS: fs})
 	defer func() { err = errors.Join(err, exported.closeFiles()) }()
-	if err := exported.recoverStore(); err != nil {
+	if err := exported.opener.recoverStore(); err != nil {
 		return err
 	}
 	files, err := exported.tables.ListFiles()

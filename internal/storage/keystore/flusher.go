@@ -67,7 +67,7 @@ func (f *flusher) recordResult(result flushResult) {
 	} else {
 		f.unfinished[result.index] = result.flush
 	}
-	f.sublevelCount = f.store.updateGauges()
+	f.sublevelCount = f.store.health.updateGauges()
 }
 
 // waitForDueFlushes runs flushes until none is due. It starts none after it has seen maxCount end, or one fail.

@@ -39,42 +39,43 @@ func (s *Store) ApplyCommits(records [][]byte, mayUseReservedFile bool) error {
 		defer s.log.KeepReservedFiles()()
 	}
 	if len(records) > maxAppendedRecords {
-		if err := s.applySegment(records); !mayUseReservedFile || !durable.IsFull(err) {
+		if err := s.committer.applySegment(records); !mayUseReservedFile || !durable.IsFull(err) {
 			return err
 		}
 	}
 	for _, record := range records {
-		if err := s.applyRecord(record, s.appendBatch); err != nil {
+		if err := s.committer.applyRecord(record, s.committer.appendBatch); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Store) appendBatch(sequence Sequence, batch *commitlog.Batch) error {
-	if err := s.log.Prepare(sequence); err != nil {
+func (c *committer) appendBatch(sequence Sequence, batch *commitlog.Batch) error {
+	if err := c.store.log.Prepare(sequence); err != nil {
 		return err
 	}
-	return s.log.Append(sequence, batch)
+	return c.store.log.Append(sequence, batch)
 }
 
 // applySegment applies all of records or none.
-func (s *Store) applySegment(records [][]byte) error {
-	first := s.GetLastCommit() + 1
+func (c *committer) applySegment(records [][]byte) error {
+	first := c.store.GetLastCommit() + 1
 	for index, record := range records {
 		if _, err := commitlog.DecodeRecord(record, first+Sequence(index), func(Sequence, commitlog.Kind, base.Row) {}); err != nil {
 			return err
 		}
 	}
-	err := s.log.AppendSegment(first, records)
+	err := c.store.log.AppendSegment(first, records)
 	for index := 0; index < len(records) && err == nil; index++ {
-		err = s.applyRecord(records[index], func(Sequence, *commitlog.Batch) error { return nil })
+		err = c.applyRecord(records[index], func(Sequence, *commitlog.Batch) error { return nil })
 	}
 	return err
 }
 
 // applyRecord decodes the next commit, and shows it to readers once write has made it durable.
-func (s *Store) applyRecord(record []byte, write func(Sequence, *commitlog.Batch) error) error {
+func (c *committer) applyRecord(record []byte, write func(Sequence, *commitlog.Batch) error) error {
+	s := c.store
 	group := &commit{next: *s.view.Load()}
 	group.next.Sequence++
 	var lastID catalog.ID
@@ -93,7 +94,7 @@ func (s *Store) applyRecord(record []byte, write func(Sequence, *commitlog.Batch
 	if err == nil {
 		s.catalog.SkipIDs(lastID)
 		group.applyPending()
-		s.showCommit(group.next, group.changes)
+		c.showCommit(group.next, group.changes)
 	}
 	return err
 }
@@ -121,7 +122,7 @@ func (s *Store) WaitForFlushes(ctx context.Context) error {
 	for err == nil {
 		failure := s.health.flushFailure.Load()
 		switch {
-		case s.hasDamagedPartition() || len(s.ListDamage()) > 0:
+		case s.salvager.hasDamagedPartition() || len(s.ListDamage()) > 0:
 			return ErrCorrupt
 		case !s.isBufferFull(false):
 			return nil
@@ -137,9 +138,9 @@ func (s *Store) WaitForFlushes(ctx context.Context) error {
 	return err
 }
 
-func (s *Store) hasDamagedPartition() bool {
+func (v *salvager) hasDamagedPartition() bool {
 	for index := range base.Partition(base.PartitionCount) {
-		if s.tables.IsDamaged(index) {
+		if v.store.tables.IsDamaged(index) {
 			return true
 		}
 	}

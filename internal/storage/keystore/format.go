@@ -7,14 +7,14 @@ import (
 )
 
 // markFormat keeps builds of format 2 from reading changes, if those need format 3. A store without such rows stays readable for them.
-func (s *Store) markFormat(batch *commitlog.Batch, changes memtable.SortedRun) {
+func (c *committer) markFormat(batch *commitlog.Batch, changes memtable.SortedRun) {
 	if !catalog.NeedsFormat3(changes) {
 		return
 	}
 	// The operation also reaches replicas, and suffices until the next flush if the disk has no room for FORMAT.
 	batch.RequireFormat3()
-	s.checkpoint.needsLatestFormat.Store(true)
-	_ = s.checkpoint.saveRowRequirements(0)
+	c.store.checkpoint.needsLatestFormat.Store(true)
+	_ = c.store.checkpoint.saveRowRequirements(0)
 }
 
 // saveRowRequirements makes the files cover the format of the rows so far, and their IDs up to lastID.

@@ -27,26 +27,27 @@ type lookup struct {
 const outdatedCommit = ^Sequence(0)
 
 // lookUpRequest brings the sequences and the holders of r up to date with current.
-func (s *Store) lookUpRequest(ctx context.Context, current *memtable.View, r *request) error {
-	r.defersReads = s.catalog.ReadsHolders(r.Request)
+func (rd *reader) lookUpRequest(ctx context.Context, current *memtable.View, r *request) error {
+	r.defersReads = rd.store.catalog.ReadsHolders(r.Request)
 	defer func() { r.defersReads = false }()
-	if err := s.lookUpKeys(ctx, current, &r.lookup); err != nil {
+	if err := rd.lookUpKeys(ctx, current, &r.lookup); err != nil {
 		return err
 	}
-	return s.catalog.PrepareRequest(ctx, current, r.keys, r.Request)
+	return rd.store.catalog.PrepareRequest(ctx, current, r.keys, r.Request)
 }
 
 // refreshLookup brings l up to date with the view that it returns.
-func (s *Store) refreshLookup(ctx context.Context, l *lookup) (current *memtable.View, err error) {
-	err = s.retryAfterSalvage(func() error {
-		current = s.view.Load()
-		return s.lookUpKeys(ctx, current, l)
+func (rd *reader) refreshLookup(ctx context.Context, l *lookup) (current *memtable.View, err error) {
+	err = rd.store.salvager.retryAfterSalvage(func() error {
+		current = rd.store.view.Load()
+		return rd.lookUpKeys(ctx, current, l)
 	})
 	return current, err
 }
 
 // lookUpKeys brings l up to date with the tables of current.
-func (s *Store) lookUpKeys(ctx context.Context, current *memtable.View, l *lookup) error {
+func (rd *reader) lookUpKeys(ctx context.Context, current *memtable.View, l *lookup) error {
+	s := rd.store
 	if err := s.checkOpen(); err != nil {
 		return err
 	}
@@ -74,7 +75,7 @@ func (s *Store) lookUpKeys(ctx context.Context, current *memtable.View, l *looku
 		candidates[0].SetSequence(catalog.UnreadSequence)
 	}
 	for batch := range slices.Chunk(candidates, lookupBatchKeys) {
-		if err := cmp.Or(s.readSequences(batch, l.keys.Data), ctx.Err()); err != nil {
+		if err := cmp.Or(rd.readSequences(batch, l.keys.Data), ctx.Err()); err != nil {
 			return err
 		}
 	}
@@ -83,14 +84,14 @@ func (s *Store) lookUpKeys(ctx context.Context, current *memtable.View, l *looku
 }
 
 // readSequences sets the sequences of entries, whose keys are in data, from the tables.
-func (s *Store) readSequences(entries []*memtable.Entry, data []byte) error {
+func (rd *reader) readSequences(entries []*memtable.Entry, data []byte) error {
 	rows := make([]base.Row, len(entries))
 	for index, e := range entries {
 		rows[index] = base.Row{Position: e.Position, Key: e.GetKey(data)}
 	}
-	err := s.tables.LookUp(rows)
+	err := rd.store.tables.LookUp(rows)
 	for index, e := range entries {
 		e.SetSequence(rows[index].Sequence)
 	}
-	return s.checkRead(err)
+	return rd.store.health.checkRead(err)
 }

@@ -71,23 +71,23 @@ func (m *maintainer) run() {
 			}
 		case <-checkpointDue:
 			// After an error the previous checkpoint stays valid.
-			checkpointDue, _ = nil, s.countDiskError(s.saveLogEnd())
+			checkpointDue, _ = nil, s.health.countDiskError(s.saveLogEnd())
 		case task := <-s.tasks:
 			task.done <- task.run(m)
 		case <-idleTimer.C:
 			m.isIdle = true
 			s.fingerprints.DropFilters()
 		case <-tablesChanged:
-			m.sublevelCount, remeasure = s.updateGauges(), time.After(retryDelay)
+			m.sublevelCount, remeasure = s.health.updateGauges(), time.After(retryDelay)
 		case <-remeasure:
-			m.sublevelCount = s.updateGauges()
+			m.sublevelCount = s.health.updateGauges()
 		case <-freeSpaceTicker.C:
-			s.measureFreeSpace()
+			s.health.measureFreeSpace()
 		case result := <-m.results:
 			m.recordResult(result)
 		case <-workDue:
 		case <-retry:
-			m.sublevelCount = s.updateGauges()
+			m.sublevelCount = s.health.updateGauges()
 		case <-s.ctx.Done():
 			return
 		}
@@ -104,7 +104,7 @@ func (m *maintainer) maintainStore() bool {
 		// The failure stands until flushes have succeeded.
 		err = m.waitForDueFlushes(base.PartitionCount)
 	}
-	err = s.countDiskError(errors.Join(err, s.salvager.getFailure(), m.recoverLog()))
+	err = s.health.countDiskError(errors.Join(err, s.salvager.getFailure(), m.recoverLog()))
 	m.allocateReservedFiles()
 	m.publishOutcome(err)
 	return err == nil
@@ -137,7 +137,7 @@ func (m *maintainer) recoverTables() error {
 	s.flushLock.acquire()
 	defer s.flushLock.release()
 	err := s.tables.Reopen()
-	m.sublevelCount = s.updateGauges()
+	m.sublevelCount = s.health.updateGauges()
 	return err
 }
 
@@ -156,7 +156,7 @@ func (m *maintainer) recoverLog() error {
 // allocateReservedFiles prepares the log for a full disk once the reserved files fit beside the reserve for removals.
 // It must not wait for the whole reserve, because a used reserved file blocks the calls that shrink the store.
 func (m *maintainer) allocateReservedFiles() {
-	if s := m.store; !s.log.HasReservedFiles() && !s.isFreeSpaceBelow(s.computeRemovalReserve()+s.log.GetReservedBytes()) {
+	if s := m.store; !s.log.HasReservedFiles() && !s.health.isFreeSpaceBelow(s.health.computeRemovalReserve()+s.log.GetReservedBytes()) {
 		if s.GetReplication().History != "" || !s.checkpoint.hasFormat.Load() {
 			_ = s.checkpoint.allocateReservedFile() // Only a start or a migration on a full disk needs it, and the next Open retries.
 		}

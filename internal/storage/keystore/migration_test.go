@@ -50,7 +50,7 @@ func TestFormat1StoreMigratesAfterItsDiskHasFilled(t *testing.T) {
 			store = openStore(t, disk.cutPower(0, 0), manualLimits)
 			requireKeys(t, store, keys[27:805])
 			requireDenials(t, store, keys[26:27])
-			version, err := store.readFormat()
+			version, err := store.opener.readFormat()
 			require.NoError(t, err)
 			require.Equal(t, plainFormatVersion, version)
 		})

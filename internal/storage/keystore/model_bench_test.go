@@ -57,7 +57,7 @@ func BenchmarkPartitionModel(b *testing.B) {
 		putCalls := func(callCount int, unit string) {
 			startTime, startBytes := measureProcess(b)
 			for range callCount {
-				require.NoError(b, store.submitRequest(b.Context(), &request{lookup: lookup{keys: drawModelKeys(random, callKeys)}, Request: &catalog.Request{}}))
+				require.NoError(b, store.committer.submitRequest(b.Context(), &request{lookup: lookup{keys: drawModelKeys(random, callKeys)}, Request: &catalog.Request{}}))
 				start := time.Now()
 				for store.view.Load().BufferedBytes > storeLimits.partitionBytes {
 					time.Sleep(time.Millisecond)
@@ -82,7 +82,7 @@ func BenchmarkPartitionModel(b *testing.B) {
 		var elapsed time.Duration
 		for range lookupCount {
 			keys, start := drawModelKeys(random, partitionKeys), time.Now()
-			require.NoError(b, store.lookUpKeys(b.Context(), store.view.Load(), &lookup{keys: keys}))
+			require.NoError(b, store.reader.lookUpKeys(b.Context(), store.view.Load(), &lookup{keys: keys}))
 			elapsed += time.Since(start)
 		}
 		b.ReportMetric(float64(elapsed)/partitionKeys/lookupCount, "lookup-ns/key")

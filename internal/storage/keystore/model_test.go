@@ -250,7 +250,7 @@ func (m *model) crashDuringWrites() {
 		before = *m
 		before.saved = maps.Clone(m.saved)
 		keys, deleting := m.drawKeys(60), m.random.IntN(3) == 0
-		_, err := m.store.writeKeys(m.t.Context(), keys, &catalog.Request{Operation: map[bool]catalog.Operation{true: catalog.DeleteKeys}[deleting]})
+		_, err := m.store.committer.writeKeys(m.t.Context(), keys, &catalog.Request{Operation: map[bool]catalog.Operation{true: catalog.DeleteKeys}[deleting]})
 		require.True(m.t, err == nil || remaining.Load() <= 0)
 		if m.applyWrite(keys, deleting); remaining.Load() > 0 {
 			before = *m

@@ -40,21 +40,24 @@ const (
 	scratchDirectory = "scratch"
 )
 
+// opener creates, checks and recovers the files of a store, before any other goroutine uses it.
+type opener struct{ store *Store }
+
 // Open locks and opens the store in path, and creates it if needed. If it refuses a store, it has changed none of its files.
 func Open(path string, options Options) (*Store, error) {
 	if err := validateScope(options.Scope); err != nil {
 		return nil, err
 	}
 	s := newStore(path, options)
-	if err := s.openFiles(options.isRepair); err != nil {
+	if err := s.opener.openFiles(options.isRepair); err != nil {
 		return nil, fmt.Errorf("open keystore %s: %w", path, err)
 	}
-	s.updateGauges()
-	s.workers.Go(s.runCommitter)
+	s.health.updateGauges()
+	s.workers.Go(s.committer.run)
 	s.workers.Go(newMaintainer(s).run)
 	s.workers.Go(s.compactor.run)
 	s.workers.Go(s.salvager.run)
-	s.workers.Go(func() { s.fingerprints.Maintain(s.ctx, func(err error) { _ = s.countDiskError(err) }) })
+	s.workers.Go(func() { s.fingerprints.Maintain(s.ctx, func(err error) { _ = s.health.countDiskError(err) }) })
 	_ = s.catalog.Load() // After an error the keys can be announced, and each write tries again.
 	return s, nil
 }
@@ -89,22 +92,22 @@ func newStore(path string, options Options) *Store {
 		workDue:       newSignal(),
 		files:         files,
 		yieldBulk:     options.YieldBulk,
-		setSyncing:    options.SetSyncing,
 		replicator:    options.Replicator,
 		checkpoint:    checkpointFile{root: root, lock: newLock(), unreadableLock: newLock()},
-		backupLock:    newLock(),
 		tasks:         make(chan maintenanceTask),
 		tablesChanged: newSignal(),
 		summaries:     &summaryTable{layout: base.NewLayout(options.Scope)},
-		state:         stateLog{lock: newLock(), pending: map[string][]byte{}},
 		commitLock:    newLock(),
 		flushLock:     newSharedLock(),
-		requests:      make(chan *request),
-		bulkRequests:  make(chan *request),
 		committed:     newSignal(),
 		flushed:       newSignal(),
 	}
-	s.commitLimiter = rate.NewLimiter(rate.Every(options.MinCommitInterval), 1)
+	s.committer = &committer{
+		store: s, requests: make(chan *request), bulkRequests: make(chan *request),
+		setSyncing: options.SetSyncing, limiter: rate.NewLimiter(rate.Every(options.MinCommitInterval), 1),
+	}
+	s.opener, s.repairer, s.backups = &opener{s}, &repairer{s}, &backupWriter{store: s, lock: newLock()}
+	s.health.store, s.state = s, stateLog{store: s, lock: newLock(), pending: map[string][]byte{}}
 	s.checkpoint.current.Store(new(checkpoint))
 	s.tables = tables.New(s.layout, root.Child(tableDirectory), root.Child(scratchDirectory), s.logger, func() { s.tablesChanged.notify(); s.salvager.requested.notify() })
 	s.tables.BaseLevelBytes = s.limits.baseLevelBytes
@@ -118,7 +121,7 @@ func newStore(path string, options Options) *Store {
 		s.memory = NewMemoryBudget(0)
 		s.memory.bufferBytes, s.memory.batches.capacity = s.limits.bufferBytes, s.limits.cacheBytes
 	}
-	s.cache = &pageCache{layout: s.layout, lru: &s.memory.batches}
+	s.reader = &reader{store: s, cache: &pageCache{layout: s.layout, lru: &s.memory.batches}}
 	s.compactor = &compactor{store: s, lock: newLock(), requested: newSignal()}
 	s.salvager = &salvager{store: s, lock: newLock(), requested: newSignal()}
 	s.fingerprints = fingerprint.NewSet(fingerprint.Config{
@@ -132,7 +135,8 @@ func newStore(path string, options Options) *Store {
 	return s
 }
 
-func (s *Store) lockDirectory() (err error) {
+func (o *opener) lockDirectory() (err error) {
+	s := o.store
 	if err := s.root.Create(); err != nil {
 		return err
 	}
@@ -142,28 +146,29 @@ func (s *Store) lockDirectory() (err error) {
 	return nil
 }
 
-func (s *Store) openFiles(isRepair bool) error {
+func (o *opener) openFiles(isRepair bool) error {
+	s := o.store
 	if isRepairInterrupted(s.root) {
 		return fmt.Errorf("%w: a repair was interrupted", ErrCorrupt)
 	}
-	if err := s.lockDirectory(); err != nil {
+	if err := o.lockDirectory(); err != nil {
 		return err
 	}
-	if err := s.createIfAbsent(); err != nil {
+	if err := o.createIfAbsent(); err != nil {
 		return errors.Join(err, s.lock.Close())
 	}
-	err := s.recoverStore()
+	err := o.recoverStore()
 	if err == nil {
-		err = s.markDetached()
+		err = o.markDetached()
 	}
 	if err == nil {
-		err = s.markRepair(isRepair)
+		err = o.markRepair(isRepair)
 	}
 	if err != nil {
 		return errors.Join(err, s.closeFiles(), s.lock.Close())
 	}
 	// Files may change from here on. A disk that refuses writes leaves the store readable, and the maintainer reports and retries it.
-	if err := errors.Join(s.startScratchRemoval(), s.fingerprints.RemoveOrphans()); err != nil {
+	if err := errors.Join(o.startScratchRemoval(), s.fingerprints.RemoveOrphans()); err != nil {
 		s.logger.Warn("cannot remove the keystore's temporary files", "error", err)
 	}
 	s.health.logFailed.Store(s.log.Confirm() != nil)
@@ -175,7 +180,8 @@ func (s *Store) openFiles(isRepair bool) error {
 
 // startScratchRemoval removes the temporary files of earlier processes in the background. An interrupted sync
 // leaves tens of gigabytes, whose removal takes seconds. New files have random names, and so are not among them.
-func (s *Store) startScratchRemoval() error {
+func (o *opener) startScratchRemoval() error {
+	s := o.store
 	scratch := s.root.Child(scratchDirectory)
 	names, err := scratch.FS.List(scratch.Path)
 	if errors.Is(err, os.ErrNotExist) {
@@ -187,13 +193,14 @@ func (s *Store) startScratchRemoval() error {
 				s.logger.Warn("cannot remove a temporary file of the keystore", "error", err)
 			}
 		}
-		s.measureFreeSpace()
+		s.health.measureFreeSpace()
 	})
 	return err
 }
 
 // createIfAbsent writes an empty store unless there is one. FORMAT comes last, so an interrupted creation starts again.
-func (s *Store) createIfAbsent() error {
+func (o *opener) createIfAbsent() error {
+	s := o.store
 	if _, err := s.root.FS.Stat(s.root.Join(formatFile)); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
@@ -213,8 +220,8 @@ func (s *Store) createIfAbsent() error {
 }
 
 // readFormat returns the store's format version.
-func (s *Store) readFormat() (version int, err error) {
-	content, err := s.root.ReadFile(formatFile)
+func (o *opener) readFormat() (version int, err error) {
+	content, err := o.store.root.ReadFile(formatFile)
 	if tables.IsUnreadable(err) {
 		return 0, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	} else if err != nil {
@@ -225,7 +232,7 @@ func (s *Store) readFormat() (version int, err error) {
 	}
 	if version > formatVersion {
 		err := fmt.Errorf("%s: format version %d is newer than version %d, which this build supports", formatFile, version, formatVersion)
-		if s.isFlippedVersion(version) {
+		if o.isFlippedVersion(version) {
 			return 0, fmt.Errorf("%w: %w, but %s does not confirm it", ErrCorrupt, err, checkpointName)
 		}
 		return 0, fmt.Errorf("%w; upgrade keysweep", err)
@@ -234,7 +241,8 @@ func (s *Store) readFormat() (version int, err error) {
 }
 
 // isFlippedVersion reports whether version differs in one bit from the version that the checkpoint implies. FORMAT has no checksum.
-func (s *Store) isFlippedVersion(version int) bool {
+func (o *opener) isFlippedVersion(version int) bool {
+	s := o.store
 	impliedVersion := plainFormatVersion
 	if err := s.checkpoint.read(formatVersion); errors.Is(err, os.ErrNotExist) {
 		impliedVersion = 1

@@ -18,12 +18,12 @@ func (s *Store) Reconciler() *reconcile.Reconciler { return s.reconciler }
 type reconcileCore struct{ catalogCore }
 
 func (c reconcileCore) SubmitSync(ctx context.Context, batch reconcile.Batch, write *catalog.Request) error {
-	return c.store.submitRequest(ctx, &request{lookup: lookup{keys: batch.Keys, flushedCommits: batch.FlushedCommits}, Request: write, isFromSync: true})
+	return c.store.committer.submitRequest(ctx, &request{lookup: lookup{keys: batch.Keys, flushedCommits: batch.FlushedCommits}, Request: write, isFromSync: true})
 }
 
 func (c reconcileCore) MeasureUnreservedBytes() int64 {
-	c.store.measureFreeSpace()
-	return c.store.health.freeBytes.Load() - c.store.computeReserve()
+	c.store.health.measureFreeSpace()
+	return c.store.health.freeBytes.Load() - c.store.health.computeReserve()
 }
 
 func (c reconcileCore) listSalvageCommits() (commits base.PartitionCommits) {
@@ -34,7 +34,7 @@ func (c reconcileCore) listSalvageCommits() (commits base.PartitionCommits) {
 }
 
 func (c reconcileCore) CheckNoSalvage(known *base.PartitionCommits) error {
-	if c.store.hasDamagedPartition() || c.listSalvageCommits() != *known {
+	if c.store.salvager.hasDamagedPartition() || c.listSalvageCommits() != *known {
 		return base.ErrSalvaged
 	}
 	return nil
@@ -49,10 +49,10 @@ func (c reconcileCore) ClearDamage(known *base.PartitionCommits) (err error) {
 	return err
 }
 
-func (c reconcileCore) ConfirmLatest() error { return c.store.confirmLatest() }
+func (c reconcileCore) ConfirmLatest() error { return c.store.committer.confirmLatest() }
 
 func (c reconcileCore) ReadSyncMarker() (string, error) {
-	entries, err := c.store.collectState()
+	entries, err := c.store.state.collectState()
 	return string(entries[syncMarkerName]), err
 }
 

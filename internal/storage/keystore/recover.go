@@ -14,12 +14,13 @@ import (
 )
 
 // recoverStore checks the files and rebuilds the in-memory state. It changes no file.
-func (s *Store) recoverStore() error {
-	version, err := s.readFormat()
+func (o *opener) recoverStore() error {
+	s := o.store
+	version, err := o.readFormat()
 	if err != nil {
 		return err
 	}
-	if s.hasEmptiedCheckpoint() {
+	if o.hasEmptiedCheckpoint() {
 		s.logger.Warn("CHECKPOINT is empty and is rebuilt from the log; if stats listed damage before the last stop, sync the complete list of keys", "directory", s.root.Path)
 	} else {
 		err = s.checkpoint.read(version)
@@ -27,7 +28,7 @@ func (s *Store) recoverStore() error {
 	if saved := s.checkpoint.current.Load().Scope; err == nil && saved != s.scope {
 		return fmt.Errorf("%w: its keys have the prefix %q, but %q was requested", ErrScopeMismatch, saved, s.scope)
 	} else if err == nil {
-		err = s.recoverKeys()
+		err = o.recoverKeys()
 	}
 	if err == nil {
 		return s.state.replay(s.root)
@@ -40,22 +41,24 @@ func (s *Store) recoverStore() error {
 
 // hasEmptiedCheckpoint reports whether a build without the file COMMIT has left an empty CHECKPOINT beside intact files,
 // which such a build can do without any fault. A replicated store needs the history in it, and is restored from its bucket.
-func (s *Store) hasEmptiedCheckpoint() bool {
+func (o *opener) hasEmptiedCheckpoint() bool {
+	s := o.store
 	info, err := s.root.FS.Stat(s.root.Join(checkpointName))
 	return err == nil && info.Size() == 0 && !s.log.HasMarker() && s.replicator == nil
 }
 
 // readLogEnd returns the last commit that is known to be synced.
-func (s *Store) readLogEnd() commitlog.End {
-	end := s.checkpoint.current.Load().End
-	if marked := s.log.ReadMarker(); marked > end.Commit {
+func (o *opener) readLogEnd() commitlog.End {
+	end := o.store.checkpoint.current.Load().End
+	if marked := o.store.log.ReadMarker(); marked > end.Commit {
 		return commitlog.End{Commit: marked}
 	}
 	return end
 }
 
 // recoverKeys rebuilds the view and the summaries from the partition headers and the log.
-func (s *Store) recoverKeys() error {
+func (o *opener) recoverKeys() error {
+	s := o.store
 	if err := s.tables.OpenReadOnly(); err != nil {
 		return fmt.Errorf("open %s: %w", s.root.Join(tableDirectory), err)
 	}
@@ -76,7 +79,7 @@ func (s *Store) recoverKeys() error {
 		}
 	}
 	s.fingerprints.OpenFiles()
-	runs, last, err := s.replayLog(logStart, func(index base.Partition) Sequence { return recovered.Partitions[index].FlushedCommit })
+	runs, last, err := o.replayLog(logStart, func(index base.Partition) Sequence { return recovered.Partitions[index].FlushedCommit })
 	if err != nil {
 		return err
 	}
@@ -99,10 +102,11 @@ func (s *Store) recoverKeys() error {
 
 // replayLog returns for each partition one run with its changes after getFlushedCommit, and
 // the last commit. With an error about the commits from logStart on, it returns the others.
-func (s *Store) replayLog(logStart Sequence, getFlushedCommit func(base.Partition) Sequence) (*[base.PartitionCount]memtable.CommitRun, Sequence, error) {
+func (o *opener) replayLog(logStart Sequence, getFlushedCommit func(base.Partition) Sequence) (*[base.PartitionCount]memtable.CommitRun, Sequence, error) {
+	s := o.store
 	runs := new([base.PartitionCount]memtable.CommitRun)
 	var lastID catalog.ID
-	last, err := s.log.Replay(logStart, s.readLogEnd(), func(commit Sequence, kind commitlog.Kind, row base.Row) {
+	last, err := s.log.Replay(logStart, o.readLogEnd(), func(commit Sequence, kind commitlog.Kind, row base.Row) {
 		if kind == commitlog.RequireFormat3 {
 			s.checkpoint.needsLatestFormat.Store(true)
 			return

@@ -33,7 +33,7 @@ func TestFormat1StoreOpensWhole(t *testing.T) {
 		require.NoError(t, errors.Join(store.Put(t.Context(), keys[800:806]), store.Delete(t.Context(), keys[25:26])))
 		store = openStore(t, disk.cutPower(0, 0), tinyLimits)
 		requireKeys(t, store, keys[26:806])
-		version, err := store.readFormat()
+		version, err := store.opener.readFormat()
 		require.NoError(t, err)
 		require.Equal(t, 2, version)
 	})

@@ -21,6 +21,9 @@ import (
 // repairedSuffix names the sibling directory in which Repair builds the new store.
 const repairedSuffix = ".repaired"
 
+// repairer does the steps of Repair on one store.
+type repairer struct{ store *Store }
+
 // RepairResult describes the store after Repair.
 type RepairResult struct {
 	Keys int64
@@ -51,7 +54,7 @@ func Repair(ctx context.Context, path string, options Options, acceptsLoss bool)
 		return result, err
 	}
 	result.Cause, result.OriginalPath = err, root.Path+".damaged-"+time.Now().UTC().Format("20060102T150405.000")
-	if err := newStore(path, options).replaceByRebuild(ctx, newStore(root.Path+repairedSuffix, options), result.OriginalPath, err.Error()); err != nil {
+	if err := newStore(path, options).repairer.replaceByRebuild(ctx, newStore(root.Path+repairedSuffix, options), result.OriginalPath, err.Error()); err != nil {
 		return result, fmt.Errorf("rebuild keystore %s: %w", path, err)
 	}
 	err = result.verifyStore(ctx, path, options, acceptsLoss)
@@ -70,13 +73,13 @@ func (r *RepairResult) verifyStore(ctx context.Context, path string, options Opt
 	}
 	r.Damage = store.ListDamage()
 	if err = cmp.Or(ctx.Err(), err); err == nil {
-		err = store.verifyWrites()
+		err = store.repairer.verifyWrites()
 	}
 	if err == nil && acceptsLoss {
-		err = store.acceptLoss(ctx)
+		err = store.repairer.acceptLoss(ctx)
 	}
 	r.Keys = store.Usage().Keys
-	return errors.Join(err, store.markRepair(false), store.Close())
+	return errors.Join(err, store.opener.markRepair(false), store.Close())
 }
 
 // VerifyTables reads every block. A scan alone would miss those without a saved key.
@@ -95,7 +98,8 @@ func (s *Store) VerifyTables(ctx context.Context) error {
 }
 
 // verifyWrites starts a log segment and rewrites the checkpoint. It makes no commit, which a replicated store could not share.
-func (s *Store) verifyWrites() error {
+func (p *repairer) verifyWrites() error {
+	s := p.store
 	s.commitLock.acquire()
 	err := s.log.Prepare(s.GetLastCommit() + 1)
 	s.commitLock.release()
@@ -114,8 +118,9 @@ func installRepaired(root durable.Directory) error {
 }
 
 // replaceByRebuild fills target from s, moves s to originalPath, and target to the path of s. Neither is open.
-func (s *Store) replaceByRebuild(ctx context.Context, target *Store, originalPath, cause string) error {
-	if err := s.lockDirectory(); err != nil {
+func (p *repairer) replaceByRebuild(ctx context.Context, target *Store, originalPath, cause string) error {
+	s := p.store
+	if err := s.opener.lockDirectory(); err != nil {
 		return err
 	}
 	defer s.lock.Close()
@@ -123,7 +128,7 @@ func (s *Store) replaceByRebuild(ctx context.Context, target *Store, originalPat
 	if err := root.FS.RemoveAll(target.root.Path); err != nil {
 		return err
 	}
-	if err := errors.Join(s.rebuildInto(ctx, target, cause), target.closeFiles()); err != nil {
+	if err := errors.Join(p.rebuildInto(ctx, target, cause), target.closeFiles()); err != nil {
 		return errors.Join(err, root.FS.RemoveAll(target.root.Path))
 	}
 	if err := durable.Rename(root.FS, root.Path, originalPath); err != nil {
@@ -133,8 +138,8 @@ func (s *Store) replaceByRebuild(ctx context.Context, target *Store, originalPat
 }
 
 // rebuildInto writes the readable keys of s as the complete store target. It does not trust the MANIFEST.
-func (s *Store) rebuildInto(ctx context.Context, target *Store, cause string) error {
-	partitions, rebuilt, err := s.salvagePartitions(ctx, cause)
+func (p *repairer) rebuildInto(ctx context.Context, target *Store, cause string) error {
+	partitions, rebuilt, err := p.salvagePartitions(ctx, cause)
 	if err != nil {
 		return err
 	}
@@ -153,7 +158,8 @@ func (s *Store) rebuildInto(ctx context.Context, target *Store, cause string) er
 }
 
 // salvagePartitions returns the counted partitions, and the checkpoint of a store that holds them.
-func (s *Store) salvagePartitions(ctx context.Context, cause string) (partitions []*salvagedPartition, rebuilt *checkpoint, err error) {
+func (p *repairer) salvagePartitions(ctx context.Context, cause string) (partitions []*salvagedPartition, rebuilt *checkpoint, err error) {
+	s := p.store
 	found, err := s.tables.FindFiles()
 	if err != nil {
 		return nil, nil, err
@@ -169,7 +175,7 @@ func (s *Store) salvagePartitions(ctx context.Context, cause string) (partitions
 		flushedCommits[index], logStart = header.FlushedCommit, max(logStart, header.LogStart)
 	}
 	checkpointErr := s.checkpoint.read(formatVersion)
-	runs, last, logErr := s.replayLog(logStart, func(index base.Partition) Sequence { return flushedCommits[index] })
+	runs, last, logErr := s.opener.replayLog(logStart, func(index base.Partition) Sequence { return flushedCommits[index] })
 	if logErr != nil && !durable.IsDataLoss(logErr) {
 		return nil, nil, logErr
 	}
@@ -185,7 +191,7 @@ func (s *Store) salvagePartitions(ctx context.Context, cause string) (partitions
 	for _, name := range found.SkippedNames {
 		damage = append(damage, Damage{Last: math.MaxUint32, Cause: tableDirectory + "/" + name})
 	}
-	rebuilt.End, rebuilt.Keys = commitlog.End{Commit: max(1, last, s.readLogEnd().Commit, slices.Max(flushedCommits[:]))}, 0
+	rebuilt.End, rebuilt.Keys = commitlog.End{Commit: max(1, last, s.opener.readLogEnd().Commit, slices.Max(flushedCommits[:]))}, 0
 	ended := catalog.EndedDenials{}
 	for index, salvaged := range partitions {
 		salvaged.changes, salvaged.ended, salvaged.rows.OnDeletion = runs[index].Changes, ended, ended.AddDeletion

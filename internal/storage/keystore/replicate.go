@@ -74,7 +74,8 @@ func (r Replication) finishRepair(last Sequence) Replication {
 }
 
 // markRepair durably ends the previous Repair of a replicated store, and with isRepairing starts one.
-func (s *Store) markRepair(isRepairing bool) error {
+func (o *opener) markRepair(isRepairing bool) error {
+	s := o.store
 	current, last := s.GetReplication(), s.GetLastCommit()
 	if isRepairing = isRepairing && (current.History != "" || current.LostAt > 0); !isRepairing && !current.IsRepairing {
 		return nil
@@ -118,7 +119,8 @@ func (s *Store) SetHistory(history string) error {
 func (s *Store) GetLastCommit() Sequence { return s.view.Load().Sequence }
 
 // markDetached records where the commits of a replicated store may start to differ from its history, and from those of its copies.
-func (s *Store) markDetached() error {
+func (o *opener) markDetached() error {
+	s := o.store
 	current := s.GetReplication()
 	if s.replicator != nil || current.History == "" {
 		return nil
@@ -138,7 +140,8 @@ func (s *Store) markDetached() error {
 }
 
 // replicateCommit is Replicator.ReplicateCommit for a store without damage.
-func (s *Store) replicateCommit(record []byte) error {
+func (c *committer) replicateCommit(record []byte) error {
+	s := c.store
 	if len(s.ListDamage()) > 0 {
 		// The changes, or their absence, were computed from tables that differ from those of other replicas.
 		s.replicator.Abort(ErrCorrupt)
@@ -147,7 +150,8 @@ func (s *Store) replicateCommit(record []byte) error {
 }
 
 // writeCommit writes batch to the Replicator, if there is one, and then to the log.
-func (s *Store) writeCommit(sequence Sequence, batch *commitlog.Batch) error {
+func (c *committer) writeCommit(sequence Sequence, batch *commitlog.Batch) error {
+	s := c.store
 	if s.replicator == nil {
 		err := s.log.Append(sequence, batch)
 		if err == nil {
@@ -155,11 +159,11 @@ func (s *Store) writeCommit(sequence Sequence, batch *commitlog.Batch) error {
 		}
 		return err
 	}
-	if err := s.replicateCommit(batch.Seal(sequence)); err != nil {
+	if err := c.replicateCommit(batch.Seal(sequence)); err != nil {
 		return err
 	}
 	if err := s.log.Append(sequence, batch); err != nil {
-		s.replicator.Abort(s.countDiskError(err))
+		s.replicator.Abort(s.health.countDiskError(err))
 		return fmt.Errorf("%w: %w", ErrNotOwner, err)
 	}
 	// The next Open may have no Replicator from which to read a damaged commit again.
@@ -168,30 +172,30 @@ func (s *Store) writeCommit(sequence Sequence, batch *commitlog.Batch) error {
 }
 
 // confirmLatest returns nil if the store has every commit, which the answer to a call without changes rests on.
-func (s *Store) confirmLatest() error {
-	if s.replicator == nil {
+func (c *committer) confirmLatest() error {
+	if c.store.replicator == nil {
 		return nil
 	}
-	s.setSyncing(true)
-	defer s.setSyncing(false)
-	return s.replicateCommit(nil)
+	c.setSyncing(true)
+	defer c.setSyncing(false)
+	return c.replicateCommit(nil)
 }
 
 // replicateState returns the entries to write to the disk. They include those of earlier calls that reached only the Replicator.
-func (s *Store) replicateState(entries map[string][]byte) (map[string][]byte, error) {
-	if s.replicator == nil {
+func (l *stateLog) replicateState(entries map[string][]byte) (map[string][]byte, error) {
+	if l.store.replicator == nil {
 		return entries, nil
 	}
-	added, err := s.replicator.ReplicateState(entries)
+	added, err := l.store.replicator.ReplicateState(entries)
 	if err != nil {
 		return nil, err
 	}
-	if s.state.replicatedOnly == nil {
-		s.state.replicatedOnly = map[string][]byte{}
+	if l.replicatedOnly == nil {
+		l.replicatedOnly = map[string][]byte{}
 	}
-	maps.Copy(s.state.replicatedOnly, entries)
-	maps.Copy(s.state.replicatedOnly, added)
-	return s.state.replicatedOnly, nil
+	maps.Copy(l.replicatedOnly, entries)
+	maps.Copy(l.replicatedOnly, added)
+	return l.replicatedOnly, nil
 }
 
 // ReadStateEntry returns one entry of WriteState, or nil. The caller must not modify it.
@@ -202,7 +206,7 @@ func (s *Store) ReadStateEntry(name string) ([]byte, error) {
 	if isPending {
 		return value, nil
 	}
-	entries, err := s.collectState()
+	entries, err := s.state.collectState()
 	return entries[name], err
 }
 

@@ -15,10 +15,10 @@ import (
 )
 
 // retryAfterSalvage runs read again each time that it has met a damaged table, once the table is replaced.
-func (s *Store) retryAfterSalvage(read func() error) error {
+func (v *salvager) retryAfterSalvage(read func() error) error {
 	err := read()
 	for attempt := 0; err != nil && tables.IsDamage(err) && attempt < base.PartitionCount; attempt++ {
-		if salvageErr := s.salvager.salvageTables(); salvageErr != nil {
+		if salvageErr := v.salvageTables(); salvageErr != nil {
 			return errors.Join(err, salvageErr)
 		}
 		err = read()
@@ -107,8 +107,8 @@ type salvage struct {
 
 func (v *salvage) run(blocksCommits bool) error {
 	s := v.store
-	s.measureFreeSpace()
-	if s.isFreeSpaceBelow(s.health.tableBytes.Load() / base.PartitionCount) {
+	s.health.measureFreeSpace()
+	if s.health.isFreeSpaceBelow(s.health.tableBytes.Load() / base.PartitionCount) {
 		return ErrDiskFull
 	}
 	defer s.files.retainFiles()()
@@ -167,7 +167,7 @@ func (v *salvage) commitNothing() (memtable.View, error) {
 	if err := s.log.Prepare(next.Sequence); err != nil {
 		return next, err
 	}
-	return next, s.reportLogOutcome(s.appendCommit(next, memtable.SortedRun{}))
+	return next, s.committer.reportLogOutcome(s.committer.appendCommit(next, memtable.SortedRun{}))
 }
 
 // freezeRuns sets frozen and salvaged. An empty commit gives the partition a new FlushedCommit, which outdates earlier lookups.

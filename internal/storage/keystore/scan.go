@@ -16,6 +16,12 @@ const (
 	firstPageKeys = 4
 )
 
+// reader looks up and scans keys in the runs and the tables. It is safe for concurrent use.
+type reader struct {
+	store *Store
+	cache *pageCache
+}
+
 // pageBuffers holds *memtable.SortedRun values whose memory readPage reuses.
 var pageBuffers = sync.Pool{New: func() any { return new(memtable.SortedRun) }}
 
@@ -26,7 +32,7 @@ var pageBuffers = sync.Pool{New: func() any { return new(memtable.SortedRun) }}
 // every Put and Delete that returned before the call, and no unsynced one. With
 // after > 0 the cost follows the new keys. visit may block and may retain pages.
 func (s *Store) Scan(keyRange keyspace.Range, after Sequence, visit func(Batch) bool) error {
-	return s.walkPages(keyRange, after, visit, s.newCachedLoader(after, math.MaxUint64, func() {}))
+	return s.reader.walkPages(keyRange, after, visit, s.reader.newCachedLoader(after, math.MaxUint64, func() {}))
 }
 
 // ScanUpTo is Scan that may omit keys whose sequence exceeds upTo. During
@@ -34,21 +40,21 @@ func (s *Store) Scan(keyRange keyspace.Range, after Sequence, visit func(Batch) 
 // It calls yield after it has read a page with many rows and few keys, before it reads on.
 // It also omits the keys of a bad sector, which RunCleanup resends once they are readable.
 func (s *Store) ScanUpTo(keyRange keyspace.Range, after, upTo Sequence, yield func(), visit func(Batch) bool) error {
-	return s.walkPages(keyRange, after, visit, s.skipUnreadable(after, s.newCachedLoader(after, upTo, yield)))
+	return s.reader.walkPages(keyRange, after, visit, s.reader.skipUnreadable(after, s.reader.newCachedLoader(after, upTo, yield)))
 }
 
-func (s *Store) newCachedLoader(after, upTo Sequence, yield func()) pageLoader {
+func (rd *reader) newCachedLoader(after, upTo Sequence, yield func()) pageLoader {
 	mustYield := false
 	return func(state *memtable.Partition, rest keyspace.Range) (*rangePage, error) {
 		if mustYield {
 			mustYield = false
 			yield()
 		}
-		cached, gap := s.cache.findPage(rest, after)
+		cached, gap := rd.cache.findPage(rest, after)
 		if cached != nil && cached.after <= after && cached.asOf >= max(upTo, state.LastDeletion) {
 			return cached, nil
 		}
-		page, err := s.updateCache(cached, state, gap, after, nil)
+		page, err := rd.updateCache(cached, state, gap, after, nil)
 		mustYield = err == nil && page != cached && page.isSparse
 		return page, err
 	}
@@ -67,8 +73,8 @@ func (s *Store) First(keyRange keyspace.Range, after Sequence, accept func(keysp
 		return true
 	}
 	limit := firstPageKeys
-	err = s.walkPages(keyRange, after, visit, s.skipUnreadable(after, func(state *memtable.Partition, rest keyspace.Range) (*rangePage, error) {
-		page, err := s.readPage(state, rest, after, limit, nil)
+	err = s.reader.walkPages(keyRange, after, visit, s.reader.skipUnreadable(after, func(state *memtable.Partition, rest keyspace.Range) (*rangePage, error) {
+		page, err := s.reader.readPage(state, rest, after, limit, nil)
 		limit = min(8*limit, s.limits.pageKeys)
 		return page, err
 	}))
@@ -76,7 +82,8 @@ func (s *Store) First(keyRange keyspace.Range, after Sequence, accept func(keysp
 }
 
 // walkPages is Scan with the pages that load returns.
-func (s *Store) walkPages(keyRange keyspace.Range, after Sequence, visit func(Batch) bool, load pageLoader) error {
+func (rd *reader) walkPages(keyRange keyspace.Range, after Sequence, visit func(Batch) bool, load pageLoader) error {
+	s := rd.store
 	for keyRange.First <= keyRange.Last {
 		if err := s.checkOpen(); err != nil {
 			return err
@@ -86,7 +93,7 @@ func (s *Store) walkPages(keyRange keyspace.Range, after Sequence, visit func(Ba
 			break
 		}
 		var page *rangePage
-		err := s.retryAfterSalvage(func() (err error) {
+		err := s.salvager.retryAfterSalvage(func() (err error) {
 			page, err = load(s.view.Load().ClipToPartition(keyRange))
 			return err
 		})
@@ -106,15 +113,15 @@ func (s *Store) walkPages(keyRange keyspace.Range, after Sequence, visit func(Ba
 }
 
 // updateCache refreshes cached, or else reads a page of gap, and caches the result.
-func (s *Store) updateCache(cached *rangePage, state *memtable.Partition, gap keyspace.Range, after Sequence, snapshot *tables.Snapshot) (page *rangePage, err error) {
+func (rd *reader) updateCache(cached *rangePage, state *memtable.Partition, gap keyspace.Range, after Sequence, snapshot *tables.Snapshot) (page *rangePage, err error) {
 	if page = refreshPage(cached, state, after); page == nil {
-		if page, err = s.readPage(state, gap, after, s.limits.pageKeys, snapshot); err != nil {
+		if page, err = rd.readPage(state, gap, after, rd.store.limits.pageKeys, snapshot); err != nil {
 			return nil, err
 		}
 	}
 	// If a flush overtook state, the page may hold changes after asOf, which a Snapshot must not see.
-	if page != cached && page.asOf >= s.view.Load().GetPartition(gap.First).FrozenCommit() {
-		s.cache.addPage(page)
+	if page != cached && page.asOf >= rd.store.view.Load().GetPartition(gap.First).FrozenCommit() {
+		rd.cache.addPage(page)
 	}
 	return page, nil
 }
@@ -141,15 +148,15 @@ func refreshPage(cached *rangePage, state *memtable.Partition, after Sequence) *
 
 // readPage returns the page that starts at keyRange.First, with about limit keys
 // from the tables and from each run. It reads the tables through snapshot, unless that is nil.
-func (s *Store) readPage(state *memtable.Partition, keyRange keyspace.Range, after Sequence, limit int, snapshot *tables.Snapshot) (*rangePage, error) {
+func (rd *reader) readPage(state *memtable.Partition, keyRange keyspace.Range, after Sequence, limit int, snapshot *tables.Snapshot) (*rangePage, error) {
 	page := &rangePage{keyRange: state.NarrowRange(keyRange, after, limit), after: after, asOf: state.LastCommit()}
 	stored := pageBuffers.Get().(*memtable.SortedRun)
 	defer pageBuffers.Put(stored)
 	stored.Reset()
 	if after < state.FlushedCommit {
-		last, err := s.readTables(state, tables.Query{Range: page.keyRange, After: after, Limit: limit, Snapshot: snapshot}, stored)
+		last, err := rd.readTables(state, tables.Query{Range: page.keyRange, After: after, Limit: limit, Snapshot: snapshot}, stored)
 		if err != nil {
-			return nil, s.checkRead(err)
+			return nil, rd.store.health.checkRead(err)
 		}
 		page.isSparse = last < page.keyRange.Last && stored.Len() < limit/2
 		page.keyRange.Last = last
@@ -162,7 +169,8 @@ func (s *Store) readPage(state *memtable.Partition, keyRange keyspace.Range, aft
 }
 
 // readTables is tables.Store.ReadRows for a reader of state. A snapshot needs a Pebble iterator only once its partition has lost a key.
-func (s *Store) readTables(state *memtable.Partition, query tables.Query, rows *memtable.SortedRun) (keyspace.Position, error) {
+func (rd *reader) readTables(state *memtable.Partition, query tables.Query, rows *memtable.SortedRun) (keyspace.Position, error) {
+	s := rd.store
 	hasLostKeys := func() bool { return s.view.Load().GetPartition(query.Range.First).LastDeletion > state.LastCommit() }
 	if query.Snapshot == nil || hasLostKeys() {
 		return s.tables.ReadRows(query, rows)

@@ -22,7 +22,7 @@ func (s *Store) Snapshot() (*Snapshot, error) {
 	defer s.snapshotMutex.Unlock()
 	rows, err := s.tables.NewSnapshot()
 	if err != nil {
-		return nil, s.checkRead(err)
+		return nil, s.health.checkRead(err)
 	}
 	return &Snapshot{store: s, view: s.view.Load(), tables: rows}, nil
 }
@@ -31,7 +31,7 @@ func (s *Store) Snapshot() (*Snapshot, error) {
 // As Store.ScanUpTo does, it omits the keys of a bad sector.
 func (s *Snapshot) ScanKeys(keyRange keyspace.Range, visit func(position keyspace.Position, key []byte) bool) error {
 	for keyRange.First <= keyRange.Last {
-		page, err := s.store.skipUnreadable(0, s.loadPage)(s.view.ClipToPartition(keyRange))
+		page, err := s.store.reader.skipUnreadable(0, s.loadPage)(s.view.ClipToPartition(keyRange))
 		if err != nil {
 			return err
 		}
@@ -60,11 +60,11 @@ func (s *Snapshot) HasOmittedKeys(keyRange keyspace.Range) bool {
 
 // loadPage shares the cache with Scan, except for pages that are newer than the snapshot.
 func (s *Snapshot) loadPage(state *memtable.Partition, rest keyspace.Range) (*rangePage, error) {
-	cached, gap := s.store.cache.findPage(rest, 0)
+	cached, gap := s.store.reader.cache.findPage(rest, 0)
 	if cached != nil && cached.asOf > state.LastCommit() {
-		return s.store.readPage(state, rest, 0, s.store.limits.pageKeys, s.tables)
+		return s.store.reader.readPage(state, rest, 0, s.store.limits.pageKeys, s.tables)
 	}
-	return s.store.updateCache(cached, state, gap, 0, s.tables)
+	return s.store.reader.updateCache(cached, state, gap, 0, s.tables)
 }
 
 // Close releases the snapshot.

@@ -290,7 +290,7 @@ func TestFormat2DatasetSurvivesInterruptedMigration(t *testing.T) {
 			replaceDataset(t, store, "collection", keys[110:200])
 			replaceDataset(t, store, "collection", keys[120:200])
 			require.Equal(t, after.replaceDataset("collection", newKeySet(keys[120:200])).describe(), readCatalogState(t, store))
-			version, err := store.readFormat()
+			version, err := store.opener.readFormat()
 			require.NoError(t, err)
 			require.Equal(t, formatVersion, version)
 		})
@@ -301,7 +301,7 @@ func TestFormatStaysUntilARowNeedsIt(t *testing.T) {
 	runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 		requireFormat := func(expected int) {
 			t.Helper()
-			version, err := store.readFormat()
+			version, err := store.opener.readFormat()
 			require.NoError(t, err)
 			require.Equal(t, expected, version)
 		}

@@ -17,7 +17,8 @@ import (
 // stateLog holds the calls of WriteState that are not in the tables yet. A table
 // for each call would make compactions rewrite the whole state every few calls.
 type stateLog struct {
-	lock lock
+	store *Store
+	lock  lock
 	// pending is the entries of the file. A nil value is a deletion.
 	pending map[string][]byte
 	// replicatedOnly is the entries that the Replicator has, and the file lacks after a failed write.
@@ -35,7 +36,7 @@ func (s *Store) WriteState(entries map[string][]byte) error {
 	defer s.state.lock.release()
 	err := s.checkOpen()
 	if err == nil {
-		entries, err = s.replicateState(entries)
+		entries, err = s.state.replicateState(entries)
 	}
 	if err != nil {
 		return err
@@ -43,14 +44,14 @@ func (s *Store) WriteState(entries map[string][]byte) error {
 	// The entries may refer to any commit so far.
 	err = s.saveLogEnd()
 	if err == nil && (s.state.file == nil || s.state.remainingBytes <= 0) {
-		err = s.restartStateLog()
+		err = s.state.restartStateLog()
 	}
 	if err == nil {
 		err = s.state.appendEntries(entries)
 	}
 	if err != nil {
 		s.state.closeFile()
-		return s.countDiskError(fmt.Errorf("write %d state entries: %w", len(entries), err))
+		return s.health.countDiskError(fmt.Errorf("write %d state entries: %w", len(entries), err))
 	}
 	s.state.replicatedOnly = nil
 	return nil
@@ -58,7 +59,7 @@ func (s *Store) WriteState(entries map[string][]byte) error {
 
 // ReadState calls visit for each entry of WriteState, in name order, until visit returns an error.
 func (s *Store) ReadState(visit func(name string, value []byte) error) error {
-	entries, err := s.collectState()
+	entries, err := s.state.collectState()
 	if err != nil {
 		return err
 	}
@@ -72,19 +73,19 @@ func (s *Store) ReadState(visit func(name string, value []byte) error) error {
 	return nil
 }
 
-func (s *Store) collectState() (map[string][]byte, error) {
-	s.state.lock.acquire()
-	defer s.state.lock.release()
-	entries, err := s.tables.ReadState()
-	for name, value := range s.state.pending {
+func (l *stateLog) collectState() (map[string][]byte, error) {
+	l.lock.acquire()
+	defer l.lock.release()
+	entries, err := l.store.tables.ReadState()
+	for name, value := range l.pending {
 		entries[name] = bytes.Clone(value)
 	}
-	return entries, s.checkRead(err)
+	return entries, l.store.health.checkRead(err)
 }
 
 // restartStateLog moves the pending entries to the tables and starts an empty file.
-func (s *Store) restartStateLog() error {
-	l := &s.state
+func (l *stateLog) restartStateLog() error {
+	s := l.store
 	l.closeFile()
 	l.remainingBytes = s.limits.bufferBytes / 64
 	if len(l.pending) > 0 {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/durable"
@@ -106,19 +105,21 @@ type Store struct {
 	lock             io.Closer
 	files            *retainingFS
 	yield, yieldBulk func()
-	setSyncing       func(bool)
 	replicator       Replicator
-	commitLimiter    *rate.Limiter
 
 	tables       *tables.Store
 	fingerprints *fingerprint.Set
 	memory       *MemoryBudget
+	committer    *committer
+	reader       *reader
+	opener       *opener
+	backups      *backupWriter
+	repairer     *repairer
 	compactor    *compactor
 	salvager     *salvager
 	summaries    *summaryTable
 	catalog      *catalog.Catalog
 	reconciler   *reconcile.Reconciler
-	cache        *pageCache
 	state        stateLog
 	health       health
 	subscription *Subscription
@@ -128,17 +129,12 @@ type Store struct {
 	commitLock lock
 	log        *commitlog.Log
 	checkpoint checkpointFile
-	// backupLock is held during a backup, so that Close waits for its end.
-	backupLock lock
 	// flushLock is shared by the flushes. It is taken before commitLock and state.lock.
 	flushLock sharedLock
-	// reservedHoldBytes counts the changes of Request.PrecedesRemoval since the reserve for removals was last free. Only the committer uses it.
-	reservedHoldBytes int64
 	// snapshotMutex keeps a flush from dropping runs between the two steps of Snapshot.
 	snapshotMutex sync.Mutex
 
-	requests, bulkRequests chan *request
-	tasks                  chan maintenanceTask
+	tasks chan maintenanceTask
 	// committed, tablesChanged and workDue wake the maintainer, and flushed wakes the committer.
 	committed, tablesChanged, workDue, flushed signal
 
@@ -154,8 +150,8 @@ func (s *Store) Close() (err error) {
 	s.closeOnce.Do(func() {
 		s.cancel()
 		s.workers.Wait()
-		s.backupLock.acquire()
-		defer s.backupLock.release()
+		s.backups.lock.acquire()
+		defer s.backups.lock.release()
 		s.salvager.lock.acquire()
 		defer s.salvager.lock.release()
 		s.state.lock.acquire()
@@ -175,7 +171,7 @@ func (s *Store) closeFiles() error {
 	s.state.closeFile()
 	s.log.CloseSegment()
 	s.fingerprints.Close()
-	s.cache.clear()
+	s.reader.cache.clear()
 	defer s.memory.removeStore(s)
 	return s.tables.Close()
 }

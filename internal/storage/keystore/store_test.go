@@ -135,7 +135,7 @@ func TestConcurrentCallersReadTheirOwnWrites(t *testing.T) {
 				if err := store.Put(t.Context(), shared[5*round:5*round+5]); err != nil {
 					return err
 				}
-				if _, err := store.writeKeys(t.Context(), own, &catalog.Request{Operation: map[bool]catalog.Operation{true: catalog.DeleteKeys}[deleting]}); err != nil {
+				if _, err := store.committer.writeKeys(t.Context(), own, &catalog.Request{Operation: map[bool]catalog.Operation{true: catalog.DeleteKeys}[deleting]}); err != nil {
 					return err
 				}
 				for _, key := range own {
@@ -156,7 +156,7 @@ func TestConcurrentCallersReadTheirOwnWrites(t *testing.T) {
 	}
 	require.NoError(t, callers.Wait())
 	requireKeys(t, store, shared)
-	require.LessOrEqual(t, store.cache.lru.size, tinyLimits.cacheBytes)
+	require.LessOrEqual(t, store.reader.cache.lru.size, tinyLimits.cacheBytes)
 }
 
 // openFlushedStore returns a reopened store whose keys are in tables, and a counter of reads from those.

@@ -152,12 +152,12 @@ func TestFailedDeleteDoesNotOverrideSync(t *testing.T) {
 
 func TestSyncLeavesDiskReserveFree(t *testing.T) {
 	runWithStore(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
-		disk.freeBytes.Store(uint64(store.computeReserve() - 1))
+		disk.freeBytes.Store(uint64(store.health.computeReserve() - 1))
 		_, err := store.Reconciler().Plan(t.Context(), streamKeys(keys[:500]), reconcile.Attempt{})
 		require.ErrorIs(t, err, ErrDiskFull)
 
 		// Little free space makes the plan compare its input several times.
-		disk.freeBytes.Store(uint64(store.computeReserve()))
+		disk.freeBytes.Store(uint64(store.health.computeReserve()))
 		var hasCompared atomic.Bool
 		store.yieldBulk = func() {
 			progress, _ := store.Reconciler().GetProgress()

@@ -21,14 +21,14 @@ type pageLoader func(state *memtable.Partition, rest keyspace.Range) (*rangePage
 // skipUnreadable returns a loader that leaves out the flushed keys at the positions of a bad sector, for announcing.
 // It skips the rows of all tables there, because the unreadable block may delete them. A replicated store
 // skips nothing: its ledger would count those keys as announced, also on a node that lacks checkpoint.Unreadable.
-func (s *Store) skipUnreadable(after Sequence, load pageLoader) pageLoader {
+func (rd *reader) skipUnreadable(after Sequence, load pageLoader) pageLoader {
 	return func(state *memtable.Partition, rest keyspace.Range) (*rangePage, error) {
 		for {
 			page, err := load(state, rest)
-			if !tables.IsUnreadable(err) || s.replicator != nil {
+			if !tables.IsUnreadable(err) || rd.store.replicator != nil {
 				return page, err
 			}
-			skipped, isRecorded := s.recordUnreadable(rest)
+			skipped, isRecorded := rd.recordUnreadable(rest)
 			if !isRecorded {
 				return nil, err
 			} else if skipped.First > rest.First {
@@ -36,7 +36,7 @@ func (s *Store) skipUnreadable(after Sequence, load pageLoader) pageLoader {
 				continue
 			}
 			rest.Last = min(rest.Last, skipped.Last)
-			if page, err = s.readPage(&memtable.Partition{Runs: state.Runs}, rest, after, s.limits.pageKeys, nil); err == nil {
+			if page, err = rd.readPage(&memtable.Partition{Runs: state.Runs}, rest, after, rd.store.limits.pageKeys, nil); err == nil {
 				page.isPartial = true
 			}
 			return page, err
@@ -45,7 +45,8 @@ func (s *Store) skipUnreadable(after Sequence, load pageLoader) pageLoader {
 }
 
 // recordUnreadable returns the first unreadable range that overlaps keyRange, once the checkpoint lists it.
-func (s *Store) recordUnreadable(keyRange keyspace.Range) (unreadable keyspace.Range, isRecorded bool) {
+func (rd *reader) recordUnreadable(keyRange keyspace.Range) (unreadable keyspace.Range, isRecorded bool) {
+	s := rd.store
 	s.checkpoint.unreadableLock.acquire()
 	defer s.checkpoint.unreadableLock.release()
 	known := s.checkpoint.current.Load().Unreadable
@@ -77,17 +78,18 @@ func (s *Store) recordUnreadable(keyRange keyspace.Range) (unreadable keyspace.R
 }
 
 // resendSkippedKeys resends the keys of each skipped range that is readable again, because the ledger counts them as announced.
-func (s *Store) resendSkippedKeys(ctx context.Context) (err error) {
-	for _, skipped := range s.checkpoint.current.Load().Unreadable {
-		err = cmp.Or(err, s.resendRange(ctx, skipped))
+func (rd *reader) resendSkippedKeys(ctx context.Context) (err error) {
+	for _, skipped := range rd.store.checkpoint.current.Load().Unreadable {
+		err = cmp.Or(err, rd.resendRange(ctx, skipped))
 	}
 	return err
 }
 
-func (s *Store) resendRange(ctx context.Context, skipped keyspace.Range) error {
+func (rd *reader) resendRange(ctx context.Context, skipped keyspace.Range) error {
+	s := rd.store
 	// The page cache and the runs could hide the bad sector from a Scan.
 	if err := s.tables.Scan(tables.Query{Range: skipped, Limit: s.limits.pageKeys}, func(memtable.SortedRun) error { return nil }); err != nil {
-		return s.checkRead(err)
+		return s.health.checkRead(err)
 	}
 	// No scan may skip the range between the resend and the checkpoint.
 	s.checkpoint.unreadableLock.acquire()

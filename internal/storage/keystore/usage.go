@@ -29,6 +29,7 @@ type Usage struct {
 
 // health is what the store last saw of its disk.
 type health struct {
+	store        *Store
 	tableBytes   atomic.Int64
 	freeBytes    atomic.Int64
 	diskErrors   atomic.Uint64
@@ -49,7 +50,7 @@ func (s *Store) Usage() Usage {
 		DiskBytes:  s.health.tableBytes.Load() + s.fingerprints.GetDiskBytes() + s.log.Size(),
 		FreeBytes:  s.health.freeBytes.Load(),
 		DiskErrors: s.health.diskErrors.Load(),
-		Overloaded: s.isSpaceLow() || s.log.IsUsingReservedFile() || s.health.logFailed.Load() || s.health.flushFailure.Load() != nil,
+		Overloaded: s.health.isSpaceLow() || s.log.IsUsingReservedFile() || s.health.logFailed.Load() || s.health.flushFailure.Load() != nil,
 		Damaged:    len(s.ListDamage()) > 0 || readFailedAt != nil && time.Since(*readFailedAt) < readFailureWindow,
 	}
 }
@@ -58,63 +59,63 @@ func (s *Store) Usage() Usage {
 func (s *Store) CountRemovedKeys() uint64 { return s.summaries.removedCount.Load() }
 
 // computeReserve returns the free space below which Put is refused, so that deletes and compactions still fit.
-func (s *Store) computeReserve() int64 {
-	return int64(2*s.limits.bufferBytes) + 2*s.health.tableBytes.Load()/base.PartitionCount
+func (h *health) computeReserve() int64 {
+	return int64(2*h.store.limits.bufferBytes) + 2*h.tableBytes.Load()/base.PartitionCount
 }
 
 // computeRemovalReserve returns the part of the reserve that only removals and the compaction of one partition may use.
-func (s *Store) computeRemovalReserve() int64 {
-	return int64(s.limits.bufferBytes/8) + s.health.tableBytes.Load()/base.PartitionCount
+func (h *health) computeRemovalReserve() int64 {
+	return int64(h.store.limits.bufferBytes/8) + h.tableBytes.Load()/base.PartitionCount
 }
 
-func (s *Store) isSpaceLow() bool { return s.isFreeSpaceBelow(s.computeReserve()) }
+func (h *health) isSpaceLow() bool { return h.isFreeSpaceBelow(h.computeReserve()) }
 
-func (s *Store) isFreeSpaceBelow(minBytes int64) bool {
-	freeBytes := s.health.freeBytes.Load()
+func (h *health) isFreeSpaceBelow(minBytes int64) bool {
+	freeBytes := h.freeBytes.Load()
 	return freeBytes >= 0 && freeBytes < minBytes
 }
 
-func (s *Store) measureFreeSpace() {
+func (h *health) measureFreeSpace() {
 	freeBytes := int64(-1)
-	if usage, err := s.root.FS.GetDiskUsage(s.root.Path); err == nil {
+	if usage, err := h.store.root.FS.GetDiskUsage(h.store.root.Path); err == nil {
 		freeBytes = int64(usage.AvailBytes)
 	}
-	s.health.freeBytes.Store(freeBytes)
+	h.freeBytes.Store(freeBytes)
 }
 
 // updateGauges measures the tables and the free space, and returns the number of sublevels in Pebble's level 0.
-func (s *Store) updateGauges() (sublevelCount int) {
+func (h *health) updateGauges() (sublevelCount int) {
 	// Without an open database the last size stands.
-	tableBytes, sublevelCount, err := s.tables.Measure()
+	tableBytes, sublevelCount, err := h.store.tables.Measure()
 	if err == nil {
-		s.health.tableBytes.Store(tableBytes)
+		h.tableBytes.Store(tableBytes)
 	}
-	s.measureFreeSpace()
+	h.measureFreeSpace()
 	return sublevelCount
 }
 
 // countDiskError counts err and returns it, or ErrClosed if Close may have caused it.
-func (s *Store) countDiskError(err error) error {
+func (h *health) countDiskError(err error) error {
 	if err == nil {
 		return nil
 	}
-	if err := s.checkOpen(); err != nil {
+	if err := h.store.checkOpen(); err != nil {
 		return err
 	}
-	s.health.diskErrors.Add(1)
+	h.diskErrors.Add(1)
 	return err
 }
 
 // checkRead counts and wraps the error of a read from the tables, if there is one.
-func (s *Store) checkRead(err error) error {
+func (h *health) checkRead(err error) error {
 	if err == nil {
 		return nil
 	}
 	if !tables.IsDamage(err) && !errors.Is(err, tables.ErrSnapshotClosed) {
-		s.health.readFailedAt.Store(new(time.Now()))
+		h.readFailedAt.Store(new(time.Now()))
 	}
-	if tables.IsUnreadable(err) && s.replicator != nil {
-		s.replicator.Abort(fmt.Errorf("%w: %w", ErrBadSector, err))
+	if tables.IsUnreadable(err) && h.store.replicator != nil {
+		h.store.replicator.Abort(fmt.Errorf("%w: %w", ErrBadSector, err))
 	}
-	return s.countDiskError(fmt.Errorf("read tables: %w", err))
+	return h.countDiskError(fmt.Errorf("read tables: %w", err))
 }

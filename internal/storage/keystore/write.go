@@ -35,7 +35,7 @@ func (s *Store) Put(ctx context.Context, keys [][]byte) error {
 // PutAdmitted is Put that first calls admit with the number of distinct keys
 // that it would add, unless there are none. An error of admit saves nothing.
 func (s *Store) PutAdmitted(ctx context.Context, keys [][]byte, admit func(newKeyCount int) error) (Counts, error) {
-	return s.writeKeys(ctx, keys, &catalog.Request{Operation: catalog.PutKeys, Admit: admit})
+	return s.committer.writeKeys(ctx, keys, &catalog.Request{Operation: catalog.PutKeys, Admit: admit})
 }
 
 // Delete undoes Put: it removes the keys that no dataset holds. It also works when the free space is too low for Put.
@@ -46,12 +46,12 @@ func (s *Store) Delete(ctx context.Context, keys [][]byte) error {
 
 // DeleteCounted is Delete with its counts.
 func (s *Store) DeleteCounted(ctx context.Context, keys [][]byte) (Counts, error) {
-	return s.writeKeys(ctx, keys, &catalog.Request{Operation: catalog.DeleteKeys})
+	return s.committer.writeKeys(ctx, keys, &catalog.Request{Operation: catalog.DeleteKeys})
 }
 
 // Resend gives the saved ones of keys a new sequence, as a Delete and a Put in one commit would. It changes no holder.
 func (s *Store) Resend(ctx context.Context, keys [][]byte) (Counts, error) {
-	return s.writeKeys(ctx, keys, &catalog.Request{Operation: catalog.ResendKeys})
+	return s.committer.writeKeys(ctx, keys, &catalog.Request{Operation: catalog.ResendKeys})
 }
 
 // Get returns the sequence of key, and whether it is saved. A key outside the scope is not.
@@ -62,7 +62,7 @@ func (s *Store) Get(key []byte) (Sequence, bool, error) {
 	} else if err != nil {
 		return 0, false, err
 	}
-	current, err := s.refreshLookup(context.Background(), &lookup{keys: keys})
+	current, err := s.reader.refreshLookup(context.Background(), &lookup{keys: keys})
 	if err != nil {
 		return 0, false, err
 	}
@@ -85,16 +85,16 @@ func (r *request) countKeys() int { return r.keys.Len() + r.CountReleasedKeys() 
 
 func (r *request) isBulk() bool { return r.countKeys() > maxSmallKeys }
 
-func (s *Store) writeKeys(ctx context.Context, keys [][]byte, write *catalog.Request) (counts Counts, err error) {
+func (c *committer) writeKeys(ctx context.Context, keys [][]byte, write *catalog.Request) (counts Counts, err error) {
 	r := &request{Request: write}
-	if r.keys, err = locateKeys(s.scope, keys); err != nil {
+	if r.keys, err = locateKeys(c.store.scope, keys); err != nil {
 		return counts, err
 	}
-	if err := s.submitRequest(ctx, r); err != nil {
+	if err := c.submitRequest(ctx, r); err != nil {
 		return counts, err
 	}
 	if r.keys.Len() > 0 && r.Operation.OverridesSync() {
-		if err := s.reconciler.ForbidRestart(); err != nil {
+		if err := c.store.reconciler.ForbidRestart(); err != nil {
 			return counts, err
 		}
 	}
@@ -132,7 +132,8 @@ func locateKeys(scope keyspace.Prefix, keys [][]byte) (memtable.SortedRun, error
 }
 
 // submitRequest does the request's disk reads and admission on the caller's goroutine, and then waits for its commit.
-func (s *Store) submitRequest(ctx context.Context, r *request) error {
+func (c *committer) submitRequest(ctx context.Context, r *request) error {
+	s := c.store
 	if err := cmp.Or(s.checkOpen(), s.catalog.Load()); err != nil {
 		return err
 	}
@@ -140,23 +141,24 @@ func (s *Store) submitRequest(ctx context.Context, r *request) error {
 		defer r.Release()
 	}
 	for isAdmitted := r.Admit == nil; !isAdmitted; {
-		err := s.admitRequest(ctx, r)
+		err := c.admitRequest(ctx, r)
 		if isAdmitted = err == nil; !isAdmitted && !errors.Is(err, ErrRecount) {
 			return err
 		}
 	}
-	return s.retryAfterSalvage(func() error { return s.tryRequest(ctx, r) })
+	return s.salvager.retryAfterSalvage(func() error { return c.tryRequest(ctx, r) })
 }
 
 // admitRequest calls r.Admit with the number of keys that r would save, unless there are none.
-func (s *Store) admitRequest(ctx context.Context, r *request) error {
+func (c *committer) admitRequest(ctx context.Context, r *request) error {
+	s := c.store
 	var newKeyCount int
-	err := s.retryAfterSalvage(func() (err error) {
+	err := s.salvager.retryAfterSalvage(func() (err error) {
 		current := s.view.Load()
 		if r.Reset(); r.Operation == catalog.AllowKeys {
-			err = s.lookUpRequest(ctx, current, r)
+			err = s.reader.lookUpRequest(ctx, current, r)
 		} else {
-			err = s.lookUpKeys(ctx, current, &r.lookup)
+			err = s.reader.lookUpKeys(ctx, current, &r.lookup)
 		}
 		if err == nil {
 			newKeyCount = s.catalog.CountNewKeys(current, r.keys, r.Request)
@@ -169,12 +171,13 @@ func (s *Store) admitRequest(ctx context.Context, r *request) error {
 	return r.Admit(newKeyCount)
 }
 
-func (s *Store) tryRequest(ctx context.Context, r *request) error {
+func (c *committer) tryRequest(ctx context.Context, r *request) error {
+	s := c.store
 	// An earlier attempt may have read the holders within a commit that was not complete.
 	r.Reset()
 	// The second pass covers the partitions that were flushed during the first, which the committer would otherwise read.
 	for range 2 {
-		if err := s.lookUpRequest(ctx, s.view.Load(), r); err != nil {
+		if err := s.reader.lookUpRequest(ctx, s.view.Load(), r); err != nil {
 			return err
 		}
 	}
@@ -183,9 +186,9 @@ func (s *Store) tryRequest(ctx context.Context, r *request) error {
 	}
 	r.done = make(chan error, 1)
 	r.deadline, _ = ctx.Deadline()
-	queue := s.requests
+	queue := c.requests
 	if r.isBulk() {
-		queue = s.bulkRequests
+		queue = c.bulkRequests
 	}
 	select {
 	case queue <- r:
