@@ -68,8 +68,15 @@ type DatasetResult struct {
 }
 
 // PutDataset makes the dataset name hold keys, creates it if needed, and succeeds once that is synced to disk.
-func (n *Node) PutDataset(ctx context.Context, name string, keys iter.Seq2[multihash.Multihash, error], options DatasetOptions) (result DatasetResult, err error) {
-	if err := errors.Join(validateName(name), validateLabel("version", options.Version)); err != nil {
+func (n *Node) PutDataset(ctx context.Context, name string, keys iter.Seq2[multihash.Multihash, error], options DatasetOptions) (DatasetResult, error) {
+	return n.writeDataset(ctx, name, keys, options, n.store.Catalog().PutDataset)
+}
+
+// datasetWriter is catalog.Catalog.PutDataset, or Stage for one generation.
+type datasetWriter func(ctx context.Context, name string, keys iter.Seq2[[]byte, error], options catalog.DatasetOptions) (catalog.DatasetResult, error)
+
+func (n *Node) writeDataset(ctx context.Context, name string, keys iter.Seq2[multihash.Multihash, error], options DatasetOptions, put datasetWriter) (result DatasetResult, err error) {
+	if err := ValidateDataset(name, options.Version); err != nil {
 		return result, err
 	}
 	call := write{kind: writeConfirmed, isStreaming: true}
@@ -85,7 +92,7 @@ func (n *Node) PutDataset(ctx context.Context, name string, keys iter.Seq2[multi
 		}
 		sizer, hasPriority := &inputSizer{node: n}, false
 		defer sizer.endCall()
-		counts, err := n.store.Catalog().PutDataset(ctx, name, sizer.measureInput(w.gateInput(ctx, input)), catalog.DatasetOptions{
+		counts, err := put(ctx, name, sizer.measureInput(w.gateInput(ctx, input)), catalog.DatasetOptions{
 			Replace: options.Replace, AllowEmpty: options.AllowEmpty, Version: options.Version, MaxReplacedKeys: options.MaxReplacedKeys,
 			// Only the batch with the keys has priority: a replacement may go on to remove millions.
 			Release:       func() { w.reserved.release(); sizer.endCall() },

@@ -85,7 +85,8 @@ func (n *Node) allowKeys(ctx context.Context, keys []multihash.Multihash, option
 		w.refusedKeyCount = len(keys)
 		options.Admit = func(newKeyCount int) error {
 			_, err := w.reserved.reserve(ctx, capacity.Request{KeyCount: newKeyCount, IsSmall: len(keys) <= capacity.MaxSmallCallKeys})
-			if w.reserved.isBacklogFrozen(err) {
+			// The refusal of a logged allow would hold up every later denial.
+			if w.reserved.isBacklogFrozen(err) || options.LogIndex > 0 {
 				return nil
 			}
 			return err

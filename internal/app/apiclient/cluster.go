@@ -85,7 +85,9 @@ func (c *Client) sendToMember(ctx context.Context, member *Client, method, path 
 	target := *c
 	target.baseURL, target.replicas = member.baseURL, nil
 	var expiresAt time.Time
-	if buffered, isBuffered := body.(*bytes.Reader); isBuffered || strings.HasPrefix(path, "/v1/sync/start") {
+	buffered, isBuffered := body.(*bytes.Reader)
+	// A stream that cannot be repeated has no later attempt to undo.
+	if method != http.MethodGet && (body == nil || isBuffered || c.mayRepeatInput != nil) {
 		byteCount := cmp.Or(buffered, &bytes.Reader{}).Len()
 		expiresAt = time.Now().Add(*timeFactor * (writeTimeout + time.Duration(byteCount)*writeTimePerByte))
 		var err error

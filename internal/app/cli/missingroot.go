@@ -124,7 +124,7 @@ func checkSyncedKeys(ctx context.Context, client *apiclient.Client, keyCount int
 	}
 	// Datasets may overlap, so this is a lower bound of the keys that no dataset holds.
 	replacedCount := stats.Keys
-	if stats.Datasets > 0 {
+	if stats.Datasets != 0 {
 		for dataset, err := range client.Datasets(ctx, "") {
 			if err != nil {
 				return err

@@ -5,12 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"net"
 	"sync"
 	"time"
-
-	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep/internal/app/httpapi"
 	"github.com/keysweep/keysweep/internal/cluster/member"
@@ -130,25 +127,6 @@ func (clusterProvider) Resume(context.Context, node.ResumeOptions) (node.ResumeR
 	return node.ResumeResult{}, nil
 }
 
-var (
-	errNoBackups  = fmt.Errorf("backups are %w; its bucket holds all keys", router.ErrUnsupported)
-	errNoDatasets = fmt.Errorf("datasets are %w; use provide, remove or sync", router.ErrUnsupported)
-)
-
-func (clusterProvider) Backup(context.Context, string) error { return errNoBackups }
-
-func (clusterProvider) PutDataset(context.Context, string, iter.Seq2[multihash.Multihash, error], node.DatasetOptions) (node.DatasetResult, error) {
-	return node.DatasetResult{}, errNoDatasets
-}
-
-func (clusterProvider) RemoveDataset(context.Context, string) (node.DatasetResult, error) {
-	return node.DatasetResult{}, errNoDatasets
-}
-
-func (clusterProvider) DatasetKeys(context.Context, string) iter.Seq2[multihash.Multihash, error] {
-	return func(yield func(multihash.Multihash, error) bool) { yield(nil, errNoDatasets) }
-}
-
-func (clusterProvider) Datasets(context.Context) iter.Seq2[node.Dataset, error] {
-	return func(yield func(node.Dataset, error) bool) { yield(node.Dataset{}, errNoDatasets) }
+func (clusterProvider) Backup(context.Context, string) error {
+	return fmt.Errorf("backups are %w; its bucket holds all keys", router.ErrUnsupported)
 }

@@ -67,9 +67,7 @@ func (c *clusterServer) passToProvider(w http.ResponseWriter, r *http.Request) {
 	if err == nil && r.Header.Get(deadline.Header) != "" {
 		var expiresAt time.Time
 		expiresAt, err = deadline.Get(r.Header, deadline.Header)
-		var cancel context.CancelFunc
-		ctx, cancel = deadline.Attach(ctx, expiresAt)
-		defer cancel()
+		ctx = deadline.Attach(ctx, expiresAt)
 	}
 	if err != nil {
 		// The error names the providers, so it needs a token too.

@@ -69,9 +69,10 @@ func Wait(ctx context.Context, deadline time.Time) error {
 
 type contextKey struct{}
 
-// Attach returns a context with the deadline of a request, which Restore also finds behind context.WithoutCancel.
-func Attach(ctx context.Context, deadline time.Time) (context.Context, context.CancelFunc) {
-	return context.WithDeadline(context.WithValue(ctx, contextKey{}, deadline), deadline)
+// Attach returns a context that carries the deadline of a request. Only the step that fixes the order of a write
+// observes it, through Restore, because the rest of a sync or an upload may take much longer.
+func Attach(ctx context.Context, deadline time.Time) context.Context {
+	return context.WithValue(ctx, contextKey{}, deadline)
 }
 
 // Restore returns ctx with the deadline of Attach, if there is one.

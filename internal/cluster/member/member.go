@@ -97,11 +97,11 @@ func New(config Config) (*Member, error) {
 	m.phase.Store(membership.Active)
 	m.tracker = membership.NewTracker(config.Bucket, m.getPollPeriod())
 	m.denials = denials.NewLog(config.Bucket)
-	m.shards = newShardSet(config, m.denials, m.notifyChange)
 	m.server = rpc.NewServer(identity, m.isMember)
 	m.router = router.New(router.Config{
 		Member: m, Address: config.Address, Peers: m.peers, Bucket: config.Bucket, Denials: m.denials, FailoverTimeout: config.Lease + failoverMargin,
 	}, m.server)
+	m.shards = newShardSet(config, m.denials, m.router.GetJournals(), m.notifyChange)
 	m.reports = &reportCollector{member: m}
 	reportMethod.Handle(m.server, func(_ context.Context, request reportRequest) ([]byte, error) { return m.reports.encodeOwn(request) })
 	inviteMethod.Handle(m.server, m.acceptInvitation)

@@ -55,8 +55,8 @@ func (m *Member) reconcile(ctx context.Context) error {
 		default:
 		}
 		held.setPolicy(policy)
-		// A move would fail a running sync.
-		if action == placement.HandOver && !held.term.Load().IsSyncing() {
+		// A move would fail a running sync, or the upload of a large dataset.
+		if action == placement.HandOver && !held.term.Load().IsSyncing() && !held.term.Load().IsStreaming() {
 			target, _ := view.Find(plan.Owner)
 			m.startHandOver(ctx, id, held, []membership.Heartbeat{target})
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"os"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/keysweep/keysweep/internal/cluster/datasets"
 	"github.com/keysweep/keysweep/internal/cluster/deadline"
 	"github.com/keysweep/keysweep/internal/cluster/denials"
 	"github.com/keysweep/keysweep/internal/cluster/membership"
@@ -39,6 +41,7 @@ type term struct {
 	*node.Node
 	*denials.Applier
 	*shardsync.Runner
+	*datasets.Participant
 }
 
 // heldShard is the member's copy of one shard.
@@ -110,6 +113,7 @@ func (s shardSpec) getDirectory(id registry.ShardID) (vfs.FS, string) {
 type shardSet struct {
 	config   Config
 	denials  *denials.Log
+	journals *datasets.Journals
 	onChange func()
 	// specs has every shard of the member's providers, and ids its keys in order.
 	specs map[registry.ShardID]shardSpec
@@ -121,8 +125,8 @@ type shardSet struct {
 	drops    sync.WaitGroup
 }
 
-func newShardSet(config Config, log *denials.Log, onChange func()) *shardSet {
-	s := &shardSet{config: config, denials: log, onChange: onChange, specs: map[registry.ShardID]shardSpec{}}
+func newShardSet(config Config, log *denials.Log, journals *datasets.Journals, onChange func()) *shardSet {
+	s := &shardSet{config: config, denials: log, journals: journals, onChange: onChange, specs: map[registry.ShardID]shardSpec{}}
 	for index, provider := range config.Providers {
 		for _, scope := range provider.Shards {
 			s.specs[registry.NewShardID(provider.Name, scope)] = shardSpec{&config.Providers[index], scope}
@@ -183,19 +187,33 @@ func (s *shardSet) start(id registry.ShardID, policy node.ClaimPolicy) {
 				}
 			}
 			applier, err := denials.StartApplier(ctx, s.denials, owned, spec.scope)
-			shard.term.Store(&term{owned, applier, shardsync.NewRunner(ctx, owned)})
+			shard.term.Store(&term{owned, applier, shardsync.NewRunner(ctx, owned), datasets.NewParticipant(ctx, s.journals, id, owned)})
 			return err
 		},
 		Serve: func(ctx context.Context, _ *node.Node) error {
-			for deadline.Wait(ctx, time.Now().Add(s.config.Lease/pollsPerLease)) == nil {
-				if _, err := shard.term.Load().ApplyDenials(ctx, s.denials.GetHead()); err != nil && ctx.Err() == nil {
-					config.Logger.Warn("cannot apply the denial log", "error", err)
-				}
-			}
+			current := shard.term.Load()
+			var sweeper sync.WaitGroup
+			defer sweeper.Wait()
+			sweeper.Go(func() {
+				repeatTask(ctx, datasets.SweepPeriod, config.Logger, "cannot settle the failed calls of datasets", current.Sweep)
+			})
+			repeatTask(ctx, s.config.Lease/pollsPerLease, config.Logger, "cannot apply the denial log", func(ctx context.Context) error {
+				_, err := current.ApplyDenials(ctx, s.denials.GetHead())
+				return err
+			})
 			return nil
 		},
 	})
 	s.update(func(held map[registry.ShardID]*heldShard) { held[id] = shard })
+}
+
+// repeatTask runs task after each period until ctx ends, and logs its errors with failure.
+func repeatTask(ctx context.Context, period time.Duration, logger *slog.Logger, failure string, task func(context.Context) error) {
+	for deadline.Wait(ctx, time.Now().Add(period)) == nil {
+		if err := task(ctx); err != nil && ctx.Err() == nil {
+			logger.Warn(failure, "error", err)
+		}
+	}
 }
 
 // drop stops a copy and deletes it, in the background because that can outlast the heartbeat's timeout.

@@ -112,6 +112,9 @@ func sumStats(byMember [][]node.Stats) node.Stats {
 		coveredKeys += shard.EstimatedCoverage * float64(shard.Keys)
 		isCoverageKnown = isCoverageKnown && (shard.Keys == 0 || shard.EstimatedCoverage >= 0)
 	}
+	if total.Datasets > 0 {
+		total.Datasets = -1 // Each shard counts those of which it has keys.
+	}
 	slices.Sort(total.Addrs)
 	total.Addrs, total.KeepingUp = slices.Compact(total.Addrs), total.BindingLimit == node.LimitNone
 	if total.EstimatedCoverage = -1; isCoverageKnown {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
+	"github.com/keysweep/keysweep/internal/cluster/deadline"
 	"github.com/keysweep/keysweep/internal/cluster/denials"
 	"github.com/keysweep/keysweep/internal/cluster/registry"
 	"github.com/keysweep/keysweep/internal/node"
@@ -61,6 +62,8 @@ func (p *Provider) logDenials(ctx context.Context, isAllow bool, keys []multihas
 		return nil, err
 	}
 	config := p.router.config
+	ctx, cancelCall := deadline.Restore(ctx)
+	defer cancelCall()
 	bucketCtx, cancel := context.WithTimeout(ctx, config.FailoverTimeout)
 	defer cancel()
 	index, err := config.Denials.Append(bucketCtx, isAllow, keys)

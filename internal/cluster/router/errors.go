@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/keysweep/keysweep/internal/cluster/datasets"
 	"github.com/keysweep/keysweep/internal/node"
 )
 
@@ -56,6 +57,9 @@ var errorKinds = []errorKind{
 	{code: "canceled", cause: context.Canceled, isRetried: true, mayHaveApplied: true},
 	{code: "sync-start-lost", cause: node.ErrSyncStartLost},
 	{code: "sync-in-progress", cause: node.ErrSyncInProgress},
+	{code: "interrupted", cause: datasets.ErrInterrupted},
+	{code: "journal", cause: datasets.ErrBucket},
+	{code: "dataset-changed", cause: node.ErrDatasetChanged},
 	{code: "backlog", cause: node.ErrBacklog},
 	{code: "capacity", cause: node.ErrCapacity},
 	{code: "disk-full", cause: node.ErrDiskFull},

@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep/internal/cluster/registry"
 	"github.com/keysweep/keysweep/internal/cluster/rpc"
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 const keysPerPage = 8192
@@ -21,6 +23,8 @@ const keysPerPage = 8192
 type keysRequest struct {
 	Shard registry.ShardID
 	After []byte
+	// Dataset, unless empty, asks for the keys of that dataset instead. They have no order, so their listing cannot continue.
+	Dataset string
 }
 
 // keysPage is some keys, or the error that ends a listing.
@@ -39,7 +43,7 @@ var (
 func (p *Provider) Keys(ctx context.Context) iter.Seq2[multihash.Multihash, error] {
 	return func(yield func(multihash.Multihash, error) bool) {
 		for _, id := range p.ids {
-			if err := p.router.listShard(ctx, id, func(key multihash.Multihash) bool { return yield(key, nil) }); err != nil {
+			if err := p.router.listShard(ctx, keysRequest{Shard: id}, func(key multihash.Multihash) bool { return yield(key, nil) }); err != nil {
 				if !errors.Is(err, errStopped) {
 					yield(nil, err)
 				}
@@ -49,8 +53,8 @@ func (p *Provider) Keys(ctx context.Context) iter.Seq2[multihash.Multihash, erro
 	}
 }
 
-func (r *Router) listShard(ctx context.Context, id registry.ShardID, yield func(multihash.Multihash) bool) error {
-	request, progress, hasAdvanced := keysRequest{Shard: id}, &delivery{part: part{Shard: id}}, true
+func (r *Router) listShard(ctx context.Context, request keysRequest, yield func(multihash.Multihash) bool) error {
+	progress, hasAdvanced := &delivery{part: part{Shard: request.Shard}}, true
 	receive := func(page keysPage) error {
 		if page.Error != nil {
 			return page.Error
@@ -67,7 +71,7 @@ func (r *Router) listShard(ctx context.Context, id registry.ShardID, yield func(
 	for isDone := false; !isDone && hasAdvanced; {
 		hasAdvanced = false
 		r.retry(ctx, func() bool {
-			owner, err := r.guessOwner(r.member.GetView(), id, progress.attemptCount)
+			owner, err := r.guessOwner(r.member.GetView(), request.Shard, progress.attemptCount)
 			if progress.attemptCount++; err != nil {
 				progress.err = err
 				return false
@@ -78,7 +82,7 @@ func (r *Router) listShard(ctx context.Context, id registry.ShardID, yield func(
 			}
 			shardErr, isShardErr := errors.AsType[*shardError](err)
 			isRetried := isShardErr && shardErr.getKind().isRetried || errors.Is(err, rpc.ErrNotSent) || errors.Is(err, rpc.ErrNoResponse)
-			isDone = !isRetried
+			isDone = !isRetried || request.Dataset != "" && hasAdvanced
 			progress.err, progress.isFinal = err, isDone
 			return isDone || hasAdvanced
 		})
@@ -93,7 +97,7 @@ func (r *Router) sendKeys(ctx context.Context, request keysRequest, send func(ke
 		return send(keysPage{Error: newShardError(errNotHeld)})
 	}
 	var page keysPage
-	for key, err := range shard.Keys(ctx) {
+	for key, err := range listKeys(ctx, shard, request.Dataset) {
 		if err != nil {
 			return send(keysPage{Error: newShardError(err)})
 		}
@@ -113,6 +117,24 @@ func (r *Router) sendKeys(ctx context.Context, request keysRequest, send func(ke
 		page = keysPage{Error: newShardError(fmt.Errorf("%w any more", errNotHeld))}
 	}
 	return send(page)
+}
+
+// listKeys yields the keys of shard, or those of its part of the dataset name.
+func listKeys(ctx context.Context, shard Node, name string) iter.Seq2[multihash.Multihash, error] {
+	if name == "" {
+		return shard.Keys(ctx)
+	}
+	return func(yield func(multihash.Multihash, error) bool) {
+		if err := shard.SettleDataset(ctx, name, math.MaxUint64); err != nil {
+			yield(nil, err)
+			return
+		}
+		for key, err := range shard.DatasetKeys(ctx, name) {
+			if errors.Is(err, node.ErrNoDataset) || !yield(key, err) {
+				return
+			}
+		}
+	}
 }
 
 // compareKeys compares in keyspace order.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
+	"github.com/keysweep/keysweep/internal/cluster/datasets"
 	"github.com/keysweep/keysweep/internal/cluster/denials"
 	"github.com/keysweep/keysweep/internal/cluster/registry"
 	"github.com/keysweep/keysweep/internal/cluster/rpc"
@@ -18,7 +19,7 @@ import (
 	"github.com/keysweep/keysweep/internal/node"
 )
 
-// Node is what the router calls at the owner of a shard: a node.Node with its denials.Applier and its shardsync.Runner.
+// Node is what the router calls at the owner of a shard: a node.Node with its denials.Applier, shardsync.Runner and datasets.Participant.
 type Node interface {
 	ProvideKeys(ctx context.Context, keys []multihash.Multihash, options node.ProvideOptions) (node.ProvideResult, error)
 	RemoveKeys(ctx context.Context, keys []multihash.Multihash) (node.RemoveResult, error)
@@ -34,6 +35,9 @@ type Node interface {
 	Denials(ctx context.Context) iter.Seq2[node.DeniedKey, error]
 	ApplyDenials(ctx context.Context, index uint64) (denials.Result, error)
 	RunSyncStep(ctx context.Context, request shardsync.Request, keys []multihash.Multihash) (shardsync.Response, error)
+	RunDatasetStep(ctx context.Context, request datasets.Request, keys []multihash.Multihash) (datasets.Response, error)
+	SettleDataset(ctx context.Context, name string, maxGeneration uint64) error
+	DatasetKeys(ctx context.Context, name string) iter.Seq2[multihash.Multihash, error]
 	Stats() node.Stats
 }
 

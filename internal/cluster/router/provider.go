@@ -50,13 +50,14 @@ var (
 // Provider has the calls of node.Node for all shards of one provider. A write is atomic only within a shard.
 type Provider struct {
 	router *Router
+	name   string
 	layout registry.Layout
 	ids    []registry.ShardID
 }
 
 // NewProvider returns the calls of a registered provider.
 func (r *Router) NewProvider(provider registry.Provider) *Provider {
-	return &Provider{r, provider.Shards, provider.ListShardIDs()}
+	return &Provider{r, provider.Name, provider.Shards, provider.ListShardIDs()}
 }
 
 // listParts returns a part without keys for each shard.

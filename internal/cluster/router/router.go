@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/keysweep/keysweep/internal/cluster/datasets"
 	"github.com/keysweep/keysweep/internal/cluster/deadline"
 	"github.com/keysweep/keysweep/internal/cluster/denials"
 	"github.com/keysweep/keysweep/internal/cluster/membership"
@@ -51,17 +52,20 @@ type Config struct {
 
 // Router is safe for concurrent use.
 type Router struct {
-	config Config
-	member Member
-	// syncInputKeys is how many keys of a sync's input go to the shards at a time.
-	syncInputKeys int
+	config   Config
+	member   Member
+	journals *datasets.Journals
+	// streamBatchKeys is how many keys of a sync or a dataset go to the shards at a time.
+	streamBatchKeys int
 	// lastOwners has the address at which each shard last answered. A heartbeat tells of a move only later.
 	lastOwners sync.Map
 }
 
 // New returns a router, and makes server answer the routers of the other members.
 func New(config Config, server *rpc.Server) *Router {
-	r := &Router{config: config, member: config.Member, syncInputKeys: defaultSyncInputKeys}
+	r := &Router{config: config, member: config.Member, streamBatchKeys: defaultStreamBatchKeys}
+	r.journals = datasets.NewJournals(config.Bucket, config.Address, r.askMember)
+	isRunningMethod.Handle(server, func(_ context.Context, call string) (bool, error) { return r.journals.IsRunning(call), nil })
 	executeMethod.Handle(server, r.execute)
 	keysMethod.HandleStream(server, r.sendKeys)
 	return r
@@ -81,6 +85,11 @@ type delivery struct {
 
 // call runs o for each of parts, and returns the results of those that succeeded. For a write the error is a *WriteError.
 func (o typedOperation[Result]) call(ctx context.Context, r *Router, parts []part) (results []Result, err error) {
+	if o.isWrite {
+		var cancel context.CancelFunc
+		ctx, cancel = deadline.Restore(ctx)
+		defer cancel()
+	}
 	deliveries := make([]*delivery, len(parts))
 	for index, part := range parts {
 		deliveries[index] = &delivery{part: part}

@@ -25,6 +25,7 @@ import (
 	"github.com/keysweep/keysweep/internal/cluster/shardsync"
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/node"
+	"github.com/keysweep/keysweep/internal/replication/bucket/buckettest"
 )
 
 const failoverTimeout = 25 * time.Second
@@ -100,8 +101,12 @@ type fakeCluster struct {
 	ids       []registry.ShardID
 	shards    []*fakeShard
 	listeners map[string]*pipeListener
-	// provider routes through a.
-	provider *Provider
+	// providers routes through each member, and provider through a.
+	providers []*Provider
+	provider  *Provider
+	// store is the bucket, and getNode, unless nil, replaces shards.
+	store   buckettest.Link
+	getNode func(shardIndex int) Node
 
 	mutex       sync.Mutex
 	connections []net.Conn
@@ -115,12 +120,16 @@ type fakeMember struct {
 func (c *fakeCluster) GetView() membership.View { return c.view }
 
 func (m fakeMember) GetNode(id registry.ShardID) (_ Node, err error) {
-	shard := m.shards[slices.Index(m.ids, id)]
+	index := slices.Index(m.ids, id)
+	shard := m.shards[index]
 	shard.update(func() {
 		if shard.owner != m.address {
 			err = node.ErrNotOwner
 		}
 	})
+	if m.getNode != nil {
+		return m.getNode(index), err
+	}
 	return shard, err
 }
 
@@ -186,7 +195,8 @@ func startFakeCluster(t *testing.T) *fakeCluster {
 		}
 		server, listener := rpc.NewServer(identity, func([]byte) bool { return true }), &pipeListener{ctx: t.Context(), accepted: make(chan net.Conn)}
 		c.view, c.listeners[address] = append(c.view, heartbeat), listener
-		c.provider = New(Config{Member: fakeMember{c, address}, Address: address, Peers: rpc.NewPool(identity, c.dial), FailoverTimeout: failoverTimeout}, server).NewProvider(provider)
+		c.provider = New(Config{Member: fakeMember{c, address}, Address: address, Bucket: &c.store, Peers: rpc.NewPool(identity, c.dial), FailoverTimeout: failoverTimeout}, server).NewProvider(provider)
+		c.providers = append(c.providers, c.provider)
 		servers.Go(func() { _ = server.Serve(t.Context(), listener, 0, slog.New(slog.DiscardHandler)) })
 	}
 	return c

@@ -5,22 +5,14 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"iter"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/multiformats/go-multihash"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/keysweep/keysweep/internal/cluster/deadline"
 	"github.com/keysweep/keysweep/internal/cluster/shardsync"
 	"github.com/keysweep/keysweep/internal/node"
-)
-
-const (
-	defaultSyncInputKeys = 100_000
-	// syncCancelTimeout bounds the wait for the shards of a failed sync, which also expire by themselves.
-	syncCancelTimeout = 3 * time.Second
 )
 
 var (
@@ -47,7 +39,7 @@ func (p *Provider) SyncKeys(ctx context.Context, keys iter.Seq2[multihash.Multih
 	ctx, cancel := context.WithCancel(ctx)
 	defer func() {
 		if cancel(); err != nil {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), syncCancelTimeout)
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 			defer cancel()
 			_, _ = s.runStep(ctx, shardsync.Request{Step: shardsync.Cancel}, p.listParts())
 		}
@@ -83,8 +75,6 @@ type clusterSync struct {
 
 // start starts the sync at every shard, before the deadline of its request if that has one.
 func (s *clusterSync) start(ctx context.Context, options node.SyncOptions) error {
-	ctx, cancel := deadline.Restore(ctx)
-	defer cancel()
 	// Of two syncs that start together, the first shard admits one.
 	for _, parts := range [][]part{s.listParts()[:1], s.listParts()[1:]} {
 		if _, err := s.runStep(ctx, shardsync.Request{Step: shardsync.Start, Options: options}, parts); err != nil {
@@ -110,58 +100,27 @@ func (s *clusterSync) runStep(ctx context.Context, request shardsync.Request, pa
 	if request.Step == shardsync.Start {
 		operation = syncStartOperation
 	}
+	responses, err := operation.poll(ctx, s.router, parts, func(response shardsync.Response) bool { return response.IsDone })
 	var results []node.SyncResult
-	for len(parts) > 0 {
-		responses, err := operation.call(ctx, s.router, parts)
-		if err != nil {
-			return node.SyncResult{}, err
-		}
-		for index, response := range slices.Backward(responses) {
-			if response.IsDone {
-				if request.Step == shardsync.Start {
-					s.instances.Store(parts[index].Shard, response.Instance)
-				}
-				results, parts = append(results, response.Result), slices.Delete(parts, index, index+1)
-			}
-		}
-		if len(parts) > 0 {
-			_ = deadline.Wait(ctx, time.Now().Add(minRetryDelay)) // The next call reports the end of ctx.
+	for id, response := range responses {
+		if results = append(results, response.Result); request.Step == shardsync.Start {
+			s.instances.Store(id, response.Instance)
 		}
 	}
-	return SumFields(results), nil
+	return SumFields(results), err
 }
 
-// sendInput passes keys to their shards, and reads the next ones meanwhile.
+// sendInput passes keys to their shards.
 func (s *clusterSync) sendInput(ctx context.Context, keys iter.Seq2[multihash.Multihash, error]) error {
-	sender, ctx := errgroup.WithContext(ctx)
-	sender.SetLimit(1)
-	splitter, keyCount := s.newSplitter(s.router.syncInputKeys, 0), int64(0)
-	send := func() {
-		parts, request := splitter.finish(), shardsync.Request{Step: shardsync.Input, InputNumber: keyCount}
-		splitter = s.newSplitter(s.router.syncInputKeys, 0)
-		sender.Go(func() error {
-			_, err := s.runStep(ctx, request, parts)
-			return err
-		})
-	}
-	var inputErr error
-	for key, err := range keys {
-		if inputErr = err; err == nil {
-			inputErr = splitter.addKey(key)
-		}
-		if inputErr != nil || ctx.Err() != nil {
-			break
-		} else if keyCount++; keyCount%int64(s.router.syncInputKeys) == 0 {
-			send()
-		}
-	}
-	if inputErr == nil {
-		// A part of the input must never be planned.
-		inputErr = ctx.Err()
-		send()
-	}
-	if err := sender.Wait(); err != nil {
+	request := shardsync.Request{Step: shardsync.Input}
+	send := func(ctx context.Context, parts []part) error {
+		request.InputNumber++
+		_, err := s.runStep(ctx, request, parts)
 		return err
 	}
-	return inputErr
+	rest, err := s.streamKeys(ctx, keys, send)
+	if err != nil {
+		return err
+	}
+	return send(ctx, rest)
 }

@@ -45,7 +45,7 @@ func TestASyncAppliesAllOfAShardsInputOrNone(t *testing.T) {
 	for seed := range uint64(60) {
 		synctest.Test(t, func(t *testing.T) {
 			c := startFakeCluster(t)
-			c.provider.router.syncInputKeys = 40
+			c.provider.router.streamBatchKeys = 40
 			var repeats sync.WaitGroup
 			defer repeats.Wait()
 			for index, shard := range c.shards {

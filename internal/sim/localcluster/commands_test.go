@@ -83,7 +83,7 @@ func TestCommandsWorkAtAnyMemberThroughDrainsStopsAndLosses(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(c.runCommand(0, "", "stats", "--json", "--api", second.APIAddress)), &stats))
 	require.EqualValues(t, 2000, stats.Keys)
 	require.Equal(t, &node.ClusterStats{Provider: "main", Members: 3, Shards: 8, MissingShards: []string{}}, stats.Cluster)
-	require.Contains(t, c.runCommand(1, apitest.FormatLines(keys), "dataset", "add", "name", "-"), "not supported by a cluster")
+	require.Contains(t, c.runCommand(1, "", "backup", t.TempDir()+"/backup"), "not supported by a cluster")
 
 	c.runCommand(0, "", "cluster", "drain", third.Address)
 	require.True(t, third.Terminate(syscall.SIGTERM))

@@ -95,7 +95,7 @@ function renderDetails(stats) {
   setText("capacity", stats.capacity_keys < 0 ? "No known limit" : formatCount(stats.capacity_keys, "key"));
   setText("ingest", `${formatNumber(totals.provided_keys)} keys provided, ${formatNumber(totals.removed_keys)} removed, ` +
     `${formatNumber(totals.refused_keys)} refused; ${formatNumber(totals.disk_errors)} disk errors`);
-  setText("catalog", `${formatCount(stats.datasets, "dataset")}, ${formatCount(stats.denied_keys, "denied key")}`);
+  setText("catalog", `${stats.datasets < 0 ? "datasets" : formatCount(stats.datasets, "dataset")}, ${formatCount(stats.denied_keys, "denied key")}`);
   const bitswap = stats.retrieval?.bitswap;
   setText("bitswap", bitswap ? `${formatCount(bitswap.sent_blocks, "block")} sent, ${formatCount(bitswap.failed_fetches, "failed request")} to the gateway` : "Off");
   setText("addresses", stats.addrs?.join("\n") || "none");
