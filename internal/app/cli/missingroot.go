@@ -121,6 +121,8 @@ func checkSyncedKeys(ctx context.Context, client *apiclient.Client, keyCount int
 	stats, err := client.Stats(ctx)
 	if err != nil {
 		return err
+	} else if stats.BindingLimit == node.LimitMissingShard {
+		return newExitError(exitUnavailable, "%w, and the cluster cannot count its keys now", missing.getFirstError())
 	}
 	// Datasets may overlap, so this is a lower bound of the keys that no dataset holds.
 	replacedCount := stats.Keys

@@ -33,6 +33,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/app/apiclient"
 	"github.com/keysweep/keysweep/internal/app/apitest"
+	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/sim/child"
 	"github.com/keysweep/keysweep/internal/sim/failover"
 	"github.com/keysweep/keysweep/internal/sim/localcluster"
@@ -198,6 +199,27 @@ func (l *skewedLoad) check(client *apiclient.Client) {
 	require.Greater(l.t, determinedCount, 1000)
 }
 
+// runCatalogCaller replaces a dataset, denies one of its keys and reads both back, until stop is closed. No call may fail.
+func runCatalogCaller(t *testing.T, client *apiclient.Client, stop <-chan struct{}) {
+	ctx, pool := t.Context(), apitest.NewKeys(skewedKeyCount + 100)[skewedKeyCount:]
+	for round := 0; ; round++ {
+		select {
+		case <-stop:
+			t.Logf("datasets and denials: %d rounds", round)
+			return
+		default:
+		}
+		keys := pool[round*7%80:][:20]
+		_, putErr := client.PutDatasetKeys(ctx, "name", keys, node.DatasetOptions{Replace: true})
+		_, denyErr := client.Deny(ctx, keys[:1])
+		counts, countErr := client.CountFindable(ctx, pool)
+		_, allowErr := client.Allow(ctx, keys[:1])
+		if !assert.NoError(t, errors.Join(putErr, denyErr, countErr, allowErr)) || !assert.EqualValues(t, len(keys)-1, counts.Findable+counts.Pending, "round %d", round) {
+			return
+		}
+	}
+}
+
 // waitForOwners returns the time from lostAt until member reaches an owner of every shard again.
 func (c *testCluster) waitForOwners(member *localcluster.Member, lost []*localcluster.Member, lostAt time.Time) time.Duration {
 	client, err := apiclient.New(member.APIAddress, apiToken)
@@ -242,6 +264,8 @@ func TestMinIOKeepsThePromisesWhileMembersFail(t *testing.T) {
 		assert.Empty(t, result.Violations)
 		assert.Zero(t, result.FailedCalls)
 	})
+
+	callers.Go(func() { runCatalogCaller(t, newClient(), stop) })
 
 	faults := strings.Split(*faultList, ",")
 	for index, fault := range slices.Repeat(faults, *roundCount) {
