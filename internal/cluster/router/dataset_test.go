@@ -247,7 +247,8 @@ func TestDatasetsAreAtomicAndLeaveNothingBehind(t *testing.T) {
 			faults.background.Wait()
 			time.Sleep(time.Minute)
 
-			held := map[string]bool{}
+			// A read would settle what the shards must settle by themselves.
+			held, savedCount := map[string]bool{}, countKeys()
 			for dataset, err := range c.provider.Datasets(ctx) {
 				require.NoError(t, err)
 				keys, err := c.readDataset(ctx, dataset.Name)
@@ -261,7 +262,7 @@ func TestDatasetsAreAtomicAndLeaveNothingBehind(t *testing.T) {
 					held[key] = true
 				}
 			}
-			require.Len(t, held, int(countKeys()), "seed %d", seed)
+			require.Len(t, held, int(savedCount), "seed %d", seed)
 			for _, name := range []string{"a", "b", "shared"} {
 				if _, err := c.provider.RemoveDataset(ctx, name); !errors.Is(err, node.ErrNoDataset) {
 					require.NoError(t, err, "seed %d", seed)
