@@ -23,9 +23,10 @@ import (
 )
 
 const (
-	// The delay between two attempts doubles from minRetryDelay to maxRetryDelay.
-	minRetryDelay = 10 * time.Millisecond
-	maxRetryDelay = 200 * time.Millisecond
+	// The delay between two attempts is the wait so far over retryDelayDivisor, from minRetryDelay to maxRetryDelay.
+	retryDelayDivisor = 25
+	minRetryDelay     = 10 * time.Millisecond
+	maxRetryDelay     = 200 * time.Millisecond
 	// responseTimeout is how long after the deadline of an attempt a commit that began before it may still be confirmed.
 	responseTimeout = time.Second
 )
@@ -151,7 +152,8 @@ func (r *Router) deliver(ctx context.Context, o *operation, pending []*delivery)
 // retry calls try until it is done, ctx ends or the failover timeout has passed.
 func (r *Router) retry(ctx context.Context, try func() (isDone bool)) {
 	startedAt := time.Now()
-	for delay := minRetryDelay; !try() && time.Since(startedAt) < r.config.FailoverTimeout; delay = min(2*delay, maxRetryDelay) {
+	for !try() && time.Since(startedAt) < r.config.FailoverTimeout {
+		delay := min(max(time.Since(startedAt)/retryDelayDivisor, minRetryDelay), maxRetryDelay)
 		if deadline.Wait(ctx, time.Now().Add(delay)) != nil {
 			return
 		}
