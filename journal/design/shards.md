@@ -71,7 +71,7 @@ Two daemons, MinIO on loopback, 5,000 keys/s in calls of 100, the default lease,
 
 The standby's CPU rose by a quarter. This store had 200,000 keys, so reopening it was nearly free, and the syncs are new. No large store was measured.
 A loss cannot be much faster than the lease. A planned move of a shard with a bucket 30 ms away took a median of 0.74 and 0.99 s in two runs of eight moves, and at most 1.14 s, the next call included.
-Its limit is about 15 sequential requests, or 0.45 s. Six of them are the checks before a claim, which could run concurrently.
+Its limit is about 15 sequential requests, or 0.45 s. Four of them are the checks before a claim, which could run concurrently.
 
 **What a reopening also did.** It found damage in the follower's log or state file before the promotion. Now the next start or the next snapshot finds it, and the bucket repairs it.
 `TestOwnerWithFailingDiskGivesUpLease` failed only the creation of files, which a promoted store no longer needs. It now fails writes too.
@@ -86,7 +86,7 @@ A write that passes the check precedes every later call of its term, and the fen
 
 ## The gate
 
-Nineteen booleans decided whether a node could confirm or send. The first draft had one current state, the most restrictive. That is wrong for a node that is both fenced and stale:
+Nineteen booleans decided whether a node could confirm or send. The first design had one current state, the most restrictive. That is wrong for a node that is both fenced and stale:
 a fenced node may acknowledge a commit that the bucket has, and a stale one may not. States therefore apply together, and an action needs all of them to allow it.
 
 ## Adoption
