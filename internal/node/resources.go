@@ -228,10 +228,10 @@ func (r *Resources) updateNodes(change func()) {
 }
 
 // waitForRestore waits until restores may take byteCount further bytes. While a node announces, they
-// yield the CPU to its calls, and together take at most maxRestoreRate and half of the bandwidth limit.
+// yield the CPU to its calls, and together take at most maxRestoreRate and half of the bandwidth limit, whatever its schedule.
 func (r *Resources) waitForRestore(ctx context.Context, byteCount int) error {
 	for ; byteCount > 0 && r.totalScopeSize.Load() > 0; byteCount -= restoreBurst {
-		r.restoreLimiter.SetLimit(min(rate.Limit(cmp.Or(r.pools.Usage().MaxBandwidth, math.MaxInt64))/2, maxRestoreRate))
+		r.restoreLimiter.SetLimit(min(rate.Limit(cmp.Or(r.getLimits().MaxBandwidth, math.MaxInt64))/2, maxRestoreRate))
 		if err := r.restoreLimiter.WaitN(ctx, min(byteCount, restoreBurst)); err != nil {
 			return err
 		}
