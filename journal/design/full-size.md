@@ -1,0 +1,108 @@
+# The main job at full size
+
+All figures are measured on AMD EPYC virtual machines unless they say otherwise. A row without a range is one run.
+
+## Before: 0517994
+
+One node with 900 million keys on 60,000 peers, in real time, on 6 cores. It needed a patched simulator and phases that were started from outside. No key was lost, and none became due.
+
+| Phase | Measured | Limit | Why |
+|---|---|---|---|
+| First bulk transfer | 380 s | seconds | All 66,667 routing entries are dialled first |
+| Load | 3,320 s | 200 s of CPU | One flush goroutine |
+| Half, 90% and 99.9% findable | 1,827, 3,186 and 3,803 s | 570 s of CPU | The load |
+| A burst of 14.4 million keys | 22% findable after 13 to 19 min | 300 s of dials | Slow peers held 373 of 504 connections |
+| 12.5% of the peers depart | 87% detected after 1,054 s | 300 s of dials | Only a visit finds a departure |
+
+In the load, scans took 30% of the CPU, compaction 18%, and encoding, encrypting and writing 12%, which was 117 ns a record. 319 of 499 visits waited
+for acknowledgements, and RSS peaked at 1,630 MiB. The report's CPU limit uses that cost of a record, and the 1.3 µs a key of the 200 s.
+It counts 15 records a key, where the 570 s count 21.
+
+Of 14 nodes with 90 million keys each, half had 90% of their keys findable after 6.3 simulated hours against a limit of 2.5, and two never had.
+Their links were 52 to 82% used, and nodes with a trickle of small calls were the later ones.
+
+## One command
+
+| Needed | Built | Rejected |
+|---|---|---|
+| Phases that follow progress | Milestones, which the oracle reaches by the true findable share. The report sees a scenario with fixed times | Trigger files, which need a watcher and leave no record |
+| 19 billion records at the peers | 4 bits for each record outside the sample | The expiring filter, at about 75 GB |
+| Due keys within an hour | `oracle.due_after`, and `--save` with `--resume` | A generated ledger, which would tie the simulator to the planner's checkpoint |
+| A link limit on sockets | The swarm processes share one clock for each node through a mapped file. A loaded node used 99% of it | `tc`, which needs privileges; a limit inside the daemon, which is then not hidden |
+| CPU and waits | The daemon's pprof routes, so any build and any machine can be measured | Timers in the product |
+
+The final key check lists 1.1 million keys/s beside 60,000 peers on 6 cores, and 2 to 3.7 million otherwise. Its parser is one goroutine, at 270 ns a key.
+
+## A 30th of the node
+
+30 million keys on 6,000 peers, with 3 cores for the node and 3 for the peers, on a machine with other load. No check of P2 failed. The departure suspends it.
+
+| Build | Load: half, 90%, 99% findable, s | CPU a record, ns | RSS, MiB | Burst: findable p99, s; call p99, ms | After 12.5% depart |
+|---|---|---|---|---|---|
+| Limit | 33, by dials | | | 33 | 29 s of dials |
+| 0517994, whose final keys were not listed | 100, 148, 165 | 628 | 757 | 39; 18 | 1.1% not findable after 71 s |
+| Scans decode blocks directly | 101, 141, 157 | 542 | 708 | 43; 24 | |
+| Flights by rate and RTT | 95, 141, 158 | 547 | 749 | 35; 48 | |
+| Maintenance off the write path, and all changes below | 94, 130, 142 | 462 | 687 | 50; 33 | 0.8% not findable after 87 s |
+
+The last row still has the scheduler of 0517994. Its provides ended within 64 s, where the first row's took over 127.
+
+| Last row | Load | Burst | Repair |
+|---|---|---|---|
+| Cores of 3 | 2.1 | 1.0 | 0.07 |
+| CPU, %: encode, encrypt and write; commits, flushes and compaction; scans; dials | 33; 27; 17; 5 | 16; 23; 8; 17 | 22; 0; 24; 14 |
+| Visits that wait for an acknowledgement or a write; a dial or a query | 287; 96 | 194; 133 | 37; 21 |
+
+- The load sends nothing until discovery ends. The peers' cores probably limit the rest, as they did in the first announcement below.
+- The burst runs at the dial rate.
+- The repair is idle: 7 dials/s of 200, while keys stayed unfindable for the remaining 176 s. That points to departures that no visit had found.
+
+## Flights
+
+A flight was an even share of 128 MiB: 2,950 records for each of 500 peers, and so 31,000 records/s at an RTT of 100 ms, while a peer that takes 744 a second had as much.
+Now 64 MiB are divided evenly, and 192 MiB by demand, which is 2.5 times the acknowledged rate times the RTT of the visit's query.
+
+The first two comparisons showed no gain. In the scaled load the rate of provides was the limit: 159 s with either flight. In a first announcement
+from a saved store the simulated peers were, with their 3 cores 88% busy: 64 s with either. **A peer costs about as much CPU a record as the node,** so a run needs as many cores for the peers.
+
+A first announcement of 16 million saved keys to 3,000 peers, on an idle 32-core machine, three runs of each build in turn. The node may dial 1,000 times a second. The times include discovery.
+The new build has the flights, the rule for pauses below, and the tighter loops that collect and encode keys. Each row isolates one of them as far as its setting allows.
+Every key was listed at the end; none became due.
+
+| Node | Mostly shows | 90% findable, s: before; after | CPU a record, ns: before; after |
+|---|---|---|---|
+| 6 cores, half idle | Flights | 44, 44, 44; 37, 37, 36 | 339, 317, 314; 279, 285, 301 |
+| 2 cores | The loops | 52, 49, 50; 47, 46, 48 | 256, 234, 244; 226, 227, 236 |
+| 2 cores, two small calls a second | Pauses | 64, 59, 61; 53, 52, 55 | 313, 274, 300; 237, 241, 251 |
+
+RSS rose by at most 25 MiB. With 6 cores the connections are now the limit: about 260 visits still wait for an acknowledgement, and the cores are half idle.
+
+## Small calls
+
+After any small call, transfers took turns for a second, and paused whenever a network poll took over 2 ms. On a saturated or stolen CPU every poll does, so one call a second
+held all background work at its floor. A pause protects the next call, so it is now paid for by calls: each allows pauses for 25 ms, and 40 a second allow them always, as before.
+A late call still pauses everything. The trickle's cost fell from 11 s to 6 s in the table above, and its median call stayed at 3 ms. The turns themselves remain, and so do the dials of the new keys.
+
+## Reading a region once
+
+It was not built. The keystore's scans now decode blocks directly, and its cache of batches stays the only sharing:
+
+- A region of the full-size node has 300,000 keys, or 15 MB, and 500 connections serve at least 24 regions. Keeping them would take 360 MB.
+- Without that, a region's peers must advance together. They take 29,000 or 53,000 records/s, so the faster ones would hold their connections almost twice as long, and connections are the limit.
+- Under turns, which release transfers in order and so keep them together, scans fell from 27% of the CPU to 15%. That is what lockstep could gain: about 25 ns of 230.
+
+Scans cost about 60 ns a record in that first announcement, and 123 ns in `BenchmarkRepairScan` (134 before the tighter loop). The targets are 40 and 100.
+In a profile, two thirds of that are misses of the cache: decoding, reading and verifying blocks, and two merges that copy each batch.
+
+## The cost of a visit
+
+A first visit cost 3.0 ms: dials and handshakes 42%, the planner 20%, queries 10%, Go's scheduler 8%, garbage 5%, and the choice of its key 2 to 3%. The last needed no cache.
+X25519 was the largest single item, at 10%. With CIRCL's, `BenchmarkVisit/noise` took 1.81, 1.74 and 1.81 ms of CPU against 1.88, 1.89 and 1.97, in turn on loaded cores.
+That is twice the [earlier estimate](steady-state-cpu.md#not-built), and the code is shorter. The rest is signatures, system calls and stack growth, none over 8%.
+
+## What stands in the way
+
+- Nothing has run at full size since 0517994. With 60,000 peers and 30 million keys, the peers start in 20 s and take 8 GB, and the node peaked at 696 MiB during discovery.
+  No record was sent in those 200 s, and one hold of the planner's mutex took 1.1 s.
+- ChaCha20-Poly1305 is 27% of a node that only sends, and system calls 14%.
+- The report does not tell when half and 90% of the *peers* were done.
