@@ -16,6 +16,8 @@ The limit is about 0.23 µs a key, to decode, hash, sort and write it. The text 
 | A table for base32, one allocation for 50 keys, and a short path in `ValidateKey` | They were 20% of a sync's profile and 25% of a listing's | A binary body, which saves about 0.1 µs on each side, but fails against a node that is not upgraded yet |
 | A CAR section's CID is parsed in the buffer, and hashed for the count of distinct keys | `dataset sync` spent 3.7 µs a key in the command, and now 1.7 | |
 
+The changes were timed together, and with those of the keystore's core: [the figures](../../docs/performance.md#bulk-commands). The shares above are from profiles.
+
 ## What went wrong
 
 - **Skipping fingerprints removed listed keys.** The keys of a lost dataset count as unlisted, but did not start the fingerprints, so the removal pass saw none and took every key of the partition for unlisted.
@@ -25,5 +27,5 @@ The limit is about 0.23 µs a key, to decode, hash, sort and write it. The text 
 
 ## What stands in the way
 
-A sync reads as fast as one core of the command decodes and encodes text, and one of the daemon decodes it again. Only the phases after that use further cores.
+A sync reads as fast as one core of the command decodes and encodes text, and one of the daemon decodes it again. Only the phases after that use further cores, so 8 cores are 19% faster than 2.
 The count of distinct keys and a second read of the first 50,000 are a third of what `dataset sync` spends on a large file.

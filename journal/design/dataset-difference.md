@@ -51,5 +51,8 @@ One run each, among 20 million keys, with the daemon on 2 cores of a machine who
 
 A further change lets the holders' read also answer the lookup of the key, which was 24% of the profile of `deny`.
 
+At 100 million keys a store with datasets took 78.7 bytes a key, and one without 45.4. [The rates there](../../docs/performance.md#bulk-commands) meet the targets of a replacement, of a large removal and of `remove`.
+They miss those of a small dataset's removal and of `deny`.
+
 **What stands in the way.** A key's holders can be in any table of its partition, and no filter covers them, so a removal copies and checksums one 8 KiB block of each: 38% of its profile is `pread`.
 Batches share blocks only in small tables. Smaller blocks would cost scans and index memory.
