@@ -68,7 +68,7 @@ type Plan struct {
 	// MonthlyEgressBytes is AverageBandwidth and VisitBandwidth over 30 days. It errs high, because the latter includes the replies.
 	MonthlyEgressBytes int64 `json:"monthly_egress_bytes"`
 	DiskBytes          int64 `json:"disk_bytes"`
-	// MemoryBytes includes the page cache of the keystore's filters.
+	// MemoryBytes includes the page cache of the keystore's fingerprints.
 	MemoryBytes int64 `json:"memory_bytes"`
 }
 

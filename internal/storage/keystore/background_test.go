@@ -246,3 +246,14 @@ func TestStoresShareMemoryBudget(t *testing.T) {
 		require.Zero(t, budget.batches.size)
 	})
 }
+
+func TestBackupSucceedsWithoutFingerprintFiles(t *testing.T) {
+	runWithStore(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
+		require.NoError(t, store.root.Child(filterDirectory).RemoveFile(store.fingerprints.ListNames()[0]))
+		require.NoError(t, store.Backup(t.Context(), "/backup"))
+		restored, err := Open("/backup", Options{FS: disk})
+		require.NoError(t, err)
+		defer restored.Close()
+		requireNoDuplicates(t, restored, keys[:500])
+	})
+}

@@ -124,8 +124,10 @@ func (b *backupWriter) copyFiles(ctx context.Context, target *Store, isVerified 
 		err = cmp.Or(err, root.Child(tableDirectory).WriteFile(name, content))
 	}
 	for _, name := range source.filterNames {
-		if err == nil {
-			err = b.linkOrCopyFile(ctx, root, filterDirectory, name)
+		if err != nil {
+			return err
+		} else if err = b.linkOrCopyFile(ctx, root, filterDirectory, name); errors.Is(err, os.ErrNotExist) {
+			err = nil // The copy rebuilds missing fingerprints.
 		}
 	}
 	if err == nil {

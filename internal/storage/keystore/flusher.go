@@ -45,7 +45,7 @@ func (f *flusher) startDueFlushes() (err error) {
 		return err
 	}
 	// One flush at a time leaves the other cores to calls, for as long as it keeps up.
-	for s.checkOpen() == nil && (f.runningCount == 0 || f.runningCount < min(1+runtime.GOMAXPROCS(0)/2, maxFlushes) && s.areFlushesBehind()) {
+	for s.checkOpen() == nil && (f.runningCount == 0 || f.runningCount < min(1+(runtime.GOMAXPROCS(0)+1)/2, maxFlushes) && s.areFlushesBehind()) {
 		index, isDue := f.pickPartition(s.view.Load())
 		if !isDue {
 			break

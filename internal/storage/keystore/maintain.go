@@ -107,6 +107,9 @@ func (m *maintainer) maintainStore() bool {
 	err = s.health.countDiskError(errors.Join(err, s.salvager.getFailure(), m.recoverLog()))
 	m.allocateReservedFiles()
 	m.publishOutcome(err)
+	if !s.isBufferFull(false) {
+		s.flushed.notify() // Another store of the MemoryBudget may have made room.
+	}
 	return err == nil
 }
 
