@@ -38,3 +38,27 @@ than about a million keys behind the others pays for its own scan, as does a rep
 Invalidating a page on each write would not work: at 40,000 keys/s every page of a 1-million-key store changes 40 times a
 second. A page instead records its commit, and later changes are merged in from the runs. Pages for new keys have an index of
 their own, so that they do not replace the pages that a sweep is reading.
+
+## Decoding blocks directly
+
+At full size a scan cost 467 ns a record in a load and 780 in a repair, and the flusher waited for the mutex of Pebble's block cache. A scan now reads each table through the block index,
+drops an old row by the last bytes of its suffix, and merges 16-byte entries. A row is live unless some table deletes it, so the order of the tables does not matter.
+
+This change by itself, on one store of 100 million keys that 0517994 wrote, on a loaded machine. One run each, in CPU ns for each listed key, with equal checksums of the results:
+
+| Newest share of the commits | Pebble's iterator | Direct | With the position read straight from the suffix |
+|---|---|---|---|
+| All | 323 | 136 | 125 |
+| 30% | 813 | 391 | 370 |
+| 10% | 1,476 | 377 | 341 |
+| 3% | 4,409 | 1,117 | 1,016 |
+| 0.3% | 9,139 | 2,049 | 1,841 |
+
+The limit is about 22 ns for each row that is read. The `pread` is a fifth of the time, and decoding two fifths. A sparse scan still reads every block in which a compaction has mixed new keys with old ones,
+so it depends on the 21 peers of a region sharing it. Larger upper levels keep new keys apart for longer: with them the newest 30% of 8 million keys cost 104 ns, against 671.
+
+A snapshot reads directly too, and drops the rows above its commit, until its partition loses a key. Only then does it need Pebble's snapshot.
+
+`TestScanYieldsBetweenSparsePages` failed 1 run in 20. It needed the old and the new keys in one table. A first guess, that the two commits always raced with a flush, was wrong:
+usually nothing is flushed. On 0517994, the one failure in 1,200 logged runs was the only run in which the first commit had been flushed alone. A commit publishes its runs before its key count, so a maintainer that is still in its
+first pass can see them with the buffer of an empty store. That early flush is harmless. The test now has a buffer that it cannot fill.
