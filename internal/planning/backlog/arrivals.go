@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/planning/ledger"
 )
 
@@ -70,4 +71,10 @@ func (b *Backlog) CountAddedAfter(sequence ledger.Sequence) int64 {
 		return b.addedCount
 	}
 	return b.addedCount - b.arrivals[index-1].addedCount
+}
+
+// EstimateReleasedAfter returns about how many released keys of positions were added after the commit sequence.
+func (b *Backlog) EstimateReleasedAfter(positions keyspace.Set, sequence ledger.Sequence) float64 {
+	laterShare := float64(b.CountAddedAfter(sequence)-b.held.GetTotal()) / float64(1+b.saved.GetTotal()-b.held.GetTotal())
+	return min(max(laterShare, 0), 1) * b.released.EstimateCount(positions)
 }

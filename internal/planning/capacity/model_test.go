@@ -101,13 +101,11 @@ func TestPolicyBuysExtraReplicasOnlyWhereDialsAreScarce(t *testing.T) {
 	ample := capacity.ChoosePolicy(conditions, capacity.Policy{})
 	require.Equal(t, capacity.MinHolderCount, ample.HolderCount)
 	require.False(t, ample.IsSessionLimited || ample.AreDialsScarce)
-	require.Zero(t, ample.GetRepairDelay(1))
 
 	conditions.DialBudget = 20
 	scarce := capacity.ChoosePolicy(conditions, ample)
 	require.Greater(t, scarce.HolderCount, capacity.MinHolderCount)
 	require.True(t, scarce.IsSessionLimited && scarce.AreDialsScarce)
-	require.Zero(t, scarce.GetRepairDelay(5), "a key at the limit of findability does not wait")
 
 	conditions.MeasuredChurn = 0
 	require.Equal(t, capacity.MinHolderCount, capacity.ChoosePolicy(conditions, scarce).HolderCount)

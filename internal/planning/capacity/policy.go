@@ -28,9 +28,6 @@ const (
 	// Churn is transient if young peers stay for under 6 h, and mature ones leave at under 1% an hour.
 	minTransientYoungChurn  = 3.7
 	maxTransientMatureChurn = 0.22
-	// transientDeficit is the allowed deficit then. A value of 2 saves a further 17% of the records, but
-	// leaves too little margin when the kind of churn changes: see journal/design/repair-by-need.md.
-	transientDeficit = 1
 )
 
 // CountProbes returns the probes per peer and churn period, in proportion to churn
@@ -53,6 +50,8 @@ func (u UptimeChurn) isTransient(margin float64) bool {
 type Conditions struct {
 	// Churn is the share of peers per churn period that are expected to leave, and MeasuredChurn the share that were seen to.
 	Churn, MeasuredChurn float64
+	// SteadyChurn is the lasting part of Churn, to which a single mass departure does not add.
+	SteadyChurn float64
 	// DialBudget and SessionBudget are the visits per peer and churn period that the dial rate and the connections allow.
 	DialBudget, SessionBudget float64
 	// RecordBudget is the records per peer and churn period that the link carries, or 0 without a known limit.
@@ -65,8 +64,8 @@ type Conditions struct {
 type Policy struct {
 	// HolderCount is the number of reliable peers that receive each key.
 	HolderCount int
-	// AllowedDeficit is how many young peers among the closest may lack an established key.
-	AllowedDeficit int
+	// IsChurnTransient is set if young peers leave so soon that their records are worth sending only to keys that need them.
+	IsChurnTransient bool
 	// VisitBudget is the visits per peer and churn period that the limits allow.
 	VisitBudget float64
 	// ProbeBudget is the part of VisitBudget that probes may take from transfers.
@@ -80,33 +79,21 @@ type Policy struct {
 // ChoosePolicy returns the policy for c. Where dials are scarce it buys safety with
 // extra replicas. The previous policy adds hysteresis, because each change of those costs records.
 func ChoosePolicy(c Conditions, previous Policy) Policy {
-	neededVisits, visitBudget := visitsPerProbe*CountProbes(c.Churn), min(c.DialBudget, c.SessionBudget)
+	// After a mass departure the link, and not the visits, limits the recovery.
+	neededVisits, visitBudget := visitsPerProbe*CountProbes(min(c.Churn, max(c.SteadyChurn, ReferenceChurn))), min(c.DialBudget, c.SessionBudget)
 	countHolders := func(margin float64) int {
 		if margin*c.MeasuredChurn/c.DialBudget < minExtraReplicaChurn || c.IsLinkSaturated {
 			return MinHolderCount
 		}
 		return int(min(MinHolderCount+margin*neededVisits/c.DialBudget, maxHolderCount))
 	}
-	allowedDeficit := 0
-	if neededVisits <= visitBudget && (c.Uptimes.isTransient(1) || previous.AllowedDeficit > 0 && c.Uptimes.isTransient(1.5)) {
-		allowedDeficit = transientDeficit
-	}
 	return Policy{
-		AllowedDeficit:   allowedDeficit,
+		IsChurnTransient: neededVisits <= visitBudget && (c.Uptimes.isTransient(1) || previous.IsChurnTransient && c.Uptimes.isTransient(1.5)),
 		HolderCount:      min(max(previous.HolderCount, countHolders(1)), countHolders(1.5)),
 		VisitBudget:      visitBudget,
 		ProbeBudget:      visitBudget / visitsPerProbe,
 		IsSessionLimited: neededVisits > visitBudget,
 		AreDialsScarce:   neededVisits > c.DialBudget,
-		AreProbesCostly:  c.RecordBudget > 0 && neededVisits > costlyProbeShare*c.RecordBudget,
+		AreProbesCostly:  c.RecordBudget > 0 && visitsPerProbe*CountProbes(c.Churn) > costlyProbeShare*c.RecordBudget,
 	}
-}
-
-// GetRepairDelay returns the share of the churn period for which a repair waits for a visit that carries it anyway.
-func (p Policy) GetRepairDelay(deficit int) float64 {
-	const minUrgentDeficit = 3
-	if !p.IsSessionLimited || deficit >= minUrgentDeficit {
-		return 0
-	}
-	return min(1/p.ProbeBudget, 0.5) / float64(deficit*deficit)
 }

@@ -209,8 +209,8 @@ type KeyIndex interface {
 
 // Difference is what a peer should hold and has not acknowledged.
 type Difference struct {
-	// Missing is the positions of which the peer has acknowledged nothing.
-	Missing keyspace.Set
+	// Missing is the positions of which the peer has acknowledged nothing since the cutoff. Expired is the part that it has before.
+	Missing, Expired keyspace.Set
 	// New is the keys that were saved after the peer acknowledged their positions. Their UpTo is not set.
 	New []Selection
 	// Due is the positions whose records need renewal. It may overlap New.
@@ -224,11 +224,18 @@ type Difference struct {
 // HasAbsentKeys reports whether the peer lacks a record, and not only a renewal.
 func (d Difference) HasAbsentKeys() bool { return !d.Missing.IsEmpty() || len(d.New) > 0 }
 
-// Compare returns what the peer lacks of the keys in assignment.
-func (l Ledger) Compare(assignment keyspace.Set, keys KeyIndex) Difference {
+// GetAbsentPositions returns the positions of Missing and of New.
+func (d Difference) GetAbsentPositions() keyspace.Set { return d.Missing.Union(JoinPositions(d.New)) }
+
+// Compare returns what the peer lacks of the keys in assignment. Records that were sent before cutoff count as missing.
+func (l Ledger) Compare(assignment keyspace.Set, keys KeyIndex, cutoff clock.Wall) Difference {
 	difference := Difference{Missing: assignment}
 	for _, e := range l {
 		held := e.Positions.Intersect(assignment)
+		if e.SentAfter < cutoff && e.Sequence > 0 {
+			difference.Expired = difference.Expired.Union(held)
+			continue
+		}
 		difference.Missing = difference.Missing.Subtract(held)
 		if e.Due && keys.MayHaveKeys(held, 0) {
 			difference.Due, difference.IsDueBySlot = difference.Due.Union(held), difference.IsDueBySlot || !e.RenewsByAge
@@ -239,15 +246,15 @@ func (l Ledger) Compare(assignment keyspace.Set, keys KeyIndex) Difference {
 		}
 	}
 	if !keys.MayHaveKeys(difference.Missing, 0) {
-		difference.Missing = keyspace.Set{}
+		difference.Missing, difference.Expired = keyspace.Set{}, keyspace.Set{}
 	}
 	return difference
 }
 
-// SelectSentBefore returns the positions of the entries whose SentAfter is before cutoff.
-func (l Ledger) SelectSentBefore(cutoff clock.Wall) (positions keyspace.Set) {
+// Select returns the positions of the entries that satisfy isSelected.
+func (l Ledger) Select(isSelected func(Entry) bool) (positions keyspace.Set) {
 	for _, e := range l {
-		if e.SentAfter < cutoff {
+		if isSelected(e) {
 			positions = positions.Union(e.Positions)
 		}
 	}
@@ -255,7 +262,7 @@ func (l Ledger) SelectSentBefore(cutoff clock.Wall) (positions keyspace.Set) {
 }
 
 // GetPositions returns the positions of all entries.
-func (l Ledger) GetPositions() keyspace.Set { return l.SelectSentBefore(math.MaxInt64) }
+func (l Ledger) GetPositions() keyspace.Set { return l.Select(func(Entry) bool { return true }) }
 
 // FindEntry returns the entry that contains position, or a zero entry.
 func (l Ledger) FindEntry(position keyspace.Position) Entry {

@@ -93,15 +93,15 @@ func TestCompareReturnsWhatThePeerLacks(t *testing.T) {
 	l.AcknowledgeAll(selectCells(4, 5), 5, 300)
 	l.MarkDue(selectCells(2, 5), 200)
 
-	difference := l.Compare(selectCells(1, 7), latestSequences{1: 5, 2: 5, 4: 6, 7: 1})
+	difference := l.Compare(selectCells(1, 7), latestSequences{1: 5, 2: 5, 4: 6, 7: 1}, 0)
 	require.Equal(t, selectCells(6, 7), difference.Missing)
 	require.Equal(t, []ledger.Selection{{Positions: selectCells(4, 5), After: 5}}, difference.New)
 	require.Equal(t, selectCells(2, 3), difference.Due)
 	require.EqualValues(t, 100, difference.DueSentAfter)
 	require.True(t, difference.HasAbsentKeys())
 
-	require.Zero(t, l.Compare(selectCells(1, 7), latestSequences{0: 9, 1: 5}), "positions without keys need nothing")
-	require.False(t, l.Compare(selectCells(1, 7), latestSequences{2: 5}).HasAbsentKeys())
+	require.Zero(t, l.Compare(selectCells(1, 7), latestSequences{0: 9, 1: 5}, 0), "positions without keys need nothing")
+	require.False(t, l.Compare(selectCells(1, 7), latestSequences{2: 5}, 0).HasAbsentKeys())
 }
 
 func TestDropExpiredKeepsAssignedAndUnexpiredRecords(t *testing.T) {
@@ -126,4 +126,11 @@ func TestFirstKeysOfPositionsSetTheirAge(t *testing.T) {
 	l := ledger.Ledger{{Positions: selectCells(0, 0), SentAfter: 100, Due: true}, {Positions: selectCells(1, 1), Sequence: 1, SentAfter: 100}}
 	l.AcknowledgeNew(selectCells(0, 1), 2, 200)
 	require.Equal(t, ledger.Ledger{{Positions: selectCells(0, 0), Sequence: 2, SentAfter: 200}, {Positions: selectCells(1, 1), Sequence: 2, SentAfter: 100}}, l)
+}
+
+func TestRecordsNearTheirExpiryCountAsMissing(t *testing.T) {
+	var l ledger.Ledger
+	l.AcknowledgeAll(selectCells(0, 0), 5, 100)
+	l.AcknowledgeAll(selectCells(1, 1), 5, 200)
+	require.Equal(t, ledger.Difference{Missing: selectCells(0, 0), Expired: selectCells(0, 0)}, l.Compare(selectCells(0, 1), latestSequences{0: 5, 1: 5}, 150))
 }

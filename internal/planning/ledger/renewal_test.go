@@ -29,7 +29,7 @@ func TestEveryRecordIsRenewedWithinACycle(t *testing.T) {
 			l.MarkDue(slot, now-freshAge)
 			next := l.MarkAged(now-cycle, false)
 			require.True(t, next == 0 || next > now-cycle)
-			due := l.Compare(selectCells(0, cellCount-1), keys).Due
+			due := l.Compare(selectCells(0, cellCount-1), keys, 0).Due
 			l.AcknowledgeRenewal(due, 1, now)
 			l.Compact(6)
 			for cell := range keys {
@@ -51,15 +51,15 @@ func TestSlotSkipsRecordsThatRenewByAge(t *testing.T) {
 	l.AcknowledgeAll(selectCells(0, 1), 1, 100)
 	l.RenewByAge(selectCells(1, 1))
 	l.MarkDue(selectCells(0, 1), 200)
-	require.Equal(t, selectCells(0, 0), l.Compare(selectCells(0, 1), keys).Due)
+	require.Equal(t, selectCells(0, 0), l.Compare(selectCells(0, 1), keys, 0).Due)
 	l.AcknowledgeRenewal(selectCells(0, 0), 1, 200)
 
 	require.EqualValues(t, 100, l.MarkAged(99, false))
 	require.Zero(t, l.MarkAged(300, false))
-	require.Equal(t, selectCells(1, 1), l.Compare(selectCells(0, 1), keys).Due)
+	require.Equal(t, selectCells(1, 1), l.Compare(selectCells(0, 1), keys, 0).Due)
 
 	l.Backdate(keyspace.FullRange().Set(), 150)
-	difference := l.Compare(selectCells(0, 1), keys)
+	difference := l.Compare(selectCells(0, 1), keys, 0)
 	require.Equal(t, selectCells(0, 1), difference.Due)
 	require.EqualValues(t, 100, difference.DueSentAfter)
 }

@@ -68,6 +68,9 @@ func (s *ProbeSchedule) Now() ProbeTime { return s.now }
 // Period returns the time between two probes of a peer.
 func (s *ProbeSchedule) Period() time.Duration { return s.period }
 
+// MakeAllDue makes every scheduled probe due now.
+func (s *ProbeSchedule) MakeAllDue() { s.now = s.now.Add(MaxProbeJitter) }
+
 // GetTimeUntil returns the time until at, at the current period.
 func (s *ProbeSchedule) GetTimeUntil(at ProbeTime) time.Duration {
 	return clock.Scale(s.period, float64(at-s.now)) + time.Microsecond

@@ -68,6 +68,15 @@ func (t *Table) computeAssignment(p *Peer) keyspace.Set {
 	return index.clusters.extendAssignment(t.assignClosest(p, index.live, index.reliable, maxHolderCount), p.position)
 }
 
+// AssignClosest returns the part of the assignment of p for which it is one of the count closest reliable peers.
+func (t *Table) AssignClosest(p *Peer, count int) keyspace.Set {
+	reliable := t.unsuspected.reliable
+	if t.unsuspected.judgeSuspect(p) {
+		reliable = t.reliable
+	}
+	return reliable.Assign(p.position, count).Intersect(t.GetAssignment(p))
+}
+
 func (t *Table) assignClosest(p *Peer, live, reliable keyspace.Population, maxRank int) keyspace.Set {
 	assignment := reliable.Assign(p.position, t.config.HolderCount)
 	if len(reliable) < len(live) {

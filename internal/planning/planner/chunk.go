@@ -30,31 +30,41 @@ func (p *Planner) NextChunk(task *Task) (scheduler.Chunk, bool) {
 	needs := p.assessNeeds(state)
 	// Keys that arrive during a visit wait for the next one, unless they are many.
 	needs.list = slices.DeleteFunc(needs.list, func(n need) bool {
-		return n.content == contentAbsent && n.work.Kind == scheduler.NewKeys && task.hasSentNewKeys && n.recordCount < smallChunkSize
+		isRecurring := n.isPaced || n.content == contentAbsent && n.work.Kind == scheduler.Floor && needs.values.Highest == 0
+		return isRecurring && task.hasSentNewKeys && n.recordCount < smallChunkSize
 	})
 	needs.list = p.selectSendableNeeds(state, needs.list)
 	isOnlyLaneLeft := len(needs.list) == 1 && needs.list[0].content == contentLane && state.prioritySince > task.phaseStart
 	if len(needs.list) == 0 || isOnlyLaneLeft && task.hasSentPriorityKeys || task.isCancelled {
 		return scheduler.Chunk{}, false
 	}
-	next := needs.list[0]
+	// Any record carries the addresses.
+	next, addrs := needs.list[0], needs.list[len(needs.list)-1]
 	for _, n := range needs.list[1:] {
-		if p.queue.IsBefore(n.work, next.work) {
+		if n.content != contentAddrs && p.queue.IsBefore(n.work, next.work) {
 			next = n
 		}
 	}
-	if !p.queue.Continue(task.session, next.work, next.recordCount, p.clock.Since(task.phaseStart)) {
-		return scheduler.Chunk{}, false
+	minValue, maySend := scheduler.Value(0), false
+	if next.content != contentAddrs {
+		minValue, maySend = p.queue.Continue(task.session, next.work, next.recordCount, p.clock.Since(task.phaseStart))
+	}
+	if !maySend {
+		if next = addrs; next.content != contentAddrs {
+			return scheduler.Chunk{}, false
+		}
+		p.queue.Assign(task.session, next.work, 1)
 	}
 	task.hasSentPriorityKeys = task.hasSentPriorityKeys || next.content == contentLane || next.content == contentAbsent && state.prioritySince != 0
-	if next.includesAbsent {
+	if next.includesAbsent && needs.list[0].content == contentAbsent {
 		// The released keys may include those of the lane, which are then not sent twice.
-		next = needs.list[0]
+		next, minValue = needs.list[0], 0
 	}
 	p.invalidateChangedAddrs(state)
-	d := p.buildDelivery(task, needs, next)
+	d := p.buildDelivery(task, needs, next, minValue)
 	d.TimeLimit, d.KeyLimit = p.getChunkTime(state), state.keyLimit
 	task.inFlight, state.wasSentBeforeLookup = &d, !p.maySend(state)
+	p.peers.updateBounds(state)
 	return d.Chunk, true
 }
 
@@ -63,13 +73,14 @@ func (p *Planner) getChunkTime(state *peerState) time.Duration {
 	return max(p.periods.chunk, min(minTime, p.periods.maxPacing))
 }
 
-func (p *Planner) buildDelivery(task *Task, needs peerNeeds, next need) delivery {
+func (p *Planner) buildDelivery(task *Task, needs peerNeeds, next need, minValue scheduler.Value) delivery {
 	state := task.state
 	switch next.content {
 	case contentDue:
 		if state.keyLimit > 0 && next.recordCount > float64(state.keyLimit) {
 			// The oldest records go first, because the visit may end before the others.
-			needs.Due = needs.Due.Intersect(state.ledger.SelectSentBefore(needs.DueSentAfter.Add(p.periods.establish)))
+			cutoff := needs.DueSentAfter.Add(p.periods.establish)
+			needs.Due = needs.Due.Intersect(state.ledger.Select(func(e ledger.Entry) bool { return e.SentAfter < cutoff }))
 		}
 		return p.buildDueDelivery(needs.Difference)
 	case contentEmptied:
@@ -80,30 +91,47 @@ func (p *Planner) buildDelivery(task *Task, needs peerNeeds, next need) delivery
 		return p.newDelivery(contentAddrs, scheduler.Chunk{Positions: keyspace.Range{First: task.queried, Last: task.queried}.Set(), KeyPositions: []keyspace.Position{task.queried}})
 	}
 	positions := keyspace.FullRange().Set()
-	if needs.deficits.Highest > 0 && !task.wasLastChunkEmpty {
-		positions = p.selectRepairPositions(state, needs, next.recordCount)
+	if !task.wasLastChunkEmpty {
+		positions = p.selectAbsentPositions(state, needs, next, minValue)
 	}
 	d := p.buildAbsentDelivery(needs.Difference, positions)
-	if needs.deficits.Highest > 0 {
-		// The chunk counts as delivered, so peers that lack the same keys send different ones.
-		p.setMissingPositions(state, needs.missing.Subtract(d.Positions))
+	// The chunk counts as delivered, so peers that lack the same keys send different ones.
+	p.setDeficit(state, state.deficit.Subtract(d.Positions))
+	d.isWholeNeed, d.hasAllNewKeys = positions.IsFull(), needs.newPositions.Subtract(positions).IsEmpty()
+	if d.newRecords = state.newRecords; p.isReplacement(state, d.all) {
+		// Records that have expired keep their slot.
+		d.repaired = d.all.Subtract(state.ledger.Select(func(e ledger.Entry) bool { return e.Sequence > 0 && !e.RenewsByAge }))
 	}
-	d.isWholeNeed, d.newRecords, d.isRepair = positions.IsFull(), state.newRecords, p.isReplacement(state, d.all)
 	return d
 }
 
-// selectRepairPositions returns the positions with the highest deficits that the peer takes in one chunk, out of its recordCount records.
-func (p *Planner) selectRepairPositions(state *peerState, needs peerNeeds, recordCount float64) keyspace.Set {
-	chunkSize := float64(state.keyLimit)
+// selectAbsentPositions returns the positions with the highest values, down to minValue, that the peer takes in one chunk.
+func (p *Planner) selectAbsentPositions(state *peerState, needs peerNeeds, next need, minValue scheduler.Value) keyspace.Set {
+	highest, chunkSize := needs.values.Highest, float64(state.keyLimit)
 	switch {
-	case recordCount <= cmp.Or(chunkSize, 1), chunkSize == 0 && needs.deficits.Highest == 1:
+	case next.work.Kind == scheduler.NewKeys:
+	case highest == 0:
 		return keyspace.FullRange().Set()
+	case next.recordCount <= cmp.Or(chunkSize, 1):
 	case chunkSize == 0:
-		return needs.deficits.SelectHighest(needs.deficits.Highest, math.Inf(1))
+		// The chunk may end anywhere.
+		minValue = max(minValue, scheduler.CarriedShare*highest)
+	default:
+		// Where the peer lacks only the new keys, a chunk covers more positions.
+		keyCount := p.getRepairedKeys(state).EstimateCount(needs.GetAbsentPositions())
+		return needs.values.SelectHighest(min(minValue, highest), keyCount*chunkSize/next.recordCount)
 	}
-	// Where the peer lacks only the new keys, a chunk covers more positions.
-	keyCount := p.getRepairedKeys(state).EstimateCount(needs.Missing.Union(ledger.JoinPositions(needs.New)))
-	return needs.deficits.SelectHighest(1, keyCount*chunkSize/recordCount)
+	if minValue <= scheduler.ValueExtraReplica {
+		return keyspace.FullRange().Set()
+	}
+	if next.work.Kind != scheduler.NewKeys {
+		minValue = min(minValue, highest)
+	}
+	positions := needs.values.SelectHighest(minValue, math.Inf(1))
+	if minValue <= scheduler.ValueNewKey || next.work.Kind == scheduler.NewKeys {
+		positions = positions.Union(needs.newPositions)
+	}
+	return positions
 }
 
 // FinishChunk reports how the chunk of task ended, and what the peer acknowledged.
@@ -124,10 +152,13 @@ func (p *Planner) FinishChunk(task *Task, progress scheduler.Progress, result Re
 		state.RecordAddrsSent(d.sentAfter)
 	}
 	switch {
-	case d.content == contentAbsent && d.isWholeNeed && isComplete:
-		// Whatever the peer lacks now was released during the chunk.
-		state.absentSince, state.newRecords, task.hasSentNewKeys = 0, max(0, state.newRecords-d.newRecords), true
-		if p.table.Audits.IsAuditUrgent(state.Peer) {
+	case d.content == contentAbsent && d.hasAllNewKeys && isComplete && (d.isWholeNeed || state.newSince != 0):
+		// Whatever new keys the peer lacks now were released during the chunk.
+		state.newSince, state.newRecords, task.hasSentNewKeys = 0, max(0, state.newRecords-d.newRecords), true
+		if d.isWholeNeed {
+			state.absentSince = 0
+		}
+		if d.isWholeNeed && p.table.Audits.IsAuditUrgent(state.Peer) {
 			state.nextProbe = p.probes.Now()
 		}
 	case d.content == contentAbsent:
@@ -136,7 +167,6 @@ func (p *Planner) FinishChunk(task *Task, progress scheduler.Progress, result Re
 		state.prioritySince = 0
 	}
 	p.queue.RecordChunk(task.session, elapsed)
-	p.creditFloor(task, d, progress)
 	if result == ResultLocalFailure || task.isCancelled {
 		return
 	}
@@ -152,25 +182,6 @@ func (p *Planner) FinishChunk(task *Task, progress scheduler.Progress, result Re
 		state.limit = p.estimator.UpdatePeerLimit(state.limit, state.rate, sample, p.clock.Wall())
 	}
 	p.table.RecordChunk(state.Peer, hasFailed, progress.RecordCount > 0 && !progress.Positions.IsEmpty())
-}
-
-// creditFloor counts the progress of d toward the pace of the renewals or of the new keys.
-func (p *Planner) creditFloor(task *Task, d *delivery, progress scheduler.Progress) {
-	switch {
-	case progress.IsReconciled:
-		p.queue.CreditRenewal(int(p.backlog.Released().EstimateCount(d.Positions)))
-	case d.content == contentDue:
-		p.queue.CreditRenewal(progress.RecordCount)
-	case d.content == contentAbsent:
-		recordCount, completedShare := progress.RecordCount, 0.0
-		if task.session.Kind() != scheduler.NewKeys {
-			recordCount = min(recordCount, int(d.newRecords))
-		}
-		if recordCount > 0 && d.isWholeNeed && progress.Positions == d.Positions && p.getReleaseWindow() > 2*p.countNewRecords() {
-			completedShare = 1 / float64(1+len(p.table.Live()))
-		}
-		p.queue.CreditNewKeys(recordCount, completedShare)
-	}
 }
 
 // sweepChunk applies a slot to a chunk in flight. One that predates a remove is

@@ -25,10 +25,12 @@ type delivery struct {
 	swept keyspace.Set
 	// emptied is the positions of a contentEmptied that have no released key.
 	emptied keyspace.Set
-	// isRepair is set if the peer is a replacement, whose records then renew by age.
-	isRepair bool
+	// repaired is the part of all at which the peer replaces a holder. Its records there renew by age.
+	repaired keyspace.Set
 	// isWholeNeed is set if the peer needed nothing else of this content.
 	isWholeNeed bool
+	// hasAllNewKeys is set if the chunk covers peerNeeds.newPositions.
+	hasAllNewKeys bool
 
 	// These are the values at the start of the chunk.
 	estimatorState         capacity.ChunkStart
@@ -60,7 +62,7 @@ func (d *delivery) selectReleased(selections ...ledger.Selection) (selected []le
 
 // buildAbsentDelivery returns the released keys in positions that a peer lacks.
 func (p *Planner) buildAbsentDelivery(difference ledger.Difference, positions keyspace.Set) delivery {
-	d := p.newDelivery(contentAbsent, scheduler.Chunk{Positions: difference.Missing.Union(ledger.JoinPositions(difference.New)).Intersect(positions)})
+	d := p.newDelivery(contentAbsent, scheduler.Chunk{Positions: difference.GetAbsentPositions().Intersect(positions)})
 	d.all, d.released = difference.Missing.Intersect(positions), p.backlog.SelectReleased(d.Positions)
 	d.Selections = append(d.selectReleased(ledger.Selection{Positions: d.all}), d.selectReleased(difference.New...)...)
 	return d
@@ -130,9 +132,7 @@ func (p *Planner) acknowledge(state *peerState, d *delivery, progress scheduler.
 			continue
 		}
 		state.ledger.AcknowledgeAll(positions, released.UpTo, d.sentAfter)
-		if d.isRepair {
-			state.ledger.RenewByAge(positions)
-		}
+		state.ledger.RenewByAge(positions.Intersect(d.repaired))
 	}
 	p.excludeFromAuditBaseline(state, keyspace.Set{})
 	p.recordExtraReplicaPositions(state, d.all.Intersect(progress.Positions))

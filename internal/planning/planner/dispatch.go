@@ -6,6 +6,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/keysweep/keysweep/internal/planning/clock"
+	"github.com/keysweep/keysweep/internal/planning/peertable"
 	"github.com/keysweep/keysweep/internal/planning/scheduler"
 )
 
@@ -13,6 +14,13 @@ import (
 const (
 	maxUnadmittedTasks = 16
 	maxUnadmittedTime  = time.Second
+)
+
+// maxPollCost bounds the work of one event, in units of about 2 µs. What is left continues after resumeDelay.
+const (
+	maxPollCost    = 2048
+	schedulingCost = 4
+	resumeDelay    = time.Microsecond
 )
 
 // Actions is what the caller must do after Poll.
@@ -38,23 +46,37 @@ type dispatchState struct {
 	nextReference clock.Instant
 	onlineAt      clock.Instant
 	cancelled     []*Task
-	// staleDeficits holds the peers with isDeficitStale.
-	staleDeficits []*peerState
-	lookups       prefix16Lookups
+	// faultEndedAt is the start of the node, or the end of its last pause or outage.
+	faultEndedAt clock.Instant
+	// staleValues holds the peers with isValueStale.
+	staleValues []*peerState
+	// cost is the work since the last Poll.
+	cost    int
+	lookups prefix16Lookups
 	// These are the next runs of the periodic steps.
 	nextReview, nextSurvey, nextEstablish clock.Instant
+	deficitBuffer                         []*scheduler.Deficit
 	workBuffer                            []scheduler.Work
 }
 
 // Poll fires the timers that are due and returns the tasks to start and to cancel.
 func (p *Planner) Poll() Actions {
 	now, d := p.clock.Now(), &p.dispatch
+	d.cost = 0
 	p.runPeriodicSteps()
 	p.runSlots()
-	for handle, isDue := p.probeTimers.PopDue(p.probes.Now()); isDue; handle, isDue = p.probeTimers.PopDue(p.probes.Now()) {
-		p.table.MarkChanged(p.peers.byIndex[handle.Index].Peer)
+	for ; d.cost < maxPollCost; d.cost++ {
+		handle, isDue := p.probeTimers.PopDue(p.probes.Now())
+		if !isDue {
+			break
+		}
+		p.schedulePeer(p.peers.byIndex[handle.Index])
 	}
-	for handle, isDue := p.timers.PopDue(now); isDue; handle, isDue = p.timers.PopDue(now) {
+	for range maxPollCost {
+		handle, isDue := p.timers.PopDue(now)
+		if !isDue {
+			break
+		}
 		state := p.peers.byIndex[handle.Index]
 		if p.table.MarkChanged(state.Peer); state.task != nil {
 			p.handleLateAnswer(state.task)
@@ -64,11 +86,16 @@ func (p *Planner) Poll() Actions {
 
 	actions, wakeAt := Actions{Cancel: d.cancelled}, d.pausedUntil
 	d.cancelled, d.isBacklogged = nil, false
+	isIncomplete := false
 	if p.monitor.IsInOutage() {
+		p.departures.Reset()
 		actions.Start, wakeAt = p.startCanaries()
 	} else if d.onlineAt = now; now >= d.pausedUntil {
+		// The first tasks do not wait until all changed peers are scheduled.
+		isIncomplete = d.cost >= maxPollCost
+		d.cost = min(d.cost, maxPollCost*3/4)
 		actions.Start = p.startQueuedTasks(actions.Start)
-		for p.releaseNextRegion() {
+		for d.cost < maxPollCost && p.releaseNextRegion() {
 			p.scheduleChangedPeers()
 			actions.Start = p.startQueuedTasks(actions.Start)
 		}
@@ -85,6 +112,10 @@ func (p *Planner) Poll() Actions {
 	if _, at, isFound := p.probeTimers.Peek(); isFound {
 		actions.WakeAfter = min(actions.WakeAfter, p.probes.GetTimeUntil(at))
 	}
+	if isIncomplete || d.cost >= maxPollCost || actions.WakeAfter <= 0 {
+		actions.WakeAfter = resumeDelay
+	}
+	d.cost = 0
 	return actions
 }
 
@@ -92,12 +123,12 @@ func (p *Planner) Poll() Actions {
 func (p *Planner) startQueuedTasks(tasks []*Task) []*Task {
 	d := &p.dispatch
 	maxUnadmitted := int(min(1+p.limits.DialRate*maxUnadmittedTime.Seconds(), maxUnadmittedTasks))
-	for tasks = p.startReference(tasks); d.unadmittedCount < maxUnadmitted; tasks = p.startReference(tasks) {
+	for tasks = p.startReference(tasks); d.unadmittedCount < maxUnadmitted && d.cost < maxPollCost; tasks = p.startReference(tasks) {
 		choice := p.queue.Peek(p.retries.HasToken())
 		if !choice.IsFound || !p.queue.HasFreeSession() {
 			break
 		}
-		if state := p.peers.byIndex[choice.Peer.Index]; state.isDeficitStale {
+		if state := p.peers.byIndex[choice.Peer.Index]; state.isValueStale || choice.Work.Kind == scheduler.Floor && state.floor.assessedAt != p.clock.Now() {
 			p.schedulePeer(state)
 		} else {
 			tasks = append(tasks, p.startTask(state, choice.Work))
@@ -110,7 +141,7 @@ func (p *Planner) startQueuedTasks(tasks []*Task) []*Task {
 
 func (p *Planner) startTask(state *peerState, work scheduler.Work) *Task {
 	task := &Task{Peer: state.Info(), state: state, phaseStart: p.clock.Now()}
-	difference := state.ledger.Compare(p.table.GetAssignment(state.Peer), p.backlog.Released())
+	difference := p.compareLedger(state)
 	recordCount := state.laneRecords
 	if work.Kind != scheduler.Priority {
 		recordCount = max(1, state.newRecords, p.backlog.Released().EstimateCount(difference.Missing.Union(difference.Due)))
@@ -123,7 +154,9 @@ func (p *Planner) startTask(state *peerState, work scheduler.Work) *Task {
 	if (work.Kind == scheduler.Retry || state.HasFailed()) && !p.monitor.IsInOutage() {
 		p.retries.Take()
 	}
-	state.task = task
+	if state.task = task; state.Status() == peertable.Live {
+		task.wasLive, task.failureChance = true, min(1, p.probes.EstimateChurn()*float64(p.clock.Since(state.LastAnswer()))/float64(p.periods.churn))
+	}
 	p.dispatch.unadmittedCount++
 	p.monitor.StartVisit(state.Peer)
 	p.setTimer(state, clock.Never)

@@ -64,8 +64,8 @@ func (p *Planner) findEmptiedPositions(state *peerState) (emptied keyspace.Set) 
 
 // assessEmptiedPositions returns the need of state to delete the removed keys of its emptied and unpruned positions.
 func (p *Planner) assessEmptiedPositions(state *peerState) (n need, isNeeded bool) {
-	isNeeded = p.trackSince(&state.emptiedSince, !state.unpruned.IsEmpty() || !p.findEmptiedPositions(state).IsEmpty())
-	return need{content: contentEmptied, work: scheduler.Work{Kind: scheduler.Background, Deadline: state.emptiedSince.Add(p.periods.churn / 2)}, recordCount: 1}, isNeeded
+	isNeeded = trackSince(&state.emptiedSince, p.clock.Now(), !state.unpruned.IsEmpty() || !p.findEmptiedPositions(state).IsEmpty())
+	return need{content: contentEmptied, work: scheduler.Work{Kind: scheduler.Transfer, Value: scheduler.ValueBackground, Deadline: state.emptiedSince.Add(p.periods.churn / 2)}, recordCount: 1}, isNeeded
 }
 
 // buildEmptiedDelivery returns a chunk without keys that deletes the removed keys of the emptied and unpruned positions of state.

@@ -76,7 +76,7 @@ func (p *Planner) markLaneHolders(keys []backlog.LaneKey) {
 func (p *Planner) assessLaneKeys(state *peerState, others []need) (n need, isNeeded bool) {
 	positions := p.lane.ListNeeded(p.getHolder(state), maxLaneChunkSize)
 	keyCount := len(positions)
-	if !p.trackSince(&state.prioritySince, keyCount > 0) {
+	if !trackSince(&state.prioritySince, p.clock.Now(), keyCount > 0) {
 		return need{}, false
 	}
 	// The position breaks ties, so that the holders of a key get it at about the same time.

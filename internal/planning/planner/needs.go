@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
-	"github.com/keysweep/keysweep/internal/planning/backlog"
-	"github.com/keysweep/keysweep/internal/planning/capacity"
 	"github.com/keysweep/keysweep/internal/planning/clock"
 	"github.com/keysweep/keysweep/internal/planning/ledger"
 	"github.com/keysweep/keysweep/internal/planning/scheduler"
@@ -16,7 +14,7 @@ import (
 type content uint8
 
 const (
-	// contentAbsent is released keys that the peer lacks.
+	// contentAbsent is released keys that the peer lacks, or whose records are near their expiry.
 	contentAbsent content = iota
 	contentDue
 	contentLane
@@ -35,6 +33,8 @@ type need struct {
 	notBefore clock.Instant
 	// changesAt is when work becomes more urgent, or 0.
 	changesAt clock.Instant
+	// isPaced is set if new keys may have caused the need, so that it recurs during an ingest.
+	isPaced bool
 	// includesAbsent is set if a need for lane keys is met by sending all released keys that the peer lacks.
 	includesAbsent bool
 }
@@ -42,61 +42,69 @@ type need struct {
 // peerNeeds is all that a live peer needs.
 type peerNeeds struct {
 	ledger.Difference
-	// missing is the peer's part of the deficit index.
-	missing  keyspace.Set
-	deficits scheduler.Deficits
-	list     []need
-	// agesAt is when further records become due by their age. maturesAt is when deferred keys are needed, or 0.
-	agesAt, maturesAt clock.Instant
+	// closest is the positions of which the peer is one of the closest. It is set only if it lacks keys or a renewal.
+	closest keyspace.Set
+	values  scheduler.ValueMap
+	// newPositions is where it lacks keys that have scheduler.ValueNewKey.
+	newPositions keyspace.Set
+	// list begins with the needs for contentAbsent.
+	list []need
+	// changesAt is the next time at which the needs change without an event.
+	changesAt clock.Instant
 }
 
 // trackSince keeps since at the time from which isPending has held, or at 0.
-func (p *Planner) trackSince(since *clock.Instant, isPending bool) bool {
+func trackSince(since *clock.Instant, now clock.Instant, isPending bool) bool {
 	if !isPending {
 		*since = 0
 	} else if *since == 0 {
-		*since = p.clock.Now()
+		*since = now
 	}
 	return isPending
 }
 
-// assessNeeds returns what a live peer without a chunk in flight needs, and updates its part of the deficits and of the release window.
+// compareLedger returns what state lacks of the released keys of its assignment.
+func (p *Planner) compareLedger(state *peerState) ledger.Difference {
+	return state.ledger.Compare(p.table.GetAssignment(state.Peer), p.backlog.Released(), p.clock.Wall().Add(-p.periods.usable))
+}
+
+// assessNeeds returns what a live peer without a chunk in flight needs, and updates its deficit and its part of the backlogs.
 func (p *Planner) assessNeeds(state *peerState) (needs peerNeeds) {
-	assignment := p.table.GetAssignment(state.Peer)
-	needs.agesAt = min(
+	now := p.clock.Now()
+	needs.changesAt = min(
 		p.markAged(state, p.config.Interval-p.getRenewalLead(), p.policy.IsSessionLimited),
 		// A slot that skipped fresh records and then moved, as when its region splits, would renew them too late.
 		p.markAged(state, p.config.Interval+p.config.Grace/2, true))
-	needs.Difference = state.ledger.Compare(assignment, p.backlog.Released())
-	needs.missing = p.findMissingPositions(state, needs.Difference)
-	p.setMissingPositions(state, needs.missing)
-	p.deferAllowedDeficit(state, &needs)
-	if !needs.missing.IsEmpty() && needs.HasAbsentKeys() {
-		needs.deficits = p.deficits.Count(needs.missing, p.table.EncloseHolders(needs.missing.Bounds()), p.getRepairedKeys(state))
+	needs.Difference = p.compareLedger(state)
+	if needs.HasAbsentKeys() || !needs.Due.IsEmpty() || !state.KeepsRecords() {
+		needs.closest = p.table.AssignClosest(state.Peer, keyspace.ReplicaCount)
 	}
-	if p.trackSince(&state.absentSince, needs.HasAbsentKeys()) {
-		needs.list = append(needs.list, p.assessAbsentKeys(state, needs))
-	} else {
+	p.setDeficit(state, p.findDeficit(state, needs))
+	if state.deficit.IsRepairable() {
+		needs.values = p.valueDeficit(state, 0)
+	}
+	p.dropTransientRecords(state, &needs)
+	if trackSince(&state.absentSince, now, needs.HasAbsentKeys()) {
+		p.assessAbsentKeys(state, &needs)
+	}
+	if !trackSince(&state.newSince, now, !needs.newPositions.IsEmpty()) {
 		state.newRecords = 0
 	}
-	if p.trackSince(&state.dueSince, !needs.Due.IsEmpty()) {
-		needs.list = append(needs.list, p.assessRenewal(state, needs.Difference))
-	}
-	if n, isNeeded := p.assessLaneKeys(state, needs.list); isNeeded {
-		needs.list = append(needs.list, n)
-	}
-	if state.addrsDigest != 0 && state.addrsDigest != p.addrsDigest && p.backlog.Saved().MayHaveKeys(assignment, 0) {
-		work := scheduler.Work{Kind: scheduler.Repair, Deficit: 1, Deadline: p.clock.Now()}
-		needs.list = append(needs.list, need{content: contentAddrs, work: work, recordCount: 1})
+	if trackSince(&state.dueSince, now, !needs.Due.IsEmpty()) {
+		needs.list = append(needs.list, p.assessRenewal(state, needs))
+		needs.changesAt = min(needs.changesAt, p.clock.ConvertToInstant(needs.DueSentAfter.Add(p.periods.usable+time.Millisecond)))
 	}
 	if n, isNeeded := p.assessEmptiedPositions(state); isNeeded {
 		needs.list = append(needs.list, n)
 	}
-	p.updateQueuedRecords(state)
-	if state.queuedRecords > 0 && needs.list[0].work.Kind == scheduler.Repair {
-		// The floor covers the peer's new keys whatever else it lacks.
-		needs.list = append(needs.list, p.assessNewKeys(state, needs.list[0].recordCount))
+	p.assessFloor(state, &needs)
+	if n, isNeeded := p.assessLaneKeys(state, needs.list); isNeeded {
+		needs.list = append(needs.list, n)
 	}
+	if state.addrsDigest != 0 && state.addrsDigest != p.addrsDigest && p.backlog.Saved().MayHaveKeys(p.table.GetAssignment(state.Peer), 0) {
+		needs.list = append(needs.list, need{content: contentAddrs, work: scheduler.Work{Kind: scheduler.Address, Deadline: now}, recordCount: 1})
+	}
+	p.updateQueuedRecords(state)
 	return needs
 }
 
@@ -108,39 +116,24 @@ func (p *Planner) markAged(state *peerState, maxAge time.Duration, includesAll b
 	return clock.Never
 }
 
-// mayDefer reports whether state is young while the policy allows a deficit. It is then no extra replica.
-func (p *Planner) mayDefer(state *peerState) bool {
-	return p.policy.AllowedDeficit > 0 && p.table.Forecast.GetMaturityTime(state.Peer) > p.clock.Wall()
-}
-
-// deferAllowedDeficit removes from the needs of a young peer the established keys that enough other peers have.
-func (p *Planner) deferAllowedDeficit(state *peerState, needs *peerNeeds) {
-	if !p.mayDefer(state) || !p.backlog.Established().MayHaveKeys(needs.Missing, 0) {
+// dropTransientRecords removes the records without value from the needs of a peer that is likely to leave soon:
+// those of established keys that have scheduler.DueHolderCount holders without it.
+func (p *Planner) dropTransientRecords(state *peerState, needs *peerNeeds) {
+	maturesAt := p.table.Forecast.GetMaturityTime(state.Peer)
+	if !p.policy.IsChurnTransient || maturesAt <= p.clock.Wall() || !p.backlog.Established().MayHaveKeys(needs.Missing, 0) {
 		return
 	}
-	maturesAt, needed := p.table.Forecast.GetMaturityTime(state.Peer), keyspace.Set{}
-	if !needs.missing.IsEmpty() {
-		// The older peers go first: they are likelier to stay, and the visit shows whether they have left.
-		isNoOlder := func(handle scheduler.Handle) bool {
-			return p.table.Forecast.GetMaturityTime(p.peers.byIndex[handle.Index].Peer) >= maturesAt
-		}
-		holders := p.table.EncloseHolders(needs.missing.Bounds())
-		needed = p.deficits.SelectAbove(needs.missing, holders, p.policy.AllowedDeficit, isNoOlder).
-			Union(p.deficits.SelectAbove(needs.missing, holders, p.policy.AllowedDeficit+1, func(scheduler.Handle) bool { return true }))
+	dueValue := scheduler.ComputeValue(scheduler.DueHolderCount - 1)
+	needed := needs.values.SelectHighest(scheduler.ComputeValue(scheduler.DueHolderCount-2), math.Inf(1))
+	if needs.values.Highest >= dueValue {
+		// An older peer goes first: it is likelier to stay, and the visit shows whether it has left.
+		values := p.valueDeficit(state, maturesAt)
+		needed = needed.Union(values.SelectHighest(dueValue, math.Inf(1)))
 	}
-	if needs.Missing = needs.Missing.Intersect(needed); !p.backlog.Released().MayHaveKeys(needs.Missing, 0) {
+	if needs.Missing = needs.Missing.Intersect(needed).Intersect(needs.closest); !p.backlog.Released().MayHaveKeys(needs.Missing, 0) {
 		needs.Missing = keyspace.Set{}
 	}
-	needs.maturesAt = p.clock.ConvertToInstant(maturesAt)
-}
-
-// getRepairedKeys returns the keys whose deficits order the chunks of state.
-// A slow peer cannot wait until keys are established: its first hours decide which of them it has.
-func (p *Planner) getRepairedKeys(state *peerState) *backlog.KeyIndex {
-	if p.peerSpeeds.IsSlow(p.estimator.GetRecordSeconds(state.rate)) {
-		return p.backlog.Released()
-	}
-	return p.backlog.Established()
+	needs.changesAt = min(needs.changesAt, p.clock.ConvertToInstant(maturesAt))
 }
 
 // isSlow reports whether the peer needs over a chunk time for recordCount records, and far longer than most peers.
@@ -149,42 +142,60 @@ func (p *Planner) isSlow(state *peerState, recordCount float64) bool {
 	return p.peerSpeeds.IsSlow(seconds) && seconds*recordCount > p.periods.chunk.Seconds()
 }
 
-func (p *Planner) assessAbsentKeys(state *peerState, needs peerNeeds) need {
-	recordCount := max(1, p.backlog.Released().EstimateCount(needs.Missing), state.newRecords)
-	n := need{content: contentAbsent, recordCount: recordCount}
-	deficit, isSlow := needs.deficits.Highest, p.isSlow(state, recordCount)
-	if isSlow {
-		// Other holders lower the same deficit sooner.
-		deficit = max(0, deficit-1)
+// assessAbsentKeys adds the needs of state for the keys that it lacks.
+func (p *Planner) assessAbsentKeys(state *peerState, needs *peerNeeds) {
+	needs.newPositions = p.findNewPositions(state, *needs)
+	value, n := needs.values.Highest, need{content: contentAbsent, recordCount: p.backlog.Released().EstimateCount(needs.Missing)}
+	for _, selection := range needs.New {
+		// newRecords covers the new positions, and is more precise.
+		n.recordCount += p.backlog.EstimateReleasedAfter(selection.Positions.Subtract(needs.newPositions), selection.After)
 	}
+	n.recordCount = max(1, n.recordCount, state.newRecords)
+	if p.isSlow(state, n.recordCount) {
+		if !p.backlog.Established().MayHaveKeys(state.deficit.GetPositions(), 0) {
+			// The other holders are still getting these keys.
+			value = 0
+		}
+		n.work = scheduler.Work{Kind: scheduler.SlowTransfer, Value: max(scheduler.SlowPeerDiscount*value, scheduler.ValueBackground), Deadline: state.absentSince}
+		needs.list = append(needs.list, n)
+		return
+	}
+	if value > 0 {
+		n.work = scheduler.Work{Kind: scheduler.Transfer, Value: value, Deadline: state.absentSince}
+		needs.list = append(needs.list, n)
+	}
+	n.isPaced, n.notBefore = true, state.newKeyPacer.NotBefore()
 	switch {
-	case isSlow && !p.backlog.Established().MayHaveKeys(needs.missing, 0):
-		n.work = scheduler.Work{Kind: scheduler.Background, Deadline: state.absentSince.Add(p.periods.churn/2 - time.Duration(deficit)*p.periods.establish)}
-	case deficit > 0:
-		n.work = scheduler.Work{Kind: scheduler.Repair, Deficit: deficit, Deadline: state.absentSince}
-		n.notBefore = state.absentSince.Add(clock.Scale(p.periods.churn, p.policy.GetRepairDelay(deficit)))
-	case isSlow || p.policy.IsSessionLimited && p.lacksOnlyExtraReplicas(state, needs.Difference):
-		n.work = scheduler.Work{Kind: scheduler.Background, Deadline: state.absentSince.Add(p.periods.churn / 2)}
+	case !needs.newPositions.IsEmpty():
+		trackSince(&state.newSince, p.clock.Now(), true)
+		// A trickle of keys in one region must not take the visits of all others.
+		n.work = scheduler.Work{Kind: scheduler.NewKeys, Deadline: state.newSince.Add(max(p.periods.maxPacing, p.getRenewalLead()/2))}
+	case value > 0:
+		return
+	case p.policy.IsSessionLimited && !p.backlog.Released().MayHaveKeys(needs.GetAbsentPositions().Intersect(needs.closest), 0):
+		n.work = scheduler.Work{Kind: scheduler.Transfer, Value: scheduler.ValueBackground, Deadline: state.absentSince.Add(p.periods.churn / 2)}
 	default:
-		return p.assessNewKeys(state, recordCount)
+		n.work = scheduler.Work{Kind: scheduler.Transfer, Value: scheduler.ValueExtraReplica, Deadline: state.absentSince}
 	}
-	return n
+	needs.list = append(needs.list, n)
 }
 
-func (p *Planner) assessNewKeys(state *peerState, recordCount float64) need {
-	// A trickle of keys in one region must not take the visits of all others.
-	work := scheduler.Work{Kind: scheduler.NewKeys, Deadline: state.absentSince.Add(max(p.periods.maxPacing, p.getRenewalLead()/2))}
-	return need{content: contentAbsent, work: work, recordCount: recordCount, notBefore: state.newKeyPacer.NotBefore()}
-}
-
-// lacksOnlyExtraReplicas reports whether state has all keys of which it is one of the closest peers.
-func (p *Planner) lacksOnlyExtraReplicas(state *peerState, difference ledger.Difference) bool {
-	return len(difference.New) == 0 && len(state.ledger) > 0 && p.isOnlyExtraReplica(state, difference.Missing)
-}
-
-// isOnlyExtraReplica reports whether state is one of the closest peers of no released key in positions.
-func (p *Planner) isOnlyExtraReplica(state *peerState, positions keyspace.Set) bool {
-	return !p.backlog.Released().MayHaveKeys(positions.Intersect(p.table.Live().Assign(state.Position(), keyspace.ReplicaCount)), 0)
+// findNewPositions returns where state lacks keys that its record does not repair, and is one of their scheduler.DueHolderCount closest peers.
+func (p *Planner) findNewPositions(state *peerState, needs peerNeeds) (positions keyspace.Set) {
+	missing := needs.Missing.Intersect(needs.closest)
+	if !missing.IsEmpty() {
+		missing = missing.Subtract(needs.values.SelectHighest(0, math.Inf(1)))
+	}
+	if missing.IsEmpty() && len(needs.New) == 0 || !state.KeepsRecords() {
+		return positions
+	}
+	first := p.table.AssignClosest(state.Peer, scheduler.DueHolderCount).Subtract(needs.values.SelectHighest(scheduler.ValueNewKey, math.Inf(1)))
+	for _, selection := range append([]ledger.Selection{{Positions: missing}}, needs.New...) {
+		if part := selection.Positions.Intersect(first); p.backlog.Released().MayHaveKeys(part, selection.After) {
+			positions = positions.Union(part)
+		}
+	}
+	return positions
 }
 
 // getRenewalLead returns for how long before the age of one interval a record is renewed by a visit that happens anyway.
@@ -196,27 +207,23 @@ func (p *Planner) getRenewalLead() time.Duration {
 }
 
 // assessRenewal gives a renewal the deadline at which its records are one interval old.
-func (p *Planner) assessRenewal(state *peerState, difference ledger.Difference) need {
-	deadline := p.clock.ConvertToInstant(max(difference.DueSentAfter, p.getExpiry()).Add(p.config.Interval))
-	n := need{content: contentDue, recordCount: p.backlog.Released().EstimateCount(difference.Due), changesAt: deadline.Add(-p.config.Interval / 4)}
-	if p.policy.IsSessionLimited {
-		// The queue for a visit is long, and the renewal must leave it in time.
-		deadline = deadline.Add(-p.getRenewalLead() / 2)
-	} else if !difference.IsDueBySlot {
+func (p *Planner) assessRenewal(state *peerState, needs peerNeeds) need {
+	deadline := p.clock.ConvertToInstant(needs.DueSentAfter.Add(p.config.Interval))
+	n := need{content: contentDue, recordCount: p.backlog.Released().EstimateCount(needs.Due), changesAt: deadline.Add(-p.config.Interval / 4)}
+	if !p.policy.IsSessionLimited && !needs.IsDueBySlot {
 		// A probe usually comes sooner, and saves the dial.
 		n.notBefore = deadline.Add(p.config.Grace / 3)
 	}
+	n.work = scheduler.Work{Kind: scheduler.Transfer, Value: scheduler.ValueBackground, Deadline: deadline}
 	switch {
-	case p.policy.AreDialsScarce && p.isOnlyExtraReplica(state, difference.Due):
+	case p.policy.AreDialsScarce && !p.backlog.Released().MayHaveKeys(needs.Due.Intersect(needs.closest), 0):
 		// Each departure of a neighbour extends the assignment by positions whose entries may be old. Their deadline would cost a dial each time.
-		n.work = scheduler.Work{Kind: scheduler.Background, Deadline: max(deadline, state.dueSince.Add(p.periods.churn/2))}
+		n.work.Deadline = max(deadline, state.dueSince.Add(p.periods.churn/2))
 	case p.isSlow(state, n.recordCount):
-		n.work = scheduler.Work{Kind: scheduler.Background, Deadline: deadline.Add(p.config.Grace / 2)}
-	case p.clock.Now() < n.changesAt:
-		// The slot has come early, which only evens out the load.
-		n.work = scheduler.Work{Kind: scheduler.Background, Deadline: deadline}
-	default:
-		n.work = scheduler.Work{Kind: scheduler.Renewal, Deadline: deadline}
+		n.work.Kind = scheduler.SlowTransfer
+	case p.clock.Now() >= n.changesAt:
+		// Until then the slot has come early, which only evens out the load.
+		n.work.Value = scheduler.ValueRenewal
 	}
 	return n
 }
@@ -224,51 +231,14 @@ func (p *Planner) assessRenewal(state *peerState, difference ledger.Difference) 
 // getExpiry returns the send time before which a record has expired.
 func (p *Planner) getExpiry() clock.Wall { return p.clock.Wall().Add(-p.config.RecordTTL) }
 
-// findMissingPositions returns where state lacks established keys of which it is one of the closest live peers.
-func (p *Planner) findMissingPositions(state *peerState, difference ledger.Difference) (missing keyspace.Set) {
-	established := p.backlog.Established()
-	if p.getRepairedKeys(state).MayHaveKeys(difference.Missing, 0) {
-		missing = difference.Missing
-	}
-	// If visits are so rare that new keys are late everywhere, they would hide the deficit of all other keys.
-	areLateKeysRare := clock.Scale(p.periods.churn, 1/p.policy.VisitBudget) < 2*p.periods.establish
-	for _, selection := range difference.New {
-		if !areLateKeysRare || !established.MayHaveKeys(selection.Positions, selection.After) {
-			continue
-		}
-		for _, released := range p.backlog.SelectReleased(selection.Positions) {
-			if released.UpTo > selection.After && established.MayHaveKeys(released.Positions, selection.After) {
-				missing = missing.Union(released.Positions)
-			}
-		}
-	}
-	if missing.IsEmpty() {
-		return missing
-	}
-	holderCount := capacity.MinHolderCount
-	if p.mayDefer(state) {
-		holderCount = keyspace.ReplicaCount
-	}
-	return missing.Intersect(p.table.Live().Assign(state.Position(), holderCount))
-}
-
-// setMissingPositions enters missing into the deficit index, and notes whose deficits that changes.
-func (p *Planner) setMissingPositions(state *peerState, missing keyspace.Set) {
-	if changed := p.deficits.Set(state.handle, missing); !changed.IsEmpty() {
-		p.deficits.VisitPeers(p.table.EncloseHolders(changed.Bounds()), func(handle scheduler.Handle, _ keyspace.Set) {
-			if neighbor := p.peers.byIndex[handle.Index]; neighbor != state && !neighbor.isDeficitStale {
-				neighbor.isDeficitStale = true
-				p.dispatch.staleDeficits = append(p.dispatch.staleDeficits, neighbor)
-			}
-		})
-	}
-}
-
 // updateQueuedRecords updates the part of the release window that state takes. A slow or stalled peer must not hold up the others.
 func (p *Planner) updateQueuedRecords(state *peerState) {
 	recordCount := int64(math.Ceil(state.newRecords))
 	if state.IsStalled() || p.isSlow(state, state.newRecords) {
 		recordCount = 0
+	}
+	if recordCount < state.queuedRecords {
+		p.queue.NewKeyPace.Credit(float64(state.queuedRecords - recordCount))
 	}
 	p.releases.queuedRecords += recordCount - state.queuedRecords
 	state.queuedRecords = recordCount

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"iter"
+	"math"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/planning/backlog"
@@ -19,8 +20,6 @@ type peerState struct {
 	task   *Task
 
 	ledger ledger.Ledger
-	// ledgerBounds contains every position of ledger.
-	ledgerBounds keyspace.Prefix
 	// extraReplica is the positions that the peer last got while it was not among their closest peers.
 	extraReplica  keyspace.Set
 	receipts      backlog.Receipts
@@ -46,9 +45,9 @@ type peerState struct {
 	// hasReportedNearSelf is set once the peer has answered a task with NeedsNearSelf.
 	hasReportedNearSelf bool
 
-	// These are when the peer began to need released keys, a renewal, lane keys and a probe, or 0.
-	absentSince, dueSince, prioritySince, probeDueSince clock.Instant
-	nextProbe                                           peertable.ProbeTime
+	// These are when the peer began to need released keys, new ones among them, a renewal, lane keys and a probe, or 0.
+	absentSince, newSince, dueSince, prioritySince, probeDueSince clock.Instant
+	nextProbe                                                     peertable.ProbeTime
 	// probeSkew lengthens or shortens the wait for a probe where the visit budget sets it, so that a region's probes do not stay together.
 	probeSkew float64
 	// laneRecords is the records that the peer needs for its lane keys.
@@ -56,8 +55,10 @@ type peerState struct {
 	// newRecords estimates the released keys that the peer has yet to get. queuedRecords is its part of releaseCursor.queuedRecords.
 	newRecords    float64
 	queuedRecords int64
-	// isDeficitStale is set if a neighbour's missing positions have changed since the peer was queued.
-	isDeficitStale bool
+	// deficit leaves out a chunk in flight. isValueStale is set if a neighbour's has changed since the peer was queued.
+	deficit      scheduler.Deficit
+	isValueStale bool
+	floor        floorState
 
 	// lastRetryCredit is when an answer last added to the retry budget.
 	lastRetryCredit            clock.Instant
@@ -71,9 +72,11 @@ type peerState struct {
 type peerStates struct {
 	byPeer map[*peertable.Peer]*peerState
 	// byIndex is nil at freeIndexes.
-	byIndex     []*peerState
-	freeIndexes []int32
-	unsaved     []*peerState
+	byIndex []*peerState
+	// ledgerBounds has, by index, a range that contains every position of the peer's ledger and of its chunk in flight.
+	ledgerBounds []keyspace.Range
+	freeIndexes  []int32
+	unsaved      []*peerState
 }
 
 // get returns the state of a peer, which it creates at the first call.
@@ -83,6 +86,7 @@ func (s *peerStates) get(peer *peertable.Peer) *peerState {
 	}
 	if len(s.freeIndexes) == 0 {
 		s.freeIndexes, s.byIndex = append(s.freeIndexes, int32(len(s.byIndex))), append(s.byIndex, nil)
+		s.ledgerBounds = append(s.ledgerBounds, noPositions)
 	}
 	last := len(s.freeIndexes) - 1
 	state := &peerState{Peer: peer, handle: scheduler.Handle{Index: s.freeIndexes[last], Position: peer.Position()}}
@@ -92,8 +96,35 @@ func (s *peerStates) get(peer *peertable.Peer) *peerState {
 
 func (s *peerStates) remove(state *peerState) {
 	delete(s.byPeer, state.Peer)
+	s.ledgerBounds[state.handle.Index] = noPositions
 	s.byIndex[state.handle.Index], s.freeIndexes = nil, append(s.freeIndexes, state.handle.Index)
 	s.markUnsaved(state)
+}
+
+// noPositions overlaps no slot.
+var noPositions = keyspace.Range{First: math.MaxUint32}
+
+// updateBounds follows a change of the ledger of state, or the start of a chunk.
+func (s *peerStates) updateBounds(state *peerState) {
+	positions, bounds := state.ledger.GetPositions(), noPositions
+	if state.task != nil && state.task.inFlight != nil {
+		positions = positions.Union(state.task.inFlight.Positions)
+	}
+	if !positions.IsEmpty() {
+		bounds = positions.Bounds().Range()
+	}
+	s.ledgerBounds[state.handle.Index] = bounds
+}
+
+// listOverlapping yields the peers that may have records of positions, which must not be the whole keyspace.
+func (s *peerStates) listOverlapping(positions keyspace.Range) iter.Seq[*peerState] {
+	return func(yield func(*peerState) bool) {
+		for index, bounds := range s.ledgerBounds {
+			if bounds.First <= positions.Last && positions.First <= bounds.Last && !yield(s.byIndex[index]) {
+				return
+			}
+		}
+	}
 }
 
 // markUnsaved includes state in the next checkpoint.
@@ -128,7 +159,7 @@ func (p *Planner) compactLedger(state *peerState) {
 		}
 	}
 	state.ledger.Compact(p.config.Grace / 3)
-	state.ledgerBounds = state.ledger.GetPositions().Bounds()
+	p.peers.updateBounds(state)
 	p.peers.markUnsaved(state)
 	p.table.MarkChanged(state.Peer)
 }

@@ -28,12 +28,13 @@ func (p *Planner) runPeriodicSteps() {
 	d := &p.dispatch
 	if p.isPeriodOver(&d.nextReview, p.periods.chunk) {
 		p.updatePolicy()
-		for _, state := range d.staleDeficits {
-			if state.isDeficitStale {
+		p.releases.heldTime = max(0, p.clock.Since(p.backlog.FindOldest(keyspace.Prefix{})))
+		for _, state := range d.staleValues {
+			if state.isValueStale {
 				p.table.MarkChanged(state.Peer)
 			}
 		}
-		d.staleDeficits = nil
+		d.staleValues = nil
 	}
 	if p.isPeriodOver(&d.nextSurvey, p.periods.survey) {
 		p.measurePeerSpeeds()
@@ -66,6 +67,7 @@ func (p *Planner) updatePolicy() {
 	previous := p.policy
 	p.policy = capacity.ChoosePolicy(capacity.Conditions{
 		Churn:           p.probes.EstimateChurn(),
+		SteadyChurn:     p.probes.MeasureSteadyTurnover(),
 		MeasuredChurn:   p.probes.MeasureChurn(),
 		DialBudget:      p.limits.DialRate * p.periods.churn.Seconds() / peerCount,
 		SessionBudget:   visitRate * p.periods.churn.Seconds() / peerCount,
@@ -73,7 +75,7 @@ func (p *Planner) updatePolicy() {
 		IsLinkSaturated: p.estimator.IsLinkSaturated(),
 		Uptimes:         p.probes.MeasureUptimeChurn(),
 	}, previous)
-	if p.policy.AllowedDeficit < previous.AllowedDeficit || p.policy.IsSessionLimited && !previous.IsSessionLimited {
+	if previous.IsChurnTransient && !p.policy.IsChurnTransient || p.policy.IsSessionLimited && !previous.IsSessionLimited {
 		p.table.MarkChanged(p.table.ListPeers(keyspace.Prefix{})...)
 	}
 	p.table.SetHolderCount(p.policy.HolderCount)
@@ -109,7 +111,11 @@ func (p *Planner) measurePeerSpeeds() {
 
 // runSlots runs the slots that the sweep has reached.
 func (p *Planner) runSlots() {
-	for slot, isDue := p.sweep.TakeSlot(p.clock.Wall()); isDue; slot, isDue = p.sweep.TakeSlot(p.clock.Wall()) {
+	for p.dispatch.cost < maxPollCost {
+		slot, isDue := p.sweep.TakeSlot(p.clock.Wall())
+		if !isDue {
+			return
+		}
 		p.runSlot(slot)
 	}
 }
@@ -118,11 +124,13 @@ func (p *Planner) runSlots() {
 func (p *Planner) runSlot(slot ledger.Slot) {
 	positions, cutoff := slot.Positions.Set(), slot.At.Add(-p.periods.fresh)
 	// Any peer may hold records of the region from an earlier assignment.
-	for state := range p.peers.all() {
+	p.dispatch.cost += len(p.peers.byIndex) / 512
+	for state := range p.peers.listOverlapping(slot.Prefix.Range()) {
+		p.dispatch.cost += 2
 		if task := state.task; task != nil && task.inFlight != nil {
 			p.sweepChunk(task, positions, cutoff)
 		}
-		if len(state.ledger) > 0 && (state.ledgerBounds.Contains(slot.Prefix.Start) || slot.Prefix.Contains(state.ledgerBounds.Start)) {
+		if len(state.ledger) > 0 {
 			state.ledger.RejoinSweep(positions, slot.At.Add(-p.periods.rejoin))
 			state.ledger.MarkDue(positions, cutoff)
 			state.ledger.DropExpired(p.table.GetAssignment(state.Peer), p.getExpiry())

@@ -22,6 +22,8 @@ type periods struct {
 	fresh time.Duration
 	// rejoin is the age from which a slot also renews a record that a repair sent: 21 h.
 	rejoin time.Duration
+	// usable is the age from which a record is so near its expiry that it counts as missing: 45 h.
+	usable time.Duration
 }
 
 func derivePeriods(config Config) periods {
@@ -33,6 +35,7 @@ func derivePeriods(config Config) periods {
 		maxPacing: config.Grace / 13,
 		establish: config.Grace / 4,
 		rejoin:    config.Interval - config.Grace/2,
+		usable:    max(config.RecordTTL-3*config.Grace/2, min(config.Interval+3*config.Grace/2, config.RecordTTL-config.Grace/4)),
 		fresh:     min(config.Grace/2, config.RecordTTL-config.Interval-config.Grace),
 	}
 }

@@ -24,9 +24,6 @@ import (
 	"github.com/keysweep/keysweep/internal/planning/scheduler"
 )
 
-// sweepLeadFactor allows for the repairs and new keys that share the link with a sweep.
-const sweepLeadFactor = 3
-
 // minPauseDelay is the Tick.Delay above which the process was stopped, and not only slow.
 const minPauseDelay = 3 * time.Second
 
@@ -80,9 +77,11 @@ type Planner struct {
 	// lastRemove is no earlier than the last remove, or 0.
 	lastRemove clock.Wall
 
-	queue    *scheduler.Queue
-	deficits scheduler.DeficitIndex
-	retries  scheduler.RetryBudget
+	queue *scheduler.Queue
+	// floorRecords is the sum of the peers' floorState.recordCount.
+	floorRecords float64
+	departures   scheduler.DepartureAlarm
+	retries      scheduler.RetryBudget
 	// timers and probeTimers hold the times at which peers are scheduled again.
 	timers      scheduler.Heap[clock.Instant]
 	probeTimers scheduler.Heap[peertable.ProbeTime]
@@ -121,7 +120,7 @@ func New(config Config, now time.Time) *Planner {
 	p.queue = scheduler.NewQueue(p.clock, config.Interval, config.Grace, p.periods.chunk)
 	p.estimator = capacity.NewEstimator(cmp.Or(config.Link, capacity.NewLink(config.Grace)))
 	p.policy.HolderCount = capacity.MinHolderCount
-	p.dispatch.onlineAt = p.clock.Now()
+	p.dispatch.onlineAt, p.dispatch.faultEndedAt = p.clock.Now(), p.clock.Now()
 	return p
 }
 
@@ -173,12 +172,13 @@ func (p *Planner) Advance(tick Tick) {
 		StreamCount: p.queue.CountStreams(), IsBacklogged: p.dispatch.isBacklogged, IsSessionBound: !p.queue.HasFreeSession() || tick.HasConnectionWaiters,
 		WasPaused: p.clock.Since(p.dispatch.nextReview) > p.periods.chunk/2 || !p.IsOnline(),
 	})
-	sweepRecords := p.countRecords(p.backlog.Released().GetTotal())
-	p.queue.Advance(tick.Elapsed, sweepRecords, p.countNewRecords())
+	if tick.Delay > p.periods.survey || p.clock.Since(p.dispatch.onlineAt) > p.periods.survey {
+		p.dispatch.faultEndedAt = p.clock.Now()
+	}
+	p.queue.Advance(tick.Elapsed, scheduler.Backlog{FloorRecords: p.floorRecords, NewRecords: p.countNewRecords(), HeldTime: p.releases.heldTime})
 	p.queue.SetLimits(scheduler.Limits{
 		MaxSessions: p.limits.MaxSessions, Concurrency: p.estimator.GetConcurrency(), HasRetryToken: p.retries.HasToken(),
-		AreDialsScarce: p.policy.AreDialsScarce, AreProbesCostly: p.policy.AreProbesCostly, IsLinkSaturated: p.estimator.IsLinkSaturated(),
-		SweepLead: p.computeLinkTime(sweepLeadFactor * sweepRecords),
+		AreVisitsScarce: p.policy.IsSessionLimited, AreDialsScarce: p.policy.AreDialsScarce, AreProbesCostly: p.policy.AreProbesCostly, IsLinkSaturated: p.estimator.IsLinkSaturated(),
 	})
 }
 
@@ -235,13 +235,13 @@ func (p *Planner) UpdateAddrs(digest uint64) {
 
 // ResendAll makes every record due at once.
 func (p *Planner) ResendAll() {
-	all, overdue := keyspace.FullRange().Set(), p.clock.Wall().Add(-p.config.Interval-p.periods.establish)
+	all, overdue := keyspace.FullRange().Set(), p.clock.Wall().Add(-p.config.Interval-p.config.Grace)
 	for state := range p.peers.all() {
 		if task := state.task; task != nil && task.inFlight != nil {
 			// The chunk may have sent its records before the call.
 			task.inFlight.swept = all
 		}
-		if needed := state.ledger.Compare(p.table.GetAssignment(state.Peer), p.backlog.Released()); needed.Due.IsEmpty() || needed.DueSentAfter > overdue {
+		if needed := p.compareLedger(state); needed.Due.IsEmpty() || needed.DueSentAfter > overdue {
 			state.ledger.Backdate(all, overdue)
 		} else {
 			// A renewal is already overdue. The other records keep their age, so that repeated calls

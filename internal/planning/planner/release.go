@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"time"
+
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/planning/capacity"
 	"github.com/keysweep/keysweep/internal/planning/clock"
@@ -27,6 +29,8 @@ type releaseCursor struct {
 	next keyspace.Position
 	// queuedRecords is the records that are released and not yet delivered.
 	queuedRecords int64
+	// heldTime is for how long the oldest held key had waited at the last review.
+	heldTime time.Duration
 	// drainedAt is a leaky bucket of releases.
 	drainedAt clock.Instant
 	// wakeAt is when that allows the next release, or clock.Never if none waits for it.
@@ -85,7 +89,7 @@ func (p *Planner) releaseKeys(region keyspace.Prefix, maxKeyCount int64) {
 		state.newRecords += recordCount
 		p.updateQueuedRecords(state)
 		p.peers.markUnsaved(state)
-		if state.absentSince == 0 {
+		if state.newSince == 0 {
 			p.table.MarkChanged(holder)
 		}
 	}

@@ -167,7 +167,7 @@ func (p *Planner) measureBacklog(state *peerState) (recordCount float64, age tim
 		return 0, 0
 	}
 	released := p.backlog.Released()
-	difference := state.ledger.Compare(p.table.GetAssignment(state.Peer), released)
+	difference := p.compareLedger(state)
 	for _, since := range []clock.Instant{state.absentSince, state.dueSince} {
 		if since != 0 {
 			age = max(age, p.clock.Since(since))

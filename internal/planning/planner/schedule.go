@@ -33,9 +33,13 @@ func (s *schedule) isReached(at clock.Instant) bool {
 	return at <= s.now
 }
 
-// scheduleChangedPeers schedules every peer that has changed.
+// scheduleChangedPeers schedules the peers that have changed, as far as maxPollCost allows.
 func (p *Planner) scheduleChangedPeers() {
-	for changed := p.table.TakeChanged(); changed != nil; changed = p.table.TakeChanged() {
+	for p.dispatch.cost < maxPollCost {
+		changed := p.table.TakeChanged()
+		if changed == nil {
+			return
+		}
 		if changed.Status() != peertable.Forgotten {
 			p.schedulePeer(p.peers.get(changed))
 		}
@@ -46,13 +50,15 @@ func (p *Planner) scheduleChangedPeers() {
 func (p *Planner) schedulePeer(state *peerState) {
 	next := schedule{now: p.clock.Now(), wakeAt: clock.Never, works: p.dispatch.workBuffer[:0]}
 	isLive := state.Status() == peertable.Live
-	if state.isDeficitStale = false; isLive != state.isSavedAsLive {
+	p.dispatch.cost += schedulingCost
+	if state.isValueStale = false; isLive != state.isSavedAsLive {
 		p.peers.markUnsaved(state)
 	}
 	p.updateAnchor(state)
 	if !isLive {
-		state.absentSince, state.dueSince, state.prioritySince, state.newRecords = 0, 0, 0, 0
-		p.setMissingPositions(state, keyspace.Set{})
+		state.absentSince, state.newSince, state.dueSince, state.prioritySince, state.newRecords = 0, 0, 0, 0, 0
+		p.setDeficit(state, scheduler.Deficit{})
+		p.setFloorRecords(state, 0)
 		p.updateQueuedRecords(state)
 	}
 	if !isLive || state.task != nil {
@@ -91,7 +97,7 @@ func (p *Planner) setTimer(state *peerState, at clock.Instant) {
 func (p *Planner) scheduleCandidate(state *peerState, next *schedule) bool {
 	assignment, saved := p.table.GetAssignment(state.Peer), p.backlog.Saved()
 	// The ledger of a candidate that never answered holds only positions without keys.
-	isRelevant := assignment.Contains(p.selfPosition) || state.ledger.Compare(assignment, saved).HasAbsentKeys() ||
+	isRelevant := assignment.Contains(p.selfPosition) || state.ledger.Compare(assignment, saved, 0).HasAbsentKeys() ||
 		state.HasAnswered() && saved.MayHaveKeys(assignment, 0) || p.monitor.Verifier().IsSample(state.Peer)
 	if !isRelevant || !next.isReached(state.NotBefore()) {
 		return false
@@ -99,14 +105,11 @@ func (p *Planner) scheduleCandidate(state *peerState, next *schedule) bool {
 	if state.NotBefore() == 0 {
 		p.table.Postpone(state.Peer, 0)
 	}
-	work := scheduler.Work{Kind: scheduler.Discovery, Deadline: state.NotBefore()}
-	if p.policy.IsSessionLimited {
-		// Like a plain sweep, the node completes one region after the other.
-		work.Deadline = clock.Instant(state.FindFirstWaiter())
-	}
+	// Like a plain sweep, the node completes the lookup of one region after the other, and sends to it at once.
+	work := scheduler.Work{Kind: scheduler.Discovery, Deadline: clock.Instant(state.FindFirstWaiter())}
 	if distance, isFound := p.lane.FindDistance(assignment, state.Position()); isFound && !p.policy.IsSessionLimited {
 		// The lookups of priority keys go first, closest peer first.
-		work.Deadline = clock.Instant(distance)
+		work.Deadline = clock.Instant(distance) - 1<<keyspace.PositionBits
 	}
 	if !state.IsLikelyToAnswer() {
 		// The dial draws on the retry budget, after every failed peer.
@@ -119,8 +122,7 @@ func (p *Planner) scheduleCandidate(state *peerState, next *schedule) bool {
 // scheduleTransfers queues a live peer for each of its needs.
 func (p *Planner) scheduleTransfers(state *peerState, next *schedule) {
 	needs := p.assessNeeds(state)
-	next.isReached(needs.agesAt)
-	next.isReached(needs.maturesAt)
+	next.isReached(needs.changesAt)
 	if len(needs.list) == 0 || !next.isReached(state.NotBefore()) {
 		return
 	}
@@ -155,7 +157,7 @@ func (p *Planner) scheduleProbe(state *peerState, next *schedule) {
 	assignment := p.table.GetAssignment(state.Peer)
 	isProbed := assignment.Contains(p.selfPosition) || p.backlog.Saved().MayHaveKeys(assignment, 0)
 	isAnchorDue := p.anchors.contains(state) && next.isReached(state.LastAnswer().Add(anchorPeriod))
-	isDue := p.trackSince(&state.probeDueSince, isProbed && (state.nextProbe <= p.probes.Now() || isAnchorDue || p.dispatch.lookups.isRequested(state)))
+	isDue := trackSince(&state.probeDueSince, p.clock.Now(), isProbed && (state.nextProbe <= p.probes.Now() || isAnchorDue || p.dispatch.lookups.isRequested(state)))
 	if isProbed && !isDue {
 		p.probeTimers.Set(state.handle, state.nextProbe)
 	} else {

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
@@ -105,7 +106,18 @@ func (p *Planner) Answer(task *Task, reply Reply) {
 	p.table.RecordAnswer(state.Peer)
 	p.markPromotedExtraReplicas(state)
 	// The new candidates must be pending before the first chunk is chosen.
+	for _, named := range slices.Concat(reply.Closer, reply.Adjacent, reply.NearSelf) {
+		if known := p.table.FindPeer(named.ID); known != nil && known.Status() == peertable.Candidate {
+			p.schedulePeer(p.peers.get(known))
+		}
+	}
 	p.scheduleChangedPeers()
+	if task.wasLive {
+		p.departures.RecordVisit(false, task.failureChance)
+	}
+	if p.departures.Take(p.clock.Now(), p.config.Grace/2) && !p.policy.IsSessionLimited {
+		p.probes.MakeAllDue()
+	}
 
 	// A region's peers are discovered and sent to together. A wide jitter staggers their probes again, and leaves no time without one.
 	minJitter := 0.03
@@ -139,11 +151,14 @@ func (p *Planner) Finish(task *Task, result Result) {
 	state, now := task.state, p.clock.Now()
 	state.task = nil
 	p.queue.Close(task.session)
-	p.monitor.EndVisit(state.Peer, task.phase != phaseTransfer && result != ResultNoKeys && result != ResultLocalFailure)
+	hasFailed := task.phase != phaseTransfer && result != ResultNoKeys && result != ResultLocalFailure
+	if p.monitor.EndVisit(state.Peer, hasFailed); hasFailed && task.wasLive {
+		p.departures.RecordVisit(true, task.failureChance)
+	}
 	if task.phase == phaseUnadmitted {
 		p.dispatch.unadmittedCount--
 	}
-	p.paceVisits(&state.newKeyPacer, task, task.hasSentNewKeys, state.absentSince != 0)
+	p.paceVisits(&state.newKeyPacer, task, task.hasSentNewKeys, state.newSince != 0)
 	p.paceVisits(&state.priorityPacer, task, task.hasSentPriorityKeys, state.prioritySince != 0)
 	switch {
 	case result == ResultNoKeys:

@@ -1,44 +1,34 @@
 package scheduler
 
-import "time"
+import (
+	"time"
 
-const (
-	// floorMargin is how much faster than a plain sweep the floor's pace is, so that it catches up.
-	floorMargin = 1.25
-	// floorVisitsPerPeer is the pace per interval where a visit carries few records.
-	floorVisitsPerPeer = 3
+	"github.com/keysweep/keysweep/internal/planning/clock"
 )
 
-// floorPace measures how far overdue work is behind a plain sweep, which sends its
-// records evenly over one interval. While it is behind, that work goes before repairs.
-type floorPace struct {
-	interval, grace time.Duration
-	// recordCount is what a plain sweep sends per interval.
+// floorMargin is how much faster than necessary a Pace is, so that it catches up.
+const floorMargin = 1.25
+
+// Pace measures how far a backlog is behind the even rate that completes it by its
+// earliest deadline. It needs no estimate of the link or of any other limit.
+type Pace struct {
+	grace       time.Duration
 	recordCount float64
+	timeLeft    time.Duration
 	lag         time.Duration
 }
 
-// advance adds elapsed time in which work was overdue, or was not.
-func (f *floorPace) advance(elapsed time.Duration, isOverdue bool) {
-	if f.lag = min(f.lag+elapsed, f.grace/4); !isOverdue {
-		f.lag = 0
+// advance adds elapsed time, after which recordCount records must be sent within timeLeft. isRunning is false if none needs to be sent yet.
+func (p *Pace) advance(elapsed time.Duration, recordCount float64, timeLeft time.Duration, isRunning bool) {
+	p.recordCount, p.timeLeft = recordCount, max(timeLeft, p.grace/8)
+	if p.lag = min(p.lag+elapsed, p.grace/4); !isRunning {
+		p.lag = 0
 	}
 }
 
-// credit subtracts the time in which the pace sends recordCount records, or makes visitShare of its visits.
-func (f *floorPace) credit(recordCount int, visitShare float64) {
-	share := min(1, max(float64(recordCount)/(1+floorMargin*f.recordCount), visitShare/floorVisitsPerPeer))
-	f.lag = max(0, f.lag-time.Duration(share*float64(f.interval)))
+// Credit reports that recordCount records have left the backlog, for any reason.
+func (p *Pace) Credit(recordCount float64) {
+	p.lag = max(0, p.lag-clock.Scale(p.timeLeft, min(1, recordCount/(1+floorMargin*p.recordCount))))
 }
 
-// isAtRisk reports whether a renewal that is late by lateness can still meet the floor, but only if it goes first.
-// The pace does not ensure that, because the records that were sent together also age together.
-func (f *floorPace) isAtRisk(lateness time.Duration, areDialsScarce bool) bool {
-	return lateness > f.grace/8 && (lateness < f.grace || areDialsScarce)
-}
-
-// isBehind reports whether work that is late by lateness must go first. While dials are scarce,
-// visits for other work carry records that keep the pace, so the wait of each peer has a bound of its own.
-func (f *floorPace) isBehind(lateness time.Duration, areDialsScarce bool) bool {
-	return lateness > 0 && f.lag > f.grace/8 || areDialsScarce && lateness > f.interval/4
-}
+func (p *Pace) isBehind() bool { return p.lag > p.grace/8 }

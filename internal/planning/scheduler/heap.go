@@ -18,8 +18,10 @@ type Handle struct {
 type Heap[Key cmp.Ordered] struct{ items heapItems[Key] }
 
 type heapItem[Key cmp.Ordered] struct {
-	key  Key
-	peer Handle
+	// value goes before key, highest first. It is 0 outside a Queue.
+	value Value
+	key   Key
+	peer  Handle
 }
 
 type heapItems[Key cmp.Ordered] struct {
@@ -37,11 +39,14 @@ func (h *Heap[Key]) Contains(peer Handle) bool {
 }
 
 // Set inserts or moves peer.
-func (h *Heap[Key]) Set(peer Handle, key Key) {
+func (h *Heap[Key]) Set(peer Handle, key Key) { h.setWithValue(peer, 0, key) }
+
+func (h *Heap[Key]) setWithValue(peer Handle, value Value, key Key) {
+	item := heapItem[Key]{value, key, peer}
 	if !h.Contains(peer) {
-		heap.Push(&h.items, heapItem[Key]{key, peer})
-	} else if index := int(h.items.slots[peer.Index]) - 1; h.items.list[index].key != key {
-		h.items.list[index].key = key
+		heap.Push(&h.items, item)
+	} else if index := int(h.items.slots[peer.Index]) - 1; h.items.list[index] != item {
+		h.items.list[index] = item
 		heap.Fix(&h.items, index)
 	}
 }
@@ -75,6 +80,9 @@ func (h *heapItems[Key]) Len() int { return len(h.list) }
 
 func (h *heapItems[Key]) Less(i, j int) bool {
 	a, b := h.list[i], h.list[j]
+	if a.value != b.value {
+		return a.value > b.value
+	}
 	return a.key < b.key || a.key == b.key && a.peer.Position < b.peer.Position
 }
 

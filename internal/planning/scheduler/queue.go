@@ -1,63 +1,84 @@
 package scheduler
 
 import (
+	"math"
 	"time"
 
 	"github.com/keysweep/keysweep/internal/planning/capacity"
 	"github.com/keysweep/keysweep/internal/planning/clock"
 )
 
+// These are the shares of the connections that one kind of work keeps while other work waits.
 const (
-	// deficitStep separates the deficits in the repair heap by more than any wait.
-	deficitStep = clock.Instant(1 << 60)
-
-	// Priority keys take a token per visit. Other visits add priorityTokensPerVisit, which leaves them a quarter under contention.
-	priorityTokensPerVisit = 1.0 / 3
-	maxPriorityTokens      = 512
-	// visitsPerChunkTime converts the duration of a chunk into visits.
-	visitsPerChunkTime = 16
-	// sessionsPerSweepSession gives renewals and new keys an eighth of the sessions under contention.
-	sessionsPerSweepSession = 8
+	maxRetrySessionShare    = 1.0 / 4
+	maxSlowSessionShare     = 1.0 / 2
+	maxTransferSessionShare = 3.0 / 4
+	maxQuerySessionShare    = 3.0 / 4
 )
+
+// visitsPerChunkTime converts the duration of a chunk into visits.
+const visitsPerChunkTime = 16
+
+// visitShare is a token bucket that bounds one kind's share of the visits, and so of the dials.
+type visitShare struct{ tokens, maxTokens, tokensPerOtherVisit float64 }
+
+func newVisitShare(share, burst float64) visitShare {
+	return visitShare{tokens: burst, maxTokens: burst, tokensPerOtherVisit: share / (1 - share)}
+}
+
+func (s *visitShare) hasToken() bool { return s.tokens >= 1 }
+
+// charge accounts for visitCount visits of the bounded kind if isOwn is set, and otherwise of a competing one.
+func (s *visitShare) charge(isOwn bool, visitCount float64) {
+	if isOwn {
+		s.tokens = max(0, s.tokens-visitCount)
+	} else {
+		s.tokens = min(s.maxTokens, s.tokens+s.tokensPerOtherVisit*visitCount)
+	}
+}
 
 // Limits is what bounds the work that runs at once.
 type Limits struct {
 	MaxSessions int
+	// Concurrency is the budget of the link.
 	Concurrency capacity.Concurrency
+	// AreVisitsScarce is set if the dials or the connections allow fewer visits than the churn calls for. A first visit then carries the peer's records.
+	AreVisitsScarce bool
 	// AreDialsScarce makes a visit send all that its peer needs, so every visit waits for the Concurrency.
 	AreDialsScarce bool
 	// HasRetryToken lets a waiting retry take the session of a long transfer.
 	HasRetryToken bool
 	// AreProbesCostly makes probes wait for the Concurrency, because their queries take much of the link.
 	AreProbesCostly bool
-	// IsLinkSaturated exempts Background work from that, and priority keys from excessPriorityDelay.
 	IsLinkSaturated bool
-	// SweepLead is how long before their deadline renewals keep the floor's pace. The records of a
-	// first announcement share one deadline, so on a slow link their renewal must begin well before it.
-	SweepLead time.Duration
 }
 
-// Queue holds the work that waits and counts the sessions that run.
+// Queue holds the work that waits, and the sessions that run.
 type Queue struct {
-	clock                                            *clock.Clock
-	chunkTime, maxProbeLateness, excessPriorityDelay time.Duration
-	limits                                           Limits
-	waiting                                          [kindCount]Heap[clock.Instant]
+	clock                      *clock.Clock
+	interval, grace, chunkTime time.Duration
+	limits                     Limits
+	waiting                    [kindCount]Heap[clock.Instant]
 
-	sessionCount, retryCount int
-	// streams and records count the running transfers and what they have left to send.
-	streams [rankCount]int
-	records [rankCount]int64
+	sessionCount int
+	kindCounts   [kindCount]int
+	// transfers is the sessions whose kind is a transfer.
+	transfers []*Session
+	// linkFullUntil is a chunk time after a transfer last had to wait for the link.
+	linkFullUntil clock.Instant
 
-	renewalFloor, newKeyFloor floorPace
-	priorityTokens            float64
+	// FloorPace and NewKeyPace are credited by the caller.
+	FloorPace, NewKeyPace         Pace
+	priorityShare, discoveryShare visitShare
 }
 
 // Session is the resources that one visit holds, from Queue.Open to Queue.Close.
 type Session struct {
-	kind    Kind
-	rank    rank
-	records int64
+	kind  Kind
+	value Value
+	// recordCount is what a transfer has left to send, and transferIndex its index in Queue.transfers.
+	recordCount   float64
+	transferIndex int
 }
 
 // Kind returns the kind of the session's current work.
@@ -65,8 +86,10 @@ func (s *Session) Kind() Kind { return s.kind }
 
 // NewQueue returns an empty queue.
 func NewQueue(now *clock.Clock, interval, grace, chunkTime time.Duration) *Queue {
-	pace := floorPace{interval: interval, grace: grace}
-	return &Queue{clock: now, chunkTime: chunkTime, maxProbeLateness: grace / 8, excessPriorityDelay: grace / 5, renewalFloor: pace, newKeyFloor: pace, priorityTokens: maxPriorityTokens}
+	return &Queue{
+		clock: now, interval: interval, grace: grace, chunkTime: chunkTime, FloorPace: Pace{grace: grace}, NewKeyPace: Pace{grace: grace},
+		priorityShare: newVisitShare(1.0/4, 512), discoveryShare: newVisitShare(1.0/2, 64),
+	}
 }
 
 // SetLimits sets the limits for the following calls.
@@ -77,34 +100,38 @@ func (q *Queue) SetLimits(limits Limits) {
 	}
 }
 
-// Advance adds elapsed time. A sweep has sweepRecords records, and newRecords wait for their first delivery.
-func (q *Queue) Advance(elapsed time.Duration, sweepRecords, newRecords float64) {
-	isOverdue := func(kind Kind) bool {
-		_, deadline, isFound := q.waiting[kind].Peek()
-		return isFound && deadline < q.clock.Now().Add(q.limits.SweepLead)
-	}
-	q.renewalFloor.recordCount = sweepRecords
-	q.renewalFloor.advance(elapsed, isOverdue(Renewal) || isOverdue(Background))
-	// The pace follows the peak of a backlog, so that its last keys are not delayed without end.
-	if q.newKeyFloor.recordCount = max(q.newKeyFloor.recordCount, newRecords); q.waiting[NewKeys].Len() == 0 {
-		q.newKeyFloor.recordCount -= (q.newKeyFloor.recordCount - newRecords) * min(1, float64(elapsed)/float64(q.newKeyFloor.grace))
-	}
-	q.newKeyFloor.advance(elapsed, q.waiting[NewKeys].Len() > 0)
+// Backlog is the records that the paces cover.
+type Backlog struct {
+	// FloorRecords is those of all Floor work, and NewRecords those that wait for their first delivery.
+	FloorRecords, NewRecords float64
+	// HeldTime is for how long the oldest held key has waited.
+	HeldTime time.Duration
 }
 
-// Set replaces the waiting work of peer. Of several with one kind, the most urgent counts.
+// Advance adds elapsed time to the paces.
+func (q *Queue) Advance(elapsed time.Duration, backlog Backlog) {
+	// Work of a higher value has the whole link for the first half of an interval, as after a downtime.
+	_, deadline, isWaiting := q.waiting[Floor].Peek()
+	timeLeft := deadline.Sub(q.clock.Now())
+	// Where visits limit the node, records are due early only so that other visits carry them.
+	isRunning := isWaiting && timeLeft < q.interval/2 && (!q.limits.AreVisitsScarce || q.limits.IsLinkSaturated)
+	q.FloorPace.advance(elapsed, backlog.FloorRecords, timeLeft, isRunning)
+	q.NewKeyPace.advance(elapsed, backlog.NewRecords, max(q.interval-backlog.HeldTime, q.interval/4), q.waiting[NewKeys].Len() > 0)
+}
+
+// Set replaces the waiting work of peer. Of several with one kind, the first in order counts.
 func (q *Queue) Set(peer Handle, works []Work) {
 	for kind := range kindCount {
-		key := clock.Never
+		first := Work{Value: -1}
 		for _, work := range works {
-			if work.Kind == kind {
-				key = min(key, work.Deadline-clock.Instant(work.Deficit)*deficitStep)
+			if work.Kind == kind && (work.Value > first.Value || work.Value == first.Value && work.Deadline < first.Deadline) {
+				first = work
 			}
 		}
-		if key == clock.Never {
+		if first.Value < 0 {
 			q.waiting[kind].Remove(peer)
 		} else {
-			q.waiting[kind].Set(peer, key)
+			q.waiting[kind].setWithValue(peer, first.Value, first.Deadline)
 		}
 	}
 }
@@ -113,12 +140,7 @@ func (q *Queue) Set(peer Handle, works []Work) {
 func (q *Queue) CountWaiting(kind Kind) int { return q.waiting[kind].Len() }
 
 // CountStreams returns the number of sessions whose work is a transfer.
-func (q *Queue) CountStreams() (count int) {
-	for _, streams := range q.streams {
-		count += streams
-	}
-	return count
-}
+func (q *Queue) CountStreams() int { return len(q.transfers) }
 
 // CountSessions returns the number of open sessions.
 func (q *Queue) CountSessions() int { return q.sessionCount }
@@ -126,13 +148,22 @@ func (q *Queue) CountSessions() int { return q.sessionCount }
 // HasFreeSession reports whether another visit may be opened.
 func (q *Queue) HasFreeSession() bool { return q.sessionCount < q.limits.MaxSessions }
 
-// isBelowConcurrency reports whether a transfer of the given rank may run. Later ranks do not count: they stop after their chunks.
-func (q *Queue) isBelowConcurrency(limit rank) bool {
-	streams, records := 0, int64(0)
-	for index := range limit + 1 {
-		streams, records = streams+q.streams[index], records+q.records[index]
+// hasLinkBudget reports whether a transfer of the given value may run. Those of a much lower value do not count: they stop after their chunks.
+func (q *Queue) hasLinkBudget(value Value) bool {
+	if len(q.transfers) < q.limits.Concurrency.Streams {
+		return true
 	}
-	return streams < q.limits.Concurrency.Streams || float64(records) < q.limits.Concurrency.Records
+	streamCount, recordCount := 0, 0.0
+	for _, session := range q.transfers {
+		if session.value >= CarriedShare*value {
+			streamCount, recordCount = streamCount+1, recordCount+session.recordCount
+		}
+	}
+	return streamCount < q.limits.Concurrency.Streams || recordCount < q.limits.Concurrency.Records
+}
+
+func (q *Queue) hasSessionShare(sessionCount int, share float64) bool {
+	return sessionCount < max(1, int(share*float64(q.limits.MaxSessions)))
 }
 
 // Choice is the result of Peek.
@@ -144,117 +175,178 @@ type Choice struct {
 	IsBacklogged bool
 }
 
-// Peek returns the first work that may start once a session is free. Retries count only if mayRetry is set.
-func (q *Queue) Peek(mayRetry bool) (choice Choice) {
-	mayRetry = mayRetry && q.retryCount < max(1, q.limits.MaxSessions/4)
+// getFirst returns the first waiting work of kind, unless that has no value.
+func (q *Queue) getFirst(kind Kind) Choice {
+	if q.waiting[kind].Len() == 0 {
+		return Choice{}
+	}
+	first := q.waiting[kind].items.list[0]
+	work := Work{kind, first.value, first.key}
+	return Choice{Peer: first.peer, Work: work, IsFound: q.GetValue(work) > 0}
+}
+
+// chooseFirst returns the one of two choices that goes first.
+func (q *Queue) chooseFirst(a, b Choice) Choice {
+	if b.IsFound && (!a.IsFound || q.IsBefore(b.Work, a.Work)) {
+		return b
+	}
+	return a
+}
+
+// Peek returns the work of the highest value that its budgets let start once a session is free. Retries count only if mayRetry is set.
+func (q *Queue) Peek(mayRetry bool) Choice {
+	var query, transfer, slow Choice
+	isBacklogged := false
 	for kind := range kindCount {
-		peer, key, isFound := q.waiting[kind].Peek()
-		if !isFound || kind == Retry && !mayRetry {
-			continue
-		}
-		work := Work{Kind: kind, Deadline: key}
-		for ; kind == Repair && work.Deadline < 0; work.Deficit++ {
-			work.Deadline += deficitStep
-		}
-		sendsRecords := kind.IsTransfer() || (kind == Discovery || kind == Probe && q.limits.AreDialsScarce) && q.needsTransfer(peer)
-		transferRank := q.getRank(work)
-		if kind == Discovery {
-			transferRank = rankSweep
-		}
-		if usesLink := sendsRecords || kind == Probe && q.limits.AreProbesCostly; usesLink && !q.isBelowConcurrency(transferRank) {
-			choice.IsBacklogged = true
-		} else if !choice.IsFound || q.IsBefore(work, choice.Work) {
-			choice.Peer, choice.Work, choice.IsFound = peer, work, true
+		switch next := q.getFirst(kind); {
+		case !next.IsFound:
+		case kind == Retry && (!mayRetry || !q.hasSessionShare(q.kindCounts[Retry], maxRetrySessionShare)):
+		case q.mustWaitForLink(next):
+			isBacklogged = true
+		case kind == SlowTransfer:
+			slow = next
+		case kind.IsTransfer():
+			transfer = q.chooseFirst(transfer, next)
+		default:
+			query = q.chooseFirst(query, next)
 		}
 	}
+	if isBacklogged || q.limits.IsLinkSaturated && !q.HasFreeSession() {
+		q.linkFullUntil = q.clock.Now().Add(q.chunkTime)
+	}
+	if q.hasSessionShare(q.kindCounts[SlowTransfer], maxSlowSessionShare) || !transfer.IsFound && !query.IsFound {
+		transfer = q.chooseFirst(transfer, slow)
+	}
+	choice := transfer
+	switch {
+	case query.IsFound && q.GetValue(query.Work) > ValueBackground && q.haveTransfersExceededShare():
+		choice = query
+	case !transfer.IsFound || q.hasQueryShare(query.Work.Kind):
+		choice = q.chooseFirst(transfer, query)
+	}
+	choice.IsBacklogged = isBacklogged
 	return choice
 }
 
-func (q *Queue) needsTransfer(peer Handle) bool {
-	return q.waiting[NewKeys].Contains(peer) || q.waiting[Renewal].Contains(peer)
+// haveTransfersExceededShare reports whether a query that is due goes before any transfer. The values of records rest on its answer.
+func (q *Queue) haveTransfersExceededShare() bool {
+	return !q.limits.AreDialsScarce && len(q.transfers) >= int(math.Ceil(maxTransferSessionShare*float64(q.limits.MaxSessions)))
+}
+
+// hasQueryShare reports whether a visit of kind, which is no transfer, may go before a waiting transfer.
+func (q *Queue) hasQueryShare(kind Kind) bool {
+	return q.hasSessionShare(q.sessionCount-len(q.transfers), maxQuerySessionShare) && (kind != Discovery || q.discoveryShare.hasToken() || q.limits.AreVisitsScarce)
+}
+
+// mustWaitForLink reports whether the visit of choice would use the link, and that has no budget for it.
+func (q *Queue) mustWaitForLink(choice Choice) bool {
+	needsTransfer := q.waiting[NewKeys].Contains(choice.Peer) || q.waiting[Floor].Contains(choice.Peer)
+	switch kind := choice.Work.Kind; {
+	case kind == Discovery:
+		return needsTransfer && !q.hasLinkBudget(ValueNewKey)
+	case kind.IsTransfer() || kind == Probe && (q.limits.AreProbesCostly || q.limits.AreDialsScarce && needsTransfer):
+		return !q.hasLinkBudget(q.GetValue(choice.Work))
+	default:
+		return false
+	}
 }
 
 // Open starts a session for work, with about recordCount records to send.
 func (q *Queue) Open(work Work, recordCount float64) *Session {
+	session := &Session{kind: work.Kind, value: q.GetValue(work), recordCount: recordCount}
 	q.sessionCount++
-	q.chargePriority(work.Kind, 1)
-	session := &Session{kind: Probe}
-	q.Assign(session, work, recordCount)
+	q.addSession(session)
+	q.priorityShare.charge(work.Kind == Priority, 1)
+	if work.Kind == Discovery || work.Kind.IsTransfer() {
+		q.discoveryShare.charge(work.Kind == Discovery, 1)
+	}
 	return session
 }
 
 // Assign changes the work of session.
 func (q *Queue) Assign(session *Session, work Work, recordCount float64) {
-	q.countSession(session, -1)
-	*session = Session{work.Kind, q.getRank(work), int64(recordCount)}
-	q.countSession(session, 1)
+	q.removeSession(session)
+	*session = Session{kind: work.Kind, value: q.GetValue(work), recordCount: recordCount}
+	q.addSession(session)
 }
 
 // Close ends session.
 func (q *Queue) Close(session *Session) {
-	q.countSession(session, -1)
+	q.removeSession(session)
 	q.sessionCount--
 }
 
-func (q *Queue) countSession(session *Session, delta int) {
-	if session.kind == Retry {
-		q.retryCount += delta
-	}
-	if session.kind.IsTransfer() {
-		q.streams[session.rank] += delta
-		q.records[session.rank] += int64(delta) * session.records
+func (q *Queue) addSession(session *Session) {
+	if q.kindCounts[session.kind]++; session.kind.IsTransfer() {
+		session.transferIndex, q.transfers = len(q.transfers), append(q.transfers, session)
 	}
 }
 
-// Continue reports whether session, which has been sending for elapsed, may send a chunk of work next, and if so assigns it.
-// A transfer ends when the Concurrency is taken by work of its rank or an earlier one, or when such work waits for its session.
-func (q *Queue) Continue(session *Session, work Work, recordCount float64, elapsed time.Duration) bool {
-	// A visit gets one chunk time for the rank that it was opened for, so that its dial is not wasted.
-	isInFirstChunkTime := elapsed < q.chunkTime
-	isAdmitted := isInFirstChunkTime && session.kind.IsTransfer() && (session.kind == work.Kind || q.getRank(work) <= session.rank)
-	savesDial := q.limits.AreDialsScarce && (work.Kind != Background || !q.limits.IsLinkSaturated)
-	q.Assign(session, Work{Kind: Probe}, 0)
-	if !isAdmitted && !savesDial && !q.isBelowConcurrency(q.getRank(work)) {
-		return false
+func (q *Queue) removeSession(session *Session) {
+	if q.kindCounts[session.kind]--; session.kind.IsTransfer() {
+		last := q.transfers[len(q.transfers)-1]
+		q.transfers[session.transferIndex], last.transferIndex = last, session.transferIndex
+		q.transfers = q.transfers[:len(q.transfers)-1]
 	}
-	if mayYield := !savesDial || work.Kind == Background; mayYield && !isInFirstChunkTime && !q.HasFreeSession() {
-		if next := q.Peek(q.limits.HasRetryToken); next.IsFound && q.IsBefore(next.Work, work) {
-			return false
+}
+
+// getLinkPrice returns the value of the best transfer that waits for a full link, or 0 if the link has room.
+func (q *Queue) getLinkPrice() (price Value) {
+	for kind := Kind(0); kind < SlowTransfer && q.clock.Now() < q.linkFullUntil; kind++ {
+		if first := q.getFirst(kind); first.IsFound {
+			price = max(price, q.GetValue(first.Work))
 		}
+	}
+	return price
+}
+
+// Continue reports whether session, which has been sending for elapsed, may send a chunk of work next, and if so assigns it.
+// The chunk should leave out the records below minValue. A transfer ends when work of a higher value needs its link or its session.
+func (q *Queue) Continue(session *Session, work Work, recordCount float64, elapsed time.Duration) (minValue Value, maySend bool) {
+	value, price := q.GetValue(work), q.getLinkPrice()
+	// A visit gets one chunk time for the work that it was opened for, so that its dial is not wasted.
+	isInFirstChunkTime := elapsed < q.chunkTime
+	isSameWork := session.kind == work.Kind && work.Value == 0 || value >= CarriedShare*min(session.value, max(price, ValueExtraReplica))
+	isAdmitted := isInFirstChunkTime && session.kind.IsTransfer() && isSameWork
+	savesDial := q.limits.AreDialsScarce && (value > ValueBackground || !q.limits.IsLinkSaturated)
+	q.Assign(session, Work{Kind: Probe}, 0)
+	if !isAdmitted && !savesDial && (value < CarriedShare*price || !q.hasLinkBudget(value)) {
+		return 0, false
+	}
+	if mayYield := !savesDial || value <= ValueBackground; mayYield && !isInFirstChunkTime && !q.HasFreeSession() && q.mustYieldSession(work) {
+		return 0, false
 	}
 	q.Assign(session, work, recordCount)
 	if savesDial {
 		// The transfer will not stop for a probe, so probes must count it.
-		q.countSession(session, -1)
-		session.rank = min(session.rank, rankOverdueProbe)
-		q.countSession(session, 1)
+		session.value = max(value, valueOverdueProbe)
+		return 0, true
 	}
-	return true
+	return CarriedShare * min(value, price), true
+}
+
+// mustYieldSession reports whether waiting work takes the session of a transfer that would go on with work.
+func (q *Queue) mustYieldSession(work Work) bool {
+	// The session is counted as a query here, and is free once it has yielded.
+	q.sessionCount--
+	next := q.Peek(q.limits.HasRetryToken)
+	q.sessionCount++
+	exceedsShare := work.Kind == SlowTransfer && next.Work.Kind != SlowTransfer && !q.hasSessionShare(q.kindCounts[SlowTransfer], maxSlowSessionShare)
+	if !next.IsFound || exceedsShare {
+		return next.IsFound
+	}
+	if next.Work.Kind.IsTransfer() {
+		return CarriedShare*q.GetValue(next.Work) > q.GetValue(work)
+	}
+	return q.IsBefore(next.Work, work) || q.GetValue(next.Work) > ValueBackground && q.haveTransfersExceededShare()
 }
 
 // RecordChunk accounts for a chunk of session that took elapsed.
 func (q *Queue) RecordChunk(session *Session, elapsed time.Duration) {
-	q.chargePriority(session.kind, visitsPerChunkTime*float64(elapsed)/float64(q.chunkTime))
-}
-
-// CreditRenewal counts recordCount renewed records toward the floor's pace.
-func (q *Queue) CreditRenewal(recordCount int) { q.renewalFloor.credit(recordCount, 0) }
-
-// CreditNewKeys counts recordCount records of new keys toward the floor's pace.
-// completedShare is the share of all peers that they have left with nothing more to get: 0, or that of one peer.
-func (q *Queue) CreditNewKeys(recordCount int, completedShare float64) {
-	q.newKeyFloor.credit(recordCount, completedShare)
-}
-
-func (q *Queue) chargePriority(kind Kind, visitCount float64) {
-	if kind == Priority {
-		q.priorityTokens = max(0, q.priorityTokens-visitCount)
-	} else {
-		q.priorityTokens = min(maxPriorityTokens, q.priorityTokens+priorityTokensPerVisit*visitCount)
-	}
+	q.priorityShare.charge(session.kind == Priority, visitsPerChunkTime*float64(elapsed)/float64(q.chunkTime))
 }
 
 // AreRetriesBlocking reports whether retries and late visits have half of the sessions while other work waits for one.
 func (q *Queue) AreRetriesBlocking(isCanaryWaiting bool) bool {
-	return !q.HasFreeSession() && q.retryCount >= q.limits.MaxSessions/2 && (isCanaryWaiting || q.Peek(false).IsFound)
+	return !q.HasFreeSession() && q.kindCounts[Retry] >= q.limits.MaxSessions/2 && (isCanaryWaiting || q.Peek(false).IsFound)
 }

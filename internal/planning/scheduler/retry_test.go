@@ -19,6 +19,7 @@ func TestLongTransferYieldsItsSessionToARetryWithinTheBudget(t *testing.T) {
 		transfer := scheduler.Work{Kind: scheduler.NewKeys, Deadline: now.Now()}
 		session := queue.Open(transfer, 1000)
 		queue.Set(scheduler.Handle{}, []scheduler.Work{{Kind: scheduler.Retry, Deadline: now.Now()}})
-		require.Equal(t, !hasToken, queue.Continue(session, transfer, 1000, time.Minute))
+		_, maySend := queue.Continue(session, transfer, 1000, time.Minute)
+		require.Equal(t, !hasToken, maySend)
 	}
 }

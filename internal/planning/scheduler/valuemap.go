@@ -1,0 +1,170 @@
+package scheduler
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
+)
+
+const (
+	// cellBits divides the prefix around a peer's Deficit into the cells for which holders are counted.
+	cellBits  = 8
+	cellCount = 1 << cellBits
+	// maxRepairDeficit is the most peers that lack a key which is taken to have been findable without further evidence.
+	maxRepairDeficit = keyspace.ReplicaCount / 2
+)
+
+// Deficit is the positions at which a peer is one of the closest, and is no holder of established keys.
+type Deficit struct {
+	// Missing is where it was never sent a record. Outdated is where it lacks the later keys, or its records are near their expiry.
+	Missing, Outdated keyspace.Set
+	// Discarded is where it does not store what it is sent.
+	Discarded keyspace.Set
+}
+
+// IsRepairable reports whether a transfer would reduce d.
+func (d Deficit) IsRepairable() bool { return !d.Missing.IsEmpty() || !d.Outdated.IsEmpty() }
+
+// GetPositions returns the union of the sets of d.
+func (d Deficit) GetPositions() keyspace.Set { return d.Missing.Union(d.Outdated).Union(d.Discarded) }
+
+// Subtract returns d after a transfer of positions.
+func (d Deficit) Subtract(positions keyspace.Set) Deficit {
+	return Deficit{d.Missing.Subtract(positions), d.Outdated.Subtract(positions), d.Discarded}
+}
+
+// KeyCounter tells how many keys a prefix has.
+type KeyCounter interface {
+	EstimatePrefixCount(keyspace.Prefix) float64
+}
+
+// cellCounts has a number of peers for each cell of a prefix.
+type cellCounts [cellCount]uint8
+
+// add increments the counts of the cells of bounds that positions overlaps.
+func (c *cellCounts) add(positions keyspace.Set, bounds keyspace.Prefix) {
+	for depth := uint8(0); depth < bounds.Length && !positions.IsEmpty(); depth++ {
+		positions = positions.Split(depth)[bounds.Start>>(keyspace.PositionBits-1-depth)&1]
+	}
+	countSubtree(c[:], positions, bounds.Length)
+}
+
+func countSubtree(counts []uint8, positions keyspace.Set, depth uint8) {
+	switch {
+	case positions.IsEmpty():
+	case positions.IsFull() || len(counts) == 1:
+		for cell, count := range counts {
+			counts[cell] = min(count, keyspace.ReplicaCount) + 1
+		}
+	default:
+		halves := positions.Split(depth)
+		countSubtree(counts[:len(counts)/2], halves[0], depth+1)
+		countSubtree(counts[len(counts)/2:], halves[1], depth+1)
+	}
+}
+
+// Neighborhood is what the values of one peer's records depend on.
+type Neighborhood struct {
+	// Deficits has those of the other peers that may share keys with the peer.
+	Deficits []*Deficit
+	// ClosestCount is the holders of a key without any deficit.
+	ClosestCount int
+	Keys         KeyCounter
+	// WereFindable reports whether the keys that most peers are Missing have been findable. If not, they are new keys and get no value here.
+	WereFindable func() bool
+}
+
+// ValueMap has the value of a peer's records in each cell of its Deficit. The zero value has no cell.
+type ValueMap struct {
+	// Highest is the highest value, or 0 if no record repairs a key.
+	Highest Value
+	bounds  keyspace.Prefix
+	keys    KeyCounter
+	// levels has, for each cell, 1 + the number of holders that sets its value, or 0 if it has none.
+	levels *cellCounts
+}
+
+// levelValues is ComputeValue by the levels of a ValueMap.
+var levelValues = func() (values [keyspace.ReplicaCount + 2]Value) {
+	for holderCount := range len(values) - 1 {
+		values[1+holderCount] = ComputeValue(holderCount)
+	}
+	return values
+}()
+
+// NewValueMap values the records that would remove own, which must be repairable.
+func NewValueMap(own Deficit, around Neighborhood) ValueMap {
+	bounds := own.Missing.Union(own.Outdated).Bounds()
+	bounds = keyspace.NewPrefix(bounds.Start, min(bounds.Length, keyspace.PositionBits-cellBits))
+	var ownMissing, ownOutdated, missing, outdated, discarded cellCounts
+	ownMissing.add(own.Missing, bounds)
+	ownOutdated.add(own.Outdated, bounds)
+	for _, deficit := range around.Deficits {
+		missing.add(deficit.Missing, bounds)
+		outdated.add(deficit.Outdated, bounds)
+		discarded.add(deficit.Discarded, bounds)
+	}
+	m := ValueMap{bounds: bounds, keys: around.Keys, levels: new(cellCounts)}
+	wereFindable := sync.OnceValue(around.WereFindable)
+	for cell := range cellCount {
+		if ownMissing[cell]+ownOutdated[cell] == 0 || m.countKeys(cell) == 0 {
+			continue
+		}
+		// The oldest keys of a cell lack the missing peers, and the latest ones the outdated peers too.
+		oldestDeficit, outdatedCount := 1+int(missing[cell]), int(outdated[cell])
+		if oldestDeficit > maxRepairDeficit && !wereFindable() {
+			continue
+		}
+		if ownMissing[cell] > 0 {
+			m.raise(cell, around.ClosestCount-oldestDeficit, int(discarded[cell]))
+		}
+		// Keys for which most peers are outdated are delivered like new ones. They must not hide a missing holder, even if the system clock has jumped.
+		if outdatedCount < maxRepairDeficit {
+			m.raise(cell, around.ClosestCount-oldestDeficit-outdatedCount, int(discarded[cell]))
+		}
+	}
+	return m
+}
+
+// raise raises the value of cell to that of holderCount holders. A client may meet the discardingCount peers instead of their substitutes.
+func (m *ValueMap) raise(cell, holderCount, discardingCount int) {
+	for _, count := range [...]int{holderCount, holderCount - discardingCount} {
+		if level := uint8(1 + max(count, 0)); levelValues[level] > levelValues[m.levels[cell]] {
+			m.levels[cell], m.Highest = level, max(m.Highest, levelValues[level])
+		}
+	}
+}
+
+func (m *ValueMap) getCell(cell int) keyspace.Prefix {
+	length := m.bounds.Length + cellBits
+	return keyspace.Prefix{Start: m.bounds.Start | keyspace.Position(cell)<<(keyspace.PositionBits-length), Length: length}
+}
+
+func (m *ValueMap) countKeys(cell int) float64 { return m.keys.EstimatePrefixCount(m.getCell(cell)) }
+
+// SelectHighest returns the cells with the highest values, down to minValue, until they have maxKeyCount keys.
+func (m *ValueMap) SelectHighest(minValue Value, maxKeyCount float64) (positions keyspace.Set) {
+	if m.Highest == 0 {
+		return positions
+	}
+	var isSelected [cellCount + 1]bool
+	for value := m.Highest; value >= minValue && value > 0 && maxKeyCount > 0; {
+		nextValue := Value(0)
+		for cell, level := range m.levels {
+			if cellValue := levelValues[level]; cellValue < value {
+				nextValue = max(nextValue, cellValue)
+			} else if cellValue == value && maxKeyCount > 0 {
+				isSelected[cell], maxKeyCount = true, maxKeyCount-m.countKeys(cell)
+			}
+		}
+		value = nextValue
+	}
+	for cell := 0; cell < cellCount; cell++ {
+		if runLength := slices.Index(isSelected[cell:], false); runLength > 0 {
+			positions = positions.Union(keyspace.Range{First: m.getCell(cell).Start, Last: m.getCell(cell + runLength - 1).Range().Last}.Set())
+			cell += runLength
+		}
+	}
+	return positions
+}
