@@ -5,15 +5,15 @@ const StaleAddrsDigest = 2
 
 // invalidateChangedAddrs precedes a chunk. If that carries other addresses than state has,
 // the peer may have either set until it acknowledges, and needs a record even if the change is reverted.
-func (p *Planner) invalidateChangedAddrs(state *peerState) {
-	if state.addrsDigest != 0 && state.addrsDigest != p.addrsDigest {
+func (state *peerState) invalidateChangedAddrs() {
+	if state.addrsDigest != 0 && state.addrsDigest != state.env.addrsDigest {
 		state.addrsDigest = StaleAddrsDigest
-		p.peers.markUnsaved(state)
+		state.env.peers.markUnsaved(state)
 	}
 }
 
 // checkGatewayAddrs makes a visit send one record if its peer has lost the gateway's addresses, or would soon keep them for too short a time.
-func (p *Planner) checkGatewayAddrs(state *peerState, reply Reply) {
+func (state *peerState) checkGatewayAddrs(reply Reply) {
 	if !reply.HasGateway || state.addrsDigest == 0 {
 		return
 	}
@@ -22,8 +22,8 @@ func (p *Planner) checkGatewayAddrs(state *peerState, reply Reply) {
 		state.RecordAddrsSent(e.SentAfter) // All that is known after a restart.
 	}
 	// Servers keep addresses for half of RecordTTL. Half of that must remain until the next visit, in case the node stops.
-	maxAge := max(p.config.RecordTTL/4-2*p.probes.Period(), p.config.RecordTTL/8)
-	if isLost || state.AreAddrsOlderThan(maxAge, p.clock.Wall()) {
+	maxAge := max(state.env.config.RecordTTL/4-2*state.env.probes.Period(), state.env.config.RecordTTL/8)
+	if isLost || state.AreAddrsOlderThan(maxAge, state.env.clock.Wall()) {
 		state.addrsDigest = StaleAddrsDigest
 	}
 }

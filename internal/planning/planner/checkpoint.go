@@ -57,43 +57,43 @@ type PeerRecord struct {
 }
 
 // convertToWall returns the record time of a past instant, or 0 if since is 0 or clock.Never.
-func (p *Planner) convertToWall(since clock.Instant) clock.Wall {
+func (env *environment) convertToWall(since clock.Instant) clock.Wall {
 	if since == 0 || since == clock.Never {
 		return 0
 	}
-	return p.clock.Wall().Add(-p.clock.Since(since))
+	return env.clock.Wall().Add(-env.clock.Since(since))
 }
 
 // convertToInstant is the inverse of convertToWall.
-func (p *Planner) convertToInstant(since clock.Wall) clock.Instant {
+func (env *environment) convertToInstant(since clock.Wall) clock.Instant {
 	if since == 0 {
 		return 0
 	}
-	return min(p.clock.ConvertToInstant(max(since, p.getExpiry())), p.clock.Now())
+	return min(env.clock.ConvertToInstant(max(since, env.getExpiry())), env.clock.Now())
 }
 
 // TakeCheckpoint returns the records that changed since the previous call, with
 // nil for a forgotten peer. The caller stores them atomically with the header,
 // because the cursor implies that the entries behind it are marked as due.
 func (p *Planner) TakeCheckpoint() (Header, map[peer.ID]*PeerRecord) {
-	records := make(map[peer.ID]*PeerRecord, len(p.peers.unsaved))
-	for _, state := range p.peers.unsaved {
+	records := make(map[peer.ID]*PeerRecord, len(p.env.peers.unsaved))
+	for _, state := range p.env.peers.unsaved {
 		state.isUnsaved, state.isSavedAsLive = false, state.Status() == peertable.Live
 		if records[state.Info().ID] = nil; state.Status() != peertable.Forgotten {
 			records[state.Info().ID] = &PeerRecord{
 				Checkpoint: state.TakeCheckpoint(), AddrsDigest: state.addrsDigest, Rate: state.rate, Limit: state.limit, NewRecords: state.newRecords,
-				AbsentSince: p.convertToWall(state.absentSince), UnverifiedUntil: p.monitor.Verifier().GetUnverifiedUntil(state.Peer),
+				AbsentSince: p.env.convertToWall(state.absentSince), UnverifiedUntil: p.env.monitor.Verifier().GetUnverifiedUntil(state.Peer),
 				Ledger: slices.Clone(state.ledger), RejectedHashes: state.rejectedHashes, CanPrune: state.canPrune, Unpruned: state.unpruned, AuditBaseline: state.auditBaseline,
 			}
 		}
 	}
-	p.peers.unsaved = nil
+	p.env.peers.unsaved = nil
 	return Header{
-		Interval: p.config.Interval, Cursor: p.sweep.GetValue(), SavedAt: p.clock.ConvertToTime(p.clock.Wall()), ClockOffset: p.clock.Offset(),
-		Checkpoint: p.backlog.TakeCheckpoint(), HeldSince: p.convertToWall(p.backlog.FindOldest(keyspace.Prefix{})),
-		Link: p.estimator.TakeCheckpoint(), Turnover: p.probes.TakeCheckpoint(),
-		LastCommit: p.backlog.Sequence(), LastRemove: p.lastRemove,
-		Bootstrap: p.table.Bootstrap.ListFirstIDs(),
+		Interval: p.env.config.Interval, Cursor: p.env.sweep.GetValue(), SavedAt: p.env.clock.ConvertToTime(p.env.clock.Wall()), ClockOffset: p.env.clock.Offset(),
+		Checkpoint: p.env.backlog.TakeCheckpoint(), HeldSince: p.env.convertToWall(p.env.backlog.FindOldest(keyspace.Prefix{})),
+		Link: p.env.estimator.TakeCheckpoint(), Turnover: p.env.probes.TakeCheckpoint(),
+		LastCommit: p.env.backlog.Sequence(), LastRemove: p.env.lastRemove,
+		Bootstrap: p.env.table.Bootstrap.ListFirstIDs(),
 	}, records
 }
 
@@ -101,50 +101,50 @@ func (p *Planner) TakeCheckpoint() (Header, map[peer.ID]*PeerRecord) {
 // If the checkpoint is dated in the future or has another interval, its ledgers are dropped.
 // If the bootstrap peers may be of another network, a saved peer is used only once a reply names it.
 func (p *Planner) Restore(header Header, records []PeerRecord) {
-	downtime := p.clock.ConvertToTime(p.clock.Wall()).Sub(header.SavedAt)
-	isValid := header.Interval == p.config.Interval && downtime >= -p.periods.fresh && p.sweep.Restore(header.Cursor, p.clock.Wall().Add(header.ClockOffset))
+	downtime := p.env.clock.ConvertToTime(p.env.clock.Wall()).Sub(header.SavedAt)
+	isValid := header.Interval == p.env.config.Interval && downtime >= -p.env.periods.fresh && p.env.sweep.Restore(header.Cursor, p.env.clock.Wall().Add(header.ClockOffset))
 	if isValid {
-		p.clock.SetOffset(header.ClockOffset)
-		p.backlog.Restore(header.Checkpoint, cmp.Or(p.convertToInstant(header.HeldSince), p.clock.Now()))
-		p.probes.Restore(header.Turnover, downtime.Abs())
-		p.dispatch.lookups.restoredSequence = p.backlog.Sequence()
+		p.env.clock.SetOffset(header.ClockOffset)
+		p.env.backlog.Restore(header.Checkpoint, cmp.Or(p.env.convertToInstant(header.HeldSince), p.env.clock.Now()))
+		p.env.probes.Restore(header.Turnover, downtime.Abs())
+		p.lookups.restoredSequence = p.env.backlog.Sequence()
 	}
 	// Any later commit may be a remove.
-	if p.lastRemove = min(header.LastRemove, p.clock.Wall()); p.backlog.Sequence() > header.LastCommit {
-		p.lastRemove = p.clock.Wall()
+	if p.env.lastRemove = min(header.LastRemove, p.env.clock.Wall()); p.env.backlog.Sequence() > header.LastCommit {
+		p.env.lastRemove = p.env.clock.Wall()
 	}
 	header.Link.LinkRate = cmp.Or(header.Link.LinkRate, capacity.LinkRate{Net: header.RecordRate, Gross: header.RecordRate})
-	p.estimator.Restore(header.Link)
+	p.env.estimator.Restore(header.Link)
 	// Each key is a position and an index. In that order the table appends each peer.
 	checkpoints, sortKeys := make([]peertable.Checkpoint, len(records)), make([]uint64, len(records))
 	for index, record := range records {
 		checkpoints[index], sortKeys[index] = record.Checkpoint, uint64(keyspace.Locate([]byte(record.Peer.ID)))<<32|uint64(index)
 	}
 	slices.Sort(sortKeys)
-	mayHaveMoved := p.table.Bootstrap.Restore(header.Bootstrap, checkpoints)
+	mayHaveMoved := p.env.table.Bootstrap.Restore(header.Bootstrap, checkpoints)
 	for _, sortKey := range sortKeys {
 		record := records[uint32(sortKey)]
 		record.AwaitsReferral = record.AwaitsReferral || mayHaveMoved
-		state := p.peers.get(p.table.Restore(record.Checkpoint, downtime.Abs()))
-		p.monitor.Verifier().Restore(state.Peer, record.UnverifiedUntil)
+		state := p.env.peers.get(p.env.table.Restore(record.Checkpoint, downtime.Abs()))
+		p.env.monitor.Verifier().Restore(state.Peer, record.UnverifiedUntil)
 		state.addrsDigest, state.rate, state.limit, state.rejectedHashes = record.AddrsDigest, record.Rate, record.Limit, record.RejectedHashes
 		state.canPrune, state.unpruned = record.CanPrune, record.Unpruned
 		state.ledger = slices.DeleteFunc(record.Ledger, func(e ledger.Entry) bool {
-			isDropped := !isValid || e.Sequence > p.backlog.Sequence() || e.SentAfter > p.clock.Wall().Add(p.periods.fresh)
+			isDropped := !isValid || e.Sequence > p.env.backlog.Sequence() || e.SentAfter > p.env.clock.Wall().Add(p.env.periods.fresh)
 			if isDropped {
-				p.markDroppedEntry(state, e)
+				state.markDroppedEntry(e)
 			}
 			return isDropped
 		})
 		if isValid {
-			state.newRecords, state.auditBaseline, state.absentSince = record.NewRecords, record.AuditBaseline, p.convertToInstant(record.AbsentSince)
+			state.newRecords, state.auditBaseline, state.absentSince = record.NewRecords, record.AuditBaseline, p.env.convertToInstant(record.AbsentSince)
 		}
-		state.nextProbe = p.probes.Now().Add(p.drawFactor(0, 1-min(1, float64(downtime.Abs())/float64(p.probes.Period()))))
-		p.compactLedger(state)
+		state.nextProbe = p.env.probes.Now().Add(p.env.drawFactor(0, 1-min(1, float64(downtime.Abs())/float64(p.env.probes.Period()))))
+		state.compactLedger()
 	}
 	p.measurePeerSpeeds()
 	// Admission may read the load before the first Poll.
-	for state := range p.peers.all() {
-		p.updateQueuedRecords(state)
+	for state := range p.env.peers.all() {
+		state.updateQueuedRecords()
 	}
 }

@@ -27,13 +27,13 @@ const (
 // NextChunk returns what task sends next, or false if the visit ends.
 func (p *Planner) NextChunk(task *Task) (scheduler.Chunk, bool) {
 	state := task.state
-	needs := p.assessNeeds(state)
+	needs := state.assessNeeds()
 	// Keys that arrive during a visit wait for the next one, unless they are many.
 	needs.list = slices.DeleteFunc(needs.list, func(n need) bool {
 		isRecurring := n.isPaced || n.content == contentAbsent && n.work.Kind == scheduler.Floor && needs.values.Highest == 0
 		return isRecurring && task.hasSentNewKeys && n.recordCount < smallChunkSize
 	})
-	needs.list = p.selectSendableNeeds(state, needs.list)
+	needs.list = state.selectSendableNeeds(needs.list)
 	isOnlyLaneLeft := len(needs.list) == 1 && needs.list[0].content == contentLane && state.prioritySince > task.phaseStart
 	if len(needs.list) == 0 || isOnlyLaneLeft && task.hasSentPriorityKeys || task.isCancelled {
 		return scheduler.Chunk{}, false
@@ -41,64 +41,65 @@ func (p *Planner) NextChunk(task *Task) (scheduler.Chunk, bool) {
 	// Any record carries the addresses.
 	next, addrs := needs.list[0], needs.list[len(needs.list)-1]
 	for _, n := range needs.list[1:] {
-		if n.content != contentAddrs && p.queue.IsBefore(n.work, next.work) {
+		if n.content != contentAddrs && p.env.queue.IsBefore(n.work, next.work) {
 			next = n
 		}
 	}
 	minValue, maySend := scheduler.Value(0), false
 	if next.content != contentAddrs {
-		minValue, maySend = p.queue.Continue(task.session, next.work, next.recordCount, p.clock.Since(task.phaseStart))
+		minValue, maySend = p.env.queue.Continue(task.session, next.work, next.recordCount, p.env.clock.Since(task.phaseStart))
 	}
 	if !maySend {
 		if next = addrs; next.content != contentAddrs {
 			return scheduler.Chunk{}, false
 		}
-		p.queue.Assign(task.session, next.work, 1)
+		p.env.queue.Assign(task.session, next.work, 1)
 	}
 	task.hasSentPriorityKeys = task.hasSentPriorityKeys || next.content == contentLane || next.content == contentAbsent && state.prioritySince != 0
 	if next.includesAbsent && needs.list[0].content == contentAbsent {
 		// The released keys may include those of the lane, which are then not sent twice.
 		next, minValue = needs.list[0], 0
 	}
-	p.invalidateChangedAddrs(state)
-	d := p.buildDelivery(task, needs, next, minValue)
-	d.TimeLimit, d.KeyLimit = p.getChunkTime(state), state.keyLimit
-	task.inFlight, state.wasSentBeforeLookup = &d, !p.maySend(state)
-	p.peers.updateBounds(state)
+	state.invalidateChangedAddrs()
+	d := task.buildDelivery(needs, next, minValue)
+	d.TimeLimit, d.KeyLimit = state.getChunkTime(), state.keyLimit
+	task.inFlight, state.wasSentBeforeLookup = &d, !state.maySend()
+	p.env.peers.updateBounds(state)
 	return d.Chunk, true
 }
 
-func (p *Planner) getChunkTime(state *peerState) time.Duration {
-	minTime := max(2*state.Latency(), minChunkLatencies*p.table.GetMeanLatency(), p.computeLinkTime(minChunkRecords))
-	return max(p.periods.chunk, min(minTime, p.periods.maxPacing))
+func (state *peerState) getChunkTime() time.Duration {
+	minTime := max(2*state.Latency(), minChunkLatencies*state.env.table.GetMeanLatency(), state.env.computeLinkTime(minChunkRecords))
+	return max(state.env.periods.chunk, min(minTime, state.env.periods.maxPacing))
 }
 
-func (p *Planner) buildDelivery(task *Task, needs peerNeeds, next need, minValue scheduler.Value) delivery {
+func (task *Task) buildDelivery(needs peerNeeds, next need, minValue scheduler.Value) delivery {
+	env := task.state.env
 	state := task.state
 	switch next.content {
 	case contentDue:
 		if state.keyLimit > 0 && next.recordCount > float64(state.keyLimit) {
 			// The oldest records go first, because the visit may end before the others.
-			cutoff := needs.DueSentAfter.Add(p.periods.establish)
+			cutoff := needs.DueSentAfter.Add(env.periods.establish)
 			needs.Due = needs.Due.Intersect(state.ledger.Select(func(e ledger.Entry) bool { return e.SentAfter < cutoff }))
 		}
-		return p.buildDueDelivery(needs.Difference)
+		return env.buildDueDelivery(needs.Difference)
 	case contentEmptied:
-		return p.buildEmptiedDelivery(state)
+		return state.buildEmptiedDelivery()
 	case contentLane:
-		return p.buildLaneDelivery(state, maxLaneChunkSize)
+		return state.buildLaneDelivery(maxLaneChunkSize)
 	case contentAddrs:
-		return p.newDelivery(contentAddrs, scheduler.Chunk{Positions: keyspace.Range{First: task.queried, Last: task.queried}.Set(), KeyPositions: []keyspace.Position{task.queried}})
+		return env.newDelivery(contentAddrs, scheduler.Chunk{Positions: keyspace.Range{First: task.queried, Last: task.queried}.Set(), KeyPositions: []keyspace.Position{task.queried}})
 	}
 	positions := keyspace.FullRange().Set()
 	if !task.wasLastChunkEmpty {
-		positions = p.selectAbsentPositions(state, needs, next, minValue)
+		positions = state.selectAbsentPositions(needs, next, minValue)
 	}
-	d := p.buildAbsentDelivery(needs.Difference, positions)
+	d := env.buildAbsentDelivery(needs.Difference, positions)
 	// The chunk counts as delivered, so peers that lack the same keys send different ones.
-	p.setDeficit(state, state.deficit.Subtract(d.Positions))
+	state.setDeficit(state.deficit.Subtract(d.Positions))
 	d.isWholeNeed, d.hasAllNewKeys = positions.IsFull(), needs.newPositions.Subtract(positions).IsEmpty()
-	if d.newRecords = state.newRecords; p.isReplacement(state, d.all) {
+	if d.newRecords = state.newRecords; state.isReplacement(d.all) {
 		// Records that have expired keep their slot.
 		d.repaired = d.all.Subtract(state.ledger.Select(func(e ledger.Entry) bool { return e.Sequence > 0 && !e.RenewsByAge }))
 	}
@@ -106,7 +107,7 @@ func (p *Planner) buildDelivery(task *Task, needs peerNeeds, next need, minValue
 }
 
 // selectAbsentPositions returns the positions with the highest values, down to minValue, that the peer takes in one chunk.
-func (p *Planner) selectAbsentPositions(state *peerState, needs peerNeeds, next need, minValue scheduler.Value) keyspace.Set {
+func (state *peerState) selectAbsentPositions(needs peerNeeds, next need, minValue scheduler.Value) keyspace.Set {
 	highest, chunkSize := needs.values.Highest, float64(state.keyLimit)
 	switch {
 	case next.work.Kind == scheduler.NewKeys:
@@ -118,7 +119,7 @@ func (p *Planner) selectAbsentPositions(state *peerState, needs peerNeeds, next 
 		minValue = max(minValue, scheduler.CarriedShare*highest)
 	default:
 		// Where the peer lacks only the new keys, a chunk covers more positions.
-		keyCount := p.getRepairedKeys(state).EstimateCount(needs.GetAbsentPositions())
+		keyCount := state.getRepairedKeys().EstimateCount(needs.GetAbsentPositions())
 		return needs.values.SelectHighest(min(minValue, highest), keyCount*chunkSize/next.recordCount)
 	}
 	if minValue <= scheduler.ValueExtraReplica {
@@ -143,10 +144,10 @@ func (p *Planner) FinishChunk(task *Task, progress scheduler.Progress, result Re
 	} else if d.content == contentEmptied {
 		progress.Positions = keyspace.Set{}
 	}
-	p.acknowledge(state, d, progress)
-	p.recordPrune(task, d, progress, result)
-	p.recordHashRejections(state, progress.HashRejections)
-	isComplete, elapsed := progress.Positions == d.Positions, p.clock.Since(d.startedAt)
+	state.acknowledge(d, progress)
+	task.recordPrune(d, progress, result)
+	state.recordHashRejections(progress.HashRejections)
+	isComplete, elapsed := progress.Positions == d.Positions, p.env.clock.Since(d.startedAt)
 	if progress.RecordCount > 0 || progress.IsReconciled || d.content == contentAddrs && isComplete {
 		state.addrsDigest = d.addrsDigest
 		state.RecordAddrsSent(d.sentAfter)
@@ -158,15 +159,15 @@ func (p *Planner) FinishChunk(task *Task, progress scheduler.Progress, result Re
 		if d.isWholeNeed {
 			state.absentSince = 0
 		}
-		if d.isWholeNeed && p.table.Audits.IsAuditUrgent(state.Peer) {
-			state.nextProbe = p.probes.Now()
+		if d.isWholeNeed && p.env.table.Audits.IsAuditUrgent(state.Peer) {
+			state.nextProbe = p.env.probes.Now()
 		}
 	case d.content == contentAbsent:
 		state.newRecords = max(0, state.newRecords-float64(progress.RecordCount))
 	case d.content == contentLane && d.isWholeNeed && isComplete:
 		state.prioritySince = 0
 	}
-	p.queue.RecordChunk(task.session, elapsed)
+	p.env.queue.RecordChunk(task.session, elapsed)
 	if result == ResultLocalFailure || task.isCancelled {
 		return
 	}
@@ -177,11 +178,11 @@ func (p *Planner) FinishChunk(task *Task, progress scheduler.Progress, result Re
 		state.keyLimit = state.keyLimit.Update(progress.RecordCount, elapsed, d.TimeLimit, hasFailed)
 	}
 	if isPlain && !hasFailed {
-		state.rate = p.estimator.UpdatePeerRate(state.rate, d.estimatorState, progress.RecordCount, elapsed, d.TimeLimit)
+		state.rate = p.env.estimator.UpdatePeerRate(state.rate, d.estimatorState, progress.RecordCount, elapsed, d.TimeLimit)
 		sample := capacity.ChunkSample{Start: d.estimatorState, RecordCount: progress.RecordCount, Elapsed: elapsed, TimeLimit: d.TimeLimit, IsComplete: isComplete}
-		state.limit = p.estimator.UpdatePeerLimit(state.limit, state.rate, sample, p.clock.Wall())
+		state.limit = p.env.estimator.UpdatePeerLimit(state.limit, state.rate, sample, p.env.clock.Wall())
 	}
-	p.table.RecordChunk(state.Peer, hasFailed, progress.RecordCount > 0 && !progress.Positions.IsEmpty())
+	p.env.table.RecordChunk(state.Peer, hasFailed, progress.RecordCount > 0 && !progress.Positions.IsEmpty())
 }
 
 // sweepChunk applies a slot to a chunk in flight. One that predates a remove is
@@ -191,20 +192,20 @@ func (p *Planner) sweepChunk(task *Task, positions keyspace.Set, cutoff clock.Wa
 	if d.sentAfter < cutoff {
 		d.swept = d.swept.Union(positions)
 	}
-	if d.sequence < p.removes.GetLatest() && !d.Positions.Intersect(positions).IsEmpty() {
+	if d.sequence < p.env.removes.GetLatest() && !d.Positions.Intersect(positions).IsEmpty() {
 		p.cancelTask(task)
 	}
 }
 
 // isReplacement reports whether positions, which state lacks, are findable without it. A first announcement is not, and the slots spread its renewal.
-func (p *Planner) isReplacement(state *peerState, positions keyspace.Set) bool {
-	position, isFound := p.backlog.Established().FindPosition(positions, 0, state.Position())
+func (state *peerState) isReplacement(positions keyspace.Set) bool {
+	position, isFound := state.env.backlog.Established().FindPosition(positions, 0, state.Position())
 	if !isFound {
 		return false
 	}
 	holderCount := 0
-	for _, closest := range p.table.FindClosest(position, keyspace.ReplicaCount) {
-		if p.peers.get(closest).ledger.FindEntry(position).Sequence > 0 {
+	for _, closest := range state.env.table.FindClosest(position, keyspace.ReplicaCount) {
+		if state.env.peers.get(closest).ledger.FindEntry(position).Sequence > 0 {
 			holderCount++
 		}
 	}

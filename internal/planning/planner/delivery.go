@@ -41,10 +41,10 @@ type delivery struct {
 	newRecords             float64
 }
 
-func (p *Planner) newDelivery(content content, chunk scheduler.Chunk) delivery {
+func (env *environment) newDelivery(content content, chunk scheduler.Chunk) delivery {
 	return delivery{
-		Chunk: chunk, content: content, estimatorState: p.estimator.StartChunk(), startedAt: p.clock.Now(), sentAfter: p.clock.Wall(),
-		sequence: p.backlog.Sequence(), laneRevision: p.lane.Revision(), addrsDigest: p.addrsDigest,
+		Chunk: chunk, content: content, estimatorState: env.estimator.StartChunk(), startedAt: env.clock.Now(), sentAfter: env.clock.Wall(),
+		sequence: env.backlog.Sequence(), laneRevision: env.lane.Revision(), addrsDigest: env.addrsDigest,
 	}
 }
 
@@ -61,29 +61,29 @@ func (d *delivery) selectReleased(selections ...ledger.Selection) (selected []le
 }
 
 // buildAbsentDelivery returns the released keys in positions that a peer lacks.
-func (p *Planner) buildAbsentDelivery(difference ledger.Difference, positions keyspace.Set) delivery {
-	d := p.newDelivery(contentAbsent, scheduler.Chunk{Positions: difference.GetAbsentPositions().Intersect(positions)})
-	d.all, d.released = difference.Missing.Intersect(positions), p.backlog.SelectReleased(d.Positions)
+func (env *environment) buildAbsentDelivery(difference ledger.Difference, positions keyspace.Set) delivery {
+	d := env.newDelivery(contentAbsent, scheduler.Chunk{Positions: difference.GetAbsentPositions().Intersect(positions)})
+	d.all, d.released = difference.Missing.Intersect(positions), env.backlog.SelectReleased(d.Positions)
 	d.Selections = append(d.selectReleased(ledger.Selection{Positions: d.all}), d.selectReleased(difference.New...)...)
 	return d
 }
 
 // buildDueDelivery returns the renewal of a peer's due records.
-func (p *Planner) buildDueDelivery(difference ledger.Difference) delivery {
-	d := p.newDelivery(contentDue, scheduler.Chunk{Positions: difference.Due})
-	d.all, d.released = difference.Due, p.backlog.SelectReleased(difference.Due)
+func (env *environment) buildDueDelivery(difference ledger.Difference) delivery {
+	d := env.newDelivery(contentDue, scheduler.Chunk{Positions: difference.Due})
+	d.all, d.released = difference.Due, env.backlog.SelectReleased(difference.Due)
 	d.Selections, d.Changes = d.selectReleased(ledger.Selection{Positions: d.all}), d.selectReleased(difference.New...)
 	// A digest covers all saved keys, and its reconciliation would send the held or expired ones without a bound.
-	heldRecords := p.countRecords(int64(p.backlog.Held().EstimateCount(difference.Due)))
-	d.MayRenew = releasesPerWindow*heldRecords <= p.getReleaseWindow() && difference.DueSentAfter >= p.getExpiry()
-	d.NeedsPrune = p.mayHaveRemovedKeys(difference.DueSentAfter)
+	heldRecords := env.countRecords(int64(env.backlog.Held().EstimateCount(difference.Due)))
+	d.MayRenew = releasesPerWindow*heldRecords <= env.getReleaseWindow() && difference.DueSentAfter >= env.getExpiry()
+	d.NeedsPrune = env.mayHaveRemovedKeys(difference.DueSentAfter)
 	return d
 }
 
 // buildLaneDelivery returns the first maxKeyCount lane keys that state needs.
-func (p *Planner) buildLaneDelivery(state *peerState, maxKeyCount int) delivery {
-	holder := p.getHolder(state)
-	d := p.newDelivery(contentLane, scheduler.Chunk{Positions: holder.Assignment, KeyPositions: p.lane.ListNeeded(holder, maxKeyCount)})
+func (state *peerState) buildLaneDelivery(maxKeyCount int) delivery {
+	holder := state.getHolder()
+	d := state.env.newDelivery(contentLane, scheduler.Chunk{Positions: holder.Assignment, KeyPositions: state.env.lane.ListNeeded(holder, maxKeyCount)})
 	if d.isWholeNeed = len(d.KeyPositions) < maxKeyCount; !d.isWholeNeed {
 		d.Positions = d.Positions.Intersect(keyspace.Range{Last: d.KeyPositions[maxKeyCount-1]}.Set())
 	}
@@ -91,32 +91,32 @@ func (p *Planner) buildLaneDelivery(state *peerState, maxKeyCount int) delivery 
 }
 
 // listDeliveries returns a delivery for each content that state needs, with only its first lane key.
-func (p *Planner) listDeliveries(state *peerState, difference ledger.Difference) (deliveries []delivery) {
+func (state *peerState) listDeliveries(difference ledger.Difference) (deliveries []delivery) {
 	if difference.HasAbsentKeys() {
-		deliveries = append(deliveries, p.buildAbsentDelivery(difference, keyspace.FullRange().Set()))
+		deliveries = append(deliveries, state.env.buildAbsentDelivery(difference, keyspace.FullRange().Set()))
 	}
 	if !difference.Due.IsEmpty() {
-		deliveries = append(deliveries, p.buildDueDelivery(difference))
+		deliveries = append(deliveries, state.env.buildDueDelivery(difference))
 	}
-	if d := p.buildLaneDelivery(state, 1); len(d.KeyPositions) > 0 {
+	if d := state.buildLaneDelivery(1); len(d.KeyPositions) > 0 {
 		deliveries = append(deliveries, d)
 	}
-	if d := p.buildEmptiedDelivery(state); !d.Positions.IsEmpty() {
+	if d := state.buildEmptiedDelivery(); !d.Positions.IsEmpty() {
 		deliveries = append(deliveries, d)
 	}
 	return deliveries
 }
 
 // acknowledge enters the progress of d into the ledger or the receipts of state.
-func (p *Planner) acknowledge(state *peerState, d *delivery, progress scheduler.Progress) {
+func (state *peerState) acknowledge(d *delivery, progress scheduler.Progress) {
 	if d.content == contentLane {
 		state.receipts.Acknowledge(progress.Positions, d.laneRevision)
 		return
 	}
-	p.excludeFromAuditBaseline(state, d.all.Intersect(progress.Positions))
+	state.excludeFromAuditBaseline(d.all.Intersect(progress.Positions))
 	if d.content == contentEmptied {
 		state.ledger.Forget(d.emptied.Intersect(progress.Positions))
-		state.skippedRanges.Add(d.Positions, p.removes.GetLatest())
+		state.skippedRanges.Add(d.Positions, state.env.removes.GetLatest())
 	}
 	for _, released := range d.released {
 		positions := released.Positions
@@ -126,7 +126,7 @@ func (p *Planner) acknowledge(state *peerState, d *delivery, progress scheduler.
 		}
 		state.ledger.AcknowledgeNew(positions, released.UpTo, d.sentAfter)
 		positions = positions.Intersect(d.all)
-		p.markUnpruned(state, d, positions)
+		state.markUnpruned(d, positions)
 		if d.content == contentDue {
 			state.ledger.AcknowledgeRenewal(positions, released.UpTo, d.sentAfter)
 			continue
@@ -134,11 +134,11 @@ func (p *Planner) acknowledge(state *peerState, d *delivery, progress scheduler.
 		state.ledger.AcknowledgeAll(positions, released.UpTo, d.sentAfter)
 		state.ledger.RenewByAge(positions.Intersect(d.repaired))
 	}
-	p.excludeFromAuditBaseline(state, keyspace.Set{})
-	p.recordExtraReplicaPositions(state, d.all.Intersect(progress.Positions))
+	state.excludeFromAuditBaseline(keyspace.Set{})
+	state.recordExtraReplicaPositions(d.all.Intersect(progress.Positions))
 	if d.content == contentAbsent || progress.IsReconciled || progress.IsPruned {
-		state.skippedRanges.Add(d.all, p.removes.GetLatest())
+		state.skippedRanges.Add(d.all, state.env.removes.GetLatest())
 	}
 	state.ledger.MarkDue(d.swept.Intersect(d.all), math.MaxInt64)
-	p.compactLedger(state)
+	state.compactLedger()
 }

@@ -8,16 +8,16 @@ import (
 // DiscardLedger forgets what every peer has acknowledged, because another process of the same peer ID may have
 // deleted those records. Unlike after ResendAll, no key is findable until its peers have acknowledged it again.
 func (p *Planner) DiscardLedger() {
-	for state := range p.peers.all() {
+	for state := range p.env.peers.all() {
 		if task := state.task; task != nil && task.inFlight != nil {
 			// The chunk may have sent its records before the call, so its result must create no entry and no receipt.
 			task.inFlight.all, task.inFlight.laneRevision, task.inFlight.isWholeNeed = keyspace.Set{}, 0, false
 		}
 		if state.canPrune {
 			// Without entries, no renewal deletes the removed keys of these positions.
-			state.unpruned = state.unpruned.Union(state.ledger.GetPositions().Intersect(p.table.GetAssignment(state.Peer)))
+			state.unpruned = state.unpruned.Union(state.ledger.GetPositions().Intersect(p.env.table.GetAssignment(state.Peer)))
 		}
 		state.ledger, state.receipts, state.auditBaseline = nil, backlog.Receipts{}, AuditBaseline{}
-		p.compactLedger(state)
+		state.compactLedger()
 	}
 }

@@ -46,39 +46,31 @@ type dispatchState struct {
 	nextReference clock.Instant
 	onlineAt      clock.Instant
 	cancelled     []*Task
-	// faultEndedAt is the start of the node, or the end of its last pause or outage.
-	faultEndedAt clock.Instant
-	// staleValues holds the peers with isValueStale.
-	staleValues []*peerState
-	// cost is the work since the last Poll.
-	cost    int
-	lookups prefix16Lookups
 	// These are the next runs of the periodic steps.
 	nextReview, nextSurvey, nextEstablish clock.Instant
-	deficitBuffer                         []*scheduler.Deficit
 	workBuffer                            []scheduler.Work
 }
 
 // Poll fires the timers that are due and returns the tasks to start and to cancel.
 func (p *Planner) Poll() Actions {
-	now, d := p.clock.Now(), &p.dispatch
-	d.cost = 0
+	now, d := p.env.clock.Now(), &p.dispatch
+	p.env.cost = 0
 	p.runPeriodicSteps()
 	p.runSlots()
-	for ; d.cost < maxPollCost; d.cost++ {
-		handle, isDue := p.probeTimers.PopDue(p.probes.Now())
+	for ; p.env.cost < maxPollCost; p.env.cost++ {
+		handle, isDue := p.probeTimers.PopDue(p.env.probes.Now())
 		if !isDue {
 			break
 		}
-		p.schedulePeer(p.peers.byIndex[handle.Index])
+		p.schedulePeer(p.env.peers.byIndex[handle.Index])
 	}
 	for range maxPollCost {
 		handle, isDue := p.timers.PopDue(now)
 		if !isDue {
 			break
 		}
-		state := p.peers.byIndex[handle.Index]
-		if p.table.MarkChanged(state.Peer); state.task != nil {
+		state := p.env.peers.byIndex[handle.Index]
+		if p.env.table.MarkChanged(state.Peer); state.task != nil {
 			p.handleLateAnswer(state.task)
 		}
 	}
@@ -87,15 +79,15 @@ func (p *Planner) Poll() Actions {
 	actions, wakeAt := Actions{Cancel: d.cancelled}, d.pausedUntil
 	d.cancelled, d.isBacklogged = nil, false
 	isIncomplete := false
-	if p.monitor.IsInOutage() {
+	if p.env.monitor.IsInOutage() {
 		p.departures.Reset()
 		actions.Start, wakeAt = p.startCanaries()
 	} else if d.onlineAt = now; now >= d.pausedUntil {
 		// The first tasks do not wait until all changed peers are scheduled.
-		isIncomplete = d.cost >= maxPollCost
-		d.cost = min(d.cost, maxPollCost*3/4)
+		isIncomplete = p.env.cost >= maxPollCost
+		p.env.cost = min(p.env.cost, maxPollCost*3/4)
 		actions.Start = p.startQueuedTasks(actions.Start)
-		for d.cost < maxPollCost && p.releaseNextRegion() {
+		for p.env.cost < maxPollCost && p.releaseNextRegion() {
 			p.scheduleChangedPeers()
 			actions.Start = p.startQueuedTasks(actions.Start)
 		}
@@ -104,61 +96,61 @@ func (p *Planner) Poll() Actions {
 	if p.anchors.isChanged {
 		actions.Anchors, p.anchors.isChanged = append([]peer.ID{}, p.anchors.peers...), false
 	}
-	wakeAt = min(wakeAt, d.nextReview, p.clock.ConvertToInstant(p.sweep.GetNextSlotTime()))
+	wakeAt = min(wakeAt, d.nextReview, p.env.clock.ConvertToInstant(p.env.sweep.GetNextSlotTime()))
 	if _, at, isFound := p.timers.Peek(); isFound {
 		wakeAt = min(wakeAt, at)
 	}
 	actions.WakeAfter = wakeAt.Sub(now)
 	if _, at, isFound := p.probeTimers.Peek(); isFound {
-		actions.WakeAfter = min(actions.WakeAfter, p.probes.GetTimeUntil(at))
+		actions.WakeAfter = min(actions.WakeAfter, p.env.probes.GetTimeUntil(at))
 	}
-	if isIncomplete || d.cost >= maxPollCost || actions.WakeAfter <= 0 {
+	if isIncomplete || p.env.cost >= maxPollCost || actions.WakeAfter <= 0 {
 		actions.WakeAfter = resumeDelay
 	}
-	d.cost = 0
+	p.env.cost = 0
 	return actions
 }
 
 // startQueuedTasks appends the tasks that the limits allow, in the scheduler's order.
 func (p *Planner) startQueuedTasks(tasks []*Task) []*Task {
 	d := &p.dispatch
-	maxUnadmitted := int(min(1+p.limits.DialRate*maxUnadmittedTime.Seconds(), maxUnadmittedTasks))
-	for tasks = p.startReference(tasks); d.unadmittedCount < maxUnadmitted && d.cost < maxPollCost; tasks = p.startReference(tasks) {
-		choice := p.queue.Peek(p.retries.HasToken())
-		if !choice.IsFound || !p.queue.HasFreeSession() {
+	maxUnadmitted := int(min(1+p.env.limits.DialRate*maxUnadmittedTime.Seconds(), maxUnadmittedTasks))
+	for tasks = p.startReference(tasks); d.unadmittedCount < maxUnadmitted && p.env.cost < maxPollCost; tasks = p.startReference(tasks) {
+		choice := p.env.queue.Peek(p.retries.HasToken())
+		if !choice.IsFound || !p.env.queue.HasFreeSession() {
 			break
 		}
-		if state := p.peers.byIndex[choice.Peer.Index]; state.isValueStale || choice.Work.Kind == scheduler.Floor && state.floor.assessedAt != p.clock.Now() {
+		if state := p.env.peers.byIndex[choice.Peer.Index]; state.isValueStale || choice.Work.Kind == scheduler.Floor && state.floor.assessedAt != p.env.clock.Now() {
 			p.schedulePeer(state)
 		} else {
 			tasks = append(tasks, p.startTask(state, choice.Work))
 		}
 	}
-	isDialPrompt := float64(d.unadmittedCount) <= p.limits.DialRate*p.periods.chunk.Seconds()/8
-	d.isBacklogged = isDialPrompt && p.queue.Peek(false).IsBacklogged
+	isDialPrompt := float64(d.unadmittedCount) <= p.env.limits.DialRate*p.env.periods.chunk.Seconds()/8
+	d.isBacklogged = isDialPrompt && p.env.queue.Peek(false).IsBacklogged
 	return tasks
 }
 
 func (p *Planner) startTask(state *peerState, work scheduler.Work) *Task {
-	task := &Task{Peer: state.Info(), state: state, phaseStart: p.clock.Now()}
-	difference := p.compareLedger(state)
+	task := &Task{Peer: state.Info(), state: state, phaseStart: p.env.clock.Now()}
+	difference := state.compareLedger()
 	recordCount := state.laneRecords
 	if work.Kind != scheduler.Priority {
-		recordCount = max(1, state.newRecords, p.backlog.Released().EstimateCount(difference.Missing.Union(difference.Due)))
+		recordCount = max(1, state.newRecords, p.env.backlog.Released().EstimateCount(difference.Missing.Union(difference.Due)))
 	}
-	task.session = p.queue.Open(work, recordCount)
-	task.needed = p.listDeliveries(state, difference)
-	p.chooseTargets(task, work.Kind == scheduler.Probe)
-	p.addLastRecordTarget(task)
-	p.takeLookupTarget(task)
-	if (work.Kind == scheduler.Retry || state.HasFailed()) && !p.monitor.IsInOutage() {
+	task.session = p.env.queue.Open(work, recordCount)
+	task.needed = state.listDeliveries(difference)
+	task.chooseTargets(work.Kind == scheduler.Probe)
+	task.addLastRecordTarget()
+	p.lookups.takeLookupTarget(task)
+	if (work.Kind == scheduler.Retry || state.HasFailed()) && !p.env.monitor.IsInOutage() {
 		p.retries.Take()
 	}
 	if state.task = task; state.Status() == peertable.Live {
-		task.wasLive, task.failureChance = true, min(1, p.probes.EstimateChurn()*float64(p.clock.Since(state.LastAnswer()))/float64(p.periods.churn))
+		task.wasLive, task.failureChance = true, min(1, p.env.probes.EstimateChurn()*float64(p.env.clock.Since(state.LastAnswer()))/float64(p.env.periods.churn))
 	}
 	p.dispatch.unadmittedCount++
-	p.monitor.StartVisit(state.Peer)
+	p.env.monitor.StartVisit(state.Peer)
 	p.setTimer(state, clock.Never)
 	p.schedulePeer(state)
 	return task

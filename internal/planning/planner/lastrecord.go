@@ -16,27 +16,27 @@ func (p *Planner) SetLastRecord(task *Task, progress scheduler.Progress) {
 		return
 	}
 	var last *peertable.LastRecord
-	if selection, isFound := p.selectLastNewRecord(task, *progress.LastRecord); isFound {
+	if selection, isFound := task.selectLastNewRecord(*progress.LastRecord); isFound {
 		last = &peertable.LastRecord{Selection: selection, SentAfter: task.inFlight.sentAfter}
-		last.MayBeOnDisk = selection.Positions.Contains(*progress.LastRecord) && p.repeated.contains(*progress.LastRecord)
+		last.MayBeOnDisk = selection.Positions.Contains(*progress.LastRecord) && p.env.repeated.contains(*progress.LastRecord)
 	}
 	task.state.RecordAcknowledgedChunk(progress.RecordCount, last)
 }
 
 // selectLastNewRecord returns the last key of the chunk of task, up to the position last, that its peer did not hold before.
 // Within a renewal that is only known to the 16-bit prefix.
-func (p *Planner) selectLastNewRecord(task *Task, last keyspace.Position) (selected ledger.Selection, isFound bool) {
+func (task *Task) selectLastNewRecord(last keyspace.Position) (selected ledger.Selection, isFound bool) {
 	d, positions := task.inFlight, keyspace.Range{First: last, Last: last}.Set()
 	switch {
 	case d.content == contentAddrs:
 		return selected, false
 	case d.content == contentLane:
 		return ledger.Selection{Positions: positions, UpTo: d.sequence}, true
-	case d.content == contentDue && task.state.ledger.FindEntry(last).SentAfter > p.getExpiry():
+	case d.content == contentDue && task.state.ledger.FindEntry(last).SentAfter > task.state.env.getExpiry():
 		greatest := keyspace.Position(0)
 		for _, change := range d.Changes {
 			sent := change.Positions.Intersect(keyspace.Range{Last: last}.Set())
-			if position, hasKey := p.backlog.Released().FindPosition(sent, change.After, math.MaxUint32); hasKey && position >= greatest {
+			if position, hasKey := task.state.env.backlog.Released().FindPosition(sent, change.After, math.MaxUint32); hasKey && position >= greatest {
 				change.Positions = sent.Intersect(position.Prefix16().Prefix().Range().Set())
 				selected, greatest, isFound = change, position, true
 			}
@@ -52,7 +52,7 @@ func (p *Planner) selectLastNewRecord(task *Task, last keyspace.Position) (selec
 }
 
 // listLastRecordTargets returns audits for the last records that state must still hold, best first.
-func (p *Planner) listLastRecordTargets(state *peerState) (targets []Target) {
+func (state *peerState) listLastRecordTargets() (targets []Target) {
 	// A batch peer acknowledges only what is on its disk.
 	if state.canPrune {
 		return nil
@@ -60,8 +60,8 @@ func (p *Planner) listLastRecordTargets(state *peerState) (targets []Target) {
 	for _, record := range state.ListLastRecords() {
 		// The ledger has neither lane keys nor the last position of a failed chunk, but only the ledger shows renewals.
 		selection := record.Selection
-		if record.SentAfter < p.clock.Wall().Add(-p.config.Interval) {
-			selection = p.selectAuditableKeys(state, record.Positions.Intersect(p.table.GetAssignment(state.Peer)))
+		if record.SentAfter < state.env.clock.Wall().Add(-state.env.config.Interval) {
+			selection = state.selectAuditableKeys(record.Positions.Intersect(state.env.table.GetAssignment(state.Peer)))
 			selection.After = record.After
 		}
 		if from, isFound := selection.Positions.FindNext(0); isFound {
@@ -72,21 +72,21 @@ func (p *Planner) listLastRecordTargets(state *peerState) (targets []Target) {
 }
 
 // addLastRecordTarget makes the audit that is the first target of task ask for the peer's last record, if that is due.
-func (p *Planner) addLastRecordTarget(task *Task) {
+func (task *Task) addLastRecordTarget() {
 	// With scarce visits, the first query must serve a lookup.
-	if p.table.Audits.IsLastRecordAuditDue(task.state.Peer) && !p.policy.IsSessionLimited && len(task.Targets) > 0 && task.Targets[0].Audit {
-		task.lastRecords = p.listLastRecordTargets(task.state)
+	if task.state.env.table.Audits.IsLastRecordAuditDue(task.state.Peer) && !task.state.env.policy.IsSessionLimited && len(task.Targets) > 0 && task.Targets[0].Audit {
+		task.lastRecords = task.state.listLastRecordTargets()
 		task.Targets = slices.Concat(task.lastRecords, task.Targets)
 	}
 }
 
 // recordLastRecordAudit precedes the other handling of an audit in reply.
-func (p *Planner) recordLastRecordAudit(task *Task, reply Reply) {
+func (task *Task) recordLastRecordAudit(reply Reply) {
 	task.state.RecordConnection(reply.ConnectionID, task.hasDialed)
 	if !reply.Audited || !slices.ContainsFunc(task.lastRecords, func(target Target) bool { return target.Positions.Contains(reply.Position) }) {
 		return
 	}
-	p.table.Audits.RecordLastRecordAudit(task.state.Peer, reply.HasRecord || reply.IsKeyRejected)
+	task.state.env.table.Audits.RecordLastRecordAudit(task.state.Peer, reply.HasRecord || reply.IsKeyRejected)
 	// The record may have been sent after a loss of all others.
 	task.auditsBaseline = task.auditsBaseline && task.state.IsLastRecordOld()
 }
@@ -98,8 +98,8 @@ func (p *Planner) PlanLastRecordCheck(task *Task) []Target {
 	if !state.NeedsLastRecordCheck() || task.isCancelled {
 		return nil
 	}
-	targets := p.listLastRecordTargets(state)
-	if len(targets) == 0 || len(p.selectSendableNeeds(state, p.assessNeeds(state).list)) == 0 {
+	targets := state.listLastRecordTargets()
+	if len(targets) == 0 || len(state.selectSendableNeeds(state.assessNeeds().list)) == 0 {
 		return nil
 	}
 	return targets
@@ -111,12 +111,12 @@ func (p *Planner) PlanRedialCheck(task *Task, progress scheduler.Progress) (targ
 		return nil
 	}
 	if progress.RedialedAfter != nil {
-		if selection, isFound := p.selectLastNewRecord(task, *progress.RedialedAfter); isFound {
+		if selection, isFound := task.selectLastNewRecord(*progress.RedialedAfter); isFound {
 			from, _ := selection.Positions.FindNext(0)
 			targets = []Target{{Selection: selection, From: from, Audit: true}}
 		}
 	}
-	return append(targets, p.listLastRecordTargets(task.state)...)
+	return append(targets, task.state.listLastRecordTargets()...)
 }
 
 // FinishLastRecordCheck reports the audit of PlanLastRecordCheck or PlanRedialCheck. isMissing is valid for ResultComplete, and any other result ends the visit.
@@ -125,13 +125,13 @@ func (p *Planner) FinishLastRecordCheck(task *Task, isMissing bool, result Resul
 	state := task.state
 	switch {
 	case result == ResultPeerFailure && !task.isCancelled:
-		p.table.RecordChunk(state.Peer, true, false)
+		p.env.table.RecordChunk(state.Peer, true, false)
 	case result == ResultComplete:
-		if p.table.Audits.RecordLastRecordAudit(state.Peer, !isMissing); isMissing {
-			if p.table.Audits.RecordFailedCheck(state.Peer) {
-				p.forgetRecords(state)
+		if p.env.table.Audits.RecordLastRecordAudit(state.Peer, !isMissing); isMissing {
+			if p.env.table.Audits.RecordFailedCheck(state.Peer) {
+				state.forgetRecords()
 			}
-			p.recordBaselineAudit(task, Reply{Audited: true})
+			task.recordBaselineAudit(Reply{Audited: true})
 			p.scheduleChangedPeers()
 		}
 	}

@@ -21,6 +21,7 @@ const (
 
 // prefix16Lookups is the queries that are made for the lookup of one 16-bit prefix.
 type prefix16Lookups struct {
+	env *environment
 	// requested has the 16-bit prefix for which a peer's next visit queries.
 	requested map[*peerState]keyspace.Prefix16
 	answered  map[keyspace.Prefix16]bool
@@ -36,22 +37,22 @@ func (l *prefix16Lookups) isRequested(state *peerState) bool {
 }
 
 // needsLookup reports whether over maxUnknownPeers of the closest peers of position may be unknown.
-func (p *Planner) needsLookup(position keyspace.Position, neighbors peertable.Neighbors) bool {
-	return !p.dispatch.lookups.answered[position.Prefix16()] && p.table.Exploration.EstimateUnknownPeers(position, neighbors) > maxUnknownPeers
+func (l *prefix16Lookups) needsLookup(position keyspace.Position, neighbors peertable.Neighbors) bool {
+	return !l.answered[position.Prefix16()] && l.env.table.Exploration.EstimateUnknownPeers(position, neighbors) > maxUnknownPeers
 }
 
 // hasConverged reports whether the lookup of neighbors has ended, and left out no peer for a failure that may have been the node's own.
-func (p *Planner) hasConverged(neighbors peertable.Neighbors) bool {
-	return neighbors.HasConverged() && len(p.monitor.ListUnconfirmed(neighbors.Failed)) == 0
+func (l *prefix16Lookups) hasConverged(neighbors peertable.Neighbors) bool {
+	return neighbors.HasConverged() && len(l.env.monitor.ListUnconfirmed(neighbors.Failed)) == 0
 }
 
 // requestLookup makes the live peer closest to position probe for a key in its 16-bit prefix. It reports whether that is a new request.
-func (p *Planner) requestLookup(position keyspace.Position) bool {
-	closest := p.table.FindClosest(position, 1)
+func (l *prefix16Lookups) requestLookup(position keyspace.Position) bool {
+	closest := l.env.table.FindClosest(position, 1)
 	if len(closest) == 0 {
 		return false
 	}
-	state, lookups := p.peers.get(closest[0]), &p.dispatch.lookups
+	state, lookups := l.env.peers.get(closest[0]), l
 	if lookups.isRequested(state) || state.task != nil && state.task.isLookup {
 		return false
 	}
@@ -59,46 +60,46 @@ func (p *Planner) requestLookup(position keyspace.Position) bool {
 		lookups.requested, lookups.answered = map[*peerState]keyspace.Prefix16{}, map[keyspace.Prefix16]bool{}
 	}
 	lookups.requested[state] = position.Prefix16()
-	p.table.MarkChanged(state.Peer)
+	l.env.table.MarkChanged(state.Peer)
 	return true
 }
 
 // resumeLookups requests the lookups that the keys of holder need, if their candidates have answered.
-func (p *Planner) resumeLookups(holder *peertable.Peer) {
-	positions := p.table.GetAssignment(holder)
-	if bounds := positions.Bounds(); p.table.Exploration.IsExplored(keyspace.NewPrefix(bounds.Start, max(1, bounds.Length)-1)) {
+func (l *prefix16Lookups) resumeLookups(holder *peertable.Peer) {
+	positions := l.env.table.GetAssignment(holder)
+	if bounds := positions.Bounds(); l.env.table.Exploration.IsExplored(keyspace.NewPrefix(bounds.Start, max(1, bounds.Length)-1)) {
 		return
 	}
 	for range maxCheckedPrefixes {
-		position, hasKey := p.backlog.Released().FindPosition(positions, p.dispatch.lookups.restoredSequence, holder.Position())
+		position, hasKey := l.env.backlog.Released().FindPosition(positions, l.restoredSequence, holder.Position())
 		if !hasKey {
 			return
 		}
 		positions = positions.Subtract(position.Prefix16().Prefix().Range().Set())
-		if neighbors := p.table.FindNeighbors(position, false); p.hasConverged(neighbors) && p.needsLookup(position, neighbors) {
-			p.requestLookup(position)
+		if neighbors := l.env.table.FindNeighbors(position, false); l.hasConverged(neighbors) && l.needsLookup(position, neighbors) {
+			l.requestLookup(position)
 		}
 	}
 }
 
 // takeLookupTarget puts a key of the requested 16-bit prefix before the other targets of task.
-func (p *Planner) takeLookupTarget(task *Task) {
-	requested := p.dispatch.lookups.requested
+func (l *prefix16Lookups) takeLookupTarget(task *Task) {
+	requested := l.requested
 	if task.lookupPrefix16, task.isLookup = requested[task.state]; task.isLookup {
 		delete(requested, task.state)
 		positions := task.lookupPrefix16.Prefix().Range()
-		target := Target{Selection: ledger.Selection{Positions: positions.Set(), UpTo: p.backlog.Sequence()}, From: positions.First}
+		target := Target{Selection: ledger.Selection{Positions: positions.Set(), UpTo: l.env.backlog.Sequence()}, From: positions.First}
 		task.Targets = slices.Insert(task.Targets, 0, target)
 	}
 }
 
 // finishLookups handles the end of task.
-func (p *Planner) finishLookups(task *Task, result Result) {
+func (l *prefix16Lookups) finishLookups(task *Task, result Result) {
 	isAnswered := task.isLookup && task.phase == phaseTransfer && task.queried.Prefix16() == task.lookupPrefix16
 	if isAnswered {
-		p.dispatch.lookups.answered[task.lookupPrefix16] = true
+		l.answered[task.lookupPrefix16] = true
 	}
-	if (task.hasSentNewKeys || isAnswered || task.isLookup && result == ResultPeerFailure) && !p.policy.IsSessionLimited {
-		p.resumeLookups(task.state.Peer)
+	if (task.hasSentNewKeys || isAnswered || task.isLookup && result == ResultPeerFailure) && !l.env.policy.IsSessionLimited {
+		l.resumeLookups(task.state.Peer)
 	}
 }

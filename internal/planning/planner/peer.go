@@ -16,6 +16,7 @@ import (
 // peerState is the delivery state of one peer of the table.
 type peerState struct {
 	*peertable.Peer
+	env    *environment
 	handle scheduler.Handle
 	task   *Task
 
@@ -52,7 +53,7 @@ type peerState struct {
 	probeSkew float64
 	// laneRecords is the records that the peer needs for its lane keys.
 	laneRecords float64
-	// newRecords estimates the released keys that the peer has yet to get. queuedRecords is its part of releaseCursor.queuedRecords.
+	// newRecords estimates the released keys that the peer has yet to get. queuedRecords is its part of environment.queuedRecords.
 	newRecords    float64
 	queuedRecords int64
 	// deficit leaves out a chunk in flight. isValueStale is set if a neighbour's has changed since the peer was queued.
@@ -70,6 +71,7 @@ type peerState struct {
 
 // peerStates holds a peerState for each peer of the table.
 type peerStates struct {
+	env    *environment
 	byPeer map[*peertable.Peer]*peerState
 	// byIndex is nil at freeIndexes.
 	byIndex []*peerState
@@ -89,7 +91,7 @@ func (s *peerStates) get(peer *peertable.Peer) *peerState {
 		s.ledgerBounds = append(s.ledgerBounds, noPositions)
 	}
 	last := len(s.freeIndexes) - 1
-	state := &peerState{Peer: peer, handle: scheduler.Handle{Index: s.freeIndexes[last], Position: peer.Position()}}
+	state := &peerState{Peer: peer, env: s.env, handle: scheduler.Handle{Index: s.freeIndexes[last], Position: peer.Position()}}
 	s.byPeer[peer], s.byIndex[state.handle.Index], s.freeIndexes = state, state, s.freeIndexes[:last]
 	return state
 }
@@ -146,20 +148,20 @@ func (s *peerStates) all() iter.Seq[*peerState] {
 }
 
 // getHolder returns what decides which lane keys state needs.
-func (p *Planner) getHolder(state *peerState) backlog.Holder {
-	return backlog.Holder{Assignment: p.table.GetAssignment(state.Peer), Ledger: state.ledger, SkippedRanges: state.skippedRanges, Receipts: &state.receipts}
+func (state *peerState) getHolder() backlog.Holder {
+	return backlog.Holder{Assignment: state.env.table.GetAssignment(state.Peer), Ledger: state.ledger, SkippedRanges: state.skippedRanges, Receipts: &state.receipts}
 }
 
 // compactLedger bounds the ledger of state after a change, and schedules the peer again.
-func (p *Planner) compactLedger(state *peerState) {
+func (state *peerState) compactLedger() {
 	for index, e := range state.ledger {
 		// Entries merge only if their sequences are equal.
-		if !p.backlog.Saved().MayHaveKeys(e.Positions, e.Sequence) {
-			state.ledger[index].Sequence = p.backlog.Sequence()
+		if !state.env.backlog.Saved().MayHaveKeys(e.Positions, e.Sequence) {
+			state.ledger[index].Sequence = state.env.backlog.Sequence()
 		}
 	}
-	state.ledger.Compact(p.config.Grace / 3)
-	p.peers.updateBounds(state)
-	p.peers.markUnsaved(state)
-	p.table.MarkChanged(state.Peer)
+	state.ledger.Compact(state.env.config.Grace / 3)
+	state.env.peers.updateBounds(state)
+	state.env.peers.markUnsaved(state)
+	state.env.table.MarkChanged(state.Peer)
 }

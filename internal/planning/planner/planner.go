@@ -51,53 +51,27 @@ func (c Config) GetHomeKey() []byte {
 }
 
 // Planner compares what each peer should hold with what it has acknowledged, and issues tasks for the difference.
+// It decides when each peer is assessed and visited. A peerState decides what its peer needs, and a Task what one visit asks and sends.
 type Planner struct {
-	config  Config
-	periods periods
-	// selfPosition is that of Config.GetHomeKey. hasAnchors tells whether that is the node's own ID.
-	selfPosition keyspace.Position
-	hasAnchors   bool
-	random       *rand.Rand
-	clock        *clock.Clock
-	limits       Limits
-	// addrsDigest identifies the addresses that records carry. It is 0 if there are none.
-	addrsDigest uint64
-
-	table   *peertable.Table
-	monitor *linkmonitor.Monitor
-	probes  *peertable.ProbeSchedule
-	peers   peerStates
-	sweep   *ledger.SweepCursor
-
-	backlog  *backlog.Backlog
-	lane     backlog.PriorityLane
-	removes  backlog.RemoveLog
-	releases releaseCursor
-	repeated repeatedKeys
-	// lastRemove is no earlier than the last remove, or 0.
-	lastRemove clock.Wall
-
-	queue *scheduler.Queue
-	// floorRecords is the sum of the peers' floorState.recordCount.
-	floorRecords float64
-	departures   scheduler.DepartureAlarm
-	retries      scheduler.RetryBudget
+	env *environment
 	// timers and probeTimers hold the times at which peers are scheduled again.
 	timers      scheduler.Heap[clock.Instant]
 	probeTimers scheduler.Heap[peertable.ProbeTime]
-
-	estimator *capacity.Estimator
-	policy    capacity.Policy
-	// peerSpeeds orders the transfers. confirmedSpeeds has only the rates with a capacity.PeerLimit, and limits the capacity.
-	peerSpeeds, confirmedSpeeds capacity.PeerSpeeds
+	departures  scheduler.DepartureAlarm
+	retries     scheduler.RetryBudget
+	// confirmedSpeeds has only the rates with a capacity.PeerLimit, and limits the capacity.
+	confirmedSpeeds capacity.PeerSpeeds
 
 	dispatch dispatchState
+	releases releaseCursor
+	lookups  prefix16Lookups
 	anchors  anchorSet
+	coverage coverageEstimator
 }
 
 // New returns a planner that knows no peers and no keys.
 func New(config Config, now time.Time) *Planner {
-	p := &Planner{
+	p := &Planner{env: &environment{
 		config:       config,
 		periods:      derivePeriods(config),
 		selfPosition: keyspace.Locate(config.GetHomeKey()),
@@ -107,29 +81,26 @@ func New(config Config, now time.Time) *Planner {
 		probes:       peertable.NewProbeSchedule(derivePeriods(config).churn),
 		peers:        peerStates{byPeer: map[*peertable.Peer]*peerState{}},
 		backlog:      backlog.New(),
-	}
-	p.table = peertable.New(peertable.Config{
-		Self: config.Self, Interval: p.periods.churn, Grace: config.Grace, HolderCount: capacity.MinHolderCount,
-		Clock: p.clock, Random: p.random, Probes: p.probes, Scope: config.Scope,
+	}}
+	p.env.peers.env, p.lookups.env, p.coverage.env = p.env, p.env, p.env
+	p.env.table = peertable.New(peertable.Config{
+		Self: config.Self, Interval: p.env.periods.churn, Grace: config.Grace, HolderCount: capacity.MinHolderCount,
+		Clock: p.env.clock, Random: p.env.random, Probes: p.env.probes, Scope: config.Scope,
 	})
-	p.monitor = linkmonitor.New(p.table, p.clock, config.Grace)
+	p.env.monitor = linkmonitor.New(p.env.table, p.env.clock, config.Grace)
 	// The offset is hashed again so that it is independent of the node's own position.
 	offset := keyspace.Locate([]byte("slot offset " + string(config.Self) + config.Scope.String()))
-	p.sweep = ledger.NewSweepCursor(config.Interval, config.Scope, offset, p.findRegion, p.clock.Wall())
-	p.removes = backlog.RemoveLog{Resolution: p.periods.survey, RecordTTL: config.RecordTTL}
-	p.queue = scheduler.NewQueue(p.clock, config.Interval, config.Grace, p.periods.chunk)
-	p.estimator = capacity.NewEstimator(cmp.Or(config.Link, capacity.NewLink(config.Grace)))
-	p.policy.HolderCount = capacity.MinHolderCount
-	p.dispatch.onlineAt, p.dispatch.faultEndedAt = p.clock.Now(), p.clock.Now()
+	p.env.sweep = ledger.NewSweepCursor(config.Interval, config.Scope, offset, p.env.findRegion, p.env.clock.Wall())
+	p.env.removes = backlog.RemoveLog{Resolution: p.env.periods.survey, RecordTTL: config.RecordTTL}
+	p.env.queue = scheduler.NewQueue(p.env.clock, config.Interval, config.Grace, p.env.periods.chunk)
+	p.env.estimator = capacity.NewEstimator(cmp.Or(config.Link, capacity.NewLink(config.Grace)))
+	p.env.policy.HolderCount = capacity.MinHolderCount
+	p.dispatch.onlineAt, p.env.faultEndedAt = p.env.clock.Now(), p.env.clock.Now()
 	return p
 }
 
 // Close ends the planner's use of Config.Link.
-func (p *Planner) Close() { p.estimator.Close() }
-
-func (p *Planner) findRegion(position keyspace.Position) keyspace.Prefix {
-	return p.table.Live().FindRegion(position)
-}
+func (p *Planner) Close() { p.env.estimator.Close() }
 
 // Limits is what the transport allows. It may change at any event.
 type Limits struct {
@@ -159,65 +130,51 @@ type Tick struct {
 
 // Advance sets the time and the limits of the following calls.
 func (p *Planner) Advance(tick Tick) {
-	p.limits = tick.Limits
-	p.clock.Advance(tick.Now, tick.Elapsed)
-	p.monitor.Advance(linkmonitor.Traffic{
+	p.env.limits = tick.Limits
+	p.env.clock.Advance(tick.Now, tick.Elapsed)
+	p.env.monitor.Advance(linkmonitor.Traffic{
 		DialCount: tick.DialCount, HasReceived: tick.HasReceived, HasAcknowledgement: tick.AcknowledgementCount > 0, WasPaused: tick.Delay > minPauseDelay,
-	}, p.backlog.Sequence())
-	p.probes.Advance(tick.Elapsed, p.countProbedPeers())
-	p.retries.Advance(tick.Elapsed, p.config.Grace, len(p.table.Live()))
-	p.estimator.Advance(capacity.Activity{
+	}, p.env.backlog.Sequence())
+	p.env.probes.Advance(tick.Elapsed, p.countProbedPeers())
+	p.retries.Advance(tick.Elapsed, p.env.config.Grace, len(p.env.table.Live()))
+	p.env.estimator.Advance(capacity.Activity{
 		Elapsed: tick.Elapsed, RecordCount: tick.RecordCount, AcknowledgementCount: tick.AcknowledgementCount,
-		BytesSent: tick.BytesSent, RecordSize: tick.RecordSize, MaxSessions: p.limits.MaxSessions, MaxRate: p.limits.RecordRate,
-		StreamCount: p.queue.CountStreams(), IsBacklogged: p.dispatch.isBacklogged, IsSessionBound: !p.queue.HasFreeSession() || tick.HasConnectionWaiters,
-		WasPaused: p.clock.Since(p.dispatch.nextReview) > p.periods.chunk/2 || !p.IsOnline(),
+		BytesSent: tick.BytesSent, RecordSize: tick.RecordSize, MaxSessions: p.env.limits.MaxSessions, MaxRate: p.env.limits.RecordRate,
+		StreamCount: p.env.queue.CountStreams(), IsBacklogged: p.dispatch.isBacklogged, IsSessionBound: !p.env.queue.HasFreeSession() || tick.HasConnectionWaiters,
+		WasPaused: p.env.clock.Since(p.dispatch.nextReview) > p.env.periods.chunk/2 || !p.IsOnline(),
 	})
-	if tick.Delay > p.periods.survey || p.clock.Since(p.dispatch.onlineAt) > p.periods.survey {
-		p.dispatch.faultEndedAt = p.clock.Now()
+	if tick.Delay > p.env.periods.survey || p.env.clock.Since(p.dispatch.onlineAt) > p.env.periods.survey {
+		p.env.faultEndedAt = p.env.clock.Now()
 	}
-	p.queue.Advance(tick.Elapsed, scheduler.Backlog{FloorRecords: p.floorRecords, NewRecords: p.countNewRecords(), HeldTime: p.releases.heldTime})
-	p.queue.SetLimits(scheduler.Limits{
-		MaxSessions: p.limits.MaxSessions, Concurrency: p.estimator.GetConcurrency(), HasRetryToken: p.retries.HasToken(),
-		AreVisitsScarce: p.policy.IsSessionLimited, AreDialsScarce: p.policy.AreDialsScarce, AreProbesCostly: p.policy.AreProbesCostly, IsLinkSaturated: p.estimator.IsLinkSaturated(),
+	p.env.queue.Advance(tick.Elapsed, scheduler.Backlog{FloorRecords: p.env.floorRecords, NewRecords: p.env.countNewRecords(), HeldTime: p.releases.heldTime})
+	p.env.queue.SetLimits(scheduler.Limits{
+		MaxSessions: p.env.limits.MaxSessions, Concurrency: p.env.estimator.GetConcurrency(), HasRetryToken: p.retries.HasToken(),
+		AreVisitsScarce: p.env.policy.IsSessionLimited, AreDialsScarce: p.env.policy.AreDialsScarce, AreProbesCostly: p.env.policy.AreProbesCostly, IsLinkSaturated: p.env.estimator.IsLinkSaturated(),
 	})
 }
 
 func (p *Planner) countProbedPeers() int {
-	return p.probeTimers.Len() + p.queue.CountWaiting(scheduler.Probe) + p.queue.CountSessions()
-}
-
-// countRecords returns the records that keyCount keys need.
-func (p *Planner) countRecords(keyCount int64) float64 {
-	holderCount := p.policy.HolderCount
-	if liveCount := len(p.table.Live()); liveCount > 0 && !p.table.HasPendingHolder(keyspace.Prefix{}) {
-		holderCount = min(holderCount, liveCount)
-	}
-	return float64(keyCount) * float64(holderCount)
-}
-
-// countNewRecords returns the records that wait for their first delivery.
-func (p *Planner) countNewRecords() float64 {
-	return p.countRecords(p.backlog.Held().GetTotal()) + float64(p.releases.queuedRecords)
+	return p.probeTimers.Len() + p.env.queue.CountWaiting(scheduler.Probe) + p.env.queue.CountSessions()
 }
 
 // UpdateKeys reports that every commit up to sequence is synced, and that
 // updates describes all 16-bit prefixes that changed. hasRemoved tells whether a key was removed.
 func (p *Planner) UpdateKeys(sequence ledger.Sequence, updates []backlog.Prefix16Update, hasRemoved bool) {
 	if hasRemoved {
-		p.removes.Add(sequence, p.clock)
-		p.lastRemove = p.clock.Wall()
+		p.env.removes.Add(sequence, p.env.clock)
+		p.env.lastRemove = p.env.clock.Wall()
 	}
-	p.backlog.Update(sequence, updates, p.clock.Now())
+	p.env.backlog.Update(sequence, updates, p.env.clock.Now())
 	var visited keyspace.Prefix
 	for index, update := range updates {
 		if index > 0 && visited.Contains(update.Prefix16.Prefix().Start) {
 			continue
 		}
-		visited = p.table.EncloseHolders(update.Prefix16.Prefix())
-		for _, holder := range p.table.ListPeers(visited) {
+		visited = p.env.table.EncloseHolders(update.Prefix16.Prefix())
+		for _, holder := range p.env.table.ListPeers(visited) {
 			// Until their release, the keys matter only to peers that are not probed yet, or no longer need to be.
-			if hasRemoved || !p.probeTimers.Contains(p.peers.get(holder).handle) {
-				p.table.MarkChanged(holder)
+			if hasRemoved || !p.probeTimers.Contains(p.env.peers.get(holder).handle) {
+				p.env.table.MarkChanged(holder)
 			}
 		}
 	}
@@ -227,21 +184,21 @@ func (p *Planner) UpdateKeys(sequence ledger.Sequence, updates []backlog.Prefix1
 // there are none. After a change each peer is sent one record; without an
 // address nothing is sent.
 func (p *Planner) UpdateAddrs(digest uint64) {
-	if digest != p.addrsDigest {
-		p.addrsDigest = digest
-		p.table.MarkChanged(p.table.ListPeers(keyspace.Prefix{})...)
+	if digest != p.env.addrsDigest {
+		p.env.addrsDigest = digest
+		p.env.table.MarkChanged(p.env.table.ListPeers(keyspace.Prefix{})...)
 	}
 }
 
 // ResendAll makes every record due at once.
 func (p *Planner) ResendAll() {
-	all, overdue := keyspace.FullRange().Set(), p.clock.Wall().Add(-p.config.Interval-p.config.Grace)
-	for state := range p.peers.all() {
+	all, overdue := keyspace.FullRange().Set(), p.env.clock.Wall().Add(-p.env.config.Interval-p.env.config.Grace)
+	for state := range p.env.peers.all() {
 		if task := state.task; task != nil && task.inFlight != nil {
 			// The chunk may have sent its records before the call.
 			task.inFlight.swept = all
 		}
-		if needed := p.compareLedger(state); needed.Due.IsEmpty() || needed.DueSentAfter > overdue {
+		if needed := state.compareLedger(); needed.Due.IsEmpty() || needed.DueSentAfter > overdue {
 			state.ledger.Backdate(all, overdue)
 		} else {
 			// A renewal is already overdue. The other records keep their age, so that repeated calls
@@ -249,15 +206,12 @@ func (p *Planner) ResendAll() {
 			state.ledger.RejoinSweep(all, math.MaxInt64)
 			state.ledger.MarkDue(all, math.MaxInt64)
 		}
-		p.compactLedger(state)
+		state.compactLedger()
 	}
 }
 
 // SetBootstrap sets the peers through which the node joins the network.
-func (p *Planner) SetBootstrap(peers []peer.AddrInfo) { p.table.Bootstrap.SetPeers(peers) }
+func (p *Planner) SetBootstrap(peers []peer.AddrInfo) { p.env.table.Bootstrap.SetPeers(peers) }
 
 // IsOnline reports whether peers answer.
-func (p *Planner) IsOnline() bool { return p.monitor.IsOnline() }
-
-// drawFactor returns a uniform random number between low and high.
-func (p *Planner) drawFactor(low, high float64) float64 { return low + (high-low)*p.random.Float64() }
+func (p *Planner) IsOnline() bool { return p.env.monitor.IsOnline() }

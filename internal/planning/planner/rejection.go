@@ -3,7 +3,7 @@ package planner
 import "slices"
 
 // recordHashRejections applies scheduler.Progress.HashRejections to the rejectedHashes of state.
-func (p *Planner) recordHashRejections(state *peerState, rejections map[uint64]bool) {
+func (state *peerState) recordHashRejections(rejections map[uint64]bool) {
 	for code, isRejected := range rejections {
 		index, wasRejected := slices.BinarySearch(state.rejectedHashes, code)
 		if isRejected == wasRejected {
@@ -15,6 +15,6 @@ func (p *Planner) recordHashRejections(state *peerState, rejections map[uint64]b
 		} else {
 			state.rejectedHashes = slices.Delete(codes, index, index+1)
 		}
-		p.peers.markUnsaved(state)
+		state.env.peers.markUnsaved(state)
 	}
 }

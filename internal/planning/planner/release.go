@@ -27,8 +27,6 @@ const (
 // releaseCursor cycles over the regions that have held keys.
 type releaseCursor struct {
 	next keyspace.Position
-	// queuedRecords is the records that are released and not yet delivered.
-	queuedRecords int64
 	// heldTime is for how long the oldest held key had waited at the last review.
 	heldTime time.Duration
 	// drainedAt is a leaky bucket of releases.
@@ -38,59 +36,59 @@ type releaseCursor struct {
 }
 
 // getReleaseWindow returns how many released records may wait: what the node delivers between two visits to a peer.
-func (p *Planner) getReleaseWindow() float64 {
+func (env *environment) getReleaseWindow() float64 {
 	// Each cycle costs a visit to every peer, so with few visits a cycle must carry many keys.
-	cycleShare := 1 / (maxCycleVisitShare * p.policy.VisitBudget)
+	cycleShare := 1 / (maxCycleVisitShare * env.policy.VisitBudget)
 	if cycleShare >= 1 {
 		return capacity.Unlimited
 	}
-	return max(p.countRecords(minWindowKeys), p.estimator.GetRate()*p.periods.maxPacing.Seconds())
+	return max(env.countRecords(minWindowKeys), env.estimator.GetRate()*env.periods.maxPacing.Seconds())
 }
 
 // releaseNextRegion moves the cursor to the next region with held keys and releases some. It reports whether it may be called again.
 func (p *Planner) releaseNextRegion() bool {
-	c, now := &p.releases, p.clock.Now()
-	if c.wakeAt = clock.Never; p.backlog.Held().GetTotal() == 0 || p.addrsDigest == 0 {
+	c, now := &p.releases, p.env.clock.Now()
+	if c.wakeAt = clock.Never; p.env.backlog.Held().GetTotal() == 0 || p.env.addrsDigest == 0 {
 		return false
 	}
-	window := p.getReleaseWindow()
-	if float64(c.queuedRecords) >= window || window < capacity.Unlimited && p.queue.CountWaiting(scheduler.NewKeys) >= maxWaitingPeers {
+	window := p.env.getReleaseWindow()
+	if float64(p.env.queuedRecords) >= window || window < capacity.Unlimited && p.env.queue.CountWaiting(scheduler.NewKeys) >= maxWaitingPeers {
 		return false
 	}
-	spacing := max(p.config.Interval/maxReleasesPerInterval, p.periods.minPacing/maxReleaseBurst/10)
+	spacing := max(p.env.config.Interval/maxReleasesPerInterval, p.env.periods.minPacing/maxReleaseBurst/10)
 	if c.drainedAt > now.Add(maxReleaseBurst*spacing) {
 		c.wakeAt = now.Add(maxReleaseBurst / 10 * spacing)
 		return false
 	}
 	c.drainedAt = max(c.drainedAt, now).Add(spacing)
-	region := p.findRegion(p.backlog.FindNextHeld(c.next))
+	region := p.env.findRegion(p.env.backlog.FindNextHeld(c.next))
 	region = keyspace.NewPrefix(region.Start, min(region.Length, keyspace.Prefix16Bits))
 	c.next = region.Range().Last + 1
-	cycleKeys := p.backlog.Saved().EstimatePrefixCount(region) / (maxCycleVisitShare * p.policy.VisitBudget)
-	p.releaseKeys(region, int64(1+max(window/releasesPerWindow/p.countRecords(1), cycleKeys)))
+	cycleKeys := p.env.backlog.Saved().EstimatePrefixCount(region) / (maxCycleVisitShare * p.env.policy.VisitBudget)
+	p.env.releaseKeys(region, int64(1+max(window/releasesPerWindow/p.env.countRecords(1), cycleKeys)))
 	return true
 }
 
 // releaseKeys releases about maxKeyCount keys of region, and divides their records among its holders.
-func (p *Planner) releaseKeys(region keyspace.Prefix, maxKeyCount int64) {
-	released, keyCount := p.backlog.Release(region, maxKeyCount, p.clock.Now())
-	holders, liveCount := p.table.ListHolders(released), 0
+func (env *environment) releaseKeys(region keyspace.Prefix, maxKeyCount int64) {
+	released, keyCount := env.backlog.Release(region, maxKeyCount, env.clock.Now())
+	holders, liveCount := env.table.ListHolders(released), 0
 	for _, holder := range holders {
 		if holder.Status() == peertable.Live {
 			liveCount++
 		}
 	}
-	recordCount := p.countRecords(keyCount) / float64(liveCount)
+	recordCount := env.countRecords(keyCount) / float64(liveCount)
 	for _, holder := range holders {
 		if holder.Status() != peertable.Live {
 			continue
 		}
-		state := p.peers.get(holder)
+		state := env.peers.get(holder)
 		state.newRecords += recordCount
-		p.updateQueuedRecords(state)
-		p.peers.markUnsaved(state)
+		state.updateQueuedRecords()
+		env.peers.markUnsaved(state)
 		if state.newSince == 0 {
-			p.table.MarkChanged(holder)
+			env.table.MarkChanged(holder)
 		}
 	}
 }

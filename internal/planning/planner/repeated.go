@@ -24,6 +24,6 @@ func (r *repeatedKeys) contains(position keyspace.Position) bool {
 // ReportResentKeys reports that the saved keys at positions are about to get a new sequence.
 func (p *Planner) ReportResentKeys(positions []keyspace.Position) {
 	for _, position := range positions {
-		p.repeated.add(position)
+		p.env.repeated.add(position)
 	}
 }

@@ -70,22 +70,22 @@ type Holder struct {
 func (p *Planner) GetLoad() capacity.Load {
 	return capacity.Load{
 		Model: capacity.Model{
-			Interval: p.config.Interval, Grace: p.config.Grace, PeerCount: p.monitor.CountExpectedPeers(), HolderCount: p.policy.HolderCount,
-			Turnover: p.convertChurn(p.probes.MeasureTurnover()), SteadyTurnover: p.convertChurn(p.probes.MeasureSteadyTurnover()),
-			Link: p.estimator.GetMeasurement(), MaxSessions: p.limits.MaxSessions, PeerSpeeds: p.confirmedSpeeds,
+			Interval: p.env.config.Interval, Grace: p.env.config.Grace, PeerCount: p.env.monitor.CountExpectedPeers(), HolderCount: p.env.policy.HolderCount,
+			Turnover: p.env.convertChurn(p.env.probes.MeasureTurnover()), SteadyTurnover: p.env.convertChurn(p.env.probes.MeasureSteadyTurnover()),
+			Link: p.env.estimator.GetMeasurement(), MaxSessions: p.env.limits.MaxSessions, PeerSpeeds: p.confirmedSpeeds,
 		},
-		KeyCount:               p.backlog.Saved().GetTotal(),
-		NetworkSize:            max(p.table.Exploration.EstimateSize(), len(p.table.Live())),
-		NewRecords:             p.countNewRecords(),
-		FreePriorityQueueSlots: p.countFreePriorityQueueSlots(),
-		IsSessionLimited:       p.policy.IsSessionLimited,
-		IsOffline:              p.clock.Since(p.dispatch.onlineAt) > p.periods.survey,
+		KeyCount:               p.env.backlog.Saved().GetTotal(),
+		NetworkSize:            max(p.env.table.Exploration.EstimateSize(), len(p.env.table.Live())),
+		NewRecords:             p.env.countNewRecords(),
+		FreePriorityQueueSlots: p.env.countFreePriorityQueueSlots(),
+		IsSessionLimited:       p.env.policy.IsSessionLimited,
+		IsOffline:              p.env.clock.Since(p.dispatch.onlineAt) > p.env.periods.survey,
 	}
 }
 
 // convertChurn converts a share of peers per churn period into one per interval.
-func (p *Planner) convertChurn(share float64) float64 {
-	return share * float64(p.config.Interval) / float64(p.periods.churn)
+func (env *environment) convertChurn(share float64) float64 {
+	return share * float64(env.config.Interval) / float64(env.periods.churn)
 }
 
 // BuildReport returns the current state in time linear in the number of peers.
@@ -96,45 +96,45 @@ func (p *Planner) BuildReportInSteps(yield func()) Report {
 	const regionsPerStep = 16
 	report := Report{
 		Online:           p.IsOnline(),
-		EstimatedSize:    p.table.Exploration.EstimateSize(),
-		LivePeers:        len(p.table.Live()),
-		Churn:            p.convertChurn(p.probes.MeasureChurn()),
-		ProbePeriod:      p.probes.Period(),
-		SweepPosition:    p.sweep.GetProgress(p.clock.Wall()),
-		BacklogAge:       max(0, p.clock.Since(p.backlog.FindOldest(keyspace.Prefix{}))),
-		AuditFailureRate: p.table.Audits.GetAuditFailureRate(),
-		IsPartitioned:    p.IsPartitioned(p.selfPosition),
-		Policy:           p.policy,
+		EstimatedSize:    p.env.table.Exploration.EstimateSize(),
+		LivePeers:        len(p.env.table.Live()),
+		Churn:            p.env.convertChurn(p.env.probes.MeasureChurn()),
+		ProbePeriod:      p.env.probes.Period(),
+		SweepPosition:    p.env.sweep.GetProgress(p.env.clock.Wall()),
+		BacklogAge:       max(0, p.env.clock.Since(p.env.backlog.FindOldest(keyspace.Prefix{}))),
+		AuditFailureRate: p.env.table.Audits.GetAuditFailureRate(),
+		IsPartitioned:    p.IsPartitioned(p.env.selfPosition),
+		Policy:           p.env.policy,
 	}
-	report.IsCoverageUnknown = p.limits.DialRate*p.periods.churn.Seconds() < minObservingDials*float64(report.LivePeers)
-	backlogRecords := p.countRecords(p.backlog.Held().GetTotal())
+	report.IsCoverageUnknown = p.env.limits.DialRate*p.env.periods.churn.Seconds() < minObservingDials*float64(report.LivePeers)
+	backlogRecords := p.env.countRecords(p.env.backlog.Held().GetTotal())
 	if report.LivePeers == 0 {
-		backlogRecords = p.countRecords(p.backlog.Saved().GetTotal())
+		backlogRecords = p.env.countRecords(p.env.backlog.Saved().GetTotal())
 	}
-	report.IsBacklogOld = report.BacklogAge > p.config.Grace/2
+	report.IsBacklogOld = report.BacklogAge > p.env.config.Grace/2
 	candidateCount, lateHolderCount := 0, 0
 	for start := uint64(0); start < 1<<keyspace.PositionBits; {
-		region := p.findRegion(keyspace.Position(start))
+		region := p.env.findRegion(keyspace.Position(start))
 		for uint64(region.Start) < start {
 			// An event has merged the region with one that is in the report.
 			region = keyspace.NewPrefix(keyspace.Position(start), region.Length+1)
 		}
 		liveCount, lateCount, overdueCount := 0, 0, 0
-		for _, known := range p.table.ListPeers(region) {
+		for _, known := range p.env.table.ListPeers(region) {
 			switch known.Status() {
 			case peertable.Failed:
 				report.FailedPeers++
 			case peertable.Live:
-				recordCount, age := p.measureBacklog(p.peers.get(known))
-				if recordCount > 0 || p.backlog.Held().GetTotal() > 0 && p.backlog.Held().MayHaveKeys(p.table.GetAssignment(known), 0) {
+				recordCount, age := p.env.peers.get(known).measureBacklog()
+				if recordCount > 0 || p.env.backlog.Held().GetTotal() > 0 && p.env.backlog.Held().MayHaveKeys(p.env.table.GetAssignment(known), 0) {
 					report.BacklogPeers++
 				}
-				if age > p.config.Grace/2 {
+				if age > p.env.config.Grace/2 {
 					if lateCount++; known.IsReliable() {
 						lateHolderCount++
 					}
 				}
-				if liveCount++; age > p.config.Grace {
+				if liveCount++; age > p.env.config.Grace {
 					overdueCount++
 				}
 				backlogRecords, report.BacklogAge = backlogRecords+recordCount, max(report.BacklogAge, age)
@@ -144,17 +144,17 @@ func (p *Planner) BuildReportInSteps(yield func()) Report {
 		}
 		report.IsLate = report.IsLate || 4*lateCount > liveCount
 		start = uint64(region.Range().Last) + 1
-		region, isInScope := region.Intersect(p.config.Scope)
+		region, isInScope := region.Intersect(p.env.config.Scope)
 		if !isInScope {
 			continue
 		}
-		if report.Regions = append(report.Regions, p.buildRegionReport(region, liveCount, overdueCount)); len(report.Regions)%regionsPerStep == 0 {
+		if report.Regions = append(report.Regions, p.coverage.buildRegionReport(region, liveCount, overdueCount)); len(report.Regions)%regionsPerStep == 0 {
 			yield()
 		}
 	}
 	report.BacklogRecords = int64(backlogRecords)
 	report.IsBacklogOld = report.IsBacklogOld || float64(lateHolderCount) > maxLateShare*float64(report.LivePeers)
-	if candidateCount == 0 && p.config.Scope.Length == 0 || report.EstimatedSize == 0 {
+	if candidateCount == 0 && p.env.config.Scope.Length == 0 || report.EstimatedSize == 0 {
 		// Every peer that was ever named has been visited, so the count is better than the estimate.
 		report.EstimatedSize = report.LivePeers
 	}
@@ -162,45 +162,45 @@ func (p *Planner) BuildReportInSteps(yield func()) Report {
 }
 
 // measureBacklog returns about how many records of released keys a live peer needs, and for how long it has needed the oldest.
-func (p *Planner) measureBacklog(state *peerState) (recordCount float64, age time.Duration) {
+func (state *peerState) measureBacklog() (recordCount float64, age time.Duration) {
 	if state.absentSince == 0 && state.dueSince == 0 {
 		return 0, 0
 	}
-	released := p.backlog.Released()
-	difference := p.compareLedger(state)
+	released := state.env.backlog.Released()
+	difference := state.compareLedger()
 	for _, since := range []clock.Instant{state.absentSince, state.dueSince} {
 		if since != 0 {
-			age = max(age, p.clock.Since(since))
+			age = max(age, state.env.clock.Since(since))
 		}
 	}
 	if state.absentSince == 0 {
 		// An early renewal is not late.
-		age = min(age, max(0, p.clock.Wall().Sub(difference.DueSentAfter)-p.config.Interval))
+		age = min(age, max(0, state.env.clock.Wall().Sub(difference.DueSentAfter)-state.env.config.Interval))
 	}
 	// A 16-bit prefix with held keys counts a released one if it may have any, as each may after a restart.
-	realShare := min(1, float64(p.backlog.Saved().GetTotal()-p.backlog.Held().GetTotal())/float64(max(1, released.GetTotal())))
+	realShare := min(1, float64(state.env.backlog.Saved().GetTotal()-state.env.backlog.Held().GetTotal())/float64(max(1, released.GetTotal())))
 	return max(1, max(realShare*released.EstimateCount(difference.Missing), state.newRecords)+realShare*released.EstimateCount(difference.Due)), age
 }
 
 // BuildKeyReport returns what the ledger shows of the key at position that was saved by the commit sequence.
 // If the result depends on unverified failures or on unknown peers, it schedules the visits that decide it.
 func (p *Planner) BuildKeyReport(position keyspace.Position, sequence ledger.Sequence) KeyReport {
-	report := KeyReport{Region: p.findRegion(position), NextSlot: p.clock.ConvertToTime(p.sweep.FindNextSlot(position))}
-	neighbors, pacedUntil := p.table.FindNeighbors(position, false), p.clock.Now()
+	report := KeyReport{Region: p.env.findRegion(position), NextSlot: p.env.clock.ConvertToTime(p.env.sweep.FindNextSlot(position))}
+	neighbors, pacedUntil := p.env.table.FindNeighbors(position, false), p.env.clock.Now()
 	report.ClosestCount = len(neighbors.Closest)
 	isLookedUp := neighbors.IsCoveredByReply(position)
 	// expectedCount is the peers that are expected to acknowledge the key soon.
 	expectedCount := 0
 	for _, holder := range neighbors.Closest {
-		state := p.peers.get(holder)
+		state := p.env.peers.get(holder)
 		e := state.ledger.FindEntry(position)
 		if e.Sequence < sequence {
-			if e = p.lane.FindReceipt(state.receipts, position, sequence); state.wasSentBeforeLookup && !isLookedUp {
+			if e = p.env.lane.FindReceipt(state.receipts, position, sequence); state.wasSentBeforeLookup && !isLookedUp {
 				e = ledger.Entry{}
 			}
 		}
-		if !e.Positions.IsEmpty() && e.SentAfter > p.getExpiry() && holder.KeepsRecords() {
-			report.Holders = append(report.Holders, Holder{holder.Info().ID, p.clock.ConvertToTime(e.SentAfter), state.rejectedHashes})
+		if !e.Positions.IsEmpty() && e.SentAfter > p.env.getExpiry() && holder.KeepsRecords() {
+			report.Holders = append(report.Holders, Holder{holder.Info().ID, p.env.clock.ConvertToTime(e.SentAfter), state.rejectedHashes})
 		} else {
 			pacedUntil = max(pacedUntil, state.newKeyPacer.NotBefore())
 			if holder.KeepsRecords() && !holder.IsStalled() {
@@ -209,40 +209,40 @@ func (p *Planner) BuildKeyReport(position keyspace.Position, sequence ledger.Seq
 		}
 	}
 	// Near an established key a candidate is one newcomer. Near a new key it may be the first of many closer peers.
-	isEstablished := sequence <= p.backlog.Established().GetLatest(position.Prefix16())
-	report.Findable = neighbors.IsFindable(len(report.Holders)) && (isEstablished || p.hasConverged(neighbors))
+	isEstablished := sequence <= p.env.backlog.Established().GetLatest(position.Prefix16())
+	report.Findable = neighbors.IsFindable(len(report.Holders)) && (isEstablished || p.lookups.hasConverged(neighbors))
 	hasKey := func(failed *peertable.Peer) bool {
-		return p.peers.get(failed).ledger.FindEntry(position).Sequence >= sequence
+		return p.env.peers.get(failed).ledger.FindEntry(position).Sequence >= sequence
 	}
-	lackingPeers := slices.DeleteFunc(p.monitor.ListUnconfirmed(neighbors.Failed), hasKey)
+	lackingPeers := slices.DeleteFunc(p.env.monitor.ListUnconfirmed(neighbors.Failed), hasKey)
 	// If those peers are up, each takes the rank of a holder.
 	report.Findable = report.Findable && (len(lackingPeers) == 0 || len(report.Holders)-len(lackingPeers) >= keyspace.FindableCount)
 	isCounted := func(failed *peertable.Peer) bool { return hasKey(failed) || slices.Contains(neighbors.Closest, failed) }
-	unverified := slices.DeleteFunc(p.monitor.Verifier().ListUnverified(neighbors.Failed, sequence, isEstablished), isCounted)
-	p.monitor.Verifier().Watch(unverified)
+	unverified := slices.DeleteFunc(p.env.monitor.Verifier().ListUnverified(neighbors.Failed, sequence, isEstablished), isCounted)
+	p.env.monitor.Verifier().Watch(unverified)
 	if keyspace.IsFindable(len(report.Holders), report.ClosestCount) && !neighbors.IsFindableAfterReturns(len(report.Holders), len(unverified)) {
 		report.Findable = false
 		report.NeedsPoll = !neighbors.IsFindableAfterReturns(len(report.Holders)+expectedCount, len(unverified)) && p.verifyFailures(unverified)
 	}
-	if report.Findable && sequence > p.dispatch.lookups.restoredSequence && p.needsLookup(position, neighbors) {
-		report.Findable, report.NeedsPoll = false, p.requestLookup(position)
+	if report.Findable && sequence > p.lookups.restoredSequence && p.lookups.needsLookup(position, neighbors) {
+		report.Findable, report.NeedsPoll = false, p.lookups.requestLookup(position)
 	}
-	if rate := p.estimator.GetRate(); !report.Findable && p.IsOnline() && rate > 0 && !neighbors.IsPartitioned() {
-		dialSeconds := float64(p.queue.CountWaiting(scheduler.NewKeys)+p.queue.CountWaiting(scheduler.Discovery)) / p.limits.DialRate
-		drainTime := clock.Scale(time.Second, max(p.countNewRecords()/rate, dialSeconds))
-		report.AnnounceAt = p.clock.ConvertToTime(p.clock.Wall().Add(max(drainTime, pacedUntil.Sub(p.clock.Now()))))
+	if rate := p.env.estimator.GetRate(); !report.Findable && p.IsOnline() && rate > 0 && !neighbors.IsPartitioned() {
+		dialSeconds := float64(p.env.queue.CountWaiting(scheduler.NewKeys)+p.env.queue.CountWaiting(scheduler.Discovery)) / p.env.limits.DialRate
+		drainTime := clock.Scale(time.Second, max(p.env.countNewRecords()/rate, dialSeconds))
+		report.AnnounceAt = p.env.clock.ConvertToTime(p.env.clock.Wall().Add(max(drainTime, pacedUntil.Sub(p.env.clock.Now()))))
 	}
 	return report
 }
 
 // IsPartitioned reports whether the node reaches only a small part of the peers around position.
 func (p *Planner) IsPartitioned(position keyspace.Position) bool {
-	return p.table.FindNeighbors(position, false).IsPartitioned()
+	return p.env.table.FindNeighbors(position, false).IsPartitioned()
 }
 
 // ListClosestPeers returns the live peers closest to position.
 func (p *Planner) ListClosestPeers(position keyspace.Position) (peers []peer.AddrInfo) {
-	for _, closest := range p.table.FindClosest(position, keyspace.ReplicaCount) {
+	for _, closest := range p.env.table.FindClosest(position, keyspace.ReplicaCount) {
 		peers = append(peers, closest.Info())
 	}
 	return peers

@@ -35,31 +35,31 @@ func (s *schedule) isReached(at clock.Instant) bool {
 
 // scheduleChangedPeers schedules the peers that have changed, as far as maxPollCost allows.
 func (p *Planner) scheduleChangedPeers() {
-	for p.dispatch.cost < maxPollCost {
-		changed := p.table.TakeChanged()
+	for p.env.cost < maxPollCost {
+		changed := p.env.table.TakeChanged()
 		if changed == nil {
 			return
 		}
 		if changed.Status() != peertable.Forgotten {
-			p.schedulePeer(p.peers.get(changed))
+			p.schedulePeer(p.env.peers.get(changed))
 		}
 	}
 }
 
 // schedulePeer queues the work that a peer needs now. A peer that has a task has none, and keeps the timer of that task.
 func (p *Planner) schedulePeer(state *peerState) {
-	next := schedule{now: p.clock.Now(), wakeAt: clock.Never, works: p.dispatch.workBuffer[:0]}
+	next := schedule{now: p.env.clock.Now(), wakeAt: clock.Never, works: p.dispatch.workBuffer[:0]}
 	isLive := state.Status() == peertable.Live
-	p.dispatch.cost += schedulingCost
+	p.env.cost += schedulingCost
 	if state.isValueStale = false; isLive != state.isSavedAsLive {
-		p.peers.markUnsaved(state)
+		p.env.peers.markUnsaved(state)
 	}
 	p.updateAnchor(state)
 	if !isLive {
 		state.absentSince, state.newSince, state.dueSince, state.prioritySince, state.newRecords = 0, 0, 0, 0, 0
-		p.setDeficit(state, scheduler.Deficit{})
-		p.setFloorRecords(state, 0)
-		p.updateQueuedRecords(state)
+		state.setDeficit(scheduler.Deficit{})
+		state.setFloorRecords(0)
+		state.updateQueuedRecords()
 	}
 	if !isLive || state.task != nil {
 		p.probeTimers.Remove(state.handle)
@@ -73,14 +73,14 @@ func (p *Planner) schedulePeer(state *peerState) {
 			p.scheduleTransfers(state, &next)
 			p.scheduleProbe(state, &next)
 		case peertable.Failed:
-			if deadline, isRetried := p.table.PlanRetry(state.Peer); isRetried && next.isReached(state.NotBefore()) {
+			if deadline, isRetried := p.env.table.PlanRetry(state.Peer); isRetried && next.isReached(state.NotBefore()) {
 				next.works = append(next.works, scheduler.Work{Kind: scheduler.Retry, Deadline: deadline})
 			}
 		}
-		p.table.SetPending(state.Peer, isPending)
+		p.env.table.SetPending(state.Peer, isPending)
 		p.setTimer(state, next.wakeAt)
 	}
-	p.queue.Set(state.handle, next.works)
+	p.env.queue.Set(state.handle, next.works)
 	p.dispatch.workBuffer = next.works
 }
 
@@ -95,25 +95,25 @@ func (p *Planner) setTimer(state *peerState, at clock.Instant) {
 // scheduleCandidate queues the first visit to a candidate that would hold a key
 // or the node's addresses, and reports whether transfers should wait for its answer.
 func (p *Planner) scheduleCandidate(state *peerState, next *schedule) bool {
-	assignment, saved := p.table.GetAssignment(state.Peer), p.backlog.Saved()
+	assignment, saved := p.env.table.GetAssignment(state.Peer), p.env.backlog.Saved()
 	// The ledger of a candidate that never answered holds only positions without keys.
-	isRelevant := assignment.Contains(p.selfPosition) || state.ledger.Compare(assignment, saved, 0).HasAbsentKeys() ||
-		state.HasAnswered() && saved.MayHaveKeys(assignment, 0) || p.monitor.Verifier().IsSample(state.Peer)
+	isRelevant := assignment.Contains(p.env.selfPosition) || state.ledger.Compare(assignment, saved, 0).HasAbsentKeys() ||
+		state.HasAnswered() && saved.MayHaveKeys(assignment, 0) || p.env.monitor.Verifier().IsSample(state.Peer)
 	if !isRelevant || !next.isReached(state.NotBefore()) {
 		return false
 	}
 	if state.NotBefore() == 0 {
-		p.table.Postpone(state.Peer, 0)
+		p.env.table.Postpone(state.Peer, 0)
 	}
 	// Like a plain sweep, the node completes the lookup of one region after the other, and sends to it at once.
 	work := scheduler.Work{Kind: scheduler.Discovery, Deadline: clock.Instant(state.FindFirstWaiter())}
-	if distance, isFound := p.lane.FindDistance(assignment, state.Position()); isFound && !p.policy.IsSessionLimited {
+	if distance, isFound := p.env.lane.FindDistance(assignment, state.Position()); isFound && !p.env.policy.IsSessionLimited {
 		// The lookups of priority keys go first, closest peer first.
 		work.Deadline = clock.Instant(distance) - 1<<keyspace.PositionBits
 	}
 	if !state.IsLikelyToAnswer() {
 		// The dial draws on the retry budget, after every failed peer.
-		work = scheduler.Work{Kind: scheduler.Retry, Deadline: state.NotBefore().Add(2 * p.config.Interval)}
+		work = scheduler.Work{Kind: scheduler.Retry, Deadline: state.NotBefore().Add(2 * p.env.config.Interval)}
 	}
 	next.works = append(next.works, work)
 	return work.Kind == scheduler.Discovery
@@ -121,16 +121,16 @@ func (p *Planner) scheduleCandidate(state *peerState, next *schedule) bool {
 
 // scheduleTransfers queues a live peer for each of its needs.
 func (p *Planner) scheduleTransfers(state *peerState, next *schedule) {
-	needs := p.assessNeeds(state)
+	needs := state.assessNeeds()
 	next.isReached(needs.changesAt)
 	if len(needs.list) == 0 || !next.isReached(state.NotBefore()) {
 		return
 	}
-	for _, n := range p.selectSendableNeeds(state, needs.list) {
+	for _, n := range state.selectSendableNeeds(needs.list) {
 		if next.isReached(n.changesAt); next.isReached(n.notBefore) {
 			next.works = append(next.works, n.work)
 		}
-		if n.content == contentAbsent && len(state.ledger) == 0 && p.policy.IsSessionLimited {
+		if n.content == contentAbsent && len(state.ledger) == 0 && p.env.policy.IsSessionLimited {
 			// The lookup of a region is stale by the time that all others are done.
 			next.works = append(next.works, scheduler.Work{Kind: scheduler.Discovery, Deadline: clock.Instant(state.Position())})
 		}
@@ -138,26 +138,26 @@ func (p *Planner) scheduleTransfers(state *peerState, next *schedule) {
 }
 
 // maySend reports whether the node has an address to announce, and state is neither in a backoff nor waiting for a candidate.
-func (p *Planner) maySend(state *peerState) bool {
-	return p.addrsDigest != 0 && p.clock.Now() >= state.NotBefore() && (p.isWorthExcessRecords(state) || !p.table.WaitForCandidates(state.Peer))
+func (state *peerState) maySend() bool {
+	return state.env.addrsDigest != 0 && state.env.clock.Now() >= state.NotBefore() && (state.isWorthExcessRecords() || !state.env.table.WaitForCandidates(state.Peer))
 }
 
 // isWorthExcessRecords reports whether the records that pending candidates may take over from state cost less than a second dial.
-func (p *Planner) isWorthExcessRecords(state *peerState) bool {
+func (state *peerState) isWorthExcessRecords() bool {
 	const maxExcessFactor = 3
-	if state.task == nil || !p.policy.AreDialsScarce || p.estimator.IsLinkSaturated() {
+	if state.task == nil || !state.env.policy.AreDialsScarce || state.env.estimator.IsLinkSaturated() {
 		return false
 	}
-	peerCount := max(p.table.Exploration.EstimateSize(), len(p.table.Live())+p.queue.CountWaiting(scheduler.Discovery))
-	return p.table.GetAssignment(state.Peer).Fraction()*float64(peerCount) < float64(maxExcessFactor*p.policy.HolderCount)
+	peerCount := max(state.env.table.Exploration.EstimateSize(), len(state.env.table.Live())+state.env.queue.CountWaiting(scheduler.Discovery))
+	return state.env.table.GetAssignment(state.Peer).Fraction()*float64(peerCount) < float64(maxExcessFactor*state.env.policy.HolderCount)
 }
 
 // scheduleProbe queues the next probe of a live peer that should hold a key or the node's addresses.
 func (p *Planner) scheduleProbe(state *peerState, next *schedule) {
-	assignment := p.table.GetAssignment(state.Peer)
-	isProbed := assignment.Contains(p.selfPosition) || p.backlog.Saved().MayHaveKeys(assignment, 0)
+	assignment := p.env.table.GetAssignment(state.Peer)
+	isProbed := assignment.Contains(p.env.selfPosition) || p.env.backlog.Saved().MayHaveKeys(assignment, 0)
 	isAnchorDue := p.anchors.contains(state) && next.isReached(state.LastAnswer().Add(anchorPeriod))
-	isDue := trackSince(&state.probeDueSince, p.clock.Now(), isProbed && (state.nextProbe <= p.probes.Now() || isAnchorDue || p.dispatch.lookups.isRequested(state)))
+	isDue := trackSince(&state.probeDueSince, p.env.clock.Now(), isProbed && (state.nextProbe <= p.env.probes.Now() || isAnchorDue || p.lookups.isRequested(state)))
 	if isProbed && !isDue {
 		p.probeTimers.Set(state.handle, state.nextProbe)
 	} else {
@@ -165,7 +165,7 @@ func (p *Planner) scheduleProbe(state *peerState, next *schedule) {
 	}
 	if isDue {
 		// A probe goes before transfers only as often as the visit budget allows.
-		deadline := max(state.probeDueSince.Add(p.probes.Period()/16), state.LastAnswer().Add(clock.Scale(p.periods.churn, min(1, (1+state.probeSkew)/p.policy.ProbeBudget))))
+		deadline := max(state.probeDueSince.Add(p.env.probes.Period()/16), state.LastAnswer().Add(clock.Scale(p.env.periods.churn, min(1, (1+state.probeSkew)/p.env.policy.ProbeBudget))))
 		next.works = append(next.works, scheduler.Work{Kind: scheduler.Probe, Deadline: deadline})
 	}
 }
@@ -179,12 +179,12 @@ type anchorSet struct {
 func (a *anchorSet) contains(state *peerState) bool { return slices.Contains(a.peers, state.Info().ID) }
 
 // isNearSelf reports whether state is an anchor if it is live.
-func (p *Planner) isNearSelf(state *peerState) bool {
-	return p.hasAnchors && p.table.GetAssignment(state.Peer).Contains(p.selfPosition) && p.table.Live().Assign(state.Position(), anchorCount).Contains(p.selfPosition)
+func (state *peerState) isNearSelf() bool {
+	return state.env.hasAnchors && state.env.table.GetAssignment(state.Peer).Contains(state.env.selfPosition) && state.env.table.Live().Assign(state.Position(), anchorCount).Contains(state.env.selfPosition)
 }
 
 func (p *Planner) updateAnchor(state *peerState) {
-	isAnchor := state.Status() == peertable.Live && p.isNearSelf(state)
+	isAnchor := state.Status() == peertable.Live && state.isNearSelf()
 	a := &p.anchors
 	if isAnchor == a.contains(state) {
 		return

@@ -59,7 +59,7 @@ type Task struct {
 }
 
 // IsCancelled reports whether the planner has ended a transfer, which is no failure of the peer.
-func (t *Task) IsCancelled() bool { return t.isCancelled && t.phase == phaseTransfer }
+func (task *Task) IsCancelled() bool { return task.isCancelled && task.phase == phaseTransfer }
 
 type phase uint8
 

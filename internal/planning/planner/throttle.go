@@ -11,7 +11,7 @@ func (p *Planner) SetThrottled(task *Task, isThrottled bool) {
 		return
 	}
 	p.dispatch.throttledCount--
-	task.throttledUntil = p.clock.Now()
-	p.monitor.RecordAdmission()
-	p.setTimer(task.state, p.clock.Now().Add(p.getAnswerTimeout(task.state)))
+	task.throttledUntil = p.env.clock.Now()
+	p.env.monitor.RecordAdmission()
+	p.setTimer(task.state, p.env.clock.Now().Add(p.getAnswerTimeout(task.state)))
 }
