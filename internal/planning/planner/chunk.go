@@ -152,6 +152,10 @@ func (p *Planner) FinishChunk(task *Task, progress scheduler.Progress, result Re
 		state.addrsDigest = d.addrsDigest
 		state.RecordAddrsSent(d.sentAfter)
 	}
+	if d.content == contentAbsent && state.newSince != 0 {
+		// updateQueuedRecords credits the records that a release has counted.
+		p.env.queue.NewKeyPace.Credit(max(0, float64(progress.RecordCount)-d.newRecords))
+	}
 	switch {
 	case d.content == contentAbsent && d.hasAllNewKeys && isComplete && (d.isWholeNeed || state.newSince != 0):
 		// Whatever new keys the peer lacks now were released during the chunk.

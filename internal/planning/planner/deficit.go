@@ -40,6 +40,7 @@ func (state *peerState) findDeficit(needs peerNeeds) (deficit scheduler.Deficit)
 	}
 	if missing := needs.Missing.Intersect(needs.closest); state.getRepairedKeys().MayHaveKeys(missing, 0) {
 		deficit.Missing, deficit.Outdated = missing.Subtract(needs.Expired), missing.Intersect(needs.Expired)
+		deficit.HasExpired = !deficit.Outdated.IsEmpty()
 	}
 	if state.env.policy.VisitBudget*2*float64(state.env.periods.establish) < float64(state.env.periods.churn) {
 		// Visits are so rare that new keys are late everywhere, and each visit would be for a few of them.

@@ -21,6 +21,8 @@ type Deficit struct {
 	Missing, Outdated keyspace.Set
 	// Discarded is where it does not store what it is sent.
 	Discarded keyspace.Set
+	// HasExpired is set if Outdated is due to the age of the records.
+	HasExpired bool
 }
 
 // IsRepairable reports whether a transfer would reduce d.
@@ -31,7 +33,8 @@ func (d Deficit) GetPositions() keyspace.Set { return d.Missing.Union(d.Outdated
 
 // Subtract returns d after a transfer of positions.
 func (d Deficit) Subtract(positions keyspace.Set) Deficit {
-	return Deficit{d.Missing.Subtract(positions), d.Outdated.Subtract(positions), d.Discarded}
+	d.Missing, d.Outdated = d.Missing.Subtract(positions), d.Outdated.Subtract(positions)
+	return d
 }
 
 // KeyCounter tells how many keys a prefix has.
@@ -119,9 +122,14 @@ func NewValueMap(own Deficit, around Neighborhood) ValueMap {
 		if ownMissing[cell] > 0 {
 			m.raise(cell, around.ClosestCount-oldestDeficit, int(discarded[cell]))
 		}
-		// Keys for which most peers are outdated are delivered like new ones. They must not hide a missing holder, even if the system clock has jumped.
-		if outdatedCount < maxRepairDeficit {
-			m.raise(cell, around.ClosestCount-oldestDeficit-outdatedCount, int(discarded[cell]))
+		switch holderCount := around.ClosestCount - oldestDeficit; {
+		case outdatedCount >= maxRepairDeficit:
+			// The keys are delivered like new ones, and hide no missing holder.
+		case own.HasExpired && ownMissing[cell] == 0 && holderCount >= keyspace.FindableCount:
+			// The system clock may have jumped, so the missing holders go first.
+			m.raise(cell, max(holderCount-outdatedCount, DueHolderCount-1), 0)
+		default:
+			m.raise(cell, holderCount-outdatedCount, int(discarded[cell]))
 		}
 	}
 	return m

@@ -51,7 +51,7 @@ func (q *Queue) GetValue(work Work) Value {
 		return valueDiscovery
 	case kind == Floor && (lateness > 0 || q.FloorPace.isBehind()):
 		return ValueFloor
-	case kind == NewKeys && (lateness > q.interval/4 || lateness > 0 && q.NewKeyPace.isBehind()):
+	case kind == NewKeys && (q.limits.AreDialsScarce && lateness > q.interval/4 || lateness > 0 && q.NewKeyPace.isBehind()):
 		return ValueFloor
 	case kind == Priority && q.limits.IsLinkSaturated:
 		return valueExcessPriority
