@@ -63,7 +63,7 @@ func (e *Engine) writeCheckpoint() error {
 // writeCheckpointLocked is writeCheckpoint with the given SentAddrsDigest, for a caller that holds checkpointLock.
 func (e *Engine) writeCheckpointLocked(addrsDigest uint64) error {
 	e.mutex.Lock()
-	header, records := e.planner.TakeCheckpoint()
+	header, records := e.planner.TakeCheckpoint(e.yieldMutex)
 	e.mutex.Unlock()
 	if len(records) == 0 && len(e.unwritten) == 0 && addrsDigest == e.sentAddrsDigest.Load() {
 		return nil

@@ -66,17 +66,20 @@ func (e *Engine) GetReport() planner.Report {
 // refreshReport answers a request of GetReport. It releases the engine's mutex between the steps of the report.
 func (e *Engine) refreshReport(p *planner.Planner) {
 	start := time.Now()
-	report := p.BuildReportInSteps(func() {
-		e.mutex.Unlock()
-		// Without this, the goroutine would take the mutex again before a waiter runs.
-		runtime.Gosched()
-		e.mutex.Lock()
-	})
+	report := p.BuildReportInSteps(e.yieldMutex)
 	cache := &e.report
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	close(cache.built)
 	cache.value, cache.expiresAt, cache.built = report, start.Add(min(reportCostFactor*time.Since(start), 2*time.Second)), nil
+}
+
+// yieldMutex lets the events that wait for the engine's mutex run.
+func (e *Engine) yieldMutex() {
+	e.mutex.Unlock()
+	// Without this, the goroutine would take the mutex again before a waiter runs.
+	runtime.Gosched()
+	e.mutex.Lock()
 }
 
 // GetKeyReport returns what the ledger shows of the key at position that the commit sequence saved.

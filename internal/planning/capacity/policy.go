@@ -79,8 +79,12 @@ type Policy struct {
 // ChoosePolicy returns the policy for c. Where dials are scarce it buys safety with
 // extra replicas. The previous policy adds hysteresis, because each change of those costs records.
 func ChoosePolicy(c Conditions, previous Policy) Policy {
-	// After a mass departure the link, and not the visits, limits the recovery.
-	neededVisits, visitBudget := visitsPerProbe*CountProbes(min(c.Churn, max(c.SteadyChurn, ReferenceChurn))), min(c.DialBudget, c.SessionBudget)
+	// After a mass departure or on a saturated link, the records limit the repairs before the visits do.
+	churn := min(c.Churn, max(c.SteadyChurn, ReferenceChurn))
+	if c.IsLinkSaturated {
+		churn = min(churn, ReferenceChurn)
+	}
+	neededVisits, visitBudget := visitsPerProbe*CountProbes(churn), min(c.DialBudget, c.SessionBudget)
 	countHolders := func(margin float64) int {
 		if margin*c.MeasuredChurn/c.DialBudget < minExtraReplicaChurn || c.IsLinkSaturated {
 			return MinHolderCount

@@ -75,9 +75,15 @@ func (env *environment) convertToInstant(since clock.Wall) clock.Instant {
 // TakeCheckpoint returns the records that changed since the previous call, with
 // nil for a forgotten peer. The caller stores them atomically with the header,
 // because the cursor implies that the entries behind it are marked as due.
-func (p *Planner) TakeCheckpoint() (Header, map[peer.ID]*PeerRecord) {
-	records := make(map[peer.ID]*PeerRecord, len(p.env.peers.unsaved))
-	for _, state := range p.env.peers.unsaved {
+// It calls yield after every recordsPerStep records, and includes the changes of the events that yield applies.
+func (p *Planner) TakeCheckpoint(yield func()) (Header, map[peer.ID]*PeerRecord) {
+	const recordsPerStep = 1024
+	records := map[peer.ID]*PeerRecord{}
+	for index := 0; index < len(p.env.peers.unsaved); index++ {
+		if index%recordsPerStep == recordsPerStep-1 {
+			yield()
+		}
+		state := p.env.peers.unsaved[index]
 		state.isUnsaved, state.isSavedAsLive = false, state.Status() == peertable.Live
 		if records[state.Info().ID] = nil; state.Status() != peertable.Forgotten {
 			records[state.Info().ID] = &PeerRecord{
@@ -142,7 +148,9 @@ func (p *Planner) Restore(header Header, records []PeerRecord) {
 		state.nextProbe = p.env.probes.Now().Add(p.env.drawFactor(0, 1-min(1, float64(downtime.Abs())/float64(p.env.probes.Period()))))
 		state.compactLedger()
 	}
-	p.measurePeerSpeeds()
+	for p.startPeerReview(); len(p.env.peers.passes) > 0; p.env.cost = 0 {
+		p.env.peers.continuePasses()
+	}
 	// Admission may read the load before the first Poll.
 	for state := range p.env.peers.all() {
 		state.updateQueuedRecords()

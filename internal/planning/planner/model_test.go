@@ -69,6 +69,8 @@ type model struct {
 	header  []byte
 	records map[peer.ID][]byte
 	counts  map[string]int
+	// timeCall makes one of the planner's more expensive calls.
+	timeCall func(name string, call func())
 }
 
 func newModel(t testing.TB) *model {
@@ -78,6 +80,7 @@ func newModel(t testing.TB) *model {
 		limits: planner.Limits{MaxSessions: 64, DialRate: 200},
 		now:    time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), addrsDigest: 1,
 		removedBy: map[keyspace.Position]ledger.Sequence{}, records: map[peer.ID][]byte{}, counts: map[string]int{},
+		timeCall: func(_ string, call func()) { call() },
 	}
 }
 
@@ -102,7 +105,7 @@ func (m *model) start() {
 }
 
 func (m *model) saveCheckpoint() {
-	header, records := m.planner.TakeCheckpoint()
+	header, records := m.planner.TakeCheckpoint(func() {})
 	var err error
 	m.header, err = json.Marshal(header)
 	require.NoError(m.t, err)
@@ -177,7 +180,7 @@ func (m *model) reportKeys(changed []modelKey, hasRemoved bool) {
 		updates = append(updates, update)
 	}
 	slices.SortFunc(updates, func(a, b backlog.Prefix16Update) int { return cmp.Compare(a.Prefix16, b.Prefix16) })
-	m.planner.UpdateKeys(m.sequence, slices.Compact(updates), hasRemoved)
+	m.timeCall("keys", func() { m.planner.UpdateKeys(m.sequence, slices.Compact(updates), hasRemoved) })
 }
 
 func (m *model) advanceTo(now time.Time) {
@@ -212,7 +215,8 @@ func (m *model) reserveDial() time.Duration {
 }
 
 func (m *model) poll() {
-	actions := m.planner.Poll()
+	var actions planner.Actions
+	m.timeCall("poll", func() { actions = m.planner.Poll() })
 	if actions.Anchors != nil {
 		m.anchors = actions.Anchors
 	}

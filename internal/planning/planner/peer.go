@@ -79,6 +79,36 @@ type peerStates struct {
 	ledgerBounds []keyspace.Range
 	freeIndexes  []int32
 	unsaved      []*peerState
+	passes       []peerPass
+}
+
+// peerPass calls visit for every peer and then finish, over several events if the peers are many.
+type peerPass struct {
+	nextIndex int
+	visit     func(*peerState)
+	finish    func()
+}
+
+func (s *peerStates) startPass(visit func(*peerState), finish func()) {
+	s.passes = append(s.passes, peerPass{visit: visit, finish: finish})
+}
+
+// continuePasses runs the passes as far as maxPollCost allows.
+func (s *peerStates) continuePasses() {
+	const peersPerCostUnit = 8
+	for len(s.passes) > 0 && s.env.cost < maxPollCost {
+		pass := &s.passes[0]
+		end := min(pass.nextIndex+peersPerCostUnit, len(s.byIndex))
+		for _, state := range s.byIndex[pass.nextIndex:end] {
+			if state != nil {
+				pass.visit(state)
+			}
+		}
+		if s.env.cost, pass.nextIndex = s.env.cost+1, end; end == len(s.byIndex) {
+			pass.finish()
+			s.passes = s.passes[1:]
+		}
+	}
 }
 
 // get returns the state of a peer, which it creates at the first call.

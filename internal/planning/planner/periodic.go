@@ -37,19 +37,20 @@ func (p *Planner) runPeriodicSteps() {
 		p.env.staleValues = nil
 	}
 	if p.env.isPeriodOver(&d.nextSurvey, p.env.periods.survey) {
-		p.measurePeerSpeeds()
+		p.startPeerReview()
 		p.env.table.StartSurvey()
 		p.env.markLaneHolders(p.env.lane.Prune(p.env.backlog, p.env.clock.Wall().Add(p.env.config.Grace)))
 	}
 	p.env.table.ContinueSurvey()
 	if p.env.isPeriodOver(&d.nextEstablish, p.env.periods.establish) {
 		p.env.backlog.Establish()
-		for state := range p.env.peers.all() {
+		p.env.peers.startPass(func(state *peerState) {
 			if state.absentSince != 0 {
 				p.env.table.MarkChanged(state.Peer)
 			}
-		}
+		}, func() {})
 	}
+	p.env.peers.continuePasses()
 }
 
 func (p *Planner) updatePolicy() {
@@ -72,32 +73,39 @@ func (p *Planner) updatePolicy() {
 	p.env.table.SetHolderCount(p.env.policy.HolderCount)
 }
 
-func (p *Planner) measurePeerSpeeds() {
+// startPeerReview starts a pass that summarizes the speeds of the peers.
+func (p *Planner) startPeerReview() {
+	// maxSampleCount bounds the speeds that are sorted.
+	const maxSampleCount = 8192
 	var recordSeconds, confirmedSeconds []float64
+	env, liveCount, stride := p.env, 0, int32(1+len(p.env.table.Live())/maxSampleCount)
 	// Each renewal can confirm a rate again.
-	expiry := p.env.clock.Wall().Add(-p.env.config.Interval - p.env.config.Grace)
-	hasRecovered := p.env.estimator.TakeRecovery()
-	for state := range p.env.peers.all() {
+	expiry, hasRecovered := env.clock.Wall().Add(-env.config.Interval-env.config.Grace), env.estimator.TakeRecovery()
+	env.peers.startPass(func(state *peerState) {
 		if hasRecovered && state.rate != 0 {
 			state.rate, state.limit = 0, capacity.PeerLimit{}
-			p.env.peers.markUnsaved(state)
+			env.peers.markUnsaved(state)
 		}
-		if state.absentSince != 0 && p.env.clock.Since(state.absentSince) > p.env.periods.survey {
+		if state.absentSince != 0 && env.clock.Since(state.absentSince) > env.periods.survey {
 			// The age of the backlog outlasts a restart.
-			p.env.peers.markUnsaved(state)
+			env.peers.markUnsaved(state)
 		}
-		if state.Status() != peertable.Live {
-			continue
+		if state.handle.Index%stride != 0 || state.Status() != peertable.Live {
+			return
 		}
-		if seconds := p.env.estimator.GetRecordSeconds(state.rate); seconds > 0 {
+		liveCount++
+		if seconds := env.estimator.GetRecordSeconds(state.rate); seconds > 0 {
 			recordSeconds = append(recordSeconds, seconds)
 		}
-		if seconds := p.env.estimator.GetRecordSeconds(state.limit.GetRate(state.rate, expiry)); seconds > 0 {
+		if seconds := env.estimator.GetRecordSeconds(state.limit.GetRate(state.rate, expiry)); seconds > 0 {
 			confirmedSeconds = append(confirmedSeconds, seconds)
 		}
-	}
-	p.env.peerSpeeds = capacity.SummarizePeerSpeeds(recordSeconds, len(p.env.table.Live()), p.env.config.Grace)
-	p.confirmedSpeeds = capacity.SummarizePeerSpeeds(confirmedSeconds, len(p.env.table.Live()), p.env.config.Grace)
+	}, func() {
+		env.peerSpeeds = capacity.SummarizePeerSpeeds(recordSeconds, liveCount, env.config.Grace)
+		p.confirmedSpeeds = capacity.SummarizePeerSpeeds(confirmedSeconds, liveCount, env.config.Grace)
+		// FillCapacity is proportional to the number of peers.
+		p.confirmedSpeeds.FillCapacity *= int64(stride)
+	})
 }
 
 // runSlots runs the slots that the sweep has reached.

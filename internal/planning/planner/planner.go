@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -164,6 +165,7 @@ func (p *Planner) UpdateKeys(sequence ledger.Sequence, updates []backlog.Prefix1
 		p.env.removes.Add(sequence, p.env.clock)
 		p.env.lastRemove = p.env.clock.Wall()
 	}
+	fillsPrefix := slices.ContainsFunc(updates, func(update backlog.Prefix16Update) bool { return p.env.backlog.Saved().GetCount(update.Prefix16) == 0 })
 	p.env.backlog.Update(sequence, updates, p.env.clock.Now())
 	var visited keyspace.Prefix
 	for index, update := range updates {
@@ -173,7 +175,7 @@ func (p *Planner) UpdateKeys(sequence ledger.Sequence, updates []backlog.Prefix1
 		visited = p.env.table.EncloseHolders(update.Prefix16.Prefix())
 		for _, holder := range p.env.table.ListPeers(visited) {
 			// Until their release, the keys matter only to peers that are not probed yet, or no longer need to be.
-			if hasRemoved || !p.probeTimers.Contains(p.env.peers.get(holder).handle) {
+			if hasRemoved || holder.Status() != peertable.Live || fillsPrefix && !p.probeTimers.Contains(p.env.peers.get(holder).handle) {
 				p.env.table.MarkChanged(holder)
 			}
 		}

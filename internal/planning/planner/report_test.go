@@ -30,7 +30,7 @@ func newAnnouncedModel(tb testing.TB, peerCount, keyCount int, editRecord func(*
 		records = append(records, planner.PeerRecord{Checkpoint: peertable.Checkpoint{Peer: p.info, Live: true}, Ledger: ledger.Ledger{entry}})
 		editRecord(&records[len(records)-1], p.position)
 	}
-	header, _ := m.planner.TakeCheckpoint()
+	header, _ := m.planner.TakeCheckpoint(func() {})
 	header.Watermarks = nil
 	m.planner.Restore(header, records)
 	return m

@@ -62,7 +62,7 @@ func (m *model) startVisit(task *planner.Task) {
 		if selfPosition := keyspace.Locate([]byte(m.config.Self)); task.NeedsNearSelf && position != selfPosition {
 			reply.NearSelf = m.answerQuery(m.t, target, selfPosition)
 		}
-		m.planner.Answer(task, reply)
+		m.timeCall("answer", func() { m.planner.Answer(task, reply) })
 		m.sendNextChunk(task)
 	})
 }
