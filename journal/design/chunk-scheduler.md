@@ -4,7 +4,7 @@
 
 The planner at `191be65` had 16 scheduling rules, four estimates of throughput and six rules for refusing keys. It passed its own scenarios and
 failed `low-dial-rate`, `low-connection-cap`, `throughput-underestimate`, `returning-empty-peers`, `staggered-return` and `ip-limits`, with stats at
-"keeping up". 38 added lines made it pass four of those and still fail the others, so it was replaced. [Architecture](../../docs/architecture.md#scheduling) has the result.
+"keeping up". 38 added lines made it pass four of those and still fail the others, so it was replaced. [Architecture](../../docs/scheduler.md) has the result.
 
 ## What a prototype had shown
 

@@ -54,7 +54,6 @@ type dispatchState struct {
 // Poll fires the timers that are due and returns the tasks to start and to cancel.
 func (p *Planner) Poll() Actions {
 	now, d := p.env.clock.Now(), &p.dispatch
-	p.env.cost = 0
 	p.runPeriodicSteps()
 	p.runSlots()
 	for ; p.env.cost < maxPollCost; p.env.cost++ {

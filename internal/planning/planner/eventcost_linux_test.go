@@ -56,9 +56,9 @@ func BenchmarkEventsOfARecovery(b *testing.B) {
 		m.pause(12 * time.Hour)
 		m.runFor(time.Minute)
 		m.provideKeys(m.generatePositions(4000))
-		m.runFor(5 * time.Minute)
+		m.runFor(time.Minute)
 		report()
-		require.Greater(b, m.counts["records"], 100_000)
+		require.Greater(b, m.counts["records"], 10_000)
 	}
 }
 

@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -22,8 +23,9 @@ func newAnnouncedModel(tb testing.TB, peerCount, keyCount int, editRecord func(*
 	m.provideKeys(m.generatePositions(keyCount))
 	var population keyspace.Population
 	for _, p := range m.peers {
-		population.Insert(p.position)
+		population = append(population, p.position)
 	}
+	slices.Sort(population)
 	var records []planner.PeerRecord
 	for _, p := range m.peers {
 		entry := ledger.Entry{Positions: population.Assign(p.position, keyspace.ReplicaCount+1), Sequence: 1, SentAfter: clock.Wall(m.now.UnixNano())}
