@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"fmt"
+	"slices"
 )
 
 // Set is an immutable set of positions. The zero value is empty, and equal sets compare equal.
@@ -77,6 +78,27 @@ func (r Range) appendTree(tree []byte, prefix Prefix) []byte {
 	}
 	return appendBranch(tree, prefix.Length, func(tree []byte, bit int) []byte {
 		return r.appendTree(tree, prefix.Split()[bit])
+	})
+}
+
+// SelectParts divides p into len(isSelected) equal parts, which must be a power of two, and returns the selected ones.
+func (p Prefix) SelectParts(isSelected []bool) Set {
+	return newSet(p.appendParts(make([]byte, 0, stackTreeSize), 0, isSelected))
+}
+
+func (p Prefix) appendParts(tree []byte, depth uint8, isSelected []bool) []byte {
+	if depth >= p.Length && !slices.Contains(isSelected, !isSelected[0]) {
+		return appendLeaf(tree, isSelected[0])
+	}
+	return appendBranch(tree, depth, func(tree []byte, bit int) []byte {
+		switch half := len(isSelected) / 2; {
+		case depth >= p.Length:
+			return p.appendParts(tree, depth+1, isSelected[bit*half:][:half])
+		case bit == p.Start.getBit(depth):
+			return p.appendParts(tree, depth+1, isSelected)
+		default:
+			return appendLeaf(tree, false)
+		}
 	})
 }
 

@@ -78,3 +78,18 @@ func TestUnmarshalTextRejectsMalformedTrees(t *testing.T) {
 		require.Error(t, new(Set).UnmarshalText([]byte(text)), text)
 	}
 }
+
+func TestSelectPartsEqualsTheUnionOfTheirRanges(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 1000 {
+		prefix, isSelected := NewPrefix(Position(random.Uint32()), uint8(random.IntN(30))), make([]bool, 8)
+		var expected Set
+		for index := range isSelected {
+			if isSelected[index] = random.IntN(2) == 0; isSelected[index] {
+				part := NewPrefix(prefix.Start|Position(index)<<(29-prefix.Length), prefix.Length+3)
+				expected = expected.Union(part.Range().Set())
+			}
+		}
+		require.Equal(t, expected, prefix.SelectParts(isSelected))
+	}
+}

@@ -104,7 +104,7 @@ func (state *peerState) valueDeficit(minMaturity clock.Wall) scheduler.ValueMap 
 			around.Deficits = append(around.Deficits, &neighbor.deficit)
 		}
 	}
-	state.env.deficitBuffer, state.env.cost = around.Deficits, state.env.cost+len(around.Deficits)
+	state.env.deficitBuffer, state.env.cost = around.Deficits, state.env.cost+2*len(around.Deficits)
 	return scheduler.NewValueMap(state.deficit, around)
 }
 

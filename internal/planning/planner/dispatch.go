@@ -18,7 +18,7 @@ const (
 
 // maxPollCost bounds the work of one event, in units of about 2 µs. What is left continues after resumeDelay.
 const (
-	maxPollCost    = 2048
+	maxPollCost    = 1024
 	schedulingCost = 4
 	resumeDelay    = time.Microsecond
 )

@@ -186,7 +186,7 @@ func (state *peerState) findNewPositions(needs peerNeeds) (positions keyspace.Se
 	if !missing.IsEmpty() {
 		missing = missing.Subtract(needs.values.SelectHighest(0, math.Inf(1)))
 	}
-	if missing.IsEmpty() && len(needs.New) == 0 || !state.KeepsRecords() {
+	if len(needs.New) == 0 && !state.env.backlog.Released().MayHaveKeys(missing, 0) || !state.KeepsRecords() {
 		return positions
 	}
 	first := state.env.table.AssignClosest(state.Peer, scheduler.DueHolderCount).Subtract(needs.values.SelectHighest(scheduler.ValueNewKey, math.Inf(1)))

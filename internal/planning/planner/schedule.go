@@ -50,7 +50,7 @@ func (p *Planner) scheduleChangedPeers() {
 func (p *Planner) schedulePeer(state *peerState) {
 	next := schedule{now: p.env.clock.Now(), wakeAt: clock.Never, works: p.dispatch.workBuffer[:0]}
 	isLive := state.Status() == peertable.Live
-	p.env.cost += schedulingCost
+	p.env.cost += schedulingCost * (1 + len(state.ledger)/2)
 	if state.isValueStale = false; isLive != state.isSavedAsLive {
 		p.env.peers.markUnsaved(state)
 	}

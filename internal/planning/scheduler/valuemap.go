@@ -1,7 +1,7 @@
 package scheduler
 
 import (
-	"slices"
+	"math"
 	"sync"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
@@ -153,10 +153,16 @@ func (m *ValueMap) countKeys(cell int) float64 { return m.keys.EstimatePrefixCou
 
 // SelectHighest returns the cells with the highest values, down to minValue, until they have maxKeyCount keys.
 func (m *ValueMap) SelectHighest(minValue Value, maxKeyCount float64) (positions keyspace.Set) {
-	if m.Highest == 0 {
+	if m.Highest == 0 || m.Highest < minValue {
 		return positions
 	}
-	var isSelected [cellCount + 1]bool
+	var isSelected [cellCount]bool
+	if math.IsInf(maxKeyCount, 1) {
+		for cell, level := range m.levels {
+			isSelected[cell] = level > 0 && levelValues[level] >= minValue
+		}
+		maxKeyCount = 0
+	}
 	for value := m.Highest; value >= minValue && value > 0 && maxKeyCount > 0; {
 		nextValue := Value(0)
 		for cell, level := range m.levels {
@@ -168,11 +174,5 @@ func (m *ValueMap) SelectHighest(minValue Value, maxKeyCount float64) (positions
 		}
 		value = nextValue
 	}
-	for cell := 0; cell < cellCount; cell++ {
-		if runLength := slices.Index(isSelected[cell:], false); runLength > 0 {
-			positions = positions.Union(keyspace.Range{First: m.getCell(cell).Start, Last: m.getCell(cell + runLength - 1).Range().Last}.Set())
-			cell += runLength
-		}
-	}
-	return positions
+	return m.bounds.SelectParts(isSelected[:])
 }
