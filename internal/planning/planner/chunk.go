@@ -132,6 +132,10 @@ func (state *peerState) selectAbsentPositions(needs peerNeeds, next need, minVal
 	if minValue <= scheduler.ValueNewKey || next.work.Kind == scheduler.NewKeys {
 		positions = positions.Union(needs.newPositions)
 	}
+	if !state.env.backlog.Released().MayHaveKeys(needs.GetAbsentPositions().Subtract(positions), 0) {
+		// No later chunk would cover the rest, where a batch peer may have removed keys.
+		return keyspace.FullRange().Set()
+	}
 	return positions
 }
 

@@ -20,6 +20,11 @@ func (p *Planner) AssumeRecentRemove() {
 	}
 }
 
+// needsPrune reports whether state is a batch peer that may have the record of a removed key which it was sent after sentAfter.
+func (state *peerState) needsPrune(sentAfter clock.Wall) bool {
+	return state.canPrune && state.env.mayHaveRemovedKeys(sentAfter)
+}
+
 // markUnpruned records that d has sent state all keys of positions, which postpones their next renewal.
 func (state *peerState) markUnpruned(d *delivery, positions keyspace.Set) {
 	if state.canPrune && (d.NeedsPrune || state.env.mayHaveRemovedKeys(d.sentAfter)) {
@@ -29,7 +34,7 @@ func (state *peerState) markUnpruned(d *delivery, positions keyspace.Set) {
 
 // markDroppedEntry records that e leaves the ledger of state. No resend covers those of its positions that have no saved key.
 func (state *peerState) markDroppedEntry(e ledger.Entry) {
-	if state.canPrune && state.env.mayHaveRemovedKeys(e.SentAfter) {
+	if state.needsPrune(e.SentAfter) {
 		state.unpruned = state.unpruned.Union(e.Positions)
 	}
 }

@@ -82,13 +82,17 @@ func (state *peerState) findFloorDeadline(needs peerNeeds, content content) cloc
 		if !e.Due || !released.MayHaveKeys(e.Positions.Intersect(due), 0) {
 			continue
 		}
-		if endsAt := state.env.clock.ConvertToInstant(e.SentAfter.Add(interval + state.env.config.Grace)); endsAt > state.dueSince {
+		if endsAt := state.env.clock.ConvertToInstant(e.SentAfter.Add(interval + state.env.config.Grace)); endsAt > state.dueSince || state.needsPrune(e.SentAfter) {
 			// Where visits are rare, the queue for one is long.
 			deadline = min(deadline, endsAt.Add(-state.env.config.Grace*3/4-state.env.getRenewalLead()/2))
 		} else {
 			// The record stopped counting for the floor before the node could renew it.
 			deadline = min(deadline, state.dueSince.Add(interval/2))
 		}
+	}
+	if state.needsPrune(needs.DueSentAfter) {
+		// Removed keys are deleted within an interval, also after a fault.
+		return deadline
 	}
 	// The floor covers only periods without a fault of the node.
 	return max(deadline, state.env.faultEndedAt.Add(interval-state.env.getRenewalLead()/2))

@@ -87,7 +87,7 @@ func (state *peerState) assessNeeds() (needs peerNeeds) {
 	if trackSince(&state.absentSince, now, needs.HasAbsentKeys()) {
 		state.assessAbsentKeys(&needs)
 	}
-	if !trackSince(&state.newSince, now, !needs.newPositions.IsEmpty()) {
+	if !trackSince(&state.newSince, now, !needs.newPositions.IsEmpty()) && needs.values.Highest < scheduler.ValueNewKey {
 		state.newRecords = 0
 	}
 	if trackSince(&state.dueSince, now, !needs.Due.IsEmpty()) {
@@ -213,6 +213,9 @@ func (state *peerState) assessRenewal(needs peerNeeds) need {
 		n.work.Deadline = max(deadline, state.dueSince.Add(state.env.periods.churn/2))
 	case state.isSlow(n.recordCount):
 		n.work.Kind = scheduler.SlowTransfer
+	case state.needsPrune(needs.DueSentAfter):
+		// The renewal deletes removed keys, so it takes turns with the new keys.
+		n.work.Value = scheduler.ValueNewKey
 	case state.env.clock.Now() >= n.changesAt:
 		// Until then the slot has come early, which only evens out the load.
 		n.work.Value = scheduler.ValueRenewal

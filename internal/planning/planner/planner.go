@@ -150,7 +150,8 @@ func (p *Planner) Advance(tick Tick) {
 	p.env.queue.Advance(tick.Elapsed, scheduler.Backlog{FloorRecords: p.env.floorRecords, NewRecords: p.env.countNewRecords(), HeldTime: p.releases.heldTime})
 	p.env.queue.SetLimits(scheduler.Limits{
 		MaxSessions: p.env.limits.MaxSessions, Concurrency: p.env.estimator.GetConcurrency(), HasRetryToken: p.retries.HasToken(),
-		AreVisitsScarce: p.env.policy.IsSessionLimited, AreDialsScarce: p.env.policy.AreDialsScarce, AreProbesCostly: p.env.policy.AreProbesCostly, IsLinkSaturated: p.env.estimator.IsLinkSaturated(),
+		AreVisitsScarce: p.env.policy.IsSessionLimited, AreDialsScarce: p.env.policy.AreDialsScarce, AreProbesCostly: p.env.policy.AreProbesCostly,
+		HasLinkLimit: p.env.estimator.GetLinkLimit() > 0, IsLinkSaturated: p.env.estimator.IsLinkSaturated(),
 	})
 }
 

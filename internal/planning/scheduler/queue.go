@@ -50,7 +50,8 @@ type Limits struct {
 	HasRetryToken bool
 	// AreProbesCostly makes probes wait for the Concurrency, because their queries take much of the link.
 	AreProbesCostly bool
-	IsLinkSaturated bool
+	// HasLinkLimit is set if a limit of the link is declared or was measured. Without one, the Concurrency is still rising.
+	HasLinkLimit, IsLinkSaturated bool
 }
 
 // Queue holds the work that waits, and the sessions that run.
@@ -211,7 +212,7 @@ func (q *Queue) Peek(mayRetry bool) Choice {
 			query = q.chooseFirst(query, next)
 		}
 	}
-	if isBacklogged || q.limits.IsLinkSaturated && !q.HasFreeSession() {
+	if q.limits.HasLinkLimit && isBacklogged || q.limits.IsLinkSaturated && !q.HasFreeSession() {
 		q.linkFullUntil = q.clock.Now().Add(q.chunkTime)
 	}
 	if q.hasSessionShare(q.kindCounts[SlowTransfer], maxSlowSessionShare) || !transfer.IsFound && !query.IsFound {

@@ -25,7 +25,7 @@ func newFixture(maxSessions, streamLimit int) *fixture {
 	f := &fixture{systemTime: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)}
 	f.clock = clock.New(f.systemTime)
 	f.Queue = scheduler.NewQueue(f.clock, interval, grace, chunkTime)
-	f.SetLimits(scheduler.Limits{MaxSessions: maxSessions, Concurrency: capacity.Concurrency{Streams: streamLimit, Records: 256}})
+	f.SetLimits(scheduler.Limits{MaxSessions: maxSessions, Concurrency: capacity.Concurrency{Streams: streamLimit, Records: 256}, HasLinkLimit: true})
 	return f
 }
 
