@@ -91,7 +91,7 @@ func (state *peerState) valueDeficit(minMaturity clock.Wall) scheduler.ValueMap 
 		ClosestCount: min(max(len(state.env.table.Live()), keyspace.FindableCount), keyspace.ReplicaCount),
 		WereFindable: func() bool { return state.wasFindable(neighbors) },
 	}
-	if state.env.policy.IsSessionLimited {
+	if state.env.policy.IsSessionLimited || state.env.policy.AreProbesCostly {
 		// Between rare visits a key loses about one holder unnoticed.
 		around.ClosestCount--
 	}

@@ -1,0 +1,62 @@
+# One value per record
+
+## The problem
+
+On a full link the seven ranks of [the chunk scheduler](chunk-scheduler.md) were 1.5 to 2.7 times slower than a model that sends the cheapest keys first. They could not compare a repair, a renewal and
+a new key: deficits above 6 were all equal, overdue renewals took half of the link while two thirds of the keys were unfindable, and a first announcement gave each key 21 holders before the next got one.
+Nothing was sent before the whole network had been dialled, and `DeficitIndex.Count` visited every peer with a deficit while the table was incomplete. [The scheduler](../../docs/scheduler.md) describes the result.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Switches inside the ranks (a prototype) | Shortened the time to 90% findable, but not to 100%. Each case needed other switches |
+| A margin of 0, 1 or 2 holders before a key counts as complete (a model) | 0 and 1 recover equally fast, and 2 is 10% slower. 1 was taken |
+| New keys to 16 holders, and to 19 before they are due | Not built. By calculation a first announcement of 5 h must deliver most of the last three anyway |
+| **New keys to 19 holders at once** | Kept. It needs no second pass over a region |
+| The floor by laxity: its work goes first once the link has just enough time left | Not built. It needs a rate, and on a large backlog it takes the whole link for hours |
+| **The floor by a pace: what is left, over the time to the earliest deadline** | Kept. It replaced the sweep lead and needs no rate |
+| A sorted index of deficits | Deleted. Each peer keeps its own, and a count reads at most 384 neighbours from the peer table |
+
+## Results
+
+RESULTS
+
+## What failed, and why
+
+One run each, in virtual time. "Small" is a case with 600 peers and 50,000 keys on a link in proportion.
+
+| Symptom | Cause | Change and its effect |
+|---|---|---|
+| `downtime-12h`: 2.33 h to 90% | Transfers held all 40 connections, so departures stayed unknown. And the departures of the downtime read as churn that the dials could not follow, so each visit sent everything | Queries keep a quarter of the connections, and only lasting churn makes visits scarce. Together: 1.83 h (small) |
+| `churn-above-the-link`: 2.1% unfindable, at 0.4 of 2 dials a second | The same mode, from lasting churn, although the link was the limit | Visits are not scarce on a saturated link. 0.55% over the whole run, against 1.6%. The first announcement then takes 17 h instead of 10 |
+| `small-network`: 12 holders after a clock jump | All records read as expired, which hid the newcomers among 20 missing holders | Expired records count apart from missing ones: 14 holders |
+| The same. Wrong guess: the values alone | The pace of new keys was credited only with records that a release had counted, so the resend was always behind | Every delivery counts, and expired records follow missing ones. Together: 16 holders |
+| `priority-behind-bulk`: p99 154 s | The 20th and spare records that a peer still lacked counted as one record, and went with its priority keys | An estimate from the commits: 127 s. Priority keys beyond their share also take a saturated link from new keys: 48 s in its first 3 h |
+| `long-interval-transient`: 53.4 records a key | Of two young peers, the newcomer got the records | The older one goes first, as before: 50.5 |
+| Seed 30 missed the floor at 3.5 dials a peer | First visits were held to half of the dials, and the pace renewed records that were due only so that other visits could carry them | Neither applies where visits are scarce |
+| `regional-trickle`: 0.55% unfindable. Wrong guess: new keys outranked renewals (no change at all) | Late keys of the trickle counted as deficits, and each took a dial | They do not count where visits are rare, as before: 0.01 to 0.03% |
+| A first announcement on a link without a limit: a third more dials | The search for the stream limit read as a full link, and split each visit | Only a known limit splits visits |
+| Batch peers kept removed keys behind a backlog | Renewals now follow new keys | A renewal that deletes keys takes turns with them |
+| Seed 3405: repairs waited for hours | On a link of 61 bytes/s, late probes outranked all repairs above 16 holders | SEED3405 |
+
+## Scarce dials
+
+A value per record is the wrong unit where visits are the limit. Four runs of the planner's model each, with 100 peers at 5% churn:
+
+| Variant | Unfindable at 3.8 dials a peer | At most 17 holders at 7 dials |
+|---|---|---|
+| The ranks | 15.4% | 1.7% |
+| By value, with the ranks' delay for small repairs | 17.4% | 3.0% |
+| The sum of a visit's values instead of its best | 17.8% | 2.0% |
+| No delay | 17.0% | 2.4% |
+| No delay, and no early pace | 14.5% | 2.3% |
+| **The same, and one holder less in each count** | 14.6% | 1.1% |
+
+Overloaded seeds are still somewhat worse than with the ranks: seed 30 has 24% unfindable against 18%, seed 1870 has 46% against 40%, and seed 76 has 6% against 3%.
+
+## What stands in the way
+
+- A recovery completes keys to 16 holders, and churn takes about 0.8 records a key each hour meanwhile. After half of the peers depart, the link is also a quarter idle for 10 minutes, until probes have found them.
+- A first announcement needs 19 holders and their repairs, and the link is 99% used.
+- `ResendAll` and `DiscardLedger` still visit every peer in one event.
