@@ -79,7 +79,7 @@ func (env *environment) convertToInstant(since clock.Wall) clock.Instant {
 func (p *Planner) TakeCheckpoint(yield func()) (Header, map[peer.ID]*PeerRecord) {
 	const recordsPerStep = 1024
 	records := map[peer.ID]*PeerRecord{}
-	for index := 0; index < len(p.env.peers.unsaved); index++ {
+	for index := 0; index < len(p.env.peers.unsaved); index++ { //nolint:intrange // yield may append to the list.
 		if index%recordsPerStep == recordsPerStep-1 {
 			yield()
 		}
