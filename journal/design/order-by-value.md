@@ -20,7 +20,20 @@ Nothing was sent before the whole network had been dialled, and `DeficitIndex.Co
 
 ## Results
 
-RESULTS
+Hours until 90% and 99% of the keys are findable; one run each. The figures of the ranks and of the model are from earlier runs of the same scenarios.
+
+| Scenario | Ranks, 90% | Model | Target | By value |
+|---|---|---|---|---|
+| `first-announcement` | 6.3 | 4.2; 4.6 | 5.3; 5.9 | 5.42; 6.08 |
+| `downtime-12h` | 2.9 | 1.6; 2.0 | 1.9; 2.4 | 1.92; 2.25 |
+| `downtime-12h-busy-link` | 8.2 | 3.0; 3.5 | 3.5; 4.2 | 3.00; 3.58 |
+| `downtime-30h` | 5.3 | 3.5; 3.9 | 4.0; 4.5 | 4.42; 5.00 |
+| `half-of-the-peers-depart` | 2.2 | 1.0; 1.2 | 1.2; 1.5 | 1.67; 1.92 |
+| `ingest-burst`, findable p99 | 2.5 | | 0.5 | 0.59 |
+
+It costs slack while the link is full: keys stay at 19 holders during a first announcement, where 0.5% of the checks had 17 or fewer, and at 16 during a recovery. After half of the peers
+departed, 9 of 152,000 checks failed just after the grace. A peer is dialled about twice as often during a recovery as in the steady state. No peer took more than the link's 222 records a second.
+Sending new keys to 17 holders first gained nothing at 90%, and 5 minutes at 99%, for 7% more dials and 0.9% of the checks at 17 or fewer.
 
 ## What failed, and why
 
@@ -38,7 +51,7 @@ One run each, in virtual time. "Small" is a case with 600 peers and 50,000 keys 
 | `regional-trickle`: 0.55% unfindable. Wrong guess: new keys outranked renewals (no change at all) | Late keys of the trickle counted as deficits, and each took a dial | They do not count where visits are rare, as before: 0.01 to 0.03% |
 | A first announcement on a link without a limit: a third more dials | The search for the stream limit read as a full link, and split each visit | Only a known limit splits visits |
 | Batch peers kept removed keys behind a backlog | Renewals now follow new keys | A renewal that deletes keys takes turns with them |
-| Seed 3405: repairs waited for hours | On a link of 61 bytes/s, late probes outranked all repairs above 16 holders | SEED3405 |
+| Seed 3405: repairs waited for hours | On a link of 61 bytes/s, late probes outranked all repairs above 16 holders | There they follow the 18th holder: 6.3% of the checks at 17 holders or fewer, against 17%. With one holder less in each count, 3.4%. Letting them follow the 19th instead gave 4.7% |
 
 ## Scarce dials
 

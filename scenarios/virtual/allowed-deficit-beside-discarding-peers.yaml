@@ -1,4 +1,4 @@
-description: A young peer may lack a key whose margin discarding peers have already taken
+description: Young peers get the keys whose margin discarding peers have taken
 # The link and the record rates have the proportions of 900 million keys on 8,000 peers at 1 Gbit/s.
 # The link is 26% utilized. Without the allowed deficit the node sends 3% more records.
 # At 0517994 it failed 4 of 6 runs, so run five seeds.

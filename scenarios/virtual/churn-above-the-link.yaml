@@ -1,4 +1,4 @@
-description: At 30% hourly churn the link sustains 18 holders, and the node aims at 21
+description: At 30% hourly churn the link sustains only 18 holders
 # The link and the record rates have the proportions of 900 million keys on 60,000 peers at 1.2 Gbit/s.
 # Each holder costs 7.8 records a key and interval. The link carries 143.
 mode: virtual

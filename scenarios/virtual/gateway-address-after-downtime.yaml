@@ -1,4 +1,4 @@
-description: Servers have forgotten the gateway's address, and its one record a peer waits behind the repairs
+description: Servers have forgotten the gateway's address, and get it back while repairs fill the link
 # The link and the record rates have the proportions of 900 million keys on 60,000 peers at 0.7 Gbit/s.
 # One record to each peer needs 5 minutes of the dial rate. A changed address takes the same path.
 mode: virtual

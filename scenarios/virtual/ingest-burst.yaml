@@ -1,4 +1,4 @@
-description: Two hours of ingest at 40,000 keys/s wait behind renewals and small repairs
+description: Two hours of ingest at 40,000 keys/s beside renewals and repairs
 # The link and the record rates have the proportions of 900 million keys on 60,000 peers at 0.7 Gbit/s.
 # The burst takes 87% of the link with 21 holders, and 62% with 15.
 mode: virtual

@@ -1,4 +1,4 @@
-description: Resends to peers that store 1% of their records take the link from new keys
+description: Peers that store 1% of their records leave the link to new keys
 # The link and the record rates have the proportions of 900 million keys on 8,000 peers at 0.7 Gbit/s.
 # With peers that store nothing, the node needs 31 records a key, or 24 per key saved at the end. The burst needs 1.8 h of the link.
 mode: virtual

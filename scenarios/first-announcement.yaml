@@ -1,4 +1,4 @@
-description: The first announcement gives each key 21 holders while others have none
+description: A first announcement on a full link
 # The link and the record rates have the proportions of 900 million keys on 60,000 peers at 0.7 Gbit/s.
 # With their repairs, 15 holders need 4.3 h of the link, 17 need 5.0 h and 21 need 6.4 h.
 mode: virtual
