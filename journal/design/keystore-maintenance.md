@@ -36,6 +36,13 @@ A deeper level 0 gains little more, and each table costs the lookup of a saved k
 On an idle machine the chosen row wrote 374, 391 and 425 bytes, and its longest wait for a flush was 0.6, 0.8 and 2.1 s. That is the wait of one partition that takes the whole load;
 a whole store can flush any of the others meanwhile, and was not measured at that size.
 
+A load of 100 million keys in calls of 4,000 on 2 cores, one run each, an hour apart on a loaded machine, so the times are rough:
+
+| | Keys/s | CPU, us a key | Bytes written a key | Peak RSS, MiB | Longest call, s |
+|---|---|---|---|---|---|
+| 0517994 | 341,000 | 5.2 | 213 | 371 | 0.50 |
+| With all changes | 454,000 | 3.5 | 163 | 424 | 0.38 |
+
 ## Where the time goes
 
 CPU for each new key in calls of 4,000, from profiles on a loaded machine. The limits are estimates.
