@@ -45,3 +45,6 @@ On loopback the probes were fast enough to hide it. `TestFollowerOfABusyLogInADi
 - A shard that has lost both copies takes 25 s: its new holder starts after the heartbeats' timeout, and must then see the log unchanged for a whole lease.
 - Admission does not reserve the capacity that a member needs after a loss.
 - A holder whose restore never ends is not replaced.
+- A hand-over is a dozen requests in sequence, and its log entries are multipart uploads. At 30 ms it paused writes for 1.3 to 2.5 s, and once for 4.0 s on overloaded cores, against a bound of 3 s.
+  The router then tried a shard's three holders in turn at 200 ms each. It now polls every 25th of its wait, and four later runs took 1.3 to 2.2 s, on less loaded cores, so the gain is not isolated.
+- A call of 100 keys becomes a goroutine and a keystore request for each shard. In a profile at 33,000 keys/s, a tenth of a member's CPU compiled gob's decoder anew for each call between members.
