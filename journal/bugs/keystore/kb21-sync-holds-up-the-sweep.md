@@ -32,6 +32,9 @@ keysweep-sim store serve DIR --cores 0 --peers 200 --keys 600000 --rate 10000 --
 The other programs' load varied more than the builds differ, so this shows the direction and no size. Every run ended with overdue regions, because the load exceeded those cores.
 One more run of the new build was interrupted before it printed its result. The runs at 90 and 900 million keys were not repeated.
 
+With [the cheaper sync](../../design/bulk-commands.md) and the rebuilt keystore, the same command on 2 otherwise idle cores took 5.8 s for the sync and had a p99 of 37 ms. The release 0.3.0 took 8.1 s and 191 ms.
+Each ran once, and neither left a swept key unfindable, so this size no longer shows the symptom.
+
 **Cost.** While records are late and the CPU is the limit, small calls lose their priority, and can take seconds, as [before turns existed](../../design/provide-latency.md).
 
 **Tests.** `TestOnlyLateTransfersNeedNoTurn`, `TestTransfersOvertakeSmallCallsWhileRecordsAreLate`.
