@@ -68,6 +68,19 @@ A value per record is the wrong unit where visits are the limit. Four runs of th
 
 Overloaded seeds are still somewhat worse than with the ranks: seed 30 has 24% unfindable against 18%, seed 1870 has 46% against 40%, and seed 76 has 6% against 3%.
 
+## The cost of an event
+
+`BenchmarkEventsOfARecovery` and `BenchmarkEventsOfADiscovery` time calls on the thread's CPU clock at 200,000 peers, on loaded cores. One run each, in ms:
+
+| | Longest `Poll`; its p99.9 | Longest `Answer`; its p99.9 |
+|---|---|---|
+| A recovery with fragmented ledgers | 17.8; 5.2 | 1.4; 0.03 |
+| A discovery with small calls, at twice today's `maxPollCost` | 8.7; 5.2 | 27.6; 6.5 |
+
+The longest calls were not traced. A fifth of the planner's time went to building the selected cells from ranges, which is now one pass.
+On sockets, `small-calls-during-discovery` kept 165 dials a second, where the ranks fell to 13, and its longest hold of the mutex was 60 ms of wall time on loaded cores.
+It still misses its bound, with 67% findable after 2 minutes. The small calls probably take the dials that the bulk load needs.
+
 ## What stands in the way
 
 - A recovery completes keys to 16 holders, and churn takes about 0.8 records a key each hour meanwhile. After half of the peers depart, the link is also a quarter idle for 10 minutes, until probes have found them.
