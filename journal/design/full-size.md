@@ -44,18 +44,20 @@ The final key check lists 1.1 million keys/s beside 60,000 peers on 6 cores, and
 | Scans decode blocks directly | 101, 141, 157 | 542 | 708 | 43; 24 | |
 | Flights by rate and RTT | 95, 141, 158 | 547 | 749 | 35; 48 | |
 | Maintenance off the write path, and all changes below | 94, 130, 142 | 462 | 687 | 50; 33 | 0.8% not findable after 87 s |
+| The scheduler by value | 66, 97, 110 | 392 | 675 | 48; 22 | all findable after 47 s |
 
-The last row still has the scheduler of 0517994. Its provides ended within 64 s, where the first row's took over 127.
+With the scheduler of 0517994 the load sent nothing until discovery ended, and the repair was idle: 7 dials/s of 200, while keys stayed unfindable for the
+remaining 176 s of the run. The last row is the only run that reached every milestone, and it passed.
 
 | Last row | Load | Burst | Repair |
 |---|---|---|---|
-| Cores of 3 | 2.1 | 1.0 | 0.07 |
-| CPU, %: encode, encrypt and write; commits, flushes and compaction; scans; dials | 33; 27; 17; 5 | 16; 23; 8; 17 | 22; 0; 24; 14 |
-| Visits that wait for an acknowledgement or a write; a dial or a query | 287; 96 | 194; 133 | 37; 21 |
+| Cores of 3 | 2.3 | 1.0 | 1.1 |
+| Dials/s of 200 | 145 | 181 | 182 |
+| CPU, %: encode, encrypt and write; commits, flushes and compaction; scans; dials | 36; 27; 14; 6 | 15; 20; 8; 19 | 28; 0; 21; 19 |
+| Visits that wait for an acknowledgement or a write; a dial or a query | 276; 126 | 186; 130 | 154; 193 |
 
-- The load sends nothing until discovery ends. The peers' cores probably limit the rest, as they did in the first announcement below.
-- The burst runs at the dial rate.
-- The repair is idle: 7 dials/s of 200, while keys stayed unfindable for the remaining 176 s. That points to departures that no visit had found.
+The burst and the repair run at the dial rate. The load takes 3.3 times its limit. Its 257 s of CPU time alone need 86 s on 3 cores, so the next gain must
+come from cheaper work: it costs 392 ns a record, where the limit assumes 117 ns a record and 1.3 µs a key, or 179 ns.
 
 ## Flights
 
@@ -100,9 +102,16 @@ A first visit cost 3.0 ms: dials and handshakes 42%, the planner 20%, queries 10
 X25519 was the largest single item, at 10%. With CIRCL's, `BenchmarkVisit/noise` took 1.81, 1.74 and 1.81 ms of CPU against 1.88, 1.89 and 1.97, in turn on loaded cores.
 That is twice the [earlier estimate](steady-state-cpu.md#not-built), and the code is shorter. The rest is signatures, system calls and stack growth, none over 8%.
 
+## Rehearsals
+
+`reference-fleet` passed with 14 node roles, 300 peers and 100,000 keys a node at 240x, on one machine and without outside faults.
+`full-size-steady` passed for 64 s from the saved end of the last row, with 100,000 removes and a kill. Its records were under an hour old, so no slot renewed them:
+a resumed run has a real sweep only once they are older.
+
 ## What stands in the way
 
 - Nothing has run at full size since 0517994. With 60,000 peers and 30 million keys, the peers start in 20 s and take 8 GB, and the node peaked at 696 MiB during discovery.
-  No record was sent in those 200 s, and one hold of the planner's mutex took 1.1 s.
+  That was before the scheduler by value: no record was sent in those 200 s, and one hold of the planner's mutex took 1.1 s.
+- Extrapolated from 392 ns a record, 900 million keys need 1,240 s on 6 fully used cores, against a target of 1,400 s. Scans and compactions will cost more at that size.
 - ChaCha20-Poly1305 is 27% of a node that only sends, and system calls 14%.
 - The report does not tell when half and 90% of the *peers* were done.
