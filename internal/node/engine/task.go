@@ -101,13 +101,16 @@ func (e *Engine) checkLastRecord(
 		reply, err = session.GetProviders(ctx, key)
 	}
 	e.applyEvent(func(p *planner.Planner) {
-		if key != nil {
-			p.FinishLastRecordCheck(task, !reply.HasRecord && !reply.IsKeyRejected, e.classifyError(err))
+		if targets = nil; key != nil {
+			targets = p.FinishLastRecordCheck(task, !reply.HasRecord && !reply.IsKeyRejected, e.classifyError(err))
 		}
-		if err == nil {
+		if err == nil && targets == nil {
 			chunk, hasChunk = p.NextChunk(task)
 		}
 	})
+	if targets != nil {
+		return e.checkLastRecord(ctx, session, task, targets)
+	}
 	return chunk, hasChunk, err
 }
 

@@ -2,7 +2,6 @@ package engine_test
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"strconv"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"github.com/multiformats/go-multiaddr"
 	"github.com/stretchr/testify/require"
 
-	"github.com/keysweep/keysweep/internal/expectfail"
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/network/transport"
 	"github.com/keysweep/keysweep/internal/node/engine"
@@ -195,11 +193,7 @@ func TestSecondCrashAfterAResendLosesNoKey(t *testing.T) {
 
 		network.crashServers()
 		network.saveAndSendKeys(t, config, "latest", 1)
-		var violation error
-		if holderCount := network.countMinHolders(recent...); holderCount < keyspace.FindableCount {
-			violation = fmt.Errorf("a key has %d holders after the second crash", holderCount)
-		}
-		expectfail.Check(t, "PLAN-45", violation)
+		require.Equal(t, keyspace.ReplicaCount, network.countMinHolders(recent...))
 	})
 }
 
@@ -222,10 +216,6 @@ func TestCrashLosesNoKeyThatWasRemovedBeforeItWasSent(t *testing.T) {
 		network.crashServers()
 		require.Zero(t, network.countMinHolders(restored...))
 		network.saveAndSendKeys(t, config, "later", 1)
-		var violation error
-		if holderCount := network.countMinHolders(restored...); holderCount < keyspace.FindableCount {
-			violation = fmt.Errorf("the key has %d holders after the crash", holderCount)
-		}
-		expectfail.Check(t, "PLAN-45", violation)
+		require.Equal(t, keyspace.ReplicaCount, network.countMinHolders(restored...))
 	})
 }

@@ -54,6 +54,10 @@ func (e *Exploration) EstimateUnknownPeers(position keyspace.Position, neighbors
 	if unexplored.IsEmpty() {
 		return 0
 	}
+	if e.estimate == 0 {
+		// No reply has come since a restart.
+		return keyspace.ReplicaCount
+	}
 	unknownCount := unexplored.Fraction() * float64(e.EstimateSize())
 	for _, p := range e.table.sorted.slice(unexplored.Bounds()) {
 		if unexplored.Contains(p.position) {

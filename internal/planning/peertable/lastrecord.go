@@ -25,15 +25,21 @@ const (
 type LastRecord struct {
 	// Selection begins with the key of the record.
 	ledger.Selection
-	// SentAfter is 0 for a record from a checkpoint, which has only Positions.
+	// SentAfter is 0 if only the ledger can tell whether the peer should have the record.
 	SentAfter clock.Wall
-	// MayBeOnDisk is set if the key was resent or saved again. An audit asks for it only if no other record is left.
-	MayBeOnDisk bool
+}
+
+func (r LastRecord) findPosition() keyspace.Position {
+	position, _ := r.Positions.FindNext(0)
+	return position
 }
 
 type lastRecordState struct {
-	// lastRecords holds the records that may be in the peer's write buffer, latest first, and those with MayBeOnDisk last.
+	// lastRecords holds the records that may be in the peer's write buffer, latest first.
 	lastRecords []LastRecord
+	// secondRecord is a record that needs a query of its own, or nil. Either it or the last record may have an older copy
+	// on disk, which would hide a crash: its key was resent or saved again, or a resend has followed its loss.
+	secondRecord *LastRecord
 	// isLastRecordOld is set if the peer got no record since the last audit that vouched for all records.
 	isLastRecordOld bool
 	// connectionID identifies the connection of the last answer. hasReconnected is set if neither a record nor an audit of lastRecords has used it.
@@ -44,27 +50,38 @@ type lastRecordState struct {
 	lastRecordAuditedAt clock.Instant
 }
 
-// RecordAcknowledgedChunk reports that the peer has acknowledged recordCount distinct records. last is nil if it held all of them before.
-func (p *Peer) RecordAcknowledgedChunk(recordCount int, last *LastRecord) {
+// RecordAcknowledgedChunk reports that the peer has acknowledged recordCount distinct records. last is nil if it held all
+// of them before, and mayBeOnDisk is set if its key was resent or saved again. acknowledged is the ledger before the chunk.
+func (p *Peer) RecordAcknowledgedChunk(recordCount int, last *LastRecord, mayBeOnDisk bool, acknowledged ledger.Ledger) {
 	if p.isLastRecordOld, p.hasReconnected = false, false; recordCount >= writeBufferSize {
-		p.ClearLastRecords()
+		if p.lastRecords = nil; p.secondRecord != nil && acknowledged.FindEntry(p.secondRecord.findPosition()).Sequence > 0 {
+			p.secondRecord = nil
+		}
 	}
-	if last == nil {
-		return
+	if mayBeOnDisk {
+		p.secondRecord = last
+	} else if last != nil {
+		p.lastRecords = slices.Insert(p.lastRecords[:min(len(p.lastRecords), maxLastRecords-1)], 0, *last)
 	}
-	index := 0
-	for last.MayBeOnDisk && index < len(p.lastRecords) && !p.lastRecords[index].MayBeOnDisk {
-		index++
-	}
-	p.lastRecords = slices.Insert(p.lastRecords, index, *last)
-	p.lastRecords = p.lastRecords[:min(len(p.lastRecords), maxLastRecords)]
 }
 
-// ListLastRecords returns the records that may be in the peer's write buffer, best first. The caller does not modify them.
-func (p *Peer) ListLastRecords() []LastRecord { return p.lastRecords }
+// ListLastRecords returns the records that may be in the peer's write buffer, best first. If isSecondQuery is set, it returns only the one that the first query has left out.
+func (p *Peer) ListLastRecords(isSecondQuery bool) (records []LastRecord) {
+	if !isSecondQuery {
+		records = slices.Clone(p.lastRecords)
+	}
+	if p.secondRecord != nil && (!isSecondQuery || len(p.lastRecords) > 0) {
+		records = append(records, *p.secondRecord)
+	}
+	return records
+}
 
-// ClearLastRecords reports that no further audit needs the last records.
-func (p *Peer) ClearLastRecords() { p.lastRecords = nil }
+// RecordResend reports that the peer has lost its last records. Chunks go in keyspace order, so if a second crash takes any record of the last chunk, it takes the last.
+func (p *Peer) RecordResend() {
+	if records := p.ListLastRecords(false); len(records) > 0 {
+		p.lastRecords, p.secondRecord = nil, &LastRecord{Selection: records[0].Selection}
+	}
+}
 
 // RecordConnection reports the connection of an answer. Another component of the host may have opened it, so hasDialed does not suffice.
 func (p *Peer) RecordConnection(connectionID string, hasDialed bool) {
@@ -95,7 +112,7 @@ func (a *Auditor) IsLastRecordAuditDue(p *Peer) bool {
 
 // RecordLastRecordAudit precedes RecordAudit for an audit of the last record.
 func (a *Auditor) RecordLastRecordAudit(p *Peer, hasRecord bool) {
-	p.lastRecordAuditedAt, p.hasReconnected = a.table.clock.Now(), false
+	p.lastRecordAuditedAt, p.hasReconnected = a.table.clock.Now(), p.hasReconnected && p.secondRecord != nil
 	// One period of suspicion costs each peer one such audit.
 	if !hasRecord && p.hasShownRecord && a.table.clock.Since(a.lastCrash) >= a.table.config.Grace {
 		a.lastCrash = a.table.clock.Now()
@@ -104,8 +121,8 @@ func (a *Auditor) RecordLastRecordAudit(p *Peer, hasRecord bool) {
 
 // getLastRecordPosition returns the position of the last record for a checkpoint, or nil.
 func (p *Peer) getLastRecordPosition() *keyspace.Position {
-	for _, record := range p.lastRecords {
-		if position, _ := record.Positions.FindNext(0); record.Positions == (keyspace.Range{First: position, Last: position}).Set() {
+	for _, record := range p.ListLastRecords(false) {
+		if position := record.findPosition(); record.Positions == (keyspace.Range{First: position, Last: position}).Set() {
 			return &position
 		}
 	}

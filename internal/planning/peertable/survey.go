@@ -1,9 +1,11 @@
 package peertable
 
 import (
+	"math"
 	"math/bits"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/planning/capacity"
 )
 
 // surveyStepPeers is about half of the most peers that one step of a survey reviews.
@@ -22,6 +24,17 @@ func (t *Table) StartSurvey() {
 	if !t.survey.isRunning {
 		t.survey = survey{next: keyspace.Prefix{Length: uint8(bits.Len(uint(len(t.sorted) / (2 * surveyStepPeers))))}, isRunning: true}
 		t.reviewClusters()
+		t.reviewMaxRank()
+	}
+}
+
+// reviewMaxRank allows a quarter more peers than it takes, on average, to find the reliable holders of a key. It moves in steps, because each costs records.
+func (t *Table) reviewMaxRank() {
+	const step = 8
+	neededRank := 1.25 * capacity.MinHolderCount * float64(len(t.live)) / float64(max(1, len(t.reliable)))
+	if rank := min(max(step*int(math.Ceil(neededRank/step)), initialMaxRank), maxSuspectRank); rank > t.maxRank || rank < t.maxRank-step {
+		t.maxRank = rank
+		t.invalidateAssignments(t.sorted)
 	}
 }
 

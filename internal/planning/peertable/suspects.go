@@ -15,7 +15,7 @@ import (
 // in a cluster, or crowds into one IP group with its neighbours. It receives its records as any
 // peer does. In addition, each key goes to the closest peers that are no suspects.
 
-// maxSuspectRank is maxHolderCount for a suspect.
+// maxSuspectRank is Table.maxRank for a suspect.
 const maxSuspectRank = 64
 
 type suspectState struct {
@@ -65,7 +65,7 @@ func (t *Table) computeAssignment(p *Peer) keyspace.Set {
 	if index.judgeSuspect(p) {
 		return t.assignClosest(p, t.live, t.reliable, maxSuspectRank)
 	}
-	return index.clusters.extendAssignment(t.assignClosest(p, index.live, index.reliable, maxHolderCount), p.position)
+	return index.clusters.extendAssignment(t.assignClosest(p, index.live, index.reliable, t.maxRank), p.position)
 }
 
 // AssignClosest returns the part of the assignment of p for which it is one of the count closest reliable peers.

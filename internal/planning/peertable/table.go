@@ -16,8 +16,8 @@ import (
 const (
 	// maxTableSize bounds the peers that replies can add to the table.
 	maxTableSize = 1 << 19
-	// maxHolderCount bounds the peers that receive a key when some of the closest are unreliable.
-	maxHolderCount = 32
+	// initialMaxRank is the least value of Table.maxRank.
+	initialMaxRank = 32
 )
 
 // Config configures a Table.
@@ -51,6 +51,8 @@ type Table struct {
 	// pending holds the candidates whose first answer is expected soon.
 	pending peerList
 	changed []*Peer
+	// maxRank bounds the peers that receive a key when some of the closest are unreliable.
+	maxRank int
 	// meanLatency is the recent duration of a dial and a query.
 	meanLatency time.Duration
 	// outageEndedAt is the end of the node's last confirmed outage, or 0.
@@ -60,7 +62,7 @@ type Table struct {
 
 // New returns an empty table.
 func New(config Config) *Table {
-	t := &Table{config: config, clock: config.Clock, peers: map[peer.ID]*Peer{}, Bootstrap: &Bootstrap{self: config.Self}}
+	t := &Table{config: config, clock: config.Clock, peers: map[peer.ID]*Peer{}, maxRank: initialMaxRank, Bootstrap: &Bootstrap{self: config.Self}}
 	t.Audits, t.Forecast, t.Exploration = &Auditor{table: t}, newForecast(&t.config), &Exploration{table: t}
 	return t
 }

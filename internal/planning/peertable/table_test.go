@@ -179,6 +179,8 @@ func TestHoldersStayBoundedWhenEveryChunkFails(t *testing.T) {
 		}
 	}
 	require.Less(t, f.countHolders(0), 2*holderCount)
+	f.runSurvey()
+	require.Less(t, f.countHolders(0), 2*holderCount)
 }
 
 func TestDepartedPeerIsForgottenOnlyOnceNoReplyNamesIt(t *testing.T) {

@@ -48,7 +48,10 @@ func (t *TurnoverSamples) advance(intervalCount float64, peerCount int) {
 func (s *ProbeSchedule) MeasureSteadyTurnover() float64 {
 	departedShare := s.samples.TrimmedMean
 	if len(s.samples.Completed) == 0 {
-		departedShare = s.samples.Current
+		// The first sample is extrapolated, less two standard deviations.
+		current := s.samples.Current
+		lowerBound := current - 2*math.Sqrt(current/float64(1+s.probedCount))
+		departedShare = max(current, lowerBound*turnoverSampleTime/max(s.samples.CurrentTime, turnoverSampleTime/8))
 	}
 	if len(s.samples.Completed) <= 1 {
 		// One sample cannot tell a mass departure from lasting churn.

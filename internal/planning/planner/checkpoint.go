@@ -32,6 +32,8 @@ type Header struct {
 	// LastRemove is no earlier than the last remove up to the commit LastCommit, or 0.
 	LastCommit ledger.Sequence `json:"last_commit,omitempty"`
 	LastRemove clock.Wall      `json:"last_remove,omitempty"`
+	// UnresolvedCommits is the number of commits up to LastCommit whose keys may have been sent without a lookup.
+	UnresolvedCommits ledger.Sequence `json:"unresolved_commits,omitempty"`
 	// Bootstrap is the bootstrap peers of the network that the saved peers belong to.
 	Bootstrap []peer.ID `json:"bootstrap,omitempty"`
 }
@@ -98,7 +100,7 @@ func (p *Planner) TakeCheckpoint(yield func()) (Header, map[peer.ID]*PeerRecord)
 		Interval: p.env.config.Interval, Cursor: p.env.sweep.GetValue(), SavedAt: p.env.clock.ConvertToTime(p.env.clock.Wall()), ClockOffset: p.env.clock.Offset(),
 		Checkpoint: p.env.backlog.TakeCheckpoint(), HeldSince: p.env.convertToWall(p.env.backlog.FindOldest(keyspace.Prefix{})),
 		Link: p.env.estimator.TakeCheckpoint(), Turnover: p.env.probes.TakeCheckpoint(),
-		LastCommit: p.env.backlog.Sequence(), LastRemove: p.env.lastRemove,
+		LastCommit: p.env.backlog.Sequence(), LastRemove: p.env.lastRemove, UnresolvedCommits: p.env.backlog.Sequence() - p.findLookedUpSequence(),
 		Bootstrap: p.env.table.Bootstrap.ListFirstIDs(),
 	}, records
 }
@@ -113,7 +115,8 @@ func (p *Planner) Restore(header Header, records []PeerRecord) {
 		p.env.clock.SetOffset(header.ClockOffset)
 		p.env.backlog.Restore(header.Checkpoint, cmp.Or(p.env.convertToInstant(header.HeldSince), p.env.clock.Now()))
 		p.env.probes.Restore(header.Turnover, downtime.Abs())
-		p.lookups.restoredSequence = p.env.backlog.Sequence()
+		lookedUp := min(cmp.Or(header.LastCommit, p.env.backlog.Sequence())-header.UnresolvedCommits, p.env.backlog.Sequence())
+		p.lookups.restoredSequence, p.lookups.finishedSequence = lookedUp, lookedUp
 	}
 	// Any later commit may be a remove.
 	if p.env.lastRemove = min(header.LastRemove, p.env.clock.Wall()); p.env.backlog.Sequence() > header.LastCommit {

@@ -16,11 +16,12 @@ func (p *Planner) SetLastRecord(task *Task, progress scheduler.Progress) {
 		return
 	}
 	var last *peertable.LastRecord
+	mayBeOnDisk := false
 	if selection, isFound := task.selectLastNewRecord(*progress.LastRecord); isFound {
 		last = &peertable.LastRecord{Selection: selection, SentAfter: task.inFlight.sentAfter}
-		last.MayBeOnDisk = selection.Positions.Contains(*progress.LastRecord) && p.env.repeated.contains(*progress.LastRecord)
+		mayBeOnDisk = selection.Positions.Contains(*progress.LastRecord) && p.env.repeated.contains(*progress.LastRecord)
 	}
-	task.state.RecordAcknowledgedChunk(progress.RecordCount, last)
+	task.state.RecordAcknowledgedChunk(progress.RecordCount, last, mayBeOnDisk, task.state.ledger)
 }
 
 // selectLastNewRecord returns the last key of the chunk of task, up to the position last, that its peer did not hold before.
@@ -52,12 +53,12 @@ func (task *Task) selectLastNewRecord(last keyspace.Position) (selected ledger.S
 }
 
 // listLastRecordTargets returns audits for the last records that state must still hold, best first.
-func (state *peerState) listLastRecordTargets() (targets []Target) {
+func (state *peerState) listLastRecordTargets(isSecondQuery bool) (targets []Target) {
 	// A batch peer acknowledges only what is on its disk.
 	if state.canPrune {
 		return nil
 	}
-	for _, record := range state.ListLastRecords() {
+	for _, record := range state.ListLastRecords(isSecondQuery) {
 		// The ledger has neither lane keys nor the last position of a failed chunk, but only the ledger shows renewals.
 		selection := record.Selection
 		if record.SentAfter < state.env.clock.Wall().Add(-state.env.config.Interval) {
@@ -75,7 +76,7 @@ func (state *peerState) listLastRecordTargets() (targets []Target) {
 func (task *Task) addLastRecordTarget() {
 	// With scarce visits, the first query must serve a lookup.
 	if task.state.env.table.Audits.IsLastRecordAuditDue(task.state.Peer) && !task.state.env.policy.IsSessionLimited && len(task.Targets) > 0 && task.Targets[0].Audit {
-		task.lastRecords = task.state.listLastRecordTargets()
+		task.lastRecords = task.state.listLastRecordTargets(false)
 		task.Targets = slices.Concat(task.lastRecords, task.Targets)
 	}
 }
@@ -98,7 +99,8 @@ func (p *Planner) PlanLastRecordCheck(task *Task) []Target {
 	if !state.NeedsLastRecordCheck() || task.isCancelled {
 		return nil
 	}
-	targets := state.listLastRecordTargets()
+	targets := state.listLastRecordTargets(false)
+	task.needsSecondCheck = true
 	if len(targets) == 0 || len(state.selectSendableNeeds(state.assessNeeds().list)) == 0 {
 		return nil
 	}
@@ -116,13 +118,17 @@ func (p *Planner) PlanRedialCheck(task *Task, progress scheduler.Progress) (targ
 			targets = []Target{{Selection: selection, From: from, Audit: true}}
 		}
 	}
-	return append(targets, task.state.listLastRecordTargets()...)
+	return append(targets, task.state.listLastRecordTargets(false)...)
 }
 
 // FinishLastRecordCheck reports the audit of PlanLastRecordCheck or PlanRedialCheck. isMissing is valid for ResultComplete, and any other result ends the visit.
-// A record that is present says little about older ones, so it does not count as a passed audit.
-func (p *Planner) FinishLastRecordCheck(task *Task, isMissing bool, result Result) {
+// A record that is present says little about older ones, so it does not count as a passed audit. It returns the choices for a further check, or nil.
+func (p *Planner) FinishLastRecordCheck(task *Task, isMissing bool, result Result) (targets []Target) {
 	state := task.state
+	if task.needsSecondCheck && result == ResultComplete && !isMissing {
+		targets = state.listLastRecordTargets(true)
+	}
+	task.needsSecondCheck = false
 	switch {
 	case result == ResultPeerFailure && !task.isCancelled:
 		p.env.table.RecordChunk(state.Peer, true, false)
@@ -135,4 +141,5 @@ func (p *Planner) FinishLastRecordCheck(task *Task, isMissing bool, result Resul
 			p.scheduleChangedPeers()
 		}
 	}
+	return targets
 }

@@ -25,8 +25,9 @@ type prefix16Lookups struct {
 	// requested has the 16-bit prefix for which a peer's next visit queries.
 	requested map[*peerState]keyspace.Prefix16
 	answered  map[keyspace.Prefix16]bool
-	// restoredSequence is the last commit before a restored checkpoint. The table does not know which lookups those keys have had.
-	restoredSequence ledger.Sequence
+	// finishedSequence is a commit up to which no key needs a lookup. restoredSequence is its value in a restored
+	// checkpoint. The table does not know which lookups those keys have had.
+	finishedSequence, restoredSequence ledger.Sequence
 	// verifyAt is when a verification of failures stops waiting for deliveries, or 0.
 	verifyAt clock.Instant
 }
@@ -34,6 +35,16 @@ type prefix16Lookups struct {
 func (l *prefix16Lookups) isRequested(state *peerState) bool {
 	_, isRequested := l.requested[state]
 	return isRequested
+}
+
+// findLookedUpSequence returns a commit up to which no key needs a lookup. While visits run, that holds only if replies have spanned the whole scope.
+func (p *Planner) findLookedUpSequence() ledger.Sequence {
+	lookups := &p.lookups
+	isIdle := p.env.queue.CountSessions() == 0 && len(lookups.requested) == 0 && p.env.countNewRecords() == 0 && !p.env.policy.IsSessionLimited
+	if !p.env.table.HasPendingHolder(p.env.config.Scope) && (isIdle || p.env.table.Exploration.IsExplored(p.env.config.Scope)) {
+		lookups.finishedSequence = p.env.backlog.Sequence()
+	}
+	return lookups.finishedSequence
 }
 
 // needsLookup reports whether over maxUnknownPeers of the closest peers of position may be unknown.

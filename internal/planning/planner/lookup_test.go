@@ -48,3 +48,22 @@ func TestKeyThatArrivesDuringAVisitIsLookedUpWithoutAReport(t *testing.T) {
 		require.NoError(t, m.checkFindable(m.keys), "delay %v", delay)
 	}
 }
+
+func TestKeyThatWasSentWithoutALookupIsNotFindableAfterARestart(t *testing.T) {
+	for _, period := range providePeriods {
+		for keyCount := 2; keyCount <= 20; keyCount += 2 {
+			m := startModel(t, 600)
+			m.runFor(2 * time.Minute)
+			for range keyCount {
+				m.provideKeys(m.generatePositions(1))
+				m.runFor(period)
+			}
+			m.restart()
+			for range 30 {
+				require.NoError(t, m.checkFindable(m.listReportedKeys()), "%d keys at a period of %v", keyCount, period)
+				m.runFor(time.Second)
+			}
+			require.Len(t, m.listReportedKeys(), len(m.keys), "%d keys at a period of %v", keyCount, period)
+		}
+	}
+}

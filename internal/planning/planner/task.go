@@ -48,6 +48,8 @@ type Task struct {
 	lookupPrefix16 keyspace.Prefix16
 	// lastRecords is the audits for the peer's last records among Targets.
 	lastRecords []Target
+	// needsSecondCheck is set during the check of PlanLastRecordCheck.
+	needsSecondCheck bool
 	// queried is the position of the query key.
 	queried keyspace.Position
 	// inFlight is the current chunk, or nil.

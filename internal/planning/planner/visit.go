@@ -142,7 +142,7 @@ func (state *peerState) forgetRecords() {
 		state.markDroppedEntry(e)
 	}
 	state.ledger, state.receipts = nil, backlog.Receipts{}
-	state.ClearLastRecords()
+	state.RecordResend()
 	state.compactLedger()
 }
 

@@ -1,4 +1,4 @@
-description: With 45% of the peers discarding their records, 32 holders are too few for some keys
+description: With 45% of the peers discarding their records, the next closest peers keep every key findable
 mode: virtual
 duration: 8h
 network: {peers: 200, churn: 0.05, rtt: {median: 100ms, sigma: 0.5}, classes: [{share: 0.45, discards: true}]}
