@@ -132,7 +132,7 @@ func Start(config Config) *Engine {
 	e.sentAddrsDigest.Store(digestAddrs(config.Network.Addrs()))
 	e.planner.UpdateAddrs(e.sentAddrsDigest.Load())
 	e.applyChanges(e.config.Changes.TakeChanges())
-	e.planner.AssumeRecentRemove()
+	e.planner.AssumeLostLedger()
 	if err := e.restoreCheckpoint(); err != nil {
 		config.Logger.Warn("ledger is unusable, all records will be sent again", "error", err)
 	}

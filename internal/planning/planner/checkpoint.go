@@ -34,6 +34,7 @@ type Header struct {
 	LastRemove clock.Wall      `json:"last_remove,omitempty"`
 	// UnresolvedCommits is the number of commits up to LastCommit whose keys may have been sent without a lookup.
 	UnresolvedCommits ledger.Sequence `json:"unresolved_commits,omitempty"`
+	Presumption       Presumption     `json:"presumption,omitzero"`
 	// Bootstrap is the bootstrap peers of the network that the saved peers belong to.
 	Bootstrap []peer.ID `json:"bootstrap,omitempty"`
 }
@@ -101,7 +102,7 @@ func (p *Planner) TakeCheckpoint(yield func()) (Header, map[peer.ID]*PeerRecord)
 		Checkpoint: p.env.backlog.TakeCheckpoint(), HeldSince: p.env.convertToWall(p.env.backlog.FindOldest(keyspace.Prefix{})),
 		Link: p.env.estimator.TakeCheckpoint(), Turnover: p.env.probes.TakeCheckpoint(),
 		LastCommit: p.env.backlog.Sequence(), LastRemove: p.env.lastRemove, UnresolvedCommits: p.env.backlog.Sequence() - p.findLookedUpSequence(),
-		Bootstrap: p.env.table.Bootstrap.ListFirstIDs(),
+		Presumption: p.env.presumption, Bootstrap: p.env.table.Bootstrap.ListFirstIDs(),
 	}, records
 }
 
@@ -115,6 +116,7 @@ func (p *Planner) Restore(header Header, records []PeerRecord) {
 		p.env.clock.SetOffset(header.ClockOffset)
 		p.env.backlog.Restore(header.Checkpoint, cmp.Or(p.env.convertToInstant(header.HeldSince), p.env.clock.Now()))
 		p.env.probes.Restore(header.Turnover, downtime.Abs())
+		p.env.presumption, p.env.presumeUntil = header.Presumption, 0
 		lookedUp := min(cmp.Or(header.LastCommit, p.env.backlog.Sequence())-header.UnresolvedCommits, p.env.backlog.Sequence())
 		p.lookups.restoredSequence, p.lookups.finishedSequence = lookedUp, lookedUp
 	}

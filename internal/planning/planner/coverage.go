@@ -111,7 +111,7 @@ func (c coverageEstimator) sampleNeighbors(position keyspace.Position, neighbors
 	for _, holder := range closest {
 		state := c.env.peers.get(holder)
 		e := state.ledger.FindEntry(position)
-		if e.Sequence == 0 || e.SentAfter <= c.env.getExpiry() || !holder.KeepsRecords() {
+		if e.Sequence == 0 || e.SentAfter <= c.env.getHolderExpiry(0) || !holder.KeepsRecords() {
 			continue
 		}
 		share := 1.0
@@ -185,7 +185,7 @@ func (c coverageEstimator) countExtraHolders(position keyspace.Position, closest
 	for _, extra := range live[len(closest):] {
 		state := c.env.peers.get(extra)
 		e := state.ledger.FindEntry(position)
-		if e.Sequence < c.env.backlog.Released().GetLatest(position.Prefix16()) || e.SentAfter <= c.env.getExpiry() || !extra.KeepsRecords() || extra.IsSuspect() {
+		if e.Sequence < c.env.backlog.Released().GetLatest(position.Prefix16()) || e.SentAfter <= c.env.getHolderExpiry(0) || !extra.KeepsRecords() || extra.IsSuspect() {
 			break
 		}
 		extraCount++

@@ -75,7 +75,7 @@ func (env *environment) buildDueDelivery(difference ledger.Difference) delivery 
 	d.Selections, d.Changes = d.selectReleased(ledger.Selection{Positions: d.all}), d.selectReleased(difference.New...)
 	// A digest covers all saved keys, and its reconciliation would send the held or expired ones without a bound.
 	heldRecords := env.countRecords(int64(env.backlog.Held().EstimateCount(difference.Due)))
-	d.MayRenew = releasesPerWindow*heldRecords <= env.getReleaseWindow() && difference.DueSentAfter >= env.getExpiry()
+	d.MayRenew = releasesPerWindow*heldRecords <= env.getReleaseWindow() && difference.DueSentAfter > env.getHolderExpiry(0)
 	d.NeedsPrune = env.mayHaveRemovedKeys(difference.DueSentAfter)
 	return d
 }

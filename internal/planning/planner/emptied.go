@@ -13,13 +13,6 @@ func (env *environment) mayHaveRemovedKeys(sentAfter clock.Wall) bool {
 	return env.lastRemove != 0 && env.lastRemove >= min(sentAfter, env.getExpiry())
 }
 
-// AssumeRecentRemove treats the commits of the first UpdateKeys as removes, unless Restore follows with the time of the last one.
-func (p *Planner) AssumeRecentRemove() {
-	if p.env.backlog.Sequence() > 0 {
-		p.env.lastRemove = p.env.clock.Wall()
-	}
-}
-
 // needsPrune reports whether state is a batch peer that may have the record of a removed key which it was sent after sentAfter.
 func (state *peerState) needsPrune(sentAfter clock.Wall) bool {
 	return state.canPrune && state.env.mayHaveRemovedKeys(sentAfter)

@@ -41,6 +41,9 @@ type environment struct {
 	repeated repeatedKeys
 	// lastRemove is no earlier than the last remove, or 0.
 	lastRemove clock.Wall
+	// presumeUntil is the end of the audits for presumption, or 0.
+	presumption  Presumption
+	presumeUntil clock.Instant
 
 	queue      *scheduler.Queue
 	estimator  *capacity.Estimator

@@ -70,6 +70,7 @@ func (state *peerState) compareLedger() ledger.Difference {
 
 // assessNeeds returns what a live peer without a chunk in flight needs, and updates its deficit and its part of the backlogs.
 func (state *peerState) assessNeeds() (needs peerNeeds) {
+	state.enterPresumedRecords()
 	now := state.env.clock.Now()
 	needs.changesAt = min(
 		state.markAged(state.env.config.Interval-state.env.getRenewalLead(), state.env.policy.IsSessionLimited),

@@ -30,6 +30,7 @@ type peerState struct {
 	auditBaseline       AuditBaseline
 	// baselineAuditedAt is the time of the last audit of auditBaseline, or of the last answer with an empty ledger.
 	baselineAuditedAt clock.Instant
+	presumed          presumedState
 	// hasSkippedAudit is set if the last query was no audit, although it was to audit auditBaseline.
 	hasSkippedAudit bool
 	// rejectedHashes is the sorted multihash codes whose keys the peer lacks, although ledger and receipts cover them.

@@ -199,7 +199,7 @@ func (p *Planner) BuildKeyReport(position keyspace.Position, sequence ledger.Seq
 				e = ledger.Entry{}
 			}
 		}
-		if !e.Positions.IsEmpty() && e.SentAfter > p.env.getExpiry() && holder.KeepsRecords() {
+		if !e.Positions.IsEmpty() && e.SentAfter > p.env.getHolderExpiry(sequence) && holder.KeepsRecords() {
 			report.Holders = append(report.Holders, Holder{holder.Info().ID, p.env.clock.ConvertToTime(e.SentAfter), state.rejectedHashes})
 		} else {
 			pacedUntil = max(pacedUntil, state.newKeyPacer.NotBefore())

@@ -80,12 +80,13 @@ func (task *Task) chooseTargets(isProbe bool) {
 			addTargets(env.backlog.Saved(), false, ledger.Selection{Positions: keyspace.Range{First: position, Last: position}.Set(), UpTo: env.backlog.Sequence()})
 		}
 	}
+	task.auditsPresumption = state.needsPresumptionAudit()
 	for _, needed := range task.needed {
 		// All replies for one lane key name the same peers. Where many of those are down, only a nearby key reveals the rest.
 		if needed.content == contentLane && !isTransfer && env.mayLaneOvertakeDiscovery() {
 			continue
 		}
-		addTargets(released, false, needed.Selections...)
+		addTargets(released, task.auditsPresumption, needed.Selections...)
 		for _, position := range needed.KeyPositions {
 			addTargets(env.backlog.Saved(), false, ledger.Selection{Positions: keyspace.Range{First: position, Last: position}.Set(), UpTo: env.backlog.Sequence()})
 		}

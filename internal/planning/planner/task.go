@@ -43,6 +43,8 @@ type Task struct {
 	needed []delivery
 	// auditsBaseline is set if an audit among Targets vouches for all of the peer's records.
 	auditsBaseline bool
+	// auditsPresumption is set if the audits among Targets are for a Presumption.
+	auditsPresumption bool
 	// isLookup is set if the query was requested for a key in lookupPrefix16.
 	isLookup       bool
 	lookupPrefix16 keyspace.Prefix16

@@ -90,6 +90,7 @@ func (p *Planner) Answer(task *Task, reply Reply) {
 	}
 	state.hasReportedNearSelf = state.hasReportedNearSelf || task.NeedsNearSelf
 	p.env.table.Exploration.ObserveDensity(state.Peer, reply.Position, reply.Closer)
+	task.recordPresumptionAudit(&reply)
 	task.recordLastRecordAudit(reply)
 	if reply.Audited && reply.IsKeyRejected {
 		p.env.table.Audits.RecordRejectedAudit()
@@ -142,6 +143,7 @@ func (state *peerState) forgetRecords() {
 		state.markDroppedEntry(e)
 	}
 	state.ledger, state.receipts = nil, backlog.Receipts{}
+	state.presumed = presumedDecided
 	state.RecordResend()
 	state.compactLedger()
 }
