@@ -179,10 +179,16 @@ func (l *Link) finishSample(streamCount float64) {
 	switch {
 	case l.search.advance(step):
 		l.observeLimit(rate, 0)
-	case areSessionsBusy && minGain*rate.Gross >= l.rate.Gross:
+	case areSessionsBusy && l.isNear(rate, minGain):
 		// A lower rate on busy connections shows only that slow peers have taken them.
 		l.observeLimit(rate, l.limits.MaxSessions)
 	}
+}
+
+// isNear reports whether rate is at most the given ratio below the known one. Of a peak, socket buffers
+// may have inflated the gross rate and simultaneous acknowledgements the net rate, so either suffices.
+func (l *Link) isNear(rate LinkRate, ratio float64) bool {
+	return ratio*rate.Gross >= l.rate.Gross || ratio*rate.Net >= l.rate.Net
 }
 
 // raiseRate applies a sample that is faster than the known rate. Acknowledgements that arrive together inflate only its net rate.
@@ -202,7 +208,7 @@ func (l *Link) raiseRate(rate LinkRate) {
 
 // observeLimit enters a sample that has met the limit. maxSessions is 0 unless that may be the connection cap.
 func (l *Link) observeLimit(rate LinkRate, maxSessions int) {
-	if len(l.observations) < minObservations && minStep*rate.Gross < l.rate.Gross {
+	if len(l.observations) < minObservations && !l.isNear(rate, minStep) {
 		// Either the link has slowed, or the sample had slow peers. It takes several such samples to believe the former.
 		l.rate = LinkRate{l.rate.Net / minGain, l.rate.Gross / minGain}
 		return

@@ -42,6 +42,8 @@ type streamSearch struct {
 	steadyCount int
 	// baselineRate and baselineStreams are those of the sample with which the next one is compared.
 	baselineRate, baselineStreams float64
+	// gainedRate is the last rate that fewer streams did not reach.
+	gainedRate float64
 	// scalableStreams is the most streams that delivered more than half as many did, and scalableStreamRate the rate of one of them.
 	scalableStreams, scalableStreamRate float64
 
@@ -72,8 +74,17 @@ func (s *streamSearch) advance(step searchStep) (isSaturated bool) {
 			s.scalableStreams, s.scalableStreamRate = step.streamCount, step.rate/step.streamCount
 		}
 		hasMoreStreams := step.streamCount >= minStep*s.baselineStreams
-		if step.rate >= minGain*s.baselineRate || !hasMoreStreams && !step.isAtMaximum {
+		hasGained := step.rate >= minGain*s.baselineRate
+		if hasGained && hasMoreStreams && s.baselineRate > 0 {
+			s.gainedRate = step.rate
+		}
+		if hasGained || !hasMoreStreams && !step.isAtMaximum {
 			s.doubleLimit(step)
+			return false
+		}
+		if !hasMoreStreams && step.streamLimit >= step.maxStreams && s.gainedRate > 0 && minGain*step.rate >= s.gainedRate {
+			// All sessions were needed for this rate, so a trial with fewer would only cost records.
+			s.phase, s.steadyCount = phaseSteady, 0
 			return false
 		}
 		s.phase, s.limit = phaseDecrease, max(step.streamLimit/2, minStreamLimit)
@@ -88,7 +99,7 @@ func (s *streamSearch) advance(step searchStep) (isSaturated bool) {
 		if !hasRateFallen && s.limit > minStreamLimit {
 			s.limit /= 2
 		} else if s.phase, s.steadyCount = phaseSteady, 0; hasRateFallen {
-			s.limit *= 2
+			s.limit, s.gainedRate = 2*s.limit, s.baselineRate
 		}
 	case phaseSteady:
 		// The rate falls if slow peers have taken the streams.
