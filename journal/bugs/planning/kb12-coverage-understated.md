@@ -17,4 +17,6 @@
 
 The last version still misses the test's 0.25, and it overstates: seeds 1808 and 2310 had 3 and 10 violations of P6, and none without it. It was withdrawn.
 
-**Test.** The expected failure `TestCoverageIsNotFarBelowTheFindableShareWithScarceDials`. It ran on the simulator, whose runs vary, and now runs on the planner's deterministic model, with the same limits. Its largest error is 0.89.
+With [separate departures and arrivals, and the 21st holder](../../design/link-measurement.md), the test reads 0.15 to 0.27 while the assumed churn of 5% lasts, and 0.72 to 0.94 after that.
+
+**Test.** The expected failure `TestCoverageIsNotFarBelowTheFindableShareWithScarceDials`. It ran on the simulator, whose runs vary, and now runs on the planner's deterministic model, with the same limits. Its largest error is 0.81.

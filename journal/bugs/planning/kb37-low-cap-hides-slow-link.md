@@ -1,4 +1,4 @@
-# KB37: a low connection cap hides a slow link (open)
+# KB37: a low connection cap hides a slow link
 
 **Found by** the author (a model) of [admission](../../design/admission.md), as a suspicion. A reviewer (a model) confirmed it in virtual time.
 
@@ -7,6 +7,6 @@ At 5% hourly churn 18% of the checks then failed P2, against 1%.
 
 **Cause.** By the code, the link counts as measured only when twice the streams deliver no more. The cap prevents that experiment.
 
-**Fix.** None was tried. It needs a second measurement, for a node whose sessions all carry transfers. `--max-bandwidth` declares the link.
+**Fix.** Long transfers that take the connections [count as a measurement](../../design/link-measurement.md). The node saves about 1,800 keys.
 
-**Test.** The expected failure `open/low-cap-hides-slow-link`.
+**Test.** `virtual/low-cap-slow-link`.

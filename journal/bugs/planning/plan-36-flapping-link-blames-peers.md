@@ -48,5 +48,10 @@ After servers restarted in groups, another tester's `--wait` succeeded with 7 to
 In the first 7.5 minutes a verification now lasts for as long as the peer has been down, at least 4 s, or until another failed peer answers, and it does not lengthen the backoff (`TestVerifiedFailuresCountAgainForLaterKeys`).
 That costs about seven retries of each such peer while a client polls. A peer that returns within that time is still missed.
 
-**Still open.** An independent tester (a model) ran one `--wait` while 60 of 100 servers were unreachable. Its verification outlasted the outage, and later calls succeeded with under 15 holders.
-`TestWaitDuringAPartialOutageMakesNoLaterKeyFindable` is the expected failure.
+An independent tester (a model) ran one `--wait` while 60 of 100 servers were unreachable. Its verification outlasted the outage, and later calls succeeded with under 15 holders.
+A verification of peers that never answered now holds for the keys that were saved before it, and for later ones only for a quarter of the time that such peers have been failing, up to a grace.
+A client that keeps adding keys costs about 20 more verifications in a node's first 7.5 minutes (calculated). The test is `TestWaitDuringAPartialOutageMakesNoLaterKeyFindable`.
+
+On an unstable link the coverage now counts each unverified peer as a newcomer.
+
+**Still open.** Peers that return after their failure was verified, or after 7.5 minutes, look like newcomers that no reply can reveal.

@@ -14,6 +14,6 @@ Applying the estimate to restored keys made up to all of them "not findable" amo
 
 **Cost.** A probe for each such key: the dials changed by -1.4 to +0.3% in the model when the threshold of the requests was halved. Not measured against the old version.
 
-**Limit.** Keys that were saved before a restart are not checked. With scarce visits only a key report requests the query.
+**Limit.** A checkpoint has the last commit up to which the node was idle or had explored its scope, and later keys are checked after a restart. With scarce visits only a key report requests the query.
 
-**Tests.** `TestKeyThatArrivesDuringAVisitIsNotFindableBeforeItsLookup`, `TestKeyThatArrivesDuringAVisitIsLookedUpWithoutAReport`.
+**Tests.** `TestKeyThatWasSentWithoutALookupIsNotFindableAfterARestart`, `TestKeyThatArrivesDuringAVisitIsNotFindableBeforeItsLookup`, `TestKeyThatArrivesDuringAVisitIsLookedUpWithoutAReport`.

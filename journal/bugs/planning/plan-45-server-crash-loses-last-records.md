@@ -28,11 +28,10 @@ Counting each failed check as a departure raised the peak churn of `dropping-pee
 **Cost.** One query and round trip for a transfer on a new connection. Queries for each peer and interval rose from 53.1 to 57.7 in `virtual/churn` with 1,000 peers, and from 125 to 202 in `dropping-peers`, which has a trickle of keys.
 A third of the audits no longer ask for a random key. A crashed peer is sent all of its records.
 
-**Still open.** A resend ends with records of which most are on the peer's disk, so a second crash before its next write can pass the check. Sending the missing record last would show it.
-That was not built: its key has the highest deficit, so it would have to leave the deficit index, which orders every repair.
-The loss also stays hidden until the key's slot if the last key of a large chunk was removed, if visits are scarce and no transfer follows,
-or if the only lost keys share a chunk with a later one that was resent or saved again.
-Preferring any other record has a price, which a third tester (a model) showed in 2 of 3 runs: a key that was saved again, but had reached no disk, is not checked, although it was before that rule. The rule stays, because a resend of an announced key is the commoner case. A query for both records was not built.
+A resend ends with records of which most are on the peer's disk, so a second crash passed the check. A key that was saved again, but had reached no disk, was not checked either.
+The node now keeps such a record, the lost one or the repeated one, beside the last, and asks for it in a second query. Keeping the highest of the lost chunks' last records failed: that of a large chunk is often on disk.
+
+**Still open.** The loss stays hidden until the key's slot if the last key of a large chunk was removed, if visits are scarce and no transfer follows, or if a second crash takes only keys of earlier chunks.
 
 **Tests.** `TestRecordsThatPeersLostFromTheirWriteBuffersAreSentAgain`, `TestLaterRecordsDoNotHideALostWriteBuffer`, `TestTransferAfterACrashChecksTheLastRecord` and `TestCrashDuringATransferLosesNoKey`.
-`TestSecondCrashAfterAResendLosesNoKey` and `TestCrashLosesNoKeyThatWasRemovedBeforeItWasSent` are expected failures.
+`TestSecondCrashAfterAResendLosesNoKey` and `TestCrashLosesNoKeyThatWasRemovedBeforeItWasSent` cover the second query.
