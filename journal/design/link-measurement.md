@@ -50,14 +50,15 @@ the key count for 5% churn takes only 0.42. The first departures are now extrapo
 `keeping_up` was true beside a backlog of 72 minutes, because only new keys and whole regions counted. It is now false if held keys, or over 1% of the peers, have waited for half a grace.
 Peers that no longer count as holders are left out: one that never reads would otherwise raise the alarm for ever.
 
-The coverage read 0.12 at a true 0.97 after an eighth of the peers had left. By the code, three errors multiplied:
+The coverage read 0.12 at a true 0.97 after an eighth of the peers had left. Three errors multiplied:
 
 - Eight failures in 48 visits put twice that share on every peer, also on those that had just answered. A cumulative sum of the excess failures now dates the departure. It applies to the peers
   that were last seen before, at the share that their visits show.
 - Each departure counted 1.3 times, for the newcomers. Departures and arrivals are now separate, and only the larger counts. A test compares the formula with random draws.
 - The 21st holder did not count.
 
-The 0.12 was not reproduced: on 5,000 peers in virtual time the old code read 1.00 at a true 0.99, and the new one 0.97 at 1.00. The full-size run is the test that remains.
+In the planner's model a seventh of 1,200 peers leave, and 0.97 of the keys stay findable. The old estimate jumped between 1.00 and 0.07. The new one falls to 0.85, and is above 0.95 two minutes later.
+With two standard deviations on the departed share, instead of one, it fell to 0.74. The full-size run was not repeated.
 
 ## What stands in the way
 

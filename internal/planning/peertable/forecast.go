@@ -99,9 +99,6 @@ func (f *Forecast) recordLiveVisit(p *Peer, hasFailed bool) {
 	}
 }
 
-// GetMassDepartureTime returns when the last mass departure was detected, or 0.
-func (f *Forecast) GetMassDepartureTime() clock.Instant { return f.massDeparture.confirmedAt }
-
 // recordFailure enters the first failed visit to a peer that had answered.
 func (f *Forecast) recordFailure(p *Peer) {
 	p.isFailureCounted, p.departure = true, f.recordDeparture(p)
@@ -174,7 +171,7 @@ func (f *Forecast) EstimateUnseenChurn(p *Peer) capacity.UnseenChurn {
 	arrivals := departures
 	if mass := f.massDeparture; p.lastAnswer <= mass.confirmedAt && mass.failureCount >= minMassFailures {
 		// A mass departure takes the same share of the peers that were seen before it, and none arrive in their place.
-		share := (mass.failureCount + 2*math.Sqrt(mass.failureCount)) / mass.visitCount
+		share := (mass.failureCount + math.Sqrt(mass.failureCount)) / mass.visitCount
 		departures, arrivals = max(departures, -math.Log1p(-min(share, 0.99))), f.estimateSteadyDepartures(p.lastAnswer)
 	}
 	losses := f.estimateChanges(f.recordLoss, p.lastAudit)

@@ -69,3 +69,19 @@ func TestCoverageIsNotFarBelowTheFindableShareWithScarceDials(t *testing.T) {
 	require.Positive(t, findableCount)
 	expectfail.Check(t, "KB12", violation)
 }
+
+func TestCoverageFollowsTheFindableShareAfterAMassDeparture(t *testing.T) {
+	const peerCount = 1200
+	m := startModel(t, peerCount)
+	m.provideKeys(m.generatePositions(1000))
+	m.runFor(40 * time.Minute)
+	m.isDialRateEnforced, m.limits.DialRate = true, 2
+	setBehavior(m.peers[peerCount-peerCount/7:], departed)
+	lowestCoverage, lowestShare := 1.0, m.measureFindableShare()
+	for range 40 {
+		m.runFor(30 * time.Second)
+		lowestCoverage = min(lowestCoverage, m.getCoverage())
+	}
+	require.Less(t, lowestCoverage, lowestShare)
+	require.Greater(t, lowestCoverage, lowestShare-0.2)
+}

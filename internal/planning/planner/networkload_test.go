@@ -49,3 +49,38 @@ func TestRepeatedPriorityKeysTakeNoQueueSlots(t *testing.T) {
 	m.prioritizeKeys(keys)
 	require.Equal(t, backlog.MaxLaneKeys, m.planner.GetLoad().FreePriorityQueueSlots)
 }
+
+func TestOldBacklogIsReportedAlsoAfterARestart(t *testing.T) {
+	m := startMeasuredModel(t, 24)
+	m.recordTime = 10 * time.Second
+	m.provideKeys(m.generatePositions(1000))
+	m.runFor(20 * time.Minute)
+	require.False(t, m.planner.BuildReport().IsBacklogOld)
+	m.runFor(52 * time.Minute)
+	for range 2 {
+		report := m.planner.BuildReport()
+		require.True(t, report.IsBacklogOld)
+		require.InDelta(t, 72, report.BacklogAge.Minutes(), 2)
+		m.restart()
+		m.runFor(10 * time.Second)
+	}
+}
+
+func TestChurnAndUndialablePeersOutlastARestart(t *testing.T) {
+	m := startModel(t, 200)
+	setBehavior(m.peers[180:], unreachable)
+	m.provideKeys(m.generatePositions(500))
+	m.runFor(10 * time.Minute)
+	setBehavior(m.peers[170:180], departed)
+	m.runFor(time.Hour)
+	before := m.planner.BuildReport()
+	require.Equal(t, 30, before.FailedPeers)
+	m.restart()
+	after := m.planner.BuildReport()
+	require.Equal(t, before.FailedPeers, after.FailedPeers)
+	require.InEpsilon(t, before.Churn, after.Churn, 0.01)
+
+	setBehavior(m.peers[180:], "")
+	m.runFor(time.Hour)
+	require.Equal(t, 190, m.planner.BuildReport().LivePeers, "the restart has ended the cause")
+}
