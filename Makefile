@@ -36,7 +36,6 @@ EXPECTED_FAILURES += open/capacity-on-a-link=refused_share|saved_keys
 EXPECTED_FAILURES += open/early-expiry-dip=P2|unadjusted
 EXPECTED_FAILURES += open/frequent-priority-calls=findable_p99_seconds
 EXPECTED_FAILURES += open/heal-to-slow-peers=P2|unadjusted|P6
-EXPECTED_FAILURES += open/lost-ledger=min_findable_share
 EXPECTED_FAILURES += open/one-connection=P2|unadjusted|P6
 EXPECTED_FAILURES += open/refusal-after-churn-falls=P5
 EXPECTED_FAILURES += open/restore-after-restart=regressed_keys|P2|unadjusted
