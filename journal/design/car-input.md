@@ -47,3 +47,8 @@ A dag-pb leaf is recognized from its first bytes, so only blocks with links are 
 | Blocks of over 8 MiB | Accepted if they hash to their CID. The limit existed so that a damaged length skips no blocks, and the hash proves the same |
 | xz | Built and removed. The pure Go reader returned a clean end for a file cut after its header, which would hide a truncation. `xz -d` in a pipe works |
 | JSON exports | Read by member name. The first version used that only if the line parser failed. A generated variant showed the fault: indented JSON with `"pin_update"` on a line of its own passed as a list, and announced that CID too |
+
+## Real clients
+
+Stock Kubo fetches a file of 500 chunks of which only the root is announced, and fetches through `/routing/v1` alone; both are interop tests.
+Helia (`@helia/http` 3, in Node.js) found the provider through `/routing/v1` and read a 3 MB file in a session, in one manual run.
