@@ -107,6 +107,8 @@ func (f *fixture) requireDeniedAfter(pollCount int, expected []multihash.Multiha
 	time.Sleep(time.Duration(pollCount) * pollPeriod)
 	denied := f.listKeys(true)
 	require.Len(f.t, denied, len(expected))
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	for _, key := range expected {
 		require.True(f.t, f.isDenied[string(key)])
 	}
