@@ -59,10 +59,13 @@ func isJSONExport(text *bufio.Reader) bool {
 	if err != nil || prefix[0] != '{' && prefix[0] != '[' {
 		return false
 	}
-	// One line of NDJSON decides, because its pipe may stay open.
+	// The first line decides where it can, because a pipe may stay open.
 	for ; err == nil; prefix, err = text.Peek(max(len(prefix)+1, text.Buffered())) {
-		if line, _, isComplete := bytes.Cut(prefix, []byte("\n")); isComplete && json.Valid(line) {
-			return !isKeyList(line)
+		switch line, _, isComplete := bytes.Cut(prefix, []byte("\n")); {
+		case isComplete && json.Valid(line):
+			return !isKeyList(line) && !isTableHeader(line)
+		case isComplete && hasSyntaxError(line):
+			return hasKeyMember(line) && !isKeyList(line)
 		}
 	}
 	if end := bytes.LastIndexByte(prefix, '\n'); end >= 0 && errors.Is(err, bufio.ErrBufferFull) {
@@ -71,8 +74,32 @@ func isJSONExport(text *bufio.Reader) bool {
 	err = json.NewDecoder(bytes.NewReader(prefix)).Decode(new(json.RawMessage))
 	_, isOtherSyntax := errors.AsType[*json.SyntaxError](err)
 	// Indented JSON has a line for each member, so the members that are no keys would read as a list too.
-	hasKeyMember := errors.Is(visitJSONExport(bytes.NewReader(prefix), func(multihash.Multihash) error { return errStopped }), errStopped)
-	return !isOtherSyntax && (hasKeyMember || !isKeyList(prefix))
+	return !isOtherSyntax && (hasKeyMember(prefix) || !isKeyList(prefix))
+}
+
+// visitUntilKey returns errStopped if text has a key member before any error.
+func visitUntilKey(text []byte) error {
+	return visitJSONExport(bytes.NewReader(text), func(multihash.Multihash) error { return errStopped })
+}
+
+func hasKeyMember(text []byte) bool { return errors.Is(visitUntilKey(text), errStopped) }
+
+// hasSyntaxError reports whether text cannot be the start of consecutive JSON values.
+func hasSyntaxError(text []byte) bool {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	for {
+		if err := decoder.Decode(new(json.RawMessage)); err != nil {
+			_, isSyntaxError := errors.AsType[*json.SyntaxError](err)
+			return isSyntaxError
+		}
+	}
+}
+
+// isTableHeader reports whether line is the column names of a list, and is invalid as an export.
+func isTableHeader(line []byte) bool {
+	var parser listParser
+	_, err := parser.parseLine(line)
+	return err == nil && parser.header.namesKeyColumn && errors.Is(visitUntilKey(line), node.ErrInvalidKey)
 }
 
 // isKeyList reports whether listParser accepts text and finds a key, and text is not one page of a longer list.

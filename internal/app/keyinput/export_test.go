@@ -6,8 +6,11 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/ipfs/go-cid"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep/internal/app/apitest"
@@ -71,14 +74,21 @@ func TestExportOnOneLongLineIsRead(t *testing.T) {
 	require.Equal(t, keys, read)
 }
 
-func TestNDJSONKeyIsYieldedWhileThePipeStaysOpen(t *testing.T) {
-	reader, writer := io.Pipe()
-	defer writer.Close()
-	go fmt.Fprintln(writer, fillTemplate(`{"Ref":"$0","Err":""}`))
-	for key, err := range Read(reader, Options{}) {
-		require.NoError(t, err)
-		require.Equal(t, apitest.NewKeys(1)[0], key)
-		break
+func TestKeyIsYieldedWhileThePipeStaysOpen(t *testing.T) {
+	for _, template := range []string{`{"Ref":"$0","Err":""}`, "[2026-01-01 10:00] $0", "[1] $0", "{name: a, cid: $0}", "[pinned CIDs]\n$0"} {
+		synctest.Test(t, func(t *testing.T) {
+			reader, writer := io.Pipe()
+			defer writer.Close()
+			go fmt.Fprintln(writer, fillTemplate(template))
+			defer time.AfterFunc(time.Minute, func() { writer.Close() }).Stop()
+			startedAt := time.Now()
+			for key, err := range Read(reader, Options{}) {
+				require.NoError(t, err)
+				require.Equal(t, apitest.NewKeys(1)[0], key)
+				break
+			}
+			require.Zero(t, time.Since(startedAt), template)
+		})
 	}
 }
 
@@ -91,4 +101,16 @@ func TestExcludingPrefixIsRefused(t *testing.T) {
 	keys, err := CollectKeys(ReadLines(strings.NewReader(fillTemplate("!important.txt,$0\n- $1\n"))))
 	require.NoError(t, err)
 	require.Equal(t, apitest.NewKeys(2), keys)
+}
+
+func TestListThatStartsLikeJSONIsReadByLine(t *testing.T) {
+	for _, template := range []string{
+		`{"cid":"$0"},` + "\n" + `{"cid":"$1"},` + "\n",
+		`["name","cid"]` + "\n" + `["a","$0"]` + "\n" + `["b","$1"]` + "\n",
+		`{"columns":"name cid"}` + "\n" + `{"cid":"$0"}` + "\n" + `{"cid":"$1"}` + "\n",
+	} {
+		keys, err := readBothWays(t, []byte(fillTemplate(template)), Options{})
+		assert.NoError(t, err, template)
+		assert.Equal(t, apitest.NewKeys(2), keys, template)
+	}
 }
