@@ -21,6 +21,8 @@ import (
 const maxJSONDepth = 32
 
 var (
+	errKeylessRecord = fmt.Errorf(`%w: the record has no member such as "cid" or "root"`, node.ErrInvalidKey)
+
 	// keyNamePattern matches the name of the JSON member or the CSV column in which an export has its keys.
 	keyNamePattern = regexp.MustCompile(`(?i)^\s*(((root|content|payload|data)[_ -]?)?cid|ipfs[_ -]?(pin[_ -]?)?hash|root)\s*$`)
 	// pageStartPattern matches a response of the Pinning Service API or of a service like it.
@@ -151,9 +153,12 @@ func (e *jsonExport) visitValue(path []string) error {
 	} else if len(path) > maxJSONDepth {
 		return fmt.Errorf("%w: values are nested more than %d deep", node.ErrInvalidKey, maxJSONDepth)
 	}
+	if delimiter, isDelimiter := token.(json.Delim); isDelimiter {
+		return e.visitChildren(path, delimiter == '{')
+	} else if len(path) == 0 {
+		return errKeylessRecord
+	}
 	switch value := token.(type) {
-	case json.Delim:
-		return e.visitChildren(path, value == '{')
 	case float64:
 		if slices.Equal(path, []string{"count"}) {
 			e.declaredCount = max(e.declaredCount, int64(value))
@@ -161,7 +166,7 @@ func (e *jsonExport) visitValue(path []string) error {
 	case string:
 		if isKeyPath(path) {
 			return e.visitText(value)
-		} else if value != "" && len(path) > 0 && errorMessagePattern.MatchString(fmt.Sprintf("%q:%q", path[len(path)-1], value)) && len(path) <= 2 {
+		} else if value != "" && errorMessagePattern.MatchString(fmt.Sprintf("%q:%q", path[len(path)-1], value)) && len(path) <= 2 {
 			return fmt.Errorf("%w: the value is an error message of the program that wrote the list: %.200q", node.ErrInvalidKey, value)
 		}
 	}
@@ -171,7 +176,10 @@ func (e *jsonExport) visitValue(path []string) error {
 // visitChildren consumes the rest of an object or an array.
 func (e *jsonExport) visitChildren(path []string, isObject bool) error {
 	keyCountBefore, isList := e.keyCount, false
+	// The elements of an outermost array are records if it is the whole value, or if any of them has a key.
+	isOutermostArray, hasKeylessElement := !isObject && !slices.Contains(path, ""), false
 	for e.decoder.More() {
+		keyCountBeforeChild := e.keyCount
 		var name string
 		if isObject {
 			token, err := e.decoder.Token()
@@ -191,12 +199,16 @@ func (e *jsonExport) visitChildren(path []string, isObject bool) error {
 		if err != nil {
 			return err
 		}
+		hasKeylessElement = hasKeylessElement || isOutermostArray && e.keyCount == keyCountBeforeChild
+		if hasKeylessElement && (len(path) == 0 || e.keyCount > keyCountBefore) {
+			return errKeylessRecord
+		}
 	}
 	if _, err := e.decoder.Token(); err != nil {
 		return err
 	}
 	if isObject && isRecordPath(path) && e.keyCount == keyCountBefore && !isList {
-		return fmt.Errorf(`%w: the object has no member such as "cid" or "root"`, node.ErrInvalidKey)
+		return errKeylessRecord
 	}
 	return nil
 }

@@ -114,3 +114,21 @@ func TestListThatStartsLikeJSONIsReadByLine(t *testing.T) {
 		assert.Equal(t, apitest.NewKeys(2), keys, template)
 	}
 }
+
+func TestRecordWithoutAKeyIsRefusedInAnyList(t *testing.T) {
+	for _, template := range []string{
+		`{"data":[{"cid":"$0"},{"cid":null,"hash":"$1"}]}`,
+		`{"items":[{"hash":"$1"},{"cid":"$0"}]}`,
+		`{"count":1,"results":[{"cid":"$0"},"$1"]}`,
+		`["$0",["$1","$2"]]`,
+		`[["$0","$1"],["$2"]]`,
+		`["$0","$1",null]`,
+		`["$0","$1"]` + "\n" + `"$2"`,
+	} {
+		_, err := readBothWays(t, []byte(fillTemplate(template)), Options{})
+		assert.ErrorIs(t, err, node.ErrInvalidKey, template)
+	}
+	keys, err := readBothWays(t, []byte(fillTemplate(`{"tags":["a"],"data":[{"cid":"$0","regions":[{"id":1}]},{"cid":"$1"}],"errors":[]}`)), Options{})
+	require.NoError(t, err)
+	require.Equal(t, apitest.NewKeys(2), keys)
+}
