@@ -120,6 +120,8 @@ type jsonExport struct {
 	decoder  *json.Decoder
 	visit    func(multihash.Multihash) error
 	keyCount int64
+	// extraKeyCount counts the keys of each record after its first.
+	extraKeyCount int64
 	// declaredCount is the highest "count" of a paged response.
 	declaredCount int64
 }
@@ -139,8 +141,8 @@ func visitJSONExport(text io.Reader, visit func(multihash.Multihash) error) erro
 }
 
 func (e *jsonExport) checkCount() error {
-	if e.keyCount < e.declaredCount {
-		return fmt.Errorf(`the JSON has "count": %d and %d CIDs; concatenate all of its pages into one input; %w`, e.declaredCount, e.keyCount, ErrTruncated)
+	if recordCount := e.keyCount - e.extraKeyCount; recordCount < e.declaredCount {
+		return fmt.Errorf(`the JSON has "count": %d and %d records; concatenate all of its pages into one input; %w`, e.declaredCount, recordCount, ErrTruncated)
 	}
 	return nil
 }
@@ -160,7 +162,7 @@ func (e *jsonExport) visitValue(path []string) error {
 	}
 	switch value := token.(type) {
 	case float64:
-		if slices.Equal(path, []string{"count"}) {
+		if slices.Equal(path, []string{"count"}) || slices.Equal(path, []string{"data", "count"}) {
 			e.declaredCount = max(e.declaredCount, int64(value))
 		}
 	case string:
@@ -199,7 +201,10 @@ func (e *jsonExport) visitChildren(path []string, isObject bool) error {
 		if err != nil {
 			return err
 		}
-		hasKeylessElement = hasKeylessElement || isOutermostArray && e.keyCount == keyCountBeforeChild
+		if isOutermostArray {
+			hasKeylessElement = hasKeylessElement || e.keyCount == keyCountBeforeChild
+			e.extraKeyCount += max(e.keyCount-keyCountBeforeChild-1, 0)
+		}
 		if hasKeylessElement && (len(path) == 0 || e.keyCount > keyCountBefore) {
 			return errKeylessRecord
 		}

@@ -51,6 +51,8 @@ func TestIncompleteExportsAreRefused(t *testing.T) {
 	for template, expected := range map[string]string{
 		`{"count":3,"results":[{"pin":{"cid":"$0"}},{"pin":{"cid":"$1"}}]}`: "concatenate all of its pages",
 		`{"count":3,"results":[{"pin":{"cid":"$0"}}]}`:                      "concatenate all of its pages",
+		`{"count":2,"results":[{"cid":"$0","pin":{"cid":"$0"}}]}`:           "concatenate all of its pages",
+		`{"data":{"count":3,"rows":[{"cid":"$0"},{"cid":"$1"}]}}`:           "concatenate all of its pages",
 		`{"Keys":{"$0":{},"$1":{}`:                                          "may be truncated",
 		`[{"cid":"$0"},{"cid":"$1"},{"name":"a"}]`:                          "has no member",
 		`[{"cid":"$0"},{"cid":"$1"},{"cid":"bafy"}]`:                        "is not a CID",
