@@ -3,14 +3,12 @@ package keyinput
 import (
 	"bufio"
 	"bytes"
-	"encoding/csv"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/multiformats/go-multihash"
 
@@ -30,30 +28,6 @@ var (
 	// annotationNamePattern matches the JSON members that hold a user's own fields, or repeat a key.
 	annotationNamePattern = regexp.MustCompile(`(?i)^(meta|metadata|keyvalues|info|peer_map|shards|deals|parts)$`)
 )
-
-// findKeyColumn returns the key in the one column of row that header names as that of the keys, or nil.
-func findKeyColumn(header, row string) multihash.Multihash {
-	for _, separator := range ",;\t" {
-		names, fields := splitCSVRecord(header, separator), splitCSVRecord(row, separator)
-		column := slices.IndexFunc(names, keyNamePattern.MatchString)
-		if column >= 0 && len(fields) == len(names) && !slices.ContainsFunc(names[column+1:], keyNamePattern.MatchString) {
-			key, _ := ParseReference(strings.TrimSpace(fields[column])) // The caller reports the row.
-			return key
-		}
-	}
-	return nil
-}
-
-// splitCSVRecord returns nil for an invalid record.
-func splitCSVRecord(record string, separator rune) []string {
-	reader := csv.NewReader(strings.NewReader(record))
-	reader.Comma, reader.TrimLeadingSpace = separator, separator != '\t'
-	fields, err := reader.Read()
-	if err != nil {
-		return nil
-	}
-	return fields
-}
 
 // isJSONExport reports whether text starts as JSON that does not have one CID a line. It consumes nothing.
 func isJSONExport(text *bufio.Reader) bool {

@@ -134,3 +134,23 @@ func TestRecordWithoutAKeyIsRefusedInAnyList(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, apitest.NewKeys(2), keys)
 }
+
+func TestRowWithoutACIDInTheKeyColumnIsRefused(t *testing.T) {
+	for _, template := range []string{
+		"name,piece_cid,root_cid\na,$2,$0\nb,$1,\n",
+		"name,piece_cid,root_cid\n\"b, c\",$1,pending\na,$2,$0\n",
+		"cid\tparent\n$0\t$2\n\t$1\n",
+	} {
+		_, err := readBothWays(t, []byte(fillTemplate(template)), Options{})
+		assert.ErrorContains(t, err, "has no CID in the column of the keys", template)
+	}
+	for _, template := range []string{
+		"root,hash\n/srv,$0\n/srv,$1\n", // Without a row that has two CIDs, the header selects no column.
+		"name\tcid\tparent\na\t$0\t$2\n\t$1\t\n",
+		"cid,parent\n\"$0\",$2\n$1\n",
+	} {
+		keys, err := readBothWays(t, []byte(fillTemplate(template)), Options{})
+		require.NoError(t, err, template)
+		require.Equal(t, apitest.NewKeys(2), keys, template)
+	}
+}

@@ -56,8 +56,13 @@ type listParser struct {
 		// err applies if the line turns out to be a row that lacks its key.
 		err                          error
 		namesKeyColumn, resemblesRow bool
-		text                         string
+		// keyColumn may be nil.
+		keyColumn *keyColumn
 	}
+	// hasSeveralCIDs is set once keyColumn has selected the key of a row. Then the other columns hold no keys.
+	hasSeveralCIDs bool
+	// otherColumnErr describes the first row whose only CID is outside keyColumn.
+	otherColumnErr error
 	// openRecord holds the lines of a CSV record whose quoted field has not ended yet.
 	openRecord     []byte
 	openLineNumber int
@@ -97,6 +102,9 @@ func (p *listParser) parseLine(line []byte) (multihash.Multihash, error) {
 	if !p.hasKey && p.header.err != nil && (p.header.resemblesRow || isBare && !p.header.namesKeyColumn) {
 		return nil, p.header.err
 	}
+	if err := p.checkKeyColumn(line); err != nil {
+		return nil, err
+	}
 	p.hasKey = true
 	return key, nil
 }
@@ -127,8 +135,9 @@ func (p *listParser) parseText(text string) (multihash.Multihash, error) {
 		return nil, fmt.Errorf("%w: %.120q has a prefix that excludes its CID; delete the line or the prefix", node.ErrInvalidKey, text)
 	case !isComment:
 		key, hasCommentedKey, err := findKey(text)
-		if errors.Is(err, errSeveralKeys) {
-			if key := findKeyColumn(p.header.text, text); key != nil {
+		if errors.Is(err, errSeveralKeys) && p.header.keyColumn != nil {
+			if key := p.header.keyColumn.findKey(text); key != nil {
+				p.hasSeveralCIDs = true
 				return key, nil
 			}
 		}
@@ -151,6 +160,17 @@ func (p *listParser) parseText(text string) (multihash.Multihash, error) {
 	return nil, nil
 }
 
+// checkKeyColumn fails once the text has both a row with several CIDs and one whose only CID is outside the column of the keys.
+func (p *listParser) checkKeyColumn(row []byte) error {
+	if column := p.header.keyColumn; column != nil && p.otherColumnErr == nil && !column.hasKey(string(row)) {
+		p.otherColumnErr = fmt.Errorf("line %d: %w: %.200q has no CID in the column of the keys", p.lineNumber, node.ErrInvalidKey, bytes.TrimSpace(row))
+	}
+	if p.hasSeveralCIDs {
+		return p.otherColumnErr
+	}
+	return nil
+}
+
 // handleError returns nil if the line may be a header, and otherwise err with the line's number.
 func (p *listParser) handleError(text string, isTerminated bool, err error) error {
 	if !isTerminated {
@@ -165,7 +185,7 @@ func (p *listParser) handleError(text string, isTerminated bool, err error) erro
 	}
 	namesKeyColumn := keyColumnPattern.MatchString(text)
 	p.header.resemblesRow = !namesKeyColumn && (p.header.namesKeyColumn || p.header.resemblesRow) || numberFieldPattern.MatchString(text)
-	p.header.err, p.header.namesKeyColumn, p.header.text = err, namesKeyColumn, text
+	p.header.err, p.header.namesKeyColumn, p.header.keyColumn = err, namesKeyColumn, findKeyColumn(text)
 	return nil
 }
 
