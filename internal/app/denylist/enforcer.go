@@ -56,6 +56,8 @@ func (r *ruleSet) isDenied(key multihash.Multihash) bool {
 type Enforcer struct {
 	subscriptions []*subscription
 	logger        *slog.Logger
+	// nextPollAt is zero until every subscription has been read.
+	nextPollAt time.Time
 
 	// mutex makes a write's choice of rules atomic with its count.
 	mutex sync.Mutex
@@ -66,19 +68,22 @@ type Enforcer struct {
 
 // NewEnforcer reads each of locations. It fails if one is unreadable or invalid, and copies lacks an earlier version of it.
 func NewEnforcer(ctx context.Context, locations []string, copies durable.Directory, logger *slog.Logger) (*Enforcer, error) {
-	e := &Enforcer{logger: logger}
+	e, isCurrent := &Enforcer{logger: logger}, true
 	for _, location := range locations {
 		s := &subscription{source: Source{Location: location}, copies: copies}
 		if err := s.loadCopy(); err != nil {
 			logger.Warn("the copy of a denylist is unusable", "error", err)
 		}
-		// A list with a copy waits for the first poll of Run, so that its server cannot delay a restart.
-		if s.trusted == nil {
-			if err := s.poll(ctx); err != nil {
-				return nil, err
-			}
+		// A URL with a copy is left to Run, so that its server cannot delay a restart. Run also reports the error of a file with a copy.
+		if s.trusted != nil && s.source.isURL() {
+			isCurrent = false
+		} else if err := s.poll(ctx); err != nil && s.trusted == nil {
+			return nil, err
 		}
 		e.subscriptions = append(e.subscriptions, s)
+	}
+	if isCurrent {
+		e.nextPollAt = time.Now().Add(pollPeriod)
 	}
 	e.rules.Store(&ruleSet{})
 	e.updateRules()
@@ -127,7 +132,7 @@ func (e *Enforcer) Run(ctx context.Context, target Target) {
 		if err != nil && ctx.Err() == nil {
 			e.logger.Warn("the denylists are not fully applied", "error", err)
 		}
-		if sleep(ctx, pollPeriod) {
+		if sleep(ctx, time.Until(e.nextPollAt)) {
 			isCurrent = e.pollSubscriptions(ctx)
 		}
 	}
@@ -141,6 +146,7 @@ func (e *Enforcer) pollSubscriptions(ctx context.Context) (isCurrent bool) {
 			e.logger.Warn("a denylist lifts no denial, and its earlier rules stay in effect", "error", err)
 		}
 	}
+	e.nextPollAt = time.Now().Add(pollPeriod)
 	e.updateRules()
 	return isCurrent
 }

@@ -92,10 +92,15 @@ func (f *fixture) writeList(keys []multihash.Multihash, suffix string) {
 	require.NoError(f.t, os.WriteFile(f.path, []byte(rules.String()+suffix), 0o600))
 }
 
-// startEnforcer returns half a period before the first poll.
-func (f *fixture) startEnforcer() (enforcer *Enforcer, stop func()) {
+func (f *fixture) newEnforcer() *Enforcer {
 	enforcer, err := NewEnforcer(f.t.Context(), []string{f.path}, f.copies, slog.New(slog.DiscardHandler))
 	require.NoError(f.t, err)
+	return enforcer
+}
+
+// startEnforcer returns half a period before a poll.
+func (f *fixture) startEnforcer() (enforcer *Enforcer, stop func()) {
+	enforcer = f.newEnforcer()
 	ctx, stop := context.WithCancel(f.t.Context())
 	go enforcer.Run(ctx, f)
 	time.Sleep(pollPeriod / 2)
@@ -165,6 +170,38 @@ func TestOldCopyLiftsNoDenialOfAnotherMachine(t *testing.T) {
 		require.NoError(t, os.Remove(f.path))
 		f.startEnforcer()
 		f.requireDeniedAfter(5, keys)
+	})
+}
+
+func TestRestartAppliesTheRulesThatTheCopyLacks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		keys := apitest.NewKeys(2)
+		f := newFixture(t, keys)
+		f.writeList(keys[:1], "")
+		_, stop := f.startEnforcer()
+		f.requireDeniedAfter(1, keys[:1])
+		stop()
+		f.writeList(keys[1:], "")
+		restarted := f.newEnforcer()
+		require.True(t, restarted.IsDenied(keys[1]), "the first write must be screened by the file")
+		go restarted.Run(t.Context(), f)
+		time.Sleep(pollPeriod / 2)
+		f.requireDeniedAfter(0, keys)
+		f.requireDeniedAfter(1, keys[1:])
+	})
+}
+
+func TestStandbyReadsTheListsWhenItBecomesTheOwner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		keys := apitest.NewKeys(1)
+		f := newFixture(t, nil)
+		f.writeList(nil, "")
+		standby := f.newEnforcer()
+		time.Sleep(time.Hour)
+		f.writeList(keys, "")
+		go standby.Run(t.Context(), f)
+		synctest.Wait()
+		require.True(t, standby.IsDenied(keys[0]))
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"time"
 
 	"github.com/keysweep/keysweep/internal/storage/durable"
 )
@@ -15,7 +16,7 @@ import (
 const maxUnguardedLoss = 1000
 
 // subscription follows one Source. A new version denies at once, but lifts no denial until it is trusted:
-// until it is valid, has been read twice in a row, and has not lost most of the rules.
+// until it is valid, has been read twice in a row and pollPeriod apart, and has not lost most of the rules.
 type subscription struct {
 	source Source
 	// copies holds the trusted version, so that a restart needs no download.
@@ -27,6 +28,8 @@ type subscription struct {
 	// untrustedContent and untrustedErr describe latest until it is trusted.
 	untrustedContent []byte
 	untrustedErr     error
+	// changedAt is when latest was first read.
+	changedAt time.Time
 }
 
 func (s *subscription) getCopyName() string {
@@ -55,11 +58,11 @@ func (s *subscription) poll(ctx context.Context) error {
 	}
 	if digest := sha256.Sum256(content); err == nil && (s.latest == nil || digest != s.latestDigest) {
 		s.latest, s.untrustedErr = Parse(content)
-		s.latestDigest, s.untrustedContent = digest, content
+		s.latestDigest, s.untrustedContent, s.changedAt = digest, content, time.Now()
 		if s.untrustedErr == nil {
 			s.untrustedErr = s.checkLoss()
 		}
-	} else if s.latest != s.trusted && s.untrustedErr == nil {
+	} else if s.latest != s.trusted && s.untrustedErr == nil && time.Since(s.changedAt) >= pollPeriod {
 		if err := errors.Join(s.copies.Create(), s.copies.WriteFile(s.getCopyName(), s.untrustedContent)); err != nil {
 			return err
 		}
