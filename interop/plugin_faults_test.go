@@ -62,25 +62,26 @@ func TestPluginKeepsKeysOfIntactPins(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(writeSmallFiles(t, 12), "*"))
 	require.NoError(t, err)
 	node.start().run(append([]string{"add", "--nocopy", "--chunker=size-256"}, paths...)...)
-	damaged, unpinned := node.addFile(), node.addFile()
-	const keyCount = 12*5 + 2*fileBlockCount
+	// With two unpinned files, the count tells their removal from that of the damaged one.
+	damaged, unpinned := node.addFile(), []addedFile{node.addFile(), node.addFile()}
+	const keyCount = 12*5 + 3*fileBlockCount
 
 	require.NoError(t, os.Remove(paths[0]))
 	node.run("routing", "reprovide")
 	node.waitForKeyCount(keyCount)
 
-	node.run("pin", "rm", unpinned.root.String())
+	node.run("pin", "rm", unpinned[0].root.String(), unpinned[1].root.String())
 	blockPath := node.findBlockFile(damaged.root)
 	require.NoError(t, os.Rename(blockPath, blockPath+".moved"))
 	node.requireFailure("listing is incomplete", "routing", "reprovide")
 	node.requireFailure("listing is incomplete", "provide", "clear")
 	node.waitForStat(`Last sync: +failed: .*` + damaged.root.String())
-	node.waitForKeyCount(keyCount - fileBlockCount)
+	node.waitForKeyCount(keyCount - 2*fileBlockCount)
 
 	require.NoError(t, os.Rename(blockPath+".moved", blockPath))
 	node.daemon.stop(t) // Kubo caches the absence of the block.
 	node.start().run("routing", "reprovide")
-	node.waitForKeyCount(keyCount - fileBlockCount)
+	node.waitForKeyCount(keyCount - 2*fileBlockCount)
 }
 
 // findBlockFile returns the path of block in the flatfs datastore.
