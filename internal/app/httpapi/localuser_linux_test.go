@@ -49,6 +49,7 @@ func TestDefaultAPIRefusesAnotherUser(t *testing.T) {
 		"PUT /v1/dataset?name=a", "POST /v1/dataset?name=a", "DELETE /v1/dataset?name=a", "POST /v1/resend-all", "POST /v1/resume",
 		"POST /v1/backup?directory=/backup", "POST /v1/findable", "POST /v1/verify/" + savedKey, "GET /v1/keys", "GET /v1/keys/" + savedKey,
 		"GET /v1/sample?count=1", "GET /v1/datasets", "GET /v1/denials", "GET /debug/pprof/heap",
+		"GET /v1/dataset/keys?name=a", "POST /v1/prioritize", "POST /v1/resend", "POST /v1/sync/input?id=a", "POST /v1/sync/cancel?id=a",
 	} {
 		requireResponse(t, server.sendRequest(route, newBody(keys[1:]), "Authorization: Bearer "), 403, "only its own user")
 	}
