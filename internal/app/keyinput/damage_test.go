@@ -263,6 +263,17 @@ func TestListCutBetweenLinesIsRefused(t *testing.T) {
 	expectfail.Check(t, "KB2", violation)
 }
 
+func TestPieceCutBeforeItsSecondSegmentIsRefused(t *testing.T) {
+	const segmentSize = 4 * pieceChunkSize
+	first, second := newRawBlock("first"), newRawBlock("second")
+	piece := encodePiece(segmentSize, encodeCAR(t, []cid.Cid{first.Cid()}, first), encodeCAR(t, []cid.Cid{second.Cid()}, second))
+	var violation error
+	if keys, err := readBothWays(t, piece[:segmentSize-1], Options{}); err == nil {
+		violation = fmt.Errorf("%d of 2 segments pass as the complete piece", len(keys))
+	}
+	expectfail.Check(t, "KB2", violation)
+}
+
 func TestKeyJoinedToACommentIsNotIgnored(t *testing.T) {
 	var violation error
 	if keys, err := CollectKeys(ReadLines(strings.NewReader(expandKeys("$0\n# end of export$1\n$2\n")))); err == nil && len(keys) < 3 {
