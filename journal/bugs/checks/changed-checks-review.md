@@ -78,3 +78,34 @@ A model that wrote none of them read each.
 | `open/small-network-joins` has six times the snapshots | Stricter |
 | Seed 10589 must pass | Stricter. It ends as `overload` |
 | `TestReleaseRunbooks`, `TestRestoredKeystoreIsStaleIfItLacksCommitsOfItsOwnWitness` | Stricter |
+
+## Changes after commit 0517994
+
+**Model-checked** by a model that wrote none of them, up to "Run the scenario of a lost ledger as one that passes". It wrote the two changes in bold and the copies of CALL-8 and PEER-2, and nobody else has checked those.
+It did not review the tests of `internal/planning`, or changed assertions of tests that this table does not name.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `TestDefaultAPIRefusesAnotherUser` | Stricter, but skipped without root | Its sockets belong to another user, and it fails when the check of the user is removed. **It now calls five more routes.** `/v1/limits` and the cluster's routes are not among them |
+| KB17's test | Stricter | It requires the exact saved keys. The old assertion, a listing without an error, would have allowed the removal of the damaged pin's keys |
+| `TestPluginKeepsKeysOfIntactPins` | Weaker | The new count is right, but the damaged and the unpinned file had the same size, so removing the wrong one passed. **It now unpins two files** |
+| KUBO-35's tests | As strict | The old input must list completely. The other test now deletes the blocked node, and requires the error |
+| OWNER-35's tests | As strict on the owner, stricter on the drill | The second one stubs `LacksEntry`, so it omits the comparison with a real log |
+| `TestTakeOverSendsNothingWhileThePreviousOwnerMaySend` | As strict, for a changed mechanism | It replaces OWNER-41's expected failure and the test of the second discard. It checks that the ledger is discarded and nothing is sent, and infers that no key reads as findable |
+| OWNER-45's and KB20's tests | Stricter | Expected failures became assertions, on the same input |
+| `TestUnconditionalStagedWritesAreNotUsed` | As strict | Its size exceeds every threshold. It fails when the probe ignores an overwrite |
+| 18 test names that are gone | Nothing unchecked | Eight are renamed with the same assertions, and `TestLookUpMatchesModel` also scans. Three are in the rows above. Six went with the Bloom filters; `TestDamageNeverExcludesSavedKey` covers restarts and damage of their successor. |
+| Makefile and scenarios | Stricter | No bound changed and no seed left. `low-cap-slow-link`, `many-discarding-peers` and the new `lost-ledger` must pass. The new scenarios directly in `scenarios/` run in no suite |
+| `.ci` | As strict | The same steps in parallel, and one for the cluster. The real-time steps have their own cores, but share the machine with `virtual-large` |
+| The oracle and the verdict | Stricter | `due_after` can only shorten the grace, and an unreached milestone fails the run |
+| `docs/promises.md` | P5 is weaker | It excepts the new limit on the records per peer, which the changelog lists |
+
+What remains of KB17, OWNER-35, OWNER-41, OWNER-45 and PLAN-36 is listed in the known issues, and has no expected failure any more.
+
+Three regression scripts stopped in their set-up or on a new check. Each adapted copy passes, and fails at commit 8a274e8.
+
+| Script | Cause | Adapted copy |
+|---|---|---|
+| CALL-1 | A dataset write of up to 100 keys no longer waits for a backlog, so it ended before its interrupt | 200 keys instead of 20 |
+| CALL-8 | A replacement saved no key before its input ended. The script passes unchanged since "Stream a replacement that outgrows a small dataset" | It stalls the replacement of 5,000 keys, which is sorted first, and also requires that no key stays |
+| PEER-2 | `verify --fetch` requires CORS | Its gateway sends the header |
