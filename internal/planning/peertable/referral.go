@@ -202,13 +202,21 @@ func (t *Table) WaitForCandidates(p *Peer) bool {
 	if p.blocker != nil || len(t.pending) == 0 {
 		return p.blocker != nil
 	}
-	assignment := t.GetAssignment(p)
-	for _, candidate := range t.pending.slice(assignment.Bounds()) {
+	assignment, neighborhood := t.GetAssignment(p), t.EncloseHolders(keyspace.NewPrefix(p.position, keyspace.PositionBits))
+	for candidates := t.pending.slice(assignment.Bounds()); len(candidates) > 0; {
+		candidate, testedCount := candidates[0], 1
 		if !t.GetAssignment(candidate).Intersect(assignment).IsEmpty() {
 			p.blocker, candidate.waiters = candidate, append(candidate.waiters, p)
 			t.MarkChanged(candidate)
 			return true
 		}
+		// Outside the neighborhood, a candidate is a holder of a position of p only if it is closer to that than p.
+		// The first bit in which the two differ decides that, so one candidate stands for all that differ there.
+		if !neighborhood.Range().Contains(candidate.position) {
+			subtree := keyspace.NewPrefix(candidate.position, uint8(bits.LeadingZeros32(uint32(candidate.position^p.position))+1))
+			testedCount = len(candidates.slice(subtree))
+		}
+		candidates = candidates[testedCount:]
 	}
 	return false
 }
