@@ -12,7 +12,7 @@ const (
 	// The handshake sizes include identify in both directions. TLS and QUIC exchange certificates and a post-quantum key.
 	noiseHandshakeSize = 1900
 	tlsHandshakeSize   = 5600
-	quicHandshakeSize  = 6200
+	quicHandshakeSize  = 7400
 	// streamOverheadSize is the protocol negotiation, and the frames that open and close a stream.
 	streamOverheadSize = 250
 	// writeOverheadSize is the headers of the multiplexer and of the encryption.
