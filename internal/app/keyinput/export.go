@@ -9,6 +9,7 @@ import (
 	"io"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/multiformats/go-multihash"
 
@@ -19,6 +20,8 @@ import (
 const maxJSONDepth = 32
 
 var (
+	// errEndOfInput replaces io.EOF, which the decoder of Go 1.27 turns into a syntax error.
+	errEndOfInput    = explainEOF(io.EOF)
 	errKeylessRecord = fmt.Errorf(`%w: the record has no member such as "cid" or "root"`, node.ErrInvalidKey)
 
 	// keyNamePattern matches the name of the JSON member or the CSV column in which an export has its keys.
@@ -89,6 +92,10 @@ func isKeyList(text []byte) bool {
 	return parser.hasKey && !pageStartPattern.Match(text)
 }
 
+type endReader struct{}
+
+func (endReader) Read([]byte) (int, error) { return 0, errEndOfInput }
+
 // jsonExport reads the keys of consecutive JSON values, as Kubo, IPFS Cluster and pinning services write them.
 type jsonExport struct {
 	decoder  *json.Decoder
@@ -101,17 +108,15 @@ type jsonExport struct {
 }
 
 func visitJSONExport(text io.Reader, visit func(multihash.Multihash) error) error {
-	export := jsonExport{decoder: json.NewDecoder(text), visit: visit}
+	export := jsonExport{decoder: json.NewDecoder(io.MultiReader(text, strings.NewReader("\n"), endReader{})), visit: visit}
 	var err error
-	for err == nil && export.decoder.More() {
+	for err == nil {
 		err = export.visitValue(nil)
 	}
-	if err == nil {
-		if _, err = export.decoder.Token(); errors.Is(err, io.EOF) {
-			return export.checkCount()
-		}
+	if errors.Is(err, io.EOF) {
+		return export.checkCount()
 	}
-	return fmt.Errorf("JSON at byte %d: %w", export.decoder.InputOffset(), explainEOF(err))
+	return fmt.Errorf("JSON at byte %d: %w", export.decoder.InputOffset(), err)
 }
 
 func (e *jsonExport) checkCount() error {
@@ -121,10 +126,12 @@ func (e *jsonExport) checkCount() error {
 	return nil
 }
 
-// visitValue consumes one value. path has the names of the members around it, and "" for each array.
+// visitValue consumes one value, or returns io.EOF after the last. path has the names of the members around it, and "" for each array.
 func (e *jsonExport) visitValue(path []string) error {
 	token, err := e.decoder.Token()
-	if err != nil {
+	if errors.Is(err, errEndOfInput) && len(path) == 0 {
+		return io.EOF
+	} else if err != nil {
 		return err
 	} else if len(path) > maxJSONDepth {
 		return fmt.Errorf("%w: values are nested more than %d deep", node.ErrInvalidKey, maxJSONDepth)
