@@ -27,8 +27,6 @@ const (
 	valueAddress Value = 1
 	// valueLateProbe is that of a key with SafeHolderCount holders, which churn may have caused since the probe was due.
 	valueLateProbe Value = 0.05
-	// valueCostlyLateProbe applies where a probe takes the link's time of several records.
-	valueCostlyLateProbe Value = 0.015
 	// valueExcessPriority takes a saturated link from other new keys, and not from repairs.
 	valueExcessPriority Value = 0.007
 	valueOverdueProbe   Value = 0.006

@@ -59,8 +59,6 @@ func (q *Queue) GetValue(work Work) Value {
 		return ValueNewKey
 	case kind == Address:
 		return valueAddress
-	case kind == Probe && lateness > q.grace/8 && !q.limits.AreDialsScarce && q.limits.AreProbesCostly:
-		return valueCostlyLateProbe
 	case kind == Probe && lateness > q.grace/8 && !q.limits.AreDialsScarce:
 		return valueLateProbe
 	case kind == Probe && lateness > 0:
