@@ -117,6 +117,20 @@ func (s *storeShard) DatasetKeys(_ context.Context, name string) iter.Seq2[multi
 	return convertKeys[[]byte, multihash.Multihash](s.store.Catalog().ListDatasetKeys(name))
 }
 
+// limitedDisk reports no free space while isFull is set.
+type limitedDisk struct {
+	vfs.FS
+	isFull *atomic.Bool
+}
+
+func (d limitedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	const totalBytes = 1 << 40
+	if d.isFull.Load() {
+		return vfs.DiskUsage{TotalBytes: totalBytes, UsedBytes: totalBytes}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: totalBytes}, nil
+}
+
 // startStoreShards gives c keystores and an unreliable bucket, and returns a function that counts the saved keys.
 func (c *fakeCluster) startStoreShards(t *testing.T, faults *faultSource) (countKeys func() int64) {
 	c.store = buckettest.Link{Target: &buckettest.Memory{}, Intercept: func(ctx context.Context, send func() error) error {
@@ -132,7 +146,7 @@ func (c *fakeCluster) startStoreShards(t *testing.T, faults *faultSource) (count
 	}}
 	var shards []*storeShard
 	for _, id := range c.ids {
-		store, err := keystore.Open("/keystore", keystore.Options{FS: vfs.NewMem()})
+		store, err := keystore.Open("/keystore", keystore.Options{FS: limitedDisk{vfs.NewMem(), &c.isDiskFull}})
 		require.NoError(t, err)
 		shard := &storeShard{store: store, faults: faults, endTerm: func() {}}
 		shard.newTerm = func(ctx context.Context) *datasets.Participant {

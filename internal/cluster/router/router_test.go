@@ -11,6 +11,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -107,6 +108,8 @@ type fakeCluster struct {
 	// store is the bucket, and getNode, unless nil, replaces shards.
 	store   buckettest.Link
 	getNode func(shardIndex int) Node
+	// isDiskFull applies to the keystores of startStoreShards.
+	isDiskFull atomic.Bool
 
 	mutex       sync.Mutex
 	connections []net.Conn
