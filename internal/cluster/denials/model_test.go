@@ -64,18 +64,20 @@ type modelShard struct {
 }
 
 func (s *modelShard) commit(keys []multihash.Multihash, index uint64, isDeny bool) error {
-	return s.random.runUnreliably(s.background, func() error {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		if index <= s.index {
-			return nil
-		}
-		for _, key := range keys {
-			s.denied[string(key)], s.saved[string(key)] = isDeny, s.saved[string(key)] && !isDeny
-		}
-		s.index = index
+	return s.random.runUnreliably(s.background, func() error { return s.applyEntry(keys, index, isDeny) })
+}
+
+func (s *modelShard) applyEntry(keys []multihash.Multihash, index uint64, isDeny bool) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if index <= s.index {
 		return nil
-	})
+	}
+	for _, key := range keys {
+		s.denied[string(key)], s.saved[string(key)] = isDeny, s.saved[string(key)] && !isDeny
+	}
+	s.index = index
+	return nil
 }
 
 func (s *modelShard) DenyLogged(_ context.Context, keys []multihash.Multihash, index uint64, _ time.Time) (node.DenyResult, error) {
