@@ -184,6 +184,8 @@ func (s *shardSet) start(id registry.ShardID, policy node.ClaimPolicy) {
 			if spec.provider.IsAdopted {
 				if err := denials.Import(ctx, s.denials, owned); err != nil {
 					return err
+				} else if err := s.journals.Import(ctx, id, owned.Datasets(ctx)); err != nil {
+					return err
 				}
 			}
 			applier, err := denials.StartApplier(ctx, s.denials, owned, spec.scope)

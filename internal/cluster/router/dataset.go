@@ -53,7 +53,25 @@ func (r *Router) GetJournals() *datasets.Journals { return r.journals }
 
 // Datasets yields the datasets in no order.
 func (p *Provider) Datasets(ctx context.Context) iter.Seq2[node.Dataset, error] {
-	return p.router.journals.List(ctx, p.name)
+	return func(yield func(node.Dataset, error) bool) {
+		if err := p.waitForImport(ctx); err != nil {
+			yield(node.Dataset{}, err)
+			return
+		}
+		p.router.journals.List(ctx, p.name)(yield)
+	}
+}
+
+// waitForImport returns nil once the journals have every dataset of an adopted node. It precedes each use of them.
+func (p *Provider) waitForImport(ctx context.Context) error {
+	if !p.awaitsImport.Load() {
+		return nil
+	}
+	_, err := countOperation.call(ctx, p.router, p.listParts())
+	if err == nil {
+		p.awaitsImport.Store(false)
+	}
+	return err
 }
 
 // PutDataset adds keys to a dataset, or replaces its keys atomically.
@@ -85,6 +103,9 @@ func (p *Provider) runDatasetCall(ctx context.Context, name string, kind dataset
 	}
 	startCtx, cancel := deadline.Restore(ctx)
 	defer cancel()
+	if err := p.waitForImport(startCtx); err != nil {
+		return result, err
+	}
 	call, err := p.router.journals.Select(p.name, name).StartCall(startCtx, kind)
 	if err != nil {
 		return result, classifyDatasetError(err)
@@ -233,6 +254,9 @@ func (p *Provider) DatasetKeys(ctx context.Context, name string) iter.Seq2[multi
 }
 
 func (p *Provider) listDataset(ctx context.Context, name string, yield func(multihash.Multihash) bool) error {
+	if err := p.waitForImport(ctx); err != nil {
+		return err
+	}
 	journal := p.router.journals.Select(p.name, name)
 	first, _, err := journal.ReadLast(ctx)
 	if err != nil {

@@ -21,6 +21,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/cluster/datasets"
 	"github.com/keysweep/keysweep/internal/cluster/deadline"
+	"github.com/keysweep/keysweep/internal/cluster/registry"
 	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/replication/bucket/buckettest"
 	"github.com/keysweep/keysweep/internal/storage/keystore"
@@ -226,6 +227,26 @@ func selectKeys(pool []multihash.Multihash, indices []byte) (keys []string) {
 	}
 	slices.Sort(keys)
 	return slices.Compact(keys)
+}
+
+func TestDatasetCallsWaitForTheImportOfAnAdoptedNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startFakeCluster(t)
+		c.store.Target, c.shards[0].owner = &buckettest.Memory{}, ""
+		c.store.Intercept = func(_ context.Context, send func() error) error { return send() }
+		adopted := c.provider.router.NewProvider(registry.Provider{Name: "main", Shards: c.provider.layout[:1], IsAdopted: true})
+		var listErr, keysErr error
+		for _, listErr = range adopted.Datasets(t.Context()) {
+			break
+		}
+		for _, keysErr = range adopted.DatasetKeys(t.Context(), "a") {
+			break
+		}
+		_, removeErr := adopted.RemoveDataset(t.Context(), "a")
+		for _, err := range []error{listErr, keysErr, removeErr} {
+			require.ErrorIs(t, err, ErrUnavailable)
+		}
+	})
 }
 
 // Two names have one caller each, and two callers share a third. All draw their keys from one pool.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/multiformats/go-multihash"
@@ -53,11 +54,15 @@ type Provider struct {
 	name   string
 	layout registry.Layout
 	ids    []registry.ShardID
+	// awaitsImport is set for an adopted provider until its shard has answered, and so has imported its datasets.
+	awaitsImport atomic.Bool
 }
 
 // NewProvider returns the calls of a registered provider.
 func (r *Router) NewProvider(provider registry.Provider) *Provider {
-	return &Provider{r, provider.Name, provider.Shards, provider.ListShardIDs()}
+	p := &Provider{router: r, name: provider.Name, layout: provider.Shards, ids: provider.ListShardIDs()}
+	p.awaitsImport.Store(provider.IsAdopted)
+	return p
 }
 
 // listParts returns a part without keys for each shard.

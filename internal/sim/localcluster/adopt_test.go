@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -18,7 +19,7 @@ import (
 	"github.com/keysweep/keysweep/internal/sim/localcluster"
 )
 
-func TestClusterAdoptsANodeWithItsKeysLedgerAndDenials(t *testing.T) {
+func TestClusterAdoptsANodeWithItsKeysLedgerDatasetsAndDenials(t *testing.T) {
 	t.Parallel()
 	bucket, bootstrap, directory, keys := startBucket(t), startLookupPeer(t), t.TempDir(), apitest.NewKeys(2000)
 	nodeBucket, identityFile := bucket.URL+"-node", filepath.Join(directory, "node.key")
@@ -37,6 +38,8 @@ func TestClusterAdoptsANodeWithItsKeysLedgerAndDenials(t *testing.T) {
 	client := &testCluster{&localcluster.Cluster{Bucket: bucket}, t}
 	client.runCommand(0, apitest.FormatLines(keys), "provide", nodeAPI, "--wait=1m")
 	client.runCommand(0, apitest.FormatLines(keys[:10]), "deny", nodeAPI)
+	datasetKeys := apitest.NewKeys(len(keys) + 3)[len(keys):]
+	client.runCommand(0, apitest.FormatLines(datasetKeys), "dataset", "add", "maps", nodeAPI)
 	require.True(t, single.Terminate(syscall.SIGTERM))
 
 	formatProviders := func(location string) string {
@@ -47,6 +50,9 @@ func TestClusterAdoptsANodeWithItsKeysLedgerAndDenials(t *testing.T) {
 	require.Contains(t, output, `provider "old": adopt: cannot use the bucket: no node has used it`)
 	c := startCluster(t, bucket, 1, bootstrap, "--lease=3s", formatProviders(nodeBucket))
 
+	require.Equal(t, `{"name":"maps","keys":3}`+"\n", c.runCommand(0, "", "dataset", "list", "--json", "--provider=old"))
+	require.ElementsMatch(t, strings.Fields(apitest.FormatLines(datasetKeys)), strings.Fields(c.runCommand(0, "", "dataset", "keys", "maps", "--provider=old")))
+	c.runCommand(0, "", "dataset", "remove", "maps", "--provider=old")
 	require.Equal(t, formatListing(keys[10:]), c.runCommand(0, "", "keys", "--provider=old"))
 	c.runCommand(0, apitest.FormatLines(keys[10:]), "provide", "--provider=old", "--wait=1m")
 	readStats := func(provider string) (stats node.Stats) {
@@ -70,5 +76,6 @@ func TestClusterAdoptsANodeWithItsKeysLedgerAndDenials(t *testing.T) {
 		c.runCommand(0, apitest.FormatLines(keys[:5]), "provide", provider)
 	}
 	require.Equal(t, formatListing(keys[:5]), c.runCommand(0, "", "keys", "--provider=new"), "a later term imported the denials again")
+	require.Empty(t, c.runCommand(0, "", "dataset", "list", "--json", "--provider=old"))
 	require.Contains(t, c.runCommand(1, "", nodeArguments...), "it belongs to the cluster")
 }
