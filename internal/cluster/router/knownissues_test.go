@@ -1,8 +1,11 @@
 package router
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -13,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/keysweep/keysweep/internal/cluster/shardsync"
 	"github.com/keysweep/keysweep/internal/expectfail"
 	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/replication/bucket"
@@ -89,5 +93,50 @@ func TestDatasetRemovalSucceedsOnFullDisk(t *testing.T) {
 			require.ErrorIs(t, violation, node.ErrDiskFull)
 		}
 		expectfail.Check(t, "CLUSTER-6", violation)
+	})
+}
+
+// orderedShard is a fakeShard whose sync removes only the keys that were saved before its start, as that of a node does.
+type orderedShard struct{ *fakeShard }
+
+func (s orderedShard) SyncShard(_ context.Context, keys iter.Seq2[multihash.Multihash, error], _ node.SyncOptions, approve func(node.SyncResult) error) (result node.SyncResult, _ error) {
+	var unlisted map[string]bool
+	s.update(func() { unlisted = maps.Clone(s.keys) })
+	for key, err := range keys {
+		if err != nil {
+			return result, err
+		}
+		delete(unlisted, string(key))
+	}
+	if err := approve(result); err != nil {
+		return result, err
+	}
+	s.update(func() { maps.DeleteFunc(s.keys, func(key string, _ bool) bool { return unlisted[key] }) })
+	return result, nil
+}
+
+func TestSyncThatWaitsForAFailoverUndoesNoProvide(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, lastShardKey := startFakeCluster(t), newKeys(1)[3:]
+		for _, shard := range c.shards {
+			shard.runSyncStep = shardsync.NewRunner(t.Context(), orderedShard{shard}).RunSyncStep
+		}
+		c.shards[0].owner = ""
+		var failover sync.WaitGroup
+		failover.Go(func() {
+			time.Sleep(5 * time.Second)
+			_, err := c.providers[0].ProvideKeys(t.Context(), lastShardKey, node.ProvideOptions{})
+			assert.NoError(t, err)
+			c.shards[0].update(func() { c.shards[0].owner = "c:1" })
+		})
+		_, err := c.provider.SyncKeys(t.Context(), func(func(multihash.Multihash, error) bool) {}, node.SyncOptions{AllowEmpty: true})
+		failover.Wait()
+		require.NoError(t, err)
+		keys, violation := c.listKeys(t)
+		require.NoError(t, violation)
+		if len(keys) == 0 {
+			violation = errors.New("the sync has removed a key that was provided 5 s after its request")
+		}
+		expectfail.Check(t, "CLUSTER-7", violation)
 	})
 }
