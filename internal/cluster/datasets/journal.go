@@ -83,6 +83,8 @@ type Entry struct {
 	// Member is the address of the writer, and Call is unique to its call.
 	Member string `json:"member"`
 	Call   string `json:"call"`
+	// IsRemoval marks the Open of a removal, which no later removal preempts.
+	IsRemoval bool `json:"removal,omitempty"`
 	// State is the dataset after the entry. That of an Open also applies if another member closes it.
 	State State `json:"state"`
 }
@@ -203,7 +205,7 @@ type Call struct {
 	id       string
 }
 
-// StartCall waits for the earlier call of the name, which a Removal preempts, and opens a generation. The caller calls End.
+// StartCall waits for the earlier call of the name, and opens a generation. A Removal preempts an addition or a replacement. The caller calls End.
 // The call precedes every one that starts after the deadline of ctx, because it only tries an index that was free before then.
 func (j Journal) StartCall(ctx context.Context, kind CallKind) (_ *Call, err error) {
 	call := &Call{journal: j, id: rand.Text()}
@@ -217,7 +219,7 @@ func (j Journal) StartCall(ctx context.Context, kind CallKind) (_ *Call, err err
 		last, index, err := j.ReadLast(ctx)
 		if err == nil && index == 0 && kind == Removal {
 			return nil, fmt.Errorf("%w: %q", node.ErrNoDataset, j.name)
-		} else if err == nil && last.Kind == Open && kind == Removal {
+		} else if err == nil && last.Kind == Open && kind == Removal && !last.IsRemoval {
 			last, err = j.write(ctx, index+1, Entry{Kind: Preempt, State: last.State})
 			index++
 		} else if err == nil && last.Kind == Open {
@@ -235,7 +237,7 @@ func (j Journal) StartCall(ctx context.Context, kind CallKind) (_ *Call, err err
 		} else if err != nil {
 			return nil, err
 		}
-		opening := Entry{Kind: Open, Call: call.id, State: last.State}
+		opening := Entry{Kind: Open, Call: call.id, IsRemoval: kind == Removal, State: last.State}
 		if kind == Addition {
 			opening.State.Exists, opening.State.Version, opening.State.IsUncounted = true, "", true
 		}

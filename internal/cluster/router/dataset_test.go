@@ -249,6 +249,24 @@ func TestDatasetCallsWaitForTheImportOfAnAdoptedNode(t *testing.T) {
 	})
 }
 
+func TestRemovalWaitsForAnEarlierRemoval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterWithDataset(t, "a")
+		earlier, err := c.provider.router.journals.Select("main", "a").StartCall(t.Context(), datasets.Removal)
+		require.NoError(t, err)
+		defer earlier.End()
+		laterErr := make(chan error, 1)
+		go func() {
+			_, err := c.providers[0].RemoveDataset(t.Context(), "a")
+			laterErr <- err
+		}()
+		time.Sleep(5 * time.Second)
+		_, isOwn, err := earlier.Close(t.Context(), datasets.Abort, earlier.Previous)
+		require.NoError(t, errors.Join(err, <-laterErr))
+		require.True(t, isOwn, "the later removal has preempted the earlier one")
+	})
+}
+
 // Two names have one caller each, and two callers share a third. All draw their keys from one pool.
 func TestDatasetsAreAtomicAndLeaveNothingBehind(t *testing.T) {
 	pool := newKeys(8)
