@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"iter"
 	"sync"
 	"time"
@@ -37,11 +38,12 @@ func (p *Provider) SyncKeys(ctx context.Context, keys iter.Seq2[multihash.Multih
 	var renewer sync.WaitGroup
 	defer renewer.Wait()
 	ctx, cancel := context.WithCancel(ctx)
+	cancellation := shardsync.Request{Step: shardsync.Cancel}
 	defer func() {
 		if cancel(); err != nil {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 			defer cancel()
-			_, _ = s.runStep(ctx, shardsync.Request{Step: shardsync.Cancel}, p.listParts())
+			_, _ = s.runStep(ctx, cancellation, p.listParts())
 		}
 	}()
 	// Each shard is renewed on its own, so that a slow member does not let the sessions at the others expire.
@@ -53,6 +55,10 @@ func (p *Provider) SyncKeys(ctx context.Context, keys iter.Seq2[multihash.Multih
 		})
 	}
 	if err := s.start(ctx, options); err != nil {
+		// No attempt with this ID can succeed any more, and the sessions of the earlier one would refuse the next sync until they expire.
+		if options.Restart && errors.Is(err, node.ErrSyncStartLost) {
+			cancellation.Options.ID = options.ID
+		}
 		return result, err
 	} else if err := s.sendInput(ctx, keys); err != nil {
 		return result, err

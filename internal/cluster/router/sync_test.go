@@ -109,3 +109,30 @@ func TestASyncAppliesAllOfAShardsInputOrNone(t *testing.T) {
 	}
 	require.InDelta(t, 30, successCount, 25, "both outcomes must occur")
 }
+
+// unrestartableShard refuses a restart, as a node does after a provide.
+type unrestartableShard struct{ orderedShard }
+
+func (s unrestartableShard) SyncShard(ctx context.Context, keys iter.Seq2[multihash.Multihash, error], options node.SyncOptions, approve func(node.SyncResult) error) (node.SyncResult, error) {
+	if options.Restart {
+		return node.SyncResult{}, node.ErrSyncStartLost
+	}
+	return s.orderedShard.SyncShard(ctx, keys, options, approve)
+}
+
+func TestRefusedRestartEndsTheEarlierAttemptAtEveryShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, noKeys := startFakeCluster(t), func(func(multihash.Multihash, error) bool) {}
+		for _, shard := range c.shards {
+			shard.runSyncStep = shardsync.NewRunner(t.Context(), unrestartableShard{orderedShard{shard}}).RunSyncStep
+		}
+		// The member of the first attempt fails after the start.
+		require.NoError(t, (&clusterSync{Provider: c.providers[0], session: "first"}).start(t.Context(), node.SyncOptions{ID: "interrupted"}))
+		_, err := c.provider.SyncKeys(t.Context(), noKeys, node.SyncOptions{ID: "other", AllowEmpty: true})
+		require.ErrorIs(t, err, node.ErrSyncInProgress)
+		_, err = c.provider.SyncKeys(t.Context(), noKeys, node.SyncOptions{ID: "interrupted", Restart: true, AllowEmpty: true})
+		require.ErrorIs(t, err, node.ErrSyncStartLost)
+		_, err = c.provider.SyncKeys(t.Context(), noKeys, node.SyncOptions{ID: "next", AllowEmpty: true})
+		require.NoError(t, err)
+	})
+}

@@ -52,7 +52,7 @@ type Request struct {
 	// Session is unique to one attempt of a sync.
 	Session string
 	Step    Step
-	// Options is that of a Start, and InputNumber ascends with each Input.
+	// Options is that of a Start. A Cancel with Options.ID ends any attempt with that ID. InputNumber ascends with each Input.
 	Options     node.SyncOptions
 	InputNumber int64
 	// Instance is that of the Start's response, in an Input, a Plan and an Apply.
@@ -152,6 +152,8 @@ func (r *Runner) findSession(ctx context.Context, request Request) (*session, er
 	needsInstance := request.Step == Input || request.Step == Plan || request.Step == Apply
 	switch current := r.current; {
 	case current != nil && current.Session == request.Session && (!needsInstance || request.Instance == current.Instance):
+		return current, nil
+	case request.Step == Cancel && current != nil && request.Options.ID != "" && request.Options.ID == current.Options.ID:
 		return current, nil
 	case request.Step == Cancel:
 		return nil, nil
