@@ -8,9 +8,13 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"sync"
+	"time"
 
 	"github.com/multiformats/go-multihash"
 
+	"github.com/keysweep/keysweep/internal/cluster/deadline"
+	"github.com/keysweep/keysweep/internal/cluster/membership"
 	"github.com/keysweep/keysweep/internal/cluster/registry"
 	"github.com/keysweep/keysweep/internal/cluster/rpc"
 	"github.com/keysweep/keysweep/internal/keyspace"
@@ -78,7 +82,7 @@ func (r *Router) listShard(ctx context.Context, request keysRequest, yield func(
 			} else if owner.Address == r.config.Address {
 				err = r.sendKeys(ctx, request, receive)
 			} else {
-				err = keysMethod.Stream(ctx, r.config.Peers.GetPeer(owner.Address, owner.PublicKey), request, receive)
+				err = r.receiveKeys(ctx, owner, request, receive)
 			}
 			shardErr, isShardErr := errors.AsType[*shardError](err)
 			isRetried := isShardErr && shardErr.getKind().isRetried || errors.Is(err, rpc.ErrNotSent) || errors.Is(err, rpc.ErrNoResponse)
@@ -88,6 +92,22 @@ func (r *Router) listShard(ctx context.Context, request keysRequest, yield func(
 		})
 	}
 	return summarizeErrors(ctx, &operation{}, []*delivery{progress})
+}
+
+// receiveKeys lists a shard at owner. It fails once owner has left the view, because a paused or unreachable member never ends its response.
+func (r *Router) receiveKeys(ctx context.Context, owner membership.Heartbeat, request keysRequest, receive func(keysPage) error) error {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watcher.Go(func() {
+		for deadline.Wait(ctx, time.Now().Add(maxRetryDelay)) == nil {
+			if _, isLive := r.member.GetView().Find(owner.Address); !isLive {
+				cancel()
+			}
+		}
+	})
+	return keysMethod.Stream(ctx, r.config.Peers.GetPeer(owner.Address, owner.PublicKey), request, receive)
 }
 
 // sendKeys lists one of the member's own shards.

@@ -96,7 +96,7 @@ func (s *fakeShard) Keys(context.Context) iter.Seq2[multihash.Multihash, error] 
 	}
 }
 
-// fakeCluster is the members a, b and c, in memory. Its view stays as it was at the start: b owns shards 0 to 2, a owns shard 3, and c follows all.
+// fakeCluster is the members a, b and c, in memory. Its heartbeats stay as they were at the start: b owns shards 0 to 2, a owns shard 3, and c follows all.
 type fakeCluster struct {
 	view      membership.View
 	ids       []registry.ShardID
@@ -120,7 +120,17 @@ type fakeMember struct {
 	address string
 }
 
-func (c *fakeCluster) GetView() membership.View { return c.view }
+func (c *fakeCluster) GetView() membership.View {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.view
+}
+
+func (c *fakeCluster) removeFromView(address string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.view = slices.DeleteFunc(slices.Clone(c.view), func(member membership.Heartbeat) bool { return member.Address == address })
+}
 
 func (m fakeMember) GetNode(id registry.ShardID) (_ Node, err error) {
 	index := slices.Index(m.ids, id)
@@ -316,5 +326,27 @@ func TestAListingContinuesAtTheNextOwnerOrNamesTheShard(t *testing.T) {
 		_, err = c.listKeys(t)
 		require.ErrorIs(t, err, ErrUnavailable)
 		require.ErrorContains(t, err, "main/10")
+	})
+}
+
+func TestAListingLeavesAPausedOwnerOnceItIsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, keys, startedAt := startFakeCluster(t), newKeys(2), time.Now()
+		_, err := c.provider.ProvideKeys(t.Context(), keys, node.ProvideOptions{})
+		require.NoError(t, err)
+		var hasPaused atomic.Bool
+		c.shards[2].beforeKey = func() error {
+			if !hasPaused.Swap(true) {
+				time.Sleep(15 * time.Second)
+				c.removeFromView("b:1")
+				c.shards[2].update(func() { c.shards[2].owner = "c:1" })
+				time.Sleep(10 * time.Minute)
+			}
+			return nil
+		}
+		listed, err := c.listKeys(t)
+		require.NoError(t, err)
+		require.Equal(t, keys, listed)
+		require.Less(t, time.Since(startedAt), failoverTimeout)
 	})
 }
