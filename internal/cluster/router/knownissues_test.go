@@ -115,7 +115,8 @@ func (s orderedShard) SyncShard(_ context.Context, keys iter.Seq2[multihash.Mult
 	return result, nil
 }
 
-func TestSyncThatWaitsForAFailoverUndoesNoProvide(t *testing.T) {
+// provideDuringSyncStart returns the keys that remain of one that is provided delay after the request of an empty sync, and that sync's error.
+func provideDuringSyncStart(t *testing.T, delay time.Duration) (keys []multihash.Multihash, syncErr error) {
 	synctest.Test(t, func(t *testing.T) {
 		c, lastShardKey := startFakeCluster(t), newKeys(1)[3:]
 		for _, shard := range c.shards {
@@ -124,19 +125,31 @@ func TestSyncThatWaitsForAFailoverUndoesNoProvide(t *testing.T) {
 		c.shards[0].owner = ""
 		var failover sync.WaitGroup
 		failover.Go(func() {
-			time.Sleep(5 * time.Second)
+			time.Sleep(delay)
 			_, err := c.providers[0].ProvideKeys(t.Context(), lastShardKey, node.ProvideOptions{})
 			assert.NoError(t, err)
 			c.shards[0].update(func() { c.shards[0].owner = "c:1" })
 		})
-		_, err := c.provider.SyncKeys(t.Context(), func(func(multihash.Multihash, error) bool) {}, node.SyncOptions{AllowEmpty: true})
+		_, syncErr = c.provider.SyncKeys(t.Context(), func(func(multihash.Multihash, error) bool) {}, node.SyncOptions{AllowEmpty: true})
 		failover.Wait()
+		listed, err := c.listKeys(t)
 		require.NoError(t, err)
-		keys, violation := c.listKeys(t)
-		require.NoError(t, violation)
-		if len(keys) == 0 {
-			violation = errors.New("the sync has removed a key that was provided 5 s after its request")
-		}
-		expectfail.Check(t, "CLUSTER-7", violation)
+		keys = listed
 	})
+	return keys, syncErr
+}
+
+func TestSyncThatWaitsForAFailoverUndoesNoProvide(t *testing.T) {
+	keys, err := provideDuringSyncStart(t, 5*time.Second)
+	require.ErrorIs(t, err, node.ErrSyncStartLost)
+	require.Len(t, keys, 1)
+}
+
+func TestSyncThatWaitsForAMoveUndoesNoProvide(t *testing.T) {
+	keys, err := provideDuringSyncStart(t, time.Second)
+	require.NoError(t, err)
+	if len(keys) == 0 {
+		err = errors.New("the sync has removed a key that was provided 1 s after its request")
+	}
+	expectfail.Check(t, "CLUSTER-7", err)
 }

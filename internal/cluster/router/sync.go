@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"iter"
 	"sync"
 	"time"
@@ -15,6 +16,9 @@ import (
 	"github.com/keysweep/keysweep/internal/cluster/shardsync"
 	"github.com/keysweep/keysweep/internal/node"
 )
+
+// maxSyncStartDelay covers the move of a shard. A sync can undo the calls that are confirmed between its request and its start.
+const maxSyncStartDelay = 3 * time.Second
 
 var (
 	syncStartOperation = typedOperation[shardsync.Response]{register(operation{name: "sync-start", isWrite: true, run: runSyncStep})}
@@ -81,11 +85,16 @@ type clusterSync struct {
 
 // start starts the sync at every shard, before the deadline of its request if that has one.
 func (s *clusterSync) start(ctx context.Context, options node.SyncOptions) error {
+	requestedAt := time.Now()
 	// Of two syncs that start together, the first shard admits one.
 	for _, parts := range [][]part{s.listParts()[:1], s.listParts()[1:]} {
 		if _, err := s.runStep(ctx, shardsync.Request{Step: shardsync.Start, Options: options}, parts); err != nil {
 			return err
 		}
+	}
+	// A restart is ordered by its first attempt.
+	if delay := time.Since(requestedAt); delay > maxSyncStartDelay && !options.Restart {
+		return fmt.Errorf("%w: its start waited %v for a shard, while others confirmed calls", node.ErrSyncStartLost, delay.Round(time.Second))
 	}
 	return nil
 }
