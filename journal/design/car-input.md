@@ -29,6 +29,21 @@ The offsets of an index could serve as hints for parallel requests, with the key
 Each range carries `If-Match`, so an object that is replaced during the read fails, as a changed file does. A response that ends early must not be wrapped as
 `io.ErrUnexpectedEOF`: `--select roots` accepts a truncated file, and would have accepted a broken connection too.
 
+## A sync of MinIO
+
+One run each, with MinIO, the daemon and the command on 8 cores that other jobs also used, and before the keystore's datasets were rewritten. The counts were checked.
+
+| Objects | Seconds | CPU seconds: MinIO; daemon; command |
+|---|---|---|
+| 10 new, of 20 blocks | 0.09 | 0.1; 0; 0.04 |
+| 100,000 new, of 20 blocks | 112 | 126; 72; 78 |
+| The same, unchanged | 6.8 | 5.1; 0.3; 3.7 |
+| 8 new, of 256 blocks of 1 MiB | 2.3 | 3.9; 0.2; 0.7 |
+| 4 new, of 250,000 blocks of 1 KB | 7.7 | 2.4; 8.4; 3.8 |
+
+With many small objects keysweep took more CPU than the store, so the sync is not yet bound by the store. An object costs four requests: its read, the dataset's write, the priority of its root,
+and a HEAD that detects a replacement meanwhile.
+
 ## `--select entities`
 
 A block is left out only if a UnixFS file in the same CAR links to it, and nothing else does: no directory, no dag-cbor or dag-json block, and no header.

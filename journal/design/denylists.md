@@ -27,7 +27,8 @@ A legacy rule hashes the CID with its codec, which a key lacks. The plugin tries
 A modern rule needs the key in base58 and one more block. The library's encoder and `multihash.Sum` took 2.4 µs a key on a loaded machine, 2.5 times the three legacy hashes;
 word-wise division and a direct SHA-256 take about half of the legacy time.
 
-What this costs a provide is in [the performance page](../../docs/performance.md#input-and-denylists).
+Matched on one goroutine, a list with both forms made a provide 57 to 81% slower, and added 1.9 µs to its 2.2 µs of CPU a key. A large batch is now matched on all cores.
+[The performance page](../../docs/performance.md#denylists) has the result. The aim was 20%, which only some runs met: seven SHA-256 blocks a key are a large part of a provide that itself became three times as fast.
 
 ## The plugin
 

@@ -115,3 +115,40 @@ a resumed run has a real sweep only once they are older.
 - Extrapolated from 392 ns a record, 900 million keys need 1,240 s on 6 fully used cores, against a target of 1,400 s. Scans and compactions will cost more at that size.
 - ChaCha20-Poly1305 is 27% of a node that only sends, and system calls 14%.
 - The report does not tell when half and 90% of the *peers* were done.
+
+## At full size, with the scheduler by value
+
+Two runs of `full-size`, with 6 cores for the node and 6 for the peers, while tests used the machine's other cores. Both were interrupted during the load, so neither has a verdict on P1.
+
+**The first sent nothing for five minutes,** and dialled 30 peers a second of 200. At a 30th of the size this had not shown. The discovery now moves through the keyspace in order, so a peer at its edge holds
+slices of the whole unexplored part, and `WaitForCandidates` tested thousands of pending candidates for it at each event: 62% of the time of the planner's one thread. Outside a peer's neighbourhood, the first bit in which a candidate differs
+from it decides the answer, so one candidate of each subtree suffices. That change alone raised the dials to 170 a second.
+
+The second run has that change. It lasted 932 s.
+
+| | 0517994 | Now | Limit |
+|---|---|---|---|
+| First bulk transfer | 380 s | about 68 s | seconds |
+| Keys loaded a second | 557,000, falling to 175,000 | 990,000 in the first minute, 420,000 in the twelfth; 442 million in all | 4.5 million |
+| Keys findable | 450 million after 1,827 s | 192 million after 900 s | 900 million in 570 s |
+| Records a second | | 4.6 million | 33 million |
+| RSS | 1,630 MiB | 1,460 MiB, with half of the keys | |
+| Longest hold of the planner's mutex, in wall time | | 2.3 s | |
+| P2 | No key was due | No violation in 21,834 checks | |
+
+The node used 4.9 of its 6 cores, and the peers 4.1 near the end.
+
+| CPU | Commits and flushes | Compaction | Encode, encrypt and write | GC | Scans | Planner | Dials | API |
+|---|---|---|---|---|---|---|---|---|
+| % | 30 | 25 | 15 | 8 | 7 | 6 | 3 | 3 |
+
+On average 229 visits waited for an acknowledgement or a write, 147 for a dial or a query, 13 for the planner, 12 for the CPU and 10 for the keystore.
+
+**Keys became findable no faster than before:** 213,000 a second against 246,000. The load is faster, and so takes CPU that the sends lack: the keystore has 55% of it, which is 5.7 µs a key against 3.0 at 100 million keys.
+What stands in the way, in order:
+
+1. The keystore's cost for each new key. Compaction alone is a quarter of the CPU, and the duplicate check against the fingerprint files was 15% already in the first run.
+2. The first transfer. In virtual time with 60,000 peers it comes after 40 to 50 s, so the cause is the order of the visits and not the CPU. The guess that the stack of changed peers starves the early ones was wrong: with a queue it came in the same 10 s.
+3. Memory, and the holds of the mutex. Neither is traced.
+
+`keeping_up` stayed true, with over half of the keys not yet findable and the oldest of them 15 minutes old.

@@ -86,3 +86,18 @@ It still misses its bound, with 67% findable after 2 minutes. The small calls pr
 - A recovery completes keys to 16 holders, and churn takes about 0.8 records a key each hour meanwhile. After half of the peers depart, the link is also a quarter idle for 10 minutes, until probes have found them.
 - A first announcement needs 19 holders and their repairs, and the link is 99% used.
 - `ResendAll` and `DiscardLedger` still visit every peer in one event.
+
+## The value of a late probe on a slow link
+
+A late probe first had a lower value where queries take much of the link. Together with the second queries that guard against crashed peers, generated seed 3405 then broke P2 outside its overload, in 17 of 17 runs.
+
+| Value | Unfindable share in seed 3405 |
+|---|---|
+| 0.001, and overdue probes lower too | 1.3% |
+| 0.007 | 0.53% |
+| 0.015, the discount | 0.14%, and two checks that no overload excuses |
+| 0.03 | 0.02% |
+| **0.05, as on any link** | 0.08% |
+
+Counting a further holder less gave 0.26%. The discount is deleted: departures that go unnoticed cost more than the records that the probes displace.
+The run uses only half of its link of 61 bytes/s while records are owed, which is not traced.
