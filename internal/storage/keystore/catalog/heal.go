@@ -1,8 +1,11 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
+
+	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
 // CanHeal reports whether a complete sync may clear the damage: no dataset must still be replaced, and no running write predates the damage.
@@ -71,18 +74,67 @@ func (c *Catalog) AcceptLoss(ctx context.Context, checkStep func() error) error 
 	if err != nil {
 		return err
 	}
-	orphans := &sweep{policy: keepUnheld, keyCounts: map[ID]uint64{}, checkStep: checkStep}
+	orphans := &sweep{policy: keepUnheld, heldTotals: map[ID]keyTotals{}, checkStep: checkStep}
 	if err := c.sweepOrphans(ctx, orphans); err != nil {
 		return err
 	}
-	damageCommit := c.core.GetStatus().DamageCommit
+	damageCommit, corrected := c.core.GetStatus().DamageCommit, map[string]record{}
+	for name, stored := range newest {
+		if stored.startCommit >= damageCommit {
+			continue
+		} else if next, err := c.correctRecord(stored, orphans.heldTotals[stored.holder]); cmp.Or(err, ctx.Err()) != nil {
+			return cmp.Or(err, ctx.Err())
+		} else if next != stored {
+			corrected[name] = next
+		}
+	}
 	return c.commitExclusively(ctx, func(commit Commit) error {
-		for _, stored := range newest {
-			if counted, keyCount := stored, orphans.keyCounts[stored.holder]; keyCount != stored.keyCount && stored.startCommit < damageCommit {
-				counted.keyCount, counted.version, counted.hasUnlistedHolds = keyCount, "", stored.hasUnlistedHolds || keyCount > stored.keyCount
-				commit.replaceRecord(stored, counted)
+		for name, next := range corrected {
+			commit.replaceRecord(newest[name], next)
+		}
+		return checkStep()
+	})
+}
+
+// maxResolvedKeys is the length of the longest manifest whose holds correctRecord reads. A longer one that differs counts as incomplete.
+const maxResolvedKeys = 1 << 18
+
+// keyTotals is a checksum of a set of keys, in any order.
+type keyTotals struct{ count, positionSum uint64 }
+
+func (t keyTotals) addKey(position keyspace.Position) keyTotals {
+	return keyTotals{t.count + 1, t.positionSum + uint64(position)}
+}
+
+// correctRecord returns the record that describes the holds of dataset, whose totals are held.
+// Equal counts do not suffice, because a damaged block can lose listed holds and revive as many unlisted ones.
+func (c *Catalog) correctRecord(dataset record, held keyTotals) (record, error) {
+	var listed keyTotals
+	var entries, chunk []keyID
+	for chunkIndex := range dataset.chunkCount {
+		rows, prefixSize, err := c.readChunk(dataset.manifest, chunkIndex)
+		if err != nil {
+			return dataset, err
+		}
+		for index := range rows.Len() {
+			chunk, _ = appendChunkKeys(chunk[:0], rows.Key(index)[prefixSize:])
+			for _, entry := range chunk {
+				if listed = listed.addKey(entry.position); listed.count <= maxResolvedKeys {
+					entries = append(entries, entry)
+				}
 			}
 		}
-		return nil
-	})
+	}
+	if listed == held && held.count == dataset.keyCount {
+		return dataset, nil
+	}
+	var listedHoldCount uint64
+	for _, part := range splitKeyIDs(c.config.Layout, entries) {
+		resolver, state := keyResolver{c.core, c.denials, dataset.holder}, c.core.GetView().GetPartition(part[0].position)
+		if _, err := resolver.visitHeldKeys(state, part, func(heldKey) { listedHoldCount++ }); err != nil {
+			return dataset, err
+		}
+	}
+	dataset.keyCount, dataset.version, dataset.hasUnlistedHolds = held.count, "", held.count > listedHoldCount
+	return dataset, nil
 }

@@ -31,8 +31,8 @@ type sweep struct {
 	isReleased func(ID) bool
 	checkStep  func() error
 	policy     unheldPolicy
-	// keyCounts, unless nil, receives the key count of each other holder, whose holds on lost keys are then dropped.
-	keyCounts    map[ID]uint64
+	// heldTotals, unless nil, receives the totals of each other holder, whose holds on lost keys are then dropped.
+	heldTotals   map[ID]keyTotals
 	removedCount int64
 	buffer       memtable.SortedRun
 }
@@ -66,7 +66,12 @@ type sweepStep struct {
 	Commit
 	removedCount int64
 	// keptHolds has a holder once for each key that it still holds.
-	keptHolds []ID
+	keptHolds []keptHold
+}
+
+type keptHold struct {
+	holder   ID
+	position keyspace.Position
 }
 
 // sweepRange sweeps the rows from keyRange.First to last in one commit.
@@ -88,9 +93,9 @@ func (w *sweep) sweepRange(ctx context.Context, keyRange keyspace.Range) (last k
 	if err != nil {
 		return last, err
 	}
-	if w.removedCount += step.removedCount; w.keyCounts != nil {
-		for _, holder := range step.keptHolds {
-			w.keyCounts[holder]++
+	if w.removedCount += step.removedCount; w.heldTotals != nil {
+		for _, hold := range step.keptHolds {
+			w.heldTotals[hold.holder] = w.heldTotals[hold.holder].addKey(hold.position)
 		}
 	}
 	return last, nil
@@ -123,7 +128,7 @@ func (w *sweep) appendDeletions(step *sweepStep, rows memtable.SortedRun) (err e
 func (w *sweep) releaseKey(step *sweepStep, key keyID, saved base.Row, rows []base.Row) error {
 	isSaved := saved.Sequence > 0
 	isDenied := slices.ContainsFunc(w.catalog.denials.listAt(key.position), func(d denial) bool { return computeSuffix([]byte(d.key)) == key.suffix })
-	dropsAllHolds := !isSaved && !isDenied && w.keyCounts != nil
+	dropsAllHolds := !isSaved && !isDenied && w.heldTotals != nil
 	var plain base.Row
 	isHeld := false
 	for _, row := range rows {
@@ -133,7 +138,7 @@ func (w *sweep) releaseKey(step *sweepStep, key keyID, saved base.Row, rows []ba
 		case dropsAllHolds || w.isReleased(holder):
 			step.deleteRow(row)
 		default:
-			isHeld, step.keptHolds = true, append(step.keptHolds, holder)
+			isHeld, step.keptHolds = true, append(step.keptHolds, keptHold{holder, key.position})
 		}
 	}
 	if !isHeld || !isSaved {
