@@ -1,4 +1,4 @@
-.PHONY: build test lint test-scenarios test-virtual test-virtual-small test-virtual-large test-virtual-known test-interop release
+.PHONY: build test lint test-scenarios test-virtual test-virtual-small test-virtual-large test-virtual-longest test-virtual-known test-interop release
 
 build:
 	go build -o bin/ ./cmd/...
@@ -24,7 +24,7 @@ test-scenarios-%: build
 MANY_PEERS = node-faults crashes resize churn faulty-peers mixed pause public-network
 REDUCED = $(wildcard scenarios/reduced/*.yaml)
 LONGEST = scenarios/virtual/ingest.yaml
-FULL_SIZE = $(LONGEST) $(filter-out $(LONGEST) $(MANY_PEERS:%=scenarios/virtual/%.yaml) $(subst /reduced/,/virtual/,$(REDUCED)),$(wildcard scenarios/virtual/*.yaml))
+FULL_SIZE = $(filter-out $(LONGEST) $(MANY_PEERS:%=scenarios/virtual/%.yaml) $(subst /reduced/,/virtual/,$(REDUCED)),$(wildcard scenarios/virtual/*.yaml))
 
 # These have shown a defect. Each must pass unless EXPECTED_FAILURES names it. Seeds 2433, 10536 and 10790 fail only in some runs.
 KNOWN_CASES = $(addprefix seed-,249 1870 3405 4837 10589) $(patsubst scenarios/%.yaml,%,$(wildcard scenarios/open/*.yaml))
@@ -45,13 +45,16 @@ EXPECTED_FAILURES += open/small-network-joins=P2|unadjusted
 
 # Runs every virtual-time scenario, and a fixed set of generated ones.
 test-virtual:
-	$(MAKE) -j 3 test-virtual-small test-virtual-large test-virtual-known
+	$(MAKE) -j 4 test-virtual-small test-virtual-large test-virtual-longest test-virtual-known
 
 test-virtual-small: build
 	bin/keysweep-sim suite $(FULL_SIZE) $(REDUCED) --seeds 1-78
 
 test-virtual-large: build
 	bin/keysweep-sim suite $(MANY_PEERS:%=virtual/%) --set network.peers=1000 --set traffic.0.keys=50000 --set oracle.sample_keys=2000
+
+test-virtual-longest: build
+	bin/keysweep-sim suite $(LONGEST)
 
 test-virtual-known: build
 	bin/keysweep-sim suite $(KNOWN_CASES) $(EXPECTED_FAILURES:%=--expect-failure '%')

@@ -38,7 +38,7 @@ finish_step() {
 	unset "step_names[$process_id]"
 }
 
-# finish_steps_except [NAME] waits for all steps but NAME.
+# finish_steps_except [PATTERN] waits for all steps whose name PATTERN does not match.
 finish_steps_except() {
 	while printf '%s\n' "${step_names[@]}" | grep -qvx -e "${1:-}" -e ''; do finish_step; done
 }

@@ -108,9 +108,9 @@ That is twice the [earlier estimate](steady-state-cpu.md#not-built), and the cod
 `full-size-steady` passed for 64 s from the saved end of the last row, with 100,000 removes and a kill. Its records were under an hour old, so no slot renewed them:
 a resumed run has a real sweep only once they are older.
 
-## What stands in the way
+## Estimates from the scaled runs
 
-- Nothing has run at full size since 0517994. With 60,000 peers and 30 million keys, the peers start in 20 s and take 8 GB, and the node peaked at 696 MiB during discovery.
+- With 60,000 peers and 30 million keys, the peers start in 20 s and take 8 GB, and the node peaked at 696 MiB during discovery.
   That was before the scheduler by value: no record was sent in those 200 s, and one hold of the planner's mutex took 1.1 s.
 - Extrapolated from 392 ns a record, 900 million keys need 1,240 s on 6 fully used cores, against a target of 1,400 s. Scans and compactions will cost more at that size.
 - ChaCha20-Poly1305 is 27% of a node that only sends, and system calls 14%.
