@@ -2,6 +2,7 @@ package swarm_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,7 +12,8 @@ import (
 
 func TestUsageAccountsForTheBytesThatPeersSee(t *testing.T) {
 	t.Parallel()
-	runOnEachBackend(t, swarm.Population{Peers: 25}, func(t *testing.T, f *fixture) {
+	// Without a round-trip time, QUIC takes each delay of the CPU for a loss, and retransmits.
+	runOnEachBackend(t, swarm.Population{Peers: 25, RTT: swarm.RTT{Median: 50 * time.Millisecond}}, func(t *testing.T, f *fixture) {
 		for _, member := range f.ListMembers() {
 			require.NoError(t, f.queryPeer(t.Context(), swarmtest.GetAddrInfo(member)))
 		}
