@@ -84,6 +84,7 @@ Commits 191be65, 8a274e8 and 0517994 are the versions 0.1.0, 0.2.0 and 0.3.0.
 - [The main job at full size](design/full-size.md)
 - [Generated scenarios, utilization and the floor](design/generated-scenarios.md)
 - [Interop tests](design/interop.md)
+- [Running the checks in parallel](design/parallel-ci.md)
 - [The independent promise check](design/promise-check.md)
 - [Scaling runs](design/scaling.md)
 - [Simulated peers](design/simulated-peers.md)
@@ -99,6 +100,7 @@ A file is named by the ID that [the known issues](../docs/known-issues.md) use.
 | [api](bugs/api/) | HTTP calls and their clients |
 | [bucket](bugs/bucket/) | Replication and failover |
 | [checks](bugs/checks/) | Tests, scenarios and reviews of changed checks |
+| [cluster](bugs/cluster/) | Members and shards |
 | [input](bugs/input/) | Lists, CAR files and `dataset sync` |
 | [keystore](bugs/keystore/) | Damage, full disks and repair |
 | [kubo](bugs/kubo/) | The plugin and the adapter |

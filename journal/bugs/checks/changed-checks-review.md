@@ -109,3 +109,15 @@ Three regression scripts stopped in their set-up or on a new check. Each adapted
 | CALL-1 | A dataset write of up to 100 keys no longer waits for a backlog, so it ended before its interrupt | 200 keys instead of 20 |
 | CALL-8 | A replacement saved no key before its input ended. The script passes unchanged since "Stream a replacement that outgrows a small dataset" | It stalls the replacement of 5,000 keys, which is sorted first, and also requires that no key stays |
 | PEER-2 | `verify --fetch` requires CORS | Its gateway sends the header |
+
+## Checks that changed with the keystore's rewrite
+
+Model-checked by a tester who wrote none of them.
+
+| Check | Verdict |
+|---|---|
+| `replaceAcrossFlush`, `TestDamagedOrMissingFiltersChangeNoResult`, `TestScanYieldsBetweenSparsePages` | As strict. Each fails with its mechanism disabled |
+| `TestRemovalCancelsEarlierWrites`, `TestInputIsReadAtMostOneBatchAhead`, `TestBadSectorDoesNotStopFlushes` | As strict or stricter, by reading |
+| The script of STORE-2 | Its set-up expects the dataset's name in one table, and it is now in two. A copy that damages either is as strict |
+| `TestDamagedBlockCostsOnlyItsKeys` | **Slightly weaker.** In the compaction case the forced flush runs the salvage itself |
+| `TestOwnerWithFailingDiskGivesUpLease` | **Weaker.** It now fails writes too, because a promoted store creates no file. An idle owner that only cannot create files keeps its lease |
