@@ -40,7 +40,7 @@ finish_step() {
 
 # finish_steps_except [PATTERN] waits for all steps whose name PATTERN does not match.
 finish_steps_except() {
-	while printf '%s\n' "${step_names[@]}" | grep -qvx -e "${1:-}" -e ''; do finish_step; done
+	while grep -qvx -e "${1:-}" -e '' <<<"$(printf '%s\n' "${step_names[@]}")"; do finish_step; done
 }
 
 # report_steps prints the time of each step, and fails if one has failed.
