@@ -72,6 +72,8 @@ func TestRestartTrustsOnlyItsOwnValidLedger(t *testing.T) {
 				require.NoError(t, errors.Join(store.WriteState(map[string][]byte{"peer/x": []byte("{")}), store.Close()))
 			}
 			announcer = startOnlineAnnouncer(t, node.Options{Host: h}, config)
+			// Without a ledger the earlier keys are renewed after an audit, which a new key could overtake.
+			waitUntilFindable(t, announcer, keys[0])
 			require.NoError(t, announcer.Provide(t.Context(), keys[100]))
 			waitUntilFindable(t, announcer, keys[100])
 			require.Equal(t, expectedRecords, announcer.Stats().Totals.Records)
