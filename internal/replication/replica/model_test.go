@@ -354,6 +354,15 @@ func TestModel(t *testing.T) {
 	}
 }
 
+// minAcknowledgedKeys keeps a run from passing without calls to check.
+const minAcknowledgedKeys = 20
+
+func (m *model) countAcknowledgedKeys() int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.acknowledgedKeys
+}
+
 func runModel(t *testing.T, seed uint64, variant modelVariant) {
 	m := &model{
 		t: t, bucket: &buckettest.Memory{}, hasValidClocks: seed%2 == 0, random: rand.New(rand.NewPCG(seed, 0)),
@@ -366,7 +375,8 @@ func runModel(t *testing.T, seed uint64, variant modelVariant) {
 	time.Sleep(time.Second)
 	m.oldDisks = append(m.oldDisks, m.processes[0].fs.copySynced())
 	m.setFaultRate([]float64{0.001, 0.003, 0.01}[seed%3])
-	for step := range modelStepCount {
+	// The order of goroutines varies, and some runs spend most of their steps without an owner.
+	for step := 0; step < modelStepCount || step < 3*modelStepCount && m.countAcknowledgedKeys() <= minAcknowledgedKeys; step++ {
 		m.runStep(step + 1)
 	}
 	m.setFaultRate(0)
@@ -389,6 +399,6 @@ func runModel(t *testing.T, seed uint64, variant modelVariant) {
 		require.GreaterOrEqual(t, version, m.ledgerVersion)
 		p.stop()
 	}
-	require.Greater(t, m.acknowledgedKeys, 20)
+	require.Greater(t, m.acknowledgedKeys, minAcknowledgedKeys)
 	t.Logf("%d calls acknowledged by %d owners", m.acknowledgedKeys, len(m.owners))
 }
