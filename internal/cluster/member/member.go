@@ -125,6 +125,11 @@ func (m *Member) isMember(publicKey []byte) bool {
 // GetView implements router.Member.
 func (m *Member) GetView() membership.View { return m.tracker.GetView() }
 
+// GetLayout returns the current shards of a configured provider. A split only ever divides them.
+func (m *Member) GetLayout(provider string) registry.Layout {
+	return m.config.Providers[slices.IndexFunc(m.config.Providers, func(other Provider) bool { return other.Name == provider })].Shards
+}
+
 // GetNode implements router.Member.
 func (m *Member) GetNode(id registry.ShardID) (router.Node, error) {
 	held := m.shards.find(id)

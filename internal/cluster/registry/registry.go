@@ -38,13 +38,7 @@ type Provider struct {
 }
 
 // ListShardIDs returns the IDs of p.Shards.
-func (p Provider) ListShardIDs() []ShardID {
-	ids := make([]ShardID, len(p.Shards))
-	for index, prefix := range p.Shards {
-		ids[index] = NewShardID(p.Name, prefix)
-	}
-	return ids
-}
+func (p Provider) ListShardIDs() []ShardID { return p.Shards.ListShardIDs(p.Name) }
 
 // ValidateName returns an error unless name can be that of a provider. It becomes part of paths.
 func ValidateName(name string) error {

@@ -97,3 +97,15 @@ func TestShardsDoNotShareObjects(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"log/2"}, names)
 }
+
+func TestLayoutListsTheShardsThatCoverAnEarlierOne(t *testing.T) {
+	var layout Layout
+	require.NoError(t, layout.UnmarshalText([]byte("0 100 101 11")))
+	for id, expected := range map[ShardID][]ShardID{
+		"a/all": {"a/0", "a/100", "a/101", "a/11"}, "a/10": {"a/100", "a/101"}, "a/11": {"a/11"}, "a/01": {"a/0"},
+	} {
+		require.Equal(t, expected, layout.ListCovering(id.GetPrefix()).ListShardIDs("a"))
+		require.Equal(t, id != "a/01", id.Contains(expected[0]))
+		require.False(t, id.Contains("b/100"))
+	}
+}

@@ -31,6 +31,19 @@ func (id ShardID) GetProvider() string {
 	return provider
 }
 
+// GetPrefix returns the prefix of the shard's keys. It is the whole keyspace for an ID that NewShardID has not made.
+func (id ShardID) GetPrefix() keyspace.Prefix {
+	_, text, _ := strings.Cut(string(id), "/")
+	prefix, _ := parsePrefix(text)
+	return prefix
+}
+
+// Contains reports whether other is id, or results from splits of it.
+func (id ShardID) Contains(other ShardID) bool {
+	prefix, otherPrefix := id.GetPrefix(), other.GetPrefix()
+	return id.GetProvider() == other.GetProvider() && prefix.Length <= otherPrefix.Length && prefix.Contains(otherPrefix.Start)
+}
+
 // Layout is a provider's shards: prefixes of any lengths that cover the keyspace once, in keyspace order.
 type Layout []keyspace.Prefix
 
@@ -54,6 +67,20 @@ func (l Layout) FindIndex(position keyspace.Position) int {
 	return index
 }
 
+// ListCovering returns the prefixes of l that overlap prefix: its descendants after a split, and otherwise itself or its ancestor.
+func (l Layout) ListCovering(prefix keyspace.Prefix) Layout {
+	return slices.Clip(l[l.FindIndex(prefix.Start) : l.FindIndex(prefix.Range().Last)+1])
+}
+
+// ListShardIDs returns the IDs of the shards of provider, whose layout is l.
+func (l Layout) ListShardIDs(provider string) []ShardID {
+	ids := make([]ShardID, len(l))
+	for index, prefix := range l {
+		ids[index] = NewShardID(provider, prefix)
+	}
+	return ids
+}
+
 // MarshalText writes the bits of each prefix, separated by spaces.
 func (l Layout) MarshalText() ([]byte, error) {
 	texts := make([]string, len(l))
@@ -68,15 +95,10 @@ func (l *Layout) UnmarshalText(text []byte) error {
 	var layout Layout
 	var nextStart uint64
 	for field := range strings.FieldsSeq(string(text)) {
-		var prefix keyspace.Prefix
-		if field != wholeKeyspace {
-			value, err := strconv.ParseUint(field, 2, keyspace.PositionBits)
-			if err != nil || len(field) > keyspace.PositionBits {
-				return fmt.Errorf("shard %q is not a prefix", field)
-			}
-			prefix = newPrefix(value, len(field))
-		}
-		if uint64(prefix.Start) != nextStart {
+		prefix, err := parsePrefix(field)
+		if err != nil {
+			return err
+		} else if uint64(prefix.Start) != nextStart {
 			return fmt.Errorf("shard %q does not start at the end of the previous one", field)
 		}
 		layout, nextStart = append(layout, prefix), uint64(prefix.Range().Last)+1
@@ -93,3 +115,14 @@ func newPrefix(value uint64, length int) keyspace.Prefix {
 }
 
 func formatPrefix(prefix keyspace.Prefix) string { return cmp.Or(prefix.String(), wholeKeyspace) }
+
+func parsePrefix(text string) (keyspace.Prefix, error) {
+	if text == wholeKeyspace {
+		return keyspace.Prefix{}, nil
+	}
+	value, err := strconv.ParseUint(text, 2, keyspace.PositionBits)
+	if err != nil || len(text) > keyspace.PositionBits {
+		return keyspace.Prefix{}, fmt.Errorf("shard %q is not a prefix", text)
+	}
+	return newPrefix(value, len(text)), nil
+}
