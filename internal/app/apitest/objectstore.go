@@ -25,6 +25,8 @@ type ObjectStore struct {
 	Directory string
 	// ReadCount and SentBytes count the GET requests for objects.
 	ReadCount, SentBytes atomic.Int64
+	// LookupCount counts the HEAD requests for existing objects.
+	LookupCount atomic.Int64
 	// InterruptedReads is how many further such responses end after half of their body.
 	InterruptedReads atomic.Int64
 	// IsListingCutShort ends each listing after its first object, and IsListingRefused fails it after that one.
@@ -78,7 +80,9 @@ func (s *ObjectStore) serveObject(w http.ResponseWriter, r *http.Request) {
 	response := httptest.NewRecorder()
 	response.Header().Set("ETag", formatETag(content))
 	http.ServeContent(response, r, "", time.Unix(1e9, 0), bytes.NewReader(content))
-	if r.Method == http.MethodGet {
+	if r.Method == http.MethodHead {
+		s.LookupCount.Add(1)
+	} else {
 		s.ReadCount.Add(1)
 		s.SentBytes.Add(int64(response.Body.Len()))
 		if s.InterruptedReads.Add(-1) >= 0 {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/multiformats/go-multihash"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/keysweep/keysweep/internal/app/keyinput"
 	"github.com/keysweep/keysweep/internal/replication/bucket/s3"
@@ -21,6 +22,8 @@ const (
 	requestTimeout = 5 * time.Minute
 	// maxRangeAttempts covers a response that ends early, which the client does not repeat.
 	maxRangeAttempts = 3
+	// maxRequests hides the store's latency. It is what the node reads at once.
+	maxRequests = 64
 )
 
 // bucket is a Source of the objects under a prefix. An object's ETag is its version.
@@ -29,6 +32,8 @@ type bucket struct {
 	name   string
 	// prefix is empty or ends in a slash.
 	prefix string
+	// rangePermits bounds the requests for ranges of all objects.
+	rangePermits *semaphore.Weighted
 }
 
 // openBucket takes BUCKET[/PREFIX]. The prefix names a directory, so "cars" does not cover "cars-old".
@@ -38,13 +43,12 @@ func openBucket(path string) (Source, error) {
 		prefix = strings.TrimSuffix(prefix, "/") + "/"
 	}
 	client, err := s3.NewClientFromEnvironment()
-	return bucket{client, name, prefix}, err
+	return bucket{client, name, prefix, semaphore.NewWeighted(maxRequests)}, err
 }
 
 func (b bucket) GetRoot() string { return bucketScheme + b.name + "/" + b.prefix }
 
-// GetConcurrency hides the store's latency. It is what the node reads at once.
-func (bucket) GetConcurrency() int { return 64 }
+func (bucket) GetConcurrency() int { return maxRequests }
 
 func (b bucket) newFile(object minio.ObjectInfo) File {
 	return File{Path: strings.TrimPrefix(object.Key, b.prefix), Version: object.ETag, size: object.Size}
@@ -100,6 +104,10 @@ func (b bucket) ReadKeys(ctx context.Context, file File, options keyinput.Option
 
 // fetchRange fails if the object is no longer the version file.
 func (b bucket) fetchRange(ctx context.Context, file File, buffer []byte, offset int64) error {
+	if err := b.rangePermits.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer b.rangePermits.Release(1)
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var options minio.GetObjectOptions

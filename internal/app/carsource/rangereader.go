@@ -3,6 +3,8 @@ package carsource
 import (
 	"io"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -14,20 +16,34 @@ const (
 	maxRangeSize = 4 << 20
 	// firstRangeSize makes a small object one request.
 	firstRangeSize = 2 * minSkippedBytes
+	// maxPrefetchedRanges bounds the block headers that one reader requests ahead.
+	maxPrefetchedRanges = 63
 )
 
-// rangeReader is an io.ReaderAt for one goroutine that mostly moves forward. Its ranges grow while the reads
-// are close together, and shrink to a block's header when they skip large blocks.
+// window is the content of an object from offset.
+type window struct {
+	offset  int64
+	content []byte
+}
+
+func (w window) contains(offset int64) bool {
+	return offset >= w.offset && offset < w.offset+int64(len(w.content))
+}
+
+// rangeReader is an io.ReaderAt for one goroutine that mostly moves forward. Its ranges grow while the reads are close together,
+// and shrink to a block's header when they skip large blocks. While those blocks have one size, it requests several headers at once.
 type rangeReader struct {
 	size int64
-	// fetchRange fills buffer.
+	// fetchRange fills buffer. It is called concurrently.
 	fetchRange func(buffer []byte, offset int64) error
 
-	// window is the content from windowOffset.
-	window       []byte
-	windowOffset int64
+	current    window
+	prefetched []window
 	// readEnd is the offset after the previous read.
 	readEnd int64
+	// stride is the distance between the last two windows, and strideCount how often in a row it has repeated.
+	stride      int64
+	strideCount int
 }
 
 func (r *rangeReader) ReadAt(buffer []byte, offset int64) (byteCount int, err error) {
@@ -35,12 +51,12 @@ func (r *rangeReader) ReadAt(buffer []byte, offset int64) (byteCount int, err er
 		if offset >= r.size {
 			return byteCount, io.EOF
 		}
-		if offset < r.windowOffset || offset >= r.windowOffset+int64(len(r.window)) {
+		if !r.current.contains(offset) {
 			if err := r.moveWindow(offset, len(buffer)-byteCount); err != nil {
 				return byteCount, err
 			}
 		}
-		copiedCount := copy(buffer[byteCount:], r.window[offset-r.windowOffset:])
+		copiedCount := copy(buffer[byteCount:], r.current.content[offset-r.current.offset:])
 		byteCount, offset = byteCount+copiedCount, offset+int64(copiedCount)
 		r.readEnd = offset
 	}
@@ -48,18 +64,39 @@ func (r *rangeReader) ReadAt(buffer []byte, offset int64) (byteCount int, err er
 }
 
 func (r *rangeReader) moveWindow(offset int64, neededSize int) error {
-	gap := offset - r.readEnd
-	size := max(4*len(r.window), 4*int(min(gap, minSkippedBytes)))
-	if r.window == nil {
+	if r.strideCount++; offset-r.current.offset != r.stride {
+		r.stride, r.strideCount = offset-r.current.offset, 0
+	}
+	if len(r.prefetched) > 0 && r.prefetched[0].offset == offset {
+		r.current, r.prefetched = r.prefetched[0], r.prefetched[1:]
+		return nil
+	}
+	gap, prefetchCount := offset-r.readEnd, 0
+	size := max(4*len(r.current.content), 4*int(min(gap, minSkippedBytes)))
+	if r.current.content == nil {
 		size = firstRangeSize
 	} else if gap >= minSkippedBytes {
-		size = minRangeSize
+		// A wrong prediction wastes no more requests than the stride has already served.
+		size, prefetchCount = minRangeSize, min(r.strideCount, maxPrefetchedRanges)
 	}
-	size = int(min(int64(max(size, neededSize)), maxRangeSize, r.size-offset))
-	r.window, r.windowOffset = slices.Grow(r.window[:0], size)[:size], offset
-	err := r.fetchRange(r.window, offset)
-	if err != nil {
-		r.window = nil
+	windows := []window{r.newWindow(offset, max(size, neededSize), r.current.content)}
+	for next := offset + r.stride; len(windows) <= prefetchCount && next < r.size; next += r.stride {
+		windows = append(windows, r.newWindow(next, minRangeSize, nil))
 	}
-	return err
+	var requests errgroup.Group
+	for _, requested := range windows {
+		requests.Go(func() error { return r.fetchRange(requested.content, requested.offset) })
+	}
+	if err := requests.Wait(); err != nil {
+		r.current, r.prefetched = window{}, nil
+		return err
+	}
+	r.current, r.prefetched = windows[0], windows[1:]
+	return nil
+}
+
+// newWindow returns an unfilled window, which reuses the memory of buffer.
+func (r *rangeReader) newWindow(offset int64, size int, buffer []byte) window {
+	size = int(min(int64(size), maxRangeSize, r.size-offset))
+	return window{offset, slices.Grow(buffer[:0], size)[:size]}
 }

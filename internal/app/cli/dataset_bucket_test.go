@@ -36,6 +36,7 @@ func TestBucketSyncReadsOnlyChangedObjects(t *testing.T) {
 	requireResult(t, runCommand(t, "", "dataset", "list"), 0, "10\t"+bucketURL+"/a b+ü.car")
 
 	readCount := store.ReadCount.Load()
+	require.EqualValues(t, 2, readCount+store.LookupCount.Load(), "a new object costs one request")
 	requireResult(t, runCommand(t, "", "dataset", "sync", bucketURL+"/"), 0, "2 unchanged")
 	require.Equal(t, readCount, store.ReadCount.Load())
 

@@ -45,6 +45,8 @@ type directorySync struct {
 	// total sums the results.
 	total                                   node.DatasetResult
 	writtenCount, removedCount, failedCount int
+	pendingRoots                            keyinput.RootList
+	isSendingRoots                          bool
 }
 
 func newDatasetSyncCommand() *cobra.Command {

@@ -182,6 +182,17 @@ func TestOverlappingDirectorySyncsKeepTheNewestFile(t *testing.T) {
 	}
 }
 
+func TestOverlappingSyncsOfANewFileKeepItsNewestVersion(t *testing.T) {
+	f, keys := newDirectoryFixture(t), apitest.NewKeys(10)
+	f.writeCAR("new.car", keys[:2])
+	f.hooks.Store(http.MethodPut, func() {
+		f.writeCAR("new.car", keys[1:])
+		assert.Zero(t, f.syncDirectory().exitCode)
+	})
+	requireResult(t, f.syncDirectory(), 0)
+	requireSavedKeys(t, keys[1:])
+}
+
 func TestDirectorySyncShrinksNodeOverCapacity(t *testing.T) {
 	f, keys := newDirectoryFixture(t), apitest.NewKeys(40)
 	f.writeCAR("a.car", keys[:10])

@@ -96,13 +96,19 @@ func (s *directorySync) writeDataset(ctx context.Context, file *carFile) error {
 	}
 	for attempt := 1; !file.hasFailed; attempt++ {
 		var result node.DatasetResult
+		createsDataset := file.dataset.Keys == 0 && file.heldKeyCount == 0 && attempt == 1
 		err := retryOverloaded(ctx, time.Hour, s.progress.reportRetry, func() (err error) {
-			result, err = s.sendFile(ctx, file)
+			if result, err = s.sendFile(ctx, file, createsDataset); createsDataset && errors.Is(err, node.ErrSyncShrink) {
+				createsDataset = false // Another call has written the dataset since it was listed.
+				result, err = s.sendFile(ctx, file, false)
+			}
 			return err
 		})
 		if file.refusal = nil; errors.Is(err, node.ErrCapacity) || errors.Is(err, node.ErrDiskFull) {
 			file.refusal = fmt.Errorf("%s: %w", file.name, err)
 			return nil
+		} else if errors.Is(err, node.ErrSyncShrink) {
+			return s.handleFileError(file, fileError{addClientHint(err)})
 		} else if err != nil {
 			return s.handleFileError(file, err)
 		}
@@ -111,7 +117,9 @@ func (s *directorySync) writeDataset(ctx context.Context, file *carFile) error {
 		if s.addResult(result); attempt == 1 {
 			s.writtenCount++
 		}
-		s.mutex.Unlock()
+		if s.mutex.Unlock(); createsDataset {
+			return nil
+		}
 		// A newer file may have been synced by another run, which this write then undid.
 		current, err := s.source.FindFile(ctx, file.Path)
 		switch {
@@ -127,22 +135,41 @@ func (s *directorySync) writeDataset(ctx context.Context, file *carFile) error {
 	return nil
 }
 
-func (s *directorySync) sendFile(ctx context.Context, file *carFile) (result node.DatasetResult, err error) {
+// sendFile replaces the dataset of file. With createsDataset it fails with node.ErrSyncShrink if that has any key.
+func (s *directorySync) sendFile(ctx context.Context, file *carFile, createsDataset bool) (result node.DatasetResult, err error) {
 	var roots keyinput.RootList
 	var maxReplacedKeys int64
 	keys := func(yield func(multihash.Multihash, error) bool) {
 		roots = nil
-		s.readFile(ctx, file, roots.AddRoot, func(_, limit int64) { maxReplacedKeys = max(limit, file.heldKeyCount) })(yield)
+		s.readFile(ctx, file, roots.AddRoot, func(_, limit int64) {
+			if !createsDataset {
+				maxReplacedKeys = max(limit, file.heldKeyCount)
+			}
+		})(yield)
 	}
 	// The node repeats the guard, because another call may have written the dataset since it was listed.
 	options := node.DatasetOptions{Replace: true, Version: s.getDatasetVersion(file), AllowEmpty: true, MaxReplacedKeys: &maxReplacedKeys}
-	result, err = s.sendKeys(ctx, file, keys, options)
-	if errors.Is(err, node.ErrSyncShrink) {
-		err = fileError{addClientHint(err)}
-	} else if err == nil && result.Added > 0 && len(roots) > 0 {
-		err = s.client.Prioritize(ctx, roots)
+	if result, err = s.sendKeys(ctx, file, keys, options); err == nil && result.Added > 0 {
+		err = s.prioritizeRoots(ctx, roots)
 	}
 	return result, err
+}
+
+// prioritizeRoots sends roots, or leaves them to the worker that is sending others, so that small files share a request.
+func (s *directorySync) prioritizeRoots(ctx context.Context, roots keyinput.RootList) (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, root := range roots {
+		s.pendingRoots.AddRoot(root)
+	}
+	for err == nil && !s.isSendingRoots && len(s.pendingRoots) > 0 {
+		roots, s.pendingRoots, s.isSendingRoots = s.pendingRoots, nil, true
+		s.mutex.Unlock()
+		err = s.client.Prioritize(ctx, roots)
+		s.mutex.Lock()
+		s.isSendingRoots = false
+	}
+	return err
 }
 
 // sendKeys writes keys to the dataset of file. It streams them if they exceed maxBufferedKeys.

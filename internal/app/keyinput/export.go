@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"regexp"
 	"slices"
@@ -28,8 +29,8 @@ var (
 	keyNamePattern = regexp.MustCompile(`(?i)^\s*(((root|content|payload|data)[_ -]?)?cid|ipfs[_ -]?(pin[_ -]?)?hash|root)\s*$`)
 	// pageStartPattern matches a response of the Pinning Service API or of a service like it.
 	pageStartPattern = regexp.MustCompile(`^\{\s*"count"\s*:\s*[0-9]+\s*,\s*"(results|rows)"`)
-	// annotationNamePattern matches the JSON members that hold a user's own fields, or repeat a key.
-	annotationNamePattern = regexp.MustCompile(`(?i)^(meta|metadata|keyvalues|info|peer_map|shards|deals|parts)$`)
+	// annotationNamePattern matches the JSON members that hold a user's own fields, repeat a key, or describe a container of the content.
+	annotationNamePattern = regexp.MustCompile(`(?i)^(meta|metadata|keyvalues|info|peer_map|shards?|deals?|parts?|pieces?|aggregates?|cars?)$`)
 )
 
 // isJSONExport reports whether text starts as JSON that does not have one CID a line. It consumes nothing.
@@ -101,16 +102,20 @@ type jsonExport struct {
 	decoder  *json.Decoder
 	visit    func(multihash.Multihash) error
 	keyCount int64
-	// extraKeyCount counts the keys of each record after its first.
+	// extraKeyCount counts the keys of each record after its first, and those of a record that an earlier page has too.
 	extraKeyCount int64
 	// declaredCount is the highest "count" of a paged response.
 	declaredCount int64
+	// recordHash covers the strings and numbers of the current record. pageIndexes has the first page of each record of a paged response.
+	recordHash  maphash.Hash
+	pageIndexes map[uint64]int
+	pageIndex   int
 }
 
 func visitJSONExport(text io.Reader, visit func(multihash.Multihash) error) error {
-	export := jsonExport{decoder: json.NewDecoder(io.MultiReader(text, strings.NewReader("\n"), endReader{})), visit: visit}
+	export := jsonExport{decoder: json.NewDecoder(io.MultiReader(text, strings.NewReader("\n"), endReader{})), visit: visit, pageIndexes: map[uint64]int{}}
 	var err error
-	for err == nil {
+	for ; err == nil; export.pageIndex++ {
 		err = export.visitValue(nil)
 	}
 	if errors.Is(err, io.EOF) {
@@ -121,7 +126,7 @@ func visitJSONExport(text io.Reader, visit func(multihash.Multihash) error) erro
 
 func (e *jsonExport) checkCount() error {
 	if recordCount := e.keyCount - e.extraKeyCount; recordCount < e.declaredCount {
-		return fmt.Errorf(`the JSON has "count": %d and %d records; concatenate all of its pages into one input; %w`, e.declaredCount, recordCount, ErrTruncated)
+		return fmt.Errorf(`the JSON has "count": %d and %d distinct records; concatenate all of its pages into one input; %w`, e.declaredCount, recordCount, ErrTruncated)
 	}
 	return nil
 }
@@ -143,10 +148,12 @@ func (e *jsonExport) visitValue(path []string) error {
 	}
 	switch value := token.(type) {
 	case float64:
+		maphash.WriteComparable(&e.recordHash, value)
 		if slices.Equal(path, []string{"count"}) || slices.Equal(path, []string{"data", "count"}) {
 			e.declaredCount = max(e.declaredCount, int64(value))
 		}
 	case string:
+		_, _ = e.recordHash.WriteString(value)
 		if isKeyPath(path) {
 			return e.visitText(value)
 		} else if value != "" && errorMessagePattern.MatchString(fmt.Sprintf("%q:%q", path[len(path)-1], value)) && len(path) <= 2 {
@@ -163,6 +170,9 @@ func (e *jsonExport) visitChildren(path []string, isObject bool) error {
 	isOutermostArray, hasKeylessElement := !isObject && !slices.Contains(path, ""), false
 	for e.decoder.More() {
 		keyCountBeforeChild := e.keyCount
+		if isOutermostArray {
+			e.recordHash.Reset()
+		}
 		var name string
 		if isObject {
 			token, err := e.decoder.Token()
@@ -184,7 +194,7 @@ func (e *jsonExport) visitChildren(path []string, isObject bool) error {
 		}
 		if isOutermostArray {
 			hasKeylessElement = hasKeylessElement || e.keyCount == keyCountBeforeChild
-			e.extraKeyCount += max(e.keyCount-keyCountBeforeChild-1, 0)
+			e.endRecord(e.keyCount - keyCountBeforeChild)
 		}
 		if hasKeylessElement && (len(path) == 0 || e.keyCount > keyCountBefore) {
 			return errKeylessRecord
@@ -197,6 +207,19 @@ func (e *jsonExport) visitChildren(path []string, isObject bool) error {
 		return errKeylessRecord
 	}
 	return nil
+}
+
+// endRecord counts a record that had keyCount keys.
+func (e *jsonExport) endRecord(keyCount int64) {
+	e.extraKeyCount += max(keyCount-1, 0)
+	if keyCount == 0 || e.declaredCount == 0 {
+		return
+	}
+	if firstIndex, isRepeated := e.pageIndexes[e.recordHash.Sum64()]; !isRepeated {
+		e.pageIndexes[e.recordHash.Sum64()] = e.pageIndex
+	} else if firstIndex < e.pageIndex {
+		e.extraKeyCount++
+	}
 }
 
 func (e *jsonExport) visitText(text string) error {

@@ -33,6 +33,7 @@ func TestExportsYieldTheirContentKeys(t *testing.T) {
 		"concatenated pages":  `{"count":2,"rows":[{"ipfs_pin_hash":"$0"}]}` + "\n" + `{"count":2,"rows":[{"ipfs_pin_hash":"$1"}]}`,
 		"nested files":        `{"data":{"files":[{"cid":"$0","keyvalues":{"root":"x"}},{"cid":"$1"}],"next_page_token":"x"}}`,
 		"uploads with shards": `{"root":{"/":"$0"},"shards":[{"/":"$2"}]}` + "\n" + `{"root":{"/":"$1"},"shards":[]}` + "\n",
+		"uploads with pieces": `[{"cid":"$0","piece":{"cid":"$2"},"deal":{"payload_cid":"$0"}},{"car":{"cid":"$2"},"root":"$1"}]`,
 		"a CID on each line":  "[\n{\n\"cid\": \"$0\",\n\"pin_update\": \"$2\"\n},\n{\n\"cid\": \"$1\"\n}\n]\n",
 		"array":               `["$0","$1"]`,
 		"byte order mark":     "\ufeff[{\"CID\":\"$0\"},\r\n{\"CID\":\"$1\",\r\n\"size\":3}]\r\n",
@@ -52,6 +53,7 @@ func TestIncompleteExportsAreRefused(t *testing.T) {
 		`{"count":3,"results":[{"pin":{"cid":"$0"}},{"pin":{"cid":"$1"}}]}`: "concatenate all of its pages",
 		`{"count":3,"results":[{"pin":{"cid":"$0"}}]}`:                      "concatenate all of its pages",
 		`{"count":2,"results":[{"cid":"$0","pin":{"cid":"$0"}}]}`:           "concatenate all of its pages",
+		strings.Repeat(`{"count":2,"rows":[{"id":"a","cid":"$0"}]}`, 2):     "concatenate all of its pages",
 		`{"data":{"count":3,"rows":[{"cid":"$0"},{"cid":"$1"}]}}`:           "concatenate all of its pages",
 		`{"Keys":{"$0":{},"$1":{}`:                                          "may be truncated",
 		`[{"cid":"$0"},{"cid":"$1"},{"name":"a"}]`:                          "has no member",
@@ -63,6 +65,18 @@ func TestIncompleteExportsAreRefused(t *testing.T) {
 	} {
 		_, err := readBothWays(t, []byte(fillTemplate(template)), Options{})
 		require.ErrorContains(t, err, expected, template)
+	}
+}
+
+func TestPinsOfOneCIDCountAsSeveralRecords(t *testing.T) {
+	for _, template := range []string{
+		`{"count":2,"rows":[{"cid":"$0"},{"cid":"$0"}]}`,
+		`{"count":2,"rows":[{"id":"a","cid":"$0"}]}{"count":2,"rows":[{"id":"b","cid":"$0"}]}`,
+		`{"count":2,"rows":[{"id":1,"cid":"$0"}]}{"count":2,"rows":[{"id":2,"cid":"$0"}]}`,
+	} {
+		keys, err := readBothWays(t, []byte(fillTemplate(template)), Options{})
+		require.NoError(t, err, template)
+		require.Len(t, keys, 2, template)
 	}
 }
 
