@@ -21,11 +21,12 @@ const (
 
 	base58Alphabet = "123456789ABCDEFGHJKLMNPQRSTUVWXYZabcdefghijkmnopqrstuvwxyz"
 	// maxBase58Length covers the longest key in whole words.
-	maxBase58Length = 120
+	maxBase58Length     = 120
+	maxLegacyTextLength = 160
 )
 
 // legacyCodecs are tried for a legacy rule, which covers the codec that a key lacks. Each costs one SHA-256 a key.
-var legacyCodecs = []uint64{cid.DagProtobuf, cid.Raw, cid.DagCBOR}
+var legacyCodecs = []byte{cid.DagProtobuf, cid.Raw, cid.DagCBOR}
 
 var lowerBase32 = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
 
@@ -56,16 +57,22 @@ func (t *digestTable) findRule(digest []byte) rule {
 
 // HashLegacyRule returns the digest of the legacy rule for the block of key with codec.
 func HashLegacyRule(codec uint64, key multihash.Multihash) [legacyDigestSize]byte {
+	return sha256.Sum256(appendLegacyText(make([]byte, 0, maxLegacyTextLength), codec, key))
+}
+
+// appendLegacyText appends what a legacy rule hashes.
+func appendLegacyText(text []byte, codec uint64, key multihash.Multihash) []byte {
 	binaryCID := append(binary.AppendUvarint(append(make([]byte, 0, 96), 1), codec), key...)
-	text := lowerBase32.AppendEncode(append(make([]byte, 0, 160), 'b'), binaryCID)
-	return sha256.Sum256(append(text, '/'))
+	return append(lowerBase32.AppendEncode(append(text, 'b'), binaryCID), '/')
 }
 
 // findHashedRule returns the last hashed rule that matches key.
 func (l *List) findHashedRule(key multihash.Multihash) (match rule) {
-	if len(l.legacy.rules) > 0 {
+	if len(l.legacy.rules) > 0 && len(key) >= 3 {
+		text := appendLegacyText(make([]byte, 0, maxLegacyTextLength), cid.Raw, key)
 		for _, codec := range legacyCodecs {
-			digest := HashLegacyRule(codec, key)
+			lowerBase32.Encode(text[1:], []byte{1, codec, key[0], key[1], key[2]}) // Only the first group of 5 bytes differs.
+			digest := sha256.Sum256(text)
 			match = selectLater(match, l.legacy.findRule(digest[:]))
 		}
 	}
