@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep/internal/app/apitest"
+	"github.com/keysweep/keysweep/internal/app/daemon"
 	"github.com/keysweep/keysweep/internal/app/httpapi"
 )
 
@@ -48,7 +49,7 @@ func (b *lockedBuffer) String() string {
 
 func runWithLog(ctx context.Context, stdin io.Reader, output io.Writer, stderr *lockedBuffer, args ...string) commandResult {
 	var stdout strings.Builder
-	root := newRootCommand(vfs.Default)
+	root := newRootCommand(vfs.Default, daemon.DialMember)
 	root.SetIn(stdin)
 	root.SetOut(io.MultiWriter(&stdout, output))
 	root.SetErr(stderr)

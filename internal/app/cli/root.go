@@ -12,15 +12,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
+
+	"github.com/keysweep/keysweep/internal/cluster/rpc"
 )
 
 // Main runs the program with the given arguments, on the process's standard
-// streams, and returns its exit code. Data directories are opened in fs.
-func Main(args []string, fs vfs.FS) int {
+// streams, and returns its exit code. Data directories are opened in fs, and connections to other members with dialMember.
+func Main(args []string, fs vfs.FS, dialMember rpc.DialFunc) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // A second signal terminates the process.
-	return executeCommand(ctx, newRootCommand(fs), args)
+	return executeCommand(ctx, newRootCommand(fs, dialMember), args)
 }
 
 // GetVersion returns the module version that the Go toolchain recorded in the executable.
@@ -31,7 +33,7 @@ func GetVersion() string {
 	return "(devel)"
 }
 
-func newRootCommand(fs vfs.FS) *cobra.Command {
+func newRootCommand(fs vfs.FS, dialMember rpc.DialFunc) *cobra.Command {
 	root := &cobra.Command{
 		Use: "keysweep",
 		Long: `keysweep keeps a set of CIDs findable in a libp2p Kademlia network.
@@ -45,7 +47,7 @@ Start a node with "keysweep serve", then control it with the other commands.
 	}
 	root.SetFlagErrorFunc(explainFlagError)
 	root.AddCommand(
-		newServeCommand(fs),
+		newServeCommand(fs, dialMember),
 		newProvideCommand(),
 		newRemoveCommand(),
 		newSyncCommand(),

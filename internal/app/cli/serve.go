@@ -16,6 +16,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/app/daemon"
 	"github.com/keysweep/keysweep/internal/app/units"
+	"github.com/keysweep/keysweep/internal/cluster/rpc"
 	"github.com/keysweep/keysweep/internal/node"
 )
 
@@ -48,8 +49,9 @@ type serveOptions struct {
 	limits        currentLimits
 }
 
-func newServeCommand(fs vfs.FS) *cobra.Command {
-	command, _ := buildServeCommand(fs)
+func newServeCommand(fs vfs.FS, dialMember rpc.DialFunc) *cobra.Command {
+	command, options := buildServeCommand(fs)
+	options.config.Cluster.Dial = dialMember
 	return command
 }
 

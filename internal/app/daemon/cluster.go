@@ -18,6 +18,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/keysweep/keysweep/internal/cluster/registry"
+	"github.com/keysweep/keysweep/internal/cluster/rpc"
 	"github.com/keysweep/keysweep/internal/replication/bucket"
 	"github.com/keysweep/keysweep/internal/replication/replica"
 )
@@ -36,6 +37,8 @@ type ClusterConfig struct {
 	// Listener accepts the other members, which reach it at Address.
 	Listener      net.Listener
 	Address, Zone string
+	// Dial connects to the Address of another member.
+	Dial rpc.DialFunc
 	// Weight is positive, and the member's capacity relative to the others'.
 	Weight float64
 }

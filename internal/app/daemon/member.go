@@ -17,6 +17,11 @@ import (
 
 const memberDialTimeout = 2 * time.Second
 
+// DialMember is the ClusterConfig.Dial of the keysweep program.
+func DialMember(ctx context.Context, network, address string) (net.Conn, error) {
+	return (&net.Dialer{Timeout: memberDialTimeout}).DialContext(ctx, network, address)
+}
+
 // runMember is Run for a member of a cluster. It has a host and a Bitswap server for each provider.
 func runMember(ctx context.Context, config Config, listener net.Listener, output io.Writer) (err error) {
 	closeOnReturn := func(closer io.Closer) { err = errors.Join(err, closer.Close()) }
@@ -50,7 +55,7 @@ func runMember(ctx context.Context, config Config, listener net.Listener, output
 
 	memberConfig := member.Config{
 		Bucket: cluster.Bucket, Lease: config.Replication.Lease, Address: cluster.Address, Zone: cluster.Zone, Weight: cluster.Weight,
-		Version: config.Version, Dial: (&net.Dialer{Timeout: memberDialTimeout}).DialContext, Logger: logger,
+		Version: config.Version, Dial: cluster.Dial, Logger: logger,
 	}
 	for index, p := range processes {
 		memberConfig.Providers = append(memberConfig.Providers, member.Provider{

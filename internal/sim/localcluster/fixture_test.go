@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep/internal/app/cli"
+	"github.com/keysweep/keysweep/internal/app/daemon"
 	"github.com/keysweep/keysweep/internal/cluster/member"
 	"github.com/keysweep/keysweep/internal/sim/localcluster"
 	"github.com/keysweep/keysweep/internal/sim/runner"
@@ -27,7 +28,7 @@ const (
 
 func TestMain(m *testing.M) {
 	if runner.ExitIfChild(); len(os.Args) > 1 && os.Args[1] == clientCommand {
-		os.Exit(cli.Main(os.Args[2:], vfs.Default))
+		os.Exit(cli.Main(os.Args[2:], vfs.Default, daemon.DialMember))
 	}
 	os.Exit(m.Run())
 }

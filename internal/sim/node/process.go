@@ -20,6 +20,7 @@ import (
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apiclient"
 	"github.com/keysweep/keysweep/internal/app/cli"
+	"github.com/keysweep/keysweep/internal/app/daemon"
 	"github.com/keysweep/keysweep/internal/sim/child"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 )
@@ -42,7 +43,7 @@ func RunProgram(arguments []string) (exitCode int) {
 			_ = child.Acknowledge() // The parent reports a missing one.
 		}
 	}()
-	return cli.Main(arguments, injector.wrapFS(vfs.Default))
+	return cli.Main(arguments, injector.wrapFS(vfs.Default), daemon.DialMember)
 }
 
 // Process supervises one "keysweep serve" process. It is safe for concurrent use.
