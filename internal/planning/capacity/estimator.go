@@ -6,7 +6,8 @@ import "time"
 type Activity struct {
 	Elapsed                           time.Duration
 	RecordCount, AcknowledgementCount uint64
-	StreamCount                       int
+	// StreamCount is the planner's running transfers, and PeerCount its live peers, each of which takes at most one.
+	StreamCount, PeerCount int
 	// IsBacklogged is set if a transfer waited for the Concurrency, and dials were no bottleneck.
 	// IsSessionBound is set if work waited for a session.
 	IsBacklogged, IsSessionBound bool
@@ -68,7 +69,7 @@ func (e *Estimator) Close() {
 func (e *Estimator) Advance(activity Activity) {
 	e.link.mutex.Lock()
 	defer e.link.mutex.Unlock()
-	current := demand{streams: activity.StreamCount}
+	current := demand{streams: activity.StreamCount, peers: activity.PeerCount}
 	if activity.IsBacklogged {
 		current.backlogged = 1
 	}
@@ -84,6 +85,7 @@ func (e *Estimator) Advance(activity Activity) {
 func (e *Estimator) setDemand(current demand) {
 	total := &e.link.demand
 	total.streams += current.streams - e.demand.streams
+	total.peers += current.peers - e.demand.peers
 	total.backlogged += current.backlogged - e.demand.backlogged
 	total.waiting += current.waiting - e.demand.waiting
 	e.demand = current

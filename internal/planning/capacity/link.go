@@ -86,8 +86,8 @@ func (l linkLimits) isRaisedBy(current linkLimits) bool {
 	return current.getMaxRate() > minGain*l.getMaxRate() || l.MaxSessions > 0 && float64(current.MaxSessions) > minGain*float64(l.MaxSessions)
 }
 
-// demand counts running transfers, and the planners whose work waits for the Concurrency, and for that or a session.
-type demand struct{ streams, backlogged, waiting int }
+// demand counts running transfers, live peers, and the planners whose work waits for the Concurrency, and for that or a session.
+type demand struct{ streams, peers, backlogged, waiting int }
 
 // sample is the sums over one period of measurement.
 type sample struct {
@@ -170,6 +170,9 @@ func (l *Link) finishSample(streamCount float64) {
 	areSessionsBusy := s.waitingTime.Seconds() >= minBackloggedShare*seconds &&
 		s.longChunkSeconds >= minBusyShare*float64(l.limits.MaxSessions)*seconds && (!isBacklogged || streamLimit >= l.limits.MaxSessions)
 	if !isBacklogged && !areSessionsBusy {
+		if arePeersBusy := streamCount >= minBusyShare*float64(l.demand.peers) && s.longChunkSeconds >= minBusyShare*s.streamSeconds; arePeersBusy {
+			l.search.lowerUnreachedLimit(rate.Net, streamCount)
+		}
 		return
 	}
 	step := searchStep{

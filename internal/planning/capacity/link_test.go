@@ -17,9 +17,9 @@ const queryOverhead = 1.3
 // link delivers streamRate records per second on each stream, up to rate. Work is available for maxStreams streams of each planner.
 type link struct {
 	rate, streamRate, maxStreams int
-	// maxSessions is 0 for a cap that is never reached. maxRate is the bandwidth limit.
-	maxSessions int
-	maxRate     float64
+	// maxSessions and peerCount are 0 for numbers that are never reached. maxRate is the bandwidth limit.
+	maxSessions, peerCount int
+	maxRate                float64
 }
 
 // process is the planners of one capacity.Link. Its methods are those of the first.
@@ -63,7 +63,7 @@ func (l link) run(p *process, duration time.Duration) (rate, streamCount float64
 			p.send(e, queryOverhead*recordCount, capacity.Activity{
 				Elapsed: step, RecordCount: uint64(recordCount), AcknowledgementCount: uint64(streams[planner]), StreamCount: streams[planner],
 				IsBacklogged: hasWork && streams[planner] == e.GetConcurrency().Streams, IsSessionBound: hasWork && total >= maxSessions,
-				MaxSessions: maxSessions, MaxRate: l.maxRate,
+				MaxSessions: maxSessions, MaxRate: l.maxRate, PeerCount: cmp.Or(l.peerCount, 1e6),
 			})
 			for range streams[planner] {
 				e.UpdatePeerRate(0, e.StartChunk(), int(recordCount)/streams[planner], step, chunkTime)
@@ -101,6 +101,19 @@ func TestLightLoadIsNotTakenForALimit(t *testing.T) {
 	link{rate: 1e6, streamRate: 30, maxStreams: 2}.run(e, 10*time.Hour)
 	require.InEpsilon(t, 1800, e.GetRate(), 0.01)
 	require.Zero(t, e.getLimit())
+}
+
+func TestLinkIsMeasuredAfterTheStreamLimitHasExceededThePeerCount(t *testing.T) {
+	e, l := newProcess(1), link{rate: 1e6, streamRate: 100, maxStreams: 45, peerCount: 45}
+	rate, _ := l.run(e, 4*time.Hour)
+	require.Greater(t, rate, 0.8*4500)
+	require.Zero(t, e.getLimit(), "every further stream adds its rate")
+
+	l.rate = 1000
+	rate, streamCount := l.run(e, 2*time.Hour)
+	require.InEpsilon(t, l.rate, e.getLimit(), 0.1)
+	require.Greater(t, rate, 0.8*float64(l.rate))
+	require.Less(t, streamCount, 30.0)
 }
 
 func TestLinkRateFollowsTheLink(t *testing.T) {

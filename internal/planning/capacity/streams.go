@@ -94,6 +94,11 @@ func (s *streamSearch) advance(step searchStep) (isSaturated bool) {
 			s.limit, s.scalableStreams = max(s.limit/2, minStreamLimit), 0
 		}
 	case phaseDecrease:
+		if step.rate >= minStep*s.baselineRate {
+			// The baseline had less work, or a slower link.
+			s.doubleLimit(step)
+			return false
+		}
 		hasRateFallen := minGain*step.rate < s.baselineRate
 		isSaturated = !hasRateFallen && minStep*step.streamCount <= s.baselineStreams
 		if !hasRateFallen && s.limit > minStreamLimit {
@@ -108,6 +113,18 @@ func (s *streamSearch) advance(step searchStep) (isSaturated bool) {
 		}
 	}
 	return isSaturated
+}
+
+// lowerUnreachedLimit enters a sample in which most peers had a stream, and no work waited. A limit near the number of peers
+// never makes work wait, so the search would end there, and the link would not be measured again.
+func (s *streamSearch) lowerUnreachedLimit(rate, streamCount float64) {
+	streams := min(s.limit, int(streamCount))
+	if streams <= initialStreamLimit {
+		return
+	}
+	if s.steadyCount++; s.phase != phaseSteady || s.steadyCount >= steadySampleCount {
+		s.phase, s.limit, s.baselineRate, s.baselineStreams = phaseDecrease, streams/2, rate, streamCount
+	}
 }
 
 func (s *streamSearch) doubleLimit(step searchStep) {

@@ -142,7 +142,7 @@ func (p *Planner) Advance(tick Tick) {
 		Elapsed: tick.Elapsed, RecordCount: tick.RecordCount, AcknowledgementCount: tick.AcknowledgementCount,
 		BytesSent: tick.BytesSent, RecordSize: tick.RecordSize, MaxSessions: p.env.limits.MaxSessions, MaxRate: p.env.limits.RecordRate,
 		StreamCount: p.env.queue.CountStreams(), IsBacklogged: p.dispatch.isBacklogged, IsSessionBound: !p.env.queue.HasFreeSession() || tick.HasConnectionWaiters,
-		WasPaused: p.env.clock.Since(p.dispatch.nextReview) > p.env.periods.chunk/2 || !p.IsOnline(),
+		PeerCount: len(p.env.table.Live()), WasPaused: p.env.clock.Since(p.dispatch.nextReview) > p.env.periods.chunk/2 || !p.IsOnline(),
 	})
 	if tick.Delay > p.env.periods.survey || p.env.clock.Since(p.dispatch.onlineAt) > p.env.periods.survey {
 		p.env.faultEndedAt = p.env.clock.Now()
