@@ -13,8 +13,9 @@ const (
 // replies. It takes the median of recent replies, so that false replies,
 // clustered peer IDs and early samples cannot skew it for long. The zero value is ready to use.
 type SizeEstimator struct {
-	samples     [estimateWindow]float64
-	sampleCount int
+	// samples is a ring buffer, and sorted has the same values in ascending order.
+	samples, sorted [estimateWindow]float64
+	sampleCount     int
 }
 
 // Observe records the closest peers that a lookup of target returned.
@@ -27,7 +28,15 @@ func (e *SizeEstimator) Observe(target Position, closest []Position) {
 		radius = max(radius, position^target)
 	}
 	// Among N peers the distance to the k-th closest is gamma distributed, with a median of (k - 1/3) / N.
-	e.samples[e.sampleCount%estimateWindow] = (float64(len(closest)) - 1.0/3) * (1 << PositionBits) / (float64(radius) + 1)
+	sample := (float64(len(closest)) - 1.0/3) * (1 << PositionBits) / (float64(radius) + 1)
+	slot, sorted := &e.samples[e.sampleCount%estimateWindow], e.sorted[:min(e.sampleCount, estimateWindow)]
+	if len(sorted) == estimateWindow {
+		index, _ := slices.BinarySearch(sorted, *slot)
+		sorted = slices.Delete(sorted, index, index+1)
+	}
+	index, _ := slices.BinarySearch(sorted, sample)
+	_ = slices.Insert(sorted, index, sample) // e.sorted has the capacity.
+	*slot = sample
 	e.sampleCount++
 }
 
@@ -45,9 +54,5 @@ func (e *SizeEstimator) EstimateLowerQuartile() int {
 
 // findQuantile returns the sample that 1/divisor of the samples are below.
 func (e *SizeEstimator) findQuantile(divisor int) int {
-	if e.sampleCount == 0 {
-		return 0
-	}
-	sorted := slices.Sorted(slices.Values(e.samples[:min(e.sampleCount, estimateWindow)]))
-	return int(sorted[len(sorted)/divisor])
+	return int(e.sorted[min(e.sampleCount, estimateWindow)/divisor])
 }

@@ -68,7 +68,10 @@ func reduceBranch(tree []byte, start, middle int) []byte {
 }
 
 // Set returns the positions of r.
-func (r Range) Set() Set { return newSet(r.appendTree(nil, Prefix{})) }
+func (r Range) Set() Set {
+	var buffer [stackTreeSize]byte
+	return newSet(r.appendTree(buffer[:0], Prefix{}))
+}
 
 func (r Range) appendTree(tree []byte, prefix Prefix) []byte {
 	bounds := prefix.Range()
@@ -76,9 +79,11 @@ func (r Range) appendTree(tree []byte, prefix Prefix) []byte {
 	if inside || bounds.Last < r.First || bounds.First > r.Last {
 		return appendLeaf(tree, inside)
 	}
-	return appendBranch(tree, prefix.Length, func(tree []byte, bit int) []byte {
-		return r.appendTree(tree, prefix.Split()[bit])
-	})
+	// The closure of appendBranch would move tree to the heap.
+	halves, start := prefix.Split(), len(tree)
+	tree = r.appendTree(append(tree, prefix.Length), halves[0])
+	middle := len(tree)
+	return reduceBranch(r.appendTree(tree, halves[1]), start, middle)
 }
 
 // SelectParts divides p into len(isSelected) equal parts, which must be a power of two, and returns the selected ones.

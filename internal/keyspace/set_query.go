@@ -19,30 +19,51 @@ func (s Set) FindRun(position Position) (member bool, last Position) {
 }
 
 // FindNext returns the first position of s at or after from.
-func (s Set) FindNext(from Position) (Position, bool) { return s.findNextIn(Prefix{}, from) }
-
-func (s Set) findNextIn(prefix Prefix, from Position) (Position, bool) {
-	if s.IsEmpty() || prefix.Range().Last < from {
+func (s Set) FindNext(from Position) (Position, bool) {
+	if s.IsEmpty() {
 		return 0, false
 	}
-	if s.IsFull() {
+	return findNextInTree(s.tree, Prefix{}, from)
+}
+
+// findNextInTree is FindNext within prefix, for the tree at the start of data.
+func findNextInTree(data string, prefix Prefix, from Position) (Position, bool) {
+	root := data[0]
+	if root == emptyLeaf || prefix.Range().Last < from {
+		return 0, false
+	} else if root == fullLeaf {
 		return max(prefix.Start, from), true
 	}
-	halves, prefixes := s.Split(prefix.Length), prefix.Split()
-	if position, ok := halves[0].findNextIn(prefixes[0], from); ok {
+	halves, testsBit := prefix.Split(), root == prefix.Length
+	if testsBit {
+		data = data[1:]
+	}
+	if position, ok := findNextInTree(data, halves[0], from); ok {
 		return position, true
 	}
-	return halves[1].findNextIn(prefixes[1], from)
+	if testsBit {
+		data = data[measureTree(data):]
+	}
+	return findNextInTree(data, halves[1], from)
 }
 
 // Fraction returns the share of the keyspace that s covers.
 func (s Set) Fraction() float64 {
-	depth := s.getRoot()
-	if depth >= PositionBits {
-		return float64(depth - emptyLeaf)
+	if s.IsEmpty() {
+		return 0
 	}
-	halves := s.Split(depth)
-	return (halves[0].Fraction() + halves[1].Fraction()) / 2
+	fraction, _ := measureFraction(s.tree)
+	return fraction
+}
+
+// measureFraction returns the Fraction of the tree at the start of data, and what follows that tree.
+func measureFraction(data string) (fraction float64, rest string) {
+	if data[0] >= PositionBits {
+		return float64(data[0] - emptyLeaf), data[1:]
+	}
+	lower, rest := measureFraction(data[1:])
+	upper, rest := measureFraction(rest)
+	return (lower + upper) / 2, rest
 }
 
 // Bounds returns the longest prefix that contains s.

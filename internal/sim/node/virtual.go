@@ -6,6 +6,7 @@ import (
 	"iter"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,7 +24,7 @@ import (
 
 const virtualDataDirectory = "/data"
 
-// Virtual is an announcer on an in-memory network and a crashable in-memory
+// Virtual is an announcer on an in-memory network and an in-memory
 // file system. Start, Apply and Close must not overlap; the rest may.
 type Virtual struct {
 	// NewNetwork returns the network for one start of the node.
@@ -74,7 +75,13 @@ func (c Config) GetVirtualSettings() (peer.ID, keysweepnode.Config, error) {
 // Start starts the node.
 func (v *Virtual) Start(_ context.Context, config Config) (Endpoint, error) {
 	if v.fs == nil {
-		v.fs, v.random = vfs.NewCrashableMem(), rand.New(rand.NewPCG(config.Scenario.Seed, uint64(config.Index)))
+		v.fs, v.random = vfs.NewMem(), rand.New(rand.NewPCG(config.Scenario.Seed, uint64(config.Index)))
+		// A crashable file system copies a whole file at each sync.
+		if slices.ContainsFunc(config.Scenario.Events, func(event scenario.Event) bool {
+			return event.Action == scenario.ActionKill && event.Nodes.Contains(config.Index)
+		}) {
+			v.fs = vfs.NewCrashableMem()
+		}
 	}
 	if err := v.ledger.applyEdit(v.fs, virtualDataDirectory, config.Ledger); err != nil {
 		return Endpoint{}, err

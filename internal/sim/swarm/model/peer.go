@@ -125,6 +125,9 @@ func (p *Peer) ListProviders(key []byte) (providers []peer.AddrInfo, err error) 
 
 // hasRecords is HasRecord for each of keys.
 func (p *Peer) hasRecords(provider peer.ID, keys [][]byte) (held []bool, err error) {
+	if !p.Spec.Batch {
+		return p.Records.HasRecords(provider, keys), nil
+	}
 	held = make([]bool, len(keys))
 	for index := 0; index < len(keys) && err == nil; index++ {
 		held[index], err = p.HasRecord(provider, keys[index])

@@ -95,24 +95,45 @@ type Record struct {
 
 // ListRecords returns the records of key.
 func (s *Store) ListRecords(key []byte) (records []Record) {
-	keyHash, sampled := s.config.HashKey(key)
 	now := time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.filter.advanceEpoch(s.getEpoch(now))
 	for _, provider := range s.providers {
-		hash := keyHash ^ xxhash.Sum64String(string(provider))
-		receivedAt := s.receiptTimes[hash]
-		if !sampled && slices.Contains(s.restored, provider) {
-			receivedAt = now.UnixNano()
-		} else if !sampled {
-			receivedAt = (s.getEpoch(now) - s.filter.findAge(hash)) * (s.ttl / epochsPerTTL)
-		}
-		if now.UnixNano()-receivedAt < s.ttl {
+		if receivedAt, isHeld := s.findRecord(provider, key, now); isHeld {
 			records = append(records, Record{provider, receivedAt})
 		}
 	}
 	return records
+}
+
+// HasRecords reports for each of keys whether ListRecords names provider.
+func (s *Store) HasRecords(provider peer.ID, keys [][]byte) []bool {
+	held, now := make([]bool, len(keys)), time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.filter.advanceEpoch(s.getEpoch(now))
+	if slices.Contains(s.providers, provider) {
+		for index, key := range keys {
+			_, held[index] = s.findRecord(provider, key, now)
+		}
+	}
+	return held
+}
+
+// findRecord returns Record.ReceivedAt, and whether the record exists and is unexpired.
+func (s *Store) findRecord(provider peer.ID, key []byte, now time.Time) (receivedAt int64, isHeld bool) {
+	keyHash, sampled := s.config.HashKey(key)
+	hash := keyHash ^ xxhash.Sum64String(string(provider))
+	switch {
+	case sampled:
+		receivedAt = s.receiptTimes[hash]
+	case slices.Contains(s.restored, provider):
+		receivedAt = now.UnixNano()
+	default:
+		receivedAt = (s.getEpoch(now) - s.filter.findAge(hash)) * (s.ttl / epochsPerTTL)
+	}
+	return receivedAt, now.UnixNano()-receivedAt < s.ttl
 }
 
 // Clear deletes all records.
