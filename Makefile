@@ -24,7 +24,10 @@ test-scenarios-%: build
 MANY_PEERS = node-faults crashes resize churn faulty-peers mixed pause public-network
 REDUCED = $(wildcard scenarios/reduced/*.yaml)
 LONGEST = scenarios/virtual/ingest.yaml
-FULL_SIZE = $(filter-out $(LONGEST) $(MANY_PEERS:%=scenarios/virtual/%.yaml) $(subst /reduced/,/virtual/,$(REDUCED)),$(wildcard scenarios/virtual/*.yaml))
+# These take over 2 minutes each, and start first.
+LONG = $(patsubst %,scenarios/virtual/%.yaml,small-calls-during-load low-connection-cap catch-up-on-slow-link downtime-12h-busy-link long-interval \
+	record-cost-transient ip-limits ingest-burst long-interval-transient resends-starve-new-keys churn-above-the-link datasets low-rate-ingest-dials small-network)
+FULL_SIZE = $(filter-out $(LONGEST) $(LONG) $(MANY_PEERS:%=scenarios/virtual/%.yaml) $(subst /reduced/,/virtual/,$(REDUCED)),$(wildcard scenarios/virtual/*.yaml))
 
 # These have shown a defect. Each must pass unless EXPECTED_FAILURES names it. Seeds 2433, 10536 and 10790 fail only in some runs.
 KNOWN_CASES = $(addprefix seed-,249 1870 3405 4837 10589) $(patsubst scenarios/%.yaml,%,$(wildcard scenarios/open/*.yaml))
@@ -48,7 +51,7 @@ test-virtual:
 	$(MAKE) -j 4 test-virtual-small test-virtual-large test-virtual-longest test-virtual-known
 
 test-virtual-small: build
-	bin/keysweep-sim suite $(FULL_SIZE) $(REDUCED) --seeds 1-78
+	bin/keysweep-sim suite $(LONG) $(REDUCED) $(FULL_SIZE) --seeds 1-78
 
 test-virtual-large: build
 	bin/keysweep-sim suite $(MANY_PEERS:%=virtual/%) --set network.peers=1000 --set traffic.0.keys=50000 --set oracle.sample_keys=2000

@@ -8,15 +8,13 @@ declare -A step_names=() step_cores=()
 failed_steps=()
 
 # start_step NAME CORE_COUNT COMMAND... waits for CORE_COUNT free cores, or for all if there are fewer, and starts COMMAND on them.
-# With a CORE_COUNT of 0, COMMAND uses the time that the other steps leave on every core.
 start_step() {
 	local name=$1 core_count=$(($2 < total_core_count ? $2 : total_core_count))
 	shift 2
 	while ((${#free_cores[@]} < core_count)); do finish_step; done
-	local cores=("${free_cores[@]:0:core_count}") launcher=(chrt --idle 0)
+	local cores=("${free_cores[@]:0:core_count}")
 	free_cores=("${free_cores[@]:core_count}")
-	if ((core_count > 0)); then launcher=(taskset --cpu-list "$(tr ' ' , <<<"${cores[*]}")"); fi
-	"${launcher[@]}" bash -c 'printf -v TIMEFORMAT "\n%s" "%0R s, %0U s of user CPU"; time "$@"' "$name" "$@" >"$log_directory/$name" 2>&1 </dev/null &
+	taskset --cpu-list "$(tr ' ' , <<<"${cores[*]}")" bash -c 'printf -v TIMEFORMAT "\n%s" "%0R s, %0U s of user CPU"; time "$@"' "$name" "$@" >"$log_directory/$name" 2>&1 </dev/null &
 	step_names[$!]=$name
 	step_cores[$!]=${cores[*]}
 }
@@ -43,10 +41,15 @@ finish_steps_except() {
 	while grep -qvx -e "${1:-}" -e '' <<<"$(printf '%s\n' "${step_names[@]}")"; do finish_step; done
 }
 
-# report_steps prints the time of each step, and fails if one has failed.
+# report_steps prints the time of each step, and fails if one has failed. Failures come last, for logs that keep only their end.
 report_steps() {
 	echo "=== summary after $SECONDS s on $total_core_count cores"
 	cat "$log_directory/summary"
+	for name in "${failed_steps[@]}"; do
+		echo "=== failures of $name"
+		grep -vE '^(ok|\?|pass) ' "$log_directory/$name" | cut -c 1-400 | tail -n 40
+		grep -E -m 4 -A 12 -e '--- FAIL|^panic:|^fatal error:|DATA RACE' "$log_directory/$name" | cut -c 1-400 || true
+	done
 	rm -r "$log_directory"
 	((${#failed_steps[@]} == 0))
 }

@@ -39,10 +39,12 @@ type suite struct {
 	// expectedFailures maps a scenario's name to the pattern of its failures.
 	expectedFailures map[string]*regexp.Regexp
 
-	// mutex guards output and summary.
+	// mutex guards the fields below.
 	mutex   sync.Mutex
 	output  io.Writer
 	summary report.Summary
+	// defects is the output of the runs whose result was not as expected.
+	defects []string
 }
 
 func newSuiteCommand() *cobra.Command {
@@ -138,6 +140,9 @@ func (s *suite) runAll(command *cobra.Command, names []string) error {
 		group.Go(func() error { return s.judgeScenario(groupCtx, fmt.Sprint(seedPrefix, seed)) })
 	}
 	err = group.Wait()
+	if len(s.defects) > 0 {
+		fmt.Fprintf(s.output, "\nFailed runs:\n%s\n", strings.Join(s.defects, "\n"))
+	}
 	fmt.Fprint(s.output, s.summary.String())
 	if err = cmp.Or(ctx.Err(), err); err == nil && !s.summary.IsPassed() {
 		return errFailed
@@ -179,9 +184,14 @@ func (s *suite) recordResult(name string, result *report.Report, cpuTime time.Du
 	} else {
 		line, isExpected = s.summary.AddRun(name, result, cpuTime), result.Passed
 	}
-	if fmt.Fprintln(s.output, line); !isExpected {
-		fmt.Fprintln(s.output, "    files:", directory)
+	if !isExpected {
+		for _, example := range result.ListViolationExamples() {
+			line += "\n      " + example
+		}
+		line += "\n    files: " + directory
+		s.defects = append(s.defects, line)
 	}
+	fmt.Fprintln(s.output, line)
 	return isExpected
 }
 
@@ -203,6 +213,8 @@ func (s *suite) runOne(ctx context.Context, name, directory string) (result *rep
 		return nil, 0, err
 	}
 	child := exec.CommandContext(ctx, executable, "run", source, "--quiet", "--json", reportPath, "--work-dir", directory)
+	// The heaps are small, and collecting them less often saves a tenth of the CPU time.
+	child.Env = append([]string{"GOGC=400"}, os.Environ()...)
 	for _, override := range s.overrides {
 		child.Args = append(child.Args, "--set", override)
 	}

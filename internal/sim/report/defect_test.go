@@ -88,6 +88,8 @@ func TestWindowCoversOnlyItsSnapshots(t *testing.T) {
 		{"from 0s to 44s, min_holders is 20, expected at least 20", true}, {"from 0s to 44s, dials_per_peer is 33, expected at most 34", true},
 		{"from 44s to 55s, min_holders is 9, expected at least 20", false}, {"from 44s to 55s, dials_per_peer is 33, expected at most 34", true},
 	}, report.Expectations)
+	require.Equal(t, scenario.MetricMinHolders, report.ClosestBound.Metric)
+	require.InDelta(t, -0.55, report.ClosestBound.Share, 1e-9)
 }
 
 func TestOverloadDoesNotExcuseTheUnadjustedShare(t *testing.T) {

@@ -24,6 +24,8 @@ type Report struct {
 	UncheckedNodes []UncheckedNode `json:"unchecked_nodes"`
 	// Expectations has the scenario's bounds on Metrics.
 	Expectations []Expectation `json:"expectations"`
+	// ClosestBound is the smallest margin of the Expectations.
+	ClosestBound Margin `json:"closest_bound,omitzero"`
 	// SavedKeys counts the keys that all nodes listed at the end.
 	SavedKeys uint64 `json:"saved_keys"`
 	// FinalHolders counts the sampled keys by their number of holders at the end.

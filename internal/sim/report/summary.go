@@ -14,6 +14,9 @@ import (
 // maxChanceShare bounds the share of all checks of P2 that may fail by chance.
 const maxChanceShare = 1e-6
 
+// maxPrintedMargin is the Margin.Share below which a run's line names the metric.
+const maxPrintedMargin = 0.3
+
 // classKnown is the result of a run that failed as expected.
 const classKnown = "known"
 
@@ -71,6 +74,9 @@ func (s *Summary) countRun(class, name string, run *Report, cpuTime time.Duratio
 		if value, isSet := run.Metrics[column.metric]; isSet {
 			line += fmt.Sprintf("  %s %.3g", column.label, value)
 		}
+	}
+	if closest := run.ClosestBound; closest.Metric != "" && closest.Share < maxPrintedMargin {
+		line += fmt.Sprintf("  margin of %s %.1f%%", closest.Metric, 100*closest.Share)
 	}
 	return strings.Join(append([]string{line}, run.Failures...), "\n    ")
 }

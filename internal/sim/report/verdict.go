@@ -87,6 +87,9 @@ func (r *Report) checkFindability(settings scenario.Oracle) {
 // Compare attaches the second run of a comparison, and checks the change of each bounded metric.
 func (r *Report) Compare(second *Report, comparison scenario.Comparison) {
 	r.Comparison = second
+	if closest := second.ClosestBound; closest.Metric != "" && closest.Share < r.ClosestBound.Share {
+		r.ClosestBound = closest
+	}
 	for _, failure := range second.Failures {
 		r.addFailure("second run: %s", failure)
 	}
@@ -121,4 +124,14 @@ func (p Promises) listResults() []namedResult {
 		{"P1 durability", p.P1}, {"P2 findability", p.P2}, {"P3 removal", p.P3},
 		{"P4 limits", p.P4}, {"P5 overload", p.P5}, {"P6 stats", p.P6},
 	}
+}
+
+// ListViolationExamples returns the first violation of each promise and of the floor.
+func (r *Report) ListViolationExamples() (examples []string) {
+	for _, check := range append(r.Promises.listResults(), namedResult{"floor", r.Floor.Node}) {
+		if len(check.result.Examples) > 0 {
+			examples = append(examples, check.name+": "+check.result.Examples[0])
+		}
+	}
+	return examples
 }

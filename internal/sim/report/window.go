@@ -36,6 +36,26 @@ func (r *Report) checkBounds(measured *Report, bounds map[scenario.Metric]scenar
 		if bound := bounds[metric]; bound != (scenario.Bound{}) {
 			value, isSet := measured.Metrics[metric]
 			r.addExpectation(isSet && bound.Contains(value), fmt.Sprintf("%s%s is %s, expected %v", prefix, metric, measured.formatMetric(metric), bound))
+			r.ClosestBound.update(metric, value, bound)
+		}
+	}
+}
+
+// Margin is the distance of a metric from its bound. The zero value has no metric.
+type Margin struct {
+	Metric scenario.Metric `json:"metric"`
+	// Share is the distance over the bound. It is negative if the bound is violated.
+	Share float64 `json:"share"`
+}
+
+// update replaces m by the margin of value if that is smaller. A value that equals its bound is a count or a share that must be exact.
+func (m *Margin) update(metric scenario.Metric, value float64, bound scenario.Bound) {
+	for sign, limit := range map[float64]*float64{1: bound.Max, -1: bound.Min} {
+		if limit == nil || *limit == 0 || *limit == value {
+			continue
+		}
+		if share := sign * (1 - value / *limit); m.Metric == "" || share < m.Share {
+			*m = Margin{metric, share}
 		}
 	}
 }
