@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,13 +12,9 @@ import (
 	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
-const (
-	// changeDelayPerPrefix16 spaces reads of the keystore's changes by their size,
-	// so that one key is planned at once and a stream of keys in batches.
-	changeDelayPerPrefix16 = 100 * time.Microsecond
-	// prefixesPerTurn is how many changed 16-bit prefixes the planner takes between two yields.
-	prefixesPerTurn = 2048
-)
+// changeDelayPerPrefix16 spaces reads of the keystore's changes by their size,
+// so that one key is planned at once and a stream of keys in batches.
+const changeDelayPerPrefix16 = 100 * time.Microsecond
 
 // priorityQueue holds the keys that wait for the planner's priority lane.
 type priorityQueue struct {
@@ -54,13 +49,13 @@ func (e *Engine) ReportResentKeys(keys [][]byte) {
 
 // ResendAll sends every record again, as overdue renewals. After an error the records are sent too, but a restart may end that.
 func (e *Engine) ResendAll() error {
-	e.applyEvent((*planner.Planner).ResendAll)
+	e.applyEvent(func(p *planner.Planner) { p.ResendAll(e.yieldMutex) })
 	return e.writeCheckpoint()
 }
 
 // DiscardLedger forgets every acknowledgement, also on disk. After an error it is forgotten too, but a restart may restore it.
 func (e *Engine) DiscardLedger() error {
-	e.applyEvent((*planner.Planner).DiscardLedger)
+	e.applyEvent(func(p *planner.Planner) { p.DiscardLedger(e.yieldMutex) })
 	return e.writeCheckpoint()
 }
 
@@ -107,22 +102,13 @@ func (e *Engine) applyChanges(changes keystore.Changes) {
 	e.applyGrossChanges(changes, keystore.GrossChanges{AddedCounts: make([]int64, len(changes.Prefixes))})
 }
 
-// applyGrossChanges passes changes to the planner, prefixesPerTurn 16-bit prefixes at a time.
+// applyGrossChanges passes changes to the planner.
 func (e *Engine) applyGrossChanges(changes keystore.Changes, gross keystore.GrossChanges) {
-	sequence := ledger.Sequence(changes.Sequence)
-	e.planner.UpdateKeys(sequence, nil, changes.Removed)
-	updates := make([]backlog.Prefix16Update, 0, min(len(changes.Prefixes), prefixesPerTurn))
-	for summaries := range slices.Chunk(changes.Prefixes, prefixesPerTurn) {
-		if len(updates) > 0 {
-			e.config.Scheduler.YieldProcessor()
-		}
-		updates = updates[:0]
-		for index, summary := range summaries {
-			updates = append(updates, backlog.Prefix16Update{Prefix16: summary.Prefix16, Count: summary.Count, Latest: ledger.Sequence(summary.Latest), AddedCount: gross.AddedCounts[index]})
-		}
-		gross.AddedCounts = gross.AddedCounts[len(summaries):]
-		e.planner.UpdateKeys(sequence, updates, changes.Removed)
+	updates := make([]backlog.Prefix16Update, len(changes.Prefixes))
+	for index, summary := range changes.Prefixes {
+		updates[index] = backlog.Prefix16Update{Prefix16: summary.Prefix16, Count: summary.Count, Latest: ledger.Sequence(summary.Latest), AddedCount: gross.AddedCounts[index]}
 	}
+	e.planner.UpdateKeys(ledger.Sequence(changes.Sequence), updates, changes.Removed)
 	restored := make([]backlog.LaneKey, len(changes.Restored))
 	for index, deletion := range changes.Restored {
 		restored[index] = backlog.LaneKey{Position: deletion.Position, RemovedBy: ledger.Sequence(deletion.DeletedBy)}

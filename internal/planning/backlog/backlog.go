@@ -3,6 +3,7 @@
 package backlog
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
@@ -58,12 +59,21 @@ func (b *Backlog) Establish() {
 // Update applies the changes of the commits up to sequence. Added keys are held.
 func (b *Backlog) Update(sequence ledger.Sequence, updates []Prefix16Update, now clock.Instant) {
 	b.sequence = sequence
-	for _, update := range updates {
+	segmentIndex, span := 0, b.getSpan(0)
+	for index, update := range updates {
+		ancestorCount := keyspace.Prefix16Bits
+		if index+1 < len(updates) {
+			ancestorCount = bits.Len16(uint16(update.Prefix16^updates[index+1].Prefix16)) - 1
+		}
 		addedCount := max(min(update.AddedCount, update.Count), update.Count-b.saved.GetCount(update.Prefix16))
 		b.addedCount += addedCount
-		b.saved.update(update)
-		b.dividePrefix16(update.Prefix16, b.released.GetLatest(update.Prefix16), b.held.GetCount(update.Prefix16)+addedCount)
-		if s := &b.segments[b.findSegment(int(update.Prefix16))]; s.heldSince == 0 && b.held.GetCount(update.Prefix16) > 0 {
+		b.saved.update(update, ancestorCount)
+		b.dividePrefix16(update.Prefix16, b.released.GetLatest(update.Prefix16), b.held.GetCount(update.Prefix16)+addedCount, ancestorCount)
+		if int(update.Prefix16) < span.first || int(update.Prefix16) >= span.end {
+			segmentIndex = b.findSegment(int(update.Prefix16))
+			span = b.getSpan(segmentIndex)
+		}
+		if s := &b.segments[segmentIndex]; s.heldSince == 0 && b.held.GetCount(update.Prefix16) > 0 {
 			s.heldSince = now
 		}
 	}

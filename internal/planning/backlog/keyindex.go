@@ -24,16 +24,14 @@ type KeyIndex struct {
 	counts [2 * keyspace.Prefix16Count]int64
 }
 
-func (k *KeyIndex) update(update Prefix16Update) {
+// update sets a leaf and ancestorCount of its ancestors. The next update must cover the others.
+func (k *KeyIndex) update(update Prefix16Update, ancestorCount int) {
 	node := keyspace.Prefix16Count + int(update.Prefix16)
-	if update.Count == 0 {
-		update.Latest = 0
+	if k.latest[node], k.counts[node] = update.Latest, update.Count; update.Count == 0 {
+		k.latest[node] = 0
 	}
-	if k.latest[node] == update.Latest && k.counts[node] == update.Count {
-		return
-	}
-	k.latest[node], k.counts[node] = update.Latest, update.Count
-	for node /= 2; node > 0; node /= 2 {
+	for range ancestorCount {
+		node /= 2
 		k.latest[node] = max(k.latest[2*node], k.latest[2*node+1])
 		k.counts[node] = k.counts[2*node] + k.counts[2*node+1]
 	}

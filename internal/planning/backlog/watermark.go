@@ -79,7 +79,7 @@ func (b *Backlog) setSegment(span prefix16Span, replacement segment) {
 func (b *Backlog) hasHeldKeys(span prefix16Span) bool { return b.held.findNext(span.first) < span.end }
 
 // dividePrefix16 makes the keys of prefix16 up to sequence the released ones. heldCount estimates the others, if there are any.
-func (b *Backlog) dividePrefix16(prefix16 keyspace.Prefix16, sequence ledger.Sequence, heldCount int64) {
+func (b *Backlog) dividePrefix16(prefix16 keyspace.Prefix16, sequence ledger.Sequence, heldCount int64, ancestorCount int) {
 	count, latest := b.saved.GetCount(prefix16), b.saved.GetLatest(prefix16)
 	releasedCount := count
 	switch {
@@ -90,8 +90,8 @@ func (b *Backlog) dividePrefix16(prefix16 keyspace.Prefix16, sequence ledger.Seq
 	default:
 		heldCount, releasedCount = min(max(heldCount, 1), count), max(count-heldCount, 1)
 	}
-	b.held.update(Prefix16Update{Prefix16: prefix16, Count: heldCount, Latest: latest})
-	b.released.update(Prefix16Update{Prefix16: prefix16, Count: releasedCount, Latest: min(latest, sequence)})
+	b.held.update(Prefix16Update{Prefix16: prefix16, Count: heldCount, Latest: latest}, ancestorCount)
+	b.released.update(Prefix16Update{Prefix16: prefix16, Count: releasedCount, Latest: min(latest, sequence)}, ancestorCount)
 }
 
 // findUnfinished returns the segment of span with the highest sequence, and
@@ -126,7 +126,7 @@ func (b *Backlog) release(span prefix16Span, maxKeyCount int64, now clock.Instan
 	for released.first = next; next < span.end && keyCount < maxKeyCount; next = b.held.findNext(next + 1) {
 		prefix16 := keyspace.Prefix16(next)
 		heldCount := b.held.GetCount(prefix16)
-		b.dividePrefix16(prefix16, target.Sequence, min(heldCount, newerCount))
+		b.dividePrefix16(prefix16, target.Sequence, min(heldCount, newerCount), keyspace.Prefix16Bits)
 		keyCount += max(1, heldCount-newerCount)
 	}
 	released.end, target.heldSince = min(next, span.end), target.raisedAt
@@ -138,7 +138,7 @@ func (b *Backlog) release(span prefix16Span, maxKeyCount int64, now clock.Instan
 func (b *Backlog) setWatermark(span prefix16Span, sequence ledger.Sequence, heldShare float64, now clock.Instant) {
 	for next := b.saved.findNext(span.first); next < span.end; next = b.saved.findNext(next + 1) {
 		prefix16 := keyspace.Prefix16(next)
-		b.dividePrefix16(prefix16, sequence, int64(heldShare*float64(b.saved.GetCount(prefix16))))
+		b.dividePrefix16(prefix16, sequence, int64(heldShare*float64(b.saved.GetCount(prefix16))), keyspace.Prefix16Bits)
 	}
 	b.setSegment(span, segment{Watermark: Watermark{Sequence: sequence}, raisedAt: now, addedCount: b.addedCount, heldSince: now})
 }

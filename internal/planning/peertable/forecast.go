@@ -14,6 +14,8 @@ const (
 	// minMassFailures is the excess of failures, over twice those of steady churn and massFailureSlack for each visit, that shows a mass departure.
 	minMassFailures  = 5
 	massFailureSlack = 0.02
+	// minAlarmFailures is that excess from which all peers are probed. Neither chance nor the failures that reveal an outage reach it.
+	minAlarmFailures = 18
 	// priorIntervals is the time constant of assumedChurn, in observed time summed over peers.
 	priorIntervals = 4
 )
@@ -39,6 +41,8 @@ type Forecast struct {
 	// significant they become massDeparture, which goes on to count the visits to peers that were last seen before.
 	suspected, massDeparture failureRun
 	massJoin                 massJoin
+	// nextAlarm is the earliest time of the next departure alarm.
+	nextAlarm clock.Instant
 }
 
 // failureRun counts visits to live peers.
@@ -84,12 +88,13 @@ func (f *Forecast) estimateChanges(h hazard, lastSeen clock.Instant) float64 {
 // recordLiveVisit enters a visit to a peer that had answered the previous one.
 func (f *Forecast) recordLiveVisit(p *Peer, hasFailed bool) {
 	f.recordObservation(&f.departure, p.lastAnswer, hasFailed)
+	const maxAllowance = 0.5
 	allowance := 2*f.estimateSteadyDepartures(p.lastAnswer) + massFailureSlack
 	if mass := &f.massDeparture; p.lastAnswer <= mass.confirmedAt {
-		mass.addVisit(hasFailed, 0)
+		mass.addVisit(hasFailed, min(allowance, maxAllowance))
 		allowance += 1.5 * mass.failureCount / mass.visitCount
 	}
-	f.suspected.addVisit(hasFailed, min(allowance, 0.5))
+	f.suspected.addVisit(hasFailed, min(allowance, maxAllowance))
 	if f.suspected.excess >= minMassFailures {
 		f.massDeparture = f.suspected
 		f.massDeparture.confirmedAt = f.clock.Now()
@@ -97,6 +102,18 @@ func (f *Forecast) recordLiveVisit(p *Peer, hasFailed bool) {
 	if f.suspected.excess <= 0 || f.suspected.excess >= minMassFailures {
 		f.suspected = failureRun{}
 	}
+}
+
+// TakeDepartureAlarm reports whether a mass departure has become certain. It does so at most twice in a grace.
+func (f *Forecast) TakeDepartureAlarm() bool {
+	if f.massDeparture.excess < minAlarmFailures {
+		return false
+	}
+	if f.massDeparture.excess = 0; f.clock.Now() < f.nextAlarm {
+		return false
+	}
+	f.nextAlarm = f.clock.Now().Add(f.config.Grace / 2)
+	return true
 }
 
 // recordFailure enters the first failed visit to a peer that had answered.
@@ -171,7 +188,8 @@ func (f *Forecast) EstimateUnseenChurn(p *Peer) capacity.UnseenChurn {
 	arrivals := departures
 	if mass := f.massDeparture; p.lastAnswer <= mass.confirmedAt && mass.failureCount >= minMassFailures {
 		// A mass departure takes the same share of the peers that were seen before it, and none arrive in their place.
-		share := (mass.failureCount + math.Sqrt(mass.failureCount)) / mass.visitCount
+		// The run was selected for its first failures, which therefore overstate that share.
+		share := (mass.failureCount + math.Sqrt(mass.failureCount-minMassFailures)) / (mass.visitCount + 3*minMassFailures)
 		departures, arrivals = max(departures, -math.Log1p(-min(share, 0.99))), f.estimateSteadyDepartures(p.lastAnswer)
 	}
 	losses := f.estimateChanges(f.recordLoss, p.lastAudit)

@@ -1,6 +1,7 @@
 package peertable_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -129,4 +130,24 @@ func TestNeighborsAreTheClosestLivePeers(t *testing.T) {
 		position := keyspace.Locate([]byte{byte(index)})
 		require.Equal(t, f.FindClosest(position, keyspace.ReplicaCount), f.FindNeighbors(position, false).Closest)
 	}
+}
+
+func TestDepartureAlarmSeparatesAMassDepartureFromChurn(t *testing.T) {
+	const peerCount, churnChance = 500, 0.024
+	f, random, visitIndex := newFixture(peerCount), rand.New(rand.NewPCG(1, 1)), 0
+	countVisitsUntilAlarm := func(failureChance float64, limit int) (visitCount int) {
+		for ; visitCount < limit && !f.Forecast.TakeDepartureAlarm(); visitCount++ {
+			f.advance(29 * time.Minute / peerCount)
+			visitIndex++
+			p := f.peers[visitIndex%peerCount]
+			if random.Float64() < failureChance {
+				// The answer that follows stands for the peer's replacement.
+				f.failVisit(p)
+			}
+			f.answerVisit(p)
+		}
+		return visitCount
+	}
+	require.Equal(t, 500_000, countVisitsUntilAlarm(churnChance, 500_000))
+	require.Less(t, countVisitsUntilAlarm(churnChance+0.125, 1000), 400)
 }

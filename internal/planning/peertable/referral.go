@@ -60,15 +60,6 @@ func (p *Peer) ownsAddrs(addrs []multiaddr.Multiaddr) bool {
 // LastReferral returns when a reply last named the peer.
 func (p *Peer) LastReferral() clock.Instant { return p.lastReferral }
 
-// FindFirstWaiter returns the lowest position among a candidate and the peers that wait for it.
-func (p *Peer) FindFirstWaiter() keyspace.Position {
-	first := p.position
-	for _, waiter := range p.waiters {
-		first = min(first, waiter.position)
-	}
-	return first
-}
-
 func (p *Peer) setReferrer(referrer *Peer) {
 	if p.referrer != nil {
 		p.referrer.openReferrals--
@@ -190,6 +181,9 @@ func (t *Table) SetPending(p *Peer, isPending bool) {
 	p.waiters = nil
 }
 
+// IsPending returns the value of SetPending.
+func (p *Peer) IsPending() bool { return p.isPending }
+
 // HasPendingHolder reports whether a pending candidate may become a holder of target.
 func (t *Table) HasPendingHolder(target keyspace.Prefix) bool {
 	return len(t.pending) > 0 && len(t.pending.slice(t.EncloseHolders(target))) > 0
@@ -199,15 +193,18 @@ func (t *Table) HasPendingHolder(target keyspace.Prefix) bool {
 // the assignment of p. If so, p is marked as changed when that candidate answers,
 // fails or is late. Without this wait, the first peers that a node meets would be sent every key.
 func (t *Table) WaitForCandidates(p *Peer) bool {
-	if p.blocker != nil || len(t.pending) == 0 {
-		return p.blocker != nil
+	if len(t.pending) == 0 {
+		return false
 	}
-	assignment, neighborhood := t.GetAssignment(p), t.EncloseHolders(keyspace.NewPrefix(p.position, keyspace.PositionBits))
+	assignment := t.GetAssignment(p)
+	if p.blocker != nil && !t.GetAssignment(p.blocker).Intersect(assignment).IsEmpty() {
+		return true
+	}
+	neighborhood := t.EncloseNeighbors(p)
 	for candidates := t.pending.slice(assignment.Bounds()); len(candidates) > 0; {
 		candidate, testedCount := candidates[0], 1
 		if !t.GetAssignment(candidate).Intersect(assignment).IsEmpty() {
 			p.blocker, candidate.waiters = candidate, append(candidate.waiters, p)
-			t.MarkChanged(candidate)
 			return true
 		}
 		// Outside the neighborhood, a candidate is a holder of a position of p only if it is closer to that than p.

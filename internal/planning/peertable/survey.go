@@ -8,13 +8,13 @@ import (
 	"github.com/keysweep/keysweep/internal/planning/capacity"
 )
 
-// surveyStepPeers is about half of the most peers that one step of a survey reviews.
-const surveyStepPeers = 1024
+// surveyStepPeers is the most peers that one step of a survey reviews.
+const surveyStepPeers = 2048
 
 // survey is a pass over all peers, in steps that each take little time.
 type survey struct {
-	// next is the prefix of the next step, if isRunning is set.
-	next                    keyspace.Prefix
+	// next is where the next step starts, if isRunning is set.
+	next                    keyspace.Position
 	isRunning               bool
 	youngCount, matureCount int
 }
@@ -22,7 +22,7 @@ type survey struct {
 // StartSurvey starts a review of the suspects, the uptimes and the referrals of failed peers, unless one is running.
 func (t *Table) StartSurvey() {
 	if !t.survey.isRunning {
-		t.survey = survey{next: keyspace.Prefix{Length: uint8(bits.Len(uint(len(t.sorted) / (2 * surveyStepPeers))))}, isRunning: true}
+		t.survey = survey{isRunning: true}
 		t.reviewClusters()
 		t.reviewMaxRank()
 	}
@@ -44,7 +44,11 @@ func (t *Table) ContinueSurvey() {
 	if !s.isRunning {
 		return
 	}
-	for _, p := range t.ListPeers(s.next) {
+	prefix := keyspace.NewPrefix(s.next, uint8(keyspace.PositionBits-bits.TrailingZeros32(uint32(s.next))))
+	for len(t.ListPeers(prefix)) > surveyStepPeers && prefix.Length < keyspace.PositionBits {
+		prefix = prefix.Split()[0]
+	}
+	for _, p := range t.ListPeers(prefix) {
 		switch {
 		case p.status != Live:
 			t.expireReferral(p)
@@ -54,8 +58,8 @@ func (t *Table) ContinueSurvey() {
 			s.matureCount++
 		}
 	}
-	t.reviewSuspects(s.next)
-	if s.next.Start = s.next.Range().Last + 1; s.next.Start == 0 {
+	t.reviewSuspects(prefix)
+	if s.next = prefix.Range().Last + 1; s.next == 0 {
 		s.isRunning, t.config.Probes.uptimes.youngCount, t.config.Probes.uptimes.matureCount = false, s.youngCount, s.matureCount
 	}
 }

@@ -107,7 +107,7 @@ func (t *Table) reviewSuspects(prefix keyspace.Prefix) {
 		if p.status == Live && p.isSuspect != index.judgeSuspect(p) {
 			// The holders around p are enclosed most widely while it is not listed.
 			index.unlistLive(p)
-			t.invalidateAssignments(t.ListHolders(keyspace.NewPrefix(p.position, keyspace.PositionBits)))
+			t.invalidateAssignments(t.ListPeers(t.EncloseNeighbors(p)))
 			index.listLive(p)
 		}
 	}

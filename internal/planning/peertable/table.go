@@ -102,6 +102,11 @@ func (t *Table) EncloseHolders(target keyspace.Prefix) keyspace.Prefix {
 	return t.unsuspected.clusters.extendHolders(t.unsuspected.reliable.Enclose(target, t.config.HolderCount), target)
 }
 
+// EncloseNeighbors returns a prefix that contains every peer whose assignment depends on whether p is live.
+func (t *Table) EncloseNeighbors(p *Peer) keyspace.Prefix {
+	return t.EncloseHolders(keyspace.NewPrefix(p.position, keyspace.PositionBits))
+}
+
 // ListHolders returns the peers of EncloseHolders.
 func (t *Table) ListHolders(target keyspace.Prefix) []*Peer {
 	return t.sorted.slice(t.EncloseHolders(target))
@@ -142,9 +147,10 @@ func (t *Table) SetHolderCount(count int) {
 	}
 }
 
+// invalidateAssignments marks no pending candidate as changed. The caller reads its assignment again before the visit.
 func (t *Table) invalidateAssignments(peers []*Peer) {
 	for _, p := range peers {
-		if p.isAssignmentValid = false; p.status != Failed {
+		if p.isAssignmentValid = false; p.status != Failed && !p.isPending {
 			t.MarkChanged(p)
 		}
 	}
@@ -191,7 +197,7 @@ func (t *Table) setStatus(p *Peer, status Status) {
 	if wasLive {
 		t.unlistLive(p)
 	}
-	t.invalidateAssignments(t.ListHolders(keyspace.NewPrefix(p.position, keyspace.PositionBits)))
+	t.invalidateAssignments(t.ListPeers(t.EncloseNeighbors(p)))
 	if p.isReliable = isReliable; isLive {
 		t.listLive(p)
 	}

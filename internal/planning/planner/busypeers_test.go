@@ -38,7 +38,7 @@ func TestCoverageAllowsForNewcomersWhileEveryLivePeerHasATransfer(t *testing.T) 
 	m.provideKeys(m.generatePositions(500))
 	m.runFor(time.Hour)
 	m.recordTime = 25 * time.Second
-	m.planner.ResendAll()
+	m.planner.ResendAll(func() {})
 	m.runFor(15 * time.Minute)
 	require.Equal(t, 1.0, m.getCoverage())
 

@@ -78,12 +78,11 @@ func (env *environment) convertToInstant(since clock.Wall) clock.Instant {
 // TakeCheckpoint returns the records that changed since the previous call, with
 // nil for a forgotten peer. The caller stores them atomically with the header,
 // because the cursor implies that the entries behind it are marked as due.
-// It calls yield after every recordsPerStep records, and includes the changes of the events that yield applies.
+// It calls yield after every peersPerStep records, and includes the changes of the events that yield applies.
 func (p *Planner) TakeCheckpoint(yield func()) (Header, map[peer.ID]*PeerRecord) {
-	const recordsPerStep = 1024
 	records := map[peer.ID]*PeerRecord{}
 	for index := 0; index < len(p.env.peers.unsaved); index++ { //nolint:intrange // yield may append to the list.
-		if index%recordsPerStep == recordsPerStep-1 {
+		if index%peersPerStep == peersPerStep-1 {
 			yield()
 		}
 		state := p.env.peers.unsaved[index]

@@ -6,7 +6,6 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/keysweep/keysweep/internal/planning/clock"
-	"github.com/keysweep/keysweep/internal/planning/peertable"
 	"github.com/keysweep/keysweep/internal/planning/scheduler"
 )
 
@@ -79,7 +78,6 @@ func (p *Planner) Poll() Actions {
 	d.cancelled, d.isBacklogged = nil, false
 	isIncomplete := false
 	if p.env.monitor.IsInOutage() {
-		p.departures.Reset()
 		actions.Start, wakeAt = p.startCanaries()
 	} else if d.onlineAt = now; now >= d.pausedUntil {
 		// The first tasks do not wait until all changed peers are scheduled.
@@ -119,7 +117,9 @@ func (p *Planner) startQueuedTasks(tasks []*Task) []*Task {
 		if !choice.IsFound || !p.env.queue.HasFreeSession() {
 			break
 		}
-		if state := p.env.peers.byIndex[choice.Peer.Index]; state.isValueStale || choice.Work.Kind == scheduler.Floor && state.floor.assessedAt != p.env.clock.Now() {
+		// These kinds depend on so many other peers that their work is assessed again only when it is first.
+		isLazy := choice.Work.Kind == scheduler.Floor || choice.Work.Kind == scheduler.Discovery
+		if state := p.env.peers.byIndex[choice.Peer.Index]; state.isValueStale || isLazy && state.scheduledAt != p.env.clock.Now() {
 			p.schedulePeer(state)
 		} else {
 			tasks = append(tasks, p.startTask(state, choice.Work))
@@ -145,9 +145,7 @@ func (p *Planner) startTask(state *peerState, work scheduler.Work) *Task {
 	if (work.Kind == scheduler.Retry || state.HasFailed()) && !p.env.monitor.IsInOutage() {
 		p.retries.Take()
 	}
-	if state.task = task; state.Status() == peertable.Live {
-		task.wasLive, task.failureChance = true, min(1, p.env.probes.EstimateChurn()*float64(p.env.clock.Since(state.LastAnswer()))/float64(p.env.periods.churn))
-	}
+	state.task = task
 	p.dispatch.unadmittedCount++
 	p.env.monitor.StartVisit(state.Peer)
 	p.setTimer(state, clock.Never)

@@ -18,7 +18,6 @@ type floorState struct {
 	// Until coveredUntil, other peers' deliveries meet the floor at the positions covered.
 	covered      keyspace.Set
 	coveredUntil clock.Instant
-	assessedAt   clock.Instant
 }
 
 // assessFloor adds a need with the deadline by which the floor needs the records of the other needs, unless other peers meet it.
@@ -33,7 +32,7 @@ func (state *peerState) assessFloor(needs *peerNeeds) {
 			}
 		}
 	}
-	if floor.assessedAt = now; recordCount > 0 && !state.canPrune && !state.env.policy.IsSessionLimited {
+	if recordCount > 0 && !state.canPrune && !state.env.policy.IsSessionLimited {
 		// A batch peer deletes removed keys at its renewals, and with rare visits the closest peers are uncertain.
 		if !positions.Subtract(floor.covered).IsEmpty() {
 			floor.coveredUntil = 0

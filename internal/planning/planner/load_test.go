@@ -15,7 +15,7 @@ func TestPausesDuringTransfersMakeNoPeerSlow(t *testing.T) {
 	m.provideKeys(m.generatePositions(5000))
 	m.runFor(10 * time.Minute)
 
-	m.planner.ResendAll()
+	m.planner.ResendAll(func() {})
 	for range 20 {
 		m.runFor(time.Second)
 		m.pause(10 * time.Minute)

@@ -67,3 +67,14 @@ func TestKeyThatWasSentWithoutALookupIsNotFindableAfterARestart(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstRegionGetsItsRecordsWhileFewPeersAreKnown(t *testing.T) {
+	m := newModel(t)
+	m.addPeers(t, 20_000)
+	setBehavior(m.peers[18_000:], unreachable)
+	m.limits.MaxSessions, m.isDialRateEnforced = 480, true
+	m.start()
+	m.provideKeys(m.generatePositions(100_000))
+	m.runFor(12 * time.Second)
+	require.Greater(t, m.counts["records"], 10_000)
+}

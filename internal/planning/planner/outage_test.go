@@ -161,7 +161,7 @@ func TestWaitForBandwidthMakesNoAnswerLate(t *testing.T) {
 	m := startModel(t, 60)
 	m.provideKeys(m.generatePositions(200))
 	m.runFor(10 * time.Minute)
-	m.planner.ResendAll()
+	m.planner.ResendAll(func() {})
 	m.limits.MaxSessions = 1
 	m.advanceTo(m.now)
 	task := m.planner.Poll().Start[0]
@@ -229,7 +229,7 @@ func TestWaitForBandwidthDelaysOutageDetectionOnlyUntilItEnds(t *testing.T) {
 	m := startModel(t, 60)
 	m.provideKeys(m.generatePositions(200))
 	m.runFor(10 * time.Minute)
-	m.planner.ResendAll()
+	m.planner.ResendAll(func() {})
 	m.advanceTo(m.now)
 	started := m.planner.Poll().Start
 	m.planner.Admit(started[0], true)

@@ -13,12 +13,17 @@ import (
 	"github.com/keysweep/keysweep/internal/planning/scheduler"
 )
 
+// peersPerStep is the peers that a long call handles between two calls of its yield function.
+const peersPerStep = 512
+
 // peerState is the delivery state of one peer of the table.
 type peerState struct {
 	*peertable.Peer
 	env    *environment
 	handle scheduler.Handle
 	task   *Task
+	// scheduledAt is when the peer's work was last queued.
+	scheduledAt clock.Instant
 
 	ledger ledger.Ledger
 	// extraReplica is the positions that the peer last got while it was not among their closest peers.
@@ -168,10 +173,16 @@ func (s *peerStates) markUnsaved(state *peerState) {
 	}
 }
 
-func (s *peerStates) all() iter.Seq[*peerState] {
+func (s *peerStates) all() iter.Seq[*peerState] { return s.listInSteps(func() {}) }
+
+// listInSteps iterates over all peers, and calls endStep after every peersPerStep. That may add and remove peers.
+func (s *peerStates) listInSteps(endStep func()) iter.Seq[*peerState] {
 	return func(yield func(*peerState) bool) {
-		for _, state := range s.byIndex {
-			if state != nil && !yield(state) {
+		for index := range len(s.byIndex) {
+			if index%peersPerStep == peersPerStep-1 {
+				endStep()
+			}
+			if state := s.byIndex[index]; state != nil && !yield(state) {
 				return
 			}
 		}

@@ -58,7 +58,6 @@ type Planner struct {
 	// timers and probeTimers hold the times at which peers are scheduled again.
 	timers      scheduler.Heap[clock.Instant]
 	probeTimers scheduler.Heap[peertable.ProbeTime]
-	departures  scheduler.DepartureAlarm
 	retries     scheduler.RetryBudget
 	// confirmedSpeeds has only the rates with a capacity.PeerLimit, and limits the capacity.
 	confirmedSpeeds capacity.PeerSpeeds
@@ -168,16 +167,23 @@ func (p *Planner) UpdateKeys(sequence ledger.Sequence, updates []backlog.Prefix1
 	}
 	fillsPrefix := slices.ContainsFunc(updates, func(update backlog.Prefix16Update) bool { return p.env.backlog.Saved().GetCount(update.Prefix16) == 0 })
 	p.env.backlog.Update(sequence, updates, p.env.clock.Now())
+	markHolder := func(state *peerState) {
+		// Until their release, the keys matter only to peers that are not probed yet, or no longer need to be.
+		isUnprobed := state.Status() == peertable.Live && fillsPrefix && !p.probeTimers.Contains(state.handle)
+		if hasRemoved || isUnprobed || state.Status() == peertable.Candidate && !state.IsPending() {
+			p.env.table.MarkChanged(state.Peer)
+		}
+	}
+	if len(updates) > maxPollCost {
+		p.env.peers.startPass(markHolder, func() {})
+		return
+	}
 	var visited keyspace.Prefix
 	for index, update := range updates {
-		if index > 0 && visited.Contains(update.Prefix16.Prefix().Start) {
-			continue
-		}
-		visited = p.env.table.EncloseHolders(update.Prefix16.Prefix())
-		for _, holder := range p.env.table.ListPeers(visited) {
-			// Until their release, the keys matter only to peers that are not probed yet, or no longer need to be.
-			if hasRemoved || holder.Status() != peertable.Live || fillsPrefix && !p.probeTimers.Contains(p.env.peers.get(holder).handle) {
-				p.env.table.MarkChanged(holder)
+		if index == 0 || !visited.Contains(update.Prefix16.Prefix().Start) {
+			visited = p.env.table.EncloseHolders(update.Prefix16.Prefix())
+			for _, holder := range p.env.table.ListPeers(visited) {
+				markHolder(p.env.peers.get(holder))
 			}
 		}
 	}
@@ -193,10 +199,10 @@ func (p *Planner) UpdateAddrs(digest uint64) {
 	}
 }
 
-// ResendAll makes every record due at once.
-func (p *Planner) ResendAll() {
+// ResendAll makes every record due at once. It calls yield between steps, which may apply events.
+func (p *Planner) ResendAll(yield func()) {
 	all, overdue := keyspace.FullRange().Set(), p.env.clock.Wall().Add(-p.env.config.Interval-p.env.config.Grace)
-	for state := range p.env.peers.all() {
+	for state := range p.env.peers.listInSteps(yield) {
 		if task := state.task; task != nil && task.inFlight != nil {
 			// The chunk may have sent its records before the call.
 			task.inFlight.swept = all

@@ -84,7 +84,7 @@ func TestCanariesThatWaitForTheDialRateConfirmNoOutage(t *testing.T) {
 	m := startModel(t, 60)
 	m.provideKeys(m.generatePositions(200))
 	m.runFor(10 * time.Minute)
-	m.planner.ResendAll()
+	m.planner.ResendAll(func() {})
 	m.limits.MaxSessions = 1
 	m.advanceTo(m.now)
 	for range 16 {

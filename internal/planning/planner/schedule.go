@@ -51,7 +51,7 @@ func (p *Planner) schedulePeer(state *peerState) {
 	next := schedule{now: p.env.clock.Now(), wakeAt: clock.Never, works: p.dispatch.workBuffer[:0]}
 	isLive := state.Status() == peertable.Live
 	p.env.cost += schedulingCost * (1 + len(state.ledger)/2)
-	if state.isValueStale = false; isLive != state.isSavedAsLive {
+	if state.isValueStale, state.scheduledAt = false, next.now; isLive != state.isSavedAsLive {
 		p.env.peers.markUnsaved(state)
 	}
 	p.updateAnchor(state)
@@ -106,7 +106,8 @@ func (p *Planner) scheduleCandidate(state *peerState, next *schedule) bool {
 		p.env.table.Postpone(state.Peer, 0)
 	}
 	// Like a plain sweep, the node completes the lookup of one region after the other, and sends to it at once.
-	work := scheduler.Work{Kind: scheduler.Discovery, Deadline: clock.Instant(state.FindFirstWaiter())}
+	// That region also waits for the first holders of each distant subtree, so a candidate goes with the first peer that it can displace.
+	work := scheduler.Work{Kind: scheduler.Discovery, Deadline: clock.Instant(p.env.table.EncloseNeighbors(state.Peer).Start)}
 	if distance, isFound := p.env.lane.FindDistance(assignment, state.Position()); isFound && !p.env.policy.IsSessionLimited {
 		// The lookups of priority keys go first, closest peer first.
 		work.Deadline = clock.Instant(distance) - 1<<keyspace.PositionBits

@@ -36,9 +36,6 @@ type Task struct {
 	isCancelled bool
 	// throttledUntil is the end of the last wait for the bandwidth limit.
 	throttledUntil clock.Instant
-	// wasLive is set if the peer was live at the start. Churn had then made it leave with failureChance.
-	wasLive       bool
-	failureChance float64
 	// needed is all that the peer needed at the start. Targets covers its keys.
 	needed []delivery
 	// auditsBaseline is set if an audit among Targets vouches for all of the peer's records.

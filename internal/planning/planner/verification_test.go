@@ -76,7 +76,7 @@ func TestSlowPeersDoNotBlockAVerification(t *testing.T) {
 func TestRunningTransfersAreTheControlOfAVerification(t *testing.T) {
 	for _, isOffline := range []bool{false, true} {
 		m, key := startSmallModelWithDepartures(t)
-		m.planner.ResendAll()
+		m.planner.ResendAll(func() {})
 		for _, task := range m.planner.Poll().Start {
 			m.planner.Admit(task, false)
 			m.planner.Answer(task, planner.Reply{Closer: m.answerQuery(t, m.byID[task.Peer.ID], 0)})

@@ -113,10 +113,7 @@ func (p *Planner) Answer(task *Task, reply Reply) {
 		}
 	}
 	p.scheduleChangedPeers()
-	if task.wasLive {
-		p.departures.RecordVisit(false, task.failureChance)
-	}
-	if p.departures.Take(p.env.clock.Now(), p.env.config.Grace/2) && !p.env.policy.IsSessionLimited {
+	if p.env.table.Forecast.TakeDepartureAlarm() && !p.env.policy.IsSessionLimited {
 		p.env.probes.MakeAllDue()
 	}
 
@@ -153,10 +150,7 @@ func (p *Planner) Finish(task *Task, result Result) {
 	state, now := task.state, p.env.clock.Now()
 	state.task = nil
 	p.env.queue.Close(task.session)
-	hasFailed := task.phase != phaseTransfer && result != ResultNoKeys && result != ResultLocalFailure
-	if p.env.monitor.EndVisit(state.Peer, hasFailed); hasFailed && task.wasLive {
-		p.departures.RecordVisit(true, task.failureChance)
-	}
+	p.env.monitor.EndVisit(state.Peer, task.phase != phaseTransfer && result != ResultNoKeys && result != ResultLocalFailure)
 	if task.phase == phaseUnadmitted {
 		p.dispatch.unadmittedCount--
 	}

@@ -82,39 +82,3 @@ func (b *RetryBudget) RecordAnswer(hasReturned, isSessionLimited bool) {
 		b.surplus += retryTokensPerVisit
 	}
 }
-
-const (
-	// alarmFactor is the rise of the failures that a DepartureAlarm detects, and alarmThreshold the log-likelihood ratio at which it does.
-	alarmFactor    = 3
-	alarmThreshold = 20
-)
-
-// DepartureAlarm detects a mass departure by a cumulative sum test on the visits to live peers. The zero value has seen none.
-type DepartureAlarm struct {
-	score     float64
-	notBefore clock.Instant
-}
-
-// RecordVisit enters a visit to a live peer, which the known churn would have made fail with failureChance.
-func (a *DepartureAlarm) RecordVisit(hasFailed bool, failureChance float64) {
-	if hasFailed {
-		a.score += math.Log(alarmFactor)
-	}
-	a.score = max(0, a.score-(alarmFactor-1)*failureChance)
-}
-
-// Reset forgets the visits so far.
-func (a *DepartureAlarm) Reset() { a.score = 0 }
-
-// Take reports whether the failures have risen. It does so at most once in minSpacing.
-func (a *DepartureAlarm) Take(now clock.Instant, minSpacing time.Duration) bool {
-	if a.score < alarmThreshold {
-		return false
-	}
-	a.score = 0
-	if now < a.notBefore {
-		return false
-	}
-	a.notBefore = now.Add(minSpacing)
-	return true
-}

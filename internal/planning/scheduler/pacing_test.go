@@ -1,7 +1,6 @@
 package scheduler_test
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -86,18 +85,4 @@ func TestKeyLimitFollowsThePeersRate(t *testing.T) {
 		require.True(t, next > 0 && (limit == 0 || next < limit), "a stalled peer gets ever fewer keys")
 		limit = next
 	}
-}
-
-func TestDepartureAlarmSeparatesAMassDepartureFromChurn(t *testing.T) {
-	const churnChance = 0.024
-	random := rand.New(rand.NewPCG(1, 1))
-	countVisitsUntilAlarm := func(failureChance float64, limit int) (visitCount int) {
-		var alarm scheduler.DepartureAlarm
-		for ; visitCount < limit && !alarm.Take(1, time.Hour); visitCount++ {
-			alarm.RecordVisit(random.Float64() < failureChance, churnChance)
-		}
-		return visitCount
-	}
-	require.Equal(t, 3_000_000, countVisitsUntilAlarm(churnChance, 3_000_000))
-	require.Less(t, countVisitsUntilAlarm(churnChance+0.125, 1000), 400)
 }
