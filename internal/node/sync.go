@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"time"
 
 	"github.com/multiformats/go-multihash"
 
@@ -30,6 +31,8 @@ type SyncOptions struct {
 
 	// removesFirst keeps a backlog or a refusal of the new keys from delaying the removals.
 	removesFirst bool
+	// requestedAt is reconcile.Attempt.RequestedAt.
+	requestedAt time.Time
 	// approve, unless nil, replaces the guards.
 	approve func(planned SyncResult) error
 }
@@ -93,7 +96,7 @@ func prependCheck(keys iter.Seq2[[]byte, error], check func() error) iter.Seq2[[
 
 // runSync plans and applies a sync. If keys sets *inputErr, it only adds.
 func (n *Node) runSync(ctx context.Context, w *write, options SyncOptions, inputErr *error, keys iter.Seq2[[]byte, error]) (reconcile.Result, error) {
-	plan, err := n.store.Reconciler().Plan(ctx, keys, reconcile.Attempt{ID: options.ID, IsRestart: options.Restart})
+	plan, err := n.store.Reconciler().Plan(ctx, keys, reconcile.Attempt{ID: options.ID, IsRestart: options.Restart, RequestedAt: options.requestedAt})
 	if err != nil {
 		return reconcile.Result{}, err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/keysweep/keysweep/internal/replication/ownership"
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 )
 
 // maxForegroundKeys is the size of the largest call for which background work yields. Larger ones are bulk loads.
@@ -57,13 +58,17 @@ func (n *Node) Provide(ctx context.Context, keys ...multihash.Multihash) error {
 }
 
 // ProvideKeys saves keys, all or none, and succeeds once they are synced to disk.
-func (n *Node) ProvideKeys(ctx context.Context, keys []multihash.Multihash, options ProvideOptions) (result ProvideResult, err error) {
+func (n *Node) ProvideKeys(ctx context.Context, keys []multihash.Multihash, options ProvideOptions) (ProvideResult, error) {
+	return n.provideKeys(ctx, catalog.Call{}, keys, options)
+}
+
+func (n *Node) provideKeys(ctx context.Context, call catalog.Call, keys []multihash.Multihash, options ProvideOptions) (result ProvideResult, err error) {
 	var counts keystore.Counts
 	var keyCount int
 	err = n.writeKeys(ctx, writeConfirmed, keys, func(ctx context.Context, w *write, rawKeys [][]byte) (err error) {
 		rawKeys = slices.DeleteFunc(rawKeys, isIdentity)
 		keyCount, w.refusedKeyCount = len(rawKeys), len(rawKeys)
-		counts, err = w.putKeys(ctx, rawKeys, options)
+		counts, err = w.putKeys(ctx, call, rawKeys, options)
 		return err
 	})
 	if err != nil {
@@ -77,13 +82,13 @@ func (n *Node) ProvideKeys(ctx context.Context, keys []multihash.Multihash, opti
 }
 
 // putKeys saves keys, and reserves admission for those that are not saved yet.
-func (w *write) putKeys(ctx context.Context, keys [][]byte, options ProvideOptions) (counts keystore.Counts, err error) {
+func (w *write) putKeys(ctx context.Context, call catalog.Call, keys [][]byte, options ProvideOptions) (counts keystore.Counts, err error) {
 	hasPriority := options.Priority
-	counts, err = w.node.store.PutAdmitted(ctx, keys, func(newKeyCount int) (err error) {
+	counts, err = w.node.store.Write(ctx, keys, &catalog.Request{Operation: catalog.PutKeys, Call: call, Admit: func(newKeyCount int) (err error) {
 		request := capacity.Request{KeyCount: newKeyCount, IsSmall: len(keys) <= capacity.MaxSmallCallKeys, IsMarked: options.Priority}
 		hasPriority, err = w.reserved.reserve(ctx, request)
 		return err
-	})
+	}})
 	if err == nil && hasPriority {
 		w.node.overlays.prioritizeKeys(keys)
 	}
@@ -97,9 +102,13 @@ func (n *Node) Remove(ctx context.Context, keys ...multihash.Multihash) error {
 }
 
 // RemoveKeys stops announcing keys, all or none, and succeeds once that is synced to disk.
-func (n *Node) RemoveKeys(ctx context.Context, keys []multihash.Multihash) (result RemoveResult, err error) {
+func (n *Node) RemoveKeys(ctx context.Context, keys []multihash.Multihash) (RemoveResult, error) {
+	return n.removeKeys(ctx, catalog.Call{}, keys)
+}
+
+func (n *Node) removeKeys(ctx context.Context, call catalog.Call, keys []multihash.Multihash) (result RemoveResult, err error) {
 	err = n.writeKeys(ctx, writeUnconfirmed, keys, func(ctx context.Context, _ *write, rawKeys [][]byte) error {
-		counts, err := n.store.DeleteCounted(ctx, rawKeys)
+		counts, err := n.store.Write(ctx, rawKeys, &catalog.Request{Operation: catalog.DeleteKeys, Call: call})
 		if err == nil {
 			n.totals.removedKeys.Add(uint64(len(keys)))
 			result = RemoveResult{Removed: int64(counts.Changed), Absent: int64(len(keys) - counts.Changed - counts.Held), Held: int64(counts.Held)}

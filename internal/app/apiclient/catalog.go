@@ -14,6 +14,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/app/httpapi"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/cluster/callid"
 	"github.com/keysweep/keysweep/internal/node"
 )
 
@@ -31,6 +32,7 @@ func formatDatasetRequest(name string, options node.DatasetOptions) (method, pat
 // PutDataset streams keys to the dataset name, as Sync streams them.
 func (c *Client) PutDataset(ctx context.Context, name string, keys keyinput.Stream, options node.DatasetOptions) (node.DatasetResult, error) {
 	method, path := formatDatasetRequest(name, options)
+	ctx = callid.Start(ctx)
 	return repeatUpload(ctx, c, func(bool) (node.DatasetResult, error) {
 		return streamKeys[node.DatasetResult](ctx, c, method, path, keys, func() string { return httpapi.FormatReplacementLimit(options.MaxReplacedKeys) })
 	})

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/keysweep/keysweep/internal/cluster/callid"
 	"github.com/keysweep/keysweep/internal/cluster/router"
 	"github.com/keysweep/keysweep/internal/node"
 )
@@ -71,6 +72,7 @@ func (c *Client) sendToOwner(ctx context.Context, method, path string, body io.R
 	// Each attempt gets a reader of its own, because net/http may still be using that of a failed one.
 	buffered, isBuffered := body.(*bytes.Reader)
 	var deadline time.Time
+	ctx = callid.Start(ctx)
 	for timeFactor := time.Duration(1); ; {
 		var err error
 		owner := c.replicas.owner.Load()

@@ -17,6 +17,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/app/httpapi"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/cluster/callid"
 	"github.com/keysweep/keysweep/internal/cluster/deadline"
 )
 
@@ -73,6 +74,9 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body io.R
 	}
 	if !c.deadline.IsZero() {
 		deadline.Set(request.Header, deadline.Header, c.deadline)
+	}
+	if method != http.MethodGet {
+		callid.SetHeaders(ctx, request.Header)
 	}
 	route, _, _ := strings.Cut(path, "?")
 	if httpapi.IsListingPath(route) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/app/apiclient"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/cluster/callid"
 	"github.com/keysweep/keysweep/internal/node"
 )
 
@@ -75,12 +76,12 @@ func newDatasetWriteCommand(name, summary string, replaces bool) *cobra.Command 
 			})
 		}
 		var result node.DatasetResult
-		uploader := allowRereads(client, canReread, progress)
+		uploader, callCtx := allowRereads(client, canReread, progress), callid.Start(command.Context())
 		err = retryOverloaded(command.Context(), retryTimeout, progress.reportRetry, func() (err error) {
 			if canReread != nil && !canReread() {
 				return newExitError(exitUsage, "an input file has changed since the command started")
 			}
-			result, err = uploader.PutDataset(command.Context(), args[0], delayEndOfInput(keys), options)
+			result, err = uploader.PutDataset(callCtx, args[0], delayEndOfInput(keys), options)
 			return err
 		})
 		progress.clearLine()

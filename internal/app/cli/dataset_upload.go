@@ -12,6 +12,7 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/cluster/callid"
 	"github.com/keysweep/keysweep/internal/node"
 )
 
@@ -97,6 +98,7 @@ func (s *directorySync) writeDataset(ctx context.Context, file *carFile) error {
 	for attempt := 1; !file.hasFailed; attempt++ {
 		var result node.DatasetResult
 		createsDataset := file.dataset.Keys == 0 && file.heldKeyCount == 0 && attempt == 1
+		ctx := callid.Start(ctx)
 		err := retryOverloaded(ctx, time.Hour, s.progress.reportRetry, func() (err error) {
 			if result, err = s.sendFile(ctx, file, createsDataset); createsDataset && errors.Is(err, node.ErrSyncShrink) {
 				createsDataset = false // Another call has written the dataset since it was listed.

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/keysweep/keysweep/internal/app/apiclient"
+	"github.com/keysweep/keysweep/internal/cluster/callid"
 	"github.com/keysweep/keysweep/internal/node"
 )
 
@@ -144,7 +145,7 @@ func newBatchCommand(command *cobra.Command, sender batchSender) *cobra.Command 
 			if len(keys) == 0 {
 				return nil
 			}
-			interruptedCount := client.CountInterruptedWrites()
+			interruptedCount, ctx := client.CountInterruptedWrites(), callid.Start(ctx)
 			err := retryOverloaded(retryCtx, retryTimeout, progress.reportRetry, func() error { return sender.sendBatch(ctx, client, keys, areRoots) })
 			if err != nil && (apiclient.IsOutcomeUnknown(err) && !apiclient.IsDialError(err) || client.CountInterruptedWrites() > interruptedCount) {
 				return uncertainError{err, len(keys)}

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/keysweep/keysweep/internal/cluster/callid"
 	"github.com/keysweep/keysweep/internal/cluster/deadline"
 	"github.com/keysweep/keysweep/internal/cluster/member"
 )
@@ -59,7 +61,7 @@ func NewClusterHandler(cluster Cluster, providers map[string]Node, config Config
 	return mux
 }
 
-// passToProvider passes r to the handler of its provider, without that parameter and with the deadline of its header.
+// passToProvider passes r to the handler of its provider, without that parameter and with the deadline and the call of its headers.
 func (c *clusterServer) passToProvider(w http.ResponseWriter, r *http.Request) {
 	deadline.Set(w.Header(), deadline.TimeHeader, time.Now())
 	ctx := r.Context()
@@ -69,7 +71,8 @@ func (c *clusterServer) passToProvider(w http.ResponseWriter, r *http.Request) {
 		expiresAt, err = deadline.Get(r.Header, deadline.Header)
 		ctx = deadline.Attach(ctx, expiresAt)
 	}
-	if err != nil {
+	call, callErr := callid.ParseHeaders(r.Header)
+	if ctx, err = callid.Attach(ctx, call), cmp.Or(err, callErr); err != nil {
 		// The error names the providers, so it needs a token too.
 		applyDeadlines(c.requireSameOrigin(c.reportErrors(func(w http.ResponseWriter, r *http.Request) error {
 			if _, err := c.findRole(w, r); err != nil {

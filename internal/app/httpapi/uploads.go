@@ -16,6 +16,9 @@ import (
 // LongWaitHeader is "true" in a dataset upload that cannot be repeated. It waits for the earlier calls of its name for streamIdleTimeout instead of queueTimeout.
 const LongWaitHeader = "Keysweep-Long-Wait"
 
+// maxSmallUploadKeys is the size up to which an upload waits for its commits without a permit. It then holds less memory than its connection does.
+const maxSmallUploadKeys = 256
+
 var errUploadStalled = fmt.Errorf("the upload sent no data for %v while another request waited for it", batchIdleTimeout)
 
 // datasetUploads bounds the uploads that read their body at once, and the time for which one delays others.
@@ -45,11 +48,12 @@ func (u *datasetUploads) runUpload(w http.ResponseWriter, r *http.Request, name 
 		}
 	})
 	body := newBodyReader(w, r.Body, streamIdleTimeout)
-	defer func() {
+	releasePermit := func() {
 		if _, hasPermit := u.active.LoadAndDelete(body); hasPermit {
 			u.limit.releasePermit()
 		}
-	}()
+	}
+	defer releasePermit()
 	err := write(ctx, func(yield func(multihash.Multihash, error) bool) {
 		if err := u.limit.acquirePermit(ctx); err != nil {
 			yield(nil, err)
@@ -57,7 +61,14 @@ func (u *datasetUploads) runUpload(w http.ResponseWriter, r *http.Request, name 
 		}
 		leaveQueue()
 		u.active.Store(body, name)
-		readBodyKeysWithOptions(r, body, keyinput.ReadUpload, options)(yield)
+		keyCount := 0
+		readBodyKeysWithOptions(r, body, keyinput.ReadUpload, options)(func(key multihash.Multihash, err error) bool {
+			keyCount++
+			return yield(key, err)
+		})
+		if keyCount <= maxSmallUploadKeys {
+			releasePermit()
+		}
 	})
 	if errors.Is(err, context.Canceled) && ctx.Err() != nil {
 		return context.Cause(ctx)

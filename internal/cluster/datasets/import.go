@@ -8,40 +8,47 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/keysweep/keysweep/internal/cluster/registry"
+	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/replication/bucket"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 )
 
-// importedGeneration is the generation of a dataset that an adopted node had. It has no Open.
-const importedGeneration = 1
+const (
+	// importedContent is the State.Content of a dataset that an adopted node had. No generation is odd.
+	importedContent = 1
+	// importConcurrency is how many records share a commit.
+	importConcurrency = 8192
+)
 
-// Import gives a journal to each of stored, the datasets of the adopted shard id, unless an earlier Import has finished.
-// It precedes each term of the shard, and no journal of its provider may be used before the first term.
-func (j *Journals) Import(ctx context.Context, id registry.ShardID, stored iter.Seq2[node.Dataset, error]) error {
-	marker := "adopted/" + id.GetProvider()
-	if _, err := j.store.Get(ctx, marker); !errors.Is(err, bucket.ErrNotFound) {
+// Import gives a record to each of stored, the datasets of the adopted shard of provider, unless an earlier Import has finished.
+// It precedes each term of that shard, which is the home of all names. store is the cluster's bucket.
+func (h *Home) Import(ctx context.Context, store bucket.Bucket, provider string, stored iter.Seq2[node.Dataset, error]) error {
+	marker := "adopted/" + provider
+	if _, err := store.Get(ctx, marker); !errors.Is(err, bucket.ErrNotFound) {
 		return err
 	}
 	writes, writeCtx := errgroup.WithContext(ctx)
-	writes.SetLimit(listConcurrency)
+	writes.SetLimit(importConcurrency)
 	for dataset, err := range stored {
 		if err != nil || writeCtx.Err() != nil {
 			return fmt.Errorf("import the datasets of the adopted node: %w", errors.Join(err, writes.Wait(), ctx.Err()))
 		}
-		state := State{Exists: true, Shards: map[registry.ShardID]int64{id: dataset.Keys}, Accepted: importedGeneration}
+		state := State{Exists: true, Keys: dataset.Keys, Shards: keyspace.FullRange().Set(), Content: importedContent}
 		// Without its version, "dataset sync" writes a damaged dataset again.
 		if !dataset.Damaged {
 			state.Version = dataset.Version
 		}
 		writes.Go(func() error {
-			_, err := j.Select(id.GetProvider(), dataset.Name).write(writeCtx, importedGeneration+1, Entry{Kind: Accept, State: state})
-			return err
+			return h.updateRecord(writeCtx, dataset.Name, func(record *Record, _ *catalog.HomeUpdate, _ uint64) error {
+				record.State = state
+				return nil
+			})
 		})
 	}
 	if err := writes.Wait(); err != nil {
 		return fmt.Errorf("import the datasets of the adopted node: %w", err)
-	} else if err := j.store.Create(ctx, marker, []byte("{}")); !errors.Is(err, bucket.ErrExists) {
+	} else if err := store.Create(ctx, marker, []byte("{}")); !errors.Is(err, bucket.ErrExists) {
 		return err
 	}
 	return nil

@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
-	"math"
 	"sync"
 	"time"
 
 	"github.com/multiformats/go-multihash"
 
-	"github.com/keysweep/keysweep/internal/cluster/registry"
+	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 )
@@ -20,52 +18,70 @@ import (
 const (
 	// pollTimeout bounds the wait of one request.
 	pollTimeout = 2 * time.Second
-	// SweepPeriod is how often a Participant's Sweep is called.
-	SweepPeriod = 3 * time.Second
+	// resultLifetime is how long a job that has ended waits for the request that takes its result.
+	resultLifetime = time.Minute
 )
 
 // ErrInterrupted is wrapped if a shard has lost the earlier input of a call, or a later call has taken over.
 var ErrInterrupted = errors.New("the shard has changed its owner, or the call was aborted")
 
-// Shard is the part of node.Node that holds datasets.
+// Shard is the part of node.ClusterNode that holds the keys of datasets.
 type Shard interface {
 	PutDataset(ctx context.Context, name string, keys iter.Seq2[multihash.Multihash, error], options node.DatasetOptions) (node.DatasetResult, error)
 	StageDataset(ctx context.Context, name string, generation uint64, keys iter.Seq2[multihash.Multihash, error], options node.DatasetOptions) (node.DatasetResult, error)
 	DecideDataset(ctx context.Context, name string, generation uint64, decision catalog.Decision) (node.DatasetResult, error)
-	ListStagedDatasets(ctx context.Context) ([]catalog.StagedGeneration, error)
+	GetDataset(ctx context.Context, name string) (node.Dataset, error)
 }
+
+// Step is a kind of Request. The values are part of the protocol.
+type Step string
+
+// The values of Step.
+const (
+	// Input passes keys to a generation, and Decide ends it.
+	Input  Step = "input"
+	Decide Step = "decide"
+	// Count returns the shard's number of the dataset's keys.
+	Count Step = "count"
+)
 
 // Request is one step of a call at a shard. It is safe to repeat.
 type Request struct {
+	Step       Step
 	Name       string
 	Generation uint64
-	// Closing, unless nil, makes the request apply that entry. Otherwise it has input.
-	Closing *Entry
-	// Options has no guards. InputNumber counts the shard's inputs from 1.
-	Options     node.DatasetOptions
-	InputNumber int64
-	IsLastInput bool
+	// InputNumber counts the shard's inputs from 1.
+	InputNumber                        int64 `json:"-"`
+	IsLastInput, IsAddition, SavedOnly bool  `json:",omitzero"`
+	// IsAccepted makes a Decide accept the stage of a shard within Shards, and remove the dataset from any other.
+	IsAccepted bool         `json:",omitzero"`
+	Shards     keyspace.Set `json:",omitzero"`
+}
+
+// NewDecision returns the request that makes a shard apply the decided record.Intent.
+func NewDecision(name string, record Record) Request {
+	if record.Intent.Kind == Addition {
+		return Request{Step: Decide, Name: name, Generation: record.Intent.Generation + 1}
+	}
+	return Request{Step: Decide, Name: name, Generation: record.Intent.Generation, IsAccepted: record.Intent.Outcome == Accepted, Shards: record.Shards}
 }
 
 // Response is the state of a step.
 type Response struct {
-	// IsDone is false if the request has to be repeated. Result is set once the last input is saved, or the entry is applied.
+	// IsDone is false if the request has to be repeated. Result is set once the last input is saved, or the decision is applied.
 	IsDone bool
 	Result node.DatasetResult
 }
 
 // Participant runs the steps of calls at a shard during one term of its owner. It is safe for concurrent use.
 type Participant struct {
-	ctx      context.Context
-	id       registry.ShardID
-	shard    Shard
-	journals *Journals
+	ctx   context.Context
+	scope keyspace.Prefix
+	shard Shard
 
 	mutex sync.Mutex
-	// jobs has the latest job of each name.
+	// jobs has the latest job of each name, until its result is taken.
 	jobs map[string]*job
-	// unsettled has what the last Sweep has found.
-	unsettled map[catalog.StagedGeneration]bool
 }
 
 // job is the writing or the decision of a generation. It starts after the earlier job of its name has ended.
@@ -80,10 +96,11 @@ type job struct {
 	// isStreaming tells that the job has several inputs, which a new owner could not get again.
 	isStreaming bool
 
-	// done is closed once result and err are set.
+	// done is closed once result, err and expiry are set.
 	done   chan struct{}
 	result node.DatasetResult
 	err    error
+	expiry *time.Timer
 }
 
 func (j *job) isDone() bool {
@@ -96,8 +113,8 @@ func (j *job) isDone() bool {
 }
 
 // NewParticipant returns a Participant whose jobs end with ctx, and otherwise with the shard.
-func NewParticipant(ctx context.Context, journals *Journals, id registry.ShardID, shard Shard) *Participant {
-	return &Participant{ctx: ctx, id: id, shard: shard, journals: journals, jobs: map[string]*job{}}
+func NewParticipant(ctx context.Context, scope keyspace.Prefix, shard Shard) *Participant {
+	return &Participant{ctx: ctx, scope: scope, shard: shard, jobs: map[string]*job{}}
 }
 
 // IsStreaming reports whether a change of the owner would fail a call.
@@ -114,28 +131,42 @@ func (p *Participant) IsStreaming() bool {
 
 // RunDatasetStep performs request. It returns soon, also if that is not done.
 func (p *Participant) RunDatasetStep(ctx context.Context, request Request, keys []multihash.Multihash) (Response, error) {
+	if request.Step == Count {
+		dataset, err := p.shard.GetDataset(ctx, request.Name)
+		if errors.Is(err, node.ErrNoDataset) {
+			err = nil
+		}
+		return Response{IsDone: true, Result: node.DatasetResult{Keys: dataset.Keys}}, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	current := p.findJob(request)
-	if current == nil && request.Closing != nil {
-		// A later call is at the shard, and may not have settled this one yet.
-		err := p.SettleDataset(ctx, request.Name, request.Generation)
-		if ctx.Err() != nil {
-			return Response{}, nil
-		}
-		return Response{IsDone: true}, err
+	if current == nil && request.Step == Decide {
+		return Response{IsDone: true}, nil // A later call opens only after every shard has applied this one.
 	} else if current == nil {
 		return Response{}, ErrInterrupted
-	} else if request.Closing == nil {
+	} else if request.Step == Input {
 		if isAdded, err := current.addInput(ctx, request, keys); !isAdded || !request.IsLastInput {
 			return Response{IsDone: isAdded}, err
 		}
 	}
 	select {
 	case <-current.done:
+		// Any other job can run again, if this response is lost.
+		if !current.isStreaming {
+			p.forgetJob(request.Name, current)
+		}
 		return Response{IsDone: true, Result: current.result}, current.err
 	case <-ctx.Done():
 		return Response{}, nil
+	}
+}
+
+func (p *Participant) forgetJob(name string, ended *job) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if ended.expiry.Stop(); p.jobs[name] == ended {
+		delete(p.jobs, name)
 	}
 }
 
@@ -143,12 +174,12 @@ func (p *Participant) RunDatasetStep(ctx context.Context, request Request, keys 
 func (p *Participant) findJob(request Request) *job {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	previous, isDecision := p.jobs[request.Name], request.Closing != nil
+	previous, isDecision := p.jobs[request.Name], request.Step == Decide
 	switch {
 	case previous == nil || previous.generation < request.Generation:
 	case previous.generation > request.Generation || previous.isDecision && !isDecision:
 		return nil
-	case previous.isDecision == isDecision && (!isDecision || !previous.isDone() || previous.err == nil):
+	case previous.isDecision == isDecision:
 		return previous
 	}
 	if !isDecision && request.InputNumber != 1 {
@@ -175,22 +206,22 @@ func (p *Participant) findJob(request Request) *job {
 		} else if started.err != nil && ctx.Err() != nil {
 			started.err = ErrInterrupted
 		}
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		started.expiry = time.AfterFunc(resultLifetime, func() { p.forgetJob(request.Name, started) })
 	}()
 	return started
 }
 
 func (p *Participant) runJob(ctx context.Context, request Request, running *job) (result node.DatasetResult, err error) {
-	name, generation := request.Name, request.Generation
-	if err := p.SettleDataset(ctx, name, generation-1); err != nil {
-		return result, err
-	} else if request.Closing != nil {
-		return p.decide(ctx, name, generation, *request.Closing)
-	}
-	if request.Options.Replace {
-		result, err = p.shard.StageDataset(ctx, name, generation, running.readInput(ctx), request.Options)
+	name, generation, options := request.Name, request.Generation, node.DatasetOptions{SavedOnly: request.SavedOnly, AllowEmpty: true}
+	if request.Step == Decide {
+		return p.decide(ctx, request)
+	} else if !request.IsAddition {
+		result, err = p.shard.StageDataset(ctx, name, generation, running.readInput(ctx), options)
 	} else if _, err = p.shard.DecideDataset(ctx, name, generation, catalog.Abort); err == nil {
 		// That decision has shown that no later call has been here.
-		result, err = p.shard.PutDataset(ctx, name, running.readInput(ctx), request.Options)
+		result, err = p.shard.PutDataset(ctx, name, running.readInput(ctx), options)
 	}
 	if errors.Is(err, catalog.ErrGenerationDecided) || errors.Is(err, catalog.ErrGenerationPending) {
 		err = ErrInterrupted
@@ -198,74 +229,18 @@ func (p *Participant) runJob(ctx context.Context, request Request, running *job)
 	return result, err
 }
 
-func (p *Participant) decide(ctx context.Context, name string, generation uint64, closing Entry) (node.DatasetResult, error) {
+func (p *Participant) decide(ctx context.Context, request Request) (node.DatasetResult, error) {
 	decision := catalog.Abort
-	if _, hasKeys := closing.State.Shards[p.id]; closing.Kind == Accept && hasKeys {
+	if request.IsAccepted && request.Shards.Contains(p.scope.Start) {
 		decision = catalog.Accept
-	} else if closing.Kind == Accept {
+	} else if request.IsAccepted {
 		decision = catalog.Remove
 	}
-	result, err := p.shard.DecideDataset(ctx, name, generation, decision)
-	if errors.Is(err, catalog.ErrGenerationDecided) || errors.Is(err, catalog.ErrGenerationPending) {
-		err = nil // A later generation is staged only after this one is decided.
+	result, err := p.shard.DecideDataset(ctx, request.Name, request.Generation, decision)
+	if errors.Is(err, catalog.ErrGenerationDecided) {
+		err = nil // A later call opens only after every shard has applied this one.
 	}
 	return result, err
-}
-
-// SettleDataset decides the staged generation of name, if it is at most maxGeneration and closed, or its call has failed.
-func (p *Participant) SettleDataset(ctx context.Context, name string, maxGeneration uint64) error {
-	generations, err := p.shard.ListStagedDatasets(ctx)
-	for _, staged := range generations {
-		if staged.Name == name && staged.Generation <= maxGeneration && err == nil {
-			var closing Entry
-			if closing, err = p.journals.Select(p.id.GetProvider(), name).Settle(ctx, staged.Generation); err == nil && closing.Kind != Open {
-				_, err = p.decide(ctx, name, staged.Generation, closing)
-			}
-		}
-	}
-	return err
-}
-
-// Sweep ends the jobs and the staged generations that failed calls have left. It looks only at those that the previous Sweep has seen too.
-func (p *Participant) Sweep(ctx context.Context) error {
-	generations, err := p.shard.ListStagedDatasets(ctx)
-	p.mutex.Lock()
-	jobs, earlier, unsettled := maps.Clone(p.jobs), p.unsettled, map[catalog.StagedGeneration]bool{}
-	for name, latest := range jobs {
-		generations = append(generations, catalog.StagedGeneration{Name: name, Generation: latest.generation})
-	}
-	for _, staged := range generations {
-		unsettled[catalog.StagedGeneration{Name: staged.Name, Generation: staged.Generation}] = true
-	}
-	p.unsettled = unsettled
-	p.mutex.Unlock()
-	for staged := range unsettled {
-		if earlier[staged] {
-			err = errors.Join(err, p.sweepGeneration(ctx, staged.Name, staged.Generation, jobs[staged.Name]))
-		}
-	}
-	return err
-}
-
-// sweepGeneration takes the latest job of name, or nil.
-func (p *Participant) sweepGeneration(ctx context.Context, name string, generation uint64, latest *job) error {
-	if latest != nil && latest.generation == generation {
-		if !latest.isDecision {
-			if closing, err := p.journals.Select(p.id.GetProvider(), name).Settle(ctx, generation); err != nil || closing.Kind == Open {
-				return err
-			}
-			latest.cancel()
-		}
-		if !latest.isDone() {
-			return nil
-		}
-		p.mutex.Lock()
-		if p.jobs[name] == latest {
-			delete(p.jobs, name)
-		}
-		p.mutex.Unlock()
-	}
-	return p.SettleDataset(ctx, name, math.MaxUint64)
 }
 
 func (j *job) readInput(ctx context.Context) iter.Seq2[multihash.Multihash, error] {

@@ -101,7 +101,7 @@ func New(config Config) (*Member, error) {
 	m.router = router.New(router.Config{
 		Member: m, Address: config.Address, Peers: m.peers, Bucket: config.Bucket, Denials: m.denials, FailoverTimeout: config.Lease + failoverMargin,
 	}, m.server)
-	m.shards = newShardSet(config, m.denials, m.router.GetJournals(), m.notifyChange)
+	m.shards = newShardSet(config, m.denials, m.router, m.notifyChange)
 	m.reports = &reportCollector{member: m}
 	reportMethod.Handle(m.server, func(_ context.Context, request reportRequest) ([]byte, error) { return m.reports.encodeOwn(request) })
 	inviteMethod.Handle(m.server, m.acceptInvitation)
@@ -125,9 +125,12 @@ func (m *Member) isMember(publicKey []byte) bool {
 // GetView implements router.Member.
 func (m *Member) GetView() membership.View { return m.tracker.GetView() }
 
-// GetLayout returns the current shards of a configured provider. A split only ever divides them.
+// GetLayout returns the current shards of a configured provider, and nil for any other. A split only ever divides them.
 func (m *Member) GetLayout(provider string) registry.Layout {
-	return m.config.Providers[slices.IndexFunc(m.config.Providers, func(other Provider) bool { return other.Name == provider })].Shards
+	if index := slices.IndexFunc(m.config.Providers, func(other Provider) bool { return other.Name == provider }); index >= 0 {
+		return m.config.Providers[index].Shards
+	}
+	return nil
 }
 
 // GetNode implements router.Member.

@@ -38,10 +38,11 @@ const (
 
 // term is a shard while the member owns it.
 type term struct {
-	*node.Node
+	node.ClusterNode
 	*denials.Applier
 	*shardsync.Runner
 	*datasets.Participant
+	*datasets.Home
 }
 
 // heldShard is the member's copy of one shard.
@@ -113,7 +114,7 @@ func (s shardSpec) getDirectory(id registry.ShardID) (vfs.FS, string) {
 type shardSet struct {
 	config   Config
 	denials  *denials.Log
-	journals *datasets.Journals
+	router   *router.Router
 	onChange func()
 	// specs has every shard of the member's providers, and ids its keys in order.
 	specs map[registry.ShardID]shardSpec
@@ -125,8 +126,8 @@ type shardSet struct {
 	drops    sync.WaitGroup
 }
 
-func newShardSet(config Config, log *denials.Log, journals *datasets.Journals, onChange func()) *shardSet {
-	s := &shardSet{config: config, denials: log, journals: journals, onChange: onChange, specs: map[registry.ShardID]shardSpec{}}
+func newShardSet(config Config, log *denials.Log, calls *router.Router, onChange func()) *shardSet {
+	s := &shardSet{config: config, denials: log, router: calls, onChange: onChange, specs: map[registry.ShardID]shardSpec{}}
 	for index, provider := range config.Providers {
 		for _, scope := range provider.Shards {
 			s.specs[registry.NewShardID(provider.Name, scope)] = shardSpec{&config.Providers[index], scope}
@@ -180,25 +181,25 @@ func (s *shardSet) start(id registry.ShardID, policy node.ClaimPolicy) {
 		Bucket: cmp.Or(spec.provider.AdoptedBucket, registry.OpenShard(s.config.Bucket, id)), Cluster: spec.provider.ClusterID,
 		Lease: s.config.Lease, Claim: policy, MinCommitInterval: minCommitInterval,
 		OnChange: func(node.ShardStatus) { s.onChange() },
-		Prepare: func(ctx context.Context, owned *node.Node) error {
+		Prepare: func(ctx context.Context, opened *node.Node) error {
+			owned := node.ClusterNode{Node: opened}
+			home := datasets.NewHome(ctx, owned, s.router.NewProvider(id.GetProvider()))
 			if spec.provider.IsAdopted {
 				if err := denials.Import(ctx, s.denials, owned); err != nil {
 					return err
-				} else if err := s.journals.Import(ctx, id, owned.Datasets(ctx)); err != nil {
+				} else if err := home.Import(ctx, s.config.Bucket, id.GetProvider(), owned.Datasets(ctx)); err != nil {
 					return err
 				}
 			}
 			applier, err := denials.StartApplier(ctx, s.denials, owned, spec.scope)
-			shard.term.Store(&term{owned, applier, shardsync.NewRunner(ctx, owned), datasets.NewParticipant(ctx, s.journals, id, owned)})
+			shard.term.Store(&term{owned, applier, shardsync.NewRunner(ctx, owned), datasets.NewParticipant(ctx, spec.scope, owned), home})
 			return err
 		},
 		Serve: func(ctx context.Context, _ *node.Node) error {
 			current := shard.term.Load()
 			var sweeper sync.WaitGroup
 			defer sweeper.Wait()
-			sweeper.Go(func() {
-				repeatTask(ctx, datasets.SweepPeriod, config.Logger, "cannot settle the failed calls of datasets", current.Sweep)
-			})
+			sweeper.Go(func() { current.Run(ctx, config.Logger) })
 			repeatTask(ctx, s.config.Lease/pollsPerLease, config.Logger, "cannot apply the denial log", func(ctx context.Context) error {
 				_, err := current.ApplyDenials(ctx, s.denials.GetHead())
 				return err

@@ -150,5 +150,5 @@ func clearProcessCounts(stats *node.Stats) {
 // NewGateway returns the calls of the provider at index of Config.Providers.
 func (m *Member) NewGateway(index int) *Gateway {
 	provider := m.config.Providers[index]
-	return &Gateway{m.router.NewProvider(provider.Provider), m, provider}
+	return &Gateway{m.router.NewProvider(provider.Name), m, provider}
 }

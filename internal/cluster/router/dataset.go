@@ -2,11 +2,10 @@ package router
 
 import (
 	"context"
-	"encoding/json"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
 
 	"github.com/multiformats/go-multihash"
@@ -14,64 +13,40 @@ import (
 	"github.com/keysweep/keysweep/internal/cluster/datasets"
 	"github.com/keysweep/keysweep/internal/cluster/deadline"
 	"github.com/keysweep/keysweep/internal/cluster/registry"
-	"github.com/keysweep/keysweep/internal/cluster/rpc"
+	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/node"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 )
 
 var (
-	// datasetOperation is no write with a deadline, because its generation fixes its order. The argument is the request's InputNumber.
-	datasetOperation = typedOperation[datasets.Response]{register(operation{name: "dataset", timePerKey: writeTimePerKey,
-		run: func(ctx context.Context, shard Node, keys []multihash.Multihash, p part) (any, error) {
-			var request datasets.Request
-			if err := json.Unmarshal(p.Request, &request); err != nil {
-				return nil, err
-			}
+	// datasetOperation has no deadline, because its generation fixes its order. The argument is the request's InputNumber.
+	datasetOperation = defineForRequest(operation{name: "dataset", timePerKey: writeTimePerKey, reachesEveryChild: true},
+		func(ctx context.Context, shard Node, keys []multihash.Multihash, request datasets.Request, p part) (datasets.Response, error) {
 			request.InputNumber = p.Argument
 			return shard.RunDatasetStep(ctx, request, keys)
-		},
-	})}
-	isRunningMethod = rpc.Method[string, bool]{Name: "is-running"}
+		})
+	// openOperation is the Open, which fixes the order of a call, and homeOperation each other step. The argument is the position of the name.
+	openOperation = defineForRequest(operation{name: "dataset-open", isWrite: true, hasPosition: true}, runHomeStep)
+	homeOperation = defineForRequest(operation{name: "dataset-home", hasPosition: true}, runHomeStep)
 )
 
-// askMember reports whether the member at address answers that a dataset call is running.
-func (r *Router) askMember(ctx context.Context, address, call string) bool {
-	if address == r.config.Address {
-		return r.journals.IsRunning(call)
-	}
-	member, isLive := r.member.GetView().Find(address)
-	if !isLive {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
-	isRunning, err := isRunningMethod.Call(ctx, r.config.Peers.GetPeer(address, member.PublicKey), call)
-	return isRunning && err == nil
+func runHomeStep(ctx context.Context, shard Node, _ []multihash.Multihash, request datasets.HomeRequest, p part) (datasets.HomeResponse, error) {
+	return shard.RunHomeStep(ctx, request, p.Call)
 }
 
-// GetJournals returns the journals of the cluster's datasets.
-func (r *Router) GetJournals() *datasets.Journals { return r.journals }
-
-// Datasets yields the datasets in no order.
-func (p *Provider) Datasets(ctx context.Context) iter.Seq2[node.Dataset, error] {
-	return func(yield func(node.Dataset, error) bool) {
-		if err := p.waitForImport(ctx); err != nil {
-			yield(node.Dataset{}, err)
-			return
-		}
-		p.router.journals.List(ctx, p.name)(yield)
+// callHome repeats request at the home of its name until it is done.
+func (p *Provider) callHome(ctx context.Context, request datasets.HomeRequest, call catalog.Call) (last datasets.HomeResponse, err error) {
+	operation, layout, position := homeOperation, p.getLayout(), catalog.LocateHome(request.Name)
+	if request.Step == datasets.Open {
+		operation = openOperation
 	}
-}
-
-// waitForImport returns nil once the journals have every dataset of an adopted node. It precedes each use of them.
-func (p *Provider) waitForImport(ctx context.Context) error {
-	if !p.awaitsImport.Load() {
-		return nil
-	}
-	_, err := countOperation.call(ctx, p.router, p.listParts())
-	if err == nil {
-		p.awaitsImport.Store(false)
-	}
-	return err
+	home := part{Shard: registry.NewShardID(p.name, layout[layout.FindIndex(position)]), Argument: int64(position), Call: call}
+	_, err = operation.poll(ctx, p.router, request, []part{home}, func(response datasets.HomeResponse) bool {
+		response.HasPreempted = response.HasPreempted || last.HasPreempted
+		last = response
+		return response.IsDone
+	})
+	return last, err
 }
 
 // PutDataset adds keys to a dataset, or replaces its keys atomically.
@@ -80,200 +55,182 @@ func (p *Provider) PutDataset(ctx context.Context, name string, keys iter.Seq2[m
 	if options.Replace {
 		kind = datasets.Replacement
 	}
-	return p.runDatasetCall(ctx, name, kind, keys, options)
+	return p.runDatasetCall(ctx, name, kind, options, func(ctx context.Context, c *datasetCall, opened datasets.HomeResponse) (node.DatasetResult, error) {
+		if !opened.IsApplied {
+			return c.writeDataset(ctx, opened.Record.State, keys, options)
+		}
+		for _, err := range keys { // The client expects no response before the end of its input.
+			if err != nil {
+				return node.DatasetResult{}, err
+			}
+		}
+		return node.DatasetResult{Keys: opened.Record.Keys}, nil
+	})
 }
 
-// RemoveDataset is a replacement by no keys, after which the dataset does not exist.
+// RemoveDataset drops a dataset atomically. It also works on full disks.
 func (p *Provider) RemoveDataset(ctx context.Context, name string) (node.DatasetResult, error) {
-	return p.runDatasetCall(ctx, name, datasets.Removal, func(func(multihash.Multihash, error) bool) {}, node.DatasetOptions{Replace: true, AllowEmpty: true})
+	return p.runDatasetCall(ctx, name, datasets.Removal, node.DatasetOptions{}, func(ctx context.Context, c *datasetCall, opened datasets.HomeResponse) (result node.DatasetResult, err error) {
+		if opened.Record.Intent != nil {
+			result.Removed, err = c.finishIntent(ctx, opened.Record.State)
+		} else if !opened.IsApplied && !opened.HasPreempted {
+			err = fmt.Errorf("%w: %q", node.ErrNoDataset, name)
+		}
+		return result, err
+	})
 }
 
-// datasetCall is the coordinator of one generation.
+// datasetCall is the coordinator of one intent.
 type datasetCall struct {
 	*Provider
-	*datasets.Call
-	request datasets.Request
-	// inputCounts has an entry for each shard that may have got a request.
+	name string
+	call catalog.Call
+	// intent.Participants covers the shards that may have got input, until the intent is accepted.
+	intent datasets.Intent
+	// layout is that of all inputs, and inputCounts counts those of each of its shards.
+	layout      registry.Layout
 	inputCounts map[registry.ShardID]int64
 }
 
-func (p *Provider) runDatasetCall(ctx context.Context, name string, kind datasets.CallKind, keys iter.Seq2[multihash.Multihash, error], options node.DatasetOptions) (result node.DatasetResult, err error) {
+// runDatasetCall opens an intent, and calls run. After a failure the home aborts or finishes the intent.
+func (p *Provider) runDatasetCall(ctx context.Context, name string, kind datasets.CallKind, options node.DatasetOptions,
+	run func(context.Context, *datasetCall, datasets.HomeResponse) (node.DatasetResult, error),
+) (result node.DatasetResult, err error) {
 	if err := node.ValidateDataset(name, options.Version); err != nil {
 		return result, err
 	}
-	startCtx, cancel := deadline.Restore(ctx)
+	c := &datasetCall{
+		Provider: p, name: name, call: identifyCall(ctx, fmt.Sprintf("dataset %d %q %q", kind, name, options.Version), nil),
+		intent: datasets.Intent{Coordinator: datasets.Coordinator{Member: p.router.config.Address, Attempt: rand.Text()}, Kind: kind},
+	}
+	ctx, end := p.router.coordinators.start(ctx, c.intent.Attempt)
+	defer end()
+	openCtx, cancel := deadline.Restore(ctx)
 	defer cancel()
-	if err := p.waitForImport(startCtx); err != nil {
+	opened, err := p.callHome(openCtx, datasets.HomeRequest{Step: datasets.Open, Name: name, Intent: c.intent, MayUseReserve: kind == datasets.Removal || options.SavedOnly}, c.call)
+	if errors.Is(err, ErrUnavailable) && openCtx.Err() != nil && opened.Record.Intent != nil {
+		return result, fmt.Errorf("%w: the deadline has passed during an earlier call for the dataset", node.ErrOverloaded)
+	} else if err != nil {
+		return result, err
+	} else if opened.Record.Intent != nil {
+		c.intent = *opened.Record.Intent
+	}
+	if result, err = run(ctx, c, opened); err == nil || opened.Record.Intent == nil {
 		return result, err
 	}
-	call, err := p.router.journals.Select(p.name, name).StartCall(startCtx, kind)
-	if err != nil {
-		return result, classifyDatasetError(err)
+	if cause := context.Cause(ctx); errors.Is(cause, node.ErrDatasetRemoved) {
+		return node.DatasetResult{}, cause
+	} else if errors.Is(err, datasets.ErrInterrupted) {
+		err = fmt.Errorf("%w: %s", ErrPartial, err.Error())
 	}
-	defer call.End()
-	c := &datasetCall{p, call, datasets.Request{Name: name, Generation: call.Generation}, map[registry.ShardID]int64{}}
-	c.request.Options = node.DatasetOptions{Replace: options.Replace, SavedOnly: options.SavedOnly, AllowEmpty: true}
-	results, err := c.writeInput(ctx, keys, options)
-	if err == nil {
-		result, err = c.commit(ctx, kind, options.Version, results)
-	}
-	if err != nil {
-		return node.DatasetResult{}, classifyDatasetError(c.abort(ctx, kind, err))
-	} else if kind == datasets.Removal && !call.Previous.Exists {
-		return result, fmt.Errorf("%w: %q", node.ErrNoDataset, name)
-	}
-	return result, nil
+	end()
+	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	_, _ = p.callHome(ctx, datasets.HomeRequest{Step: datasets.Abandon, Name: name, Intent: c.intent}, c.call) // Otherwise the home notices the end.
+	return node.DatasetResult{}, err
 }
 
-// classifyDatasetError makes the errors that a repetition resolves match ErrPartial.
-func classifyDatasetError(err error) error {
-	if errors.Is(err, datasets.ErrInterrupted) || errors.Is(err, datasets.ErrBucket) && !errors.Is(err, context.Canceled) {
-		return fmt.Errorf("%w: %s", ErrPartial, err.Error())
+// writeDataset performs an addition or a replacement of a dataset whose state is previous.
+func (c *datasetCall) writeDataset(ctx context.Context, previous datasets.State, keys iter.Seq2[multihash.Multihash, error], options node.DatasetOptions) (node.DatasetResult, error) {
+	written, isStreamed, err := c.writeInput(ctx, previous, keys, options)
+	if err != nil {
+		return written.Result, err
 	}
-	return err
+	state, accepted := datasets.State{Exists: true, Version: options.Version, Shards: written.Shards, Content: c.intent.Generation}, c.intent
+	if options.Replace {
+		accepted.Participants = accepted.Participants.Union(previous.Shards)
+	} else {
+		counted, err := c.sendToShards(ctx, datasets.Request{Step: datasets.Count, Name: c.name}, c.listPartsIn(c.layout, previous.Shards.Subtract(c.intent.Participants)))
+		if err != nil {
+			return written.Result, err
+		}
+		written.Result.Keys += counted.Result.Keys
+		if state.Shards = previous.Shards.Union(c.intent.Participants); previous.Exists {
+			state.Content = previous.Content
+		}
+		// Without a fence, a delayed copy of a first input would wait for the later ones for ever.
+		if !isStreamed {
+			accepted.Participants = keyspace.Set{}
+		}
+	}
+	state.Keys = written.Result.Keys
+	if _, err := c.callHome(ctx, datasets.HomeRequest{Step: datasets.Accept, Name: c.name, Intent: accepted, State: state}, c.call); errors.Is(err, node.ErrDatasetRemoved) {
+		return written.Result, node.ErrDatasetRemoved
+	} else if err != nil {
+		return written.Result, fmt.Errorf("%w: %s", ErrPartial, err.Error())
+	}
+	if c.intent = accepted; !accepted.Participants.IsEmpty() {
+		c.intent.Outcome = datasets.Accepted
+		written.Result.Removed, err = c.finishIntent(ctx, state)
+	}
+	return written.Result, err
 }
 
-// writeInput saves keys on their shards, and returns the result of each shard that takes part.
-func (c *datasetCall) writeInput(ctx context.Context, keys iter.Seq2[multihash.Multihash, error], options node.DatasetOptions) (map[registry.ShardID]datasets.Response, error) {
+// writeInput saves keys on their shards. isStreamed tells that this took several inputs.
+func (c *datasetCall) writeInput(ctx context.Context, previous datasets.State, keys iter.Seq2[multihash.Multihash, error], options node.DatasetOptions) (written datasets.Sums, isStreamed bool, err error) {
+	c.layout, c.inputCounts = c.getLayout(), map[registry.ShardID]int64{}
 	isEmpty := true
-	rest, err := c.streamKeys(ctx, func(yield func(multihash.Multihash, error) bool) {
+	request := datasets.Request{Step: datasets.Input, Name: c.name, Generation: c.intent.Generation, IsAddition: !options.Replace, SavedOnly: options.SavedOnly}
+	rest, err := c.streamKeys(ctx, c.layout, func(yield func(multihash.Multihash, error) bool) {
 		keys(func(key multihash.Multihash, err error) bool {
 			isEmpty = isEmpty && (len(key) == 0 || key[0] == multihash.IDENTITY)
 			return yield(key, err)
 		})
 	}, func(ctx context.Context, parts []part) error {
-		_, err := c.sendInput(ctx, c.request, parts)
+		_, err := c.sendInput(ctx, request, parts)
 		return err
 	})
-	switch previousKeys := c.Previous.CountKeys(); {
+	switch {
 	case err != nil:
-		return nil, err
+		return written, false, err
 	case isEmpty && !options.AllowEmpty:
-		return nil, node.ErrSyncEmpty
-	case options.Replace && options.MaxReplacedKeys != nil && previousKeys > *options.MaxReplacedKeys:
-		return nil, fmt.Errorf("%w: the dataset has %d keys, and at most %d may be replaced", node.ErrSyncShrink, previousKeys, *options.MaxReplacedKeys)
+		return written, false, node.ErrSyncEmpty
+	case options.Replace && options.MaxReplacedKeys != nil && previous.Keys > *options.MaxReplacedKeys:
+		return written, false, fmt.Errorf("%w: the dataset has %d keys, and at most %d may be replaced", node.ErrSyncShrink, previous.Keys, *options.MaxReplacedKeys)
 	}
-	// A shard that has to drop the dataset stages no keys, so that it learns the decision also if this member fails.
-	for _, id := range c.ids {
-		_, hadKeys := c.Previous.Shards[id]
-		takesPart := c.inputCounts[id] > 0 || c.Previous.IsUncounted || options.Replace && (hadKeys || slices.Contains(c.Previous.Emptied, id))
-		if takesPart && !slices.ContainsFunc(rest, func(other part) bool { return other.Shard == id }) {
+	for id := range c.inputCounts {
+		if !slices.ContainsFunc(rest, func(other part) bool { return other.Shard == id }) {
 			rest = append(rest, part{Shard: id})
 		}
 	}
-	request := c.request
-	request.IsLastInput = true
-	return c.sendInput(ctx, request, rest)
+	isStreamed, request.IsLastInput = len(c.inputCounts) > 0, true
+	written, err = c.sendInput(ctx, request, rest)
+	return written, isStreamed, err
 }
 
-func (c *datasetCall) sendInput(ctx context.Context, request datasets.Request, parts []part) (map[registry.ShardID]datasets.Response, error) {
+func (c *datasetCall) sendInput(ctx context.Context, request datasets.Request, parts []part) (datasets.Sums, error) {
 	for index, part := range parts {
-		c.inputCounts[part.Shard]++
+		if c.inputCounts[part.Shard]++; c.inputCounts[part.Shard] == 1 {
+			c.intent.Participants = c.intent.Participants.Union(part.Shard.GetPrefix().Range().Set())
+		}
 		parts[index].Argument = c.inputCounts[part.Shard]
 	}
-	return c.send(ctx, request, parts)
+	return c.sendToShards(ctx, request, parts)
 }
 
-func (c *datasetCall) send(ctx context.Context, request datasets.Request, parts []part) (map[registry.ShardID]datasets.Response, error) {
-	encoded, err := json.Marshal(request)
+// finishIntent makes the shards apply the accepted intent, which has led to state, and returns the keys that they have removed.
+func (c *datasetCall) finishIntent(ctx context.Context, state datasets.State) (removedCount int64, err error) {
+	applied, err := c.ApplyOutcome(ctx, c.name, datasets.Record{State: state, Intent: &c.intent})
 	if err != nil {
-		return nil, err
+		return 0, fmt.Errorf("%w: the shards finish it by themselves: %s", ErrPartial, err.Error())
 	}
-	for index := range parts {
-		parts[index].Request = encoded
-	}
-	return datasetOperation.poll(ctx, c.router, parts, func(response datasets.Response) bool { return response.IsDone })
-}
-
-// sendDecision makes the shards that take part apply closing, and returns the keys that they have removed.
-func (c *datasetCall) sendDecision(ctx context.Context, closing datasets.Entry) (removedCount int64, err error) {
-	var parts []part
-	for id := range c.inputCounts {
-		parts = append(parts, part{Shard: id})
-	}
-	responses, err := c.send(ctx, datasets.Request{Name: c.request.Name, Generation: c.Generation, Closing: &closing}, parts)
-	for _, response := range responses {
-		removedCount += response.Result.Removed
-	}
-	return removedCount, err
-}
-
-// commit closes the generation with the results of the shards, and waits until they have applied that.
-func (c *datasetCall) commit(ctx context.Context, kind datasets.CallKind, version string, responses map[registry.ShardID]datasets.Response) (total node.DatasetResult, err error) {
-	state, closingKind := datasets.State{Exists: kind != datasets.Removal, Version: version, Shards: map[registry.ShardID]int64{}, Accepted: c.Generation}, datasets.Accept
-	if kind == datasets.Addition {
-		maps.Copy(state.Shards, c.Previous.Shards)
-		state.Emptied, state.Accepted, closingKind = c.Previous.Emptied, c.Previous.Accepted, datasets.Abort
-	}
-	for id, response := range responses {
-		if total = SumFields([]node.DatasetResult{total, response.Result}); response.Result.Keys > 0 || kind == datasets.Addition {
-			state.Shards[id] = response.Result.Keys
-		} else if _, hadKeys := c.Previous.Shards[id]; hadKeys || c.Previous.IsUncounted {
-			state.Emptied = append(state.Emptied, id)
-		}
-	}
-	closing, isOwn, err := c.Close(ctx, closingKind, state)
-	if err != nil {
-		return total, err
-	} else if !isOwn {
-		return total, datasets.ErrInterrupted
-	}
-	if total.Keys = state.CountKeys(); kind != datasets.Addition {
-		if total.Removed, err = c.sendDecision(ctx, closing); err != nil && ctx.Err() == nil {
-			err = fmt.Errorf("%w: the shards finish it by themselves: %s", ErrPartial, err.Error())
-		}
-	}
-	return total, err
-}
-
-// abort closes the generation after the failure cause, unless it is closed, and returns the error of the call.
-func (c *datasetCall) abort(ctx context.Context, kind datasets.CallKind, cause error) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
 	defer cancel()
-	state := c.Previous
-	if kind == datasets.Addition && len(c.inputCounts) > 0 {
-		state.Exists, state.Version, state.IsUncounted = true, "", true
-	}
-	closing, _, err := c.Close(ctx, datasets.Abort, state)
-	if err == nil {
-		_, _ = c.sendDecision(ctx, closing)
-	}
-	if err == nil && closing.Kind == datasets.Preempt {
-		return node.ErrDatasetRemoved
-	}
-	return cause
+	_, _ = c.callHome(ctx, datasets.HomeRequest{Step: datasets.Finish, Name: c.name, Intent: datasets.Intent{Generation: c.intent.Generation}}, c.call) // Otherwise the home repeats the outcome.
+	return applied.Result.Removed, nil
 }
 
-// DatasetKeys yields the keys of a dataset, denied ones included, in no order. It ends with node.ErrDatasetChanged if a replacement has made that list wrong.
-func (p *Provider) DatasetKeys(ctx context.Context, name string) iter.Seq2[multihash.Multihash, error] {
-	return func(yield func(multihash.Multihash, error) bool) {
-		if err := p.listDataset(ctx, name, func(key multihash.Multihash) bool { return yield(key, nil) }); err != nil && !errors.Is(err, errStopped) {
-			yield(nil, err)
-		}
-	}
+// ApplyOutcome implements datasets.Cluster.
+func (p *Provider) ApplyOutcome(ctx context.Context, name string, record datasets.Record) (datasets.Sums, error) {
+	return p.sendToShards(ctx, datasets.NewDecision(name, record), p.listPartsIn(p.getLayout(), record.Intent.Participants))
 }
 
-func (p *Provider) listDataset(ctx context.Context, name string, yield func(multihash.Multihash) bool) error {
-	if err := p.waitForImport(ctx); err != nil {
-		return err
-	}
-	journal := p.router.journals.Select(p.name, name)
-	first, _, err := journal.ReadLast(ctx)
-	if err != nil {
-		return classifyDatasetError(err)
-	} else if !first.State.Exists {
-		return fmt.Errorf("%w: %q", node.ErrNoDataset, name)
-	}
-	for _, id := range p.ids {
-		if _, hasKeys := first.State.Shards[id]; hasKeys || first.State.IsUncounted {
-			if err := p.router.listShard(ctx, keysRequest{Shard: id, Dataset: name}, yield); err != nil {
-				return err
-			}
+func (p *Provider) sendToShards(ctx context.Context, request datasets.Request, parts []part) (sums datasets.Sums, err error) {
+	answers, err := datasetOperation.poll(ctx, p.router, request, parts, func(response datasets.Response) bool { return response.IsDone })
+	for _, answer := range answers {
+		if sums.Result = SumFields([]node.DatasetResult{sums.Result, answer.result.Result}); answer.result.Result.Keys > 0 {
+			sums.Shards = sums.Shards.Union(answer.Shard.GetPrefix().Range().Set())
 		}
 	}
-	last, _, err := journal.ReadLast(ctx)
-	if err == nil && last.State.Accepted != first.State.Accepted {
-		return node.ErrDatasetChanged
-	}
-	return classifyDatasetError(err)
+	return sums, err
 }

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"iter"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -14,168 +14,16 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep/internal/cluster/datasets"
-	"github.com/keysweep/keysweep/internal/cluster/deadline"
-	"github.com/keysweep/keysweep/internal/cluster/registry"
 	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/replication/bucket/buckettest"
-	"github.com/keysweep/keysweep/internal/storage/keystore"
-	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 )
 
 var seedCount = flag.Int("dataset-seeds", 12, "runs of the model test of datasets")
-
-// faultSource draws seeded faults for several goroutines, until it is turned off.
-type faultSource struct {
-	mutex      sync.Mutex
-	random     *rand.Rand
-	isOff      atomic.Bool
-	background sync.WaitGroup
-}
-
-func (f *faultSource) draw(count int) int {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.random.IntN(count)
-}
-
-func (f *faultSource) occurs(period int) bool { return !f.isOff.Load() && f.draw(period) == 0 }
-
-func (f *faultSource) runLater(run func()) {
-	delay := time.Duration(f.draw(20_000)) * time.Millisecond
-	f.background.Go(func() {
-		time.Sleep(delay)
-		run()
-	})
-}
-
-// storeShard is a keystore in the place of a node. Its requests may arrive again later, and may start a new term.
-type storeShard struct {
-	Node
-	store   *keystore.Store
-	faults  *faultSource
-	newTerm func(context.Context) *datasets.Participant
-
-	mutex       sync.Mutex
-	participant *datasets.Participant
-	endTerm     context.CancelFunc
-}
-
-func (s *storeShard) getParticipant(startsTerm bool) *datasets.Participant {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if startsTerm {
-		s.endTerm()
-		var ctx context.Context
-		ctx, s.endTerm = context.WithCancel(context.Background())
-		s.participant = s.newTerm(ctx)
-	}
-	return s.participant
-}
-
-func (s *storeShard) RunDatasetStep(ctx context.Context, request datasets.Request, keys []multihash.Multihash) (datasets.Response, error) {
-	if s.faults.occurs(5) {
-		s.faults.runLater(func() { _, _ = s.getParticipant(false).RunDatasetStep(context.Background(), request, keys) })
-	}
-	time.Sleep(time.Duration(s.faults.draw(300)) * time.Millisecond)
-	return s.getParticipant(s.faults.occurs(30)).RunDatasetStep(ctx, request, keys)
-}
-
-func (s *storeShard) SettleDataset(ctx context.Context, name string, maxGeneration uint64) error {
-	return s.getParticipant(false).SettleDataset(ctx, name, maxGeneration)
-}
-
-func convertKeys[From, To ~[]byte](keys iter.Seq2[From, error]) iter.Seq2[To, error] {
-	return func(yield func(To, error) bool) { keys(func(key From, err error) bool { return yield(To(key), err) }) }
-}
-
-func convertResult(result catalog.DatasetResult, err error) (node.DatasetResult, error) {
-	return node.DatasetResult{Keys: result.Keys, Added: result.Added, Removed: result.Removed}, err
-}
-
-func (s *storeShard) PutDataset(ctx context.Context, name string, keys iter.Seq2[multihash.Multihash, error], _ node.DatasetOptions) (node.DatasetResult, error) {
-	return convertResult(s.store.Catalog().PutDataset(ctx, name, convertKeys[multihash.Multihash, []byte](keys), catalog.DatasetOptions{AllowEmpty: true}))
-}
-
-func (s *storeShard) StageDataset(ctx context.Context, name string, generation uint64, keys iter.Seq2[multihash.Multihash, error], _ node.DatasetOptions) (node.DatasetResult, error) {
-	return convertResult(s.store.Catalog().Stage(ctx, name, generation, convertKeys[multihash.Multihash, []byte](keys), catalog.DatasetOptions{AllowEmpty: true}))
-}
-
-func (s *storeShard) DecideDataset(ctx context.Context, name string, generation uint64, decision catalog.Decision) (node.DatasetResult, error) {
-	return convertResult(s.store.Catalog().Decide(ctx, name, generation, decision))
-}
-
-func (s *storeShard) ListStagedDatasets(context.Context) ([]catalog.StagedGeneration, error) {
-	return s.store.Catalog().ListStaged()
-}
-
-func (s *storeShard) DatasetKeys(_ context.Context, name string) iter.Seq2[multihash.Multihash, error] {
-	return convertKeys[[]byte, multihash.Multihash](s.store.Catalog().ListDatasetKeys(name))
-}
-
-// limitedDisk reports no free space while isFull is set.
-type limitedDisk struct {
-	vfs.FS
-	isFull *atomic.Bool
-}
-
-func (d limitedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	const totalBytes = 1 << 40
-	if d.isFull.Load() {
-		return vfs.DiskUsage{TotalBytes: totalBytes, UsedBytes: totalBytes}, nil
-	}
-	return vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: totalBytes}, nil
-}
-
-// startStoreShards gives c keystores and an unreliable bucket, and returns a function that counts the saved keys.
-func (c *fakeCluster) startStoreShards(t *testing.T, faults *faultSource) (countKeys func() int64) {
-	c.store = buckettest.Link{Target: &buckettest.Memory{}, Intercept: func(ctx context.Context, send func() error) error {
-		time.Sleep(time.Duration(faults.draw(50)) * time.Millisecond)
-		if faults.occurs(20) {
-			faults.runLater(func() { _ = send() })
-		} else if faults.occurs(20) {
-			_ = deadline.Wait(ctx, time.Now().Add(2*cleanupTimeout))
-		} else if err := send(); !faults.occurs(20) {
-			return err
-		}
-		return errors.New("injected failure")
-	}}
-	var shards []*storeShard
-	for _, id := range c.ids {
-		store, err := keystore.Open("/keystore", keystore.Options{FS: limitedDisk{vfs.NewMem(), &c.isDiskFull}})
-		require.NoError(t, err)
-		shard := &storeShard{store: store, faults: faults, endTerm: func() {}}
-		shard.newTerm = func(ctx context.Context) *datasets.Participant {
-			return datasets.NewParticipant(ctx, c.provider.router.journals, id, shard)
-		}
-		shard.getParticipant(true)
-		var workers sync.WaitGroup
-		workers.Go(func() { store.RunCleanup(t.Context()) })
-		workers.Go(func() {
-			for deadline.Wait(t.Context(), time.Now().Add(datasets.SweepPeriod)) == nil {
-				_ = shard.getParticipant(false).Sweep(t.Context())
-			}
-		})
-		t.Cleanup(func() {
-			workers.Wait()
-			shard.getParticipant(true)
-			require.NoError(t, store.Close())
-		})
-		shards = append(shards, shard)
-	}
-	c.getNode = func(index int) Node { return shards[index] }
-	return func() (keyCount int64) {
-		for _, shard := range shards {
-			keyCount += shard.store.Usage().Keys
-		}
-		return keyCount
-	}
-}
 
 func (c *fakeCluster) readDataset(ctx context.Context, name string) (keys []string, _ error) {
 	for key, err := range c.provider.DatasetKeys(ctx, name) {
@@ -189,36 +37,52 @@ func (c *fakeCluster) readDataset(ctx context.Context, name string) (keys []stri
 	return keys, nil
 }
 
-// writeAtRandom makes one call through any member, which may be cancelled at any time. A version is the hexadecimal list of its keys' indices in pool.
-func (c *fakeCluster) writeAtRandom(ctx context.Context, faults *faultSource, name string, pool []multihash.Multihash) (kind datasets.CallKind, keys []string, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	if faults.occurs(3) {
-		defer time.AfterFunc(time.Duration(faults.draw(2000))*time.Millisecond, cancel).Stop()
-	}
-	provider := c.providers[faults.draw(len(c.providers))]
-	if kind = []datasets.CallKind{datasets.Addition, datasets.Removal, datasets.Replacement, datasets.Replacement}[faults.draw(4)]; kind == datasets.Removal {
-		if _, err = provider.RemoveDataset(ctx, name); errors.Is(err, node.ErrNoDataset) {
-			err = nil
-		}
-		return kind, nil, err
+// randomCall is a call on a dataset. The version of a replacement is the hexadecimal list of its keys' indices in the pool, and its ID.
+type randomCall struct {
+	kind    datasets.CallKind
+	keys    []multihash.Multihash
+	options node.DatasetOptions
+}
+
+func drawCall(faults *faultSource, id string, pool []multihash.Multihash) (call randomCall) {
+	if call.kind = []datasets.CallKind{datasets.Addition, datasets.Removal, datasets.Replacement, datasets.Replacement}[faults.draw(4)]; call.kind == datasets.Removal {
+		return call
 	}
 	var indices []byte
 	for range 1 + faults.draw(1+faults.draw(12)) {
 		indices = append(indices, byte(faults.draw(len(pool))))
 	}
-	options := node.DatasetOptions{Replace: kind == datasets.Replacement}
-	if keys = selectKeys(pool, indices); options.Replace {
-		options.Version = fmt.Sprintf("%x", indices)
+	for _, key := range selectKeys(pool, indices) {
+		call.keys = append(call.keys, []byte(key))
 	}
-	_, err = provider.PutDataset(ctx, name, func(yield func(multihash.Multihash, error) bool) {
-		for _, key := range keys {
-			if !yield([]byte(key), nil) {
-				return
-			}
-		}
-	}, options)
-	return kind, keys, err
+	if call.kind == datasets.Replacement {
+		call.options = node.DatasetOptions{Replace: true, Version: fmt.Sprintf("%x %s", indices, id)}
+	}
+	return call
+}
+
+// attemptCall sends call through any member. It may be cancelled at any time, and may lose its response.
+func (c *storeCluster) attemptCall(ctx context.Context, faults *faultSource, name string, call randomCall) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if faults.occurs(3) {
+		defer time.AfterFunc(time.Duration(faults.draw(2000))*time.Millisecond, cancel).Stop()
+	}
+	if faults.occurs(10) {
+		c.hideSplit(time.Second)
+	} else if faults.occurs(10) {
+		defer time.AfterFunc(time.Duration(faults.draw(2000))*time.Millisecond, c.cutConnections).Stop()
+	}
+	provider := c.providers[faults.draw(len(c.providers))]
+	if call.kind != datasets.Removal {
+		_, err = provider.PutDataset(ctx, name, streamKeys(call.keys...), call.options)
+	} else if _, err = provider.RemoveDataset(ctx, name); errors.Is(err, node.ErrNoDataset) {
+		err = nil
+	}
+	if faults.occurs(6) {
+		return errors.New("the response is lost")
+	}
+	return err
 }
 
 func selectKeys(pool []multihash.Multihash, indices []byte) (keys []string) {
@@ -229,41 +93,72 @@ func selectKeys(pool []multihash.Multihash, indices []byte) (keys []string) {
 	return slices.Compact(keys)
 }
 
-func TestDatasetCallsWaitForTheImportOfAnAdoptedNode(t *testing.T) {
+// startClusterWithDataset returns a cluster without faults, whose dataset name has keys on every shard.
+func startClusterWithDataset(t *testing.T, name string) *storeCluster {
+	c := startStoreCluster(t, nil)
+	_, err := c.provider.PutDataset(t.Context(), name, streamKeys(newKeys(2)...), node.DatasetOptions{Replace: true})
+	require.NoError(t, err)
+	return c
+}
+
+func TestDatasetRemovalSucceedsOnFullDiskAndLeavesNoRecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := startFakeCluster(t)
-		c.store.Target, c.shards[0].owner = &buckettest.Memory{}, ""
-		c.store.Intercept = func(_ context.Context, send func() error) error { return send() }
-		adopted := c.provider.router.NewProvider(registry.Provider{Name: "main", Shards: c.provider.layout[:1], IsAdopted: true})
-		var listErr, keysErr error
-		for _, listErr = range adopted.Datasets(t.Context()) {
-			break
-		}
-		for _, keysErr = range adopted.DatasetKeys(t.Context(), "a") {
-			break
-		}
-		_, removeErr := adopted.RemoveDataset(t.Context(), "a")
-		for _, err := range []error{listErr, keysErr, removeErr} {
-			require.ErrorIs(t, err, ErrUnavailable)
-		}
+		c := startClusterWithDataset(t, "a")
+		c.isDiskFull.Store(true)
+		time.Sleep(time.Minute) // The keystores poll the free space.
+		_, err := c.provider.PutDataset(t.Context(), "b", streamKeys(newKeys(3)...), node.DatasetOptions{Replace: true})
+		require.ErrorIs(t, err, node.ErrDiskFull)
+		result, err := c.provider.RemoveDataset(t.Context(), "a")
+		require.NoError(t, err)
+		require.EqualValues(t, 8, result.Removed)
+		time.Sleep(time.Second)
+		require.Zero(t, c.countRecords(t))
 	})
 }
 
-func TestRemovalWaitsForAnEarlierRemoval(t *testing.T) {
+func TestRemovalWaitsForAnEarlierRemovalAndPreemptsAnUpload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := startClusterWithDataset(t, "a")
-		earlier, err := c.provider.router.journals.Select("main", "a").StartCall(t.Context(), datasets.Removal)
-		require.NoError(t, err)
-		defer earlier.End()
-		laterErr := make(chan error, 1)
-		go func() {
+		c, errs := startClusterWithDataset(t, "a"), make(chan error)
+		remove := func() {
 			_, err := c.providers[0].RemoveDataset(t.Context(), "a")
-			laterErr <- err
-		}()
-		time.Sleep(5 * time.Second)
-		_, isOwn, err := earlier.Close(t.Context(), datasets.Abort, earlier.Previous)
-		require.NoError(t, errors.Join(err, <-laterErr))
-		require.True(t, isOwn, "the later removal has preempted the earlier one")
+			errs <- err
+		}
+		go remove()
+		go remove()
+		first, second := <-errs, <-errs
+		require.ErrorIs(t, errors.Join(first, second), node.ErrNoDataset)
+		require.True(t, first == nil || second == nil)
+
+		c.provider.router.streamBatchKeys = 2
+		_, err := c.provider.PutDataset(t.Context(), "a", func(yield func(multihash.Multihash, error) bool) {
+			streamKeys(newKeys(1)...)(yield)
+			go remove()
+			assert.NoError(t, <-errs)
+		}, node.DatasetOptions{})
+		require.ErrorIs(t, err, node.ErrDatasetRemoved)
+		require.Zero(t, c.countKeys())
+	})
+}
+
+func TestListingHasEachOfManyDatasetsOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const datasetCount = 5000
+		c, listed := startStoreCluster(t, nil), map[string]int{}
+		stored := func(yield func(node.Dataset, error) bool) {
+			for number := range datasetCount {
+				if !yield(node.Dataset{Name: fmt.Sprint(number)}, nil) {
+					return
+				}
+			}
+		}
+		require.NoError(t, c.stores[1].getTerm(false).Import(t.Context(), &buckettest.Memory{}, "main", stored))
+		c.hideSplit(time.Second)
+		for dataset, err := range c.provider.Datasets(t.Context()) {
+			require.NoError(t, err)
+			listed[dataset.Name]++
+		}
+		require.Len(t, listed, datasetCount)
+		require.Equal(t, 1, slices.Max(slices.Collect(maps.Values(listed))))
 	})
 }
 
@@ -273,23 +168,28 @@ func TestDatasetsAreAtomicAndLeaveNothingBehind(t *testing.T) {
 	var confirmedCount, failedCount atomic.Int64
 	for seed := range uint64(*seedCount) {
 		synctest.Test(t, func(t *testing.T) {
-			ctx, c, faults := t.Context(), startFakeCluster(t), &faultSource{random: rand.New(rand.NewPCG(seed, 0))}
-			countKeys := c.startStoreShards(t, faults)
+			ctx, faults := t.Context(), &faultSource{random: rand.New(rand.NewPCG(seed, 0))}
+			c := startStoreCluster(t, faults)
 			for _, provider := range c.providers {
 				provider.router.streamBatchKeys = 4
 			}
 			var callers sync.WaitGroup
-			for _, name := range []string{"a", "b", "shared", "shared"} {
+			for caller, name := range []string{"a", "b", "shared", "shared"} {
 				callers.Go(func() {
-					for range 12 {
-						kind, written, err := c.writeAtRandom(ctx, faults, name, pool)
+					for number := range 12 {
+						id := fmt.Sprint(caller, "-", number)
+						call := drawCall(faults, id, pool)
+						err := c.attemptCall(newAttempt(ctx, id, false), faults, name, call)
+						for err != nil && faults.draw(3) > 0 {
+							err = c.attemptCall(newAttempt(ctx, id, true), faults, name, call)
+						}
 						if err != nil {
 							failedCount.Add(1)
 						} else if keys, err := c.readDataset(ctx, name); err == nil && name != "shared" {
-							if confirmedCount.Add(1); kind == datasets.Addition {
-								assert.Subset(t, append(keys, ""), written, "seed %d", seed)
-							} else {
-								assert.Equal(t, written, keys, "seed %d", seed)
+							confirmedCount.Add(1)
+							assert.True(t, call.kind == datasets.Addition || len(keys) == len(call.keys), "seed %d", seed)
+							for _, key := range call.keys {
+								assert.Contains(t, keys, string(key), "seed %d", seed)
 							}
 						}
 					}
@@ -300,8 +200,8 @@ func TestDatasetsAreAtomicAndLeaveNothingBehind(t *testing.T) {
 			faults.background.Wait()
 			time.Sleep(time.Minute)
 
-			// A read would settle what the shards must settle by themselves.
-			held, savedCount := map[string]bool{}, countKeys()
+			// A read would finish what the homes must finish by themselves.
+			held, savedCount := map[string]bool{}, c.countKeys()
 			for dataset, err := range c.provider.Datasets(ctx) {
 				require.NoError(t, err)
 				keys, err := c.readDataset(ctx, dataset.Name)
@@ -309,8 +209,8 @@ func TestDatasetsAreAtomicAndLeaveNothingBehind(t *testing.T) {
 				var indices []byte
 				if _, err := fmt.Sscanf(dataset.Version, "%x", &indices); err == nil {
 					require.Equal(t, selectKeys(pool, indices), keys, "seed %d", seed)
-					require.EqualValues(t, len(keys), dataset.Keys, "seed %d", seed)
 				}
+				require.EqualValues(t, len(keys), dataset.Keys, "seed %d", seed)
 				for _, key := range keys {
 					held[key] = true
 				}
@@ -321,7 +221,14 @@ func TestDatasetsAreAtomicAndLeaveNothingBehind(t *testing.T) {
 					require.NoError(t, err, "seed %d", seed)
 				}
 			}
-			require.Zero(t, countKeys(), "seed %d", seed)
+			require.Zero(t, c.countKeys(), "seed %d", seed)
+			time.Sleep(time.Second)
+			require.Zero(t, c.countRecords(t), "seed %d", seed)
+			for _, shard := range c.stores {
+				require.False(t, shard.getTerm(false).IsStreaming(), "seed %d", seed)
+				versions := slices.Sorted(maps.Values(shard.versions))
+				require.Len(t, slices.Compact(slices.Clone(versions)), len(versions), "seed %d: a replacement was accepted twice", seed)
+			}
 		})
 	}
 	t.Logf("%d confirmed calls were read back, and %d calls failed", confirmedCount.Load(), failedCount.Load())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/multiformats/go-multihash"
 
@@ -22,11 +23,11 @@ type listedDenial struct {
 var (
 	// applyDenialsOperation is no write with a deadline, because the log has already fixed the entry's order.
 	applyDenialsOperation = define(operation{name: "apply-denials", timePerKey: readTimePerKey},
-		func(ctx context.Context, shard Node, _ []multihash.Multihash, index int64) (denials.Result, error) {
-			return shard.ApplyDenials(ctx, uint64(index))
+		func(ctx context.Context, shard Node, _ []multihash.Multihash, p part) (denials.Result, error) {
+			return shard.ApplyDenials(ctx, uint64(p.Argument))
 		})
 	listDenialsOperation = define(operation{name: "list-denials"},
-		func(ctx context.Context, shard Node, _ []multihash.Multihash, _ int64) (listed []listedDenial, _ error) {
+		func(ctx context.Context, shard Node, _ []multihash.Multihash, _ part) (listed []listedDenial, _ error) {
 			for denied, err := range shard.Denials(ctx) {
 				if err != nil {
 					return nil, err
@@ -58,7 +59,7 @@ func (p *Provider) Allow(ctx context.Context, keys []multihash.Multihash) (total
 
 // logDenials appends an entry to the denial log, makes the shards of keys apply it, and returns a result for each provider.
 func (p *Provider) logDenials(ctx context.Context, isAllow bool, keys []multihash.Multihash) ([]denials.Result, error) {
-	if parts, err := p.splitKeys(keys, 0); err != nil || len(parts) == 0 {
+	if parts, err := p.splitKeys(p.getLayout(), keys); err != nil || len(parts) == 0 {
 		return nil, err
 	}
 	config := p.router.config
@@ -74,7 +75,7 @@ func (p *Provider) logDenials(ctx context.Context, isAllow bool, keys []multihas
 	}
 	results := make([]denials.Result, len(providers))
 	for position := 0; position < len(providers) && err == nil; position++ {
-		results[position], err = p.router.NewProvider(providers[position]).applyDenials(ctx, keys, index)
+		results[position], err = p.router.NewProvider(providers[position].Name).applyDenials(ctx, providers[position].Shards, keys, index)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s", ErrPartial, err.Error())
@@ -82,13 +83,13 @@ func (p *Provider) logDenials(ctx context.Context, isAllow bool, keys []multihas
 	return results, nil
 }
 
-func (p *Provider) applyDenials(ctx context.Context, keys []multihash.Multihash, index uint64) (total denials.Result, err error) {
-	parts, err := p.splitKeys(keys, int64(index))
+func (p *Provider) applyDenials(ctx context.Context, layout registry.Layout, keys []multihash.Multihash, index uint64) (total denials.Result, err error) {
+	parts, err := p.splitKeys(layout, keys)
 	if err != nil {
 		return total, err
 	}
 	for position := range parts {
-		parts[position].Keys = nil // The shards read them from the log.
+		parts[position].Argument, parts[position].Keys = int64(index), nil // The shards read them from the log.
 	}
 	results, err := applyDenialsOperation.call(ctx, p.router, parts)
 	for _, result := range results {
@@ -106,7 +107,7 @@ func (p *Provider) Denials(ctx context.Context) iter.Seq2[node.DeniedKey, error]
 				yield(node.DeniedKey{}, err)
 				return
 			}
-			for _, listed := range results[0] {
+			for _, listed := range slices.Concat(results...) {
 				if !yield(node.DeniedKey{Key: listed.Key, Denial: listed.Denial}, nil) {
 					return
 				}

@@ -58,7 +58,7 @@ var errorKinds = []errorKind{
 	{code: "sync-start-lost", cause: node.ErrSyncStartLost},
 	{code: "sync-in-progress", cause: node.ErrSyncInProgress},
 	{code: "interrupted", cause: datasets.ErrInterrupted},
-	{code: "journal", cause: datasets.ErrBucket},
+	{code: "dataset-removed", cause: node.ErrDatasetRemoved},
 	{code: "dataset-changed", cause: node.ErrDatasetChanged},
 	{code: "backlog", cause: node.ErrBacklog},
 	{code: "capacity", cause: node.ErrCapacity},

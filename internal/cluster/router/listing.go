@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math"
 	"sync"
 	"time"
 
@@ -46,8 +45,8 @@ var (
 // Keys yields the saved keys in keyspace order. It continues at the next owner of a shard, and ends with an error if there is none.
 func (p *Provider) Keys(ctx context.Context) iter.Seq2[multihash.Multihash, error] {
 	return func(yield func(multihash.Multihash, error) bool) {
-		for _, id := range p.ids {
-			if err := p.router.listShard(ctx, keysRequest{Shard: id}, func(key multihash.Multihash) bool { return yield(key, nil) }); err != nil {
+		for _, part := range p.listParts() {
+			if err := p.router.listShard(ctx, keysRequest{Shard: part.Shard}, func(key multihash.Multihash) bool { return yield(key, nil) }); err != nil {
 				if !errors.Is(err, errStopped) {
 					yield(nil, err)
 				}
@@ -71,10 +70,14 @@ func (r *Router) listShard(ctx context.Context, request keysRequest, yield func(
 		}
 		return err
 	}
+	var children registry.Layout
 	// The failover timeout starts again after an attempt that has received keys.
 	for isDone := false; !isDone && hasAdvanced; {
 		hasAdvanced = false
 		r.retry(ctx, func() bool {
+			if children = r.listChildren(request.Shard); children != nil {
+				return true
+			}
 			owner, err := r.guessOwner(r.member.GetView(), request.Shard, progress.attemptCount)
 			if progress.attemptCount++; err != nil {
 				progress.err = err
@@ -90,6 +93,14 @@ func (r *Router) listShard(ctx context.Context, request keysRequest, yield func(
 			progress.err, progress.isFinal = err, isDone
 			return isDone || hasAdvanced
 		})
+	}
+	for _, prefix := range children {
+		share := keysRequest{registry.NewShardID(request.Shard.GetProvider(), prefix), request.After, request.Dataset}
+		if progress.err = nil; request.After == nil || keyspace.Locate(request.After) <= prefix.Range().Last {
+			if err := r.listShard(ctx, share, yield); err != nil {
+				return err
+			}
+		}
 	}
 	return summarizeErrors(ctx, &operation{}, []*delivery{progress})
 }
@@ -145,10 +156,6 @@ func listKeys(ctx context.Context, shard Node, name string) iter.Seq2[multihash.
 		return shard.Keys(ctx)
 	}
 	return func(yield func(multihash.Multihash, error) bool) {
-		if err := shard.SettleDataset(ctx, name, math.MaxUint64); err != nil {
-			yield(nil, err)
-			return
-		}
 		for key, err := range shard.DatasetKeys(ctx, name) {
 			if errors.Is(err, node.ErrNoDataset) || !yield(key, err) {
 				return

@@ -6,23 +6,28 @@ import (
 	"encoding/json"
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/multiformats/go-multihash"
 
+	"github.com/keysweep/keysweep/internal/cluster/callid"
 	"github.com/keysweep/keysweep/internal/cluster/datasets"
 	"github.com/keysweep/keysweep/internal/cluster/denials"
 	"github.com/keysweep/keysweep/internal/cluster/registry"
 	"github.com/keysweep/keysweep/internal/cluster/rpc"
 	"github.com/keysweep/keysweep/internal/cluster/shardsync"
+	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/node"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 )
 
-// Node is what the router calls at the owner of a shard: a node.Node with its denials.Applier, shardsync.Runner and datasets.Participant.
+// Node is what the router calls at the owner of a shard: a node.ClusterNode with its denials.Applier, shardsync.Runner, datasets.Participant and datasets.Home.
 type Node interface {
-	ProvideKeys(ctx context.Context, keys []multihash.Multihash, options node.ProvideOptions) (node.ProvideResult, error)
-	RemoveKeys(ctx context.Context, keys []multihash.Multihash) (node.RemoveResult, error)
+	ProvideOnce(ctx context.Context, call catalog.Call, keys []multihash.Multihash, options node.ProvideOptions) (node.ProvideResult, error)
+	RemoveOnce(ctx context.Context, call catalog.Call, keys []multihash.Multihash) (node.RemoveResult, error)
 	Resend(ctx context.Context, keys []multihash.Multihash) (node.ResendResult, error)
 	ResendAll(ctx context.Context) error
 	Prioritize(ctx context.Context, keys []multihash.Multihash) error
@@ -36,7 +41,8 @@ type Node interface {
 	ApplyDenials(ctx context.Context, index uint64) (denials.Result, error)
 	RunSyncStep(ctx context.Context, request shardsync.Request, keys []multihash.Multihash) (shardsync.Response, error)
 	RunDatasetStep(ctx context.Context, request datasets.Request, keys []multihash.Multihash) (datasets.Response, error)
-	SettleDataset(ctx context.Context, name string, maxGeneration uint64) error
+	RunHomeStep(ctx context.Context, request datasets.HomeRequest, call catalog.Call) (datasets.HomeResponse, error)
+	ListHomeDatasets(ctx context.Context, first int) (datasets.Page, error)
 	DatasetKeys(ctx context.Context, name string) iter.Seq2[multihash.Multihash, error]
 	Stats() node.Stats
 }
@@ -53,40 +59,49 @@ type operation struct {
 	// name is part of the protocol.
 	name string
 	// isWrite operations must not take effect after their deadline.
-	isWrite    bool
-	timePerKey time.Duration
-	run        func(ctx context.Context, shard Node, keys []multihash.Multihash, p part) (any, error)
+	isWrite bool
+	// After a split, a part with hasPosition goes to the shard that contains its argument, and one with reachesEveryChild also to the shards without any of its keys.
+	hasPosition, reachesEveryChild bool
+	timePerKey                     time.Duration
+	run                            func(ctx context.Context, shard Node, keys []multihash.Multihash, p part) (any, error)
 }
 
 // typedOperation is an operation whose result is a Result.
 type typedOperation[Result any] struct{ *operation }
 
-// operations has the result of each call of register, by name.
+// operations has the result of each call of define, by name.
 var operations = map[string]*operation{}
 
-func register(o operation) *operation {
+// define registers an operation.
+func define[Result any](o operation, run func(context.Context, Node, []multihash.Multihash, part) (Result, error)) typedOperation[Result] {
+	o.run = func(ctx context.Context, shard Node, keys []multihash.Multihash, p part) (any, error) {
+		return run(ctx, shard, keys, p)
+	}
 	operations[o.name] = &o
-	return &o
+	return typedOperation[Result]{&o}
 }
 
-// define registers an operation that takes keys and part.Argument.
-func define[Result any](o operation, run func(context.Context, Node, []multihash.Multihash, int64) (Result, error)) typedOperation[Result] {
-	o.run = func(ctx context.Context, shard Node, keys []multihash.Multihash, p part) (any, error) {
-		return run(ctx, shard, keys, p.Argument)
-	}
-	return typedOperation[Result]{register(o)}
+// defineForRequest is define for an operation that takes part.Request.
+func defineForRequest[Request, Result any](o operation, run func(context.Context, Node, []multihash.Multihash, Request, part) (Result, error)) typedOperation[Result] {
+	return define(o, func(ctx context.Context, shard Node, keys []multihash.Multihash, p part) (result Result, err error) {
+		var request Request
+		if err := json.Unmarshal(p.Request, &request); err != nil {
+			return result, err
+		}
+		return run(ctx, shard, keys, request, p)
+	})
 }
 
 // defineForKeys is define for a method of Node that takes only keys.
 func defineForKeys[Result any](o operation, run func(Node, context.Context, []multihash.Multihash) (Result, error)) typedOperation[Result] {
-	return define(o, func(ctx context.Context, shard Node, keys []multihash.Multihash, _ int64) (Result, error) {
+	return define(o, func(ctx context.Context, shard Node, keys []multihash.Multihash, _ part) (Result, error) {
 		return run(shard, ctx, keys)
 	})
 }
 
 // defineForKey is define for a method of Node that takes one key.
 func defineForKey[Result any](o operation, run func(Node, context.Context, multihash.Multihash) (Result, error)) typedOperation[Result] {
-	return define(o, func(ctx context.Context, shard Node, keys []multihash.Multihash, _ int64) (result Result, err error) {
+	return define(o, func(ctx context.Context, shard Node, keys []multihash.Multihash, _ part) (result Result, err error) {
 		if len(keys) != 1 {
 			return result, fmt.Errorf("%s has %d keys, expected 1", o.name, len(keys))
 		}
@@ -103,6 +118,42 @@ type part struct {
 	// Argument and Request, which is JSON, belong to the operation.
 	Argument int64
 	Request  []byte
+	// Call is that of a write that must take effect once.
+	Call catalog.Call
+	// Age is the time from requestedAt to an attempt. Each member has requestedAt on its own clock.
+	Age         time.Duration
+	requestedAt time.Time
+}
+
+// dividePart returns the shares of whole at the shards into which its own was split.
+func (o *operation) dividePart(whole part, children registry.Layout) []part {
+	shares := make([]part, len(children))
+	keys, _ := whole.decodeKeys() // This member has encoded them.
+	for index, prefix := range children {
+		if shares[index] = whole; len(keys) > 0 {
+			shares[index].Keys, shares[index].KeyCount = nil, 0
+		}
+		shares[index].Shard = registry.NewShardID(whole.Shard.GetProvider(), prefix)
+	}
+	for _, key := range keys {
+		shares[children.FindIndex(keyspace.Locate(key))].appendKey(key)
+	}
+	return slices.DeleteFunc(shares, func(share part) bool {
+		if o.hasPosition {
+			return !share.Shard.GetPrefix().Contains(keyspace.Position(whole.Argument))
+		}
+		return len(keys) > 0 && share.KeyCount == 0 && !o.reachesEveryChild
+	})
+}
+
+// identifyCall returns the identity of the write of ctx. It includes operation and keys, so that a client which reuses an ID loses no other write.
+func identifyCall(ctx context.Context, operation string, keys []multihash.Multihash) catalog.Call {
+	attempt, digest := callid.Get(ctx), xxhash.New()
+	_, _ = digest.WriteString(operation + " " + attempt.ID)
+	for _, key := range keys {
+		_, _ = digest.Write(key)
+	}
+	return catalog.Call{ID: max(digest.Sum64(), 1), IsRepeat: attempt.IsRepeat}
 }
 
 func (p *part) appendKey(key multihash.Multihash) {
@@ -156,6 +207,7 @@ func (r *Router) execute(ctx context.Context, request batch) ([]outcome, error) 
 			outcomes[index].Error = newShardError(errNotHeld)
 			continue
 		}
+		part.requestedAt = time.Now().Add(-part.Age)
 		calls.Go(func() {
 			if outcomes[index].Result, err = operation.runPart(ctx, shard, part); err != nil {
 				outcomes[index].Error = newShardError(err)

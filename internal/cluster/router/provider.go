@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/multiformats/go-multihash"
@@ -14,6 +13,7 @@ import (
 	"github.com/keysweep/keysweep/internal/cluster/registry"
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/node"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 )
 
 // hasPriority is the argument of provideOperation for node.ProvideOptions.Priority.
@@ -21,30 +21,33 @@ const hasPriority = 1
 
 var (
 	provideOperation = define(operation{name: "provide", isWrite: true, timePerKey: writeTimePerKey},
-		func(ctx context.Context, shard Node, keys []multihash.Multihash, argument int64) (node.ProvideResult, error) {
-			return shard.ProvideKeys(ctx, keys, node.ProvideOptions{Priority: argument == hasPriority})
+		func(ctx context.Context, shard Node, keys []multihash.Multihash, p part) (node.ProvideResult, error) {
+			return shard.ProvideOnce(ctx, p.Call, keys, node.ProvideOptions{Priority: p.Argument == hasPriority})
 		})
-	removeOperation     = defineForKeys(operation{name: "remove", isWrite: true, timePerKey: writeTimePerKey}, Node.RemoveKeys)
+	removeOperation = define(operation{name: "remove", isWrite: true, timePerKey: writeTimePerKey},
+		func(ctx context.Context, shard Node, keys []multihash.Multihash, p part) (node.RemoveResult, error) {
+			return shard.RemoveOnce(ctx, p.Call, keys)
+		})
 	resendOperation     = defineForKeys(operation{name: "resend", timePerKey: readTimePerKey}, Node.Resend)
 	findableOperation   = defineForKeys(operation{name: "findable", timePerKey: readTimePerKey}, Node.CountFindable)
 	statusOperation     = defineForKey(operation{name: "status"}, Node.KeyStatus)
 	savedOperation      = defineForKey(operation{name: "saved"}, Node.IsSaved)
 	verifyOperation     = defineForKey(operation{name: "verify", timePerKey: 50 * time.Second}, Node.Verify)
 	prioritizeOperation = define(operation{name: "prioritize", timePerKey: readTimePerKey},
-		func(ctx context.Context, shard Node, keys []multihash.Multihash, _ int64) (struct{}, error) {
+		func(ctx context.Context, shard Node, keys []multihash.Multihash, _ part) (struct{}, error) {
 			return struct{}{}, shard.Prioritize(ctx, keys)
 		})
 	resendAllOperation = define(operation{name: "resend-all"},
-		func(ctx context.Context, shard Node, _ []multihash.Multihash, _ int64) (struct{}, error) {
+		func(ctx context.Context, shard Node, _ []multihash.Multihash, _ part) (struct{}, error) {
 			return struct{}{}, shard.ResendAll(ctx)
 		})
 	countOperation = define(operation{name: "count"},
-		func(_ context.Context, shard Node, _ []multihash.Multihash, _ int64) (int64, error) {
+		func(_ context.Context, shard Node, _ []multihash.Multihash, _ part) (int64, error) {
 			return shard.Stats().Keys, nil
 		})
 	sampleOperation = define(operation{name: "sample", timePerKey: readTimePerKey},
-		func(ctx context.Context, shard Node, _ []multihash.Multihash, count int64) ([]multihash.Multihash, error) {
-			return shard.SampleKeys(ctx, int(count))
+		func(ctx context.Context, shard Node, _ []multihash.Multihash, p part) ([]multihash.Multihash, error) {
+			return shard.SampleKeys(ctx, int(p.Argument))
 		})
 )
 
@@ -52,40 +55,40 @@ var (
 type Provider struct {
 	router *Router
 	name   string
-	layout registry.Layout
-	ids    []registry.ShardID
-	// awaitsImport is set for an adopted provider until its shard has answered, and so has imported its datasets.
-	awaitsImport atomic.Bool
 }
 
-// NewProvider returns the calls of a registered provider.
-func (r *Router) NewProvider(provider registry.Provider) *Provider {
-	p := &Provider{router: r, name: provider.Name, layout: provider.Shards, ids: provider.ListShardIDs()}
-	p.awaitsImport.Store(provider.IsAdopted)
-	return p
-}
+// NewProvider returns the calls of a provider of the member.
+func (r *Router) NewProvider(name string) *Provider { return &Provider{router: r, name: name} }
+
+func (p *Provider) getLayout() registry.Layout { return p.router.member.GetLayout(p.name) }
 
 // listParts returns a part without keys for each shard.
 func (p *Provider) listParts() []part {
-	parts := make([]part, len(p.ids))
-	for index, id := range p.ids {
-		parts[index].Shard = id
+	return p.listPartsIn(p.getLayout(), keyspace.FullRange().Set())
+}
+
+// listPartsIn returns a part without keys for each shard of layout that has one of positions.
+func (p *Provider) listPartsIn(layout registry.Layout, positions keyspace.Set) (parts []part) {
+	for _, prefix := range layout {
+		if isMember, last := positions.FindRun(prefix.Start); isMember || last < prefix.Range().Last {
+			parts = append(parts, part{Shard: registry.NewShardID(p.name, prefix)})
+		}
 	}
 	return parts
 }
 
 // splitter assigns keys to the parts of their shards.
 type splitter struct {
-	layout registry.Layout
-	parts  []part
+	provider string
+	layout   registry.Layout
+	parts    []part
 	// keysPerPart is the expected size of a part.
 	keysPerPart int
-	argument    int64
 }
 
-func (p *Provider) newSplitter(keyCount int, argument int64) *splitter {
+func (p *Provider) newSplitter(layout registry.Layout, keyCount int) *splitter {
 	// An eighth more than the mean covers most shards.
-	return &splitter{p.layout, p.listParts(), 1 + keyCount*9/8/len(p.ids), argument}
+	return &splitter{p.name, layout, make([]part, len(layout)), 1 + keyCount*9/8/len(layout)}
 }
 
 // addKey copies key, if it is valid.
@@ -93,9 +96,10 @@ func (s *splitter) addKey(key multihash.Multihash) error {
 	if err := node.ValidateKey(key); err != nil {
 		return err
 	}
-	part := &s.parts[s.layout.FindIndex(keyspace.Locate(key))]
+	index := s.layout.FindIndex(keyspace.Locate(key))
+	part := &s.parts[index]
 	if part.Keys == nil {
-		part.Keys, part.Argument = make([]byte, 0, (len(key)+1)*s.keysPerPart), s.argument
+		part.Shard, part.Keys = registry.NewShardID(s.provider, s.layout[index]), make([]byte, 0, (len(key)+1)*s.keysPerPart)
 	}
 	part.appendKey(key)
 	return nil
@@ -107,8 +111,8 @@ func (s *splitter) finish() []part {
 }
 
 // splitKeys returns a part for each shard that has some of keys. An invalid key fails the call before any shard has changed.
-func (p *Provider) splitKeys(keys []multihash.Multihash, argument int64) ([]part, error) {
-	splitter := p.newSplitter(len(keys), argument)
+func (p *Provider) splitKeys(layout registry.Layout, keys []multihash.Multihash) ([]part, error) {
+	splitter := p.newSplitter(layout, len(keys))
 	for index, key := range keys {
 		if err := splitter.addKey(key); err != nil {
 			return nil, fmt.Errorf("keys[%d]: %w", index, err)
@@ -119,9 +123,16 @@ func (p *Provider) splitKeys(keys []multihash.Multihash, argument int64) ([]part
 
 // callWithKeys is call for the shards of keys.
 func (o typedOperation[Result]) callWithKeys(ctx context.Context, p *Provider, keys []multihash.Multihash, argument int64) ([]Result, error) {
-	parts, err := p.splitKeys(keys, argument)
+	parts, err := p.splitKeys(p.getLayout(), keys)
 	if err != nil {
 		return nil, err
+	}
+	var call catalog.Call
+	if o.isWrite {
+		call = identifyCall(ctx, o.name, keys)
+	}
+	for index := range parts {
+		parts[index].Argument, parts[index].Call = argument, call
 	}
 	return o.call(ctx, p.router, parts)
 }
@@ -201,22 +212,22 @@ func (p *Provider) IsSaved(ctx context.Context, key multihash.Multihash) (bool, 
 
 // SampleKeys returns count distinct saved keys chosen at random, or all of them if there are fewer.
 func (p *Provider) SampleKeys(ctx context.Context, count int) ([]multihash.Multihash, error) {
-	parts := p.listParts()
-	keyCounts, err := countOperation.call(ctx, p.router, parts)
+	counted, err := countOperation.callShards(ctx, p.router, p.listParts())
 	if err != nil {
 		return nil, err
 	}
 	var remainingKeys int64
-	for _, keyCount := range keyCounts {
-		remainingKeys += keyCount
+	parts := make([]part, len(counted))
+	for index, answer := range counted {
+		parts[index], remainingKeys = answer.part, remainingKeys+answer.result
 	}
 	// Drawing each key's shard without replacement makes all keys equally likely.
-	for ; count > 0 && remainingKeys > 0; count, remainingKeys = count-1, remainingKeys-1 {
+	for drawn := 0; drawn < count && remainingKeys > 0; drawn, remainingKeys = drawn+1, remainingKeys-1 {
 		index := 0
-		for rank := rand.Int64N(remainingKeys); rank >= keyCounts[index]; index++ {
-			rank -= keyCounts[index]
+		for rank := rand.Int64N(remainingKeys); rank >= counted[index].result; index++ {
+			rank -= counted[index].result
 		}
-		keyCounts[index]--
+		counted[index].result--
 		parts[index].KeyCount++
 		parts[index].Argument++
 	}
@@ -224,5 +235,6 @@ func (p *Provider) SampleKeys(ctx context.Context, count int) ([]multihash.Multi
 	if err != nil {
 		return nil, err
 	}
-	return slices.Concat(samples...), nil
+	keys := slices.Concat(samples...)
+	return keys[:min(len(keys), count)], nil // Each shard of a split returns the share of all.
 }

@@ -13,7 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/keysweep/keysweep/internal/cluster/datasets"
 	"github.com/keysweep/keysweep/internal/cluster/deadline"
 	"github.com/keysweep/keysweep/internal/cluster/denials"
 	"github.com/keysweep/keysweep/internal/cluster/membership"
@@ -34,6 +33,8 @@ const (
 // Member is the process in which the router runs. No method blocks.
 type Member interface {
 	GetView() membership.View
+	// GetLayout returns the newest known shards of a provider, or nil if the member lacks it.
+	GetLayout(provider string) registry.Layout
 	// GetNode fails unless the member owns the shard.
 	GetNode(id registry.ShardID) (Node, error)
 }
@@ -53,9 +54,9 @@ type Config struct {
 
 // Router is safe for concurrent use.
 type Router struct {
-	config   Config
-	member   Member
-	journals *datasets.Journals
+	config       Config
+	member       Member
+	coordinators coordinatorSet
 	// streamBatchKeys is how many keys of a sync or a dataset go to the shards at a time.
 	streamBatchKeys int
 	// lastOwners has the address at which each shard last answered. A heartbeat tells of a move only later.
@@ -65,8 +66,7 @@ type Router struct {
 // New returns a router, and makes server answer the routers of the other members.
 func New(config Config, server *rpc.Server) *Router {
 	r := &Router{config: config, member: config.Member, streamBatchKeys: defaultStreamBatchKeys}
-	r.journals = datasets.NewJournals(config.Bucket, config.Address, r.askMember)
-	isRunningMethod.Handle(server, func(_ context.Context, call string) (bool, error) { return r.journals.IsRunning(call), nil })
+	coordinatorMethod.Handle(server, r.coordinators.handleRequest)
 	executeMethod.Handle(server, r.execute)
 	keysMethod.HandleStream(server, r.sendKeys)
 	return r
@@ -84,8 +84,23 @@ type delivery struct {
 	mayHaveApplied bool
 }
 
-// call runs o for each of parts, and returns the results of those that succeeded. For a write the error is a *WriteError.
-func (o typedOperation[Result]) call(ctx context.Context, r *Router, parts []part) (results []Result, err error) {
+// prepareAttempt returns the part of the current attempt.
+func (d *delivery) prepareAttempt() part {
+	next := d.part
+	if next.Call.IsRepeat = next.Call.IsRepeat || d.attemptCount > 1; !next.requestedAt.IsZero() {
+		next.Age = time.Since(next.requestedAt)
+	}
+	return next
+}
+
+// answer is the result of a part, or of its share at one of the shards into which its shard was split.
+type answer[Result any] struct {
+	part
+	result Result
+}
+
+// callShards runs o for each of parts, and returns the answers of those that succeeded.
+func (o typedOperation[Result]) callShards(ctx context.Context, r *Router, parts []part) (answers []answer[Result], err error) {
 	if o.isWrite {
 		var cancel context.CancelFunc
 		ctx, cancel = deadline.Restore(ctx)
@@ -95,16 +110,28 @@ func (o typedOperation[Result]) call(ctx context.Context, r *Router, parts []par
 	for index, part := range parts {
 		deliveries[index] = &delivery{part: part}
 	}
-	r.deliver(ctx, o.operation, deliveries)
-	var appliedKeys int64
+	deliveries = r.deliver(ctx, o.operation, deliveries)
+	answers = make([]answer[Result], 0, len(deliveries))
 	for _, delivery := range deliveries {
+		next := answer[Result]{part: delivery.part}
 		if delivery.err == nil {
-			var result Result
-			delivery.err = json.Unmarshal(delivery.result, &result)
-			results, appliedKeys = append(results, result), appliedKeys+int64(delivery.KeyCount)
+			delivery.err = json.Unmarshal(delivery.result, &next.result)
+		}
+		if delivery.err == nil {
+			answers = append(answers, next)
 		}
 	}
-	if err = summarizeErrors(ctx, o.operation, deliveries); err != nil && o.isWrite {
+	return answers, summarizeErrors(ctx, o.operation, deliveries)
+}
+
+// call is callShards that returns only the results. For a write the error is a *WriteError.
+func (o typedOperation[Result]) call(ctx context.Context, r *Router, parts []part) ([]Result, error) {
+	answers, err := o.callShards(ctx, r, parts)
+	results, appliedKeys := make([]Result, len(answers)), int64(0)
+	for index, answer := range answers {
+		results[index], appliedKeys = answer.result, appliedKeys+int64(answer.KeyCount)
+	}
+	if err != nil && o.isWrite {
 		err = &WriteError{AppliedKeys: appliedKeys, cause: err}
 	}
 	return results, err
@@ -127,10 +154,10 @@ func summarizeErrors(ctx context.Context, o *operation, deliveries []*delivery) 
 }
 
 // deliver makes attempts until each delivery has succeeded, one has failed for good, or the time is up. Unless ctx
-// is cancelled, no attempt can take effect after it has returned.
-func (r *Router) deliver(ctx context.Context, o *operation, pending []*delivery) {
-	pending = slices.Clone(pending)
+// is cancelled, no attempt can take effect after it has returned. It returns the deliveries, of which a split may have replaced some.
+func (r *Router) deliver(ctx context.Context, o *operation, pending []*delivery) (deliveries []*delivery) {
 	r.retry(ctx, func() (isDone bool) {
+		pending = r.followSplits(o, pending)
 		view, batches, owners := r.member.GetView(), map[string][]*delivery{}, map[string]membership.Heartbeat{}
 		for _, delivery := range pending {
 			var owner membership.Heartbeat
@@ -144,9 +171,45 @@ func (r *Router) deliver(ctx context.Context, o *operation, pending []*delivery)
 			attempts.Go(func() { r.attempt(ctx, o, owners[address], deliveries) })
 		}
 		attempts.Wait()
-		pending = slices.DeleteFunc(pending, func(d *delivery) bool { return d.err == nil })
+		pending = slices.DeleteFunc(pending, func(d *delivery) bool {
+			if d.err == nil {
+				deliveries = append(deliveries, d)
+			}
+			return d.err == nil
+		})
 		return len(pending) == 0 || slices.ContainsFunc(pending, func(d *delivery) bool { return d.isFinal })
 	})
+	return append(deliveries, pending...)
+}
+
+// followSplits replaces each failed delivery whose shard was split by those for the shards of that split.
+func (r *Router) followSplits(o *operation, pending []*delivery) []*delivery {
+	for index := len(pending) - 1; index >= 0; index-- {
+		failed := pending[index]
+		if failed.err == nil {
+			continue
+		}
+		if children := r.listChildren(failed.Shard); children != nil {
+			var divided []*delivery
+			for _, share := range o.dividePart(failed.part, children) {
+				child := *failed
+				child.part = share
+				divided = append(divided, &child)
+			}
+			pending = slices.Replace(pending, index, index+1, divided...)
+		}
+	}
+	return pending
+}
+
+// listChildren returns the shards into which id was split, or nil.
+func (r *Router) listChildren(id registry.ShardID) registry.Layout {
+	if layout := r.member.GetLayout(id.GetProvider()); layout != nil {
+		if covering := layout.ListCovering(id.GetPrefix()); len(covering) > 1 {
+			return covering
+		}
+	}
+	return nil
 }
 
 // retry calls try until it is done, ctx ends or the failover timeout has passed.
@@ -178,7 +241,7 @@ func (r *Router) guessOwner(view membership.View, id registry.ShardID, attemptCo
 func (r *Router) attempt(ctx context.Context, o *operation, owner membership.Heartbeat, deliveries []*delivery) {
 	request := batch{Operation: o.name, Deadline: time.Now().Add(attemptTimeout)}
 	for _, delivery := range deliveries {
-		request.Parts = append(request.Parts, delivery.part)
+		request.Parts = append(request.Parts, delivery.prepareAttempt())
 		request.Deadline = request.Deadline.Add(time.Duration(delivery.KeyCount) * o.timePerKey)
 	}
 	if callDeadline, hasDeadline := ctx.Deadline(); hasDeadline && callDeadline.Before(request.Deadline) {

@@ -26,7 +26,7 @@ import (
 	"github.com/keysweep/keysweep/internal/cluster/shardsync"
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/node"
-	"github.com/keysweep/keysweep/internal/replication/bucket/buckettest"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 )
 
 const failoverTimeout = 25 * time.Second
@@ -68,12 +68,12 @@ func (s *fakeShard) write(ctx context.Context, keys []multihash.Multihash, isSav
 	return changedCount, nil
 }
 
-func (s *fakeShard) ProvideKeys(ctx context.Context, keys []multihash.Multihash, _ node.ProvideOptions) (node.ProvideResult, error) {
+func (s *fakeShard) ProvideOnce(ctx context.Context, _ catalog.Call, keys []multihash.Multihash, _ node.ProvideOptions) (node.ProvideResult, error) {
 	added, err := s.write(ctx, keys, true)
 	return node.ProvideResult{Added: added, Unchanged: int64(len(keys)) - added}, err
 }
 
-func (s *fakeShard) RemoveKeys(ctx context.Context, keys []multihash.Multihash) (node.RemoveResult, error) {
+func (s *fakeShard) RemoveOnce(ctx context.Context, _ catalog.Call, keys []multihash.Multihash) (node.RemoveResult, error) {
 	removed, err := s.write(ctx, keys, false)
 	return node.RemoveResult{Removed: removed}, err
 }
@@ -105,11 +105,10 @@ type fakeCluster struct {
 	// providers routes through each member, and provider through a.
 	providers []*Provider
 	provider  *Provider
-	// store is the bucket, and getNode, unless nil, replaces shards.
-	store   buckettest.Link
+	// getNode, unless nil, replaces shards.
 	getNode func(shardIndex int) Node
-	// isDiskFull applies to the keystores of startStoreShards.
-	isDiskFull atomic.Bool
+	// splitKnownAt is until when the members take each two shards for the one of which they were split.
+	splitKnownAt atomic.Pointer[time.Time]
 
 	mutex       sync.Mutex
 	connections []net.Conn
@@ -126,6 +125,20 @@ func (c *fakeCluster) GetView() membership.View {
 	return c.view
 }
 
+func (c *fakeCluster) GetLayout(string) registry.Layout {
+	shardCount := len(c.ids)
+	if knownAt := c.splitKnownAt.Load(); knownAt != nil && time.Now().Before(*knownAt) {
+		shardCount /= 2
+	}
+	layout, _ := registry.NewLayout(shardCount)
+	return layout
+}
+
+// hideSplit makes the members learn only after delay that the shards are not half as many.
+func (c *fakeCluster) hideSplit(delay time.Duration) {
+	c.splitKnownAt.Store(new(time.Now().Add(delay)))
+}
+
 func (c *fakeCluster) removeFromView(address string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -134,6 +147,9 @@ func (c *fakeCluster) removeFromView(address string) {
 
 func (m fakeMember) GetNode(id registry.ShardID) (_ Node, err error) {
 	index := slices.Index(m.ids, id)
+	if index < 0 {
+		return nil, node.ErrNotOwner
+	}
 	shard := m.shards[index]
 	shard.update(func() {
 		if shard.owner != m.address {
@@ -208,7 +224,7 @@ func startFakeCluster(t *testing.T) *fakeCluster {
 		}
 		server, listener := rpc.NewServer(identity, func([]byte) bool { return true }), &pipeListener{ctx: t.Context(), accepted: make(chan net.Conn)}
 		c.view, c.listeners[address] = append(c.view, heartbeat), listener
-		c.provider = New(Config{Member: fakeMember{c, address}, Address: address, Bucket: &c.store, Peers: rpc.NewPool(identity, c.dial), FailoverTimeout: failoverTimeout}, server).NewProvider(provider)
+		c.provider = New(Config{Member: fakeMember{c, address}, Address: address, Peers: rpc.NewPool(identity, c.dial), FailoverTimeout: failoverTimeout}, server).NewProvider(provider.Name)
 		c.providers = append(c.providers, c.provider)
 		servers.Go(func() { _ = server.Serve(t.Context(), listener, 0, slog.New(slog.DiscardHandler)) })
 	}
@@ -246,6 +262,23 @@ func TestACallWaitsForANewOwnerThatTheViewDoesNotShow(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, node.ProvideResult{Added: 40, Unchanged: 1}, result)
 		require.Less(t, time.Since(startedAt), 15*time.Second+3*maxRetryDelay)
+	})
+}
+
+func TestCallsFollowASplitThatTheMemberLearnsOfLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, keys := startFakeCluster(t), newKeys(10)
+		c.hideSplit(time.Second)
+		result, err := c.provider.ProvideKeys(t.Context(), keys[:25], node.ProvideOptions{})
+		require.NoError(t, err)
+		require.Equal(t, node.ProvideResult{Added: 25}, result)
+		for index, expected := range []int{10, 10, 5, 0} {
+			require.Len(t, c.shards[index].keys, expected)
+		}
+		c.hideSplit(time.Second)
+		listed, err := c.listKeys(t)
+		require.NoError(t, err)
+		require.Equal(t, keys[:25], listed)
 	})
 }
 

@@ -2,8 +2,8 @@ package router
 
 import (
 	"context"
+	"encoding/json"
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/multiformats/go-multihash"
@@ -20,10 +20,10 @@ const (
 )
 
 // streamKeys calls send with each full batch of keys, and reads the next meanwhile. It returns the remaining keys once the others are sent.
-func (p *Provider) streamKeys(ctx context.Context, keys iter.Seq2[multihash.Multihash, error], send func(context.Context, []part) error) (rest []part, err error) {
+func (p *Provider) streamKeys(ctx context.Context, layout registry.Layout, keys iter.Seq2[multihash.Multihash, error], send func(context.Context, []part) error) (rest []part, err error) {
 	sender, ctx := errgroup.WithContext(ctx)
 	sender.SetLimit(1)
-	splitter, keyCount, batchKeys := p.newSplitter(0, 0), 0, p.router.streamBatchKeys
+	splitter, keyCount, batchKeys := p.newSplitter(layout, 0), 0, p.router.streamBatchKeys
 	for key, keyErr := range keys {
 		if err = keyErr; err == nil {
 			err = splitter.addKey(key)
@@ -32,7 +32,7 @@ func (p *Provider) streamKeys(ctx context.Context, keys iter.Seq2[multihash.Mult
 			break
 		} else if keyCount++; keyCount == batchKeys {
 			parts := splitter.finish()
-			splitter, keyCount = p.newSplitter(batchKeys, 0), 0
+			splitter, keyCount = p.newSplitter(layout, batchKeys), 0
 			sender.Go(func() error { return send(ctx, parts) })
 		}
 	}
@@ -45,18 +45,26 @@ func (p *Provider) streamKeys(ctx context.Context, keys iter.Seq2[multihash.Mult
 	return splitter.finish(), err
 }
 
-// poll repeats o for each of parts until isDone returns true for its result, and returns those results.
-func (o typedOperation[Result]) poll(ctx context.Context, r *Router, parts []part, isDone func(Result) bool) (map[registry.ShardID]Result, error) {
-	done := map[registry.ShardID]Result{}
-	for parts = slices.Clone(parts); len(parts) > 0; {
-		results, err := o.call(ctx, r, parts)
-		if err != nil {
+// poll repeats o with request for each of parts until isDone returns true for its result, and returns those answers.
+func (o typedOperation[Result]) poll(ctx context.Context, r *Router, request any, parts []part, isDone func(Result) bool) (done []answer[Result], _ error) {
+	encoded, err := json.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	for index := range parts {
+		parts[index].Request = encoded
+	}
+	for len(parts) > 0 {
+		answers, err := o.callShards(ctx, r, parts)
+		if parts = nil; err != nil {
 			return nil, err
 		}
-		for index, result := range slices.Backward(results) {
-			if isDone(result) {
-				done[parts[index].Shard] = result
-				parts = slices.Delete(parts, index, index+1)
+		for _, answer := range answers {
+			if isDone(answer.result) {
+				done = append(done, answer)
+			} else {
+				answer.Call.IsRepeat = true
+				parts = append(parts, answer.part)
 			}
 		}
 		if len(parts) > 0 {

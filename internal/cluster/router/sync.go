@@ -3,35 +3,27 @@ package router
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"iter"
 	"sync"
 	"time"
 
 	"github.com/multiformats/go-multihash"
 
+	"github.com/keysweep/keysweep/internal/cluster/callid"
 	"github.com/keysweep/keysweep/internal/cluster/deadline"
 	"github.com/keysweep/keysweep/internal/cluster/shardsync"
 	"github.com/keysweep/keysweep/internal/node"
 )
 
-// maxSyncStartDelay covers the move of a shard. A sync can undo the calls that are confirmed between its request and its start.
-const maxSyncStartDelay = 3 * time.Second
-
 var (
-	syncStartOperation = typedOperation[shardsync.Response]{register(operation{name: "sync-start", isWrite: true, run: runSyncStep})}
-	syncOperation      = typedOperation[shardsync.Response]{register(operation{name: "sync", timePerKey: writeTimePerKey, run: runSyncStep})}
+	syncStartOperation = defineForRequest(operation{name: "sync-start", isWrite: true}, runSyncStep)
+	syncOperation      = defineForRequest(operation{name: "sync", timePerKey: writeTimePerKey}, runSyncStep)
 )
 
 // runSyncStep takes the request's Instance from p.Argument, because that differs between the shards.
-func runSyncStep(ctx context.Context, shard Node, keys []multihash.Multihash, p part) (any, error) {
-	var request shardsync.Request
-	if err := json.Unmarshal(p.Request, &request); err != nil {
-		return nil, err
-	}
-	request.Instance = p.Argument
+func runSyncStep(ctx context.Context, shard Node, keys []multihash.Multihash, request shardsync.Request, p part) (shardsync.Response, error) {
+	request.Instance, request.RequestedAt = p.Argument, p.requestedAt
 	return shard.RunSyncStep(ctx, request, keys)
 }
 
@@ -83,18 +75,17 @@ type clusterSync struct {
 	instances sync.Map
 }
 
-// start starts the sync at every shard, before the deadline of its request if that has one.
+// start starts the sync at every shard, before the deadline of its request if that has one. However late a shard starts it, the calls since its request win.
 func (s *clusterSync) start(ctx context.Context, options node.SyncOptions) error {
-	requestedAt := time.Now()
+	parts, requestedAt := s.listParts(), callid.Get(ctx).StartedAt
+	for index := range parts {
+		parts[index].requestedAt = requestedAt
+	}
 	// Of two syncs that start together, the first shard admits one.
-	for _, parts := range [][]part{s.listParts()[:1], s.listParts()[1:]} {
+	for _, parts := range [][]part{parts[:1], parts[1:]} {
 		if _, err := s.runStep(ctx, shardsync.Request{Step: shardsync.Start, Options: options}, parts); err != nil {
 			return err
 		}
-	}
-	// A restart is ordered by its first attempt.
-	if delay := time.Since(requestedAt); delay > maxSyncStartDelay && !options.Restart {
-		return fmt.Errorf("%w: its start waited %v for a shard, while others confirmed calls", node.ErrSyncStartLost, delay.Round(time.Second))
 	}
 	return nil
 }
@@ -102,24 +93,19 @@ func (s *clusterSync) start(ctx context.Context, options node.SyncOptions) error
 // runStep repeats request until it is done at the shard of each of parts, and returns the sum of their results.
 func (s *clusterSync) runStep(ctx context.Context, request shardsync.Request, parts []part) (node.SyncResult, error) {
 	request.Session = s.session
-	encoded, err := json.Marshal(request)
-	if err != nil {
-		return node.SyncResult{}, err
-	}
 	for index := range parts {
 		instance, _ := s.instances.Load(parts[index].Shard)
-		parts[index].Request = encoded
 		parts[index].Argument, _ = instance.(int64)
 	}
 	operation := syncOperation
 	if request.Step == shardsync.Start {
 		operation = syncStartOperation
 	}
-	responses, err := operation.poll(ctx, s.router, parts, func(response shardsync.Response) bool { return response.IsDone })
+	answers, err := operation.poll(ctx, s.router, request, parts, func(response shardsync.Response) bool { return response.IsDone })
 	var results []node.SyncResult
-	for id, response := range responses {
-		if results = append(results, response.Result); request.Step == shardsync.Start {
-			s.instances.Store(id, response.Instance)
+	for _, answer := range answers {
+		if results = append(results, answer.result.Result); request.Step == shardsync.Start {
+			s.instances.Store(answer.Shard, answer.result.Instance)
 		}
 	}
 	return SumFields(results), err
@@ -133,7 +119,7 @@ func (s *clusterSync) sendInput(ctx context.Context, keys iter.Seq2[multihash.Mu
 		_, err := s.runStep(ctx, request, parts)
 		return err
 	}
-	rest, err := s.streamKeys(ctx, keys, send)
+	rest, err := s.streamKeys(ctx, s.getLayout(), keys, send)
 	if err != nil {
 		return err
 	}

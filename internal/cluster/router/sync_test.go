@@ -21,7 +21,7 @@ func (s *fakeShard) RunSyncStep(ctx context.Context, request shardsync.Request, 
 }
 
 // SyncShard takes longer to plan and to apply than a request waits, and than a session lasts without one.
-func (s *fakeShard) SyncShard(ctx context.Context, keys iter.Seq2[multihash.Multihash, error], _ node.SyncOptions, approve func(node.SyncResult) error) (result node.SyncResult, _ error) {
+func (s *fakeShard) SyncShard(ctx context.Context, keys iter.Seq2[multihash.Multihash, error], _ node.SyncOptions, _ time.Time, approve func(node.SyncResult) error) (result node.SyncResult, _ error) {
 	listed := map[string]bool{}
 	for key, err := range keys {
 		if err != nil {
@@ -111,20 +111,20 @@ func TestASyncAppliesAllOfAShardsInputOrNone(t *testing.T) {
 }
 
 // unrestartableShard refuses a restart, as a node does after a provide.
-type unrestartableShard struct{ orderedShard }
+type unrestartableShard struct{ *fakeShard }
 
-func (s unrestartableShard) SyncShard(ctx context.Context, keys iter.Seq2[multihash.Multihash, error], options node.SyncOptions, approve func(node.SyncResult) error) (node.SyncResult, error) {
+func (s unrestartableShard) SyncShard(ctx context.Context, keys iter.Seq2[multihash.Multihash, error], options node.SyncOptions, requestedAt time.Time, approve func(node.SyncResult) error) (node.SyncResult, error) {
 	if options.Restart {
 		return node.SyncResult{}, node.ErrSyncStartLost
 	}
-	return s.orderedShard.SyncShard(ctx, keys, options, approve)
+	return s.fakeShard.SyncShard(ctx, keys, options, requestedAt, approve)
 }
 
 func TestRefusedRestartEndsTheEarlierAttemptAtEveryShard(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, noKeys := startFakeCluster(t), func(func(multihash.Multihash, error) bool) {}
 		for _, shard := range c.shards {
-			shard.runSyncStep = shardsync.NewRunner(t.Context(), unrestartableShard{orderedShard{shard}}).RunSyncStep
+			shard.runSyncStep = shardsync.NewRunner(t.Context(), unrestartableShard{shard}).RunSyncStep
 		}
 		// The member of the first attempt fails after the start.
 		require.NoError(t, (&clusterSync{Provider: c.providers[0], session: "first"}).start(t.Context(), node.SyncOptions{ID: "interrupted"}))

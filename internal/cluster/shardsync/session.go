@@ -26,9 +26,9 @@ const (
 
 var errSessionLost = fmt.Errorf("%w: the shard has changed its owner, or the sync has expired", node.ErrSyncStartLost)
 
-// Shard is the part of node.Node that syncs.
+// Shard is the part of node.ClusterNode that syncs.
 type Shard interface {
-	SyncShard(ctx context.Context, keys iter.Seq2[multihash.Multihash, error], options node.SyncOptions, approve func(node.SyncResult) error) (node.SyncResult, error)
+	SyncShard(ctx context.Context, keys iter.Seq2[multihash.Multihash, error], options node.SyncOptions, requestedAt time.Time, approve func(node.SyncResult) error) (node.SyncResult, error)
 }
 
 // Step is a kind of Request. The values are part of the protocol.
@@ -57,6 +57,8 @@ type Request struct {
 	InputNumber int64
 	// Instance is that of the Start's response, in an Input, a Plan and an Apply.
 	Instance int64
+	// RequestedAt is when the client began the sync of a Start, on the local clock.
+	RequestedAt time.Time `json:"-"`
 }
 
 // Response is the state of a step.
@@ -190,7 +192,7 @@ func (r *Runner) startSession(request Request) *session {
 	go func() {
 		defer close(s.done)
 		defer cancel()
-		s.result, s.err = r.shard.SyncShard(ctx, s.readInput(ctx), request.Options, func(planned node.SyncResult) error {
+		s.result, s.err = r.shard.SyncShard(ctx, s.readInput(ctx), request.Options, request.RequestedAt, func(planned node.SyncResult) error {
 			s.planned = planned
 			close(s.isPlanned)
 			select {

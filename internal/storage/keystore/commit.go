@@ -101,6 +101,8 @@ type commit struct {
 	// changes is the effective changes. Those of one key are in the order of their requests.
 	changes  memtable.SortedRun
 	requests []*request
+	// callIDs has the calls that get a receipt.
+	callIDs []uint64
 	// The changes from appliedCount on are not in next yet. pendingPositions holds the positions of their keys.
 	appliedCount     int
 	pendingPositions map[keyspace.Position]struct{}
@@ -140,6 +142,10 @@ func (c *committer) commitGroup(first *request, bulk <-chan *request) {
 			if group.addRequest(s.catalog, r); r.PrecedesRemoval {
 				c.reservedHoldBytes += int64(group.changes.MemorySize() - previousBytes)
 			}
+			// On a full disk, calls without changes must not use up the space for removals.
+			if r.Call.ID != 0 && (group.changes.MemorySize() > previousBytes || c.checkWriteCapacity(false) == nil) {
+				group.callIDs = append(group.callIDs, r.Call.ID)
+			}
 		}
 		if keyCount += r.countKeys(); keyCount >= groupKeys || r.Operation.EndsCommit() {
 			break
@@ -148,8 +154,14 @@ func (c *committer) commitGroup(first *request, bulk <-chan *request) {
 			r = takeWaitingRequest(bulk)
 		}
 	}
+	s.catalog.Receipts().AppendRows(group.getBuilder(), group.callIDs)
 	group.applyPending()
 	err := c.publishCommit(group)
+	for _, r := range group.requests {
+		if err == nil && r.Call.ID != 0 && r.Operation.OverridesSync() {
+			s.reconciler.RecordCall(r.Operation, r.keys)
+		}
+	}
 	s.commitLock.release()
 	for _, r := range group.requests {
 		r.done <- err

@@ -93,6 +93,7 @@ func (c *committer) applyRecord(record []byte, write func(Sequence, *commitlog.B
 	}
 	if err == nil {
 		s.catalog.SkipIDs(lastID)
+		s.reconciler.RecordReplicatedCommit()
 		group.applyPending()
 		c.showCommit(group.next, group.changes)
 	}

@@ -49,6 +49,11 @@ func (s *Store) DeleteCounted(ctx context.Context, keys [][]byte) (Counts, error
 	return s.committer.writeKeys(ctx, keys, &catalog.Request{Operation: catalog.DeleteKeys})
 }
 
+// Write is PutAdmitted or DeleteCounted, as request says, with the other exported fields of request.
+func (s *Store) Write(ctx context.Context, keys [][]byte, request *catalog.Request) (Counts, error) {
+	return s.committer.writeKeys(ctx, keys, request)
+}
+
 // Resend gives the saved ones of keys a new sequence, as a Delete and a Put in one commit would. It changes no holder.
 func (s *Store) Resend(ctx context.Context, keys [][]byte) (Counts, error) {
 	return s.committer.writeKeys(ctx, keys, &catalog.Request{Operation: catalog.ResendKeys})

@@ -95,8 +95,10 @@ type Catalog struct {
 	core   Core
 	config Config
 
-	records *recordIndex
-	denials *denialIndex
+	records  *recordIndex
+	denials  *denialIndex
+	receipts Receipts
+	homes    Homes
 	// isLoaded is false before the first read of the rows, and after a salvage.
 	isLoaded atomic.Bool
 	// hasAllRecords is isLoaded, unless an I/O error has hidden records.
@@ -110,7 +112,7 @@ type Catalog struct {
 
 // New returns a catalog that loads its rows at its first use.
 func New(core Core, config Config) *Catalog {
-	return &Catalog{core: core, config: config, records: newRecordIndex(), denials: newDenialIndex()}
+	return &Catalog{core: core, config: config, records: newRecordIndex(), denials: newDenialIndex(), homes: Homes{core: core}}
 }
 
 // CountDatasets does not block.
@@ -133,6 +135,8 @@ func (c *Catalog) ApplyChanges(changes memtable.SortedRun) {
 			}
 		case logIndexRow:
 			c.denials.applyLogIndex(decodeLogIndex(row), e.IsDeletion())
+		case receiptRow:
+			c.receipts.applyRow(row, e.IsDeletion())
 		case datasetRow, garbageRow, stagedRow:
 			c.records.applyRecord(decodeRecord(row), row.Position, e.IsDeletion())
 		}

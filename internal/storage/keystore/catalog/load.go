@@ -71,16 +71,19 @@ func (c *Catalog) loadBetweenCommits() error {
 // loadRecords indexes the datasets, and the pending records that are safe to act on. After an error it indexes none of those.
 func (c *Catalog) loadRecords() error {
 	loaded, status := newRecordIndex(), c.core.GetStatus()
-	liveManifests := map[ID]struct{}{}
+	liveManifests, receipts := map[ID]struct{}{}, &Receipts{}
 	err := c.core.ScanCatalog(c.core.GetView().GetPartition(recordRange.First), recordRange, nil, func(row base.Row) bool {
 		if kind := row.Key[1]; kind == datasetRow || kind == garbageRow || kind == stagedRow {
 			stored := decodeRecord(row)
 			if loaded.applyRecord(stored, row.Position, false); kind == datasetRow && len(status.Damage) > 0 {
 				liveManifests[stored.manifest] = struct{}{}
 			}
+		} else if kind == receiptRow {
+			receipts.applyRow(row, false)
 		}
 		return true
 	})
+	c.receipts.replaceReceipts(receipts)
 	// If damage loses the deletion of a stagedRow, or of the garbageRow of an upload in format 2, that row describes live keys.
 	for manifest, stored := range loaded.pending {
 		_, isLive := liveManifests[manifest]

@@ -84,6 +84,8 @@ type Request struct {
 	Release func()
 	// PrecedesRemoval is DatasetOptions.MayUseReserve.
 	PrecedesRemoval bool
+	// Call, unless zero, gets a receipt. If an earlier attempt has one, a PutKeys or a DeleteKeys only counts its keys.
+	Call Call
 	// Counts is valid after the commit.
 	Counts Counts
 
@@ -151,6 +153,10 @@ func (c *Catalog) CountNewKeys(view *memtable.View, keys memtable.SortedRun, r *
 func (c *Catalog) ApplyRequest(commit Commit, keys memtable.SortedRun, r *Request, mayChange func(keyspace.Position, []byte) bool) {
 	if r.denial.LogIndex > 0 && !c.advanceLogIndex(commit, r.denial.LogIndex) {
 		return
+	}
+	if c.receipts.IsApplied(r.Call) {
+		commit.Changes = &memtable.SortedRun{}
+		defer func() { r.Counts.Changed = 0 }()
 	}
 	update := keyUpdate{Commit: commit, catalog: c, request: r}
 	if r.Operation == HoldKeys {

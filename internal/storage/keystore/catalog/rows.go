@@ -30,6 +30,10 @@ const (
 	logIndexRow
 	// listedDenialRow is a denialRow that a denylist has caused.
 	listedDenialRow
+	// receiptRow lists the calls of a recent commit of a shard.
+	receiptRow
+	// homeRow is a HomeRecord.
+	homeRow
 )
 
 // ID identifies a holder or a manifest. No ID is used twice, but a holder has that of its first manifest.
@@ -44,6 +48,9 @@ var (
 	datasetRange = keyspace.Range{First: 0, Last: 0xffff}
 	pendingRange = keyspace.Range{First: 0x1_0000, Last: 0x1_ffff}
 	recordRange  = keyspace.Range{First: datasetRange.First, Last: pendingRange.Last}
+	// receiptRange is read with the records, and homeRange only by name or in a listing.
+	receiptRange = pendingRange
+	homeRange    = keyspace.Range{First: 0x3_0000, Last: 0x3_ffff}
 	// DenialRanges each hold every denial, so that one damaged file loses none.
 	DenialRanges = [2]keyspace.Range{{First: 0x2_0000, Last: 0x2_ffff}, {First: 0xffff_0000, Last: 0xffff_ffff}}
 )

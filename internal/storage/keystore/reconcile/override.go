@@ -94,6 +94,10 @@ func (f *CommitFilter) AllowChange(operation catalog.Operation, isFromSync bool,
 // SaveOverrides is called once the commit has succeeded.
 func (f *CommitFilter) SaveOverrides() {
 	for committed := range f.pending {
-		f.selectSet(committed).add(f.plan.config.Layout.LocatePartition(committed.position), committed)
+		f.saveOverride(committed)
 	}
+}
+
+func (f *CommitFilter) saveOverride(committed override) {
+	f.selectSet(committed).add(f.plan.config.Layout.LocatePartition(committed.position), committed)
 }

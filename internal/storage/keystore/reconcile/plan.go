@@ -129,22 +129,24 @@ func (r *Reconciler) Plan(ctx context.Context, keys iter.Seq2[[]byte, error], at
 	return plan, nil
 }
 
-func (r *Reconciler) startPlan() (*Plan, error) {
-	p := &Plan{core: r.core, catalog: r.catalog, config: r.config, active: &r.active, seed: maphash.MakeSeed()}
+// startPlan also reports whether a call since requestedAt, which may be zero, overrides the plan.
+func (r *Reconciler) startPlan(requestedAt time.Time) (_ *Plan, isOverridden bool, err error) {
+	p := &Plan{core: r.core, catalog: r.catalog, config: r.config, active: &r.active, seed: r.seed}
 	p.progress.current = Progress{StartedAt: time.Now(), Phase: Reading}
 	overrideOptions := extsort.Options{Directory: p.config.Scratch, MemoryBytes: p.config.SortBytes / base.PartitionCount / 4}
 	for index := range base.PartitionCount {
 		p.listed[index], p.provided.waiting[index], p.deleted.waiting[index] = p.newInputSorter(), extsort.New(overrideOptions), extsort.New(overrideOptions)
 	}
-	var isStarted bool
 	r.core.RunBetweenCommits(func() {
-		p.start = r.core.GetView().Sequence
-		isStarted = r.active.CompareAndSwap(nil, p)
+		if p.start, err = r.core.GetView().Sequence, ErrInProgress; r.active.CompareAndSwap(nil, p) {
+			isOverridden, err = r.recent.overridePlan(p, requestedAt)
+		}
 	})
-	if !isStarted {
-		return nil, ErrInProgress
+	if err != nil {
+		p.Close()
+		return nil, false, err
 	}
-	return p, nil
+	return p, isOverridden, nil
 }
 
 // newInputSorter returns a sorter that leaves the disk's reserve free, unless the input has fewer keys than the store.
@@ -189,9 +191,11 @@ func (guards Guards) Check(counts Result) error {
 	return nil
 }
 
-func (p *Plan) computeFingerprint(key []byte) fingerprint {
+func (p *Plan) computeFingerprint(key []byte) fingerprint { return computeFingerprint(p.seed, key) }
+
+func computeFingerprint(seed maphash.Seed, key []byte) fingerprint {
 	result := fingerprint{fingerprintTag}
-	binary.BigEndian.PutUint64(result[1:], maphash.Bytes(p.seed, key))
+	binary.BigEndian.PutUint64(result[1:], maphash.Bytes(seed, key))
 	return result
 }
 

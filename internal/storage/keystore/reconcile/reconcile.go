@@ -8,8 +8,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/durable"
@@ -98,11 +100,17 @@ type Reconciler struct {
 	// active is replaced only between commits.
 	active atomic.Pointer[Plan]
 	marker restartMarker
+	// seed is that of all fingerprints.
+	seed   maphash.Seed
+	recent recentCalls
 }
 
 // New returns a Reconciler for the keystore core, whose catalog is holds.
 func New(core Core, holds *catalog.Catalog, config Config) *Reconciler {
-	return &Reconciler{core: core, catalog: holds, config: config, marker: restartMarker{replicas: core, lock: make(chan struct{}, 1)}}
+	return &Reconciler{
+		core: core, catalog: holds, config: config, marker: restartMarker{replicas: core, lock: make(chan struct{}, 1)},
+		seed: maphash.MakeSeed(), recent: recentCalls{unknownUntil: time.Now()},
+	}
 }
 
 // IsRunning reports whether a Plan is open.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
@@ -15,6 +16,8 @@ type Attempt struct {
 	ID string
 	// IsRestart tells that an earlier attempt with ID has started.
 	IsRestart bool
+	// RequestedAt, unless zero, makes the calls of RecordCall win that were committed after it. If those are not all known, the sync fails with ErrStartLost.
+	RequestedAt time.Time
 }
 
 // restartMarker is the replicated ID of the last sync, for as long as no Put, Delete or Deny has been confirmed
@@ -37,7 +40,8 @@ func (m *restartMarker) acquireLock() (release func()) {
 // startAttempt is startPlan that checks and replaces the marker.
 func (r *Reconciler) startAttempt(attempt Attempt) (*Plan, error) {
 	if !r.config.IsReplicated && !attempt.IsRestart {
-		return r.startPlan()
+		plan, _, err := r.startPlan(attempt.RequestedAt)
+		return plan, err
 	}
 	marker := &r.marker
 	defer marker.acquireLock()()
@@ -49,9 +53,14 @@ func (r *Reconciler) startAttempt(attempt Attempt) (*Plan, error) {
 	}
 	// From here on, a call that overrides the plan waits for the lock before it is confirmed.
 	marker.isAbsent.Store(false)
-	plan, err := r.startPlan()
+	if attempt.IsRestart {
+		attempt.RequestedAt = time.Time{} // The marker shows that no call has followed.
+	}
+	plan, isOverridden, err := r.startPlan(attempt.RequestedAt)
 	if err != nil {
 		return nil, err
+	} else if isOverridden {
+		attempt.ID = "" // A restart would undo those calls.
 	}
 	if err := marker.save(attempt.ID); err != nil {
 		plan.Close()
