@@ -18,7 +18,7 @@ import (
 	"github.com/keysweep/keysweep/internal/replication/bucket"
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore"
-	"github.com/keysweep/keysweep/internal/storage/pebbledb"
+	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 )
 
 // The files that are transferred at once. An upload competes with the owner's commits.
@@ -172,7 +172,7 @@ func (u *uploader) setPrevious(latest snapshot) {
 	u.checkedIndex = latest.Position.Index
 	u.previous, u.tables = latest, map[string][]chunk{}
 	for _, file := range latest.Files {
-		if pebbledb.IsTable(path.Base(file.Path)) {
+		if tables.IsTable(path.Base(file.Path)) {
 			u.tables[file.Path] = file.Chunks
 		}
 	}

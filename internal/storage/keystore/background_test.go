@@ -34,9 +34,10 @@ func blockFirstOperation(t *testing.T, disk *faultyDisk, matches func(errorfs.Op
 	return isBlocked, resume
 }
 
-func createsTableIn(directory string) func(errorfs.Op) bool {
+// createsTableFor matches the creation of a table by a "flush", a "merge" or a "salvage".
+func createsTableFor(purpose string) func(errorfs.Op) bool {
 	return func(operation errorfs.Op) bool {
-		return operation.Kind == errorfs.OpCreate && filepath.Ext(operation.Path) == ".sst" && strings.Contains(operation.Path, directory)
+		return operation.Kind == errorfs.OpCreate && filepath.Ext(operation.Path) == ".sst" && strings.HasPrefix(filepath.Base(operation.Path), purpose)
 	}
 }
 
@@ -51,7 +52,7 @@ func requireNoDuplicates(t *testing.T, store *Store, saved [][]byte) {
 
 func TestSlowFlushDoesNotHoldUpOtherPartitions(t *testing.T) {
 	runWithStore(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
-		isBlocked, resume := blockFirstOperation(t, disk, createsTableIn(scratchDirectory))
+		isBlocked, resume := blockFirstOperation(t, disk, createsTableFor("flush"))
 		added := makeKeys(0, 600)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
@@ -69,7 +70,7 @@ func TestCompactionAfterRemovalsDoesNotHoldUpWrites(t *testing.T) {
 		require.NoError(t, store.Put(t.Context(), keys[:1000]))
 		flushAllPartitions(t, store)
 		fullSize := store.Usage().DiskBytes
-		isBlocked, resume := blockFirstOperation(t, disk, createsTableIn(tableDirectory))
+		isBlocked, resume := blockFirstOperation(t, disk, createsTableFor("merge"))
 		require.NoError(t, store.Delete(t.Context(), keys[10:1000]))
 		flushAllPartitions(t, store)
 		require.True(t, isBlocked.Load())
@@ -91,7 +92,7 @@ func TestWritesGoOnDuringSalvage(t *testing.T) {
 		damagePattern(t, disk, string(own[0][2:]), 0)
 		store = openStore(t, disk, manualLimits)
 		require.NoError(t, store.Put(t.Context(), own[400:420]))
-		isBlocked, resume := blockFirstOperation(t, disk, createsTableIn(scratchDirectory))
+		isBlocked, resume := blockFirstOperation(t, disk, createsTableFor("salvage"))
 		go func() { _, _, _ = store.Get(own[0]) }()
 		synctest.Wait()
 		require.True(t, isBlocked.Load())
@@ -124,7 +125,7 @@ func TestPutDuringSalvageDoesNotDuplicateRevivedKey(t *testing.T) {
 		store = openStore(t, disk, manualLimits)
 		synctest.Wait()
 		damagePattern(t, disk, string(own[0][2:]), 0)
-		isBlocked, resume := blockFirstOperation(t, disk, createsTableIn(scratchDirectory))
+		isBlocked, resume := blockFirstOperation(t, disk, createsTableFor("salvage"))
 		go func() { _ = store.VerifyTables(t.Context()) }()
 		synctest.Wait()
 		require.True(t, isBlocked.Load())

@@ -13,7 +13,7 @@ import (
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/commitlog"
-	"github.com/keysweep/keysweep/internal/storage/pebbledb"
+	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 )
 
 // backupWriter copies an open store.
@@ -61,7 +61,7 @@ func (b *backupWriter) writeBackup(ctx context.Context, path string) error {
 	if err == nil {
 		err = target.opener.recoverStore()
 	}
-	if err = errors.Join(err, target.closeFiles()); err != nil {
+	if target.closeFiles(); err != nil {
 		return err
 	}
 	return durable.Rename(fs, target.root.Path, path)
@@ -69,31 +69,21 @@ func (b *backupWriter) writeBackup(ctx context.Context, path string) error {
 
 // backupSource is the store between two flushes, without the content of its immutable files.
 type backupSource struct {
-	checkpoint checkpoint
-	state      []byte
-	// tableMetadata is the content of Pebble's files other than tables.
-	tableMetadata map[string][]byte
-	filterNames   []string
+	checkpoint  checkpoint
+	state       []byte
+	tables      []tables.File
+	filterNames []string
 	// segmentSizes is the bytes that hold records. Commits still overwrite the padding that follows them.
 	segmentSizes map[string]int64
 }
 
-func (b *backupWriter) captureSource() (*backupSource, error) {
+func (b *backupWriter) captureSource() (_ *backupSource, err error) {
 	s := b.store
 	s.flushLock.acquire()
 	defer s.flushLock.release()
 	s.state.lock.acquire()
 	defer s.state.lock.release()
-	source := &backupSource{state: base.EncodeRecord(encodeEntries(s.state.pending), 1), tableMetadata: map[string][]byte{}}
-	names, err := s.root.FS.List(s.root.Join(tableDirectory))
-	for _, name := range names {
-		if err == nil && !pebbledb.IsTable(name) && !durable.IsTemporary(name) {
-			source.tableMetadata[name], err = s.root.Child(tableDirectory).ReadFile(name)
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
+	source := &backupSource{state: base.EncodeRecord(encodeEntries(s.state.pending), 1), tables: s.tables.ListFiles()}
 	source.filterNames = s.fingerprints.ListNames()
 	s.commitLock.acquire()
 	defer s.commitLock.release()
@@ -120,9 +110,6 @@ func (b *backupWriter) copyFiles(ctx context.Context, target *Store, isVerified 
 	}
 	// This empty segment voids the record of a failed commit.
 	err = cmp.Or(err, commitlog.Create(root.Child(logDirectory), source.checkpoint.Commit+1), root.WriteFile(stateFile, source.state))
-	for name, content := range source.tableMetadata {
-		err = cmp.Or(err, root.Child(tableDirectory).WriteFile(name, content))
-	}
 	for _, name := range source.filterNames {
 		if err != nil {
 			return err
@@ -131,25 +118,17 @@ func (b *backupWriter) copyFiles(ctx context.Context, target *Store, isVerified 
 		}
 	}
 	if err == nil {
-		err = b.copyTables(ctx, target, isVerified)
+		err = b.copyTables(ctx, target, source.tables, isVerified)
 	}
 	if err := cmp.Or(err, root.Child(filterDirectory).Sync()); err != nil {
 		return err
 	}
-	return writeCheckpoint(root, &source.checkpoint, true)
+	return writeCheckpoint(root, &source.checkpoint)
 }
 
-// copyTables verifies and transfers the tables that the MANIFEST of target names.
-func (b *backupWriter) copyTables(ctx context.Context, target *Store, isVerified func(name string) bool) error {
+// copyTables verifies and transfers files, and makes them the tables of target.
+func (b *backupWriter) copyTables(ctx context.Context, target *Store, files []tables.File, isVerified func(name string) bool) error {
 	s := b.store
-	names, err := s.root.FS.List(s.root.Join(tableDirectory))
-	if err != nil {
-		return err
-	}
-	files, err := target.tables.ListManifestFiles(names)
-	if err != nil {
-		return err
-	}
 	for _, file := range files {
 		if !isVerified(tableDirectory + "/" + file.Name) {
 			if err := s.tables.VerifyFile(file, s.yieldBulk); err != nil {
@@ -160,7 +139,7 @@ func (b *backupWriter) copyTables(ctx context.Context, target *Store, isVerified
 			return err
 		}
 	}
-	return target.root.Child(tableDirectory).Sync()
+	return target.tables.Create(files)
 }
 
 func (b *backupWriter) linkOrCopyFile(ctx context.Context, targetRoot durable.Directory, subdirectory, name string) error {

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
-	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
@@ -110,28 +109,6 @@ func BenchmarkRead(b *testing.B) {
 	}
 	runPerKey(b, "lookup/saved", func() int { return lookUp(0) })
 	runPerKey(b, "lookup/new", func() int { return lookUp(benchmarkKeyCount) })
-}
-
-// BenchmarkCompaction rewrites one partition an iteration, after a flush has given it an overlapping table.
-func BenchmarkCompaction(b *testing.B) {
-	store := openFilledStore(b)
-	require.NoError(b, store.Close())
-	store = newStore(store.root.Path, Options{})
-	require.NoError(b, store.opener.openFiles(false))
-	store.workers.Go(store.committer.run) // The benchmark replaces the maintainer.
-	defer store.Close()
-	iteration, rowCount := 0, int64(0)
-	for ; b.Loop(); iteration++ {
-		b.StopTimer()
-		require.NoError(b, store.Put(b.Context(), makeKeys(benchmarkKeyCount+iteration*benchmarkBatchSize, benchmarkBatchSize)))
-		flushed := store.startFlush(base.Partition(iteration % base.PartitionCount))
-		require.NoError(b, flushed.writeFiles())
-		require.NoError(b, flushed.finish())
-		rowCount += flushed.header.CountKeys()
-		b.StartTimer()
-		require.NoError(b, store.tables.Compact(flushed.index))
-	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(rowCount), "ns/key")
 }
 
 // BenchmarkAddRun fills one partition's runs as small calls do, a key at a time, up to the usual size of a flush.

@@ -139,14 +139,13 @@ func (f *checkpointFile) close() {
 	f.isClosed = true
 }
 
-func writeCheckpoint(root durable.Directory, content *checkpoint, writesFormat bool) error {
-	return writeCheckpointWith(root.WriteFile, content, writesFormat)
+// writeCheckpoint completes a new store, which has the latest format.
+func writeCheckpoint(root durable.Directory, content *checkpoint) error {
+	content.Format = formatVersion
+	return writeCheckpointWith(root.WriteFile, content, true)
 }
 
 func writeCheckpointWith(writeFile fileWriter, content *checkpoint, writesFormat bool) error {
-	if content.Scope != (keyspace.Prefix{}) {
-		content.Format = max(content.Format, formatVersion)
-	}
 	payload, err := json.Marshal(content)
 	if err == nil {
 		err = writeFile(checkpointName, base.EncodeRecord(payload, 0))

@@ -1,58 +1,58 @@
 package keystore
 
 import (
+	"math"
 	"sync/atomic"
+	"time"
 
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
-	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 )
 
-// compactor rewrites the partitions that Pebble would not, one at a time and beside the flushes: those
-// with many deleted rows, and those with a deep level 0 while automatic compactions are suspended.
+// compactorCount is the most merges that run at once. With two, the small ones go on beside a large one.
+const compactorCount = 2
+
+// compactor runs the merges of tables beside the flushes.
 type compactor struct {
-	store *Store
-	// lock is held during a compaction, which keeps the database from being reopened. It is taken before flushLock.
-	lock lock
-	// deletedRows counts the rows that each partition has deleted since its last compaction.
-	deletedRows [base.PartitionCount]atomic.Int64
-	isDue       [base.PartitionCount]atomic.Bool
-	requested   signal
+	store     *Store
+	requested signal
+	// hasFailed tells that the last merge has failed.
+	hasFailed atomic.Bool
 }
 
-// recordFlush adds the rows that a flush has deleted, and requests a compaction if that is due for the keyCount keys that remain.
-func (c *compactor) recordFlush(index base.Partition, deletedCount, keyCount int64) {
-	isDue := c.deletedRows[index].Add(deletedCount) > keyCount/8
-	if !isDue && c.store.tables.AreCompactionsSuspended() {
-		count := c.store.tables.CountLevel0Tables()[index]
-		isDue = count > 0 && count%(tables.MaxSublevels/2) == 0
-	}
-	if isDue {
-		c.isDue[index].Store(true)
-		c.requested.notify()
-	}
-}
-
+// run is called on compactorCount goroutines.
 func (c *compactor) run() {
-	for s := c.store; ; {
-		select {
-		case <-c.requested:
-		case <-s.ctx.Done():
-			return
-		}
-		for index := base.Partition(0); index < base.PartitionCount && s.checkOpen() == nil; index++ {
-			if c.isDue[index].Swap(false) {
-				c.compactPartition(index)
+	for s := c.store; s.checkOpen() == nil; {
+		requested, timeout := c.requested, (<-chan time.Time)(nil)
+		if merge, nextDue := s.tables.StartMerge(c.getMergeLimit()); merge != nil {
+			c.requested.notify()
+			err := s.health.countDiskError(merge.Run(s.ctx))
+			s.tablesChanged.notify()
+			if c.hasFailed.Store(err != nil); err == nil {
+				continue
 			}
+			requested, timeout = nil, time.After(retryDelay)
+		} else if s.health.isSpaceLow() {
+			timeout = time.After(freeSpacePeriod)
+		} else if !nextDue.IsZero() {
+			timeout = time.After(time.Until(nextDue))
+		}
+		select {
+		case <-requested:
+		case <-timeout:
+		case <-s.ctx.Done():
 		}
 	}
 }
 
-// compactPartition leaves the retry of a failure to the partition's next flush. The maintainer learns of a write error from the tables.
-func (c *compactor) compactPartition(index base.Partition) {
-	c.lock.acquire()
-	defer c.lock.release()
-	deletedCount := c.deletedRows[index].Load()
-	if err := c.store.tables.Compact(index); err == nil || tables.IsUnreadable(err) {
-		c.deletedRows[index].Add(-deletedCount)
+// getMergeLimit returns the size of the largest merge that the disk has room for.
+func (c *compactor) getMergeLimit() int64 {
+	if freeBytes := c.store.health.freeBytes.Load(); freeBytes >= 0 {
+		return freeBytes
 	}
+	return math.MaxInt64
+}
+
+// isBehind reports whether the flushes of a partition should wait for a merge, which is then about to run.
+func (c *compactor) isBehind(index base.Partition) bool {
+	return !c.hasFailed.Load() && c.store.tables.IsBehind(index, c.getMergeLimit())
 }

@@ -74,6 +74,20 @@ func buildStoppedStore(t *testing.T) (fs *vfs.MemFS, expected [][]byte) {
 
 func TestDamageIsNeverSilent(t *testing.T) {
 	intact, expected := buildStoppedStore(t)
+	damageEachFile(t, intact, expected)
+}
+
+func TestDamageToEarlierFormatIsNeverSilent(t *testing.T) {
+	intact := vfs.NewMem()
+	_, err := vfs.Clone(vfs.Default, intact, "testdata/format1", testPath)
+	require.NoError(t, err)
+	// Format 1 cannot tell a damaged end of its log from a torn write. A clean stop makes it format 2, with the same tables.
+	synctest.Test(t, func(t *testing.T) { openStore(t, intact, manualLimits) })
+	require.NotContains(t, readTree(t, intact, testPath), testPath+"/tables/MANIFEST")
+	damageEachFile(t, intact, getSkewedKeys()[25:805])
+}
+
+func damageEachFile(t *testing.T, intact vfs.FS, expected [][]byte) {
 	files := readTree(t, intact, testPath)
 	for index, path := range slices.Sorted(maps.Keys(files)) {
 		runCase := func(name string, damage func(*testing.T, durable.Directory)) {
@@ -142,12 +156,10 @@ func TestDamagedBlockCostsOnlyItsKeys(t *testing.T) {
 			return keys[:3000]
 		},
 		"compaction": func(t *testing.T, store *Store) [][]byte {
-			// Each flush deepens level 0, until Pebble compacts it with the damaged table.
-			for batch := range slices.Chunk(keys[3000:], 50) {
-				require.NoError(t, store.Put(t.Context(), batch))
-				flushAllPartitions(t, store)
-			}
-			time.Sleep(3 * retryDelay)
+			putInBatches(t, store, keys[3000:], 20)
+			require.Empty(t, store.ListDamage())
+			// The new tables are a third of the damaged one, so the partition's next periodic merge includes it.
+			time.Sleep(time.Hour)
 			require.NotEmpty(t, store.ListDamage())
 			require.False(t, store.Usage().Overloaded)
 			return keys

@@ -62,7 +62,8 @@ func TestRepairKeepsAllowOfACompactedCopy(t *testing.T) {
 				_, err = store.Catalog().Allow(t.Context(), allowed, catalog.DenialOptions{})
 				require.NoError(t, err)
 				flushAllPartitions(t, store)
-				require.NoError(t, store.tables.Compact(store.layout.LocatePartition(keyRange.First)))
+				// The removals make that copy's partition due.
+				require.NoError(t, store.Delete(t.Context(), selectPartition(keys, store.layout.LocatePartition(keyRange.First))[:400]))
 				flushAndClose(t, store)
 				paths, _ := listTablesWith(t, disk, string(allowed[0][2:]))
 				require.Len(t, paths, 2, "only copy %d has the denial and its deletion", 1-index)

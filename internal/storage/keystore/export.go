@@ -41,7 +41,8 @@ func (b *backupWriter) writeExport(ctx context.Context, path string, isVerified 
 	} else if err == nil {
 		err = target.opener.recoverStore()
 	}
-	return errors.Join(err, target.closeFiles())
+	target.closeFiles()
+	return err
 }
 
 // VerifyExport checks that the result of Export in path opens, and reads each of its tables for which isVerified
@@ -49,12 +50,11 @@ func (b *backupWriter) writeExport(ctx context.Context, path string, isVerified 
 func VerifyExport(ctx context.Context, fs vfs.FS, path string, isVerified func(name string) bool, yield func()) (err error) {
 	scope, _ := ReadScope(fs, path) // recoverStore reports the error.
 	exported := newStore(path, Options{Scope: scope, FS: fs})
-	defer func() { err = errors.Join(err, exported.closeFiles()) }()
+	defer exported.closeFiles()
 	if err := exported.opener.recoverStore(); err != nil {
 		return err
 	}
-	files, err := exported.tables.ListFiles()
-	for _, file := range files {
+	for _, file := range exported.tables.ListFiles() {
 		if err = cmp.Or(err, ctx.Err()); err == nil && !isVerified(tableDirectory+"/"+file.Name) {
 			err = exported.tables.VerifyFile(file, yield)
 		}

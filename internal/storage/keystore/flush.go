@@ -18,8 +18,6 @@ type flush struct {
 	header tables.Header
 	// fingerprints is nil until they are on disk.
 	fingerprints *fingerprint.Flush
-	// deletedCount counts the rows of earlier flushes that this one deletes.
-	deletedCount int64
 	isFinished   bool
 }
 
@@ -71,14 +69,9 @@ func (f *flush) writeFiles() error {
 		if err != nil {
 			return fmt.Errorf("write fingerprints: %w", err)
 		}
-		for _, e := range changes.Entries {
-			if f.isRowDeletion(e) {
-				f.deletedCount++
-			}
-		}
-		f.fingerprints, f.header.DeletedRows = written, f.store.compactor.deletedRows[f.index].Load()+f.deletedCount
+		f.fingerprints = written
 	}
-	return f.store.tables.Ingest(func(table *tables.Writer) error { return f.writeRows(table, changes) })
+	return f.store.tables.Ingest(f.index, &f.header, func(table *tables.Writer) error { return f.writeRows(table, changes) })
 }
 
 // isRowDeletion reports whether e deletes a key that an earlier flush wrote.
@@ -86,9 +79,8 @@ func (f *flush) isRowDeletion(e memtable.Entry) bool {
 	return e.IsDeletion() && e.Sequence() <= f.frozen.FlushedCommit
 }
 
-// writeRows writes the header, and for each key at most the deletion of its old row and one new row.
-func (f *flush) writeRows(table *tables.Writer, changes memtable.SortedRun) error {
-	err := table.WriteHeader(f.index, &f.header)
+// writeRows writes for each key at most the deletion of its old row and one new row.
+func (f *flush) writeRows(table *tables.Writer, changes memtable.SortedRun) (err error) {
 	var replaced Sequence
 	for index := 0; index < changes.Len() && err == nil; index++ {
 		e, row := changes.Entries[index], changes.GetRow(index)
@@ -111,7 +103,6 @@ func (f *flush) finish() (err error) {
 	s := f.store
 	f.isFinished = true
 	s.fingerprints.AddFlush(f.fingerprints, f.header.CountKeys())
-	s.compactor.recordFlush(f.index, f.deletedCount, f.header.CountKeys())
 
 	s.commitLock.acquire()
 	next := *s.view.Load()

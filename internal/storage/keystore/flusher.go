@@ -7,7 +7,6 @@ import (
 
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
-	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 )
 
 // maxFlushes is the most flushes that run at once.
@@ -19,12 +18,10 @@ type flusher struct {
 	isRunning    [base.PartitionCount]bool
 	runningCount int
 	results      chan flushResult
-	// unfinished has the flushes that failed. Their tables may have reached the database, so they are repeated as they were.
+	// unfinished has the flushes that failed. A crash may bring up their tables, so they are repeated as they were.
 	unfinished [base.PartitionCount]*flush
 	// err is that of the first failed flush since the last startDueFlushes.
 	err error
-	// sublevelCount is the depth of Pebble's level 0.
-	sublevelCount int
 	// isIdle tells that no commit came for settleDelay.
 	isIdle bool
 	// flushUpTo is the last commit that must leave the log, however small that is. logStart is the oldest commit that recovery needs.
@@ -67,7 +64,7 @@ func (f *flusher) recordResult(result flushResult) {
 	} else {
 		f.unfinished[result.index] = result.flush
 	}
-	f.sublevelCount = f.store.health.updateGauges()
+	f.store.health.measureFreeSpace()
 }
 
 // waitForDueFlushes runs flushes until none is due. It starts none after it has seen maxCount end, or one fail.
@@ -107,10 +104,6 @@ func (f *flusher) needsLogFlush(current *memtable.View) bool {
 // pickPartition returns the partition to flush next, and whether a flush is due.
 func (f *flusher) pickPartition(current *memtable.View) (base.Partition, bool) {
 	s := f.store
-	var level0Counts [base.PartitionCount]int
-	if f.sublevelCount >= tables.MaxSublevels && !s.tables.AreCompactionsSuspended() {
-		level0Counts = s.tables.CountLevel0Tables()
-	}
 	// Sizes exclude the flushes in progress.
 	largest, oldest, largestBytes, totalBytes, waitingCount := -1, -1, 0, 0, 0
 	for index, state := range current.Partitions {
@@ -123,7 +116,7 @@ func (f *flusher) pickPartition(current *memtable.View) (base.Partition, bool) {
 		} else if state.FrozenRuns > 0 {
 			return base.Partition(index), true
 		}
-		if state.Runs[0].FirstCommit <= f.flushUpTo || level0Counts[index] < tables.MaxSublevels {
+		if state.Runs[0].FirstCommit <= f.flushUpTo || !s.compactor.isBehind(base.Partition(index)) {
 			if state.BufferedBytes >= largestBytes {
 				largest, largestBytes = index, state.BufferedBytes
 			}
@@ -139,7 +132,7 @@ func (f *flusher) pickPartition(current *memtable.View) (base.Partition, bool) {
 	// A small store has a small buffer, so that its memory and log follow its keys and not its history.
 	budget := min(max(int(s.summaries.keyCount.Load())*2*(memtable.EntrySize+34), s.limits.bufferBytes/8), s.limits.bufferBytes)
 	isLogLong := s.log.Size() > 3*int64(budget) || f.isIdle && len(s.committed) == 0 && s.shouldFlushWhenIdle()
-	// While compactions hold up the large partitions, flushes of small ones would only deepen level 0.
+	// While merges hold up the large partitions, flushes of small ones would only add tables.
 	isBufferLarge := (totalBytes > min(budget, s.memory.getBufferLimit(s)) || s.isBufferFull(false)) && largestBytes >= totalBytes/base.PartitionCount
 	switch isOldestNeeded := current.Partitions[oldest].Runs[0].FirstCommit == current.FindLogStart(); {
 	case largestBytes > s.limits.partitionBytes:
@@ -153,5 +146,5 @@ func (f *flusher) pickPartition(current *memtable.View) (base.Partition, bool) {
 
 // shouldFlushWhenIdle reports whether the store has tables, and a log that is large beside them.
 func (s *Store) shouldFlushWhenIdle() bool {
-	return s.fingerprints.GetDiskBytes() > 0 && s.log.Size() > 2*s.limits.getSegmentBytes()+s.health.tableBytes.Load()/64
+	return s.fingerprints.GetDiskBytes() > 0 && s.log.Size() > 2*s.limits.getSegmentBytes()+s.tables.GetDiskBytes()/64
 }

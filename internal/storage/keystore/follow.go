@@ -81,8 +81,7 @@ func (c *committer) applyRecord(record []byte, write func(Sequence, *commitlog.B
 	var lastID catalog.ID
 	batch, err := commitlog.DecodeRecord(record, group.next.Sequence, func(_ Sequence, kind commitlog.Kind, row base.Row) {
 		if kind == commitlog.RequireFormat3 {
-			s.checkpoint.needsLatestFormat.Store(true)
-			_ = s.checkpoint.saveRowRequirements(0) // As in markFormat, the operation suffices until the next flush.
+			_ = s.checkpoint.requireLatestFormat() // As in markFormat, the operation suffices until the next flush.
 			return
 		}
 		lastID = max(lastID, catalog.DecodeID(row))

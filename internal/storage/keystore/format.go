@@ -6,15 +6,20 @@ import (
 	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
-// markFormat keeps builds of format 2 from reading changes, if those need format 3. A store without such rows stays readable for them.
+// markFormat keeps builds of format 2 from reading changes, if those need format 3.
 func (c *committer) markFormat(batch *commitlog.Batch, changes memtable.SortedRun) {
 	if !catalog.NeedsFormat3(changes) {
 		return
 	}
 	// The operation also reaches replicas, and suffices until the next flush if the disk has no room for FORMAT.
 	batch.RequireFormat3()
-	c.store.checkpoint.needsLatestFormat.Store(true)
-	_ = c.store.checkpoint.saveRowRequirements(0)
+	_ = c.store.checkpoint.requireLatestFormat()
+}
+
+// requireLatestFormat durably makes earlier releases refuse the store.
+func (f *checkpointFile) requireLatestFormat() error {
+	f.needsLatestFormat.Store(true)
+	return f.saveRowRequirements(0)
 }
 
 // saveRowRequirements makes the files cover the format of the rows so far, and their IDs up to lastID.

@@ -135,10 +135,10 @@ func TestRepairReportsLostTableWithEqualCounts(t *testing.T) {
 			flushAllPartitions(t, store)
 			require.NoError(t, store.Put(t.Context(), other))
 			flushAndClose(t, store)
-			if paths, files := listTablesWith(t, disk, string(keys[0][2:])); isDeleted {
+			if paths, _ := listTablesWith(t, disk, string(keys[0][2:])); isDeleted {
 				require.NoError(t, disk.Remove(paths[0]))
 			} else {
-				flipBit(t, disk, paths[0], 8*len(files[paths[0]])-1)
+				damagePattern(t, disk, string(keys[0][2:]), 0)
 			}
 			require.Equal(t, 2, countDamagedKeys(t, repairStore(t, disk, false), slices.Concat(keys[:1], keys[2:], other)))
 		})

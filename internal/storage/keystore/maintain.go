@@ -50,8 +50,7 @@ func (m *maintainer) run() {
 	defer idleTimer.Stop()
 	freeSpaceTicker := time.NewTicker(freeSpacePeriod)
 	defer freeSpaceTicker.Stop()
-	// Pebble reports a deleted table before its metrics reflect that, so the gauges are read again after a delay.
-	var remeasure, checkpointDue <-chan time.Time
+	var checkpointDue <-chan time.Time
 	for {
 		committed, tablesChanged, workDue := s.committed, s.tablesChanged, s.workDue
 		if !m.maintainStore() {
@@ -78,16 +77,14 @@ func (m *maintainer) run() {
 			m.isIdle = true
 			s.fingerprints.DropFilters()
 		case <-tablesChanged:
-			m.sublevelCount, remeasure = s.health.updateGauges(), time.After(retryDelay)
-		case <-remeasure:
-			m.sublevelCount = s.health.updateGauges()
+			s.health.measureFreeSpace()
 		case <-freeSpaceTicker.C:
 			s.health.measureFreeSpace()
 		case result := <-m.results:
 			m.recordResult(result)
 		case <-workDue:
 		case <-retry:
-			m.sublevelCount = s.health.updateGauges()
+			s.health.measureFreeSpace()
 		case <-s.ctx.Done():
 			return
 		}
@@ -97,10 +94,10 @@ func (m *maintainer) run() {
 // maintainStore does the work that is due, publishes the outcome and reports whether it succeeded.
 func (m *maintainer) maintainStore() bool {
 	s := m.store
-	err := m.recoverTables()
-	if err == nil && s.health.flushFailure.Load() == nil {
+	var err error
+	if s.health.flushFailure.Load() == nil {
 		err = m.startDueFlushes()
-	} else if err == nil {
+	} else {
 		// The failure stands until flushes have succeeded.
 		err = m.waitForDueFlushes(base.PartitionCount)
 	}
@@ -126,22 +123,6 @@ func (m *maintainer) publishOutcome(err error) {
 	case s.health.flushFailure.Swap(nil) != nil:
 		s.logger.Info("keystore writes to its disk again", "directory", s.root.Path)
 	}
-}
-
-func (m *maintainer) recoverTables() error {
-	s := m.store
-	failure := s.tables.GetFailure()
-	if failure == nil && !s.tables.NeedsReopen() || failure != nil && s.health.flushFailure.Load() == nil {
-		// A new failure is returned first, so that retryDelay precedes the reopening.
-		return failure
-	}
-	s.compactor.lock.acquire()
-	defer s.compactor.lock.release()
-	s.flushLock.acquire()
-	defer s.flushLock.release()
-	err := s.tables.Reopen()
-	m.sublevelCount = s.health.updateGauges()
-	return err
 }
 
 func (m *maintainer) recoverLog() error {

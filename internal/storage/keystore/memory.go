@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 // The parts of the default MemoryBudget.
@@ -14,22 +12,20 @@ const (
 	defaultBufferBytes     = 56 << 20
 	defaultBatchCacheBytes = 48 << 20
 	defaultFilterBytes     = 128 << 20
-	defaultBlockCacheBytes = 16 << 20
 )
 
 // DefaultMemoryBytes is the size of the MemoryBudget of a store that shares none.
-const DefaultMemoryBytes = defaultBufferBytes + defaultBatchCacheBytes + defaultFilterBytes + defaultBlockCacheBytes
+const DefaultMemoryBytes = defaultBufferBytes + defaultBatchCacheBytes + defaultFilterBytes
 
 // MemoryBudget bounds the write buffers, caches and fingerprint filters of the stores that
 // share it. A busy store may use what the others leave. It is safe for concurrent use.
 type MemoryBudget struct {
-	bufferBytes, filterBytes, blockCacheBytes int
-	batches                                   batchLRU
+	bufferBytes, filterBytes int
+	batches                  batchLRU
 
-	// mutex guards the replacement of stores and blocks.
+	// mutex guards the replacement of stores.
 	mutex  sync.Mutex
 	stores atomic.Pointer[[]*Store]
-	blocks *pebble.Cache
 }
 
 // NewMemoryBudget returns a budget of totalBytes, or with 0 of DefaultMemoryBytes.
@@ -37,23 +33,18 @@ func NewMemoryBudget(totalBytes int) *MemoryBudget {
 	scale := float64(cmp.Or(totalBytes, DefaultMemoryBytes)) / DefaultMemoryBytes
 	getShare := func(defaultBytes float64) int { return max(int(defaultBytes*scale), 1) }
 	budget := &MemoryBudget{
-		bufferBytes: getShare(defaultBufferBytes), filterBytes: getShare(defaultFilterBytes), blockCacheBytes: getShare(defaultBlockCacheBytes),
+		bufferBytes: getShare(defaultBufferBytes), filterBytes: getShare(defaultFilterBytes),
 		batches: batchLRU{capacity: getShare(defaultBatchCacheBytes)},
 	}
 	budget.stores.Store(new([]*Store))
 	return budget
 }
 
-// addStore counts the memory of s, which has a view, until removeStore. It returns the block cache for its tables.
-func (b *MemoryBudget) addStore(s *Store) *pebble.Cache {
+// addStore counts the memory of s, which has a view, until removeStore.
+func (b *MemoryBudget) addStore(s *Store) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	stores := *b.stores.Load()
-	if len(stores) == 0 {
-		b.blocks = pebble.NewCache(int64(b.blockCacheBytes))
-	}
-	b.stores.Store(new(append(slices.Clone(stores), s)))
-	return b.blocks
+	b.stores.Store(new(append(slices.Clone(*b.stores.Load()), s)))
 }
 
 func (b *MemoryBudget) removeStore(s *Store) {
@@ -62,9 +53,6 @@ func (b *MemoryBudget) removeStore(s *Store) {
 	stores := *b.stores.Load()
 	if index := slices.Index(stores, s); index >= 0 {
 		b.stores.Store(new(slices.Delete(slices.Clone(stores), index, index+1)))
-		if len(stores) == 1 {
-			b.blocks.Unref()
-		}
 	}
 }
 

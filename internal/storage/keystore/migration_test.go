@@ -2,6 +2,10 @@ package keystore
 
 import (
 	"errors"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -69,4 +73,39 @@ func TestFormat1StoreThatIsFirstOpenedOnFullDiskAcceptsRemovals(t *testing.T) {
 		require.NoError(t, store.Delete(t.Context(), keys[25:26]))
 		requireKeys(t, store, keys[26:805])
 	})
+}
+
+// The disk fails from one write on, and then loses power. That covers the first manifest, the merges of the Pebble tables and the removal of Pebble's files.
+func TestPebbleTablesAreReplacedDespitePowerLoss(t *testing.T) {
+	for step, isComplete := int64(0), false; !isComplete; step++ {
+		runWithFormat1Disk(t, func(t *testing.T, disk *faultyDisk, keys [][]byte) {
+			store := openStore(t, disk, manualLimits)
+			expectedState := readState(t, store)
+			synctest.Wait()
+			var writeCount atomic.Int64
+			disk.failOperations(func(operation errorfs.Op) bool {
+				return isWrite(operation) && !strings.Contains(operation.Path, filterDirectory) && writeCount.Add(1) > 3*step
+			})
+			_ = store.WriteState(map[string][]byte{"cursor": []byte("7")})
+			synctest.Wait()
+			isComplete = writeCount.Load() <= 3*step
+			requireKeys(t, store, keys[25:805])
+
+			disk = disk.cutPower(50, uint64(step))
+			store = openStore(t, disk, manualLimits)
+			requireNoDuplicates(t, store, keys[25:805])
+			require.Equal(t, expectedState, readState(t, store))
+			require.NoError(t, store.WriteState(map[string][]byte{"cursor": []byte("7")}))
+			flushAllPartitions(t, store)
+			require.Equal(t, expectedState, readState(t, store))
+			requireNoDuplicates(t, store, keys[25:805])
+			names, err := disk.List(store.root.Join(tableDirectory))
+			require.NoError(t, err)
+			require.Len(t, names, len(store.tables.ListFiles())+1)
+			require.False(t, slices.ContainsFunc(names, regexp.MustCompile(`^\d+\.sst$`).MatchString), "a Pebble table remains among %v", names)
+			version, err := store.opener.readFormat()
+			require.NoError(t, err)
+			require.Equal(t, formatVersion, version)
+		})
+	}
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
-	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 )
 
 var modelKeyCount = flag.Float64("model-keys", 900e6, "keys of the store of which BenchmarkPartitionModel runs one partition")
@@ -42,13 +41,13 @@ func measureProcess(b *testing.B) (cpuTime, writtenBytes float64) {
 	return stat.CPUTime() * 1e9, float64(transfers.WriteBytes)
 }
 
-// BenchmarkPartitionModel loads one partition to the size that it has in a store of -model-keys keys, with the flushes and
-// the level sizes that it has there. Its calls share more reads of fingerprints than those of a real store, so it measures lookups apart.
+// BenchmarkPartitionModel loads one partition to the size that it has in a store of -model-keys keys, with the flushes that it has there.
+// Its calls share more reads of fingerprints than those of a real store, so it measures lookups apart.
 func BenchmarkPartitionModel(b *testing.B) {
 	const callKeys = 4000
 	storeLimits := defaultLimits
 	// The largest partition has twice the average of the write buffer.
-	storeLimits.partitionBytes, storeLimits.baseLevelBytes = 2*defaultBufferBytes/base.PartitionCount-callKeys*25, tables.DefaultBaseLevelBytes/base.PartitionCount
+	storeLimits.partitionBytes = 2*defaultBufferBytes/base.PartitionCount - callKeys*25
 	for b.Loop() {
 		store, err := Open(b.TempDir(), Options{limits: storeLimits})
 		require.NoError(b, err)

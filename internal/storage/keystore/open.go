@@ -21,13 +21,12 @@ import (
 	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
 	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
-	"github.com/keysweep/keysweep/internal/storage/pebbledb"
 )
 
 const (
 	// formatVersion is the latest version of the files, which docs/storage.md describes.
 	formatVersion = 3
-	// plainFormatVersion is that of a store of the whole keyspace, until a commit needs formatVersion.
+	// plainFormatVersion is that of a store of an earlier release, until a table or a commit needs formatVersion.
 	plainFormatVersion = 2
 	formatLine         = "keysweep keystore format %d\n"
 
@@ -52,10 +51,12 @@ func Open(path string, options Options) (*Store, error) {
 	if err := s.opener.openFiles(options.isRepair); err != nil {
 		return nil, fmt.Errorf("open keystore %s: %w", path, err)
 	}
-	s.health.updateGauges()
+	s.health.measureFreeSpace()
 	s.workers.Go(s.committer.run)
 	s.workers.Go(newMaintainer(s).run)
-	s.workers.Go(s.compactor.run)
+	for range compactorCount {
+		s.workers.Go(s.compactor.run)
+	}
 	s.workers.Go(s.salvager.run)
 	s.workers.Go(func() { s.fingerprints.Maintain(s.ctx, func(err error) { _ = s.health.countDiskError(err) }) })
 	_ = s.catalog.Load() // After an error the keys can be announced, and each write tries again.
@@ -109,8 +110,10 @@ func newStore(path string, options Options) *Store {
 	s.opener, s.repairer, s.backups = &opener{s}, &repairer{s}, &backupWriter{store: s, lock: newLock()}
 	s.health.store, s.state = s, stateLog{store: s, lock: newLock(), pending: map[string][]byte{}}
 	s.checkpoint.current.Store(new(checkpoint))
-	s.tables = tables.New(s.layout, root.Child(tableDirectory), root.Child(scratchDirectory), s.logger, func() { s.tablesChanged.notify(); s.salvager.requested.notify() })
-	s.tables.BaseLevelBytes = s.limits.baseLevelBytes
+	s.tables = tables.New(tables.Config{
+		Layout: s.layout, Directory: root.Child(tableDirectory), Scratch: root.Child(scratchDirectory), Logger: s.logger, RequireFormat: s.checkpoint.requireLatestFormat,
+		Notify: func() { s.tablesChanged.notify(); s.compactor.requested.notify(); s.salvager.requested.notify() },
+	})
 	s.log = commitlog.New(root.Child(logDirectory), s.limits.getSegmentBytes())
 	s.catalog = catalog.New(catalogCore{s}, catalog.Config{Layout: s.layout, BatchKeys: s.limits.syncBatchKeys})
 	s.reconciler = reconcile.New(reconcileCore{catalogCore{s}}, s.catalog, reconcile.Config{
@@ -122,7 +125,7 @@ func newStore(path string, options Options) *Store {
 		s.memory.bufferBytes, s.memory.batches.capacity = s.limits.bufferBytes, s.limits.cacheBytes
 	}
 	s.reader = &reader{store: s, cache: &pageCache{layout: s.layout, lru: &s.memory.batches}}
-	s.compactor = &compactor{store: s, lock: newLock(), requested: newSignal()}
+	s.compactor = &compactor{store: s, requested: newSignal()}
 	s.salvager = &salvager{store: s, lock: newLock(), requested: newSignal()}
 	s.fingerprints = fingerprint.NewSet(fingerprint.Config{
 		Directory: root.Child(filterDirectory), Layout: s.layout, Yield: yield,
@@ -165,15 +168,15 @@ func (o *opener) openFiles(isRepair bool) error {
 		err = o.markRepair(isRepair)
 	}
 	if err != nil {
-		return errors.Join(err, s.closeFiles(), s.lock.Close())
+		s.closeFiles()
+		return errors.Join(err, s.lock.Close())
 	}
 	// Files may change from here on. A disk that refuses writes leaves the store readable, and the maintainer reports and retries it.
-	if err := errors.Join(o.startScratchRemoval(), s.fingerprints.RemoveOrphans()); err != nil {
+	if err := errors.Join(o.startScratchRemoval(), s.tables.RemoveOrphans(), s.fingerprints.RemoveOrphans()); err != nil {
 		s.logger.Warn("cannot remove the keystore's temporary files", "error", err)
 	}
 	s.health.logFailed.Store(s.log.Confirm() != nil)
-	s.tables.BlockCache = s.memory.addStore(s)
-	_ = s.tables.Reopen()
+	s.memory.addStore(s)
 	s.logDamage(s.ListDamage())
 	return nil
 }
@@ -210,13 +213,13 @@ func (o *opener) createIfAbsent() error {
 	}
 	_ = s.checkpoint.read(formatVersion) // A new store has none.
 	tableFiles, _ := s.root.FS.List(s.root.Join(tableDirectory))
-	if !isUnused || s.checkpoint.current.Load().Commit > 0 || slices.ContainsFunc(tableFiles, pebbledb.IsTable) {
+	if !isUnused || s.checkpoint.current.Load().Commit > 0 || slices.ContainsFunc(tableFiles, tables.IsTable) {
 		return fmt.Errorf("%w: %s is missing, but the store has commits", ErrCorrupt, formatFile)
 	}
-	if err := errors.Join(commitlog.Create(s.root.Child(logDirectory), 1), s.tables.Create()); err != nil {
+	if err := errors.Join(commitlog.Create(s.root.Child(logDirectory), 1), s.tables.Create(nil)); err != nil {
 		return err
 	}
-	return writeCheckpoint(s.root, &checkpoint{Scope: s.scope}, true)
+	return writeCheckpoint(s.root, &checkpoint{Scope: s.scope})
 }
 
 // readFormat returns the store's format version.

@@ -10,7 +10,6 @@ import (
 	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/commitlog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
-	"github.com/keysweep/keysweep/internal/storage/pebbledb"
 )
 
 // recoverStore checks the files and rebuilds the in-memory state. It changes no file.
@@ -35,8 +34,7 @@ func (o *opener) recoverStore() error {
 	} else if !durable.IsDataLoss(err) {
 		return err
 	}
-	// Pebble takes a damaged MANIFEST for an older one, which makes other files appear to be missing.
-	return fmt.Errorf("%w: %w", ErrCorrupt, errors.Join(pebbledb.CheckManifests(s.root.Child(tableDirectory)), err))
+	return fmt.Errorf("%w: %w", ErrCorrupt, errors.Join(s.tables.CheckPebbleManifests(), err))
 }
 
 // hasEmptiedCheckpoint reports whether a build without the file COMMIT has left an empty CHECKPOINT beside intact files,
@@ -59,7 +57,7 @@ func (o *opener) readLogEnd() commitlog.End {
 // recoverKeys rebuilds the view and the summaries from the partition headers and the log.
 func (o *opener) recoverKeys() error {
 	s := o.store
-	if err := s.tables.OpenReadOnly(); err != nil {
+	if err := s.tables.Open(); err != nil {
 		return fmt.Errorf("open %s: %w", s.root.Join(tableDirectory), err)
 	}
 	recovered := &memtable.View{Layout: s.layout}
@@ -75,7 +73,6 @@ func (o *opener) recoverKeys() error {
 		if header.FlushedCommit > 0 {
 			copy(s.summaries.getPartitionTotals(index), header.Prefixes[:])
 			s.fingerprints.Reset(index, header.FlushedCommit, header.CountKeys())
-			s.compactor.deletedRows[index].Store(header.DeletedRows)
 		}
 	}
 	s.fingerprints.OpenFiles()

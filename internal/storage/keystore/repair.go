@@ -83,9 +83,9 @@ func (r *RepairResult) verifyStore(ctx context.Context, path string, options Opt
 }
 
 // VerifyTables reads every block. A scan alone would miss those without a saved key.
-func (s *Store) VerifyTables(ctx context.Context) error {
+func (s *Store) VerifyTables(ctx context.Context) (err error) {
 	release := s.files.retainFiles()
-	files, err := s.tables.ListFiles()
+	files := s.tables.ListFiles()
 	for index := 0; index < len(files) && err == nil; index++ {
 		if err = cmp.Or(ctx.Err(), s.tables.VerifyFile(files[index], s.yieldBulk)); tables.IsLost(err) {
 			err = s.salvager.salvageTables()
@@ -94,7 +94,7 @@ func (s *Store) VerifyTables(ctx context.Context) error {
 	if release(); err != nil {
 		return err
 	}
-	return cmp.Or(s.catalog.LoadComplete(), s.Scan(keyspace.FullRange(), 0, func(Batch) bool { return ctx.Err() == nil }), s.tables.GetFailure())
+	return cmp.Or(s.catalog.LoadComplete(), s.Scan(keyspace.FullRange(), 0, func(Batch) bool { return ctx.Err() == nil }))
 }
 
 // verifyWrites starts a log segment and rewrites the checkpoint. It makes no commit, which a replicated store could not share.
@@ -128,7 +128,8 @@ func (p *repairer) replaceByRebuild(ctx context.Context, target *Store, original
 	if err := root.FS.RemoveAll(target.root.Path); err != nil {
 		return err
 	}
-	if err := errors.Join(p.rebuildInto(ctx, target, cause), target.closeFiles()); err != nil {
+	err := p.rebuildInto(ctx, target, cause)
+	if target.closeFiles(); err != nil {
 		return errors.Join(err, root.FS.RemoveAll(target.root.Path))
 	}
 	if err := durable.Rename(root.FS, root.Path, originalPath); err != nil {
@@ -143,18 +144,18 @@ func (p *repairer) rebuildInto(ctx context.Context, target *Store, cause string)
 	if err != nil {
 		return err
 	}
-	err = errors.Join(commitlog.Create(target.root.Child(logDirectory), rebuilt.Commit+1), target.tables.Create(), target.tables.Reopen())
+	err = errors.Join(commitlog.Create(target.root.Child(logDirectory), rebuilt.Commit+1), target.tables.Create(nil), target.tables.Open())
 	for _, salvaged := range partitions {
 		// Even a store without keys needs one header, which tells where its log starts.
 		if err == nil && (salvaged.lastSequence > 0 || salvaged.index == 0) {
 			salvaged.header.FlushedCommit, salvaged.header.LogStart = rebuilt.Commit, rebuilt.Commit+1
-			err = target.tables.Ingest(func(table *tables.Writer) error { return salvaged.writeTable(ctx, table) })
+			err = target.tables.Ingest(salvaged.index, &salvaged.header, func(table *tables.Writer) error { return salvaged.writeTable(ctx, table) })
 		}
 	}
 	if err != nil {
 		return err
 	}
-	return writeCheckpoint(target.root, rebuilt, true)
+	return writeCheckpoint(target.root, rebuilt)
 }
 
 // salvagePartitions returns the counted partitions, and the checkpoint of a store that holds them.
@@ -201,9 +202,6 @@ func (p *repairer) salvagePartitions(ctx context.Context, cause string) (partiti
 		}
 		rebuilt.Keys, rebuilt.Commit = rebuilt.Keys+salvaged.header.CountKeys(), max(rebuilt.Commit, salvaged.lastSequence)
 		damage = append(damage, salvaged.listDamage()...)
-		if salvaged.lastID > 0 || salvaged.hasDenials {
-			rebuilt.Format = formatVersion
-		}
 		rebuilt.LastGeneration = s.catalog.SkipIDs(max(rebuilt.LastGeneration, salvaged.lastID))
 	}
 	for index, keyRange := range catalog.DenialRanges {

@@ -29,7 +29,7 @@ func (v *salvager) retryAfterSalvage(read func() error) error {
 // errSalvageConflict means that a commit during a salvage relied on a row that the salvage lost or revived.
 var errSalvageConflict = errors.New("a commit during the salvage conflicts with its result")
 
-// salvager replaces the tables in which a read or a compaction has met damage.
+// salvager replaces the tables in which a read or a merge has met damage.
 type salvager struct {
 	store *Store
 	// lock is held during salvageTables. It is taken before all others of the store, except backupLock and checkpoint.unreadableLock.
@@ -79,7 +79,7 @@ func (v *salvager) salvageTables() (err error) {
 		}
 	}
 	if err == nil {
-		err = s.tables.DropDamagedState()
+		err = s.state.dropDamagedEntries()
 	}
 	previous := v.getFailure()
 	if v.failure.Store(&err); hasSalvaged || previous != nil || err != nil {
@@ -108,7 +108,7 @@ type salvage struct {
 func (v *salvage) run(blocksCommits bool) error {
 	s := v.store
 	s.health.measureFreeSpace()
-	if s.health.isFreeSpaceBelow(s.health.tableBytes.Load() / base.PartitionCount) {
+	if s.health.isFreeSpaceBelow(s.tables.GetDiskBytes() / base.PartitionCount) {
 		return ErrDiskFull
 	}
 	defer s.files.retainFiles()()
@@ -124,7 +124,7 @@ func (v *salvage) run(blocksCommits bool) error {
 	if err := v.salvaged.countKeys(s.ctx); err != nil {
 		return err
 	}
-	if err := s.tables.Replace(v.index, func(table *tables.Writer) error { return v.salvaged.writeTable(s.ctx, table) }, v.prepareInstall); err != nil {
+	if err := s.tables.Replace(v.index, &v.salvaged.header, func(table *tables.Writer) error { return v.salvaged.writeTable(s.ctx, table) }, v.prepareInstall); err != nil {
 		return err
 	}
 	next := *s.view.Load()
@@ -132,7 +132,6 @@ func (v *salvage) run(blocksCommits bool) error {
 	installed.LastDeletion, installed.LastSalvage = v.installCommit, v.installCommit
 	next.SetPartition(v.index, installed)
 	s.fingerprints.Reset(v.index, installed.FlushedCommit, v.salvaged.header.CountKeys())
-	s.compactor.deletedRows[v.index].Store(0)
 	s.catalog.RecordSalvage()
 	s.view.Store(&next)
 	s.summaries.replacePartitionTotals(v.index, &v.totals)
@@ -140,10 +139,9 @@ func (v *salvage) run(blocksCommits bool) error {
 	return nil
 }
 
-// acquireLocks excludes compactions, flushes and commits, unless it has done so already.
+// acquireLocks excludes flushes and commits, unless it has done so already.
 func (v *salvage) acquireLocks() {
 	if s := v.store; !v.hasLocks {
-		s.compactor.lock.acquire()
 		s.flushLock.acquire()
 		s.commitLock.acquire()
 	}
@@ -154,7 +152,6 @@ func (v *salvage) releaseLocks() {
 	if s := v.store; v.hasLocks {
 		s.commitLock.release()
 		s.flushLock.release()
-		s.compactor.lock.release()
 	}
 	v.hasLocks = false
 }
@@ -173,16 +170,12 @@ func (v *salvage) commitNothing() (memtable.View, error) {
 // freezeRuns sets frozen and salvaged. An empty commit gives the partition a new FlushedCommit, which outdates earlier lookups.
 func (v *salvage) freezeRuns() error {
 	s := v.store
-	files, err := s.tables.ListFiles()
-	if err != nil {
-		return err
-	}
 	next, err := v.commitNothing()
 	if err != nil {
 		return err
 	}
 	next.SetPartition(v.index, next.Partitions[v.index].AddRun(memtable.CommitRun{FirstCommit: next.Sequence, LastCommit: next.Sequence}))
-	v.salvaged = &salvagedPartition{layout: s.layout, index: v.index, rows: s.tables.NewSalvage(v.index, files, false)}
+	v.salvaged = &salvagedPartition{layout: s.layout, index: v.index, rows: s.tables.NewSalvage(v.index, s.tables.ListFiles(), false)}
 	v.frozen, v.salvaged.header = s.freezePartition(next, v.index)
 	v.salvaged.changes = v.frozen.MergeChanges()
 	return nil

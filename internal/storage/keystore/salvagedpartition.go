@@ -80,12 +80,9 @@ func (s *salvagedPartition) selectTotals(header *tables.Header, position keyspac
 	return &header.Prefixes[position.Prefix16()-s.layout.GetPrefix(s.index).Start.Prefix16()]
 }
 
-// writeTable writes the header and the rows to table. The store rebuilds their fingerprints.
+// writeTable writes the rows to table. The store rebuilds their fingerprints.
 func (s *salvagedPartition) writeTable(ctx context.Context, table *tables.Writer) error {
 	countedGaps, keyCount := s.rows.Gaps, int64(0)
-	if err := table.WriteHeader(s.index, &s.header); err != nil {
-		return err
-	}
 	err := s.scanKeys(ctx, func(row base.Row) error {
 		if s.ended.ContainsRow(row) {
 			return nil

@@ -168,19 +168,11 @@ func (rd *reader) readPage(state *memtable.Partition, keyRange keyspace.Range, a
 	return page, nil
 }
 
-// readTables is tables.Store.ReadRows for a reader of state. A snapshot needs a Pebble iterator only once its partition has lost a key.
+// readTables is tables.Store.ReadRows for a reader of state.
 func (rd *reader) readTables(state *memtable.Partition, query tables.Query, rows *memtable.SortedRun) (keyspace.Position, error) {
-	s := rd.store
-	hasLostKeys := func() bool { return s.view.Load().GetPartition(query.Range.First).LastDeletion > state.LastCommit() }
-	if query.Snapshot == nil || hasLostKeys() {
-		return s.tables.ReadRows(query, rows)
+	last, err := rd.store.tables.ReadRows(query, rows)
+	if query.Snapshot != nil {
+		rows.Entries = slices.DeleteFunc(rows.Entries, func(e memtable.Entry) bool { return e.Sequence() > state.LastCommit() })
 	}
-	current := query
-	current.Snapshot = nil
-	last, err := s.tables.ReadRows(current, rows)
-	if hasLostKeys() {
-		return s.tables.ReadRows(query, rows)
-	}
-	rows.Entries = slices.DeleteFunc(rows.Entries, func(e memtable.Entry) bool { return e.Sequence() > state.LastCommit() })
 	return last, err
 }

@@ -10,7 +10,7 @@ import (
 type Snapshot struct {
 	store *Store
 	view  *memtable.View
-	// tables may hold changes that are also in the runs of view, but no later ones.
+	// tables may hold changes that are also in the runs of view, and later rows, but no later deletions.
 	tables *tables.Snapshot
 	// omitted has the positions at which ScanKeys has met a bad sector.
 	omitted keyspace.Set
@@ -68,4 +68,7 @@ func (s *Snapshot) loadPage(state *memtable.Partition, rest keyspace.Range) (*ra
 }
 
 // Close releases the snapshot.
-func (s *Snapshot) Close() error { return s.tables.Close() }
+func (s *Snapshot) Close() error {
+	s.tables.Close()
+	return nil
+}

@@ -298,7 +298,8 @@ func TestFormat2DatasetSurvivesInterruptedMigration(t *testing.T) {
 }
 
 func TestFormatStaysUntilARowNeedsIt(t *testing.T) {
-	runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
+	runWithFormat1Disk(t, func(t *testing.T, disk *faultyDisk, keys [][]byte) {
+		store := openStore(t, disk, manualLimits)
 		requireFormat := func(expected int) {
 			t.Helper()
 			version, err := store.opener.readFormat()
@@ -307,7 +308,7 @@ func TestFormatStaysUntilARowNeedsIt(t *testing.T) {
 		}
 		_, err := store.Catalog().Deny(t.Context(), keys[:1], catalog.DenialOptions{DeniedAt: time.Now()})
 		require.NoError(t, errors.Join(err, store.Put(t.Context(), keys[:100])))
-		flushAllPartitions(t, store)
+		synctest.Wait()
 		requireFormat(plainFormatVersion)
 
 		// Without room for FORMAT, the log tells the next Open, which upgrades it before a flush.
@@ -323,7 +324,7 @@ func TestFormatStaysUntilARowNeedsIt(t *testing.T) {
 		require.NoError(t, errors.Join(store.Close(), store.root.WriteFile(formatFile, fmt.Appendf(nil, formatLine, formatVersion^2))))
 		store = openStore(t, disk, manualLimits)
 		require.Positive(t, store.checkpoint.current.Load().LastGeneration, "a flipped bit in FORMAT has hidden the checkpoint")
-		requireKeys(t, store, keys[1:200])
+		requireKeys(t, store, keys[1:805])
 	})
 }
 

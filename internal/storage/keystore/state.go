@@ -15,7 +15,7 @@ import (
 )
 
 // stateLog holds the calls of WriteState that are not in the tables yet. A table
-// for each call would make compactions rewrite the whole state every few calls.
+// for each call would rewrite the whole state each time.
 type stateLog struct {
 	store *Store
 	lock  lock
@@ -57,6 +57,20 @@ func (s *Store) WriteState(entries map[string][]byte) error {
 	return nil
 }
 
+// dropDamagedEntries drops the entries in the tables if a read has met damage among them.
+func (l *stateLog) dropDamagedEntries() error {
+	if !l.store.tables.IsStateDamaged() {
+		return nil
+	}
+	l.lock.acquire()
+	defer l.lock.release()
+	// WriteState may have replaced the table meanwhile.
+	if !l.store.tables.IsStateDamaged() {
+		return nil
+	}
+	return l.store.tables.DropState()
+}
+
 // ReadState calls visit for each entry of WriteState, in name order, until visit returns an error.
 func (s *Store) ReadState(visit func(name string, value []byte) error) error {
 	entries, err := s.state.collectState()
@@ -93,7 +107,7 @@ func (l *stateLog) restartStateLog() error {
 		if err != nil {
 			return err
 		}
-		l.remainingBytes += int(stateBytes / 8)
+		l.remainingBytes += int(stateBytes / 4)
 		clear(l.pending)
 	}
 	var err error

@@ -2,7 +2,6 @@ package keystore
 
 import (
 	"context"
-	"errors"
 	"io"
 	"log/slog"
 	"sync"
@@ -70,8 +69,6 @@ type limits struct {
 	bufferBytes int
 	// partitionBytes is the size of one partition's runs from which it is flushed. Larger runs take too long to merge within a commit.
 	partitionBytes int
-	// baseLevelBytes is tables.Store.BaseLevelBytes.
-	baseLevelBytes int64
 	// cacheBytes is the capacity of the batch cache without Options.Memory.
 	cacheBytes int
 	// pageKeys is how many keys a page takes from the tables and from each run.
@@ -160,20 +157,21 @@ func (s *Store) Close() (err error) {
 			// The previous checkpoint stays valid.
 			s.logger.Warn("cannot record the end of the keystore's log", "error", err)
 		}
-		err = errors.Join(s.closeFiles(), s.lock.Close())
+		s.closeFiles()
+		err = s.lock.Close()
 	})
 	return err
 }
 
-func (s *Store) closeFiles() error {
+func (s *Store) closeFiles() {
 	s.cancel()
 	s.checkpoint.close()
 	s.state.closeFile()
 	s.log.CloseSegment()
 	s.fingerprints.Close()
 	s.reader.cache.clear()
-	defer s.memory.removeStore(s)
-	return s.tables.Close()
+	s.tables.Close()
+	s.memory.removeStore(s)
 }
 
 // checkOpen returns ErrClosed once Close has started.

@@ -193,10 +193,10 @@ func TestNewKeysDoNotReadOldTables(t *testing.T) {
 func TestScanYieldsBetweenSparsePages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// One flush puts the old and the new keys in the same blocks.
-		keys, storeLimits := makeLastPartitionKeys(1000), manualLimits
+		keys, storeLimits := makeLastPartitionKeys(2000), manualLimits
 		storeLimits.pageKeys = tinyLimits.pageKeys
 		store := openStore(t, vfs.NewMem(), storeLimits)
-		putInBatches(t, store, keys, 995)
+		putInBatches(t, store, keys, 1990)
 		flushAllPartitions(t, store)
 
 		yieldCount, keyCount := 0, 0
@@ -204,7 +204,7 @@ func TestScanYieldsBetweenSparsePages(t *testing.T) {
 			keyCount += page.Len()
 			return true
 		}))
-		require.Equal(t, 5, keyCount)
+		require.Equal(t, 10, keyCount)
 		require.Positive(t, yieldCount)
 	})
 }

@@ -25,10 +25,11 @@ func (rd *reader) skipUnreadable(after Sequence, load pageLoader) pageLoader {
 	return func(state *memtable.Partition, rest keyspace.Range) (*rangePage, error) {
 		for {
 			page, err := load(state, rest)
-			if !tables.IsUnreadable(err) || rd.store.replicator != nil {
+			unreadable, isBadSector := tables.LocateUnreadable(err)
+			if !isBadSector || rd.store.replicator != nil {
 				return page, err
 			}
-			skipped, isRecorded := rd.recordUnreadable(rest)
+			skipped, isRecorded := rd.recordUnreadable(rest, unreadable)
 			if !isRecorded {
 				return nil, err
 			} else if skipped.First > rest.First {
@@ -44,8 +45,8 @@ func (rd *reader) skipUnreadable(after Sequence, load pageLoader) pageLoader {
 	}
 }
 
-// recordUnreadable returns the first unreadable range that overlaps keyRange, once the checkpoint lists it.
-func (rd *reader) recordUnreadable(keyRange keyspace.Range) (unreadable keyspace.Range, isRecorded bool) {
+// recordUnreadable returns an unreadable range that overlaps keyRange, once the checkpoint lists it: a known one, or else unreadable.
+func (rd *reader) recordUnreadable(keyRange, unreadable keyspace.Range) (_ keyspace.Range, isRecorded bool) {
 	s := rd.store
 	s.checkpoint.unreadableLock.acquire()
 	defer s.checkpoint.unreadableLock.release()
@@ -58,10 +59,6 @@ func (rd *reader) recordUnreadable(keyRange keyspace.Range) (unreadable keyspace
 		positionCount += uint64(candidate.Last-candidate.First) + 1
 	}
 	if len(known) >= maxDamageEntries || positionCount >= maxUnreadablePositions {
-		return unreadable, false
-	}
-	unreadable, found := s.tables.FindUnreadable(keyRange)
-	if !found {
 		return unreadable, false
 	}
 	known = slices.DeleteFunc(slices.Clone(known), func(other keyspace.Range) bool {

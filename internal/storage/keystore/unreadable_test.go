@@ -2,6 +2,7 @@ package keystore
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -90,6 +91,10 @@ func TestAnnouncingSkipsBadSectorAndResendsItsKeys(t *testing.T) {
 	})
 }
 
+func countTables(store *Store, index base.Partition) int {
+	return len(slices.DeleteFunc(store.tables.ListFiles(), func(file tables.File) bool { return !strings.Contains(file.Name, fmt.Sprintf("-%02x-", index)) }))
+}
+
 func TestBadSectorDoesNotStopFlushes(t *testing.T) {
 	runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 		require.NoError(t, store.Put(t.Context(), keys[:1200]))
@@ -108,13 +113,13 @@ func TestBadSectorDoesNotStopFlushes(t *testing.T) {
 			require.Zero(t, store.view.Load().BufferedBytes)
 		}
 		require.False(t, store.Usage().Overloaded)
-		require.Less(t, store.tables.CountLevel0Tables()[0], tables.MaxSublevels)
+		require.Less(t, countTables(store, 0), 14)
 
 		disk.clearFaults()
 		time.Sleep(2 * time.Hour)
 		require.NoError(t, store.Delete(t.Context(), keys[:1]))
 		time.Sleep(time.Second)
-		require.Less(t, store.tables.CountLevel0Tables()[1], tables.MaxSublevels)
+		require.Less(t, countTables(store, 1), 14)
 		requireKeys(t, store, keys[1:])
 	})
 }
@@ -157,12 +162,12 @@ func TestRepairFixesBadSectorInAnyFile(t *testing.T) {
 
 func TestRepairTellsFlippedFormatFromNewerOne(t *testing.T) {
 	runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
-		require.NoError(t, errors.Join(store.Put(t.Context(), keys), store.root.WriteFile(formatFile, []byte("keysweep keystore format 6\n"))))
+		require.NoError(t, errors.Join(store.Put(t.Context(), keys), store.root.WriteFile(formatFile, []byte("keysweep keystore format 7\n"))))
 		repaired := repairStore(t, disk.cutPower(100, 0), false)
 		requireKeys(t, repaired, keys)
 		require.Empty(t, repaired.ListDamage())
 
-		require.NoError(t, errors.Join(store.checkpoint.update(func(next *checkpoint) { next.Format = 6 }), store.Close()))
+		require.NoError(t, errors.Join(store.checkpoint.update(func(next *checkpoint) { next.Format = 7 }), store.Close()))
 		_, err := Repair(t.Context(), testPath, Options{FS: disk}, false)
 		require.ErrorContains(t, err, "upgrade keysweep")
 	})

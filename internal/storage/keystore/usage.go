@@ -30,7 +30,6 @@ type Usage struct {
 // health is what the store last saw of its disk.
 type health struct {
 	store        *Store
-	tableBytes   atomic.Int64
 	freeBytes    atomic.Int64
 	diskErrors   atomic.Uint64
 	logFailed    atomic.Bool
@@ -47,7 +46,7 @@ func (s *Store) Usage() Usage {
 		Keys:       s.summaries.keyCount.Load(),
 		Datasets:   s.catalog.CountDatasets(),
 		DeniedKeys: s.catalog.CountDenials(),
-		DiskBytes:  s.health.tableBytes.Load() + s.fingerprints.GetDiskBytes() + s.log.Size(),
+		DiskBytes:  s.tables.GetDiskBytes() + s.fingerprints.GetDiskBytes() + s.log.Size(),
 		FreeBytes:  s.health.freeBytes.Load(),
 		DiskErrors: s.health.diskErrors.Load(),
 		Overloaded: s.health.isSpaceLow() || s.log.IsUsingReservedFile() || s.health.logFailed.Load() || s.health.flushFailure.Load() != nil,
@@ -60,12 +59,12 @@ func (s *Store) CountRemovedKeys() uint64 { return s.summaries.removedCount.Load
 
 // computeReserve returns the free space below which Put is refused, so that deletes and compactions still fit.
 func (h *health) computeReserve() int64 {
-	return int64(2*h.store.limits.bufferBytes) + 2*h.tableBytes.Load()/base.PartitionCount
+	return int64(2*h.store.limits.bufferBytes) + 2*h.store.tables.GetDiskBytes()/base.PartitionCount
 }
 
 // computeRemovalReserve returns the part of the reserve that only removals and the compaction of one partition may use.
 func (h *health) computeRemovalReserve() int64 {
-	return int64(h.store.limits.bufferBytes/8) + h.tableBytes.Load()/base.PartitionCount
+	return int64(h.store.limits.bufferBytes/8) + h.store.tables.GetDiskBytes()/base.PartitionCount
 }
 
 func (h *health) isSpaceLow() bool { return h.isFreeSpaceBelow(h.computeReserve()) }
@@ -81,17 +80,6 @@ func (h *health) measureFreeSpace() {
 		freeBytes = int64(usage.AvailBytes)
 	}
 	h.freeBytes.Store(freeBytes)
-}
-
-// updateGauges measures the tables and the free space, and returns the number of sublevels in Pebble's level 0.
-func (h *health) updateGauges() (sublevelCount int) {
-	// Without an open database the last size stands.
-	tableBytes, sublevelCount, err := h.store.tables.Measure()
-	if err == nil {
-		h.tableBytes.Store(tableBytes)
-	}
-	h.measureFreeSpace()
-	return sublevelCount
 }
 
 // countDiskError counts err and returns it, or ErrClosed if Close may have caused it.

@@ -11,12 +11,12 @@ const yieldBytes = 64 << 10
 
 // areFlushesBehind reports whether the runs have used a quarter of the room between the start of flushes and the wait of Put.
 func (s *Store) areFlushesBehind() bool {
-	// A compaction can start before recovery has published a view.
+	// A write can start before recovery has published a view.
 	current := s.view.Load()
 	return current != nil && current.BufferedBytes > s.memory.getBufferLimit(s)*9/8
 }
 
-// yieldingFS makes the writers of tables and fingerprints call yield. It is the only hook inside a Pebble compaction.
+// yieldingFS makes the writers of tables and fingerprints call yield.
 type yieldingFS struct {
 	vfs.FS
 	yield func()

@@ -1,7 +1,6 @@
 package memtable
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 )
@@ -57,47 +56,38 @@ func (r SortedRun) sumKeyLengths() (size int) {
 	return size
 }
 
-// MergeSegments orders r by position. Its entries from each index of starts up to the next are in that order already,
-// and the largest segments should come first. It returns buffer, which it uses as scratch space, for the next call.
-func (r SortedRun) MergeSegments(starts []int, buffer []Entry) []Entry {
-	for index := len(starts) - 2; index >= 0; index-- {
-		buffer = append(buffer[:0], r.Entries[starts[index]:starts[index+1]]...)
-		mergeEntries(r.Entries[starts[index]:], buffer, 0, r.Entries[starts[index+1]:], r.Data)
-	}
-	return buffer
-}
-
-// ResolveVersions turns rows and deletions that are ordered only by position into a sorted run of the live rows. A row
-// is live unless a deletion has its key and its sequence. Of several live rows of a key it keeps the newest.
-func (r *SortedRun) ResolveVersions() {
+// ResolveVersions reduces the sorted rows and deletions of r to the live rows. A row is live unless a deletion has its key and
+// its sequence. Of several live rows of a key it keeps the newest. With keepsDeletions it also keeps the deletions that match no row.
+func (r *SortedRun) ResolveVersions(keepsDeletions bool) {
 	entries, keptCount := r.Entries, 0
 	for start, end := 0, 0; start < len(entries); start = end {
-		for end = start + 1; end < len(entries) && entries[end].Position == entries[start].Position; {
+		for end = start + 1; r.IsSuperseded(end - 1); {
 			end++
 		}
 		if end-start > 1 {
-			keptCount += copy(entries[keptCount:], selectLive(entries[start:end], r.Data))
-		} else if !entries[start].IsDeletion() {
+			keptCount += copy(entries[keptCount:], selectLive(entries[start:end], keepsDeletions))
+		} else if keepsDeletions || !entries[start].IsDeletion() {
 			entries[keptCount], keptCount = entries[start], keptCount+1
 		}
 	}
 	r.Entries = entries[:keptCount]
 }
 
-// selectLive is ResolveVersions for the entries of one position, which it overwrites.
-func selectLive(entries []Entry, data []byte) []Entry {
-	// The header orders the entries of a key by sequence, and puts a deletion above its row.
-	slices.SortFunc(entries, func(a, b Entry) int {
-		return cmp.Or(bytes.Compare(a.GetKey(data), b.GetKey(data)), cmp.Compare(b.header, a.header))
-	})
-	live := entries[:0]
-	var previous Entry
-	for _, e := range entries {
-		isRepeat := e.Sequence() == previous.Sequence() && bytes.Equal(e.GetKey(data), previous.GetKey(data))
-		hasNewerRow := len(live) > 0 && bytes.Equal(e.GetKey(data), live[len(live)-1].GetKey(data))
-		if previous = e; !isRepeat && !hasNewerRow && !e.IsDeletion() {
-			live = append(live, e)
+// selectLive is ResolveVersions for the entries of one key, which it overwrites.
+func selectLive(entries []Entry, keepsDeletions bool) []Entry {
+	// The header orders the entries by sequence, and puts a deletion above its row.
+	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(b.header, a.header) })
+	entries = slices.CompactFunc(entries, func(a, b Entry) bool { return a.header == b.header })
+	kept, hasLiveRow := entries[:0], false
+	for index := 0; index < len(entries); index++ {
+		switch e := entries[index]; {
+		case index+1 < len(entries) && entries[index+1].Sequence() == e.Sequence():
+			index++
+		case e.IsDeletion() && keepsDeletions:
+			kept = append(kept, e)
+		case !e.IsDeletion() && !hasLiveRow:
+			kept, hasLiveRow = append(kept, e), true
 		}
 	}
-	return live
+	return kept
 }

@@ -5,60 +5,86 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 )
 
-// minDistributedEntries is the length from which a distribution by position is faster than a comparison sort.
-const minDistributedEntries = 64
+const (
+	// minDistributedEntries is the length from which a distribution by position is faster than an insertion sort.
+	minDistributedEntries = 24
+	// maxInsertionMoves is how often the insertion sort may move each entry on average, before a comparison sort takes over.
+	maxInsertionMoves = 12
+	// maxPooledEntries bounds the memory that the next sort reuses.
+	maxPooledEntries = 1 << 17
+)
 
 // SortEntries puts r in keyspace order. The entries of one key keep the order of AppendKey.
 func (r SortedRun) SortEntries() {
-	isAscending := true
-	for index := 1; index < r.Len() && isAscending; index++ {
-		isAscending = r.Entries[index-1].Position <= r.Entries[index].Position
+	entries, isAscending := r.Entries, true
+	for index := 1; index < len(entries) && isAscending; index++ {
+		isAscending = entries[index-1].Position <= entries[index].Position
 	}
-	var shift int
-	if !isAscending && r.Len() < minDistributedEntries {
-		shift = keyspace.PositionBits
-	} else if !isAscending {
-		shift = distributeEntries(r.Entries)
+	if !isAscending && len(entries) >= minDistributedEntries {
+		distributeEntries(entries)
 	}
-	// The entries are now ordered by their positions without the lowest shift bits.
-	for start, end := 0, 1; start < r.Len(); start, end = end, end+1 {
-		for end < r.Len() && uint64(r.Entries[start].Position^r.Entries[end].Position)>>shift == 0 {
-			end++
+	// Uniform positions are now nearly in order.
+	remainingMoves := maxInsertionMoves * len(entries)
+	for index := 1; index < len(entries) && remainingMoves >= 0; index++ {
+		e, target := entries[index], index
+		if entries[index-1].Position < e.Position {
+			continue
 		}
-		if end-start > 1 {
-			slices.SortFunc(r.Entries[start:end], func(a, b Entry) int {
-				if a.Position != b.Position {
-					return cmp.Compare(a.Position, b.Position)
-				}
-				return cmp.Or(bytes.Compare(a.GetKey(r.Data), b.GetKey(r.Data)), cmp.Compare(a.offset, b.offset))
-			})
+		for ; target > 0 && (entries[target-1].Position > e.Position || entries[target-1].Position == e.Position && r.compareKeys(entries[target-1], e) > 0); target-- {
+			entries[target] = entries[target-1]
 		}
+		entries[target], remainingMoves = e, remainingMoves-(index-target)
+	}
+	if remainingMoves < 0 {
+		slices.SortFunc(entries, func(a, b Entry) int {
+			if a.Position != b.Position {
+				return cmp.Compare(a.Position, b.Position)
+			}
+			return r.compareKeys(a, b)
+		})
 	}
 }
 
-// distributeEntries orders entries by as many of the highest differing bits of their positions as leave
-// about one entry for each value, with a counting sort. It returns the number of bits below those.
-func distributeEntries(entries []Entry) (shift int) {
-	var differingBits keyspace.Position
+func (r *SortedRun) compareKeys(a, b Entry) int {
+	return cmp.Or(bytes.Compare(a.GetKey(r.Data), b.GetKey(r.Data)), cmp.Compare(a.offset, b.offset))
+}
+
+// distribution is the memory of distributeEntries.
+type distribution struct {
+	starts  []uint32
+	entries []Entry
+}
+
+var distributions = sync.Pool{New: func() any { return new(distribution) }}
+
+// distributeEntries orders entries by equal ranges of their positions, two to four for each entry, with a stable counting sort.
+func distributeEntries(entries []Entry) {
+	least, greatest := entries[0].Position, entries[0].Position
 	for _, e := range entries {
-		differingBits |= e.Position ^ entries[0].Position
+		least, greatest = min(least, e.Position), max(greatest, e.Position)
 	}
-	groupBits := min(bits.Len(uint(len(entries))), bits.Len32(uint32(differingBits)), 20)
-	shift = bits.Len32(uint32(differingBits)) - groupBits
-	starts, mask := make([]uint32, 1<<groupBits+1), keyspace.Position(1<<groupBits-1)
-	for _, e := range entries {
-		starts[e.Position>>shift&mask+1]++
+	shift := uint(max(0, bits.Len32(uint32(greatest-least))-min(bits.Len(uint(len(entries)))+1, 20))) % keyspace.PositionBits
+	groupCount := int((greatest-least)>>shift) + 1
+	memory := distributions.Get().(*distribution)
+	starts, unsorted := append(memory.starts[:0], make([]uint32, groupCount)...), append(memory.entries[:0], entries...)
+	for _, e := range unsorted {
+		starts[(e.Position-least)>>shift]++
 	}
-	for group := 1; group < len(starts); group++ {
-		starts[group] += starts[group-1]
+	var total uint32
+	for group, count := range starts {
+		starts[group], total = total, total+count
 	}
-	for _, e := range slices.Clone(entries) {
-		start := &starts[e.Position>>shift&mask]
+	for _, e := range unsorted {
+		start := &starts[(e.Position-least)>>shift]
 		entries[*start], *start = e, *start+1
 	}
-	return shift
+	if len(entries) <= maxPooledEntries {
+		*memory = distribution{starts, unsorted}
+	}
+	distributions.Put(memory)
 }

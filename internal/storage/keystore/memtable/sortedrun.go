@@ -35,7 +35,8 @@ const (
 	DeletedFlag = 1 << 15
 	// CatalogFlag marks a catalog row.
 	CatalogFlag = 1 << 14
-	lengthMask  = CatalogFlag - 1
+	// LengthMask covers the key's length in a shape.
+	LengthMask = CatalogFlag - 1
 )
 
 // NewEntry returns an entry for AppendKey.
@@ -47,6 +48,22 @@ func NewEntry(position keyspace.Position, sequence base.Sequence, deleted bool) 
 	return e
 }
 
+// NewEntryAt returns the entry of a key that is at offset in its run's Data already.
+func NewEntryAt(position keyspace.Position, sequence base.Sequence, shape uint64, offset int) Entry {
+	return Entry{uint64(sequence)<<16 | shape, position, uint32(offset)}
+}
+
+// GetShape returns the flags and the key's length.
+func (e Entry) GetShape() uint64 { return e.header & 0xffff }
+
+// ComputeShape returns the GetShape of an entry that saves key.
+func ComputeShape(key []byte) uint64 {
+	if base.IsCatalogRow(key) {
+		return CatalogFlag | uint64(len(key))
+	}
+	return uint64(len(key))
+}
+
 // Sequence returns the commit that saved the key.
 func (e Entry) Sequence() base.Sequence { return base.Sequence(e.header >> 16) }
 
@@ -56,7 +73,7 @@ func (e Entry) IsDeletion() bool { return e.header&DeletedFlag != 0 }
 // IsCatalogRow is base.IsCatalogRow of the key.
 func (e Entry) IsCatalogRow() bool { return e.header&CatalogFlag != 0 }
 
-func (e Entry) keyLength() uint32 { return uint32(e.header & lengthMask) }
+func (e Entry) keyLength() uint32 { return uint32(e.header & LengthMask) }
 
 // SetSequence replaces the sequence.
 func (e *Entry) SetSequence(sequence base.Sequence) {
@@ -88,10 +105,7 @@ func (r SortedRun) GetRow(index int) base.Row {
 
 // AppendKey adds e with a copy of key to r, which must not be shared yet.
 func (r *SortedRun) AppendKey(e Entry, key []byte) {
-	e.header = e.header&^lengthMask | uint64(len(key))
-	if base.IsCatalogRow(key) {
-		e.header |= CatalogFlag
-	}
+	e.header = e.header&^LengthMask | ComputeShape(key)
 	e.offset = uint32(len(r.Data))
 	r.Entries = append(r.Entries, e)
 	r.Data = append(r.Data, key...)

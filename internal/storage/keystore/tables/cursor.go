@@ -1,172 +1,149 @@
 package tables
 
 import (
+	"bytes"
 	"cmp"
-	"fmt"
-
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"slices"
+	"sort"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
-// minProbeStep is well below the positions that one block spans in a store of billions of keys.
-const minProbeStep = 64
+// pebbleBatchRows is how many rows a cursor reads from a Pebble table at once.
+const pebbleBatchRows = 512
 
-// cursor reads the rows of one table file in order, and skips its unreadable blocks.
+// cursor reads the rows and deletions of one table in keyspace order.
 type cursor struct {
-	name        string
-	layout      base.Layout
-	isSkippable func(error) bool
-	reader      *sstable.Reader
-	blocks      *failureCache
-	// rows is nil before the first row and after an error.
-	rows sstable.Iterator
-	// row is nil at the end.
-	row, value []byte
-	isDeletion bool
-	// position is that of the last key row.
-	position keyspace.Position
-	// gaps is the positions in which rows may have been skipped. They may extend beyond the file's partition.
-	gaps []keyspace.Range
-	// err is the first error that was not skippable.
-	err error
+	// rest is the unread part of batch.
+	batch, rest memtable.SortedRun
+	// appendBatch appends the next rows, which may be none, and reports whether more may follow. It is nil at the end.
+	appendBatch func(rows *memtable.SortedRun) (hasMore bool, err error)
 }
 
-// failureCache is a table file that does not read a failed block again. A gap takes
-// about 100 probes, and a failing read can take seconds.
-type failureCache struct {
-	vfs.File
-	lastOffset int64
-	failures   map[int64]error
-}
-
-func (f *failureCache) ReadAt(block []byte, offset int64) (int, error) {
-	if f.lastOffset = offset; f.failures[offset] != nil {
-		return 0, f.failures[offset]
+// loadRow makes the next row the first of rest, which is empty at the end.
+func (c *cursor) loadRow() error {
+	for c.rest.Len() == 0 && c.appendBatch != nil {
+		c.batch.Reset()
+		if hasMore, err := c.appendBatch(&c.batch); err != nil {
+			return err
+		} else if !hasMore {
+			c.appendBatch = nil
+		}
+		c.rest = c.batch
 	}
-	return f.File.ReadAt(block, offset)
+	return nil
 }
 
-// recordFailure attributes err to the block that was read last.
-func (f *failureCache) recordFailure(err error) {
-	f.failures[f.lastOffset] = cmp.Or(f.failures[f.lastOffset], err)
-}
-
-func (t *Store) openCursor(file File, isSkippable func(error) bool) *cursor {
-	blocks := &failureCache{failures: map[int64]error{}}
-	reader, err := t.openReader(file.Name, func(opened vfs.File) vfs.File { blocks.File = opened; return blocks })
-	c := &cursor{name: file.Name, layout: t.layout, position: t.layout.GetRange(base.Partition(file.prefix)).First, isSkippable: isSkippable, reader: reader, blocks: blocks}
-	if !c.checkRead(err) {
-		c.reader, c.gaps = nil, []keyspace.Range{keyspace.FullRange()}
+func compareRows(a, b base.Row) int {
+	if a.Position != b.Position {
+		return cmp.Compare(a.Position, b.Position)
 	}
-	return c
+	return bytes.Compare(a.Key, b.Key)
 }
 
-// advance moves to the next readable row, and reports whether there is one. It is not called again after false.
-func (c *cursor) advance() bool {
-	if c.reader != nil && !c.step(nil) {
-		c.skipGap()
+// openCursor returns a cursor over keyRange. At keyRange.First it skips most rows below startKey, because one key can have a million holder rows.
+func (t *table) openCursor(keyRange keyspace.Range, startKey []byte, buffer *[]byte) (*cursor, error) {
+	filter := rowFilter{keyRange: keyRange, includesCatalog: true}
+	if t.isPebble {
+		return &cursor{appendBatch: func(rows *memtable.SortedRun) (bool, error) {
+			last, err := t.appendPebbleRows(filter, pebbleBatchRows, rows)
+			rows.SortEntries()
+			filter.keyRange.First = last + 1
+			return last < keyRange.Last, err
+		}}, nil
 	}
-	if isKeyRow(c.row) {
-		c.position = decodeKeyRow(c.row).Position
+	index, err := t.loadIndex()
+	if err != nil {
+		return nil, err
 	}
-	return c.row != nil
+	blockNumber, end := index.findBlocks(keyRange)
+	_, startEnd := index.findBlocks(keyspace.Range{First: keyRange.First, Last: keyRange.First})
+	// All but the last of the blocks up to startEnd end with a row at keyRange.First.
+	blockNumber += sort.Search(startEnd-1-blockNumber, func(distance int) bool {
+		decoded, readErr := t.readRowBlock(blockNumber+distance, buffer)
+		err = cmp.Or(err, readErr)
+		return err != nil || bytes.Compare(decoded.keys[decoded.locateKey(decoded.count-1):decoded.locateKey(decoded.count)], startKey) >= 0
+	})
+	return &cursor{appendBatch: func(rows *memtable.SortedRun) (bool, error) {
+		if blockNumber >= end {
+			return false, nil
+		}
+		decoded, err := t.readRowBlock(blockNumber, buffer)
+		if blockNumber++; err == nil {
+			decoded.appendRows(filter, rows)
+		}
+		return true, err
+	}}, err
 }
 
-// step moves to the first row from target on, or with a nil target to the next row. It reports whether the read succeeded.
-func (c *cursor) step(target []byte) bool {
-	c.row = nil
-	mustSeek := c.rows == nil || target != nil
-	if mustSeek {
-		c.closeRows()
-		rows, err := c.reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
-		if !c.checkRead(err) {
+// visitVersions calls visit with the rows and deletions of each key in cursors, in keyspace order, until visit returns false. visit may overwrite them.
+func visitVersions(cursors []*cursor, visit func(versions memtable.SortedRun) bool) error {
+	var versions memtable.SortedRun
+	for _, next := range cursors {
+		if err := next.loadRow(); err != nil {
+			return err
+		}
+	}
+	for {
+		if cursors = slices.DeleteFunc(cursors, func(c *cursor) bool { return c.rest.Len() == 0 }); len(cursors) == 0 {
+			return nil
+		}
+		lowest := slices.MinFunc(cursors, func(a, b *cursor) int { return compareRows(a.rest.GetRow(0), b.rest.GetRow(0)) })
+		versions.Reset()
+		for _, next := range append([]*cursor{lowest}, cursors...) {
+			for next.rest.Len() > 0 && (versions.Len() == 0 || compareRows(next.rest.GetRow(0), versions.GetRow(0)) == 0) {
+				versions.AppendKey(next.rest.Entries[0], next.rest.Key(0))
+				next.rest.Entries = next.rest.Entries[1:]
+				if err := next.loadRow(); err != nil {
+					return err
+				}
+			}
+		}
+		if !visit(versions) {
+			return nil
+		}
+	}
+}
+
+// visitLiveRows calls visit for the live rows from start up to end, which is excluded unless its Key is nil, until visit returns false.
+func visitLiveRows(tables []*table, start, end base.Row, visit func(base.Row) bool) error {
+	buffer := blockBuffers.Get().(*[]byte)
+	defer blockBuffers.Put(buffer)
+	var cursors []*cursor
+	for _, next := range tables {
+		if keyRange := (keyspace.Range{First: start.Position, Last: end.Position}); next.overlapsRange(keyRange) {
+			opened, err := next.openCursor(keyRange, start.Key, buffer)
+			if err != nil {
+				return err
+			}
+			cursors = append(cursors, opened)
+		}
+	}
+	return visitVersions(cursors, func(versions memtable.SortedRun) bool {
+		if row := versions.GetRow(0); compareRows(row, start) < 0 {
+			return true
+		} else if end.Key != nil && compareRows(row, end) >= 0 {
 			return false
 		}
-		c.rows = rows
-	}
-	var err error
-	if mustSeek {
-		if found := c.rows.SeekGE(target, 0); found != nil {
-			c.row, c.isDeletion = found.K.UserKey, found.Kind() == pebble.InternalKeyKindDelete
-			c.value, _, err = found.Value(nil)
-		}
-	} else if found := c.rows.Next(); found != nil {
-		c.row, c.isDeletion = found.K.UserKey, found.Kind() == pebble.InternalKeyKindDelete
-		c.value, _, err = found.Value(nil)
-	}
-	if err = cmp.Or(err, c.rows.Error()); err != nil {
-		c.blocks.recordFailure(err)
-	}
-	return c.checkRead(err)
+		versions.ResolveVersions(false)
+		return versions.Len() == 0 || visit(versions.GetRow(0))
+	})
 }
 
-// findPrefix returns the first byte of the file's first row, or else of its last one.
-func (c *cursor) findPrefix() (prefix byte, found bool) {
-	if c.reader != nil && !c.step(nil) && c.rows != nil {
-		if last := c.rows.Last(); last != nil {
-			c.row = last.K.UserKey
-		}
+// ScanCatalog calls visit for the catalog rows of keyRange, which is within one partition, that start with prefix, until visit returns false.
+func (t *Store) ScanCatalog(keyRange keyspace.Range, prefix []byte, visit func(base.Row) bool) error {
+	current, err := t.acquireVersion(byte(t.config.Layout.LocatePartition(keyRange.First)), nil)
+	if err != nil {
+		return err
 	}
-	if len(c.row) == 0 {
-		return 0, false
+	defer current.release()
+	end := base.Row{Position: keyRange.Last, Key: []byte{1}}
+	if last := len(prefix) - 1; last >= 0 && prefix[last] < 0xff {
+		end.Key = append(slices.Clone(prefix[:last]), prefix[last]+1)
 	}
-	return c.row[0], true
-}
-
-func (c *cursor) checkRead(err error) bool {
-	if err != nil && !c.isSkippable(err) {
-		c.err = cmp.Or(c.err, fmt.Errorf("read table %s: %w", c.name, err))
-	}
-	return err == nil
-}
-
-// skipGap moves to the first readable row after a failed read.
-func (c *cursor) skipGap() {
-	const end = 1 << keyspace.PositionBits
-	canSeek := func(position uint64) bool {
-		c.row = nil
-		return position >= end || c.err != nil || c.step(appendRowPrefix(nil, c.layout, keyspace.Position(position)))
-	}
-	readable := findReadable(uint64(c.position), canSeek)
-	gap := keyspace.Range{First: c.position, Last: end - 1}
-	if canSeek(readable) && isKeyRow(c.row) {
-		gap.Last = decodeKeyRow(c.row).Position
-	}
-	c.gaps = append(c.gaps, gap)
-}
-
-// findReadable returns the first position after start for which canSeek is true. A seek fails exactly if it ends in an
-// unreadable block, so it probes at growing distances and then bisects. The growth is slow so that it rarely passes a readable block.
-func findReadable(start uint64, canSeek func(position uint64) bool) uint64 {
-	failed, readable := start, start+1
-	for !canSeek(readable) {
-		failed, readable = readable, readable+minProbeStep+(readable-start)/2
-	}
-	for readable-failed > 1 {
-		if middle := (failed + readable) / 2; canSeek(middle) {
-			readable = middle
-		} else {
-			failed = middle
-		}
-	}
-	return readable
-}
-
-func (c *cursor) closeRows() {
-	if c.rows != nil {
-		_ = c.rows.Close() // It only repeats the error of the last read.
-		c.rows = nil
-	}
-}
-
-// close returns the first error that was not skippable.
-func (c *cursor) close() error {
-	if c.closeRows(); c.reader != nil {
-		_ = c.reader.Close()
-	}
-	return c.err
+	return visitLiveRows(current.tables, base.Row{Position: keyRange.First, Key: prefix}, end, func(row base.Row) bool {
+		return !base.IsCatalogRow(row.Key) || !bytes.HasPrefix(row.Key, prefix) || visit(row)
+	})
 }

@@ -3,172 +3,195 @@ package tables
 import (
 	"bytes"
 	"cmp"
-	"errors"
+	"math"
 	"slices"
-	"sync"
-
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
-	"github.com/keysweep/keysweep/internal/storage/pebbledb"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
+
+// maxPositionBlocks is how many blocks of one table ReadPositions decodes for one position.
+const maxPositionBlocks = 3
 
 // LookUp sets the Sequence of each of keys to that of its row, or 0. It has up to one disk read in flight for each key.
 //
-// A Pebble seek reads an index block and a data block in every level. LookUp instead reads one data block of each table from the last
-// level up, until it finds the key's row, and then only blocks that may delete that row. Pebble remains the fallback for
-// every error, so that it classifies and reports damage. See journal/design/keystore-lookups.md.
-func (t *Store) LookUp(keys []base.Row) error {
-	return t.read(func(db *pebbledb.DB) error {
-		searches, active := make([]search, len(keys)), make([]*search, len(keys))
-		for index, key := range keys {
-			// A reversed uvarint starts below 0x80.
-			limit := append(append(appendRowPrefix(make([]byte, 0, keyPrefixSize+len(key.Key)+1), t.layout, key.Position), key.Key...), 0x80)
-			partition := t.layout.LocatePartition(key.Position)
-			tables, err := t.partitions[partition].listTables(db, t.directory, partition)
-			searches[index], active[index] = search{position: key.Position, key: key.Key, limit: limit, tables: tables, err: err}, &searches[index]
+// It reads one block of each table from the oldest on, until it finds the key's row, and then only the blocks that have deletions.
+func (t *Store) LookUp(keys []base.Row) (err error) {
+	searches := make([]search, len(keys))
+	for index := range keys {
+		current, err := t.acquireVersion(byte(t.config.Layout.LocatePartition(keys[index].Position)), nil)
+		if err != nil {
+			return err
 		}
-		runSearches(active)
-		for index, s := range searches {
-			if s.err != nil {
-				if !errors.Is(s.err, errNotIndexed) {
-					t.partitions[t.layout.LocatePartition(s.position)].isCurrent.Store(false)
-				}
-				if err := s.seekRow(db, t.layout); err != nil {
-					return err
-				}
+		defer current.release()
+		searches[index], keys[index].Sequence = search{row: &keys[index], tables: current.tables, allTables: current.tables}, 0
+	}
+	reader := newBlockReader()
+	defer reader.close()
+	// Each round starts the next read of every search before it waits for any.
+	for len(searches) > 0 {
+		active := searches[:0]
+		for _, s := range searches {
+			if err := s.findNextBlock(); err != nil {
+				return err
+			} else if s.block.table == nil {
+				continue
 			}
-			keys[index].Sequence = s.sequence
+			if len(active) > 0 && s.block != active[len(active)-1].block {
+				_ = s.block.table.file.Prefetch(s.block.table.index.Load().getExtent(s.block.number)) // The read meets the same error.
+			}
+			active = append(active, s)
 		}
-		return nil
+		searches = active
+		for index := range searches {
+			if err := reader.loadBlock(searches[index].block); err != nil {
+				return err
+			}
+			searches[index].examineBlock(&reader.rows)
+		}
+	}
+	return nil
+}
+
+// search is the lookup of one key. The Sequence of row is that of a row whose deletion has not been seen, or 0.
+type search struct {
+	row *base.Row
+	// tables is those of allTables after that of block.
+	tables, allTables []*table
+	block             blockAddress
+}
+
+// findNextBlock sets block, or clears it if the search is complete.
+func (s *search) findNextBlock() error {
+	position := keyspace.Range{First: s.row.Position, Last: s.row.Position}
+	for s.block = (blockAddress{}); len(s.tables) > 0 && s.block.table == nil; s.tables = s.tables[1:] {
+		next := s.tables[0]
+		if !next.overlapsRange(position) || s.row.Sequence > 0 && !next.mayHaveDeletions() {
+			continue
+		} else if next.isPebble {
+			return s.seekRow()
+		}
+		index, err := next.loadIndex()
+		if err != nil {
+			return err
+		}
+		if start, end := index.findBlocks(position); end-start > 1 {
+			return s.seekRow()
+		} else if s.row.Sequence == 0 || index.flags[start]&deletionFlag != 0 {
+			s.block = blockAddress{next, start}
+		}
+	}
+	return nil
+}
+
+// examineBlock applies the key's deletion and row in block.
+func (s *search) examineBlock(block *blockRows) {
+	var saved base.Sequence
+	index := block.searchPosition(uint64(s.row.Position))
+	for offset := block.locateKey(index); index < block.count && block.positions.get(index) == uint64(s.row.Position); index++ {
+		shape, sequence := block.shapes.get(index), base.Sequence(block.sequences.get(index))
+		key := block.keys[offset:][:shape&memtable.LengthMask]
+		switch offset += len(key); {
+		case !bytes.Equal(key, s.row.Key):
+		case shape&memtable.DeletedFlag == 0:
+			saved = sequence
+		case sequence == s.row.Sequence:
+			s.row.Sequence = 0
+		}
+	}
+	s.row.Sequence = max(s.row.Sequence, saved)
+}
+
+// seekRow completes the search with cursors.
+func (s *search) seekRow() error {
+	s.row.Sequence = 0
+	return visitLiveRows(s.allTables, *s.row, base.Row{Position: s.row.Position, Key: append(slices.Clone(s.row.Key), 0)}, func(found base.Row) bool {
+		s.row.Sequence = found.Sequence
+		return false
 	})
 }
 
-// runSearches completes active, which it modifies. In each round it starts the next read of every search before it waits for any.
-func runSearches(active []*search) {
-	reader := blockReaders.Get().(*blockReader)
-	defer func() {
-		reader.loaded = blockAddress{}
-		blockReaders.Put(reader)
-	}()
-	for len(active) > 0 {
-		active = slices.DeleteFunc(active, func(s *search) bool { return !s.findNextBlock() })
-		for index := 1; index < len(active); index++ {
-			if next := active[index].block; next != active[index-1].block {
-				next.table.prefetchBlock(next.handle)
-			}
-		}
-		for _, s := range active {
-			if s.err = reader.loadBlock(s.block); s.err == nil {
-				s.examineBlock(&reader.rows)
-			}
-		}
-	}
-}
-
-// search is the lookup of one key.
-type search struct {
-	position keyspace.Position
-	key      []byte
-	// limit follows all rows of key. Without its last byte it precedes them.
-	limit  []byte
-	tables []*indexedTable
-	// tableIndex is the index in tables of block, which the search examines next.
-	tableIndex int
-	block      blockAddress
-	// sequence is that of a row in tables[foundIndex] whose deletion has not been seen, or 0.
-	sequence   base.Sequence
-	foundIndex int
-	err        error
-}
-
-func (s *search) getStart() []byte { return s.limit[:len(s.limit)-1] }
-
-// findNextBlock sets block, and reports whether the search needs one.
-func (s *search) findNextBlock() bool {
-	for ; s.tableIndex < len(s.tables) && s.err == nil; s.tableIndex++ {
-		table := s.tables[s.tableIndex]
-		if bytes.Compare(table.lastRow, s.getStart()) < 0 || bytes.Compare(table.firstRow, s.limit) > 0 {
-			continue
-		}
-		s.block.table = table
-		if s.block.handle, s.err = table.findBlock(s.position, s.sequence); s.block.handle.Length > 0 {
-			return true
-		}
-	}
-	return false
-}
-
-// examineBlock looks in rows, those of block, for a row of the key or else for the deletion of the row that was found.
-func (s *search) examineBlock(rows *colblk.DataBlockIter) {
-	found, previous := s.sequence, base.Sequence(0)
-	for entry := rows.SeekGE(s.getStart(), 0); entry != nil && bytes.Compare(entry.K.UserKey, s.limit) < 0; entry = rows.Next() {
-		row := decodeKeyRow(entry.K.UserKey)
-		// A snapshot preserves older versions of a row, which follow the newest.
-		if !bytes.Equal(row.Key, s.key) || row.Sequence == previous {
-			continue
-		}
-		previous = row.Sequence
-		switch isSaved := entry.Kind() == pebble.InternalKeyKindSet || entry.Kind() == pebble.InternalKeyKindSetWithDelete; {
-		case isSaved && found == 0 && s.sequence > 0:
-			// The deletion of one of the two rows is in a later table.
-			s.err = errNotIndexed
-		case isSaved && found == 0:
-			s.sequence, s.foundIndex = row.Sequence, s.tableIndex
-		case !isSaved && row.Sequence == found:
-			// The tables since foundIndex were searched only for this deletion.
-			s.sequence, s.tableIndex = 0, s.foundIndex
-		}
-	}
-	s.tableIndex++
-}
-
-// seekRow sets sequence with a Pebble iterator.
-func (s *search) seekRow(db *pebbledb.DB, layout base.Layout) error {
-	rows, err := openKeyRows(db, layout, keyspace.Range{First: s.position, Last: s.position}, 0)
-	if err != nil {
-		return err
-	}
-	// Without the limit a seek would step over every deleted row that follows.
-	if s.sequence = 0; rows.SeekGEWithLimit(s.getStart(), s.limit) == pebble.IterValid {
-		if row := decodeKeyRow(rows.Key()); bytes.Equal(row.Key, s.key) {
-			s.sequence = row.Sequence
-		}
-	}
-	return cmp.Or(rows.Error(), rows.Close())
-}
-
-// blockAddress identifies a data block.
+// blockAddress identifies a block of rows.
 type blockAddress struct {
-	table  *indexedTable
-	handle block.Handle
+	table  *table
+	number int
 }
 
-// blockReader holds one data block.
+// blockReader holds one block, so that neighbouring positions share its read.
 type blockReader struct {
-	loaded  blockAddress
-	content []byte
-	decoder colblk.DataBlockDecoder
-	rows    colblk.DataBlockIter
+	loaded blockAddress
+	rows   blockRows
+	buffer *[]byte
 }
 
-var blockReaders = sync.Pool{New: func() any { return new(blockReader) }}
+func newBlockReader() blockReader { return blockReader{buffer: blockBuffers.Get().(*[]byte)} }
 
+func (r *blockReader) close() { blockBuffers.Put(r.buffer) }
+
+// loadBlock sets rows. The reader must not be used after an error.
 func (r *blockReader) loadBlock(address blockAddress) (err error) {
-	if address == r.loaded {
-		return nil
-	}
-	r.loaded = blockAddress{}
-	if r.content, err = address.table.readBlock(address.handle, r.content); err != nil {
-		return err
-	}
-	r.decoder.Init(address.table.schema, r.content)
-	r.rows.InitOnce(address.table.schema, pebble.DefaultComparer, nil)
-	if err = r.rows.Init(&r.decoder, block.NoTransforms); err == nil {
+	if address != r.loaded {
 		r.loaded = address
+		r.rows, err = address.table.readRowBlock(address.number, r.buffer)
 	}
 	return err
+}
+
+// ReadPositions replaces the content of rows by the live keys and catalog rows at positions, which are sorted, distinct and within one partition.
+// It returns the positions whose catalog rows it has omitted because there are hundreds.
+func (t *Store) ReadPositions(positions []keyspace.Position, rows *memtable.SortedRun) (truncated []keyspace.Position, err error) {
+	current, err := t.acquireVersion(byte(t.config.Layout.LocatePartition(positions[0])), nil)
+	if err != nil {
+		return nil, err
+	}
+	defer current.release()
+	reader := newBlockReader()
+	defer reader.close()
+	rows.Reset()
+	for _, next := range current.tables {
+		for _, position := range positions {
+			if isComplete, err := reader.appendPosition(next, position, rows); err != nil {
+				return nil, err
+			} else if !isComplete {
+				truncated = append(truncated, position)
+			}
+		}
+	}
+	slices.Sort(truncated)
+	if truncated = slices.Compact(truncated); len(truncated) > 0 {
+		rows.Entries = slices.DeleteFunc(rows.Entries, func(e memtable.Entry) bool { return slices.Contains(truncated, e.Position) })
+	}
+	appendKey := func(row base.Row) bool { rows.AppendRow(row, false); return true }
+	for _, position := range truncated {
+		err = cmp.Or(err,
+			visitLiveRows(current.tables, base.Row{Position: position}, base.Row{Position: position, Key: []byte{0, base.CatalogMarker}}, appendKey),
+			visitLiveRows(current.tables, base.Row{Position: position, Key: []byte{1}}, base.Row{Position: position}, appendKey))
+	}
+	rows.SortEntries()
+	rows.ResolveVersions(false)
+	return truncated, err
+}
+
+// appendPosition appends the rows and deletions of source at position, unless they fill more than maxPositionBlocks.
+func (r *blockReader) appendPosition(source *table, position keyspace.Position, rows *memtable.SortedRun) (isComplete bool, err error) {
+	filter := rowFilter{keyRange: keyspace.Range{First: position, Last: position}, includesCatalog: true}
+	if !source.overlapsRange(filter.keyRange) {
+		return true, nil
+	} else if source.isPebble {
+		_, err := source.appendPebbleRows(filter, math.MaxInt, rows)
+		return true, err
+	}
+	index, err := source.loadIndex()
+	if err != nil {
+		return false, err
+	}
+	start, end := index.findBlocks(filter.keyRange)
+	for blockNumber := start; blockNumber < end && end-start <= maxPositionBlocks; blockNumber++ {
+		if err := r.loadBlock(blockAddress{source, blockNumber}); err != nil {
+			return false, err
+		}
+		r.rows.appendRows(filter, rows)
+	}
+	return end-start <= maxPositionBlocks, nil
 }

@@ -3,16 +3,14 @@ package tables
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"log/slog"
+	"math"
 	"math/rand/v2"
-	"os"
 	"reflect"
 	"slices"
 	"sync/atomic"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -27,28 +25,41 @@ func makeRow(index int, sequence base.Sequence) base.Row {
 	return base.Row{Position: keyspace.Position(100 * index), Sequence: sequence, Key: binary.BigEndian.AppendUint64([]byte{0x12, 8}, uint64(index))}
 }
 
-// openCountingStore returns an empty store, and the number of its file reads.
-func openCountingStore(t *testing.T, configure func(*pebble.Options)) (*Store, *atomic.Int64) {
-	readCount := new(atomic.Int64)
-	root := durable.Directory{Path: "/", FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileReadAt {
-			readCount.Add(1)
+func openStore(t *testing.T, fs vfs.FS) *Store {
+	root := durable.Directory{Path: "/", FS: fs}
+	store := New(Config{Directory: root.Child("tables"), Scratch: root.Child("scratch"), Logger: slog.New(slog.DiscardHandler), Notify: func() {}})
+	if _, err := fs.Stat("/tables"); err != nil {
+		require.NoError(t, store.Create(nil))
+	}
+	require.NoError(t, cmp.Or(store.Open(), store.RemoveOrphans()))
+	t.Cleanup(store.Close)
+	return store
+}
+
+// runDueMerges returns the first error of a merge.
+func runDueMerges(t *testing.T, store *Store) error {
+	for {
+		merge, _ := store.StartMerge(math.MaxInt64)
+		if merge == nil {
+			return nil
+		} else if err := merge.Run(t.Context()); err != nil {
+			return err
 		}
-		return nil
-	}))}
-	store := New(base.Layout{}, root.Child("tables"), root.Child("scratch"), slog.New(slog.DiscardHandler), func() {})
-	require.NoError(t, cmp.Or(store.Create(), store.open(configure)))
-	t.Cleanup(func() { require.NoError(t, store.Close()) })
-	return store, readCount
+	}
 }
 
 func TestLookUpReadsNewerTablesOnlyWhereNeeded(t *testing.T) {
 	const rowCount = 300_000
-	// As in a large store, Pebble's cache does not hold the index blocks.
-	store, readCount := openCountingStore(t, func(options *pebble.Options) { options.CacheSize, options.DisableAutomaticCompactions = 1, true })
+	var readCount atomic.Int64
+	store := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			readCount.Add(1)
+		}
+		return nil
+	})))
 	// The first table has the even rows. The second has the odd ones, deletes row 0 and saves row 2 again.
 	for sequence := base.Sequence(1); sequence <= 2; sequence++ {
-		require.NoError(t, store.Ingest(func(writer *Writer) (err error) {
+		require.NoError(t, store.Ingest(0, new(Header), func(writer *Writer) (err error) {
 			first := 0
 			if sequence == 2 {
 				first, err = 3, cmp.Or(writer.WriteKey(makeRow(0, 0), 1), writer.WriteKey(makeRow(2, 2), 1))
@@ -72,22 +83,22 @@ func TestLookUpReadsNewerTablesOnlyWhereNeeded(t *testing.T) {
 	}
 }
 
-// The tables have two index levels, keys that share a position across blocks, and rows that snapshots preserve. Compactions run meanwhile.
+// The tables have keys that share a position, some across many blocks. The second seed merges them, and a snapshot must outlast that.
 func TestLookUpAndScanMatchModel(t *testing.T) {
 	const rowCount, keysPerPosition = 80_000, 3
 	for seed := range uint64(2) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		store, _ := openCountingStore(t, func(options *pebble.Options) { options.DisableAutomaticCompactions = seed == 0 })
+		store := openStore(t, vfs.NewMem())
+		var snapshot *Snapshot
+		var snapshotModel []base.Row
 		model := make([]base.Row, rowCount)
 		for index := range model {
 			model[index] = makeRow(index, 0)
-			model[index].Position = keyspace.Position(index / keysPerPosition * 7)
+			model[index].Position = keyspace.Position(max(index-3000*min(index/40_000, 1), min(index, 40_000)) / keysPerPosition * 7)
 		}
 		for round := range 10 {
-			// Sequences of different lengths do not sort as their rows do.
 			sequence, stride := base.Sequence(1+round*round*50), 1+round%4*round*40
-			require.NoError(t, store.Ingest(func(writer *Writer) error {
-				err := writer.WriteHeader(0, new(Header))
+			require.NoError(t, store.Ingest(0, new(Header), func(writer *Writer) (err error) {
 				for index := 0; index < rowCount; index += 1 + random.IntN(stride) {
 					replaced := model[index].Sequence
 					model[index].Sequence = sequence * base.Sequence(min(random.IntN(4), 1))
@@ -96,11 +107,13 @@ func TestLookUpAndScanMatchModel(t *testing.T) {
 				return err
 			}))
 			if round == 3 {
-				_, err := store.NewSnapshot()
+				var err error
+				snapshot, err = store.NewSnapshot()
 				require.NoError(t, err)
+				snapshotModel = slices.Clone(model)
 			}
-			if round == 6 {
-				require.NoError(t, store.Compact(0))
+			if seed == 1 {
+				require.NoError(t, runDueMerges(t, store))
 			}
 			var expected, actual []base.Row
 			for index := 0; index < rowCount; index += 1 + random.IntN(20) {
@@ -111,46 +124,42 @@ func TestLookUpAndScanMatchModel(t *testing.T) {
 				require.Equal(t, row.Sequence, actual[index].Sequence, "seed %d, round %d, key %x", seed, round, row.Key)
 			}
 			first := keyspace.Position(random.IntN(rowCount * 2))
-			requireScanMatches(t, store, model, Query{Range: store.layout.GetRange(0), Limit: 1000})
+			requireScanMatches(t, store, model, Query{Range: store.config.Layout.GetRange(0), Limit: 1000})
 			requireScanMatches(t, store, model, Query{Range: keyspace.Range{First: first, Last: first + 9000}, Limit: 1 + random.IntN(9)})
-			requireScanMatches(t, store, model, Query{Range: store.layout.GetRange(0), After: sequence - base.Sequence(random.IntN(int(sequence))) - 1, Limit: 20})
+			requireScanMatches(t, store, model, Query{Range: store.config.Layout.GetRange(0), After: sequence - base.Sequence(random.IntN(int(sequence))) - 1, Limit: 20})
 		}
+		requireScanMatches(t, store, snapshotModel, Query{Range: store.config.Layout.GetRange(0), Limit: 1000, Snapshot: snapshot})
+		snapshot.Close()
+		names, err := store.directory.FS.List(store.directory.Path)
+		require.NoError(t, err)
+		require.Len(t, names, len(store.ListFiles())+1, "only the manifest and its tables remain")
+		require.Equal(t, seed == 1, len(store.ListFiles()) < 10)
 	}
 }
 
-// requireScanMatches checks the direct decoder and the iterator each by itself, because ReadRows would hide an error of the first.
+// requireScanMatches checks the scan, and the cursors that the catalog uses.
 func requireScanMatches(t *testing.T, store *Store, model []base.Row, query Query) {
 	expected := slices.DeleteFunc(slices.Clone(model), func(row base.Row) bool { return !query.Range.Contains(row.Position) || row.Sequence <= query.After })
-	for _, isDirect := range []bool{true, false} {
-		actual := []base.Row{}
-		for rest := query; rest.Range.First <= rest.Range.Last; {
-			var rows memtable.SortedRun
-			tables, err := store.partitions[0].listTables(store.db, store.directory, 0)
-			require.NoError(t, err)
-			var last keyspace.Position
-			if !isDirect {
-				last, err = store.iterateRows(store.db, rest, &rows)
-			} else if last, err = decodeTables(tables, rest, &rows); errors.Is(err, ErrClosed) || errors.Is(err, os.ErrNotExist) {
-				continue // A compaction has replaced a table.
-			}
-			require.NoError(t, err)
-			for index := range rows.Len() {
-				actual = append(actual, rows.GetRow(index))
-			}
-			rest.Range.First = last + 1
+	scanned, visited := []base.Row{}, []base.Row{}
+	appendRow := func(rows []base.Row, row base.Row) []base.Row {
+		if row.Key = slices.Clone(row.Key); row.Sequence <= query.After {
+			return rows
 		}
-		require.True(t, reflect.DeepEqual(expected, actual), "direct %t, query %+v: expected %d rows, read %d", isDirect, query, len(expected), len(actual))
+		return append(rows, row)
 	}
-}
-
-func TestCompactionClosesTheTablesOfLookups(t *testing.T) {
-	store, _ := openCountingStore(t, func(*pebble.Options) {})
-	for sequence := base.Sequence(1); sequence <= 2; sequence++ {
-		require.NoError(t, store.Ingest(func(writer *Writer) error { return writer.WriteKey(makeRow(1, sequence), sequence-1) }))
-	}
-	require.NoError(t, store.LookUp([]base.Row{makeRow(1, 0)}))
-	tables := store.partitions[0].getCached()
-	require.NotNil(t, tables[0].file)
-	require.NoError(t, store.Compact(0))
-	require.True(t, tables[0].isClosed.Load())
+	require.NoError(t, store.Scan(query, func(rows memtable.SortedRun) error {
+		for index := range rows.Len() {
+			require.Greater(t, rows.Sequence(index), query.After)
+			scanned = appendRow(scanned, rows.GetRow(index))
+		}
+		return nil
+	}))
+	current, err := store.acquireVersion(0, query.Snapshot)
+	require.NoError(t, err)
+	defer current.release()
+	require.NoError(t, visitLiveRows(current.tables, base.Row{Position: query.Range.First}, base.Row{Position: query.Range.Last}, func(row base.Row) bool {
+		visited = appendRow(visited, row)
+		return true
+	}))
+	require.True(t, reflect.DeepEqual(expected, scanned) && reflect.DeepEqual(expected, visited), "query %+v: expected %d rows, scanned %d, visited %d", query, len(expected), len(scanned), len(visited))
 }

@@ -1,14 +1,16 @@
 package tables
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/binary"
+	"errors"
+	"io"
+	"math"
 	"slices"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
 // Gap is positions whose rows in one table file are unreadable.
@@ -17,10 +19,7 @@ type Gap struct {
 	Range keyspace.Range
 }
 
-// Salvage reads what is left of one partition from its table files, without the database.
-//
-// It needs no order among the files: a row includes its sequence, so it is
-// written once, and is live unless some file deletes it.
+// Salvage reads what is left of one partition from its table files. It needs no order among them, and no manifest.
 type Salvage struct {
 	// Gaps is set by Scan.
 	Gaps []Gap
@@ -47,73 +46,140 @@ func (t *Store) NewSalvage(index base.Partition, files []File, skipsIOErrors boo
 // ReadHeader returns the newest readable header.
 func (s *Salvage) ReadHeader() (newest Header, err error) {
 	for _, file := range s.files {
-		rows := s.store.openCursor(file, s.isSkippable)
-		if rows.reader != nil && rows.step(nil) && !isKeyRow(rows.row) {
-			var header Header
-			if _, err := binary.Decode(rows.value, binary.BigEndian, &header); err == nil && header.FlushedCommit > newest.FlushedCommit {
-				newest = header
-			}
+		var header Header
+		if err := s.store.readUnlisted(file, func(opened *table) error { return opened.readHeader(&header) }); err != nil && !s.isSkippable(err) {
+			return newest, err
+		} else if header.FlushedCommit > newest.FlushedCommit {
+			newest = header
 		}
-		err = cmp.Or(err, rows.close())
 	}
-	return newest, err
+	return newest, nil
 }
 
 // Scan calls visit for each key with a readable live row, in keyspace order. It may be repeated.
+// A key has several live rows only if a deletion is unreadable. It then visits the newest.
 func (s *Salvage) Scan(visit func(base.Row) error) (err error) {
+	s.Gaps = nil
 	var cursors []*cursor
 	for _, file := range s.files {
-		rows := s.store.openCursor(file, s.isSkippable)
-		for more := true; more; {
-			more = rows.advance() && !isKeyRow(rows.row)
+		opened, err := s.store.openUnlisted(file)
+		walker := &blockWalker{salvage: s, table: opened, position: s.store.config.Layout.GetRange(s.index).First}
+		if err != nil && !s.isSkippable(err) {
+			return err
+		} else if err != nil {
+			walker.addGap(math.MaxUint32)
+			continue
 		}
-		cursors = append(cursors, rows)
-	}
-	err = s.mergeLiveRows(slices.Clone(cursors), visit)
-	s.Gaps = nil
-	bounds := s.store.layout.GetRange(s.index)
-	for _, rows := range cursors {
-		err = cmp.Or(err, rows.close())
-		for _, gap := range rows.gaps {
-			s.Gaps = append(s.Gaps, Gap{rows.name, keyspace.Range{First: max(gap.First, bounds.First), Last: min(gap.Last, bounds.Last)}})
+		defer opened.file.Close()
+		appendBatch := walker.appendBlock
+		if opened.isPebble {
+			opened.file, appendBatch = &failureCache{File: opened.file, failures: map[int64]error{}}, walker.appendPebbleRows
 		}
+		cursors = append(cursors, &cursor{appendBatch: appendBatch})
 	}
-	return err
+	readErr := visitVersions(cursors, func(versions memtable.SortedRun) bool {
+		for index, e := range versions.Entries {
+			if e.IsDeletion() && s.OnDeletion != nil {
+				s.OnDeletion(versions.GetRow(index))
+			}
+		}
+		if versions.ResolveVersions(false); versions.Len() > 0 {
+			err = visit(versions.GetRow(0))
+		}
+		return err == nil
+	})
+	return cmp.Or(readErr, err)
 }
 
-// mergeLiveRows visits each key's newest live row. A key has several only if a deletion is unreadable.
-func (s *Salvage) mergeLiveRows(cursors []*cursor, visit func(base.Row) error) error {
-	var lowest []byte
-	var newest base.Row
-	visitNewest := func() error {
-		if newest.Sequence == 0 {
-			return nil
+// blockWalker reads the rows of one table in order without its index, and skips the unreadable blocks.
+type blockWalker struct {
+	salvage *Salvage
+	table   *table
+	offset  int64
+	buffer  []byte
+	// position is that of the last row. With isInGap, later rows may have been skipped.
+	position keyspace.Position
+	isInGap  bool
+}
+
+// addGap records the loss of rows from position to last.
+func (w *blockWalker) addGap(last keyspace.Position) {
+	s := w.salvage
+	s.Gaps, w.isInGap = append(s.Gaps, Gap{w.table.Name, keyspace.Range{First: w.position, Last: min(last, s.store.config.Layout.GetRange(s.index).Last)}}), false
+}
+
+// recordRows ends a gap at the first of rows, and advances position.
+func (w *blockWalker) recordRows(rows *memtable.SortedRun) {
+	if rows.Len() > 0 {
+		if w.isInGap {
+			w.addGap(rows.Position(0))
 		}
-		return visit(newest)
+		w.position = rows.Position(rows.Len() - 1)
 	}
-	for {
-		if cursors = slices.DeleteFunc(cursors, func(c *cursor) bool { return c.row == nil }); len(cursors) == 0 {
-			return visitNewest()
-		}
-		lowest = append(lowest[:0], slices.MinFunc(cursors, func(a, b *cursor) int { return bytes.Compare(a.row, b.row) }).row...)
-		isDeleted := false
-		for _, rows := range cursors {
-			for ; bytes.Equal(rows.row, lowest); rows.advance() {
-				isDeleted = isDeleted || rows.isDeletion
-			}
-		}
-		switch row := decodeKeyRow(lowest); {
-		case isDeleted:
-			if s.OnDeletion != nil {
-				s.OnDeletion(row)
-			}
-		case bytes.Equal(row.Key, newest.Key):
-			newest.Sequence = max(newest.Sequence, row.Sequence)
-		default:
-			if err := visitNewest(); err != nil {
-				return err
-			}
-			newest = base.Row{Position: row.Position, Sequence: row.Sequence, Key: append(newest.Key[:0], row.Key...)}
-		}
+}
+
+// pageSize is the unit in which a bad sector fails reads.
+const pageSize = 4 << 10
+
+// appendBlock is cursor.appendBatch.
+func (w *blockWalker) appendBlock(rows *memtable.SortedRun) (hasMore bool, err error) {
+	kind, size, err := w.table.readFrame(w.offset)
+	var content []byte
+	if err == nil && kind == rowBlock {
+		content, err = w.table.readBlock(w.offset, size, &w.buffer)
 	}
+	switch {
+	case err != nil && !w.salvage.isSkippable(err):
+		return false, w.table.wrapError(err, w.table.positions)
+	case kind == indexBlock || errors.Is(err, io.EOF) || err != nil && w.isBeyondFile():
+		if w.isInGap || err != nil {
+			w.addGap(math.MaxUint32)
+		}
+		return false, nil
+	case err != nil && size == 0 && IsUnreadable(err):
+		w.isInGap, size = true, pageSize-w.offset%pageSize
+	case err != nil:
+		w.isInGap, size = true, max(size, blockAlignment)
+	case kind == rowBlock:
+		decoded := decodeRows(content)
+		decoded.appendRows(rowFilter{keyRange: keyspace.FullRange(), includesCatalog: true}, rows)
+		w.recordRows(rows)
+	}
+	w.offset += size
+	return true, nil
+}
+
+func (w *blockWalker) isBeyondFile() bool {
+	info, err := w.table.file.Stat()
+	return err != nil || w.offset >= info.Size()
+}
+
+// RowReader returns the rows at a position, catalog rows included.
+type RowReader func(keyspace.Position) (memtable.SortedRun, error)
+
+// Replace is Ingest that also drops the earlier tables of a partition, without reading them. It ends all snapshots.
+// It calls prepare with the rows of the new table once that is written, and changes nothing if prepare fails.
+func (t *Store) Replace(index base.Partition, header *Header, fill func(*Writer) error, prepare func(RowReader) error) error {
+	written, err := t.buildTable("salvage", byte(index), header, t.GetDiskBytes()/base.PartitionCount, fill)
+	if err != nil {
+		return err
+	}
+	if err = written.openFile(); err == nil {
+		err = errors.Join(prepare(func(position keyspace.Position) (rows memtable.SortedRun, err error) {
+			_, err = readVersions([]*table{written}, Query{Range: keyspace.Range{First: position, Last: position}, Limit: 1, IncludesCatalog: true}, &rows)
+			return rows, err
+		}), written.file.Close())
+	}
+	if err != nil {
+		_ = t.directory.FS.Remove(written.path) // The next Open removes a file that remains.
+		return err
+	}
+	t.closeSnapshots()
+	if err := t.installTable(written, func([]*table) []*table { return []*table{written} }); err != nil {
+		return err
+	}
+	// A snapshot from during the installation lacks the rows that were lost.
+	t.closeSnapshots()
+	t.damaged[index].Store(false)
+	return nil
 }

@@ -2,56 +2,60 @@ package tables
 
 import (
 	"errors"
+	"maps"
+	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/keysweep/keysweep/internal/storage/pebbledb"
+	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 )
 
 // ErrSnapshotClosed is returned by a Scan of a snapshot that has ended.
-var ErrSnapshotClosed = errors.New("snapshot was closed, or ended by recovery from a disk error")
+var ErrSnapshotClosed = errors.New("snapshot was closed, or ended by the salvage of a damaged table")
 
-// Snapshot is the rows at one instant.
+// Snapshot shows every row that was live at one instant, and may show later ones.
 type Snapshot struct {
 	store *Store
-	rows  *pebble.Snapshot
+	// pinned has a partition's tables from before its first deletion since that instant. Until then the snapshot retains no file.
+	pinned [base.PartitionCount]*version
 }
 
 // NewSnapshot returns a snapshot, which the caller closes.
-func (t *Store) NewSnapshot() (snapshot *Snapshot, err error) {
-	err = t.read(func(db *pebbledb.DB) error {
-		snapshot = &Snapshot{t, db.NewSnapshot()}
-		t.snapshots.Store(snapshot, nil)
-		return nil
-	})
-	return snapshot, err
-}
-
-// Close releases the snapshot.
-func (s *Snapshot) Close() error {
-	s.store.mutex.RLock()
-	defer s.store.mutex.RUnlock()
-	if _, isOpen := s.store.snapshots.LoadAndDelete(s); isOpen {
-		return s.rows.Close()
+func (t *Store) NewSnapshot() (*Snapshot, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.versions[0] == nil {
+		return nil, ErrClosed
 	}
-	return nil
+	snapshot := &Snapshot{store: t}
+	t.snapshots[snapshot] = struct{}{}
+	return snapshot, nil
 }
 
-// closeSnapshots ends all snapshots. The caller holds mutex for writing.
+// pinForSnapshots precedes a deletion from the tables current of a partition. The caller holds mutex.
+func (t *Store) pinForSnapshots(prefix byte, current *version) {
+	for snapshot := range t.snapshots {
+		if snapshot.pinned[prefix] == nil {
+			snapshot.pinned[prefix] = current.acquire()
+		}
+	}
+}
+
+// Close releases the snapshot. Further calls do nothing.
+func (s *Snapshot) Close() {
+	s.store.mutex.Lock()
+	delete(s.store.snapshots, s)
+	pinned := s.pinned
+	clear(s.pinned[:])
+	s.store.mutex.Unlock()
+	for _, released := range pinned {
+		released.release()
+	}
+}
+
 func (t *Store) closeSnapshots() {
-	for snapshot := range t.snapshots.Range {
-		_ = snapshot.(*Snapshot).rows.Close()
+	t.mutex.Lock()
+	snapshots := slices.Collect(maps.Keys(t.snapshots))
+	t.mutex.Unlock()
+	for _, snapshot := range snapshots {
+		snapshot.Close()
 	}
-	t.snapshots.Clear()
-}
-
-// selectReader returns snapshot, or db if snapshot is nil. It is called within read.
-func (t *Store) selectReader(db *pebbledb.DB, snapshot *Snapshot) (pebble.Reader, error) {
-	if snapshot == nil {
-		return db, nil
-	}
-	if _, isOpen := t.snapshots.Load(snapshot); !isOpen {
-		return nil, ErrSnapshotClosed
-	}
-	return snapshot.rows, nil
 }

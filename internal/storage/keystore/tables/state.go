@@ -1,61 +1,103 @@
 package tables
 
 import (
-	"cmp"
-	"context"
+	"encoding/binary"
 	"maps"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/keysweep/keysweep/internal/storage/pebbledb"
+	"github.com/keysweep/keysweep/internal/storage/keystore/pebbletable"
 )
+
+// stateBlockBytes is the size from which a block of state entries ends.
+const stateBlockBytes = 64 << 10
 
 // ReadState returns the state entries. They can be recomputed, so it returns none if a table of theirs is damaged or unreadable.
 func (t *Store) ReadState() (map[string][]byte, error) {
 	entries := map[string][]byte{}
-	err := t.read(func(db *pebbledb.DB) error {
-		rows, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{statePrefix}, UpperBound: []byte{statePrefix + 1}})
-		if err != nil {
-			return err
-		}
-		for valid := rows.First(); valid; valid = rows.Next() {
-			entries[string(rows.Key()[1:])] = append([]byte{}, rows.Value()...)
-		}
-		return rows.Close()
-	})
+	current, err := t.acquireVersion(statePrefix, nil)
+	if err != nil {
+		return entries, err
+	}
+	defer current.release()
+	for index := 0; index < len(current.tables) && err == nil; index++ {
+		err = current.tables[index].applyState(entries)
+	}
 	if IsDamage(err) || IsUnreadable(err) {
 		return map[string][]byte{}, nil
 	}
 	return entries, err
 }
 
-// WriteState atomically applies entries, in which a nil value is a deletion. It returns the size of all state tables.
-func (t *Store) WriteState(entries map[string][]byte) (stateBytes uint64, err error) {
-	err = t.Ingest(func(writer *Writer) (err error) {
-		for _, name := range slices.Sorted(maps.Keys(entries)) {
-			if row := append([]byte{statePrefix}, name...); entries[name] == nil {
-				err = cmp.Or(err, writer.table.Delete(row))
-			} else {
-				err = cmp.Or(err, writer.table.Set(row, entries[name]))
-			}
-		}
+// applyState adds the entries of t. A stateBlock is its entry count, and then the name and the value of each after their lengths.
+func (t *table) applyState(entries map[string][]byte) error {
+	if t.isPebble {
+		return t.readPebble(func(reader *pebbletable.Reader) error { return reader.ApplyState(entries) })
+	}
+	index, err := t.loadIndex()
+	if err != nil {
 		return err
-	})
+	}
+	var buffer []byte
+	for blockNumber := range index.flags {
+		offset, size := index.getExtent(blockNumber)
+		content, err := t.readBlock(offset, size, &buffer)
+		if err != nil {
+			return t.wrapError(err, t.positions)
+		}
+		rest := uvarintReader{content}
+		for range rest.read() {
+			name := string(rest.readBytes())
+			entries[name] = slices.Clone(rest.readBytes())
+		}
+	}
+	return nil
+}
+
+// WriteState atomically applies changes, in which a nil value is a deletion. It rewrites all entries, and returns their size.
+// Its calls and those of DropState must not overlap.
+func (t *Store) WriteState(changes map[string][]byte) (stateBytes int64, err error) {
+	entries, err := t.ReadState()
 	if err != nil {
 		return 0, err
 	}
-	err = t.read(func(db *pebbledb.DB) (err error) {
-		stateBytes, err = db.EstimateDiskUsage([]byte{statePrefix}, []byte{statePrefix + 1})
-		return err
-	})
-	return stateBytes, err
+	maps.Copy(entries, changes)
+	maps.DeleteFunc(entries, func(_ string, value []byte) bool { return value == nil })
+	return t.replaceState(entries)
 }
 
-// DropDamagedState drops the state entries if a table of theirs is damaged.
-func (t *Store) DropDamagedState() error {
-	if !t.damaged[statePrefix].Load() {
+// DropState drops all state entries.
+func (t *Store) DropState() error {
+	_, err := t.replaceState(nil)
+	return err
+}
+
+// IsStateDamaged reports whether a read has met a damaged table of state entries.
+func (t *Store) IsStateDamaged() bool { return t.damaged[statePrefix].Load() }
+
+func (t *Store) replaceState(entries map[string][]byte) (stateBytes int64, err error) {
+	written, err := t.buildTable("state", statePrefix, nil, 0, func(w *Writer) error {
+		var pending []byte
+		entryCount, pendingCount := 0, 0
+		for _, name := range slices.Sorted(maps.Keys(entries)) {
+			value := entries[name]
+			pending = append(binary.AppendUvarint(pending, uint64(len(name))), name...)
+			pending = append(binary.AppendUvarint(pending, uint64(len(value))), value...)
+			if entryCount, pendingCount = entryCount+1, pendingCount+1; len(pending) >= stateBlockBytes || entryCount == len(entries) {
+				w.addToIndex(0, 0, 0)
+				w.writeBlock(stateBlock, func(content []byte) []byte {
+					return append(binary.AppendUvarint(content, uint64(pendingCount)), pending...)
+				})
+				pending, pendingCount = pending[:0], 0
+			}
+		}
 		return nil
+	})
+	if err == nil {
+		err = t.installTable(written, func([]*table) []*table { return []*table{written} })
 	}
-	return t.excisePrefix(statePrefix, func(ctx context.Context, span pebble.KeyRange) error { return t.db.Excise(ctx, span) })
+	if err != nil {
+		return 0, err
+	}
+	t.damaged[statePrefix].Store(false)
+	return written.size, nil
 }
