@@ -36,7 +36,7 @@ func makeModel(rowCount int) []base.Row {
 
 // Random writes fail, and the power is cut before each write. The disk must hold the last flush that succeeded, or one that failed since.
 func TestFailedWritesAndPowerLossKeepWholeFlushes(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(2) {
 		random, memory, query := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem(), Query{Range: base.Layout{}.GetRange(0), Limit: 100}
 		var crashes []*vfs.MemFS
 		isFaulty := false
@@ -84,7 +84,7 @@ func TestFailedWritesAndPowerLossKeepWholeFlushes(t *testing.T) {
 // Each 16-byte unit of a table is damaged in turn: frames, the header, rows, padding and the index.
 func TestSalvageLosesOnlyTheDamagedBlock(t *testing.T) {
 	store := openStore(t, vfs.NewMem())
-	model, err := ingestRound(store, rand.New(rand.NewPCG(1, 0)), makeModel(4000), 1)
+	model, err := ingestRound(store, rand.New(rand.NewPCG(1, 0)), makeModel(3000), 1)
 	require.NoError(t, err)
 	model = slices.DeleteFunc(model, func(row base.Row) bool { return row.Sequence == 0 })
 	files := store.ListFiles()

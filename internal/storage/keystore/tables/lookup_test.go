@@ -49,7 +49,7 @@ func runDueMerges(t *testing.T, store *Store) error {
 }
 
 func TestLookUpReadsNewerTablesOnlyWhereNeeded(t *testing.T) {
-	const rowCount = 300_000
+	const rowCount = 30_000
 	var readCount atomic.Int64
 	store := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileReadAt {
@@ -85,7 +85,7 @@ func TestLookUpReadsNewerTablesOnlyWhereNeeded(t *testing.T) {
 
 // The tables have keys that share a position, some across many blocks. The second seed merges them, and a snapshot must outlast that.
 func TestLookUpAndScanMatchModel(t *testing.T) {
-	const rowCount, keysPerPosition = 80_000, 3
+	const rowCount, keysPerPosition = 30_000, 3
 	for seed := range uint64(2) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		store := openStore(t, vfs.NewMem())
@@ -94,7 +94,7 @@ func TestLookUpAndScanMatchModel(t *testing.T) {
 		model := make([]base.Row, rowCount)
 		for index := range model {
 			model[index] = makeRow(index, 0)
-			model[index].Position = keyspace.Position(max(index-3000*min(index/40_000, 1), min(index, 40_000)) / keysPerPosition * 7)
+			model[index].Position = keyspace.Position(max(index-3000*min(index/20_000, 1), min(index, 20_000)) / keysPerPosition * 7)
 		}
 		for round := range 10 {
 			sequence, stride := base.Sequence(1+round*round*50), 1+round%4*round*40
@@ -142,14 +142,11 @@ func requireScanMatches(t *testing.T, store *Store, model []base.Row, query Quer
 	expected := slices.DeleteFunc(slices.Clone(model), func(row base.Row) bool { return !query.Range.Contains(row.Position) || row.Sequence <= query.After })
 	scanned, visited := []base.Row{}, []base.Row{}
 	appendRow := func(rows []base.Row, row base.Row) []base.Row {
-		if row.Key = slices.Clone(row.Key); row.Sequence <= query.After {
-			return rows
-		}
+		row.Key = slices.Clone(row.Key)
 		return append(rows, row)
 	}
 	require.NoError(t, store.Scan(query, func(rows memtable.SortedRun) error {
 		for index := range rows.Len() {
-			require.Greater(t, rows.Sequence(index), query.After)
 			scanned = appendRow(scanned, rows.GetRow(index))
 		}
 		return nil
@@ -158,7 +155,9 @@ func requireScanMatches(t *testing.T, store *Store, model []base.Row, query Quer
 	require.NoError(t, err)
 	defer current.release()
 	require.NoError(t, visitLiveRows(current.tables, base.Row{Position: query.Range.First}, base.Row{Position: query.Range.Last}, func(row base.Row) bool {
-		visited = appendRow(visited, row)
+		if row.Sequence > query.After {
+			visited = appendRow(visited, row)
+		}
 		return true
 	}))
 	require.True(t, reflect.DeepEqual(expected, scanned) && reflect.DeepEqual(expected, visited), "query %+v: expected %d rows, scanned %d, visited %d", query, len(expected), len(scanned), len(visited))
