@@ -86,6 +86,15 @@ func (p Prefix) Split() [2]Prefix {
 	return [2]Prefix{{p.Start, p.Length + 1}, {p.Start | maskBit(p.Length), p.Length + 1}}
 }
 
+// Divide returns, in order, the prefixes that extend p by bitCount bits.
+func (p Prefix) Divide(bitCount uint8) []Prefix {
+	parts := make([]Prefix, 1<<bitCount)
+	for index := range parts {
+		parts[index] = Prefix{Start: p.Start | Position(index)<<(PositionBits-p.Length-bitCount), Length: p.Length + bitCount}
+	}
+	return parts
+}
+
 // FindKey returns a sha2-256 multihash whose position is in p. It computes about 2^Length hashes.
 func (p Prefix) FindKey() []byte {
 	key := make([]byte, 2+sha256.Size)

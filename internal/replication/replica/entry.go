@@ -25,6 +25,8 @@ const (
 	kindClaim entryKind = "claim"
 	// kindSeal is a claim that ends the history.
 	kindSeal entryKind = "seal"
+	// kindSplit ends the log of a shard, which entry.Children continue.
+	kindSplit entryKind = "split"
 	// kindRelease lets another writer claim at once.
 	kindRelease   entryKind = "release"
 	kindHeartbeat entryKind = "heartbeat"
@@ -58,7 +60,8 @@ type entry struct {
 	// StaleVersion is set while the witness shows the writer's disk to be stale, and is the version of that disk.
 	StaleVersion *ownership.Version `json:"stale_version,omitempty"`
 	// HasFullDisk tells that the writer claimed the lease on a full disk and still lacks space, so a standby with space may take it.
-	HasFullDisk bool `json:"full_disk,omitempty"`
+	HasFullDisk bool           `json:"full_disk,omitempty"`
+	Children    []childHistory `json:"children,omitempty"`
 	body        []byte
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/replication/bucket"
 	"github.com/keysweep/keysweep/internal/replication/bucket/buckettest"
 	"github.com/keysweep/keysweep/internal/storage/durable"
@@ -84,12 +85,18 @@ type testProcess struct {
 func startProcess(t *testing.T, config Config) *testProcess {
 	p := &testProcess{fs: config.Directory.FS.(linkLockedFS), done: make(chan struct{})}
 	stager, isStager := config.Bucket.(bucket.Stager)
-	config.Bucket = buckettest.Link{Target: config.Bucket, Intercept: func(_ context.Context, send func() error) error {
+	intercept := func(_ context.Context, send func() error) error {
 		if p.isDisconnected.Load() {
 			return errDisconnected
 		}
 		return send()
-	}}
+	}
+	config.Bucket = buckettest.Link{Target: config.Bucket, Intercept: intercept}
+	if openChild := config.Split.OpenChild; openChild != nil {
+		config.Split.OpenChild = func(scope keyspace.Prefix) bucket.Bucket {
+			return buckettest.Link{Target: openChild(scope), Intercept: intercept}
+		}
+	}
 	if isStager {
 		config.Bucket = struct {
 			bucket.Bucket

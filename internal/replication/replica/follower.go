@@ -64,6 +64,9 @@ func (f *follower) followLog(ctx context.Context) (*Owner, error) {
 			limited *= 2
 		}
 		window = min(limited, maxReadWindow, 1+f.config.limits.applyBytes/(1+2*largestSize))
+		if f.last.Kind == kindSplit {
+			return nil, cmp.Or(f.finishSplit(ctx, f.history, f.last.Children), errSplit)
+		}
 		// A reseed that an adoption has overtaken cannot finish, so its seal only holds the lease.
 		if err == nil && f.last.Kind == kindSeal && f.history.Cluster == "" {
 			return nil, errors.Join(errors.New(`the bucket is being reseeded; if that was interrupted, repeat "keysweep reseed"`), f.applyPending(ctx))
@@ -218,7 +221,7 @@ func (f *follower) acceptEntry(next entry) error {
 				p.terms = p.terms.AppendTerms(next.getTerm())
 			}
 		}
-	case kindHeartbeat, kindRelease:
+	case kindHeartbeat, kindRelease, kindSplit:
 	default:
 		return fmt.Errorf("%w: entry %d has the unknown kind %q; upgrade keysweep", ErrRefused, next.Index, next.Kind)
 	}

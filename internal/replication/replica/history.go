@@ -35,6 +35,8 @@ type history struct {
 	SeedVersion ownership.Version `json:"seed_version"`
 	// Replaced is the IDs of the earlier histories, oldest first.
 	Replaced []string `json:"replaced,omitempty"`
+	// Children repeats those of the log's last entry, once the shard has been split.
+	Children []childHistory `json:"children,omitempty"`
 }
 
 func (h history) getName() string { return fmt.Sprintf("%s%08d", historyPrefix, h.Number) }

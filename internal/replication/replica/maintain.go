@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -108,7 +109,7 @@ func (o *Owner) takeSnapshot(ctx context.Context, u *uploader) error {
 	if err := o.appendEntry(kindHeartbeat, nil); err != nil {
 		return err
 	}
-	return u.pruneHistory(ctx, u.history, next.LogStart, at.Index, previous, next)
+	return u.pruneHistory(ctx, u.history, min(next.LogStart, cmp.Or(o.firstUncopiedIndex.Load(), next.LogStart)), at.Index, previous, next)
 }
 
 // pruneHistory deletes the entries below logStart other than claims, and the snapshots and chunks up to the index lastSnapshot other than those of kept.

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/replication/bucket"
 	"github.com/keysweep/keysweep/internal/replication/bucket/buckettest"
 	"github.com/keysweep/keysweep/internal/storage/keystore"
@@ -38,6 +39,8 @@ type modelVariant struct {
 	hasMoves bool
 	// adoptionStep is the step at which a cluster adopts the bucket, or 0.
 	adoptionStep int
+	// splitStep is the step from which the owners try to split the shard, or 0.
+	splitStep int
 }
 
 // model runs processes on one bucket, and knows what their clients were told.
@@ -55,6 +58,7 @@ type model struct {
 	isAdopted bool
 	// firstShardClaim is the lowest claim of a shard so far, and lastSingleClaim the highest of a single node.
 	firstShardClaim, lastSingleClaim uint64
+	split                            splitModel
 
 	mutex  sync.Mutex
 	random *rand.Rand
@@ -157,6 +161,8 @@ func (m *model) newConfig(target bucket.Bucket, fs linkLockedFS) Config {
 	config := newConfig(target, fs)
 	if m.isAdopted {
 		config.Cluster = testCluster
+	} else if m.splitStep > 0 {
+		config.Cluster, config.Split = testCluster, m.newSplitHooks(target)
 	}
 	return config
 }
@@ -290,7 +296,12 @@ func (m *model) runStep(step int) {
 			if current.CheckLease() == nil {
 				leaseHolderCount++
 			}
-			if m.callOwner(current); m.drawInt(5) == 0 {
+			if m.splitStep > 0 && step >= m.splitStep && m.countAcknowledgedKeys() > minAcknowledgedKeys {
+				m.startSplit(p, current)
+			}
+			if _, isPaused := m.split.isPaused.Load(current); isPaused {
+				continue
+			} else if m.callOwner(current); m.drawInt(5) == 0 {
 				m.writeLedger(current, step)
 			}
 		}
@@ -344,6 +355,7 @@ func TestModel(t *testing.T) {
 			"":                 {},
 			"storage faults, ": {hasStorageFaults: true},
 			"moves, ":          {hasMoves: true, hasStorageFaults: seed%4 == 3},
+			"split, ":          {splitStep: 20 + int(seed*37%150), hasMoves: seed%3 == 0},
 			"adoption, ":       {adoptionStep: 20 + int(seed*37%150), hasMoves: seed%3 == 0},
 		} {
 			t.Run(fmt.Sprint(name, "seed ", seed), func(t *testing.T) {
@@ -385,20 +397,31 @@ func runModel(t *testing.T, seed uint64, variant modelVariant) {
 	}
 	time.Sleep(10 * time.Minute)
 
+	require.Greater(t, m.countAcknowledgedKeys(), minAcknowledgedKeys)
+	t.Logf("%d calls acknowledged by %d owners", m.acknowledgedKeys, len(m.owners))
+	if m.splitStep > 0 {
+		m.background.Wait()
+		m.finishSplit()
+		return
+	}
 	// Each surviving disk, and an empty one, must end with the acknowledged state.
 	for _, fs := range []linkLockedFS{newDisk(t), m.processes[0].fs.copySynced(), m.processes[1].fs.copySynced(), m.processes[2].fs.copySynced()} {
 		p := startProcess(t, m.newConfig(m.bucket, fs))
-		current := p.waitUntilOwner(t)
-		for number, expected := range m.isSaved {
-			_, isSaved, err := current.store.Get(newKey(number))
-			require.NoError(t, err)
-			require.Equal(t, expected, isSaved, "key %d", number)
-		}
-		version, err := m.readLedgerVersion(current)
-		require.NoError(t, err)
-		require.GreaterOrEqual(t, version, m.ledgerVersion)
+		m.checkContent(p.waitUntilOwner(t), keyspace.Prefix{})
 		p.stop()
 	}
-	require.Greater(t, m.acknowledgedKeys, minAcknowledgedKeys)
-	t.Logf("%d calls acknowledged by %d owners", m.acknowledgedKeys, len(m.owners))
+}
+
+// checkContent checks that current has the acknowledged state of the keys in scope.
+func (m *model) checkContent(current *term, scope keyspace.Prefix) {
+	for number, expected := range m.isSaved {
+		if scope.Contains(keyspace.Locate(newKey(number))) {
+			_, isSaved, err := current.store.Get(newKey(number))
+			require.NoError(m.t, err)
+			require.Equal(m.t, expected, isSaved, "key %d", number)
+		}
+	}
+	version, err := m.readLedgerVersion(current)
+	require.NoError(m.t, err)
+	require.GreaterOrEqual(m.t, version, m.ledgerVersion)
 }

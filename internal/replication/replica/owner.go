@@ -35,6 +35,8 @@ type Owner struct {
 	staleVersion atomic.Pointer[ownership.Version]
 	// hasFullDisk is entry.HasFullDisk.
 	hasFullDisk atomic.Bool
+	// firstUncopiedIndex is 0 unless a split runs. No entry from there on is pruned.
+	firstUncopiedIndex atomic.Uint64
 
 	// renewedAt is when the last confirmed entry was first sent.
 	renewedAt atomic.Pointer[time.Time]
@@ -113,7 +115,9 @@ func (o *Owner) getRemainingLease() time.Duration {
 // Close releases the lease if it is still held, and only then waits for the keystore to close. No call may be in progress.
 func (o *Owner) Close() error {
 	o.replica.updateStatus(func(status *Status) { status.Keys = o.store.Usage().Keys })
-	if o.CheckLease() != nil {
+	if errors.Is(context.Cause(o.ctx), errSplit) {
+		o.replica.setRole(RoleWaiting, nil)
+	} else if o.CheckLease() != nil {
 		o.replica.hasReadError = errors.Is(context.Cause(o.ctx), keystore.ErrBadSector)
 		o.replica.setRole(RoleWaiting, context.Cause(o.ctx))
 	} else {
@@ -146,6 +150,11 @@ func (o *Owner) appendState(entries map[string][]byte) (map[string][]byte, error
 
 // appendEntry returns nil once the bucket has the entry. It retries for as long as the lease lasts.
 func (o *Owner) appendEntry(kind entryKind, body []byte) error {
+	return o.appendPreparedEntry(kind, body, func(*entry) error { return nil })
+}
+
+// appendPreparedEntry is appendEntry that first passes the entry to prepare, and writes nothing if that fails.
+func (o *Owner) appendPreparedEntry(kind entryKind, body []byte, prepare func(*entry) error) error {
 	select {
 	case o.lock <- struct{}{}:
 		defer func() { <-o.lock }()
@@ -156,11 +165,17 @@ func (o *Owner) appendEntry(kind entryKind, body []byte) error {
 	}
 	next, sentAt := o.replica.newEntry(*o.tail.Load(), kind, body), time.Now()
 	next.StaleVersion, next.HasFullDisk = o.staleVersion.Load(), o.hasFullDisk.Load()
+	if err := prepare(&next); err != nil {
+		return err
+	}
 	for o.ctx.Err() == nil {
 		switch err := o.replica.writeEntry(o.ctx, o.history, next); {
 		case err == nil:
-			if kind == kindRelease {
+			switch kind {
+			case kindRelease:
 				o.abort(errors.New("it has released the lease"))
+			case kindSplit:
+				o.abort(errSplit)
 			}
 			o.tail.Store(&next.position)
 			o.renewedAt.Store(&sentAt)

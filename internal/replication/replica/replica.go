@@ -6,6 +6,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -50,6 +51,8 @@ type Config struct {
 	WaitForDownload func(ctx context.Context, byteCount int) error
 	// OnRoleChange, unless nil, is called after Status.Role has changed. It must not block.
 	OnRoleChange func()
+	// Split is set for a shard of a cluster.
+	Split SplitHooks
 
 	// limits replaces defaultLimits in tests.
 	limits limits
@@ -189,13 +192,19 @@ func (r *Replica) getPollPeriod() time.Duration { return min(r.config.Lease/15, 
 
 // Acquire opens the keystore, keeps it up to date until the ClaimPolicy allows it to take the lease, and then does.
 // The owner's keystore has every commit of the bucket. Acquire fails only if ctx ends, or with ErrRefused.
+// For a shard that has been split it calls SplitHooks.OnSplit, and waits for the end of ctx.
 func (r *Replica) Acquire(ctx context.Context) (*Owner, error) {
 	var fullDiskDelay time.Duration
 	for {
 		owner, err := r.tryAcquire(ctx)
 		switch {
+		case errors.Is(err, ErrRefused) && r.hasBeenSplit(ctx):
+			// The pruning after a split can look like a bucket that has lost entries.
 		case err == nil || errors.Is(err, ErrRefused):
 			return owner, err
+		case errors.Is(err, errSplit):
+			r.setRole(RoleWaiting, nil)
+			<-ctx.Done()
 		case errors.Is(err, errSeedLost):
 			continue
 		case errors.Is(err, errNotSeeded):
@@ -235,7 +244,9 @@ func (r *Replica) tryAcquire(ctx context.Context) (*Owner, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.hasSeenHistory = true
+	if r.hasSeenHistory = true; current.Children != nil {
+		return nil, cmp.Or(r.finishSplit(ctx, current, current.Children), errSplit)
+	}
 	f := &follower{Replica: r, history: current}
 	defer f.closeStore()
 	if err := f.openDisk(ctx); err != nil {

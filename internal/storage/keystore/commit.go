@@ -288,8 +288,8 @@ func (c *committer) publishCommit(group *commit) error {
 	return c.reportLogOutcome(err)
 }
 
-// appendCommit writes changes to the prepared log, and then publishes next, which includes them.
-func (c *committer) appendCommit(next memtable.View, changes memtable.SortedRun) error {
+// newBatch returns the operations of changes.
+func newBatch(changes memtable.SortedRun) *commitlog.Batch {
 	batch := commitlog.NewBatch(changes.Len(), len(changes.Data))
 	for index, e := range changes.Entries {
 		kind := commitlog.Put
@@ -298,6 +298,12 @@ func (c *committer) appendCommit(next memtable.View, changes memtable.SortedRun)
 		}
 		batch.Add(kind, changes.GetRow(index))
 	}
+	return batch
+}
+
+// appendCommit writes changes to the prepared log, and then publishes next, which includes them.
+func (c *committer) appendCommit(next memtable.View, changes memtable.SortedRun) error {
+	batch := newBatch(changes)
 	c.markFormat(batch, changes)
 	c.setSyncing(true)
 	err := c.writeCommit(next.Sequence, batch)

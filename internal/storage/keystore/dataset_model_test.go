@@ -148,7 +148,9 @@ func (m *datasetModel) openDisk(disk *faultyDisk) {
 func (m *datasetModel) drawKeys(limit int) [][]byte {
 	keys := make([][]byte, 1+m.random.IntN(limit))
 	for index := range keys {
-		keys[index] = getSkewedKeys()[m.random.IntN(1+m.random.IntN(1+m.random.IntN(400)))]
+		for keys[index] == nil || !m.store.scope.Contains(keyspace.Locate(keys[index])) {
+			keys[index] = getSkewedKeys()[m.random.IntN(1+m.random.IntN(1+m.random.IntN(400)))]
+		}
 	}
 	return keys
 }
@@ -343,11 +345,12 @@ func (m *datasetModel) checkNothingLeaks() {
 		_, err := m.store.Catalog().RemoveDataset(m.t.Context(), name)
 		require.NoError(m.t, err)
 	}
-	_, err := m.store.Catalog().Allow(m.t.Context(), getSkewedKeys()[:400], catalog.DenialOptions{})
+	keys := slices.DeleteFunc(slices.Clone(getSkewedKeys()[:400]), func(key []byte) bool { return !m.store.scope.Contains(keyspace.Locate(key)) })
+	_, err := m.store.Catalog().Allow(m.t.Context(), keys, catalog.DenialOptions{})
 	require.NoError(m.t, err)
 	require.Equal(m.t, reference{plain: m.expected.plain}.describe(), readCatalogState(m.t, m.store))
 	for index := range base.Partition(base.PartitionCount) {
-		rows, err := readCatalog(m.store, wholeLayout.GetRange(index), nil)
+		rows, err := readCatalog(m.store, m.store.layout.GetRange(index), nil)
 		require.NoError(m.t, err)
 		require.Zero(m.t, rows.Len(), "catalog rows remain in partition %d", index)
 	}

@@ -36,7 +36,7 @@ func (d *difference) addManifest(ctx context.Context, c *Catalog, dataset record
 		if err = cmp.Or(err, ctx.Err()); err != nil || rows.Len() != 1 {
 			return err
 		}
-		if keys, _ = appendChunkKeys(keys[:0], rows.Key(0)[prefixSize:]); keys[0].isPositionOnly {
+		if keys, _ = appendChunkKeys(keys[:0], rows.Key(0)[prefixSize:]); len(keys) > 0 && keys[0].isPositionOnly {
 			return nil
 		}
 		for _, key := range keys {
