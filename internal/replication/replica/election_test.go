@@ -64,11 +64,12 @@ func TestStandbyWithLaterWitnessReplacesStaleOwner(t *testing.T) {
 }
 
 func TestOwnerWithFailingDiskGivesUpLease(t *testing.T) {
-	for _, failure := range []error{syscall.EIO, syscall.ENOSPC} {
+	for index, failure := range []error{syscall.EIO, syscall.ENOSPC, syscall.EIO, syscall.ENOSPC} {
+		failingKind := []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite}[index/2]
 		synctest.Test(t, func(t *testing.T) {
 			var isFailing atomic.Bool
 			fs := errorfs.Wrap(newDisk(t), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-				if isFailing.Load() && (operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpFileWrite) && !strings.Contains(operation.Path, "tables") {
+				if isFailing.Load() && operation.Kind == failingKind && !strings.Contains(operation.Path, "tables") {
 					return failure
 				}
 				return nil
@@ -80,7 +81,7 @@ func TestOwnerWithFailingDiskGivesUpLease(t *testing.T) {
 			defer store.Close()
 			isFailing.Store(true)
 			time.Sleep(DefaultLease)
-			require.Equal(t, errors.Is(failure, syscall.EIO), owner.CheckLease() != nil, "%v", failure)
+			require.Equal(t, errors.Is(failure, syscall.EIO), owner.CheckLease() != nil, "%v in operations of kind %d", failure, failingKind)
 		})
 	}
 }

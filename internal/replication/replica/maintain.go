@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
@@ -19,6 +21,8 @@ const (
 	storeBytesPerLogByte = 8
 	// leasesPerHistoryCheck is the period of the check that the bucket was not emptied, in leases.
 	leasesPerHistoryCheck = 4
+	// probeFile exists for a moment during each check of the disk.
+	probeFile = "probe.tmp"
 )
 
 // startMaintenance starts the snapshots, the pruning and the checks.
@@ -32,7 +36,7 @@ func (o *Owner) runChecks(ctx context.Context, store *keystore.Store) {
 	lease := o.replica.config.Lease
 	for checkedAt := time.Now(); sleep(ctx, lease/3); {
 		// A full disk still takes removes, and its earlier position stays valid.
-		if err := store.WriteState(nil); err != nil && !durable.IsFull(err) && !errors.Is(err, keystore.ErrClosed) {
+		if err := cmp.Or(store.WriteState(nil), o.replica.checkFileCreation()); err != nil && !durable.IsFull(err) && !errors.Is(err, keystore.ErrClosed) {
 			o.abort(err)
 		} else if err == nil && !store.Usage().Overloaded {
 			o.hasFullDisk.Store(false)
@@ -44,6 +48,16 @@ func (o *Owner) runChecks(ctx context.Context, store *keystore.Store) {
 			}
 		}
 	}
+}
+
+// checkFileCreation fails if the disk creates no file. An idle keystore only appends, and would notice that at a later flush.
+func (r *Replica) checkFileCreation() error {
+	directory := r.config.Directory
+	file, err := directory.FS.Create(directory.Join(probeFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), directory.FS.Remove(directory.Join(probeFile)))
 }
 
 func (o *Owner) runSnapshots(ctx context.Context, store *keystore.Store) {

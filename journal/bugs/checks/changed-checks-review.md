@@ -120,4 +120,4 @@ Model-checked by a tester who wrote none of them.
 | `TestRemovalCancelsEarlierWrites`, `TestInputIsReadAtMostOneBatchAhead`, `TestBadSectorDoesNotStopFlushes` | As strict or stricter, by reading |
 | The script of STORE-2 | Its set-up expects the dataset's name in one table, and it is now in two. A copy that damages either is as strict |
 | `TestDamagedBlockCostsOnlyItsKeys` | **Slightly weaker.** In the compaction case the forced flush runs the salvage itself |
-| `TestOwnerWithFailingDiskGivesUpLease` | **Weaker.** It now fails writes too, because a promoted store creates no file. An idle owner that only cannot create files keeps its lease |
+| `TestOwnerWithFailingDiskGivesUpLease` | **Weaker.** It now fails writes too, because a promoted store creates no file. An idle owner that only cannot create files kept its lease. Since restored: the owner creates a file at each check, and the test fails creations and writes separately |
