@@ -47,6 +47,8 @@ type ShardOptions struct {
 	Serve func(context.Context, *Node) error
 	// OnChange, unless nil, is called after ShardStatus.Role may have changed. It must not block.
 	OnChange func(ShardStatus)
+	// Split is set for a shard of a cluster.
+	Split SplitHooks
 }
 
 // ShardStatus describes a Shard. Its Role is RoleOwner only while GetNode succeeds.
@@ -81,9 +83,13 @@ type Shard struct {
 // term is one period in which a Shard holds the lease.
 type term struct {
 	owner *replica.Owner
-	end   context.CancelFunc
+	// ctx ends with end.
+	ctx context.Context
+	end context.CancelFunc
 	// node is nil until it is prepared, and once it starts to close. Shard.mutex guards it.
 	node *Node
+	// beforeRelease, unless nil, runs once node has closed. It is set only while there is a node.
+	beforeRelease func()
 }
 
 // StartShard follows the bucket into config.DataDir in the background. The caller locks that
@@ -96,7 +102,7 @@ func StartShard(config Config, options Options, shardOptions ShardOptions) *Shar
 	directory := durable.Directory{FS: options.FS, Path: config.DataDir}
 	replicaConfig := replica.Config{
 		Bucket: shardOptions.Bucket, Cluster: shardOptions.Cluster, Lease: shardOptions.Lease, Directory: directory, Logger: config.Logger,
-		PeerID: options.getPeerID().String(), OnRoleChange: s.notifyChange, WaitForDownload: s.waitForDownload,
+		PeerID: options.getPeerID().String(), OnRoleChange: s.notifyChange, WaitForDownload: s.waitForDownload, Split: shardOptions.Split,
 	}
 	err := s.validate()
 	if err == nil {
@@ -149,7 +155,7 @@ func (s *Shard) run(ctx context.Context) error {
 // runTerm runs a node until the term ends, and then gives up the lease. Errors after the loss of the lease are its consequence, and are not returned.
 func (s *Shard) runTerm(ctx context.Context, owner *replica.Owner) error {
 	ctx, end := context.WithCancel(ctx)
-	current := &term{owner: owner, end: end}
+	current := &term{owner: owner, ctx: ctx, end: end}
 	var workers sync.WaitGroup
 	workers.Go(func() {
 		<-owner.Done()
@@ -157,6 +163,9 @@ func (s *Shard) runTerm(ctx context.Context, owner *replica.Owner) error {
 	})
 	s.update(func() { s.term = current })
 	err := s.runNode(ctx, current)
+	if current.beforeRelease != nil {
+		current.beforeRelease()
+	}
 	isLeaseLost := owner.CheckLease() != nil
 	err = errors.Join(err, owner.Close())
 	workers.Wait()

@@ -3,7 +3,9 @@ package node_test
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +17,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/node"
+	"github.com/keysweep/keysweep/internal/replication/bucket"
 	"github.com/keysweep/keysweep/internal/replication/bucket/buckettest"
 	"github.com/keysweep/keysweep/internal/replication/replica"
 )
@@ -37,18 +40,22 @@ func newShardFixture(t testing.TB, config node.Config) *shardFixture {
 }
 
 func (f *shardFixture) startShard(t testing.TB, options node.ShardOptions) *node.Shard {
-	h, err := libp2p.New(libp2p.Identity(f.identity), libp2p.ListenAddrStrings("/ip4/127.0.0.1/tcp/0"))
-	require.NoError(t, err)
-	t.Cleanup(func() { h.Close() })
-	f.config.DataDir = t.TempDir() + "/shard"
 	options.Bucket = buckettest.Link{Target: &f.objects, Intercept: func(_ context.Context, send func() error) error {
 		time.Sleep(f.latency)
 		return send()
 	}}
+	return f.startShardAt(t, t.TempDir()+"/shard", shardScope, options)
+}
+
+func (f *shardFixture) startShardAt(t testing.TB, directory string, scope keyspace.Prefix, options node.ShardOptions) *node.Shard {
+	h, err := libp2p.New(libp2p.Identity(f.identity), libp2p.ListenAddrStrings("/ip4/127.0.0.1/tcp/0"))
+	require.NoError(t, err)
+	t.Cleanup(func() { h.Close() })
+	f.config.DataDir = directory
 	if options.Lease == 0 {
 		options.Lease = replica.DefaultLease
 	}
-	shard := node.StartShard(f.config, node.Options{Host: h, Scope: shardScope, Resources: startResources(t, f.config.GetLimits())}, options)
+	shard := node.StartShard(f.config, node.Options{Host: h, Scope: scope, Resources: startResources(t, f.config.GetLimits())}, options)
 	t.Cleanup(func() { require.NoError(t, shard.Close()) })
 	return shard
 }
@@ -96,6 +103,44 @@ func TestShardMovesWithItsKeysAndLedger(t *testing.T) {
 		require.Less(t, current.Stats().Totals.Records, uint64(10), "the ledger was lost")
 		source, target = target, source
 	}
+}
+
+func TestSplitShardsSendAndDeleteNoRecord(t *testing.T) {
+	server, config := startBatchServer(t, 10_000)
+	fixture, keys, directory := newShardFixture(t, config), generateShardKeys(t, 2000), t.TempDir()
+	saved, later := keys[:1900], keys[1900:]
+	openChild := func(scope keyspace.Prefix) bucket.Bucket {
+		return bucket.WithPrefix(&fixture.objects, scope.String()+"/")
+	}
+	var scopes []keyspace.Prefix
+	parent := fixture.startShard(t, node.ShardOptions{Cluster: "cluster", Split: node.SplitHooks{
+		OpenChild: openChild, OnSplit: func(_ context.Context, children []keyspace.Prefix) error { scopes = children; return nil },
+	}})
+	provide := func(announcer *node.Node, keys []multihash.Multihash) {
+		require.NoError(t, announcer.Provide(t.Context(), keys...))
+		waitUntil(t, func() bool {
+			counts, err := announcer.CountFindable(t.Context(), keys)
+			return err == nil && counts.Findable == int64(len(keys)) && announcer.Stats().Backlog.Peers == 0
+		})
+	}
+	provide(waitForNode(t, parent), saved[:1000])
+	// These keys and their acknowledgements reach the children through the parent's log.
+	provideRest := sync.OnceFunc(func() { provide(waitForNode(t, parent), saved[1000:]) })
+	require.NoError(t, parent.Split(t.Context(), node.SplitOptions{Directory: directory, BitCount: 1, IsBusy: func() bool { provideRest(); return false }, OnCommit: func() {}}))
+	require.NoError(t, parent.Close())
+	require.Len(t, scopes, 2)
+	for _, scope := range scopes {
+		child := waitForNode(t, fixture.startShardAt(t, filepath.Join(directory, scope.String()), scope, node.ShardOptions{Cluster: "cluster", Bucket: openChild(scope)}))
+		require.ElementsMatch(t, selectScope(saved, scope), listKeys(t, child))
+		provide(child, selectScope(later, scope))
+		require.Less(t, child.Stats().Totals.Records, uint64(2*len(later)), "the ledger was lost")
+		// A renewal at a batch peer deletes the records that the keystore lacks.
+		previousCount := server.Usage().Records
+		require.NoError(t, child.Remove(t.Context(), selectScope(saved, scope)[0]))
+		require.NoError(t, child.ResendAll(t.Context()))
+		waitUntil(t, func() bool { return server.Usage().Records < previousCount })
+	}
+	require.EqualValues(t, len(keys)-len(scopes), server.Usage().Records)
 }
 
 func TestShardServesAndSendsOnlyAfterPrepare(t *testing.T) {

@@ -113,10 +113,10 @@ func registerProviders(ctx context.Context, config Config) (providers []registry
 	}
 }
 
-// visitAdopted calls visit for each of providers, which are those of config, that has an AdoptedBucket.
+// visitAdopted calls visit for each of providers, which are those of config, whose only shard is in an AdoptedBucket.
 func visitAdopted(config Config, providers []registry.Provider, visit func(registry.Provider, bucket.Bucket) error) error {
 	for index, provider := range providers {
-		if objects := config.Cluster.Providers[index].AdoptedBucket; objects != nil {
+		if objects := config.Cluster.Providers[index].AdoptedBucket; objects != nil && len(provider.Shards) == 1 {
 			if err := visit(provider, objects); err != nil {
 				return fmt.Errorf("provider %q: adopt: %w", provider.Name, err)
 			}

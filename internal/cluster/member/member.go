@@ -46,7 +46,7 @@ type Provider struct {
 	// Config.DataDir is the member's data directory. Options has Resources and FS, and no Scope.
 	Config  node.Config
 	Options node.Options
-	// AdoptedBucket holds the only shard if Provider.IsAdopted is set.
+	// AdoptedBucket holds the shard of the whole keyspace if Provider.IsAdopted is set.
 	AdoptedBucket bucket.Bucket
 }
 
@@ -76,6 +76,12 @@ type Member struct {
 	denials   *denials.Log
 	shards    *shardSet
 	reports   *reportCollector
+	layouts   *layoutCache
+	splitter  *splitter
+	prober    *prober
+	// These belong to the rounds. connectedAt is the last in which the member was not isolated.
+	failures                    failureDetector
+	registryReadAt, connectedAt time.Time
 
 	phase atomic.Value
 	// changed starts the next round early, and joined is closed after the first.
@@ -101,8 +107,11 @@ func New(config Config) (*Member, error) {
 	m.router = router.New(router.Config{
 		Member: m, Address: config.Address, Peers: m.peers, Bucket: config.Bucket, Denials: m.denials, FailoverTimeout: config.Lease + failoverMargin,
 	}, m.server)
-	m.shards = newShardSet(config, m.denials, m.router, m.notifyChange)
-	m.reports = &reportCollector{member: m}
+	m.layouts = newLayoutCache(config, m.notifyChange)
+	m.shards = newShardSet(config, m.layouts, m.denials, m.router, m.notifyChange)
+	m.reports, m.splitter, m.prober = &reportCollector{member: m}, &splitter{shards: m.shards}, &prober{member: m}
+	m.failures = failureDetector{lease: config.Lease, failedAt: map[registry.ShardID]time.Time{}}
+	pingMethod.Handle(m.server, func(context.Context, bool) (bool, error) { return true, nil })
 	reportMethod.Handle(m.server, func(_ context.Context, request reportRequest) ([]byte, error) { return m.reports.encodeOwn(request) })
 	inviteMethod.Handle(m.server, m.acceptInvitation)
 	drainMethod.Handle(m.server, m.startDraining)
@@ -127,10 +136,7 @@ func (m *Member) GetView() membership.View { return m.tracker.GetView() }
 
 // GetLayout returns the current shards of a configured provider, and nil for any other. A split only ever divides them.
 func (m *Member) GetLayout(provider string) registry.Layout {
-	if index := slices.IndexFunc(m.config.Providers, func(other Provider) bool { return other.Name == provider }); index >= 0 {
-		return m.config.Providers[index].Shards
-	}
-	return nil
+	return m.layouts.get().providers[provider].Shards
 }
 
 // GetNode implements router.Member.
@@ -162,12 +168,17 @@ func (m *Member) Run(ctx context.Context, listener net.Listener, beforeExit func
 		m.watchDenials(ctx)
 		return nil
 	})
+	group.Go(func() error {
+		m.prober.run(ctx)
+		return nil
+	})
 	err := m.shards.startStored()
 	if err == nil {
 		err = m.runRounds(ctx, m.reconcile)
 	}
 	stop()
 	m.handOvers.Wait()
+	m.splitter.workers.Wait()
 	m.phase.Store(membership.Leaving)
 	if !errors.Is(err, membership.ErrAddressInUse) {
 		// The heartbeats go on, so that the view stays current.
@@ -234,6 +245,14 @@ func (m *Member) poll(ctx context.Context) error {
 	}
 	logAbsent(m.config.Logger, "member joined", m.GetView(), before)
 	logAbsent(m.config.Logger, "member left", before, m.GetView())
+	// A member that has changed the registry may fail before its next heartbeat.
+	isOutdated := func(other membership.Heartbeat) bool { return other.RegistryVersion > m.layouts.get().version }
+	if time.Since(m.registryReadAt) >= m.config.Lease || slices.ContainsFunc(m.GetView(), isOutdated) {
+		if err := m.layouts.refresh(ctx); err != nil {
+			return fmt.Errorf("read the providers: %w", err)
+		}
+		m.registryReadAt = time.Now()
+	}
 	return nil
 }
 
@@ -250,6 +269,7 @@ func (m *Member) buildHeartbeat() membership.Heartbeat {
 	heartbeat := membership.Heartbeat{
 		Address: m.config.Address, PublicKey: m.identity.PublicKey, Version: m.config.Version, Zone: m.config.Zone, Weight: m.config.Weight,
 		Phase: m.phase.Load().(membership.Phase), Shards: map[registry.ShardID]membership.Holding{},
+		FailingShards: m.failures.listFailing(), Unreachable: m.prober.listUnreachable(), RegistryVersion: m.layouts.get().version, Uptime: time.Since(m.startedAt),
 	}
 	for _, provider := range m.config.Providers {
 		heartbeat.Providers = append(heartbeat.Providers, provider.Name)

@@ -26,48 +26,92 @@ var errShardStopped = errors.New("a shard needs an operator")
 
 // reconcile takes the member's next step toward the placement, for each shard.
 func (m *Member) reconcile(ctx context.Context) error {
-	view := m.GetView()
-	plans := view.Place(m.shards.ids)
-	var restoringKeys int64
-	for _, plan := range plans {
-		if plan.Holders[m.config.Address] == placement.Restoring {
-			restoringKeys += plan.Keys
-		}
-	}
-	for _, id := range m.shards.ids {
-		plan, held := plans[id], m.shards.find(id)
-		action, policy := plan.Decide(plan.Shard, m.config.Address), node.ClaimOnExpiry
-		if action == placement.Claim && !isOwnedByOther(view, id, m.config.Address) {
-			policy = node.ClaimWhenFree
-		} else if plan.Holders[m.config.Address] < placement.CaughtUp {
-			policy = node.ClaimNever // It would otherwise compete to seed a new shard.
-		}
-		if held == nil {
-			if action != placement.Drop && (policy == node.ClaimWhenFree || restoringKeys < maxRestoringKeys) {
-				m.shards.start(id, policy)
-				restoringKeys += plan.Keys
-			}
-			continue
-		}
+	view, current, copies := m.GetView(), m.layouts.get(), map[registry.ShardID]observedCopy{}
+	for id, held := range m.shards.list() {
 		select {
 		case <-held.Done():
 			return errShardStopped
 		default:
 		}
-		held.setPolicy(policy)
-		// A move would fail a running sync, or the upload of a large dataset.
-		if action == placement.HandOver && !held.term.Load().IsSyncing() && !held.term.Load().IsStreaming() {
-			target, _ := view.Find(plan.Owner)
-			m.startHandOver(ctx, id, held, []membership.Heartbeat{target})
+		if current.contains(id) {
+			copies[id] = observedCopy{held.describe().State, held.GetStatus()}
+		} else {
+			m.shards.drop(id) // It has been split.
 		}
-		// The delay keeps a copy through the views that differ during a move.
-		if action != placement.Drop {
+	}
+	m.failures.observe(copies)
+	plans, isIsolated := view.Place(current.ids), slices.Contains(view.ListIsolated(), m.config.Address)
+	if !isIsolated {
+		m.connectedAt = time.Now()
+	}
+	var restoringKeys int64
+	for _, plan := range plans {
+		if plan.Holders[m.config.Address] == placement.Restoring && !slices.Contains(plan.Failing, m.config.Address) {
+			restoringKeys += plan.Keys
+		}
+	}
+	for _, id := range current.ids {
+		plan, held := plans[id], m.shards.find(id)
+		action, policy := plan.Decide(plan.Shard, m.config.Address), node.ClaimOnExpiry
+		if action == placement.Claim && !isOwnedByOther(view, id, m.config.Address) {
+			policy = node.ClaimWhenFree
+		} else if copies[id].state < placement.CaughtUp {
+			policy = node.ClaimNever // It would otherwise compete to seed a new shard.
+		}
+		switch _, isBuilt := m.shards.built.Load(id); {
+		case held == nil && isBuilt:
+			// No other member has a copy of the result of a split.
+			if m.shards.start(id, node.ClaimWhenFree); m.shards.find(id) != nil {
+				m.shards.built.Delete(id)
+				m.shards.find(id).pinPolicy(node.ClaimWhenFree, m.config.Lease/3)
+			}
+		case held == nil:
+			if action != placement.Drop && (policy == node.ClaimWhenFree || restoringKeys < maxRestoringKeys) {
+				m.shards.start(id, policy)
+				restoringKeys += plan.Keys
+			}
+		case isIsolated:
+			// The member keeps its copies for the end of the partition. Its successor learns of the release from the bucket.
 			held.neededAt = time.Now()
-		} else if time.Since(held.neededAt) > m.config.Lease/3 {
-			m.shards.drop(id)
+			hasSuccessor := plan.Holders[plan.FindClaimant(plan.Shard)] == placement.CaughtUp
+			// The first member to report a partition appears isolated until the others have done so.
+			if held.setPolicy(policy); copies[id].state == placement.Owning && hasSuccessor && time.Since(m.connectedAt) > m.config.Lease/5 {
+				m.startRelease(ctx, id, held)
+			}
+		default:
+			held.setPolicy(policy)
+			m.reconcileCopy(ctx, id, held, plan, action)
 		}
 	}
 	return nil
+}
+
+// reconcileCopy moves, splits or drops a shard of which the member has a copy.
+func (m *Member) reconcileCopy(ctx context.Context, id registry.ShardID, held *heldShard, plan membership.Plan, action placement.Action) {
+	isSettledOwner := plan.Owner == m.config.Address && plan.Holders[plan.Owner] == placement.Owning
+	if missingBits := m.layouts.get().countMissingBits(id); missingBits > 0 && isSettledOwner && !held.isHandingOver.Load() {
+		m.splitter.start(ctx, id, held, missingBits)
+	} else if action == placement.HandOver && !held.isBusy() && !m.splitter.isSplitting(id) {
+		target, _ := m.GetView().Find(plan.Owner)
+		m.startHandOver(ctx, id, held, []membership.Heartbeat{target})
+	}
+	// The delay keeps a copy through the views that differ during a move.
+	if action != placement.Drop {
+		held.neededAt = time.Now()
+	} else if time.Since(held.neededAt) > m.config.Lease/3 {
+		m.shards.drop(id)
+	}
+}
+
+// startRelease releases the shard in the background, to a successor that the member cannot call.
+func (m *Member) startRelease(ctx context.Context, id registry.ShardID, held *heldShard) {
+	if held.isHandingOver.CompareAndSwap(false, true) {
+		m.config.Logger.Warn("releasing a shard, because the member is cut off from the others", "shard", id)
+		m.handOvers.Go(func() {
+			defer held.isHandingOver.Store(false)
+			_ = held.Release(ctx) // It fails only when the member stops.
+		})
+	}
 }
 
 // isOwnedByOther reports whether a member other than the one at address owns the shard. That member chooses its successor.

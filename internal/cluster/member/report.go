@@ -37,6 +37,9 @@ type shardReport struct {
 	// Stats is nil unless the member owns the shard.
 	Stats   *node.Stats
 	Regions []node.RegionStats
+	// IsSplitting tells that the member is splitting the shard, and SplitError why its last attempt has failed.
+	IsSplitting bool
+	SplitError  string
 }
 
 // memberReport is one member's answer, or the error in its place.
@@ -101,6 +104,11 @@ func (c *reportCollector) buildOwn(request reportRequest) (reports []shardReport
 			continue
 		}
 		report := shardReport{ID: id, Status: held.GetStatus()}
+		if split := c.member.splitter.current.Load(); split != nil && split.id == id {
+			if report.IsSplitting = split.err == nil; split.err != nil {
+				report.SplitError = split.err.Error()
+			}
+		}
 		if owned, err := held.GetNode(); err == nil && request.WithRegions {
 			report.Regions = owned.Regions()
 		} else if err == nil && request.Provider != "" {

@@ -1,7 +1,6 @@
 package member
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,7 +23,6 @@ import (
 	"github.com/keysweep/keysweep/internal/cluster/registry"
 	"github.com/keysweep/keysweep/internal/cluster/router"
 	"github.com/keysweep/keysweep/internal/cluster/shardsync"
-	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/node"
 )
 
@@ -99,43 +98,52 @@ func (h *heldShard) setPolicy(policy node.ClaimPolicy) {
 	}
 }
 
-// shardSpec is what a shard is started with.
-type shardSpec struct {
-	provider *Provider
-	scope    keyspace.Prefix
+// isBusy reports whether the end of the term would fail a running sync, or the upload of a large dataset.
+func (h *heldShard) isBusy() bool {
+	current := h.term.Load()
+	return current.IsSyncing() || current.IsStreaming()
 }
 
-func (s shardSpec) getDirectory(id registry.ShardID) (vfs.FS, string) {
-	fs := s.provider.Options.FS
-	return fs, fs.PathJoin(s.provider.Config.DataDir, ShardsDirectory, string(id))
-}
-
-// shardSet owns the copies that a member holds, and their directories. Only find and list may be called concurrently.
+// shardSet owns the copies that a member holds, and their directories. Only the rounds start and drop them.
 type shardSet struct {
 	config   Config
+	layouts  *layoutCache
 	denials  *denials.Log
 	router   *router.Router
 	onChange func()
-	// specs has every shard of the member's providers, and ids its keys in order.
-	specs map[registry.ShardID]shardSpec
-	ids   []registry.ShardID
 	// held is replaced at each change.
 	held atomic.Pointer[map[registry.ShardID]*heldShard]
-	// dropping has the ID of each deletion in drops.
-	dropping sync.Map
-	drops    sync.WaitGroup
+	// reserved has the ID of each shard whose directory is being deleted or built, and built each that a split has left on the disk.
+	reserved, built sync.Map
+	drops           sync.WaitGroup
 }
 
-func newShardSet(config Config, log *denials.Log, calls *router.Router, onChange func()) *shardSet {
-	s := &shardSet{config: config, denials: log, router: calls, onChange: onChange, specs: map[registry.ShardID]shardSpec{}}
-	for index, provider := range config.Providers {
-		for _, scope := range provider.Shards {
-			s.specs[registry.NewShardID(provider.Name, scope)] = shardSpec{&config.Providers[index], scope}
-		}
-	}
-	s.ids = slices.Sorted(maps.Keys(s.specs))
+func newShardSet(config Config, layouts *layoutCache, log *denials.Log, calls *router.Router, onChange func()) *shardSet {
+	s := &shardSet{config: config, layouts: layouts, denials: log, router: calls, onChange: onChange}
 	s.held.Store(&map[registry.ShardID]*heldShard{})
 	return s
+}
+
+func (s *shardSet) findProvider(id registry.ShardID) *Provider {
+	return &s.config.Providers[slices.IndexFunc(s.config.Providers, func(provider Provider) bool { return provider.Name == id.GetProvider() })]
+}
+
+func (s *shardSet) getDirectory(id registry.ShardID) (vfs.FS, string) {
+	provider := s.findProvider(id)
+	return provider.Options.FS, provider.Options.FS.PathJoin(provider.Config.DataDir, ShardsDirectory, string(id))
+}
+
+// reserve makes start do nothing for ids until release is first called.
+func (s *shardSet) reserve(ids ...registry.ShardID) (release func()) {
+	for _, id := range ids {
+		s.reserved.Store(id, true)
+	}
+	return sync.OnceFunc(func() {
+		for _, id := range ids {
+			s.reserved.Delete(id)
+		}
+		s.onChange()
+	})
 }
 
 // list returns a map that the caller must not change.
@@ -151,48 +159,58 @@ func (s *shardSet) update(change func(map[registry.ShardID]*heldShard)) {
 	s.onChange()
 }
 
-// startStored follows the shards that the disk has from an earlier run.
+// startStored follows the shards that the disk has from an earlier run, and deletes what drops and splits have left.
 func (s *shardSet) startStored() error {
-	for id, spec := range s.specs {
-		fs, directory := spec.getDirectory(id)
-		if err := fs.RemoveAll(directory + droppedSuffix); err != nil {
-			return err
+	current := s.layouts.get()
+	for _, provider := range s.config.Providers {
+		fs, directory := s.getDirectory(registry.ShardID(provider.Name))
+		names, err := fs.List(directory)
+		for _, name := range names {
+			id := registry.ShardID(provider.Name + "/" + name)
+			isShard := id == registry.NewShardID(provider.Name, id.GetPrefix())
+			if current.contains(id) {
+				s.start(id, node.ClaimNever)
+			} else if isShard && current.isReplaced(id) || strings.HasSuffix(name, droppedSuffix) || strings.HasSuffix(name, splitSuffix) {
+				err = errors.Join(err, fs.RemoveAll(fs.PathJoin(directory, name)))
+			}
 		}
-		if _, err := fs.Stat(directory); err == nil {
-			s.start(id, node.ClaimNever)
-		} else if !errors.Is(err, os.ErrNotExist) {
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
 	}
 	return nil
 }
 
-// start does nothing while an earlier copy is being deleted.
+// start does nothing while the shard is reserved.
 func (s *shardSet) start(id registry.ShardID, policy node.ClaimPolicy) {
-	if _, isDropping := s.dropping.Load(id); isDropping {
+	if _, isReserved := s.reserved.Load(id); isReserved {
 		return
 	}
-	spec := s.specs[id]
-	config, options := spec.provider.Config, spec.provider.Options
-	_, config.DataDir = spec.getDirectory(id)
-	config.Logger, options.Scope = s.config.Logger.With("shard", id), spec.scope
+	provider, scope := s.findProvider(id), id.GetPrefix()
+	config, options, isAdopted := provider.Config, provider.Options, provider.IsAdopted && scope.Length == 0
+	_, config.DataDir = s.getDirectory(id)
+	config.Logger, options.Scope = s.config.Logger.With("shard", id), scope
+	objects := registry.OpenShard(s.config.Bucket, id)
+	if isAdopted {
+		objects = provider.AdoptedBucket
+	}
 	shard := &heldShard{neededAt: time.Now()}
 	shard.Shard = node.StartShard(config, options, node.ShardOptions{
-		Bucket: cmp.Or(spec.provider.AdoptedBucket, registry.OpenShard(s.config.Bucket, id)), Cluster: spec.provider.ClusterID,
+		Bucket: objects, Cluster: provider.ClusterID, Split: s.newSplitHooks(id),
 		Lease: s.config.Lease, Claim: policy, MinCommitInterval: minCommitInterval,
 		OnChange: func(node.ShardStatus) { s.onChange() },
 		Prepare: func(ctx context.Context, opened *node.Node) error {
 			owned := node.ClusterNode{Node: opened}
 			home := datasets.NewHome(ctx, owned, s.router.NewProvider(id.GetProvider()))
-			if spec.provider.IsAdopted {
+			if isAdopted {
 				if err := denials.Import(ctx, s.denials, owned); err != nil {
 					return err
 				} else if err := home.Import(ctx, s.config.Bucket, id.GetProvider(), owned.Datasets(ctx)); err != nil {
 					return err
 				}
 			}
-			applier, err := denials.StartApplier(ctx, s.denials, owned, spec.scope)
-			shard.term.Store(&term{owned, applier, shardsync.NewRunner(ctx, owned), datasets.NewParticipant(ctx, spec.scope, owned), home})
+			applier, err := denials.StartApplier(ctx, s.denials, owned, scope)
+			shard.term.Store(&term{owned, applier, shardsync.NewRunner(ctx, owned), datasets.NewParticipant(ctx, scope, owned), home})
 			return err
 		},
 		Serve: func(ctx context.Context, _ *node.Node) error {
@@ -222,12 +240,12 @@ func repeatTask(ctx context.Context, period time.Duration, logger *slog.Logger, 
 // drop stops a copy and deletes it, in the background because that can outlast the heartbeat's timeout.
 func (s *shardSet) drop(id registry.ShardID) {
 	shard, logger := s.find(id), s.config.Logger.With("shard", id)
-	logger.Info("deleting a shard that other members hold")
-	s.dropping.Store(id, true)
+	logger.Info("deleting a copy that is no longer needed")
+	release := s.reserve(id)
 	s.update(func(held map[registry.ShardID]*heldShard) { delete(held, id) })
 	s.drops.Go(func() {
-		defer s.dropping.Delete(id)
-		fs, directory := s.specs[id].getDirectory(id)
+		defer release()
+		fs, directory := s.getDirectory(id)
 		// The disk of a shard that needs an operator may have commits that the bucket lacks.
 		err := shard.Close()
 		if err == nil {
@@ -241,16 +259,15 @@ func (s *shardSet) drop(id registry.ShardID) {
 
 // closeAll releases the leases that remain, and keeps the directories.
 func (s *shardSet) closeAll() error {
-	held, errs := s.list(), make([]error, len(s.ids))
+	held := s.list()
+	errs := make([]error, len(held))
 	var closers sync.WaitGroup
-	for index, id := range s.ids {
-		if shard := held[id]; shard != nil {
-			closers.Go(func() {
-				if err := shard.Close(); err != nil {
-					errs[index] = fmt.Errorf("shard %s: %w", id, err)
-				}
-			})
-		}
+	for index, id := range slices.Sorted(maps.Keys(held)) {
+		closers.Go(func() {
+			if err := held[id].Close(); err != nil {
+				errs[index] = fmt.Errorf("shard %s: %w", id, err)
+			}
+		})
 	}
 	closers.Wait()
 	s.drops.Wait()

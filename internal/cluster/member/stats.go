@@ -20,14 +20,16 @@ type Gateway struct {
 // Stats sums the stats of the provider's shards, and names those that it lacks. It waits for the other members for under a second.
 func (g *Gateway) Stats() node.Stats {
 	reports := g.member.reports.collect(reportRequest{Provider: g.provider.Name})
-	cluster := &node.ClusterStats{Provider: g.provider.Name, Shards: len(g.provider.Shards), MissingShards: []string{}}
+	layout := g.member.GetLayout(g.provider.Name)
+	ids := layout.ListShardIDs(g.provider.Name)
+	cluster := &node.ClusterStats{Provider: g.provider.Name, Shards: len(ids), MissingShards: []string{}}
 	seen := map[registry.ShardID]bool{}
 	var byMember [][]node.Stats
 	for _, report := range reports {
 		var owned []node.Stats
 		for _, shard := range report.shards {
-			// A shard that has moved between two reports is in both.
-			if shard.Stats != nil && !seen[shard.ID] {
+			// A shard that has moved between two reports is in both, and one that has been split is there with its children.
+			if shard.Stats != nil && !seen[shard.ID] && slices.Contains(ids, shard.ID) {
 				owned, seen[shard.ID] = append(owned, *shard.Stats), true
 			}
 		}
@@ -36,10 +38,10 @@ func (g *Gateway) Stats() node.Stats {
 		}
 	}
 	var missingShare float64
-	for index, id := range g.provider.ListShardIDs() {
+	for index, id := range ids {
 		if !seen[id] {
 			cluster.MissingShards = append(cluster.MissingShards, string(id))
-			missingShare += math.Ldexp(1, -int(g.provider.Shards[index].Length))
+			missingShare += math.Ldexp(1, -int(layout[index].Length))
 		}
 	}
 	stats := sumStats(byMember)
@@ -63,9 +65,9 @@ func (g *Gateway) Regions() (regions []node.RegionStats) {
 			}
 		}
 	}
-	for index, id := range g.provider.ListShardIDs() {
+	for _, id := range g.member.GetLayout(g.provider.Name).ListShardIDs(g.provider.Name) {
 		if byShard[id] == nil {
-			byShard[id] = []node.RegionStats{{Prefix: g.provider.Shards[index].String(), Missing: true}}
+			byShard[id] = []node.RegionStats{{Prefix: id.GetPrefix().String(), Missing: true}}
 		}
 		regions = append(regions, byShard[id]...)
 	}

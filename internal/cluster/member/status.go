@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/keysweep/keysweep/internal/cluster/membership"
@@ -15,7 +16,7 @@ type ClusterStatus struct {
 	Self string `json:"self"`
 	// BucketError is why it cannot exchange heartbeats. Members and the placement may then be outdated.
 	BucketError string `json:"bucket_error,omitempty"`
-	// Ready tells that every shard has an owner, and Settled that each also has the owner and the follower of the placement.
+	// Ready tells that every shard has an owner, and Settled that each also has the owner and the follower of the placement, and is not to be split.
 	Ready   bool          `json:"ready"`
 	Settled bool          `json:"settled"`
 	Members []Status      `json:"members"`
@@ -29,6 +30,11 @@ type Status struct {
 	Zone    string           `json:"zone"`
 	Weight  float64          `json:"weight"`
 	Phase   membership.Phase `json:"phase"`
+	// Isolated tells that the member gets no shards, because it cannot exchange calls with others. Unreachable lists those that it cannot call.
+	Isolated    bool     `json:"isolated"`
+	Unreachable []string `json:"unreachable,omitempty"`
+	// FailingShards lists the shards whose copies at the member do not catch up, or lately did not.
+	FailingShards []registry.ShardID `json:"failing_shards,omitempty"`
 	// Error is why the member has not answered. Its counts are then 0.
 	Error          string `json:"error,omitempty"`
 	OwnedShards    int    `json:"owned_shards"`
@@ -47,7 +53,16 @@ type ShardStatus struct {
 	// PlacedOwner and PlacedFollower are the members that the placement has chosen.
 	PlacedOwner    string `json:"placed_owner"`
 	PlacedFollower string `json:"placed_follower"`
+	// Split is empty, SplitPending or SplitRunning. SplitError is why the last attempt has failed.
+	Split      string `json:"split,omitempty"`
+	SplitError string `json:"split_error,omitempty"`
 }
+
+// The values of ShardStatus.Split.
+const (
+	SplitPending = "pending"
+	SplitRunning = "running"
+)
 
 // FollowerStatus describes a copy of a shard other than the owner's.
 type FollowerStatus struct {
@@ -64,13 +79,18 @@ func (m *Member) GetStatus() ClusterStatus {
 	if err := m.pollErr.Load(); err != nil {
 		status.BucketError = (*err).Error()
 	}
-	plans := m.GetView().Place(m.shards.ids)
-	for _, id := range m.shards.ids {
-		status.Shards = append(status.Shards, ShardStatus{ID: id, Followers: []FollowerStatus{}, PlacedOwner: plans[id].Owner, PlacedFollower: plans[id].Follower})
+	view, current := m.GetView(), m.layouts.get()
+	plans, isolated := view.Place(current.ids), view.ListIsolated()
+	for _, id := range current.ids {
+		shard := ShardStatus{ID: id, Followers: []FollowerStatus{}, PlacedOwner: plans[id].Owner, PlacedFollower: plans[id].Follower}
+		if current.countMissingBits(id) > 0 {
+			shard.Split = SplitPending
+		}
+		status.Shards = append(status.Shards, shard)
 	}
 	for _, report := range m.reports.collect(reportRequest{}) {
 		if report.Phase != membership.Leaving || len(report.shards) > 0 {
-			status.addMember(report, m.shards.ids)
+			status.addMember(report, current.ids, slices.Contains(isolated, report.Address))
 		}
 	}
 	for _, shard := range status.Shards {
@@ -78,14 +98,17 @@ func (m *Member) GetStatus() ClusterStatus {
 		hasFollower := plan.Follower == "" && len(shard.Followers) == 0 ||
 			len(shard.Followers) == 1 && shard.Followers[0].Member == plan.Follower && plan.Holders[plan.Follower] == placement.CaughtUp
 		status.Ready = status.Ready && shard.Owner != ""
-		status.Settled = status.Settled && status.Ready && shard.Owner == plan.Owner && hasFollower
+		status.Settled = status.Settled && status.Ready && shard.Owner == plan.Owner && hasFollower && shard.Split == "" && len(isolated) == 0
 	}
 	return status
 }
 
 // addMember adds report to s, whose Shards have the IDs ids.
-func (s *ClusterStatus) addMember(report memberReport, ids []registry.ShardID) {
-	member := Status{Address: report.Address, Version: report.Version, Zone: report.Zone, Weight: report.Weight, Phase: report.Phase}
+func (s *ClusterStatus) addMember(report memberReport, ids []registry.ShardID, isIsolated bool) {
+	member := Status{
+		Address: report.Address, Version: report.Version, Zone: report.Zone, Weight: report.Weight, Phase: report.Phase,
+		Isolated: isIsolated, Unreachable: report.Unreachable, FailingShards: report.FailingShards,
+	}
 	if report.err != nil {
 		member.Error = report.err.Error()
 	}
@@ -93,6 +116,9 @@ func (s *ClusterStatus) addMember(report memberReport, ids []registry.ShardID) {
 		shard := &ShardStatus{}
 		if index, isKnown := slices.BinarySearch(ids, held.ID); isKnown {
 			shard = &s.Shards[index]
+		}
+		if shard.SplitError = cmp.Or(held.SplitError, shard.SplitError); held.IsSplitting {
+			shard.Split = SplitRunning
 		}
 		if held.Status.Role == node.RoleOwner {
 			member.OwnedShards, member.OwnedKeys = member.OwnedShards+1, member.OwnedKeys+held.Status.Keys

@@ -181,7 +181,8 @@ func (t *Tracker) publish(ctx context.Context, ownDirectory string, own Heartbea
 
 // hasSameStates ignores the key counts, which change with every call.
 func hasSameStates(a, b Heartbeat) bool {
-	return a.Phase == b.Phase && maps.EqualFunc(a.Shards, b.Shards, func(a, b Holding) bool { return a.State == b.State })
+	return a.Phase == b.Phase && a.RegistryVersion == b.RegistryVersion && slices.Equal(a.Unreachable, b.Unreachable) && slices.Equal(a.FailingShards, b.FailingShards) &&
+		maps.EqualFunc(a.Shards, b.Shards, func(a, b Holding) bool { return a.State == b.State })
 }
 
 func formatName(memberDirectory string, sequence uint64) string {

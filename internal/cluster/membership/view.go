@@ -2,6 +2,7 @@ package membership
 
 import (
 	"slices"
+	"time"
 
 	"github.com/keysweep/keysweep/internal/cluster/placement"
 	"github.com/keysweep/keysweep/internal/cluster/registry"
@@ -37,6 +38,14 @@ type Heartbeat struct {
 	Phase     Phase                        `json:"phase"`
 	Providers []string                     `json:"providers"`
 	Shards    map[registry.ShardID]Holding `json:"shards"`
+	// FailingShards lists the shards whose copies at the member do not catch up, or lately did not.
+	FailingShards []registry.ShardID `json:"failing_shards,omitempty"`
+	// Unreachable lists the addresses of the live members that do not answer the member's calls.
+	Unreachable []string `json:"unreachable,omitempty"`
+	// RegistryVersion is the latest version of the registry that the member has read.
+	RegistryVersion int `json:"registry_version"`
+	// Uptime is the age of the member's process.
+	Uptime time.Duration `json:"uptime"`
 }
 
 // View is the last heartbeats of the live members, ordered by address. It is immutable.
@@ -63,37 +72,79 @@ func (v View) ListHolders(id registry.ShardID) (holders []Heartbeat) {
 	return holders
 }
 
+// ListIsolated returns a few members without which all others reach each other. It takes the member with the
+// most failed links first, so a partition leaves its larger side. Of two, it takes the one that the other cannot call.
+func (v View) ListIsolated() (isolated []string) {
+	for {
+		isPresent := func(address string) bool {
+			member, isLive := v.Find(address)
+			return isLive && member.Phase != Leaving && !slices.Contains(isolated, address)
+		}
+		failures, worst := map[string]int{}, ""
+		for _, member := range v {
+			for _, target := range member.Unreachable {
+				if isPresent(member.Address) && isPresent(target) {
+					failures[member.Address] += len(v)
+					failures[target] += len(v) + 1
+				}
+			}
+		}
+		if len(failures) == 0 {
+			return isolated
+		}
+		for _, member := range v {
+			if failures[member.Address] >= failures[worst] {
+				worst = member.Address
+			}
+		}
+		isolated = append(isolated, worst)
+	}
+}
+
 // Plan is the placement of one shard.
 type Plan struct {
 	placement.Shard
 	placement.Assignment
 }
 
-// Place returns the plan of each shard that a member holds or configures. A leaving member counts as lost.
+// Place returns the plan of each shard of ids, which is sorted, and of the other providers that a member holds. A leaving or isolated member counts as lost.
 func (v View) Place(ids []registry.ShardID) map[registry.ShardID]Plan {
+	isolated, isListed := v.ListIsolated(), map[string]bool{}
+	for _, id := range ids {
+		isListed[id.GetProvider()] = true
+	}
+	present := slices.DeleteFunc(slices.Clone(v), func(member Heartbeat) bool {
+		return member.Phase == Leaving || slices.Contains(isolated, member.Address)
+	})
 	var members []placement.Member
 	ids = slices.Clone(ids)
-	for _, member := range v {
-		if member.Phase != Leaving {
-			members = append(members, placement.Member{
-				Name: member.Address, Zone: member.Zone, Capacity: member.Weight, IsDraining: member.Phase == Draining, Providers: member.Providers,
-			})
-		}
+	for _, member := range present {
+		members = append(members, placement.Member{
+			Name: member.Address, Zone: member.Zone, Capacity: member.Weight, IsDraining: member.Phase == Draining, Providers: member.Providers,
+		})
 		for id := range member.Shards {
-			ids = append(ids, id)
+			if !isListed[id.GetProvider()] {
+				ids = append(ids, id)
+			}
 		}
 	}
 	slices.Sort(ids)
 	ids = slices.Compact(ids)
 	shards := make([]placement.Shard, len(ids))
 	for index, id := range ids {
-		shards[index] = placement.Shard{Provider: id.GetProvider(), Holders: map[string]placement.State{}}
+		shard := placement.Shard{Provider: id.GetProvider(), Holders: map[string]placement.State{}}
 		for _, member := range v {
-			holding, holds := member.Shards[id]
-			if shards[index].Keys = max(shards[index].Keys, holding.Keys); holds && member.Phase != Leaving {
-				shards[index].Holders[member.Address] = holding.State
+			shard.Keys = max(shard.Keys, member.Shards[id].Keys)
+		}
+		for _, member := range present {
+			if holding, holds := member.Shards[id]; holds {
+				shard.Holders[member.Address] = holding.State
+			}
+			if slices.Contains(member.FailingShards, id) {
+				shard.Failing = append(shard.Failing, member.Address)
 			}
 		}
+		shards[index] = shard
 	}
 	plans := make(map[registry.ShardID]Plan, len(ids))
 	for index, assignment := range placement.Place(members, shards) {

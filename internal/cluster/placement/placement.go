@@ -52,6 +52,8 @@ type Shard struct {
 	Provider string
 	Keys     int64
 	Holders  map[string]State
+	// Failing lists the members whose copies do not catch up. They get the shard only if no other member can take it.
+	Failing []string
 }
 
 // Assignment names the members that should hold a shard. A name is empty if too few members can.
@@ -83,13 +85,20 @@ func Place(members []Member, shards []Shard) []Assignment {
 	p.meanLoad = totalWeight / totalCapacity
 
 	owned := make([]float64, len(members))
-	owners := p.assign(candidates,
+	preferWorking := func(shard int, among []int) []int {
+		return prefer(among, func(member int) bool { return !slices.Contains(shards[shard].Failing, members[member].Name) })
+	}
+	ownerCandidates := make([][]int, len(shards))
+	for shard := range shards {
+		ownerCandidates[shard] = preferWorking(shard, slices.Clone(candidates[shard]))
+	}
+	owners := p.assign(ownerCandidates,
 		func(int, int) bool { return false },
 		func(_, member int, change float64) float64 { return owned[member] + change },
 		func(_, member int, weight float64) { owned[member] += weight })
 
 	for shard, owner := range owners {
-		others := slices.DeleteFunc(candidates[shard], func(member int) bool { return member == owner })
+		others := preferWorking(shard, slices.DeleteFunc(candidates[shard], func(member int) bool { return member == owner }))
 		candidates[shard] = prefer(others, func(member int) bool { return members[member].Zone != members[owner].Zone })
 		for member, state := range p.states[shard] {
 			p.states[shard][member] = min(state, CaughtUp)

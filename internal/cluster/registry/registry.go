@@ -31,9 +31,11 @@ type Provider struct {
 	PeerID        string   `json:"peer_id"`
 	AnnounceAddrs []string `json:"announce_addrs"`
 	Shards        Layout   `json:"shards"`
+	// MinShardBits is the length to which the members split each shorter prefix of Shards.
+	MinShardBits uint8 `json:"min_shard_bits,omitempty"`
 	// ClusterID is random, and stored with each shard's log, so that no other cluster and no single daemon uses that.
 	ClusterID string `json:"cluster_id,omitempty"`
-	// IsAdopted tells that the only shard is in the bucket of a former single node.
+	// IsAdopted tells that the shard of the whole keyspace is in the bucket of a former single node.
 	IsAdopted bool `json:"adopted,omitempty"`
 }
 
@@ -60,7 +62,7 @@ type document struct {
 
 // Read returns the registered providers.
 func Read(ctx context.Context, store bucket.Bucket) ([]Provider, error) {
-	providers, _, err := readLatest(ctx, store)
+	providers, _, err := ReadLatest(ctx, store)
 	return providers, err
 }
 
@@ -135,7 +137,7 @@ func findName(providers []Provider, name string) int {
 // update writes the result of change as the next version, and repeats if another process has written that first.
 func update(ctx context.Context, store bucket.Bucket, change func([]Provider) (_ []Provider, isChanged bool, _ error)) error {
 	for {
-		registered, version, err := readLatest(ctx, store)
+		registered, version, err := ReadLatest(ctx, store)
 		if err != nil {
 			return err
 		}
@@ -153,8 +155,8 @@ func update(ctx context.Context, store bucket.Bucket, change func([]Provider) (_
 	}
 }
 
-// readLatest returns version 0 for an empty registry.
-func readLatest(ctx context.Context, store bucket.Bucket) (providers []Provider, version int, err error) {
+// ReadLatest is Read that also returns a version that grows with each change. It is 0 for an empty registry.
+func ReadLatest(ctx context.Context, store bucket.Bucket) (providers []Provider, version int, err error) {
 	names, err := bucket.ListAll(ctx, store, directory)
 	if err != nil || len(names) == 0 {
 		return nil, 0, err

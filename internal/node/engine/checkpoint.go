@@ -120,10 +120,19 @@ func (e *Engine) restoreCheckpoint() error {
 	}
 	if header.Self != e.config.Planner.Self.String() || header.Protocol != e.config.Protocol {
 		return fmt.Errorf("ledger belongs to peer %q on protocol %q", header.Self, header.Protocol)
-	} else if header.Scope != e.config.Planner.Scope.String() {
-		return fmt.Errorf("ledger belongs to the scope %q", header.Scope)
 	}
-	e.unwritten = map[string][]byte{}
+	addedBits, isWithinScope := strings.CutPrefix(e.config.Planner.Scope.String(), header.Scope)
+	if !isWithinScope {
+		return fmt.Errorf("ledger belongs to the scope %q", header.Scope)
+	} else if addedBits == "" {
+		clear(e.unwritten)
+	} else {
+		// The shard results from a split. The next checkpoint replaces all entries of its parent.
+		records = e.planner.NarrowCheckpoint(&header.Header, records, len(addedBits))
+		for _, record := range records {
+			e.unwritten[peerNamePrefix+string(record.Peer.ID)], _ = json.Marshal(record) // It has just been decoded.
+		}
+	}
 	expiry := clock.Wall(e.config.Now().UnixNano()).Add(header.ClockOffset - e.config.Planner.RecordTTL)
 	e.hasBeenOnline.Store(slices.ContainsFunc(records, func(record planner.PeerRecord) bool {
 		return slices.ContainsFunc(record.Ledger, func(entry ledger.Entry) bool { return entry.SentAfter > expiry })

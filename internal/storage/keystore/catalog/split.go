@@ -65,7 +65,9 @@ func (f *ScopeFilter) AppendRows(result *memtable.SortedRun, rows memtable.Sorte
 			row = converted.encodeRow()
 		case denialRow, listedDenialRow:
 			isKept = f.scope.Contains(decodeDenial(row).locateKey())
-		case garbageRow, decisionRow, logIndexRow:
+		case homeRow:
+			isKept = f.scope.Contains(LocateHome(decodeHomeRecord(row).Name))
+		case garbageRow, decisionRow, logIndexRow, receiptRow:
 			// The key count of garbage is only an upper bound.
 		default:
 			return fmt.Errorf("cannot split a catalog row of kind %d", kind)
