@@ -13,19 +13,38 @@ import (
 // callRunner ties the calls of a node to its gate and to Close.
 type callRunner struct {
 	gate *ownership.Gate
-	// lifetime ends when Close is called. Every call holds running for reading, so that Close can wait for them.
+	// lifetime ends when Close is called.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
-	running     sync.RWMutex
+	// running counts the calls for which Close waits. startMutex orders each start against the end of lifetime.
+	running    sync.WaitGroup
+	startMutex sync.RWMutex
+}
+
+// startCall adds a call to running, unless lifetime has ended.
+func (r *callRunner) startCall() (isStarted bool) {
+	r.startMutex.RLock()
+	defer r.startMutex.RUnlock()
+	if isStarted = r.lifetime.Err() == nil; isStarted {
+		r.running.Add(1)
+	}
+	return isStarted
+}
+
+// endCalls ends lifetime, and waits for the calls. It holds no mutex meanwhile, because a virtual clock stops while a goroutine waits for one.
+func (r *callRunner) endCalls() {
+	r.startMutex.Lock()
+	r.endLifetime()
+	r.startMutex.Unlock()
+	r.running.Wait()
 }
 
 // runCall runs call with a context that Close cancels, and makes Close wait for it.
 func (r *callRunner) runCall(ctx context.Context, call func(context.Context) error) error {
-	// Only Close locks running for writing, so a failure here means that it has begun.
-	if !r.running.TryRLock() {
+	if !r.startCall() {
 		return ErrClosed
 	}
-	defer r.running.RUnlock()
+	defer r.running.Done()
 	err := r.runCancellably(ctx, call)
 	if errors.Is(err, context.Canceled) && r.lifetime.Err() != nil {
 		return ErrClosed

@@ -123,10 +123,8 @@ func (n *Node) closeStore() error {
 // Close interrupts running calls, stops announcing and releases the data directory.
 func (n *Node) Close() error {
 	n.closeOnce.Do(func() {
-		n.endLifetime()
+		n.endCalls()
 		n.cleanup.Wait()
-		n.running.Lock()
-		defer n.running.Unlock()
 		n.admission.Leave()
 		n.guard.Close()
 		n.closeErr = errors.Join(n.overlays.close(), n.closeStore())
