@@ -26,6 +26,8 @@ const (
 	writeTimePerByte = time.Microsecond
 	// memberPingTimeout is how long a member may not answer /healthz before its request is given up.
 	memberPingTimeout = 3 * time.Second
+
+	splitPath = "/v1/cluster/split"
 )
 
 // SetProvider selects a provider of a cluster for all requests. It must precede them. An empty name selects the only one.
@@ -39,7 +41,7 @@ func (c *Client) SetProvider(name string) {
 
 // addProvider returns path with the parameter of SetProvider.
 func (c *Client) addProvider(path string) string {
-	if c.provider == "" || strings.HasPrefix(path, "/v1/cluster") {
+	if c.provider == "" || strings.HasPrefix(path, "/v1/cluster") && !strings.HasPrefix(path, splitPath) {
 		return path
 	} else if strings.Contains(path, "?") {
 		return path + "&" + httpapi.ProviderParameter + "=" + url.QueryEscape(c.provider)
@@ -56,6 +58,12 @@ func (c *Client) GetClusterStatus(ctx context.Context) (member.ClusterStatus, er
 func (c *Client) DrainMember(ctx context.Context, address string) error {
 	_, err := fetchJSON[struct{}](ctx, c, http.MethodPost, "/v1/cluster/drain?member="+url.QueryEscape(address), nil)
 	return err
+}
+
+// SplitShards makes the members start to split the provider's shards until it has shardCount, and returns its name.
+func (c *Client) SplitShards(ctx context.Context, shardCount int) (provider string, err error) {
+	response, err := fetchJSON[httpapi.SplitResponse](ctx, c, http.MethodPost, fmt.Sprint(splitPath, "?shards=", shardCount), nil)
+	return response.Provider, err
 }
 
 // chooseMember returns, at random, one of the nodes that are members of a cluster and reach the most shards. It returns nil if none is a member.

@@ -18,16 +18,17 @@ import (
 	"github.com/keysweep/keysweep/internal/app/daemon"
 	"github.com/keysweep/keysweep/internal/cluster/member"
 	"github.com/keysweep/keysweep/internal/cluster/membership"
+	"github.com/keysweep/keysweep/internal/cluster/registry"
 	"github.com/keysweep/keysweep/internal/node"
 )
 
-const drainPollPeriod = 500 * time.Millisecond
+const clusterPollPeriod = 500 * time.Millisecond
 
 func newClusterCommand(fs vfs.FS) *cobra.Command {
 	command := &cobra.Command{Use: "cluster", Short: "Show and change a cluster", Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
 		return command.Help()
 	}}
-	command.AddCommand(newClusterStatusCommand(), newDrainCommand(), newSetAddrsCommand(fs))
+	command.AddCommand(newClusterStatusCommand(), newDrainCommand(), newSplitCommand(), newSetAddrsCommand(fs))
 	return command
 }
 
@@ -78,27 +79,85 @@ a restart. An interrupted command does not end the drain.`,
 		} else if err := client.DrainMember(ctx, address); err != nil {
 			return err
 		}
-		for hasStarted := false; ; {
-			status, err := fetchClusterStatus(ctx, client)
-			if err != nil {
-				return err
-			}
+		hasStarted := false
+		err := waitForCluster(ctx, client, func(status member.ClusterStatus) (isDone bool, _ error) {
 			index := slices.IndexFunc(status.Members, func(other member.Status) bool { return other.Address == address })
 			if index < 0 || hasStarted && status.Members[index].Phase != membership.Draining {
-				return fmt.Errorf("member %s has stopped or restarted during the drain", address)
+				return false, fmt.Errorf("member %s has stopped or restarted during the drain", address)
 			}
 			drained := status.Members[index]
-			if hasStarted = drained.Phase == membership.Draining; hasStarted && drained.Error == "" && drained.OwnedShards+drained.FollowedShards == 0 {
-				_, err := fmt.Fprintf(command.OutOrStdout(), "member %s holds no shard, and can be stopped\n", address)
-				return err
-			}
-			select {
-			case <-ctx.Done():
-				return context.Cause(ctx)
-			case <-time.After(drainPollPeriod):
-			}
+			hasStarted = drained.Phase == membership.Draining
+			return hasStarted && drained.Error == "" && drained.OwnedShards+drained.FollowedShards == 0, nil
+		})
+		if err == nil {
+			_, err = fmt.Fprintf(command.OutOrStdout(), "member %s holds no shard, and can be stopped\n", address)
 		}
+		return err
 	})
+}
+
+// waitForCluster passes the cluster's status to check until that is done or fails.
+func waitForCluster(ctx context.Context, client *apiclient.Client, check func(member.ClusterStatus) (isDone bool, _ error)) error {
+	for {
+		status, err := fetchClusterStatus(ctx, client)
+		if err != nil {
+			return err
+		} else if isDone, err := check(status); isDone || err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(clusterPollPeriod):
+		}
+	}
+}
+
+func newSplitCommand() *cobra.Command {
+	var shardCount int
+	command := newClientCommand(&cobra.Command{
+		Use:   "split --shards COUNT",
+		Short: "Divide a provider's shards into more",
+		Long: `Split the shards of a provider until it has COUNT, a power of two, and wait until each
+has an owner. Calls go on meanwhile, and no record is sent again. The owner of a shard
+needs its disk space a second time. Shards cannot be merged again.
+
+An interrupted command does not end the split, and neither does the loss of a member.`,
+		Example: "  keysweep cluster split --provider main --shards 64 --api a:5301,b:5301",
+		Args:    cobra.NoArgs,
+	}, func(command *cobra.Command, client *apiclient.Client, _ []string) error {
+		if _, err := registry.NewLayout(shardCount); err != nil {
+			return newExitError(exitUsage, "--%s", err)
+		} else if _, err := fetchClusterStatus(command.Context(), client); err != nil {
+			return err
+		}
+		provider, err := client.SplitShards(command.Context(), shardCount)
+		if err != nil {
+			return err
+		}
+		var progress string
+		err = waitForCluster(command.Context(), client, func(status member.ClusterStatus) (isDone bool, _ error) {
+			shards := slices.DeleteFunc(status.Shards, func(shard member.ShardStatus) bool { return shard.ID.GetProvider() != provider })
+			next := fmt.Sprintf("provider %s has %s", provider, formatCount(len(shards), "shard"))
+			isDone = true
+			for _, shard := range shards {
+				if isDone = isDone && shard.Owner != "" && 1<<shard.ID.GetPrefix().Length >= shardCount; shard.SplitError != "" {
+					next += fmt.Sprintf("; the split of %s has failed and will be repeated: %s", shard.ID, shard.SplitError)
+				}
+			}
+			if !isDone && next != progress {
+				fmt.Fprintln(command.ErrOrStderr(), next)
+			}
+			progress = next
+			return isDone, nil
+		})
+		if err == nil {
+			_, err = fmt.Fprintln(command.OutOrStdout(), progress)
+		}
+		return err
+	})
+	command.Flags().IntVar(&shardCount, "shards", 0, "the provider's number of shards afterwards")
+	return command
 }
 
 // newSetAddrsCommand takes the settings of serve, so that both can read one config file.
@@ -130,8 +189,12 @@ The command reads the same flags, variables and --config file as "keysweep serve
 type clusterReport struct{ member.ClusterStatus }
 
 func (r clusterReport) formatVerdict() string {
-	var unownedCount, unfollowedCount int
+	var unownedCount, unfollowedCount, splitCount int
+	isolatedIndex := slices.IndexFunc(r.Members, func(m member.Status) bool { return m.Isolated })
 	for _, shard := range r.Shards {
+		if shard.Split != "" {
+			splitCount++
+		}
 		if shard.Owner == "" {
 			unownedCount++
 		} else if !slices.ContainsFunc(shard.Followers, func(follower member.FollowerStatus) bool { return follower.Role == "standby" }) {
@@ -144,6 +207,10 @@ func (r clusterReport) formatVerdict() string {
 		return fmt.Sprintf("member %s cannot reach the bucket: %s", r.Self, r.BucketError)
 	case unownedCount > 0:
 		return fmt.Sprintf("not ready: no owner answers for %d of %s", unownedCount, total)
+	case isolatedIndex >= 0:
+		return fmt.Sprintf("ready, but member %s is cut off from others", r.Members[isolatedIndex].Address)
+	case splitCount > 0:
+		return fmt.Sprintf("ready, and splitting %d of %s", splitCount, total)
 	case unfollowedCount > 0:
 		return fmt.Sprintf("ready, but without a follower for %d of %s", unfollowedCount, total)
 	case !r.Settled:
@@ -159,6 +226,14 @@ func (r clusterReport) String() string {
 		state := string(m.Phase)
 		if m.Error != "" {
 			state = "unreachable: " + m.Error
+		} else if m.Isolated {
+			state = "isolated"
+		}
+		if len(m.Unreachable) > 0 {
+			state += "; cannot call " + strings.Join(m.Unreachable, ", ")
+		}
+		if len(m.FailingShards) > 0 {
+			state += "; cannot restore " + formatCount(len(m.FailingShards), "shard")
 		}
 		members = append(members, fmt.Sprintf("%s\t%s\t%g\t%d (%s)\t%d (%s)\t%s\t%s", m.Address, cmp.Or(m.Zone, "-"), m.Weight,
 			m.OwnedShards, formatCount(m.OwnedKeys, "key"), m.FollowedShards, formatCount(m.FollowedKeys, "key"), m.Version, state))
@@ -168,6 +243,11 @@ func (r clusterReport) String() string {
 		owner := cmp.Or(shard.Owner, "none")
 		if shard.PlacedOwner != shard.Owner && shard.PlacedOwner != "" {
 			owner += ", moving to " + shard.PlacedOwner
+		}
+		if shard.SplitError != "" {
+			owner += ", split failed: " + shard.SplitError
+		} else if shard.Split != "" {
+			owner += ", split " + shard.Split
 		}
 		var followers []string
 		for _, follower := range shard.Followers {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -29,6 +30,7 @@ var sharedPaths = []string{"/v1/limits", "/v1/deny", "/v1/allow", "/v1/denials"}
 type Cluster interface {
 	GetStatus() member.ClusterStatus
 	Drain(ctx context.Context, address string) error
+	Split(ctx context.Context, provider string, shardCount int) error
 }
 
 type clusterServer struct {
@@ -53,6 +55,7 @@ func NewClusterHandler(cluster Cluster, providers map[string]Node, config Config
 	for pattern, handler := range map[string]http.Handler{
 		"GET /v1/cluster":        c.requireAccess(c.reportErrors(newValueHandler(cluster.GetStatus))),
 		"POST /v1/cluster/drain": c.requireAccess(c.reportErrors(c.handleDrain)),
+		"POST /v1/cluster/split": c.requireAccess(c.reportErrors(c.handleSplit)),
 		"GET /readyz":            http.HandlerFunc(c.handleClusterReadiness),
 	} {
 		mux.Handle(pattern, applyDeadlines(c.requireSameOrigin(handler)))
@@ -112,6 +115,29 @@ func (c *clusterServer) handleDrain(w http.ResponseWriter, r *http.Request) erro
 		return err
 	}
 	return writeJSON(w, http.StatusOK, struct{}{})
+}
+
+// SplitResponse is the body of POST /v1/cluster/split.
+type SplitResponse struct {
+	Provider string `json:"provider"`
+}
+
+func (c *clusterServer) handleSplit(w http.ResponseWriter, r *http.Request) error {
+	name, _, err := c.selectProvider(r)
+	if err != nil {
+		return err
+	}
+	var shards string
+	if err := parseParameters(r, map[string]*string{ProviderParameter: new(string), "shards": &shards}, nil); err != nil {
+		return err
+	}
+	shardCount, err := strconv.Atoi(shards)
+	if err != nil {
+		return newStatusError(http.StatusBadRequest, "parameter shards is %q, expected a number", shards)
+	} else if err := c.cluster.Split(r.Context(), name, shardCount); err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, SplitResponse{name})
 }
 
 // handleClusterReadiness succeeds if the member reaches an owner of every shard.

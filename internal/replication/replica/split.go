@@ -21,8 +21,11 @@ import (
 // splitWindow is how many entries a split reads at once, and writes at once to each child.
 const splitWindow = 16
 
-// errSplit ends the ownership, and each later Acquire, of a shard that has been split.
-var errSplit = errors.New("the shard has been split")
+var (
+	// errSplit ends the ownership, and each later Acquire, of a shard that has been split.
+	errSplit      = errors.New("the shard has been split")
+	errLateCommit = errors.New("the shard has a commit that its children lack")
+)
 
 // SplitHooks connects a shard to the shards that a split makes of it.
 type SplitHooks struct {
@@ -156,32 +159,34 @@ func (s *Split) copyEntries(ctx context.Context, entries []entry) error {
 	return writes.Wait()
 }
 
-// Commit replaces the shard by its children, unless ctx ends before those are complete. The keystore must take no
-// calls. With nil the ownership has ended, and the children's data directories are closed and ready for a Replica each.
+// Commit replaces the shard by its children, unless ctx ends before those are complete. The caller first stops the calls.
+// With nil the ownership has ended, and the children's data directories are closed and ready for a Replica each.
 // After an error the split may have taken effect only if the ownership has ended.
 func (s *Split) Commit(ctx context.Context) error {
 	o := s.owner
-	if err := s.CatchUp(ctx); err != nil {
-		return err
-	} else if err := s.copyEntries(ctx, []entry{{Kind: kindRelease}}); err != nil {
-		return err
-	}
 	var children []childHistory
 	for _, child := range s.children {
 		children = append(children, childHistory{child.config.Store.Scope, child.history.ID})
 	}
-	if err := cmp.Or(s.closeStores(), ctx.Err()); err != nil {
-		return err
-	}
-	err := o.appendPreparedEntry(kindSplit, nil, func(next *entry) error {
-		if next.Commit != s.commits.GetLastCommit() {
-			return fmt.Errorf("the shard has made commit %d, and its children end at commit %d", next.Commit, s.commits.GetLastCommit())
+	// A call that its caller has abandoned may still commit.
+	for err := errLateCommit; err != nil; {
+		if !errors.Is(err, errLateCommit) {
+			return err
+		} else if err := s.CatchUp(ctx); err != nil {
+			return err
+		} else if err := cmp.Or(s.copyEntries(ctx, []entry{{Kind: kindRelease}}), ctx.Err()); err != nil {
+			return err
 		}
-		next.Children, s.mayBeCommitted = children, true
-		return nil
-	})
-	if err != nil {
-		return err
+		err = o.appendPreparedEntry(kindSplit, nil, func(next *entry) error {
+			if next.Commit != s.commits.GetLastCommit() {
+				return errLateCommit
+			}
+			next.Children, s.mayBeCommitted = children, true
+			return nil
+		})
+	}
+	if err := s.closeStores(); err != nil {
+		o.replica.config.Logger.Warn("cannot close a result of the split", "error", err)
 	}
 	// After a failure, the next Acquire of any process repeats this.
 	s.isFinished = o.replica.finishSplit(ctx, o.history, children) == nil

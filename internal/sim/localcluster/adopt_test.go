@@ -19,7 +19,7 @@ import (
 	"github.com/keysweep/keysweep/internal/sim/localcluster"
 )
 
-func TestClusterAdoptsANodeWithItsKeysLedgerDatasetsAndDenials(t *testing.T) {
+func TestClusterAdoptsAndSplitsANodeWithItsKeysLedgerDatasetsAndDenials(t *testing.T) {
 	t.Parallel()
 	bucket, bootstrap, directory, keys := startBucket(t), startLookupPeer(t), t.TempDir(), apitest.NewKeys(2000)
 	nodeBucket, identityFile := bucket.URL+"-node", filepath.Join(directory, "node.key")
@@ -50,6 +50,10 @@ func TestClusterAdoptsANodeWithItsKeysLedgerDatasetsAndDenials(t *testing.T) {
 	require.Contains(t, output, `provider "old": adopt: cannot use the bucket: no node has used it`)
 	c := startCluster(t, bucket, 1, bootstrap, "--lease=3s", formatProviders(nodeBucket))
 
+	require.Contains(t, c.runCommand(0, "", "cluster", "split", "--provider=old", "--shards=2"), "provider old has 2 shards")
+	require.Contains(t, c.runCommand(2, "", "cluster", "split", "--provider=old", "--shards=1"), "cannot be merged")
+	require.Contains(t, c.runCommand(2, "", "cluster", "split", "--provider=old", "--shards=3"), "power of two")
+	require.Contains(t, c.runCommand(2, "", "cluster", "split", "--shards=2"), "set --provider")
 	require.Equal(t, `{"name":"maps","keys":3}`+"\n", c.runCommand(0, "", "dataset", "list", "--json", "--provider=old"))
 	require.ElementsMatch(t, strings.Fields(apitest.FormatLines(datasetKeys)), strings.Fields(c.runCommand(0, "", "dataset", "keys", "maps", "--provider=old")))
 	c.runCommand(0, "", "dataset", "remove", "maps", "--provider=old")

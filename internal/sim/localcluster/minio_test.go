@@ -43,16 +43,17 @@ const (
 	// maxFailoverTime is that of C2, and maxMovePause that of C3.
 	maxFailoverTime = 20 * time.Second
 	maxMovePause    = 3 * time.Second
+	maxSplitPause   = 10 * time.Second
 	skewedKeyCount  = 20_000
 )
 
 var (
 	roundCount     = flag.Int("rounds", 1, "repetitions of the faults")
-	faultList      = flag.String("faults", "stop,pause,wipe-two", "some of stop, drain, kill, pause, wipe-two and bucket-outage")
+	faultList      = flag.String("faults", "stop,pause,wipe-two", "some of stop, drain, kill, pause, wipe-two, bucket-outage, cut-off, kill-in-move, split and kill-in-split")
 	bucketDelay    = flag.Duration("bucket-delay", 30*time.Millisecond, "added to each request to MinIO")
 	ingestDuration = flag.Duration("ingest-duration", 0, "duration of each load of TestMinIOIngest and TestMinIODatasets; 0 skips them")
 	memberCount    = flag.Int("members", 3, "members of those two tests")
-	shardCount     = flag.Int("shards", 16, "shards of those two tests")
+	shardCount     = flag.Int("shards", 16, "shards at the start of any test; each fault with a split doubles them")
 	datasetCallers = flag.Int("dataset-callers", 2000, "concurrent calls of TestMinIODatasets")
 )
 
@@ -237,10 +238,24 @@ func (c *testCluster) waitForOwners(member *localcluster.Member, lost []*localcl
 	return time.Since(lostAt).Round(10 * time.Millisecond)
 }
 
+// cutOff drops the packets of the other members' calls to member. It changes the firewall, so it needs a network namespace that has only loopback.
+func cutOff(t *testing.T, member *localcluster.Member) (restore func()) {
+	interfaces, err := net.Interfaces()
+	require.NoError(t, err)
+	require.False(t, slices.ContainsFunc(interfaces, func(i net.Interface) bool { return i.Flags&(net.FlagUp|net.FlagLoopback) == net.FlagUp }), "run the test under unshare -n")
+	changeRules := func(rules string) {
+		output, err := exec.Command("nft", rules).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+	_, port, _ := net.SplitHostPort(member.Address)
+	changeRules("add table inet cut; add chain inet cut input { type filter hook input priority 0; }; add rule inet cut input tcp dport " + port + " drop")
+	return func() { changeRules("delete table inet cut") }
+}
+
 func TestMinIOKeepsThePromisesWhileMembersFail(t *testing.T) {
 	bucket := startMinIO(t)
 	bootstrap, records := startRecordingPeer(t)
-	c := startCluster(t, bucket.Bucket, 3, bootstrap, "--providers="+localcluster.FormatProviders(t.TempDir(), 16, nil, "main"))
+	c := startCluster(t, bucket.Bucket, 3, bootstrap, "--providers="+localcluster.FormatProviders(t.TempDir(), *shardCount, nil, "main"))
 	newClient := func() *apiclient.Client {
 		client, err := apiclient.NewFailover(c.ListAPIAddresses(), apiToken)
 		require.NoError(t, err)
@@ -270,7 +285,7 @@ func TestMinIOKeepsThePromisesWhileMembersFail(t *testing.T) {
 
 	callers.Go(func() { runCatalogCaller(t, newClient(), stop) })
 
-	faults := strings.Split(*faultList, ",")
+	faults, currentShardCount := strings.Split(*faultList, ","), *shardCount
 	for index, fault := range slices.Repeat(faults, *roundCount) {
 		// Each round starts at another member.
 		first := index + index/len(faults)
@@ -300,6 +315,27 @@ func TestMinIOKeepsThePromisesWhileMembersFail(t *testing.T) {
 			bucket.isDown.Store(true)
 			time.Sleep(16 * time.Second)
 			bucket.isDown.Store(false)
+		case "cut-off":
+			restore := cutOff(t, member)
+			failoverTime = c.waitForOwners(survivor, []*localcluster.Member{member}, startedAt)
+			restore()
+		case "kill-in-move":
+			require.NoError(t, newClient().DrainMember(t.Context(), member.Address))
+			time.Sleep(rand.N(3 * time.Second))
+			[]*localcluster.Member{member, other}[rand.N(2)].Terminate(os.Kill)
+			if member.IsRunning() {
+				require.True(t, member.Terminate(syscall.SIGTERM))
+			}
+		case "split":
+			currentShardCount *= 2
+			c.runCommand(0, "", "cluster", "split", fmt.Sprint("--shards=", currentShardCount))
+		case "kill-in-split":
+			currentShardCount *= 2
+			_, err := newClient().SplitShards(t.Context(), currentShardCount)
+			require.NoError(t, err)
+			time.Sleep(rand.N(4 * time.Second))
+			member.Terminate(os.Kill)
+			time.Sleep(rand.N(20 * time.Second))
 		default:
 			t.Fatalf("unknown fault %q", fault)
 		}
@@ -308,12 +344,15 @@ func TestMinIOKeepsThePromisesWhileMembersFail(t *testing.T) {
 				require.NoError(t, c.Start(t.Context(), stopped))
 			}
 		}
-		c.waitUntilSettled()
+		require.Len(t, c.waitUntilSettled().Shards, currentShardCount)
 		longestWrite := load.findLongestWrite(startedAt)
 		t.Logf("%s: failover %v, longest write %v, settled after %v", fault, failoverTime, longestWrite, time.Since(startedAt).Round(time.Second))
 		assert.LessOrEqual(t, failoverTime, maxFailoverTime, fault)
-		if fault == "stop" || fault == "drain" {
+		switch fault {
+		case "stop", "drain":
 			assert.LessOrEqual(t, longestWrite, maxMovePause, fault)
+		case "split":
+			assert.LessOrEqual(t, longestWrite, maxSplitPause, fault)
 		}
 	}
 	stopLoad()
