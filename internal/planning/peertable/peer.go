@@ -91,6 +91,9 @@ func (p *Peer) IsReliable() bool { return p.isReliable }
 // IsStalled reports whether the last chunk failed without progress.
 func (p *Peer) IsStalled() bool { return p.stalledCount > 0 }
 
+// IsFailingChunks reports whether the last chunk failed, with or without progress.
+func (p *Peer) IsFailingChunks() bool { return p.failingSince != 0 }
+
 // peerList is a list of peers in keyspace order.
 type peerList []*Peer
 

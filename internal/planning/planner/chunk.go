@@ -99,6 +99,9 @@ func (task *Task) buildDelivery(needs peerNeeds, next need, minValue scheduler.V
 	// The chunk counts as delivered, so peers that lack the same keys send different ones.
 	state.setDeficit(state.deficit.Subtract(d.Positions))
 	d.isWholeNeed, d.hasAllNewKeys = positions.IsFull(), needs.newPositions.Subtract(positions).IsEmpty()
+	if released := env.backlog.Released(); !d.isWholeNeed {
+		task.session.ScaleRecordCount(released.EstimateCount(d.Positions) / max(1, released.EstimateCount(needs.GetAbsentPositions())))
+	}
 	if d.newRecords = state.newRecords; state.isReplacement(d.all) {
 		// Records that have expired keep their slot.
 		d.repaired = d.all.Subtract(state.ledger.Select(func(e ledger.Entry) bool { return e.Sequence > 0 && !e.RenewsByAge }))

@@ -24,10 +24,15 @@ func (state *peerState) listNeighbors(positions keyspace.Set) []*peertable.Peer 
 	return holders
 }
 
+// hasLowRate reports whether the peer takes far longer for a record than most.
+func (state *peerState) hasLowRate() bool {
+	return state.env.peerSpeeds.IsSlow(state.env.estimator.GetRecordSeconds(state.rate))
+}
+
 // getRepairedKeys returns the keys whose holders order the chunks of state.
 // A slow peer cannot wait until keys are established: its first hours decide which of them it has.
 func (state *peerState) getRepairedKeys() *backlog.KeyIndex {
-	if state.env.peerSpeeds.IsSlow(state.env.estimator.GetRecordSeconds(state.rate)) {
+	if state.hasLowRate() {
 		return state.env.backlog.Released()
 	}
 	return state.env.backlog.Established()
@@ -66,6 +71,11 @@ func (state *peerState) findDeficit(needs peerNeeds) (deficit scheduler.Deficit)
 
 // setDeficit sets the deficit of state, and notes whose values that changes.
 func (state *peerState) setDeficit(deficit scheduler.Deficit) {
+	if deficit.IsRepairable() {
+		// A young peer may be left without its records.
+		isYoung := state.env.policy.IsChurnTransient && state.env.table.Forecast.GetMaturityTime(state.Peer) > state.env.clock.Wall()
+		deficit.Position, deficit.IsPrompt = state.Position(), !isYoung && !state.IsFailingChunks() && !state.hasLowRate()
+	}
 	if deficit == state.deficit {
 		return
 	}

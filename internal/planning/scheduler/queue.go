@@ -68,9 +68,12 @@ type Queue struct {
 	// linkFullUntil is a chunk time after a transfer last had to wait for the link.
 	linkFullUntil clock.Instant
 
+	// hasHeldKeys is set while keys wait for the transfers of earlier ones.
+	hasHeldKeys bool
+
 	// FloorPace and NewKeyPace are credited by the caller.
-	FloorPace, NewKeyPace         Pace
-	priorityShare, discoveryShare visitShare
+	FloorPace, NewKeyPace     Pace
+	priorityShare, queryShare visitShare
 }
 
 // Session is the resources that one visit holds, from Queue.Open to Queue.Close.
@@ -85,11 +88,14 @@ type Session struct {
 // Kind returns the kind of the session's current work.
 func (s *Session) Kind() Kind { return s.kind }
 
+// ScaleRecordCount reports that the session's chunk leaves out all but share of its records.
+func (s *Session) ScaleRecordCount(share float64) { s.recordCount *= share }
+
 // NewQueue returns an empty queue.
 func NewQueue(now *clock.Clock, interval, grace, chunkTime time.Duration) *Queue {
 	return &Queue{
 		clock: now, interval: interval, grace: grace, chunkTime: chunkTime, FloorPace: Pace{grace: grace}, NewKeyPace: Pace{grace: grace},
-		priorityShare: newVisitShare(1.0/4, 512), discoveryShare: newVisitShare(1.0/2, 64),
+		priorityShare: newVisitShare(1.0/4, 512), queryShare: newVisitShare(1.0/2, 64),
 	}
 }
 
@@ -117,6 +123,7 @@ func (q *Queue) Advance(elapsed time.Duration, backlog Backlog) {
 	// Where visits limit the node, records are due early only so that other visits carry them.
 	isRunning := isWaiting && timeLeft < q.interval/2 && (!q.limits.AreVisitsScarce || q.limits.IsLinkSaturated)
 	q.FloorPace.advance(elapsed, backlog.FloorRecords, timeLeft, isRunning)
+	q.hasHeldKeys = backlog.HeldTime > 0
 	q.NewKeyPace.advance(elapsed, backlog.NewRecords, max(q.interval-backlog.HeldTime, q.interval/4), q.waiting[NewKeys].Len() > 0)
 }
 
@@ -236,7 +243,12 @@ func (q *Queue) haveTransfersExceededShare() bool {
 
 // hasQueryShare reports whether a visit of kind, which is no transfer, may go before a waiting transfer.
 func (q *Queue) hasQueryShare(kind Kind) bool {
-	return q.hasSessionShare(q.sessionCount-len(q.transfers), maxQuerySessionShare) && (kind != Discovery || q.discoveryShare.hasToken() || q.limits.AreVisitsScarce)
+	return q.hasSessionShare(q.sessionCount-len(q.transfers), maxQuerySessionShare) && (!q.takesQueryShare(kind) || q.queryShare.hasToken())
+}
+
+// takesQueryShare reports whether the visits of kind could take all dials from the new keys, which have a lower value.
+func (q *Queue) takesQueryShare(kind Kind) bool {
+	return kind == Discovery && !q.limits.AreVisitsScarce || (kind == Discovery || kind == Probe) && q.hasHeldKeys
 }
 
 // mustWaitForLink reports whether the visit of choice would use the link, and that has no budget for it.
@@ -258,8 +270,8 @@ func (q *Queue) Open(work Work, recordCount float64) *Session {
 	q.sessionCount++
 	q.addSession(session)
 	q.priorityShare.charge(work.Kind == Priority, 1)
-	if work.Kind == Discovery || work.Kind.IsTransfer() {
-		q.discoveryShare.charge(work.Kind == Discovery, 1)
+	if q.takesQueryShare(work.Kind) || work.Kind.IsTransfer() {
+		q.queryShare.charge(!work.Kind.IsTransfer(), 1)
 	}
 	return session
 }

@@ -73,8 +73,9 @@ func TestWorkGoesByValueAndThenByDeadline(t *testing.T) {
 		f.newWork(scheduler.Retry, 0),
 		f.newWork(scheduler.Floor, -time.Second),
 		f.newWork(scheduler.Address, -time.Second),
-		f.newRepair(15),
 		f.newRepair(14),
+		f.newRepair(13),
+		f.newRepair(15),
 		f.newRepair(0),
 		f.newRepair(16),
 		f.newRepair(18),
@@ -95,6 +96,20 @@ func TestWorkGoesByValueAndThenByDeadline(t *testing.T) {
 		f.Set(newHandle(index), nil)
 	}
 	require.Zero(t, f.Peek(true))
+}
+
+func TestOverdueProbesLeaveHalfOfTheVisitsToABacklog(t *testing.T) {
+	f := newFixture(8, 8)
+	f.Advance(0, scheduler.Backlog{NewRecords: 1e6, HeldTime: time.Minute})
+	f.Set(newHandle(0), []scheduler.Work{f.newWork(scheduler.Probe, -grace)})
+	f.Set(newHandle(1), []scheduler.Work{f.newWork(scheduler.NewKeys, time.Minute)})
+	counts := map[scheduler.Kind]int{}
+	for range 1000 {
+		session := f.Open(f.Peek(true).Work, 1)
+		counts[session.Kind()]++
+		f.Close(session)
+	}
+	require.InDelta(t, 500, counts[scheduler.NewKeys], 50)
 }
 
 func TestRepairsCannotStarveTheSweep(t *testing.T) {

@@ -10,8 +10,6 @@ import (
 type Value float64
 
 const (
-	// SafeHolderCount is the holders from which a key is findable with a margin of one.
-	SafeHolderCount = keyspace.FindableCount + 1
 	// DueHolderCount is the holders that keep a key findable between two probes.
 	DueHolderCount = keyspace.ReplicaCount - 1
 	// CarriedShare is the share of its best value down to which a visit on a full link carries other records.
@@ -25,7 +23,9 @@ const (
 	// ValueFloor is that of the work without which the floor would be missed.
 	ValueFloor   Value = 4
 	valueAddress Value = 1
-	// valueLateProbe is that of a key with SafeHolderCount holders, which churn may have caused since the probe was due.
+	// valueMargin is that of the first holder above keyspace.FindableCount: about the chance that a key loses one unnoticed during a recovery.
+	valueMargin Value = 0.1
+	// valueLateProbe is that of the second, which churn may have cost a key since the probe was due.
 	valueLateProbe Value = 0.05
 	// valueExcessPriority takes a saturated link from other new keys, and not from repairs.
 	valueExcessPriority Value = 0.007
@@ -38,20 +38,22 @@ const (
 	// ValueBackground is that of work on which no key depends yet.
 	ValueBackground Value = 0.0007
 
-	// holderDiscount is the factor by which each holder above SafeHolderCount lowers the value of the next.
+	// holderDiscount is the factor by which each further holder lowers the value of the next.
 	holderDiscount = 0.4
 	// SlowPeerDiscount applies to the records of a slow peer, because other peers add the same holder sooner.
 	SlowPeerDiscount = holderDiscount
 )
 
 // ComputeValue returns the value of one more record for a key that has been findable and has holderCount holders.
-// The n records that it needs for SafeHolderCount have the value 1/n each, so the cheapest keys are completed first.
+// The n records that it needs to be findable have the value 1/n each, so the cheapest keys are completed first.
 func ComputeValue(holderCount int) Value {
 	switch {
-	case holderCount < SafeHolderCount:
-		return 1 / Value(SafeHolderCount-max(holderCount, 0))
+	case holderCount < keyspace.FindableCount:
+		return 1 / Value(keyspace.FindableCount-max(holderCount, 0))
+	case holderCount == keyspace.FindableCount:
+		return valueMargin
 	case holderCount < DueHolderCount:
-		return valueLateProbe * Value(math.Pow(holderDiscount, float64(holderCount-SafeHolderCount)))
+		return valueLateProbe * Value(math.Pow(holderDiscount, float64(holderCount-keyspace.FindableCount-1)))
 	default:
 		return ValueLastReplica
 	}

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"math"
+	"math/bits"
 	"sync"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
@@ -23,6 +24,9 @@ type Deficit struct {
 	Discarded keyspace.Set
 	// HasExpired is set if Outdated is due to the age of the records.
 	HasExpired bool
+	// IsPrompt is set if the peer is expected to take its records soon, so that it goes before those that are farther from a key than Position.
+	IsPrompt bool
+	Position keyspace.Position
 }
 
 // IsRepairable reports whether a transfer would reduce d.
@@ -67,6 +71,40 @@ func countSubtree(counts []uint8, positions keyspace.Set, depth uint8) {
 	}
 }
 
+// peerCounts counts, for each cell of bounds, other peers and those among them that go before the peer at position.
+type peerCounts struct {
+	bounds   keyspace.Prefix
+	position keyspace.Position
+	// A prompt peer goes first where the keys share its first bit that differs from position. byBit has the peers
+	// for which that bit selects a cell, and closer and farther the others. Bits within a cell are ignored.
+	closer, farther cellCounts
+	byBit           [cellBits]cellCounts
+}
+
+// add counts the peer of deficit at positions.
+func (c *peerCounts) add(deficit *Deficit, positions keyspace.Set) {
+	depth := bits.LeadingZeros32(uint32(deficit.Position ^ c.position))
+	switch bit := depth - int(c.bounds.Length); {
+	case !deficit.IsPrompt || bit >= cellBits || bit < 0 && (c.bounds.Start^c.position)<<depth>>(keyspace.PositionBits-1) == 0:
+		c.farther.add(positions, c.bounds)
+	case bit < 0:
+		c.closer.add(positions, c.bounds)
+	default:
+		c.byBit[bit].add(positions, c.bounds)
+	}
+}
+
+// getCounts returns the peers of cell, and how many of them go first.
+func (c *peerCounts) getCounts(cell int) (peerCount, closerCount int) {
+	differingBits := cell ^ int(c.position<<c.bounds.Length>>(keyspace.PositionBits-cellBits))
+	peerCount, closerCount = int(c.closer[cell])+int(c.farther[cell]), int(c.closer[cell])
+	for bit := range c.byBit {
+		count := int(c.byBit[bit][cell])
+		peerCount, closerCount = peerCount+count, closerCount+count*(differingBits>>(cellBits-1-bit)&1)
+	}
+	return peerCount, closerCount
+}
+
 // Neighborhood is what the values of one peer's records depend on.
 type Neighborhood struct {
 	// Deficits has those of the other peers that may share keys with the peer.
@@ -100,12 +138,13 @@ var levelValues = func() (values [keyspace.ReplicaCount + 2]Value) {
 func NewValueMap(own Deficit, around Neighborhood) ValueMap {
 	bounds := own.Missing.Union(own.Outdated).Bounds()
 	bounds = keyspace.NewPrefix(bounds.Start, min(bounds.Length, keyspace.PositionBits-cellBits))
-	var ownMissing, ownOutdated, missing, outdated, discarded cellCounts
+	var ownMissing, ownOutdated, discarded cellCounts
+	missing, outdated := peerCounts{bounds: bounds, position: own.Position}, peerCounts{bounds: bounds, position: own.Position}
 	ownMissing.add(own.Missing, bounds)
 	ownOutdated.add(own.Outdated, bounds)
 	for _, deficit := range around.Deficits {
-		missing.add(deficit.Missing, bounds)
-		outdated.add(deficit.Outdated, bounds)
+		missing.add(deficit, deficit.Missing)
+		outdated.add(deficit, deficit.Outdated)
 		discarded.add(deficit.Discarded, bounds)
 	}
 	m := ValueMap{bounds: bounds, keys: around.Keys, levels: new(cellCounts)}
@@ -115,31 +154,39 @@ func NewValueMap(own Deficit, around Neighborhood) ValueMap {
 			continue
 		}
 		// The oldest keys of a cell lack the missing peers, and the latest ones the outdated peers too.
-		oldestDeficit, outdatedCount := 1+int(missing[cell]), int(outdated[cell])
-		if oldestDeficit > maxRepairDeficit && !wereFindable() {
+		missingCount, closerMissingCount := missing.getCounts(cell)
+		outdatedCount, closerOutdatedCount := outdated.getCounts(cell)
+		if 1+missingCount > maxRepairDeficit && !wereFindable() {
 			continue
 		}
+		holderCount := around.ClosestCount - 1 - missingCount
 		if ownMissing[cell] > 0 {
-			m.raise(cell, around.ClosestCount-oldestDeficit, int(discarded[cell]))
+			m.raise(cell, holderCount, int(discarded[cell]), closerMissingCount)
 		}
-		switch holderCount := around.ClosestCount - oldestDeficit; {
+		switch {
 		case outdatedCount >= maxRepairDeficit:
 			// The keys are delivered like new ones, and hide no missing holder.
 		case own.HasExpired && ownMissing[cell] == 0 && holderCount >= keyspace.FindableCount:
 			// The system clock may have jumped, so the missing holders go first.
-			m.raise(cell, max(holderCount-outdatedCount, DueHolderCount-1), 0)
+			m.raise(cell, max(holderCount-outdatedCount, DueHolderCount-1), 0, 0)
 		default:
-			m.raise(cell, holderCount-outdatedCount, int(discarded[cell]))
+			m.raise(cell, holderCount-outdatedCount, int(discarded[cell]), closerMissingCount+closerOutdatedCount)
 		}
 	}
 	return m
 }
 
-// raise raises the value of cell to that of holderCount holders. A client may meet the discardingCount peers instead of their substitutes.
-func (m *ValueMap) raise(cell, holderCount, discardingCount int) {
+// raise raises the value of cell to that of a record for a key with holderCount holders, which closerCount other peers get first.
+// A client may meet the discardingCount peers instead of their substitutes.
+func (m *ValueMap) raise(cell, holderCount, discardingCount, closerCount int) {
 	for _, count := range [...]int{holderCount, holderCount - discardingCount} {
-		if level := uint8(1 + max(count, 0)); levelValues[level] > levelValues[m.levels[cell]] {
-			m.levels[cell], m.Highest = level, max(m.Highest, levelValues[level])
+		level := 1 + max(count, 0)
+		// Newcomers displace the farthest peers, so those are the ones that a key goes without.
+		if later := min(level+closerCount, keyspace.ReplicaCount); later > keyspace.FindableCount && levelValues[later] < levelValues[level] {
+			level = later
+		}
+		if levelValues[level] > levelValues[m.levels[cell]] {
+			m.levels[cell], m.Highest = uint8(level), max(m.Highest, levelValues[level])
 		}
 	}
 }

@@ -1,7 +1,9 @@
 package scheduler_test
 
 import (
+	"cmp"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -39,11 +41,37 @@ func TestCheapestUnfindableKeysHaveTheHighestValue(t *testing.T) {
 		repeatDeficit(scheduler.Deficit{Missing: selectQuarters(2, 3)}, 4),
 		repeatDeficit(scheduler.Deficit{Missing: selectQuarters(3, 3)}, 7))
 
-	require.InDelta(t, 1.0/3, float64(values.Highest), 1e-9)
+	require.InDelta(t, 1.0/2, float64(values.Highest), 1e-9)
 	require.Equal(t, selectQuarters(2, 2), values.SelectHighest(scheduler.CarriedShare*values.Highest, math.Inf(1)))
 	require.Equal(t, selectQuarters(2, 3), values.SelectHighest(0, 2*16384))
 	require.Equal(t, selectQuarters(1, 3), values.SelectHighest(scheduler.ValueNewKey, math.Inf(1)))
 	require.Equal(t, selectQuarters(0, 3), values.SelectHighest(0, math.Inf(1)))
+}
+
+func TestClosestPeersGetAKeyFirst(t *testing.T) {
+	const peerCount = 9
+	// A key with 11 holders needs four records to be findable.
+	expected := []scheduler.Value{0.25, 0.25, 0.25, 0.25}
+	for holderCount := keyspace.FindableCount; holderCount < keyspace.ReplicaCount; holderCount++ {
+		expected = append(expected, scheduler.ComputeValue(holderCount))
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 200 {
+		// The peers lie inside and outside the prefix of their deficits, in different cells.
+		missing := keyspace.NewPrefix(keyspace.Position(random.Uint32())>>2, 4).Range().Set()
+		key := keyspace.Range{First: missing.Bounds().Start + keyspace.Position(random.Uint32())>>4}
+		key.Last = key.First
+		var deficits []*scheduler.Deficit
+		for _, index := range random.Perm(1024)[:peerCount] {
+			deficits = append(deficits, &scheduler.Deficit{Missing: missing, IsPrompt: true, Position: keyspace.Position(index) << 20})
+		}
+		slices.SortFunc(deficits, func(a, b *scheduler.Deficit) int { return cmp.Compare(a.Position^key.First, b.Position^key.First) })
+		for rank, own := range deficits {
+			values := newValueMap(*own, true, deficits[:rank], deficits[rank+1:])
+			require.True(t, values.SelectHighest(expected[rank], math.Inf(1)).Contains(key.First), "rank %d", rank)
+			require.False(t, values.SelectHighest(1.01*expected[rank], math.Inf(1)).Contains(key.First), "rank %d", rank)
+		}
+	}
 }
 
 func TestValueOfARecord(t *testing.T) {
@@ -60,7 +88,7 @@ func TestValueOfARecord(t *testing.T) {
 		"a few outdated peers are no holders":      {newValueMap(missing, true, repeatDeficit(outdated, 2)), scheduler.ComputeValue(17)},
 		"expired records follow missing ones":      {newValueMap(scheduler.Deficit{Outdated: all, HasExpired: true}, true, repeatDeficit(outdated, 7)), scheduler.ComputeValue(18)},
 		"a discarding peer is no holder":           {newValueMap(missing, true, repeatDeficit(discarded, 3)), scheduler.ComputeValue(16)},
-		"many discarding peers lower no value":     {newValueMap(missing, true, repeatDeficit(missing, 4), repeatDeficit(discarded, 9)), scheduler.ComputeValue(15)},
+		"many discarding peers lower no value":     {newValueMap(missing, true, repeatDeficit(missing, 5), repeatDeficit(discarded, 9)), scheduler.ComputeValue(14)},
 		"an outdated peer among many replacements": {newValueMap(outdated, true, repeatDeficit(missing, 11)), scheduler.ComputeValue(8)},
 	} {
 		require.Equal(t, test.expected, test.values.Highest, name)
