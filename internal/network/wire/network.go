@@ -141,7 +141,10 @@ func (n *Network) Usage() transport.Usage {
 	usage.RecordSize = template.compact.recordSize + int(n.fullRecordShare.getShare()*float64(template.recordSize-template.compact.recordSize)+0.5)
 	if maxBandwidth := n.pool.MaxBandwidth(); maxBandwidth > 0 {
 		// Each session can then write a frame every second, so no stream reaches a peer's idle timeout.
-		usage.MaxSessions = int(min(int64(usage.MaxSessions), max(maxBandwidth/int64(template.recordSize), 1)))
+		// A few may take some seconds for it, because a single one would leave the link idle during each dial.
+		const fewSessions, maxFrameSeconds = 4, 6
+		frameRate := float64(maxBandwidth) / float64(template.recordSize)
+		usage.MaxSessions = int(min(float64(usage.MaxSessions), max(frameRate, min(maxFrameSeconds*frameRate, fewSessions), 1)))
 	}
 	return usage
 }
