@@ -15,6 +15,9 @@ const (
 	MinHolderCount = keyspace.ReplicaCount + 1
 	maxHolderCount = keyspace.ReplicaCount + 3
 
+	// maxFreeHolderCount applies without a known limit of the link. Between rare visits a quarter of the holders can leave unnoticed.
+	maxFreeHolderCount = 32
+
 	// Probes per peer and churn period: in a calm network, at ReferenceChurn, and at most.
 	minProbeCount       = 14
 	referenceProbeCount = 46
@@ -85,11 +88,15 @@ func ChoosePolicy(c Conditions, previous Policy) Policy {
 		churn = min(churn, ReferenceChurn)
 	}
 	neededVisits, visitBudget := visitsPerProbe*CountProbes(churn), min(c.DialBudget, c.SessionBudget)
+	maxCount := float64(maxHolderCount)
+	if c.RecordBudget == 0 {
+		maxCount = maxFreeHolderCount
+	}
 	countHolders := func(margin float64) int {
 		if margin*c.MeasuredChurn/c.DialBudget < minExtraReplicaChurn || c.IsLinkSaturated {
 			return MinHolderCount
 		}
-		return int(min(MinHolderCount+margin*neededVisits/c.DialBudget, maxHolderCount))
+		return int(min(MinHolderCount+margin*neededVisits/c.DialBudget, maxCount))
 	}
 	return Policy{
 		IsChurnTransient: neededVisits <= visitBudget && (c.Uptimes.isTransient(1) || previous.IsChurnTransient && c.Uptimes.isTransient(1.5)),
