@@ -33,7 +33,6 @@ FULL_SIZE = $(filter-out $(LONGEST) $(LONG) $(MANY_PEERS:%=scenarios/virtual/%.y
 KNOWN_CASES = $(addprefix seed-,249 1870 3405 4837 10589) $(patsubst scenarios/%.yaml,%,$(wildcard scenarios/open/*.yaml))
 # NAME=PATTERN for each open bug that fails in every run. Every failure must match PATTERN. docs/known-issues.md lists them.
 EXPECTED_FAILURES += seed-1870=unadjusted
-EXPECTED_FAILURES += seed-3405=unadjusted
 EXPECTED_FAILURES += seed-4837=P2|unadjusted
 EXPECTED_FAILURES += open/capacity-on-a-link=refused_share|saved_keys
 EXPECTED_FAILURES += open/early-expiry-dip=P2|unadjusted

@@ -41,6 +41,8 @@ type Forecast struct {
 	// significant they become massDeparture, which goes on to count the visits to peers that were last seen before.
 	suspected, massDeparture failureRun
 	massJoin                 massJoin
+	// awaitedCount is the number of peers with isAwaited.
+	awaitedCount int
 	// nextAlarm is the earliest time of the next departure alarm.
 	nextAlarm clock.Instant
 }
@@ -85,6 +87,16 @@ func (f *Forecast) estimateChanges(h hazard, lastSeen clock.Instant) float64 {
 	return max(rate, h.assumedChurn/f.config.Interval.Seconds()) * f.getUnseenTime(lastSeen).Seconds()
 }
 
+// setAwaited sets whether p was live at the start of its running visit, and has not answered yet.
+func (f *Forecast) setAwaited(p *Peer, isAwaited bool) {
+	if p.isAwaited {
+		f.awaitedCount--
+	}
+	if p.isAwaited = isAwaited; isAwaited {
+		f.awaitedCount++
+	}
+}
+
 // recordLiveVisit enters a visit to a peer that had answered the previous one.
 func (f *Forecast) recordLiveVisit(p *Peer, hasFailed bool) {
 	f.recordObservation(&f.departure, p.lastAnswer, hasFailed)
@@ -97,7 +109,8 @@ func (f *Forecast) recordLiveVisit(p *Peer, hasFailed bool) {
 	f.suspected.addVisit(hasFailed, min(allowance, maxAllowance))
 	if f.suspected.excess >= minMassFailures {
 		f.massDeparture = f.suspected
-		f.massDeparture.confirmedAt = f.clock.Now()
+		// Failures end later than answers, so those of a burst of visits arrive without the answers that explain them.
+		f.massDeparture.confirmedAt, f.massDeparture.excess = f.clock.Now(), f.suspected.excess-float64(f.awaitedCount)
 	}
 	if f.suspected.excess <= 0 || f.suspected.excess >= minMassFailures {
 		f.suspected = failureRun{}

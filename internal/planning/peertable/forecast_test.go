@@ -151,3 +151,20 @@ func TestDepartureAlarmSeparatesAMassDepartureFromChurn(t *testing.T) {
 	require.Equal(t, 500_000, countVisitsUntilAlarm(churnChance, 500_000))
 	require.Less(t, countVisitsUntilAlarm(churnChance+0.125, 1000), 400)
 }
+
+func TestLateFailuresOfABurstOfProbesRaiseNoAlarm(t *testing.T) {
+	const peerCount, departedCount = 5000, 120
+	f := newFixture(peerCount)
+	f.advance(29 * time.Minute)
+	for _, p := range f.peers[:departedCount] {
+		f.monitor.StartVisit(p)
+	}
+	for _, p := range f.peers[2*departedCount:] {
+		f.answerVisit(p)
+	}
+	for index, p := range f.peers[:departedCount] {
+		f.monitor.EndVisit(p, true)
+		f.answerVisit(f.peers[departedCount+index])
+		require.False(t, f.Forecast.TakeDepartureAlarm())
+	}
+}

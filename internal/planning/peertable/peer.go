@@ -32,6 +32,7 @@ type Peer struct {
 	status       Status
 	isChanged    bool
 	isVisited    bool
+	isAwaited    bool
 	hasAnswered  bool
 	lastAnswer   clock.Instant
 	lastReferral clock.Instant

@@ -60,11 +60,13 @@ func (t *Table) GetMeanLatency() time.Duration { return t.meanLatency }
 // StartVisit reports that a visit to the current addresses of p begins.
 func (t *Table) StartVisit(p *Peer) {
 	p.isVisited, p.hasUntriedAddr = true, false
+	t.Forecast.setAwaited(p, p.status == Live)
 }
 
 // EndVisit reports the end of a visit.
 func (t *Table) EndVisit(p *Peer) {
 	p.isVisited = false
+	t.Forecast.setAwaited(p, false)
 	t.MarkChanged(p)
 }
 
@@ -103,6 +105,7 @@ func (t *Table) RecordAbandonedQuery(p *Peer, elapsed time.Duration, isInOutage 
 func (t *Table) RecordAnswer(p *Peer) {
 	t.Bootstrap.isMoveUnconfirmed = false
 	t.resolveCandidate(p, true)
+	t.Forecast.setAwaited(p, false)
 	if p.status == Live {
 		t.Forecast.recordLiveVisit(p, false)
 	}

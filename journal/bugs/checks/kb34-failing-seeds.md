@@ -5,4 +5,4 @@
 | ID | Seeds | Symptom | Cause | Test |
 |---|---|---|---|---|
 | KB34 | 4837 | A newcomer among 4 peers waits 80 minutes for its records | Not traced. The node has 6 dials an hour | The expected failure `seed-4837` |
-| KB35 | 1870, 3405 | Under overload, peers that never store leave a further 2 to 4% of the checks unfindable | Not traced | The expected failures `seed-1870` and `seed-3405` |
+| KB35 | 1870, 3405 | Under overload, peers that never store leave a further 2 to 4% of the checks unfindable | Seed 1870 is not traced. Seed 3405 had one session, so its link was idle during dials; it passes with four | The expected failure `seed-1870` |
