@@ -26,11 +26,7 @@ To add a node of your own:
 Press Ctrl-C to stop.
 `
 
-const (
-	maxDemoMembers = 8
-	// clusterCompression slows the demo down to a minute, so that a failover fits into the grace.
-	clusterCompression = "compression=1320"
-)
+const maxDemoMembers = 8
 
 // exampleCID is the raw block "hello world".
 const exampleCID = "bafkreifzjut3te2nhyekklss27nh3k72ysco7y32koao5eei66wof36n5e"
@@ -38,25 +34,27 @@ const exampleCID = "bafkreifzjut3te2nhyekklss27nh3k72ysco7y32koao5eei66wof36n5e"
 func newDemoCommand() *cobra.Command {
 	var options runOptions
 	var keepRunning bool
+	var memberCount int
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Announce keys from a real daemon to a small network, and check that they are findable",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if options.memberCount == 1 || options.memberCount < 0 || options.memberCount > maxDemoMembers {
-				return fmt.Errorf("--members is %d, must be 2 to %d", options.memberCount, maxDemoMembers)
-			} else if options.memberCount > 0 {
-				options.overrides = append([]string{clusterCompression}, options.overrides...)
+			name := "demo"
+			if memberCount == 1 || memberCount < 0 || memberCount > maxDemoMembers {
+				return fmt.Errorf("--members is %d, must be 2 to %d", memberCount, maxDemoMembers)
+			} else if memberCount > 0 {
+				name, options.overrides = "demo-cluster", append([]string{fmt.Sprint("cluster.members=", memberCount)}, options.overrides...)
 			}
 			if keepRunning {
 				options.inspect = func(deployment runner.Deployment) { waitForInterrupt(command, deployment) }
 			}
-			return options.runScenario(command, []string{"demo"})
+			return options.runScenario(command, []string{name})
 		},
 	}
 	options.addFlags(command)
 	command.Flags().BoolVar(&keepRunning, "keep-running", false, "leave everything running and print commands to try")
-	command.Flags().IntVar(&options.memberCount, "members", 0, "run a bucket and a cluster of this many members, and kill one of them")
+	command.Flags().IntVar(&memberCount, "members", 0, "run a bucket and a cluster of this many members, and kill one of them")
 	return command
 }
 

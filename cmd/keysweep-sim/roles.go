@@ -25,7 +25,7 @@ func newOracleCommand() *cobra.Command {
 	options.addFlags(command)
 	flags := command.Flags()
 	flags.StringSliceVar(&options.roles.Swarms, "swarms", nil, "the swarm roles, as `HOST:PORT,...`")
-	flags.StringSliceVar(&options.roles.Nodes, "nodes", nil, "the node roles in the order of their indexes, as `HOST:PORT,...`")
+	flags.StringSliceVar(&options.roles.Nodes, "nodes", nil, "the node roles in the order of the nodes' or the members' indexes, as `HOST:PORT,...`")
 	flags.StringSliceVar(&options.roles.Loads, "loads", nil, "the load roles, as `HOST:PORT,...`")
 	flags.DurationVar(&options.roles.ClockTolerance, "clock-tolerance", 200*time.Millisecond, "the most that clock offset plus latency between two machines can be")
 	requireFlags(command, "swarms", "nodes", "loads")

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/keysweep/keysweep/internal/sim/localcluster"
 	"github.com/keysweep/keysweep/internal/sim/report"
 	"github.com/keysweep/keysweep/internal/sim/runner"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
@@ -25,7 +26,7 @@ type runOptions struct {
 	nodeExecutable, nodeProfileDirectory string
 	saveDirectory, resumeDirectory       string
 	quiet, plainSweep                    bool
-	memberCount                          int
+	bucketURL                            string
 	roles                                runner.Roles
 	inspect                              func(runner.Deployment)
 }
@@ -37,6 +38,7 @@ func (o *runOptions) addFlags(command *cobra.Command) {
 	flags.StringVar(&o.profilePath, "cpu-profile", "", "write a CPU profile of this process to this `file`")
 	flags.StringVar(&o.nodeProfileDirectory, "node-profiles", "", "keep the daemons' CPU profiles in this `directory`, if oracle.profile is set")
 	flags.StringVar(&o.workDirectory, "work-dir", os.TempDir(), "create the run's directory for data and logs in this `directory`")
+	flags.StringVar(&o.bucketURL, "bucket", "", "`URL` of a MinIO bucket for a cluster, with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY (default: one in memory)")
 	flags.BoolVar(&o.plainSweep, "plain-sweep", false, "check the floor for a plain sweep even if no node missed it")
 	flags.BoolVarP(&o.quiet, "quiet", "q", false, "print no progress")
 }
@@ -114,7 +116,7 @@ func (o *runOptions) runScenario(command *cobra.Command, arguments []string) err
 	options := runner.Options{
 		Directory: directory, Progress: command.ErrOrStderr(), Roles: o.roles, SaveDirectory: o.saveDirectory, ResumeDirectory: o.resumeDirectory,
 		ProfileDirectory: o.nodeProfileDirectory, NodeExecutable: o.nodeExecutable, PlainSweep: o.plainSweep, Inspect: o.inspect,
-		Members: o.memberCount,
+		Bucket: localcluster.Bucket{URL: o.bucketURL, AccessKey: os.Getenv("AWS_ACCESS_KEY_ID"), SecretKey: os.Getenv("AWS_SECRET_ACCESS_KEY")},
 	}
 	if o.quiet {
 		options.Progress = io.Discard

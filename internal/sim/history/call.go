@@ -33,7 +33,7 @@ type Outcome uint8
 const (
 	// Acknowledged means that the call took effect.
 	Acknowledged Outcome = iota
-	// Refused means that the node reported overload, so the call had no effect.
+	// Refused means that the node reported overload, so the call had no effect unless Call.IsSharded.
 	Refused
 	// Failed means any other error. The call may have taken effect.
 	Failed
@@ -47,6 +47,8 @@ type Call struct {
 	Stream    int
 	Operation Operation
 	Outcome   Outcome
+	// IsSharded tells that the call went to a cluster, some of whose shards may apply a call that another refuses.
+	IsSharded bool
 	Keys      []Span
 	// SkippedKeys counts the call's identity multihashes. A node must never save them, so Keys omits them.
 	SkippedKeys uint64
@@ -64,6 +66,9 @@ func (c *Call) CountKeys() (count uint64) {
 	}
 	return count
 }
+
+// MayHaveEffect reports whether c may have changed any of its keys.
+func (c *Call) MayHaveEffect() bool { return c.Outcome != Refused || c.IsSharded }
 
 // Status is what a client may conclude about a key.
 type Status uint8
@@ -87,7 +92,7 @@ type KeyState struct {
 
 // Apply accounts for call. Calls must be applied in the order of ReturnedAt.
 func (s *KeyState) Apply(call *Call) {
-	if call.Outcome == Refused {
+	if !call.MayHaveEffect() {
 		return
 	}
 	status, opposite := Saved, Remove

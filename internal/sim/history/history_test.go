@@ -26,7 +26,8 @@ func newHistory(calls ...Call) *History {
 }
 
 func TestCheckListing(t *testing.T) {
-	provide := newCall(Provide, Acknowledged, 1, 2)
+	provide, shardedRefusal := newCall(Provide, Acknowledged, 1, 2), newCall(Provide, Refused, 1, 2)
+	shardedRefusal.IsSharded = true
 	for name, test := range map[string]struct {
 		calls []Call
 		// ifListed and ifMissing are the expected violations of P1, P3 and P5.
@@ -37,6 +38,7 @@ func TestCheckListing(t *testing.T) {
 		"removed":                       {[]Call{provide, newCall(Remove, Acknowledged, 3, 4)}, [3]uint64{1: 1}, [3]uint64{}},
 		"provided again":                {[]Call{provide, newCall(Remove, Acknowledged, 3, 4), newCall(Provide, Acknowledged, 5, 6)}, [3]uint64{}, [3]uint64{0: 1}},
 		"refused":                       {[]Call{newCall(Provide, Refused, 1, 2)}, [3]uint64{2: 1}, [3]uint64{}},
+		"refused by a cluster":          {[]Call{shardedRefusal}, [3]uint64{}, [3]uint64{}},
 		"failed provide":                {[]Call{newCall(Provide, Failed, 1, 2)}, [3]uint64{}, [3]uint64{}},
 		"failed provide of a saved key": {[]Call{provide, newCall(Provide, Failed, 3, 4)}, [3]uint64{}, [3]uint64{0: 1}},
 		"failed remove":                 {[]Call{provide, newCall(Remove, Failed, 3, 4)}, [3]uint64{}, [3]uint64{}},
@@ -144,4 +146,16 @@ func TestCheckOverload(t *testing.T) {
 	require.Zero(t, history.CheckOverload().Violations)
 	history.Samples[0].ClaimsIdle = true
 	require.EqualValues(t, 1, history.CheckOverload().Violations, "overload missing from stats")
+}
+
+func TestOnlyAFailoverAllowsARefusedRemove(t *testing.T) {
+	history := newHistory(newCall(Remove, Refused, 1, 2), newCall(Provide, Failed, 3, 4), newCall(Remove, Refused, 7, 8), newCall(Provide, Failed, 9, 10))
+	history.Failovers = Windows{{toTime(2), toTime(6)}}
+	require.EqualValues(t, 2, history.CheckOverload().Violations)
+}
+
+func TestEachMemberHasItsOwnConnectionCap(t *testing.T) {
+	history := newHistory()
+	history.MaxMemberConnections, history.Samples = 4, []Sample{{PeakConnections: 8, PeakMemberSockets: 4}, {PeakConnections: 8, PeakMemberSockets: 5}}
+	require.EqualValues(t, 1, history.CheckLimits().Violations)
 }

@@ -12,6 +12,9 @@ func (h *History) CheckLimits() (result Result) {
 		if sample.PeakConnections > h.MaxConnections {
 			result.AddViolations(1, "%d connections were open before %s, above the cap of %d", sample.PeakConnections, h.FormatTime(sample.Time), h.MaxConnections)
 		}
+		if sample.PeakMemberSockets > h.MaxMemberConnections {
+			result.AddViolations(1, "a member had %d connections before %s, above its cap of %d", sample.PeakMemberSockets, h.FormatTime(sample.Time), h.MaxMemberConnections)
+		}
 		if sample.PeakDialRate > math.Ceil(h.MaxDialRate) {
 			result.AddViolations(1, "%.0f dials a second before %s, above the limit of %g", sample.PeakDialRate, h.FormatTime(sample.Time), h.MaxDialRate)
 		}
@@ -30,11 +33,13 @@ func (h *History) CheckOverload() (result Result) {
 		period := sort.Search(len(h.Samples), func(index int) bool { return !h.Samples[index].Time.Before(call.ReturnedAt) })
 		switch {
 		case call.Outcome == Failed:
-			if !h.Outages.Overlaps(call.InvokedAt, call.ReturnedAt) && !h.DiskFaults.Overlaps(call.InvokedAt, call.ReturnedAt) {
+			if !h.OverlapsFault(&call) {
 				result.AddViolations(1, "a call failed at %s without a fault: %s", h.FormatTime(call.ReturnedAt), call.Error)
 			}
 		case call.Outcome == Refused && call.Operation == Remove:
-			result.AddViolations(1, "a remove was refused at %s", h.FormatTime(call.ReturnedAt))
+			if !h.Failovers.Overlaps(call.InvokedAt, call.ReturnedAt) {
+				result.AddViolations(1, "a remove was refused at %s", h.FormatTime(call.ReturnedAt))
+			}
 		case call.Outcome == Refused:
 			refusedInPeriod[period] = true
 		case call.Outcome == Acknowledged && call.Operation == Provide:

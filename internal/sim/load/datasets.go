@@ -64,8 +64,8 @@ func (g *Generator) changeDataset(ctx context.Context, name string, streamIndex 
 		}).Outcome
 	}
 	provide = g.recordCall(ctx, provide, func() error { return g.target.ReplaceDataset(ctx, name, keys) })
-	if len(dropped) > 0 && provide.Outcome != history.Refused {
-		remove.Outcome, remove.Error, remove.InvokedAt = provide.Outcome, provide.Error, provide.InvokedAt
+	if len(dropped) > 0 && provide.MayHaveEffect() {
+		remove.Outcome, remove.Error, remove.InvokedAt, remove.IsSharded = provide.Outcome, provide.Error, provide.InvokedAt, provide.IsSharded
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
 		remove.ReturnedAt = time.Now()

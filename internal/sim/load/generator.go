@@ -19,10 +19,13 @@ import (
 )
 
 const (
+	// bulkConcurrency is for each daemon of the node.
 	bulkConcurrency = 4
 	// maxOpenLoopCalls bounds the unanswered calls of a stream. Further calls start late, which counts as latency.
 	maxOpenLoopCalls = 64
-	retryDelay       = time.Second
+	// maxMemberOpenLoopCalls replaces it for each member of a cluster, where every call waits for the bucket.
+	maxMemberOpenLoopCalls = 512
+	retryDelay             = time.Second
 )
 
 // Target is the node under load. A refusal wraps keysweep.ErrOverloaded.
@@ -81,9 +84,9 @@ func (g *Generator) runStream(ctx context.Context, streamIndex int, random *rand
 	}
 	isBulk := traffic.Duration == 0
 	var group errgroup.Group
-	group.SetLimit(maxOpenLoopCalls)
+	group.SetLimit(max(maxOpenLoopCalls, maxMemberOpenLoopCalls*g.plan.Scenario.Cluster.Members))
 	if isBulk {
-		group.SetLimit(bulkConcurrency)
+		group.SetLimit(bulkConcurrency * g.plan.Scenario.CountNodeDaemons())
 	}
 	for call := range scheduleCalls(traffic, g.keys, g.plan.Clock, random) {
 		if scenario.SleepUntil(ctx, call.ScheduledAt) != nil {
@@ -140,7 +143,7 @@ func (g *Generator) sendCall(ctx context.Context, call history.Call) history.Out
 
 // recordCall completes call with the times and the outcome of send, and records it.
 func (g *Generator) recordCall(ctx context.Context, call history.Call, send func() error) history.Call {
-	call.InvokedAt = time.Now()
+	call.InvokedAt, call.IsSharded = time.Now(), g.plan.Scenario.IsCluster()
 	switch err := send(); {
 	case err == nil:
 		call.Outcome = history.Acknowledged

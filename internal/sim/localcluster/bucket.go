@@ -1,6 +1,8 @@
 package localcluster
 
 import (
+	"io"
+	"log"
 	"net/http/httptest"
 
 	"github.com/johannesboyne/gofakes3"
@@ -8,6 +10,9 @@ import (
 )
 
 const bucketName = "keysweep"
+
+// discardLog drops the lines that net/http writes about each request that a member abandons.
+var discardLog = log.New(io.Discard, "", 0)
 
 // Bucket is where members find an S3-compatible bucket.
 type Bucket struct {
@@ -20,7 +25,9 @@ func StartBucket() (_ Bucket, stop func(), err error) {
 	if err := backend.CreateBucket(bucketName); err != nil {
 		return Bucket{}, nil, err
 	}
-	server := httptest.NewServer(gofakes3.New(backend).Server())
+	server := httptest.NewUnstartedServer(gofakes3.New(backend).Server())
+	server.Config.ErrorLog = discardLog
+	server.Start()
 	return Bucket{URL: server.URL + "/" + bucketName + "/cluster", AccessKey: "keysweep", SecretKey: "keysweep"}, server.Close, nil
 }
 

@@ -10,9 +10,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"os/exec"
 	"slices"
@@ -57,16 +54,11 @@ var (
 	datasetCallers = flag.Int("dataset-callers", 2000, "concurrent calls of TestMinIODatasets")
 )
 
-// delayedBucket is MinIO behind a proxy.
-type delayedBucket struct {
-	localcluster.Bucket
-	isDown atomic.Bool
-}
-
-func startMinIO(t *testing.T) *delayedBucket {
+// startMinIO returns MinIO behind a proxy.
+func startMinIO(t *testing.T) *localcluster.BucketProxy {
 	ports, err := child.ChoosePorts("127.0.0.1", 1)
 	require.NoError(t, err)
-	address, bucket := net.JoinHostPort("127.0.0.1", fmt.Sprint(ports[0])), &delayedBucket{}
+	address, bucket := net.JoinHostPort("127.0.0.1", fmt.Sprint(ports[0])), localcluster.Bucket{}
 	bucket.AccessKey, bucket.SecretKey = "keysweep-test", "keysweep-test-secret"
 	server := exec.Command("minio", "server", "--quiet", "--address", address, "--certs-dir", t.TempDir(), t.TempDir())
 	server.Env = append(os.Environ(), "MINIO_ROOT_USER="+bucket.AccessKey, "MINIO_ROOT_PASSWORD="+bucket.SecretKey, "MINIO_UPDATE=off", "MINIO_BROWSER=off")
@@ -76,18 +68,11 @@ func startMinIO(t *testing.T) *delayedBucket {
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return client.MakeBucket(t.Context(), "test", minio.MakeBucketOptions{}) == nil }, waitTimeout, 100*time.Millisecond)
 
-	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
-	proxy.Transport = &http.Transport{MaxIdleConnsPerHost: 1000}
-	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
-	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if time.Sleep(*bucketDelay); bucket.isDown.Load() {
-			panic(http.ErrAbortHandler)
-		}
-		proxy.ServeHTTP(w, r)
-	}))
-	t.Cleanup(front.Close)
-	bucket.URL = front.URL + "/test/cluster"
-	return bucket
+	bucket.URL = "http://" + address + "/test/cluster"
+	proxy, err := localcluster.StartBucketProxy(bucket, localcluster.BucketLink{Latency: *bucketDelay})
+	require.NoError(t, err)
+	t.Cleanup(proxy.Close)
+	return proxy
 }
 
 // startRecordingPeer returns the --bootstrap flag of an unmodified DHT server, and what that receives.
@@ -312,9 +297,9 @@ func TestMinIOKeepsThePromisesWhileMembersFail(t *testing.T) {
 			}
 			t.Logf("%s: owners after %v", fault, c.waitForOwners(survivor, []*localcluster.Member{member, other}, startedAt))
 		case "bucket-outage":
-			bucket.isDown.Store(true)
+			bucket.SetLink(localcluster.BucketLink{Latency: *bucketDelay, IsDown: true})
 			time.Sleep(16 * time.Second)
-			bucket.isDown.Store(false)
+			bucket.SetLink(localcluster.BucketLink{Latency: *bucketDelay})
 		case "cut-off":
 			restore := cutOff(t, member)
 			failoverTime = c.waitForOwners(survivor, []*localcluster.Member{member}, startedAt)

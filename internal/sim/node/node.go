@@ -9,6 +9,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/keysweep/keysweep"
+	"github.com/keysweep/keysweep/internal/cluster/member"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 )
 
@@ -23,6 +24,8 @@ type Config struct {
 	APIToken  string
 	// Previous is the result of the node's previous start, whose ports are reused. It is zero at the first start.
 	Previous Endpoint
+	// Member is nil unless the daemon is a member of a cluster.
+	Member *Membership
 	// Ledger is applied before the start.
 	Ledger scenario.LedgerEdit
 }
@@ -32,12 +35,16 @@ type Endpoint struct {
 	PeerID              peer.ID
 	Host                string
 	APIPort, ListenPort int
+	// MemberPort is 0 outside a cluster.
+	MemberPort int
 }
 
-// Fault applies or undoes the action of an event. Start undoes a kill or a stop.
+// Fault applies or undoes the action of an event. Start undoes those that end the daemon.
 type Fault struct {
 	Event  scenario.Event
 	Active bool
+	// UnreachableMembers is the addresses from which an isolation cuts this member off.
+	UnreachableMembers []string
 }
 
 // KillFault kills a node.
@@ -63,4 +70,6 @@ type Measurement struct {
 	CPUTime time.Duration
 	// Stats is nil if the node did not answer. The oracle never reads it.
 	Stats *keysweep.Stats
+	// Cluster is nil unless a member answered.
+	Cluster *member.ClusterStatus
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/prometheus/procfs"
 
-	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/app/apiclient"
 	"github.com/keysweep/keysweep/internal/app/cli"
 	"github.com/keysweep/keysweep/internal/app/daemon"
@@ -30,20 +29,28 @@ const ProgramCommand = "keysweep"
 
 const statsTimeout = time.Second
 
-// RunProgram runs the keysweep program on a disk that applies the DiskFault values on standard input.
+// injectedFaults is the faults that a daemon applies to itself.
+type injectedFaults struct {
+	DiskFault
+	UnreachableMembers []string
+}
+
+// RunProgram runs the keysweep program with the injectedFaults values on standard input.
 func RunProgram(arguments []string) (exitCode int) {
 	var injector faultInjector
+	memberLinks := isolator{dial: daemon.DialMember}
 	go func() {
 		for decoder := json.NewDecoder(os.Stdin); ; {
-			var fault DiskFault
-			if decoder.Decode(&fault) != nil {
+			var faults injectedFaults
+			if decoder.Decode(&faults) != nil {
 				os.Exit(1) // the parent has ended
 			}
-			injector.fault.Store(&fault)
+			injector.fault.Store(&faults.DiskFault)
+			memberLinks.setUnreachable(faults.UnreachableMembers)
 			_ = child.Acknowledge() // The parent reports a missing one.
 		}
 	}()
-	return cli.Main(arguments, injector.wrapFS(vfs.Default), daemon.DialMember)
+	return cli.Main(arguments, injector.wrapFS(vfs.Default), memberLinks.dialMember)
 }
 
 // Process supervises one "keysweep serve" process. It is safe for concurrent use.
@@ -62,9 +69,12 @@ type Process struct {
 	peakSockets atomic.Int64
 	watchers    sync.WaitGroup
 
-	mutex                 sync.Mutex
-	daemon                *child.Process
-	pendingFaultCount     int
+	mutex             sync.Mutex
+	daemon            *child.Process
+	faults            injectedFaults
+	pendingFaultCount int
+	// bucket is nil outside a cluster.
+	bucket                *memberBucket
 	client                *apiclient.Client
 	endpoint              Endpoint
 	paused                bool
@@ -76,7 +86,7 @@ type Process struct {
 func (p *Process) Start(ctx context.Context, config Config) (endpoint Endpoint, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	dataDirectory := filepath.Join(p.Directory, "data")
+	dataDirectory := p.getDataDirectory()
 	if _, err := os.Stat(dataDirectory); err == nil && config.Previous == (Endpoint{}) {
 		return endpoint, fmt.Errorf("%s holds the keys of an earlier run, use a new directory", dataDirectory)
 	}
@@ -87,7 +97,7 @@ func (p *Process) Start(ctx context.Context, config Config) (endpoint Endpoint, 
 		return endpoint, err
 	}
 	if endpoint = config.Previous; endpoint == (Endpoint{}) {
-		if endpoint, err = chooseEndpoint(p.Host); err != nil {
+		if endpoint, err = chooseEndpoint(p.Host, config.Member != nil); err != nil {
 			return endpoint, err
 		}
 	}
@@ -97,55 +107,68 @@ func (p *Process) Start(ctx context.Context, config Config) (endpoint Endpoint, 
 	if err := os.MkdirAll(p.Directory, 0o700); err != nil {
 		return endpoint, err
 	}
-	return p.startDaemon(ctx, config, endpoint, dataDirectory)
+	if config.Member != nil && p.bucket == nil {
+		if p.bucket, err = startMemberBucket(config); err != nil {
+			return endpoint, err
+		}
+	}
+	if endpoint, err = p.startDaemon(ctx, config, endpoint); err != nil || len(p.faults.UnreachableMembers) == 0 {
+		return endpoint, err
+	}
+	return endpoint, p.sendFaults()
 }
 
-func (p *Process) startDaemon(ctx context.Context, config Config, endpoint Endpoint, dataDirectory string) (Endpoint, error) {
+func (p *Process) getDataDirectory() string { return filepath.Join(p.Directory, "data") }
+
+func (p *Process) startDaemon(ctx context.Context, config Config, endpoint Endpoint) (Endpoint, error) {
 	coreCount := config.Scenario.Nodes.Cores
 	cpus, _, err := child.ReserveCPUs((p.LocalIndex + 1) * coreCount)
 	if err != nil {
 		return endpoint, err
 	}
-	daemon, err := child.Start(ctx, child.Options{
+	options := child.Options{
 		Executable: p.Executable,
-		Arguments:  buildArguments(config, endpoint, dataDirectory),
+		Arguments:  buildArguments(config, endpoint, p.getDataDirectory()),
 		// A scenario's gateway addresses have no server.
 		Environment: append([]string{"KEYSWEEP_API_TOKEN=" + config.APIToken, "KEYSWEEP_GATEWAY_CHECK_PERIOD=0"}, p.Environment...),
 		LogPath:     filepath.Join(p.Directory, "log"),
 		CPUs:        cpus[p.LocalIndex*coreCount:],
-	})
+	}
+	if config.Member != nil {
+		arguments, err := prepareMember(config, endpoint, p.Directory)
+		if err != nil {
+			return endpoint, err
+		}
+		options.Arguments, options.Environment = append(options.Arguments, arguments...), append(options.Environment, p.bucket.ListVariables()...)
+	}
+	daemon, err := child.Start(ctx, options)
 	if err != nil {
 		return endpoint, err
 	}
 	endpoint.PeerID, err = parsePeerID(daemon.ReadyLine)
 	p.daemon, p.endpoint, p.startCPUTime, p.pendingFaultCount = daemon, endpoint, p.cpuTime, 0
-	apiPort := endpoint.APIPort
-	p.watchers.Go(func() { p.watchSockets(daemon, apiPort) })
+	p.faults.DiskFault = DiskFault{}
+	p.watchers.Go(func() { p.watchSockets(daemon, endpoint) })
 	return endpoint, err
 }
 
 // GetAPIAddress returns the HOST:PORT of the HTTP API.
 func (e Endpoint) GetAPIAddress() string { return net.JoinHostPort(e.Host, strconv.Itoa(e.APIPort)) }
 
-func chooseEndpoint(host string) (Endpoint, error) {
-	ports, err := child.ChoosePorts(host, 2)
+func chooseEndpoint(host string, isMember bool) (Endpoint, error) {
+	ports, err := child.ChoosePorts(host, 3)
 	if err != nil {
 		return Endpoint{}, err
 	}
-	return Endpoint{Host: host, APIPort: ports[0], ListenPort: ports[1]}, nil
+	endpoint := Endpoint{Host: host, APIPort: ports[0], ListenPort: ports[1]}
+	if isMember {
+		endpoint.MemberPort = ports[2]
+	}
+	return endpoint, nil
 }
 
 func buildArguments(config Config, endpoint Endpoint, dataDirectory string) []string {
-	arguments := append(buildServeArguments(config.Scenario.GetNodeConfig(), config.Bootstrap),
-		"--data-dir="+dataDirectory, "--api="+endpoint.GetAPIAddress(), fmt.Sprintf("--listen=/ip4/%s/tcp/%d", endpoint.Host, endpoint.ListenPort))
-	for _, address := range config.Scenario.Nodes.AnnounceAddrs {
-		arguments = append(arguments, "--announce-addr="+address)
-	}
-	return arguments
-}
-
-// buildServeArguments returns the arguments that a single node and a member of a cluster have in common.
-func buildServeArguments(settings keysweep.Config, bootstrap []string) []string {
+	settings := config.Scenario.GetNodeConfig()
 	arguments := []string{
 		ProgramCommand, "serve",
 		fmt.Sprintf("--interval=%v", settings.Interval),
@@ -155,9 +178,15 @@ func buildServeArguments(settings keysweep.Config, bootstrap []string) []string 
 		fmt.Sprintf("--max-bandwidth=%d", settings.MaxBandwidth),
 		fmt.Sprintf("--dial-timeout=%v", settings.DialTimeout),
 		fmt.Sprintf("--rpc-timeout=%v", settings.RPCTimeout),
+		"--data-dir=" + dataDirectory, "--api=" + endpoint.GetAPIAddress(), fmt.Sprintf("--listen=/ip4/%s/tcp/%d", endpoint.Host, endpoint.ListenPort),
 	}
-	for _, address := range bootstrap {
+	for _, address := range config.Bootstrap {
 		arguments = append(arguments, "--bootstrap="+address)
+	}
+	if config.Member == nil { // A member has them in --providers.
+		for _, address := range config.Scenario.Nodes.AnnounceAddrs {
+			arguments = append(arguments, "--announce-addr="+address)
+		}
 	}
 	return arguments
 }
@@ -174,17 +203,25 @@ func parsePeerID(readyLine string) (peer.ID, error) {
 func (p *Process) Apply(_ context.Context, fault Fault) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	daemon := p.daemon
+	daemon, action := p.daemon, fault.Event.Action
+	if action == scenario.ActionIsolate {
+		p.faults.UnreachableMembers = fault.UnreachableMembers
+	} else if action.TargetsBucket() && p.bucket != nil {
+		p.bucket.applyFault(fault)
+		return nil
+	}
 	if daemon == nil {
 		return nil // the machine was restarted, and the node will be
 	}
 	if daemon.HasExited() {
 		return fmt.Errorf("the node crashed: %s", daemon.DescribeExit())
 	}
-	switch fault.Event.Action {
-	case scenario.ActionKill:
+	switch action {
+	case scenario.ActionKill, scenario.ActionDestroy, scenario.ActionWipe:
 		p.daemon = nil
-		daemon.Terminate(os.Kill)
+		if daemon.Terminate(os.Kill); action == scenario.ActionWipe {
+			return os.RemoveAll(p.getDataDirectory())
+		}
 	case scenario.ActionStop:
 		p.daemon = nil
 		if !daemon.Terminate(syscall.SIGTERM) {
@@ -195,15 +232,18 @@ func (p *Process) Apply(_ context.Context, fault Fault) error {
 			return daemon.Signal(syscall.SIGSTOP)
 		}
 		return daemon.Signal(syscall.SIGCONT)
+	case scenario.ActionIsolate:
+		return p.sendFaults()
 	default:
-		return p.sendDiskFault(fault.getDiskFault())
+		p.faults.DiskFault = fault.getDiskFault()
+		return p.sendFaults()
 	}
 	return nil
 }
 
-// sendDiskFault returns once the daemon has applied fault, unless it is paused. It requires p.mutex.
-func (p *Process) sendDiskFault(fault DiskFault) error {
-	if err := json.NewEncoder(p.daemon.Stdin).Encode(fault); err != nil {
+// sendFaults returns once the daemon has applied p.faults, unless it is paused. It requires p.mutex.
+func (p *Process) sendFaults() error {
+	if err := json.NewEncoder(p.daemon.Stdin).Encode(p.faults); err != nil {
 		return err
 	}
 	if p.pendingFaultCount++; p.paused {
@@ -220,14 +260,26 @@ func (p *Process) Measure(ctx context.Context) (Measurement, error) {
 		return Measurement{}, nil // the node is starting or stopping
 	}
 	measurement, client := p.measureProcess()
+	isMember := p.bucket != nil
 	p.mutex.Unlock()
-	if client != nil {
-		ctx, cancel := context.WithTimeout(ctx, statsTimeout)
-		defer cancel()
-		if stats, err := client.Stats(ctx); err == nil {
-			measurement.Stats = &stats
-		}
+	if client == nil {
+		return measurement, nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, statsTimeout)
+	defer cancel()
+	// Each request to a member may wait for the other members for most of the timeout.
+	var statusRequest sync.WaitGroup
+	if isMember {
+		statusRequest.Go(func() {
+			if status, err := client.GetClusterStatus(ctx); err == nil {
+				measurement.Cluster = &status
+			}
+		})
+	}
+	if stats, err := client.Stats(ctx); err == nil {
+		measurement.Stats = &stats
+	}
+	statusRequest.Wait()
 	return measurement, nil
 }
 
@@ -274,4 +326,9 @@ func (p *Process) IsStarted(context.Context) (bool, error) {
 func (p *Process) Close() {
 	_ = p.Apply(context.Background(), KillFault) // fails only if it has crashed
 	p.watchers.Wait()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.bucket != nil {
+		p.bucket.Close()
+	}
 }

@@ -12,6 +12,9 @@ type Coverage struct {
 	DueHolders Histogram `json:"due_holders"`
 	// Incomplete counts the saved keys that one of their closest peers lacks.
 	Incomplete int `json:"incomplete"`
+	// Peers counts the peers that are among the closest of a saved key, and IncompletePeers those that lack such a key.
+	Peers           int `json:"peers"`
+	IncompletePeers int `json:"incomplete_peers"`
 	// Pending counts the saved keys that are neither findable nor due, and NotFindable the due keys that are not findable.
 	Pending     int `json:"pending"`
 	NotFindable int `json:"not_findable"`
@@ -53,6 +56,8 @@ func (c *Coverage) Add(other Coverage) {
 	c.FloorChecks += other.FloorChecks
 	c.BelowFloor += other.BelowFloor
 	c.Incomplete += other.Incomplete
+	c.Peers += other.Peers
+	c.IncompletePeers += other.IncompletePeers
 	c.Pending += other.Pending
 	c.Late += other.Late
 	c.Regressed += other.Regressed

@@ -56,20 +56,40 @@ func (o *Oracle) Judge(now time.Time, network *Network, readRecords func([]Query
 	}
 	closestCount := min(ReplicaCount, len(network.storing))
 	var holders []delivery
+	var closestPeers, incompletePeers peerSet
 	for keyIndex, key := range savedKeys {
 		if key.state.Status != history.Saved {
 			continue
 		}
 		holders = holders[:0]
 		for index := keyIndex * closestCount; index < (keyIndex+1)*closestCount; index++ {
-			if peerIndex := queries[index].PeerIndex; held[index] {
-				// A record without a receipt arrived during this snapshot.
-				holders = append(holders, *cmp.Or(key.findDelivery(peerIndex), &delivery{peerIndex: peerIndex, firstAt: now, lastAt: now}))
+			peerIndex := queries[index].PeerIndex
+			if closestPeers.add(peerIndex); !held[index] {
+				incompletePeers.add(peerIndex)
+				continue
 			}
+			// A record without a receipt arrived during this snapshot.
+			holders = append(holders, *cmp.Or(key.findDelivery(peerIndex), &delivery{peerIndex: peerIndex, firstAt: now, lastAt: now}))
 		}
 		o.judgeKey(now, network, key, holders, &coverage)
 	}
+	coverage.Peers, coverage.IncompletePeers = closestPeers.count, incompletePeers.count
 	return coverage, nil
+}
+
+// peerSet counts distinct peer indexes.
+type peerSet struct {
+	isPresent []bool
+	count     int
+}
+
+func (s *peerSet) add(peerIndex int) {
+	if peerIndex >= len(s.isPresent) {
+		s.isPresent = append(s.isPresent, make([]bool, peerIndex+1-len(s.isPresent))...)
+	}
+	if !s.isPresent[peerIndex] {
+		s.isPresent[peerIndex], s.count = true, s.count+1
+	}
 }
 
 func (o *Oracle) judgeKey(now time.Time, network *Network, key *trackedKey, holders []delivery, coverage *Coverage) {

@@ -67,7 +67,7 @@ func (o *Oracle) SetTimeline(timeline *Timeline) { o.timeline = timeline }
 
 // AddCall accounts for a call. Calls must be added in the order of ReturnedAt.
 func (o *Oracle) AddCall(call *history.Call) {
-	if call.Outcome == history.Refused {
+	if !call.MayHaveEffect() {
 		return
 	}
 	for _, id := range call.SampledKeys {

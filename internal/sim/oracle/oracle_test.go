@@ -142,3 +142,9 @@ func TestKeyRemovedDuringSnapshotIsNotJudged(t *testing.T) {
 		require.Equal(t, expectedNotFindable, coverage.NotFindable)
 	}
 }
+
+func TestPeersThatLackAKeyAreIncomplete(t *testing.T) {
+	coverage := judgeRanks(t, newOracle(), 2, newPeers(50, testKey), 3, 30)
+	require.Equal(t, 20, coverage.Peers)
+	require.Equal(t, 3, coverage.IncompletePeers)
+}

@@ -43,30 +43,38 @@ func (r *Report) measureProgress(s *scenario.Scenario, phase *Phase, part *Repor
 			phase.Limit = limit
 		}
 
-		lowPoint := slices.MinFunc(part.Series, func(a, b Point) int {
-			return cmp.Compare(a.Nodes[nodeIndex].Coverage.CountFindable(), b.Nodes[nodeIndex].Coverage.CountFindable())
-		})
-		doneBefore := min(keyCount-newKeyCount, lowPoint.Nodes[nodeIndex].Coverage.CountFindable())
-		getDoneShare := func(node *NodePoint) float64 {
-			return 1 - divideCounts(keyCount-node.Coverage.CountFindable(), keyCount-doneBefore)
-		}
-		var progress Progress
-		for index, share := range progressShares {
-			if progress[index] = part.findArrival(nodeIndex, period{phase.Start, lowPoint.Time}, share, getDoneShare) / s.Compression; math.IsInf(progress[index], 1) {
-				progress[index] = -1
-			}
-		}
-		phase.Progress = append(phase.Progress, progress)
+		countFindable := func(node *NodePoint) int { return node.Coverage.CountFindable() }
+		phase.Progress = append(phase.Progress, part.findProgress(s, phase, nodeIndex, keyCount, keyCount-newKeyCount, countFindable))
+		// Peers that no sampled key has yet are not done.
+		countComplete := func(node *NodePoint) int { return node.Coverage.Peers - node.Coverage.IncompletePeers }
+		phase.PeerProgress = append(phase.PeerProgress, part.findProgress(s, phase, nodeIndex, last.Coverage.Peers, last.Coverage.Peers, countComplete))
 	}
+}
+
+// findProgress returns when countDone of a node rose from its low point, or from maxDoneBefore if that is less, toward total.
+func (r *Report) findProgress(s *scenario.Scenario, phase *Phase, nodeIndex, total, maxDoneBefore int, countDone func(*NodePoint) int) (progress Progress) {
+	lowPoint := slices.MinFunc(r.Series, func(a, b Point) int {
+		return cmp.Compare(countDone(&a.Nodes[nodeIndex]), countDone(&b.Nodes[nodeIndex]))
+	})
+	doneBefore := min(maxDoneBefore, countDone(&lowPoint.Nodes[nodeIndex]))
+	getDoneShare := func(node *NodePoint) float64 { return 1 - divideCounts(total-countDone(node), total-doneBefore) }
+	for index, share := range progressShares {
+		if progress[index] = r.findArrival(nodeIndex, period{phase.Start, lowPoint.Time}, share, getDoneShare) / s.Compression; math.IsInf(progress[index], 1) {
+			progress[index] = -1
+		}
+	}
+	return progress
 }
 
 // writeBreakdown writes where the time of each phase went.
 func (r *Report) writeBreakdown(table io.Writer) {
-	var progressRows []string
+	var progressRows, peerRows []string
 	for _, phase := range r.Phases {
-		progressRows = append(progressRows, phase.formatProgress()...)
+		progressRows = append(progressRows, phase.formatProgress(phase.Progress)...)
+		peerRows = append(peerRows, phase.formatProgress(phase.PeerProgress)...)
 	}
 	writeSection(table, "Real seconds until its keys were findable\tlimit\tset by\tnodes\thalf\t90%\t99%\tall", progressRows)
+	writeSection(table, "Real seconds until its peers had all of their keys\tlimit\tset by\tnodes\thalf\t90%\t99%\tall", peerRows)
 	names := strings.Join(formatRows(r.Phases, func(p Phase) string { return p.Name }), "\t")
 	writeSection(table, "CPU by component, %\t"+names, formatColumns(r.Phases, func(p Phase) (map[string]float64, float64) {
 		var total float64
@@ -81,13 +89,13 @@ func (r *Report) writeBreakdown(table io.Writer) {
 }
 
 // formatProgress returns one row for a single node, and else the times by which the first, half, 90% and the last of the nodes were that far.
-func (p Phase) formatProgress() (rows []string) {
+func (p Phase) formatProgress(nodes []Progress) (rows []string) {
 	type quantile struct {
 		name  string
 		share float64
 	}
 	quantiles := []quantile{{"first", 0}, {"half", 0.5}, {"90%", 0.9}, {"all", 1}}
-	switch len(p.Progress) {
+	switch len(nodes) {
 	case 0:
 		return nil
 	case 1:
@@ -98,14 +106,14 @@ func (p Phase) formatProgress() (rows []string) {
 		cells := []string{label, q.name}
 		for index := range progressShares {
 			var times []float64
-			for _, progress := range p.Progress {
+			for _, progress := range nodes {
 				if progress[index] >= 0 {
 					times = append(times, progress[index])
 				}
 			}
 			slices.Sort(times)
 			cell := "never"
-			if rank := max(1, int(math.Ceil(q.share*float64(len(p.Progress))))); rank <= len(times) {
+			if rank := max(1, int(math.Ceil(q.share*float64(len(nodes))))); rank <= len(times) {
 				cell = fmt.Sprintf("%.0f", times[rank-1])
 			}
 			cells = append(cells, cell)

@@ -31,7 +31,7 @@ func (r *Report) measureOwedRate(s *scenario.Scenario, nodeIndex int) float64 {
 // addLinkMetrics compares each node's use of its link, and its capacity_keys, with the scenario's limits.
 func (r *Report) addLinkMetrics(s *scenario.Scenario) {
 	for nodeIndex := range s.Nodes.Count {
-		bandwidth, owedRate := s.Nodes.GetBandwidth(), r.measureOwedRate(s, nodeIndex)
+		bandwidth, owedRate := s.SumLimits().GetBandwidth(), r.measureOwedRate(s, nodeIndex)
 		if bandwidth == 0 {
 			// The machine or the peers are the limit.
 			bandwidth = owedRate

@@ -7,6 +7,9 @@ import (
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 )
 
+// minBalancedKeys is the mean keys of a member below which chance dominates their balance.
+const minBalancedKeys = 1000
+
 // A metric that the run gives no data for stays unset, so an expectation on it fails.
 
 func (r *Report) raiseMetric(metric scenario.Metric, value float64) {
@@ -174,14 +177,31 @@ func (r *Report) addStreamMetrics() {
 	var offered, refused uint64
 	for _, stream := range r.Streams {
 		r.Metrics[scenario.MetricFailedKeys] += float64(stream.FailedKeys)
+		r.raiseMetric(scenario.MetricIngestRate, stream.IngestRate)
 		if !stream.OpenLoop {
 			continue
 		}
 		offered, refused = offered+stream.PlannedKeys, refused+stream.RefusedKeys
 		r.raiseMetric(scenario.MetricCallLatency, stream.CallLatency.P99)
+		r.raiseMetric(scenario.MetricMaxCallLatency, stream.CallLatency.Max)
 		if stream.FindableLatency.Count > 0 {
 			r.raiseMetric(scenario.MetricFindableLatency, stream.FindableLatency.P99)
 		}
 	}
 	r.setRatio(scenario.MetricRefusedShare, float64(refused), float64(offered))
+}
+
+// addClusterMetrics covers the snapshots in which a cluster was settled.
+func (r *Report) addClusterMetrics() {
+	for _, point := range r.Series {
+		var memberCount, keyCount, maxKeyCount int64
+		for _, member := range point.Nodes[0].Members {
+			if member.IsSettled {
+				memberCount, keyCount, maxKeyCount = memberCount+1, keyCount+member.OwnedKeys, max(maxKeyCount, member.OwnedKeys)
+			}
+		}
+		if keyCount >= minBalancedKeys*memberCount && memberCount > 1 {
+			r.raiseMetric(scenario.MetricMemberImbalance, float64(maxKeyCount*memberCount)/float64(keyCount))
+		}
+	}
 }

@@ -18,17 +18,19 @@ type Phase struct {
 	Limit utilization.Limit `json:"limit"`
 	// Progress has an entry for each node.
 	Progress []Progress `json:"progress"`
+	// PeerProgress is the same for the peers, which are done once they hold all of their sampled keys.
+	PeerProgress []Progress `json:"peer_progress"`
 	// Profile sums the samples of all nodes.
 	Profile profiler.Summary `json:"profile,omitzero"`
 }
 
-const phaseHeading = "Phase\tstart\tend\tpeak RSS, MiB\tcores\tCPU per record, µs\trecords/s\tdials/s\tcall p99, s\tfindable p99, s\tregressed keys"
+const phaseHeading = "Phase\tstart\tend\tpeak RSS, MiB\tcores\tCPU per record, µs\tkeys/s\trecords/s\tdials/s\tcall p99, s\tmax\tfindable p99, s\tregressed keys"
 
 func (p Phase) formatRow() string {
 	cells := []string{p.Name, formatTime(p.Start), formatTime(p.End)}
 	for _, metric := range []scenario.Metric{
-		scenario.MetricPeakRSS, scenario.MetricNodeCores, scenario.MetricCPUPerRecord, scenario.MetricRecordRate,
-		scenario.MetricDialRate, scenario.MetricCallLatency, scenario.MetricFindableLatency, scenario.MetricRegressedKeys,
+		scenario.MetricPeakRSS, scenario.MetricNodeCores, scenario.MetricCPUPerRecord, scenario.MetricIngestRate, scenario.MetricRecordRate,
+		scenario.MetricDialRate, scenario.MetricCallLatency, scenario.MetricMaxCallLatency, scenario.MetricFindableLatency, scenario.MetricRegressedKeys,
 	} {
 		switch value, isSet := p.Metrics[metric]; {
 		case !isSet:

@@ -32,6 +32,20 @@ func TestPhaseReportsItsOwnResources(t *testing.T) {
 	var text strings.Builder
 	require.NoError(t, report.WriteText(&text))
 	require.Len(t, report.Phases, 2)
-	require.Regexp(t, `steady +10s +50s +300 +0.5 +6250 +80 +6 +- +- +0\n`, text.String())
+	require.Regexp(t, `steady +10s +50s +300 +0.5 +6250 +- +80 +6 +- +- +- +0\n`, text.String())
 	require.Regexp(t, `restart +1m40s +2m0s +300 +1 +12500 `, text.String())
+}
+
+func TestPhaseReportsWhenKeysAndPeersWereDone(t *testing.T) {
+	report, s := newRun()
+	s.Oracle.SampleRate = 1
+	setFindable(report, 1, 220, false)
+	for index, point := range report.Series {
+		// One more peer is complete at each second, and the last one never is.
+		point.Nodes[0].Coverage.Peers, point.Nodes[0].Coverage.IncompletePeers = 100, max(1, 100-index)
+	}
+	report.Evaluate(s, nil)
+	report.CheckWindow(s, scenario.Window{Name: "load", End: 220 * time.Second}, nil)
+	require.InDeltaSlice(t, []float64{11, 19, 20.8, 21}, report.Phases[0].Progress[0][:], 1e-6)
+	require.InDeltaSlice(t, []float64{51, 91, 100, -1}, report.Phases[0].PeerProgress[0][:], 1e-6)
 }

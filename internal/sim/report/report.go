@@ -145,6 +145,20 @@ type NodePoint struct {
 	StaleAddressShare float64 `json:"stale_address_share,omitzero"`
 	// PeakSockets is counted in the node process alone. PeakConnections is the higher of it and the peers' count.
 	PeakSockets int `json:"peak_sockets"`
+	// Members is empty without a cluster. With one, RSSBytes and PeakSockets are the highest of a member, and CPUSeconds and Cores the sums.
+	Members []MemberPoint `json:"members,omitempty"`
+}
+
+// MemberPoint is one member's part of a NodePoint. Its shards and keys are from its own status, and 0 if it did not answer.
+type MemberPoint struct {
+	RSSBytes     int64   `json:"rss_bytes"`
+	CPUSeconds   float64 `json:"cpu_seconds"`
+	PeakSockets  int     `json:"peak_sockets"`
+	OwnedShards  int     `json:"owned_shards"`
+	OwnedKeys    int64   `json:"owned_keys"`
+	FollowedKeys int64   `json:"followed_keys"`
+	// IsSettled tells that the member saw an owner and a caught-up follower of each shard, and no move.
+	IsSettled bool `json:"is_settled"`
 }
 
 // sumCoverage returns the coverage of all nodes, and that of the nodes for which P2 is not suspended.
@@ -169,6 +183,8 @@ type Stream struct {
 	FailedKeys      uint64       `json:"failed_keys"`
 	CallLatency     Distribution `json:"call_latency"`
 	FindableLatency Distribution `json:"findable_latency"`
+	// IngestRate is the provided keys per real second while the stream had calls.
+	IngestRate float64 `json:"ingest_rate"`
 }
 
 // Interval is the traffic of one complete interval.

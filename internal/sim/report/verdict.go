@@ -26,6 +26,7 @@ func (r *Report) Evaluate(s *scenario.Scenario, runError error) {
 	r.addLoadMetrics(s)
 	r.addRegionMetrics()
 	r.addStreamMetrics()
+	r.addClusterMetrics()
 	r.addStatsMetrics()
 	r.addLookupMetrics()
 	r.addResourceMetrics(s)

@@ -16,6 +16,7 @@ func (r *Report) CheckWindow(s *scenario.Scenario, window scenario.Window, strea
 	part.addStatsMetrics()
 	part.addLookupMetrics()
 	part.addStreamMetrics()
+	part.addClusterMetrics()
 	if end > start { // A window is empty if its milestone was not reached.
 		part.addTrafficMetrics(s, Traffic{}.AddScaled(r.measureTraffic(start, end-start), s.Interval.Seconds()/(end-start)), start)
 	}

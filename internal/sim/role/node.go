@@ -33,7 +33,7 @@ func ServeNode(ctx context.Context, listener net.Listener, process *node.Process
 	measureNode.Handle(mux, process.Measure)
 	checkNode.Handle(mux, process.IsStarted)
 	listKeys.Handle(mux, func(ctx context.Context, plan load.HTTPPlan) (history.Listing, error) {
-		plan.API = process.GetEndpoint().GetAPIAddress() // A request cannot point the role at another address.
+		plan.APIs = []string{process.GetEndpoint().GetAPIAddress()} // A request cannot point the role at another address.
 		return load.ListHTTP(ctx, plan)
 	})
 	probeSwarms.Handle(mux, probeAddresses)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/sim/history"
 	"github.com/keysweep/keysweep/internal/sim/load"
+	"github.com/keysweep/keysweep/internal/sim/node"
 	"github.com/keysweep/keysweep/internal/sim/report"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 	"github.com/keysweep/keysweep/internal/sim/swarm"
@@ -32,6 +33,8 @@ type coordinator struct {
 	clock            scenario.Clock
 	schedule         scenario.Schedule
 	profileDirectory string
+	// membership is nil without a cluster.
+	membership *node.Membership
 	// resumed is nil unless the run starts from a saved one.
 	resumed  *savedRun
 	series   []report.Point
@@ -62,6 +65,14 @@ func coordinate(ctx context.Context, s *scenario.Scenario, options Options, env 
 	startedAt := time.Now()
 	c := &coordinator{environment: env, scenario: s, progress: log.New(options.Progress, "", 0), checkInterrupt: checkInterrupt}
 	c.schedule, c.profileDirectory, c.resumed = scenario.NewSchedule(s), options.ProfileDirectory, options.resumed
+	if s.IsCluster() {
+		membership, stopBucket, err := createMembership(options.Bucket)
+		if err != nil {
+			return nil, fmt.Errorf("bucket: %w", err)
+		}
+		defer stopBucket()
+		c.membership = membership
+	}
 	defer c.closeNodes()
 	if err := c.startAll(ctx); err != nil {
 		return nil, err
@@ -94,7 +105,7 @@ func coordinate(ctx context.Context, s *scenario.Scenario, options Options, env 
 }
 
 func (c *coordinator) startAll(ctx context.Context) (err error) {
-	c.progress.Printf("starting peers: %d, nodes: %d", c.scenario.Network.Peers, len(c.nodes))
+	c.progress.Printf("starting peers: %d, daemons: %d", c.scenario.Network.Peers, len(c.daemons))
 	savedStreamCount := 0
 	if c.resumed == nil {
 		c.swarm, err = swarm.New(ctx, c.swarmConfig, c.shards...)
@@ -105,7 +116,7 @@ func (c *coordinator) startAll(ctx context.Context) (err error) {
 	if err != nil {
 		return fmt.Errorf("start peers: %w", err)
 	}
-	for index := range c.nodes {
+	for index := range c.scenario.Nodes.Count {
 		c.managedNodes = append(c.managedNodes, c.newManagedNode(index))
 		if c.resumed != nil {
 			if err := c.managedNodes[index].restoreHistory(c.resumed.Nodes[index]); err != nil {
@@ -113,7 +124,7 @@ func (c *coordinator) startAll(ctx context.Context) (err error) {
 			}
 		}
 	}
-	if err := c.forEachNode(func(n *managedNode) error { return n.startNode(ctx, "") }); err != nil {
+	if err := c.forEachNode(func(n *managedNode) error { return n.startNode(ctx) }); err != nil {
 		return err
 	}
 	c.clock = scenario.Clock{Start: time.Now(), Compression: c.scenario.Compression}
@@ -122,8 +133,12 @@ func (c *coordinator) startAll(ctx context.Context) (err error) {
 		c.progress.Printf("simulated time starts at %s and runs for %v of real time", c.clock.Start.Format(time.RFC3339), c.clock.Compress(c.scenario.Duration).Round(time.Second))
 	}
 	return c.forEachNode(func(n *managedNode) error {
-		plan := load.Plan{Scenario: c.scenario, NodeIndex: n.config.Index, Clock: c.clock, SavedStreamCount: savedStreamCount}
-		controller, err := c.startLoad(ctx, load.HTTPPlan{Plan: plan, API: n.endpoint.GetAPIAddress(), Token: c.apiToken})
+		plan := load.Plan{Scenario: c.scenario, NodeIndex: n.index, Clock: c.clock, SavedStreamCount: savedStreamCount}
+		var apis []string
+		for _, d := range n.daemons {
+			apis = append(apis, d.endpoint.GetAPIAddress())
+		}
+		controller, err := c.startLoad(ctx, load.HTTPPlan{Plan: plan, APIs: apis, Token: c.apiToken})
 		if err == nil {
 			n.load = controller
 		}
@@ -139,7 +154,9 @@ func (c *coordinator) runTimeline(ctx context.Context) error {
 	}
 	if c.scenario.Oracle.Profile {
 		for _, n := range c.managedNodes {
-			group.Go(func() error { return n.profiler.Run(groupCtx, n.endpoint.GetAPIAddress(), c.apiToken) })
+			for _, d := range n.daemons {
+				group.Go(func() error { return d.profiler.Run(groupCtx, d.endpoint.GetAPIAddress(), c.apiToken) })
+			}
 		}
 	}
 	if c.watchFaults != nil {
@@ -153,9 +170,9 @@ func (c *coordinator) runTimeline(ctx context.Context) error {
 }
 
 func (c *coordinator) inspectDeployment(ctx context.Context, result *report.Report, inspect func(Deployment)) {
-	deployment := Deployment{Report: result, NodeConfig: c.scenario.GetNodeConfig(), Bootstrap: c.managedNodes[0].config.Bootstrap}
+	deployment := Deployment{Report: result, NodeConfig: c.scenario.GetNodeConfig(), Bootstrap: c.managedNodes[0].daemons[0].config.Bootstrap}
 	for _, n := range c.managedNodes {
-		deployment.Nodes = append(deployment.Nodes, n.endpoint)
+		deployment.Nodes = append(deployment.Nodes, n.daemons[0].endpoint)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var drainer sync.WaitGroup
@@ -188,7 +205,9 @@ func (c *coordinator) closeNodes() {
 		if n.load != nil {
 			n.load.Close()
 		}
-		n.controller.Close()
-		return nil
+		return n.forEachDaemon(func(d *managedDaemon) error {
+			d.controller.Close()
+			return nil
+		})
 	})
 }

@@ -28,9 +28,9 @@ func (c *coordinator) judgeCoverage(ctx context.Context, point *report.Point) er
 		if len(unreachableHosts) > 0 {
 			network = oracle.NewNetwork(ListLivePeers(members, unreachableHosts))
 		}
-		point.Nodes[n.config.Index].InOutage = len(livePeers) == 0
-		point.Nodes[n.config.Index].Coverage, err = n.oracle.Judge(now, network, func(queries []oracle.Query) ([]bool, error) {
-			held, err := ReadRecords(ctx, c.swarm, n.endpoint.PeerID, queries)
+		point.Nodes[n.index].InOutage = len(livePeers) == 0
+		point.Nodes[n.index].Coverage, err = n.oracle.Judge(now, network, func(queries []oracle.Query) ([]bool, error) {
+			held, err := ReadRecords(ctx, c.swarm, n.peerID, queries)
 			if err != nil {
 				return nil, err
 			}

@@ -23,11 +23,19 @@ type fault struct {
 	staleFor time.Duration
 	// stagger is how long before End the peers of a partition began to return.
 	stagger time.Duration
+	// members is empty unless the fault spared some members of a cluster.
+	members scenario.NodeSelection
 }
 
 // isOutage reports whether the nodes could not work during the fault.
 func (f fault) isOutage() bool {
-	return f.action == scenario.ActionKill || f.action == scenario.ActionStop || f.action == scenario.ActionPause || f.action == scenario.ActionOffline
+	stopsWork := f.action.EndsDaemon() || f.action == scenario.ActionPause || f.action == scenario.ActionOffline || f.action == scenario.ActionBucketOutage
+	return stopsWork && len(f.members) == 0
+}
+
+// allowsFailover reports whether the fault may leave a shard of a cluster without a reachable owner. A member that stops hands its shards over.
+func (f fault) allowsFailover() bool {
+	return f.action.TargetsNodes() && (f.action != scenario.ActionStop || f.isOutage())
 }
 
 // listSuspensions returns the periods in which the fault suspends P2.
@@ -59,7 +67,7 @@ func (c *coordinator) runEvent(ctx context.Context, event scenario.Event) error 
 	if err := scenario.SleepUntil(ctx, c.clock.ToWall(event.At)); err != nil {
 		return err
 	}
-	f := fault{description: describeEvent(event), action: event.Action, nodes: event.Nodes, Window: history.Window{Start: time.Now()}}
+	f := fault{description: describeEvent(event), action: event.Action, nodes: event.Nodes, members: event.Members, Window: history.Window{Start: time.Now()}}
 	c.progress.Printf("%9s  %s", c.clock.Format(f.Start), f.description)
 	c.mutex.Lock()
 	c.eventLag = max(c.eventLag, f.Start.Sub(c.clock.ToWall(event.At)))
@@ -80,7 +88,9 @@ func (c *coordinator) runEvent(ctx context.Context, event scenario.Event) error 
 	case scenario.ActionSlowPeers:
 		f.End, err = runPeerFault(ctx, c.swarm.SetSlowdown, swarm.Slowdown{Share: event.Share, Latency: event.Latency, RecordLatency: event.RecordLatency}, endAt)
 	default:
-		err = c.forEachNode(func(n *managedNode) error { return c.runNodeFault(ctx, n, event) })
+		err = c.forEachNode(func(n *managedNode) error {
+			return n.forEachDaemon(func(d *managedDaemon) error { return c.runDaemonFault(ctx, n, d, event) })
+		})
 	}
 	if f.End.IsZero() {
 		f.End = time.Now()
@@ -95,6 +105,8 @@ func (c *coordinator) runEvent(ctx context.Context, event scenario.Event) error 
 func describeEvent(event scenario.Event) string {
 	description := string(event.Action)
 	switch {
+	case len(event.Members) > 0:
+		description += fmt.Sprintf(" members %v", event.Members)
 	case len(event.Nodes) > 0:
 		description += fmt.Sprintf(" nodes %v", event.Nodes)
 	case event.Prefix != "":
@@ -136,37 +148,45 @@ func runPeerFault[T any](ctx context.Context, setFault func(context.Context, T) 
 	return time.Now(), setFault(ctx, zero)
 }
 
-func (c *coordinator) runNodeFault(ctx context.Context, n *managedNode, event scenario.Event) error {
-	if !event.Nodes.Contains(n.config.Index) {
+func (c *coordinator) runDaemonFault(ctx context.Context, n *managedNode, d *managedDaemon, event scenario.Event) error {
+	active := node.Fault{Event: event, Active: true}
+	if event.Action == scenario.ActionIsolate {
+		active.UnreachableMembers = n.listUnreachable(d, event.Members)
+	} else if !event.Nodes.Contains(n.index) || !event.Members.Contains(d.index) {
 		return nil
 	}
-	if err := n.faultLock.Acquire(ctx, 1); err != nil {
-		return err
+	if event.Action.TargetsDaemons() {
+		if err := d.faultLock.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		if event.Action == scenario.ActionDestroy {
+			return ignoreUnreachable(d.controller.Apply(ctx, active))
+		}
+		defer d.faultLock.Release(1)
 	}
-	defer n.faultLock.Release(1)
-	// A node whose machine is down is left to superviseNode.
-	if err := c.applyNodeFault(ctx, n, node.Fault{Event: event, Active: true}); err != nil {
+	// A daemon whose machine is down is left to superviseDaemon.
+	if err := c.applyDaemonFault(ctx, d, active); err != nil {
 		return ignoreUnreachable(err)
 	}
 	if err := scenario.SleepUntil(ctx, c.clock.ToWall(event.At+event.Duration)); err != nil {
 		return err
 	}
-	return ignoreUnreachable(c.applyNodeFault(ctx, n, node.Fault{Event: event}))
+	return ignoreUnreachable(c.applyDaemonFault(ctx, d, node.Fault{Event: event}))
 }
 
-func (c *coordinator) applyNodeFault(ctx context.Context, n *managedNode, f node.Fault) error {
+func (c *coordinator) applyDaemonFault(ctx context.Context, d *managedDaemon, f node.Fault) error {
 	switch action := f.Event.Action; {
 	case action == scenario.ActionOffline:
-		return c.swarm.SetNodeBlocked(ctx, n.endpoint.PeerID, f.Active)
+		return c.swarm.SetNodeBlocked(ctx, d.endpoint.PeerID, f.Active)
 	case action == scenario.ActionChangeAddress:
 		if f.Active {
-			c.virtualPeers.ChangeAddr(n.endpoint.PeerID)
+			c.virtualPeers.ChangeAddr(d.endpoint.PeerID)
 		}
 		return nil
-	case !f.Active && (action == scenario.ActionKill || action == scenario.ActionStop):
-		return n.startNode(ctx, f.Event.Ledger)
+	case !f.Active && action.EndsDaemon():
+		return d.startDaemon(ctx, f.Event.Ledger)
 	}
-	return n.controller.Apply(ctx, f)
+	return d.controller.Apply(ctx, f)
 }
 
 func ignoreUnreachable(err error) error {

@@ -25,15 +25,17 @@ const (
 func (r Roles) watchFaults(ctx context.Context, c *coordinator) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for index, n := range c.managedNodes {
-		watcher := &nodeWatcher{coordinator: c, node: n, client: role.NodeClient(r.Nodes[index]), swarms: r.Swarms}
-		group.Go(func() error { return watcher.superviseNode(ctx) })
+		roles := r.selectNodeRoles(c.scenario, index)
+		for _, d := range n.daemons {
+			group.Go(func() error { return c.superviseDaemon(ctx, n, d, roles[d.index]) })
+		}
+		watcher := &nodeWatcher{coordinator: c, node: n, client: roles, swarms: r.Swarms}
 		group.Go(func() error { return watcher.watchReachability(ctx) })
 	}
 	return group.Wait()
 }
 
 type nodeProber interface {
-	IsStarted(context.Context) (bool, error)
 	ProbeSwarms(ctx context.Context, addresses []string) ([]bool, error)
 }
 
@@ -44,28 +46,28 @@ type nodeWatcher struct {
 	swarms      []string
 }
 
-// superviseNode starts the node again once its role is back from a power loss.
-func (w *nodeWatcher) superviseNode(ctx context.Context) error {
+// superviseDaemon starts d again once its role is back from a power loss.
+func (c *coordinator) superviseDaemon(ctx context.Context, n *managedNode, d *managedDaemon, client role.NodeClient) error {
 	isDown := false
-	w.node.lastSeenAt = time.Now()
-	for scenario.SleepUntil(ctx, time.Now().Add(pollPeriod)) == nil && w.node.faultLock.Acquire(ctx, 1) == nil {
+	d.lastSeenAt = time.Now()
+	for scenario.SleepUntil(ctx, time.Now().Add(pollPeriod)) == nil && d.faultLock.Acquire(ctx, 1) == nil {
 		polledAt := time.Now()
-		isStarted, err := w.client.IsStarted(ctx)
+		isStarted, err := client.IsStarted(ctx)
 		if isDown = isDown || !isStarted; !isStarted && err == nil {
-			err = w.node.startNode(ctx, "")
+			err = d.startDaemon(ctx, "")
 		}
-		w.node.faultLock.Release(1)
+		d.faultLock.Release(1)
 		if ctx.Err() != nil {
 			break // a cancelled poll says nothing about the node
 		}
 		if err := ignoreUnreachable(err); err != nil {
-			return fmt.Errorf("node %d: %w", w.node.config.Index, err)
+			return fmt.Errorf("node role %s: %w", client, err)
 		}
 		if isDown {
-			w.coordinator.recordNodeDown(w.node)
+			c.recordDaemonDown(n, d)
 		}
 		if err == nil {
-			w.node.lastSeenAt, isDown = polledAt, false
+			d.lastSeenAt, isDown = polledAt, false
 		}
 	}
 	return nil
@@ -78,7 +80,7 @@ func (w *nodeWatcher) watchReachability(ctx context.Context) error {
 		polledAt := time.Now()
 		reachable, err := w.client.ProbeSwarms(ctx, w.swarms)
 		if err != nil {
-			continue // superviseNode accounts for a node that does not answer
+			continue // superviseDaemon accounts for a node that does not answer
 		}
 		var unreachable []string
 		for index, address := range w.swarms {
@@ -102,15 +104,19 @@ func (w *nodeWatcher) watchReachability(ctx context.Context) error {
 	return nil
 }
 
-func (c *coordinator) recordNodeDown(n *managedNode) {
-	c.recordExternalFault(n, "node down", scenario.ActionKill, n.lastSeenAt)
+func (c *coordinator) recordDaemonDown(n *managedNode, d *managedDaemon) {
+	if c.scenario.IsCluster() {
+		c.recordExternalFault(n, fmt.Sprintf("member %d down", d.index), scenario.ActionKill, d.lastSeenAt, d.index)
+		return
+	}
+	c.recordExternalFault(n, "node down", scenario.ActionKill, d.lastSeenAt)
 }
 
 // recordExternalFault records a fault that lasted from start until now. One that
 // continues an earlier entry, or that another node saw too, extends that entry.
-func (c *coordinator) recordExternalFault(n *managedNode, description string, action scenario.Action, start time.Time) {
-	nodeIndex := n.config.Index
-	f := fault{"external: " + description, action, scenario.NodeSelection{nodeIndex}, history.Window{Start: start, End: time.Now()}, idleConnectionTimeout, 0}
+func (c *coordinator) recordExternalFault(n *managedNode, description string, action scenario.Action, start time.Time, members ...int) {
+	nodeIndex := n.index
+	f := fault{"external: " + description, action, scenario.NodeSelection{nodeIndex}, history.Window{Start: start, End: time.Now()}, idleConnectionTimeout, 0, members}
 	if f.isOutage() {
 		f.description += fmt.Sprintf(" %v", f.nodes)
 	}

@@ -15,10 +15,7 @@ import (
 )
 
 // partitionedProber loses the second swarm role from 10 s to 20 s, and both from 30 s to 40 s.
-type partitionedProber struct {
-	nodeProber
-	start time.Time
-}
+type partitionedProber struct{ start time.Time }
 
 func (p partitionedProber) ProbeSwarms(context.Context, []string) ([]bool, error) {
 	period := time.Since(p.start) / (10 * time.Second)

@@ -64,7 +64,7 @@ func StartSwarmProcess(ctx context.Context, directory string, cpus []uint64, env
 }
 
 func runLocally(ctx context.Context, s *scenario.Scenario, options Options) (*outcome, error) {
-	_, swarmCPUs, err := child.ReserveCPUs(s.Nodes.Count * s.Nodes.Cores)
+	_, swarmCPUs, err := child.ReserveCPUs(s.CountDaemons() * s.Nodes.Cores)
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +74,7 @@ func runLocally(ctx context.Context, s *scenario.Scenario, options Options) (*ou
 		swarmConfig: s.GetSwarmConfig(),
 		startLoad:   func(_ context.Context, plan load.HTTPPlan) (loadController, error) { return load.StartHTTP(plan) },
 	}
-	env.swarmConfig.LinkBandwidth, env.swarmConfig.LinkDirectory = s.Nodes.LinkBandwidth, options.Directory
+	env.swarmConfig.LinkBandwidth, env.swarmConfig.LinkDirectory = s.SumLimits().LinkBandwidth, options.Directory
 	for index := range countSwarmProcesses(s.Network.Peers * s.Nodes.Count) {
 		directory := filepath.Join(options.Directory, fmt.Sprintf("swarm-%d", index))
 		process, err := StartSwarmProcess(ctx, directory, swarmCPUs, tuneSwarm(s)...)
@@ -89,19 +89,15 @@ func runLocally(ctx context.Context, s *scenario.Scenario, options Options) (*ou
 		}
 		env.shards = append(env.shards, shard)
 	}
-	for index := range s.Nodes.Count {
-		name := fmt.Sprintf("node-%d", index)
+	for index := range s.CountDaemons() {
+		name := formatDaemonName(s, index)
 		directory := filepath.Join(cmp.Or(options.SaveDirectory, options.Directory), name)
 		if options.resumed != nil {
 			if err := os.CopyFS(directory, os.DirFS(filepath.Join(options.ResumeDirectory, name))); err != nil {
 				return nil, fmt.Errorf("copy the saved node: %w", err)
 			}
 		}
-		if options.Members > 0 {
-			env.nodes = append(env.nodes, &node.Cluster{Directory: directory, MemberCount: options.Members, Progress: options.Progress})
-			continue
-		}
-		env.nodes = append(env.nodes, &node.Process{
+		env.daemons = append(env.daemons, &node.Process{
 			Directory: directory, Host: loopbackHost, LocalIndex: index, Environment: shareCores(s), Executable: options.NodeExecutable,
 		})
 	}
@@ -120,10 +116,10 @@ func tuneSwarm(s *scenario.Scenario) []string {
 	return []string{"GOGC=40"}
 }
 
-// shareCores returns the environment that divides this machine's cores among nodes that are not pinned.
+// shareCores returns the environment that divides this machine's cores among daemons that are not pinned.
 func shareCores(s *scenario.Scenario) []string {
 	if s.Nodes.Cores > 0 {
 		return nil
 	}
-	return []string{fmt.Sprint("GOMAXPROCS=", max(1, runtime.GOMAXPROCS(0)/s.Nodes.Count))}
+	return []string{fmt.Sprint("GOMAXPROCS=", max(1, runtime.GOMAXPROCS(0)/s.CountDaemons()))}
 }

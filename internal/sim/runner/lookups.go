@@ -31,12 +31,12 @@ func (c *coordinator) runLookups(ctx context.Context, n *managedNode, counts *re
 	if len(keys) == 0 || len(live) == 0 {
 		return nil
 	}
-	random := rand.New(rand.NewPCG(c.scenario.Seed, uint64(len(c.series)*len(c.nodes)+n.config.Index)))
+	random := rand.New(rand.NewPCG(c.scenario.Seed, uint64(len(c.series)*len(c.managedNodes)+n.index)))
 	results := make([]client.Result, settings.Lookups)
 	var group errgroup.Group
 	for index := range results {
 		request := client.Request{
-			Key: keys[random.IntN(len(keys))], Provider: n.endpoint.PeerID, ResolveAddrs: c.virtualPeers.ResolveAddrs, NeedsGateway: c.scenario.Nodes.Gateway,
+			Key: keys[random.IntN(len(keys))], Provider: n.peerID, ResolveAddrs: c.virtualPeers.ResolveAddrs, NeedsGateway: c.scenario.Nodes.Gateway,
 		}
 		for range clientPeerCount {
 			member := live[random.IntN(len(live))]

@@ -6,38 +6,33 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"time"
 
+	"github.com/libp2p/go-libp2p/core/peer"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/keysweep/keysweep/internal/sim/history"
 	"github.com/keysweep/keysweep/internal/sim/load"
 	"github.com/keysweep/keysweep/internal/sim/node"
 	"github.com/keysweep/keysweep/internal/sim/oracle"
-	"github.com/keysweep/keysweep/internal/sim/profiler"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 	"github.com/keysweep/keysweep/internal/sim/swarm"
 )
 
 // managedNode is the coordinator's state of one node.
 type managedNode struct {
-	controller nodeController
-	load       loadController
-	config     node.Config
-	endpoint   node.Endpoint
-	// faultLock is held for the whole of a fault.
-	faultLock *semaphore.Weighted
+	index  int
+	peerID peer.ID
+	// daemons has several entries only in a cluster.
+	daemons []*managedDaemon
+	load    loadController
 	// unreachableHosts lists the peer machines from which the node is cut off.
 	unreachableHosts []string
-	// lastSeenAt is when the node's role last reported that the node was running.
-	lastSeenAt time.Time
 	// listingError says why history.Listing is not valid.
 	listingError error
 
-	keys     *load.KeySet
-	oracle   *oracle.Oracle
-	history  history.History
-	profiler profiler.Profiler
+	keys    *load.KeySet
+	oracle  *oracle.Oracle
+	history history.History
 	// savedCallCount is the leading calls of history that an earlier run made.
 	savedCallCount int
 	// removedKeys is the sampled keys that any call tried to remove. The history keeps only their receipts.
@@ -49,39 +44,39 @@ type managedNode struct {
 func (c *coordinator) newManagedNode(index int) *managedNode {
 	s, clock := c.scenario, scenario.Clock{Compression: c.scenario.Compression}
 	n := &managedNode{
-		controller:   c.nodes[index],
-		config:       node.Config{Scenario: s, Index: index, APIToken: c.apiToken},
+		index:        index,
 		listingError: errors.New("the run was aborted"),
-		faultLock:    semaphore.NewWeighted(1),
 		keys:         load.NewKeySet(s, index),
 		removedKeys:  make(map[history.KeyID]bool),
 		history: history.History{
 			SlotDeadline: clock.Compress(s.Interval + s.GetGrace()), ClockTolerance: c.swarmConfig.ClockTolerance,
-			MaxConnections: s.Nodes.MaxConnections, MaxDialRate: s.Nodes.MaxDialRate,
+			MaxConnections: s.SumLimits().MaxConnections, MaxDialRate: s.SumLimits().MaxDialRate, MaxMemberConnections: s.Nodes.MaxConnections,
 		},
 	}
 	n.oracle = oracle.New(clock.Compress(s.Interval), clock.Compress(s.GetGrace()), n.keys.MakeKey)
 	n.oracle.DueAfter = clock.Compress(cmp.Or(s.Oracle.DueAfter, s.GetGrace()))
-	if c.profileDirectory != "" {
-		n.profiler.PathPrefix = filepath.Join(c.profileDirectory, fmt.Sprint("node-", index))
-	}
+	config := node.Config{Scenario: s, Index: index, APIToken: c.apiToken, Member: c.membership}
 	for _, info := range c.swarm.Bootstrap() {
-		n.config.Bootstrap = append(n.config.Bootstrap, fmt.Sprintf("%s/p2p/%s", info.Addrs[0], info.ID))
+		config.Bootstrap = append(config.Bootstrap, fmt.Sprintf("%s/p2p/%s", info.Addrs[0], info.ID))
+	}
+	for memberIndex := range s.CountNodeDaemons() {
+		daemonIndex := index*s.CountNodeDaemons() + memberIndex
+		d := &managedDaemon{index: memberIndex, controller: c.daemons[daemonIndex], config: config, faultLock: semaphore.NewWeighted(1)}
+		if c.profileDirectory != "" {
+			d.profiler.PathPrefix = filepath.Join(c.profileDirectory, formatDaemonName(s, daemonIndex))
+		}
+		n.daemons = append(n.daemons, d)
 	}
 	return n
 }
 
-func (n *managedNode) startNode(ctx context.Context, ledger scenario.LedgerEdit) error {
-	config := n.config
-	config.Previous, config.Ledger = n.endpoint, ledger
-	endpoint, err := n.controller.Start(ctx, config)
-	switch {
-	case err != nil:
-		return fmt.Errorf("start: %w", err)
-	case n.endpoint == (node.Endpoint{}):
-		n.endpoint = endpoint
-	case endpoint.PeerID != n.endpoint.PeerID:
-		return fmt.Errorf("a restart changed the peer ID from %s to %s", n.endpoint.PeerID, endpoint.PeerID)
+// startNode starts the daemons for the first time.
+func (n *managedNode) startNode(ctx context.Context) error {
+	if err := n.forEachDaemon(func(d *managedDaemon) error { return d.startDaemon(ctx, "") }); err != nil {
+		return err
+	}
+	if n.peerID = n.daemons[0].endpoint.PeerID; len(n.daemons) > 1 {
+		return n.waitUntilSettled(ctx)
 	}
 	return nil
 }
@@ -110,7 +105,7 @@ func (n *managedNode) addCalls(calls []history.Call) {
 // addReceipts takes receipts that were observed before the last collectCalls.
 func (n *managedNode) addReceipts(receipts []swarm.Receipt) error {
 	for _, receipt := range receipts {
-		if receipt.Node != n.endpoint.PeerID {
+		if receipt.Node != n.peerID {
 			continue
 		}
 		id, found := n.keys.FindID(receipt.Key)
@@ -129,7 +124,9 @@ func (n *managedNode) addReceipts(receipts []swarm.Receipt) error {
 func (c *coordinator) finishLoad(ctx context.Context, n *managedNode) error {
 	n.history.Listing, n.listingError = n.load.Finish(ctx)
 	if errors.Is(n.listingError, errNodeLost) {
-		c.recordNodeDown(n)
+		for _, d := range n.daemons {
+			c.recordDaemonDown(n, d)
+		}
 		return nil
 	}
 	if n.listingError == nil {

@@ -33,7 +33,7 @@ func (c *coordinator) reachMilestones(ctx context.Context, point report.Point) e
 // isFindable reports whether every node has completed the bulk loads that have begun, and share of its saved keys is findable.
 func (c *coordinator) isFindable(point report.Point, share float64) bool {
 	return share == 0 || !slices.ContainsFunc(c.managedNodes, func(n *managedNode) bool {
-		coverage := point.Nodes[n.config.Index].Coverage
+		coverage := point.Nodes[n.index].Coverage
 		return float64(coverage.CountFindable()) < share*float64(coverage.Holders.CountKeys()) || c.isLoading(n, point)
 	})
 }
@@ -50,7 +50,7 @@ func (c *coordinator) isLoading(n *managedNode, point report.Point) bool {
 	for index, traffic := range c.scenario.Traffic {
 		origin, isEnabled := c.schedule.GetTime(traffic.After)
 		hasBegun := isEnabled && (origin+traffic.Start).Seconds() <= point.Time
-		if hasBegun && traffic.Duration == 0 && traffic.Nodes.Contains(n.config.Index) && acknowledged[index] < traffic.Keys {
+		if hasBegun && traffic.Duration == 0 && traffic.Nodes.Contains(n.index) && acknowledged[index] < traffic.Keys {
 			return true
 		}
 	}

@@ -27,6 +27,7 @@ func runPlainSweep(ctx context.Context, original *scenario.Scenario, options Opt
 	s := *original
 	s.Mode, s.Oracle.Profile = scenario.ModeVirtual, false
 	s.Events = slices.DeleteFunc(slices.Clone(s.Events), func(event scenario.Event) bool { return event.Action.TargetsNodes() })
+	s.Nodes, s.Cluster = s.SumLimits(), scenario.Cluster{}
 	s.Nodes.MaxDialRate *= plainSweepShare
 	s.Nodes.MaxBandwidth, s.Nodes.LinkBandwidth = int64(math.Ceil(plainSweepShare*float64(max(s.Nodes.MaxBandwidth, s.Nodes.LinkBandwidth)))), 0
 	second, err := runInBubble(ctx, &s, Options{Directory: options.Directory, Progress: io.Discard}, func(index int, newNetwork networkFactory) (nodeController, loadStarter) {

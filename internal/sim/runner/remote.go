@@ -31,8 +31,8 @@ func (r Roles) validate(s *scenario.Scenario) error {
 	switch {
 	case s.Mode != scenario.ModeSockets || len(s.Compare.Set) > 0:
 		return fmt.Errorf("%s: roles serve one run with mode %s, and no compare section", s.Name, scenario.ModeSockets)
-	case len(r.Nodes) != s.Nodes.Count:
-		return fmt.Errorf("%s: nodes.count is %d, but %d node roles are listed", s.Name, s.Nodes.Count, len(r.Nodes))
+	case len(r.Nodes) != s.CountDaemons():
+		return fmt.Errorf("%s: nodes.count or cluster.members is %d, but %d node roles are listed", s.Name, s.CountDaemons(), len(r.Nodes))
 	case len(r.Loads) == 0:
 		return fmt.Errorf("%s: no load role is listed", s.Name)
 	}
@@ -43,6 +43,8 @@ func runRemotely(ctx context.Context, s *scenario.Scenario, options Options) (*o
 	roles := options.Roles
 	if err := roles.validate(s); err != nil {
 		return nil, err
+	} else if s.IsCluster() && options.Bucket.URL == "" {
+		return nil, fmt.Errorf("%s: a cluster on roles needs --bucket", s.Name)
 	}
 	env := environment{swarmConfig: s.GetSwarmConfig(), shards: make([]swarm.Shard, len(roles.Swarms)), apiToken: rand.Text()}
 	env.swarmConfig.ClockTolerance = roles.ClockTolerance
@@ -64,12 +66,12 @@ func runRemotely(ctx context.Context, s *scenario.Scenario, options Options) (*o
 		return nil, fmt.Errorf("swarm role: %w", err)
 	}
 	for _, address := range roles.Nodes {
-		env.nodes = append(env.nodes, role.NodeClient(address))
+		env.daemons = append(env.daemons, role.NodeClient(address))
 	}
 	env.startLoad = func(ctx context.Context, plan load.HTTPPlan) (loadController, error) {
 		nodeIndex := plan.Plan.NodeIndex
 		client, err := role.StartLoad(ctx, roles.Loads[nodeIndex%len(roles.Loads)], plan)
-		return remoteLoad{client, role.NodeClient(roles.Nodes[nodeIndex]), plan}, err
+		return remoteLoad{client, roles.selectNodeRoles(s, nodeIndex), plan}, err
 	}
 	env.watchFaults = roles.watchFaults
 	return coordinate(ctx, s, options, env, func() error { return context.Cause(ctx) })
@@ -77,11 +79,53 @@ func runRemotely(ctx context.Context, s *scenario.Scenario, options Options) (*o
 
 var errNodeLost = errors.New("its machine is lost")
 
-// remoteLoad is the traffic of a node on another machine.
+// nodeRoles is the roles of one node's daemons.
+type nodeRoles []role.NodeClient
+
+func (r Roles) selectNodeRoles(s *scenario.Scenario, nodeIndex int) (roles nodeRoles) {
+	for _, address := range r.Nodes[nodeIndex*s.CountNodeDaemons():][:s.CountNodeDaemons()] {
+		roles = append(roles, role.NodeClient(address))
+	}
+	return roles
+}
+
+// ProbeSwarms reports which swarm roles any of the machines can reach. It fails if none answers.
+func (r nodeRoles) ProbeSwarms(ctx context.Context, addresses []string) (reachable []bool, err error) {
+	for _, client := range r {
+		results, probeErr := client.ProbeSwarms(ctx, addresses)
+		if err = probeErr; err != nil {
+			continue
+		}
+		for index, wasReached := range reachable {
+			results[index] = results[index] || wasReached
+		}
+		// A second machine is enough to tell a fault of the first from one of the peers.
+		isSecond := reachable != nil
+		if reachable = results; isSecond || !slices.Contains(reachable, false) {
+			break
+		}
+	}
+	if reachable == nil {
+		return nil, err
+	}
+	return reachable, nil
+}
+
+// chooseRole returns a role whose daemon runs, or else the last one.
+func (r nodeRoles) chooseRole(ctx context.Context) role.NodeClient {
+	for _, client := range r[:len(r)-1] {
+		if isStarted, _ := client.IsStarted(ctx); isStarted {
+			return client
+		}
+	}
+	return r[len(r)-1]
+}
+
+// remoteLoad is the traffic of a node on other machines.
 type remoteLoad struct {
 	role.LoadClient
-	node role.NodeClient
-	plan load.HTTPPlan
+	roles nodeRoles
+	plan  load.HTTPPlan
 }
 
 // Finish returns errNodeLost if the node's role is unreachable. It polls the role
@@ -90,9 +134,10 @@ func (l remoteLoad) Finish(ctx context.Context) (history.Listing, error) {
 	if err := l.Stop(ctx); err != nil {
 		return history.Listing{}, err
 	}
+	client := l.roles.chooseRole(ctx)
 	ctx, cancel := context.WithCancelCause(ctx)
 	checkNode := func() {
-		if _, err := l.node.IsStarted(ctx); err != nil {
+		if _, err := client.IsStarted(ctx); err != nil {
 			cancel(errNodeLost)
 		}
 	}
@@ -104,7 +149,7 @@ func (l remoteLoad) Finish(ctx context.Context) (history.Listing, error) {
 			checkNode()
 		}
 	})
-	listing, err := l.node.ListKeys(ctx, l.plan)
+	listing, err := client.ListKeys(ctx, l.plan)
 	if err != nil {
 		checkNode()
 		err = cmp.Or(context.Cause(ctx), err)

@@ -51,7 +51,9 @@ func (c *coordinator) buildReport(planned *scenario.Scenario, runError error) *r
 		var streams []report.Stream
 		var profile profiler.Summary
 		for _, n := range c.managedNodes {
-			n.profiler.AddTo(&profile, c.clock.ToWall(window.Start), c.clock.ToWall(window.End))
+			for _, d := range n.daemons {
+				d.profiler.AddTo(&profile, c.clock.ToWall(window.Start), c.clock.ToWall(window.End))
+			}
 		}
 		for index, traffic := range s.Traffic {
 			if window.Stream == "" || window.Stream == traffic.Name {
@@ -70,14 +72,14 @@ func (c *coordinator) buildReport(planned *scenario.Scenario, runError error) *r
 func (c *coordinator) accountForUtilization(n *managedNode) history.Result {
 	var faults history.Windows
 	for _, f := range c.faults {
-		if f.nodes.Contains(n.config.Index) && (f.action == scenario.ActionClockJump || len(c.listSuspensions(f)) > 0) {
+		if f.nodes.Contains(n.index) && (f.action == scenario.ActionClockJump || len(c.listSuspensions(f)) > 0) {
 			faults = append(faults, f.Window)
 		}
 	}
 	tracker := utilization.NewTracker(c.scenario, c.clock, faults)
 	samples, admission := tracker.Replay(&n.history)
 	for index, point := range c.series {
-		point.Nodes[n.config.Index].Utilization = samples[index]
+		point.Nodes[n.index].Utilization = samples[index]
 	}
 	return admission
 }
@@ -96,8 +98,11 @@ func (c *coordinator) accountForFault(f fault) report.Fault {
 		case f.action == scenario.ActionDiskErrors:
 			n.history.DiskFaults = append(n.history.DiskFaults, window)
 		}
+		if c.scenario.IsCluster() && f.allowsFailover() {
+			n.history.Failovers = append(n.history.Failovers, history.Window{Start: window.Start, End: window.End.Add(c.scenario.Cluster.Lease + failoverMargin)})
+		}
 		for _, point := range c.series {
-			if node := &point.Nodes[index]; f.action.TargetsNodes() && f.action != scenario.ActionChangeAddress && point.Time >= entry.Start {
+			if node := &point.Nodes[index]; f.action.TargetsNodes() && len(f.members) == 0 && f.action != scenario.ActionChangeAddress && point.Time >= entry.Start {
 				node.InOutage = node.InOutage || f.isOutage() && point.Time <= entry.End
 				node.FloorSuspended = node.FloorSuspended || point.Time <= entry.End+(c.scenario.Interval+c.scenario.GetGrace()).Seconds()
 			}
@@ -155,6 +160,28 @@ func (c *coordinator) summarizeStream(streamIndex int, period history.Windows) r
 	stream.AcknowledgedKeys, stream.RefusedKeys = keysByOutcome[history.Acknowledged], keysByOutcome[history.Refused]
 	stream.FailedKeys = keysByOutcome[history.Failed] + keysByOutcome[history.Canceled]
 	stream.PlannedKeys = stream.AcknowledgedKeys + stream.RefusedKeys + stream.FailedKeys
+	stream.IngestRate = c.measureIngestRate(streamIndex, period[0])
 	stream.CallLatency, stream.FindableLatency = report.NewDistribution(callLatencies), report.NewDistribution(findableLatencies)
 	return stream
+}
+
+// measureIngestRate returns the keys of the provides that were acknowledged in period, per real second from the first call to the last answer.
+func (c *coordinator) measureIngestRate(streamIndex int, period history.Window) float64 {
+	var keyCount uint64
+	first, last := period.End, period.Start
+	for _, n := range c.managedNodes {
+		for _, call := range n.history.Calls {
+			isIngest := call.Stream == streamIndex && call.Operation == history.Provide && call.Outcome == history.Acknowledged
+			if isIngest && (history.Windows{period}).Overlaps(call.ReturnedAt, call.ReturnedAt) {
+				keyCount += call.CountKeys()
+				first = slices.MinFunc([]time.Time{first, call.InvokedAt}, time.Time.Compare)
+				last = slices.MaxFunc([]time.Time{last, call.ReturnedAt}, time.Time.Compare)
+			}
+		}
+	}
+	// In virtual time a call can take no time.
+	if seconds := min(last.Sub(first), last.Sub(period.Start)).Seconds(); seconds > 0 {
+		return float64(keyCount) / seconds
+	}
+	return 0
 }

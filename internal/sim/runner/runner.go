@@ -14,6 +14,7 @@ import (
 	"github.com/keysweep/keysweep/internal/network/transport"
 	"github.com/keysweep/keysweep/internal/sim/history"
 	"github.com/keysweep/keysweep/internal/sim/load"
+	"github.com/keysweep/keysweep/internal/sim/localcluster"
 	"github.com/keysweep/keysweep/internal/sim/node"
 	"github.com/keysweep/keysweep/internal/sim/report"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
@@ -33,8 +34,8 @@ type Options struct {
 	NodeExecutable string
 	// ProfileDirectory, if set, receives the CPU profiles of oracle.profile.
 	ProfileDirectory string
-	// Members, unless 0, replaces each daemon on this machine by a cluster of that many, one of which is killed during the run.
-	Members int
+	// Bucket is that of a cluster, which gets a new prefix in it. Without a URL, the bucket is in this process's memory.
+	Bucket localcluster.Bucket
 	// SaveDirectory, if set, holds the nodes' data and receives the end of the run. ResumeDirectory, if set, is one from which the run starts.
 	SaveDirectory, ResumeDirectory string
 	// PlainSweep runs the plain sweep even if no node missed the floor.
@@ -54,16 +55,18 @@ type Deployment struct {
 	NodeConfig keysweep.Config
 	// Bootstrap is the multiaddrs of the bootstrap peers, with their IDs.
 	Bootstrap []string
-	Nodes     []node.Endpoint
+	// Nodes has the first daemon of each node.
+	Nodes []node.Endpoint
 }
 
 // environment is what differs between the modes.
 type environment struct {
 	swarmConfig swarm.Config
 	shards      []swarm.Shard
-	nodes       []nodeController
-	apiToken    string
-	startLoad   func(context.Context, load.HTTPPlan) (loadController, error)
+	// daemons has one entry for each node, or for each member of a cluster.
+	daemons   []nodeController
+	apiToken  string
+	startLoad func(context.Context, load.HTTPPlan) (loadController, error)
 	// virtualPeers is the only shard in virtual time, and otherwise nil.
 	virtualPeers *memory.Shard
 	// watchFaults, if set, records the faults that are applied from outside until its context ends.

@@ -37,10 +37,10 @@ type savedNode struct {
 
 // checkSavable returns an error unless savedRun can describe the peers of s, and nodes run on this machine.
 func checkSavable(s *scenario.Scenario, options Options) error {
-	isLocal := s.Mode == scenario.ModeSockets && len(options.Roles.Swarms) == 0 && len(s.Compare.Set) == 0
+	isLocal := s.Mode == scenario.ModeSockets && len(options.Roles.Swarms) == 0 && len(s.Compare.Set) == 0 && !s.IsCluster()
 	losesRecords := slices.ContainsFunc(s.Network.Classes, func(class swarm.Class) bool { return class.NeverStores() || class.LosesRecords || class.RecordTTL > 0 })
 	if !isLocal || s.Network.Kind != swarm.KindLightweight || s.Network.BatchShare > 0 || s.Network.QUICShare > 0 || losesRecords {
-		return errors.New("saving and resuming need one run on this machine's sockets, with lightweight TCP peers that keep their records and speak only the stock protocol")
+		return errors.New("saving and resuming need one run without a cluster on this machine's sockets, with lightweight TCP peers that keep their records and speak only the stock protocol")
 	}
 	return nil
 }
@@ -48,7 +48,7 @@ func checkSavable(s *scenario.Scenario, options Options) error {
 // saveRun stops the nodes, whose directories are in directory, and writes the rest of the run there.
 func (c *coordinator) saveRun(ctx context.Context, directory string) error {
 	stop := node.Fault{Event: scenario.Event{Action: scenario.ActionStop}, Active: true}
-	if err := c.forEachNode(func(n *managedNode) error { return n.controller.Apply(ctx, stop) }); err != nil {
+	if err := c.forEachNode(func(n *managedNode) error { return n.daemons[0].controller.Apply(ctx, stop) }); err != nil {
 		return err
 	}
 	// The ledgers include the records since the last snapshot.
@@ -61,9 +61,9 @@ func (c *coordinator) saveRun(ctx context.Context, directory string) error {
 		if err := n.addReceipts(observation.Receipts); err != nil {
 			return err
 		}
-		entry := savedNode{Endpoint: n.endpoint, Calls: n.history.Calls}
+		entry := savedNode{Endpoint: n.daemons[0].endpoint, Calls: n.history.Calls}
 		n.oracle.VisitReceipts(func(key []byte, peerIndex int, receivedAt time.Time) {
-			entry.Receipts = append(entry.Receipts, swarm.Receipt{Node: n.endpoint.PeerID, Peer: swarm.PeerIndex(peerIndex), Key: key, ReceivedAt: receivedAt})
+			entry.Receipts = append(entry.Receipts, swarm.Receipt{Node: n.peerID, Peer: swarm.PeerIndex(peerIndex), Key: key, ReceivedAt: receivedAt})
 		})
 		saved.Nodes = append(saved.Nodes, entry)
 	}
@@ -122,7 +122,7 @@ func (r *savedRun) restoreSwarm(ctx context.Context, env environment) (*swarm.Sw
 
 // restoreHistory gives a node that has not started the calls and the receipts of its saved run, whose keys are due at once.
 func (n *managedNode) restoreHistory(saved savedNode) error {
-	n.endpoint, n.oracle.DueBefore = saved.Endpoint, time.Now()
+	n.daemons[0].endpoint, n.peerID, n.oracle.DueBefore = saved.Endpoint, saved.Endpoint.PeerID, time.Now()
 	// Receipts come first, because those of removed keys would count toward P3 again.
 	err := n.addReceipts(saved.Receipts)
 	n.addCalls(saved.Calls)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -62,7 +61,7 @@ func (c *coordinator) takeSnapshot(ctx context.Context) (report.Point, error) {
 	}
 	c.peerLoad.addLoads(time.Now(), observation.Peers, c.swarm.GetMember)
 	point := summarizeObservation(observation)
-	point.Nodes = make([]report.NodePoint, len(c.nodes))
+	point.Nodes = make([]report.NodePoint, len(c.managedNodes))
 	c.mutex.Lock()
 	point.Lag.Event, c.eventLag = c.eventLag.Seconds(), 0
 	c.mutex.Unlock()
@@ -82,11 +81,11 @@ func (c *coordinator) takeSnapshot(ctx context.Context) (report.Point, error) {
 		return point, err
 	}
 	return point, c.forEachNode(func(n *managedNode) error {
-		nodePoint := &point.Nodes[n.config.Index]
+		nodePoint := &point.Nodes[n.index]
 		if c.virtualPeers != nil {
-			nodePoint.StaleAddressShare = c.virtualPeers.GetStaleAddrShare(n.endpoint.PeerID)
+			nodePoint.StaleAddressShare = c.virtualPeers.GetStaleAddrShare(n.peerID)
 		}
-		return cmp.Or(n.measureNode(ctx, observation.Nodes[n.endpoint.PeerID], nodePoint), c.runLookups(ctx, n, &nodePoint.Lookups))
+		return cmp.Or(c.measureNode(ctx, n, observation.Nodes[n.peerID], nodePoint), c.runLookups(ctx, n, &nodePoint.Lookups))
 	})
 }
 
@@ -108,26 +107,26 @@ func summarizeObservation(observation swarm.Observation) report.Point {
 	}
 }
 
-func (n *managedNode) measureNode(ctx context.Context, traffic swarm.NodeTraffic, point *report.NodePoint) error {
-	ctx, cancel := context.WithTimeout(ctx, measureTimeout)
-	defer cancel()
-	measurement, err := n.controller.Measure(ctx)
-	if err := ignoreUnreachable(err); err != nil {
+func (c *coordinator) measureNode(ctx context.Context, n *managedNode, traffic swarm.NodeTraffic, point *report.NodePoint) error {
+	measurements, err := n.measureDaemons(ctx)
+	if err != nil {
 		return err
 	}
-	if measurement.Crash != "" {
-		return fmt.Errorf("crashed: %s", measurement.Crash)
+	sample := history.Sample{Time: time.Now(), PeakDialRate: traffic.PeakDialRate}
+	for _, m := range measurements {
+		point.PeakSockets, point.RSSBytes = max(point.PeakSockets, m.PeakSockets), max(point.RSSBytes, m.RSSBytes)
+		point.CPUSeconds, point.Cores = point.CPUSeconds+m.CPUTime.Seconds(), point.Cores+m.Cores
+		if c.scenario.IsCluster() {
+			point.Members, sample.PeakMemberSockets = append(point.Members, summarizeMember(m)), point.PeakSockets
+		}
 	}
-	point.PeakConnections, point.PeakDialRate = max(traffic.PeakConnections, measurement.PeakSockets), traffic.PeakDialRate
-	point.PeakSockets, point.RSSBytes, point.CPUSeconds = measurement.PeakSockets, measurement.RSSBytes, measurement.CPUTime.Seconds()
-	point.Cores = measurement.Cores
-	point.AnnounceBytes = float64(traffic.AnnounceBytes)
-	sample := history.Sample{Time: time.Now(), PeakConnections: point.PeakConnections, PeakDialRate: point.PeakDialRate}
-	if stats := measurement.Stats; stats != nil {
+	sample.PeakConnections = max(traffic.PeakConnections, point.PeakSockets)
+	point.PeakConnections, point.PeakDialRate, point.AnnounceBytes = sample.PeakConnections, traffic.PeakDialRate, float64(traffic.AnnounceBytes)
+	if stats := chooseStats(measurements); stats != nil {
 		point.ReportedBacklog, point.ReportedRegions = stats.Backlog.Records, stats.Sweep.Regions
 		point.Claims = &report.Claims{
 			EstimatedCoverage: stats.EstimatedCoverage, KeepingUp: stats.KeepingUp, BindingLimit: string(stats.BindingLimit), CapacityKeys: stats.CapacityKeys,
-			Online: stats.Network.Online, FailedPeers: stats.Network.FailedPeers, ChurnPerHour: stats.Network.ChurnPerHour / n.config.Scenario.Compression,
+			Online: stats.Network.Online, FailedPeers: stats.Network.FailedPeers, ChurnPerHour: stats.Network.ChurnPerHour / c.scenario.Compression,
 			HasNoKeys: stats.Keys == 0, MaxLockHoldSeconds: stats.Sweep.MaxLockHoldSeconds,
 		}
 		sample.ClaimsIdle = stats.KeepingUp && stats.Backlog.Records == 0

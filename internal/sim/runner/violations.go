@@ -38,7 +38,7 @@ func (c *coordinator) listViolations() (violations []report.Violation) {
 
 func (c *coordinator) describeViolation(point report.Point, n *managedNode, key oracle.UnfindableKey) report.Violation {
 	violation := report.Violation{
-		Time: point.Time, Node: n.config.Index, Stream: c.scenario.Traffic[key.Stream].Name, KademliaID: formatKademliaID(key.Key),
+		Time: point.Time, Node: n.index, Stream: c.scenario.Traffic[key.Stream].Name, KademliaID: formatKademliaID(key.Key),
 		SavedAt: c.clock.ToSimulated(key.SavedAt).Seconds(), FindableAt: c.toOptionalSeconds(key.FindableAt), Holders: key.HolderCount,
 	}
 	for _, peerIndex := range key.MissingPeers {

@@ -100,7 +100,7 @@ func coordinateInBubble(s *scenario.Scenario, options Options, newNode nodeFacto
 	}
 	for index := range s.Nodes.Count {
 		controller, startLoad := newNode(index, newNetwork)
-		env.nodes, loadStarters = append(env.nodes, controller), append(loadStarters, startLoad)
+		env.daemons, loadStarters = append(env.daemons, controller), append(loadStarters, startLoad)
 	}
 	return coordinate(context.Background(), s, options, env, checkInterrupt)
 }

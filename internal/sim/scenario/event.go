@@ -23,6 +23,21 @@ const (
 	ActionChangeAddress Action = "change_address"
 )
 
+// The actions that only a cluster has.
+const (
+	// ActionWipe is ActionKill with a restart on an empty disk.
+	ActionWipe Action = "wipe"
+	// ActionDestroy is ActionKill without a restart.
+	ActionDestroy Action = "destroy"
+	// ActionIsolate cuts members off from the other members.
+	ActionIsolate Action = "isolate"
+	// ActionBucketOutage makes members' requests to the bucket fail, and ActionSlowBucket delays them.
+	ActionBucketOutage Action = "bucket_outage"
+	ActionSlowBucket   Action = "slow_bucket"
+)
+
+var clusterActions = []Action{ActionWipe, ActionDestroy, ActionIsolate, ActionBucketOutage, ActionSlowBucket}
+
 // The actions on the network.
 const (
 	ActionJoin   Action = "join"
@@ -59,8 +74,10 @@ type Event struct {
 	// Stagger is the last part of Duration, during which the peers of a partition return one by one.
 	Stagger time.Duration `yaml:"stagger"`
 	Nodes   NodeSelection `yaml:"nodes"`
+	// Members selects members of a cluster. Empty selects all.
+	Members NodeSelection `yaml:"members,omitempty"`
 	Ledger  LedgerEdit    `yaml:"ledger"`
-	// Latency is the real time added to each sync of a node, or to each round trip to a peer.
+	// Latency is the real time added to each sync of a node, to each round trip to a peer, or to each request to the bucket.
 	Latency time.Duration `yaml:"latency"`
 	// RecordLatency is the real time added to each record that a peer handles.
 	RecordLatency time.Duration `yaml:"record_latency"`
@@ -75,14 +92,19 @@ type Event struct {
 
 // actionFields lists the fields that each action takes.
 var actionFields = map[Action]struct{ required, optional []string }{
-	ActionKill:            {nil, []string{"nodes", "duration", "ledger"}},
-	ActionStop:            {nil, []string{"nodes", "duration", "ledger"}},
-	ActionPause:           {[]string{"duration"}, []string{"nodes"}},
+	ActionKill:            {nil, []string{"nodes", "members", "duration", "ledger"}},
+	ActionStop:            {nil, []string{"nodes", "members", "duration", "ledger"}},
+	ActionPause:           {[]string{"duration"}, []string{"nodes", "members"}},
 	ActionOffline:         {[]string{"duration"}, []string{"nodes"}},
-	ActionDiskErrors:      {[]string{"duration"}, []string{"nodes"}},
-	ActionSlowDisk:        {[]string{"duration", "latency"}, []string{"nodes"}},
+	ActionDiskErrors:      {[]string{"duration"}, []string{"nodes", "members"}},
+	ActionSlowDisk:        {[]string{"duration", "latency"}, []string{"nodes", "members"}},
 	ActionClockJump:       {[]string{"offset"}, []string{"nodes"}},
 	ActionChangeAddress:   {nil, []string{"nodes"}},
+	ActionWipe:            {nil, []string{"nodes", "members", "duration"}},
+	ActionDestroy:         {[]string{"members"}, []string{"nodes"}},
+	ActionIsolate:         {[]string{"members", "duration"}, []string{"nodes"}},
+	ActionBucketOutage:    {[]string{"duration"}, []string{"nodes", "members"}},
+	ActionSlowBucket:      {[]string{"duration", "latency"}, []string{"nodes", "members"}},
 	ActionJoin:            {[]string{"share"}, nil},
 	ActionDepart:          {[]string{"share"}, nil},
 	ActionDepartBootstrap: {},
@@ -93,6 +115,19 @@ var actionFields = map[Action]struct{ required, optional []string }{
 
 // TargetsNodes reports whether the action applies to nodes and not to the network.
 func (a Action) TargetsNodes() bool { return slices.Contains(actionFields[a].optional, "nodes") }
+
+// EndsDaemon reports whether the action ends the daemon's process.
+func (a Action) EndsDaemon() bool {
+	return a == ActionKill || a == ActionStop || a == ActionWipe || a == ActionDestroy
+}
+
+// TargetsBucket reports whether the action applies to the path from members to the bucket.
+func (a Action) TargetsBucket() bool { return a == ActionBucketOutage || a == ActionSlowBucket }
+
+// TargetsDaemons reports whether the action applies to a daemon's process, and not to a link of a member.
+func (a Action) TargetsDaemons() bool {
+	return a.TargetsNodes() && !a.TargetsBucket() && a != ActionIsolate
+}
 
 // selectsPeers reports whether the action applies to a part of the peers for its duration.
 func (a Action) selectsPeers() bool { return a == ActionPartition || a == ActionSlowPeers }
@@ -117,7 +152,11 @@ func (s *Scenario) validateEvent(v *validator, index int) {
 	requireOneOf(v, "action", event.Action, slices.Sorted(maps.Keys(actionFields))...)
 	event.validateFields(v)
 	v.requireMilestone("after", event.After, s.Milestones)
-	v.requireNodes(event.Nodes, s.Nodes.Count)
+	v.requireIndexes("nodes", event.Nodes, s.Nodes.Count)
+	v.require(s.IsCluster() || !slices.Contains(clusterActions, event.Action), "action", event.Action, "be used with a cluster")
+	v.require(s.IsCluster() || len(event.Members) == 0, "members", event.Members, "be used with a cluster")
+	v.requireIndexes("members", event.Members, s.Cluster.Members)
+	v.require(!s.IsCluster() || event.Ledger == "", "ledger", event.Ledger, "be omitted in a cluster")
 	v.require(event.Repeat >= 0 && event.Repeat <= maxRepeat, "repeat", event.Repeat, fmt.Sprintf("be from 0 to %d", maxRepeat))
 	v.require(event.Repeat > 0 || event.Every == 0, "every", event.Every, "be combined with repeat")
 	v.require(event.Repeat == 0 || event.Every > event.Duration, "every", event.Every, "exceed duration")
@@ -151,7 +190,7 @@ func (e Event) validateFields(v *validator) {
 	}{
 		{"duration", e.Duration != 0}, {"nodes", len(e.Nodes) > 0}, {"ledger", e.Ledger != ""}, {"latency", e.Latency != 0},
 		{"record_latency", e.RecordLatency != 0}, {"offset", e.Offset != 0}, {"share", e.Share != 0}, {"prefix", e.Prefix != ""},
-		{"stagger", e.Stagger != 0}, {"except_bootstrap", e.ExceptBootstrap},
+		{"stagger", e.Stagger != 0}, {"except_bootstrap", e.ExceptBootstrap}, {"members", len(e.Members) > 0},
 	} {
 		if slices.Contains(allowed.required, field.name) {
 			v.require(field.isSet, field.name, "", "be set for action "+string(e.Action))
@@ -161,14 +200,24 @@ func (e Event) validateFields(v *validator) {
 	}
 }
 
-// validateOverlaps rejects two faults on one node, two partitions or two slowdowns of peers at the same time.
+// conflictsWith reports whether e and other apply to one daemon, to one path to the bucket, or are two partitions, isolations or slowdowns of peers.
+func (e Event) conflictsWith(other Event) bool {
+	sharesDaemon := e.Nodes.intersects(other.Nodes) && e.Members.intersects(other.Members)
+	return sharesDaemon && (e.Action.TargetsDaemons() && other.Action.TargetsDaemons() || e.Action.TargetsBucket() && other.Action.TargetsBucket()) ||
+		e.Action == other.Action && (e.Action.selectsPeers() || e.Action == ActionIsolate)
+}
+
+// lastsUntil reports whether e has not ended before at.
+func (e Event) lastsUntil(at time.Duration) bool {
+	return at <= e.At+e.Duration || e.Action == ActionDestroy
+}
+
+// validateOverlaps rejects conflicting events at the same time.
 func (s *Scenario) validateOverlaps() error {
 	occurrences := s.ListOccurrences()
 	for index, a := range occurrences {
 		for _, b := range occurrences[:index] {
-			shareNode := a.Action.TargetsNodes() && b.Action.TargetsNodes() && (len(a.Nodes) == 0 || slices.ContainsFunc(a.Nodes, b.Nodes.Contains))
-			samePeerFault := a.Action == b.Action && a.Action.selectsPeers()
-			if (shareNode || samePeerFault) && a.After == b.After && a.At <= b.At+b.Duration && b.At <= a.At+a.Duration {
+			if a.conflictsWith(b) && a.After == b.After && b.lastsUntil(a.At) && a.lastsUntil(b.At) {
 				return fmt.Errorf("events: %s at %v overlaps %s at %v", a.Action, a.At, b.Action, b.At)
 			}
 		}

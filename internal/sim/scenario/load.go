@@ -104,6 +104,7 @@ func (s *Scenario) Override(overrides ...string) (*Scenario, error) {
 	for index := range result.Traffic {
 		result.Traffic[index].applyDefaults()
 	}
+	result.Cluster.applyDefaults()
 	return result, result.validate()
 }
 

@@ -48,6 +48,9 @@ const (
 	MetricRefusedShare        Metric = "refused_share"
 	MetricFailedKeys          Metric = "failed_keys"
 	MetricCallLatency         Metric = "call_p99_seconds"
+	MetricMaxCallLatency      Metric = "max_call_seconds"
+	MetricIngestRate          Metric = "ingest_rate"
+	MetricMemberImbalance     Metric = "member_imbalance"
 	MetricFindableLatency     Metric = "findable_p99_seconds"
 	MetricPeakRSS             Metric = "peak_rss_bytes"
 	MetricRSSGrowth           Metric = "rss_growth"
@@ -83,8 +86,8 @@ var Metrics = []Metric{
 	MetricRecordsPerKey, MetricBytesPerKey, MetricAnnounceBytesPerKey, MetricDialsPerPeer, MetricQueriesPerPeer,
 	MetricStreamsPerPeer, MetricMessagesPerPeer, MetricMinTenthShare, MetricMaxTenthShare,
 	MetricRetryDialShare, MetricPeakConnections, MetricPeakDialRate, MetricPeerRecordRate,
-	MetricPeerConnections, MetricSavedKeys, MetricRefusedShare, MetricFailedKeys,
-	MetricCallLatency, MetricFindableLatency, MetricPeakRSS, MetricRSSGrowth,
+	MetricPeerConnections, MetricSavedKeys, MetricRefusedShare, MetricFailedKeys, MetricIngestRate,
+	MetricCallLatency, MetricMaxCallLatency, MetricFindableLatency, MetricMemberImbalance, MetricPeakRSS, MetricRSSGrowth,
 	MetricNodeCores, MetricCPUPerRecord, MetricRecordRate, MetricDialRate,
 	MetricNodeCPU, MetricRegionSplitRatio, MetricRegionMergeRatio, MetricSimulatorLag,
 	MetricSnapshotGap, MetricSwarmCPU,
@@ -135,7 +138,7 @@ var windowMetrics = []Metric{
 	MetricDueKeys, MetricMinHolders, MetricNotFindableShare, MetricShareAt15, MetricShareAt16, MetricShareUpTo17, MetricSlotDelay,
 	MetricMinFindableShare, MetricRegressedKeys, MetricUtilization, MetricKeepingUpShare, MetricReportedFailedPeers, MetricReportedChurn,
 	MetricRecordsPerKey, MetricBytesPerKey, MetricAnnounceBytesPerKey, MetricDialsPerPeer, MetricQueriesPerPeer, MetricStreamsPerPeer,
-	MetricMessagesPerPeer, MetricRefusedShare, MetricCallLatency, MetricFindableLatency,
+	MetricMessagesPerPeer, MetricRefusedShare, MetricCallLatency, MetricMaxCallLatency, MetricFindableLatency, MetricIngestRate, MetricMemberImbalance,
 	MetricPeakRSS, MetricNodeCores, MetricCPUPerRecord, MetricRecordRate, MetricDialRate,
 	MetricFindable50, MetricFindable90, MetricFindable99, MetricLinkUse, MetricMinCapacityRatio, MetricMaxCapacityRatio, MetricFalseKeepingUp, MetricFalseAlarm,
 }

@@ -46,6 +46,7 @@ type Scenario struct {
 
 	Network swarm.Population `yaml:"network"`
 	Nodes   Nodes            `yaml:"nodes"`
+	Cluster Cluster          `yaml:"cluster,omitempty"`
 	Traffic []Traffic        `yaml:"traffic"`
 	Events  []Event          `yaml:"events"`
 	Clients Clients          `yaml:"clients"`
@@ -55,7 +56,7 @@ type Scenario struct {
 	Compare Comparison       `yaml:"compare"`
 }
 
-// Nodes configures the announcers. Rates and timeouts are in real time.
+// Nodes configures the announcers, or each member of a cluster. Rates and timeouts are in real time.
 type Nodes struct {
 	Count int `yaml:"count"`
 	// Gateway makes records carry an HTTP address, as with --announce-addr.
@@ -76,12 +77,16 @@ type Nodes struct {
 // GetBandwidth returns the bytes per second that a node can send, whether it is told or not, or 0 without a limit.
 func (n Nodes) GetBandwidth() float64 { return float64(max(n.MaxBandwidth, n.LinkBandwidth)) }
 
-// NodeSelection lists node indexes. The empty list selects all nodes.
+// NodeSelection lists indexes of nodes or of members. The empty list selects all.
 type NodeSelection []int
 
 // Contains reports whether the node is selected.
 func (s NodeSelection) Contains(nodeIndex int) bool {
 	return len(s) == 0 || slices.Contains(s, nodeIndex)
+}
+
+func (s NodeSelection) intersects(other NodeSelection) bool {
+	return len(s) == 0 || slices.ContainsFunc(s, other.Contains)
 }
 
 // Oracle configures what is observed.
@@ -148,6 +153,7 @@ func (s *Scenario) GetSwarmConfig() swarm.Config {
 func (s *Scenario) validate() error {
 	v := &validator{}
 	s.validateSettings(v)
+	s.validateCluster(v)
 	s.validateMilestones(v)
 	for index := range s.Traffic {
 		s.validateTraffic(v, index)
@@ -198,11 +204,15 @@ func (s *Scenario) Summarize() []string {
 	if s.Mode == ModeVirtual {
 		timing, network.Kind = "virtual time", "in-memory"
 	}
+	daemons := fmt.Sprint("nodes: ", nodes.Count)
+	if cluster := s.Cluster; s.IsCluster() {
+		daemons = fmt.Sprintf("cluster: %d shards, lease %v, bucket latency %v; members: %d", cluster.Shards, cluster.Lease, cluster.BucketLatency, cluster.Members)
+	}
 	return []string{
 		fmt.Sprintf("%s: %v simulated, interval %v, record TTL %v, seed %d", timing, s.Duration, s.Interval, s.RecordTTL, s.Seed),
 		fmt.Sprintf("peers: %d %s, %.3g%% batch, %.3g%% churn an hour, %.3g%% of entries undialable, median RTT %v",
 			network.Peers, network.Kind, 100*network.BatchShare, 100*network.Churn, 100*network.UndialableShare, network.RTT.Median),
-		fmt.Sprintf("nodes: %d, cap %d connections, %g dials/s, dial timeout %v, RPC timeout %v",
-			nodes.Count, nodes.MaxConnections, nodes.MaxDialRate, nodes.DialTimeout, nodes.RPCTimeout),
+		fmt.Sprintf("%s, cap %d connections, %g dials/s, dial timeout %v, RPC timeout %v",
+			daemons, nodes.MaxConnections, nodes.MaxDialRate, nodes.DialTimeout, nodes.RPCTimeout),
 	}
 }

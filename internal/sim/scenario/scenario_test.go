@@ -81,6 +81,11 @@ func TestValueErrors(t *testing.T) {
 		{"traffic.0.nodes=[1]", "traffic.0.nodes is [1]"},
 		{"traffic.0.hashes=[sha256]", "traffic.0.hashes is sha256"},
 		{"events=[{action: crash}]", "events.0.action is crash"},
+		{"events=[{action: wipe}]", "must be used with a cluster"},
+		{"events=[{action: kill, members: [0]}]", "events.0.members is [0], must be used with a cluster"},
+		{"cluster.members=1", "cluster.members is 1"},
+		{"cluster.shards=4", "cluster.members is 0"},
+		{"cluster={members: 2, shards: 3}", "cluster.shards is 3"},
 		{"events=[{action: pause}]", "events.0.duration is missing"},
 		{"events=[{action: kill, share: 1}]", "events.0.share is set, must be omitted"},
 		{"events=[{action: kill, at: 45h}]", "events.0.at is 45h0m0s"},
@@ -97,4 +102,31 @@ func TestValueErrors(t *testing.T) {
 		_, err := loadText(validScenario, test.override)
 		require.ErrorContains(t, err, test.expected)
 	}
+}
+
+func TestClusterEvents(t *testing.T) {
+	for events, expectedError := range map[string]string{
+		"[{action: kill, members: [3]}]":                            "events.0.members is [3]",
+		"[{action: destroy}]":                                       "events.0.members is missing",
+		"[{action: kill, ledger: delete}]":                          "must be omitted in a cluster",
+		"[{action: offline, duration: 1h, members: [0]}]":           "events.0.members is set",
+		"[{action: destroy, members: [1]}, {action: kill, at: 9h}]": "kill at 9h0m0s overlaps destroy",
+		"[{action: bucket_outage, duration: 2h}, {action: slow_bucket, at: 1h, members: [0], duration: 2h, latency: 1s}]": "overlaps bucket_outage",
+		"[{action: isolate, members: [0], duration: 2h}, {action: isolate, at: 1h, members: [1], duration: 2h}]":          "overlaps isolate",
+		"[{action: destroy, members: [1]}, {action: pause, members: [0], duration: 1h}]":                                  "",
+		"[{action: isolate, members: [0], duration: 2h}, {action: bucket_outage, duration: 2h}, {action: wipe, at: 1h}]":  "",
+	} {
+		if _, err := loadText(validScenario, "cluster.members=3", "events="+events); expectedError == "" {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, expectedError)
+		}
+	}
+}
+
+func TestLimitsOfAClusterAreSums(t *testing.T) {
+	s, err := loadText(validScenario, "cluster.members=3", "nodes={count: 1, max_connections: 10, max_dial_rate: 5, link_bandwidth: 100, dial_timeout: 1s, rpc_timeout: 1s}")
+	require.NoError(t, err)
+	require.Equal(t, 10, s.GetNodeConfig().MaxConnections)
+	require.Equal(t, Nodes{Count: 1, MaxConnections: 30, MaxDialRate: 15, LinkBandwidth: 300, DialTimeout: time.Second, RPCTimeout: time.Second}, s.SumLimits())
 }

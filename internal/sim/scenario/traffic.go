@@ -78,7 +78,7 @@ func (s *Scenario) validateTraffic(v *validator, index int) {
 			fmt.Sprintf("be one size of at most keys and %d", maxDatasetPartKeys))
 	}
 	v.requireMilestone("after", traffic.After, s.Milestones)
-	v.requireNodes(traffic.Nodes, s.Nodes.Count)
+	v.requireIndexes("nodes", traffic.Nodes, s.Nodes.Count)
 	v.require(traffic.Keys >= 1 && traffic.Keys <= maxStreamKeys, "keys", traffic.Keys, fmt.Sprintf("be from 1 to %d", maxStreamKeys))
 	v.require(traffic.Zipf == 0 || traffic.Zipf > 1, "zipf", traffic.Zipf, "exceed 1")
 	v.require(traffic.Start >= 0 && traffic.Start < s.Duration, "start", traffic.Start, "be within the scenario's duration")

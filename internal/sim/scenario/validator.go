@@ -23,8 +23,8 @@ func requireOneOf[T comparable](v *validator, field string, value T, allowed ...
 	v.require(slices.Contains(allowed, value), field, value, fmt.Sprintf("be one of %v", allowed))
 }
 
-func (v *validator) requireNodes(selection NodeSelection, nodeCount int) {
+func (v *validator) requireIndexes(field string, selection NodeSelection, count int) {
 	for _, index := range selection {
-		v.require(index >= 0 && index < nodeCount, "nodes", selection, fmt.Sprintf("list indexes from 0 to %d", nodeCount-1))
+		v.require(index >= 0 && index < count, field, selection, fmt.Sprintf("list indexes from 0 to %d", count-1))
 	}
 }

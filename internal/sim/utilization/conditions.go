@@ -25,9 +25,10 @@ type conditions struct {
 
 func newConditions(s *scenario.Scenario, at time.Duration) conditions {
 	network, slowdown := applyEvents(s, at)
+	limits := s.SumLimits()
 	c := conditions{
-		nodes: s.Nodes, interval: s.Interval.Seconds() / s.Compression, grace: s.GetGrace().Seconds() / s.Compression,
-		bandwidth:      cmp.Or(float64(s.Nodes.MaxBandwidth), float64(s.Nodes.LinkBandwidth), math.Inf(1)),
+		nodes: limits, interval: s.Interval.Seconds() / s.Compression, grace: s.GetGrace().Seconds() / s.Compression,
+		bandwidth:      cmp.Or(limits.GetBandwidth(), math.Inf(1)),
 		routingEntries: float64(network.Peers) / (1 - network.UndialableShare),
 	}
 	if s.Mode == scenario.ModeSockets {

@@ -41,8 +41,8 @@ func ComputeLimit(s *scenario.Scenario, at time.Duration, work Work, coreCount i
 	if work.MustVisitAll {
 		visitCount = c.routingEntries
 	}
-	raise("link", recordCount*recordSize, s.Nodes.GetBandwidth())
-	raise("dials", visitCount, s.Nodes.MaxDialRate)
+	raise("link", recordCount*recordSize, c.nodes.GetBandwidth())
+	raise("dials", visitCount, c.nodes.MaxDialRate)
 	raise("CPU", work.NewKeys*keySeconds+recordCount*recordSeconds, float64(coreCount))
 	return limit
 }

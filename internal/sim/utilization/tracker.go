@@ -104,7 +104,7 @@ func (t *Tracker) Replay(h *history.History) (samples []Utilization, admission h
 }
 
 func (t *Tracker) replayCall(h *history.History, call *history.Call, admission *history.Result) {
-	hasFault := h.DiskFaults.Overlaps(call.InvokedAt, call.ReturnedAt) || h.Outages.Overlaps(call.InvokedAt, call.ReturnedAt)
+	hasFault := h.OverlapsFault(call)
 	switch {
 	case call.Operation != history.Provide:
 	case call.Outcome == history.Acknowledged:
