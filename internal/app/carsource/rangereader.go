@@ -1,6 +1,7 @@
 package carsource
 
 import (
+	"cmp"
 	"io"
 	"slices"
 
@@ -84,10 +85,10 @@ func (r *rangeReader) moveWindow(offset int64, neededSize int) error {
 		windows = append(windows, r.newWindow(next, minRangeSize, nil))
 	}
 	var requests errgroup.Group
-	for _, requested := range windows {
+	for _, requested := range windows[1:] {
 		requests.Go(func() error { return r.fetchRange(requested.content, requested.offset) })
 	}
-	if err := requests.Wait(); err != nil {
+	if err := cmp.Or(r.fetchRange(windows[0].content, offset), requests.Wait()); err != nil {
 		r.current, r.prefetched = window{}, nil
 		return err
 	}

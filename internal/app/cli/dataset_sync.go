@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -235,12 +236,15 @@ func getMaxDroppedKeys(keptCount int64) int64 { return max(keptCount, minGuarded
 
 func runConcurrently[T any](ctx context.Context, s *directorySync, items []T, run func(context.Context, T) error) error {
 	workers, workerCtx := errgroup.WithContext(ctx)
-	workers.SetLimit(s.source.GetConcurrency())
-	for _, item := range items {
-		if workerCtx.Err() != nil {
-			break
-		}
-		workers.Go(func() error { return run(workerCtx, item) })
+	var takenCount atomic.Int64
+	// A goroutine for each item would grow a new stack for each request.
+	for range s.source.GetConcurrency() {
+		workers.Go(func() (err error) {
+			for index := takenCount.Add(1) - 1; err == nil && workerCtx.Err() == nil && index < int64(len(items)); index = takenCount.Add(1) - 1 {
+				err = run(workerCtx, items[index])
+			}
+			return err
+		})
 	}
 	if err := workers.Wait(); err != nil {
 		return err
