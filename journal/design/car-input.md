@@ -23,8 +23,16 @@ lookup is a HEAD request, and it makes a listing that a proxy cut short harmless
 
 The threshold of 128 KiB is calculated, not tuned: 64 objects at 30 ms a request make 2,100 requests a second, which at 128 KiB skip 2.2 Gbit/s. Below it, a link of that speed streams faster.
 
-**What remains.** One large object with large blocks is read at one request a block: 32 GiB in 1 MiB blocks would take about 16 minutes at 30 ms (calculated).
-The offsets of an index could serve as hints for parallel requests, with the keys still taken from the blocks' headers.
+At one request a block, 32 GiB in 1 MiB blocks would take about 16 minutes at 30 ms (calculated). The offsets of an index could be hints for parallel requests, but most
+files are CAR v1 and have none. Chunkers write blocks of one size, so the reader instead predicts the next headers from the stride, and requests as many as the stride has already served, up to 63.
+The keys still come from the headers, so a wrong prediction costs only requests.
+
+| 1,000 large blocks (`TestHeadersOfEqualBlocksAreRequestedConcurrently`) | Round trips | Requests |
+|---|---|---|
+| One size | 22 | 1,000 |
+| A node after each 174 chunks, 1,050 blocks | 54 | 1,135 |
+| Files of three chunks and a remainder | 750 | 1,000 |
+| Different sizes, as a content-defined chunker writes | 1,000 | 1,000 |
 
 Each range carries `If-Match`, so an object that is replaced during the read fails, as a changed file does. A response that ends early must not be wrapped as
 `io.ErrUnexpectedEOF`: `--select roots` accepts a truncated file, and would have accepted a broken connection too.
