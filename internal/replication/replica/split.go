@@ -139,8 +139,11 @@ func (s *Split) copyEntries(ctx context.Context, entries []entry) error {
 		}
 		for index, child := range s.children {
 			next := child.newEntry(child.last.position, original.Kind, bodies[index])
-			if converted[index] = append(converted[index], next); child.acceptEntry(next) != nil {
-				return fmt.Errorf("cannot copy entry %d of kind %q", original.Index, original.Kind)
+			converted[index] = append(converted[index], next)
+			// The keystore writes to the record that it applies, during the upload.
+			next.body = slices.Clone(next.body)
+			if err := child.acceptEntry(next); err != nil {
+				return fmt.Errorf("copy entry %d: %w", original.Index, err)
 			}
 		}
 	}
