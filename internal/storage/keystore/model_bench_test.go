@@ -4,9 +4,11 @@ import (
 	"encoding/binary"
 	"flag"
 	"math/rand/v2"
+	"runtime"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
@@ -21,6 +23,7 @@ var modelKeyCount = flag.Float64("model-keys", 900e6, "keys of the store of whic
 // drawModelKeys returns keyCount new keys at random positions of the first partition.
 func drawModelKeys(random *rand.Rand, keyCount int) (keys memtable.SortedRun) {
 	key := append([]byte{0x12, 0x20}, make([]byte, 32)...)
+	keys.Grow(keyCount, keyCount*len(key))
 	for range keyCount {
 		for offset := 2; offset < len(key); offset += 8 {
 			binary.LittleEndian.PutUint64(key[offset:], random.Uint64())
@@ -41,20 +44,39 @@ func measureProcess(b *testing.B) (cpuTime, writtenBytes float64) {
 	return stat.CPUTime() * 1e9, float64(transfers.WriteBytes)
 }
 
+func measureAllocatedBytes() float64 {
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.TotalAlloc)
+}
+
+// unsyncedLogFS skips the syncs of the log. A real store shares each among all partitions.
+type unsyncedLogFS struct{ vfs.FS }
+
+func (fs unsyncedLogFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.OpenReadWrite(name, category, options...)
+	return unsyncedFile{file}, err
+}
+
+type unsyncedFile struct{ vfs.File }
+
+func (unsyncedFile) SyncData() error { return nil }
+
 // BenchmarkPartitionModel loads one partition to the size that it has in a store of -model-keys keys, with the flushes that it has there.
-// Its calls share more reads of fingerprints than those of a real store, so it measures lookups apart.
 func BenchmarkPartitionModel(b *testing.B) {
-	const callKeys = 4000
+	// This is the partition's share of a call of about 70,000 keys.
+	const callKeys = maxCombinedKeys + 32
 	storeLimits := defaultLimits
 	// The largest partition has twice the average of the write buffer.
 	storeLimits.partitionBytes = 2*defaultBufferBytes/base.PartitionCount - callKeys*25
 	for b.Loop() {
-		store, err := Open(b.TempDir(), Options{limits: storeLimits})
+		store, err := Open(b.TempDir(), Options{FS: unsyncedLogFS{vfs.Default}, limits: storeLimits})
 		require.NoError(b, err)
 		random, callCount := rand.New(rand.NewPCG(1, 1)), int(*modelKeyCount)/base.PartitionCount/callKeys
 		var longestWait time.Duration
 		putCalls := func(callCount int, unit string) {
 			startTime, startBytes := measureProcess(b)
+			startGarbage := measureAllocatedBytes()
 			for range callCount {
 				require.NoError(b, store.committer.submitRequest(b.Context(), &request{lookup: lookup{keys: drawModelKeys(random, callKeys)}, Request: &catalog.Request{}}))
 				start := time.Now()
@@ -64,6 +86,7 @@ func BenchmarkPartitionModel(b *testing.B) {
 				longestWait = max(longestWait, time.Since(start))
 			}
 			endTime, endBytes := measureProcess(b)
+			b.ReportMetric((measureAllocatedBytes()-startGarbage)/float64(callCount*callKeys), unit+"-allocated-B/key")
 			b.ReportMetric((endTime-startTime)/float64(callCount*callKeys), unit+"-cpu-ns/key")
 			b.ReportMetric((endBytes-startBytes)/float64(callCount*callKeys), unit+"-written-B/key")
 		}
@@ -76,8 +99,8 @@ func BenchmarkPartitionModel(b *testing.B) {
 		require.NoError(b, store.Scan(keyspace.FullRange(), 0, func(keys Batch) bool { scannedCount += keys.Len(); return true }))
 		require.Equal(b, callCount*callKeys, scannedCount)
 		b.ReportMetric(float64(time.Since(start))/float64(scannedCount), "scan-ns/key")
-		// A call of callKeys keys has this many in one partition.
-		const partitionKeys, lookupCount = callKeys / base.PartitionCount, 2000
+		// A call of 4,000 keys has this many in one partition.
+		const partitionKeys, lookupCount = 4000 / base.PartitionCount, 2000
 		var elapsed time.Duration
 		for range lookupCount {
 			keys, start := drawModelKeys(random, partitionKeys), time.Now()
