@@ -7,7 +7,6 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"slices"
-	"sort"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -28,6 +27,8 @@ const (
 	// maxReadBlocks is the most blocks of one read, and maxGapBlocks the most that it includes without need. A system call costs as much as copying those.
 	maxReadBlocks = 128
 	maxGapBlocks  = 8
+	// scanBlocks is how many blocks a merge reads at once. Their values fit the processor's cache.
+	scanBlocks = 32
 	// searchRadius exceeds the usual error of an interpolation in the index.
 	searchRadius = 16
 
@@ -70,16 +71,39 @@ type block []byte
 
 func (b block) getCount() int { return int(binary.BigEndian.Uint16(b[countOffset:])) }
 
-func (b block) getValue(index int) uint32 {
-	width := uint(b[widthOffset])
+func (b block) getFirst() uint32 { return binary.BigEndian.Uint32(b[firstOffset:]) }
+
+// getDistance returns the distance of the value at index from the first one. width is b[widthOffset].
+func (b block) getDistance(index int, width uint) uint32 {
 	bit := uint(index) * width
-	distance := binary.LittleEndian.Uint64(b[bit/8:]) >> (bit % 8) & (1<<(width&63) - 1)
-	return binary.BigEndian.Uint32(b[firstOffset:]) + uint32(distance)
+	return uint32(binary.LittleEndian.Uint64(b[bit/8:]) >> (bit % 8) & (1<<(width&63) - 1))
 }
 
+// containsValue interpolates, and then walks. value is at least the first one.
 func (b block) containsValue(value uint32) bool {
-	index := sort.Search(b.getCount(), func(index int) bool { return b.getValue(index) >= value })
-	return index < b.getCount() && b.getValue(index) == value
+	distance, last, width := value-b.getFirst(), b.getCount()-1, uint(b[widthOffset])
+	greatest := b.getDistance(last, width)
+	if distance >= greatest {
+		return distance == greatest
+	}
+	index := int(uint64(distance) * uint64(last) / uint64(greatest))
+	for b.getDistance(index, width) < distance {
+		index++
+	}
+	for b.getDistance(index, width) > distance {
+		index--
+	}
+	return b.getDistance(index, width) == distance
+}
+
+func (b block) appendValues(values []uint32) []uint32 {
+	start, first, width := len(values), b.getFirst(), uint(b[widthOffset])
+	values = slices.Grow(values, b.getCount())[:start+b.getCount()]
+	added := values[start:]
+	for index := range added {
+		added[index] = first + b.getDistance(index, width)
+	}
+	return values
 }
 
 // file is an immutable, sorted set of fingerprints on disk. Only its index is in memory.
@@ -159,6 +183,8 @@ type probe struct {
 	// keyIndex identifies the key for the caller.
 	keyIndex   int32
 	blockIndex int32
+	// missingBits is used by bloomFilter.selectProbes.
+	missingBits uint64
 }
 
 // findValues appends to found the key indexes of the probes that f holds, and returns the other probes and the number of reads.
@@ -216,7 +242,7 @@ type reader struct {
 
 // readValues returns the next values, which are valid until the next call. It returns none at the end.
 func (r *reader) readValues() ([]uint32, error) {
-	first, blockCount := r.nextBlock, min(maxReadBlocks, len(r.file.firstValues)-r.nextBlock)
+	first, blockCount := r.nextBlock, min(scanBlocks, len(r.file.firstValues)-r.nextBlock)
 	if blockCount == 0 {
 		return nil, nil
 	}
@@ -229,9 +255,7 @@ func (r *reader) readValues() ([]uint32, error) {
 		if err != nil {
 			return nil, err
 		}
-		for index := range current.getCount() {
-			r.buffer = append(r.buffer, current.getValue(index))
-		}
+		r.buffer = current.appendValues(r.buffer)
 	}
 	return r.buffer, nil
 }

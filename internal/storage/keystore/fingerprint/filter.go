@@ -1,6 +1,7 @@
 package fingerprint
 
 import (
+	"math"
 	"unsafe"
 
 	"github.com/edsrzf/mmap-go"
@@ -14,32 +15,56 @@ const (
 	newFilterBits = 16
 	growBits      = 8
 	minFilterBits = 6
+	// If the filter cannot cover all files, coarseShare of its memory covers all values more coarsely, provided that
+	// each gets minCoarseBits. About a quarter of the new keys then still need no read. The rest covers the newest files.
+	coarseShare   = 0.75
+	minCoarseBits = 0.7
 	// minMappedBytes is the size from which a filter lives outside the Go heap, where the garbage collector would double its cost.
 	minMappedBytes = 64 << 10
 )
 
-// filter is a Bloom filter in memory with the values of a partition's newest files. It sets 4 bits of one word for a value.
-// The words are in the order of the values, so that sorted values are added sequentially.
+// bloomFilter sets up to 4 bits of one word for a value. The words are in the order of the values, so that sorted values are added sequentially.
+// Without words it passes every value.
+type bloomFilter struct {
+	words []uint64
+	// shifts selects the bits of a hash that locate each bit. With fewer than 4 bits it has repeats.
+	shifts [4]uint8
+}
+
+func newBloomFilter(words []uint64, bitCount int) bloomFilter {
+	created := bloomFilter{words: words}
+	for index := range created.shifts {
+		created.shifts[index] = uint8(58 - 6*min(index, bitCount-1))
+	}
+	return created
+}
+
+// filter is the Bloom filters in memory of one partition.
 type filter struct {
-	// after tells which files it covers: those whose span starts at or above this commit.
-	after      base.Sequence
-	valueCount int64
-	words      []uint64
-	// mapping is nil if words is on the heap.
+	// newest has the valueCount values of the files whose span starts at or above the commit after. coarse has those of all files.
+	newest, coarse bloomFilter
+	after          base.Sequence
+	valueCount     int64
+	// mapping is nil if the words are on the heap.
 	mapping mmap.MMap
 }
 
-// newFilter returns an empty filter of about size bytes, which the caller frees.
-func newFilter(after base.Sequence, size int64) (*filter, error) {
-	wordCount := int(size/8) + 1
+// newFilter returns an empty filter of about size bytes, of which coarseSize are for about totalCount values. The caller frees it.
+func newFilter(after base.Sequence, size, coarseSize, totalCount int64) (*filter, error) {
+	created, wordCount := &filter{after: after}, int(size/8)+1
+	var words []uint64
 	if size < minMappedBytes {
-		return &filter{after: after, words: make([]uint64, wordCount)}, nil
+		words = make([]uint64, wordCount)
+	} else {
+		var err error
+		if created.mapping, err = mmap.MapRegion(nil, 8*wordCount, mmap.COPY, mmap.ANON, 0); err != nil {
+			return nil, err
+		}
+		words = unsafe.Slice((*uint64)(unsafe.Pointer(&created.mapping[0])), wordCount)
 	}
-	mapping, err := mmap.MapRegion(nil, 8*wordCount, mmap.COPY, mmap.ANON, 0)
-	if err != nil {
-		return nil, err
-	}
-	return &filter{after: after, words: unsafe.Slice((*uint64)(unsafe.Pointer(&mapping[0])), wordCount), mapping: mapping}, nil
+	coarseBits := math.Round(math.Ln2 * float64(8*coarseSize) / float64(totalCount+1))
+	created.coarse, created.newest = newBloomFilter(words[:coarseSize/8], max(1, int(coarseBits))), newBloomFilter(words[coarseSize/8:], 4)
+	return created, nil
 }
 
 func (f *filter) free() {
@@ -52,30 +77,51 @@ func (f *filter) getSize() int64 {
 	if f == nil {
 		return 0
 	}
-	return 8 * int64(len(f.words))
+	return 8 * int64(len(f.newest.words)+len(f.coarse.words))
 }
 
-func (f *filter) locateBits(value uint32) (word *uint64, mask uint64) {
+// addValues adds the values of a file whose span starts at after.
+func (f *filter) addValues(after base.Sequence, values []uint32) {
+	if f.coarse.addValues(values); after >= f.after {
+		f.newest.addValues(values)
+		f.valueCount += int64(len(values))
+	}
+}
+
+func (f *bloomFilter) locateWord(value uint32) *uint64 {
+	return &f.words[uint64(value)*uint64(len(f.words))>>32]
+}
+
+func (f *bloomFilter) computeMask(value uint32) uint64 {
 	hash := uint64(value) * 0x9e3779b97f4a7c15
 	hash = (hash ^ hash>>32) * 0x9e3779b97f4a7c15
-	return &f.words[uint64(value)*uint64(len(f.words))>>32], 1<<(hash>>58) | 1<<(hash>>52&63) | 1<<(hash>>46&63) | 1<<(hash>>40&63)
+	return 1<<(hash>>58) | 1<<(hash>>(f.shifts[1]&63)&63) | 1<<(hash>>(f.shifts[2]&63)&63) | 1<<(hash>>(f.shifts[3]&63)&63)
 }
 
-func (f *filter) addValues(values []uint32) {
-	for _, value := range values {
-		word, mask := f.locateBits(value)
-		*word |= mask
+func (f *bloomFilter) addValues(values []uint32) {
+	if len(f.words) == 0 {
+		return
 	}
-	f.valueCount += int64(len(values))
+	for _, value := range values {
+		*f.locateWord(value) |= f.computeMask(value)
+	}
 }
 
 // selectProbes returns those of probes that may have been added. It overwrites probes.
-func (f *filter) selectProbes(probes []probe) []probe {
-	selected := probes[:0]
+func (f *bloomFilter) selectProbes(probes []probe) []probe {
+	if len(f.words) == 0 {
+		return probes
+	}
+	// The cache misses overlap only in a loop without an unpredictable branch.
+	for index := range probes {
+		next := &probes[index]
+		next.missingBits = f.computeMask(next.value) &^ *f.locateWord(next.value)
+	}
+	count := 0
 	for _, next := range probes {
-		if word, mask := f.locateBits(next.value); *word&mask == mask {
-			selected = append(selected, next)
+		if probes[count] = next; next.missingBits == 0 {
+			count++
 		}
 	}
-	return selected
+	return probes[:count]
 }

@@ -32,8 +32,9 @@ type state struct {
 	resetCount              int
 	isComplete, needsFilter bool
 	// unfilteredCount is 0 without a filter.
-	unfilteredCount            int
-	filterBytes, filteredCount int64
+	unfilteredCount int
+	// newestBytes and filteredCount describe filter.newest.
+	filterBytes, newestBytes, filteredCount int64
 }
 
 // computeReadLimit returns the number of reads that cost as much as building a filter.
@@ -45,6 +46,7 @@ func (p *partition) copyState() state {
 	copied := state{files: p.files, flushedCommit: p.flushedCommit, keyCount: p.keyCount, resetCount: p.resetCount, isComplete: p.isComplete()}
 	if copied.needsFilter = p.readCount.Load() > p.computeReadLimit(); p.filter != nil {
 		copied.unfilteredCount, copied.filterBytes, copied.filteredCount = p.countUnfiltered(), p.filter.getSize(), p.filter.valueCount
+		copied.newestBytes = 8 * int64(len(p.filter.newest.words))
 	}
 	return copied
 }
@@ -67,7 +69,7 @@ func (s state) needsNewFilter(limit int64) bool {
 		return s.needsFilter
 	}
 	canGrow := s.filterBytes < limit*3/4
-	return s.filterBytes > limit+8 || s.filteredCount*minFilterBits > 8*s.filterBytes || canGrow && s.filteredCount*growBits > 8*s.filterBytes
+	return s.filterBytes > limit+8 || s.filteredCount*minFilterBits > 8*s.newestBytes || canGrow && s.filteredCount*growBits > 8*s.newestBytes
 }
 
 // planMerge returns the files to merge, from start up to end, which are equal if there are none. No merge crosses the start of the filter.
@@ -194,11 +196,16 @@ func (m maintainer) rebuildFiles(index base.Partition, planned state) error {
 	})
 }
 
-// rebuildFilter gives a partition a filter of at most limit bytes. If that cannot cover all files, it covers the newest and has room for as many values again.
+// rebuildFilter gives a partition a filter of at most limit bytes. If that cannot cover all files, it covers the newest and has room for many more.
 func (m maintainer) rebuildFilter(index base.Partition, planned state, limit int64) error {
-	files, size := planned.files, min(limit, (countValues(planned.files)+valuesPerRead)*newFilterBits/8)
-	if capacity := 8 * size / minFilterBits; countValues(files) > capacity*7/8 {
-		for len(files) > 0 && countValues(files) > capacity/2 {
+	totalCount := countValues(planned.files)
+	files, size := planned.files, min(limit, (totalCount+valuesPerRead)*newFilterBits/8)
+	var coarseSize int64
+	if totalCount > 8*size/minFilterBits*7/8 {
+		if 8*coarseShare*float64(size) >= minCoarseBits*float64(totalCount) {
+			coarseSize = int64(coarseShare * float64(size))
+		}
+		for len(files) > 0 && countValues(files) > 8*(size-coarseSize)/minFilterBits/8 {
 			files = files[1:]
 		}
 	}
@@ -206,8 +213,11 @@ func (m maintainer) rebuildFilter(index base.Partition, planned state, limit int
 	if len(files) > 0 {
 		after = files[0].after
 	}
-	built, err := newFilter(after, size)
+	built, err := newFilter(after, size, coarseSize, totalCount)
 	p := &m.partitions[index]
+	if err == nil && coarseSize > 0 && !p.copyCoarseFilter(built) {
+		files = planned.files
+	}
 	for addedCount := len(planned.files); err == nil; {
 		if err = m.fillFilter(built, files); err != nil {
 			break
@@ -229,6 +239,17 @@ func (m maintainer) rebuildFilter(index base.Partition, planned state, limit int
 	return err
 }
 
+// copyCoarseFilter gives built the coarse filter that p has, and reports whether that fits.
+func (p *partition) copyCoarseFilter(built *filter) bool {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	fits := p.filter != nil && len(p.filter.coarse.words) == len(built.coarse.words) && p.filter.coarse.shifts == built.coarse.shifts
+	if fits {
+		copy(built.coarse.words, p.filter.coarse.words)
+	}
+	return fits
+}
+
 func (m maintainer) fillFilter(built *filter, files []*file) error {
 	var source reader
 	for _, next := range files {
@@ -237,7 +258,7 @@ func (m maintainer) fillFilter(built *filter, files []*file) error {
 			if err = cmp.Or(err, m.checkStep()); err != nil {
 				return err
 			}
-			built.addValues(values)
+			built.addValues(next.after, values)
 		}
 	}
 	return nil

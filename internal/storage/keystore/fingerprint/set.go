@@ -128,9 +128,12 @@ func (s *Set) FindCandidates(index base.Partition, keys memtable.SortedRun) (can
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	probes, unfilteredCount, readCount := memory.probes, p.countUnfiltered(), 0
+	if p.filter != nil {
+		probes = p.filter.coarse.selectProbes(probes)
+	}
 	for fileIndex := 0; fileIndex < len(p.files) && len(probes) > 0 && p.isComplete(); fileIndex++ {
 		if fileIndex == unfilteredCount {
-			probes = p.filter.selectProbes(probes)
+			probes = p.filter.newest.selectProbes(probes)
 		}
 		absent, fileReadCount, err := p.files[fileIndex].findValues(probes, &candidates, &memory.buffer)
 		if probes, readCount = absent, readCount+fileReadCount; err != nil {
@@ -182,7 +185,7 @@ func (s *Set) AddFlush(written *Flush, keyCount int64) {
 		s.replaceFiles(p, len(p.files), len(p.files), added)
 	}
 	if p.filter != nil {
-		p.filter.addValues(written.values)
+		p.filter.addValues(written.id.after, written.values)
 	}
 	s.notify()
 }

@@ -111,7 +111,7 @@ func TestSavedKeysAreFoundAndNewKeysCostFewReads(t *testing.T) {
 	for name, test := range map[string]struct {
 		filterLimit  int64
 		maxReadCount float64
-	}{"all in the filter": {1 << 20, 0.3}, "the newest in the filter": {16 << 10, 1.3}, "no memory": {0, 2}} {
+	}{"all in the filter": {1 << 20, 0.3}, "the newest in the filter": {4 << 10, 1.3}, "all in the coarse filter": {32 << 10, 0.8}, "no memory": {0, 2}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f := newFixture(t, test.filterLimit)

@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,6 +25,8 @@ type writer struct {
 	valueCount uint64
 }
 
+var outputs = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 256<<10) }}
+
 // writeFile durably creates the file id with the values that fill adds. A file that a crash has cut fails its checksums.
 func writeFile(directory durable.Directory, id span, fill func(*writer) error) error {
 	if err := directory.Create(); err != nil {
@@ -34,7 +37,9 @@ func writeFile(directory durable.Directory, id span, fill func(*writer) error) e
 		return err
 	}
 	content = vfs.NewSyncingFile(content, vfs.SyncingFileOptions{BytesPerSync: durable.WritebackBytes})
-	w := &writer{span: id, output: bufio.NewWriterSize(content, maxReadBlocks*blockSize)}
+	w := &writer{span: id, output: outputs.Get().(*bufio.Writer)}
+	defer outputs.Put(w.output)
+	w.output.Reset(content)
 	if err = fill(w); err == nil {
 		err = cmp.Or(w.finish(), content.Sync(), directory.Sync())
 	}
@@ -46,14 +51,18 @@ func writeFile(directory durable.Directory, id span, fill func(*writer) error) e
 
 // addValues adds sorted values, which follow all earlier ones. It skips repeats.
 func (w *writer) addValues(values []uint32) {
+	pending := w.pending
 	for _, value := range values {
-		if count := len(w.pending); count > 0 && w.pending[count-1] == value {
+		if count := len(pending); count > 0 && pending[count-1] == value {
 			continue
-		} else if count > 0 && (count+1)*bits.Len32(value-w.pending[0]) > 8*firstOffset {
+		} else if count > 0 && (count+1)*bits.Len32(value-pending[0]) > 8*firstOffset {
+			w.pending = pending
 			w.writeBlock()
+			pending = w.pending
 		}
-		w.pending = append(w.pending, value)
+		pending = append(pending, value)
 	}
+	w.pending = pending
 }
 
 func (w *writer) writeBlock() {
@@ -84,10 +93,25 @@ func (w *writer) finish() error {
 	return w.output.Flush()
 }
 
+// mergeMemory is what addFiles reuses.
+type mergeMemory struct {
+	readers       []reader
+	merged, spare []uint32
+}
+
+var mergeMemories = sync.Pool{New: func() any { return new(mergeMemory) }}
+
 // addFiles adds the union of files, of which the largest should come first. It calls checkStep between short steps, and ends with its error.
 func (w *writer) addFiles(files []*file, checkStep func() error) (err error) {
-	readers, unmerged := make([]reader, len(files)), make([][]uint32, len(files))
-	var merged, spare []uint32
+	memory := mergeMemories.Get().(*mergeMemory)
+	readers, unmerged, merged, spare := slices.Grow(memory.readers, len(files))[:len(files)], make([][]uint32, len(files)), memory.merged, memory.spare
+	defer func() {
+		for index := range readers {
+			readers[index].file, readers[index].nextBlock = nil, 0
+		}
+		*memory = mergeMemory{readers[:0], merged, spare}
+		mergeMemories.Put(memory)
+	}()
 	for {
 		// Every value up to bound has been read.
 		bound := uint32(math.MaxUint32)
@@ -116,12 +140,14 @@ func (w *writer) addFiles(files []*file, checkStep func() error) (err error) {
 	}
 }
 
+// appendMerged is fastest if a is much longer than b.
 func appendMerged(target, a, b []uint32) []uint32 {
-	for _, value := range a {
-		for ; len(b) > 0 && b[0] < value; b = b[1:] {
-			target = append(target, b[0])
+	for _, value := range b {
+		count := 0
+		for count < len(a) && a[count] < value {
+			count++
 		}
-		target = append(target, value)
+		target, a = append(append(target, a[:count]...), value), a[count:]
 	}
-	return append(target, b...)
+	return append(target, a...)
 }
