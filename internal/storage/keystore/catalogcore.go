@@ -127,8 +127,8 @@ func (c catalogCore) ReadRows(state *memtable.Partition, keyRange keyspace.Range
 			return rows, last, s.health.checkRead(err)
 		}
 	}
-	if changes := state.CollectChanges(keyRange, 0, 0); changes.Len() > 0 {
-		return memtable.MergeRuns(*buffer, changes).SelectLatest(0, memtable.DeletedFlag), keyRange.Last, nil
+	if parts := state.AppendChanges([]memtable.SortedRun{*buffer}, keyRange, 0, 0); len(parts) > 1 {
+		return memtable.MergeRuns(parts...).SelectLatest(0, memtable.DeletedFlag), keyRange.Last, nil
 	}
 	return *buffer, keyRange.Last, nil
 }

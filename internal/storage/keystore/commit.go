@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -131,6 +132,8 @@ func (c *committer) commitGroup(first *request, bulk <-chan *request) {
 	s.commitLock.acquire()
 	group := &commit{next: *s.view.Load(), pendingPositions: map[keyspace.Position]struct{}{}, syncFilter: s.reconciler.StartCommit()}
 	group.next.Sequence++
+	group.changes = takeRunBuffer(first.keys.Len())
+	defer func() { releaseRunBuffer(group.changes) }()
 	for r, keyCount := first, 0; r != nil; {
 		if !group.canCombine(r) {
 			group.applyPending()
@@ -288,9 +291,13 @@ func (c *committer) publishCommit(group *commit) error {
 	return c.reportLogOutcome(err)
 }
 
-// newBatch returns the operations of changes.
+// logBatches holds *commitlog.Batch values.
+var logBatches = sync.Pool{New: func() any { return new(commitlog.Batch) }}
+
+// newBatch returns the operations of changes. The caller may add the result to logBatches.
 func newBatch(changes memtable.SortedRun) *commitlog.Batch {
-	batch := commitlog.NewBatch(changes.Len(), len(changes.Data))
+	batch := logBatches.Get().(*commitlog.Batch)
+	batch.Reset(changes.Len(), len(changes.Data))
 	for index, e := range changes.Entries {
 		kind := commitlog.Put
 		if e.IsDeletion() {
@@ -304,6 +311,9 @@ func newBatch(changes memtable.SortedRun) *commitlog.Batch {
 // appendCommit writes changes to the prepared log, and then publishes next, which includes them.
 func (c *committer) appendCommit(next memtable.View, changes memtable.SortedRun) error {
 	batch := newBatch(changes)
+	if changes.MemorySize() <= base.MaxPooledBytes {
+		defer logBatches.Put(batch)
+	}
 	c.markFormat(batch, changes)
 	c.setSyncing(true)
 	err := c.writeCommit(next.Sequence, batch)

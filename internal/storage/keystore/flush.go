@@ -62,7 +62,11 @@ func (f *flush) writeFiles() error {
 	if err := f.store.saveLastGeneration(); err != nil {
 		return err
 	}
-	changes := f.frozen.MergeChanges()
+	// This room exceeds the need, so that it usually suffices for the next flush too.
+	buffer := takeRunBuffer(f.frozen.BufferedBytes / (2 * memtable.EntrySize))
+	buffer.Grow(f.frozen.BufferedBytes/(2*memtable.EntrySize), f.frozen.BufferedBytes)
+	changes := f.frozen.MergeChanges(&buffer)
+	defer releaseRunBuffer(changes)
 	f.store.yield()
 	if f.fingerprints == nil {
 		written, err := f.store.fingerprints.WriteFlush(f.index, f.frozen.FlushedCommit, f.header.FlushedCommit, changes.SelectSaved(0))

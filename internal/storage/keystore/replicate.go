@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -159,7 +160,7 @@ func (c *committer) writeCommit(sequence Sequence, batch *commitlog.Batch) error
 		}
 		return err
 	}
-	if err := c.replicateCommit(batch.Seal(sequence)); err != nil {
+	if err := c.replicateCommit(slices.Clone(batch.Seal(sequence))); err != nil {
 		return err
 	}
 	if err := s.log.Append(sequence, batch); err != nil {

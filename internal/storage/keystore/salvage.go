@@ -177,7 +177,7 @@ func (v *salvage) freezeRuns() error {
 	next.SetPartition(v.index, next.Partitions[v.index].AddRun(memtable.CommitRun{FirstCommit: next.Sequence, LastCommit: next.Sequence}))
 	v.salvaged = &salvagedPartition{layout: s.layout, index: v.index, rows: s.tables.NewSalvage(v.index, s.tables.ListFiles(), false)}
 	v.frozen, v.salvaged.header = s.freezePartition(next, v.index)
-	v.salvaged.changes = v.frozen.MergeChanges()
+	v.salvaged.changes = v.frozen.MergeChanges(new(memtable.SortedRun))
 	return nil
 }
 
@@ -185,7 +185,7 @@ func (v *salvage) freezeRuns() error {
 func (v *salvage) prepareInstall(readRows tables.RowReader) error {
 	s := v.store
 	v.acquireLocks()
-	later := s.view.Load().Partitions[v.index].DropFrozenRuns().MergeChanges()
+	later := s.view.Load().Partitions[v.index].DropFrozenRuns().MergeChanges(new(memtable.SortedRun))
 	v.totals = v.salvaged.header
 	for _, e := range later.Entries {
 		if e.IsCatalogRow() {

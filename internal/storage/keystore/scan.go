@@ -137,11 +137,11 @@ func refreshPage(cached *rangePage, state *memtable.Partition, after Sequence) *
 	}
 	page := *cached
 	page.asOf = state.LastCommit()
-	if changes := state.CollectChanges(page.keyRange, cached.asOf, memtable.CatalogFlag); changes.Len() > 0 {
+	if parts := state.AppendChanges([]memtable.SortedRun{page.keys}, page.keyRange, cached.asOf, memtable.CatalogFlag); len(parts) > 1 {
 		if after > cached.after && after >= state.FlushedCommit {
 			return nil
 		}
-		page.keys = memtable.MergeRuns(page.keys, changes).SelectSaved(page.after)
+		page.keys = memtable.MergeRuns(parts...).SelectSaved(page.after)
 	}
 	return &page
 }
@@ -161,8 +161,8 @@ func (rd *reader) readPage(state *memtable.Partition, keyRange keyspace.Range, a
 		page.isSparse = last < page.keyRange.Last && stored.Len() < limit/2
 		page.keyRange.Last = last
 	}
-	changes := state.CollectChanges(page.keyRange, after, memtable.CatalogFlag)
-	if page.keys = memtable.MergeRuns(*stored, changes); changes.Len() > 0 {
+	parts := state.AppendChanges([]memtable.SortedRun{*stored}, page.keyRange, after, memtable.CatalogFlag)
+	if page.keys = memtable.MergeRuns(parts...); len(parts) > 1 {
 		page.keys = page.keys.SelectSaved(after)
 	}
 	return page, nil

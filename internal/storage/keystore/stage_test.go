@@ -17,6 +17,7 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
+	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
 // restartAfterPowerLoss returns the store on what disk would keep, once its cleanup has ended.
@@ -176,7 +177,7 @@ func TestReplacementTouchesOnlyTheChangedKeys(t *testing.T) {
 		require.Equal(t, catalog.DatasetResult{Keys: 1000, Added: 10, Removed: 10}, replaceDataset(t, store, "a", keys[10:1010]))
 		changedCount := 0
 		for index, state := range store.view.Load().Partitions {
-			changes := state.CollectChanges(store.layout.GetRange(base.Partition(index)), 0, 0)
+			changes := memtable.MergeRuns(state.AppendChanges(nil, store.layout.GetRange(base.Partition(index)), 0, 0)...)
 			for rowIndex := range changes.Len() {
 				if row := changes.Key(rowIndex); !base.IsCatalogRow(row) || row[1] == holderRow {
 					changedCount++

@@ -95,6 +95,7 @@ func (c *committer) writeKeys(ctx context.Context, keys [][]byte, write *catalog
 	if r.keys, err = locateKeys(c.store.scope, keys); err != nil {
 		return counts, err
 	}
+	defer releaseRunBuffer(r.keys)
 	if err := c.submitRequest(ctx, r); err != nil {
 		return counts, err
 	}
@@ -125,7 +126,8 @@ func locateKeys(scope keyspace.Prefix, keys [][]byte) (memtable.SortedRun, error
 	for _, key := range keys {
 		dataSize += min(len(key), maxKeyLength)
 	}
-	located := memtable.SortedRun{Entries: make([]memtable.Entry, 0, len(keys)), Data: make([]byte, 0, dataSize)}
+	located := takeRunBuffer(len(keys))
+	located.Grow(len(keys), dataSize)
 	for _, key := range keys {
 		position, err := locateKey(scope, key)
 		if err != nil {
@@ -133,7 +135,12 @@ func locateKeys(scope keyspace.Prefix, keys [][]byte) (memtable.SortedRun, error
 		}
 		located.AppendKey(memtable.Entry{Position: position}, key)
 	}
-	return located.SortDistinct(), nil
+	defer releaseRunBuffer(located)
+	// With the key bytes in keyspace order, each later pass reads them sequentially.
+	sorted := takeRunBuffer(len(keys))
+	sorted.Grow(len(keys), dataSize)
+	sorted.AppendCompacted(located.SortDistinct())
+	return sorted, nil
 }
 
 // submitRequest does the request's disk reads and admission on the caller's goroutine, and then waits for its commit.

@@ -14,6 +14,8 @@ const (
 	PrefixesPerPartition = keyspace.Prefix16Count / PartitionCount
 	// YieldRows is how many rows background work handles between two yields.
 	YieldRows = 2048
+	// MaxPooledBytes is the size of the largest buffer that is kept for reuse.
+	MaxPooledBytes = 8 << 20
 )
 
 // Partition is the index of one of the ranges into which a Layout divides the keyspace.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -123,12 +124,20 @@ func (l *Log) Append(sequence base.Sequence, batch *Batch) error {
 	return nil
 }
 
+// recordCopies holds *[]byte values.
+var recordCopies = sync.Pool{New: func() any { return new([]byte) }}
+
 func (l *Log) appendRecord(record []byte) error {
 	l.segments[len(l.segments)-1].size += int64(len(record))
 	l.size.Add(int64(len(record)))
 	l.padSegment(len(record))
 	// vfs.File.Write may modify its argument, and Append may need the record again.
-	err := durable.AppendAndSync(l.file, slices.Clone(record))
+	copied := recordCopies.Get().(*[]byte)
+	if len(record) <= base.MaxPooledBytes {
+		defer recordCopies.Put(copied)
+	}
+	*copied = append((*copied)[:0], record...)
+	err := durable.AppendAndSync(l.file, *copied)
 	if err != nil {
 		l.CloseSegment()
 	}

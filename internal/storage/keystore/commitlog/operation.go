@@ -35,13 +35,13 @@ var errMalformed = errors.New("malformed operation")
 // Visitor receives each operation of a commit. row.Key is valid only during the call.
 type Visitor func(commit base.Sequence, kind Kind, row base.Row)
 
-// Batch is the operations of one commit, in order.
+// Batch is the operations of one commit, in order. Its use starts with Reset.
 type Batch struct{ record []byte }
 
-// NewBatch returns an empty batch with room for keyCount keys of keyBytes bytes in all.
-func NewBatch(keyCount, keyBytes int) *Batch {
-	record := make([]byte, base.RecordHeaderSize, base.RecordHeaderSize+1+(2+positionSize)*keyCount+keyBytes)
-	return &Batch{append(record, typedPayloadMarker)}
+// Reset empties b, and makes room for keyCount keys of keyBytes bytes in all.
+func (b *Batch) Reset(keyCount, keyBytes int) {
+	b.record = slices.Grow(b.record[:0], base.RecordHeaderSize+1+(2+positionSize)*keyCount+keyBytes)
+	b.record = append(b.record[:base.RecordHeaderSize], typedPayloadMarker)
 }
 
 // Add appends an operation.

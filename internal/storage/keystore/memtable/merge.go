@@ -6,46 +6,32 @@ import (
 )
 
 // MergeRuns copies all entries of sorted runs, which are given oldest first, into a new sorted run.
-// It allocates only the result. An entry is copied once more for each older run, so the largest runs should be the oldest.
-func MergeRuns(runs ...SortedRun) SortedRun {
+func MergeRuns(runs ...SortedRun) (merged SortedRun) {
+	merged.SetMerged(runs...)
+	return merged
+}
+
+// SetMerged is MergeRuns into r, whose memory it reuses if that is large enough.
+func (r *SortedRun) SetMerged(runs ...SortedRun) {
 	entryCount, dataSize, keySizes := 0, 0, make([]int, 0, usualRunCount)
 	for index, run := range runs {
 		keySizes = append(keySizes, run.sumKeyLengths())
 		entryCount, dataSize = entryCount+run.Len(), dataSize+keySizes[index]
 	}
-	merged := SortedRun{make([]Entry, entryCount), make([]byte, 0, dataSize)}
-	// The runs merged so far fill the end of merged.Entries. The next merge starts before them, and never overtakes its reads.
-	start := entryCount
-	for index, older := range slices.Backward(runs) {
-		newer := merged.Entries[start:]
-		start -= older.Len()
-		if keySizes[index] == len(older.Data) {
-			shift := uint32(len(merged.Data))
-			merged.Data = append(merged.Data, older.Data...)
-			mergeEntries(merged.Entries[start:], older.Entries, shift, newer, merged.Data)
-			continue
-		}
-		// A slice of a larger run would retain that run's other keys.
-		var buffer [64]Entry
-		compacted := slices.Grow(buffer[:0], older.Len())
-		for _, e := range older.Entries {
-			compacted = append(compacted, Entry{e.header, e.Position, uint32(len(merged.Data))})
-			merged.Data = append(merged.Data, e.GetKey(older.Data)...)
-		}
-		mergeEntries(merged.Entries[start:], compacted, 0, newer, merged.Data)
+	if cap(r.Entries) < entryCount || cap(r.Data) < dataSize {
+		*r = SortedRun{make([]Entry, 0, entryCount), make([]byte, 0, dataSize)}
 	}
-	return merged
-}
-
-// mergeEntries merges older, whose offsets in data it raises by shift, with newer, which is the end of target.
-func mergeEntries(target, older []Entry, shift uint32, newer []Entry, data []byte) {
-	index := 0
-	for _, e := range older {
-		e.offset += shift
-		for len(newer) > 0 && (newer[0].Position < e.Position || newer[0].Position == e.Position && string(newer[0].GetKey(data)) < string(e.GetKey(data))) {
-			target[index], newer, index = newer[0], newer[1:], index+1
+	r.Reset()
+	for index, run := range runs {
+		// A slice of a larger run would retain that run's other keys.
+		if keySizes[index] == len(run.Data) {
+			r.AppendRun(run)
+		} else {
+			r.AppendCompacted(run)
 		}
-		target[index], index = e, index+1
+	}
+	if len(runs) > 0 {
+		r.SortTail(runs[0].Len())
 	}
 }
 

@@ -10,10 +10,12 @@ import (
 )
 
 const (
-	// runSizeRatio is the least ratio of a run's length to that of the next newer run.
-	runSizeRatio = 2
+	// A run merges with the newer ones once they have mergeRatio times its entries, or half of them if it has under smallRunEntries.
+	// Small runs are cheap to copy, and each run costs every scan a search.
+	mergeRatio      = 5
+	smallRunEntries = 256
 	// usualRunCount exceeds the number of runs in a partition before its flush. It sizes slices so that they stay on the stack.
-	usualRunCount = 16
+	usualRunCount = 24
 	// bitmapThresholdBytes is the size of a partition's runs from which it keeps a positionBitmap.
 	bitmapThresholdBytes = 32 << 10
 )
@@ -67,11 +69,12 @@ type Partition struct {
 	Positions *positionBitmap
 }
 
-// positionBitmap is a superset of positions, by their low bits. Successive states of a partition share and extend one.
+// positionBitmap is a Bloom filter of positions. Successive states of a partition share and extend one.
 type positionBitmap [1 << 12]atomic.Uint64
 
 func (b *positionBitmap) locateBit(position keyspace.Position) (word *atomic.Uint64, mask uint64) {
-	return &b[int(position/64)%len(b)], 1 << (position % 64)
+	hash := uint64(position) * 0x9e3779b97f4a7c15
+	return &b[hash>>52], 1<<(hash>>46&63) | 1<<(hash>>40&63) | 1<<(hash>>34&63)
 }
 
 func (b *positionBitmap) addPositions(changes SortedRun) {
@@ -83,7 +86,7 @@ func (b *positionBitmap) addPositions(changes SortedRun) {
 
 func (b *positionBitmap) mayContain(position keyspace.Position) bool {
 	word, mask := b.locateBit(position)
-	return word.Load()&mask != 0
+	return word.Load()&mask == mask
 }
 
 // LastCommit returns the last commit that changed the partition.
@@ -97,13 +100,14 @@ func (p *Partition) LastCommit() base.Sequence {
 // GetTablesCommit returns the commit from which the runs describe every change: a salvage changes rows after FlushedCommit.
 func (p *Partition) GetTablesCommit() base.Sequence { return max(p.FlushedCommit, p.LastSalvage) }
 
-// MergeChanges returns all entries of the runs.
-func (p *Partition) MergeChanges() SortedRun {
+// MergeChanges returns all entries of the runs. It reuses the memory of buffer.
+func (p *Partition) MergeChanges(buffer *SortedRun) SortedRun {
 	runs := make([]SortedRun, 0, usualRunCount)
 	for _, current := range p.Runs {
 		runs = append(runs, current.Changes)
 	}
-	return MergeRuns(runs...)
+	buffer.SetMerged(runs...)
+	return *buffer
 }
 
 // FrozenCommit returns the last commit whose changes may be in the tables.
@@ -130,8 +134,12 @@ func (p *Partition) AddRun(added CommitRun) *Partition {
 		next.LastDeletion = added.LastCommit
 	}
 	kept, runs := len(p.Runs), make([]SortedRun, 0, usualRunCount)
-	for count := added.Changes.Len(); kept > p.FrozenRuns && p.Runs[kept-1].Changes.Len() < runSizeRatio*count; kept-- {
-		count, added.FirstCommit = count+p.Runs[kept-1].Changes.Len(), p.Runs[kept-1].FirstCommit
+	for index, newerCount := kept-1, added.Changes.Len(); index >= p.FrozenRuns; index-- {
+		count := p.Runs[index].Changes.Len()
+		if count*mergeRatio <= newerCount || count < min(smallRunEntries, 2*newerCount) {
+			kept, added.FirstCommit = index, p.Runs[index].FirstCommit
+		}
+		newerCount += count
 	}
 	for _, older := range p.Runs[kept:] {
 		runs = append(runs, older.Changes)
@@ -226,16 +234,17 @@ func (p *Partition) NarrowRange(keyRange keyspace.Range, after base.Sequence, li
 	return keyRange
 }
 
-// CollectChanges returns the buffered changes in keyRange of the commits above
-// after that have none of excludedFlags. It may include older deletions, which are harmless to apply again.
-func (p *Partition) CollectChanges(keyRange keyspace.Range, after base.Sequence, excludedFlags uint64) SortedRun {
-	parts := make([]SortedRun, 0, usualRunCount)
+// AppendChanges appends to parts, for each run, its changes in keyRange of the commits above after that
+// have none of excludedFlags, unless it has none. They may include older deletions, which are harmless to apply again.
+func (p *Partition) AppendChanges(parts []SortedRun, keyRange keyspace.Range, after base.Sequence, excludedFlags uint64) []SortedRun {
 	for _, current := range p.Runs {
-		if current.LastCommit > after {
-			parts = append(parts, current.Changes.SliceRange(keyRange).SelectLatest(after+1, excludedFlags))
+		if current.LastCommit <= after {
+			continue
+		} else if part := current.Changes.SliceRange(keyRange).SelectLatest(after+1, excludedFlags); part.Len() > 0 {
+			parts = append(parts, part)
 		}
 	}
-	return MergeRuns(parts...)
+	return parts
 }
 
 // GetPartition returns the partition of position.

@@ -35,7 +35,7 @@ func (r SortedRun) SortEntries() {
 		if entries[index-1].Position < e.Position {
 			continue
 		}
-		for ; target > 0 && (entries[target-1].Position > e.Position || entries[target-1].Position == e.Position && r.compareKeys(entries[target-1], e) > 0); target-- {
+		for ; target > 0 && r.isAbove(&entries[target-1], &e); target-- {
 			entries[target] = entries[target-1]
 		}
 		entries[target], remainingMoves = e, remainingMoves-(index-target)
@@ -50,8 +50,41 @@ func (r SortedRun) SortEntries() {
 	}
 }
 
+// SortTail is SortEntries for a run whose first sortedCount entries are in order already.
+func (r SortedRun) SortTail(sortedCount int) {
+	tail := r.Slice(sortedCount, r.Len())
+	if tail.Len() > sortedCount {
+		r.SortEntries()
+		return
+	} else if tail.Len() == 0 {
+		return
+	}
+	tail.SortEntries()
+	memory := distributions.Get().(*distribution)
+	newer, entries := append(memory.entries[:0], tail.Entries...), r.Entries
+	// The merge starts at the end, and so never overtakes its reads.
+	olderIndex := sortedCount - 1
+	for newerIndex, e := range slices.Backward(newer) {
+		for ; olderIndex >= 0 && r.isAbove(&entries[olderIndex], &e); olderIndex-- {
+			entries[olderIndex+newerIndex+1] = entries[olderIndex]
+		}
+		entries[olderIndex+newerIndex+1] = e
+	}
+	if len(newer) <= maxPooledEntries {
+		memory.entries = newer
+	}
+	distributions.Put(memory)
+}
+
+func (r *SortedRun) isAbove(a, b *Entry) bool {
+	return a.Position > b.Position || a.Position == b.Position && r.compareKeys(*a, *b) > 0
+}
+
 func (r *SortedRun) compareKeys(a, b Entry) int {
-	return cmp.Or(bytes.Compare(a.GetKey(r.Data), b.GetKey(r.Data)), cmp.Compare(a.offset, b.offset))
+	if order := bytes.Compare(a.GetKey(r.Data), b.GetKey(r.Data)); order != 0 {
+		return order
+	}
+	return cmp.Compare(a.offset, b.offset)
 }
 
 // distribution is the memory of distributeEntries.

@@ -188,12 +188,21 @@ func (r SortedRun) SortDistinct() SortedRun {
 
 // AppendRun adds the entries and all key bytes of other to r, which must not be shared yet.
 func (r *SortedRun) AppendRun(other SortedRun) {
-	r.Grow(other.Len(), len(other.Data))
-	for _, e := range other.Entries {
-		e.offset += uint32(len(r.Data))
-		r.Entries = append(r.Entries, e)
+	start, shift := r.Len(), uint32(len(r.Data))
+	r.Entries, r.Data = append(r.Entries, other.Entries...), append(r.Data, other.Data...)
+	added := r.Entries[start:]
+	for index := range added {
+		added[index].offset += shift
 	}
-	r.Data = append(r.Data, other.Data...)
+}
+
+// AppendCompacted is AppendRun that copies only the keys of the entries, in their order.
+func (r *SortedRun) AppendCompacted(other SortedRun) {
+	entries, data := r.Entries, r.Data
+	for _, e := range other.Entries {
+		entries, data = append(entries, Entry{e.header, e.Position, uint32(len(data))}), append(data, e.GetKey(other.Data)...)
+	}
+	*r = SortedRun{entries, data}
 }
 
 // IsSuperseded reports whether the entry after index has the same key.

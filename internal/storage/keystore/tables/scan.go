@@ -78,6 +78,7 @@ func readVersions(tables []*table, query Query, rows *memtable.SortedRun) (keysp
 	buffer := blockBuffers.Get().(*[]byte)
 	defer blockBuffers.Put(buffer)
 	filter := rowFilter{query.Range, query.After, query.IncludesCatalog}
+	firstCount := 0
 	for index, next := range selected {
 		rowLimit := query.Limit
 		if index == 0 {
@@ -87,9 +88,11 @@ func readVersions(tables []*table, query Query, rows *memtable.SortedRun) (keysp
 		if filter.keyRange.Last, err = next.appendRows(filter, rowLimit, maxExaminedRatio*query.Limit, rows, buffer); err != nil {
 			rows.Reset()
 			return 0, err
+		} else if index == 0 && !next.isPebble {
+			firstCount = rows.Len()
 		}
 	}
-	if rows.SortEntries(); rows.Len() > 2*query.Limit {
+	if rows.SortTail(firstCount); rows.Len() > 2*query.Limit {
 		filter.keyRange.Last = min(filter.keyRange.Last, rows.Position(query.Limit-1))
 	}
 	rows.Entries = rows.Entries[:rows.SliceRange(filter.keyRange).Len()]
