@@ -81,7 +81,7 @@ type provideCount struct {
 func (c provideCounter) update(network protocol.ID, stats node.Stats) (keyCount float64) {
 	count := c[network]
 	if stats.Totals.Records > count.recordCount {
-		holderCount := min(max(stats.Network.LivePeers, 1), capacity.MinHolderCount)
+		holderCount := min(max(stats.Network.LivePeers, 1), capacity.DefaultHolderCount)
 		count = provideCount{stats.Totals.Records, count.keyCount + float64(stats.Totals.Records-count.recordCount)/float64(holderCount)}
 		c[network] = count
 	}

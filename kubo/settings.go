@@ -23,6 +23,7 @@ const settingsPath = "Plugins.Plugins." + pluginName + ".Config"
 // settings is the content of settingsPath.
 type settings struct {
 	// These are the node.Config fields with the same names.
+	Holders           int
 	MaxConnections    int
 	MaxDialRate       units.EventRate
 	MaxBandwidth      units.ByteRate
@@ -72,6 +73,7 @@ func newAnnouncerConfig(kuboConfig *config.Config, limits settings) node.Config 
 	result := node.DefaultConfig()
 	// Kubo accepts an interval as long as the TTL, which would leave no time for the grace.
 	result.Interval = min(getInterval(kuboConfig), result.RecordTTL*7/8)
+	result.Holders = limits.Holders
 	result.MaxConnections = limits.MaxConnections
 	result.MaxDialRate = float64(limits.MaxDialRate)
 	result.MaxBandwidth = int64(limits.MaxBandwidth)
@@ -85,16 +87,19 @@ func newSettingsError(err error) error {
 	return fmt.Errorf("invalid %s: %s", settingsPath, err.Error())
 }
 
+func setInteger(target *int, text string) (err error) {
+	if *target, err = strconv.Atoi(text); err != nil {
+		return errors.New("expected an integer")
+	}
+	return nil
+}
+
 // parseSettings parses the decoded JSON at settingsPath. Each value is parsed as text, so it may be a number or a string.
 func parseSettings(value any) (settings, error) {
 	parsed := defaultSettings
 	setters := map[string]func(text string) error{
-		"MaxConnections": func(text string) (err error) {
-			if parsed.MaxConnections, err = strconv.Atoi(text); err != nil {
-				return errors.New("expected an integer")
-			}
-			return nil
-		},
+		"Holders":           func(text string) error { return setInteger(&parsed.Holders, text) },
+		"MaxConnections":    func(text string) error { return setInteger(&parsed.MaxConnections, text) },
 		"MaxDialRate":       parsed.MaxDialRate.Set,
 		"MaxBandwidth":      parsed.MaxBandwidth.Set,
 		"MaxRecordsPerPeer": parsed.MaxRecordsPerPeer.Set,

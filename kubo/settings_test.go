@@ -17,6 +17,7 @@ func TestSettingsAcceptNumbersAndUnits(t *testing.T) {
 	for text, expected := range map[string]settings{
 		`null`:                          defaultSettings,
 		`{"API": "", "APIToken": null}`: defaultSettings,
+		`{"Holders": 19}`:               {Holders: 19, MaxConnections: 48, MaxDialRate: 400},
 		`{"MaxBandwidth": 60000000}`:    {MaxConnections: 48, MaxDialRate: 400, MaxBandwidth: 60e6},
 		`{"MaxBandwidth": "500Mbit"}`:   {MaxConnections: 48, MaxDialRate: 400, MaxBandwidth: 62.5e6},
 		`{"maxconnections": "8"}`:       {MaxConnections: 8, MaxDialRate: 400},

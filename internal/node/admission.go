@@ -38,6 +38,9 @@ func (n *Node) measureLoad() capacity.Load {
 	primary := n.overlays.getPrimary()
 	load, usage := primary.engine.GetLoad(), primary.network.Usage()
 	load.RecordSize, load.MaxBandwidth = usage.RecordSize, usage.MaxBandwidth
+	// The node sends about half of a handshake.
+	load.HandshakeSize = int(usage.OverheadBytes / max(1, 2*usage.Dials))
+	load.PrefersReducedHolders = n.config.Holders == capacity.ReducedHolderCount
 	if schedule := n.config.BandwidthSchedule; len(schedule) > 0 {
 		// The limit of the hour is no limit of the link.
 		load.MaxBandwidth, load.Link.IsLimit = n.resources.getLimits().MaxBandwidth, false

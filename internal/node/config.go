@@ -13,6 +13,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/multiformats/go-multiaddr"
 	manet "github.com/multiformats/go-multiaddr/net"
+
+	"github.com/keysweep/keysweep/internal/planning/capacity"
 )
 
 // Config configures a Node. Start from DefaultConfig, then set DataDir and Bootstrap.
@@ -42,6 +44,11 @@ type Config struct {
 	// RecordTTL is how long peers keep a record. It must be at least Interval plus the grace.
 	RecordTTL time.Duration
 
+	// Holders is 21 or 19, and 0 means 21. With 21, a key has 19 holders only while the link is the limit.
+	// 19 always saves those records, for more dials and less margin in a mass departure or a downtime.
+	// Either applies only where 19 are safe: see Stats.Network.Holders.
+	Holders int
+
 	// MaxConnections caps open connections, dials in progress included.
 	MaxConnections int
 	// MaxDialRate caps the peers dialled per second.
@@ -68,6 +75,7 @@ func DefaultConfig() Config {
 		Protocol:       "/ipfs/kad/1.0.0",
 		Interval:       22 * time.Hour,
 		RecordTTL:      48 * time.Hour,
+		Holders:        capacity.DefaultHolderCount,
 		MaxConnections: 512,
 		MaxDialRate:    200,
 		DialTimeout:    10 * time.Second,
@@ -91,6 +99,7 @@ func (c Config) Validate() error {
 		{strings.HasPrefix(string(c.Protocol), "/"), "Protocol", fmt.Sprintf("%q", c.Protocol), `start with "/"`},
 		{c.Interval >= time.Second, "Interval", c.Interval, "be at least 1s"},
 		{c.RecordTTL >= c.Interval+c.Grace(), "RecordTTL", c.RecordTTL, fmt.Sprintf("be at least Interval plus the grace (%v)", c.Interval+c.Grace())},
+		{slices.Contains([]int{0, capacity.ReducedHolderCount, capacity.DefaultHolderCount}, c.Holders), "Holders", c.Holders, "be 19 or 21"},
 		{c.MaxRecordsPerPeer >= 0, "MaxRecordsPerPeer", c.MaxRecordsPerPeer, "not be negative"},
 		{c.DialTimeout > 0, "DialTimeout", c.DialTimeout, "be positive"},
 		{c.RPCTimeout > 0, "RPCTimeout", c.RPCTimeout, "be positive"},

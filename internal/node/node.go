@@ -60,7 +60,7 @@ func Open(config Config, options Options) (_ *Node, err error) {
 		return nil, err
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	if err := config.checkAnnounceAddrs(options.getPeerID()); err != nil {
+	if err := config.checkAnnounceAddrs(options.GetPeerID()); err != nil {
 		return nil, err
 	}
 	resources, ownsResources := options.Resources, options.Resources == nil
@@ -83,7 +83,7 @@ func Open(config Config, options Options) (_ *Node, err error) {
 		return nil, err
 	}
 	n := &Node{
-		config: config, self: options.getPeerID(), scope: options.Scope, startedAt: options.Now(), now: options.Now,
+		config: config, self: options.GetPeerID(), scope: options.Scope, startedAt: options.Now(), now: options.Now,
 		store: store, lease: options.Lease, resources: resources, ownsResources: ownsResources, scheduler: resources.scheduler,
 		firstSync: options.FirstSync,
 	}
@@ -98,6 +98,7 @@ func Open(config Config, options Options) (_ *Node, err error) {
 	n.admission.Join()
 	resources.addNode(n)
 	n.cleanup.Go(func() { store.RunCleanup(n.lifetime) })
+	n.cleanup.Go(n.reviewHolders)
 	if n.scheduler != nil {
 		n.cleanup.Go(n.watchLateness)
 	}

@@ -94,7 +94,8 @@ func (o Options) validate() error {
 	return nil
 }
 
-func (o Options) getPeerID() peer.ID {
+// GetPeerID returns the peer ID of the node's records.
+func (o Options) GetPeerID() peer.ID {
 	if o.Host != nil {
 		return o.Host.ID()
 	}

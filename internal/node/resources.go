@@ -89,6 +89,9 @@ func newResources(limits Limits, logger *slog.Logger, scheduler *priority.Schedu
 	return r, nil
 }
 
+// SetCluster tells admission of the cluster of which the process is a member.
+func (r *Resources) SetCluster(cluster admission.Cluster) { r.admission.SetCluster(cluster) }
+
 // GetPools returns the connections and their limits.
 func (r *Resources) GetPools() *wire.Pools { return r.pools }
 

@@ -102,7 +102,7 @@ func StartShard(config Config, options Options, shardOptions ShardOptions) *Shar
 	directory := durable.Directory{FS: options.FS, Path: config.DataDir}
 	replicaConfig := replica.Config{
 		Bucket: shardOptions.Bucket, Cluster: shardOptions.Cluster, Lease: shardOptions.Lease, Directory: directory, Logger: config.Logger,
-		PeerID: options.getPeerID().String(), OnRoleChange: s.notifyChange, WaitForDownload: s.waitForDownload, Split: shardOptions.Split,
+		PeerID: options.GetPeerID().String(), OnRoleChange: s.notifyChange, WaitForDownload: s.waitForDownload, Split: shardOptions.Split,
 	}
 	err := s.validate()
 	if err == nil {

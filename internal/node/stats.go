@@ -27,8 +27,8 @@ type Stats struct {
 	StartedAt       time.Time `json:"started_at"`
 	IntervalSeconds float64   `json:"interval_seconds"`
 
-	// KeepingUp is false if the node is offline, unverified or stale, refuses keys, needs over half a grace for
-	// its new keys, has a backlog older than that, has a disk fault or is not Sustainable.
+	// KeepingUp is false if the node is offline, unverified or stale, refuses keys, takes over an eighth of a grace for
+	// over 1% of its keys or half a grace for its backlog, has a disk fault or is not Sustainable.
 	KeepingUp bool `json:"keeping_up"`
 	// BindingLimit is the cause when KeepingUp is false.
 	BindingLimit Limit `json:"binding_limit"`
@@ -99,6 +99,8 @@ type NetworkStats struct {
 	// ChurnPerHour is the measured share of peers that leave per hour.
 	ChurnPerHour       float64 `json:"churn_per_hour"`
 	ProbePeriodSeconds float64 `json:"probe_period_seconds"`
+	// Holders is the number of peers that each key is kept on now.
+	Holders int `json:"holders"`
 	// Connections counts open connections and dials in progress.
 	Connections     int `json:"connections"`
 	PeakConnections int `json:"peak_connections"`

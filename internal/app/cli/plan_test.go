@@ -52,8 +52,24 @@ func TestPlanAgreesWithRunningNode(t *testing.T) {
 	defer announcer.Close()
 	require.Eventually(t, func() bool { return announcer.Stats().Network.LivePeers == 1 }, time.Minute, 10*time.Millisecond)
 
-	plan := computePlan(t, "--keys 1 --peers 1 --churn 0 --max-bandwidth 1MB --announce-addr "+strings.Join(addrs, ","))
+	plan := computePlan(t, "--keys 1 --peers 1 --max-bandwidth 1MB --announce-addr "+strings.Join(addrs, ","))
 	require.InEpsilon(t, announcer.Stats().CapacityKeys, plan.CapacityKeys, 0.01)
+}
+
+// The expected values are those of docs/scale.md, per 22 hours. Each scenario bounds its own.
+func TestPlanAgreesWithTheSimulator(t *testing.T) {
+	for flags, expected := range map[string]struct{ recordsPerKey, dialsPerPeer float64 }{
+		"":                            {38.9, 56},
+		"--interval 44h":              {30, 56},
+		"--holders 19":                {34.1, 148},
+		"--holders 19 --interval 44h": {25.5, 146},
+	} {
+		plan, periodCount := computePlan(t, "--keys 900M --peers 60k "+flags), 1+float64(strings.Count(flags, "44h"))
+		require.InEpsilon(t, expected.recordsPerKey, plan.RecordsPerKey/periodCount, 0.1, flags)
+		require.InEpsilon(t, expected.dialsPerPeer, plan.VisitsPerPeer/periodCount, 0.1, flags)
+	}
+	// In virtual/capacity-on-a-link, 4,861 bytes/s sustain 99,000 keys.
+	require.InEpsilon(t, 99_000*125e6/4861, computePlan(t, "--keys 1 --peers 60k --max-bandwidth 1Gbit").CapacityKeys, 0.1)
 }
 
 func TestPlanRecommendsBandwidthJustUnderAlert(t *testing.T) {
@@ -76,6 +92,28 @@ func TestPlanDividesWorkAmongNodes(t *testing.T) {
 	require.Greater(t, computePlan(t, "--keys 900M --ingest 40000").MaxIngestRate, 40_000.0)
 }
 
+func TestPlanOfAClusterKeepsRoomForALostMember(t *testing.T) {
+	const flags = " --peers 60k --max-bandwidth 1Gbit"
+	single, cluster := computePlan(t, "--keys 1G"+flags), computePlan(t, "--keys 3.2G --members 3"+flags)
+	require.Equal(t, []int{16, 6, 8}, []int{cluster.Cluster.Shards, cluster.Cluster.ShardsPerMember, cluster.Cluster.ShardsAfterLoss})
+	require.EqualValues(t, 1.2e9, cluster.Keys)
+	require.InEpsilon(t, 2*single.CapacityKeys, cluster.Cluster.CapacityKeys, 0.01)
+	require.InEpsilon(t, single.NeededDialRate*6/16, cluster.NeededDialRate, 0.01)
+	require.InEpsilon(t, 3.2*float64(single.DiskBytes), cluster.DiskBytes, 0.01, "a member follows as many keys as it owns")
+	requireResult(t, runPlan(t, "--keys 6G --members 3"+flags), exitCheckFailed, "add --members")
+
+	// A busy shard commits 13 million times in 30 days.
+	busy := computePlan(t, "--keys 3.2G --members 3 --ingest 1000"+flags)
+	require.InEpsilon(t, 16*12.96e6, busy.Cluster.MonthlyBucketWrites-cluster.Cluster.MonthlyBucketWrites, 0.01)
+	require.InDelta(t, 16*(64.8+25.9), busy.Cluster.MonthlyBucketDollars-cluster.Cluster.MonthlyBucketDollars, 2)
+}
+
+func TestPlanWarnsIfReducedHoldersGainNothing(t *testing.T) {
+	require.Equal(t, 19, computePlan(t, "--keys 900M --peers 60k --holders 19").Holders)
+	requireResult(t, runPlan(t, "--keys 900M --peers 200k --holders 19"), 0, "21 holders", "--holders 19 has no effect")
+	requireResult(t, runPlan(t, "--keys 1M --holders 19"), 0, "19 holders", "more bytes of handshakes")
+}
+
 func TestPlanReportsWhatDoesNotFit(t *testing.T) {
 	requireResult(t, runPlan(t, "--keys 900M --max-bandwidth 100Mbit"), exitCheckFailed, "never completes", "keys exceed the capacity")
 	requireResult(t, runPlan(t, "--keys 1M --ingest 40000 --max-bandwidth 100Mbit"), exitCheckFailed, "--ingest exceeds")
@@ -86,19 +124,23 @@ func TestPlanReportsWhatDoesNotFit(t *testing.T) {
 
 func TestPlanRefusesInvalidFlags(t *testing.T) {
 	for flags, expected := range map[string]string{
-		"":                              "--keys is required",
-		"--keys 900m":                   "such as 5000, 60k, 900M",
-		"--keys 1.5":                    "whole number",
-		"--keys 1 --nodes 0":            "for --nodes",
-		"--keys 1 --churn 0.05":         "percentage",
-		"--keys 1 --churn NaN%":         "percentage",
-		"--keys 1 --interval 0s":        "--interval is 0s",
-		"--keys 1 --interval 47h":       "--record-ttl is 48h",
-		"--keys 1 --ingest -1":          "--ingest is -1",
-		"--keys 1 --max-dial-rate 0":    "--max-dial-rate is 0",
-		"--keys 1 --max-bandwidth -1":   "--max-bandwidth is -1",
-		"--keys 1 --announce-addr=":     "--announce-addr is empty",
-		"--keys 1 --announce-addr http": "--announce-addr:",
+		"":                                "--keys is required",
+		"--keys 900m":                     "such as 5000, 60k, 900M",
+		"--keys 1.5":                      "whole number",
+		"--keys 1 --nodes 0":              "for --nodes",
+		"--keys 1 --holders 20":           "--holders is 20",
+		"--keys 1 --shards 4":             "--shards needs --members",
+		"--keys 1 --members 2 --shards 6": "--shards is 6",
+		"--keys 1 --members 2 --nodes 2":  "exclude each other",
+		"--keys 1 --churn 0.05":           "percentage",
+		"--keys 1 --churn NaN%":           "percentage",
+		"--keys 1 --interval 0s":          "--interval is 0s",
+		"--keys 1 --interval 47h":         "--record-ttl is 48h",
+		"--keys 1 --ingest -1":            "--ingest is -1",
+		"--keys 1 --max-dial-rate 0":      "--max-dial-rate is 0",
+		"--keys 1 --max-bandwidth -1":     "--max-bandwidth is -1",
+		"--keys 1 --announce-addr=":       "--announce-addr is empty",
+		"--keys 1 --announce-addr http":   "--announce-addr:",
 	} {
 		requireResult(t, runPlan(t, flags), exitUsage, expected)
 	}

@@ -28,6 +28,7 @@ var configFieldFlags = map[string]string{
 	"Protocol":          "protocol",
 	"Interval":          "interval",
 	"RecordTTL":         "record-ttl",
+	"Holders":           "holders",
 	"MaxConnections":    "max-connections",
 	"MaxDialRate":       "max-dial-rate",
 	"MaxBandwidth":      "max-bandwidth",
@@ -93,6 +94,7 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar((*string)(&node.Protocol), "protocol", string(node.Protocol), "Kademlia protocol `ID`")
 	flags.DurationVar(&node.Interval, "interval", node.Interval, "duration of one sweep")
 	flags.DurationVar(&node.RecordTTL, "record-ttl", node.RecordTTL, "how long peers keep a record")
+	flags.IntVar(&node.Holders, "holders", node.Holders, "peers that keep each key: 21, or 19 for about 12% fewer records and 2.5 times the dials")
 	flags.IntVar(&node.MaxConnections, "max-connections", node.MaxConnections, "cap on open connections, dials in progress included")
 	flags.Var((*units.EventRate)(&node.MaxDialRate), "max-dial-rate", "cap on peers dialled per second, or a rate such as 600/min")
 	flags.Var((*units.ByteRate)(&node.MaxBandwidth), "max-bandwidth", "cap on message bytes sent per second, such as 60MB or 500Mbit (default 0, unlimited)")

@@ -120,7 +120,7 @@ func (r nodeReport) String() string {
 			formatPercent(r.Sweep.Position), formatSeconds(r.IntervalSeconds), formatCount(r.Sweep.Regions, "region"), r.Sweep.OverdueRegions),
 		fmt.Sprintf("peers\t%s live, %s failed, network size about %s",
 			formatNumber(network.LivePeers), formatNumber(network.FailedPeers), formatNumber(network.EstimatedSize)),
-		fmt.Sprintf("churn\t%s per hour, probe period %s", formatPercent(network.ChurnPerHour), formatSeconds(network.ProbePeriodSeconds)),
+		fmt.Sprintf("churn\t%s per hour, probe period %s, %d holders a key", formatPercent(network.ChurnPerHour), formatSeconds(network.ProbePeriodSeconds), network.Holders),
 		fmt.Sprintf("connections\t%d of %d, peak %d", network.Connections, network.MaxConnections, network.PeakConnections),
 		fmt.Sprintf("records\t%s per second, %s acknowledged, %s sent",
 			formatNumber(network.RecordsPerSecond), formatNumber(totals.Records), humanize.IBytes(totals.BytesSent)),

@@ -122,6 +122,7 @@ func (s metricSink) addNetwork(network node.NetworkStats) {
 	s.addGauge("max_records_per_peer", float64(network.MaxRecordsPerPeer), "Records on an average peer at which new keys are refused, or 0 without a limit.")
 	s.addGauge("hourly_churn_ratio", network.ChurnPerHour, "Share of peers that leave per hour.")
 	s.addGauge("probe_period_seconds", network.ProbePeriodSeconds, "Time between two probes of one peer.")
+	s.addGauge("holders", float64(network.Holders), "Peers that keep each key: 21, 19 to save records, or more where dials are scarce.")
 	s.addGauge("connections", float64(network.Connections), "Open connections and dials in progress.")
 	s.addGauge("peak_connections", float64(network.PeakConnections), "Highest connection count since the start.")
 	s.addGauge("max_connections", float64(network.MaxConnections), "Connection cap.")

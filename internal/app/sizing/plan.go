@@ -2,6 +2,7 @@
 package sizing
 
 import (
+	"cmp"
 	"math"
 	"sort"
 	"time"
@@ -22,6 +23,8 @@ const (
 	// peerBytesPerRecord is the disk of a Kubo 0.43 server.
 	peerBytesPerRecord = 129
 	month              = 30 * 24 * time.Hour
+	// keyCountTolerance keeps a rounding error from adding a key.
+	keyCountTolerance = 0.001
 	// firstSweepDialsPerPeer covers the discovery of a peer and the delivery of its records.
 	firstSweepDialsPerPeer = 3
 )
@@ -32,6 +35,8 @@ type Fleet struct {
 	KeyCount             int64
 	IngestRate           float64
 	NodeCount, PeerCount int
+	// ShardCount is 0 unless the nodes are the members of a cluster. HolderCount is node.Config.Holders.
+	ShardCount, HolderCount int
 	// ChurnPerHour is the share of peers that leave per hour.
 	ChurnPerHour    float64
 	RecordSize      int
@@ -45,6 +50,9 @@ type Fleet struct {
 type Plan struct {
 	Keys       int64 `json:"keys_per_node"`
 	RecordSize int   `json:"record_bytes"`
+	Holders    int   `json:"holders"`
+	// IngestRate is the node's part of Fleet.IngestRate.
+	IngestRate float64 `json:"ingest_rate"`
 	// RecordsPerKey and VisitsPerPeer are per interval.
 	RecordsPerKey float64 `json:"records_per_key"`
 	VisitsPerPeer float64 `json:"visits_per_peer"`
@@ -70,29 +78,44 @@ type Plan struct {
 	DiskBytes          int64 `json:"disk_bytes"`
 	// MemoryBytes includes the page cache of the keystore's fingerprints.
 	MemoryBytes int64 `json:"memory_bytes"`
+	// Cluster is nil without Fleet.ShardCount.
+	Cluster *ClusterPlan `json:"cluster,omitempty"`
 }
 
-// ComputePlan returns the plan of each node of fleet, whose counts, sizes and durations must be positive.
+// ComputePlan returns the plan of the busiest node of fleet, whose counts, sizes and durations must be positive.
 func ComputePlan(fleet Fleet) Plan {
-	nodeCount, peerCount, interval := float64(fleet.NodeCount), float64(fleet.PeerCount), fleet.Interval.Seconds()
-	churnPeriod := min(fleet.Interval, capacity.GracesPerChurnPeriod*fleet.Grace)
+	plan := Plan{RecordSize: fleet.RecordSize}
+	// A node has keyShare of the keys, visits peerShare of the peers, and stores copyCount keys for each that it announces.
+	keyShare, peerShare, copyCount, failoverGrowth := 1/float64(fleet.NodeCount), 1.0, int64(1), 0.0
+	if fleet.ShardCount > 0 {
+		plan.Cluster = planCluster(fleet)
+		keyShare = float64(plan.Cluster.ShardsPerMember) / float64(fleet.ShardCount)
+		peerShare, copyCount = keyShare, min(int64(fleet.NodeCount), 2)
+		failoverGrowth = float64(plan.Cluster.ShardsAfterLoss)/float64(plan.Cluster.ShardsPerMember) - 1
+	}
+	peerCount := max(peerShare*float64(fleet.PeerCount), float64(min(fleet.PeerCount, capacity.DefaultHolderCount)))
+	churnPeriod, interval := min(fleet.Interval, capacity.GracesPerChurnPeriod*fleet.Grace), fleet.Interval.Seconds()
 	churn, turnover := fleet.ChurnPerHour*churnPeriod.Hours(), fleet.ChurnPerHour*fleet.Interval.Hours()
-	dialBudget := fleet.MaxDialRate * churnPeriod.Seconds() / peerCount
-	policy := capacity.ChoosePolicy(capacity.Conditions{Churn: churn, MeasuredChurn: churn, DialBudget: dialBudget, SessionBudget: dialBudget}, capacity.Policy{})
+	policy := capacity.ChoosePolicy(capacity.Conditions{
+		Churn: churn, MeasuredChurn: churn, SteadyChurn: churn, PeerCount: int(peerCount),
+		DialBudget: fleet.MaxDialRate * churnPeriod.Seconds() / peerCount, SessionBudget: math.Inf(1),
+	}, capacity.Policy{})
 	n := node{
 		Model: capacity.Model{
-			Interval: fleet.Interval, Grace: fleet.Grace, PeerCount: fleet.PeerCount, HolderCount: policy.HolderCount,
-			Turnover: turnover, SteadyTurnover: turnover, RecordSize: fleet.RecordSize, MaxBandwidth: fleet.MaxBandwidth,
+			Interval: fleet.Interval, Grace: fleet.Grace, PeerCount: int(peerCount), HolderCount: policy.HolderCount,
+			AllowsReducedHolders: policy.AllowsReducedHolders, PrefersReducedHolders: fleet.HolderCount == capacity.ReducedHolderCount,
+			Turnover: turnover, SteadyTurnover: turnover, RecordSize: fleet.RecordSize, HandshakeSize: bytesPerVisit / 2,
 		},
-		keyCount:   (fleet.KeyCount + int64(fleet.NodeCount) - 1) / int64(fleet.NodeCount),
-		ingestRate: fleet.IngestRate / nodeCount,
+		keyCount:       convertToCount(math.Ceil(keyShare*float64(fleet.KeyCount) - keyCountTolerance)),
+		ingestRate:     keyShare * fleet.IngestRate,
+		failoverGrowth: failoverGrowth,
 	}
-	plan := Plan{Keys: n.keyCount, RecordSize: fleet.RecordSize, RecommendedBandwidth: n.findSufficientBandwidth()}
-	if n.MaxBandwidth == 0 {
-		n.MaxBandwidth = plan.RecommendedBandwidth
+	plan.Keys, plan.IngestRate, plan.RecommendedBandwidth = n.keyCount, n.ingestRate, n.findSufficientBandwidth()
+	n = n.withBandwidth(cmp.Or(fleet.MaxBandwidth, plan.RecommendedBandwidth))
+	plan.MaxBandwidth, plan.MaxIngestRate, plan.Holders = n.MaxBandwidth, n.computeMaxIngestRate(), n.HolderCount
+	if plan.CapacityKeys = n.computeAdmittedKeys(); plan.Cluster != nil {
+		plan.Cluster.CapacityKeys = convertToCount(float64(plan.CapacityKeys) / keyShare)
 	}
-	plan.MaxBandwidth, plan.MaxIngestRate = n.MaxBandwidth, n.computeMaxIngestRate()
-	plan.CapacityKeys, _ = n.ComputeCapacity()
 	plan.FirstAnnouncementSeconds = -1
 	if plan.Keys <= plan.CapacityKeys {
 		plan.FirstAnnouncementSeconds = max(n.computeLoadSeconds(), firstSweepDialsPerPeer*peerCount/fleet.MaxDialRate)
@@ -101,24 +124,39 @@ func ComputePlan(fleet Fleet) Plan {
 	plan.RecordsPerKey = n.ComputeKeyRate(turnover) * interval
 	recordRate := float64(n.keyCount)*plan.RecordsPerKey/interval + n.ingestRate*n.countHolders()
 	plan.AverageBandwidth = recordRate * float64(fleet.RecordSize)
-	plan.PeerRecords, plan.PeerRecordRate = float64(fleet.KeyCount)*n.countHolders()/peerCount, recordRate*nodeCount/peerCount
+	plan.PeerRecords, plan.PeerRecordRate = float64(fleet.KeyCount)*n.countHolders()/float64(fleet.PeerCount), recordRate/keyShare/float64(fleet.PeerCount)
 
-	visitsPerProbe := policy.VisitBudget / policy.ProbeBudget
-	plan.NeededDialRate = capacity.CountProbes(churn) * visitsPerProbe * peerCount / churnPeriod.Seconds()
+	plan.NeededDialRate = capacity.CountVisits(churn, n.HolderCount) * peerCount / churnPeriod.Seconds()
 	dialRate := min(plan.NeededDialRate, fleet.MaxDialRate)
 	plan.VisitsPerPeer, plan.VisitBandwidth = dialRate*interval/peerCount, dialRate*bytesPerVisit
-	plan.PeerDiskBytes, plan.MonthlyEgressBytes = convertToBytes(plan.PeerRecords*peerBytesPerRecord), convertToBytes((plan.AverageBandwidth+plan.VisitBandwidth)*month.Seconds())
-	plan.DiskBytes, plan.MemoryBytes = n.keyCount*diskBytesPerKey, processBytes+int64(float64(n.keyCount)*filterBytesPerKey)
+	plan.PeerDiskBytes, plan.MonthlyEgressBytes = convertToCount(plan.PeerRecords*peerBytesPerRecord), convertToCount((plan.AverageBandwidth+plan.VisitBandwidth)*month.Seconds())
+	storedKeyCount := float64(copyCount) * float64(n.keyCount) * (1 + failoverGrowth)
+	plan.DiskBytes, plan.MemoryBytes = convertToCount(storedKeyCount*diskBytesPerKey), processBytes+convertToCount(storedKeyCount*filterBytesPerKey)
 	return plan
 }
 
-func convertToBytes(size float64) int64 { return int64(min(size, math.MaxInt64/2)) }
+func convertToCount(count float64) int64 { return int64(min(count, math.MaxInt64/2)) }
 
 // node is one node's model and work.
 type node struct {
 	capacity.Model
 	keyCount   int64
 	ingestRate float64
+	// failoverGrowth is the share by which the loss of another member raises keyCount.
+	failoverGrowth float64
+}
+
+func (n node) computeAdmittedKeys() int64 {
+	keyCount, _ := capacity.Load{Model: n.Model, Failover: capacity.Failover{ShardRatio: n.failoverGrowth}}.ComputeAdmittedCapacity()
+	return keyCount
+}
+
+// withBandwidth returns n at maxBandwidth, with the holders that it then chooses. It has not reduced them before.
+func (n node) withBandwidth(maxBandwidth int64) node {
+	if n.MaxBandwidth = maxBandwidth; n.ShouldReduceHolders(n.keyCount) {
+		n.HolderCount = capacity.ReducedHolderCount
+	}
+	return n
 }
 
 func (n node) countHolders() float64 { return float64(min(n.HolderCount, n.PeerCount)) }
@@ -132,9 +170,8 @@ func (n node) computeMaxIngestRate() float64 {
 func (n node) findSufficientBandwidth() int64 {
 	const minBandwidth, maxBandwidth = 12_500, 1 << 50
 	bandwidth := max(minBandwidth, sort.Search(maxBandwidth, func(candidate int) bool {
-		n.MaxBandwidth = int64(max(candidate, 1))
-		capacityKeys, _ := n.ComputeCapacity()
-		return float64(n.keyCount) <= targetShare*float64(capacityKeys) && n.ingestRate <= targetShare*n.computeMaxIngestRate()
+		n := n.withBandwidth(int64(max(candidate, 1)))
+		return float64(n.keyCount) <= targetShare*float64(n.computeAdmittedKeys()) && n.ingestRate <= targetShare*n.computeMaxIngestRate()
 	}))
 	bitRate := 8 * float64(bandwidth)
 	step := math.Pow10(int(math.Log10(bitRate)) - 1)

@@ -29,6 +29,23 @@ type Controller struct {
 	policy      capacity.Admission
 	members     []*Member
 	refreshedAt time.Time
+	cluster     Cluster
+}
+
+// Cluster describes the cluster of which the process is a member. The zero value is no cluster.
+type Cluster struct {
+	// Failover is the most that the process takes over from any one member.
+	Failover capacity.Failover
+	// KeyCount is the keys of all providers on all members. ProviderKeyCounts has those of the process's providers.
+	KeyCount          int64
+	ProviderKeyCounts map[peer.ID]int64
+}
+
+// SetCluster replaces the description of the cluster. The caller does not modify it afterwards.
+func (c *Controller) SetCluster(cluster Cluster) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.cluster = cluster
 }
 
 // MemberConfig describes one node.
@@ -84,6 +101,7 @@ func (m *Member) measureTotalLoad() capacity.Load {
 	}
 	m.load = m.config.MeasureLoad()
 	total := m.load
+	total.Failover = c.cluster.Failover
 	for _, other := range c.members {
 		if other == m {
 			continue
@@ -92,6 +110,7 @@ func (m *Member) measureTotalLoad() capacity.Load {
 			other.load = other.config.MeasureLoad()
 		}
 		total.KeyCount += other.load.KeyCount
+		total.OtherPeerCount += other.load.PeerCount
 		if !other.load.IsOffline {
 			total.NewRecords += other.load.NewRecords
 		}
@@ -116,10 +135,13 @@ func (m *Member) countAllowedKeys() int64 {
 			shares[provider] += other.getKeyspaceShare()
 		}
 	}
-	keyCount := m.load.CountKeysPerPeerLimit(m.config.MaxRecordsPerPeer)
+	otherKeyCount, cluster := 0.0, m.controller.cluster
 	for provider, share := range shares {
-		keyCount -= keyCounts[provider] / share
+		otherKeyCount += keyCounts[provider] / share
 	}
+	// The counts of the cluster are complete, and those of the process current.
+	otherKeyCount = max(otherKeyCount, float64(cluster.KeyCount-cluster.ProviderKeyCounts[m.config.Provider]))
+	keyCount := m.load.CountKeysPerPeerLimit(m.config.MaxRecordsPerPeer) - otherKeyCount
 	return int64(min(max(0, keyCount*m.getKeyspaceShare()), capacity.Unlimited))
 }
 
@@ -186,7 +208,7 @@ func (m *Member) Check(keyCount int) *capacity.Refusal {
 type Status struct {
 	// CapacityKeys is the node's keys plus an equal part of the room that the process has left, or -1 if no limit is known.
 	CapacityKeys int64
-	// ExceedsRate is set if the process has more keys than it can sweep and repair, and IsBehind if its new keys need over half a grace.
+	// ExceedsRate is set if the process has more keys than it can sweep and repair, and IsBehind is capacity.Load.IsBehind.
 	ExceedsRate, IsBehind bool
 	// Refusal is why a key would be refused now or a call was refused lately, or nil.
 	Refusal *capacity.Refusal
@@ -197,14 +219,22 @@ func (m *Member) GetStatus() Status {
 	defer m.lock()()
 	load := m.measureTotalLoad()
 	keyCount, isKnown := load.EstimateCapacity()
-	status := Status{-1, load.KeyCount > keyCount, load.CheckBacklog() != nil, m.controller.policy.GetRefusal(load, time.Now())}
+	status := Status{-1, load.KeyCount > keyCount, load.IsBehind(), m.controller.policy.GetRefusal(load, time.Now())}
 	if isKnown {
+		keyCount, _ = load.ComputeAdmittedCapacity()
 		status.CapacityKeys = max(0, m.load.KeyCount+(keyCount-load.KeyCount)/int64(max(1, len(m.controller.members))))
 		if m.config.MaxRecordsPerPeer > 0 {
 			status.CapacityKeys = min(status.CapacityKeys, m.countAllowedKeys())
 		}
 	}
 	return status
+}
+
+// ShouldReduceHolders reports whether the node's keys should have capacity.ReducedHolderCount.
+func (m *Member) ShouldReduceHolders() bool {
+	defer m.lock()()
+	load := m.measureTotalLoad()
+	return load.ShouldReduceHolders(load.KeyCount)
 }
 
 // ChooseResendMethod returns the cheapest way to send keyCount saved keys again that keeps them out of repair for at most half a grace.

@@ -21,7 +21,7 @@ type node struct {
 
 func joinNode(controller *admission.Controller, config admission.MemberConfig, maxBandwidth int64) *node {
 	n := &node{load: capacity.Load{NetworkSize: 8400, Model: capacity.Model{
-		Interval: 22 * time.Hour, Grace: 2 * time.Hour, PeerCount: 8400, HolderCount: capacity.MinHolderCount, RecordSize: 93, MaxBandwidth: maxBandwidth,
+		Interval: 22 * time.Hour, Grace: 2 * time.Hour, PeerCount: 8400, HolderCount: capacity.DefaultHolderCount, RecordSize: 93, MaxBandwidth: maxBandwidth,
 	}}}
 	config.MeasureLoad = func() capacity.Load { return n.load }
 	n.Member = controller.NewMember(config)
@@ -74,6 +74,36 @@ func TestReservedKeysCountForAllMembersUntilTheirRelease(t *testing.T) {
 	first.Release(&reservation)
 	require.Nil(t, second.Check(limit))
 	require.Nil(t, second.GetStatus().Refusal, "a check is no refused call")
+}
+
+func TestMemberOfAClusterKeepsRoomForTheShardsOfAnother(t *testing.T) {
+	var controller admission.Controller
+	shard := joinNode(&controller, admission.MemberConfig{}, 93_000)
+	limit := shard.GetStatus().CapacityKeys
+	setFailover := func(keyCount int64) {
+		controller.SetCluster(admission.Cluster{Failover: capacity.Failover{KeyCount: keyCount, ShardRatio: 0.5}})
+	}
+
+	setFailover(0)
+	require.InDelta(t, limit*2/3, shard.GetStatus().CapacityKeys, 2)
+	require.ErrorContains(t, shard.provideKeys(t, limit*7/10), "room for the shards of a lost member")
+	require.Nil(t, shard.provideKeys(t, limit/2))
+	setFailover(limit / 4)
+	require.InDelta(t, limit*2/3, shard.GetStatus().CapacityKeys, 2, "the shards grow evenly")
+
+	setFailover(limit * 6 / 10)
+	require.NotNil(t, shard.Check(1))
+	require.False(t, shard.GetStatus().ExceedsRate, "the saved keys fit")
+}
+
+func TestRecordsPerPeerCountTheProvidersOnOtherMembers(t *testing.T) {
+	// 5 million records on each of 8,400 peers are 2 billion keys.
+	var controller admission.Controller
+	shard := joinNode(&controller, admission.MemberConfig{Provider: "a", Scope: keyspace.NewPrefix(0, 2), MaxRecordsPerPeer: 5_000_000}, 0)
+	controller.SetCluster(admission.Cluster{KeyCount: 1_900_000_000, ProviderKeyCounts: map[peer.ID]int64{"a": 300_000_000}})
+
+	require.Nil(t, shard.provideKeys(t, 100_000_000))
+	require.Equal(t, capacity.PeerRecords, shard.provideKeys(t, 1).Resource)
 }
 
 func TestRecordsPerPeerCountAllProviders(t *testing.T) {

@@ -59,6 +59,8 @@ type AdmissionState interface {
 // Engine keeps the keys of a store announced on a network.
 type Engine struct {
 	Counters Counters
+	// ReducesHolders is planner.Limits.ReducesHolders, which the caller sets.
+	ReducesHolders atomic.Bool
 
 	config  Config
 	ctx     context.Context
@@ -241,7 +243,10 @@ func (e *Engine) advancePlanner() {
 		HasConnectionWaiters: usage.ConnectionWaiters > 0,
 		BytesSent:            usage.BytesSent,
 		RecordSize:           usage.RecordSize,
-		Limits:               planner.Limits{MaxSessions: usage.MaxSessions, DialRate: usage.DialRate, RecordRate: float64(usage.MaxBandwidth) / float64(max(1, usage.RecordSize))},
+		Limits: planner.Limits{
+			MaxSessions: usage.MaxSessions, DialRate: usage.DialRate, RecordRate: float64(usage.MaxBandwidth) / float64(max(1, usage.RecordSize)),
+			ReducesHolders: e.ReducesHolders.Load(),
+		},
 	})
 }
 

@@ -16,6 +16,8 @@ const (
 	maxSmallCallBurst = 2000
 	// priorityDeliveryCount is how often a priority key is delivered: at once, and again at its release.
 	priorityDeliveryCount = 2
+	// MaxLateShare is the share of the keys, and of the peers, that may be late on a node that keeps up.
+	MaxLateShare = 0.01
 	// priorityReserve is the share by which marked keys may exceed the capacity.
 	priorityReserve = 0.02
 )
@@ -34,6 +36,28 @@ type Load struct {
 	IsSessionLimited       bool
 	// IsOffline is set once no peer has answered for some time. A backlog is then no sign of overload.
 	IsOffline bool
+	Failover  Failover
+}
+
+// Failover is the shards that a member of a cluster takes over when another is lost.
+type Failover struct {
+	KeyCount int64
+	// ShardRatio is their number over that of the member's own shards. Their keys grow in that proportion.
+	ShardRatio float64
+}
+
+// ComputeAdmittedCapacity returns the part of ComputeCapacity that leaves room for l.Failover.
+func (l Load) ComputeAdmittedCapacity() (int64, Resource) {
+	// The keys of other shards go to other peers, so the speed of the node's peers needs no room.
+	link := l.Model
+	link.FillCapacity = 0
+	linkLimit, linkResource := link.ComputeCapacity()
+	room := float64(linkLimit-l.KeyCount-l.Failover.KeyCount) / (1 + l.Failover.ShardRatio)
+	limit, resource := l.ComputeCapacity()
+	if reservedLimit := l.KeyCount + int64(room); l.Failover.ShardRatio > 0 && linkLimit < Unlimited && reservedLimit < limit {
+		return max(0, reservedLimit), linkResource
+	}
+	return limit, resource
 }
 
 // AddKeys returns l with keyCount more keys, none of which is announced.
@@ -55,7 +79,7 @@ func (r *Refusal) Error() string { return r.message }
 
 // CheckCapacity refuses newKeyCount more keys if they exceed the capacity by more than the share reserve.
 func (l Load) CheckCapacity(newKeyCount int64, reserve float64) *Refusal {
-	limit, resource := l.ComputeCapacity()
+	limit, resource := l.ComputeAdmittedCapacity()
 	if l.MaxPeerKeys > 0 && l.MaxPeerKeys < limit {
 		limit, resource = l.MaxPeerKeys, PeerRecords
 	}
@@ -65,13 +89,15 @@ func (l Load) CheckCapacity(newKeyCount int64, reserve float64) *Refusal {
 	reason := fmt.Sprintf("the %s can sweep and repair", resource)
 	if resource == PeerRecords {
 		reason = "fit the limit of records on each peer; announce fewer keys with --select entities, or raise --max-records-per-peer"
+	} else if l.Failover.ShardRatio > 0 && resource != PeerSpeed {
+		reason += " with room for the shards of a lost member"
 	}
 	return &Refusal{Resource: resource, message: fmt.Sprintf("%d saved and %d new keys exceed the %d that %s", l.KeyCount, newKeyCount, limit, reason)}
 }
 
 // CountKeysPerPeerLimit returns the keys, over the whole keyspace, that put recordCount records on an average peer.
 func (l Load) CountKeysPerPeerLimit(recordCount int64) float64 {
-	return float64(recordCount) * max(1, float64(l.NetworkSize)/float64(max(l.HolderCount, MinHolderCount)))
+	return float64(recordCount) * max(1, float64(l.NetworkSize)/float64(l.withoutReduction().HolderCount))
 }
 
 // CheckBacklog refuses keys while those already admitted need over half of the grace.
@@ -82,6 +108,18 @@ func (l Load) CheckBacklog() *Refusal {
 	}
 	_, resource := l.GetRecordRate()
 	return &Refusal{resource, true, fmt.Sprintf("%.0f records need %v at the %s, the limit is %v", l.NewRecords, drainTime.Round(time.Second), resource, l.Grace/2)}
+}
+
+// ComputeMaxNewKeyWait returns how long new keys may wait on a node that keeps up: 15 minutes by default, which
+// exceeds the pacing of their dials. At a short grace it stays long against scheduling delays.
+func ComputeMaxNewKeyWait(grace time.Duration) time.Duration {
+	return max(grace/8, min(grace/2, time.Minute))
+}
+
+// IsBehind reports whether the new keys need over half of the grace, or are over MaxLateShare of all and need over ComputeMaxNewKeyWait.
+func (l Load) IsBehind() bool {
+	hasManyNewKeys := l.NewRecords > MaxLateShare*l.countRecords(l.KeyCount) && !l.IsOffline
+	return l.CheckBacklog() != nil || hasManyNewKeys && l.ComputeDrainTime(l.NewRecords, l.KeyCount) > ComputeMaxNewKeyWait(l.Grace)
 }
 
 // Request is the new keys of one call.
@@ -185,7 +223,7 @@ func (l Load) computeSmallCallRate() float64 {
 		// The backlog shows that the node may not be faster than it has been.
 		recordRate = min(recordRate, l.Link.Net)
 	}
-	return min(smallCallShare*recordRate/MinHolderCount, maxSmallCallRate)
+	return min(smallCallShare*recordRate/DefaultHolderCount, maxSmallCallRate)
 }
 
 type leakyBucket struct {

@@ -74,7 +74,7 @@ func (n *node) provideKeys(keyCount int, at time.Duration) (hasPriority bool, re
 }
 
 // keysPerHour is what the bandwidth limit of newLoad carries.
-const keysPerHour = 3600 * 1000 / capacity.MinHolderCount
+const keysPerHour = 3600 * 1000 / capacity.DefaultHolderCount
 
 func TestBacklogRefusesBulkCallsAndAdmitsAShareOfSmallOnes(t *testing.T) {
 	n := newNode()

@@ -8,8 +8,9 @@ import (
 
 const (
 	// These fit the measured records per key: see ComputeKeyRate.
-	repairRecordsPerTurnover = 22
-	savedRenewalsPerTurnover = 0.3
+	repairRecordsPerTurnover        = 22
+	reducedRepairRecordsPerTurnover = 18.5
+	savedRenewalsPerTurnover        = 0.3
 	// maxUtilization is the share of a resource that sweep and repair may take. The rest absorbs bursts.
 	maxUtilization = 0.8
 	// minUtilization is the share up to which keys are admitted whatever churn may follow. Promise P5 needs over 0.5.
@@ -39,13 +40,19 @@ const (
 type Model struct {
 	Interval, Grace        time.Duration
 	PeerCount, HolderCount int
+	// OtherPeerCount is the PeerCount of the other nodes on the link.
+	OtherPeerCount int
+	// AllowsReducedHolders is that of the Policy. PrefersReducedHolders asks for ReducedHolderCount even on a link with room.
+	AllowsReducedHolders, PrefersReducedHolders bool
 	// Turnover is the share of peers that are replaced per interval. SteadyTurnover leaves out a recent mass departure.
 	Turnover, SteadyTurnover float64
-	// RecordSize is in bytes, and MaxBandwidth in bytes per second.
-	RecordSize   int
-	MaxBandwidth int64
-	Link         Measurement
-	MaxSessions  int
+	// IsTurnoverUnknown is set until the departures of one grace have been counted.
+	IsTurnoverUnknown bool
+	// RecordSize is in bytes, and MaxBandwidth in bytes per second. HandshakeSize is the bytes that a dial sends besides messages.
+	RecordSize, HandshakeSize int
+	MaxBandwidth              int64
+	Link                      Measurement
+	MaxSessions               int
 	PeerSpeeds
 }
 
@@ -54,9 +61,26 @@ func (m Model) countChurnPeriods() float64 {
 	return max(1, float64(m.Interval)/float64(GracesPerChurnPeriod*m.Grace))
 }
 
+func (m Model) getReferenceTurnover() float64 { return ReferenceChurn * m.countChurnPeriods() }
+
+func (m Model) countProbedPeers() float64 { return float64(m.PeerCount + m.OtherPeerCount) }
+
+// computeProbeRate returns the records per second that would fit in the bytes of the probes, at DefaultHolderCount.
+func (m Model) computeProbeRate() float64 {
+	periodCount := m.countChurnPeriods()
+	probeCount := m.countProbedPeers() * periodCount * CountProbes(max(m.Turnover/periodCount, ReferenceChurn))
+	return probeCount * probeSize / float64(max(m.RecordSize, 1)) / m.Interval.Seconds()
+}
+
+// deductBurstReserve returns the part of utilization that the records of one newcomer leave.
+func (m Model) deductBurstReserve(utilization float64) float64 {
+	ratio := float64(m.PeerCount) / DefaultHolderCount
+	return utilization - maxBurstReserve*min(ratio, 1/ratio)
+}
+
 // countRecords returns the records of the first announcement of keyCount keys.
 func (m Model) countRecords(keyCount int64) float64 {
-	return float64(keyCount) * float64(min(cmp.Or(m.PeerCount, MinHolderCount), MinHolderCount))
+	return float64(keyCount) * float64(min(cmp.Or(m.PeerCount, DefaultHolderCount), DefaultHolderCount))
 }
 
 // GetRecordRate returns the most records per second that the node can deliver, which may be infinite, and the limiting resource.
@@ -74,11 +98,9 @@ func (m Model) getGrossRate() float64 {
 func (m Model) findBottleneck() (rate LinkRate, resource Resource) {
 	rate = LinkRate{math.Inf(1), math.Inf(1)}
 	if m.MaxBandwidth > 0 {
-		periodCount, recordSize := m.countChurnPeriods(), float64(max(m.RecordSize, 1))
-		probeRate := float64(m.PeerCount) * periodCount * CountProbes(max(m.Turnover/periodCount, ReferenceChurn)) / m.Interval.Seconds()
-		rate.Gross, resource = float64(m.MaxBandwidth)/recordSize, Bandwidth
+		rate.Gross, resource = float64(m.MaxBandwidth)/float64(max(m.RecordSize, 1)), Bandwidth
 		// Probes share the bandwidth with transfers, so they never take all of it.
-		rate.Net = max(rate.Gross-probeRate*probeSize/recordSize, rate.Gross/4)
+		rate.Net = max(rate.Gross-m.computeProbeRate(), rate.Gross/4)
 	}
 	// A measurement near the bandwidth limit has measured that limit.
 	// A record to a batch peer takes fewer bytes than RecordSize.
@@ -94,10 +116,14 @@ func (m Model) findBottleneck() (rate LinkRate, resource Resource) {
 // ComputeKeyRate returns the records per second that sweep and repair send for one key at the given turnover.
 // Each replaced holder costs a record, and one that leaves before its records age saves their renewal.
 func (m Model) ComputeKeyRate(turnover float64) float64 {
-	renewalCount := float64(max(m.HolderCount, MinHolderCount)) / (1 + savedRenewalsPerTurnover*turnover)
+	renewalCount := float64(cmp.Or(m.HolderCount, DefaultHolderCount)) / (1 + savedRenewalsPerTurnover*turnover)
+	repairCount := repairRecordsPerTurnover * turnover
+	if m.HolderCount == ReducedHolderCount {
+		repairCount = reducedRepairRecordsPerTurnover * turnover
+	}
 	// In a network of fewer peers than holders, a key has one record per peer.
-	holderShare := m.countRecords(1) / MinHolderCount
-	return holderShare * (renewalCount + repairRecordsPerTurnover*turnover) / m.Interval.Seconds()
+	holderShare := m.countRecords(1) / DefaultHolderCount
+	return holderShare * (renewalCount + repairCount) / m.Interval.Seconds()
 }
 
 // ComputeCapacity returns the most keys that the node can sweep and repair, and the limiting resource.
@@ -105,11 +131,15 @@ func (m Model) ComputeKeyRate(turnover float64) float64 {
 // It is never under minUtilization by the most favourable estimates: the gross rate and SteadyTurnover.
 func (m Model) ComputeCapacity() (int64, Resource) {
 	rate, resource := m.findBottleneck()
-	ratio, referenceTurnover := float64(m.PeerCount)/MinHolderCount, ReferenceChurn*m.countChurnPeriods()
-	newcomerShare := min(ratio, 1/ratio)
+	unreduced, referenceTurnover, lowestTurnover := m.withoutReduction(), m.getReferenceTurnover(), m.SteadyTurnover
+	if m.IsTurnoverUnknown {
+		// A node needs several graces to announce the keys for which this matters.
+		lowestTurnover = referenceTurnover
+	}
 	keyCount := max(
-		rate.Net*(maxUtilization-maxBurstReserve*newcomerShare)/m.ComputeKeyRate(max(m.Turnover, referenceTurnover)),
-		rate.Gross*minUtilization/m.ComputeKeyRate(m.SteadyTurnover))
+		rate.Net*m.deductBurstReserve(maxUtilization)/unreduced.ComputeKeyRate(max(m.Turnover, referenceTurnover)),
+		m.computeReducedCapacity(),
+		rate.Gross*minUtilization/unreduced.ComputeKeyRate(lowestTurnover))
 	// Where newcomers are rare, each may take longer.
 	if fillCapacity := float64(m.FillCapacity) * max(1, referenceTurnover/(2*m.SteadyTurnover)); m.FillCapacity > 0 && fillCapacity < keyCount {
 		keyCount, resource = fillCapacity, PeerSpeed

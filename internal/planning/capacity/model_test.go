@@ -15,7 +15,7 @@ import (
 const interval, grace, chunkTime = 22 * time.Hour, 2 * time.Hour, 30 * time.Second
 
 func newModel() capacity.Model {
-	return capacity.Model{Interval: interval, Grace: grace, PeerCount: 1000, HolderCount: capacity.MinHolderCount, RecordSize: 93, MaxSessions: 480}
+	return capacity.Model{Interval: interval, Grace: grace, PeerCount: 1000, HolderCount: capacity.DefaultHolderCount, RecordSize: 93, MaxSessions: 480}
 }
 
 func newLimit(net, gross float64) capacity.Measurement {
@@ -99,16 +99,16 @@ func TestFillCapacityIgnoresAFewSlowPeers(t *testing.T) {
 func TestPolicyBuysExtraReplicasOnlyWhereDialsAreScarce(t *testing.T) {
 	conditions := capacity.Conditions{Churn: capacity.ReferenceChurn, MeasuredChurn: capacity.ReferenceChurn, DialBudget: 1000, SessionBudget: 1000}
 	ample := capacity.ChoosePolicy(conditions, capacity.Policy{})
-	require.Equal(t, capacity.MinHolderCount, ample.HolderCount)
+	require.Equal(t, capacity.DefaultHolderCount, ample.HolderCount)
 	require.False(t, ample.IsSessionLimited || ample.AreDialsScarce)
 
 	conditions.DialBudget = 20
 	scarce := capacity.ChoosePolicy(conditions, ample)
-	require.Greater(t, scarce.HolderCount, capacity.MinHolderCount)
+	require.Greater(t, scarce.HolderCount, capacity.DefaultHolderCount)
 	require.True(t, scarce.IsSessionLimited && scarce.AreDialsScarce)
 
 	conditions.MeasuredChurn = 0
-	require.Equal(t, capacity.MinHolderCount, capacity.ChoosePolicy(conditions, scarce).HolderCount)
+	require.Equal(t, capacity.DefaultHolderCount, capacity.ChoosePolicy(conditions, scarce).HolderCount)
 }
 
 func TestNoiseDoesNotToggleExtraReplicas(t *testing.T) {

@@ -45,7 +45,7 @@ func SummarizePeerSpeeds(recordSeconds []float64, peerCount int, grace time.Dura
 		}
 		return total > float64(peerCount)
 	})
-	speeds.FillCapacity = int64(maxUtilization * float64(assignmentSize) * max(1, float64(peerCount)/MinHolderCount))
+	speeds.FillCapacity = int64(maxUtilization * float64(assignmentSize) * max(1, float64(peerCount)/DefaultHolderCount))
 	return speeds
 }
 

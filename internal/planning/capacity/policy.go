@@ -11,9 +11,9 @@ const (
 	GracesPerChurnPeriod = 11
 	// ReferenceChurn is the share of peers that leave per churn period at 5% an hour.
 	ReferenceChurn = 1.1
-	// MinHolderCount is the replicas and one extra replica.
-	MinHolderCount = keyspace.ReplicaCount + 1
-	maxHolderCount = keyspace.ReplicaCount + 3
+	// DefaultHolderCount is the replicas and one extra replica.
+	DefaultHolderCount = keyspace.ReplicaCount + 1
+	maxHolderCount     = keyspace.ReplicaCount + 3
 
 	// maxFreeHolderCount applies without a known limit of the link. Between rare visits a quarter of the holders can leave unnoticed.
 	maxFreeHolderCount = 32
@@ -28,6 +28,10 @@ const (
 	costlyProbeShare = 0.1
 	// minExtraReplicaChurn is the share of peers that leave between two visits from which a further extra replica is worth its records.
 	minExtraReplicaChurn = 0.01
+	// minReducedPeerCount is the peers from which a key may have ReducedHolderCount. Among fewer, all keys lose their holders together.
+	minReducedPeerCount = 2 * keyspace.ReplicaCount
+	// maxReducedSessionShare is the share of the connections that the visits for ReducedHolderCount may take.
+	maxReducedSessionShare = 1.0 / 3
 	// Churn is transient if young peers stay for under 6 h, and mature ones leave at under 1% an hour.
 	minTransientYoungChurn  = 3.7
 	maxTransientMatureChurn = 0.22
@@ -39,6 +43,14 @@ const (
 func CountProbes(churn float64) float64 {
 	ratio := churn / ReferenceChurn
 	return min(max(referenceProbeCount*max(ratio, math.Cbrt(ratio)), minProbeCount), maxProbeCount)
+}
+
+// CountVisits returns the visits per peer and churn period that churn calls for, if keys have holderCount holders.
+func CountVisits(churn float64, holderCount int) float64 {
+	if holderCount == ReducedHolderCount {
+		return reducedVisitsPerProbe * reducedProbeFactor * CountProbes(churn)
+	}
+	return visitsPerProbe * CountProbes(churn)
 }
 
 // UptimeChurn is the share of young and of mature peers that leave per churn period, and the share of peers that are mature.
@@ -60,13 +72,18 @@ type Conditions struct {
 	// RecordBudget is the records per peer and churn period that the link carries, or 0 without a known limit.
 	RecordBudget    float64
 	IsLinkSaturated bool
-	Uptimes         UptimeChurn
+	// ReducesHolders is the result of Model.ShouldReduceHolders.
+	ReducesHolders bool
+	PeerCount      int
+	Uptimes        UptimeChurn
 }
 
 // Policy is how the node spends its visits.
 type Policy struct {
 	// HolderCount is the number of reliable peers that receive each key.
 	HolderCount int
+	// AllowsReducedHolders is set if the visits suffice for the probes that ReducedHolderCount needs.
+	AllowsReducedHolders bool
 	// IsChurnTransient is set if young peers leave so soon that their records are worth sending only to keys that need them.
 	IsChurnTransient bool
 	// VisitBudget is the visits per peer and churn period that the limits allow.
@@ -79,6 +96,24 @@ type Policy struct {
 	AreProbesCostly bool
 }
 
+// CountAssignedPeers returns the number of reliable peers to which each key is assigned. With ReducedHolderCount, one of them is not sent it.
+func (p Policy) CountAssignedPeers() int { return max(p.HolderCount, keyspace.ReplicaCount) }
+
+// GetProbeFactor returns the factor by which the probes exceed CountProbes.
+func (p Policy) GetProbeFactor() float64 {
+	if p.HolderCount == ReducedHolderCount {
+		return reducedProbeFactor
+	}
+	return 1
+}
+
+// allowsReducedHolders reports whether the visits suffice for ReducedHolderCount. A margin above 1 widens the thresholds.
+func (c Conditions) allowsReducedHolders(margin float64) bool {
+	churn := max(c.SteadyChurn, ReferenceChurn)
+	visitBudget := min(c.DialBudget, maxReducedSessionShare*c.SessionBudget)
+	return c.PeerCount >= minReducedPeerCount && CountProbes(churn) < maxProbeCount && CountVisits(churn, ReducedHolderCount) <= margin*visitBudget
+}
+
 // ChoosePolicy returns the policy for c. Where dials are scarce it buys safety with
 // extra replicas. The previous policy adds hysteresis, because each change of those costs records.
 func ChoosePolicy(c Conditions, previous Policy) Policy {
@@ -87,24 +122,29 @@ func ChoosePolicy(c Conditions, previous Policy) Policy {
 	if c.IsLinkSaturated {
 		churn = min(churn, ReferenceChurn)
 	}
-	neededVisits, visitBudget := visitsPerProbe*CountProbes(churn), min(c.DialBudget, c.SessionBudget)
+	neededVisits, visitBudget := CountVisits(churn, DefaultHolderCount), min(c.DialBudget, c.SessionBudget)
 	maxCount := float64(maxHolderCount)
 	if c.RecordBudget == 0 {
 		maxCount = maxFreeHolderCount
 	}
 	countHolders := func(margin float64) int {
 		if margin*c.MeasuredChurn/c.DialBudget < minExtraReplicaChurn || c.IsLinkSaturated {
-			return MinHolderCount
+			return DefaultHolderCount
 		}
-		return int(min(MinHolderCount+margin*neededVisits/c.DialBudget, maxCount))
+		return int(min(DefaultHolderCount+margin*neededVisits/c.DialBudget, maxCount))
 	}
-	return Policy{
+	policy := Policy{
 		IsChurnTransient: neededVisits <= visitBudget && (c.Uptimes.isTransient(1) || previous.IsChurnTransient && c.Uptimes.isTransient(1.5)),
 		HolderCount:      min(max(previous.HolderCount, countHolders(1)), countHolders(1.5)),
 		VisitBudget:      visitBudget,
 		ProbeBudget:      visitBudget / visitsPerProbe,
 		IsSessionLimited: neededVisits > visitBudget,
 		AreDialsScarce:   neededVisits > c.DialBudget,
-		AreProbesCostly:  c.RecordBudget > 0 && visitsPerProbe*CountProbes(c.Churn) > costlyProbeShare*c.RecordBudget,
+		AreProbesCostly:  c.RecordBudget > 0 && CountVisits(c.Churn, DefaultHolderCount) > costlyProbeShare*c.RecordBudget,
 	}
+	policy.AllowsReducedHolders = !policy.AreProbesCostly && (c.allowsReducedHolders(1) || previous.AllowsReducedHolders && c.allowsReducedHolders(holderHysteresis))
+	if policy.AllowsReducedHolders && c.ReducesHolders {
+		policy.HolderCount = ReducedHolderCount
+	}
+	return policy
 }

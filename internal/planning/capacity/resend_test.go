@@ -12,8 +12,8 @@ import (
 // newResendLoad returns a node that sends the records of 36,000 keys in half a grace.
 func newResendLoad(backlogKeyCount float64, freePriorityQueueSlots int) capacity.Load {
 	return capacity.Load{
-		Model:    capacity.Model{Interval: 22 * time.Hour, Grace: 2 * time.Hour, PeerCount: 1000, Link: capacity.Measurement{LinkRate: capacity.LinkRate{Net: 10 * capacity.MinHolderCount}}},
-		KeyCount: 100_000, NewRecords: backlogKeyCount * capacity.MinHolderCount, FreePriorityQueueSlots: freePriorityQueueSlots,
+		Model:    capacity.Model{Interval: 22 * time.Hour, Grace: 2 * time.Hour, PeerCount: 1000, Link: capacity.Measurement{LinkRate: capacity.LinkRate{Net: 10 * capacity.DefaultHolderCount}}},
+		KeyCount: 100_000, NewRecords: backlogKeyCount * capacity.DefaultHolderCount, FreePriorityQueueSlots: freePriorityQueueSlots,
 	}
 }
 

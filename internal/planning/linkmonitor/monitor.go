@@ -93,7 +93,7 @@ func (m *Monitor) CountExpectedPeers() int {
 	}
 	neighbors := m.table.FindNeighbors(live[0], false)
 	if !m.outage.isActive && neighbors.IsPartitioned() {
-		return capacity.MinHolderCount
+		return capacity.DefaultHolderCount
 	}
 	return len(neighbors.Closest) + len(m.run.live)
 }

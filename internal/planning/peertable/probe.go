@@ -22,6 +22,8 @@ func (t ProbeTime) Add(periodCount float64) ProbeTime { return t + ProbeTime(per
 type ProbeSchedule struct {
 	interval, period time.Duration
 	now              ProbeTime
+	// factor multiplies the probes that the churn calls for.
+	factor float64
 	// probedCount is the number of peers that are probed.
 	probedCount int
 	// recent reacts when churn starts, and longTerm is precise in a small network.
@@ -55,7 +57,7 @@ func (w *churnWindow) measureLowerBound(peerCount int) float64 {
 
 // NewProbeSchedule returns a schedule that assumes capacity.ReferenceChurn until it has measured otherwise.
 func NewProbeSchedule(interval time.Duration) *ProbeSchedule {
-	s := &ProbeSchedule{interval: interval}
+	s := &ProbeSchedule{interval: interval, factor: 1}
 	s.recent.timeConstant, s.longTerm.timeConstant, s.turnover.timeConstant = 1.0/66, 1.0/6, 1.0/2
 	s.uptimes.young.timeConstant, s.uptimes.mature.timeConstant, s.uptimes.recentMature.timeConstant = 1.0/2, 1.0/2, s.recent.timeConstant
 	s.updatePeriod()
@@ -67,6 +69,12 @@ func (s *ProbeSchedule) Now() ProbeTime { return s.now }
 
 // Period returns the time between two probes of a peer.
 func (s *ProbeSchedule) Period() time.Duration { return s.period }
+
+// SetFactor multiplies the probes that the churn calls for by factor.
+func (s *ProbeSchedule) SetFactor(factor float64) {
+	s.factor = factor
+	s.updatePeriod()
+}
 
 // MakeAllDue makes every scheduled probe due now.
 func (s *ProbeSchedule) MakeAllDue() { s.now = s.now.Add(MaxProbeJitter) }
@@ -139,7 +147,7 @@ func (s *ProbeSchedule) updatePeriod() {
 		// So few peers cannot show that the network is calm, and one change makes every key unfindable.
 		churn = max(churn, capacity.ReferenceChurn)
 	}
-	s.period = clock.Scale(s.interval, 1/capacity.CountProbes(churn))
+	s.period = clock.Scale(s.interval, 1/(s.factor*capacity.CountProbes(churn)))
 }
 
 // ChurnHistory is the measured turnover and churn, which outlast a restart. Its times are in intervals.
@@ -169,6 +177,8 @@ func (s *ProbeSchedule) Restore(history ChurnHistory, downtime time.Duration) {
 	s.longTerm.observedTime, s.longTerm.departedShare = weight*history.ChurnTime, weight*history.ChurnShare
 	s.updatePeriod()
 	s.turnover.observedTime, s.turnover.departedShare = history.ObservedTime, history.DepartedShare
+	// The first visits will count the departures of the downtime.
+	s.turnover.decay(float64(downtime) / float64(s.interval))
 	s.uptimes.young.observedTime, s.uptimes.young.departedShare = history.ObservedTime, history.YoungShare
 	s.uptimes.mature.observedTime, s.uptimes.mature.departedShare = history.ObservedTime, history.MatureShare
 	s.samples = history.Samples

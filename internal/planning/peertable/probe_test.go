@@ -38,6 +38,15 @@ func TestProbePeriodFollowsChurn(t *testing.T) {
 	require.IsIncreasing(t, periods)
 }
 
+func TestDeparturesOfADowntimeDoNotRaiseTheTurnover(t *testing.T) {
+	f := newFixture(200)
+	f.runChurn(0.05, interval)
+	f.probes.Restore(f.probes.TakeCheckpoint(), 12*time.Hour)
+	// 45% of the peers have left meanwhile.
+	f.runChurn(0.45, time.Hour)
+	require.InDelta(t, 0.05, f.probes.MeasureTurnover()/interval.Hours(), 0.01)
+}
+
 func TestProbesReactToNewChurnWithinAnHour(t *testing.T) {
 	f := newFixture(500)
 	f.runChurn(0, interval)

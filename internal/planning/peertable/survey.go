@@ -31,7 +31,7 @@ func (t *Table) StartSurvey() {
 // reviewMaxRank allows a quarter more peers than it takes, on average, to find the reliable holders of a key. It moves in steps, because each costs records.
 func (t *Table) reviewMaxRank() {
 	const step = 8
-	neededRank := 1.25 * capacity.MinHolderCount * float64(len(t.live)) / float64(max(1, len(t.reliable)))
+	neededRank := 1.25 * capacity.DefaultHolderCount * float64(len(t.live)) / float64(max(1, len(t.reliable)))
 	if rank := min(max(step*int(math.Ceil(neededRank/step)), initialMaxRank), maxSuspectRank); rank > t.maxRank || rank < t.maxRank-step {
 		t.maxRank = rank
 		t.invalidateAssignments(t.sorted)

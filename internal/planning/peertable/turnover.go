@@ -44,14 +44,14 @@ func (t *TurnoverSamples) advance(intervalCount float64, peerCount int) {
 	}
 }
 
+// HasSteadyTurnover reports whether the first sample is complete.
+func (s *ProbeSchedule) HasSteadyTurnover() bool { return len(s.samples.Completed) > 0 }
+
 // MeasureSteadyTurnover returns the turnover without a recent mass departure.
 func (s *ProbeSchedule) MeasureSteadyTurnover() float64 {
 	departedShare := s.samples.TrimmedMean
-	if len(s.samples.Completed) == 0 {
-		// The first sample is extrapolated, less two standard deviations.
-		current := s.samples.Current
-		lowerBound := current - 2*math.Sqrt(current/float64(1+s.probedCount))
-		departedShare = max(current, lowerBound*turnoverSampleTime/max(s.samples.CurrentTime, turnoverSampleTime/8))
+	if !s.HasSteadyTurnover() {
+		departedShare = s.samples.Current
 	}
 	if len(s.samples.Completed) <= 1 {
 		// One sample cannot tell a mass departure from lasting churn.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/planning/backlog"
-	"github.com/keysweep/keysweep/internal/planning/clock"
 	"github.com/keysweep/keysweep/internal/planning/peertable"
 	"github.com/keysweep/keysweep/internal/planning/scheduler"
 )
@@ -93,8 +92,7 @@ func (state *peerState) setDeficit(deficit scheduler.Deficit) {
 }
 
 // valueDeficit returns the values of the records that would remove the deficit of state.
-// The repairs of the peers that are mature before minMaturity count as delivered.
-func (state *peerState) valueDeficit(minMaturity clock.Wall) scheduler.ValueMap {
+func (state *peerState) valueDeficit() scheduler.ValueMap {
 	neighbors := state.listNeighbors(state.deficit.GetPositions())
 	around := scheduler.Neighborhood{
 		Deficits: state.env.deficitBuffer[:0], Keys: state.getRepairedKeys(),
@@ -109,13 +107,41 @@ func (state *peerState) valueDeficit(minMaturity clock.Wall) scheduler.ValueMap 
 		if known.Status() != peertable.Live {
 			continue
 		}
-		if neighbor := state.env.peers.get(known); neighbor != state && (!neighbor.deficit.Discarded.IsEmpty() ||
-			neighbor.deficit.IsRepairable() && state.env.table.Forecast.GetMaturityTime(known) >= minMaturity) {
+		if neighbor := state.env.peers.get(known); neighbor != state && (!neighbor.deficit.Discarded.IsEmpty() || neighbor.deficit.IsRepairable()) {
 			around.Deficits = append(around.Deficits, &neighbor.deficit)
 		}
 	}
 	state.env.deficitBuffer, state.env.cost = around.Deficits, state.env.cost+2*len(around.Deficits)
 	return scheduler.NewValueMap(state.deficit, around)
+}
+
+// selectNeededPositions returns the part of missing, which state lacks, that allowedCount (1 or 2) other peers lack too and are not sent first.
+// The peer that will be a holder for longest goes first: the closer one, or under transient churn the older one.
+func (state *peerState) selectNeededPositions(missing keyspace.Set, allowedCount int) keyspace.Set {
+	// lackedBy[n] is the part of missing that more than n such peers lack.
+	var lackedBy [2]keyspace.Set
+	forecast, now := state.env.table.Forecast, state.env.clock.Wall()
+	for _, known := range state.listNeighbors(missing) {
+		if known.Status() != peertable.Live || known == state.Peer {
+			continue
+		}
+		neighbor := state.env.peers.get(known)
+		shared := neighbor.deficit.GetPositions().Intersect(missing)
+		if shared.IsEmpty() {
+			continue
+		}
+		state.env.cost++
+		maturityLead := max(forecast.GetMaturityTime(known), now).Sub(max(forecast.GetMaturityTime(state.Peer), now))
+		switch {
+		case !neighbor.deficit.IsRepairable() || neighbor.IsStalled() || neighbor.isSlow(state.env.backlog.Released().EstimateCount(shared)):
+		case !state.env.policy.IsChurnTransient || maturityLead == 0:
+			shared = shared.Intersect(keyspace.Population{known.Position()}.Assign(state.Position(), 1))
+		case maturityLead < 0:
+			continue
+		}
+		lackedBy = [2]keyspace.Set{lackedBy[0].Union(shared), lackedBy[1].Union(lackedBy[0].Intersect(shared))}
+	}
+	return lackedBy[allowedCount-1]
 }
 
 // wasFindable reports whether enough of neighbors, live or not, have ever acknowledged a sample of the keys that state lacks.

@@ -66,7 +66,7 @@ func (env *environment) findRegion(position keyspace.Position) keyspace.Prefix {
 
 // countRecords returns the records that keyCount keys need.
 func (env *environment) countRecords(keyCount int64) float64 {
-	holderCount := env.policy.HolderCount
+	holderCount := env.policy.CountAssignedPeers()
 	if liveCount := len(env.table.Live()); liveCount > 0 && !env.table.HasPendingHolder(keyspace.Prefix{}) {
 		holderCount = min(holderCount, liveCount)
 	}

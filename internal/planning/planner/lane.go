@@ -50,7 +50,7 @@ func (p *Planner) RemoveLaneKeys(removed []keyspace.Position, restored []backlog
 func (env *environment) countFreePriorityQueueSlots() int {
 	limit := float64(backlog.MaxLaneKeys)
 	if rate := cmp.Or(env.estimator.GetLinkLimit(), env.limits.RecordRate); rate > 0 {
-		limit = min(limit, rate*env.config.Grace.Seconds()/capacity.MinHolderCount)
+		limit = min(limit, rate*env.config.Grace.Seconds()/capacity.DefaultHolderCount)
 	}
 	return max(0, int(limit)-env.lane.Len())
 }

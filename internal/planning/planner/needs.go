@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
+	"github.com/keysweep/keysweep/internal/planning/capacity"
 	"github.com/keysweep/keysweep/internal/planning/clock"
 	"github.com/keysweep/keysweep/internal/planning/ledger"
 	"github.com/keysweep/keysweep/internal/planning/scheduler"
@@ -82,9 +83,9 @@ func (state *peerState) assessNeeds() (needs peerNeeds) {
 	}
 	state.setDeficit(state.findDeficit(needs))
 	if state.deficit.IsRepairable() {
-		needs.values = state.valueDeficit(0)
+		needs.values = state.valueDeficit()
 	}
-	state.dropTransientRecords(&needs)
+	state.dropRedundantRecords(&needs)
 	if trackSince(&state.absentSince, now, needs.HasAbsentKeys()) {
 		state.assessAbsentKeys(&needs)
 	}
@@ -117,24 +118,22 @@ func (state *peerState) markAged(maxAge time.Duration, includesAll bool) clock.I
 	return clock.Never
 }
 
-// dropTransientRecords removes the records without value from the needs of a peer that is likely to leave soon:
-// those of established keys that have scheduler.DueHolderCount holders without it.
-func (state *peerState) dropTransientRecords(needs *peerNeeds) {
-	maturesAt := state.env.table.Forecast.GetMaturityTime(state.Peer)
-	if !state.env.policy.IsChurnTransient || maturesAt <= state.env.clock.Wall() || !state.env.backlog.Established().MayHaveKeys(needs.Missing, 0) {
+// dropRedundantRecords removes from the needs of state the established keys that have enough holders without it.
+// One of a key's closest peers may lack it at capacity.ReducedHolderCount, and a further one if it is likely to leave soon.
+func (state *peerState) dropRedundantRecords(needs *peerNeeds) {
+	policy, allowedCount := state.env.policy, 0
+	if policy.HolderCount == capacity.ReducedHolderCount {
+		allowedCount++
+	}
+	if maturesAt := state.env.table.Forecast.GetMaturityTime(state.Peer); policy.IsChurnTransient && !policy.AreProbesCostly && maturesAt > state.env.clock.Wall() {
+		allowedCount, needs.changesAt = allowedCount+1, min(needs.changesAt, state.env.clock.ConvertToInstant(maturesAt))
+	}
+	if allowedCount == 0 || !state.env.backlog.Established().MayHaveKeys(needs.Missing, 0) {
 		return
 	}
-	dueValue := scheduler.ComputeValue(scheduler.DueHolderCount - 1)
-	needed := needs.values.SelectHighest(scheduler.ComputeValue(scheduler.DueHolderCount-2), math.Inf(1))
-	if needs.values.Highest >= dueValue {
-		// An older peer goes first: it is likelier to stay, and the visit shows whether it has left.
-		values := state.valueDeficit(maturesAt)
-		needed = needed.Union(values.SelectHighest(dueValue, math.Inf(1)))
-	}
-	if needs.Missing = needs.Missing.Intersect(needed).Intersect(needs.closest); !state.env.backlog.Released().MayHaveKeys(needs.Missing, 0) {
+	if needs.Missing = state.selectNeededPositions(needs.Missing.Intersect(needs.closest), allowedCount); !state.env.backlog.Released().MayHaveKeys(needs.Missing, 0) {
 		needs.Missing = keyspace.Set{}
 	}
-	needs.changesAt = min(needs.changesAt, state.env.clock.ConvertToInstant(maturesAt))
 }
 
 // isSlow reports whether the peer needs over a chunk time for recordCount records, and far longer than most peers.
@@ -190,7 +189,12 @@ func (state *peerState) findNewPositions(needs peerNeeds) (positions keyspace.Se
 	if len(needs.New) == 0 && !state.env.backlog.Released().MayHaveKeys(missing, 0) || !state.KeepsRecords() {
 		return positions
 	}
-	first := state.env.table.AssignClosest(state.Peer, scheduler.DueHolderCount).Subtract(needs.values.SelectHighest(scheduler.ValueNewKey, math.Inf(1)))
+	// At capacity.ReducedHolderCount one of the closest peers is usually left out, so all others are needed.
+	first := needs.closest
+	if state.env.policy.HolderCount != capacity.ReducedHolderCount {
+		first = state.env.table.AssignClosest(state.Peer, scheduler.DueHolderCount)
+	}
+	first = first.Subtract(needs.values.SelectHighest(scheduler.ValueNewKey, math.Inf(1)))
 	for _, selection := range append([]ledger.Selection{{Positions: missing}}, needs.New...) {
 		if part := selection.Positions.Intersect(first); state.env.backlog.Released().MayHaveKeys(part, selection.After) {
 			positions = positions.Union(part)

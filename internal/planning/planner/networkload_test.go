@@ -54,9 +54,11 @@ func TestOldBacklogIsReportedAlsoAfterARestart(t *testing.T) {
 	m := startMeasuredModel(t, 24)
 	m.recordTime = 10 * time.Second
 	m.provideKeys(m.generatePositions(1000))
-	m.runFor(20 * time.Minute)
+	m.runFor(14 * time.Minute)
 	require.False(t, m.planner.BuildReport().IsBacklogOld)
-	m.runFor(52 * time.Minute)
+	m.runFor(2 * time.Minute)
+	require.True(t, m.planner.BuildReport().IsBacklogOld, "most keys have waited for an eighth of the grace")
+	m.runFor(56 * time.Minute)
 	for range 2 {
 		report := m.planner.BuildReport()
 		require.True(t, report.IsBacklogOld)

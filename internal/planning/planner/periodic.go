@@ -65,12 +65,15 @@ func (p *Planner) updatePolicy() {
 		SessionBudget:   visitRate * p.env.periods.churn.Seconds() / peerCount,
 		RecordBudget:    p.env.estimator.GetLinkLimit() * p.env.periods.churn.Seconds() / peerCount,
 		IsLinkSaturated: p.env.estimator.IsLinkSaturated(),
+		ReducesHolders:  p.env.limits.ReducesHolders,
+		PeerCount:       len(p.env.table.Live()),
 		Uptimes:         p.env.probes.MeasureUptimeChurn(),
 	}, previous)
 	if previous.IsChurnTransient && !p.env.policy.IsChurnTransient || p.env.policy.IsSessionLimited && !previous.IsSessionLimited {
 		p.env.table.MarkChanged(p.env.table.ListPeers(keyspace.Prefix{})...)
 	}
-	p.env.table.SetHolderCount(p.env.policy.HolderCount)
+	p.env.table.SetHolderCount(p.env.policy.CountAssignedPeers())
+	p.env.probes.SetFactor(p.env.policy.GetProbeFactor())
 }
 
 // startPeerReview starts a pass that summarizes the speeds of the peers.

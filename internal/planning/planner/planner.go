@@ -84,7 +84,7 @@ func New(config Config, now time.Time) *Planner {
 	}}
 	p.env.peers.env, p.lookups.env, p.coverage.env = p.env, p.env, p.env
 	p.env.table = peertable.New(peertable.Config{
-		Self: config.Self, Interval: p.env.periods.churn, Grace: config.Grace, HolderCount: capacity.MinHolderCount,
+		Self: config.Self, Interval: p.env.periods.churn, Grace: config.Grace, HolderCount: capacity.DefaultHolderCount,
 		Clock: p.env.clock, Random: p.env.random, Probes: p.env.probes, Scope: config.Scope,
 	})
 	p.env.monitor = linkmonitor.New(p.env.table, p.env.clock, config.Grace)
@@ -94,7 +94,7 @@ func New(config Config, now time.Time) *Planner {
 	p.env.removes = backlog.RemoveLog{Resolution: p.env.periods.survey, RecordTTL: config.RecordTTL}
 	p.env.queue = scheduler.NewQueue(p.env.clock, config.Interval, config.Grace, p.env.periods.chunk)
 	p.env.estimator = capacity.NewEstimator(cmp.Or(config.Link, capacity.NewLink(config.Grace)))
-	p.env.policy.HolderCount = capacity.MinHolderCount
+	p.env.policy.HolderCount = capacity.DefaultHolderCount
 	p.dispatch.onlineAt, p.env.faultEndedAt = p.env.clock.Now(), p.env.clock.Now()
 	return p
 }
@@ -107,6 +107,8 @@ type Limits struct {
 	MaxSessions int
 	// DialRate is in dials per second, and RecordRate is the bandwidth limit in records per second, or 0.
 	DialRate, RecordRate float64
+	// ReducesHolders asks for capacity.ReducedHolderCount.
+	ReducesHolders bool
 }
 
 // Tick is what has passed since the previous event.

@@ -16,7 +16,7 @@ const (
 	// releasesPerWindow is the number of regions among which a full window is divided, so that their peers work in parallel.
 	releasesPerWindow = 4
 	// maxWaitingPeers makes releases just in time, so that a key does not wait for one cycle while held and another while queued.
-	maxWaitingPeers = 2 * capacity.MinHolderCount
+	maxWaitingPeers = 2 * capacity.DefaultHolderCount
 	// maxCycleVisitShare is the share of the visit budget that the cycles of one bulk load may take.
 	maxCycleVisitShare = 1.0 / 12
 	// maxReleasesPerInterval and maxReleaseBurst bound the CPU time that continuous ingest takes.

@@ -14,9 +14,6 @@ import (
 	"github.com/keysweep/keysweep/internal/planning/scheduler"
 )
 
-// maxLateShare is the share of peers that may be too slow for their records without a fault of the node.
-const maxLateShare = 0.01
-
 // Report is the planner's state for stats.
 type Report struct {
 	Online                 bool
@@ -37,8 +34,8 @@ type Report struct {
 	IsPartitioned bool
 	// IsLate is set if over a quarter of some region's peers have needed records for half of the grace.
 	IsLate bool
-	// IsBacklogOld is set if held keys, or over maxLateShare of the live peers, have waited for half of the grace.
-	// It leaves out the peers that others stand in for.
+	// IsBacklogOld is set if held keys, or over capacity.MaxLateShare of the live peers, have waited for half of the grace,
+	// or that share of the keys for capacity.ComputeMaxNewKeyWait. It leaves out the peers that others stand in for.
 	IsBacklogOld bool
 	Policy       capacity.Policy
 	Regions      []RegionReport
@@ -72,6 +69,7 @@ func (p *Planner) GetLoad() capacity.Load {
 		Model: capacity.Model{
 			Interval: p.env.config.Interval, Grace: p.env.config.Grace, PeerCount: p.env.monitor.CountExpectedPeers(), HolderCount: p.env.policy.HolderCount,
 			Turnover: p.env.convertChurn(p.env.probes.MeasureTurnover()), SteadyTurnover: p.env.convertChurn(p.env.probes.MeasureSteadyTurnover()),
+			IsTurnoverUnknown: !p.env.probes.HasSteadyTurnover(), AllowsReducedHolders: p.env.policy.AllowsReducedHolders,
 			Link: p.env.estimator.GetMeasurement(), MaxSessions: p.env.limits.MaxSessions, PeerSpeeds: p.confirmedSpeeds,
 		},
 		KeyCount:               p.env.backlog.Saved().GetTotal(),
@@ -112,7 +110,10 @@ func (p *Planner) BuildReportInSteps(yield func()) Report {
 		backlogRecords = p.env.countRecords(p.env.backlog.Saved().GetTotal())
 	}
 	report.IsBacklogOld = report.BacklogAge > p.env.config.Grace/2
-	candidateCount, lateHolderCount := 0, 0
+	candidateCount, lateHolderCount, lateNewRecords, maxNewKeyWait := 0, 0, 0.0, capacity.ComputeMaxNewKeyWait(p.env.config.Grace)
+	if report.BacklogAge > maxNewKeyWait {
+		lateNewRecords = backlogRecords
+	}
 	for start := uint64(0); start < 1<<keyspace.PositionBits; {
 		region := p.env.findRegion(keyspace.Position(start))
 		for uint64(region.Start) < start {
@@ -125,7 +126,11 @@ func (p *Planner) BuildReportInSteps(yield func()) Report {
 			case peertable.Failed:
 				report.FailedPeers++
 			case peertable.Live:
-				recordCount, age := p.env.peers.get(known).measureBacklog()
+				state := p.env.peers.get(known)
+				recordCount, age := state.measureBacklog()
+				if state.newSince != 0 && p.env.clock.Since(state.newSince) > maxNewKeyWait {
+					lateNewRecords += float64(state.queuedRecords)
+				}
 				if recordCount > 0 || p.env.backlog.Held().GetTotal() > 0 && p.env.backlog.Held().MayHaveKeys(p.env.table.GetAssignment(known), 0) {
 					report.BacklogPeers++
 				}
@@ -153,7 +158,8 @@ func (p *Planner) BuildReportInSteps(yield func()) Report {
 		}
 	}
 	report.BacklogRecords = int64(backlogRecords)
-	report.IsBacklogOld = report.IsBacklogOld || float64(lateHolderCount) > maxLateShare*float64(report.LivePeers)
+	report.IsBacklogOld = report.IsBacklogOld || float64(lateHolderCount) > capacity.MaxLateShare*float64(report.LivePeers) ||
+		lateNewRecords > capacity.MaxLateShare*p.env.countRecords(p.env.backlog.Saved().GetTotal())
 	if candidateCount == 0 && p.env.config.Scope.Length == 0 || report.EstimatedSize == 0 {
 		// Every peer that was ever named has been visited, so the count is better than the estimate.
 		report.EstimatedSize = report.LivePeers

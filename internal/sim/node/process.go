@@ -180,6 +180,9 @@ func buildArguments(config Config, endpoint Endpoint, dataDirectory string) []st
 		fmt.Sprintf("--rpc-timeout=%v", settings.RPCTimeout),
 		"--data-dir=" + dataDirectory, "--api=" + endpoint.GetAPIAddress(), fmt.Sprintf("--listen=/ip4/%s/tcp/%d", endpoint.Host, endpoint.ListenPort),
 	}
+	if settings.Holders != 0 {
+		arguments = append(arguments, fmt.Sprintf("--holders=%d", settings.Holders))
+	}
 	for _, address := range config.Bootstrap {
 		arguments = append(arguments, "--bootstrap="+address)
 	}

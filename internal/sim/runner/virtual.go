@@ -113,5 +113,7 @@ func (l hiddenLink) Usage() transport.Usage {
 	usage := l.Network.Usage()
 	// The sender derives a session limit from the bandwidth, which would reveal it.
 	usage.MaxBandwidth, usage.MaxSessions = 0, usage.MaxConnections
+	// Unlike a real link, this one does not carry the handshakes.
+	usage.OverheadBytes = 0
 	return usage
 }

@@ -65,6 +65,7 @@ type Nodes struct {
 	AnnounceAddrs []string `yaml:"announce_addrs,omitempty"`
 	// Cores pins each node to this many cores. 0 does not pin it.
 	Cores          int     `yaml:"cores"`
+	Holders        int     `yaml:"holders,omitempty"`
 	MaxConnections int     `yaml:"max_connections"`
 	MaxDialRate    float64 `yaml:"max_dial_rate"`
 	MaxBandwidth   int64   `yaml:"max_bandwidth"`
@@ -129,7 +130,7 @@ func (s *Scenario) GetNodeConfig() keysweep.Config {
 	config, clock := keysweep.DefaultConfig(), Clock{Compression: s.Compression}
 	config.Interval, config.RecordTTL = clock.Compress(s.Interval), clock.Compress(s.RecordTTL)
 	config.MaxConnections, config.MaxDialRate, config.MaxBandwidth = s.Nodes.MaxConnections, s.Nodes.MaxDialRate, s.Nodes.MaxBandwidth
-	config.DialTimeout, config.RPCTimeout = s.Nodes.DialTimeout, s.Nodes.RPCTimeout
+	config.DialTimeout, config.RPCTimeout, config.Holders = s.Nodes.DialTimeout, s.Nodes.RPCTimeout, s.Nodes.Holders
 	return config
 }
 

@@ -32,6 +32,10 @@ const (
 	roundTripsPerVisit      = 5
 	// fillTimesPerGrace allows a newcomer 20 minutes at the default grace.
 	fillTimesPerGrace = 6
+	// 19 holders take reducedRecordShare of the records. They need reducedVisitsPerGrace to each peer, and reducedFillShare of that fill time.
+	reducedRecordShare    = 0.87
+	reducedVisitsPerGrace = 14
+	reducedFillShare      = 0.1
 )
 
 // Utilization is needed over allowed, for each resource.
@@ -55,7 +59,7 @@ func ComputeSteady(s *scenario.Scenario, at time.Duration, keyCount float64) Uti
 	return newConditions(s, at).computeSteady(keyCount)
 }
 
-// ComputeCapacity returns the keys at which a node reaches the utilization Overloaded, at a simulated time.
+// ComputeCapacity returns the keys at which a node reaches the utilization Overloaded, at a simulated time, with 19 holders where those are safe.
 // bandwidth is in bytes per second. Dials do not grow with keys, and so set no capacity.
 func ComputeCapacity(s *scenario.Scenario, at time.Duration, bandwidth float64) float64 {
 	const keyCount = 1e9
@@ -63,7 +67,11 @@ func ComputeCapacity(s *scenario.Scenario, at time.Duration, bandwidth float64) 
 	c.bandwidth = bandwidth
 	empty, loaded := c.computeSteady(0), c.computeSteady(keyCount)
 	solve := func(empty, loaded float64) float64 { return keyCount * max(0, Overloaded-empty) / (loaded - empty) }
-	return min(solve(empty.Bytes, loaded.Bytes), solve(empty.Connections, loaded.Connections), solve(empty.FillTime, loaded.FillTime))
+	linkKeys, connectionKeys, fillKeys := solve(empty.Bytes, loaded.Bytes), solve(empty.Connections, loaded.Connections), solve(empty.FillTime, loaded.FillTime)
+	if c.computeVisitRate()*c.grace/c.livePeers >= reducedVisitsPerGrace {
+		linkKeys = max(linkKeys, min(linkKeys/reducedRecordShare, reducedFillShare*fillKeys/Overloaded))
+	}
+	return min(linkKeys, connectionKeys, fillKeys)
 }
 
 func (c conditions) computeSteady(keyCount float64) Utilization {
