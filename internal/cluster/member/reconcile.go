@@ -44,6 +44,7 @@ func (m *Member) reconcile(ctx context.Context) error {
 	if !isIsolated {
 		m.connectedAt = time.Now()
 	}
+	m.updateAdmission(plans)
 	var restoringKeys int64
 	for _, plan := range plans {
 		if plan.Holders[m.config.Address] == placement.Restoring && !slices.Contains(plan.Failing, m.config.Address) {

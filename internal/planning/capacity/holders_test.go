@@ -74,14 +74,18 @@ func TestPolicyReducesHoldersOnlyWithVisitsForTheProbes(t *testing.T) {
 	}
 }
 
-func TestCapacityAssumesTheReferenceChurnUntilItIsMeasured(t *testing.T) {
+func TestPredictedCapacityAssumesTheReferenceChurnUntilItIsMeasured(t *testing.T) {
 	measured := newGigabitModel(interval)
 	measured.AllowsReducedHolders = false
 	started := measured
 	started.Turnover, started.SteadyTurnover, started.IsTurnoverUnknown = 0, 0, true
 	expected, _ := measured.ComputeCapacity()
-	actual, _ := started.ComputeCapacity()
-	require.Equal(t, expected, actual)
+	require.Equal(t, expected, capacity.Load{Model: started}.PredictAdmittedCapacity())
+
+	// The keys would take under half of the link in a calm network.
+	load := capacity.Load{Model: started, KeyCount: expected * 11 / 10}
+	require.Nil(t, load.CheckCapacity(1, 0))
+	require.Equal(t, load.KeyCount, load.PredictAdmittedCapacity())
 }
 
 func TestNodeIsBehindIfManyNewKeysNeedAQuarterOfAnHour(t *testing.T) {

@@ -131,15 +131,11 @@ func (m Model) ComputeKeyRate(turnover float64) float64 {
 // It is never under minUtilization by the most favourable estimates: the gross rate and SteadyTurnover.
 func (m Model) ComputeCapacity() (int64, Resource) {
 	rate, resource := m.findBottleneck()
-	unreduced, referenceTurnover, lowestTurnover := m.withoutReduction(), m.getReferenceTurnover(), m.SteadyTurnover
-	if m.IsTurnoverUnknown {
-		// A node needs several graces to announce the keys for which this matters.
-		lowestTurnover = referenceTurnover
-	}
+	unreduced, referenceTurnover := m.withoutReduction(), m.getReferenceTurnover()
 	keyCount := max(
 		rate.Net*m.deductBurstReserve(maxUtilization)/unreduced.ComputeKeyRate(max(m.Turnover, referenceTurnover)),
 		m.computeReducedCapacity(),
-		rate.Gross*minUtilization/unreduced.ComputeKeyRate(lowestTurnover))
+		rate.Gross*minUtilization/unreduced.ComputeKeyRate(m.SteadyTurnover))
 	// Where newcomers are rare, each may take longer.
 	if fillCapacity := float64(m.FillCapacity) * max(1, referenceTurnover/(2*m.SteadyTurnover)); m.FillCapacity > 0 && fillCapacity < keyCount {
 		keyCount, resource = fillCapacity, PeerSpeed
