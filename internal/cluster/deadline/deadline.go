@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 )
 
 const (
@@ -31,6 +33,8 @@ const (
 // RemoteClock converts local times to those of one other machine. The zero value is ready, and safe for concurrent use.
 type RemoteClock struct {
 	sample atomic.Pointer[sample]
+	// reads lets concurrent calls share a reading.
+	reads singleflight.Group
 }
 
 // sample is a time that the remote clock had passed at the time local.
@@ -41,17 +45,30 @@ type sample struct{ remote, local time.Time }
 func (c *RemoteClock) Convert(ctx context.Context, local time.Time, read func(context.Context) (time.Time, error)) (time.Time, error) {
 	last := c.sample.Load()
 	if last == nil || time.Since(last.local) > maxSampleAge {
-		ctx, cancel := context.WithTimeout(ctx, readTimeout)
-		defer cancel()
-		remote, err := read(ctx)
-		if err != nil {
-			return time.Time{}, err
+		select {
+		case result := <-c.reads.DoChan("", func() (any, error) { return c.takeSample(context.WithoutCancel(ctx), read) }):
+			if result.Err != nil {
+				return time.Time{}, result.Err
+			}
+			last = result.Val.(*sample)
+		case <-ctx.Done():
+			return time.Time{}, context.Cause(ctx)
 		}
-		last = &sample{remote, time.Now()}
-		c.sample.Store(last)
 	}
 	elapsed := local.Sub(last.local)
 	return last.remote.Add(elapsed - elapsed.Abs()/rateTolerance), nil
+}
+
+func (c *RemoteClock) takeSample(ctx context.Context, read func(context.Context) (time.Time, error)) (*sample, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	remote, err := read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	taken := &sample{remote, time.Now()}
+	c.sample.Store(taken)
+	return taken, nil
 }
 
 // Reset makes the next Convert read the remote clock. That also finds a dead machine before a write is sent to it.

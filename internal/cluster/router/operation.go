@@ -189,7 +189,12 @@ type outcome struct {
 	Error  *shardError
 }
 
-var executeMethod = rpc.Method[batch, []outcome]{Name: "execute"}
+var executeMethod = rpc.BatchedMethod[batch, []outcome]{Name: "execute", CountBytes: func(request batch) (byteCount int) {
+	for _, part := range request.Parts {
+		byteCount += len(part.Keys) + len(part.Request)
+	}
+	return byteCount
+}}
 
 // execute runs the parts of request on the member's own shards, concurrently.
 func (r *Router) execute(ctx context.Context, request batch) ([]outcome, error) {

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// maxIdleConnections covers the concurrent calls to one member, each of which takes a connection.
-	maxIdleConnections = 512
+	// maxIdleConnections covers the concurrent requests to one member, each of which takes a connection.
+	maxIdleConnections = 128
 	// frameTimeout bounds the wait for each response of a stream.
 	frameTimeout = time.Minute
 )
@@ -77,6 +77,16 @@ type Peer struct {
 	publicKey []byte
 	transport *http.Transport
 	clock     deadline.RemoteClock
+	// batchers has the batcher of each BatchedMethod, by name.
+	batchers sync.Map
+}
+
+// wrapError returns the error of a call without a response.
+func (p *Peer) wrapError(cause error, mayBeSent bool) error {
+	if p.clock.Reset(); !mayBeSent {
+		return fmt.Errorf("%w to member %s: %s", ErrNotSent, p.address, cause.Error())
+	}
+	return fmt.Errorf("%w from member %s: %s", ErrNoResponse, p.address, cause.Error())
 }
 
 // ConvertTime returns a time that the peer's clock reaches no later than the local one reaches local. Its error wraps ErrNotSent.
@@ -107,13 +117,7 @@ func (m Method[Request, Response]) Stream(ctx context.Context, peer *Peer, reque
 	defer cancel()
 	var hasConnected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnected.Store(true) }})
-	wrapError := func(cause error) error {
-		peer.clock.Reset()
-		if !hasConnected.Load() {
-			return fmt.Errorf("%w to member %s: %s", ErrNotSent, peer.address, cause.Error())
-		}
-		return fmt.Errorf("%w from member %s: %s", ErrNoResponse, peer.address, cause.Error())
-	}
+	wrapError := func(cause error) error { return peer.wrapError(cause, hasConnected.Load()) }
 	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+peer.address+"/"+m.Name, &body)
 	if err != nil {
 		return wrapError(err)

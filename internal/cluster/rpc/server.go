@@ -67,7 +67,12 @@ func (m Method[Request, Response]) HandleStream(server *Server, handle func(ctx 
 		encoder, last := gob.NewEncoder(w), frame[Response]{IsLast: true}
 		err := gob.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes)).Decode(&request)
 		if err == nil {
-			err = handle(r.Context(), request, func(response Response) error { return encoder.Encode(frame[Response]{Value: response}) })
+			err = handle(r.Context(), request, func(response Response) error {
+				if err := encoder.Encode(frame[Response]{Value: response}); err != nil {
+					return err
+				}
+				return http.NewResponseController(w).Flush()
+			})
 		}
 		if err != nil {
 			last.Error = err.Error()

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -35,6 +36,9 @@ type recordSet struct {
 	pending map[ID]record
 	// pendingIDs counts the pending records that use each ID.
 	pendingIDs map[ID]int
+	// stages has the manifests of the pending records with a caller's generation, by name, and leftovers those of the others.
+	stages    map[string][]ID
+	leftovers map[ID]struct{}
 }
 
 type rowAddress struct {
@@ -51,6 +55,7 @@ type claim struct {
 func newRecordIndex() *recordIndex {
 	return &recordIndex{workAdded: make(chan struct{}, 1), claims: map[ID]claim{}, recordSet: recordSet{
 		datasets: map[ID]rowAddress{}, laterManifests: map[ID]base.Sequence{}, pending: map[ID]record{}, pendingIDs: map[ID]int{},
+		stages: map[string][]ID{}, leftovers: map[ID]struct{}{},
 	}}
 }
 
@@ -75,7 +80,11 @@ func (x *recordIndex) applyRecord(changed record, position keyspace.Position, is
 		x.datasetCount.Store(int64(len(x.datasets)))
 	case !isDeletion:
 		x.dropPending(changed.manifest)
-		x.pending[changed.manifest] = changed
+		if x.pending[changed.manifest] = changed; changed.generation == localGeneration {
+			x.leftovers[changed.manifest] = struct{}{}
+		} else {
+			x.stages[changed.name] = append(x.stages[changed.name], changed.manifest)
+		}
 		for _, id := range changed.listIDs() {
 			x.pendingIDs[id]++
 		}
@@ -103,6 +112,10 @@ func (s *recordSet) applyDataset(changed record, position keyspace.Position, isD
 func (s *recordSet) dropPending(manifest ID) {
 	if dropped, isPending := s.pending[manifest]; isPending {
 		delete(s.pending, manifest)
+		delete(s.leftovers, manifest)
+		if s.stages[dropped.name] = slices.DeleteFunc(s.stages[dropped.name], func(id ID) bool { return id == manifest }); len(s.stages[dropped.name]) == 0 {
+			delete(s.stages, dropped.name)
+		}
 		for _, id := range dropped.listIDs() {
 			if s.pendingIDs[id]--; s.pendingIDs[id] == 0 {
 				delete(s.pendingIDs, id)
@@ -136,6 +149,16 @@ func (x *recordIndex) listPending(matches func(record) bool) (records []record) 
 		if matches(candidate) {
 			records = append(records, candidate)
 		}
+	}
+	return records
+}
+
+// listStages returns the pending records of name that have a caller's generation.
+func (x *recordIndex) listStages(name string) (records []record) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	for _, manifest := range x.stages[name] {
+		records = append(records, x.pending[manifest])
 	}
 	return records
 }
@@ -191,8 +214,9 @@ func (x *recordIndex) claimIDs(ids ...ID) {
 func (x *recordIndex) claimLeftover(matches func(record) bool) (leftover record, isClaimed bool, drained <-chan struct{}) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	for id, candidate := range x.pending {
-		if candidate.generation != localGeneration || !matches(candidate) {
+	for id := range x.leftovers {
+		candidate := x.pending[id]
+		if !matches(candidate) {
 			continue
 		}
 		existing, isTaken := x.claims[id]
@@ -213,7 +237,7 @@ func (x *recordIndex) releaseIDs(ids ...ID) {
 	for _, id := range ids {
 		if drained := x.claims[id].drained; drained != nil {
 			close(drained)
-		} else if _, isPending := x.pending[id]; isPending {
+		} else if _, isLeftover := x.leftovers[id]; isLeftover {
 			x.notifyCleanup()
 		}
 		delete(x.claims, id)

@@ -104,7 +104,7 @@ func (l *lockedName) findStage() (staged record, err error) {
 			return staged, err
 		}
 	}
-	for _, staged = range l.catalog.records.listPending(func(r record) bool { return r.generation != localGeneration && r.name == name }) {
+	for _, staged = range l.catalog.records.listStages(name) {
 		if staged.generation != generation {
 			return record{}, fmt.Errorf("%w: generation %d of %q", ErrGenerationPending, staged.generation, name)
 		}
