@@ -2,7 +2,9 @@ package denials
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"iter"
 	"time"
 
 	"github.com/multiformats/go-multihash"
@@ -18,11 +20,12 @@ const (
 	keptResults = 1024
 )
 
-// Shard is the part of node.Node that applies the log.
+// Shard is the part of node.ClusterNode that applies the log.
 type Shard interface {
 	DenyLogged(ctx context.Context, keys []multihash.Multihash, index uint64, deniedAt time.Time) (node.DenyResult, error)
 	AllowLogged(ctx context.Context, keys []multihash.Multihash, index uint64) (node.AllowResult, error)
 	GetDenialLogIndex(ctx context.Context) (uint64, error)
+	Denials(ctx context.Context) iter.Seq2[node.DeniedKey, error]
 }
 
 // Result is what an entry has changed in a shard. It is zero if an earlier owner has applied the entry.
@@ -49,7 +52,8 @@ func StartApplier(ctx context.Context, log *Log, shard Shard, scope keyspace.Pre
 	if err != nil {
 		return nil, err
 	}
-	head, err := log.ReadHead(ctx)
+	// The listing includes the entry at committed, and finds a checkpoint that the shard has begun to apply.
+	head, _, _, err := log.readIndices(ctx, max(committed, 1)-1)
 	if err != nil {
 		return nil, err
 	} else if head < committed {
@@ -67,8 +71,14 @@ func (a *Applier) ApplyDenials(ctx context.Context, index uint64) (Result, error
 		return Result{}, err
 	}
 	defer func() { <-a.lock }()
-	for ; a.applied < index; a.applied++ {
-		if err := a.applyEntry(ctx, a.applied+1); err != nil {
+	for a.applied < index {
+		err := a.applyEntry(ctx, a.applied+1)
+		if errors.Is(err, errCompacted) {
+			err = a.applyCheckpoint(ctx)
+		} else if err == nil {
+			a.applied++
+		}
+		if err != nil {
 			return Result{}, err
 		}
 	}
@@ -76,7 +86,7 @@ func (a *Applier) ApplyDenials(ctx context.Context, index uint64) (Result, error
 }
 
 func (a *Applier) applyEntry(ctx context.Context, index uint64) error {
-	next, err := a.log.read(ctx, index)
+	next, err := a.log.readEntry(ctx, index)
 	if err != nil {
 		return err
 	}
@@ -92,6 +102,50 @@ func (a *Applier) applyEntry(ctx context.Context, index uint64) error {
 	}
 	if err == nil {
 		a.committed, a.results[index] = index, result
+	}
+	return err
+}
+
+// applyCheckpoint makes the shard's denials those of the newest checkpoint. Of the entries that it skips, none with a key of the shard was confirmed
+// for its provider. Denials of a denylist are no part of the log, and stay.
+func (a *Applier) applyCheckpoint(ctx context.Context) error {
+	state, index, err := a.log.readCheckpoint(ctx)
+	if err != nil {
+		return err
+	}
+	// The index tells whether an earlier attempt has committed.
+	if a.committed, err = a.shard.GetDenialLogIndex(ctx); err != nil {
+		return err
+	}
+	isMissing := map[string]bool{}
+	for _, key := range state.selectKeys(a.scope) {
+		isMissing[string(key)] = true
+	}
+	var allowed, denied []multihash.Multihash
+	for existing, err := range a.shard.Denials(ctx) {
+		if err != nil {
+			return err
+		} else if !existing.IsFromList && !isMissing[string(existing.Key)] {
+			allowed = append(allowed, existing.Key)
+		} else if !existing.IsFromList {
+			delete(isMissing, string(existing.Key))
+		}
+	}
+	for key := range isMissing {
+		denied = append(denied, []byte(key))
+	}
+	// One entry cannot both allow and deny, so there is an index for each step.
+	if len(denied) == 0 {
+		_, err = a.shard.AllowLogged(ctx, allowed, index)
+	} else if len(allowed) > 0 {
+		_, err = a.shard.AllowLogged(ctx, allowed, a.committed+1)
+	}
+	if err == nil && len(denied) > 0 {
+		_, err = a.shard.DenyLogged(ctx, denied, index, state.Time)
+	}
+	if err == nil {
+		a.applied, a.committed = index, index
+		clear(a.results)
 	}
 	return err
 }

@@ -2,7 +2,6 @@ package denials
 
 import (
 	"context"
-	"iter"
 	"testing"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/replication/bucket/buckettest"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 )
 
 // adoptedShard is a modelShard without faults, which has keys and denials before its first term.
@@ -25,21 +25,11 @@ func (s *adoptedShard) AllowLogged(_ context.Context, keys []multihash.Multihash
 	return node.AllowResult{}, s.applyEntry(keys, index, false)
 }
 
-func (s *adoptedShard) Denials(context.Context) iter.Seq2[node.DeniedKey, error] {
-	return func(yield func(node.DeniedKey, error) bool) {
-		for key, isDenied := range s.denied {
-			if isDenied && !yield(node.DeniedKey{Key: []byte(key)}, nil) {
-				return
-			}
-		}
-	}
-}
-
 func TestAdoptedNodeKeepsKeysWhoseDenialHasEnded(t *testing.T) {
 	ctx, log := t.Context(), NewLog(&buckettest.Memory{})
-	_, err := log.Append(ctx, false, []multihash.Multihash{[]byte("allowed"), []byte("denied"), []byte("denied by the node")})
+	_, err := log.Append(ctx, catalog.Call{ID: 1}, false, []multihash.Multihash{[]byte("allowed"), []byte("denied"), []byte("denied by the node")})
 	require.NoError(t, err)
-	_, err = log.Append(ctx, true, []multihash.Multihash{[]byte("allowed"), []byte("denied by the node")})
+	_, err = log.Append(ctx, catalog.Call{ID: 2}, true, []multihash.Multihash{[]byte("allowed"), []byte("denied by the node")})
 	require.NoError(t, err)
 
 	shard := &adoptedShard{modelShard{saved: map[string]bool{"allowed": true, "denied": true}, denied: map[string]bool{"denied by the node": true}}}

@@ -4,8 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"log/slog"
+	"maps"
+	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +21,9 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/node"
+	"github.com/keysweep/keysweep/internal/replication/bucket"
 	"github.com/keysweep/keysweep/internal/replication/bucket/buckettest"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 )
 
 var errInjected = errors.New("injected failure")
@@ -94,6 +101,19 @@ func (s *modelShard) GetDenialLogIndex(context.Context) (uint64, error) {
 	return s.index, nil
 }
 
+func (s *modelShard) Denials(context.Context) iter.Seq2[node.DeniedKey, error] {
+	s.mutex.Lock()
+	denied := maps.Clone(s.denied)
+	s.mutex.Unlock()
+	return func(yield func(node.DeniedKey, error) bool) {
+		for key, isDenied := range denied {
+			if isDenied && !yield(node.DeniedKey{Key: []byte(key)}, nil) {
+				return
+			}
+		}
+	}
+}
+
 // startTerm returns the applier of a new owner, whose process uses log.
 func (s *modelShard) startTerm(ctx context.Context, log *Log) {
 	for {
@@ -126,15 +146,20 @@ func (s *modelShard) provide(key multihash.Multihash) (wasSaved, isSaved bool) {
 }
 
 // Each caller denies, allows and provides its own key through any of three processes, and repeats a failed attempt after
-// its deadline. Requests fail and arrive late, and owners change. Every answer must follow from the caller's last call.
+// its deadline. Requests fail and arrive late, owners change, and one process writes checkpoints of which the others learn late.
+// Every answer must follow from the caller's last call.
 func TestConfirmedCallsHoldThroughFailuresAndLateRequests(t *testing.T) {
 	for seed := range uint64(60) {
 		synctest.Test(t, func(t *testing.T) {
 			var background, callers sync.WaitGroup
 			defer background.Wait()
 			ctx, random := t.Context(), &lockedRandom{random: rand.New(rand.NewPCG(seed, 0))}
-			store := buckettest.Link{Target: &buckettest.Memory{}, Intercept: func(_ context.Context, send func() error) error { return random.runUnreliably(&background, send) }}
+			objects := &buckettest.Memory{}
+			store := buckettest.Link{Target: objects, Intercept: func(_ context.Context, send func() error) error { return random.runUnreliably(&background, send) }}
 			logs := []*Log{NewLog(store), NewLog(store), NewLog(store)}
+			runCtx, stop := context.WithCancel(ctx)
+			defer stop()
+			background.Go(func() { logs[0].Run(runCtx, 5*time.Second, slog.New(slog.DiscardHandler)) })
 			newShard := func(scope keyspace.Prefix) *modelShard {
 				shard := &modelShard{scope: scope, random: random, background: &background, denied: map[string]bool{}, saved: map[string]bool{}}
 				shard.startTerm(ctx, NewLog(store))
@@ -144,14 +169,17 @@ func TestConfirmedCallsHoldThroughFailuresAndLateRequests(t *testing.T) {
 			for index := range shards {
 				shards[index] = newShard(keyspace.NewPrefix(keyspace.Position(index)<<30, 2))
 			}
+			var callCount atomic.Uint64
 			for caller := range keys {
 				keys[caller], _ = multihash.Sum(fmt.Append(nil, seed, caller), multihash.SHA2_256, -1)
 				key, shard, isSaved := keys[caller], shards[keyspace.Locate(keys[caller])>>30], false
 				callers.Go(func() {
 					for range 30 {
+						time.Sleep(time.Duration(random.draw(2)*random.draw(1000)) * time.Second * time.Duration(seed%2))
 						switch action := random.draw(5); action {
 						case 0, 1:
 							shard.apply(ctx, appendUntilConfirmed(ctx, logs, random, action == 0, key))
+							callCount.Add(1)
 							isDenied[caller], isSaved = action == 1, isSaved && action == 0
 						case 2:
 							shard.startTerm(ctx, logs[random.draw(len(logs))])
@@ -164,8 +192,14 @@ func TestConfirmedCallsHoldThroughFailuresAndLateRequests(t *testing.T) {
 				})
 			}
 			callers.Wait()
-			time.Sleep(time.Minute)
+			time.Sleep(time.Duration(seed%3) * time.Hour)
 			laterProvider := newShard(keyspace.Prefix{})
+			require.Equal(t, callCount.Load(), laterProvider.applier.applied, "seed %d: each call must have one entry", seed)
+			names, err := objects.List(ctx, directory, "", bucket.MaxBatchSize)
+			require.NoError(t, err)
+			if seed%3 == 2 {
+				require.Less(t, uint64(len(names)), callCount.Load(), "seed %d", seed)
+			}
 			for caller, key := range keys {
 				_, isSaved := laterProvider.provide(key)
 				require.Equal(t, !isDenied[caller], isSaved, "seed %d", seed)
@@ -175,13 +209,46 @@ func TestConfirmedCallsHoldThroughFailuresAndLateRequests(t *testing.T) {
 }
 
 func appendUntilConfirmed(ctx context.Context, logs []*Log, random *lockedRandom, isAllow bool, key multihash.Multihash) uint64 {
-	for {
+	for call := (catalog.Call{ID: uint64(random.draw(math.MaxInt))}); ; call.IsRepeat = true {
 		attemptCtx, cancel := context.WithTimeout(ctx, time.Duration(1+random.draw(1000))*time.Millisecond)
-		index, err := logs[random.draw(len(logs))].Append(attemptCtx, isAllow, []multihash.Multihash{key})
+		index, err := logs[random.draw(len(logs))].Append(attemptCtx, call, isAllow, []multihash.Multihash{key})
 		if cancel(); err == nil {
 			return index
 		}
 	}
+}
+
+func TestCheckpointReplacesOldEntriesAlsoForAStaleProcess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, random := &buckettest.Memory{}, &lockedRandom{random: rand.New(rand.NewPCG(0, 0))}
+		ctx, stop := context.WithCancel(t.Context())
+		var background sync.WaitGroup
+		defer background.Wait()
+		defer stop()
+		log, stale, callID := NewLog(store), NewLog(store), uint64(0)
+		appendKey := func(log *Log, isAllow bool, key string) uint64 {
+			callID++
+			index, err := log.Append(ctx, catalog.Call{ID: callID}, isAllow, []multihash.Multihash{[]byte(key)})
+			require.NoError(t, err)
+			return index
+		}
+		appendKey(stale, false, "allowed")
+		shard := &modelShard{random: random, background: &background, denied: map[string]bool{}, saved: map[string]bool{}}
+		shard.startTerm(ctx, stale)
+		for range 100 {
+			appendKey(log, true, "allowed")
+			appendKey(log, false, "denied")
+		}
+		background.Go(func() { log.Run(ctx, time.Second, slog.New(slog.DiscardHandler)) })
+		time.Sleep(time.Hour)
+		names, err := store.List(ctx, directory, "", bucket.MaxBatchSize)
+		require.NoError(t, err)
+		require.Equal(t, []string{formatName(201) + checkpointSuffix}, names)
+
+		require.EqualValues(t, 202, appendKey(stale, false, "late"))
+		shard.apply(ctx, 202)
+		require.Equal(t, map[string]bool{"allowed": false, "denied": true, "late": true}, shard.denied)
+	})
 }
 
 func TestADamagedOrShortenedLogStopsAShard(t *testing.T) {

@@ -16,7 +16,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/keysweep/keysweep/internal/cluster/deadline"
 	"github.com/keysweep/keysweep/internal/cluster/denials"
 	"github.com/keysweep/keysweep/internal/cluster/membership"
 	"github.com/keysweep/keysweep/internal/cluster/registry"
@@ -28,7 +27,8 @@ import (
 
 const (
 	// pollsPerLease makes a silent member expire well before its leases do.
-	pollsPerLease = 15
+	pollsPerLease       = 15
+	denialPollsPerLease = 3
 	// pollTimeout bounds one exchange of heartbeats.
 	pollTimeout = 5 * time.Second
 	// minRoundInterval lets the changes of many shards share one heartbeat.
@@ -165,7 +165,7 @@ func (m *Member) Run(ctx context.Context, listener net.Listener, beforeExit func
 		return m.server.Serve(serveCtx, listener, shutdownTimeout, m.config.Logger)
 	})
 	group.Go(func() error {
-		m.watchDenials(ctx)
+		m.denials.Run(ctx, m.config.Lease/denialPollsPerLease, m.config.Logger)
 		return nil
 	})
 	group.Go(func() error {
@@ -221,15 +221,6 @@ func (m *Member) runRounds(ctx context.Context, act func(context.Context) error)
 		case <-next:
 		case <-m.changed:
 		}
-	}
-}
-
-// watchDenials reads the end of the denial log in each poll period, so that the shards also apply an entry whose call has failed.
-func (m *Member) watchDenials(ctx context.Context) {
-	for deadline.Wait(ctx, time.Now().Add(m.getPollPeriod())) == nil {
-		readCtx, cancel := context.WithTimeout(ctx, m.config.Lease)
-		_, _ = m.denials.ReadHead(readCtx) // The rounds report an outage of the bucket, and the shards a damaged entry.
-		cancel()
 	}
 }
 

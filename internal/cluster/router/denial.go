@@ -67,7 +67,7 @@ func (p *Provider) logDenials(ctx context.Context, isAllow bool, keys []multihas
 	defer cancelCall()
 	bucketCtx, cancel := context.WithTimeout(ctx, config.FailoverTimeout)
 	defer cancel()
-	index, err := config.Denials.Append(bucketCtx, isAllow, keys)
+	index, err := config.Denials.Append(bucketCtx, identifyCall(ctx, fmt.Sprint("allow=", isAllow), keys), isAllow, keys)
 	var providers []registry.Provider
 	if err == nil {
 		// The member may not know every provider. One that is registered after this read applies the entry at its start.
