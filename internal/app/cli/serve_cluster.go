@@ -100,8 +100,6 @@ func (o *clusterOptions) completeConfig(flags *pflag.FlagSet, config *daemon.Con
 		return newSettingError(flags, clusterFlag, err)
 	} else if !(cluster.Weight > 0) || math.IsInf(cluster.Weight, 0) {
 		return newSettingError(flags, weightFlag, fmt.Errorf("is %v, must be a positive number", cluster.Weight))
-	} else if len(config.Denylists) > 0 {
-		return newSettingError(flags, denylistFlag, errors.New(`is not supported in a cluster; run "keysweep deny" on the list`))
 	} else if len(o.providers.settings) == 0 {
 		return newExitError(exitUsage, `--cluster requires "providers" in the config file, such as [{name: main, identity-file: main.key}]`)
 	} else if len(o.providers.settings) > 1 && flags.Lookup(routingListenFlag).Value.String() != "" {

@@ -37,16 +37,23 @@ func (n nodeWithDenylists) screenStream(ctx context.Context, keys keyinput.Strea
 	return n.enforcer.ScreenStream(ctx, n.Node, keys, write)
 }
 
-func (n nodeWithDenylists) ProvideKeys(ctx context.Context, keys []multihash.Multihash, options node.ProvideOptions) (result node.ProvideResult, err error) {
+// screenBatch denies the listed ones of keys, and then calls write.
+func (n nodeWithDenylists) screenBatch(ctx context.Context, keys []multihash.Multihash, write func() error) error {
 	if n.enforcer == nil {
-		return n.Node.ProvideKeys(ctx, keys, options)
+		return write()
 	}
-	err = n.enforcer.ScreenBatch(keys, func(denied []multihash.Multihash) error {
+	return n.enforcer.ScreenBatch(keys, func(denied []multihash.Multihash) error {
 		if len(denied) > 0 {
 			if _, err := n.DenyListed(ctx, denied); err != nil {
 				return err
 			}
 		}
+		return write()
+	})
+}
+
+func (n nodeWithDenylists) ProvideKeys(ctx context.Context, keys []multihash.Multihash, options node.ProvideOptions) (result node.ProvideResult, err error) {
+	err = n.screenBatch(ctx, keys, func() error {
 		result, err = n.Node.ProvideKeys(ctx, keys, options)
 		return err
 	})
@@ -72,15 +79,20 @@ func (n nodeWithDenylists) PutDataset(ctx context.Context, name string, keys key
 	return result, err
 }
 
-func (n nodeWithDenylists) Allow(ctx context.Context, keys []multihash.Multihash) (result node.AllowResult, err error) {
-	if n.enforcer == nil {
-		return n.Node.Allow(ctx, keys)
+func (n nodeWithDenylists) Allow(ctx context.Context, keys []multihash.Multihash) (node.AllowResult, error) {
+	return allowUnlisted(ctx, n.enforcer, keys, n.Node.Allow)
+}
+
+// allowUnlisted calls allow, unless a list of enforcer, which may be nil, denies one of keys.
+func allowUnlisted(ctx context.Context, enforcer *denylist.Enforcer, keys []multihash.Multihash, allow func(context.Context, []multihash.Multihash) (node.AllowResult, error)) (result node.AllowResult, err error) {
+	if enforcer == nil {
+		return allow(ctx, keys)
 	}
-	err = n.enforcer.ScreenBatch(keys, func(denied []multihash.Multihash) error {
+	err = enforcer.ScreenBatch(keys, func(denied []multihash.Multihash) error {
 		if len(denied) > 0 {
 			return fmt.Errorf("%w: a denylist of the node denies %s; add a rule that starts with ! to the last list", node.ErrInvalidKey, keyinput.FormatKey(denied[0]))
 		}
-		result, err = n.Node.Allow(ctx, keys)
+		result, err = allow(ctx, keys)
 		return err
 	})
 	return result, err

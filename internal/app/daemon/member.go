@@ -9,9 +9,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/multiformats/go-multihash"
+
+	"github.com/keysweep/keysweep/internal/app/denylist"
 	"github.com/keysweep/keysweep/internal/app/httpapi"
 	"github.com/keysweep/keysweep/internal/cluster/member"
 	"github.com/keysweep/keysweep/internal/cluster/router"
+	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/node"
 )
 
@@ -31,6 +35,10 @@ func runMember(ctx context.Context, config Config, listener net.Listener, output
 		return err
 	}
 	defer closeOnReturn(lock)
+	enforcer, err := config.newEnforcer(ctx)
+	if err != nil {
+		return err
+	}
 	registered, identities, err := registerProviders(ctx, config)
 	if ctx.Err() != nil {
 		return nil
@@ -57,6 +65,11 @@ func runMember(ctx context.Context, config Config, listener net.Listener, output
 		Bucket: cluster.Bucket, Lease: config.Replication.Lease, Address: cluster.Address, Zone: cluster.Zone, Weight: cluster.Weight,
 		Version: config.Version, Dial: cluster.Dial, Logger: logger,
 	}
+	if enforcer != nil {
+		memberConfig.WrapShard = func(owned node.ClusterNode, scope keyspace.Prefix) member.ShardWriter {
+			return shardWithDenylists{owned, nodeWithDenylists{owned.Node, enforcer}, scope}
+		}
+	}
 	for index, p := range processes {
 		memberConfig.Providers = append(memberConfig.Providers, member.Provider{
 			Provider: registered[index], AdoptedBucket: cluster.Providers[index].AdoptedBucket,
@@ -77,7 +90,7 @@ func runMember(ctx context.Context, config Config, listener net.Listener, output
 		defer closeOnReturn(retrieval)
 		p.bitswap.Store(retrieval.bitswap)
 		p.savedKeys.Store(new(savedKeys(gateway)))
-		providers[registered[index].Name] = clusterProvider{gateway, retrieval}
+		providers[registered[index].Name] = clusterProvider{gateway, retrieval, enforcer}
 	}
 	defer processes[0].startRouting(ctx)()
 	return processes[0].serveMember(ctx, self, providers)
@@ -116,6 +129,8 @@ func (p *process) serveMember(ctx context.Context, self *member.Member, provider
 type clusterProvider struct {
 	*member.Gateway
 	retrieval *retrievalService
+	// enforcer is nil without denylists.
+	enforcer *denylist.Enforcer
 }
 
 var _ httpapi.CatalogNode = clusterProvider{}
@@ -125,6 +140,10 @@ func (c clusterProvider) Stats() node.Stats {
 	stats := c.Gateway.Stats()
 	stats.Retrieval = c.retrieval.getStats()
 	return stats
+}
+
+func (c clusterProvider) Allow(ctx context.Context, keys []multihash.Multihash) (node.AllowResult, error) {
+	return allowUnlisted(ctx, c.enforcer, keys, c.Gateway.Allow)
 }
 
 // Resume has nothing to do, because the bucket keeps every shard current.

@@ -56,10 +56,13 @@ func (r *ruleSet) isDenied(key multihash.Multihash) bool {
 type Enforcer struct {
 	subscriptions []*subscription
 	logger        *slog.Logger
-	// nextPollAt is zero until every subscription has been read.
-	nextPollAt time.Time
 
-	// mutex makes a write's choice of rules atomic with its count.
+	// pollLock guards the subscriptions and the next two fields. nextPollAt is zero until every subscription has been read.
+	pollLock         chan struct{}
+	nextPollAt       time.Time
+	hasPollSucceeded bool
+
+	// mutex guards earlier, and makes a write's choice of rules atomic with its count.
 	mutex sync.Mutex
 	rules atomic.Pointer[ruleSet]
 	// earlier has the replaced rules whose writes a scan has yet to cover.
@@ -68,7 +71,7 @@ type Enforcer struct {
 
 // NewEnforcer reads each of locations. It fails if one is unreadable or invalid, and copies lacks an earlier version of it.
 func NewEnforcer(ctx context.Context, locations []string, copies durable.Directory, logger *slog.Logger) (*Enforcer, error) {
-	e, isCurrent := &Enforcer{logger: logger}, true
+	e, isCurrent := &Enforcer{logger: logger, pollLock: make(chan struct{}, 1)}, true
 	for _, location := range locations {
 		s := &subscription{source: Source{Location: location}, copies: copies}
 		if err := s.loadCopy(); err != nil {
@@ -107,14 +110,14 @@ func (e *Enforcer) updateRules() {
 	}
 }
 
-// Run applies the lists to target, and then follows their changes until ctx ends. Calls must not overlap.
+// Run applies the lists to target, and then follows their changes until ctx ends. Calls for different targets may overlap, and share their polls.
 func (e *Enforcer) Run(ctx context.Context, target Target) {
 	// scanned is the lists for which the saved keys were scanned, and lifted the rules by which denials were lifted.
 	var scanned Lists
 	var lifted *ruleSet
 	// A copy or a failed poll may be older than the list by which another machine of the bucket has denied keys.
 	var needsRescan, isCurrent bool
-	for ctx.Err() == nil {
+	for pollAt := e.getNextPollTime(); ctx.Err() == nil; {
 		var err error
 		rules := e.rules.Load()
 		if !slices.Equal(rules.latest, scanned) || needsRescan && !e.hasEarlierWrites() {
@@ -132,23 +135,35 @@ func (e *Enforcer) Run(ctx context.Context, target Target) {
 		if err != nil && ctx.Err() == nil {
 			e.logger.Warn("the denylists are not fully applied", "error", err)
 		}
-		if sleep(ctx, time.Until(e.nextPollAt)) {
-			isCurrent = e.pollSubscriptions(ctx)
+		if sleep(ctx, time.Until(pollAt)) {
+			isCurrent, pollAt = e.pollSubscriptions(ctx)
 		}
 	}
 }
 
-func (e *Enforcer) pollSubscriptions(ctx context.Context) (isCurrent bool) {
-	isCurrent = true
+func (e *Enforcer) getNextPollTime() time.Time {
+	e.pollLock <- struct{}{}
+	defer func() { <-e.pollLock }()
+	return e.nextPollAt
+}
+
+// pollSubscriptions reads the lists, unless that is not due because the call for another target has.
+func (e *Enforcer) pollSubscriptions(ctx context.Context) (isCurrent bool, nextPollAt time.Time) {
+	e.pollLock <- struct{}{}
+	defer func() { <-e.pollLock }()
+	if time.Now().Before(e.nextPollAt) {
+		return e.hasPollSucceeded, e.nextPollAt
+	}
+	e.hasPollSucceeded = true
 	for _, s := range e.subscriptions {
 		if err := s.poll(ctx); err != nil {
-			isCurrent = false
+			e.hasPollSucceeded = false
 			e.logger.Warn("a denylist lifts no denial, and its earlier rules stay in effect", "error", err)
 		}
 	}
 	e.nextPollAt = time.Now().Add(pollPeriod)
 	e.updateRules()
-	return isCurrent
+	return e.hasPollSucceeded, e.nextPollAt
 }
 
 // sleep reports whether duration has passed before the end of ctx.
@@ -162,6 +177,8 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 }
 
 func (e *Enforcer) hasEarlierWrites() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	e.earlier = slices.DeleteFunc(e.earlier, func(rules *ruleSet) bool { return rules.writeCount.Load() == 0 })
 	return len(e.earlier) > 0
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/keysweep/keysweep/internal/cluster/registry"
 	"github.com/keysweep/keysweep/internal/cluster/router"
 	"github.com/keysweep/keysweep/internal/cluster/rpc"
+	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/replication/bucket"
 )
@@ -59,6 +60,8 @@ type Config struct {
 	// Address, Zone, Weight and Version are published in the heartbeat. Weight must be positive.
 	Address, Zone, Version string
 	Weight                 float64
+	// WrapShard, unless nil, returns the writer of a term of the shard with the keys of scope.
+	WrapShard func(owned node.ClusterNode, scope keyspace.Prefix) ShardWriter
 	// Dial connects to the Address of another member.
 	Dial   rpc.DialFunc
 	Logger *slog.Logger

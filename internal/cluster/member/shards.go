@@ -42,6 +42,7 @@ type term struct {
 	*shardsync.Runner
 	*datasets.Participant
 	*datasets.Home
+	writer ShardWriter
 }
 
 // heldShard is the member's copy of one shard.
@@ -209,8 +210,9 @@ func (s *shardSet) start(id registry.ShardID, policy node.ClaimPolicy) {
 					return err
 				}
 			}
-			applier, err := denials.StartApplier(ctx, s.denials, owned, scope)
-			shard.term.Store(&term{owned, applier, shardsync.NewRunner(ctx, owned), datasets.NewParticipant(ctx, scope, owned), home})
+			writer := s.config.newWriter(owned, scope)
+			applier, err := denials.StartApplier(ctx, s.denials, writer, scope)
+			shard.term.Store(&term{owned, applier, shardsync.NewRunner(ctx, writer), datasets.NewParticipant(ctx, scope, writer), home, writer})
 			return err
 		},
 		Serve: func(ctx context.Context, _ *node.Node) error {
@@ -218,6 +220,7 @@ func (s *shardSet) start(id registry.ShardID, policy node.ClaimPolicy) {
 			var sweeper sync.WaitGroup
 			defer sweeper.Wait()
 			sweeper.Go(func() { current.Run(ctx, config.Logger) })
+			sweeper.Go(func() { current.writer.Enforce(ctx) })
 			repeatTask(ctx, s.config.Lease/pollsPerLease, config.Logger, "cannot apply the denial log", func(ctx context.Context) error {
 				_, err := current.ApplyDenials(ctx, s.denials.GetHead())
 				return err
