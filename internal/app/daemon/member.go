@@ -92,6 +92,11 @@ func runMember(ctx context.Context, config Config, listener net.Listener, output
 		p.savedKeys.Store(new(savedKeys(gateway)))
 		providers[registered[index].Name] = clusterProvider{gateway, retrieval, enforcer}
 	}
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	watchCtx, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	watcher.Go(func() { pushAddrsAfterDepartures(watchCtx, self.GetView, processes) })
 	defer processes[0].startRouting(ctx)()
 	return processes[0].serveMember(ctx, self, providers)
 }
@@ -152,5 +157,5 @@ func (clusterProvider) Resume(context.Context, node.ResumeOptions) (node.ResumeR
 }
 
 func (clusterProvider) Backup(context.Context, string) error {
-	return fmt.Errorf("backups are %w; its bucket holds all keys", router.ErrUnsupported)
+	return fmt.Errorf("backups are %w; its bucket holds all keys, so keep the versions of that", router.ErrUnsupported)
 }
