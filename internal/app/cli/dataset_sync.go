@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/keysweep/keysweep/internal/app/apiclient"
 	"github.com/keysweep/keysweep/internal/app/carsource"
@@ -24,6 +25,8 @@ import (
 const (
 	// maxBufferedKeys is the most keys of a file that are sent from memory. A larger file is streamed.
 	maxBufferedKeys = 50_000
+	// maxClusterWrites is how many datasets may wait for a cluster at once. Each takes several commit intervals, which all share.
+	maxClusterWrites = 1000
 	// minGuardedRemovals is how many keys a file or the directory may lose without --allow-shrink.
 	minGuardedRemovals = 1000
 )
@@ -38,9 +41,12 @@ type directorySyncOptions struct {
 // directorySync is one pass of "dataset sync".
 type directorySync struct {
 	directorySyncOptions
-	source   carsource.Source
-	client   *apiclient.Client
-	progress *progress
+	source carsource.Source
+	client *apiclient.Client
+	// workerCount files are in progress at once. keyBudget bounds their keys in memory, of which one that is being read counts maxBufferedKeys.
+	workerCount int
+	keyBudget   *semaphore.Weighted
+	progress    *progress
 
 	mutex sync.Mutex
 	// total sums the results.
@@ -98,6 +104,10 @@ could not be read. The AWS_* variables select the object store and its credentia
 
 func (s *directorySync) syncDirectory(command *cobra.Command, directory string) error {
 	ctx := command.Context()
+	if s.workerCount = s.source.GetConcurrency(); s.isCluster(ctx) {
+		s.workerCount = maxClusterWrites
+	}
+	s.keyBudget = semaphore.NewWeighted(int64(s.source.GetConcurrency()+1) * maxBufferedKeys)
 	// The datasets are listed first, so that one that is written during the walk is not taken for one without a file.
 	datasets, err := s.listDatasets(ctx)
 	if err != nil {
@@ -124,6 +134,12 @@ func (s *directorySync) syncDirectory(command *cobra.Command, directory string) 
 	_, printErr := fmt.Fprintf(command.OutOrStdout(), "datasets: %s written, %s removed, %s unchanged; %s\n",
 		formatNumber(s.writtenCount), formatNumber(s.removedCount), formatNumber(len(files)-len(changed)), formatDatasetChanges(s.total))
 	return errors.Join(err, printErr)
+}
+
+// isCluster returns false after an error, which the next request reports.
+func (s *directorySync) isCluster(ctx context.Context) bool {
+	stats, _ := s.client.Stats(ctx)
+	return stats.Cluster != nil
 }
 
 // listDatasets returns the datasets that have s.prefix, by name.
@@ -238,7 +254,7 @@ func runConcurrently[T any](ctx context.Context, s *directorySync, items []T, ru
 	workers, workerCtx := errgroup.WithContext(ctx)
 	var takenCount atomic.Int64
 	// A goroutine for each item would grow a new stack for each request.
-	for range s.source.GetConcurrency() {
+	for range min(s.workerCount, len(items)) {
 		workers.Go(func() (err error) {
 			for index := takenCount.Add(1) - 1; err == nil && workerCtx.Err() == nil && index < int64(len(items)); index = takenCount.Add(1) - 1 {
 				err = run(workerCtx, items[index])

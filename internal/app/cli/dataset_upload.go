@@ -68,6 +68,10 @@ func (s *directorySync) countKeys(ctx context.Context, file *carFile) error {
 	if len(file.name) > node.MaxNameLength {
 		return s.handleFileError(file, fmt.Errorf("%w: name has %d bytes, must have at most %d", node.ErrInvalidName, len(file.name), node.MaxNameLength))
 	}
+	if err := s.keyBudget.Acquire(ctx, maxBufferedKeys); err != nil {
+		return err
+	}
+	defer s.keyBudget.Release(maxBufferedKeys)
 	for _, err := range s.readFile(ctx, file, nil, func(keyCount, _ int64) { file.keyCount = keyCount }) {
 		if err != nil || ctx.Err() != nil {
 			return s.handleFileError(file, err)
@@ -176,6 +180,11 @@ func (s *directorySync) prioritizeRoots(ctx context.Context, roots keyinput.Root
 
 // sendKeys writes keys to the dataset of file. It streams them if they exceed maxBufferedKeys.
 func (s *directorySync) sendKeys(ctx context.Context, file *carFile, keys keyinput.Stream, options node.DatasetOptions) (result node.DatasetResult, err error) {
+	if err := s.keyBudget.Acquire(ctx, maxBufferedKeys); err != nil {
+		return result, err
+	}
+	reservedKeys := int64(maxBufferedKeys)
+	defer func() { s.keyBudget.Release(reservedKeys) }()
 	var buffered []multihash.Multihash
 	for key, err := range keys {
 		if buffered = append(buffered, key); err != nil {
@@ -191,6 +200,8 @@ func (s *directorySync) sendKeys(ctx context.Context, file *carFile, keys keyinp
 		}
 		return allowRereads(s.client, isUnchanged, s.progress).PutDataset(ctx, file.name, keys, options)
 	}
+	reservedKeys = int64(len(buffered))
+	s.keyBudget.Release(maxBufferedKeys - reservedKeys)
 	return s.client.PutDatasetKeys(ctx, file.name, buffered, options)
 }
 

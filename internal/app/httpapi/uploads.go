@@ -16,8 +16,8 @@ import (
 // LongWaitHeader is "true" in a dataset upload that cannot be repeated. It waits for the earlier calls of its name for streamIdleTimeout instead of queueTimeout.
 const LongWaitHeader = "Keysweep-Long-Wait"
 
-// maxSmallUploadKeys is the size up to which an upload waits for its commits without a permit. It then holds less memory than its connection does.
-const maxSmallUploadKeys = 256
+// maxSmallUploadKeys is the size up to which an upload waits for its commits without a permit. The limit of connections bounds those.
+const maxSmallUploadKeys = 1000
 
 var errUploadStalled = fmt.Errorf("the upload sent no data for %v while another request waited for it", batchIdleTimeout)
 
