@@ -22,11 +22,12 @@ import (
 )
 
 // formatHashedRules returns a denylist that does not reveal keys.
-func formatHashedRules(keys ...multihash.Multihash) (list string) {
+func formatHashedRules(keys ...multihash.Multihash) string {
+	var list []byte
 	for _, key := range keys {
-		list += fmt.Sprintf("//%x\n", sha256.Sum256([]byte(cid.NewCidV1(cid.Raw, key).String()+"/")))
+		list = fmt.Appendf(list, "//%x\n", sha256.Sum256([]byte(cid.NewCidV1(cid.Raw, key).String()+"/")))
 	}
-	return list
+	return string(list)
 }
 
 // It is not parallel, because the object store sets variables.

@@ -45,13 +45,10 @@ const (
 )
 
 var (
-	roundCount     = flag.Int("rounds", 1, "repetitions of the faults")
-	faultList      = flag.String("faults", "stop,pause,wipe-two", "some of stop, drain, kill, pause, wipe-two, bucket-outage, cut-off, kill-in-move, split and kill-in-split")
-	bucketDelay    = flag.Duration("bucket-delay", 30*time.Millisecond, "added to each request to MinIO")
-	ingestDuration = flag.Duration("ingest-duration", 0, "duration of each load of TestMinIOIngest and TestMinIODatasets; 0 skips them")
-	memberCount    = flag.Int("members", 3, "members of those two tests")
-	shardCount     = flag.Int("shards", 16, "shards at the start of any test; each fault with a split doubles them")
-	datasetCallers = flag.Int("dataset-callers", 2000, "concurrent calls of TestMinIODatasets")
+	roundCount  = flag.Int("rounds", 1, "repetitions of the faults")
+	faultList   = flag.String("faults", "stop,pause,wipe-two", "some of stop, drain, kill, pause, wipe-two, bucket-outage, cut-off, kill-in-move, split and kill-in-split")
+	bucketDelay = flag.Duration("bucket-delay", 30*time.Millisecond, "added to each request to MinIO")
+	shardCount  = flag.Int("shards", 16, "shards at the start of any test; each fault with a split doubles them")
 )
 
 // startMinIO returns MinIO behind a proxy.
@@ -342,88 +339,4 @@ func TestMinIOKeepsThePromisesWhileMembersFail(t *testing.T) {
 	}
 	stopLoad()
 	load.check(newClient())
-}
-
-// TestMinIOIngest measures. It checks the answers, and no speed.
-func TestMinIOIngest(t *testing.T) {
-	if *ingestDuration == 0 {
-		t.Skip("set -ingest-duration")
-	}
-	c := startMeasuredCluster(t)
-	for index, options := range []failover.Options{
-		{Callers: 96, KeysPerCall: 100, KeysPerSecond: 10_000},
-		{Callers: 400, KeysPerCall: 100, KeysPerSecond: 40_000},
-		{Callers: 12, KeysPerCall: 20_000},
-	} {
-		var err error
-		options.Client, err = apiclient.NewFailover(c.ListAPIAddresses(), apiToken)
-		require.NoError(t, err)
-		options.Seed, options.ProbesAllKeys = uint64(index), options.KeysPerCall <= 100
-		ctx, cancel := context.WithTimeout(t.Context(), *ingestDuration)
-		cpuTime := c.measureCPUTime()
-		result, err := failover.Run(t.Context(), options, ctx.Done())
-		cancel()
-		t.Logf("%d callers, %d keys a call, %v keys/s offered: %+v, %v of the members' CPU a key", options.Callers, options.KeysPerCall, options.KeysPerSecond, result,
-			(c.measureCPUTime()-cpuTime)/time.Duration(max(result.AcknowledgedKeys, 1)))
-		require.NoError(t, err)
-		require.Empty(t, result.Violations)
-	}
-}
-
-// TestMinIODatasets measures small datasets. It checks the answers, and no speed.
-func TestMinIODatasets(t *testing.T) {
-	if *ingestDuration == 0 {
-		t.Skip("set -ingest-duration")
-	}
-	const keysPerDataset = 20
-	c, ctx := startMeasuredCluster(t), t.Context()
-	var writtenCount atomic.Int64
-	var mutex sync.Mutex
-	var latencies []time.Duration
-	var callers sync.WaitGroup
-	startedAt := time.Now()
-	for caller := range *datasetCallers {
-		client, err := apiclient.New(c.Members[caller%len(c.Members)].APIAddress, apiToken)
-		require.NoError(t, err)
-		callers.Go(func() {
-			for time.Since(startedAt) < *ingestDuration {
-				name, keys, calledAt := fmt.Sprint("archive/", writtenCount.Add(1), ".car"), make([]multihash.Multihash, keysPerDataset), time.Now()
-				for index := range keys {
-					keys[index], _ = multihash.Sum(fmt.Append(nil, name, index), multihash.SHA2_256, -1)
-				}
-				result, err := client.PutDatasetKeys(ctx, name, keys, node.DatasetOptions{Replace: true, Version: "1"})
-				if !assert.NoError(t, err) || !assert.EqualValues(t, keysPerDataset, result.Keys) {
-					return
-				}
-				mutex.Lock()
-				latencies = append(latencies, time.Since(calledAt))
-				mutex.Unlock()
-			}
-		})
-	}
-	callers.Wait()
-	slices.Sort(latencies)
-	t.Logf("%.0f datasets/s, p50 %v, p99 %v, %v of the members' CPU for each", float64(len(latencies))/time.Since(startedAt).Seconds(),
-		latencies[len(latencies)/2], latencies[len(latencies)*99/100], c.measureCPUTime()/time.Duration(len(latencies)))
-	listedAt := time.Now()
-	require.Equal(t, len(latencies), strings.Count(c.runCommand(0, "", "dataset", "list", "--json"), "\n"))
-	t.Logf("%d listed in %v", len(latencies), time.Since(listedAt))
-	require.Equal(t, keysPerDataset*len(latencies), strings.Count(c.runCommand(0, "", "keys"), "\n"))
-}
-
-func startMeasuredCluster(t *testing.T) *testCluster {
-	return startCluster(t, startMinIO(t).Bucket, *memberCount, startLookupPeer(t), "--providers="+localcluster.FormatProviders(t.TempDir(), *shardCount, nil, "main"))
-}
-
-// measureCPUTime returns the CPU time of all members since their start.
-func (c *testCluster) measureCPUTime() (total time.Duration) {
-	for _, member := range c.Members {
-		_, metrics := c.sendRequest(http.MethodGet, member.APIAddress, "/metrics", apiToken, "")
-		_, value, _ := strings.Cut(metrics, "\nprocess_cpu_seconds_total ")
-		var seconds float64
-		_, err := fmt.Sscan(value, &seconds)
-		require.NoError(c.t, err)
-		total += time.Duration(seconds * float64(time.Second))
-	}
-	return total
 }

@@ -1,0 +1,165 @@
+//go:build minio
+
+package localcluster_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/multiformats/go-multihash"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/app/apiclient"
+	"github.com/keysweep/keysweep/internal/app/apitest"
+	"github.com/keysweep/keysweep/internal/app/keyinput"
+	"github.com/keysweep/keysweep/internal/node"
+	"github.com/keysweep/keysweep/internal/sim/failover"
+	"github.com/keysweep/keysweep/internal/sim/localcluster"
+)
+
+// The tests of this file measure. They check the answers, and no speed.
+var (
+	ingestDuration = flag.Duration("ingest-duration", 0, "duration of each load of TestMinIOIngest and TestMinIODatasets; 0 skips them")
+	memberCount    = flag.Int("members", 3, "members of a measurement")
+	memberCores    = flag.String("member-cores", "", "GOMAXPROCS of each of those members")
+	smallCallRate  = flag.Float64("small-call-rate", 40_000, "keys a second that TestMinIOIngest offers in calls of 100")
+	datasetCallers = flag.Int("dataset-callers", 2000, "concurrent calls of TestMinIODatasets")
+	fileCount      = flag.Int("files", 0, "CAR files of 20 blocks in TestMinIOCommands, whose other inputs have as many keys as all files; 0 skips it")
+)
+
+// TestMinIOIngest has a client for each member.
+func TestMinIOIngest(t *testing.T) {
+	if *ingestDuration == 0 {
+		t.Skip("set -ingest-duration")
+	}
+	c, rate := startMeasuredCluster(t), *smallCallRate/float64(*memberCount)
+	for loadIndex, options := range []failover.Options{{Callers: int(rate / 80), KeysPerCall: 100, KeysPerSecond: rate}, {Callers: 4, KeysPerCall: 20_000}} {
+		ctx, cancel := context.WithTimeout(t.Context(), *ingestDuration)
+		cpuTime, results := c.measureCPUTime(), make([]failover.Result, len(c.Members))
+		var clients sync.WaitGroup
+		for index, member := range c.Members {
+			client, err := apiclient.New(member.APIAddress, apiToken)
+			require.NoError(t, err)
+			options := options
+			options.Client, options.Seed = client, uint64(loadIndex*len(c.Members)+index)
+			clients.Go(func() {
+				results[index], err = failover.Run(t.Context(), options, ctx.Done())
+				assert.NoError(t, err)
+			})
+		}
+		clients.Wait()
+		cancel()
+		var total failover.Result
+		for _, result := range results {
+			require.Empty(t, result.Violations)
+			total.AcknowledgedKeys, total.KeysPerSecond, total.FailedCalls = total.AcknowledgedKeys+result.AcknowledgedKeys, total.KeysPerSecond+result.KeysPerSecond, total.FailedCalls+result.FailedCalls
+			total.MedianMilliseconds, total.P99Milliseconds = max(total.MedianMilliseconds, result.MedianMilliseconds), max(total.P99Milliseconds, result.P99Milliseconds)
+		}
+		t.Logf("calls of %d: %.0f keys/s, %d failed, the worst client's p50 %.0f ms and p99 %.0f ms, %v of the members' CPU a key", options.KeysPerCall, total.KeysPerSecond, total.FailedCalls,
+			total.MedianMilliseconds, total.P99Milliseconds, (c.measureCPUTime()-cpuTime)/time.Duration(max(total.AcknowledgedKeys, 1)))
+	}
+}
+
+// TestMinIOCommands times the commands of CAR files, datasets and denylists. The members follow a list of as many hashed rules as there are keys.
+func TestMinIOCommands(t *testing.T) {
+	if *fileCount == 0 {
+		t.Skip("set -files")
+	}
+	keyCount, directory, listPath := 20**fileCount, t.TempDir(), filepath.Join(t.TempDir(), "list.deny")
+	parts := slices.Collect(slices.Chunk(apitest.NewKeys(4*keyCount), keyCount))
+	require.NoError(t, os.WriteFile(listPath, []byte(formatHashedRules(parts[0]...)), 0o600))
+	for number := range *fileCount {
+		apitest.WriteCAR(t, filepath.Join(directory, fmt.Sprint(number, ".car")), parts[1][20*number:][:20], 10, true)
+	}
+	c := startMeasuredCluster(t, "--denylist="+listPath)
+	timeCommand := func(input string, arguments ...string) string {
+		startedAt := time.Now()
+		output := c.runCommand(0, input, arguments...)
+		t.Logf("%v: %v", arguments, time.Since(startedAt).Round(10*time.Millisecond))
+		return output
+	}
+	require.Contains(t, timeCommand("", "dataset", "sync", directory), " 0 unchanged")
+	require.Contains(t, timeCommand("", "dataset", "sync", directory), " 0 written")
+	require.Equal(t, *fileCount, strings.Count(timeCommand("", "dataset", "list", "--json"), "\n"))
+	timeCommand(apitest.FormatLines(parts[2]), "dataset", "add", "large", "-")
+	require.Equal(t, keyCount, strings.Count(timeCommand("", "dataset", "keys", "large"), "\n"))
+	timeCommand("", "dataset", "status", "--wait=2m", "large")
+	require.Contains(t, timeCommand("", "status", keyinput.FormatKey(parts[2][0])), "large")
+	timeCommand(apitest.FormatLines(parts[3]), "provide")
+	timeCommand(apitest.FormatLines(parts[3]), "deny")
+	timeCommand("", "dataset", "remove", "large")
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	timeCommand("", "dataset", "sync", "--allow-empty", "--allow-shrink", directory)
+	require.Empty(t, c.runCommand(0, "", "keys"))
+}
+
+func TestMinIODatasets(t *testing.T) {
+	if *ingestDuration == 0 {
+		t.Skip("set -ingest-duration")
+	}
+	const keysPerDataset = 20
+	c, ctx := startMeasuredCluster(t), t.Context()
+	var writtenCount atomic.Int64
+	var mutex sync.Mutex
+	var latencies []time.Duration
+	var callers sync.WaitGroup
+	startedAt := time.Now()
+	for caller := range *datasetCallers {
+		client, err := apiclient.New(c.Members[caller%len(c.Members)].APIAddress, apiToken)
+		require.NoError(t, err)
+		callers.Go(func() {
+			for time.Since(startedAt) < *ingestDuration {
+				name, keys, calledAt := fmt.Sprint("archive/", writtenCount.Add(1), ".car"), make([]multihash.Multihash, keysPerDataset), time.Now()
+				for index := range keys {
+					keys[index], _ = multihash.Sum(fmt.Append(nil, name, index), multihash.SHA2_256, -1)
+				}
+				result, err := client.PutDatasetKeys(ctx, name, keys, node.DatasetOptions{Replace: true, Version: "1"})
+				if !assert.NoError(t, err) || !assert.EqualValues(t, keysPerDataset, result.Keys) {
+					return
+				}
+				mutex.Lock()
+				latencies = append(latencies, time.Since(calledAt))
+				mutex.Unlock()
+			}
+		})
+	}
+	callers.Wait()
+	slices.Sort(latencies)
+	t.Logf("%.0f datasets/s, p50 %v, p99 %v, %v of the members' CPU for each", float64(len(latencies))/time.Since(startedAt).Seconds(),
+		latencies[len(latencies)/2], latencies[len(latencies)*99/100], c.measureCPUTime()/time.Duration(len(latencies)))
+	listedAt := time.Now()
+	require.Equal(t, len(latencies), strings.Count(c.runCommand(0, "", "dataset", "list", "--json"), "\n"))
+	t.Logf("%d listed in %v", len(latencies), time.Since(listedAt))
+	require.Equal(t, keysPerDataset*len(latencies), strings.Count(c.runCommand(0, "", "keys"), "\n"))
+}
+
+func startMeasuredCluster(t *testing.T, arguments ...string) *testCluster {
+	bucket, bootstrap := startMinIO(t).Bucket, startLookupPeer(t)
+	t.Setenv("GOMAXPROCS", *memberCores)
+	return startCluster(t, bucket, *memberCount, append(arguments, bootstrap, "--providers="+localcluster.FormatProviders(t.TempDir(), *shardCount, nil, "main"))...)
+}
+
+// measureCPUTime returns the CPU time of all members since their start.
+func (c *testCluster) measureCPUTime() (total time.Duration) {
+	for _, member := range c.Members {
+		_, metrics := c.sendRequest(http.MethodGet, member.APIAddress, "/metrics", apiToken, "")
+		_, value, _ := strings.Cut(metrics, "\nprocess_cpu_seconds_total ")
+		var seconds float64
+		_, err := fmt.Sscan(value, &seconds)
+		require.NoError(c.t, err)
+		total += time.Duration(seconds * float64(time.Second))
+	}
+	return total
+}
