@@ -104,10 +104,8 @@ could not be read. The AWS_* variables select the object store and its credentia
 
 func (s *directorySync) syncDirectory(command *cobra.Command, directory string) error {
 	ctx := command.Context()
-	if s.workerCount = s.source.GetConcurrency(); s.isCluster(ctx) {
-		s.workerCount = maxClusterWrites
-	}
-	s.keyBudget = semaphore.NewWeighted(int64(s.source.GetConcurrency()+1) * maxBufferedKeys)
+	s.workerCount = s.source.GetConcurrency()
+	s.keyBudget = semaphore.NewWeighted(int64(s.workerCount+1) * maxBufferedKeys)
 	// The datasets are listed first, so that one that is written during the walk is not taken for one without a file.
 	datasets, err := s.listDatasets(ctx)
 	if err != nil {
@@ -124,6 +122,9 @@ func (s *directorySync) syncDirectory(command *cobra.Command, directory string) 
 		if file.dataset.Version != s.getDatasetVersion(file) || file.dataset.Damaged {
 			changed = append(changed, file)
 		}
+	}
+	if len(changed)+len(obsolete) > s.workerCount && s.isCluster(ctx) {
+		s.workerCount = maxClusterWrites
 	}
 	s.progress = newProgress(command, int64(max(1, len(changed)+len(obsolete))), unitKeys)
 	err = s.applyChanges(ctx, files, changed, obsolete)

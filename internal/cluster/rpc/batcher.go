@@ -65,6 +65,9 @@ func (m BatchedMethod[Request, Response]) Handle(server *Server, handle func(con
 
 // Call returns the response of peer to request.
 func (m BatchedMethod[Request, Response]) Call(ctx context.Context, peer *Peer, request Request) (response Response, err error) {
+	if err := ctx.Err(); err != nil {
+		return response, peer.wrapError(err, false)
+	}
 	stored, isStored := peer.batchers.Load(m.Name)
 	if !isStored {
 		stored, _ = peer.batchers.LoadOrStore(m.Name, &batcher[Request, Response]{method: m, peer: peer})
