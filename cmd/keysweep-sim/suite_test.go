@@ -30,3 +30,8 @@ func TestExpectedFailureMustFailAsNamed(t *testing.T) {
 func TestSkippedIdentityKeysAreNotLost(t *testing.T) {
 	requireSuiteResult(t, smallSuite+"--set traffic.0.hashes=[sha2-256,identity]", 0, "1 pass")
 }
+
+func TestFailedRunIsPrintedAgainWithItsMargin(t *testing.T) {
+	output, _ := newProgram(t, strings.Fields(smallSuite+"--set expect.min_holders.min=10")...).CombinedOutput()
+	require.Regexp(t, `\nFailed runs:\ndefect +static .* margin of min_holders -50.0%\n +min_holders is 5, `, string(output))
+}
