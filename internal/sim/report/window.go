@@ -45,7 +45,7 @@ func (r *Report) checkBounds(measured *Report, bounds map[scenario.Metric]scenar
 // Margin is the distance of a metric from its bound. The zero value has no metric.
 type Margin struct {
 	Metric scenario.Metric `json:"metric"`
-	// Share is the distance over the bound. It is negative if the bound is violated.
+	// Share is the distance over the bound, or over what a minimum share lacks to 1. It is negative if the bound is violated.
 	Share float64 `json:"share"`
 }
 
@@ -55,7 +55,11 @@ func (m *Margin) update(metric scenario.Metric, value float64, bound scenario.Bo
 		if limit == nil || *limit == 0 || *limit == value {
 			continue
 		}
-		if share := sign * (1 - value / *limit); m.Metric == "" || share < m.Share {
+		scale := *limit
+		if sign < 0 && *limit < 1 && value <= 1 {
+			scale = 1 - *limit
+		}
+		if share := sign * (*limit - value) / scale; m.Metric == "" || share < m.Share {
 			*m = Margin{metric, share}
 		}
 	}
