@@ -11,7 +11,8 @@ network:
     - {share: 0.34, ignores_record_addresses: true, uptime: 40h, downtime: 1m, loses_addresses: true}
     - {share: 0.66, uptime: 40h, downtime: 1m, loses_addresses: true}
 nodes: {gateway: true}
-clients: {lookups: 10}
+# The share with an address is about 0.94. Its standard error is 0.004 with this number of lookups.
+clients: {lookups: 40}
 oracle: {sample_keys: 500, snapshots_per_interval: 44}
 traffic:
   - {name: archive, keys: 5000}
