@@ -31,6 +31,17 @@ func listKuboAddrs() (addrs []multiaddr.Multiaddr) {
 
 func TestServersReturnEveryAddressForCompactRecords(t *testing.T) {
 	t.Parallel()
+	// Neither identify nor a compact record carries the second gateway address, so it shows what the server kept of the full records.
+	requireAddrsOfCompactRecords(t, append(listKuboAddrs(), multiaddr.StringCast("/ip4/127.0.0.1/tcp/2/http"), multiaddr.StringCast("/ip6/::1/tcp/2/http")))
+}
+
+func TestServersReturnTLSGatewayForRecordsWithOwnAddress(t *testing.T) {
+	t.Parallel()
+	// The long path makes a full record exceed the bound. Kubo's LAN DHT would drop a name.
+	requireAddrsOfCompactRecords(t, []multiaddr.Multiaddr{multiaddr.StringCast("/ip4/127.0.0.1/tcp/2/tls/http/http-path/gateway-of-the-archive")})
+}
+
+func requireAddrsOfCompactRecords(t *testing.T, addrs []multiaddr.Multiaddr) {
 	for name, start := range map[string]func(*testing.T) *recordReader{
 		"kad-dht": func(t *testing.T) *recordReader { return startServer(t, wanProtocol) },
 		"Kubo": func(t *testing.T) *recordReader {
@@ -41,8 +52,6 @@ func TestServersReturnEveryAddressForCompactRecords(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			server, keys := start(t), generateKeys(t, 20_000, multihash.SHA2_256)
-			// Neither identify nor a compact record carries the second gateway address, so it shows what the server kept of the full records.
-			addrs := append(listKuboAddrs(), multiaddr.StringCast("/ip4/127.0.0.1/tcp/2/http"), multiaddr.StringCast("/ip6/::1/tcp/2/http"))
 			flags := []string{"--bitswap=false"}
 			for _, addr := range addrs {
 				flags = append(flags, "--announce-addr", addr.String())

@@ -13,9 +13,11 @@ import (
 	dht "github.com/libp2p/go-libp2p-kad-dht"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multiaddr"
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep/internal/app/sizing"
+	"github.com/keysweep/keysweep/internal/network/httpaddr"
 	"github.com/keysweep/keysweep/internal/node"
 )
 
@@ -33,8 +35,8 @@ func computePlan(t *testing.T, flags string) (plan sizing.Plan) {
 }
 
 func TestPlanAgreesWithRunningNode(t *testing.T) {
-	startHost := func() host.Host {
-		h, err := libp2p.New(libp2p.ListenAddrStrings("/ip4/127.0.0.1/tcp/0"))
+	startHost := func(options ...libp2p.Option) host.Host {
+		h, err := libp2p.New(append(options, libp2p.ListenAddrStrings("/ip4/127.0.0.1/tcp/0"))...)
 		require.NoError(t, err)
 		t.Cleanup(func() { h.Close() })
 		return h
@@ -47,7 +49,11 @@ func TestPlanAgreesWithRunningNode(t *testing.T) {
 	config.DataDir, config.Bootstrap, config.MaxBandwidth = t.TempDir(), []peer.AddrInfo{*host.InfoFromHost(server.Host())}, 1_000_000
 	config.AnnounceAddrs, err = parseMultiaddrs(addrs)
 	require.NoError(t, err)
-	announcer, err := node.Open(config, node.Options{Host: startHost()})
+	// The daemon's host names the gateway in identify too.
+	addAliases := libp2p.AddrsFactory(func(own []multiaddr.Multiaddr) []multiaddr.Multiaddr {
+		return append(httpaddr.ListAliases(config.AnnounceAddrs), own...)
+	})
+	announcer, err := node.Open(config, node.Options{Host: startHost(addAliases)})
 	require.NoError(t, err)
 	defer announcer.Close()
 	require.Eventually(t, func() bool { return announcer.Stats().Network.LivePeers == 1 }, time.Minute, 10*time.Millisecond)

@@ -48,6 +48,20 @@ func selectCompactAddr(addrs []multiaddr.Multiaddr) multiaddr.Multiaddr {
 	})
 }
 
+// listGatewaySubstitutes returns the host's own addresses that a compact record may carry in place of a gateway's. Peers have them
+// from identify already. There are none unless identify also names the gateway, because it replaces the addresses at a JS peer.
+func (n *Network) listGatewaySubstitutes() []multiaddr.Multiaddr {
+	aliases := httpaddr.ListAliases(n.config.AnnounceAddrs)
+	if len(aliases) == 0 {
+		return nil
+	}
+	identified := n.host.Addrs()
+	if !httpaddr.IncludesAny(identified, aliases) {
+		return nil
+	}
+	return slices.DeleteFunc(selectRecordAddrs(identified, n.policy.getAllowedScopes()), httpaddr.IsHTTP)
+}
+
 // selectTemplate returns the template for all but the first record of a window.
 func (t *transfer) selectTemplate() *recordTemplate {
 	if t.template.compact == t.template {
@@ -103,6 +117,10 @@ func (t *transfer) detectAddrStorage() addrStorage {
 		withoutID, _ := peer.SplitAddr(addr)
 		return !withoutID.Equal(compactAddr)
 	})
+	// A peer that adds the addresses of identify to each record does not keep a gateway's.
+	if gateways := httpaddr.Select(omitted); len(gateways) > 0 && !httpaddr.IsHTTP(compactAddr) {
+		omitted = gateways
+	}
 	if httpaddr.IncludesAny(builder.ProviderAddrs, omitted) {
 		return storagePerProvider
 	}

@@ -136,3 +136,53 @@ func TestCompactAddressWorksByItself(t *testing.T) {
 		require.Equal(t, expected, selectCompactAddr(addrs).String())
 	}
 }
+
+func TestCompactRecordOfTLSGatewayHasOwnAddress(t *testing.T) {
+	t.Parallel()
+	gateway := parseAddrs("/dns4/gateway.invalid/tcp/443/tls/http")
+	server, source := startStockServer(t, loopbackTCP), newSource(2000)
+	n := newNetwork(t, server.Host(), func(config *Config) { config.AnnounceAddrs = gateway })
+
+	require.NoError(t, visitPeer(t.Context(), n, server.Host(), source))
+
+	require.Equal(t, 91, n.Usage().RecordSize)
+	require.Equal(t, 91, ComputeRecordSize(gateway))
+	require.Subset(t, n.host.Addrs(), n.template.Load().compact.addrs)
+	providers, err := server.ProviderStore().GetProviders(t.Context(), source.keys[1999])
+	require.NoError(t, err)
+	require.Subset(t, providers[0].Addrs, gateway)
+}
+
+func TestCompactRecordKeepsGatewayAddressWithoutSubstitute(t *testing.T) {
+	t.Parallel()
+	const tlsGateway = "/dns4/gateway.invalid/tcp/443/tls/http"
+	for name, addrs := range map[string][]multiaddr.Multiaddr{
+		"identify cannot name the gateway":        parseAddrs("/dns4/gateway.invalid/tcp/80/http"),
+		"own address is out of the peers' scopes": parseAddrs(tlsGateway, privateAddr),
+		"own address is longer":                   parseAddrs(tlsGateway, "/dns4/a-long-name-of-the-node.invalid/tcp/4301"),
+	} {
+		n := newNetwork(t, newPlainHost(t, loopbackTCP), func(config *Config) { config.AnnounceAddrs = addrs })
+		require.Equal(t, addrs[:1], n.template.Load().compact.addrs, name)
+	}
+}
+
+func TestPeerThatAddsIdentifiedAddressesGetsGatewayInEveryRecord(t *testing.T) {
+	t.Parallel()
+	addrs := parseAddrs("/dns4/gateway.invalid/tcp/443/tls/http", "/ip4/127.0.0.1/tcp/1", "/ip4/127.0.0.1/udp/1/quic-v1")
+	log := &recordLog{byKey: map[string][]*pb.Message_Peer{}}
+	server := startMock(t, &mockServer{admit: log.addRequest, listProviders: func(key []byte) []*pb.Message_Peer {
+		if stored := log.byKey[string(key)]; stored != nil {
+			return []*pb.Message_Peer{{Id: stored[0].Id, Addrs: slices.Concat(stored[0].Addrs, [][]byte{addrs[2].Bytes()})}}
+		}
+		return nil
+	}})
+	n, source := newNetwork(t, server, func(config *Config) { config.AnnounceAddrs = addrs }), newSource(200)
+
+	require.NoError(t, visitPeer(t.Context(), n, server, source))
+
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	for _, key := range source.keys {
+		require.Contains(t, log.byKey[string(key)][0].Addrs, addrs[0].Bytes())
+	}
+}

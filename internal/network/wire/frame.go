@@ -46,11 +46,12 @@ type recordTemplate struct {
 	frame, trailer []byte
 	// recordSize is the size of the frame for a key of sha256KeyLength bytes.
 	recordSize int
-	// compact has only one of addrs. It is this template if addrs has fewer than two.
+	// compact has one address. It is this template if that saves nothing.
 	compact *recordTemplate
 }
 
-func newRecordTemplate(provider peer.ID, addrs []multiaddr.Multiaddr) *recordTemplate {
+// newRecordTemplate returns the template for addrs. Its compact record has the shortest of ownAddrs, if that is shorter than the one of addrs.
+func newRecordTemplate(provider peer.ID, addrs []multiaddr.Multiaddr, ownAddrs ...multiaddr.Multiaddr) *recordTemplate {
 	entry := appendBytesField(nil, peerIDField, []byte(provider))
 	for _, addr := range addrs {
 		entry = appendBytesField(entry, peerAddrsField, addr.Bytes())
@@ -60,6 +61,11 @@ func newRecordTemplate(provider peer.ID, addrs []multiaddr.Multiaddr) *recordTem
 	template := &recordTemplate{addrs: addrs, createdAt: time.Now(), frame: frame, trailer: trailer, recordSize: len(frame)}
 	if template.compact = template; len(addrs) > 1 {
 		template.compact = newRecordTemplate(provider, []multiaddr.Multiaddr{selectCompactAddr(addrs)})
+	}
+	if len(ownAddrs) > 0 {
+		if own := newRecordTemplate(provider, ownAddrs).compact; own.recordSize < template.compact.recordSize {
+			template.compact = own
+		}
 	}
 	return template
 }

@@ -170,7 +170,7 @@ func (n *Network) getTemplate() *recordTemplate {
 	} else if h, hasExtra := n.host.(RecordAddrHost); hasExtra {
 		addrs = slices.Concat(addrs, h.ListExtraRecordAddrs())
 	}
-	template := newRecordTemplate(n.host.ID(), addrs)
+	template := newRecordTemplate(n.host.ID(), addrs, n.listGatewaySubstitutes()...)
 	n.template.Store(template)
 	return template
 }

@@ -68,6 +68,11 @@ func (h *nodeHost) EventBus() event.Bus            { return h.bus }
 func (h *nodeHost) Network() network.Network       { return hostNetwork{host: h} }
 func (h *nodeHost) Peerstore() peerstore.Peerstore { return hostPeerstore{host: h} }
 
+// Addrs returns what a daemon with a gateway gives in identify. Without a gateway nothing calls it.
+func (h *nodeHost) Addrs() []multiaddr.Multiaddr {
+	return []multiaddr.Multiaddr{model.ListenAddr, model.GatewayAlias}
+}
+
 // ListExtraRecordAddrs implements wire.RecordAddrHost.
 func (h *nodeHost) ListExtraRecordAddrs() []multiaddr.Multiaddr {
 	if changed := h.shard.GetChangedAddr(h.self); changed != nil {
