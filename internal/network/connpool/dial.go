@@ -21,6 +21,8 @@ const staggerDivisor = 5
 type attempt struct {
 	id   peer.ID
 	addr multiaddr.Multiaddr
+	// recordCount is about how many records the connection will carry.
+	recordCount int
 	// socketCount is how many sockets the host may open at once for this attempt.
 	socketCount int
 	// isFirst marks the one attempt on a peer that counts against the dial rate.
@@ -39,7 +41,7 @@ type outcome struct {
 }
 
 // connectPeer sets conn.Conn to a borrowed or a dialled connection that holds one permit.
-func (p *Pool) connectPeer(ctx context.Context, conn *Conn, target peer.AddrInfo, resolveAddrs ResolveFunc, admitted func(dialing bool)) error {
+func (p *Pool) connectPeer(ctx context.Context, conn *Conn, target peer.AddrInfo, recordCount int, resolveAddrs ResolveFunc, admitted func(dialing bool)) error {
 	if err := p.waitUntilClosed(ctx, target.ID); err != nil {
 		return err
 	}
@@ -64,7 +66,7 @@ func (p *Pool) connectPeer(ctx context.Context, conn *Conn, target peer.AddrInfo
 		return fmt.Errorf("dial %s: %w", target.ID, err)
 	}
 	conn.dialStartedAt = time.Now()
-	attempts := p.planAttempts(target.ID, addrs)
+	attempts := p.planAttempts(target.ID, addrs, recordCount)
 	winner, failures := p.raceAttempts(ctx, attempts, admitOnce)
 	if winner.conn == nil {
 		p.driver.restoreAddrs(target.ID, addrs)
@@ -100,7 +102,7 @@ func (p *Pool) findBorrowable(id peer.ID) network.Conn {
 }
 
 // planAttempts returns attempts that cover addrs, starting with the address that worked last, or that a cancelled dial did not finish.
-func (p *Pool) planAttempts(id peer.ID, addrs []multiaddr.Multiaddr) []attempt {
+func (p *Pool) planAttempts(id peer.ID, addrs []multiaddr.Multiaddr, recordCount int) []attempt {
 	if preferred, found := p.preferredAddrs.Get(id); found {
 		if index := slices.IndexFunc(addrs, preferred.Equal); index > 0 {
 			addrs = slices.Concat(addrs[index:], addrs[:index])
@@ -118,7 +120,8 @@ func (p *Pool) planAttempts(id peer.ID, addrs []multiaddr.Multiaddr) []attempt {
 			continue // The first attempt covers it.
 		}
 		attempts = append(attempts, attempt{
-			id: id, addr: addr, socketCount: min(socketCount, swarm.DefaultPerPeerRateLimit), isFirst: index == 0, commit: commit,
+			id: id, addr: addr, recordCount: recordCount,
+			socketCount: min(socketCount, swarm.DefaultPerPeerRateLimit), isFirst: index == 0, commit: commit,
 		})
 	}
 	return attempts

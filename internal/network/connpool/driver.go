@@ -28,9 +28,9 @@ type DedicatedHost interface {
 	ReleaseSocket()
 	// ReleaseConn takes a result of DialAddr and its room, and closes it unless another component uses it.
 	ReleaseConn(conn network.Conn)
-	// DialAddr connects to one address, and leaves no socket open if it fails.
+	// DialAddr connects to one address for about recordCount records, and leaves no socket open if it fails.
 	// It calls commit after the handshake, and fails if that returns false.
-	DialAddr(ctx context.Context, id peer.ID, addr multiaddr.Multiaddr, commit func() bool) (network.Conn, error)
+	DialAddr(ctx context.Context, id peer.ID, addr multiaddr.Multiaddr, recordCount int, commit func() bool) (network.Conn, error)
 }
 
 // driver is what differs between a dedicated and a shared host.
@@ -55,7 +55,7 @@ func (d dedicatedDriver) dialAddr(ctx context.Context, attempt attempt) (network
 		return nil, err
 	}
 	conn, err := attempt.start(func(ctx context.Context) (network.Conn, error) {
-		return d.host.DialAddr(ctx, attempt.id, attempt.addr, attempt.commit)
+		return d.host.DialAddr(ctx, attempt.id, attempt.addr, attempt.recordCount, attempt.commit)
 	})
 	if err != nil {
 		d.host.ReleaseSocket()

@@ -27,7 +27,7 @@ type failingHost struct {
 	getError func() error
 }
 
-func (h failingHost) DialAddr(context.Context, peer.ID, multiaddr.Multiaddr, func() bool) (network.Conn, error) {
+func (h failingHost) DialAddr(context.Context, peer.ID, multiaddr.Multiaddr, int, func() bool) (network.Conn, error) {
 	return nil, h.getError()
 }
 

@@ -73,7 +73,7 @@ func withShortIdleTimeout(config *connpool.Config) { config.IdleTimeout = 50 * t
 
 // visitPeer acquires and releases a connection, and reports whether that took a dial.
 func visitPeer(ctx context.Context, pool *connpool.Pool, target peer.AddrInfo) (dialed bool, err error) {
-	conn, err := pool.Acquire(ctx, target, getTargetAddrs, func(dialing bool) { dialed = dialing })
+	conn, err := pool.Acquire(ctx, target, 0, getTargetAddrs, func(dialing bool) { dialed = dialing })
 	if err == nil {
 		conn.Release()
 	}

@@ -22,7 +22,7 @@ func TestConnectionThatTheHostOpensWhileADialIsQueuedStaysOpen(t *testing.T) {
 	connectAndResolve := func(ctx context.Context, target peer.AddrInfo) ([]multiaddr.Multiaddr, error) {
 		return target.Addrs, h.Connect(ctx, target)
 	}
-	conn, err := pool.Acquire(t.Context(), *host.InfoFromHost(server), connectAndResolve, func(bool) {})
+	conn, err := pool.Acquire(t.Context(), *host.InfoFromHost(server), 0, connectAndResolve, func(bool) {})
 	require.NoError(t, err)
 	conn.Release()
 

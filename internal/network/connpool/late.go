@@ -51,7 +51,7 @@ func (p *Pool) handleConnect(_ network.Network, opened network.Conn) {
 	refuseDial := func(context.Context, peer.AddrInfo) ([]multiaddr.Multiaddr, error) { return nil, network.ErrNoConn }
 	p.lateConns.Go(func() {
 		// The wait ends, because Close is called only after every permit was released or is idle.
-		if conn, err := p.Acquire(context.Background(), peer.AddrInfo{ID: opened.RemotePeer()}, refuseDial, func(bool) {}); err == nil {
+		if conn, err := p.Acquire(context.Background(), peer.AddrInfo{ID: opened.RemotePeer()}, 0, refuseDial, func(bool) {}); err == nil {
 			conn.Release()
 		}
 	})

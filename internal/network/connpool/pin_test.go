@@ -14,7 +14,7 @@ func TestWaitingSessionDoesNotEvictPinnedConnection(t *testing.T) {
 	pool.Pin([]peer.ID{pinned.ID(), busy.ID()})
 	require.Equal(t, 1, pool.Usage().MaxSessions)
 	requireVisit(t, pool, pinned, true)
-	transfer, err := pool.Acquire(t.Context(), *host.InfoFromHost(busy), getTargetAddrs, func(bool) {})
+	transfer, err := pool.Acquire(t.Context(), *host.InfoFromHost(busy), 0, getTargetAddrs, func(bool) {})
 	require.NoError(t, err)
 
 	result := make(chan error, 1)

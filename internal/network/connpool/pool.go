@@ -89,13 +89,13 @@ func NewPool(h host.Host, group *Group, config Config) (*Pool, error) {
 	return p, nil
 }
 
-// Acquire returns a connection to target, which the caller releases. It calls
+// Acquire returns a connection to target for about recordCount records, which the caller releases. It calls
 // admitted once, when the limits allow the first dial or an open connection is taken.
-func (p *Pool) Acquire(ctx context.Context, target peer.AddrInfo, resolveAddrs ResolveFunc, admitted func(dialing bool)) (*Conn, error) {
+func (p *Pool) Acquire(ctx context.Context, target peer.AddrInfo, recordCount int, resolveAddrs ResolveFunc, admitted func(dialing bool)) (*Conn, error) {
 	for ctx.Err() == nil {
 		conn, created := p.joinConn(target.ID)
 		if created {
-			err := p.connectPeer(ctx, conn, target, resolveAddrs, admitted)
+			err := p.connectPeer(ctx, conn, target, recordCount, resolveAddrs, admitted)
 			if ctx.Err() == nil {
 				conn.dialErr, conn.dialedAddrs = err, target.Addrs
 			}

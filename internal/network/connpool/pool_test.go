@@ -57,7 +57,7 @@ func TestOnlyRetainedConnectionsOutliveTheIdleTimeout(t *testing.T) {
 func TestDedicatedHostKeepsNoAddressOfADisconnectedPeer(t *testing.T) {
 	t.Parallel()
 	h, server := newDedicatedHost(t, 8), newPlainHost(t)
-	conn, err := newPool(t, h, 8, withShortIdleTimeout).Acquire(t.Context(), *host.InfoFromHost(server), getTargetAddrs, func(bool) {})
+	conn, err := newPool(t, h, 8, withShortIdleTimeout).Acquire(t.Context(), *host.InfoFromHost(server), 0, getTargetAddrs, func(bool) {})
 	require.NoError(t, err)
 	waitUntil(t, func() bool { return conn.SupportsProtocol("/ipfs/ping/1.0.0") })
 	conn.Release()

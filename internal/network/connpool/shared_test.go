@@ -120,7 +120,7 @@ func TestPoolTakesOnlyTheOutboundConnectionsThatTheHostCanSpare(t *testing.T) {
 	require.True(t, isConnected(h, others[0]) && isConnected(h, others[1]), "idle connections of the pool displace none of the host's")
 
 	for range 3 {
-		conn, err := pool.Acquire(t.Context(), *host.InfoFromHost(newPlainHost(t)), getTargetAddrs, func(bool) {})
+		conn, err := pool.Acquire(t.Context(), *host.InfoFromHost(newPlainHost(t)), 0, getTargetAddrs, func(bool) {})
 		require.NoError(t, err)
 		defer conn.Release()
 	}

@@ -11,12 +11,19 @@ import (
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/peerstore"
+	"github.com/libp2p/go-libp2p/core/pnet"
+	"github.com/libp2p/go-libp2p/core/sec"
 	"github.com/libp2p/go-libp2p/core/transport"
 	"github.com/libp2p/go-libp2p/p2p/net/swarm"
+	"github.com/libp2p/go-libp2p/p2p/net/upgrader"
+	"github.com/libp2p/go-libp2p/p2p/security/noise"
+	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 	libp2pquic "github.com/libp2p/go-libp2p/p2p/transport/quic"
 	"github.com/libp2p/go-libp2p/p2p/transport/quicreuse"
 	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
 	"github.com/multiformats/go-multiaddr"
+
+	"github.com/keysweep/keysweep/internal/network/noisedial"
 )
 
 var errUnmanagedDial = errors.New("this host dials only through DialAddr")
@@ -27,22 +34,21 @@ var errUnmanagedDial = errors.New("this host dials only through DialAddr")
 type dialer struct {
 	gate           *gate
 	connectTimeout time.Duration
-	acceptsNoise   func(peer.ID) bool
 	quicManager    *quicreuse.ConnManager
 	// established maps a peer.ID to the transport.CapableConn that the swarm is about to take.
 	established sync.Map
 }
 
-// DialAddr connects to one address. If it fails, its socket is closed by the
+// DialAddr connects to one address, for about recordCount records. If it fails, its socket is closed by the
 // time it returns. Calls for one peer may overlap; commit is called after the
 // handshake and must return true for at most one of them. If the peer has
 // connected meanwhile, the result is that inbound connection.
-func (h *nodeHost) DialAddr(ctx context.Context, id peer.ID, addr multiaddr.Multiaddr, commit func() bool) (network.Conn, error) {
+func (h *nodeHost) DialAddr(ctx context.Context, id peer.ID, addr multiaddr.Multiaddr, recordCount int, commit func() bool) (network.Conn, error) {
 	selected, supported := h.Network().(*swarm.Swarm).TransportForDialing(addr).(interface{ unwrapTransport() transport.Transport })
 	if !supported {
 		return nil, swarm.ErrNoTransport
 	}
-	established, err := selected.unwrapTransport().Dial(ctx, addr, id)
+	established, err := h.dialTransport(ctx, selected.unwrapTransport(), id, addr, recordCount)
 	if err != nil {
 		// The peer may be restarting with another version.
 		h.identities.removePeer(id)
@@ -73,6 +79,16 @@ func (h *nodeHost) DialAddr(ctx context.Context, id peer.ID, addr multiaddr.Mult
 	return conn, nil
 }
 
+func (h *nodeHost) dialTransport(ctx context.Context, selected transport.Transport, id peer.ID, addr multiaddr.Multiaddr, recordCount int) (transport.CapableConn, error) {
+	outbound, isTCP := selected.(outboundTCP)
+	if !isTCP {
+		return selected.Dial(ctx, addr, id)
+	}
+	conn, shown, err := outbound.dialPeer(ctx, addr, id, recordCount, h.identities.getSupport(id))
+	h.identities.addSupport(id, shown)
+	return conn, err
+}
+
 // handoverTransport answers the swarm's dial with the connection that DialAddr established.
 type handoverTransport struct {
 	transport.Transport
@@ -101,10 +117,17 @@ type tcpTransport struct {
 	upgrader transport.Upgrader
 }
 
-func (d *dialer) newTCPTransport(upgrader transport.Upgrader) (*tcpTransport, error) {
-	inner, err := tcp.NewTCPTransport(upgrader, nil, nil, tcp.DisableReuseport())
-	outbound := outboundTCP{inner, upgrader, d.connectTimeout, d.acceptsNoise}
-	return &tcpTransport{handoverTransport{Transport: outbound, dialer: d}, upgrader}, err
+// newTCPTransport is a constructor for libp2p.Transport. noiseFirst is the host's upgrader.
+func (d *dialer) newTCPTransport(noiseFirst transport.Upgrader, key crypto.PrivKey, muxers []upgrader.StreamMuxer, swarmKey pnet.PSK) (*tcpTransport, error) {
+	inner, tcpErr := tcp.NewTCPTransport(noiseFirst, nil, nil, tcp.DisableReuseport())
+	tlsChannel, tlsErr := libp2ptls.New(libp2ptls.ID, key, muxers)
+	noiseChannel, noiseErr := noisedial.New(noise.ID, key, muxers)
+	if err := errors.Join(tcpErr, tlsErr, noiseErr); err != nil {
+		return nil, err
+	}
+	tlsFirst, err := upgrader.New([]sec.SecureTransport{batchingTLS{tlsChannel}, noiseChannel}, muxers, swarmKey, nil, nil)
+	outbound := outboundTCP{Transport: inner, noiseFirst: noiseFirst, tlsFirst: tlsFirst, connectTimeout: d.connectTimeout, isPrivate: swarmKey != nil}
+	return &tcpTransport{handoverTransport{Transport: outbound, dialer: d}, noiseFirst}, err
 }
 
 func (t *tcpTransport) Listen(addr multiaddr.Multiaddr) (transport.Listener, error) {

@@ -15,7 +15,6 @@ import (
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
-	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/pnet"
 	"github.com/libp2p/go-libp2p/p2p/host/peerstore/pstoremem"
 	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
@@ -84,8 +83,6 @@ func New(config Config) (host.Host, error) {
 	h := &nodeHost{gate: newGate(config.MaxConnections, config.ResizeShares)}
 	h.announcesSelf = config.ServesBlocks && len(httpaddr.ListAliases(config.AnnounceAddrs)) > 0
 	h.dialer = &dialer{gate: h.gate, connectTimeout: config.DialTimeout}
-	// A swarm key encrypts the negotiation.
-	h.dialer.acceptsNoise = func(id peer.ID) bool { return config.SwarmKey == nil && h.identities.acceptsNoise(id) }
 	h.Host, err = libp2p.New(
 		libp2p.Identity(config.Identity),
 		libp2p.UserAgent("keysweep"),

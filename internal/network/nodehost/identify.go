@@ -16,6 +16,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/libp2p/go-libp2p/core/transport"
 	"github.com/libp2p/go-libp2p/p2p/security/noise"
+	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 )
 
 const (
@@ -30,11 +31,31 @@ const (
 
 var errIdentityCached = errors.New("the peer's identify result is cached")
 
+// securitySupport is a set of facts about the secure channels of a peer on TCP.
+type securitySupport uint32
+
+const (
+	acceptsNoise securitySupport = 1 << iota
+	acceptsTLS
+	refusesTLS
+)
+
+func getSecuritySupport(state network.ConnectionState) securitySupport {
+	switch state.Security {
+	case noise.ID:
+		return acceptsNoise
+	case libp2ptls.ID:
+		return acceptsTLS
+	default:
+		return 0
+	}
+}
+
 // identity is what the node uses of a peer's identify message. Most peers share their strings.
 type identity struct {
 	agentVersion, protocols unique.Handle[string]
-	// usesNoise is set if the connection was a TCP one with Noise.
-	usesNoise  bool
+	// support is a securitySupport. It lasts until a dial fails.
+	support    atomic.Uint32
 	reuseCount atomic.Int32
 }
 
@@ -68,14 +89,22 @@ func (c *identityCache) addResult(result event.EvtPeerIdentificationCompleted) {
 		c.removePeer(result.Peer)
 		return
 	}
-	c.identities.Add(result.Peer, &identity{
-		agentVersion: unique.Make(result.AgentVersion), protocols: unique.Make(protocols), usesNoise: result.Conn.ConnState().Security == noise.ID,
-	})
+	added := &identity{agentVersion: unique.Make(result.AgentVersion), protocols: unique.Make(protocols)}
+	added.support.Store(uint32(c.getSupport(result.Peer) | getSecuritySupport(result.Conn.ConnState())))
+	c.identities.Add(result.Peer, added)
 }
 
-func (c *identityCache) acceptsNoise(id peer.ID) bool {
-	cached, isFound := c.identities.Peek(id)
-	return isFound && cached.usesNoise
+func (c *identityCache) getSupport(id peer.ID) securitySupport {
+	if cached, isFound := c.identities.Peek(id); isFound {
+		return securitySupport(cached.support.Load())
+	}
+	return 0
+}
+
+func (c *identityCache) addSupport(id peer.ID, shown securitySupport) {
+	if cached, isFound := c.identities.Peek(id); isFound {
+		cached.support.Or(uint32(shown))
+	}
 }
 
 func (c *identityCache) removePeer(id peer.ID) { c.identities.Remove(id) }

@@ -41,7 +41,7 @@ func visitServer(t *testing.T, h *nodeHost, server host.Host, expectedAgent stri
 	defer results.Close()
 	h.Peerstore().RemovePeer(server.ID())
 	previous, _ := h.identities.identities.Peek(server.ID())
-	conn, err := h.DialAddr(t.Context(), server.ID(), server.Addrs()[0], func() bool { return true })
+	conn, err := h.DialAddr(t.Context(), server.ID(), server.Addrs()[0], 0, func() bool { return true })
 	require.NoError(t, err)
 	defer conn.Close()
 	if _, wasIdentified = (<-results.Out()).(event.EvtPeerIdentificationCompleted); wasIdentified && len(expectedAgent) < maxIdentitySize {
@@ -64,7 +64,7 @@ func TestTCPPeerIsIdentifiedOnFewDials(t *testing.T) {
 	h, server := startDialer(t), startServer(t, libp2p.ListenAddrs(loopbackAddrs[0]), libp2p.UserAgent("server/1"))
 	for index := range 2*maxIdentityReuses + 3 {
 		require.Equal(t, index%(maxIdentityReuses+1) == 0, visitServer(t, h, server, "server/1"), "dial %d", index)
-		require.True(t, h.dialer.acceptsNoise(server.ID()))
+		require.Equal(t, acceptsNoise, h.identities.getSupport(server.ID()))
 	}
 }
 
@@ -82,7 +82,7 @@ func TestPeerThatDropsNoiseIsReachedAndIdentifiedAgain(t *testing.T) {
 	visitServer(t, h, server, "server/1")
 	server = startServer(t, libp2p.ListenAddrs(loopbackAddrs[0]), libp2p.UserAgent("server/2"),
 		libp2p.Identity(server.Peerstore().PrivKey(server.ID())), libp2p.Security(libp2ptls.ID, libp2ptls.New))
-	_, err := h.DialAddr(t.Context(), server.ID(), server.Addrs()[0], func() bool { return true })
+	_, err := h.DialAddr(t.Context(), server.ID(), server.Addrs()[0], 0, func() bool { return true })
 	require.Error(t, err)
 	require.True(t, visitServer(t, h, server, "server/2"))
 	require.False(t, visitServer(t, h, server, "server/2"))
@@ -92,7 +92,7 @@ func TestOptimisticNegotiationChecksTheServersReply(t *testing.T) {
 	for reply, isAccepted := range map[string]bool{noiseAcceptance + "x": true, "\x13/multistream/1.0.0\n\x03na\n": false} {
 		local, remote := net.Pipe()
 		go func() { _, _ = io.Copy(io.Discard, remote) }()
-		conn := &optimisticConn{Conn: local, unread: noiseAcceptance}
+		conn := &optimisticConn{Conn: local, acceptance: noiseAcceptance, unread: noiseAcceptance}
 		require.NoError(t, multistream.SelectProtoOrFail(noise.ID, conn), "the negotiation must not wait for the server")
 		go func() {
 			for index := range len(reply) {
@@ -104,7 +104,7 @@ func TestOptimisticNegotiationChecksTheServersReply(t *testing.T) {
 		if isAccepted {
 			require.Equal(t, "x", string(buffer[:count]))
 		} else {
-			require.ErrorContains(t, err, "negotiate Noise")
+			require.ErrorContains(t, err, "negotiate security")
 		}
 		require.NoError(t, conn.Close())
 	}

@@ -17,19 +17,52 @@ import (
 	"github.com/keysweep/keysweep/internal/network/tcpconn"
 )
 
-// noiseAcceptance is a server's multistream-select reply to the proposal of Noise.
-const noiseAcceptance = "\x13/multistream/1.0.0\n\x07/noise\n"
+// A server's multistream-select replies to the proposals of Noise and of TLS.
+const (
+	noiseAcceptance = "\x13/multistream/1.0.0\n\x07/noise\n"
+	tlsAcceptance   = "\x13/multistream/1.0.0\n\x0b/tls/1.0.0\n"
+)
+
+// minTLSRecords is the transfer for which TLS is proposed before Noise. Its handshake costs about as
+// much more as AES-GCM saves on half as many records. journal/design/full-size.md has the measurements.
+const minTLSRecords = 32 << 10
 
 // outboundTCP is go-libp2p's TCP transport with the sockets of package tcpconn.
 type outboundTCP struct {
 	transport.Transport
-	upgrader       transport.Upgrader
-	connectTimeout time.Duration
-	// acceptsNoise reports whether the peer is expected to reply with noiseAcceptance.
-	acceptsNoise func(peer.ID) bool
+	noiseFirst, tlsFirst transport.Upgrader
+	connectTimeout       time.Duration
+	// isPrivate tells that a swarm key encrypts the negotiation.
+	isPrivate bool
 }
 
-func (t outboundTCP) Dial(ctx context.Context, addr multiaddr.Multiaddr, id peer.ID) (transport.CapableConn, error) {
+// dialPeer connects for about recordCount records to a peer of which known is known. It returns what the dial has shown.
+func (t outboundTCP) dialPeer(
+	ctx context.Context, addr multiaddr.Multiaddr, id peer.ID, recordCount int, known securitySupport,
+) (transport.CapableConn, securitySupport, error) {
+	upgrader, acceptance, isAccepted := t.noiseFirst, noiseAcceptance, known&acceptsNoise != 0
+	proposesTLS := recordCount >= minTLSRecords && known&refusesTLS == 0
+	if proposesTLS {
+		upgrader, acceptance, isAccepted = t.tlsFirst, tlsAcceptance, known&acceptsTLS != 0
+	}
+	if !isAccepted || t.isPrivate {
+		acceptance = ""
+	}
+	conn, err := t.dialAndUpgrade(ctx, addr, id, upgrader, acceptance)
+	if err != nil {
+		return nil, 0, err
+	}
+	shown := getSecuritySupport(conn.ConnState())
+	if proposesTLS && shown != acceptsTLS {
+		shown |= refusesTLS
+	}
+	return conn, shown, nil
+}
+
+// dialAndUpgrade does not wait for acceptance, unless that is empty.
+func (t outboundTCP) dialAndUpgrade(
+	ctx context.Context, addr multiaddr.Multiaddr, id peer.ID, upgrader transport.Upgrader, acceptance string,
+) (transport.CapableConn, error) {
 	networkName, address, err := manet.DialArgs(addr)
 	if err != nil {
 		return nil, err
@@ -38,24 +71,24 @@ func (t outboundTCP) Dial(ctx context.Context, addr multiaddr.Multiaddr, id peer
 	if err != nil {
 		return nil, err
 	}
-	if t.acceptsNoise(id) {
-		socket = &optimisticConn{Conn: socket, unread: noiseAcceptance}
+	if acceptance != "" {
+		socket = &optimisticConn{Conn: socket, unread: acceptance, acceptance: acceptance}
 	}
 	wrapped, err := manet.WrapNetConn(socket)
 	if err != nil {
 		_ = socket.Close()
 		return nil, err
 	}
-	return t.upgrader.Upgrade(ctx, t.Transport, wrapped, network.DirOutbound, id, &network.NullScope{})
+	return upgrader.Upgrade(ctx, t.Transport, wrapped, network.DirOutbound, id, &network.NullScope{})
 }
 
 // optimisticConn is multistream-select's lazy negotiation, which go-libp2p's upgrader lacks. It returns
-// noiseAcceptance before the server has sent it, so the handshake starts a round trip sooner.
+// acceptance before the server has sent it, so the handshake starts a round trip sooner.
 type optimisticConn struct {
 	net.Conn
-	// unread is the part of noiseAcceptance that Read has not returned.
-	unread      string
-	isConfirmed bool
+	// unread is the part of acceptance that Read has not returned.
+	acceptance, unread string
+	isConfirmed        bool
 }
 
 func (c *optimisticConn) Read(buffer []byte) (int, error) {
@@ -73,16 +106,16 @@ func (c *optimisticConn) Read(buffer []byte) (int, error) {
 	return c.Conn.Read(buffer)
 }
 
-// readAcceptance fails at the first byte that differs from noiseAcceptance, because a refusal is shorter.
+// readAcceptance fails at the first byte that differs from acceptance, because a refusal is shorter.
 func (c *optimisticConn) readAcceptance() error {
-	var buffer [len(noiseAcceptance)]byte
-	for expected := []byte(noiseAcceptance); len(expected) > 0; {
+	buffer := make([]byte, len(c.acceptance))
+	for expected := []byte(c.acceptance); len(expected) > 0; {
 		count, err := io.ReadAtLeast(c.Conn, buffer[:len(expected)], 1)
 		if err != nil {
 			return err
 		}
 		if !bytes.HasPrefix(expected, buffer[:count]) {
-			return fmt.Errorf("negotiate Noise: received %q, expected %q", buffer[:count], expected)
+			return fmt.Errorf("negotiate security: received %q, expected %q", buffer[:count], expected)
 		}
 		expected = expected[count:]
 	}

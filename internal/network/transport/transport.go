@@ -34,8 +34,10 @@ type Network interface {
 	Close() error
 }
 
-// Hooks are the callbacks of one session. Each may be nil.
+// Hooks are the options and callbacks of one session. Each may be zero.
 type Hooks struct {
+	// RecordCount is about how many records the session will send. It selects the cipher of a new connection.
+	RecordCount int
 	// Admitted is called once, when the limits admit the session. dialing is false if a connection is already open.
 	Admitted func(dialing bool)
 	// HasAddrs selects the peers whose addresses replies may omit, which saves most of the cost of decoding them.

@@ -115,7 +115,7 @@ func (n *Network) Open(ctx context.Context, target peer.AddrInfo, hooks transpor
 			return nil, err
 		}
 	}
-	s.conn, err = n.pool.Acquire(ctx, target, n.policy.resolveAddrs, func(dialing bool) {
+	s.conn, err = n.pool.Acquire(ctx, target, hooks.RecordCount, n.policy.resolveAddrs, func(dialing bool) {
 		s.mayRedial = !dialing
 		hooks.NotifyAdmitted(dialing)
 	})

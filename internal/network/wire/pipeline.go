@@ -184,13 +184,14 @@ func (p *pipeline) appendRecords(chunk []byte, keys [][]byte) []byte {
 		}
 		template, recordCount, lastSent = p.bulkTemplate, recordCount+1, index
 	}
+	// A key of the source shares its memory with a thousand others, which a window must not retain.
 	if p.open.recordCount = recordCount; lastSent == 0 {
 		p.open.lastRecordAfter = p.cursor
 	} else if lastSent > 0 {
-		p.open.lastRecordAfter = keys[lastSent-1]
+		p.open.lastRecordAfter = bytes.Clone(keys[lastSent-1])
 	}
 	if len(keys) > 0 {
-		p.cursor = keys[len(keys)-1]
+		p.cursor = bytes.Clone(keys[len(keys)-1])
 	}
 	return chunk
 }

@@ -71,7 +71,7 @@ func (s *session) runCall(ctx context.Context, operation string, work func() err
 			_ = s.conn.Close() // The pool must not hand it out again.
 			s.releaseConn()
 			s.mayRedial = false
-			s.conn, err = s.network.pool.Acquire(ctx, s.target, s.network.policy.resolveAddrs, func(bool) {})
+			s.conn, err = s.network.pool.Acquire(ctx, s.target, s.hooks.RecordCount, s.network.policy.resolveAddrs, func(bool) {})
 		}
 		if err != nil && ctx.Err() == nil {
 			return fmt.Errorf("%s %s: %w", operation, s.target.ID, err)

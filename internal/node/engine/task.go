@@ -45,8 +45,9 @@ func (e *Engine) classifyError(err error) planner.Result {
 func (e *Engine) visitPeer(ctx context.Context, task *planner.Task, key []byte, audit bool) error {
 	var isQueryOver atomic.Bool
 	session, err := e.config.Network.Open(ctx, task.Peer, transport.Hooks{
-		Admitted: func(dialing bool) { e.applyEvent(func(p *planner.Planner) { p.Admit(task, dialing) }) },
-		HasAddrs: e.answered.contains,
+		RecordCount: task.RecordCount,
+		Admitted:    func(dialing bool) { e.applyEvent(func(p *planner.Planner) { p.Admit(task, dialing) }) },
+		HasAddrs:    e.answered.contains,
 		ObserveWait: func(isWaiting bool) {
 			if !isQueryOver.Load() {
 				e.applyEvent(func(p *planner.Planner) { p.SetThrottled(task, isWaiting) })

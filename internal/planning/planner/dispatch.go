@@ -137,7 +137,7 @@ func (p *Planner) startTask(state *peerState, work scheduler.Work) *Task {
 	if work.Kind != scheduler.Priority {
 		recordCount = max(1, state.newRecords, p.env.backlog.Released().EstimateCount(difference.Missing.Union(difference.Due)))
 	}
-	task.session = p.env.queue.Open(work, recordCount)
+	task.session, task.RecordCount = p.env.queue.Open(work, recordCount), int(recordCount)
 	task.needed = state.listDeliveries(difference)
 	task.chooseTargets(work.Kind == scheduler.Probe)
 	task.addLastRecordTarget()

@@ -26,6 +26,8 @@ type Task struct {
 	QuerySelf bool
 	// NeedsNearSelf asks for Reply.NearSelf.
 	NeedsNearSelf bool
+	// RecordCount estimates the records that the peer needs.
+	RecordCount int
 
 	state   *peerState
 	session *scheduler.Session

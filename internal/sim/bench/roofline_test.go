@@ -126,7 +126,7 @@ var anyKey = keyspace.Prefix{}.FindKey()
 func BenchmarkSend(b *testing.B) {
 	keys := slices.Repeat([][]byte{anyKey}, 300_000)
 	benchmarkChannels(b, time.Minute, "record", len(keys), func(b *testing.B, sender *wire.Network, target peer.AddrInfo) {
-		session, err := sender.Open(b.Context(), target, transport.Hooks{})
+		session, err := sender.Open(b.Context(), target, transport.Hooks{RecordCount: len(keys)})
 		require.NoError(b, err)
 		defer session.Close()
 		require.NoError(b, session.Announce(b.Context(), &repeatingSource{keys}))

@@ -103,7 +103,7 @@ func (h *nodeHost) CountConnections() (current, peak int) {
 	return h.socketCount, h.peakCount
 }
 
-func (h *nodeHost) DialAddr(ctx context.Context, id peer.ID, addr multiaddr.Multiaddr, commit func() bool) (_ network.Conn, err error) {
+func (h *nodeHost) DialAddr(ctx context.Context, id peer.ID, addr multiaddr.Multiaddr, _ int, commit func() bool) (_ network.Conn, err error) {
 	remote := h.shard.ResolveAddrs([]multiaddr.Multiaddr{addr})
 	if remote == nil {
 		return nil, errRefused
