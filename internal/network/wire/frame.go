@@ -31,6 +31,8 @@ const (
 	sha256KeyLength = 2 + sha256.Size
 	// maxRecordSize is the size at which Go peers drop addresses. Rust peers refuse frames of twice this size.
 	maxRecordSize = 8 << 10
+	// maxRepeatedFrames keeps the source of a copy in the processor's first-level cache.
+	maxRepeatedFrames = 64
 )
 
 // isSHA256Key reports whether key is of the one kind that every implementation accepts.
@@ -72,18 +74,24 @@ func newRecordTemplate(provider peer.ID, addrs []multiaddr.Multiaddr, ownAddrs .
 
 // appendRecord appends the frame for key.
 func (t *recordTemplate) appendRecord(buffer, key []byte) []byte {
-	if len(key) == sha256KeyLength {
-		return t.appendFixedRecord(buffer, key)
-	}
 	return append(append(appendHeader(buffer, addProvider, len(key), len(t.trailer)), key...), t.trailer...)
 }
 
-// appendFixedRecord is appendRecord for a key of sha256KeyLength bytes. It is inlined, and makes one call.
-func (t *recordTemplate) appendFixedRecord(buffer, key []byte) []byte {
-	buffer = append(buffer, t.frame...)
-	// A local copy tells the compiler that the arrays do not overlap.
-	copied := [sha256KeyLength]byte(key)
-	*(*[sha256KeyLength]byte)(buffer[len(buffer)-len(t.trailer)-sha256KeyLength:]) = copied
+// appendSHA256Records appends the frames for keys, which all have sha256KeyLength bytes. It repeats the frame in a few large copies, and then fills in the keys.
+func (t *recordTemplate) appendSHA256Records(buffer []byte, keys [][]byte) []byte {
+	start, size := len(buffer), len(keys)*t.recordSize
+	buffer = slices.Grow(buffer, size)[:start+size]
+	frames := buffer[start:]
+	for filled := copy(frames, t.frame); filled < size; {
+		filled += copy(frames[filled:], frames[:min(filled, maxRepeatedFrames*t.recordSize)])
+	}
+	offset := t.recordSize - len(t.trailer) - sha256KeyLength
+	for _, key := range keys {
+		// Arrays of up to 16 bytes are copied without a call.
+		source, target := (*[sha256KeyLength]byte)(key), (*[sha256KeyLength]byte)(frames[offset:])
+		*(*[2]byte)(target[:]), *(*[16]byte)(target[2:]), *(*[16]byte)(target[18:]) = [2]byte(source[:]), [16]byte(source[2:]), [16]byte(source[18:])
+		offset += t.recordSize
+	}
 	return buffer
 }
 

@@ -173,16 +173,22 @@ func (p *pipeline) appendRecords(chunk []byte, keys [][]byte) []byte {
 	if recordCount == 0 {
 		template = p.template
 	}
-	for index, key := range keys {
-		switch {
-		case isSHA256Key(key):
-			chunk = template.appendFixedRecord(chunk, key)
-		case p.admitOtherHash(key):
-			chunk = template.appendRecord(chunk, key)
+	for index := 0; index < len(keys); {
+		runLength := 0
+		for template == p.bulkTemplate && index+runLength < len(keys) && isSHA256Key(keys[index+runLength]) {
+			runLength++
+		}
+		switch key := keys[index]; {
+		case runLength > 0:
+			chunk = template.appendSHA256Records(chunk, keys[index:index+runLength])
+		case isSHA256Key(key) || p.admitOtherHash(key):
+			chunk, runLength = template.appendRecord(chunk, key), 1
 		default:
+			index++
 			continue
 		}
-		template, recordCount, lastSent = p.bulkTemplate, recordCount+1, index
+		index += runLength
+		template, recordCount, lastSent = p.bulkTemplate, recordCount+runLength, index-1
 	}
 	// A key of the source shares its memory with a thousand others, which a window must not retain.
 	if p.open.recordCount = recordCount; lastSent == 0 {

@@ -79,6 +79,16 @@ func TestRecordMatchesTheReferenceEncoding(t *testing.T) {
 	}
 }
 
+func TestRepeatedRecordsMatchSingleRecords(t *testing.T) {
+	provider := makePeerEntry(selfIndex, 1)
+	template := newRecordTemplate(peer.ID(provider.Id), provider.Addresses())
+	keys, expected := newSource(3*maxRepeatedFrames+1).keys, []byte("prefix")
+	for count, key := range keys {
+		require.Equal(t, expected, template.appendSHA256Records([]byte("prefix"), keys[:count]))
+		expected = template.appendRecord(expected, key)
+	}
+}
+
 func FuzzReadFrame(f *testing.F) {
 	f.Add(encodeFrame(&pb.Message{Type: findNode, CloserPeers: []*pb.Message_Peer{makePeerEntry(1, 2)}}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
