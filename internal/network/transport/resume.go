@@ -7,6 +7,12 @@ type RedialObserver interface {
 	RecordRedial()
 }
 
+// ReorderableSource is a KeySource that is cheaper to read in an order of its own.
+type ReorderableSource interface {
+	// AllowAnyOrder permits that order from the next key on. The keys that follow a key stay the same after a rewind.
+	AllowAnyOrder()
+}
+
 // ResumableSource is a KeySource for a transfer that may span several connections.
 // It reports a read error as ErrLocal.
 type ResumableSource struct {

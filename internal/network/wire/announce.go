@@ -23,13 +23,19 @@ const maxBatchIdleTime = batch.IdleTimeout / 4
 
 var errNoAddress = fmt.Errorf("%w: the node has no address to announce", transport.ErrLocal)
 
-func (s *session) Announce(ctx context.Context, source transport.KeySource) error {
-	return s.runTransfer(ctx, source, func(template *recordTemplate, source *transport.ResumableSource) error {
-		if s.CanRenew() {
+func (s *session) Announce(ctx context.Context, keys transport.KeySource) error {
+	// The batch protocol needs keyspace order, so a transfer does not change to it after a redial.
+	isStock := false
+	return s.runTransfer(ctx, keys, func(template *recordTemplate, source *transport.ResumableSource) error {
+		if s.CanRenew() && !isStock {
 			err := s.runBatchClient(template, func(client *batch.Client) error { return client.Announce(ctx, source) })
 			if !s.profile.refusesBatch {
 				return err
 			}
+		}
+		isStock = true
+		if reorderable, isReorderable := keys.(transport.ReorderableSource); isReorderable {
+			reorderable.AllowAnyOrder()
 		}
 		return (&transfer{session: s, template: template, source: source}).sendAll()
 	})

@@ -31,6 +31,11 @@ type keySource struct {
 	upTo       ledger.Sequence // the highest UpTo of selections
 	turnKeys   int             // how many more keys may be read without a new turn
 	keys       [][]byte
+	// turnCount counts the turns of the current ReadKeys.
+	turnCount int
+	order     *readOrder
+	// mayReorder reports whether the next keys may be out of keyspace order. If it is nil, they may not.
+	mayReorder func() bool
 }
 
 func (e *Engine) newKeySource(selections []ledger.Selection) *keySource {
@@ -38,6 +43,7 @@ func (e *Engine) newKeySource(selections []ledger.Selection) *keySource {
 	for _, selection := range selections {
 		source.after, source.upTo = min(source.after, selection.After), max(source.upTo, selection.UpTo)
 	}
+	source.order = newReadOrder(source.positions)
 	return source
 }
 
@@ -47,38 +53,100 @@ func (s *keySource) ReadKeys(after []byte, limit int) ([][]byte, error) {
 		s.engine.config.Scheduler.Yield(priority.Transfer)
 		s.turnKeys = minTurnKeys
 	}
-	var start keyspace.Position
+	s.keys, s.turnCount = s.keys[:0], 1
+	index := 0
 	if after != nil {
-		start = keyspace.Locate(after)
+		start := keyspace.Locate(after)
+		if index = s.order.findSegment(start); index < 0 {
+			return nil, fmt.Errorf("read after key %x, which the source has not returned", after)
+		}
+		if err := s.scanRange(keyspace.Range{First: start, Last: s.order.segments[index].Last}, after, limit); err != nil {
+			return nil, err
+		}
+		index++
 	}
-	s.keys = s.keys[:0]
-	last := s.positions.Bounds().Range().Last
-	turnCount := 1
-	yield := func() {
-		turnCount++
-		s.engine.config.Scheduler.Yield(priority.Transfer)
+	for ; s.needsKeys(limit); index++ {
+		keyRange, isFound, err := s.getNextRange(index)
+		if isFound {
+			err = s.scanRange(keyRange, nil, limit)
+		}
+		if err != nil {
+			return nil, err
+		} else if !isFound {
+			break
+		}
+		// The range may have extended the previous segment.
+		index = min(index, len(s.order.segments)-1)
 	}
-	needsKeys := func() bool { return len(s.keys) == 0 || len(s.keys) < limit && turnCount < maxReadTurns }
-	for from, more := s.positions.FindNext(start); more && needsKeys(); {
+	s.turnKeys -= len(s.keys)
+	return s.keys, nil
+}
+
+// getNextRange returns the segment at index, or else extends the order.
+func (s *keySource) getNextRange(index int) (keyRange keyspace.Range, isFound bool, err error) {
+	switch {
+	case index < len(s.order.segments):
+		return s.order.segments[index], true, nil
+	case s.mayReorder != nil && s.mayReorder():
+		keyRange, isFound, err = s.order.chooseBatch(s)
+	default:
+		// A source that may be reordered later commits to one batch at a time.
+		if keyRange, isFound = s.order.findGap(0); isFound && s.mayReorder != nil {
+			keyRange.Last, err = s.loadBatch(keyRange)
+		}
+	}
+	if isFound = isFound && err == nil; isFound {
+		s.order.addSegment(keyRange)
+	}
+	return keyRange, isFound, err
+}
+
+func (s *keySource) needsKeys(limit int) bool {
+	return len(s.keys) == 0 || len(s.keys) < limit && s.turnCount < maxReadTurns
+}
+
+func (s *keySource) yieldTurn() {
+	s.turnCount++
+	s.engine.config.Scheduler.Yield(priority.Transfer)
+}
+
+func (s *keySource) scanBatches(keyRange keyspace.Range, visit func(keystore.Batch) bool) error {
+	return s.engine.config.Keys.ScanUpTo(keyRange, keystore.Sequence(s.after), keystore.Sequence(s.upTo), s.yieldTurn, visit)
+}
+
+// scanRange collects the selected keys of keyRange for as long as needsKeys is true. At the first position it takes only those that follow after.
+func (s *keySource) scanRange(keyRange keyspace.Range, after []byte, limit int) error {
+	for from, more := s.positions.FindNext(keyRange.First); more && from <= keyRange.Last && s.needsKeys(limit); {
 		more = false
-		keyRange := keyspace.Range{First: from, Last: last}
-		err := s.engine.config.Keys.ScanUpTo(keyRange, keystore.Sequence(s.after), keystore.Sequence(s.upTo), yield, func(page keystore.Batch) bool {
+		err := s.scanBatches(keyspace.Range{First: from, Last: keyRange.Last}, func(page keystore.Batch) bool {
 			s.collectKeys(page, sort.Search(page.Len(), func(index int) bool {
-				return page.Position(index) > start || bytes.Compare(page.Key(index), after) > 0
+				return page.Position(index) > keyRange.First || bytes.Compare(page.Key(index), after) > 0
 			}), limit)
 			if end := page.Position(page.Len() - 1); !s.positions.Contains(end) {
 				// The page ends in a gap of the selections: seek past it.
 				from, more = s.positions.FindNext(end)
 				return false
 			}
-			return needsKeys()
+			return s.needsKeys(limit)
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	s.turnKeys -= len(s.keys)
-	return s.keys, nil
+	return nil
+}
+
+func (s *keySource) findCached(keyRange keyspace.Range) (keyspace.Range, bool) {
+	return s.engine.config.Keys.FindCachedRange(keyRange, keystore.Sequence(s.after), keystore.Sequence(s.upTo))
+}
+
+func (s *keySource) loadBatch(keyRange keyspace.Range) (keyspace.Position, error) {
+	last := keyRange.Last
+	err := s.scanBatches(keyRange, func(page keystore.Batch) bool {
+		last = page.Position(page.Len() - 1)
+		return false
+	})
+	return last, err
 }
 
 // collectKeys appends the selected keys of page from index on, until there are limit.

@@ -10,6 +10,7 @@ type KeyReader interface {
 	Get(key []byte) (sequence keystore.Sequence, isSaved bool, err error)
 	First(keyRange keyspace.Range, after keystore.Sequence, accept func(keyspace.Position, keystore.Sequence) bool) ([]byte, error)
 	ScanUpTo(keyRange keyspace.Range, after, upTo keystore.Sequence, yield func(), visit func(keystore.Batch) bool) error
+	FindCachedRange(keyRange keyspace.Range, after, upTo keystore.Sequence) (keyspace.Range, bool)
 	Snapshot() (*keystore.Snapshot, error)
 	CountRemovedKeys() uint64
 }

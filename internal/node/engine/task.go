@@ -76,7 +76,7 @@ func (e *Engine) visitPeer(ctx context.Context, task *planner.Task, key []byte, 
 	}
 	for hasChunk && err == nil {
 		var progress scheduler.Progress
-		progress, err = e.sendChunk(ctx, session, chunk)
+		progress, err = e.sendChunk(ctx, session, chunk, task.RecordCount)
 		e.applyEvent(func(p *planner.Planner) {
 			checkTargets = p.PlanRedialCheck(task, progress)
 			p.SetLastRecord(task, progress)

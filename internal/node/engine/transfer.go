@@ -11,14 +11,22 @@ import (
 	"github.com/keysweep/keysweep/internal/planning/scheduler"
 )
 
+const (
+	// minReorderedRecords is the size of a visit below which all transfers in progress fit the keystore's cache.
+	minReorderedRecords = 16 << 10
+	// firstFlightKeys is credited to the pace of a transfer, whose first round trips carry few records.
+	firstFlightKeys = 4 << 10
+)
+
 // sendChunk sends chunk until it ends or reaches a limit, and returns what the peer acknowledged, also after an error.
-func (e *Engine) sendChunk(ctx context.Context, session transport.Session, chunk scheduler.Chunk) (scheduler.Progress, error) {
+// visitRecordCount estimates the records of the whole visit.
+func (e *Engine) sendChunk(ctx context.Context, session transport.Session, chunk scheduler.Chunk, visitRecordCount int) (progress scheduler.Progress, err error) {
 	e.storeAddrsDigest()
-	deliver := e.announceChunk
 	if chunk.MayRenew && session.CanRenew() {
-		deliver = e.renewChunk
+		progress, err = e.renewChunk(ctx, session, chunk)
+	} else {
+		progress, err = e.announceChunk(ctx, session, chunk, visitRecordCount)
 	}
-	progress, err := deliver(ctx, session, chunk)
 	pruner, isPruner := session.(transport.Pruner)
 	// After an error the session may have no connection.
 	progress.CanPrune = err == nil && isPruner && session.CanRenew()
@@ -31,10 +39,19 @@ func (e *Engine) sendChunk(ctx context.Context, session transport.Session, chunk
 }
 
 // announceChunk sends a record for each key of chunk, up to its limits.
-func (e *Engine) announceChunk(ctx context.Context, session transport.Session, chunk scheduler.Chunk) (scheduler.Progress, error) {
-	source := &chunkSource{engine: e, keys: e.newKeySource(chunk.Selections), keyLimit: int(chunk.KeyLimit), deadline: time.Now().Add(chunk.TimeLimit)}
+func (e *Engine) announceChunk(ctx context.Context, session transport.Session, chunk scheduler.Chunk, visitRecordCount int) (scheduler.Progress, error) {
+	selected, startedAt := e.newKeySource(chunk.Selections), time.Now()
+	source := &chunkSource{engine: e, keys: selected, keyLimit: int(chunk.KeyLimit), deadline: startedAt.Add(chunk.TimeLimit)}
+	// The planner finds the last new record of a renewal by its position.
+	isReorderable := len(chunk.Changes) == 0 && visitRecordCount >= minReorderedRecords && (source.keyLimit == 0 || source.keyLimit >= visitRecordCount)
 	if chunk.KeyPositions != nil {
 		source.keys = positionSource{e.config.Keys, chunk.KeyPositions}
+	} else if isReorderable {
+		// A reordered chunk that ends early leaves a fragmented ledger, so the transfer must be on course for its deadline.
+		selected.mayReorder = func() bool {
+			expectedCount := float64(visitRecordCount) * time.Since(startedAt).Seconds() / chunk.TimeLimit.Seconds()
+			return source.allowsAnyOrder && float64(source.readCount+firstFlightKeys) >= expectedCount
+		}
 	}
 	err := session.Announce(ctx, source)
 	progress := scheduler.Progress{RecordCount: source.recordCount, HasRedialed: source.hasRedialed, RedialedAfter: source.redialedAfter}
@@ -48,11 +65,17 @@ func (e *Engine) announceChunk(ctx context.Context, session transport.Session, c
 	case err == nil && !source.isCut:
 		progress.Positions = chunk.Positions
 	case source.lastAcknowledged == nil:
-	case err == nil:
-		progress.Positions = chunk.Positions.Intersect(keyspace.Range{Last: keyspace.Locate(source.lastAcknowledged)}.Set())
 	default:
-		// Further keys may share the position of the last acknowledged one.
-		progress.Positions = chunk.Positions.Subtract(keyspace.Range{First: keyspace.Locate(source.lastAcknowledged), Last: math.MaxUint32}.Set())
+		last := keyspace.Locate(source.lastAcknowledged)
+		unsent := keyspace.Range{First: last, Last: math.MaxUint32}.Set()
+		if source.keys == selected {
+			unsent = selected.order.selectUnread(last)
+		}
+		// After an error, further keys may share the position of the last acknowledged one.
+		if err == nil {
+			unsent = unsent.Subtract(keyspace.Range{First: last, Last: last}.Set())
+		}
+		progress.Positions = chunk.Positions.Subtract(unsent)
 	}
 	return progress, err
 }
@@ -80,6 +103,7 @@ type chunkSource struct {
 	keyLimit int
 	deadline time.Time
 
+	allowsAnyOrder bool
 	// lastRead is the last key returned, and readCount the number of keys up to it.
 	lastRead  []byte
 	readCount int
@@ -91,6 +115,9 @@ type chunkSource struct {
 	hasRedialed   bool
 	redialedAfter *keyspace.Position
 }
+
+// AllowAnyOrder implements transport.ReorderableSource.
+func (s *chunkSource) AllowAnyOrder() { s.allowsAnyOrder = true }
 
 // RecordRedial implements transport.RedialObserver.
 func (s *chunkSource) RecordRedial() {

@@ -75,7 +75,7 @@ func TestChunkEndsAtItsLimitAndProgressNeverOverstates(t *testing.T) {
 		for _, rewinds := range []bool{false, true} {
 			chunk, session := newChunk(selection), &recordingSession{maxKeyCount: test.maxKeyCount, rewinds: rewinds}
 			chunk.KeyLimit, chunk.TimeLimit = test.keyLimit, test.timeLimit
-			progress, err := (&Engine{config: Config{Keys: store, Network: addresslessNetwork{}}}).sendChunk(t.Context(), session, chunk)
+			progress, err := (&Engine{config: Config{Keys: store, Network: addresslessNetwork{}}}).sendChunk(t.Context(), session, chunk, 0)
 			require.Equal(t, test.maxKeyCount < len(allKeys), errors.Is(err, errStreamReset), name)
 			require.ElementsMatch(t, allKeys[:test.expectedSent], session.keys, name)
 			require.Equal(t, test.expectedSent, progress.RecordCount, name)
@@ -109,12 +109,12 @@ func TestChunkNeverEndsInsideAPosition(t *testing.T) {
 	for _, chunk := range []scheduler.Chunk{rangeChunk, laneChunk} {
 		chunk.KeyLimit = 1
 		session := &recordingSession{maxKeyCount: math.MaxInt}
-		progress, err := engine.sendChunk(t.Context(), session, chunk)
+		progress, err := engine.sendChunk(t.Context(), session, chunk, 0)
 		require.NoError(t, err)
 		require.ElementsMatch(t, keys, session.keys)
 		require.True(t, progress.Positions.Contains(position))
 
-		progress, err = engine.sendChunk(t.Context(), &recordingSession{maxKeyCount: 1}, chunk)
+		progress, err = engine.sendChunk(t.Context(), &recordingSession{maxKeyCount: 1}, chunk, 0)
 		require.ErrorIs(t, err, errStreamReset)
 		require.False(t, progress.Positions.Contains(position))
 	}
