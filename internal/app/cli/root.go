@@ -13,12 +13,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/keysweep/keysweep/internal/app/memlimit"
 	"github.com/keysweep/keysweep/internal/cluster/rpc"
 )
 
 // Main runs the program with the given arguments, on the process's standard
 // streams, and returns its exit code. Data directories are opened in fs, and connections to other members with dialMember.
 func Main(args []string, fs vfs.FS, dialMember rpc.DialFunc) int {
+	memlimit.Start()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // A second signal terminates the process.

@@ -1,0 +1,46 @@
+// Package memlimit keeps the garbage of the keysweep program within its memory budget.
+package memlimit
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+)
+
+const (
+	// runtimeBudget is 1 GiB less what the runtime does not manage: the executable, and the keystore's filters and Pebble's memory.
+	runtimeBudget = 784 << 20
+	// minGarbageDivisor lets garbage reach this fraction of the live heap whatever the budget.
+	// With a fixed limit, a larger heap would be collected continuously.
+	minGarbageDivisor = 3
+)
+
+// Start sets the runtime's soft memory limit, and adjusts it after each collection for the life of the process.
+// It does nothing if GOGC or GOMEMLIMIT is set.
+func Start() {
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		adjustAfterCollections(runtimeBudget, func(limit int64) { debug.SetMemoryLimit(limit) })
+	}
+}
+
+func adjustAfterCollections(budget int64, setLimit func(int64)) {
+	setLimit(max(budget, computeMinLimit()))
+	// A pointer keeps the object out of the allocator's shared blocks, whose cleanups may never run.
+	runtime.AddCleanup(new(*byte), func(struct{}) { adjustAfterCollections(budget, setLimit) }, struct{}{})
+}
+
+// computeMinLimit returns the lowest limit that leaves the collector its minimum of garbage.
+func computeMinLimit() int64 {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"},
+		{Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(samples)
+	getBytes := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
+	live, overhead := getBytes(0), getBytes(1)-getBytes(2)-getBytes(3)-getBytes(4)
+	return live + live/minGarbageDivisor + overhead
+}
