@@ -18,6 +18,25 @@ there. Rust keeps them per record.
 
 The other records carry the shortest HTTP address, or else the shortest of the most public kind, so a wrong guess about a peer still leaves a working record.
 
+## A gateway's record
+
+A gateway's name makes that record 111 bytes. The node's own IPv4 address makes it 91, which is 22% more keys on a link.
+
+| The other records carry | Bytes | Verdict |
+|---|---|---|
+| The gateway's address | 111 | Kept where the next row does not apply |
+| The node's shortest address that is within the peers' scopes | 91 | Chosen. Identify has given the server that address, so its state is the same as before |
+| The gateway as `/https` | 109 | It is the alias of identify, and would live 15 minutes |
+| The gateway's IP address | 95 | The certificate is for the name |
+| A 2-byte placeholder | 85 | JS and unfiltered Go servers show it to clients |
+
+Identify replaces the addresses at a JS server, and the short records no longer restore the gateway's. So the node's address is used only if identify names the gateway too,
+which excludes plain HTTP and a library's host. An unknown server must now return the gateway's address itself to pass the test below: one that adds the addresses of identify to each record would have passed.
+
+Real kad-dht, Kubo 0.43 and js-libp2p servers took 20,000 records at 91.1 bytes each, and returned the gateway's address for all 200 keys that were asked (`TestServersReturnTLSGatewayForRecordsWithOwnAddress`).
+Behind 9 Kubo servers, of which one restarted before every second client, 40 of 40 fresh Kubo clients fetched within 5 s with either record, in one run each. 16 used Bitswap before, and 9 after.
+No js-libp2p client and no old Kubo server was run. A client sees only the servers' replies, and an old server ignores a record's addresses.
+
 ## Which peers
 
 Kubo and js-libp2p are recognized by their agent version. Old Kubo versions ignore a record's addresses and could not pass a test.
