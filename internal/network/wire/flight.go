@@ -5,12 +5,13 @@ import (
 	"time"
 )
 
-// The muxer may buffer a whole flight, so all flights together stay within evenFlightBytes plus demandedFlightBytes.
+// All flights together stay within evenFlightBytes plus demandedFlightBytes. They are on the link, at the peers and in
+// the kernel's buffers, and the muxer holds only what exceeds those. The demand follows the acknowledged rate, so it is low on a slow link.
 const (
 	// evenFlightBytes is divided evenly, so that a transfer can show a higher rate than it has had.
 	evenFlightBytes = 64 << 20
-	// demandedFlightBytes is divided by demand.
-	demandedFlightBytes = 192 << 20
+	// demandedFlightBytes is divided by demand. It meets that of 16 million records a second at an RTT of 120 ms.
+	demandedFlightBytes = 448 << 20
 	// maxFlightBytes stays below the 4 MiB of unread data at which a JS peer aborts a stream.
 	maxFlightBytes = 3 << 20
 	// flightGain is a flight's demand over the bytes that its peer acknowledges in one RTT.

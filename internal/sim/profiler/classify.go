@@ -25,7 +25,7 @@ var components = []category{
 	{"filters", []string{"keystore/filter.", "keystore/fingerprint."}},
 	{"commits and flushes", []string{"internal/storage/", "cockroachdb/pebble"}},
 	{"API", []string{"net/http.", "internal/app/"}},
-	{"dials and handshakes", []string{"network/connpool.(*Pool)", "network/nodehost.", "noisedial.(*Transport)", "/identify.", "/upgrader.", "/swarm.(*Conn).start"}},
+	{"dials and handshakes", []string{"network/connpool.(*Pool)", "nodehost.(*nodeHost)", "nodehost.(*gate)", "noisedial.(*Transport)", "/identify.", "/upgrader.", "/swarm.(*Conn).start"}},
 	{"encode, encrypt and write", []string{"wire.(*pipeline).writeChunk", "network/batch.", ".(*Session).send"}},
 	{"queries and replies", []string{"network/wire.", "yamux", "quic-go", "node/engine."}},
 	{"Go scheduler", []string{"runtime.mcall", "runtime.schedule", "node/priority."}},
