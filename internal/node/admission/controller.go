@@ -221,7 +221,7 @@ func (m *Member) GetStatus() Status {
 	keyCount, isKnown := load.EstimateCapacity()
 	status := Status{-1, load.KeyCount > keyCount, load.IsBehind(), m.controller.policy.GetRefusal(load, time.Now())}
 	if isKnown {
-		keyCount = load.PredictAdmittedCapacity()
+		keyCount, _ = load.ComputeAdmittedCapacity()
 		status.CapacityKeys = max(0, m.load.KeyCount+(keyCount-load.KeyCount)/int64(max(1, len(m.controller.members))))
 		if m.config.MaxRecordsPerPeer > 0 {
 			status.CapacityKeys = min(status.CapacityKeys, m.countAllowedKeys())

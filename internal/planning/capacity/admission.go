@@ -60,17 +60,6 @@ func (l Load) ComputeAdmittedCapacity() (int64, Resource) {
 	return limit, resource
 }
 
-// PredictAdmittedCapacity returns the limit of ComputeAdmittedCapacity that the node is expected to have once it knows the turnover.
-// Until then it admits more, because the network may be calm.
-func (l Load) PredictAdmittedCapacity() int64 {
-	limit, _ := l.ComputeAdmittedCapacity()
-	if l.IsTurnoverUnknown {
-		l.SteadyTurnover = l.getReferenceTurnover()
-	}
-	predicted, _ := l.ComputeAdmittedCapacity()
-	return min(limit, max(predicted, l.KeyCount))
-}
-
 // AddKeys returns l with keyCount more keys, none of which is announced.
 func (l Load) AddKeys(keyCount int64) Load {
 	l.KeyCount += keyCount

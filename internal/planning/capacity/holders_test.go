@@ -74,18 +74,18 @@ func TestPolicyReducesHoldersOnlyWithVisitsForTheProbes(t *testing.T) {
 	}
 }
 
-func TestPredictedCapacityAssumesTheReferenceChurnUntilItIsMeasured(t *testing.T) {
+func TestSaturatedNodeAssumesTheReferenceChurnUntilItIsMeasured(t *testing.T) {
 	measured := newGigabitModel(interval)
 	measured.AllowsReducedHolders = false
+	expected, _ := measured.ComputeCapacity()
 	started := measured
 	started.Turnover, started.SteadyTurnover, started.IsTurnoverUnknown = 0, 0, true
-	expected, _ := measured.ComputeCapacity()
-	require.Equal(t, expected, capacity.Load{Model: started}.PredictAdmittedCapacity())
+	idleLimit, _ := started.ComputeCapacity()
+	require.Greater(t, idleLimit, expected*12/10, "the network may be calm")
 
-	// The keys would take under half of the link in a calm network.
-	load := capacity.Load{Model: started, KeyCount: expected * 11 / 10}
-	require.Nil(t, load.CheckCapacity(1, 0))
-	require.Equal(t, load.KeyCount, load.PredictAdmittedCapacity())
+	started.Link = newLimit(1.3e6, 1.37e6)
+	saturatedLimit, _ := started.ComputeCapacity()
+	require.Equal(t, expected, saturatedLimit)
 }
 
 func TestNodeIsBehindIfManyNewKeysNeedAQuarterOfAnHour(t *testing.T) {

@@ -131,11 +131,15 @@ func (m Model) ComputeKeyRate(turnover float64) float64 {
 // It is never under minUtilization by the most favourable estimates: the gross rate and SteadyTurnover.
 func (m Model) ComputeCapacity() (int64, Resource) {
 	rate, resource := m.findBottleneck()
-	unreduced, referenceTurnover := m.withoutReduction(), m.getReferenceTurnover()
+	unreduced, referenceTurnover, lowestTurnover := m.withoutReduction(), m.getReferenceTurnover(), m.SteadyTurnover
+	if m.IsTurnoverUnknown && m.Link.IsLimit {
+		// A node that is near its capacity so early has a backlog of many graces, so it is overloaded at any turnover.
+		lowestTurnover = referenceTurnover
+	}
 	keyCount := max(
 		rate.Net*m.deductBurstReserve(maxUtilization)/unreduced.ComputeKeyRate(max(m.Turnover, referenceTurnover)),
 		m.computeReducedCapacity(),
-		rate.Gross*minUtilization/unreduced.ComputeKeyRate(m.SteadyTurnover))
+		rate.Gross*minUtilization/unreduced.ComputeKeyRate(lowestTurnover))
 	// Where newcomers are rare, each may take longer.
 	if fillCapacity := float64(m.FillCapacity) * max(1, referenceTurnover/(2*m.SteadyTurnover)); m.FillCapacity > 0 && fillCapacity < keyCount {
 		keyCount, resource = fillCapacity, PeerSpeed
