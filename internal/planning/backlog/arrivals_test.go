@@ -12,7 +12,7 @@ import (
 
 func TestCountAddedAfterStaysAnUpperBoundAfterARestart(t *testing.T) {
 	const commitCount = 1000
-	before, after := backlog.New(), backlog.New()
+	before, after := backlog.New(keyspace.Prefix{}), backlog.New(keyspace.Prefix{})
 	var updates []backlog.Prefix16Update
 	for sequence := ledger.Sequence(1); sequence <= commitCount; sequence++ {
 		updates = append(updates, backlog.Prefix16Update{Prefix16: keyspace.Prefix16(sequence), Count: 1, Latest: sequence})

@@ -29,8 +29,14 @@ type Backlog struct {
 	segments []segment
 }
 
-// New returns a backlog without keys.
-func New() *Backlog { return &Backlog{segments: []segment{{}}} }
+// New returns a backlog without keys. scope has at most 16 bits, and contains every key.
+func New(scope keyspace.Prefix) *Backlog {
+	b := &Backlog{segments: []segment{{}}}
+	for _, index := range []*KeyIndex{&b.saved, &b.released, &b.held, &b.nextEstablished, &b.established} {
+		*index = newKeyIndex(scope)
+	}
+	return b
+}
 
 // Sequence returns the latest commit.
 func (b *Backlog) Sequence() ledger.Sequence { return b.sequence }
@@ -52,8 +58,9 @@ func (b *Backlog) Established() *KeyIndex { return &b.established }
 
 // Establish makes the keys that were released at its previous call the established ones.
 func (b *Backlog) Establish() {
-	b.established = b.nextEstablished
-	b.nextEstablished = b.released
+	b.established, b.nextEstablished = b.nextEstablished, b.established
+	copy(b.nextEstablished.latest, b.released.latest)
+	copy(b.nextEstablished.counts, b.released.counts)
 }
 
 // Update applies the changes of the commits up to sequence. Added keys are held.

@@ -28,7 +28,7 @@ type fixture struct {
 	now      clock.Instant
 }
 
-func newFixture() *fixture { return &fixture{Backlog: backlog.New(), now: 1} }
+func newFixture() *fixture { return &fixture{Backlog: backlog.New(keyspace.Prefix{}), now: 1} }
 
 // summarize returns the updates for the 16-bit prefixes of changed.
 func (f *fixture) summarize(changed []savedKey) (updates []backlog.Prefix16Update) {
@@ -58,7 +58,7 @@ func (f *fixture) commit(removeCount int, positions ...keyspace.Position) {
 }
 
 func (f *fixture) restart(checkpoint backlog.Checkpoint) {
-	f.Backlog = backlog.New()
+	f.Backlog = backlog.New(keyspace.Prefix{})
 	f.Update(f.sequence, f.summarize(f.keys), f.now)
 	f.Restore(checkpoint, f.now)
 }
@@ -218,7 +218,7 @@ func TestKeyIndexAgreesWithTheKeys(t *testing.T) {
 
 func TestCountAddedAfterIsACloseUpperBound(t *testing.T) {
 	const commitCount = 20_000
-	b := backlog.New()
+	b := backlog.New(keyspace.Prefix{})
 	for sequence := ledger.Sequence(1); sequence <= commitCount; sequence++ {
 		b.Update(sequence, []backlog.Prefix16Update{{Count: 3 * int64(sequence), Latest: sequence}}, 1)
 	}

@@ -17,20 +17,47 @@ type Prefix16Update struct {
 	AddedCount int64
 }
 
-// KeyIndex is a binary tree of 16-bit prefix summaries. Node 1 is the root, and node n has the children 2n and 2n+1.
+// KeyIndex is a binary tree of the 16-bit prefix summaries in a scope. Node 1 is the root, and node n has the children 2n and 2n+1.
+// Node 0 stays empty, and stands for every prefix outside the scope.
 type KeyIndex struct {
+	scope keyspace.Prefix
+	// first is the first 16-bit prefix of scope, and leafCount their number.
+	first, leafCount int
 	// latest is the highest sequence below a node, or 0 if it has no keys.
-	latest [2 * keyspace.Prefix16Count]ledger.Sequence
-	counts [2 * keyspace.Prefix16Count]int64
+	latest []ledger.Sequence
+	counts []int64
+}
+
+func newKeyIndex(scope keyspace.Prefix) KeyIndex {
+	leafCount := keyspace.Prefix16Count >> scope.Length
+	return KeyIndex{scope, int(scope.Start.Prefix16()), leafCount, make([]ledger.Sequence, 2*leafCount), make([]int64, 2*leafCount)}
+}
+
+func (k *KeyIndex) findLeaf(prefix16 keyspace.Prefix16) int {
+	if offset := int(prefix16) - k.first; 0 <= offset && offset < k.leafCount {
+		return k.leafCount + offset
+	}
+	return 0
+}
+
+// descendToRoot returns the subtree of set at the depth of the scope.
+func (k *KeyIndex) descendToRoot(set keyspace.Set) keyspace.Set {
+	for depth := range k.scope.Length {
+		set = set.Split(depth)[k.scope.Start<<depth>>(keyspace.PositionBits-1)]
+	}
+	return set
 }
 
 // update sets a leaf and ancestorCount of its ancestors. The next update must cover the others.
 func (k *KeyIndex) update(update Prefix16Update, ancestorCount int) {
-	node := keyspace.Prefix16Count + int(update.Prefix16)
+	node := k.findLeaf(update.Prefix16)
+	if node == 0 {
+		return
+	}
 	if k.latest[node], k.counts[node] = update.Latest, update.Count; update.Count == 0 {
 		k.latest[node] = 0
 	}
-	for range ancestorCount {
+	for range min(ancestorCount, keyspace.Prefix16Bits-int(k.scope.Length)) {
 		node /= 2
 		k.latest[node] = max(k.latest[2*node], k.latest[2*node+1])
 		k.counts[node] = k.counts[2*node] + k.counts[2*node+1]
@@ -42,37 +69,35 @@ func (k *KeyIndex) GetTotal() int64 { return k.counts[1] }
 
 // GetLatest returns the highest sequence of the keys in 16-bit prefix, or 0.
 func (k *KeyIndex) GetLatest(prefix16 keyspace.Prefix16) ledger.Sequence {
-	return k.latest[keyspace.Prefix16Count+int(prefix16)]
+	return k.latest[k.findLeaf(prefix16)]
 }
 
 // GetCount returns the number of keys in 16-bit prefix.
-func (k *KeyIndex) GetCount(prefix16 keyspace.Prefix16) int64 {
-	return k.counts[keyspace.Prefix16Count+int(prefix16)]
-}
+func (k *KeyIndex) GetCount(prefix16 keyspace.Prefix16) int64 { return k.counts[k.findLeaf(prefix16)] }
 
 // findNext returns the first 16-bit prefix at or after first that has keys, or keyspace.Prefix16Count.
 func (k *KeyIndex) findNext(first int) int {
-	if first == keyspace.Prefix16Count {
-		return first
+	if first >= k.first+k.leafCount {
+		return keyspace.Prefix16Count
 	}
-	node := keyspace.Prefix16Count + first
+	node := k.leafCount + max(0, first-k.first)
 	for k.counts[node] == 0 {
 		// The largest subtree that starts after node. The root stands for the end.
 		if node = (node + 1) >> bits.TrailingZeros(uint(node+1)); node == 1 {
 			return keyspace.Prefix16Count
 		}
 	}
-	for node < keyspace.Prefix16Count {
+	for node < k.leafCount {
 		if node *= 2; k.counts[node] == 0 {
 			node++
 		}
 	}
-	return node - keyspace.Prefix16Count
+	return node - k.leafCount + k.first
 }
 
 // MayHaveKeys reports whether set overlaps a 16-bit prefix that has a key with a sequence above after.
 func (k *KeyIndex) MayHaveKeys(set keyspace.Set, after ledger.Sequence) bool {
-	_, found := k.findPrefix16(1, 0, set, after, 0)
+	_, found := k.findPrefix16(1, k.scope.Length, k.descendToRoot(set), after, 0)
 	return found
 }
 
@@ -80,7 +105,7 @@ func (k *KeyIndex) MayHaveKeys(set keyspace.Set, after ledger.Sequence) bool {
 // those that satisfy MayHaveKeys. With a random near, an isolated key is as
 // likely to be chosen as a dense cluster beside it.
 func (k *KeyIndex) FindPosition(set keyspace.Set, after ledger.Sequence, near keyspace.Position) (keyspace.Position, bool) {
-	prefix16, found := k.findPrefix16(1, 0, set, after, near.Prefix16())
+	prefix16, found := k.findPrefix16(1, k.scope.Length, k.descendToRoot(set), after, near.Prefix16())
 	if !found {
 		return 0, false
 	}
@@ -96,7 +121,7 @@ func (k *KeyIndex) findPrefix16(node int, depth uint8, set keyspace.Set, after l
 		return 0, false
 	}
 	if depth == keyspace.Prefix16Bits {
-		return keyspace.Prefix16(node - keyspace.Prefix16Count), true
+		return keyspace.Prefix16(node - k.leafCount + k.first), true
 	}
 	halves, bit := set.Split(depth), int(near<<depth>>(keyspace.Prefix16Bits-1))
 	if prefix16, found := k.findPrefix16(2*node+bit, depth+1, halves[bit], after, near); found {
@@ -106,7 +131,9 @@ func (k *KeyIndex) findPrefix16(node int, depth uint8, set keyspace.Set, after l
 }
 
 // EstimateCount returns the number of keys in set, taking them to be uniform inside a 16-bit prefix.
-func (k *KeyIndex) EstimateCount(set keyspace.Set) float64 { return k.sumCounts(1, 0, set) }
+func (k *KeyIndex) EstimateCount(set keyspace.Set) float64 {
+	return k.sumCounts(1, k.scope.Length, k.descendToRoot(set))
+}
 
 func (k *KeyIndex) sumCounts(node int, depth uint8, set keyspace.Set) float64 {
 	if set.IsEmpty() || set.IsFull() || k.counts[node] == 0 || depth == keyspace.Prefix16Bits {
@@ -118,8 +145,11 @@ func (k *KeyIndex) sumCounts(node int, depth uint8, set keyspace.Set) float64 {
 
 // EstimatePrefixCount is EstimateCount for a prefix, in constant time.
 func (k *KeyIndex) EstimatePrefixCount(prefix keyspace.Prefix) float64 {
+	if prefix.Length < k.scope.Length && prefix.Contains(k.scope.Start) {
+		prefix = k.scope
+	}
 	depth := min(prefix.Length, keyspace.Prefix16Bits)
-	node := (keyspace.Prefix16Count + int(prefix.Start.Prefix16())) >> (keyspace.Prefix16Bits - depth)
+	node := k.findLeaf(prefix.Start.Prefix16()) >> (keyspace.Prefix16Bits - depth)
 	return float64(k.counts[node]) / float64(int(1)<<(prefix.Length-depth))
 }
 

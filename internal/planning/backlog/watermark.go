@@ -122,7 +122,7 @@ func (b *Backlog) release(span prefix16Span, maxKeyCount int64, now clock.Instan
 		target = segment{Watermark: Watermark{Sequence: b.sequence}, raisedAt: now, addedCount: b.addedCount}
 		next = b.held.findNext(span.first)
 	}
-	newerCount := (b.addedCount - target.addedCount) / keyspace.Prefix16Count
+	newerCount := (b.addedCount - target.addedCount) / int64(b.saved.leafCount)
 	for released.first = next; next < span.end && keyCount < maxKeyCount; next = b.held.findNext(next + 1) {
 		prefix16 := keyspace.Prefix16(next)
 		heldCount := b.held.GetCount(prefix16)

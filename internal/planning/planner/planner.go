@@ -80,7 +80,7 @@ func New(config Config, now time.Time) *Planner {
 		clock:        clock.New(now),
 		probes:       peertable.NewProbeSchedule(derivePeriods(config).churn),
 		peers:        peerStates{byPeer: map[*peertable.Peer]*peerState{}},
-		backlog:      backlog.New(),
+		backlog:      backlog.New(config.Scope),
 	}}
 	p.env.peers.env, p.lookups.env, p.coverage.env = p.env, p.env, p.env
 	p.env.table = peertable.New(peertable.Config{
