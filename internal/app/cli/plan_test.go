@@ -58,7 +58,7 @@ func TestPlanAgreesWithRunningNode(t *testing.T) {
 	defer announcer.Close()
 	require.Eventually(t, func() bool { return announcer.Stats().Network.LivePeers == 1 }, time.Minute, 10*time.Millisecond)
 
-	plan := computePlan(t, "--keys 1 --peers 1 --max-bandwidth 1MB --announce-addr "+strings.Join(addrs, ","))
+	plan := computePlan(t, "--keys 1 --peers 1 --churn 0 --max-bandwidth 1MB --announce-addr "+strings.Join(addrs, ","))
 	require.InEpsilon(t, announcer.Stats().CapacityKeys, plan.CapacityKeys, 0.01)
 }
 
