@@ -20,6 +20,7 @@ import (
 	"github.com/keysweep/keysweep/internal/storage/keystore/fingerprint"
 	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/reconcile"
+	"github.com/keysweep/keysweep/internal/storage/keystore/repair"
 	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 )
 
@@ -34,7 +35,7 @@ const (
 	checkpointName   = "CHECKPOINT"
 	stateFile        = "state.wal"
 	logDirectory     = "log"
-	tableDirectory   = "tables"
+	tableDirectory   = base.TableDirectory
 	filterDirectory  = "filters"
 	scratchDirectory = "scratch"
 )
@@ -151,7 +152,7 @@ func (o *opener) lockDirectory() (err error) {
 
 func (o *opener) openFiles(isRepair bool) error {
 	s := o.store
-	if isRepairInterrupted(s.root) {
+	if repair.IsInterrupted(s.root, formatFile) {
 		return fmt.Errorf("%w: a repair was interrupted", ErrCorrupt)
 	}
 	if err := o.lockDirectory(); err != nil {

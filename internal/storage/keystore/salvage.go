@@ -11,6 +11,7 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
+	"github.com/keysweep/keysweep/internal/storage/keystore/repair"
 	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 )
 
@@ -98,7 +99,7 @@ type salvage struct {
 	index base.Partition
 	// frozen has the runs that the table includes.
 	frozen   *memtable.Partition
-	salvaged *salvagedPartition
+	salvaged *repair.Partition
 	// installCommit is the commit from which readers see the result, and totals its header with the commits since frozen.
 	installCommit Sequence
 	totals        tables.Header
@@ -121,17 +122,17 @@ func (v *salvage) run(blocksCommits bool) error {
 	} else if !blocksCommits {
 		v.releaseLocks()
 	}
-	if err := v.salvaged.countKeys(s.ctx); err != nil {
+	if err := v.salvaged.CountKeys(s.ctx); err != nil {
 		return err
 	}
-	if err := s.tables.Replace(v.index, &v.salvaged.header, func(table *tables.Writer) error { return v.salvaged.writeTable(s.ctx, table) }, v.prepareInstall); err != nil {
+	if err := s.tables.Replace(v.index, &v.salvaged.Header, func(table *tables.Writer) error { return v.salvaged.WriteTable(s.ctx, table) }, v.prepareInstall); err != nil {
 		return err
 	}
 	next := *s.view.Load()
 	installed := next.Partitions[v.index].DropFrozenRuns()
 	installed.LastDeletion, installed.LastSalvage = v.installCommit, v.installCommit
 	next.SetPartition(v.index, installed)
-	s.fingerprints.Reset(v.index, installed.FlushedCommit, v.salvaged.header.CountKeys())
+	s.fingerprints.Reset(v.index, installed.FlushedCommit, v.salvaged.Header.CountKeys())
 	s.catalog.RecordSalvage()
 	s.view.Store(&next)
 	s.summaries.replacePartitionTotals(v.index, &v.totals)
@@ -175,9 +176,10 @@ func (v *salvage) freezeRuns() error {
 		return err
 	}
 	next.SetPartition(v.index, next.Partitions[v.index].AddRun(memtable.CommitRun{FirstCommit: next.Sequence, LastCommit: next.Sequence}))
-	v.salvaged = &salvagedPartition{layout: s.layout, index: v.index, rows: s.tables.NewSalvage(v.index, s.tables.ListFiles(), false)}
-	v.frozen, v.salvaged.header = s.freezePartition(next, v.index)
-	v.salvaged.changes = v.frozen.MergeChanges(new(memtable.SortedRun))
+	frozen, header := s.freezePartition(next, v.index)
+	rows := s.tables.NewSalvage(v.index, s.tables.ListFiles(), false)
+	v.frozen, v.salvaged = frozen, repair.NewPartition(s.layout, v.index, rows, frozen.MergeChanges(new(memtable.SortedRun)))
+	v.salvaged.Header = header
 	return nil
 }
 
@@ -186,11 +188,11 @@ func (v *salvage) prepareInstall(readRows tables.RowReader) error {
 	s := v.store
 	v.acquireLocks()
 	later := s.view.Load().Partitions[v.index].DropFrozenRuns().MergeChanges(new(memtable.SortedRun))
-	v.totals = v.salvaged.header
+	v.totals = v.salvaged.Header
 	for _, e := range later.Entries {
 		if e.IsCatalogRow() {
 			continue
-		} else if totals := v.salvaged.selectTotals(&v.totals, e.Position); e.IsDeletion() {
+		} else if totals := v.salvaged.SelectTotals(&v.totals, e.Position); e.IsDeletion() {
 			totals.Count--
 		} else {
 			totals.Count, totals.Latest = totals.Count+1, max(totals.Latest, e.Sequence())
@@ -216,7 +218,7 @@ func (v *salvage) prepareInstall(readRows tables.RowReader) error {
 func (v *salvage) listDamage() []Damage {
 	hasEqualCount := func(a, b tables.Prefix16Totals) bool { return a.Count == b.Count }
 	expected := v.store.summaries.getPartitionTotals(v.index)
-	if damage := v.salvaged.listDamage(); len(damage) > 0 || slices.EqualFunc(v.totals.Prefixes[:len(expected)], expected, hasEqualCount) {
+	if damage := v.salvaged.ListDamage(); len(damage) > 0 || slices.EqualFunc(v.totals.Prefixes[:len(expected)], expected, hasEqualCount) {
 		return damage
 	}
 	bounds := v.store.layout.GetRange(v.index)

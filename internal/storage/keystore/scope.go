@@ -8,13 +8,14 @@ import (
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/durable"
+	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 )
 
 var (
 	// ErrOutOfScope is wrapped by the error of a call with a key whose position is outside Options.Scope. The call changed nothing.
 	ErrOutOfScope = errors.New("key is outside the keystore's scope")
 	// ErrScopeMismatch is wrapped by the error of Open if the store was created with another Options.Scope.
-	ErrScopeMismatch = errors.New("the keystore has another scope")
+	ErrScopeMismatch = base.ErrScopeMismatch
 )
 
 // GetScope returns Options.Scope.

@@ -5,6 +5,9 @@ import "github.com/keysweep/keysweep/internal/keyspace"
 // LogDamageCause is the Damage.Cause of a range whose rows depended on a lost part of the log.
 const LogDamageCause = "log"
 
+// TableDirectory is the subdirectory of the tables, with which the Damage.Cause of each starts.
+const TableDirectory = "tables"
+
 // Damage is a range of positions in which saved keys may be missing, or removed keys be back.
 type Damage struct {
 	First keyspace.Position `json:"first"`
