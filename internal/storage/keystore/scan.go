@@ -161,10 +161,16 @@ func (rd *reader) readPage(state *memtable.Partition, keyRange keyspace.Range, a
 		page.isSparse = last < page.keyRange.Last && stored.Len() < limit/2
 		page.keyRange.Last = last
 	}
-	parts := state.AppendChanges([]memtable.SortedRun{*stored}, page.keyRange, after, memtable.CatalogFlag)
-	if page.keys = memtable.MergeRuns(parts...); len(parts) > 1 {
-		page.keys = page.keys.SelectSaved(after)
+	storedCount := stored.Len()
+	var parts [memtable.UsualRunCount]memtable.SortedRun
+	for _, part := range state.AppendChanges(parts[:0], page.keyRange, after, memtable.CatalogFlag) {
+		stored.AppendCompacted(part)
 	}
+	if page.keys = *stored; stored.Len() > storedCount {
+		stored.SortTail(storedCount)
+		page.keys = stored.SelectSaved(after)
+	}
+	page.keys = page.keys.Clone()
 	return page, nil
 }
 

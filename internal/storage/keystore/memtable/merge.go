@@ -13,7 +13,7 @@ func MergeRuns(runs ...SortedRun) (merged SortedRun) {
 
 // SetMerged is MergeRuns into r, whose memory it reuses if that is large enough.
 func (r *SortedRun) SetMerged(runs ...SortedRun) {
-	entryCount, dataSize, keySizes := 0, 0, make([]int, 0, usualRunCount)
+	entryCount, dataSize, keySizes := 0, 0, make([]int, 0, UsualRunCount)
 	for index, run := range runs {
 		keySizes = append(keySizes, run.sumKeyLengths())
 		entryCount, dataSize = entryCount+run.Len(), dataSize+keySizes[index]
@@ -47,7 +47,7 @@ func (r SortedRun) sumKeyLengths() (size int) {
 func (r *SortedRun) ResolveVersions(keepsDeletions bool) {
 	entries, keptCount := r.Entries, 0
 	for start, end := 0, 0; start < len(entries); start = end {
-		for end = start + 1; r.IsSuperseded(end - 1); {
+		for end = start + 1; end < len(entries) && r.hasEqualKeys(&entries[start], &entries[end]); {
 			end++
 		}
 		if end-start > 1 {

@@ -14,8 +14,8 @@ const (
 	// Small runs are cheap to copy, and each run costs every scan a search.
 	mergeRatio      = 5
 	smallRunEntries = 256
-	// usualRunCount exceeds the number of runs in a partition before its flush. It sizes slices so that they stay on the stack.
-	usualRunCount = 24
+	// UsualRunCount exceeds the number of runs in a partition before its flush. It sizes slices so that they stay on the stack.
+	UsualRunCount = 24
 	// bitmapThresholdBytes is the size of a partition's runs from which it keeps a positionBitmap.
 	bitmapThresholdBytes = 32 << 10
 )
@@ -102,7 +102,7 @@ func (p *Partition) GetTablesCommit() base.Sequence { return max(p.FlushedCommit
 
 // MergeChanges returns all entries of the runs. It reuses the memory of buffer.
 func (p *Partition) MergeChanges(buffer *SortedRun) SortedRun {
-	runs := make([]SortedRun, 0, usualRunCount)
+	runs := make([]SortedRun, 0, UsualRunCount)
 	for _, current := range p.Runs {
 		runs = append(runs, current.Changes)
 	}
@@ -133,7 +133,7 @@ func (p *Partition) AddRun(added CommitRun) *Partition {
 	if slices.ContainsFunc(added.Changes.Entries, Entry.IsDeletion) {
 		next.LastDeletion = added.LastCommit
 	}
-	kept, runs := len(p.Runs), make([]SortedRun, 0, usualRunCount)
+	kept, runs := len(p.Runs), make([]SortedRun, 0, UsualRunCount)
 	for index, newerCount := kept-1, added.Changes.Len(); index >= p.FrozenRuns; index-- {
 		count := p.Runs[index].Changes.Len()
 		if count*mergeRatio <= newerCount || count < min(smallRunEntries, 2*newerCount) {

@@ -14,7 +14,7 @@ const maxOverlaidRows = 64
 // With omitsCatalog, or if the runs have many rows there, it appends only the keys, and isTruncated is true.
 func (p *Partition) OverlayPosition(rows []base.Row, position keyspace.Position, stored SortedRun, omitsCatalog bool) (_ []base.Row, isTruncated bool) {
 	// parts has the oldest rows first.
-	parts := append(make([]SortedRun, 0, usualRunCount), stored)
+	parts := append(make([]SortedRun, 0, UsualRunCount), stored)
 	for index := 0; index < len(p.Runs) && (p.Positions == nil || p.Positions.mayContain(position)); index++ {
 		if part := p.Runs[index].Changes.SliceRange(keyspace.Range{First: position, Last: position}); part.Len() > 0 {
 			parts, omitsCatalog = append(parts, part), omitsCatalog || part.Len() > maxOverlaidRows

@@ -53,7 +53,8 @@ func (r SortedRun) SortEntries() {
 // SortTail is SortEntries for a run whose first sortedCount entries are in order already.
 func (r SortedRun) SortTail(sortedCount int) {
 	tail := r.Slice(sortedCount, r.Len())
-	if tail.Len() > sortedCount {
+	// The branches of a merge are predictable only if one side is much shorter.
+	if 3*tail.Len() > sortedCount {
 		r.SortEntries()
 		return
 	} else if tail.Len() == 0 {
@@ -64,7 +65,8 @@ func (r SortedRun) SortTail(sortedCount int) {
 	newer, entries := append(memory.entries[:0], tail.Entries...), r.Entries
 	// The merge starts at the end, and so never overtakes its reads.
 	olderIndex := sortedCount - 1
-	for newerIndex, e := range slices.Backward(newer) {
+	for newerIndex := len(newer) - 1; newerIndex >= 0; newerIndex-- {
+		e := newer[newerIndex]
 		for ; olderIndex >= 0 && r.isAbove(&entries[olderIndex], &e); olderIndex-- {
 			entries[olderIndex+newerIndex+1] = entries[olderIndex]
 		}

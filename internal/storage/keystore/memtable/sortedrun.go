@@ -205,36 +205,57 @@ func (r *SortedRun) AppendCompacted(other SortedRun) {
 	*r = SortedRun{entries, data}
 }
 
+// Clone returns a copy of r. It drops the key bytes of other entries if they are many.
+func (r SortedRun) Clone() SortedRun {
+	if len(r.Data) > r.sumKeyLengths()*9/8 {
+		return MergeRuns(r)
+	}
+	// Unlike make, this does not clear the memory first.
+	return SortedRun{append([]Entry(nil), r.Entries...), append([]byte(nil), r.Data...)}
+}
+
 // IsSuperseded reports whether the entry after index has the same key.
 func (r *SortedRun) IsSuperseded(index int) bool {
-	return index+1 < len(r.Entries) && r.Entries[index].Position == r.Entries[index+1].Position && bytes.Equal(r.Key(index), r.Key(index+1))
+	return index+1 < len(r.Entries) && r.hasEqualKeys(&r.Entries[index], &r.Entries[index+1])
+}
+
+// hasEqualKeys is small enough for the compiler to inline, which matters because most positions differ.
+func (r *SortedRun) hasEqualKeys(a, b *Entry) bool {
+	return a.Position == b.Position && r.hasEqualBytes(a, b)
+}
+
+//go:noinline
+func (r *SortedRun) hasEqualBytes(a, b *Entry) bool {
+	return bytes.Equal(a.GetKey(r.Data), b.GetKey(r.Data))
 }
 
 // SelectLatest returns each key's last entry, if it saves the key with a sequence of at least
 // lowest or is a deletion, and has none of excludedFlags. It shares the key bytes of r.
 func (r SortedRun) SelectLatest(lowest base.Sequence, excludedFlags uint64) SortedRun {
-	isSelected := func(index int) bool {
-		e := r.Entries[index]
-		return e.header&excludedFlags == 0 && (e.IsDeletion() || e.Sequence() >= lowest)
-	}
-	count := 0
-	for index := range r.Entries {
-		if isSelected(index) && !r.IsSuperseded(index) {
+	entries := r.Entries
+	count, hasSuperseded := 0, false
+	for index := range entries {
+		if entries[index].isSelected(lowest, excludedFlags) {
 			count++
 		}
+		hasSuperseded = hasSuperseded || index > 0 && r.hasEqualKeys(&entries[index-1], &entries[index])
 	}
 	if count == 0 {
 		return SortedRun{}
-	} else if count == r.Len() {
+	} else if count == len(entries) && !hasSuperseded {
 		return r
 	}
 	selected := make([]Entry, 0, count)
-	for index, e := range r.Entries {
-		if isSelected(index) && !r.IsSuperseded(index) {
+	for index, e := range entries {
+		if e.isSelected(lowest, excludedFlags) && (!hasSuperseded || !r.IsSuperseded(index)) {
 			selected = append(selected, e)
 		}
 	}
 	return SortedRun{selected, r.Data}
+}
+
+func (e Entry) isSelected(lowest base.Sequence, excludedFlags uint64) bool {
+	return e.header&excludedFlags == 0 && (e.Sequence() >= lowest || e.IsDeletion())
 }
 
 // SelectSaved returns the keys whose last entry saves them with a sequence above after.

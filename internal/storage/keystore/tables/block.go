@@ -161,13 +161,23 @@ func (b *blockRows) appendRows(filter rowFilter, rows *memtable.SortedRun) int {
 	}
 	offset, entryCount := b.locateKey(start), rows.Len()
 	entries, data := slices.Grow(rows.Entries, end-start)[:entryCount+end-start], rows.Data
+	positions, sequences, shapes := b.positions, b.sequences, b.shapes
+	if shape := shapes.least; shapes.width == 0 && shape&excludedFlags == 0 && sequences.least > uint64(filter.after) {
+		// All keys have one length, and all are selected.
+		keyLength, added := int(shape&memtable.LengthMask), entries[entryCount:]
+		for index := range added {
+			added[index] = memtable.NewEntryAt(keyspace.Position(positions.get(start+index)), base.Sequence(sequences.get(start+index)), shape, len(data)+index*keyLength)
+		}
+		rows.Entries, rows.Data = entries, append(data, b.keys[offset:][:len(added)*keyLength]...)
+		return end - start
+	}
 	// The keys from copyStart up to offset are selected, and not in data yet.
 	copyStart := offset
 	for index := start; index < end; index++ {
-		shape, sequence := b.shapes.get(index), base.Sequence(b.sequences.get(index))
+		shape, sequence := shapes.get(index), base.Sequence(sequences.get(index))
 		keyEnd := offset + int(shape&memtable.LengthMask)
 		if sequence > filter.after && shape&excludedFlags == 0 {
-			entries[entryCount] = memtable.NewEntryAt(keyspace.Position(b.positions.get(index)), sequence, shape, len(data)+offset-copyStart)
+			entries[entryCount] = memtable.NewEntryAt(keyspace.Position(positions.get(index)), sequence, shape, len(data)+offset-copyStart)
 			entryCount++
 		} else {
 			if copyStart < offset {
