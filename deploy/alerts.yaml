@@ -129,6 +129,58 @@ groups:
           summary: "The standby {{ $labels.instance }} is {{ $value | humanizeDuration }} behind its bucket, so a failover would be slow."
           runbook: docs/bucket.md#roles
 
+  # Every member reports the whole cluster, so a job should scrape one cluster. All but the first two alerts are per job.
+  - name: keysweep-cluster
+    rules:
+      - alert: KeysweepClusterBucketUnavailable
+        expr: keysweep_member_bucket_unavailable == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the cluster's bucket. `keysweep cluster status` has the error."
+          runbook: docs/cluster-runbooks.md#an-outage-of-the-bucket
+
+      - alert: KeysweepClusterShardMissing
+        expr: keysweep_cluster_missing_shards > 0 unless keysweep_member_bucket_unavailable == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reaches no owner of {{ $value }} shards, so calls for their keys fail."
+          runbook: docs/cluster-runbooks.md#a-lost-member
+
+      - alert: KeysweepClusterFollowerMissing
+        expr: max by (job) (keysweep_cluster_unfollowed_shards > 0 or keysweep_cluster_max_lag_seconds > 60)
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "A shard of {{ $labels.job }} has no current follower, so a failover would be slow."
+          runbook: docs/cluster-runbooks.md#a-lost-member
+
+      - alert: KeysweepClusterMemberIsolated
+        expr: max by (job) (keysweep_cluster_isolated_members) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} members of {{ $labels.job }} are cut off from the others, and own no shard."
+          runbook: docs/cluster-runbooks.md#a-member-that-is-cut-off
+
+      # The ranges bridge the attempts. One failure counts for 10 minutes.
+      - alert: KeysweepClusterCopyFailing
+        expr: max by (job) (max_over_time(keysweep_cluster_failing_copies[10m])) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "A member of {{ $labels.job }} cannot restore its shards. `keysweep cluster status` names it."
+          runbook: docs/cluster-runbooks.md#a-full-disk
+
+      - alert: KeysweepClusterSplitFailing
+        expr: max by (job) (max_over_time(keysweep_cluster_failed_splits[20m])) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "A split of {{ $labels.job }} keeps failing. `keysweep cluster status` has the error."
+          runbook: docs/cluster-runbooks.md#a-full-disk
+
   - name: keysweep-capacity
     rules:
       - alert: KeysweepRefusingKeys

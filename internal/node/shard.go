@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -56,8 +57,9 @@ type ShardStatus struct {
 	ReplicationStats
 	// IsCaughtUp tells that the shard is the owner, or a standby that has recently read and applied the whole log.
 	IsCaughtUp bool
-	// Keys is the key count of the disk.
-	Keys int64
+	// Keys is the key count of the disk. Commit is the last that the shard has seen, unless it is the owner.
+	Keys   int64
+	Commit uint64
 }
 
 // Shard is one process's copy of a replicated keystore. It follows the bucket, runs a Node for each term
@@ -67,6 +69,9 @@ type Shard struct {
 	options      Options
 	shardOptions ShardOptions
 	replica      *replica.Replica
+
+	offlineRequests chan *offlineRequest
+	isOffline       atomic.Bool
 
 	stop context.CancelFunc
 	// done is closed once run has returned err.
@@ -98,7 +103,7 @@ func StartShard(config Config, options Options, shardOptions ShardOptions) *Shar
 	config.Logger, options.FS = cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), cmp.Or(options.FS, vfs.Default)
 	s := &Shard{config: config, options: options, shardOptions: shardOptions, done: make(chan struct{}), changed: make(chan struct{})}
 	ctx, stop := context.WithCancel(context.Background())
-	s.stop = stop
+	s.stop, s.offlineRequests = stop, make(chan *offlineRequest)
 	directory := durable.Directory{FS: options.FS, Path: config.DataDir}
 	replicaConfig := replica.Config{
 		Bucket: shardOptions.Bucket, Cluster: shardOptions.Cluster, Lease: shardOptions.Lease, Directory: directory, Logger: config.Logger,
@@ -136,7 +141,7 @@ var errNotPrepared = errors.New("prepare the term")
 
 func (s *Shard) run(ctx context.Context) error {
 	for ctx.Err() == nil {
-		owner, err := s.replica.Acquire(ctx)
+		owner, err := s.acquire(ctx)
 		if errors.Is(err, replica.ErrRefused) {
 			return err
 		} else if err != nil {
@@ -284,11 +289,13 @@ func (s *Shard) WaitForNode(ctx context.Context) (*Node, error) {
 // GetStatus returns the current status. It does not block.
 func (s *Shard) GetStatus() ShardStatus {
 	current := s.replica.GetStatus()
-	status := ShardStatus{Keys: current.Keys}
+	status := ShardStatus{Keys: current.Keys, Commit: uint64(current.Commit)}
 	status.Role, status.Error, status.Requests = string(current.Role), current.Error, BucketRequests(current.Requests)
 	if n, err := s.GetNode(); err == nil {
 		status.Role, status.IsCaughtUp, status.Keys = RoleOwner, true, n.store.Usage().Keys
 		return status
+	} else if s.isOffline.Load() {
+		status.Role = RoleAnnouncing
 	} else if current.Role == replica.RoleOwner {
 		// The node is opening or closing.
 		status.Role, current.CaughtUpAt = string(replica.RoleStandby), time.Now()

@@ -204,3 +204,40 @@ tests:
           - {labels: '{alertname="KeysweepBucketUnavailable",instance="b"}', value: 1}
           - {labels: '{alertname="KeysweepNoOwner"}', value: 1}
           - {labels: '{alertname="KeysweepStandbyBehind",instance="b"}', value: 1}
+
+  - name: a cluster with a failover, a restore and one failed attempt of each kind
+    interval: 5m
+    input_series:
+      - {series: 'keysweep_member_bucket_unavailable{job="keysweep",instance="a"}', values: 0x20}
+      - {series: 'keysweep_cluster_missing_shards{job="keysweep",instance="a"}', values: 0 4 0x18}
+      - {series: 'keysweep_cluster_unfollowed_shards{job="keysweep",instance="a"}', values: 0 8 6 4 2 0x15}
+      - {series: 'keysweep_cluster_max_lag_seconds{job="keysweep",instance="a"}', values: 1x20}
+      - {series: 'keysweep_cluster_isolated_members{job="keysweep",instance="a"}', values: 0 1 0x18}
+      - {series: 'keysweep_cluster_failing_copies{job="keysweep",instance="a"}', values: 0 1 1 1 0x16}
+      - {series: 'keysweep_cluster_failed_splits{job="keysweep",instance="a"}', values: 0 1 0x18}
+    promql_expr_test:
+      - expr: 'count_over_time(ALERTS{alertstate="firing"}[100m])'
+        eval_time: 100m
+
+  - name: a cluster with lasting failures, and a member without the bucket
+    interval: 5m
+    input_series:
+      - {series: 'keysweep_member_bucket_unavailable{job="keysweep",instance="a"}', values: 1x9}
+      - {series: 'keysweep_cluster_missing_shards{job="keysweep",instance="a"}', values: 4x9}
+      - {series: 'keysweep_cluster_missing_shards{job="keysweep",instance="b"}', values: 4x9}
+      - {series: 'keysweep_cluster_unfollowed_shards{job="keysweep",instance="b"}', values: 2x4 0x4}
+      - {series: 'keysweep_cluster_max_lag_seconds{job="keysweep",instance="b"}', values: 0x4 100x4}
+      - {series: 'keysweep_cluster_isolated_members{job="keysweep",instance="b"}', values: 1x9}
+      - {series: 'keysweep_cluster_isolated_members{job="keysweep",instance="c"}', values: 1x9}
+      - {series: 'keysweep_cluster_failing_copies{job="keysweep",instance="b"}', values: 1 1 0 1 1 0 1 1 0 1}
+      - {series: 'keysweep_cluster_failed_splits{job="keysweep",instance="b"}', values: 1 0 0 1 0 0 1 0 0 1}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="KeysweepClusterBucketUnavailable",instance="a"}', value: 1}
+          - {labels: '{alertname="KeysweepClusterShardMissing",instance="b"}', value: 1}
+          - {labels: '{alertname="KeysweepClusterFollowerMissing"}', value: 1}
+          - {labels: '{alertname="KeysweepClusterMemberIsolated"}', value: 1}
+          - {labels: '{alertname="KeysweepClusterCopyFailing"}', value: 1}
+          - {labels: '{alertname="KeysweepClusterSplitFailing"}', value: 1}

@@ -66,6 +66,12 @@ func (c *Client) SplitShards(ctx context.Context, shardCount int) (provider stri
 	return response.Provider, err
 }
 
+// ForceAnnouncing makes the members announce during an outage of the bucket, and returns the number of shards.
+func (c *Client) ForceAnnouncing(ctx context.Context) (shardCount int, err error) {
+	response, err := fetchJSON[httpapi.ForceAnnounceResponse](ctx, c, http.MethodPost, "/v1/cluster/force-announce", nil)
+	return response.Shards, err
+}
+
 // chooseMember returns, at random, one of the nodes that are members of a cluster and reach the most shards. It returns nil if none is a member.
 func (s *replicaSet) chooseMember(stats []node.Stats, errs []error) (chosen *Client, err error) {
 	var fewestMissing int

@@ -16,10 +16,10 @@ import (
 
 	"github.com/keysweep/keysweep/internal/app/apiclient"
 	"github.com/keysweep/keysweep/internal/app/daemon"
+	"github.com/keysweep/keysweep/internal/cluster/deadline"
 	"github.com/keysweep/keysweep/internal/cluster/member"
 	"github.com/keysweep/keysweep/internal/cluster/membership"
 	"github.com/keysweep/keysweep/internal/cluster/registry"
-	"github.com/keysweep/keysweep/internal/node"
 )
 
 const clusterPollPeriod = 500 * time.Millisecond
@@ -28,27 +28,42 @@ func newClusterCommand(fs vfs.FS) *cobra.Command {
 	command := &cobra.Command{Use: "cluster", Short: "Show and change a cluster", Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
 		return command.Help()
 	}}
-	command.AddCommand(newClusterStatusCommand(), newDrainCommand(), newSplitCommand(), newSetAddrsCommand(fs))
+	command.AddCommand(newClusterStatusCommand(), newDrainCommand(), newSplitCommand(), newForceAnnounceCommand(), newSetAddrsCommand(fs), newIdentityCommand(fs))
 	return command
 }
 
 func newClusterStatusCommand() *cobra.Command {
 	var asJSON bool
+	var timeout time.Duration
 	command := newClientCommand(&cobra.Command{
 		Use:   "status",
 		Short: "Show the members and the shards of a cluster",
 		Long: `Show each member's load, and each shard's owner, followers and their lag. The first
-line says whether every shard has an owner and a follower.`,
+line says whether every shard has an owner and a follower.
+
+With --wait, the command first waits until the member answers, and no shard has to move
+or lacks its follower. It exits with 3 if that takes longer.`,
 		Example: `  keysweep cluster status --api a:5301
-  keysweep cluster status --json | jq -e .settled`,
+  keysweep cluster status --api b:5301 --wait 1h`,
 		Args: cobra.NoArgs,
 	}, func(command *cobra.Command, client *apiclient.Client, _ []string) error {
-		status, err := fetchClusterStatus(command.Context(), client)
-		if err != nil {
-			return err
+		ctx, expiresAt := command.Context(), time.Now().Add(timeout)
+		status, err := fetchClusterStatus(ctx, client)
+		for (err == nil && !status.Settled || errors.Is(err, apiclient.ErrNoResponse)) && time.Now().Before(expiresAt) {
+			if deadline.Wait(ctx, time.Now().Add(clusterPollPeriod)) != nil {
+				return context.Cause(ctx)
+			}
+			status, err = fetchClusterStatus(ctx, client)
 		}
-		return printReport(command.OutOrStdout(), clusterReport{status}, asJSON)
+		if err == nil {
+			err = printReport(command.OutOrStdout(), clusterReport{status}, asJSON)
+		}
+		if err == nil && timeout > 0 && !status.Settled {
+			err = newExitError(exitCheckFailed, "the cluster has not settled within %v", timeout)
+		}
+		return err
 	})
+	command.Flags().DurationVar(&timeout, "wait", 0, "wait for up to this `duration` until the cluster has settled")
 	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return command
 }
@@ -160,6 +175,47 @@ An interrupted command does not end the split, and neither does the loss of a me
 	return command
 }
 
+func newForceAnnounceCommand() *cobra.Command {
+	return newClientCommand(&cobra.Command{
+		Use:   "force-announce",
+		Short: "Announce during a long outage of the bucket",
+		Long: `Make the members announce their saved keys while the bucket is down. Calls still fail.
+Every member must be running, and answer the others for as long as the outage lasts.
+Start no further member meanwhile. The cluster resumes by itself once the bucket is back.`,
+		Example: "  keysweep cluster force-announce --api a:5301",
+		Args:    cobra.NoArgs,
+	}, func(command *cobra.Command, client *apiclient.Client, _ []string) error {
+		status, err := fetchClusterStatus(command.Context(), client)
+		if err != nil {
+			return err
+		}
+		shardCount, err := client.ForceAnnouncing(command.Context())
+		if err == nil && shardCount < len(status.Shards) {
+			err = fmt.Errorf("the members announce only %d of %s, because the others have no current copy", shardCount, formatCount(len(status.Shards), "shard"))
+		} else if err == nil {
+			_, err = fmt.Fprintf(command.OutOrStdout(), "the members announce %s without the bucket\n", formatCount(shardCount, "shard"))
+		}
+		return err
+	})
+}
+
+func newIdentityCommand(fs vfs.FS) *cobra.Command {
+	return &cobra.Command{
+		Use:     "identity FILE",
+		Short:   "Create a provider's identity file, or show its peer ID",
+		Long:    "Print the peer ID of an identity file. If FILE does not exist, generate it first.",
+		Example: "  keysweep cluster identity main.key",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			id, err := daemon.EnsureIdentity(fs, args[0])
+			if err == nil {
+				_, err = fmt.Fprintln(command.OutOrStdout(), id)
+			}
+			return err
+		},
+	}
+}
+
 // newSetAddrsCommand takes the settings of serve, so that both can read one config file.
 func newSetAddrsCommand(fs vfs.FS) *cobra.Command {
 	command, options := buildServeCommand(fs)
@@ -184,89 +240,4 @@ The command reads the same flags, variables and --config file as "keysweep serve
 		return err
 	}
 	return command
-}
-
-type clusterReport struct{ member.ClusterStatus }
-
-func (r clusterReport) formatVerdict() string {
-	var unownedCount, unfollowedCount, splitCount int
-	isolatedIndex := slices.IndexFunc(r.Members, func(m member.Status) bool { return m.Isolated })
-	for _, shard := range r.Shards {
-		if shard.Split != "" {
-			splitCount++
-		}
-		if shard.Owner == "" {
-			unownedCount++
-		} else if !slices.ContainsFunc(shard.Followers, func(follower member.FollowerStatus) bool { return follower.Role == "standby" }) {
-			unfollowedCount++
-		}
-	}
-	total := formatCount(len(r.Shards), "shard")
-	switch {
-	case r.BucketError != "":
-		return fmt.Sprintf("member %s cannot reach the bucket: %s", r.Self, r.BucketError)
-	case unownedCount > 0:
-		return fmt.Sprintf("not ready: no owner answers for %d of %s", unownedCount, total)
-	case isolatedIndex >= 0:
-		return fmt.Sprintf("ready, but member %s is cut off from others", r.Members[isolatedIndex].Address)
-	case splitCount > 0:
-		return fmt.Sprintf("ready, and splitting %d of %s", splitCount, total)
-	case unfollowedCount > 0:
-		return fmt.Sprintf("ready, but without a follower for %d of %s", unfollowedCount, total)
-	case !r.Settled:
-		return "ready, and moving shards"
-	default:
-		return fmt.Sprintf("ready: %s on %s, each with an owner and a follower", total, formatCount(len(r.Members), "member"))
-	}
-}
-
-func (r clusterReport) String() string {
-	members := []string{"MEMBER\tZONE\tWEIGHT\tOWNS\tFOLLOWS\tVERSION\tSTATE"}
-	for _, m := range r.Members {
-		state := string(m.Phase)
-		if m.Error != "" {
-			state = "unreachable: " + m.Error
-		} else if m.Isolated {
-			state = "isolated"
-		}
-		if len(m.Unreachable) > 0 {
-			state += "; cannot call " + strings.Join(m.Unreachable, ", ")
-		}
-		if len(m.FailingShards) > 0 {
-			state += "; cannot restore " + formatCount(len(m.FailingShards), "shard")
-		}
-		members = append(members, fmt.Sprintf("%s\t%s\t%g\t%d (%s)\t%d (%s)\t%s\t%s", m.Address, cmp.Or(m.Zone, "-"), m.Weight,
-			m.OwnedShards, formatCount(m.OwnedKeys, "key"), m.FollowedShards, formatCount(m.FollowedKeys, "key"), m.Version, state))
-	}
-	shards := []string{"SHARD\tKEYS\tOWNER\tFOLLOWERS"}
-	for _, shard := range r.Shards {
-		owner := cmp.Or(shard.Owner, "none")
-		if shard.PlacedOwner != shard.Owner && shard.PlacedOwner != "" {
-			owner += ", moving to " + shard.PlacedOwner
-		}
-		if shard.SplitError != "" {
-			owner += ", split failed: " + shard.SplitError
-		} else if shard.Split != "" {
-			owner += ", split " + shard.Split
-		}
-		var followers []string
-		for _, follower := range shard.Followers {
-			state := describeStandby(&node.ReplicationStats{Role: follower.Role, Error: follower.Error, LagSeconds: follower.LagSeconds})
-			followers = append(followers, fmt.Sprintf("%s (%s)", follower.Member, state))
-		}
-		shards = append(shards, fmt.Sprintf("%s\t%s\t%s\t%s", shard.ID, formatNumber(shard.Keys), owner, cmp.Or(strings.Join(followers, ", "), "none")))
-	}
-	return r.formatVerdict() + "\n\n" + formatTable(members) + "\n\n" + formatTable(shards)
-}
-
-// formatClusterRows returns the rows of "keysweep stats" for stats, which may be nil.
-func formatClusterRows(stats *node.ClusterStats) (rows []string) {
-	if stats == nil {
-		return nil
-	}
-	rows = append(rows, fmt.Sprintf("cluster\tprovider %s, %s on %s", stats.Provider, formatCount(stats.Shards, "shard"), formatCount(stats.Members, "member")))
-	if len(stats.MissingShards) > 0 {
-		rows = append(rows, "missing\t"+strings.Join(stats.MissingShards, " "))
-	}
-	return rows
 }

@@ -152,6 +152,18 @@ func loadProviders(config Config, isNew func(name string) bool) (providers []reg
 	return providers, identities, nil
 }
 
+// EnsureIdentity returns the peer ID of the identity file at path, which it generates if that does not exist.
+func EnsureIdentity(fs vfs.FS, path string) (peer.ID, error) {
+	identity, err := readIdentity(fs, path)
+	if errors.Is(err, os.ErrNotExist) {
+		identity, err = createSharedIdentity(fs, path)
+	}
+	if err != nil {
+		return "", err
+	}
+	return peer.IDFromPrivateKey(identity)
+}
+
 // createSharedIdentity generates the identity file at path, or reads it if another process has just done so.
 func createSharedIdentity(fs vfs.FS, path string) (crypto.PrivKey, error) {
 	identity, _, err := crypto.GenerateEd25519Key(rand.Reader)

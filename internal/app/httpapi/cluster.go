@@ -31,6 +31,7 @@ type Cluster interface {
 	GetStatus() member.ClusterStatus
 	Drain(ctx context.Context, address string) error
 	Split(ctx context.Context, provider string, shardCount int) error
+	ForceAnnouncing(ctx context.Context) (shardCount int, err error)
 }
 
 type clusterServer struct {
@@ -53,10 +54,11 @@ func NewClusterHandler(cluster Cluster, providers map[string]Node, config Config
 	}
 	mux := http.NewServeMux()
 	for pattern, handler := range map[string]http.Handler{
-		"GET /v1/cluster":        c.requireAccess(c.reportErrors(newValueHandler(cluster.GetStatus))),
-		"POST /v1/cluster/drain": c.requireAccess(c.reportErrors(c.handleDrain)),
-		"POST /v1/cluster/split": c.requireAccess(c.reportErrors(c.handleSplit)),
-		"GET /readyz":            http.HandlerFunc(c.handleClusterReadiness),
+		"GET /v1/cluster":                 c.requireAccess(c.reportErrors(newValueHandler(cluster.GetStatus))),
+		"POST /v1/cluster/drain":          c.requireAccess(c.reportErrors(c.handleDrain)),
+		"POST /v1/cluster/split":          c.requireAccess(c.reportErrors(c.handleSplit)),
+		"POST /v1/cluster/force-announce": c.requireAccess(c.reportErrors(c.handleForceAnnounce)),
+		"GET /readyz":                     http.HandlerFunc(c.handleClusterReadiness),
 	} {
 		mux.Handle(pattern, applyDeadlines(c.requireSameOrigin(handler)))
 	}
@@ -140,11 +142,30 @@ func (c *clusterServer) handleSplit(w http.ResponseWriter, r *http.Request) erro
 	return writeJSON(w, http.StatusOK, SplitResponse{name})
 }
 
-// handleClusterReadiness succeeds if the member reaches an owner of every shard.
-func (c *clusterServer) handleClusterReadiness(w http.ResponseWriter, r *http.Request) {
-	if !c.cluster.GetStatus().Ready {
-		http.Error(w, "not ready: a shard has no reachable owner", http.StatusServiceUnavailable)
-		return
+// ForceAnnounceResponse is the body of POST /v1/cluster/force-announce.
+type ForceAnnounceResponse struct {
+	Shards int `json:"shards"`
+}
+
+func (c *clusterServer) handleForceAnnounce(w http.ResponseWriter, r *http.Request) error {
+	if err := parseParameters(r, nil, nil); err != nil {
+		return err
 	}
-	handleLiveness(w, r)
+	shardCount, err := c.cluster.ForceAnnouncing(r.Context())
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, ForceAnnounceResponse{shardCount})
+}
+
+// handleClusterReadiness succeeds if the member reaches an owner of every shard. With settled=true, no shard may have to move or lack its follower.
+func (c *clusterServer) handleClusterReadiness(w http.ResponseWriter, r *http.Request) {
+	switch status := c.cluster.GetStatus(); {
+	case !status.Ready:
+		http.Error(w, "not ready: a shard has no reachable owner", http.StatusServiceUnavailable)
+	case !status.Settled && r.URL.Query().Get("settled") == "true":
+		http.Error(w, "not settled: a shard has to move, or lacks its follower", http.StatusServiceUnavailable)
+	default:
+		handleLiveness(w, r)
+	}
 }

@@ -62,6 +62,7 @@ var errorKinds = []errorKind{
 	{cause: router.ErrUnsupported, status: http.StatusNotImplemented, code: "unsupported"},
 	{cause: ErrNoProvider, status: http.StatusBadRequest, code: "no-provider"},
 	{cause: member.ErrCannotDrain, status: http.StatusConflict, code: "cannot-drain"},
+	{cause: member.ErrCannotForce, status: http.StatusConflict, code: "cannot-force"},
 	{cause: registry.ErrInvalidSplit, status: http.StatusBadRequest, code: "invalid-split"},
 	{cause: node.ErrBacklog, status: http.StatusTooManyRequests, code: "backlog", retryAfter: "1"},
 	{cause: node.ErrCapacity, status: http.StatusTooManyRequests, code: "capacity", retryAfter: "60", remedy: "remove keys, raise the node's limits or add a node"},

@@ -96,7 +96,12 @@ var noticeBanners = map[string]bannerCase{
 		"Connection cap lowered .* 10,000 connections. Raise .* resource manager",
 	},
 	"bucket": {func(s *node.Stats) { s.Replication = &node.ReplicationStats{Error: "get " + markupAddress} }, "Bucket unavailable Get " + markupAddress},
-	"stale":  {func(s *node.Stats) { s.Stale = &node.Staleness{Message: "run " + markupAddress} }, "Stale Run " + markupAddress},
+	"cluster-bucket": {
+		func(s *node.Stats) { s.Cluster = &node.ClusterStats{BucketError: "get " + markupAddress} },
+		"Bucket unavailable Get " + markupAddress + ". The cluster announces 0 shards .* force-announce",
+	},
+	"cluster-member": {func(s *node.Stats) { s.Cluster = &node.ClusterStats{FailingCopies: 1} }, "A member fails .* Check the network and the disk"},
+	"stale":          {func(s *node.Stats) { s.Stale = &node.Staleness{Message: "run " + markupAddress} }, "Stale Run " + markupAddress},
 	"retrieval": {
 		func(s *node.Stats) {
 			s.Retrieval = &node.RetrievalStats{Warnings: []node.RetrievalWarning{{Message: "first"}, {Message: "second"}}}

@@ -38,9 +38,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	}
 	if cluster := stats.Cluster; cluster != nil {
 		// Members share their peer ID, on which an alert would fire.
-		sink.addGauge("cluster_members", float64(cluster.Members), "Members of the cluster that answer.")
-		sink.addGauge("cluster_shards", float64(cluster.Shards), "Shards of the provider.")
-		sink.addGauge("cluster_missing_shards", float64(len(cluster.MissingShards)), "Shards without a reachable owner, which the other series lack.")
+		sink.addCluster(*cluster)
 	} else {
 		sink.addLabelledGauge("identity_info", 1, "peer_id", stats.PeerID, "Peer ID under which the node announces.")
 	}

@@ -29,7 +29,8 @@ func findInFiles(t *testing.T, glob, pattern string) (values []string) {
 }
 
 func TestEveryAlertIsDocumented(t *testing.T) {
-	require.ElementsMatch(t, findInFiles(t, "deploy/alerts.yaml", `alert: (\w+)`), findInFiles(t, "docs/operations.md", "`(Keysweep[A-Z]\\w+)`"))
+	require.ElementsMatch(t, findInFiles(t, "deploy/alerts.yaml", `alert: (\w+)`), append(
+		findInFiles(t, "docs/operations.md", "`(Keysweep[A-Z]\\w+)`"), findInFiles(t, "docs/cluster-runbooks.md", "`(Keysweep[A-Z]\\w+)`")...))
 	for _, link := range findInFiles(t, "deploy/alerts.yaml", `runbook: (\S+)`) {
 		path, anchor, hasAnchor := strings.Cut(link, "#")
 		headings := strings.Join(findInFiles(t, path, `(?m)^#+ (.*)`), "\n")

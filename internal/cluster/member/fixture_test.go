@@ -36,12 +36,13 @@ const (
 	providerName  = "main"
 )
 
+var loopbackAddr = multiaddr.StringCast("/ip4/127.0.0.1/tcp/1")
+
 // testCluster runs members in one synctest bubble, on disks and a bucket in memory. They reach no peer.
 type testCluster struct {
-	t            *testing.T
-	objects      buckettest.Memory
-	isBucketDown atomic.Bool
-	shardCount   int
+	t          *testing.T
+	objects    buckettest.Memory
+	shardCount int
 
 	mutex sync.Mutex
 	// members has the last process at each address.
@@ -58,9 +59,11 @@ type testMember struct {
 	address string
 	disk    *vfs.MemFS
 	// diskErr, unless nil, fails each creation of a file.
-	diskErr  atomic.Pointer[error]
-	isKilled atomic.Bool
-	listener *pipeListener
+	diskErr                atomic.Pointer[error]
+	isKilled, isBucketDown atomic.Bool
+	// dialCount counts the attempts to reach a peer.
+	dialCount atomic.Int64
+	listener  *pipeListener
 	// stop starts the end of the process.
 	stop    func()
 	process sync.WaitGroup
@@ -100,14 +103,15 @@ func (w killableWriter) Write(content []byte) (int, error) {
 	return w.output.Write(content)
 }
 
-type offlineNetwork struct{}
+type offlineNetwork struct{ dialCount *atomic.Int64 }
 
-func (offlineNetwork) Open(context.Context, peer.AddrInfo, transport.Hooks) (transport.Session, error) {
+func (n offlineNetwork) Open(context.Context, peer.AddrInfo, transport.Hooks) (transport.Session, error) {
+	n.dialCount.Add(1)
 	return nil, errors.New("the network is unreachable")
 }
 func (offlineNetwork) Retain([]peer.ID)             {}
-func (offlineNetwork) Addrs() []multiaddr.Multiaddr { return nil }
-func (offlineNetwork) Usage() transport.Usage       { return transport.Usage{MaxConnections: 100} }
+func (offlineNetwork) Addrs() []multiaddr.Multiaddr { return []multiaddr.Multiaddr{loopbackAddr} }
+func (offlineNetwork) Usage() transport.Usage       { return transport.Usage{MaxSessions: 64, DialRate: 200} }
 func (offlineNetwork) Close() error                 { return nil }
 
 // startCluster starts a member for each of addresses, and waits until they have settled.
@@ -144,7 +148,7 @@ func (c *testCluster) start(address string, disk *vfs.MemFS) *testMember {
 	registered, err := registry.Register(t.Context(), &c.objects, []registry.Provider{{Name: providerName, PeerID: self.String(), Shards: layout, ClusterID: "cluster"}})
 	require.NoError(t, err)
 	config := node.DefaultConfig()
-	config.DataDir, config.Bootstrap = "/data", []peer.AddrInfo{{ID: "bootstrap", Addrs: []multiaddr.Multiaddr{multiaddr.StringCast("/ip4/127.0.0.1/tcp/1")}}}
+	config.DataDir, config.Bootstrap = "/data", []peer.AddrInfo{{ID: "bootstrap", Addrs: []multiaddr.Multiaddr{loopbackAddr}}}
 	resources, err := node.NewVirtualResources(config.GetLimits())
 	require.NoError(t, err)
 	fs := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -155,7 +159,7 @@ func (c *testCluster) start(address string, disk *vfs.MemFS) *testMember {
 	}))
 	m.Member, err = member.New(member.Config{
 		Bucket: buckettest.Link{Target: &c.objects, Intercept: func(_ context.Context, send func() error) error {
-			if time.Sleep(bucketLatency); m.isKilled.Load() || c.isBucketDown.Load() {
+			if time.Sleep(bucketLatency); m.isKilled.Load() || m.isBucketDown.Load() {
 				return errors.New("the bucket is unreachable")
 			}
 			return send()
@@ -163,7 +167,7 @@ func (c *testCluster) start(address string, disk *vfs.MemFS) *testMember {
 		Lease: lease, Address: address, Weight: 1, Logger: slog.New(slog.NewTextHandler(killableWriter{t.Output(), &m.isKilled}, nil)).With("self", address),
 		Dial: func(ctx context.Context, _, target string) (net.Conn, error) { return c.dial(ctx, m, target) },
 		Providers: []member.Provider{{
-			Provider: registered[0], Config: config, Options: node.Options{Resources: resources, FS: fs, Virtual: node.VirtualOptions{Self: self, Transport: offlineNetwork{}}},
+			Provider: registered[0], Config: config, Options: node.Options{Resources: resources, FS: fs, Virtual: node.VirtualOptions{Self: self, Transport: offlineNetwork{&m.dialCount}}},
 		}},
 	})
 	require.NoError(t, err)

@@ -82,6 +82,7 @@ type Member struct {
 	layouts   *layoutCache
 	splitter  *splitter
 	prober    *prober
+	outage    *outageAnnouncer
 	// These belong to the rounds. connectedAt is the last in which the member was not isolated.
 	failures                    failureDetector
 	registryReadAt, connectedAt time.Time
@@ -111,7 +112,8 @@ func New(config Config) (*Member, error) {
 		Member: m, Address: config.Address, Peers: m.peers, Bucket: config.Bucket, Denials: m.denials, FailoverTimeout: config.Lease + failoverMargin,
 	}, m.server)
 	m.layouts = newLayoutCache(config, m.notifyChange)
-	m.shards = newShardSet(config, m.layouts, m.denials, m.router, m.notifyChange)
+	m.shards, m.outage = newShardSet(config, m.layouts, m.denials, m.router, m.notifyChange), newOutageAnnouncer(m)
+	m.shards.outage = m.outage
 	m.reports, m.splitter, m.prober = &reportCollector{member: m}, &splitter{shards: m.shards}, &prober{member: m}
 	m.failures = failureDetector{lease: config.Lease, failedAt: map[registry.ShardID]time.Time{}}
 	pingMethod.Handle(m.server, func(context.Context, bool) (bool, error) { return true, nil })
@@ -167,14 +169,13 @@ func (m *Member) Run(ctx context.Context, listener net.Listener, beforeExit func
 		defer stop()
 		return m.server.Serve(serveCtx, listener, shutdownTimeout, m.config.Logger)
 	})
-	group.Go(func() error {
-		m.denials.Run(ctx, m.config.Lease/denialPollsPerLease, m.config.Logger)
-		return nil
-	})
-	group.Go(func() error {
-		m.prober.run(ctx)
-		return nil
-	})
+	watchDenials := func(ctx context.Context) { m.denials.Run(ctx, m.config.Lease/denialPollsPerLease, m.config.Logger) }
+	for _, run := range []func(context.Context){watchDenials, m.prober.run, m.outage.run} {
+		group.Go(func() error {
+			run(ctx)
+			return nil
+		})
+	}
 	err := m.shards.startStored()
 	if err == nil {
 		err = m.runRounds(ctx, m.reconcile)
@@ -234,7 +235,7 @@ func (m *Member) poll(ctx context.Context) error {
 	if err := m.tracker.Poll(ctx, m.buildHeartbeat()); err != nil {
 		return err
 	}
-	if len(before) == 0 {
+	if m.outage.markActive(); len(before) == 0 {
 		close(m.joined)
 	}
 	logAbsent(m.config.Logger, "member joined", m.GetView(), before)

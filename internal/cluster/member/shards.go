@@ -111,6 +111,7 @@ type shardSet struct {
 	layouts  *layoutCache
 	denials  *denials.Log
 	router   *router.Router
+	outage   *outageAnnouncer
 	onChange func()
 	// held is replaced at each change.
 	held atomic.Pointer[map[registry.ShardID]*heldShard]
@@ -201,6 +202,9 @@ func (s *shardSet) start(id registry.ShardID, policy node.ClaimPolicy) {
 		Lease: s.config.Lease, Claim: policy, MinCommitInterval: minCommitInterval,
 		OnChange: func(node.ShardStatus) { s.onChange() },
 		Prepare: func(ctx context.Context, opened *node.Node) error {
+			if err := deadline.Wait(ctx, s.outage.markActive()); err != nil {
+				return err
+			}
 			owned := node.ClusterNode{Node: opened}
 			home := datasets.NewHome(ctx, owned, s.router.NewProvider(id.GetProvider()))
 			if isAdopted {

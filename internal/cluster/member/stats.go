@@ -22,7 +22,7 @@ func (g *Gateway) Stats() node.Stats {
 	reports := g.member.reports.collect(reportRequest{Provider: g.provider.Name})
 	layout := g.member.GetLayout(g.provider.Name)
 	ids := layout.ListShardIDs(g.provider.Name)
-	cluster := &node.ClusterStats{Provider: g.provider.Name, Shards: len(ids), MissingShards: []string{}}
+	cluster := g.member.buildStatus(reports, ids).summarize(g.provider.Name)
 	seen := map[registry.ShardID]bool{}
 	var byMember [][]node.Stats
 	for _, report := range reports {
@@ -33,9 +33,7 @@ func (g *Gateway) Stats() node.Stats {
 				owned, seen[shard.ID] = append(owned, *shard.Stats), true
 			}
 		}
-		if byMember = append(byMember, owned); report.err == nil {
-			cluster.Members++
-		}
+		byMember = append(byMember, owned)
 	}
 	var missingShare float64
 	for index, id := range ids {

@@ -8,6 +8,7 @@ import (
 	"github.com/keysweep/keysweep/internal/cluster/placement"
 	"github.com/keysweep/keysweep/internal/cluster/registry"
 	"github.com/keysweep/keysweep/internal/node"
+	"github.com/keysweep/keysweep/internal/replication/replica"
 )
 
 // ClusterStatus describes a cluster as one member sees it.
@@ -75,32 +76,82 @@ type FollowerStatus struct {
 
 // GetStatus asks the live members for their shards. It waits for under a second.
 func (m *Member) GetStatus() ClusterStatus {
-	status := ClusterStatus{Self: m.config.Address, Ready: true, Settled: true, Members: []Status{}}
+	ids := m.layouts.get().ids
+	plans := m.GetView().Place(ids)
+	status := m.buildStatus(m.reports.collect(reportRequest{}), ids)
+	status.Ready, status.Settled = true, !slices.ContainsFunc(status.Members, func(other Status) bool { return other.Isolated })
+	for index := range status.Shards {
+		shard, plan := &status.Shards[index], plans[ids[index]]
+		shard.PlacedOwner, shard.PlacedFollower = plan.Owner, plan.Follower
+		hasFollower := plan.Follower == "" && len(shard.Followers) == 0 ||
+			len(shard.Followers) == 1 && shard.Followers[0].Member == plan.Follower && plan.Holders[plan.Follower] == placement.CaughtUp
+		status.Ready = status.Ready && shard.Owner != ""
+		status.Settled = status.Settled && status.Ready && shard.Owner == plan.Owner && hasFollower && shard.Split == ""
+	}
+	return status
+}
+
+// buildStatus returns what reports say of the members, and of the shards ids, which is sorted. It leaves out the placement.
+func (m *Member) buildStatus(reports []memberReport, ids []registry.ShardID) ClusterStatus {
+	status, current, isolated := ClusterStatus{Self: m.config.Address, Members: []Status{}}, m.layouts.get(), m.GetView().ListIsolated()
 	if err := m.pollErr.Load(); err != nil {
 		status.BucketError = (*err).Error()
 	}
-	view, current := m.GetView(), m.layouts.get()
-	plans, isolated := view.Place(current.ids), view.ListIsolated()
-	for _, id := range current.ids {
-		shard := ShardStatus{ID: id, Followers: []FollowerStatus{}, PlacedOwner: plans[id].Owner, PlacedFollower: plans[id].Follower}
+	for _, id := range ids {
+		shard := ShardStatus{ID: id, Followers: []FollowerStatus{}}
 		if current.countMissingBits(id) > 0 {
 			shard.Split = SplitPending
 		}
 		status.Shards = append(status.Shards, shard)
 	}
-	for _, report := range m.reports.collect(reportRequest{}) {
+	for _, report := range reports {
 		if report.Phase != membership.Leaving || len(report.shards) > 0 {
-			status.addMember(report, current.ids, slices.Contains(isolated, report.Address))
+			status.addMember(report, ids, slices.Contains(isolated, report.Address))
 		}
 	}
-	for _, shard := range status.Shards {
-		plan := plans[shard.ID]
-		hasFollower := plan.Follower == "" && len(shard.Followers) == 0 ||
-			len(shard.Followers) == 1 && shard.Followers[0].Member == plan.Follower && plan.Holders[plan.Follower] == placement.CaughtUp
-		status.Ready = status.Ready && shard.Owner != ""
-		status.Settled = status.Settled && status.Ready && shard.Owner == plan.Owner && hasFollower && shard.Split == "" && len(isolated) == 0
-	}
 	return status
+}
+
+// HasFollower reports whether a copy other than the owner's follows the shard's log.
+func (s ShardStatus) HasFollower() bool {
+	return slices.ContainsFunc(s.Followers, func(follower FollowerStatus) bool { return follower.Role == string(replica.RoleStandby) })
+}
+
+// IsForced reports whether the shard is announced without the bucket.
+func (s ShardStatus) IsForced() bool {
+	return slices.ContainsFunc(s.Followers, func(follower FollowerStatus) bool { return follower.Role == node.RoleAnnouncing })
+}
+
+// summarize returns the stats of provider, all of whose shards s has, without MissingShards.
+func (s ClusterStatus) summarize(provider string) *node.ClusterStats {
+	stats := &node.ClusterStats{Provider: provider, Shards: len(s.Shards), MissingShards: []string{}, BucketError: s.BucketError}
+	count := func(counter *int, isCounted bool) {
+		if isCounted {
+			*counter++
+		}
+	}
+	for _, other := range s.Members {
+		count(&stats.Members, other.Error == "")
+		count(&stats.IsolatedMembers, other.Isolated)
+		for _, id := range other.FailingShards {
+			count(&stats.FailingCopies, id.GetProvider() == provider)
+		}
+		if other.Address == s.Self {
+			stats.OwnedShards, stats.OwnedKeys = other.OwnedShards, other.OwnedKeys
+		}
+	}
+	for _, shard := range s.Shards {
+		count(&stats.UnfollowedShards, shard.Owner != "" && !shard.HasFollower())
+		count(&stats.PendingSplits, shard.Split != "")
+		count(&stats.FailedSplits, shard.SplitError != "")
+		count(&stats.ForcedShards, shard.IsForced())
+		for _, follower := range shard.Followers {
+			if follower.Role == string(replica.RoleStandby) {
+				stats.MaxLagSeconds = max(stats.MaxLagSeconds, follower.LagSeconds)
+			}
+		}
+	}
+	return stats
 }
 
 // addMember adds report to s, whose Shards have the IDs ids.

@@ -26,7 +26,7 @@ func TestEmptyDiskWaitsForSeeding(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		objects, fs := &buckettest.Memory{}, newDisk(t)
 		putDetached(t, fs, newKeys(0, 10))
-		interrupted := startProcess(t, newConfig(pausingBucket{objects, chunkObjects, func() { time.Sleep(time.Second) }}, fs))
+		interrupted := startProcess(t, newConfig(pausingBucket{objects, chunkObjects, func() { time.Sleep(2 * time.Second) }}, fs))
 		time.Sleep(500 * time.Millisecond)
 		empty := startProcess(t, newConfig(objects, newDisk(t)))
 		time.Sleep(time.Second)

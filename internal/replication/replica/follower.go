@@ -132,6 +132,7 @@ func (f *follower) publishStatus(isAtEnd bool, readAt time.Time) {
 
 func (f *follower) publishCounts() {
 	f.updateStatus(func(status *Status) {
+		status.Commit = f.last.Commit
 		status.Keys, status.UnappliedCommits = f.store.Usage().Keys, uint64(max(f.last.Commit, f.diskCommit)-f.diskCommit)
 	})
 }
@@ -159,6 +160,7 @@ func (f *follower) readEntries(ctx context.Context, window int) (isAtEnd bool, l
 			return false, largestSize, err
 		}
 		f.setRole(RoleWaiting, err)
+		f.publishCounts()
 		// The disk may turn out to be the last copy of what was read.
 		if err := f.applyPending(ctx); err != nil {
 			return false, largestSize, err

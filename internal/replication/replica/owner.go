@@ -114,7 +114,7 @@ func (o *Owner) getRemainingLease() time.Duration {
 
 // Close releases the lease if it is still held, and only then waits for the keystore to close. No call may be in progress.
 func (o *Owner) Close() error {
-	o.replica.updateStatus(func(status *Status) { status.Keys = o.store.Usage().Keys })
+	o.replica.updateStatus(func(status *Status) { status.Keys, status.Commit = o.store.Usage().Keys, o.tail.Load().Commit })
 	if errors.Is(context.Cause(o.ctx), errSplit) {
 		o.replica.setRole(RoleWaiting, nil)
 	} else if o.CheckLease() != nil {

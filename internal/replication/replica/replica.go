@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/keysweep/keysweep/internal/replication/bucket"
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore"
@@ -99,8 +101,9 @@ type Status struct {
 	HasCaughtUp bool
 	// UnappliedCommits counts the commits that a standby has read, and not yet written to its disk.
 	UnappliedCommits uint64
-	// Keys is the key count of the disk. An owner does not update it.
+	// Keys and Commit are the key count of the disk and the last commit that the replica has seen. An owner does not update them.
 	Keys     int64
+	Commit   keystore.Sequence
 	Requests RequestCounts
 }
 
@@ -121,6 +124,9 @@ type Replica struct {
 	corruptSnapshots map[position]error
 	// needsFullSnapshot is set from a failed restore until a snapshot that reuses no chunk.
 	needsFullSnapshot atomic.Bool
+
+	// uploadSlots has smallUploadConcurrency slots for the files of snapshots. The children of a split share their parent's.
+	uploadSlots *semaphore.Weighted
 
 	// firstKeyCount orders countDiskKeys before every other opening of the keystore.
 	firstKeyCount sync.Once
@@ -143,6 +149,7 @@ func New(config Config) *Replica {
 	r := &Replica{config: config, client: &client{bucket: config.Bucket, isPaced: config.Store.MinCommitInterval > 0}, writer: rand.Uint64(), blocked: make(chan struct{})}
 	r.status, r.markBlocked = Status{Role: RoleWaiting, CaughtUpAt: time.Now()}, sync.OnceFunc(func() { close(r.blocked) })
 	r.corruptSnapshots, r.wakeRequests = map[position]error{}, make(chan struct{}, 1)
+	r.uploadSlots = semaphore.NewWeighted(smallUploadConcurrency)
 	return r
 }
 

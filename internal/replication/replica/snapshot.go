@@ -21,10 +21,12 @@ import (
 	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 )
 
-// The files that are transferred at once. An upload competes with the owner's commits.
+// The files that are transferred at once. An upload competes with the owner's commits, but that of a small file is mostly a round trip.
 const (
-	uploadConcurrency   = 2
-	downloadConcurrency = 8
+	uploadConcurrency      = 2
+	smallUploadConcurrency = 32
+	downloadConcurrency    = 8
+	maxSmallFileBytes      = 256 << 10
 )
 
 // snapshot lists the files of a keystore that has the log at least up to Position.
@@ -125,7 +127,7 @@ func (u *uploader) uploadSnapshot(ctx context.Context, at position) (next snapsh
 		}
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(uploadConcurrency)
+	group.SetLimit(smallUploadConcurrency)
 	for index := range next.Files {
 		if file := &next.Files[index]; u.tables[file.Path] != nil {
 			file.Chunks = u.tables[file.Path]
@@ -208,6 +210,14 @@ func (u *uploader) uploadFile(ctx context.Context, root durable.Directory, file 
 	if err != nil {
 		return err
 	}
+	weight := int64(1)
+	if info.Size() > maxSmallFileBytes {
+		weight = smallUploadConcurrency / uploadConcurrency
+	}
+	if err := u.uploadSlots.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	defer u.uploadSlots.Release(weight)
 	buffer := make([]byte, min(info.Size(), int64(u.config.limits.chunkBytes)))
 	for remaining := info.Size(); remaining > 0 && ctx.Err() == nil; remaining -= int64(len(buffer)) {
 		u.store.YieldBulk()

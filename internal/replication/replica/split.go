@@ -87,19 +87,22 @@ func (o *Owner) StartSplit(ctx context.Context, directory durable.Directory, bit
 	}
 	scratchPath := directory.Join(transferDirectory)
 	s.commits, err = o.store.Split(ctx, scratchPath, targets)
-	err = cmp.Or(err, directory.FS.RemoveAll(scratchPath))
-	for _, child := range s.children {
-		if err == nil {
-			child.store, err = child.openStore()
-		}
-		if err == nil {
-			err = child.uploadSeed(ctx, child.history, child.store.Store)
-		}
-		if err == nil {
-			err = child.findDiskEntry(ctx)
-		}
+	if err = cmp.Or(err, directory.FS.RemoveAll(scratchPath)); err != nil {
+		return nil, err
 	}
-	return s, err
+	uploads, uploadCtx := errgroup.WithContext(ctx)
+	for _, child := range s.children {
+		child.uploadSlots = o.replica.uploadSlots
+		uploads.Go(func() (err error) {
+			if child.store, err = child.openStore(); err != nil {
+				return err
+			} else if err := child.uploadSeed(uploadCtx, child.history, child.store.Store); err != nil {
+				return err
+			}
+			return child.findDiskEntry(uploadCtx)
+		})
+	}
+	return s, uploads.Wait()
 }
 
 // CatchUp copies the entries that the parent has now to the children. After an error only Close may be called.

@@ -82,7 +82,8 @@ func TestCommandsWorkAtAnyMemberThroughDrainsStopsAndLosses(t *testing.T) {
 	var stats node.Stats
 	require.NoError(t, json.Unmarshal([]byte(c.runCommand(0, "", "stats", "--json", "--api", second.APIAddress)), &stats))
 	require.EqualValues(t, 2000, stats.Keys)
-	require.Equal(t, &node.ClusterStats{Provider: "main", Members: 3, Shards: 8, MissingShards: []string{}}, stats.Cluster)
+	require.Equal(t, []any{"main", 3, 8, []string{}}, []any{stats.Cluster.Provider, stats.Cluster.Members, stats.Cluster.Shards, stats.Cluster.MissingShards})
+	require.Positive(t, stats.Cluster.OwnedKeys)
 	require.Contains(t, c.runCommand(1, "", "backup", t.TempDir()+"/backup"), "not supported by a cluster")
 
 	c.runCommand(0, "", "cluster", "drain", third.Address)

@@ -69,6 +69,10 @@ func (c *testCluster) waitUntilSettled() member.ClusterStatus {
 	return status
 }
 
+func (c *testCluster) listClientVariables() []string {
+	return append(append(os.Environ(), c.Bucket.ListVariables()...), "KEYSWEEP_API_TOKEN="+apiToken, "KEYSWEEP_API="+strings.Join(c.ListAPIAddresses(), ","))
+}
+
 // runCommand returns the output of a keysweep command, which must have the exit code expectedCode. Its --api is all members.
 func (c *testCluster) runCommand(expectedCode int, input string, arguments ...string) string {
 	c.t.Helper()
@@ -76,7 +80,7 @@ func (c *testCluster) runCommand(expectedCode int, input string, arguments ...st
 	defer cancel()
 	command := exec.CommandContext(ctx, os.Args[0], append([]string{clientCommand}, arguments...)...)
 	command.Stdin = strings.NewReader(input)
-	command.Env = append(append(os.Environ(), c.Bucket.ListVariables()...), "KEYSWEEP_API_TOKEN="+apiToken, "KEYSWEEP_API="+strings.Join(c.ListAPIAddresses(), ","))
+	command.Env = c.listClientVariables()
 	output, _ := command.CombinedOutput()
 	require.Equal(c.t, expectedCode, command.ProcessState.ExitCode(), "%s", output)
 	return string(output)

@@ -28,15 +28,15 @@ export function setToken(token) {
  * Rejects only with a RequestError.
  * @template T
  * @param {string} path
- * @param {{method?: string, timeoutSeconds?: number}} options
+ * @param {{method?: string, timeoutSeconds?: number, hasProvider?: boolean}} options
  * @returns {Promise<T>}
  */
-export async function fetchJSON(path, { method = "GET", timeoutSeconds = REQUEST_TIMEOUT_SECONDS } = {}) {
+export async function fetchJSON(path, { method = "GET", timeoutSeconds = REQUEST_TIMEOUT_SECONDS, hasProvider = true } = {}) {
   const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
   const signal = AbortSignal.timeout(timeoutSeconds * 1000);
   // A cluster with several providers shows the one in the page's own address.
   const provider = new URLSearchParams(location.search).get("provider");
-  const query = provider ? `?${new URLSearchParams({ provider })}` : "";
+  const query = provider && hasProvider ? `?${new URLSearchParams({ provider })}` : "";
   let response, text;
   try {
     response = await fetch(path + query, { method, signal, headers: token ? { Authorization: `Bearer ${token}` } : {} });

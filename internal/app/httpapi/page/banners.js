@@ -57,6 +57,18 @@ export const NOTICES = {
     detail: formatSentence(replication.error),
     remedy: "Restore access to the bucket. During a long outage, restart the last owner without --bucket.",
   }] : [],
+  "cluster-bucket": ({ cluster }) => cluster?.bucket_error ? [{
+    severity: "critical",
+    title: "Bucket unavailable",
+    detail: `${formatSentence(cluster.bucket_error)} The cluster announces ${formatCount(cluster.forced_shards, "shard")} without it.`,
+    remedy: "Restore access to the bucket. During a long outage, run keysweep cluster force-announce.",
+  }] : [],
+  "cluster-member": ({ cluster }) => cluster && cluster.isolated_members + cluster.failing_copies > 0 ? [{
+    severity: "warning",
+    title: "A member fails",
+    detail: "It is cut off from the others, or cannot restore a shard. Other members hold its shards.",
+    remedy: "Check the network and the disk of the member that is marked below.",
+  }] : [],
   stale: ({ stale }) => stale ? [{ severity: "critical", title: "Stale", detail: formatSentence(stale.message) }] : [],
   damage: ({ damage = [], retrieval }) => damage.slice(0, 1).map(({ positions, cause }) => ({
     severity: "critical",

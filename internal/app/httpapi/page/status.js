@@ -2,6 +2,7 @@
 
 import { fetchJSON, hasToken, RequestError, setToken } from "./api.js";
 import { listBanners, renderBanners } from "./banners.js";
+import { renderCluster } from "./cluster.js";
 import { formatCount, formatCoverage, formatDuration, formatLength, formatNumber, formatPercent, formatTime, getElement, setText } from "./display.js";
 import { renderMap } from "./keyspace-map.js";
 import { refreshLookup } from "./lookup.js";
@@ -21,6 +22,7 @@ import { refreshLookup } from "./lookup.js";
  * @property {number} datasets
  * @property {number} denied_keys
  * @property {{message: string}} [stale]
+ * @property {Record<"members" | "unfollowed_shards" | "failing_copies" | "isolated_members" | "forced_shards", number> & {bucket_error?: string}} [cluster]
  * @property {{role: string, error?: string, lag_seconds: number}} [replication]
  * @property {{warnings: {message: string}[] | null, bitswap?: Record<"sent_blocks" | "failed_fetches" | "hash_mismatches", number>}} [retrieval]
  * @property {{positions: string, cause: string}[]} [damage]
@@ -129,11 +131,14 @@ async function refreshPage() {
   try {
     /** @type {[Stats, import("./keyspace-map.js").Region[] | null]} */
     const [stats, regions] = await Promise.all([fetchJSON("v1/stats"), fetchJSON("v1/regions")]);
+    /** @type {import("./cluster.js").Cluster | undefined} */
+    const cluster = stats.cluster && await fetchJSON("v1/cluster", { hasProvider: false }).catch(() => undefined);
     if (attempt !== tokenAttemptCount) return;
     // A standby has not opened its keystore, so its zeros are no figures.
     updatedAt = stats.binding_limit === "standby" ? undefined : Date.now();
     renderBanners(listBanners(stats));
     renderTiles(stats);
+    renderCluster(cluster);
     renderDetails(stats);
     renderMap(regions ?? [], stats.sweep.position, stats.interval_seconds);
     renderFreshness();
