@@ -21,9 +21,10 @@ func (t ProbeTime) Add(periodCount float64) ProbeTime { return t + ProbeTime(per
 // ProbeSchedule measures churn, as the share of peers that leave per interval, and sets the probe period from it.
 type ProbeSchedule struct {
 	interval, period time.Duration
-	now              ProbeTime
 	// factor multiplies the probes that the churn calls for.
 	factor float64
+	// allDueAt is the time of the last MakeAllDue.
+	now, allDueAt ProbeTime
 	// probedCount is the number of peers that are probed.
 	probedCount int
 	// recent reacts when churn starts, and longTerm is precise in a small network.
@@ -77,7 +78,12 @@ func (s *ProbeSchedule) SetFactor(factor float64) {
 }
 
 // MakeAllDue makes every scheduled probe due now.
-func (s *ProbeSchedule) MakeAllDue() { s.now = s.now.Add(MaxProbeJitter) }
+func (s *ProbeSchedule) MakeAllDue() {
+	s.now, s.allDueAt = s.now.Add(MaxProbeJitter), s.now.Add(MaxProbeJitter)
+}
+
+// IsStaggered reports whether a probe that was scheduled for at has kept its distance from the others.
+func (s *ProbeSchedule) IsStaggered(at ProbeTime) bool { return at > s.allDueAt }
 
 // GetTimeUntil returns the time until at, at the current period.
 func (s *ProbeSchedule) GetTimeUntil(at ProbeTime) time.Duration {

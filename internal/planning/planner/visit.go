@@ -124,7 +124,9 @@ func (p *Planner) Answer(task *Task, reply Reply) {
 	}
 	switch kind := task.session.Kind(); {
 	case kind == scheduler.Probe:
-		minJitter = 0.9
+		if p.env.probes.IsStaggered(state.nextProbe) {
+			minJitter = 0.9
+		}
 	case !reply.Audited && p.env.table.Audits.ArePeersLosingRecords(), state.hasSkippedAudit && !p.env.policy.IsSessionLimited:
 		return
 	case kind == scheduler.NewKeys || kind == scheduler.Priority:
