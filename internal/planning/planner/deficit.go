@@ -144,6 +144,19 @@ func (state *peerState) selectNeededPositions(missing keyspace.Set, allowedCount
 	return lackedBy[allowedCount-1]
 }
 
+// assignDueHolder returns the part of closest at which state is one of the scheduler.DueHolderCount closest peers, or stands in for one that is not prompt.
+func (state *peerState) assignDueHolder(closest keyspace.Set) keyspace.Set {
+	positions := state.env.table.AssignClosest(state.Peer, scheduler.DueHolderCount)
+	if rest := closest.Subtract(positions); !rest.IsEmpty() {
+		for _, known := range state.listNeighbors(rest) {
+			if deficit := &state.env.peers.get(known).deficit; known != state.Peer && deficit.IsRepairable() && !deficit.IsPrompt {
+				positions = positions.Union(rest.Intersect(deficit.GetPositions()))
+			}
+		}
+	}
+	return positions
+}
+
 // wasFindable reports whether enough of neighbors, live or not, have ever acknowledged a sample of the keys that state lacks.
 func (state *peerState) wasFindable(neighbors []*peertable.Peer) bool {
 	position, _ := state.getRepairedKeys().FindPosition(state.deficit.GetPositions(), 0, state.Position())

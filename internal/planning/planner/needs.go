@@ -152,10 +152,6 @@ func (state *peerState) assessAbsentKeys(needs *peerNeeds) {
 	}
 	n.recordCount = max(1, n.recordCount, state.newRecords)
 	if state.isSlow(n.recordCount) {
-		if !state.env.backlog.Established().MayHaveKeys(state.deficit.GetPositions(), 0) {
-			// The other holders are still getting these keys.
-			value = 0
-		}
 		n.work = scheduler.Work{Kind: scheduler.SlowTransfer, Value: max(scheduler.SlowPeerDiscount*value, scheduler.ValueBackground), Deadline: state.absentSince}
 		needs.list = append(needs.list, n)
 		return
@@ -180,7 +176,7 @@ func (state *peerState) assessAbsentKeys(needs *peerNeeds) {
 	needs.list = append(needs.list, n)
 }
 
-// findNewPositions returns where state lacks keys that its record does not repair, and is one of their scheduler.DueHolderCount closest peers.
+// findNewPositions returns where state lacks keys that its record does not repair, and is one of their first scheduler.DueHolderCount holders.
 func (state *peerState) findNewPositions(needs peerNeeds) (positions keyspace.Set) {
 	missing := needs.Missing.Intersect(needs.closest)
 	if !missing.IsEmpty() {
@@ -192,7 +188,7 @@ func (state *peerState) findNewPositions(needs peerNeeds) (positions keyspace.Se
 	// At capacity.ReducedHolderCount one of the closest peers is usually left out, so all others are needed.
 	first := needs.closest
 	if state.env.policy.HolderCount != capacity.ReducedHolderCount {
-		first = state.env.table.AssignClosest(state.Peer, scheduler.DueHolderCount)
+		first = state.assignDueHolder(needs.closest)
 	}
 	first = first.Subtract(needs.values.SelectHighest(scheduler.ValueNewKey, math.Inf(1)))
 	for _, selection := range append([]ledger.Selection{{Positions: missing}}, needs.New...) {
