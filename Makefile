@@ -35,7 +35,6 @@ KNOWN_CASES = $(addprefix seed-,249 1870 3405 4837 10589) $(patsubst scenarios/%
 EXPECTED_FAILURES += seed-1870=unadjusted
 EXPECTED_FAILURES += seed-4837=P2|unadjusted
 EXPECTED_FAILURES += open/early-expiry-dip=P2|unadjusted
-EXPECTED_FAILURES += open/frequent-priority-calls=findable_p99_seconds
 EXPECTED_FAILURES += open/heal-to-slow-peers=P2|unadjusted|P6
 EXPECTED_FAILURES += open/one-connection=P2|unadjusted|P6
 EXPECTED_FAILURES += open/refusal-after-churn-falls=P5

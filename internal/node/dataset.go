@@ -107,7 +107,7 @@ func (n *Node) writeDataset(ctx context.Context, name string, keys iter.Seq2[mul
 			},
 		})
 		if err == nil && hasPriority {
-			n.overlays.prioritizeKeys(sizer.keys)
+			n.overlays.prioritizeKeys(sizer.keys, false)
 		}
 		if err == nil {
 			n.guard.PublishCatalog(ctx)
@@ -196,7 +196,7 @@ func convertListing[From, To any](ctx context.Context, n *Node, listing iter.Seq
 // Prioritize announces the saved ones of keys, such as the roots of a dataset, ahead of a backlog.
 func (n *Node) Prioritize(ctx context.Context, keys []multihash.Multihash) error {
 	return n.writeKeys(ctx, writeUnconfirmed, keys, func(_ context.Context, _ *write, rawKeys [][]byte) error {
-		n.overlays.prioritizeKeys(rawKeys)
+		n.overlays.prioritizeKeys(rawKeys, true)
 		return nil
 	})
 }

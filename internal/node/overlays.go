@@ -42,9 +42,9 @@ func (l overlayList) computeBandwidthShare(primary overlay, primaryLoad capacity
 }
 
 // prioritizeKeys announces saved keys ahead of the backlog of every network.
-func (l overlayList) prioritizeKeys(keys [][]byte) {
+func (l overlayList) prioritizeKeys(keys [][]byte, isMarked bool) {
 	for _, network := range l {
-		network.engine.Prioritize(keys)
+		network.engine.Prioritize(keys, isMarked)
 	}
 }
 

@@ -48,7 +48,7 @@ func (n *Node) resendKeys(ctx context.Context, keys [][]byte) (int, error) {
 	}
 	counts, err := n.store.Resend(ctx, keys)
 	if err == nil && method == capacity.ResendWithPriority {
-		n.overlays.prioritizeKeys(savedKeys)
+		n.overlays.prioritizeKeys(savedKeys, false)
 	}
 	return counts.Changed, err
 }

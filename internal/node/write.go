@@ -90,7 +90,7 @@ func (w *write) putKeys(ctx context.Context, call catalog.Call, keys [][]byte, o
 		return err
 	}})
 	if err == nil && hasPriority {
-		w.node.overlays.prioritizeKeys(keys)
+		w.node.overlays.prioritizeKeys(keys, options.Priority)
 	}
 	return counts, err
 }

@@ -16,21 +16,27 @@ import (
 // so that one key is planned at once and a stream of keys in batches.
 const changeDelayPerPrefix16 = 100 * time.Microsecond
 
+type priorityKey struct {
+	key      []byte
+	isMarked bool
+}
+
 // priorityQueue holds the keys that wait for the planner's priority lane.
 type priorityQueue struct {
 	mutex sync.Mutex
-	keys  [][]byte
+	keys  []priorityKey
 	// added holds one signal.
 	added chan struct{}
 }
 
 // Prioritize announces the saved ones of keys ahead of the backlog, as far as the priority lane has room. It does not block.
-func (e *Engine) Prioritize(keys [][]byte) {
+// isMarked is set if the caller has asked for that.
+func (e *Engine) Prioritize(keys [][]byte, isMarked bool) {
 	q := &e.priorityKeys
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, key := range keys[:min(len(keys), backlog.MaxLaneKeys-len(q.keys))] {
-		q.keys = append(q.keys, bytes.Clone(key))
+		q.keys = append(q.keys, priorityKey{bytes.Clone(key), isMarked})
 	}
 	select {
 	case q.added <- struct{}{}:
@@ -66,10 +72,10 @@ func (e *Engine) takePriorityKeys() (laneKeys []backlog.LaneKey) {
 	keys := q.keys
 	q.keys = nil
 	q.mutex.Unlock()
-	for _, key := range keys {
+	for _, queued := range keys {
 		// A key that cannot be read now is still sent at its release.
-		if sequence, isSaved, err := e.config.Keys.Get(key); isSaved && err == nil {
-			laneKeys = append(laneKeys, backlog.LaneKey{Position: keyspace.Locate(key), Sequence: ledger.Sequence(sequence)})
+		if sequence, isSaved, err := e.config.Keys.Get(queued.key); isSaved && err == nil {
+			laneKeys = append(laneKeys, backlog.LaneKey{Position: keyspace.Locate(queued.key), Sequence: ledger.Sequence(sequence), IsMarked: queued.isMarked})
 		}
 	}
 	return laneKeys

@@ -33,7 +33,7 @@ func TestRemovedKeysLeaveThePriorityLane(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config, _ := newConfig(t)
 		e, keys := startEngine(t, config), saveKeys(t, config, "key", 100)
-		e.Prioritize(keys)
+		e.Prioritize(keys, true)
 		time.Sleep(time.Second)
 		require.Equal(t, backlog.MaxLaneKeys-100, e.GetLoad().FreePriorityQueueSlots)
 

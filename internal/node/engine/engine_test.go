@@ -98,7 +98,7 @@ func TestPriorityKeysOvertakeABacklog(t *testing.T) {
 		waiting := slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool { return network.countMinHolders(key) > 0 })
 		marked := append(saveKeys(t, config, "new", 5), waiting[:5]...)
 		unsaved := hashValues(t, "unsaved", 1)
-		e.Prioritize(append(unsaved, marked...))
+		e.Prioritize(append(unsaved, marked...), true)
 		time.Sleep(90 * time.Second)
 		require.GreaterOrEqual(t, network.countMinHolders(marked...), keyspace.FindableCount)
 		require.Zero(t, network.countMinHolders(waiting...), "the backlog must remain")

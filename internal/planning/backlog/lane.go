@@ -19,6 +19,8 @@ type LaneKey struct {
 	Position keyspace.Position
 	// Sequence is at least the commit that saved the key.
 	Sequence ledger.Sequence
+	// IsMarked is set if the caller has asked for the priority.
+	IsMarked bool
 	// RemovedBy, unless 0, restricts the key to the peers that may have missed it after that remove.
 	RemovedBy ledger.Sequence
 	// ExpiresAt is when the records from before that remove may begin to expire.
@@ -160,6 +162,11 @@ func (l *PriorityLane) ListNeeded(holder Holder, maxCount int) (positions []keys
 func (l *PriorityLane) WasAddedBefore(position keyspace.Position, cutoff clock.Wall) bool {
 	key := l.keys[searchAfter(l.keys, position)-1]
 	return key.addedAt < cutoff && key.ExpiresAt == 0
+}
+
+// IsMarked reports whether the key at position, which must exist, is marked.
+func (l *PriorityLane) IsMarked(position keyspace.Position) bool {
+	return l.keys[searchAfter(l.keys, position)-1].IsMarked
 }
 
 // FindDistance returns the XOR distance from position to the closest nearby key that assignment contains.

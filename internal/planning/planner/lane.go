@@ -86,6 +86,9 @@ func (state *peerState) assessLaneKeys(others []need) (n need, isNeeded bool) {
 		work.Deadline = work.Deadline.Add(-state.env.config.Interval)
 	}
 	n = need{content: contentLane, work: work, recordCount: float64(keyCount), notBefore: state.priorityPacer.NotBefore()}
+	if slices.ContainsFunc(positions, state.env.lane.IsMarked) {
+		n.notBefore = min(n.notBefore, state.LastAnswer().Add(state.env.periods.maxMarkedPacing))
+	}
 	if len(others) > 0 && others[0].content == contentAbsent {
 		absentCount := others[0].recordCount
 		fitsOneChunk := state.keyLimit == 0 || absentCount <= float64(state.keyLimit)

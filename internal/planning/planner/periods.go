@@ -16,6 +16,8 @@ type periods struct {
 	survey time.Duration
 	// minPacing and maxPacing bound the time between two visits that new keys cause to a peer: 0.5 s and 9.2 min.
 	minPacing, maxPacing time.Duration
+	// maxMarkedPacing is maxPacing for marked keys: 1 min.
+	maxMarkedPacing time.Duration
 	// establish is the least time from the release of a key until a peer that lacks it counts toward its deficit: 30 min.
 	establish time.Duration
 	// fresh is the age up to which a slot skips a record, which then lasts until the next slot: 1 h.
@@ -28,14 +30,15 @@ type periods struct {
 
 func derivePeriods(config Config) periods {
 	return periods{
-		churn:     min(config.Interval, capacity.GracesPerChurnPeriod*config.Grace),
-		chunk:     capacity.ComputeChunkTime(config.Grace),
-		survey:    config.Grace / 24,
-		minPacing: min(config.Grace/48, 500*time.Millisecond),
-		maxPacing: config.Grace / 13,
-		establish: config.Grace / 4,
-		rejoin:    config.Interval - config.Grace/2,
-		usable:    max(config.RecordTTL-3*config.Grace/2, min(config.Interval+3*config.Grace/2, config.RecordTTL-config.Grace/4)),
-		fresh:     min(config.Grace/2, config.RecordTTL-config.Interval-config.Grace),
+		churn:           min(config.Interval, capacity.GracesPerChurnPeriod*config.Grace),
+		chunk:           capacity.ComputeChunkTime(config.Grace),
+		survey:          config.Grace / 24,
+		minPacing:       min(config.Grace/48, 500*time.Millisecond),
+		maxPacing:       config.Grace / 13,
+		maxMarkedPacing: config.Grace / 120,
+		establish:       config.Grace / 4,
+		rejoin:          config.Interval - config.Grace/2,
+		usable:          max(config.RecordTTL-3*config.Grace/2, min(config.Interval+3*config.Grace/2, config.RecordTTL-config.Grace/4)),
+		fresh:           min(config.Grace/2, config.RecordTTL-config.Interval-config.Grace),
 	}
 }

@@ -1,4 +1,4 @@
-description: Frequent marked calls wait as long as unmarked ones, because their dials are paced
+description: Frequent marked calls are findable sooner than the pacing of other new keys allows
 mode: virtual
 duration: 5h
 network: {peers: 200, rtt: {median: 100ms, sigma: 0.5}}
