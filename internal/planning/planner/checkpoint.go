@@ -100,7 +100,7 @@ func (p *Planner) TakeCheckpoint(yield func()) (Header, map[peer.ID]*PeerRecord)
 		Interval: p.env.config.Interval, Cursor: p.env.sweep.GetValue(), SavedAt: p.env.clock.ConvertToTime(p.env.clock.Wall()), ClockOffset: p.env.clock.Offset(),
 		Checkpoint: p.env.backlog.TakeCheckpoint(), HeldSince: p.env.convertToWall(p.env.backlog.FindOldest(keyspace.Prefix{})),
 		Link: p.env.estimator.TakeCheckpoint(), Turnover: p.env.probes.TakeCheckpoint(),
-		LastCommit: p.env.backlog.Sequence(), LastRemove: p.env.lastRemove, UnresolvedCommits: p.env.backlog.Sequence() - p.findLookedUpSequence(),
+		LastCommit: p.env.backlog.Sequence(), LastRemove: p.env.lastRemove, UnresolvedCommits: p.env.backlog.Sequence() - p.lookups.findLookedUpSequence(),
 		Presumption: p.env.presumption, Bootstrap: p.env.table.Bootstrap.ListFirstIDs(),
 	}, records
 }

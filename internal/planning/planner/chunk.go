@@ -204,7 +204,7 @@ func (p *Planner) sweepChunk(task *Task, positions keyspace.Set, cutoff clock.Wa
 		d.swept = d.swept.Union(positions)
 	}
 	if d.sequence < p.env.removes.GetLatest() && !d.Positions.Intersect(positions).IsEmpty() {
-		p.cancelTask(task)
+		p.dispatch.cancelTask(task)
 	}
 }
 

@@ -47,7 +47,6 @@ type dispatchState struct {
 	cancelled     []*Task
 	// These are the next runs of the periodic steps.
 	nextReview, nextSurvey, nextEstablish clock.Instant
-	workBuffer                            []scheduler.Work
 }
 
 // Poll fires the timers that are due and returns the tasks to start and to cancel.
@@ -56,14 +55,14 @@ func (p *Planner) Poll() Actions {
 	p.runPeriodicSteps()
 	p.runSlots()
 	for ; p.env.cost < maxPollCost; p.env.cost++ {
-		handle, isDue := p.probeTimers.PopDue(p.env.probes.Now())
+		handle, isDue := p.scheduler.probeTimers.PopDue(p.env.probes.Now())
 		if !isDue {
 			break
 		}
-		p.schedulePeer(p.env.peers.byIndex[handle.Index])
+		p.scheduler.schedulePeer(p.env.peers.byIndex[handle.Index])
 	}
 	for range maxPollCost {
-		handle, isDue := p.timers.PopDue(now)
+		handle, isDue := p.scheduler.timers.PopDue(now)
 		if !isDue {
 			break
 		}
@@ -72,7 +71,7 @@ func (p *Planner) Poll() Actions {
 			p.handleLateAnswer(state.task)
 		}
 	}
-	p.scheduleChangedPeers()
+	p.scheduler.scheduleChangedPeers()
 
 	actions, wakeAt := Actions{Cancel: d.cancelled}, d.pausedUntil
 	d.cancelled, d.isBacklogged = nil, false
@@ -84,21 +83,21 @@ func (p *Planner) Poll() Actions {
 		isIncomplete = p.env.cost >= maxPollCost
 		p.env.cost = min(p.env.cost, maxPollCost*3/4)
 		actions.Start = p.startQueuedTasks(actions.Start)
-		for p.env.cost < maxPollCost && p.releaseNextRegion() {
-			p.scheduleChangedPeers()
+		for p.env.cost < maxPollCost && p.releases.releaseNextRegion() {
+			p.scheduler.scheduleChangedPeers()
 			actions.Start = p.startQueuedTasks(actions.Start)
 		}
 		wakeAt = min(d.nextReference, p.releases.wakeAt)
 	}
-	if p.anchors.isChanged {
-		actions.Anchors, p.anchors.isChanged = append([]peer.ID{}, p.anchors.peers...), false
+	if p.scheduler.anchors.isChanged {
+		actions.Anchors, p.scheduler.anchors.isChanged = append([]peer.ID{}, p.scheduler.anchors.peers...), false
 	}
 	wakeAt = min(wakeAt, d.nextReview, p.env.clock.ConvertToInstant(p.env.sweep.GetNextSlotTime()))
-	if _, at, isFound := p.timers.Peek(); isFound {
+	if _, at, isFound := p.scheduler.timers.Peek(); isFound {
 		wakeAt = min(wakeAt, at)
 	}
 	actions.WakeAfter = wakeAt.Sub(now)
-	if _, at, isFound := p.probeTimers.Peek(); isFound {
+	if _, at, isFound := p.scheduler.probeTimers.Peek(); isFound {
 		actions.WakeAfter = min(actions.WakeAfter, p.env.probes.GetTimeUntil(at))
 	}
 	if isIncomplete || p.env.cost >= maxPollCost || actions.WakeAfter <= 0 {
@@ -120,7 +119,7 @@ func (p *Planner) startQueuedTasks(tasks []*Task) []*Task {
 		// These kinds depend on so many other peers that their work is assessed again only when it is first.
 		isLazy := choice.Work.Kind == scheduler.Floor || choice.Work.Kind == scheduler.Discovery
 		if state := p.env.peers.byIndex[choice.Peer.Index]; state.isValueStale || isLazy && state.scheduledAt != p.env.clock.Now() {
-			p.schedulePeer(state)
+			p.scheduler.schedulePeer(state)
 		} else {
 			tasks = append(tasks, p.startTask(state, choice.Work))
 		}
@@ -148,14 +147,14 @@ func (p *Planner) startTask(state *peerState, work scheduler.Work) *Task {
 	state.task = task
 	p.dispatch.unadmittedCount++
 	p.env.monitor.StartVisit(state.Peer)
-	p.setTimer(state, clock.Never)
-	p.schedulePeer(state)
+	p.scheduler.setTimer(state, clock.Never)
+	p.scheduler.schedulePeer(state)
 	return task
 }
 
-func (p *Planner) cancelTask(task *Task) {
+func (d *dispatchState) cancelTask(task *Task) {
 	if !task.isCancelled {
 		task.isCancelled = true
-		p.dispatch.cancelled = append(p.dispatch.cancelled, task)
+		d.cancelled = append(d.cancelled, task)
 	}
 }

@@ -138,7 +138,7 @@ func (p *Planner) FinishLastRecordCheck(task *Task, isMissing bool, result Resul
 				state.forgetRecords()
 			}
 			task.recordBaselineAudit(Reply{Audited: true})
-			p.scheduleChangedPeers()
+			p.scheduler.scheduleChangedPeers()
 		}
 	}
 	return targets

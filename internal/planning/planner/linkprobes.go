@@ -15,7 +15,7 @@ const verificationDelaysPerGrace = 120
 func (p *Planner) verifyFailures(peers []*peertable.Peer) bool {
 	waitingCount := p.env.queue.CountWaiting(scheduler.NewKeys) + p.env.queue.CountWaiting(scheduler.Priority) + p.env.queue.CountWaiting(scheduler.Discovery)
 	// The samples go before deliveries, which matters if they take the dials of over a second.
-	if waitingCount+p.dispatch.unadmittedCount > 0 && float64(len(peers)) > p.env.limits.DialRate && p.deferVerification() {
+	if waitingCount+p.dispatch.unadmittedCount > 0 && float64(len(peers)) > p.env.limits.DialRate && p.lookups.deferVerification() {
 		return false
 	}
 	hasStarted := !p.env.monitor.IsInOutage() && p.env.monitor.Verifier().Verify(peers)
@@ -26,12 +26,12 @@ func (p *Planner) verifyFailures(peers []*peertable.Peer) bool {
 }
 
 // deferVerification reports whether a verification may still wait for deliveries, which never end under steady ingest.
-func (p *Planner) deferVerification() bool {
-	verifyAt, maxDelay := &p.lookups.verifyAt, p.env.config.Grace/verificationDelaysPerGrace
-	if *verifyAt == 0 || p.env.clock.Since(*verifyAt) > maxDelay {
-		*verifyAt = p.env.clock.Now().Add(maxDelay)
+func (l *prefix16Lookups) deferVerification() bool {
+	verifyAt, maxDelay := &l.verifyAt, l.env.config.Grace/verificationDelaysPerGrace
+	if *verifyAt == 0 || l.env.clock.Since(*verifyAt) > maxDelay {
+		*verifyAt = l.env.clock.Now().Add(maxDelay)
 	}
-	return p.env.clock.Now() < *verifyAt
+	return l.env.clock.Now() < *verifyAt
 }
 
 // IsPeerFailed reports whether the peer id has failed, so that the planner decides when it is dialled again.

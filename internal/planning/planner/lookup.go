@@ -38,13 +38,12 @@ func (l *prefix16Lookups) isRequested(state *peerState) bool {
 }
 
 // findLookedUpSequence returns a commit up to which no key needs a lookup. While visits run, that holds only if replies have spanned the whole scope.
-func (p *Planner) findLookedUpSequence() ledger.Sequence {
-	lookups := &p.lookups
-	isIdle := p.env.queue.CountSessions() == 0 && len(lookups.requested) == 0 && p.env.countNewRecords() == 0 && !p.env.policy.IsSessionLimited
-	if !p.env.table.HasPendingHolder(p.env.config.Scope) && (isIdle || p.env.table.Exploration.IsExplored(p.env.config.Scope)) {
-		lookups.finishedSequence = p.env.backlog.Sequence()
+func (l *prefix16Lookups) findLookedUpSequence() ledger.Sequence {
+	isIdle := l.env.queue.CountSessions() == 0 && len(l.requested) == 0 && l.env.countNewRecords() == 0 && !l.env.policy.IsSessionLimited
+	if !l.env.table.HasPendingHolder(l.env.config.Scope) && (isIdle || l.env.table.Exploration.IsExplored(l.env.config.Scope)) {
+		l.finishedSequence = l.env.backlog.Sequence()
 	}
-	return lookups.finishedSequence
+	return l.finishedSequence
 }
 
 // needsLookup reports whether over maxUnknownPeers of the closest peers of position may be unknown.

@@ -149,7 +149,7 @@ func (p *Planner) runSlot(slot ledger.Slot) {
 	}
 	for _, forgotten := range p.env.table.ForgetDeparted(reviewed) {
 		state := p.env.peers.get(forgotten)
-		p.schedulePeer(state)
+		p.scheduler.schedulePeer(state)
 		p.env.peers.remove(state)
 		p.env.monitor.Verifier().Forget(forgotten)
 	}

@@ -52,20 +52,17 @@ func (c Config) GetHomeKey() []byte {
 }
 
 // Planner compares what each peer should hold with what it has acknowledged, and issues tasks for the difference.
-// It decides when each peer is assessed and visited. A peerState decides what its peer needs, and a Task what one visit asks and sends.
+// It decides when each peer is visited. A peerState decides what its peer needs, and a Task what one visit asks and sends.
 type Planner struct {
-	env *environment
-	// timers and probeTimers hold the times at which peers are scheduled again.
-	timers      scheduler.Heap[clock.Instant]
-	probeTimers scheduler.Heap[peertable.ProbeTime]
-	retries     scheduler.RetryBudget
+	env       *environment
+	scheduler peerScheduler
+	retries   scheduler.RetryBudget
 	// confirmedSpeeds has only the rates with a capacity.PeerLimit, and limits the capacity.
 	confirmedSpeeds capacity.PeerSpeeds
 
 	dispatch dispatchState
 	releases releaseCursor
 	lookups  prefix16Lookups
-	anchors  anchorSet
 	coverage coverageEstimator
 }
 
@@ -82,7 +79,8 @@ func New(config Config, now time.Time) *Planner {
 		peers:        peerStates{byPeer: map[*peertable.Peer]*peerState{}},
 		backlog:      backlog.New(config.Scope),
 	}}
-	p.env.peers.env, p.lookups.env, p.coverage.env = p.env, p.env, p.env
+	p.env.peers.env, p.lookups.env, p.coverage.env, p.releases.env = p.env, p.env, p.env, p.env
+	p.scheduler = peerScheduler{env: p.env, lookups: &p.lookups}
 	p.env.table = peertable.New(peertable.Config{
 		Self: config.Self, Interval: p.env.periods.churn, Grace: config.Grace, HolderCount: capacity.DefaultHolderCount,
 		Clock: p.env.clock, Random: p.env.random, Probes: p.env.probes, Scope: config.Scope,
@@ -157,7 +155,7 @@ func (p *Planner) Advance(tick Tick) {
 }
 
 func (p *Planner) countProbedPeers() int {
-	return p.probeTimers.Len() + p.env.queue.CountWaiting(scheduler.Probe) + p.env.queue.CountSessions()
+	return p.scheduler.probeTimers.Len() + p.env.queue.CountWaiting(scheduler.Probe) + p.env.queue.CountSessions()
 }
 
 // UpdateKeys reports that every commit up to sequence is synced, and that
@@ -171,7 +169,7 @@ func (p *Planner) UpdateKeys(sequence ledger.Sequence, updates []backlog.Prefix1
 	p.env.backlog.Update(sequence, updates, p.env.clock.Now())
 	markHolder := func(state *peerState) {
 		// Until their release, the keys matter only to peers that are not probed yet, or no longer need to be.
-		isUnprobed := state.Status() == peertable.Live && fillsPrefix && !p.probeTimers.Contains(state.handle)
+		isUnprobed := state.Status() == peertable.Live && fillsPrefix && !p.scheduler.probeTimers.Contains(state.handle)
 		if hasRemoved || isUnprobed || state.Status() == peertable.Candidate && !state.IsPending() {
 			p.env.table.MarkChanged(state.Peer)
 		}

@@ -26,6 +26,7 @@ const (
 
 // releaseCursor cycles over the regions that have held keys.
 type releaseCursor struct {
+	env  *environment
 	next keyspace.Position
 	// heldTime is for how long the oldest held key had waited at the last review.
 	heldTime time.Duration
@@ -46,26 +47,26 @@ func (env *environment) getReleaseWindow() float64 {
 }
 
 // releaseNextRegion moves the cursor to the next region with held keys and releases some. It reports whether it may be called again.
-func (p *Planner) releaseNextRegion() bool {
-	c, now := &p.releases, p.env.clock.Now()
-	if c.wakeAt = clock.Never; p.env.backlog.Held().GetTotal() == 0 || p.env.addrsDigest == 0 {
+func (c *releaseCursor) releaseNextRegion() bool {
+	now := c.env.clock.Now()
+	if c.wakeAt = clock.Never; c.env.backlog.Held().GetTotal() == 0 || c.env.addrsDigest == 0 {
 		return false
 	}
-	window := p.env.getReleaseWindow()
-	if float64(p.env.queuedRecords) >= window || window < capacity.Unlimited && p.env.queue.CountWaiting(scheduler.NewKeys) >= maxWaitingPeers {
+	window := c.env.getReleaseWindow()
+	if float64(c.env.queuedRecords) >= window || window < capacity.Unlimited && c.env.queue.CountWaiting(scheduler.NewKeys) >= maxWaitingPeers {
 		return false
 	}
-	spacing := max(p.env.config.Interval/maxReleasesPerInterval, p.env.periods.minPacing/maxReleaseBurst/10)
+	spacing := max(c.env.config.Interval/maxReleasesPerInterval, c.env.periods.minPacing/maxReleaseBurst/10)
 	if c.drainedAt > now.Add(maxReleaseBurst*spacing) {
 		c.wakeAt = now.Add(maxReleaseBurst / 10 * spacing)
 		return false
 	}
 	c.drainedAt = max(c.drainedAt, now).Add(spacing)
-	region := p.env.findRegion(p.env.backlog.FindNextHeld(c.next))
+	region := c.env.findRegion(c.env.backlog.FindNextHeld(c.next))
 	region = keyspace.NewPrefix(region.Start, min(region.Length, keyspace.Prefix16Bits))
 	c.next = region.Range().Last + 1
-	cycleKeys := p.env.backlog.Saved().EstimatePrefixCount(region) / (maxCycleVisitShare * p.env.policy.VisitBudget)
-	p.env.releaseKeys(region, int64(1+max(window/releasesPerWindow/p.env.countRecords(1), cycleKeys)))
+	cycleKeys := c.env.backlog.Saved().EstimatePrefixCount(region) / (maxCycleVisitShare * c.env.policy.VisitBudget)
+	c.env.releaseKeys(region, int64(1+max(window/releasesPerWindow/c.env.countRecords(1), cycleKeys)))
 	return true
 }
 

@@ -19,6 +19,17 @@ const (
 	anchorPeriod = 10 * time.Minute
 )
 
+// peerScheduler keeps each peer's work in the scheduler's queue, and the time at which that may change.
+type peerScheduler struct {
+	env *environment
+	// timers and probeTimers hold the times at which peers are scheduled again.
+	timers      scheduler.Heap[clock.Instant]
+	probeTimers scheduler.Heap[peertable.ProbeTime]
+	anchors     anchorSet
+	lookups     *prefix16Lookups
+	workBuffer  []scheduler.Work
+}
+
 // schedule is the waiting work of one peer, and when it must be scheduled again.
 type schedule struct {
 	now, wakeAt clock.Instant
@@ -34,27 +45,27 @@ func (s *schedule) isReached(at clock.Instant) bool {
 }
 
 // scheduleChangedPeers schedules the peers that have changed, as far as maxPollCost allows.
-func (p *Planner) scheduleChangedPeers() {
-	for p.env.cost < maxPollCost {
-		changed := p.env.table.TakeChanged()
+func (s *peerScheduler) scheduleChangedPeers() {
+	for s.env.cost < maxPollCost {
+		changed := s.env.table.TakeChanged()
 		if changed == nil {
 			return
 		}
 		if changed.Status() != peertable.Forgotten {
-			p.schedulePeer(p.env.peers.get(changed))
+			s.schedulePeer(s.env.peers.get(changed))
 		}
 	}
 }
 
 // schedulePeer queues the work that a peer needs now. A peer that has a task has none, and keeps the timer of that task.
-func (p *Planner) schedulePeer(state *peerState) {
-	next := schedule{now: p.env.clock.Now(), wakeAt: clock.Never, works: p.dispatch.workBuffer[:0]}
+func (s *peerScheduler) schedulePeer(state *peerState) {
+	next := schedule{now: s.env.clock.Now(), wakeAt: clock.Never, works: s.workBuffer[:0]}
 	isLive := state.Status() == peertable.Live
-	p.env.cost += schedulingCost * (1 + len(state.ledger)/2)
+	s.env.cost += schedulingCost * (1 + len(state.ledger)/2)
 	if state.isValueStale, state.scheduledAt = false, next.now; isLive != state.isSavedAsLive {
-		p.env.peers.markUnsaved(state)
+		s.env.peers.markUnsaved(state)
 	}
-	p.updateAnchor(state)
+	s.updateAnchor(state)
 	if !isLive {
 		state.absentSince, state.newSince, state.dueSince, state.prioritySince, state.newRecords = 0, 0, 0, 0, 0
 		state.setDeficit(scheduler.Deficit{})
@@ -62,66 +73,66 @@ func (p *Planner) schedulePeer(state *peerState) {
 		state.updateQueuedRecords()
 	}
 	if !isLive || state.task != nil {
-		p.probeTimers.Remove(state.handle)
+		s.probeTimers.Remove(state.handle)
 	}
 	if state.task == nil {
 		isPending := false
 		switch state.Status() {
 		case peertable.Candidate:
-			isPending = p.scheduleCandidate(state, &next)
+			isPending = s.scheduleCandidate(state, &next)
 		case peertable.Live:
-			p.scheduleTransfers(state, &next)
-			p.scheduleProbe(state, &next)
+			s.scheduleTransfers(state, &next)
+			s.scheduleProbe(state, &next)
 		case peertable.Failed:
-			if deadline, isRetried := p.env.table.PlanRetry(state.Peer); isRetried && next.isReached(state.NotBefore()) {
+			if deadline, isRetried := s.env.table.PlanRetry(state.Peer); isRetried && next.isReached(state.NotBefore()) {
 				next.works = append(next.works, scheduler.Work{Kind: scheduler.Retry, Deadline: deadline})
 			}
 		}
-		p.env.table.SetPending(state.Peer, isPending)
-		p.setTimer(state, next.wakeAt)
+		s.env.table.SetPending(state.Peer, isPending)
+		s.setTimer(state, next.wakeAt)
 	}
-	p.env.queue.Set(state.handle, next.works)
-	p.dispatch.workBuffer = next.works
+	s.env.queue.Set(state.handle, next.works)
+	s.workBuffer = next.works
 }
 
-func (p *Planner) setTimer(state *peerState, at clock.Instant) {
+func (s *peerScheduler) setTimer(state *peerState, at clock.Instant) {
 	if at == clock.Never {
-		p.timers.Remove(state.handle)
+		s.timers.Remove(state.handle)
 	} else {
-		p.timers.Set(state.handle, at)
+		s.timers.Set(state.handle, at)
 	}
 }
 
 // scheduleCandidate queues the first visit to a candidate that would hold a key
 // or the node's addresses, and reports whether transfers should wait for its answer.
-func (p *Planner) scheduleCandidate(state *peerState, next *schedule) bool {
-	assignment, saved := p.env.table.GetAssignment(state.Peer), p.env.backlog.Saved()
+func (s *peerScheduler) scheduleCandidate(state *peerState, next *schedule) bool {
+	assignment, saved := s.env.table.GetAssignment(state.Peer), s.env.backlog.Saved()
 	// The ledger of a candidate that never answered holds only positions without keys.
-	isRelevant := assignment.Contains(p.env.selfPosition) || state.ledger.Compare(assignment, saved, 0).HasAbsentKeys() ||
-		state.HasAnswered() && saved.MayHaveKeys(assignment, 0) || p.env.monitor.Verifier().IsSample(state.Peer)
+	isRelevant := assignment.Contains(s.env.selfPosition) || state.ledger.Compare(assignment, saved, 0).HasAbsentKeys() ||
+		state.HasAnswered() && saved.MayHaveKeys(assignment, 0) || s.env.monitor.Verifier().IsSample(state.Peer)
 	if !isRelevant || !next.isReached(state.NotBefore()) {
 		return false
 	}
 	if state.NotBefore() == 0 {
-		p.env.table.Postpone(state.Peer, 0)
+		s.env.table.Postpone(state.Peer, 0)
 	}
 	// Like a plain sweep, the node completes the lookup of one region after the other, and sends to it at once.
 	// That region also waits for the first holders of each distant subtree, so a candidate goes with the first peer that it can displace.
-	work := scheduler.Work{Kind: scheduler.Discovery, Deadline: clock.Instant(p.env.table.EncloseNeighbors(state.Peer).Start)}
-	if distance, isFound := p.env.lane.FindDistance(assignment, state.Position()); isFound && !p.env.policy.IsSessionLimited {
+	work := scheduler.Work{Kind: scheduler.Discovery, Deadline: clock.Instant(s.env.table.EncloseNeighbors(state.Peer).Start)}
+	if distance, isFound := s.env.lane.FindDistance(assignment, state.Position()); isFound && !s.env.policy.IsSessionLimited {
 		// The lookups of priority keys go first, closest peer first.
 		work.Deadline = clock.Instant(distance) - 1<<keyspace.PositionBits
 	}
 	if !state.IsLikelyToAnswer() {
 		// The dial draws on the retry budget, after every failed peer.
-		work = scheduler.Work{Kind: scheduler.Retry, Deadline: state.NotBefore().Add(2 * p.env.config.Interval)}
+		work = scheduler.Work{Kind: scheduler.Retry, Deadline: state.NotBefore().Add(2 * s.env.config.Interval)}
 	}
 	next.works = append(next.works, work)
 	return work.Kind == scheduler.Discovery
 }
 
 // scheduleTransfers queues a live peer for each of its needs.
-func (p *Planner) scheduleTransfers(state *peerState, next *schedule) {
+func (s *peerScheduler) scheduleTransfers(state *peerState, next *schedule) {
 	needs := state.assessNeeds()
 	next.isReached(needs.changesAt)
 	if len(needs.list) == 0 || !next.isReached(state.NotBefore()) {
@@ -131,7 +142,7 @@ func (p *Planner) scheduleTransfers(state *peerState, next *schedule) {
 		if next.isReached(n.changesAt); next.isReached(n.notBefore) {
 			next.works = append(next.works, n.work)
 		}
-		if n.content == contentAbsent && len(state.ledger) == 0 && p.env.policy.IsSessionLimited {
+		if n.content == contentAbsent && len(state.ledger) == 0 && s.env.policy.IsSessionLimited {
 			// The lookup of a region is stale by the time that all others are done.
 			next.works = append(next.works, scheduler.Work{Kind: scheduler.Discovery, Deadline: clock.Instant(state.Position())})
 		}
@@ -154,19 +165,19 @@ func (state *peerState) isWorthExcessRecords() bool {
 }
 
 // scheduleProbe queues the next probe of a live peer that should hold a key or the node's addresses.
-func (p *Planner) scheduleProbe(state *peerState, next *schedule) {
-	assignment := p.env.table.GetAssignment(state.Peer)
-	isProbed := assignment.Contains(p.env.selfPosition) || p.env.backlog.Saved().MayHaveKeys(assignment, 0)
-	isAnchorDue := p.anchors.contains(state) && next.isReached(state.LastAnswer().Add(anchorPeriod))
-	isDue := trackSince(&state.probeDueSince, p.env.clock.Now(), isProbed && (state.nextProbe <= p.env.probes.Now() || isAnchorDue || p.lookups.isRequested(state)))
+func (s *peerScheduler) scheduleProbe(state *peerState, next *schedule) {
+	assignment := s.env.table.GetAssignment(state.Peer)
+	isProbed := assignment.Contains(s.env.selfPosition) || s.env.backlog.Saved().MayHaveKeys(assignment, 0)
+	isAnchorDue := s.anchors.contains(state) && next.isReached(state.LastAnswer().Add(anchorPeriod))
+	isDue := trackSince(&state.probeDueSince, s.env.clock.Now(), isProbed && (state.nextProbe <= s.env.probes.Now() || isAnchorDue || s.lookups.isRequested(state)))
 	if isProbed && !isDue {
-		p.probeTimers.Set(state.handle, state.nextProbe)
+		s.probeTimers.Set(state.handle, state.nextProbe)
 	} else {
-		p.probeTimers.Remove(state.handle)
+		s.probeTimers.Remove(state.handle)
 	}
 	if isDue {
 		// A probe goes before transfers only as often as the visit budget allows.
-		deadline := max(state.probeDueSince.Add(p.env.probes.Period()/16), state.LastAnswer().Add(clock.Scale(p.env.periods.churn, min(1, (1+state.probeSkew)/p.env.policy.ProbeBudget))))
+		deadline := max(state.probeDueSince.Add(s.env.probes.Period()/16), state.LastAnswer().Add(clock.Scale(s.env.periods.churn, min(1, (1+state.probeSkew)/s.env.policy.ProbeBudget))))
 		next.works = append(next.works, scheduler.Work{Kind: scheduler.Probe, Deadline: deadline})
 	}
 }
@@ -184,9 +195,9 @@ func (state *peerState) isNearSelf() bool {
 	return state.env.hasAnchors && state.env.table.GetAssignment(state.Peer).Contains(state.env.selfPosition) && state.env.table.Live().Assign(state.Position(), anchorCount).Contains(state.env.selfPosition)
 }
 
-func (p *Planner) updateAnchor(state *peerState) {
+func (s *peerScheduler) updateAnchor(state *peerState) {
 	isAnchor := state.Status() == peertable.Live && state.isNearSelf()
-	a := &p.anchors
+	a := &s.anchors
 	if isAnchor == a.contains(state) {
 		return
 	}

@@ -7,11 +7,11 @@ import "github.com/keysweep/keysweep/internal/planning/clock"
 func (p *Planner) SetThrottled(task *Task, isThrottled bool) {
 	if isThrottled {
 		p.dispatch.throttledCount++
-		p.setTimer(task.state, clock.Never)
+		p.scheduler.setTimer(task.state, clock.Never)
 		return
 	}
 	p.dispatch.throttledCount--
 	task.throttledUntil = p.env.clock.Now()
 	p.env.monitor.RecordAdmission()
-	p.setTimer(task.state, p.env.clock.Now().Add(p.getAnswerTimeout(task.state)))
+	p.scheduler.setTimer(task.state, p.env.clock.Now().Add(p.getAnswerTimeout(task.state)))
 }

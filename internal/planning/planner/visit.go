@@ -16,7 +16,7 @@ func (p *Planner) Admit(task *Task, isDialing bool) {
 	p.dispatch.unadmittedCount--
 	p.env.monitor.RecordAdmission()
 	task.phase, task.phaseStart, task.hasDialed = phaseQuery, p.env.clock.Now(), isDialing
-	p.setTimer(task.state, p.env.clock.Now().Add(p.getAnswerTimeout(task.state)))
+	p.scheduler.setTimer(task.state, p.env.clock.Now().Add(p.getAnswerTimeout(task.state)))
 }
 
 // getAnswerTimeout returns the time after which an unanswered visit to state is late.
@@ -34,11 +34,11 @@ func (p *Planner) getAnswerTimeout(state *peerState) time.Duration {
 // handleLateAnswer stops counting on the peer of task, and cancels the visit if it holds up other work.
 func (p *Planner) handleLateAnswer(task *Task) {
 	state, elapsed := task.state, p.env.clock.Since(task.phaseStart)
-	p.setTimer(state, p.env.clock.Now().Add(p.env.table.GetMinAnswerTimeout()))
+	p.scheduler.setTimer(state, p.env.clock.Now().Add(p.env.table.GetMinAnswerTimeout()))
 	p.env.table.SetPending(state.Peer, false)
 	if p.env.monitor.IsVisitOutdated(state.Peer) {
 		// A new visit will be faster.
-		p.cancelTask(task)
+		p.dispatch.cancelTask(task)
 		return
 	}
 	if state.Status() == peertable.Live {
@@ -54,7 +54,7 @@ func (p *Planner) handleLateAnswer(task *Task) {
 	isVerification := p.env.monitor.Verifier().IsBeingVerified(state.Peer) && !p.env.monitor.IsInOutage()
 	if !isVerification && (isExpired || p.env.queue.AreRetriesBlocking(p.env.monitor.IsInOutage())) {
 		p.env.table.RecordAbandonedQuery(state.Peer, elapsed, p.env.monitor.IsInOutage())
-		p.cancelTask(task)
+		p.dispatch.cancelTask(task)
 	}
 }
 
@@ -76,7 +76,7 @@ func (p *Planner) Answer(task *Task, reply Reply) {
 		p.env.table.RecordLatency(state.Peer, p.env.clock.Since(task.phaseStart))
 	}
 	task.phase, task.phaseStart, task.queried = phaseTransfer, p.env.clock.Now(), reply.Position
-	p.setTimer(state, clock.Never)
+	p.scheduler.setTimer(state, clock.Never)
 	if task.hasDialed || p.env.clock.Since(state.lastRetryCredit) > p.env.probes.Period() {
 		state.lastRetryCredit = p.env.clock.Now()
 		p.retries.RecordAnswer(state.HasFailed(), p.env.policy.AreDialsScarce)
@@ -109,10 +109,10 @@ func (p *Planner) Answer(task *Task, reply Reply) {
 	// The new candidates must be pending before the first chunk is chosen.
 	for _, named := range slices.Concat(reply.Closer, reply.Adjacent, reply.NearSelf) {
 		if known := p.env.table.FindPeer(named.ID); known != nil && known.Status() == peertable.Candidate {
-			p.schedulePeer(p.env.peers.get(known))
+			p.scheduler.schedulePeer(p.env.peers.get(known))
 		}
 	}
-	p.scheduleChangedPeers()
+	p.scheduler.scheduleChangedPeers()
 	if p.env.table.Forecast.TakeDepartureAlarm() && !p.env.policy.IsSessionLimited {
 		p.env.probes.MakeAllDue()
 	}
