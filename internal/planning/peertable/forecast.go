@@ -202,7 +202,7 @@ func (f *Forecast) EstimateUnseenChurn(p *Peer) capacity.UnseenChurn {
 	if mass := f.massDeparture; p.lastAnswer <= mass.confirmedAt && mass.failureCount >= minMassFailures {
 		// A mass departure takes the same share of the peers that were seen before it, and none arrive in their place.
 		// The run was selected for its first failures, which therefore overstate that share.
-		share := (mass.failureCount + math.Sqrt(mass.failureCount-minMassFailures)) / (mass.visitCount + 3*minMassFailures)
+		share := mass.failureCount / (mass.visitCount + 3*minMassFailures)
 		departures, arrivals = max(departures, -math.Log1p(-min(share, 0.99))), f.estimateSteadyDepartures(p.lastAnswer)
 	}
 	losses := f.estimateChanges(f.recordLoss, p.lastAudit)

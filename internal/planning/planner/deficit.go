@@ -12,9 +12,14 @@ import (
 // maxNeighborCount bounds the peers that are examined for the holders of some positions. A complete table has about 100.
 const maxNeighborCount = 384
 
-// listNeighbors returns the known peers that may hold keys of positions. If those are too many, it returns the ones next to state.
+// listNeighbors returns the known peers that may hold keys of positions, as far as listPeersAround does.
 func (state *peerState) listNeighbors(positions keyspace.Set) []*peertable.Peer {
-	holders := state.env.table.ListHolders(positions.Bounds())
+	return state.listPeersAround(state.env.table.EncloseHolders(positions.Bounds()))
+}
+
+// listPeersAround returns the known peers of prefix. If those are too many, it returns the ones next to state.
+func (state *peerState) listPeersAround(prefix keyspace.Prefix) []*peertable.Peer {
+	holders := state.env.table.ListPeers(prefix)
 	if len(holders) > maxNeighborCount {
 		index := sort.Search(len(holders), func(index int) bool { return holders[index].Position() >= state.Position() })
 		holders = holders[min(max(index-maxNeighborCount/2, 0), len(holders)-maxNeighborCount):][:maxNeighborCount]
@@ -97,7 +102,7 @@ func (state *peerState) valueDeficit() scheduler.ValueMap {
 	around := scheduler.Neighborhood{
 		Deficits: state.env.deficitBuffer[:0], Keys: state.getRepairedKeys(),
 		ClosestCount: min(max(len(state.env.table.Live()), keyspace.FindableCount), keyspace.ReplicaCount),
-		WereFindable: func() bool { return state.wasFindable(neighbors) },
+		WereFindable: state.wasFindable,
 	}
 	if state.env.policy.IsSessionLimited || state.env.policy.AreProbesCostly {
 		// Between rare visits a key loses about one holder unnoticed.
@@ -157,11 +162,13 @@ func (state *peerState) assignDueHolder(closest keyspace.Set) keyspace.Set {
 	return positions
 }
 
-// wasFindable reports whether enough of neighbors, live or not, have ever acknowledged a sample of the keys that state lacks.
-func (state *peerState) wasFindable(neighbors []*peertable.Peer) bool {
+// wasFindable reports whether enough peers, live or not, have ever acknowledged a sample of the keys that state lacks.
+func (state *peerState) wasFindable() bool {
 	position, _ := state.getRepairedKeys().FindPosition(state.deficit.GetPositions(), 0, state.Position())
-	holderCount := 0
-	for _, known := range neighbors {
+	// A mass join leaves the earlier holders outside the prefix of the present ones.
+	const extraBits = 2
+	around, holderCount := state.env.table.EncloseHolders(state.deficit.GetPositions().Bounds()), 0
+	for _, known := range state.listPeersAround(keyspace.NewPrefix(around.Start, max(around.Length, extraBits)-extraBits)) {
 		if known.HasAnswered() && state.env.peers.get(known).ledger.FindEntry(position).Sequence > 0 {
 			holderCount++
 		}
