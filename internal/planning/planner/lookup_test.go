@@ -74,6 +74,8 @@ func TestFirstRegionGetsItsRecordsWhileFewPeersAreKnown(t *testing.T) {
 	setBehavior(m.peers[18_000:], unreachable)
 	m.limits.MaxSessions, m.isDialRateEnforced = 480, true
 	m.start()
+	// The peers of the node's own lookup divide the keyspace into a few large regions.
+	m.runFor(10 * time.Second)
 	m.provideKeys(m.generatePositions(100_000))
 	m.runFor(12 * time.Second)
 	require.Greater(t, m.counts["records"], 10_000)

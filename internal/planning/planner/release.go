@@ -16,6 +16,7 @@ const (
 	// releasesPerWindow is the number of regions among which a full window is divided, so that their peers work in parallel.
 	releasesPerWindow = 4
 	// maxWaitingPeers makes releases just in time, so that a key does not wait for one cycle while held and another while queued.
+	// It applies to a backlog that fills much of the window. A smaller one is released, so that visits for other work carry it.
 	maxWaitingPeers = 2 * capacity.DefaultHolderCount
 	// maxCycleVisitShare is the share of the visit budget that the cycles of one bulk load may take.
 	maxCycleVisitShare = 1.0 / 12
@@ -53,7 +54,7 @@ func (c *releaseCursor) releaseNextRegion() bool {
 		return false
 	}
 	window := c.env.getReleaseWindow()
-	if float64(c.env.queuedRecords) >= window || window < capacity.Unlimited && c.env.queue.CountWaiting(scheduler.NewKeys) >= maxWaitingPeers {
+	if float64(c.env.queuedRecords) >= window || c.env.countNewRecords() > window/2 && c.env.queue.CountWaiting(scheduler.NewKeys) >= maxWaitingPeers {
 		return false
 	}
 	spacing := max(c.env.config.Interval/maxReleasesPerInterval, c.env.periods.minPacing/maxReleaseBurst/10)
@@ -61,12 +62,16 @@ func (c *releaseCursor) releaseNextRegion() bool {
 		c.wakeAt = now.Add(maxReleaseBurst / 10 * spacing)
 		return false
 	}
-	c.drainedAt = max(c.drainedAt, now).Add(spacing)
 	region := c.env.findRegion(c.env.backlog.FindNextHeld(c.next))
 	region = keyspace.NewPrefix(region.Start, min(region.Length, keyspace.Prefix16Bits))
-	c.next = region.Range().Last + 1
 	cycleKeys := c.env.backlog.Saved().EstimatePrefixCount(region) / (maxCycleVisitShare * c.env.policy.VisitBudget)
-	c.env.releaseKeys(region, int64(1+max(window/releasesPerWindow/c.env.countRecords(1), cycleKeys)))
+	maxKeyCount := 1 + max(window/releasesPerWindow/c.env.countRecords(1), cycleKeys)
+	if c.env.backlog.Held().EstimatePrefixCount(region) > maxKeyCount && c.env.table.HasPendingHolder(region) {
+		// The cursor follows the discovery. Keys that it released further ahead would fill the window until their lookup.
+		return false
+	}
+	c.drainedAt, c.next = max(c.drainedAt, now).Add(spacing), region.Range().Last+1
+	c.env.releaseKeys(region, int64(maxKeyCount))
 	return true
 }
 
