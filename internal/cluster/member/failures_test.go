@@ -82,3 +82,31 @@ func TestSurvivorOfTwoMembersIsNeverIsolated(t *testing.T) {
 		})
 	})
 }
+
+func TestMembersThatStartTogetherRestoreOnlyTheirOwnShards(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, addresses := startCluster(t, 8), []string{"a", "b", "c", "d"}
+		for _, address := range addresses {
+			c.start(address, vfs.NewMem())
+			time.Sleep(time.Second)
+		}
+		c.waitForStatus("a", func(status member.ClusterStatus) bool {
+			require.LessOrEqual(t, findMember(status, "a").OwnedShards, 3)
+			return status.Settled && len(status.Members) == len(addresses)
+		})
+	})
+}
+
+func TestStatsIncludeAMemberWhoseAnswersAreLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 2, "a", "b")
+		c.get("a").provide(t, newKeys(0, 100))
+		require.EqualValues(t, 100, c.get("a").Stats().Keys)
+		c.get("b").responseDelay.Store(int64(time.Second))
+		for range 20 {
+			time.Sleep(2 * time.Second)
+			require.EqualValues(t, 100, c.get("a").Stats().Keys)
+		}
+		c.get("b").responseDelay.Store(0)
+	})
+}

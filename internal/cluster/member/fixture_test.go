@@ -58,12 +58,14 @@ type testMember struct {
 	*member.Gateway
 	address string
 	disk    *vfs.MemFS
-	// diskErr, unless nil, fails each creation of a file.
+	// diskErr, unless nil, fails each creation of a file or a directory.
 	diskErr                atomic.Pointer[error]
 	isKilled, isBucketDown atomic.Bool
 	// dialCount counts the attempts to reach a peer.
 	dialCount atomic.Int64
-	listener  *pipeListener
+	// responseDelay is a time.Duration that precedes each read of its responses.
+	responseDelay atomic.Int64
+	listener      *pipeListener
 	// stop starts the end of the process.
 	stop    func()
 	process sync.WaitGroup
@@ -103,6 +105,19 @@ func (w killableWriter) Write(content []byte) (int, error) {
 	return w.output.Write(content)
 }
 
+type slowConnection struct {
+	net.Conn
+	delay *atomic.Int64
+}
+
+func (c slowConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if err == nil {
+		time.Sleep(time.Duration(c.delay.Load()))
+	}
+	return count, err
+}
+
 type offlineNetwork struct{ dialCount *atomic.Int64 }
 
 func (n offlineNetwork) Open(context.Context, peer.AddrInfo, transport.Hooks) (transport.Session, error) {
@@ -127,7 +142,9 @@ func startCluster(t *testing.T, shardCount int, addresses ...string) *testCluste
 	for _, address := range addresses {
 		c.start(address, vfs.NewMem())
 	}
-	c.waitUntilSettled(addresses...)
+	if len(addresses) > 0 {
+		c.waitUntilSettled(addresses...)
+	}
 	return c
 }
 
@@ -152,7 +169,7 @@ func (c *testCluster) start(address string, disk *vfs.MemFS) *testMember {
 	resources, err := node.NewVirtualResources(config.GetLimits())
 	require.NoError(t, err)
 	fs := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if err := m.diskErr.Load(); err != nil && operation.Kind == errorfs.OpCreate {
+		if err := m.diskErr.Load(); err != nil && (operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpMkdirAll) {
 			return *err
 		}
 		return nil
@@ -209,7 +226,7 @@ func (c *testCluster) dial(ctx context.Context, from *testMember, address string
 	} else if !from.isKilled.Load() && !target.isKilled.Load() {
 		select {
 		case target.listener.accepted <- server:
-			return client, nil
+			return slowConnection{client, &target.responseDelay}, nil
 		case <-target.listener.closed:
 		}
 	}

@@ -86,6 +86,7 @@ type Member struct {
 	// These belong to the rounds. connectedAt is the last in which the member was not isolated.
 	failures                    failureDetector
 	registryReadAt, connectedAt time.Time
+	joins                       joinWindow
 
 	phase atomic.Value
 	// changed starts the next round early, and joined is closed after the first.
@@ -238,7 +239,9 @@ func (m *Member) poll(ctx context.Context) error {
 	if m.outage.markActive(); len(before) == 0 {
 		close(m.joined)
 	}
-	logAbsent(m.config.Logger, "member joined", m.GetView(), before)
+	if logAbsent(m.config.Logger, "member joined", m.GetView(), before) {
+		m.joins.recordJoin(m.config.Lease)
+	}
 	logAbsent(m.config.Logger, "member left", before, m.GetView())
 	// A member that has changed the registry may fail before its next heartbeat.
 	isOutdated := func(other membership.Heartbeat) bool { return other.RegistryVersion > m.layouts.get().version }
@@ -251,13 +254,15 @@ func (m *Member) poll(ctx context.Context) error {
 	return nil
 }
 
-// logAbsent logs message for each member of view that other lacks.
-func logAbsent(logger *slog.Logger, message string, view, other membership.View) {
+// logAbsent logs message for each member of view that other lacks, and reports whether there is one.
+func logAbsent(logger *slog.Logger, message string, view, other membership.View) (hasAbsent bool) {
 	for _, member := range view {
 		if _, isPresent := other.Find(member.Address); !isPresent {
 			logger.Info(message, "member", member.Address, "phase", member.Phase)
+			hasAbsent = true
 		}
 	}
+	return hasAbsent
 }
 
 func (m *Member) buildHeartbeat() membership.Heartbeat {

@@ -12,11 +12,14 @@ import (
 	"github.com/keysweep/keysweep/internal/cluster/registry"
 	"github.com/keysweep/keysweep/internal/cluster/rpc"
 	"github.com/keysweep/keysweep/internal/node"
+	"github.com/keysweep/keysweep/internal/replication/replica"
 )
 
 const (
 	// A member starts a further follower only while its restores have fewer keys than maxRestoringKeys.
 	maxRestoringKeys = 20_000_000
+	// maxJoinDelay is for how long after a join a member waits for further ones, at the default lease.
+	maxJoinDelay = 3 * time.Second
 	// invitationTimeout bounds each of the two calls of a hand-over.
 	invitationTimeout = 2 * time.Second
 )
@@ -24,19 +27,39 @@ const (
 // errShardStopped ends the rounds. Closing the shard returns the cause.
 var errShardStopped = errors.New("a shard needs an operator")
 
+// joinWindow delays restores while members join, because each join changes the placement. Only the rounds use it.
+type joinWindow struct{ start, end time.Time }
+
+// recordJoin extends the window to at most a lease. The next one starts no earlier than a lease later, so a member that keeps restarting cannot prevent restores.
+func (w *joinWindow) recordJoin(lease time.Duration) {
+	now := time.Now()
+	if now.Sub(w.start) > 2*lease {
+		w.start = now
+	}
+	if end := now.Add(min(lease/5, maxJoinDelay)); end.Sub(w.start) <= lease {
+		w.end = end
+	}
+}
+
+func (w *joinWindow) isInProgress() bool { return time.Now().Before(w.end) }
+
 // reconcile takes the member's next step toward the placement, for each shard.
 func (m *Member) reconcile(ctx context.Context) error {
 	view, current, copies := m.GetView(), m.layouts.get(), map[registry.ShardID]observedCopy{}
 	for id, held := range m.shards.list() {
-		select {
-		case <-held.Done():
+		err := held.getFailure()
+		if errors.Is(err, replica.ErrRefused) {
 			return errShardStopped
-		default:
-		}
-		if current.contains(id) {
-			copies[id] = observedCopy{held.describe().State, held.GetStatus()}
-		} else {
+		} else if !current.contains(id) {
 			m.shards.drop(id) // It has been split.
+			continue
+		}
+		copies[id] = observedCopy{held.describe().State, held.GetStatus()}
+		// The cause, such as a lack of descriptors or of space, may pass, and the other shards must go on.
+		if err != nil && time.Since(held.startedAt) > m.config.Lease/3 {
+			m.config.Logger.Error("shard has failed and is started again", "shard", id, "error", err)
+			m.shards.start(id, node.ClaimNever)
+			m.shards.find(id).neededAt = held.neededAt
 		}
 	}
 	m.failures.observe(copies)
@@ -67,7 +90,7 @@ func (m *Member) reconcile(ctx context.Context) error {
 				m.shards.find(id).pinPolicy(node.ClaimWhenFree, m.config.Lease/3)
 			}
 		case held == nil:
-			if action != placement.Drop && (policy == node.ClaimWhenFree || restoringKeys < maxRestoringKeys) {
+			if action != placement.Drop && !m.joins.isInProgress() && (policy == node.ClaimWhenFree || restoringKeys < maxRestoringKeys) {
 				m.shards.start(id, policy)
 				restoringKeys += plan.Keys
 			}

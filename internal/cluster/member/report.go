@@ -17,8 +17,9 @@ import (
 
 const (
 	// reportTimeout bounds the wait for another member's report. An earlier one of up to maxReportAge then stands in.
+	// The request goes on for maxReportAge, so that the next caller has its answer also if the link is full.
 	reportTimeout = 700 * time.Millisecond
-	maxReportAge  = 5 * time.Second
+	maxReportAge  = 10 * time.Second
 )
 
 // reportRequest asks a member for the state of its shards.
@@ -53,7 +54,8 @@ type memberReport struct {
 // reportCollector asks all members for their reports. Concurrent callers share the requests.
 type reportCollector struct {
 	member *Member
-	calls  singleflight.Group
+	// calls has one request at a time for each reportKey.
+	calls singleflight.Group
 	// latest has a memberReport for each reportKey.
 	latest sync.Map
 }
@@ -65,36 +67,50 @@ type reportKey struct {
 
 // collect returns a report for each live member.
 func (c *reportCollector) collect(request reportRequest) []memberReport {
-	result, _, _ := c.calls.Do(fmt.Sprint(request), func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.Background(), reportTimeout)
-		defer cancel()
-		view := c.member.GetView()
-		reports := make([]memberReport, len(view))
-		var calls sync.WaitGroup
-		for index, member := range view {
-			calls.Go(func() { reports[index] = c.fetch(ctx, member, request) })
+	ctx, cancel := context.WithTimeout(context.Background(), reportTimeout)
+	defer cancel()
+	view := c.member.GetView()
+	reports, results := make([]memberReport, len(view)), make([]<-chan singleflight.Result, len(view))
+	for index, member := range view {
+		results[index] = c.calls.DoChan(fmt.Sprint(reportKey{member.Address, request}), func() (any, error) { return c.fetch(member, request), nil })
+	}
+	for index, member := range view {
+		var result singleflight.Result
+		if member.Address == c.member.config.Address || len(results[index]) > 0 {
+			result = <-results[index]
+		} else {
+			select {
+			case result = <-results[index]:
+			case <-ctx.Done():
+				result.Val = c.findRecent(reportKey{member.Address, request})
+			}
 		}
-		calls.Wait()
-		return reports, nil
-	})
-	return result.([]memberReport)
+		reports[index] = result.Val.(memberReport)
+		reports[index].Heartbeat = member
+	}
+	return reports
 }
 
-func (c *reportCollector) fetch(ctx context.Context, member membership.Heartbeat, request reportRequest) memberReport {
-	report, key := memberReport{Heartbeat: member, receivedAt: time.Now()}, reportKey{member.Address, request}
-	if member.Address == c.member.config.Address {
-		report.shards = c.buildOwn(request)
-		return report
+// findRecent returns the last report for key, or one with an error if that is too old.
+func (c *reportCollector) findRecent(key reportKey) memberReport {
+	if earlier, exists := c.latest.Load(key); exists && time.Since(earlier.(memberReport).receivedAt) < maxReportAge {
+		return earlier.(memberReport)
 	}
+	return memberReport{err: fmt.Errorf("%w from member %s within %v", rpc.ErrNoResponse, key.address, reportTimeout)}
+}
+
+func (c *reportCollector) fetch(member membership.Heartbeat, request reportRequest) (report memberReport) {
+	if member.Address == c.member.config.Address {
+		return memberReport{shards: c.buildOwn(request)}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), maxReportAge)
+	defer cancel()
 	content, err := reportMethod.Call(ctx, c.member.peers.GetPeer(member.Address, member.PublicKey), request)
 	if err == nil {
 		err = json.Unmarshal(content, &report.shards)
 	}
-	if report.err = err; err == nil {
-		c.latest.Store(key, report)
-	} else if earlier, exists := c.latest.Load(key); exists && ctx.Err() != nil && time.Since(earlier.(memberReport).receivedAt) < maxReportAge {
-		return earlier.(memberReport)
-	}
+	report.err, report.receivedAt = err, time.Now()
+	c.latest.Store(reportKey{member.Address, request}, report)
 	return report
 }
 

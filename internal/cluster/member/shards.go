@@ -24,6 +24,7 @@ import (
 	"github.com/keysweep/keysweep/internal/cluster/router"
 	"github.com/keysweep/keysweep/internal/cluster/shardsync"
 	"github.com/keysweep/keysweep/internal/node"
+	"github.com/keysweep/keysweep/internal/replication/replica"
 )
 
 const (
@@ -55,7 +56,8 @@ type heldShard struct {
 	// isHandingOver is set during a hand-over.
 	isHandingOver atomic.Bool
 	// neededAt is the last round in which the placement did not drop the shard. Only the rounds use it.
-	neededAt time.Time
+	neededAt  time.Time
+	startedAt time.Time
 
 	mutex sync.Mutex
 	// pinnedUntil is until when a hand-over decides the claim policy, because the views do not show the hand-over yet.
@@ -68,6 +70,25 @@ func (h *heldShard) getNode() (router.Node, error) {
 		return current, nil
 	}
 	return nil, node.ErrNotOwner
+}
+
+// getFailure returns the error that has stopped the shard, or nil.
+func (h *heldShard) getFailure() error {
+	select {
+	case <-h.Done():
+		return h.Close()
+	default:
+		return nil
+	}
+}
+
+// GetStatus is that of the shard, with the error that has stopped it.
+func (h *heldShard) GetStatus() node.ShardStatus {
+	status := h.Shard.GetStatus()
+	if err := h.getFailure(); err != nil {
+		status.Role, status.Error, status.IsCaughtUp = string(replica.RoleWaiting), err.Error(), false
+	}
+	return status
 }
 
 func (h *heldShard) describe() membership.Holding {
@@ -196,7 +217,7 @@ func (s *shardSet) start(id registry.ShardID, policy node.ClaimPolicy) {
 	if isAdopted {
 		objects = provider.AdoptedBucket
 	}
-	shard := &heldShard{neededAt: time.Now()}
+	shard := &heldShard{neededAt: time.Now(), startedAt: time.Now()}
 	shard.Shard = node.StartShard(config, options, node.ShardOptions{
 		Bucket: objects, Cluster: provider.ClusterID, Split: s.newSplitHooks(id),
 		Lease: s.config.Lease, Claim: policy, MinCommitInterval: minCommitInterval,
@@ -255,10 +276,10 @@ func (s *shardSet) drop(id registry.ShardID) {
 		fs, directory := s.getDirectory(id)
 		// The disk of a shard that needs an operator may have commits that the bucket lacks.
 		err := shard.Close()
-		if err == nil {
+		if !errors.Is(err, replica.ErrRefused) {
 			err = errors.Join(fs.Rename(directory, directory+droppedSuffix), fs.RemoveAll(directory+droppedSuffix))
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
 			logger.Error("cannot delete the shard", "directory", directory, "error", err)
 		}
 	})

@@ -91,7 +91,7 @@ func sumStats(byMember [][]node.Stats) node.Stats {
 	network.ChurnPerHour, network.ProbePeriodSeconds = network.ChurnPerHour/float64(shardCount), network.ProbePeriodSeconds/float64(shardCount)
 
 	total.Addrs, total.Sustainable, network.Online = []string{}, true, len(shards) > 0
-	total.CatchUpSeconds, total.Backlog.AgeSeconds, network.Holders = 0, 0, 0
+	total.CatchUpSeconds, total.Backlog.AgeSeconds, total.Sweep.MaxLockHoldSeconds, network.Holders = 0, 0, 0, 0
 	var coveredKeys float64
 	isCoverageKnown := total.Keys > 0
 	for _, shard := range shards {
@@ -100,6 +100,7 @@ func sumStats(byMember [][]node.Stats) node.Stats {
 		total.Sustainable, network.Online = total.Sustainable && shard.Sustainable, network.Online && shard.Network.Online
 		total.Sync = addSync(total.Sync, shard.Sync, len(shards))
 		total.Backlog.AgeSeconds = max(total.Backlog.AgeSeconds, shard.Backlog.AgeSeconds)
+		total.Sweep.MaxLockHoldSeconds = max(total.Sweep.MaxLockHoldSeconds, shard.Sweep.MaxLockHoldSeconds)
 		network.Holders = min(cmp.Or(network.Holders, shard.Network.Holders), shard.Network.Holders)
 		network.MaxConnectionsSource = cmp.Or(network.MaxConnectionsSource, shard.Network.MaxConnectionsSource)
 		if total.CatchUpSeconds >= 0 {

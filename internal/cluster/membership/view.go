@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -130,12 +132,9 @@ func (v View) Place(ids []registry.ShardID) map[registry.ShardID]Plan {
 	}
 	slices.Sort(ids)
 	ids = slices.Compact(ids)
-	shards := make([]placement.Shard, len(ids))
+	shards, keyCounts := make([]placement.Shard, len(ids)), v.estimateKeys(ids)
 	for index, id := range ids {
-		shard := placement.Shard{Provider: id.GetProvider(), Holders: map[string]placement.State{}}
-		for _, member := range v {
-			shard.Keys = max(shard.Keys, member.Shards[id].Keys)
-		}
+		shard := placement.Shard{Provider: id.GetProvider(), Keys: keyCounts[index], Holders: map[string]placement.State{}}
 		for _, member := range present {
 			if holding, holds := member.Shards[id]; holds {
 				shard.Holders[member.Address] = holding.State
@@ -151,4 +150,32 @@ func (v View) Place(ids []registry.ShardID) map[registry.ShardID]Plan {
 		plans[ids[index]] = Plan{shards[index], assignment}
 	}
 	return plans
+}
+
+// minSkewKeys exceeds what a shard saves between two heartbeats.
+const minSkewKeys = 1_000_000
+
+// estimateKeys returns the key count of each of ids. Keys spread evenly by their hash, so that is the shard's share of its provider's
+// keys, unless it is far from that. The reported counts have different ages, which during a load would move shards back and forth.
+func (v View) estimateKeys(ids []registry.ShardID) []int64 {
+	keyCounts, shares, isKnown := make([]int64, len(ids)), make([]float64, len(ids)), make([]bool, len(ids))
+	knownKeys, knownShares := map[string]float64{}, map[string]float64{}
+	for index, id := range ids {
+		for _, member := range v {
+			if holding := member.Shards[id]; holding.State >= placement.CaughtUp {
+				keyCounts[index], isKnown[index] = max(keyCounts[index], holding.Keys), true
+			}
+		}
+		if shares[index] = math.Ldexp(1, -int(id.GetPrefix().Length)); isKnown[index] {
+			knownKeys[id.GetProvider()] += float64(keyCounts[index])
+			knownShares[id.GetProvider()] += shares[index]
+		}
+	}
+	for index, id := range ids {
+		expected := shares[index] * knownKeys[id.GetProvider()] / cmp.Or(knownShares[id.GetProvider()], 1)
+		if !isKnown[index] || math.Abs(float64(keyCounts[index])-expected) <= max(expected/4, minSkewKeys) {
+			keyCounts[index] = int64(expected)
+		}
+	}
+	return keyCounts
 }
