@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
-	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 )
 
 // recordIndex is what memory holds of the records, and who works on them. It is safe for concurrent use.
@@ -29,9 +28,9 @@ type recordIndex struct {
 // recordSet is the part of a recordIndex that a load replaces.
 type recordSet struct {
 	// datasets has the newest datasetRow of each holder.
-	datasets map[ID]rowAddress
-	// laterManifests has the sequence of the newest datasetRow of each manifest that is not the first of its holder.
-	laterManifests map[ID]base.Sequence
+	datasets idTable
+	// laterManifests has the newest datasetRow of each manifest that is not the first of its holder.
+	laterManifests idTable
 	// pending has the staged and the garbage records by manifest, without those that damage may have revived.
 	pending map[ID]record
 	// pendingIDs counts the pending records that use each ID.
@@ -39,11 +38,6 @@ type recordSet struct {
 	// stages has the manifests of the pending records with a caller's generation, by name, and leftovers those of the others.
 	stages    map[string][]ID
 	leftovers map[ID]struct{}
-}
-
-type rowAddress struct {
-	sequence base.Sequence
-	position keyspace.Position
 }
 
 // claim keeps others from draining a manifest.
@@ -54,8 +48,7 @@ type claim struct {
 
 func newRecordIndex() *recordIndex {
 	return &recordIndex{workAdded: make(chan struct{}, 1), claims: map[ID]claim{}, recordSet: recordSet{
-		datasets: map[ID]rowAddress{}, laterManifests: map[ID]base.Sequence{}, pending: map[ID]record{}, pendingIDs: map[ID]int{},
-		stages: map[string][]ID{}, leftovers: map[ID]struct{}{},
+		pending: map[ID]record{}, pendingIDs: map[ID]int{}, stages: map[string][]ID{}, leftovers: map[ID]struct{}{},
 	}}
 }
 
@@ -77,7 +70,7 @@ func (x *recordIndex) applyRecord(changed record, position keyspace.Position, is
 	switch {
 	case changed.kind == datasetRow:
 		x.applyDataset(changed, position, isDeletion)
-		x.datasetCount.Store(int64(len(x.datasets)))
+		x.datasetCount.Store(int64(x.datasets.count))
 	case !isDeletion:
 		x.dropPending(changed.manifest)
 		if x.pending[changed.manifest] = changed; changed.generation == localGeneration {
@@ -95,17 +88,13 @@ func (x *recordIndex) applyRecord(changed record, position keyspace.Position, is
 
 func (s *recordSet) applyDataset(changed record, position keyspace.Position, isDeletion bool) {
 	if isDeletion {
-		if s.datasets[changed.holder].sequence == changed.sequence {
-			delete(s.datasets, changed.holder)
-		}
-		if s.laterManifests[changed.manifest] == changed.sequence {
-			delete(s.laterManifests, changed.manifest)
-		}
+		s.datasets.deleteRow(changed.holder, changed.sequence)
+		s.laterManifests.deleteRow(changed.manifest, changed.sequence)
 		return
 	}
-	s.datasets[changed.holder] = rowAddress{max(s.datasets[changed.holder].sequence, changed.sequence), position}
-	if changed.isDifference() {
-		s.laterManifests[changed.manifest] = max(s.laterManifests[changed.manifest], changed.sequence)
+	address := newRowAddress(changed.sequence, position)
+	if s.datasets.addRow(changed.holder, address); changed.isDifference() {
+		s.laterManifests.addRow(changed.manifest, address)
 	}
 }
 
@@ -129,7 +118,7 @@ func (x *recordIndex) replaceRecords(loaded *recordIndex) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.recordSet, x.lastID = loaded.recordSet, max(x.lastID, loaded.lastID)
-	x.datasetCount.Store(int64(len(x.datasets)))
+	x.datasetCount.Store(int64(x.datasets.count))
 	x.hasHolders.CompareAndSwap(false, loaded.hasHolders.Load())
 }
 
@@ -137,8 +126,8 @@ func (x *recordIndex) replaceRecords(loaded *recordIndex) {
 func (x *recordIndex) findDataset(holder ID) (position keyspace.Position, isFound bool) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	address, isFound := x.datasets[holder]
-	return address.position, isFound
+	address := x.datasets.findRow(holder)
+	return address.getPosition(), address != 0
 }
 
 // listPending returns the pending records that matches accepts.
@@ -176,7 +165,7 @@ func (x *recordIndex) isOrphan(id ID) bool {
 	defer x.mutex.Unlock()
 	x.lastID = max(x.lastID, id)
 	_, isClaimed := x.claims[id]
-	return id != plainHolder && !isClaimed && x.pendingIDs[id] == 0 && x.datasets[id].sequence == 0 && x.laterManifests[id] == 0
+	return id != plainHolder && !isClaimed && x.pendingIDs[id] == 0 && x.datasets.findRow(id) == 0 && x.laterManifests.findRow(id) == 0
 }
 
 // skipIDs makes later IDs exceed id, and returns the last used one.
