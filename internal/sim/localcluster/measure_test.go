@@ -80,7 +80,7 @@ func TestMinIOCommands(t *testing.T) {
 	parts := slices.Collect(slices.Chunk(apitest.NewKeys(4*keyCount), keyCount))
 	require.NoError(t, os.WriteFile(listPath, []byte(formatHashedRules(parts[0]...)), 0o600))
 	for number := range *fileCount {
-		apitest.WriteCAR(t, filepath.Join(directory, fmt.Sprint(number, ".car")), parts[1][20*number:][:20], 10, true)
+		apitest.WriteCAR(t, filepath.Join(directory, fmt.Sprint(number, ".car")), parts[1][20*number:][:20], 10, false)
 	}
 	c := startMeasuredCluster(t, "--denylist="+listPath)
 	timeCommand := func(input string, arguments ...string) string {
