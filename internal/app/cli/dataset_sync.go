@@ -26,7 +26,7 @@ const (
 	// maxBufferedKeys is the most keys of a file that are sent from memory. A larger file is streamed.
 	maxBufferedKeys = 50_000
 	// maxClusterWrites is how many datasets may wait for a cluster at once. Each takes several commit intervals, which all share.
-	maxClusterWrites = 1000
+	maxClusterWrites = 750
 	// minGuardedRemovals is how many keys a file or the directory may lose without --allow-shrink.
 	minGuardedRemovals = 1000
 )

@@ -55,6 +55,11 @@ func (p *Provider) PutDataset(ctx context.Context, name string, keys iter.Seq2[m
 	if options.Replace {
 		kind = datasets.Replacement
 	}
+	release, err := p.router.datasetWrites.admitCall(ctx, min(datasetParts, len(p.getLayout())))
+	if err != nil {
+		return node.DatasetResult{}, err
+	}
+	defer release()
 	return p.runDatasetCall(ctx, name, kind, options, func(ctx context.Context, c *datasetCall, opened datasets.HomeResponse) (node.DatasetResult, error) {
 		if !opened.IsApplied {
 			return c.writeDataset(ctx, opened.Record.State, keys, options)

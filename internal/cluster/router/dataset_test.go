@@ -19,8 +19,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep/internal/cluster/datasets"
+	"github.com/keysweep/keysweep/internal/expectfail"
 	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/replication/bucket/buckettest"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 )
 
 var seedCount = flag.Int("dataset-seeds", 12, "runs of the model test of datasets")
@@ -113,6 +115,20 @@ func TestDatasetRemovalSucceedsOnFullDiskAndLeavesNoRecord(t *testing.T) {
 		require.EqualValues(t, 8, result.Removed)
 		time.Sleep(time.Second)
 		require.Zero(t, c.countRecords(t))
+	})
+}
+
+func TestRemovedDatasetLeavesNoRowAtItsShards(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterWithDataset(t, "a")
+		_, err := c.provider.RemoveDataset(t.Context(), "a")
+		require.NoError(t, err)
+		time.Sleep(time.Hour)
+		// Only the row of the last decision refuses the first generation.
+		if _, err = c.stores[0].DecideDataset(t.Context(), "a", 1, catalog.Abort); err != nil {
+			require.ErrorIs(t, err, catalog.ErrGenerationDecided)
+		}
+		expectfail.Check(t, "CLUSTER-5", err)
 	})
 }
 

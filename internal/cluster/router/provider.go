@@ -159,6 +159,11 @@ func (p *Provider) ProvideKeys(ctx context.Context, keys []multihash.Multihash, 
 	if options.Priority {
 		argument = hasPriority
 	}
+	release, err := p.router.provides.admitCall(ctx, min(len(keys), len(p.getLayout())))
+	if err != nil {
+		return node.ProvideResult{}, err
+	}
+	defer release()
 	results, err := provideOperation.callWithKeys(ctx, p, keys, argument)
 	total := SumFields(results)
 	return total, setChangedKeys(err, total.Added)
@@ -166,6 +171,11 @@ func (p *Provider) ProvideKeys(ctx context.Context, keys []multihash.Multihash, 
 
 // RemoveKeys succeeds once every shard has removed its keys.
 func (p *Provider) RemoveKeys(ctx context.Context, keys []multihash.Multihash) (node.RemoveResult, error) {
+	release, err := p.router.removes.admitCall(ctx, min(len(keys), len(p.getLayout())))
+	if err != nil {
+		return node.RemoveResult{}, err
+	}
+	defer release()
 	results, err := removeOperation.callWithKeys(ctx, p, keys, 0)
 	total := SumFields(results)
 	return total, setChangedKeys(err, total.Removed)

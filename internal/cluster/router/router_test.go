@@ -17,7 +17,9 @@ import (
 	"time"
 
 	"github.com/multiformats/go-multihash"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/keysweep/keysweep/internal/cluster/membership"
 	"github.com/keysweep/keysweep/internal/cluster/placement"
@@ -279,6 +281,29 @@ func TestCallsFollowASplitThatTheMemberLearnsOfLater(t *testing.T) {
 		listed, err := c.listKeys(t)
 		require.NoError(t, err)
 		require.Equal(t, keys[:25], listed)
+	})
+}
+
+func TestMemberRefusesProvidesBeyondItsBoundButNoRemove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, keys := startFakeCluster(t), newKeys(1)
+		c.provider.router.provides = partLimit{semaphore.NewWeighted(4)}
+		c.shards[0].owner = ""
+		var waiting sync.WaitGroup
+		waiting.Go(func() {
+			_, err := c.provider.ProvideKeys(t.Context(), keys, node.ProvideOptions{})
+			assert.NoError(t, err)
+		})
+		time.Sleep(time.Second)
+		_, err := c.provider.RemoveKeys(t.Context(), keys[1:2])
+		require.NoError(t, err)
+		_, err = c.provider.ProvideKeys(t.Context(), keys[1:2], node.ProvideOptions{})
+		require.ErrorIs(t, err, errBusy)
+		require.Empty(t, c.shards[1].keys)
+		c.shards[0].update(func() { c.shards[0].owner = "c:1" })
+		_, err = c.provider.ProvideKeys(t.Context(), keys[1:2], node.ProvideOptions{})
+		require.NoError(t, err)
+		waiting.Wait()
 	})
 }
 

@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	// maxEagerRequests is how many requests of a BatchedMethod to one peer may be in progress before further calls wait for batchDelay to share one.
+	// maxEagerRequests is how many requests of a BatchedMethod to one peer may be in progress before further calls wait to share one.
 	maxEagerRequests = 8
-	batchDelay       = 20 * time.Millisecond
+	// That wait is baseBatchDelay times the square of the requests over maxEagerRequests, so that a slow peer gets few connections.
+	baseBatchDelay = 5 * time.Millisecond
+	maxBatchDelay  = 250 * time.Millisecond
 	// maxBatchBytes is the size at which a request takes no further call.
 	maxBatchBytes = 1 << 20
 )
@@ -105,7 +107,7 @@ type sharedRequest[Request, Response any] struct {
 	requests  []Request
 	results   []chan batchResult[Response]
 	byteCount int
-	// isFull is closed if the request must not wait for batchDelay.
+	// isFull is closed if the request must not wait for further calls.
 	isFull chan struct{}
 	// waitingCount counts the calls that have not returned, and 1 more while calls can be added.
 	waitingCount atomic.Int64
@@ -131,7 +133,7 @@ func (b *batcher[Request, Response]) addCall(request Request) (*sharedRequest[Re
 		b.next = &sharedRequest[Request, Response]{isFull: make(chan struct{}), cancel: cancel}
 		b.next.waitingCount.Store(1)
 		b.runningCount++
-		go b.sendRequest(ctx, b.next)
+		go b.sendRequest(ctx, b.next, min(baseBatchDelay*time.Duration(b.runningCount*b.runningCount)/(maxEagerRequests*maxEagerRequests), maxBatchDelay))
 	}
 	shared, done := b.next, make(chan batchResult[Response], 1)
 	shared.requests, shared.results = append(shared.requests, request), append(shared.results, done)
@@ -144,11 +146,11 @@ func (b *batcher[Request, Response]) addCall(request Request) (*sharedRequest[Re
 }
 
 // sendRequest ends with the last result of shared, or once all of its other calls are cancelled.
-func (b *batcher[Request, Response]) sendRequest(ctx context.Context, shared *sharedRequest[Request, Response]) {
+func (b *batcher[Request, Response]) sendRequest(ctx context.Context, shared *sharedRequest[Request, Response], delay time.Duration) {
 	defer shared.cancel()
 	select {
 	case <-shared.isFull:
-	case <-time.After(batchDelay):
+	case <-time.After(delay):
 	}
 	b.mutex.Lock()
 	if b.next == shared {

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// maxIdleConnections covers the concurrent requests to one member, each of which takes a connection.
-	maxIdleConnections = 128
+	// maxConnections bounds the concurrent requests to one member, each of which takes a connection. Further ones wait.
+	maxConnections = 128
 	// frameTimeout bounds the wait for each response of a stream.
 	frameTimeout = time.Minute
 )
@@ -56,7 +56,8 @@ func (p *Pool) GetPeer(address string, publicKey []byte) *Peer {
 		return peer
 	}
 	p.peers[address] = &Peer{address: address, publicKey: publicKey, transport: &http.Transport{
-		DialContext: p.dial, TLSHandshakeTimeout: handshakeTimeout, MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: idleTimeout, DisableCompression: true,
+		DialContext: p.dial, TLSHandshakeTimeout: handshakeTimeout,
+		MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, IdleConnTimeout: idleTimeout, DisableCompression: true,
 		TLSClientConfig: p.identity.newTLSConfig(func(key []byte) bool { return bytes.Equal(key, publicKey) }),
 	}}
 	return p.peers[address]

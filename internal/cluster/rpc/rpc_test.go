@@ -126,5 +126,5 @@ func TestConcurrentCallsShareRequestsAndEndIndependently(t *testing.T) {
 	cancel()
 	blockedCall.Wait()
 	<-ended
-	require.Less(t, dialCount.Load(), int64(callCount/2))
+	require.LessOrEqual(t, dialCount.Load(), int64(maxConnections))
 }
