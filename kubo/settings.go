@@ -27,6 +27,7 @@ type settings struct {
 	MaxConnections    int
 	MaxDialRate       units.EventRate
 	MaxBandwidth      units.ByteRate
+	BandwidthSchedule units.Schedule
 	MaxRecordsPerPeer units.Count
 	// API is where the daemon's API and status page are served, or nil. The tokens are those of httpapi.Config.
 	API                    *net.TCPAddr
@@ -77,6 +78,7 @@ func newAnnouncerConfig(kuboConfig *config.Config, limits settings) node.Config 
 	result.MaxConnections = limits.MaxConnections
 	result.MaxDialRate = float64(limits.MaxDialRate)
 	result.MaxBandwidth = int64(limits.MaxBandwidth)
+	result.BandwidthSchedule = node.BandwidthSchedule(limits.BandwidthSchedule)
 	result.MaxRecordsPerPeer = int64(limits.MaxRecordsPerPeer)
 	result.Logger = logger
 	return result
@@ -102,6 +104,7 @@ func parseSettings(value any) (settings, error) {
 		"MaxConnections":    func(text string) error { return setInteger(&parsed.MaxConnections, text) },
 		"MaxDialRate":       parsed.MaxDialRate.Set,
 		"MaxBandwidth":      parsed.MaxBandwidth.Set,
+		"BandwidthSchedule": parsed.BandwidthSchedule.Set,
 		"MaxRecordsPerPeer": parsed.MaxRecordsPerPeer.Set,
 		"API":               parsed.setAPI,
 		"APIToken":          func(text string) error { return setToken(&parsed.APIToken, text) },

@@ -3,8 +3,12 @@ package kubo
 import (
 	"encoding/json"
 	"testing"
+	"time"
 
+	"github.com/ipfs/kubo/config"
 	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/node"
 )
 
 func parseSettingsJSON(t *testing.T, text string) (settings, error) {
@@ -27,6 +31,13 @@ func TestSettingsAcceptNumbersAndUnits(t *testing.T) {
 		require.NoError(t, err, text)
 		require.Equal(t, expected, parsed, text)
 	}
+}
+
+func TestBandwidthScheduleReachesTheAnnouncer(t *testing.T) {
+	parsed, err := parseSettingsJSON(t, `{"BandwidthSchedule": "08:00-20:00=8Mbit"}`)
+	require.NoError(t, err)
+	expected := node.BandwidthSchedule{{Start: 8 * time.Hour, End: 20 * time.Hour, MaxBandwidth: 1e6}}
+	require.Equal(t, expected, newAnnouncerConfig(&config.Config{}, parsed).BandwidthSchedule)
 }
 
 // The addresses are only parsed.

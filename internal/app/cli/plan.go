@@ -62,7 +62,7 @@ Exits with 3 if the keys or the ingest do not fit --max-bandwidth.`,
 	flags.DurationVar(&o.recordTTL, "record-ttl", defaults.RecordTTL, "how long peers keep a record")
 	flags.IntVar(&o.holderCount, "holders", defaults.Holders, "peers that keep each key: 21 or 19")
 	flags.Var(&o.maxBandwidth, "max-bandwidth", "each node's limit, such as 500Mbit (default: the recommended one)")
-	flags.Var((*scheduleValue)(&o.schedule), "bandwidth-schedule", "lower limit for a part of each day, such as 08:00-20:00=10Mbit (repeatable; needs --max-bandwidth)")
+	flags.Var((*units.Schedule)(&o.schedule), "bandwidth-schedule", "lower limit for a part of each day, such as 08:00-20:00=10Mbit (repeatable; needs --max-bandwidth)")
 	flags.Var(&o.maxRecordsPerPeer, "max-records-per-peer", "records of the whole fleet on an average peer above which to warn")
 	flags.Var(&o.maxDialRate, "max-dial-rate", "each node's cap on dials")
 	flags.BoolVar(&o.asJSON, "json", false, "print a JSON object, with bandwidths in bytes per second")

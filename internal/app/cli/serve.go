@@ -98,7 +98,7 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&node.MaxConnections, "max-connections", node.MaxConnections, "cap on open connections, dials in progress included")
 	flags.Var((*units.EventRate)(&node.MaxDialRate), "max-dial-rate", "cap on peers dialled per second, or a rate such as 600/min")
 	flags.Var((*units.ByteRate)(&node.MaxBandwidth), "max-bandwidth", "cap on message bytes sent per second, such as 60MB or 500Mbit (default 0, unlimited)")
-	flags.Var((*scheduleValue)(&node.BandwidthSchedule), "bandwidth-schedule", "lower cap for a part of each day in local time, such as 08:00-20:00=10Mbit (repeatable)")
+	flags.Var((*units.Schedule)(&node.BandwidthSchedule), "bandwidth-schedule", "lower cap for a part of each day in local time, such as 08:00-20:00=10Mbit (repeatable)")
 	flags.Var((*units.Count)(&node.MaxRecordsPerPeer), "max-records-per-peer", "refuse new keys beyond this many records on an average peer (default 5M on the public network, else unlimited)")
 	flags.DurationVar(&node.DialTimeout, "dial-timeout", node.DialTimeout, "timeout of one dial")
 	flags.DurationVar(&node.RPCTimeout, "rpc-timeout", node.RPCTimeout, "timeout of one query, and of a transfer without progress")

@@ -1,4 +1,4 @@
-package cli
+package units
 
 import (
 	"testing"
@@ -7,7 +7,7 @@ import (
 )
 
 func TestScheduleFlagParsesWindows(t *testing.T) {
-	var schedule scheduleValue
+	var schedule Schedule
 	require.NoError(t, schedule.Set("8:00-20:30=8Mbit, 22:00-24:00=5000"))
 	require.NoError(t, schedule.Set("23:00-06:00=1MB"))
 	require.Equal(t, "08:00-20:30=1000000,22:00-24:00=5000,23:00-06:00=1000000", schedule.String())

@@ -1,4 +1,4 @@
-package cli
+package units
 
 import (
 	"fmt"
@@ -7,23 +7,22 @@ import (
 	"strings"
 	"time"
 
-	"github.com/keysweep/keysweep/internal/app/units"
 	"github.com/keysweep/keysweep/internal/node"
 )
 
 var windowPattern = regexp.MustCompile(`^(\d\d?):([0-5]\d)-(\d\d?):([0-5]\d)=(.+)$`)
 
-// scheduleValue is the flag of a node.BandwidthSchedule. Each value adds windows, separated by commas.
-type scheduleValue node.BandwidthSchedule
+// Schedule is the setting of a node.BandwidthSchedule. Each value adds windows, separated by commas.
+type Schedule node.BandwidthSchedule
 
 // Set implements pflag.Value.
-func (s *scheduleValue) Set(text string) error {
+func (s *Schedule) Set(text string) error {
 	for entry := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' }) {
 		match := windowPattern.FindStringSubmatch(strings.TrimSpace(entry))
 		if match == nil {
 			return fmt.Errorf("%q is no window, expected HH:MM-HH:MM=RATE", entry)
 		}
-		var rate units.ByteRate
+		var rate ByteRate
 		if err := rate.Set(match[5]); err != nil {
 			return fmt.Errorf("rate of %q: %w", entry, err)
 		}
@@ -44,16 +43,16 @@ func parseTimeOfDay(hours, minutes string) time.Duration {
 }
 
 // Append implements pflag.SliceValue.
-func (s *scheduleValue) Append(text string) error { return s.Set(text) }
+func (s *Schedule) Append(text string) error { return s.Set(text) }
 
 // Replace implements pflag.SliceValue.
-func (s *scheduleValue) Replace(entries []string) error {
+func (s *Schedule) Replace(entries []string) error {
 	*s = nil
 	return s.Set(strings.Join(entries, ","))
 }
 
 // GetSlice implements pflag.SliceValue.
-func (s *scheduleValue) GetSlice() (entries []string) {
+func (s *Schedule) GetSlice() (entries []string) {
 	format := func(timeOfDay time.Duration) string {
 		return fmt.Sprintf("%02d:%02d", timeOfDay/time.Hour, timeOfDay%time.Hour/time.Minute)
 	}
@@ -64,7 +63,7 @@ func (s *scheduleValue) GetSlice() (entries []string) {
 }
 
 // String implements pflag.Value.
-func (s *scheduleValue) String() string { return strings.Join(s.GetSlice(), ",") }
+func (s *Schedule) String() string { return strings.Join(s.GetSlice(), ",") }
 
 // Type implements pflag.Value.
-func (*scheduleValue) Type() string { return "windows" }
+func (*Schedule) Type() string { return "windows" }
