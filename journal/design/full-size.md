@@ -87,14 +87,80 @@ A late call still pauses everything. The trickle's cost fell from 11 s to 6 s in
 
 ## Reading a region once
 
-It was not built. The keystore's scans now decode blocks directly, and its cache of batches stays the only sharing:
+**Lockstep was not built.** A region of the full-size node has 300,000 keys, or 15 MB, and 500 connections serve at least 24 regions, so keeping them would take 360 MB. Without that a region's peers
+must advance together. They take 29,000 or 53,000 records/s, so the faster ones would hold their connections almost twice as long, and connections are the limit.
 
-- A region of the full-size node has 300,000 keys, or 15 MB, and 500 connections serve at least 24 regions. Keeping them would take 360 MB.
-- Without that, a region's peers must advance together. They take 29,000 or 53,000 records/s, so the faster ones would hold their connections almost twice as long, and connections are the limit.
-- Under turns, which release transfers in order and so keep them together, scans fell from 27% of the CPU to 15%. That is what lockstep could gain: about 25 ns of 230.
+The guess that sharing could gain only 25 ns of 230 was wrong. It came from small runs, whose regions fit the cache. At full size, the bytes that the scans allocated show 10 reads of each key for its 21 peers in the
+first ten minutes and 14 later, at about 270 ns a read. After the load, scans were 35% of the CPU.
 
-Scans cost about 60 ns a record in that first announcement, and 123 ns in `BenchmarkRepairScan` (134 before the tighter loop). The targets are 40 and 100.
-In a profile, two thirds of that are misses of the cache: decoding, reading and verifying blocks, and two merges that copy each batch.
+No peer has to wait if it may read in another order. A model of the cache compared the orders: 3,000 peers with their real assignments, 400 transfers, 200 batches a peer, and an LRU cache of 1,000 batches.
+
+| Order | Reads a key: two rates; continuous rates |
+|---|---|
+| Keyspace order | 9.0; 12.0 |
+| The same with twice the cache | 2.8; 6.0 |
+| The same, evicting the batches that most peers have read | 8.8; 11.7 |
+| Start where another transfer is, and wrap around | 7.3; 11.6 |
+| Choose again at each gap of the assignment | 6.5; 10.9 |
+| At each miss take the next cached batch, at most 32 times | 3.2; 6.9 |
+| **At each miss take the first cached batch** | 2.0; 2.7 |
+
+The last was built, as `engine.readOrder`. It applies to stock peers in visits of at least 16,384 records, while the chunk is on course for its deadline. A chunk that ends early leaves up to a few dozen ranges
+in the ledger. The batch protocol needs keyspace order, and so does the planner for a renewal that also carries new keys.
+
+## The cipher and the encoder
+
+`BenchmarkSend`, in CPU ns a record, on an Intel Xeon with other load:
+
+| | ns |
+|---|---|
+| Noise | 157, 160; in a later series 150, 148 |
+| TLS, with a system call for each 16 KiB | 132, 135 |
+| TLS, with one for each write | 104, 99 |
+| And frames that are copied 64 at a time, before their keys are filled in | 87, 86, 82 |
+
+A TLS visit costs 2.6 ms against 1.7, and 3.7 kB more, so only visits of 32,768 records propose it. A peer that refuses it costs a round trip, once or twice.
+**On AMD EPYC it gains nothing:** see the next table. The full-size run, on the Xeon, spent 78 ns a record in ChaCha20-Poly1305.
+
+## What each change gains
+
+A load at the density of the full size, 15,000 keys a peer, on an idle 32-core AMD EPYC machine. The variants of a table ran side by side, three times, and every run passed.
+The keystore's tables were still Pebble's. All rows but the first have the new encoder and the memory limit.
+
+| 37.5 million keys, 2,500 peers, 4 cores | 99% findable, s | CPU a record, ns | Scans, % of the CPU | RSS, MiB |
+|---|---|---|---|---|
+| Before | 110, 110, 102 | 477, 481, 451 | 25, 26, 26 | 769, 814, 798 |
+| TLS | 109, 104, 95 | 466, 466, 430 | 27, 26, 26 | 746, 749, 745 |
+| The read order | 95, 94, 92 | 392, 387, 374 | 15, 15, 14 | 697, 709, 720 |
+| Both | 95, 94, 94 | 391, 384, 377 | 14, 15, 16 | 707, 699, 691 |
+
+| 60 million keys, 4,000 peers, 6 cores | 99% findable, s | Million records/s | RSS, MiB |
+|---|---|---|---|
+| Both, with 192 MiB of flights by demand | 131, 126, 126 | 9.5, 10.1, 10.1 | 746, 760, 737 |
+| With 448 MiB | 110, 110, 110 | 11.9, 11.9, 11.9 | 798, 785, 763 |
+
+400 transfers at 41,000 records/s and 113 ms demand 420 MB, so each had got under half of its demand, and barely its bandwidth-delay product. The budget had been sized as if the process held
+the flights. Its heap profiles show 5 to 12 MB of the muxer's buffers: the rest is at the peers and in the kernel. Only a link of several Gbit/s that stalls could fill them.
+
+## The limit of the connections
+
+93% of the peers take 41,000 records/s, as a harmonic mean. Their 17.6 billion records need 860 s of all 500 connections, which is 20 million records/s.
+The 2% that take 744 a second need another 1,020 s, so a load can be findable on time only without them. After the ingest, about 55 connections were in dials and 75 ran at under 8,000 records/s.
+That leaves about 15 million records/s, or 1,170 s, and the run made 11.6 million with 4.2 of its 6 cores.
+
+## Memory
+
+At 865 million keys, the heap had 620 MB of live objects, the default `GOGC` doubled that, and 220 MB were outside the heap: the executable, the filters and Pebble's memory.
+
+| Live, MB | |
+|---|---|
+| Write buffers and cached batches | 238 against a budget of 104 MiB. The cursors of the windows retained evicted batches, about 50 MB of them at 480 million keys. They are copies now |
+| The planner and the peer table | 115 |
+| Indexes of Pebble's tables, and of the fingerprints | 60 |
+| Calls in progress | 40 |
+| The transport's caches, libp2p's peerstore and the buffers | 55 |
+
+The program now sets a soft limit of 784 MiB, which rises to 4/3 of a larger live heap. A lower `GOGC` would also have cost CPU on small nodes, and a fixed limit would make a larger node collect continuously.
 
 ## The cost of a visit
 
