@@ -262,3 +262,28 @@ func TestPruneDeletesRemovedKeysOfItsPrefixesAndSendsNoBacklog(t *testing.T) {
 	}
 	require.LessOrEqual(t, int(handler.Usage().Records), sentCount)
 }
+
+type reorderableSource struct {
+	orderedSource
+	allowsAnyOrder bool
+}
+
+func (s *reorderableSource) AllowAnyOrder() { s.allowsAnyOrder = true }
+
+func TestOnlyStockPeerAllowsAnyOrder(t *testing.T) {
+	t.Parallel()
+	for _, hasBatch := range []bool{false, true} {
+		server := startMock(t, &mockServer{})
+		n := newNetwork(t, server)
+		if hasBatch {
+			addBatchHandler(t, server, func() {})
+			identifyBatchPeer(t, n, server)
+		}
+		source := &reorderableSource{orderedSource: newOrderedSource(10)}
+
+		require.NoError(t, openSession(t, n, server).Announce(t.Context(), source))
+
+		require.Equal(t, 10, source.recordCount)
+		require.Equal(t, !hasBatch, source.allowsAnyOrder)
+	}
+}
