@@ -184,7 +184,11 @@ func (l *pipeListener) Close() error { return nil }
 
 func (c *fakeCluster) dial(_ context.Context, _, address string) (net.Conn, error) {
 	client, server := net.Pipe()
-	c.listeners[address].accepted <- server
+	select {
+	case c.listeners[address].accepted <- server:
+	case <-c.listeners[address].ctx.Done():
+		return nil, net.ErrClosed // The request of a cancelled call may start after the test.
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.connections = append(c.connections, client)
