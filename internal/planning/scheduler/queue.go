@@ -16,6 +16,9 @@ const (
 	maxQuerySessionShare    = 3.0 / 4
 )
 
+// busySessionShare is the share of the connections from which they limit the visits.
+const busySessionShare = 7.0 / 8
+
 // visitsPerChunkTime converts the duration of a chunk into visits.
 const visitsPerChunkTime = 16
 
@@ -65,6 +68,8 @@ type Queue struct {
 	kindCounts   [kindCount]int
 	// transfers is the sessions whose kind is a transfer.
 	transfers []*Session
+	// dialingCount is the number of those that have not reached their first chunk.
+	dialingCount int
 	// linkFullUntil is a chunk time after a transfer last had to wait for the link.
 	linkFullUntil clock.Instant
 
@@ -80,6 +85,8 @@ type Queue struct {
 type Session struct {
 	kind  Kind
 	value Value
+	// isDialing is set until the session is assigned its first chunk or other work.
+	isDialing bool
 	// recordCount is what a transfer has left to send, and transferIndex its index in Queue.transfers.
 	recordCount   float64
 	transferIndex int
@@ -266,7 +273,7 @@ func (q *Queue) mustWaitForLink(choice Choice) bool {
 
 // Open starts a session for work, with about recordCount records to send.
 func (q *Queue) Open(work Work, recordCount float64) *Session {
-	session := &Session{kind: work.Kind, value: q.GetValue(work), recordCount: recordCount}
+	session := &Session{kind: work.Kind, value: q.GetValue(work), recordCount: recordCount, isDialing: work.Kind.IsTransfer()}
 	q.sessionCount++
 	q.addSession(session)
 	q.priorityShare.charge(work.Kind == Priority, 1)
@@ -290,12 +297,18 @@ func (q *Queue) Close(session *Session) {
 }
 
 func (q *Queue) addSession(session *Session) {
+	if session.isDialing {
+		q.dialingCount++
+	}
 	if q.kindCounts[session.kind]++; session.kind.IsTransfer() {
 		session.transferIndex, q.transfers = len(q.transfers), append(q.transfers, session)
 	}
 }
 
 func (q *Queue) removeSession(session *Session) {
+	if session.isDialing {
+		q.dialingCount--
+	}
 	if q.kindCounts[session.kind]--; session.kind.IsTransfer() {
 		last := q.transfers[len(q.transfers)-1]
 		q.transfers[session.transferIndex], last.transferIndex = last, session.transferIndex
@@ -321,8 +334,8 @@ func (q *Queue) Continue(session *Session, work Work, recordCount float64, elaps
 	isInFirstChunkTime := elapsed < q.chunkTime
 	isSameWork := session.kind == work.Kind && work.Value == 0 || value >= CarriedShare*min(session.value, max(price, ValueExtraReplica))
 	isAdmitted := isInFirstChunkTime && session.kind.IsTransfer() && isSameWork
-	savesDial := q.limits.AreDialsScarce && (value > ValueBackground || !q.limits.IsLinkSaturated)
 	q.Assign(session, Work{Kind: Probe}, 0)
+	savesDial := (q.limits.AreDialsScarce || work.Kind != SlowTransfer && q.doDialsFillSessions()) && (value > ValueBackground || !q.limits.IsLinkSaturated)
 	if !isAdmitted && !savesDial && (value < CarriedShare*price || !q.hasLinkBudget(value)) {
 		return 0, false
 	}
@@ -336,6 +349,13 @@ func (q *Queue) Continue(session *Session, work Work, recordCount float64, elaps
 		return 0, true
 	}
 	return CarriedShare * min(value, price), true
+}
+
+// doDialsFillSessions reports whether nearly all sessions are taken, many of them by the dials of transfers. The visits are then
+// the limit: on a full link the transfers would spend most of their time sending. The caller's own session counts as sending.
+func (q *Queue) doDialsFillSessions() bool {
+	sendingCount := 1 + len(q.transfers) - q.dialingCount
+	return !q.hasSessionShare(q.sessionCount, busySessionShare) && !q.hasSessionShare(q.dialingCount-sendingCount/2-1, 1-busySessionShare)
 }
 
 // mustYieldSession reports whether waiting work takes the session of a transfer that would go on with work.

@@ -112,6 +112,27 @@ func TestOverdueProbesLeaveHalfOfTheVisitsToABacklog(t *testing.T) {
 	require.InDelta(t, 500, counts[scheduler.NewKeys], 50)
 }
 
+func TestVisitCarriesAllRecordsWhileDialsTakeTheSessions(t *testing.T) {
+	const sessionCount = 32
+	f := newFixture(sessionCount, sessionCount)
+	repair := f.newRepair(14)
+	f.Set(newHandle(0), []scheduler.Work{repair})
+	var sessions []*scheduler.Session
+	for range sessionCount {
+		sessions = append(sessions, f.Open(repair, 1e6))
+	}
+	require.True(t, f.Peek(true).IsBacklogged)
+	for index, session := range sessions {
+		minValue, maySend := f.Continue(session, repair, 1e6, 0)
+		require.True(t, maySend)
+		if index < sessionCount/2 {
+			require.Zero(t, minValue)
+		} else if index > 3*sessionCount/4 {
+			require.Positive(t, minValue)
+		}
+	}
+}
+
 func TestRepairsCannotStarveTheSweep(t *testing.T) {
 	for kind, untilDeadline := range map[scheduler.Kind]time.Duration{scheduler.Floor: grace, scheduler.NewKeys: 0} {
 		f := newFixture(8, 8)
