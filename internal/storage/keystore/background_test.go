@@ -1,6 +1,7 @@
 package keystore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,6 +82,62 @@ func TestCompactionAfterRemovalsDoesNotHoldUpWrites(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Less(t, store.Usage().DiskBytes, fullSize)
 		requireNoDuplicates(t, store, slices.Concat(keys[:10], keys[1000:1010]))
+	})
+}
+
+// Without merges each flush would add a table, and each table costs every scan a read.
+func TestFlushesWaitForSlowMergesButNotForFailingOnes(t *testing.T) {
+	for _, isFailing := range []bool{false, true} {
+		runWithStore(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
+			resumed := make(chan struct{})
+			disk.failOperations(func(operation errorfs.Op) bool {
+				isMerge := createsTableFor("merge")(operation)
+				if isMerge && !isFailing {
+					<-resumed
+				}
+				return isMerge && isFailing
+			})
+			// Deleting and saving the same keys again makes any number of flushes.
+			own, err := selectPartition(keys[500:], 1)[:100], error(nil)
+			for round := 0; round < 60 && err == nil; round++ {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				err = cmp.Or(store.Put(ctx, own), store.Delete(ctx, own))
+				synctest.Wait()
+				cancel()
+			}
+			tableCount := countTables(store, 1)
+			close(resumed)
+			if isFailing {
+				require.NoError(t, err)
+				require.Greater(t, tableCount, 45)
+			} else {
+				require.ErrorIs(t, err, context.DeadlineExceeded)
+				require.Less(t, tableCount, 45)
+			}
+			disk.clearFaults()
+			require.NoError(t, store.Put(t.Context(), own))
+			time.Sleep(time.Minute)
+			require.Less(t, countTables(store, 1), 10)
+			requireNoDuplicates(t, openStore(t, disk.cutPower(0, 0), tinyLimits), slices.Concat(keys[:500], own))
+		})
+	}
+}
+
+func TestMergeWaitsUntilItFitsTheDisk(t *testing.T) {
+	runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
+		own := selectPartition(keys, 1)
+		require.NoError(t, store.Put(t.Context(), own))
+		flushAllPartitions(t, store)
+		disk.freeBytes.Store(10 << 10)
+		require.NoError(t, store.Delete(t.Context(), own[100:]))
+		flushAllPartitions(t, store)
+		time.Sleep(time.Minute)
+		require.Equal(t, 2, countTables(store, 1))
+		// This is room for the result, but not for the inputs.
+		disk.freeBytes.Store(50 << 10)
+		time.Sleep(time.Minute)
+		require.Equal(t, 1, countTables(store, 1))
+		requireKeys(t, store, own[:100])
 	})
 }
 

@@ -109,3 +109,24 @@ func TestPebbleTablesAreReplacedDespitePowerLoss(t *testing.T) {
 		})
 	}
 }
+
+func TestBadSectorInPebbleTableStopsNeitherWritesNorRepair(t *testing.T) {
+	runWithFormat1Disk(t, func(t *testing.T, disk *faultyDisk, keys [][]byte) {
+		store := openStore(t, disk, manualLimits)
+		synctest.Wait()
+		unreadable := selectPartition(keys[200:300], 1)[0]
+		breakSectorOfKey(t, disk, unreadable)
+		require.NoError(t, store.Put(t.Context(), keys[805:900]))
+		flushAllPartitions(t, store)
+		skipped := newKeySet(keys[25:900]).subtract(listAnnouncedKeys(t, store, 0))
+		require.True(t, skipped[string(unreadable)])
+		require.Empty(t, skipped.subtract(newKeySet(selectPartition(keys, 1))))
+		require.Empty(t, store.ListDamage())
+		require.NoError(t, store.Close())
+
+		store = repairStore(t, disk, false)
+		lostCount := countDamagedKeys(t, store, keys[25:900])
+		require.True(t, 0 < lostCount && lostCount <= 220, "%d keys are lost", lostCount)
+		requireSyncHeals(t, store, keys[25:900])
+	})
+}

@@ -119,5 +119,5 @@ Model-checked by a tester who wrote none of them.
 | `replaceAcrossFlush`, `TestDamagedOrMissingFiltersChangeNoResult`, `TestScanYieldsBetweenSparsePages` | As strict. Each fails with its mechanism disabled |
 | `TestRemovalCancelsEarlierWrites`, `TestInputIsReadAtMostOneBatchAhead`, `TestBadSectorDoesNotStopFlushes` | As strict or stricter, by reading |
 | The script of STORE-2 | Its set-up expects the dataset's name in one table, and it is now in two. A copy that damages either is as strict |
-| `TestDamagedBlockCostsOnlyItsKeys` | **Slightly weaker.** In the compaction case the forced flush runs the salvage itself |
+| `TestDamagedBlockCostsOnlyItsKeys` | **Slightly weaker.** In the compaction case the forced flush ran the salvage itself. Since restored: nothing is forced, no damage is listed before the periodic merge, and that merge must find it |
 | `TestOwnerWithFailingDiskGivesUpLease` | **Weaker.** It now fails writes too, because a promoted store creates no file. An idle owner that only cannot create files kept its lease. Since restored: the owner creates a file at each check, and the test fails creations and writes separately |

@@ -36,14 +36,17 @@ type Merge struct {
 	store   *Store
 	index   base.Partition
 	version *version
-	// start is the index in version of the first input, and inputBytes the size of all inputs.
-	start      int
-	inputBytes int64
+	// start is the index in version of the first input.
+	start       int
+	outputBytes int64
 }
 
-func sumSizes(tables []*table) (size int64) {
-	for _, next := range tables {
-		size += next.size
+// estimateOutput returns about the size of a merge of tables from start on. Only that of all tables is sure to drop deletions and their rows.
+func estimateOutput(tables []*table, start int) (size int64) {
+	for _, next := range tables[start:] {
+		if size += next.size; start == 0 {
+			size -= 2 * next.deletedBytes
+		}
 	}
 	return size
 }
@@ -103,9 +106,9 @@ func (t *Store) StartMerge(maxBytes int64) (merge *Merge, nextDue time.Time) {
 		current, due := t.versions[index], t.fullMergeTimes[index].Add(fullMergePeriod)
 		if start, isPostponed := planMerge(current.tables, !now.Before(due), now); isPostponed && (nextDue.IsZero() || due.Before(nextDue)) {
 			nextDue = due
-		} else if start >= 0 && sumSizes(current.tables[start:]) <= maxBytes {
-			merge = &Merge{t, index, current, start, sumSizes(current.tables[start:])}
-			maxBytes = merge.inputBytes - 1
+		} else if start >= 0 && estimateOutput(current.tables, start) <= maxBytes {
+			merge = &Merge{t, index, current, start, estimateOutput(current.tables, start)}
+			maxBytes = merge.outputBytes - 1
 		}
 	}
 	if merge != nil {
@@ -115,7 +118,7 @@ func (t *Store) StartMerge(maxBytes int64) (merge *Merge, nextDue time.Time) {
 	return merge, nextDue
 }
 
-// IsBehind reports whether a partition has maxTables tables that merges can reduce, and at most maxBytes in all.
+// IsBehind reports whether a partition has maxTables tables that merges can reduce, with at most maxBytes of output.
 func (t *Store) IsBehind(index base.Partition, maxBytes int64) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -124,7 +127,7 @@ func (t *Store) IsBehind(index base.Partition, maxBytes int64) bool {
 		return false
 	}
 	first := len(current.tables) - maxTables
-	return skipUnreadable(current.tables, time.Now()) <= first && !current.tables[first].isPebble && sumSizes(current.tables) <= maxBytes
+	return skipUnreadable(current.tables, time.Now()) <= first && !current.tables[first].isPebble && estimateOutput(current.tables, 0) <= maxBytes && estimateOutput(current.tables, 1) <= maxBytes
 }
 
 // mergeBatches holds *memtable.SortedRun values.
@@ -159,7 +162,7 @@ func (m *Merge) mergeInputs(ctx context.Context) error {
 	}
 	rows := mergeBatches.Get().(*memtable.SortedRun)
 	defer mergeBatches.Put(rows)
-	merged, err := t.buildTable("merge", byte(m.index), header, m.inputBytes, func(w *Writer) error {
+	merged, err := t.buildTable("merge", byte(m.index), header, m.outputBytes, func(w *Writer) error {
 		for query := (Query{Range: t.config.Layout.GetRange(m.index), Limit: mergeBatchRows, IncludesCatalog: true}); ; {
 			last, err := readVersions(inputs, query, rows)
 			// A deletion stays for as long as an older table may have its row.
