@@ -124,6 +124,9 @@ func (d Directory) RemoveFile(name string) error {
 // IsFull reports whether err means that the file system or the user's quota has no room.
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
+// IsOutOfDescriptors reports whether err means that the process has reached its limit on open files.
+func IsOutOfDescriptors(err error) bool { return errors.Is(err, syscall.EMFILE) }
+
 // IsDataLoss reports whether the failed read err is about the data itself: wrong content, a
 // missing file or a bad sector. Other system errors, such as a denied permission, lose nothing.
 func IsDataLoss(err error) bool {

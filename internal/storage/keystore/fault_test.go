@@ -199,3 +199,48 @@ func TestDamagedOrMissingFiltersChangeNoResult(t *testing.T) {
 		}
 	})
 }
+
+// failOpensAfter makes all opens of files after the first allowedCount fail as they do at the limit on open files.
+func failOpensAfter(disk *faultyDisk, allowedCount int64) (hasFailed func() bool) {
+	var openCount atomic.Int64
+	inject := func(operation errorfs.Op) error {
+		opensFile := slices.Contains([]errorfs.OpKind{errorfs.OpOpen, errorfs.OpOpenDir, errorfs.OpCreate, errorfs.OpList}, operation.Kind)
+		if opensFile && openCount.Add(1) > allowedCount {
+			return syscall.EMFILE
+		}
+		return nil
+	}
+	disk.inject.Store(&inject)
+	return func() bool { return openCount.Load() > allowedCount }
+}
+
+func TestLimitOnOpenFilesIsNamedAndIsNoDamage(t *testing.T) {
+	runWithStore(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
+		failOpensAfter(disk, 0)
+		savedCount, err := putUntilError(t, store, keys)
+		require.ErrorContains(t, err, "ulimit")
+		require.Error(t, store.VerifyTables(t.Context()))
+		requireKeys(t, store, keys[:savedCount])
+		disk.clearFaults()
+		require.NoError(t, store.Close())
+		for allowedCount, isComplete := int64(0), false; !isComplete; allowedCount++ {
+			limited := disk.cutPower(100, 0)
+			hasFailed := failOpensAfter(limited, allowedCount)
+			if store, err := Open(testPath, Options{FS: limited, limits: manualLimits}); err == nil {
+				isComplete = !hasFailed()
+				require.NoError(t, store.Close())
+			} else {
+				require.ErrorContains(t, err, "ulimit")
+				require.NotErrorIs(t, err, ErrCorrupt)
+			}
+			failOpensAfter(limited, allowedCount)
+			result, _ := Repair(t.Context(), testPath, Options{FS: limited, limits: manualLimits}, false)
+			require.NoError(t, result.Cause)
+			limited.clearFaults()
+			store := openStore(t, limited, manualLimits)
+			requireKeys(t, store, keys[:savedCount])
+			require.Empty(t, store.ListDamage())
+			require.NoError(t, store.Close())
+		}
+	})
+}

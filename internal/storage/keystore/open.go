@@ -50,7 +50,7 @@ func Open(path string, options Options) (*Store, error) {
 	}
 	s := newStore(path, options)
 	if err := s.opener.openFiles(options.isRepair); err != nil {
-		return nil, fmt.Errorf("open keystore %s: %w", path, err)
+		return nil, fmt.Errorf("open keystore %s: %w", path, explainFileLimit(err))
 	}
 	s.health.measureFreeSpace()
 	s.workers.Go(s.committer.run)

@@ -75,7 +75,9 @@ func (o *opener) recoverKeys() error {
 			s.fingerprints.Reset(index, header.FlushedCommit, header.CountKeys())
 		}
 	}
-	s.fingerprints.OpenFiles()
+	if err := s.fingerprints.OpenFiles(); err != nil {
+		return err
+	}
 	runs, last, err := o.replayLog(logStart, func(index base.Partition) Sequence { return recovered.Partitions[index].FlushedCommit })
 	if err != nil {
 		return err

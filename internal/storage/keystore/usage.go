@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/tables"
 )
@@ -91,7 +92,15 @@ func (h *health) countDiskError(err error) error {
 		return err
 	}
 	h.diskErrors.Add(1)
-	return err
+	return explainFileLimit(err)
+}
+
+// explainFileLimit adds the remedy to an error about the limit on open files.
+func explainFileLimit(err error) error {
+	if !durable.IsOutOfDescriptors(err) {
+		return err
+	}
+	return fmt.Errorf(`%w; a large keystore keeps about 2,000 files open, so raise the hard limit ("ulimit -Hn", or LimitNOFILE of a service) to 65536`, err)
 }
 
 // checkRead counts and wraps the error of a read from the tables, if there is one.

@@ -16,9 +16,9 @@ const (
 	growBits      = 8
 	minFilterBits = 6
 	// If the filter cannot cover all files, coarseShare of its memory covers all values more coarsely, provided that
-	// each gets minCoarseBits. About a quarter of the new keys then still need no read. The rest covers the newest files.
+	// each gets minCoarseBits. With fewer, the reads that it saves cost less than the more frequent merges. The rest covers the newest files.
 	coarseShare   = 0.75
-	minCoarseBits = 0.7
+	minCoarseBits = 1.1
 	// minMappedBytes is the size from which a filter lives outside the Go heap, where the garbage collector would double its cost.
 	minMappedBytes = 64 << 10
 )

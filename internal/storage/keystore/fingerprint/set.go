@@ -237,8 +237,12 @@ func (s *Set) DropFilters() {
 }
 
 // OpenFiles opens the files of each partition, after Reset has set its flushedCommit. It changes no file, and precedes all concurrent use.
-func (s *Set) OpenFiles() {
-	names, _ := s.config.Directory.FS.List(s.config.Directory.Path) // Maintain rebuilds what is missing.
+// It fails only if the process has no file descriptor left. Maintain rebuilds what is missing or unreadable.
+func (s *Set) OpenFiles() error {
+	names, err := s.config.Directory.FS.List(s.config.Directory.Path)
+	if durable.IsOutOfDescriptors(err) {
+		return err
+	}
 	var spans []span
 	for _, name := range names {
 		if parsed, isValid := parseName(name); isValid {
@@ -252,9 +256,12 @@ func (s *Set) OpenFiles() {
 		if len(p.files) == 0 && id.last == p.flushedCommit || len(p.files) > 0 && id.last == p.files[0].after {
 			if opened, err := openFile(s.config.Directory, id); err == nil {
 				s.replaceFiles(p, 0, 0, opened)
+			} else if durable.IsOutOfDescriptors(err) {
+				return err
 			}
 		}
 	}
+	return nil
 }
 
 // ListNames returns the names of the files that are in use.

@@ -61,7 +61,7 @@ func (f *fixture) open() {
 		},
 	})
 	f.Reset(0, f.commit, int64(f.saved.Len()))
-	f.OpenFiles()
+	require.NoError(f.t, f.OpenFiles())
 	f.stop = f.Close
 }
 
