@@ -113,7 +113,9 @@ func (p *Provider) runDatasetCall(ctx context.Context, name string, kind dataset
 	openCtx, cancel := deadline.Restore(ctx)
 	defer cancel()
 	opened, err := p.callHome(openCtx, datasets.HomeRequest{Step: datasets.Open, Name: name, Intent: c.intent, MayUseReserve: kind == datasets.Removal || options.SavedOnly}, c.call)
-	if errors.Is(err, ErrUnavailable) && openCtx.Err() != nil && opened.Record.Intent != nil {
+	// A decided intent waits for a shard, and so may an earlier attempt of this call. A client then repeats it as after any failover.
+	waitsForUpload := opened.Record.Intent != nil && opened.Record.Intent.Outcome == datasets.Undecided && !c.call.IsRepeat
+	if errors.Is(err, ErrUnavailable) && openCtx.Err() != nil && waitsForUpload {
 		return result, fmt.Errorf("%w: the deadline has passed during an earlier call for the dataset", node.ErrOverloaded)
 	} else if err != nil {
 		return result, err

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/keysweep/keysweep/internal/cluster/datasets"
+	"github.com/keysweep/keysweep/internal/cluster/deadline"
 	"github.com/keysweep/keysweep/internal/expectfail"
 	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/replication/bucket/buckettest"
@@ -116,6 +117,21 @@ func TestDatasetRemovalSucceedsOnFullDiskAndLeavesNoRecord(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Zero(t, c.countRecords(t))
 	})
+}
+
+func TestCallBehindAnIntentThatWaitsForAShardFailsAsInAFailover(t *testing.T) {
+	for ownerless := range 4 {
+		synctest.Test(t, func(t *testing.T) {
+			c := startClusterWithDataset(t, "a")
+			c.shards[ownerless].update(func() { c.shards[ownerless].owner = "" })
+			_, err := c.provider.RemoveDataset(t.Context(), "a")
+			require.Error(t, err)
+			for _, provider := range c.providers {
+				_, err = provider.PutDataset(deadline.Attach(t.Context(), time.Now().Add(10*time.Second)), "a", streamKeys(newKeys(1)...), node.DatasetOptions{})
+				require.True(t, errors.Is(err, ErrUnavailable) || errors.Is(err, ErrPartial), err)
+			}
+		})
+	}
 }
 
 func TestRemovedDatasetLeavesNoRowAtItsShards(t *testing.T) {
