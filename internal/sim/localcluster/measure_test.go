@@ -77,10 +77,12 @@ func TestMinIOCommands(t *testing.T) {
 		t.Skip("set -files")
 	}
 	keyCount, directory, listPath := 20**fileCount, t.TempDir(), filepath.Join(t.TempDir(), "list.deny")
-	parts := slices.Collect(slices.Chunk(apitest.NewKeys(4*keyCount), keyCount))
+	// The blocks are zeros, so a file whose last CID also ends in one would pass for an unfinished download.
+	keys := slices.DeleteFunc(apitest.NewKeys(5*keyCount), func(key multihash.Multihash) bool { return key[len(key)-1] == 0 })
+	parts := slices.Collect(slices.Chunk(keys, keyCount))
 	require.NoError(t, os.WriteFile(listPath, []byte(formatHashedRules(parts[0]...)), 0o600))
 	for number := range *fileCount {
-		apitest.WriteCAR(t, filepath.Join(directory, fmt.Sprint(number, ".car")), parts[1][20*number:][:20], 10, false)
+		apitest.WriteCAR(t, filepath.Join(directory, fmt.Sprint(number, ".car")), parts[1][20*number:][:20], 10, true)
 	}
 	c := startMeasuredCluster(t, "--denylist="+listPath)
 	timeCommand := func(input string, arguments ...string) string {
