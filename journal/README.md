@@ -60,7 +60,8 @@ Commits 191be65, 8a274e8 and 0517994 are the versions 0.1.0, 0.2.0 and 0.3.0.
 ### Buckets, ownership and the cluster
 
 - [Denials, syncs and datasets across shards](design/cluster-catalog.md)
-- [Late writes in a cluster](design/cluster-late-writes.md)
+- [Late and repeated writes in a cluster](design/cluster-late-writes.md)
+- [Ingest in a cluster](design/cluster-ingest.md)
 - [Membership and placement in a cluster](design/cluster-placement.md)
 - [Object stores other than MinIO](design/object-stores.md)
 - [Ownership of an identity](design/ownership.md)

@@ -1,0 +1,44 @@
+# Ingest in a cluster
+
+## The problem
+
+With 64 shards on 14 members, a call of 100 keys has 51 parts for 13 other members, and a dataset of 20 keys has 34. The cost is per part and per request, and not per key.
+Three members hid that. On 14 machines a bulk load ran at 647,000 keys/s, but 4,000 calls of 100 keys a second collapsed the cluster to 1,046 keys/s: each request took a connection,
+16% of the CPU went to their handshakes, and one member ran out of descriptors.
+
+## What each change gained
+
+The first two rows are three members with 16 shards, on six cores that other jobs shared. Each figure is one run.
+
+| Change | Before | After |
+|---|---|---|
+| Concurrent calls share requests, and the catalog finds a stage by its name. In the profile, gob's type exchange and HTTP had about 25%, and the scans of all stages 14% | 9.3 ms of CPU a dataset | 4.3 ms |
+| A bound on the parts in progress, and a wait that grows with the square of the requests. 64 shards, 15 times the capacity offered | 418 keys/s | 17,000 keys/s |
+| `dataset sync` keeps 750 files in progress, within the same memory, and a small upload returns its permit once it is read | At most 16 or 64 files a second (computed from the latency) | See the commands in [the measurements](../../docs/performance.md#a-cluster) |
+
+**Sharing requests.** One multiplexed connection for each pair of members would add no delay, but needs its own detection of a dead peer, flow control and shutdown, and must tell an unsent call from an unanswered one.
+HTTP already has those. A shard commits every 200 ms, so a wait of about 20 ms under load costs little, and up to eight requests go at once without any. The multiplexed version was not built.
+
+**The bound** is on parts and not on calls, because each part holds a goroutine with a deep stack at its owner until the commit. A call waits in order and is refused before it has sent anything. A bound inside the retries would have made refusals partial.
+
+## Where the time goes
+
+Fourteen members of 2 cores, MinIO and the clients on one idle machine of 32, before the bound. Medians of three runs; the CPU includes followers, announcing to one peer, and the checker's removes and reads.
+
+| Load | 4 members | 14 members | CPU at 14 |
+|---|---|---|---|
+| Calls of 20,000 keys | 412,000 keys/s | 691,000 | 12 µs a key |
+| Calls of 100 keys, 10,000 keys/s offered a member | 39,200, p99 0.4 s | 128,600, p99 1.3 s | 114 µs a key |
+| Datasets of 20 keys | 770 a second | 1,980 | 12 ms a dataset |
+
+The runs with 14 members shared the machine's 32 cores with MinIO and the clients, so they understate the growth. Four members with 64 shards, or 1,000 dataset calls at a time, are not at their limit either.
+
+A member's profile under small calls, on the shared cores: the parts at their owners 31%, of which admission 6%; commits with their requests to the bucket 13%; following 5%; the API and routing 5%; requests between members about 12%; announcing 4%.
+Across those, allocation has 17% and the growth of new stacks 11%.
+
+## What stands in the way
+
+The limit for a key is the single node's 2 µs, twice for the follower. A key of a small call costs about 25 times that, because a part of two keys passes through the whole path of a call: contexts, the gate, admission, a lookup and a goroutine.
+At 7 to 11 ms a call, 4,000 calls a second need 30 to 45 of 56 cores (extrapolated). Getting near the limit needs the keystore to take the parts of many calls as one request, with a count and a receipt for each.
+
+The stores of a member share one write buffer of 56 MiB. With nine stores a flush has about 2,000 keys (computed). No run has compared a larger buffer.
