@@ -19,6 +19,8 @@ const (
 	reducedMaxUtilization = 0.86
 	// fillTimesPerGrace allows a newcomer two minutes for its records at ReferenceChurn. Keys lack two holders for that long.
 	fillTimesPerGrace = 60
+	// fillLinkShare is the share of the link that a newcomer gets beside the other repairs and the floor.
+	fillLinkShare = 0.5
 	// holderHysteresis is the ratio by which a condition for ReducedHolderCount must fail before a node returns to more. Each change costs records.
 	holderHysteresis = 1.15
 )
@@ -56,7 +58,7 @@ func (m Model) countReducibleKeys() float64 {
 	}
 	rate, _ := m.findBottleneck()
 	fillSeconds := m.Grace.Seconds() / fillTimesPerGrace / max(1, m.SteadyTurnover/m.getReferenceTurnover())
-	return fillSeconds / max(1/rate.Net, m.MeanRecordSeconds) * m.countProbedPeers() / keyspace.ReplicaCount
+	return fillSeconds / max(1/(fillLinkShare*rate.Net), m.MeanRecordSeconds) * m.countProbedPeers() / keyspace.ReplicaCount
 }
 
 // computeReducedCapacity returns the most keys that the node can sweep and repair at ReducedHolderCount,

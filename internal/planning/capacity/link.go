@@ -22,9 +22,12 @@ const (
 	minBackloggedShare = 0.8
 	// minBusyShare is the share of the sessions that long chunks must take for the connection cap to be the limit.
 	minBusyShare = 0.5
-	// A limit is the median of the last minObservations to maxObservations samples that met it.
+	// A limit rests on minObservations to maxObservations samples that met it. Its net rate is the median of the last netObservations.
 	minObservations = 2
-	maxObservations = 5
+	netObservations = 5
+	maxObservations = 9
+	// Its gross rate is their upper quartile: slow peers can leave the link idle for a part of a sample, but nothing exceeds it.
+	grossQuantile = 0.75
 )
 
 // LinkRate is a rate of the whole process, in records per second.
@@ -226,17 +229,18 @@ func (l *Link) observeLimit(rate LinkRate, maxSessions int) {
 func (l *Link) addObservation(rate LinkRate) {
 	l.observations = append(l.observations[max(0, len(l.observations)+1-maxObservations):], rate)
 	if len(l.observations) >= minObservations {
-		l.rate.Net = computeMedian(l.observations, func(r LinkRate) float64 { return r.Net })
-		l.rate.Gross = computeMedian(l.observations, func(r LinkRate) float64 { return r.Gross })
+		l.rate.Net = computeQuantile(l.observations[max(0, len(l.observations)-netObservations):], 0.5, func(r LinkRate) float64 { return r.Net })
+		l.rate.Gross = computeQuantile(l.observations, grossQuantile, func(r LinkRate) float64 { return r.Gross })
 		if minGain*l.rate.Gross < l.limits.getMaxRate() {
 			l.unthrottled = l.rate
 		}
 	}
 }
 
-func computeMedian(rates []LinkRate, getValue func(LinkRate) float64) float64 {
+func computeQuantile(rates []LinkRate, share float64, getValue func(LinkRate) float64) float64 {
 	sorted := slices.SortedFunc(slices.Values(rates), func(a, b LinkRate) int { return cmp.Compare(getValue(a), getValue(b)) })
-	return (getValue(sorted[(len(sorted)-1)/2]) + getValue(sorted[len(sorted)/2])) / 2
+	index := share * float64(len(sorted)-1)
+	return (getValue(sorted[int(index)]) + getValue(sorted[int(math.Ceil(index))])) / 2
 }
 
 // recordLongChunk enters a chunk whose duration, elapsed, latency does not explain.

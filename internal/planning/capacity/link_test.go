@@ -116,6 +116,19 @@ func TestLinkIsMeasuredAfterTheStreamLimitHasExceededThePeerCount(t *testing.T) 
 	require.Less(t, streamCount, 30.0)
 }
 
+func TestIdlePartsOfSamplesDoNotLowerTheGrossRate(t *testing.T) {
+	e := newProcess(1)
+	link{rate: 1000, streamRate: 1000, maxStreams: 100}.run(e, 4*time.Hour)
+	expected := e.GetMeasurement().Gross
+	for range 12 {
+		// Slow peers have the streams for a third of the time.
+		for _, rate := range []int{1000, 1000, 900} {
+			link{rate: rate, streamRate: 1000, maxStreams: 100}.run(e, 3*time.Minute)
+			require.InEpsilon(t, expected, e.GetMeasurement().Gross, 0.02)
+		}
+	}
+}
+
 func TestLinkRateFollowsTheLink(t *testing.T) {
 	e := newProcess(1)
 	for _, rate := range []int{10_000, 1000, 50_000} {
