@@ -198,7 +198,8 @@ func (f *Forecast) estimateDepartures(lastSeen clock.Instant) float64 {
 // EstimateUnseenChurn returns how often the live peer p is expected to have left, been displaced or lost its records since the node last checked.
 func (f *Forecast) EstimateUnseenChurn(p *Peer) capacity.UnseenChurn {
 	departures := f.estimateDepartures(p.lastAnswer)
-	arrivals := departures
+	// A reply that names p also names the newcomers beside it.
+	arrivals := f.estimateDepartures(max(p.lastAnswer, p.lastReferral))
 	if mass := f.massDeparture; p.lastAnswer <= mass.confirmedAt && mass.failureCount >= minMassFailures {
 		// A mass departure takes the same share of the peers that were seen before it, and none arrive in their place.
 		// The run was selected for its first failures, which therefore overstate that share.
