@@ -42,13 +42,27 @@ The truth is the key count at a utilization of 0.8. One run each, on a loaded ma
 | Real sockets, an undeclared link of 1 MB/s, 12 connections, a kill after 80 min | | 0.90 to 1.0 after the first hour, also across the restart. 95% of the link was used |
 | Real sockets, 40 connections as the limit | 3 to 17 times | About 1.15 after 40 min; the truth is calculated from the mean rate of an earlier run |
 
-**In the first hour the capacity is up to 1.35 of the truth.** The link is known by then, but the churn is not. P5 forbids a refusal under half utilization, and in a calm network
-the key count for 5% churn takes only 0.42. The first departures are now extrapolated, less two standard deviations. On 200 peers that changed nothing; a larger network was not run.
+### The first hours
+
+The capacity was up to 1.35 of the truth in the first hour. The link is known by then, but the churn is not. P5 forbids a refusal under half utilization, and in a calm network
+the key count for 5% churn takes only 0.42.
+
+| Option | Result |
+|---|---|
+| Extrapolate the first departures, less two standard deviations | No change on 200 peers. At full size the node had seen a churn of 0.6% after 10 minutes, and 1.5% after 17. Deleted |
+| Assume 5% in the first grace | `refusal-after-mass-departure` was refused its first call |
+| Report that, and admit as before | `capacity_keys` was no longer the limit, on which two tests of syncs and the docs rely |
+| **Assume 5% in the first grace, once the node has met its limit** | A node that is near its capacity by then has a backlog of many graces. At most 1.08 of the truth in `capacity-on-a-link` |
+
+The departures of a downtime also counted as turnover without its time, and the capacity read 0.74 of the truth after 12 h down. The window now includes the downtime.
 
 ## `keeping_up` and the coverage
 
 `keeping_up` was true beside a backlog of 72 minutes, because only new keys and whole regions counted. It is now false if held keys, or over 1% of the peers, have waited for half a grace.
 Peers that no longer count as holders are left out: one that never reads would otherwise raise the alarm for ever.
+
+It was then still true in a first load, with over half of the keys unfindable and the oldest 15 minutes old. P6 allows that, but P2 says that a new key takes "seconds to minutes" on a node that keeps up.
+It is now also false once over 1% of the keys have waited for an eighth of a grace, or will at the known rate. A shorter time would flag the pacing of dials, which takes up to 9 minutes.
 
 The coverage read 0.12 at a true 0.97 after an eighth of the peers had left. Three errors multiplied:
 

@@ -36,8 +36,8 @@ The excess is the peers at the edges of a scope, which two shards visit. It grow
 **Many shards on one peer.** With 64 shards and one batch peer, visits failed with "too many concurrent streams": the peer allows a provider 8. It showed only under the race detector,
 which made transfers overlap. A host now runs two sessions of shards with a peer at a time. More than four members can still exceed the limit in a network that small, and then retry.
 
-**Open.** The backlog keeps its summaries for all 65,536 prefixes, which is 10 of an idle owner's 12 MiB. It also estimates the keys that arrived during a release as if they were
-spread over all of those prefixes, which is too low in a shard. A follower has no backlog, and costs 1.6 MiB.
+**The backlog** first kept its summaries for all 65,536 prefixes, which was 10 of an idle owner's 12 MiB. It also estimated the keys that arrived during a release as if they were
+spread over all of those, which is too low by the number of shards. Its trees now have the scope as their root, and an idle owner takes 1.9 MiB.
 
 ## Shared limits
 

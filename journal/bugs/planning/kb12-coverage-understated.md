@@ -19,4 +19,8 @@ The last version still misses the test's 0.25, and it overstates: seeds 1808 and
 
 With [separate departures and arrivals, and the 21st holder](../../design/link-measurement.md), the test reads 0.15 to 0.27 while the assumed churn of 5% lasts, and 0.72 to 0.94 after that.
 
-**Test.** The expected failure `TestCoverageIsNotFarBelowTheFindableShareWithScarceDials`. It ran on the simulator, whose runs vary, and now runs on the planner's deterministic model, with the same limits. Its largest error is 0.81.
+**Partial fix.** Newcomers were counted from each holder's last visit, although any reply that names the holder names them too. Counting from that reply gives 0.33 to 0.58 while the assumed churn lasts,
+0.88 to 0.95 in the next 90 minutes, and 0.99 or more after that. The mean understatement fell from 0.36 to 0.15 in `open/scarce-dials-churn`, and from 0.18 to 0.045 in `regional-trickle`.
+In 17 generated seeds, the two above among them, the estimate was too high for at most 30 minutes, where P6 allows 120. Without the assumed loss of records the first hours would read 0.56 to 0.91, but seed 1808 needed it.
+
+**Test.** The expected failure `TestCoverageIsNotFarBelowTheFindableShareWithScarceDials`. It ran on the simulator, whose runs vary, and now runs on the planner's deterministic model, with the same limits. Its largest error is 0.52.

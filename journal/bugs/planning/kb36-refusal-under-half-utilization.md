@@ -8,4 +8,6 @@
 
 **Fix.** None is possible for the first hours: they look like a pause in lasting churn, and keys that were accepted cannot be refused later. The low capacity in the first hours of a small network was not run again.
 
+A node that can keep [19 holders](../../design/holders.md) is not affected by calculation: its capacity takes 52% of the link even without churn.
+
 **Test.** The expected failure `open/refusal-after-churn-falls`.
