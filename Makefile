@@ -25,7 +25,7 @@ MANY_PEERS = node-faults crashes resize churn faulty-peers mixed pause public-ne
 REDUCED = $(wildcard scenarios/reduced/*.yaml)
 LONGEST = scenarios/virtual/ingest.yaml
 # These take over 2 minutes each, and start first.
-LONG = $(patsubst %,scenarios/virtual/%.yaml,small-calls-during-load low-connection-cap catch-up-on-slow-link downtime-12h-busy-link downtime-30h long-interval \
+LONG = $(patsubst %,scenarios/virtual/%.yaml,capacity-on-a-link small-calls-during-load low-connection-cap catch-up-on-slow-link downtime-12h-busy-link downtime-30h long-interval \
 	record-cost-transient ip-limits ingest-burst long-interval-transient resends-starve-new-keys churn-above-the-link datasets low-rate-ingest-dials small-network)
 FULL_SIZE = $(filter-out $(LONGEST) $(LONG) $(MANY_PEERS:%=scenarios/virtual/%.yaml) $(subst /reduced/,/virtual/,$(REDUCED)),$(wildcard scenarios/virtual/*.yaml))
 

@@ -29,7 +29,17 @@ One function now decides who is left out, on exact sets. It replaced the rule fo
 
 Virtual time, one run each, with `--set nodes.holders=19`. No check of P2 failed.
 
-RESULTS
+| Churn; interval | Peers | Records a key | Target | Dials a peer | At 16 holders |
+|---|---|---|---|---|---|
+| Uniform; 22 h | 1,000 | 34.1 | 35.5 | 147 | 1.4e-5 |
+| The same, with a probe every 11 minutes and not 10 | 1,000 | 34.1 | | 135 | 0 |
+| The same at 10 minutes, where more peers happened to leave | 400 | 35.5 | | 150 | 1.2e-4 |
+| Transient; 22 h | 500 | 28.1 | 30.5 | 142 | 9.5e-5 |
+| The same at 11 minutes | 500 | 28.1 | | 130 | 1.3e-4 |
+| Uniform; 44 h | 400 | 25.5 | 27 | 146 | 0 |
+| Transient; 44 h | 400 | 17.6 | 20 | 137 | 7.8e-5 |
+
+Neighbouring keys lose their holders together, so a run has only a few independent events at 16 holders.
 
 The first build allowed only one peer to lack a key under transient churn too, and took 33.8 records.
 
@@ -42,7 +52,7 @@ The node decides, and not the planner, so that the choice and the capacity rest 
 | 21 holders, 80% of the link | 84,400 | |
 | 19 holders, 84% of the measured net rate | 94,000 | The median of five net rates varied by 8%, because acknowledgements arrive together |
 | 86% of the gross rate less the probes | 96,800, and 97,000 on a later build | Three of five samples had a link that was idle for a while, which lowered the capacity by up to 17% |
-| The upper quartile of nine gross rates | CAPRESULT | |
+| The upper quartile of nine gross rates | 97,000 in three runs. The gross rate never fell by over 0.2% | |
 
 Of the gain from 2.17 to 2.70 billion keys for 1 Gbit/s, the holders give a factor of 1.16 and the utilization 1.075. The utilization can be higher because repairs displace renewals, which are two fifths of the records.
 

@@ -62,20 +62,20 @@ func TestPlanAgreesWithRunningNode(t *testing.T) {
 	require.InEpsilon(t, announcer.Stats().CapacityKeys, plan.CapacityKeys, 0.01)
 }
 
-// The expected values are those of docs/scale.md, per 22 hours. Each scenario bounds its own.
+// The expected values are those of docs/scale.md, per 22 hours.
 func TestPlanAgreesWithTheSimulator(t *testing.T) {
 	for flags, expected := range map[string]struct{ recordsPerKey, dialsPerPeer float64 }{
 		"":                            {38.9, 56},
 		"--interval 44h":              {30, 56},
-		"--holders 19":                {34.1, 148},
+		"--holders 19":                {34.1, 147},
 		"--holders 19 --interval 44h": {25.5, 146},
 	} {
 		plan, periodCount := computePlan(t, "--keys 900M --peers 60k "+flags), 1+float64(strings.Count(flags, "44h"))
 		require.InEpsilon(t, expected.recordsPerKey, plan.RecordsPerKey/periodCount, 0.1, flags)
 		require.InEpsilon(t, expected.dialsPerPeer, plan.VisitsPerPeer/periodCount, 0.1, flags)
 	}
-	// In virtual/capacity-on-a-link, 4,861 bytes/s sustain 99,000 keys.
-	require.InEpsilon(t, 99_000*125e6/4861, computePlan(t, "--keys 1 --peers 60k --max-bandwidth 1Gbit").CapacityKeys, 0.1)
+	// In virtual/capacity-on-a-link, a node measures a capacity of 99,700 keys on 4,861 bytes/s.
+	require.InEpsilon(t, 99_700*125e6/4861, computePlan(t, "--keys 1 --peers 60k --max-bandwidth 1Gbit").CapacityKeys, 0.1)
 }
 
 func TestPlanRecommendsBandwidthJustUnderAlert(t *testing.T) {
