@@ -61,16 +61,18 @@ func findClusters(live keyspace.Population, size int, previous clusterList) (clu
 	for index := range clusters {
 		c, maxPeers := &clusters[index], min(maxSpreadPeers, maxSpreadRecords/keyShare)
 		c.spread = keyspace.NewPrefix(c.Start, min(minSpreadBits, c.Length))
-		for c.spread != c.Prefix && float64(countPeers(live, c.spread)-countPeers(live, c.Prefix)) > maxPeers {
+		for c.spread != c.Prefix && float64(len(slicePeers(live, c.spread))-len(slicePeers(live, c.Prefix))) > maxPeers {
 			c.spread = keyspace.NewPrefix(c.Start, c.spread.Length+1)
 		}
 	}
 	return clusters
 }
 
-func countPeers(live keyspace.Population, prefix keyspace.Prefix) int {
-	first, _ := slices.BinarySearch(live, prefix.Start)
-	return sort.Search(len(live)-first, func(offset int) bool { return !prefix.Contains(live[first+offset]) })
+// slicePeers returns the peers inside prefix.
+func slicePeers(peers keyspace.Population, prefix keyspace.Prefix) keyspace.Population {
+	first, _ := slices.BinarySearch(peers, prefix.Start)
+	peers = peers[first:]
+	return peers[:sort.Search(len(peers), func(index int) bool { return !prefix.Contains(peers[index]) })]
 }
 
 // listOverlapping returns the clusters that overlap prefix.

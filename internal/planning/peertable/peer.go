@@ -1,6 +1,7 @@
 package peertable
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -108,7 +109,17 @@ func (l peerList) slice(prefix keyspace.Prefix) peerList {
 	return l[l.search(uint64(prefix.Start)):l.search(uint64(prefix.Range().Last)+1)]
 }
 
-func (l *peerList) insert(p *Peer) { *l = slices.Insert(*l, l.search(uint64(p.position)), p) }
+// insert adds peers, which it sorts. Each element of l moves only once, because moves are slow during a garbage collection.
+func (l *peerList) insert(peers []*Peer) {
+	slices.SortFunc(peers, func(a, b *Peer) int { return cmp.Compare(a.position, b.position) })
+	end := len(*l)
+	*l = append(*l, peers...)
+	for index, p := range slices.Backward(peers) {
+		start := (*l)[:end].search(uint64(p.position))
+		copy((*l)[start+index+1:], (*l)[start:end])
+		(*l)[start+index], end = p, start
+	}
+}
 
 func (l *peerList) remove(p *Peer) {
 	index := l.search(uint64(p.position))

@@ -75,6 +75,7 @@ func (p *Peer) setReferrer(referrer *Peer) {
 // queried for such a key, and its reply names closer candidates. The lookup of
 // a region has converged when it has no pending candidate.
 func (t *Table) LearnPeers(referrer *Peer, named []peer.AddrInfo) {
+	var added []*Peer
 	allowance, maxOpen := keyspace.ReplicaCount, maxOpenReferrals
 	if !isTrusted(referrer) {
 		allowance, maxOpen = 1, maxUntrustedReferrals
@@ -89,7 +90,8 @@ func (t *Table) LearnPeers(referrer *Peer, named []peer.AddrInfo) {
 			continue
 		case !isKnown:
 			allowance--
-			p = t.addPeer(info)
+			p = t.newPeer(info)
+			added = append(added, p)
 			p.setReferrer(referrer)
 		case p.awaitsReferral:
 			p.awaitsReferral = false
@@ -111,6 +113,7 @@ func (t *Table) LearnPeers(referrer *Peer, named []peer.AddrInfo) {
 		}
 		p.lastReferral = t.clock.Now()
 	}
+	t.sorted.insert(added)
 }
 
 // ChooseAdjacentPrefix returns a prefix for a second query, if failed peers or suspects have displaced others from a
@@ -170,10 +173,10 @@ func (t *Table) SetPending(p *Peer, isPending bool) {
 		return
 	}
 	if p.isPending = isPending; isPending {
-		t.pending.insert(p)
+		t.pending.Insert(p.position)
 		return
 	}
-	t.pending.remove(p)
+	t.pending.Remove(p.position)
 	for _, waiter := range p.waiters {
 		waiter.blocker = nil
 	}
@@ -186,7 +189,7 @@ func (p *Peer) IsPending() bool { return p.isPending }
 
 // HasPendingHolder reports whether a pending candidate may become a holder of target.
 func (t *Table) HasPendingHolder(target keyspace.Prefix) bool {
-	return len(t.pending) > 0 && len(t.pending.slice(t.EncloseHolders(target))) > 0
+	return len(t.pending) > 0 && len(slicePeers(t.pending, t.EncloseHolders(target))) > 0
 }
 
 // WaitForCandidates reports whether a pending candidate may take over a part of
@@ -201,8 +204,9 @@ func (t *Table) WaitForCandidates(p *Peer) bool {
 		return true
 	}
 	neighborhood := t.EncloseNeighbors(p)
-	for candidates := t.pending.slice(assignment.Bounds()); len(candidates) > 0; {
-		candidate, testedCount := candidates[0], 1
+	for candidates := slicePeers(t.pending, assignment.Bounds()); len(candidates) > 0; {
+		known := t.sorted[t.sorted.search(uint64(candidates[0])):]
+		candidate, testedCount := known[slices.IndexFunc(known, (*Peer).IsPending)], 1
 		if !t.GetAssignment(candidate).Intersect(assignment).IsEmpty() {
 			p.blocker, candidate.waiters = candidate, append(candidate.waiters, p)
 			return true
@@ -211,7 +215,7 @@ func (t *Table) WaitForCandidates(p *Peer) bool {
 		// The first bit in which the two differ decides that, so one candidate stands for all that differ there.
 		if !neighborhood.Range().Contains(candidate.position) {
 			subtree := keyspace.NewPrefix(candidate.position, uint8(bits.LeadingZeros32(uint32(candidate.position^p.position))+1))
-			testedCount = len(candidates.slice(subtree))
+			testedCount = len(slicePeers(candidates, subtree))
 		}
 		candidates = candidates[testedCount:]
 	}

@@ -48,8 +48,8 @@ type Table struct {
 	// reliable is a subset of live.
 	live, reliable keyspace.Population
 	unsuspected    suspectIndex
-	// pending holds the candidates whose first answer is expected soon.
-	pending peerList
+	// pending holds the positions of the candidates whose first answer is expected soon.
+	pending keyspace.Population
 	changed []*Peer
 	// maxRank bounds the peers that receive a key when some of the closest are unreliable.
 	maxRank int
@@ -158,9 +158,15 @@ func (t *Table) invalidateAssignments(peers []*Peer) {
 
 // addPeer adds a candidate.
 func (t *Table) addPeer(info peer.AddrInfo) *Peer {
+	p := t.newPeer(info)
+	t.sorted.insert([]*Peer{p})
+	return p
+}
+
+// newPeer is addPeer, except that the caller inserts the result into t.sorted.
+func (t *Table) newPeer(info peer.AddrInfo) *Peer {
 	p := &Peer{info: info, position: keyspace.Locate([]byte(info.ID)), lastReferral: t.clock.Now()}
 	t.peers[info.ID] = p
-	t.sorted.insert(p)
 	t.MarkChanged(p)
 	return p
 }
