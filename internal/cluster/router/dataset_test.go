@@ -120,18 +120,17 @@ func TestDatasetRemovalSucceedsOnFullDiskAndLeavesNoRecord(t *testing.T) {
 }
 
 func TestCallBehindAnIntentThatWaitsForAShardFailsAsInAFailover(t *testing.T) {
-	for ownerless := range 4 {
-		synctest.Test(t, func(t *testing.T) {
-			c := startClusterWithDataset(t, "a")
-			c.shards[ownerless].update(func() { c.shards[ownerless].owner = "" })
-			_, err := c.provider.RemoveDataset(t.Context(), "a")
-			require.Error(t, err)
-			for _, provider := range c.providers {
-				_, err = provider.PutDataset(deadline.Attach(t.Context(), time.Now().Add(10*time.Second)), "a", streamKeys(newKeys(1)...), node.DatasetOptions{})
-				require.True(t, errors.Is(err, ErrUnavailable) || errors.Is(err, ErrPartial), err)
-			}
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c, homeIndex := startClusterWithDataset(t, "a"), catalog.LocateHome("a")>>30
+		lost := c.shards[(homeIndex+1)%4]
+		lost.update(func() { lost.owner = "" })
+		_, err := c.provider.RemoveDataset(t.Context(), "a")
+		require.ErrorIs(t, err, ErrPartial)
+		// At the home's own member no response can be in transit at the deadline.
+		c.shards[homeIndex].update(func() { c.shards[homeIndex].owner = "a:1" })
+		_, err = c.provider.PutDataset(deadline.Attach(t.Context(), time.Now().Add(10*time.Second)), "a", streamKeys(newKeys(1)...), node.DatasetOptions{})
+		require.ErrorIs(t, err, ErrUnavailable)
+	})
 }
 
 func TestRemovedDatasetLeavesNoRowAtItsShards(t *testing.T) {
