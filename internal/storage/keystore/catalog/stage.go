@@ -32,14 +32,6 @@ const (
 	Remove
 )
 
-// StagedGeneration is a generation that awaits its decision.
-type StagedGeneration struct {
-	Name       string
-	Generation uint64
-	// IsComplete tells that its Stage has saved all of its input.
-	IsComplete bool
-}
-
 // Stage is the first phase of a replacement that spans keystores. It saves and holds keys, and leaves the dataset name as it is.
 // The holds are durable: only Decide, or a repetition of a failed Stage, drops them. The generations of a name must increase.
 // After a success a repetition changes nothing, and returns only Keys. options.Replace is implied.
@@ -80,17 +72,6 @@ func (c *Catalog) Decide(ctx context.Context, name string, generation uint64, de
 		return DatasetResult{}, fmt.Errorf("%w: generation %d of %q", ErrNotStaged, generation, name)
 	}
 	return locked.decide(ctx, staged, generation, decision)
-}
-
-// ListStaged returns the generations that await their decision, in no order.
-func (c *Catalog) ListStaged() (generations []StagedGeneration, err error) {
-	if err := c.LoadComplete(); err != nil {
-		return nil, err
-	}
-	for _, staged := range c.records.listPending(func(r record) bool { return r.generation != localGeneration }) {
-		generations = append(generations, StagedGeneration{staged.name, staged.generation, staged.isStaged})
-	}
-	return generations, nil
 }
 
 // findStage returns and claims the stagedRow of the ticket's generation, which is zero if there is none.
