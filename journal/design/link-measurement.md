@@ -63,6 +63,7 @@ Peers that no longer count as holders are left out: one that never reads would o
 
 It was then still true in a first load, with over half of the keys unfindable and the oldest 15 minutes old. P6 allows that, but P2 says that a new key takes "seconds to minutes" on a node that keeps up.
 It is now also false once over 1% of the keys have waited for an eighth of a grace, or will at the known rate. A shorter time would flag the pacing of dials, which takes up to 9 minutes.
+The same run then lost 3% of its keys to a mass departure, with `keeping_up` true: only established keys counted as lost, and it was under an hour old. Such keys now count as late.
 
 The coverage read 0.12 at a true 0.97 after an eighth of the peers had left. Three errors multiplied:
 

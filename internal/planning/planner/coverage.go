@@ -31,11 +31,11 @@ type RegionReport struct {
 	Keys   int64
 	// Coverage is the estimated share of Keys that is findable.
 	Coverage float64
-	// LostKeys estimates the established keys that are not.
-	LostKeys float64
-	Age      time.Duration
-	NextSlot time.Time
-	Overdue  bool
+	// LostKeys estimates the established keys that are not, and LateKeys those that a holder got over capacity.ComputeMaxNewKeyWait ago.
+	LostKeys, LateKeys float64
+	Age                time.Duration
+	NextSlot           time.Time
+	Overdue            bool
 }
 
 func (c coverageEstimator) buildRegionReport(region keyspace.Prefix, liveCount, overdueCount int) RegionReport {
@@ -57,6 +57,7 @@ func (c coverageEstimator) buildRegionReport(region keyspace.Prefix, liveCount, 
 		sample := c.sampleCoverage(released.FindQuantile(region, quantile))
 		report.Coverage += sample.findableShare
 		report.LostKeys += sample.lostShare * releasedCount / float64(sampleCount)
+		report.LateKeys += sample.lateShare * releasedCount / float64(sampleCount)
 		report.Age = max(report.Age, sample.age)
 		if releasedCount < savedCount {
 			// Positions with many released keys are ahead of the others.
@@ -71,7 +72,7 @@ func (c coverageEstimator) buildRegionReport(region keyspace.Prefix, liveCount, 
 
 // coverageSample describes the released keys near one position.
 type coverageSample struct {
-	findableShare, lostShare float64
+	findableShare, lostShare, lateShare float64
 	// savedShare is the findable share of all saved keys, if those arrive evenly over the keyspace.
 	savedShare float64
 	age        time.Duration
@@ -134,6 +135,9 @@ func (c coverageEstimator) sampleNeighbors(position keyspace.Position, neighbors
 		sample.age = max(sample.age, c.env.clock.Wall().Sub(e.SentAfter))
 	}
 	isEstablished := c.env.backlog.Established().GetCount(position.Prefix16()) > 0
+	if sample.age > capacity.ComputeMaxNewKeyWait(c.env.config.Grace) {
+		sample.lateShare = 1
+	}
 	if !neighbors.IsFindable(len(deliveredShares)) {
 		if sample.age = 0; isEstablished {
 			sample.lostShare = 1
@@ -162,6 +166,7 @@ func (c coverageEstimator) sampleNeighbors(position keyspace.Position, neighbors
 	}
 	// Round so that a negligible risk reads as none.
 	meanChance = math.Round(meanChance*1e4) / 1e4
+	sample.lateShare *= 1 - meanChance
 	keptShare := 1 - capacity.EstimateExpiredShare(c.env.table.Audits.GetAuditFailureRate())
 	chance := keptShare * computeLowerQuantile(meanChance, len(c.env.table.Live()))
 	slices.Sort(deliveredShares)

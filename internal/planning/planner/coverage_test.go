@@ -70,6 +70,25 @@ func TestCoverageIsNotFarBelowTheFindableShareWithScarceDials(t *testing.T) {
 	expectfail.Check(t, "KB12", violation)
 }
 
+func TestKeysThatAreLostBeforeTheyAreEstablishedAreLate(t *testing.T) {
+	const peerCount = 300
+	m := startModel(t, peerCount)
+	m.provideKeys(m.generatePositions(500))
+	m.runFor(20 * time.Minute)
+	require.False(t, m.planner.BuildReport().IsBacklogOld)
+	m.isDialRateEnforced, m.limits.DialRate = true, 0.5
+	setBehavior(m.peers[peerCount*3/4:], departed)
+	reportedCount := 0
+	for range 8 {
+		if m.runFor(time.Minute); m.measureFindableShare() < 0.95 && m.planner.BuildReport().IsBacklogOld {
+			reportedCount++
+		}
+	}
+	require.Greater(t, reportedCount, 2)
+	m.runFor(time.Hour)
+	require.False(t, m.planner.BuildReport().IsBacklogOld)
+}
+
 func TestCoverageFollowsTheFindableShareAfterAMassDeparture(t *testing.T) {
 	const peerCount = 1200
 	m := startModel(t, peerCount)

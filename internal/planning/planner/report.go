@@ -157,6 +157,9 @@ func (p *Planner) BuildReportInSteps(yield func()) Report {
 			yield()
 		}
 	}
+	for _, region := range report.Regions {
+		lateNewRecords += region.LateKeys * p.env.countRecords(1)
+	}
 	report.BacklogRecords = int64(backlogRecords)
 	report.IsBacklogOld = report.IsBacklogOld || float64(lateHolderCount) > capacity.MaxLateShare*float64(report.LivePeers) ||
 		lateNewRecords > capacity.MaxLateShare*p.env.countRecords(p.env.backlog.Saved().GetTotal())
