@@ -9,8 +9,8 @@
 | Option | Result |
 |---|---|
 | Everything at once | Not tried: tests that depend on real time had already failed at a load near 30 |
-| A fixed share of the cores for each step | The virtual scenarios are half of all CPU time, and would leave the other steps' cores idle once those end |
-| **Disjoint cores for each step, and the virtual scenarios at idle priority on all of them** | No core idles in the first phase, and a test preempts a scenario at once |
+| **A fixed share of the cores for each step** | Cores idle once their step ends. That is affordable since the scenarios have become cheaper, and the longest scenarios and packages start first |
+| Disjoint cores for each step, and the virtual scenarios at idle priority on all of them | No core idles in the first phase. But a starved scenario [takes other paths](virtual-run-variation.md) than a local run, and CI failed where no local run did |
 
 A step waits until its cores are free, so a small machine runs the same script in sequence.
 
@@ -21,7 +21,7 @@ The race step runs Go 1.27, whose JSON decoder reports truncated input as a synt
 
 ## Result
 
-One run on 32 cores with warm caches took 17 minutes: 12 for the first phase, and 5 for the second. The aim is 15.
+With the scenarios at idle priority, one run on 32 cores with warm caches took 17 minutes: 12 for the first phase, and 5 for the second. The aim is 15.
 
 | Step | Seconds | CPU seconds |
 |---|---|---|
