@@ -134,7 +134,8 @@ A first visit at 60,000 peers costs the planner 190 µs. It cost about 700 while
 
 At full size the mutex was held for 2.3 s of wall time. The probable cause was that a large commit yielded the processor 32 times with the mutex held. It now updates each node of the key index once, in 2 ms, and does not yield.
 
-`small-calls-during-discovery` had 67% findable after 2 minutes on sockets. In virtual time it now reaches 90% after 116 s, against a bound of 120.
+`small-calls-during-discovery` had 67% findable after 2 minutes on sockets. It now has 98%, in one run on loaded cores, with a longest hold of 76 ms of wall time.
+It is not in CI, and cannot pass as written: its outage suspends P2 for longer than it runs, and a run in which no key becomes due fails.
 
 ## What stands in the way
 

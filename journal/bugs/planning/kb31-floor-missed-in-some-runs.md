@@ -4,6 +4,9 @@
 
 **Attempt.** Each was run twice more. All 6 runs passed, so there was no miss to trace. [Earlier runs](../checks/kb49-withheld-scenarios.md) do not show a fix either.
 
+With the scheduler by value, seed 10790 missed the floor in one run of each of four builds, for 60 to 167 checks, and seed 10536 in one of four, for one key. In the former the link of 16 bytes/s is full throughout,
+and gives most keys 20 holders while others have none.
+
 **Why a seeded run varies.** Virtual time is `testing/synctest`. The Go runtime orders its timers of one instant by a random number that no seed sets (`timer.rand` in `runtime/time.go`),
 and it chooses among the ready cases of a `select` at random. The order of two events at one instant then changes which random numbers the planner draws for each. A repeatable run needs a simulator without goroutines.
 
