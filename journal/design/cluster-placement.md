@@ -10,7 +10,7 @@ A restore of a large shard takes minutes, so a needless move is expensive.
 | Option | For | Against |
 |---|---|---|
 | Members poll each other | No requests to the bucket; faster | A member that is cut off from the others, but not from the bucket, sees all of them lost and restores every shard |
-| **Heartbeats in the bucket** | One source for all views. A member that cannot reach the bucket cannot own a shard either | A listing a second, and a read of each other member every 3 s. A member that is cut off only from the others keeps its shards |
+| **Heartbeats in the bucket** | One source for all views. A member that cannot reach the bucket cannot own a shard either | A listing a second, and a read of each other member every 3 s. It takes [pings](#a-member-that-is-cut-off) to notice a member that is cut off only from the others |
 
 Only the second was built. Silence is counted over successful polls, at most two periods each: otherwise the first member to return from an outage of the bucket would take all others for lost.
 
@@ -34,6 +34,52 @@ What failed, by that model:
 The guess that a join needs at most twice the restores of its own copies was wrong: from 14 to 15 members, 6 of 64 shards after a loss exceed the bound, and 26 restores follow.
 The first placement of 1,024 shards on 64 members takes 17 ms.
 
+### The balance, for every lost member
+
+The model test loses one random member. A sweep lost each member in turn, for 2 to 17, 20, 24, 28 and 32 members with at least four shards each, and two seeds. The figure is the busiest member's keys over the mean, at worst.
+
+| Zones | Before the loss | After the failover | After the moves that follow |
+|---|---|---|---|
+| 1 | 1.17 | 1.22 | 1.22 |
+| 2 | 1.17 | 1.38 with 3 members, 1.31 with 7, 1.27 with 28; otherwise at most 1.25 | 1.22 |
+| 3 | 1.17 | 1.27 with 28 members; otherwise at most 1.22 | 1.22 |
+
+With two zones and an odd number of members, the smaller zone has to take every shard of a member of the larger one, so the target of 1.25 is missed until the moves end. The case of 28 members was not traced.
+
+### Key counts of different ages
+
+On 14 machines, a load of 647,000 keys/s caused 116 hand-overs and 163 restores of 64 shards in its first two minutes. The guess that a growing cluster moves no shard rested on a model in which all counts grow at once.
+Real counts come from heartbeats up to 3 s apart, and early in a load that difference exceeds the cost of a move. Hashed keys spread evenly, so a shard's weight is now its share of its provider's keys, unless its own count is
+far from that. This also gives a weight to a shard that has lost both copies, which had counted as empty. A test has the case; the run on 14 machines was not repeated for it.
+
+The same run restored each shard about ten times at its start, because the first member had claimed all of them before it saw the others. Restores now wait 3 s for further joins.
+
+## A member that is cut off
+
+Heartbeats show that a member lives, and not that it can be called. Each member pings the others once a second, and publishes those that have missed every ping while they wrote two heartbeats.
+All members derive the same *isolated* set from that, and treat it as lost. An isolated owner releases a shard once another copy is caught up, without an invitation, and keeps its copies.
+
+| Option | Verdict |
+|---|---|
+| Relay calls through a third member, or the bucket | Not built. It helps with one failed link and not with a cut-off member, or it costs two more requests a call |
+| Treat the isolated member as draining | Its shards would wait for restores at their new owners, although their followers are ready |
+| A failed link counts twice against its target | Wrong. A member that could call nobody made both others give up their shards to it. The number of failed links now comes first |
+| Publish each failed link when it is certain | The first alone blames its other end. They are now published together, and a member acts after it has been isolated for 3 s |
+
+In the run on 14 machines, full links isolated no member. One that had run out of descriptors was isolated, and gave up its shards.
+
+## A copy that does not catch up
+
+A member marks a copy that has had errors for a lease, or no answer from the bucket for four. The placement avoids that member for that shard. Only rounds that reach the bucket count, or an outage would mark every copy.
+The mark outlasts the copy by 10 minutes, because the balance would otherwise send the shard straight back. With two members the failing one stays the follower, since no copy is worse than a late one.
+A shard that could not even start, for lack of descriptors or of space for its directory, used to end the whole member. It is now such a copy.
+
+## An outage of the bucket
+
+An operator's command lets the last owners announce. The danger is a member that gets the bucket back first and confirms a removal, while another still announces that key.
+A one-time promise of all members would not survive a restart, so each announcer needs a *hold* of 5 s from every member, and renews it each second. A member gives holds only while it has not reached the bucket for a lease, and starts no term before its last one has ended.
+A restarted member has forgotten its holds, but waits a whole lease before it claims, unless the shard was released just before the outage. The cost is that the loss of any member during the outage ends all announcing.
+
 ## A follower that never caught up
 
 The first run against a bucket 30 ms away moved no shard for two minutes. A follower probes the end of its read window, and halves the window after each miss. It then doubled the
@@ -43,8 +89,6 @@ On loopback the probes were fast enough to hide it. `TestFollowerOfABusyLogInADi
 ## What stands in the way
 
 - A shard that has lost both copies takes 25 s: its new holder starts after the heartbeats' timeout, and must then see the log unchanged for a whole lease.
-- Admission does not reserve the capacity that a member needs after a loss.
-- A holder whose restore never ends is not replaced.
 - A hand-over is a dozen requests in sequence, and its log entries are multipart uploads. At 30 ms it paused writes for 1.3 to 2.5 s, and once for 4.0 s on overloaded cores, against a bound of 3 s.
   The router then tried a shard's three holders in turn at 200 ms each. It now polls every 25th of its wait, and four later runs took 1.3 to 2.2 s, on less loaded cores, so the gain is not isolated.
 - A call of 100 keys becomes a goroutine and a keystore request for each shard. In a profile at 33,000 keys/s, a tenth of a member's CPU compiled gob's decoder anew for each call between members.

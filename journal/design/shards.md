@@ -95,8 +95,3 @@ An old standby must not claim a bucket that a cluster has adopted. A log entry o
 Every node reads the history object before each claim, so adoption writes a further one with the same ID and a format that single daemons refuse. A standby that has read the old object can still
 win that one claim, but none after a shard's, because it reads the history after the entries. The model checks that in 60 seeds, and fails without the read.
 The release 0517994 was adopted in one run, and then refused the bucket.
-
-## The split is not built
-
-The ledger names commits, so the children must keep the parent's sequence numbers, which only the keystore's table writer can do. Keys, holder rows and denials can be filtered by position. Dataset manifests
-and their key counts cannot, so the parent's remaining commits cannot be applied to a child as they are. The split has to start in the catalog, or refuse dataset writes from the snapshot to the seal.

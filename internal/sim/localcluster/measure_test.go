@@ -35,6 +35,7 @@ var (
 	memberCores    = flag.String("member-cores", "", "GOMAXPROCS of each of those members")
 	smallCallRate  = flag.Float64("small-call-rate", 40_000, "keys a second that TestMinIOIngest offers in calls of 100")
 	datasetCallers = flag.Int("dataset-callers", 2000, "concurrent calls of TestMinIODatasets")
+	splitKeyCount  = flag.Int("split-keys", 0, "keys before the split of TestMinIOSplit; 0 skips it")
 	fileCount      = flag.Int("files", 0, "CAR files of 20 blocks in TestMinIOCommands, whose other inputs have as many keys as all files; 0 skips it")
 )
 
@@ -145,6 +146,52 @@ func TestMinIODatasets(t *testing.T) {
 	require.Equal(t, len(latencies), strings.Count(c.runCommand(0, "", "dataset", "list", "--json"), "\n"))
 	t.Logf("%d listed in %v", len(latencies), time.Since(listedAt))
 	require.Equal(t, keysPerDataset*len(latencies), strings.Count(c.runCommand(0, "", "keys"), "\n"))
+}
+
+// TestMinIOSplit splits each shard into eight, under 2,000 new keys a second.
+func TestMinIOSplit(t *testing.T) {
+	if *splitKeyCount == 0 {
+		t.Skip("set -split-keys")
+	}
+	c, ctx := startMeasuredCluster(t), t.Context()
+	client, err := apiclient.NewFailover(c.ListAPIAddresses(), apiToken)
+	require.NoError(t, err)
+	keys := apitest.NewKeys(*splitKeyCount)
+	c.runCommand(0, apitest.FormatLines(keys), "provide")
+	waitForRecords := func() (stats node.Stats) {
+		require.Eventually(t, func() bool {
+			stats, err = client.Stats(ctx)
+			return err == nil && stats.KeepingUp && stats.Backlog.Peers == 0 && stats.EstimatedCoverage > 0.9999
+		}, 10*waitTimeout, time.Second)
+		return stats
+	}
+	waitForRecords()
+
+	stop, results := make(chan struct{}), make(chan failover.Result)
+	go func() {
+		result, err := failover.Run(ctx, failover.Options{Client: client, Callers: 200, KeysPerCall: 100, KeysPerSecond: 2000, ProbesAllKeys: true}, stop)
+		assert.NoError(t, err)
+		results <- result
+	}()
+	startedAt, cpuTime := time.Now(), c.measureCPUTime()
+	c.runCommand(0, "", "cluster", "split", fmt.Sprint("--shards=", 8**shardCount))
+	t.Logf("split after %v and %v of the members' CPU", time.Since(startedAt), c.measureCPUTime()-cpuTime)
+	// The totals of a shard start again when it moves, which first takes a restore.
+	stats, err := client.Stats(ctx)
+	require.NoError(t, err)
+	t.Logf("%d records since the split", stats.Totals.Records)
+	c.waitUntilSettled()
+	t.Logf("settled after %v", time.Since(startedAt))
+	close(stop)
+	result := <-results
+	t.Logf("%+v, and %d records since the moves", result, waitForRecords().Totals.Records)
+	require.Empty(t, result.Violations)
+	require.Zero(t, result.FailedCalls)
+	for batch := range slices.Chunk(keys, 100_000) {
+		counts, err := client.CountFindable(ctx, batch)
+		require.NoError(t, err)
+		require.EqualValues(t, len(batch), counts.Findable)
+	}
 }
 
 func startMeasuredCluster(t *testing.T, arguments ...string) *testCluster {
