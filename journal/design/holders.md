@@ -52,7 +52,7 @@ The node decides, and not the planner, so that the choice and the capacity rest 
 | 21 holders, 80% of the link | 84,400 | |
 | 19 holders, 84% of the measured net rate | 94,000 | The median of five net rates varied by 8%, because acknowledgements arrive together |
 | 86% of the gross rate less the probes | 96,800, and 97,000 on a later build | Three of five samples had a link that was idle for a while, which lowered the capacity by up to 17% |
-| The upper quartile of nine gross rates | 97,000 in three runs. The gross rate never fell by over 0.2% | |
+| The upper quartile of nine gross rates | 97,000 in four runs. The gross rate never fell by over 0.2% | |
 
 Of the gain from 2.17 to 2.70 billion keys for 1 Gbit/s, the holders give a factor of 1.16 and the utilization 1.075. The utilization can be higher because repairs displace renewals, which are two fifths of the records.
 
@@ -80,4 +80,5 @@ A member keeps room for the shards that it follows for any one other member. Tha
 - Two peers left out would save another 8% under uniform churn, at 14 times the allowed risk. Probes every 3 minutes would need 500 dials a peer.
 - At 22 h, 14 of the 34 records are renewals that a TTL of 48 h does not need. They buy 26 h of downtime.
 - Under a trickle of new keys the dials are the limit, and the link of `capacity-on-a-link` is 70% used while renewals and 20th holders wait. `keeping_up` is false for most of that run, with 21 holders too.
+- With slow, discarding and restarting peers at 5%, 5% and 10%, `keeping_up` was false in a quarter of the snapshots in which every key was findable; in 35% with 21 holders, and 46% before these changes. It is not traced.
 - The risk of 1e-7 is the model's. The runs have too few independent checks to show it.
