@@ -39,18 +39,24 @@ Each range carries `If-Match`, so an object that is replaced during the read fai
 
 ## A sync of MinIO
 
-One run each, with MinIO, the daemon and the command on 8 cores that other jobs also used, and before the keystore's datasets were rewritten. The counts were checked.
+An object first cost four requests: its read, the dataset's write, the priority of its root, and a HEAD that detects whether the write has undone another run's.
+Profiles of the command and the daemon were flat, and mostly HTTP, so only fewer requests could help.
 
-| Objects | Seconds | CPU seconds: MinIO; daemon; command |
+| Option for the HEAD | Result |
+|---|---|
+| One listing after all writes | Rejected on paper: another run's write would stay undone for the whole pass |
+| A field "created" in the response | Rejected on paper: a cluster would have to carry it through its commit protocol |
+| **The write of a new file may replace no key,** by the existing shrink guard | If it succeeds it has undone nothing. Otherwise it is repeated with the real limit and the HEAD |
+
+Roots now share their requests. With 4 cores for MinIO and 4 for the command and the daemon, in three alternating runs, the last of which had a busy host:
+
+| Seconds | Before | After |
 |---|---|---|
-| 10 new, of 20 blocks | 0.09 | 0.1; 0; 0.04 |
-| 100,000 new, of 20 blocks | 112 | 126; 72; 78 |
-| The same, unchanged | 6.8 | 5.1; 0.3; 3.7 |
-| 8 new, of 256 blocks of 1 MiB | 2.3 | 3.9; 0.2; 0.7 |
-| 4 new, of 250,000 blocks of 1 KB | 7.7 | 2.4; 8.4; 3.8 |
+| 100,000 new objects of 20 blocks: both changes | 33.7, 33.3, 64.1 | 26.6, 25.9, 42.6 |
+| One object of 2,048 large blocks: the prefetch | 2.8, 2.7, 4.9 | 0.9, 0.8, 1.1 |
 
-With many small objects keysweep took more CPU than the store, so the sync is not yet bound by the store. An object costs four requests: its read, the dataset's write, the priority of its root,
-and a HEAD that detects a replacement meanwhile.
+Reusing the workers' goroutines saved about a further second. A client that only lists and reads takes 15 s, so [the sync](../../docs/performance.md#object-storage-and-datasets) is 1.3 times that on 8 cores and 1.7 on 4.
+What stands in the way: one HTTP request to the daemon for each object, about 0.4 ms of CPU in each process, and the listing, which precedes the first read by 4 s.
 
 ## `--select entities`
 

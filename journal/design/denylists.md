@@ -28,7 +28,10 @@ A modern rule needs the key in base58 and one more block. The library's encoder 
 word-wise division and a direct SHA-256 take about half of the legacy time.
 
 Matched on one goroutine, a list with both forms made a provide 57 to 81% slower, and added 1.9 µs to its 2.2 µs of CPU a key. A large batch is now matched on all cores.
-[The performance page](../../docs/performance.md#denylists) has the result. The aim was 20%, which only some runs met: seven SHA-256 blocks a key are a large part of a provide that itself became three times as fast.
+The three legacy texts differ only in their first 8 characters, so a key is encoded once: 1.2 µs a key fell to 0.95 on a shared core.
+
+[The performance page](../../docs/performance.md#denylists) has the result. The aim of 20% is met on 8 cores and missed on 4, which a provide of 2 million keys/s nearly fills by itself.
+Seven SHA-256 blocks a key stand in the way. A first measurement showed almost no cost, but its base16 CIDs had made the command the bottleneck.
 
 ## The plugin
 
