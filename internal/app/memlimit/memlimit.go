@@ -13,7 +13,7 @@ const (
 	runtimeBudget = 784 << 20
 	// minGarbageDivisor lets garbage reach this fraction of the live heap whatever the budget.
 	// With a fixed limit, a larger heap would be collected continuously.
-	minGarbageDivisor = 3
+	minGarbageDivisor = 4
 )
 
 // Start sets the runtime's soft memory limit, and adjusts it after each collection for the life of the process.
