@@ -41,4 +41,18 @@ Across those, allocation has 17% and the growth of new stacks 11%.
 The limit for a key is the single node's 2 µs, twice for the follower. A key of a small call costs about 25 times that, because a part of two keys passes through the whole path of a call: contexts, the gate, admission, a lookup and a goroutine.
 At 7 to 11 ms a call, 4,000 calls a second need 30 to 45 of 56 cores (extrapolated). Getting near the limit needs the keystore to take the parts of many calls as one request, with a count and a receipt for each.
 
-The stores of a member share one write buffer of 56 MiB. With nine stores a flush has about 2,000 keys (computed). No run has compared a larger buffer.
+On 14 machines of 4 cores with 60,000 peers, the bound held: offered 400,000 keys/s in calls of 100, they saved 98,500, refused the rest, and stayed under 860 MiB. They used only 22 of 52 cores, so latency limited them, and not the CPU.
+A call took 0.7 s even at 10,000 keys/s, against 0.3 s with MinIO in memory. The likely cause is the one MinIO server, which got up to 960 requests a second; it was not measured.
+A higher bound would hide that, but would bring the collapse back on members whose CPU is the limit. A bound that follows the queueing delay was not tried.
+
+## Memory
+
+The stores of a member share one write buffer of 56 MiB, so nine of them flush about 2,000 keys at a time. That was expected to matter, and barely does with tiered tables.
+These are two runs each of `BenchmarkPartitionModel -model-keys 200e6` with the flush size divided, for the last third of the load:
+
+| Buffer for nine stores | CPU a key | Device bytes a key |
+|---|---|---|
+| **56 MiB** | 2.6; 2.8 µs | 200; 216 |
+| 168 MiB | 2.2; 2.3 µs | 254; 253 |
+
+No member has run with 900 million keys. Beyond the shared budgets, memory grows with the indexes of the tables and fingerprints, for owned and followed keys alike, and by 10 bytes for each dataset of each shard that it holds.

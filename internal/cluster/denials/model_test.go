@@ -32,6 +32,8 @@ var errInjected = errors.New("injected failure")
 type lockedRandom struct {
 	mutex  sync.Mutex
 	random *rand.Rand
+	// isReliable ends the faults.
+	isReliable atomic.Bool
 }
 
 func (r *lockedRandom) draw(count int) int {
@@ -42,7 +44,9 @@ func (r *lockedRandom) draw(count int) int {
 
 // runUnreliably delays a request, and may fail it before it has run, after it has run, or long before it runs.
 func (r *lockedRandom) runUnreliably(background *sync.WaitGroup, run func() error) error {
-	time.Sleep(time.Duration(r.draw(50_000_000)))
+	if time.Sleep(time.Duration(r.draw(50_000_000))); r.isReliable.Load() {
+		return run()
+	}
 	switch delay := time.Duration(r.draw(20_000_000_000)); r.draw(12) {
 	case 0:
 		return errInjected
@@ -159,7 +163,7 @@ func TestConfirmedCallsHoldThroughFailuresAndLateRequests(t *testing.T) {
 			logs := []*Log{NewLog(store), NewLog(store), NewLog(store)}
 			runCtx, stop := context.WithCancel(ctx)
 			defer stop()
-			background.Go(func() { logs[0].Run(runCtx, 5*time.Second, slog.New(slog.DiscardHandler)) })
+			background.Go(func() { logs[0].Run(runCtx, time.Minute, slog.New(slog.DiscardHandler)) })
 			newShard := func(scope keyspace.Prefix) *modelShard {
 				shard := &modelShard{scope: scope, random: random, background: &background, denied: map[string]bool{}, saved: map[string]bool{}}
 				shard.startTerm(ctx, NewLog(store))
@@ -192,7 +196,9 @@ func TestConfirmedCallsHoldThroughFailuresAndLateRequests(t *testing.T) {
 				})
 			}
 			callers.Wait()
-			time.Sleep(time.Duration(seed%3) * time.Hour)
+			random.isReliable.Store(true)
+			time.Sleep(time.Minute + time.Duration(seed%3)*2*checkpointDelay)
+			random.isReliable.Store(false)
 			laterProvider := newShard(keyspace.Prefix{})
 			require.Equal(t, callCount.Load(), laterProvider.applier.applied, "seed %d: each call must have one entry", seed)
 			names, err := objects.List(ctx, directory, "", bucket.MaxBatchSize)

@@ -138,7 +138,7 @@ func TestRemovedDatasetLeavesNoRowAtItsShards(t *testing.T) {
 		c := startClusterWithDataset(t, "a")
 		_, err := c.provider.RemoveDataset(t.Context(), "a")
 		require.NoError(t, err)
-		time.Sleep(time.Hour)
+		time.Sleep(2 * catalog.ReceiptLifetime)
 		// Only the row of the last decision refuses the first generation.
 		if _, err = c.stores[0].DecideDataset(t.Context(), "a", 1, catalog.Abort); err != nil {
 			require.ErrorIs(t, err, catalog.ErrGenerationDecided)
