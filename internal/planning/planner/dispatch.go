@@ -111,17 +111,22 @@ func (p *Planner) Poll() Actions {
 func (p *Planner) startQueuedTasks(tasks []*Task) []*Task {
 	d := &p.dispatch
 	maxUnadmitted := int(min(1+p.env.limits.DialRate*maxUnadmittedTime.Seconds(), maxUnadmittedTasks))
-	for tasks = p.startReference(tasks); d.unadmittedCount < maxUnadmitted && p.env.cost < maxPollCost; tasks = p.startReference(tasks) {
+	// Work that has just been assessed starts even above maxPollCost. Otherwise each event would assess it again, and start nothing.
+	isAssessed := false
+	for tasks = p.startReference(tasks); d.unadmittedCount < maxUnadmitted && (p.env.cost < maxPollCost || isAssessed); tasks = p.startReference(tasks) {
 		choice := p.env.queue.Peek(p.retries.HasToken())
 		if !choice.IsFound || !p.env.queue.HasFreeSession() {
 			break
 		}
 		// These kinds depend on so many other peers that their work is assessed again only when it is first.
 		isLazy := choice.Work.Kind == scheduler.Floor || choice.Work.Kind == scheduler.Discovery
-		if state := p.env.peers.byIndex[choice.Peer.Index]; state.isValueStale || isLazy && state.scheduledAt != p.env.clock.Now() {
+		state := p.env.peers.byIndex[choice.Peer.Index]
+		if isAssessed = state.isValueStale || isLazy && state.scheduledAt != p.env.clock.Now(); !isAssessed {
+			tasks = append(tasks, p.startTask(state, choice.Work))
+		} else if p.env.cost < maxPollCost {
 			p.scheduler.schedulePeer(state)
 		} else {
-			tasks = append(tasks, p.startTask(state, choice.Work))
+			break
 		}
 	}
 	isDialPrompt := float64(d.unadmittedCount) <= p.env.limits.DialRate*p.env.periods.chunk.Seconds()/8
