@@ -41,6 +41,7 @@ Commits 191be65, 8a274e8 and 0517994 are the versions 0.1.0, 0.2.0 and 0.3.0.
 - [The keystore's roofline, and the missed latency target](design/keystore-roofline.md)
 - [Runs of the keystore at full size](design/keystore-runs.md)
 - [Listing new keys, and sharing scans](design/keystore-scans.md)
+- [Tiered tables in place of Pebble](design/keystore-tables.md)
 - [Provide latency during a sweep](design/provide-latency.md)
 - [Telling a complete key list from a truncated one](design/sync-safety.md)
 

@@ -57,7 +57,9 @@ CPU for each new key in calls of 4,000, from profiles on a loaded machine. The l
 
 Loading the position bitmaps in a loop of their own cut the search from 217 to 184 ns. A merge without branches gained nothing in scans or commits, and was dropped.
 
-## What stands in the way
+## What stood in the way
+
+[Our own tables](keystore-tables.md) have since replaced Pebble.
 
 - Pebble's compactions are 58% of the model's CPU. It decodes, compares and encodes each row, and cannot merge tiers without rewriting a level. Only a store of packed runs removes that.
 - One goroutine makes all commits, at 0.8 us a key and two fsyncs a group. By calculation that limits a store to about a million keys/s on any number of cores.
