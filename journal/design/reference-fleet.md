@@ -10,3 +10,5 @@ and the faults are those of machines. `reference-fleet` takes 33 machines of 4 c
 | 90% findable: half of the nodes; the last | 6.3 h; never | 4.5 h; 5.5 h |
 | Link use while records are owed | 52 to 82% | 90% |
 | Due keys not findable | 2e-5 | none |
+
+The run showed that probes can starve new keys. A second question follows: does the load meet the targets once that is fixed? It needs only the first half of the scenario.
