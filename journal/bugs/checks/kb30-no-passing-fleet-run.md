@@ -1,11 +1,11 @@
-# KB30: no run with 14 nodes has passed (never run again)
+# KB30: no run with 14 nodes has passed
 
-**Found by** the [fleet runs](../../design/fleet.md).
+**Found by** the [fleet runs](../../design/fleet.md) and [the reference fleet](../../design/reference-fleet.md).
 
-**Symptom.** An earlier scheduler failed 247 of 4.4 million checks. The current one had announced 67% of the keys at 15.4 h, when its machines were shut down.
+**Symptom.** `reference-fleet` failed 2 of 1.4 million checks of P2, and its first half 2 of 986,000 with a later build. In `fleet`, an earlier scheduler failed 247 of 4.4 million.
 
-**Cause.** Slow transfers after a healed partition, and then probes that took the connections of the first announcement.
+**Cause.** On a node whose CPU allows few more visits than its probes need, the repairs of a key's 17th to 19th holder [wait for hours](../../design/reference-fleet.md#the-failed-checks) behind a first announcement. Why is not traced.
 
-**Fix.** Both were changed, and are checked only in virtual time. `scenarios/fleet.yaml` needs about 500 core-hours on 140 machines.
+**Fix.** None is verified at this size. `reference-fleet` needs about 180 core-hours on 33 machines, and `fleet` about 500 on 140.
 
-**Tests.** `reduced/fleet-node` and `reduced/fleet-heal`, which model one node.
+**Tests.** `reduced/fleet-node` and `reduced/fleet-heal` model one node, and do not show it.
