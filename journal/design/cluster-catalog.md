@@ -31,7 +31,7 @@ Steps now name the session's instance. The seeded model fails at seed 4 without 
 | Option | A small write costs | Datasets of 20 keys a second |
 |---|---|---|
 | A journal for each name in the bucket, until "Apply a cluster's calls once, and keep datasets at home shards" | A listing, a read and two writes of its own, whose objects stay, and two commits at each shard of its keys | 150 at one member |
-| **A home shard keeps the record and the intent** | Three commits there, the last after the response, and two at each shard of its keys. All are shared | 1,840 to 2,080 on 14 members of 2 cores |
+| **A home shard keeps the record and the intent** | Three commits there, the last after the response, and two at each shard of its keys. All are shared | 1,840 to 2,080 in six runs on 14 members of 2 cores |
 
 A listing read an object for each name that was ever written. It now reads rows: 19,000 in 0.15 s. The price is latency: a lone write takes about 0.7 s, and one under load 1.3 s.
 

@@ -14,7 +14,7 @@ The first two rows are three members with 16 shards, on six cores that other job
 |---|---|---|
 | Concurrent calls share requests, and the catalog finds a stage by its name. In the profile, gob's type exchange and HTTP had about 25%, and the scans of all stages 14% | 9.3 ms of CPU a dataset | 4.3 ms |
 | A bound on the parts in progress, and a wait that grows with the square of the requests. 64 shards, 15 times the capacity offered | 418 keys/s | 17,000 keys/s |
-| `dataset sync` keeps 750 files in progress, within the same memory, and a small upload returns its permit once it is read | At most 16 or 64 files a second (computed from the latency) | See the commands in [the measurements](../../docs/performance.md#a-cluster) |
+| `dataset sync` keeps 750 files in progress, within the same memory, and a small upload returns its permit once it is read | At most 16 or 64 files a second (computed from the latency) | 775 a second, on an idle machine |
 
 **Sharing requests.** One multiplexed connection for each pair of members would add no delay, but needs its own detection of a dead peer, flow control and shutdown, and must tell an unsent call from an unanswered one.
 HTTP already has those. A shard commits every 200 ms, so a wait of about 20 ms under load costs little, and up to eight requests go at once without any. The multiplexed version was not built.
@@ -32,6 +32,9 @@ Fourteen members of 2 cores, MinIO and the clients on one idle machine of 32, be
 | Datasets of 20 keys | 770 a second | 1,980 | 12 ms a dataset |
 
 The runs with 14 members shared the machine's 32 cores with MinIO and the clients, so they understate the growth. Four members with 64 shards, or 1,000 dataset calls at a time, are not at their limit either.
+
+At "Refuse a dial to a test's member that has stopped", which has the bound, 14 members gave 2.17 million keys/s, 135,200 keys/s with a p99 of 0.6 s, and 1,880 datasets a second.
+The keystore also changed in between, so the tripled bulk rate is not attributed.
 
 A member's profile under small calls, on the shared cores: the parts at their owners 31%, of which admission 6%; commits with their requests to the bucket 13%; following 5%; the API and routing 5%; requests between members about 12%; announcing 4%.
 Across those, allocation has 17% and the growth of new stacks 11%.
