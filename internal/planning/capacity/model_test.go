@@ -153,3 +153,12 @@ func TestFindableChanceMatchesRandomChurn(t *testing.T) {
 		require.InDelta(t, float64(findableCount)/trialCount, capacity.EstimateFindableChance(20, 5, 1, unseen), 0.06, "%v", rates)
 	}
 }
+
+func TestFindableChanceFallsWithChurnAndRisesWithMargin(t *testing.T) {
+	for churn := 0.01; churn < 2; churn *= 2 {
+		unseen := capacity.UnseenChurn{Departures: churn, Arrivals: churn}
+		chance := capacity.EstimateFindableChance(20, 5, 1, unseen)
+		require.Less(t, capacity.EstimateFindableChance(20, 5, 1, capacity.UnseenChurn{Departures: 2 * churn, Arrivals: 2 * churn}), chance, "churn %v", churn)
+		require.Less(t, capacity.EstimateFindableChance(19, 4, 1, unseen), chance, "churn %v", churn)
+	}
+}

@@ -148,7 +148,7 @@ func TestDepartureAlarmSeparatesAMassDepartureFromChurn(t *testing.T) {
 		}
 		return visitCount
 	}
-	require.Equal(t, 500_000, countVisitsUntilAlarm(churnChance, 500_000))
+	require.Equal(t, 3_000_000, countVisitsUntilAlarm(churnChance, 3_000_000))
 	require.Less(t, countVisitsUntilAlarm(churnChance+0.125, 1000), 400)
 }
 

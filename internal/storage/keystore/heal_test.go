@@ -126,7 +126,7 @@ func TestSyncKeepsDamageFoundAfterItsComparison(t *testing.T) {
 }
 
 func TestRepairReportsLostTableWithEqualCounts(t *testing.T) {
-	for _, isDeleted := range []bool{false, true} {
+	for fault, expectedCount := range map[string]int{"deletion": 2, "damaged block": 2, "damaged footer": 0} {
 		runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 			keys, other := selectPartition(keys, 1), selectPartition(keys, 0)[:1]
 			require.NoError(t, store.Put(t.Context(), keys[1:]))
@@ -135,12 +135,15 @@ func TestRepairReportsLostTableWithEqualCounts(t *testing.T) {
 			flushAllPartitions(t, store)
 			require.NoError(t, store.Put(t.Context(), other))
 			flushAndClose(t, store)
-			if paths, _ := listTablesWith(t, disk, string(keys[0][2:])); isDeleted {
+			switch paths, files := listTablesWith(t, disk, string(keys[0][2:])); fault {
+			case "deletion":
 				require.NoError(t, disk.Remove(paths[0]))
-			} else {
+			case "damaged block":
 				damagePattern(t, disk, string(keys[0][2:]), 0)
+			case "damaged footer":
+				flipBit(t, disk, paths[0], 8*len(files[paths[0]])-1)
 			}
-			require.Equal(t, 2, countDamagedKeys(t, repairStore(t, disk, false), slices.Concat(keys[:1], keys[2:], other)))
+			require.Equal(t, expectedCount, countDamagedKeys(t, repairStore(t, disk, false), slices.Concat(keys[:1], keys[2:], other)), fault)
 		})
 	}
 }

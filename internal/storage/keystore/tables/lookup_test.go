@@ -49,7 +49,7 @@ func runDueMerges(t *testing.T, store *Store) error {
 }
 
 func TestLookUpReadsNewerTablesOnlyWhereNeeded(t *testing.T) {
-	const rowCount = 30_000
+	const rowCount = 300_000
 	var readCount atomic.Int64
 	store := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileReadAt {
@@ -85,7 +85,7 @@ func TestLookUpReadsNewerTablesOnlyWhereNeeded(t *testing.T) {
 
 // The tables have keys that share a position, some across many blocks. The second seed merges them, and a snapshot must outlast that.
 func TestLookUpAndScanMatchModel(t *testing.T) {
-	const rowCount, keysPerPosition = 30_000, 3
+	const rowCount, keysPerPosition = 80_000, 3
 	for seed := range uint64(2) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		store := openStore(t, vfs.NewMem())
