@@ -82,7 +82,7 @@ A model that wrote none of them read each.
 ## Changes after commit 0517994
 
 **Model-checked** by a model that wrote none of them, up to "Run the scenario of a lost ledger as one that passes". It wrote the two changes in bold and the copies of CALL-8 and PEER-2, and nobody else has checked those.
-It did not review the tests of `internal/planning`, or changed assertions of tests that this table does not name.
+The last two sections cover the tests of the queue and the estimator, and other assertions that this table does not name.
 
 | Change | Verdict | Reason |
 |---|---|---|
@@ -121,3 +121,54 @@ Model-checked by a tester who wrote none of them.
 | The script of STORE-2 | Its set-up expects the dataset's name in one table, and it is now in two. A copy that damages either is as strict |
 | `TestDamagedBlockCostsOnlyItsKeys` | **Slightly weaker.** In the compaction case the forced flush ran the salvage itself. Since restored: nothing is forced, no damage is listed before the periodic merge, and that merge must find it |
 | `TestOwnerWithFailingDiskGivesUpLease` | **Weaker.** It now fails writes too, because a promoted store creates no file. An idle owner that only cannot create files kept its lease. Since restored: the owner creates a file at each check, and the test fails creations and writes separately |
+
+## The remaining changes up to commit 57bfdd9
+
+Model-checked by a model that wrote none of them. It wrote the changes in bold, here and in the next section, and nobody else has checked those.
+
+| Check | Verdict | Reason |
+|---|---|---|
+| The replica's `TestModel` | Weaker on progress | A run may take three times the steps to reach its 20 acknowledged keys. The safety assertions are unchanged, and there are more variants |
+| `TestFindableChanceFallsWithChurnAndRisesWithMargin` | Weaker | A comparison with random churn within 0.06 replaced it, which does not imply monotonicity. **It is back** |
+| `TestRaisedLimitVoidsOnlyItsOwnMeasurement` | Slightly weaker | Within 1% instead of exact, on a modelled link and with twice the cases |
+| A key's holders in P2, from 32 to 64 | A changed mechanism | It bounds the effort against discarding peers. P2 covers more networks, at up to twice the records there |
+| The queue's tests; `deficit_test.go` | A changed mechanism | Values replaced ranks and deficits. Starvation must end in half the time, and the catch-up keeps its bounds over half the steps. The order, the pace and the shares of connections still have tests |
+| The estimator's other tests | As strict | The same tolerances, and new cases |
+| `TestSlowPollsPauseButCannotStarveBackgroundWork` | A changed mechanism | A pause now needs frequent calls. `TestRareCallsDoNotPauseForSlowPolls` covers the old input |
+| The replica's fixture | A deleted mechanism | `Acquire` returns an open keystore, so the second open, which alone failed on `ErrCorrupt`, is gone |
+| `TestRestartTrustsOnlyItsOwnValidLedger` | As strict | It waits for an old key first. A ledger that is wrongly trusted still gives 1 record instead of 101 |
+| The ownership fixtures and tests | As strict | Renamed calls. Each ignored result of `Wait` precedes an assertion of the state |
+| The ephemeral key's test, `TestDipFailsUnlessSuspended`, the failover checker | Stricter | No state at all, two more fields, and an option to read every key back |
+| PLAN-36's and PLAN-45's tests | Stricter | Expected failures became assertions on the same input, and PLAN-45's require 20 holders instead of 15 |
+
+## Changes after commit 57bfdd9
+
+Model-checked by the same model, up to "Update the cluster's figures".
+
+| Check | Verdict | Reason |
+|---|---|---|
+| `demo --members` | Weaker | The lost member excused nothing. The oracle now excuses a cluster's failed and refused calls until 5 s after the lease, and a refused call may have an effect, as C4 says. **The demo allows no failed key and no refused provide** |
+| P5 | Weaker | It excepts a cluster's room for a lost member (C2), and assumes 5% churn in a node's first grace |
+| `TestMinIOIngest` | Weaker | It reads back 2 keys of each call of 100, not all. It is a measurement outside CI, and the reads would count in its CPU time |
+| The transcript `bad_peers.txt` | Weaker as written | 18 holders after 2 minutes, not 20. In a rerun with 16 seeds the old planner had 17 to 20 and the new one 18 to 20, so it is no regression |
+| `TestDatasetCallsWaitForTheImportOfAnAdoptedNode`, removed | Weaker | The import now precedes the shard's term, but no test makes a call during it |
+| `TestDepartureAlarmSeparatesAMassDepartureFromChurn` | Weaker | 500,000 visits without a false alarm. **It has 3 million again** |
+| `TestLookUpAndScanMatchModel`, `TestLookUpReadsNewerTablesOnlyWhereNeeded` | Weaker | 30,000 rows. **They have 80,000 and 300,000 again** |
+| `TestRepairReportsLostTableWithEqualCounts` | Weaker | A damaged block replaced the damaged footer. **It has both, and the footer must cost no key** |
+| Pebble's tables: `TestCompactionClosesTheTablesOfLookups` and `BenchmarkCompaction` (removed), the tests of background work, bad sectors, the format, staged generations, sparse pages, the compacted copy and the filters, `BenchmarkPartitionModel` | A changed mechanism | The bounds are unchanged. Any flush now raises the format, as the changelog says. The benchmark no longer syncs its log |
+| The journal's tests of pruning and of two removals | A deleted mechanism | Home shards replaced it. What remains of CLUSTER-5 is an expected failure |
+| The order of repairs and their values, `repair.txt`, `TestEmptyDiskWaitsForSeeding`, `TestPlanAgreesWithRunningNode`, the reference of the capacity ratios | A changed mechanism | The order changed, uploads are concurrent, identify names the gateway, and a node may keep 19 holders. No scenario bounds those ratios |
+| The tests of CLUSTER-1, CLUSTER-6 and CLUSTER-7 | Stricter | They are assertions on real keystores. The sync's tests add a remove; its failover lasts 14 s instead of 5 s, because a shorter one no longer fails the sync |
+| The models of datasets, denials and the replica; the tests of adoption, MinIO faults, bucket syncs, exports, flags, banners, alerts, the old backlog, a damaged block and a failing disk | Stricter | More faults, cases or assertions |
+| `seed-3405`, `capacity-on-a-link`, `frequent-priority-calls`, `downtime-30h`, `half-of-the-peers-depart`, `gateway-old-servers` | Stricter | The first five must pass in CI, with unchanged bounds. The last has four times the lookups |
+| P6, C1, C5, C8, and P4 for each member in the oracle | Stricter | Exceptions are gone, or conditions were added |
+| `.ci`, the Makefile's order, the suite's output, the record store, the cluster's stats in `TestCommandsWorkAtAnyMemberThroughDrainsStopsAndLosses`, and changed signatures | As strict | The same steps and assertions |
+
+Four regression scripts were adapted to the new tables.
+
+| Script | Verdict | Reason |
+|---|---|---|
+| `load-and-check` | Weaker | Its failure message is evaluated in every round, and sleeps for 3 s: fewer rounds fit, and the later checks see a settled node. Its five peers, and `saved_only` in the empty probe, loosen no assertion |
+| `bad-sector-not-repairable` | Stricter | The sector is in the only manifest, not in an old one |
+| `damage-and-check` | As strict | It omits only Pebble's options and marker files, which no longer exist |
+| `damaged-block-drains-dataset` | As strict | It damages the newer of the two tables that have the name. A rerun passed with either |
