@@ -28,7 +28,8 @@ The log, the runs, the salvage protocol and the repair stayed as they were. Of t
 | Snapshots | They retain a partition's files only from its first deletion on | Retaining them at once could double the disk use during a load |
 | Earlier formats | Pebble tables are read in place until they are merged | A conversion at start-up would take minutes, and fail on a full disk |
 
-The cost is that every store becomes format 3, where one without datasets stayed readable for 0.3.0. Every table also keeps a file descriptor.
+The cost is that every store becomes format 3, where one without datasets stayed readable for 0.3.0.
+At first every file also kept its descriptor. A cluster member with 32 shards of 700,000 keys had about 900 files in each, and reached its limit of 20,000. The stores of a process now share a cache of a quarter of the limit.
 
 ## What each change gained
 

@@ -244,3 +244,25 @@ func TestLimitOnOpenFilesIsNamedAndIsNoDamage(t *testing.T) {
 		}
 	})
 }
+
+func TestStoreWithMoreFilesThanDescriptorsKeepsItsKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, keys, storeLimits := newFaultyDisk(vfs.NewCrashableMem()), getSkewedKeys()[:1500], tinyLimits
+		storeLimits.openFileCount = 2
+		store := openStore(t, disk, storeLimits)
+		putInBatches(t, store, keys, 50)
+		require.NoError(t, store.Delete(t.Context(), keys[:500]))
+		synctest.Wait()
+		var openCount atomic.Int64
+		disk.failOperations(func(operation errorfs.Op) bool {
+			if operation.Kind == errorfs.OpOpen {
+				openCount.Add(1)
+			}
+			return false
+		})
+		requireNoDuplicates(t, store, keys[500:])
+		require.Positive(t, openCount.Load(), "no file was evicted")
+		require.Zero(t, store.Usage().DiskErrors)
+		requireNoDuplicates(t, openStore(t, disk.cutPower(0, 0), storeLimits), keys[500:])
+	})
+}

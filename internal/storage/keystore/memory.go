@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/keysweep/keysweep/internal/storage/filecache"
 )
 
 // The parts of the default MemoryBudget.
@@ -17,11 +19,12 @@ const (
 // DefaultMemoryBytes is the size of the MemoryBudget of a store that shares none.
 const DefaultMemoryBytes = defaultBufferBytes + defaultBatchCacheBytes + defaultFilterBytes
 
-// MemoryBudget bounds the write buffers, caches and fingerprint filters of the stores that
+// MemoryBudget bounds the write buffers, caches, fingerprint filters and open files of the stores that
 // share it. A busy store may use what the others leave. It is safe for concurrent use.
 type MemoryBudget struct {
 	bufferBytes, filterBytes int
 	batches                  batchLRU
+	files                    *filecache.Cache
 
 	// mutex guards the replacement of stores.
 	mutex  sync.Mutex
@@ -34,7 +37,7 @@ func NewMemoryBudget(totalBytes int) *MemoryBudget {
 	getShare := func(defaultBytes float64) int { return max(int(defaultBytes*scale), 1) }
 	budget := &MemoryBudget{
 		bufferBytes: getShare(defaultBufferBytes), filterBytes: getShare(defaultFilterBytes),
-		batches: batchLRU{capacity: getShare(defaultBatchCacheBytes)},
+		batches: batchLRU{capacity: getShare(defaultBatchCacheBytes)}, files: filecache.New(filecache.GetDefaultCapacity()),
 	}
 	budget.stores.Store(new([]*Store))
 	return budget

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/keysweep/keysweep/internal/storage/durable"
+	"github.com/keysweep/keysweep/internal/storage/filecache"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 	"github.com/keysweep/keysweep/internal/storage/keystore/commitlog"
@@ -111,8 +112,14 @@ func newStore(path string, options Options) *Store {
 	s.opener, s.repairer, s.backups = &opener{s}, &repairer{s}, &backupWriter{store: s, lock: newLock()}
 	s.health.store, s.state = s, stateLog{store: s, lock: newLock(), pending: map[string][]byte{}}
 	s.checkpoint.current.Store(new(checkpoint))
+	if s.memory == nil {
+		s.memory = NewMemoryBudget(0)
+		s.memory.bufferBytes, s.memory.batches.capacity = s.limits.bufferBytes, s.limits.cacheBytes
+		s.memory.files = filecache.New(cmp.Or(s.limits.openFileCount, filecache.GetDefaultCapacity()))
+	}
+	cached := durable.Directory{FS: s.memory.files.WrapFS(root.FS), Path: root.Path}
 	s.tables = tables.New(tables.Config{
-		Layout: s.layout, Directory: root.Child(tableDirectory), Scratch: root.Child(scratchDirectory), Logger: s.logger, RequireFormat: s.checkpoint.requireLatestFormat,
+		Layout: s.layout, Directory: cached.Child(tableDirectory), Scratch: root.Child(scratchDirectory), Logger: s.logger, RequireFormat: s.checkpoint.requireLatestFormat,
 		Notify: func() { s.tablesChanged.notify(); s.compactor.requested.notify(); s.salvager.requested.notify() },
 	})
 	s.log = commitlog.New(root.Child(logDirectory), s.limits.getSegmentBytes())
@@ -121,15 +128,11 @@ func newStore(path string, options Options) *Store {
 		Layout: s.layout, Scratch: root.Child(scratchDirectory), SortBytes: s.limits.sortBytes, BatchKeys: s.limits.syncBatchKeys, IsReplicated: s.replicator != nil, Logger: s.logger,
 	})
 	s.limits.partitionBytes = cmp.Or(s.limits.partitionBytes, maxPartitionBytes)
-	if s.memory == nil {
-		s.memory = NewMemoryBudget(0)
-		s.memory.bufferBytes, s.memory.batches.capacity = s.limits.bufferBytes, s.limits.cacheBytes
-	}
 	s.reader = &reader{store: s, cache: &pageCache{layout: s.layout, lru: &s.memory.batches}}
 	s.compactor = &compactor{store: s, requested: newSignal()}
 	s.salvager = &salvager{store: s, lock: newLock(), requested: newSignal()}
 	s.fingerprints = fingerprint.NewSet(fingerprint.Config{
-		Directory: root.Child(filterDirectory), Layout: s.layout, Yield: yield,
+		Directory: cached.Child(filterDirectory), Layout: s.layout, Yield: yield,
 		GetFilterLimit: func() int64 { return s.memory.getFilterLimit(s) },
 		ScanKeys: func(index base.Partition, visit func(memtable.SortedRun) error) error {
 			return s.tables.Scan(tables.Query{Range: s.layout.GetRange(index), Limit: 4 * s.limits.pageKeys}, visit)

@@ -75,6 +75,8 @@ type limits struct {
 	pageKeys int
 	// syncBatchKeys is how many keys a sync commits at once.
 	syncBatchKeys int
+	// openFileCount replaces the capacity of the file cache without Options.Memory, unless it is 0.
+	openFileCount int
 	// sortBytes is the memory in which a sync sorts its input.
 	sortBytes int
 }

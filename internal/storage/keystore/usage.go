@@ -100,7 +100,7 @@ func explainFileLimit(err error) error {
 	if !durable.IsOutOfDescriptors(err) {
 		return err
 	}
-	return fmt.Errorf(`%w; a large keystore keeps about 2,000 files open, so raise the hard limit ("ulimit -Hn", or LimitNOFILE of a service) to 65536`, err)
+	return fmt.Errorf(`%w; raise the hard limit ("ulimit -Hn", or LimitNOFILE of a service) to 65536`, err)
 }
 
 // checkRead counts and wraps the error of a read from the tables, if there is one.
