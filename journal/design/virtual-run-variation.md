@@ -32,12 +32,15 @@ So repeats on an idle machine take the same path through a run's first minutes, 
 
 ## The other two defects
 
-They were not reproduced. These two scenarios varied most against their bounds:
+Their names are lost. Random yields found [a livelock](../bugs/planning/assessment-above-the-cost-of-an-event.md) and one failure, of `latency-idle`. These scenarios varied most against their bounds:
 
 | Scenario | Runs with random yields | Bound | Since |
 |---|---|---|---|
+| `latency-idle`, the slowest of 166 keys | Over 3 s in 4 of 8, and in one of them so was the second, which fails. The holders of a key waited for a candidate that a reply had just named | 3 s for the second slowest | Peers that have records get a few priority keys without that wait: at most 1.7 s in 6 |
 | `churn-above-the-link`, unfindable share of the whole run | 0.0002 to 0.006 in 5. The node's link is full, so a few percent of its use decide how many new keys the floor forces at 16 h. CI had one `overload` run fewer than the local runs, which fits | 0.015 in the second half | With the later order of repairs, under 0.0002 |
 | `gateway-old-servers`, share with an address | 0.927 to 0.944 in 10: the sampling error of 880 lookups | 0.92 | Four times the lookups: 0.942 to 0.948 in 6 |
+
+`small-network` is still close. Several peers join within minutes at 28.6 h, each needs 9 minutes of the link, and 4 of 13 runs had keys at exactly 15 holders. None had 14.
 
 ## The cost of a run
 

@@ -106,13 +106,15 @@ func (env *environment) mayLaneOvertakeDiscovery() bool {
 }
 
 // selectSendableNeeds returns the needs for which state may be sent records now. A few
-// lane keys do not wait for a long queue of candidates, although those may take them over.
+// lane keys wait for no candidate if the peer has records, or if the queue of candidates is long, although those may take them over.
 func (state *peerState) selectSendableNeeds(needs []need) []need {
 	if len(needs) == 0 || state.maySend() {
 		return needs
 	}
 	index := slices.IndexFunc(needs, func(n need) bool { return n.content == contentLane && n.recordCount <= smallChunkSize })
-	if index < 0 || !state.env.mayLaneOvertakeDiscovery() || state.env.addrsDigest == 0 || state.env.clock.Now() < state.NotBefore() {
+	// A peer that has records stays a holder of nearly all of its keys, and a candidate that drops packets is late only after seconds.
+	isKnownHolder := len(state.ledger) > 0 && !state.env.policy.IsSessionLimited
+	if index < 0 || !isKnownHolder && !state.env.mayLaneOvertakeDiscovery() || state.env.addrsDigest == 0 || state.env.clock.Now() < state.NotBefore() {
 		return nil
 	}
 	needs[index].includesAbsent = false
