@@ -19,16 +19,20 @@ a member gets each of those from the code that a single node uses.
 
 ## The runs
 
-Each is one run on AMD EPYC virtual machines of 4 cores with links of 985 Mbit/s, whose hosts stole 1 to 57% of the CPU time. MinIO had 8 cores. Only those in which every promise held listed their keys.
+Each is one run on AMD EPYC virtual machines of 4 cores with links of 985 Mbit/s, whose hosts stole 1 to 57% of the CPU time. MinIO had 8 cores. Only the last two listed their keys.
 
 | Build | Members; shards | Load: keys/s; records/s | Accepted of 400,000 keys/s | End |
 |---|---|---|---|---|
 | "Upload and apply separate copies of a split's commits" | 14; 64 | 647,000; 12.9 million, with 200 million keys | 1,046 | A member ran out of descriptors and exited |
 | "Build a scanned batch in one buffer, and copy it once" | 14; 64 | 546,000; 9.1 million | 34,000, and 10,000 after the loss of a member | Interrupted |
 | "Refuse a dial to a test's member that has stopped" | 4; 64 | About 80,000 | | Interrupted |
-| The same | 14; 64 | 713,000; 12.6 million | 98,500, on 13 members | Every promise held |
+| The same | 14; 64 | 713,000; 12.6 million | 98,500, on 13 members | P1 to P6 held |
+| The same | 4; 16 | 237,000; 4.3 million | 64,000, on 3 members | P1 to P6 held |
 
-The windows of these runs had no bounds where the promises held. With those of the committed scenario, they miss the rate and the latency of small calls.
+The windows of the last two had no bounds. With those of the committed scenario both miss the rate and the latency of small calls, and the one of 4 members also the 20 s of a failover.
+
+For 3.5 times the members, the load took 3.0 times the keys and sent 2.9 times the records a second, and 99% were findable 2.8 times sooner. The target is 3. Small calls grew only 1.5 times, probably
+because four times the shards divide each call into 51 writes instead of 16. The 4 members had less steal time than the mean of the 14.
 
 ## Where the time goes
 
@@ -47,7 +51,7 @@ The member with the most steal time, 44%, sent 572 Mbit/s. Placement balances ke
 | The same, with a member lost | 25 | 8 | 14 | 5 | 11 | 9 | 7 | 18 |
 | 400,000 keys/s offered | 15 | 16 | 9 | 4 | 16 | 6 | 9 | 22 |
 
-**The loss of a member costs the lease.** The longest call took 18.2 s at a lease of 15 s, and none failed. The loss at the full burst was run only with the second build, whose queue hid it.
+**The loss of a member costs the lease.** The longest call took 18.2 s at a lease of 15 s, and none failed. With 4 members it took 21.2 s, which is over the 20 s of C2 and is not traced. The loss at the full burst was run only with the second build, whose queue hid it.
 
 **Small calls are bound by CPU.** A call of 100 keys is about 51 writes to shards, and waits for the slowest member, which was 7% idle with 45% steal time while the others were 13 to 40% idle.
 Even at 10,000 keys/s the members used 17 cores, over half of them for visits: each dials at nearly its cap of 200 a second.
