@@ -238,7 +238,7 @@ The second has the keystore's own tables, the send path of this page, and the pl
 | RSS in the load; in the burst | | 1,024 MiB | 1,633; 1,527 MiB | 1,024; 1,165 MiB |
 | Longest hold of the planner's mutex, in wall time | | | 0.39 s | 0.26 s |
 | P1 | | | 914,400,000 keys, no violation | not checked |
-| P2, with keys due after 10 minutes | | | **4,699 of 5.7 million checks failed** | none in the load; **one key of 40,000, for 5 minutes of the burst** |
+| P2, with keys due after 10 minutes | | | **4,699 of 5.7 million checks failed** | none in the load; **two keys of 43,000 in the burst, one of them for 5 minutes** |
 
 | First run | Load | Burst | Repair | Restart |
 |---|---|---|---|---|
