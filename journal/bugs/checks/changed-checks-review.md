@@ -143,11 +143,12 @@ Model-checked by a model that wrote none of them. It wrote the changes in bold, 
 
 ## Changes after commit 57bfdd9
 
-Model-checked by the same model, up to "Update the cluster's figures".
+Model-checked by the same model, up to "Count the second key that failed P2 at full size".
 
 | Check | Verdict | Reason |
 |---|---|---|
 | `demo --members` | Weaker | The lost member excused nothing. The oracle now excuses a cluster's failed and refused calls until 5 s after the lease, and a refused call may have an effect, as C4 says. **The demo allows no failed key and no refused provide** |
+| `cluster-scale.yaml`, which is new and outside CI | Weaker than its first version | Half the keys, a third of the burst, the member lost at 10,000 keys/s instead of 400,000, and no milestone of 99.9% findable. The bounds are unchanged, and the known issues list the misses |
 | P5 | Weaker | It excepts a cluster's room for a lost member (C2), and assumes 5% churn in a node's first grace |
 | `TestMinIOIngest` | Weaker | It reads back 2 keys of each call of 100, not all. It is a measurement outside CI, and the reads would count in its CPU time |
 | The transcript `bad_peers.txt` | Weaker as written | 18 holders after 2 minutes, not 20. In a rerun with 16 seeds the old planner had 17 to 20 and the new one 18 to 20, so it is no regression |
@@ -162,7 +163,7 @@ Model-checked by the same model, up to "Update the cluster's figures".
 | The models of datasets, denials and the replica; the tests of adoption, MinIO faults, bucket syncs, exports, flags, banners, alerts, the old backlog, a damaged block and a failing disk | Stricter | More faults, cases or assertions |
 | `seed-3405`, `capacity-on-a-link`, `frequent-priority-calls`, `downtime-30h`, `half-of-the-peers-depart`, `gateway-old-servers` | Stricter | The first five must pass in CI, with unchanged bounds. The last has four times the lookups |
 | P6, C1, C5, C8, and P4 for each member in the oracle | Stricter | Exceptions are gone, or conditions were added |
-| `.ci`, the Makefile's order, the suite's output, the record store, the cluster's stats in `TestCommandsWorkAtAnyMemberThroughDrainsStopsAndLosses`, and changed signatures | As strict | The same steps and assertions |
+| `.ci`, the Makefile's order, the suite's output, the record store, the cluster's stats in `TestCommandsWorkAtAnyMemberThroughDrainsStopsAndLosses`, the fixture of the assessment's test, and changed signatures | As strict | The same steps and assertions |
 
 Four regression scripts were adapted to the new tables.
 
