@@ -222,23 +222,23 @@ What stands in the way, in order:
 ## The first complete run, and the load after the changes
 
 One run each, on an Intel Xeon, with 6 cores for the node and 6 for the peers. Tests used the other cores and the disk. The first is 57bfdd9, the build of the section above.
-The second has the keystore's own tables, the send path of this page, and the planner's earlier start, slow holders and release of small backlogs. It was stopped 9 minutes into the burst, so its keys were not listed.
+The second has the keystore's own tables, the send path of this page, and the planner's earlier start, slow holders and release of small backlogs. It was stopped 10 minutes into the burst, so its keys were not listed.
 
 | | Limit | Target | First | Second |
 |---|---|---|---|---|
 | First bulk transfer | seconds | 15 s | about 60 s | 10 to 20 s |
 | All keys saved | 200 s | | about 1,520 s | about 690 s |
-| Half, 90% and 99% findable | 457 s of CPU; 860 s of connections | 1,400 s | 1,306, 1,913, 2,081 s | about 990, 1,490, 1,611 s |
-| Cores in the load; CPU a record, with the ingest | | | 5.3; 654 ns | 3.7; 350 ns |
+| Half, 90% and 99% findable | 457 s of CPU; 860 s of connections | 1,400 s | 1,306, 1,913, 2,081 s | 987, 1,489, 1,609 s |
+| Cores in the load; CPU a record, with the ingest | | | 5.3; 654 ns | 3.8; 359 ns |
 | A record's scan; its encoding, encryption and write | | 40; 117 ns | 118; 131 ns | 30 to 39; 93 ns |
 | Burst: findable p99 | 333 s of dials | 600 s | 994 s | under a fifth findable after 550 s |
-| Burst: call p99 | | 25 ms | 27.7 s, see below | 10 to 25 ms, by the daemon's histogram |
+| Burst: call p99 | | 25 ms | 27.7 s, see below | 21 ms |
 | 12.5% depart: all detected; half, 90% and all repaired | 292 s of dials | 400; 600 s | about 445; 318, 465, 589 s | |
 | Restart, until the node has started | | 3 s | 2.0 s | |
 | RSS in the load; in the burst | | 1,024 MiB | 1,633; 1,527 MiB | 1,024; 1,165 MiB |
 | Longest hold of the planner's mutex, in wall time | | | 0.39 s | 0.26 s |
 | P1 | | | 914,400,000 keys, no violation | not checked |
-| P2, with keys due after 10 minutes | | | **4,699 of 5.7 million checks failed** | none in the load; **two keys of 43,000 in the burst, one of them for 5 minutes** |
+| P2, with keys due after 10 minutes | | | **4,699 of 5.7 million checks failed** | none in the load; **35 of 3.0 million checks failed,** for two keys in the burst |
 
 | First run | Load | Burst | Repair | Restart |
 |---|---|---|---|---|
@@ -260,5 +260,5 @@ What stands in the way, in order:
 1. **Connections, in the load.** With 3.7 cores idle, the second run sent 10 million records/s while about 125 connections waited for the dial timeouts of retries, and 13 to 14 million afterwards. About 70 served peers that take under 2,000 records/s.
 2. **Dials, in the burst.** Both runs dialled at the cap throughout. In the second, the first 6 minutes' dials carried 2,500 records each, and hardly a key became findable. The cause is not traced.
    In the first, most visits had the size of a repair, and the new keys probably stayed held.
-3. **Memory, in the burst.** Scans for few new keys allocated about 300 bytes a record, and their batches held 187 MB against a cache of 48 MiB. What retains them is not traced.
+3. **Memory, in the burst.** Scans for few new keys allocated about 300 bytes a record, and their batches held 187 MB against a cache of 48 MiB. What retains them is not traced. Under the memory limit, GC then took 33% of 2.3 cores, against 15% without it.
 4. **Small calls on a saturated core.** With 9 million keys, 600 peers and one core, in one run each, half of the keys were findable after 26 s, after 33 s beside two calls a second, and after 42 s beside 100. The core was 84, 90 and 82% busy.
