@@ -61,9 +61,11 @@ Commits 191be65, 8a274e8 and 0517994 are the versions 0.1.0, 0.2.0 and 0.3.0.
 ### Buckets, ownership and the cluster
 
 - [Denials, syncs and datasets across shards](design/cluster-catalog.md)
-- [Late and repeated writes in a cluster](design/cluster-late-writes.md)
 - [Ingest in a cluster](design/cluster-ingest.md)
+- [Late and repeated writes in a cluster](design/cluster-late-writes.md)
 - [Membership and placement in a cluster](design/cluster-placement.md)
+- [A cluster on many machines](design/cluster-scale.md)
+- [Splitting a shard](design/cluster-split.md)
 - [Object stores other than MinIO](design/object-stores.md)
 - [Ownership of an identity](design/ownership.md)
 - [A node as one shard of many](design/shards.md)
@@ -85,12 +87,15 @@ Commits 191be65, 8a274e8 and 0517994 are the versions 0.1.0, 0.2.0 and 0.3.0.
 - [Fleet runs](design/fleet.md)
 - [The main job at full size](design/full-size.md)
 - [Generated scenarios, utilization and the floor](design/generated-scenarios.md)
+- [Holders follow the link](design/holders.md)
 - [Interop tests](design/interop.md)
 - [Running the checks in parallel](design/parallel-ci.md)
 - [The independent promise check](design/promise-check.md)
+- [The main job on 14 nodes](design/reference-fleet.md)
 - [Scaling runs](design/scaling.md)
 - [Simulated peers](design/simulated-peers.md)
 - [How the simulator reaches its verdict](design/simulator-verdict.md)
+- [Why a seeded virtual run varies](design/virtual-run-variation.md)
 - [The real pool and senders in virtual time](design/virtual-transport.md)
 
 ## Bugs
