@@ -37,6 +37,7 @@ Their names are lost. Random yields found [a livelock](../bugs/planning/assessme
 | Scenario | Runs with random yields | Bound | Since |
 |---|---|---|---|
 | `latency-idle`, the slowest of 166 keys | Over 3 s in 4 of 8, and in one of them so was the second, which fails. The holders of a key waited for a candidate that a reply had just named | 3 s for the second slowest | Peers that have records get a few priority keys without that wait: at most 1.7 s in 6 |
+| `record-cost-transient`, records a key | 35.5 in four runs. One without yields had just over 36. All peers of the first discovery mature at 8 h, and a departure before the next survey counted as one of 0 mature peers. In 2 of 3 traced runs that hid the transient churn until hour 38 | 36 | A mature departure counts as one of at least half of the peers |
 | `churn-above-the-link`, unfindable share of the whole run | 0.0002 to 0.006 in 5. The node's link is full, so a few percent of its use decide how many new keys the floor forces at 16 h. CI had one `overload` run fewer than the local runs, which fits | 0.015 in the second half | With the later order of repairs, under 0.0002 |
 | `gateway-old-servers`, share with an address | 0.927 to 0.944 in 10: the sampling error of 880 lookups | 0.92 | Four times the lookups: 0.942 to 0.948 in 6 |
 

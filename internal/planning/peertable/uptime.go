@@ -26,8 +26,10 @@ func (f *Forecast) endUptime(p *Peer) {
 	if u := &f.config.Probes.uptimes; f.GetMaturityTime(p) > f.clock.Wall() {
 		u.young.departedShare += 1 / float64(u.youngCount+1)
 	} else {
-		u.mature.departedShare += 1 / float64(u.matureCount+1)
-		u.recentMature.departedShare += 1 / float64(u.matureCount+1)
+		// The counts are those of the last survey, and all peers of the first discovery mature between two surveys.
+		share := 1 / float64(max(u.matureCount, (u.matureCount+u.youngCount)/2)+1)
+		u.mature.departedShare += share
+		u.recentMature.departedShare += share
 	}
 	p.upSince = 0
 }
