@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -143,6 +144,7 @@ func TestFailedDeleteDoesNotOverrideSync(t *testing.T) {
 			disk.failOperations(isSync)
 			require.Error(t, store.Delete(t.Context(), keys[499:501]))
 			disk.clearFaults()
+			time.Sleep(3 * retryDelay) // The failure can move the log to its reserved file, which refuses sort files until the next retry.
 			streamKeys(keys[:501])(yield)
 		}, nil)
 		require.NoError(t, err)
