@@ -36,3 +36,11 @@ The virtual scenarios end 41 s before it, so both must become cheaper. They took
 
 One test depended on the machine's load: on loopback, QUIC retransmitted after each delay of the CPU, and `TestUsageAccountsForTheBytesThatPeersSee` counted that. A lower estimate was the wrong fix, because the
 excess was on the other side. The test now has a round-trip time, and the same tolerance.
+
+## Real time under the race detector
+
+With cores of their own the virtual scenarios took 521 s, and a run with cold caches 17 minutes, of which the race step took 701 s. In it, three socket runs of `internal/sim/runner` failed:
+calls took 9 s, against a grace of 4 s, while other packages and the builds used the cores and the disk. Those tests now run under the detector in the second phase.
+
+On idle cores the cluster's test then failed 3 times in 16, with four copies at once, because a port that had just been found free was in use. A forked child can hold the probe's listener until its exec,
+and another process can choose the same port. Both are now excluded, without telling which it was; 32 runs then passed, eight at once.

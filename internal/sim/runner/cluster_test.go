@@ -65,7 +65,6 @@ func TestIngestRateCoversTheTimeWithCalls(t *testing.T) {
 
 // The run follows its milestones, and the test asserts only what holds at any speed.
 func TestClusterKeepsItsKeysThroughFaultsOfMembers(t *testing.T) {
-	t.Parallel()
 	s := loadScenario(t, "demo-cluster", "compression=3600", "duration=300h", "until=end", "network.peers=3", "cluster.shards=4", "cluster.lease=4s",
 		"milestones=[{name: loaded, findable: 1}, {name: end, after: loaded, at: 2h, findable: 1}]",
 		"traffic=[{name: archive, keys: 300}, {name: later, keys: 300, after: loaded, batch_sizes: [100]}]",
