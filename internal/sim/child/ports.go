@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"strconv"
 	"sync"
 	"syscall"
@@ -14,8 +15,8 @@ const firstPort, portCount = 10_000, 6000
 // IsChoosablePort reports whether ChoosePorts can return port.
 func IsChoosablePort(port int) bool { return port >= firstPort && port < firstPort+portCount }
 
-// chosenPorts has the earlier results of ChoosePorts, which are free while their children are down.
-var chosenPorts sync.Map
+// reservations has a UDP socket for each result of ChoosePorts. It keeps other calls and processes from choosing the port while its child is down.
+var reservations sync.Map
 
 // ChoosePorts returns free TCP ports below those of peers and outbound connections, so that none takes them while a child is down.
 func ChoosePorts(host string, count int) (ports []int, err error) {
@@ -24,17 +25,29 @@ func ChoosePorts(host string, count int) (ports []int, err error) {
 			return nil, errors.New("no port is free")
 		}
 		port := firstPort + rand.IntN(portCount)
-		if _, isChosen := chosenPorts.LoadOrStore(port, true); isChosen {
-			continue
-		}
-		listener, err := net.Listen("tcp4", net.JoinHostPort(host, strconv.Itoa(port)))
-		if errors.Is(err, syscall.EADDRINUSE) {
-			continue
-		} else if err != nil {
+		if err := reservePort(net.JoinHostPort(host, strconv.Itoa(port))); err == nil {
+			ports = append(ports, port)
+		} else if !errors.Is(err, syscall.EADDRINUSE) {
 			return nil, err
 		}
-		_ = listener.Close() // It has only shown that the port is free.
-		ports = append(ports, port)
 	}
 	return ports, nil
+}
+
+func reservePort(address string) error {
+	// A child that is forked meanwhile would keep the listener open until its exec. On macOS, package net takes this lock itself.
+	if runtime.GOOS == "linux" {
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
+	}
+	reservation, err := net.ListenPacket("udp4", address)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp4", address)
+	if err != nil {
+		return errors.Join(err, reservation.Close())
+	}
+	reservations.Store(address, reservation)
+	return listener.Close()
 }
