@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/stretchr/testify/require"
 )
 
@@ -47,5 +48,23 @@ func TestHoldersAreSavedAfterAFailedWrite(t *testing.T) {
 		owner.lookupRequested.notify()
 		time.Sleep(5 * time.Second)
 		require.NoError(t, owner.restartAfterCrash(reachFromRank(heartbeatPeerCount)).Check(ActionConfirm))
+	})
+}
+
+func TestSavedHoldersFollowTheChurnOfAShortInterval(t *testing.T) {
+	runWithDHT(t, "60 times the default churn", 100, func(t *testing.T, network *fakeDHT) {
+		network.interval = 22 * time.Minute
+		owner := network.attachMachine(newMachine(t, nil))
+		owner.isNewIdentity, owner.interval = true, network.interval
+		owner.startWithReach(reachAll)
+		// The closest peer departs every minute, and its neighbours evict it at the next departure.
+		for departedCount := 1; departedCount <= 30; departedCount++ {
+			network.evictPeers(func(rank int) bool { return rank < departedCount-1 })
+			owner.setReach(reachFromRank(departedCount))
+			time.Sleep(time.Minute)
+			heartbeatPeers := peer.AddrInfosToIDs(*owner.holders.Load())[:heartbeatPeerCount]
+			require.Contains(t, heartbeatPeers, network.peers[departedCount].ID, "after %d departures", departedCount)
+		}
+		require.NoError(t, owner.restartAfterCrash(reachFromRank(31)).Check(ActionConfirm))
 	})
 }

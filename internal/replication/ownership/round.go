@@ -19,6 +19,7 @@ const (
 // periods is the timing of a Guard. Only the monotonic clock is read.
 type periods struct {
 	// heartbeat is the time between two publications to the closest holders, and fullRound between two lookups.
+	// fullRound bounds the age of the saved holders, so it follows the interval, which operators shorten where peers depart sooner.
 	heartbeat, fullRound time.Duration
 	// minLookupDelay is the shortest time from a conclusive lookup to one that Reading.NeedsLookup asks for.
 	minLookupDelay time.Duration
@@ -36,11 +37,11 @@ type periods struct {
 
 func computePeriods(interval time.Duration) periods {
 	heartbeat := min(max(interval/44, 50*time.Millisecond), 10*time.Second)
-	silence := max(4*heartbeat, 3*time.Second)
+	silence, minLookupDelay := max(4*heartbeat, 3*time.Second), 6*heartbeat
 	return periods{
 		heartbeat:        heartbeat,
-		fullRound:        max(min(interval/22, time.Hour), 60*heartbeat),
-		minLookupDelay:   6 * heartbeat,
+		fullRound:        max(min(interval/22, time.Hour), minLookupDelay),
+		minLookupDelay:   minLookupDelay,
 		silence:          silence,
 		queuedSilence:    max(6*silence, interval/330),
 		firstReadTimeout: min(max(interval/1320, 3*time.Second), time.Minute),

@@ -25,4 +25,6 @@ The simulator's test of external faults therefore kills the peers once the resta
 **Test.** `TestCurrentDiskDoesNotWaitForEvictedHolders`, and for safety `TestOldDiskWaitsForHoldersThatMayNotHaveDeparted`. The open case is the expected failure `TestDepartureTimeoutIsWithinTheGraceOfAShortInterval`.
 
 **Seen under compression.** A rehearsal of `fleet` at 300x failed P5 and P6 on one of three nodes, which waited for 40 s after an ordinary restart: 4 of its 20 saved holders and none of the 4 heartbeat peers were left.
-The delay between two lookups of the holders doubles up to 60 heartbeats while some fail, and a heartbeat stays at 6 to 10 s, so the holders were up to 30 simulated hours old. At 60x they can be 10 hours old, and in real time one.
+The time between two lookups of the holders was at least 60 heartbeats, and a heartbeat stays at 6 to 10 s, so the holders were up to 30 simulated hours old.
+That bound is now a 22nd of the interval, and at least 6 heartbeats: an hour at 60x as in real time. `TestSavedHoldersFollowTheChurnOfAShortInterval` covers it.
+Shortening the heartbeat and the timeout with the interval would also have hidden it, but lets an old disk through a short partition.
