@@ -26,8 +26,8 @@ const (
 type keySource struct {
 	engine     *Engine
 	selections []ledger.Selection
-	positions  keyspace.Set    // the union of selections
-	after      ledger.Sequence // the lowest After of selections
+	positions  keyspace.Set // the union of selections
+	spans      scanSpans
 	upTo       ledger.Sequence // the highest UpTo of selections
 	turnKeys   int             // how many more keys may be read without a new turn
 	keys       [][]byte
@@ -39,11 +39,11 @@ type keySource struct {
 }
 
 func (e *Engine) newKeySource(selections []ledger.Selection) *keySource {
-	source := &keySource{engine: e, selections: selections, positions: ledger.JoinPositions(selections), after: math.MaxUint64}
+	source := &keySource{engine: e, selections: selections, positions: ledger.JoinPositions(selections)}
 	for _, selection := range selections {
-		source.after, source.upTo = min(source.after, selection.After), max(source.upTo, selection.UpTo)
+		source.upTo = max(source.upTo, selection.UpTo)
 	}
-	source.order = newReadOrder(source.positions)
+	source.order, source.spans = newReadOrder(source.positions), planScanSpans(selections, source.positions)
 	return source
 }
 
@@ -53,6 +53,8 @@ func (s *keySource) ReadKeys(after []byte, limit int) ([][]byte, error) {
 		s.engine.config.Scheduler.Yield(priority.Transfer)
 		s.turnKeys = minTurnKeys
 	}
+	// A stale element would retain the whole batch of its key.
+	clear(s.keys)
 	s.keys, s.turnCount = s.keys[:0], 1
 	index := 0
 	if after != nil {
@@ -111,7 +113,17 @@ func (s *keySource) yieldTurn() {
 }
 
 func (s *keySource) scanBatches(keyRange keyspace.Range, visit func(keystore.Batch) bool) error {
-	return s.engine.config.Keys.ScanUpTo(keyRange, keystore.Sequence(s.after), keystore.Sequence(s.upTo), s.yieldTurn, visit)
+	needsMore := true
+	for part, after := range s.spans.splitRange(keyRange) {
+		err := s.engine.config.Keys.ScanUpTo(part, after, keystore.Sequence(s.upTo), s.yieldTurn, func(page keystore.Batch) bool {
+			needsMore = visit(page)
+			return needsMore
+		})
+		if err != nil || !needsMore {
+			return err
+		}
+	}
+	return nil
 }
 
 // scanRange collects the selected keys of keyRange for as long as needsKeys is true. At the first position it takes only those that follow after.
@@ -137,7 +149,12 @@ func (s *keySource) scanRange(keyRange keyspace.Range, after []byte, limit int) 
 }
 
 func (s *keySource) findCached(keyRange keyspace.Range) (keyspace.Range, bool) {
-	return s.engine.config.Keys.FindCachedRange(keyRange, keystore.Sequence(s.after), keystore.Sequence(s.upTo))
+	for part, after := range s.spans.splitRange(keyRange) {
+		if cached, isCached := s.engine.config.Keys.FindCachedRange(part, after, keystore.Sequence(s.upTo)); isCached {
+			return cached, true
+		}
+	}
+	return keyspace.Range{}, false
 }
 
 func (s *keySource) loadBatch(keyRange keyspace.Range) (keyspace.Position, error) {

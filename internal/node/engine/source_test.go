@@ -96,6 +96,58 @@ func TestKeySourceReturnsExactlyTheSelectedKeys(t *testing.T) {
 	}
 }
 
+// countingReader counts the scans of a KeyReader, and the keys of their batches.
+type countingReader struct {
+	KeyReader
+	scanCount, keyCount int
+}
+
+func (r *countingReader) ScanUpTo(keyRange keyspace.Range, after, upTo keystore.Sequence, yield func(), visit func(keystore.Batch) bool) error {
+	r.scanCount++
+	return r.KeyReader.ScanUpTo(keyRange, after, upTo, yield, func(page keystore.Batch) bool {
+		r.keyCount += page.Len()
+		return visit(page)
+	})
+}
+
+func readAllKeys(t testing.TB, source *keySource, limit int) (all [][]byte) {
+	for after := []byte(nil); ; after = all[len(all)-1] {
+		keys, err := source.ReadKeys(after, limit)
+		require.NoError(t, err)
+		if len(keys) == 0 {
+			return all
+		}
+		all = append(all, keys...)
+	}
+}
+
+func TestRepairBesideNewKeysReadsOldKeysOnlyInItsRange(t *testing.T) {
+	store, saved, sequences := openFilledStore(t)
+	repaired := keyspace.NewPrefix(1<<31, 4).Range().Set()
+	selections := []ledger.Selection{
+		{Positions: repaired, UpTo: sequences[3]},
+		{Positions: keyspace.FullRange().Set().Subtract(repaired), After: sequences[2], UpTo: sequences[3]},
+	}
+	reader := &countingReader{KeyReader: store}
+	expected := selectKeys(saved, selections...)
+	require.Equal(t, expected, readAllKeys(t, (&Engine{config: Config{Keys: reader}}).newKeySource(selections), len(saved)))
+	// The last ReadKeys reads the position of the last key again.
+	require.Equal(t, len(expected)+1, reader.keyCount)
+}
+
+func TestInterleavedSelectionsNeedFewScans(t *testing.T) {
+	store, saved, sequences := openFilledStore(t)
+	var oddPositions keyspace.Set
+	require.NoError(t, oddPositions.UnmarshalText([]byte("1f2021"))) // Bit 31, an empty leaf and a full leaf.
+	selections := []ledger.Selection{
+		{Positions: oddPositions, UpTo: sequences[3]},
+		{Positions: keyspace.FullRange().Set().Subtract(oddPositions), After: sequences[2], UpTo: sequences[3]},
+	}
+	reader := &countingReader{KeyReader: store}
+	require.Equal(t, selectKeys(saved, selections...), readAllKeys(t, (&Engine{config: Config{Keys: reader}}).newKeySource(selections), len(saved)))
+	require.Equal(t, 2, reader.scanCount)
+}
+
 func TestPositionSourceReturnsOnlySavedKeysAtItsPositions(t *testing.T) {
 	store, saved, _ := openFilledStore(t)
 	source := positionSource{store, []keyspace.Position{saved[3].position, saved[3].position + 1, saved[9].position, saved[20].position, saved[99].position}}
@@ -108,36 +160,79 @@ func TestPositionSourceReturnsOnlySavedKeysAtItsPositions(t *testing.T) {
 	require.Equal(t, [][]byte{saved[99].key}, keys)
 }
 
-// BenchmarkRepairScan reads the keys that peers gain when one joins or leaves, at 120,000 records per peer.
-func BenchmarkRepairScan(b *testing.B) {
-	const peerCount, keysPerPeer, holderCount = 1000, 5800, keyspace.ReplicaCount + 1
+// benchmarkNetwork is a store with 120,000 records for each peer of population.
+type benchmarkNetwork struct {
+	store      *keystore.Store
+	population keyspace.Population
+	random     *rand.Rand
+}
+
+const benchmarkPeerCount = 1000
+
+func openBenchmarkNetwork(b *testing.B) *benchmarkNetwork {
 	store, err := keystore.Open(b.TempDir(), keystore.Options{})
 	require.NoError(b, err)
-	defer store.Close()
-	random := rand.New(rand.NewPCG(1, 1))
-	var population keyspace.Population
-	for commit := range peerCount {
-		keys := make([][]byte, keysPerPeer)
-		for index := range keys {
-			keys[index], _ = multihash.Sum(fmt.Append(nil, commit, index), multihash.SHA2_256, -1)
-		}
-		require.NoError(b, store.Put(b.Context(), keys))
-		population.Insert(keyspace.Position(random.Uint32()))
+	b.Cleanup(func() { require.NoError(b, store.Close()) })
+	n := &benchmarkNetwork{store: store, random: rand.New(rand.NewPCG(1, 1))}
+	for commit := range benchmarkPeerCount {
+		n.saveKeys(b, commit, 5800)
+		n.population.Insert(keyspace.Position(n.random.Uint32()))
 	}
-	engine, recordCount := &Engine{config: Config{Keys: store}}, 0
-	readAll := func(positions keyspace.Set) {
-		source := engine.newKeySource([]ledger.Selection{{Positions: positions, UpTo: math.MaxInt64}})
-		for keys, _ := source.ReadKeys(nil, 700); len(keys) > 0; keys, _ = source.ReadKeys(keys[len(keys)-1], 700) {
-			recordCount += len(keys)
-		}
+	return n
+}
+
+// saveKeys returns the sequence of the new keys.
+func (n *benchmarkNetwork) saveKeys(b *testing.B, commit, keyCount int) ledger.Sequence {
+	keys := make([][]byte, keyCount)
+	for index := range keys {
+		keys[index], _ = multihash.Sum(fmt.Append(nil, commit, index), multihash.SHA2_256, -1)
 	}
+	require.NoError(b, n.store.Put(b.Context(), keys))
+	sequence, _, err := n.store.Get(keys[0])
+	require.NoError(b, err)
+	return ledger.Sequence(sequence)
+}
+
+// visitNeighbors calls visit with the assignments of the neighbors of a random peer, before and after its departure.
+func (n *benchmarkNetwork) visitNeighbors(visit func(before, after keyspace.Set)) {
+	departed := n.random.IntN(benchmarkPeerCount)
+	remaining := slices.Delete(slices.Clone(n.population), departed, departed+1)
+	for _, neighbor := range remaining[max(0, departed-64):min(len(remaining), departed+64)] {
+		visit(n.population.Assign(neighbor, keyspace.ReplicaCount+1), remaining.Assign(neighbor, keyspace.ReplicaCount+1))
+	}
+}
+
+func (n *benchmarkNetwork) countKeys(selections ...ledger.Selection) (keyCount int) {
+	source := (&Engine{config: Config{Keys: n.store}}).newKeySource(selections)
+	for keys, _ := source.ReadKeys(nil, 700); len(keys) > 0; keys, _ = source.ReadKeys(keys[len(keys)-1], 700) {
+		keyCount += len(keys)
+	}
+	return keyCount
+}
+
+// BenchmarkRepairScan reads the keys that peers gain when one joins or leaves.
+func BenchmarkRepairScan(b *testing.B) {
+	n, recordCount := openBenchmarkNetwork(b), 0
 	for b.Loop() {
-		readAll(population.Assign(population[random.IntN(peerCount)], holderCount))
-		departed := random.IntN(peerCount)
-		remaining := slices.Delete(slices.Clone(population), departed, departed+1)
-		for _, neighbor := range remaining[max(0, departed-64):min(len(remaining), departed+64)] {
-			readAll(remaining.Assign(neighbor, holderCount).Subtract(population.Assign(neighbor, holderCount)))
-		}
+		joined := n.population.Assign(n.population[n.random.IntN(benchmarkPeerCount)], keyspace.ReplicaCount+1)
+		recordCount += n.countKeys(ledger.Selection{Positions: joined, UpTo: math.MaxInt64})
+		n.visitNeighbors(func(before, after keyspace.Set) {
+			recordCount += n.countKeys(ledger.Selection{Positions: after.Subtract(before), UpTo: math.MaxInt64})
+		})
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(recordCount), "ns/record")
+}
+
+// BenchmarkBurstScan reads 1.6% new keys, together with the keys that peers gain when one leaves.
+func BenchmarkBurstScan(b *testing.B) {
+	n, recordCount := openBenchmarkNetwork(b), 0
+	sequence := n.saveKeys(b, benchmarkPeerCount, 93_000)
+	for b.Loop() {
+		n.visitNeighbors(func(before, after keyspace.Set) {
+			if gained := after.Subtract(before); !gained.IsEmpty() {
+				recordCount += n.countKeys(ledger.Selection{Positions: gained, UpTo: sequence}, ledger.Selection{Positions: before, After: sequence - 1, UpTo: sequence})
+			}
+		})
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(recordCount), "ns/record")
 }
