@@ -93,7 +93,7 @@ func runLocally(ctx context.Context, s *scenario.Scenario, options Options) (*ou
 		name := formatDaemonName(s, index)
 		directory := filepath.Join(cmp.Or(options.SaveDirectory, options.Directory), name)
 		if options.resumed != nil {
-			if err := os.CopyFS(directory, os.DirFS(filepath.Join(options.ResumeDirectory, name))); err != nil {
+			if err := copySavedNode(directory, filepath.Join(options.ResumeDirectory, name)); err != nil {
 				return nil, fmt.Errorf("copy the saved node: %w", err)
 			}
 		}

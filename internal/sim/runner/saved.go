@@ -5,10 +5,13 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keysweep/keysweep/internal/sim/history"
 	"github.com/keysweep/keysweep/internal/sim/node"
@@ -82,6 +85,24 @@ func readSavedRun(directory string) (*savedRun, error) {
 	defer file.Close()
 	saved := new(savedRun)
 	return saved, gob.NewDecoder(file).Decode(saved)
+}
+
+// copySavedNode copies the directory source to target. Within one file system it links the keystore's tables and fingerprints, which are immutable.
+func copySavedNode(target, source string) error {
+	return fs.WalkDir(os.DirFS(source), ".", func(name string, entry fs.DirEntry, err error) error {
+		sourcePath, targetPath := filepath.Join(source, name), filepath.Join(target, name)
+		isImmutable := slices.Contains([]string{".sst", ".fp"}, filepath.Ext(name))
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir():
+			return os.MkdirAll(targetPath, 0o700)
+		case isImmutable && os.Link(sourcePath, targetPath) == nil:
+			return nil
+		default:
+			return vfs.Copy(vfs.Default, sourcePath, targetPath)
+		}
+	})
 }
 
 // adaptScenario returns s with the seed, the sample, the network size and the streams of the saved run.
