@@ -104,8 +104,9 @@ could not be read. The AWS_* variables select the object store and its credentia
 
 func (s *directorySync) syncDirectory(command *cobra.Command, directory string) error {
 	ctx := command.Context()
-	s.workerCount = s.source.GetConcurrency()
-	s.keyBudget = semaphore.NewWeighted(int64(s.workerCount+1) * maxBufferedKeys)
+	// A worker that waits for the node reads nothing, so the source stays busy only with more workers than reads.
+	s.workerCount = 2 * s.source.GetConcurrency()
+	s.keyBudget = semaphore.NewWeighted(int64(s.source.GetConcurrency()+1) * maxBufferedKeys)
 	// The datasets are listed first, so that one that is written during the walk is not taken for one without a file.
 	datasets, err := s.listDatasets(ctx)
 	if err != nil {

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"sync"
 	"unicode"
 
 	"github.com/multiformats/go-multihash"
@@ -25,9 +24,6 @@ const maxLineLength = 32 << 10
 // ErrLineTooLong is wrapped by the error for a line of more than maxLineLength bytes.
 var ErrLineTooLong = fmt.Errorf("%w: the line has more than %d bytes, expected one key per line", node.ErrInvalidKey, maxLineLength)
 
-// lineReaders holds *bufio.Reader values. A new one would be half of the memory that a small request allocates.
-var lineReaders = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, bufferSize) }}
-
 // ReadLines is ReadText without options.
 func ReadLines(input io.Reader) Stream { return ReadText(input, Options{}) }
 
@@ -39,10 +35,8 @@ func ReadText(input io.Reader, options Options) Stream { return readText(input, 
 
 func readText(input io.Reader, options Options, allowsJSONExport bool) Stream {
 	return func(yield func(multihash.Multihash, error) bool) {
-		buffered := lineReaders.Get().(*bufio.Reader)
-		defer lineReaders.Put(buffered)
-		defer buffered.Reset(nil)
-		buffered.Reset(input)
+		buffered := acquireReader(input)
+		defer releaseReader(buffered)
 		parser := listParser{onComment: options.OnComment}
 		text, err := openCompressed(buffered, gzipCompression)
 		if text == nil {

@@ -4,10 +4,26 @@ import (
 	"bufio"
 	"errors"
 	"io"
+	"sync"
 )
 
 // sizeAfterSeek bounds the first read after a seek. It covers a section's header, which the next seek may follow.
 const sizeAfterSeek = 512
+
+// readerPool holds *bufio.Reader values. A new one would be half of the memory that a small request or file allocates.
+var readerPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, bufferSize) }}
+
+// acquireReader returns a reader of input, which releaseReader makes available for reuse.
+func acquireReader(input io.Reader) *bufio.Reader {
+	buffered := readerPool.Get().(*bufio.Reader)
+	buffered.Reset(input)
+	return buffered
+}
+
+func releaseReader(buffered *bufio.Reader) {
+	buffered.Reset(nil)
+	readerPool.Put(buffered)
+}
 
 // source is a buffered reader that knows its offset, and skips by seeking if its input allows that.
 type source struct {
@@ -28,7 +44,7 @@ type rawReader struct {
 func newSource(input io.Reader, onProgress func(int64)) source {
 	raw := &rawReader{stream: input, onProgress: onProgress}
 	raw.file, _ = input.(*io.SectionReader)
-	return source{bufio.NewReaderSize(raw, bufferSize), raw}
+	return source{acquireReader(raw), raw}
 }
 
 func (r *rawReader) Read(buffer []byte) (int, error) {

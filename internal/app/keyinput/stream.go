@@ -1,7 +1,6 @@
 package keyinput
 
 import (
-	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
@@ -125,6 +124,7 @@ func Read(input io.Reader, options Options) Stream {
 func readContent(input io.Reader, options Options, requireCAR bool) Stream {
 	return func(yield func(multihash.Multihash, error) bool) {
 		content := newSource(input, options.OnProgress)
+		defer releaseReader(content.Reader)
 		decompressed, err := openCompressed(content.Reader, fileCompressions...)
 		var prefix []byte
 		if err == nil {
@@ -150,10 +150,8 @@ func readContent(input io.Reader, options Options, requireCAR bool) Stream {
 // ReadUpload returns the keys of an uncompressed CAR file, or of text for ReadText. It starts no decoder whose memory input chooses.
 func ReadUpload(input io.Reader, options Options) Stream {
 	return func(yield func(multihash.Multihash, error) bool) {
-		buffered := lineReaders.Get().(*bufio.Reader)
-		defer lineReaders.Put(buffered)
-		defer buffered.Reset(nil)
-		buffered.Reset(input)
+		buffered := acquireReader(input)
+		defer releaseReader(buffered)
 		switch prefix, err := buffered.Peek(carPrefixLength); {
 		case err != nil && !errors.Is(err, io.EOF):
 			yield(nil, err)
