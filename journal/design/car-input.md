@@ -81,3 +81,5 @@ A dag-pb leaf is recognized from its first bytes, so only blocks with links are 
 
 Stock Kubo fetches a file of 500 chunks of which only the root is announced, and fetches through `/routing/v1` alone; both are interop tests.
 Helia (`@helia/http` 3, in Node.js) found the provider through `/routing/v1` and read a 3 MB file in a session, in one manual run.
+A second manual run used three members on MinIO, with two objects synced under `--select entities` and one CAR body. Helia read one file through each member, and Kubo read files through the DHT and through `/routing/v1`.
+All had the expected hashes. A minute after a hashed rule was added to the denylist, neither client found a provider of that file.
