@@ -142,7 +142,7 @@ func (s *peerScheduler) scheduleTransfers(state *peerState, next *schedule) {
 		if next.isReached(n.changesAt); next.isReached(n.notBefore) {
 			next.works = append(next.works, n.work)
 		}
-		if n.content == contentAbsent && len(state.ledger) == 0 && s.env.policy.IsSessionLimited {
+		if (n.work.Kind == scheduler.NewKeys || n.content == contentAbsent && n.work.Value > scheduler.ValueBackground) && len(state.ledger) == 0 && s.env.policy.IsSessionLimited {
 			// The lookup of a region is stale by the time that all others are done.
 			next.works = append(next.works, scheduler.Work{Kind: scheduler.Discovery, Deadline: clock.Instant(state.Position())})
 		}

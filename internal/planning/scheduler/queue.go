@@ -77,8 +77,8 @@ type Queue struct {
 	hasHeldKeys bool
 
 	// FloorPace and NewKeyPace are credited by the caller.
-	FloorPace, NewKeyPace     Pace
-	priorityShare, queryShare visitShare
+	FloorPace, NewKeyPace                     Pace
+	priorityShare, discoveryShare, probeShare visitShare
 }
 
 // Session is the resources that one visit holds, from Queue.Open to Queue.Close.
@@ -102,7 +102,7 @@ func (s *Session) ScaleRecordCount(share float64) { s.recordCount *= share }
 func NewQueue(now *clock.Clock, interval, grace, chunkTime time.Duration) *Queue {
 	return &Queue{
 		clock: now, interval: interval, grace: grace, chunkTime: chunkTime, FloorPace: Pace{grace: grace}, NewKeyPace: Pace{grace: grace},
-		priorityShare: newVisitShare(1.0/4, 512), queryShare: newVisitShare(1.0/2, 64),
+		priorityShare: newVisitShare(1.0/4, 512), discoveryShare: newVisitShare(1.0/2, 64), probeShare: newVisitShare(2.0/3, 64),
 	}
 }
 
@@ -222,6 +222,8 @@ func (q *Queue) Peek(mayRetry bool) Choice {
 			slow = next
 		case kind.IsTransfer():
 			transfer = q.chooseFirst(transfer, next)
+		case kind == Discovery && q.hasHeldKeys && query.IsFound && q.GetValue(query.Work) > ValueNewKey:
+			// The lookups for held keys would take all queries for hours, and the announced keys depend on the probes.
 		default:
 			query = q.chooseFirst(query, next)
 		}
@@ -250,13 +252,11 @@ func (q *Queue) haveTransfersExceededShare() bool {
 
 // hasQueryShare reports whether a visit of kind, which is no transfer, may go before a waiting transfer.
 func (q *Queue) hasQueryShare(kind Kind) bool {
-	return q.hasSessionShare(q.sessionCount-len(q.transfers), maxQuerySessionShare) && (!q.takesQueryShare(kind) || q.queryShare.hasToken())
+	return q.hasSessionShare(q.sessionCount-len(q.transfers), maxQuerySessionShare) && (kind != Discovery || !q.isDiscoveryBounded() || q.discoveryShare.hasToken())
 }
 
-// takesQueryShare reports whether the visits of kind could take all dials from the new keys, which have a lower value.
-func (q *Queue) takesQueryShare(kind Kind) bool {
-	return kind == Discovery && !q.limits.AreVisitsScarce || (kind == Discovery || kind == Probe) && q.hasHeldKeys
-}
+// isDiscoveryBounded reports whether first visits could take all dials from the new keys, which have a lower value.
+func (q *Queue) isDiscoveryBounded() bool { return !q.limits.AreVisitsScarce || q.hasHeldKeys }
 
 // mustWaitForLink reports whether the visit of choice would use the link, and that has no budget for it.
 func (q *Queue) mustWaitForLink(choice Choice) bool {
@@ -277,8 +277,11 @@ func (q *Queue) Open(work Work, recordCount float64) *Session {
 	q.sessionCount++
 	q.addSession(session)
 	q.priorityShare.charge(work.Kind == Priority, 1)
-	if q.takesQueryShare(work.Kind) || work.Kind.IsTransfer() {
-		q.queryShare.charge(!work.Kind.IsTransfer(), 1)
+	if work.Kind == Discovery && q.isDiscoveryBounded() || work.Kind.IsTransfer() {
+		q.discoveryShare.charge(work.Kind == Discovery, 1)
+	}
+	if work.Kind == Probe && session.value > ValueNewKey && q.hasHeldKeys || work.Kind == NewKeys || work.Kind == Discovery {
+		q.probeShare.charge(work.Kind == Probe, 1)
 	}
 	return session
 }

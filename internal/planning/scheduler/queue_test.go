@@ -98,18 +98,21 @@ func TestWorkGoesByValueAndThenByDeadline(t *testing.T) {
 	require.Zero(t, f.Peek(true))
 }
 
-func TestOverdueProbesLeaveHalfOfTheVisitsToABacklog(t *testing.T) {
+func TestOverdueProbesShareTheVisitsWithABacklogAndItsLookups(t *testing.T) {
 	f := newFixture(8, 8)
 	f.Advance(0, scheduler.Backlog{NewRecords: 1e6, HeldTime: time.Minute})
 	f.Set(newHandle(0), []scheduler.Work{f.newWork(scheduler.Probe, -grace)})
 	f.Set(newHandle(1), []scheduler.Work{f.newWork(scheduler.NewKeys, time.Minute)})
+	f.Set(newHandle(2), []scheduler.Work{f.newWork(scheduler.Discovery, 0)})
 	counts := map[scheduler.Kind]int{}
-	for range 1000 {
+	for range 6000 {
 		session := f.Open(f.Peek(true).Work, 1)
 		counts[session.Kind()]++
 		f.Close(session)
 	}
-	require.InDelta(t, 500, counts[scheduler.NewKeys], 50)
+	require.InDelta(t, 4000, counts[scheduler.Probe], 100)
+	require.InDelta(t, 1000, counts[scheduler.Discovery], 100)
+	require.InDelta(t, 1000, counts[scheduler.NewKeys], 100)
 }
 
 func TestVisitCarriesAllRecordsWhileDialsTakeTheSessions(t *testing.T) {

@@ -31,7 +31,9 @@ const (
 	valueExcessPriority Value = 0.007
 	valueOverdueProbe   Value = 0.006
 	// ValueNewKey is that of the first DueHolderCount records of a key that has not been findable yet.
-	ValueNewKey       Value = 0.004
+	ValueNewKey Value = 0.004
+	// valueExcessProbe is that of an overdue probe once those have had their share of the visits beside held keys.
+	valueExcessProbe  Value = 0.002
 	ValueLastReplica  Value = 0.0012
 	ValueExtraReplica Value = 0.0011
 	ValueRenewal      Value = 0.001

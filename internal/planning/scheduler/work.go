@@ -59,6 +59,8 @@ func (q *Queue) GetValue(work Work) Value {
 		return ValueNewKey
 	case kind == Address:
 		return valueAddress
+	case kind == Probe && lateness > 0 && q.hasHeldKeys && !q.probeShare.hasToken():
+		return valueExcessProbe
 	case kind == Probe && lateness > q.grace/8 && !q.limits.AreDialsScarce:
 		return valueLateProbe
 	case kind == Probe && lateness > 0:
