@@ -23,8 +23,8 @@ const splitWindow = 16
 
 var (
 	// errSplit ends the ownership, and each later Acquire, of a shard that has been split.
-	errSplit      = errors.New("the shard has been split")
-	errLateCommit = errors.New("the shard has a commit that its children lack")
+	errSplit     = errors.New("the shard has been split")
+	errLateEntry = errors.New("the shard has a commit or a ledger checkpoint that its children lack")
 )
 
 // SplitHooks connects a shard to the shards that a split makes of it.
@@ -55,8 +55,8 @@ type Split struct {
 	owner    *Owner
 	commits  *keystore.Split
 	children []*follower
-	// copied is the index of the last entry of the parent that the children have.
-	copied uint64
+	// copied is the last entry of the parent that the children have.
+	copied position
 	// mayBeCommitted is set once the parent's last entry has been sent, and isFinished once SplitHooks.OnSplit has succeeded.
 	mayBeCommitted, isFinished bool
 }
@@ -65,8 +65,8 @@ type Split struct {
 // directory.Child(scope.String()). directory is on the shard's file system and is replaced; the caller deletes it after Close.
 func (o *Owner) StartSplit(ctx context.Context, directory durable.Directory, bitCount uint8) (_ *Split, err error) {
 	// The keystore has every entry up to this one.
-	s := &Split{owner: o, copied: o.tail.Load().Index}
-	if !o.firstUncopiedIndex.CompareAndSwap(0, s.copied) {
+	s := &Split{owner: o, copied: *o.tail.Load()}
+	if !o.firstUncopiedIndex.CompareAndSwap(0, s.copied.Index) {
 		return nil, errors.New("another split of the shard is in progress")
 	}
 	defer func() {
@@ -107,12 +107,12 @@ func (o *Owner) StartSplit(ctx context.Context, directory durable.Directory, bit
 
 // CatchUp copies the entries that the parent has now to the children. After an error only Close may be called.
 func (s *Split) CatchUp(ctx context.Context) error {
-	for last := s.owner.tail.Load().Index; s.copied < last; {
-		entries := make([]entry, min(last-s.copied, splitWindow))
+	for last := s.owner.tail.Load().Index; s.copied.Index < last; {
+		entries := make([]entry, min(last-s.copied.Index, splitWindow))
 		reads, readCtx := errgroup.WithContext(ctx)
 		for offset := range entries {
 			reads.Go(func() (err error) {
-				entries[offset], err = s.owner.replica.readEntry(readCtx, s.owner.history, s.copied+1+uint64(offset))
+				entries[offset], err = s.owner.replica.readEntry(readCtx, s.owner.history, s.copied.Index+1+uint64(offset))
 				return err
 			})
 		}
@@ -121,8 +121,8 @@ func (s *Split) CatchUp(ctx context.Context) error {
 		} else if err := s.copyEntries(ctx, entries); err != nil {
 			return err
 		}
-		s.copied += uint64(len(entries))
-		s.owner.firstUncopiedIndex.Store(s.copied)
+		s.copied = entries[len(entries)-1].position
+		s.owner.firstUncopiedIndex.Store(s.copied.Index)
 	}
 	return nil
 }
@@ -175,8 +175,8 @@ func (s *Split) Commit(ctx context.Context) error {
 		children = append(children, childHistory{child.config.Store.Scope, child.history.ID})
 	}
 	// A call that its caller has abandoned may still commit.
-	for err := errLateCommit; err != nil; {
-		if !errors.Is(err, errLateCommit) {
+	for err := errLateEntry; err != nil; {
+		if !errors.Is(err, errLateEntry) {
 			return err
 		} else if err := s.CatchUp(ctx); err != nil {
 			return err
@@ -184,8 +184,9 @@ func (s *Split) Commit(ctx context.Context) error {
 			return err
 		}
 		err = o.appendPreparedEntry(kindSplit, nil, func(next *entry) error {
-			if next.Commit != s.commits.GetLastCommit() {
-				return errLateCommit
+			// Only commits and ledger checkpoints have a body.
+			if next.LogBytes != s.copied.LogBytes {
+				return errLateEntry
 			}
 			next.Children, s.mayBeCommitted = children, true
 			return nil

@@ -157,3 +157,33 @@ func TestSplitLeavesOnlyTheObjectsOfItsChildren(t *testing.T) {
 		}
 	})
 }
+
+func TestSplitCopiesACheckpointThatPrecedesItsLastEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &model{t: t, bucket: &buckettest.Memory{}, modelVariant: modelVariant{splitStep: 1}, ledgerVersion: 7}
+		config := m.newConfig(m.bucket, newDisk(t))
+		var beforeChildRequest atomic.Pointer[func()]
+		config.Split.OpenChild = func(scope keyspace.Prefix) bucket.Bucket {
+			return buckettest.Link{Target: openChild(m.bucket, scope), Intercept: func(_ context.Context, send func() error) error {
+				if hook := beforeChildRequest.Swap(nil); hook != nil {
+					(*hook)()
+				}
+				return send()
+			}}
+		}
+		p := startProcess(t, config)
+		owner := p.waitUntilOwner(t)
+		split, err := owner.StartSplit(t.Context(), durable.Directory{FS: p.fs, Path: splitDirectory}, 1)
+		require.NoError(t, err)
+		beforeChildRequest.Store(new(func() {
+			assert.NoError(t, owner.store.WriteState(map[string][]byte{"first": fmt.Appendf(nil, "%08d", m.ledgerVersion)}))
+		}))
+		require.NoError(t, split.Commit(t.Context()))
+		require.NoError(t, split.Close(t.Context()))
+		for _, scope := range *m.split.scopes.Load() {
+			config := m.newConfig(openChild(m.bucket, scope), newDisk(t))
+			config.Store.Scope = scope
+			m.checkContent(startProcess(t, config).waitUntilOwner(t), scope)
+		}
+	})
+}
