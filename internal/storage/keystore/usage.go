@@ -3,6 +3,7 @@ package keystore
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,6 +39,8 @@ type health struct {
 	readFailedAt atomic.Pointer[time.Time]
 	// flushFailure is the error that keeps the maintainer from flushing, or nil.
 	flushFailure atomic.Pointer[error]
+	// measurementMutex keeps an earlier measurement from overwriting freeBytes after a later one.
+	measurementMutex sync.Mutex
 }
 
 // Usage returns the current values without blocking.
@@ -76,6 +79,8 @@ func (h *health) isFreeSpaceBelow(minBytes int64) bool {
 }
 
 func (h *health) measureFreeSpace() {
+	h.measurementMutex.Lock()
+	defer h.measurementMutex.Unlock()
 	freeBytes := int64(-1)
 	if usage, err := h.store.root.FS.GetDiskUsage(h.store.root.Path); err == nil {
 		freeBytes = int64(usage.AvailBytes)
