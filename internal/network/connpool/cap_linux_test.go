@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
 	manet "github.com/multiformats/go-multiaddr/net"
@@ -114,12 +115,18 @@ func TestIdleConnectionsShutOutNeitherDirection(t *testing.T) {
 			openSilentSockets(t, findListenAddr(h, multiaddr.P_TCP), 3)
 			requireVisit(t, pool, server, true)
 
+			var client host.Host
 			for _, code := range protocolCodes {
+				client = newPlainHost(t)
 				target := peer.AddrInfo{ID: h.ID(), Addrs: []multiaddr.Multiaddr{findListenAddr(h, code)}}
-				require.NoError(t, newPlainHost(t).Connect(t.Context(), target))
+				require.NoError(t, client.Connect(t.Context(), target))
 			}
 
-			require.Len(t, h.Network().Conns(), 1)
+			// The swarm lists a connection after its handshake has ended for the client, and until after its socket has closed.
+			require.Eventually(t, func() bool {
+				conns := h.Network().Conns()
+				return len(conns) == 1 && conns[0].RemotePeer() == client.ID()
+			}, time.Minute, time.Millisecond)
 		})
 	}
 }
