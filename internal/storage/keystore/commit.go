@@ -134,12 +134,13 @@ func (c *committer) commitGroup(first *request, bulk <-chan *request) {
 	group.next.Sequence++
 	group.changes = takeRunBuffer(first.keys.Len())
 	defer func() { releaseRunBuffer(group.changes) }()
+	refusals := map[*request]error{}
 	for r, keyCount := first, 0; r != nil; {
 		if !group.canCombine(r) {
 			group.applyPending()
 		}
 		if err := c.checkRequest(r, &group.next); err != nil {
-			r.done <- err
+			refusals[r] = err
 		} else {
 			previousBytes := group.changes.MemorySize()
 			if group.addRequest(s.catalog, r); r.PrecedesRemoval {
@@ -156,6 +157,10 @@ func (c *committer) commitGroup(first *request, bulk <-chan *request) {
 		if r = takeWaitingRequest(c.requests); r == nil {
 			r = takeWaitingRequest(bulk)
 		}
+	}
+	// The next call of a refused caller must not join this group, whose measurement of the free space precedes the refusal.
+	for r, err := range refusals {
+		r.done <- err
 	}
 	s.catalog.Receipts().AppendRows(group.getBuilder(), group.callIDs)
 	group.applyPending()
