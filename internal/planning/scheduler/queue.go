@@ -16,6 +16,13 @@ const (
 	maxQuerySessionShare    = 3.0 / 4
 )
 
+// Most retries fail, many of them by the dial timeout. They go before other work only on
+// reservedRetrySessionShare of the connections, or on minReservedRetrySessions if that is more.
+const (
+	reservedRetrySessionShare = 1.0 / 32
+	minReservedRetrySessions  = 4
+)
+
 // busySessionShare is the share of the connections from which they limit the visits.
 const busySessionShare = 7.0 / 8
 
@@ -70,6 +77,8 @@ type Queue struct {
 	transfers []*Session
 	// dialingCount is the number of those that have not reached their first chunk.
 	dialingCount int
+	// retryCount is the number of sessions with isRetry.
+	retryCount int
 	// linkFullUntil is a chunk time after a transfer last had to wait for the link.
 	linkFullUntil clock.Instant
 
@@ -87,6 +96,8 @@ type Session struct {
 	value Value
 	// isDialing is set until the session is assigned its first chunk or other work.
 	isDialing bool
+	// isRetry is set for a Retry, unless the visit began as other work and is late.
+	isRetry bool
 	// recordCount is what a transfer has left to send, and transferIndex its index in Queue.transfers.
 	recordCount   float64
 	transferIndex int
@@ -157,6 +168,9 @@ func (q *Queue) CountWaiting(kind Kind) int { return q.waiting[kind].Len() }
 // CountStreams returns the number of sessions whose work is a transfer.
 func (q *Queue) CountStreams() int { return len(q.transfers) }
 
+// CountSlowStreams returns the number of those whose work is a SlowTransfer.
+func (q *Queue) CountSlowStreams() int { return q.kindCounts[SlowTransfer] }
+
 // CountSessions returns the number of open sessions.
 func (q *Queue) CountSessions() int { return q.sessionCount }
 
@@ -210,12 +224,14 @@ func (q *Queue) chooseFirst(a, b Choice) Choice {
 
 // Peek returns the work of the highest value that its budgets let start once a session is free. Retries count only if mayRetry is set.
 func (q *Queue) Peek(mayRetry bool) Choice {
-	var query, transfer, slow Choice
+	var query, transfer, slow, excessRetry Choice
 	isBacklogged := false
 	for kind := range kindCount {
 		switch next := q.getFirst(kind); {
 		case !next.IsFound:
 		case kind == Retry && (!mayRetry || !q.hasSessionShare(q.kindCounts[Retry], maxRetrySessionShare)):
+		case kind == Retry && q.retryCount >= minReservedRetrySessions && !q.hasSessionShare(q.retryCount, reservedRetrySessionShare):
+			excessRetry = next
 		case q.mustWaitForLink(next):
 			isBacklogged = true
 		case kind == SlowTransfer:
@@ -240,6 +256,9 @@ func (q *Queue) Peek(mayRetry bool) Choice {
 		choice = query
 	case !transfer.IsFound || q.hasQueryShare(query.Work.Kind):
 		choice = q.chooseFirst(transfer, query)
+	}
+	if !choice.IsFound && q.hasSessionShare(q.sessionCount, busySessionShare) {
+		choice = excessRetry
 	}
 	choice.IsBacklogged = isBacklogged
 	return choice
@@ -273,7 +292,7 @@ func (q *Queue) mustWaitForLink(choice Choice) bool {
 
 // Open starts a session for work, with about recordCount records to send.
 func (q *Queue) Open(work Work, recordCount float64) *Session {
-	session := &Session{kind: work.Kind, value: q.GetValue(work), recordCount: recordCount, isDialing: work.Kind.IsTransfer()}
+	session := &Session{kind: work.Kind, value: q.GetValue(work), recordCount: recordCount, isDialing: work.Kind.IsTransfer(), isRetry: work.Kind == Retry}
 	q.sessionCount++
 	q.addSession(session)
 	q.priorityShare.charge(work.Kind == Priority, 1)
@@ -289,7 +308,7 @@ func (q *Queue) Open(work Work, recordCount float64) *Session {
 // Assign changes the work of session.
 func (q *Queue) Assign(session *Session, work Work, recordCount float64) {
 	q.removeSession(session)
-	*session = Session{kind: work.Kind, value: q.GetValue(work), recordCount: recordCount}
+	*session = Session{kind: work.Kind, value: q.GetValue(work), recordCount: recordCount, isRetry: session.isRetry && work.Kind == Retry}
 	q.addSession(session)
 }
 
@@ -302,6 +321,8 @@ func (q *Queue) Close(session *Session) {
 func (q *Queue) addSession(session *Session) {
 	if session.isDialing {
 		q.dialingCount++
+	} else if session.isRetry {
+		q.retryCount++
 	}
 	if q.kindCounts[session.kind]++; session.kind.IsTransfer() {
 		session.transferIndex, q.transfers = len(q.transfers), append(q.transfers, session)
@@ -311,6 +332,8 @@ func (q *Queue) addSession(session *Session) {
 func (q *Queue) removeSession(session *Session) {
 	if session.isDialing {
 		q.dialingCount--
+	} else if session.isRetry {
+		q.retryCount--
 	}
 	if q.kindCounts[session.kind]--; session.kind.IsTransfer() {
 		last := q.transfers[len(q.transfers)-1]

@@ -23,3 +23,23 @@ func TestLongTransferYieldsItsSessionToARetryWithinTheBudget(t *testing.T) {
 		require.Equal(t, !hasToken, maySend)
 	}
 }
+
+func TestRetriesLeaveTheConnectionsToWaitingTransfers(t *testing.T) {
+	f := newFixture(512, 512)
+	f.Set(newHandle(0), []scheduler.Work{f.newWork(scheduler.Retry, 0)})
+	f.Set(newHandle(1), []scheduler.Work{f.newWork(scheduler.NewKeys, time.Minute)})
+	for range 32 {
+		// Late visits do not use up the share of the retries.
+		f.Assign(f.Open(f.newWork(scheduler.Probe, 0), 0), scheduler.Work{Kind: scheduler.Retry}, 0)
+	}
+	require.Equal(t, map[scheduler.Kind]int{scheduler.Retry: 16, scheduler.NewKeys: 464}, f.fillSessions())
+}
+
+func TestRetriesTakeAQuarterOfIdleConnections(t *testing.T) {
+	f := newFixture(512, 512)
+	f.Set(newHandle(0), []scheduler.Work{f.newWork(scheduler.Retry, 0)})
+	for f.Peek(true).IsFound {
+		f.Open(f.Peek(true).Work, 0)
+	}
+	require.Equal(t, 128, f.CountSessions())
+}
