@@ -8,6 +8,8 @@ type Activity struct {
 	RecordCount, AcknowledgementCount uint64
 	// StreamCount is the planner's running transfers, and PeerCount its live peers, each of which takes at most one.
 	StreamCount, PeerCount int
+	// SlowStreamCount is the part of StreamCount whose peers are far slower than most.
+	SlowStreamCount int
 	// IsBacklogged is set if a transfer waited for the Concurrency, and dials were no bottleneck.
 	// IsSessionBound is set if work waited for a session.
 	IsBacklogged, IsSessionBound bool
@@ -69,7 +71,7 @@ func (e *Estimator) Close() {
 func (e *Estimator) Advance(activity Activity) {
 	e.link.mutex.Lock()
 	defer e.link.mutex.Unlock()
-	current := demand{streams: activity.StreamCount, peers: activity.PeerCount}
+	current := demand{streams: activity.StreamCount, slowStreams: activity.SlowStreamCount, peers: activity.PeerCount}
 	if activity.IsBacklogged {
 		current.backlogged = 1
 	}
@@ -85,6 +87,7 @@ func (e *Estimator) Advance(activity Activity) {
 func (e *Estimator) setDemand(current demand) {
 	total := &e.link.demand
 	total.streams += current.streams - e.demand.streams
+	total.slowStreams += current.slowStreams - e.demand.slowStreams
 	total.peers += current.peers - e.demand.peers
 	total.backlogged += current.backlogged - e.demand.backlogged
 	total.waiting += current.waiting - e.demand.waiting

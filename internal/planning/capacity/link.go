@@ -22,6 +22,8 @@ const (
 	minBackloggedShare = 0.8
 	// minBusyShare is the share of the sessions that long chunks must take for the connection cap to be the limit.
 	minBusyShare = 0.5
+	// maxSlowStreamShare is the share of the streams that slow peers may take in a sample that lowers the rate.
+	maxSlowStreamShare = 0.25
 	// A limit rests on minObservations to maxObservations samples that met it. Its net rate is the median of the last netObservations.
 	minObservations = 2
 	netObservations = 5
@@ -89,14 +91,15 @@ func (l linkLimits) isRaisedBy(current linkLimits) bool {
 	return current.getMaxRate() > minGain*l.getMaxRate() || l.MaxSessions > 0 && float64(current.MaxSessions) > minGain*float64(l.MaxSessions)
 }
 
-// demand counts running transfers, live peers, and the planners whose work waits for the Concurrency, and for that or a session.
-type demand struct{ streams, peers, backlogged, waiting int }
+// demand counts running transfers, those to slow peers, live peers, and the planners whose work waits for the Concurrency, and for that or a session.
+type demand struct{ streams, slowStreams, peers, backlogged, waiting int }
 
 // sample is the sums over one period of measurement.
 type sample struct {
 	elapsed, backloggedTime, waitingTime       time.Duration
 	records, sentRecords, acknowledgementCount float64
 	streamSeconds, longChunkSeconds            float64
+	slowStreamSeconds                          float64
 }
 
 // NewLink returns a link for planners with the given grace.
@@ -143,6 +146,7 @@ func (l *Link) advance(now time.Duration, activity Activity) {
 	s.sentRecords += float64(sentBytes) / float64(max(1, activity.RecordSize))
 	s.acknowledgementCount += float64(activity.AcknowledgementCount)
 	s.streamSeconds += float64(l.demand.streams) * elapsed.Seconds()
+	s.slowStreamSeconds += float64(l.demand.slowStreams) * elapsed.Seconds()
 	if l.demand.backlogged > 0 {
 		s.backloggedTime += elapsed
 	}
@@ -182,8 +186,10 @@ func (l *Link) finishSample(streamCount float64) {
 		rate: rate.Net, streamCount: streamCount, streamLimit: streamLimit, maxStreams: l.limits.MaxSessions,
 		isAtMaximum: areSessionsBusy || streamLimit < l.search.limit, hasRateFallen: minStep*rate.Net < l.rate.Net, isBelowMaxRate: 2*rate.Net < l.limits.getMaxRate(),
 	}
-	switch {
-	case l.search.advance(step):
+	switch isSaturated := l.search.advance(step); {
+	case s.slowStreamSeconds > maxSlowStreamShare*s.streamSeconds && !l.isNear(rate, minGain):
+		// The slow peers have set the rate.
+	case isSaturated:
 		l.observeLimit(rate, 0)
 	case areSessionsBusy && l.isNear(rate, minGain):
 		// A lower rate on busy connections shows only that slow peers have taken them.

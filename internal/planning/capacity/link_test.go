@@ -276,3 +276,22 @@ func TestSlowPeersAreNotTakenForACongestedLink(t *testing.T) {
 		require.Equal(t, isCongested, e.GetConcurrency().Streams < 100, "latency %v", latency)
 	}
 }
+
+func TestSlowPeersOnAllConnectionsDoNotLowerTheLimit(t *testing.T) {
+	for _, arePeersSlow := range []bool{false, true} {
+		e := newProcess(1)
+		link{rate: 90_000, streamRate: 30_000, maxStreams: 1e6, maxSessions: 64}.run(e, time.Hour)
+		activity := capacity.Activity{Elapsed: chunkTime, RecordCount: 64 * 300, AcknowledgementCount: 64 * 6, StreamCount: 64, IsSessionBound: true, MaxSessions: 64, PeerCount: 1e6}
+		expectedRate := 640
+		if arePeersSlow {
+			activity.SlowStreamCount, expectedRate = 60, 90_000
+		}
+		for range 240 {
+			e.send(e.Estimator, 64*300, activity)
+			for range 64 {
+				e.UpdatePeerRate(0, e.StartChunk(), 300, chunkTime, chunkTime)
+			}
+		}
+		require.InEpsilon(t, expectedRate, e.getLimit(), 0.1)
+	}
+}

@@ -140,7 +140,8 @@ func (p *Planner) Advance(tick Tick) {
 	p.env.estimator.Advance(capacity.Activity{
 		Elapsed: tick.Elapsed, RecordCount: tick.RecordCount, AcknowledgementCount: tick.AcknowledgementCount,
 		BytesSent: tick.BytesSent, RecordSize: tick.RecordSize, MaxSessions: p.env.limits.MaxSessions, MaxRate: p.env.limits.RecordRate,
-		StreamCount: p.env.queue.CountStreams(), IsBacklogged: p.dispatch.isBacklogged, IsSessionBound: !p.env.queue.HasFreeSession() || tick.HasConnectionWaiters,
+		StreamCount: p.env.queue.CountStreams(), SlowStreamCount: p.env.queue.CountSlowStreams(),
+		IsBacklogged: p.dispatch.isBacklogged, IsSessionBound: !p.env.queue.HasFreeSession() || tick.HasConnectionWaiters,
 		PeerCount: len(p.env.table.Live()), WasPaused: p.env.clock.Since(p.dispatch.nextReview) > p.env.periods.chunk/2 || !p.IsOnline(),
 	})
 	if tick.Delay > p.env.periods.survey || p.env.clock.Since(p.dispatch.onlineAt) > p.env.periods.survey {
