@@ -83,7 +83,7 @@ func (s *ProbeSchedule) MakeAllDue() {
 }
 
 // IsStaggered reports whether a probe that was scheduled for at has kept its distance from the others.
-func (s *ProbeSchedule) IsStaggered(at ProbeTime) bool { return at > s.allDueAt }
+func (s *ProbeSchedule) IsStaggered(at ProbeTime) bool { return at > s.allDueAt || s.allDueAt == 0 }
 
 // GetTimeUntil returns the time until at, at the current period.
 func (s *ProbeSchedule) GetTimeUntil(at ProbeTime) time.Duration {

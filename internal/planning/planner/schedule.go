@@ -178,6 +178,10 @@ func (s *peerScheduler) scheduleProbe(state *peerState, next *schedule) {
 	if isDue {
 		// A probe goes before transfers only as often as the visit budget allows.
 		deadline := max(state.probeDueSince.Add(s.env.probes.Period()/16), state.LastAnswer().Add(clock.Scale(s.env.periods.churn, min(1, (1+state.probeSkew)/s.env.policy.ProbeBudget))))
+		if !s.env.probes.IsStaggered(state.nextProbe) {
+			// After a departure alarm the answer is outdated, however recent it is.
+			deadline = state.LastAnswer().Add(-s.env.config.Grace / scheduler.LateProbesPerGrace)
+		}
 		next.works = append(next.works, scheduler.Work{Kind: scheduler.Probe, Deadline: deadline})
 	}
 }

@@ -41,6 +41,9 @@ type Work struct {
 	Deadline clock.Instant
 }
 
+// LateProbesPerGrace divides the grace into the lateness from which a probe goes before most repairs.
+const LateProbesPerGrace = 8
+
 // GetValue returns the value that work has now.
 func (q *Queue) GetValue(work Work) Value {
 	lateness := q.clock.Since(work.Deadline)
@@ -61,7 +64,7 @@ func (q *Queue) GetValue(work Work) Value {
 		return valueAddress
 	case kind == Probe && lateness > 0 && q.hasHeldKeys && !q.probeShare.hasToken():
 		return valueExcessProbe
-	case kind == Probe && lateness > q.grace/8 && !q.limits.AreDialsScarce:
+	case kind == Probe && lateness > q.grace/LateProbesPerGrace && !q.limits.AreDialsScarce:
 		return valueLateProbe
 	case kind == Probe && lateness > 0:
 		return valueOverdueProbe
