@@ -66,8 +66,9 @@ func (c *releaseCursor) releaseNextRegion() bool {
 	region = keyspace.NewPrefix(region.Start, min(region.Length, keyspace.Prefix16Bits))
 	cycleKeys := c.env.backlog.Saved().EstimatePrefixCount(region) / (maxCycleVisitShare * c.env.policy.VisitBudget)
 	maxKeyCount := 1 + max(window/releasesPerWindow/c.env.countRecords(1), cycleKeys)
-	if c.env.backlog.Held().EstimatePrefixCount(region) > maxKeyCount && c.env.table.HasPendingHolder(region) {
-		// The cursor follows the discovery. Keys that it released further ahead would fill the window until their lookup.
+	if float64(c.env.backlog.Held().GetTotal()) > maxKeyCount && c.env.table.HasPendingHolder(region) {
+		// The cursor follows the discovery. Keys that it released further ahead would fill the window until their lookup,
+		// and the first transfers there would lack the keys that are saved in between.
 		return false
 	}
 	c.drainedAt, c.next = max(c.drainedAt, now).Add(spacing), region.Range().Last+1
