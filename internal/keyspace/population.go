@@ -114,7 +114,7 @@ type level struct {
 func (p Population) Assign(position Position, count int) Set {
 	levels := make([]level, 0, PositionBits)
 	total, partialLevels := 0, 0
-	for depth := uint8(0); depth < PositionBits && len(p) > 0 && partialLevels < maxPartialLevels; depth++ {
+	for depth := uint8(0); depth < PositionBits && len(p) > 0 && (p[0] != position || p[len(p)-1] != position) && partialLevels < maxPartialLevels; depth++ {
 		halves, bit := p.split(NewPrefix(position, depth)), position.getBit(depth)
 		if peerCount := len(halves[1-bit]); peerCount > 0 {
 			levels = append(levels, level{depth, peerCount})
@@ -125,7 +125,8 @@ func (p Population) Assign(position Position, count int) Set {
 		}
 		p = halves[bit]
 	}
-	return newSet(appendAssignment(make([]byte, 0, 64), position, levels, total, count))
+	var buffer [stackTreeSize]byte
+	return newSet(appendAssignment(buffer[:0], position, levels, total, count))
 }
 
 // appendAssignment appends the tree of the positions for which fewer than count of the total peers of levels are closer.
@@ -133,12 +134,10 @@ func appendAssignment(tree []byte, position Position, levels []level, total, cou
 	if count <= 0 || total < count {
 		return appendLeaf(tree, count > 0)
 	}
-	first := levels[0]
-	return appendBranch(tree, first.depth, func(tree []byte, bit int) []byte {
-		remaining := count
-		if bit != position.getBit(first.depth) {
-			remaining -= first.peerCount
-		}
-		return appendAssignment(tree, position, levels[1:], total-first.peerCount, remaining)
-	})
+	first, counts, start := levels[0], [2]int{count, count}, len(tree)
+	counts[1-position.getBit(first.depth)] -= first.peerCount
+	// The closure of appendBranch would move tree to the heap.
+	tree = appendAssignment(append(tree, first.depth), position, levels[1:], total-first.peerCount, counts[0])
+	middle := len(tree)
+	return reduceBranch(appendAssignment(tree, position, levels[1:], total-first.peerCount, counts[1]), start, middle)
 }

@@ -2,8 +2,10 @@ package keyspace
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"math/bits"
 	"slices"
 )
 
@@ -126,7 +128,17 @@ func (s Set) Split(depth uint8) [2]Set {
 // measureTree returns the size of the tree at the start of data.
 func measureTree(data string) (size int) {
 	// A test adds one open subtree and a leaf closes one. A branch on that would be unpredictable.
-	for open := 1; open > 0; size++ {
+	const ones, byteNumbers = 0x0101010101010101, 0x0807060504030201
+	open := 1
+	for ; size+8 <= len(data); size += 8 {
+		// Byte i of leafCounts counts the leaves up to byte i. That of closed has its high bit set if no subtree is open after it.
+		leafCounts := binary.LittleEndian.Uint64([]byte(data[size:size+8])) / PositionBits & ones * ones
+		if closed := (2*leafCounts + uint64(0x80-open)*ones - byteNumbers) & (0x80 * ones); closed != 0 {
+			return size + 1 + bits.TrailingZeros64(closed)/8
+		}
+		open += 8 - 2*int(leafCounts>>56)
+	}
+	for ; open > 0; size++ {
 		open += 1 - 2*int(data[size]/PositionBits)
 	}
 	return size

@@ -97,8 +97,18 @@ func (k *KeyIndex) findNext(first int) int {
 
 // MayHaveKeys reports whether set overlaps a 16-bit prefix that has a key with a sequence above after.
 func (k *KeyIndex) MayHaveKeys(set keyspace.Set, after ledger.Sequence) bool {
-	_, found := k.findPrefix16(1, k.scope.Length, k.descendToRoot(set), after, 0)
-	return found
+	return k.hasKeysBelow(1, k.scope.Length, k.descendToRoot(set), after)
+}
+
+func (k *KeyIndex) hasKeysBelow(node int, depth uint8, set keyspace.Set, after ledger.Sequence) bool {
+	if set.IsEmpty() || k.latest[node] <= after {
+		return false
+	}
+	if set.IsFull() || depth == keyspace.Prefix16Bits {
+		return true
+	}
+	halves := set.Split(depth)
+	return k.hasKeysBelow(2*node, depth+1, halves[0], after) || k.hasKeysBelow(2*node+1, depth+1, halves[1], after)
 }
 
 // FindPosition returns a position of set in the 16-bit prefix closest to near among

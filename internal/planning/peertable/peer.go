@@ -26,8 +26,11 @@ const (
 	Forgotten
 )
 
-// Peer is one entry of a Table. Only the Table changes it.
+// Peer is one entry of a Table. Only the Table changes it, except for StateIndex.
 type Peer struct {
+	// StateIndex locates the state that the user of the Table keeps for the peer. It is 0 at first.
+	StateIndex int32
+
 	info         peer.AddrInfo
 	position     keyspace.Position
 	status       Status

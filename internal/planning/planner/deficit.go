@@ -169,7 +169,10 @@ func (state *peerState) wasFindable() bool {
 	const extraBits = 2
 	around, holderCount := state.env.table.EncloseHolders(state.deficit.GetPositions().Bounds()), 0
 	for _, known := range state.listPeersAround(keyspace.NewPrefix(around.Start, max(around.Length, extraBits)-extraBits)) {
-		if known.HasAnswered() && state.env.peers.get(known).ledger.FindEntry(position).Sequence > 0 {
+		if !known.HasAnswered() || !state.env.peers.mayHaveRecords(known, keyspace.Range{First: position, Last: position}) {
+			continue
+		}
+		if state.env.cost++; state.env.peers.get(known).ledger.FindEntry(position).Sequence > 0 {
 			holderCount++
 		}
 	}

@@ -99,14 +99,17 @@ func (state *peerState) findFloorDeadline(needs peerNeeds, content content) cloc
 
 // selectBelowFloor returns the part of positions that fewer than floorHolderCount peers were sent after cutoff while they were among the closest.
 // If includesAssigned is set, the older records of live holders count too, because they are about to be renewed.
+// It leaves out the peers that would take too long for one event, which can only enlarge the result.
 func (state *peerState) selectBelowFloor(positions keyspace.Set, cutoff clock.Wall, includesAssigned bool) keyspace.Set {
 	// sentTo[n] is the part of positions that n or more peers got.
-	sentTo := [floorHolderCount + 1]keyspace.Set{positions}
+	sentTo, bounds := [floorHolderCount + 1]keyspace.Set{positions}, positions.Bounds().Range()
+	maxCost := state.env.cost + 2*maxPollCost
 	for _, known := range state.listNeighbors(positions) {
-		if !known.HasAnswered() || !known.KeepsRecords() {
+		if !known.HasAnswered() || !known.KeepsRecords() || !state.env.peers.mayHaveRecords(known, bounds) {
 			continue
 		}
 		neighbor := state.env.peers.get(known)
+		state.env.cost += len(neighbor.ledger) / 2
 		sent := neighbor.ledger.Select(func(e ledger.Entry) bool { return e.Sequence > 0 && e.SentAfter >= cutoff })
 		if includesAssigned && known.Status() == peertable.Live {
 			sent = sent.Union(neighbor.ledger.Select(func(e ledger.Entry) bool { return e.Sequence > 0 }).Intersect(state.env.table.GetAssignment(known)))
@@ -118,7 +121,7 @@ func (state *peerState) selectBelowFloor(positions keyspace.Set, cutoff clock.Wa
 				state.env.cost++
 			}
 		}
-		if sentTo[floorHolderCount] == positions {
+		if sentTo[floorHolderCount] == positions || state.env.cost > maxCost {
 			break
 		}
 	}

@@ -86,6 +86,7 @@ func (state *peerState) assessNeeds() (needs peerNeeds) {
 		needs.values = state.valueDeficit()
 	}
 	state.dropRedundantRecords(&needs)
+	state.owed = state.env.countOwedRecords(needs.Difference)
 	if trackSince(&state.absentSince, now, needs.HasAbsentKeys()) {
 		state.assessAbsentKeys(&needs)
 	}
@@ -145,7 +146,7 @@ func (state *peerState) isSlow(recordCount float64) bool {
 // assessAbsentKeys adds the needs of state for the keys that it lacks.
 func (state *peerState) assessAbsentKeys(needs *peerNeeds) {
 	needs.newPositions = state.findNewPositions(*needs)
-	value, n := needs.values.Highest, need{content: contentAbsent, recordCount: state.env.backlog.Released().EstimateCount(needs.Missing)}
+	value, n := needs.values.Highest, need{content: contentAbsent, recordCount: state.owed.missingCount}
 	for _, selection := range needs.New {
 		// newRecords covers the new positions, and is more precise.
 		n.recordCount += state.env.backlog.EstimateReleasedAfter(selection.Positions.Subtract(needs.newPositions), selection.After)
@@ -202,7 +203,7 @@ func (state *peerState) findNewPositions(needs peerNeeds) (positions keyspace.Se
 // assessRenewal gives a renewal the deadline at which its records are one interval old.
 func (state *peerState) assessRenewal(needs peerNeeds) need {
 	deadline := state.env.clock.ConvertToInstant(needs.DueSentAfter.Add(state.env.config.Interval))
-	n := need{content: contentDue, recordCount: state.env.backlog.Released().EstimateCount(needs.Due), changesAt: deadline.Add(-state.env.config.Interval / 4)}
+	n := need{content: contentDue, recordCount: state.owed.dueCount, changesAt: deadline.Add(-state.env.config.Interval / 4)}
 	if !state.env.policy.IsSessionLimited && !needs.IsDueBySlot {
 		// A probe usually comes sooner, and saves the dial.
 		n.notBefore = deadline.Add(state.env.config.Grace / 3)

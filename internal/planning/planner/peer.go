@@ -66,6 +66,7 @@ type peerState struct {
 	deficit      scheduler.Deficit
 	isValueStale bool
 	floor        floorState
+	owed         owedRecords
 
 	// lastRetryCredit is when an answer last added to the retry budget.
 	lastRetryCredit            clock.Instant
@@ -77,9 +78,8 @@ type peerState struct {
 
 // peerStates holds a peerState for each peer of the table.
 type peerStates struct {
-	env    *environment
-	byPeer map[*peertable.Peer]*peerState
-	// byIndex is nil at freeIndexes.
+	env *environment
+	// byIndex is nil at freeIndexes. The StateIndex of a peer is 1 + its index.
 	byIndex []*peerState
 	// ledgerBounds has, by index, a range that contains every position of the peer's ledger and of its chunk in flight.
 	ledgerBounds []keyspace.Range
@@ -119,8 +119,8 @@ func (s *peerStates) continuePasses() {
 
 // get returns the state of a peer, which it creates at the first call.
 func (s *peerStates) get(peer *peertable.Peer) *peerState {
-	if state := s.byPeer[peer]; state != nil {
-		return state
+	if peer.StateIndex > 0 {
+		return s.byIndex[peer.StateIndex-1]
 	}
 	if len(s.freeIndexes) == 0 {
 		s.freeIndexes, s.byIndex = append(s.freeIndexes, int32(len(s.byIndex))), append(s.byIndex, nil)
@@ -128,13 +128,12 @@ func (s *peerStates) get(peer *peertable.Peer) *peerState {
 	}
 	last := len(s.freeIndexes) - 1
 	state := &peerState{Peer: peer, env: s.env, handle: scheduler.Handle{Index: s.freeIndexes[last], Position: peer.Position()}}
-	s.byPeer[peer], s.byIndex[state.handle.Index], s.freeIndexes = state, state, s.freeIndexes[:last]
+	peer.StateIndex, s.byIndex[state.handle.Index], s.freeIndexes = state.handle.Index+1, state, s.freeIndexes[:last]
 	return state
 }
 
 func (s *peerStates) remove(state *peerState) {
-	delete(s.byPeer, state.Peer)
-	s.ledgerBounds[state.handle.Index] = noPositions
+	state.StateIndex, s.ledgerBounds[state.handle.Index] = 0, noPositions
 	s.byIndex[state.handle.Index], s.freeIndexes = nil, append(s.freeIndexes, state.handle.Index)
 	s.markUnsaved(state)
 }
@@ -152,6 +151,15 @@ func (s *peerStates) updateBounds(state *peerState) {
 		bounds = positions.Bounds().Range()
 	}
 	s.ledgerBounds[state.handle.Index] = bounds
+}
+
+// mayHaveRecords reports, without reading its ledger, whether peer may have records of positions.
+func (s *peerStates) mayHaveRecords(peer *peertable.Peer, positions keyspace.Range) bool {
+	if peer.StateIndex == 0 {
+		return false
+	}
+	bounds := s.ledgerBounds[peer.StateIndex-1]
+	return bounds.First <= positions.Last && positions.First <= bounds.Last
 }
 
 // listOverlapping yields the peers that may have records of positions, which must not be the whole keyspace.

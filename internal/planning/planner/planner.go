@@ -76,7 +76,6 @@ func New(config Config, now time.Time) *Planner {
 		random:       rand.New(rand.NewPCG(config.Seed, 0)),
 		clock:        clock.New(now),
 		probes:       peertable.NewProbeSchedule(derivePeriods(config).churn),
-		peers:        peerStates{byPeer: map[*peertable.Peer]*peerState{}},
 		backlog:      backlog.New(config.Scope),
 	}}
 	p.env.peers.env, p.lookups.env, p.coverage.env, p.releases.env = p.env, p.env, p.env, p.env

@@ -91,7 +91,7 @@ func (p *Planner) BuildReport() Report { return p.BuildReportInSteps(func() {}) 
 
 // BuildReportInSteps is BuildReport, but calls yield after every regionsPerStep regions. yield may apply events.
 func (p *Planner) BuildReportInSteps(yield func()) Report {
-	const regionsPerStep = 16
+	const regionsPerStep = 8
 	report := Report{
 		Online:           p.IsOnline(),
 		EstimatedSize:    p.env.table.Exploration.EstimateSize(),
@@ -170,13 +170,23 @@ func (p *Planner) BuildReportInSteps(yield func()) Report {
 	return report
 }
 
+// owedRecords summarizes the last ledger.Difference of a peer, so that a report need not compare every ledger.
+type owedRecords struct {
+	missingCount, dueCount float64
+	dueSentAfter           clock.Wall
+}
+
+func (env *environment) countOwedRecords(difference ledger.Difference) owedRecords {
+	released := env.backlog.Released()
+	return owedRecords{released.EstimateCount(difference.Missing), released.EstimateCount(difference.Due), difference.DueSentAfter}
+}
+
 // measureBacklog returns about how many records of released keys a live peer needs, and for how long it has needed the oldest.
 func (state *peerState) measureBacklog() (recordCount float64, age time.Duration) {
 	if state.absentSince == 0 && state.dueSince == 0 {
 		return 0, 0
 	}
-	released := state.env.backlog.Released()
-	difference := state.compareLedger()
+	released, owed := state.env.backlog.Released(), state.owed
 	for _, since := range []clock.Instant{state.absentSince, state.dueSince} {
 		if since != 0 {
 			age = max(age, state.env.clock.Since(since))
@@ -184,11 +194,11 @@ func (state *peerState) measureBacklog() (recordCount float64, age time.Duration
 	}
 	if state.absentSince == 0 {
 		// An early renewal is not late.
-		age = min(age, max(0, state.env.clock.Wall().Sub(difference.DueSentAfter)-state.env.config.Interval))
+		age = min(age, max(0, state.env.clock.Wall().Sub(owed.dueSentAfter)-state.env.config.Interval))
 	}
 	// A 16-bit prefix with held keys counts a released one if it may have any, as each may after a restart.
 	realShare := min(1, float64(state.env.backlog.Saved().GetTotal()-state.env.backlog.Held().GetTotal())/float64(max(1, released.GetTotal())))
-	return max(1, max(realShare*released.EstimateCount(difference.Missing), state.newRecords)+realShare*released.EstimateCount(difference.Due)), age
+	return max(1, max(realShare*owed.missingCount, state.newRecords)+realShare*owed.dueCount), age
 }
 
 // BuildKeyReport returns what the ledger shows of the key at position that was saved by the commit sequence.
