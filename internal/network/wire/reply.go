@@ -103,8 +103,8 @@ func parseFieldHeader(encoded []byte, limit int) (field fieldHeader, valid bool)
 	return field, valueSize >= 0 && field.size <= limit
 }
 
-// parsePeerEntry returns the fields of a pb.Message_Peer that precede the first malformed or truncated one.
-func parsePeerEntry(entry []byte) (id []byte, addrs [][]byte) {
+// parsePeerEntry returns the fields of a pb.Message_Peer that precede the first malformed or truncated one. It appends the addresses to addrs.
+func parsePeerEntry(entry []byte, addrs [][]byte) (id []byte, _ [][]byte) {
 	for {
 		field, valid := parseFieldHeader(entry, len(entry))
 		if !valid {
@@ -135,12 +135,13 @@ type replyBuilder struct {
 func (b *replyBuilder) visitField(number protowire.Number, entry []byte) {
 	switch {
 	case number == providerPeersField:
-		if id, addrs := parsePeerEntry(entry); !b.HasRecord && string(id) == string(b.self) {
+		if id, addrs := parsePeerEntry(entry, nil); !b.HasRecord && string(id) == string(b.self) {
 			b.HasRecord, b.ProviderAddrs = true, decodeAddrs(addrs)
 		}
 	case number == closerPeersField && len(b.Closer) < maxCloserPeers && b.parsedCount < maxParsedPeers:
 		b.parsedCount++
-		b.addCloserPeer(parsePeerEntry(entry))
+		var addrs [maxParsedAddrs][]byte
+		b.addCloserPeer(parsePeerEntry(entry, addrs[:0]))
 	}
 }
 
@@ -150,11 +151,13 @@ func (b *replyBuilder) addCloserPeer(encodedID []byte, encodedAddrs [][]byte) {
 		slices.ContainsFunc(b.Closer, func(other peer.AddrInfo) bool { return other.ID == id }) {
 		return
 	}
-	if b.hasAddrs != nil && b.hasAddrs(id) {
-		b.Closer = append(b.Closer, peer.AddrInfo{ID: id})
-	} else if addrs := b.policy.filterLearnedAddrs(decodeAddrs(encodedAddrs), b.source); len(addrs) > 0 {
-		b.Closer = append(b.Closer, peer.AddrInfo{ID: id, Addrs: addrs})
+	added := peer.AddrInfo{ID: id}
+	if b.hasAddrs == nil || !b.hasAddrs(id) {
+		if added.Addrs = b.policy.filterLearnedAddrs(decodeAddrs(encodedAddrs), b.source); len(added.Addrs) == 0 {
+			return
+		}
 	}
+	b.Closer = append(slices.Grow(b.Closer, maxCloserPeers-len(b.Closer)), added)
 }
 
 // decodeAddrs returns the valid addresses among encodedAddrs.

@@ -96,7 +96,7 @@ func (s *session) isStreamFailure(err error) bool {
 func (s *session) isRefusal(err error) bool { return s.isStreamFailure(err) && !isTimeout(err) }
 
 func (s *session) releaseConn() {
-	s.stockStream.closeWithError(nil)
+	s.stockStream.release()
 	s.closeBatchStream(nil)
 	if s.conn != nil {
 		s.conn.Release()

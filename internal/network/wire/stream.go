@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	pb "github.com/libp2p/go-libp2p-kad-dht/pb"
@@ -24,6 +25,9 @@ const (
 	minChunkSize = 128
 	maxChunkSize = 63 << 10
 )
+
+// streamReaders holds *bufio.Reader values of maxFieldSize bytes.
+var streamReaders = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, maxFieldSize) }}
 
 // stream is a libp2p stream under the bandwidth limit and the progress
 // deadline. Its protocol negotiation travels with the first write.
@@ -63,8 +67,10 @@ func (s *session) openStream(protocolID protocol.ID) (*stream, error) {
 	}
 	s.network.pool.CountStream()
 	negotiated := multistream.NewMSSelect(raw, protocolID)
+	reader := streamReaders.Get().(*bufio.Reader)
+	reader.Reset(countingReader{negotiated, s.network.pool.Limiter})
 	return &stream{
-		raw: raw, negotiated: negotiated, reader: bufio.NewReaderSize(countingReader{negotiated, s.network.pool.Limiter}, maxFieldSize),
+		raw: raw, negotiated: negotiated, reader: reader,
 		limiter: s.network.pool.Limiter, timeout: timeout, checkWrite: s.checkWrite, observeWait: s.hooks.ObserveWait, writtenAt: time.Now(),
 		ctx: s.ctx, stopWatch: context.AfterFunc(s.ctx, func() { _ = raw.Reset() }),
 	}, nil
@@ -180,6 +186,15 @@ func (s *stream) closeWithError(err error) {
 	s.stopWatch()
 	if err != nil || s.raw.Close() != nil {
 		_ = s.raw.Reset()
+	}
+}
+
+// release closes a stream that no goroutine reads, and lets another one reuse its buffer. The stream may be nil.
+func (s *stream) release() {
+	if s.closeWithError(nil); s != nil {
+		s.reader.Reset(nil)
+		streamReaders.Put(s.reader)
+		s.reader = nil
 	}
 }
 

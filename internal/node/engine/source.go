@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/network/transport"
@@ -20,6 +21,9 @@ const (
 	// maxReadTurns is the turns after which ReadKeys returns the keys that it has, so that its stream does not go idle.
 	maxReadTurns = 8
 )
+
+// keyLists holds *[][]byte values without elements, for keySource.keys.
+var keyLists = sync.Pool{New: func() any { return new([][]byte) }}
 
 // keySource reads the keys of disjoint selections. Every read goes to the
 // store, so it never returns a removed key and pins nothing while a peer is slow.
@@ -38,13 +42,21 @@ type keySource struct {
 	mayReorder func() bool
 }
 
+// newKeySource returns a source that the caller closes.
 func (e *Engine) newKeySource(selections []ledger.Selection) *keySource {
-	source := &keySource{engine: e, selections: selections, positions: ledger.JoinPositions(selections)}
+	source := &keySource{engine: e, selections: selections, positions: ledger.JoinPositions(selections), keys: *keyLists.Get().(*[][]byte)}
 	for _, selection := range selections {
 		source.upTo = max(source.upTo, selection.UpTo)
 	}
 	source.order, source.spans = newReadOrder(source.positions), planScanSpans(selections, source.positions)
 	return source
+}
+
+// close invalidates the last result of ReadKeys.
+func (s *keySource) close() {
+	clear(s.keys)
+	keyLists.Put(new(s.keys[:0]))
+	s.keys = nil
 }
 
 // ReadKeys implements keyReader.

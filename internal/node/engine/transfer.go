@@ -41,6 +41,7 @@ func (e *Engine) sendChunk(ctx context.Context, session transport.Session, chunk
 // announceChunk sends a record for each key of chunk, up to its limits.
 func (e *Engine) announceChunk(ctx context.Context, session transport.Session, chunk scheduler.Chunk, visitRecordCount int) (scheduler.Progress, error) {
 	selected, startedAt := e.newKeySource(chunk.Selections), time.Now()
+	defer selected.close()
 	source := &chunkSource{engine: e, keys: selected, keyLimit: int(chunk.KeyLimit), deadline: startedAt.Add(chunk.TimeLimit)}
 	// The planner finds the last new record of a renewal by its position.
 	isReorderable := len(chunk.Changes) == 0 && visitRecordCount >= minReorderedRecords && (source.keyLimit == 0 || source.keyLimit >= visitRecordCount)
@@ -82,7 +83,9 @@ func (e *Engine) announceChunk(ctx context.Context, session transport.Session, c
 
 // renewChunk renews chunk by digest, wholly or not at all.
 func (e *Engine) renewChunk(ctx context.Context, session transport.Session, chunk scheduler.Chunk) (scheduler.Progress, error) {
-	changes := &chunkSource{engine: e, keys: e.newKeySource(chunk.Changes)}
+	selected := e.newKeySource(chunk.Changes)
+	defer selected.close()
+	changes := &chunkSource{engine: e, keys: selected}
 	err := session.Renew(ctx, transport.Renewal{Prefixes: chunk.Positions.Cover(transport.MaxRenewalPrefixes), Changes: changes, OpenSnapshot: SavedKeys{e.config.Keys, e.config.Scheduler}.OpenSnapshot})
 	if err != nil {
 		return scheduler.Progress{RecordCount: changes.recordCount}, err
