@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -84,8 +85,10 @@ func (h *nodeHost) dialTransport(ctx context.Context, selected transport.Transpo
 	if !isTCP {
 		return selected.Dial(ctx, addr, id)
 	}
-	conn, shown, err := outbound.dialPeer(ctx, addr, id, recordCount, h.identities.getSupport(id))
-	h.identities.addSupport(id, shown)
+	conn, err := outbound.dialPeer(ctx, addr, id, recordCount, h.identities.getSupport(id))
+	if err == nil {
+		h.identities.addSupport(id, getSecuritySupport(conn.ConnState()))
+	}
 	return conn, err
 }
 
@@ -125,8 +128,11 @@ func (d *dialer) newTCPTransport(noiseFirst transport.Upgrader, key crypto.PrivK
 	if err := errors.Join(tcpErr, tlsErr, noiseErr); err != nil {
 		return nil, err
 	}
-	tlsFirst, err := upgrader.New([]sec.SecureTransport{batchingTLS{tlsChannel}, noiseChannel}, muxers, swarmKey, nil, nil)
-	outbound := outboundTCP{Transport: inner, noiseFirst: noiseFirst, tlsFirst: tlsFirst, connectTimeout: d.connectTimeout, isPrivate: swarmKey != nil}
+	outbound := outboundTCP{Transport: inner, noiseFirst: noiseFirst, connectTimeout: d.connectTimeout, isPrivate: swarmKey != nil}
+	outbound.unconfirmedTLS, _ = lru.New[peer.ID, struct{}](maxCachedIdentities) // Fails only for a size below 1.
+	batching := batchingTLS{tlsChannel, func(id peer.ID) { outbound.unconfirmedTLS.Remove(id) }}
+	var err error
+	outbound.tlsFirst, err = upgrader.New([]sec.SecureTransport{batching, noiseChannel}, muxers, swarmKey, nil, nil)
 	return &tcpTransport{handoverTransport{Transport: outbound, dialer: d}, noiseFirst}, err
 }
 

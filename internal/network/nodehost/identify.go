@@ -37,7 +37,6 @@ type securitySupport uint32
 const (
 	acceptsNoise securitySupport = 1 << iota
 	acceptsTLS
-	refusesTLS
 )
 
 func getSecuritySupport(state network.ConnectionState) securitySupport {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/transport"
@@ -15,6 +16,7 @@ import (
 	manet "github.com/multiformats/go-multiaddr/net"
 
 	"github.com/keysweep/keysweep/internal/network/tcpconn"
+	enginetransport "github.com/keysweep/keysweep/internal/network/transport"
 )
 
 // A server's multistream-select replies to the proposals of Noise and of TLS.
@@ -31,38 +33,16 @@ const minTLSRecords = 32 << 10
 type outboundTCP struct {
 	transport.Transport
 	noiseFirst, tlsFirst transport.Upgrader
-	connectTimeout       time.Duration
+	// unconfirmedTLS holds the peers that have sent no data over TLS since it was last proposed to them. They get Noise first,
+	// which also works if the clocks of the two sides are over an hour apart.
+	unconfirmedTLS *lru.Cache[peer.ID, struct{}]
+	connectTimeout time.Duration
 	// isPrivate tells that a swarm key encrypts the negotiation.
 	isPrivate bool
 }
 
-// dialPeer connects for about recordCount records to a peer of which known is known. It returns what the dial has shown.
-func (t outboundTCP) dialPeer(
-	ctx context.Context, addr multiaddr.Multiaddr, id peer.ID, recordCount int, known securitySupport,
-) (transport.CapableConn, securitySupport, error) {
-	upgrader, acceptance, isAccepted := t.noiseFirst, noiseAcceptance, known&acceptsNoise != 0
-	proposesTLS := recordCount >= minTLSRecords && known&refusesTLS == 0
-	if proposesTLS {
-		upgrader, acceptance, isAccepted = t.tlsFirst, tlsAcceptance, known&acceptsTLS != 0
-	}
-	if !isAccepted || t.isPrivate {
-		acceptance = ""
-	}
-	conn, err := t.dialAndUpgrade(ctx, addr, id, upgrader, acceptance)
-	if err != nil {
-		return nil, 0, err
-	}
-	shown := getSecuritySupport(conn.ConnState())
-	if proposesTLS && shown != acceptsTLS {
-		shown |= refusesTLS
-	}
-	return conn, shown, nil
-}
-
-// dialAndUpgrade does not wait for acceptance, unless that is empty.
-func (t outboundTCP) dialAndUpgrade(
-	ctx context.Context, addr multiaddr.Multiaddr, id peer.ID, upgrader transport.Upgrader, acceptance string,
-) (transport.CapableConn, error) {
+// dialPeer connects for about recordCount records to a peer of which known is known.
+func (t outboundTCP) dialPeer(ctx context.Context, addr multiaddr.Multiaddr, id peer.ID, recordCount int, known securitySupport) (transport.CapableConn, error) {
 	networkName, address, err := manet.DialArgs(addr)
 	if err != nil {
 		return nil, err
@@ -71,7 +51,22 @@ func (t outboundTCP) dialAndUpgrade(
 	if err != nil {
 		return nil, err
 	}
-	if acceptance != "" {
+	if recordCount < minTLSRecords || t.unconfirmedTLS.Contains(id) {
+		return t.upgradeSocket(ctx, socket, id, t.noiseFirst, noiseAcceptance, known&acceptsNoise != 0)
+	}
+	t.unconfirmedTLS.Add(id, struct{}{})
+	conn, err := t.upgradeSocket(ctx, socket, id, t.tlsFirst, tlsAcceptance, known&acceptsTLS != 0)
+	if err != nil && ctx.Err() == nil {
+		return nil, fmt.Errorf("%w: %w", enginetransport.ErrTLSFailed, err)
+	}
+	return conn, err
+}
+
+// upgradeSocket does not wait for acceptance if isAccepted is set. It closes socket if it fails.
+func (t outboundTCP) upgradeSocket(
+	ctx context.Context, socket net.Conn, id peer.ID, upgrader transport.Upgrader, acceptance string, isAccepted bool,
+) (transport.CapableConn, error) {
+	if isAccepted && !t.isPrivate {
 		socket = &optimisticConn{Conn: socket, unread: acceptance, acceptance: acceptance}
 	}
 	wrapped, err := manet.WrapNetConn(socket)

@@ -14,7 +14,11 @@ import (
 const tlsOverheadDivisor = 48
 
 // batchingTLS is a TLS transport whose outbound connections make one system call for each Write. crypto/tls makes one for each 16 KiB.
-type batchingTLS struct{ sec.SecureTransport }
+type batchingTLS struct {
+	sec.SecureTransport
+	// confirmPeer is called at the first data of a connection. In TLS 1.3 only that shows that the server has accepted the client's certificate.
+	confirmPeer func(peer.ID)
+}
 
 func (t batchingTLS) SecureOutbound(ctx context.Context, socket net.Conn, id peer.ID) (sec.SecureConn, error) {
 	batcher := &batchingSocket{Conn: socket}
@@ -22,13 +26,22 @@ func (t batchingTLS) SecureOutbound(ctx context.Context, socket net.Conn, id pee
 	if err != nil {
 		return nil, err
 	}
-	return &batchingConn{SecureConn: secured, socket: batcher}, nil
+	return &batchingConn{SecureConn: secured, socket: batcher, confirmPeer: sync.OnceFunc(func() { t.confirmPeer(id) })}, nil
 }
 
 type batchingConn struct {
 	sec.SecureConn
-	socket     *batchingSocket
-	writeMutex sync.Mutex
+	socket      *batchingSocket
+	writeMutex  sync.Mutex
+	confirmPeer func()
+}
+
+func (c *batchingConn) Read(buffer []byte) (int, error) {
+	count, err := c.SecureConn.Read(buffer)
+	if count > 0 {
+		c.confirmPeer()
+	}
+	return count, err
 }
 
 func (c *batchingConn) Write(data []byte) (int, error) {

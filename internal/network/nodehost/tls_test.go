@@ -15,6 +15,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/libp2p/go-libp2p/core/sec"
+	"github.com/libp2p/go-libp2p/p2p/net/swarm"
 	"github.com/libp2p/go-libp2p/p2p/protocol/ping"
 	"github.com/libp2p/go-libp2p/p2p/security/noise"
 	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
@@ -46,7 +47,12 @@ func TestLargeTransferReachesPeerWithoutTLS(t *testing.T) {
 	for range 3 {
 		require.EqualValues(t, noise.ID, dialForRecords(t, h, server, minTLSRecords))
 	}
-	require.Equal(t, acceptsNoise|refusesTLS, h.identities.getSupport(server.ID()))
+	require.Equal(t, acceptsNoise, h.identities.getSupport(server.ID()))
+	require.True(t, getOutboundTCP(h).unconfirmedTLS.Contains(server.ID()))
+}
+
+func getOutboundTCP(h *nodeHost) outboundTCP {
+	return h.Network().(*swarm.Swarm).TransportForDialing(loopbackAddrs[0]).(*tcpTransport).unwrapTransport().(outboundTCP)
 }
 
 type writeCountingConn struct {
@@ -74,7 +80,7 @@ func connectBatchingTLS(t *testing.T) (client, server sec.SecureConn, socket *wr
 		accepted <- conn
 	}()
 	socket = &writeCountingConn{Conn: local}
-	client, err = batchingTLS{channel}.SecureOutbound(t.Context(), socket, id)
+	client, err = batchingTLS{channel, func(peer.ID) {}}.SecureOutbound(t.Context(), socket, id)
 	require.NoError(t, err)
 	server = <-accepted
 	require.NotNil(t, server)

@@ -17,6 +17,9 @@ import (
 // that the local resource manager refused, or a node without an address.
 var ErrLocal = errors.New("local failure")
 
+// ErrTLSFailed wraps the failure of a dial that preferred TLS. The next dial of that peer prefers Noise.
+var ErrTLSFailed = errors.New("dial with TLS failed")
+
 // Network opens sessions under the connection cap, the dial rate and the
 // bandwidth limit. It is safe for concurrent use.
 type Network interface {

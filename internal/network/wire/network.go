@@ -15,6 +15,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
+	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
@@ -115,13 +116,17 @@ func (n *Network) Open(ctx context.Context, target peer.AddrInfo, hooks transpor
 			return nil, err
 		}
 	}
-	s.conn, err = n.pool.Acquire(ctx, target, hooks.RecordCount, n.policy.resolveAddrs, func(dialing bool) {
+	err = s.acquireConn(ctx, func(dialing bool) {
 		s.mayRedial = !dialing
 		hooks.NotifyAdmitted(dialing)
 	})
 	if err != nil {
 		s.endTurn()
 		return nil, err
+	}
+	if _, isDedicated := n.host.(connpool.DedicatedHost); isDedicated && s.conn.ConnState().Security == libp2ptls.ID {
+		// The peer may still reject the node's certificate. The host then prefers Noise.
+		s.mayRedial = true
 	}
 	if getScope(s.conn.RemoteMultiaddr())&n.policy.getAllowedScopes() == 0 {
 		n.policy.loadBootstrapAddrs() // A shared host may be connected to a bootstrap peer that was never dialled.

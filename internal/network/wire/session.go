@@ -71,13 +71,22 @@ func (s *session) runCall(ctx context.Context, operation string, work func() err
 			_ = s.conn.Close() // The pool must not hand it out again.
 			s.releaseConn()
 			s.mayRedial = false
-			s.conn, err = s.network.pool.Acquire(ctx, s.target, s.hooks.RecordCount, s.network.policy.resolveAddrs, func(bool) {})
+			err = s.acquireConn(ctx, func(bool) {})
 		}
 		if err != nil && ctx.Err() == nil {
 			return fmt.Errorf("%s %s: %w", operation, s.target.ID, err)
 		}
 	}
 	return ctx.Err()
+}
+
+// acquireConn sets conn. The arguments are those of connpool.Pool.Acquire.
+func (s *session) acquireConn(ctx context.Context, admitted func(dialing bool)) (err error) {
+	pool, resolveAddrs := s.network.pool, s.network.policy.resolveAddrs
+	if s.conn, err = pool.Acquire(ctx, s.target, s.hooks.RecordCount, resolveAddrs, admitted); errors.Is(err, transport.ErrTLSFailed) {
+		s.conn, err = pool.Acquire(ctx, s.target, s.hooks.RecordCount, resolveAddrs, func(bool) {})
+	}
+	return err
 }
 
 func (s *session) isConnectionLost(err error) bool {
