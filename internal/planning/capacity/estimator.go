@@ -47,6 +47,7 @@ type linkView struct {
 	search      streamSearch
 	// share is the planner's part of the link in the long run, and currentShare its part among those with waiting work.
 	share, currentShare float64
+	isBusy              bool
 }
 
 // NewEstimator returns the view of a further planner on link. The caller calls Close when that planner stops.
@@ -102,7 +103,7 @@ func (e *Estimator) updateView() {
 	concurrency.Records /= float64(competitorCount)
 	e.view = linkView{
 		l.getMeasurement(), ChunkStart{l.recordCount, l.demand.streams, l.pauseCount, e.uptime}, concurrency, l.limits, l.search,
-		1 / float64(max(1, l.estimatorCount)), 1 / float64(competitorCount),
+		1 / float64(max(1, l.estimatorCount)), 1 / float64(competitorCount), l.isBusy(),
 	}
 }
 
@@ -129,6 +130,9 @@ func (e *Estimator) GetShare() float64 { return e.view.share }
 
 // IsLinkSaturated reports whether GetRate is a measured limit.
 func (e *Estimator) IsLinkSaturated() bool { return e.view.IsLimit }
+
+// IsLinkBusy reports whether the link now runs near its limit. If it does not while work waits, the visits are the limit.
+func (e *Estimator) IsLinkBusy() bool { return e.view.isBusy }
 
 // GetLinkLimit returns the planner's share of the records per second that the link carries, by its measurement or else by the bandwidth limit, or 0 without either.
 func (e *Estimator) GetLinkLimit() float64 {

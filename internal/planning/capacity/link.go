@@ -24,6 +24,8 @@ const (
 	minBusyShare = 0.5
 	// maxSlowStreamShare is the share of the streams that slow peers may take in a sample that lowers the rate.
 	maxSlowStreamShare = 0.25
+	// minBusyRateShare is the share of its limit from which a link is busy.
+	minBusyRateShare = 0.5
 	// A limit rests on minObservations to maxObservations samples that met it. Its net rate is the median of the last netObservations.
 	minObservations = 2
 	netObservations = 5
@@ -68,6 +70,8 @@ type Link struct {
 	search         streamSearch
 	// recordCount is the total. recentRecords decays within a fraction of a chunk time, and drives slow start.
 	recordCount, recentRecords float64
+	// sendRate is the gross rate of about the last chunk time.
+	sendRate float64
 	// pauseCount is the number of times that the process did not run.
 	pauseCount int
 
@@ -123,12 +127,22 @@ func (l *Link) getMeasurement() Measurement {
 	return measurement
 }
 
+// isBusy reports whether the link has a known limit, and now runs near it.
+func (l *Link) isBusy() bool {
+	limit := l.limits.getMaxRate()
+	if measurement := l.getMeasurement(); measurement.IsLimit || l.search.wasCongested {
+		limit = min(limit, measurement.Gross)
+	}
+	return l.sendRate >= minBusyRateShare*limit
+}
+
 // advance adds the activity of one estimator, whose time is now.
 func (l *Link) advance(now time.Duration, activity Activity) {
 	elapsed, sentBytes := max(0, now-l.now), max(activity.BytesSent, l.bytesSent)-l.bytesSent
 	l.now, l.bytesSent, l.limits = l.now+elapsed, l.bytesSent+sentBytes, linkLimits{activity.MaxRate, activity.MaxSessions}
 	l.recordCount += float64(activity.RecordCount)
 	l.recentRecords = l.recentRecords*math.Exp(-4*float64(elapsed)/float64(l.chunkTime)) + float64(activity.RecordCount)
+	l.sendRate = l.sendRate*math.Exp(-float64(elapsed)/float64(l.chunkTime)) + float64(sentBytes)/float64(max(1, activity.RecordSize))/l.chunkTime.Seconds()
 	if l.now-l.observedAt > l.interval || l.observedLimits.isRaisedBy(l.limits) {
 		l.observations = nil
 	}

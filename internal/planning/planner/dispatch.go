@@ -107,13 +107,16 @@ func (p *Planner) Poll() Actions {
 	return actions
 }
 
+func (p *Planner) isDialQueueFull() bool {
+	return p.dispatch.unadmittedCount >= int(min(1+p.env.limits.DialRate*maxUnadmittedTime.Seconds(), maxUnadmittedTasks))
+}
+
 // startQueuedTasks appends the tasks that the limits allow, in the scheduler's order.
 func (p *Planner) startQueuedTasks(tasks []*Task) []*Task {
 	d := &p.dispatch
-	maxUnadmitted := int(min(1+p.env.limits.DialRate*maxUnadmittedTime.Seconds(), maxUnadmittedTasks))
 	// Work that has just been assessed starts even above maxPollCost. Otherwise each event would assess it again, and start nothing.
 	isAssessed := false
-	for tasks = p.startReference(tasks); d.unadmittedCount < maxUnadmitted && (p.env.cost < maxPollCost || isAssessed); tasks = p.startReference(tasks) {
+	for tasks = p.startReference(tasks); !p.isDialQueueFull() && (p.env.cost < maxPollCost || isAssessed); tasks = p.startReference(tasks) {
 		choice := p.env.queue.Peek(p.retries.HasToken())
 		if !choice.IsFound || !p.env.queue.HasFreeSession() {
 			break

@@ -148,9 +148,10 @@ func (p *Planner) Advance(tick Tick) {
 	}
 	p.env.queue.Advance(tick.Elapsed, scheduler.Backlog{FloorRecords: p.env.floorRecords, NewRecords: p.env.countNewRecords(), HeldTime: p.releases.heldTime})
 	p.env.queue.SetLimits(scheduler.Limits{
-		MaxSessions: p.env.limits.MaxSessions, Concurrency: p.env.estimator.GetConcurrency(), HasRetryToken: p.retries.HasToken(),
+		MaxSessions: p.env.limits.MaxSessions, VisitTime: p.env.table.GetMeanLatency(), IsDialQueueFull: p.isDialQueueFull(),
+		Concurrency: p.env.estimator.GetConcurrency(), HasRetryToken: p.retries.HasToken(),
 		AreVisitsScarce: p.env.policy.IsSessionLimited, AreDialsScarce: p.env.policy.AreDialsScarce, AreProbesCostly: p.env.policy.AreProbesCostly,
-		HasLinkLimit: p.env.estimator.GetLinkLimit() > 0, IsLinkSaturated: p.env.estimator.IsLinkSaturated(),
+		IsLinkBusy: p.env.estimator.IsLinkBusy(), IsLinkSaturated: p.env.estimator.IsLinkSaturated(),
 	})
 }
 

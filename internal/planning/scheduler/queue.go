@@ -50,6 +50,10 @@ func (s *visitShare) charge(isOwn bool, visitCount float64) {
 // Limits is what bounds the work that runs at once.
 type Limits struct {
 	MaxSessions int
+	// VisitTime is the mean duration of a dial and a query.
+	VisitTime time.Duration
+	// IsDialQueueFull is set while visits wait for the dial rate.
+	IsDialQueueFull bool
 	// Concurrency is the budget of the link.
 	Concurrency capacity.Concurrency
 	// AreVisitsScarce is set if the dials or the connections allow fewer visits than the churn calls for. A first visit then carries the peer's records.
@@ -60,8 +64,8 @@ type Limits struct {
 	HasRetryToken bool
 	// AreProbesCostly makes probes wait for the Concurrency, because their queries take much of the link.
 	AreProbesCostly bool
-	// HasLinkLimit is set if a limit of the link is declared or was measured. Without one, the Concurrency is still rising.
-	HasLinkLimit, IsLinkSaturated bool
+	// IsLinkSaturated is set if a limit of the link was measured, and IsLinkBusy while it runs near that or a declared one.
+	IsLinkSaturated, IsLinkBusy bool
 }
 
 // Queue holds the work that waits, and the sessions that run.
@@ -75,8 +79,6 @@ type Queue struct {
 	kindCounts   [kindCount]int
 	// transfers is the sessions whose kind is a transfer.
 	transfers []*Session
-	// dialingCount is the number of those that have not reached their first chunk.
-	dialingCount int
 	// retryCount is the number of sessions with isRetry.
 	retryCount int
 	// linkFullUntil is a chunk time after a transfer last had to wait for the link.
@@ -94,8 +96,6 @@ type Queue struct {
 type Session struct {
 	kind  Kind
 	value Value
-	// isDialing is set until the session is assigned its first chunk or other work.
-	isDialing bool
 	// isRetry is set for a Retry, unless the visit began as other work and is late.
 	isRetry bool
 	// recordCount is what a transfer has left to send, and transferIndex its index in Queue.transfers.
@@ -113,7 +113,7 @@ func (s *Session) ScaleRecordCount(share float64) { s.recordCount *= share }
 func NewQueue(now *clock.Clock, interval, grace, chunkTime time.Duration) *Queue {
 	return &Queue{
 		clock: now, interval: interval, grace: grace, chunkTime: chunkTime, FloorPace: Pace{grace: grace}, NewKeyPace: Pace{grace: grace},
-		priorityShare: newVisitShare(1.0/4, 512), discoveryShare: newVisitShare(1.0/2, 64), probeShare: newVisitShare(2.0/3, 64),
+		priorityShare: newVisitShare(1.0/4, 512), discoveryShare: newVisitShare(1.0/2, 64), probeShare: newVisitShare(3.0/5, 64),
 	}
 }
 
@@ -244,7 +244,7 @@ func (q *Queue) Peek(mayRetry bool) Choice {
 			query = q.chooseFirst(query, next)
 		}
 	}
-	if q.limits.HasLinkLimit && isBacklogged || q.limits.IsLinkSaturated && !q.HasFreeSession() {
+	if q.limits.IsLinkBusy && (isBacklogged || q.limits.IsLinkSaturated && !q.HasFreeSession()) {
 		q.linkFullUntil = q.clock.Now().Add(q.chunkTime)
 	}
 	if q.hasSessionShare(q.kindCounts[SlowTransfer], maxSlowSessionShare) || !transfer.IsFound && !query.IsFound {
@@ -292,7 +292,7 @@ func (q *Queue) mustWaitForLink(choice Choice) bool {
 
 // Open starts a session for work, with about recordCount records to send.
 func (q *Queue) Open(work Work, recordCount float64) *Session {
-	session := &Session{kind: work.Kind, value: q.GetValue(work), recordCount: recordCount, isDialing: work.Kind.IsTransfer(), isRetry: work.Kind == Retry}
+	session := &Session{kind: work.Kind, value: q.GetValue(work), recordCount: recordCount, isRetry: work.Kind == Retry}
 	q.sessionCount++
 	q.addSession(session)
 	q.priorityShare.charge(work.Kind == Priority, 1)
@@ -319,9 +319,7 @@ func (q *Queue) Close(session *Session) {
 }
 
 func (q *Queue) addSession(session *Session) {
-	if session.isDialing {
-		q.dialingCount++
-	} else if session.isRetry {
+	if session.isRetry {
 		q.retryCount++
 	}
 	if q.kindCounts[session.kind]++; session.kind.IsTransfer() {
@@ -330,9 +328,7 @@ func (q *Queue) addSession(session *Session) {
 }
 
 func (q *Queue) removeSession(session *Session) {
-	if session.isDialing {
-		q.dialingCount--
-	} else if session.isRetry {
+	if session.isRetry {
 		q.retryCount--
 	}
 	if q.kindCounts[session.kind]--; session.kind.IsTransfer() {
@@ -361,7 +357,7 @@ func (q *Queue) Continue(session *Session, work Work, recordCount float64, elaps
 	isSameWork := session.kind == work.Kind && work.Value == 0 || value >= CarriedShare*min(session.value, max(price, ValueExtraReplica))
 	isAdmitted := isInFirstChunkTime && session.kind.IsTransfer() && isSameWork
 	q.Assign(session, Work{Kind: Probe}, 0)
-	savesDial := (q.limits.AreDialsScarce || work.Kind != SlowTransfer && q.doDialsFillSessions()) && (value > ValueBackground || !q.limits.IsLinkSaturated)
+	savesDial := q.limits.AreDialsScarce && (value > ValueBackground || !q.limits.IsLinkSaturated)
 	if !isAdmitted && !savesDial && (value < CarriedShare*price || !q.hasLinkBudget(value)) {
 		return 0, false
 	}
@@ -375,13 +371,6 @@ func (q *Queue) Continue(session *Session, work Work, recordCount float64, elaps
 		return 0, true
 	}
 	return CarriedShare * min(value, price), true
-}
-
-// doDialsFillSessions reports whether nearly all sessions are taken, many of them by the dials of transfers. The visits are then
-// the limit: on a full link the transfers would spend most of their time sending. The caller's own session counts as sending.
-func (q *Queue) doDialsFillSessions() bool {
-	sendingCount := 1 + len(q.transfers) - q.dialingCount
-	return !q.hasSessionShare(q.sessionCount, busySessionShare) && !q.hasSessionShare(q.dialingCount-sendingCount/2-1, 1-busySessionShare)
 }
 
 // mustYieldSession reports whether waiting work takes the session of a transfer that would go on with work.
@@ -403,6 +392,10 @@ func (q *Queue) mustYieldSession(work Work) bool {
 // RecordChunk accounts for a chunk of session that took elapsed.
 func (q *Queue) RecordChunk(session *Session, elapsed time.Duration) {
 	q.priorityShare.charge(session.kind == Priority, visitsPerChunkTime*float64(elapsed)/float64(q.chunkTime))
+	if !q.limits.IsDialQueueFull {
+		// Long transfers are few, so probes also get half as much session time as those take.
+		q.probeShare.charge(false, float64(elapsed)/float64(max(3*q.limits.VisitTime, 1)))
+	}
 }
 
 // AreRetriesBlocking reports whether retries and late visits have half of the sessions while other work waits for one.

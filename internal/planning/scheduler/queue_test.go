@@ -25,7 +25,7 @@ func newFixture(maxSessions, streamLimit int) *fixture {
 	f := &fixture{systemTime: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)}
 	f.clock = clock.New(f.systemTime)
 	f.Queue = scheduler.NewQueue(f.clock, interval, grace, chunkTime)
-	f.SetLimits(scheduler.Limits{MaxSessions: maxSessions, Concurrency: capacity.Concurrency{Streams: streamLimit, Records: 256}, HasLinkLimit: true})
+	f.SetLimits(scheduler.Limits{MaxSessions: maxSessions, Concurrency: capacity.Concurrency{Streams: streamLimit, Records: 256}, IsLinkBusy: true})
 	return f
 }
 
@@ -110,29 +110,23 @@ func TestOverdueProbesShareTheVisitsWithABacklogAndItsLookups(t *testing.T) {
 		counts[session.Kind()]++
 		f.Close(session)
 	}
-	require.InDelta(t, 4000, counts[scheduler.Probe], 100)
-	require.InDelta(t, 1000, counts[scheduler.Discovery], 100)
-	require.InDelta(t, 1000, counts[scheduler.NewKeys], 100)
+	require.InDelta(t, 3600, counts[scheduler.Probe], 100)
+	require.InDelta(t, 1200, counts[scheduler.Discovery], 100)
+	require.InDelta(t, 1200, counts[scheduler.NewKeys], 100)
 }
 
-func TestVisitCarriesAllRecordsWhileDialsTakeTheSessions(t *testing.T) {
-	const sessionCount = 32
-	f := newFixture(sessionCount, sessionCount)
-	repair := f.newRepair(14)
-	f.Set(newHandle(0), []scheduler.Work{repair})
-	var sessions []*scheduler.Session
-	for range sessionCount {
-		sessions = append(sessions, f.Open(repair, 1e6))
-	}
-	require.True(t, f.Peek(true).IsBacklogged)
-	for index, session := range sessions {
+func TestVisitCarriesAllRecordsUnlessTheLinkIsBusy(t *testing.T) {
+	for _, isLinkBusy := range []bool{false, true} {
+		f := newFixture(1, 1)
+		f.SetLimits(scheduler.Limits{MaxSessions: 1, Concurrency: capacity.Concurrency{Streams: 1}, IsLinkSaturated: true, IsLinkBusy: isLinkBusy})
+		repair := f.newRepair(14)
+		f.Set(newHandle(0), []scheduler.Work{repair})
+		session := f.Open(repair, 1e6)
+		require.True(t, f.Peek(true).IsBacklogged)
 		minValue, maySend := f.Continue(session, repair, 1e6, 0)
 		require.True(t, maySend)
-		if index < sessionCount/2 {
-			require.Zero(t, minValue)
-		} else if index > 3*sessionCount/4 {
-			require.Positive(t, minValue)
-		}
+		require.Equal(t, isLinkBusy, minValue > 0)
+		require.Equal(t, !isLinkBusy, f.mayContinue(session, f.newWork(scheduler.NewKeys, time.Minute), 0))
 	}
 }
 

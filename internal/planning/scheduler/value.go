@@ -27,7 +27,7 @@ const (
 	valueMargin Value = 0.1
 	// valueLateProbe is that of the second, which churn may have cost a key since the probe was due.
 	valueLateProbe Value = 0.05
-	// valueExcessPriority takes a saturated link from other new keys, and not from repairs.
+	// valueExcessPriority takes a full link from other new keys, and not from repairs.
 	valueExcessPriority Value = 0.007
 	valueOverdueProbe   Value = 0.006
 	// ValueNewKey is that of the first DueHolderCount records of a key that has not been findable yet.

@@ -56,7 +56,7 @@ func (q *Queue) GetValue(work Work) Value {
 		return ValueFloor
 	case kind == NewKeys && (q.limits.AreDialsScarce && lateness > q.interval/4 || lateness > 0 && q.NewKeyPace.isBehind()):
 		return ValueFloor
-	case kind == Priority && q.limits.IsLinkSaturated:
+	case kind == Priority && q.limits.IsLinkSaturated && q.limits.IsLinkBusy:
 		return valueExcessPriority
 	case kind == NewKeys || kind == Priority:
 		return ValueNewKey
