@@ -36,6 +36,7 @@ var (
 	smallCallRate  = flag.Float64("small-call-rate", 40_000, "keys a second that TestMinIOIngest offers in calls of 100")
 	datasetCallers = flag.Int("dataset-callers", 2000, "concurrent calls of TestMinIODatasets")
 	splitKeyCount  = flag.Int("split-keys", 0, "keys before the split of TestMinIOSplit; 0 skips it")
+	profilePrefix  = flag.String("member-profile", "", "prefix of the files for a member's CPU profile of each load")
 	fileCount      = flag.Int("files", 0, "CAR files of 20 blocks in TestMinIOCommands, whose other inputs have as many keys as all files; 0 skips it")
 )
 
@@ -45,9 +46,10 @@ func TestMinIOIngest(t *testing.T) {
 		t.Skip("set -ingest-duration")
 	}
 	c, rate := startMeasuredCluster(t), *smallCallRate/float64(*memberCount)
+	t.Logf("idle: %v", c.measureLoad("idle", *ingestDuration/2))
 	for loadIndex, options := range []failover.Options{{Callers: int(rate / 80), KeysPerCall: 100, KeysPerSecond: rate}, {Callers: 4, KeysPerCall: 20_000}} {
 		ctx, cancel := context.WithTimeout(t.Context(), *ingestDuration)
-		cpuTime, results := c.measureCPUTime(), make([]failover.Result, len(c.Members))
+		results := make([]failover.Result, len(c.Members))
 		var clients sync.WaitGroup
 		for index, member := range c.Members {
 			client, err := apiclient.New(member.APIAddress, apiToken)
@@ -59,6 +61,7 @@ func TestMinIOIngest(t *testing.T) {
 				assert.NoError(t, err)
 			})
 		}
+		usage := c.measureLoad(fmt.Sprint("calls-", options.KeysPerCall), *ingestDuration)
 		clients.Wait()
 		cancel()
 		var total failover.Result
@@ -67,8 +70,8 @@ func TestMinIOIngest(t *testing.T) {
 			total.AcknowledgedKeys, total.KeysPerSecond, total.FailedCalls = total.AcknowledgedKeys+result.AcknowledgedKeys, total.KeysPerSecond+result.KeysPerSecond, total.FailedCalls+result.FailedCalls
 			total.MedianMilliseconds, total.P99Milliseconds = max(total.MedianMilliseconds, result.MedianMilliseconds), max(total.P99Milliseconds, result.P99Milliseconds)
 		}
-		t.Logf("calls of %d: %.0f keys/s, %d failed, the worst client's p50 %.0f ms and p99 %.0f ms, %v of the members' CPU a key", options.KeysPerCall, total.KeysPerSecond, total.FailedCalls,
-			total.MedianMilliseconds, total.P99Milliseconds, (c.measureCPUTime()-cpuTime)/time.Duration(max(total.AcknowledgedKeys, 1)))
+		t.Logf("calls of %d: %.0f keys/s, %d failed, the worst client's p50 %.0f ms and p99 %.0f ms, %.1f µs of the members' CPU a key; %v", options.KeysPerCall, total.KeysPerSecond, total.FailedCalls,
+			total.MedianMilliseconds, total.P99Milliseconds, 1e6*usage.cores/total.KeysPerSecond, usage)
 	}
 }
 
@@ -138,10 +141,11 @@ func TestMinIODatasets(t *testing.T) {
 			}
 		})
 	}
+	usage := c.measureLoad("datasets", *ingestDuration)
 	callers.Wait()
 	slices.Sort(latencies)
-	t.Logf("%.0f datasets/s, p50 %v, p99 %v, %v of the members' CPU for each", float64(len(latencies))/time.Since(startedAt).Seconds(),
-		latencies[len(latencies)/2], latencies[len(latencies)*99/100], c.measureCPUTime()/time.Duration(len(latencies)))
+	t.Logf("%.0f datasets/s, p50 %v, p99 %v, %v of the members' CPU for each; %v", float64(len(latencies))/time.Since(startedAt).Seconds(),
+		latencies[len(latencies)/2], latencies[len(latencies)*99/100], c.measureCPUTime()/time.Duration(len(latencies)), usage)
 	listedAt := time.Now()
 	require.Equal(t, len(latencies), strings.Count(c.runCommand(0, "", "dataset", "list", "--json"), "\n"))
 	t.Logf("%d listed in %v", len(latencies), time.Since(listedAt))
@@ -194,21 +198,61 @@ func TestMinIOSplit(t *testing.T) {
 	}
 }
 
-func startMeasuredCluster(t *testing.T, arguments ...string) *testCluster {
-	bucket, bootstrap := startMinIO(t).Bucket, startLookupPeer(t)
+// measuredCluster is a cluster with the proxy of its bucket.
+type measuredCluster struct {
+	*testCluster
+	proxy *localcluster.BucketProxy
+}
+
+func startMeasuredCluster(t *testing.T, arguments ...string) measuredCluster {
+	proxy, bootstrap := startMinIO(t), startLookupPeer(t)
 	t.Setenv("GOMAXPROCS", *memberCores)
-	return startCluster(t, bucket, *memberCount, append(arguments, bootstrap, "--providers="+localcluster.FormatProviders(t.TempDir(), *shardCount, nil, "main"))...)
+	providers := "--providers=" + localcluster.FormatProviders(t.TempDir(), *shardCount, nil, "main")
+	return measuredCluster{startCluster(t, proxy.Bucket, *memberCount, append(arguments, bootstrap, providers)...), proxy}
+}
+
+// resourceUsage is what all members use during a load. The requests to the bucket are rates per second.
+type resourceUsage struct{ cores, writes, reads, lists, maxResidentBytes float64 }
+
+func (u resourceUsage) String() string {
+	return fmt.Sprintf("%.1f cores, at most %.0f MiB a member, bucket: %.0f writes/s, %.0f reads/s, %.0f lists/s", u.cores, u.maxResidentBytes/(1<<20), u.writes, u.reads, u.lists)
+}
+
+// measureLoad returns the usage during the next duration. name ends the name of the profile.
+func (c measuredCluster) measureLoad(name string, duration time.Duration) (usage resourceUsage) {
+	cpuTime, before, startedAt := c.measureCPUTime(), c.proxy.GetRequestCounts(), time.Now()
+	if *profilePrefix != "" {
+		_, profile := c.sendRequest(http.MethodGet, c.Members[0].APIAddress, fmt.Sprint("/debug/pprof/profile?seconds=", int(duration.Seconds())), apiToken, "")
+		require.NoError(c.t, os.WriteFile(*profilePrefix+name+".pprof", []byte(profile), 0o600))
+	}
+	time.Sleep(duration - time.Since(startedAt))
+	after, seconds := c.proxy.GetRequestCounts(), time.Since(startedAt).Seconds()
+	return resourceUsage{
+		cores: (c.measureCPUTime() - cpuTime).Seconds() / seconds, maxResidentBytes: slices.Max(c.readMetric("process_resident_memory_bytes")),
+		writes: float64(after.Writes-before.Writes) / seconds, reads: float64(after.Reads-before.Reads) / seconds, lists: float64(after.Lists-before.Lists) / seconds,
+	}
 }
 
 // measureCPUTime returns the CPU time of all members since their start.
 func (c *testCluster) measureCPUTime() (total time.Duration) {
-	for _, member := range c.Members {
-		_, metrics := c.sendRequest(http.MethodGet, member.APIAddress, "/metrics", apiToken, "")
-		_, value, _ := strings.Cut(metrics, "\nprocess_cpu_seconds_total ")
-		var seconds float64
-		_, err := fmt.Sscan(value, &seconds)
-		require.NoError(c.t, err)
+	for _, seconds := range c.readMetric("process_cpu_seconds_total") {
 		total += time.Duration(seconds * float64(time.Second))
 	}
 	return total
+}
+
+// readMetric returns each member's value of a metric without labels.
+func (c *testCluster) readMetric(name string) []float64 {
+	values := make([]float64, len(c.Members))
+	var requests sync.WaitGroup
+	for index, member := range c.Members {
+		requests.Go(func() {
+			_, metrics := c.sendRequest(http.MethodGet, member.APIAddress, "/metrics", apiToken, "")
+			_, value, _ := strings.Cut(metrics, "\n"+name+" ")
+			_, err := fmt.Sscan(value, &values[index])
+			assert.NoError(c.t, err)
+		})
+	}
+	requests.Wait()
+	return values
 }

@@ -46,6 +46,7 @@ var (
 	roundCount  = flag.Int("rounds", 1, "repetitions of the faults")
 	faultList   = flag.String("faults", "stop,pause,wipe-two", "some of stop, drain, kill, pause, wipe-two, bucket-outage, cut-off, kill-in-move, split and kill-in-split")
 	bucketDelay = flag.Duration("bucket-delay", 30*time.Millisecond, "added to each request to MinIO")
+	minIOParent = flag.String("minio-directory", "", "directory for MinIO's data; by default that of the members")
 	shardCount  = flag.Int("shards", 16, "shards at the start of any test; each fault with a split doubles them")
 )
 
@@ -55,7 +56,10 @@ func startMinIO(t *testing.T) *localcluster.BucketProxy {
 	require.NoError(t, err)
 	address, bucket := net.JoinHostPort("127.0.0.1", fmt.Sprint(ports[0])), localcluster.Bucket{}
 	bucket.AccessKey, bucket.SecretKey = "keysweep-test", "keysweep-test-secret"
-	server := exec.Command("minio", "server", "--quiet", "--address", address, "--certs-dir", t.TempDir(), t.TempDir())
+	directory, err := os.MkdirTemp(*minIOParent, "minio")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(directory) })
+	server := exec.Command("minio", "server", "--quiet", "--address", address, "--certs-dir", t.TempDir(), directory)
 	server.Env = append(os.Environ(), "MINIO_ROOT_USER="+bucket.AccessKey, "MINIO_ROOT_PASSWORD="+bucket.SecretKey, "MINIO_UPDATE=off", "MINIO_BROWSER=off")
 	require.NoError(t, server.Start())
 	t.Cleanup(func() { _, _ = server.Process.Kill(), server.Wait() })

@@ -29,7 +29,12 @@ type BucketProxy struct {
 	link      atomic.Pointer[BucketLink]
 	server    http.Server
 	transport http.Transport
+	// writeCount, readCount and listCount are the fields of RequestCounts.
+	writeCount, readCount, listCount atomic.Int64
 }
+
+// RequestCounts counts the requests to a bucket. Writes includes deletes.
+type RequestCounts struct{ Writes, Reads, Lists int64 }
 
 // StartBucketProxy returns a proxy of bucket, which must accept any Host header, as MinIO does.
 func StartBucketProxy(bucket Bucket, link BucketLink) (*BucketProxy, error) {
@@ -51,6 +56,14 @@ func StartBucketProxy(bucket Bucket, link BucketLink) (*BucketProxy, error) {
 	forwarder.Transport, forwarder.ErrorLog = &p.transport, discardLog
 	forwarder.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
 	p.server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Method != http.MethodGet:
+			p.writeCount.Add(1)
+		case r.URL.Query().Has("list-type"):
+			p.listCount.Add(1)
+		default:
+			p.readCount.Add(1)
+		}
 		select {
 		case <-r.Context().Done():
 			return
@@ -69,6 +82,11 @@ func StartBucketProxy(bucket Bucket, link BucketLink) (*BucketProxy, error) {
 
 // SetLink changes the link for later requests.
 func (p *BucketProxy) SetLink(link BucketLink) { p.link.Store(&link) }
+
+// GetRequestCounts returns the requests since the start.
+func (p *BucketProxy) GetRequestCounts() RequestCounts {
+	return RequestCounts{p.writeCount.Load(), p.readCount.Load(), p.listCount.Load()}
+}
 
 // Close ends all requests.
 func (p *BucketProxy) Close() {
