@@ -14,14 +14,15 @@ import (
 // ClusterNode adds to a Node the calls that only a shard of a cluster gets.
 type ClusterNode struct{ *Node }
 
-// ProvideOnce is ProvideKeys that changes nothing if an earlier attempt of call has taken effect.
-func (n ClusterNode) ProvideOnce(ctx context.Context, call catalog.Call, keys []multihash.Multihash, options ProvideOptions) (ProvideResult, error) {
-	return n.provideKeys(ctx, call, keys, options)
+// ProvideOnce is ProvideKeys for the call of each of shares, which divide keys. It skips a call of which an earlier attempt has taken effect.
+// Several calls must be small, and succeed or fail together. Stats do not count their refusal, after which the caller tries each alone.
+func (n ClusterNode) ProvideOnce(ctx context.Context, shares []catalog.Share, keys []multihash.Multihash, options ProvideOptions) ([]ProvideResult, error) {
+	return n.provideKeys(ctx, shares, keys, options)
 }
 
 // RemoveOnce is ProvideOnce for RemoveKeys.
-func (n ClusterNode) RemoveOnce(ctx context.Context, call catalog.Call, keys []multihash.Multihash) (RemoveResult, error) {
-	return n.removeKeys(ctx, call, keys)
+func (n ClusterNode) RemoveOnce(ctx context.Context, shares []catalog.Share, keys []multihash.Multihash) ([]RemoveResult, error) {
+	return n.removeKeys(ctx, shares, keys)
 }
 
 // SyncShard is SyncKeys for one of several shards. Each ProvideOnce and RemoveOnce since requestedAt wins over it, or it fails with ErrSyncStartLost.

@@ -13,7 +13,6 @@ import (
 	"github.com/keysweep/keysweep/internal/planning/capacity"
 	"github.com/keysweep/keysweep/internal/replication/ownership"
 	"github.com/keysweep/keysweep/internal/storage/durable"
-	"github.com/keysweep/keysweep/internal/storage/keystore"
 	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 )
 
@@ -59,40 +58,60 @@ func (n *Node) Provide(ctx context.Context, keys ...multihash.Multihash) error {
 
 // ProvideKeys saves keys, all or none, and succeeds once they are synced to disk.
 func (n *Node) ProvideKeys(ctx context.Context, keys []multihash.Multihash, options ProvideOptions) (ProvideResult, error) {
-	return n.provideKeys(ctx, catalog.Call{}, keys, options)
+	results, err := n.provideKeys(ctx, []catalog.Share{{KeyCount: len(keys)}}, keys, options)
+	if err != nil {
+		return ProvideResult{}, err
+	}
+	return results[0], nil
 }
 
-func (n *Node) provideKeys(ctx context.Context, call catalog.Call, keys []multihash.Multihash, options ProvideOptions) (result ProvideResult, err error) {
-	var counts keystore.Counts
-	var keyCount int
-	err = n.writeKeys(ctx, writeConfirmed, keys, func(ctx context.Context, w *write, rawKeys [][]byte) (err error) {
-		rawKeys = slices.DeleteFunc(rawKeys, isIdentity)
-		keyCount, w.refusedKeyCount = len(rawKeys), len(rawKeys)
-		counts, err = w.putKeys(ctx, call, rawKeys, options)
-		return err
+// provideKeys returns a result for each of shares, which divide keys.
+func (n *Node) provideKeys(ctx context.Context, shares []catalog.Share, keys []multihash.Multihash, options ProvideOptions) ([]ProvideResult, error) {
+	saved, keyCount := slices.Clone(shares), 0
+	err := n.writeKeys(ctx, writeConfirmed, keys, func(ctx context.Context, w *write, rawKeys [][]byte) error {
+		rawKeys = dropIdentityKeys(saved, rawKeys)
+		if keyCount = len(rawKeys); len(shares) == 1 {
+			w.refusedKeyCount = keyCount
+		}
+		return w.putKeys(ctx, saved, rawKeys, options)
 	})
 	if err != nil {
-		return result, err
+		return nil, err
 	}
 	n.totals.providedKeys.Add(uint64(keyCount))
-	return ProvideResult{
-		Added: int64(counts.Changed), Unchanged: int64(keyCount - counts.Changed - counts.Denied),
-		Skipped: int64(len(keys) - keyCount), Denied: int64(counts.Denied),
-	}, nil
+	results := make([]ProvideResult, len(shares))
+	for index, share := range saved {
+		results[index] = ProvideResult{
+			Added: int64(share.Counts.Changed), Unchanged: int64(share.KeyCount - share.Counts.Changed - share.Counts.Denied),
+			Skipped: int64(shares[index].KeyCount - share.KeyCount), Denied: int64(share.Counts.Denied),
+		}
+	}
+	return results, nil
+}
+
+// dropIdentityKeys removes the identity multihashes from keys and from the key counts of shares, in place.
+func dropIdentityKeys(shares []catalog.Share, keys [][]byte) [][]byte {
+	kept := keys[:0]
+	for index, share := range shares {
+		own := slices.DeleteFunc(keys[:share.KeyCount], isIdentity)
+		kept, keys, shares[index].KeyCount = append(kept, own...), keys[share.KeyCount:], len(own)
+	}
+	return kept
 }
 
 // putKeys saves keys, and reserves admission for those that are not saved yet.
-func (w *write) putKeys(ctx context.Context, call catalog.Call, keys [][]byte, options ProvideOptions) (counts keystore.Counts, err error) {
-	hasPriority := options.Priority
-	counts, err = w.node.store.Write(ctx, keys, &catalog.Request{Operation: catalog.PutKeys, Call: call, Admit: func(newKeyCount int) (err error) {
-		request := capacity.Request{KeyCount: newKeyCount, IsSmall: len(keys) <= capacity.MaxSmallCallKeys, IsMarked: options.Priority}
-		hasPriority, err = w.reserved.reserve(ctx, request)
+func (w *write) putKeys(ctx context.Context, shares []catalog.Share, keys [][]byte, options ProvideOptions) error {
+	hasPriority, isCombined := options.Priority, len(shares) > 1
+	_, err := w.node.store.Write(ctx, keys, &catalog.Request{Operation: catalog.PutKeys, Shares: shares, Admit: func(newKeyCount int) (err error) {
+		hasPriority, err = w.reserved.reserve(ctx, capacity.Request{
+			KeyCount: newKeyCount, IsSmall: isCombined || len(keys) <= capacity.MaxSmallCallKeys, IsMarked: options.Priority, IsProvisional: isCombined,
+		})
 		return err
 	}})
 	if err == nil && hasPriority {
 		w.node.overlays.prioritizeKeys(keys, options.Priority)
 	}
-	return counts, err
+	return err
 }
 
 // Remove is RemoveKeys without counts.
@@ -103,19 +122,29 @@ func (n *Node) Remove(ctx context.Context, keys ...multihash.Multihash) error {
 
 // RemoveKeys stops announcing keys, all or none, and succeeds once that is synced to disk.
 func (n *Node) RemoveKeys(ctx context.Context, keys []multihash.Multihash) (RemoveResult, error) {
-	return n.removeKeys(ctx, catalog.Call{}, keys)
+	results, err := n.removeKeys(ctx, []catalog.Share{{KeyCount: len(keys)}}, keys)
+	if err != nil {
+		return RemoveResult{}, err
+	}
+	return results[0], nil
 }
 
-func (n *Node) removeKeys(ctx context.Context, call catalog.Call, keys []multihash.Multihash) (result RemoveResult, err error) {
-	err = n.writeKeys(ctx, writeUnconfirmed, keys, func(ctx context.Context, _ *write, rawKeys [][]byte) error {
-		counts, err := n.store.Write(ctx, rawKeys, &catalog.Request{Operation: catalog.DeleteKeys, Call: call})
-		if err == nil {
-			n.totals.removedKeys.Add(uint64(len(keys)))
-			result = RemoveResult{Removed: int64(counts.Changed), Absent: int64(len(keys) - counts.Changed - counts.Held), Held: int64(counts.Held)}
-		}
+// removeKeys returns a result for each of shares, which divide keys.
+func (n *Node) removeKeys(ctx context.Context, shares []catalog.Share, keys []multihash.Multihash) ([]RemoveResult, error) {
+	shares = slices.Clone(shares)
+	if err := n.writeKeys(ctx, writeUnconfirmed, keys, func(ctx context.Context, _ *write, rawKeys [][]byte) error {
+		_, err := n.store.Write(ctx, rawKeys, &catalog.Request{Operation: catalog.DeleteKeys, Shares: shares})
 		return err
-	})
-	return result, err
+	}); err != nil {
+		return nil, err
+	}
+	n.totals.removedKeys.Add(uint64(len(keys)))
+	results := make([]RemoveResult, len(shares))
+	for index, share := range shares {
+		counts := share.Counts
+		results[index] = RemoveResult{Removed: int64(counts.Changed), Absent: int64(share.KeyCount - counts.Changed - counts.Held), Held: int64(counts.Held)}
+	}
+	return results, nil
 }
 
 // yieldIfStalled makes background work take turns while a bulk call is older than bulkStallDelay. The committer and the

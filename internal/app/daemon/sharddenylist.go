@@ -41,12 +41,12 @@ func (s shardWithDenylists) AllowLogged(ctx context.Context, keys []multihash.Mu
 	return result, err
 }
 
-func (s shardWithDenylists) ProvideOnce(ctx context.Context, call catalog.Call, keys []multihash.Multihash, options node.ProvideOptions) (result node.ProvideResult, err error) {
+func (s shardWithDenylists) ProvideOnce(ctx context.Context, shares []catalog.Share, keys []multihash.Multihash, options node.ProvideOptions) (results []node.ProvideResult, err error) {
 	err = s.screen.screenBatch(ctx, keys, func() error {
-		result, err = s.ClusterNode.ProvideOnce(ctx, call, keys, options)
+		results, err = s.ClusterNode.ProvideOnce(ctx, shares, keys, options)
 		return err
 	})
-	return result, err
+	return results, err
 }
 
 func (s shardWithDenylists) SyncShard(ctx context.Context, keys keyinput.Stream, options node.SyncOptions, requestedAt time.Time, approve func(node.SyncResult) error) (result node.SyncResult, err error) {

@@ -18,7 +18,7 @@ type ShardWriter interface {
 	denials.Shard
 	shardsync.Shard
 	datasets.Shard
-	ProvideOnce(ctx context.Context, call catalog.Call, keys []multihash.Multihash, options node.ProvideOptions) (node.ProvideResult, error)
+	ProvideOnce(ctx context.Context, shares []catalog.Share, keys []multihash.Multihash, options node.ProvideOptions) ([]node.ProvideResult, error)
 	// Enforce runs beside the calls until ctx ends, or returns at once.
 	Enforce(ctx context.Context)
 }
@@ -36,6 +36,6 @@ func (c Config) newWriter(owned node.ClusterNode, scope keyspace.Prefix) ShardWr
 }
 
 // ProvideOnce implements router.Node.
-func (t *term) ProvideOnce(ctx context.Context, call catalog.Call, keys []multihash.Multihash, options node.ProvideOptions) (node.ProvideResult, error) {
-	return t.writer.ProvideOnce(ctx, call, keys, options)
+func (t *term) ProvideOnce(ctx context.Context, shares []catalog.Share, keys []multihash.Multihash, options node.ProvideOptions) ([]node.ProvideResult, error) {
+	return t.writer.ProvideOnce(ctx, shares, keys, options)
 }

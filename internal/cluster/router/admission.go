@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	// maxAdmittedParts bounds the parts of one kind of write that a member has in progress. Each takes a goroutine at its owner.
-	// Without the bound, an overload makes attempts time out after most of their work, and their repetitions add to it.
-	maxAdmittedParts = 12_288
+	// These bound the parts of one kind of write that a member has in progress. Without them, an overload makes attempts time out after
+	// most of their work, and their repetitions add to it. Small provides and removes are combined at their owner, and cost less.
+	maxKeyWriteParts = 65_536
+	maxDatasetParts  = 12_288
 	// datasetParts is what a dataset's write counts at most, whose shards are unknown at its start.
 	datasetParts = 16
 	// admissionTimeout outlasts the move of a shard, for which the admitted calls wait.
@@ -25,7 +26,7 @@ var errBusy = fmt.Errorf("%w: the member has too many calls in progress", node.E
 // partLimit bounds the calls in progress by their parts.
 type partLimit struct{ parts *semaphore.Weighted }
 
-func newPartLimit() partLimit { return partLimit{semaphore.NewWeighted(maxAdmittedParts)} }
+func newPartLimit(partCount int64) partLimit { return partLimit{semaphore.NewWeighted(partCount)} }
 
 // admitCall waits until there is room for partCount more parts.
 func (l partLimit) admitCall(ctx context.Context, partCount int) (release func(), err error) {

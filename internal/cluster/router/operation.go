@@ -26,8 +26,8 @@ import (
 
 // Node is what the router calls at the owner of a shard: a node.ClusterNode with its denials.Applier, shardsync.Runner, datasets.Participant and datasets.Home.
 type Node interface {
-	ProvideOnce(ctx context.Context, call catalog.Call, keys []multihash.Multihash, options node.ProvideOptions) (node.ProvideResult, error)
-	RemoveOnce(ctx context.Context, call catalog.Call, keys []multihash.Multihash) (node.RemoveResult, error)
+	ProvideOnce(ctx context.Context, shares []catalog.Share, keys []multihash.Multihash, options node.ProvideOptions) ([]node.ProvideResult, error)
+	RemoveOnce(ctx context.Context, shares []catalog.Share, keys []multihash.Multihash) ([]node.RemoveResult, error)
 	Resend(ctx context.Context, keys []multihash.Multihash) (node.ResendResult, error)
 	ResendAll(ctx context.Context) error
 	Prioritize(ctx context.Context, keys []multihash.Multihash) error
@@ -64,6 +64,8 @@ type operation struct {
 	hasPosition, reachesEveryChild bool
 	timePerKey                     time.Duration
 	run                            func(ctx context.Context, shard Node, keys []multihash.Multihash, p part) (any, error)
+	// runCombined, unless nil, runs parts without an argument as one write, and returns the result of each.
+	runCombined func(ctx context.Context, shard Node, keys []multihash.Multihash, shares []catalog.Share) ([]any, error)
 }
 
 // typedOperation is an operation whose result is a Result.
@@ -79,6 +81,25 @@ func define[Result any](o operation, run func(context.Context, Node, []multihash
 	}
 	operations[o.name] = &o
 	return typedOperation[Result]{&o}
+}
+
+// defineForShares is define for a write whose small parts may be combined.
+func defineForShares[Result any](o operation, run func(context.Context, Node, []catalog.Share, []multihash.Multihash, int64) ([]Result, error)) typedOperation[Result] {
+	o.runCombined = func(ctx context.Context, shard Node, keys []multihash.Multihash, shares []catalog.Share) ([]any, error) {
+		results, err := run(ctx, shard, shares, keys, 0)
+		values := make([]any, len(results))
+		for index := range results {
+			values[index] = &results[index]
+		}
+		return values, err
+	}
+	return define(o, func(ctx context.Context, shard Node, keys []multihash.Multihash, p part) (result Result, err error) {
+		results, err := run(ctx, shard, []catalog.Share{{Call: p.Call, KeyCount: len(keys)}}, keys, p.Argument)
+		if err != nil {
+			return result, err
+		}
+		return results[0], nil
+	})
 }
 
 // defineForRequest is define for an operation that takes part.Request.
@@ -213,24 +234,39 @@ func (r *Router) execute(ctx context.Context, request batch) ([]outcome, error) 
 			continue
 		}
 		part.requestedAt = time.Now().Add(-part.Age)
-		calls.Go(func() {
-			if outcomes[index].Result, err = operation.runPart(ctx, shard, part); err != nil {
-				outcomes[index].Error = newShardError(err)
-			}
-		})
+		next := task{part: part, ctx: ctx, outcome: &outcomes[index], done: &calls}
+		if calls.Add(1); !r.combiner.addTask(operation, shard, next) {
+			go next.run(operation, shard)
+		}
 	}
 	calls.Wait()
 	return outcomes, nil
 }
 
-func (o *operation) runPart(ctx context.Context, shard Node, part part) ([]byte, error) {
-	keys, err := part.decodeKeys()
-	if err != nil {
-		return nil, err
+// task is a part at the owner of its shard.
+type task struct {
+	part
+	ctx     context.Context
+	outcome *outcome
+	done    *sync.WaitGroup
+}
+
+// run performs the task alone.
+func (t task) run(o *operation, shard Node) {
+	var result any
+	keys, err := t.decodeKeys()
+	if err == nil {
+		result, err = o.run(t.ctx, shard, keys, t.part)
 	}
-	result, err := o.run(ctx, shard, keys, part)
-	if err != nil {
-		return nil, err
+	t.finish(result, err)
+}
+
+func (t task) finish(result any, err error) {
+	if err == nil {
+		t.outcome.Result, err = json.Marshal(result)
 	}
-	return json.Marshal(result)
+	if err != nil {
+		t.outcome.Error = newShardError(err)
+	}
+	t.done.Done()
 }

@@ -20,13 +20,13 @@ import (
 const hasPriority = 1
 
 var (
-	provideOperation = define(operation{name: "provide", isWrite: true, timePerKey: writeTimePerKey},
-		func(ctx context.Context, shard Node, keys []multihash.Multihash, p part) (node.ProvideResult, error) {
-			return shard.ProvideOnce(ctx, p.Call, keys, node.ProvideOptions{Priority: p.Argument == hasPriority})
+	provideOperation = defineForShares(operation{name: "provide", isWrite: true, timePerKey: writeTimePerKey},
+		func(ctx context.Context, shard Node, shares []catalog.Share, keys []multihash.Multihash, argument int64) ([]node.ProvideResult, error) {
+			return shard.ProvideOnce(ctx, shares, keys, node.ProvideOptions{Priority: argument == hasPriority})
 		})
-	removeOperation = define(operation{name: "remove", isWrite: true, timePerKey: writeTimePerKey},
-		func(ctx context.Context, shard Node, keys []multihash.Multihash, p part) (node.RemoveResult, error) {
-			return shard.RemoveOnce(ctx, p.Call, keys)
+	removeOperation = defineForShares(operation{name: "remove", isWrite: true, timePerKey: writeTimePerKey},
+		func(ctx context.Context, shard Node, shares []catalog.Share, keys []multihash.Multihash, _ int64) ([]node.RemoveResult, error) {
+			return shard.RemoveOnce(ctx, shares, keys)
 		})
 	resendOperation     = defineForKeys(operation{name: "resend", timePerKey: readTimePerKey}, Node.Resend)
 	findableOperation   = defineForKeys(operation{name: "findable", timePerKey: readTimePerKey}, Node.CountFindable)

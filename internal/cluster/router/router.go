@@ -57,6 +57,7 @@ type Router struct {
 	config       Config
 	member       Member
 	coordinators coordinatorSet
+	combiner     combiner
 	// Each kind of write has its own limit, so that none starves another.
 	provides, removes, datasetWrites partLimit
 	// streamBatchKeys is how many keys of a sync or a dataset go to the shards at a time.
@@ -67,7 +68,7 @@ type Router struct {
 
 // New returns a router, and makes server answer the routers of the other members.
 func New(config Config, server *rpc.Server) *Router {
-	r := &Router{config: config, member: config.Member, provides: newPartLimit(), removes: newPartLimit(), datasetWrites: newPartLimit(), streamBatchKeys: defaultStreamBatchKeys}
+	r := &Router{config: config, member: config.Member, provides: newPartLimit(maxKeyWriteParts), removes: newPartLimit(maxKeyWriteParts), datasetWrites: newPartLimit(maxDatasetParts), streamBatchKeys: defaultStreamBatchKeys}
 	coordinatorMethod.Handle(server, r.coordinators.handleRequest)
 	executeMethod.Handle(server, r.execute)
 	keysMethod.HandleStream(server, r.sendKeys)

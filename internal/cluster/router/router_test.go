@@ -50,34 +50,52 @@ func (s *fakeShard) update(change func()) {
 	change()
 }
 
-func (s *fakeShard) write(ctx context.Context, keys []multihash.Multihash, isSaved bool) (changedCount int64, err error) {
+// write returns shares with their counts.
+func (s *fakeShard) write(ctx context.Context, shares []catalog.Share, keys []multihash.Multihash, isSaved bool) (_ []catalog.Share, err error) {
 	if s.beforeWrite != nil {
 		err = s.beforeWrite()
 	}
 	if expiresAt, _ := ctx.Deadline(); err != nil || !time.Now().Before(expiresAt) {
-		return 0, cmp.Or(err, context.DeadlineExceeded)
+		return nil, cmp.Or(err, context.DeadlineExceeded)
 	}
 	s.update(func() {
-		for _, key := range keys {
-			if s.keys[string(key)] != isSaved {
-				changedCount++
+		for index, share := range shares {
+			for _, key := range keys[:share.KeyCount] {
+				if s.keys[string(key)] != isSaved {
+					shares[index].Counts.Changed++
+				}
+				if s.keys[string(key)] = true; !isSaved {
+					delete(s.keys, string(key))
+				}
 			}
-			if s.keys[string(key)] = true; !isSaved {
-				delete(s.keys, string(key))
-			}
+			keys = keys[share.KeyCount:]
 		}
 	})
-	return changedCount, nil
+	return shares, nil
 }
 
-func (s *fakeShard) ProvideOnce(ctx context.Context, _ catalog.Call, keys []multihash.Multihash, _ node.ProvideOptions) (node.ProvideResult, error) {
-	added, err := s.write(ctx, keys, true)
-	return node.ProvideResult{Added: added, Unchanged: int64(len(keys)) - added}, err
+func (s *fakeShard) ProvideOnce(ctx context.Context, shares []catalog.Share, keys []multihash.Multihash, _ node.ProvideOptions) ([]node.ProvideResult, error) {
+	shares, err := s.write(ctx, shares, keys, true)
+	return listProvideResults(shares), err
 }
 
-func (s *fakeShard) RemoveOnce(ctx context.Context, _ catalog.Call, keys []multihash.Multihash) (node.RemoveResult, error) {
-	removed, err := s.write(ctx, keys, false)
-	return node.RemoveResult{Removed: removed}, err
+func (s *fakeShard) RemoveOnce(ctx context.Context, shares []catalog.Share, keys []multihash.Multihash) ([]node.RemoveResult, error) {
+	shares, err := s.write(ctx, shares, keys, false)
+	return listRemoveResults(shares), err
+}
+
+func listProvideResults(shares []catalog.Share) (results []node.ProvideResult) {
+	for _, share := range shares {
+		results = append(results, node.ProvideResult{Added: int64(share.Counts.Changed), Unchanged: int64(share.KeyCount - share.Counts.Changed)})
+	}
+	return results
+}
+
+func listRemoveResults(shares []catalog.Share) (results []node.RemoveResult) {
+	for _, share := range shares {
+		results = append(results, node.RemoveResult{Removed: int64(share.Counts.Changed)})
+	}
+	return results
 }
 
 func (s *fakeShard) Keys(context.Context) iter.Seq2[multihash.Multihash, error] {

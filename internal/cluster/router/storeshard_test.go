@@ -123,7 +123,7 @@ func (s *storeShard) RunSyncStep(ctx context.Context, request shardsync.Request,
 	return s.getTerm(false).RunSyncStep(ctx, request, keys)
 }
 
-func (s *storeShard) writeKeys(ctx context.Context, operation catalog.Operation, call catalog.Call, keys []multihash.Multihash) (changedCount int64, err error) {
+func (s *storeShard) writeKeys(ctx context.Context, operation catalog.Operation, shares []catalog.Share, keys []multihash.Multihash) error {
 	if s.afterWrite != nil {
 		defer s.afterWrite()
 	}
@@ -131,18 +131,18 @@ func (s *storeShard) writeKeys(ctx context.Context, operation catalog.Operation,
 	for _, key := range keys {
 		rawKeys = append(rawKeys, key)
 	}
-	counts, err := s.store.Write(ctx, rawKeys, &catalog.Request{Operation: operation, Call: call})
-	return int64(counts.Changed), err
+	_, err := s.store.Write(ctx, rawKeys, &catalog.Request{Operation: operation, Shares: shares})
+	return err
 }
 
-func (s *storeShard) ProvideOnce(ctx context.Context, call catalog.Call, keys []multihash.Multihash, _ node.ProvideOptions) (node.ProvideResult, error) {
-	added, err := s.writeKeys(ctx, catalog.PutKeys, call, keys)
-	return node.ProvideResult{Added: added}, err
+func (s *storeShard) ProvideOnce(ctx context.Context, shares []catalog.Share, keys []multihash.Multihash, _ node.ProvideOptions) ([]node.ProvideResult, error) {
+	err := s.writeKeys(ctx, catalog.PutKeys, shares, keys)
+	return listProvideResults(shares), err
 }
 
-func (s *storeShard) RemoveOnce(ctx context.Context, call catalog.Call, keys []multihash.Multihash) (node.RemoveResult, error) {
-	removed, err := s.writeKeys(ctx, catalog.DeleteKeys, call, keys)
-	return node.RemoveResult{Removed: removed}, err
+func (s *storeShard) RemoveOnce(ctx context.Context, shares []catalog.Share, keys []multihash.Multihash) ([]node.RemoveResult, error) {
+	err := s.writeKeys(ctx, catalog.DeleteKeys, shares, keys)
+	return listRemoveResults(shares), err
 }
 
 func (s *storeShard) IsSaved(_ context.Context, key multihash.Multihash) (bool, error) {

@@ -147,8 +147,8 @@ func (c *committer) commitGroup(first *request, bulk <-chan *request) {
 				c.reservedHoldBytes += int64(group.changes.MemorySize() - previousBytes)
 			}
 			// On a full disk, calls without changes must not use up the space for removals.
-			if r.Call.ID != 0 && (group.changes.MemorySize() > previousBytes || c.checkWriteCapacity(false) == nil) {
-				group.callIDs = append(group.callIDs, r.Call.ID)
+			if r.HasCallID() && (group.changes.MemorySize() > previousBytes || c.checkWriteCapacity(false) == nil) {
+				group.callIDs = r.AppendCallIDs(group.callIDs)
 			}
 		}
 		if keyCount += r.countKeys(); keyCount >= groupKeys || r.Operation.EndsCommit() {
@@ -166,7 +166,7 @@ func (c *committer) commitGroup(first *request, bulk <-chan *request) {
 	group.applyPending()
 	err := c.publishCommit(group)
 	for _, r := range group.requests {
-		if err == nil && r.Call.ID != 0 && r.Operation.OverridesSync() {
+		if err == nil && r.HasCallID() && r.Operation.OverridesSync() {
 			s.reconciler.RecordCall(r.Operation, r.keys)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 func putForCall(t *testing.T, store *Store, call catalog.Call, keys [][]byte) Counts {
-	counts, err := store.Write(t.Context(), keys, &catalog.Request{Operation: catalog.PutKeys, Call: call})
+	counts, err := store.Write(t.Context(), keys, &catalog.Request{Operation: catalog.PutKeys, Shares: []catalog.Share{{Call: call}}})
 	require.NoError(t, err)
 	return counts
 }

@@ -96,6 +96,7 @@ func (c *committer) writeKeys(ctx context.Context, keys [][]byte, write *catalog
 		return counts, err
 	}
 	defer releaseRunBuffer(r.keys)
+	r.IndexShares(keys, r.keys)
 	if err := c.submitRequest(ctx, r); err != nil {
 		return counts, err
 	}

@@ -85,7 +85,7 @@ func (h *Homes) UpdateRecord(ctx context.Context, name string, update func(value
 	if next == nil || err != nil || bytes.Equal(next.Value, value) {
 		return err
 	}
-	request := &Request{Operation: HoldKeys, Call: Call{ID: next.CallID}, appendRows: func(commit Commit) {
+	request := &Request{Operation: HoldKeys, Shares: []Share{{Call: Call{ID: next.CallID}}}, appendRows: func(commit Commit) {
 		if commit.deleteRow(previous); next.Value != nil {
 			position, prefix := locateHomeRow(name)
 			commit.putRow(base.Row{Position: position, Key: append(prefix, next.Value...)})

@@ -84,9 +84,9 @@ type Request struct {
 	Release func()
 	// PrecedesRemoval is DatasetOptions.MayUseReserve.
 	PrecedesRemoval bool
-	// Call, unless zero, gets a receipt. If an earlier attempt has one, a PutKeys or a DeleteKeys only counts its keys.
-	Call Call
-	// Counts is valid after the commit.
+	// Shares has the calls of the request. Only a PutKeys or a DeleteKeys may have several, which take effect in their order.
+	Shares []Share
+	// Counts is valid after the commit of a request with at most one share.
 	Counts Counts
 
 	// holder is that of HoldKeys and ReleaseKeys.
@@ -154,22 +154,22 @@ func (c *Catalog) ApplyRequest(commit Commit, keys memtable.SortedRun, r *Reques
 	if r.denial.LogIndex > 0 && !c.advanceLogIndex(commit, r.denial.LogIndex) {
 		return
 	}
-	if c.receipts.IsApplied(r.Call) {
-		commit.Changes = &memtable.SortedRun{}
-		defer func() { r.Counts.Changed = 0 }()
-	}
-	update := keyUpdate{Commit: commit, catalog: c, request: r}
+	update := keyUpdate{Commit: commit, catalog: c, request: r, mayChange: mayChange}
 	if r.Operation == HoldKeys {
 		r.heldKeys = make([]keyID, 0, keys.Len())
 		commit.Changes.Grow(2*keys.Len(), len(keys.Data)+keys.Len()*(maxHolderRowSize+keyIDSize))
 	} else {
 		commit.Changes.Grow(keys.Len(), len(keys.Data))
 	}
-	for keyIndex, e := range keys.Entries {
-		update.position, update.key, update.Holders = e.Position, keys.Key(keyIndex), r.getHolders(keyIndex)
-		update.saved = commit.View.GetPartition(e.Position).ResolveSequence(e, update.key)
-		if mayChange == nil || mayChange(e.Position, update.key) {
-			update.applyOperation()
+	if len(r.Shares) > 1 {
+		update.applyShares(keys)
+	} else {
+		isApplied := len(r.Shares) == 1 && c.receipts.IsApplied(r.Shares[0].Call)
+		for keyIndex := range keys.Entries {
+			update.applyKey(&keys, keyIndex, isApplied)
+		}
+		if len(r.Shares) == 1 {
+			r.Shares[0].Counts = r.Counts
 		}
 	}
 	if r.released != nil {
@@ -183,13 +183,37 @@ func (c *Catalog) ApplyRequest(commit Commit, keys memtable.SortedRun, r *Reques
 // keyUpdate is one key of a request while it is applied.
 type keyUpdate struct {
 	Commit
-	catalog  *Catalog
-	request  *Request
-	position keyspace.Position
-	key      []byte
+	catalog *Catalog
+	request *Request
+	// mayChange is that of ApplyRequest, and discarded takes the changes of the keys that are only counted.
+	mayChange func(keyspace.Position, []byte) bool
+	discarded *memtable.SortedRun
+	position  keyspace.Position
+	key       []byte
 	// saved is the key's sequence, or 0.
 	saved base.Sequence
 	Holders
+}
+
+// applyKey applies the request to the key at keyIndex. If isApplied, it appends no change and counts none.
+func (u *keyUpdate) applyKey(keys *memtable.SortedRun, keyIndex int, isApplied bool) {
+	e := keys.Entries[keyIndex]
+	u.position, u.key, u.Holders = e.Position, e.GetKey(keys.Data), u.request.getHolders(keyIndex)
+	u.saved = u.View.GetPartition(e.Position).ResolveSequence(e, u.key)
+	if u.mayChange != nil && !u.mayChange(e.Position, u.key) {
+		return
+	} else if !isApplied {
+		u.applyOperation()
+		return
+	}
+	if u.discarded == nil {
+		u.discarded = &memtable.SortedRun{}
+	}
+	changes, changedCount := u.Changes, u.request.Counts.Changed
+	u.Changes = u.discarded
+	u.applyOperation()
+	u.discarded.Reset()
+	u.Changes, u.request.Counts.Changed = changes, changedCount
 }
 
 // applyOperation appends the changes that keep the invariant of Holders.
