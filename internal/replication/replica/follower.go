@@ -55,12 +55,12 @@ type pendingChanges struct {
 }
 
 func (f *follower) followLog(ctx context.Context) (*Owner, error) {
-	for window := 1; ; {
+	for window, readCount := 1, 0; ; {
 		startedAt := time.Now()
 		limited := f.limitWindow(ctx, window)
 		isAtEnd, largestSize, err := f.readEntries(ctx, limited)
 		// Near the end of a busy log, the probes of a large window would take longer than the next commit.
-		if limited == window {
+		if readCount += limited; limited == window && readCount > f.countEntriesPerPoll() {
 			limited *= 2
 		}
 		window = min(limited, maxReadWindow, 1+f.config.limits.applyBytes/(1+2*largestSize))
@@ -79,7 +79,7 @@ func (f *follower) followLog(ctx context.Context) (*Owner, error) {
 			f.publishCounts()
 		}
 		if err == nil && isAtEnd {
-			window = 1
+			window, readCount = 1, 0
 			var owner *Owner
 			if owner, err = f.claimIfFree(ctx, startedAt); owner != nil {
 				return owner, nil
@@ -94,6 +94,16 @@ func (f *follower) followLog(ctx context.Context) (*Owner, error) {
 			return nil, err
 		}
 	}
+}
+
+// countEntriesPerPoll returns how many entries a paced owner may have written since the last poll, and 0 for any other.
+// Reading those one by one takes half of the requests of a growing window, and no longer.
+func (f *follower) countEntriesPerPoll() int {
+	const otherEntries = 3
+	if interval := f.config.Store.MinCommitInterval; interval > 0 {
+		return int(f.getPollPeriod()/interval) + otherEntries
+	}
+	return 0
 }
 
 // tolerateFullDisk returns err, unless the pending changes lack only space and can stay in memory. The follower
