@@ -13,6 +13,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/storage/keystore"
+	"github.com/keysweep/keysweep/internal/storage/keystore/catalog"
 )
 
 var identityKeys = []multihash.Multihash{{multihash.IDENTITY, 1, 'a'}, {multihash.IDENTITY, 1, 'b'}}
@@ -122,4 +123,17 @@ func TestSyncThatIsRefusedBeforeItsInputIsCounted(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.EqualValues(t, 1, announcer.Stats().Totals.RefusedCalls)
+}
+
+func TestCombinedCallsHaveTheirOwnCounts(t *testing.T) {
+	_, config := startServer(t)
+	shard, keys := node.ClusterNode{Node: startAnnouncer(t, node.Options{Host: startHost(t)}, config)}, generateKeys(t, 0, 10)
+	shares := []catalog.Share{{KeyCount: 5}, {KeyCount: 2}, {KeyCount: 4}}
+	provided, err := shard.ProvideOnce(t.Context(), shares, slices.Concat(identityKeys, keys[:3], identityKeys, keys[2:6]), node.ProvideOptions{})
+	require.NoError(t, err)
+	require.Equal(t, []node.ProvideResult{{Added: 3, Skipped: 2}, {Skipped: 2}, {Added: 3, Unchanged: 1}}, provided)
+	removed, err := shard.RemoveOnce(t.Context(), shares[1:], slices.Concat(keys[3:5], keys[4:8]))
+	require.NoError(t, err)
+	require.Equal(t, []node.RemoveResult{{Removed: 2}, {Removed: 1, Absent: 3}}, removed)
+	require.ElementsMatch(t, keys[:3], listKeys(t, shard.Node))
 }
