@@ -16,6 +16,7 @@ import (
 	"github.com/keysweep/keysweep/internal/cluster/deadline"
 	"github.com/keysweep/keysweep/internal/cluster/denials"
 	"github.com/keysweep/keysweep/internal/cluster/membership"
+	"github.com/keysweep/keysweep/internal/cluster/placement"
 	"github.com/keysweep/keysweep/internal/cluster/registry"
 	"github.com/keysweep/keysweep/internal/cluster/rpc"
 	"github.com/keysweep/keysweep/internal/replication/bucket"
@@ -231,11 +232,16 @@ func (r *Router) guessOwner(view membership.View, id registry.ShardID, attemptCo
 	if _, err := r.member.GetNode(id); err == nil {
 		return membership.Heartbeat{Address: r.config.Address}, nil
 	}
+	lastOwner, _ := r.lastOwners.Load(id)
+	if address, isKnown := lastOwner.(string); isKnown && attemptCount == 0 {
+		if owner, _ := view.Find(address); owner.Shards[id].State != placement.Absent {
+			return owner, nil
+		}
+	}
 	holders := view.ListHolders(id)
 	if len(holders) == 0 {
 		return membership.Heartbeat{}, errors.New("no live member holds it")
 	}
-	lastOwner, _ := r.lastOwners.Load(id)
 	first := max(slices.IndexFunc(holders, func(holder membership.Heartbeat) bool { return holder.Address == lastOwner }), 0)
 	return holders[(first+attemptCount)%len(holders)], nil
 }

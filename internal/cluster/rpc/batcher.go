@@ -3,24 +3,28 @@ package rpc
 import (
 	"cmp"
 	"context"
+	"encoding/gob"
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	// maxEagerRequests is how many requests of a BatchedMethod to one peer may be in progress before further calls wait to share one.
-	maxEagerRequests = 8
-	// That wait is baseBatchDelay times the square of the requests over maxEagerRequests, so that a slow peer gets few connections.
-	baseBatchDelay = 5 * time.Millisecond
-	maxBatchDelay  = 250 * time.Millisecond
-	// maxBatchBytes is the size at which a request takes no further call.
+	// A request of a BatchedMethod takes further calls for batchDuration, or until it has maxBatchBytes. A server that stops waits for that.
+	batchDuration = time.Second
 	maxBatchBytes = 1 << 20
+	// While over maxEagerCalls are in progress, these intervals separate two writes to the connection.
+	maxEagerCalls    = 8
+	callInterval     = 20 * time.Millisecond
+	responseInterval = 10 * time.Millisecond
 )
 
-// BatchedMethod is a call with one response, whose concurrent uses share HTTP requests. Each is answered as soon as it is done.
-// That bounds the requests and the connections between two members, whatever the rate of calls. Its name must be unique.
+// BatchedMethod is a call with one response. Its uses within a second share one full-duplex HTTP request, and with it gob's
+// compilation of their types. Each is answered as soon as it is done. Its name must be unique.
 type BatchedMethod[Request, Response any] struct {
 	Name string
 	// CountBytes estimates the size of a request.
@@ -34,35 +38,55 @@ type batchResponse[Response any] struct {
 	Error string
 }
 
-func (m BatchedMethod[Request, Response]) getStream() Method[[]Request, []batchResponse[Response]] {
-	return Method[[]Request, []batchResponse[Response]]{m.Name}
-}
-
 // Handle makes server answer m. The context of handle ends once all calls of its HTTP request are cancelled.
 func (m BatchedMethod[Request, Response]) Handle(server *Server, handle func(context.Context, Request) (Response, error)) {
-	m.getStream().HandleStream(server, func(ctx context.Context, requests []Request, send func([]batchResponse[Response]) error) (err error) {
-		done := make(chan batchResponse[Response], len(requests))
-		for index, request := range requests {
-			go func() {
-				value, err := handle(ctx, request)
-				response := batchResponse[Response]{Index: index, Value: value}
-				if err != nil {
-					response.Error = err.Error()
-				}
-				done <- response
-			}()
-		}
-		for remaining := len(requests); remaining > 0; {
-			ready := []batchResponse[Response]{<-done}
-			for len(done) > 0 {
-				ready = append(ready, <-done)
+	server.mux.HandleFunc("POST /"+m.Name, func(w http.ResponseWriter, r *http.Request) {
+		_ = http.NewResponseController(w).EnableFullDuplex() // The server supports it.
+		ctx, cancel := context.WithCancel(r.Context())
+		defer cancel()
+		responses := newWriteQueue[batchResponse[Response]]()
+		var runningCount atomic.Int64
+		var readErr error
+		go func() {
+			defer responses.close()
+			var calls sync.WaitGroup
+			defer calls.Wait()
+			readErr = readBatches(http.MaxBytesReader(w, r.Body, maxRequestBytes), func(index int, request Request) {
+				runningCount.Add(1)
+				calls.Go(func() {
+					value, err := handle(ctx, request)
+					response := batchResponse[Response]{Index: index, Value: value}
+					if runningCount.Add(-1); err != nil {
+						response.Error = err.Error()
+					}
+					responses.push(response)
+				})
+			})
+			if readErr != nil {
+				cancel()
 			}
-			if remaining -= len(ready); err == nil {
-				err = send(ready)
-			}
-		}
-		return err
+		}()
+		writeFrames(w, func(send func([]batchResponse[Response]) error) error {
+			err := responses.drain(send, &runningCount, responseInterval)
+			return cmp.Or(err, readErr)
+		})
 	})
+}
+
+// readBatches passes each request of body to start, with its index.
+func readBatches[Request any](body io.Reader, start func(int, Request)) error {
+	for decoder, index := gob.NewDecoder(body), 0; ; {
+		var requests []Request
+		if err := decoder.Decode(&requests); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for _, request := range requests {
+			start(index, request)
+			index++
+		}
+	}
 }
 
 // Call returns the response of peer to request.
@@ -74,28 +98,34 @@ func (m BatchedMethod[Request, Response]) Call(ctx context.Context, peer *Peer, 
 	if !isStored {
 		stored, _ = peer.batchers.LoadOrStore(m.Name, &batcher[Request, Response]{method: m, peer: peer})
 	}
-	shared, done := stored.(*batcher[Request, Response]).addCall(request)
+	b := stored.(*batcher[Request, Response])
+	b.waitingCount.Add(1)
+	defer b.waitingCount.Add(-1)
+	shared, done := b.addCall(request)
 	select {
 	case result := <-done:
-		if shared.leave(false); result.Error != "" {
+		if shared.leave(); result.Error != "" {
 			result.err = fmt.Errorf("member %s: %s", peer.address, result.Error)
 		}
 		return result.Value, result.err
 	case <-ctx.Done():
-		shared.leave(true)
+		// The peer may be lost, so later calls take another connection.
+		shared.isAbandoned.Store(true)
+		b.seal(shared)
+		shared.leave()
 		return response, peer.wrapError(ctx.Err(), true)
 	}
 }
 
 // batcher collects the calls of one method for one peer.
 type batcher[Request, Response any] struct {
-	method BatchedMethod[Request, Response]
-	peer   *Peer
+	method       BatchedMethod[Request, Response]
+	peer         *Peer
+	waitingCount atomic.Int64
 
+	// mutex guards open, which is nil unless a request takes calls, and the results and the byteCount of each request.
 	mutex sync.Mutex
-	// next is nil unless calls wait for their request.
-	next         *sharedRequest[Request, Response]
-	runningCount int
+	open  *sharedRequest[Request, Response]
 }
 
 type batchResult[Response any] struct {
@@ -104,11 +134,10 @@ type batchResult[Response any] struct {
 }
 
 type sharedRequest[Request, Response any] struct {
-	requests  []Request
+	requests *writeQueue[Request]
+	// results has nil for each call that has its response.
 	results   []chan batchResult[Response]
 	byteCount int
-	// isFull is closed if the request must not wait for further calls.
-	isFull chan struct{}
 	// waitingCount counts the calls that have not returned, and 1 more while calls can be added.
 	waitingCount atomic.Int64
 	isAbandoned  atomic.Bool
@@ -116,10 +145,7 @@ type sharedRequest[Request, Response any] struct {
 }
 
 // leave ends a call. The last one cancels the request if any has lacked its response; otherwise the connection is about to be reusable.
-func (s *sharedRequest[Request, Response]) leave(lacksResponse bool) {
-	if lacksResponse {
-		s.isAbandoned.Store(true)
-	}
+func (s *sharedRequest[Request, Response]) leave() {
 	if s.waitingCount.Add(-1) == 0 && s.isAbandoned.Load() {
 		s.cancel()
 	}
@@ -128,37 +154,50 @@ func (s *sharedRequest[Request, Response]) leave(lacksResponse bool) {
 func (b *batcher[Request, Response]) addCall(request Request) (*sharedRequest[Request, Response], <-chan batchResult[Response]) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.next == nil {
+	if b.open == nil {
 		ctx, cancel := context.WithCancel(context.Background())
-		b.next = &sharedRequest[Request, Response]{isFull: make(chan struct{}), cancel: cancel}
-		b.next.waitingCount.Store(1)
-		b.runningCount++
-		go b.sendRequest(ctx, b.next, min(baseBatchDelay*time.Duration(b.runningCount*b.runningCount)/(maxEagerRequests*maxEagerRequests), maxBatchDelay))
+		b.open = &sharedRequest[Request, Response]{requests: newWriteQueue[Request](), cancel: cancel}
+		b.open.waitingCount.Store(1)
+		go b.sendRequest(ctx, b.open)
 	}
-	shared, done := b.next, make(chan batchResult[Response], 1)
-	shared.requests, shared.results = append(shared.requests, request), append(shared.results, done)
+	shared, done := b.open, make(chan batchResult[Response], 1)
+	shared.results = append(shared.results, done)
 	shared.waitingCount.Add(1)
-	if shared.byteCount += b.method.CountBytes(request); shared.byteCount >= maxBatchBytes || b.runningCount <= maxEagerRequests {
-		b.next = nil
-		close(shared.isFull)
+	shared.requests.push(request)
+	if shared.byteCount += b.method.CountBytes(request); shared.byteCount >= maxBatchBytes {
+		b.sealLocked(shared)
 	}
 	return shared, done
 }
 
-// sendRequest ends with the last result of shared, or once all of its other calls are cancelled.
-func (b *batcher[Request, Response]) sendRequest(ctx context.Context, shared *sharedRequest[Request, Response], delay time.Duration) {
-	defer shared.cancel()
-	select {
-	case <-shared.isFull:
-	case <-time.After(delay):
-	}
+// seal makes shared take no further call.
+func (b *batcher[Request, Response]) seal(shared *sharedRequest[Request, Response]) {
 	b.mutex.Lock()
-	if b.next == shared {
-		b.next = nil
+	defer b.mutex.Unlock()
+	b.sealLocked(shared)
+}
+
+func (b *batcher[Request, Response]) sealLocked(shared *sharedRequest[Request, Response]) {
+	if b.open == shared {
+		b.open = nil
+		shared.requests.close()
+		shared.leave()
 	}
-	b.mutex.Unlock()
-	shared.leave(false)
-	err := b.method.getStream().Stream(ctx, b.peer, shared.requests, func(responses []batchResponse[Response]) error {
+}
+
+// sendRequest ends once shared is sealed and has its last result, or all of its other calls are cancelled.
+func (b *batcher[Request, Response]) sendRequest(ctx context.Context, shared *sharedRequest[Request, Response]) {
+	defer shared.cancel()
+	defer time.AfterFunc(batchDuration, func() { b.seal(shared) }).Stop()
+	body, bodyWriter := io.Pipe()
+	defer body.Close()
+	go func() {
+		encoder := gob.NewEncoder(bodyWriter)
+		bodyWriter.CloseWithError(shared.requests.drain(func(requests []Request) error { return encoder.Encode(requests) }, &b.waitingCount, callInterval))
+	}()
+	err := exchange(ctx, b.peer, b.method.Name, body, func(responses []batchResponse[Response]) error {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
 		for _, response := range responses {
 			if response.Index < 0 || response.Index >= len(shared.results) || shared.results[response.Index] == nil {
 				return fmt.Errorf("member %s has answered the unknown call %d", b.peer.address, response.Index)
@@ -168,12 +207,10 @@ func (b *batcher[Request, Response]) sendRequest(ctx context.Context, shared *sh
 		}
 		return nil
 	})
+	b.seal(shared)
 	for _, done := range shared.results {
 		if done != nil {
 			done <- batchResult[Response]{err: cmp.Or(err, ErrNoResponse)}
 		}
 	}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.runningCount--
 }

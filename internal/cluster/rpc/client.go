@@ -114,12 +114,17 @@ func (m Method[Request, Response]) Stream(ctx context.Context, peer *Peer, reque
 	if err := gob.NewEncoder(&body).Encode(request); err != nil {
 		return err
 	}
+	return exchange(ctx, peer, m.Name, &body, receive)
+}
+
+// exchange sends body to the method name of peer, and is otherwise Method.Stream.
+func exchange[Response any](ctx context.Context, peer *Peer, name string, body io.Reader, receive func(Response) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var hasConnected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnected.Store(true) }})
 	wrapError := func(cause error) error { return peer.wrapError(cause, hasConnected.Load()) }
-	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+peer.address+"/"+m.Name, &body)
+	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+peer.address+"/"+name, body)
 	if err != nil {
 		return wrapError(err)
 	}
@@ -131,7 +136,7 @@ func (m Method[Request, Response]) Stream(ctx context.Context, peer *Peer, reque
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("member %s answers the call %q with HTTP %d; it may need an upgrade", peer.address, m.Name, response.StatusCode)
+		return fmt.Errorf("member %s answers the call %q with HTTP %d; it may need an upgrade", peer.address, name, response.StatusCode)
 	}
 	for decoder := gob.NewDecoder(response.Body); ; idleTimer.Reset(frameTimeout) {
 		var next frame[Response]

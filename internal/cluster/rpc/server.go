@@ -63,22 +63,28 @@ func (m Method[Request, Response]) Handle(server *Server, handle func(context.Co
 // HandleStream makes server answer m with the responses that handle sends. The client gets only the text of its error.
 func (m Method[Request, Response]) HandleStream(server *Server, handle func(ctx context.Context, request Request, send func(Response) error) error) {
 	server.mux.HandleFunc("POST /"+m.Name, func(w http.ResponseWriter, r *http.Request) {
-		var request Request
-		encoder, last := gob.NewEncoder(w), frame[Response]{IsLast: true}
-		err := gob.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes)).Decode(&request)
-		if err == nil {
-			err = handle(r.Context(), request, func(response Response) error {
-				if err := encoder.Encode(frame[Response]{Value: response}); err != nil {
-					return err
-				}
-				return http.NewResponseController(w).Flush()
-			})
-		}
-		if err != nil {
-			last.Error = err.Error()
-		}
-		_ = encoder.Encode(last) // An error means that the client is gone.
+		writeFrames(w, func(send func(Response) error) error {
+			var request Request
+			if err := gob.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes)).Decode(&request); err != nil {
+				return err
+			}
+			return handle(r.Context(), request, send)
+		})
 	})
+}
+
+// writeFrames writes the responses that respond sends, and then its error.
+func writeFrames[Response any](w http.ResponseWriter, respond func(send func(Response) error) error) {
+	encoder, last := gob.NewEncoder(w), frame[Response]{IsLast: true}
+	if err := respond(func(response Response) error {
+		if err := encoder.Encode(frame[Response]{Value: response}); err != nil {
+			return err
+		}
+		return http.NewResponseController(w).Flush()
+	}); err != nil {
+		last.Error = err.Error()
+	}
+	_ = encoder.Encode(last) // An error means that the client is gone.
 }
 
 // Serve answers on listener until ctx ends, and then lets the calls in progress finish for up to shutdownTimeout.
