@@ -8,7 +8,7 @@ network:
   peers: 20_000
   rtt: {median: 20ms}
 nodes: {count: 14, max_dial_rate: 4000}
-oracle: {sample_keys: 28_000}
+oracle: {sample_keys: 28_000, profile: true}
 traffic:
   - {name: archive, keys: 21_500_000, batch_sizes: [20_000]}
   # 40,000 keys/s for 5 minutes.
@@ -18,6 +18,15 @@ traffic:
 events:
   - {at: 6h, action: pause, nodes: [13], duration: 49h}
   - {at: 56h, action: kill, duration: 5m}
+windows:
+  - {name: load, end: 14h}
+  - {name: power-loss, start: 14h, end: 24h}
+  - {name: burst, start: 24h, end: 32h}
+  - {name: departure, start: 32h, end: 40h}
+  - {name: partition, start: 40h, end: 46h}
+  - {name: heal, start: 46h, end: 55h}
+  - {name: restart, start: 55h, end: 70h}
+  - {name: steady, start: 70h, end: 82h}
 expect:
   saved_keys: {min: 300_000_000}
   simulator_lag_graces: {max: 0.25}

@@ -3,6 +3,12 @@
 The current results are in [docs/scale.md](../../docs/scale.md#the-fleet). A fleet run costs about 500 core-hours, so it cannot be
 repeated until it passes. Every run is listed here.
 
+## The question for the scheduler by value
+
+Does `fleet` pass with the scheduler by value, and where does its time go? One machine cannot answer it. The steady state is 9 million records and 13,000 dials a second,
+and the earlier runs spent 12 to 17 µs of a peer machine on each record, dials, tunnels and steal time included. That is about 150 cores for the unmodified servers alone, where the lightweight
+peers of `reference-fleet` needed 64. A rehearsal with two nodes and a seventh of the peer cores sizes the cluster.
+
 ## The first fleet run failed P2
 
 At `856398e`: 14 nodes on 8-core machines with 313 million keys, and 20,000 lightweight peers on 130 machines of 2 cores, for 82 h at
