@@ -2,7 +2,8 @@ description: 14 nodes, 1,600 peers of which half are batch peers, and 6 million 
 extends: [fleet.yaml]
 duration: 34h
 network: {peers: 1600, batch_share: 0.5}
-oracle: {sample_keys: 7000}
+oracle: {sample_keys: 7000, profile: false}
+windows: []
 traffic:
   - {name: archive, keys: 400_000, batch_sizes: [20_000]}
   - {name: burst, nodes: [0], keys: 800_000, start: 14h, duration: 5h, batch_sizes: [100]}

@@ -3,7 +3,8 @@ extends: [fleet.yaml]
 compression: 90
 duration: 4h30m
 nodes: {count: 3}
-oracle: {sample_keys: 15_000}
+oracle: {sample_keys: 15_000, profile: false}
+windows: []
 traffic:
   - {name: archive, keys: 1_000_000, batch_sizes: [10_000]}
   - {name: uploads, keys: 1000, start: 2h, duration: 2h, batch_sizes: [1, 10]}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/keysweep/keysweep"
 	"github.com/keysweep/keysweep/internal/cluster/member"
+	"github.com/keysweep/keysweep/internal/sim/cputime"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 )
 
@@ -68,6 +69,8 @@ type Measurement struct {
 	Cores int
 	// CPUTime is the total over all of the node's processes.
 	CPUTime time.Duration
+	// CoreTimes is how the daemon's cores have spent their time since the previous measurement.
+	CoreTimes cputime.Times
 	// Stats is nil if the node did not answer. The oracle never reads it.
 	Stats *keysweep.Stats
 	// Cluster is nil unless a member answered.

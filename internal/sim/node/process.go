@@ -21,6 +21,7 @@ import (
 	"github.com/keysweep/keysweep/internal/app/cli"
 	"github.com/keysweep/keysweep/internal/app/daemon"
 	"github.com/keysweep/keysweep/internal/sim/child"
+	"github.com/keysweep/keysweep/internal/sim/cputime"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 )
 
@@ -80,6 +81,7 @@ type Process struct {
 	paused                bool
 	ledger                ledgerEditor
 	cpuTime, startCPUTime time.Duration
+	coreTimes             cputime.Times
 }
 
 // Start starts the node unless it is running.
@@ -147,7 +149,7 @@ func (p *Process) startDaemon(ctx context.Context, config Config, endpoint Endpo
 	}
 	endpoint.PeerID, err = parsePeerID(daemon.ReadyLine)
 	p.daemon, p.endpoint, p.startCPUTime, p.pendingFaultCount = daemon, endpoint, p.cpuTime, 0
-	p.faults.DiskFault = DiskFault{}
+	p.faults.DiskFault, p.coreTimes = DiskFault{}, cputime.ReadTimes(daemon.Pid)
 	p.watchers.Go(func() { p.watchSockets(daemon, endpoint) })
 	return endpoint, err
 }
@@ -305,6 +307,8 @@ func (p *Process) measureProcess() (Measurement, *apiclient.Client) {
 			measurement.Cores = len(status.CpusAllowedList)
 		}
 	}
+	coreTimes := cputime.ReadTimes(p.daemon.Pid)
+	measurement.CoreTimes, p.coreTimes = coreTimes.Subtract(p.coreTimes), coreTimes
 	if p.paused {
 		return measurement, nil
 	}

@@ -17,6 +17,9 @@ import (
 // progressShares are the shares of a phase's work at which Progress takes the time.
 var progressShares = [...]float64{0.5, 0.9, 0.99, 1}
 
+// ninetyPercentIndex is the index of 0.9 in progressShares.
+const ninetyPercentIndex = 1
+
 // Progress is the real seconds from the start of a phase until a node had done half, 90%, 99% and all of its work, or -1 if it did not.
 // Its work is the keys that it saved in the phase, and those that were not findable at its low point.
 type Progress [len(progressShares)]float64
@@ -75,6 +78,7 @@ func (r *Report) writeBreakdown(table io.Writer) {
 	}
 	writeSection(table, "Real seconds until its keys were findable\tlimit\tset by\tnodes\thalf\t90%\t99%\tall", progressRows)
 	writeSection(table, "Real seconds until its peers had all of their keys\tlimit\tset by\tnodes\thalf\t90%\t99%\tall", peerRows)
+	r.writeUsage(table)
 	names := strings.Join(formatRows(r.Phases, func(p Phase) string { return p.Name }), "\t")
 	writeSection(table, "CPU by component, %\t"+names, formatColumns(r.Phases, func(p Phase) (map[string]float64, float64) {
 		var total float64

@@ -3,6 +3,7 @@ package report
 import (
 	"strings"
 
+	"github.com/keysweep/keysweep/internal/sim/cputime"
 	"github.com/keysweep/keysweep/internal/sim/profiler"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 	"github.com/keysweep/keysweep/internal/sim/utilization"
@@ -20,6 +21,10 @@ type Phase struct {
 	Progress []Progress `json:"progress"`
 	// PeerProgress is the same for the peers, which are done once they hold all of their sampled keys.
 	PeerProgress []Progress `json:"peer_progress"`
+	// Usage has an entry for each node.
+	Usage []NodeUsage `json:"usage"`
+	// SwarmCoreTimes covers the whole phase.
+	SwarmCoreTimes cputime.Times `json:"swarm_core_times,omitzero"`
 	// Profile sums the samples of all nodes.
 	Profile profiler.Summary `json:"profile,omitzero"`
 }

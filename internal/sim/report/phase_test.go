@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/keysweep/keysweep/internal/sim/cputime"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 )
 
@@ -48,4 +49,25 @@ func TestPhaseReportsWhenKeysAndPeersWereDone(t *testing.T) {
 	report.CheckWindow(s, scenario.Window{Name: "load", End: 220 * time.Second}, nil)
 	require.InDeltaSlice(t, []float64{11, 19, 20.8, 21}, report.Phases[0].Progress[0][:], 1e-6)
 	require.InDeltaSlice(t, []float64{51, 91, 100, -1}, report.Phases[0].PeerProgress[0][:], 1e-6)
+}
+
+func TestPhaseReportsUsageUntilMostKeysWereFindable(t *testing.T) {
+	report, s := newRun()
+	s.Oracle.SampleRate = 1
+	setFindable(report, 1, 220, false)
+	for index, point := range report.Series {
+		node := &point.Nodes[0]
+		node.Records, node.Dials, node.AnnounceBytes = 1000*point.Time, 50*point.Time, 1e6*point.Time
+		node.CoreTimes, node.Claims = cputime.Times{Idle: 4}, &Claims{}
+		// The node has 90% of its keys findable after 19 s.
+		if index < 19 {
+			node.CoreTimes, node.Claims = cputime.Times{Computing: 2, Idle: 1, Stolen: 1}, &Claims{BindingLimit: "connections"}
+		}
+		report.Series[index].SwarmCoreTimes = cputime.Times{Computing: 8, Idle: 1, Disk: 1}
+	}
+	report.Evaluate(s, nil)
+	report.CheckWindow(s, scenario.Window{Name: "load", End: 220 * time.Second}, nil)
+	var text strings.Builder
+	require.NoError(t, report.WriteText(&text))
+	require.Regexp(t, `load +node 0 +19 +50 +25 +0 +25 +1000 +8 +50 +connections\n +peers +- +80 +10 +10 +0 `, text.String())
 }

@@ -2,6 +2,7 @@ package report
 
 import (
 	"math"
+	"slices"
 
 	"github.com/keysweep/keysweep/internal/sim/scenario"
 )
@@ -65,7 +66,7 @@ func (r *Report) addFindableMetrics(start float64) {
 // findFaultArrival is findArrival on the last of a fault's nodes, from the end of the fault to the start of their next one.
 func (r *Report) findFaultArrival(fault *Fault, target float64, getShare func(*NodePoint) float64) (seconds float64) {
 	for nodeIndex := range r.Series[0].Nodes {
-		if !fault.Nodes.Contains(nodeIndex) {
+		if !fault.Nodes.Contains(nodeIndex) || r.isInOtherOutage(fault, nodeIndex) {
 			continue
 		}
 		span := period{fault.End, math.Inf(1)}
@@ -77,6 +78,13 @@ func (r *Report) findFaultArrival(fault *Fault, target float64, getShare func(*N
 		seconds = max(seconds, r.findArrival(nodeIndex, span, target, getShare))
 	}
 	return seconds
+}
+
+// isInOtherOutage reports whether a node is in another outage for the whole of fault. Its recovery then counts toward that outage.
+func (r *Report) isInOtherOutage(fault *Fault, nodeIndex int) bool {
+	return slices.ContainsFunc(r.Faults, func(other Fault) bool {
+		return other.Outage && other.Nodes.Contains(nodeIndex) && other.Start < fault.Start && other.End > fault.End
+	})
 }
 
 // addRecoveryMetrics completes the faults, and takes the slowest.

@@ -63,3 +63,15 @@ func TestClaimsAreComparedWithTheTruth(t *testing.T) {
 		require.InEpsilon(t, expected, report.Metrics[metric], 0.01, metric)
 	}
 }
+
+func TestRecoveryLeavesOutANodeThatIsPausedThroughoutTheFault(t *testing.T) {
+	report, s := newRun()
+	setFindable(report, 100, 220, true)
+	for _, point := range report.Series[20:99] {
+		point.Nodes[0] = report.Series[99].Nodes[0]
+	}
+	report.Faults = []Fault{{Outage: true, Start: 10, End: 100}, {Start: 50, End: 50}}
+	report.Evaluate(s, nil)
+	require.InDelta(t, 18, *report.Faults[0].Recovery90, 1e-9)
+	require.Zero(t, *report.Faults[1].Recovery90)
+}

@@ -4,6 +4,7 @@
 package report
 
 import (
+	"github.com/keysweep/keysweep/internal/sim/cputime"
 	"github.com/keysweep/keysweep/internal/sim/history"
 	"github.com/keysweep/keysweep/internal/sim/oracle"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
@@ -105,8 +106,10 @@ type Point struct {
 	PeerConnections Distribution `json:"peer_connections"`
 	Lag             Lag          `json:"lag"`
 	// SwarmCPUUtilization is that of the busiest swarm process, from 0 to 1.
-	SwarmCPUUtilization float64     `json:"swarm_cpu_utilization"`
-	Nodes               []NodePoint `json:"nodes"`
+	SwarmCPUUtilization float64 `json:"swarm_cpu_utilization"`
+	// SwarmCoreTimes is how the cores of all swarm processes spent the time since the previous snapshot.
+	SwarmCoreTimes cputime.Times `json:"swarm_core_times,omitzero"`
+	Nodes          []NodePoint   `json:"nodes"`
 }
 
 // Lag is how many real seconds the simulator was behind its own schedule.
@@ -139,13 +142,17 @@ type NodePoint struct {
 	Lookups         Lookups `json:"lookups,omitzero"`
 	// Cores is the number of cores that the node may use, or 0 in virtual time.
 	Cores int `json:"cores,omitzero"`
-	// AnnounceBytes is the node's part of Traffic.AnnounceBytes.
+	// CoreTimes is how those cores spent the time since the previous snapshot.
+	CoreTimes cputime.Times `json:"core_times,omitzero"`
+	// Records, Dials and AnnounceBytes are the node's parts of Traffic.
+	Records       float64 `json:"records"`
+	Dials         float64 `json:"dials"`
 	AnnounceBytes float64 `json:"announce_bytes"`
 	// StaleAddressShare is the share of the live stock peers with records of the node that have not got its changed address.
 	StaleAddressShare float64 `json:"stale_address_share,omitzero"`
 	// PeakSockets is counted in the node process alone. PeakConnections is the higher of it and the peers' count.
 	PeakSockets int `json:"peak_sockets"`
-	// Members is empty without a cluster. With one, RSSBytes and PeakSockets are the highest of a member, and CPUSeconds and Cores the sums.
+	// Members is empty without a cluster. With one, RSSBytes and PeakSockets are the highest of a member, and CPUSeconds, Cores and CoreTimes the sums.
 	Members []MemberPoint `json:"members,omitempty"`
 }
 

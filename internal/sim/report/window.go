@@ -26,6 +26,7 @@ func (r *Report) CheckWindow(s *scenario.Scenario, window scenario.Window, strea
 	if window.Name != "" {
 		phase := Phase{Name: window.Name, Start: start, End: end, Metrics: part.Metrics}
 		r.measureProgress(s, &phase, part)
+		r.measureUsage(s, &phase)
 		r.Phases = append(r.Phases, phase)
 	}
 	r.checkBounds(part, window.Expect, fmt.Sprintf("from %v to %v, ", window.Start, window.End))

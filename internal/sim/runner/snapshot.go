@@ -104,6 +104,7 @@ func summarizeObservation(observation swarm.Observation) report.Point {
 		PeerConnections:     peaks.Connections,
 		Lag:                 report.Lag{Churn: observation.ChurnLag.Seconds(), Peers: observation.SchedulerLag.Seconds()},
 		SwarmCPUUtilization: observation.CPUUtilization,
+		SwarmCoreTimes:      observation.CoreTimes,
 	}
 }
 
@@ -115,13 +116,14 @@ func (c *coordinator) measureNode(ctx context.Context, n *managedNode, traffic s
 	sample := history.Sample{Time: time.Now(), PeakDialRate: traffic.PeakDialRate}
 	for _, m := range measurements {
 		point.PeakSockets, point.RSSBytes = max(point.PeakSockets, m.PeakSockets), max(point.RSSBytes, m.RSSBytes)
-		point.CPUSeconds, point.Cores = point.CPUSeconds+m.CPUTime.Seconds(), point.Cores+m.Cores
+		point.CPUSeconds, point.Cores, point.CoreTimes = point.CPUSeconds+m.CPUTime.Seconds(), point.Cores+m.Cores, point.CoreTimes.Add(m.CoreTimes)
 		if c.scenario.IsCluster() {
 			point.Members, sample.PeakMemberSockets = append(point.Members, summarizeMember(m)), point.PeakSockets
 		}
 	}
 	sample.PeakConnections = max(traffic.PeakConnections, point.PeakSockets)
-	point.PeakConnections, point.PeakDialRate, point.AnnounceBytes = sample.PeakConnections, traffic.PeakDialRate, float64(traffic.AnnounceBytes)
+	point.PeakConnections, point.PeakDialRate = sample.PeakConnections, traffic.PeakDialRate
+	point.Records, point.Dials, point.AnnounceBytes = float64(traffic.Records), float64(traffic.Dials), float64(traffic.AnnounceBytes)
 	if stats := chooseStats(measurements); stats != nil {
 		point.ReportedBacklog, point.ReportedRegions = stats.Backlog.Records, stats.Sweep.Regions
 		point.Claims = &report.Claims{

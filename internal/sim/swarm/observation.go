@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/keysweep/keysweep/internal/sim/cputime"
 )
 
 // maxDialWindow is the longest window over which the dial rate is measured.
@@ -26,6 +28,8 @@ type Observation struct {
 	// SchedulerLag and CPUUtilization are the highest of any shard: see ShardReport.
 	SchedulerLag   time.Duration
 	CPUUtilization float64
+	// CoreTimes sums those of the shards.
+	CoreTimes cputime.Times
 	// LostShards counts the shards lost since the start.
 	LostShards int
 }
@@ -114,6 +118,7 @@ func (s *Swarm) Observe(ctx context.Context) (Observation, error) {
 		observation.Receipts = append(observation.Receipts, report.Receipts...)
 		observation.SchedulerLag = max(observation.SchedulerLag, report.SchedulerLag)
 		observation.CPUUtilization = max(observation.CPUUtilization, report.CPUUtilization)
+		observation.CoreTimes = observation.CoreTimes.Add(report.CoreTimes)
 		for _, node := range report.Nodes {
 			id := peer.ID(node.Node)
 			history := s.histories[id]

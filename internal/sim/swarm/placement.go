@@ -21,7 +21,7 @@ type placement struct {
 // getUtilization returns how close a shard is to saturation. Its process's share alone would
 // mislead: that is lowest on a saturated machine that loses CPU time to others.
 func getUtilization(report ShardReport) float64 {
-	return max(report.CPUUtilization, report.MachineUtilization)
+	return max(report.CPUUtilization, report.CoreTimes.GetUtilization())
 }
 
 func (p *placement) recordReports(reports []ShardReport) {

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/keysweep/keysweep/internal/sim/cputime"
 )
 
 func TestPlacementRedirectsPeersOfBusyShards(t *testing.T) {
@@ -37,8 +39,8 @@ func TestShardOnASaturatedMachineIsBusyAtLowProcessUtilization(t *testing.T) {
 	nodes := []NodeReport{{Counters: Counters{Records: 1}}}
 	var p placement
 	p.recordReports([]ShardReport{
-		{CPUUtilization: 0.45, MachineUtilization: 1, Nodes: nodes},
-		{CPUUtilization: 0.6, MachineUtilization: 0.7, Nodes: nodes},
+		{CPUUtilization: 0.45, CoreTimes: cputime.Times{Computing: 5, Stolen: 5}, Nodes: nodes},
+		{CPUUtilization: 0.6, CoreTimes: cputime.Times{Computing: 7, Idle: 3}, Nodes: nodes},
 	})
 	require.Equal(t, []int{0}, p.busy)
 }

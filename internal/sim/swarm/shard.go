@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/keysweep/keysweep/internal/sim/cputime"
 )
 
 // ErrShardLost is wrapped by the error of a Shard whose machine is gone. The
@@ -99,9 +101,8 @@ type ShardReport struct {
 	SchedulerLag time.Duration
 	// CPUUtilization is the process's CPU time over that of the cores that it may use.
 	CPUUtilization float64
-	// MachineUtilization is the share of the machine's CPU time that was not idle, so it
-	// includes other processes and steal time. It is 0 if the system does not report it.
-	MachineUtilization float64
+	// CoreTimes is how those cores spent the period, so it includes other processes and steal time.
+	CoreTimes cputime.Times
 }
 
 // NodeReport is one node's traffic to one shard during one period. Times are in Unix nanoseconds.

@@ -2,14 +2,14 @@ package sockets
 
 import (
 	"maps"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
-
+	"github.com/keysweep/keysweep/internal/sim/cputime"
 	"github.com/keysweep/keysweep/internal/sim/swarm"
 )
 
@@ -17,10 +17,10 @@ const pollPeriod = 100 * time.Millisecond
 
 // monitor measures whether the process keeps up.
 type monitor struct {
-	mutex        sync.Mutex
-	maxLag       time.Duration
-	cpuTime      time.Duration
-	machineTimes procfs.CPUStat
+	mutex     sync.Mutex
+	maxLag    time.Duration
+	cpuTime   time.Duration
+	coreTimes cputime.Times
 	// dueAt is when the timer should fire next.
 	takenAt, dueAt time.Time
 }
@@ -62,31 +62,11 @@ func (m *monitor) getLag() time.Duration {
 func (m *monitor) takeMeasurements(report *swarm.ShardReport) {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Fails only for invalid arguments.
-	cpuTime, machineTimes := time.Duration(usage.Utime.Nano()+usage.Stime.Nano()), readMachineTimes()
+	cpuTime, coreTimes := time.Duration(usage.Utime.Nano()+usage.Stime.Nano()), cputime.ReadTimes(os.Getpid())
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	report.SchedulerLag = m.getLag()
 	report.CPUUtilization = (cpuTime - m.cpuTime).Seconds() / time.Since(m.takenAt).Seconds() / float64(runtime.GOMAXPROCS(0))
-	report.MachineUtilization = computeUtilization(m.machineTimes, machineTimes)
-	m.maxLag, m.cpuTime, m.machineTimes, m.takenAt = 0, cpuTime, machineTimes, time.Now()
-}
-
-// readMachineTimes returns the zero value on a system without /proc/stat.
-func readMachineTimes() procfs.CPUStat {
-	filesystem, err := procfs.NewDefaultFS()
-	if err != nil {
-		return procfs.CPUStat{}
-	}
-	stat, _ := filesystem.Stat() // An error comes with the zero value.
-	return stat.CPUTotal
-}
-
-// computeUtilization returns the share of the CPU time between two readings that was not idle, or 0 if none passed.
-func computeUtilization(before, after procfs.CPUStat) float64 {
-	sumBusy := func(s procfs.CPUStat) float64 { return s.User + s.Nice + s.System + s.IRQ + s.SoftIRQ + s.Steal }
-	busy, idle := sumBusy(after)-sumBusy(before), after.Idle+after.Iowait-before.Idle-before.Iowait
-	if busy <= 0 {
-		return 0
-	}
-	return busy / (busy + idle)
+	report.CoreTimes = coreTimes.Subtract(m.coreTimes)
+	m.maxLag, m.cpuTime, m.coreTimes, m.takenAt = 0, cpuTime, coreTimes, time.Now()
 }
