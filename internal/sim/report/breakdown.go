@@ -34,6 +34,7 @@ func (r *Report) measureProgress(s *scenario.Scenario, phase *Phase, part *Repor
 	})
 	// before is the last snapshot that precedes the phase, if any.
 	before := slices.IndexFunc(r.Series, func(point Point) bool { return point.Time > phase.Start }) - 1
+	var allNewKeys float64
 	for nodeIndex, last := range part.Series[len(part.Series)-1].Nodes {
 		keyCount := last.Coverage.Holders.CountKeys()
 		newKeyCount := keyCount
@@ -41,6 +42,7 @@ func (r *Report) measureProgress(s *scenario.Scenario, phase *Phase, part *Repor
 			newKeyCount = max(0, keyCount-r.Series[before].Nodes[nodeIndex].Coverage.Holders.CountKeys())
 		}
 		work := utilization.Work{NewKeys: float64(newKeyCount) / s.GetSwarmConfig().SampleRate, MustVisitAll: mustVisitAll}
+		allNewKeys += work.NewKeys
 		limit := utilization.ComputeLimit(s, time.Duration(phase.Start*float64(time.Second)), work, last.Cores)
 		if limit.Seconds > phase.Limit.Seconds {
 			phase.Limit = limit
@@ -51,6 +53,9 @@ func (r *Report) measureProgress(s *scenario.Scenario, phase *Phase, part *Repor
 		// Peers that no sampled key has yet are not done.
 		countComplete := func(node *NodePoint) int { return node.Coverage.Peers - node.Coverage.IncompletePeers }
 		phase.PeerProgress = append(phase.PeerProgress, part.findProgress(s, phase, nodeIndex, last.Coverage.Peers, last.Coverage.Peers, countComplete))
+	}
+	if limit := utilization.ComputeSwarmLimit(s, allNewKeys, r.countSwarmCores(s, phase)); limit.Seconds > phase.Limit.Seconds {
+		phase.Limit = limit
 	}
 }
 

@@ -40,6 +40,20 @@ func (r *Report) measureUsage(s *scenario.Scenario, phase *Phase) {
 	}
 }
 
+// countSwarmCores returns the mean number of cores that the swarm processes had in phase, or 0 in virtual time.
+func (r *Report) countSwarmCores(s *scenario.Scenario, phase *Phase) float64 {
+	var coreSeconds, seconds float64
+	for index := 1; index < len(r.Series); index++ {
+		if point := r.Series[index]; point.Time > phase.Start && point.Time <= phase.End {
+			coreSeconds, seconds = coreSeconds+point.SwarmCoreTimes.Sum(), seconds+(point.Time-r.Series[index-1].Time)/s.Compression
+		}
+	}
+	if seconds == 0 {
+		return 0
+	}
+	return coreSeconds / seconds
+}
+
 // measureNodeUsage covers the intervals between snapshots that overlap span.
 func (r *Report) measureNodeUsage(s *scenario.Scenario, nodeIndex int, span period) (usage NodeUsage) {
 	limitCounts := make(map[string]int)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/keysweep/keysweep/internal/sim/cputime"
 	"github.com/keysweep/keysweep/internal/sim/scenario"
+	"github.com/keysweep/keysweep/internal/sim/swarm"
 )
 
 func TestPhaseReportsItsOwnResources(t *testing.T) {
@@ -53,7 +54,7 @@ func TestPhaseReportsWhenKeysAndPeersWereDone(t *testing.T) {
 
 func TestPhaseReportsUsageUntilMostKeysWereFindable(t *testing.T) {
 	report, s := newRun()
-	s.Oracle.SampleRate = 1
+	s.Oracle.SampleRate, s.Network.Peers, s.Network.Kind = 1e-6, 1000, swarm.KindStock
 	setFindable(report, 1, 220, false)
 	for index, point := range report.Series {
 		node := &point.Nodes[0]
@@ -70,4 +71,6 @@ func TestPhaseReportsUsageUntilMostKeysWereFindable(t *testing.T) {
 	var text strings.Builder
 	require.NoError(t, report.WriteText(&text))
 	require.Regexp(t, `load +node 0 +19 +50 +25 +0 +25 +1000 +8 +50 +connections\n +peers +- +80 +10 +10 +0 `, text.String())
+	// 100 million keys need 15 records of 5.8 µs each on 10 cores.
+	require.InDelta(t, 870, report.Phases[0].Limit.Seconds, 1e-6)
 }

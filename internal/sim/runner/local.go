@@ -75,6 +75,7 @@ func runLocally(ctx context.Context, s *scenario.Scenario, options Options) (*ou
 		startLoad:   func(_ context.Context, plan load.HTTPPlan) (loadController, error) { return load.StartHTTP(plan) },
 	}
 	env.swarmConfig.LinkBandwidth, env.swarmConfig.LinkDirectory = s.SumLimits().LinkBandwidth, options.Directory
+	env.swarmConfig.ShardsShareCores = true
 	for index := range countSwarmProcesses(s.Network.Peers * s.Nodes.Count) {
 		directory := filepath.Join(options.Directory, fmt.Sprintf("swarm-%d", index))
 		process, err := StartSwarmProcess(ctx, directory, swarmCPUs, tuneSwarm(s)...)

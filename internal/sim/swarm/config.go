@@ -40,6 +40,8 @@ type Config struct {
 	// Its shards share the limit through files in LinkDirectory.
 	LinkBandwidth int64
 	LinkDirectory string
+	// ShardsShareCores is set if all shards run on the same cores.
+	ShardsShareCores bool
 	// LogReceipts fills Observation.Receipts.
 	LogReceipts bool
 	// ClockTolerance bounds the clock offset plus the one-way latency between machines. It is 0 on one machine.

@@ -28,7 +28,7 @@ type Observation struct {
 	// SchedulerLag and CPUUtilization are the highest of any shard: see ShardReport.
 	SchedulerLag   time.Duration
 	CPUUtilization float64
-	// CoreTimes sums those of the shards.
+	// CoreTimes covers the cores of all shards.
 	CoreTimes cputime.Times
 	// LostShards counts the shards lost since the start.
 	LostShards int
@@ -113,12 +113,14 @@ func (s *Swarm) Observe(ctx context.Context) (Observation, error) {
 		LostShards: len(s.shards) - len(s.listWorkingShards()),
 	}
 	spans := make(map[peer.ID][]Span)
-	for _, report := range reports {
+	for index, report := range reports {
 		observation.Peers = append(observation.Peers, report.Peers...)
 		observation.Receipts = append(observation.Receipts, report.Receipts...)
 		observation.SchedulerLag = max(observation.SchedulerLag, report.SchedulerLag)
 		observation.CPUUtilization = max(observation.CPUUtilization, report.CPUUtilization)
-		observation.CoreTimes = observation.CoreTimes.Add(report.CoreTimes)
+		if index == 0 || !s.config.ShardsShareCores {
+			observation.CoreTimes = observation.CoreTimes.Add(report.CoreTimes)
+		}
 		for _, node := range report.Nodes {
 			id := peer.ID(node.Node)
 			history := s.histories[id]
