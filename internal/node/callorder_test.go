@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -35,5 +36,8 @@ func TestStreamingCallsStartBeforeTheyWaitForTheWitness(t *testing.T) {
 	}, 10*time.Second, time.Millisecond, "a removal cancels the write")
 	require.NoError(t, announcer.Close())
 	require.ErrorIs(t, <-syncErr, node.ErrClosed)
-	require.ErrorIs(t, <-datasetErr, node.ErrClosed)
+	// The write ends at once if the removal precedes its wait for the witness.
+	if err := <-datasetErr; !errors.Is(err, node.ErrDatasetRemoved) {
+		require.ErrorIs(t, err, node.ErrClosed)
+	}
 }
