@@ -34,7 +34,13 @@ func connectToServer(t *testing.T, h host.Host, status pb.Message_ResponseStatus
 			Type: pb.Message_DIAL_RESPONSE.Enum(), DialResponse: &pb.Message_DialResponse{Status: status.Enum()},
 		})
 	})
-	require.NoError(t, h.Connect(t.Context(), *host.InfoFromHost(server)))
+	// The server's identify service learns of the handler asynchronously.
+	require.Eventually(t, func() bool {
+		_ = h.Network().ClosePeer(server.ID())
+		err := h.Connect(t.Context(), *host.InfoFromHost(server))
+		supported, _ := h.Peerstore().FirstSupportedProtocol(server.ID(), autonat.AutoNATProto)
+		return err == nil && supported != ""
+	}, time.Minute, time.Millisecond)
 }
 
 func TestDistinctDialErrorsMakeHostUndialableUntilAnInboundConnection(t *testing.T) {

@@ -2,7 +2,6 @@ package sockets_test
 
 import (
 	"bytes"
-	"slices"
 	"testing"
 	"time"
 
@@ -51,7 +50,10 @@ func observeNode(t testing.TB, peers *swarm.Swarm, node peer.ID) swarm.NodeTraff
 }
 
 func waitForAllHolders(t *testing.T, peers *swarm.Swarm, node peer.ID, keys []multihash.Multihash) {
-	require.Eventually(t, func() bool { return slices.Min(swarmtest.CountHolders(t, peers, node, keys)) == 20 }, waitTimeout, pollPeriod)
+	// One count of all keys for each poll would take most of the CPU under the race detector.
+	for _, key := range keys {
+		require.Eventually(t, func() bool { return swarmtest.CountHolders(t, peers, node, []multihash.Multihash{key})[0] == 20 }, waitTimeout, pollPeriod)
+	}
 }
 
 func encodeRecords(t testing.TB, sender host.Host, keys []multihash.Multihash) []byte {

@@ -33,6 +33,7 @@ func TestEveryKindGivesTheSameVerdictAndServesAStockClient(t *testing.T) {
 			announcer, err := keysweepnode.Open(config, keysweepnode.Options{Host: node, FS: vfs.NewMem()})
 			require.NoError(t, err)
 			defer announcer.Close()
+			defer func() { t.Logf("%+v", announcer.Stats()) }()
 			keys := swarmtest.MakeKeys(60)
 			omitted, provided := keys[:2], keys[2:]
 			require.NoError(t, announcer.Provide(t.Context(), provided...))
