@@ -48,6 +48,8 @@ type Measurement struct {
 	IsLimit bool `json:"is_limit,omitempty"`
 	// Unthrottled is the last limit that lay below the bandwidth limit, or zero. A bandwidth schedule hides it for a part of each day.
 	Unthrottled LinkRate `json:"unthrottled,omitzero"`
+	// RecordSeconds is the least mean time that a record has taken of a connection in a sample, without the slow peers, or 0.
+	RecordSeconds float64 `json:"record_seconds,omitempty"`
 }
 
 // Link measures the bottleneck of a process, which is its network link, its CPU or its connections, and sets the number
@@ -77,6 +79,7 @@ type Link struct {
 
 	rate, unthrottled LinkRate
 	observations      []LinkRate
+	recordSeconds     float64
 	// observedAt is the time of the last observation, and observedLimits the limits that it may have measured.
 	observedAt     time.Duration
 	observedLimits linkLimits
@@ -120,7 +123,7 @@ func (l *Link) getSampleTime() time.Duration { return 2 * l.chunkTime }
 
 // getMeasurement includes the current sample in a rate that is no limit, so that a first load need not wait for its end.
 func (l *Link) getMeasurement() Measurement {
-	measurement := Measurement{l.rate, len(l.observations) >= minObservations, l.unthrottled}
+	measurement := Measurement{l.rate, len(l.observations) >= minObservations, l.unthrottled, l.recordSeconds}
 	if !measurement.IsLimit {
 		measurement.Net = max(l.rate.Net, l.sample.records/max(l.sample.elapsed, l.getSampleTime()).Seconds())
 	}
@@ -186,6 +189,10 @@ func (l *Link) finishSample(streamCount float64) {
 	if rate.Net == 0 {
 		return
 	}
+	hasSlowStreams := s.slowStreamSeconds > maxSlowStreamShare*s.streamSeconds
+	if recordSeconds := (s.streamSeconds - s.slowStreamSeconds) / s.records; !hasSlowStreams && streamCount >= 1 {
+		l.recordSeconds = min(recordSeconds, cmp.Or(l.recordSeconds, recordSeconds))
+	}
 	streamLimit := l.getConcurrency().Streams
 	isBacklogged := s.backloggedTime.Seconds() >= minBackloggedShare*seconds
 	areSessionsBusy := s.waitingTime.Seconds() >= minBackloggedShare*seconds &&
@@ -201,7 +208,7 @@ func (l *Link) finishSample(streamCount float64) {
 		isAtMaximum: areSessionsBusy || streamLimit < l.search.limit, hasRateFallen: minStep*rate.Net < l.rate.Net, isBelowMaxRate: 2*rate.Net < l.limits.getMaxRate(),
 	}
 	switch isSaturated := l.search.advance(step); {
-	case s.slowStreamSeconds > maxSlowStreamShare*s.streamSeconds && !l.isNear(rate, minGain):
+	case hasSlowStreams && !l.isNear(rate, minGain):
 		// The slow peers have set the rate.
 	case isSaturated:
 		l.observeLimit(rate, 0)
@@ -306,7 +313,7 @@ func (e *Estimator) Restore(checkpoint LinkCheckpoint) {
 		return
 	}
 	l.rate, l.unthrottled, l.observedAt, l.observedLimits = checkpoint.LinkRate, checkpoint.Unthrottled, l.now-checkpoint.Age, checkpoint.Limits
-	if checkpoint.IsLimit && !l.observedLimits.isRaisedBy(l.limits) {
+	if l.recordSeconds = checkpoint.RecordSeconds; checkpoint.IsLimit && !l.observedLimits.isRaisedBy(l.limits) {
 		l.observations, l.search.limit = slices.Repeat([]LinkRate{l.rate}, minObservations), max(checkpoint.StreamLimit, minStreamLimit)
 	}
 }

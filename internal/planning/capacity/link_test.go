@@ -295,3 +295,9 @@ func TestSlowPeersOnAllConnectionsDoNotLowerTheLimit(t *testing.T) {
 		require.InEpsilon(t, expectedRate, e.getLimit(), 0.1)
 	}
 }
+
+func TestRecordSecondsIsThatOfAStreamOnALinkWithRoom(t *testing.T) {
+	e := newProcess(1)
+	link{rate: 90_000, streamRate: 1000, maxStreams: 1e6}.run(e, time.Hour)
+	require.InEpsilon(t, 0.001, e.GetMeasurement().RecordSeconds, 0.01)
+}

@@ -162,3 +162,20 @@ func TestFindableChanceFallsWithChurnAndRisesWithMargin(t *testing.T) {
 		require.Less(t, capacity.EstimateFindableChance(19, 4, 1, unseen), chance, "churn %v", churn)
 	}
 }
+
+func TestSlowestPeersAddToTheMeasuredTimeOfARecord(t *testing.T) {
+	// Of 1,000 peers, 20 take 0.1 s a record and one has stalled. The link has measured 2 ms without them.
+	recordSeconds := append(slices.Repeat([]float64{0.1}, 20), 30, 0.004)
+	require.Zero(t, capacity.EstimateOutlierSeconds(recordSeconds, nil, 0.002, 1000))
+	model := newModel()
+	model.Link = newLimit(240_000, 240_000)
+	model.Link.RecordSeconds, model.OutlierRecordSeconds = 0.002, capacity.EstimateOutlierSeconds(recordSeconds, recordSeconds[:2], 0.002, 1000)
+	rate, resource := model.GetRecordRate()
+	require.InEpsilon(t, 480/0.0041, rate, 0.001)
+	require.Equal(t, capacity.Connections, resource)
+
+	// A link that few connections fill leaves the others to those peers.
+	model.Link.LinkRate = capacity.LinkRate{Net: 20_000, Gross: 20_000}
+	rate, _ = model.GetRecordRate()
+	require.Equal(t, 20_000.0, rate)
+}

@@ -29,6 +29,9 @@ type PeerLimit struct {
 	evidenceTime time.Duration
 }
 
+// HasEvidence reports whether the peer has been the bottleneck of a chunk while the link had room.
+func (l PeerLimit) HasEvidence() bool { return l != PeerLimit{} }
+
 // GetRate returns the rate at which a peer whose PeerRate is current limits the capacity, or 0 if none was confirmed after expiry.
 func (l PeerLimit) GetRate(current PeerRate, expiry clock.Wall) PeerRate {
 	if l.Rate == 0 || l.ConfirmedAt <= expiry {

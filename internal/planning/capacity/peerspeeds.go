@@ -20,6 +20,8 @@ const (
 // PeerSpeeds summarizes the seconds per record of the live peers. The zero value means that no peer limits its stream.
 type PeerSpeeds struct {
 	MeanRecordSeconds, MedianRecordSeconds float64
+	// OutlierRecordSeconds is the result of EstimateOutlierSeconds.
+	OutlierRecordSeconds float64
 	// FillCapacity is the most keys at which a newcomer takes its assignment within a sixth of the grace on
 	// average, or 0 without a limit. It displaces a holder at once, so keys lack a holder for as long as that takes.
 	FillCapacity int64
@@ -47,6 +49,21 @@ func SummarizePeerSpeeds(recordSeconds []float64, peerCount int, grace time.Dura
 	})
 	speeds.FillCapacity = int64(maxUtilization * float64(assignmentSize) * max(1, float64(peerCount)/DefaultHolderCount))
 	return speeds
+}
+
+// EstimateOutlierSeconds returns what the peers that are far slower than typicalSeconds add to the mean time of a record at peerCount peers.
+// recordSeconds has the peers that were the bottleneck of a chunk. One chunk may have stalled, so none counts as slower than the slowest of confirmedSeconds.
+func EstimateOutlierSeconds(recordSeconds, confirmedSeconds []float64, typicalSeconds float64, peerCount int) (meanSeconds float64) {
+	if len(confirmedSeconds) == 0 || typicalSeconds == 0 {
+		return 0
+	}
+	maxSeconds := slices.Max(confirmedSeconds)
+	for _, seconds := range recordSeconds {
+		if seconds = min(seconds, maxSeconds); seconds > slowFactor*typicalSeconds {
+			meanSeconds += seconds / float64(peerCount)
+		}
+	}
+	return meanSeconds
 }
 
 // IsSlow reports whether a peer that needs recordSeconds for a record is far slower than most.

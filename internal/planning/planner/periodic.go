@@ -80,8 +80,8 @@ func (p *Planner) updatePolicy() {
 func (p *Planner) startPeerReview() {
 	// maxSampleCount bounds the speeds that are sorted.
 	const maxSampleCount = 8192
-	var recordSeconds, confirmedSeconds []float64
-	env, liveCount, stride := p.env, 0, int32(1+len(p.env.table.Live())/maxSampleCount)
+	var recordSeconds, bottleneckSeconds, confirmedSeconds []float64
+	env, liveCount, holderCount, stride := p.env, 0, 0, int32(1+len(p.env.table.Live())/maxSampleCount)
 	// Each renewal can confirm a rate again.
 	expiry, hasRecovered := env.clock.Wall().Add(-env.config.Interval-env.config.Grace), env.estimator.TakeRecovery()
 	env.peers.startPass(func(state *peerState) {
@@ -96,9 +96,11 @@ func (p *Planner) startPeerReview() {
 		if state.handle.Index%stride != 0 || state.Status() != peertable.Live {
 			return
 		}
-		liveCount++
+		liveCount, holderCount = liveCount+1, holderCount+min(1, len(state.ledger))
 		if seconds := env.estimator.GetRecordSeconds(state.rate); seconds > 0 {
-			recordSeconds = append(recordSeconds, seconds)
+			if recordSeconds = append(recordSeconds, seconds); state.limit.HasEvidence() {
+				bottleneckSeconds = append(bottleneckSeconds, seconds)
+			}
 		}
 		if seconds := env.estimator.GetRecordSeconds(state.limit.GetRate(state.rate, expiry)); seconds > 0 {
 			confirmedSeconds = append(confirmedSeconds, seconds)
@@ -106,6 +108,8 @@ func (p *Planner) startPeerReview() {
 	}, func() {
 		env.peerSpeeds = capacity.SummarizePeerSpeeds(recordSeconds, liveCount, env.config.Grace)
 		p.confirmedSpeeds = capacity.SummarizePeerSpeeds(confirmedSeconds, liveCount, env.config.Grace)
+		p.confirmedSpeeds.OutlierRecordSeconds = capacity.EstimateOutlierSeconds(
+			bottleneckSeconds, confirmedSeconds, env.estimator.GetMeasurement().RecordSeconds, max(holderCount, len(bottleneckSeconds)))
 		// FillCapacity is proportional to the number of peers.
 		p.confirmedSpeeds.FillCapacity *= int64(stride)
 	})
