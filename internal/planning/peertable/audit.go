@@ -126,7 +126,9 @@ func (a *Auditor) recordAudit(p *Peer, hasRecord, isLossChurn bool) (needsResend
 		a.countAudit(hasRecord)
 	}
 	// Where most peers hide their records, the absence of one is no evidence of a loss.
-	if isEvidence := p.hasShownRecord || a.showingCount > len(a.table.live)-len(a.table.reliable); isInformative {
+	// A peer that never stores one counts once, and only at an audit, because the checks that pass do not count.
+	isFirstAudit := isLossChurn && p.absentCount == 0
+	if isEvidence := p.hasShownRecord || isFirstAudit && a.showingCount > len(a.table.live)-len(a.table.reliable); isInformative {
 		a.table.Forecast.recordObservation(&a.table.Forecast.recordLoss, p.lastAudit, !hasRecord && isEvidence && !p.isLossUnrepaired)
 	}
 	p.mayHaveRestarted, p.lastAudit, p.auditCount = false, a.table.clock.Now(), p.auditCount+1

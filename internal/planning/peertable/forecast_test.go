@@ -168,3 +168,18 @@ func TestLateFailuresOfABurstOfProbesRaiseNoAlarm(t *testing.T) {
 		require.False(t, f.Forecast.TakeDepartureAlarm())
 	}
 }
+
+func TestPeerThatStoresNothingCountsAsOneLoss(t *testing.T) {
+	estimateLosses := func(repeatCount int) float64 {
+		f := newFixture(100)
+		f.advance(time.Hour)
+		for index, p := range f.peers[1:] {
+			f.Audits.RecordAudit(p, index < 98)
+		}
+		for range repeatCount {
+			f.Audits.RecordFailedCheck(f.peers[99])
+		}
+		return f.Forecast.EstimateUnseenChurn(f.peers[0]).Losses
+	}
+	require.InEpsilon(t, estimateLosses(0), estimateLosses(1), 0.05)
+}
