@@ -107,11 +107,6 @@ func (t *Table) EncloseNeighbors(p *Peer) keyspace.Prefix {
 	return t.EncloseHolders(keyspace.NewPrefix(p.position, keyspace.PositionBits))
 }
 
-// ListHolders returns the peers of EncloseHolders.
-func (t *Table) ListHolders(target keyspace.Prefix) []*Peer {
-	return t.sorted.slice(t.EncloseHolders(target))
-}
-
 // FindClosest returns up to count live peers, closest to position first.
 func (t *Table) FindClosest(position keyspace.Position, count int) []*Peer {
 	closest := make([]*Peer, 0, count)

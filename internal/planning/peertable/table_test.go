@@ -134,13 +134,13 @@ func TestAssignmentsFollowMembershipAndChangesAreReported(t *testing.T) {
 			f.answerVisit(f.peers[len(f.peers)-1])
 		}
 		changed, position := f.takeChanged(), keyspace.Position(random.Uint32())
-		live, holders := f.sortLivePeers(position), f.ListHolders(keyspace.NewPrefix(position, keyspace.PositionBits))
+		live, holders := f.sortLivePeers(position), f.ListPeers(f.EncloseHolders(keyspace.NewPrefix(position, keyspace.PositionBits)))
 		require.Len(t, f.Live(), len(live))
 		require.True(t, slices.Equal(live[:holderCount], f.FindClosest(position, holderCount)))
 		for rank, p := range live {
 			assignment := f.GetAssignment(p)
 			require.True(t, assignment.Contains(position) == (rank < holderCount), "step %d, rank %d", step, rank)
-			require.True(t, rank >= holderCount || slices.Contains(holders, p), "step %d: ListHolders omits rank %d", step, rank)
+			require.True(t, rank >= holderCount || slices.Contains(holders, p), "step %d: EncloseHolders omits rank %d", step, rank)
 			require.True(t, changed[p] || assignment == assignments[p], "step %d: a changed assignment was not reported", step)
 			assignments[p] = assignment
 		}

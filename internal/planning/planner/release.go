@@ -79,7 +79,7 @@ func (c *releaseCursor) releaseNextRegion() bool {
 // releaseKeys releases about maxKeyCount keys of region, and divides their records among its holders.
 func (env *environment) releaseKeys(region keyspace.Prefix, maxKeyCount int64) {
 	released, keyCount := env.backlog.Release(region, maxKeyCount, env.clock.Now())
-	holders, liveCount := env.table.ListHolders(released), 0
+	holders, liveCount := env.table.ListPeers(env.table.EncloseHolders(released)), 0
 	for _, holder := range holders {
 		if holder.Status() == peertable.Live {
 			liveCount++
