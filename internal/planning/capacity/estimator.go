@@ -31,8 +31,6 @@ type Estimator struct {
 	demand demand
 	// view is the state of the link at the last Advance.
 	view linkView
-	// meanLatency is the recent duration of a dial and a query.
-	meanLatency time.Duration
 	// recoveredCount is the peers that were far faster than their rate since a peer was last the limit.
 	recoveredCount int
 	// latestChunkStarts has, for each rate class, the uptime at the latest start of a finished chunk.
@@ -48,6 +46,7 @@ type linkView struct {
 	// share is the planner's part of the link in the long run, and currentShare its part among those with waiting work.
 	share, currentShare float64
 	isBusy              bool
+	meanLatency         time.Duration
 }
 
 // NewEstimator returns the view of a further planner on link. The caller calls Close when that planner stops.
@@ -103,13 +102,12 @@ func (e *Estimator) updateView() {
 	concurrency.Records /= float64(competitorCount)
 	e.view = linkView{
 		l.getMeasurement(), ChunkStart{l.recordCount, l.demand.streams, l.pauseCount, e.uptime}, concurrency, l.limits, l.search,
-		1 / float64(max(1, l.estimatorCount)), 1 / float64(competitorCount), l.isBusy(),
+		1 / float64(max(1, l.estimatorCount)), 1 / float64(competitorCount), l.isBusy(), l.meanLatency,
 	}
 }
 
 // RecordAnswer enters the latency of a query, with its dial.
 func (e *Estimator) RecordAnswer(latency time.Duration) {
-	e.meanLatency += (latency - e.meanLatency) / 16
 	e.link.mutex.Lock()
 	defer e.link.mutex.Unlock()
 	e.link.recordAnswer(latency)

@@ -74,6 +74,8 @@ type Link struct {
 	recordCount, recentRecords float64
 	// sendRate is the gross rate of about the last chunk time.
 	sendRate float64
+	// meanLatency is the recent duration of a dial and a query.
+	meanLatency time.Duration
 	// pauseCount is the number of times that the process did not run.
 	pauseCount int
 

@@ -49,7 +49,7 @@ func (e *Estimator) isPeerLimited(start ChunkStart, recordCount int, elapsed tim
 // UpdatePeerRate enters a chunk of recordCount records that took elapsed. One that was mostly
 // latency, or that shared a full link, can only raise the rate. Any other lowers it gradually.
 func (e *Estimator) UpdatePeerRate(rate PeerRate, start ChunkStart, recordCount int, elapsed, timeLimit time.Duration) PeerRate {
-	if recordCount >= minRecordsPerStream && elapsed >= longChunkLatencies*e.meanLatency && start.pauseCount == e.view.pauseCount {
+	if recordCount >= minRecordsPerStream && elapsed >= longChunkLatencies*e.view.meanLatency && start.pauseCount == e.view.pauseCount {
 		e.link.recordLongChunk(elapsed)
 	}
 	switch {

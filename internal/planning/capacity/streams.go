@@ -23,7 +23,7 @@ const (
 type Concurrency struct {
 	// Streams is the fewest transfers that reach the node's full rate.
 	Streams int
-	// Records is what the node delivers in half a chunk time. So few records delay no other work.
+	// Records is what the node delivers in half a chunk time and the latency of a visit. So few records delay no other work.
 	Records float64
 }
 
@@ -147,6 +147,7 @@ func (l *Link) detectCongestion(streamCount float64) {
 // record of each stream, so an answer that is hardly later than on an idle link shows that the peers set the streams' pace.
 func (l *Link) recordAnswer(latency time.Duration) {
 	s := &l.search
+	l.meanLatency += (latency - l.meanLatency) / 16
 	if l.demand.streams == 0 {
 		s.minIdleLatency = min(latency, cmp.Or(s.minIdleLatency, maxIdleLatency))
 	}
@@ -159,7 +160,9 @@ func (l *Link) recordAnswer(latency time.Duration) {
 
 // getConcurrency returns the limits for the transfers of all planners.
 func (l *Link) getConcurrency() Concurrency {
-	concurrency := Concurrency{l.search.limit, max(minFlightRecords, 2*l.recentRecords, l.rate.Net*l.chunkTime.Seconds()/2)}
+	// A transfer counts from its dial to its last acknowledgement, and leaves the link idle for about two latencies of that.
+	flightTime := l.chunkTime/2 + min(2*l.meanLatency, l.chunkTime)
+	concurrency := Concurrency{l.search.limit, max(minFlightRecords, 2*l.recentRecords, l.rate.Net*flightTime.Seconds())}
 	rateLimit := l.limits.getMaxRate()
 	if l.search.wasCongested {
 		rateLimit = min(rateLimit, l.getMeasurement().Net)
