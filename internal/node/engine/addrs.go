@@ -11,7 +11,9 @@ func (e *Engine) storeAddrsDigest() {
 	}
 	e.checkpointLock <- struct{}{}
 	defer func() { <-e.checkpointLock }()
-	if err := e.writeCheckpointLocked(digest); err != nil {
+	if digest == e.sentAddrsDigest.Load() {
+		return // Another transfer has written it meanwhile.
+	} else if err := e.writeCheckpointLocked(digest); err != nil {
 		e.config.Logger.Warn("ledger checkpoint after a change of addresses failed and will be retried", "error", err)
 	}
 	e.sentAddrsDigest.Store(digest)
