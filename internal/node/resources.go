@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/protocol"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
@@ -20,6 +21,7 @@ import (
 	"github.com/keysweep/keysweep/internal/node/admission"
 	"github.com/keysweep/keysweep/internal/node/priority"
 	"github.com/keysweep/keysweep/internal/planning/capacity"
+	"github.com/keysweep/keysweep/internal/replication/replica"
 	"github.com/keysweep/keysweep/internal/storage/keystore"
 )
 
@@ -41,6 +43,8 @@ type Resources struct {
 	totalScopeSize atomic.Int64
 	// restoreLimiter paces the bytes of all restores.
 	restoreLimiter *rate.Limiter
+	// catchUpReads is replica.Config.CatchUpReads.
+	catchUpReads *semaphore.Weighted
 
 	mutex sync.Mutex
 	// nodes has the open nodes, and for each whether its records are late.
@@ -83,7 +87,7 @@ func newResources(limits Limits, logger *slog.Logger, scheduler *priority.Schedu
 	}
 	r := &Resources{
 		scheduler: scheduler, pools: pools, memory: keystore.NewMemoryBudget(0), nodes: map[*Node]bool{}, links: map[linkKey]*capacity.Link{},
-		restoreLimiter: rate.NewLimiter(maxRestoreRate, restoreBurst),
+		restoreLimiter: rate.NewLimiter(maxRestoreRate, restoreBurst), catchUpReads: replica.NewCatchUpReads(),
 	}
 	r.limits.Store(&limits)
 	return r, nil

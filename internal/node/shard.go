@@ -112,7 +112,7 @@ func StartShard(config Config, options Options, shardOptions ShardOptions) *Shar
 	err := s.validate()
 	if err == nil {
 		replicaConfig.Store = options.Resources.buildStoreOptions(config, options)
-		replicaConfig.Store.MinCommitInterval = shardOptions.MinCommitInterval
+		replicaConfig.Store.MinCommitInterval, replicaConfig.CatchUpReads = shardOptions.MinCommitInterval, options.Resources.catchUpReads
 		err = cmp.Or(directory.Create(), markFormatOneBackup(options.FS, config.DataDir))
 	}
 	s.replica = replica.New(replicaConfig)

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/keysweep/keysweep/internal/replication/bucket"
 	"github.com/keysweep/keysweep/internal/replication/ownership"
 	"github.com/keysweep/keysweep/internal/storage/durable"
@@ -17,6 +19,10 @@ import (
 
 // maxReadWindow bounds the entries that a standby reads at once.
 const maxReadWindow = 64
+
+// NewCatchUpReads returns a bound on the parallel reads of replicas that are far behind. Those of many restores would otherwise
+// queue at the bucket for longer than a lease. It does not apply to a replica that has to claim as soon as possible.
+func NewCatchUpReads() *semaphore.Weighted { return semaphore.NewWeighted(2 * maxReadWindow) }
 
 // follower reads the log into the keystore, until it can claim the lease.
 type follower struct {
@@ -150,12 +156,7 @@ func (f *follower) publishCounts() {
 // readEntries reads up to window further entries. isAtEnd tells that the next one is absent. It waits out failures of the bucket.
 func (f *follower) readEntries(ctx context.Context, window int) (isAtEnd bool, largestSize int, err error) {
 	for {
-		entries, errs := make([]entry, window), make([]error, window)
-		var reads sync.WaitGroup
-		for offset := range entries {
-			reads.Go(func() { entries[offset], errs[offset] = f.readEntry(ctx, f.history, f.last.Index+1+uint64(offset)) })
-		}
-		reads.Wait()
+		entries, errs := f.readWindow(ctx, window)
 		for offset, next := range entries {
 			if err = errs[offset]; err == nil {
 				largestSize, err = max(largestSize, len(next.body)), f.acceptEntry(next)
@@ -178,6 +179,23 @@ func (f *follower) readEntries(ctx context.Context, window int) (isAtEnd bool, l
 		sleep(ctx, f.getPollPeriod())
 		window = 1
 	}
+}
+
+// readWindow reads the next window entries in parallel.
+func (f *follower) readWindow(ctx context.Context, window int) (entries []entry, errs []error) {
+	entries, errs = make([]entry, window), make([]error, window)
+	if permits := f.config.CatchUpReads; permits != nil && window > 1 && f.GetClaimPolicy() != ClaimWhenFree {
+		if errs[0] = permits.Acquire(ctx, int64(window)); errs[0] != nil {
+			return entries, errs
+		}
+		defer permits.Release(int64(window))
+	}
+	var reads sync.WaitGroup
+	for offset := range entries {
+		reads.Go(func() { entries[offset], errs[offset] = f.readEntry(ctx, f.history, f.last.Index+1+uint64(offset)) })
+	}
+	reads.Wait()
+	return entries, errs
 }
 
 // limitWindow halves window until its last entry exists, and shows that the bodies up to it fit the memory for one read.

@@ -51,6 +51,8 @@ type Config struct {
 	Store keystore.Options
 	// WaitForDownload, unless nil, is called concurrently with the size of each downloaded chunk of a snapshot, and may block to pace the restore.
 	WaitForDownload func(ctx context.Context, byteCount int) error
+	// CatchUpReads, unless nil, is the result of NewCatchUpReads that the replicas of a process share.
+	CatchUpReads *semaphore.Weighted
 	// OnRoleChange, unless nil, is called after Status.Role has changed. It must not block.
 	OnRoleChange func()
 	// Split is set for a shard of a cluster.
