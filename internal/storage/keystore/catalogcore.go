@@ -155,7 +155,7 @@ func (c catalogCore) CommitExclusively(ctx context.Context, build func(catalog.C
 	s := c.store
 	var changes memtable.SortedRun
 	err := s.salvager.retryAfterSalvage(func() error {
-		s.committer.waitForCommitInterval()
+		s.committer.pacer.waitForInterval(s.ctx)
 		s.commitLock.acquire()
 		defer s.commitLock.release()
 		if err := s.checkOpen(); err != nil {

@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
@@ -33,7 +31,7 @@ const (
 type committer struct {
 	store                  *Store
 	requests, bulkRequests chan *request
-	limiter                *rate.Limiter
+	pacer                  *commitPacer
 	setSyncing             func(bool)
 	// reservedHoldBytes counts the changes of Request.PrecedesRemoval since the reserve for removals was last free. Only run uses it.
 	reservedHoldBytes int64
@@ -66,7 +64,8 @@ func (c *committer) run() {
 			// Without a Replicator an fsync costs less than the bulk request that could share it.
 			bulk = nil
 		}
-		c.waitForCommitInterval()
+		c.pacer.waitForBackOff(s.ctx)
+		c.pacer.waitForInterval(s.ctx)
 		c.commitGroup(first, bulk)
 	}
 }
@@ -83,9 +82,6 @@ func (c *committer) selectQueues() (small, bulk <-chan *request) {
 		return nil, nil
 	}
 }
-
-// waitForCommitInterval precedes each commit, and enforces Options.MinCommitInterval until Close.
-func (c *committer) waitForCommitInterval() { _ = c.limiter.Wait(c.store.ctx) }
 
 // isBufferFull reports whether the runs are at their limit. Deletes have extra
 // room, which they use while flushes fail.
@@ -164,7 +160,9 @@ func (c *committer) commitGroup(first *request, bulk <-chan *request) {
 	}
 	s.catalog.Receipts().AppendRows(group.getBuilder(), group.callIDs)
 	group.applyPending()
+	startedAt := time.Now()
 	err := c.publishCommit(group)
+	c.pacer.recordCommit(group, startedAt)
 	for _, r := range group.requests {
 		if err == nil && r.HasCallID() && r.Operation.OverridesSync() {
 			s.reconciler.RecordCall(r.Operation, r.keys)

@@ -11,7 +11,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
 
 	"github.com/keysweep/keysweep/internal/storage/durable"
 	"github.com/keysweep/keysweep/internal/storage/filecache"
@@ -107,7 +106,7 @@ func newStore(path string, options Options) *Store {
 	}
 	s.committer = &committer{
 		store: s, requests: make(chan *request), bulkRequests: make(chan *request),
-		setSyncing: options.SetSyncing, limiter: rate.NewLimiter(rate.Every(options.MinCommitInterval), 1),
+		setSyncing: options.SetSyncing, pacer: newCommitPacer(options.MinCommitInterval),
 	}
 	s.opener, s.repairer, s.backups = &opener{s}, &repairer{s}, &backupWriter{store: s, lock: newLock()}
 	s.health.store, s.state = s, stateLog{store: s, lock: newLock(), pending: map[string][]byte{}}

@@ -55,6 +55,7 @@ type Options struct {
 	// Replicator may be nil.
 	Replicator Replicator
 	// MinCommitInterval is the least time between the starts of two commits. Calls that wait for it share the next one.
+	// It doubles at most while the commits of many small calls are slow.
 	MinCommitInterval time.Duration
 
 	// isRepair tells that Repair makes all commits.
