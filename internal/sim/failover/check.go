@@ -59,6 +59,7 @@ type Result struct {
 	// The latencies of provides count from their scheduled time.
 	MedianMilliseconds float64 `json:"p50_ms"`
 	P99Milliseconds    float64 `json:"p99_ms"`
+	MaxMilliseconds    float64 `json:"max_ms"`
 	// OutageSeconds lists the gaps between two acknowledgements.
 	OutageSeconds  []float64 `json:"outage_seconds"`
 	CheckedBatches int       `json:"checked_batches"`
@@ -120,6 +121,7 @@ func Run(ctx context.Context, options Options, stop <-chan struct{}) (Result, er
 	}
 	slices.Sort(r.latencies)
 	r.result.MedianMilliseconds, r.result.P99Milliseconds = r.latencies[len(r.latencies)/2].Seconds()*1000, r.latencies[len(r.latencies)*99/100].Seconds()*1000
+	r.result.MaxMilliseconds = r.latencies[len(r.latencies)-1].Seconds() * 1000
 	for _, state := range []batchState{stateSaved, stateRemoved} {
 		selected := slices.DeleteFunc(slices.Concat(batches...), func(b batch) bool { return b.state != state })
 		for part := range slices.Chunk(selected, max(keysPerRead/r.countProbes(), 1)) {

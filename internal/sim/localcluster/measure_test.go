@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/libp2p/go-libp2p/core/test"
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -24,6 +25,7 @@ import (
 	"github.com/keysweep/keysweep/internal/app/apitest"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
 	"github.com/keysweep/keysweep/internal/node"
+	"github.com/keysweep/keysweep/internal/sim/child"
 	"github.com/keysweep/keysweep/internal/sim/failover"
 	"github.com/keysweep/keysweep/internal/sim/localcluster"
 )
@@ -37,6 +39,8 @@ var (
 	datasetCallers = flag.Int("dataset-callers", 2000, "concurrent calls of TestMinIODatasets")
 	splitKeyCount  = flag.Int("split-keys", 0, "keys before the split of TestMinIOSplit; 0 skips it")
 	profilePrefix  = flag.String("member-profile", "", "prefix of the files for a member's CPU profile of each load")
+	lossRate       = flag.Float64("loss-call-rate", 0, "keys a second that TestMinIOLoss offers in calls of 100; 0 skips it")
+	bulkKeyCount   = flag.Int64("bulk-keys", 0, "keys of TestMinIOBulkLoad; 0 skips it")
 	fileCount      = flag.Int("files", 0, "CAR files of 20 blocks in TestMinIOCommands, whose other inputs have as many keys as all files; 0 skips it")
 )
 
@@ -72,6 +76,77 @@ func TestMinIOIngest(t *testing.T) {
 		}
 		t.Logf("calls of %d: %.0f keys/s, %d failed, the worst client's p50 %.0f ms and p99 %.0f ms, %.1f µs of the members' CPU a key; %v", options.KeysPerCall, total.KeysPerSecond, total.FailedCalls,
 			total.MedianMilliseconds, total.P99Milliseconds, 1e6*usage.cores/total.KeysPerSecond, usage)
+	}
+}
+
+// TestMinIOLoss kills a member under calls that do not wait for each other.
+func TestMinIOLoss(t *testing.T) {
+	if *lossRate == 0 {
+		t.Skip("set -loss-call-rate")
+	}
+	c, stop := startMeasuredCluster(t), make(chan struct{})
+	results := make([]failover.Result, 2*len(c.Members))
+	var clients sync.WaitGroup
+	for index := range results {
+		client, err := apiclient.NewFailover(c.ListAPIAddresses(), apiToken)
+		require.NoError(t, err)
+		rate := *lossRate / float64(len(results))
+		options := failover.Options{Client: client, Seed: uint64(index), Callers: int(rate / 100 * maxFailoverTime.Seconds()), KeysPerCall: 100, KeysPerSecond: rate, ProbesAllKeys: true}
+		clients.Go(func() {
+			results[index], err = failover.Run(t.Context(), options, stop)
+			assert.NoError(t, err)
+		})
+	}
+	time.Sleep(3 * time.Second)
+	lostAt := time.Now()
+	c.Members[0].Terminate(os.Kill)
+	ownerTime := c.waitForOwners(c.Members[1], c.Members[:1], lostAt)
+	time.Sleep(2 * time.Second)
+	close(stop)
+	clients.Wait()
+	var longestCall float64
+	var failedCount int
+	for _, result := range results {
+		require.Empty(t, result.Violations)
+		longestCall, failedCount = max(longestCall, result.MaxMilliseconds), failedCount+result.FailedCalls
+	}
+	t.Logf("loss at %.0f keys/s: owners after %v, the longest call %.0f ms, %d failed", *lossRate, ownerTime, longestCall, failedCount)
+}
+
+// TestMinIOBulkLoad reports the members' memory after each quarter of a load. No peer is reachable, so it excludes the memory of transfers.
+func TestMinIOBulkLoad(t *testing.T) {
+	if *bulkKeyCount == 0 {
+		t.Skip("set -bulk-keys")
+	}
+	ports, err := child.ChoosePorts("127.0.0.1", 1)
+	require.NoError(t, err)
+	unreachable := fmt.Sprint("--bootstrap=/ip4/127.0.0.1/tcp/", ports[0], "/p2p/", test.RandPeerIDFatal(t))
+	c, stop, startedAt := startMeasuredCluster(t, unreachable), make(chan struct{}), time.Now()
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer close(stop)
+	var client *apiclient.Client
+	for index, member := range c.Members {
+		var err error
+		client, err = apiclient.New(member.APIAddress, apiToken)
+		require.NoError(t, err)
+		options := failover.Options{Client: client, Seed: uint64(index), Callers: 16, KeysPerCall: 50_000}
+		clients.Go(func() {
+			result, err := failover.Run(t.Context(), options, stop)
+			assert.NoError(t, err)
+			assert.Empty(t, result.Violations)
+			t.Logf("%d calls failed, p99 %.0f ms", result.FailedCalls, result.P99Milliseconds)
+		})
+	}
+	var peakBytes float64
+	for quarter := int64(1); quarter <= 4; time.Sleep(time.Second) {
+		stats, err := client.Stats(t.Context())
+		require.NoError(t, err)
+		if peakBytes = max(peakBytes, slices.Max(c.readMetric("process_resident_memory_bytes"))); stats.Keys >= quarter**bulkKeyCount/4 {
+			t.Logf("%d keys after %v: peak RSS %.0f MiB, heap %.0f MiB, %.0f descriptors", stats.Keys, time.Since(startedAt).Round(time.Second),
+				peakBytes/(1<<20), slices.Max(c.readMetric("go_memstats_heap_inuse_bytes"))/(1<<20), slices.Max(c.readMetric("process_open_fds")))
+			quarter++
+		}
 	}
 }
 
@@ -205,10 +280,13 @@ type measuredCluster struct {
 }
 
 func startMeasuredCluster(t *testing.T, arguments ...string) measuredCluster {
-	proxy, bootstrap := startMinIO(t), startLookupPeer(t)
+	proxy := startMinIO(t)
+	if !slices.ContainsFunc(arguments, func(argument string) bool { return strings.HasPrefix(argument, "--bootstrap=") }) {
+		arguments = append(arguments, startLookupPeer(t))
+	}
 	t.Setenv("GOMAXPROCS", *memberCores)
 	providers := "--providers=" + localcluster.FormatProviders(t.TempDir(), *shardCount, nil, "main")
-	return measuredCluster{startCluster(t, proxy.Bucket, *memberCount, append(arguments, bootstrap, providers)...), proxy}
+	return measuredCluster{startCluster(t, proxy.Bucket, *memberCount, append(arguments, providers)...), proxy}
 }
 
 // resourceUsage is what all members use during a load. The requests to the bucket are rates per second.
