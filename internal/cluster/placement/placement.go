@@ -4,7 +4,10 @@
 // correctness, which rests on the fenced log of each shard.
 package placement
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// emptyShardKeys is the fixed cost of a shard, in keys. It also balances an empty cluster.
@@ -84,7 +87,7 @@ func Place(members []Member, shards []Shard) []Assignment {
 	}
 	p.meanLoad = totalWeight / totalCapacity
 
-	owned := make([]float64, len(members))
+	owned, ownerFactors := make([]float64, len(members)), computeOwnerFactors(members)
 	preferWorking := func(shard int, among []int) []int {
 		return prefer(among, func(member int) bool { return !slices.Contains(shards[shard].Failing, members[member].Name) })
 	}
@@ -94,7 +97,7 @@ func Place(members []Member, shards []Shard) []Assignment {
 	}
 	owners := p.assign(ownerCandidates,
 		func(int, int) bool { return false },
-		func(_, member int, change float64) float64 { return owned[member] + change },
+		func(_, member int, change float64) float64 { return (owned[member] + change) * ownerFactors[member] },
 		func(_, member int, weight float64) { owned[member] += weight })
 
 	for shard, owner := range owners {
@@ -128,6 +131,34 @@ func Place(members []Member, shards []Shard) []Assignment {
 		assignments[shard] = Assignment{Owner: p.getName(owners[shard]), Follower: p.getName(followers[shard])}
 	}
 	return assignments
+}
+
+// computeOwnerFactors returns how much the owned keys of each member count, which is 1 if all zones are equal. The members outside
+// a zone take over all shards of a member in it, so those of a small zone inherit more, and must own less to stay balanced after a loss.
+func computeOwnerFactors(members []Member) []float64 {
+	zoneCapacities, largestMembers := map[string]float64{}, map[string]float64{}
+	var totalCapacity float64
+	for _, member := range members {
+		if !member.IsDraining {
+			zoneCapacities[member.Zone] += member.Capacity
+			largestMembers[member.Zone], totalCapacity = max(largestMembers[member.Zone], member.Capacity), totalCapacity+member.Capacity
+		}
+	}
+	factors, lowest := make([]float64, len(members)), math.Inf(1)
+	for index, member := range members {
+		var inheritedShare float64
+		for zone, capacity := range zoneCapacities {
+			if zone != member.Zone && capacity < totalCapacity {
+				inheritedShare = max(inheritedShare, largestMembers[zone]/(totalCapacity-capacity))
+			}
+		}
+		factors[index] = 1 + min(inheritedShare, 1)
+		lowest = min(lowest, factors[index])
+	}
+	for index := range factors {
+		factors[index] /= lowest
+	}
+	return factors
 }
 
 // prefer returns those of members that satisfy isPreferred, or all if none does.

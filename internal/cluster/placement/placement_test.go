@@ -134,6 +134,22 @@ func TestLoadIsBalancedBeforeAndAfterALoss(t *testing.T) {
 	}
 }
 
+func TestUnequalZonesAreBalancedAfterAnyLoss(t *testing.T) {
+	for memberCount, shardCount := range map[int]int{3: 16, 5: 32, 7: 32, 11: 64} {
+		for lost := range memberCount {
+			// The shards are equal, so the imbalance can be exactly the bound.
+			m := newModel(0, 1, shardCount)
+			for m.converge(t); len(m.members) < memberCount; m.converge(t) {
+				m.addMember()
+				m.members[len(m.members)-1].Zone = []string{"b", ""}[len(m.members)%2]
+			}
+			require.LessOrEqual(t, m.measureImbalance(), 1.25, "%d members", memberCount)
+			m.loseMember(lost)
+			require.LessOrEqual(t, m.measureImbalance(), 1.25, "%d members, after the loss of member %d", memberCount, lost)
+		}
+	}
+}
+
 // A join can also move followers between the old members, if a loss would otherwise overload one of those.
 func TestAJoinMovesOnlyTheShareOfTheNewMember(t *testing.T) {
 	var restoreCount, newCopyCount int
