@@ -187,7 +187,9 @@ type Stream struct {
 	AcknowledgedKeys uint64 `json:"acknowledged_keys"`
 	RefusedKeys      uint64 `json:"refused_keys"`
 	// FailedKeys includes the keys of calls that still waited at the end.
-	FailedKeys      uint64       `json:"failed_keys"`
+	FailedKeys uint64 `json:"failed_keys"`
+	// FirstError is that of the first call that failed.
+	FirstError      string       `json:"first_error,omitempty"`
 	CallLatency     Distribution `json:"call_latency"`
 	FindableLatency Distribution `json:"findable_latency"`
 	// IngestRate is the provided keys per real second while the stream had calls.

@@ -148,6 +148,9 @@ func (c *coordinator) summarizeStream(streamIndex int, period history.Windows) r
 		for _, call := range n.history.Calls {
 			if call.Stream == streamIndex && period.Overlaps(call.InvokedAt, call.InvokedAt) {
 				keysByOutcome[call.Outcome] += call.CountKeys() + call.SkippedKeys
+				if call.Outcome == history.Failed {
+					stream.FirstError = cmp.Or(stream.FirstError, call.Error)
+				}
 				callLatencies = append(callLatencies, call.ReturnedAt.Sub(cmp.Or(call.ScheduledAt, call.InvokedAt)).Seconds())
 			}
 		}
