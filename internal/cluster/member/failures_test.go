@@ -103,6 +103,8 @@ func TestStatsIncludeAMemberWhoseAnswersAreLate(t *testing.T) {
 		c.get("a").provide(t, newKeys(0, 100))
 		require.EqualValues(t, 100, c.get("a").Stats().Keys)
 		c.get("b").responseDelay.Store(int64(time.Second))
+		// The number of idle connections varies, so each run starts with none.
+		c.closeConnections(func(string, string) bool { return true })
 		for range 20 {
 			time.Sleep(2 * time.Second)
 			require.EqualValues(t, 100, c.get("a").Stats().Keys)

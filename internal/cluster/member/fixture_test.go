@@ -63,7 +63,7 @@ type testMember struct {
 	isKilled, isBucketDown atomic.Bool
 	// dialCount counts the attempts to reach a peer.
 	dialCount atomic.Int64
-	// responseDelay is a time.Duration that precedes each read of its responses.
+	// responseDelay is the time.Duration from a request to its response.
 	responseDelay atomic.Int64
 	listener      *pipeListener
 	// stop starts the end of the process.
@@ -105,15 +105,23 @@ func (w killableWriter) Write(content []byte) (int, error) {
 	return w.output.Write(content)
 }
 
+// slowConnection delivers nothing until delay after its last write. A delay of each read would make every TLS handshake time out.
 type slowConnection struct {
 	net.Conn
 	delay *atomic.Int64
+	// writtenAt is in nanoseconds since the Unix epoch.
+	writtenAt atomic.Int64
 }
 
-func (c slowConnection) Read(buffer []byte) (int, error) {
+func (c *slowConnection) Write(content []byte) (int, error) {
+	c.writtenAt.Store(time.Now().UnixNano())
+	return c.Conn.Write(content)
+}
+
+func (c *slowConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	if err == nil {
-		time.Sleep(time.Duration(c.delay.Load()))
+		time.Sleep(time.Until(time.Unix(0, c.writtenAt.Load()+c.delay.Load())))
 	}
 	return count, err
 }
@@ -226,7 +234,7 @@ func (c *testCluster) dial(ctx context.Context, from *testMember, address string
 	} else if !from.isKilled.Load() && !target.isKilled.Load() {
 		select {
 		case target.listener.accepted <- server:
-			return slowConnection{client, &target.responseDelay}, nil
+			return &slowConnection{Conn: client, delay: &target.responseDelay}, nil
 		case <-target.listener.closed:
 		}
 	}
