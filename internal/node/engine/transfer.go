@@ -42,13 +42,7 @@ func (e *Engine) sendChunk(ctx context.Context, session transport.Session, chunk
 func (e *Engine) announceChunk(ctx context.Context, session transport.Session, chunk scheduler.Chunk, visitRecordCount int) (scheduler.Progress, error) {
 	selected, startedAt := e.newKeySource(chunk.Selections), time.Now()
 	defer selected.close()
-	source := &chunkSource{engine: e, keys: selected, keyLimit: int(chunk.KeyLimit)}
-	earlierCount, hasFailedTrial := e.Counters.Records.Load(), false
-	source.isOutOfTime = func() bool {
-		elapsed := time.Since(startedAt)
-		hasFailedTrial = hasFailedTrial || chunk.Trial.IsFailed(source.recordCount, e.Counters.Records.Load()-earlierCount, elapsed)
-		return hasFailedTrial || elapsed >= chunk.TimeLimit
-	}
+	source := &chunkSource{engine: e, keys: selected, keyLimit: int(chunk.KeyLimit), deadline: startedAt.Add(chunk.TimeLimit)}
 	// The planner finds the last new record of a renewal by its position.
 	isReorderable := len(chunk.Changes) == 0 && visitRecordCount >= minReorderedRecords && (source.keyLimit == 0 || source.keyLimit >= visitRecordCount)
 	if chunk.KeyPositions != nil {
@@ -62,7 +56,6 @@ func (e *Engine) announceChunk(ctx context.Context, session transport.Session, c
 	}
 	err := session.Announce(ctx, source)
 	progress := scheduler.Progress{RecordCount: source.recordCount, HasRedialed: source.hasRedialed, RedialedAfter: source.redialedAfter}
-	progress.HasFailedTrial = hasFailedTrial && source.isCut
 	if source.lastAcknowledged != nil {
 		progress.LastRecord = new(keyspace.Locate(source.lastAcknowledged))
 	}
@@ -106,12 +99,12 @@ type keyReader interface {
 	ReadKeys(after []byte, limit int) ([][]byte, error)
 }
 
-// chunkSource is a transport.KeySource that ends at keyLimit or once isOutOfTime is true, unless they are zero, after the keys of a whole position.
+// chunkSource is a transport.KeySource that ends at keyLimit or deadline, unless they are zero, after the keys of a whole position.
 type chunkSource struct {
-	engine      *Engine
-	keys        keyReader
-	keyLimit    int
-	isOutOfTime func() bool
+	engine   *Engine
+	keys     keyReader
+	keyLimit int
+	deadline time.Time
 
 	allowsAnyOrder bool
 	// lastRead is the last key returned, and readCount the number of keys up to it.
@@ -143,7 +136,7 @@ func (s *chunkSource) ReadKeys(after []byte, limit int) ([][]byte, error) {
 		s.readCount = s.recordCount
 	}
 	isAtKeyLimit := s.keyLimit > 0 && s.readCount >= s.keyLimit
-	isAtLimit := after != nil && (isAtKeyLimit || s.isOutOfTime != nil && s.isOutOfTime())
+	isAtLimit := after != nil && (isAtKeyLimit || !s.deadline.IsZero() && !time.Now().Before(s.deadline))
 	if isAtLimit {
 		limit = 1
 	} else if s.keyLimit > 0 {

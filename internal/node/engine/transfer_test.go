@@ -86,50 +86,6 @@ func TestChunkEndsAtItsLimitAndProgressNeverOverstates(t *testing.T) {
 	}
 }
 
-// busySession is a recordingSession beside which other peers acknowledge otherCount records for each of its own.
-type busySession struct {
-	recordingSession
-	engine     *Engine
-	otherCount uint64
-}
-
-type busySource struct {
-	transport.KeySource
-	session *busySession
-}
-
-func (s busySource) Acknowledge(last []byte, recordCount int) {
-	s.session.engine.Counters.Records.Add(s.session.otherCount)
-	s.KeySource.Acknowledge(last, recordCount)
-}
-
-func (s *busySession) Announce(ctx context.Context, source transport.KeySource) error {
-	return s.recordingSession.Announce(ctx, busySource{source, s})
-}
-
-func TestTrialEndsOnlyTheChunkOfASlowPeer(t *testing.T) {
-	store, saved, sequences := openFilledStore(t)
-	selection := ledger.Selection{Positions: keyspace.NewPrefix(0, 1).Range().Set(), UpTo: sequences[3]}
-	allKeys := selectKeys(saved, selection)
-	for name, test := range map[string]struct {
-		trial         scheduler.Trial
-		otherCount    uint64
-		expectedCount int
-	}{
-		"slow peer":             {scheduler.Trial{MinShare: 1.0 / 16}, 1023, 32},
-		"peer with its share":   {scheduler.Trial{MinShare: 1.0 / 16}, 15, len(allKeys)},
-		"before the trial ends": {scheduler.Trial{Duration: time.Hour, MinShare: 1.0 / 16}, 1023, len(allKeys)},
-		"no trial":              {scheduler.Trial{}, 1023, len(allKeys)},
-	} {
-		chunk, engine := newChunk(selection), &Engine{config: Config{Keys: store, Network: addresslessNetwork{}}}
-		chunk.Trial = test.trial
-		progress, err := engine.sendChunk(t.Context(), &busySession{recordingSession{maxKeyCount: math.MaxInt}, engine, test.otherCount}, chunk, 0)
-		require.NoError(t, err, name)
-		require.Equal(t, test.expectedCount < len(allKeys), progress.HasFailedTrial, name)
-		require.Equal(t, allKeys[:test.expectedCount], selectKeys(saved, ledger.Selection{Positions: progress.Positions, UpTo: selection.UpTo}), name)
-	}
-}
-
 // findCollidingKeys returns two keys with one position.
 func findCollidingKeys(t *testing.T) [][]byte {
 	keys := map[keyspace.Position][]byte{}

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// SlowFactor is how many times longer than the median a slow peer needs for a record.
-	SlowFactor = 4
+	// slowFactor is how many times longer than the median a slow peer needs for a record.
+	slowFactor = 4
 	// maxFillRatio bounds one peer's fill time, as a multiple of the allowed mean. A few
 	// very slow peers then set no limit: they are sent the keys that depend on them first.
 	maxFillRatio = 8
@@ -59,7 +59,7 @@ func EstimateOutlierSeconds(recordSeconds, confirmedSeconds []float64, typicalSe
 	}
 	maxSeconds := slices.Max(confirmedSeconds)
 	for _, seconds := range recordSeconds {
-		if seconds = min(seconds, maxSeconds); seconds > SlowFactor*typicalSeconds {
+		if seconds = min(seconds, maxSeconds); seconds > slowFactor*typicalSeconds {
 			meanSeconds += seconds / float64(peerCount)
 		}
 	}
@@ -68,5 +68,5 @@ func EstimateOutlierSeconds(recordSeconds, confirmedSeconds []float64, typicalSe
 
 // IsSlow reports whether a peer that needs recordSeconds for a record is far slower than most.
 func (s PeerSpeeds) IsSlow(recordSeconds float64) bool {
-	return recordSeconds > SlowFactor*s.MedianRecordSeconds
+	return recordSeconds > slowFactor*s.MedianRecordSeconds
 }

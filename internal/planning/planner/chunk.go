@@ -24,12 +24,6 @@ const (
 	minChunkLatencies = 10
 )
 
-// A trial lasts a part of its chunk's time, and at least minTrialLatencies times the mean latency of a visit.
-const (
-	trialsPerChunk    = 10
-	minTrialLatencies = 4
-)
-
 // NextChunk returns what task sends next, or false if the visit ends.
 func (p *Planner) NextChunk(task *Task) (scheduler.Chunk, bool) {
 	state := task.state
@@ -53,11 +47,7 @@ func (p *Planner) NextChunk(task *Task) (scheduler.Chunk, bool) {
 	}
 	minValue, maySend := scheduler.Value(0), false
 	if next.content != contentAddrs {
-		elapsed := p.env.clock.Since(task.phaseStart)
-		if task.hasFailedTrial {
-			elapsed = max(elapsed, p.env.periods.chunk)
-		}
-		minValue, maySend = p.env.queue.Continue(task.session, next.work, next.recordCount, elapsed)
+		minValue, maySend = p.env.queue.Continue(task.session, next.work, next.recordCount, p.env.clock.Since(task.phaseStart))
 	}
 	if !maySend {
 		if next = addrs; next.content != contentAddrs {
@@ -73,7 +63,6 @@ func (p *Planner) NextChunk(task *Task) (scheduler.Chunk, bool) {
 	state.invalidateChangedAddrs()
 	d := task.buildDelivery(needs, next, minValue)
 	d.TimeLimit, d.KeyLimit = state.getChunkTime(), state.keyLimit
-	d.Trial = task.planTrial(next.recordCount, d.TimeLimit)
 	task.inFlight, state.wasSentBeforeLookup = &d, !state.maySend()
 	p.env.peers.updateBounds(state)
 	return d.Chunk, true
@@ -82,22 +71,6 @@ func (p *Planner) NextChunk(task *Task) (scheduler.Chunk, bool) {
 func (state *peerState) getChunkTime() time.Duration {
 	minTime := max(2*state.Latency(), minChunkLatencies*state.env.table.GetMeanLatency(), state.env.computeLinkTime(minChunkRecords))
 	return max(state.env.periods.chunk, min(minTime, state.env.periods.maxPacing))
-}
-
-// planTrial returns the trial that keeps a peer of unknown speed from holding a connection for timeLimit while other work waits for one.
-func (task *Task) planTrial(recordCount float64, timeLimit time.Duration) scheduler.Trial {
-	env := task.state.env
-	trial := scheduler.Trial{
-		Duration: max(timeLimit/trialsPerChunk, minTrialLatencies*env.table.GetMeanLatency()),
-		MinShare: 1 / float64(capacity.SlowFactor*max(1, env.queue.CountStreams())),
-	}
-	isContended := !env.queue.HasFreeSession() && !env.policy.IsSessionLimited
-	// A smaller transfer ends in time at any rate that is not slow.
-	isLarge := recordCount > trial.MinShare*env.estimator.GetRate()*timeLimit.Seconds()
-	if task.state.rate != 0 || task.hasFailedTrial || !isContended || !isLarge {
-		return scheduler.Trial{}
-	}
-	return trial
 }
 
 func (task *Task) buildDelivery(needs peerNeeds, next need, minValue scheduler.Value) delivery {
@@ -212,18 +185,12 @@ func (p *Planner) FinishChunk(task *Task, progress scheduler.Progress, result Re
 	hasFailed := result == ResultPeerFailure
 	// The time of a comparison says nothing about that of a record.
 	isPlain := !progress.IsReconciled && !progress.IsPruned
-	recordCount, duration := progress.RecordCount, elapsed
-	if progress.HasFailedTrial && !hasFailed && elapsed < d.TimeLimit {
-		// The chunk stands for one that ran until its time limit.
-		task.hasFailedTrial = true
-		recordCount, duration = int(float64(recordCount)*float64(d.TimeLimit)/float64(elapsed)), d.TimeLimit
-	}
 	if isPlain {
-		state.keyLimit = state.keyLimit.Update(recordCount, duration, d.TimeLimit, hasFailed)
+		state.keyLimit = state.keyLimit.Update(progress.RecordCount, elapsed, d.TimeLimit, hasFailed)
 	}
 	if isPlain && !hasFailed {
-		state.rate = p.env.estimator.UpdatePeerRate(state.rate, d.estimatorState, recordCount, duration, d.TimeLimit)
-		sample := capacity.ChunkSample{Start: d.estimatorState, RecordCount: recordCount, Elapsed: duration, TimeLimit: d.TimeLimit, IsComplete: isComplete}
+		state.rate = p.env.estimator.UpdatePeerRate(state.rate, d.estimatorState, progress.RecordCount, elapsed, d.TimeLimit)
+		sample := capacity.ChunkSample{Start: d.estimatorState, RecordCount: progress.RecordCount, Elapsed: elapsed, TimeLimit: d.TimeLimit, IsComplete: isComplete}
 		state.limit = p.env.estimator.UpdatePeerLimit(state.limit, state.rate, sample, p.env.clock.Wall())
 	}
 	p.env.table.RecordChunk(state.Peer, hasFailed, progress.RecordCount > 0 && !progress.Positions.IsEmpty())

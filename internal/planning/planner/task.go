@@ -36,8 +36,6 @@ type Task struct {
 	phaseStart  clock.Instant
 	hasDialed   bool
 	isCancelled bool
-	// hasFailedTrial is set once a scheduler.Trial has ended a chunk.
-	hasFailedTrial bool
 	// throttledUntil is the end of the last wait for the bandwidth limit.
 	throttledUntil clock.Instant
 	// needed is all that the peer needed at the start. Targets covers its keys.

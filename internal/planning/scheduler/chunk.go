@@ -26,24 +26,6 @@ type Chunk struct {
 
 	TimeLimit time.Duration
 	KeyLimit  KeyLimit
-	// Trial, unless it is zero, also ends the chunk.
-	Trial Trial
-}
-
-// minTrialRecords exceeds the first windows of a transfer, whose rate says little about its peer.
-const minTrialRecords = 2048
-
-// Trial ends the chunk of a peer that is far slower than the others. It compares the same period, so a stall of the node fails no peer.
-type Trial struct {
-	// After Duration, the peer must have acknowledged MinShare of the records that all peers have acknowledged since the chunk began.
-	Duration time.Duration
-	MinShare float64
-}
-
-// IsFailed reports whether a peer that has acknowledged recordCount of totalCount records in elapsed fails the trial.
-func (t Trial) IsFailed(recordCount int, totalCount uint64, elapsed time.Duration) bool {
-	expectedCount := t.MinShare * float64(totalCount)
-	return elapsed >= t.Duration && expectedCount >= minTrialRecords && float64(recordCount) < expectedCount
 }
 
 // Progress is the part of a chunk that the peer has acknowledged.
@@ -56,9 +38,7 @@ type Progress struct {
 	// HasRedialed is set if the chunk was resumed on a new connection. RedialedAfter is LastRecord at the last such time.
 	HasRedialed   bool
 	RedialedAfter *keyspace.Position
-	// HasFailedTrial is set if Chunk.Trial ended the chunk.
-	HasFailedTrial bool
-	// IsReconciled is set if Positions were renewed by digest, at which the peer deletes removed keys.
+	// IsReconciled is set if they were renewed by digest, at which the peer deletes removed keys.
 	IsReconciled bool
 	// CanPrune is set for a batch peer, and IsPruned if it was asked to delete removed keys after a plain transfer.
 	CanPrune, IsPruned bool
