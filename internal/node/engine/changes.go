@@ -95,9 +95,9 @@ func (e *Engine) watchKeys() {
 		changes, gross := e.config.Changes.TakeGrossChanges()
 		e.applyEvent(func(p *planner.Planner) {
 			keyCount := p.GetLoad().KeyCount
-			e.applyGrossChanges(changes, gross)
+			e.applyGrossChanges(changes, gross, e.yieldMutex)
 			e.keyRate.add(int(max(0, p.GetLoad().KeyCount-keyCount)))
-			p.Prioritize(laneKeys)
+			p.Prioritize(laneKeys, e.yieldMutex)
 		})
 		delay = min(time.Duration(len(changes.Prefixes))*changeDelayPerPrefix16, maxDelay)
 	}
@@ -105,11 +105,11 @@ func (e *Engine) watchKeys() {
 
 // applyChanges is applyGrossChanges for the first changes of a subscription, whose net counts hide nothing.
 func (e *Engine) applyChanges(changes keystore.Changes) {
-	e.applyGrossChanges(changes, keystore.GrossChanges{AddedCounts: make([]int64, len(changes.Prefixes))})
+	e.applyGrossChanges(changes, keystore.GrossChanges{AddedCounts: make([]int64, len(changes.Prefixes))}, func() {})
 }
 
-// applyGrossChanges passes changes to the planner.
-func (e *Engine) applyGrossChanges(changes keystore.Changes, gross keystore.GrossChanges) {
+// applyGrossChanges passes changes to the planner, which calls yield between the steps of long work.
+func (e *Engine) applyGrossChanges(changes keystore.Changes, gross keystore.GrossChanges, yield func()) {
 	updates := make([]backlog.Prefix16Update, len(changes.Prefixes))
 	for index, summary := range changes.Prefixes {
 		updates[index] = backlog.Prefix16Update{Prefix16: summary.Prefix16, Count: summary.Count, Latest: ledger.Sequence(summary.Latest), AddedCount: gross.AddedCounts[index]}
@@ -120,5 +120,5 @@ func (e *Engine) applyGrossChanges(changes keystore.Changes, gross keystore.Gros
 		restored[index] = backlog.LaneKey{Position: deletion.Position, RemovedBy: ledger.Sequence(deletion.DeletedBy)}
 	}
 	e.planner.RemoveLaneKeys(gross.Deleted, restored)
-	e.planner.ReportRestoredKeys(restored)
+	e.planner.ReportRestoredKeys(restored, yield)
 }

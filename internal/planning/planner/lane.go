@@ -13,10 +13,21 @@ import (
 	"github.com/keysweep/keysweep/internal/planning/scheduler"
 )
 
+// keysPerStep is the keys whose holders a long call examines between two calls of its yield function, which may apply events.
+const keysPerStep = 256
+
 // Prioritize sends keys ahead of the backlog, to the peers that lack them. It follows the UpdateKeys of their commits.
-func (p *Planner) Prioritize(keys []backlog.LaneKey) {
-	keys = slices.DeleteFunc(keys, func(key backlog.LaneKey) bool { return p.env.lane.Contains(key) || p.env.isDelivered(key) })
-	p.env.addLaneKeys(keys[:min(len(keys), max(p.env.countFreePriorityQueueSlots(), capacity.MaxSmallCallKeys))])
+func (p *Planner) Prioritize(keys []backlog.LaneKey, yield func()) {
+	needed := keys[:0]
+	for index, key := range keys {
+		if index%keysPerStep == keysPerStep-1 {
+			yield()
+		}
+		if !p.env.lane.Contains(key) && !p.env.isDelivered(key) {
+			needed = append(needed, key)
+		}
+	}
+	p.env.addLaneKeys(needed[:min(len(needed), max(p.env.countFreePriorityQueueSlots(), capacity.MaxSmallCallKeys))])
 }
 
 // isDelivered reports whether all of the closest peers of key have it by the ledger.
@@ -126,11 +137,16 @@ func (state *peerState) selectSendableNeeds(needs []need) []need {
 //
 // A key that most of its holders may still have goes at once to the others, and
 // to all shortly before its records expire. Churn does not make any other key findable, so those wait for their release.
-func (p *Planner) ReportRestoredKeys(keys []backlog.LaneKey) {
+func (p *Planner) ReportRestoredKeys(keys []backlog.LaneKey, yield func()) {
 	var admitted []backlog.LaneKey
 	now, urgentRecords := p.env.clock.Wall(), 0.0
 	for _, key := range keys {
 		p.env.repeated.add(key.Position)
+	}
+	for index, key := range keys {
+		if index%keysPerStep == keysPerStep-1 {
+			yield()
+		}
 		remove, mayHaveRecords := p.env.removes.FindGroup(key.RemovedBy, p.env.clock.Now())
 		missedCount, offSlotCount := p.env.countRestoredHolders(key)
 		if !mayHaveRecords || 2*missedCount > keyspace.ReplicaCount {

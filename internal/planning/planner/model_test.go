@@ -144,7 +144,7 @@ func (m *model) provideKeys(positions []keyspace.Position) (added []modelKey) {
 	m.keys = append(m.keys, added...)
 	slices.SortFunc(m.keys, func(a, b modelKey) int { return cmp.Compare(a.position, b.position) })
 	m.reportKeys(added, false)
-	m.planner.ReportRestoredKeys(restored)
+	m.planner.ReportRestoredKeys(restored, m.poll)
 	return added
 }
 
@@ -153,7 +153,7 @@ func (m *model) prioritizeKeys(keys []modelKey) {
 	for _, key := range keys {
 		laneKeys = append(laneKeys, backlog.LaneKey{Position: key.position, Sequence: key.sequence})
 	}
-	m.planner.Prioritize(laneKeys)
+	m.planner.Prioritize(laneKeys, m.poll)
 }
 
 // removeKeys removes every stride-th key, and returns their positions.
