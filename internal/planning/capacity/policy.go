@@ -74,6 +74,8 @@ type Conditions struct {
 	IsLinkSaturated bool
 	// ReducesHolders is the result of Model.ShouldReduceHolders.
 	ReducesHolders bool
+	// HasLongBacklog is set if keys have been held for so long that the announced ones meet churn before the backlog ends.
+	HasLongBacklog bool
 	PeerCount      int
 	Uptimes        UptimeChurn
 }
@@ -84,6 +86,8 @@ type Policy struct {
 	HolderCount int
 	// AllowsReducedHolders is set if the visits suffice for the probes that ReducedHolderCount needs.
 	AllowsReducedHolders bool
+	// FillsAllHolders is set if the last holders of a key must not wait for a backlog, because the visits are too few to keep it findable without them.
+	FillsAllHolders bool
 	// IsChurnTransient is set if young peers leave so soon that their records are worth sending only to keys that need them.
 	IsChurnTransient bool
 	// VisitBudget is the visits per peer and churn period that the limits allow.
@@ -110,8 +114,12 @@ func (p Policy) GetProbeFactor() float64 {
 // allowsReducedHolders reports whether the visits suffice for ReducedHolderCount. A margin above 1 widens the thresholds.
 func (c Conditions) allowsReducedHolders(margin float64) bool {
 	churn := max(c.SteadyChurn, ReferenceChurn)
-	visitBudget := min(c.DialBudget, maxReducedSessionShare*c.SessionBudget)
-	return c.PeerCount >= minReducedPeerCount && CountProbes(churn) < maxProbeCount && CountVisits(churn, ReducedHolderCount) <= margin*visitBudget
+	return c.PeerCount >= minReducedPeerCount && CountProbes(churn) < maxProbeCount && CountVisits(churn, ReducedHolderCount) <= margin*c.getReducedVisitBudget()
+}
+
+// getReducedVisitBudget returns the visits per peer and churn period that ReducedHolderCount may take.
+func (c Conditions) getReducedVisitBudget() float64 {
+	return min(c.DialBudget, maxReducedSessionShare*c.SessionBudget)
 }
 
 // ChoosePolicy returns the policy for c. Where dials are scarce it buys safety with
@@ -146,5 +154,8 @@ func ChoosePolicy(c Conditions, previous Policy) Policy {
 	if policy.AllowsReducedHolders && c.ReducesHolders {
 		policy.HolderCount = ReducedHolderCount
 	}
+	// With scarce dials each visit carries all records anyway, and a link on which probes are costly has none to spare.
+	lacksVisits := !policy.AllowsReducedHolders && CountVisits(churn, ReducedHolderCount) > c.getReducedVisitBudget()
+	policy.FillsAllHolders = c.HasLongBacklog && lacksVisits && !policy.AreDialsScarce && !policy.AreProbesCostly
 	return policy
 }

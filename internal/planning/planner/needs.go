@@ -178,17 +178,21 @@ func (state *peerState) assessAbsentKeys(needs *peerNeeds) {
 }
 
 // findNewPositions returns where state lacks keys that its record does not repair, and is one of their first scheduler.DueHolderCount holders.
+// With Policy.FillsAllHolders it is wherever no repair has a higher value.
 func (state *peerState) findNewPositions(needs peerNeeds) (positions keyspace.Set) {
-	missing := needs.Missing.Intersect(needs.closest)
-	if !missing.IsEmpty() {
+	first, fillsAllHolders := needs.closest, state.env.policy.FillsAllHolders
+	if fillsAllHolders {
+		first = state.env.table.GetAssignment(state.Peer)
+	}
+	missing := needs.Missing.Intersect(first)
+	if !missing.IsEmpty() && !fillsAllHolders {
 		missing = missing.Subtract(needs.values.SelectHighest(0, math.Inf(1)))
 	}
 	if len(needs.New) == 0 && !state.env.backlog.Released().MayHaveKeys(missing, 0) || !state.KeepsRecords() {
 		return positions
 	}
 	// At capacity.ReducedHolderCount one of the closest peers is usually left out, so all others are needed.
-	first := needs.closest
-	if state.env.policy.HolderCount != capacity.ReducedHolderCount {
+	if !fillsAllHolders && state.env.policy.HolderCount != capacity.ReducedHolderCount {
 		first = state.assignDueHolder(needs.closest)
 	}
 	first = first.Subtract(needs.values.SelectHighest(scheduler.ValueNewKey, math.Inf(1)))

@@ -66,6 +66,7 @@ func (p *Planner) updatePolicy() {
 		RecordBudget:    p.env.estimator.GetLinkLimit() * p.env.periods.churn.Seconds() / peerCount,
 		IsLinkSaturated: p.env.estimator.IsLinkSaturated(),
 		ReducesHolders:  p.env.limits.ReducesHolders,
+		HasLongBacklog:  p.releases.heldTime > p.env.periods.establish,
 		PeerCount:       len(p.env.table.Live()),
 		Uptimes:         p.env.probes.MeasureUptimeChurn(),
 	}, previous)
