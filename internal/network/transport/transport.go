@@ -45,6 +45,9 @@ type Hooks struct {
 	Admitted func(dialing bool)
 	// HasAddrs selects the peers whose addresses replies may omit, which saves most of the cost of decoding them.
 	HasAddrs func(peer.ID) bool
+	// PredictAudit returns the key of a GetProviders that is likely to follow the first query, or nil. The session may
+	// call it once, during that query, and send both together. It uses that reply only until it sends a record or redials.
+	PredictAudit func() []byte
 	// ObserveWait is called with true before each wait for the bandwidth limit, and with false after it. Any goroutine may call it.
 	ObserveWait func(isWaiting bool)
 }

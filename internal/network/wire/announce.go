@@ -70,6 +70,7 @@ func (s *session) runTransfer(ctx context.Context, keys transport.KeySource, sen
 	if len(template.addrs) == 0 {
 		return errNoAddress
 	}
+	s.predicted = nil
 	source := transport.NewResumableSource(keys, func() { s.mayRedial = true })
 	connectionCount := 0
 	return s.runCall(ctx, "transfer to", func() error {

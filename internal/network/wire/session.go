@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,8 @@ type session struct {
 	// isValueSession exempts the session from Config.CheckWrite.
 	isValueSession bool
 	hooks          transport.Hooks
+	// predicted is nil unless conn has answered an audit that no call has asked for yet.
+	predicted *predictedAudit
 	// stockStream is accepted and has no outstanding reply. batchStream is unused while batchClient is nil. Either may be nil.
 	stockStream, batchStream *stream
 	// batchClient runs on batchStream. Its records carry batchAddrs, which a stream cannot change.
@@ -48,6 +51,10 @@ func (s *session) FindNode(ctx context.Context, key []byte) (transport.Reply, er
 }
 
 func (s *session) GetProviders(ctx context.Context, key []byte) (transport.Reply, error) {
+	if predicted := s.predicted; predicted != nil && bytes.Equal(predicted.key, key) {
+		s.predicted = nil
+		return predicted.reply, nil
+	}
 	return s.runQuery(ctx, getProviders, key)
 }
 
@@ -110,7 +117,7 @@ func (s *session) releaseConn() {
 	if s.conn != nil {
 		s.conn.Release()
 	}
-	s.conn, s.stockStream = nil, nil
+	s.conn, s.stockStream, s.predicted = nil, nil, nil
 }
 
 func (s *session) runQuery(ctx context.Context, messageType pb.Message_MessageType, key []byte) (reply transport.Reply, err error) {
@@ -131,25 +138,37 @@ func (s *session) runQuery(ctx context.Context, messageType pb.Message_MessageTy
 	return reply, err
 }
 
-func (s *session) sendQuery(messageType pb.Message_MessageType, key []byte) (_ transport.Reply, err error) {
+func (s *session) sendQuery(messageType pb.Message_MessageType, key []byte) (reply transport.Reply, err error) {
 	reused := s.stockStream != nil
 	if !reused {
 		if s.stockStream, err = s.openStream(s.network.config.Protocol); err != nil {
-			return transport.Reply{}, err
+			return reply, err
 		}
 	}
-	builder := replyBuilder{self: s.network.host.ID(), policy: s.network.policy, source: getScope(s.conn.RemoteMultiaddr())}
-	builder.hasAddrs = s.hooks.HasAddrs
-	if err = s.stockStream.exchangeFrames(encodeQuery(messageType, key), messageType, builder.visitField); err == nil {
-		builder.ConnectionID, s.rtt = s.conn.ID(), time.Since(s.stockStream.writtenAt)
+	frames, auditKey := encodeQuery(messageType, key), s.takePredictedAudit()
+	if auditKey != nil {
+		frames = append(frames, encodeQuery(getProviders, auditKey)...)
+	}
+	builder := s.newReplyBuilder()
+	if err = s.stockStream.exchangeFrames(frames, messageType, builder.visitField); err == nil {
+		if s.rtt = time.Since(s.stockStream.writtenAt); auditKey != nil {
+			s.readPredictedAudit(auditKey)
+		}
 		return builder.Reply, nil
 	}
 	s.stockStream.closeWithError(err)
 	s.stockStream = nil
-	if reused && s.isRefusal(err) {
+	if (reused || auditKey != nil) && s.isRefusal(err) {
 		return s.sendQuery(messageType, key) // The peer may read only one message per stream.
 	}
-	return transport.Reply{}, err
+	return reply, err
+}
+
+func (s *session) newReplyBuilder() replyBuilder {
+	return replyBuilder{
+		Reply: transport.Reply{ConnectionID: s.conn.ID()},
+		self:  s.network.host.ID(), policy: s.network.policy, source: getScope(s.conn.RemoteMultiaddr()), hasAddrs: s.hooks.HasAddrs,
+	}
 }
 
 // findSubstituteKey returns a sha2-256 multihash in the 16-bit prefix of key, which has

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -44,10 +45,20 @@ func (e *Engine) classifyError(err error) planner.Result {
 // visitPeer queries the peer of task for key, and then sends it chunks for as long as the planner has any.
 func (e *Engine) visitPeer(ctx context.Context, task *planner.Task, key []byte, audit bool) error {
 	var isQueryOver atomic.Bool
+	var predicted predictedCheck
 	session, err := e.config.Network.Open(ctx, task.Peer, transport.Hooks{
 		RecordCount: task.RecordCount,
-		Admitted:    func(dialing bool) { e.applyEvent(func(p *planner.Planner) { p.Admit(task, dialing) }) },
-		HasAddrs:    e.answered.contains,
+		Admitted: func(dialing bool) {
+			e.applyEvent(func(p *planner.Planner) {
+				p.Admit(task, dialing)
+				predicted.targets = p.PredictLastRecordCheck(task)
+			})
+		},
+		PredictAudit: func() []byte {
+			predicted.key, _, _ = e.findTargetKey(predicted.targets) // The check meets the same error.
+			return predicted.key
+		},
+		HasAddrs: e.answered.contains,
 		ObserveWait: func(isWaiting bool) {
 			if !isQueryOver.Load() {
 				e.applyEvent(func(p *planner.Planner) { p.SetThrottled(task, isWaiting) })
@@ -72,7 +83,7 @@ func (e *Engine) visitPeer(ctx context.Context, task *planner.Task, key []byte, 
 	isQueryOver.Store(true)
 	e.answered.set(task.Peer.ID, err == nil)
 	if checkTargets != nil {
-		chunk, hasChunk, err = e.checkLastRecord(ctx, session, task, checkTargets)
+		chunk, hasChunk, err = e.checkLastRecord(ctx, session, task, checkTargets, predicted)
 	}
 	for hasChunk && err == nil {
 		var progress scheduler.Progress
@@ -85,18 +96,27 @@ func (e *Engine) visitPeer(ctx context.Context, task *planner.Task, key []byte, 
 			}
 		})
 		if err == nil && checkTargets != nil {
-			chunk, hasChunk, err = e.checkLastRecord(ctx, session, task, checkTargets)
+			chunk, hasChunk, err = e.checkLastRecord(ctx, session, task, checkTargets, predictedCheck{})
 		}
 	}
 	return err
 }
 
+// predictedCheck is the likely targets of a visit's first checkLastRecord, and their key if it has been read.
+type predictedCheck struct {
+	targets []planner.Target
+	key     []byte
+}
+
 // checkLastRecord audits the first of targets that has a key, if any, and returns the next chunk of task.
 func (e *Engine) checkLastRecord(
-	ctx context.Context, session transport.Session, task *planner.Task, targets []planner.Target,
+	ctx context.Context, session transport.Session, task *planner.Task, targets []planner.Target, predicted predictedCheck,
 ) (chunk scheduler.Chunk, hasChunk bool, err error) {
 	var reply transport.Reply
-	key, _, err := e.findTargetKey(targets)
+	key := predicted.key
+	if key == nil || !slices.Equal(targets, predicted.targets) {
+		key, _, err = e.findTargetKey(targets)
+	}
 	if key != nil {
 		e.Counters.Queries.Add(1)
 		reply, err = session.GetProviders(ctx, key)
@@ -110,7 +130,7 @@ func (e *Engine) checkLastRecord(
 		}
 	})
 	if targets != nil {
-		return e.checkLastRecord(ctx, session, task, targets)
+		return e.checkLastRecord(ctx, session, task, targets, predictedCheck{})
 	}
 	return chunk, hasChunk, err
 }

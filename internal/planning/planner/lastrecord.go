@@ -92,6 +92,14 @@ func (task *Task) recordLastRecordAudit(reply Reply) {
 	task.auditsBaseline = task.auditsBaseline && task.state.IsLastRecordOld()
 }
 
+// PredictLastRecordCheck follows Admit. It returns what PlanLastRecordCheck is likely to return.
+func (p *Planner) PredictLastRecordCheck(task *Task) []Target {
+	if !task.hasDialed || !task.session.Kind().IsTransfer() || len(task.lastRecords) > 0 || !task.state.MayCheckLastRecord() {
+		return nil
+	}
+	return task.state.listLastRecordTargets(false)
+}
+
 // PlanLastRecordCheck follows Answer. If the chunks of task could hide a crash of its peer, it returns the choices for the key of a further audit.
 // Unless none has a key, the caller reports that audit with FinishLastRecordCheck before it calls NextChunk.
 func (p *Planner) PlanLastRecordCheck(task *Task) []Target {
