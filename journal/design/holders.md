@@ -80,5 +80,5 @@ A member keeps room for the shards that it follows for any one other member. Tha
 - Two peers left out would save another 8% under uniform churn, at 14 times the allowed risk. Probes every 3 minutes would need 500 dials a peer.
 - At 22 h, 14 of the 34 records are renewals that a TTL of 48 h does not need. They buy 26 h of downtime.
 - Under a trickle of new keys the dials are the limit, and the link of `capacity-on-a-link` is 70% used while renewals and 20th holders wait. `keeping_up` is false for most of that run, with 21 holders too.
-- With slow, discarding and restarting peers at 5%, 5% and 10%, `keeping_up` was false in a quarter of the snapshots in which every key was findable; in 35% with 21 holders, and 46% before these changes. It is not traced.
+- With slow, discarding and restarting peers at 5%, 5% and 10%, `keeping_up` was false in a quarter of the snapshots in which every key was findable; in 35% with 21 holders, and 46% before these changes. [One cause](connection-budget.md#false-alarms) is fixed.
 - The risk of 1e-7 is the model's. The runs have too few independent checks to show it.
