@@ -102,3 +102,32 @@ func appendMapped(tree []byte, source string, forEmpty, forFull byte) []byte {
 	}
 	return tree
 }
+
+// SelectShared returns the positions that are in at least minCount of sets.
+func SelectShared(sets []Set, minCount int) Set {
+	return newSet(appendShared(nil, append(make([]Set, 0, 8*len(sets)), sets...), minCount))
+}
+
+// appendShared descends all sets together until minCount is reached or out of reach. It overwrites sets and their spare capacity.
+func appendShared(tree []byte, sets []Set, minCount int) []byte {
+	partial, depth := sets[:0], uint8(PositionBits)
+	for _, set := range sets {
+		if set.IsFull() {
+			minCount--
+		} else if !set.IsEmpty() {
+			partial, depth = append(partial, set), min(depth, set.getRoot())
+		}
+	}
+	if minCount <= 0 || len(partial) < minCount {
+		return appendLeaf(tree, minCount <= 0)
+	}
+	lower := partial[len(partial):]
+	for index, set := range partial {
+		halves := set.Split(depth)
+		lower, partial[index] = append(lower, halves[0]), halves[1]
+	}
+	start := len(tree)
+	tree = appendShared(append(tree, depth), lower, minCount)
+	middle := len(tree)
+	return reduceBranch(appendShared(tree, partial, minCount), start, middle)
+}

@@ -93,3 +93,24 @@ func TestSelectPartsEqualsTheUnionOfTheirRanges(t *testing.T) {
 		require.Equal(t, expected, prefix.SelectParts(isSelected))
 	}
 }
+
+func TestSelectSharedMatchesCounts(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 3))
+	for range 200 {
+		sets, minCount := make([]Set, random.IntN(20)), random.IntN(6)
+		var counts [256]int
+		for index := range sets {
+			sets[index], _ = generateSet(random)
+			for cell := range counts {
+				if sets[index].Contains(Position(cell) << 24) {
+					counts[cell]++
+				}
+			}
+		}
+		var isShared [256]bool
+		for cell, count := range counts {
+			isShared[cell] = count >= minCount
+		}
+		require.Equal(t, Prefix{}.SelectParts(isShared[:]), SelectShared(sets, minCount))
+	}
+}

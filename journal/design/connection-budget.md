@@ -90,7 +90,10 @@ The planner's own time was lowered instead:
 | Marking 65,000 delivered keys among 60,000 peers, longest hold in ms | 368 | 9 |
 
 The changes were measured together: sets skip a subtree eight bytes at a time, a peer's state is found by index, the searches among neighbours skip ledgers whose bounds do not overlap, and
-a report reuses each peer's last assessment. `selectBelowFloor` now stops at twice the cost of an event, and then treats the rest as below the floor.
+a report reuses each peer's last assessment.
+
+`selectBelowFloor` kept 16 sets of the positions that so many peers had got. A bound on its operations left their size unbounded. It now descends all peers' sets together, and stops where 16 are reached or out of reach.
+For 45 random sets of 1 to 2 kB that takes 0.2 to 2.2 ms against 12 to 18. With the short ledgers of `small-network` it takes 1.2 s in all against 0.85.
 
 ## What stands in the way
 

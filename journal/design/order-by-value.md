@@ -141,7 +141,7 @@ It is not in CI, and cannot pass as written: its outage suspends P2 for longer t
 
 - Departures take about 0.8 records a key each hour during a recovery. After half of the peers depart, the link is also partly idle for 10 minutes, until probes have found them.
 - A first announcement needs 19 holders and their repairs, and the link is 99% used. So does `ingest-burst`, whose p99 is 0.53 to 0.56 h.
-- `selectBelowFloor` took 110 ms among 45 peers with very fragmented ledgers. Its operations are [now bounded](connection-budget.md#the-mutex), but not the size of its sets.
+- `selectBelowFloor` took 110 ms among 45 peers with very fragmented ledgers. It has [another algorithm](connection-budget.md#the-mutex) now, which was not run on that case.
 
 ## The value of a late probe on a slow link
 

@@ -99,33 +99,22 @@ func (state *peerState) findFloorDeadline(needs peerNeeds, content content) cloc
 
 // selectBelowFloor returns the part of positions that fewer than floorHolderCount peers were sent after cutoff while they were among the closest.
 // If includesAssigned is set, the older records of live holders count too, because they are about to be renewed.
-// It leaves out the peers that would take too long for one event, which can only enlarge the result.
 func (state *peerState) selectBelowFloor(positions keyspace.Set, cutoff clock.Wall, includesAssigned bool) keyspace.Set {
-	// sentTo[n] is the part of positions that n or more peers got.
-	sentTo, bounds := [floorHolderCount + 1]keyspace.Set{positions}, positions.Bounds().Range()
-	maxCost := state.env.cost + 2*maxPollCost
+	var sentTo []keyspace.Set
+	bounds := positions.Bounds().Range()
 	for _, known := range state.listNeighbors(positions) {
 		if !known.HasAnswered() || !known.KeepsRecords() || !state.env.peers.mayHaveRecords(known, bounds) {
 			continue
 		}
 		neighbor := state.env.peers.get(known)
-		state.env.cost += len(neighbor.ledger) / 2
+		state.env.cost += 2 + len(neighbor.ledger)
 		sent := neighbor.ledger.Select(func(e ledger.Entry) bool { return e.Sequence > 0 && e.SentAfter >= cutoff })
 		if includesAssigned && known.Status() == peertable.Live {
 			sent = sent.Union(neighbor.ledger.Select(func(e ledger.Entry) bool { return e.Sequence > 0 }).Intersect(state.env.table.GetAssignment(known)))
 		}
-		sent = sent.Intersect(positions).Subtract(neighbor.extraReplica)
-		for count := floorHolderCount; count > 0 && !sent.IsEmpty(); count-- {
-			if sentTo[count] != sentTo[count-1] {
-				sentTo[count] = sentTo[count].Union(sentTo[count-1].Intersect(sent))
-				state.env.cost++
-			}
-		}
-		if sentTo[floorHolderCount] == positions || state.env.cost > maxCost {
-			break
-		}
+		sentTo = append(sentTo, sent.Intersect(positions).Subtract(neighbor.extraReplica))
 	}
-	return positions.Subtract(sentTo[floorHolderCount])
+	return positions.Subtract(keyspace.SelectShared(sentTo, floorHolderCount))
 }
 
 // recordExtraReplicaPositions notes for which of positions, whose keys state has just acknowledged, it is not one of the closest peers.
