@@ -6,10 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"runtime/pprof"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/keysweep/keysweep/internal/sim/commandbench"
 	"github.com/keysweep/keysweep/internal/sim/storebench"
 )
 
@@ -17,10 +19,10 @@ func newStoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "store",
 		Short: "Build large keystores and measure them",
-		Long: `Build large keystores and measure them, on Linux. Each command prints one line of JSON.
+		Long: `Build large keystores and measure them, on Linux. Each command prints lines of JSON.
 DATA_DIR must be new, empty or the result of one of these commands.`,
 	}
-	command.AddCommand(newStoreBuildCommand(), newStorePutCommand(), newStoreDiskCommand(), newStoreSyncCommand(), newStoreDatasetsCommand(), newStoreServeCommand())
+	command.AddCommand(newStoreBuildCommand(), newStorePutCommand(), newStoreDiskCommand(), newStoreSyncCommand(), newStoreDatasetsCommand(), newStoreServeCommand(), newStoreCommandsCommand())
 	return command
 }
 
@@ -136,5 +138,31 @@ func newStoreServeCommand() *cobra.Command {
 	command.Flags().StringVar(&options.TimelinePath, "timeline", "", "CSV `file` for the latency, CPU time and steal time of each second")
 	command.Flags().StringArrayVar(&options.DaemonFlags, "daemon-flag", nil, "further `flag` of the daemon, such as --bucket=URL (repeatable)")
 	command.Flags().IntVar(&options.Cores, "cores", 2, "cores that the daemon is pinned to; 0 pins nothing")
+	return command
+}
+
+func newStoreCommandsCommand() *cobra.Command {
+	var options commandbench.Options
+	command := &cobra.Command{
+		Use:   "commands DATA_DIR WORKLOAD",
+		Short: "Measure the bulk commands of any build, and check the keys that they leave",
+		Long:  "WORKLOAD is one of " + strings.Join(commandbench.ListWorkloads(), ", ") + `.` + "\n" + `"load" needs a new DATA_DIR, and each of the others a copy of its result.`,
+		Args:  cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := storebench.ClaimDirectory(arguments[0]); err != nil {
+				return err
+			}
+			options.Workload = arguments[1]
+			encoder := json.NewEncoder(command.OutOrStdout())
+			return commandbench.Run(command.Context(), arguments[0], options, func(step commandbench.Step) { _ = encoder.Encode(step) })
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Executable, "executable", "keysweep", "`file` of the build to measure")
+	flags.StringArrayVar(&options.DaemonFlags, "daemon-flag", nil, "further `flag` of the daemon, such as --bucket=URL (repeatable)")
+	flags.StringVar(&options.Cores, "cores", "0,1", "`list` of the cores that the daemon and the commands share")
+	flags.Int64Var(&options.SavedKeys, "saved-keys", 100_000_000, `keys that "load" saves`)
+	flags.Int64Var(&options.Keys, "keys", 1_000_000, "size of the other workloads; each input is a fixed multiple of it")
+	flags.BoolVar(&options.HasMixedLengths, "mixed-lengths", false, "use multihashes of 22 to 66 bytes")
 	return command
 }

@@ -51,8 +51,8 @@ func makeKeys(count int, getIndex func(offset int) uint64) [][]byte {
 	return keys
 }
 
-// claimDirectory marks a new or empty dataDir as a benchmark's, and refuses any other without the mark.
-func claimDirectory(dataDir string) error {
+// ClaimDirectory marks a new or empty dataDir as a benchmark's, and refuses any other without the mark.
+func ClaimDirectory(dataDir string) error {
 	marker := filepath.Join(dataDir, markerFile)
 	if entries, _ := os.ReadDir(dataDir); len(entries) == 0 {
 		return errors.Join(os.MkdirAll(dataDir, 0o700), os.WriteFile(marker, nil, 0o600))
@@ -65,7 +65,7 @@ func claimDirectory(dataDir string) error {
 
 // useStore calls use with the keystore of a daemon's data directory.
 func useStore(dataDir string, use func(*keystore.Store) error) error {
-	if err := claimDirectory(dataDir); err != nil {
+	if err := ClaimDirectory(dataDir); err != nil {
 		return err
 	}
 	store, err := keystore.Open(filepath.Join(dataDir, "keystore"), keystore.Options{})

@@ -339,7 +339,7 @@ func replaceFields(object []byte, replacement any) ([]byte, error) {
 
 // announceToAllPeers runs a daemon in the empty dataDir until it has announced keys to every peer, and returns its stats.
 func (r *daemonRun) announceToAllPeers(ctx context.Context, dataDir string) (stats keysweep.Stats, err error) {
-	if err := claimDirectory(dataDir); err != nil {
+	if err := ClaimDirectory(dataDir); err != nil {
 		return stats, err
 	}
 	if _, err := r.StartDaemon(ctx, dataDir, "--max-dial-rate=1000"); err != nil {
