@@ -150,6 +150,7 @@ func (c *committer) submitRequest(ctx context.Context, r *request) error {
 	if err := cmp.Or(s.checkOpen(), s.catalog.Load()); err != nil {
 		return err
 	}
+	r.Reset()
 	if r.Release != nil {
 		defer r.Release()
 	}
@@ -168,12 +169,7 @@ func (c *committer) admitRequest(ctx context.Context, r *request) error {
 	var newKeyCount int
 	err := s.salvager.retryAfterSalvage(func() (err error) {
 		current := s.view.Load()
-		if r.Reset(); r.Operation == catalog.AllowKeys {
-			err = s.reader.lookUpRequest(ctx, current, r)
-		} else {
-			err = s.reader.lookUpKeys(ctx, current, &r.lookup)
-		}
-		if err == nil {
+		if err = s.reader.lookUpRequest(ctx, current, r); err == nil {
 			newKeyCount = s.catalog.CountNewKeys(current, r.keys, r.Request)
 		}
 		return err
@@ -186,8 +182,6 @@ func (c *committer) admitRequest(ctx context.Context, r *request) error {
 
 func (c *committer) tryRequest(ctx context.Context, r *request) error {
 	s := c.store
-	// An earlier attempt may have read the holders within a commit that was not complete.
-	r.Reset()
 	// The second pass covers the partitions that were flushed during the first, which the committer would otherwise read.
 	for range 2 {
 		if err := s.reader.lookUpRequest(ctx, s.view.Load(), r); err != nil {
@@ -205,6 +199,8 @@ func (c *committer) tryRequest(ctx context.Context, r *request) error {
 	}
 	select {
 	case queue <- r:
+		// A later attempt may not use the holders that were read within this commit, which may have failed.
+		defer r.Reset()
 		return <-r.done
 	case <-ctx.Done():
 		return ctx.Err()
