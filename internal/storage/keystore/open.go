@@ -122,7 +122,7 @@ func newStore(path string, options Options) *Store {
 		Notify: func() { s.tablesChanged.notify(); s.compactor.requested.notify(); s.salvager.requested.notify() },
 	})
 	s.log = commitlog.New(root.Child(logDirectory), s.limits.getSegmentBytes())
-	s.catalog = catalog.New(catalogCore{s}, catalog.Config{Layout: s.layout, BatchKeys: s.limits.syncBatchKeys})
+	s.catalog = catalog.New(catalogCore{s}, catalog.Config{Layout: s.layout, BatchKeys: s.limits.syncBatchKeys, MaxWindowKeys: s.limits.windowKeys})
 	s.reconciler = reconcile.New(reconcileCore{catalogCore{s}}, s.catalog, reconcile.Config{
 		Layout: s.layout, Scratch: root.Child(scratchDirectory), SortBytes: s.limits.sortBytes, BatchKeys: s.limits.syncBatchKeys, IsReplicated: s.replicator != nil, Logger: s.logger,
 	})

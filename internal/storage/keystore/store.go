@@ -76,6 +76,8 @@ type limits struct {
 	pageKeys int
 	// syncBatchKeys is how many keys a sync commits at once.
 	syncBatchKeys int
+	// windowKeys is catalog.Config.MaxWindowKeys.
+	windowKeys int
 	// openFileCount replaces the capacity of the file cache without Options.Memory, unless it is 0.
 	openFileCount int
 	// sortBytes is the memory in which a sync sorts its input.
@@ -90,6 +92,7 @@ var defaultLimits = limits{
 	cacheBytes:     defaultBatchCacheBytes,
 	pageKeys:       1024,
 	syncBatchKeys:  4096,
+	windowKeys:     1 << 24,
 	sortBytes:      32 << 20,
 }
 

@@ -88,6 +88,8 @@ type Config struct {
 	Layout base.Layout
 	// BatchKeys is how many keys a dataset's write or drain commits at once.
 	BatchKeys int
+	// MaxWindowKeys bounds how many keys of its input a dataset's write sorts before it commits them.
+	MaxWindowKeys int
 }
 
 // Catalog is the datasets and denials of one keystore. It is safe for concurrent use.

@@ -65,6 +65,7 @@ func (c *Catalog) writeDataset(ctx context.Context, name string, generation uint
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	w := &datasetWriter{catalog: c, ticket: c.callLocks.enqueueWrite(name, generation, !options.Replace, cancel), options: options}
+	defer w.window.discard()
 	write := w.addKeys
 	if options.Replace {
 		write = w.replaceKeys

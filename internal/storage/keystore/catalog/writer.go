@@ -24,6 +24,7 @@ type datasetWriter struct {
 	// garbage is what a local replacement's last commit has left to drain.
 	garbage []record
 
+	window sortWindow
 	// added, kept and dropped are the next batch. Only added needs reads and holder rows.
 	added         memtable.SortedRun
 	kept, dropped []keyID
@@ -41,7 +42,7 @@ func (w *datasetWriter) addKeys(ctx context.Context, keys iter.Seq2[[]byte, erro
 	if err := w.readInput(ctx, keys, func(position keyspace.Position, key []byte) error { return w.appendKey(ctx, position, key) }); err != nil {
 		return err
 	}
-	return w.commitBatch(ctx, true)
+	return w.commitRest(ctx)
 }
 
 func (w *datasetWriter) replaceKeys(ctx context.Context, keys iter.Seq2[[]byte, error]) error {
@@ -112,11 +113,8 @@ func (w *datasetWriter) readInput(ctx context.Context, keys iter.Seq2[[]byte, er
 	return nil
 }
 
-// appendKey adds key to the batch, which it first commits if that is full.
-func (w *datasetWriter) appendKey(ctx context.Context, position keyspace.Position, key []byte) error {
-	err := w.commitIfFull(ctx)
+func (w *datasetWriter) appendToBatch(position keyspace.Position, key []byte) {
 	w.added.AppendKey(memtable.Entry{Position: position}, key)
-	return err
 }
 
 // stageKeys commits a replacement. Input that outgrows a small dataset is mostly new, so it is committed as it arrives, under a new holder.
@@ -141,7 +139,7 @@ func (w *datasetWriter) stageKeys(ctx context.Context, locked *lockedName, keys 
 	if err != nil {
 		return err
 	} else if w.current.manifest != 0 {
-		return w.commitBatch(ctx, true)
+		return w.commitRest(ctx)
 	}
 	for index := range w.added.Len() {
 		if err := changes.addKey(w.added.Position(index), w.added.Key(index)); err != nil {
@@ -170,7 +168,7 @@ func (w *datasetWriter) writeDifference(ctx context.Context, locked *lockedName,
 		case key == nil:
 			w.dropped = append(w.dropped, id)
 		case !wasHeld:
-			w.added.AppendKey(memtable.Entry{Position: id.position}, key)
+			w.appendToBatch(id.position, key)
 		case w.catalog.IsDenied(id.position, key):
 			w.result.Denied++
 			fallthrough

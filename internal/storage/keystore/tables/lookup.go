@@ -11,8 +11,14 @@ import (
 	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
 )
 
-// maxPositionBlocks is how many blocks of one table ReadPositions decodes for one position.
-const maxPositionBlocks = 3
+const (
+	// maxPositionBlocks is how many blocks of one table ReadPositions decodes for one position.
+	maxPositionBlocks = 3
+	// minPrefetchedPositions tells a sorted batch, whose few partitions would otherwise have one disk read in flight each.
+	minPrefetchedPositions = 1024
+	// maxPrefetchGapBytes is the most that a prefetch includes without need, between two blocks.
+	maxPrefetchGapBytes = 16 << 10
+)
 
 // LookUp sets the Sequence of each of keys to that of its row, or 0. It has up to one disk read in flight for each key.
 //
@@ -150,6 +156,9 @@ func (t *Store) ReadPositions(positions []keyspace.Position, rows *memtable.Sort
 	defer reader.close()
 	rows.Reset()
 	for _, next := range current.tables {
+		if len(positions) >= minPrefetchedPositions {
+			next.prefetchPositions(positions)
+		}
 		for _, position := range positions {
 			if isComplete, err := reader.appendPosition(next, position, rows); err != nil {
 				return nil, err
@@ -171,6 +180,35 @@ func (t *Store) ReadPositions(positions []keyspace.Position, rows *memtable.Sort
 	rows.SortEntries()
 	rows.ResolveVersions(false)
 	return truncated, err
+}
+
+// prefetchPositions starts the disk reads of the blocks at the sorted positions. The reads themselves meet the same errors.
+func (t *table) prefetchPositions(positions []keyspace.Position) {
+	if t.isPebble {
+		return
+	}
+	index, err := t.loadIndex()
+	if err != nil {
+		return
+	}
+	var start, end int64
+	for _, position := range positions {
+		blockNumber, _ := slices.BinarySearch(index.lastPositions, position)
+		if blockNumber == len(index.lastPositions) {
+			break
+		}
+		offset, size := index.getExtent(blockNumber)
+		if offset > end+maxPrefetchGapBytes || offset+size > start+readaheadBytes {
+			if end > 0 {
+				_ = t.file.Prefetch(start, end-start)
+			}
+			start = offset
+		}
+		end = offset + size
+	}
+	if end > 0 {
+		_ = t.file.Prefetch(start, end-start)
+	}
 }
 
 // appendPosition appends the rows and deletions of source at position, unless they fill more than maxPositionBlocks.
