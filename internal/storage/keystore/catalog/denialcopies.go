@@ -1,8 +1,12 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
+	"iter"
+	"maps"
 	"slices"
+	"sync"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
@@ -23,23 +27,45 @@ type denialCopies struct {
 
 func (c *Catalog) getDenialCopies() denialCopies { return denialCopies{c.core, c.denials} }
 
-// readRows returns the denials that have a readable row in view, and the error of each copy. It indexes the rows of the log index.
-func (d denialCopies) readRows(view *memtable.View) (found map[denial]copySet, errs [len(DenialRanges)]error) {
-	found = map[denial]copySet{}
+// readRows yields the denials that have a readable row in view, and returns the error of each copy. It indexes the rows of the log index.
+func (d denialCopies) readRows(view *memtable.View) (found iter.Seq2[denial, copySet], errs [len(DenialRanges)]error) {
+	// The positions in copies are relative to their ranges, so both rows of a denial are equal.
+	var copies [len(DenialRanges)]memtable.SortedRun
+	var readers sync.WaitGroup
 	for index, keyRange := range DenialRanges {
-		errs[index] = d.core.ScanCatalog(view.GetPartition(keyRange.First), keyRange, nil, func(row base.Row) bool {
-			if row.Key[1] == logIndexRow {
-				d.index.applyLogIndex(decodeLogIndex(row), false)
-			} else if IsDenialRow(row) {
-				decoded := decodeDenial(row)
-				copies := found[decoded]
-				copies[index] = true
-				found[decoded] = copies
-			}
-			return true
+		readers.Go(func() {
+			var rows memtable.SortedRun
+			errs[index] = d.core.ScanCatalog(view.GetPartition(keyRange.First), keyRange, nil, func(row base.Row) bool {
+				if row.Key[1] == logIndexRow {
+					d.index.applyLogIndex(decodeLogIndex(row), false)
+				} else if row.Position -= keyRange.First; IsDenialRow(row) {
+					rows.AppendRow(row, false)
+				}
+				return true
+			})
+			copies[index] = rows.SortDistinct()
 		})
 	}
-	return found, errs
+	readers.Wait()
+	return func(yield func(denial, copySet) bool) {
+		for rest := copies; rest[0].Len()+rest[1].Len() > 0; {
+			present := copySet{rest[0].Len() > 0, rest[1].Len() > 0}
+			if present == bothCopies {
+				a, b := rest[0].GetRow(0), rest[1].GetRow(0)
+				order := cmp.Or(cmp.Compare(a.Position, b.Position), bytes.Compare(a.Key, b.Key), cmp.Compare(a.Sequence, b.Sequence))
+				present = copySet{order <= 0, order >= 0}
+			}
+			var row base.Row
+			for index := range rest {
+				if present[index] {
+					row, rest[index].Entries = rest[index].GetRow(0), rest[index].Entries[1:]
+				}
+			}
+			if !yield(decodeDenial(row), present) {
+				return
+			}
+		}
+	}, errs
 }
 
 // loadIndex fills the index at its first success. It also does so if it returns the I/O error of only one copy.
@@ -115,8 +141,8 @@ func (d denialCopies) findSavedKeys(view *memtable.View, denials []denial) (map[
 
 // appendRepairs makes both copies equal the index, and removes the denied keys that damage has revived.
 func (d denialCopies) appendRepairs(commit Commit) error {
-	found, errs := d.readRows(commit.View)
-	damage := d.core.GetStatus().Damage
+	rows, errs := d.readRows(commit.View)
+	found, damage := maps.Collect(rows), d.core.GetStatus().Damage
 	var incomplete, inDamage []denial
 	for position, current := range d.index.listAll() {
 		if containsDamage(damage, position) {

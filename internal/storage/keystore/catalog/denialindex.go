@@ -2,7 +2,9 @@ package catalog
 
 import (
 	"iter"
+	"maps"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -17,28 +19,43 @@ type denialIndex struct {
 	needsCheck atomic.Bool
 	count      atomic.Int64
 
-	mutex      sync.RWMutex
-	byPosition map[keyspace.Position][]denial
-	logIndex   logIndex
+	mutex sync.RWMutex
+	// byPrefix has the denials of each 16-bit prefix, sorted by position. Their rows have the same grouping, so a load fills one group at a time.
+	byPrefix map[uint16][]locatedDenial
+	logIndex logIndex
 }
 
-func newDenialIndex() *denialIndex {
-	return &denialIndex{byPosition: map[keyspace.Position][]denial{}}
+// locatedDenial is a denial and the position of its key.
+type locatedDenial struct {
+	denial
+	position keyspace.Position
+}
+
+func newDenialIndex() *denialIndex { return &denialIndex{byPrefix: map[uint16][]locatedDenial{}} }
+
+// findPosition returns the group of position, and the part of it from start up to end that is at position. The caller holds mutex.
+func (x *denialIndex) findPosition(position keyspace.Position) (group []locatedDenial, start, end int) {
+	group = x.byPrefix[uint16(position>>16)]
+	start = sort.Search(len(group), func(index int) bool { return group[index].position >= position })
+	for end = start; end < len(group) && group[end].position == position; {
+		end++
+	}
+	return group, start, end
 }
 
 // applyDenial is idempotent, because a denial has two rows.
 func (x *denialIndex) applyDenial(changed denial, isDeletion bool) {
-	position := changed.locateKey()
+	located := locatedDenial{changed, changed.locateKey()}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	previous := x.byPosition[position]
-	switch index := slices.Index(previous, changed); {
+	group, start, end := x.findPosition(located.position)
+	switch index, prefix := slices.Index(group[start:end], located), uint16(located.position>>16); {
 	case index < 0 && !isDeletion:
-		x.byPosition[position] = append(slices.Clip(previous), changed)
+		x.byPrefix[prefix] = slices.Insert(group, end, located)
 		x.count.Add(1)
 	case index >= 0 && isDeletion:
-		if x.byPosition[position] = slices.Concat(previous[:index], previous[index+1:]); len(previous) == 1 {
-			delete(x.byPosition, position)
+		if x.byPrefix[prefix] = slices.Delete(group, start+index, start+index+1); len(group) == 1 {
+			delete(x.byPrefix, prefix)
 		}
 		x.count.Add(-1)
 	}
@@ -58,20 +75,21 @@ func (x *denialIndex) getLogIndex() logIndex {
 	return x.logIndex
 }
 
-// listAt returns the denials of the keys at position. The caller must not modify them.
-func (x *denialIndex) listAt(position keyspace.Position) []denial {
+// listAt returns the denials of the keys at position.
+func (x *denialIndex) listAt(position keyspace.Position) []locatedDenial {
 	if x.count.Load() == 0 {
 		return nil
 	}
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	return x.byPosition[position]
+	group, start, end := x.findPosition(position)
+	return slices.Clone(group[start:end])
 }
 
 func (x *denialIndex) findDenial(position keyspace.Position, key []byte) (denial, bool) {
 	for _, candidate := range x.listAt(position) {
 		if candidate.key == string(key) {
-			return candidate, true
+			return candidate.denial, true
 		}
 	}
 	return denial{}, false
@@ -80,17 +98,16 @@ func (x *denialIndex) findDenial(position keyspace.Position, key []byte) (denial
 // listAll yields the denials with the positions of their keys. One that changes meanwhile may or may not appear.
 func (x *denialIndex) listAll() iter.Seq2[keyspace.Position, denial] {
 	return func(yield func(keyspace.Position, denial) bool) {
-		// Go allows changes to a map between two steps of its iteration.
 		x.mutex.RLock()
-		defer x.mutex.RUnlock()
-		yieldUnlocked := func(position keyspace.Position, listed denial) bool {
+		prefixes := slices.Collect(maps.Keys(x.byPrefix))
+		x.mutex.RUnlock()
+		var group []locatedDenial
+		for _, prefix := range prefixes {
+			x.mutex.RLock()
+			group = append(group[:0], x.byPrefix[prefix]...)
 			x.mutex.RUnlock()
-			defer x.mutex.RLock()
-			return yield(position, listed)
-		}
-		for position, denials := range x.byPosition {
-			for _, listed := range denials {
-				if !yieldUnlocked(position, listed) {
+			for _, listed := range group {
+				if !yield(listed.position, listed.denial) {
 					return
 				}
 			}

@@ -279,7 +279,7 @@ func (u *keyUpdate) allowKey() {
 	}
 	for _, existing := range u.catalog.denials.listAt(u.position) {
 		if existing.key == string(u.key) {
-			u.appendDenial(existing, u.position, true)
+			u.appendDenial(existing.denial, u.position, true)
 		}
 	}
 	u.request.Counts.Allowed++

@@ -127,7 +127,7 @@ func (w *sweep) appendDeletions(step *sweepStep, rows memtable.SortedRun) (err e
 // releaseKey deletes those holder rows of one key that are released or break the invariant of Holders. saved is zero if the key is not saved.
 func (w *sweep) releaseKey(step *sweepStep, key keyID, saved base.Row, rows []base.Row) error {
 	isSaved := saved.Sequence > 0
-	isDenied := slices.ContainsFunc(w.catalog.denials.listAt(key.position), func(d denial) bool { return computeSuffix([]byte(d.key)) == key.suffix })
+	isDenied := slices.ContainsFunc(w.catalog.denials.listAt(key.position), func(d locatedDenial) bool { return computeSuffix([]byte(d.key)) == key.suffix })
 	dropsAllHolds := !isSaved && !isDenied && w.heldTotals != nil
 	var plain base.Row
 	isHeld := false

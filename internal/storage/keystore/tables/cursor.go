@@ -3,6 +3,7 @@ package tables
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 	"sort"
 
@@ -13,6 +14,9 @@ import (
 
 // pebbleBatchRows is how many rows a cursor reads from a Pebble table at once.
 const pebbleBatchRows = 512
+
+// catalogBatchRows is the Query.Limit of a scan of catalog rows.
+const catalogBatchRows = 1024
 
 // cursor reads the rows and deletions of one table in keyspace order.
 type cursor struct {
@@ -132,18 +136,40 @@ func visitLiveRows(tables []*table, start, end base.Row, visit func(base.Row) bo
 	})
 }
 
+var errScanStopped = errors.New("the visitor has stopped the scan")
+
 // ScanCatalog calls visit for the catalog rows of keyRange, which is within one partition, that start with prefix, until visit returns false.
 func (t *Store) ScanCatalog(keyRange keyspace.Range, prefix []byte, visit func(base.Row) bool) error {
-	current, err := t.acquireVersion(byte(t.config.Layout.LocatePartition(keyRange.First)), nil)
+	visitMatch := func(row base.Row) bool {
+		return !base.IsCatalogRow(row.Key) || !bytes.HasPrefix(row.Key, prefix) || visit(row)
+	}
+	if keyRange.First == keyRange.Last {
+		return t.seekPrefix(keyRange.First, prefix, visitMatch)
+	}
+	err := t.Scan(Query{Range: keyRange, Limit: catalogBatchRows, IncludesCatalog: true}, func(rows memtable.SortedRun) error {
+		for index := range rows.Entries {
+			if !visitMatch(rows.GetRow(index)) {
+				return errScanStopped
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, errScanStopped) {
+		return nil
+	}
+	return err
+}
+
+// seekPrefix calls visit for the live rows at position from prefix on, at least as far as they start with it, until visit returns false.
+func (t *Store) seekPrefix(position keyspace.Position, prefix []byte, visit func(base.Row) bool) error {
+	current, err := t.acquireVersion(byte(t.config.Layout.LocatePartition(position)), nil)
 	if err != nil {
 		return err
 	}
 	defer current.release()
-	end := base.Row{Position: keyRange.Last, Key: []byte{1}}
+	end := base.Row{Position: position, Key: []byte{1}}
 	if last := len(prefix) - 1; last >= 0 && prefix[last] < 0xff {
 		end.Key = append(slices.Clone(prefix[:last]), prefix[last]+1)
 	}
-	return visitLiveRows(current.tables, base.Row{Position: keyRange.First, Key: prefix}, end, func(row base.Row) bool {
-		return !base.IsCatalogRow(row.Key) || !bytes.HasPrefix(row.Key, prefix) || visit(row)
-	})
+	return visitLiveRows(current.tables, base.Row{Position: position, Key: prefix}, end, visit)
 }
