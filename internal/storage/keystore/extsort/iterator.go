@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -84,7 +85,9 @@ func (i *Iterator) Next() {
 		}
 		replaceMinimum(i.heap, element)
 	}
-	slices.SortFunc(i.Values, bytes.Compare)
+	if len(i.Values) > 1 {
+		slices.SortFunc(i.Values, bytes.Compare)
+	}
 	i.isValid = len(i.Values) > 0 && i.err == nil
 }
 
@@ -130,9 +133,9 @@ func (i *Iterator) peekReader(index uint32) (element uint64, found bool) {
 func replaceMinimum(heap []uint64, element uint64) {
 	parent := 0
 	for child := 1; child < len(heap); child = 2*parent + 1 {
-		if child+1 < len(heap) && heap[child+1] < heap[child] {
-			child++
-		}
+		// A branch on the smaller child would be mispredicted half of the time.
+		_, isRightSmaller := bits.Sub64(heap[min(child+1, len(heap)-1)], heap[child], 0)
+		child += int(isRightSmaller)
 		if element <= heap[child] {
 			break
 		}

@@ -85,7 +85,10 @@ func (c *comparison) comparePartition(ctx context.Context, index base.Partition)
 func (c *comparison) comparePage(page *catalog.KeyPage) (err error) {
 	c.matched = c.matched[:0]
 	for keyIndex, e := range page.Keys.Entries {
-		if err := cmp.Or(err, c.keepNewKeys(uint64(e.Position))); err != nil {
+		if err == nil && c.listed.Position < e.Position {
+			err = c.keepNewKeys(uint64(e.Position))
+		}
+		if err != nil {
 			return err
 		}
 		key, holders := page.Keys.Key(keyIndex), page.GetHolders(keyIndex)

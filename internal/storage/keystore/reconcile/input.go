@@ -74,8 +74,8 @@ func (r *inputReader) readKeys(ctx context.Context, keys iter.Seq2[[]byte, error
 	defer func() { r.progress.listedKeys.Store(listedCount) }()
 	blockKeys, remainingBytes := r.config.BatchKeys/2, r.computeInputBudget()
 	for key, err := range keys {
-		if err = cmp.Or(err, r.failed.Err(), r.core.CheckOpen()); err != nil {
-			return err
+		if err != nil || r.failed.Err() != nil || r.core.CheckOpen() != nil {
+			return cmp.Or(err, r.failed.Err(), r.core.CheckOpen())
 		}
 		r.block.values = append(append(r.block.values, keyTag), key...)
 		r.block.offsets = append(r.block.offsets, len(r.block.values))
