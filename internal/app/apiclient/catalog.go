@@ -34,7 +34,13 @@ func (c *Client) PutDataset(ctx context.Context, name string, keys keyinput.Stre
 	method, path := formatDatasetRequest(name, options)
 	ctx = callid.Start(ctx)
 	return repeatUpload(ctx, c, func(bool) (node.DatasetResult, error) {
-		return streamKeys[node.DatasetResult](ctx, c, method, path, keys, func() string { return httpapi.FormatReplacementLimit(options.MaxReplacedKeys) })
+		return streamKeys[node.DatasetResult](ctx, c, method, path, keys, func(body io.Writer, keys keyinput.Stream) error {
+			err := writeLines(body, keys)
+			if lastLine := httpapi.FormatReplacementLimit(options.MaxReplacedKeys); err == nil && lastLine != "" {
+				_, err = io.WriteString(body, lastLine)
+			}
+			return err
+		})
 	})
 }
 

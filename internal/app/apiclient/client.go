@@ -110,8 +110,16 @@ func encodeKeys(keys []multihash.Multihash, lastLine string) io.Reader {
 	return bytes.NewReader(append(body, lastLine...))
 }
 
-// streamKeys sends keys as the body of one request, and aborts it if they yield an error. getLastLine, unless nil, is called after the last key.
-func streamKeys[T any](ctx context.Context, c *Client, method, path string, keys keyinput.Stream, getLastLine func() string) (T, error) {
+// keyWriter writes keys as the body of a request.
+type keyWriter func(body io.Writer, keys keyinput.Stream) error
+
+func writeLines(body io.Writer, keys keyinput.Stream) error {
+	_, err := keyinput.WriteLines(body, keys)
+	return err
+}
+
+// streamKeys sends keys as the body of one request, and aborts it if they yield an error. writeKeys encodes them.
+func streamKeys[T any](ctx context.Context, c *Client, method, path string, keys keyinput.Stream, writeKeys keyWriter) (T, error) {
 	var reader sync.WaitGroup
 	if c.mayRepeatInput != nil {
 		defer reader.Wait() // The next attempt must not read keys at the same time.
@@ -121,7 +129,7 @@ func streamKeys[T any](ctx context.Context, c *Client, method, path string, keys
 	body, bodyWriter := io.Pipe()
 	context.AfterFunc(ctx, func() { bodyWriter.CloseWithError(ctx.Err()) })
 	reader.Go(func() {
-		_, err := keyinput.WriteLines(bodyWriter, func(yield func(multihash.Multihash, error) bool) {
+		err := writeKeys(bodyWriter, func(yield func(multihash.Multihash, error) bool) {
 			keys(func(key multihash.Multihash, err error) bool {
 				if err != nil {
 					cancel(err)
@@ -129,9 +137,6 @@ func streamKeys[T any](ctx context.Context, c *Client, method, path string, keys
 				return yield(key, err)
 			})
 		})
-		if err == nil && getLastLine != nil {
-			_, err = io.Copy(bodyWriter, strings.NewReader(getLastLine()))
-		}
 		bodyWriter.CloseWithError(cmp.Or(err, ctx.Err()))
 	})
 	// net/http reports a broken connection only after its read of body returns, which idle input would prevent.

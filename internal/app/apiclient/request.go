@@ -66,7 +66,9 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body io.R
 	if err != nil {
 		return nil, err
 	}
-	if body != nil {
+	if request.URL.Query().Has("packed") {
+		request.Header.Set("Content-Type", "application/octet-stream")
+	} else if body != nil {
 		request.Header.Set("Content-Type", "text/plain")
 	}
 	if c.token != "" {

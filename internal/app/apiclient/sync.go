@@ -38,18 +38,19 @@ func (c *Client) Sync(ctx context.Context, keys keyinput.Stream, options SyncOpt
 			}
 		}()
 		path := fmt.Sprintf("/v1/sync/start?id=%s&restart=%t&allow_empty=%t&allow_shrink=%t&dry_run=%t", id, isRestart, options.AllowEmpty, options.AllowShrink, options.DryRun)
-		if _, err := fetchJSON[struct{}](ctx, c, http.MethodPost, path, nil); err != nil {
+		start, err := fetchJSON[httpapi.SyncStart](ctx, c, http.MethodPost, path, nil)
+		if err != nil {
 			if status, ok := errors.AsType[*StatusError](err); ok && status.Code == http.StatusNotFound {
 				err = fmt.Errorf("%w; the node lacks /v1/sync/start, so upgrade it or use the keysweep program of its release", err)
 			}
 			return result, fmt.Errorf("start the sync: %w", err)
 		}
-		return c.sendSyncInput(ctx, id, keys)
+		return c.sendSyncInput(ctx, id, keys, start)
 	})
 }
 
 // sendSyncInput uploads keys for the started sync id, and renews it meanwhile.
-func (c *Client) sendSyncInput(ctx context.Context, id string, keys keyinput.Stream) (node.SyncResult, error) {
+func (c *Client) sendSyncInput(ctx context.Context, id string, keys keyinput.Stream, start httpapi.SyncStart) (node.SyncResult, error) {
 	var renewer sync.WaitGroup
 	defer renewer.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -64,7 +65,11 @@ func (c *Client) sendSyncInput(ctx context.Context, id string, keys keyinput.Str
 			}
 		}
 	})
-	result, err := streamKeys[node.SyncResult](ctx, c, http.MethodPost, "/v1/sync/input?id="+id, keys, nil)
+	path, writeKeys := "/v1/sync/input?id="+id, writeLines
+	if start.AcceptsPacked {
+		path, writeKeys = path+"&packed=true", keyinput.WritePacked
+	}
+	result, err := streamKeys[node.SyncResult](ctx, c, http.MethodPost, path, keys, writeKeys)
 	if c.HasReplicas() && errors.Is(err, node.ErrSyncStartLost) {
 		// The owner has lost and regained its lease while a proxy held the input.
 		err = fmt.Errorf("%w: %w", ErrStreamInterrupted, err)

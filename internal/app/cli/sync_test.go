@@ -111,3 +111,23 @@ func TestListingOfDamagedNodeIsMarkedIncomplete(t *testing.T) {
 	requireResult(t, listing, exitUnavailable, ": the disk has lost keys in the range 1a2b0000-1a2bffff", apitest.FormatLines(apitest.NewKeys(1)))
 	requireResult(t, runCommand(t, listing.stdout, "sync"), exitUsage, "line 11", "this list is incomplete")
 }
+
+func TestSyncSendsTextToANodeThatDoesNotAcceptPackedInput(t *testing.T) {
+	node, keys := &apitest.Node{}, apitest.NewKeys(3)
+	handler := newNodeHandler(node)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path == "/v1/sync/start":
+			handler.ServeHTTP(httptest.NewRecorder(), r)
+			_, _ = io.WriteString(w, "{}")
+		case r.URL.Query().Has("packed"):
+			w.WriteHeader(http.StatusBadRequest)
+		default:
+			handler.ServeHTTP(w, r)
+		}
+	}))
+	defer server.Close()
+	result := runCommand(t, "", "sync", "--api", server.URL, keys[0].B58String(), keys[1].B58String(), keys[2].B58String())
+	requireResult(t, result, 0, "added 3")
+	require.Len(t, node.GetSavedKeys(), len(keys))
+}

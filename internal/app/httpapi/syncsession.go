@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"sync"
 	"time"
@@ -20,6 +21,12 @@ const (
 )
 
 var errNoSyncSession = fmt.Errorf("%w: no sync with this id waits for its input", node.ErrSyncStartLost)
+
+// SyncStart is the response to the start of a sync.
+type SyncStart struct {
+	// AcceptsPacked tells that the input may be that of keyinput.WritePacked, which releases up to 0.3.0 do not read.
+	AcceptsPacked bool `json:"accepts_packed"`
+}
 
 // syncSession is a sync that starts with one request and gets its input from a later one, which a proxy
 // may delay until the end of its body. Its goroutine ends with that request, or after SyncRenewalTimeout.
@@ -56,7 +63,7 @@ func (s *syncSessions) handleStart(w http.ResponseWriter, r *http.Request) error
 	session := s.openSession(context.WithoutCancel(r.Context()), options)
 	select {
 	case <-session.started:
-		return writeJSON(w, http.StatusOK, struct{}{})
+		return writeJSON(w, http.StatusOK, SyncStart{AcceptsPacked: true})
 	case <-session.done:
 		return session.err
 	case <-r.Context().Done():
@@ -99,10 +106,10 @@ func (s *syncSessions) openSession(ctx context.Context, options node.SyncOptions
 	return session
 }
 
-// updateSession calls update, under the mutex, with the session that r names.
-func (s *syncSessions) updateSession(r *http.Request, update func(*syncSession) error) (*syncSession, error) {
+// updateSession calls update, under the mutex, with the session that r names. flags is the other parameters of r.
+func (s *syncSessions) updateSession(r *http.Request, flags map[string]*bool, update func(*syncSession) error) (*syncSession, error) {
 	var id string
-	if err := parseParameters(r, map[string]*string{"id": &id}, nil); err != nil {
+	if err := parseParameters(r, map[string]*string{"id": &id}, flags); err != nil {
 		return nil, err
 	}
 	s.mutex.Lock()
@@ -114,7 +121,7 @@ func (s *syncSessions) updateSession(r *http.Request, update func(*syncSession) 
 }
 
 func (s *syncSessions) handleRenew(w http.ResponseWriter, r *http.Request) error {
-	if _, err := s.updateSession(r, func(session *syncSession) error {
+	if _, err := s.updateSession(r, nil, func(session *syncSession) error {
 		if session.body == nil {
 			session.expiry.Reset(SyncRenewalTimeout)
 		}
@@ -127,7 +134,8 @@ func (s *syncSessions) handleRenew(w http.ResponseWriter, r *http.Request) error
 
 func (s *syncSessions) handleInput(w http.ResponseWriter, r *http.Request) error {
 	body := newBodyReader(w, r.Body, streamIdleTimeout)
-	session, err := s.updateSession(r, func(session *syncSession) error {
+	var isPacked bool
+	session, err := s.updateSession(r, map[string]*bool{"packed": &isPacked}, func(session *syncSession) error {
 		if session.body != nil {
 			return errNoSyncSession
 		}
@@ -139,7 +147,11 @@ func (s *syncSessions) handleInput(w http.ResponseWriter, r *http.Request) error
 		return err
 	}
 	defer context.AfterFunc(r.Context(), session.cancel)()
-	session.input <- readBodyKeys(r, body)
+	read := keyinput.ReadText
+	if isPacked {
+		read = func(input io.Reader, _ keyinput.Options) keyinput.Stream { return keyinput.ReadPacked(input) }
+	}
+	session.input <- readBodyKeysWithOptions(r, body, read, keyinput.Options{})
 	if <-session.done; session.err != nil {
 		return session.err
 	}
@@ -148,7 +160,7 @@ func (s *syncSessions) handleInput(w http.ResponseWriter, r *http.Request) error
 
 // handleCancel responds once the sync has ended, so that the next one is not refused.
 func (s *syncSessions) handleCancel(w http.ResponseWriter, r *http.Request) error {
-	session, err := s.updateSession(r, func(session *syncSession) error {
+	session, err := s.updateSession(r, nil, func(session *syncSession) error {
 		if session.cancel(); session.body != nil {
 			session.body.abortReads(context.Canceled)
 		}

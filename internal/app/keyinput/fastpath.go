@@ -39,6 +39,14 @@ type keyArena struct {
 	blockSize int
 }
 
+// reserveBytes makes unused at least size bytes long.
+func (a *keyArena) reserveBytes(size int) {
+	if len(a.unused) < size {
+		a.blockSize = min(max(2*a.blockSize, size), maxArenaBytes)
+		a.unused = make([]byte, a.blockSize)
+	}
+}
+
 func (a *keyArena) parseCommonKey(text []byte) multihash.Multihash {
 	var key []byte
 	switch {
@@ -47,10 +55,7 @@ func (a *keyArena) parseCommonKey(text []byte) multihash.Multihash {
 			key = decoded
 		}
 	case bytes.HasPrefix(text, []byte("baf")) && len(text) <= maxCommonLength: // Version 1, then a one-byte codec.
-		if len(a.unused) < len(text) {
-			a.blockSize = min(max(2*a.blockSize, len(text)), maxArenaBytes)
-			a.unused = make([]byte, a.blockSize)
-		}
+		a.reserveBytes(len(text))
 		if decoded := decodeBase32(a.unused, text[1:]); len(decoded) > 2 {
 			key, a.unused = decoded[2:], a.unused[len(decoded):]
 		}
