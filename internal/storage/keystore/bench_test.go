@@ -3,10 +3,12 @@ package keystore
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/memtable"
@@ -57,6 +59,37 @@ func BenchmarkPut(b *testing.B) {
 			require.NoError(b, store.Put(b.Context(), makeKeys(int(store.Usage().Keys), batchSize)))
 			return batchSize
 		})
+	}
+}
+
+// BenchmarkManyStores loads 25.6 million keys into the stores of one MemoryBudget at once, as a member of a cluster does. "ulimit -n" sizes the file cache.
+func BenchmarkManyStores(b *testing.B) {
+	const totalKeys, callKeys = 25_600_000, 2000
+	for _, storeCount := range []int{1, 8, 64} {
+		var peakBytes atomic.Int64
+		runPerKey(b, fmt.Sprint("stores=", storeCount), func() int {
+			budget := NewMemoryBudget(0)
+			var loaders errgroup.Group
+			for range storeCount {
+				store, err := Open(b.TempDir(), Options{FS: vfs.Default, Memory: budget})
+				require.NoError(b, err)
+				defer store.Close()
+				defer func() { require.EqualValues(b, totalKeys/storeCount, store.Usage().Keys) }()
+				loaders.Go(func() (err error) {
+					for first := 0; first < totalKeys/storeCount && err == nil; first += callKeys {
+						err = store.Put(b.Context(), makeKeys(first, callKeys))
+						usedBytes, _ := budget.measureBuffers()
+						peakBytes.Store(max(peakBytes.Load(), int64(usedBytes)))
+					}
+					return err
+				})
+			}
+			require.NoError(b, loaders.Wait())
+			return totalKeys
+		})
+		if peakBytes.Load() > 0 {
+			fmt.Printf("peak of the write buffers: %d MiB\n", peakBytes.Load()>>20)
+		}
 	}
 }
 

@@ -73,10 +73,11 @@ func (c *committer) run() {
 // selectQueues returns the queues of the requests that the write buffer has room for, or nil. Bulk requests leave some to the small ones.
 func (c *committer) selectQueues() (small, bulk <-chan *request) {
 	s := c.store
+	limit := min(s.limits.bufferBytes, maxBufferOvercommit*s.memory.getBufferLimit(s))
 	switch bufferedBytes := s.view.Load().BufferedBytes; {
-	case bufferedBytes < s.limits.bufferBytes*11/8 || s.health.flushFailure.Load() != nil:
+	case bufferedBytes < limit*11/8 || s.health.flushFailure.Load() != nil:
 		return c.requests, c.bulkRequests
-	case !s.isBufferFull(false):
+	case bufferedBytes < limit*3/2:
 		return c.requests, nil
 	default:
 		return nil, nil

@@ -16,6 +16,10 @@ const (
 	defaultFilterBytes     = 128 << 20
 )
 
+// maxBufferOvercommit is how many times its part of the shared write buffer a store may fill while its flushes are behind.
+// Without that, many busy stores would write tables of a few hundred keys, at six fsyncs each.
+const maxBufferOvercommit = 4
+
 // DefaultMemoryBytes is the size of the MemoryBudget of a store that shares none.
 const DefaultMemoryBytes = defaultBufferBytes + defaultBatchCacheBytes + defaultFilterBytes
 
