@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
-# Usage: bench-commands.sh LOADED_DIR EXECUTABLE WORKLOAD[:CORE_COUNT]...
+# Usage: bench-commands.sh LOADED_DIR EXECUTABLE WORKLOAD[:CORE_COUNT[:COMMAND_CORE]]...
 # Runs workloads of "keysweep-sim store commands" side by side, each on its own cores and its own copy of LOADED_DIR,
-# which is the result of the workload "load". $SIM names keysweep-sim, and $FLAGS has further flags for it.
+# which is the result of the workload "load". The commands share the daemon's cores, unless COMMAND_CORE names another.
+# $SIM names keysweep-sim, and $FLAGS has further flags for it.
 set -euo pipefail
 loaded_dir=$1 executable=$2
 shift 2
@@ -19,11 +20,11 @@ sync -f "$work_dir"
 
 first_core=${FIRST_CORE:-0} pids=() exit_code=0
 for workload in "$@"; do
-	IFS=: read -r name core_count <<<"$workload"
+	IFS=: read -r name core_count command_core <<<"$workload"
 	cores=$first_core-$((first_core + ${core_count:=2} - 1))
 	first_core=$((first_core + core_count))
 	# shellcheck disable=SC2086
-	taskset -c "$cores" "${SIM:-keysweep-sim}" store commands "$work_dir/$workload" "$name" --executable "$executable" --cores "$cores" ${FLAGS:-} >"$work_dir/$workload.json" &
+	taskset -c "$cores" "${SIM:-keysweep-sim}" store commands "$work_dir/$workload" "$name" --executable "$executable" --cores "$cores" --command-cores "$command_core" ${FLAGS:-} >"$work_dir/$workload.json" &
 	pids+=($!)
 done
 for pid in "${pids[@]}"; do

@@ -3,6 +3,7 @@ package commandbench
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,9 +42,13 @@ func newDaemon(dataDir string, options Options) (*daemon, error) {
 	return &daemon{options: options, dataDir: dataDir, apiAddress: api.Addr().String(), bootstrap: bootstrap}, nil
 }
 
-// newCommand returns a command of the measured executable, on the measured cores.
+// newCommand returns a client command of the measured executable.
 func (d *daemon) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(ctx, "taskset", append([]string{"-c", d.options.Cores, d.options.Executable}, arguments...)...)
+	return d.newPinnedCommand(ctx, cmp.Or(d.options.CommandCores, d.options.Cores), arguments...)
+}
+
+func (d *daemon) newPinnedCommand(ctx context.Context, cores string, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, "taskset", append([]string{"-c", cores, d.options.Executable}, arguments...)...)
 	command.Env = append(os.Environ(), "KEYSWEEP_API="+d.apiAddress)
 	return command
 }
@@ -54,7 +59,7 @@ func (d *daemon) start(ctx context.Context) error {
 		return err
 	}
 	bootstrap := fmt.Sprintf("/ip4/127.0.0.1/tcp/%d/p2p/%s", d.bootstrap.Listener.Addr().(*net.TCPAddr).Port, unreachablePeerID)
-	process := d.newCommand(ctx, append([]string{"serve", "--data-dir", d.dataDir, "--allow-new-identity", "--bootstrap", bootstrap, "--listen", "/ip4/127.0.0.1/tcp/0"}, d.options.DaemonFlags...)...)
+	process := d.newPinnedCommand(ctx, d.options.Cores, append([]string{"serve", "--data-dir", d.dataDir, "--allow-new-identity", "--bootstrap", bootstrap, "--listen", "/ip4/127.0.0.1/tcp/0"}, d.options.DaemonFlags...)...)
 	var log bytes.Buffer
 	process.Stderr = &log
 	output, err := process.StdoutPipe()

@@ -19,9 +19,9 @@ import (
 type Options struct {
 	Executable  string
 	DaemonFlags []string
-	// Cores is the list of cores, as taskset takes it, that the daemon and the commands share.
-	Cores    string
-	Workload string
+	// Cores and CommandCores are the cores of the daemon and of the commands, as taskset takes them. Without CommandCores both share Cores.
+	Cores, CommandCores string
+	Workload            string
 	// SavedKeys is how many keys the workload "load" saves, and the others expect.
 	SavedKeys int64
 	// Keys is the size of the other workloads' inputs.
