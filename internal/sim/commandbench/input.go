@@ -23,7 +23,10 @@ func (s span) countKeys() int64 { return s.end - s.first }
 
 func (s span) listIndexes() iter.Seq[int64] {
 	return func(yield func(int64) bool) {
-		for index := s.first; index < s.end && yield(index); index++ {
+		for index := s.first; index < s.end; index++ {
+			if !yield(index) {
+				return
+			}
 		}
 	}
 }
@@ -32,7 +35,10 @@ func (s span) listIndexes() iter.Seq[int64] {
 func drawIndexes(count int64, draw func(*rand.Rand) int64) iter.Seq[int64] {
 	return func(yield func(int64) bool) {
 		random := rand.New(rand.NewPCG(1, uint64(count)))
-		for remaining := count; remaining > 0 && yield(draw(random)); remaining-- {
+		for range count {
+			if !yield(draw(random)) {
+				return
+			}
 		}
 	}
 }
