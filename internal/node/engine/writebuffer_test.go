@@ -1,8 +1,10 @@
 package engine_test
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"slices"
 	"strconv"
 	"testing"
 	"testing/synctest"
@@ -29,6 +31,9 @@ type bufferedNetwork struct {
 	hasCrashed  map[peer.ID]bool
 	// isRedialed makes the transfer resume after that crash.
 	isRedialed bool
+	// resettingKey, unless empty, makes a server reset the stream after it has first acknowledged that key.
+	resettingKey string
+	hasReset     map[peer.ID]bool
 }
 
 // startBufferedNetwork starts an engine whose servers hold keyCount keys, and have passed an audit. No slot comes during a test.
@@ -37,7 +42,7 @@ func startBufferedNetwork(t *testing.T, keyCount int, isConnected bool) (*engine
 	fake.peers = fake.peers[:keyspace.ReplicaCount]
 	network := &bufferedNetwork{
 		fakeNetwork: fake, isConnected: isConnected,
-		buffered: map[peer.ID]map[string]bool{}, onDisk: map[peer.ID]map[string]bool{}, hasCrashed: map[peer.ID]bool{},
+		buffered: map[peer.ID]map[string]bool{}, onDisk: map[peer.ID]map[string]bool{}, hasCrashed: map[peer.ID]bool{}, hasReset: map[peer.ID]bool{},
 	}
 	for _, info := range fake.peers {
 		network.buffered[info.ID], network.onDisk[info.ID] = map[string]bool{}, map[string]bool{}
@@ -86,6 +91,14 @@ func (n *bufferedNetwork) storeRecord(id peer.ID, key string) bool {
 	return false
 }
 
+func (n *bufferedNetwork) takeReset(id peer.ID, key string) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	isReset := key == n.resettingKey && !n.hasReset[id]
+	n.hasReset[id] = n.hasReset[id] || isReset
+	return isReset
+}
+
 type bufferedSession struct {
 	transport.Session
 	network      *bufferedNetwork
@@ -114,6 +127,9 @@ func (s bufferedSession) Announce(_ context.Context, source transport.KeySource)
 		for _, after = range keys {
 			source.Acknowledge(after, 1)
 			if s.network.storeRecord(s.id, string(after)) {
+				if s.network.takeReset(s.id, string(after)) {
+					return errStreamReset
+				}
 				continue
 			}
 			if !s.network.isRedialed {
@@ -181,6 +197,18 @@ func TestCrashDuringATransferLosesNoKey(t *testing.T) {
 			network.saveAndSendKeys(t, config, "recent", 100)
 		})
 	}
+}
+
+func TestTransferThatFailsAfterARedialLosesNoKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, config, network := startBufferedNetwork(t, 1024, false)
+		keys := hashValues(t, "recent", 100)
+		slices.SortFunc(keys, func(a, b []byte) int { return cmp.Compare(keyspace.Locate(a), keyspace.Locate(b)) })
+		network.mutex.Lock()
+		network.crashingKey, network.isRedialed, network.resettingKey = string(keys[30]), true, string(keys[60])
+		network.mutex.Unlock()
+		network.saveAndSendKeys(t, config, "recent", len(keys))
+	})
 }
 
 func TestSecondCrashAfterAResendLosesNoKey(t *testing.T) {

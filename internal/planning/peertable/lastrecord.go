@@ -83,6 +83,11 @@ func (p *Peer) RecordResend() {
 	}
 }
 
+// DeferLastRecordCheck reports that a visit has ended before it could ask for record, which later records follow. The next transfer asks first.
+func (p *Peer) DeferLastRecordCheck(record *LastRecord) {
+	p.secondRecord, p.hasReconnected = record, true
+}
+
 // RecordConnection reports the connection of an answer. Another component of the host may have opened it, so hasDialed does not suffice.
 func (p *Peer) RecordConnection(connectionID string, hasDialed bool) {
 	p.connectionID, p.hasReconnected = connectionID, p.hasReconnected || hasDialed || connectionID != p.connectionID

@@ -117,7 +117,7 @@ func (p *Planner) PlanLastRecordCheck(task *Task) []Target {
 
 // PlanRedialCheck precedes SetLastRecord. If the chunk of task was resumed on a new connection, it is PlanLastRecordCheck for the records before that.
 func (p *Planner) PlanRedialCheck(task *Task, progress scheduler.Progress) (targets []Target) {
-	if !progress.HasRedialed || progress.CanPrune || task.isCancelled || !task.state.MayCheckLastRecord() {
+	if !progress.HasRedialed || progress.CanPrune || !task.state.MayCheckLastRecord() {
 		return nil
 	}
 	if progress.RedialedAfter != nil {
@@ -126,7 +126,13 @@ func (p *Planner) PlanRedialCheck(task *Task, progress scheduler.Progress) (targ
 			targets = []Target{{Selection: selection, From: from, Audit: true}}
 		}
 	}
-	return append(targets, task.state.listLastRecordTargets(false)...)
+	if targets = append(targets, task.state.listLastRecordTargets(false)...); len(targets) > 0 {
+		task.uncheckedRecord = &peertable.LastRecord{Selection: targets[0].Selection, SentAfter: task.inFlight.sentAfter}
+	}
+	if task.isCancelled {
+		return nil
+	}
+	return targets
 }
 
 // FinishLastRecordCheck reports the audit of PlanLastRecordCheck or PlanRedialCheck. isMissing is valid for ResultComplete, and any other result ends the visit.
@@ -141,6 +147,7 @@ func (p *Planner) FinishLastRecordCheck(task *Task, isMissing bool, result Resul
 	case result == ResultPeerFailure && !task.isCancelled:
 		p.env.table.RecordChunk(state.Peer, true, false)
 	case result == ResultComplete:
+		task.uncheckedRecord = nil
 		if p.env.table.Audits.RecordLastRecordAudit(state.Peer, !isMissing); isMissing {
 			if p.env.table.Audits.RecordFailedCheck(state.Peer) {
 				state.forgetRecords()

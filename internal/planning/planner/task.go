@@ -6,6 +6,7 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/planning/clock"
 	"github.com/keysweep/keysweep/internal/planning/ledger"
+	"github.com/keysweep/keysweep/internal/planning/peertable"
 	"github.com/keysweep/keysweep/internal/planning/scheduler"
 )
 
@@ -51,6 +52,8 @@ type Task struct {
 	lastRecords []Target
 	// needsSecondCheck is set during the check of PlanLastRecordCheck.
 	needsSecondCheck bool
+	// uncheckedRecord is the last record before a redial, until the check of PlanRedialCheck has been answered.
+	uncheckedRecord *peertable.LastRecord
 	// queried is the position of the query key.
 	queried keyspace.Position
 	// inFlight is the current chunk, or nil.

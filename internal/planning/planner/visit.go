@@ -156,6 +156,9 @@ func (p *Planner) Finish(task *Task, result Result) {
 	if task.phase == phaseUnadmitted {
 		p.dispatch.unadmittedCount--
 	}
+	if task.uncheckedRecord != nil {
+		state.DeferLastRecordCheck(task.uncheckedRecord)
+	}
 	task.paceVisits(&state.newKeyPacer, task.hasSentNewKeys, state.newSince != 0)
 	task.paceVisits(&state.priorityPacer, task.hasSentPriorityKeys, state.prioritySince != 0)
 	switch {

@@ -14,7 +14,7 @@ A crash always ends the connection, so the first transfer on each connection now
 
 - Only a record that the peer did not hold before counts as the last. The older copy of a renewal or of a record for new addresses is on its disk, and would pass.
 - The same holds for a key that was resent or saved again, as a second tester showed. The node remembers the last 65,536 or more of those until it restarts, and prefers any other record.
-- The sender resumes a chunk after a redial, which hid a quick restart from that tester's `--wait`. Such a chunk is now followed by a query for the last record before its last redial, unless it fails.
+- The sender resumes a chunk after a redial, which hid a quick restart from that tester's `--wait`. Such a chunk is now followed by a query for the last record before its last redial. If the visit fails first, the next transfer begins with that query (`TestTransferThatFailsAfterARedialLosesNoKey`).
 - The last records of eight chunks are kept, in case keys are removed. P3 forbids a query for a removed key.
 - The ledger covers neither a lane key nor the last position of a failed chunk, so a recent record is audited without it.
 - After a chunk of 256 records the earlier ones are on disk. Renewals of a large, constant set therefore cost no query.
