@@ -76,8 +76,10 @@ type Conditions struct {
 	ReducesHolders bool
 	// HasLongBacklog is set if keys have been held for so long that the announced ones meet churn before the backlog ends.
 	HasLongBacklog bool
-	PeerCount      int
-	Uptimes        UptimeChurn
+	// IsRecovering is set while keys that are hardly findable wait for a full link.
+	IsRecovering bool
+	PeerCount    int
+	Uptimes      UptimeChurn
 }
 
 // Policy is how the node spends its visits.
@@ -88,6 +90,8 @@ type Policy struct {
 	AllowsReducedHolders bool
 	// FillsAllHolders is set if the last holders of a key must not wait for a backlog, because the visits are too few to keep it findable without them.
 	FillsAllHolders bool
+	// ProbeFactor is the factor by which the probes exceed CountProbes.
+	ProbeFactor float64
 	// IsChurnTransient is set if young peers leave so soon that their records are worth sending only to keys that need them.
 	IsChurnTransient bool
 	// VisitBudget is the visits per peer and churn period that the limits allow.
@@ -102,14 +106,6 @@ type Policy struct {
 
 // CountAssignedPeers returns the number of reliable peers to which each key is assigned. With ReducedHolderCount, one of them is not sent it.
 func (p Policy) CountAssignedPeers() int { return max(p.HolderCount, keyspace.ReplicaCount) }
-
-// GetProbeFactor returns the factor by which the probes exceed CountProbes.
-func (p Policy) GetProbeFactor() float64 {
-	if p.HolderCount == ReducedHolderCount {
-		return reducedProbeFactor
-	}
-	return 1
-}
 
 // allowsReducedHolders reports whether the visits suffice for ReducedHolderCount. A margin above 1 widens the thresholds.
 func (c Conditions) allowsReducedHolders(margin float64) bool {
@@ -153,6 +149,9 @@ func ChoosePolicy(c Conditions, previous Policy) Policy {
 	policy.AllowsReducedHolders = !policy.AreProbesCostly && (c.allowsReducedHolders(1) || previous.AllowsReducedHolders && c.allowsReducedHolders(holderHysteresis))
 	if policy.AllowsReducedHolders && c.ReducesHolders {
 		policy.HolderCount = ReducedHolderCount
+	}
+	if policy.ProbeFactor = 1; policy.AllowsReducedHolders && (c.ReducesHolders || c.IsRecovering) {
+		policy.ProbeFactor = reducedProbeFactor
 	}
 	// With scarce dials each visit carries all records anyway, and a link on which probes are costly has none to spare.
 	lacksVisits := !policy.AllowsReducedHolders && CountVisits(churn, ReducedHolderCount) > c.getReducedVisitBudget()

@@ -67,6 +67,7 @@ func (p *Planner) updatePolicy() {
 		IsLinkSaturated: p.env.estimator.IsLinkSaturated(),
 		ReducesHolders:  p.env.limits.ReducesHolders,
 		HasLongBacklog:  p.releases.heldTime > p.env.periods.establish,
+		IsRecovering:    p.env.queue.IsRecovering(),
 		PeerCount:       len(p.env.table.Live()),
 		Uptimes:         p.env.probes.MeasureUptimeChurn(),
 	}, previous)
@@ -74,7 +75,7 @@ func (p *Planner) updatePolicy() {
 		p.env.table.MarkChanged(p.env.table.ListPeers(keyspace.Prefix{})...)
 	}
 	p.env.table.SetHolderCount(p.env.policy.CountAssignedPeers())
-	p.env.probes.SetFactor(p.env.policy.GetProbeFactor())
+	p.env.probes.SetFactor(p.env.policy.ProbeFactor)
 }
 
 // startPeerReview starts a pass that summarizes the speeds of the peers.

@@ -348,6 +348,11 @@ func (q *Queue) getLinkPrice() (price Value) {
 	return price
 }
 
+// IsRecovering reports whether records wait for a full link although their keys have at most one holder to spare.
+func (q *Queue) IsRecovering() bool {
+	return q.clock.Now() < q.linkFullUntil && q.getFirst(Transfer).Work.Value >= valueLateProbe
+}
+
 // Continue reports whether session, which has been sending for elapsed, may send a chunk of work next, and if so assigns it.
 // The chunk should leave out the records below minValue. A transfer ends when work of a higher value needs its link or its session.
 func (q *Queue) Continue(session *Session, work Work, recordCount float64, elapsed time.Duration) (minValue Value, maySend bool) {
