@@ -142,7 +142,9 @@ func NewValueMap(own Deficit, around Neighborhood) ValueMap {
 	missing, outdated := peerCounts{bounds: bounds, position: own.Position}, peerCounts{bounds: bounds, position: own.Position}
 	ownMissing.add(own.Missing, bounds)
 	ownOutdated.add(own.Outdated, bounds)
+	hasExpired := own.HasExpired
 	for _, deficit := range around.Deficits {
+		hasExpired = hasExpired || deficit.HasExpired
 		missing.add(deficit, deficit.Missing)
 		outdated.add(deficit, deficit.Outdated)
 		discarded.add(deficit.Discarded, bounds)
@@ -162,6 +164,10 @@ func NewValueMap(own Deficit, around Neighborhood) ValueMap {
 		holderCount := around.ClosestCount - 1 - missingCount
 		if ownMissing[cell] > 0 {
 			m.raise(cell, holderCount, int(discarded[cell]), closerMissingCount)
+		}
+		if ownMissing[cell] > 0 && hasExpired && outdatedCount > 0 {
+			// The system clock may have jumped, so even the last missing holder goes before the records that read as expired.
+			m.raise(cell, min(max(holderCount-2, keyspace.FindableCount), DueHolderCount-2), 0, 0)
 		}
 		switch {
 		case outdatedCount >= maxRepairDeficit:
