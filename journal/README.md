@@ -17,6 +17,7 @@ Commits 191be65, 8a274e8 and 0517994 are the versions 0.1.0, 0.2.0 and 0.3.0.
 - [One measurement of the link](design/link-measurement.md)
 - [One link monitor, and a peer table for 200,000 peers](design/link-monitor.md)
 - [One value per record](design/order-by-value.md)
+- [The order of work when visits are the limit](design/few-visits.md)
 - [Sizing before a node exists](design/planning.md)
 - [Spare replicas against probe rate](design/probes-and-spares.md)
 - [Region size, assignments and the size estimate](design/region-sizing.md)

@@ -77,7 +77,7 @@ Runs at full size and on 14 nodes showed these. Each was then reproduced in virt
 | Slow visits left the link 40% idle | Busy connections read as a full link, so a visit carried only its best records | It carries all while dials take the connections: link use 66 and 72% instead of 60%, and a seventh of the checks at 17 holders or fewer |
 | Probes came in waves | The failures of a burst of probes time out after its answers, and raised the departure alarm again | The alarm discounts the visits that are under way, and the probes are staggered after it. Only a unit test covers this |
 
-The last but one is only mitigated. A repair for a 19th holder still outranks a visit with twenty times as many new records. Raising the new keys there was not tried, because those nodes already lacked visits for their repairs.
+The rule of the last row but one is gone again. [Few visits](few-visits.md) has its replacement.
 
 ## What failed, and why
 

@@ -83,7 +83,7 @@ The oracle attributes all four to overload. They were on nodes with small calls 
 | B | 0.8; 4.3 | Five old ones, and a newcomer of 1.6 h. Five got it within 41 s of each other, 6 minutes later |
 
 So the urgent repair works, and the repairs of the 17th to the 19th holder wait for hours while new keys still get over half of the link. The reports cannot tell whether the node
-had noticed the departures and ranked those repairs too low, or had probed too late. That needs a trace in virtual time with a dial rate near what the probes need.
+had noticed the departures and ranked those repairs too low, or had probed too late. A trace in virtual time showed [the latter](few-visits.md).
 
 ## The limit on a link
 

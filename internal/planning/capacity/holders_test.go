@@ -74,6 +74,15 @@ func TestPolicyReducesHoldersOnlyWithVisitsForTheProbes(t *testing.T) {
 	}
 }
 
+func TestRecoveryRaisesTheProbesIfTheVisitsAllowIt(t *testing.T) {
+	conditions := capacity.Conditions{Churn: capacity.ReferenceChurn, DialBudget: 264, SessionBudget: 900, PeerCount: 60_000}
+	require.InDelta(t, 1, capacity.ChoosePolicy(conditions, capacity.Policy{}).ProbeFactor, 0)
+	conditions.IsRecovering = true
+	require.Greater(t, capacity.ChoosePolicy(conditions, capacity.Policy{}).ProbeFactor, 2.0)
+	conditions.DialBudget = 120
+	require.InDelta(t, 1, capacity.ChoosePolicy(conditions, capacity.Policy{}).ProbeFactor, 0)
+}
+
 func TestSaturatedNodeAssumesTheReferenceChurnUntilItIsMeasured(t *testing.T) {
 	measured := newGigabitModel(interval)
 	measured.AllowsReducedHolders = false

@@ -87,6 +87,7 @@ func TestValueOfARecord(t *testing.T) {
 		"late new keys hide no missing holder":     {newValueMap(missing, true, repeatDeficit(missing, 3), repeatDeficit(outdated, 16)), scheduler.ComputeValue(16)},
 		"a few outdated peers are no holders":      {newValueMap(missing, true, repeatDeficit(outdated, 2)), scheduler.ComputeValue(17)},
 		"expired records follow missing ones":      {newValueMap(scheduler.Deficit{Outdated: all, HasExpired: true}, true, repeatDeficit(outdated, 7)), scheduler.ComputeValue(18)},
+		"the last holder precedes expired records": {newValueMap(missing, true, repeatDeficit(scheduler.Deficit{Outdated: all, HasExpired: true}, 19)), scheduler.ComputeValue(17)},
 		"a discarding peer is no holder":           {newValueMap(missing, true, repeatDeficit(discarded, 3)), scheduler.ComputeValue(16)},
 		"many discarding peers lower no value":     {newValueMap(missing, true, repeatDeficit(missing, 5), repeatDeficit(discarded, 9)), scheduler.ComputeValue(14)},
 		"an outdated peer among many replacements": {newValueMap(outdated, true, repeatDeficit(missing, 11)), scheduler.ComputeValue(8)},

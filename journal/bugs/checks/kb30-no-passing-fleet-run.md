@@ -4,8 +4,8 @@
 
 **Symptom.** `reference-fleet` failed 2 of 1.4 million checks of P2, and its first half 2 of 986,000 with a later build. In `fleet`, an earlier scheduler failed 247 of 4.4 million.
 
-**Cause.** On a node whose CPU allows few more visits than its probes need, the repairs of a key's 17th to 19th holder [wait for hours](../../design/reference-fleet.md#the-failed-checks) behind a first announcement. Why is not traced.
+**Cause.** During a first announcement, a node with few visits sent no probes for hours, and left its keys at 19 holders. [Few visits](../../design/few-visits.md) has the trace.
 
-**Fix.** None is verified at this size. `reference-fleet` needs about 180 core-hours on 33 machines, and `fleet` about 500 on 140.
+**Fix.** Probes have their own share of the visits, and keys get all holders behind a long backlog. That is not verified at this size. `reference-fleet` needs about 180 core-hours on 33 machines, and `fleet` about 500 on 140.
 
-**Tests.** `reduced/fleet-node` and `reduced/fleet-heal` model one node, and do not show it.
+**Tests.** `virtual/probes-during-load` and `TestLongBacklogLeavesKeysAt19HoldersOnlyIfVisitsAllowFrequentProbes`.

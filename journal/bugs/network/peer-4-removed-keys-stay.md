@@ -17,7 +17,7 @@ The virtual-time simulator's sessions do not offer the comparison, so only tests
 **Tests.** `TestBatchPeersDeleteRemovedKeysWithinAnInterval`, `TestRenewalDuringABacklogDeletesRemovedKeys` and `TestPruneDeletesRemovedKeysOfItsPrefixesAndSendsNoBacklog`.
 `TestBatchPeersDeleteRemovedKeysWithinAnIntervalDuringABacklog` has the deadline, behind a backlog that a sweep can sustain. It fails without the comparison.
 
-**Still open.** Behind a backlog that takes a peer longer than an interval, the renewal is late, and so is the deletion. By the code, new keys then have the floor's rank too, and the earlier deadline.
+**Still open.** Behind a backlog that takes a peer longer than an interval, the renewal is late, and so is the deletion. A trace shows that the new keys then always have the floor's earlier deadline, so no renewal is sent at all. To be on time it would have to go before repairs too.
 
 **Failed attempt.** Each slot queued a comparison at the rank of priority keys, ahead of the late renewal. That still left 20 of the test's 100 records. It was not pursued, because of its cost on a link that is already overloaded.
 Against a batch server with 2,000 records, 100 of them of removed keys, a comparison took 13 kB without a backlog, and 45, 140 and 283 kB with 2,000, 20,000 and 200,000 keys that the peer still lacked.
