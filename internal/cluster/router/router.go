@@ -19,6 +19,7 @@ import (
 	"github.com/keysweep/keysweep/internal/cluster/placement"
 	"github.com/keysweep/keysweep/internal/cluster/registry"
 	"github.com/keysweep/keysweep/internal/cluster/rpc"
+	"github.com/keysweep/keysweep/internal/node"
 	"github.com/keysweep/keysweep/internal/replication/bucket"
 )
 
@@ -147,7 +148,9 @@ func summarizeErrors(ctx context.Context, o *operation, deliveries []*delivery) 
 	if len(failed) == 0 {
 		return nil
 	}
-	if index := slices.IndexFunc(failed, func(d *delivery) bool { return d.mayHaveApplied }); o.isWrite && index >= 0 {
+	// A lost start of a sync has changed no key, whatever an earlier attempt did.
+	mayHaveChangedKeys := func(d *delivery) bool { return d.mayHaveApplied && !errors.Is(d.err, node.ErrSyncStartLost) }
+	if index := slices.IndexFunc(failed, mayHaveChangedKeys); o.isWrite && index >= 0 {
 		return fmt.Errorf("%w: shard %s: %s", ErrPartial, failed[index].Shard, failed[index].err.Error())
 	} else if index := slices.IndexFunc(failed, func(d *delivery) bool { return d.isFinal }); index >= 0 {
 		return fmt.Errorf("shard %s: %w", failed[index].Shard, failed[index].err)
