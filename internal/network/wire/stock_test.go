@@ -83,6 +83,13 @@ func TestGatewayAddressTravelsOnlyInRecords(t *testing.T) {
 		return true
 	}})
 	n := newNetwork(t, server, func(config *Config) { config.AnnounceAddrs = gatewayAddrs })
+	// The identify service of a new host learns its listen address asynchronously.
+	client := newPlainHost(t, loopbackTCP)
+	waitUntil(t, func() bool {
+		_ = client.Network().ClosePeer(n.host.ID())
+		err := client.Connect(t.Context(), peer.AddrInfo{ID: n.host.ID(), Addrs: n.host.Network().ListenAddresses()})
+		return err == nil && len(client.Peerstore().Addrs(n.host.ID())) > 1
+	})
 
 	require.NoError(t, visitPeer(t.Context(), n, server, newSource(1)))
 

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,12 +21,13 @@ func TestClientsGetTheGatewayAddressAfterRestartsAndAStop(t *testing.T) {
 }
 
 func TestClientsReportWhatPeersWithhold(t *testing.T) {
-	runWithClass := func(class string) map[scenario.Metric]float64 {
-		s := loadScenario(t, "virtual/gateway-restarts", "duration=8h", "network.peers=40", "traffic.0.keys=50", "network.classes=[{share: 1, "+class+"}]")
+	runWithClass := func(class string, lookupCount int) map[scenario.Metric]float64 {
+		s := loadScenario(t, "virtual/gateway-restarts", "duration=8h", "network.peers=40", "traffic.0.keys=50", "network.classes=[{share: 1, "+class+"}]", fmt.Sprint("clients.lookups=", lookupCount))
 		return runScenario(t, s, Options{}).Metrics
 	}
-	require.Zero(t, runWithClass("censors: true")[scenario.MetricLookupFoundShare])
-	old := runWithClass("ignores_record_addresses: true")
+	require.Zero(t, runWithClass("censors: true", 10)[scenario.MetricLookupFoundShare])
+	// Each client has a random identity. With 10 lookups a snapshot, the share of addresses has a standard deviation of 0.04.
+	old := runWithClass("ignores_record_addresses: true", 100)
 	require.Equal(t, 1.0, old[scenario.MetricLookupFoundShare])
 	require.Less(t, old[scenario.MetricLookupAddrShare], 0.9)
 	require.Equal(t, 1.0, old[scenario.MetricLookupReachableShare])

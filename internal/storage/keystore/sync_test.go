@@ -155,7 +155,8 @@ func TestFailedDeleteDoesNotOverrideSync(t *testing.T) {
 func TestSyncLeavesDiskReserveFree(t *testing.T) {
 	runWithStore(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 		disk.freeBytes.Store(uint64(store.health.computeReserve() - 1))
-		_, err := store.Reconciler().Plan(t.Context(), streamKeys(keys[:500]), reconcile.Attempt{})
+		// The sorters may write the first 500 keys while the input is still shorter than the store, which is allowed.
+		_, err := store.Reconciler().Plan(t.Context(), streamKeys(keys[:1000]), reconcile.Attempt{})
 		require.ErrorIs(t, err, ErrDiskFull)
 
 		// Little free space makes the plan compare its input several times.
