@@ -15,6 +15,8 @@ const (
 	minBackOffCalls     = 4
 	backOffFactor       = 3
 	maxBackOffIntervals = 2
+	// maxBackOffCallKeys is the shard's part of such a call. The few callers of a bulk load each wait for their last call.
+	maxBackOffCallKeys = 16
 )
 
 // commitPacer enforces Options.MinCommitInterval. A stream of small calls keeps every shard of a cluster at that rate, and each call waits
@@ -48,7 +50,7 @@ func (p *commitPacer) waitForBackOff(ctx context.Context) {
 func (p *commitPacer) recordCommit(group *commit, startedAt time.Time) {
 	duration := time.Since(startedAt)
 	isOtherCall := func(r *request) bool {
-		return r.isBulk() || r.isFromSync || r.Operation != catalog.PutKeys && r.Operation != catalog.DeleteKeys
+		return r.countKeys() > maxBackOffCallKeys*len(r.Shares) || r.isFromSync || r.Operation != catalog.PutKeys && r.Operation != catalog.DeleteKeys
 	}
 	if len(group.callIDs) >= minBackOffCalls && !slices.ContainsFunc(group.requests, isOtherCall) {
 		// One slow commit is no evidence of a queue.

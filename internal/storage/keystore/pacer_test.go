@@ -28,13 +28,14 @@ func (r *slowReplicator) ReplicateCommit([]byte) error {
 func TestSlowCommitsOfManySmallCallsBackOff(t *testing.T) {
 	const interval = 200 * time.Millisecond
 	for _, test := range []struct {
-		callCount         int
-		latency, expected time.Duration
+		callCount, callKeys int
+		latency, expected   time.Duration
 	}{
-		{10, 50 * time.Millisecond, interval},
-		{10, 100 * time.Millisecond, 300 * time.Millisecond},
-		{10, 180 * time.Millisecond, 2 * interval},
-		{1, 180 * time.Millisecond, interval},
+		{10, 2, 50 * time.Millisecond, interval},
+		{10, 2, 100 * time.Millisecond, 300 * time.Millisecond},
+		{10, 2, 180 * time.Millisecond, 2 * interval},
+		{1, 2, 180 * time.Millisecond, interval},
+		{10, 50, 180 * time.Millisecond, interval},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			replicator := &slowReplicator{latency: test.latency}
@@ -45,9 +46,9 @@ func TestSlowCommitsOfManySmallCallsBackOff(t *testing.T) {
 			for round := range 3 {
 				request := &catalog.Request{Operation: catalog.PutKeys}
 				for call := range test.callCount {
-					request.Shares = append(request.Shares, catalog.Share{Call: catalog.Call{ID: uint64(1 + call)}, KeyCount: 1})
+					request.Shares = append(request.Shares, catalog.Share{Call: catalog.Call{ID: uint64(1 + call)}, KeyCount: test.callKeys})
 				}
-				_, err := store.Write(t.Context(), makeKeys(round*test.callCount, test.callCount), request)
+				_, err := store.Write(t.Context(), makeKeys(round*test.callCount*test.callKeys, test.callCount*test.callKeys), request)
 				require.NoError(t, err)
 				starts = append(starts, *replicator.startedAt.Load())
 			}
