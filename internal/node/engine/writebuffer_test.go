@@ -199,15 +199,31 @@ func TestCrashDuringATransferLosesNoKey(t *testing.T) {
 	}
 }
 
+func sortByPosition(keys [][]byte) [][]byte {
+	slices.SortFunc(keys, func(a, b []byte) int { return cmp.Compare(keyspace.Locate(a), keyspace.Locate(b)) })
+	return keys
+}
+
 func TestTransferThatFailsAfterARedialLosesNoKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, config, network := startBufferedNetwork(t, 1024, false)
-		keys := hashValues(t, "recent", 100)
-		slices.SortFunc(keys, func(a, b []byte) int { return cmp.Compare(keyspace.Locate(a), keyspace.Locate(b)) })
+		keys := sortByPosition(hashValues(t, "recent", 100))
 		network.mutex.Lock()
 		network.crashingKey, network.isRedialed, network.resettingKey = string(keys[30]), true, string(keys[60])
 		network.mutex.Unlock()
 		network.saveAndSendKeys(t, config, "recent", len(keys))
+	})
+}
+
+func TestCrashLosesNoKeyAfterTheLastOfATransferWasRemoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, config, network := startBufferedNetwork(t, 1024, false)
+		keys := sortByPosition(network.saveAndSendKeys(t, config, "recent", 400))
+		require.NoError(t, getStore(config).Delete(t.Context(), keys[399:]))
+		network.crashServers()
+		require.Zero(t, network.countMinHolders(keys[:399]...))
+		network.saveAndSendKeys(t, config, "later", 1)
+		require.Equal(t, keyspace.ReplicaCount, network.countMinHolders(keys[:399]...))
 	})
 }
 

@@ -25,6 +25,8 @@ const (
 type LastRecord struct {
 	// Selection begins with the key of the record.
 	ledger.Selection
+	// Preceding, unless nil, is the positions of a few records before it, which stand in for it if its key is removed.
+	Preceding *keyspace.Range
 	// SentAfter is 0 if only the ledger can tell whether the peer should have the record.
 	SentAfter clock.Wall
 }

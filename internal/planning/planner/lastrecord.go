@@ -19,9 +19,29 @@ func (p *Planner) SetLastRecord(task *Task, progress scheduler.Progress) {
 	mayBeOnDisk := false
 	if selection, isFound := task.selectLastNewRecord(*progress.LastRecord); isFound {
 		last = &peertable.LastRecord{Selection: selection, SentAfter: task.inFlight.sentAfter}
+		last.Preceding = task.findPrecedingRecords(progress)
 		mayBeOnDisk = selection.Positions.Contains(*progress.LastRecord) && p.env.repeated.contains(*progress.LastRecord)
 	}
 	task.state.RecordAcknowledgedChunk(progress.RecordCount, last, mayBeOnDisk, task.state.ledger)
+}
+
+// findPrecedingRecords returns the positions of a few records that the chunk of task has sent just before its last one, in the same selection, or nil.
+func (task *Task) findPrecedingRecords(progress scheduler.Progress) *keyspace.Range {
+	const maxRecordCount = 16
+	last, selections := *progress.LastRecord, task.inFlight.Selections
+	index := slices.IndexFunc(selections, func(selection ledger.Selection) bool { return selection.Positions.Contains(last) })
+	if task.inFlight.content != contentAbsent || index < 0 {
+		return nil
+	}
+	sent := selections[index].Positions.Intersect(progress.Positions)
+	spacing := math.Ldexp(progress.Positions.Fraction()/float64(progress.RecordCount), keyspace.PositionBits)
+	for recordCount := min(maxRecordCount, progress.RecordCount-1); recordCount > 0 && last > 0; recordCount /= 2 {
+		width := keyspace.Position(min(math.Ceil(float64(recordCount)*spacing), float64(last)))
+		if preceding := (keyspace.Range{First: last - width, Last: last - 1}); width > 0 && preceding.Set().Subtract(sent).IsEmpty() {
+			return &preceding
+		}
+	}
+	return nil
 }
 
 // selectLastNewRecord returns the last key of the chunk of task, up to the position last, that its peer did not hold before.
@@ -60,13 +80,17 @@ func (state *peerState) listLastRecordTargets(isSecondQuery bool) (targets []Tar
 	}
 	for _, record := range state.ListLastRecords(isSecondQuery) {
 		// The ledger has neither lane keys nor the last position of a failed chunk, but only the ledger shows renewals.
-		selection := record.Selection
+		selections := []ledger.Selection{record.Selection}
 		if record.SentAfter < state.env.clock.Wall().Add(-state.env.config.Interval) {
-			selection = state.selectAuditableKeys(record.Positions.Intersect(state.env.table.GetAssignment(state.Peer)))
-			selection.After = record.After
+			selections = []ledger.Selection{state.selectAuditableKeys(record.Positions.Intersect(state.env.table.GetAssignment(state.Peer)))}
+			selections[0].After = record.After
+		} else if record.Preceding != nil {
+			selections = append(selections, ledger.Selection{Positions: record.Preceding.Set(), After: record.After, UpTo: record.UpTo})
 		}
-		if from, isFound := selection.Positions.FindNext(0); isFound {
-			targets = append(targets, Target{Selection: selection, From: from, Audit: true})
+		for _, selection := range selections {
+			if from, isFound := selection.Positions.FindNext(0); isFound {
+				targets = append(targets, Target{Selection: selection, From: from, Audit: true})
+			}
 		}
 	}
 	return targets

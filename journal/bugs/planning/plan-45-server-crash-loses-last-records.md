@@ -16,6 +16,7 @@ A crash always ends the connection, so the first transfer on each connection now
 - The same holds for a key that was resent or saved again, as a second tester showed. The node remembers the last 65,536 or more of those until it restarts, and prefers any other record.
 - The sender resumes a chunk after a redial, which hid a quick restart from that tester's `--wait`. Such a chunk is now followed by a query for the last record before its last redial. If the visit fails first, the next transfer begins with that query (`TestTransferThatFailsAfterARedialLosesNoKey`).
 - The last records of eight chunks are kept, in case keys are removed. P3 forbids a query for a removed key.
+- If the last key of a transfer of new keys is removed, one of the 16 before it stands in for it for an interval, unless the node restarts (`TestCrashLosesNoKeyAfterTheLastOfATransferWasRemoved`).
 - The ledger covers neither a lane key nor the last position of a failed chunk, so a recent record is audited without it.
 - After a chunk of 256 records the earlier ones are on disk. Renewals of a large, constant set therefore cost no query.
 
@@ -31,7 +32,7 @@ A third of the audits no longer ask for a random key. A crashed peer is sent all
 A resend ends with records of which most are on the peer's disk, so a second crash passed the check. A key that was saved again, but had reached no disk, was not checked either.
 The node now keeps such a record, the lost one or the repeated one, beside the last, and asks for it in a second query. Keeping the highest of the lost chunks' last records failed: that of a large chunk is often on disk.
 
-**Still open.** The loss stays hidden until the key's slot if the last key of a large chunk was removed, if visits are scarce and no transfer follows, or if a second crash takes only keys of earlier chunks.
+**Still open.** The loss stays hidden until the key's slot if the last key of a large chunk was removed and its stand-in is on disk or removed too, if visits are scarce and no transfer follows, or if a second crash takes only keys of earlier chunks.
 
 **Tests.** `TestRecordsThatPeersLostFromTheirWriteBuffersAreSentAgain`, `TestLaterRecordsDoNotHideALostWriteBuffer`, `TestTransferAfterACrashChecksTheLastRecord` and `TestCrashDuringATransferLosesNoKey`.
 `TestSecondCrashAfterAResendLosesNoKey` and `TestCrashLosesNoKeyThatWasRemovedBeforeItWasSent` cover the second query.
