@@ -56,10 +56,12 @@ After half of the peers depart, two thirds of the keys wait at 15 holders, and e
 while such keys wait for a full link. In three seeds, 99% took 1.39 to 1.52 h instead of 1.49 to 1.56, for a fifth more dials. From the 80th minute on, at most 5% were unfindable; before, up to 15%.
 
 After a jump of the system clock, `small-network` met six newcomers with half of its keys at 19 holders, because the last missing holders followed the records that read as expired. They now go first.
-That halves the checks at 17 holders or fewer, in three runs each. Some still find 15: each newcomer needs the link for 10 minutes.
+That halves the checks at 17 holders or fewer, in three runs each. None of ten runs then found 15 holders after the jump; three of eight had.
 
 ## What stands in the way
 
 - With small calls, these nodes use 80 to 86% of their link. One call of five keys takes all 26 connections for half a minute. With 504 it does not, but that has not been measured on sockets.
 - A node with hardly more visits than its probes need spends them on the keys that it has announced, so its first announcement slows toward the end, and uses 55 to 80% of the link.
+- In four of those ten runs, `small-network` finds 15 holders at 28.6 h, where five changes hit one region within 25 minutes. In the traced run the search had raised the stream limit to 16, so nothing waited,
+  and the repairs shared the link with renewals. Running transfers set no price, because one to a slow peer would leave the link idle.
 - `ingest-burst` has a p99 of 0.53 to 0.63 h. The release cursor goes round the regions, so the longest wait is twice the backlog. Releasing the oldest keys first would scan every region once in each cycle of 9 minutes, and was not built.
