@@ -388,7 +388,7 @@ func runModel(t *testing.T, seed uint64, variant modelVariant) {
 	m.oldDisks = append(m.oldDisks, m.processes[0].fs.copySynced())
 	m.setFaultRate([]float64{0.001, 0.003, 0.01}[seed%3])
 	// The order of goroutines varies, and some runs spend most of their steps without an owner.
-	for step := 0; step < modelStepCount || step < 3*modelStepCount && m.countAcknowledgedKeys() <= minAcknowledgedKeys; step++ {
+	for step := 0; step < modelStepCount || step < 20*modelStepCount && m.countAcknowledgedKeys() <= minAcknowledgedKeys; step++ {
 		m.runStep(step + 1)
 	}
 	m.setFaultRate(0)

@@ -217,7 +217,7 @@ func TestPowerLossDuringBackgroundWorkLosesNoKey(t *testing.T) {
 			defer mutex.Unlock()
 			// MemFS holds a lock during a link.
 			if isWrite(operation) && operation.Kind != errorfs.OpLink && !strings.Contains(operation.Path, logDirectory) {
-				if operationCount++; operationCount%13 == 0 {
+				if operationCount++; operationCount%10 == 0 {
 					crashes = append(crashes, crash{disk.cutPower(operationCount%3*50, uint64(operationCount)), current.savedCount, current.deletedCount})
 				}
 			}
