@@ -16,7 +16,7 @@ The limit is about 0.23 µs a key, to decode, hash, sort and write it. The text 
 | A table for base32, one allocation for 50 keys, and a short path in `ValidateKey` | They were 20% of a sync's profile and 25% of a listing's | A binary body, which saves about 0.1 µs on each side, but fails against a node that is not upgraded yet |
 | A CAR section's CID is parsed in the buffer, and hashed for the count of distinct keys | `dataset sync` spent 3.7 µs a key in the command, and now 1.7 | |
 
-The changes were timed together, and with those of the keystore's core: [the figures](../../docs/performance.md#bulk-commands). The shares above are from profiles.
+The changes were timed together, and with those of the keystore's core: [the figures](keystore-commands.md). A sync has since got a binary body. The shares above are from profiles.
 
 ## What went wrong
 

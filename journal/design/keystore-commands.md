@@ -1,0 +1,73 @@
+# The keystore through its commands, against 0.3.0
+
+## Problem
+
+The keystore's targets had been met in single runs, on tmpfs, with the command on a core of its own, and never beside the release. `keysweep-sim store commands` now runs any build's commands,
+kills and restarts its daemon, and compares a digest of `keysweep keys` with the expected set.
+
+## The comparison
+
+Three runs of each build in turn, on an AMD EPYC virtual machine with 32 vCPUs and ext4. Each workload had its own copy of a store of 100 million keys, and two vCPUs for the daemon and the command together.
+Ten to thirteen of them ran side by side, so they shared the disk, the last-level cache and the memory bus. The host withheld a fifth of the CPU time in the release's first run. Every listing matched.
+The new build is "Load denials by merging their sorted copies". The release's two better runs are close to the figures from which the targets were set, so the conditions are comparable.
+
+Each cell is thousands of keys a second in each run, and then µs of CPU a key in the daemon and the command together.
+
+| Workload | 0.3.0 | New | Target |
+|---|---|---|---|
+| `provide` of 100 million; one run of 0.3.0 | 280; 6.5 | 830, 828, 762; 2.1, 1.8, 2.1 | 600; 3.3 |
+| 20 million more | 131, 218, 217; 11.7, 8.0, 8.6 | 614, **483, 590**; 2.6, 2.2, 2.6 | 600; 3.3 |
+| Unchanged `sync` | 656, 1,055, 993; 2.4, 1.7, 1.8 | **1,310, 1,566, 1,305**; 1.4, 1.1, 1.3 | 2,500 |
+| The same on four vCPUs | 640, 975, 935 | 1,837, 2,112, 1,650 | rising |
+| `dataset sync` of 50 new files of 100,000 | 101, 150, 174; 15.7, 10.6, 10.9 | 268, 184, 247; **6.0, 5.2, 5.8** | 5 µs |
+| Removing five of those | 8.6, 14, 13 | 94, 65, 85 | 60 |
+| `dataset replace` of a million, 1% changed | 6.8, 10, 9.6 | 549, 501, 426 | 150 |
+| `dataset remove` of a million | 11, 17, 16 | 79, 73, 76 | 60 |
+| `deny` of a million beside a dataset | 16, 27, 24 | 98, 101, 96 | 80 |
+| `remove` of a million | 17, 25, 27 | 113, 132, 119 | 80 |
+| Cold cache: 200,000 saved keys | 7.4, 34, 34 | 34, 25, 20 | |
+| Cold cache: 5 million new keys | 123, 183, 201 | 514, 296, 469 | |
+
+The cold lookups are no faster than the release's: both wait for the same disk, which the other workloads of the new build kept busier.
+
+**A wrong guess** was that the earlier 2.88 million keys/s of `sync` had met its target. With the command on the same two vCPUs it is half of that.
+
+## What each change gained
+
+In a store of 10 million keys on tmpfs, on 3 vCPUs of a Xeon at a load average above 100. These are single runs, and the CPU time of equal runs differed by up to 40%.
+
+| Change | Workload | Before | After |
+|---|---|---|---|
+| Admission keeps its read of the holders. It was two fifths of the profile | `dataset add` of a million held keys, µs a key | 16.0 | not timed alone |
+| And windows of sorted input | The same | 16.0 | 4.2 |
+| The windows also leave a sorted manifest | Removing that dataset, µs a key | 9.6 | 2.8 |
+| Denials: a merge of the sorted copies in place of a map, and an index by prefix | Opening with a million denials, s of CPU; MiB of heap | 4.6; 221 | 4.2; 162 |
+| And a scan of blocks in place of cursors | The same, in a later pair of runs | 6.8; 216 | 3.2; 163 |
+| No branch in the heap of the sort | Merging 140 runs, ns a record, the best of 210 samples | 68 | 44 |
+| And packed keys in a sync's body, and no `cmp.Or` for each key | Unchanged `sync`, µs a key in the daemon + the command | 0.94 + 0.47 | 0.66 + 0.33 |
+
+A window follows only input that was mostly saved, and is 16 times that input, up to 16 million keys. So new keys never wait for a sort, unless they follow saved ones.
+The price is that an addition that fails keeps fewer of the keys that it has read.
+
+The binary body had been [rejected](bulk-commands.md) because an older node refuses it. A sync already starts with a request of its own, whose response now says whether the node reads it.
+
+## What gained nothing
+
+- Batches of 16,384 keys in place of 4,096 for a dataset: 2.9 and 2.8 µs a new key against 2.8 and 2.9.
+- An insertion sort after the counting pass of the sort: 45 ns a record against 35.
+- The duplicate check at 900 million keys was left alone. A call of 50,000 keys has 390 in a partition whose oldest file has 28,000 blocks, so no two share a read. Only more memory or far larger calls would change that.
+
+## Many stores in one process
+
+64 stores took 400,000 keys each, all at once, on tmpfs. A key cost 3.4 µs against 1.8 in one store, and they left about 40,000 files.
+
+- **The file cache** is what lets this run under a limit of 20,000 descriptors. Reopening files was 14% of the profile. A limit of 2,000 cost no more: 3.3 and 3.6 µs against 3.4 and 3.5. Reads cycle through all partitions, so most miss a cache of either size.
+- **The shared write buffer was no bound.** A store took bulk writes up to 77 MiB, whatever the others held, and the RSS reached 1.0 to 1.4 GiB. Enforcing each store's exact share did not finish in twice the time: a flush then has about 150 keys.
+  A store may now fill four times its share, which changes nothing for up to four stores.
+
+**What stands in the way** is that a shard has 128 partitions however small it is. Fewer partitions for a small scope would make its flushes larger and its files fewer, and would change the format.
+
+## What stands in the way of a sync
+
+Its limit is 0.23 µs a key. In the profile the daemon has SHA-256 at 15%, of which two fifths are the overhead of `Sum256`, copies at 13%, and the sort and its merge at 15%. The command has base32 at 18%, and at 17% the count of distinct keys that guards against a truncated CAR file.
+No other item exceeds 3%.
