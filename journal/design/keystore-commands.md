@@ -62,12 +62,12 @@ The binary body had been [rejected](bulk-commands.md) because an older node refu
 64 stores took 400,000 keys each, all at once, on tmpfs. A key cost 3.4 µs against 1.8 in one store, and they left about 40,000 files.
 
 - **The file cache** is what lets this run under a limit of 20,000 descriptors. Reopening files was 14% of the profile. A limit of 2,000 cost no more: 3.3 and 3.6 µs against 3.4 and 3.5. Reads cycle through all partitions, so most miss a cache of either size.
-- **The shared write buffer was no bound.** A store took bulk writes up to 77 MiB, whatever the others held, and the RSS reached 1.0 to 1.4 GiB. Enforcing each store's exact share did not finish in twice the time: a flush then has about 150 keys.
+- **The shared write buffer was no bound.** A store took bulk writes up to 77 MiB, whatever the others held, and the RSS reached 1.0 to 1.4 GiB. Enforcing each store's exact share did not finish in twice the time, in one run on busier cores. By calculation a flush then has 150 to 300 keys.
   A store may now fill four times its share, which changes nothing for up to four stores.
 
 **What stands in the way** is that a shard has 128 partitions however small it is. Fewer partitions for a small scope would make its flushes larger and its files fewer, and would change the format.
 
 ## What stands in the way of a sync
 
-Its limit is 0.23 µs a key. In the profile the daemon has SHA-256 at 15%, of which two fifths are the overhead of `Sum256`, copies at 13%, and the sort and its merge at 15%. The command has base32 at 18%, and at 17% the count of distinct keys that guards against a truncated CAR file.
-No other item exceeds 3%.
+Its limit is 0.23 µs a key. In the profile the daemon has SHA-256 at 14%, of which two fifths are the overhead of `Sum256`, copies at 13%, and the sort and its merge at 14%. The command has base32 at 18%, and at 17% the count of distinct keys that guards against a truncated CAR file.
+No other item exceeds 4%.
