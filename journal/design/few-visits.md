@@ -44,7 +44,7 @@ A node that has the visits keeps 19 and the usual probes. Three times as many ga
 A measured limit and busy connections passed for a full link. Priority keys beyond their share then outranked new keys, and set the price below which a visit carries nothing. In a burst every peer has a few of them,
 so all dials went to visits that left out the other keys, on an idle link. The guesses, the order of the visits and the slow peers' backlog, were both wrong.
 
-The link is now full only while its rate of the last 30 s is over half of its limit. In `small-calls-beside-a-burst` the p99 fell from 824 to about 400 s, where a visit to every peer takes 340 s. This replaced the count of
+The link is now full only while its rate of the last 30 s is over half of its limit. In `small-calls-beside-a-burst` the p99 fell from 824 to about 400 s, where a visit to every peer takes 340 s. At full size, in one run on sockets, it was 439 s. This replaced the count of
 dialling sessions, which added nothing beside it. A threshold of 80% did about as well. Half was kept, so that a dip in the rate of a full link does not change the order.
 
 Transfers that were still dialling counted against the records in flight. The search for the stream limit stops at a gain of under 20%, so it took the resulting rate for the link's. Two latencies are now added to the time in flight:
@@ -65,3 +65,5 @@ That halves the checks at 17 holders or fewer, in three runs each. None of ten r
 - In four of those ten runs, `small-network` finds 15 holders at 28.6 h, where five changes hit one region within 25 minutes. In the traced run the search had raised the stream limit to 16, so nothing waited,
   and the repairs shared the link with renewals. Running transfers set no price, because one to a slow peer would leave the link idle.
 - `ingest-burst` has a p99 of 0.53 to 0.63 h. The release cursor goes round the regions, so the longest wait is twice the backlog. Releasing the oldest keys first would scan every region once in each cycle of 9 minutes, and was not built.
+- Seed 3405 is overloaded for its first 18 h. It used to keep 15 holders, and now leaves a few keys at 11 to 14 for hours in most runs. That began after "Probe announced keys ahead of the lookups for held ones" and by
+  "Make the planner's events and reports cheaper", in three runs each. Treating its link as always full changed nothing. The guess, not traced: a key that the lane has delivered leaves the lane at its release, and then waits as a new one.
