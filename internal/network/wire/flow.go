@@ -34,6 +34,10 @@ func newFlowControl() flowControl {
 	return flowControl{window: initialWindow, flightLimit: maxFlight, threshold: maxFlight, previousThreshold: maxFlight}
 }
 
+// subtractRTT returns the part of a window's latency that its records took. A smaller window would not shorten the rest, and its
+// further queries would add to the load of a busy peer. The result is at least a third of latency, because rtt is one earlier sample.
+func subtractRTT(latency, rtt time.Duration) time.Duration { return max(latency-rtt, latency/3) }
+
 // recordAcknowledgement takes a window of recordCount records, which the peer handled in elapsed.
 func (f *flowControl) recordAcknowledgement(recordCount int, elapsed, rpcTimeout time.Duration) {
 	targetDuration := rpcTimeout / 4
@@ -63,10 +67,11 @@ func (f *flowControl) recordFailure(flightCount int) {
 }
 
 // recordTimeout takes a window of recordCount records that was not acknowledged in time.
+// The flight doubles again up to at least initialWindow, because a query costs a peer as much as tens of records.
 func (f *flowControl) recordTimeout(recordCount int) {
 	f.window = 1
 	f.flightLimit = max(recordCount/2, 1)
-	f.threshold = f.flightLimit
+	f.threshold = max(f.flightLimit, initialWindow)
 }
 
 // recordConnectionLoss takes a connection that was closed after recordCount

@@ -233,7 +233,7 @@ func (p *pipeline) handleReply(replyTime time.Time, received bool) error {
 	}
 	handled := p.sent[0]
 	p.sent = slices.Delete(p.sent, 0, 1)
-	elapsed := min(replyTime.Sub(handled.startedAt)-handled.bandwidthWait, replyTime.Sub(p.previousReplyTime))
+	elapsed := min(subtractRTT(replyTime.Sub(handled.startedAt)-handled.bandwidthWait, p.rtt), replyTime.Sub(p.previousReplyTime))
 	p.previousReplyTime = replyTime
 	p.profile.pipelines = true
 	p.profile.flow.recordAcknowledgement(handled.recordCount, elapsed, p.stream.timeout)
