@@ -3,11 +3,59 @@
 The current results are in [docs/scale.md](../../docs/scale.md#the-fleet). A fleet run costs about 500 core-hours, so it cannot be
 repeated until it passes. Every run is listed here.
 
-## The question for the scheduler by value
+## The scheduler by value
 
-Does `fleet` pass with the scheduler by value, and where does its time go? One machine cannot answer it. The steady state is 9 million records and 13,000 dials a second,
-and the earlier runs spent 12 to 17 µs of a peer machine on each record, dials, tunnels and steal time included. That is about 150 cores for the unmodified servers alone, where the lightweight
-peers of `reference-fleet` needed 64. A rehearsal with two nodes and a seventh of the peer cores sizes the cluster.
+Does `fleet` pass with the scheduler by value, and where does its time go? One machine cannot answer it: the steady state is 9 million records and 13,000 dials a second.
+
+### The size of the cluster
+
+The guess was that 64 peer cores would do, as for `reference-fleet`. Those peers are lightweight, and an unmodified server needs 15 times their CPU time for a record. Two nodes ran for 7.5 minutes against 20,000 servers on 28 cores.
+
+| Measured | For 14 nodes |
+|---|---|
+| A record took 9.4 µs of a peer machine, dials, tunnels and steal time included | About 110 cores in the steady state, and a tenth of them is destroyed: 30 machines of 6 cores |
+| A node used up to 3.4 cores, with its tunnel | 6 cores, for hosts that steal 40% |
+| The load role and the oracle used under 0.2 cores after the first minute | 3 cores each |
+
+That is 270 cores instead of 385. A profile-guided build of the servers gained 2%, within the noise, and was not used.
+
+### The runs
+
+All are on AMD EPYC virtual machines. Hours are simulated, so one is a real minute.
+
+| Run | Build | Covers | Checks of P2 that failed | Cause |
+|---|---|---|---|---|
+| Two nodes | `a240f46` | 7.5 h | 7 of 284,000 | Probes got one dial for each transfer: 190 a second, of 680 needed, with over half of the CPU idle |
+| First attempt | "Count the peers' cores in a phase's limit" | 6.3 h | 3 of 102,000 | Keys stayed at 19 holders under the probe period for 21 |
+| Second attempt | "Allow for the latency of a visit in the records in flight" | All 82 h | 2 in the first 42 h | The same |
+
+[Few visits](few-visits.md) has both fixes. The second one came after the last run had started.
+
+In the first attempt 1.9% of the checks had at most 17 holders, 0.13% had 16 and 0.013% had 15. That fits 19 holders less a Poisson number of unrepaired losses with a mean of 0.38, which gives 14 holders to 4e-5 of the checks.
+From 20 holders it gives 3e-6, and from 21, 2e-7 (extrapolated).
+
+The first attempt was stopped because its snapshots seemed to have exceeded their bound. They had not: the longest gap was 0.22 graces of 0.35. P2 had failed in its last snapshot. Its two slowest peer machines were replaced.
+
+### A starved peer machine
+
+The hosts stole up to 55% of a peer machine's CPU time, for minutes at a time. Three machines then entered a state that outlasted the steal time.
+
+| | Such a machine | The others |
+|---|---|---|
+| Records received, Mbit/s | 50 to 100 | 150 to 300 |
+| Replies sent, Mbit/s | 50 to 70 | 10 to 18 |
+| Connections | 3,100, from every node to nearly every peer | |
+| CPU for queries, over that for records | 4 | |
+
+Each transfer there delivers about 30 records a second. Its window follows that rate, so that an acknowledgement is due every 0.75 s, and 3,100 transfers ask for 4,000 of them a second whatever they deliver.
+Those take the CPU time that the records need. A real peer has 14 such connections for its own cores, so this is an effect of packing 700 peers onto a machine. It has three consequences:
+
+- Half of every node's connections, which is the share of slow peers, wait for that machine.
+- The oracle's reads of that machine take tens of seconds, and churn waits for them.
+- `capacity_keys` swung between 8 and 110 million on nodes that kept 21.5 million findable, and they refused uploads.
+
+The guess was that the sender took the machine's latency for time per record. [It did](stock-sender.md#windows), but that is not the cause. Three builds ran side by side, each with 3 nodes and 300 servers on a third of a core.
+Those received 1.17 MB/s before that fix, 1.26 with it, and 1.27 with small windows due every half of the timeout.
 
 ## The first fleet run failed P2
 

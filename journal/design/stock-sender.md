@@ -17,7 +17,7 @@ a window of one record, and only a second timeout fails the visit. A peer that n
 
 Latency must not count as time per record. In a model of a peer that answers after 3 s with a timeout of 10 s, each window shrank the next, and 20,000 records took 19,382 queries.
 The visit's RTT is now subtracted, up to two thirds of a window's time, and they take under 30. After repeated timeouts the flight grew by one record for each acknowledgement; it now doubles up to 128.
-Both were found by reading the code after a [peer machine of the fleet collapsed](fleet.md#a-starved-peer-machine). Neither is shown to cure that.
+Both were found by reading the code after a [peer machine of the fleet collapsed](fleet.md#a-starved-peer-machine). Neither cures that.
 
 ## Telling a rejected key from a rate limit
 
