@@ -53,3 +53,5 @@ It checks each dataset's keys and count, that no replacement is accepted twice, 
 
 [The CPU of the parts](cluster-ingest.md) limits the rate. Each shard keeps the last decision of every name on disk, also of a removed one, because a paused member may send its input at any later time.
 Deleting it needs a lease on the intent, which bounds the deadlines of the inputs.
+A floor of the forgotten generations for each range of homes would need no clock, but only for names without a dataset. An addition writes its decision before its dataset, so that row could be evicted in between. A late copy
+of an old removal and a slow new one would then both be below the floor, and the shard could not tell which to apply. It was not built.

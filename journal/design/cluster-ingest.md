@@ -39,14 +39,49 @@ The keystore also changed in between, so the tripled bulk rate is not attributed
 A member's profile under small calls, on the shared cores: the parts at their owners 31%, of which admission 6%; commits with their requests to the bucket 13%; following 5%; the API and routing 5%; requests between members about 12%; announcing 4%.
 Across those, allocation has 17% and the growth of new stacks 11%.
 
+## Small calls, after the run on 14 machines
+
+Those machines saved 98,500 of 400,000 keys/s, and a call took 0.7 s even at 10,000. The suspect was the one MinIO. Counting showed two limits, of which the CPU came first.
+
+| At 4,000 calls a second, 64 shards | A call | A second | Limit |
+|---|---|---|---|
+| Parts; batches to other members | 51; 13 | 204,000; 52,000 | At 220 µs a part, 45 cores. The keys alone need 2.8, at the bulk load's 7 µs |
+| Commits, each with two fsyncs at the owner and one at the follower | 0.08 | 320, at any steady rate of calls | MinIO on one shared disk took 248 staged writes of 50 KiB a second, at 4.9 ms of CPU each; 500 plain ones; 651 of 300 bytes |
+| Requests to the bucket | 0.4 | 960 writes; 640 reads | |
+| Latency | | | The commit interval plus three round trips: 0.3 s |
+
+Fourteen members of 2 cores on one machine, offered 400,000 keys/s. The rate counts up to the last response, so about 380,000 is all of it. A row without a range is one run.
+
+| Build | MinIO | Keys/s | p50; p99, s | CPU a key, µs | Writes; reads a second |
+|---|---|---|---|---|---|
+| Before | Memory | 258,000 | 2.7; 4.3 | 90 | 755; 526 |
+| Before | Disk | 170,000 to 213,000 in three runs, and 53,000 in one whose host was overloaded | 3.3 to 4.0; 5.3 to 6.1 | 101 to 127 | 631 to 716; 472 to 537 |
+| Combined parts, and a follower that reads one entry at a time | Memory | 385,000 | 0.39; 0.82 | 48 | 866; 411 |
+| The same | Disk | 377,000 | 1.11; 2.19 | 46 | 684; 343 |
+| The same with a fixed interval of 400 ms | Disk | 373,000 | 0.62; 1.08 | 48 | 469; 271 |
+| **Combined parts, full-duplex requests and the back-off**; three runs | Disk | 377,000 to 379,000 | 0.52 to 0.57; 0.72 to 1.08 | 36 to 37 | 501 to 562; 296 to 308 |
+
+Combining halved the CPU, and the follower's change took the reads from 2.2 to 1.4 a commit. The full-duplex requests took a further quarter of the CPU, to which the fewer commits did not add, as the fixed interval shows.
+With all changes, datasets rose from 1,718 to 2,405 a second (medians of three; 323 to 1,951 before, 1,585 to 2,465 after). The back-off took the disk's queue out of the latency.
+A single daemon on 2 cores took 416,000 to 478,000 keys/s in calls of 100 before, and 372,000 to 487,000 after, with equal medians.
+
+| Option | Verdict |
+|---|---|
+| Merge calls at the member that gets them | Not built. A call would share the retries, the deadline and the wait for a lost shard with others, or each would have to be taken out again |
+| **Combine parts at the owner** | The router is unchanged. A share has its own counts and receipt, the earliest deadline applies, and after a refusal each part runs alone |
+| A combiner that waits for its previous write | Rejected on paper: that write ends long before the next commit starts, and the parts in between would miss it |
+| One connection for each pair of members | Still not built. **A request that takes calls for one second** also compiles gob's types once, and keeps HTTP's handling of dead peers and of a stop |
+| A body and a small pointer in place of a staged write | 283 against 248 a second, calculated from the plain writes |
+| One log for all shards of a member | Not built. It would take 70 commits a second and not 320, but a claim would have to fence a member, and pruning, splits and restores would span shards |
+| A fixed interval of 400 ms | It halves the requests, and doubles the latency at a fast bucket too |
+| **An interval of three times the commit's duration, up to 400 ms** | Chosen, for commits of several small calls only. The first version took the parts of 20,000-key calls for small, and cost them a fifth (1.94 to 1.59 million keys/s). The corrected one has not been timed with those |
+
 ## What stands in the way
 
-The limit for a key is the single node's 2 µs, twice for the follower. A key of a small call costs about 25 times that, because a part of two keys passes through the whole path of a call: contexts, the gate, admission, a lookup and a goroutine.
-At 7 to 11 ms a call, 4,000 calls a second need 30 to 45 of 56 cores (extrapolated). Getting near the limit needs the keystore to take the parts of many calls as one request, with a count and a receipt for each.
-
-On 14 machines of 4 cores with 60,000 peers, the bound held: offered 400,000 keys/s in calls of 100, they saved 98,500, refused the rest, and stayed under 860 MiB. They used only 22 of 52 cores, so latency limited them, and not the CPU.
-A call took 0.7 s even at 10,000 keys/s, against 0.3 s with MinIO in memory. The likely cause is the one MinIO server, which got up to 960 requests a second; it was not measured.
-A higher bound would hide that, but would bring the collapse back on members whose CPU is the limit. A bound that follows the queueing delay was not tried.
+- **The p99 is at its target, not below it.** A call waits for the slowest of 51 commits, on a MinIO that shares its disk and the 32 cores with the members. One log for each member is the next step, and also the only one that lowers the price much:
+  320 commits a second are 830 million a month.
+- A key of a small call costs five times one of a bulk call. The profile is flat: the API and routing 15%, commits 15%, combined writes 10%, gob and JSON 7%.
+- A dataset costs 9 ms, for 34 parts that each have a job and a lock of their name, and are not combined.
 
 ## Memory
 
@@ -59,3 +94,13 @@ These are two runs each of `BenchmarkPartitionModel -model-keys 200e6` with the 
 | 168 MiB | 2.2; 2.3 µs | 254; 253 |
 
 No member has run with 900 million keys. Beyond the shared budgets, memory grows with the indexes of the tables and fingerprints, for owned and followed keys alike, and by 10 bytes for each dataset of each shard that it holds.
+
+The first measurement used two members with all 64 shards each, and no reachable peer. Each of six runs was stopped after two minutes, before the intended 200 million keys.
+
+| Build | Seconds for 50 million keys | Peak RSS then, MiB | Later |
+|---|---|---|---|
+| Before the bound on each store's write buffer | 33 to 39 | 3,100 to 3,371 | 3,912 to 4,363 at 100 million; 4,882 at 150, in one run |
+| With it, and the changes above | 53 to 61 | 2,169 to 2,300 | Under 100 million at the end |
+
+Nearly all of it is heap. The file cache held the descriptors at 5,500 of 20,000. Eight shards took 818 MiB at 8 million keys, on loaded cores. The target of 2 GiB at 900 million keys is therefore missed with 64 shards
+on a member, and unknown with the nine of a cluster of 14.

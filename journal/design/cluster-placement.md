@@ -44,7 +44,17 @@ The model test loses one random member. A sweep lost each member in turn, for 2 
 | 2 | 1.17 | 1.38 with 3 members, 1.31 with 7, 1.27 with 28; otherwise at most 1.25 | 1.22 |
 | 3 | 1.17 | 1.27 with 28 members; otherwise at most 1.22 | 1.22 |
 
-With two zones and an odd number of members, the smaller zone has to take every shard of a member of the larger one, so the target of 1.25 is missed until the moves end. The case of 28 members was not traced.
+With two zones and an odd number of members, the smaller zone has to take every shard of a member of the larger one, so the target of 1.25 was missed until the moves ended.
+A member's owned keys now count 1 + s times, where s is the largest share of another zone's member that it would inherit. A second sweep, of 3 to 28 members and three seeds, tried powers of that factor with two zones:
+
+| Power | Before the loss | After the failover | After the moves |
+|---|---|---|---|
+| 0 | 1.17 | 1.38 | 1.18 |
+| **1**; 1.5 | 1.17 | 1.253 | 1.18 |
+| 2 | 1.17, and 1.25 with three zones | 1.27 | 1.25 |
+| 3 | 1.32 | 1.252 | 1.31 |
+
+The 1.253 is ten of 16 shards, whose keys differ by up to 1%. The sweep had no cap on s, which is now 1, for members of very different weights.
 
 ### Key counts of different ages
 
@@ -91,4 +101,3 @@ On loopback the probes were fast enough to hide it. `TestFollowerOfABusyLogInADi
 - A shard that has lost both copies takes 25 s: its new holder starts after the heartbeats' timeout, and must then see the log unchanged for a whole lease.
 - A hand-over is a dozen requests in sequence, and its log entries are multipart uploads. At 30 ms it paused writes for 1.3 to 2.5 s, and once for 4.0 s on overloaded cores, against a bound of 3 s.
   The router then tried a shard's three holders in turn at 200 ms each. It now polls every 25th of its wait, and four later runs took 1.3 to 2.2 s, on less loaded cores, so the gain is not isolated.
-- A call of 100 keys becomes a goroutine and a keystore request for each shard. In a profile at 33,000 keys/s, a tenth of a member's CPU compiled gob's decoder anew for each call between members.

@@ -64,3 +64,10 @@ Even at 10,000 keys/s the members used 17 cores, over half of them for visits: e
 | Placement followed the noise of early key counts | 116 handovers and 163 restores in two minutes, without a fault | "Keep placement and stats steady under load" |
 | Stats lacked members whose links were full, and summed the longest hold of the mutex | About half of the answers | The same |
 | A small shard keeps as many files open as a large one | 700 to 1,050 at 700,000 keys. With 32 shards a member, all four reached their limit within 61 s, and made about 100 handovers in 10 minutes | Open |
+
+## What stands in the way
+
+- **Three times the rate.** The busiest of 14 members has 5 of 64 shards, and one of 4 has 4 of 16, so the ceiling is 3.2. The times to 99%, 489 and 172 s, fit that ceiling with a fixed start of 28 s for discovery (calculated).
+- **The failover of 21.2 s was not reproduced.** On one machine, 4 members at 10,000 keys/s had owners after 15.7 to 16.3 s, and their longest call took 17.3 to 17.9 s, with and without [combined calls](cluster-ingest.md).
+  The calls that pile up in 17 s would take 2.7 s at the 64,000 keys/s of those 4 machines, and 1.7 s at the 98,500 of the 14, which fits both figures. That remains a guess until they run again.
+- **Small calls** have [since been combined](cluster-ingest.md#small-calls-after-the-run-on-14-machines).
