@@ -104,3 +104,6 @@ The first measurement used two members with all 64 shards each, and no reachable
 
 Nearly all of it is heap. The file cache held the descriptors at 5,500 of 20,000. Eight shards took 818 MiB at 8 million keys, on loaded cores. The target of 2 GiB at 900 million keys is therefore missed with 64 shards
 on a member, and unknown with the nine of a cluster of 14.
+
+At 9 million keys, such a member's live heap was 651 MB: 141 of write buffers, 76 of recent deletions, 68 of prefix totals, and at least 84 of calls in progress. Three bounds are for each store and not for the process:
+131,072 recent deletions, the totals of all 65,536 prefixes, and the 64 MiB that a follower reads before it applies them. No profile was taken at 2 GiB; the last is the likeliest cause, with 32 followers that fall behind.
