@@ -27,7 +27,7 @@ All are on AMD EPYC virtual machines. Hours are simulated, so one is a real minu
 |---|---|---|---|---|
 | Two nodes | `a240f46` | 7.5 h | 7 of 284,000 | Probes got one dial for each transfer: 190 a second, of 680 needed, with over half of the CPU idle |
 | First attempt | "Count the peers' cores in a phase's limit" | 6.3 h | 3 of 102,000 | Keys stayed at 19 holders under the probe period for 21 |
-| Second attempt | "Allow for the latency of a visit in the records in flight" | All 82 h | 2 in the first 42 h | The same |
+| Second attempt | "Allow for the latency of a visit in the records in flight" | All 82 h | At least 4 in the first 46 h | Two as above. Two on a node with 44 to 50% steal time, which made 330 to 560 visits a second of 750 needed |
 
 [Few visits](few-visits.md) has both fixes. The second one came after the last run had started.
 
