@@ -8,9 +8,11 @@ import (
 
 	"github.com/libp2p/go-libp2p"
 	dht "github.com/libp2p/go-libp2p-kad-dht"
+	"github.com/libp2p/go-libp2p/core/event"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/peerstore"
+	"github.com/multiformats/go-multiaddr"
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 
@@ -60,6 +62,7 @@ func TestStockClientResolvesTheNodeThroughARetainedPeer(t *testing.T) {
 	require.NoError(t, client.Host().Connect(t.Context(), *host.InfoFromHost(server.Host())))
 	waitUntil(t, func() bool { return client.RoutingTable().Size() == 1 && server.RoutingTable().Size() == 1 })
 	n := newNetwork(t, server.Host())
+	waitUntilIdentifyHasListenAddr(t, n)
 	n.Retain([]peer.ID{server.PeerID()})
 
 	reply, err := openSession(t, n, server.Host()).FindNode(t.Context(), []byte(n.host.ID()))
@@ -83,13 +86,7 @@ func TestGatewayAddressTravelsOnlyInRecords(t *testing.T) {
 		return true
 	}})
 	n := newNetwork(t, server, func(config *Config) { config.AnnounceAddrs = gatewayAddrs })
-	// The identify service of a new host learns its listen address asynchronously.
-	client := newPlainHost(t, loopbackTCP)
-	waitUntil(t, func() bool {
-		_ = client.Network().ClosePeer(n.host.ID())
-		err := client.Connect(t.Context(), peer.AddrInfo{ID: n.host.ID(), Addrs: n.host.Network().ListenAddresses()})
-		return err == nil && len(client.Peerstore().Addrs(n.host.ID())) > 1
-	})
+	waitUntilIdentifyHasListenAddr(t, n)
 
 	require.NoError(t, visitPeer(t.Context(), n, server, newSource(1)))
 
@@ -141,4 +138,17 @@ func TestOversizedAnnounceAddrsAreRefused(t *testing.T) {
 func waitUntil(t *testing.T, condition func() bool) {
 	t.Helper()
 	require.Eventually(t, condition, 20*time.Second, 5*time.Millisecond)
+}
+
+// waitUntilIdentifyHasListenAddr waits for the identify service of a new host, which learns its listen address asynchronously.
+func waitUntilIdentifyHasListenAddr(t *testing.T, n *Network) {
+	client, target := newPlainHost(t, loopbackTCP), peer.AddrInfo{ID: n.host.ID(), Addrs: n.host.Network().ListenAddresses()}
+	identified, err := client.EventBus().Subscribe(new(event.EvtPeerIdentificationCompleted))
+	require.NoError(t, err)
+	defer identified.Close()
+	for hasListenAddr := false; !hasListenAddr; {
+		require.NoError(t, client.Connect(t.Context(), target))
+		hasListenAddr = multiaddr.Contains((<-identified.Out()).(event.EvtPeerIdentificationCompleted).ListenAddrs, target.Addrs[0])
+		require.NoError(t, client.Network().ClosePeer(target.ID))
+	}
 }

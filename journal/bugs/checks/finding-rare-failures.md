@@ -15,7 +15,7 @@ One pass of `go test ./...` costs about 660 CPU-seconds, and one under `-race` a
 
 Reading the tests of the cluster, the node and the simulator found no failure by itself.
 
-RUNS
+The loop made about 200,000 runs of 1,400 tests in 90 minutes: 150,000 with delays, 40,000 without and 9,000 under `-race`. The median test ran 124 times, and the tests of over 10 s fewer than 50 times.
 
 ## Defects of the product
 
@@ -37,7 +37,7 @@ Wrong guess: the keystore's failure came from an earlier measurement of the free
 | `node` `TestStreamingCallsStartBeforeTheyWaitForTheWitness` | 1 of 27 | A write that a removal cancels before its wait returns the documented `ErrDatasetRemoved`, not `ErrClosed`. | Both are accepted. The removal must still succeed. |
 | `connpool` `TestIdleConnectionsShutOutNeitherDirection` | 1 of 11 | The swarm lists an evicted connection until after its socket has closed. | It waits for one connection, which must now be the last client's. |
 | `reachability` `TestDistinctDialErrorsMakeHostUndialableUntilAnInboundConnection` | 1 of 41 | The server's identify service learns of a handler asynchronously. | It connects until identify lists the protocol. 0 of 200 failed. |
-| `wire` `TestGatewayAddressTravelsOnlyInRecords` | 1 of 168 | The same, for a listen address. Waiting for a push still failed 1 of 1,200. | Another host first sees the address. 0 of 2,000 failed. |
+| `wire` `TestGatewayAddressTravelsOnlyInRecords`, `TestStockClientResolvesTheNodeThroughARetainedPeer` | 1 of 168, 1 of 218 | The same, for a listen address. Waiting for a push still failed 1 of 1,200. | Another host first sees the address. 0 of 1,200 failed for each. |
 | `sockets` `TestEveryKindGivesTheSameVerdictAndServesAStockClient` | Once, under `-race` on one thread; then 0 of about 240 | **Unknown.** Not every key had 20 holders after 30 s. | It polls one key at a time, each for 30 s, which takes less CPU from the node. A failure prints the stats. |
 
 Two guards on the size of a workload had thin margins, and had not failed. `TestModel` may now take 20 times its steps, not 3, to get its 20 acknowledged calls.
