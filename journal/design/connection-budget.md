@@ -44,7 +44,8 @@ In the middle of the load, 51 of the 64 connections send, 7 dial for a transfer,
 | The rate of a load leaves out the slowest peers, whose records go last. They need half of the connection time | Up to 2.15 times the truth | Their time is added to the least time that a record has taken on a stream |
 | A rate counts only after a second long chunk, which those peers got after the load | A fifth of their time was known for 30 minutes | One chunk counts, but as no slower than the slowest confirmed peer |
 
-The highest ratio is now 1.04. Adding the slow peers' time to that of the whole link was rejected by calculation: a link of 5 Gbit/s, which leaves connections free, would read 0.73.
+The highest ratio is now 1.04. In the first 21 minutes of a full-size load the node read 12.5 to 13.2 billion keys, where the connections allow 13.3 (calculated).
+Adding the slow peers' time to that of the whole link was rejected by calculation: a link of 5 Gbit/s, which leaves connections free, would read 0.73.
 
 Other limits, on 600 peers over 8 h, one run each:
 
@@ -98,5 +99,6 @@ For 45 random sets of 1 to 2 kB that takes 0.2 to 2.2 ms against 12 to 18. With 
 ## What stands in the way
 
 - The load: a peer is dialled twice during the discovery, the first 4 minutes are bound by the dial rate while few keys are saved, and each slow peer holds a connection for its first chunk.
+- The evidence of a single chunk is not checkpointed. A full-size node that resumed from an earlier build's load read 19 to 23 billion keys. The simulator's ratio says nothing in such a run, because it takes the rate of a dial-bound burst for the link.
 - Adding 65,000 new keys to the lane is still one hold of 38 ms, on loaded cores.
 - Where many simulated peers share a starved machine, transfers that time out after some progress are redialled after a second. That has kept such a machine overloaded, and has no fix.
