@@ -46,6 +46,20 @@ In a store of 10 million keys on tmpfs, on 3 vCPUs of a Xeon at a load average a
 | No branch in the heap of the sort | Merging 140 runs, ns a record, the best of 210 samples | 68 | 44 |
 | And packed keys in a sync's body, and no `cmp.Or` for each key | Unchanged `sync`, µs a key in the daemon + the command | 0.94 + 0.47 | 0.66 + 0.33 |
 
+Three alternating runs on the EPYC machine then compared the build before all of these with the last one, at 10 million keys. The last one ran beside six more workloads, so these figures understate its gains.
+New keys, whose work has not changed, show by how much. For the sync they show no gain beyond that.
+
+| µs a key | Before | After |
+|---|---|---|
+| `dataset add` of new keys, in the daemon | 2.9, 2.4, 2.5 | 3.6, 3.2, 3.1 |
+| Of held keys | 18.0, 14.3, 15.3 | 4.0, 3.9, 4.0 |
+| Of provided keys | 16.3, 14.3, 15.5 | 3.0, 3.2, 3.1 |
+| Removing the dataset of held keys | 9.1, 8.7, 9.9 | 2.5, 2.3, 2.5 |
+| Unchanged `sync`, in both processes | 1.36, 0.90, 0.95 | 1.03, 0.93, 0.93 |
+
+At 100 million keys the last build synced 1,973, 2,108 and 1,948 thousand keys/s, and provided 791, 542 and 716 thousand further ones. `dataset sync` took 5.4, 5.0 and 4.7 µs.
+Only the sync's code differs from that of the comparison above, so the other two differences are the lighter load on the machine.
+
 A window follows only input that was mostly saved, and is 16 times that input, up to 16 million keys. So new keys never wait for a sort, unless they follow saved ones.
 The price is that an addition that fails keeps fewer of the keys that it has read.
 

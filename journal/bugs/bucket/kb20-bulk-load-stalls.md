@@ -27,4 +27,6 @@ The shared cores lengthened these gaps, and those of 41 s were not reproduced.
 
 No run stalled, so this cannot show that turns remove the stalls, and it was not recorded whether any call was old enough to cause turns. The load of 100 million keys was not repeated.
 
+With the tiered tables, one load of 8 million keys into a store of 100 million, with 1,000 peers, ran at 276,000 keys/s. Its longest call took 0.55 s, and no sampled key was unfindable.
+
 **Test.** `TestTransfersYieldToAStalledBulkCall` shows the turns, and not that the gaps are gone.

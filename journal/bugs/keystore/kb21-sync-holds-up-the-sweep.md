@@ -35,6 +35,8 @@ One more run of the new build was interrupted before it printed its result. The 
 With [the cheaper sync](../../design/bulk-commands.md) and the rebuilt keystore, the same command on 2 otherwise idle cores took 5.8 s for the sync and had a p99 of 37 ms. The release 0.3.0 took 8.1 s and 191 ms.
 Each ran once, and neither left a swept key unfindable, so this size no longer shows the symptom.
 
+One run with 100 million keys and the tiered tables renewed all 5,460 sampled keys in 80 s, beside the sync. Its p99 was 6.5 s, while other benchmarks wrote to the same disk. That is not traced.
+
 **Cost.** While records are late and the CPU is the limit, small calls lose their priority, and can take seconds, as [before turns existed](../../design/provide-latency.md).
 
 **Tests.** `TestOnlyLateTransfersNeedNoTurn`, `TestTransfersOvertakeSmallCallsWhileRecordsAreLate`.
