@@ -78,6 +78,8 @@ The binary body had been [rejected](bulk-commands.md) because an older node refu
 - **The file cache** is what lets this run under a limit of 20,000 descriptors. Reopening files was 14% of the profile. A limit of 2,000 cost no more: 3.3 and 3.6 µs against 3.4 and 3.5. Reads cycle through all partitions, so most miss a cache of either size.
 - **The shared write buffer was no bound.** A store took bulk writes up to 77 MiB, whatever the others held, and the RSS reached 1.0 to 1.4 GiB. Enforcing each store's exact share did not finish in twice the time, in one run on busier cores. By calculation a flush then has 150 to 300 keys.
   A store may now fill four times its share, which changes nothing for up to four stores.
+- **That bound probably costs speed.** Two cluster members with 64 stores and 14 cores each loaded 50 million keys in 33 to 39 s before it, with an RSS of 3.1 to 3.4 GiB, and in 53 to 61 s after it, with 2.2 to 2.3 GiB.
+  Those are three runs each, of builds that also differ in other ways. A budget that grows with the number of stores would allow both a bound and larger flushes.
 
 **What stands in the way** is that a shard has 128 partitions however small it is. Fewer partitions for a small scope would make its flushes larger and its files fewer, and would change the format.
 
