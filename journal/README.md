@@ -10,14 +10,15 @@ Commits 191be65, 8a274e8 and 0517994 are the versions 0.1.0, 0.2.0 and 0.3.0.
 - [Admission that refuses only in overload](design/admission.md)
 - [The chunk scheduler and the capacity model](design/chunk-scheduler.md)
 - [Dividing urgent repairs among peers](design/claims.md)
+- [Where the connections and the planner's time go](design/connection-budget.md)
 - [The coverage estimate, retries and resends](design/coverage-estimate.md)
 - [Discovery without a lookup state machine](design/discovery.md)
 - [Keys that overtake a backlog](design/express-keys.md)
+- [The order of work when visits are the limit](design/few-visits.md)
 - [Holding the floor](design/floor.md)
 - [One measurement of the link](design/link-measurement.md)
 - [One link monitor, and a peer table for 200,000 peers](design/link-monitor.md)
 - [One value per record](design/order-by-value.md)
-- [The order of work when visits are the limit](design/few-visits.md)
 - [Sizing before a node exists](design/planning.md)
 - [Spare replicas against probe rate](design/probes-and-spares.md)
 - [Region size, assignments and the size estimate](design/region-sizing.md)
@@ -32,6 +33,7 @@ Commits 191be65, 8a274e8 and 0517994 are the versions 0.1.0, 0.2.0 and 0.3.0.
 - [Bulk commands on several cores](design/bulk-commands.md)
 - [A replacement as a difference](design/dataset-difference.md)
 - [Datasets and denials as rows among the keys](design/datasets.md)
+- [The keystore through its commands, against 0.3.0](design/keystore-commands.md)
 - [Surviving a damaged disk](design/keystore-damage.md)
 - [Duplicate check on the write path, or a deferred merge](design/keystore-duplicates.md)
 - [Fingerprint files in place of rewritten Bloom filters](design/keystore-fingerprints.md)

@@ -66,4 +66,4 @@ That halves the checks at 17 holders or fewer, in three runs each. None of ten r
   and the repairs shared the link with renewals. Running transfers set no price, because one to a slow peer would leave the link idle.
 - `ingest-burst` has a p99 of 0.53 to 0.63 h. The release cursor goes round the regions, so the longest wait is twice the backlog. Releasing the oldest keys first would scan every region once in each cycle of 9 minutes, and was not built.
 - Seed 3405 is overloaded for its first 18 h. It used to keep 15 holders, and now leaves a few keys at 11 to 14 for hours in most runs. That began after "Probe announced keys ahead of the lookups for held ones" and by
-  "Make the planner's events and reports cheaper", in three runs each. Treating its link as always full changed nothing. The guess, not traced: a key that the lane has delivered leaves the lane at its release, and then waits as a new one.
+  "Make the planner's events and reports cheaper", in three runs each. Of two runs at each of the four commits in between, only one failed, at "Survey a mass departure ahead of the minor repairs". Treating its link as always full changed nothing. The guess, not traced: a key that the lane has delivered leaves the lane at its release, and then waits as a new one.
