@@ -14,6 +14,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p"
 	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
@@ -25,6 +26,7 @@ import (
 
 type fixture struct {
 	*Server
+	info      peer.AddrInfo
 	client    *fetch.Client
 	savedKeys sync.Map
 }
@@ -49,10 +51,17 @@ func startFixture(t *testing.T, maxBandwidth int64, gatewayAddrs ...multiaddr.Mu
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, f.Close()) })
-	f.client, err = fetch.NewClient(*host.InfoFromHost(h), time.Minute, nil)
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, f.client.Close()) })
+	f.info = *host.InfoFromHost(h)
+	f.replaceClient(t)
 	return f
+}
+
+// replaceClient precedes a second request for a key, which the server could otherwise merge with the same peer's first.
+func (f *fixture) replaceClient(t *testing.T) {
+	client, err := fetch.NewClient(f.info, time.Minute, nil)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, client.Close()) })
+	f.client = client
 }
 
 func (f *fixture) saveKey(key cid.Cid) cid.Cid {
@@ -80,12 +89,14 @@ func TestServesOnlySavedKeys(t *testing.T) {
 	f.requireMissing(t, key)
 	require.Zero(t, source.RequestCount.Load())
 
+	f.replaceClient(t)
 	f.requireBlock(t, f.saveKey(key), 7)
 	f.requireBlock(t, cid.NewCidV0(key.Hash()), 7)
 	f.requireBlock(t, f.saveKey(source.AddBlock(nil)), 0)
 	require.Eventually(t, func() bool { return f.GetStats() == Stats{SentBlocks: 3, SentBytes: 14} }, time.Minute, time.Millisecond)
 
 	f.savedKeys.Clear()
+	f.replaceClient(t)
 	f.requireMissing(t, key)
 	_, err := f.store.Get(t.Context(), key)
 	require.Error(t, err, "a want that was queued before the removal")
