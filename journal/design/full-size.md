@@ -262,3 +262,58 @@ What stands in the way, in order:
    In the first, most visits had the size of a repair, and the new keys probably stayed held.
 3. **Memory, in the burst.** Scans for few new keys allocated about 300 bytes a record, and their batches held 187 MB against a cache of 48 MiB. What retains them is not traced. Under the memory limit, GC then took 33% of 2.3 cores, against 15% without it.
 4. **Small calls on a saturated core.** With 9 million keys, 600 peers and one core, in one run each, half of the keys were findable after 26 s, after 33 s beside two calls a second, and after 42 s beside 100. The core was 84, 90 and 82% busy.
+
+## The burst, the departure and the steady state
+
+One load was saved, and three runs resumed from it. `--resume` now links the tables, so they shared 35 GB. All ran on an Intel Xeon whose other cores had a load average of about 100, and all passed P1 to P6.
+
+| Run | Build | Covers | Beside it |
+|---|---|---|---|
+| A | a240f46 | The load, which was saved | Builds and tests at a low priority |
+| B | "Treat the link as full only while it runs near its limit" | `full-size` from the burst on: 914.4 million keys listed, 3.0 million checks of P2 | Run C on half of the peers' cores; small runs and tests on the node's |
+| C | The same | `full-size-steady` for 35 of its 60 minutes, on 3 cores: 1.2 million removes, 4.1 million checks of P2 | Runs B and D |
+| D | "Count the floor's holders in one descent of their sets" | The first 5 minutes of the burst | Run C |
+| E | "Give three real-time scenarios a third core in CI" | A new load, to 99% | The key listing of C, for 4 minutes |
+
+**No run of the final build covers the load and the burst together.** That takes 51 minutes with the listing. A resumed node starts with empty caches, and had 6 more minutes for its slow peers.
+
+LOADTABLE
+
+### What each change gained
+
+| Change | Measured by itself | Before | After |
+|---|---|---|---|
+| A scan has a lower sequence bound for each range | `BenchmarkBurstScan`, ns a record, two runs | 142, 114 | 69, 71 |
+| | Bytes of batches a record in the burst at full size, with the planner's changes | 280 | 34 |
+| The state table is merged block by block | Live heap during a rewrite of the ledger | 59 MB | one block |
+| A visit reuses its read buffer and its key list | `BenchmarkVisit/noise`, kB; ms of CPU, three runs | 60, 59, 59; 1.80, 1.76, 1.72 | 51, 51, 52; 1.72, 1.72, 1.75 |
+| The audit of the last record travels with the first query | Small transfers on 32 connections to 1,000 peers, two seeds: visits/s; ms of CPU a visit; findable p99, s | 48, 49; 3.4, 3.3; 20.5, 20.0 | 60, 61; 3.1, 3.1; 16.5, 16.0 |
+
+**The burst's memory had two causes.** A transfer scanned its whole assignment above the lowest sequence of any of its ranges, so one repaired range made it read 300,000 keys for 5,000. The few keys that it took from each batch then retained all of those batches.
+Exact bounds would be unsafe, because two selections can alternate at every position. A transfer therefore has at most 128 spans; 512 gained nothing more. The other cause was every rewrite of the ledger, which loaded all of it and raised the soft memory limit with it.
+
+**The starved burst was the planner's.** Excess priority keys took the dials, and slow peers lowered the measured rate and with it the release window. The guess that the visits lacked a keyspace order was not needed to explain it.
+
+### Tried and removed: a trial of each peer's first chunk
+
+Late in load A, 120 to 130 of the 504 connections served peers under 8,000 records/s, and carried 4% of the records. The planner learns that a peer is slow only from a whole chunk of 30 s.
+"End the first chunk of a slow peer after a trial" ended that chunk after 3 s if the peer had under a quarter of the mean stream's records.
+
+| 15 million keys, 1,000 peers, 64 connections; two seeds, the first with an earlier form | 99% findable, s | Share of the checks at 17 or fewer holders |
+|---|---|---|
+| Without | 205, 205 | 0, 0.04% |
+| With the trial | 196, 197 | 0.57%, 0.50% |
+
+Most of those connections serve distant peers that take 10,000 records/s after a slow start of 10 s. The trial underestimated them about tenfold, and the gain came from deferring them. It was not worth the holders.
+
+### Not built
+
+| Idea | Gain at most | Why not |
+|---|---|---|
+| CIRCL's Ed25519 | None: 64 µs a signature against 57 | |
+| Not waiting for a new peer's acceptance of TLS or Noise | A round trip of each first dial; 2% of the load, calculated | A peer without that channel would cost a failed dial |
+| A dial window of under 1.1 s | 9% of a burst or a survey | The margin is what keeps P4 true at the peers |
+| Reusing the memory of batches | Most of the GC in a repair, where batches are 88% of the garbage | Readers retain their keys, so batches would need reference counts. A repair uses 2 of 6 cores |
+
+A probe costs 1.6 ms of CPU on this machine: X25519 12%, the signature 7%, system calls 17%, the planner 12%, Go's scheduler 8%, stack growth 4%. Nothing else has 4%.
+A large transfer runs at its peer's rate after four round trips, by a trace of its acknowledgements, so the sender leaves about 6% of a connection's time unused.
