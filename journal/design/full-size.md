@@ -265,7 +265,7 @@ What stands in the way, in order:
 
 ## The burst, the departure and the steady state
 
-One load was saved, and three runs resumed from it. `--resume` now links the tables, so they shared 35 GB. All ran on an Intel Xeon whose other cores had a load average of about 100, and all passed P1 to P6.
+One load was saved, and three runs resumed from it. `--resume` now links the tables, so they shared 35 GB. All ran on an Intel Xeon whose other cores had a load average of about 100, and A to D passed P1 to P6.
 
 | Run | Build | Covers | Beside it |
 |---|---|---|---|
@@ -273,11 +273,46 @@ One load was saved, and three runs resumed from it. `--resume` now links the tab
 | B | "Treat the link as full only while it runs near its limit" | `full-size` from the burst on: 914.4 million keys listed, 3.0 million checks of P2 | Run C on half of the peers' cores; small runs and tests on the node's |
 | C | The same | `full-size-steady` for 35 of its 60 minutes, on 3 cores: 1.2 million removes, 4.1 million checks of P2 | Runs B and D |
 | D | "Count the floor's holders in one descent of their sets" | The first 5 minutes of the burst | Run C |
-| E | "Give three real-time scenarios a third core in CI" | A new load, to 99% | The key listing of C, for 4 minutes |
+| E | "Give three real-time scenarios a third core in CI" | A new load, cut off at 27 minutes. P2 and P4 to P6 held. Its listing was interrupted after 726 million keys, so **it has no verdict on P1** | The key listing of C, for 4 minutes |
 
 **No run of the final build covers the load and the burst together.** That takes 51 minutes with the listing. A resumed node starts with empty caches, and had 6 more minutes for its slow peers.
 
-LOADTABLE
+| | Limit | Target | Before | Now |
+|---|---|---|---|---|
+| All keys saved | 200 s | | A: 850 s | E: 1,160 s |
+| Half, 90% and 99% findable | 458 s of the node's CPU; 860 s of connections; 922 s of the simulated peers' CPU | 1,400 s | A: 1,017, 1,527, 1,670 s | E: 994, 1,505 s; **97.9% at 1,620 s** |
+| Million records/s after the ingest | 20 | | A: 13.3 | E: 15.5 |
+| Burst: findable p50, p99 | 333 s of dials | 600 s | under a fifth after 550 s | B: 246, 439 s |
+| Burst: call p50, p99 | | 25 ms | 21 ms (p99) | D: 2, 10 ms. B: 3, **186 ms** |
+| 12.5% depart: 99% detected | 330 s at the paced rate | 400 s | 445 s | B: between 391 and 409 s |
+| Half, 90% and all repaired | 292 s of dials | 600 s | 318, 465, 589 s | B: 180, 345, 429 s |
+| A record's scan in the load; in the repair | | 40; 100 ns | 30 to 39 ns in the load | E: **59**; B: **110 ns** |
+| Highest RSS, by the kernel | | 1,024 MiB | 1,165 MiB | E: 953; B: 949 MiB |
+| Restart, until the node has started | | 3 s | 2.0 s | B: 2.4 s |
+| `capacity_keys` over the simulator's value, in the load | | 15% | A: 1.08 to 1.93 | E: **0.84** to 0.93 |
+| Longest hold of the planner's mutex, in wall time | | 10 ms | A: 0.61 s | D: **15 ms**; B: 0.48 s; E: 1.9 s |
+
+A resumed run sends far below the node's limit, so the simulator's capacity, which takes that rate, means nothing there.
+
+| | Load, E | Burst, B | Repair, B | Steady state, C |
+|---|---|---|---|---|
+| Cores; dials/s | 4.5; 125 | 1.6; 173 | 1.9; 168 | 0.8; 144 |
+| CPU, %: encode, encrypt and write; scans; GC | 25; 14; 16 | 15; 9; 15 | 25; 20; 30 | 15; 10; 15 |
+| Filters; commits and flushes; compaction | 13; 12; 6 | 8; 8; 0 | 0; 0; 0 | 0; 1; 0 |
+| Planner; dials; queries | 2; 4; 4 | 12; 11; 8 | 7; 8; 6 | 22; 16; 10 |
+| Visits that wait for an acknowledgement or a write; a dial or a query | 345; 117 | 315; 161 | 284; 208 | 243; 129 |
+
+Until 90% in E, the node's cores were 78% computing, 13% idle, 3% on disk and 6% stolen, and the peers' 72% computing. The last keys were those of the regions that the release reached last.
+
+What stands in the way:
+
+1. **The load is no faster, although the planner's model predicted 1,464 s.** During the ingest it now needs 5.1 to 5.5 of the 6 cores, and sends 9 to 12 million records/s. The ingest took 310 s longer, probably because the transfers, which now get more connections, take CPU time from the calls.
+   The machine also stalled twice: calls slowed for a minute while C's listing read the disk, and one snapshot was 23 s late. A repeat on an idle machine must separate these causes.
+2. **Connections, afterwards.** About 110 of 504 serve slow peers, and a key has 19 records when it counts as findable, 17 billion in all. At 15.5 million a second those alone need 1,100 s.
+3. **GC in scans.** Batches are new memory, 53 bytes a record in a repair, where neighbours share none. The profile charges a quarter of a scan's time to GC assists.
+   In one of three samples during the ingest, 66 transfers waited for the mutex of the keystore's prefix totals, which a commit holds.
+4. **Calls after a restart.** In B, 40 to 60% of the calls of the first 40 s took over 25 ms, while the filters were still being built and two other runs started on the same cores. Afterwards under 1% did.
+5. **The mutex** was held longest when the machine was most loaded. Whether a holder was descheduled or assisted the GC is not traced.
 
 ### What each change gained
 
@@ -285,7 +320,7 @@ LOADTABLE
 |---|---|---|---|
 | A scan has a lower sequence bound for each range | `BenchmarkBurstScan`, ns a record, two runs | 142, 114 | 69, 71 |
 | | Bytes of batches a record in the burst at full size, with the planner's changes | 280 | 34 |
-| The state table is merged block by block | Live heap during a rewrite of the ledger | 59 MB | one block |
+| The state table is merged block by block | Live heap during a rewrite of the ledger | 59 MB | one block, by construction |
 | A visit reuses its read buffer and its key list | `BenchmarkVisit/noise`, kB; ms of CPU, three runs | 60, 59, 59; 1.80, 1.76, 1.72 | 51, 51, 52; 1.72, 1.72, 1.75 |
 | The audit of the last record travels with the first query | Small transfers on 32 connections to 1,000 peers, two seeds: visits/s; ms of CPU a visit; findable p99, s | 48, 49; 3.4, 3.3; 20.5, 20.0 | 60, 61; 3.1, 3.1; 16.5, 16.0 |
 
