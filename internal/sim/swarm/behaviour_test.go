@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -119,6 +120,21 @@ func TestOutagesSilencePeersAndKeepTheirRecords(t *testing.T) {
 		require.NoError(t, f.DepartPeers(t.Context(), 1))
 		f.requireTimeout(info)
 		require.Zero(t, f.countRecords())
+	})
+}
+
+func TestPeerWithoutDowntimeIsOnlineAfterEachChurnStep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The uptime is as short as the shortest offline period, so about half of the steps end within one.
+		config := swarmtest.NewConfig(withClass(swarm.Class{Uptime: time.Millisecond}))
+		config.Compression = 1000
+		f := newMemoryFixture(t, config)
+		for range 10 {
+			ctx, cancel := context.WithTimeout(t.Context(), shortTimeout)
+			require.NoError(t, f.RunChurn(ctx))
+			cancel()
+			require.NoError(t, f.queryPeer(t.Context(), swarmtest.GetAddrInfo(f.target)))
+		}
 	})
 }
 

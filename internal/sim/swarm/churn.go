@@ -55,7 +55,8 @@ func (s *Swarm) applyChurn(ctx context.Context, now time.Time, step time.Duratio
 	changed = append(changed, s.markLostMembers()...)
 	s.intermittent = slices.DeleteFunc(s.intermittent, (*member).isExempt)
 	for _, m := range s.intermittent {
-		for m.toggleAt.Before(now) {
+		// A restart without downtime ends in its step.
+		for m.toggleAt.Before(now) || m.offline && m.spec.Class.Downtime == 0 {
 			s.toggleOffline(m)
 			changed = append(changed, m)
 		}
