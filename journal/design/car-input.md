@@ -55,8 +55,18 @@ Roots now share their requests. With 4 cores for MinIO and 4 for the command and
 | 100,000 new objects of 20 blocks: both changes | 33.7, 33.3, 64.1 | 26.6, 25.9, 42.6 |
 | One object of 2,048 large blocks: the prefetch | 2.8, 2.7, 4.9 | 0.9, 0.8, 1.1 |
 
-Reusing the workers' goroutines saved about a further second. A client that only lists and reads takes 15 s, so [the sync](../../docs/performance.md#object-storage-and-datasets) is 1.3 times that on 8 cores and 1.7 on 4.
-What stands in the way: one HTTP request to the daemon for each object, about 0.4 ms of CPU in each process, and the listing, which precedes the first read by 4 s.
+Reusing the workers' goroutines saved about a further second.
+
+A worker that waited for the node's commit read nothing, so 64 workers kept fewer than 64 requests at the store. There are now twice as many workers as reads, and a file's buffer comes from a pool.
+Both were measured together, in three alternating runs, with the other changes of the daemon in between:
+
+| Seconds for 100,000 objects | A client that only lists and reads | Before | After |
+|---|---|---|---|
+| 10 ms a request, 4 cores | 23.5 to 24.8 | 33.6 to 36.3 | 26.2 to 28.5 |
+| Loopback, 8 cores | 13.1 to 14.4 | 16.9 to 19.4 | 15.7 to 17.8 |
+| Loopback, 4 cores | 13.1 to 14.4 | | 20.6 to 22.3 |
+
+With a store's usual latency the sync is within a fifth of the bare client. On loopback and 4 cores it is bound by its CPU: one HTTP request to the daemon for each object takes about 0.4 ms in each process.
 
 ## `--select entities`
 

@@ -40,7 +40,7 @@ Wrong guess: the keystore's failure came from an earlier measurement of the free
 | `wire` `TestGatewayAddressTravelsOnlyInRecords`, `TestStockClientResolvesTheNodeThroughARetainedPeer` | 1 of 168, 1 of 218 | The same, for a listen address. Waiting for a push still failed 1 of 1,200. | Another host first sees the address. 0 of 1,200 failed for each. |
 | `sockets` `TestEveryKindGivesTheSameVerdictAndServesAStockClient` | Once, under `-race` on one thread; then 0 of about 240 | **Unknown.** Not every key had 20 holders after 30 s. | It polls one key at a time, each for 30 s, which takes less CPU from the node. A failure prints the stats. |
 | `bitswapserver` `TestServesOnlySavedKeys` | 1 of 126 | Not confirmed. A client's second request for a key got no answer; the server may have merged it with the first. | Each repeated request has a new client. |
-| `swarm` `TestPeerLosesRecordsAndStoresThemAgain/stock_QUIC` | 1 of 107, without delays | **Unknown.** The QUIC dial after the peer's restart timed out. `RunChurn` completes a restart even if its context ends. | None. |
+| `swarm` `TestPeerLosesRecordsAndStoresThemAgain/stock_QUIC` | 1 of 107, without delays | By reading, and then forced: a restart without downtime lasted 1 µs, and if the last churn step ended within it, the peer stayed offline. | Such a restart ends in its step. `TestPeerWithoutDowntimeIsOnlineAfterEachChurnStep` |
 
 Two guards on the size of a workload had thin margins, and had not failed. `TestModel` may now take 20 times its steps, not 3, to get its 20 acknowledged calls.
 `TestPowerLossDuringBackgroundWorkLosesNoKey` cuts the power at every 10th write, not every 13th.
