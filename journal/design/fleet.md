@@ -27,7 +27,7 @@ All are on AMD EPYC virtual machines. Hours are simulated, so one is a real minu
 |---|---|---|---|---|
 | Two nodes | `a240f46` | 7.5 h | 7 of 284,000 | Probes got one dial for each transfer: 190 a second, of 680 needed, with over half of the CPU idle |
 | First attempt | "Count the peers' cores in a phase's limit" | 6.3 h | 3 of 102,000 | Keys stayed at 19 holders under the probe period for 21 |
-| Second attempt | "Allow for the latency of a visit in the records in flight" | All 82 h | At least 4 in the first 46 h | Two as above. Two on a node with 44 to 50% steal time, which made 330 to 560 visits a second of 750 needed |
+| Second attempt | "Allow for the latency of a visit in the records in flight" | All 82 h | 4 of 3.1 million | [Below](#the-failed-checks) |
 
 [Few visits](few-visits.md) has both fixes. The second one came after the last run had started.
 
@@ -36,9 +36,57 @@ From 20 holders it gives 3e-6, and from 21, 2e-7 (extrapolated).
 
 The first attempt was stopped because its snapshots seemed to have exceeded their bound. They had not: the longest gap was 0.22 graces of 0.35. P2 had failed in its last snapshot. Its two slowest peer machines were replaced.
 
+### Where the time went
+
+In the second attempt, three nodes lost power at 14 h. At 32 h three peer machines with 9% of the peers were destroyed, one of them chosen because it was [starved](#a-starved-peer-machine), and three were cut off from 40 to 46 h. Times are real.
+
+| The first announcement, s | Limit | First node | Half of the nodes | 13 of 14 | The last |
+|---|---|---|---|---|---|
+| Half of the keys findable | 74 | 200 | 237 | 269 | 285 |
+| 90% | 132 | 372 | 457 | 503 | Paused at 360 |
+| 99% | 146 | 426 | 521 | 583 | |
+
+The limit is 15 records a key at 5.8 µs on the peers' 180 cores. A key got 19 records and its repairs, and a record took over 10 µs there with the dials and the tunnels.
+The last nodes had slower machines or over 20% steal time.
+
+| Share of the cores' time, % | Computing | Idle | On disk | Stolen |
+|---|---|---|---|---|
+| The 13 running nodes, until 90% | 50 to 69 | 23 to 42 | 0 | 3 to 24 |
+| The peers, in the first 14 h | 78 | 14 | 0 | 8 |
+| The peers, from 70 h on | 64 | 28 | 0 | 8 |
+
+| | 0 to 14 h | 46 to 55 h | 70 to 82 h |
+|---|---|---|---|
+| A node's cores; records/s; dials/s | 2.4; 979,000; 812 | 2.5; 631,000; 850 | 2.0; 639,000; 826 |
+| Visits that wait for an acknowledgement or a write | 259 | 187 | 34 |
+| For a dial; a query; the planner | 134; 78; 14 | 152; 53; 29 | 207; 38; 5 |
+| CPU for dials and handshakes; queries; records and scans, % | 27; 15; 18 | 23; 13; 15 | 32; 15; 15 |
+| For the planner; GC, % | 14; 10 | 18; 20 | 12; 11 |
+
+**The nodes mostly waited for the peers,** whose CPU is the limit of the load. GC and the planner grew with a node's uptime, as its RSS rose to 850 MiB, and fell at the restart. That is not traced.
+
+| Event | Until every due key was findable | Fewest holders |
+|---|---|---|
+| Power loss; the kill of all nodes | No dip on the running nodes | 16; 15 |
+| The destroyed machines; the cut; the heal | 93; 92; 24 s, of 120 allowed | 13; 12; 14 |
+| The paused node's return | 540 s, of which it was unverified for 317 | 0 |
+
+The burst's calls took 10 ms (p99 78), and its keys were findable after 116 s (p99 301). A small upload was findable after 0.3 s. From the second interval on, a key took 38.8 records and a peer 61 dials.
+
+### The failed checks
+
+P1, P3, P4 and the floor held, with 306 million keys listed.
+
+| Check | Failures | Cause |
+|---|---|---|
+| P2 | 2, at 6.6 and 8.8 h | The load, at 19 holders |
+| P2 | 2, at 35 and 43 h | One node with 44 to 50% steal time made 330 to 560 visits a second, of about 750 needed. The starved peer machine was active then |
+| P5; P6 | 410; 16 | The paused node [waited for its witness](../bugs/ownership/owner-23-start-after-mass-departure.md) after the kill. The report lists only the first five of each, which are all of that node |
+| `snapshot_gap_graces` | 0.362, of 0.35 | Two gaps at 12 and 13 h, while a peer machine was starved |
+
 ### A starved peer machine
 
-The hosts stole up to 55% of a peer machine's CPU time, for minutes at a time. Three machines then entered a state that outlasted the steal time.
+The hosts stole up to 55% of a peer machine's CPU time, for minutes at a time. Three machines then entered a state that could outlast the steal time: one in the first attempt, and in the second one from 9 h until it was destroyed and one from 33 to 45 h.
 
 | | Such a machine | The others |
 |---|---|---|
@@ -52,7 +100,7 @@ Those take the CPU time that the records need. A real peer has 14 such connectio
 
 - Half of every node's connections, which is the share of slow peers, wait for that machine.
 - The oracle's reads of that machine take tens of seconds, and churn waits for them.
-- `capacity_keys` swung between 8 and 110 million on nodes that kept 21.5 million findable, and they refused uploads.
+- `capacity_keys` swung between 8 and 110 million on nodes that kept 21.5 million findable, and they refused 15% of the uploads' keys and 3% of the burst's.
 
 The guess was that the sender took the machine's latency for time per record. [It did](stock-sender.md#windows), but that is not the cause. Three builds ran side by side, each with 3 nodes and 300 servers on a third of a core.
 Those received 1.17 MB/s before that fix, 1.26 with it, and 1.27 with small windows due every half of the timeout.

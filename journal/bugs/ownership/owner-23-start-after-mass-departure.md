@@ -28,3 +28,6 @@ The simulator's test of external faults therefore kills the peers once the resta
 The time between two lookups of the holders was at least 60 heartbeats, and a heartbeat stays at 6 to 10 s, so the holders were up to 30 simulated hours old.
 That bound is now a 22nd of the interval, and at least 6 heartbeats: an hour at 60x as in real time. `TestSavedHoldersFollowTheChurnOfAShortInterval` covers it.
 Shortening the heartbeat and the timeout with the interval would also have hidden it, but lets an old disk through a short partition.
+
+**Seen after a long pause.** In [`fleet`](../../design/fleet.md#the-failed-checks), with that bound, a node was paused for 49 simulated hours, ran for 55 s and was killed. It had saved no new holders by then, and none of the 20 old ones answered.
+It waited for 317 s, although their neighbours had evicted them long before. By reading, not by a trace: a holder that is farther than every peer of the replies never counts as departed, so it has to answer.
