@@ -79,7 +79,10 @@ func (w *Writer) addRow(position keyspace.Position, sequence base.Sequence, shap
 			w.finishRowBlock(isContinued)
 		}
 	}
-	w.positions, w.sequences, w.shapes = append(w.positions, uint64(position)), append(w.sequences, uint64(sequence)), append(w.shapes, shape)
+	// A tuple assignment would store each slice's pointer again, through the GC's write barrier.
+	w.positions = append(w.positions, uint64(position))
+	w.sequences = append(w.sequences, uint64(sequence))
+	w.shapes = append(w.shapes, shape)
 	if w.keys = append(w.keys, key...); shape&memtable.DeletedFlag != 0 {
 		w.hasDeletion = true
 		w.table.deletedBytes += int64(len(key))
