@@ -38,7 +38,7 @@ var (
 	smallCallRate  = flag.Float64("small-call-rate", 40_000, "keys a second that TestMinIOIngest offers in calls of 100")
 	datasetCallers = flag.Int("dataset-callers", 2000, "concurrent calls of TestMinIODatasets")
 	splitKeyCount  = flag.Int("split-keys", 0, "keys before the split of TestMinIOSplit; 0 skips it")
-	profilePrefix  = flag.String("member-profile", "", "prefix of the files for a member's CPU profile of each load")
+	profilePrefix  = flag.String("member-profile", "", "prefix of the files for a member's CPU profile of each load, or its heap profiles of TestMinIOBulkLoad")
 	lossRate       = flag.Float64("loss-call-rate", 0, "keys a second that TestMinIOLoss offers in calls of 100; 0 skips it")
 	bulkKeyCount   = flag.Int64("bulk-keys", 0, "keys of TestMinIOBulkLoad; 0 skips it")
 	fileCount      = flag.Int("files", 0, "CAR files of 20 blocks in TestMinIOCommands, whose other inputs have as many keys as all files; 0 skips it")
@@ -145,6 +145,7 @@ func TestMinIOBulkLoad(t *testing.T) {
 		if peakBytes = max(peakBytes, slices.Max(c.readMetric("process_resident_memory_bytes"))); stats.Keys >= quarter**bulkKeyCount/4 {
 			t.Logf("%d keys after %v: peak RSS %.0f MiB, heap %.0f MiB, %.0f descriptors", stats.Keys, time.Since(startedAt).Round(time.Second),
 				peakBytes/(1<<20), slices.Max(c.readMetric("go_memstats_heap_inuse_bytes"))/(1<<20), slices.Max(c.readMetric("process_open_fds")))
+			c.saveProfile(fmt.Sprint("heap-", quarter), "heap")
 			quarter++
 		}
 	}
@@ -299,15 +300,20 @@ func (u resourceUsage) String() string {
 // measureLoad returns the usage during the next duration. name ends the name of the profile.
 func (c measuredCluster) measureLoad(name string, duration time.Duration) (usage resourceUsage) {
 	cpuTime, before, startedAt := c.measureCPUTime(), c.proxy.GetRequestCounts(), time.Now()
-	if *profilePrefix != "" {
-		_, profile := c.sendRequest(http.MethodGet, c.Members[0].APIAddress, fmt.Sprint("/debug/pprof/profile?seconds=", int(duration.Seconds())), apiToken, "")
-		require.NoError(c.t, os.WriteFile(*profilePrefix+name+".pprof", []byte(profile), 0o600))
-	}
+	c.saveProfile(name, fmt.Sprint("profile?seconds=", int(duration.Seconds())))
 	time.Sleep(duration - time.Since(startedAt))
 	after, seconds := c.proxy.GetRequestCounts(), time.Since(startedAt).Seconds()
 	return resourceUsage{
 		cores: (c.measureCPUTime() - cpuTime).Seconds() / seconds, maxResidentBytes: slices.Max(c.readMetric("process_resident_memory_bytes")),
 		writes: float64(after.Writes-before.Writes) / seconds, reads: float64(after.Reads-before.Reads) / seconds, lists: float64(after.Lists-before.Lists) / seconds,
+	}
+}
+
+// saveProfile writes the first member's response to /debug/pprof/request to a file, if -member-profile is set.
+func (c *testCluster) saveProfile(name, request string) {
+	if *profilePrefix != "" {
+		_, profile := c.sendRequest(http.MethodGet, c.Members[0].APIAddress, "/debug/pprof/"+request, apiToken, "")
+		require.NoError(c.t, os.WriteFile(*profilePrefix+name+".pprof", []byte(profile), 0o600))
 	}
 }
 
