@@ -26,6 +26,7 @@ import (
 	"github.com/keysweep/keysweep/internal/cluster/registry"
 	"github.com/keysweep/keysweep/internal/network/transport"
 	"github.com/keysweep/keysweep/internal/node"
+	"github.com/keysweep/keysweep/internal/replication/bucket"
 	"github.com/keysweep/keysweep/internal/replication/bucket/buckettest"
 	"github.com/keysweep/keysweep/internal/replication/replica"
 )
@@ -34,6 +35,8 @@ const (
 	lease         = replica.DefaultLease
 	bucketLatency = 30 * time.Millisecond
 	providerName  = "main"
+	providerID    = peer.ID("provider")
+	clusterID     = "cluster"
 )
 
 var loopbackAddr = multiaddr.StringCast("/ip4/127.0.0.1/tcp/1")
@@ -43,6 +46,10 @@ type testCluster struct {
 	t          *testing.T
 	objects    buckettest.Memory
 	shardCount int
+	// adoptedBucket, unless nil, is that of the single node that the provider adopts.
+	adoptedBucket bucket.Bucket
+	// wrapBucket, unless nil, returns the members' access to objects.
+	wrapBucket func(bucket.Bucket) bucket.Bucket
 
 	mutex sync.Mutex
 	// members has the last process at each address.
@@ -156,6 +163,12 @@ func startCluster(t *testing.T, shardCount int, addresses ...string) *testCluste
 	return c
 }
 
+func newNodeConfig() node.Config {
+	config := node.DefaultConfig()
+	config.DataDir, config.Bootstrap = "/data", []peer.AddrInfo{{ID: "bootstrap", Addrs: []multiaddr.Multiaddr{loopbackAddr}}}
+	return config
+}
+
 func (c *testCluster) get(address string) *testMember {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -166,14 +179,18 @@ func (c *testCluster) start(address string, disk *vfs.MemFS) *testMember {
 	if previous := c.get(address); previous != nil {
 		previous.process.Wait()
 	}
-	t, self, closed := c.t, peer.ID("provider"), make(chan struct{})
+	t, closed := c.t, make(chan struct{})
 	m := &testMember{address: address, disk: disk, listener: &pipeListener{accepted: make(chan net.Conn), closed: closed, close: sync.OnceFunc(func() { close(closed) })}}
 	layout, err := registry.NewLayout(c.shardCount)
 	require.NoError(t, err)
-	registered, err := registry.Register(t.Context(), &c.objects, []registry.Provider{{Name: providerName, PeerID: self.String(), Shards: layout, ClusterID: "cluster"}})
+	registered, err := registry.Register(t.Context(), &c.objects, []registry.Provider{{
+		Name: providerName, PeerID: providerID.String(), Shards: layout, ClusterID: clusterID, IsAdopted: c.adoptedBucket != nil,
+	}})
 	require.NoError(t, err)
-	config := node.DefaultConfig()
-	config.DataDir, config.Bootstrap = "/data", []peer.AddrInfo{{ID: "bootstrap", Addrs: []multiaddr.Multiaddr{loopbackAddr}}}
+	config, objects := newNodeConfig(), bucket.Bucket(&c.objects)
+	if c.wrapBucket != nil {
+		objects = c.wrapBucket(objects)
+	}
 	resources, err := node.NewVirtualResources(config.GetLimits())
 	require.NoError(t, err)
 	fs := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -183,7 +200,7 @@ func (c *testCluster) start(address string, disk *vfs.MemFS) *testMember {
 		return nil
 	}))
 	m.Member, err = member.New(member.Config{
-		Bucket: buckettest.Link{Target: &c.objects, Intercept: func(_ context.Context, send func() error) error {
+		Bucket: buckettest.Link{Target: objects, Intercept: func(_ context.Context, send func() error) error {
 			if time.Sleep(bucketLatency); m.isKilled.Load() || m.isBucketDown.Load() {
 				return errors.New("the bucket is unreachable")
 			}
@@ -192,7 +209,8 @@ func (c *testCluster) start(address string, disk *vfs.MemFS) *testMember {
 		Lease: lease, Address: address, Weight: 1, Logger: slog.New(slog.NewTextHandler(killableWriter{t.Output(), &m.isKilled}, nil)).With("self", address),
 		Dial: func(ctx context.Context, _, target string) (net.Conn, error) { return c.dial(ctx, m, target) },
 		Providers: []member.Provider{{
-			Provider: registered[0], Config: config, Options: node.Options{Resources: resources, FS: fs, Virtual: node.VirtualOptions{Self: self, Transport: offlineNetwork{&m.dialCount}}},
+			Provider: registered[0], AdoptedBucket: c.adoptedBucket, Config: config,
+			Options: node.Options{Resources: resources, FS: fs, Virtual: node.VirtualOptions{Self: providerID, Transport: offlineNetwork{&m.dialCount}}},
 		}},
 	})
 	require.NoError(t, err)

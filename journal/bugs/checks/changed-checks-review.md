@@ -152,7 +152,7 @@ Model-checked by the same model, up to "Count the second key that failed P2 at f
 | P5 | Weaker | It excepts a cluster's room for a lost member (C2), and assumes 5% churn in a node's first grace |
 | `TestMinIOIngest` | Weaker | It reads back 2 keys of each call of 100, not all. It is a measurement outside CI, and the reads would count in its CPU time |
 | The transcript `bad_peers.txt` | Weaker as written | 18 holders after 2 minutes, not 20. In a rerun with 16 seeds the old planner had 17 to 20 and the new one 18 to 20, so it is no regression |
-| `TestDatasetCallsWaitForTheImportOfAnAdoptedNode`, removed | Weaker | The import now precedes the shard's term, but no test makes a call during it |
+| `TestDatasetCallsWaitForTheImportOfAnAdoptedNode`, removed | Weaker | The import now precedes the shard's term, but no test made a call during it. **It is back, with a real member whose import is blocked** |
 | `TestDepartureAlarmSeparatesAMassDepartureFromChurn` | Weaker | 500,000 visits without a false alarm. **It has 3 million again** |
 | `TestLookUpAndScanMatchModel`, `TestLookUpReadsNewerTablesOnlyWhereNeeded` | Weaker | 30,000 rows. **They have 80,000 and 300,000 again** |
 | `TestRepairReportsLostTableWithEqualCounts` | Weaker | A damaged block replaced the damaged footer. **It has both, and the footer must cost no key** |
