@@ -19,7 +19,18 @@ func (n ClusterNode) AllowLogged(ctx context.Context, keys []multihash.Multihash
 	return n.allowKeys(ctx, keys, catalog.DenialOptions{LogIndex: index})
 }
 
-// GetDenialLogIndex returns the highest index that DenyLogged or AllowLogged has committed, or 0.
+// ChangeLogged is DenyLogged for the combined changes of the entries up to index. The node must not have taken a call in its term.
+func (n ClusterNode) ChangeLogged(ctx context.Context, changes map[string]catalog.DenialChange, index uint64) error {
+	return n.runWrite(ctx, write{kind: writeUnconfirmed}, func(ctx context.Context, _ *write) error {
+		counts, err := n.store.Catalog().ChangeDenials(ctx, changes, index)
+		if err == nil {
+			n.config.Logger.Info("denial log applied", "index", index, "keys", counts.Distinct, "removed_or_added", counts.Changed)
+		}
+		return err
+	})
+}
+
+// GetDenialLogIndex returns the highest index that DenyLogged, AllowLogged or ChangeLogged has committed, or 0.
 func (n ClusterNode) GetDenialLogIndex(ctx context.Context) (index uint64, err error) {
 	err = n.runCall(ctx, func(context.Context) (err error) {
 		index, err = n.store.Catalog().GetDenialLogIndex()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/multiformats/go-multihash"
 
+	"github.com/keysweep/keysweep/internal/app/denylist"
 	"github.com/keysweep/keysweep/internal/app/keyinput"
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/node"
@@ -39,6 +40,23 @@ func (s shardWithDenylists) AllowLogged(ctx context.Context, keys []multihash.Mu
 		return err
 	})
 	return result, err
+}
+
+// ChangeLogged skips the allows that AllowLogged does.
+func (s shardWithDenylists) ChangeLogged(ctx context.Context, changes map[string]catalog.DenialChange, index uint64) error {
+	return s.screen.enforcer.ScreenBatch(nil, func([]multihash.Multihash) error {
+		return s.ClusterNode.ChangeLogged(ctx, omitListedAllows(s.screen.enforcer, changes), index)
+	})
+}
+
+func omitListedAllows(enforcer *denylist.Enforcer, changes map[string]catalog.DenialChange) map[string]catalog.DenialChange {
+	screened := make(map[string]catalog.DenialChange, len(changes))
+	for key, change := range changes {
+		if change.IsAllowed = change.IsAllowed && !enforcer.IsDenied([]byte(key)); change.IsAllowed || !change.DeniedAt.IsZero() {
+			screened[key] = change
+		}
+	}
+	return screened
 }
 
 func (s shardWithDenylists) ProvideOnce(ctx context.Context, shares []catalog.Share, keys []multihash.Multihash, options node.ProvideOptions) (results []node.ProvideResult, err error) {

@@ -25,6 +25,10 @@ func (s *adoptedShard) AllowLogged(_ context.Context, keys []multihash.Multihash
 	return node.AllowResult{}, s.applyEntry(keys, index, false)
 }
 
+func (s *adoptedShard) ChangeLogged(_ context.Context, changes map[string]catalog.DenialChange, index uint64) error {
+	return s.applyChanges(changes, index)
+}
+
 func TestAdoptedNodeKeepsKeysWhoseDenialHasEnded(t *testing.T) {
 	ctx, log := t.Context(), NewLog(&buckettest.Memory{})
 	_, err := log.Append(ctx, catalog.Call{ID: 1}, false, []multihash.Multihash{[]byte("allowed"), []byte("denied"), []byte("denied by the node")})

@@ -72,6 +72,8 @@ type modelShard struct {
 	index         uint64
 	denied, saved map[string]bool
 	applier       *Applier
+	// outage is locked while the shard has no owner, and by each provide.
+	outage chan struct{}
 }
 
 func (s *modelShard) commit(keys []multihash.Multihash, index uint64, isDeny bool) error {
@@ -97,6 +99,23 @@ func (s *modelShard) DenyLogged(_ context.Context, keys []multihash.Multihash, i
 
 func (s *modelShard) AllowLogged(_ context.Context, keys []multihash.Multihash, index uint64) (node.AllowResult, error) {
 	return node.AllowResult{}, s.commit(keys, index, false)
+}
+
+func (s *modelShard) ChangeLogged(_ context.Context, changes map[string]catalog.DenialChange, index uint64) error {
+	return s.random.runUnreliably(s.background, func() error { return s.applyChanges(changes, index) })
+}
+
+func (s *modelShard) applyChanges(changes map[string]catalog.DenialChange, index uint64) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if index <= s.index {
+		return nil
+	}
+	for key, change := range changes {
+		s.denied[key], s.saved[key] = !change.IsAllowed, s.saved[key] && change.DeniedAt.IsZero()
+	}
+	s.index = index
+	return nil
 }
 
 func (s *modelShard) GetDenialLogIndex(context.Context) (uint64, error) {
@@ -143,6 +162,8 @@ func (s *modelShard) apply(ctx context.Context, index uint64) {
 
 // provide saves key unless it is denied, and returns whether it was saved before and is now.
 func (s *modelShard) provide(key multihash.Multihash) (wasSaved, isSaved bool) {
+	s.outage <- struct{}{}
+	defer func() { <-s.outage }()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	wasSaved, s.saved[string(key)] = s.saved[string(key)], !s.denied[string(key)]
@@ -151,6 +172,7 @@ func (s *modelShard) provide(key multihash.Multihash) (wasSaved, isSaved bool) {
 
 // Each caller denies, allows and provides its own key through any of three processes, and repeats a failed attempt after
 // its deadline. Requests fail and arrive late, owners change, and one process writes checkpoints of which the others learn late.
+// Calls also pile up while a shard has no owner, so that the next one folds them.
 // Every answer must follow from the caller's last call.
 func TestConfirmedCallsHoldThroughFailuresAndLateRequests(t *testing.T) {
 	for seed := range uint64(60) {
@@ -165,7 +187,7 @@ func TestConfirmedCallsHoldThroughFailuresAndLateRequests(t *testing.T) {
 			defer stop()
 			background.Go(func() { logs[0].Run(runCtx, time.Minute, slog.New(slog.DiscardHandler)) })
 			newShard := func(scope keyspace.Prefix) *modelShard {
-				shard := &modelShard{scope: scope, random: random, background: &background, denied: map[string]bool{}, saved: map[string]bool{}}
+				shard := &modelShard{scope: scope, random: random, background: &background, denied: map[string]bool{}, saved: map[string]bool{}, outage: make(chan struct{}, 1)}
 				shard.startTerm(ctx, NewLog(store))
 				return shard
 			}
@@ -177,8 +199,24 @@ func TestConfirmedCallsHoldThroughFailuresAndLateRequests(t *testing.T) {
 			for caller := range keys {
 				keys[caller], _ = multihash.Sum(fmt.Append(nil, seed, caller), multihash.SHA2_256, -1)
 				key, shard, isSaved := keys[caller], shards[keyspace.Locate(keys[caller])>>30], false
+				otherKey := findKeyInScope(shard.scope)
 				callers.Go(func() {
-					for range 30 {
+					for step := range 30 {
+						if step == 10*caller {
+							shard.outage <- struct{}{}
+							for range 1 + random.draw(3) {
+								isAllow := random.draw(2) == 0
+								appendUntilConfirmed(ctx, logs, random, isAllow, key)
+								callCount.Add(1)
+								isDenied[caller], isSaved = !isAllow, isSaved && isAllow
+							}
+							for range unfoldedEntries {
+								appendUntilConfirmed(ctx, logs, random, random.draw(2) == 0, otherKey)
+								callCount.Add(1)
+							}
+							shard.startTerm(ctx, logs[random.draw(len(logs))])
+							<-shard.outage
+						}
 						time.Sleep(time.Duration(random.draw(2)*random.draw(1000)) * time.Second * time.Duration(seed%2))
 						switch action := random.draw(5); action {
 						case 0, 1:
@@ -211,6 +249,14 @@ func TestConfirmedCallsHoldThroughFailuresAndLateRequests(t *testing.T) {
 				require.Equal(t, !isDenied[caller], isSaved, "seed %d", seed)
 			}
 		})
+	}
+}
+
+func findKeyInScope(scope keyspace.Prefix) multihash.Multihash {
+	for number := 0; ; number++ {
+		if key := fmt.Append(nil, number); scope.Contains(keyspace.Locate(key)) {
+			return key
+		}
 	}
 }
 

@@ -147,6 +147,50 @@ func TestDenialLogEntryIsAppliedOnce(t *testing.T) {
 	})
 }
 
+// Each key has one combination of a plain hold, a dataset's hold, a denial, and a sequence of calls.
+func TestChangeDenialsHasTheEffectOfItsDeniesAndAllows(t *testing.T) {
+	runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
+		ctx, earlier, later := t.Context(), time.Unix(1000, 0).UTC(), time.Unix(2000, 0).UTC()
+		sequences := []catalog.DenialChange{{DeniedAt: later}, {IsAllowed: true}, {DeniedAt: later, IsAllowed: true}}
+		var plain, held, denied, expected, expectedWithoutDataset [][]byte
+		changes, deniedAt := map[string]catalog.DenialChange{}, map[string]time.Time{}
+		for index, key := range keys[:8*len(sequences)] {
+			isPlain, isHeld, isDenied, change := index&1 > 0, index&2 > 0, index&4 > 0, sequences[index/8]
+			keepsPlainHold := isPlain && !isDenied && change.DeniedAt.IsZero()
+			for list, isListed := range map[*[][]byte]bool{
+				&plain: isPlain, &held: isHeld, &denied: isDenied, &expected: keepsPlainHold || isHeld && change.IsAllowed, &expectedWithoutDataset: keepsPlainHold,
+			} {
+				if isListed {
+					*list = append(*list, key)
+				}
+			}
+			if changes[string(key)] = change; !change.IsAllowed {
+				deniedAt[string(key)] = map[bool]time.Time{true: earlier, false: later}[isDenied]
+			}
+		}
+		require.NoError(t, store.Put(ctx, plain))
+		replaceDataset(t, store, "a", held)
+		_, denyErr := store.Catalog().Deny(ctx, denied, catalog.DenialOptions{DeniedAt: earlier})
+		flushAllPartitions(t, store)
+
+		_, err := store.Catalog().ChangeDenials(ctx, changes, 7)
+
+		require.NoError(t, errors.Join(denyErr, err))
+		_, store = restartAfterPowerLoss(t, disk)
+		requireKeys(t, store, expected)
+		for key := range changes {
+			denial, err := store.Catalog().FindDenial([]byte(key))
+			require.NoError(t, err)
+			require.Equal(t, deniedAt[key], denial.DeniedAt)
+		}
+		index, err := store.Catalog().GetDenialLogIndex()
+		require.NoError(t, err)
+		require.EqualValues(t, 7, index)
+		replaceDataset(t, store, "a", keys[100:101])
+		requireKeys(t, store, append(expectedWithoutDataset, keys[100]))
+	})
+}
+
 func TestDenylistLiftsOnlyItsOwnDenials(t *testing.T) {
 	runWithManualFlushes(t, func(t *testing.T, disk *faultyDisk, store *Store, keys [][]byte) {
 		ctx, first := t.Context(), time.Unix(1000, 0).UTC()

@@ -9,7 +9,7 @@ and are not in this repository: their interleavings vary, and a cluster run take
 |---|---|
 | A peer that offers TLS and fails its handshake, as one whose clock is an hour behind does, never got a large transfer. With a third of such peers, half of the keys had under 15 holders at a coverage of 1. 0.3.0 reached all | Fixed by "Fall back to Noise when TLS fails with a peer", and checked again |
 | On a slow bucket, the log reads of restores delayed the renewals of 3 s leases, and shards lacked owners for minutes after the faults had ended | A member now bounds those reads. One later slow restore expired no lease |
-| A shard applies one entry of the denial log in each commit. A provider that was added after 1,116 denials and allows took no write for 200 s | Open. No checkpoint existed, because a process writes its first after 12 minutes |
+| A shard applies one entry of the denial log in each commit. A provider that was added after 1,116 denials and allows took no write for 200 s | No checkpoint existed, because a process writes its first after 12 minutes. [Fixed](../cluster/cluster-8-slow-catch-up-with-denials.md) |
 
 No confirmed call was lost or undone, and no key was listed twice.
 

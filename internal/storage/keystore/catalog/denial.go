@@ -39,6 +39,23 @@ func (c *Catalog) Allow(ctx context.Context, keys [][]byte, options DenialOption
 	return c.core.WriteKeys(ctx, keys, &Request{Operation: AllowKeys, Admit: options.Admit, denial: options})
 }
 
+// DenialChange is the effect of a sequence of denies and allows on one key.
+type DenialChange struct {
+	// DeniedAt is the time of the key's last denial, or zero if the sequence has only allows.
+	DeniedAt time.Time
+	// IsAllowed tells that the sequence ends with an allow.
+	IsAllowed bool
+}
+
+// ChangeDenials applies the change of each key in one commit, with logIndex as DenialOptions.LogIndex. No sync may be running.
+func (c *Catalog) ChangeDenials(ctx context.Context, changes map[string]DenialChange, logIndex uint64) (Counts, error) {
+	keys := make([][]byte, 0, len(changes))
+	for key := range changes {
+		keys = append(keys, []byte(key))
+	}
+	return c.core.WriteKeys(ctx, keys, &Request{Operation: DenyKeys, denial: DenialOptions{LogIndex: logIndex}, denialChanges: changes})
+}
+
 // GetDenialLogIndex returns the highest committed DenialOptions.LogIndex, or 0.
 func (c *Catalog) GetDenialLogIndex() (uint64, error) {
 	err := c.Load()

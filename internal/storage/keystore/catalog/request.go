@@ -95,6 +95,8 @@ type Request struct {
 	released *release
 	// denial configures DenyKeys and AllowKeys.
 	denial DenialOptions
+	// denialChanges, unless nil, has what a DenyKeys does to each of its keys.
+	denialChanges map[string]DenialChange
 	// appendRows, unless nil, adds catalog rows to the commit after the changes of the keys.
 	appendRows func(Commit)
 
@@ -245,7 +247,11 @@ func (u *keyUpdate) applyOperation() {
 		}
 		u.setSaved(!isDenied)
 	case DenyKeys:
-		u.denyKey()
+		if r.denialChanges == nil {
+			u.denyKey(r.denial)
+		} else {
+			u.changeDenial(r.denialChanges[string(u.key)])
+		}
 	case AllowKeys:
 		u.allowKey()
 	case ResendKeys:
@@ -258,8 +264,20 @@ func (u *keyUpdate) applyOperation() {
 	}
 }
 
-func (u *keyUpdate) denyKey() {
-	options := u.request.denial
+func (u *keyUpdate) changeDenial(change DenialChange) {
+	switch {
+	case !change.IsAllowed:
+		u.denyKey(DenialOptions{DeniedAt: change.DeniedAt})
+	case change.DeniedAt.IsZero() || u.catalog.IsDenied(u.position, u.key):
+		u.allowKey()
+	default:
+		// A denial that has ended leaves only the holds of datasets.
+		u.dropPlainHolder()
+		u.setSaved(u.hasOther)
+	}
+}
+
+func (u *keyUpdate) denyKey(options DenialOptions) {
 	added := denial{string(u.key), options.DeniedAt.Unix(), options.IsFromList, u.View.Sequence}
 	switch existing, isDenied := u.catalog.denials.findDenial(u.position, u.key); {
 	case !isDenied:
