@@ -161,7 +161,7 @@ func TestRolesAccountForExternalFaults(t *testing.T) {
 	require.Empty(t, result.UncheckedNodes)
 }
 
-// The node may wait 45 s for its witness's departed holders (OWNER-23), so the run ends at its recovery and not at a deadline.
+// The node may wait a whole grace for its witness's departed holders, so the run ends at its recovery and not at a deadline.
 // The scenario virtual/restart-at-mass-departure checks the deadlines.
 func TestNodeRecoversFromRestartAfterMassDeparture(t *testing.T) {
 	t.Parallel()

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/keysweep/keysweep/internal/expectfail"
 )
 
 func TestDepartureTimeoutIsWithinTheGraceOfAShortInterval(t *testing.T) {
@@ -14,11 +12,96 @@ func TestDepartureTimeoutIsWithinTheGraceOfAShortInterval(t *testing.T) {
 		const interval, grace = 22 * time.Minute, 2 * time.Minute
 		network.interval = interval
 		node := network.startOwner(reachAll).restartAfterCrash(func(rank int) bool { return rank%3 == 0 })
-		time.Sleep(grace)
-		expectfail.Check(t, "OWNER-23", node.Check(ActionConfirm))
-		time.Sleep(interval / 4)
+		node.requireSilence(grace/2 - 5*time.Second)
+		time.Sleep(grace / 2)
 		require.NoError(t, node.Check(ActionConfirm))
 	})
+}
+
+// isFormerPeer selects a quarter of the peers. Their 20 closest have the ranks up to 76, and the 20 closest of the others those up to 26.
+func isFormerPeer(rank int) bool { return rank%4 == 0 }
+
+// startOwnerOnFormerPeers starts a node with a new identity while only the peers of isFormerPeer are in the routing tables.
+func (n *fakeDHT) startOwnerOnFormerPeers() *dhtMachine {
+	n.evictPeers(func(rank int) bool { return !isFormerPeer(rank) })
+	return n.startOwner(reachAll)
+}
+
+// copyDiskBeforeFullRound returns a copy of the disk of m that lacks a publication to all holders, with which m then stops.
+func (m *dhtMachine) copyDiskBeforeFullRound() *dhtMachine {
+	old := m.copyMachine(false)
+	m.Close()
+	return old
+}
+
+// selectPeersAfterChurn selects all peers but those of isFormerPeer whose rank is below firstRemainingRank.
+func selectPeersAfterChurn(firstRemainingRank int) (isRemaining, hasDeparted func(rank int) bool) {
+	hasDeparted = func(rank int) bool { return isFormerPeer(rank) && rank < firstRemainingRank }
+	return func(rank int) bool { return !hasDeparted(rank) }, hasDeparted
+}
+
+func TestCurrentDiskDoesNotWaitForDistantEvictedHolders(t *testing.T) {
+	for name, firstRemainingRank := range map[string]int{"no holder remains": 100, "a distant holder remains": 60} {
+		isRemaining, hasDeparted := selectPeersAfterChurn(firstRemainingRank)
+		runWithDHT(t, name+" at a restart", 100, func(t *testing.T, network *fakeDHT) {
+			owner := network.startOwnerOnFormerPeers()
+			owner.crash()
+			network.evictPeers(hasDeparted)
+			node := owner.copyMachine(false)
+			node.livePeers = network.peers[:40]
+			require.NoError(t, node.startWithReach(isRemaining).Check(ActionConfirm))
+		})
+		runWithDHT(t, name+" after a pause", 100, func(t *testing.T, network *fakeDHT) {
+			owner := network.startOwnerOnFormerPeers()
+			network.evictPeers(hasDeparted)
+			owner.setReach(isRemaining)
+			owner.update(func() { owner.tickedAt = time.Now().Add(-49 * time.Hour) })
+			time.Sleep(55 * time.Second)
+			require.Equal(t, network.peers[1].ID, (*owner.holders.Load())[0].ID)
+			require.NoError(t, owner.restartAfterCrash(isRemaining).Check(ActionConfirm))
+		})
+	}
+}
+
+func TestOldDiskWaitsForDistantHoldersThatMayNotHaveDeparted(t *testing.T) {
+	const remainingRank = 60
+	isRemaining, hasDeparted := selectPeersAfterChurn(remainingRank)
+	for name, test := range map[string]struct {
+		isUnreachable func(rank int) bool
+		isEvicted     func(responder, rank int) bool
+	}{
+		"the closest remaining holder is unreachable": {
+			func(rank int) bool { return rank == remainingRank },
+			func(_, rank int) bool { return hasDeparted(rank) },
+		},
+		"its neighbours are unreachable too, and no other peer knows a distant holder": {
+			func(rank int) bool { return rank >= 32 && rank < 99 },
+			func(responder, rank int) bool {
+				return hasDeparted(rank) || isFormerPeer(rank) && (responder < 32 || responder == 99)
+			},
+		},
+	} {
+		runWithDHT(t, name, 100, func(t *testing.T, network *fakeDHT) {
+			old := network.startOwnerOnFormerPeers().copyDiskBeforeFullRound()
+			network.update(func() { network.isEvicted = test.isEvicted })
+			old.startWithReach(func(rank int) bool { return isRemaining(rank) && !test.isUnreachable(rank) }).requireSilence(15 * time.Second)
+			old.setReach(isRemaining)
+			_ = old.Wait(t.Context(), ActionConfirm)
+			old.requireCause(CauseBehind)
+		})
+	}
+}
+
+func TestReadIncludesDistantHoldersIfTheHeartbeatPeersFail(t *testing.T) {
+	isRemaining, hasDeparted := selectPeersAfterChurn(60)
+	for name, isEvicted := range map[string]func(rank int) bool{"evicted": hasDeparted, "still named": reachNone} {
+		runWithDHT(t, name, 100, func(_ *testing.T, network *fakeDHT) {
+			old := network.startOwnerOnFormerPeers().copyDiskBeforeFullRound()
+			network.evictPeers(isEvicted)
+			old.livePeers = network.peers[:40]
+			old.startWithReach(isRemaining).requireCause(CauseBehind)
+		})
+	}
 }
 
 func TestCurrentDiskDoesNotWaitForEvictedHolders(t *testing.T) {

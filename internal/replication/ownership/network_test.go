@@ -26,11 +26,14 @@ import (
 type fakeDHT struct {
 	t        *testing.T
 	identity crypto.PrivKey
+	key      []byte
 	peers    []peer.AddrInfo
 	interval time.Duration
 
 	mutex  sync.Mutex
 	values map[int][]byte
+	// closestRanks caches the ranks in the order of their distance from a position.
+	closestRanks map[keyspace.Position][]int
 	// hasEmptyTable tells whether the peer of a rank names no others. It may be nil.
 	hasEmptyTable func(rank int) bool
 	// isEvicted tells whether the routing table of responder lacks the peer of a rank. It may be nil.
@@ -51,11 +54,14 @@ func runWithDHT(t *testing.T, name string, peerCount int, test func(t *testing.T
 			require.NoError(t, err)
 			codec, err := newRecordCodec(identity, keyspace.Prefix{})
 			require.NoError(t, err)
-			network := &fakeDHT{t: t, identity: identity, interval: 22 * time.Hour, values: map[int][]byte{}}
+			network := &fakeDHT{
+				t: t, identity: identity, key: codec.name.RoutingKey(), interval: 22 * time.Hour,
+				values: map[int][]byte{}, closestRanks: map[keyspace.Position][]int{},
+			}
 			for index := range peerCount + keyspace.ReplicaCount {
 				network.peers = append(network.peers, peer.AddrInfo{ID: peer.ID(fmt.Sprintf("\x12\x20%032d", index))})
 			}
-			position := keyspace.Locate(codec.name.RoutingKey())
+			position := keyspace.Locate(network.key)
 			slices.SortFunc(network.peers, func(a, b peer.AddrInfo) int {
 				return cmp.Compare(keyspace.Locate([]byte(a.ID))^position, keyspace.Locate([]byte(b.ID))^position)
 			})
@@ -137,11 +143,19 @@ func (n *fakeDHT) update(change func()) {
 	change()
 }
 
-// listCloserPeers returns the reply of the peer with the rank responder. It requires n.mutex.
-func (n *fakeDHT) listCloserPeers(responder int) (closer []peer.AddrInfo) {
-	for rank, info := range n.peers {
+// listCloserPeers returns the reply for key of the peer with the rank responder. It requires n.mutex.
+func (n *fakeDHT) listCloserPeers(responder int, key []byte) (closer []peer.AddrInfo) {
+	position := keyspace.Locate(key)
+	if n.closestRanks[position] == nil {
+		distances := make([]keyspace.Position, len(n.peers))
+		for rank, info := range n.peers {
+			distances[rank], n.closestRanks[position] = keyspace.Locate([]byte(info.ID))^position, append(n.closestRanks[position], rank)
+		}
+		slices.SortFunc(n.closestRanks[position], func(a, b int) int { return cmp.Compare(distances[a], distances[b]) })
+	}
+	for _, rank := range n.closestRanks[position] {
 		if len(closer) < keyspace.ReplicaCount && rank != responder && (n.isEvicted == nil || !n.isEvicted(responder, rank)) {
-			closer = append(closer, info)
+			closer = append(closer, n.peers[rank])
 		}
 	}
 	return closer
@@ -164,10 +178,13 @@ func (m *dhtMachine) sendRequest(ctx context.Context, target peer.AddrInfo, hand
 	return err
 }
 
-func (m *dhtMachine) GetValue(ctx context.Context, target peer.AddrInfo, _ []byte) (reply transport.Reply, value []byte, err error) {
+func (m *dhtMachine) GetValue(ctx context.Context, target peer.AddrInfo, key []byte) (reply transport.Reply, value []byte, err error) {
 	err = m.sendRequest(ctx, target, func(rank int) error {
-		if value = m.network.values[rank]; m.network.hasEmptyTable == nil || !m.network.hasEmptyTable(rank) {
-			reply.Closer = m.network.listCloserPeers(rank)
+		if slices.Equal(key, m.network.key) {
+			value = m.network.values[rank]
+		}
+		if m.network.hasEmptyTable == nil || !m.network.hasEmptyTable(rank) {
+			reply.Closer = m.network.listCloserPeers(rank, key)
 		}
 		if m.network.isLying != nil && m.network.isLying(rank) {
 			reply.Closer = m.network.invented

@@ -37,18 +37,27 @@ type responses struct {
 	failed map[peer.ID]peer.AddrInfo
 	// isCancelled tells whether the end of the lookup has cancelled the last query to a peer.
 	isCancelled map[peer.ID]bool
+	// departed tells whether a holder has left the network. findDepartures fills it.
+	departed map[peer.ID]bool
 }
+
+func (r responses) hasAnswered(id peer.ID) bool { return r.answered[id].ID != "" }
 
 // hasFailed reports whether the queries to id have failed without being cancelled.
 func (r responses) hasFailed(id peer.ID) bool { return r.failed[id].ID != "" && !r.isCancelled[id] }
 
 // listPendingHeartbeatPeers returns the heartbeat peers among holders that have not failed, unless one has answered.
 func (r responses) listPendingHeartbeatPeers(holders []peer.AddrInfo, heartbeatCount int) []peer.AddrInfo {
-	heartbeatPeers := slices.Clone(holders[:min(len(holders), r.limitHeartbeatCount(heartbeatCount))])
+	heartbeatPeers := holders[:min(len(holders), r.limitHeartbeatCount(heartbeatCount))]
 	if r.gradeAnswers(peer.AddrInfosToIDs(heartbeatPeers)) != quorumNone {
 		return nil
 	}
-	return slices.DeleteFunc(heartbeatPeers, func(holder peer.AddrInfo) bool { return r.hasFailed(holder.ID) })
+	return r.listPending(heartbeatPeers)
+}
+
+// listPending returns those of peers that have neither answered nor failed.
+func (r responses) listPending(peers []peer.AddrInfo) []peer.AddrInfo {
+	return slices.DeleteFunc(slices.Clone(peers), func(info peer.AddrInfo) bool { return r.hasAnswered(info.ID) || r.hasFailed(info.ID) })
 }
 
 // listCredibleNames returns the peers that answered, and those in their replies. A peer can invent others, so for
@@ -141,7 +150,7 @@ func (r responses) describeAnswers(holders []peer.AddrInfo, heartbeatCount int) 
 
 func (r responses) countUnanswered(ids []peer.ID) (unansweredCount int) {
 	for _, id := range ids {
-		if _, hasAnswered := r.answered[id]; !hasAnswered {
+		if !r.hasAnswered(id) {
 			unansweredCount++
 		}
 	}
@@ -183,11 +192,16 @@ func (r responses) listClosestAnswered() (closest []peer.AddrInfo) {
 	return closest
 }
 
-// selectClosest sorts ids by distance, and returns the first keyspace.ReplicaCount distinct ones.
+// selectClosest returns the keyspace.ReplicaCount closest distinct ones of ids, closest first.
 func (r responses) selectClosest(ids []peer.ID) []peer.ID {
-	slices.SortFunc(ids, func(a, b peer.ID) int {
-		return cmp.Compare(keyspace.Locate([]byte(a))^r.position, keyspace.Locate([]byte(b))^r.position)
+	distances := map[peer.ID]keyspace.Position{}
+	for _, id := range ids {
+		if _, isKnown := distances[id]; !isKnown {
+			distances[id] = keyspace.Locate([]byte(id)) ^ r.position
+		}
+	}
+	closest := slices.SortedFunc(maps.Keys(distances), func(a, b peer.ID) int {
+		return cmp.Or(cmp.Compare(distances[a], distances[b]), cmp.Compare(a, b))
 	})
-	ids = slices.Compact(ids)
-	return ids[:min(len(ids), keyspace.ReplicaCount)]
+	return closest[:min(len(closest), keyspace.ReplicaCount)]
 }

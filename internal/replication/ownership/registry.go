@@ -119,18 +119,18 @@ func queryPeers(ctx context.Context, query queryFunc, peers []peer.AddrInfo) err
 	return ctx.Err()
 }
 
-// collectResponses returns the responses to the queries that run makes. They have all returned when run does, and run may read the responses while none is pending.
+// collectResponses returns the responses to the queries for key that run makes. They have all returned when run does, and run may read the responses while none is pending.
 // A peer for which isSkipped holds fails without a query. observe is called with the responses so far after each query, by one goroutine at a time.
-func (r *networkRegistry) collectResponses(isSkipped func(peer.ID) bool, observe func(responses), run func(queryFunc, responses) error) (responses, error) {
+func (r *networkRegistry) collectResponses(key []byte, isSkipped func(peer.ID) bool, observe func(responses), run func(queryFunc, responses) error) (responses, error) {
 	var mutex sync.Mutex
 	result := responses{
-		position: keyspace.Locate(r.key), witnesses: map[peer.ID]Witness{}, answered: map[peer.ID]peer.AddrInfo{}, named: map[peer.ID]bool{},
-		replies: map[peer.ID][]peer.ID{}, failed: map[peer.ID]peer.AddrInfo{}, isCancelled: map[peer.ID]bool{},
+		position: keyspace.Locate(key), witnesses: map[peer.ID]Witness{}, answered: map[peer.ID]peer.AddrInfo{}, named: map[peer.ID]bool{},
+		replies: map[peer.ID][]peer.ID{}, failed: map[peer.ID]peer.AddrInfo{}, isCancelled: map[peer.ID]bool{}, departed: map[peer.ID]bool{},
 	}
 	err := run(func(ctx context.Context, target peer.AddrInfo) (transport.Reply, error) {
 		reply, value, err := transport.Reply{}, []byte(nil), errNoAnswer
 		if !isSkipped(target.ID) {
-			reply, value, err = r.network.GetValue(ctx, target, r.key)
+			reply, value, err = r.network.GetValue(ctx, target, key)
 		}
 		witness, decodeErr := r.codec.decodeRecord(value)
 		mutex.Lock()
@@ -223,14 +223,17 @@ func (r *networkRegistry) runLookup(ctx context.Context, seeds, holders []peer.A
 			time.AfterFunc(r.periods.stragglerTimeout, cancel)
 		}
 	}
-	result, err = r.collectResponses(isSkipped, observe, func(query queryFunc, partial responses) error {
+	result, err = r.collectResponses(r.key, isSkipped, observe, func(query queryFunc, partial responses) error {
 		// A Verifier that is used again skips the peers that timed out, also after a partition has healed.
 		_, err := new(lookup.Verifier).FindHolders(lookupCtx, lookup.Request{Self: r.self, Position: keyspace.Locate(r.key), Seeds: seeds, Query: query})
 		if err != nil {
 			return err
 		}
 		// The lookup omits the heartbeat peers if they are slow or closer peers have joined, but only they have the latest witness.
-		return queryPeers(ctx, query, partial.listPendingHeartbeatPeers(holders, r.getHeartbeatCount()))
+		if err := queryPeers(ctx, query, partial.listPendingHeartbeatPeers(holders, r.getHeartbeatCount())); err != nil {
+			return err
+		}
+		return r.findDepartures(ctx, query, isSkipped, partial, seeds, holders)
 	})
 	if errors.Is(err, context.Canceled) && ctx.Err() == nil {
 		return result, false, nil
@@ -270,7 +273,7 @@ func (r *networkRegistry) applyDepartureTimeout(grade quorum) quorum {
 // readTargets reads from the heartbeat peers, and replaces those that fail or store no values by the next closest.
 func (r *networkRegistry) readTargets(ctx context.Context) (Reading, error) {
 	queried := r.listTargets(false)
-	result, err := r.collectResponses(skipNoPeer, func(responses) {}, func(query queryFunc, _ responses) error {
+	result, err := r.collectResponses(r.key, skipNoPeer, func(responses) {}, func(query queryFunc, _ responses) error {
 		return queryPeers(ctx, query, queried)
 	})
 	reading := Reading{Witnesses: slices.Collect(maps.Values(result.witnesses)), NeedsLookup: len(result.answered) < len(queried)}
@@ -345,12 +348,12 @@ func (r *networkRegistry) setTargets(targets []peer.AddrInfo) {
 }
 
 // visitPeers calls visit concurrently for each of peers, and returns the results in their order.
-func visitPeers(peers []peer.AddrInfo, visit func(peer.AddrInfo) error) []error {
-	errs := make([]error, len(peers))
+func visitPeers[Result any](peers []peer.AddrInfo, visit func(peer.AddrInfo) Result) []Result {
+	results := make([]Result, len(peers))
 	var visits sync.WaitGroup
 	for index, target := range peers {
-		visits.Go(func() { errs[index] = visit(target) })
+		visits.Go(func() { results[index] = visit(target) })
 	}
 	visits.Wait()
-	return errs
+	return results
 }
