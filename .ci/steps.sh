@@ -1,8 +1,10 @@
 # shellcheck shell=bash
 # Runs commands in parallel on disjoint cores. With few cores they run one after the other.
 
+source .ci/cores.sh
+
 log_directory=$(mktemp -d)
-mapfile -t free_cores < <(affinity=$(taskset -cp $$); tr ',' '\n' <<<"${affinity##* }" | awk -F- '{ for (core = $1; core <= $NF; core++) print core }')
+mapfile -t free_cores < <(list_cores)
 readonly log_directory total_core_count=${#free_cores[@]}
 declare -A step_names=() step_cores=()
 failed_steps=()
@@ -17,6 +19,11 @@ start_step() {
 	taskset --cpu-list "$(tr ' ' , <<<"${cores[*]}")" bash -c 'printf -v TIMEFORMAT "\n%s" "%0R s, %0U s of user CPU"; time "$@"' "$name" "$@" >"$log_directory/$name" 2>&1 </dev/null &
 	step_names[$!]=$name
 	step_cores[$!]=${cores[*]}
+}
+
+# start_real_time_step is start_step for a COMMAND that measures real time. After 40 minutes its runs are no longer cancelled.
+start_real_time_step() {
+	start_step "$1" "$2" .ci/without-steal $((EPOCHSECONDS - SECONDS + 40 * 60)) "${@:3}"
 }
 
 # finish_step waits for any step, prints its output and its time, and frees its cores.
