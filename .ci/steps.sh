@@ -6,7 +6,7 @@ source .ci/cores.sh
 log_directory=$(mktemp -d)
 mapfile -t free_cores < <(list_cores)
 readonly log_directory total_core_count=${#free_cores[@]}
-declare -A step_names=() step_cores=()
+declare -A step_cores=()
 failed_steps=()
 
 # start_step NAME CORE_COUNT COMMAND... waits for CORE_COUNT free cores, or for all if there are fewer, and starts COMMAND on them.
@@ -16,36 +16,39 @@ start_step() {
 	while ((${#free_cores[@]} < core_count)); do finish_step; done
 	local cores=("${free_cores[@]:0:core_count}")
 	free_cores=("${free_cores[@]:core_count}")
-	taskset --cpu-list "$(tr ' ' , <<<"${cores[*]}")" bash -c 'printf -v TIMEFORMAT "\n%s" "%0R s, %0U s of user CPU"; time "$@"' "$name" "$@" >"$log_directory/$name" 2>&1 </dev/null &
-	step_names[$!]=$name
-	step_cores[$!]=${cores[*]}
+	{
+		local result=passed
+		taskset --cpu-list "$(tr ' ' , <<<"${cores[*]}")" bash -c 'printf -v TIMEFORMAT "\n%s" "%0R s, %0U s of user CPU"; time "$@"' "$name" "$@" >"$log_directory/$name" 2>&1 </dev/null || result=FAILED
+		echo $result >"$log_directory/$name.result"
+	} &
+	step_cores[$name]=${cores[*]}
 }
 
-# start_real_time_step is start_step for a COMMAND that measures real time. After 40 minutes its runs are no longer cancelled.
+# start_real_time_step is start_step for a COMMAND that measures real time.
 start_real_time_step() {
-	start_step "$1" "$2" .ci/without-steal $((EPOCHSECONDS - SECONDS + 40 * 60)) "${@:3}"
+	start_step "$1" "$2" .ci/without-steal $((EPOCHSECONDS - SECONDS)) "${@:3}"
 }
 
 # finish_step waits for any step, prints its output and its time, and frees its cores.
 finish_step() {
-	local process_id result=passed
-	while [[ -z ${process_id:-} ]]; do
-		for candidate in "${!step_names[@]}"; do kill -0 "$candidate" 2>/dev/null || process_id=$candidate; done
+	local name='' result
+	while [[ -z $name ]]; do
+		for candidate in "${!step_cores[@]}"; do [[ ! -s $log_directory/$candidate.result ]] || name=$candidate; done
 		sleep 0.2
 	done
-	local name=${step_names[$process_id]}
-	wait "$process_id" || { result=FAILED && failed_steps+=("$name"); }
+	result=$(<"$log_directory/$name.result")
+	[[ $result == passed ]] || failed_steps+=("$name")
 	echo "=== $name"
 	head -n -1 "$log_directory/$name"
 	printf '%-24s %s in %s\n' "$name" "$result" "$(tail -n 1 "$log_directory/$name")" | tee -a "$log_directory/summary"
 	# shellcheck disable=SC2206 # The value is a list of numbers.
-	free_cores+=(${step_cores[$process_id]})
-	unset "step_names[$process_id]"
+	free_cores+=(${step_cores[$name]})
+	unset "step_cores[$name]"
 }
 
 # finish_steps_except [PATTERN] waits for all steps whose name PATTERN does not match.
 finish_steps_except() {
-	while grep -qvx -e "${1:-}" -e '' <<<"$(printf '%s\n' "${step_names[@]}")"; do finish_step; done
+	while grep -qvx -e "${1:-}" -e '' <<<"$(printf '%s\n' "${!step_cores[@]}")"; do finish_step; done
 }
 
 # report_steps prints the time of each step, and fails if one has failed. Failures come last, for logs that keep only their end.
