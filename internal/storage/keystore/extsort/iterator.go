@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/bits"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,6 +15,9 @@ import (
 	"github.com/keysweep/keysweep/internal/keyspace"
 	"github.com/keysweep/keysweep/internal/storage/keystore/base"
 )
+
+// endOfRun is the element of a reader without records. It is above every other element.
+const endOfRun = math.MaxUint64
 
 // Iterator merges the runs of a Sorter. It stops at each position that has records.
 type Iterator struct {
@@ -26,8 +29,8 @@ type Iterator struct {
 	data    []byte
 	file    vfs.File
 	readers []runReader
-	// heap is a binary min-heap. Each element holds a reader's position in its high half, and the reader's index in its low half.
-	heap []uint64
+	// tree is a tournament tree: element len(readers)+r is the peekReader of reader r, and each element n below those the lesser of 2n and 2n+1.
+	tree []uint64
 	err  error
 }
 
@@ -48,13 +51,11 @@ func (s *Sorter) Iterate() *Iterator {
 	for _, written := range s.runs {
 		i.readers = append(i.readers, runReader{run: written, source: i.file})
 	}
+	i.tree = slices.Repeat([]uint64{endOfRun}, 2*len(i.readers))
 	for index := 0; index < len(i.readers) && i.err == nil; index++ {
 		i.readers[index].block = make([]byte, s.getBlockSize())
-		if element, found := i.peekReader(uint32(index)); found {
-			i.heap = append(i.heap, element)
-		}
+		i.updateTree(uint32(index))
 	}
-	slices.Sort(i.heap)
 	i.Next()
 	return i
 }
@@ -68,22 +69,18 @@ func (i *Iterator) Err() error { return i.err }
 // Next moves to the next position.
 func (i *Iterator) Next() {
 	i.Values, i.data = i.Values[:0], i.data[:0]
-	if len(i.heap) > 0 {
-		i.Position = keyspace.Position(i.heap[0] >> 32)
+	if i.tree[1] != endOfRun {
+		i.Position = keyspace.Position(i.tree[1] >> 32)
 	}
-	for len(i.heap) > 0 && keyspace.Position(i.heap[0]>>32) == i.Position {
-		index := uint32(i.heap[0])
+	for i.tree[1] != endOfRun && keyspace.Position(i.tree[1]>>32) == i.Position {
+		index := uint32(i.tree[1])
 		var record []byte
 		record, i.readers[index].records = cutRecord(i.readers[index].records)
-		if value := record[recordHeaderSize:]; !i.Contains(value) {
+		if value := record[recordHeaderSize:]; len(i.Values) == 0 || !i.Contains(value) {
 			i.data = append(i.data, value...)
 			i.Values = append(i.Values, i.data[len(i.data)-len(value):])
 		}
-		element, found := i.peekReader(index)
-		if last := len(i.heap) - 1; !found {
-			element, i.heap = i.heap[last], i.heap[:last]
-		}
-		replaceMinimum(i.heap, element)
+		i.updateTree(index)
 	}
 	if len(i.Values) > 1 {
 		slices.SortFunc(i.Values, bytes.Compare)
@@ -111,8 +108,17 @@ func (i *Iterator) Close() {
 	}
 }
 
-// peekReader returns the heap element of a reader's next record.
-func (i *Iterator) peekReader(index uint32) (element uint64, found bool) {
+// updateTree replaces the element of a reader, and its ancestors. Unlike in a heap, no branch and no address depends on a comparison.
+func (i *Iterator) updateTree(index uint32) {
+	tree, element := i.tree, i.peekReader(index)
+	for node := len(i.readers) + int(index); node > 1; node /= 2 {
+		tree[node], element = element, min(element, tree[node^1])
+	}
+	tree[1] = element
+}
+
+// peekReader returns the position of a reader's next record in the high half and index in the low half, or endOfRun.
+func (i *Iterator) peekReader(index uint32) uint64 {
 	r := &i.readers[index]
 	if len(r.records) == 0 && r.start < r.end {
 		block := r.block[:min(int64(len(r.block)), r.end-r.start)]
@@ -124,24 +130,7 @@ func (i *Iterator) peekReader(index uint32) (element uint64, found bool) {
 		r.records, r.start = records, r.start+int64(base.RecordHeaderSize+len(records))
 	}
 	if len(r.records) == 0 {
-		return 0, false
+		return endOfRun
 	}
-	return uint64(binary.BigEndian.Uint32(r.records))<<32 | uint64(index), true
-}
-
-// replaceMinimum replaces the root of heap, if it has one. container/heap would add two interface calls a level to every record.
-func replaceMinimum(heap []uint64, element uint64) {
-	parent := 0
-	for child := 1; child < len(heap); child = 2*parent + 1 {
-		// A branch on the smaller child would be mispredicted half of the time.
-		_, isRightSmaller := bits.Sub64(heap[min(child+1, len(heap)-1)], heap[child], 0)
-		child += int(isRightSmaller)
-		if element <= heap[child] {
-			break
-		}
-		heap[parent], parent = heap[child], child
-	}
-	if parent < len(heap) {
-		heap[parent] = element
-	}
+	return uint64(binary.BigEndian.Uint32(r.records))<<32 | uint64(index)
 }
