@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -28,6 +29,15 @@ var base32Digits = func() (digits [256]int8) {
 	}
 	return digits
 }()
+
+// base32PairValues maps two characters, as a little-endian integer, to one more than their 10 bits, or to 0.
+var base32PairValues [1 << 16]uint16
+
+func init() {
+	for value, pair := range base32Pairs {
+		base32PairValues[bits.ReverseBytes16(pair)] = uint16(value) + 1
+	}
+}
 
 // parseCommonKey is the fast path of ParseKey for a CIDv0 and a base32 CIDv1. It
 // returns nil for any other text. See journal/design/input-parsing.md.
@@ -71,8 +81,8 @@ func decodeBase32(buffer, text []byte) []byte {
 	size := 0
 	for ; len(text) >= 8; text, size = text[8:], size+5 {
 		// An invalid character makes group negative.
-		digit := func(index int) int64 { return int64(base32Digits[text[index]]) << (35 - 5*index) }
-		group := digit(0) | digit(1) | digit(2) | digit(3) | digit(4) | digit(5) | digit(6) | digit(7)
+		pair := func(offset int) int64 { return int64(base32PairValues[binary.LittleEndian.Uint16(text[offset:])]) - 1 }
+		group := pair(0)<<30 | pair(2)<<20 | pair(4)<<10 | pair(6)
 		if group < 0 {
 			return nil
 		}

@@ -3,6 +3,7 @@ package keyinput
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/ipfs/go-cid"
@@ -82,5 +83,22 @@ func TestFormatKeyAgreesWithTheCIDLibrary(t *testing.T) {
 		key := append(multihash.Multihash{multihash.IDENTITY, byte(length)}, bytes.Repeat([]byte{0xa7, 0xff, 0x13}, length)[:length]...)
 		require.Equal(t, cid.NewCidV1(cid.Raw, key).String(), FormatKey(key))
 		require.Equal(t, key, parseCommonKey([]byte(FormatKey(key))))
+	}
+}
+
+func TestFastPathRefusesEveryCharacterOutsideBase32(t *testing.T) {
+	valid := []byte(FormatKey(apitest.NewKeys(1)[0]))
+	// The characters before firstDigestIndex encode the CID's prefix.
+	const firstDigestIndex = 8
+	for index := firstDigestIndex; index < len(valid); index++ {
+		for character := range 256 {
+			text := bytes.Clone(valid)
+			text[index] = byte(character)
+			var expected multihash.Multihash
+			if strings.IndexByte(base32Alphabet, text[index]) >= 0 {
+				expected, _ = ParseKey(string(text))
+			}
+			require.Equal(t, expected, parseCommonKey(text), "%q", text)
+		}
 	}
 }
