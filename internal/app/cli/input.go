@@ -48,6 +48,8 @@ type input struct {
 	selection     keyinput.Selection
 	onRoot        func(multihash.Multihash)
 	onMissingRoot func(root multihash.Multihash, err error)
+	// onLastText, unless nil, is the OnText of the last argument.
+	onLastText func()
 }
 
 // addSelectionFlags adds the flags that getSelection reads.
@@ -130,9 +132,13 @@ func isPipeOrFile(stream io.Reader) bool {
 // readKeys returns the keys of all arguments in order. It reports the bytes that it reads to progress, which may be nil.
 func (in *input) readKeys(progress *progress) keyinput.Stream {
 	return func(yield func(multihash.Multihash, error) bool) {
-		for _, argument := range in.arguments {
+		for index, argument := range in.arguments {
 			hasKey := false
-			for key, err := range in.readArgument(argument, progress, func() { hasKey = true }) {
+			options := keyinput.Options{Select: in.selection, OnRoot: in.onRoot, OnRootlessCAR: func() { hasKey = true }}
+			if index == len(in.arguments)-1 {
+				options.OnText = in.onLastText
+			}
+			for key, err := range in.readArgument(argument, progress, options) {
 				if in.allowTruncated && errors.Is(err, keyinput.ErrTruncated) {
 					break
 				}
@@ -159,11 +165,10 @@ func getInputName(argument string) string {
 	return argument
 }
 
-func (in *input) readArgument(argument string, progress *progress, onRootlessCAR func()) keyinput.Stream {
+func (in *input) readArgument(argument string, progress *progress, options keyinput.Options) keyinput.Stream {
 	if key, err := parseKeyArgument(argument); err == nil {
 		return keyinput.NewStream(key)
 	}
-	options := keyinput.Options{Select: in.selection, OnRoot: in.onRoot, OnRootlessCAR: onRootlessCAR}
 	if in.onMissingRoot != nil {
 		options.OnMissingRoot = func(root multihash.Multihash, err error) {
 			in.onMissingRoot(root, fmt.Errorf("%s: %w", getInputName(argument), err))

@@ -19,48 +19,52 @@ import (
 // To bound memory, only repeats of the first maxBufferedKeys distinct keys are left out.
 type keyCounter struct {
 	keyCount int64
-	// isCounted has 64-bit hashes, which need no allocation for each key.
-	isCounted map[uint64]struct{}
-	// filter is nil until isCounted is full. It then saves most keys a lookup there, which was a fifth of a sync's CPU time.
-	filter *hashFilter
+	// hashes is a hash table with linear probing, in which 0 is a free slot. A map took a quarter of the CPU time of "dataset sync".
+	hashes []uint64
 }
 
 var keyCounterSeed = maphash.MakeSeed()
 
-// hasCounted reports whether key is among the first maxBufferedKeys counted ones.
-func (c *keyCounter) hasCounted(key multihash.Multihash) bool {
-	_, isCounted := c.isCounted[maphash.Bytes(keyCounterSeed, key)]
-	return isCounted
+func hashCountedKey(key multihash.Multihash) uint64 {
+	return maphash.Bytes(keyCounterSeed, key) | 1<<63
 }
 
-func (c *keyCounter) addKey(key multihash.Multihash) {
-	if c.isCounted == nil {
-		c.isCounted = map[uint64]struct{}{}
-	}
-	hash := maphash.Bytes(keyCounterSeed, key)
-	if key[0] == multihash.IDENTITY {
-		return
-	} else if c.filter != nil && !c.filter.mayContain(hash) {
-		c.keyCount++
-		return
-	} else if _, isCounted := c.isCounted[hash]; isCounted {
-		return
-	}
-	if c.keyCount++; c.keyCount <= maxBufferedKeys {
-		c.isCounted[hash] = struct{}{}
-	} else if c.filter == nil {
-		c.filter = new(hashFilter)
-		for counted := range c.isCounted {
-			c.filter[counted/64%uint64(len(c.filter))] |= 1 << (counted % 64)
+// findSlot returns the element of hashes that has hash, or else the free one for it.
+func findSlot(hashes []uint64, hash uint64) *uint64 {
+	for index := hash; ; index++ {
+		if slot := &hashes[index&uint64(len(hashes)-1)]; *slot == 0 || *slot == hash {
+			return slot
 		}
 	}
 }
 
-// hashFilter has one bit for each of a set of hashes.
-type hashFilter [1 << 14]uint64
+// hasCounted reports whether key is among the first maxBufferedKeys counted ones.
+func (c *keyCounter) hasCounted(key multihash.Multihash) bool {
+	return c.hashes != nil && *findSlot(c.hashes, hashCountedKey(key)) != 0
+}
 
-func (f *hashFilter) mayContain(hash uint64) bool {
-	return f[hash/64%uint64(len(f))]&(1<<(hash%64)) != 0
+func (c *keyCounter) addKey(key multihash.Multihash) {
+	if key[0] == multihash.IDENTITY {
+		return
+	} else if 2*min(c.keyCount, maxBufferedKeys) >= int64(len(c.hashes)) {
+		c.growTable()
+	}
+	hash := hashCountedKey(key)
+	if slot := findSlot(c.hashes, hash); *slot == 0 {
+		if c.keyCount++; c.keyCount <= maxBufferedKeys {
+			*slot = hash
+		}
+	}
+}
+
+func (c *keyCounter) growTable() {
+	grown := make([]uint64, max(8*len(c.hashes), 32))
+	for _, hash := range c.hashes {
+		if hash != 0 {
+			*findSlot(grown, hash) = hash
+		}
+	}
+	c.hashes = grown
 }
 
 // missingRoots maps the roots whose blocks an input lacks to the errors that describe them.
@@ -85,12 +89,15 @@ func (in *input) readCheckedKeys(progress *progress, check func(keyCount int64, 
 				missing[string(root)] = err
 			}
 		}
+		mayLackRoot := true
+		checked.onLastText = func() { mayLackRoot = len(missing) > 0 }
 		for key, err := range checked.readKeys(progress) {
 			if !yield(key, err) || err != nil {
 				return
+			} else if mayLackRoot {
+				counter.addKey(key)
+				delete(missing, string(key))
 			}
-			counter.addKey(key)
-			delete(missing, string(key))
 		}
 		if len(missing) > 0 && counter.keyCount > 0 {
 			if err := check(counter.keyCount, missing); err != nil {

@@ -133,3 +133,17 @@ func TestShrinkGuardsCountTheKeysOfEarlierCalls(t *testing.T) {
 		})
 	}
 }
+
+func TestKeyCounterLeavesOutRepeatsOfItsFirstKeys(t *testing.T) {
+	keys := apitest.NewKeys(maxBufferedKeys + 10)
+	var counter keyCounter
+	require.False(t, counter.hasCounted(keys[0]))
+	for index, key := range keys {
+		counter.addKey(key)
+		counter.addKey(keys[index/2])
+	}
+	counter.addKey(multihash.Multihash{multihash.IDENTITY, 0})
+	require.EqualValues(t, len(keys), counter.keyCount)
+	firstUncounted := slices.IndexFunc(keys, func(key multihash.Multihash) bool { return !counter.hasCounted(key) })
+	require.Equal(t, maxBufferedKeys, firstUncounted)
+}

@@ -41,6 +41,8 @@ type Options struct {
 	OnMissingRoot func(root multihash.Multihash, err error)
 	// OnRootlessCAR is called for a CAR file with blocks of which SelectRoots takes none, such as one shard of an upload.
 	OnRootlessCAR func()
+	// OnText is called before the first key of an input that is no CAR file.
+	OnText func()
 	// OnProgress is called with the number of further bytes that were read or skipped.
 	OnProgress func(byteCount int64)
 	// OnComment is called with what follows the "#" of each comment line.
@@ -142,6 +144,9 @@ func readContent(input io.Reader, options Options, requireCAR bool) Stream {
 			start, _ := content.Peek(content.Buffered())
 			yield(nil, fmt.Errorf("expected a CAR file, but the content starts with %.120q", start))
 		default:
+			if options.OnText != nil {
+				options.OnText()
+			}
 			readText(content, options, true)(yield)
 		}
 	}
