@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/multiformats/go-multihash"
@@ -21,6 +22,12 @@ const maxForegroundKeys = 1000
 
 // bulkStallDelay is several times the duration of a bulk call on a node that keeps up.
 const bulkStallDelay = time.Second
+
+// maxPooledKeys is the length of the longest list that bulkKeyLists keeps.
+const maxPooledKeys = 1 << 17
+
+// bulkKeyLists holds empty *[][]byte values for writeKeys.
+var bulkKeyLists = sync.Pool{New: func() any { return new([][]byte) }}
 
 // ProvideOptions configures ProvideKeys.
 type ProvideOptions struct {
@@ -170,14 +177,21 @@ func yieldIfStalled(scheduler *priority.Scheduler) (endCall func()) {
 	}
 }
 
-// writeKeys validates keys and passes them to apply, within runWrite.
+// writeKeys validates keys and passes them to apply, within runWrite. apply must not retain its list.
 func (n *Node) writeKeys(ctx context.Context, kind writeKind, keys []multihash.Multihash, apply func(context.Context, *write, [][]byte) error) error {
+	list := new([][]byte)
 	if len(keys) <= maxForegroundKeys {
 		defer n.scheduler.StartForegroundCall()()
 	} else {
 		defer yieldIfStalled(n.scheduler)()
+		if len(keys) <= maxPooledKeys {
+			list = bulkKeyLists.Get().(*[][]byte)
+			defer bulkKeyLists.Put(list)
+		}
 	}
-	rawKeys := make([][]byte, len(keys))
+	*list = slices.Grow(*list, len(keys))
+	rawKeys := (*list)[:len(keys)]
+	defer clear(rawKeys)
 	for index, key := range keys {
 		if err := ValidateKey(key); err != nil {
 			return fmt.Errorf("keys[%d]: %w", index, err)

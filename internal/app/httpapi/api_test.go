@@ -90,6 +90,15 @@ func TestProvideListAndRemove(t *testing.T) {
 	requireResponse(t, server.sendRequest("POST /v1/verify/"+keys[1].B58String(), nil), 200, `"holders":20`)
 }
 
+// The handler and the node both reuse the key lists of bulk provides.
+func TestBulkRequestsHaveNoKeysOfEarlierOnes(t *testing.T) {
+	server, keys := startServer(t, apitest.StartAnnouncer(t, nil), ""), apitest.NewKeys(5500)
+	requireResponse(t, server.sendRequest("POST /v1/provide", newBody(keys[:4000])), 200, `{"keys":4000,"added":4000,"unchanged":0`)
+	requireResponse(t, server.sendRequest("POST /v1/remove", newBody(keys[:1200])), 200, `{"keys":1200,"removed":1200,"absent":0`)
+	requireResponse(t, server.sendRequest("POST /v1/provide", newBody(keys[4000:])), 200, `{"keys":1500,"added":1500,"unchanged":0`)
+	require.Equal(t, slices.Sorted(strings.Lines(apitest.FormatLines(keys[1200:]))), slices.Sorted(strings.Lines(server.sendRequest("GET /v1/keys", nil).body)))
+}
+
 func TestInvalidLineIsNamedAndNothingIsSaved(t *testing.T) {
 	node := &apitest.Node{}
 	body := strings.NewReader(apitest.FormatLines(apitest.NewKeys(2)) + "\n<b>\n")

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/multiformats/go-multihash"
 
@@ -15,6 +16,12 @@ import (
 
 // ignoredLinesHeader counts the header lines of a request body, and its comments that contain a CID.
 const ignoredLinesHeader = "Keysweep-Ignored-Lines"
+
+// maxPooledKeys is the length of the longest list that keyLists keeps.
+const maxPooledKeys = 1 << 17
+
+// keyLists holds the emptied *[]multihash.Multihash values of bulk provides. New lists would be a seventh of the garbage of a load.
+var keyLists = sync.Pool{New: func() any { return new([]multihash.Multihash) }}
 
 // provideResponse and removeResponse add to a result the number of keys in the request, repeats included.
 type (
@@ -35,6 +42,10 @@ func (s *server) handleProvide(w http.ResponseWriter, r *http.Request) error {
 	}
 	return s.applyBatch(w, r, func(keys []multihash.Multihash) (any, error) {
 		result, err := s.node.ProvideKeys(r.Context(), keys, options)
+		if err == nil && len(keys) > budgetStepKeys && len(keys) <= maxPooledKeys {
+			clear(keys)
+			keyLists.Put(new(keys[:0]))
+		}
 		return provideResponse{len(keys), result}, err
 	})
 }
@@ -69,6 +80,9 @@ func (s *server) applyBatch(w http.ResponseWriter, r *http.Request, apply func([
 			if err := budget.reserveStep(r.Context(), holder); err != nil {
 				return err
 			}
+		}
+		if len(keys) == budgetStepKeys {
+			keys = append(*keyLists.Get().(*[]multihash.Multihash), keys...)
 		}
 		if len(keys) == cap(keys) {
 			keys = slices.Grow(keys, len(keys)) // append grows a large slice by only a quarter, and so allocates five times its size.
