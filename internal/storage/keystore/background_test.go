@@ -273,7 +273,7 @@ func TestBloomFiltersAreReplacedDespitePowerLoss(t *testing.T) {
 
 func TestStoresShareMemoryBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget, fs, keys := NewMemoryBudget(DefaultMemoryBytes/1024), vfs.NewMem(), getSkewedKeys()
+		budget, fs, keys := NewMemoryBudget(DefaultMemoryBytes/4096), vfs.NewMem(), getSkewedKeys()
 		var stores []*Store
 		for index := range 4 {
 			store, err := Open(fmt.Sprint("/", index), Options{FS: fs, Memory: budget})

@@ -73,7 +73,7 @@ func (c *committer) run() {
 // selectQueues returns the queues of the requests that the write buffer has room for, or nil. Bulk requests leave some to the small ones.
 func (c *committer) selectQueues() (small, bulk <-chan *request) {
 	s := c.store
-	limit := min(s.limits.bufferBytes, maxBufferOvercommit*s.memory.getBufferLimit(s))
+	limit := s.memory.getBufferLimit(s)
 	switch bufferedBytes := s.view.Load().BufferedBytes; {
 	case bufferedBytes < limit*11/8 || s.health.flushFailure.Load() != nil:
 		return c.requests, c.bulkRequests

@@ -9,19 +9,19 @@ import (
 	"github.com/keysweep/keysweep/internal/storage/filecache"
 )
 
+// defaultBufferBytes is the most write buffer of one store.
+const defaultBufferBytes = 56 << 20
+
 // The parts of the default MemoryBudget.
 const (
-	defaultBufferBytes     = 56 << 20
-	defaultBatchCacheBytes = 48 << 20
-	defaultFilterBytes     = 128 << 20
+	// A flush costs three files and six fsyncs whatever its size. Many stores in one store's buffer would flush a few hundred keys at a time.
+	defaultSharedBufferBytes = 4 * defaultBufferBytes
+	defaultBatchCacheBytes   = 48 << 20
+	defaultFilterBytes       = 128 << 20
 )
 
-// maxBufferOvercommit is how many times its part of the shared write buffer a store may fill while its flushes are behind.
-// Without that, many busy stores would write tables of a few hundred keys, at six fsyncs each.
-const maxBufferOvercommit = 4
-
-// DefaultMemoryBytes is the size of the MemoryBudget of a store that shares none.
-const DefaultMemoryBytes = defaultBufferBytes + defaultBatchCacheBytes + defaultFilterBytes
+// DefaultMemoryBytes is the size of the default MemoryBudget. A single store does not fill its write buffer.
+const DefaultMemoryBytes = defaultSharedBufferBytes + defaultBatchCacheBytes + defaultFilterBytes
 
 // MemoryBudget bounds the write buffers, caches, fingerprint filters and open files of the stores that
 // share it. A busy store may use what the others leave. It is safe for concurrent use.
@@ -40,7 +40,7 @@ func NewMemoryBudget(totalBytes int) *MemoryBudget {
 	scale := float64(cmp.Or(totalBytes, DefaultMemoryBytes)) / DefaultMemoryBytes
 	getShare := func(defaultBytes float64) int { return max(int(defaultBytes*scale), 1) }
 	budget := &MemoryBudget{
-		bufferBytes: getShare(defaultBufferBytes), filterBytes: getShare(defaultFilterBytes),
+		bufferBytes: getShare(defaultSharedBufferBytes), filterBytes: getShare(defaultFilterBytes),
 		batches: batchLRU{capacity: getShare(defaultBatchCacheBytes)}, files: filecache.New(filecache.GetDefaultCapacity()),
 	}
 	budget.stores.Store(new([]*Store))

@@ -16,7 +16,7 @@ import (
 func TestSharedWriteBufferIsBoundedWhileFlushesAreBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const storeCount, callKeys, maxCallBytes = 16, 100, 100 * (16 + 80)
-		budget, disk, keys := NewMemoryBudget(DefaultMemoryBytes/2048), newFaultyDisk(vfs.NewMem()), getSkewedKeys()[:1500]
+		budget, disk, keys := NewMemoryBudget(DefaultMemoryBytes/8192), newFaultyDisk(vfs.NewMem()), getSkewedKeys()[:1500]
 		var stores []*Store
 		for index := range storeCount {
 			store, err := Open(fmt.Sprint("/", index), Options{FS: disk, Memory: budget})
@@ -43,8 +43,8 @@ func TestSharedWriteBufferIsBoundedWhileFlushesAreBehind(t *testing.T) {
 		usedBytes, _ := budget.measureBuffers()
 		close(resume)
 		callers.Wait()
-		// One store may have overcommitted the whole buffer before the others took their shares.
-		require.LessOrEqual(t, usedBytes, 2*maxBufferOvercommit*budget.bufferBytes*3/2+storeCount*maxCallBytes)
+		// One store may have filled the whole buffer before the others took their shares.
+		require.LessOrEqual(t, usedBytes, 2*budget.bufferBytes*3/2+storeCount*maxCallBytes)
 		for _, store := range stores {
 			requireKeys(t, store, keys)
 		}
