@@ -127,8 +127,8 @@ func (c catalogCore) ReadRows(state *memtable.Partition, keyRange keyspace.Range
 			return rows, last, s.health.checkRead(err)
 		}
 	}
-	if parts := state.AppendChanges([]memtable.SortedRun{*buffer}, keyRange, 0, 0); len(parts) > 1 {
-		return memtable.MergeRuns(parts...).SelectLatest(0, memtable.DeletedFlag), keyRange.Last, nil
+	if state.MergeChangesInto(buffer, keyRange, 0, 0) {
+		return buffer.SelectLatest(0, memtable.DeletedFlag), keyRange.Last, nil
 	}
 	return *buffer, keyRange.Last, nil
 }

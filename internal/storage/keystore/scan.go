@@ -161,13 +161,8 @@ func (rd *reader) readPage(state *memtable.Partition, keyRange keyspace.Range, a
 		page.isSparse = last < page.keyRange.Last && stored.Len() < limit/2
 		page.keyRange.Last = last
 	}
-	storedCount := stored.Len()
-	var parts [memtable.UsualRunCount]memtable.SortedRun
-	for _, part := range state.AppendChanges(parts[:0], page.keyRange, after, memtable.CatalogFlag) {
-		stored.AppendCompacted(part)
-	}
-	if page.keys = *stored; stored.Len() > storedCount {
-		stored.SortTail(storedCount)
+	hasChanges := state.MergeChangesInto(stored, page.keyRange, after, memtable.CatalogFlag)
+	if page.keys = *stored; hasChanges {
 		page.keys = stored.SelectSaved(after)
 	}
 	page.keys = page.keys.Clone()

@@ -14,10 +14,15 @@ const (
 	// Small runs are cheap to copy, and each run costs every scan a search.
 	mergeRatio      = 5
 	smallRunEntries = 256
+	// largeMergeRatio applies from largeRunEntries on. The partition's flush usually comes first, and merges such runs anyway.
+	largeMergeRatio = 11
+	largeRunEntries = 2048
 	// UsualRunCount exceeds the number of runs in a partition before its flush. It sizes slices so that they stay on the stack.
 	UsualRunCount = 24
-	// bitmapThresholdBytes is the size of a partition's runs from which it keeps a positionBitmap.
-	bitmapThresholdBytes = 32 << 10
+	// A partition keeps a positionBitmap once its runs have smallBitmapRunBytes, and a larger one from largeBitmapRunBytes.
+	// Stores that share a write buffer have thousands of partitions, which stay small.
+	smallBitmapRunBytes, smallBitmapWords = 32 << 10, 1 << 9
+	largeBitmapRunBytes, largeBitmapWords = 128 << 10, 1 << 12
 )
 
 // View is the in-memory state after one commit. It is immutable once published.
@@ -66,25 +71,37 @@ type Partition struct {
 	LastSalvage   base.Sequence
 	BufferedBytes int
 	// Positions covers the runs, and saves most lookups their cache misses. It is nil while the runs are small.
-	Positions *positionBitmap
+	Positions positionBitmap
 }
 
 // positionBitmap is a Bloom filter of positions. Successive states of a partition share and extend one.
-type positionBitmap [1 << 12]atomic.Uint64
+type positionBitmap []atomic.Uint64
 
-func (b *positionBitmap) locateBit(position keyspace.Position) (word *atomic.Uint64, mask uint64) {
-	hash := uint64(position) * 0x9e3779b97f4a7c15
-	return &b[hash>>52], 1<<(hash>>46&63) | 1<<(hash>>40&63) | 1<<(hash>>34&63)
+// getBitmapWords returns the length of the positionBitmap of runs of bufferedBytes.
+func getBitmapWords(bufferedBytes int) int {
+	switch {
+	case bufferedBytes >= largeBitmapRunBytes:
+		return largeBitmapWords
+	case bufferedBytes >= smallBitmapRunBytes:
+		return smallBitmapWords
+	default:
+		return 0
+	}
 }
 
-func (b *positionBitmap) addPositions(changes SortedRun) {
+func (b positionBitmap) locateBit(position keyspace.Position) (word *atomic.Uint64, mask uint64) {
+	hash := uint64(position) * 0x9e3779b97f4a7c15
+	return &b[int(hash>>52)&(len(b)-1)], 1<<(hash>>46&63) | 1<<(hash>>40&63) | 1<<(hash>>34&63)
+}
+
+func (b positionBitmap) addPositions(changes SortedRun) {
 	for _, e := range changes.Entries {
 		word, mask := b.locateBit(e.Position)
 		word.Or(mask)
 	}
 }
 
-func (b *positionBitmap) mayContain(position keyspace.Position) bool {
+func (b positionBitmap) mayContain(position keyspace.Position) bool {
 	word, mask := b.locateBit(position)
 	return word.Load()&mask == mask
 }
@@ -121,8 +138,8 @@ func (p *Partition) FrozenCommit() base.Sequence {
 // AddRun returns p with a copy of added, merged so that the run count stays logarithmic.
 func (p *Partition) AddRun(added CommitRun) *Partition {
 	next := *p
-	if p.Positions == nil && p.BufferedBytes >= bitmapThresholdBytes {
-		next.Positions = new(positionBitmap)
+	if wordCount := getBitmapWords(p.BufferedBytes); wordCount > len(p.Positions) {
+		next.Positions = make(positionBitmap, wordCount)
 		for _, existing := range p.Runs {
 			next.Positions.addPositions(existing.Changes)
 		}
@@ -136,7 +153,11 @@ func (p *Partition) AddRun(added CommitRun) *Partition {
 	kept, runs := len(p.Runs), make([]SortedRun, 0, UsualRunCount)
 	for index, newerCount := kept-1, added.Changes.Len(); index >= p.FrozenRuns; index-- {
 		count := p.Runs[index].Changes.Len()
-		if count*mergeRatio <= newerCount || count < min(smallRunEntries, 2*newerCount) {
+		ratio := mergeRatio
+		if count >= largeRunEntries {
+			ratio = largeMergeRatio
+		}
+		if count*ratio <= newerCount || count < min(smallRunEntries, 2*newerCount) {
 			kept, added.FirstCommit = index, p.Runs[index].FirstCommit
 		}
 		newerCount += count
@@ -245,6 +266,17 @@ func (p *Partition) AppendChanges(parts []SortedRun, keyRange keyspace.Range, af
 		}
 	}
 	return parts
+}
+
+// MergeChangesInto merges the parts of AppendChanges into rows, which is sorted and not shared yet, and reports whether there were any.
+func (p *Partition) MergeChangesInto(rows *SortedRun, keyRange keyspace.Range, after base.Sequence, excludedFlags uint64) bool {
+	sortedCount := rows.Len()
+	var parts [UsualRunCount]SortedRun
+	for _, part := range p.AppendChanges(parts[:0], keyRange, after, excludedFlags) {
+		rows.AppendCompacted(part)
+	}
+	rows.SortTail(sortedCount)
+	return rows.Len() > sortedCount
 }
 
 // GetPartition returns the partition of position.
