@@ -2,6 +2,7 @@ package keyinput
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"io"
 
@@ -33,9 +34,18 @@ func ReadPacked(input io.Reader) Stream {
 	return func(yield func(multihash.Multihash, error) bool) {
 		buffered := acquireReader(input)
 		defer releaseReader(buffered)
-		var arena keyArena
+		var entries []byte
 		for keyNumber := int64(1); ; keyNumber++ {
-			key, err := readPackedKey(buffered, &arena)
+			var key multihash.Multihash
+			var err error
+			if len(entries) == 0 {
+				entries, err = readPackedEntries(buffered)
+			}
+			if len(entries) > 0 {
+				end := 1 + int(entries[0])
+				key, entries = entries[1:end:end], entries[end:]
+				err = node.ValidateKey(key)
+			}
 			if err != nil {
 				yield(nil, fmt.Errorf("key %d: %w", keyNumber, err))
 			}
@@ -46,26 +56,27 @@ func ReadPacked(input io.Reader) Stream {
 	}
 }
 
-// readPackedKey returns nil at the end of the list.
-func readPackedKey(input *bufio.Reader, arena *keyArena) (multihash.Multihash, error) {
-	length, err := input.ReadByte()
+// readPackedEntries returns a copy of the next key after its length, and of further ones that are buffered already. It returns nil at the end of the list.
+func readPackedEntries(input *bufio.Reader) ([]byte, error) {
+	content, err := input.Peek(1)
 	if err != nil {
 		return nil, explainEOF(err)
-	} else if length == 0 {
-		if _, err = input.ReadByte(); err == nil {
+	} else if content[0] == 0 {
+		if _, err = input.Peek(2); err == nil {
 			return nil, fmt.Errorf("%w: data follows the final zero", node.ErrInvalidKey)
 		} else if err == io.EOF {
 			return nil, nil
 		}
 		return nil, err
-	}
-	content, err := input.Peek(int(length))
-	if err != nil {
+	} else if _, err = input.Peek(1 + int(content[0])); err != nil {
 		return nil, explainEOF(err)
 	}
-	arena.reserveBytes(len(content))
-	key := arena.unused[:copy(arena.unused, content):len(content)]
-	arena.unused = arena.unused[len(key):]
-	_, _ = input.Discard(len(key))
-	return key, node.ValidateKey(key)
+	content, _ = input.Peek(min(input.Buffered(), maxArenaBytes))
+	size := 0
+	for size < len(content) && content[size] != 0 && size+int(content[size]) < len(content) {
+		size += 1 + int(content[size])
+	}
+	entries := bytes.Clone(content[:size])
+	_, _ = input.Discard(size)
+	return entries, nil
 }

@@ -23,6 +23,9 @@ func TestPackedListIsCompleteOrFails(t *testing.T) {
 	read, err := CollectKeys(ReadPacked(iotest.OneByteReader(bytes.NewReader(list.Bytes()))))
 	require.NoError(t, err)
 	require.Equal(t, keys, read)
+	read, err = CollectKeys(ReadPacked(bytes.NewReader(list.Bytes())))
+	require.NoError(t, err)
+	require.Equal(t, keys, read)
 
 	for size := range list.Len() {
 		_, err := CollectKeys(ReadPacked(bytes.NewReader(list.Bytes()[:size])))
