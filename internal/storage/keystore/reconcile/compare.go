@@ -168,6 +168,11 @@ func (p *Plan) consumeListedKey(listed *extsort.Iterator, position keyspace.Posi
 		return false
 	}
 	valueCount := len(listed.Values)
+	if valueCount == 1 && listed.Values[0][0] == keyTag && bytes.Equal(listed.Values[0][1:], key) {
+		// This is the case of nearly every key.
+		listed.Next()
+		return true
+	}
 	listed.Values = slices.DeleteFunc(listed.Values, func(value []byte) bool {
 		if value[0] == keyTag {
 			return bytes.Equal(value[1:], key)
