@@ -44,6 +44,7 @@ type Client struct {
 	// clock is that of a member of a cluster, and deadline, unless zero, the time on it after which a write must not take effect.
 	clock    *deadline.RemoteClock
 	deadline time.Time
+	pinger   *memberPinger
 }
 
 // Option changes the connections of a Client.
@@ -78,7 +79,9 @@ func New(address, token string, options ...Option) (*Client, error) {
 	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
 	// All requests to a TLS proxy share one HTTP/2 connection, which their timeouts do not close.
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingDelay, PingTimeout: pingTimeout}
-	return &Client{baseURL: strings.TrimSuffix(baseURL, "/"), token: token, httpClient: &http.Client{Transport: transport}, clock: &deadline.RemoteClock{}}, nil
+	return &Client{
+		baseURL: strings.TrimSuffix(baseURL, "/"), token: token, httpClient: &http.Client{Transport: transport}, clock: &deadline.RemoteClock{}, pinger: &memberPinger{},
+	}, nil
 }
 
 // Provide is ProvideKeys without options and counts.

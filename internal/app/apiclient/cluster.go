@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/keysweep/keysweep/internal/app/httpapi"
 	"github.com/keysweep/keysweep/internal/cluster/deadline"
 	"github.com/keysweep/keysweep/internal/cluster/member"
@@ -132,17 +134,44 @@ func watchMember(ctx context.Context, member *Client) (_ context.Context, stop f
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
 		for deadline.Wait(ctx, time.Now().Add(ownerPollTimeout)) == nil {
-			pingCtx, cancelPing := context.WithTimeout(ctx, memberPingTimeout)
-			// A member that shuts down refuses new connections, and still answers the request.
-			if _, err := member.readClock(pingCtx); err != nil && pingCtx.Err() != nil {
+			if err := member.pinger.checkMember(ctx, member); err != nil {
 				cancel(err)
 			}
-			cancelPing()
 		}
 	})
 	return ctx, func() {
 		cancel(nil)
 		watcher.Wait()
+	}
+}
+
+// memberPinger lets the requests that wait for one member share their pings, which would otherwise add to the load that delays them.
+type memberPinger struct {
+	pings singleflight.Group
+	// endedAt is the end of the last ping that did not time out. Only the running ping uses it.
+	endedAt time.Time
+}
+
+// checkMember fails if member does not answer for memberPingTimeout.
+func (p *memberPinger) checkMember(ctx context.Context, member *Client) error {
+	results := p.pings.DoChan("", func() (any, error) {
+		if time.Since(p.endedAt) < ownerPollPeriod {
+			return nil, nil
+		}
+		pingCtx, cancel := context.WithTimeout(context.Background(), memberPingTimeout)
+		defer cancel()
+		// A member that shuts down refuses new connections, and still answers the request.
+		if _, err := member.readClock(pingCtx); err != nil && pingCtx.Err() != nil {
+			return nil, err
+		}
+		p.endedAt = time.Now()
+		return nil, nil
+	})
+	select {
+	case result := <-results:
+		return result.Err
+	case <-ctx.Done():
+		return nil
 	}
 }
 

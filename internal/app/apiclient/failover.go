@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/keysweep/keysweep/internal/cluster/callid"
 	"github.com/keysweep/keysweep/internal/cluster/router"
 	"github.com/keysweep/keysweep/internal/node"
@@ -38,6 +40,8 @@ type replicaSet struct {
 	nodes []*Client
 	// owner is nil until a search has found one.
 	owner atomic.Pointer[Client]
+	// searches lets concurrent requests share a search.
+	searches singleflight.Group
 	// isCluster is set once a search has found members of a cluster, any of which can be owner.
 	isCluster atomic.Bool
 	// interruptedWrites counts the requests other than GET that a failover has left without a result.
@@ -74,11 +78,7 @@ func (c *Client) sendToOwner(ctx context.Context, method, path string, body io.R
 	var deadline time.Time
 	ctx = callid.Start(ctx)
 	for timeFactor := time.Duration(1); ; {
-		var err error
-		owner := c.replicas.owner.Load()
-		if owner == nil {
-			owner, err = c.replicas.findOwner(ctx, nil)
-		}
+		owner, err := c.replicas.getOwner(ctx)
 		if owner != nil {
 			if isBuffered {
 				body = new(*buffered)
@@ -148,6 +148,20 @@ type cancellingBody struct {
 func (b cancellingBody) Close() error {
 	defer b.cancel()
 	return b.ReadCloser.Close()
+}
+
+// getOwner returns the known owner, or the result of a search. The stats of a cluster involve all of its members,
+// so a search by each request that a failover has failed would overload them, and fail further requests.
+func (s *replicaSet) getOwner(ctx context.Context) (*Client, error) {
+	if owner := s.owner.Load(); owner != nil {
+		return owner, nil
+	}
+	select {
+	case result := <-s.searches.DoChan("", func() (any, error) { return s.findOwner(context.WithoutCancel(ctx), nil) }):
+		return result.Val.(*Client), result.Err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
 }
 
 // findOwner asks all nodes other than excluded for their role, and remembers the owner.
