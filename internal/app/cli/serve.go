@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/keysweep/keysweep/internal/app/daemon"
+	"github.com/keysweep/keysweep/internal/app/memlimit"
 	"github.com/keysweep/keysweep/internal/app/units"
 	"github.com/keysweep/keysweep/internal/cluster/rpc"
 	"github.com/keysweep/keysweep/internal/node"
@@ -141,6 +142,7 @@ func (o *serveOptions) runCommand(command *cobra.Command, _ []string) error {
 			return newSettingError(command.Flags(), memberAddrFlag, err)
 		}
 		defer cluster.Listener.Close()
+		memlimit.UseMemberBudget()
 	}
 	switch err := daemon.Run(command.Context(), o.config, listener, command.OutOrStdout()); {
 	case errors.Is(err, daemon.ErrIdentityMissing):

@@ -6,28 +6,44 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 )
 
 const (
 	// runtimeBudget is 1 GiB less what the runtime does not manage: the executable, and the keystore's filters and Pebble's memory.
 	runtimeBudget = 784 << 20
+	// memberRuntimeBudget is the same for the 2 GiB of a cluster's member, which has many keystores and thousands of calls in progress.
+	memberRuntimeBudget = 1536 << 20
 	// minGarbageDivisor lets garbage reach this fraction of the live heap whatever the budget.
 	// With a fixed limit, a larger heap would be collected continuously.
 	minGarbageDivisor = 4
 )
 
+// isMember selects memberRuntimeBudget.
+var isMember atomic.Bool
+
+// UseMemberBudget raises the budget to that of a cluster's member, from the next collection on.
+func UseMemberBudget() { isMember.Store(true) }
+
+func getBudget() int64 {
+	if isMember.Load() {
+		return memberRuntimeBudget
+	}
+	return runtimeBudget
+}
+
 // Start sets the runtime's soft memory limit, and adjusts it after each collection for the life of the process.
 // It does nothing if GOGC or GOMEMLIMIT is set.
 func Start() {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		adjustAfterCollections(runtimeBudget, func(limit int64) { debug.SetMemoryLimit(limit) })
+		adjustAfterCollections(getBudget, func(limit int64) { debug.SetMemoryLimit(limit) })
 	}
 }
 
-func adjustAfterCollections(budget int64, setLimit func(int64)) {
-	setLimit(max(budget, computeMinLimit()))
+func adjustAfterCollections(getBudget func() int64, setLimit func(int64)) {
+	setLimit(max(getBudget(), computeMinLimit()))
 	// A pointer keeps the object out of the allocator's shared blocks, whose cleanups may never run.
-	runtime.AddCleanup(new(*byte), func(struct{}) { adjustAfterCollections(budget, setLimit) }, struct{}{})
+	runtime.AddCleanup(new(*byte), func(struct{}) { adjustAfterCollections(getBudget, setLimit) }, struct{}{})
 }
 
 // computeMinLimit returns the lowest limit that leaves the collector its minimum of garbage.

@@ -18,7 +18,7 @@ func TestLimitFollowsALiveHeapAboveTheBudget(t *testing.T) {
 			return isExpected(limit.Load())
 		}, time.Minute, time.Millisecond)
 	}
-	adjustAfterCollections(budget, limit.Store)
+	adjustAfterCollections(func() int64 { return budget }, limit.Store)
 	waitUntil(func(limit int64) bool { return limit == budget })
 
 	live := make([]byte, liveSize)
