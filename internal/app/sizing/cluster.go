@@ -43,6 +43,14 @@ func RecommendShardCount(memberCount int) int {
 	return 1 << bits.Len(uint(shardsPerMember*memberCount-1))
 }
 
+// countHeldShards returns the most shards that a member owns or follows. If the shards do not divide evenly,
+// the members that own one fewer follow one of every other member, so that a loss leaves the load even.
+func countHeldShards(shardCount, memberCount int) int {
+	mostOwned, lightMemberCount := (shardCount+memberCount-1)/memberCount, memberCount-shardCount%memberCount
+	followedByLight := min(memberCount-1, (shardCount+lightMemberCount-1)/lightMemberCount)
+	return min(shardCount, max(2*mostOwned, shardCount/memberCount+followedByLight))
+}
+
 // planCluster returns all of the plan but its CapacityKeys.
 func planCluster(fleet Fleet) *ClusterPlan {
 	memberCount, shardCount := float64(fleet.NodeCount), float64(fleet.ShardCount)

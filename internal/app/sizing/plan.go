@@ -19,7 +19,9 @@ const (
 	diskBytesPerKey   = 48
 	filterBytesPerKey = 2.7
 	processBytes      = 1 << 30
-	bytesPerVisit     = 7100
+	// memberProcessBytes replaces processBytes in a cluster.
+	memberProcessBytes = 2 << 30
+	bytesPerVisit      = 7100
 	// peerBytesPerRecord is the disk of a Kubo 0.43 server.
 	peerBytesPerRecord = 129
 	month              = 30 * 24 * time.Hour
@@ -86,11 +88,12 @@ type Plan struct {
 func ComputePlan(fleet Fleet) Plan {
 	plan := Plan{RecordSize: fleet.RecordSize}
 	// A node has keyShare of the keys, visits peerShare of the peers, and stores copyCount keys for each that it announces.
-	keyShare, peerShare, copyCount, failoverGrowth := 1/float64(fleet.NodeCount), 1.0, int64(1), 0.0
+	keyShare, peerShare, copyCount, failoverGrowth, baseMemoryBytes := 1/float64(fleet.NodeCount), 1.0, 1.0, 0.0, int64(processBytes)
 	if fleet.ShardCount > 0 {
 		plan.Cluster = planCluster(fleet)
 		keyShare = float64(plan.Cluster.ShardsPerMember) / float64(fleet.ShardCount)
-		peerShare, copyCount = keyShare, min(int64(fleet.NodeCount), 2)
+		peerShare, baseMemoryBytes = keyShare, memberProcessBytes
+		copyCount = float64(countHeldShards(fleet.ShardCount, fleet.NodeCount)) / float64(plan.Cluster.ShardsPerMember)
 		failoverGrowth = float64(plan.Cluster.ShardsAfterLoss)/float64(plan.Cluster.ShardsPerMember) - 1
 	}
 	peerCount := max(peerShare*float64(fleet.PeerCount), float64(min(fleet.PeerCount, capacity.DefaultHolderCount)))
@@ -130,8 +133,8 @@ func ComputePlan(fleet Fleet) Plan {
 	dialRate := min(plan.NeededDialRate, fleet.MaxDialRate)
 	plan.VisitsPerPeer, plan.VisitBandwidth = dialRate*interval/peerCount, dialRate*bytesPerVisit
 	plan.PeerDiskBytes, plan.MonthlyEgressBytes = convertToCount(plan.PeerRecords*peerBytesPerRecord), convertToCount((plan.AverageBandwidth+plan.VisitBandwidth)*month.Seconds())
-	storedKeyCount := float64(copyCount) * float64(n.keyCount) * (1 + failoverGrowth)
-	plan.DiskBytes, plan.MemoryBytes = convertToCount(storedKeyCount*diskBytesPerKey), processBytes+convertToCount(storedKeyCount*filterBytesPerKey)
+	storedKeyCount := copyCount * float64(n.keyCount) * (1 + failoverGrowth)
+	plan.DiskBytes, plan.MemoryBytes = convertToCount(storedKeyCount*diskBytesPerKey), baseMemoryBytes+convertToCount(storedKeyCount*filterBytesPerKey)
 	return plan
 }
 
