@@ -17,6 +17,11 @@ const (
 	// minGarbageDivisor lets garbage reach this fraction of the live heap whatever the budget.
 	// With a fixed limit, a larger heap would be collected continuously.
 	minGarbageDivisor = 4
+	// A heap below smallHeapBytes may have that much garbage, up to maxGCPercent of its size.
+	// A bulk command, whose live heap is about 2 MiB, would otherwise collect after every 100,000 keys.
+	smallHeapBytes   = 16 << 20
+	maxGCPercent     = 400
+	defaultGCPercent = 100
 )
 
 // isMember selects memberRuntimeBudget.
@@ -32,12 +37,28 @@ func getBudget() int64 {
 	return runtimeBudget
 }
 
-// Start sets the runtime's soft memory limit, and adjusts it after each collection for the life of the process.
+// Start sets the runtime's soft memory limit and GOGC, and adjusts them after each collection for the life of the process.
 // It does nothing if GOGC or GOMEMLIMIT is set.
 func Start() {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		adjustAfterCollections(getBudget, func(limit int64) { debug.SetMemoryLimit(limit) })
+		adjustAfterCollections(getBudget, func(limit int64) {
+			debug.SetMemoryLimit(limit)
+			adjustGCPercent()
+		})
 	}
+}
+
+// adjustGCPercent sets GOGC only if it changes, because that stops the world.
+func adjustGCPercent() {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gogc:percent"}}
+	metrics.Read(samples)
+	if percent := computeGCPercent(samples[0].Value.Uint64()); percent != samples[1].Value.Uint64() {
+		debug.SetGCPercent(int(percent))
+	}
+}
+
+func computeGCPercent(liveBytes uint64) uint64 {
+	return min(max(100*smallHeapBytes/max(liveBytes, 1), defaultGCPercent), maxGCPercent)
 }
 
 func adjustAfterCollections(getBudget func() int64, setLimit func(int64)) {

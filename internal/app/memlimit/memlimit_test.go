@@ -27,3 +27,9 @@ func TestLimitFollowsALiveHeapAboveTheBudget(t *testing.T) {
 
 	waitUntil(func(limit int64) bool { return limit == budget })
 }
+
+func TestOnlyASmallHeapGetsMoreGarbage(t *testing.T) {
+	for liveBytes, expected := range map[uint64]uint64{0: 400, 2 << 20: 400, 8 << 20: 200, 16 << 20: 100, 1 << 40: 100} {
+		require.Equal(t, expected, computeGCPercent(liveBytes), "%d live bytes", liveBytes)
+	}
+}
