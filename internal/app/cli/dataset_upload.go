@@ -24,12 +24,12 @@ var errFileShrunk = errors.New("the file may be truncated")
 // fileError is an error of one file, which does not end the sync.
 type fileError struct{ error }
 
-// readFile returns the keys of file, and passes to onEnd their count and the most keys that they may replace. Each error is a fileError.
+// readFile returns the keys of file, and passes to onEnd, unless nil, their count and the most keys that they may replace. Each error is a fileError.
 // It ends with one if the file seems to be a truncated version of its dataset, so no replacement commits.
 func (s *directorySync) readFile(ctx context.Context, file *carFile, onRoot func(multihash.Multihash), onEnd func(keyCount, maxReplacedKeys int64)) keyinput.Stream {
 	return func(yield func(multihash.Multihash, error) bool) {
 		var missingRootErr error
-		counter, isEmpty := keyCounter{}, true
+		counter, isEmpty, needsCount := keyCounter{}, true, onEnd != nil || file.dataset.Keys > 0
 		options := keyinput.Options{
 			Select: s.selection, OnRoot: onRoot, OnRootlessCAR: func() { isEmpty = false },
 			OnMissingRoot: func(_ multihash.Multihash, err error) { missingRootErr = err },
@@ -39,7 +39,9 @@ func (s *directorySync) readFile(ctx context.Context, file *carFile, onRoot func
 				yield(nil, fileError{err})
 				return
 			}
-			counter.addKey(key)
+			if needsCount {
+				counter.addKey(key)
+			}
 			if isEmpty = false; !yield(key, nil) {
 				return
 			}
@@ -145,13 +147,13 @@ func (s *directorySync) writeDataset(ctx context.Context, file *carFile) error {
 func (s *directorySync) sendFile(ctx context.Context, file *carFile, createsDataset bool) (result node.DatasetResult, err error) {
 	var roots keyinput.RootList
 	var maxReplacedKeys int64
+	var onEnd func(keyCount, limit int64)
+	if !createsDataset {
+		onEnd = func(_, limit int64) { maxReplacedKeys = max(limit, file.heldKeyCount) }
+	}
 	keys := func(yield func(multihash.Multihash, error) bool) {
 		roots = nil
-		s.readFile(ctx, file, roots.AddRoot, func(_, limit int64) {
-			if !createsDataset {
-				maxReplacedKeys = max(limit, file.heldKeyCount)
-			}
-		})(yield)
+		s.readFile(ctx, file, roots.AddRoot, onEnd)(yield)
 	}
 	// The node repeats the guard, because another call may have written the dataset since it was listed.
 	options := node.DatasetOptions{Replace: true, Version: s.getDatasetVersion(file), AllowEmpty: true, MaxReplacedKeys: &maxReplacedKeys}
