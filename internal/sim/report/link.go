@@ -36,7 +36,7 @@ func (r *Report) addLinkMetrics(s *scenario.Scenario) {
 			// The machine or the peers are the limit.
 			bandwidth = owedRate
 		} else if owedRate > 0 {
-			r.lowerMetric(scenario.MetricLinkUse, owedRate/bandwidth)
+			r.Metrics.lowerMetric(scenario.MetricLinkUse, owedRate/bandwidth)
 		}
 		for _, point := range r.Series {
 			claims := point.Nodes[nodeIndex].Claims
@@ -44,8 +44,8 @@ func (r *Report) addLinkMetrics(s *scenario.Scenario) {
 				continue
 			}
 			if capacity := utilization.ComputeCapacity(s, time.Duration(point.Time*float64(time.Second)), bandwidth); capacity > 0 {
-				r.lowerMetric(scenario.MetricMinCapacityRatio, float64(claims.CapacityKeys)/capacity)
-				r.raiseMetric(scenario.MetricMaxCapacityRatio, float64(claims.CapacityKeys)/capacity)
+				r.Metrics.lowerMetric(scenario.MetricMinCapacityRatio, float64(claims.CapacityKeys)/capacity)
+				r.Metrics.raiseMetric(scenario.MetricMaxCapacityRatio, float64(claims.CapacityKeys)/capacity)
 			}
 		}
 	}

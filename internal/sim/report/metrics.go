@@ -10,23 +10,24 @@ import (
 // minBalancedKeys is the mean keys of a member below which chance dominates their balance.
 const minBalancedKeys = 1000
 
-// A metric that the run gives no data for stays unset, so an expectation on it fails.
+// Metrics holds the measured values. A metric that the run gives no data for stays unset, so an expectation on it fails.
+type Metrics map[scenario.Metric]float64
 
-func (r *Report) raiseMetric(metric scenario.Metric, value float64) {
-	if current, isSet := r.Metrics[metric]; !isSet || value > current {
-		r.Metrics[metric] = value
+func (m Metrics) raiseMetric(metric scenario.Metric, value float64) {
+	if current, isSet := m[metric]; !isSet || value > current {
+		m[metric] = value
 	}
 }
 
-func (r *Report) lowerMetric(metric scenario.Metric, value float64) {
-	if current, isSet := r.Metrics[metric]; !isSet || value < current {
-		r.Metrics[metric] = value
+func (m Metrics) lowerMetric(metric scenario.Metric, value float64) {
+	if current, isSet := m[metric]; !isSet || value < current {
+		m[metric] = value
 	}
 }
 
-func (r *Report) setRatio(metric scenario.Metric, numerator, denominator float64) {
+func (m Metrics) setRatio(metric scenario.Metric, numerator, denominator float64) {
 	if denominator > 0 {
-		r.Metrics[metric] = numerator / denominator
+		m[metric] = numerator / denominator
 	}
 }
 
@@ -38,11 +39,11 @@ func (r *Report) addCoverageMetrics(s *scenario.Scenario) {
 		total.Add(judged)
 		r.FinalHolders = all.Holders
 		if all.Holders.CountKeys() > 0 {
-			r.lowerMetric(scenario.MetricMinFindableShare, all.GetFindableShare())
-			r.raiseMetric(scenario.MetricRegressedKeys, float64(all.Regressed))
+			r.Metrics.lowerMetric(scenario.MetricMinFindableShare, all.GetFindableShare())
+			r.Metrics.raiseMetric(scenario.MetricRegressedKeys, float64(all.Regressed))
 		}
 		r.Metrics[scenario.MetricFinalIncompleteKeys] = float64(all.Incomplete)
-		r.raiseMetric(scenario.MetricDueKeys, float64(judged.DueHolders.CountKeys()))
+		r.Metrics.raiseMetric(scenario.MetricDueKeys, float64(judged.DueHolders.CountKeys()))
 	}
 	if dueCount := total.DueHolders.CountKeys(); dueCount > 0 {
 		r.Metrics[scenario.MetricMinHolders] = float64(total.DueHolders.FindMinimum())
@@ -55,7 +56,7 @@ func (r *Report) addCoverageMetrics(s *scenario.Scenario) {
 		r.Metrics[scenario.MetricSlotDelay] = max(0, total.MaxQuorumAge.Seconds()*s.Compression-s.Interval.Seconds()) / grace
 	}
 	for _, fault := range r.Faults {
-		r.raiseMetric(scenario.MetricRecovery, fault.Recovery/grace)
+		r.Metrics.raiseMetric(scenario.MetricRecovery, fault.Recovery/grace)
 	}
 }
 
@@ -68,8 +69,8 @@ func (r *Report) addBudgetMetrics(s *scenario.Scenario) {
 	for _, interval := range r.Intervals[1:] {
 		mean = mean.AddScaled(interval.Traffic, 1/float64(len(r.Intervals)-1))
 		for _, share := range interval.RecordShares {
-			r.lowerMetric(scenario.MetricMinTenthShare, share)
-			r.raiseMetric(scenario.MetricMaxTenthShare, share)
+			r.Metrics.lowerMetric(scenario.MetricMinTenthShare, share)
+			r.Metrics.raiseMetric(scenario.MetricMaxTenthShare, share)
 		}
 	}
 	r.addTrafficMetrics(s, mean, s.Interval.Seconds())
@@ -84,32 +85,32 @@ func (r *Report) addTrafficMetrics(s *scenario.Scenario, mean Traffic, start flo
 		}
 	}
 	pairCount := divideCounts(peerSum*s.Nodes.Count, pointCount)
-	r.setRatio(scenario.MetricRecordsPerKey, mean.Records, float64(r.SavedKeys))
-	r.setRatio(scenario.MetricBytesPerKey, mean.Bytes, float64(r.SavedKeys))
-	r.setRatio(scenario.MetricAnnounceBytesPerKey, mean.AnnounceBytes, float64(r.SavedKeys))
-	r.setRatio(scenario.MetricDialsPerPeer, mean.Dials, pairCount)
-	r.setRatio(scenario.MetricQueriesPerPeer, mean.Queries, pairCount)
-	r.setRatio(scenario.MetricStreamsPerPeer, mean.Streams, pairCount)
-	r.setRatio(scenario.MetricMessagesPerPeer, mean.Messages, pairCount)
+	r.Metrics.setRatio(scenario.MetricRecordsPerKey, mean.Records, float64(r.SavedKeys))
+	r.Metrics.setRatio(scenario.MetricBytesPerKey, mean.Bytes, float64(r.SavedKeys))
+	r.Metrics.setRatio(scenario.MetricAnnounceBytesPerKey, mean.AnnounceBytes, float64(r.SavedKeys))
+	r.Metrics.setRatio(scenario.MetricDialsPerPeer, mean.Dials, pairCount)
+	r.Metrics.setRatio(scenario.MetricQueriesPerPeer, mean.Queries, pairCount)
+	r.Metrics.setRatio(scenario.MetricStreamsPerPeer, mean.Streams, pairCount)
+	r.Metrics.setRatio(scenario.MetricMessagesPerPeer, mean.Messages, pairCount)
 }
 
 func (r *Report) addLoadMetrics(s *scenario.Scenario) {
 	var previousTime float64
 	for _, point := range r.Series {
-		r.raiseMetric(scenario.MetricPeerRecordRate, point.PeerRecordRate.Max)
-		r.raiseMetric(scenario.MetricPeerConnections, point.PeerConnections.Max)
+		r.Metrics.raiseMetric(scenario.MetricPeerRecordRate, point.PeerRecordRate.Max)
+		r.Metrics.raiseMetric(scenario.MetricPeerConnections, point.PeerConnections.Max)
 		// Creating a mass of peers, or noticing a lost machine, delays churn on any hardware. Both suspend P2 for every node.
 		if slices.ContainsFunc(point.Nodes, func(node NodePoint) bool { return !node.Suspended }) {
 			lag := max(point.Lag.Event, point.Lag.Churn, point.Lag.Peers)
-			r.raiseMetric(scenario.MetricSimulatorLag, lag*s.Compression/s.GetGrace().Seconds())
-			r.raiseMetric(scenario.MetricSnapshotGap, (point.Time-previousTime)/s.GetGrace().Seconds())
+			r.Metrics.raiseMetric(scenario.MetricSimulatorLag, lag*s.Compression/s.GetGrace().Seconds())
+			r.Metrics.raiseMetric(scenario.MetricSnapshotGap, (point.Time-previousTime)/s.GetGrace().Seconds())
 		}
 		previousTime = point.Time
 		r.Metrics[scenario.MetricSwarmCPU] += point.SwarmCPUUtilization / float64(len(r.Series))
-		r.setRatio(scenario.MetricRetryDialShare, point.Traffic.RetryDials, point.Traffic.Dials)
+		r.Metrics.setRatio(scenario.MetricRetryDialShare, point.Traffic.RetryDials, point.Traffic.Dials)
 		for _, node := range point.Nodes {
-			r.raiseMetric(scenario.MetricPeakConnections, float64(node.PeakConnections))
-			r.raiseMetric(scenario.MetricPeakDialRate, node.PeakDialRate)
+			r.Metrics.raiseMetric(scenario.MetricPeakConnections, float64(node.PeakConnections))
+			r.Metrics.raiseMetric(scenario.MetricPeakDialRate, node.PeakDialRate)
 		}
 	}
 }
@@ -118,7 +119,7 @@ func (r *Report) addStatsMetrics() {
 	var answerCount, keepingUpCount, falseKeepingUpCount, falseAlarmCount float64
 	for _, point := range r.Series {
 		for _, node := range point.Nodes {
-			r.raiseMetric(scenario.MetricUtilization, node.Utilization.GetMax())
+			r.Metrics.raiseMetric(scenario.MetricUtilization, node.Utilization.GetMax())
 			if node.Claims == nil {
 				continue
 			}
@@ -132,28 +133,28 @@ func (r *Report) addStatsMetrics() {
 				falseAlarmCount++
 			}
 			if node.Claims.MaxLockHoldSeconds > 0 {
-				r.raiseMetric(scenario.MetricLockHold, node.Claims.MaxLockHoldSeconds)
+				r.Metrics.raiseMetric(scenario.MetricLockHold, node.Claims.MaxLockHoldSeconds)
 			}
-			r.raiseMetric(scenario.MetricReportedFailedPeers, float64(node.Claims.FailedPeers))
-			r.raiseMetric(scenario.MetricReportedChurn, node.Claims.ChurnPerHour)
+			r.Metrics.raiseMetric(scenario.MetricReportedFailedPeers, float64(node.Claims.FailedPeers))
+			r.Metrics.raiseMetric(scenario.MetricReportedChurn, node.Claims.ChurnPerHour)
 		}
 	}
-	r.setRatio(scenario.MetricKeepingUpShare, keepingUpCount, answerCount)
-	r.setRatio(scenario.MetricFalseKeepingUp, falseKeepingUpCount, answerCount)
-	r.setRatio(scenario.MetricFalseAlarm, falseAlarmCount, answerCount)
+	r.Metrics.setRatio(scenario.MetricKeepingUpShare, keepingUpCount, answerCount)
+	r.Metrics.setRatio(scenario.MetricFalseKeepingUp, falseKeepingUpCount, answerCount)
+	r.Metrics.setRatio(scenario.MetricFalseAlarm, falseAlarmCount, answerCount)
 }
 
 func (r *Report) addProcessMetrics(s *scenario.Scenario, nodeIndex int) {
 	var peakRSSByThird [3]float64
 	for _, point := range r.Series {
 		if node := point.Nodes[nodeIndex]; node.RSSBytes > 0 {
-			r.raiseMetric(scenario.MetricNodeCPU, node.CPUSeconds)
+			r.Metrics.raiseMetric(scenario.MetricNodeCPU, node.CPUSeconds)
 			third := min(2, int(3*point.Time/s.Duration.Seconds()))
 			peakRSSByThird[third] = max(peakRSSByThird[third], float64(node.RSSBytes))
 		}
 	}
 	if peakRSSByThird[1] > 0 && peakRSSByThird[2] > 0 {
-		r.raiseMetric(scenario.MetricRSSGrowth, peakRSSByThird[2]/peakRSSByThird[1]-1)
+		r.Metrics.raiseMetric(scenario.MetricRSSGrowth, peakRSSByThird[2]/peakRSSByThird[1]-1)
 	}
 }
 
@@ -167,8 +168,8 @@ func (r *Report) addRegionMetrics() {
 		}
 	}
 	if initial > 0 {
-		r.setRatio(scenario.MetricRegionSplitRatio, peak, initial)
-		r.setRatio(scenario.MetricRegionMergeRatio, peak, final)
+		r.Metrics.setRatio(scenario.MetricRegionSplitRatio, peak, initial)
+		r.Metrics.setRatio(scenario.MetricRegionMergeRatio, peak, final)
 	}
 }
 
@@ -177,18 +178,18 @@ func (r *Report) addStreamMetrics() {
 	var offered, refused uint64
 	for _, stream := range r.Streams {
 		r.Metrics[scenario.MetricFailedKeys] += float64(stream.FailedKeys)
-		r.raiseMetric(scenario.MetricIngestRate, stream.IngestRate)
+		r.Metrics.raiseMetric(scenario.MetricIngestRate, stream.IngestRate)
 		if !stream.OpenLoop {
 			continue
 		}
 		offered, refused = offered+stream.PlannedKeys, refused+stream.RefusedKeys
-		r.raiseMetric(scenario.MetricCallLatency, stream.CallLatency.P99)
-		r.raiseMetric(scenario.MetricMaxCallLatency, stream.CallLatency.Max)
+		r.Metrics.raiseMetric(scenario.MetricCallLatency, stream.CallLatency.P99)
+		r.Metrics.raiseMetric(scenario.MetricMaxCallLatency, stream.CallLatency.Max)
 		if stream.FindableLatency.Count > 0 {
-			r.raiseMetric(scenario.MetricFindableLatency, stream.FindableLatency.P99)
+			r.Metrics.raiseMetric(scenario.MetricFindableLatency, stream.FindableLatency.P99)
 		}
 	}
-	r.setRatio(scenario.MetricRefusedShare, float64(refused), float64(offered))
+	r.Metrics.setRatio(scenario.MetricRefusedShare, float64(refused), float64(offered))
 }
 
 // addClusterMetrics covers the snapshots in which a cluster was settled.
@@ -201,7 +202,7 @@ func (r *Report) addClusterMetrics() {
 			}
 		}
 		if keyCount >= minBalancedKeys*memberCount && memberCount > 1 {
-			r.raiseMetric(scenario.MetricMemberImbalance, float64(maxKeyCount*memberCount)/float64(keyCount))
+			r.Metrics.raiseMetric(scenario.MetricMemberImbalance, float64(maxKeyCount*memberCount)/float64(keyCount))
 		}
 	}
 }

@@ -11,10 +11,10 @@ import (
 
 // Phase is the metrics of a named window.
 type Phase struct {
-	Name    string                      `json:"name"`
-	Start   float64                     `json:"start"`
-	End     float64                     `json:"end"`
-	Metrics map[scenario.Metric]float64 `json:"metrics"`
+	Name    string  `json:"name"`
+	Start   float64 `json:"start"`
+	End     float64 `json:"end"`
+	Metrics Metrics `json:"metrics"`
 	// Limit is the least time for the phase's work on its busiest node.
 	Limit utilization.Limit `json:"limit"`
 	// Progress has an entry for each node.
@@ -60,7 +60,7 @@ func (r *Report) addResourceMetrics(s *scenario.Scenario) {
 		for _, point := range r.Series {
 			// A node that is down, or runs in virtual time, has no process to measure.
 			if node := point.Nodes[nodeIndex]; node.RSSBytes > 0 {
-				r.raiseMetric(scenario.MetricPeakRSS, float64(node.RSSBytes))
+				r.Metrics.raiseMetric(scenario.MetricPeakRSS, float64(node.RSSBytes))
 				if previous > 0 {
 					// The count restarts after the node's machine has lost power.
 					cpuSeconds += max(0, node.CPUSeconds-previous)
@@ -72,10 +72,10 @@ func (r *Report) addResourceMetrics(s *scenario.Scenario) {
 	first, last := r.Series[0], r.Series[len(r.Series)-1]
 	traffic := last.Traffic.AddScaled(first.Traffic, -1)
 	nodeSeconds := (last.Time - first.Time) / s.Compression * float64(s.Nodes.Count)
-	r.setRatio(scenario.MetricRecordRate, traffic.Records, nodeSeconds)
-	r.setRatio(scenario.MetricDialRate, traffic.Dials, nodeSeconds)
+	r.Metrics.setRatio(scenario.MetricRecordRate, traffic.Records, nodeSeconds)
+	r.Metrics.setRatio(scenario.MetricDialRate, traffic.Dials, nodeSeconds)
 	if cpuSeconds > 0 {
-		r.setRatio(scenario.MetricNodeCores, cpuSeconds, nodeSeconds)
-		r.setRatio(scenario.MetricCPUPerRecord, cpuSeconds*1e6, traffic.Records)
+		r.Metrics.setRatio(scenario.MetricNodeCores, cpuSeconds, nodeSeconds)
+		r.Metrics.setRatio(scenario.MetricCPUPerRecord, cpuSeconds*1e6, traffic.Records)
 	}
 }

@@ -43,9 +43,9 @@ func (r *Report) findFindableTime(nodeIndex int, start, share float64) float64 {
 }
 
 // setTime sets metric unless seconds is infinite.
-func (r *Report) setTime(metric scenario.Metric, seconds float64) {
+func (m Metrics) setTime(metric scenario.Metric, seconds float64) {
 	if !math.IsInf(seconds, 1) {
-		r.Metrics[metric] = seconds
+		m[metric] = seconds
 	}
 }
 
@@ -59,7 +59,7 @@ func (r *Report) addFindableMetrics(start float64) {
 		for nodeIndex := range r.Series[0].Nodes {
 			seconds = max(seconds, r.findFindableTime(nodeIndex, start, share))
 		}
-		r.setTime(metric, seconds)
+		r.Metrics.setTime(metric, seconds)
 	}
 }
 
@@ -92,7 +92,7 @@ func (r *Report) addRecoveryMetrics() {
 	getRecoveredShare := func(node *NodePoint) float64 {
 		return 1 - divideCounts(node.Coverage.Regressed, node.Coverage.Regressed+node.Coverage.CountFindable())
 	}
-	slowest := make(map[scenario.Metric]float64)
+	slowest := make(Metrics)
 	measure := func(fault *Fault, metric scenario.Metric, target float64, getShare func(*NodePoint) float64) *float64 {
 		seconds := r.findFaultArrival(fault, target, getShare)
 		if slowest[metric] = max(slowest[metric], seconds); math.IsInf(seconds, 1) {
@@ -109,6 +109,6 @@ func (r *Report) addRecoveryMetrics() {
 		}
 	}
 	for metric, seconds := range slowest {
-		r.setTime(metric, seconds)
+		r.Metrics.setTime(metric, seconds)
 	}
 }

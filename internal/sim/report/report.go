@@ -16,11 +16,11 @@ type Report struct {
 	Setup  Setup `json:"setup"`
 	Passed bool  `json:"passed"`
 	// Failures lists every reason why Passed is false.
-	Failures   []string                    `json:"failures"`
-	Promises   Promises                    `json:"promises"`
-	Metrics    map[scenario.Metric]float64 `json:"metrics"`
-	Floor      Floor                       `json:"floor"`
-	Exceptions Exceptions                  `json:"exceptions"`
+	Failures   []string   `json:"failures"`
+	Promises   Promises   `json:"promises"`
+	Metrics    Metrics    `json:"metrics"`
+	Floor      Floor      `json:"floor"`
+	Exceptions Exceptions `json:"exceptions"`
 	// UncheckedNodes lists the nodes whose saved keys could not be listed at the end.
 	UncheckedNodes []UncheckedNode `json:"unchecked_nodes"`
 	// Expectations has the scenario's bounds on Metrics.

@@ -92,7 +92,7 @@ func (r *Report) formatMetrics() (rows []string) {
 	var cells []string
 	for _, metric := range scenario.Metrics {
 		if _, isSet := r.Metrics[metric]; isSet {
-			cells = append(cells, fmt.Sprintf("%s\t%s", metric, r.formatMetric(metric)))
+			cells = append(cells, fmt.Sprintf("%s\t%s", metric, r.Metrics.formatMetric(metric)))
 		}
 	}
 	rows = cells[:(len(cells)+1)/2]
@@ -102,8 +102,8 @@ func (r *Report) formatMetrics() (rows []string) {
 	return rows
 }
 
-func (r *Report) formatMetric(metric scenario.Metric) string {
-	if value, isSet := r.Metrics[metric]; isSet {
+func (m Metrics) formatMetric(metric scenario.Metric) string {
+	if value, isSet := m[metric]; isSet {
 		return formatValue(value)
 	}
 	return "not measured"

@@ -20,7 +20,7 @@ func (r *Report) Evaluate(s *scenario.Scenario, runError error) {
 		r.measureFault(&r.Faults[index])
 	}
 	r.labelPeerLoad(s)
-	r.Metrics = make(map[scenario.Metric]float64)
+	r.Metrics = make(Metrics)
 	r.addCoverageMetrics(s)
 	r.addBudgetMetrics(s)
 	r.addLoadMetrics(s)
@@ -98,7 +98,7 @@ func (r *Report) Compare(second *Report, comparison scenario.Comparison) {
 		if maxChange, isBounded := comparison.MaxChange[metric]; isBounded {
 			change := second.Metrics[metric]/r.Metrics[metric] - 1
 			r.addExpectation(math.Abs(change) < maxChange, fmt.Sprintf("%s changed by %+.1f%%, from %s to %s, expected less than %g%%",
-				metric, 100*change, r.formatMetric(metric), second.formatMetric(metric), 100*maxChange))
+				metric, 100*change, r.Metrics.formatMetric(metric), second.Metrics.formatMetric(metric), 100*maxChange))
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 // CheckWindow checks the expectations of a time window. streams summarizes the calls that began in it. It must follow Evaluate.
 func (r *Report) CheckWindow(s *scenario.Scenario, window scenario.Window, streams []Stream) {
 	start, end := window.Start.Seconds(), window.End.Seconds()
-	part := &Report{SavedKeys: r.SavedKeys, Streams: streams, Metrics: make(map[scenario.Metric]float64)}
+	part := &Report{SavedKeys: r.SavedKeys, Streams: streams, Metrics: make(Metrics)}
 	part.Series = slices.DeleteFunc(slices.Clone(r.Series), func(point Point) bool { return point.Time < start || point.Time > end })
 	part.addCoverageMetrics(s)
 	part.addStatsMetrics()
@@ -37,7 +37,7 @@ func (r *Report) checkBounds(measured *Report, bounds map[scenario.Metric]scenar
 	for _, metric := range scenario.Metrics {
 		if bound := bounds[metric]; bound != (scenario.Bound{}) {
 			value, isSet := measured.Metrics[metric]
-			r.addExpectation(isSet && bound.Contains(value), fmt.Sprintf("%s%s is %s, expected %v", prefix, metric, measured.formatMetric(metric), bound))
+			r.addExpectation(isSet && bound.Contains(value), fmt.Sprintf("%s%s is %s, expected %v", prefix, metric, measured.Metrics.formatMetric(metric), bound))
 			r.ClosestBound.update(metric, value, bound)
 		}
 	}
