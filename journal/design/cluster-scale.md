@@ -7,6 +7,8 @@ with their peers need 120 cores. On 4 shared cores a rehearsal at 5,000 keys/s o
 
 The targets are three times the rates of 4 members, 400,000 keys/s with a p99 under 1 s for calls of 100 keys, writes within 20 s of a loss, and at most 1.25 times the mean keys on one member.
 
+Small calls have since been combined, and reach 400,000 keys/s on one machine. Do they on 14, how long does a loss at that rate delay them, and how much memory does a member with 200 million keys need?
+
 ## The simulator's cluster
 
 The demo's cluster was a stand-in for one node, which started its own members and killed one by a timer. It could not use roles, events or profiles. A node now has a list of daemons, so

@@ -7,6 +7,8 @@ repeated until it passes. Every run is listed here.
 
 Does `fleet` pass with the scheduler by value, and where does its time go? One machine cannot answer it: the steady state is 9 million records and 13,000 dials a second.
 
+Its second attempt failed P2, P5 and P6. Does it pass with 21 holders behind a backlog and a shorter wait for the witness? Both fixes have run only in virtual time or on one machine.
+
 ### The size of the cluster
 
 The guess was that 64 peer cores would do, as for `reference-fleet`. Those peers are lightweight, and an unmodified server needs 15 times their CPU time for a record. Two nodes ran for 7.5 minutes against 20,000 servers on 28 cores.

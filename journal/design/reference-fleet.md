@@ -7,6 +7,8 @@ and the faults are those of machines. `reference-fleet` takes 33 machines of 4 c
 
 The run showed that probes can starve new keys. A second question followed: does the load meet the targets once that is fixed? It needs only the first half of the scenario.
 
+A third question is for `7e60089`, two revisions of the scheduler later: does the whole scenario pass, and does it meet the targets for 90% findable and for the use of the link?
+
 ## The runs
 
 Each is one run on AMD EPYC virtual machines. Hours are simulated, at 10x. Tunnels between the machines took 0.3 to 0.6 cores of each, and the host stole 1 to 56% of a machine's CPU time, which changed during a run.
