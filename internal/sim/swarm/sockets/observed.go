@@ -41,7 +41,7 @@ func (h observedHost) SetStreamHandler(id protocol.ID, handler network.StreamHan
 			defer stockReaderPool.Put(buffered)
 			buffered.Reset(observed.reader)
 			defer buffered.Reset(nil)
-			observed.reader = buffered
+			observed.reader, observed.isBuffered = buffered, true
 		}
 		handler(observed)
 	})
@@ -62,6 +62,10 @@ type observedStream struct {
 	// pendingKeys is the records that are not counted yet. Their frames have pendingSize bytes.
 	pendingKeys [][]byte
 	pendingSize int
+	// isBuffered is false for a throttled peer, which sleeps while it handles records.
+	isBuffered bool
+	// hasRecords is true once the stream has carried a record.
+	hasRecords bool
 	// hasPermit is true while the stream holds one of Shard.bulkPermits.
 	hasPermit bool
 }
@@ -73,11 +77,12 @@ func (s *observedStream) Read(buffer []byte) (int, error) {
 }
 
 // readStream counts the pending records and releases the permit first, because the read can block.
+// A read that continues a transfer needs a permit at any size, because nodes shrink their windows when this process is saturated.
 func (s *observedStream) readStream(buffer []byte) (int, error) {
 	s.countPending()
 	s.releasePermit()
 	count, err := s.Stream.Read(buffer)
-	if s.hasPermit = count >= minBulkReadSize; s.hasPermit {
+	if s.hasPermit = count >= minBulkReadSize || count > 0 && s.isBuffered && s.hasRecords; s.hasPermit {
 		s.throttle.endpoint.shard.bulkPermits <- struct{}{}
 		runtime.Gosched() // A goroutine that a channel wakes would run before all that are already runnable.
 	}
@@ -99,6 +104,6 @@ func (s *observedStream) releasePermit() {
 func (s *observedStream) countPending() {
 	if len(s.pendingKeys) > 0 {
 		s.observer.CountRecords(s.pendingSize, s.pendingKeys...)
-		s.pendingKeys, s.pendingSize = s.pendingKeys[:0], 0
+		s.pendingKeys, s.pendingSize, s.hasRecords = s.pendingKeys[:0], 0, true
 	}
 }
