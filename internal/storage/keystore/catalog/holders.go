@@ -118,12 +118,19 @@ func (c *Catalog) PrepareRequest(ctx context.Context, view *memtable.View, keys 
 		var outdated []int
 		isUnchanged := !isFirstCall && state.LastCommit() == r.lookup.asOf[index]
 		for keyIndex, e := range part.Entries {
-			isCurrent := isUnchanged || results[keyIndex].isRead && !state.MayHaveChanged(e.Position, r.lookup.asOf[index])
+			var isCurrent bool
+			key := part.Key(keyIndex)
+			if results[keyIndex].isRead {
+				isCurrent = isUnchanged || !state.MayHaveChanged(e.Position, r.lookup.asOf[index])
+			} else {
+				// Only within a commit are the denials sure to be those of view. An earlier call may have missed the one that removed the key.
+				isCurrent = isUnchanged && !c.IsDenied(e.Position, key)
+			}
 			if isCurrent && e.Sequence() != UnreadSequence {
 				continue
 			}
 			results[keyIndex] = Holders{suffix: results[keyIndex].suffix}
-			if key := part.Key(keyIndex); hasDamage || e.Sequence() == UnreadSequence || state.ResolveSequence(e, key) > 0 || c.IsDenied(e.Position, key) {
+			if hasDamage || e.Sequence() == UnreadSequence || state.ResolveSequence(e, key) > 0 || c.IsDenied(e.Position, key) {
 				outdated = append(outdated, keyIndex)
 			}
 		}
