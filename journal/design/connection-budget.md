@@ -99,6 +99,6 @@ For 45 random sets of 1 to 2 kB that takes 0.2 to 2.2 ms against 12 to 18. With 
 ## What stands in the way
 
 - The load: a peer is dialled twice during the discovery, the first 4 minutes are bound by the dial rate while few keys are saved, and each slow peer holds a connection for its first chunk.
-- The evidence of a single chunk is not checkpointed. A full-size node that resumed from an earlier build's load read 19 to 23 billion keys. The simulator's ratio says nothing in such a run, because it takes the rate of a dial-bound burst for the link.
+- A full-size node that resumed from an earlier build's load read 19 to 23 billion keys, because the evidence of a single chunk was not checkpointed. [It is now](capacity-beside-slow-peers.md#a-restart). The simulator's ratio says nothing in such a run, because it takes the rate of a dial-bound burst for the link.
 - Adding 65,000 new keys to the lane is still one hold of 38 ms, on loaded cores.
 - Where many simulated peers share a starved machine, transfers that time out after some progress are redialled after a second. That has kept such a machine overloaded, and has no fix.

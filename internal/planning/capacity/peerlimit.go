@@ -25,8 +25,8 @@ type PeerLimit struct {
 	// Rate is the PeerRate at ConfirmedAt, or 0 if none was confirmed.
 	Rate        PeerRate   `json:"rate"`
 	ConfirmedAt clock.Wall `json:"confirmed_at"`
-	// evidenceTime is for how long the peer has been the bottleneck.
-	evidenceTime time.Duration
+	// EvidenceTime is for how long the peer has been the bottleneck since ConfirmedAt.
+	EvidenceTime time.Duration `json:"evidence_time,omitempty"`
 }
 
 // HasEvidence reports whether the peer has been the bottleneck of a chunk while the link had room.
@@ -71,8 +71,8 @@ func (e *Estimator) UpdatePeerLimit(limit PeerLimit, rate PeerRate, sample Chunk
 	if hasFewRecords || !isLongChunk(sample.Elapsed, sample.TimeLimit) || !e.hadLinkHeadroom(sample) {
 		return limit
 	}
-	limit.evidenceTime += min(sample.Elapsed, sample.TimeLimit)
-	if limit.evidenceTime < max(clock.Scale(sample.TimeLimit, minEvidenceChunks), minEvidenceTime) {
+	limit.EvidenceTime += min(sample.Elapsed, sample.TimeLimit)
+	if limit.EvidenceTime < max(clock.Scale(sample.TimeLimit, minEvidenceChunks), minEvidenceTime) {
 		return limit
 	}
 	return PeerLimit{Rate: rate, ConfirmedAt: now}

@@ -1,6 +1,7 @@
 package capacity_test
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -26,4 +27,19 @@ func TestPeerLimitNeedsAFasterStreamAtTheSameTime(t *testing.T) {
 		}
 		require.Equal(t, expectedRate, limit.GetRate(10, 0))
 	}
+}
+
+func TestEvidenceOfOneLongChunkOutlastsARestart(t *testing.T) {
+	e := newProcess(1)
+	slow := capacity.ChunkSample{Start: e.StartChunk(), RecordCount: 300, Elapsed: chunkTime, TimeLimit: chunkTime}
+	e.Advance(capacity.Activity{Elapsed: time.Second})
+	e.UpdatePeerLimit(capacity.PeerLimit{}, 0, capacity.ChunkSample{Start: e.StartChunk(), RecordCount: 5000, Elapsed: time.Second, TimeLimit: chunkTime}, 1)
+	limit := e.UpdatePeerLimit(capacity.PeerLimit{}, 10, slow, 1)
+	require.Zero(t, limit.GetRate(10, 0), "one chunk confirms no rate")
+
+	data, err := json.Marshal(limit)
+	require.NoError(t, err)
+	var restored capacity.PeerLimit
+	require.NoError(t, json.Unmarshal(data, &restored))
+	require.True(t, restored.HasEvidence())
 }
