@@ -15,6 +15,7 @@ Commits 191be65, 8a274e8 and 0517994 are the versions 0.1.0, 0.2.0 and 0.3.0.
 - [Discovery without a lookup state machine](design/discovery.md)
 - [Keys that overtake a backlog](design/express-keys.md)
 - [The order of work when visits are the limit](design/few-visits.md)
+- [The capacity beside very slow peers](design/capacity-beside-slow-peers.md)
 - [Holding the floor](design/floor.md)
 - [One measurement of the link](design/link-measurement.md)
 - [One link monitor, and a peer table for 200,000 peers](design/link-monitor.md)

@@ -102,7 +102,7 @@ Those take the CPU time that the records need. A real peer has 14 such connectio
 
 - Half of every node's connections, which is the share of slow peers, wait for that machine.
 - The oracle's reads of that machine take tens of seconds, and churn waits for them.
-- `capacity_keys` swung between 8 and 110 million on nodes that kept 21.5 million findable, and they refused 15% of the uploads' keys and 3% of the burst's.
+- `capacity_keys` swung between 8 and 110 million on nodes that kept 21.5 million findable, and they refused 15% of the uploads' keys and 3% of the burst's. [The estimate has changed since](capacity-beside-slow-peers.md).
 
 The guess was that the sender took the machine's latency for time per record. [It did](stock-sender.md#windows), but that is not the cause. Three builds ran side by side, each with 3 nodes and 300 servers on a third of a core.
 Those received 1.17 MB/s before that fix, 1.26 with it, and 1.27 with small windows due every half of the timeout.

@@ -107,10 +107,15 @@ func (m Model) findBottleneck() (rate LinkRate, resource Resource) {
 	if gross := max(m.Link.Net, m.Link.Gross); m.Link.IsLimit && minGain*gross < rate.Gross {
 		rate, resource = LinkRate{min(m.Link.Net, rate.Net), gross}, Throughput
 	}
-	recordSeconds := m.MeanRecordSeconds
-	if m.Link.IsLimit && m.OutlierRecordSeconds > 0 {
+	recordSeconds := m.MeanRecordSeconds - m.SkippedRecordSeconds
+	if m.OutlierRecordSeconds > 0 {
 		// The measured rate leaves out the slowest peers, because their records go last.
-		recordSeconds = max(recordSeconds, m.Link.RecordSeconds+m.OutlierRecordSeconds)
+		measuredSeconds := m.Link.RecordSeconds + m.OutlierRecordSeconds
+		if !m.Link.IsLimit {
+			// Under a light load the measured time is mostly latency.
+			measuredSeconds = min(measuredSeconds, m.MeanRecordSeconds)
+		}
+		recordSeconds = max(recordSeconds, measuredSeconds)
 	}
 	if connectionRate := float64(m.MaxSessions) / recordSeconds; m.MaxSessions > 0 && connectionRate < rate.Net {
 		rate, resource = LinkRate{connectionRate, connectionRate}, Connections

@@ -164,18 +164,47 @@ func TestFindableChanceFallsWithChurnAndRisesWithMargin(t *testing.T) {
 }
 
 func TestSlowestPeersAddToTheMeasuredTimeOfARecord(t *testing.T) {
-	// Of 1,000 peers, 20 take 0.1 s a record and one has stalled. The link has measured 2 ms without them.
-	recordSeconds := append(slices.Repeat([]float64{0.1}, 20), 30, 0.004)
-	require.Zero(t, capacity.EstimateOutlierSeconds(recordSeconds, nil, 0.002, 1000))
+	// Of 1,000 peers, 10 take 0.1 s a record and one has stalled. The link has measured 2 ms without them.
+	recordSeconds := append(slices.Repeat([]float64{0.1}, 10), 30, 0.004)
 	model := newModel()
 	model.Link = newLimit(240_000, 240_000)
-	model.Link.RecordSeconds, model.OutlierRecordSeconds = 0.002, capacity.EstimateOutlierSeconds(recordSeconds, recordSeconds[:2], 0.002, 1000)
+	model.Link.RecordSeconds = 0.002
+	model.SetOutliers(recordSeconds, 1000, nil, 1000, 0.002)
+	require.Zero(t, model.OutlierRecordSeconds)
+	model.SetOutliers(recordSeconds, 1000, recordSeconds[:2], 1000, 0.002)
 	rate, resource := model.GetRecordRate()
-	require.InEpsilon(t, 480/0.0041, rate, 0.001)
+	require.InEpsilon(t, 480/0.0031, rate, 0.001)
 	require.Equal(t, capacity.Connections, resource)
 
 	// A link that few connections fill leaves the others to those peers.
 	model.Link.LinkRate = capacity.LinkRate{Net: 20_000, Gross: 20_000}
 	rate, _ = model.GetRecordRate()
 	require.Equal(t, 20_000.0, rate)
+}
+
+func TestRateAllowsOnlyForTheRecordsThatKeysNeedFromSlowPeers(t *testing.T) {
+	const peerCount, typicalSeconds = 1000, 0.002
+	for name, test := range map[string]struct {
+		slowCount                    int
+		slowSeconds, expectedSeconds float64
+	}{
+		"one peer": {1, 1000, 2 * typicalSeconds},
+		"1%":       {10, 2, 2 * typicalSeconds},
+		// A quarter of their 50 ms counts.
+		"2.5%": {25, 2, typicalSeconds + 0.0125},
+		"10%":  {100, 2, typicalSeconds + 0.2},
+	} {
+		recordSeconds := slices.Repeat([]float64{test.slowSeconds}, test.slowCount)
+		model := newModel()
+		model.Link, model.PeerSpeeds = newLimit(240_000, 240_000), capacity.SummarizePeerSpeeds(recordSeconds, peerCount, grace)
+		model.Link.RecordSeconds = typicalSeconds
+		model.SetOutliers(recordSeconds, peerCount, recordSeconds, peerCount, typicalSeconds)
+		rate, _ := model.GetRecordRate()
+		require.InEpsilon(t, 480/test.expectedSeconds, rate, 0.01, name)
+
+		// The time of the other peers also counts before the link has a measured limit.
+		model.Link.IsLimit = false
+		rate, _ = model.GetRecordRate()
+		require.InEpsilon(t, 480/test.expectedSeconds, rate, 0.02, name)
+	}
 }

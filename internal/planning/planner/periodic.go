@@ -110,8 +110,7 @@ func (p *Planner) startPeerReview() {
 	}, func() {
 		env.peerSpeeds = capacity.SummarizePeerSpeeds(recordSeconds, liveCount, env.config.Grace)
 		p.confirmedSpeeds = capacity.SummarizePeerSpeeds(confirmedSeconds, liveCount, env.config.Grace)
-		p.confirmedSpeeds.OutlierRecordSeconds = capacity.EstimateOutlierSeconds(
-			bottleneckSeconds, confirmedSeconds, env.estimator.GetMeasurement().RecordSeconds, max(holderCount, len(bottleneckSeconds)))
+		p.confirmedSpeeds.SetOutliers(bottleneckSeconds, max(holderCount, len(bottleneckSeconds)), confirmedSeconds, liveCount, env.estimator.GetMeasurement().RecordSeconds)
 		// FillCapacity is proportional to the number of peers.
 		p.confirmedSpeeds.FillCapacity *= int64(stride)
 	})
