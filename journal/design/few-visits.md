@@ -58,6 +58,35 @@ while such keys wait for a full link. In three seeds, 99% took 1.39 to 1.52 h in
 After a jump of the system clock, `small-network` met six newcomers with half of its keys at 19 holders, because the last missing holders followed the records that read as expired. They now go first.
 That halves the checks at 17 holders or fewer, in three runs each. None of ten runs then found 15 holders after the jump; three of eight had.
 
+## Small calls during the discovery
+
+In a run of `reference-fleet`, the seven nodes with uploads fell from 1.3 million records/s to between 13,000 and 300,000 until their discovery had ended. The lookups of priority keys go before all other first visits, without a share.
+The release follows the discovery in keyspace order, which then gets no visit. With 3,000 peers, 4 dials/s, a link of 20 kB/s and 0.1 keys/s in calls of 1 to 10, one run each:
+
+| First visits | Use of the link in the first hour | Uploads findable: p50; p99, s |
+|---|---|---|
+| No uploads | 0.98 | |
+| **Priority lookups first** | 0.65 | 104; 420 |
+| Those get half while keys are held, after a burst of 512 ("Share the first visits between priority keys and a load") | 0.75 | 328; 869 |
+
+The share gains the load 6 minutes, once, and triples the latency of the uploads meanwhile. It gains so little because the lane's own transfers take as many dials as its lookups. It was removed, and the stall is PLAN-72.
+
+## Seed 3405
+
+This seed has a link of 61 bytes/s, and is overloaded for its first 18 h. It leaves a few keys at 11 to 14 holders for hours in about two runs of three, and keeps 15 in the others.
+The builds before "Make the planner's events and reports cheaper" mostly passed, with 15 holders and so without any margin. Version 0.3.0 fails it in every run, with 0.6% of the checks unfindable against at most 0.04% now.
+
+A trace of the failing keys shows the cause. The least release window is 512 keys, which this link needs over 4 h for, so every key is released at once. The lane delivers a small call, and drops its keys and receipts
+5 to 10 minutes after their release. One key then had 3 to 6 holders by the ledger for 9 h, and 15 or more in truth. It read as a new key, so the records for its newcomers had no value.
+
+| Three runs each | Fewest holders | 90% findable, h |
+|---|---|---|
+| The lane keeps released keys while the released records need over 30 minutes | 13, 13, 13 | 12.1 to 12.4 |
+| The least window is at most 30 minutes of a known link | 16, 16, 14 | 13.5 to 14.3 |
+| **Neither** (one run that passed) | 15 | 12.2 |
+
+With the first, other keys stay at 14 or 15 holders, which initial peers lack. The second changes every node with a link under 6 records/s, delays the load, and still fails. Neither is committed, and the defect is PLAN-71.
+
 ## What stands in the way
 
 - With small calls, these nodes use 80 to 86% of their link. One call of five keys takes all 26 connections for half a minute. With 504 it does not, but that has not been measured on sockets.
@@ -65,5 +94,3 @@ That halves the checks at 17 holders or fewer, in three runs each. None of ten r
 - In four of those ten runs, `small-network` finds 15 holders at 28.6 h, where five changes hit one region within 25 minutes. In the traced run the search had raised the stream limit to 16, so nothing waited,
   and the repairs shared the link with renewals. Running transfers set no price, because one to a slow peer would leave the link idle.
 - `ingest-burst` has a p99 of 0.53 to 0.63 h. The release cursor goes round the regions, so the longest wait is twice the backlog. Releasing the oldest keys first would scan every region once in each cycle of 9 minutes, and was not built.
-- Seed 3405 is overloaded for its first 18 h. It used to keep 15 holders, and now leaves a few keys at 11 to 14 for hours in most runs. That began after "Probe announced keys ahead of the lookups for held ones" and by
-  "Make the planner's events and reports cheaper", in three runs each. Of two runs at each of the four commits in between, only one failed, at "Survey a mass departure ahead of the minor repairs". Treating its link as always full changed nothing. The guess, not traced: a key that the lane has delivered leaves the lane at its release, and then waits as a new one.

@@ -3,11 +3,13 @@ package capacity_test
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/keysweep/keysweep/internal/expectfail"
 	"github.com/keysweep/keysweep/internal/planning/capacity"
 )
 
@@ -300,4 +302,22 @@ func TestRecordSecondsIsThatOfAStreamOnALinkWithRoom(t *testing.T) {
 	e := newProcess(1)
 	link{rate: 90_000, streamRate: 1000, maxStreams: 1e6}.run(e, time.Hour)
 	require.InEpsilon(t, 0.001, e.GetMeasurement().RecordSeconds, 0.01)
+}
+
+func TestTransfersOfOneRecordLowerNoLimit(t *testing.T) {
+	const step, recordsPerStep = 5 * time.Second, 2500
+	e := newProcess(1)
+	link{rate: 10_000, streamRate: 1000, maxStreams: 1e6}.run(e, time.Hour)
+	require.InEpsilon(t, 10_000, e.getLimit(), 0.1)
+	// Work waits for the stream limit, but the visits set the rate, and no chunk is long.
+	for range time.Hour / step {
+		e.send(e.Estimator, recordsPerStep, capacity.Activity{
+			Elapsed: step, RecordCount: recordsPerStep, AcknowledgementCount: recordsPerStep, StreamCount: e.GetConcurrency().Streams, IsBacklogged: true, PeerCount: 1e6,
+		})
+	}
+	var violation error
+	if limit := e.getLimit(); limit > 0 && limit < 5000 {
+		violation = fmt.Errorf("the limit fell from 10000 to %.0f records/s", limit)
+	}
+	expectfail.Check(t, "PLAN-73", violation)
 }
