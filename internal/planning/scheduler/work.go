@@ -25,6 +25,8 @@ const (
 	Probe
 	// Discovery is the first visit to a candidate.
 	Discovery
+	// PriorityLookup orders the Discovery of the candidates near priority keys.
+	PriorityLookup
 	// Retry is a visit to a peer that failed or is late to answer.
 	Retry
 	kindCount
