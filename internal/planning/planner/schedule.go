@@ -119,12 +119,13 @@ func (s *peerScheduler) scheduleCandidate(state *peerState, next *schedule) bool
 	// Like a plain sweep, the node completes the lookup of one region after the other, and sends to it at once.
 	// That region also waits for the first holders of each distant subtree, so a candidate goes with the first peer that it can displace.
 	work := scheduler.Work{Kind: scheduler.Discovery, Deadline: clock.Instant(s.env.table.EncloseNeighbors(state.Peer).Start)}
+	if distance, isFound := s.env.lane.FindDistance(assignment, state.Position()); isFound && !s.env.policy.IsSessionLimited {
+		// The lookups of priority keys go first, closest peer first.
+		work.Deadline = clock.Instant(distance) - 1<<keyspace.PositionBits
+	}
 	if !state.IsLikelyToAnswer() {
 		// The dial draws on the retry budget, after every failed peer.
 		work = scheduler.Work{Kind: scheduler.Retry, Deadline: state.NotBefore().Add(2 * s.env.config.Interval)}
-	} else if distance, isFound := s.env.lane.FindDistance(assignment, state.Position()); isFound && !s.env.policy.IsSessionLimited {
-		// The lookups of priority keys go first, closest peer first.
-		next.works = append(next.works, scheduler.Work{Kind: scheduler.PriorityLookup, Deadline: clock.Instant(distance) - 1<<keyspace.PositionBits})
 	}
 	next.works = append(next.works, work)
 	return work.Kind == scheduler.Discovery

@@ -88,8 +88,8 @@ type Queue struct {
 	hasHeldKeys bool
 
 	// FloorPace and NewKeyPace are credited by the caller.
-	FloorPace, NewKeyPace                                  Pace
-	priorityShare, discoveryShare, probeShare, lookupShare visitShare
+	FloorPace, NewKeyPace                     Pace
+	priorityShare, discoveryShare, probeShare visitShare
 }
 
 // Session is the resources that one visit holds, from Queue.Open to Queue.Close.
@@ -114,7 +114,6 @@ func NewQueue(now *clock.Clock, interval, grace, chunkTime time.Duration) *Queue
 	return &Queue{
 		clock: now, interval: interval, grace: grace, chunkTime: chunkTime, FloorPace: Pace{grace: grace}, NewKeyPace: Pace{grace: grace},
 		priorityShare: newVisitShare(1.0/4, 512), discoveryShare: newVisitShare(1.0/2, 64), probeShare: newVisitShare(3.0/5, 64),
-		lookupShare: newVisitShare(1.0/2, 512),
 	}
 }
 
@@ -211,9 +210,6 @@ func (q *Queue) getFirst(kind Kind) Choice {
 		return Choice{}
 	}
 	first := q.waiting[kind].items.list[0]
-	if kind == Discovery && q.waiting[PriorityLookup].Len() > 0 && (!q.hasHeldKeys || q.lookupShare.hasToken()) {
-		first = q.waiting[PriorityLookup].items.list[0]
-	}
 	work := Work{kind, first.value, first.key}
 	return Choice{Peer: first.peer, Work: work, IsFound: q.GetValue(work) > 0}
 }
@@ -302,9 +298,6 @@ func (q *Queue) Open(work Work, recordCount float64) *Session {
 	q.priorityShare.charge(work.Kind == Priority, 1)
 	if work.Kind == Discovery && q.isDiscoveryBounded() || work.Kind.IsTransfer() {
 		q.discoveryShare.charge(work.Kind == Discovery, 1)
-	}
-	if work.Kind == Discovery {
-		q.lookupShare.charge(work.Deadline < 0, 1)
 	}
 	if work.Kind == Probe && session.value > ValueNewKey && q.hasHeldKeys || work.Kind == NewKeys || work.Kind == Discovery {
 		q.probeShare.charge(work.Kind == Probe, 1)

@@ -25,8 +25,6 @@ const (
 	Probe
 	// Discovery is the first visit to a candidate.
 	Discovery
-	// PriorityLookup orders the Discovery of the candidates near priority keys.
-	PriorityLookup
 	// Retry is a visit to a peer that failed or is late to answer.
 	Retry
 	kindCount
