@@ -44,11 +44,7 @@ func (env *environment) getReleaseWindow() float64 {
 	if cycleShare >= 1 {
 		return capacity.Unlimited
 	}
-	minRecords := env.countRecords(minWindowKeys)
-	if linkRate := env.estimator.GetLinkLimit(); linkRate > 0 {
-		minRecords = min(minRecords, linkRate*env.periods.establish.Seconds())
-	}
-	return max(minRecords, env.estimator.GetRate()*env.periods.maxPacing.Seconds())
+	return max(env.countRecords(minWindowKeys), env.estimator.GetRate()*env.periods.maxPacing.Seconds())
 }
 
 // releaseNextRegion moves the cursor to the next region with held keys and releases some. It reports whether it may be called again.
