@@ -82,10 +82,13 @@ A trace of the failing keys shows the cause. The least release window is 512 key
 | Three runs each | Fewest holders | 90% findable, h |
 |---|---|---|
 | The lane keeps released keys while the released records need over 30 minutes | 13, 13, 13 | 12.1 to 12.4 |
-| The least window is at most 30 minutes of a known link | 16, 16, 14 | 13.5 to 14.3 |
+| "Limit the least release window to half an hour of the link" | 16, 16, 14 | 13.5 to 14.3 |
 | **Neither** (one run that passed) | 15 | 12.2 |
 
-With the first, other keys stay at 14 or 15 holders, which initial peers lack. The second changes every node with a link under 6 records/s, delays the load, and still fails. Neither is committed, and the defect is PLAN-71.
+With the first, other keys stay at 14 or 15 holders, which initial peers lack. The second changes every node with a link under 6 records/s, or more at a short interval, delays the load, and still fails one run. Neither is kept, and the defect is PLAN-71.
+
+Seed 72020 has a link of 48 bytes/s, and breaks P6 in two runs of two: the coverage reads 0.78 at a true 0.69 (PLAN-74). Version 0.3.0 passes it, and so does the smaller window, in one run each. That window is the
+first thing to try again, with the real-time scenarios and every generated seed whose link is under 550 bytes/s.
 
 ## What stands in the way
 
