@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -40,25 +41,19 @@ func selectPeersAfterChurn(firstRemainingRank int) (isRemaining, hasDeparted fun
 	return func(rank int) bool { return !hasDeparted(rank) }, hasDeparted
 }
 
-func TestCurrentDiskDoesNotWaitForDistantEvictedHolders(t *testing.T) {
+func TestRestartAfterAPauseDoesNotWaitForDistantEvictedHolders(t *testing.T) {
 	for name, firstRemainingRank := range map[string]int{"no holder remains": 100, "a distant holder remains": 60} {
 		isRemaining, hasDeparted := selectPeersAfterChurn(firstRemainingRank)
-		runWithDHT(t, name+" at a restart", 100, func(t *testing.T, network *fakeDHT) {
-			owner := network.startOwnerOnFormerPeers()
-			owner.crash()
-			network.evictPeers(hasDeparted)
-			node := owner.copyMachine(false)
-			node.livePeers = network.peers[:40]
-			require.NoError(t, node.startWithReach(isRemaining).Check(ActionConfirm))
-		})
-		runWithDHT(t, name+" after a pause", 100, func(t *testing.T, network *fakeDHT) {
+		runWithDHT(t, name, 100, func(t *testing.T, network *fakeDHT) {
 			owner := network.startOwnerOnFormerPeers()
 			network.evictPeers(hasDeparted)
 			owner.setReach(isRemaining)
 			owner.update(func() { owner.tickedAt = time.Now().Add(-49 * time.Hour) })
 			time.Sleep(55 * time.Second)
-			require.Equal(t, network.peers[1].ID, (*owner.holders.Load())[0].ID)
-			require.NoError(t, owner.restartAfterCrash(isRemaining).Check(ActionConfirm))
+			owner.crash()
+			node := owner.copyMachine(false)
+			node.livePeers = network.peers[:40]
+			require.NoError(t, node.startWithReach(isRemaining).Check(ActionConfirm))
 		})
 	}
 }
@@ -82,7 +77,9 @@ func TestOldDiskWaitsForDistantHoldersThatMayNotHaveDeparted(t *testing.T) {
 		},
 	} {
 		runWithDHT(t, name, 100, func(t *testing.T, network *fakeDHT) {
-			old := network.startOwnerOnFormerPeers().copyDiskBeforeFullRound()
+			owner := network.startOwnerOnFormerPeers()
+			network.update(func() { network.values[1] = network.values[0] }) // A close peer has the witness of the old disk.
+			old := owner.copyDiskBeforeFullRound()
 			network.update(func() { network.isEvicted = test.isEvicted })
 			old.startWithReach(func(rank int) bool { return isRemaining(rank) && !test.isUnreachable(rank) }).requireSilence(15 * time.Second)
 			old.setReach(isRemaining)
@@ -90,6 +87,73 @@ func TestOldDiskWaitsForDistantHoldersThatMayNotHaveDeparted(t *testing.T) {
 			old.requireCause(CauseBehind)
 		})
 	}
+}
+
+func TestOldDiskWaitsForTheHoldersThatFollowedItsOwn(t *testing.T) {
+	isLaterHolder := func(rank int) bool { return rank%4 == 1 }
+	for name, firstRemainingRank := range map[string]int{"no holder remains": 100, "a distant holder remains": 76} {
+		isRemaining, hasDeparted := selectPeersAfterChurn(firstRemainingRank)
+		runWithDHT(t, name, 100, func(t *testing.T, network *fakeDHT) {
+			owner := network.startOwnerOnFormerPeers()
+			old := owner.copyMachine(false)
+			old.livePeers = network.peers[:40]
+			network.evictPeers(func(rank int) bool { return !isLaterHolder(rank) })
+			owner.setReach(func(rank int) bool { return isLaterHolder(rank) || rank == 99 })
+			time.Sleep(2 * time.Minute)
+			owner.crash()
+			network.evictPeers(hasDeparted)
+			old.startWithReach(func(rank int) bool { return isRemaining(rank) && !isLaterHolder(rank) }).requireSilence(time.Minute)
+			old.setReach(isRemaining)
+			_ = old.Wait(t.Context(), ActionConfirm)
+			old.requireCause(CauseBehind)
+		})
+	}
+}
+
+func TestDrillWithoutTheHeartbeatPeersNeverTakesTheIdentity(t *testing.T) {
+	for _, interval := range []time.Duration{22 * time.Minute, 22 * time.Hour} {
+		for _, hasSavedHolders := range []bool{false, true} {
+			runWithDHT(t, fmt.Sprint(interval, " ", hasSavedHolders), 30, func(t *testing.T, network *fakeDHT) {
+				network.interval = interval
+				owner := network.attachMachine(newMachine(t, nil))
+				owner.isNewIdentity, owner.interval = true, interval
+				drill := owner.startWithReach(reachAll).copyMachine(true)
+				if !hasSavedHolders {
+					drill = network.attachMachine(newMachine(t, nil))
+				}
+				drill.interval = interval
+				drill.startWithReach(reachFromRank(heartbeatPeerCount))
+				for range 7 {
+					time.Sleep(time.Minute)
+					_, err := drill.Resume(t.Context(), false)
+					require.ErrorIs(t, err, ErrOwnerActive)
+				}
+				require.NoError(t, owner.Check(ActionConfirm))
+			})
+		}
+	}
+}
+
+func TestShortIntervalKeepsTheWaitForTheHeartbeatPeers(t *testing.T) {
+	runWithDHT(t, "old disk", 30, func(_ *testing.T, network *fakeDHT) {
+		network.interval = 22 * time.Minute
+		network.startOwner(reachAll).copyDiskBeforeCrash().startWithReach(reachFromRank(heartbeatPeerCount)).requireSilence(4 * time.Minute)
+	})
+}
+
+func TestRestartAfterAPauseIsWithinTheGraceIfAHolderHasJustLeft(t *testing.T) {
+	runWithDHT(t, "short interval", 100, func(t *testing.T, network *fakeDHT) {
+		network.interval = 22 * time.Minute
+		isRemaining, hasDeparted := selectPeersAfterChurn(100)
+		owner := network.startOwnerOnFormerPeers()
+		network.evictPeers(func(rank int) bool { return hasDeparted(rank) && rank != 8 })
+		owner.setReach(isRemaining)
+		time.Sleep(55 * time.Second)
+		node := owner.restartAfterCrash(isRemaining)
+		node.requireSilence(30 * time.Second)
+		time.Sleep(45 * time.Second)
+		require.NoError(t, node.Check(ActionConfirm))
+	})
 }
 
 func TestReadIncludesDistantHoldersIfTheHeartbeatPeersFail(t *testing.T) {

@@ -12,7 +12,7 @@ type observation struct {
 	hasRead bool
 	// hasQuorum tells that the last full read, and every read since, was conclusive.
 	hasQuorum bool
-	// isTie is Reading.IsTie of the last read.
+	// isTie tells that the last read may have missed the peers to which an owner publishes.
 	isTie bool
 	// highest is the highest witness that was read or offered to the peers.
 	highest Witness
@@ -48,8 +48,12 @@ func (g *Guard) applyReading(start readStart, isFull bool, reading Reading, read
 		g.setReadError(err)
 		return err
 	}
+	// The other holders get no heartbeats, so an unchanged witness on them does not show that its publisher has stopped.
+	if reading.MayMissHeartbeats && g.state.Cause != "" && g.latest.Version > 0 && !g.latest.IsReleased {
+		g.isTie, g.hasHeartbeatTimedOut = true, false
+	}
 	// A new identity has no witness that a read could miss.
-	if len(reading.Holders) > 0 && (readErr == nil && !reading.IsTie || g.config.IsNewIdentity) {
+	if len(reading.Holders) > 0 && (readErr == nil && !g.isTie || g.config.IsNewIdentity) {
 		g.saveHolders(reading.Holders)
 	}
 	// A paused node that then reaches no quorum counts as a running node that is offline.

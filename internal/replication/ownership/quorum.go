@@ -37,8 +37,8 @@ type responses struct {
 	failed map[peer.ID]peer.AddrInfo
 	// isCancelled tells whether the end of the lookup has cancelled the last query to a peer.
 	isCancelled map[peer.ID]bool
-	// departed tells whether a holder has left the network. findDepartures fills it.
-	departed map[peer.ID]bool
+	// isConclusiveAfterDepartures is the result of checkDepartures.
+	isConclusiveAfterDepartures bool
 }
 
 func (r responses) hasAnswered(id peer.ID) bool { return r.answered[id].ID != "" }
@@ -48,11 +48,19 @@ func (r responses) hasFailed(id peer.ID) bool { return r.failed[id].ID != "" && 
 
 // listPendingHeartbeatPeers returns the heartbeat peers among holders that have not failed, unless one has answered.
 func (r responses) listPendingHeartbeatPeers(holders []peer.AddrInfo, heartbeatCount int) []peer.AddrInfo {
-	heartbeatPeers := holders[:min(len(holders), r.limitHeartbeatCount(heartbeatCount))]
-	if r.gradeAnswers(peer.AddrInfosToIDs(heartbeatPeers)) != quorumNone {
+	if len(holders) == 0 || r.hasHeartbeatAnswer(holders, heartbeatCount) {
 		return nil
 	}
-	return r.listPending(heartbeatPeers)
+	return r.listPending(holders[:min(len(holders), r.limitHeartbeatCount(heartbeatCount))])
+}
+
+// hasHeartbeatAnswer reports whether one of the first heartbeatCount of holders has answered or, without holders, of the closest peers.
+func (r responses) hasHeartbeatAnswer(holders []peer.AddrInfo, heartbeatCount int) bool {
+	ids := peer.AddrInfosToIDs(holders)
+	if len(ids) == 0 {
+		ids = r.selectClosest(r.listCredibleNames())
+	}
+	return slices.ContainsFunc(ids[:min(len(ids), r.limitHeartbeatCount(heartbeatCount))], r.hasAnswered)
 }
 
 // listPending returns those of peers that have neither answered nor failed.

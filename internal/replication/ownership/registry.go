@@ -45,8 +45,10 @@ type Reading struct {
 	Witnesses []Witness
 	// Holders is the closest peers that answered a full read, closest first, if it had a majority or no holders were known.
 	Holders []peer.AddrInfo
-	// IsTie tells that exactly half of the closest peers answered, so that an owner may be publishing to the others.
+	// IsTie tells that exactly half of the closest peers answered, or fewer for periods.minorityTimeout, so that an owner may be publishing to the others.
 	IsTie bool
+	// MayMissHeartbeats tells that no heartbeat peer answered a full read, and that nothing but a timeout shows them to have departed.
+	MayMissHeartbeats bool
 	// NeedsLookup tells that a full read may soon find other holders.
 	NeedsLookup bool
 }
@@ -125,7 +127,7 @@ func (r *networkRegistry) collectResponses(key []byte, isSkipped func(peer.ID) b
 	var mutex sync.Mutex
 	result := responses{
 		position: keyspace.Locate(key), witnesses: map[peer.ID]Witness{}, answered: map[peer.ID]peer.AddrInfo{}, named: map[peer.ID]bool{},
-		replies: map[peer.ID][]peer.ID{}, failed: map[peer.ID]peer.AddrInfo{}, isCancelled: map[peer.ID]bool{}, departed: map[peer.ID]bool{},
+		replies: map[peer.ID][]peer.ID{}, failed: map[peer.ID]peer.AddrInfo{}, isCancelled: map[peer.ID]bool{},
 	}
 	err := run(func(ctx context.Context, target peer.AddrInfo) (transport.Reply, error) {
 		reply, value, err := transport.Reply{}, []byte(nil), errNoAnswer
@@ -163,7 +165,7 @@ func (r *networkRegistry) Read(ctx context.Context, isFull bool, holders []peer.
 	position := keyspace.Locate(r.key)
 	live, bootstrap, isFailed := r.listSeeds(position)
 	seeds := slices.Concat(r.listTargets(true), holders, live, bootstrap)
-	result, isComplete, err := r.runLookup(ctx, seeds, holders, r.selectSkipRule(isFailed))
+	result, isComplete, err := r.runLookup(ctx, seeds, bootstrap, holders, r.selectSkipRule(isFailed))
 	reading := Reading{Witnesses: slices.Collect(maps.Values(result.witnesses))}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -182,10 +184,12 @@ func (r *networkRegistry) Read(ctx context.Context, isFull bool, holders []peer.
 		expected = live // In a network this small, every peer is a holder.
 	}
 	grade := result.computeQuorum(seeds, expected, r.getHeartbeatCount())
-	if grade == quorumMinority && result.hasMajorityAfterDepartures(seeds, bootstrap, holders, r.getHeartbeatCount()) {
+	if grade == quorumMinority && result.isConclusiveAfterDepartures {
 		grade = quorumMajority
 	}
-	grade = r.applyDepartureTimeout(grade)
+	hasHeartbeatAnswer := result.hasHeartbeatAnswer(expected, r.getHeartbeatCount())
+	reading.MayMissHeartbeats = grade < quorumMajority && !hasHeartbeatAnswer
+	grade = r.applyDepartureTimeout(grade, hasHeartbeatAnswer || result.hasCloseWitness(r.getHeartbeatCount()))
 	reading.IsTie = grade == quorumHalf
 	reading.NeedsLookup = reading.IsTie || result.computeQuorum(seeds, nil, r.getHeartbeatCount()) < quorumMajority
 	if grade == quorumMajority || len(holders) == 0 {
@@ -213,7 +217,7 @@ func (r *networkRegistry) selectSkipRule(isFailed func(peer.ID) bool) func(peer.
 
 // runLookup runs the lookup of a full read. Calls wait for the first one, which therefore
 // ends periods.stragglerTimeout after its responses are sufficient. isComplete is then false.
-func (r *networkRegistry) runLookup(ctx context.Context, seeds, holders []peer.AddrInfo, isSkipped func(peer.ID) bool) (result responses, isComplete bool, err error) {
+func (r *networkRegistry) runLookup(ctx context.Context, seeds, bootstrap, holders []peer.AddrInfo, isSkipped func(peer.ID) bool) (result responses, isComplete bool, err error) {
 	mayEndEarly := !r.hasStartedLookup.Swap(true)
 	lookupCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -223,6 +227,7 @@ func (r *networkRegistry) runLookup(ctx context.Context, seeds, holders []peer.A
 			time.AfterFunc(r.periods.stragglerTimeout, cancel)
 		}
 	}
+	var isConclusiveAfterDepartures bool
 	result, err = r.collectResponses(r.key, isSkipped, observe, func(query queryFunc, partial responses) error {
 		// A Verifier that is used again skips the peers that timed out, also after a partition has healed.
 		_, err := new(lookup.Verifier).FindHolders(lookupCtx, lookup.Request{Self: r.self, Position: keyspace.Locate(r.key), Seeds: seeds, Query: query})
@@ -233,8 +238,10 @@ func (r *networkRegistry) runLookup(ctx context.Context, seeds, holders []peer.A
 		if err := queryPeers(ctx, query, partial.listPendingHeartbeatPeers(holders, r.getHeartbeatCount())); err != nil {
 			return err
 		}
-		return r.findDepartures(ctx, query, isSkipped, partial, seeds, holders)
+		isConclusiveAfterDepartures, err = r.checkDepartures(ctx, query, isSkipped, partial, seeds, bootstrap, holders)
+		return err
 	})
+	result.isConclusiveAfterDepartures = isConclusiveAfterDepartures
 	if errors.Is(err, context.Canceled) && ctx.Err() == nil {
 		return result, false, nil
 	}
@@ -256,8 +263,9 @@ func (r *networkRegistry) MayQuorumHaveReturned(ctx context.Context) bool {
 	return r.hasProbeAnswered
 }
 
-// applyDepartureTimeout returns grade, or quorumMajority once the missing peers count as departed. It requires r.mutex.
-func (r *networkRegistry) applyDepartureTimeout(grade quorum) quorum {
+// applyDepartureTimeout returns grade, or quorumMajority once the missing peers count as departed. If a peer that gets the
+// heartbeats has answered, it returns quorumHalf earlier, which verifies a disk but takes no identity. It requires r.mutex.
+func (r *networkRegistry) applyDepartureTimeout(grade quorum, hasLatestWitness bool) quorum {
 	switch {
 	case grade == quorumNone || grade == quorumMajority:
 		r.minoritySince = time.Time{}
@@ -266,6 +274,8 @@ func (r *networkRegistry) applyDepartureTimeout(grade quorum) quorum {
 	case time.Since(r.minoritySince) >= r.periods.departureTimeout:
 		r.minoritySince = time.Time{}
 		return quorumMajority
+	case time.Since(r.minoritySince) >= r.periods.minorityTimeout && hasLatestWitness:
+		return quorumHalf
 	}
 	return grade
 }

@@ -30,10 +30,9 @@ type periods struct {
 	// firstReadTimeout bounds how long a node with a Lease waits for the first read before it announces.
 	firstReadTimeout time.Duration
 	// departureTimeout is how long lookups must converge without a majority for the missing peers to count as departed.
-	// A restarted node announces nothing for that long, so it is at most half of the grace, unless silence is longer.
 	departureTimeout time.Duration
-	// maxQuorumTimeout is the longest time between two lookups of a running node that has lost its quorum.
-	maxQuorumTimeout time.Duration
+	// minorityTimeout replaces departureTimeout for verifying a disk by the latest witness. It is at most half of the grace, unless silence is longer.
+	minorityTimeout time.Duration
 	// stragglerTimeout is how long the first lookup waits for its pending queries once its responses are sufficient.
 	stragglerTimeout time.Duration
 }
@@ -48,8 +47,8 @@ func computePeriods(interval time.Duration) periods {
 		silence:          silence,
 		queuedSilence:    max(6*silence, interval/330),
 		firstReadTimeout: min(max(interval/1320, 3*time.Second), time.Minute),
-		departureTimeout: max(min(interval/22, 5*time.Minute), silence),
-		maxQuorumTimeout: max(30*heartbeat, 10*time.Second),
+		minorityTimeout:  max(min(interval/22, 5*time.Minute), silence),
+		departureTimeout: max(30*heartbeat, 10*time.Second),
 		stragglerTimeout: heartbeat / 8,
 	}
 }
@@ -93,7 +92,7 @@ func (g *Guard) runRounds(ctx context.Context) {
 		g.needsLookup.Store(false)
 		if !g.runRound(ctx, true, false) {
 			if g.waitForRetry(ctx, retryDelay, quorumTimeout) {
-				quorumTimeout = min(2*quorumTimeout, g.periods.maxQuorumTimeout)
+				quorumTimeout = min(2*quorumTimeout, g.periods.departureTimeout)
 			}
 			retryDelay = min(2*retryDelay, g.periods.heartbeat)
 			continue

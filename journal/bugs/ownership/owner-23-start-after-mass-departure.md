@@ -38,35 +38,41 @@ It waited for 317 s, although their neighbours had evicted them long before. A u
 ## Distant holders
 
 **Fix.** If no heartbeat peer answers, the read queries every saved holder. For each one that the replies do not cover, it runs a lookup of that holder's own ID, and applies the same test of eviction to its replies.
-That lookup needs a majority of its own 20 closest peers.
+That lookup needs a majority of its own 20 closest peers. The result counts only if one of the 4 closest named peers has returned a witness, as it does after the paused node has published again.
 
-Counting every distant holder that fails as departed would need no lookup. It was rejected, because 20 newcomers and a partition of the holders would then let an old disk through at once. Two safety tests fail with it.
+Counting every distant holder that fails as departed would need no lookup. It was rejected, because 20 newcomers and a partition of the holders would then let an old disk through at once. A safety test fails with it.
 
 **Why it is safe.** An old disk must not pass while a reachable holder has a later witness, nor at once while an unreachable one may have it.
 
 1. A witness that is ahead of the disk makes the node stale whatever the grade of the read. The read now reaches a superset of the peers that it reached before.
 2. The evidence for a departure is the same for a distant holder as for a close one: it fails, and most of its neighbours, asked for a key near it, skip it in a full reply. A partition of the reader alone does not produce that.
 3. Peers far from the holder may never have known it. Their replies do not count, because a lookup that does not reach most of the closest named peers shows nothing.
-4. The other conditions are unchanged: all heartbeat peers have departed, the closest remaining holder answers, and the current closest peers have a majority. An owner that ran after the departures published to one of those.
-5. A backup is stale by its mark. A conclusive read ends no staleness without a sync or a `resume`, and those still watch the witness for a running owner.
+4. A peer that has a witness was found by an owner. If it is among the 4 closest, that owner sent it the heartbeats, so its witness is the latest.
+5. The other conditions are unchanged: all heartbeat peers have departed, the closest remaining holder answers, and the current closest peers have a majority.
 
-**Cost.** One more dial timeout and up to 20 concurrent lookups, in a read that has lost all heartbeat peers. They share most of their peers.
+**Cost.** One more dial timeout and up to 20 concurrent lookups, in a read that has lost all heartbeat peers. A node that was down while its holders left has no witness on the close peers, and still waits for the timeout.
 
-**Test.** `TestCurrentDiskDoesNotWaitForDistantEvictedHolders`; for safety `TestOldDiskWaitsForDistantHoldersThatMayNotHaveDeparted`, which fails without the majority of point 3, and `TestReadIncludesDistantHoldersIfTheHeartbeatPeersFail`.
+**Test.** `TestRestartAfterAPauseDoesNotWaitForDistantEvictedHolders`. For safety, `TestReadIncludesDistantHoldersIfTheHeartbeatPeersFail` (point 1), `TestOldDiskWaitsForDistantHoldersThatMayNotHaveDeparted` (2 and 3) and `TestOldDiskWaitsForTheHoldersThatFollowedItsOwn` (4).
 
 ## The timeout follows the interval
 
-A holder that left recently is still named, so some starts need the timeout. It was 30 heartbeats, which is 5 minutes down to an interval of 440 s, and 7.5 graces below that.
-It is now half of the grace, at most 5 minutes, and at least the silence after which an owner counts as stopped.
+A holder that left recently is still named, so some starts need a timeout. It was 30 heartbeats, which is 5 minutes down to an interval of 440 s, and 7.5 graces below that.
+That one timeout stood for three decisions, which need different evidence:
 
-| Interval | Grace | Before | Now |
-|---|---|---|---|
-| 22 h | 2 h | 300 s | 300 s |
-| 110 min | 10 min | 300 s | 300 s |
-| 22 min | 120 s | 300 s | 60 s |
-| 44 s | 4 s | 30 s | 4 s |
+| Decision | Needs | At 22 h | At 22 min | At 44 s |
+|---|---|---|---|---|
+| Verify a disk whose read has the latest witness, but no majority | Half of the grace, and at least the silence | 300 s | 60 s | 4 s |
+| Verify a disk without it; replace the saved holders | 30 heartbeats, as before | 300 s | 300 s | 30 s |
+| Take the identity from an unreleased witness, without any heartbeat peer | Their answer, their departure or `--take-over` | No timeout | No timeout | No timeout |
 
-**Cost.** With an interval under 110 minutes, an old disk passes a shorter partition of the holders ([KB9](kb9-old-disks-without-evidence.md)). The timeout still runs only while lookups converge and read no later witness.
-The backoff of a running node's lookups keeps its former bound, so a partition costs no more dials.
+**Cost.** With a short interval, an old disk that reaches a heartbeat peer misses sooner a successor that has reached none of its side. A replacement machine that cannot dial any of the 4 closest peers needs `--take-over` after a crash.
 
-**Test.** `TestDepartureTimeoutIsWithinTheGraceOfAShortInterval`, which also requires the wait.
+**Test.** `TestDepartureTimeoutIsWithinTheGraceOfAShortInterval`, `TestRestartAfterAPauseIsWithinTheGraceIfAHolderHasJustLeft`; for safety `TestShortIntervalKeepsTheWaitForTheHeartbeatPeers` and `TestDrillWithoutTheHeartbeatPeersNeverTakesTheIdentity`.
+
+## What the first fix got wrong
+
+"Recognise departed witness holders at any distance" passed every ownership test and script. An independent tester (a model) broke it twice with real daemons:
+
+- It had shortened the one timeout. At an interval of 22 minutes, a restore drill that was cut off from only the 4 heartbeat peers took the identity from a running owner after 91 s. The other holders get no heartbeats, so their witness looked like silence.
+  At the default interval the same took 302 s, as in the release. The last row of the table closes both.
+- It lacked point 4. An owner had moved to 20 new holders, the network had grown fourfold, and an old disk that missed those 20 for a second was verified in 0.7 s. The wrong assumption was that a later owner's holders are most of the closest peers.
