@@ -25,3 +25,14 @@ A second run, with the model at 40 records a key, 300,000 keys and 25,000 bytes/
 
 The plan overstates the first announcement, because it charges the announced keys a full sweep, and their first renewal is hours away.
 Dividing the records by the link rate alone gives 5.6 h, which understates it.
+
+**With the scheduler by value** that error exceeded 10%, because renewals wait behind new keys for half an interval. The plan now charges only the repairs until then.
+The runs are `first-announcement` with other values of `nodes.link_bandwidth`, one each, and the times are good to a quarter of an hour.
+
+| 900 million keys at | The keys have their holders, h | Plan with a full sweep | **With repairs only** |
+|---|---|---|---|
+| 700 Mbit/s | 6.6 | 7.4 | 6.4 |
+| 450 Mbit/s | 11.8 | 15.4 | 11.4 |
+| 378 Mbit/s, at 19 holders | 14.5 | 17.1 | 13.2 |
+
+Without churn the plan has 18.2 visits a peer, and the simulator 15.4. That is left: it is the number by which a node decides that its dials are scarce.

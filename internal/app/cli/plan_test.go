@@ -78,6 +78,14 @@ func TestPlanAgreesWithTheSimulator(t *testing.T) {
 	require.InEpsilon(t, 99_700*125e6/4861, computePlan(t, "--keys 1 --peers 60k --max-bandwidth 1Gbit").CapacityKeys, 0.1)
 }
 
+// The expected values are the hours until the keys of scenarios/first-announcement.yaml have their holders, on links in the same proportion.
+func TestPlannedFirstAnnouncementAgreesWithTheSimulator(t *testing.T) {
+	for bandwidth, expectedHours := range map[string]float64{"700Mbit": 6.6, "450Mbit": 11.8, "378Mbit": 14.5} {
+		plan := computePlan(t, "--keys 900M --peers 60k --max-bandwidth "+bandwidth)
+		require.InEpsilon(t, expectedHours, plan.FirstAnnouncementSeconds/3600, 0.1, bandwidth)
+	}
+}
+
 func TestPlanRecommendsBandwidthJustUnderAlert(t *testing.T) {
 	for _, flags := range []string{"--keys 1M", "--keys 900M --churn 0", "--keys 12.6G --nodes 14 --peers 60k", "--keys 5M --peers 30 --churn 20%", "--keys 1G --interval 44h"} {
 		recommendation := regexp.MustCompile(`--max-bandwidth \S+`).FindString(runPlan(t, flags).stdout)

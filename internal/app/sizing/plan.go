@@ -181,12 +181,17 @@ func (n node) findSufficientBandwidth() int64 {
 	return int64(math.Ceil(bitRate/step) * step / 8)
 }
 
-// computeLoadSeconds returns the time to announce all keys, in steps, because those already announced need sweep and repair.
+// computeLoadSeconds returns the time to announce all keys, in steps, because those already announced need repairs.
+// Their renewals take nothing from new keys in the first half of an interval.
 func (n node) computeLoadSeconds() (seconds float64) {
 	const stepCount = 100
 	stepKeys := float64(n.keyCount) / stepCount
 	for step := range stepCount {
-		seconds += n.ComputeDrainTime(stepKeys*n.countHolders(), int64(stepKeys*(float64(step)+0.5))).Seconds()
+		announcedKeys := stepKeys * (float64(step) + 0.5)
+		if seconds < n.Interval.Seconds()/2 {
+			announcedKeys *= n.ComputeRepairShare()
+		}
+		seconds += n.ComputeDrainTime(stepKeys*n.countHolders(), int64(announcedKeys)).Seconds()
 	}
 	return seconds
 }

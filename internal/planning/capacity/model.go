@@ -127,13 +127,21 @@ func (m Model) findBottleneck() (rate LinkRate, resource Resource) {
 // Each replaced holder costs a record, and one that leaves before its records age saves their renewal.
 func (m Model) ComputeKeyRate(turnover float64) float64 {
 	renewalCount := float64(cmp.Or(m.HolderCount, DefaultHolderCount)) / (1 + savedRenewalsPerTurnover*turnover)
-	repairCount := repairRecordsPerTurnover * turnover
-	if m.HolderCount == ReducedHolderCount {
-		repairCount = reducedRepairRecordsPerTurnover * turnover
-	}
 	// In a network of fewer peers than holders, a key has one record per peer.
 	holderShare := m.countRecords(1) / DefaultHolderCount
-	return holderShare * (renewalCount + repairCount) / m.Interval.Seconds()
+	return holderShare * (renewalCount + m.countRepairRecords(turnover)) / m.Interval.Seconds()
+}
+
+func (m Model) countRepairRecords(turnover float64) float64 {
+	if m.HolderCount == ReducedHolderCount {
+		return reducedRepairRecordsPerTurnover * turnover
+	}
+	return repairRecordsPerTurnover * turnover
+}
+
+// ComputeRepairShare returns the part of ComputeKeyRate that repairs take at m.Turnover.
+func (m Model) ComputeRepairShare() float64 {
+	return m.countRecords(1) / DefaultHolderCount * m.countRepairRecords(m.Turnover) / m.Interval.Seconds() / m.ComputeKeyRate(m.Turnover)
 }
 
 // ComputeCapacity returns the most keys that the node can sweep and repair, and the limiting resource.
