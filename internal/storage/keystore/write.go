@@ -60,19 +60,28 @@ func (s *Store) Resend(ctx context.Context, keys [][]byte) (Counts, error) {
 }
 
 // Get returns the sequence of key, and whether it is saved. A key outside the scope is not.
-func (s *Store) Get(key []byte) (Sequence, bool, error) {
-	keys, err := locateKeys(s.scope, [][]byte{key})
+func (s *Store) Get(key []byte) (sequence Sequence, isSaved bool, err error) {
+	err = s.VisitSequences(context.Background(), [][]byte{key}, func(_ []byte, found Sequence) { sequence = found })
 	if errors.Is(err, ErrOutOfScope) {
 		return 0, false, nil
-	} else if err != nil {
-		return 0, false, err
 	}
-	current, err := s.reader.refreshLookup(context.Background(), &lookup{keys: keys})
+	return sequence, sequence > 0, err
+}
+
+// VisitSequences visits each distinct one of up to MaxCallKeys keys in keyspace order, with its sequence, or 0 if it is not saved.
+func (s *Store) VisitSequences(ctx context.Context, keys [][]byte, visit func(key []byte, sequence Sequence)) error {
+	sorted, err := locateKeys(s.scope, keys)
 	if err != nil {
-		return 0, false, err
+		return err
 	}
-	sequence := current.GetPartition(keys.Position(0)).ResolveSequence(keys.Entries[0], key)
-	return sequence, sequence > 0, nil
+	current, err := s.reader.refreshLookup(ctx, &lookup{keys: sorted})
+	if err != nil {
+		return err
+	}
+	for index, entry := range sorted.Entries {
+		visit(sorted.Key(index), current.GetPartition(entry.Position).ResolveSequence(entry, sorted.Key(index)))
+	}
+	return nil
 }
 
 // request is one call for the committer.
