@@ -81,7 +81,7 @@ func newDatasetWriteCommand(name, summary string, replaces bool) *cobra.Command 
 			if canReread != nil && !canReread() {
 				return newExitError(exitUsage, "an input file has changed since the command started")
 			}
-			result, err = uploader.PutDataset(callCtx, args[0], delayEndOfInput(keys), options)
+			result, err = uploader.PutDataset(callCtx, args[0], input.delayEnd(keys), options)
 			return err
 		})
 		progress.clearLine()

@@ -38,6 +38,8 @@ type input struct {
 	stderr    io.Writer
 	// byteCount is the size of all files, or -1 if it is unknown.
 	byteCount int64
+	// hasStream tells that an argument is standard input or no regular file.
+	hasStream bool
 	// allowTruncated ignores an incomplete last key or block.
 	allowTruncated bool
 	// refuseEmptyFiles makes an argument without keys an error.
@@ -117,7 +119,7 @@ func newInput(command *cobra.Command, args []string) (*input, error) {
 	if hasStream || byteCount == 0 {
 		byteCount = -1
 	}
-	return &input{arguments: args, stdin: command.InOrStdin(), stderr: command.ErrOrStderr(), byteCount: byteCount, selection: getSelection(command)}, nil
+	return &input{arguments: args, stdin: command.InOrStdin(), stderr: command.ErrOrStderr(), byteCount: byteCount, hasStream: hasStream, selection: getSelection(command)}, nil
 }
 
 func isPipeOrFile(stream io.Reader) bool {

@@ -50,7 +50,7 @@ interrupted before the input ends, nothing changes.
 				return checkSyncedKeys(command.Context(), client, keyCount, missing)
 			})
 		}
-		result, err := allowRereads(client, newRereadCheck(input), progress).Sync(command.Context(), delayEndOfInput(keys), options)
+		result, err := allowRereads(client, newRereadCheck(input), progress).Sync(command.Context(), input.delayEnd(keys), options)
 		progress.clearLine()
 		if err != nil {
 			return explainSyncError(err)
@@ -66,10 +66,13 @@ interrupted before the input ends, nothing changes.
 	})
 }
 
-// delayEndOfInput ends keys signalDelay late. Ctrl-C also terminates the producer
+// delayEnd ends keys signalDelay late if in has a stream. Ctrl-C also terminates the producer
 // of a pipe, and the resulting end of file can arrive before the signal has
 // cancelled the request. The node would then take a partial list as complete.
-func delayEndOfInput(keys keyinput.Stream) keyinput.Stream {
+func (in *input) delayEnd(keys keyinput.Stream) keyinput.Stream {
+	if !in.hasStream {
+		return keys
+	}
 	return func(yield func(multihash.Multihash, error) bool) {
 		keys(yield)
 		time.Sleep(signalDelay)
