@@ -17,8 +17,12 @@ import (
 	"github.com/keysweep/keysweep/internal/node"
 )
 
-// maxJSONDepth bounds the recursion of jsonExport.
-const maxJSONDepth = 32
+const (
+	// maxJSONDepth bounds the recursion of jsonExport.
+	maxJSONDepth = 32
+	// maxCachedNames bounds the memory of a nameMatcher.
+	maxCachedNames = 1024
+)
 
 var (
 	// errEndOfInput replaces io.EOF, which the decoder of Go 1.27 turns into a syntax error.
@@ -110,10 +114,15 @@ type jsonExport struct {
 	recordHash  maphash.Hash
 	pageIndexes map[uint64]int
 	pageIndex   int
+
+	keyNames, annotationNames nameMatcher
 }
 
 func visitJSONExport(text io.Reader, visit func(multihash.Multihash) error) error {
-	export := jsonExport{decoder: json.NewDecoder(io.MultiReader(text, strings.NewReader("\n"), endReader{})), visit: visit, pageIndexes: map[uint64]int{}}
+	export := jsonExport{
+		decoder: json.NewDecoder(io.MultiReader(text, strings.NewReader("\n"), endReader{})), visit: visit, pageIndexes: map[uint64]int{},
+		keyNames: nameMatcher{keyNamePattern, map[string]bool{}}, annotationNames: nameMatcher{annotationNamePattern, map[string]bool{}},
+	}
 	var err error
 	for ; err == nil; export.pageIndex++ {
 		err = export.visitValue(nil)
@@ -154,13 +163,18 @@ func (e *jsonExport) visitValue(path []string) error {
 		}
 	case string:
 		_, _ = e.recordHash.WriteString(value)
-		if isKeyPath(path) {
+		if name := path[len(path)-1]; e.isKeyPath(path) {
 			return e.visitText(value)
-		} else if value != "" && errorMessagePattern.MatchString(fmt.Sprintf("%q:%q", path[len(path)-1], value)) && len(path) <= 2 {
+		} else if len(path) <= 2 && isErrorMember(name, value) {
 			return fmt.Errorf("%w: the value is an error message of the program that wrote the list: %.200q", node.ErrInvalidKey, value)
 		}
 	}
 	return nil
+}
+
+// isErrorMember reports whether the member name with the string value is an error message.
+func isErrorMember(name, value string) bool {
+	return value != "" && mayNameError(strings.ToLower(name+value)) && errorMessagePattern.MatchString(fmt.Sprintf("%q:%q", name, value))
 }
 
 // visitChildren consumes the rest of an object or an array.
@@ -232,12 +246,28 @@ func (e *jsonExport) visitText(text string) error {
 }
 
 // isKeyPath reports whether a string at path is a key: an element of the outermost array, or a member that is named for keys, also as a DAG-JSON link.
-func isKeyPath(path []string) bool {
+func (e *jsonExport) isKeyPath(path []string) bool {
 	if len(path) > 0 && path[len(path)-1] == "/" {
 		path = path[:len(path)-1]
 	}
 	return slices.Equal(path, []string{""}) ||
-		len(path) > 0 && keyNamePattern.MatchString(path[len(path)-1]) && !slices.ContainsFunc(path, annotationNamePattern.MatchString)
+		len(path) > 0 && e.keyNames.matchName(path[len(path)-1]) && !slices.ContainsFunc(path, e.annotationNames.matchName)
+}
+
+// nameMatcher caches the results of a pattern, because every record repeats the names of its members.
+type nameMatcher struct {
+	pattern *regexp.Regexp
+	results map[string]bool
+}
+
+func (m nameMatcher) matchName(name string) bool {
+	isMatch, isCached := m.results[name]
+	if !isCached {
+		if isMatch = m.pattern.MatchString(name); len(m.results) < maxCachedNames && len(name) <= maxCommonLength {
+			m.results[name] = isMatch
+		}
+	}
+	return isMatch
 }
 
 // isRecordPath reports whether an object at path describes content, and so must have a key.

@@ -36,16 +36,28 @@ var (
 	errorMessagePattern = regexp.MustCompile(`(?i)^\s*error\s*:|"err(or)?"\s*:\s*"[^"]|"type"\s*:\s*"error"`)
 	// gatewayErrorPattern matches the body of a gateway's error response.
 	gatewayErrorPattern = regexp.MustCompile(`^(failed to|unable to|could not|error|ipfs) [a-z][^,;\t]*[0-9A-Za-z]{46}[^,;\t]*: `)
-	// digestPattern matches hexadecimal bytes, and SHA-1 or SHA-256 in base32. A base16 CID has an odd length.
-	digestPattern = regexp.MustCompile(`^(([0-9A-Fa-f]{2})+|[A-Z2-7]{32}|[A-Z2-7]{52})$`)
+	// base32DigestLengths are the lengths of SHA-1 and SHA-256 in base32.
+	base32DigestLengths = []int{32, 52}
 	// base64DigestLengths are the lengths of MD5, SHA-1, SHA-256 and SHA-512 in base64, without the padding.
 	base64DigestLengths = []int{22, 27, 43, 86}
 	// subdomainPattern matches the URL of a subdomain gateway. Its groups are the CID and the path.
 	subdomainPattern = regexp.MustCompile(`^https?://([0-9A-Za-z]+)\.ipfs\.[^/]*(.*)`)
 )
 
+// severalKeysError is errSeveralKeys for a line. Every row of some tables has it, so it is formatted only when it is printed.
+type severalKeysError string
+
+func (line severalKeysError) Error() string {
+	return fmt.Sprintf("%v: %.200q has several different CIDs; pass only the column with the keys", errSeveralKeys, string(line))
+}
+
+func (severalKeysError) Unwrap() error { return errSeveralKeys }
+
 // ParseReference is ParseKey that also accepts /ipfs/CID, ipfs://CID and a gateway's URL of a CID.
 func ParseReference(text string) (multihash.Multihash, error) {
+	if key := parseCommonKey([]byte(text)); key != nil {
+		return key, nil
+	}
 	key, keyErr := ParseKey(text)
 	if keyErr == nil || !strings.HasPrefix(text, "/ipfs/") && !strings.Contains(text, "://") {
 		return key, keyErr
@@ -61,14 +73,15 @@ func ParseReference(text string) (multihash.Multihash, error) {
 // findKey returns the one key that the fields of line name. Its error wraps errNoKey if they name none.
 // hasCommentedKey is set if a comment after the key names another one.
 func findKey(line string) (found multihash.Multihash, hasCommentedKey bool, err error) {
-	if (strings.Contains(line, "rr") || strings.Contains(line, "RR")) && errorMessagePattern.MatchString(line) || gatewayErrorPattern.MatchString(line) {
+	if mayNameError(line) && errorMessagePattern.MatchString(line) || strings.Contains(line, ": ") && gatewayErrorPattern.MatchString(line) {
 		return nil, false, fmt.Errorf("%w: the line is an error message of the program that wrote the list: %.200q", node.ErrInvalidKey, line)
 	}
-	words := strings.FieldsFunc(line, isSpace)
 	// A pin's name and a comment end with their line, so every field of a record with several lines counts.
-	isOneLine := !strings.ContainsAny(line, "\r\n")
-	if len(words) == 1 && !strings.ContainsAny(line, `,;"`) || isOneLine && isPinLine(words) {
-		if key, err := decodeKey(words[0]); err == nil {
+	isOneLine := !strings.Contains(line, "\r") && !strings.Contains(line, "\n")
+	if word := findKeyWord(line, isOneLine); word != "" {
+		if key := parseCommonKey([]byte(word)); key != nil {
+			return key, false, nil
+		} else if key, err := decodeKey(word); err == nil {
 			return key, false, nil
 		}
 	}
@@ -97,7 +110,7 @@ func findKey(line string) (found multihash.Multihash, hasCommentedKey bool, err 
 			return nil, false, err
 		}
 		if key != nil && found != nil && !bytes.Equal(key, found) {
-			return nil, false, fmt.Errorf("%w: %.200q has several different CIDs; pass only the column with the keys", errSeveralKeys, line)
+			return nil, false, severalKeysError(line)
 		}
 		if key != nil {
 			found, keyEnd = key, end
@@ -116,6 +129,23 @@ func findKey(line string) (found multihash.Multihash, hasCommentedKey bool, err 
 		return nil, false, fmt.Errorf("%w: %.120q is not a CID or a base58 multihash, and contains none", errNoKey, line)
 	}
 	return found, hasCommentedKey, nil
+}
+
+// mayNameError reports whether text has the start of the word "error". It spares most lines the cost of errorMessagePattern.
+func mayNameError(text string) bool {
+	return slices.ContainsFunc([]string{"err", "Err", "ERR", "eRR"}, func(start string) bool { return strings.Contains(text, start) })
+}
+
+// findKeyWord returns the only word of a line that is no row of a table, or the first one of a line of "ipfs pin ls", or "".
+func findKeyWord(line string, isOneLine bool) string {
+	isRow := strings.ContainsAny(line, `,;"`)
+	if isRow && !slices.ContainsFunc(pinTypes, func(pinType string) bool { return strings.Contains(line, pinType) }) {
+		return ""
+	}
+	if words := strings.FieldsFunc(line, isSpace); len(words) == 1 && !isRow || isOneLine && isPinLine(words) {
+		return words[0]
+	}
+	return ""
 }
 
 func isKey(text string) bool {
@@ -157,7 +187,10 @@ func isDigest(text, rest string) bool {
 	if len(text) < minBareLength {
 		return false
 	}
-	return digestPattern.MatchString(text) || strings.HasPrefix(rest, "=") && slices.Contains(base64DigestLengths, len(text))
+	// A base16 CID has an odd length.
+	return len(text)%2 == 0 && strings.TrimLeft(text, "0123456789ABCDEFabcdef") == "" ||
+		slices.Contains(base32DigestLengths, len(text)) && strings.TrimLeft(text, "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567") == "" ||
+		strings.HasPrefix(rest, "=") && slices.Contains(base64DigestLengths, len(text))
 }
 
 // cutField returns the first field of text and what follows it.
@@ -165,7 +198,7 @@ func cutField(text string) (field, rest string) {
 	field = strings.TrimLeftFunc(text, func(character rune) bool { return character == ':' || isDelimiter(character) })
 	isURL := false
 	for index, character := range field {
-		isURL = isURL || strings.HasPrefix(field[index:], "://")
+		isURL = isURL || character == ':' && strings.HasPrefix(field[index:], "://")
 		if character == ':' && !isURL || isDelimiter(character) {
 			return field[:index], field[index:]
 		}
@@ -175,8 +208,18 @@ func cutField(text string) (field, rest string) {
 
 // isDelimiter matches the characters that occur in neither a CID, nor a URL or a file name around one.
 func isDelimiter(character rune) bool {
-	return !isAlphanumeric(character) && character != utf8.RuneError && !strings.ContainsRune(`/\:.-_+?#%&~@`, character)
+	if character < utf8.RuneSelf {
+		return isASCIIDelimiter[character]
+	}
+	return !isAlphanumeric(character) && character != utf8.RuneError
 }
+
+var isASCIIDelimiter = func() (table [utf8.RuneSelf]bool) {
+	for character := range rune(len(table)) {
+		table[character] = !isAlphanumeric(character) && !strings.ContainsRune(`/\:.-_+?#%&~@`, character)
+	}
+	return table
+}()
 
 func isAlphanumeric(character rune) bool {
 	return unicode.IsLetter(character) || unicode.IsDigit(character)
@@ -192,11 +235,14 @@ func parseField(field, rest string) (multihash.Multihash, error) {
 	if len(field) < minCIDLength || isDigest(field, rest) {
 		return nil, nil
 	}
-	if key, err := decodeFieldKey(field); err == nil {
+	key, err := decodeFieldKey(field)
+	if err == nil {
 		return key, nil
 	}
 	text, suffix := splitReference(field)
-	key, err := decodeFieldKey(text)
+	if text != field {
+		key, err = decodeFieldKey(text)
+	}
 	path, _, _ := strings.Cut(strings.ReplaceAll(suffix, "#", "?"), "?")
 	// A name below the CID may start with a delimiter, as in CID/(1).jpg.
 	endsInSlash := path == "/" && (path != suffix || rest == "" || strings.ContainsAny(rest[:1], "\",;\t"))
@@ -217,8 +263,10 @@ func parseField(field, rest string) (multihash.Multihash, error) {
 
 // splitReference splits field around the position at which a path or a URL has its CID.
 func splitReference(field string) (text, suffix string) {
-	if match := subdomainPattern.FindStringSubmatch(field); match != nil {
-		return match[1], match[2]
+	if strings.HasPrefix(field, "http") {
+		if match := subdomainPattern.FindStringSubmatch(field); match != nil {
+			return match[1], match[2]
+		}
 	}
 	if _, path, isGatewayPath := strings.Cut(field, "/ipfs/"); isGatewayPath && !startsLikeCID(strings.TrimPrefix(field, "ipfs://")) {
 		field = path
