@@ -10,6 +10,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multihash"
 
+	"github.com/keysweep/keysweep/internal/app/keyinput"
 	"github.com/keysweep/keysweep/internal/node"
 )
 
@@ -26,7 +27,7 @@ const (
 )
 
 // legacyCodecs are tried for a legacy rule, which covers the codec that a key lacks. Each costs one SHA-256 a key.
-var legacyCodecs = []byte{cid.DagProtobuf, cid.Raw, cid.DagCBOR}
+var legacyCodecs = [...]byte{cid.DagProtobuf, cid.Raw, cid.DagCBOR}
 
 var lowerBase32 = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
 
@@ -57,23 +58,22 @@ func (t *digestTable) findRule(digest []byte) rule {
 
 // HashLegacyRule returns the digest of the legacy rule for the block of key with codec.
 func HashLegacyRule(codec uint64, key multihash.Multihash) [legacyDigestSize]byte {
-	return sha256.Sum256(appendLegacyText(make([]byte, 0, maxLegacyTextLength), codec, key))
-}
-
-// appendLegacyText appends what a legacy rule hashes.
-func appendLegacyText(text []byte, codec uint64, key multihash.Multihash) []byte {
 	binaryCID := append(binary.AppendUvarint(append(make([]byte, 0, 96), 1), codec), key...)
-	return append(lowerBase32.AppendEncode(append(text, 'b'), binaryCID), '/')
+	return sha256.Sum256(append(lowerBase32.AppendEncode(append(make([]byte, 0, maxLegacyTextLength), 'b'), binaryCID), '/'))
 }
 
 // findHashedRule returns the last hashed rule that matches key.
 func (l *List) findHashedRule(key multihash.Multihash) (match rule) {
 	if len(l.legacy.rules) > 0 && len(key) >= 3 {
-		text := appendLegacyText(make([]byte, 0, maxLegacyTextLength), cid.Raw, key)
-		for _, codec := range legacyCodecs {
+		text := append(keyinput.AppendKey(make([]byte, 0, maxLegacyTextLength), key), '/')
+		var digests [len(legacyCodecs)][legacyDigestSize]byte
+		for index, codec := range legacyCodecs {
 			lowerBase32.Encode(text[1:], []byte{1, codec, key[0], key[1], key[2]}) // Only the first group of 5 bytes differs.
-			digest := sha256.Sum256(text)
-			match = selectLater(match, l.legacy.findRule(digest[:]))
+			digests[index] = sha256.Sum256(text)
+		}
+		// The cache misses of consecutive lookups overlap.
+		for index := range digests {
+			match = selectLater(match, l.legacy.findRule(digests[index][:]))
 		}
 	}
 	// An identity multihash is never announced, and a longer key is never saved.

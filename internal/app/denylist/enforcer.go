@@ -6,7 +6,6 @@ import (
 	"errors"
 	"iter"
 	"log/slog"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,8 +22,6 @@ const (
 	pollPeriod = time.Minute
 	// batchSize is a number of denials that fits the log of a full disk.
 	batchSize = 8000
-	// minChunkKeys is about a millisecond of hashing.
-	minChunkKeys = 1000
 	// writeWait is how long a scan waits for the writes that began under earlier rules, to save a second scan.
 	writeWait = 5 * time.Second
 )
@@ -235,18 +232,11 @@ func (e *Enforcer) beginWrite() (end func()) {
 	return func() { rules.writeCount.Add(-1) }
 }
 
-// ScreenBatch calls write with those of keys that a list denies. It hashes a large batch on all cores.
+// ScreenBatch calls write with those of keys that a list denies.
 func (e *Enforcer) ScreenBatch(keys []multihash.Multihash, write func(denied []multihash.Multihash) error) error {
 	defer e.beginWrite()()
-	chunks := slices.Collect(slices.Chunk(keys, max(len(keys)/runtime.GOMAXPROCS(0)+1, minChunkKeys)))
-	var workers sync.WaitGroup
-	for index, chunk := range chunks {
-		workers.Go(func() {
-			chunks[index], _ = keyinput.CollectKeys(SelectDenied(keyinput.NewStream(chunk...), e.IsDenied))
-		})
-	}
-	workers.Wait()
-	return write(slices.Concat(chunks...))
+	denied, _ := keyinput.CollectKeys(SelectDenied(keyinput.NewStream(keys...), e.IsDenied))
+	return write(denied)
 }
 
 // ScreenStream calls write with keys. It first denies on target those that a list denies, so that the write skips and counts them.
@@ -264,12 +254,12 @@ func (e *Enforcer) ScreenStream(ctx context.Context, target Target, keys keyinpu
 			defer func() { matched = nil }()
 			return !slices.ContainsFunc(matched, func(key multihash.Multihash) bool { return !yield(key, nil) })
 		}
-		for key, err := range keys {
-			if err != nil || !e.IsDenied(key) {
-				if !yield(key, err) || err != nil {
+		for next, err := range matchKeys(keys, e.IsDenied) {
+			if err != nil || !next.isDenied {
+				if !yield(next.key, err) || err != nil {
 					return
 				}
-			} else if matched = append(matched, key); len(matched) == batchSize && !yieldMatched() {
+			} else if matched = append(matched, next.key); len(matched) == batchSize && !yieldMatched() {
 				return
 			}
 		}

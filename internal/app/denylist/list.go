@@ -15,7 +15,6 @@ import (
 	"github.com/multiformats/go-multihash"
 	"go.yaml.in/yaml/v3"
 
-	"github.com/keysweep/keysweep/internal/app/keyinput"
 	"github.com/keysweep/keysweep/internal/node"
 )
 
@@ -166,17 +165,6 @@ func (lists Lists) ListNamedKeys(yield func(multihash.Multihash, error) bool) {
 		for text := range list.plain {
 			key := multihash.Multihash(text)
 			if node.ValidateKey(key) == nil && lists.IsDenied(key) && !yield(key, nil) {
-				return
-			}
-		}
-	}
-}
-
-// SelectDenied returns the denied ones of keys, and its errors.
-func SelectDenied(keys keyinput.Stream, isDenied func(multihash.Multihash) bool) keyinput.Stream {
-	return func(yield func(multihash.Multihash, error) bool) {
-		for key, err := range keys {
-			if (err != nil || isDenied(key)) && !yield(key, err) {
 				return
 			}
 		}
