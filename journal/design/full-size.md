@@ -1,6 +1,6 @@
 # The main job at full size
 
-All figures are measured on AMD EPYC virtual machines unless they say otherwise. A row without a range is one run.
+All figures are measured on AMD EPYC virtual machines unless they say otherwise. A row without a range is one run. [The unbroken run](#the-unbroken-run) has the latest table.
 
 ## Before: 0517994
 
@@ -275,7 +275,7 @@ One load was saved, and three runs resumed from it. `--resume` now links the tab
 | D | "Count the floor's holders in one descent of their sets" | The first 5 minutes of the burst | Run C |
 | E | "Give three real-time scenarios a third core in CI" | A new load, cut off at 27 minutes. P2 and P4 to P6 held. Its listing was interrupted after 726 million keys, so **it has no verdict on P1** | The key listing of C, for 4 minutes |
 
-**No run of the final build covers the load and the burst together.** That takes 51 minutes with the listing. A resumed node starts with empty caches, and had 6 more minutes for its slow peers.
+**None of these runs covers the load and the burst together.** A resumed node starts with empty caches, and had 6 more minutes for its slow peers.
 
 | | Limit | Target | Before | Now |
 |---|---|---|---|---|
@@ -352,3 +352,63 @@ Most of those connections serve distant peers that take 10,000 records/s after a
 
 A probe costs 1.6 ms of CPU on this machine: X25519 12%, the signature 7%, system calls 17%, the planner 12%, Go's scheduler 8%, stack growth 4%. Nothing else has 4%.
 A large transfer runs at its peer's rate after four round trips, by a trace of its acknowledgements, so the sender leaves about 6% of a connection's time unused.
+
+## The unbroken run
+
+One run of `full-size` as committed, with `--save`, at "Append a table row's columns without write barriers". The node and the peers had 6 cores each of an Intel Xeon, and tests used the other 20. The host stole no measurable share.
+**It passed P1 to P6,** with 914.4 million keys listed and 3.0 million checks of P2. The floor had no check. The scenario took 47 minutes, and the listing 4.
+
+Two things disturbed it. An execution trace of the node ran for 10 s of the ingest. The text dump of that trace then filled 92 GB of memory by mistake, which evicted the page cache from about 15 to 21 minutes into the run.
+The load's rate was 12.9 to 14.2 million records/s in those minutes, and 13.0 to 13.6 in the two before. The burst suffered: see below.
+
+| Seconds | Limit | How it is counted | Half | 90% | 99% | All | Target |
+|---|---|---|---|---|---|---|---|
+| Keys saved | 195 | 1.3 µs a key on 6 cores | | | | 729 | |
+| Load: keys findable | 920 | The simulated peers' CPU. The node's CPU allows 458, and [the connections](#the-limit-of-the-connections) 860 | 912 | 1,393 | **1,501** | | 1,400 for 99% |
+| Load: peers complete | 920 | | 1,441 | | | | |
+| Burst: keys findable, from its start | 360 | Its length. One dial to each routing entry takes 333 | 324 | 550 | | | |
+| Burst: from a call to findable | 333 | The same dials | 215 | | 385 | 402 | 600 for 99% |
+| Burst: calls | | | 0.002 | | **0.377** | 0.95 | 0.025 for 99% |
+| Departure: peers detected | 330 | One dial to each entry, at the paced rate | about 220 | about 360 | **399 to 409** | | 400 for 99% |
+| Departure: keys repaired | 292 | The same at 200 dials/s | 210 | 410 | 494 | 529 | 600 for all |
+| Restart, until the node has started | | | | | | 2.7 | 3 |
+
+An empty cell of the load or the burst was not reached before the next phase began. The peers had 155,000 records after 10 s, and 6.7 million after 20 s.
+The load takes 1.6 times the limit of this machine, and 3.3 times that of the node's CPU alone.
+
+| | Load | Burst | Repair | Restart |
+|---|---|---|---|---|
+| The node's cores until 90%, in %: computing; idle; on disk | 72; 24; 3 | 53; 45; 3 | 38; 62; 0 | 35; 65; 0 |
+| The peers' cores, % computing | 70 | 37 | 37 | 35 |
+| Million records/s; dials/s | 11.3; 125 | 3.6; 178 | 4.1; 167 | 3.7; 138 |
+| CPU a record, ns | 364 | 766 | 589 | 527 |
+| CPU, %: encode, encrypt and write; scans; GC | 27; 14; 13 | 20; 18; 26 | 25; 19; 33 | 30; 22; 15 |
+| Filters; commits and flushes; compaction | 13; 12; 5 | 4; 4; 0 | 0; 0; 0 | 0; 0; 0 |
+| Planner; dials; queries | 2; 4; 4 | 7; 6; 5 | 4; 7; 5 | 5; 10; 8 |
+| Visits that wait for an acknowledgement or a write; a dial or a query; the keystore | 363; 112; 4 | 361; 116; 1 | 314; 182; 1 | 362; 112; 0 |
+
+The load's tail, from 90% to 99%, is 108 s. The rate was 15 million records/s in its first half and 9 million at its end, while the dials rose to their limit. So the last keys were mostly last by their turn in the release.
+The repair's last 73 sampled keys needed 110 s after the detection had ended. The node then named the dial rate and the connections as its limit in turn; which peers those keys waited for is not traced.
+
+**The ingest of 1,160 s in run E was no regression of the write path.** With only the change below to a single node's write path, it now took 729 s. The bound on a shared write buffer cannot apply to a single store, and the calls and commits of A, E and this run took 1,483, 1,587 and 1,391 s of CPU.
+E ran beside a load average of about 100 and another run's listing. The quieter machine is also a likely part of the gain from A's 1,670 s to 1,501 s, so no change of the code is credited with it.
+
+### What stands in the way
+
+| Missed target | Cause | Measurement |
+|---|---|---|
+| 99% findable in 1,400 s | Dials at first, then the CPU, then the connections. No resource is the limit throughout | In the first 240 s the node dials 179 times a second and sends 5.2 million records/s. Until the last key is saved it then uses 5.3 of 6 cores, over half of that for the ingest and the GC, and sends 10 million. The other 10.8 billion records take 770 s at 14 million, with 3 cores idle. The target needs 16 million there |
+| | Slow and distant peers hold a fifth of the connections | In four samples of the sockets, 90 to 127 of 504 ran at under 8,000 records/s, and carried about 0.5 million records/s together. Most ran at about 5,400, which fits the 5% of the peers with an RTT of 1 s and a slow start in each visit |
+| Burst: call p99 of 25 ms | Probably the duplicate check, which reads fingerprint files that the page cache had lost | 23% of the first 8,957 calls took over 25 ms, which is 5 s of the burst and 1.4% of its calls. In its first seconds the machine read over 1 GB/s. In each later half minute 0 to 0.3% did. Run D, with a warm cache, had a p99 of 10 ms |
+| 99% detected in 400 s | The dial rate, and the time until the survey starts | The node dialled 177 times a second from about 80 s on, and about 130 before. It found 20 to 22 departed peers a second |
+| A scan of 40 ns in a load | The list of keys that a scan returns holds a pointer for each record | Write barriers for filling and clearing that list are 7.6 of the 48 ns. A list without pointers needs another contract of `ReadKeys`, whose callers retain keys |
+| A scan of 100 ns in a repair | Neighbours share no batch, and each is new memory | `SortedRun.Clone` was 90% of the 52 GB allocated in 270 s. Under the memory limit that is 1.3 collections a second, and a third of the CPU. 62% of the cores are idle, so it delays nothing |
+| The mutex for 10 ms | The holder loses its core | The planner is 2% of the load's CPU. In the 10 s trace, a holder was preempted 52 times and blocked 16 times, and was off the CPU for up to 32 ms. After the restart, with idle cores, the longest hold was 18 ms |
+| `capacity_keys` within 15% | Not traced | It read 11.8 to 13.6 billion, or 0.83 to 0.96 of the simulator's value, which errs on the safe side |
+
+`keeping_up` was wrongly true in one snapshot of the repair. While it was false, the node logged a warning at each change of its binding limit, 60 in all.
+
+### What one change gained
+
+`tables.Writer.addRow` appended to three slices in one tuple assignment, which stores their pointers again for every row. As three statements they store only the lengths.
+Its write barriers took 60 s of CPU in load E, and 15 s in this one: 0.7% of the load.
