@@ -78,12 +78,69 @@ The binary body had been [rejected](bulk-commands.md) because an older node refu
 - **The file cache** is what lets this run under a limit of 20,000 descriptors. Reopening files was 14% of the profile. A limit of 2,000 cost no more: 3.3 and 3.6 µs against 3.4 and 3.5. Reads cycle through all partitions, so most miss a cache of either size.
 - **The shared write buffer was no bound.** A store took bulk writes up to 77 MiB, whatever the others held, and the RSS reached 1.0 to 1.4 GiB. Enforcing each store's exact share did not finish in twice the time, in one run on busier cores. By calculation a flush then has 150 to 300 keys.
   A store may now fill four times its share, which changes nothing for up to four stores.
-- **That bound probably costs speed.** Two cluster members with 64 stores and 14 cores each loaded 50 million keys in 33 to 39 s before it, with an RSS of 3.1 to 3.4 GiB, and in 53 to 61 s after it, with 2.2 to 2.3 GiB.
-  Those are three runs each, of builds that also differ in other ways. A budget that grows with the number of stores would allow both a bound and larger flushes.
+- **That bound cost speed.** Two cluster members with 64 stores and 14 cores each loaded 50 million keys in 33 to 39 s before it, with an RSS of 3.1 to 3.4 GiB, and in 53 to 61 s after it, with 2.2 to 2.3 GiB.
+  Those are three runs each, of builds that also differ in other ways.
+- **Only calls could overcommit.** Flushes started at a store's share, and a follower and a dataset's write waited near it. So a follower of 64 flushed about 400 keys at a time, by calculation.
+  The shared buffer is now four times a store's, and one limit applies to all.
+
+These are single runs on 3 vCPUs and tmpfs. The members, their callers and MinIO shared those. The first row of the cluster also lacks the changes of the next section.
+
+| Shared buffer | Two members with 64 shards, 10 million keys: s; RSS, MiB | `BenchmarkManyStores`, µs of CPU a key: 8 stores; 64 | Peak of their runs, MiB |
+|---|---|---|---|
+| 56 MiB, which calls overcommit four times | 44; 888 | 1.80; 1.84 | 77; 292 |
+| **224 MiB** | 32; 1,163 | 1.42; 1.76 | 248; 291 |
+| 448 MiB | 28 for 11 million; 1,533 | 1.20; 1.26 | 462; 567 |
+
+The last row is the fastest, but it takes 300 MiB more of a member's 2 GiB, and a link announces far fewer keys than either loads.
+
+A partition also had a bitmap of 32 KiB from 32 KiB of runs on, outside the budget: up to 256 MiB for 64 stores. It now has 4 KiB until its runs reach 128 KiB. The RSS of the benchmark with 64 stores went from 1,238 to 962 MiB, one run each, together with the larger merge ratio below.
+
+**A wrong guess** was that the bound had also slowed the full-size load, from 850 to 1,160 s. For one store it changes nothing, and the profiles of both loads show the same cost of a call's key.
+The slower one sent more records meanwhile, on a loaded machine. The next load took 729 s, with only the write barriers of the table writer removed from the keystore.
 
 **What stands in the way** is that a shard has 128 partitions however small it is. Fewer partitions for a small scope would make its flushes larger and its files fewer, and would change the format.
 
+## Less work in a sync, a dataset and a load
+
+On 2 vCPUs of a Xeon with other load, where the CPU time of equal runs differs by up to 20%. A sync's figure is the median of three alternating runs, with 30 million keys on tmpfs.
+Each sync reported every key as unchanged. Each row includes those above it.
+
+| Change | By itself | A sync, ns a key: command; daemon |
+|---|---|---|
+| Before | | 283; 607 |
+| A tournament tree in place of the sort's heap | `BenchmarkIterate`, ns a record: 53, 52, 52 to 50, 41, 42 | |
+| Base32 by pairs of characters | `BenchmarkReadLines`, ns a line: 103, 104, 101 to 104, 91, 89 | 284; 608 |
+| No count of distinct keys once the rest of the input is text | It was 16% of the command's profile | 248; 574 |
+| Pooled key lists in the API and the node | Bytes allocated for a provided key: 273 to 196 | |
+| Large runs merge at a ratio of 11, and a sync overlays its pages in place | The same: 196 to 169 | 251; 590 |
+| A packed list is copied in blocks, and the usual key matches without an edit of the list | Not measurable here | 260; 589 |
+| A heap below 16 MiB may have more garbage | Collections were 14% of the command's profile | 218; 552 |
+| No count of distinct keys for a file without a dataset | `dataset sync`, µs a key in the command, one run each: 0.93 to 0.73 | |
+
+So only the count and the collections show end to end. The smaller garbage of a provide did not show in its CPU time either, at 1.83 µs against 1.67: a daemon without peers has few pointers to mark.
+It is meant for the full-size node, where collections and their write barriers were 22% of a load, and these allocations a quarter of the garbage. No full-size load has run with it.
+
+| Tried | Result |
+|---|---|
+| A table with linear probing in place of the count's map | A quarter of the command's profile became a fifth, because both miss the cache. Kept, since it also replaces a filter |
+| Prefetching the runs' bitmaps before admission | None: `FindLatest` was 6.0% and 5.9% of the daemon |
+| `minio/sha256-simd` | 87 ns a key against 95. Not taken |
+| Hashing one padded block, and reading the state from `AppendBinary` | 68 ns, which is 4% of a sync. Not taken: every position would depend on the layout of a serialized state |
+
 ## What stands in the way of a sync
 
-Its limit is 0.23 µs a key. In the profile the daemon has SHA-256 at 14%, of which two fifths are the overhead of `Sum256`, copies at 13%, and the sort and its merge at 14%. The command has base32 at 18%, and at 17% the count of distinct keys that guards against a truncated CAR file.
-No other item exceeds 4%.
+Its limit is 0.23 µs a key. In the profile the daemon has SHA-256 at 22%, of which over two fifths are the overhead of `Sum256`, the sort and its merge at 16%, and copies at 13%.
+The command has base32 at 20%, and the search for line ends at 13%. No other item exceeds 6%. A key passes about ten iterators and eight copies between the file and its comparison.
+
+## What stands in the way of a scan
+
+The full-size node's scans cost 48 ns a record in its load and 109 in its repair, before the changes above. This is the profile of that load.
+
+| Part | Share of the scans, % | Why |
+|---|---|---|
+| The list of a transfer's keys | 26 | Each key is a slice, so filling and clearing the list passes two write barriers while a collection runs |
+| Reading and checking blocks | 16 | A `pread` for each block of each table |
+| Decoding and sorting | 15 | |
+| The copy of a batch for the cache | 11 | Half of it is assisting the collector |
+
+A list without pointers would save about 8 ns. It was not built: `transport.KeySource` promises immutable keys, and five of its callers retain them, so a reused buffer could send a wrong record.

@@ -35,7 +35,20 @@ One more run of the new build was interrupted before it printed its result. The 
 With [the cheaper sync](../../design/bulk-commands.md) and the rebuilt keystore, the same command on 2 otherwise idle cores took 5.8 s for the sync and had a p99 of 37 ms. The release 0.3.0 took 8.1 s and 191 ms.
 Each ran once, and neither left a swept key unfindable, so this size no longer shows the symptom.
 
-One run with 100 million keys and the tiered tables renewed all 5,460 sampled keys in 80 s, beside the sync. Its p99 was 6.5 s, while other benchmarks wrote to the same disk. That is not traced.
+One run with 100 million keys and the tiered tables renewed all 5,460 sampled keys in 80 s, beside the sync. Its p99 was 6.5 s, while other benchmarks wrote to the same disk.
+
+**A slow fsync suffices for that.** A call waits for the commit in progress and for its own, each with two fsyncs, and the benchmark's 32 callers fall behind their schedule once that exceeds 80 ms.
+These are single runs of a sync of 25 million keys beside 40,000 new keys/s, with 1,000 peers, and one core for those and the callers. The last three ran on tmpfs for 1.2 million keys, under `strace -e inject=fsync,fdatasync:delay_exit=DELAY`.
+
+| An fsync takes | Keys/s | `Provide` p50; p99, ms | Swept keys that were not renewed | The sync, s |
+|---|---|---|---|---|
+| 0.3 ms, and at most 7, by a probe on the same ext4 | 40,000 | 3.3; 17 | 0 of 1,274 | 24 |
+| No delay | 40,000 | 13; 100 | 2,758 of 3,518 | did not end |
+| 10 ms more | 38,600 | 156; 1,378 | 1,393 of 3,390 | did not end |
+| 30 ms more | 18,500 | 14,815; 34,619 | 0 of 3,705 | did not end |
+
+Every sampled new key was delivered. Other programs shared the cores of the last three runs, so only their rates say something about the disk. A run of 50 million keys without a sync or `strace`, at a load average of over 100,
+had a p99 of 144 ms and left 2,629 of 3,601 swept keys unrenewed. The disk of the run with 6.5 s was not probed, so its cause remains an inference.
 
 **Cost.** While records are late and the CPU is the limit, small calls lose their priority, and can take seconds, as [before turns existed](../../design/provide-latency.md).
 
