@@ -83,6 +83,40 @@ A single daemon on 2 cores took 416,000 to 478,000 keys/s in calls of 100 before
 - A key of a small call costs five times one of a bulk call. The profile is flat: the API and routing 15%, commits 15%, combined writes 10%, gob and JSON 7%.
 - A dataset costs 9 ms, for 34 parts that each have a job and a lock of their name, and are not combined.
 
+## After the second run on 14 machines
+
+Those machines took 340,000 to 359,000 keys/s in calls of 100. At 10,000 keys/s the p99 was 1.2 s with little steal time, and 2.1 s when several members lost over half of their CPU time. [The runs](cluster-scale.md) have the figures after these changes.
+
+| Finding | Evidence | Change |
+|---|---|---|
+| The rate stayed at 130,000 keys/s after the loss of a member | Stats took 16% of all CPU time. Each failed call searched for a member by itself, four times a second, and a search asks every member for the stats of all. Each call of over 1 s also sent pings | "Share a client's searches and pings among its calls" |
+| Collections took 11% of the CPU time, against 5% without the calls | The members were at a single daemon's memory limit, where garbage may be a quarter of the live heap. Assists were 6%, and fell on the new goroutines of the calls | "Give a cluster's member a memory budget of 2 GiB". It was not timed by itself |
+| Seven members followed no shard, and seven followed 8 to 11 | The members with four shards take every follower, so that no member owns six after a loss. Following cost no visible CPU time | Kept: even followers would cost a sixth of the capacity (calculated), which admission reserves for that loss. `plan` now counts the disk |
+
+**One machine did not reproduce the first finding.** With 8 members on 4 loaded cores, 10,000 keys/s and one member killed, the longest call took 18.9, 21.4 and 21.7 s before the change, and 19.2, 21.2 and 18.8 s after it, in alternate runs.
+With 4 members and 30,000 keys/s it took 30.9 s before, and 18.0, 19.5 and 30.7 s after. That load exceeds the API's connections, and a call whose connection is closed waits out its doubled deadline, which would explain the 30 s; that was not traced.
+
+**A higher threshold for the back-off lost.** With MinIO 30 ms away a commit takes 104 ms, so the back-off applies although nothing queues. It was tried only for commits of over 150 ms, with 2 members at 10,000 keys/s, two alternate runs each:
+
+| | Back-off | p50, ms | p99, ms | Writes a second |
+|---|---|---|---|---|
+| 16 shards, MinIO in memory | As it is | 334; 343 | 454; 464 | 168; 170 |
+| | From 150 ms | 249; 255 | 365; 365 | 224; 242 |
+| 64 shards, MinIO on a disk | As it is | 447; 467 | 526; 636 | 451; 582 |
+| | From 150 ms | 374; 442 | 595; 615 | 851; 866 |
+
+**Steal time is enough to explain the p99.** Two members with 8 shards and 7,500 peers had a p99 of 0.59 s at 40,000 keys/s. With a third of each core taken by a busy loop and 60,000 keys/s it was 1.8 s, and the median write to the bucket took 170 ms.
+A ledger checkpoint delayed under a tenth of the commits, by up to one write. A call waits for the slowest member, and placement does not know the members' speeds.
+
+**A full link stops the ingest.** Commits and forwarded calls are a few TCP flows among hundreds of transfers. Two members, MinIO and the peers shared one token bucket of 600 Mbit/s with a queue of 12 MB, which is harsher than separate links. Each row is one run, and the first shared its cores with another job.
+
+| `--max-bandwidth` of each | A commit of 0.5 MB | Keys/s from the fourth 10 s on | Leases |
+|---|---|---|---|
+| None | 0.2 s at first, then 3 to 9 s | Under 10,000 on average | Expired repeatedly |
+| 224 Mbit/s | 0.3 s at first, then 1.0 to 1.2 s | 70,000 | None expired |
+
+The fix is a limiter that gives way while the writes to the bucket are slow. That is a new control loop beside the measurement of the link, and was not built.
+
 ## Memory
 
 The stores of a member share one write buffer of 56 MiB, so nine of them flush about 2,000 keys at a time. That was expected to matter, and barely does with tiered tables.
@@ -93,7 +127,7 @@ These are two runs each of `BenchmarkPartitionModel -model-keys 200e6` with the 
 | **56 MiB** | 2.6; 2.8 µs | 200; 216 |
 | 168 MiB | 2.2; 2.3 µs | 254; 253 |
 
-No member has run with 900 million keys. Beyond the shared budgets, memory grows with the indexes of the tables and fingerprints, for owned and followed keys alike, and by 10 bytes for each dataset of each shard that it holds.
+Beyond the shared budgets, memory grows with the indexes of the tables and fingerprints, for owned and followed keys alike, and by 10 bytes for each dataset of each shard that it holds.
 
 The first measurement used two members with all 64 shards each, and no reachable peer. Each of six runs was stopped after two minutes, before the intended 200 million keys.
 
@@ -102,8 +136,20 @@ The first measurement used two members with all 64 shards each, and no reachable
 | Before the bound on each store's write buffer | 33 to 39 | 3,100 to 3,371 | 3,912 to 4,363 at 100 million; 4,882 at 150, in one run |
 | With it, and the changes above | 53 to 61 | 2,169 to 2,300 | Under 100 million at the end |
 
-Nearly all of it is heap. The file cache held the descriptors at 5,500 of 20,000. Eight shards took 818 MiB at 8 million keys, on loaded cores. The target of 2 GiB at 900 million keys is therefore missed with 64 shards
-on a member, and unknown with the nine of a cluster of 14.
+Nearly all of it is heap. The file cache held the descriptors at 5,500 of 20,000. Eight shards took 818 MiB at 8 million keys, on loaded cores.
 
 At 9 million keys, such a member's live heap was 651 MB: 141 of write buffers, 76 of recent deletions, 68 of prefix totals, and at least 84 of calls in progress. Three bounds are for each store and not for the process:
 131,072 recent deletions, the totals of all 65,536 prefixes, and the 64 MiB that a follower reads before it applies them. No profile was taken at 2 GiB; the last is the likeliest cause, with 32 followers that fall behind.
+
+**At 389 million keys,** half of them owned and half followed, a member with 8 shards on a machine of its own had a live heap of 481 MB, and an RSS of 930 to 990 MiB that was flat from 100 million keys on. Its peaks, 1,066 and 1,337 MiB in the two members, followed a full bucket.
+Only 23 MB of that heap were indexes, which grow with the keys. With 900 million owned and as many followed they would be 106 MB, and the live heap about 560 MB (extrapolated). The followers' reads were not among the largest items, so their bound was left alone.
+
+That run preceded two changes that spend memory: a write buffer of 224 MiB for a member, and its budget of 1.5 GiB for the runtime. A busy member's RSS now rises to that budget whatever its keys:
+
+| 50 million keys, both members on 4 loaded cores | Seconds | Peak RSS, MiB, after each quarter |
+|---|---|---|
+| 8 shards | 113 | 1,541; 1,568; 1,580; 1,617 |
+| 64 shards | 214 | 1,523; 1,547; 1,703; 1,723 |
+
+The budget holds while the live heap is under about 1.2 GiB, and the filters add at most 128 MiB. Nine shards should therefore stay near 1.75 GiB at the target's size (extrapolated); no member of this build has had over 50 million keys.
+With 64 shards the RSS was still rising, and 18 calls failed, whose errors the test does not record. Sixty-four stores divide the buffer, so their flushes are an eighth of the size.

@@ -30,6 +30,7 @@ counts include the first announcement. 200 sampled keys were findable at the end
 |---|---|---|---|
 | 24 h | 66.45; 67.71 | 64.93; 65.23 | "Measure what shards cost their process and the peers" |
 | 4 h | 13.00; 13.43 | 29.24; 29.46 | The same, with the shared link |
+| 4 h | 13.07; 14.06 | 29.27; 29.36 | "Plan a member's disk for the shards that it follows" |
 
 The excess is the peers at the edges of a scope, which two shards visit. It grows as a scope nears the size of a region, and below that every shard visits the same peers.
 
