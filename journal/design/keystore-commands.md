@@ -120,6 +120,25 @@ Each sync reported every key as unchanged. Each row includes those above it.
 So only the count and the collections show end to end. The smaller garbage of a provide did not show in its CPU time either, at 1.83 µs against 1.67: a daemon without peers has few pointers to mark.
 It is meant for the full-size node, where collections and their write barriers were 22% of a load, and these allocations a quarter of the garbage. No full-size load has run with it.
 
+All of them together then ran in turn with 0.3.0 on an idle EPYC machine, at 100 million keys, with seven workloads side by side. Every listing matched. The cells are as in the first table.
+
+| Workload | 0.3.0 | New | Target |
+|---|---|---|---|
+| Unchanged `sync` | 917, 1,005, 927; 1.93, 1.82, 1.98 | **2,337, 2,245**, 2,583; 0.78, 0.80, 0.71 | 2,500 |
+| The same on four vCPUs | 853, 989, 953 | 3,319, 2,829, 3,334 | rising |
+| `dataset sync` | 109, 131, 107; 10.9, 10.7, 12.6 | 140, 117, 145; **5.05**, 4.94, **5.14** | 5 µs |
+| `provide` of 20 million more | 174, 190, 187; 9.1, 8.8, 8.8 | **419, 374, 413**; 2.3, 2.2, 2.4 | 600; 3.3 |
+| `dataset replace` | 8.0, 8.8, 7.9 | 663, 699, 693 | 150 |
+| `dataset remove` | 12, 13, 12 | **32, 26, 33**; 20, 19, 20 | 60 |
+| `deny` | 18, 20, 17 | **36, 31, 35**; 16, 16, 17 | 80 |
+| `remove` | 21, 23, 23 | 130, 114, 129 | 80 |
+| `provide` of 100 million, one run | | 927; 1.9 | 600; 3.3 |
+
+The sync's CPU time fell from 0.95 µs to 0.78. That of `dataset sync` did not fall, although the command's did: the daemon takes 4.2 µs here, against 2.3 on tmpfs with the Xeon.
+
+**`provide`, `dataset remove` and `deny` were slower than in the first comparison,** and left half of their vCPUs idle. The steps before and after them were faster than then. They coincide with the writing of the syncs' two lists of 6 GB, so the
+disk is the likely cause, but it was not measured. The changes are not: alone on 2 vCPUs of the Xeon, with 5 million keys on ext4, the builds before and after them took 715 and 708, 133 and 147, and 178 and 182 thousand keys a second.
+
 | Tried | Result |
 |---|---|
 | A table with linear probing in place of the count's map | A quarter of the command's profile became a fifth, because both miss the cache. Kept, since it also replaces a filter |
