@@ -137,7 +137,7 @@ All of them together then ran in turn with 0.3.0 on an idle EPYC machine, at 100
 The sync's CPU time fell from 0.95 µs to 0.78. That of `dataset sync` did not fall, although the command's did: the daemon takes 4.2 µs here, against 2.3 on tmpfs with the Xeon.
 
 **`provide`, `dataset remove` and `deny` were slower than in the first comparison,** and left half of their vCPUs idle. The steps before and after them were faster than then. They coincide with the writing of the syncs' two lists of 6 GB, so the
-disk is the likely cause, but it was not measured. The changes are not: alone on 2 vCPUs of the Xeon, with 5 million keys on ext4, the builds before and after them took 715 and 708, 133 and 147, and 178 and 182 thousand keys a second.
+disk is the likely cause, but it was not measured. The changes are not: alone on 2 vCPUs of the Xeon, with 5 million keys on ext4, the builds before and after them took 715 and 708, 133 and 147, and 178 and 182 thousand keys a second. A second pair of runs gave 718 and 733, 159 and 177, and 154 and 183.
 
 | Tried | Result |
 |---|---|
