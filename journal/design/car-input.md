@@ -87,6 +87,16 @@ A dag-pb leaf is recognized from its first bytes, so only blocks with links are 
 | xz | Built and removed. The pure Go reader returned a clean end for a file cut after its header, which would hide a truncation. `xz -d` in a pipe works |
 | JSON exports | Read by member name. The first version used that only if the line parser failed. A generated variant showed the fault: indented JSON with `"pin_update"` on a line of its own passed as a list, and announced that CID too |
 
+## What timing each call found
+
+| Gap | Cause | Before and after, one run each |
+|---|---|---|
+| `dataset status` of a million keys | Each key took a full status, with its own table read, its datasets and its holders' names. Keys are now read in sorted batches | 15.5 s; 5.3 s |
+| `dataset replace` of 20 blocks | The command waited 200 ms after every input, for a Ctrl-C that closes a pipe. It now does so only for a stream | 0.22 s; 0.02 s |
+
+Two gaps remain. Beside a backfill, a small dataset is saved at once but can take 27 s to be findable, as a small provide can. That matches a wait for each peer's running chunk of 30 s, where
+the node has more sessions than peers, and was not traced. On a cluster, a sync of a bucket is bound by the latency of its 128 concurrent dataset writes, not by the store.
+
 ## Real clients
 
 Stock Kubo fetches a file of 500 chunks of which only the root is announced, and fetches through `/routing/v1` alone; both are interop tests.

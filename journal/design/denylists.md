@@ -30,8 +30,15 @@ word-wise division and a direct SHA-256 take about half of the legacy time.
 Matched on one goroutine, a list with both forms made a provide 57 to 81% slower, and added 1.9 µs to its 2.2 µs of CPU a key. A large batch is now matched on all cores.
 The three legacy texts differ only in their first 8 characters, so a key is encoded once: 1.2 µs a key fell to 0.95 on a shared core.
 
-[The performance page](../../docs/performance.md#denylists) has the result. The aim of 20% is met on 8 cores and missed on 4, which a provide of 2 million keys/s nearly fills by itself.
-Seven SHA-256 blocks a key stand in the way. A first measurement showed almost no cost, but its base16 CIDs had made the command the bottleneck.
+A sync, a dataset write and the scan still hashed on the goroutine that read the keys. All now share one matcher, which hashes chunks of 1,000 keys on other goroutines while the reading goes on.
+In one alternating run on 3 cores, a list's cost to a sync of 5 million keys fell from 124 to 82% (hexadecimal) and from 191 to 108% (both forms). The faster base32 encoder and overlapping the
+bitmap's cache misses took a key from 825 to 630 ns and from 1,480 to 1,060 ns in a benchmark, but a provide gained nothing measurable.
+
+[The performance page](../../docs/performance.md#denylists) has the result. **The aim of 20% is missed** on 3 cores. An earlier build, whose provide was slower, missed it on 4 cores (17 to 53%) and met it on 8 (11 to 20%).
+Seven SHA-256 blocks a key stand in the way: at a measured 54 ns each they take 0.38 µs, a third of the daemon's whole provide. Not built: hashing 16 keys at once with AVX-512, which needs assembly,
+and hashing only the keys that are not saved yet, which would help a repeated sync but no new key.
+
+A first measurement showed almost no cost, but its base16 CIDs had made the command the bottleneck.
 
 ## The plugin
 

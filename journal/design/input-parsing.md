@@ -51,6 +51,24 @@ Being liberal created ways to lose keys in a sync, each of which is now an error
 - Wrong guess: that every line without a CID above the first key is a header. Generated variants of a one-column table showed that a
   first row without its CID was swallowed. The last such line must now look like column names.
 
+## The speed of tables and exports
+
+Timing every format showed exports at 7 to 70 times the command's cost of a plain list. Regular expressions took up to half of it: they ran on every field and member.
+Cheap necessary conditions and a cache of member names now precede them. A differential fuzz test against the former line parser found no difference in 228,000 inputs.
+
+| µs a record, one run of a benchmark on a shared core | Before | After |
+|---|---|---|
+| `ipfs pin ls` as JSON; with `--stream` | 7.8; 5.2 | 3.6; 2.8 |
+| A pinning service's pages | 29 | 13 |
+| IPFS Cluster's state | 26 | 14 |
+| CSV with one CID a row; with two | 8.2; 8.2 | 4.3; 2.8 |
+
+What remains of an export is `json.Decoder.Token`, at 78%. Built with Go 1.27, the exports' 3.6 and 13 µs become 1.2 and 4.6, so no other tokenizer was added.
+The line parser still tries every long word as a CID. bzip2 is bound by the standard library's decoder.
+
+Of 251 generated variants of six such files, 214 gave the expected keys and 35 were refused with an error. In the other two, the column `payload_cid` was empty or missing in every row, and the
+CIDs of `piece_cid` were taken instead: a row's only CID counts wherever it is, until some row has two.
+
 ## CAR files
 
 go-car seeks only in version 1 files and only through an `io.ReadSeeker`, and loads an index whole, with an allocation that the
