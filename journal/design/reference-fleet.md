@@ -7,7 +7,7 @@ and the faults are those of machines. `reference-fleet` takes 33 machines of 4 c
 
 The run showed that probes can starve new keys. A second question followed: does the load meet the targets once that is fixed? It needs only the first half of the scenario.
 
-A third question is for `7e60089`, two revisions of the scheduler later: does the whole scenario pass, and does it meet the targets for 90% findable and for the use of the link?
+A third question is for `7e60089`, two revisions of the scheduler later: does the whole scenario pass, and does it meet the targets for 90% findable and for the use of the link? [It does not](#the-third-run).
 
 ## The runs
 
@@ -86,6 +86,52 @@ The oracle attributes all four to overload. They were on nodes with small calls 
 
 So the urgent repair works, and the repairs of the 17th to the 19th holder wait for hours while new keys still get over half of the link. The reports cannot tell whether the node
 had noticed the departures and ranked those repairs too low, or had probed too late. A trace in virtual time showed [the latter](few-visits.md).
+
+## The third run
+
+Run C, at `7e60089`, covers all 11.7 h with the faults of A. **P2 failed 21 of 1,572,926 checks, all after the heal.** None failed before the first fault, where A and B had failed. P1 and P3 to P6 held, with 1.307 billion keys listed.
+
+| Hours until a node's keys are findable | Limit | First node | Half of the nodes | 13 of 14 | The last | Target |
+|---|---|---|---|---|---|---|
+| Half | 1.4 | 2.2 | 2.5 | 3.5 | 3.8 | |
+| 90% | 2.5 | 4.1 | 4.6 | 6.2 | 9.9 | Half 4.5; the last 5.5 |
+| 99% | 2.8 | 4.5 | 5.2 | 10.6 | 10.7 | |
+
+| Until 90% | Nodes | Hours | Link use, % | Computing, % | Idle | On disk | Stolen |
+|---|---|---|---|---|---|---|---|
+| Without small calls | 7 | 4.1 to 4.8 | 83 to 95 | 57 to 76 | 15 to 37 | at most 1 | 4 to 13 |
+| With small calls | 7 | 4.6 to 9.9 | 60 to 86 | 69 to 78 | 12 to 23 | at most 1 | 5 to 11 |
+| The peers, in the first 5 h | | | | 59 | 33 | 0 | 8 |
+
+**The last ones were last because of their small calls.** Those began at 0.5 h, before the discovery had ended. On each of the seven nodes the load then fell to between 13,000 and 570,000 records/s in its worst minute, from about 1.3 million.
+The two slowest discoveries took about 7 real minutes longer than the others. [Few visits](few-visits.md#small-calls-during-the-discovery) has the mechanism. Those two nodes had not finished when the burst and the faults began.
+
+| | 0 to 5 h | 5 to 6 h | 6.8 to 10.7 h | 10.7 to 11.7 h |
+|---|---|---|---|---|
+| A node's cores; records/s; dials/s | 1.8; 1,154,000; 502 | 2.0; 926,000; 493 | 2.2; 748,000; 408 | 2.1; 631,000; 511 |
+| Highest RSS, MiB | 923 | 1,014 | 1,142 | 1,152 |
+| CPU for GC; the planner, % | 16; 12 | 26; 13 | 31; 20 | 31; 15 |
+| For dials and handshakes; queries; records and scans, % | 23; 13; 19 | 22; 12; 18 | 16; 9; 15 | 20; 10; 15 |
+| Visits that wait for a dial; an acknowledgement or a write; the planner | 192; 127; 19 | 141; 140; 35 | 121; 71; 76 | 142; 73; 46 |
+
+The burst's calls took 1.4 s (p99), and its keys were findable after 34 real minutes (p99). The departure came 20 simulated minutes into it.
+
+### Why P2 failed
+
+The heal suspends P2 until 10.7 h. From then on up to 6 sampled keys at a time had 13 or 14 holders, on four nodes with small calls. The node with the most steal time, 26%, had 16 of the 21.
+
+| From the heal until 10.7 h | Nodes | Dials/s | Failed checks |
+|---|---|---|---|
+| Small calls, and no restart | 6 | 173 to 458 | 21 |
+| No small calls, and no restart | 5 | 402 to 656 | 0 |
+
+The probes of 52,000 peers every 91 to 99 real seconds need about 550 dials/s. An hour after the heal, five of the six nodes knew only 45,000 to 48,000 of the peers, and three of the five others knew all.
+The three nodes that lost power were not judged afterwards, because a kill during a backlog suspends P2 for longer than the run.
+
+The six nodes were short of memory as well as of CPU. One had 559 MB of live heap: 120 MB in the keystore's unflushed runs, 141 MB of peers, and 74 MB of the ledger's sets.
+That leaves little garbage within the runtime's budget of 784 MiB, so the collector took a third of the CPU, and 13% of it was assists, which also run under the planner's mutex.
+
+**What stands in the way:** the CPU time of a visit, ten times as many of which are needed at 10x as in real time, and the collector's share at this heap size. A run with `GOMEMLIMIT` raised would separate the two. None was made.
 
 ## The limit on a link
 
