@@ -7,7 +7,7 @@ with their peers need 120 cores. On 4 shared cores a rehearsal at 5,000 keys/s o
 
 The targets are three times the rates of 4 members, 400,000 keys/s with a p99 under 1 s for calls of 100 keys, writes within 20 s of a loss, and at most 1.25 times the mean keys on one member.
 
-Small calls have since been combined, and reach 400,000 keys/s on one machine. Do they on 14, how long does a loss at that rate delay them, and how much memory does a member with 200 million keys need?
+Small calls have since been combined, and reach 400,000 keys/s on one machine. Do they on 14, how long does a loss at that rate delay them, and how much memory does a member with 200 million keys need? [The later runs](#the-runs-with-combined-calls) answer that.
 
 ## The simulator's cluster
 
@@ -67,9 +67,60 @@ Even at 10,000 keys/s the members used 17 cores, over half of them for visits: e
 | Stats lacked members whose links were full, and summed the longest hold of the mutex | About half of the answers | The same |
 | A small shard keeps as many files open as a large one | 700 to 1,050 at 700,000 keys. With 32 shards a member, all four reached their limit within 61 s, and made about 100 handovers in 10 minutes | Open |
 
+## The runs with combined calls
+
+Each is one run on the same kind of machines, with MinIO's data in memory. P1 to P6 held in all five, with every key listed, except that no key became due in the last.
+`5f0450ca` adds [the changes](cluster-ingest.md#after-the-second-run-on-14-machines) that the first three led to. It ran on other machines, with 10 for the peers instead of 14.
+
+| Build | Members | The member is lost at | Load: keys/s; million records/s | p99 at 10,000 keys/s, s | Longest call at the loss, s | Of 400,000 keys/s; p99, s |
+|---|---|---|---|---|---|---|
+| `7e60089` | 4 | 10,000 keys/s | 244,000; 4.4 | 1.6 | 18.6 | 143,000; 39 |
+| `7e60089` | 14 | 10,000 keys/s | 647,000; 12.6 | 2.1 | 17.9 | 359,000; 6.4 |
+| `7e60089` | 14 | 400,000 keys/s | 713,000; 13.9 | 1.3 | 51.8 | 177,000; 41 |
+| `5f0450ca` | 14 | 10,000 keys/s | 724,000; 14.0 | 1.2 | 18.6 | 306,000; 14 |
+| `5f0450ca` | 14 | 400,000 keys/s | 1,680,000; 8.8, with 30 million keys | 1.5 | 25.1 | 249,000; 24 |
+
+With one build, 14 members saved 2.7 and 2.9 times the keys of 4, sent 2.8 and 3.2 times the records, and had 99% findable 2.8 and 3.1 times sooner. The target of 3 lies within that spread.
+
+| Seconds of the load of 100 million keys | Limit for 99% | Half findable | 90% | 99% | Until 90%: computing; idle; on disk; stolen, % |
+|---|---|---|---|---|---|
+| 4 members | 273 | 252 | 425 | 481 | 51; 35; 1; 13 |
+| 14 members | 78 | 91; 83 | 148; 137 | 173; 156 | 51; 38; 1; 9 in both |
+| 14 members at `5f0450ca` | 78 | 84 | 139 | 155 | 50; 34; 1; 15 |
+
+The limit is 15 records a key on the links. In the last row, from 20 to 140 s, the eight members with five shards sent 926 to 951 Mbit/s, and the six with four sent 714 to 783. **The members with a fifth shard are last.**
+
+### A loss at peak ingest
+
+| 14 members, 400,000 keys/s offered | `7e60089` | `5f0450ca` |
+|---|---|---|
+| Keys saved a second before the loss | 340,000 | 325,000 |
+| From about 25 to 45 s after it | 130,000 | 430,000 |
+| Longest call, s | 51.8 | 25.1 |
+
+No call ends for the lease of 15 s, because nearly each has a key in a lost shard. At `7e60089` each failed call then asked all members for their stats, which took 16% of their CPU time and kept the rate down.
+With one search for each client, the 13 members take more than is offered. The longest call is then the lease plus the queue that existed before the loss and grew during it. Both runs ended before that queue had drained.
+
+### A full link slows the ingest
+
+The rate of a load is not the keystore's. The 14 members saved 1.8 million keys/s in the first 20 s, and 300,000 to 400,000 once their links were full. The 4 members stayed between 82 and 86 million keys for 150 s.
+Two members fell from 430,000 keys/s to 14,000 for 8 minutes, and refused nothing. Their links then queued up to 28 MB, the RTT to MinIO was 150 ms, and most connections to it carried 7 to 10 Mbit/s. Without the cap they saved 210,000 keys/s at once.
+[Ingest in a cluster](cluster-ingest.md#after-the-second-run-on-14-machines) has a reproduction.
+
+### A member with 195 million keys
+
+Two members with 8 shards loaded 392 million keys in 40 minutes at `7e60089`, so each owned half and followed half on 16 GB of disk. The cap on their links was lifted after 16 minutes.
+
+| Keys of the provider, million | 50 | 100 | 200 | 370 | Peak |
+|---|---|---|---|---|---|
+| RSS of each member, MiB | 821; 803 | 875; 837 | 912; 942 | 947; 1,051 | 1,066; 1,337 |
+
+The live heap was 481 MB, of which the indexes of tables and filters took 23 MB. The collector took 24% of the CPU time, under the single daemon's budget of that build.
+**The run has no verdict on its keys:** MinIO's volume of 26 GiB filled up at 389 million keys, and again during the listing. Both members gave up their leases, and resumed by themselves the first time.
+P2 failed for one sampled key, which had 14 holders for 4 minutes from 6 minutes after its call. This scenario makes a key due after 5 minutes instead of 2 h.
+
 ## What stands in the way
 
-- **Three times the rate.** The busiest of 14 members has 5 of 64 shards, and one of 4 has 4 of 16, so the ceiling is 3.2. The times to 99%, 489 and 172 s, fit that ceiling with a fixed start of 28 s for discovery (calculated).
-- **The failover of 21.2 s was not reproduced.** On one machine, 4 members at 10,000 keys/s had owners after 15.7 to 16.3 s, and their longest call took 17.3 to 17.9 s, with and without [combined calls](cluster-ingest.md).
-  The calls that pile up in 17 s would take 2.7 s at the 64,000 keys/s of those 4 machines, and 1.7 s at the 98,500 of the 14, which fits both figures. That remains a guess until they run again.
-- **Small calls** have [since been combined](cluster-ingest.md#small-calls-after-the-run-on-14-machines).
+- **Three times the rate.** The busiest of 14 members has 5 of 64 shards, and one of 4 has 4 of 16, so the ceiling is 3.2.
+- **400,000 keys/s, and a p99 under 1 s.** A call waits for the slowest member. In each burst on 14 machines the slowest had 25 to 62% steal time, and the idlest was 36 to 55% idle. Placement does not move shards off a slow machine, and no run had dedicated cores.
+- **Ingest on a full link.** Commits compete with hundreds of transfers as equal TCP flows.

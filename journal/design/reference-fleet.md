@@ -126,7 +126,7 @@ The heal suspends P2 until 10.7 h. From then on up to 6 sampled keys at a time h
 | No small calls, and no restart | 5 | 402 to 656 | 0 |
 
 The probes of 52,000 peers every 91 to 99 real seconds need about 550 dials/s. An hour after the heal, five of the six nodes knew only 45,000 to 48,000 of the peers, and three of the five others knew all.
-The three nodes that lost power were not judged afterwards, because a kill during a backlog suspends P2 for longer than the run.
+The three nodes that lost power were not judged afterwards, because a kill suspends P2 for an interval and a grace.
 
 The six nodes were short of memory as well as of CPU. One had 559 MB of live heap: 120 MB in the keystore's unflushed runs, 141 MB of peers, and 74 MB of the ledger's sets.
 That leaves little garbage within the runtime's budget of 784 MiB, so the collector took a third of the CPU, and 13% of it was assists, which also run under the planner's mutex.
