@@ -89,8 +89,8 @@ Those machines took 340,000 to 359,000 keys/s in calls of 100. At 10,000 keys/s 
 
 | Finding | Evidence | Change |
 |---|---|---|
-| The rate stayed at 130,000 keys/s after the loss of a member | Stats took 16% of all CPU time. Each failed call searched for a member by itself, four times a second, and a search asks every member for the stats of all. Each call of over 1 s also sent pings | "Share a client's searches and pings among its calls" |
-| Collections took 11% of the CPU time, against 5% without the calls | The members were at a single daemon's memory limit, where garbage may be a quarter of the live heap. Assists were 6%, and fell on the new goroutines of the calls | "Give a cluster's member a memory budget of 2 GiB". It was not timed by itself |
+| The rate stayed at 130,000 keys/s after the loss of a member | Stats took 16% of all CPU time. Each failed call searched for a member by itself, four times a second, and a search asks every member for the stats of all. Each call of over 1 s also sent pings | "Share a client's searches and pings among its calls". In one further run with both changes, the members' keys grew by about 400,000 a second from 21 s after the loss on, and the longest call fell from 52 to 25 s |
+| Collections took 11% of the CPU time, against 5% without the calls | The members were at a single daemon's memory limit, where garbage may be a quarter of the live heap. Assists were 6%, and fell on the new goroutines of the calls | "Give a cluster's member a memory budget of 2 GiB". Collections then took 7%. The rate did not rise: it was 306,000 keys/s, in a run in which two members lost 42% of their CPU time |
 | Seven members followed no shard, and seven followed 8 to 11 | The members with four shards take every follower, so that no member owns six after a loss. Following cost no visible CPU time | Kept: even followers would cost a sixth of the capacity (calculated), which admission reserves for that loss. `plan` now counts the disk |
 
 **One machine did not reproduce the first finding.** With 8 members on 4 loaded cores, 10,000 keys/s and one member killed, the longest call took 18.9, 21.4 and 21.7 s before the change, and 19.2, 21.2 and 18.8 s after it, in alternate runs.
