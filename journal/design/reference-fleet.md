@@ -104,7 +104,7 @@ Run C, at `7e60089`, covers all 11.7 h with the faults of A. **P2 failed 21 of 1
 | The peers, in the first 5 h | | | | 59 | 33 | 0 | 8 |
 
 **The last ones were last because of their small calls.** Those began at 0.5 h, before the discovery had ended. On each of the seven nodes the load then fell to between 13,000 and 570,000 records/s in its worst minute, from about 1.3 million.
-The two slowest discoveries took about 7 real minutes longer than the others. [Few visits](few-visits.md#small-calls-during-the-discovery) has the mechanism. Those two nodes had not finished when the burst and the faults began.
+The slowest discovery took 10 real minutes, against 4 to 7 on the nodes without small calls. [Few visits](few-visits.md#small-calls-during-the-discovery) has the mechanism. The last two nodes had not finished when the burst and the faults began.
 
 | | 0 to 5 h | 5 to 6 h | 6.8 to 10.7 h | 10.7 to 11.7 h |
 |---|---|---|---|---|
