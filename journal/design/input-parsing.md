@@ -67,7 +67,7 @@ What remains of an export is `json.Decoder.Token`, at 78%. Built with Go 1.27, t
 The line parser still tries every long word as a CID. bzip2 is bound by the standard library's decoder.
 
 Of 251 generated variants of six such files, 214 gave the expected keys and 35 were refused with an error. In the other two, the column `payload_cid` was empty or missing in every row, and the
-CIDs of `piece_cid` were taken instead: a row's only CID counts wherever it is, until some row has two.
+CIDs of `piece_cid` were taken instead: a row's only CID counts wherever it is, until some row has two. An empty cell in the named column is an error since.
 
 ## CAR files
 

@@ -42,6 +42,12 @@ func (c *keyColumn) findKey(row string) multihash.Multihash {
 // hasKey reports whether the column of row has a key. row may lack later columns.
 func (c *keyColumn) hasKey(row string) bool { return c.parseKey(c.splitRecord(row)) != nil }
 
+// isEmptyIn reports whether row has the header's number of fields, and nothing in the column.
+func (c *keyColumn) isEmptyIn(row string) bool {
+	fields := c.splitRecord(row)
+	return len(fields) == c.fieldCount && strings.TrimSpace(fields[c.index]) == ""
+}
+
 func (c *keyColumn) parseKey(fields []string) multihash.Multihash {
 	if len(fields) <= c.index {
 		return nil

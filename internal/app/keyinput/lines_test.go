@@ -88,6 +88,7 @@ func TestReadNamesInvalidLine(t *testing.T) {
 		{"name,cid\n", `line 1: invalid key: "name,cid"`, false},
 		{strings.Repeat("a,b\n", 20) + "a,$0\n", "line 9", false},
 		{"name,cid\na,$0\nb,\n", `line 3: invalid key: "b,"`, false},
+		{"payload_cid,piece_cid\n,$0\n,$1\n", "has no CID in the column of the keys", false},
 		{"name,cid\na,QmYwAP\nb,$0\n", "line 2", false},
 		{"cid\nphoto\n$0\n", "line 2", false},
 		{"name,cid\na,\nb,\nc,$0\n", "line 3", false},

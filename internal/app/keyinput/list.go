@@ -160,12 +160,15 @@ func (p *listParser) parseText(text string) (multihash.Multihash, error) {
 	return nil, nil
 }
 
-// checkKeyColumn fails once the text has both a row with several CIDs and one whose only CID is outside the column of the keys.
+// checkKeyColumn fails for a row whose column of the keys is empty, and once the text has both a row with several CIDs and one whose only CID is outside that column.
 func (p *listParser) checkKeyColumn(row []byte) error {
-	if column := p.header.keyColumn; column != nil && p.otherColumnErr == nil && !column.hasKey(string(row)) {
-		p.otherColumnErr = fmt.Errorf("line %d: %w: %.200q has no CID in the column of the keys", p.lineNumber, node.ErrInvalidKey, bytes.TrimSpace(row))
+	isEmpty := false
+	if column := p.header.keyColumn; column != nil && !column.hasKey(string(row)) {
+		if isEmpty = column.isEmptyIn(string(row)); isEmpty || p.otherColumnErr == nil {
+			p.otherColumnErr = fmt.Errorf("line %d: %w: %.200q has no CID in the column of the keys", p.lineNumber, node.ErrInvalidKey, bytes.TrimSpace(row))
+		}
 	}
-	if p.hasSeveralCIDs {
+	if isEmpty || p.hasSeveralCIDs {
 		return p.otherColumnErr
 	}
 	return nil
