@@ -13,7 +13,7 @@ require (
 	github.com/ipfs/go-ipld-format v0.6.4
 	github.com/ipfs/go-log/v2 v2.9.2
 	github.com/ipfs/kubo v0.43.2
-	github.com/keysweep/keysweep v0.0.0-20270110231503-5f0450ca4e81
+	github.com/keysweep/keysweep v0.0.0-20270110234524-dd9cf535766b
 	github.com/libp2p/go-libp2p v0.52.0
 	github.com/libp2p/go-libp2p-kad-dht v0.43.1
 	github.com/libp2p/go-libp2p-routing-helpers v0.7.5
