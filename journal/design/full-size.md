@@ -412,3 +412,22 @@ E ran beside a load average of about 100 and another run's listing. The quieter 
 
 `tables.Writer.addRow` appended to three slices in one tuple assignment, which stores their pointers again for every row. As three statements they store only the lengths.
 Its write barriers took 60 s of CPU in load E, and 15 s in this one: 0.7% of the load.
+
+### The steady state after it
+
+`full-size-steady` resumed from that run at "Leave renewals out of the planned first announcement", which has the later changes of the planner and the write path. The departure had left 52,525 peers.
+For lack of time it had 26 minutes before the kill and 3 after, of 50 and 10, with the same rates of uploads and removes.
+**It passed P1 to P6:** 913.3 million keys listed, 1.07 million removes, and 3.5 million checks of P2, none with under 17 holders. The floor again had no check, so it remains unchecked at this size.
+
+| | Steady state | After the kill |
+|---|---|---|
+| The node's cores, in %: computing; idle; stolen | 20; 77; 3 | 15; 85; 0 |
+| Million records/s; dials/s | 0.52; 162 | 0.67; 107 |
+| CPU, %: planner; dials; encode, encrypt and write; GC; queries; scans | 23; 17; 13; 13; 10; 8 | 8; 22; 23; 8; 9; 13 |
+| Visits that wait for an acknowledgement or a write; a dial or a query | 116; 170 | 41; 245 |
+
+The node dialled at its paced limit for most of the run. By calculation, 5.6 uploaded keys a second for 21 holders each account for 117 of those dials.
+
+For 77 s the host took over 10 of the machine's 32 cores nearly throughout, and mostly over 20. That gave the calls their p99 of 5.1 s for uploads and 3.5 s for removes, and the mutex a hold of 0.74 s.
+Outside that time the daemon's histogram shows three uploads of over 25 ms, and before it the longest hold was 15 ms.
+A resumed report's times until findable for the saved streams differ from the first run's, such as 661 s against 385 s for the burst's p99. The cause is not traced; use the first run's.
