@@ -173,3 +173,21 @@ Four regression scripts were adapted to the new tables.
 | `bad-sector-not-repairable` | Stricter | The sector is in the only manifest, not in an old one |
 | `damage-and-check` | As strict | It omits only Pebble's options and marker files, which no longer exist |
 | `damaged-block-drains-dataset` | As strict | It damages the newer of the two tables that have the name. A rerun passed with either |
+
+## Changes after commit 7e60089
+
+Model-checked by a model that wrote none of them, up to commit 5f0450ca. No existing scenario, seed range or line of the Makefile changed.
+
+| Check | Verdict | Reason |
+|---|---|---|
+| `.ci/without-steal` | **Slightly weaker** | No bound changed, a run that has ended always counts, and a race, a panic or a failed P1 in a cancelled run fails the step. But any other failure that a cancelled run has already printed gets a new draw, a failure that ends in a long timeout is cancelled more often than a pass, and no step is judged under a stall |
+| The results of steps in `.ci/steps.sh`, and their order | As strict | The same steps and cores |
+| `TestSlowestPeersAddToTheMeasuredTimeOfARecord` | A changed mechanism | It has 10 slow peers instead of 20, which is below the new bound on their share. The tolerance is unchanged |
+| P5's rule for very slow peers | A changed mechanism | It admits more keys, and excepts no call |
+| The lists of known issues under P2, P5 and P6 | Weaker as written | Each names a newly found bug |
+| `TestSharedWriteBufferIsBoundedWhileFlushesAreBehind` | As strict | Its bound is less than half as many bytes, for the same write buffer |
+| `TestStoresShareMemoryBudget` | A changed mechanism | The same assertions. The budget that they refer to is four times as large by default |
+| The tests of CLUSTER-8 and OWNER-23 | Stricter | Expected failures became assertions. The first allows 10 commits for 600 entries, and the second also requires the wait |
+| The model of denials | Stricter | Calls also accumulate while a shard has no owner |
+| The permits of simulated stock servers | A changed workload | Small reads within a transfer now wait for a permit too. The oracle is unchanged |
+| The report's `Metrics` type, the fixtures of members and ownership, the memory limit's test, and the cluster's profiles | As strict | The same assertions |
