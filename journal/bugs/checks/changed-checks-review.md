@@ -176,7 +176,7 @@ Four regression scripts were adapted to the new tables.
 
 ## Changes after commit 7e60089
 
-Model-checked by a model that wrote none of them, up to commit 5f0450ca. No existing scenario, seed range or line of the Makefile changed.
+Model-checked by a model that wrote none of them, up to commit dd9cf535. No existing scenario, seed range or line of the Makefile changed.
 
 | Check | Verdict | Reason |
 |---|---|---|
@@ -191,3 +191,4 @@ Model-checked by a model that wrote none of them, up to commit 5f0450ca. No exis
 | The model of denials | Stricter | Calls also accumulate while a shard has no owner |
 | The permits of simulated stock servers | A changed workload | Small reads within a transfer now wait for a permit too. The oracle is unchanged |
 | The report's `Metrics` type, the fixtures of members and ownership, the memory limit's test, and the cluster's profiles | As strict | The same assertions |
+| `TestReadNamesInvalidLine` | Stricter | One more case |

@@ -80,6 +80,9 @@ The checks of C3's pause, of `FindPeer`, of a dataset listing's atomicity and of
 130 of 134 pass unchanged, at 7e60089 and at the final commit. Those of STORE-2 and STORE-12 look for files of the earlier format, CALL-1's write ends before its interrupt, and PEER-2's gateway lacks CORS.
 Their [adapted copies](changed-checks-review.md) pass at both commits.
 
+"Refuse a table row whose key column is empty" followed the final run, so the 12 scripts of inputs ran again. Eleven passed. That of INPUT-8 polls every 50 ms for a walk of a directory, missed it, and so
+never set its trigger. A copy that polls every millisecond passed.
+
 ## Not covered
 
 - P7's fetch by a stock client from a single daemon, and the deletion of an owner's records at batch peers by an old disk.
