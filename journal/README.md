@@ -24,6 +24,7 @@ Commits 191be65, 8a274e8 and 0517994 are the versions 0.1.0, 0.2.0 and 0.3.0.
 - [Spare replicas against probe rate](design/probes-and-spares.md)
 - [Region size, assignments and the size estimate](design/region-sizing.md)
 - [Releasing new keys through a window](design/release-window.md)
+- [The announcer's figures against 0.3.0](design/release-comparison.md)
 - [Renewal by age, and repair by need](design/repair-by-need.md)
 - [Repairing the most endangered keys first](design/repair-priority.md)
 - [Scheduling: slots, and who gets the next session](design/scheduling.md)
