@@ -24,7 +24,7 @@ start_step() {
 	step_cores[$name]=${cores[*]}
 }
 
-# start_real_time_step is start_step for a COMMAND that measures real time.
+# start_real_time_step is start_step for a COMMAND that measures real time, or has timeouts in it.
 start_real_time_step() {
 	start_step "$1" "$2" .ci/without-steal $((EPOCHSECONDS - SECONDS)) "${@:3}"
 }
