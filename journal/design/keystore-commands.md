@@ -137,7 +137,7 @@ All of them together then ran in turn with 0.3.0 on an idle EPYC machine, at 100
 The sync's CPU time fell from 0.95 µs to 0.78. That of `dataset sync` did not fall, although the command's did: the daemon takes 4.2 µs here, against 2.3 on tmpfs with the Xeon.
 
 **`provide`, `dataset remove` and `deny` were slower than in the first comparison,** and left half of their vCPUs idle. The steps before and after them were faster than then. They coincide with the writing of the syncs' two lists of 6 GB, so the
-disk is the likely cause, but it was not measured. The changes are not: alone on 2 vCPUs of the Xeon, with 5 million keys on ext4, the builds before and after them took 715 and 708, 133 and 147, and 178 and 182 thousand keys a second. A second pair of runs gave 718 and 733, 159 and 177, and 154 and 183.
+disk is the likely cause: see [what a shared disk costs](#what-a-shared-disk-costs). The changes are not: alone on 2 vCPUs of the Xeon, with 5 million keys on ext4, the builds before and after them took 715 and 708, 133 and 147, and 178 and 182 thousand keys a second. A second pair of runs gave 718 and 733, 159 and 177, and 154 and 183.
 
 | Tried | Result |
 |---|---|
@@ -145,6 +145,24 @@ disk is the likely cause, but it was not measured. The changes are not: alone on
 | Prefetching the runs' bitmaps before admission | None: `FindLatest` was 6.0% and 5.9% of the daemon |
 | `minio/sha256-simd` | 87 ns a key against 95. Not taken |
 | Hashing one padded block, and reading the state from `AppendBinary` | 68 ns, which is 4% of a sync. Not taken: every position would depend on the layout of a serialized state |
+
+## What a shared disk costs
+
+`provide`, `dataset-remove` and `deny` then ran side by side without the two syncs, `cars` and `replace`, at the same sizes, on another idle EPYC machine. Three runs of each build alternated, and every listing matched.
+The cells are as in the first table. The last two columns repeat the rates among seven workloads, and divide the new build's medians.
+
+| Workload | 0.3.0 | New | Target | New, among seven | Ratio |
+|---|---|---|---|---|---|
+| `provide` of 20 million more | 256, 267, 260; 7.3, 7.1, 7.3 | 1,045, 990, 968; 1.8, 1.9, 1.9 | 600; 3.3 | **419, 374, 413** | 2.4 |
+| `dataset remove` | 18, 20, 18; 94, 87, 97 | 112, 109, 101; 16, 16, 18 | 60 | **32, 26, 33** | 3.5 |
+| `deny` | 27, 28, 26; 65, 63, 69 | 132, 131, 121; 14, 14, 15 | 80 | **36, 31, 35** | 3.7 |
+| `remove` | 28, 31, 29; 62, 55, 62 | 165, 158, 152; 12, 12, 13 | 80 | 130, 114, 129 | 1.2 |
+| `provide` of 100 million, one run; 0.3.0 on eight vCPUs | 291; 9.5 | 1,053; 1.6 | 600; 3.3 | | |
+
+The first three now kept 1.8 to 1.9 vCPUs busy, against 0.5 to 1.0, and their CPU time a key fell by only 12 to 20%. So most of the loss was waiting, which fits a saturated disk.
+
+The ratios are not the cost of the disk alone. The machine differed, the new build was a later one, and fewer workloads shared the cache and the memory bus: 0.3.0 also ran those three 1.4 to 1.5 times as fast.
+The disk's utilization was not recorded in either benchmark. The unchanged `sync` has not run alone at this size, so its miss of 7% stands.
 
 ## What stands in the way of a sync
 
