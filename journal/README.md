@@ -15,7 +15,6 @@ Commits 191be65, 8a274e8 and 0517994 are the versions 0.1.0, 0.2.0 and 0.3.0.
 - [Discovery without a lookup state machine](design/discovery.md)
 - [Keys that overtake a backlog](design/express-keys.md)
 - [The order of work when visits are the limit](design/few-visits.md)
-- [The capacity beside very slow peers](design/capacity-beside-slow-peers.md)
 - [Holding the floor](design/floor.md)
 - [One measurement of the link](design/link-measurement.md)
 - [One link monitor, and a peer table for 200,000 peers](design/link-monitor.md)
@@ -24,7 +23,6 @@ Commits 191be65, 8a274e8 and 0517994 are the versions 0.1.0, 0.2.0 and 0.3.0.
 - [Spare replicas against probe rate](design/probes-and-spares.md)
 - [Region size, assignments and the size estimate](design/region-sizing.md)
 - [Releasing new keys through a window](design/release-window.md)
-- [The announcer's figures against 0.3.0](design/release-comparison.md)
 - [Renewal by age, and repair by need](design/repair-by-need.md)
 - [Repairing the most endangered keys first](design/repair-priority.md)
 - [Scheduling: slots, and who gets the next session](design/scheduling.md)
@@ -89,6 +87,8 @@ Commits 191be65, 8a274e8 and 0517994 are the versions 0.1.0, 0.2.0 and 0.3.0.
 ### Measurement and checks
 
 - [Baseline](design/baseline.md)
+- [The capacity beside very slow peers](design/capacity-beside-slow-peers.md)
+- [CI on a host that withholds its cores](design/ci-steal-time.md)
 - [Fleet runs](design/fleet.md)
 - [The main job at full size](design/full-size.md)
 - [Generated scenarios, utilization and the floor](design/generated-scenarios.md)
@@ -97,6 +97,7 @@ Commits 191be65, 8a274e8 and 0517994 are the versions 0.1.0, 0.2.0 and 0.3.0.
 - [Running the checks in parallel](design/parallel-ci.md)
 - [The independent promise check](design/promise-check.md)
 - [The main job on 14 nodes](design/reference-fleet.md)
+- [The announcer's figures against 0.3.0](design/release-comparison.md)
 - [Scaling runs](design/scaling.md)
 - [Simulated peers](design/simulated-peers.md)
 - [How the simulator reaches its verdict](design/simulator-verdict.md)
