@@ -69,7 +69,7 @@ func TestCommandsWorkAtAnyMemberThroughDrainsStopsAndLosses(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, startBucket(t), 3, startLookupPeer(t), "--lease=3s", "--providers="+localcluster.FormatProviders(t.TempDir(), 8, nil, "main"))
 	first, second, third, keys := c.Members[0], c.Members[1], c.Members[2], apitest.NewKeys(3000)
-	require.Contains(t, c.runCommand(0, "", "cluster", "status"), "ready: 8 shards on 3 members")
+	require.Contains(t, c.runCommand(0, "", "cluster", "status", "--wait", "1m"), "ready: 8 shards on 3 members")
 	require.Contains(t, c.runCommand(0, apitest.FormatLines(keys), "provide", "--api", first.APIAddress, "--wait", "1m"), "provided 3,000 keys")
 	require.Contains(t, c.runCommand(0, apitest.FormatLines(keys[:1000]), "remove", "--api", second.APIAddress), "removed 1,000 keys")
 	require.Equal(t, formatListing(keys[1000:]), c.runCommand(0, "", "keys", "--api", third.APIAddress))
