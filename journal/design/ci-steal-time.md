@@ -3,7 +3,7 @@
 ## Problem
 
 The real-time steps of `.ci/run` began to fail together, in four runs in a row, on code that had passed. The scenarios exceeded their bounds on the simulator's own lag, by up to 7.3 graces
-against 0.5, and P2 failed in the same seconds. `/proc/stat`, sampled each second, showed why: for 5 to 75 s the virtual machine had 1 to 4 cores in all, and every core with work had 80 to 95% steal time.
+against 0.5, and P2 failed in the same seconds. `/proc/stat`, sampled each second, showed why: for 5 to 100 s the virtual machine had 1 to 4 cores in all, and every core with work had 80 to 95% steal time.
 The disk stalled with it.
 
 | Load of the machine | Minutes | Minutes with a stall |
@@ -15,7 +15,7 @@ The disk stalled with it.
 
 - **Fresh memory from the host.** Stalls began while the memory in use was constant.
 - **Too much load.** They occurred with 2 cores in use, and not in the first phase, which uses all 32.
-- **The real-time steps alone provoke them.** The table suggests that, but one stall came without them. Whether they make stalls more likely is not known.
+- **The real-time steps alone provoke them.** The table suggests that, but one stall came without them, and one full run of them had none. Another came 3 minutes into 15 socket scenarios at once. Socket load may make stalls more likely.
 
 ## Options
 
@@ -36,7 +36,7 @@ The unit tests are watched too. Stopped for 92% of the time during 25 s of every
 
 No bound, seed or workload changed, and a failure that occurs in every run still fails CI. A [review](../bugs/checks/independent-check-of-daemon-and-cluster.md) found it slightly weaker all the same:
 
-- A rare failure that a cancelled run had not yet printed gets another draw.
+- A rare failure that a cancelled run had not yet printed gets another draw. `go test` prints its packages in order, so that includes a race or a panic in a package behind a slower one.
 - A run that fails slowly is cancelled more often than one that passes.
 - No promise is judged during a stall. The scenarios with pauses cover that case on purpose.
 
