@@ -7,7 +7,7 @@ repeated until it passes. Every run is listed here.
 
 Does `fleet` pass with the scheduler by value, and where does its time go? One machine cannot answer it: the steady state is 9 million records and 13,000 dials a second.
 
-Its second attempt failed P2, P5 and P6. Does it pass with 21 holders behind a backlog and a shorter wait for the witness? Both fixes have run only in virtual time or on one machine.
+Its second attempt failed P2, P5 and P6. Does it pass with 21 holders behind a backlog and a shorter wait for the witness? [It does not](#the-third-attempt).
 
 ### The size of the cluster
 
@@ -106,6 +106,52 @@ Those take the CPU time that the records need. A real peer has 14 such connectio
 
 The guess was that the sender took the machine's latency for time per record. [It did](stock-sender.md#windows), but that is not the cause. Three builds ran side by side, each with 3 nodes and 300 servers on a third of a core.
 Those received 1.17 MB/s before that fix, 1.26 with it, and 1.27 with small windows due every half of the timeout.
+
+### The snapshot gap
+
+The starved machine's timers were up to 19 s late in the saved report, and each request of the oracle waited for them. Only a read of 4 KiB or more needed one of the permits that bound the runnable streams, and the windows there were smaller.
+"Bound the small windows that stock servers handle at once" makes every read that continues a transfer take one. These runs had 4 nodes and 300 servers on a quarter of a core, alternately on each machine:
+
+| Machine | Longest delay of churn before, s | After |
+|---|---|---|
+| Shared, with uncontrolled steal time | 21.6 | 3.2 |
+| Three others | 5.4; 1.1; 1.5 | 0.8; 0.7; 0.9 |
+
+The records received differed by less than the spread between runs. The change does not prevent the starvation: in the third attempt one machine was in that state from 8 to 25 h, and then left it.
+
+### The third attempt
+
+It ran all 82 h at `ed7e7d1e` with that change, the same sizes and the same faults. The last three peer machines were destroyed, and the cut lasted 6.3 h. **It failed P2, and has no report.**
+A node missed the floor, so the oracle began the plain sweep of 14 nodes in virtual time before it wrote the report. That exhausted its 12 GB of memory, and the machines were released.
+P1, P3 to P6 and the simulator's bounds therefore have no verdict. The figures here are from the oracle's progress lines, the nodes' own stats and the machines' counters.
+
+| The first announcement by the nodes' estimated coverage, s | Limit | First node | Half of the nodes | 13 of 14 | The last |
+|---|---|---|---|---|---|
+| Half of the keys | 74 | 199 | 229 | 329 | 389 |
+| 90% | 132 | 389 | 459 | 739 | Paused at 360 |
+| 99% | 146 | 429 | 519 | 839 | |
+
+| Share of the cores' time, % | Computing | Idle | On disk | Stolen |
+|---|---|---|---|---|
+| The 13 running nodes, until 90% | 48 to 78 | 13 to 42 | 0 | 2 to 39 |
+| The 27 peer machines that remained, in the first 8 h | 84 | 9 | 0 | 7 |
+| The same, from 70 to 78 h | 66 | 22 | 0 | 12 |
+
+The nodes again waited for the peers. Of the last three, two had over 30% steal time, and one refused calls because it had measured a low capacity.
+
+| Question | Observed |
+|---|---|
+| P2 in the first announcement | No running node had an unfindable due key in the first 26 h |
+| The paused node's witness | It was verified within 20 s of its return, and within 10 s of the kill. All of its keys were findable 8 h after its return |
+| The snapshot gap | The first snapshot of each hour was at most 4.4 simulated minutes late, of 42 allowed between two. That is no measurement of the longest gap |
+| P2 under faults | Failed, see below. From 63 h on every sampled key was findable |
+
+**The node of the burst collapsed.** Its host took 34 to 59% of its CPU time until 33 h, and 45% on average from 24 to 55 h. It kept its keys findable at 370 to 730 dials/s until the burst began at 24 h.
+It then accepted 4.6 million keys and made 80 to 165 dials/s until at least 52 h, of about 700 that its probes need at 60x. About 1,300 of its 1,900 sampled keys were unfindable from 33 h on. It reported that it was not keeping up, with a coverage of 0.06 to 0.31.
+Its machine was 19 to 36% idle, also once the steal time had fallen to 13%, and in one sample 71 goroutines waited for the planner's mutex beside 110 visits. So that mutex is the likely limit; the lost report had the profile.
+After the kill, with 23% steal time, it made 820 dials/s and recovered within 7 h. Another node, with 27% steal time, had dips that began over a grace after the cut and after the heal.
+
+**What stands in the way:** dedicated cores, and a planner whose time per visit does not grow with the backlog. The oracle should also write its report before the plain sweep.
 
 ## The first fleet run failed P2
 
