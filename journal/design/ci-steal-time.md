@@ -34,7 +34,7 @@ The unit tests are watched too. Stopped for 92% of the time during 25 s of every
 
 ## What it costs
 
-No bound, seed or workload changed, and a failure that occurs in every run still fails CI. A [review](../bugs/checks/independent-check-of-daemon-and-cluster.md) found it slightly weaker all the same:
+No bound, seed or workload changed, and a failure that occurs in every run still fails CI. Two [reviews](../bugs/checks/changed-checks-review.md) found it weaker all the same:
 
 - A rare failure that a cancelled run had not yet printed gets another draw. `go test` prints its packages in order, so that includes a race or a panic in a package behind a slower one.
 - A run that fails slowly is cancelled more often than one that passes.

@@ -180,7 +180,8 @@ Model-checked by a model that wrote none of them, up to commit dd9cf535. No exis
 
 | Check | Verdict | Reason |
 |---|---|---|
-| `.ci/without-steal` | **Slightly weaker** | No bound changed, a run that has ended always counts, and a race, a panic or a failed P1 in a cancelled run fails the step. But any other failure that a cancelled run has already printed gets a new draw, a failure that ends in a long timeout is cancelled more often than a pass, and no step is judged under a stall |
+| `.ci/without-steal` | **Weaker** | No bound changed, and a run counts if it has ended or printed a failure before the stall. But a failure that a cancelled run has not yet printed gets a new draw, and `go test` withholds a package's output behind slower ones. A failure that ends in a long timeout is cancelled more often than a pass, and no step is judged under a stall |
+| `TestCommandsWorkAtAnyMember…` | **Weaker**; not reviewed | Its first `cluster status` now has `--wait 1m`. It once showed a move just after the fixture had seen a settled cluster, which is not traced |
 | The results of steps in `.ci/steps.sh`, and their order | As strict | The same steps and cores |
 | `TestSlowestPeersAddToTheMeasuredTimeOfARecord` | A changed mechanism | It has 10 slow peers instead of 20, which is below the new bound on their share. The tolerance is unchanged |
 | P5's rule for very slow peers | A changed mechanism | It admits more keys, and excepts no call |
